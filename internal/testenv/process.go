@@ -1,0 +1,170 @@
+package testenv
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const (
+	// maxOutputBytes bounds the output kept per process; older output is discarded.
+	maxOutputBytes = 4 << 20
+	// maxLoggedBytes bounds the output logged per process when a test fails.
+	maxLoggedBytes = 8 << 10
+	pollInterval   = 10 * time.Millisecond
+	// pipeTimeout bounds the wait for descendants that inherited the output pipe.
+	pipeTimeout = time.Second
+)
+
+// Process is a child process that cannot outlive the test.
+type Process struct {
+	t       testing.TB
+	command *exec.Cmd
+	output  outputBuffer
+	exited  chan struct{}
+}
+
+// StartProcess starts command in its own process group. The group is killed when the test
+// ends, and the kernel kills the child if the test process dies first. A nil Stdout or Stderr
+// is captured for GetOutput, and logged if the test fails.
+func StartProcess(t testing.TB, command *exec.Cmd) *Process {
+	t.Helper()
+	process := &Process{t: t, command: command, exited: make(chan struct{})}
+	if command.Stdout == nil {
+		command.Stdout = &process.output
+	}
+	if command.Stderr == nil {
+		command.Stderr = &process.output
+	}
+	if command.SysProcAttr == nil {
+		command.SysProcAttr = &syscall.SysProcAttr{}
+	}
+	command.SysProcAttr.Setpgid = true
+	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	command.WaitDelay = pipeTimeout
+
+	started := make(chan error)
+	go process.run(started)
+	if err := <-started; err != nil {
+		t.Fatalf("start %s: %v", command, err)
+	}
+	t.Cleanup(func() {
+		process.Kill()
+		if output := process.GetOutput(); t.Failed() && output != "" {
+			t.Logf("output of %s:\n%s", command, output[max(0, len(output)-maxLoggedBytes):])
+		}
+	})
+	return process
+}
+
+func (p *Process) run(started chan<- error) {
+	// Pdeathsig fires when the parent thread exits, so the thread is held until the child exits.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	err := p.command.Start()
+	started <- err
+	if err == nil {
+		_ = p.command.Wait() // WaitForExit reports the status from ProcessState.
+		close(p.exited)
+	}
+}
+
+// PID returns the process ID, which is also the process group ID.
+func (p *Process) PID() int { return p.command.Process.Pid }
+
+// Exited returns a channel that is closed when the process has exited.
+func (p *Process) Exited() <-chan struct{} { return p.exited }
+
+// GetOutput returns the captured standard output and standard error, interleaved.
+func (p *Process) GetOutput() string { return p.output.String() }
+
+// Signal sends signal to the process alone, not to its group.
+func (p *Process) Signal(signal os.Signal) {
+	p.t.Helper()
+	if err := p.command.Process.Signal(signal); err != nil {
+		p.t.Fatalf("send %v to %s: %v", signal, p.command, err)
+	}
+}
+
+// Kill sends SIGKILL to the process group and waits until the process has exited.
+func (p *Process) Kill() {
+	_ = syscall.Kill(-p.PID(), syscall.SIGKILL) // ESRCH means that the group is already empty.
+	<-p.exited
+}
+
+// WaitForExit returns the exit code, or -1 if a signal ended the process.
+func (p *Process) WaitForExit(timeout time.Duration) int {
+	p.t.Helper()
+	select {
+	case <-p.exited:
+	case <-time.After(timeout):
+		p.t.Fatalf("%s did not exit within %v", p.command, timeout)
+	}
+	return p.command.ProcessState.ExitCode()
+}
+
+// WaitForOutput waits until the captured output contains substring. The test fails if the
+// process exits first.
+func (p *Process) WaitForOutput(substring string, timeout time.Duration) {
+	p.t.Helper()
+	WaitUntil(p.t, timeout, p.command.String()+" prints "+substring, func() bool {
+		select {
+		case <-p.exited:
+			if !strings.Contains(p.GetOutput(), substring) {
+				p.t.Fatalf("%s ended (%v) without printing %q", p.command, p.command.ProcessState, substring)
+			}
+			return true
+		default:
+			return strings.Contains(p.GetOutput(), substring)
+		}
+	})
+}
+
+// WaitUntil polls condition every 10 ms, and fails the test if it is still false after timeout.
+func WaitUntil(t testing.TB, timeout time.Duration, description string, condition func() bool) {
+	t.Helper()
+	deadline := time.Now().Add(timeout)
+	for !condition() {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %v waiting until %s", timeout, description)
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+// RunCommand runs command to completion and returns its output. The test fails unless the
+// command exits with code 0 within timeout.
+func RunCommand(t testing.TB, timeout time.Duration, command *exec.Cmd) string {
+	t.Helper()
+	process := StartProcess(t, command)
+	if code := process.WaitForExit(timeout); code != 0 {
+		t.Fatalf("%s exited with code %d, expected 0", command, code)
+	}
+	return process.GetOutput()
+}
+
+// outputBuffer keeps the last maxOutputBytes written to it. It is safe for concurrent use.
+type outputBuffer struct {
+	mutex  sync.Mutex
+	buffer bytes.Buffer
+}
+
+func (b *outputBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.buffer.Write(data)
+	b.buffer.Next(max(0, b.buffer.Len()-maxOutputBytes))
+	return len(data), nil
+}
+
+func (b *outputBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.String()
+}
