@@ -1,0 +1,198 @@
+package scenario
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// MaxFileSize is the size limit of a scenario file in bytes.
+const MaxFileSize = 1 << 20
+
+// Options selects a variant of a scenario file.
+type Options struct {
+	// FullScale merges the file's full_scale section over it.
+	FullScale bool
+	// Seed replaces the file's seed unless it is nil.
+	Seed *uint64
+}
+
+// Load reads and validates a scenario file. Errors name the file, the line and the cause.
+func Load(path string, options Options) (*Scenario, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+	if err != nil {
+		return nil, err
+	}
+	scenario, err := Parse(content, options)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return scenario, nil
+}
+
+// Parse is Load for the content of a file.
+func Parse(content []byte, options Options) (*Scenario, error) {
+	root, err := parseDocument(content)
+	if err != nil {
+		return nil, err
+	}
+	if options.FullScale {
+		overlay := findValue(root, "full_scale")
+		if overlay == nil {
+			return nil, errors.New("full scale was requested, but there is no full_scale section")
+		}
+		root = mergeNodes(root, overlay)
+	}
+	scenario := newDefaultScenario()
+	if err := root.Decode(scenario); err != nil {
+		return nil, err
+	}
+	if options.Seed != nil {
+		scenario.Seed = *options.Seed
+	}
+	applyDefaults(scenario)
+	if err := validateScenario(scenario, root); err != nil {
+		return nil, err
+	}
+	return scenario, nil
+}
+
+// parseDocument rejects unknown keys and wrong types, also in an unused full_scale section,
+// and returns the top-level mapping.
+func parseDocument(content []byte) (*yaml.Node, error) {
+	if len(content) > MaxFileSize {
+		return nil, fmt.Errorf("file exceeds the limit of %d bytes", MaxFileSize)
+	}
+	var file struct {
+		Scenario  `yaml:",inline"`
+		FullScale Scenario `yaml:"full_scale"`
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&file); errors.Is(err, io.EOF) {
+		return nil, errors.New("file is empty")
+	} else if err != nil {
+		return nil, err
+	}
+	var document yaml.Node
+	if err := decoder.Decode(&document); !errors.Is(err, io.EOF) {
+		return nil, errors.New("file contains more than one YAML document")
+	}
+	if err := yaml.Unmarshal(content, &document); err != nil {
+		return nil, err
+	}
+	return document.Content[0], nil
+}
+
+func resolveAlias(node *yaml.Node) *yaml.Node {
+	if node.Kind == yaml.AliasNode {
+		return node.Alias
+	}
+	return node
+}
+
+// findValue returns the value of key in a mapping, or nil.
+func findValue(mapping *yaml.Node, key string) *yaml.Node {
+	for index := 0; mapping.Kind == yaml.MappingNode && index < len(mapping.Content); index += 2 {
+		if mapping.Content[index].Value == key {
+			return resolveAlias(mapping.Content[index+1])
+		}
+	}
+	return nil
+}
+
+// mergeNodes returns overlay merged over base: mappings merge, other values replace.
+func mergeNodes(base, overlay *yaml.Node) *yaml.Node {
+	base, overlay = resolveAlias(base), resolveAlias(overlay)
+	if base.Kind != yaml.MappingNode || overlay.Kind != yaml.MappingNode {
+		return overlay
+	}
+	merged := *base
+	merged.Content = nil
+	for index := 0; index < len(base.Content); index += 2 {
+		key, value := base.Content[index], base.Content[index+1]
+		if replacement := findValue(overlay, key.Value); replacement != nil {
+			value = mergeNodes(value, replacement)
+		}
+		merged.Content = append(merged.Content, key, value)
+	}
+	for index := 0; index < len(overlay.Content); index += 2 {
+		if findValue(base, overlay.Content[index].Value) == nil {
+			merged.Content = append(merged.Content, overlay.Content[index:index+2]...)
+		}
+	}
+	return &merged
+}
+
+func newDefaultScenario() *Scenario {
+	return &Scenario{
+		Start:    StartWarm,
+		Timing:   Timing{Lease: 10, Renew: 3},
+		Topology: Topology{AcceptorsPerRack: 2, VMsPerHost: 600},
+		Volumes:  Volumes{CandidateCount: 2, Templates: []NameTemplate{{Weight: 1, Shape: "vol-{hex:16}"}}},
+		Clocks:   Clocks{Drift: DriftUniform},
+		Lookups:  Lookups{ReplicaPoll: 3, ZipfExponent: 1, Timeout: 500, Retry: Retry{Backoff: 1}},
+		Expect:   Expect{Always: PromiseNames},
+	}
+}
+
+// applyDefaults fills in the defaults of list and map elements and those that depend on other keys.
+func applyDefaults(s *Scenario) {
+	if secondary := &s.Volumes.Secondary; secondary.SamePod == 0 && secondary.OtherPod == 0 && secondary.OtherZone == 0 {
+		secondary.SamePod = 1
+	}
+	if s.HostSets == nil {
+		s.HostSets = map[string]HostSet{}
+	}
+	for name, set := range s.HostSets {
+		if set.CellOf != "" && set.Part == "" {
+			set.Part = PartAll
+			s.HostSets[name] = set
+		}
+	}
+	for index := range s.Expect.Checkpoints {
+		checkpoint := &s.Expect.Checkpoints[index]
+		checkpoint.Volumes = cmp.Or(checkpoint.Volumes, SetAll)
+	}
+	for index := range s.Events {
+		applyEventDefaults(&s.Events[index])
+	}
+}
+
+func applyEventDefaults(event *Event) {
+	event.Repeat.Times = cmp.Or(event.Repeat.Times, 1)
+	switch event.Do {
+	case ActionPause:
+		event.Clock = cmp.Or(event.Clock, ClockRuns)
+	case ActionLink:
+		event.FlowShare = cmp.Or(event.FlowShare, 1)
+		if event.KbitPerSecond > 0 {
+			event.Queue = cmp.Or(event.Queue, 100)
+		}
+	case ActionHold:
+		// Every hold has From and To afterwards; hosts means all traffic to and from them.
+		event.MaxPackets = cmp.Or(event.MaxPackets, 1000)
+		if event.Hosts != nil && event.From == nil && event.To == nil {
+			event.From, event.To, event.BothWays = event.Hosts, Names{SetAll}, true
+		}
+	case ActionLookupSurge:
+		event.Volumes = cmp.Or(event.Volumes, SetAll)
+	case ActionHandover:
+		if event.To == nil {
+			event.To = Names{TargetOtherReplica}
+		}
+	case ActionAcquire:
+		event.By = cmp.Or(event.By, TargetBoth)
+	default:
+	}
+}
