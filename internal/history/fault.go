@@ -1,0 +1,52 @@
+package history
+
+import "time"
+
+// FaultKind is the `do` of a scenario event. The kinds declared here affect which hosts
+// can talk. Any other kind is a mark on the timeline: the effect of a kill, for example,
+// comes from RecordStop and RecordStart.
+type FaultKind string
+
+// The fault kinds that affect which hosts can talk.
+const (
+	FaultPause     FaultKind = "pause"     // Hosts
+	FaultCPULimit  FaultKind = "cpu_limit" // Hosts
+	FaultPartition FaultKind = "partition" // Sides
+	FaultLink      FaultKind = "link"      // From, To, BothWays, Impairment
+	FaultHold      FaultKind = "hold"      // From, To, BothWays
+)
+
+// Impairment is the effect of a link fault on the flows that it selects. Zero values
+// mean no effect.
+type Impairment struct {
+	Loss           float64       `json:"loss,omitempty"`
+	Corrupt        float64       `json:"corrupt,omitempty"`
+	MaxDelay       time.Duration `json:"max_delay_ns,omitempty"`
+	KbitPerSecond  float64       `json:"kbit_s,omitempty"`
+	MaxPacketBytes int           `json:"max_packet_bytes,omitempty"`
+}
+
+// Fault is one interval of the fault timeline. An event with `spread` or `repeat` is
+// several Faults.
+type Fault struct {
+	Kind FaultKind `json:"kind"`
+	// Label describes the event in reports. Faults with equal labels and overlapping or
+	// close intervals are shown as one mark.
+	Label string `json:"label,omitempty"`
+	Start Time   `json:"start"`
+	// End is Never for a permanent fault.
+	End Time `json:"end"`
+	// OutOfModel is `in_model: false`. It applies to Hosts; if Hosts is empty, to From and
+	// To, or to all Sides but the largest.
+	OutOfModel bool     `json:"out_of_model,omitempty"`
+	Hosts      []HostID `json:"hosts,omitempty"`
+	// Sides cannot reach each other. A host on no side reaches all.
+	Sides      [][]HostID `json:"sides,omitempty"`
+	From       []HostID   `json:"from,omitempty"`
+	To         []HostID   `json:"to,omitempty"`
+	BothWays   bool       `json:"both_ways,omitempty"`
+	Impairment Impairment `json:"impairment,omitzero"`
+}
+
+// FaultID identifies a fault within the Recorder that returned it.
+type FaultID int
