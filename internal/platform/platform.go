@@ -1,0 +1,23 @@
+// Package platform names the parts of a node's environment that a test harness may
+// substitute: its clock, its datagrams and its TCP connections. The zero Platform is
+// production, and cmd/volease links no other implementation.
+package platform
+
+import (
+	"context"
+	"net"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+// Platform is a node's environment. A nil field selects the production behaviour.
+type Platform struct {
+	// Clock replaces the clock of the node's role. A clock whose rate differs from the
+	// system's should implement transport.SleepScaler.
+	Clock clock.Clock
+	// Filter intercepts every datagram.
+	Filter transport.Filter
+	// DialContext opens the node's outgoing TCP connections.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+}
