@@ -1,0 +1,188 @@
+package placement
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// MapFormatVersion is the version of the map encoding.
+const MapFormatVersion = 1
+
+// mapMagic starts every encoded map. The format version follows it. Integers are unsigned
+// varints, strings have a length prefix, and pods and members are indexes into their lists.
+const mapMagic = "VLMAP"
+
+// ComputeHash returns the SHA-256 of the map's encoding, without the signature.
+func (m *Map) ComputeHash() [sha256.Size]byte { return sha256.Sum256(m.encode()) }
+
+func (m *Map) encode() []byte {
+	var e encoder
+	e.data = append([]byte(mapMagic), MapFormatVersion)
+	e.data = append(append(e.data, m.ClusterID[:]...), m.PreviousHash[:]...)
+	e.writeUint(m.Version)
+	for _, duration := range []time.Duration{m.Timing.LeaseDuration, m.Timing.RenewInterval, m.Timing.MaxLeaseDuration} {
+		e.writeUint(uint64(duration))
+	}
+	e.writeInt(len(m.Acceptors))
+	for _, acceptor := range m.Acceptors {
+		address, _ := acceptor.Address.MarshalBinary() // never fails
+		for _, field := range []string{acceptor.Name, string(address), acceptor.Location, acceptor.Host} {
+			e.writeString(field)
+		}
+	}
+	podIndexes := make(map[string]int, len(m.Pods))
+	e.writeInt(len(m.Pods))
+	for i, pod := range m.Pods {
+		podIndexes[pod.Name] = i
+		e.writeString(pod.Name)
+		e.writeString(pod.ServedBy)
+	}
+	e.writeInt(len(m.Homes))
+	for _, home := range m.Homes {
+		e.writeInt(len(home.Pods))
+		for _, pod := range home.Pods {
+			e.writeInt(podIndexes[pod])
+		}
+		e.writeInt(home.CellCount)
+	}
+	e.writeInt(len(m.Cells))
+	for _, cell := range m.Cells {
+		e.writeUint(cell.Epoch)
+		for _, members := range [][]MemberID{cell.Members, cell.NextMembers} {
+			e.writeInt(len(members))
+			for _, id := range members {
+				e.writeInt(m.index.acceptors[id])
+			}
+		}
+	}
+	return e.data
+}
+
+type encoder struct{ data []byte }
+
+func (e *encoder) writeUint(value uint64) { e.data = binary.AppendUvarint(e.data, value) }
+
+func (e *encoder) writeInt(value int) { e.writeUint(uint64(value)) }
+
+func (e *encoder) writeString(value string) {
+	e.writeInt(len(value))
+	e.data = append(e.data, value...)
+}
+
+// checkMapHeader distinguishes other files and other format versions from damaged maps.
+func checkMapHeader(data []byte) error {
+	if len(data) <= len(mapMagic) || string(data[:len(mapMagic)]) != mapMagic {
+		return errors.New("data is not a cluster map")
+	}
+	if version := data[len(mapMagic)]; version != MapFormatVersion {
+		return fmt.Errorf("map format version %d is not supported; this build reads version %d", version, MapFormatVersion)
+	}
+	return nil
+}
+
+// decodeMap is the inverse of encode. data has passed checkMapHeader.
+func decodeMap(data []byte) (*Map, error) {
+	d := &decoder{data: data[len(mapMagic)+1:]}
+	m := &Map{}
+	copy(m.ClusterID[:], d.readBytes(len(m.ClusterID)))
+	copy(m.PreviousHash[:], d.readBytes(len(m.PreviousHash)))
+	m.Version = d.readUint()
+	for _, duration := range []*time.Duration{&m.Timing.LeaseDuration, &m.Timing.RenewInterval, &m.Timing.MaxLeaseDuration} {
+		*duration = time.Duration(d.readUint())
+	}
+	m.Acceptors = readList(d, MaxAcceptorCount, d.readAcceptor)
+	m.Pods = readList(d, MaxPodCount, func() Pod { return Pod{Name: d.readString(), ServedBy: d.readString()} })
+	nextCell := CellID(0)
+	m.Homes = readList(d, MaxCellCount, func() Home {
+		pods := readList(d, 2, func() string { return readReference(d, m.Pods).Name })
+		home := Home{Pods: pods, FirstCell: nextCell, CellCount: d.readInt(MaxCellCount)}
+		nextCell += CellID(home.CellCount)
+		return home
+	})
+	readMember := func() MemberID { return readReference(d, m.Acceptors).ID }
+	m.Cells = readList(d, MaxCellCount, func() Cell {
+		return Cell{Epoch: d.readUint(), Members: readList(d, MaxCellSize, readMember), NextMembers: readList(d, MaxCellSize, readMember)}
+	})
+	if d.hasFailed || len(d.data) > 0 {
+		return nil, errors.New("map encoding is malformed")
+	}
+	if err := m.seal(); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// decoder returns zero values after its first failure.
+type decoder struct {
+	data      []byte
+	hasFailed bool
+}
+
+func (d *decoder) setFailed() { d.data, d.hasFailed = nil, true }
+
+func (d *decoder) readBytes(size int) []byte {
+	if size > len(d.data) {
+		d.setFailed()
+		return nil
+	}
+	value := d.data[:size]
+	d.data = d.data[size:]
+	return value
+}
+
+func (d *decoder) readUint() uint64 {
+	value, size := binary.Uvarint(d.data)
+	// A padded varint would give one map two encodings, and so two hashes.
+	if size <= 0 || (size > 1 && d.data[size-1] == 0) {
+		d.setFailed()
+		return 0
+	}
+	d.data = d.data[size:]
+	return value
+}
+
+func (d *decoder) readInt(maxValue int) int {
+	value := d.readUint()
+	if value > uint64(maxValue) {
+		d.setFailed()
+		return 0
+	}
+	return int(value)
+}
+
+func (d *decoder) readString() string { return string(d.readBytes(d.readInt(len(d.data)))) }
+
+func (d *decoder) readAcceptor() Acceptor {
+	acceptor := Acceptor{Name: d.readString()}
+	if acceptor.Address.UnmarshalBinary(d.readBytes(d.readInt(len(d.data)))) != nil {
+		d.setFailed()
+	}
+	acceptor.Location, acceptor.Host = d.readString(), d.readString()
+	acceptor.ID = ComputeMemberID(acceptor.Name, acceptor.Address)
+	return acceptor
+}
+
+func readList[T any](d *decoder, maxLength int, readItem func() T) []T {
+	length := d.readInt(min(maxLength, len(d.data)))
+	if length == 0 {
+		return nil
+	}
+	items := make([]T, length)
+	for i := range items {
+		items[i] = readItem()
+	}
+	return items
+}
+
+// readReference reads an index and returns that element of items.
+func readReference[T any](d *decoder, items []T) *T {
+	index := d.readUint()
+	if index >= uint64(len(items)) {
+		d.setFailed()
+		return new(T)
+	}
+	return &items[index]
+}

@@ -1,0 +1,218 @@
+package placement
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"net/netip"
+	"slices"
+)
+
+// Size limits of a map.
+const (
+	MaxAcceptorCount = 16384
+	MaxPodCount      = 256 // retired pods included
+	MaxCellCount     = 1 << 17
+	// MaxCellSize is the largest size of one member set. The other valid size is 3.
+	MaxCellSize = 5
+)
+
+// ClusterID identifies a cluster. It is drawn at random when the cluster is created.
+type ClusterID [16]byte
+
+// String returns the ID in hexadecimal.
+func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id ClusterID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *ClusterID) UnmarshalText(text []byte) error {
+	decoded, err := hex.DecodeString(string(text))
+	if err != nil || len(decoded) != len(id) {
+		return fmt.Errorf("cluster ID %.80q is not %d hexadecimal digits", text, 2*len(id))
+	}
+	copy(id[:], decoded)
+	return nil
+}
+
+// CellID is a cell's index in Map.Cells. It is the same in every map version.
+type CellID uint32
+
+// MemberID identifies an acceptor by its name and address (C5). It is never 0.
+type MemberID uint64
+
+// ComputeMemberID returns the ID of the acceptor with the given name and base address.
+func ComputeMemberID(name string, address netip.AddrPort) MemberID {
+	var buffer [128]byte
+	digest := sha256.Sum256(address.AppendTo(append(append(buffer[:0], name...), 0)))
+	return MemberID(max(1, binary.BigEndian.Uint64(digest[:])))
+}
+
+// Acceptor describes one acceptor.
+type Acceptor struct {
+	// ID is ComputeMemberID(Name, Address). It is ignored in a Topology.
+	ID   MemberID `yaml:"-"`
+	Name string   `yaml:"name"`
+	// Address is the base address. The acceptor also uses the next two UDP ports.
+	Address netip.AddrPort `yaml:"address"`
+	// Location is [zone/][pod/]rack.
+	Location string `yaml:"location"`
+	// Host names the machine. In a Topology it defaults to the IP address.
+	Host string `yaml:"host,omitempty"`
+}
+
+// Cell is a set of acceptors that vote on the same volumes.
+type Cell struct {
+	// Epoch is the map version of the cell's last change.
+	Epoch   uint64
+	Members []MemberID
+	// NextMembers is the second member set while the cell is joint (C2), and otherwise empty.
+	NextMembers []MemberID
+}
+
+// IsJoint reports whether a quorum needs a majority of both member sets.
+func (c *Cell) IsJoint() bool { return len(c.NextMembers) > 0 }
+
+// HasMember reports whether id is in either member set.
+func (c *Cell) HasMember(id MemberID) bool {
+	return slices.Contains(c.Members, id) || slices.Contains(c.NextMembers, id)
+}
+
+// Pod is a pod in which volumes can be created.
+type Pod struct {
+	// Name includes the zone, as returned by GetPod.
+	Name string
+	// ServedBy is the pod whose acceptors serve this pod's homes. It differs from Name if
+	// the pod has no acceptors of its own.
+	ServedBy string
+}
+
+// Home is a pod or a pair of pods with a fixed range of cells. Its index in Map.Homes is
+// the label that volume IDs carry. A home never changes and is never removed.
+type Home struct {
+	// Pods has one or two pod names, in ascending order.
+	Pods      []string
+	FirstCell CellID
+	CellCount int
+}
+
+// Map is one version of a cluster's configuration. Maps come from BuildMap, VerifyMap and
+// DeriveNext, are immutable, and are safe for concurrent use.
+type Map struct {
+	ClusterID ClusterID
+	// Version starts at 1.
+	Version uint64
+	// PreviousHash is the hash of the preceding version (C1), and zero in version 1.
+	PreviousHash [sha256.Size]byte
+	Timing       Timing
+	// Acceptors may include acceptors that are in no cell. During a change, two of them may
+	// share a name or an address, but not both.
+	Acceptors []Acceptor
+	Pods      []Pod
+	Homes     []Home
+	Cells     []Cell
+
+	index mapIndex
+}
+
+// mapIndex holds the lookup tables that Map.seal derives from the exported fields.
+type mapIndex struct {
+	acceptors   map[MemberID]int
+	servingPods map[string]string
+	homes       map[[2]string]int
+	// isCellMember is parallel to Map.Acceptors.
+	isCellMember []bool
+}
+
+// FindAcceptor returns the acceptor with the given ID.
+func (m *Map) FindAcceptor(id MemberID) (*Acceptor, bool) {
+	index, found := m.index.acceptors[id]
+	if !found {
+		return nil, false
+	}
+	return &m.Acceptors[index], true
+}
+
+// ListNearbyAcceptors returns the cell members in the pod that serves location, or all cell
+// members if there is no such pod. location may also be the name of a pod. The order is
+// ascending by ID, and so the same for the whole pod.
+func (m *Map) ListNearbyAcceptors(location string) []MemberID {
+	pod, isKnown := m.findServingPod(location)
+	var nearby, others []MemberID
+	for i := range m.Acceptors {
+		switch acceptor := &m.Acceptors[i]; {
+		case !m.index.isCellMember[i]:
+		case isKnown && GetPod(acceptor.Location) == pod:
+			nearby = append(nearby, acceptor.ID)
+		case len(nearby) == 0:
+			others = append(others, acceptor.ID)
+		}
+	}
+	if len(nearby) == 0 {
+		nearby = others
+	}
+	slices.Sort(nearby)
+	return nearby
+}
+
+// findServingPod returns the pod whose acceptors serve location, which is a rack or a pod.
+func (m *Map) findServingPod(location string) (string, bool) {
+	if pod, found := m.index.servingPods[location]; found {
+		return pod, true
+	}
+	pod, found := m.index.servingPods[GetPod(location)]
+	return pod, found
+}
+
+// GetHome returns the home that cell belongs to. cell must be an index in m.Cells.
+func (m *Map) GetHome(cell CellID) *Home {
+	index, found := slices.BinarySearchFunc(m.Homes, cell, func(home Home, cell CellID) int {
+		return int(home.FirstCell) - int(cell)
+	})
+	if !found {
+		index--
+	}
+	return &m.Homes[index]
+}
+
+// DeriveNext returns the next version of m. edit receives a deep copy that already has the
+// new Version and PreviousHash. DeriveNext then sets the Epoch of every new or changed cell
+// and checks the result with ValidateSuccessor.
+func (m *Map) DeriveNext(edit func(next *Map)) (*Map, error) {
+	next := &Map{
+		ClusterID:    m.ClusterID,
+		Version:      m.Version + 1,
+		PreviousHash: m.ComputeHash(),
+		Timing:       m.Timing,
+		Acceptors:    slices.Clone(m.Acceptors),
+		Pods:         slices.Clone(m.Pods),
+		Homes:        slices.Clone(m.Homes),
+		Cells:        slices.Clone(m.Cells),
+	}
+	for i := range next.Homes {
+		next.Homes[i].Pods = slices.Clone(next.Homes[i].Pods)
+	}
+	for i := range next.Cells {
+		cell := &next.Cells[i]
+		cell.Members, cell.NextMembers = slices.Clone(cell.Members), slices.Clone(cell.NextMembers)
+	}
+	edit(next)
+	for i := range next.Cells {
+		if i >= len(m.Cells) || !haveEqualMembers(&m.Cells[i], &next.Cells[i]) {
+			next.Cells[i].Epoch = next.Version
+		}
+	}
+	if err := next.seal(); err != nil {
+		return nil, err
+	}
+	if err := ValidateSuccessor(m, next); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+func haveEqualMembers(a, b *Cell) bool {
+	return slices.Equal(a.Members, b.Members) && slices.Equal(a.NextMembers, b.NextMembers)
+}

@@ -1,0 +1,61 @@
+package placement
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/yamlfile"
+)
+
+// Defaults and limits of Timing.
+const (
+	DefaultLeaseDuration = 10 * time.Second
+	DefaultRenewInterval = 3 * time.Second
+
+	MinLeaseDuration      = 500 * time.Millisecond
+	MinRenewInterval      = 50 * time.Millisecond
+	MaxLeaseDurationLimit = 5 * time.Minute
+
+	// R7: a record outlives its lease by at most renew_interval + renewalSlack plus the
+	// drift margin, and P4 leaves maxRecordOverhang for that.
+	renewalSlack      = 500 * time.Millisecond
+	maxRecordOverhang = 3750 * time.Millisecond
+)
+
+// Timing holds a cluster's lease settings.
+type Timing struct {
+	LeaseDuration time.Duration `yaml:"lease_duration,omitempty"`
+	RenewInterval time.Duration `yaml:"renew_interval,omitempty"`
+	// MaxLeaseDuration determines the restart wait (R3) and is fixed when the cluster is created.
+	MaxLeaseDuration time.Duration `yaml:"max_lease_duration,omitempty"`
+}
+
+// ApplyDefaults returns t with every zero field replaced by its default.
+func (t Timing) ApplyDefaults() Timing {
+	t.LeaseDuration = cmp.Or(t.LeaseDuration, DefaultLeaseDuration)
+	t.RenewInterval = cmp.Or(t.RenewInterval, min(DefaultRenewInterval, t.LeaseDuration/10*3))
+	t.MaxLeaseDuration = cmp.Or(t.MaxLeaseDuration, t.LeaseDuration)
+	return t
+}
+
+// Validate refuses settings under which a promise would not hold.
+func (t Timing) Validate() error {
+	driftMargin := t.LeaseDuration / 99 * 2 // (k - 1) * lease_duration, with k = 1.01 / 0.99
+	switch {
+	case t.LeaseDuration < MinLeaseDuration:
+		return yamlfile.FieldErrorf("timing.lease_duration", "%v is below the minimum of %v", t.LeaseDuration, MinLeaseDuration)
+	case t.LeaseDuration > t.MaxLeaseDuration:
+		return yamlfile.FieldErrorf("timing.lease_duration", "%v exceeds max_lease_duration %v", t.LeaseDuration, t.MaxLeaseDuration)
+	case t.MaxLeaseDuration > MaxLeaseDurationLimit:
+		return yamlfile.FieldErrorf("timing.max_lease_duration", "%v exceeds the limit of %v", t.MaxLeaseDuration, MaxLeaseDurationLimit)
+	case t.RenewInterval < MinRenewInterval:
+		return yamlfile.FieldErrorf("timing.renew_interval", "%v is below the minimum of %v", t.RenewInterval, MinRenewInterval)
+	case t.RenewInterval > t.LeaseDuration/3:
+		return yamlfile.FieldErrorf("timing.renew_interval", "%v exceeds a third of lease_duration %v", t.RenewInterval, t.LeaseDuration)
+	case t.RenewInterval+renewalSlack+driftMargin > maxRecordOverhang:
+		return yamlfile.FieldErrorf("timing.renew_interval",
+			"%v plus 2.02%% of lease_duration %v exceeds %v, so a takeover could take more than 5s; lower either setting",
+			t.RenewInterval, t.LeaseDuration, maxRecordOverhang-renewalSlack)
+	}
+	return nil
+}

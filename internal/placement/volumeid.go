@@ -1,0 +1,225 @@
+package placement
+
+import (
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strings"
+	"unicode/utf8"
+)
+
+// VolumeIDVersion is the version of the volume ID format.
+const VolumeIDVersion = 1
+
+// MaxVolumeNameLength is the limit on a volume's name, in bytes.
+const MaxVolumeNameLength = 255
+
+// The text of an ID is volumeIDPrefix, the escaped name, "." and the suffix in base 32.
+// The suffix is the cluster tag, the home label, the random part and a CRC-32C of the name
+// and the preceding suffix bytes.
+const (
+	volumeIDPrefix = "vl1."
+
+	homeOffset     = 4
+	randomOffset   = 6
+	checksumOffset = 16
+	suffixSize     = 20
+	suffixLength   = suffixSize * 8 / 5
+
+	// MaxVolumeIDLength is the length of the longest volume ID, in bytes.
+	MaxVolumeIDLength = len(volumeIDPrefix) + 3*MaxVolumeNameLength + 1 + suffixLength
+)
+
+var (
+	suffixEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+	checksumTable  = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Errors about volume IDs.
+var (
+	ErrInvalidVolumeID = errors.New("invalid volume ID")
+	ErrOtherCluster    = errors.New("volume ID belongs to another cluster")
+	ErrUnknownHome     = errors.New("unknown home")
+)
+
+// VolumeKey is the lease key of a volume: the first 96 bits of the SHA-256 of its ID's text.
+type VolumeKey [12]byte
+
+// VolumeRef is a resolved volume ID.
+type VolumeRef struct {
+	Key  VolumeKey
+	Cell CellID
+}
+
+// VolumeID identifies a volume for its whole life. IDs are comparable. The text of an ID
+// consists of ASCII letters, digits, ".", "-" and "_", so it needs no quoting in a shell or
+// a URL. The zero value is not a valid ID.
+type VolumeID struct {
+	text       string
+	key        VolumeKey
+	cellHash   uint32
+	clusterTag [homeOffset]byte
+	homeLabel  uint16
+}
+
+// String returns the text of the ID, which ParseVolumeID accepts.
+func (id VolumeID) String() string { return id.text }
+
+// IsZero reports whether id is the zero value.
+func (id VolumeID) IsZero() bool { return id.text == "" }
+
+// Name returns the name that the ID was generated with.
+func (id VolumeID) Name() string {
+	if id.IsZero() {
+		return ""
+	}
+	return string(unescapeName(nil, id.text[len(volumeIDPrefix):len(id.text)-suffixLength-1]))
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (id VolumeID) MarshalText() ([]byte, error) { return []byte(id.text), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler. Empty text yields the zero value.
+func (id *VolumeID) UnmarshalText(text []byte) (err error) {
+	*id = VolumeID{}
+	if len(text) > 0 {
+		*id, err = ParseVolumeID(string(text))
+	}
+	return err
+}
+
+// ParseVolumeID parses the text of an ID, ignoring surrounding whitespace. Its errors wrap
+// ErrInvalidVolumeID.
+func ParseVolumeID(text string) (VolumeID, error) {
+	text = strings.TrimSpace(text)
+	newError := func(cause string) error { return fmt.Errorf("%w %.100q: %s", ErrInvalidVolumeID, text, cause) }
+	if !strings.HasPrefix(text, volumeIDPrefix) {
+		return VolumeID{}, newError(`an ID starts with "` + volumeIDPrefix + `"; pass the generated ID, not the volume's name`)
+	}
+	separatorIndex := len(text) - suffixLength - 1
+	if len(text) > MaxVolumeIDLength || separatorIndex <= len(volumeIDPrefix) || text[separatorIndex] != '.' {
+		return VolumeID{}, newError("the ID is truncated or has extra characters")
+	}
+	var suffix [suffixSize]byte
+	_, err := suffixEncoding.Decode(suffix[:], []byte(text[separatorIndex+1:]))
+	name := unescapeName(make([]byte, 0, 64), text[len(volumeIDPrefix):separatorIndex])
+	// Comparing with a fresh encoding verifies the checksum and refuses every second
+	// spelling, which would be a second lease key for the same volume.
+	canonical := appendVolumeID(make([]byte, 0, 128), name, suffix)
+	if err != nil || string(canonical) != text || len(name) > MaxVolumeNameLength || !utf8.Valid(name) {
+		return VolumeID{}, newError("the checksum does not match")
+	}
+	return newVolumeID(canonical, suffix), nil
+}
+
+// GenerateVolumeID returns a new ID whose home is the pod or the two pods of
+// replicaLocations. If they span more pods, the home is the first two. random is normally
+// crypto/rand.Reader.
+func (m *Map) GenerateVolumeID(name string, replicaLocations []string, random io.Reader) (VolumeID, error) {
+	if len(name) == 0 || len(name) > MaxVolumeNameLength {
+		return VolumeID{}, fmt.Errorf("volume name has %d bytes, expected 1 to %d", len(name), MaxVolumeNameLength)
+	}
+	if !utf8.ValidString(name) {
+		return VolumeID{}, fmt.Errorf("volume name %q is not valid UTF-8", name)
+	}
+	label, err := m.selectHome(replicaLocations)
+	if err != nil {
+		return VolumeID{}, err
+	}
+	var suffix [suffixSize]byte
+	copy(suffix[:homeOffset], m.ClusterID[:])
+	binary.BigEndian.PutUint16(suffix[homeOffset:], uint16(label)) // MaxPodCount bounds label
+	if _, err := io.ReadFull(random, suffix[randomOffset:checksumOffset]); err != nil {
+		return VolumeID{}, fmt.Errorf("read the random part of a volume ID: %w", err)
+	}
+	return newVolumeID(appendVolumeID(make([]byte, 0, 128), []byte(name), suffix), suffix), nil
+}
+
+func (m *Map) selectHome(replicaLocations []string) (label int, err error) {
+	if len(replicaLocations) == 0 {
+		return 0, errors.New("a volume needs at least one replica location")
+	}
+	var first, second string
+	for i, location := range replicaLocations {
+		if err := ValidateLocation(location); err != nil {
+			return 0, fmt.Errorf("replica location: %w", err)
+		}
+		pod, found := m.findServingPod(location)
+		switch {
+		case !found:
+			return 0, fmt.Errorf("%w: replica location %q is in none of the %d pods of map version %d, such as %q",
+				ErrUnknownHome, location, len(m.Pods), m.Version, m.Pods[0].Name)
+		case i == 0:
+			first, second = pod, pod
+		case first == second:
+			second = pod
+		}
+	}
+	label, found := m.index.homes[makeHomeKey(first, second)]
+	if !found {
+		return 0, fmt.Errorf("%w: map version %d has no home for the pods %q and %q", ErrUnknownHome, m.Version, first, second)
+	}
+	return label, nil
+}
+
+// Resolve returns the lease key and the cell of id. ErrUnknownHome can mean that id was
+// generated with a newer map.
+func (m *Map) Resolve(id VolumeID) (VolumeRef, error) {
+	switch {
+	case id.IsZero():
+		return VolumeRef{}, fmt.Errorf("%w: the ID is empty", ErrInvalidVolumeID)
+	case id.clusterTag != [homeOffset]byte(m.ClusterID[:]):
+		return VolumeRef{}, fmt.Errorf("%w: %s", ErrOtherCluster, id.text)
+	case int(id.homeLabel) >= len(m.Homes):
+		return VolumeRef{}, fmt.Errorf("%w: map version %d lacks home %d of volume %s", ErrUnknownHome, m.Version, id.homeLabel, id.text)
+	}
+	home := &m.Homes[id.homeLabel]
+	return VolumeRef{Key: id.key, Cell: home.FirstCell + CellID(id.cellHash%uint32(home.CellCount))}, nil
+}
+
+func newVolumeID(text []byte, suffix [suffixSize]byte) VolumeID {
+	digest := sha256.Sum256(text)
+	return VolumeID{
+		text: string(text),
+		key:  VolumeKey(digest[:]),
+		// These bits are not in the key, so the keys of one cell stay uniform in hash tables.
+		cellHash:   binary.BigEndian.Uint32(digest[len(VolumeKey{}):]),
+		clusterTag: [homeOffset]byte(suffix[:]),
+		homeLabel:  binary.BigEndian.Uint16(suffix[homeOffset:]),
+	}
+}
+
+// appendVolumeID appends the text of an ID, with the checksum in suffix recomputed.
+func appendVolumeID(text, name []byte, suffix [suffixSize]byte) []byte {
+	checksum := crc32.Update(crc32.Checksum(name, checksumTable), checksumTable, suffix[:checksumOffset])
+	binary.BigEndian.PutUint32(suffix[checksumOffset:], checksum)
+	text = append(text, volumeIDPrefix...)
+	for i, c := range name {
+		if c == '-' || '0' <= c && c <= '9' || 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' {
+			text = append(text, c)
+		} else {
+			text = hex.AppendEncode(append(text, '_'), name[i:i+1])
+		}
+	}
+	return suffixEncoding.AppendEncode(append(text, '.'), suffix[:])
+}
+
+// unescapeName appends escaped to name, with each "_" and two hexadecimal digits replaced
+// by that byte.
+func unescapeName(name []byte, escaped string) []byte {
+	for i := 0; i < len(escaped); i++ {
+		if escaped[i] == '_' && i+2 < len(escaped) {
+			if decoded, err := hex.AppendDecode(name, []byte(escaped[i+1:i+3])); err == nil {
+				name, i = decoded, i+2
+				continue
+			}
+		}
+		name = append(name, escaped[i])
+	}
+	return name
+}

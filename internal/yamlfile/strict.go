@@ -1,0 +1,177 @@
+package yamlfile
+
+import (
+	"encoding"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+var (
+	yamlUnmarshalerType = reflect.TypeFor[yaml.Unmarshaler]()
+	textUnmarshalerType = reflect.TypeFor[encoding.TextUnmarshaler]()
+	durationType        = reflect.TypeFor[time.Duration]()
+	nodeType            = reflect.TypeFor[yaml.Node]()
+)
+
+// checkNode reports the first value under node that does not fit targetType. Package yaml
+// alone truncates fractions, skips empty list items, ignores unknown keys in Node.Decode
+// and omits the line from the errors of UnmarshalText.
+func checkNode(node *yaml.Node, targetType reflect.Type, keyPath string) error {
+	node = resolveAlias(node)
+	for targetType.Kind() == reflect.Pointer {
+		targetType = targetType.Elem()
+	}
+	kind, pointerType := targetType.Kind(), reflect.PointerTo(targetType)
+	var err error
+	switch {
+	case isNull(node) || targetType == nodeType || kind == reflect.Interface:
+	case pointerType.Implements(yamlUnmarshalerType):
+		err = node.Decode(reflect.New(targetType).Interface())
+	case pointerType.Implements(textUnmarshalerType):
+		err = checkScalar(node, targetType)
+	case kind == reflect.Struct || kind == reflect.Map:
+		err = checkMapping(node, targetType, keyPath)
+	case kind == reflect.Slice || kind == reflect.Array:
+		err = checkSequence(node, targetType, keyPath)
+	default:
+		err = checkScalar(node, targetType)
+	}
+	if err == nil {
+		return nil
+	}
+	located := convertError(err)
+	if located.Line == 0 {
+		located.Line = node.Line
+	}
+	if located.KeyPath == "" {
+		located.KeyPath = keyPath
+	}
+	return located
+}
+
+func checkScalar(node *yaml.Node, targetType reflect.Type) error {
+	if node.Kind != yaml.ScalarNode {
+		return newMismatchError(node, describeType(targetType))
+	}
+	target := reflect.New(targetType)
+	err := node.Decode(target.Interface())
+	if _, isTypeError := errors.AsType[*yaml.TypeError](err); isTypeError {
+		return newMismatchError(node, describeType(targetType))
+	}
+	if err == nil && node.ShortTag() == "!!float" && (target.Elem().CanInt() || target.Elem().CanUint()) {
+		var number float64
+		if node.Decode(&number) != nil || number != math.Trunc(number) || math.IsInf(number, 0) {
+			return newMismatchError(node, describeType(targetType))
+		}
+	}
+	return err
+}
+
+func checkSequence(node *yaml.Node, targetType reflect.Type, keyPath string) error {
+	if node.Kind != yaml.SequenceNode {
+		return newMismatchError(node, "a list")
+	}
+	for i, item := range node.Content {
+		if isNull(resolveAlias(item)) {
+			return NodeErrorf(item, "list item %d is empty", i)
+		}
+		if err := checkNode(item, targetType.Elem(), fmt.Sprintf("%s[%d]", keyPath, i)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkMapping(node *yaml.Node, targetType reflect.Type, keyPath string) error {
+	if node.Kind != yaml.MappingNode {
+		return newMismatchError(node, "a mapping of keys to values")
+	}
+	fieldTypes := map[string]reflect.Type{}
+	otherKeysType := collectFieldTypes(targetType, fieldTypes)
+	for i := 0; i < len(node.Content); i += 2 {
+		key, value := node.Content[i], node.Content[i+1]
+		valueType, isKnown := fieldTypes[key.Value]
+		valuePath := strings.TrimPrefix(keyPath+"."+key.Value, ".")
+		switch {
+		case key.ShortTag() == "!!merge" && value.Kind == yaml.SequenceNode:
+			valueType, valuePath = reflect.SliceOf(targetType), keyPath
+		case key.ShortTag() == "!!merge":
+			valueType, valuePath = targetType, keyPath
+		case !isKnown && otherKeysType != nil:
+			valueType = otherKeysType
+		case !isKnown:
+			knownKeys := strings.Join(slices.Sorted(maps.Keys(fieldTypes)), ", ")
+			return NodeErrorf(key, "unknown key %.80q; the valid keys are %s", key.Value, knownKeys)
+		}
+		if err := checkNode(value, valueType, valuePath); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collectFieldTypes adds the keys of targetType to fieldTypes. It returns the type of the
+// values of all other keys, or nil if targetType has no other keys.
+func collectFieldTypes(targetType reflect.Type, fieldTypes map[string]reflect.Type) (otherKeysType reflect.Type) {
+	if targetType.Kind() == reflect.Pointer {
+		targetType = targetType.Elem()
+	}
+	if targetType.Kind() == reflect.Map {
+		return targetType.Elem()
+	}
+	for field := range targetType.Fields() {
+		name, options, _ := strings.Cut(field.Tag.Get("yaml"), ",")
+		switch {
+		case name == "-" || (!field.IsExported() && !field.Anonymous):
+		case strings.Contains(options, "inline"):
+			if inlineType := collectFieldTypes(field.Type, fieldTypes); inlineType != nil {
+				otherKeysType = inlineType
+			}
+		case name == "":
+			fieldTypes[strings.ToLower(field.Name)] = field.Type
+		default:
+			fieldTypes[name] = field.Type
+		}
+	}
+	return otherKeysType
+}
+
+func newMismatchError(node *yaml.Node, expected string) error {
+	actual := fmt.Sprintf("%.80q", node.Value)
+	switch node.Kind {
+	case yaml.MappingNode:
+		actual = "a mapping"
+	case yaml.SequenceNode:
+		actual = "a list"
+	default:
+	}
+	return fmt.Errorf("expected %s, found %s", expected, actual)
+}
+
+func describeType(targetType reflect.Type) string {
+	zero := reflect.Zero(targetType)
+	switch {
+	case targetType == durationType:
+		return "a duration with a unit, such as 10s or 300ms"
+	case reflect.PointerTo(targetType).Implements(textUnmarshalerType):
+		return "a string"
+	case zero.CanInt():
+		return "an integer"
+	case zero.CanUint():
+		return fmt.Sprintf("an unsigned %d-bit integer", targetType.Bits())
+	case zero.CanFloat():
+		return "a number"
+	case targetType.Kind() == reflect.Bool:
+		return "true or false"
+	default:
+		return "a string"
+	}
+}
