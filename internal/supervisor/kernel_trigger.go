@@ -1,0 +1,69 @@
+package supervisor
+
+import (
+	"errors"
+	"os"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// resumeTimer is a POSIX timer that sends SIGCONT to this process. The kernel thereby resumes
+// a stopped guard before a deadline, and wakes it immediately after a system suspend.
+type resumeTimer struct {
+	id int32
+}
+
+// signalEvent is the kernel's 64-byte struct sigevent. Its zero notify field is SIGEV_SIGNAL.
+type signalEvent struct {
+	_      uintptr
+	signal int32
+	_      [60 - unsafe.Sizeof(uintptr(0))]byte
+}
+
+func createResumeTimer() (*resumeTimer, error) {
+	timer, event := &resumeTimer{}, signalEvent{signal: int32(unix.SIGCONT)}
+	_, _, errno := unix.Syscall(unix.SYS_TIMER_CREATE, unix.CLOCK_BOOTTIME,
+		uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timer.id)))
+	if errno != 0 {
+		return nil, os.NewSyscallError("timer_create", errno)
+	}
+	return timer, nil
+}
+
+// arm makes the timer fire after delay, which must be positive, and then every 10 ms.
+func (t *resumeTimer) arm(delay time.Duration) error {
+	setting := unix.ItimerSpec{
+		Value:    unix.NsecToTimespec(int64(delay)),
+		Interval: unix.NsecToTimespec(int64(10 * time.Millisecond)),
+	}
+	_, _, errno := unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(t.id), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	if errno != 0 {
+		return os.NewSyscallError("timer_settime", errno)
+	}
+	return nil
+}
+
+// killPipe makes the kernel send SIGKILL to a process group when this process exits. This
+// process keeps the only write end open, and the command inherits the read end. Closing the
+// write end raises the read end's I/O signal, which F_SETSIG changes to SIGKILL.
+type killPipe struct {
+	readEnd int
+}
+
+func createKillPipe() (killPipe, error) {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return killPipe{}, os.NewSyscallError("pipe2", err)
+	}
+	readEnd, err := duplicateForChild(ends[0])
+	return killPipe{readEnd: readEnd}, err
+}
+
+func (p killPipe) arm(processGroup int) error {
+	_, ownerError := unix.FcntlInt(uintptr(p.readEnd), unix.F_SETOWN, -processGroup)
+	_, signalError := unix.FcntlInt(uintptr(p.readEnd), unix.F_SETSIG, int(unix.SIGKILL))
+	_, flagError := unix.FcntlInt(uintptr(p.readEnd), unix.F_SETFL, unix.O_ASYNC)
+	return os.NewSyscallError("fcntl", errors.Join(ownerError, signalError, flagError))
+}

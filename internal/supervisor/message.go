@@ -1,0 +1,63 @@
+package supervisor
+
+import (
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/hostclock"
+)
+
+// The wrapper sends one startMessage and then updateMessages; the guard sends one
+// resultMessage. All are gob-encoded on a socket pair.
+const protocolVersion = 1
+
+type startMessage struct {
+	Version     int
+	Path        string
+	Arguments   []string
+	StopTimeout time.Duration
+	Deadlines   deadlines
+}
+
+// updateMessage carries a signal for the command, or new deadlines if Signal is 0.
+type updateMessage struct {
+	Signal    syscall.Signal
+	Deadlines deadlines
+}
+
+type resultMessage struct {
+	Result Result
+	Error  string
+}
+
+// deadlines are the times at which the guard sends SIGTERM and SIGKILL.
+type deadlines struct {
+	Terminate hostclock.Time
+	Kill      hostclock.Time
+}
+
+// Result describes how the command ended.
+type Result struct {
+	// ExitCode is the command's exit code, or 128 plus the number of the signal that ended it.
+	ExitCode int
+	// LeaseLost reports that the command was stopped, or not started, because the lease was
+	// about to expire.
+	LeaseLost bool
+}
+
+// GetSignalExitCode returns the exit code by which shells report a fatal signal.
+func GetSignalExitCode(fatal syscall.Signal) int { return 128 + int(fatal) }
+
+// SubscribeToSignals returns a channel with the signals that are forwarded to the command.
+// An ignored SIGHUP, as under nohup, stays ignored and is inherited by the command.
+func SubscribeToSignals() <-chan os.Signal {
+	signals := make(chan os.Signal, 16)
+	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGQUIT,
+		syscall.SIGUSR1, syscall.SIGUSR2, syscall.SIGWINCH)
+	if !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(signals, syscall.SIGHUP)
+	}
+	return signals
+}

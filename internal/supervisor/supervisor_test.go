@@ -1,0 +1,201 @@
+package supervisor
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+const (
+	testTimeout       = 30 * time.Second
+	testLeaseDuration = 3 * time.Second
+	exitLeaseLost     = 4
+	// daemonScript starts a grandchild that is orphaned, has its own session and ignores
+	// SIGTERM, and prints its PID and that of the guard.
+	daemonScript = `trap '' TERM; (setsid sh -c 'echo "pids $$ $0."; exec sleep 60' $PPID &); sleep 60`
+)
+
+// TestMain lets the test binary act as the wrapper and as the guard.
+func TestMain(m *testing.M) {
+	switch os.Args[0] {
+	case "guard":
+		descriptor, _ := strconv.Atoi(os.Args[1])
+		if err := RunGuard(descriptor); err != nil {
+			panic(err)
+		}
+	case "wrapper":
+		os.Exit(runWrapper(os.Args[1], os.Args[2:]))
+	default:
+		m.Run()
+	}
+}
+
+func runWrapper(mode string, arguments []string) int {
+	var lease Lease = renewedLease{}
+	if mode == "expiring" {
+		lease = expiringLease(time.Now().Add(testLeaseDuration))
+	}
+	result, err := Run(Config{
+		Path: arguments[0], Arguments: arguments, Environment: os.Environ(),
+		StopTimeout: time.Second, Signals: SubscribeToSignals(), GuardArguments: []string{"guard"},
+	}, lease)
+	switch {
+	case err != nil:
+		fmt.Println(err)
+		return 1
+	case result.LeaseLost:
+		return exitLeaseLost
+	}
+	return result.ExitCode
+}
+
+type renewedLease struct{}
+
+func (renewedLease) TimeLeft() time.Duration { return testLeaseDuration }
+
+type expiringLease time.Time
+
+func (l expiringLease) TimeLeft() time.Duration { return max(0, time.Until(time.Time(l))) }
+
+// buildWrapperCommand returns a wrapper that runs without privileges.
+func buildWrapperCommand(mode string, arguments ...string) *exec.Cmd {
+	command := &exec.Cmd{Path: "/proc/self/exe", Args: append([]string{"wrapper", mode}, arguments...), Dir: "/"}
+	if os.Geteuid() == 0 {
+		const nobody = 65534
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+	}
+	return command
+}
+
+func startScript(t *testing.T, mode, script string) *testenv.Process {
+	t.Parallel()
+	return testenv.StartProcess(t, buildWrapperCommand(mode, "/bin/sh", "-c", script))
+}
+
+func readPIDs(t *testing.T, wrapper *testenv.Process) (descendantPID, guardPID int) {
+	t.Helper()
+	wrapper.WaitForOutput(".\n", testTimeout)
+	if _, err := fmt.Sscanf(wrapper.GetOutput(), "pids %d %d.", &descendantPID, &guardPID); err != nil {
+		t.Fatal(err)
+	}
+	if !isRunning(descendantPID) {
+		t.Fatalf("descendant %d is not running", descendantPID)
+	}
+	return descendantPID, guardPID
+}
+
+func isRunning(pid int) bool {
+	status, err := os.ReadFile(filepath.Join("/proc", strconv.Itoa(pid), "status"))
+	return err == nil && !bytes.Contains(status, []byte("State:\tZ"))
+}
+
+func sendSignal(t *testing.T, pid int, signal syscall.Signal) {
+	t.Helper()
+	if err := syscall.Kill(pid, signal); err != nil {
+		t.Fatalf("kill(%d, %v): %v", pid, signal, err)
+	}
+}
+
+func expectExitCode(t *testing.T, wrapper *testenv.Process, expected int) {
+	t.Helper()
+	if code := wrapper.WaitForExit(testTimeout); code != expected {
+		t.Errorf("exit code = %d, expected %d", code, expected)
+	}
+}
+
+func TestDescendantsExitBeforeDeadline(t *testing.T) {
+	for name, fault := range map[string]struct {
+		wrapperSignal, guardSignal syscall.Signal
+		exitCode                   int
+	}{
+		"process group killed":          {syscall.SIGKILL, 0, -1},
+		"process group stopped":         {syscall.SIGSTOP, 0, exitLeaseLost},
+		"guard killed":                  {0, syscall.SIGKILL, 1},
+		"guard and wrapper stopped":     {syscall.SIGSTOP, syscall.SIGSTOP, exitLeaseLost},
+		"guard stopped, wrapper killed": {syscall.SIGKILL, syscall.SIGSTOP, -1},
+		"SIGTERM ignored":               {syscall.SIGTERM, syscall.SIGTERM, 137},
+	} {
+		t.Run(name, func(t *testing.T) {
+			wrapper := startScript(t, "renewed", daemonScript)
+			descendantPID, guardPID := readPIDs(t, wrapper)
+			sendSignal(t, guardPID, fault.guardSignal)
+			sendSignal(t, -wrapper.PID(), fault.wrapperSignal)
+			testenv.WaitUntil(t, testLeaseDuration, "the descendant has exited", func() bool { return !isRunning(descendantPID) })
+			if fault.wrapperSignal == syscall.SIGSTOP {
+				wrapper.Signal(syscall.SIGCONT)
+			}
+			expectExitCode(t, wrapper, fault.exitCode)
+		})
+	}
+}
+
+func TestProcessGroupExitsWhenGuardAndWrapperAreKilled(t *testing.T) {
+	wrapper := startScript(t, "renewed", `trap '' TERM HUP; sleep 0.2; sleep 60 & echo "pids $! $PPID."; wait`)
+	descendantPID, guardPID := readPIDs(t, wrapper)
+	// A stopped wrapper cannot react to the death of the guard.
+	wrapper.Signal(syscall.SIGSTOP)
+	sendSignal(t, guardPID, syscall.SIGKILL)
+	wrapper.Signal(syscall.SIGKILL)
+	testenv.WaitUntil(t, testLeaseDuration, "the descendant has exited", func() bool { return !isRunning(descendantPID) })
+}
+
+func TestExpiryTerminatesAndThenKills(t *testing.T) {
+	wrapper := startScript(t, "expiring", `trap 'echo terminated' TERM; echo "pids $$ $PPID."; while :; do sleep 60; done`)
+	commandPID, _ := readPIDs(t, wrapper)
+	testenv.WaitUntil(t, testLeaseDuration, "the command has exited", func() bool { return !isRunning(commandPID) })
+	expectExitCode(t, wrapper, exitLeaseLost)
+	wrapper.WaitForOutput("terminated", testTimeout)
+}
+
+func TestCommandOutlivesFirstDeadlineWhileRenewed(t *testing.T) {
+	expectExitCode(t, startScript(t, "renewed", "sleep 4; exit 7"), 7)
+}
+
+func TestDescendantsExitBeforeRunReturns(t *testing.T) {
+	wrapper := startScript(t, "renewed", `trap '' TERM; setsid sleep 60 & echo "pids $! $PPID."`)
+	descendantPID, _ := readPIDs(t, wrapper)
+	expectExitCode(t, wrapper, 0)
+	if isRunning(descendantPID) {
+		t.Errorf("descendant %d is running after the wrapper exited", descendantPID)
+	}
+}
+
+func TestSignalsAreForwarded(t *testing.T) {
+	wrapper := startScript(t, "renewed",
+		`trap 'echo got USR1' USR1; trap 'exit 9' TERM; echo ready; while :; do sleep 0.05; done`)
+	wrapper.WaitForOutput("ready", testTimeout)
+	wrapper.Signal(syscall.SIGUSR1)
+	wrapper.WaitForOutput("got USR1", testTimeout)
+	wrapper.Signal(syscall.SIGTERM)
+	expectExitCode(t, wrapper, 9)
+}
+
+func TestArgumentsAndDescriptorsArePassedUnchanged(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	defer writer.Close()
+	const argument = "$HOME * \xff"
+	command := buildWrapperCommand("renewed", "/bin/sh", "-c", `cat; printf %s "$0"; echo extra >&3`, argument)
+	command.Stdin, command.ExtraFiles = strings.NewReader("input "), []*os.File{writer}
+	if output := testenv.RunCommand(t, testTimeout, command); output != "input "+argument {
+		t.Errorf("output = %q, expected %q", output, "input "+argument)
+	}
+}
+
+func TestExecutionFailureIsReported(t *testing.T) {
+	wrapper := testenv.StartProcess(t, buildWrapperCommand("renewed", "/dev/null"))
+	expectExitCode(t, wrapper, 1)
+	wrapper.WaitForOutput("execute /dev/null: permission denied", testTimeout)
+}
