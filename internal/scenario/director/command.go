@@ -22,21 +22,25 @@ type Fleet interface {
 	// FindHolder returns the server that holds volume now, or NoHost. It is called only for
 	// the sets and events that the schema defines in terms of the holder.
 	FindHolder(volume int32) int32
+	// ListCellMembers returns the hosts of the acceptors in the cell of volume. It may be
+	// called for every volume, so it should return a cached slice.
+	ListCellMembers(volume int32) []int32
 }
 
 // CommandKind selects the fields of a Command that apply.
 type CommandKind uint8
 
 // Commands for the one host in Command.Host. StartHost is sent only to a host that is
-// stopped. SetReplicas and HandOver are sent only to a server that is started; all others
-// may be sent in any state and also apply to later processes of the host.
+// stopped and not paused. StopHost, SetReplicas, HandOver and WatchVolumes are sent only to a
+// host that is started. All others may be sent in any state, and also apply to later
+// processes of the host.
 const (
 	// StartHost starts the host's server or VM process, and its acceptor if it has one. The
-	// server begins with Replicas. WipesDisk empties the state directory first.
-	// IsPowerCycle restarts the monotonic clocks.
+	// server begins with Replicas, and a VM host watches Volumes. WipesDisk empties the state
+	// directory first. IsPowerCycle restarts the monotonic clocks.
 	StartHost CommandKind = iota + 1
 	// StopHost kills the host's processes. With IsPowerCycle, connections time out instead
-	// of being refused. A pause ends before StopHost is sent.
+	// of being refused. The host may be paused.
 	StopHost
 	// PauseHost freezes the host's processes, and with StopsClock all of its clocks. It is
 	// sent again when overlapping pauses change StopsClock.
@@ -49,12 +53,16 @@ const (
 	SetClockRate
 	// StepWallClock adds Step to the host's wall clock.
 	StepWallClock
-	// SetReplicas changes the server's state for each volume in Replicas.
+	// SetReplicas changes the server's state for each volume in Replicas. The server records
+	// its own candidacies in the history.
 	SetReplicas
 	// HandOver applies to each of Volumes that the server has held since before At. The
 	// server releases the lease and asks for it again. If Target is not NoHost, it first
 	// tries a transfer to that server. It ignores the other volumes.
 	HandOver
+	// WatchVolumes makes a VM host watch Volumes from now on and record the observations.
+	// These volumes may lose their holder to a fault, and the observations measure the freeze.
+	WatchVolumes
 )
 
 // Commands for the whole fleet.

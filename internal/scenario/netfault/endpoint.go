@@ -64,21 +64,21 @@ func (e *Endpoint) Send(now time.Duration, packet Packet, buffer []Delivery) []D
 	deliveries := append(buffer[:0], Delivery{Delay: e.model.GetBaseDelay(e.host, packet.Peer)})
 	var heldUntil time.Duration
 	for _, rule := range e.model.rules {
-		if now >= rule.lastEnd || !rule.isSelected(now, e.host, packet.Peer) {
+		if !rule.isSelected(now, e.host, packet.Peer) {
 			continue
 		}
 		switch rule.Kind {
 		case KindPartition:
 			return deliveries[:0]
 		case KindLink:
-			deliveries = e.applyLinkRule(now, rule.Rule, packet, deliveries)
+			deliveries = e.applyLinkRule(now, rule, packet, deliveries)
 		case KindHold:
-			state := e.getRuleState(rule.Rule)
+			state := e.getRuleState(rule)
 			if rule.End >= Forever || state.heldCount >= rule.MaxPackets {
 				return deliveries[:0]
 			}
 			state.heldCount++
-			heldUntil = max(heldUntil, rule.End+rule.getOffset(e.host, packet.Peer))
+			heldUntil = max(heldUntil, rule.End)
 		case KindReplay:
 			if len(deliveries) < maxCopyCount {
 				delay := deliveries[0].Delay + rule.DeliverAfter.drawDuration(e.random)
@@ -138,7 +138,7 @@ func (e *Endpoint) Receive(now time.Duration, packet Packet) (delay time.Duratio
 			rule.isQueuedAtSender(packet.Peer, e.host) || !rule.isFlowSelected(packet.Flow) {
 			continue
 		}
-		queueDelay, ok := enqueuePacket(now, &rule.Link, packet.Size, &e.getRuleState(rule.Rule).inboundIdleAt)
+		queueDelay, ok := enqueuePacket(now, &rule.Link, packet.Size, &e.getRuleState(rule).inboundIdleAt)
 		if !ok {
 			return 0, false
 		}

@@ -30,12 +30,7 @@ type RoundTrips struct{ Rack, Pod, Zone, Region time.Duration }
 type Model struct {
 	locations  []Location
 	roundTrips RoundTrips
-	rules      []activeRule
-}
-
-type activeRule struct {
-	*Rule
-	lastEnd time.Duration // End plus the greatest offset
+	rules      []*Rule
 }
 
 // NewModel returns a model without rules. locations is indexed by host.
@@ -45,12 +40,8 @@ func NewModel(locations []Location, roundTrips RoundTrips) *Model {
 
 // AddRule adds rule, and discards the rules that ended before now.
 func (m *Model) AddRule(now time.Duration, rule *Rule) {
-	m.rules = slices.DeleteFunc(m.rules, func(old activeRule) bool { return old.lastEnd <= now })
-	lastEnd := rule.End
-	if len(rule.Offsets) > 0 {
-		lastEnd += slices.Max(rule.Offsets)
-	}
-	m.rules = append(m.rules, activeRule{rule, lastEnd})
+	m.rules = slices.DeleteFunc(m.rules, func(old *Rule) bool { return old.End <= now })
+	m.rules = append(m.rules, rule)
 }
 
 // GetBaseDelay returns the one-way delay between two hosts in the absence of faults.

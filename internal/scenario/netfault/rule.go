@@ -75,10 +75,8 @@ type Rule struct {
 	// ID is unique in a run.
 	ID   uint32
 	Kind Kind
-	// The rule affects datagrams sent in [Start, End), shifted by the greater of the two
-	// hosts' Offsets. Offsets is indexed by host, and is nil if no host has an offset.
+	// The rule affects datagrams sent in [Start, End).
 	Start, End time.Duration
-	Offsets    []time.Duration
 
 	// Sides is indexed by host. A partition drops datagrams between different sides.
 	Sides []int32
@@ -98,16 +96,9 @@ type Rule struct {
 	DeliverAfter Interval
 }
 
-func (r *Rule) getOffset(from, to int32) time.Duration {
-	if r.Offsets == nil {
-		return 0
-	}
-	return max(r.Offsets[from], r.Offsets[to])
-}
-
 // isSelected reports whether the rule covers a datagram sent at now between two hosts.
 func (r *Rule) isSelected(now time.Duration, from, to int32) bool {
-	if shifted := now - r.getOffset(from, to); shifted < r.Start || shifted >= r.End {
+	if now < r.Start || now >= r.End {
 		return false
 	}
 	if from == to && r.Kind != KindReplay {
