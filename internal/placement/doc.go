@@ -4,7 +4,7 @@
 // Guarantees:
 //   - A volume ID resolves to the same cell in every map version that has its home.
 //     [ValidateSuccessor] refuses a version that would change this.
-//   - [BuildMap] and [PlanChange] are deterministic. They satisfy the placement rules where
+//   - [BuildMap] and [PlanMap] are deterministic. They satisfy the placement rules where
 //     the topology allows, and return a [Warning] where it does not.
 //   - [VerifyMap] returns only maps that carry a valid signature and are consistent.
 //

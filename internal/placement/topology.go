@@ -24,7 +24,7 @@ const (
 
 // Topology is the operator's description of a cluster. Only Acceptors is required.
 type Topology struct {
-	// Timing has zero fields for the defaults or, in PlanChange, for the current values.
+	// Timing has zero fields for the defaults or, in PlanMap, for the current values.
 	Timing Timing `yaml:"timing,omitempty"`
 	// CellSize is 3 or 5. The default is 5, or 3 if only that prevents a majority in one rack.
 	CellSize int `yaml:"cell_size,omitempty"`
