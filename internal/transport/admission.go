@@ -65,6 +65,9 @@ func (a *Admission) Len() int {
 	return a.queues[ClassRenewal].length + a.queues[ClassAcquisition].length + a.queues[ClassLookup].length
 }
 
+// CountQueued returns the number of queued datagrams of class.
+func (a *Admission) CountQueued(class Class) int { return a.queues[class].length }
+
 // Stats returns the drop counters of class.
 func (a *Admission) Stats(class Class) AdmissionStats { return a.stats[class] }
 

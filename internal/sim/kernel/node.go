@@ -1,0 +1,158 @@
+package kernel
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/scenario/netfault"
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+// sequenceBits is the part of an event's order that holds its origin's sequence number.
+const sequenceBits = 40
+
+// CostModel gives the CPU time of a node's work. A node handles nothing else while it is busy,
+// and its datagrams leave when the work before them is done.
+type CostModel struct {
+	// Wake is charged when an idle node starts to work, and Iteration for every call of Advance.
+	Wake, Iteration time.Duration
+	// Datagram is charged for each datagram that is read or sent.
+	Datagram time.Duration
+	// Byte is charged for each payload byte that is handled or sent.
+	Byte time.Duration
+}
+
+// Stats counts the work of a node over all of its starts.
+type Stats struct {
+	CPU                      time.Duration
+	SentDatagrams, SentBytes int64
+	// SocketDrops counts the datagrams that found their socket buffer full, and AdmissionDrops
+	// those that the admission queue shed.
+	SocketDrops, AdmissionDrops int64
+}
+
+// Node is an address on a host and the process that is bound to it, if any. It drives its
+// handler as transport.Loop does, and implements transport.Sender for node context.
+type Node struct {
+	host     *Host
+	address  netip.AddrPort
+	index    uint64
+	sequence uint64
+	stats    Stats
+
+	handler   transport.Handler
+	sockets   [transport.ClassCount]socketBuffer
+	admission transport.Admission
+	tasks     []func(now clock.Instant)
+	// timer is the last result of Advance. wakeAt is the time of the earliest queued wake-up.
+	timer             clock.Instant
+	wakeAt, busyUntil time.Duration
+	// cost is the CPU time of the current iteration so far.
+	cost time.Duration
+}
+
+// AddNode adds a stopped node with an unused base address.
+func (h *Host) AddNode(address netip.AddrPort) *Node {
+	world := h.shard.world
+	if world.nodes[address] != nil {
+		panic(fmt.Sprintf("kernel: address %s is in use", address))
+	}
+	node := &Node{host: h, address: address, index: uint64(len(world.nodes) + 1), wakeAt: never, busyUntil: world.now}
+	world.nodes[address] = node
+	h.nodes = append(h.nodes, node)
+	return node
+}
+
+// Address returns the node's base address.
+func (n *Node) Address() netip.AddrPort { return n.address }
+
+// Host returns the node's host.
+func (n *Node) Host() *Host { return n.host }
+
+// IsRunning reports whether the node has a handler.
+func (n *Node) IsRunning() bool { return n.handler != nil }
+
+// GetStats returns the node's counters.
+func (n *Node) GetStats() Stats {
+	stats := n.stats
+	for class := range transport.Class(transport.ClassCount) {
+		drops := n.admission.Stats(class)
+		stats.AdmissionDrops += int64(drops.OverflowDrops + drops.StaleDrops)
+	}
+	return stats
+}
+
+// Start replaces the node's process by one that runs handler. It is for world context.
+func (n *Node) Start(handler transport.Handler) {
+	n.Stop()
+	n.handler, n.timer = handler, 0
+	n.scheduleWake()
+}
+
+// Stop kills the node's process, with its queued datagrams and tasks. It is for world context.
+func (n *Node) Stop() {
+	n.stats = n.GetStats()
+	n.handler, n.tasks, n.admission, n.sockets = nil, nil, transport.Admission{}, [transport.ClassCount]socketBuffer{}
+	n.busyUntil = n.host.GetTime()
+}
+
+// Submit runs task in node context, followed by Advance. A stopped node discards it.
+func (n *Node) Submit(task func(now clock.Instant)) {
+	if n.handler != nil {
+		n.tasks = append(n.tasks, task)
+		n.scheduleWake()
+	}
+}
+
+// ScheduleAction runs action in world context after delay, or after Config.Lookahead if that is
+// longer. It is for node context.
+func (n *Node) ScheduleAction(delay time.Duration, action func()) {
+	shard := n.host.shard
+	at := shard.now + max(delay, shard.world.config.Lookahead)
+	shard.actions = append(shard.actions, event{at: at, order: n.takeOrder(), packet: &packet{action: action}})
+}
+
+// AddCost charges CPU time for work that the cost model does not see. It is for node context.
+func (n *Node) AddCost(cost time.Duration) { n.cost += cost }
+
+func (n *Node) takeOrder() uint64 {
+	n.sequence++
+	return n.index<<sequenceBits | n.sequence
+}
+
+// Send implements transport.Sender.
+func (n *Node) Send(class transport.Class, to netip.AddrPort, payload []byte) {
+	if len(payload) > transport.MaxDatagramSize {
+		panic(fmt.Sprintf("kernel: %s sent %d bytes, the limit is %d", n.address, len(payload), transport.MaxDatagramSize))
+	}
+	shard := n.host.shard
+	world := shard.world
+	n.cost += world.config.Cost.Datagram + time.Duration(len(payload))*world.config.Cost.Byte
+	n.stats.SentDatagrams++
+	n.stats.SentBytes += int64(len(payload))
+	if world.Intercept != nil && !world.Intercept(Message{From: n.address, To: to, Class: class, Payload: slices.Clone(payload)}) {
+		return
+	}
+	destination := world.nodes[to]
+	if destination == nil {
+		return
+	}
+	now := n.host.GetTime()
+	departure := n.host.getFinishTime(now, n.cost)
+	flow := (n.index<<24|destination.index)<<2 | uint64(class)
+	if n.host.endpoint == nil {
+		shard.deliveries = append(shard.deliveries[:0], netfault.Delivery{Delay: world.config.Delay})
+	} else {
+		shard.deliveries = n.host.endpoint.Send(now, netfault.Packet{Peer: destination.host.index, Flow: flow, Size: len(payload)}, shard.deliveries)
+	}
+	for _, delivery := range shard.deliveries {
+		sent := shard.allocatePacket(payload)
+		sent.from, sent.fromHost, sent.flow, sent.class, sent.isPastInboundLimits = n.address, n.host.index, flow, class, false
+		delivery.CorruptPayload(sent.payload)
+		arrival := event{at: departure + max(delivery.Delay, minDelay), order: n.takeOrder(), node: destination, packet: sent}
+		shard.route(arrival, destination.host.shard)
+	}
+}
