@@ -1,0 +1,97 @@
+package control
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+const (
+	// fetchStagger is how long FetchMap waits for an address before it also tries the next.
+	fetchStagger = 100 * time.Millisecond
+	// maxConcurrentFetches limits the connections of one FetchMap call.
+	maxConcurrentFetches = 16
+)
+
+// FetchOptions are the parameters of FetchMap.
+type FetchOptions struct {
+	// Addresses are acceptors' host:port pairs, in the order in which to try them.
+	Addresses []string
+	PublicKey ed25519.PublicKey
+	Keyring   *keyring.Keyring
+	// NewerThan is the version that the caller has, or 0.
+	NewerThan uint64
+	// DialContext is optional.
+	DialContext DialFunc
+}
+
+// FetchMap returns the first verified map above options.NewerThan that an address offers.
+// It moves on to the next address at once after a failure and after 100 ms of silence, and
+// asks each address once. If any acceptor answered but none had such a map, the error is
+// ErrNoNewerMap.
+func FetchMap(ctx context.Context, options FetchOptions) (*placement.Map, error) {
+	client := Client{Keyring: options.Keyring, PublicKey: options.PublicKey, DialContext: options.DialContext}
+	signed, err := client.FetchSignedMap(ctx, options.Addresses, options.NewerThan)
+	return signed.Map, err
+}
+
+// FetchSignedMap is FetchMap for callers that also need the document.
+func (c Client) FetchSignedMap(ctx context.Context, addresses []string, newerThan uint64) (SignedMap, error) {
+	if len(addresses) == 0 {
+		return SignedMap{}, errors.New("fetch map: no acceptor address is configured")
+	}
+	type result struct {
+		m   SignedMap
+		err error
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	results := make(chan result, maxConcurrentFetches)
+	var failure error
+	for startedCount, failedCount := 0, 0; failedCount < len(addresses); {
+		var stagger <-chan time.Time
+		if startedCount < len(addresses) && startedCount-failedCount < maxConcurrentFetches {
+			address := addresses[startedCount]
+			startedCount++
+			calls.Go(func() {
+				m, err := c.GetMap(ctx, address, newerThan)
+				results <- result{m, err}
+			})
+			stagger = time.After(fetchStagger)
+		}
+		select {
+		case <-stagger:
+		case <-ctx.Done():
+			return SignedMap{}, fmt.Errorf("fetch map: %w", ctx.Err())
+		case received := <-results:
+			if received.err == nil {
+				return received.m, nil
+			}
+			failedCount++
+			if failure == nil || rankFetchError(received.err) > rankFetchError(failure) {
+				failure = received.err
+			}
+		}
+	}
+	return SignedMap{}, fmt.Errorf("fetch map from %d acceptor addresses: %w", len(addresses), failure)
+}
+
+// rankFetchError orders errors by how much they tell the caller.
+func rankFetchError(err error) int {
+	switch {
+	case errors.Is(err, ErrNoNewerMap):
+		return 2
+	case errors.Is(err, ErrUnauthenticated):
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,95 @@
+package control
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// The endpoints of format version 1.
+const (
+	mapPath     = "/v1/map"
+	statusPath  = "/v1/status"
+	recordPath  = "/v1/record"
+	comparePath = "/v1/compare"
+	pushPath    = "/v1/push"
+)
+
+// maxMessageSize limits every body that is not a map document.
+const maxMessageSize = 64 << 10
+
+// SignedMap is a verified map together with the document that it was decoded from.
+type SignedMap struct {
+	Map      *placement.Map
+	Document []byte
+}
+
+// State summarizes whether an acceptor can be relied on.
+type State string
+
+// The states of an acceptor, in the order in which it normally passes through them.
+const (
+	// StateNoMap means that the acceptor has not obtained any map.
+	StateNoMap State = "no-map"
+	// StateNotMember means that its map lists no acceptor with its name and address (C5).
+	StateNotMember State = "not-member"
+	// StateCatchingUp means that C4 keeps it from voting in at least one of its cells.
+	StateCatchingUp State = "catching-up"
+	// StateRestartWait means that R3 keeps it from voting.
+	StateRestartWait State = "restart-wait"
+	// StateRefilling means that it votes, but not every holder has renewed with it yet.
+	StateRefilling State = "refilling"
+	// StateReady means that it votes in all its cells and has every healthy holder's record.
+	StateReady State = "ready"
+)
+
+// Status is an acceptor's report on itself.
+type Status struct {
+	ID          placement.MemberID `json:"id,string"`
+	Name        string             `json:"name"`
+	Address     netip.AddrPort     `json:"address"`
+	Incarnation uint64             `json:"incarnation,string"`
+	State       State              `json:"state"`
+	// MapVersion is the version that the acceptor enforces, or 0.
+	MapVersion uint64 `json:"map_version"`
+	// StoredVersion is the version in its state directory, or 0. It is at most MapVersion.
+	StoredVersion uint64 `json:"stored_version"`
+	// StoredHash is the hash of the stored map, in hexadecimal.
+	StoredHash string `json:"stored_hash"`
+	// IsPushed reports whether this incarnation has received a push.
+	IsPushed        bool `json:"pushed"`
+	CellCount       int  `json:"cell_count"`
+	VotingCellCount int  `json:"voting_cell_count"`
+
+	RestartWaitLeft time.Duration `json:"restart_wait_left_ns"`
+	// RefillLeft includes RestartWaitLeft.
+	RefillLeft       time.Duration `json:"refill_left_ns"`
+	RecordCount      int           `json:"record_count"`
+	OwnerCount       int           `json:"owner_count"`
+	MinRenewalMargin time.Duration `json:"min_renewal_margin_ns"`
+
+	PrimaryKeyID uint32   `json:"primary_key_id"`
+	KeyIDs       []uint32 `json:"key_ids"`
+	BuildVersion string   `json:"build_version"`
+}
+
+// Record is one acceptor's state for one volume. It is a hint, not a lookup (R9).
+type Record struct {
+	// CanVote reports whether the acceptor votes in the volume's cell now.
+	CanVote         bool           `json:"can_vote"`
+	Exists          bool           `json:"exists"`
+	PromisedCounter uint64         `json:"promised_counter"`
+	Holder          string         `json:"holder"`
+	HolderAddress   netip.AddrPort `json:"holder_address"`
+	Token           uint64         `json:"token"`
+	TimeLeft        time.Duration  `json:"time_left_ns"`
+	TombstoneCount  int            `json:"tombstone_count"`
+}
+
+// Versions is what two acceptors exchange to compare maps (C4).
+type Versions struct {
+	ID            placement.MemberID `json:"id,string"`
+	MapVersion    uint64             `json:"map_version"`
+	StoredVersion uint64             `json:"stored_version"`
+}

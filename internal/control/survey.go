@@ -1,0 +1,69 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// maxConcurrentCalls limits the connections of one call to many acceptors.
+const maxConcurrentCalls = 256
+
+// Result is one acceptor's answer to a call that went to many.
+type Result[T any] struct {
+	Value T
+	Err   error
+}
+
+// CallEach calls function for every input, with bounded concurrency, and returns the
+// results in the order of inputs.
+func CallEach[Input, Output any](inputs []Input, function func(Input) (Output, error)) []Result[Output] {
+	results := make([]Result[Output], len(inputs))
+	slots := make(chan struct{}, maxConcurrentCalls)
+	var calls sync.WaitGroup
+	for index, input := range inputs {
+		slots <- struct{}{}
+		calls.Go(func() {
+			defer func() { <-slots }()
+			results[index].Value, results[index].Err = function(input)
+		})
+	}
+	calls.Wait()
+	return results
+}
+
+// Survey is the state of every acceptor of a cluster.
+type Survey struct {
+	Map *placement.Map
+	// Statuses has one result for each element of Map.Acceptors.
+	Statuses []Result[Status]
+}
+
+// SurveyCluster asks every acceptor of m for its status. If one of them has a newer map,
+// it fetches that map and starts over, so that the survey covers the current members.
+func (c Client) SurveyCluster(ctx context.Context, m *placement.Map) (Survey, error) {
+	for {
+		statuses := CallEach(m.Acceptors, func(member placement.Acceptor) (Status, error) {
+			return c.GetStatus(ctx, member)
+		})
+		if err := ctx.Err(); err != nil {
+			return Survey{}, err
+		}
+		var newerAddresses []string
+		for _, status := range statuses {
+			if status.Err == nil && status.Value.MapVersion > m.Version {
+				newerAddresses = append(newerAddresses, status.Value.Address.String())
+			}
+		}
+		if len(newerAddresses) == 0 {
+			return Survey{Map: m, Statuses: statuses}, nil
+		}
+		newer, err := c.FetchSignedMap(ctx, newerAddresses, m.Version)
+		if err != nil {
+			return Survey{}, fmt.Errorf("an acceptor reports a map above version %d: %w", m.Version, err)
+		}
+		m = newer.Map
+	}
+}

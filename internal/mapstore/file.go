@@ -1,0 +1,105 @@
+package mapstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/jinhae-cloud/volease/internal/atomicfile"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+const (
+	lockRetryInterval = 10 * time.Millisecond
+	lockTimeout       = 30 * time.Second
+)
+
+// File is a Store in one local file, whose content is the signed map itself. Each operation
+// holds an exclusive flock on the file's directory, because the file is replaced by rename.
+type File struct{ path string }
+
+// NewFile returns the store at path. The directory must exist.
+func NewFile(path string) *File { return &File{path: path} }
+
+// Load implements Store.
+func (f *File) Load(ctx context.Context) ([]byte, error) {
+	directory, err := f.lockDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	// A writer that was killed after its rename has left a version that is not yet durable.
+	if err := directory.Sync(); err != nil {
+		return nil, err
+	}
+	return f.readDocument()
+}
+
+// Swap implements Store.
+func (f *File) Swap(ctx context.Context, previous, next []byte) error {
+	directory, err := f.lockDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	current, err := f.readDocument()
+	if err != nil && !errors.Is(err, ErrEmpty) {
+		return err
+	}
+	if !bytes.Equal(current, previous) {
+		return ErrConflict
+	}
+	return atomicfile.Write(f.path, next, 0o644)
+}
+
+// Close implements Store.
+func (*File) Close() error { return nil }
+
+func (f *File) readDocument() ([]byte, error) {
+	file, err := os.Open(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s does not exist", ErrEmpty, f.path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, placement.MaxMapSize+1))
+}
+
+// lockDirectory returns the locked directory; closing it releases the lock.
+func (f *File) lockDirectory(ctx context.Context) (*os.File, error) {
+	path := f.path
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target // every name of the file must lead to the same lock
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return nil, fmt.Errorf("open map store: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	for {
+		err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if err == nil {
+			return directory, nil
+		}
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			select {
+			case <-time.After(lockRetryInterval):
+				continue
+			case <-ctx.Done():
+				err = fmt.Errorf("another process holds the lock: %w", ctx.Err())
+			}
+		}
+		return nil, errors.Join(fmt.Errorf("lock map store directory %s: %w", directory.Name(), err), directory.Close())
+	}
+}

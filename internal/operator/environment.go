@@ -1,0 +1,139 @@
+package operator
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/mapstore"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+)
+
+// environment is the reconfig.Environment of one procedure.
+type environment struct {
+	Operator
+	ctx    context.Context
+	client control.Client
+	// head is the version that was last loaded or committed.
+	head control.SignedMap
+}
+
+func (o Operator) newEnvironment(ctx context.Context) *environment {
+	publicKey := o.SigningKey.Public().(ed25519.PublicKey)
+	return &environment{Operator: o, ctx: ctx, client: control.Client{Keyring: o.Keyring, PublicKey: publicKey, DialContext: o.DialContext}}
+}
+
+func (e *environment) LoadMap() (*placement.Map, error) {
+	document, err := e.Store.Load(e.ctx)
+	if err != nil {
+		return nil, err
+	}
+	m, err := placement.VerifyMap(document, e.client.PublicKey)
+	if err != nil {
+		return nil, fmt.Errorf("verify the map store's map with the signing key: %w", err)
+	}
+	if m.ClusterID != e.Keyring.ClusterID {
+		return nil, fmt.Errorf("the map store belongs to cluster %v, the keyring to cluster %v", m.ClusterID, e.Keyring.ClusterID)
+	}
+	e.head = control.SignedMap{Map: m, Document: document}
+	return m, nil
+}
+
+func (e *environment) CommitMap(next *placement.Map) error {
+	if err := placement.ValidateSuccessor(e.head.Map, next); err != nil {
+		return err
+	}
+	document := placement.SignMap(next, e.SigningKey)
+	err := e.Store.Swap(e.ctx, e.head.Document, document)
+	if errors.Is(err, mapstore.ErrConflict) {
+		return fmt.Errorf("%w: version %d was committed by the other command", reconfig.ErrConflict, next.Version)
+	}
+	if err != nil {
+		return fmt.Errorf("commit version %d: %w", next.Version, err)
+	}
+	e.head = control.SignedMap{Map: next, Document: document}
+	return nil
+}
+
+func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placement.MemberID]reconfig.Report, error) {
+	results := control.CallEach(acceptors, func(acceptor placement.Acceptor) (reconfig.Report, error) {
+		status, err := e.client.GetStatus(e.ctx, acceptor)
+		if err != nil {
+			return reconfig.Report{}, err
+		}
+		return convertStatus(status)
+	})
+	if err := context.Cause(e.ctx); err != nil {
+		return nil, err
+	}
+	reports := make(map[placement.MemberID]reconfig.Report, len(acceptors))
+	for index, result := range results {
+		if result.Err != nil {
+			e.reportAcceptorError(acceptors[index], result.Err)
+			continue
+		}
+		reports[acceptors[index].ID] = result.Value
+	}
+	return reports, nil
+}
+
+func convertStatus(status control.Status) (reconfig.Report, error) {
+	report := reconfig.Report{
+		Incarnation: status.Incarnation, StoredVersion: status.StoredVersion,
+		IsPushed: status.IsPushed, RestartWaitLeft: status.RestartWaitLeft,
+	}
+	hash, err := hex.DecodeString(status.StoredHash)
+	if err != nil {
+		return reconfig.Report{}, fmt.Errorf("decode stored_hash: %w", err)
+	}
+	copy(report.StoredHash[:], hash)
+	return report, nil
+}
+
+func (e *environment) PushMap(_ *placement.Map, targets []reconfig.PushTarget) error {
+	results := control.CallEach(targets, func(target reconfig.PushTarget) (struct{}, error) {
+		return struct{}{}, e.client.PushMap(e.ctx, target.Acceptor, target.Incarnation, e.head.Document, e.SigningKey)
+	})
+	if err := context.Cause(e.ctx); err != nil {
+		return err
+	}
+	for index, result := range results {
+		if result.Err != nil {
+			e.reportAcceptorError(targets[index].Acceptor, result.Err)
+		}
+	}
+	return nil
+}
+
+// Sleep measures on the acceptors' clock source, because NTP may slew Go's timers by more
+// than 1%.
+func (e *environment) Sleep(duration time.Duration) error {
+	rawClock := clock.NewAcceptorClock()
+	end := rawClock.Now().Add(duration)
+	for remaining := duration; remaining > 0; remaining = end.Sub(rawClock.Now()) {
+		select {
+		case <-time.After(remaining):
+		case <-e.ctx.Done():
+			return context.Cause(e.ctx)
+		}
+	}
+	return nil
+}
+
+func (e *environment) ReportProgress(progress reconfig.Progress) {
+	if e.OnProgress != nil {
+		e.OnProgress(progress)
+	}
+}
+
+func (e *environment) reportAcceptorError(acceptor placement.Acceptor, err error) {
+	if e.OnAcceptorError != nil {
+		e.OnAcceptorError(acceptor, err)
+	}
+}

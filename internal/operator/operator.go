@@ -1,0 +1,88 @@
+// Package operator runs the procedures of package reconfig against a real map store and real
+// acceptors. Every method may be interrupted at any point and called again, by any operator
+// who has the same store and signing key.
+package operator
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/mapstore"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+)
+
+// pushRetryInterval is the pause between two attempts of PushToAll.
+const pushRetryInterval = 100 * time.Millisecond
+
+// Operator holds what a change of the map needs.
+type Operator struct {
+	Store      mapstore.Store
+	SigningKey ed25519.PrivateKey
+	Keyring    *keyring.Keyring
+	// DialContext is optional.
+	DialContext control.DialFunc
+	// OnProgress is optional.
+	OnProgress func(reconfig.Progress)
+	// OnAcceptorError is optional. It receives the cause of every failed call to an acceptor.
+	OnAcceptorError func(placement.Acceptor, error)
+}
+
+// CreateCluster commits first to the empty store, and waits until every acceptor has stored
+// it (C4). The acceptors may start before or during the call.
+func (o Operator) CreateCluster(ctx context.Context, first *placement.Map) error {
+	if err := o.Store.Swap(ctx, nil, placement.SignMap(first, o.SigningKey)); err != nil {
+		return fmt.Errorf("commit the first map: %w", err)
+	}
+	_, err := o.PushToAll(ctx)
+	return err
+}
+
+// PushToAll repeats Push until every acceptor has confirmed it. If ctx ends first, it returns
+// the last complete result together with the error.
+func (o Operator) PushToAll(ctx context.Context) (reconfig.Result, error) {
+	environment := o.newEnvironment(ctx)
+	var last reconfig.Result
+	for {
+		result, err := reconfig.Push(environment)
+		if err == nil {
+			if last = result; len(result.Lagging) == 0 {
+				return result, nil
+			}
+			err = environment.Sleep(pushRetryInterval)
+		}
+		if err != nil && len(last.Lagging) > 0 && ctx.Err() != nil {
+			first := last.Lagging[0]
+			return last, fmt.Errorf("%d acceptors have not confirmed map version %d, among them %q at %v (%s): %w",
+				len(last.Lagging), last.Map.Version, first.Acceptor.Name, first.Acceptor.Address, first.Reason, err)
+		}
+		if err != nil && !errors.Is(err, reconfig.ErrConflict) {
+			return last, err
+		}
+	}
+}
+
+// Push runs reconfig.Push.
+func (o Operator) Push(ctx context.Context) (reconfig.Result, error) {
+	return reconfig.Push(o.newEnvironment(ctx))
+}
+
+// Apply runs reconfig.Apply. It waits for acceptors until ctx ends.
+func (o Operator) Apply(ctx context.Context, request reconfig.Request) (reconfig.Result, error) {
+	return reconfig.Apply(o.newEnvironment(ctx), request)
+}
+
+// Abort runs reconfig.Abort.
+func (o Operator) Abort(ctx context.Context) (reconfig.Result, error) {
+	return reconfig.Abort(o.newEnvironment(ctx))
+}
+
+// LoadMap returns the newest map in the store.
+func (o Operator) LoadMap(ctx context.Context) (*placement.Map, error) {
+	return o.newEnvironment(ctx).LoadMap()
+}

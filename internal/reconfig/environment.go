@@ -1,0 +1,91 @@
+package reconfig
+
+import (
+	"errors"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// ErrConflict means that another operator committed a version first (C1).
+var ErrConflict = errors.New("another operator changed the map")
+
+// Environment performs the operator's I/O. Each call blocks until it is complete, and an
+// error ends the procedure. A simulator runs the procedure as a coroutine (iter.Pull) and
+// yields inside these calls.
+type Environment interface {
+	// LoadMap returns the newest version in the map store, with a linearizable read.
+	LoadMap() (*placement.Map, error)
+	// CommitMap stores next if the newest version is its predecessor, and otherwise returns
+	// an error that wraps ErrConflict. No node may see next before it is committed.
+	CommitMap(next *placement.Map) error
+	// QueryAcceptors returns the reports that acceptors produced during the call. It leaves
+	// out those that do not answer in time.
+	QueryAcceptors(acceptors []placement.Acceptor) (map[placement.MemberID]Report, error)
+	// PushMap sends m, the result of the last LoadMap, to targets and waits until each has
+	// answered or timed out. An acceptor ignores a push for another incarnation.
+	PushMap(m *placement.Map, targets []PushTarget) error
+	// Sleep returns after at least duration on a clock whose rate is within 1%.
+	Sleep(duration time.Duration) error
+	// ReportProgress is called whenever the procedure starts a step or has to wait.
+	ReportProgress(Progress)
+}
+
+// Report is an acceptor's answer to QueryAcceptors.
+type Report struct {
+	Incarnation uint64
+	// StoredVersion and StoredHash describe CatchUp.GetStoredMap, and are zero without one.
+	StoredVersion uint64
+	StoredHash    [32]byte
+	// IsPushed is CatchUp.IsPushed.
+	IsPushed        bool
+	RestartWaitLeft time.Duration
+}
+
+// PushTarget is one incarnation of an acceptor.
+type PushTarget struct {
+	Acceptor    placement.Acceptor
+	Incarnation uint64
+}
+
+// Step names a part of a change.
+type Step string
+
+// The steps of a change, in order.
+const (
+	StepPrepare Step = "prepare" // C2: waiting for the new members
+	StepJoint   Step = "joint"   // the joint version is committed
+	StepBarrier Step = "barrier" // C3: waiting for the old members to store it
+	StepWait    Step = "wait"    // C3: waiting for leases of the old configuration to expire
+	StepPublish Step = "publish" // the last version is committed and is being pushed
+)
+
+// Progress describes what the procedure is doing.
+type Progress struct {
+	Step Step
+	// Version is the newest version in the store.
+	Version uint64
+	// CellCount is the number of cells that the step still concerns.
+	CellCount int
+	// Blockers are the acceptors that the step is waiting for.
+	Blockers []Blocker
+	// Duration is the length of StepWait.
+	Duration time.Duration
+}
+
+// Blocker is an acceptor that delays a step.
+type Blocker struct {
+	Acceptor placement.Acceptor
+	Reason   Reason
+}
+
+// Reason is why an acceptor delays a step.
+type Reason string
+
+// The reasons of a Blocker.
+const (
+	ReasonUnreachable Reason = "unreachable"
+	ReasonNotStored   Reason = "has not stored the map"
+	ReasonRestartWait Reason = "in its restart wait"
+	ReasonRestarted   Reason = "restarted between the two passes"
+)

@@ -1,0 +1,117 @@
+package reconfig
+
+import (
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// ListJointCells returns the cells of m that are in the middle of a change.
+func ListJointCells(m *placement.Map) []placement.CellID {
+	var cells []placement.CellID
+	for index, cell := range m.Cells {
+		if cell.IsJoint() {
+			cells = append(cells, placement.CellID(index))
+		}
+	}
+	return cells
+}
+
+// ListMovedCells returns the cells of current that have other members in target.
+func ListMovedCells(current, target *placement.Map) []placement.CellID {
+	var cells []placement.CellID
+	for index, cell := range current.Cells {
+		if !haveSameMembers(cell.Members, target.Cells[index].Members) {
+			cells = append(cells, placement.CellID(index))
+		}
+	}
+	return cells
+}
+
+// IsTargetReached reports whether applying target to current, which has no joint cell,
+// would change nothing.
+func IsTargetReached(current, target *placement.Map) bool {
+	return len(current.Cells) == len(target.Cells) && len(ListMovedCells(current, target)) == 0 &&
+		current.Timing == target.Timing && haveSameMembers(current.Pods, target.Pods) &&
+		haveSameMembers(current.Acceptors, target.Acceptors)
+}
+
+// deriveJoint returns the version in which each moved cell has both member sets (C2). New
+// homes appear only in the final version, because an abort could not remove them.
+func deriveJoint(head, target *placement.Map) (*placement.Map, error) {
+	return head.DeriveNext(func(next *placement.Map) {
+		for _, id := range ListMovedCells(head, target) {
+			next.Cells[id].NextMembers = slices.Clone(target.Cells[id].Members)
+		}
+		for _, acceptor := range listAbsentAcceptors(target.Acceptors, head) {
+			if slices.ContainsFunc(next.Cells, func(cell placement.Cell) bool { return cell.HasMember(acceptor.ID) }) {
+				next.Acceptors = append(next.Acceptors, acceptor)
+			}
+		}
+	})
+}
+
+// deriveTarget returns the version that has the content of target. Every moved cell must be
+// joint in head, with the members of target as its second set.
+func deriveTarget(head, target *placement.Map) (*placement.Map, error) {
+	return head.DeriveNext(func(next *placement.Map) {
+		selectMemberSets(next, true)
+		next.Timing = target.Timing
+		next.Acceptors, next.Pods, next.Homes = target.Acceptors, target.Pods, target.Homes
+		next.Cells = append(next.Cells, target.Cells[len(head.Cells):]...)
+	})
+}
+
+// DeriveFinished returns the version in which every joint cell of head has its new members.
+func DeriveFinished(head *placement.Map) (*placement.Map, error) {
+	return head.DeriveNext(func(next *placement.Map) { selectMemberSets(next, true) })
+}
+
+// deriveAborted returns the version in which every joint cell of head has its old members.
+func deriveAborted(head *placement.Map) (*placement.Map, error) {
+	return head.DeriveNext(func(next *placement.Map) { selectMemberSets(next, false) })
+}
+
+// selectMemberSets keeps one member set of each joint cell, and removes the acceptors that
+// this leaves in no cell.
+func selectMemberSets(m *placement.Map, keepsNextMembers bool) {
+	isUnused := map[placement.MemberID]bool{}
+	for _, id := range ListJointCells(m) {
+		cell := &m.Cells[id]
+		if keepsNextMembers {
+			cell.Members, cell.NextMembers = cell.NextMembers, cell.Members
+		}
+		for _, member := range cell.NextMembers {
+			isUnused[member] = true
+		}
+		cell.NextMembers = nil
+	}
+	for _, cell := range m.Cells {
+		for _, member := range cell.Members {
+			delete(isUnused, member)
+		}
+	}
+	m.Acceptors = slices.DeleteFunc(m.Acceptors, func(acceptor placement.Acceptor) bool { return isUnused[acceptor.ID] })
+}
+
+// listAbsentAcceptors returns the acceptors that m does not list.
+func listAbsentAcceptors(acceptors []placement.Acceptor, m *placement.Map) []placement.Acceptor {
+	return slices.DeleteFunc(slices.Clone(acceptors), func(acceptor placement.Acceptor) bool {
+		_, found := m.FindAcceptor(acceptor.ID)
+		return found
+	})
+}
+
+// mergeAcceptors returns the acceptors of a, followed by those that only b has.
+func mergeAcceptors(a, b *placement.Map) []placement.Acceptor {
+	return slices.Concat(a.Acceptors, listAbsentAcceptors(b.Acceptors, a))
+}
+
+// haveSameMembers compares two lists without duplicates, ignoring their order.
+func haveSameMembers[T comparable](a, b []T) bool {
+	inA := make(map[T]bool, len(a))
+	for _, element := range a {
+		inA[element] = true
+	}
+	return len(a) == len(b) && !slices.ContainsFunc(b, func(element T) bool { return !inA[element] })
+}
