@@ -1,0 +1,18 @@
+package cli
+
+import "github.com/spf13/cobra"
+
+// listCommands returns the subcommands of volease.
+func (a *application) listCommands() []*cobra.Command {
+	return []*cobra.Command{
+		// Servers.
+
+		// Volumes.
+
+		// Cluster operation.
+
+		// Keys and build information.
+		a.newKeyCommand(),
+		a.newVersionCommand(),
+	}
+}

@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/keyring"
+)
+
+func (a *application) newKeyCommand() *cobra.Command {
+	group := &cobra.Command{
+		Use:   "key",
+		Short: "Rotate keys and issue read-only credentials",
+		Long: fmt.Sprintf(`These commands edit the keyring file. Running nodes reload their copy within %v.
+
+To rotate, run "key add", "key use NEW_ID" and "key remove OLD_ID". After each step, copy the
+keyring to every node, issue the read-only credentials again, and wait for the reload.`, keyring.PollInterval),
+	}
+	group.AddCommand(
+		&cobra.Command{Use: "list", Short: "List the keys, without their secrets", Args: cobra.NoArgs, RunE: a.runKeyList},
+		&cobra.Command{Use: "add", Short: "Add a key that nodes accept but do not send with", Args: cobra.NoArgs, RunE: a.runKeyAdd},
+		a.newKeyEditCommand("use KEY_ID", "Send with a key that every node already accepts", (*keyring.Keyring).UseKey),
+		a.newKeyEditCommand("remove KEY_ID", "Stop accepting a key that no node sends with", (*keyring.Keyring).RemoveKey),
+		a.newKeyReaderCommand(),
+	)
+	for _, command := range group.Commands() {
+		addNodeFlags(command, "keyring-file")
+	}
+	return group
+}
+
+func (a *application) loadKeyringFile(command *cobra.Command) (path string, keys *keyring.Keyring, err error) {
+	node, err := a.loadNode(command, "keyring-file")
+	if err != nil {
+		return "", nil, err
+	}
+	keys, err = keyring.Load(node.KeyringFile)
+	return node.KeyringFile, keys, err
+}
+
+func (a *application) runKeyList(command *cobra.Command, _ []string) error {
+	_, keys, err := a.loadKeyringFile(command)
+	if err != nil {
+		return err
+	}
+	return a.printKeyring(command, keys)
+}
+
+func (a *application) runKeyAdd(command *cobra.Command, _ []string) error {
+	return a.editKeyring(command, func(keys *keyring.Keyring) (*keyring.Keyring, error) {
+		next, _, err := keys.AddKey()
+		return next, err
+	})
+}
+
+func (a *application) newKeyEditCommand(use, short string, edit func(*keyring.Keyring, uint32) (*keyring.Keyring, error)) *cobra.Command {
+	return &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			id, err := strconv.ParseUint(arguments[0], 10, 32)
+			if err != nil {
+				return newUsageError("KEY_ID %q is not an unsigned 32-bit integer", arguments[0])
+			}
+			return a.editKeyring(command, func(keys *keyring.Keyring) (*keyring.Keyring, error) { return edit(keys, uint32(id)) })
+		},
+	}
+}
+
+func (a *application) editKeyring(command *cobra.Command, edit func(*keyring.Keyring) (*keyring.Keyring, error)) error {
+	path, keys, err := a.loadKeyringFile(command)
+	if err != nil {
+		return err
+	}
+	if keys, err = edit(keys); err != nil {
+		return newUsageError("%s: %w", path, err)
+	}
+	if err := keys.Save(path); err != nil {
+		return err
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "Updated %s. Copy it to every node, issue the read-only credentials again, and wait %v before the next step.\n",
+		path, 2*keyring.PollInterval)
+	return a.printKeyring(command, keys)
+}
+
+func (a *application) newKeyReaderCommand() *cobra.Command {
+	var outputFile string
+	command := &cobra.Command{
+		Use:   "reader NAME --out FILE",
+		Short: "Write a read-only credential, which can only look up and watch",
+		Long: `Writes the credential for NAME, such as a VM host's name. Use FILE as that client's keyring_file.
+The same NAME gives the same identity, so running this again updates a credential during a rotation.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			path, keys, err := a.loadKeyringFile(command)
+			if err != nil {
+				return err
+			}
+			reader, err := keys.DeriveReader(keyring.ComputeReaderID(arguments[0]))
+			if err != nil {
+				return newUsageError("%s: %w", path, err)
+			}
+			if err := checkCredentialTarget(outputFile); err != nil {
+				return err
+			}
+			if err := reader.Save(outputFile); err != nil {
+				return err
+			}
+			return a.printKeyring(command, reader)
+		},
+	}
+	command.Flags().StringVar(&outputFile, "out", "", "credential `file` to write")
+	cobra.CheckErr(command.MarkFlagRequired("out"))
+	return command
+}
+
+// checkCredentialTarget prevents a credential from replacing a member's keyring or an unrelated file.
+func checkCredentialTarget(path string) error {
+	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		return nil
+	}
+	if existing, err := keyring.Load(path); err != nil || !existing.IsReadOnly() {
+		return newUsageError("--out %s exists and is not a read-only credential", path)
+	}
+	return nil
+}
+
+func (a *application) printKeyring(command *cobra.Command, keys *keyring.Keyring) error {
+	result := struct {
+		ClusterID    string   `json:"cluster_id"`
+		IsReadOnly   bool     `json:"read_only"`
+		PrimaryKeyID uint32   `json:"primary_key_id"`
+		KeyIDs       []uint32 `json:"key_ids"`
+	}{ClusterID: keys.ClusterID.String(), IsReadOnly: keys.IsReadOnly(), PrimaryKeyID: keys.PrimaryID}
+	for _, key := range keys.Keys {
+		result.KeyIDs = append(result.KeyIDs, key.ID)
+	}
+	return a.printResult(command, result, func(table io.Writer) {
+		access := "member"
+		if keys.IsReadOnly() {
+			access = "read-only"
+		}
+		fmt.Fprintln(table, "KEY\tSTATE\tACCESS")
+		for _, id := range result.KeyIDs {
+			state := "accepted"
+			if id == keys.PrimaryID {
+				state = "primary"
+			}
+			fmt.Fprintf(table, "%d\t%s\t%s\n", id, state, access)
+		}
+	})
+}
