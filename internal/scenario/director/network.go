@@ -74,8 +74,9 @@ func (d *Director) listPartitionSides(specification scenario.Sides) [][]int32 {
 	var sides [][]int32
 	switch {
 	case specification.EachRack:
-		for _, rack := range d.layout.Racks {
-			sides = append(sides, rack.Hosts)
+		sides = make([][]int32, len(d.layout.Racks))
+		for index, rack := range d.layout.Racks {
+			sides[index] = rack.Hosts
 		}
 	case specification.EachZone:
 		sides = make([][]int32, len(d.scenario.Topology.Zones))
@@ -84,9 +85,10 @@ func (d *Director) listPartitionSides(specification scenario.Sides) [][]int32 {
 		}
 	default:
 		var assigned []int32
-		for _, names := range specification.Sets {
-			side := subtractHosts(mergeHosts(d.listNetworkHosts(names), d.listAccompanyingVMs(names)), assigned)
-			sides, assigned = append(sides, side), mergeHosts(assigned, side)
+		sides = make([][]int32, len(specification.Sets))
+		for index, names := range specification.Sets {
+			sides[index] = subtractHosts(mergeHosts(d.listNetworkHosts(names), d.listAccompanyingVMs(names)), assigned)
+			assigned = mergeHosts(assigned, sides[index])
 		}
 		if index := slices.IndexFunc(specification.Sets, isRest); index >= 0 {
 			sides[index] = subtractHosts(d.listEveryHost(), assigned)

@@ -282,4 +282,9 @@ func subtractHosts(a, b []int32) []int32 {
 	})
 }
 
-func intersectHosts(a, b []int32) []int32 { return subtractHosts(a, subtractHosts(a, b)) }
+func intersectHosts(a, b []int32) []int32 {
+	return slices.DeleteFunc(slices.Clone(a), func(host int32) bool {
+		_, isFound := slices.BinarySearch(b, host)
+		return !isFound
+	})
+}

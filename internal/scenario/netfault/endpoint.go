@@ -59,9 +59,9 @@ func (m *Model) NewEndpoint(host int32, seed uint64) *Endpoint {
 }
 
 // Send returns the deliveries of a datagram sent at now, or none if it is lost. The result
-// reuses the storage of buffer.
-func (e *Endpoint) Send(now time.Duration, packet Packet, buffer []Delivery) []Delivery {
-	deliveries := append(buffer[:0], Delivery{Delay: e.model.GetBaseDelay(e.host, packet.Peer)})
+// reuses the storage of deliveries.
+func (e *Endpoint) Send(now time.Duration, packet Packet, deliveries []Delivery) []Delivery {
+	deliveries = append(deliveries[:0], Delivery{Delay: e.model.GetBaseDelay(e.host, packet.Peer)})
 	var heldUntil time.Duration
 	for _, rule := range e.model.rules {
 		if !rule.isSelected(now, e.host, packet.Peer) {
