@@ -41,7 +41,10 @@ type Fault struct {
 	OutOfModel bool     `json:"out_of_model,omitempty"`
 	Hosts      []HostID `json:"hosts,omitempty"`
 	// Sides cannot reach each other. A host on no side reaches all.
-	Sides      [][]HostID `json:"sides,omitempty"`
+	Sides [][]HostID `json:"sides,omitempty"`
+	// FromAll and ToAll stand for a list of all hosts.
+	FromAll    bool       `json:"from_all,omitempty"`
+	ToAll      bool       `json:"to_all,omitempty"`
 	From       []HostID   `json:"from,omitempty"`
 	To         []HostID   `json:"to,omitempty"`
 	BothWays   bool       `json:"both_ways,omitempty"`

@@ -75,10 +75,12 @@ type RoundTrips struct {
 
 // Manifest describes a run.
 type Manifest struct {
-	Scenario         string        `json:"scenario"`
-	Mode             string        `json:"mode"`
-	Seed             uint64        `json:"seed"`
-	ProcessCount     int           `json:"process_count"`
+	Scenario     string `json:"scenario"`
+	Mode         string `json:"mode"`
+	Seed         uint64 `json:"seed"`
+	ProcessCount int    `json:"process_count"`
+	// VolumeCount is the number of volumes at time 0. If it is 0, all declared volumes count.
+	VolumeCount      int           `json:"volume_count"`
 	LeaseDuration    time.Duration `json:"lease_duration_ns"`
 	MaxLeaseDuration time.Duration `json:"max_lease_duration_ns"`
 	RoundTrips       RoundTrips    `json:"round_trips"`

@@ -1,0 +1,195 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/history"
+)
+
+// clockRatio is k: the largest ratio between the rates of two clocks in the model.
+const clockRatio = 1.01 / 0.99
+
+type quorumKey struct {
+	cell    int32
+	quality linkQuality
+}
+
+// hostAvailability is what the fault timeline says about one host.
+type hostAvailability struct {
+	// servers is sorted by start.
+	servers []history.Process
+	// serverActive is when the server runs with no pause and no CPU limit; for a VM, when
+	// it has neither. voting is the same for the acceptor, after its restart wait.
+	serverActive intervalSet
+	voting       intervalSet
+	isOutOfModel bool
+
+	mutex   sync.Mutex
+	quorums map[quorumKey]*intervalSet
+}
+
+// availability derives from the fault timeline when a server can talk to a voting majority.
+// Its methods are safe for concurrent use.
+type availability struct {
+	network *network
+	hosts   []hostAvailability
+	// cells holds each cell's changes in time order.
+	cells         map[int32][]history.CellChange
+	hasOutOfModel bool
+}
+
+func newAvailability(h *history.History) *availability {
+	a := &availability{
+		network: newNetwork(h),
+		hosts:   make([]hostAvailability, len(h.Manifest.Hosts)),
+		cells:   map[int32][]history.CellChange{},
+	}
+	slices.SortStableFunc(h.Cells, func(a, b history.CellChange) int { return cmp.Compare(a.At, b.At) })
+	for _, change := range h.Cells {
+		a.cells[change.Cell] = append(a.cells[change.Cell], change)
+	}
+	impaired := make([][]interval, len(a.hosts))
+	for index := range h.Faults {
+		fault := &h.Faults[index]
+		if fault.Kind == history.FaultPause || fault.Kind == history.FaultCPULimit {
+			for _, host := range fault.Hosts {
+				impaired[host] = append(impaired[host], interval{fault.Start, fault.End})
+			}
+		}
+		if fault.OutOfModel {
+			a.markOutOfModel(fault)
+		}
+	}
+	a.addProcesses(h)
+	for index := range a.hosts {
+		host, unimpaired := &a.hosts[index], buildUnion(impaired[index]).complement()
+		if h.Manifest.Hosts[index].IsVM && len(host.servers) == 0 {
+			host.serverActive = intervalSet{allTime}
+		}
+		host.serverActive, host.voting = host.serverActive.intersect(unimpaired), host.voting.intersect(unimpaired)
+	}
+	return a
+}
+
+func (a *availability) addProcesses(h *history.History) {
+	slices.SortFunc(h.Processes, func(a, b history.Process) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Stop, b.Stop), cmp.Compare(a.Host, b.Host), cmp.Compare(a.Role, b.Role))
+	})
+	// 1.01 lease periods on a clock that is 1% slow.
+	restartWait := time.Duration(float64(h.Manifest.MaxLeaseDuration) * clockRatio)
+	for _, process := range h.Processes {
+		host := &a.hosts[process.Host]
+		if process.Role == history.RoleAcceptor {
+			waitEnd := min(process.FirstVote, findWaitEnd(h, process, restartWait))
+			host.voting = host.voting.add(interval{waitEnd, process.Stop})
+		} else {
+			host.servers = append(host.servers, process)
+			host.serverActive = host.serverActive.add(interval{process.Start, process.Stop})
+		}
+	}
+}
+
+// findWaitEnd returns when the restart wait is over at the latest. A pause may stop the
+// clock, so paused time does not count.
+func findWaitEnd(h *history.History, acceptor history.Process, wait time.Duration) history.Time {
+	var pauses []interval
+	for index := range h.Faults {
+		if fault := &h.Faults[index]; fault.Kind == history.FaultPause && slices.Contains(fault.Hosts, acceptor.Host) {
+			pauses = append(pauses, interval{max(fault.Start, acceptor.Start), fault.End})
+		}
+	}
+	end := acceptor.Start.Add(wait)
+	for _, pause := range buildUnion(pauses) {
+		if pause.start >= end {
+			break
+		}
+		if pause.end == history.Never {
+			return history.Never
+		}
+		end = end.Add(pause.end.Sub(pause.start))
+	}
+	return end
+}
+
+func (a *availability) markOutOfModel(fault *history.Fault) {
+	a.hasOutOfModel = true
+	hosts := fault.Hosts
+	if len(hosts) == 0 {
+		// An end of a link that is everyone, or the largest side, is not the fault's subject.
+		sides := slices.SortedStableFunc(slices.Values(fault.Sides), func(a, b []history.HostID) int { return len(a) - len(b) })
+		hosts = slices.Concat(fault.From, fault.To, slices.Concat(sides[:max(len(sides)-1, 0)]...))
+	}
+	for _, host := range hosts {
+		a.hosts[host].isOutOfModel = true
+	}
+	if len(hosts) == 0 && fault.FromAll && fault.ToAll {
+		for index := range a.hosts {
+			a.hosts[index].isOutOfModel = true
+		}
+	}
+}
+
+func (a *availability) isCellOutOfModel(cell int32) bool {
+	isOutOfModel := func(host history.HostID) bool { return a.hosts[host].isOutOfModel }
+	return slices.ContainsFunc(a.cells[cell], func(change history.CellChange) bool {
+		return slices.ContainsFunc(change.Members, isOutOfModel) || slices.ContainsFunc(change.NextMembers, isOutOfModel)
+	})
+}
+
+// findServerStop returns the stop of the last server process on host that started at or
+// before at, or Never if there is none.
+func (a *availability) findServerStop(host history.HostID, at history.Time) history.Time {
+	servers := a.hosts[host].servers
+	index := sort.Search(len(servers), func(index int) bool { return servers[index].Start > at })
+	if index == 0 {
+		return history.Never
+	}
+	return servers[index-1].Stop
+}
+
+// getQuorumTimes returns when the server on host can talk to a voting majority of each
+// member set of cell. The result is shared and must not be changed.
+func (a *availability) getQuorumTimes(host history.HostID, cell int32, quality linkQuality) *intervalSet {
+	state, key := &a.hosts[host], quorumKey{cell, quality}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if times, isCached := state.quorums[key]; isCached {
+		return times
+	}
+	var times intervalSet
+	changes := a.cells[cell]
+	for index, change := range changes {
+		period := allTime
+		if index > 0 {
+			period.start = change.At
+		}
+		if index+1 < len(changes) {
+			period.end = changes[index+1].At
+		}
+		majority := a.findMajorityTimes(host, change.Members, quality)
+		if len(change.NextMembers) > 0 {
+			majority = majority.intersect(a.findMajorityTimes(host, change.NextMembers, quality))
+		}
+		for _, next := range majority {
+			times = times.add(next.intersect(period))
+		}
+	}
+	times = times.intersect(state.serverActive)
+	if state.quorums == nil {
+		state.quorums = map[quorumKey]*intervalSet{}
+	}
+	state.quorums[key] = &times
+	return &times
+}
+
+func (a *availability) findMajorityTimes(host history.HostID, members []history.HostID, quality linkQuality) intervalSet {
+	sets := make([]intervalSet, len(members))
+	for index, member := range members {
+		sets[index] = a.hosts[member].voting.intersect(a.network.findUsableTimes(host, member, quality))
+	}
+	return findMajority(sets)
+}

@@ -1,0 +1,139 @@
+package checker
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/history"
+)
+
+// maxStaleLookupCount limits the stale lookups that one worker keeps for lookups.jsonl.
+const maxStaleLookupCount = 1 << 20
+
+// checkLookup runs lookup_not_stale (P6) and measures the lookup.
+func (w *worker) checkLookup(lookup *history.Lookup) {
+	if lookup.Source == history.SourceWatch {
+		w.counters[counterWatchObservations] += int64(lookup.Count)
+	} else {
+		w.counters[counterLookupCalls] += int64(lookup.Count)
+	}
+	var terms []history.Term
+	var states []termState
+	if lookup.Volume != history.NoVolume {
+		terms, states = w.terms.get(lookup.Volume), w.getTermStates(lookup.Volume)
+	}
+	if lookup.Holder != history.NoHost {
+		w.checkNamedHolder(lookup, terms, states)
+	}
+	if lookup.Observer == history.NoHost {
+		return
+	}
+	if lookup.Source == history.SourceCall && lookup.Call >= 0 && lookup.Call < w.window.end {
+		w.latency.Add(&lookup.Answer)
+	}
+	w.countAnswerable(lookup, terms, states)
+}
+
+// findTerm returns the index of a term of holder that starts by latestStart and lasts
+// until earliestEnd, within tolerance, or -1.
+func findTerm(terms []history.Term, holder history.HostID, latestStart, earliestEnd history.Time, tolerance time.Duration) int {
+	for index := countStartedTerms(terms, latestStart.Add(tolerance)) - 1; index >= 0; index-- {
+		if terms[index].Host == holder && terms[index].End.Add(tolerance) >= earliestEnd {
+			return index
+		}
+	}
+	return -1
+}
+
+func (w *worker) checkNamedHolder(lookup *history.Lookup, terms []history.Term, states []termState) {
+	clockError := w.history.GetClockError(lookup.Observer, lookup.Holder)
+	if lookup.Observer == history.NoHost {
+		clockError = w.maxClockError
+	}
+	index := findTerm(terms, lookup.Holder, lookup.Return, lookup.LastCall, clockError)
+	if index < 0 {
+		w.checkUnmatchedLookup(lookup, terms, clockError)
+		return
+	}
+	if lookup.Observer == history.NoHost {
+		return
+	}
+	if clockError > 0 && findTerm(terms, lookup.Holder, lookup.Return, lookup.LastCall, -clockError) < 0 {
+		w.counters[counterLookupsInsideErrorBound]++
+	}
+	if w.history.Manifest.Hosts[lookup.Observer].IsVM {
+		first := &states[index].firstVMAnswer
+		for old := first.Load(); int64(lookup.Return) < old && !first.CompareAndSwap(old, int64(lookup.Return)); {
+			old = first.Load()
+		}
+	}
+}
+
+// checkUnmatchedLookup judges answers that no single term explains.
+func (w *worker) checkUnmatchedLookup(lookup *history.Lookup, terms []history.Term, clockError time.Duration) {
+	stale := lookup.Answer
+	if first := findTerm(terms, lookup.Holder, lookup.Return, lookup.Call, clockError); first >= 0 {
+		// Merged answers have one token. Two terms of a server can share it only if the
+		// server restarted and its cell forgot the token.
+		last := findTerm(terms, lookup.Holder, lookup.LastReturn, lookup.LastCall, clockError)
+		if last >= 0 && terms[first].Token == terms[last].Token {
+			w.counters[counterLookupsSpanningTerms]++
+			return
+		}
+		stale.Call, stale.Return = lookup.LastCall, lookup.LastReturn
+	}
+	if len(w.staleLookups) < maxStaleLookupCount {
+		w.staleLookups = append(w.staleLookups, stale)
+	}
+	w.addVolumeFinding(LookupNotStale, lookup.Volume, interval{stale.Call, stale.Return},
+		"a lookup by %s, called at %s and returned at %s, named %s (token %d), which did not hold the lease then",
+		stale.Observer, stale.Call, stale.Return, stale.Holder, stale.Token)
+}
+
+// countAnswerable counts the lookups of a volume with a healthy, reachable holder. Merged
+// answers are taken to be evenly spaced.
+func (w *worker) countAnswerable(lookup *history.Lookup, terms []history.Term, states []termState) {
+	var callStep, returnStep history.Time
+	if lookup.Count > 1 {
+		callStep = (lookup.LastCall - lookup.Call) / history.Time(lookup.Count-1)
+		returnStep = (lookup.LastReturn - lookup.Return) / history.Time(lookup.Count-1)
+	}
+	getWindow := func(index uint32) interval {
+		return interval{lookup.Call + history.Time(index)*callStep, lookup.Return + history.Time(index)*returnStep}
+	}
+	first, end := uint32(0), lookup.Count
+	for first < end && getWindow(first).start < 0 {
+		first++
+	}
+	for first < end && getWindow(end-1).end > w.window.end {
+		end--
+	}
+	count := int64(end - first)
+	if count > 0 && !w.isAnswerable(lookup.Observer, interval{getWindow(first).start, getWindow(end - 1).end}, terms, states) {
+		count = 0
+		for index := first; index < end && end-first > 1; index++ {
+			if w.isAnswerable(lookup.Observer, getWindow(index), terms, states) {
+				count++
+			}
+		}
+	}
+	share := &w.callShare
+	if lookup.Source == history.SourceWatch {
+		share = &w.watchShare
+	}
+	share.total += count
+	if lookup.Holder == history.NoHost {
+		share.unknown += count
+	}
+}
+
+// isAnswerable reports whether, throughout window, one server holds the lease and can
+// talk to a voting majority and to observer.
+func (w *worker) isAnswerable(observer history.HostID, window interval, terms []history.Term, states []termState) bool {
+	index := countStartedTerms(terms, window.start) - 1
+	if index < 0 || terms[index].End < window.end {
+		return false
+	}
+	return states[index].quorumTimes.covers(window) &&
+		w.availability.hosts[observer].serverActive.covers(window) &&
+		w.availability.network.isLinkUsable(observer, terms[index].Host, qualityPrompt, window)
+}

@@ -1,0 +1,143 @@
+package checker
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/history"
+)
+
+const (
+	grantLimit = 5 * time.Second // P4
+	// toleratedGrantLimit is how long a grant may take with a delay of 50 to 250 ms each way.
+	toleratedGrantLimit = 3 * grantLimit
+	handoverLimit       = time.Second // P5
+	// maxRenewalWindow limits how long before losing a lease a holder must have been able
+	// to talk to a majority for the loss to count against P7. Half the lease is the other limit.
+	maxRenewalWindow = 3 * time.Second
+)
+
+// checkTermEnds runs survives_minority (P3), release_at_once (P5) and healthy_leases_lost (P7).
+func (w *worker) checkTermEnds() {
+	for index := range w.volume.terms {
+		term, quorumTimes := &w.volume.terms[index], *w.volume.termStates[index].quorumTimes
+		w.counters[counterTermsByReason+int(term.Reason)]++
+		if term.LastPassedCheck != history.NoTime {
+			w.counters[counterTermsWithWriteCheck]++
+		}
+		if term.DeadlineDecreased {
+			w.addVolumeFinding(SurvivesMinority, w.volume.index, interval{term.Start, term.End}, "the deadline of %s moved backwards", term)
+		}
+		switch term.Reason {
+		case history.EndExpired:
+			w.checkExpiry(term, quorumTimes)
+		case history.EndReleased:
+			w.checkRelease(index)
+		default:
+		}
+	}
+}
+
+func (w *worker) checkExpiry(term *history.Term, quorumTimes intervalSet) {
+	lost := min(term.End, term.EarlyEnd)
+	instant := interval{lost, lost}
+	if !w.volume.isCandidateDuring(term.Host, instant) {
+		return
+	}
+	if term.EarlyEnd < term.End && quorumTimes.covers(instant) {
+		w.addVolumeFinding(SurvivesMinority, w.volume.index, instant,
+			"the lease of %s ended %v before its deadline", term, term.End.Sub(lost))
+	}
+	window := interval{max(term.Start, lost.Add(-min(w.history.Manifest.LeaseDuration/2, maxRenewalWindow))), lost}
+	if w.window.touches(instant) && quorumTimes.covers(window) {
+		w.addVolumeFinding(HealthyLeasesLost, w.volume.index, instant,
+			"%s lost the lease although it could talk to a voting majority since %s", term, quorumTimes.skipTo(lost)[0].start)
+	}
+}
+
+func (w *worker) canTalkToMajority(host history.HostID, window interval) bool {
+	return w.availability.getQuorumTimes(host, w.volume.cell, qualityPrompt).covers(window)
+}
+
+func (w *worker) checkRelease(termIndex int) {
+	v := &w.volume
+	term := &v.terms[termIndex]
+	window := interval{term.ReleaseCall, term.ReleaseCall.Add(handoverLimit)}
+	if window.start < 0 || window.end > w.window.end {
+		return
+	}
+	for next := termIndex + 1; next < len(v.terms) && v.terms[next].Start <= window.end; next++ {
+		if v.terms[next].Host != term.Host {
+			return
+		}
+	}
+	if !w.canTalkToMajority(term.Host, window) {
+		return
+	}
+	for _, other := range v.candidacies {
+		if other.host != term.Host && other.start <= window.start && other.end > window.end && w.canTalkToMajority(other.host, window) {
+			w.addVolumeFinding(ReleaseAtOnce, v.index, window,
+				"%s released at %s, and no other server held the lease %v later although %s was a standby",
+				term, term.ReleaseCall, handoverLimit, other.host)
+			return
+		}
+	}
+}
+
+// checkGaps runs grant_in_5s (P4) on every interval without a term.
+func (w *worker) checkGaps() {
+	terms := w.volume.terms
+	var last *history.Term
+	for index := range terms {
+		w.checkGap(last, terms[index].Start)
+		if last == nil || terms[index].End > last.End {
+			last = &terms[index]
+		}
+	}
+	w.checkGap(last, history.Never)
+}
+
+// checkGap judges the time from the end of last, which may be nil, until end.
+func (w *worker) checkGap(last *history.Term, end history.Time) {
+	gap := interval{0, min(end, w.window.end)}
+	if last != nil {
+		gap.start = max(last.End, 0)
+	}
+	if gap.end.Sub(gap.start) <= grantLimit {
+		return
+	}
+	// A release that may not have reached the cell frees the lease only at its deadline.
+	if last != nil && last.Reason == history.EndReleased && !w.canTalkToMajority(last.Host, interval{last.End, last.End.Add(handoverLimit)}) {
+		gap.start = max(gap.start, last.Deadline)
+	}
+	limit := grantLimit
+	waiting, isLate := w.findWait(gap, qualityPrompt, limit)
+	if !isLate {
+		limit = toleratedGrantLimit
+		waiting, isLate = w.findWait(gap, qualityTolerated, limit)
+	}
+	if isLate {
+		w.addVolumeFinding(GrantIn5s, w.volume.index, interval{waiting.start.Add(limit), waiting.end},
+			"no holder from %s to %s, although candidate %s could talk to a voting majority all that time",
+			waiting.start, waiting.end, waiting.host)
+	} else if _, isSlow := w.findWait(gap, qualityTolerated, grantLimit); isSlow {
+		w.counters[counterSlowLinkLateGrants]++
+	}
+}
+
+// findWait returns the earliest part of gap, longer than limit, throughout which one
+// candidate can talk to a voting majority.
+func (w *worker) findWait(gap interval, quality linkQuality, limit time.Duration) (earliest candidacy, isFound bool) {
+	for _, current := range w.volume.candidacies {
+		asking := current.intersect(gap)
+		if asking.isEmpty() {
+			continue
+		}
+		for _, quorum := range w.availability.getQuorumTimes(current.host, w.volume.cell, quality).skipTo(asking.start) {
+			wait := quorum.intersect(asking)
+			if !wait.isEmpty() && wait.end.Sub(wait.start) > limit && (!isFound || wait.start < earliest.start) {
+				earliest, isFound = candidacy{wait, current.host}, true
+			}
+		}
+	}
+	return earliest, isFound
+}
