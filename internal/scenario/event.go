@@ -1,5 +1,10 @@
 package scenario
 
+import (
+	"slices"
+	"strings"
+)
+
 // Action is the value of an event's do key.
 type Action string
 
@@ -107,6 +112,18 @@ type Event struct {
 
 // IsInModel reports whether violations that involve the event's hosts count.
 func (e *Event) IsInModel() bool { return e.InModel == nil || *e.InModel }
+
+// Describe returns the action and its subject, such as "partition rack".
+func (e *Event) Describe() string {
+	words := slices.Concat([]string{string(e.Do)}, e.Hosts, []string{e.Volumes, e.Pod})
+	if e.Hosts == nil {
+		words = append(words, e.From...)
+	}
+	if len(e.Sides.Sets) > 0 {
+		words = append(words, e.Sides.Sets[0]...)
+	}
+	return strings.Join(slices.DeleteFunc(words, func(word string) bool { return word == "" }), " ")
+}
 
 // keySet lists the keys of an action other than commonKeys.
 type keySet struct{ required, optional []string }

@@ -1,18 +1,13 @@
 package scenario
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
-	"os"
 
 	"go.yaml.in/yaml/v3"
-)
 
-// MaxFileSize is the size limit of a scenario file in bytes.
-const MaxFileSize = 1 << 20
+	"github.com/jinhae-cloud/volease/internal/yamlfile"
+)
 
 // Options selects a variant of a scenario file.
 type Options struct {
@@ -24,74 +19,47 @@ type Options struct {
 
 // Load reads and validates a scenario file. Errors name the file, the line and the cause.
 func Load(path string, options Options) (*Scenario, error) {
-	file, err := os.Open(path)
+	content, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
-	if err != nil {
-		return nil, err
-	}
-	scenario, err := Parse(content, options)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return scenario, nil
+	return parseFile(path, content, options)
 }
 
 // Parse is Load for the content of a file.
 func Parse(content []byte, options Options) (*Scenario, error) {
-	root, err := parseDocument(content)
+	return parseFile("scenario", content, options)
+}
+
+func parseFile(fileName string, content []byte, options Options) (*Scenario, error) {
+	// Unknown keys and wrong types are errors also in a full_scale section that is not used.
+	var file struct {
+		Scenario  `yaml:",inline"`
+		FullScale Scenario `yaml:"full_scale"`
+	}
+	document, err := yamlfile.Unmarshal(fileName, content, &file)
 	if err != nil {
 		return nil, err
 	}
 	if options.FullScale {
-		overlay := findValue(root, "full_scale")
+		overlay := findValue(document.Root, "full_scale")
 		if overlay == nil {
-			return nil, errors.New("full scale was requested, but there is no full_scale section")
+			return nil, fmt.Errorf("%s: full scale was requested, but there is no full_scale section", fileName)
 		}
-		root = mergeNodes(root, overlay)
+		document.Root = mergeNodes(document.Root, overlay)
 	}
 	scenario := newDefaultScenario()
-	if err := root.Decode(scenario); err != nil {
-		return nil, err
+	if err := document.Root.Decode(scenario); err != nil {
+		return nil, document.LocateError(err)
 	}
 	if options.Seed != nil {
 		scenario.Seed = *options.Seed
 	}
 	applyDefaults(scenario)
-	if err := validateScenario(scenario, root); err != nil {
-		return nil, err
+	if err := validateScenario(scenario, document.Root); err != nil {
+		return nil, document.LocateError(err)
 	}
 	return scenario, nil
-}
-
-// parseDocument rejects unknown keys and wrong types, also in an unused full_scale section,
-// and returns the top-level mapping.
-func parseDocument(content []byte) (*yaml.Node, error) {
-	if len(content) > MaxFileSize {
-		return nil, fmt.Errorf("file exceeds the limit of %d bytes", MaxFileSize)
-	}
-	var file struct {
-		Scenario  `yaml:",inline"`
-		FullScale Scenario `yaml:"full_scale"`
-	}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&file); errors.Is(err, io.EOF) {
-		return nil, errors.New("file is empty")
-	} else if err != nil {
-		return nil, err
-	}
-	var document yaml.Node
-	if err := decoder.Decode(&document); !errors.Is(err, io.EOF) {
-		return nil, errors.New("file contains more than one YAML document")
-	}
-	if err := yaml.Unmarshal(content, &document); err != nil {
-		return nil, err
-	}
-	return document.Content[0], nil
 }
 
 func resolveAlias(node *yaml.Node) *yaml.Node {

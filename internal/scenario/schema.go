@@ -1,6 +1,10 @@
 package scenario
 
-import "time"
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
 
 // SchemaVersion is the only supported value of the schema key.
 const SchemaVersion = 1
@@ -42,6 +46,11 @@ type Scenario struct {
 type Timing struct {
 	Lease Seconds `yaml:"lease_s"`
 	Renew Seconds `yaml:"renew_s"`
+}
+
+// ConvertToPlacement returns the timing of the cluster map.
+func (t Timing) ConvertToPlacement() placement.Timing {
+	return placement.Timing{LeaseDuration: t.Lease.Duration(), RenewInterval: t.Renew.Duration(), MaxLeaseDuration: t.Lease.Duration()}
 }
 
 // Topology describes the hosts and the network between them.

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/jinhae-cloud/volease/internal/yamlfile"
 )
 
 // Limits of a scenario.
@@ -41,11 +43,13 @@ type validator struct {
 
 func validateScenario(s *Scenario, root *yaml.Node) error {
 	v := &validator{scenario: s, root: root, locations: map[string]bool{}, rackCounts: map[string]int{}}
-	v.require(s.Schema == SchemaVersion, "schema", "is %d, expected %d", s.Schema, SchemaVersion)
+	v.err = yamlfile.CheckSchema(s.Schema, SchemaVersion)
 	v.checkChoice("start", s.Start, StartWarm, StartCold)
 	checkNumber(v, "duration_s", s.Duration, 0.001, maxDurationSeconds)
 	checkNumber(v, "timing.lease_s", s.Timing.Lease, 0.001, maxDurationSeconds)
 	checkNumber(v, "timing.renew_s", s.Timing.Renew, 0.001, s.Timing.Lease)
+	timingErr := s.Timing.ConvertToPlacement().Validate()
+	v.require(timingErr == nil, "timing", "is refused: %v", timingErr)
 	v.checkTopology()
 	v.checkVolumes()
 	v.checkChoice("clocks.drift", s.Clocks.Drift, DriftUniform, DriftExtremes)
@@ -79,7 +83,7 @@ func (v *validator) findNode(path string) *yaml.Node {
 
 func (v *validator) require(condition bool, path, format string, arguments ...any) {
 	if !condition && v.err == nil {
-		v.err = fmt.Errorf("line %d: %s %s", v.findNode(path).Line, path, fmt.Sprintf(format, arguments...))
+		v.err = yamlfile.FieldErrorf(path, format, arguments...)
 	}
 }
 

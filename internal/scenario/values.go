@@ -1,12 +1,13 @@
 package scenario
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/jinhae-cloud/volease/internal/yamlfile"
 )
 
 // Seconds is a time in seconds.
@@ -45,11 +46,11 @@ func (r *Range[T]) UnmarshalYAML(node *yaml.Node) error {
 		return err
 	}
 	var bounds []T
-	if err := node.Decode(&bounds); err != nil {
+	if err := yamlfile.DecodeNode(node, &bounds); err != nil {
 		return err
 	}
 	if len(bounds) != 2 || bounds[0] > bounds[1] {
-		return fmt.Errorf("line %d: expected a number or [a, b] with a <= b, got %v", node.Line, bounds)
+		return yamlfile.NodeErrorf(node, "expected a number or [a, b] with a <= b, found %v", bounds)
 	}
 	r.Min, r.Max = bounds[0], bounds[1]
 	return nil
@@ -64,7 +65,7 @@ func (n *Names) UnmarshalYAML(node *yaml.Node) error {
 		*n = Names{node.Value}
 		return nil
 	}
-	return node.Decode((*[]string)(n))
+	return yamlfile.DecodeNode(node, (*[]string)(n))
 }
 
 // Sides holds the sides of a partition. Exactly one field is set.
@@ -77,11 +78,11 @@ type Sides struct {
 // UnmarshalYAML accepts each_rack, each_zone or a list of sides.
 func (s *Sides) UnmarshalYAML(node *yaml.Node) error {
 	if node.Kind != yaml.ScalarNode {
-		return node.Decode(&s.Sets)
+		return yamlfile.DecodeNode(node, &s.Sets)
 	}
 	s.EachRack, s.EachZone = node.Value == "each_rack", node.Value == "each_zone"
 	if !s.EachRack && !s.EachZone {
-		return fmt.Errorf("line %d: sides is %q, expected a list, each_rack or each_zone", node.Line, node.Value)
+		return yamlfile.NodeErrorf(node, "expected a list, each_rack or each_zone, found %q", node.Value)
 	}
 	return nil
 }

@@ -1,10 +1,8 @@
 package director
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/history"
@@ -98,16 +96,9 @@ func (o occurrence) splitHosts(hosts []int32, maxGroupCount int) [][]int32 {
 
 // describeFault returns the timeline entry of the event for hosts, from now for duration.
 func (d *Director) describeFault(event occurrence, hosts []int32, duration time.Duration) history.Fault {
-	subject := slices.Concat(event.Hosts, []string{event.Volumes, event.Pod})
-	if event.Hosts == nil {
-		subject = append(subject, event.From...)
-	}
-	if len(event.Sides.Sets) > 0 {
-		subject = append(subject, event.Sides.Sets[0]...)
-	}
 	fault := history.Fault{
 		Kind:  history.FaultKind(event.Do),
-		Label: strings.Join(strings.Fields(fmt.Sprintf("%s %s", event.Do, strings.Join(subject, " "))), " "),
+		Label: event.Describe(),
 		Start: d.origin.Add(d.now), End: history.Never,
 		OutOfModel: !event.IsInModel(), Hosts: convertIndexes[history.HostID](hosts),
 	}

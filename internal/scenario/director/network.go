@@ -15,15 +15,20 @@ const maxRulesPerEvent = 32
 
 // NewNetworkModel returns the fault-free network of layout.
 func NewNetworkModel(layout *scenario.Fleet) *netfault.Model {
+	return netfault.NewModel(DescribeNetwork(layout))
+}
+
+// DescribeNetwork returns the arguments of netfault.NewModel for layout.
+func DescribeNetwork(layout *scenario.Fleet) ([]netfault.Location, netfault.RoundTrips) {
 	locations := make([]netfault.Location, len(layout.Hosts))
 	for index, host := range layout.Hosts {
 		locations[index] = netfault.Location{Zone: int32(host.Zone), Pod: int32(host.Pod), Rack: int32(host.Rack)}
 	}
 	roundTrips := layout.Scenario.Topology.RoundTrips
-	return netfault.NewModel(locations, netfault.RoundTrips{
+	return locations, netfault.RoundTrips{
 		Rack: roundTrips.Rack.Duration(), Pod: roundTrips.Pod.Duration(),
 		Zone: roundTrips.Zone.Duration(), Region: roundTrips.Region.Duration(),
-	})
+	}
 }
 
 // addRule starts rule now, and records fault as its description.
