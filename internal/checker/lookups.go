@@ -9,11 +9,15 @@ import (
 // maxStaleLookupCount limits the stale lookups that one worker keeps for lookups.jsonl.
 const maxStaleLookupCount = 1 << 20
 
-// checkLookup runs lookup_not_stale (P6) and measures the lookup.
+// checkLookup runs lookup_not_stale (P6) and measures the lookup. A lookup without an
+// observer comes from lookups.jsonl and is only checked.
 func (w *worker) checkLookup(lookup *history.Lookup) {
-	if lookup.Source == history.SourceWatch {
+	switch {
+	case lookup.Observer == history.NoHost:
+		w.counters[counterLookupsFromFile]++
+	case lookup.Source == history.SourceWatch:
 		w.counters[counterWatchObservations] += int64(lookup.Count)
-	} else {
+	default:
 		w.counters[counterLookupCalls] += int64(lookup.Count)
 	}
 	var terms []history.Term

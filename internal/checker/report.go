@@ -99,6 +99,7 @@ type Coverage struct {
 	AcceptorFirstVotes  int64            `json:"acceptor_first_votes"`
 	LookupCalls         int64            `json:"lookup_calls"`
 	WatchObservations   int64            `json:"watch_observations"`
+	LookupsFromFile     int64            `json:"-"`
 	// AnswerableLookups is the denominator of unknown_lookup_share.
 	AnswerableLookups int64 `json:"answerable_lookups"`
 	// LookupsSpanningTerms counts merged answers of which only the first and the last

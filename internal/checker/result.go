@@ -107,7 +107,7 @@ func buildCoverage(t *tally, answerableCount int64) Coverage {
 	}
 	return Coverage{
 		terms, t.counters[counterTermsWithWriteCheck], t.counters[counterFirstVotes], t.counters[counterLookupCalls],
-		t.counters[counterWatchObservations], answerableCount, t.counters[counterLookupsSpanningTerms],
+		t.counters[counterWatchObservations], t.counters[counterLookupsFromFile], answerableCount, t.counters[counterLookupsSpanningTerms],
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 const (
 	counterLookupCalls = iota
 	counterWatchObservations
+	counterLookupsFromFile
 	counterLookupsSpanningTerms
 	counterLookupsInsideErrorBound
 	counterPairsInsideErrorBound

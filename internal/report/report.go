@@ -1,0 +1,142 @@
+// Package report writes the output files of a run and judges an output directory again.
+//
+// terms.jsonl and lookups.jsonl are authoritative when a directory is checked: the terms in
+// the file replace those of the history, and the lookups in the file are judged in addition
+// to those of the history. Without a history, only no_overlap and lookup_not_stale can be
+// judged. Every error means that the run could not be judged.
+package report
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhae-cloud/volease/internal/checker"
+	"github.com/jinhae-cloud/volease/internal/history"
+)
+
+// The files of an output directory.
+const (
+	TermsFileName   = "terms.jsonl"
+	LookupsFileName = "lookups.jsonl"
+	ReportFileName  = "report.json"
+)
+
+// Write judges h, writes the output files to outputDirectory and prints a summary.
+func Write(outputDirectory string, h *history.History, summary io.Writer) (*checker.Result, error) {
+	result, err := checker.Check(h)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(outputDirectory, 0o750); err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.Go(func() error { return writeTerms(filepath.Join(outputDirectory, TermsFileName), h) })
+	group.Go(func() error { return writeLookups(filepath.Join(outputDirectory, LookupsFileName), h, result) })
+	group.Go(func() error { return writeReports(outputDirectory, &result.Report) })
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	PrintSummary(summary, result)
+	return result, nil
+}
+
+// writeReports writes report.json, unless the file already has this content.
+func writeReports(outputDirectory string, report *checker.Report) error {
+	text, err := json.MarshalIndent(report, "", "  ")
+	if err != nil {
+		return err
+	}
+	text = append(text, '\n')
+	path := filepath.Join(outputDirectory, ReportFileName)
+	if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, text) {
+		return nil
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+// CheckDirectory judges the files in directory and prints a summary. If the directory holds
+// a history, it also writes report.json, and the JSON Lines files if neither exists.
+func CheckDirectory(directory string, summary io.Writer) (*checker.Result, error) {
+	h, err := history.Load(directory)
+	if errors.Is(err, history.ErrNoHistory) {
+		return checkWithoutHistory(directory, summary)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if isAbsent(filepath.Join(directory, TermsFileName)) && isAbsent(filepath.Join(directory, LookupsFileName)) {
+		return Write(directory, h, summary)
+	}
+	result, err := checkFiles(directory, h)
+	if err != nil {
+		return nil, err
+	}
+	if err := writeReports(directory, &result.Report); err != nil {
+		return nil, err
+	}
+	PrintSummary(summary, result)
+	return result, nil
+}
+
+func isAbsent(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func checkWithoutHistory(directory string, summary io.Writer) (*checker.Result, error) {
+	always := []string{checker.NoOverlap.String(), checker.LookupNotStale.String()}
+	result, err := checkFiles(directory, &history.History{Manifest: history.Manifest{Always: always}})
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(summary, "%s has no history directory, so only %s and %s are judged, on %d terms and %d lookups.\n",
+		directory, always[0], always[1], countTerms(&result.Report), result.Report.Checked.LookupsFromFile)
+	printVerdict(summary, result)
+	return result, nil
+}
+
+// checkFiles judges h with the content of the JSON Lines files applied.
+func checkFiles(directory string, h *history.History) (*checker.Result, error) {
+	if err := h.Validate(); err != nil {
+		return nil, err
+	}
+	names := newNameTable(h)
+	if err := readTerms(filepath.Join(directory, TermsFileName), names); err != nil {
+		return nil, err
+	}
+	if err := readLookups(filepath.Join(directory, LookupsFileName), names); err != nil {
+		return nil, err
+	}
+	result, err := checker.Check(h)
+	if err != nil {
+		return nil, err
+	}
+	// A stale lookup that is both in the history and in the file is one violation.
+	recorded := map[history.Answer]bool{}
+	for _, answer := range result.StaleLookups {
+		if answer.Observer != history.NoHost {
+			recorded[stripAnswer(answer)] = true
+		}
+	}
+	if len(recorded) == 0 {
+		return result, nil
+	}
+	h.Lookups = slices.DeleteFunc(h.Lookups, func(lookup history.Lookup) bool { return recorded[lookup.Answer] })
+	return checker.Check(h)
+}
+
+// stripAnswer returns what lookups.jsonl keeps of an answer.
+func stripAnswer(answer history.Answer) history.Answer {
+	answer.Observer, answer.Token = history.NoHost, 0
+	return answer
+}
