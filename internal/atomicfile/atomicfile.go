@@ -31,7 +31,7 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return syncDirectory(directory)
+	return SyncDirectory(directory)
 }
 
 func setAttributes(file *os.File, replacedPath string, mode fs.FileMode) error {
@@ -47,7 +47,8 @@ func setAttributes(file *os.File, replacedPath string, mode fs.FileMode) error {
 	return file.Chmod(replaced.Mode().Perm())
 }
 
-func syncDirectory(path string) error {
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err

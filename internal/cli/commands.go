@@ -11,7 +11,9 @@ func (a *application) listCommands() []*cobra.Command {
 
 		// Cluster operation.
 
-		// Keys and build information.
+		// Setup.
+		a.newDevCommand(),
+		a.newClusterCommand(),
 		a.newKeyCommand(),
 		a.newVersionCommand(),
 	}

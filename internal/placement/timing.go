@@ -14,7 +14,7 @@ const (
 
 	MinLeaseDuration      = 500 * time.Millisecond
 	MinRenewInterval      = 50 * time.Millisecond
-	MaxLeaseDurationLimit = 5 * time.Minute
+	MaxLeaseDurationLimit = 2 * time.Minute
 
 	// R7: a record outlives its lease by at most renew_interval + renewalSlack plus the
 	// drift margin, and P4 leaves maxRecordOverhang for that.
@@ -33,14 +33,17 @@ type Timing struct {
 // ApplyDefaults returns t with every zero field replaced by its default.
 func (t Timing) ApplyDefaults() Timing {
 	t.LeaseDuration = cmp.Or(t.LeaseDuration, DefaultLeaseDuration)
-	t.RenewInterval = cmp.Or(t.RenewInterval, min(DefaultRenewInterval, t.LeaseDuration/10*3))
+	longestInterval := (maxRecordOverhang - renewalSlack - t.computeDriftMargin()).Truncate(100 * time.Millisecond)
+	t.RenewInterval = cmp.Or(t.RenewInterval, min(DefaultRenewInterval, t.LeaseDuration/10*3, longestInterval))
 	t.MaxLeaseDuration = cmp.Or(t.MaxLeaseDuration, t.LeaseDuration)
 	return t
 }
 
+// computeDriftMargin returns (k - 1) * lease_duration, with k = 1.01 / 0.99.
+func (t Timing) computeDriftMargin() time.Duration { return t.LeaseDuration / 99 * 2 }
+
 // Validate refuses settings under which a promise would not hold.
 func (t Timing) Validate() error {
-	driftMargin := t.LeaseDuration / 99 * 2 // (k - 1) * lease_duration, with k = 1.01 / 0.99
 	switch {
 	case t.LeaseDuration < MinLeaseDuration:
 		return yamlfile.FieldErrorf("timing.lease_duration", "%v is below the minimum of %v", t.LeaseDuration, MinLeaseDuration)
@@ -52,7 +55,7 @@ func (t Timing) Validate() error {
 		return yamlfile.FieldErrorf("timing.renew_interval", "%v is below the minimum of %v", t.RenewInterval, MinRenewInterval)
 	case t.RenewInterval > t.LeaseDuration/3:
 		return yamlfile.FieldErrorf("timing.renew_interval", "%v exceeds a third of lease_duration %v", t.RenewInterval, t.LeaseDuration)
-	case t.RenewInterval+renewalSlack+driftMargin > maxRecordOverhang:
+	case t.RenewInterval+renewalSlack+t.computeDriftMargin() > maxRecordOverhang:
 		return yamlfile.FieldErrorf("timing.renew_interval",
 			"%v plus 2.02%% of lease_duration %v exceeds %v, so a takeover could take more than 5s; lower either setting",
 			t.RenewInterval, t.LeaseDuration, maxRecordOverhang-renewalSlack)

@@ -1,56 +1,18 @@
 package testenv
 
 import (
-	"math/rand/v2"
-	"net"
 	"net/netip"
 	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/loopback"
 )
 
-const (
-	// portsPerNode is the number of consecutive UDP ports that one node binds.
-	portsPerNode    = 3
-	maxBindAttempts = 100
-	// The port range is below the kernel's default ephemeral range, so no outgoing connection
-	// takes a port between the check and its use.
-	firstPort = 10000
-	portCount = 20000
-)
-
-// FindFreeAddress returns a random address in 127.0.0.0/8 whose TCP port, UDP port and next
-// two UDP ports are free. The address is not reserved; it is one of about 3 * 10^11.
+// FindFreeAddress is loopback.FindFreeAddress for tests.
 func FindFreeAddress(t testing.TB) netip.AddrPort {
 	t.Helper()
-	var err error
-	for range maxBindAttempts {
-		host := netip.AddrFrom4([4]byte{127, drawOctet(), drawOctet(), drawOctet()})
-		address := netip.AddrPortFrom(host, firstPort+rand.N[uint16](portCount))
-		if err = probeAddress(address); err == nil {
-			return address
-		}
-	}
-	t.Fatalf("no free loopback address in %d attempts: %v", maxBindAttempts, err)
-	return netip.AddrPort{}
-}
-
-func drawOctet() byte { return 1 + rand.N[byte](254) }
-
-func probeAddress(address netip.AddrPort) error {
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	address, err := loopback.FindFreeAddress()
 	if err != nil {
-		return err
+		t.Fatal(err)
 	}
-	if err := listener.Close(); err != nil {
-		return err
-	}
-	for offset := range uint16(portsPerNode) {
-		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address.Addr(), address.Port()+offset)))
-		if err != nil {
-			return err
-		}
-		if err := socket.Close(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return address
 }

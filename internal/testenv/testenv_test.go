@@ -2,7 +2,6 @@ package testenv
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"strconv"
@@ -60,17 +59,5 @@ func TestChildExitsWhenTestProcessIsKilled(t *testing.T) {
 func TestWaitForExitReturnsExitCode(t *testing.T) {
 	if code := StartProcess(t, exec.Command("sh", "-c", "exit 3")).WaitForExit(testTimeout); code != 3 {
 		t.Errorf("exit code = %d, expected 3", code)
-	}
-}
-
-func TestProbeAddressRejectsBoundPort(t *testing.T) {
-	address := FindFreeAddress(t)
-	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: address.Addr().AsSlice(), Port: int(address.Port()) + 2})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer socket.Close()
-	if probeAddress(address) == nil {
-		t.Errorf("probeAddress(%v) succeeded although port+2 is bound", address)
 	}
 }

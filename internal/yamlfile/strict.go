@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/netip"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -18,8 +20,11 @@ var (
 	yamlUnmarshalerType = reflect.TypeFor[yaml.Unmarshaler]()
 	textUnmarshalerType = reflect.TypeFor[encoding.TextUnmarshaler]()
 	durationType        = reflect.TypeFor[time.Duration]()
+	addressType         = reflect.TypeFor[netip.AddrPort]()
 	nodeType            = reflect.TypeFor[yaml.Node]()
 )
+
+var leadingZeroPattern = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
 
 // checkNode reports the first value under node that does not fit targetType. Package yaml
 // alone truncates fractions, skips empty list items, ignores unknown keys in Node.Decode
@@ -63,10 +68,14 @@ func checkScalar(node *yaml.Node, targetType reflect.Type) error {
 	}
 	target := reflect.New(targetType)
 	err := node.Decode(target.Interface())
-	if _, isTypeError := errors.AsType[*yaml.TypeError](err); isTypeError {
+	if _, isTypeError := errors.AsType[*yaml.TypeError](err); isTypeError || err != nil && targetType == addressType {
 		return newMismatchError(node, describeType(targetType))
 	}
-	if err == nil && node.ShortTag() == "!!float" && (target.Elem().CanInt() || target.Elem().CanUint()) {
+	isInteger := target.Elem().CanInt() || target.Elem().CanUint()
+	if err == nil && (isInteger || target.Elem().CanFloat()) && leadingZeroPattern.MatchString(node.Value) {
+		return fmt.Errorf("%.80q is ambiguous between octal and decimal; remove the leading zero", node.Value)
+	}
+	if err == nil && isInteger && node.ShortTag() == "!!float" {
 		var number float64
 		if node.Decode(&number) != nil || number != math.Trunc(number) || math.IsInf(number, 0) {
 			return newMismatchError(node, describeType(targetType))
@@ -161,6 +170,8 @@ func describeType(targetType reflect.Type) string {
 	switch {
 	case targetType == durationType:
 		return "a duration with a unit, such as 10s or 300ms"
+	case targetType == addressType:
+		return `IP:PORT, such as 10.0.0.5:7400 or "[fd00::5]:7400"`
 	case reflect.PointerTo(targetType).Implements(textUnmarshalerType):
 		return "a string"
 	case zero.CanInt():

@@ -1,0 +1,200 @@
+// Package bootstrap creates a cluster directory: the keys, version 1 of the map in the map
+// store, and a configuration file for each kind of node.
+//
+// Creation never replaces a file or a stored map, and removes its files if it fails. Paths
+// inside the configuration files are relative, so a node needs only copies of its
+// configuration file and of the files that it names, in one directory.
+//
+// The caller starts the acceptors and then calls [Cluster.Activate]; no acceptor votes before
+// that push (C4).
+package bootstrap
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/atomicfile"
+	"github.com/jinhae-cloud/volease/internal/config"
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/mapstore"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// File names in a cluster directory.
+const (
+	AdminFile  = "admin.yaml"
+	ServerFile = "server.yaml"
+	LookupFile = "lookup.yaml"
+
+	KeyringFile    = "keyring.yaml"
+	ReaderFile     = "reader.yaml"
+	SigningKeyFile = "signing.key"
+	MapFile        = "cluster.map"
+	MapStoreFile   = "map.store"
+	TopologyFile   = "topology.yaml"
+)
+
+// ReaderName is the identity of the credential in ReaderFile.
+const ReaderName = "lookup"
+
+// maxSeedCount bounds the acceptor addresses in a generated configuration file.
+const maxSeedCount = 16
+
+// ErrExists means that the directory or the map store already holds a cluster.
+var ErrExists = errors.New("a cluster already exists")
+
+// FormatAcceptorFile returns the name of an acceptor's configuration file.
+func FormatAcceptorFile(acceptorName string) string { return acceptorName + ".acceptor.yaml" }
+
+// Options are the parameters of CreateCluster.
+type Options struct {
+	Directory string
+	Topology  placement.Topology
+	// TopologyFile is the absolute path of the operator's topology file. If it is empty,
+	// Topology is written to the directory.
+	TopologyFile string
+	// Etcd selects an etcd map store if it has endpoints. Its paths are absolute.
+	Etcd config.Etcd
+	// ServerLocation and ServerListen are optional defaults for servers and lookup clients.
+	ServerLocation, ServerListen string
+}
+
+// fileWriter creates the file at path.
+type fileWriter func(path string) error
+
+// CreateCluster writes a new cluster to options.Directory and commits its first map. The
+// caller closes the result.
+func CreateCluster(ctx context.Context, options Options) (*Cluster, error) {
+	var clusterID placement.ClusterID
+	rand.Read(clusterID[:])
+	m, _, err := placement.BuildMap(options.Topology, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	_, signingKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	storeSettings := config.MapStore{Etcd: options.Etcd}
+	if len(options.Etcd.Endpoints) == 0 {
+		storeSettings = config.MapStore{File: MapStoreFile}
+	}
+	writers, err := listFiles(options, m, signingKey, storeSettings)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
+		return nil, err
+	}
+	createdPaths, err := writeFiles(options.Directory, writers)
+	if err == nil {
+		storeSettings = config.Node{MapStore: storeSettings}.ResolvePaths(options.Directory).MapStore
+		err = commitFirstMap(ctx, storeSettings, placement.SignMap(m, signingKey))
+	}
+	if err != nil {
+		for _, path := range createdPaths {
+			err = errors.Join(err, os.Remove(path))
+		}
+		return nil, err
+	}
+	return OpenCluster(ctx, options.Directory)
+}
+
+func listFiles(options Options, m *placement.Map, signingKey ed25519.PrivateKey, store config.MapStore) (map[string]fileWriter, error) {
+	keys := keyring.Generate(m.ClusterID)
+	reader, err := keys.DeriveReader(keyring.ComputeReaderID(ReaderName))
+	if err != nil {
+		return nil, err
+	}
+	common := config.Node{
+		ClusterPublicKey: placement.FormatPublicKey(signingKey.Public().(ed25519.PublicKey)),
+		KeyringFile:      KeyringFile,
+		Acceptors:        selectSeeds(m.Acceptors),
+	}
+	server := common
+	server.MapFile, server.Location, server.Listen = MapFile, options.ServerLocation, options.ServerListen
+	lookup, admin := server, server
+	lookup.KeyringFile = ReaderFile
+	admin.SigningKeyFile, admin.TopologyFile, admin.MapStore = SigningKeyFile, options.TopologyFile, store
+
+	writers := map[string]fileWriter{
+		KeyringFile:    keys.Save,
+		ReaderFile:     reader.Save,
+		SigningKeyFile: func(path string) error { return keyring.SaveSigningKey(path, signingKey) },
+		MapFile:        func(path string) error { return atomicfile.Write(path, placement.SignMap(m, signingKey), 0o644) },
+	}
+	if options.TopologyFile == "" {
+		topology, err := options.Topology.Encode()
+		if err != nil {
+			return nil, err
+		}
+		admin.TopologyFile = TopologyFile
+		writers[TopologyFile] = func(path string) error { return atomicfile.Write(path, topology, 0o644) }
+	}
+	writers[ServerFile], writers[LookupFile], writers[AdminFile] = server.Save, lookup.Save, admin.Save
+	for _, acceptor := range m.Acceptors {
+		node := common
+		node.Name, node.Listen = acceptor.Name, acceptor.Address.String()
+		node.StateDirectory = filepath.Join("state", acceptor.Name)
+		writers[FormatAcceptorFile(acceptor.Name)] = node.Save
+	}
+	return writers, nil
+}
+
+// selectSeeds returns addresses at even intervals through the acceptors in location order,
+// so that they are in different racks and pods.
+func selectSeeds(acceptors []placement.Acceptor) []string {
+	byLocation := map[string]string{}
+	for _, acceptor := range acceptors {
+		byLocation[acceptor.Location+"\x00"+acceptor.Name] = acceptor.Address.String()
+	}
+	sortedKeys := slices.Sorted(maps.Keys(byLocation))
+	seeds := make([]string, min(maxSeedCount, len(sortedKeys)))
+	for i := range seeds {
+		seeds[i] = byLocation[sortedKeys[i*len(sortedKeys)/len(seeds)]]
+	}
+	return seeds
+}
+
+// writeFiles returns the paths of the files that it created, also after an error.
+func writeFiles(directory string, writers map[string]fileWriter) (createdPaths []string, err error) {
+	for _, name := range slices.Sorted(maps.Keys(writers)) {
+		path := filepath.Join(directory, name)
+		// A hard link fails if path exists, so two concurrent creations cannot mix their keys.
+		temporaryPath := filepath.Join(directory, "."+rand.Text())
+		if err := writers[name](temporaryPath); err != nil {
+			return createdPaths, err
+		}
+		err := os.Link(temporaryPath, path)
+		if err == nil {
+			createdPaths = append(createdPaths, path)
+		} else if errors.Is(err, fs.ErrExist) {
+			err = fmt.Errorf("%w: %s would be replaced", ErrExists, path)
+		}
+		if err := errors.Join(err, os.Remove(temporaryPath)); err != nil {
+			return createdPaths, err
+		}
+	}
+	return createdPaths, atomicfile.SyncDirectory(directory)
+}
+
+func commitFirstMap(ctx context.Context, settings config.MapStore, document []byte) error {
+	store, err := mapstore.Open(settings)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	err = store.Swap(ctx, nil, document)
+	if errors.Is(err, mapstore.ErrConflict) {
+		return fmt.Errorf("%w: the map store is not empty", ErrExists)
+	}
+	return err
+}
