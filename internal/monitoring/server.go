@@ -23,8 +23,10 @@ import (
 
 const (
 	// checkTimeout bounds one liveness or readiness check.
-	checkTimeout       = 2 * time.Second
-	requestTimeout     = 10 * time.Second
+	checkTimeout = 2 * time.Second
+	readTimeout  = 10 * time.Second
+	// writeTimeout leaves the status page time to survey a cluster with many dead acceptors.
+	writeTimeout       = 40 * time.Second
 	maxConnectionCount = 64
 	maxHeaderBytes     = 16 << 10
 )
@@ -100,8 +102,8 @@ func (s *Server) startHTTP(config Config) error {
 	}
 	s.httpServer = &http.Server{
 		Handler:        mux,
-		ReadTimeout:    requestTimeout,
-		WriteTimeout:   requestTimeout,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       errorLog,
 	}

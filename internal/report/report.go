@@ -21,6 +21,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/checker"
 	"github.com/jinhae-cloud/volease/internal/history"
+	"github.com/jinhae-cloud/volease/internal/htmlreport"
 )
 
 // The files of an output directory.
@@ -28,6 +29,7 @@ const (
 	TermsFileName   = "terms.jsonl"
 	LookupsFileName = "lookups.jsonl"
 	ReportFileName  = "report.json"
+	HTMLFileName    = "report.html"
 )
 
 // Write judges h, writes the output files to outputDirectory and prints a summary.
@@ -50,22 +52,32 @@ func Write(outputDirectory string, h *history.History, summary io.Writer) (*chec
 	return result, nil
 }
 
-// writeReports writes report.json, unless the file already has this content.
+// writeReports writes report.json and report.html.
 func writeReports(outputDirectory string, report *checker.Report) error {
 	text, err := json.MarshalIndent(report, "", "  ")
 	if err != nil {
 		return err
 	}
-	text = append(text, '\n')
-	path := filepath.Join(outputDirectory, ReportFileName)
-	if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, text) {
+	if err := writeIfChanged(filepath.Join(outputDirectory, ReportFileName), append(text, '\n')); err != nil {
+		return err
+	}
+	var page bytes.Buffer
+	if err := htmlreport.Write(&page, report); err != nil {
+		return err
+	}
+	return writeIfChanged(filepath.Join(outputDirectory, HTMLFileName), page.Bytes())
+}
+
+// writeIfChanged writes content to path, unless the file already has this content.
+func writeIfChanged(path string, content []byte) error {
+	if existing, err := os.ReadFile(path); err == nil && bytes.Equal(existing, content) {
 		return nil
 	}
-	return os.WriteFile(path, text, 0o644)
+	return os.WriteFile(path, content, 0o644)
 }
 
 // CheckDirectory judges the files in directory and prints a summary. If the directory holds
-// a history, it also writes report.json, and the JSON Lines files if neither exists.
+// a history, it also writes the reports, and the JSON Lines files if neither exists.
 func CheckDirectory(directory string, summary io.Writer) (*checker.Result, error) {
 	h, err := history.Load(directory)
 	if errors.Is(err, history.ErrNoHistory) {
