@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jinhae-cloud/volease/internal/history"
@@ -55,7 +56,7 @@ func (r *run) describeVolume(volume history.VolumeIndex, at history.Time) string
 	var members []history.HostID
 	for index, change := range r.availability.cells[state.cell] {
 		if index == 0 || change.At <= at {
-			members = append(change.Members[:len(change.Members):len(change.Members)], change.NextMembers...)
+			members = slices.Concat(change.Members, change.NextMembers)
 		}
 	}
 	for index, member := range members {

@@ -13,7 +13,7 @@ const (
 )
 
 func chooseSeriesStep(duration time.Duration) time.Duration {
-	return minSeriesStep * (duration/(minSeriesStep*maxSeriesPointCount) + 1)
+	return (duration / maxSeriesPointCount).Truncate(minSeriesStep) + minSeriesStep
 }
 
 // measureSuccessions measures handover, takeover lag and freeze for each pair of

@@ -119,7 +119,8 @@ func (r *Recorder) fail(err error) {
 // caller holds the mutex.
 func (r *Recorder) appendEvent(kind eventKind, at Time, text string, values ...int64) {
 	writer := r.reserve(chunkEvents, 2+(len(values)+2)*binary.MaxVarintLen64+len(text))
-	record := append(writer.data[writer.used:writer.used], byte(kind), byte(len(values)))
+	record := writer.data[writer.used:writer.used]
+	record = append(record, byte(kind), byte(len(values)))
 	record = binary.AppendVarint(record, int64(at-writer.lastTime))
 	for _, value := range values {
 		record = binary.AppendVarint(record, value)

@@ -1,0 +1,167 @@
+package checker_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/checker"
+	"github.com/jinhae-cloud/volease/internal/history"
+)
+
+// recordTakeover returns a history in which serverB takes over at grant from a holder whose
+// deadline is 20 s.
+func recordTakeover(grant float64, addFaults func(*fixture)) func(*fixture) {
+	return func(f *fixture) {
+		f.addCrash()
+		f.addTerm(serverB, grant, 70)
+		if addFaults != nil {
+			addFaults(f)
+		}
+	}
+}
+
+func TestGrantIn5s(t *testing.T) {
+	late := listChecks(checker.GrantIn5s)
+	restartMajority := func(f *fixture) { f.restartAcceptor(18, acceptor0, acceptor1) }
+	runVerdictCases(t, []verdictCase{
+		{"after exactly 5 s", nil, recordTakeover(25, nil)},
+		{"after 5.001 s", late, recordTakeover(25.001, nil)},
+		{"never", late, func(f *fixture) { f.addCrash() }},
+		{"never granted at all", late, func(*fixture) {}},
+		{"a restarted minority excuses nothing", late, recordTakeover(26, func(f *fixture) { f.restartAcceptor(18, acceptor0) })},
+		{"within 5 s of the restart wait", nil, recordTakeover(33.2, restartMajority)},
+		{"later than 5 s after the restart wait", late, recordTakeover(33.3, restartMajority)},
+		{"within 5 s of a partition's end", nil, recordTakeover(35, func(f *fixture) { f.addPartition(10, 30, serverB, acceptor0) })},
+		{"later than 5 s after a partition's end", late, recordTakeover(35.1, func(f *fixture) { f.addPartition(10, 30, serverB) })},
+		{"partition with the majority", late, recordTakeover(26, func(f *fixture) { f.addPartition(10, 30, serverB, acceptor0, acceptor1) })},
+		{"no candidate", nil, func(f *fixture) { f.addCrash(); f.RecordWithdrawal(toTime(24), serverB, 0) }},
+		{"a restarted server is no candidate until it asks", nil, func(f *fixture) {
+			f.addCrash()
+			f.RecordStop(toTime(12), serverB, history.RoleServer)
+			f.RecordStart(toTime(13), serverB, history.RoleServer)
+		}},
+		{"a joint cell needs both majorities", nil, recordTakeover(40, func(f *fixture) {
+			members := []history.HostID{acceptor0, acceptor1, acceptor2}
+			f.RecordCell(history.CellChange{At: toTime(15), Members: members, NextMembers: []history.HostID{acceptor0, acceptor1, spareAcceptor}})
+			f.addPartition(10, 36, acceptor0, spareAcceptor)
+		})},
+		{"a release that cannot reach the cell counts from the deadline", nil, func(f *fixture) {
+			f.addRelease()
+			f.addPartition(19, 61, serverA)
+			f.addTerm(serverB, 33, 70)
+		}},
+	})
+}
+
+func TestCanTalkLimits(t *testing.T) {
+	late := listChecks(checker.GrantIn5s)
+	impair := func(impairments ...history.Impairment) func(*fixture) {
+		return recordTakeover(26, func(f *fixture) {
+			for _, impairment := range impairments {
+				f.impairInbound(serverB, impairment)
+			}
+		})
+	}
+	suspend := func(kind history.FaultKind, hosts ...history.HostID) func(*fixture) {
+		return recordTakeover(26, func(f *fixture) { f.addFault(10, 22, history.Fault{Kind: kind, Hosts: hosts}) })
+	}
+	atLimits := history.Impairment{Loss: 0.1, MaxDelay: 50 * time.Millisecond, KbitPerSecond: 1000, MaxPacketBytes: 1280}
+	runVerdictCases(t, []verdictCase{
+		{"every limit exactly", late, impair(atLimits)},
+		{"loss", nil, impair(history.Impairment{Loss: 0.11})},
+		{"losses add up", nil, impair(history.Impairment{Loss: 0.06}, history.Impairment{Corrupt: 0.06})},
+		{"delay", nil, impair(history.Impairment{MaxDelay: 51 * time.Millisecond})},
+		{"bandwidth", nil, impair(history.Impairment{KbitPerSecond: 999})},
+		{"packet size", nil, impair(history.Impairment{MaxPacketBytes: 1279})},
+		{"paused candidate", nil, suspend(history.FaultPause, serverB)},
+		{"CPU limit on a majority", nil, suspend(history.FaultCPULimit, acceptor0, acceptor1)},
+		{"CPU limit on a minority", late, suspend(history.FaultCPULimit, acceptor0)},
+		{"250 ms must still give a grant", late, func(f *fixture) {
+			f.addCrash()
+			f.impairInbound(serverB, history.Impairment{MaxDelay: 250 * time.Millisecond})
+		}},
+		{"251 ms need not", nil, func(f *fixture) {
+			f.addCrash()
+			f.impairInbound(serverB, history.Impairment{MaxDelay: 251 * time.Millisecond})
+		}},
+	})
+}
+
+func TestLateGrantOnSlowLinkIsCountedApart(t *testing.T) {
+	f := newFixture()
+	recordTakeover(26, nil)(f)
+	f.impairInbound(serverB, history.Impairment{MaxDelay: 200 * time.Millisecond})
+	if result := f.judge(t); result.HasViolation() || result.Report.SlowLinkLateGrants != 1 {
+		t.Errorf("violations %v, slow_link_late_grants %d; expected none and 1", result.Violations, result.Report.SlowLinkLateGrants)
+	}
+}
+
+func TestReleaseAtOnce(t *testing.T) {
+	late := listChecks(checker.ReleaseAtOnce)
+	runVerdictCases(t, []verdictCase{
+		{"after exactly 1 s", nil, func(f *fixture) { f.addRelease(); f.addTerm(serverB, 21, 70) }},
+		{"after 1.001 s", late, func(f *fixture) { f.addRelease(); f.addTerm(serverB, 21.001, 70) }},
+		{"counted from the call", late, func(f *fixture) {
+			term := f.addTerm(serverA, -1, 28)
+			term.RecordReleaseCall(toTime(19.5))
+			term.EndByRelease(toTime(20))
+			f.addTerm(serverB, 20.6, 70)
+		}},
+		{"the releaser wins again", late, func(f *fixture) { f.addRelease(); f.addTerm(serverA, 20.1, 70) }},
+		{"the standby is cut off", nil, func(f *fixture) { f.addRelease(); f.addPartition(20.5, 22, serverB); f.addTerm(serverB, 23, 70) }},
+		{"the releaser is cut off", nil, func(f *fixture) { f.addRelease(); f.addPartition(19, 22, serverA); f.addTerm(serverB, 23, 70) }},
+		{"the replicas cannot reach each other", late, func(f *fixture) {
+			f.addRelease()
+			f.addFault(0, 61, history.Fault{Kind: history.FaultPartition, Sides: [][]history.HostID{{serverA}, {serverB}}})
+			f.addTerm(serverB, 23, 70)
+		}},
+		{"no standby", nil, func(f *fixture) {
+			f.RecordWithdrawal(toTime(19), serverA, 0)
+			f.RecordWithdrawal(toTime(19), serverB, 0)
+			f.addRelease()
+		}},
+	})
+}
+
+func TestLostLeases(t *testing.T) {
+	lost := listChecks(checker.HealthyLeasesLost)
+	expire := func(addFaults func(*fixture)) func(*fixture) {
+		return func(f *fixture) {
+			f.addTerm(serverA, -1, 20).EndByExpiry(toTime(20))
+			f.addTerm(serverB, 24, 70)
+			addFaults(f)
+		}
+	}
+	runVerdictCases(t, []verdictCase{
+		{"without a fault", lost, expire(func(*fixture) {})},
+		{"with a restarted minority", lost, expire(func(f *fixture) { f.restartAcceptor(11, acceptor0) })},
+		{"with a restarted majority", nil, expire(func(f *fixture) { f.restartAcceptor(11, acceptor0, acceptor1) })},
+		{"with 250 ms of delay", lost, expire(func(f *fixture) { f.impairInbound(serverA, history.Impairment{MaxDelay: 250 * time.Millisecond}) })},
+		{"after a partition that healed 3 s earlier", lost, expire(func(f *fixture) { f.addPartition(11, 17, serverA) })},
+		{"after a partition that healed 1 s earlier", nil, expire(func(f *fixture) { f.addPartition(11, 19, serverA) })},
+		{"abandoned", nil, expire(func(f *fixture) { f.RecordWithdrawal(toTime(12), serverA, 0) })},
+		{"expiry before the deadline", listChecks(checker.SurvivesMinority, checker.HealthyLeasesLost), func(f *fixture) {
+			f.restartAcceptor(11, acceptor0)
+			f.addTerm(serverA, -1, 20).EndByExpiry(toTime(12))
+			f.addTerm(serverB, 21, 70)
+		}},
+		{"deadline moves backwards", listChecks(checker.SurvivesMinority), func(f *fixture) { f.addTerm(serverA, -1, 70).SetDeadline(int64(toTime(69))) }},
+		{"shutdown after the run", nil, func(f *fixture) { f.addTerm(serverA, -1, 70).EndByExpiry(toTime(61)) }},
+	})
+}
+
+func TestCheckpointSelectsViolations(t *testing.T) {
+	for at, expectedCount := range map[float64]int64{24.9: 0, 25.5: 1} {
+		f := newFixture()
+		f.manifest.Always = nil
+		recordTakeover(26, nil)(f)
+		f.RecordCheckpoint(history.Checkpoint{Check: "grant_in_5s", From: toTime(12), At: toTime(at), Volumes: []history.VolumeIndex{0}})
+		f.RecordCheckpoint(history.Checkpoint{Check: "grant_in_5s", From: toTime(12), At: toTime(30)})
+		report := f.judge(t).Report
+		first := report.Checkpoints[0]
+		if first.Violations != expectedCount || first.VolumeCount != 1 || first.HeldVolumeCount != 0 || report.Checkpoints[1].Violations != 0 ||
+			report.Violations["grant_in_5s"] != expectedCount || report.Unchecked["grant_in_5s"] != 1-expectedCount {
+			t.Errorf("at %g: checkpoints %+v, violations %v, unchecked %v", at, report.Checkpoints, report.Violations, report.Unchecked)
+		}
+	}
+}
