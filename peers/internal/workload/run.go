@@ -1,0 +1,174 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhae-cloud/volease/peers/internal/process"
+)
+
+// phaseTimeout bounds each phase, beyond the time that its measurements take.
+const phaseTimeout = 2 * time.Minute
+
+// Run is a sequence of phases on one system.
+type Run struct {
+	Environment
+	System System
+	// Report receives each result. Names end in their unit.
+	Report func(name string, value float64)
+	// ProfileDirectory, if set, receives a CPU profile of this process for each phase.
+	ProfileDirectory string
+
+	failover   FailoverSystem
+	hasStandby []bool
+}
+
+// phases maps each phase name to its implementation. All but acquire and hold need a
+// FailoverSystem.
+var phases = map[string]func(*Run, context.Context) error{
+	"acquire":  (*Run).measureAcquisition,
+	"hold":     (*Run).measureHolding,
+	"lookup":   (*Run).measureLookups,
+	"hot":      (*Run).measureHotVolume,
+	"handover": (*Run).measureHandover,
+	"standby":  (*Run).measureStandbys,
+	"takeover": (*Run).measureTakeover,
+	"freeze":   (*Run).measureFreeze,
+	"churn":    (*Run).measureChurn,
+}
+
+// RunPhases runs the named phases in order. The first one must be acquire. It fails if two
+// terms overlapped; lost leases are a result, not a failure.
+func (r *Run) RunPhases(ctx context.Context, names []string) error {
+	r.failover, _ = r.System.(FailoverSystem)
+	r.hasStandby = make([]bool, r.CountHeldVolumes())
+	for index, name := range names {
+		if phases[name] == nil || (index == 0) != (name == "acquire") {
+			return fmt.Errorf("phase %d is %q; expected acquire, followed by other known phases", index+1, name)
+		}
+		if r.failover == nil && name != "acquire" && name != "hold" {
+			return fmt.Errorf("phase %q needs standbys and lookups, which this system lacks", name)
+		}
+	}
+	var err error
+	for _, name := range names {
+		if err = r.runPhase(ctx, name); err != nil {
+			err = fmt.Errorf("phase %s: %w", name, err)
+			break
+		}
+	}
+	r.Report("healthy_leases_lost", float64(r.Ledger.CountLostLeases()))
+	overlapCount := r.Ledger.GetOverlapCount()
+	r.Report("overlaps", float64(overlapCount))
+	if overlapCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d terms overlapped", overlapCount))
+	}
+	return err
+}
+
+func (r *Run) runPhase(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, phaseTimeout+2*r.Duration)
+	defer cancel()
+	runtime.GC() // A phase is not charged for the garbage of the previous one.
+	if r.ProfileDirectory != "" {
+		file, err := os.Create(filepath.Join(r.ProfileDirectory, name+"-client.pprof"))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := pprof.StartCPUProfile(file); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	if err := phases[name](r, ctx); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+// usage is the time and memory that the cluster and the client process have used.
+type usage struct {
+	elapsed, clusterCPU, clientCPU time.Duration
+	clusterBytes, clientBytes      int
+}
+
+func (u usage) getCoreSeconds() float64 { return (u.clusterCPU + u.clientCPU).Seconds() }
+
+func (r *Run) readUsage() (usage, error) {
+	var current usage
+	var errs [4]error
+	cluster := r.System.ListProcessIDs()
+	current.clusterCPU, errs[0] = process.GetCPUTime(cluster...)
+	current.clientCPU, errs[1] = process.GetCPUTime(os.Getpid())
+	current.clusterBytes, errs[2] = process.GetResidentBytes(cluster...)
+	current.clientBytes, errs[3] = process.GetResidentBytes(os.Getpid())
+	return current, errors.Join(errs[:]...)
+}
+
+// measureUsage returns the growth in usage while work runs.
+func (r *Run) measureUsage(work func() error) (usage, error) {
+	before, err := r.readUsage()
+	if err != nil {
+		return usage{}, err
+	}
+	start := time.Now()
+	if err := work(); err != nil {
+		return usage{}, err
+	}
+	elapsed := time.Since(start)
+	after, err := r.readUsage()
+	return usage{
+		elapsed: elapsed, clusterCPU: after.clusterCPU - before.clusterCPU, clientCPU: after.clientCPU - before.clientCPU,
+		clusterBytes: after.clusterBytes - before.clusterBytes, clientBytes: after.clientBytes - before.clientBytes,
+	}, err
+}
+
+// reportPercentiles reports the median, the 99th percentile and the maximum of samples.
+func (r *Run) reportPercentiles(name string, samples []time.Duration) {
+	slices.Sort(samples)
+	r.Report(name+"_p50_ms", toMilliseconds(samples[len(samples)/2]))
+	r.Report(name+"_p99_ms", toMilliseconds(samples[len(samples)*99/100]))
+	r.Report(name+"_max_ms", toMilliseconds(samples[len(samples)-1]))
+}
+
+func toMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
+
+// Sleep waits for duration, or until ctx ends.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// RunParallel calls work for each index below count, at most concurrency at a time, and
+// returns the first error.
+func RunParallel(count, concurrency int, work func(index int) error) error {
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(concurrency)
+	for index := 0; index < count && ctx.Err() == nil; index++ {
+		group.Go(func() error { return work(index) })
+	}
+	return group.Wait()
+}
+
+// listRange returns the count indexes that start at first.
+func listRange(first, count int) []int {
+	indexes := make([]int, count)
+	for offset := range indexes {
+		indexes[offset] = first + offset
+	}
+	return indexes
+}
