@@ -14,6 +14,7 @@ import (
 )
 
 func createCluster(t *testing.T, directory string) error {
+	t.Helper()
 	cluster, err := bootstrap.CreateLocalCluster(t.Context(), directory, 3, placement.Timing{})
 	if err != nil {
 		return err

@@ -75,6 +75,29 @@ func convertError(err error) *Error {
 	return &Error{Err: err}
 }
 
+// explainSyntaxError adds the cause of err if it is a character that is hard to see. It does
+// not quote the line, which may contain a secret.
+func explainSyntaxError(err error, data []byte) error {
+	converted := convertError(err)
+	if converted.Line == 0 && strings.Contains(err.Error(), "token") {
+		converted.Line = 1 // package yaml omits the number of the first line
+	}
+	lineNumber := 0
+	for line := range strings.Lines(string(data)) {
+		// The parser notices some causes one line before or after them.
+		if lineNumber++; converted.Line == 0 || lineNumber < converted.Line-1 || lineNumber > converted.Line+1 {
+			continue
+		}
+		switch {
+		case strings.HasPrefix(strings.TrimLeft(line, " "), "\t"):
+			return &Error{Line: lineNumber, Err: fmt.Errorf("%w; this line is indented with a tab, but YAML needs spaces", converted.Err)}
+		case strings.ContainsRune(line, '\u00a0'):
+			return &Error{Line: lineNumber, Err: fmt.Errorf("%w; this line contains a no-break space (U+00A0)", converted.Err)}
+		}
+	}
+	return converted
+}
+
 // FindLine returns the line of the value at keyPath or, if that value is absent, of its
 // nearest ancestor.
 func (d *Document) FindLine(keyPath string) int {

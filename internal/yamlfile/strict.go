@@ -161,6 +161,9 @@ func newMismatchError(node *yaml.Node, expected string) error {
 	case yaml.SequenceNode:
 		actual = "a list"
 	default:
+		if node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0 {
+			actual = "the quoted string " + actual
+		}
 	}
 	return fmt.Errorf("expected %s, found %s", expected, actual)
 }

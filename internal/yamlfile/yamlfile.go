@@ -82,7 +82,7 @@ func Parse(fileName string, data []byte) (*Document, error) {
 			break
 		}
 		if err != nil {
-			return nil, document.LocateError(err)
+			return nil, document.LocateError(explainSyntaxError(err, data))
 		}
 		root := node.Content[0]
 		if isNull(root) {
