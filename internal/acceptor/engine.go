@@ -1,0 +1,181 @@
+package acceptor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	// MaxRecords bounds the volumes of one acceptor. At the limit it refuses new volumes.
+	MaxRecords = 1 << 25
+	// The table is swept in steps of shardsPerSweep shards, one step per sweepInterval.
+	sweepInterval  = time.Second
+	shardsPerSweep = 8
+)
+
+// Config describes one acceptor incarnation.
+type Config struct {
+	ID               placement.MemberID
+	Incarnation      uint64
+	MaxLeaseDuration time.Duration
+	Keyring          *keyring.Keyring
+	Sender           transport.Sender
+	// OnNewerMap, if set, is called for each datagram from a peer with a newer map. It must not block.
+	OnNewerMap func(version uint64)
+}
+
+type cellState struct {
+	epoch   uint64
+	canVote bool
+}
+
+// Engine is an acceptor.
+type Engine struct {
+	config   Config
+	gate     paxoslease.Gate
+	endpoint *wire.Endpoint
+	store    store
+	notifier notifier
+	margin   marginWindow
+	counters Counters
+
+	mapVersion     uint64
+	leaseDuration  time.Duration
+	cells          []cellState
+	highestCounter uint64
+
+	nextSweepAt    clock.Instant
+	nextSweepShard int
+
+	// The datagram in progress.
+	request wire.Message
+	reply   *wire.Batch
+	record  cursor
+}
+
+// New returns an acceptor whose restart wait begins at now. It does not vote before Configure.
+func New(config Config, now clock.Instant) *Engine {
+	return &Engine{
+		config:   config,
+		gate:     paxoslease.Gate{Incarnation: config.Incarnation, MaxLeaseDuration: config.MaxLeaseDuration, StartedAt: now},
+		endpoint: wire.NewEndpoint(wire.NewAcceptorIdentity(config.ID), config.Keyring, config.Sender),
+		store:    newStore(config.Incarnation),
+	}
+}
+
+// Configure sets the cluster map. The acceptor votes in the cells that it is a member of and
+// for which canVote returns true during this call (C4). Records survive a change of map (C2).
+func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.CellID) bool) {
+	e.mapVersion, e.leaseDuration = clusterMap.Version, clusterMap.Timing.LeaseDuration
+	e.cells = make([]cellState, len(clusterMap.Cells))
+	for id, cell := range clusterMap.Cells {
+		isMember := slices.Contains(cell.Members, e.config.ID) || slices.Contains(cell.NextMembers, e.config.ID)
+		e.cells[id] = cellState{epoch: cell.Epoch, canVote: isMember && canVote(placement.CellID(id))}
+	}
+}
+
+// SetKeyring replaces the keys.
+func (e *Engine) SetKeyring(keys *keyring.Keyring) { e.endpoint.SetKeyring(keys) }
+
+// Receive implements transport.Handler.
+func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
+	request := &e.request
+	if !e.endpoint.Open(datagram, request) {
+		return
+	}
+	if request.FromAcceptor || request.IsReply {
+		e.endpoint.Counters.DroppedForbidden++
+		return
+	}
+	isFromReader := e.endpoint.IsFromReader(&request.Header)
+	if request.MapVersion > e.mapVersion && !isFromReader && e.config.OnNewerMap != nil {
+		e.config.OnNewerMap(request.MapVersion)
+	}
+	if request.Class != transport.ClassLookup {
+		sender := e.store.owners.acquire(request.Sender)
+		e.store.owners.updateContact(sender, request.Name, datagram.From, request.SentAt)
+		defer e.store.owners.release(sender)
+	}
+	e.reply = e.endpoint.BeginReply(datagram, &request.Header)
+	e.reply.Header.MapVersion = e.mapVersion
+	e.reply.Header.Stamp = paxoslease.Stamp{Incarnation: e.config.Incarnation, Clock: now}
+	e.reply.Header.HighestCounter = e.highestCounter
+	for request.Next() {
+		if !e.handleEntry(now, datagram, &request.Entry) {
+			e.endpoint.Counters.DroppedForbidden++
+			break
+		}
+	}
+	if request.IsMalformed() {
+		e.endpoint.Counters.DroppedMalformed++
+	}
+	e.reply.Finish()
+}
+
+// handleEntry reports whether the entry is permitted in the datagram's class. A read-only
+// credential is confined to the lookup class, which changes no record.
+func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, entry *wire.Entry) bool {
+	if datagram.Class == transport.ClassLookup {
+		if entry.Kind != wire.KindLocate {
+			return false
+		}
+		e.handleLocate(now, entry)
+		return true
+	}
+	switch entry.Kind {
+	case wire.KindPrepare:
+		e.handlePrepare(now, datagram.From, entry)
+	case wire.KindPropose, wire.KindRenew:
+		e.handlePropose(now, entry)
+	case wire.KindRelease:
+		e.handleRelease(now, entry)
+	case wire.KindRelayRelease:
+		e.releaseBallot(now, &entry.Key, entry.Ballot)
+	default:
+		return false
+	}
+	return true
+}
+
+// Advance implements transport.Handler.
+func (e *Engine) Advance(now clock.Instant) clock.Instant {
+	next := e.sendNotices(now)
+	if e.store.table.count == 0 && e.notifier.lists == nil {
+		return next
+	}
+	if e.nextSweepAt <= now {
+		for range shardsPerSweep {
+			e.store.sweep(e.nextSweepShard, now)
+			e.nextSweepShard = (e.nextSweepShard + 1) % shardCount
+		}
+		if e.nextSweepShard == 0 {
+			e.notifier.sweep(now)
+		}
+		e.nextSweepAt = now.Add(sweepInterval)
+	}
+	return min(next, e.nextSweepAt)
+}
+
+func (e *Engine) sendNotices(now clock.Instant) clock.Instant {
+	due, next := e.notifier.collectDue(now)
+	for len(due) > 0 {
+		contact := due[0].contact
+		batch := e.endpoint.BeginRequest(contact.Address, wire.Header{
+			Class: transport.ClassAcquisition, Receiver: contact.Node, SentAt: now, MapVersion: e.mapVersion,
+		})
+		for ; len(due) > 0 && due[0].contact == contact; due = due[1:] {
+			n := &due[0]
+			batch.Append(&wire.Entry{Kind: wire.KindNotice, Flags: n.flags, Position: n.position, Key: n.list.key, Ballot: n.list.released})
+			e.counters.Notices++
+		}
+		batch.Finish()
+	}
+	return next
+}

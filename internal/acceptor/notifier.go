@@ -1,0 +1,143 @@
+package acceptor
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	// maxWaitLists bounds the volumes with waiting standbys. Past it a standby still polls.
+	maxWaitLists = 1 << 20
+	// namedNoticeDelay leaves time for the holder's own notice, which makes ours unnecessary.
+	namedNoticeDelay = 50 * time.Millisecond
+	noticeInterval   = 150 * time.Millisecond
+	noticeCount      = 5
+)
+
+// waiter is a standby that must hear of a release.
+type waiter struct {
+	contact wire.Contact
+	// flags and position are copied into the notice.
+	flags    wire.Flags
+	position uint8
+}
+
+type waitList struct {
+	key     placement.VolumeKey
+	waiters []waiter
+	expiry  clock.Instant
+	// released is announced to the waiters at noticeAt, while noticesLeft is positive.
+	released    paxoslease.Ballot
+	noticeAt    clock.Instant
+	noticesLeft int
+}
+
+type notice struct {
+	waiter
+	list *waitList
+}
+
+// notifier repeats the news of a release to each standby until that standby sends a prepare. It
+// covers lost notices, and standbys that cannot reach the holder.
+type notifier struct {
+	lists      map[placement.VolumeKey]*waitList
+	announcing []*waitList
+}
+
+func (n *notifier) findOrAddList(key placement.VolumeKey) *waitList {
+	list := n.lists[key]
+	if list == nil && len(n.lists) < maxWaitLists {
+		if n.lists == nil {
+			n.lists = map[placement.VolumeKey]*waitList{}
+		}
+		list = &waitList{key: key}
+		n.lists[key] = list
+	}
+	return list
+}
+
+func (l *waitList) removeWaiter(node wire.NodeID) {
+	l.waiters = slices.DeleteFunc(l.waiters, func(w waiter) bool { return w.contact.Node == node })
+}
+
+// addWaiter registers w until expiry, and reports whether there was room.
+func (n *notifier) addWaiter(key placement.VolumeKey, w waiter, expiry clock.Instant) bool {
+	list := n.findOrAddList(key)
+	if list == nil {
+		return false
+	}
+	list.removeWaiter(w.contact.Node)
+	if len(list.waiters) == wire.MaxContacts {
+		list.waiters = slices.Delete(list.waiters, 0, 1)
+	}
+	list.waiters = append(list.waiters, w)
+	list.expiry = max(list.expiry, expiry)
+	return true
+}
+
+func (n *notifier) removeWaiter(key *placement.VolumeKey, node wire.NodeID) {
+	if len(n.lists) == 0 {
+		return
+	}
+	if list := n.lists[*key]; list != nil {
+		if list.removeWaiter(node); len(list.waiters) == 0 {
+			delete(n.lists, *key)
+		}
+	}
+}
+
+// hasWaiters reports whether a standby is registered for key.
+func (n *notifier) hasWaiters(key placement.VolumeKey) bool { return n.lists[key] != nil }
+
+// announce starts notifying the waiters of key, at the instant firstAt, that ballot was released.
+func (n *notifier) announce(key placement.VolumeKey, ballot paxoslease.Ballot, firstAt clock.Instant) {
+	list := n.lists[key]
+	if list == nil || list.released == ballot {
+		return
+	}
+	if list.noticesLeft == 0 {
+		n.announcing = append(n.announcing, list)
+	}
+	list.released, list.noticeAt, list.noticesLeft = ballot, firstAt, noticeCount
+}
+
+// collectDue returns the notices to send now, sorted by receiver, and the instant of the next.
+func (n *notifier) collectDue(now clock.Instant) ([]notice, clock.Instant) {
+	var due []notice
+	next := clock.Never
+	n.announcing = slices.DeleteFunc(n.announcing, func(list *waitList) bool {
+		if list.noticeAt <= now {
+			for _, w := range list.waiters {
+				due = append(due, notice{w, list})
+			}
+			list.noticeAt = now.Add(noticeInterval)
+			list.noticesLeft--
+		}
+		if len(list.waiters) == 0 || list.noticesLeft == 0 {
+			list.noticesLeft = 0
+			return true
+		}
+		next = min(next, list.noticeAt)
+		return false
+	})
+	slices.SortStableFunc(due, func(a, b notice) int { return cmp.Compare(a.contact.Node, b.contact.Node) })
+	return due, next
+}
+
+// sweep frees the lists whose registrations have expired.
+func (n *notifier) sweep(now clock.Instant) {
+	for key, list := range n.lists {
+		if list.expiry <= now && list.noticesLeft == 0 {
+			delete(n.lists, key)
+		}
+	}
+	if len(n.lists) == 0 {
+		n.lists = nil
+	}
+}

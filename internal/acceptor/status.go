@@ -1,0 +1,111 @@
+package acceptor
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// Counters counts an acceptor's work since it started. Operations are counted per entry.
+type Counters struct {
+	wire.Counters
+	Prepares       uint64
+	Proposes       uint64
+	Renewals       uint64
+	Releases       uint64
+	Locates        uint64
+	BusyReplies    uint64
+	Rejections     uint64
+	Refusals       uint64
+	Notices        uint64
+	WaitersDropped uint64
+}
+
+// Status is a snapshot of an acceptor.
+type Status struct {
+	RestartWaitLeft time.Duration
+	RecordCount     int
+	OwnerCount      int
+	// MinRenewalMargin is the least time that a record had left when a renewal for the full lease
+	// duration arrived, over the last 10 to 20 s. It is 0 if there was no such renewal.
+	MinRenewalMargin time.Duration
+	Counters         Counters
+}
+
+// GetStatus returns a snapshot of the acceptor.
+func (e *Engine) GetStatus(now clock.Instant) Status {
+	counters := e.counters
+	counters.Counters = e.endpoint.Counters
+	return Status{
+		RestartWaitLeft:  e.gate.ComputeWaitLeft(now),
+		RecordCount:      e.store.table.count,
+		OwnerCount:       len(e.store.owners.indexes) - 1,
+		MinRenewalMargin: e.margin.getMinimum(now),
+		Counters:         counters,
+	}
+}
+
+// RecordView describes one volume's record. The holder's fields are set only while an
+// acceptance is live, and are a hint: that server may never have won, or may have stopped (R9).
+type RecordView struct {
+	Exists          bool
+	PromisedCounter uint64
+	Holder          string
+	HolderAddress   netip.AddrPort
+	Token           uint64
+	TimeLeft        time.Duration
+	TombstoneCount  int
+}
+
+// Inspect returns the record of key.
+func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView {
+	var record cursor
+	e.store.load(&key, &record)
+	view := RecordView{Exists: record.slot != nil, PromisedCounter: record.Promised.Counter}
+	if record.IsLive(now) {
+		holder := e.store.getOwner(record.slot)
+		view.Holder, view.HolderAddress = holder.name, holder.address
+		view.Token, view.TimeLeft = record.Accepted.Counter, record.Expiry.Sub(now)
+	}
+	for _, tombstone := range record.Tombstones {
+		if now < tombstone.Expiry {
+			view.TombstoneCount++
+		}
+	}
+	return view
+}
+
+const marginPeriod = 10 * time.Second
+
+// marginWindow keeps the minimum of the values of the current and the previous period.
+type marginWindow struct {
+	period            int64
+	current, previous time.Duration
+}
+
+func (w *marginWindow) rotate(now clock.Instant) {
+	period := int64(now) / int64(marginPeriod)
+	if period == w.period {
+		return
+	}
+	if period > w.period+1 {
+		w.current = 0
+	}
+	w.period, w.current, w.previous = period, 0, w.current
+}
+
+func (w *marginWindow) observe(now clock.Instant, margin time.Duration) {
+	if w.rotate(now); w.current == 0 || margin < w.current {
+		w.current = margin
+	}
+}
+
+func (w *marginWindow) getMinimum(now clock.Instant) time.Duration {
+	if w.rotate(now); w.current == 0 || w.previous == 0 {
+		return max(w.current, w.previous)
+	}
+	return min(w.current, w.previous)
+}

@@ -1,0 +1,70 @@
+package wire
+
+import (
+	"net/netip"
+
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+const (
+	// maxHeaderSize is the encoded size of a header whose every field is at its limit.
+	maxHeaderSize = 2 + 5 + 10 + 16 + 8 + 9 + 10 + 10 + 9 + 9 + 5 + 1
+	// headerRoom is reserved in front of a batch's entries, so that the header can be written last.
+	headerRoom = maxHeaderSize + MaxNameLength
+)
+
+// Batch collects entries for one receiver and class, and sends a datagram whenever one is full.
+type Batch struct {
+	// Header may be changed until Finish; each datagram carries its value at that time.
+	Header Header
+	// DatagramCount is the number of datagrams that the batch has begun.
+	DatagramCount int
+	endpoint      *Endpoint
+	address       netip.AddrPort
+	buffer        []byte
+	previous      deltaState
+}
+
+// Append adds entry to the batch.
+func (b *Batch) Append(entry *Entry) {
+	if len(b.buffer) == 0 {
+		b.buffer = append(b.buffer, zeroBytes[:headerRoom]...)
+		b.previous = deltaState{}
+		b.DatagramCount++
+	}
+	size := len(b.buffer)
+	b.buffer = entry.appendTo(b.buffer, &b.previous)
+	if len(b.buffer)-headerRoom <= transport.MaxDatagramSize-maxHeaderSize-len(b.endpoint.identity.Name)-tagSize {
+		return
+	}
+	if size == headerRoom {
+		panic("wire: one entry exceeds MaxDatagramSize")
+	}
+	b.buffer = b.buffer[:size]
+	b.sendDatagram()
+	b.Append(entry)
+}
+
+// Finish sends the remaining entries, if any. The batch must not be used afterwards.
+func (b *Batch) Finish() {
+	if len(b.buffer) > 0 {
+		b.sendDatagram()
+	}
+	if len(b.endpoint.idleBatches) < maxIdleBatches {
+		b.endpoint.idleBatches = append(b.endpoint.idleBatches, b)
+	}
+}
+
+func (b *Batch) sendDatagram() {
+	endpoint := b.endpoint
+	header := b.Header.appendTo(b.buffer[:0], &endpoint.identity)
+	start := headerRoom - len(header)
+	copy(b.buffer[start:], header)
+	// The tag is nil only if the key was removed while the batch was open.
+	if tag := endpoint.authenticator.computeTag(keyName{b.Header.KeyID, b.Header.ReaderID}, b.buffer[start:]); tag != nil {
+		b.buffer = append(b.buffer, tag...)
+		endpoint.sender.Send(b.Header.Class, b.address, b.buffer[start:])
+		endpoint.Counters.DatagramsSent++
+	}
+	b.buffer = b.buffer[:0]
+}

@@ -1,0 +1,113 @@
+package wire
+
+// Kind is the type of an Entry. Every reply echoes its request's Handle and Counter.
+type Kind uint8
+
+// The entry kinds. Their values are part of the format.
+const (
+	// From a proposer to an acceptor.
+
+	KindPrepare      Kind = iota + 1 // FlagWait asks for a KindNotice if the blocking ballot is released
+	KindPropose                      // the second phase
+	KindRenew                        // a propose by a holder (R5)
+	KindRelease                      // Contacts lists the standbys to notify, in order
+	KindRelayRelease                 // another owner's release (R6); it has no reply
+	KindLocate                       // asks for a candidate holder (R9); Counter is a nonce
+
+	// From an acceptor to a proposer.
+
+	KindPromise
+	KindAccept    // Duration is min(D, h)
+	KindBusy      // Ballot, Address and Duration describe the live acceptance
+	KindReject    // the header's HighestCounter is at least the promised counter
+	KindRefuse    // no vote; Value is a Refusal
+	KindTombstone // a released Ballot; it precedes the verdict that it accompanies
+	KindReleased  // FlagContended tells that another server asked for the lease
+	KindLocated   // as KindBusy
+	KindNoRecord
+
+	// Between proposers. Acceptors send KindNotice too.
+
+	KindConfirm  // asks a candidate whether it holds (R9); Counter is a nonce, Value the standby's rank
+	KindHeld     // Value is the token, Duration the time left, Position the standby's position
+	KindNotHeld  // the replier does not hold the lease
+	KindNotice   // Ballot was released; with FlagPositioned, Position is the receiver's turn
+	KindWithdraw // the sender is no longer a standby
+
+	kindCount
+)
+
+// Flags qualify an Entry. Their meaning depends on its Kind.
+type Flags uint8
+
+// The flags, by the kinds that use them.
+const (
+	FlagWait       Flags = 1 // KindPrepare
+	FlagTransfer   Flags = 1 // KindRelease: the first contact is the chosen successor
+	FlagContended  Flags = 1 // KindReleased
+	FlagPositioned Flags = 1 // KindNotice
+	FlagStandby    Flags = 1 // KindConfirm, KindHeld: register the sender as a standby
+	FlagFollow     Flags = 2 // KindConfirm: send a KindNotice when the term is released
+)
+
+// Refusal is the reason in a KindRefuse entry.
+type Refusal uint64
+
+// The refusals.
+const (
+	RefusalStaleStamp  Refusal = iota + 1 // R8: retry at once with this reply's stamp
+	RefusalRestartWait                    // R3: Duration is the time left
+	RefusalSuperseded                     // C2: fetch the map
+	RefusalNotVoting                      // C4: not a member of the cell, or still catching up
+	RefusalDuration                       // R3: D exceeds max_lease_duration
+	RefusalTableFull
+)
+
+// transferGap is the number of turns that other standbys leave to a chosen successor.
+const transferGap = 20
+
+// ComputePosition returns the turn of the standby at index in a release's contact list.
+func ComputePosition(index int, flags Flags) uint8 {
+	if index > 0 && flags&FlagTransfer != 0 {
+		index += transferGap
+	}
+	return uint8(index)
+}
+
+type fieldSet uint16
+
+const (
+	fieldKey    fieldSet = 1 << iota
+	fieldHandle          // Handle and Counter
+	fieldCell            // Cell and Epoch
+	fieldDuration
+	fieldValue
+	fieldPosition
+	fieldBallot
+	fieldAddress
+	fieldContacts
+)
+
+// fieldsByKind lists the Entry fields that each kind encodes.
+var fieldsByKind = [kindCount]fieldSet{
+	KindPrepare:      fieldKey | fieldHandle | fieldCell,
+	KindPropose:      fieldKey | fieldHandle | fieldCell | fieldDuration,
+	KindRenew:        fieldKey | fieldHandle | fieldCell | fieldDuration,
+	KindRelease:      fieldKey | fieldHandle | fieldContacts,
+	KindRelayRelease: fieldKey | fieldBallot,
+	KindLocate:       fieldKey | fieldHandle,
+	KindPromise:      fieldHandle,
+	KindAccept:       fieldHandle | fieldDuration,
+	KindBusy:         fieldHandle | fieldDuration | fieldBallot | fieldAddress,
+	KindReject:       fieldHandle,
+	KindRefuse:       fieldHandle | fieldDuration | fieldValue,
+	KindTombstone:    fieldHandle | fieldBallot,
+	KindReleased:     fieldHandle,
+	KindLocated:      fieldHandle | fieldDuration | fieldBallot | fieldAddress,
+	KindNoRecord:     fieldHandle,
+	KindConfirm:      fieldKey | fieldHandle | fieldValue,
+	KindHeld:         fieldHandle | fieldDuration | fieldValue | fieldPosition,
+	KindNotHeld:      fieldHandle,
+	KindNotice:       fieldKey | fieldPosition | fieldBallot,
+	KindWithdraw:     fieldKey,
+}
