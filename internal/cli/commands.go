@@ -10,6 +10,9 @@ func (a *application) listCommands() []*cobra.Command {
 		// Volumes.
 
 		// Cluster operation.
+		a.newStatusCommand(),
+		a.newOKToStopCommand(),
+		a.newMapCommand(),
 
 		// Setup.
 		a.newDevCommand(),

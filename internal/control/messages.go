@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -72,6 +73,25 @@ type Status struct {
 	PrimaryKeyID uint32   `json:"primary_key_id"`
 	KeyIDs       []uint32 `json:"key_ids"`
 	BuildVersion string   `json:"build_version"`
+}
+
+// Describe returns the state together with what the acceptor is waiting for.
+func (s Status) Describe() string {
+	const precision = 100 * time.Millisecond
+	switch s.State {
+	case StateNoMap:
+		return "no-map: waiting for a peer's map or for `volease map push`"
+	case StateNotMember:
+		return fmt.Sprintf("not-member: map version %d has no acceptor %q at %v", s.MapVersion, s.Name, s.Address)
+	case StateCatchingUp:
+		return fmt.Sprintf("catching-up: votes in %d of %d cells; waiting for peers with stored maps or for `volease map push`", s.VotingCellCount, s.CellCount)
+	case StateRestartWait:
+		return fmt.Sprintf("restart-wait: votes in %v", s.RestartWaitLeft.Round(precision))
+	case StateRefilling:
+		return fmt.Sprintf("refilling: ready in %v", s.RefillLeft.Round(precision))
+	default:
+		return string(s.State)
+	}
 }
 
 // Record is one acceptor's state for one volume. It is a hint, not a lookup (R9).

@@ -30,7 +30,7 @@ type Backend interface {
 	// CompareVersions notes a peer's versions and returns the acceptor's own.
 	CompareVersions(peer Versions) Versions
 	// AcceptPush returns once m, or a newer map, is enforced and stored.
-	AcceptPush(ctx context.Context, m SignedMap) error
+	AcceptPush(m SignedMap) error
 }
 
 // Handler serves the control API.
@@ -122,7 +122,7 @@ func (h *Handler) dispatch(request *http.Request, isReader bool, body []byte) ([
 		}
 		return json.Marshal(h.backend.CompareVersions(peer))
 	case "POST " + pushPath:
-		return nil, h.servePush(ctx, body)
+		return nil, h.servePush(body)
 	}
 	return nil, fmt.Errorf("unknown endpoint %s %q", request.Method, request.URL.Path)
 }
@@ -140,7 +140,7 @@ func (h *Handler) serveMap(query url.Values) ([]byte, error) {
 }
 
 // servePush handles a body that is the push signature followed by a map document.
-func (h *Handler) servePush(ctx context.Context, body []byte) error {
+func (h *Handler) servePush(body []byte) error {
 	if len(body) < ed25519.SignatureSize {
 		return fmt.Errorf("push of %d bytes has no signature", len(body))
 	}
@@ -154,7 +154,7 @@ func (h *Handler) servePush(ctx context.Context, body []byte) error {
 	if err != nil {
 		return err
 	}
-	return h.backend.AcceptPush(ctx, SignedMap{Map: m, Document: document})
+	return h.backend.AcceptPush(SignedMap{Map: m, Document: document})
 }
 
 func encodeResult[T any](result T, err error) ([]byte, error) {

@@ -20,7 +20,7 @@ var (
 
 // Request describes a change.
 type Request struct {
-	// Plan returns the target for a map without joint cells, as placement.PlanChange does.
+	// Plan returns the target for a map without joint cells, as placement.PlanMap does.
 	// If it is nil, Apply only finishes the change that is in progress.
 	Plan func(current *placement.Map) (*placement.Map, error)
 	// Off is the operator's statement that these acceptors are off and that their state
@@ -122,10 +122,7 @@ func (p *procedure) applyPlan() error {
 // prepareMembers waits until every joining member, and a majority of each new member set,
 // has stored the current map and can vote (C2). Until then a joint cell could not renew.
 func (p *procedure) prepareMembers(target *placement.Map, movedCells []placement.CellID) error {
-	cells := slices.Clone(movedCells)
-	for id := len(p.head.Cells); id < len(target.Cells); id++ {
-		cells = append(cells, placement.CellID(id))
-	}
+	cells := slices.Concat(movedCells, ListNewCells(p.head, target))
 	for {
 		reports, err := p.syncAcceptors(mergeAcceptors(target, p.head))
 		if err != nil {

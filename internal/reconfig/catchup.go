@@ -94,14 +94,12 @@ func (c *CatchUp) CanVote(cell placement.CellID) bool {
 	return isMember && (c.isPushed || c.caughtUp[cell])
 }
 
-// CountCells returns the number of the acceptor's cells, and in how many it can vote.
-func (c *CatchUp) CountCells() (cellCount, votingCellCount int) {
-	for _, cell := range c.cells {
-		if c.CanVote(cell) {
-			votingCellCount++
-		}
-	}
-	return len(c.cells), votingCellCount
+// CountCells returns the number of cells that the acceptor belongs to.
+func (c *CatchUp) CountCells() int { return len(c.cells) }
+
+// ListVotingCells returns the cells that satisfy CanVote, in ascending order.
+func (c *CatchUp) ListVotingCells() []placement.CellID {
+	return slices.DeleteFunc(slices.Clone(c.cells), func(cell placement.CellID) bool { return !c.CanVote(cell) })
 }
 
 // ListPendingPeers returns, in ascending order, the peers whose report is still missing in

@@ -38,7 +38,7 @@ func publishMap(environment Environment, previous, head *placement.Map) (Result,
 	if err != nil {
 		return Result{}, err
 	}
-	result := Result{Map: head, IsChanged: head.Version != previous.Version, Retired: listAbsentAcceptors(previous.Acceptors, head)}
+	result := Result{Map: head, IsChanged: head.Version != previous.Version, Retired: ListAbsentAcceptors(previous.Acceptors, head)}
 	for _, acceptor := range head.Acceptors {
 		if reason := reports.checkStored(acceptor.ID, head); reason != "" {
 			result.Lagging = append(result.Lagging, Blocker{acceptor, reason})

@@ -28,6 +28,15 @@ func ListMovedCells(current, target *placement.Map) []placement.CellID {
 	return cells
 }
 
+// ListNewCells returns the cells that only target has.
+func ListNewCells(current, target *placement.Map) []placement.CellID {
+	var cells []placement.CellID
+	for index := len(current.Cells); index < len(target.Cells); index++ {
+		cells = append(cells, placement.CellID(index))
+	}
+	return cells
+}
+
 // IsTargetReached reports whether applying target to current, which has no joint cell,
 // would change nothing.
 func IsTargetReached(current, target *placement.Map) bool {
@@ -43,7 +52,7 @@ func deriveJoint(head, target *placement.Map) (*placement.Map, error) {
 		for _, id := range ListMovedCells(head, target) {
 			next.Cells[id].NextMembers = slices.Clone(target.Cells[id].Members)
 		}
-		for _, acceptor := range listAbsentAcceptors(target.Acceptors, head) {
+		for _, acceptor := range ListAbsentAcceptors(target.Acceptors, head) {
 			if slices.ContainsFunc(next.Cells, func(cell placement.Cell) bool { return cell.HasMember(acceptor.ID) }) {
 				next.Acceptors = append(next.Acceptors, acceptor)
 			}
@@ -94,8 +103,8 @@ func selectMemberSets(m *placement.Map, keepsNextMembers bool) {
 	m.Acceptors = slices.DeleteFunc(m.Acceptors, func(acceptor placement.Acceptor) bool { return isUnused[acceptor.ID] })
 }
 
-// listAbsentAcceptors returns the acceptors that m does not list.
-func listAbsentAcceptors(acceptors []placement.Acceptor, m *placement.Map) []placement.Acceptor {
+// ListAbsentAcceptors returns the acceptors that m does not list.
+func ListAbsentAcceptors(acceptors []placement.Acceptor, m *placement.Map) []placement.Acceptor {
 	return slices.DeleteFunc(slices.Clone(acceptors), func(acceptor placement.Acceptor) bool {
 		_, found := m.FindAcceptor(acceptor.ID)
 		return found
@@ -104,7 +113,7 @@ func listAbsentAcceptors(acceptors []placement.Acceptor, m *placement.Map) []pla
 
 // mergeAcceptors returns the acceptors of a, followed by those that only b has.
 func mergeAcceptors(a, b *placement.Map) []placement.Acceptor {
-	return slices.Concat(a.Acceptors, listAbsentAcceptors(b.Acceptors, a))
+	return slices.Concat(a.Acceptors, ListAbsentAcceptors(b.Acceptors, a))
 }
 
 // haveSameMembers compares two lists without duplicates, ignoring their order.

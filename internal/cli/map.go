@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/config"
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/mapstore"
+	"github.com/jinhae-cloud/volease/internal/operator"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+)
+
+func (a *application) newMapCommand() *cobra.Command {
+	group := &cobra.Command{
+		Use:   "map",
+		Short: "Change the cluster map",
+		Long: `Edit the topology file, review the change with "map plan", start any new acceptors, and run
+"map apply". These commands need the operator's configuration: map_store, signing_key_file and
+keyring_file. Each may be interrupted and run again, by any operator.`,
+	}
+	group.AddCommand(a.newMapPlanCommand(), a.newMapApplyCommand(), a.newMapAbortCommand(), a.newMapPushCommand())
+	for _, command := range group.Commands() {
+		addNodeFlags(command, "keyring-file", "signing-key-file")
+	}
+	return group
+}
+
+// mapSession is one run of a map command. The caller closes Store.
+type mapSession struct {
+	operator.Operator
+	settings config.Node
+	progress *progressPrinter
+}
+
+func (a *application) openMapSession(command *cobra.Command) (*mapSession, error) {
+	settings, err := a.loadNode(command, "keyring-file", "signing-key-file")
+	if err != nil {
+		return nil, err
+	}
+	session := &mapSession{settings: settings, progress: newProgressPrinter(command.ErrOrStderr())}
+	session.OnProgress, session.OnAcceptorError = session.progress.printProgress, session.progress.recordError
+	if session.Keyring, err = keyring.Load(settings.KeyringFile); err != nil {
+		return nil, err
+	}
+	if session.Keyring.IsReadOnly() {
+		return nil, newUsageError("%s: %w", settings.KeyringFile, keyring.ErrReadOnly)
+	}
+	if session.SigningKey, err = keyring.LoadSigningKey(settings.SigningKeyFile); err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	if session.Store, err = mapstore.Open(settings.MapStore); err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	return session, nil
+}
+
+// loadTopology reads the file in arguments, or else topology_file.
+func (s *mapSession) loadTopology(arguments []string) (placement.Topology, error) {
+	path := s.settings.TopologyFile
+	if len(arguments) > 0 {
+		path = arguments[0]
+	}
+	if path == "" {
+		return placement.Topology{}, newUsageError("no topology: name a file, or set topology_file")
+	}
+	return placement.LoadTopology(path)
+}
+
+func (a *application) newMapAbortCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "abort",
+		Short: "Return the cells of an unfinished change to their old members",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			session, err := a.openMapSession(command)
+			if err != nil {
+				return err
+			}
+			defer session.Store.Close()
+			result, err := session.Abort(command.Context())
+			if err != nil {
+				return explainMapError(err)
+			}
+			if result.IsChanged {
+				return a.printMapResult(command, session, result, "The change is aborted")
+			}
+			return a.printMapResult(command, session, result, "No change is in progress")
+		},
+	}
+}
+
+func (a *application) newMapPushCommand() *cobra.Command {
+	var wait time.Duration
+	command := &cobra.Command{
+		Use:   "push",
+		Short: "Give the stored map to every acceptor",
+		Long: `Gives the newest map in the map store to every acceptor. A new cluster needs this once, and so
+does a cell in which too many state directories were wiped. It is always safe. The exit code is 1
+if an acceptor has not confirmed the map.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return a.runMapPush(command, wait) },
+	}
+	command.Flags().DurationVar(&wait, "wait", 0, "keep pushing for up to this `duration` until every acceptor has confirmed")
+	return command
+}
+
+func (a *application) runMapPush(command *cobra.Command, wait time.Duration) error {
+	session, err := a.openMapSession(command)
+	if err != nil {
+		return err
+	}
+	defer session.Store.Close()
+	result, err := session.Push(command.Context())
+	if err != nil {
+		return explainMapError(err)
+	}
+	if len(result.Lagging) > 0 && wait > 0 {
+		ctx, cancel := context.WithTimeout(command.Context(), wait)
+		defer cancel()
+		last, err := session.PushToAll(ctx)
+		if err != nil && ctx.Err() == nil {
+			return explainMapError(err)
+		}
+		if last.Map != nil {
+			result = last
+		}
+	}
+	if err := a.printMapResult(command, session, result, "The map is pushed"); err != nil || len(result.Lagging) == 0 {
+		return err
+	}
+	return &exitError{code: exitFailure}
+}
+
+type mapResult struct {
+	Version        uint64   `json:"version"`
+	IsChanged      bool     `json:"changed"`
+	AcceptorCount  int      `json:"acceptor_count"`
+	JointCellCount int      `json:"joint_cell_count"`
+	Lagging        []string `json:"lagging"`
+	Retired        []string `json:"retired"`
+}
+
+func (a *application) printMapResult(command *cobra.Command, session *mapSession, result reconfig.Result, summary string) error {
+	output := mapResult{
+		Version: result.Map.Version, IsChanged: result.IsChanged, AcceptorCount: len(result.Map.Acceptors),
+		JointCellCount: len(reconfig.ListJointCells(result.Map)), Lagging: []string{}, Retired: listAcceptorNames(result.Retired),
+	}
+	for _, blocker := range result.Lagging {
+		output.Lagging = append(output.Lagging, blocker.Acceptor.Name)
+	}
+	return a.printResult(command, output, func(table io.Writer) {
+		fmt.Fprintf(table, "%s. Version %d is stored on %d of %d acceptors.\n",
+			summary, output.Version, output.AcceptorCount-len(output.Lagging), output.AcceptorCount)
+		for _, blocker := range result.Lagging {
+			fmt.Fprintf(table, "  %s\n", session.progress.describeBlocker(blocker))
+		}
+		if len(output.Retired) > 0 {
+			fmt.Fprintf(table, "No longer in the map, and safe to stop: %s\n", strings.Join(output.Retired, ", "))
+		}
+	})
+}
+
+func listAcceptorNames(acceptors []placement.Acceptor) []string {
+	names := make([]string, len(acceptors))
+	for index, acceptor := range acceptors {
+		names[index] = acceptor.Name
+	}
+	return names
+}
+
+// explainMapError adds the operator's next step to err.
+func explainMapError(err error) error {
+	switch {
+	case errors.Is(err, reconfig.ErrConflict):
+		return fmt.Errorf("%w; this command has stopped. \"volease map plan\" shows the current state", err)
+	case errors.Is(err, reconfig.ErrLostMajority):
+		return newUsageError("%w; add --force once you are certain that they are off", err)
+	case errors.Is(err, reconfig.ErrNotOff):
+		return newUsageError("--off: %w", err)
+	}
+	return err
+}

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+const okToStopPollInterval = 500 * time.Millisecond
+
+type okToStopResult struct {
+	OK          bool               `json:"ok"`
+	Stopping    []string           `json:"stopping"`
+	CellsAtRisk []placement.CellID `json:"cells_at_risk"`
+	// NotReady lists the other members of those cells that are not ready.
+	NotReady []acceptorStatus `json:"not_ready"`
+}
+
+func (a *application) newOKToStopCommand() *cobra.Command {
+	var wait time.Duration
+	command := &cobra.Command{
+		Use:   "ok-to-stop NODE...",
+		Short: "Check whether stopping these acceptors risks a lease",
+		Long: `Exits with 0 if each cell of these acceptors keeps a majority of ready members without them, and
+otherwise with 1. An acceptor is ready once its restart wait is over and the holders have renewed
+with it. NODE is an acceptor's name, address or host, or a rack, pod or zone.
+
+The answer reserves nothing: let one operator or script stop acceptors at a time.`,
+		Example: "  volease ok-to-stop --wait 2m zone-a/pod-1/rack-3 && ssh HOST systemctl restart volease-acceptor",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return a.runOKToStop(command, arguments, wait)
+		},
+	}
+	addClusterFlags(command)
+	command.Flags().DurationVar(&wait, "wait", 0, "keep checking for up to this `duration` until the answer is yes")
+	return command
+}
+
+func (a *application) runOKToStop(command *cobra.Command, selectors []string, wait time.Duration) error {
+	view, err := a.openClusterView(command)
+	if err != nil {
+		return err
+	}
+	for start := time.Now(); ; {
+		survey, err := view.surveyCluster(command.Context())
+		if err != nil {
+			return err
+		}
+		stopping, unmatched := selectAcceptors(survey.Map, selectors)
+		if len(unmatched) > 0 {
+			return newUsageError("map version %d has no acceptor with the name, address, host or location %q", survey.Map.Version, unmatched[0])
+		}
+		result := assessStop(survey, stopping)
+		if result.OK || time.Since(start) >= wait {
+			if err := a.printResult(command, result, result.writeTable); err != nil || result.OK {
+				return err
+			}
+			return &exitError{code: exitFailure}
+		}
+		select {
+		case <-time.After(okToStopPollInterval):
+		case <-command.Context().Done():
+			return command.Context().Err()
+		}
+	}
+}
+
+func assessStop(survey control.Survey, stopping []placement.MemberID) okToStopResult {
+	m := survey.Map
+	cells := survey.ComputeHealth().ListCellsAtRisk(stopping)
+	result := okToStopResult{
+		OK: len(cells) == 0, Stopping: listMemberNames(m, stopping),
+		CellsAtRisk: append([]placement.CellID{}, cells...), NotReady: []acceptorStatus{},
+	}
+	for index, acceptor := range m.Acceptors {
+		status := newAcceptorStatus(acceptor, survey.Statuses[index])
+		if (status.State != control.StateReady || status.MapVersion < m.Version) && !slices.Contains(stopping, acceptor.ID) &&
+			slices.ContainsFunc(cells, func(cell placement.CellID) bool { return m.Cells[cell].HasMember(acceptor.ID) }) {
+			result.NotReady = append(result.NotReady, status)
+		}
+	}
+	return result
+}
+
+func (r okToStopResult) writeTable(table io.Writer) {
+	if r.OK {
+		fmt.Fprintf(table, "ok to stop %s\n", joinLimited(r.Stopping))
+		return
+	}
+	fmt.Fprintf(table, "not ok to stop %s: %d cells would have no ready majority\n", joinLimited(r.Stopping), len(r.CellsAtRisk))
+	if len(r.NotReady) == 0 {
+		fmt.Fprintln(table, "All other members of these cells are ready; stop fewer acceptors at a time.")
+		return
+	}
+	fmt.Fprintln(table, "\nNAME\tLOCATION\tMAP\tSTATE")
+	for _, acceptor := range r.NotReady {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", acceptor.Name, acceptor.Location, acceptor.MapVersion, acceptor.describeState())
+	}
+}

@@ -1,0 +1,77 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// Health classifies the cells of a Survey.
+type Health struct {
+	m *placement.Map
+	// statuses holds the acceptors that answered.
+	statuses map[placement.MemberID]Status
+}
+
+// ComputeHealth indexes the survey for questions about cells.
+func (s Survey) ComputeHealth() Health {
+	health := Health{m: s.Map, statuses: make(map[placement.MemberID]Status, len(s.Statuses))}
+	for _, status := range s.Statuses {
+		if status.Err == nil {
+			health.statuses[status.Value.ID] = status.Value
+		}
+	}
+	return health
+}
+
+// CountSpareMembers returns how many more voting members cell can lose. It is negative if the
+// cell has no voting majority. An acceptor that is catching up in any cell is not counted.
+func (h Health) CountSpareMembers(cell placement.CellID) int {
+	return h.countSpare(cell, func(status Status) bool { return status.State == StateReady || status.State == StateRefilling })
+}
+
+// IsDegraded reports whether some member of cell is not ready.
+func (h Health) IsDegraded(id placement.CellID) bool {
+	cell := h.m.Cells[id]
+	return slices.ContainsFunc(slices.Concat(cell.Members, cell.NextMembers), func(member placement.MemberID) bool {
+		return h.statuses[member].State != StateReady
+	})
+}
+
+// ListCellsAtRisk returns the cells that have a member in stopping and would be left without a
+// majority of ready members.
+func (h Health) ListCellsAtRisk(stopping []placement.MemberID) []placement.CellID {
+	isStopping := make(map[placement.MemberID]bool, len(stopping))
+	for _, member := range stopping {
+		isStopping[member] = true
+	}
+	remainsReady := func(status Status) bool { return status.State == StateReady && !isStopping[status.ID] }
+	var cells []placement.CellID
+	for index, cell := range h.m.Cells {
+		isAffected := slices.ContainsFunc(slices.Concat(cell.Members, cell.NextMembers), func(member placement.MemberID) bool { return isStopping[member] })
+		if id := placement.CellID(index); isAffected && h.countSpare(id, remainsReady) < 0 {
+			cells = append(cells, id)
+		}
+	}
+	return cells
+}
+
+// countSpare returns the smallest excess over a majority in the member sets of a cell, among
+// the members that satisfy counts and know the cell's configuration.
+func (h Health) countSpare(id placement.CellID, counts func(Status) bool) int {
+	cell := h.m.Cells[id]
+	spareCount := placement.MaxCellSize
+	for _, members := range [][]placement.MemberID{cell.Members, cell.NextMembers} {
+		if len(members) == 0 {
+			continue
+		}
+		count := 0
+		for _, member := range members {
+			if status, found := h.statuses[member]; found && status.MapVersion >= cell.Epoch && counts(status) {
+				count++
+			}
+		}
+		spareCount = min(spareCount, count-(len(members)/2+1))
+	}
+	return spareCount
+}

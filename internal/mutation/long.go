@@ -1,0 +1,5 @@
+//go:build long
+
+package mutation
+
+const isLongBuild = true
