@@ -6,6 +6,7 @@ import "github.com/spf13/cobra"
 func (a *application) listCommands() []*cobra.Command {
 	return []*cobra.Command{
 		// Servers.
+		a.newAcceptorCommand(),
 
 		// Volumes.
 

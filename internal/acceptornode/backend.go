@@ -1,0 +1,65 @@
+package acceptornode
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+)
+
+// backend is the node's control.Backend.
+type backend struct{ node *Node }
+
+func (b backend) GetKeyring() *keyring.Keyring { return b.node.keyring.Load() }
+
+func (b backend) GetIdentity() (placement.MemberID, uint64) { return b.node.id, b.node.incarnation }
+
+func (b backend) GetSignedMap() control.SignedMap { return b.node.maps.getView().current }
+
+func (b backend) GetControlStatus(ctx context.Context) (control.Status, error) {
+	status, err := b.node.GetStatus(ctx)
+	return status.Status, err
+}
+
+func (b backend) GetRecord(ctx context.Context, id placement.VolumeID) (control.Record, error) {
+	m := b.node.GetMap()
+	if m == nil {
+		return control.Record{}, errNoMap
+	}
+	volume, err := m.Resolve(id)
+	if err != nil {
+		return control.Record{}, err
+	}
+	var record control.Record
+	err = b.node.runOnLoop(ctx, func(now clock.Instant) {
+		voter := &b.node.voter
+		view := voter.engine.Inspect(now, volume.Key)
+		record = control.Record{
+			CanVote: voter.isVotingCell(volume.Cell) && voter.engine.GetStatus(now).RestartWaitLeft == 0,
+			Exists:  view.Exists, PromisedCounter: view.PromisedCounter, Holder: view.Holder, HolderAddress: view.HolderAddress,
+			Token: view.Token, TimeLeft: view.TimeLeft, TombstoneCount: view.TombstoneCount,
+		}
+	})
+	if err != nil {
+		return control.Record{}, err
+	}
+	return record, nil
+}
+
+func (b backend) CompareVersions(peer control.Versions) control.Versions {
+	b.node.requestMap(mapHint{version: peer.MapVersion, peer: peer.ID})
+	return b.node.getVersions()
+}
+
+func (b backend) AcceptPush(m control.SignedMap) error {
+	if expected := b.GetKeyring().ClusterID; m.Map.ClusterID != expected {
+		return fmt.Errorf("the pushed map belongs to cluster %v, expected %v", m.Map.ClusterID, expected)
+	}
+	err := b.node.updateMaps(m, func(catchUp *reconfig.CatchUp) error { return catchUp.ObservePush(m.Map) })
+	b.node.logMapError(err)
+	return err
+}

@@ -1,0 +1,136 @@
+package acceptornode
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+)
+
+// mapState is what the node knows about maps.
+type mapState struct {
+	// mutex serializes updates, including their file write. Readers use view.
+	mutex   sync.Mutex
+	catchUp *reconfig.CatchUp
+	view    atomic.Pointer[mapView]
+}
+
+// mapView is an immutable summary of mapState.
+type mapView struct {
+	// current is the map that the engine enforces.
+	current       control.SignedMap
+	storedVersion uint64
+	storedHash    string
+	isPushed      bool
+	cellCount     int
+	votingCells   []placement.CellID
+	pendingPeers  []placement.MemberID
+}
+
+func (s *mapState) initialize(self placement.MemberID, stored control.SignedMap) {
+	s.catchUp = reconfig.NewCatchUp(self, stored.Map)
+	view := &mapView{}
+	if stored.Map != nil {
+		view.setStored(stored.Map)
+	}
+	s.view.Store(view)
+}
+
+func (s *mapState) getView() *mapView { return s.view.Load() }
+
+func (v *mapView) setStored(m *placement.Map) {
+	hash := m.ComputeHash()
+	v.storedVersion, v.storedHash = m.Version, hex.EncodeToString(hash[:])
+}
+
+func (n *Node) observeInitialMaps(stored control.SignedMap) error {
+	for _, m := range []control.SignedMap{stored, n.config.SeedMap} {
+		if m.Map == nil {
+			continue
+		}
+		if err := n.observeMap(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Node) observeMap(m control.SignedMap) error {
+	return n.updateMaps(m, func(catchUp *reconfig.CatchUp) error { return catchUp.ObserveMap(m.Map) })
+}
+
+// updateMaps applies event to the catch-up, reconfigures the engine and stores the map, in
+// that order. offered is the map that event passes on, if any.
+func (n *Node) updateMaps(offered control.SignedMap, event func(*reconfig.CatchUp) error) error {
+	n.maps.mutex.Lock()
+	defer n.maps.mutex.Unlock()
+	if err := n.ctx.Err(); err != nil {
+		return err
+	}
+	catchUp := n.maps.catchUp
+	if err := event(catchUp); err != nil {
+		return err
+	}
+	previous := n.maps.getView()
+	view := *previous
+	if catchUp.GetMap() == offered.Map {
+		view.current = offered
+	}
+	view.isPushed, view.pendingPeers = catchUp.IsPushed(), catchUp.ListPendingPeers()
+	view.cellCount, view.votingCells = catchUp.CountCells(), catchUp.ListVotingCells()
+	if view.current.Map != previous.current.Map || !slices.Equal(view.votingCells, previous.votingCells) {
+		if err := n.configureEngine(previous, &view); err != nil {
+			// The engine and the catch-up would disagree from here on.
+			n.cancel(err)
+			return err
+		}
+	}
+	n.maps.view.Store(&view)
+	select {
+	case n.catchUpWake <- struct{}{}:
+	default:
+	}
+	return n.storeMap()
+}
+
+func (n *Node) configureEngine(previous, next *mapView) error {
+	m := next.current.Map
+	if err := n.runOnLoop(n.ctx, func(now clock.Instant) { n.voter.configure(now, m, next.votingCells) }); err != nil {
+		return err
+	}
+	if _, isMember := m.FindAcceptor(n.id); !isMember {
+		n.logger.Warn("the map has no acceptor with this name and address; casting no vote", "map_version", m.Version)
+	} else if m != previous.current.Map || len(next.votingCells) == next.cellCount {
+		n.logger.Info("map in force", "map_version", m.Version, "cell_count", next.cellCount, "voting_cell_count", len(next.votingCells))
+	}
+	return nil
+}
+
+// storeMap writes the current map if C4 allows it. After a failure, the next update retries.
+func (n *Node) storeMap() error {
+	m := n.maps.catchUp.GetMapToStore()
+	if m == nil {
+		return nil
+	}
+	view := *n.maps.getView()
+	if err := n.directory.storeMap(view.current.Document); err != nil {
+		return fmt.Errorf("store map version %d: %w", m.Version, err)
+	}
+	n.maps.catchUp.MarkStored(m)
+	view.setStored(m)
+	n.maps.view.Store(&view)
+	return nil
+}
+
+func getVersion(m *placement.Map) uint64 {
+	if m == nil {
+		return 0
+	}
+	return m.Version
+}

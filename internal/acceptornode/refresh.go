@@ -1,0 +1,122 @@
+package acceptornode
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+const (
+	// refreshInterval is the mean time between two checks for a map that no push and no
+	// request has announced.
+	refreshInterval = 30 * time.Second
+	// bootstrapInterval replaces it while the acceptor has no map.
+	bootstrapInterval = time.Second
+	// A hint is followed up with at most hintAttemptCount fetches of at most maxFetchAddresses
+	// addresses each.
+	hintAttemptCount  = 4
+	hintRetryInterval = 200 * time.Millisecond
+	maxFetchAddresses = 16
+)
+
+// mapHint says that a map version exists. peer has it, unless peer is 0.
+type mapHint struct {
+	version uint64
+	peer    placement.MemberID
+}
+
+// requestMap asks for a fetch if hint names a newer map. It does not block.
+func (n *Node) requestMap(hint mapHint) {
+	if hint.version <= getVersion(n.GetMap()) {
+		return
+	}
+	select {
+	case n.hints <- hint:
+	default: // A fetch is already pending, and it takes the newest map that it finds.
+	}
+}
+
+// runMapRefresh fetches newer maps from peers.
+func (n *Node) runMapRefresh() {
+	for {
+		interval := refreshInterval
+		if n.GetMap() == nil {
+			n.fetchMap(n.listFetchAddresses(0, maxFetchAddresses))
+			interval = bootstrapInterval
+		}
+		select {
+		case <-n.ctx.Done():
+			return
+		case hint := <-n.hints:
+			n.followHint(hint)
+		case <-time.After(interval/2 + rand.N(interval)):
+			if n.GetMap() != nil {
+				n.fetchMap(n.listFetchAddresses(0, 1))
+			}
+		}
+	}
+}
+
+func (n *Node) followHint(hint mapHint) {
+	for attempt := 0; attempt < hintAttemptCount && hint.version > getVersion(n.GetMap()); attempt++ {
+		if n.fetchMap(n.listFetchAddresses(hint.peer, maxFetchAddresses)) {
+			continue
+		}
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-time.After(hintRetryInterval):
+		}
+	}
+}
+
+// fetchMap reports whether one of addresses had a newer map.
+func (n *Node) fetchMap(addresses []string) bool {
+	m, err := n.newClient().FetchSignedMap(n.ctx, addresses, getVersion(n.GetMap()))
+	if err != nil {
+		n.logger.Debug("no map fetched", "error", err)
+		return false
+	}
+	n.logMapError(n.observeMap(m))
+	return true
+}
+
+// listFetchAddresses returns up to limit addresses: preferred, then a random sample of the
+// members of the acceptor's own cells alternating with one of all acceptors and seeds.
+func (n *Node) listFetchAddresses(preferred placement.MemberID, limit int) []string {
+	var addresses, peers []string
+	others := slices.Clone(n.config.Seeds)
+	if m := n.GetMap(); m != nil {
+		isPeer := map[placement.MemberID]bool{}
+		for _, cell := range m.Cells {
+			if cell.HasMember(n.id) {
+				for _, member := range slices.Concat(cell.Members, cell.NextMembers) {
+					isPeer[member] = true
+				}
+			}
+		}
+		for _, member := range m.Acceptors {
+			switch address := member.Address.String(); {
+			case member.ID == n.id:
+			case member.ID == preferred:
+				addresses = append(addresses, address)
+			case isPeer[member.ID]:
+				peers = append(peers, address)
+			default:
+				others = append(others, address)
+			}
+		}
+	}
+	for len(addresses) < limit && len(peers)+len(others) > 0 {
+		source := &others
+		if len(peers) > 0 && (len(addresses)%2 == 0 || len(others) == 0) {
+			source = &peers
+		}
+		index := rand.N(len(*source))
+		addresses = append(addresses, (*source)[index])
+		*source = slices.Delete(*source, index, index+1)
+	}
+	return addresses
+}

@@ -1,0 +1,80 @@
+package acceptornode
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/acceptor"
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+// Status is a node's state and counters.
+type Status struct {
+	control.Status
+	// Engine is zero while the node has no map.
+	Engine    acceptor.Status
+	Transport transport.Stats
+	// RejectedRequestCount counts control requests that failed authentication.
+	RejectedRequestCount uint64
+}
+
+// GetStatus reads the status on the event loop, so its success also shows that the loop runs.
+func (n *Node) GetStatus(ctx context.Context) (Status, error) {
+	// The view is read first: the engine is never behind it.
+	view := n.maps.getView()
+	var engine acceptor.Status
+	var refillLeft time.Duration
+	err := n.runOnLoop(ctx, func(now clock.Instant) {
+		if n.voter.engine != nil {
+			engine = n.voter.engine.GetStatus(now)
+			refillLeft = max(engine.RestartWaitLeft, n.voter.refilledAt.Sub(now))
+		}
+	})
+	if err != nil {
+		return Status{}, err
+	}
+	keys := n.keyring.Load()
+	status := control.Status{
+		ID: n.id, Name: n.config.Name, Address: n.Address(), Incarnation: n.incarnation,
+		MapVersion: getVersion(view.current.Map), StoredVersion: view.storedVersion, StoredHash: view.storedHash,
+		IsPushed: view.isPushed, CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
+		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft,
+		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
+		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion,
+	}
+	for _, key := range keys.Keys {
+		status.KeyIDs = append(status.KeyIDs, key.ID)
+	}
+	status.State = classifyState(view, status)
+	return Status{Status: status, Engine: engine, Transport: n.loop.Stats(), RejectedRequestCount: n.handler.GetRejectedCount()}, nil
+}
+
+func classifyState(view *mapView, status control.Status) control.State {
+	if view.current.Map == nil {
+		return control.StateNoMap
+	}
+	switch _, isMember := view.current.Map.FindAcceptor(status.ID); {
+	case !isMember:
+		return control.StateNotMember
+	case status.VotingCellCount < status.CellCount:
+		return control.StateCatchingUp
+	case status.RestartWaitLeft > 0:
+		return control.StateRestartWait
+	case status.RefillLeft > 0:
+		return control.StateRefilling
+	}
+	return control.StateReady
+}
+
+// CheckReady returns nil if the acceptor votes in all its cells and every healthy holder has
+// had time to renew with it. Otherwise the error gives the reason.
+func (n *Node) CheckReady(ctx context.Context) error {
+	status, err := n.GetStatus(ctx)
+	if err != nil || status.State == control.StateReady {
+		return err
+	}
+	return errors.New(status.Describe())
+}

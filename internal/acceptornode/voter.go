@@ -1,0 +1,71 @@
+package acceptornode
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/acceptor"
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+// refillSlack is added to one renewal interval for the time that holders need to give a
+// restarted acceptor their records. It covers a refusal with a fresh clock sample (R8) and
+// several retransmissions.
+const refillSlack = time.Second
+
+// voter is the state of the loop goroutine. The engine is created with the first map, which
+// gives the length of the restart wait; until then datagrams are dropped.
+type voter struct {
+	node      *Node
+	startedAt clock.Instant
+	engine    *acceptor.Engine
+	// votingCells is in ascending order.
+	votingCells []placement.CellID
+	refilledAt  clock.Instant
+}
+
+// Receive implements transport.Handler.
+func (v *voter) Receive(now clock.Instant, datagram transport.Datagram) {
+	if v.engine != nil {
+		v.engine.Receive(now, datagram)
+	}
+}
+
+// Advance implements transport.Handler.
+func (v *voter) Advance(now clock.Instant) clock.Instant {
+	if v.engine == nil {
+		return clock.Never
+	}
+	return v.engine.Advance(now)
+}
+
+// configure makes the engine enforce m and vote in votingCells.
+func (v *voter) configure(now clock.Instant, m *placement.Map, votingCells []placement.CellID) {
+	if v.engine == nil {
+		v.engine = acceptor.New(acceptor.Config{
+			ID: v.node.id, Incarnation: v.node.incarnation, MaxLeaseDuration: m.Timing.MaxLeaseDuration,
+			Keyring: v.node.keyring.Load(), Sender: v.node.loop,
+			OnNewerMap: func(version uint64) { v.node.requestMap(mapHint{version: version}) },
+		}, v.startedAt)
+	}
+	if slices.ContainsFunc(votingCells, func(cell placement.CellID) bool { return !v.isVotingCell(cell) }) {
+		refillTime := v.engine.GetStatus(now).RestartWaitLeft + m.Timing.RenewInterval + refillSlack
+		v.refilledAt = max(v.refilledAt, now.Add(refillTime))
+	}
+	v.votingCells = votingCells
+	v.engine.Configure(m, v.isVotingCell)
+}
+
+func (v *voter) isVotingCell(cell placement.CellID) bool {
+	_, found := slices.BinarySearch(v.votingCells, cell)
+	return found
+}
+
+func (v *voter) setKeyring(keys *keyring.Keyring) {
+	if v.engine != nil {
+		v.engine.SetKeyring(keys)
+	}
+}
