@@ -141,12 +141,34 @@ func listFiles(options Options, m *placement.Map, signingKey ed25519.PrivateKey,
 	}
 	writers[ServerFile], writers[LookupFile], writers[AdminFile] = server.Save, lookup.Save, admin.Save
 	for _, acceptor := range m.Acceptors {
-		node := common
-		node.Name, node.Listen = acceptor.Name, acceptor.Address.String()
-		node.StateDirectory = filepath.Join("state", acceptor.Name)
-		writers[FormatAcceptorFile(acceptor.Name)] = node.Save
+		writers[FormatAcceptorFile(acceptor.Name)] = newAcceptorSettings(common, acceptor).Save
 	}
 	return writers, nil
+}
+
+func newAcceptorSettings(common config.Node, acceptor placement.Acceptor) config.Node {
+	common.Name, common.Listen = acceptor.Name, acceptor.Address.String()
+	common.StateDirectory = filepath.Join("state", acceptor.Name)
+	return common
+}
+
+// AddAcceptorFiles writes a configuration file for each acceptor of topology that has none in
+// directory, and returns their paths.
+func AddAcceptorFiles(directory, clusterPublicKey string, topology placement.Topology) ([]string, error) {
+	common := config.Node{ClusterPublicKey: clusterPublicKey, KeyringFile: KeyringFile, Acceptors: selectSeeds(topology.Acceptors)}
+	writers := map[string]fileWriter{}
+	for _, acceptor := range topology.Acceptors {
+		name, settings := FormatAcceptorFile(acceptor.Name), newAcceptorSettings(common, acceptor)
+		switch existing, err := config.Load(filepath.Join(directory, name)); {
+		case errors.Is(err, fs.ErrNotExist):
+			writers[name] = settings.Save
+		case err != nil:
+			return nil, err
+		case existing.Listen != settings.Listen:
+			return nil, fmt.Errorf("%s has the listen address %s, but the topology has %s; correct or remove the file", name, existing.Listen, settings.Listen)
+		}
+	}
+	return writeFiles(directory, writers)
 }
 
 // selectSeeds returns addresses at even intervals through the acceptors in location order,

@@ -47,8 +47,8 @@ The map store is a file in DIR unless --etcd-endpoints is set.`,
 	flags.StringVar(&options.Etcd.CertFile, "etcd-cert-file", "", "client certificate `file` for etcd")
 	flags.StringVar(&options.Etcd.KeyFile, "etcd-key-file", "", "client key `file` for etcd")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("dir"), command.MarkFlagDirname("dir")))
-	group := &cobra.Command{Use: "cluster", Short: "Create a cluster"}
-	group.AddCommand(command)
+	group := &cobra.Command{Use: "cluster", Short: "Create a cluster and its node configurations"}
+	group.AddCommand(command, a.newClusterAddConfigsCommand())
 	return group
 }
 

@@ -2,14 +2,18 @@ package cli
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/config"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/mapstore"
@@ -26,7 +30,7 @@ func (a *application) newMapCommand() *cobra.Command {
 "map apply". These commands need the operator's configuration: map_store, signing_key_file and
 keyring_file. Each may be interrupted and run again, by any operator.`,
 	}
-	group.AddCommand(a.newMapPlanCommand(), a.newMapApplyCommand(), a.newMapAbortCommand(), a.newMapPushCommand())
+	group.AddCommand(a.newMapPlanCommand(), a.newMapApplyCommand(), a.newMapAbortCommand(), a.newMapPushCommand(), a.newMapExportCommand())
 	for _, command := range group.Commands() {
 		addNodeFlags(command, "keyring-file", "signing-key-file")
 	}
@@ -63,8 +67,8 @@ func (a *application) openMapSession(command *cobra.Command) (*mapSession, error
 }
 
 // loadTopology reads the file in arguments, or else topology_file.
-func (s *mapSession) loadTopology(arguments []string) (placement.Topology, error) {
-	path := s.settings.TopologyFile
+func loadTopology(settings config.Node, arguments []string) (placement.Topology, error) {
+	path := settings.TopologyFile
 	if len(arguments) > 0 {
 		path = arguments[0]
 	}
@@ -137,6 +141,52 @@ func (a *application) runMapPush(command *cobra.Command, wait time.Duration) err
 		return err
 	}
 	return &exitError{code: exitFailure}
+}
+
+func (a *application) newMapExportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write the newest signed map to a file, for the map_file setting",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			session, err := a.openMapSession(command)
+			if err != nil {
+				return err
+			}
+			defer session.Store.Close()
+			m, err := session.LoadMap(command.Context())
+			if err != nil {
+				return err
+			}
+			if err := session.checkExportTarget(arguments[0]); err != nil {
+				return err
+			}
+			if err := atomicfile.Write(arguments[0], placement.SignMap(m, session.SigningKey), 0o644); err != nil {
+				return err
+			}
+			return a.printResult(command, map[string]uint64{"version": m.Version}, func(table io.Writer) {
+				fmt.Fprintf(table, "Wrote map version %d to %s.\n", m.Version, arguments[0])
+			})
+		},
+	}
+}
+
+// checkExportTarget lets an export replace only an earlier export.
+func (s *mapSession) checkExportTarget(path string) error {
+	target, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if store, err := os.Stat(s.settings.MapStore.File); err == nil && os.SameFile(store, target) {
+		return newUsageError("%s is the map store", path)
+	}
+	if _, err := placement.LoadMap(path, s.SigningKey.Public().(ed25519.PublicKey)); err != nil {
+		return newUsageError("%s exists and is not a map of this cluster", path)
+	}
+	return nil
 }
 
 type mapResult struct {

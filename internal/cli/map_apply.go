@@ -69,7 +69,7 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 	defer session.Store.Close()
 	request := reconfig.Request{Force: options.isForced}
 	if !options.isResume {
-		topology, err := session.loadTopology(arguments)
+		topology, err := loadTopology(session.settings, arguments)
 		if err != nil {
 			return err
 		}

@@ -54,7 +54,7 @@ func (a *application) runMapPlan(command *cobra.Command, arguments []string) err
 		return err
 	}
 	defer session.Store.Close()
-	topology, err := session.loadTopology(arguments)
+	topology, err := loadTopology(session.settings, arguments)
 	if err != nil {
 		return err
 	}

@@ -12,8 +12,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
-const okToStopPollInterval = 500 * time.Millisecond
-
 type okToStopResult struct {
 	OK          bool               `json:"ok"`
 	Stopping    []string           `json:"stopping"`
@@ -48,28 +46,24 @@ func (a *application) runOKToStop(command *cobra.Command, selectors []string, wa
 	if err != nil {
 		return err
 	}
-	for start := time.Now(); ; {
-		survey, err := view.surveyCluster(command.Context())
-		if err != nil {
-			return err
-		}
-		stopping, unmatched := selectAcceptors(survey.Map, selectors)
-		if len(unmatched) > 0 {
-			return newUsageError("map version %d has no acceptor with the name, address, host or location %q", survey.Map.Version, unmatched[0])
-		}
-		result := assessStop(survey, stopping)
-		if result.OK || time.Since(start) >= wait {
-			if err := a.printResult(command, result, result.writeTable); err != nil || result.OK {
-				return err
-			}
-			return &exitError{code: exitFailure}
-		}
-		select {
-		case <-time.After(okToStopPollInterval):
-		case <-command.Context().Done():
-			return command.Context().Err()
-		}
+	var result okToStopResult
+	var unmatched []string
+	survey, err := view.pollCluster(command.Context(), wait, func(survey control.Survey) bool {
+		var stopping []placement.MemberID
+		stopping, unmatched = selectAcceptors(survey.Map, selectors)
+		result = assessStop(survey, stopping)
+		return result.OK || len(unmatched) > 0
+	})
+	if err != nil {
+		return err
 	}
+	if len(unmatched) > 0 {
+		return newUsageError("map version %d has no acceptor with the name, address, host or location %q", survey.Map.Version, unmatched[0])
+	}
+	if err := a.printResult(command, result, result.writeTable); err != nil || result.OK {
+		return err
+	}
+	return &exitError{code: exitFailure}
 }
 
 func assessStop(survey control.Survey, stopping []placement.MemberID) okToStopResult {

@@ -44,24 +44,28 @@ type acceptorStatus struct {
 }
 
 func (a *application) newStatusCommand() *cobra.Command {
+	var wait time.Duration
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the health of the acceptors and cells",
 		Long: `Asks every acceptor for its state. The cluster is "ok" if every cell member is ready, "degraded"
 if every cell still has a voting majority, and otherwise "unavailable", with exit code 1.`,
 		Args: cobra.NoArgs,
-		RunE: a.runStatus,
+		RunE: func(command *cobra.Command, _ []string) error { return a.runStatus(command, wait) },
 	}
 	addClusterFlags(command)
+	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this `duration` for the health \"ok\", and otherwise exit with 1")
 	return command
 }
 
-func (a *application) runStatus(command *cobra.Command, _ []string) error {
+func (a *application) runStatus(command *cobra.Command, wait time.Duration) error {
 	view, err := a.openClusterView(command)
 	if err != nil {
 		return err
 	}
-	survey, err := view.surveyCluster(command.Context())
+	survey, err := view.pollCluster(command.Context(), wait, func(survey control.Survey) bool {
+		return summarizeSurvey(survey).Health == healthOK
+	})
 	if err != nil {
 		return err
 	}
@@ -69,7 +73,7 @@ func (a *application) runStatus(command *cobra.Command, _ []string) error {
 	if err := a.printResult(command, result, result.writeTable); err != nil {
 		return err
 	}
-	if result.Health == healthUnavailable {
+	if result.Health == healthUnavailable || wait > 0 && result.Health != healthOK {
 		return &exitError{code: exitFailure}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,8 @@ import (
 
 // maxListedCount limits the items that a message or a table cell names.
 const maxListedCount = 8
+
+const surveyPollInterval = 500 * time.Millisecond
 
 // clusterView is a client of the control API and the newest map that it has seen.
 type clusterView struct {
@@ -63,6 +66,21 @@ func (v *clusterView) surveyCluster(ctx context.Context) (control.Survey, error)
 		v.m = survey.Map
 	}
 	return survey, err
+}
+
+// pollCluster repeats the survey until isDone accepts one or wait has passed.
+func (v *clusterView) pollCluster(ctx context.Context, wait time.Duration, isDone func(control.Survey) bool) (control.Survey, error) {
+	for start := time.Now(); ; {
+		survey, err := v.surveyCluster(ctx)
+		if err != nil || isDone(survey) || time.Since(start) >= wait {
+			return survey, err
+		}
+		select {
+		case <-time.After(surveyPollInterval):
+		case <-ctx.Done():
+			return survey, ctx.Err()
+		}
+	}
 }
 
 // selectAcceptors returns the acceptors that selectors match, and the selectors that match
