@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/config"
@@ -64,11 +65,11 @@ func (c *Cluster) Activate(ctx context.Context) error {
 	if _, err := c.Operator.PushToAll(ctx); err != nil {
 		return err
 	}
-	return c.WaitUntilVoting(ctx, c.Map.Acceptors)
+	return c.WaitForState(ctx, c.Map.Acceptors, control.StateRefilling, control.StateReady)
 }
 
-// WaitUntilVoting waits until each of acceptors votes in all its cells.
-func (c *Cluster) WaitUntilVoting(ctx context.Context, acceptors []placement.Acceptor) error {
+// WaitForState waits until each of acceptors has been in one of states.
+func (c *Cluster) WaitForState(ctx context.Context, acceptors []placement.Acceptor, states ...control.State) error {
 	// The keyring may have been rotated since the directory was opened.
 	keys, err := keyring.Load(c.GetPath(KeyringFile))
 	if err != nil {
@@ -78,7 +79,7 @@ func (c *Cluster) WaitUntilVoting(ctx context.Context, acceptors []placement.Acc
 	for _, acceptor := range acceptors {
 		for {
 			status, err := client.GetStatus(ctx, acceptor)
-			if err == nil && (status.State == control.StateRefilling || status.State == control.StateReady) {
+			if err == nil && slices.Contains(states, status.State) {
 				break
 			}
 			if err == nil {
@@ -86,7 +87,7 @@ func (c *Cluster) WaitUntilVoting(ctx context.Context, acceptors []placement.Acc
 			}
 			select {
 			case <-ctx.Done():
-				return fmt.Errorf("acceptor %q does not vote: %w: %w", acceptor.Name, err, context.Cause(ctx))
+				return fmt.Errorf("acceptor %q has not reached %v: %w: %w", acceptor.Name, states, err, context.Cause(ctx))
 			case <-time.After(max(statusPollInterval, status.RestartWaitLeft)):
 			}
 		}

@@ -9,6 +9,7 @@ func (a *application) listCommands() []*cobra.Command {
 		a.newAcceptorCommand(),
 
 		// Volumes.
+		a.newVolumeCommand(),
 
 		// Cluster operation.
 		a.newStatusCommand(),
