@@ -63,6 +63,14 @@ func (w *worker) findFaultTime(termIndex int) history.Time {
 	if fault > term.End {
 		return lastRenewal
 	}
+	// A partition of the real network is declared as a window that contains it.
+	if int(term.Host) < len(w.history.HostMachines) {
+		for _, outage := range w.history.Machines[w.history.HostMachines[term.Host]].Outages {
+			if outage.End > lastRenewal && outage.Start <= term.End {
+				return max(fault, outage.Start)
+			}
+		}
+	}
 	return fault
 }
 

@@ -117,6 +117,10 @@ type MachineReport struct {
 	PairsSettled            int64 `json:"pairs_settled"`
 	PairsUnsettled          int64 `json:"pairs_unsettled"`
 	LookupsInsideErrorBound int64 `json:"lookups_inside_error_bound"`
+	// StoppedCount counts the machines that stopped before the end of the run, and
+	// OutageCount those that lost contact with the reference machine for a time.
+	StoppedCount int `json:"stopped_count"`
+	OutageCount  int `json:"outage_count"`
 	// These cover everything that runs on a machine.
 	TotalCPUCores   float64 `json:"total_cpu_cores"`
 	BusiestCPUCores float64 `json:"busiest_cpu_cores"`

@@ -140,6 +140,10 @@ func (r *run) buildMachineReport(t *tally) *MachineReport {
 		report.TotalCPUCores += cores
 		report.PeakCPUCores = max(report.PeakCPUCores, machine.PeakCores)
 		report.CoreCount += machine.CoreCount
+		report.OutageCount += min(len(machine.Outages), 1)
+		if machine.HasStopped {
+			report.StoppedCount++
+		}
 	}
 	report.ClockErrorMs = summarizeDurations(clockErrors)
 	return report
@@ -180,11 +184,7 @@ func (r *run) addResources(report *Report) {
 	}
 	totals := make([][history.RoleCount]history.Usage, len(r.history.Manifest.Hosts))
 	for _, usage := range r.history.Usage {
-		total := &totals[usage.Host][usage.Role]
-		total.CPU += usage.CPU
-		total.RSSBytes = max(total.RSSBytes, usage.RSSBytes)
-		total.PacketCount += usage.PacketCount
-		total.ByteCount += usage.ByteCount
+		totals[usage.Host][usage.Role].Add(usage)
 	}
 	sumResource := func(getValue func(history.Usage) float64) (resource Resource) {
 		for _, host := range totals {

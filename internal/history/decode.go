@@ -9,9 +9,9 @@ import (
 )
 
 // eventValueCounts is the number of values in each kind of event that has any.
-var eventValueCounts = [eventUsage + 1]byte{
+var eventValueCounts = [eventKindCount]byte{
 	eventFaultEnd: 1, eventVolume: 2, eventClock: 3, eventProcessStart: 2, eventProcessStop: 2,
-	eventFirstVote: 1, eventCandidate: 2, eventWithdrawal: 2, eventUsage: 6,
+	eventFirstVote: 1, eventCandidate: 2, eventWithdrawal: 2, eventUsage: 6, eventProbe: 3, eventCausalEdge: 3,
 }
 
 type event struct {
@@ -131,6 +131,12 @@ func (d *decoder) applyEvent(e *event) error {
 		h.Candidacies = append(h.Candidacies, CandidacyChange{e.at, VolumeIndex(e.values[1]), host, e.kind == eventCandidate})
 	case eventUsage:
 		h.Usage = append(h.Usage, Usage{host, Role(e.values[1]), time.Duration(e.values[2]), e.values[3], e.values[4], e.values[5]})
+	case eventShare:
+		return json.Unmarshal(e.text, &h.Share)
+	case eventProbe:
+		h.Probes = append(h.Probes, ClockProbe{e.at, time.Duration(e.values[0]), Time(e.values[1]), time.Duration(e.values[2])})
+	case eventCausalEdge:
+		h.CausalEdges = append(h.CausalEdges, CausalEdge{host, HostID(e.values[1]), Time(e.values[2]), e.at})
 	default:
 		return errTruncated
 	}
@@ -149,8 +155,9 @@ func (h *History) SetVolume(index VolumeIndex, volume Volume) error {
 	return nil
 }
 
-// ConvertTimes replaces every time other than Never and NoTime by convert's result, which
-// must not decrease with its argument. Lookups that are decoded on demand only follow Origin.
+// ConvertTimes replaces every local time other than Never and NoTime by convert's result,
+// which must not decrease with its argument.
+// Lookups that are decoded on demand only follow Origin.
 func (h *History) ConvertTimes(convert func(Time) Time) {
 	update := func(times ...*Time) {
 		for _, at := range times {
@@ -173,6 +180,12 @@ func (h *History) ConvertTimes(convert func(Time) Time) {
 	}
 	for index := range h.Processes {
 		update(&h.Processes[index].Start, &h.Processes[index].Stop, &h.Processes[index].FirstVote)
+	}
+	for index := range h.Probes {
+		update(&h.Probes[index].Sent)
+	}
+	for index := range h.CausalEdges {
+		update(&h.CausalEdges[index].ReceivedAt)
 	}
 	for index := range h.Cells {
 		update(&h.Cells[index].At)

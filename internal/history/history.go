@@ -97,25 +97,6 @@ type CandidacyChange struct {
 	IsCandidate bool
 }
 
-// Machine is one machine of a run across several.
-type Machine struct {
-	// ClockError bounds the difference between the machine's recorded times and the
-	// reference clock.
-	ClockError time.Duration
-	// CPU is the processor time that the whole machine used in the measured window, and
-	// PeakCores its highest rate over one second.
-	CPU       time.Duration
-	PeakCores float64
-	CoreCount int
-}
-
-// CausalEdge states that a chain of datagrams left From at or after SentAfter and reached
-// To at ReceivedAt. Each time is comparable without error to the others of its own host.
-type CausalEdge struct {
-	From, To              HostID
-	SentAfter, ReceivedAt Time
-}
-
 // History is a decoded run. All times count from time 0. Slices have no particular order
 // unless stated.
 type History struct {
@@ -141,6 +122,9 @@ type History struct {
 	Machines     []Machine
 	HostMachines []int32
 	CausalEdges  []CausalEdge
+	// Share and Probes are set in the history of one machine, before it is merged.
+	Share  *MachineShare
+	Probes []ClockProbe
 
 	// Origin is time 0 on the recorders' reference clock.
 	Origin       Time

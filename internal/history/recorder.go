@@ -27,6 +27,10 @@ const (
 	eventCandidate
 	eventWithdrawal
 	eventUsage
+	eventShare
+	eventProbe
+	eventCausalEdge
+	eventKindCount
 )
 
 const initialChunkSize = 1024

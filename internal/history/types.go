@@ -137,3 +137,11 @@ type Figure struct {
 	Name  string  `json:"name"`
 	Value float64 `json:"value"`
 }
+
+// Add adds another record of the same host and role.
+func (u *Usage) Add(other Usage) {
+	u.CPU += other.CPU
+	u.RSSBytes = max(u.RSSBytes, other.RSSBytes)
+	u.PacketCount += other.PacketCount
+	u.ByteCount += other.ByteCount
+}

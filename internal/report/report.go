@@ -21,6 +21,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/checker"
 	"github.com/jinhae-cloud/volease/internal/history"
+	"github.com/jinhae-cloud/volease/internal/history/packed"
 	"github.com/jinhae-cloud/volease/internal/htmlreport"
 )
 
@@ -77,9 +78,13 @@ func writeIfChanged(path string, content []byte) error {
 }
 
 // CheckDirectory judges the files in directory and prints a summary. If the directory holds
-// a history, it also writes the reports, and the JSON Lines files if neither exists.
+// a history, or the packed histories of several machines, it also
+// writes the reports, and the JSON Lines files if neither exists.
 func CheckDirectory(directory string, summary io.Writer) (*checker.Result, error) {
-	h, err := history.Load(directory)
+	h, err := packed.LoadDirectory(directory)
+	if errors.Is(err, history.ErrNoHistory) {
+		h, err = history.Load(directory)
+	}
 	if errors.Is(err, history.ErrNoHistory) {
 		return checkWithoutHistory(directory, summary)
 	}

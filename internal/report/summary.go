@@ -94,6 +94,7 @@ func printNotes(output io.Writer, report *checker.Report) {
 	if machines := report.Machines; machines != nil {
 		fmt.Fprintf(output, "%d machines with %d cores used %.1f cores; the busiest (index %d) %.2f; the busiest second %.2f\n", machines.Count,
 			machines.CoreCount, machines.TotalCPUCores, machines.BusiestIndex, machines.BusiestCPUCores, machines.PeakCPUCores)
+		fmt.Fprintf(output, "machines that stopped early: %d; that were cut off from machine 0: %d\n", machines.StoppedCount, machines.OutageCount)
 		fmt.Fprintf(output, "clock error bound: median %.3f ms, largest %.3f ms\n", machines.ClockErrorMs.P50, machines.ClockErrorMs.Max)
 		fmt.Fprintf(output, "pairs of terms inside the bound: %d (%d settled by causal order, %d unsettled)\n",
 			machines.PairsInsideErrorBound, machines.PairsSettled, machines.PairsUnsettled)
