@@ -16,13 +16,13 @@ type Sample struct {
 	latestSentAt clock.Instant
 }
 
-// Observe takes the stamp of a reply, received at now, to a request sent at sentAt. It reports
-// whether the reply comes from the current incarnation, and is not a late one from an earlier.
-func (s *Sample) Observe(stamp Stamp, sentAt, now clock.Instant) bool {
+// Observe takes the stamp of a reply, received at now, to a request sent at sentAt. A late
+// reply from an earlier incarnation is ignored.
+func (s *Sample) Observe(stamp Stamp, sentAt, now clock.Instant) {
 	isLatest := sentAt >= s.latestSentAt
 	if stamp.Incarnation != s.stamp.Incarnation {
 		if !isLatest {
-			return false
+			return
 		}
 		s.stamp, s.receivedAt = stamp, now
 	}
@@ -33,7 +33,6 @@ func (s *Sample) Observe(stamp Stamp, sentAt, now clock.Instant) bool {
 	if isDisproved || stamp.Clock > s.Estimate(now).Clock {
 		s.stamp, s.receivedAt = stamp, now
 	}
-	return true
 }
 
 // Estimate returns the stamp for a request sent at now.

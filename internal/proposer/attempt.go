@@ -1,0 +1,175 @@
+package proposer
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	attemptRetransmitInterval = 100 * time.Millisecond
+	// phaseTimeout, plus two round trips, bounds each phase of an attempt.
+	phaseTimeout = 300 * time.Millisecond
+	// The backoff limit doubles from minBackoff, plus two round trips, to maxBackoff, plus one.
+	minBackoff = 4 * time.Millisecond
+	maxBackoff = 250 * time.Millisecond
+	// keepAlivePollInterval is how often suspended work checks whether the application is back.
+	keepAlivePollInterval = 250 * time.Millisecond
+)
+
+// queueAttempt asks the cell's limiter for an attempt, unless the claim must wait or give up.
+func (e *Engine) queueAttempt(now clock.Instant, v *volume) {
+	claim := v.claim
+	switch {
+	case claim.Try && now >= claim.tryUntil:
+		e.endClaim(now, claim, EndUnavailable)
+	case !claim.Try && now < v.yieldUntil:
+		e.waitUntil(v, v.yieldUntil)
+	case e.keepAlive.hasLapsed(now, e.config.KeepAliveTimeout):
+		e.waitUntil(v, now.Add(keepAlivePollInterval))
+	default:
+		v.state = stateQueued
+		v.cell.attempts.enqueue(&v.ticket, (*attemptStart)(v))
+		if claim.Try {
+			e.timers.set(&v.timer, claim.tryUntil)
+		} else {
+			e.timers.stop(&v.timer)
+		}
+	}
+}
+
+func (e *Engine) waitUntil(v *volume, at clock.Instant) {
+	v.state = stateWaiting
+	v.ticket.finish()
+	e.timers.set(&v.timer, at)
+}
+
+// attemptStart is the task of a volume's ticket in the cell's attempt limiter.
+type attemptStart volume
+
+func (t *attemptStart) run(e *Engine, now clock.Instant) {
+	v := (*volume)(t)
+	e.counters.Attempts++
+	// R4: every attempt has a new counter, so no earlier release or reply can apply to it.
+	e.counter = max(e.counter, v.claim.MinToken) + 1
+	v.state, v.term, v.round = stateAttempting, paxoslease.BeginAttempt(e.counter), round{startedAt: now, isRegistered: v.hasLostHolder}
+	if v.contention != nil {
+		v.contention.forgetBlockers()
+	}
+	e.transmitAttempt(now, v)
+}
+
+// transmitAttempt sends the current phase's request to the members that may still vote for it.
+func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
+	v.round.resent = 0
+	if v.contention != nil {
+		v.contention.forgetExpiredBlockers(now)
+	}
+	e.sendVoteRequests(now, v, ^(v.round.voted | v.round.rejected))
+	e.timers.set(&v.timer, min(now.Add(attemptRetransmitInterval), v.getPhaseDeadline(), v.findFreeInstant()))
+}
+
+func (v *volume) getPhaseDeadline() clock.Instant {
+	return v.round.startedAt.Add(phaseTimeout + 2*v.cell.getRoundTrip())
+}
+
+func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
+	if v.term.Phase > paxoslease.PhasePreparing {
+		return
+	}
+	v.round.voted.Add(member)
+	if !v.term.AddPromise(v.cell.quorum, member) {
+		e.evaluateAttempt(now, v)
+		return
+	}
+	v.round = round{startedAt: now}
+	if v.contention != nil {
+		v.contention.busy = 0
+	}
+	e.transmitAttempt(now, v)
+}
+
+// evaluateAttempt acts on the refusals so far. It also runs for replies that arrive after the
+// attempt has ended, because they may show that a majority is free sooner.
+func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
+	refused := v.round.rejected | v.getBusyMembers()
+	if refused == 0 {
+		return
+	}
+	quorum, freeAt := v.cell.quorum, v.findFreeInstant()
+	switch {
+	case v.state == stateWaiting && freeAt != clock.Never:
+		e.timers.setNoLaterThan(&v.timer, v.computeTakeoverInstant(now, freeAt))
+	case v.state != stateAttempting:
+	case !quorum.IsBlockedBy(refused) || freeAt <= now.Add(imminentExpiry):
+		e.timers.setNoLaterThan(&v.timer, freeAt)
+	case freeAt != clock.Never:
+		e.standBy(now, v, freeAt)
+	default:
+		e.retryAttempt(now, v)
+	}
+}
+
+func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
+	refused := v.round.rejected
+	if v.term.Phase == paxoslease.PhaseProposing {
+		refused |= v.getBusyMembers()
+	}
+	hasAnswers := v.cell.quorum.HasMajority(v.round.voted | refused | v.getBusyMembers())
+	switch {
+	case now >= v.getPhaseDeadline() && !hasAnswers:
+		e.counters.AttemptTimeouts++
+		v.cell.attempts.shrinkWindow()
+		e.endAttempt(now, v)
+		e.waitUntil(v, now.Add(e.drawBackoff(v)))
+	case now >= v.getPhaseDeadline() || (hasAnswers && refused != 0):
+		// The silent members may be down, and only a new ballot can win the others.
+		e.retryAttempt(now, v)
+	default:
+		e.transmitAttempt(now, v)
+	}
+}
+
+// retryAttempt gives up an attempt that met a rival, and backs off.
+func (e *Engine) retryAttempt(now clock.Instant, v *volume) {
+	freeAt := v.findFreeInstant()
+	v.cell.attempts.growWindow()
+	e.endAttempt(now, v)
+	e.waitUntil(v, min(now.Add(e.drawBackoff(v)), freeAt))
+	e.followBlocker(now, v)
+}
+
+// endAttempt stops the attempt, if there is one. A ballot that was proposed is released (R6).
+func (e *Engine) endAttempt(now clock.Instant, v *volume) {
+	v.ticket.finish()
+	if v.term.End() {
+		v.round = round{}
+		e.beginRelease(now, v, &release{})
+	}
+}
+
+func (e *Engine) drawBackoff(v *volume) time.Duration {
+	roundTrip := v.cell.getRoundTrip()
+	limit := min((minBackoff+2*roundTrip)<<v.failureCount, maxBackoff+roundTrip)
+	v.failureCount = min(v.failureCount+1, 8)
+	return time.Duration(1 + e.random.Int64N(int64(limit)))
+}
+
+// buildVoteRequest returns the request that the volume's current phase sends.
+func (e *Engine) buildVoteRequest(now clock.Instant, v *volume) wire.Entry {
+	request := wire.Entry{Key: v.key, Handle: v.handle, Counter: v.term.Counter, Cell: v.cell.id, Epoch: v.cell.epoch}
+	switch v.term.Phase {
+	case paxoslease.PhasePreparing:
+		request.Kind = wire.KindPrepare
+		if v.round.isRegistered {
+			request.Flags = wire.FlagWait
+		}
+	case paxoslease.PhaseProposing:
+		request.Kind, request.Duration = wire.KindPropose, e.durations.ComputeFirstGrant(v.cell.getRoundTrip())
+	default:
+		request.Kind, request.Duration = wire.KindRenew, e.durations.ComputeRenewal(v.term.Deadline.Sub(now))
+	}
+	return request
+}

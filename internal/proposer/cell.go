@@ -1,0 +1,145 @@
+package proposer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// The renewals and releases in flight are limited per cell to an equal share of totalWindow,
+// within minCellWindow and maxCellWindow. Attempts get half as many.
+const (
+	totalWindow   = 8192
+	minCellWindow = 128
+	maxCellWindow = 1024
+)
+
+// cell is a cell that this engine uses, in the newest configuration that it knows.
+type cell struct {
+	id      placement.CellID
+	epoch   uint64
+	members []*peer
+	quorum  paxoslease.Quorum
+
+	renewals limiter
+	attempts limiter
+}
+
+// findMember returns the index of p in the cell, or -1.
+func (c *cell) findMember(p *peer) int { return slices.Index(c.members, p) }
+
+func (c *cell) getAllMembers() paxoslease.MemberSet { return c.quorum.Members | c.quorum.NextMembers }
+
+// getRoundTrip returns rtt for the cell. It is the slowest member's, because any member may be
+// needed for a majority; it lengthens timeouts, but nothing waits for that member.
+func (c *cell) getRoundTrip() time.Duration {
+	var roundTrip time.Duration
+	for _, member := range c.members {
+		roundTrip = max(roundTrip, member.acceptor.roundTrip)
+	}
+	return roundTrip
+}
+
+// findCell returns the cell with id, or nil if the map has none.
+func (e *Engine) findCell(id placement.CellID) *cell {
+	c := e.cells[id]
+	if c != nil || int(id) >= len(e.clusterMap.Cells) {
+		return c
+	}
+	c = &cell{id: id, renewals: limiter{scheduler: &e.renewals}, attempts: limiter{scheduler: &e.attempts}}
+	e.configureCell(c)
+	e.cells[id] = c
+	e.renewals.window = min(max(totalWindow/len(e.cells), minCellWindow), maxCellWindow)
+	e.attempts.window = e.renewals.window / 2
+	return c
+}
+
+func (e *Engine) configureCell(c *cell) {
+	configuration := &e.clusterMap.Cells[c.id]
+	c.epoch, c.members = configuration.Epoch, nil
+	c.quorum = paxoslease.Quorum{Members: e.addMembers(c, configuration.Members), NextMembers: e.addMembers(c, configuration.NextMembers)}
+}
+
+func (e *Engine) addMembers(c *cell, ids []placement.MemberID) paxoslease.MemberSet {
+	var members paxoslease.MemberSet
+	for _, id := range ids {
+		p := e.findAcceptor(id)
+		if c.findMember(p) < 0 {
+			c.members = append(c.members, p)
+		}
+		members.Add(c.findMember(p))
+	}
+	return members
+}
+
+// findAcceptor returns the peer for an acceptor of the current map.
+func (e *Engine) findAcceptor(id placement.MemberID) *peer {
+	p := e.acceptors[wire.NodeID(id)]
+	if p == nil {
+		description, _ := e.clusterMap.FindAcceptor(id)
+		p = &peer{contact: wire.Contact{Node: wire.NodeID(id), Address: description.Address}, acceptor: &acceptorState{}}
+		e.acceptors[p.contact.Node] = p
+	}
+	return p
+}
+
+// SetMap adopts clusterMap if it is newer than the current one. In a changed cell, terms keep
+// their deadlines and need the new quorum to advance them (R2), and attempts start over.
+func (e *Engine) SetMap(now clock.Instant, clusterMap *placement.Map) {
+	if clusterMap.Version <= e.clusterMap.Version {
+		return
+	}
+	e.adoptMap(clusterMap)
+	for node := range e.acceptors {
+		if _, found := clusterMap.FindAcceptor(placement.MemberID(node)); !found {
+			delete(e.acceptors, node)
+		}
+	}
+	changed := map[*cell]bool{}
+	for id, c := range e.cells {
+		if c.epoch != clusterMap.Cells[id].Epoch {
+			e.configureCell(c)
+			changed[c] = true
+		}
+	}
+	if len(changed) == 0 {
+		return
+	}
+	for v := range e.volumeHandles.all() {
+		if changed[v.cell] {
+			e.restartInChangedCell(now, v)
+		}
+	}
+	for r := range e.releases.all() {
+		if changed[r.cell] {
+			r.acknowledged = 0
+		}
+	}
+	for l := range e.lookupHandles.all() {
+		if changed[l.cell] {
+			l.located = 0
+		}
+	}
+}
+
+func (e *Engine) adoptMap(clusterMap *placement.Map) {
+	e.clusterMap = clusterMap
+	e.durations = paxoslease.Durations{Lease: clusterMap.Timing.LeaseDuration, RenewInterval: clusterMap.Timing.RenewInterval}
+}
+
+func (e *Engine) restartInChangedCell(now clock.Instant, v *volume) {
+	v.contention, v.round = nil, round{}
+	v.term.ForgetMembers()
+	switch v.state {
+	case stateAttempting:
+		e.endAttempt(now, v)
+		e.queueAttempt(now, v)
+	case stateHolding, stateWaiting:
+		e.timers.set(&v.timer, now)
+	default:
+	}
+}

@@ -1,0 +1,99 @@
+package proposer
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// EndReason tells why a Claim ended.
+type EndReason uint8
+
+// The first two reasons end a term; the others end a claim that was never granted.
+const (
+	EndReleased      EndReason = iota + 1
+	EndExpired                 // the deadline passed
+	EndCancelled               // Release or Abandon came before a grant
+	EndHeldElsewhere           // Try only
+	EndUnavailable             // Try only: no majority voted in time
+	EndRefused                 // a read-only credential, an unknown cell, or a limit
+)
+
+// ClaimListener receives the events of a Claim.
+type ClaimListener interface {
+	OnGranted(now clock.Instant, claim *Claim)
+	// OnEnded is called once for every claim, after IsValid has become false.
+	OnEnded(now clock.Instant, claim *Claim, reason EndReason)
+	// OnReleaseComplete follows OnEnded for every claim that was granted, once a majority has
+	// acknowledged the release or every record must have expired.
+	OnReleaseComplete(now clock.Instant, claim *Claim)
+}
+
+// Claim is one request for a volume's lease and then, once granted, its term. The caller sets the
+// exported fields before Engine.Acquire. The methods are safe for concurrent use.
+type Claim struct {
+	Volume placement.VolumeRef
+	// Try ends the claim, instead of waiting as a standby, if the lease cannot be won now.
+	Try bool
+	// Rank orders candidates: a lower rank goes first.
+	Rank uint8
+	// MinToken is a token that the term's token must exceed.
+	MinToken uint64
+	// KeepAliveTimeout, if positive, suspends renewal whenever KeepAlive has not been called for
+	// that long. The grant counts as a call.
+	KeepAliveTimeout time.Duration
+	Listener         ClaimListener
+
+	token      atomic.Uint64
+	deadline   atomic.Int64
+	isInvalid  atomic.Bool
+	hasStandby atomic.Bool
+	keepAlive  keepAlive
+
+	// volume is nil before Acquire and after the end.
+	volume *volume
+	// next is the claim that waits behind this one for the same volume.
+	next        *Claim
+	isAbandoned bool
+	// tryUntil is when a Try claim gives up.
+	tryUntil clock.Instant
+}
+
+// Token returns the term's fencing token, or 0 before the grant.
+func (c *Claim) Token() uint64 { return c.token.Load() }
+
+// Deadline returns the last deadline that the term was given, or 0 before the grant.
+func (c *Claim) Deadline() clock.Instant { return clock.Instant(c.deadline.Load()) }
+
+// IsValid reports whether the holder may act as primary at now. Once it has returned false for a
+// granted claim it always does, even if an extension was being stored at that moment (R2).
+func (c *Claim) IsValid(now clock.Instant) bool {
+	deadline := c.Deadline()
+	if now >= deadline {
+		if deadline != 0 {
+			c.Invalidate()
+		}
+		return false
+	}
+	return !c.isInvalid.Load()
+}
+
+// Invalidate makes IsValid false at once, ahead of Engine.Release.
+func (c *Claim) Invalidate() { c.isInvalid.Store(true) }
+
+// HasStandby reports whether another server has told this holder that it waits for the lease.
+func (c *Claim) HasStandby() bool { return c.hasStandby.Load() }
+
+// KeepAlive records that the volume's worker was alive at now.
+func (c *Claim) KeepAlive(now clock.Instant) { c.keepAlive.record(now) }
+
+// keepAlive holds the last instant at which the application proved that it was alive.
+type keepAlive struct{ lastAt atomic.Int64 }
+
+func (k *keepAlive) record(now clock.Instant) { k.lastAt.Store(int64(now)) }
+
+func (k *keepAlive) hasLapsed(now clock.Instant, timeout time.Duration) bool {
+	return timeout > 0 && now.Sub(clock.Instant(k.lastAt.Load())) > timeout
+}

@@ -1,0 +1,211 @@
+package proposer
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// advanceBudget bounds the timers, and the queued operations, that one Advance runs, so that
+// received datagrams are handled in between.
+const advanceBudget = 2048
+
+// Config describes one proposer incarnation.
+type Config struct {
+	Name        string
+	Location    string
+	Incarnation [16]byte
+	Map         *placement.Map
+	Keyring     *keyring.Keyring
+	Sender      transport.Sender
+	// Seed drives all jitter.
+	Seed uint64
+	// KeepAliveTimeout, if positive, suspends renewals and attempts whenever Engine.KeepAlive has
+	// not been called for that long.
+	KeepAliveTimeout time.Duration
+	// OnNewerMap, if set, is called for each reply from an acceptor with a newer map.
+	OnNewerMap func(version uint64)
+	// OnDeadline, if set, is called with every deadline of a claim before the claim shows it.
+	OnDeadline func(claim *Claim, deadline clock.Instant)
+}
+
+// Engine is a proposer.
+type Engine struct {
+	config     Config
+	node       wire.NodeID
+	endpoint   *wire.Endpoint
+	random     *rand.Rand
+	clusterMap *placement.Map
+	durations  paxoslease.Durations
+	counters   Counters
+	keepAlive  keepAlive
+
+	// counter is the last ballot counter used or seen; it only increases.
+	counter uint64
+	// tickPhase offsets this server's ticks from those of other servers.
+	tickPhase    clock.Instant
+	timers       timerHeap
+	nextEviction clock.Instant
+
+	acceptors   map[wire.NodeID]*peer
+	servers     map[wire.NodeID]*peer
+	openBatches []openBatch
+	cells       map[placement.CellID]*cell
+	renewals    scheduler
+	attempts    scheduler
+
+	volumes       map[placement.VolumeKey]*volume
+	volumeHandles handleTable[volume]
+	releases      handleTable[release]
+	heldCount     int
+	claimCount    int
+	watchCount    int
+
+	lookupState
+
+	// The datagram in progress. sender is nil until it is needed.
+	message     wire.Message
+	messageFrom netip.AddrPort
+	sender      *peer
+}
+
+// New returns a proposer without claims.
+func New(config Config, now clock.Instant) *Engine {
+	e := &Engine{
+		config:    config,
+		node:      wire.GetNodeID(config.Incarnation),
+		endpoint:  wire.NewEndpoint(wire.Identity{Sender: config.Incarnation, Name: config.Name}, config.Keyring, config.Sender),
+		random:    rand.New(rand.NewPCG(config.Seed, 0)), //nolint:gosec // Jitter must be reproducible from the seed.
+		acceptors: map[wire.NodeID]*peer{},
+		servers:   map[wire.NodeID]*peer{},
+		cells:     map[placement.CellID]*cell{},
+		volumes:   map[placement.VolumeKey]*volume{},
+	}
+	e.lookups = map[placement.VolumeKey]*lookup{}
+	e.adoptMap(config.Map)
+	e.tickPhase = clock.Instant(e.random.Int64N(int64(e.durations.RenewInterval)))
+	e.KeepAlive(now)
+	return e
+}
+
+// SetKeyring replaces the keys.
+func (e *Engine) SetKeyring(keys *keyring.Keyring) { e.endpoint.SetKeyring(keys) }
+
+// KeepAlive records that the application was alive at now. It is safe for concurrent use.
+func (e *Engine) KeepAlive(now clock.Instant) { e.keepAlive.record(now) }
+
+// findNextTick returns the first tick after the given instant. All periodic work happens on
+// ticks, so that it shares datagrams and wake-ups.
+func (e *Engine) findNextTick(after clock.Instant) clock.Instant {
+	interval := clock.Instant(e.durations.RenewInterval)
+	return after + interval - (after+e.tickPhase)%interval
+}
+
+// Receive implements transport.Handler.
+func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
+	message := &e.message
+	if !e.endpoint.Open(datagram, message) {
+		return
+	}
+	e.messageFrom, e.sender = datagram.From, nil
+	switch {
+	case !message.IsReply:
+		e.receiveRequests(now, datagram)
+	case message.SentAt > now:
+		e.endpoint.Counters.DroppedMalformed++
+	case message.FromAcceptor:
+		e.receiveAcceptorReplies(now)
+	default:
+		e.receiveServerReplies(now)
+	}
+	if message.IsMalformed() {
+		e.endpoint.Counters.DroppedMalformed++
+	}
+}
+
+func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram) {
+	message, entry := &e.message, &e.message.Entry
+	isFromReader := e.endpoint.IsFromReader(&message.Header)
+	reply := e.endpoint.BeginReply(datagram, &message.Header)
+	defer reply.Finish()
+	for message.Next() {
+		switch {
+		case entry.Kind == wire.KindConfirm && !(isFromReader && entry.Flags&wire.FlagStandby != 0):
+			e.handleConfirm(now, entry, reply)
+		case entry.Kind == wire.KindWithdraw:
+			e.handleWithdraw(now, entry)
+		case entry.Kind == wire.KindNotice && !isFromReader:
+			e.handleNotice(now, entry)
+		default:
+			e.endpoint.Counters.DroppedForbidden++
+			return
+		}
+	}
+}
+
+func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
+	message, entry := &e.message, &e.message.Entry
+	if e.sender = e.acceptors[wire.GetNodeID(message.Sender)]; e.sender == nil {
+		return
+	}
+	e.sender.observeReply(now, &message.Header)
+	e.counter = max(e.counter, message.HighestCounter)
+	if message.MapVersion > e.clusterMap.Version && e.config.OnNewerMap != nil {
+		e.config.OnNewerMap(message.MapVersion)
+	}
+	for message.Next() {
+		switch entry.Kind {
+		case wire.KindLocated, wire.KindNoRecord:
+			e.handleLocateReply(now, entry)
+		case wire.KindReleased:
+			e.handleReleased(now, entry)
+		default:
+			e.handleVoteReply(now, entry)
+		}
+	}
+}
+
+func (e *Engine) receiveServerReplies(now clock.Instant) {
+	message, entry := &e.message, &e.message.Entry
+	e.findSender(now).observeReply(now, &message.Header)
+	for message.Next() {
+		if entry.Kind != wire.KindHeld && entry.Kind != wire.KindNotHeld {
+			e.endpoint.Counters.DroppedForbidden++
+			return
+		}
+		e.handleConfirmReply(now, entry)
+	}
+}
+
+// Advance implements transport.Handler.
+func (e *Engine) Advance(now clock.Instant) clock.Instant {
+	if now >= e.nextEviction {
+		e.evictIdleServers(now)
+		e.nextEviction = now.Add(peerIdleTimeout)
+	}
+	for range advanceBudget {
+		next := e.timers.findNext()
+		if next == nil || next.at > now {
+			break
+		}
+		e.timers.stop(next)
+		next.task.run(e, now)
+	}
+	e.attempts.startQueued(e, now, e.renewals.startQueued(e, now, advanceBudget))
+	e.beginLookupRounds(now)
+	e.finishBatches()
+	if len(e.renewals.ready)+len(e.attempts.ready)+len(e.startingLookups) > 0 {
+		return now
+	}
+	if next := e.timers.findNext(); next != nil {
+		return next.at
+	}
+	return clock.Never
+}

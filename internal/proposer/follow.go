@@ -1,0 +1,168 @@
+package proposer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+const (
+	// MaxWatchesPerVolume bounds one engine's watches of one volume.
+	MaxWatchesPerVolume = 1024
+	// confirmationTimeout, or a quarter of a shorter lease, plus two round trips, is how long a
+	// holder has to confirm before it counts as lost.
+	confirmationTimeout = 400 * time.Millisecond
+	// While a change of holder is expected, the delay between lookups quadruples from minFollowDelay.
+	minFollowDelay = 5 * time.Millisecond
+)
+
+// Watch is a subscription to a volume's holder. Its listener gets an answer every renewal interval
+// and on each change, each from a confirmation of its own (R9).
+type Watch struct {
+	Volume   placement.VolumeRef
+	Listener LookupListener
+}
+
+// following is the part of a volume that tracks another server's term, for a standby or for watches.
+type following struct {
+	watches []*Watch
+	// holder is the server that confirmed last or is likely to, or nil.
+	holder      *peer
+	followTimer timer
+	followDelay time.Duration
+	// noticedAt is when the last release notice arrived. Older questions have outdated answers.
+	noticedAt clock.Instant
+	// reportsUnknownFrom keeps quick retries from reporting "unknown" more than once per interval.
+	reportsUnknownFrom clock.Instant
+	isLookingUp        bool
+}
+
+// Watch starts watch. If a limit is exceeded it returns false, and the listener is not called.
+func (e *Engine) Watch(now clock.Instant, watch *Watch) bool {
+	v := e.findOrAddVolume(watch.Volume)
+	if v == nil || len(v.watches) >= MaxWatchesPerVolume {
+		return false
+	}
+	v.watches = append(v.watches, watch)
+	e.watchCount++
+	e.refresh(now, v)
+	return true
+}
+
+// Refresh asks for a new answer for watch ahead of the next interval.
+func (e *Engine) Refresh(now clock.Instant, watch *Watch) {
+	if v := e.volumes[watch.Volume.Key]; v != nil {
+		e.refresh(now, v)
+	}
+}
+
+func (e *Engine) refresh(now clock.Instant, v *volume) {
+	v.reportsUnknownFrom, v.followDelay = 0, 0
+	e.timers.set(&v.followTimer, now)
+}
+
+// Unwatch stops watch.
+func (e *Engine) Unwatch(now clock.Instant, watch *Watch) {
+	v := e.volumes[watch.Volume.Key]
+	if v == nil {
+		return
+	}
+	if index := slices.Index(v.watches, watch); index >= 0 {
+		v.watches = slices.Delete(v.watches, index, index+1)
+		e.watchCount--
+		e.freeVolumeIfUnused(now, v)
+	}
+}
+
+// isStandby reports whether the volume has a claim that waits for another server's term to end.
+func (v *volume) isStandby() bool { return v.claim != nil && !v.claim.Try && v.state != stateHolding }
+
+// followTimeout is the task of volume.followTimer.
+type followTimeout volume
+
+func (t *followTimeout) run(e *Engine, now clock.Instant) {
+	v := (*volume)(t)
+	switch {
+	case v.isLookingUp || (len(v.watches) == 0 && !v.isStandby()):
+	case v.isHeld(now):
+		v.reportToWatches(now, e.answerLocally(now, v))
+		e.timers.set(&v.followTimer, e.findNextTick(now))
+	default:
+		v.isLookingUp = true
+		timeout := min(confirmationTimeout, e.durations.Lease/4) + 2*v.cell.getRoundTrip()
+		l := e.findOrAddLookup(v.key, v.cell)
+		l.follower = v
+		e.addWaiter(l, waiter{startedAt: now, timeoutAt: now.Add(timeout)})
+	}
+}
+
+func (v *volume) reportToWatches(now clock.Instant, answer Answer) {
+	v.reportsUnknownFrom = 0
+	for _, watch := range v.watches {
+		watch.Listener.OnAnswer(now, answer)
+	}
+}
+
+// handleFollowResult applies the outcome of the volume's own lookup, and schedules the next.
+func (e *Engine) handleFollowResult(now clock.Instant, v *volume, result *lookupResult) {
+	v.isLookingUp = false
+	if v.isHeld(now) || result.AskedAt < v.noticedAt {
+		e.timers.set(&v.followTimer, now)
+		e.freeVolumeIfUnused(now, v)
+		return
+	}
+	if result.Holder != "" {
+		e.followHolder(now, v, result)
+	} else {
+		e.followUnknown(now, v, result)
+	}
+	if v.isStandby() {
+		e.updateStandby(now, v, result)
+	}
+	e.freeVolumeIfUnused(now, v)
+}
+
+func (e *Engine) followHolder(now clock.Instant, v *volume, result *lookupResult) {
+	v.holder, v.followDelay = result.holder, 0
+	v.reportToWatches(now, result.Answer)
+	next := e.findNextTick(now)
+	// A young term is asked again before it could end. One that is about to end is left to expire.
+	if timeLeft := result.ValidUntil.Sub(now); timeLeft > nearExpiry {
+		next = min(next, now.Add(timeLeft/2))
+	} else {
+		next = min(next, result.ValidUntil.Add(minFollowDelay))
+	}
+	if v.isStandby() && !result.isRegistered {
+		next = now
+	}
+	e.timers.setNoLaterThan(&v.followTimer, next)
+}
+
+func (e *Engine) followUnknown(now clock.Instant, v *volume, result *lookupResult) {
+	nextTick := e.findNextTick(now)
+	if now >= v.reportsUnknownFrom {
+		v.reportToWatches(now, result.Answer)
+		v.reportsUnknownFrom = nextTick
+	}
+	if result.isDenied {
+		v.holder = nil
+	}
+	switch {
+	case v.isStandby() && !result.isDenied && now >= v.yieldUntil:
+		// The standby's attempts find the next holder.
+		e.timers.setNoLaterThan(&v.followTimer, nextTick)
+	case !result.isDenied && result.recordExpiry > now:
+		v.followDelay = 0
+		e.timers.setNoLaterThan(&v.followTimer, min(nextTick, result.recordExpiry.Add(minFollowDelay)))
+	default:
+		e.scheduleFollowRetry(now, v)
+	}
+}
+
+// scheduleFollowRetry schedules the next lookup of a volume that is between holders.
+func (e *Engine) scheduleFollowRetry(now clock.Instant, v *volume) {
+	v.followDelay = min(max(4*v.followDelay, minFollowDelay), e.durations.RenewInterval)
+	e.timers.setNoLaterThan(&v.followTimer, min(now.Add(v.followDelay), e.findNextTick(now)))
+}

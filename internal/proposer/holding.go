@@ -1,0 +1,169 @@
+package proposer
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// A renewal is retransmitted every renewalRetransmitInterval, and more often, down to
+// minRetransmitInterval, when the term has too little time left for several tries.
+const (
+	renewalRetransmitInterval = 200 * time.Millisecond
+	minRetransmitInterval     = 40 * time.Millisecond
+)
+
+func computeRetransmitInstant(now, deadline clock.Instant) clock.Instant {
+	return min(deadline, now.Add(min(max(deadline.Sub(now)/10, minRetransmitInterval), renewalRetransmitInterval)))
+}
+
+// handleAccept counts an acceptance of the volume's ballot (R2).
+func (e *Engine) handleAccept(now clock.Instant, v *volume, member int, hold time.Duration) {
+	if v.state != stateHolding && v.state != stateAttempting {
+		return
+	}
+	if v.state == stateHolding && !v.claim.IsValid(now) {
+		return
+	}
+	sentAt := e.message.SentAt
+	hasAdvanced := v.term.AddAcceptance(v.cell.quorum, member, sentAt, hold, now)
+	if v.state == stateAttempting {
+		v.round.voted.Add(member)
+		if hasAdvanced {
+			e.grant(now, v)
+		}
+		return
+	}
+	if hasAdvanced {
+		e.publishDeadline(v)
+	}
+	// An acceptance of the first grant is no answer to a renewal, even if both share a send time.
+	if v.round.startedAt != 0 && sentAt >= v.round.startedAt && e.message.Class == renewalClass {
+		if v.round.voted.Add(member); v.cell.quorum.HasMajority(v.round.voted) {
+			e.counters.Renewals++
+			e.finishRound(now, v)
+		}
+	}
+}
+
+func (e *Engine) publishDeadline(v *volume) {
+	if e.config.OnDeadline != nil {
+		e.config.OnDeadline(v.claim, v.term.Deadline)
+	}
+	v.claim.deadline.Store(int64(v.term.Deadline))
+}
+
+func (e *Engine) grant(now clock.Instant, v *volume) {
+	e.counters.Grants++
+	e.heldCount++
+	v.cell.attempts.growWindow()
+	v.state, v.holder, v.yieldUntil = stateHolding, nil, 0
+	v.claim.KeepAlive(now)
+	v.claim.token.Store(v.term.Counter)
+	e.publishDeadline(v)
+	v.claim.Listener.OnGranted(now, v.claim)
+	if len(v.watches) > 0 {
+		e.timers.set(&v.followTimer, now)
+	}
+	e.finishRound(now, v)
+}
+
+// finishRound schedules the next renewal after a majority has accepted.
+func (e *Engine) finishRound(now clock.Instant, v *volume) {
+	finished := v.round
+	v.round = round{}
+	v.ticket.finish()
+	if finished.duration < e.durations.Lease && e.mayRenew(now, v) {
+		// R7: the term grows step by step. It has little time left, so it bypasses the limiter.
+		e.transmitRenewal(now, v)
+		return
+	}
+	// The second bound applies only if acceptors held the lease for much less than D (R8).
+	e.timers.set(&v.timer, min(e.findNextTick(finished.startedAt), now.Add(v.term.Deadline.Sub(now)*2/5)))
+}
+
+// mayRenew reports whether the application still wants the held term and proves that it is alive.
+func (e *Engine) mayRenew(now clock.Instant, v *volume) bool {
+	claim := v.claim
+	return claim.IsValid(now) && !claim.isAbandoned &&
+		!claim.keepAlive.hasLapsed(now, claim.KeepAliveTimeout) && !e.keepAlive.hasLapsed(now, e.config.KeepAliveTimeout)
+}
+
+func (e *Engine) handleHoldingTimeout(now clock.Instant, v *volume) {
+	switch {
+	case !v.term.IsHeld(now):
+		e.releaseTerm(now, v, 0)
+	case e.mayRenew(now, v):
+		v.cell.renewals.enqueue(&v.ticket, (*renewalStart)(v))
+		e.timers.set(&v.timer, v.term.Deadline)
+	default:
+		e.suspendRenewal(now, v)
+	}
+}
+
+func (e *Engine) suspendRenewal(now clock.Instant, v *volume) {
+	v.ticket.finish()
+	v.round = round{}
+	e.timers.set(&v.timer, min(v.term.Deadline, now.Add(keepAlivePollInterval)))
+}
+
+// renewalStart is the task of a volume's ticket in the cell's renewal limiter.
+type renewalStart volume
+
+func (t *renewalStart) run(e *Engine, now clock.Instant) {
+	v := (*volume)(t)
+	if !e.mayRenew(now, v) {
+		e.suspendRenewal(now, v)
+		return
+	}
+	if v.round.startedAt == 0 {
+		v.contention = nil
+	} else {
+		e.counters.RenewalRetransmissions++
+	}
+	e.transmitRenewal(now, v)
+}
+
+// transmitRenewal sends the renewal to the members that have not accepted in this round (R5).
+func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
+	if v.round.startedAt == 0 {
+		v.round = round{startedAt: e.findEarliestSendTime(now, v.cell)}
+	}
+	v.round.resent = 0
+	e.sendVoteRequests(now, v, ^v.round.voted)
+	e.timers.set(&v.timer, computeRetransmitInstant(now, v.term.Deadline))
+}
+
+// findEarliestSendTime returns the earliest send time that a renewal for c would carry now: a
+// batch that is already open keeps the time of its first entry.
+func (e *Engine) findEarliestSendTime(now clock.Instant, c *cell) clock.Instant {
+	for _, p := range c.members {
+		if batch := p.batches[renewalClass]; batch != nil {
+			now = min(now, batch.Header.SentAt)
+		}
+	}
+	return now
+}
+
+// releaseTerm ends the held term locally, and only then releases its ballot (R6).
+func (e *Engine) releaseTerm(now clock.Instant, v *volume, flags wire.Flags) {
+	claim, reason := v.claim, EndReleased
+	if !v.term.IsHeld(now) {
+		reason = EndExpired
+		e.counters.Expirations++
+	}
+	claim.Invalidate()
+	v.term.End()
+	v.round = round{}
+	e.heldCount--
+	if reason == EndReleased {
+		v.yieldUntil = now.Add(yieldDuration)
+	}
+	e.beginRelease(now, v, &release{claim: claim, contacts: e.notifyFollowers(now, v, flags), flags: flags})
+	if len(v.watches) > 0 {
+		v.followDelay = 0
+		e.scheduleFollowRetry(now, v)
+	}
+	e.endClaim(now, claim, reason)
+}

@@ -1,0 +1,122 @@
+package proposer
+
+import "github.com/jinhae-cloud/volease/internal/clock"
+
+// ticket is an object's entry in a limiter: first queued, then in flight until finish.
+type ticket struct {
+	task           task
+	limiter        *limiter
+	previous, next *ticket
+	isInFlight     bool
+}
+
+// limiter bounds one cell's operations in flight of one traffic class, and starts the others in
+// order. Limits are per cell so that an unreachable cell cannot delay the others.
+type limiter struct {
+	scheduler     *scheduler
+	first, last   *ticket
+	inFlightCount int
+	// window shrinks while a majority does not answer; 0 means the scheduler's full window.
+	window      int
+	isScheduled bool
+}
+
+// scheduler runs the limiters of one traffic class in turn.
+type scheduler struct {
+	window int
+	ready  []*limiter
+}
+
+// enqueue queues t, unless it is queued already. A ticket in flight first gives up its slot.
+func (l *limiter) enqueue(t *ticket, work task) {
+	if t.limiter == l && !t.isInFlight {
+		return
+	}
+	t.finish()
+	*t = ticket{task: work, limiter: l, previous: l.last}
+	if l.last == nil {
+		l.first = t
+	} else {
+		l.last.next = t
+	}
+	l.last = t
+	l.schedule()
+}
+
+// finish removes t from its queue, or frees its slot.
+func (t *ticket) finish() {
+	l := t.limiter
+	switch {
+	case l == nil:
+		return
+	case t.isInFlight:
+		l.inFlightCount--
+		l.schedule()
+	default:
+		l.unlink(t)
+	}
+	*t = ticket{}
+}
+
+func (l *limiter) unlink(t *ticket) {
+	if t.previous == nil {
+		l.first = t.next
+	} else {
+		t.previous.next = t.next
+	}
+	if t.next == nil {
+		l.last = t.previous
+	} else {
+		t.next.previous = t.previous
+	}
+	t.previous, t.next = nil, nil
+}
+
+func (l *limiter) getWindow() int {
+	if l.window == 0 {
+		return l.scheduler.window
+	}
+	return l.window
+}
+
+// shrinkWindow records a timeout. A silent cell is left with one operation in flight, as a probe.
+func (l *limiter) shrinkWindow() { l.window = max(1, l.getWindow()/2) }
+
+// growWindow records an answer from a majority.
+func (l *limiter) growWindow() {
+	if l.window == 0 {
+		return
+	}
+	if l.window += 4; l.window >= l.scheduler.window {
+		l.window = 0
+	}
+	l.schedule()
+}
+
+func (l *limiter) canStart() bool { return l.first != nil && l.inFlightCount < l.getWindow() }
+
+func (l *limiter) schedule() {
+	if !l.isScheduled && l.canStart() {
+		l.isScheduled = true
+		l.scheduler.ready = append(l.scheduler.ready, l)
+	}
+}
+
+// startQueued runs up to budget queued tasks, and returns the budget that is left.
+func (s *scheduler) startQueued(e *Engine, now clock.Instant, budget int) int {
+	index := 0
+	for ; index < len(s.ready) && budget > 0; index++ {
+		l := s.ready[index]
+		for ; budget > 0 && l.canStart(); budget-- {
+			t := l.first
+			l.unlink(t)
+			t.isInFlight = true
+			l.inFlightCount++
+			t.task.run(e, now)
+		}
+		l.isScheduled = false
+		l.schedule()
+	}
+	s.ready = s.ready[:copy(s.ready, s.ready[index:])]
+	return budget
+}

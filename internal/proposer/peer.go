@@ -1,0 +1,184 @@
+package proposer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	roundTripSampleCount = 9
+	maxRoundTrip         = 600 * time.Millisecond
+	// unresponsiveAfter is how long a peer may leave all requests unanswered before it is only probed.
+	unresponsiveAfter = 400 * time.Millisecond
+	// A peer gets at most this many unanswered lookup datagrams per lookupWindowPeriod.
+	maxLookupDatagrams      = 256
+	maxProbeLookupDatagrams = 2
+	lookupWindowPeriod      = 100 * time.Millisecond
+
+	maxServerPeers  = 1 << 16
+	peerIdleTimeout = time.Minute
+)
+
+// peer is another node, and the output that is batched for it.
+type peer struct {
+	contact wire.Contact
+	// readerID is set if the peer has a read-only credential.
+	readerID uint64
+	name     string
+	batches  [transport.ClassCount]*wire.Batch
+
+	lastUsedAt clock.Instant
+	// askedSince is the send time of the first request since the last reply, or 0.
+	askedSince clock.Instant
+	// pausedUntil honours RetryAfter.
+	pausedUntil     [transport.ClassCount]clock.Instant
+	lookupDatagrams int
+	lookupWindowEnd clock.Instant
+
+	// acceptor is nil unless the peer is one.
+	acceptor *acceptorState
+}
+
+type acceptorState struct {
+	sample paxoslease.Sample
+	// votesFrom is no later than the end of the acceptor's restart wait.
+	votesFrom      clock.Instant
+	roundTrips     [roundTripSampleCount]time.Duration
+	roundTripCount int
+	// roundTrip is the minimum of roundTrips.
+	roundTrip time.Duration
+}
+
+func (a *acceptorState) addRoundTrip(roundTrip time.Duration) {
+	a.roundTrips[a.roundTripCount%roundTripSampleCount] = min(roundTrip, maxRoundTrip)
+	a.roundTripCount++
+	a.roundTrip = slices.Min(a.roundTrips[:min(a.roundTripCount, roundTripSampleCount)])
+}
+
+// observeReply updates what is known of p from the header of a reply.
+func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
+	p.askedSince, p.lastUsedAt = 0, now
+	if header.RetryAfter > 0 {
+		p.pausedUntil[header.Class] = now.Add(min(header.RetryAfter, wire.MaxRetryAfter))
+	}
+	if header.Class == transport.ClassLookup {
+		p.lookupDatagrams = max(0, p.lookupDatagrams-1)
+	}
+	if p.acceptor == nil {
+		return
+	}
+	p.acceptor.addRoundTrip(now.Sub(header.SentAt))
+	p.acceptor.sample.Observe(header.Stamp, header.SentAt, now)
+	for _, batch := range p.batches {
+		if batch != nil {
+			batch.Header.Stamp = p.acceptor.sample.Estimate(now)
+		}
+	}
+}
+
+func (p *peer) isUnresponsive(now clock.Instant) bool {
+	return p.askedSince != 0 && now.Sub(p.askedSince) > unresponsiveAfter
+}
+
+// admitsLookup reports whether a lookup entry may be sent to p now. It keeps the offered load
+// bounded however often callers retry.
+func (p *peer) admitsLookup(now clock.Instant) bool {
+	if now >= p.lookupWindowEnd {
+		p.lookupDatagrams, p.lookupWindowEnd = 0, now.Add(lookupWindowPeriod)
+	}
+	limit, count := maxLookupDatagrams, p.lookupDatagrams+1
+	if p.isUnresponsive(now) {
+		limit = maxProbeLookupDatagrams
+	}
+	if batch := p.batches[transport.ClassLookup]; batch != nil {
+		count = p.lookupDatagrams + batch.DatagramCount
+	}
+	return count <= limit && now >= p.pausedUntil[transport.ClassLookup]
+}
+
+// openBatch names a batch that the next Advance must finish.
+type openBatch struct {
+	peer  *peer
+	class transport.Class
+}
+
+// sendRequest batches an entry that expects a reply.
+func (e *Engine) sendRequest(now clock.Instant, p *peer, class transport.Class, entry *wire.Entry) {
+	if p.askedSince == 0 {
+		p.askedSince = now
+	}
+	e.send(now, p, class, entry)
+}
+
+// send batches entry for p. The datagram's send time is that of its first entry, which is never
+// later than the real one (R2).
+func (e *Engine) send(now clock.Instant, p *peer, class transport.Class, entry *wire.Entry) {
+	if p.batches[class] == nil {
+		header := wire.Header{Class: class, ReaderID: p.readerID, Receiver: p.contact.Node, SentAt: now, MapVersion: e.clusterMap.Version}
+		if p.acceptor != nil {
+			header.Stamp = p.acceptor.sample.Estimate(now)
+		}
+		p.batches[class], p.lastUsedAt = e.endpoint.BeginRequest(p.contact.Address, header), now
+		e.openBatches = append(e.openBatches, openBatch{p, class})
+	}
+	p.batches[class].Append(entry)
+}
+
+func (e *Engine) finishBatches() {
+	for _, open := range e.openBatches {
+		batch := open.peer.batches[open.class]
+		if open.class == transport.ClassLookup {
+			open.peer.lookupDatagrams += batch.DatagramCount
+		}
+		open.peer.batches[open.class] = nil
+		batch.Finish()
+	}
+	clear(e.openBatches)
+	e.openBatches = e.openBatches[:0]
+}
+
+// findServer returns the peer for another proposer, and creates it if necessary. A peer that has
+// been evicted from the table can still be sent to, but no longer learns of replies.
+func (e *Engine) findServer(now clock.Instant, contact wire.Contact) *peer {
+	p := e.servers[contact.Node]
+	if p == nil {
+		if len(e.servers) >= maxServerPeers {
+			clear(e.servers)
+		}
+		p = &peer{}
+		e.servers[contact.Node] = p
+	}
+	p.contact, p.lastUsedAt = contact, now
+	return p
+}
+
+// findSender returns the peer for the server that sent the datagram in progress.
+func (e *Engine) findSender(now clock.Instant) *peer {
+	if e.sender != nil {
+		return e.sender
+	}
+	contact := wire.Contact{Node: wire.GetNodeID(e.message.Sender), Address: e.messageFrom}
+	if e.endpoint.IsFromReader(&e.message.Header) {
+		// A reader can claim any node ID, so it stays out of the table of servers.
+		e.sender = &peer{contact: contact, readerID: e.message.ReaderID}
+		return e.sender
+	}
+	e.sender = e.findServer(now, contact)
+	if e.sender.name != string(e.message.Name) {
+		e.sender.name = string(e.message.Name)
+	}
+	return e.sender
+}
+
+func (e *Engine) evictIdleServers(now clock.Instant) {
+	for node, p := range e.servers {
+		if now.Sub(p.lastUsedAt) > peerIdleTimeout {
+			delete(e.servers, node)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package proposer
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	// A release is retransmitted after a quarter of its age, within these bounds. Once it is
+	// complete, the remaining members get it at the upper bound.
+	minReleaseRetransmitInterval = 100 * time.Millisecond
+	maxReleaseRetransmitInterval = time.Second
+	// yieldDuration is how long a server that released a contended lease leaves it to the others.
+	yieldDuration = time.Second
+)
+
+// release sends one ballot's release until every member has acknowledged it, or every record must
+// have expired (R6). It is separate from the volume, which may start a new attempt meanwhile.
+type release struct {
+	key     placement.VolumeKey
+	handle  uint32
+	counter uint64
+	cell    *cell
+	// claim is nil if the ballot never won, or after OnReleaseComplete.
+	claim    *Claim
+	contacts []wire.Contact
+	flags    wire.Flags
+
+	acknowledged paxoslease.MemberSet
+	isContended  bool
+	startedAt    clock.Instant
+	timer        timer
+	ticket       ticket
+}
+
+// beginRelease starts r for the ballot of v, whose Term must have ended.
+func (e *Engine) beginRelease(now clock.Instant, v *volume, r *release) {
+	e.counters.Releases++
+	r.key, r.counter, r.cell, r.startedAt = v.key, v.term.Counter, v.cell, now
+	r.isContended = len(r.contacts) > 0
+	r.handle, r.timer.task = e.releases.add(r), (*releaseTimeout)(r)
+	r.timer.task.run(e, now)
+}
+
+// releaseTimeout is the task of release.timer.
+type releaseTimeout release
+
+func (t *releaseTimeout) run(e *Engine, now clock.Instant) {
+	r := (*release)(t)
+	expiry := r.startedAt.Add(paxoslease.MultiplyByDrift(e.clusterMap.Timing.MaxLeaseDuration))
+	if now >= expiry {
+		e.completeRelease(now, r)
+		e.freeRelease(r)
+		return
+	}
+	r.cell.renewals.enqueue(&r.ticket, (*releaseStart)(r))
+	e.timers.set(&r.timer, expiry)
+}
+
+// releaseStart is the task of a release's ticket in the cell's renewal limiter.
+type releaseStart release
+
+func (t *releaseStart) run(e *Engine, now clock.Instant) {
+	r := (*release)(t)
+	request := wire.Entry{Kind: wire.KindRelease, Flags: r.flags, Key: r.key, Handle: r.handle, Counter: r.counter}
+	interval := min(max(now.Sub(r.startedAt)/4, minReleaseRetransmitInterval), maxReleaseRetransmitInterval)
+	if r.cell.quorum.HasMajority(r.acknowledged) {
+		interval = maxReleaseRetransmitInterval
+	} else {
+		request.Contacts = r.contacts
+	}
+	for member, p := range r.cell.members {
+		if !r.acknowledged.Has(member) {
+			e.sendRequest(now, p, renewalClass, &request)
+		}
+	}
+	// Only a prompt retransmission holds a slot; otherwise a dead member would delay renewals.
+	if interval > renewalRetransmitInterval {
+		r.ticket.finish()
+	}
+	e.timers.setNoLaterThan(&r.timer, now.Add(interval))
+}
+
+func (e *Engine) handleReleased(now clock.Instant, entry *wire.Entry) {
+	r := e.releases.find(entry.Handle)
+	if r == nil || r.counter != entry.Counter {
+		return
+	}
+	member := r.cell.findMember(e.sender)
+	if member < 0 {
+		return
+	}
+	r.acknowledged.Add(member)
+	r.isContended = r.isContended || entry.Flags&wire.FlagContended != 0
+	if r.cell.quorum.HasMajority(r.acknowledged) {
+		if r.ticket.isInFlight {
+			r.ticket.finish()
+		}
+		e.completeRelease(now, r)
+	}
+	if r.acknowledged == r.cell.getAllMembers() {
+		e.freeRelease(r)
+	}
+}
+
+func (e *Engine) completeRelease(now clock.Instant, r *release) {
+	claim := r.claim
+	if claim == nil {
+		return
+	}
+	r.claim = nil
+	if v := e.volumes[r.key]; v != nil && !r.isContended && v.term.Counter == r.counter && now < v.yieldUntil {
+		v.yieldUntil = 0
+		if v.state == stateWaiting {
+			e.waitForTurn(now, v)
+		} else {
+			e.freeVolumeIfUnused(now, v)
+		}
+	}
+	claim.Listener.OnReleaseComplete(now, claim)
+}
+
+func (e *Engine) freeRelease(r *release) {
+	r.ticket.finish()
+	e.timers.stop(&r.timer)
+	e.releases.remove(r.handle)
+}

@@ -1,0 +1,130 @@
+package proposer
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	// A candidate waits turnDuration, plus up to maxTurnRoundTrip for the network, for each
+	// candidate ahead of it, and maxTurnDelay in all.
+	turnDuration     = 20 * time.Millisecond
+	maxTurnRoundTrip = 40 * time.Millisecond
+	maxTurnDelay     = 500 * time.Millisecond
+
+	// An attempt waits for records that expire within imminentExpiry, instead of giving up.
+	imminentExpiry = 20 * time.Millisecond
+	// Beyond nearExpiry clock drift matters, so a standby wakes early and asks again.
+	nearExpiry      = 250 * time.Millisecond
+	expiryAllowance = 50 * time.Microsecond
+	// unregisteredPollInterval applies while neither the holder nor the acceptors know the standby.
+	unregisteredPollInterval = 400 * time.Millisecond
+)
+
+func (v *volume) computeTurnDelay() time.Duration {
+	if v.position == 0 {
+		return 0
+	}
+	turn := turnDuration + min(2*v.cell.getRoundTrip(), maxTurnRoundTrip)
+	return min(time.Duration(v.position)*turn, maxTurnDelay)
+}
+
+// waitForTurn queues an attempt after the candidates that rank higher have had theirs.
+func (e *Engine) waitForTurn(now clock.Instant, v *volume) {
+	if delay := v.computeTurnDelay(); delay > 0 {
+		e.waitUntil(v, now.Add(delay))
+	} else {
+		e.queueAttempt(now, v)
+	}
+}
+
+// computeTakeoverInstant returns when to prepare, given that a majority is expected to be free at freeAt.
+func (v *volume) computeTakeoverInstant(now, freeAt clock.Instant) clock.Instant {
+	if timeLeft := freeAt.Sub(now); timeLeft > nearExpiry {
+		return now.Add(paxoslease.DivideByDrift(timeLeft) - 2*imminentExpiry)
+	}
+	return freeAt.Add(v.computeTurnDelay())
+}
+
+// standBy ends an attempt that another owner's records block until freeAt.
+func (e *Engine) standBy(now clock.Instant, v *volume, freeAt clock.Instant) {
+	v.cell.attempts.growWindow()
+	if v.claim.Try {
+		e.endClaim(now, v.claim, EndHeldElsewhere)
+		return
+	}
+	// The acceptors report a release only if this attempt's prepare registered with them.
+	pollInterval := unregisteredPollInterval
+	if v.round.isRegistered {
+		pollInterval = max(e.durations.RenewInterval, unregisteredPollInterval)
+	}
+	e.endAttempt(now, v)
+	e.waitUntil(v, min(v.computeTakeoverInstant(now, freeAt), now.Add(pollInterval)))
+	e.followBlocker(now, v)
+	v.hasLostHolder = true
+}
+
+// followBlocker asks the owner whose records blocked the attempt whether it holds the lease.
+func (e *Engine) followBlocker(now clock.Instant, v *volume) {
+	if v.getBusyMembers() == 0 || v.claim.Try {
+		return
+	}
+	at, contact := e.findNextTick(now), v.contention.blockerContact
+	if v.holder == nil || v.holder.contact.Node != contact.Node || !v.hasLostHolder {
+		at, v.followDelay = now, 0
+	}
+	v.holder = e.findServer(now, contact)
+	e.timers.setNoLaterThan(&v.followTimer, at)
+}
+
+// handleNotice handles the news that a ballot was released, from its owner or from an acceptor.
+func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
+	v := e.volumes[entry.Key]
+	if v == nil || v.state == stateHolding || entry.Ballot.Owner == e.config.Incarnation {
+		return
+	}
+	// The release may not have reached the acceptors yet, so the prepare carries it along.
+	if v.claim != nil && !v.getContention().addTombstone(entry.Ballot, v.cell.getAllMembers()) {
+		return
+	}
+	v.noticedAt, v.followDelay, v.yieldUntil = now, 0, 0
+	if v.holder != nil && v.holder.contact.Node == wire.GetNodeID(entry.Ballot.Owner) {
+		v.holder = nil
+	}
+	if len(v.watches) > 0 {
+		e.scheduleFollowRetry(now, v)
+	}
+	if entry.Flags&wire.FlagPositioned != 0 && v.claim != nil && !v.claim.Try {
+		v.position = entry.Position
+	}
+	switch v.state {
+	case stateAttempting:
+		e.relayReleases(now, v)
+	case stateWaiting, stateFollowing:
+		v.failureCount = 0
+		v.contention.forgetBlockers()
+		e.waitForTurn(now, v)
+	default:
+	}
+}
+
+// updateStandby applies the outcome of a confirmation to a volume that has a waiting claim.
+func (e *Engine) updateStandby(now clock.Instant, v *volume, result *lookupResult) {
+	switch {
+	case result.isRegistered && (v.state == stateWaiting || v.state == stateFollowing || v.state == stateQueued):
+		v.ticket.finish()
+		v.state, v.position, v.contention = stateFollowing, result.position, nil
+		v.failureCount, v.hasLostHolder, v.yieldUntil = 0, false, 0
+		// The records outlast ValidUntil, so this is early enough even if no further answer comes.
+		e.timers.set(&v.timer, result.ValidUntil)
+	case result.Holder != "":
+	case v.state == stateFollowing:
+		v.hasLostHolder = true
+		e.queueAttempt(now, v)
+	case v.state == stateWaiting && result.isDenied && !v.round.isRegistered:
+		e.timers.setNoLaterThan(&v.timer, now.Add(v.computeTurnDelay()+e.drawBackoff(v)))
+	}
+}

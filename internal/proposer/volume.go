@@ -1,0 +1,213 @@
+package proposer
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	// MaxVolumes bounds the volumes that one engine claims or watches.
+	MaxVolumes = 1 << 24
+	// MaxClaimsPerVolume bounds one engine's concurrent claims for one volume.
+	MaxClaimsPerVolume = 64
+	// MaxMinTokenLead bounds how far Claim.MinToken may exceed the highest counter seen, so that
+	// a wrong value cannot exhaust the counters.
+	MaxMinTokenLead = 1 << 48
+	// tryTimeout, plus four round trips, is how long a Try claim keeps attempting.
+	tryTimeout = 2 * time.Second
+)
+
+// state is what a volume does for its first claim.
+type state uint8
+
+const (
+	stateUnclaimed  state = iota
+	stateQueued           // waits for the cell's limiter to start an attempt
+	stateAttempting       // prepares or proposes
+	stateWaiting          // the timer queues the next attempt
+	stateFollowing        // a standby whose holder keeps confirming; it leaves the cell alone
+	stateHolding
+)
+
+// volume is all that the engine keeps for a claimed or watched volume. It has one Term, so an owner
+// has at most one attempt or term per volume (R4).
+type volume struct {
+	key    placement.VolumeKey
+	handle uint32
+	cell   *cell
+	claim  *Claim
+
+	state state
+	// failureCount counts the attempts that failed in a row.
+	failureCount uint8
+	// position is this standby's turn among the candidates.
+	position uint8
+	// hasLostHolder is set when the holder stopped confirming, so that the acceptors must report its release.
+	hasLostHolder bool
+	term          paxoslease.Term
+	round         round
+	contention    *contention
+	timer         timer
+	ticket        ticket
+	// yieldUntil keeps a server that released the lease from taking it back ahead of its standbys.
+	yieldUntil clock.Instant
+
+	// followers are the servers and lookup clients to notify when the held term ends.
+	followers []follower
+	following
+}
+
+// round tracks one phase of an attempt, or one renewal, across its retransmissions.
+type round struct {
+	// startedAt is 0 if no round is in progress.
+	startedAt clock.Instant
+	// duration is the smallest D that the round has sent.
+	duration time.Duration
+	voted    paxoslease.MemberSet
+	rejected paxoslease.MemberSet
+	// resent holds the members that got an extra request since the last regular transmission.
+	// One each keeps duplicated replies from multiplying requests.
+	resent paxoslease.MemberSet
+	// isRegistered tells that the prepare asks the acceptors to report a release.
+	isRegistered bool
+}
+
+// findOrAddVolume returns nil if ref names no cell, or the engine has MaxVolumes.
+func (e *Engine) findOrAddVolume(ref placement.VolumeRef) *volume {
+	v := e.volumes[ref.Key]
+	if v != nil {
+		return v
+	}
+	c := e.findCell(ref.Cell)
+	if c == nil || len(e.volumes) >= MaxVolumes {
+		return nil
+	}
+	v = &volume{key: ref.Key, cell: c}
+	v.timer.task, v.followTimer.task = (*volumeTimeout)(v), (*followTimeout)(v)
+	v.handle = e.volumeHandles.add(v)
+	e.volumes[ref.Key] = v
+	return v
+}
+
+func (e *Engine) freeVolumeIfUnused(now clock.Instant, v *volume) {
+	if v.claim != nil || len(v.watches) > 0 || v.isLookingUp {
+		return
+	}
+	e.timers.stop(&v.followTimer)
+	if now < v.yieldUntil {
+		e.timers.set(&v.timer, v.yieldUntil)
+		return
+	}
+	e.timers.stop(&v.timer)
+	delete(e.volumes, v.key)
+	e.volumeHandles.remove(v.handle)
+}
+
+// volumeTimeout is the task of volume.timer.
+type volumeTimeout volume
+
+func (t *volumeTimeout) run(e *Engine, now clock.Instant) {
+	v := (*volume)(t)
+	switch v.state {
+	case stateUnclaimed:
+		e.freeVolumeIfUnused(now, v)
+	case stateQueued, stateWaiting, stateFollowing:
+		e.queueAttempt(now, v)
+	case stateAttempting:
+		e.handleAttemptTimeout(now, v)
+	case stateHolding:
+		e.handleHoldingTimeout(now, v)
+	}
+}
+
+// Acquire starts claim. Claims for one volume are served one at a time, in order.
+func (e *Engine) Acquire(now clock.Instant, claim *Claim) {
+	var v *volume
+	if !e.endpoint.IsReadOnly() && claim.MinToken <= min(e.counter+MaxMinTokenLead, paxoslease.MaxCounter/2) {
+		v = e.findOrAddVolume(claim.Volume)
+	}
+	if v == nil {
+		claim.Listener.OnEnded(now, claim, EndRefused)
+		return
+	}
+	link, claimCount := &v.claim, 0
+	for ; *link != nil; link = &(*link).next {
+		claimCount++
+	}
+	switch {
+	case claimCount > 0 && claim.Try:
+		claim.Listener.OnEnded(now, claim, EndHeldElsewhere)
+	case claimCount >= MaxClaimsPerVolume:
+		claim.Listener.OnEnded(now, claim, EndRefused)
+	default:
+		*link, claim.volume = claim, v
+		e.claimCount++
+		if claimCount == 0 {
+			e.beginClaim(now, v)
+		}
+	}
+}
+
+func (e *Engine) beginClaim(now clock.Instant, v *volume) {
+	claim := v.claim
+	v.failureCount, v.position, v.hasLostHolder = 0, claim.Rank, false
+	if claim.Try {
+		v.position = 0
+		claim.tryUntil = now.Add(tryTimeout + 4*v.cell.getRoundTrip())
+	} else if now < v.yieldUntil {
+		v.followDelay = 0
+		e.scheduleFollowRetry(now, v)
+	}
+	e.waitForTurn(now, v)
+}
+
+// Release ends claim. If it holds the lease, the lease is released; otherwise it is cancelled.
+func (e *Engine) Release(now clock.Instant, claim *Claim) {
+	v := claim.volume
+	switch {
+	case v == nil:
+	case v.claim == claim && v.state == stateHolding:
+		e.releaseTerm(now, v, 0)
+	default:
+		e.endClaim(now, claim, EndCancelled)
+	}
+}
+
+// Abandon stops renewing claim's term, which then ends at its deadline. It cancels a claim that
+// has not been granted.
+func (e *Engine) Abandon(now clock.Instant, claim *Claim) {
+	if claim.Token() == 0 {
+		e.Release(now, claim)
+	}
+	claim.isAbandoned = true
+}
+
+// endClaim removes claim, whose term, if it had one, has been ended.
+func (e *Engine) endClaim(now clock.Instant, claim *Claim, reason EndReason) {
+	v := claim.volume
+	wasFirst := v.claim == claim
+	link := &v.claim
+	for *link != claim {
+		link = &(*link).next
+	}
+	*link, claim.next, claim.volume = claim.next, nil, nil
+	e.claimCount--
+	claim.Listener.OnEnded(now, claim, reason)
+	if !wasFirst {
+		return
+	}
+	if reason == EndCancelled && v.holder != nil && v.claim == nil {
+		e.send(now, v.holder, lookupClass, &wire.Entry{Kind: wire.KindWithdraw, Key: v.key})
+	}
+	e.endAttempt(now, v)
+	e.timers.stop(&v.timer)
+	v.state, v.contention = stateUnclaimed, nil
+	if v.claim != nil {
+		e.beginClaim(now, v)
+	}
+	e.freeVolumeIfUnused(now, v)
+}

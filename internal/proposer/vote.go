@@ -1,0 +1,90 @@
+package proposer
+
+import (
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	renewalClass     = transport.ClassRenewal
+	acquisitionClass = transport.ClassAcquisition
+	lookupClass      = transport.ClassLookup
+)
+
+// sendVoteRequests sends the prepare, propose or renewal of v to the given members, each behind
+// any release that the member is known or suspected to have missed (R6).
+func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslease.MemberSet) {
+	request, class := e.buildVoteRequest(now, v), acquisitionClass
+	if request.Kind == wire.KindRenew {
+		class = renewalClass
+	}
+	if v.round.duration == 0 || request.Duration < v.round.duration {
+		v.round.duration = request.Duration
+	}
+	for member, p := range v.cell.members {
+		isPaused := request.Kind == wire.KindPrepare && now < p.pausedUntil[class]
+		if !members.Has(member) || now < p.acceptor.votesFrom || isPaused {
+			continue
+		}
+		if v.contention != nil {
+			for _, ballot := range v.contention.takeRelays(member) {
+				e.counters.ReleasesRelayed++
+				e.send(now, p, class, &wire.Entry{Kind: wire.KindRelayRelease, Key: v.key, Ballot: ballot})
+			}
+		}
+		e.sendRequest(now, p, class, &request)
+	}
+}
+
+// resendVoteRequests repeats the current request at once, to members whose refusal no longer applies.
+func (e *Engine) resendVoteRequests(now clock.Instant, v *volume, members paxoslease.MemberSet) {
+	members &^= v.round.resent
+	if members == 0 || (v.state != stateAttempting && (v.state != stateHolding || !e.mayRenew(now, v))) {
+		return
+	}
+	v.round.resent |= members
+	e.sendVoteRequests(now, v, members)
+}
+
+// handleVoteReply handles an acceptor's answer to a prepare, a propose or a renewal.
+func (e *Engine) handleVoteReply(now clock.Instant, entry *wire.Entry) {
+	v := e.volumeHandles.find(entry.Handle)
+	if v == nil || v.term.Counter != entry.Counter || v.state == stateUnclaimed || v.state == stateFollowing {
+		return
+	}
+	member := v.cell.findMember(e.sender)
+	if member < 0 {
+		return
+	}
+	switch entry.Kind {
+	case wire.KindPromise:
+		e.handlePromise(now, v, member)
+	case wire.KindAccept:
+		e.handleAccept(now, v, member, entry.Duration)
+	case wire.KindBusy:
+		e.handleBusy(now, v, member, entry)
+	case wire.KindTombstone:
+		v.getContention().addTombstone(entry.Ballot, 0)
+		e.relayReleases(now, v)
+	case wire.KindReject:
+		v.round.rejected.Add(member)
+		e.evaluateAttempt(now, v)
+	case wire.KindRefuse:
+		if e.observeRefusal(entry) {
+			e.resendVoteRequests(now, v, 1<<member)
+		}
+	default:
+		e.endpoint.Counters.DroppedForbidden++
+	}
+}
+
+// observeRefusal records a refusal by the sender, and reports whether to retry at once (R8).
+func (e *Engine) observeRefusal(entry *wire.Entry) bool {
+	refusal := wire.Refusal(entry.Value)
+	if state := e.sender.acceptor; refusal == wire.RefusalRestartWait {
+		state.votesFrom = max(state.votesFrom, paxoslease.ComputeSupport(e.message.SentAt, entry.Duration))
+	}
+	return refusal == wire.RefusalStaleStamp
+}
