@@ -122,6 +122,7 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 	case now >= v.getPhaseDeadline() && !hasAnswers:
 		e.counters.AttemptTimeouts++
 		v.cell.attempts.shrinkWindow()
+		e.reportSilentCell(now, v.cell)
 		e.endAttempt(now, v)
 		e.waitUntil(v, now.Add(e.drawBackoff(v)))
 	case now >= v.getPhaseDeadline() || (hasAnswers && refused != 0):

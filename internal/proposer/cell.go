@@ -44,6 +44,12 @@ func (c *cell) getRoundTrip() time.Duration {
 	return roundTrip
 }
 
+func (e *Engine) reportSilentCell(now clock.Instant, c *cell) {
+	if e.config.OnSilentCell != nil && !slices.ContainsFunc(c.members, func(p *peer) bool { return !p.isUnresponsive(now) }) {
+		e.config.OnSilentCell()
+	}
+}
+
 // findCell returns the cell with id, or nil if the map has none.
 func (e *Engine) findCell(id placement.CellID) *cell {
 	c := e.cells[id]

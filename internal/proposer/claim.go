@@ -11,7 +11,7 @@ import (
 // EndReason tells why a Claim ended.
 type EndReason uint8
 
-// The first two reasons end a term; the others end a claim that was never granted.
+// The first two reasons end a term; all but the last of the others end a claim that was never granted.
 const (
 	EndReleased      EndReason = iota + 1
 	EndExpired                 // the deadline passed
@@ -19,6 +19,7 @@ const (
 	EndHeldElsewhere           // Try only
 	EndUnavailable             // Try only: no majority voted in time
 	EndRefused                 // a read-only credential, an unknown cell, or a limit
+	EndStopped                 // Engine.Stop, whether granted or not
 )
 
 // ClaimListener receives the events of a Claim.

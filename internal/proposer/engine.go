@@ -32,6 +32,9 @@ type Config struct {
 	KeepAliveTimeout time.Duration
 	// OnNewerMap, if set, is called for each reply from an acceptor with a newer map.
 	OnNewerMap func(version uint64)
+	// OnSilentCell, if set, is called whenever a cell leaves an attempt or a lookup unanswered. All
+	// its members may have been replaced in a newer map.
+	OnSilentCell func()
 	// OnDeadline, if set, is called with every deadline of a claim before the claim shows it.
 	OnDeadline func(claim *Claim, deadline clock.Instant)
 }

@@ -187,6 +187,7 @@ func (e *Engine) answerWaiter(now clock.Instant, l *lookup, w *waiter, result *l
 
 // expireWaiters answers "unknown" to the calls whose timeout has passed.
 func (e *Engine) expireWaiters(now clock.Instant, l *lookup) {
+	e.reportSilentCell(now, l.cell)
 	l.timeoutAt = clock.Never
 	l.waiters = slices.DeleteFunc(l.waiters, func(w waiter) bool {
 		if w.timeoutAt <= now {

@@ -126,6 +126,10 @@ func (t *volumeTimeout) run(e *Engine, now clock.Instant) {
 
 // Acquire starts claim. Claims for one volume are served one at a time, in order.
 func (e *Engine) Acquire(now clock.Instant, claim *Claim) {
+	if claim.isInvalid.Load() {
+		claim.Listener.OnEnded(now, claim, EndCancelled)
+		return
+	}
 	var v *volume
 	if !e.endpoint.IsReadOnly() && claim.MinToken <= min(e.counter+MaxMinTokenLead, paxoslease.MaxCounter/2) {
 		v = e.findOrAddVolume(claim.Volume)
@@ -177,12 +181,18 @@ func (e *Engine) Release(now clock.Instant, claim *Claim) {
 	}
 }
 
+// Cancel ends claim unless it has been granted. It may precede Acquire, which then ends the claim.
+func (e *Engine) Cancel(now clock.Instant, claim *Claim) {
+	if claim.Token() == 0 {
+		claim.Invalidate()
+		e.Release(now, claim)
+	}
+}
+
 // Abandon stops renewing claim's term, which then ends at its deadline. It cancels a claim that
 // has not been granted.
 func (e *Engine) Abandon(now clock.Instant, claim *Claim) {
-	if claim.Token() == 0 {
-		e.Release(now, claim)
-	}
+	e.Cancel(now, claim)
 	claim.isAbandoned = true
 }
 

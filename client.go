@@ -1,0 +1,199 @@
+package volease
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+// Instant is a reading of a client's own monotonic clock, in nanoseconds; see Client.Now. It has no
+// meaning to another client.
+type Instant = clock.Instant
+
+// Client is one server's connection to a volease cluster. Open one per process.
+type Client struct {
+	config Config
+	clock  clock.Clock
+	// peekClock is the cheapest reading of clock; it serves only to compare with deadlines.
+	peekClock func() Instant
+	loop      *transport.Loop
+	// engine is used on the loop goroutine only, apart from KeepAlive.
+	engine *proposer.Engine
+	keys   atomic.Pointer[keyring.Keyring]
+	maps   *mapSource
+
+	stop       context.CancelFunc
+	stopped    <-chan struct{}
+	goroutines sync.WaitGroup
+	// loopError is set before goroutines is done.
+	loopError error
+}
+
+// Open starts a client. It contacts no acceptor if config.MapFile is set. Every client is a new
+// owner: it inherits no lease from an earlier one with the same name.
+func Open(config Config) (*Client, error) {
+	c := &Client{config: config}
+	if err := c.open(); err != nil {
+		return nil, fmt.Errorf("volease: %w", err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	c.stop, c.stopped = stop, ctx.Done()
+	c.goroutines.Go(func() {
+		c.loopError = c.loop.Run(c.engine)
+		c.engine.Stop(c.Now())
+		stop()
+	})
+	c.goroutines.Go(func() { c.maps.run(ctx) })
+	c.goroutines.Go(func() {
+		keyring.WatchFile(ctx, c.config.KeyringFile, c.setKeyring, func(err error) {
+			c.config.Logger.Warn("keyring file is unusable; keeping the current keys", "error", err)
+		})
+	})
+	return c, nil
+}
+
+func (c *Client) open() error {
+	if err := c.config.complete(); err != nil {
+		return err
+	}
+	keys, err := keyring.Load(c.config.KeyringFile)
+	if err != nil {
+		return err
+	}
+	c.keys.Store(keys)
+	if c.maps, err = newMapSource(c); err != nil {
+		return err
+	}
+	address, err := c.config.chooseListenAddress(c.maps.getMap())
+	if err != nil {
+		return fmt.Errorf("listen: %w", err)
+	}
+	c.chooseClock()
+	if c.loop, err = transport.Listen(transport.Config{Address: address, Clock: c.clock, Filter: c.config.Harness.Filter}); err != nil {
+		return err
+	}
+	c.engine = proposer.New(c.buildEngineConfig(), c.Now())
+	return nil
+}
+
+func (c *Client) chooseClock() {
+	if c.clock = c.config.Harness.Clock; c.clock != nil {
+		c.peekClock = c.clock.Now
+		return
+	}
+	holderClock := clock.NewHolderClock()
+	c.clock, c.peekClock = holderClock, holderClock.Peek
+}
+
+func (c *Client) buildEngineConfig() proposer.Config {
+	config := proposer.Config{
+		Name: c.config.Name, Location: c.config.Location, Map: c.maps.getMap(), Keyring: c.keys.Load(), Sender: c.loop,
+		KeepAliveTimeout: c.config.KeepAliveTimeout,
+		OnNewerMap:       func(uint64) { c.maps.requestRefresh() },
+		OnSilentCell:     c.maps.suggestRefresh,
+	}
+	_, _ = rand.Read(config.Incarnation[:]) // crypto/rand.Read never returns an error.
+	config.Seed = binary.LittleEndian.Uint64(config.Incarnation[8:])
+	if onDeadline := c.config.Harness.OnDeadline; onDeadline != nil {
+		config.OnDeadline = func(claim *proposer.Claim, deadline Instant) {
+			if listener, ok := claim.Listener.(*leaseListener); ok {
+				onDeadline((*Lease)(listener), deadline)
+			}
+		}
+	}
+	return config
+}
+
+func (c *Client) setKeyring(keys *keyring.Keyring) {
+	c.keys.Store(keys)
+	_ = c.submit(transport.ClassRenewal, func(Instant) { c.engine.SetKeyring(keys) }) // It fails only after Close.
+}
+
+// submit runs task on the event loop. While the loop's queue is full it waits, which slows callers
+// down instead of losing a release or a cancellation. The only error is ErrClosed.
+func (c *Client) submit(class transport.Class, task func(now Instant)) error {
+	for {
+		err := c.loop.Submit(class, task)
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, transport.ErrQueueFull) {
+			return ErrClosed
+		}
+		select {
+		case <-c.stopped:
+			return ErrClosed
+		case <-time.After(time.Millisecond):
+		}
+	}
+}
+
+// waitFor returns nil once done is closed, or the error for the end of ctx or of the client.
+func (c *Client) waitFor(ctx context.Context, done <-chan struct{}) error {
+	var err error
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-c.stopped:
+		err = ErrClosed
+	}
+	select {
+	case <-done:
+		return nil
+	default:
+		return err
+	}
+}
+
+// Close stops the client. Its leases become invalid at once but are not released, because only the
+// application knows that it has stopped writing; they move when they expire. Release them first for
+// a prompt handover.
+func (c *Client) Close() error {
+	closeError := c.loop.Close()
+	c.stop()
+	c.goroutines.Wait()
+	return errors.Join(closeError, c.loopError)
+}
+
+// Name returns the name that lookups report for this server.
+func (c *Client) Name() string { return c.config.Name }
+
+// Now reads the clock on which Lease.Deadline is expressed. It advances at least as fast as both
+// CLOCK_BOOTTIME and CLOCK_MONOTONIC_RAW.
+func (c *Client) Now() Instant { return c.clock.Now() }
+
+// KeepAlive proves that the application is alive; see Config.KeepAliveTimeout.
+func (c *Client) KeepAlive() { c.engine.KeepAlive(c.peekClock()) }
+
+// Stats is a snapshot of a client's state and counters.
+type Stats struct {
+	proposer.Status
+	Transport transport.Stats
+}
+
+// Stats returns a snapshot, after one round trip through the event loop. After Close the snapshot
+// has only the transport's counters.
+func (c *Client) Stats() Stats {
+	stats, done := Stats{Transport: c.loop.Stats()}, make(chan struct{})
+	var status proposer.Status
+	err := c.submit(transport.ClassLookup, func(now Instant) {
+		status = c.engine.GetStatus(now)
+		close(done)
+	})
+	if err == nil && c.waitFor(context.Background(), done) == nil {
+		stats.Status = status
+	}
+	return stats
+}

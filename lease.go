@@ -1,0 +1,154 @@
+package volease
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+// Lease is one term: an unbroken tenure as a volume's primary. Once it has ended it never becomes
+// valid again; acquire a new one.
+type Lease struct {
+	claim  proposer.Claim
+	client *Client
+	id     VolumeID
+	// Either decided is closed at the grant or the earlier end, or set receives the events.
+	decided chan struct{}
+	set     *LeaseSet
+
+	endReason       atomic.Uint32
+	ended           signal
+	releaseComplete signal
+}
+
+// VolumeID returns the ID of the lease's volume.
+func (l *Lease) VolumeID() VolumeID { return l.id }
+
+// IsValid reports whether this process may act as primary now. It reads the clock on every call, so
+// it is right after a pause and needs no network or other goroutine. It takes no lock and does not
+// allocate. Call it before acknowledging every write.
+func (l *Lease) IsValid() bool { return l.claim.IsValid(l.client.peekClock()) }
+
+// Deadline returns the instant, on the clock of Client.Now, at which the lease ends unless it is
+// renewed. It never decreases.
+func (l *Lease) Deadline() Instant { return l.claim.Deadline() }
+
+// TimeLeft returns the time until the deadline, or 0 if the lease has ended.
+func (l *Lease) TimeLeft() time.Duration {
+	now := l.client.peekClock()
+	if !l.claim.IsValid(now) {
+		return 0
+	}
+	return l.claim.Deadline().Sub(now)
+}
+
+// Token returns the fencing token. It is constant during the term, and above the previous term's
+// while a majority of the cell remembers that one; WithMinToken removes that condition.
+func (l *Lease) Token() uint64 { return l.claim.Token() }
+
+// Done returns a channel that is closed soon after the lease ends. It is a notification and may be
+// late: only IsValid permits a write.
+func (l *Lease) Done() <-chan struct{} { return l.ended.getChannel() }
+
+// Err returns nil until Done is closed, and then ErrReleased, ErrExpired or ErrClosed.
+func (l *Lease) Err() error { return errorsByEndReason[l.endReason.Load()] }
+
+// HasStandby reports whether another server has told this one that it waits for the lease.
+func (l *Lease) HasStandby() bool { return l.claim.HasStandby() }
+
+// KeepAlive proves that the volume's worker is alive; see WithKeepAliveTimeout.
+func (l *Lease) KeepAlive() { l.claim.KeepAlive(l.client.peekClock()) }
+
+// Abandon stops renewal without releasing. The lease stays valid until its deadline and then moves.
+// Use it when the code that writes cannot be stopped or reached.
+func (l *Lease) Abandon() {
+	_ = l.client.submit(transport.ClassRenewal, func(now Instant) { l.client.engine.Abandon(now, &l.claim) }) // Close stops renewal too.
+}
+
+// StartRelease is Release without waiting for the cell.
+func (l *Lease) StartRelease() {
+	l.claim.Invalidate()
+	_ = l.client.submit(transport.ClassRenewal, func(now Instant) { l.client.engine.Release(now, &l.claim) }) // After Close the lease expires.
+}
+
+// Release ends the lease, so that a standby can take it at once. The caller must have stopped acting
+// as primary. IsValid is false from the start of the call. Release returns nil once a majority of
+// the cell has acknowledged or the lease has expired there; if ctx ends first, the release goes on
+// in the background. It may be called again, and on a lease that has expired.
+func (l *Lease) Release(ctx context.Context) error {
+	l.StartRelease()
+	return l.client.waitFor(ctx, l.releaseComplete.getChannel())
+}
+
+// Transfer is Release in favour of the standby named server, or of the first standby if server is
+// empty. If that server does not take the lease within half a second, another standby may. If it is
+// not a standby, Transfer returns ErrNoStandby and the lease stays held. After an error from ctx,
+// IsValid tells whether the lease was given up.
+func (l *Lease) Transfer(ctx context.Context, server string) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var result error
+	done := make(chan struct{})
+	err := l.client.submit(transport.ClassRenewal, func(now Instant) {
+		if result = l.client.engine.Transfer(now, &l.claim, server); errors.Is(result, proposer.ErrNotHeld) {
+			l.client.engine.Release(now, &l.claim)
+		}
+		close(done)
+	})
+	if err == nil {
+		// The loop answers promptly, and the outcome must be settled before this call returns.
+		err = l.client.waitFor(context.WithoutCancel(ctx), done)
+	}
+	switch {
+	case err != nil:
+		return err
+	case errors.Is(result, proposer.ErrNoStandby):
+		return ErrNoStandby
+	case result != nil:
+		return l.Err()
+	default:
+		return l.client.waitFor(ctx, l.releaseComplete.getChannel())
+	}
+}
+
+var errorsByEndReason = [...]error{
+	proposer.EndReleased:      ErrReleased,
+	proposer.EndExpired:       ErrExpired,
+	proposer.EndCancelled:     ErrCancelled,
+	proposer.EndHeldElsewhere: ErrHeld,
+	proposer.EndUnavailable:   ErrUnavailable,
+	proposer.EndRefused:       ErrLimit,
+	proposer.EndStopped:       ErrClosed,
+}
+
+// leaseListener keeps the engine's callbacks out of Lease's method set.
+type leaseListener Lease
+
+func (l *leaseListener) OnGranted(Instant, *proposer.Claim) {
+	if l.set != nil {
+		l.set.addEvent((*Lease)(l), nil)
+	} else {
+		close(l.decided)
+	}
+}
+
+func (l *leaseListener) OnEnded(_ Instant, claim *proposer.Claim, reason proposer.EndReason) {
+	lease, wasGranted := (*Lease)(l), claim.Token() != 0
+	l.endReason.Store(uint32(reason))
+	if onEnded := l.client.config.Harness.OnEnded; onEnded != nil && wasGranted {
+		onEnded(lease)
+	}
+	l.ended.fire()
+	if l.set != nil {
+		l.set.addEvent(lease, lease.Err())
+	} else if !wasGranted {
+		close(l.decided)
+	}
+}
+
+func (l *leaseListener) OnReleaseComplete(Instant, *proposer.Claim) { l.releaseComplete.fire() }

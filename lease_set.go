@@ -1,0 +1,143 @@
+package volease
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+// ErrAlreadyAdded means that a LeaseSet already waits for the volume.
+var ErrAlreadyAdded = errors.New("volease: the set already waits for this volume")
+
+// LeaseEvent reports a grant or the end of a request that was added to a LeaseSet.
+type LeaseEvent struct {
+	ID VolumeID
+	// Lease is nil if the request ended without a grant.
+	Lease *Lease
+	// Err is nil for a grant. Otherwise this is the request's last event, and Err is the reason.
+	Err error
+}
+
+// LeaseSet acquires many leases without a goroutine for each. Every successful Add yields at most
+// one grant and then exactly one final event.
+type LeaseSet struct {
+	client    *Client
+	hasEvents notifier
+
+	mutex sync.Mutex
+	// waiting holds the requests that are neither granted, ended nor cancelled.
+	waiting  map[VolumeID]*Lease
+	events   []LeaseEvent
+	isClosed bool
+}
+
+// NewLeaseSet returns an empty set.
+func (c *Client) NewLeaseSet() *LeaseSet {
+	return &LeaseSet{client: c, hasEvents: make(notifier, 1), waiting: map[VolumeID]*Lease{}}
+}
+
+// Add starts one Acquire of id. To compete again after the lease ends, call Add again.
+func (s *LeaseSet) Add(id VolumeID, options ...AcquireOption) error { return s.add(id, false, options) }
+
+// TryAdd starts one TryAcquire of id.
+func (s *LeaseSet) TryAdd(id VolumeID, options ...AcquireOption) error {
+	return s.add(id, true, options)
+}
+
+func (s *LeaseSet) add(id VolumeID, isTry bool, options []AcquireOption) error {
+	lease, err := s.client.newLease(context.Background(), id, isTry, options)
+	if err != nil {
+		return err
+	}
+	lease.set = s
+	s.mutex.Lock()
+	switch {
+	case s.isClosed:
+		err = ErrClosed
+	case s.waiting[id] != nil:
+		err = fmt.Errorf("%w: %s", ErrAlreadyAdded, id)
+	default:
+		s.waiting[id] = lease
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return lease.start()
+}
+
+// Cancel withdraws the request for id, which then ends with ErrCancelled. A lease that has been
+// granted, even if Next has not returned it yet, is not affected.
+func (s *LeaseSet) Cancel(id VolumeID) {
+	s.mutex.Lock()
+	lease := s.waiting[id]
+	delete(s.waiting, id)
+	s.mutex.Unlock()
+	if lease != nil {
+		lease.cancel()
+	}
+}
+
+func (l *Lease) cancel() {
+	_ = l.client.submit(transport.ClassAcquisition, func(now Instant) { l.client.engine.Cancel(now, &l.claim) }) // Close ends the claim.
+}
+
+// addEvent runs on the event loop.
+func (s *LeaseSet) addEvent(lease *Lease, err error) {
+	event := LeaseEvent{ID: lease.id, Err: err}
+	if lease.Token() != 0 {
+		event.Lease = lease
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.waiting[lease.id] == lease {
+		delete(s.waiting, lease.id)
+	}
+	if !s.isClosed {
+		s.events = append(s.events, event)
+		s.hasEvents.notify()
+	} else if err == nil {
+		go lease.StartRelease()
+	}
+}
+
+// Next waits for events and returns all that are pending, in order. A granted lease may have ended
+// since, so check IsValid as always. The error is that of ctx, or ErrClosed.
+func (s *LeaseSet) Next(ctx context.Context) ([]LeaseEvent, error) {
+	for err := error(nil); ; err = s.client.waitFor(ctx, s.hasEvents) {
+		s.mutex.Lock()
+		events, isClosed := s.events, s.isClosed
+		s.events = nil
+		s.mutex.Unlock()
+		switch {
+		case len(events) > 0:
+			return events, nil
+		case isClosed:
+			s.hasEvents.notify()
+			return nil, ErrClosed
+		case err != nil:
+			return nil, err
+		}
+	}
+}
+
+// Close cancels the waiting requests, and releases the leases that Next has not returned. Those that
+// it has returned stay held.
+func (s *LeaseSet) Close() {
+	s.mutex.Lock()
+	waiting, events := s.waiting, s.events
+	s.waiting, s.events, s.isClosed = nil, nil, true
+	s.mutex.Unlock()
+	s.hasEvents.notify()
+	for _, lease := range waiting {
+		lease.cancel()
+	}
+	for _, event := range events {
+		if event.Err == nil {
+			event.Lease.StartRelease()
+		}
+	}
+}
