@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/acceptornode"
@@ -39,9 +41,13 @@ func (a *application) runAcceptor(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return err
 	}
+	monitor, err := startAcceptorMonitoring(settings.MetricsListen, settings.Name, logger, node)
+	if err != nil {
+		return errors.Join(err, node.Close())
+	}
 	select {
 	case <-command.Context().Done():
 	case <-node.Done():
 	}
-	return node.Close()
+	return errors.Join(monitor.Close(), node.Close())
 }
