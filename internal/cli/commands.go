@@ -10,6 +10,8 @@ func (a *application) listCommands() []*cobra.Command {
 
 		// Volumes.
 		a.newVolumeCommand(),
+		a.newLookupCommand(),
+		a.newWatchCommand(),
 
 		// Cluster operation.
 		a.newStatusCommand(),

@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"log/slog"
+	"net/netip"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/config"
+)
+
+// lookupClientName is the name of every client that only looks up. No other node shows it.
+const lookupClientName = "volease-cli"
+
+// openClient calls volease.Open with a node configuration.
+func openClient(node config.Node, logger *slog.Logger) (*volease.Client, error) {
+	return volease.Open(volease.Config{
+		Name: node.Name, Location: node.Location, Listen: node.Listen, ClusterPublicKey: node.ClusterPublicKey,
+		KeyringFile: node.KeyringFile, MapFile: node.MapFile, Acceptors: node.Acceptors, Logger: logger,
+	})
+}
+
+// openLookupClient opens a client on free ports, so that it can use the configuration file of
+// a running server.
+func (a *application) openLookupClient(command *cobra.Command) (client *volease.Client, closeClient func(), err error) {
+	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	if err != nil {
+		return nil, nil, err
+	}
+	node.Name = lookupClientName
+	if address, err := netip.ParseAddrPort(node.Listen); err == nil {
+		node.Listen = netip.AddrPortFrom(address.Addr(), 0).String()
+	}
+	logger, flushLogger := a.newLogger(command)
+	if client, err = openClient(node, logger); err != nil {
+		flushLogger()
+		return nil, nil, err
+	}
+	return client, func() {
+		if err := client.Close(); err != nil {
+			logger.Warn("closing the client failed", "error", err)
+		}
+		flushLogger()
+	}, nil
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease"
+)
+
+// maxWatchedCount bounds the IDs that watch reads from standard input.
+const maxWatchedCount = 1_000_000
+
+func (a *application) newWatchCommand() *cobra.Command {
+	var isChangesOnly bool
+	command := &cobra.Command{
+		Use:   "watch ID...",
+		Short: "Stream the primary of each volume",
+		Long: `Prints one line per volume, every renewal interval and on every change, until it is interrupted.
+The ID "-" reads IDs from standard input, one per line; blank lines and # comments are ignored.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return a.runWatch(command, arguments, isChangesOnly)
+		},
+	}
+	command.Flags().BoolVar(&isChangesOnly, "changes", false, "print a volume only at the start and when its holder or token changes")
+	addClusterFlags(command)
+	return command
+}
+
+func (a *application) runWatch(command *cobra.Command, arguments []string, isChangesOnly bool) error {
+	ids, err := parseVolumeIDs(arguments, command.InOrStdin())
+	if err != nil {
+		return err
+	}
+	client, closeClient, err := a.openLookupClient(command)
+	if err != nil {
+		return err
+	}
+	defer closeClient()
+	ctx := command.Context()
+	watcher, err := client.Watch(ctx, ids)
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+	printed := map[volease.VolumeID]volease.Holder{}
+	for {
+		observations, err := watcher.Next(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		output := bufio.NewWriter(command.OutOrStdout())
+		for _, observation := range observations {
+			if previous, exists := printed[observation.ID]; !isChangesOnly || !exists || previous != observation.Holder {
+				printed[observation.ID] = observation.Holder
+				if err := a.writeObservation(output, observation); err != nil {
+					return err
+				}
+			}
+		}
+		if err := output.Flush(); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *application) writeObservation(output io.Writer, observation volease.Observation) error {
+	if a.isJSON {
+		return json.NewEncoder(output).Encode(struct {
+			Volume volease.VolumeID `json:"volume"`
+			holderResult
+		}{observation.ID, newHolderResult(observation.Holder)})
+	}
+	server, token := observation.Holder.Server, strconv.FormatUint(observation.Holder.Token, 10)
+	if server == "" {
+		server, token = "unknown", "-"
+	}
+	_, err := fmt.Fprintf(output, "%s  %s  %s\n", observation.ID, server, token)
+	return err
+}
+
+// parseVolumeIDs parses arguments, of which "-" stands for the lines of input.
+func parseVolumeIDs(arguments []string, input io.Reader) ([]volease.VolumeID, error) {
+	var ids []volease.VolumeID
+	for _, argument := range arguments {
+		if argument == "-" {
+			listed, err := readVolumeIDs(input)
+			if err != nil {
+				return nil, newUsageError("standard input: %w", err)
+			}
+			ids = append(ids, listed...)
+			continue
+		}
+		id, err := volease.ParseVolumeID(argument)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, id)
+	}
+	if len(ids) == 0 {
+		return nil, newUsageError("standard input contains no volume ID")
+	}
+	return ids, nil
+}
+
+func readVolumeIDs(input io.Reader) ([]volease.VolumeID, error) {
+	var ids []volease.VolumeID
+	scanner := bufio.NewScanner(input)
+	lineNumber := 1
+	for ; scanner.Scan(); lineNumber++ {
+		text, _, _ := strings.Cut(strings.TrimPrefix(scanner.Text(), "\ufeff"), "#")
+		if strings.TrimSpace(text) == "" {
+			continue
+		}
+		id, err := volease.ParseVolumeID(text)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		if len(ids) == maxWatchedCount {
+			return nil, fmt.Errorf("line %d: the list exceeds the limit of %d IDs", lineNumber, maxWatchedCount)
+		}
+		ids = append(ids, id)
+	}
+	if err := scanner.Err(); err != nil {
+		return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+	}
+	return ids, nil
+}
