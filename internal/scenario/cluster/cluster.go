@@ -136,7 +136,7 @@ func (c *Cluster) BuildManifest(mode string) history.Manifest {
 	roundTrips := s.Topology.RoundTrips
 	manifest := history.Manifest{
 		Scenario: s.Name, Mode: mode, Seed: s.Seed, Always: s.Expect.Always,
-		ProcessCount:  len(c.fleet.Hosts) + len(c.acceptors),
+		ProcessCount: len(c.fleet.Hosts) + len(c.acceptors), VolumeCount: len(c.fleet.Volumes),
 		LeaseDuration: c.InitialMap.Timing.LeaseDuration, MaxLeaseDuration: c.InitialMap.Timing.MaxLeaseDuration,
 		RoundTrips: history.RoundTrips{
 			Rack: roundTrips.Rack.Duration(), Pod: roundTrips.Pod.Duration(),

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/checker"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+// runTimeout is far above the length of any test scenario.
+const runTimeout = 3 * time.Minute
+
+// benchRun is one scenario file and its output directory.
+type benchRun struct {
+	t                                     *testing.T
+	binary, scenarioPath, outputDirectory string
+}
+
+// newBenchRun writes a scenario that consists of testdata/base.yaml and addition.
+func newBenchRun(t *testing.T, addition string) *benchRun {
+	t.Helper()
+	directory := t.TempDir()
+	run := &benchRun{t, testenv.BuildBinary(t, "cmd/volease-bench"), filepath.Join(directory, "test.yaml"), filepath.Join(directory, "out")}
+	if err := os.WriteFile(run.scenarioPath, []byte(readFile(t, "testdata/base.yaml")+addition), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return run
+}
+
+// start starts the run, under the command in prefix if there is one.
+func (r *benchRun) start(prefix ...string) *testenv.Process {
+	r.t.Helper()
+	argv := append(prefix, r.binary, "run", r.scenarioPath, "--out", r.outputDirectory) //nolint:gocritic // prefix is not used again.
+	return testenv.StartProcess(r.t, exec.Command(argv[0], argv[1:]...))
+}
+
+// finish waits for process to exit with expectedCode and returns the report.
+func (r *benchRun) finish(process *testenv.Process, expectedCode int) checker.Report {
+	r.t.Helper()
+	if code := process.WaitForExit(runTimeout); code != expectedCode {
+		r.t.Fatalf("exit code is %d, expected %d", code, expectedCode)
+	}
+	var report checker.Report
+	if err := json.Unmarshal([]byte(readFile(r.t, filepath.Join(r.outputDirectory, "report.json"))), &report); err != nil {
+		r.t.Fatal(err)
+	}
+	return report
+}
+
+func readFile(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+// processStatus holds fields of /proc/PID/stat. The start time tells a process from a later one with its ID.
+type processStatus struct {
+	pid, parent      int
+	state, startTime string
+}
+
+func readProcessStatus(pid int) (processStatus, bool) {
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil {
+		return processStatus{}, false
+	}
+	fields := strings.Fields(string(content[strings.LastIndexByte(string(content), ')')+1:]))
+	parent, err := strconv.Atoi(fields[1])
+	return processStatus{pid, parent, fields[0], fields[19]}, err == nil
+}
+
+func (s processStatus) isAlive() bool {
+	current, exists := readProcessStatus(s.pid)
+	return exists && current.startTime == s.startTime && current.state != "Z"
+}
+
+func listChildren(t *testing.T, parent int) []processStatus {
+	t.Helper()
+	entries, err := os.ReadDir("/proc")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var children []processStatus
+	for _, entry := range entries {
+		pid, _ := strconv.Atoi(entry.Name()) // Other names give 0, which does not exist.
+		if status, exists := readProcessStatus(pid); exists && status.parent == parent {
+			children = append(children, status)
+		}
+	}
+	return children
+}

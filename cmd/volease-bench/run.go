@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/history"
+	"github.com/jinhae-cloud/volease/internal/report"
+	"github.com/jinhae-cloud/volease/internal/scenario"
+	"github.com/jinhae-cloud/volease/internal/scenario/launcher"
+)
+
+// runMode carries out a scenario and leaves its history in outputDirectory.
+type runMode func(ctx context.Context, layout *scenario.Fleet, outputDirectory string, progress io.Writer) error
+
+var modes = map[string]runMode{launcher.ModeName: runProcesses}
+
+type runOptions struct {
+	scenario.Options
+	outputDirectory, mode string
+}
+
+func newRunCommand() *cobra.Command {
+	var options runOptions
+	var seed uint64
+	command := &cobra.Command{
+		Use:     "run SCENARIO.yaml",
+		Short:   "Run a scenario and check its history",
+		Example: "  volease-bench run scenarios/rack-failure.yaml --out out/rack-failure",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("seed") {
+				options.Seed = &seed
+			}
+			return runScenario(arguments[0], options, command.OutOrStdout(), command.ErrOrStderr())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.outputDirectory, "out", "", "output `directory`; an earlier run in it is replaced (default out/SCENARIO)")
+	flags.StringVar(&options.mode, "mode", launcher.ModeName, "process (real processes and sockets) or sim (deterministic simulator)")
+	flags.BoolVar(&options.FullScale, "full-scale", false, "merge the file's full_scale section over it")
+	flags.Uint64Var(&seed, "seed", 0, "replace the file's seed")
+	return command
+}
+
+func runScenario(path string, options runOptions, output, progress io.Writer) error {
+	run, isKnown := modes[options.mode]
+	if !isKnown {
+		return fmt.Errorf("--mode is %q, expected process or sim", options.mode)
+	}
+	loaded, err := scenario.Load(path, options.Options)
+	if err != nil {
+		return err
+	}
+	fileStem := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	if loaded.Name == "" {
+		loaded.Name = fileStem
+	}
+	if options.outputDirectory == "" {
+		options.outputDirectory = filepath.Join("out", fileStem)
+	}
+	fmt.Fprintf(progress, "Running %q (%s mode, seed %d, %g s)\n", loaded.Name, options.mode, loaded.Seed, loaded.Duration)
+	layout, err := scenario.GenerateFleet(loaded)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	lock, err := claimOutputDirectory(options.outputDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	err = runUntilSignal(func(ctx context.Context) error { return run(ctx, layout, options.outputDirectory, progress) })
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(progress, "\nChecking the history in %s\n\n", options.outputDirectory)
+	return writeReport(options.outputDirectory, output)
+}
+
+func runProcesses(ctx context.Context, layout *scenario.Fleet, outputDirectory string, progress io.Writer) error {
+	return launcher.Run(ctx, launcher.Config{
+		Layout: layout, OutputDirectory: outputDirectory, Progress: progress,
+		NodeArguments: []string{programName, nodeCommandName}, GetAddress: launcher.DrawLoopbackAddresses(),
+	})
+}
+
+func writeReport(directory string, output io.Writer) error {
+	recorded, err := history.Load(directory)
+	if err != nil {
+		return err
+	}
+	result, err := report.Write(directory, recorded, output)
+	if err == nil && result.HasViolation() {
+		return errViolation
+	}
+	return err
+}

@@ -1,0 +1,88 @@
+package launcher
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxSpawnerThreadCount bounds the concurrent calls of fork.
+	maxSpawnerThreadCount = 8
+	// executablePath stays valid if the file is replaced during the run.
+	executablePath = "/proc/self/exe"
+)
+
+// spawner starts child processes that the kernel kills when the launcher dies, however it dies.
+// That signal is tied to the parent thread, so fixed threads call fork and live until close.
+type spawner struct {
+	argv        []string
+	environment []string
+	// inherited holds descriptors 0, 1 and 2 of a child, and its shared state.
+	devNull, output, state *os.File
+	requests               chan func()
+}
+
+func newSpawner(argv []string, output, state *os.File) (*spawner, error) {
+	devNull, err := os.Open(os.DevNull)
+	if err != nil {
+		return nil, err
+	}
+	s := &spawner{argv: argv, devNull: devNull, output: output, state: state, requests: make(chan func())}
+	// One thread per node costs half the CPU time per wake-up of several.
+	s.environment = append(slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		return strings.HasPrefix(entry, "GOMAXPROCS=")
+	}), "GOMAXPROCS=1")
+	for range min(maxSpawnerThreadCount, runtime.GOMAXPROCS(0)) {
+		go func() {
+			runtime.LockOSThread()
+			for request := range s.requests {
+				request()
+			}
+		}()
+	}
+	return s, nil
+}
+
+// spawn starts a node and returns its process ID and the launcher's end of its control socket.
+// label is appended to the command line, for ps.
+func (s *spawner) spawn(label string) (pid int, socket *os.File, err error) {
+	done := make(chan struct{})
+	s.requests <- func() {
+		defer close(done)
+		pid, socket, err = s.forkNode(label)
+	}
+	<-done
+	return pid, socket, err
+}
+
+func (s *spawner) forkNode(label string) (int, *os.File, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return 0, nil, os.NewSyscallError("socketpair", err)
+	}
+	defer func() { _ = unix.Close(pair[1]) }() // The child has its own copy.
+	socket := os.NewFile(uintptr(pair[0]), "control socket")
+	pid, err := syscall.ForkExec(executablePath, append(slices.Clip(s.argv), label), &syscall.ProcAttr{
+		Env:   s.environment,
+		Files: []uintptr{s.devNull.Fd(), s.output.Fd(), s.output.Fd(), uintptr(pair[1]), s.state.Fd()},
+		// A process group of its own keeps the terminal's signals away from the node.
+		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
+	})
+	if err != nil {
+		return 0, nil, errors.Join(fmt.Errorf("start %s: %w", label, err), socket.Close())
+	}
+	return pid, socket, nil
+}
+
+// close ends the threads, which kills any remaining child.
+func (s *spawner) close() error {
+	close(s.requests)
+	return s.devNull.Close()
+}

@@ -1,0 +1,171 @@
+package launcher
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/history"
+	"github.com/jinhae-cloud/volease/internal/scenario"
+	"github.com/jinhae-cloud/volease/internal/scenario/director"
+	"github.com/jinhae-cloud/volease/internal/scenario/lookupload"
+	"github.com/jinhae-cloud/volease/internal/scenario/sharedstate"
+)
+
+const (
+	// startTimeout bounds the start of one process, and stallTimeout a wait for the first
+	// leases during which none is granted.
+	startTimeout = 2 * time.Minute
+	stallTimeout = 30 * time.Second
+	// grantPollInterval is how often the warm-up counts the leases.
+	grantPollInterval = 50 * time.Millisecond
+	// restartWaitFactor is the restart wait (R3) in maximum lease periods.
+	restartWaitFactor = 1.01
+)
+
+// warmUp brings the fleet to its state at time 0.
+func (l *launcher) warmUp() error {
+	s := l.layout.Scenario
+	l.printStep("starting %d acceptors", len(l.cluster.InitialMap.Acceptors))
+	if err := l.startInitialHosts(func(h *host) { h.startAcceptor() }); err != nil {
+		return err
+	}
+	restartWait := time.Duration(float64(s.Timing.Lease.Duration()) * restartWaitFactor / (1 - s.Clocks.PPM/1e6))
+	votingAt := sharedstate.ReadReferenceClock().Add(restartWait)
+	if err := l.operator.createCluster(); err != nil {
+		return fmt.Errorf("create the cluster: %w", err)
+	}
+	l.printStep("generating %d volume IDs", len(l.layout.Volumes))
+	if err := l.addInitialVolumes(); err != nil {
+		return err
+	}
+	l.director, l.podVolumes = director.New(l.layout, l.recorder), lookupload.ListPodVolumes(l.layout)
+	vmHostCount := len(l.layout.Hosts) - l.layout.ServerCount
+	if s.Start == scenario.StartCold {
+		l.printStep("stopping the acceptors for a cold start; starting %d VM processes", vmHostCount)
+		return l.startInitialHosts((*host).prepareColdStart)
+	}
+	l.printStep("starting %d servers and %d VM processes", l.layout.InitialServerCount, vmHostCount)
+	if err := l.startInitialHosts(func(h *host) { h.startChild(h.clientRole) }); err != nil {
+		return err
+	}
+	l.printStep("waiting for the acceptors' restart wait of %.1f s", restartWait.Seconds())
+	if err := l.sleepUntil(votingAt); err != nil {
+		return err
+	}
+	return l.acquireInitialLeases()
+}
+
+func (h *host) prepareColdStart() {
+	if h.clientRole == history.RoleVM {
+		h.startChild(history.RoleVM)
+		return
+	}
+	h.shared.IsPoweredOff.Store(true)
+	h.stop()
+}
+
+// startInitialHosts calls start for the hosts that no event adds, and waits until their
+// processes are ready.
+func (l *launcher) startInitialHosts(start func(*host)) error {
+	ctx, cancel := context.WithTimeout(l.ctx, startTimeout)
+	defer cancel()
+	l.runOnHosts(func(h *host) {
+		if h.layout.IsAdded {
+			return
+		}
+		start(h)
+		for _, started := range h.children {
+			if started == nil {
+				continue
+			}
+			select {
+			case <-started.ready:
+			case <-ctx.Done():
+				l.fail(fmt.Errorf("%s did not start within %v", h.layout.Name, startTimeout))
+			}
+		}
+	})
+	return context.Cause(l.ctx)
+}
+
+func (l *launcher) addInitialVolumes() error {
+	for index := int32(-lookupload.MissingIDCount); index < 0; index++ {
+		id, _, err := l.cluster.GenerateMissingID(index)
+		if err != nil {
+			return err
+		}
+		if err := l.state.SetVolumeID(index, id); err != nil {
+			return err
+		}
+	}
+	for index, volume := range l.layout.Volumes {
+		id, reference, err := l.cluster.GenerateVolumeID(int32(index), volume)
+		if err != nil {
+			return err
+		}
+		if err := l.addVolume(id, reference.Cell); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// acquireInitialLeases lets each first primary win its lease without a rival, and then adds
+// the standbys. They get one renewal interval to find the holders.
+func (l *launcher) acquireInitialLeases() error {
+	l.printStep("acquiring %d leases", len(l.layout.Volumes))
+	if err := l.waitForLeases(l.sendInitialReplicas(true)); err != nil {
+		return err
+	}
+	l.printStep("every first primary holds its leases; adding the standbys")
+	l.sendInitialReplicas(false)
+	return l.sleepUntil(sharedstate.ReadReferenceClock().Add(l.layout.Scenario.Timing.Renew.Duration()))
+}
+
+// sendInitialReplicas sends the first primaries or the other replicas, and returns their number.
+func (l *launcher) sendInitialReplicas(isPrimary bool) int {
+	replicaCount := 0
+	for index, h := range l.hosts[:l.layout.InitialServerCount] {
+		if h != nil {
+			replicas := slices.DeleteFunc(l.director.ListReplicas(int32(index)), func(replica director.Replica) bool {
+				return (replica.Rank == 0) != isPrimary
+			})
+			replicaCount += len(replicas)
+			h.queue.addTask(func() { h.sendReplicas(replicas) })
+		}
+	}
+	return replicaCount
+}
+
+func (l *launcher) waitForLeases(expectedCount int) error {
+	bestCount, improvedAt, printedAt := 0, time.Now(), time.Now()
+	for {
+		heldCount := l.sumCounters().heldCount
+		switch {
+		case heldCount >= expectedCount:
+			return nil
+		case heldCount > bestCount:
+			bestCount, improvedAt = heldCount, time.Now()
+		case time.Since(improvedAt) > stallTimeout:
+			return fmt.Errorf("the first primaries hold only %d of %d leases, with no progress for %v", heldCount, expectedCount, stallTimeout)
+		}
+		if time.Since(printedAt) >= time.Second {
+			printedAt = time.Now()
+			l.printStep("%d of %d leases are held", heldCount, expectedCount)
+		}
+		if err := l.sleepUntil(sharedstate.ReadReferenceClock().Add(grantPollInterval)); err != nil {
+			return err
+		}
+	}
+}
+
+// sleepUntil returns the cause if the run ends first.
+func (l *launcher) sleepUntil(at history.Time) error {
+	select {
+	case <-time.After(at.Sub(sharedstate.ReadReferenceClock())):
+	case <-l.ctx.Done():
+	}
+	return context.Cause(l.ctx)
+}
