@@ -110,8 +110,8 @@ func (c *testCluster) restartNode(index int) *Node {
 	return c.nodes[index]
 }
 
-func (c *testCluster) getMapPath(index int) string {
-	return filepath.Join(c.configs[index].StateDirectory, MapFileName)
+func (c *testCluster) getFirstMapPath() string {
+	return filepath.Join(c.configs[0].StateDirectory, MapFileName)
 }
 
 // commitNextVersion commits an unchanged map as version 2, without pushing it.
@@ -136,11 +136,11 @@ func requireState(t *testing.T, node *Node, expected control.State) {
 	}
 }
 
-func waitForStatus(t *testing.T, node *Node, state control.State, storedVersion uint64) {
+func waitForCatchUp(t *testing.T, node *Node, storedVersion uint64) {
 	t.Helper()
-	testenv.WaitUntil(t, waitTimeout, fmt.Sprintf("the state is %s with stored version %d", state, storedVersion), func() bool {
+	testenv.WaitUntil(t, waitTimeout, fmt.Sprintf("the node has caught up and stored version %d", storedVersion), func() bool {
 		status := getStatus(t, node)
-		return status.State == state && status.StoredVersion == storedVersion
+		return status.State == control.StateRestartWait && status.StoredVersion == storedVersion
 	})
 }
 
@@ -176,16 +176,16 @@ func TestReadinessCoversPushRestartWaitAndRefill(t *testing.T) {
 func TestRestartWaitsAgainAndWritesNothing(t *testing.T) {
 	c := startActiveCluster(t)
 	c.clock.advance(2 * restartWait)
-	before, err := os.Stat(c.getMapPath(0))
+	before, err := os.Stat(c.getFirstMapPath())
 	requireNoError(t, err)
 	node := c.restartNode(0)
-	waitForStatus(t, node, control.StateRestartWait, 1)
+	waitForCatchUp(t, node, 1)
 	if left := getStatus(t, node).RestartWaitLeft; left < restartWait-waitTimeout {
 		t.Fatalf("restart wait has %v left, expected about %v", left, restartWait)
 	}
 	_, err = c.operator.PushToAll(t.Context())
 	requireNoError(t, err)
-	after, err := os.Stat(c.getMapPath(0))
+	after, err := os.Stat(c.getFirstMapPath())
 	requireNoError(t, err)
 	if entries, _ := os.ReadDir(c.configs[0].StateDirectory); len(entries) != 1 || !os.SameFile(before, after) {
 		t.Fatalf("the state directory has %v; the map was rewritten: %t", entries, !os.SameFile(before, after))
@@ -199,21 +199,21 @@ func TestStoredMapNeedsMajorityIncludingItself(t *testing.T) {
 	waitForPendingPeers(t, node, 3)
 	requireState(t, node, control.StateCatchingUp)
 	c.restartNode(2)
-	waitForStatus(t, node, control.StateRestartWait, 1)
+	waitForCatchUp(t, node, 1)
 }
 
 func TestWipedNodeNeedsMajorityOfOthers(t *testing.T) {
 	c := startActiveCluster(t)
 	c.stopNodes(0, 3, 4)
-	requireNoError(t, os.Remove(c.getMapPath(0)))
+	requireNoError(t, os.Remove(c.getFirstMapPath()))
 	node := c.restartNode(0)
 	waitForPendingPeers(t, node, 2)
 	requireState(t, node, control.StateCatchingUp)
-	if _, err := os.Stat(c.getMapPath(0)); !errors.Is(err, os.ErrNotExist) {
+	if _, err := os.Stat(c.getFirstMapPath()); !errors.Is(err, os.ErrNotExist) {
 		t.Fatalf("the node stored a map before it caught up (Stat returned %v)", err)
 	}
 	c.restartNode(3)
-	waitForStatus(t, node, control.StateRestartWait, 1)
+	waitForCatchUp(t, node, 1)
 }
 
 func TestNodeWithOldMapFetchesNewerOne(t *testing.T) {
@@ -224,19 +224,19 @@ func TestNodeWithOldMapFetchesNewerOne(t *testing.T) {
 	if err != nil || len(result.Lagging) != 1 {
 		t.Fatalf("Push returned %+v, %v, expected one lagging acceptor", result, err)
 	}
-	waitForStatus(t, c.restartNode(0), control.StateRestartWait, 2)
+	waitForCatchUp(t, c.restartNode(0), 2)
 }
 
 func TestFailedWriteIsNotReportedAsStored(t *testing.T) {
 	c := startActiveCluster(t)
 	c.commitNextVersion()
 	// A directory at the map's path makes the rename fail.
-	requireNoError(t, errors.Join(os.Remove(c.getMapPath(0)), os.Mkdir(c.getMapPath(0), 0o700)))
+	requireNoError(t, errors.Join(os.Remove(c.getFirstMapPath()), os.Mkdir(c.getFirstMapPath(), 0o700)))
 	result, err := c.operator.Push(t.Context())
 	if status := getStatus(t, c.nodes[0]); err != nil || len(result.Lagging) != 1 || status.StoredVersion != 1 || status.MapVersion != 2 {
 		t.Fatalf("Push returned %+v, %v; status is %+v", result, err, status.Status)
 	}
-	requireNoError(t, os.Remove(c.getMapPath(0)))
+	requireNoError(t, os.Remove(c.getFirstMapPath()))
 	_, err = c.operator.PushToAll(t.Context())
 	requireNoError(t, err)
 }
@@ -244,7 +244,7 @@ func TestFailedWriteIsNotReportedAsStored(t *testing.T) {
 func TestDamagedStoredMapIsRefused(t *testing.T) {
 	c := startActiveCluster(t)
 	c.stopNodes(0)
-	requireNoError(t, os.Truncate(c.getMapPath(0), 100))
+	requireNoError(t, os.Truncate(c.getFirstMapPath(), 100))
 	if _, err := Start(c.configs[0]); !errors.Is(err, placement.ErrBadSignature) {
 		t.Fatalf("Start returned %v, expected ErrBadSignature", err)
 	}
@@ -272,7 +272,7 @@ func TestSecondProcessWithSameNameNeverVotes(t *testing.T) {
 
 	// At another address, even with a copy of the state directory and the operator's push.
 	second.Address = testenv.FindFreeAddress(t)
-	requireNoError(t, os.Link(c.getMapPath(0), filepath.Join(second.StateDirectory, MapFileName)))
+	requireNoError(t, os.Link(c.getFirstMapPath(), filepath.Join(second.StateDirectory, MapFileName)))
 	node := startNode(t, second)
 	requireNoError(t, backend{node}.AcceptPush(c.nodes[0].maps.getView().current))
 	c.clock.advance(2 * restartWait)
@@ -293,5 +293,5 @@ func TestHintFromPeerFetchesNewerMap(t *testing.T) {
 	_, err := c.operator.Push(t.Context())
 	requireNoError(t, err)
 	c.nodes[0].requestMap(mapHint{version: 2}) // as the engine does for a datagram that names version 2
-	waitForStatus(t, c.nodes[0], control.StateRestartWait, 2)
+	waitForCatchUp(t, c.nodes[0], 2)
 }

@@ -1,10 +1,12 @@
 package acceptornode
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
@@ -38,49 +40,61 @@ func (n *Node) requestMap(hint mapHint) {
 	}
 }
 
-// runMapRefresh fetches newer maps from peers.
+// runMapRefresh fetches the first map from the seeds, and later ones from peers.
 func (n *Node) runMapRefresh() {
-	for {
-		interval := refreshInterval
-		if n.GetMap() == nil {
-			n.fetchMap(n.listFetchAddresses(0, maxFetchAddresses))
-			interval = bootstrapInterval
+	for addressCount := maxFetchAddresses; n.GetMap() == nil; {
+		err := n.fetchMap(n.listFetchAddresses(0, addressCount))
+		if err == nil {
+			break
 		}
+		// Seeds without a map mean a new cluster, whose acceptors all poll the same few seeds.
+		if addressCount = maxFetchAddresses; errors.Is(err, control.ErrNoNewerMap) {
+			addressCount = 1
+		}
+		if !n.sleep(bootstrapInterval/2 + rand.N(bootstrapInterval)) {
+			return
+		}
+	}
+	for {
 		select {
 		case <-n.ctx.Done():
 			return
 		case hint := <-n.hints:
 			n.followHint(hint)
-		case <-time.After(interval/2 + rand.N(interval)):
-			if n.GetMap() != nil {
-				n.fetchMap(n.listFetchAddresses(0, 1))
-			}
+		case <-time.After(refreshInterval/2 + rand.N(refreshInterval)):
+			_ = n.fetchMap(n.listFetchAddresses(0, 1)) // usually there is no newer map
 		}
 	}
 }
 
 func (n *Node) followHint(hint mapHint) {
 	for attempt := 0; attempt < hintAttemptCount && hint.version > getVersion(n.GetMap()); attempt++ {
-		if n.fetchMap(n.listFetchAddresses(hint.peer, maxFetchAddresses)) {
-			continue
-		}
-		select {
-		case <-n.ctx.Done():
+		if n.fetchMap(n.listFetchAddresses(hint.peer, maxFetchAddresses)) != nil && !n.sleep(hintRetryInterval) {
 			return
-		case <-time.After(hintRetryInterval):
 		}
 	}
 }
 
-// fetchMap reports whether one of addresses had a newer map.
-func (n *Node) fetchMap(addresses []string) bool {
+// fetchMap returns nil if one of addresses had a newer map.
+func (n *Node) fetchMap(addresses []string) error {
 	m, err := n.newClient().FetchSignedMap(n.ctx, addresses, getVersion(n.GetMap()))
 	if err != nil {
 		n.logger.Debug("no map fetched", "error", err)
-		return false
+		return err
 	}
-	n.logMapError(n.observeMap(m))
-	return true
+	err = n.observeMap(m)
+	n.logMapError(err)
+	return err
+}
+
+// sleep returns false if the node closes first.
+func (n *Node) sleep(duration time.Duration) bool {
+	select {
+	case <-n.ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
 }
 
 // listFetchAddresses returns up to limit addresses: preferred, then a random sample of the
