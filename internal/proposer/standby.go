@@ -86,6 +86,7 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 	if v == nil || v.state == stateHolding || entry.Ballot.Owner == e.config.Incarnation {
 		return
 	}
+	e.counter = max(e.counter, entry.Ballot.Counter)
 	// The release may not have reached the acceptors yet, so the prepare carries it along.
 	if v.claim != nil && !v.getContention().addTombstone(entry.Ballot, v.cell.getAllMembers()) {
 		return

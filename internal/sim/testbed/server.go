@@ -1,0 +1,127 @@
+package testbed
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/sim/kernel"
+)
+
+// Server is a proposer on a host of its own.
+type Server struct {
+	*kernel.Node
+	Engine  *proposer.Engine
+	testbed *Testbed
+}
+
+// AddServer starts a server. Each function of configure may change its configuration.
+func (b *Testbed) AddServer(name string, configure ...func(*proposer.Config)) *Server {
+	s := &Server{Node: b.AddHost(0).AddNode(makeAddress(2, b.serverCount)), testbed: b}
+	b.serverCount++
+	config := proposer.Config{Name: name, Map: b.Map, Keyring: b.Keyring, Sender: s.Node, Seed: b.random.Uint64()}
+	binary.LittleEndian.PutUint64(config.Incarnation[:], b.random.Uint64())
+	for _, change := range configure {
+		change(&config)
+	}
+	s.Engine = proposer.New(config, s.Host().Now())
+	s.Start(s.Engine)
+	return s
+}
+
+// Claim is a proposer.Claim with a record of its events, in reference time.
+type Claim struct {
+	proposer.Claim
+	GrantedAt, EndedAt time.Duration
+	EndReason          proposer.EndReason
+	IsReleaseComplete  bool
+	server             *Server
+}
+
+// Acquire starts a claim for volume. Each function of configure may change the claim.
+func (s *Server) Acquire(volume placement.VolumeRef, configure ...func(*proposer.Claim)) *Claim {
+	claim := &Claim{server: s}
+	claim.Volume, claim.Listener = volume, claim
+	for _, change := range configure {
+		change(&claim.Claim)
+	}
+	s.Submit(func(now clock.Instant) { s.Engine.Acquire(now, &claim.Claim) })
+	return claim
+}
+
+// IsHeld reports whether the claim is valid now. A crashed holder counts until its deadline.
+func (c *Claim) IsHeld() bool { return c.IsValid(c.server.Host().Now()) }
+
+// GetReferenceDeadline returns the claim's deadline in reference time.
+func (c *Claim) GetReferenceDeadline() time.Duration {
+	return c.server.Host().ConvertToReference(c.Deadline())
+}
+
+// Release releases or cancels the claim.
+func (c *Claim) Release() {
+	c.server.Submit(func(now clock.Instant) { c.server.Engine.Release(now, &c.Claim) })
+}
+
+// Abandon stops the claim's renewal.
+func (c *Claim) Abandon() {
+	c.server.Submit(func(now clock.Instant) { c.server.Engine.Abandon(now, &c.Claim) })
+}
+
+// OnGranted implements proposer.ClaimListener, and checks P1.
+func (c *Claim) OnGranted(clock.Instant, *proposer.Claim) {
+	b := c.server.testbed
+	c.GrantedAt = c.server.Host().GetTime()
+	if previous := b.claims[c.Volume.Key]; previous != nil && previous.IsHeld() {
+		b.t.Errorf("overlap: token %d was granted at %s, while token %d is valid until %s", c.Token(), c.GrantedAt, previous.Token(), previous.GetReferenceDeadline())
+	}
+	b.claims[c.Volume.Key] = c
+}
+
+// OnEnded implements proposer.ClaimListener.
+func (c *Claim) OnEnded(_ clock.Instant, _ *proposer.Claim, reason proposer.EndReason) {
+	c.EndedAt, c.EndReason = c.server.Host().GetTime(), reason
+}
+
+// OnReleaseComplete implements proposer.ClaimListener.
+func (c *Claim) OnReleaseComplete(clock.Instant, *proposer.Claim) { c.IsReleaseComplete = true }
+
+// Answers collects the answers of a lookup or a watch.
+type Answers struct{ All []proposer.Answer }
+
+// OnAnswer implements proposer.LookupListener.
+func (a *Answers) OnAnswer(_ clock.Instant, answer proposer.Answer) { a.All = append(a.All, answer) }
+
+// GetLastHolder returns the holder in the latest answer, or "" if it is unknown or there is none.
+func (a *Answers) GetLastHolder() string {
+	if len(a.All) == 0 {
+		return ""
+	}
+	return a.All[len(a.All)-1].Holder
+}
+
+// StartLookup starts a lookup with timeout, or with the default if that is 0.
+func (s *Server) StartLookup(volume placement.VolumeRef, timeout time.Duration) *Answers {
+	answers := &Answers{}
+	s.Submit(func(now clock.Instant) { s.Engine.Lookup(now, volume, timeout, answers) })
+	return answers
+}
+
+// Lookup runs a lookup to its end, and returns the holder or "".
+func (s *Server) Lookup(volume placement.VolumeRef) string {
+	s.testbed.t.Helper()
+	answers := s.StartLookup(volume, 0)
+	s.testbed.RunUntilTrue("the lookup has an answer", 5*time.Second, func() bool { return len(answers.All) > 0 })
+	return answers.GetLastHolder()
+}
+
+// Watch starts a watch.
+func (s *Server) Watch(volume placement.VolumeRef) *Answers {
+	answers := &Answers{}
+	s.Submit(func(now clock.Instant) { s.Engine.Watch(now, &proposer.Watch{Volume: volume, Listener: answers}) })
+	return answers
+}
+
+// GetStatus returns the engine's status.
+func (s *Server) GetStatus() proposer.Status { return s.Engine.GetStatus(s.Host().Now()) }

@@ -1,0 +1,137 @@
+// Package testbed runs one simulated cell and its servers for scripted protocol tests. It fails the
+// test as soon as two servers hold one volume.
+package testbed
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/acceptor"
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/sim/kernel"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// Delay is the one-way delay of the network.
+const Delay = 100 * time.Microsecond
+
+// Testbed is one cell whose acceptors have finished their restart wait.
+type Testbed struct {
+	*kernel.World
+	Map       *placement.Map
+	Keyring   *keyring.Keyring
+	Acceptors []*Acceptor
+	// Drop, if set, sees every datagram and returns whether to drop it.
+	Drop func(Packet) bool
+
+	t      testing.TB
+	random *rand.Rand
+	// claims holds each volume's most recently granted claim.
+	claims      map[placement.VolumeKey]*Claim
+	serverCount int
+}
+
+// Acceptor is one member of the cell.
+type Acceptor struct {
+	*kernel.Node
+	Engine  *acceptor.Engine
+	testbed *Testbed
+	id      placement.MemberID
+}
+
+// New returns a cell of memberCount acceptors. A zero timing selects the defaults.
+func New(t testing.TB, memberCount int, timing placement.Timing) *Testbed {
+	t.Helper()
+	topology := placement.Topology{Timing: timing, CellSize: memberCount, CellsPerPod: 1}
+	for index := range memberCount {
+		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{
+			Name: fmt.Sprint("acceptor-", index), Address: makeAddress(1, index), Location: fmt.Sprint("rack-", index),
+		})
+	}
+	clusterMap, _, err := placement.BuildMap(topology, placement.ClusterID{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := &Testbed{
+		World: kernel.NewWorld(kernel.Config{Delay: Delay}), Map: clusterMap, Keyring: keyring.Generate(clusterMap.ClusterID),
+		t: t, random: rand.New(rand.NewPCG(1, 1)), claims: map[placement.VolumeKey]*Claim{}, //nolint:gosec // Runs must be reproducible.
+	}
+	b.Intercept = func(message kernel.Message) bool { return b.Drop == nil || !b.Drop(Packet{message}) }
+	for _, description := range topology.Acceptors {
+		a := &Acceptor{Node: b.AddHost(0).AddNode(description.Address), testbed: b, id: placement.ComputeMemberID(description.Name, description.Address)}
+		a.Restart()
+		b.Acceptors = append(b.Acceptors, a)
+	}
+	b.RunFor(b.GetRestartWait())
+	return b
+}
+
+func makeAddress(block byte, index int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, block, byte(index >> 8), byte(index)}), 7000)
+}
+
+// GetRestartWait returns the acceptors' restart wait.
+func (b *Testbed) GetRestartWait() time.Duration {
+	return paxoslease.ComputeRestartWait(b.Map.Timing.MaxLeaseDuration)
+}
+
+// Restart replaces the acceptor by a new incarnation without records.
+func (a *Acceptor) Restart() {
+	b := a.testbed
+	a.Engine = acceptor.New(acceptor.Config{
+		ID: a.id, Incarnation: b.random.Uint64(), MaxLeaseDuration: b.Map.Timing.MaxLeaseDuration, Keyring: b.Keyring, Sender: a.Node,
+	}, a.Host().Now())
+	a.Engine.Configure(b.Map, func(placement.CellID) bool { return true })
+	a.Start(a.Engine)
+}
+
+// Inspect returns the acceptor's record of volume.
+func (a *Acceptor) Inspect(volume placement.VolumeRef) acceptor.RecordView {
+	return a.Engine.Inspect(a.Host().Now(), volume.Key)
+}
+
+// MakeVolume returns the volume with the given index.
+func MakeVolume(index int) placement.VolumeRef {
+	var volume placement.VolumeRef
+	binary.LittleEndian.PutUint64(volume.Key[:], uint64(index))
+	return volume
+}
+
+// RunUntilTrue advances time in steps of 1 ms until condition holds, and returns the time that took.
+// It fails the test after timeout.
+func (b *Testbed) RunUntilTrue(description string, timeout time.Duration, condition func() bool) time.Duration {
+	b.t.Helper()
+	start := b.Now()
+	for !condition() {
+		if b.Now()-start >= timeout {
+			b.t.Fatalf("condition %q is false after %s", description, timeout)
+		}
+		b.RunFor(time.Millisecond)
+	}
+	return b.Now() - start
+}
+
+// Packet is a datagram in the network.
+type Packet struct{ kernel.Message }
+
+// HasKind reports whether the datagram has an entry of kind.
+func (p Packet) HasKind(kind wire.Kind) bool {
+	var message wire.Message
+	for ok := message.Parse(p.Payload); ok && message.Next(); {
+		if message.Entry.Kind == kind {
+			return true
+		}
+	}
+	return false
+}
+
+// Involves reports whether node sends or receives the datagram.
+func (p Packet) Involves(node *kernel.Node) bool {
+	return p.From == node.Address() || p.To == node.Address()
+}
