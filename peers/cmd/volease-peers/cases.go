@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/peers/internal/etcdsystem"
 	"github.com/jinhae-cloud/volease/peers/internal/redlocksystem"
+	"github.com/jinhae-cloud/volease/peers/internal/voleasesystem"
 	"github.com/jinhae-cloud/volease/peers/internal/workload"
 )
 
@@ -42,14 +43,21 @@ func makeChurnFleet() workload.Parameters {
 }
 
 var benchmarkCases = []benchmarkCase{
+	{"volease", voleasesystem.Options{}.Start, makeFleet(4000, 500), "acquire,hold,lookup,hot,handover,standby,takeover"},
 	{"etcd", etcdsystem.LeasePerServer.Start, makeFleet(4000, 500), "acquire,hold,lookup,handover,standby,takeover"},
 	// Neither a lease per volume nor Redlock can renew 2 million leases every 3 s.
 	{"etcd-lease-per-volume", etcdsystem.LeasePerVolume.Start, makeFleet(200, 500), "acquire,hold,takeover"},
 	{"redlock", redlocksystem.Start, makeFleet(1000, 500), "acquire,hold"},
 
+	{"volease-1s", voleasesystem.Options{}.Start, makeShortLeaseFleet(time.Second), "acquire,hold,freeze"},
 	// 2 s is etcd's shortest lease by default; 1 s needs a shorter election timeout.
 	{"etcd-2s", etcdsystem.LeasePerServer.Start, makeShortLeaseFleet(2 * time.Second), "acquire,hold,freeze"},
 	{"etcd-1s", etcdsystem.LeasePerServer.Start, makeShortLeaseFleet(time.Second), "acquire,hold,freeze"},
+
+	{"volease-one-client", voleasesystem.Options{SharesOneClient: true}.Start, makeFleet(4000, 500), "acquire,hold"},
+	{"volease-churn", voleasesystem.Options{}.Start, makeChurnFleet(), "acquire,churn"},
+	{"volease-400x500", voleasesystem.Options{}.Start, makeFleet(400, 500), "acquire,hold"},
+	{"volease-400x5000", voleasesystem.Options{}.Start, makeFleet(400, 5000), "acquire,hold"},
 }
 
 func listCaseNames() []string {

@@ -35,7 +35,7 @@ type measureOptions struct {
 func (o *measureOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.serverCPUList, "server-cpus", "", "CPUs of the cluster's processes, such as 0-15 (default all)")
 	flags.StringVar(&o.dataDirectory, "data-directory", "/dev/shm", "parent of the clusters' temporary directories")
-	flags.StringVar(&o.profileDirectory, "profile-directory", "", "write CPU profiles of each phase under this directory")
+	flags.StringVar(&o.profileDirectory, "profile-directory", "", "write CPU profiles of each phase under this directory; needs perf")
 	flags.StringVar(&o.phases, "phases", "", "comma-separated phases to run instead of the case's own")
 	flags.DurationVar(&o.duration, "duration", 6*time.Second, "length of each steady measurement")
 	flags.IntVar(&o.divisor, "divide", 1, "divide the numbers of servers and of churned volumes by this")

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
-	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -25,7 +23,7 @@ type Run struct {
 	System System
 	// Report receives each result. Names end in their unit.
 	Report func(name string, value float64)
-	// ProfileDirectory, if set, receives a CPU profile of this process for each phase.
+	// ProfileDirectory, if set, receives the CPU profiles of each phase.
 	ProfileDirectory string
 
 	failover   FailoverSystem
@@ -75,20 +73,16 @@ func (r *Run) RunPhases(ctx context.Context, names []string) error {
 	return err
 }
 
-func (r *Run) runPhase(ctx context.Context, name string) error {
+func (r *Run) runPhase(ctx context.Context, name string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, phaseTimeout+2*r.Duration)
 	defer cancel()
 	runtime.GC() // A phase is not charged for the garbage of the previous one.
 	if r.ProfileDirectory != "" {
-		file, err := os.Create(filepath.Join(r.ProfileDirectory, name+"-client.pprof"))
-		if err != nil {
-			return err
+		stopProfiles, startErr := r.startProfiles(name)
+		if startErr != nil {
+			return startErr
 		}
-		defer file.Close()
-		if err := pprof.StartCPUProfile(file); err != nil {
-			return err
-		}
-		defer pprof.StopCPUProfile()
+		defer func() { err = errors.Join(err, stopProfiles()) }()
 	}
 	if err := phases[name](r, ctx); err != nil {
 		return err

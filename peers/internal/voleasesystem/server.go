@@ -1,0 +1,51 @@
+package voleasesystem
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/peers/internal/ledger"
+	"github.com/jinhae-cloud/volease/peers/internal/workload"
+)
+
+// server is one simulated storage server. Its name is its index, and so is a volume's.
+type server struct {
+	index    int
+	client   *volease.Client
+	leaseSet *volease.LeaseSet
+}
+
+// recordGrants copies grants to the ledger until the client is closed.
+func (s *server) recordGrants(environment workload.Environment) {
+	for {
+		events, err := s.leaseSet.Next(context.Background())
+		if err != nil {
+			return
+		}
+		for _, event := range events {
+			if event.Err != nil {
+				continue // The ledger finds lost leases from their deadlines.
+			}
+			volume, err := strconv.Atoi(event.ID.Name())
+			if err != nil {
+				environment.Fail(err)
+				return
+			}
+			environment.Ledger.RecordGrant(volume, s.index, term{lease: event.Lease, client: s.client})
+		}
+	}
+}
+
+// term implements ledger.Term.
+type term struct {
+	lease  *volease.Lease
+	client *volease.Client
+}
+
+// GetDeadline reads the reference clock last, so a delay can only make the result later.
+func (t term) GetDeadline() time.Duration {
+	timeLeft := t.lease.Deadline().Sub(t.client.Now())
+	return ledger.Now() + timeLeft
+}
