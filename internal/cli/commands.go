@@ -15,6 +15,7 @@ func (a *application) listCommands() []*cobra.Command {
 
 		// Cluster operation.
 		a.newStatusCommand(),
+		a.newExplainCommand(),
 		a.newOKToStopCommand(),
 		a.newMapCommand(),
 

@@ -12,6 +12,8 @@ import (
 	"github.com/jinhae-cloud/volease"
 )
 
+const defaultLookupTimeout = 2 * time.Second
+
 // holderResult is {"holder": null} if the holder is unknown.
 type holderResult struct {
 	Holder *string `json:"holder"`
@@ -37,7 +39,7 @@ If no server confirms, the holder is unknown and the exit code is 3.`,
 			return a.runLookup(command, arguments[0], timeout)
 		},
 	}
-	command.Flags().DurationVar(&timeout, "timeout", 2*time.Second, "longest `time` to wait for a confirmation")
+	command.Flags().DurationVar(&timeout, "timeout", defaultLookupTimeout, "longest `time` to wait for a confirmation")
 	addClusterFlags(command)
 	return command
 }
@@ -50,15 +52,8 @@ func (a *application) runLookup(command *cobra.Command, idText string, timeout t
 	if err != nil {
 		return err
 	}
-	client, closeClient, err := a.openLookupClient(command)
+	holder, err := a.lookUpHolder(command, id, timeout)
 	if err != nil {
-		return err
-	}
-	defer closeClient()
-	ctx, cancel := context.WithTimeout(command.Context(), timeout)
-	defer cancel()
-	holder, err := client.Lookup(ctx, id)
-	if err != nil && !errors.Is(err, volease.ErrUnknown) && !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
 	result := newHolderResult(holder)
@@ -73,4 +68,20 @@ func (a *application) runLookup(command *cobra.Command, idText string, timeout t
 		return &exitError{code: exitUnknown}
 	}
 	return err
+}
+
+// lookUpHolder returns the zero Holder if no server confirms within timeout.
+func (a *application) lookUpHolder(command *cobra.Command, id volease.VolumeID, timeout time.Duration) (volease.Holder, error) {
+	client, closeClient, err := a.openLookupClient(command)
+	if err != nil {
+		return volease.Holder{}, err
+	}
+	defer closeClient()
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	holder, err := client.Lookup(ctx, id)
+	if errors.Is(err, volease.ErrUnknown) || errors.Is(err, context.DeadlineExceeded) {
+		return volease.Holder{}, nil
+	}
+	return holder, err
 }

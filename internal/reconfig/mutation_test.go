@@ -1,0 +1,73 @@
+package reconfig_test
+
+import (
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/mutation"
+)
+
+// makeMutant returns a mutant with one edit to a file under internal/, and tests of this package.
+func makeMutant(name, file, old, replacement, tests, expectedOutput string) mutation.Mutant {
+	return mutation.Mutant{
+		Name: name, Edits: []mutation.Edit{{File: "internal/" + file, Old: old, New: replacement}},
+		Package: "internal/reconfig", Tests: tests, ExpectedOutput: expectedOutput,
+	}
+}
+
+func withPackage(name string, mutant mutation.Mutant) mutation.Mutant {
+	mutant.Package = "internal/" + name
+	return mutant
+}
+
+func TestRemovingAnyRuleFailsATest(t *testing.T) {
+	const (
+		oldMapTrace      = "TestHolderWithOldMapStops"
+		secondProcess    = "TestSecondProcessWithSameName"
+		twoHolders       = "two holders"
+		revivedMajority  = "superseded majority"
+		lostHealthyLease = "healthy leases"
+	)
+	mutation.Run(t, []mutation.Mutant{
+		withPackage("mapstore", makeMutant("C1 compare-and-swap in the file", "mapstore/file.go",
+			"!bytes.Equal(current, previous)", "false && bytes.Equal(current, previous)", "TestFileStore$", "Swap(")),
+		withPackage("mapstore", makeMutant("C1 lock of the file", "mapstore/file.go",
+			"unix.LOCK_EX|", "unix.LOCK_SH|", "TestFileStoreSharesLock", "while the store was locked")),
+		makeMutant("C1 hash chain", "reconfig/catchup.go",
+			"a.ComputeHash() != b.PreviousHash", "false", "TestForkedMapIsRejected", "not from one chain"),
+		makeMutant("C1 store behind the cluster", "reconfig/push.go",
+			"report.StoredVersion > head.Version ||", "", "TestRestoredStoreIsRefused", "not from one chain"),
+
+		makeMutant("C2 joint step", "reconfig/versions.go",
+			"next.Cells[id].NextMembers = slices.Clone", "next.Cells[id].Members = slices.Clone", oldMapTrace, twoHolders),
+		makeMutant("C2 new members are ready", "reconfig/apply.go",
+			"if pendingCount == 0 {", "if true {", "TestMistypedAddresses", lostHealthyLease),
+		makeMutant("C2 refusal of a superseded configuration", "acceptor/vote.go",
+			"entry.Epoch < cell.epoch", "false", "TestRemainingMembersRefuseOldConfiguration", "superseded configuration"),
+
+		makeMutant("C3 wait", "reconfig/barrier.go",
+			"return p.environment.Sleep(restartWait)", "return nil", oldMapTrace, twoHolders),
+		makeMutant("C3 majority plus one", "reconfig/barrier.go",
+			"getMajoritySize(cell.Members)+1", "getMajoritySize(cell.Members)", "TestBarrierNeedsMajorityPlusOne", revivedMajority),
+		makeMutant("C3 unchanged incarnations", "reconfig/barrier.go",
+			"report.Incarnation != first[acceptor.ID].Incarnation", "report.Incarnation == 0", "TestBarrierDoesNotCount", "expected step"),
+
+		makeMutant("C4 comparison before voting", "reconfig/catchup.go",
+			"(c.isPushed || c.caughtUp[cell])", "true", "TestReimagedMember", revivedMajority),
+		makeMutant("C4 wiped member counts only others", "reconfig/catchup.go",
+			"return c.storedCells[id]", "return true", "TestReimagedMember", revivedMajority),
+		makeMutant("C4 no stored map before catching up", "reconfig/catchup.go",
+			"!c.CanVote(cell) && !c.storedCells[cell]", "false && c.storedCells[cell]", "TestReimagedMember", revivedMajority),
+		makeMutant("C4 push reads the store last", "reconfig/push.go",
+			"loaded, err := environment.LoadMap()", "loaded, err := head, error(nil)", "TestPushReadsStore", revivedMajority),
+		withPackage("control", makeMutant("C4 push names the incarnation", "control/auth.go",
+			"uint64(member), incarnation,", "uint64(member), 0,", "TestPushIsBound", "this incarnation")),
+
+		withPackage("acceptornode", makeMutant("C5 lock of the state directory", "acceptornode/statedir.go",
+			"unix.LOCK_EX|", "unix.LOCK_SH|", secondProcess, "a second process started")),
+		withPackage("acceptornode", makeMutant("C5 address is part of the identity", "placement/map.go",
+			"address.AppendTo(append(append(buffer[:0], name...), 0))", "append(buffer[:0], name...)", secondProcess, "another address votes")),
+
+		makeMutant("C6 forced replacement is explicit", "reconfig/barrier.go",
+			"!p.request.Force && hasMajority", "false && hasMajority", "TestLostMajority", "lost its majority"),
+	})
+}
