@@ -40,7 +40,8 @@ func (w *worker) checkTermEnds() {
 func (w *worker) checkExpiry(term *history.Term, quorumTimes intervalSet) {
 	lost := min(term.End, term.EarlyEnd)
 	instant := interval{lost, lost}
-	if !w.volume.isCandidateDuring(term.Host, instant) {
+	// A withdrawal abandons the term for good, even if the server asks again before the deadline.
+	if !w.volume.isCandidateDuring(term.Host, interval{term.Start, lost}) {
 		return
 	}
 	if term.EarlyEnd < term.End && quorumTimes.covers(instant) {

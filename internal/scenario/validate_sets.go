@@ -3,6 +3,7 @@ package scenario
 import (
 	"maps"
 	"slices"
+	"strings"
 )
 
 // checkHostSetNames checks references to host sets. It defines a set for each location that
@@ -77,6 +78,10 @@ func (v *validator) checkVolumeSet(name string, set VolumeSet) {
 // read as an absent key and select everything.
 func (v *validator) checkSetSize(path string, hasShare, hasCount, hasBusiest bool) {
 	sizeKeyCount := 0
+	section, _, _ := strings.Cut(path, ".")
+	if v.findNode(path) == v.findNode(section) {
+		return // The set stands for a location, and is not in the file.
+	}
 	for index, isPositive := range []bool{hasShare, hasCount, hasBusiest} {
 		key := []string{"share", "count", "busiest"}[index]
 		v.require(isPositive || findValue(v.findNode(path), key) == nil, path+"."+key, "must be positive")
