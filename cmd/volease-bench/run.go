@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -13,16 +14,15 @@ import (
 	"github.com/jinhae-cloud/volease/internal/report"
 	"github.com/jinhae-cloud/volease/internal/scenario"
 	"github.com/jinhae-cloud/volease/internal/scenario/launcher"
+	"github.com/jinhae-cloud/volease/internal/sim"
 )
 
 // runMode carries out a scenario and leaves its history in outputDirectory.
 type runMode func(ctx context.Context, layout *scenario.Fleet, outputDirectory string, progress io.Writer) error
 
-var modes = map[string]runMode{launcher.ModeName: runProcesses}
-
 type runOptions struct {
 	scenario.Options
-	outputDirectory, mode string
+	outputDirectory, mode, tracePath string
 }
 
 func newRunCommand() *cobra.Command {
@@ -45,13 +45,27 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&options.mode, "mode", launcher.ModeName, "process (real processes and sockets) or sim (deterministic simulator)")
 	flags.BoolVar(&options.FullScale, "full-scale", false, "merge the file's full_scale section over it")
 	flags.Uint64Var(&seed, "seed", 0, "replace the file's seed")
+	flags.StringVar(&options.tracePath, "trace", "", "with --mode sim, write every protocol message to this `file`")
 	return command
 }
 
+func (o runOptions) selectMode() (runMode, error) {
+	switch {
+	case o.mode == sim.ModeName:
+		return o.runSimulation, nil
+	case o.mode != launcher.ModeName:
+		return nil, fmt.Errorf("--mode is %q, expected process or sim", o.mode)
+	case o.tracePath != "":
+		return nil, errors.New("--trace needs --mode sim")
+	default:
+		return runProcesses, nil
+	}
+}
+
 func runScenario(path string, options runOptions, output, progress io.Writer) error {
-	run, isKnown := modes[options.mode]
-	if !isKnown {
-		return fmt.Errorf("--mode is %q, expected process or sim", options.mode)
+	run, err := options.selectMode()
+	if err != nil {
+		return err
 	}
 	loaded, err := scenario.Load(path, options.Options)
 	if err != nil {

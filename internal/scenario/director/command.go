@@ -1,6 +1,7 @@
 package director
 
 import (
+	"math"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/scenario/netfault"
@@ -57,7 +58,7 @@ const (
 	// its own candidacies in the history.
 	SetReplicas
 	// HandOver applies to each of Volumes that the server has held since before At. The
-	// server releases the lease and asks for it again. If Target is not NoHost, it first
+	// server releases the lease and asks for it again, with LastRank. If Target is not NoHost, it first
 	// tries a transfer to that server. It ignores the other volumes.
 	HandOver
 	// WatchVolumes makes a VM host watch Volumes from now on and record the observations.
@@ -102,6 +103,10 @@ const (
 	// ReplicaRemoved releases the lease if it is held, and forgets the volume.
 	ReplicaRemoved
 )
+
+// LastRank is the rank of a server that has handed a volume over. It leaves time even for a
+// replica that has not yet registered as a standby.
+const LastRank = math.MaxUint8
 
 // Replica is one server's state for one volume.
 type Replica struct {

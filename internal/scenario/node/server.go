@@ -127,6 +127,7 @@ func (s *server) handOver(request *HandOver) {
 			continue
 		}
 		r.term.record.RecordReleaseCall(sharedstate.ReadReferenceClock())
+		r.Rank = director.LastRank
 		if request.Target == "" {
 			r.term.lease.StartRelease()
 		} else {

@@ -34,6 +34,14 @@ type Stats struct {
 	SocketDrops, AdmissionDrops int64
 }
 
+// Subtract returns the work that was done after the earlier reading.
+func (s Stats) Subtract(earlier Stats) Stats {
+	return Stats{
+		CPU: s.CPU - earlier.CPU, SentDatagrams: s.SentDatagrams - earlier.SentDatagrams, SentBytes: s.SentBytes - earlier.SentBytes,
+		SocketDrops: s.SocketDrops - earlier.SocketDrops, AdmissionDrops: s.AdmissionDrops - earlier.AdmissionDrops,
+	}
+}
+
 // Node is an address on a host and the process that is bound to it, if any. It drives its
 // handler as transport.Loop does, and implements transport.Sender for node context.
 type Node struct {

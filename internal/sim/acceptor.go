@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/acceptor"
+	"github.com/jinhae-cloud/volease/internal/history"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	// diskWriteDuration is the time to store a map durably. A process that stops earlier leaves
+	// the previous map.
+	diskWriteDuration = 10 * time.Millisecond
+	// maxCompareInterval is the longest pause between two rounds of the catch-up.
+	maxCompareInterval = time.Second
+)
+
+// acceptorProcess is one incarnation of an acceptor. It drives reconfig.CatchUp in world context.
+type acceptorProcess struct {
+	host        *host
+	incarnation uint64
+	engine      *acceptor.Engine
+	catchUp     *reconfig.CatchUp
+	fetcher     mapFetcher
+
+	hasVoted, isComparing, isWriting bool
+}
+
+func startAcceptor(h *host) *acceptorProcess {
+	s := h.sim
+	id := s.cluster.GetAcceptor(h.index).ID
+	p := &acceptorProcess{host: h, incarnation: h.random.Uint64() | 1, catchUp: reconfig.NewCatchUp(id, h.acceptorMap)}
+	p.fetcher = mapFetcher{host: h, node: h.acceptorNode, isRunning: p.isRunning, getMap: p.catchUp.GetMap, setMap: p.observeMap}
+	h.recorder.RecordStart(h.getTime(), history.HostID(h.index), history.RoleAcceptor)
+	p.engine = acceptor.New(acceptor.Config{
+		ID: id, Incarnation: p.incarnation, MaxLeaseDuration: s.cluster.InitialMap.Timing.MaxLeaseDuration,
+		Keyring: s.cluster.Keyring, Sender: p, OnNewerMap: p.fetcher.request,
+	}, h.machine.Now())
+	h.acceptorNode.Start(p.engine)
+	if h.acceptorMap == nil {
+		p.fetcher.startFetch()
+		h.runWhenActive(s.cluster.InitialMap.Timing.MaxLeaseDuration, p.isRunning, p.pushIfEmpty)
+	} else {
+		p.applyCatchUp()
+	}
+	return p
+}
+
+func (p *acceptorProcess) isRunning() bool { return p.host.acceptor == p }
+
+func (p *acceptorProcess) getRestartWaitLeft() time.Duration {
+	return p.engine.GetStatus(p.host.machine.Now()).RestartWaitLeft
+}
+
+// Send implements transport.Sender, and records the first vote.
+func (p *acceptorProcess) Send(class transport.Class, to netip.AddrPort, payload []byte) {
+	if !p.hasVoted && wire.ContainsVote(payload) {
+		p.hasVoted = true
+		p.host.recorder.RecordFirstVote(p.host.getTime(), history.HostID(p.host.index))
+	}
+	p.host.acceptorNode.Send(class, to, payload)
+}
+
+func (p *acceptorProcess) observeMap(m *placement.Map) {
+	p.host.sim.fail(p.catchUp.ObserveMap(m))
+	p.applyCatchUp()
+}
+
+// pushIfEmpty is the last step of reimaging a host: the operator pushes the map to an acceptor
+// that has not caught up from its peers by the end of its restart wait (C4).
+func (p *acceptorProcess) pushIfEmpty() {
+	if p.catchUp.GetStoredMap() == nil {
+		p.host.sim.fail(p.catchUp.ObservePush(p.host.sim.operator.head))
+		p.applyCatchUp()
+	}
+}
+
+// applyCatchUp configures the engine, and then starts what the catch-up still needs.
+func (p *acceptorProcess) applyCatchUp() {
+	p.engine.Configure(p.catchUp.GetMap(), p.catchUp.CanVote)
+	p.storeMap()
+	if !p.isComparing && len(p.catchUp.ListPendingPeers()) > 0 {
+		p.isComparing = true
+		p.scheduleComparison(0)
+	}
+}
+
+func (p *acceptorProcess) storeMap() {
+	m := p.catchUp.GetMapToStore()
+	if m == nil || p.isWriting {
+		return
+	}
+	p.isWriting = true
+	p.host.runWhenActive(diskWriteDuration, p.isRunning, func() {
+		p.host.acceptorMap, p.isWriting = m, false
+		p.catchUp.MarkStored(m)
+		p.applyCatchUp()
+	})
+}
+
+// scheduleComparison asks the pending peers for their versions after pause (C4).
+func (p *acceptorProcess) scheduleComparison(pause time.Duration) {
+	s := p.host.sim
+	p.host.runWhenActive(pause+s.getExchangeDuration(), p.isRunning, func() {
+		for _, index := range s.cluster.ListMemberHosts(p.catchUp.ListPendingPeers()) {
+			if peer := s.connectToAcceptor(p.host.index, index); peer != nil && peer.catchUp.GetMap() != nil {
+				s.fail(p.catchUp.ObserveMap(peer.catchUp.GetMap()))
+				p.catchUp.ObserveReport(s.cluster.GetAcceptor(index).ID, getVersion(peer.catchUp.GetStoredMap()))
+			}
+		}
+		p.applyCatchUp()
+		if p.isComparing = len(p.catchUp.ListPendingPeers()) > 0; p.isComparing {
+			p.scheduleComparison(min(2*pause+maxCompareInterval/10, maxCompareInterval))
+		}
+	})
+}
+
+func (p *acceptorProcess) buildReport() reconfig.Report {
+	report := reconfig.Report{Incarnation: p.incarnation, IsPushed: p.catchUp.IsPushed(), RestartWaitLeft: p.getRestartWaitLeft()}
+	if stored := p.catchUp.GetStoredMap(); stored != nil {
+		report.StoredVersion, report.StoredHash = stored.Version, p.host.sim.operator.hashes[stored.Version]
+	}
+	return report
+}

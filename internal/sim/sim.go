@@ -1,0 +1,194 @@
+// Package sim runs a scenario on the simulator kernel, with the production acceptor and proposer
+// engines, wire format, admission queue, catch-up and reconfiguration code. docs/simulator.md
+// lists what is modelled instead.
+//
+// The history of a run depends only on the scenario and its seed: not on the machine, the number
+// of cores or the time.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/netip"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhae-cloud/volease/internal/history"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/scenario"
+	"github.com/jinhae-cloud/volease/internal/scenario/cluster"
+	"github.com/jinhae-cloud/volease/internal/scenario/director"
+	"github.com/jinhae-cloud/volease/internal/scenario/lookupload"
+	"github.com/jinhae-cloud/volease/internal/scenario/netfault"
+	"github.com/jinhae-cloud/volease/internal/sim/kernel"
+)
+
+// ModeName is the name of this mode in a history.
+const ModeName = "sim"
+
+const (
+	// A fleet gets one shard per serversPerShard servers, if its round trips allow windows of
+	// minLookahead. The count does not depend on the machine, so neither does the history.
+	serversPerShard = 40
+	maxShardCount   = 25
+	minLookahead    = 20 * time.Microsecond
+
+	acceptorPort = 7000
+	clientPort   = 7100
+)
+
+// costModel is measured on the production event loop and engines; see docs/simulator.md.
+var costModel = kernel.CostModel{Wake: 70 * time.Microsecond, Iteration: 2 * time.Microsecond, Datagram: 3 * time.Microsecond, Byte: 4}
+
+// callCost is the CPU time of one call of the public API.
+const callCost = 500 * time.Nanosecond
+
+// Options configures a run. The zero value is valid.
+type Options struct {
+	// Progress receives a line per step of the warm-up and per progressInterval of the run.
+	Progress io.Writer
+	// Trace receives every datagram that is sent from time 0 on. It makes the run use one shard.
+	Trace io.Writer
+}
+
+// simulation is the fleet of one run. Only world context changes it.
+type simulation struct {
+	options  Options
+	scenario *scenario.Scenario
+	layout   *scenario.Fleet
+	cluster  *cluster.Cluster
+	network  *netfault.Model
+	world    *kernel.World
+	director *director.Director
+	operator *operator
+	// recorders has one element per shard. The first one also serves world context.
+	recorders []*history.Recorder
+
+	hosts    []*host
+	catalogs []*lookupload.Catalog // by pod
+	surges   []director.Command
+	volumes  []placement.VolumeRef
+	// holders is indexed by volume. Nodes update it atomically.
+	holders []int32
+	// origin is the reference time of time 0, once isStarted is set.
+	origin    time.Duration
+	isStarted bool
+	err       error
+}
+
+// Run simulates the scenario of layout, and returns the recorders that together hold its history.
+func Run(ctx context.Context, layout *scenario.Fleet, options Options) ([]*history.Recorder, error) {
+	s, err := newSimulation(layout, options)
+	if err != nil {
+		return nil, err
+	}
+	defer s.operator.stop()
+	if err := s.warmUp(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.runScenario(ctx); err != nil {
+		return nil, err
+	}
+	return s.recorders, nil
+}
+
+func getAddress(host int32, port uint16) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(host >> 16), byte(host >> 8), byte(host)}), port)
+}
+
+func newSimulation(layout *scenario.Fleet, options Options) (*simulation, error) {
+	s := &simulation{options: options, scenario: layout.Scenario, layout: layout, network: director.NewNetworkModel(layout)}
+	var err error
+	if s.cluster, err = cluster.New(layout, func(host int32) netip.AddrPort { return getAddress(host, acceptorPort) }); err != nil {
+		return nil, err
+	}
+	roundTrips := s.scenario.Topology.RoundTrips
+	lookahead := min(roundTrips.Pod, roundTrips.Zone, roundTrips.Region).Duration() / 2
+	shardCount := min(max(layout.ServerCount/serversPerShard, 1), maxShardCount, len(layout.Racks)+1)
+	if lookahead < minLookahead || options.Trace != nil {
+		shardCount = 1
+	}
+	s.world = kernel.NewWorld(kernel.Config{
+		Start: time.Second, Network: s.network, Seed: s.scenario.Seed, Cost: costModel, ShardCount: shardCount, Lookahead: lookahead,
+	})
+	for range shardCount {
+		s.recorders = append(s.recorders, history.NewMemoryRecorder())
+	}
+	s.recorders[0].SetManifest(s.cluster.BuildManifest(ModeName))
+	for index, shard := range assignShards(layout, shardCount) {
+		if s.hosts = append(s.hosts, newHost(s, int32(index), shard)); s.err != nil {
+			return nil, s.err
+		}
+	}
+	for _, podVolumes := range lookupload.ListPodVolumes(layout) {
+		s.catalogs = append(s.catalogs, lookupload.NewCatalog(s.scenario.Lookups, podVolumes))
+	}
+	s.operator = newOperator(s)
+	s.director = director.New(layout, s.recorders[0])
+	return s, s.addInitialVolumes()
+}
+
+// assignShards returns the shard of each host. A rack stays together, because the delay within
+// it is below the lookahead.
+func assignShards(layout *scenario.Fleet, shardCount int) []int {
+	shards := make([]int, len(layout.Hosts))
+	for index, host := range layout.Hosts {
+		if host.Role == scenario.RoleVM {
+			shards[index] = (len(layout.Racks) + index - layout.ServerCount) % shardCount
+		} else {
+			shards[index] = host.Rack % shardCount
+		}
+	}
+	return shards
+}
+
+func (s *simulation) addInitialVolumes() error {
+	volumeCount := len(s.layout.Volumes)
+	s.volumes, s.holders = make([]placement.VolumeRef, volumeCount), make([]int32, volumeCount)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for shard, recorder := range s.recorders {
+		group.Go(func() error {
+			for index := volumeCount * shard / len(s.recorders); index < volumeCount*(shard+1)/len(s.recorders); index++ {
+				if err := s.declareVolume(recorder, int32(index), s.layout.Volumes[index]); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (s *simulation) declareVolume(recorder *history.Recorder, index int32, volume scenario.Volume) error {
+	id, reference, err := s.cluster.GenerateVolumeID(index, volume)
+	if err != nil {
+		return err
+	}
+	s.volumes[index], s.holders[index] = reference, director.NoHost
+	recorder.RecordVolume(history.VolumeIndex(index), int32(reference.Cell), id.String())
+	return nil
+}
+
+// fail ends the run with err, unless err is nil or the run has already failed.
+func (s *simulation) fail(err error) {
+	if s.err == nil {
+		s.err = err
+	}
+}
+
+// schedule runs action in world context after delay.
+func (s *simulation) schedule(delay time.Duration, action func()) {
+	s.world.Schedule(s.world.Now()+delay, action)
+}
+
+func (s *simulation) getTime() history.Time { return history.Time(s.world.Now()) }
+
+func (s *simulation) printProgress(format string, arguments ...any) {
+	if s.options.Progress != nil {
+		fmt.Fprintf(s.options.Progress, format+"\n", arguments...)
+	}
+}

@@ -1,0 +1,24 @@
+schema: 1
+name: flapping-partition
+summary: Rack uplinks go down and up, for much less than a lease and for about one.
+seed: 12
+start: warm
+duration_s: 50
+topology:
+  zones: [{name: a, pods: [{count: 1, racks: [8, 8, 8, 8, 8, 8]}]}]
+  vms: 400
+  rtt_ms: {rack: 0.1, pod: 0.25, zone: 0.6, region: 2}
+volumes:
+  count: 4000
+  skew: {sigma: 0.5, max_x_mean: 4}
+  secondary: {same_pod: 1.0}
+clocks: {drift: extremes, ppm: 10000, wall_offset_s: 5}
+lookups:
+  vm_per_s: 400
+  hot: {keys: 5, share: 0.1}
+  missing_share: 0.001
+  retry: {after_ms: 250, backoff: 2, limit: 6}
+churn: {create_per_s: 2, delete_per_s: 2, handover_per_s: 5}
+events:
+  - {at: 2, do: partition, sides: [a/p0/r0, rest], for: 0.7, repeat: {times: 30, every: 1.3}}
+  - {at: 3, do: partition, sides: [a/p0/r1, rest], for: [7, 11], repeat: {times: 3, every: 12}}
