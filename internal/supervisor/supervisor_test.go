@@ -77,6 +77,7 @@ func buildWrapperCommand(mode string, arguments ...string) *exec.Cmd {
 }
 
 func startScript(t *testing.T, mode, script string) *testenv.Process {
+	t.Helper()
 	t.Parallel()
 	return testenv.StartProcess(t, buildWrapperCommand(mode, "/bin/sh", "-c", script))
 }

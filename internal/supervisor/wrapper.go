@@ -70,13 +70,13 @@ func startGuard(config Config) (socket *os.File, pid int, err error) {
 	if err != nil {
 		return nil, 0, os.NewSyscallError("socketpair", err)
 	}
-	defer unix.Close(ends[1])
+	defer os.NewFile(uintptr(ends[1]), "wrapper socket").Close()
 	socket = os.NewFile(uintptr(ends[0]), "guard socket")
 	inherited, err := duplicateForChild(ends[1])
 	if err != nil {
 		return nil, 0, errors.Join(err, socket.Close())
 	}
-	defer unix.Close(inherited)
+	defer os.NewFile(uintptr(inherited), "wrapper socket").Close()
 	// /proc/self/exe is this version of the program, even after an upgrade replaced the file.
 	pid, err = syscall.ForkExec("/proc/self/exe", append(config.GuardArguments, strconv.Itoa(inherited)), &syscall.ProcAttr{
 		Env:   config.Environment,
@@ -98,12 +98,8 @@ func superviseGuard(config Config, lease Lease, socket *os.File) (resultMessage,
 	go func() { received <- gob.NewDecoder(socket).Decode(&message) }()
 
 	encoder := gob.NewEncoder(socket)
-	// A write fails only if the guard has exited, which the read reports, or has been stopped
-	// for so long that the socket is full, in which case it enforces an earlier deadline.
-	send := func(value any) {
-		_ = socket.SetWriteDeadline(time.Now().Add(minUpdateInterval))
-		_ = encoder.Encode(value)
-	}
+	// A write fails only if the guard has exited, which the read reports.
+	send := func(update updateMessage) { _ = encoder.Encode(update) }
 	var plan schedule
 	next := plan.computeDeadlines(hostclock.Now(), lease)
 	err := encoder.Encode(startMessage{
