@@ -1,0 +1,131 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/hostclock"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// heldLease is the part of a volease.Lease that the agent uses.
+type heldLease interface {
+	Token() uint64
+	TimeLeft() time.Duration
+	HasStandby() bool
+	StartRelease()
+	Release(ctx context.Context) error
+	Transfer(ctx context.Context, server string) error
+}
+
+// rawTime is a reading of CLOCK_MONOTONIC_RAW. Releases are timed on this clock alone: it is
+// never slewed, and it stops during suspend, which can only delay a release.
+type rawTime = time.Duration
+
+func getRawTime(now hostclock.Time) rawTime { return rawTime(now.MonotonicRaw) }
+
+// caller describes the request that is being answered.
+type caller struct {
+	receivedAt rawTime
+	// sharesClocks reports that the client is in the agent's time namespace.
+	sharesClocks bool
+}
+
+// claim is one acquisition by one client, from Acquire until its end. The table's mutex
+// protects all fields that change.
+type claim struct {
+	id      uint64
+	volume  placement.VolumeID
+	timeout time.Duration
+	// expiresAt is when the table ends the claim or, if it has ended, forgets it.
+	expiresAt rawTime
+	// clientStoppedAt is a time by which every deadline given to the client has passed.
+	// Unless the claim has ended, it is not after expiresAt.
+	clientStoppedAt rawTime
+
+	lease heldLease // nil before the grant
+	// endReason is REASON_UNSPECIFIED until the claim ends.
+	endReason     voleasev1.Reason
+	isStopping    bool
+	transferCount int // running Transfer calls
+
+	hasUnreportedChange bool
+	// wakeup belongs to the latest KeepAlive call that waits for a change.
+	wakeup chan<- struct{}
+	// decided is closed on the grant or the end of the acquisition, whichever comes first.
+	decided chan struct{}
+	// finished is closed when the volume can be claimed again.
+	finished chan struct{}
+}
+
+func (c *claim) hasEnded() bool { return c.endReason != voleasev1.Reason_REASON_UNSPECIFIED }
+
+func (c *claim) notifyChange() {
+	c.hasUnreportedChange = true
+	select {
+	case c.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (c *claim) recordKeepAlive(now rawTime) {
+	if !c.hasEnded() && !c.isStopping {
+		c.expiresAt = max(c.expiresAt, now+c.timeout)
+	}
+}
+
+// getKeepAliveDelay returns how long a response may be delayed, so that the client has time
+// for another request before its deadline.
+func (c *claim) getKeepAliveDelay(now rawTime) time.Duration {
+	switch {
+	case c.hasUnreportedChange || c.hasEnded():
+		return 0
+	case c.lease == nil || c.isStopping:
+		return c.timeout / 3
+	}
+	return max(minKeepAliveDelay, (c.clientStoppedAt-now)/3)
+}
+
+// fillResponse writes the claim's state to response, with a new deadline if the lease is held.
+// now must have been read before the call.
+func (c *claim) fillResponse(response *voleasev1.Lease, now hostclock.Time, from caller) {
+	c.hasUnreportedChange = false
+	response.LeaseId = c.id
+	switch {
+	case c.hasEnded():
+		response.State, response.Reason = voleasev1.State_STATE_ENDED, c.endReason
+	case c.lease == nil:
+		response.State = voleasev1.State_STATE_STANDBY
+	case c.isStopping:
+		response.State, response.Reason = voleasev1.State_STATE_STOPPING, voleasev1.Reason_REASON_DRAINING
+	case c.transferCount > 0:
+		response.State = voleasev1.State_STATE_STOPPING
+	default:
+		c.fillDeadline(response, now, from)
+	}
+}
+
+func (c *claim) fillDeadline(response *voleasev1.Lease, now hostclock.Time, from caller) {
+	leaseTimeLeft := c.lease.TimeLeft()
+	if leaseTimeLeft <= 0 {
+		response.State, response.Reason = voleasev1.State_STATE_ENDED, voleasev1.Reason_REASON_EXPIRED
+		return
+	}
+	response.State, response.Token = voleasev1.State_STATE_HELD, c.lease.Token()
+	timeLeft := min(leaseTimeLeft, c.expiresAt-getRawTime(now))
+	if timeLeft <= 0 {
+		return // The agent was paused during this request. Zero is a deadline that has passed.
+	}
+	c.clientStoppedAt = max(c.clientStoppedAt, getRawTime(now)+timeLeft)
+	// An expired lease is released at once (R6), so the client's deadline has to precede the
+	// lease's deadline on every clock.
+	deadline := now.Add(hostclock.DeductSlew(timeLeft))
+	// The client sent its request before receivedAt, and its clock may be 1% slow while the
+	// agent's is 1% fast.
+	validFor := (getRawTime(deadline) - from.receivedAt) * 99 / 101
+	response.ValidForMs = uint32(validFor.Milliseconds())
+	if from.sharesClocks {
+		response.DeadlineBoottimeNs, response.DeadlineMonotonicRawNs = deadline.Boottime, deadline.MonotonicRaw
+	}
+}

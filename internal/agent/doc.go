@@ -1,0 +1,13 @@
+// Package agent serves the API of api/volease/v1 on top of one volease.Client.
+//
+// It extends P2 across the process boundary:
+//   - Every deadline given to a client passes, on the client's own clocks, before the lease's
+//     deadline does. A dead or paused agent therefore cannot extend a client's term.
+//   - The agent releases a lease only after its client has confirmed its stop, or after the
+//     last deadline given to that client has passed. This also applies to Drain and Shutdown.
+//   - A lease that no request names for its keep-alive timeout is released.
+//   - A lease ID is random and covers one acquisition, so no other client inherits a lease.
+//
+// The caller owns the volease.Client, does not acquire leases on it directly, and closes it
+// after Agent.Close.
+package agent

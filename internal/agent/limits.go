@@ -1,0 +1,34 @@
+package agent
+
+import "time"
+
+// Size limits. docs/agent.md lists them.
+const (
+	maxBatchSize = 20_000
+	// maxMessageBytes admits maxBatchSize volume IDs of the maximum length.
+	maxMessageBytes = 20 << 20
+	maxHeaderBytes  = 16 << 10
+	// maxLeaseCount includes standbys, and ended leases that no client was told about yet.
+	maxLeaseCount = 200_000
+	// maxLookupCount bounds the volumes in all running Lookup and Watch calls.
+	maxLookupCount     = 500_000
+	maxConnectionCount = 8192
+	// maxConcurrentTransfers bounds the goroutines of one Transfer call.
+	maxConcurrentTransfers = 512
+)
+
+const (
+	minKeepAliveTimeout = time.Second
+	// maxKeepAliveTimeout, which is also the default, moves a hung client's volumes within
+	// the 15 s that P4 allows for a crashed holder.
+	maxKeepAliveTimeout = 10 * time.Second
+	// minKeepAliveDelay bounds the request rate of a waiting client near a deadline.
+	minKeepAliveDelay = 5 * time.Millisecond
+	// minSweepInterval bounds the CPU time spent on scanning for keep-alive timeouts.
+	minSweepInterval = 100 * time.Millisecond
+	// releaseTimeout bounds the wait for a cell's acknowledgement of a release or a transfer.
+	releaseTimeout = 2 * time.Second
+	lookupTimeout  = 2 * time.Second
+	// ioTimeout bounds reading a request's header, and writing one Watch message.
+	ioTimeout = 5 * time.Second
+)

@@ -1,0 +1,168 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sys/unix"
+)
+
+// ListenUnix creates a socket at path that only the process's user and root can connect to,
+// and also the members of groupID unless it is -1. It replaces the socket of a dead agent.
+func ListenUnix(path string, groupID int) (net.Listener, error) {
+	if maxLength := len(unix.RawSockaddrUnix{}.Path) - 1; len(path) > maxLength {
+		return nil, fmt.Errorf("socket path %s has %d bytes, the limit is %d", path, len(path), maxLength)
+	}
+	if path[0] == '@' {
+		path = "./" + path // An abstract socket has no permissions.
+	}
+	if err := prepareSocketDirectory(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	lock, err := lockSocketPath(path)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := bindSocket(path, groupID)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &unixListener{Listener: listener, lock: lock}, nil
+}
+
+func prepareSocketDirectory(directory string) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	info, err := os.Stat(directory)
+	if err != nil {
+		return err
+	}
+	if info.Mode()&0o002 != 0 && info.Mode()&fs.ModeSticky == 0 {
+		return fmt.Errorf("socket directory %s has mode %#o, so any user could replace the socket", directory, info.Mode().Perm())
+	}
+	return nil
+}
+
+func lockSocketPath(path string) (*os.File, error) {
+	lock, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDONLY|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("socket %s is in use by another agent: %w", path, err), lock.Close())
+	}
+	return lock, nil
+}
+
+func bindSocket(path string, groupID int) (net.Listener, error) {
+	if info, err := os.Lstat(path); err == nil {
+		if info.Mode().Type() != fs.ModeSocket {
+			return nil, fmt.Errorf("%s exists and is not a socket", path)
+		}
+		if err := os.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	// Linux creates the file with the mode of the unbound socket, so it is never too permissive.
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		var chmodError error
+		err := socket.Control(func(descriptor uintptr) { chmodError = unix.Fchmod(int(descriptor), 0o600) })
+		return errors.Join(err, chmodError)
+	}}
+	listener, err := config.Listen(context.Background(), "unix", path)
+	if err != nil || groupID == -1 {
+		return listener, err
+	}
+	if err = os.Chown(path, -1, groupID); err == nil {
+		err = os.Chmod(path, 0o660)
+	}
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}
+
+// unixListener holds the path's lock until it is closed.
+type unixListener struct {
+	net.Listener
+	lock *os.File
+}
+
+func (l *unixListener) Close() error {
+	defer l.lock.Close()
+	return l.Listener.Close()
+}
+
+// TLSFiles names the PEM files of a TCP listener.
+type TLSFiles struct {
+	Certificate string
+	Key         string
+	// ClientCA holds the authorities whose client certificates are accepted.
+	ClientCA string
+}
+
+// ListenTLS listens on a TCP address and requires mutual TLS.
+func ListenTLS(address string, files TLSFiles) (net.Listener, error) {
+	certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	if err != nil {
+		return nil, fmt.Errorf("load certificate %s and key %s: %w", files.Certificate, files.Key, err)
+	}
+	authorityPEM, err := os.ReadFile(files.ClientCA)
+	if err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(authorityPEM) {
+		return nil, fmt.Errorf("client CA file %s has no PEM certificate", files.ClientCA)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(netutil.LimitListener(listener, maxConnectionCount), &tls.Config{
+		Certificates: []tls.Certificate{certificate},
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		ClientCAs:    authorities,
+		MinVersion:   tls.VersionTLS12,
+		NextProtos:   []string{"h2", "http/1.1"},
+	}), nil
+}
+
+// hasSameClocks reports whether the peer of connection is known to read the same clock values
+// as this process. A time namespace shifts both CLOCK_BOOTTIME and CLOCK_MONOTONIC_RAW.
+func hasSameClocks(connection net.Conn) bool {
+	unixConnection, isUnix := connection.(*net.UnixConn)
+	if !isUnix {
+		return false
+	}
+	ownOffsets, err := os.ReadFile("/proc/self/timens_offsets")
+	if err != nil {
+		_, procError := os.Stat("/proc/self")
+		return procError == nil && errors.Is(err, fs.ErrNotExist) // The kernel has no time namespaces.
+	}
+	peerOffsets, err := os.ReadFile(fmt.Sprintf("/proc/%d/timens_offsets", getPeerPID(unixConnection)))
+	return err == nil && bytes.Equal(peerOffsets, ownOffsets)
+}
+
+// getPeerPID returns 0 if the peer is not visible in this PID namespace.
+func getPeerPID(connection *net.UnixConn) (pid int32) {
+	if socket, err := connection.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) {
+			if credentials, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+				pid = credentials.Pid
+			}
+		})
+	}
+	return pid
+}

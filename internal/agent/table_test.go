@@ -1,0 +1,209 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/hostclock"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// fixture is a table with a manual clock, one volume and one lease.
+type fixture struct {
+	*table
+	now            hostclock.Time
+	volume         placement.VolumeID
+	leaseDeadline  hostclock.Time
+	hasStandby     bool
+	isCancelled    bool
+	isReleased     bool
+	onStartRelease func()
+}
+
+func newFixture() *fixture {
+	f := &fixture{now: hostclock.Time{Boottime: int64(2 * time.Hour), MonotonicRaw: int64(time.Hour)}, onStartRelease: func() {}}
+	f.table = newTable(f, func() hostclock.Time { return f.now })
+	return f
+}
+
+func (f *fixture) startAcquisition(acquisition) error     { return nil }
+func (f *fixture) cancelAcquisition(placement.VolumeID)   { f.isCancelled = true }
+func (f *fixture) Token() uint64                          { return 7 }
+func (f *fixture) TimeLeft() time.Duration                { return f.leaseDeadline.GetTimeLeft(f.now) }
+func (f *fixture) HasStandby() bool                       { return f.hasStandby }
+func (f *fixture) StartRelease()                          { f.isReleased = true; f.onStartRelease() }
+func (f *fixture) Release(context.Context) error          { return errors.ErrUnsupported }
+func (f *fixture) Transfer(context.Context, string) error { return errors.ErrUnsupported }
+
+func (f *fixture) addClaim(timeout time.Duration) []*claim {
+	claims, _ := f.addClaims([]acquisition{{volume: f.volume, timeout: timeout}})
+	return claims
+}
+
+func (f *fixture) addHeldClaim(timeout time.Duration) []*claim {
+	claims := f.addClaim(timeout)
+	f.renewLease()
+	f.recordGrant(f.volume, f)
+	return claims
+}
+
+func (f *fixture) renewLease() { f.leaseDeadline = f.now.Add(10 * time.Second) }
+
+func (f *fixture) advanceClock(duration time.Duration) {
+	f.now = f.now.Add(duration)
+	f.renewLease()
+	f.sweep()
+}
+
+func (f *fixture) sendKeepAlive(claims []*claim) *voleasev1.Lease {
+	from := caller{receivedAt: getRawTime(f.now), sharesClocks: true}
+	return f.buildResponse(f.findClaims([]uint64{claims[0].id}), from).Leases[0]
+}
+
+func expectState(t *testing.T, lease *voleasev1.Lease, state voleasev1.State, reason voleasev1.Reason) {
+	t.Helper()
+	hasDeadline := lease.ValidForMs != 0 || lease.DeadlineBoottimeNs != 0
+	if lease.State != state || lease.Reason != reason || hasDeadline != (state == stateHeld) {
+		t.Fatalf("lease = {%v}, expected %v with %v", lease, state, reason)
+	}
+}
+
+const (
+	stateHeld     = voleasev1.State_STATE_HELD
+	stateStopping = voleasev1.State_STATE_STOPPING
+	stateEnded    = voleasev1.State_STATE_ENDED
+	noReason      = voleasev1.Reason_REASON_UNSPECIFIED
+	reasonDrain   = voleasev1.Reason_REASON_DRAINING
+)
+
+// Whatever the order of events, the table neither releases a lease nor lets it expire while a
+// local client, or a remote one with a slow clock, has a deadline that has not passed.
+func TestNoReleaseBeforeClientDeadline(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFixture()
+		var localDeadlines []hostclock.Time
+		var remoteDeadline rawTime
+		checkClientHasStopped := func() {
+			for _, deadline := range localDeadlines {
+				if timeLeft := deadline.GetTimeLeft(f.now); timeLeft > 0 {
+					t.Fatalf("the lease ended %v before a local deadline", timeLeft)
+				}
+			}
+			if timeLeft := remoteDeadline - getRawTime(f.now); timeLeft > 0 {
+				t.Fatalf("the lease ended %v before a remote deadline", timeLeft)
+			}
+		}
+		f.onStartRelease = checkClientHasStopped
+		claims := f.addHeldClaim(time.Duration(rapid.IntRange(1, 10).Draw(t, "timeout")) * time.Second)
+		receivedAt := getRawTime(f.now)
+		t.Repeat(map[string]func(*rapid.T){
+			"receive": func(*rapid.T) { receivedAt = getRawTime(f.now); f.findClaims([]uint64{claims[0].id}) },
+			"respond": func(*rapid.T) {
+				lease := f.buildResponse(claims, caller{receivedAt: receivedAt, sharesClocks: true}).Leases[0]
+				localDeadlines = append(localDeadlines, hostclock.Time{Boottime: lease.DeadlineBoottimeNs, MonotonicRaw: lease.DeadlineMonotonicRawNs})
+				remoteDeadline = max(remoteDeadline, receivedAt+time.Duration(lease.ValidForMs)*time.Millisecond*101/99)
+			},
+			"advance": func(t *rapid.T) {
+				elapsed := rapid.Int64Range(0, 400).Draw(t, "elapsed") * int64(10*time.Millisecond)
+				f.now.MonotonicRaw += elapsed
+				f.now.Boottime += elapsed * rapid.Int64Range(90, 110).Draw(t, "slew") / 100
+				if f.TimeLeft() <= 0 {
+					checkClientHasStopped()
+				}
+			},
+			"renew": func(*rapid.T) {
+				if f.TimeLeft() > 0 {
+					f.renewLease()
+				}
+			},
+			"sweep":  func(*rapid.T) { f.sweep() },
+			"resume": func(*rapid.T) { f.endDrain() },
+			"drain":  func(t *rapid.T) { f.startDrain(rapid.Bool().Draw(t, "isShutdown")) },
+		})
+	})
+}
+
+func TestKeepAliveTimeoutReleasesLease(t *testing.T) {
+	f := newFixture()
+	claims := f.addHeldClaim(5 * time.Second)
+	for range 3 {
+		f.advanceClock(5*time.Second - 1)
+		expectState(t, f.sendKeepAlive(claims), stateHeld, noReason)
+	}
+	f.advanceClock(5 * time.Second)
+	if !f.isReleased || f.getStats().KeepAliveTimeoutCount != 1 {
+		t.Fatalf("isReleased = %v, stats = %+v after the timeout", f.isReleased, f.getStats())
+	}
+	expectState(t, f.sendKeepAlive(claims), stateEnded, voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT)
+	expectState(t, f.sendKeepAlive(claims), stateEnded, voleasev1.Reason_REASON_UNKNOWN_LEASE)
+}
+
+func TestKeepAliveDoesNotPostponeDrain(t *testing.T) {
+	f := newFixture()
+	f.hasStandby = true
+	claims := f.addHeldClaim(10 * time.Second)
+	f.sendKeepAlive(claims)
+	_, wakeup := f.subscribe(claims)
+	f.startDrain(false)
+	if len(wakeup) != 1 {
+		t.Error("the drain did not wake the waiting KeepAlive")
+	}
+	for range 9 {
+		f.advanceClock(time.Second)
+		expectState(t, f.sendKeepAlive(claims), stateStopping, reasonDrain)
+	}
+	f.advanceClock(time.Second)
+	expectState(t, f.sendKeepAlive(claims), stateEnded, reasonDrain)
+}
+
+func TestDrainKeepsLeaseWithoutStandby(t *testing.T) {
+	f := newFixture()
+	claims := f.addHeldClaim(time.Second)
+	if ending, kept := f.startDrain(false); len(ending) != 0 || len(kept) != 1 {
+		t.Fatalf("startDrain returned %d ending and %d kept claims, expected 0 and 1", len(ending), len(kept))
+	}
+	expectState(t, f.sendKeepAlive(claims), stateHeld, noReason)
+	f.startDrain(true)
+	f.endDrain()
+	expectState(t, f.sendKeepAlive(claims), stateStopping, reasonDrain)
+	expectState(t, f.buildResponse(f.addClaim(time.Second), caller{}).Leases[0], stateEnded, reasonDrain)
+}
+
+func TestGrantAfterWithdrawalIsReleased(t *testing.T) {
+	f := newFixture()
+	f.releaseClaims(f.addClaim(time.Second))
+	f.recordGrant(f.volume, f)
+	if !f.isCancelled || !f.isReleased {
+		t.Errorf("isCancelled = %v, isReleased = %v, expected both", f.isCancelled, f.isReleased)
+	}
+}
+
+func TestNoDeadlineDuringTransfer(t *testing.T) {
+	f := newFixture()
+	claims := f.addHeldClaim(time.Second)
+	f.beginTransfers(claims)
+	expectState(t, f.sendKeepAlive(claims), stateStopping, noReason)
+	f.endTransfers(claims)
+	expectState(t, f.sendKeepAlive(claims), stateHeld, noReason)
+}
+
+func TestEndedClaimIsForgotten(t *testing.T) {
+	f := newFixture()
+	f.addHeldClaim(time.Second)
+	f.recordEnd(f.volume, voleasev1.Reason_REASON_EXPIRED)
+	f.advanceClock(time.Second)
+	if len(f.byID) != 0 || len(f.byVolume) != 0 {
+		t.Errorf("table has %d IDs and %d volumes, expected none", len(f.byID), len(f.byVolume))
+	}
+}
+
+func TestLeaseCountIsLimited(t *testing.T) {
+	if _, err := newFixture().addClaims(make([]acquisition, maxLeaseCount+1)); !errors.Is(err, errTableFull) {
+		t.Errorf("error = %v, expected %v", err, errTableFull)
+	}
+}
