@@ -28,7 +28,8 @@ const (
 	minSweepInterval = 100 * time.Millisecond
 	// releaseTimeout bounds the wait for a cell's acknowledgement of a release or a transfer.
 	releaseTimeout = 2 * time.Second
-	lookupTimeout  = 2 * time.Second
+	// flushTimeout bounds the wait for running requests at the end of a shutdown.
+	flushTimeout = 200 * time.Millisecond
 	// ioTimeout bounds reading a request's header, and writing one Watch message.
 	ioTimeout = 5 * time.Second
 )

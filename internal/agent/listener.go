@@ -37,7 +37,7 @@ func ListenUnix(path string, groupID int) (net.Listener, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return &unixListener{Listener: listener, lock: lock}, nil
+	return netutil.LimitListener(&unixListener{Listener: listener, lock: lock}, maxConnectionCount), nil
 }
 
 func prepareSocketDirectory(directory string) error {
@@ -99,6 +99,22 @@ type unixListener struct {
 	lock *os.File
 }
 
+func (l *unixListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil && hasSameClocks(connection.(*net.UnixConn)) {
+		connection = sameClockConnection{connection}
+	}
+	return connection, err
+}
+
+// sameClockConnection marks a connection through its address, which wrappers pass on.
+type (
+	sameClockConnection struct{ net.Conn }
+	sameClockAddress    struct{ net.Addr }
+)
+
+func (c sameClockConnection) LocalAddr() net.Addr { return sameClockAddress{c.Conn.LocalAddr()} }
+
 func (l *unixListener) Close() error {
 	defer l.lock.Close()
 	return l.Listener.Close()
@@ -141,17 +157,13 @@ func ListenTLS(address string, files TLSFiles) (net.Listener, error) {
 
 // hasSameClocks reports whether the peer of connection is known to read the same clock values
 // as this process. A time namespace shifts both CLOCK_BOOTTIME and CLOCK_MONOTONIC_RAW.
-func hasSameClocks(connection net.Conn) bool {
-	unixConnection, isUnix := connection.(*net.UnixConn)
-	if !isUnix {
-		return false
-	}
+func hasSameClocks(connection *net.UnixConn) bool {
 	ownOffsets, err := os.ReadFile("/proc/self/timens_offsets")
 	if err != nil {
 		_, procError := os.Stat("/proc/self")
 		return procError == nil && errors.Is(err, fs.ErrNotExist) // The kernel has no time namespaces.
 	}
-	peerOffsets, err := os.ReadFile(fmt.Sprintf("/proc/%d/timens_offsets", getPeerPID(unixConnection)))
+	peerOffsets, err := os.ReadFile(fmt.Sprintf("/proc/%d/timens_offsets", getPeerPID(connection)))
 	return err == nil && bytes.Equal(peerOffsets, ownOffsets)
 }
 

@@ -7,6 +7,10 @@ func (a *application) listCommands() []*cobra.Command {
 	return []*cobra.Command{
 		// Servers.
 		a.newAcceptorCommand(),
+		a.newAgentCommand(),
+		a.newDrainCommand(),
+		a.newRunCommand(),
+		newGuardCommand(),
 
 		// Volumes.
 		a.newVolumeCommand(),

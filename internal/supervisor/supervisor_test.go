@@ -21,7 +21,7 @@ const (
 	exitLeaseLost     = 4
 	// daemonScript starts a grandchild that is orphaned, has its own session and ignores
 	// SIGTERM, and prints its PID and that of the guard.
-	daemonScript = `trap '' TERM; (setsid sh -c 'echo "pids $$ $0."; exec sleep 60' $PPID &); sleep 60`
+	daemonScript = `trap '' TERM; (setsid sh -c 'echo "pids $$ $0."; exec sleep 20' $PPID &); sleep 20`
 )
 
 // TestMain lets the test binary act as the wrapper and as the guard.
@@ -140,7 +140,7 @@ func TestDescendantsExitBeforeDeadline(t *testing.T) {
 }
 
 func TestProcessGroupExitsWhenGuardAndWrapperAreKilled(t *testing.T) {
-	wrapper := startScript(t, "renewed", `trap '' TERM HUP; sleep 0.2; sleep 60 & echo "pids $! $PPID."; wait`)
+	wrapper := startScript(t, "renewed", `trap '' TERM HUP; sleep 0.2; sleep 20 & echo "pids $! $PPID."; wait`)
 	descendantPID, guardPID := readPIDs(t, wrapper)
 	// A stopped wrapper cannot react to the death of the guard.
 	wrapper.Signal(syscall.SIGSTOP)
@@ -150,7 +150,7 @@ func TestProcessGroupExitsWhenGuardAndWrapperAreKilled(t *testing.T) {
 }
 
 func TestExpiryTerminatesAndThenKills(t *testing.T) {
-	wrapper := startScript(t, "expiring", `trap 'echo terminated' TERM; echo "pids $$ $PPID."; while :; do sleep 60; done`)
+	wrapper := startScript(t, "expiring", `trap 'echo terminated' TERM; echo "pids $$ $PPID."; while :; do sleep 20; done`)
 	commandPID, _ := readPIDs(t, wrapper)
 	testenv.WaitUntil(t, testLeaseDuration, "the command has exited", func() bool { return !isRunning(commandPID) })
 	expectExitCode(t, wrapper, exitLeaseLost)
@@ -162,7 +162,7 @@ func TestCommandOutlivesFirstDeadlineWhileRenewed(t *testing.T) {
 }
 
 func TestDescendantsExitBeforeRunReturns(t *testing.T) {
-	wrapper := startScript(t, "renewed", `trap '' TERM; setsid sleep 60 & echo "pids $! $PPID."`)
+	wrapper := startScript(t, "renewed", `trap '' TERM; setsid sleep 20 & echo "pids $! $PPID."`)
 	descendantPID, _ := readPIDs(t, wrapper)
 	expectExitCode(t, wrapper, 0)
 	if isRunning(descendantPID) {

@@ -271,7 +271,7 @@ type AcquireRequest struct {
 	Standby bool `protobuf:"varint,2,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Preference among standbys, 0 to 255. A lower rank goes first.
 	Rank uint32 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
-	// The lowest acceptable fencing token: empty, or one value per volume.
+	// A token that the new fencing token must exceed: empty, or one value per volume.
 	MinTokens []uint64 `protobuf:"varint,4,rep,packed,name=min_tokens,json=minTokens,proto3" json:"min_tokens,omitempty"`
 	// The agent releases a lease this long after the last request that named it.
 	// 1000 to 10000; 0 means 10000.

@@ -1,0 +1,146 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/jinhae-cloud/volease"
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/hostclock"
+)
+
+// Config describes an agent.
+type Config struct {
+	Client *volease.Client
+	// IsLookupOnly refuses every method that concerns leases.
+	IsLookupOnly bool
+	Logger       *slog.Logger
+}
+
+// Agent implements voleasev1.AgentServiceHandler.
+type Agent struct {
+	config      Config
+	leases      *volease.LeaseSet
+	table       *table
+	lookupQuota *semaphore.Weighted
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+}
+
+// New starts an agent. Close stops it.
+func New(config Config) *Agent {
+	a := &Agent{config: config, leases: config.Client.NewLeaseSet(), lookupQuota: semaphore.NewWeighted(maxLookupCount)}
+	a.table = newTable(a, hostclock.Now)
+	var ctx context.Context
+	ctx, a.cancel = context.WithCancel(context.Background())
+	a.goroutines.Go(func() { a.processEvents(ctx) })
+	a.goroutines.Go(func() { a.runSweeps(ctx) })
+	return a
+}
+
+// GetStats counts the agent's claims.
+func (a *Agent) GetStats() Stats { return a.table.getStats() }
+
+// Close asks all clients to stop, and releases each lease when its client has confirmed or its
+// last deadline has passed. The API must stay available until Close returns.
+func (a *Agent) Close() {
+	ending, _ := a.table.startDrain(true)
+	a.config.Logger.Info("shutting down", "lease_count", len(ending))
+	_ = waitForReleases(context.Background(), ending) // It fails only if the context ends.
+	a.cancel()
+	a.goroutines.Wait()
+	a.leases.Close()
+}
+
+func (a *Agent) startAcquisition(request acquisition) error {
+	add := a.leases.TryAdd
+	if request.isStandby {
+		add = a.leases.Add
+	}
+	err := add(request.volume, volease.WithRank(int(request.rank)), volease.WithMinToken(request.minToken))
+	if err != nil {
+		a.config.Logger.Warn("acquisition refused", "volume", request.volume, "error", err)
+	}
+	return err
+}
+
+func (a *Agent) cancelAcquisition(volume volease.VolumeID) { a.leases.Cancel(volume) }
+
+func (a *Agent) processEvents(ctx context.Context) {
+	for {
+		events, err := a.leases.Next(ctx)
+		if err != nil {
+			return
+		}
+		for _, event := range events {
+			if event.Err == nil {
+				a.table.recordGrant(event.ID, event.Lease)
+			} else {
+				a.table.recordEnd(event.ID, a.classifyEnd(event))
+			}
+		}
+	}
+}
+
+func (a *Agent) classifyEnd(event volease.LeaseEvent) voleasev1.Reason {
+	switch {
+	case errors.Is(event.Err, volease.ErrReleased), errors.Is(event.Err, volease.ErrCancelled):
+		return voleasev1.Reason_REASON_RELEASED
+	case errors.Is(event.Err, volease.ErrHeld):
+		return voleasev1.Reason_REASON_HELD_ELSEWHERE
+	case errors.Is(event.Err, volease.ErrUnavailable):
+		return voleasev1.Reason_REASON_UNAVAILABLE
+	case errors.Is(event.Err, volease.ErrExpired):
+		a.config.Logger.Warn("lease expired", "volume", event.ID)
+		return voleasev1.Reason_REASON_EXPIRED
+	}
+	a.config.Logger.Warn("acquisition refused", "volume", event.ID, "error", event.Err)
+	return voleasev1.Reason_REASON_REFUSED
+}
+
+func (a *Agent) runSweeps(ctx context.Context) {
+	for {
+		releasedCount, delay := a.table.sweep()
+		if releasedCount > 0 {
+			a.config.Logger.Warn("released leases after keep-alive timeout", "lease_count", releasedCount)
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// waitForReleases waits until the claims have finished, and then up to releaseTimeout until
+// their cells have acknowledged the releases. An unacknowledged release only delays the next
+// holder, and is not an error.
+func waitForReleases(ctx context.Context, claims []*claim) error {
+	for _, c := range claims {
+		if err := waitForClose(ctx, c.finished); err != nil {
+			return err
+		}
+	}
+	acknowledgementContext, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	for _, c := range claims {
+		if c.lease != nil {
+			_ = c.lease.Release(acknowledgementContext)
+		}
+	}
+	return nil
+}
+
+func waitForClose(ctx context.Context, channel <-chan struct{}) error {
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,159 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhae-cloud/volease"
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/config"
+)
+
+// describeCaller must be called before a method can block.
+func (a *Agent) describeCaller(ctx context.Context) caller {
+	_, sharesClocks := ctx.Value(http.LocalAddrContextKey).(sameClockAddress)
+	return caller{receivedAt: a.table.readRawTime(), sharesClocks: sharesClocks}
+}
+
+// Acquire implements voleasev1.AgentServiceHandler.
+func (a *Agent) Acquire(ctx context.Context, request *voleasev1.AcquireRequest) (*voleasev1.LeaseResponse, error) {
+	from := a.describeCaller(ctx)
+	if err := a.checkLeasesEnabled(); err != nil {
+		return nil, err
+	}
+	acquisitions, err := a.parseAcquireRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	claims, err := a.table.addClaims(acquisitions)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeResourceExhausted, err)
+	}
+	if !request.Standby {
+		for _, c := range claims {
+			if err := waitForClose(ctx, c.decided); err != nil {
+				a.table.releaseClaims(claims) // The client never learned their IDs.
+				return nil, err
+			}
+		}
+	}
+	return a.table.buildResponse(claims, from), nil
+}
+
+// KeepAlive implements voleasev1.AgentServiceHandler. The keep-alive timeout counts from the
+// arrival of the request, because a waiting request does not prove that the client is alive.
+func (a *Agent) KeepAlive(ctx context.Context, request *voleasev1.KeepAliveRequest) (*voleasev1.LeaseResponse, error) {
+	from := a.describeCaller(ctx)
+	claims, err := a.resolveLeaseIDs(request.LeaseIds)
+	if err != nil {
+		return nil, err
+	}
+	if request.Wait {
+		delay, wakeup := a.table.subscribe(claims)
+		select {
+		case <-wakeup:
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return a.table.buildResponse(claims, from), nil
+}
+
+// Release implements voleasev1.AgentServiceHandler.
+func (a *Agent) Release(ctx context.Context, request *voleasev1.ReleaseRequest) (*voleasev1.LeaseResponse, error) {
+	from := a.describeCaller(ctx)
+	claims, err := a.resolveLeaseIDs(request.LeaseIds)
+	if err != nil {
+		return nil, err
+	}
+	a.table.releaseClaims(claims)
+	if err := waitForReleases(ctx, claims); err != nil {
+		return nil, err
+	}
+	return a.table.buildResponse(claims, from), nil
+}
+
+// Transfer implements voleasev1.AgentServiceHandler.
+func (a *Agent) Transfer(ctx context.Context, request *voleasev1.TransferRequest) (*voleasev1.LeaseResponse, error) {
+	from := a.describeCaller(ctx)
+	if request.Server != "" {
+		if err := config.ValidateName(request.Server); err != nil {
+			return nil, newArgumentError("server: %w", err)
+		}
+	}
+	claims, err := a.resolveLeaseIDs(request.LeaseIds)
+	if err != nil {
+		return nil, err
+	}
+	a.transferClaims(ctx, claims, request.Server)
+	response := a.table.buildResponse(claims, from)
+	for _, lease := range response.Leases {
+		if lease.State == voleasev1.State_STATE_HELD {
+			lease.Reason = voleasev1.Reason_REASON_NO_STANDBY
+		}
+	}
+	return response, nil
+}
+
+// transferClaims returns when the outcome of each transfer is in the table.
+func (a *Agent) transferClaims(ctx context.Context, claims []*claim, server string) {
+	leases := a.table.beginTransfers(claims)
+	defer a.table.endTransfers(claims)
+	// A transfer whose client disconnects must still reach its outcome before endTransfers.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentTransfers)
+	for i, lease := range leases {
+		if lease == nil {
+			continue
+		}
+		group.Go(func() error {
+			if err := lease.Transfer(ctx, server); !errors.Is(err, volease.ErrNoStandby) {
+				// The client has stopped, so a transfer of unknown outcome becomes a release.
+				a.table.releaseClaims(claims[i : i+1])
+				<-claims[i].finished
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No function returns an error.
+}
+
+// Drain implements voleasev1.AgentServiceHandler.
+func (a *Agent) Drain(ctx context.Context, _ *voleasev1.DrainRequest) (*voleasev1.DrainResponse, error) {
+	if err := a.checkLeasesEnabled(); err != nil {
+		return nil, err
+	}
+	ending, kept := a.table.startDrain(false)
+	a.config.Logger.Info("draining", "ending_count", len(ending), "kept_count", len(kept))
+	if err := waitForReleases(ctx, ending); err != nil {
+		return nil, err
+	}
+	response := &voleasev1.DrainResponse{}
+	for _, c := range ending {
+		if c.lease != nil {
+			response.ReleasedCount++
+		}
+	}
+	for _, volume := range kept {
+		response.KeptVolumeIds = append(response.KeptVolumeIds, volume.String())
+	}
+	return response, nil
+}
+
+// Resume implements voleasev1.AgentServiceHandler.
+func (a *Agent) Resume(context.Context, *voleasev1.ResumeRequest) (*voleasev1.ResumeResponse, error) {
+	if err := a.checkLeasesEnabled(); err != nil {
+		return nil, err
+	}
+	a.table.endDrain()
+	a.config.Logger.Info("accepting acquisitions")
+	return &voleasev1.ResumeResponse{}, nil
+}

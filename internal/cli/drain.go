@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/agent"
+)
+
+// drainTimeout exceeds the longest client deadline plus the wait for acknowledgements.
+const drainTimeout = 20 * time.Second
+
+type drainResult struct {
+	ReleasedCount uint32   `json:"released_count"`
+	KeptVolumes   []string `json:"kept_volumes"`
+}
+
+func (a *application) newDrainCommand() *cobra.Command {
+	var socketPath string
+	var isResume bool
+	command := &cobra.Command{
+		Use:   "drain",
+		Short: "Hand the leases of this server's agent to their standbys",
+		Long: `Make the agent refuse new acquisitions, withdraw its standbys and ask its clients to stop.
+Each lease is released when its client has confirmed or its last deadline has passed.
+
+A lease without a standby stays held; it is listed, and the exit code is 1.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), drainTimeout)
+			defer cancel()
+			client := agent.NewUnixClient(socketPath)
+			if isResume {
+				if _, err := client.Resume(ctx, &voleasev1.ResumeRequest{}); err != nil {
+					return fmt.Errorf("agent at %s: %w", socketPath, err)
+				}
+				return nil
+			}
+			response, err := client.Drain(ctx, &voleasev1.DrainRequest{})
+			if err != nil {
+				return fmt.Errorf("agent at %s: %w", socketPath, err)
+			}
+			return a.printDrainResult(command, response)
+		},
+	}
+	command.Flags().StringVar(&socketPath, "socket", defaultAgentSocket, "`path` of the agent's Unix socket")
+	command.Flags().BoolVar(&isResume, "resume", false, "end the drain, so that the agent accepts acquisitions again")
+	markFlagExplicit(command, "resume")
+	return command
+}
+
+func (a *application) printDrainResult(command *cobra.Command, response *voleasev1.DrainResponse) error {
+	result := drainResult{ReleasedCount: response.ReleasedCount, KeptVolumes: append([]string{}, response.KeptVolumeIds...)}
+	slices.Sort(result.KeptVolumes)
+	err := a.printResult(command, result, func(table io.Writer) {
+		fmt.Fprintf(table, "released\t%d\n", result.ReleasedCount)
+		for _, volume := range result.KeptVolumes {
+			fmt.Fprintf(table, "kept\t%s\n", volume)
+		}
+	})
+	if err == nil && len(result.KeptVolumes) > 0 {
+		err = fmt.Errorf("leases that have no standby and stay held: %d", len(result.KeptVolumes))
+	}
+	return err
+}

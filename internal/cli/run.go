@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/supervisor"
+)
+
+const (
+	// guardCommandName is also the guard's argv[0], so that signalling every process named
+	// volease leaves the guard running.
+	guardCommandName  = "lease-guard"
+	runReleaseTimeout = 2 * time.Second
+)
+
+type runOptions struct {
+	isTry       bool
+	rank        uint8
+	minToken    uint64
+	stopTimeout time.Duration
+}
+
+func (a *application) newRunCommand() *cobra.Command {
+	var options runOptions
+	command := &cobra.Command{
+		Use:   "run ID [flags] -- COMMAND [ARGUMENT...]",
+		Short: "Wait for a volume's lease and run a command while it is held",
+		Long: `Wait for the lease as a standby, then run COMMAND, without a shell, with VOLEASE_VOLUME and
+VOLEASE_TOKEN set. The command and all its descendants are gone before the lease ends.
+
+SIGTERM and SIGINT stop the command and then release the lease. The exit code is the
+command's, or 4 if the lease was lost, or 3 if --try found it held elsewhere.`,
+		Example: "  volease run $ID --config server.yaml --name server-1 -- qemu-nbd --persistent -f raw disk.img",
+		Args: func(command *cobra.Command, arguments []string) error {
+			if command.ArgsLenAtDash() != 1 || len(arguments) < 2 {
+				return errors.New("expected one volume ID, then --, then the command")
+			}
+			return nil
+		},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return a.runUnderLease(command, arguments[0], arguments[1:], options)
+		},
+	}
+	addClusterFlags(command)
+	addNodeFlags(command, "name", "location", "listen")
+	flags := command.Flags()
+	flags.BoolVar(&options.isTry, "try", false, "exit with code 3 instead of waiting if the lease is held elsewhere")
+	flags.Uint8Var(&options.rank, "rank", 0, "`preference` among standbys; a lower rank goes first")
+	flags.Uint64Var(&options.minToken, "min-token", 0, "fencing `token` that the lease's token must exceed")
+	flags.DurationVar(&options.stopTimeout, "stop-timeout", 10*time.Second, "`time` from SIGTERM or SIGINT to SIGKILL")
+	return command
+}
+
+func newGuardCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    guardCommandName + " DESCRIPTOR",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			descriptor, err := strconv.Atoi(arguments[0])
+			if err != nil {
+				return newUsageError("DESCRIPTOR: %w", err)
+			}
+			return supervisor.RunGuard(descriptor)
+		},
+	}
+}
+
+func (a *application) runUnderLease(command *cobra.Command, volumeText string, arguments []string, options runOptions) error {
+	signals := supervisor.SubscribeToSignals()
+	volume, err := volease.ParseVolumeID(volumeText)
+	if err != nil {
+		return err
+	}
+	path, err := exec.LookPath(arguments[0])
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	if options.stopTimeout < 0 {
+		return newUsageError("--stop-timeout is %v, expected at least 0s", options.stopTimeout)
+	}
+	if err := supervisor.CheckKernelSupport(); err != nil {
+		return err
+	}
+	node, err := a.loadNode(command, "name", "cluster-public-key", "keyring-file")
+	if err != nil {
+		return err
+	}
+	logger, flush := a.newLogger(command)
+	defer flush()
+	client, err := openClient(node, logger)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+
+	logger.Info("waiting for the lease", "volume", volume)
+	lease, err := acquireUntilSignal(client, volume, options, signals)
+	if lease != nil {
+		defer releaseLease(lease, logger)
+	}
+	if err != nil {
+		return err
+	}
+	logger.Info("starting the command", "volume", volume, "token", lease.Token())
+	result, err := supervisor.Run(supervisor.Config{
+		Path: path, Arguments: arguments, Environment: buildCommandEnvironment(lease),
+		StopTimeout: options.stopTimeout, Signals: signals,
+		GuardArguments: []string{guardCommandName, guardCommandName},
+	}, lease)
+	switch {
+	case err != nil:
+		return err
+	case result.LeaseLost:
+		return &exitError{code: exitLeaseLost, err: fmt.Errorf("lost the lease of %s; the command was stopped", volume)}
+	case result.ExitCode != 0:
+		return &exitError{code: result.ExitCode}
+	}
+	return nil
+}
+
+// acquireUntilSignal returns a lease together with an error if the grant raced with a signal.
+func acquireUntilSignal(client *volease.Client, volume volease.VolumeID, options runOptions, signals <-chan os.Signal) (*volease.Lease, error) {
+	acquire := client.Acquire
+	if options.isTry {
+		acquire = client.TryAcquire
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var lease *volease.Lease
+	var err error
+	returned := make(chan struct{})
+	go func() {
+		defer close(returned)
+		lease, err = acquire(ctx, volume, volease.WithRank(int(options.rank)), volease.WithMinToken(options.minToken))
+	}()
+	for {
+		select {
+		case <-returned:
+			if errors.Is(err, volease.ErrHeld) {
+				err = &exitError{code: exitUnknown, err: err}
+			}
+			return lease, err
+		case received := <-signals:
+			if slices.Contains([]os.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGHUP}, received) {
+				cancel()
+				<-returned
+				return lease, &exitError{code: supervisor.GetSignalExitCode(received.(syscall.Signal))}
+			}
+		}
+	}
+}
+
+func buildCommandEnvironment(lease *volease.Lease) []string {
+	const volumePrefix, tokenPrefix = "VOLEASE_VOLUME=", "VOLEASE_TOKEN="
+	environment := slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return strings.HasPrefix(variable, volumePrefix) || strings.HasPrefix(variable, tokenPrefix)
+	})
+	return append(environment, volumePrefix+lease.VolumeID().String(), tokenPrefix+strconv.FormatUint(lease.Token(), 10))
+}
+
+func releaseLease(lease *volease.Lease, logger *slog.Logger) {
+	ctx, cancel := context.WithTimeout(context.Background(), runReleaseTimeout)
+	defer cancel()
+	if err := lease.Release(ctx); errors.Is(err, context.DeadlineExceeded) {
+		logger.Warn("the release was not acknowledged, so the next holder waits for the expiry", "volume", lease.VolumeID())
+	}
+}
