@@ -13,8 +13,13 @@ import (
 // lookupClientName is the name of every client that only looks up. No other node shows it.
 const lookupClientName = "volease-cli"
 
+var errNoMapSource = newUsageError("neither acceptors nor map_file is set; put one in the file named by --config, or use --acceptors")
+
 // openClient calls volease.Open with a node configuration.
 func openClient(node config.Node, logger *slog.Logger) (*volease.Client, error) {
+	if node.MapFile == "" && len(node.Acceptors) == 0 {
+		return nil, errNoMapSource
+	}
 	return volease.Open(volease.Config{
 		Name: node.Name, Location: node.Location, Listen: node.Listen, ClusterPublicKey: node.ClusterPublicKey,
 		KeyringFile: node.KeyringFile, MapFile: node.MapFile, Acceptors: node.Acceptors, Logger: logger,

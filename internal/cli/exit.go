@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/yamlfile"
 )
@@ -17,6 +19,12 @@ const (
 	exitUnknown   = 3 // the holder is unknown, or the lease is held elsewhere
 	exitLeaseLost = 4
 )
+
+// inputErrors have the exit code exitUsage, like errors in a YAML file.
+var inputErrors = []error{
+	fs.ErrNotExist, placement.ErrBadSignature, placement.ErrInvalidVolumeID, placement.ErrOtherCluster, placement.ErrUnknownHome,
+	keyring.ErrReadOnly, volease.ErrReadOnly,
+}
 
 // exitError selects an exit code. If err is nil, Main prints no message.
 type exitError struct {
@@ -45,7 +53,7 @@ func selectExitCode(err error) int {
 	if _, ok := errors.AsType[*yamlfile.Error](err); ok {
 		return exitUsage
 	}
-	for _, inputErr := range []error{fs.ErrNotExist, placement.ErrInvalidVolumeID, placement.ErrOtherCluster, placement.ErrUnknownHome} {
+	for _, inputErr := range inputErrors {
 		if errors.Is(err, inputErr) {
 			return exitUsage
 		}

@@ -41,7 +41,7 @@ func (a *application) openClusterView(command *cobra.Command) (*clusterView, err
 		return nil, err
 	}
 	if settings.MapFile == "" && len(settings.Acceptors) == 0 {
-		return nil, newUsageError("neither acceptors nor map_file is set; put one in the file named by --config, or use --acceptors")
+		return nil, errNoMapSource
 	}
 	if settings.MapFile != "" {
 		if view.m, err = placement.LoadMap(settings.MapFile, view.client.PublicKey); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/config"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 type versionResult struct {
@@ -29,6 +30,7 @@ func (a *application) newVersionCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			result := versionResult{Version: getBuildVersion(), GoVersion: runtime.Version(), Formats: map[string]int{
 				"configuration": config.Schema,
+				"datagram":      wire.FormatVersion,
 				"keyring":       keyring.Schema,
 				"map":           placement.MapFormatVersion,
 				"topology":      placement.TopologySchema,
