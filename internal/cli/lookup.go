@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -39,7 +40,7 @@ If no server confirms, the holder is unknown and the exit code is 3.`,
 			return a.runLookup(command, arguments[0], timeout)
 		},
 	}
-	command.Flags().DurationVar(&timeout, "timeout", defaultLookupTimeout, "longest `time` to wait for a confirmation")
+	command.Flags().DurationVar(&timeout, "timeout", defaultLookupTimeout, "upper bound on the `time` to wait; a lookup itself gives up after about 1s")
 	addClusterFlags(command)
 	return command
 }
@@ -56,18 +57,27 @@ func (a *application) runLookup(command *cobra.Command, idText string, timeout t
 	if err != nil {
 		return err
 	}
-	result := newHolderResult(holder)
-	err = a.printResult(command, result, func(table io.Writer) {
-		if result.Holder == nil {
-			fmt.Fprintln(table, "unknown")
-		} else {
-			fmt.Fprintf(table, "HOLDER\tTOKEN\n%s\t%d\n", holder.Server, holder.Token)
-		}
-	})
-	if err == nil && result.Holder == nil {
+	switch {
+	case a.isJSON:
+		_, err = fmt.Fprintln(command.OutOrStdout(), formatHolderJSON(holder))
+	case holder.Server == "":
+		_, err = fmt.Fprintln(command.OutOrStdout(), "unknown")
+	default:
+		err = a.printResult(command, nil, func(table io.Writer) { fmt.Fprintf(table, "HOLDER\tTOKEN\n%s\t%d\n", holder.Server, holder.Token) })
+	}
+	if err == nil && holder.Server == "" {
 		return &exitError{code: exitUnknown}
 	}
 	return err
+}
+
+// formatHolderJSON uses the documented spacing, for scripts that compare text.
+func formatHolderJSON(holder volease.Holder) string {
+	if holder.Server == "" {
+		return `{"holder": null}`
+	}
+	name, _ := json.Marshal(holder.Server) // a string always encodes
+	return fmt.Sprintf(`{"holder": %s, "token": %d}`, name, holder.Token)
 }
 
 // lookUpHolder returns the zero Holder if no server confirms within timeout.
