@@ -53,6 +53,9 @@ The map store is a file in DIR unless --etcd-endpoints is set.`,
 }
 
 func (a *application) runClusterInit(command *cobra.Command, topologyFile string, options bootstrap.Options) error {
+	if etcd := options.Etcd; len(etcd.Endpoints) == 0 && etcd.Prefix+etcd.CAFile+etcd.CertFile+etcd.KeyFile != "" {
+		return newUsageError("the --etcd-* flags need --etcd-endpoints")
+	}
 	workingDirectory, err := os.Getwd()
 	if err != nil {
 		return err
