@@ -11,6 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/config"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func createCluster(t *testing.T, directory string) error {
@@ -91,6 +92,32 @@ func TestFailedCreationChangesNothing(t *testing.T) {
 		entries, _ := os.ReadDir(directory)
 		if data, _ := os.ReadFile(path); len(entries) != 1 || string(data) != "existing" {
 			t.Errorf("%s: the directory has the entries %v and the file contains %q", existingFile, entries, data)
+		}
+	}
+}
+
+func TestOneEtcdPrefixHoldsOneCluster(t *testing.T) {
+	endpoints := []string{testenv.StartEtcd(t).Endpoint}
+	topology, err := placement.LoadTopology("../placement/testdata/topology_v1.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		prefix      string
+		expectedErr error
+	}{{"/first", nil}, {"/first", bootstrap.ErrExists}, {"/second", nil}} {
+		options := bootstrap.Options{Directory: t.TempDir(), Topology: topology, Etcd: config.Etcd{Endpoints: endpoints, Prefix: test.prefix}}
+		cluster, err := bootstrap.CreateCluster(t.Context(), options)
+		if err == nil {
+			err = cluster.Close()
+		}
+		if !errors.Is(err, test.expectedErr) {
+			t.Errorf("prefix %s: error is %v, expected %v", test.prefix, err, test.expectedErr)
+		}
+		_, keyErr := os.Stat(filepath.Join(options.Directory, bootstrap.SigningKeyFile))
+		_, storeErr := os.Stat(filepath.Join(options.Directory, bootstrap.MapStoreFile))
+		if (keyErr == nil) != (err == nil) || storeErr == nil {
+			t.Errorf("prefix %s: Stat returned %v for the signing key and %v for the file store", test.prefix, keyErr, storeErr)
 		}
 	}
 }
