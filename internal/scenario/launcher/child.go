@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/jinhae-cloud/volease/internal/history"
 	"github.com/jinhae-cloud/volease/internal/scenario/node"
 )
 
@@ -29,7 +30,7 @@ type child struct {
 }
 
 func (l *launcher) startChild(label string, spec node.Spec) (*child, error) {
-	pid, socket, err := l.spawner.spawn(label)
+	pid, socket, err := l.spawner.spawn(label, spec.Role == history.RoleAcceptor)
 	if err != nil {
 		return nil, err
 	}

@@ -52,17 +52,21 @@ func newSpawner(argv []string, output, state *os.File) (*spawner, error) {
 
 // spawn starts a node and returns its process ID and the launcher's end of its control socket.
 // label is appended to the command line, for ps.
-func (s *spawner) spawn(label string) (pid int, socket *os.File, err error) {
+//
+// A node with hasPriority gets a session of its own, which the kernel's autogroup scheduling
+// gives the same CPU share as all the other nodes together. Without that, an acceptor gets no
+// more CPU time on a busy machine than each of the hundreds of servers that wait for it.
+func (s *spawner) spawn(label string, hasPriority bool) (pid int, socket *os.File, err error) {
 	done := make(chan struct{})
 	s.requests <- func() {
 		defer close(done)
-		pid, socket, err = s.forkNode(label)
+		pid, socket, err = s.forkNode(label, hasPriority)
 	}
 	<-done
 	return pid, socket, err
 }
 
-func (s *spawner) forkNode(label string) (int, *os.File, error) {
+func (s *spawner) forkNode(label string, hasPriority bool) (int, *os.File, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return 0, nil, os.NewSyscallError("socketpair", err)
@@ -73,7 +77,7 @@ func (s *spawner) forkNode(label string) (int, *os.File, error) {
 		Env:   s.environment,
 		Files: []uintptr{s.devNull.Fd(), s.output.Fd(), s.output.Fd(), uintptr(pair[1]), s.state.Fd()},
 		// A process group of its own keeps the terminal's signals away from the node.
-		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
+		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: !hasPriority, Setsid: hasPriority},
 	})
 	if err != nil {
 		return 0, nil, errors.Join(fmt.Errorf("start %s: %w", label, err), socket.Close())
