@@ -82,6 +82,12 @@ func (a *application) runAgent(command *cobra.Command, options agentOptions) err
 	defer client.Close()
 
 	service := agent.New(agent.Config{Client: client, IsLookupOnly: options.isLookupOnly, Logger: logger})
+	monitor, err := startAgentMonitoring(node.MetricsListen, logger, service, client)
+	if err != nil {
+		service.Close()
+		return err
+	}
+	defer monitor.Close()
 	for _, listener := range listeners {
 		logger.Info("agent is listening", "address", listener.Addr().String(), "lookup_only", options.isLookupOnly)
 	}

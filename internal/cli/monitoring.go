@@ -2,11 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/acceptornode"
+	"github.com/jinhae-cloud/volease/internal/agent"
 	"github.com/jinhae-cloud/volease/internal/metrics"
 	"github.com/jinhae-cloud/volease/internal/monitoring"
 	"github.com/jinhae-cloud/volease/internal/statuspage"
@@ -23,5 +26,27 @@ func startAcceptorMonitoring(listen, name string, logger *slog.Logger, node *acc
 		CheckReady: node.CheckReady,
 		Collectors: []prometheus.Collector{metrics.NewBuildCollector(getBuildVersion()), metrics.NewAcceptorCollector(node)},
 		StatusPage: statuspage.NewHandler(name, node.Survey),
+	})
+}
+
+func startAgentMonitoring(listen string, logger *slog.Logger, service *agent.Agent, client *volease.Client) (*monitoring.Server, error) {
+	probe := metrics.NewAgentProbe(func() metrics.AgentSnapshot {
+		return metrics.AgentSnapshot{Agent: service.GetStats(), Client: client.Stats()}
+	})
+	return monitoring.Start(monitoring.Config{
+		Listen: listen,
+		Logger: logger,
+		CheckLive: func(ctx context.Context) error {
+			_, err := probe.GetSnapshot(ctx)
+			return err
+		},
+		CheckReady: func(ctx context.Context) error {
+			snapshot, err := probe.GetSnapshot(ctx)
+			if err == nil && snapshot.Agent.IsDraining {
+				return errors.New("draining: the agent acquires no leases")
+			}
+			return err
+		},
+		Collectors: []prometheus.Collector{metrics.NewBuildCollector(getBuildVersion()), metrics.NewAgentCollector(probe)},
 	})
 }

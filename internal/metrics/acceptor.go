@@ -24,11 +24,12 @@ func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 		if err != nil {
 			return err
 		}
+		w.writeMapVersion(status.MapVersion)
 		w.writeAcceptorState(status.Status)
 		w.writeAcceptorCounters(status)
 		w.writeTraffic(status.Transport, status.Engine.Counters.Counters)
 		if m := node.GetMap(); m != nil {
-			w.writeMap(m)
+			w.writeGauge("acceptor_renew_interval_seconds", "The renewal interval in the map.", m.Timing.RenewInterval.Seconds())
 			w.writeCells(m, status.Status)
 		}
 		return nil

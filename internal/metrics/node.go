@@ -5,7 +5,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -18,10 +17,8 @@ func NewBuildCollector(version string) prometheus.Collector {
 	})
 }
 
-func (w sampleWriter) writeMap(m *placement.Map) {
-	w.writeGauge("map_version", "Version of the cluster map in use.", float64(m.Version))
-	w.writeGauge("lease_duration_seconds", "The map's lease duration.", m.Timing.LeaseDuration.Seconds())
-	w.writeGauge("renew_interval_seconds", "The map's renewal interval.", m.Timing.RenewInterval.Seconds())
+func (w sampleWriter) writeMapVersion(version uint64) {
+	w.writeGauge("map_version", "Version of the cluster map in use, or 0.", float64(version))
 }
 
 var classNames = [transport.ClassCount]string{

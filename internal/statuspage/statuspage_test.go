@@ -70,6 +70,14 @@ func TestVerdictFollowsWorstCondition(t *testing.T) {
 	}
 }
 
+func TestLowRenewalMarginIsWarning(t *testing.T) {
+	survey := buildSurvey(t)
+	survey.Statuses[0].Value.MinRenewalMargin = survey.Map.Timing.RenewInterval - 1
+	if view := buildClusterView(survey); view.Severity != severityWarning {
+		t.Errorf("the verdict is %v (%s), expected a warning", view.Severity, view.Verdict)
+	}
+}
+
 func TestLargeClusterInBrowser(t *testing.T) {
 	survey := buildSurvey(t)
 	editStatuses(survey, "east/p0/", makeUnreachable)

@@ -128,11 +128,13 @@ func buildClusterView(survey control.Survey) *clusterView {
 	switch unreadyCount := len(survey.Map.Acceptors) - view.ReadyCount; {
 	case view.CellCounts[severityError] > 0:
 		view.Severity = severityError
-		view.Verdict = fmt.Sprintf("No voting majority in %s of %s cells: their leases cannot be won or renewed",
+		view.Verdict = fmt.Sprintf("No voting majority is reachable from here in %s of %s cells",
 			webstyle.FormatCount(view.CellCounts[severityError]), cellCount)
 	case unreadyCount > 0:
 		view.Severity = severityWarning
 		view.Verdict = fmt.Sprintf("Every cell has a voting majority; acceptors not ready: %d", unreadyCount)
+	case view.MinMargin.Severity != severityOK:
+		view.Severity, view.Verdict = severityWarning, "Every acceptor is ready, but renewals arrive late"
 	default:
 		view.Verdict = "Every acceptor is ready"
 	}

@@ -1,0 +1,83 @@
+# Prometheus alert rules; docs/monitoring.md gives the response to each.
+# They expect one job per cluster, with a name that starts with "volease".
+groups:
+  - name: volease
+    rules:
+      - alert: VoleaseCellWithoutMajority
+        expr: |
+          count by (job) (count by (job, cell) (
+            sum by (job, cell, set) (volease_acceptor_cell_voting{size="5"}) < 3
+            or sum by (job, cell, set) (volease_acceptor_cell_voting{size="3"}) < 2
+          ))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Cells without a voting majority: {{ $value }}"
+
+      - alert: VoleaseCellAtRisk
+        expr: |
+          count by (job) (count by (job, cell) (
+            sum by (job, cell, set) (volease_acceptor_cell_voting{size="5"}) == 3
+            or sum by (job, cell, set) (volease_acceptor_cell_voting{size="3"}) == 2
+          ))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cells that tolerate no further failure: {{ $value }}"
+
+      - alert: VoleaseLeasesExpired
+        expr: increase(volease_agent_expirations_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Leases of {{ $labels.instance }} expired"
+
+      - alert: VoleaseClientKeepAliveTimeout
+        expr: increase(volease_agent_keep_alive_timeouts_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A client of {{ $labels.instance }} stopped sending keep-alives"
+
+      - alert: VoleaseNodeDown
+        expr: up{job=~"volease.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or its event loop does not respond"
+
+      - alert: VoleaseAcceptorNotReady
+        # The sum keeps one alert while the acceptor changes state.
+        expr: sum by (job, instance) (volease_acceptor_state{state!="ready"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not been ready for 10 minutes"
+
+      - alert: VoleaseRenewalMarginLow
+        expr: volease_acceptor_renewal_margin_seconds < volease_acceptor_renew_interval_seconds
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Renewals reach {{ $labels.instance }} with only {{ $value | humanizeDuration }} left"
+
+      - alert: VoleaseRenewalsDropped
+        expr: sum by (job, instance) (rate(volease_dropped_datagrams_total{class="renewal", reason!="invalid"}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops renewal datagrams"
+
+      - alert: VoleaseAuthenticationFailures
+        expr: rate(volease_rejected_datagrams_total{reason="unauthenticated"}[2m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} receives datagrams that fail authentication"
+
+      - alert: VoleaseAcceptorMapStale
+        expr: |
+          volease_acceptor_stored_map_version
+            < on (job) group_left () max by (job) (volease_map_version)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not stored the newest map"

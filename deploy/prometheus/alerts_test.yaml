@@ -1,0 +1,107 @@
+# Run with: promtool test rules alerts_test.yaml
+rule_files: [alerts.yaml]
+
+tests:
+  - name: a cell of five loses one member every 10 minutes, the third by a restart wait
+    interval: 1m
+    input_series:
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="a", cell="0", set="current", size="5"}', values: 1x40}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="b", cell="0", set="current", size="5"}', values: 1x40}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="c", cell="0", set="current", size="5"}', values: 1x29 0x10}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="d", cell="0", set="current", size="5"}', values: 1x19 stale}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="e", cell="0", set="current", size="5"}', values: 1x9 stale}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: VoleaseCellAtRisk}
+      - {eval_time: 29m, alertname: VoleaseCellWithoutMajority}
+      - eval_time: 29m
+        alertname: VoleaseCellAtRisk
+        exp_alerts:
+          - exp_labels: {job: volease, severity: warning}
+            exp_annotations: {summary: "Cells that tolerate no further failure: 1"}
+      - eval_time: 32m
+        alertname: VoleaseCellWithoutMajority
+        exp_alerts:
+          - exp_labels: {job: volease, severity: critical}
+            exp_annotations: {summary: "Cells without a voting majority: 1"}
+
+  - name: a joint cell of three needs a majority of both sets
+    interval: 1m
+    input_series:
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="a", cell="0", set="current", size="3"}', values: 1x20}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="b", cell="0", set="current", size="3"}', values: 1x20}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="a", cell="0", set="next", size="3"}', values: 1x20}
+      - {series: 'volease_acceptor_cell_voting{job="volease", instance="d", cell="0", set="next", size="3"}', values: 1x9 stale}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: VoleaseCellWithoutMajority}
+      - eval_time: 12m
+        alertname: VoleaseCellWithoutMajority
+        exp_alerts:
+          - exp_labels: {job: volease, severity: critical}
+            exp_annotations: {summary: "Cells without a voting majority: 1"}
+
+  - name: node "bad" has every fault, and node "good" has only a routine restart and shed lookups
+    interval: 1m
+    input_series:
+      - {series: 'up{job="volease", instance="bad"}', values: 0x20}
+      - {series: 'up{job="volease", instance="good"}', values: 1x19 0}
+      - {series: 'up{job="other", instance="unrelated"}', values: 0x20}
+      - {series: 'volease_agent_expirations_total{job="volease", instance="bad"}', values: 0x18 3 3}
+      - {series: 'volease_agent_expirations_total{job="volease", instance="good"}', values: 7x18 0 0}
+      - {series: 'volease_agent_keep_alive_timeouts_total{job="volease", instance="bad"}', values: 0x18 3 3}
+      - {series: 'volease_agent_keep_alive_timeouts_total{job="volease", instance="good"}', values: 7x18 0 0}
+      - {series: 'volease_acceptor_state{job="volease", instance="bad", state="no-map"}', values: 1x15 0x4}
+      - {series: 'volease_acceptor_state{job="volease", instance="bad", state="catching-up"}', values: 0x15 1x4}
+      - {series: 'volease_acceptor_state{job="volease", instance="good", state="ready"}', values: 1x19 0}
+      - {series: 'volease_acceptor_state{job="volease", instance="good", state="restart-wait"}', values: 0x19 1}
+      - {series: 'volease_acceptor_renewal_margin_seconds{job="volease", instance="bad"}', values: 2x20}
+      - {series: 'volease_acceptor_renewal_margin_seconds{job="volease", instance="good"}', values: 7x20}
+      - {series: 'volease_acceptor_renew_interval_seconds{job="volease", instance="bad"}', values: 3x20}
+      - {series: 'volease_acceptor_renew_interval_seconds{job="volease", instance="good"}', values: 3x20}
+      - {series: 'volease_dropped_datagrams_total{job="volease", instance="bad", class="renewal", reason="queue_full"}', values: 0+5x20}
+      - {series: 'volease_dropped_datagrams_total{job="volease", instance="good", class="lookup", reason="queue_full"}', values: 0+5x20}
+      - {series: 'volease_rejected_datagrams_total{job="volease", instance="bad", reason="unauthenticated"}', values: 0+5x20}
+      - {series: 'volease_rejected_datagrams_total{job="volease", instance="good", reason="misaddressed"}', values: 0+5x20}
+      - {series: 'volease_acceptor_stored_map_version{job="volease", instance="bad"}', values: 4x20}
+      - {series: 'volease_acceptor_stored_map_version{job="volease", instance="good"}', values: 5x20}
+      - {series: 'volease_map_version{job="volease", instance="good"}', values: 5x20}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: VoleaseNodeDown
+        exp_alerts:
+          - exp_labels: &warning {job: volease, instance: bad, severity: warning}
+            exp_annotations: {summary: "bad is down, or its event loop does not respond"}
+      - eval_time: 20m
+        alertname: VoleaseLeasesExpired
+        exp_alerts:
+          - exp_labels: {job: volease, instance: bad, severity: critical}
+            exp_annotations: {summary: Leases of bad expired}
+      - eval_time: 20m
+        alertname: VoleaseClientKeepAliveTimeout
+        exp_alerts:
+          - exp_labels: *warning
+            exp_annotations: {summary: A client of bad stopped sending keep-alives}
+      - eval_time: 20m
+        alertname: VoleaseAcceptorNotReady
+        exp_alerts:
+          - exp_labels: *warning
+            exp_annotations: {summary: bad has not been ready for 10 minutes}
+      - eval_time: 20m
+        alertname: VoleaseRenewalMarginLow
+        exp_alerts:
+          - exp_labels: *warning
+            exp_annotations: {summary: Renewals reach bad with only 2s left}
+      - eval_time: 20m
+        alertname: VoleaseRenewalsDropped
+        exp_alerts:
+          - exp_labels: *warning
+            exp_annotations: {summary: bad drops renewal datagrams}
+      - eval_time: 20m
+        alertname: VoleaseAuthenticationFailures
+        exp_alerts:
+          - exp_labels: {job: volease, instance: bad, severity: warning, reason: unauthenticated}
+            exp_annotations: {summary: bad receives datagrams that fail authentication}
+      - eval_time: 20m
+        alertname: VoleaseAcceptorMapStale
+        exp_alerts:
+          - exp_labels: *warning
+            exp_annotations: {summary: bad has not stored the newest map}

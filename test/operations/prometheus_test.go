@@ -1,0 +1,110 @@
+package operations
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/jinhae-cloud/volease/internal/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+func readProjectFile(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join(testenv.FindModuleRoot(t), path))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+// findMatches returns the distinct matches of the last group of pattern, sorted.
+func findMatches(pattern, text string) []string {
+	var values []string
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		values = append(values, match[len(match)-1])
+	}
+	slices.Sort(values)
+	return slices.Compact(values)
+}
+
+func TestAlertRules(t *testing.T) {
+	t.Parallel()
+	command := exec.Command(testenv.RequireProgram(t, "promtool"), "test", "rules", "alerts_test.yaml")
+	command.Dir = filepath.Join(testenv.FindModuleRoot(t), "deploy/prometheus")
+	testenv.RunCommand(t, testTimeout, command)
+
+	const alertName = `\bVolease[A-Z]\w+`
+	alerts := findMatches(alertName, readProjectFile(t, "deploy/prometheus/alerts.yaml"))
+	for _, path := range []string{"deploy/prometheus/alerts_test.yaml", "docs/monitoring.md"} {
+		if difference := cmp.Diff(alerts, findMatches(alertName, readProjectFile(t, path))); difference != "" {
+			t.Errorf("alerts (-alerts.yaml +%s):\n%s", path, difference)
+		}
+	}
+}
+
+func TestMetricsOfRunningCluster(t *testing.T) {
+	promtool, curl := testenv.RequireProgram(t, "promtool"), testenv.RequireProgram(t, "curl")
+	t.Parallel()
+	cluster := createCluster(t)
+	acceptors := startAcceptors(t, cluster)
+	if err := cluster.Activate(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	socket := filepath.Join(t.TempDir(), "s")
+	agent := startDaemon(t, "agent", "--config", cluster.GetPath(bootstrap.ServerFile), "--name", "server-1", "--socket", socket)
+	callAgent := func(method, body string) string {
+		return testenv.RunCommand(t, testTimeout, exec.Command(curl, "--silent", "--fail-with-body", "--noproxy", "*",
+			"--unix-socket", socket, "--json", body, "http://localhost/volease.v1.AgentService/"+method))
+	}
+	var created struct{ VolumeID string }
+	if err := json.Unmarshal([]byte(callAgent("GenerateVolumeID", `{"name": "vol-1"}`)), &created); err != nil {
+		t.Fatal(err)
+	}
+	callAgent("Acquire", fmt.Sprintf(`{"volumeIds": [%q], "standby": true}`, created.VolumeID))
+	agent.waitForResponse(t, "/readyz", http.StatusOK, "ok")
+	scrapes := []string{
+		agent.waitForResponse(t, "/metrics", http.StatusOK, `volease_agent_volumes{state="held"} 1`),
+		acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, "volease_acceptor_renewal_margin_seconds"),
+	}
+	for _, scrape := range scrapes {
+		command := exec.Command(promtool, "check", "metrics")
+		command.Stdin = strings.NewReader(scrape)
+		testenv.RunCommand(t, testTimeout, command)
+		if strings.Contains(scrape, "vol-1") {
+			t.Errorf("a metric names the volume:\n%s", scrape)
+		}
+	}
+	checkMetricNames(t, strings.Join(scrapes, ""))
+
+	for _, acceptor := range acceptors {
+		acceptor.Kill()
+	}
+	agent.waitForResponse(t, "/metrics", http.StatusOK, "volease_agent_expirations_total 1")
+	callAgent("Drain", "{}")
+	agent.waitForResponse(t, "/readyz", http.StatusServiceUnavailable, "draining")
+}
+
+// checkMetricNames compares the exported metrics with the manual and with the alert rules.
+func checkMetricNames(t *testing.T, scrape string) {
+	t.Helper()
+	const metricName = `\bvolease_\w+`
+	exported := findMatches(metricName, scrape)
+	if difference := cmp.Diff(exported, findMatches(metricName, readProjectFile(t, "docs/monitoring.md"))); difference != "" {
+		t.Errorf("metrics (-exported +docs/monitoring.md):\n%s", difference)
+	}
+	for _, name := range findMatches(metricName, readProjectFile(t, "deploy/prometheus/alerts.yaml")) {
+		if !slices.Contains(exported, name) {
+			t.Errorf("an alert rule uses %s, which no node exports", name)
+		}
+	}
+}
