@@ -1,7 +1,5 @@
 # build, test and demo need only Go and make. CONTRIBUTING.md describes the other targets.
 
-GO ?= go
-GOLANGCI_LINT ?= golangci-lint
 TEST_FLAGS ?=
 
 # Directories with a go.mod, apart from the root.
@@ -9,30 +7,37 @@ NESTED_MODULES = $(patsubst %/go.mod,%,$(wildcard */go.mod))
 SHELL_SCRIPTS = $(shell git grep -lE '^\#!/(usr/)?bin/(env )?(ba)?sh' -- ':!*.md' ':!*.go' ':!*.txtar')
 C_SOURCES = $(shell git ls-files '*.c' '*.h')
 
-.PHONY: build test demo test-race test-long lint check clean
+.PHONY: build test demo test-race test-long test-modules lint check dist clean
 
 build:
-	CGO_ENABLED=0 $(GO) build -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test:
-	$(GO) test $(TEST_FLAGS) ./...
+	go test $(TEST_FLAGS) ./...
 
 demo: build
-	bin/volease-bench run scenarios/demo.yaml --out out/demo
+	bin/volease-bench run scenarios/demo.yaml
 
 test-race:
-	$(GO) test -race -short $(TEST_FLAGS) ./...
+	go test -race -short $(TEST_FLAGS) ./...
 
 # The build tag adds the long tests to the ordinary ones.
 test-long:
-	$(GO) test -tags long -timeout 30m $(TEST_FLAGS) ./...
+	go test -tags long -timeout 30m $(TEST_FLAGS) ./...
 
 lint:
-	for module in . $(NESTED_MODULES); do (cd $$module && $(GOLANGCI_LINT) run ./...) || exit 1; done
+	for module in . $(NESTED_MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done
 	shellcheck $(SHELL_SCRIPTS)
 	for source in $(C_SOURCES); do $(CC) -fsyntax-only -Wall -Wextra -Werror -Iinclude -x c $$source || exit 1; done
 
-check: lint test test-race test-long
+test-modules:
+	for module in $(NESTED_MODULES); do go -C $$module test $(TEST_FLAGS) ./... || exit 1; done
+
+check: lint test test-race test-long test-modules
+
+dist:
+	rm -rf dist
+	deploy/build-dist.sh dist amd64 arm64
 
 clean:
 	rm -rf bin dist out
