@@ -188,7 +188,7 @@ type Stats struct {
 func (c *Client) Stats() Stats {
 	stats, done := Stats{Transport: c.loop.Stats()}, make(chan struct{})
 	var status proposer.Status
-	err := c.submit(transport.ClassLookup, func(now Instant) {
+	err := c.submit(transport.ClassRenewal, func(now Instant) {
 		status = c.engine.GetStatus(now)
 		close(done)
 	})
