@@ -20,6 +20,8 @@ type contention struct {
 	tombstones []tombstone
 	// blockerContact is the owner of the highest ballot in blockers: the likely holder.
 	blockerContact wire.Contact
+	// predecessor is the server whose notice announced the last release, or nil.
+	predecessor *peer
 }
 
 // blocker is a ballot that members have accepted.

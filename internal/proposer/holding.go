@@ -59,6 +59,10 @@ func (e *Engine) grant(now clock.Instant, v *volume) {
 	e.heldCount++
 	v.cell.attempts.growWindow()
 	v.state, v.holder, v.yieldUntil = stateHolding, nil, 0
+	// The predecessor may be yielding. It must hear of a release that comes before it has registered.
+	if v.contention != nil && v.contention.predecessor != nil {
+		v.followers = append(v.followers, follower{v.contention.predecessor, orderWatcher, now})
+	}
 	v.claim.KeepAlive(now)
 	v.claim.token.Store(v.term.Counter)
 	e.publishDeadline(v)
@@ -158,7 +162,7 @@ func (e *Engine) releaseTerm(now clock.Instant, v *volume, flags wire.Flags) {
 	v.round = round{}
 	e.heldCount--
 	if reason == EndReleased {
-		v.yieldUntil = now.Add(yieldDuration)
+		v.yieldUntil, v.isReleaseUncontended = now.Add(yieldDuration), false
 	}
 	e.beginRelease(now, v, &release{claim: claim, contacts: e.notifyFollowers(now, v, flags), flags: flags})
 	if len(v.watches) > 0 {

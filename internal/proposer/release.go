@@ -14,8 +14,9 @@ const (
 	// complete, the remaining members get it at the upper bound.
 	minReleaseRetransmitInterval = 100 * time.Millisecond
 	maxReleaseRetransmitInterval = time.Second
-	// yieldDuration is how long a server that released a contended lease leaves it to the others.
-	yieldDuration = time.Second
+	// yieldDuration is how long a server that released a contended lease leaves it to the others. It
+	// is below the second of P5, because the successor may release before this server has seen it.
+	yieldDuration = 900 * time.Millisecond
 )
 
 // release sends one ballot's release until every member has acknowledged it, or every record must
@@ -114,14 +115,22 @@ func (e *Engine) completeRelease(now clock.Instant, r *release) {
 	}
 	r.claim = nil
 	if v := e.volumes[r.key]; v != nil && !r.isContended && v.term.Counter == r.counter && now < v.yieldUntil {
-		v.yieldUntil = 0
-		if v.state == stateWaiting {
+		v.isReleaseUncontended = true
+		if v.endNeedlessYield() && v.state == stateWaiting {
 			e.waitForTurn(now, v)
-		} else {
-			e.freeVolumeIfUnused(now, v)
 		}
 	}
 	claim.Listener.OnReleaseComplete(now, claim)
+}
+
+// endNeedlessYield ends the yield of a rank 0 claim if no other server is known to want the lease,
+// and reports whether it did. Any other rank implies a candidate that may not have registered yet.
+func (v *volume) endNeedlessYield() bool {
+	isNeedless := v.isReleaseUncontended && v.claim != nil && v.claim.Rank == 0
+	if isNeedless {
+		v.yieldUntil = 0
+	}
+	return isNeedless
 }
 
 func (e *Engine) freeRelease(r *release) {

@@ -91,7 +91,15 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 	if v.claim != nil && !v.getContention().addTombstone(entry.Ballot, v.cell.getAllMembers()) {
 		return
 	}
-	v.noticedAt, v.followDelay, v.yieldUntil = now, 0, 0
+	v.noticedAt, v.followDelay = now, 0
+	// Only a later term ends a yield. An acceptor's notice without a position may be about a ballot
+	// that never won.
+	if entry.Ballot.Counter > v.term.Counter && (!e.message.FromAcceptor || entry.Flags&wire.FlagPositioned != 0) {
+		v.yieldUntil = 0
+	}
+	if v.claim != nil && !e.message.FromAcceptor {
+		v.contention.predecessor = e.findSender(now)
+	}
 	if v.holder != nil && v.holder.contact.Node == wire.GetNodeID(entry.Ballot.Owner) {
 		v.holder = nil
 	}

@@ -48,11 +48,13 @@ type volume struct {
 	position uint8
 	// hasLostHolder is set when the holder stopped confirming, so that the acceptors must report its release.
 	hasLostHolder bool
-	term          paxoslease.Term
-	round         round
-	contention    *contention
-	timer         timer
-	ticket        ticket
+	// isReleaseUncontended is set when the last release completed without a sign of another candidate.
+	isReleaseUncontended bool
+	term                 paxoslease.Term
+	round                round
+	contention           *contention
+	timer                timer
+	ticket               ticket
 	// yieldUntil keeps a server that released the lease from taking it back ahead of its standbys.
 	yieldUntil clock.Instant
 
@@ -162,7 +164,7 @@ func (e *Engine) beginClaim(now clock.Instant, v *volume) {
 	if claim.Try {
 		v.position = 0
 		claim.tryUntil = now.Add(tryTimeout + 4*v.cell.getRoundTrip())
-	} else if now < v.yieldUntil {
+	} else if !v.endNeedlessYield() && now < v.yieldUntil {
 		v.followDelay = 0
 		e.scheduleFollowRetry(now, v)
 	}

@@ -114,7 +114,7 @@ func (s *server) submitHandOver(command director.Command) {
 			}
 			s.host.clientNode.AddCost(callCost)
 			held := &r.claim.Claim
-			r.Rank = director.LastRank
+			r.Rank = max(r.Rank, director.MinRankAfterHandOver)
 			if command.Target == director.NoHost || s.engine.Transfer(now, held, s.host.sim.layout.Hosts[command.Target].Name) != nil {
 				s.engine.Release(now, held)
 			}

@@ -1,7 +1,6 @@
 package director
 
 import (
-	"math"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/scenario/netfault"
@@ -58,7 +57,7 @@ const (
 	// its own candidacies in the history.
 	SetReplicas
 	// HandOver applies to each of Volumes that the server has held since before At. The
-	// server releases the lease and asks for it again, with LastRank. If Target is not NoHost, it first
+	// server releases the lease and asks for it again, with MinRankAfterHandOver. If Target is not NoHost, it first
 	// tries a transfer to that server. It ignores the other volumes.
 	HandOver
 	// WatchVolumes makes a VM host watch Volumes from now on and record the observations.
@@ -104,9 +103,9 @@ const (
 	ReplicaRemoved
 )
 
-// LastRank is the rank of a server that has handed a volume over. It leaves time even for a
-// replica that has not yet registered as a standby.
-const LastRank = math.MaxUint8
+// MinRankAfterHandOver is the least rank of a server that has handed a volume over. Unlike rank 0,
+// it leaves time for a replica that has not yet registered as a standby.
+const MinRankAfterHandOver = 1
 
 // Replica is one server's state for one volume.
 type Replica struct {

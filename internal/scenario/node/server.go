@@ -127,7 +127,7 @@ func (s *server) handOver(request *HandOver) {
 			continue
 		}
 		r.term.record.RecordReleaseCall(sharedstate.ReadReferenceClock())
-		r.Rank = director.LastRank
+		r.Rank = max(r.Rank, director.MinRankAfterHandOver)
 		if request.Target == "" {
 			r.term.lease.StartRelease()
 		} else {
