@@ -28,11 +28,7 @@ func openClient(node config.Node, logger *slog.Logger) (*volease.Client, error) 
 
 // openLookupClient opens a client on free ports, so that it can use the configuration file of
 // a running server.
-func (a *application) openLookupClient(command *cobra.Command) (client *volease.Client, closeClient func(), err error) {
-	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
-	if err != nil {
-		return nil, nil, err
-	}
+func (a *application) openLookupClient(command *cobra.Command, node config.Node) (client *volease.Client, closeClient func(), err error) {
 	node.Name = lookupClientName
 	if address, err := netip.ParseAddrPort(node.Listen); err == nil {
 		node.Listen = netip.AddrPortFrom(address.Addr(), 0).String()

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/config"
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
@@ -74,7 +75,7 @@ func (a *application) runExplain(command *cobra.Command, arguments []string) err
 	if err != nil {
 		return err
 	}
-	holder, err := a.lookUpHolder(command, id, defaultLookupTimeout)
+	holder, err := a.confirmHolder(command, view.settings, survey, id)
 	if err != nil {
 		return err
 	}
@@ -87,6 +88,20 @@ func (a *application) runExplain(command *cobra.Command, arguments []string) err
 		return err
 	}
 	return &exitError{code: exitUnknown}
+}
+
+// confirmHolder looks up id with the survey's map, which may be newer than the configured one.
+func (a *application) confirmHolder(command *cobra.Command, settings config.Node, survey control.Survey, id placement.VolumeID) (volease.Holder, error) {
+	settings.MapFile, settings.Acceptors = "", nil
+	for _, status := range survey.Statuses {
+		if status.Err == nil && status.Value.MapVersion == survey.Map.Version && len(settings.Acceptors) < config.MaxAddressCount {
+			settings.Acceptors = append(settings.Acceptors, status.Value.Address.String())
+		}
+	}
+	if len(settings.Acceptors) == 0 {
+		return volease.Holder{}, nil
+	}
+	return a.lookUpHolder(command, settings, id, defaultLookupTimeout)
 }
 
 // collectRecords asks the members of cell that answered the survey for their records.

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/config"
 )
 
 const defaultLookupTimeout = 2 * time.Second
@@ -53,7 +54,11 @@ func (a *application) runLookup(command *cobra.Command, idText string, timeout t
 	if err != nil {
 		return err
 	}
-	holder, err := a.lookUpHolder(command, id, timeout)
+	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	if err != nil {
+		return err
+	}
+	holder, err := a.lookUpHolder(command, node, id, timeout)
 	if err != nil {
 		return err
 	}
@@ -81,8 +86,8 @@ func formatHolderJSON(holder volease.Holder) string {
 }
 
 // lookUpHolder returns the zero Holder if no server confirms within timeout.
-func (a *application) lookUpHolder(command *cobra.Command, id volease.VolumeID, timeout time.Duration) (volease.Holder, error) {
-	client, closeClient, err := a.openLookupClient(command)
+func (a *application) lookUpHolder(command *cobra.Command, node config.Node, id volease.VolumeID, timeout time.Duration) (volease.Holder, error) {
+	client, closeClient, err := a.openLookupClient(command, node)
 	if err != nil {
 		return volease.Holder{}, err
 	}

@@ -27,9 +27,11 @@ const stateUnreachable control.State = "unreachable"
 type statusResult struct {
 	ClusterID  placement.ClusterID `json:"cluster_id"`
 	MapVersion uint64              `json:"map_version"`
-	Health     string              `json:"health"`
-	ReadyCount int                 `json:"ready_acceptor_count"`
-	CellCount  int                 `json:"cell_count"`
+	// UnpushedVersion is the map store's version, if no acceptor that answered has it.
+	UnpushedVersion uint64 `json:"unpushed_version,omitempty"`
+	Health          string `json:"health"`
+	ReadyCount      int    `json:"ready_acceptor_count"`
+	CellCount       int    `json:"cell_count"`
 	// DegradedCellCount counts the cells that have a majority and a member that is not ready.
 	DegradedCellCount int                `json:"degraded_cell_count"`
 	JointCellCount    int                `json:"joint_cell_count"`
@@ -70,6 +72,9 @@ func (a *application) runStatus(command *cobra.Command, wait time.Duration) erro
 		return err
 	}
 	result := summarizeSurvey(survey)
+	if committed := view.committed; committed != nil && committed.Version > result.MapVersion {
+		result.UnpushedVersion, result.JointCellCount = committed.Version, len(reconfig.ListJointCells(committed))
+	}
 	if err := a.printResult(command, result, result.writeTable); err != nil {
 		return err
 	}
@@ -130,6 +135,9 @@ func (r statusResult) writeTable(table io.Writer) {
 	fmt.Fprintf(table, "Cluster %v, map version %d: %s\n", r.ClusterID, r.MapVersion, r.Health)
 	fmt.Fprintf(table, "Acceptors: %d of %d ready\n", r.ReadyCount, len(r.Acceptors))
 	fmt.Fprintf(table, "Cells: %d, of which %d degraded and %d without a majority\n", r.CellCount, r.DegradedCellCount, len(r.UnavailableCells))
+	if r.UnpushedVersion > 0 {
+		fmt.Fprintf(table, "The map store has version %d, which no acceptor has received; \"volease map push\" distributes it.\n", r.UnpushedVersion)
+	}
 	if r.JointCellCount > 0 {
 		fmt.Fprintf(table, "A change of %d cells is in progress; \"volease map apply\" resumes it and \"volease map abort\" reverts it.\n", r.JointCellCount)
 	}

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -12,22 +14,30 @@ import (
 	"github.com/jinhae-cloud/volease/internal/config"
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/mapstore"
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
 // maxListedCount limits the items that a message or a table cell names.
 const maxListedCount = 8
 
-const surveyPollInterval = 500 * time.Millisecond
+const (
+	surveyPollInterval = 500 * time.Millisecond
+	// optionalStoreTimeout is short, because the commands that only read work without the store.
+	optionalStoreTimeout = time.Second
+)
 
 // clusterView is a client of the control API and the newest map that it has seen.
 type clusterView struct {
 	settings config.Node
 	client   control.Client
 	m        *placement.Map
+	// committed is the map store's version, which no acceptor may have received yet. It is nil
+	// without a readable store.
+	committed *placement.Map
 }
 
-// openClusterView starts from map_file, or else fetches the map from the seed acceptors.
+// openClusterView fetches the map from an acceptor, and falls back to the map store and map_file.
 func (a *application) openClusterView(command *cobra.Command) (*clusterView, error) {
 	settings, err := a.loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
@@ -40,23 +50,61 @@ func (a *application) openClusterView(command *cobra.Command) (*clusterView, err
 	if view.client.Keyring, err = keyring.Load(settings.KeyringFile); err != nil {
 		return nil, err
 	}
-	if settings.MapFile == "" && len(settings.Acceptors) == 0 {
-		return nil, errNoMapSource
-	}
 	if settings.MapFile != "" {
 		if view.m, err = placement.LoadMap(settings.MapFile, view.client.PublicKey); err != nil {
 			return nil, newUsageError("%w", err)
 		}
 	}
-	// The seeds matter even with a map file, whose acceptors may all have been retired.
-	fetched, err := view.client.FetchSignedMap(command.Context(), settings.Acceptors, 0)
-	switch {
-	case err == nil && (view.m == nil || fetched.Map.Version > view.m.Version):
+	if view.committed, err = view.loadCommittedMap(command.Context()); err != nil {
+		fmt.Fprintln(command.ErrOrStderr(), "warning: map store not read:", err)
+	}
+	// Every acceptor of map_file and of the seeds may have been retired since they were written.
+	seeds := slices.Concat(listSampleAddresses(view.committed), settings.Acceptors)
+	if view.m == nil && len(seeds) == 0 {
+		return nil, newUsageError("neither acceptors nor map_file is set; put one in the file named by --config, or use --acceptors")
+	}
+	fetched, err := view.client.FetchSignedMap(command.Context(), seeds, 0)
+	if err != nil {
+		view.m = cmp.Or(view.committed, view.m)
+	} else if view.m == nil || fetched.Map.Version > view.m.Version {
 		view.m = fetched.Map
-	case view.m == nil:
+	}
+	if view.m == nil {
 		return nil, err
 	}
 	return view, nil
+}
+
+// loadCommittedMap returns nil if the configuration names no map store.
+func (v *clusterView) loadCommittedMap(ctx context.Context) (*placement.Map, error) {
+	if v.settings.MapStore.File == "" && len(v.settings.MapStore.Etcd.Endpoints) == 0 {
+		return nil, nil
+	}
+	store, err := mapstore.Open(v.settings.MapStore)
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	ctx, cancel := context.WithTimeout(ctx, optionalStoreTimeout)
+	defer cancel()
+	document, err := store.Load(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return placement.VerifyMap(document, v.client.PublicKey)
+}
+
+// listSampleAddresses returns the addresses of some random acceptors of m, which may be nil.
+func listSampleAddresses(m *placement.Map) []string {
+	const maxAddressCount = 16
+	if m == nil {
+		return nil
+	}
+	var addresses []string
+	for _, index := range rand.Perm(len(m.Acceptors))[:min(len(m.Acceptors), maxAddressCount)] {
+		addresses = append(addresses, m.Acceptors[index].Address.String())
+	}
+	return addresses
 }
 
 // surveyCluster asks all acceptors for their status and keeps the newest map.

@@ -38,7 +38,11 @@ func (a *application) runWatch(command *cobra.Command, arguments []string, isCha
 	if err != nil {
 		return err
 	}
-	client, closeClient, err := a.openLookupClient(command)
+	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	if err != nil {
+		return err
+	}
+	client, closeClient, err := a.openLookupClient(command, node)
 	if err != nil {
 		return err
 	}

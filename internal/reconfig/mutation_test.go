@@ -35,7 +35,7 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 		makeMutant("C1 hash chain", "reconfig/catchup.go",
 			"a.ComputeHash() != b.PreviousHash", "false", "TestForkedMapIsRejected", "not from one chain"),
 		makeMutant("C1 store behind the cluster", "reconfig/push.go",
-			"report.StoredVersion > head.Version ||", "", "TestRestoredStoreIsRefused", "not from one chain"),
+			"report.StoredVersion > head.Version ||", "", "TestRestoredStoreIsRefused", "behind the cluster"),
 
 		makeMutant("C2 joint step", "reconfig/versions.go",
 			"next.Cells[id].NextMembers = slices.Clone", "next.Cells[id].Members = slices.Clone", oldMapTrace, twoHolders),
@@ -56,7 +56,7 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 		makeMutant("C4 wiped member counts only others", "reconfig/catchup.go",
 			"return c.storedCells[id]", "return true", "TestReimagedMember", revivedMajority),
 		makeMutant("C4 no stored map before catching up", "reconfig/catchup.go",
-			"!c.CanVote(cell) && !c.storedCells[cell]", "false && c.storedCells[cell]", "TestReimagedMember", revivedMajority),
+			"!c.CanVote(cell) && !c.storedCells[cell]", "false && c.storedCells[cell]", "TestReimagedMember", "A stored a map: true"),
 		makeMutant("C4 push reads the store last", "reconfig/push.go",
 			"loaded, err := environment.LoadMap()", "loaded, err := head, error(nil)", "TestPushReadsStore", revivedMajority),
 		withPackage("control", makeMutant("C4 push names the incarnation", "control/auth.go",

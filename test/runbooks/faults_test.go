@@ -1,0 +1,192 @@
+//go:build long
+
+package runbooks
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+// A stopped process is as silent as a rack that is cut off, and it returns with its old map.
+func TestRackChangesWhileAnotherRackIsSilent(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{5, 5, 5})
+	l := f.startLoad("p0/r0", "p1/r0", "p2/r0")
+	for _, change := range []struct{ dead, silent, added, retired string }{
+		{dead: "p0r0", silent: "p0r1", added: "p0r5"},
+		{silent: "p2r0", added: "p1r5"},
+		{silent: "p2r1", retired: "p2r0 p2r1 p2r2 p2r3 p2r4"},
+	} {
+		f.killAcceptors(strings.Fields(change.dead)...)
+		silent := f.processes[change.silent]
+		silent.Signal(syscall.SIGSTOP)
+		f.prepareChange(change.added, change.dead+" "+change.retired)
+		apply := f.startVolease("map", "apply")
+		if change.dead != "" {
+			// Three of five members are too few for the barrier.
+			apply.WaitForOutput("barrier:", commandTimeout)
+		} else {
+			apply.WaitForOutput("The change is complete", commandTimeout)
+		}
+		silent.Signal(syscall.SIGCONT)
+		apply.WaitForOutput("The change is complete", commandTimeout)
+		l.requireNoLeaseLost()
+		f.finishChange(change.retired)
+		f.runVolease(0, ": ok", "status", "--wait", "1m")
+	}
+	l.requireNoLeaseLost()
+}
+
+func TestCommandKilledAtEveryStepWithEtcd(t *testing.T) {
+	t.Parallel()
+	etcd := testenv.StartEtcd(t)
+	f := deployFleet(t, []int{5}, "VOLEASE_ETCD_ENDPOINTS="+etcd.Endpoint)
+	if _, err := os.Stat(f.getPath("cluster", "map.store")); !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("the cluster has a file store (Stat returned %v)", err)
+	}
+	l := f.startLoad("p0/r0")
+	killAt := func(step string) {
+		apply := f.startVolease("map", "apply")
+		apply.WaitForOutput(step, commandTimeout)
+		apply.Kill()
+	}
+	f.prepareChange("p0r5 p0r6 p0r7", "p0r0 p0r1 p0r2")
+	killAt("prepare:")
+	f.runVolease(0, "No change is in progress", "map", "abort")
+	for _, step := range []string{"joint:", "wait:"} {
+		killAt(step)
+		f.runVolease(0, "is in progress", "status")
+		f.runVolease(0, "The change is aborted", "map", "abort")
+	}
+	for _, step := range []string{"joint:", "wait:", "publish:"} {
+		killAt(step)
+	}
+	f.finishChange("p0r0 p0r1 p0r2")
+
+	etcd.Kill()
+	f.runBlock("Upgrade", 0)
+	l.requireNoLeaseLost()
+}
+
+func TestTwoOperators(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{5})
+	l := f.startLoad("p0/r0")
+	f.prepareChange("p0r5 p0r6 p0r7", "p0r0 p0r1 p0r2")
+	const conflict = "another operator changed the map"
+
+	apply := f.startVolease("map", "apply")
+	apply.WaitForOutput("wait:", commandTimeout)
+	apply.Signal(syscall.SIGSTOP)
+	f.runVolease(0, "The change is aborted", "map", "abort")
+	apply.Signal(syscall.SIGCONT)
+	if code := apply.WaitForExit(commandTimeout); code != 1 || !strings.Contains(apply.GetOutput(), conflict) {
+		t.Fatalf("the aborted command exited with code %d:\n%s", code, apply.GetOutput())
+	}
+
+	rivals := []*testenv.Process{f.startVolease("map", "apply"), f.startVolease("map", "apply")}
+	codes := []int{rivals[0].WaitForExit(commandTimeout), rivals[1].WaitForExit(commandTimeout)}
+	if loser := slices.Index(codes, 1); !slices.Contains(codes, 0) || loser < 0 || !strings.Contains(rivals[loser].GetOutput(), conflict) {
+		t.Fatalf("exit codes are %v, expected one success and one conflict", codes)
+	}
+	f.finishChange("p0r0 p0r1 p0r2")
+	f.runVolease(0, "map version 5: ok", "status", "--wait", "1m")
+	l.requireNoLeaseLost()
+}
+
+func TestMistypedAddressesAndDuplicateProcess(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{5})
+	l := f.startLoad("p0/r0")
+	f.addAcceptors("p0r5", "p0r6", "p0r7") // nothing listens at their addresses
+	f.removeAcceptors("p0r0", "p0r1", "p0r2")
+	f.runVolease(1, "stopped while waiting for p0r5, p0r6, p0r7", "map", "apply", "--timeout", "1s")
+	f.runVolease(0, "Version 1 is stored on 5 of 5", "map", "abort")
+
+	duplicate := []string{"acceptor", "--config", "hosts/p0r0/acceptor.yaml", "--state-directory"}
+	f.runVolease(1, "another acceptor process", append(duplicate, "hosts/p0r0/state")...)
+	f.runVolease(1, "address already in use", append(duplicate, t.TempDir())...)
+	f.startVolease(append(duplicate, t.TempDir(), "--listen", testenv.FindFreeAddress(t).String())...).WaitForOutput("casting no vote", commandTimeout)
+	l.requireNoLeaseLost()
+}
+
+// ABCDE becomes ABCFG while E is off. A is then wiped, D is restored, and a server with the first
+// map meets only A, D and E.
+func TestWipedAndRestoredStateDirectories(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{5})
+	l := f.startLoad("p0/r0")
+	backup, err := os.ReadFile(f.getStoredMapPath("p0r3"))
+	requireNoError(t, err)
+	f.killAcceptors("p0r4")
+	f.prepareChange("p0r5 p0r6", "p0r3 p0r4")
+	f.runVolease(0, "The change is complete", "map", "apply")
+	l.requireNoLeaseLost()
+
+	f.killAcceptors("p0r0", "p0r1", "p0r2", "p0r3", "p0r5", "p0r6")
+	requireNoError(t, errors.Join(os.Remove(f.getStoredMapPath("p0r0")), os.WriteFile(f.getStoredMapPath("p0r3"), backup, 0o600)))
+	for _, name := range []string{"p0r0", "p0r3", "p0r4"} {
+		f.startAcceptor(name)
+	}
+	stale := f.openClient("s1", "server.yaml", "p0/r0", nil)
+	for end := time.Now().Add(3 * testTiming.LeaseDuration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if _, err := stale.TryAcquire(t.Context(), l.volumes[0]); !errors.Is(err, volease.ErrUnavailable) {
+			t.Fatalf("TryAcquire with the old members returned %v, expected ErrUnavailable", err)
+		}
+	}
+	f.runVolease(1, "catching-up", "status")
+
+	// With three of the five current members wiped, only a push helps.
+	requireNoError(t, errors.Join(os.Remove(f.getStoredMapPath("p0r1")), os.Remove(f.getStoredMapPath("p0r2"))))
+	for _, name := range []string{"p0r1", "p0r2", "p0r5", "p0r6"} {
+		f.startAcceptor(name)
+	}
+	f.runVolease(1, ": unavailable", "status", "--wait", "6s")
+	f.runBlock("Wiped state directories", 0)
+	l.waitUntilAllHeld()
+}
+
+func TestRollingRestartAndKeyRotation(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{5, 5})
+	l := f.startLoad("p0/r0", "p1/r0")
+	f.runBlock("Upgrade", 0)
+	l.requireNoLeaseLost()
+	if output := f.runBlock("Key rotation", 0); strings.Count(output, " 2* ") != len(f.topology.Acceptors) {
+		t.Fatalf("not every acceptor has only key 2:\n%s", output)
+	}
+	l.requireNoLeaseLost()
+}
+
+func TestTwoDeadRacksThenLostMajority(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{5})
+	l := f.startLoad("p0/r0")
+	f.killAcceptors("p0r0", "p0r1")
+	f.prepareChange("p0r5 p0r6", "p0r0 p0r1")
+	f.runVolease(1, "with --off", "map", "apply", "--timeout", "1s")
+	f.runBlock("Rack loss", 0, "lost=p0r0,p0/r1")
+	l.requireNoLeaseLost()
+
+	f.killAcceptors("p0r2", "p0r3", "p0r4")
+	frozen := l.volumes[volumeCount-1]
+	<-l.getLease(frozen).Done()
+	f.runVolease(1, ": unavailable", "status")
+	if code, output := f.tryBlock("Frozen volume", 0, "volume="+frozen.String()); code != 3 || !strings.Contains(output, "no voting majority") {
+		t.Fatalf("explain exited with code %d:\n%s", code, output)
+	}
+	f.prepareChange("p0r7 p0r8 p0r9", "p0r2 p0r3 p0r4")
+	f.runVolease(2, "add --force", "map", "apply", "--off", "p0r2,p0r3,p0r4")
+	f.runBlock("Lost majority", 0, "lost=p0r2,p0r3,p0r4")
+	l.waitUntilAllHeld()
+	// No acceptor of the admin host's seeds and map file is left.
+	f.runBlock("Frozen volume", 0, "volume="+frozen.String())
+}

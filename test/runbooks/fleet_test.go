@@ -1,0 +1,216 @@
+package runbooks
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+const commandTimeout = 3 * time.Minute
+
+var testTiming = placement.Timing{LeaseDuration: 3 * time.Second, RenewInterval: 500 * time.Millisecond}
+
+// shellPrelude replaces remote commands with local ones. A host is a directory under hosts/, and
+// systemctl is a request on descriptor 3 that the test answers on descriptor 4.
+const shellPrelude = `
+scp() {
+  local target=${*: -1}
+  local directory=hosts/${target%%:*}
+  mkdir -p "$directory"
+  cp "${@:1:$#-1}" "$directory/${target##*/}"
+}
+ssh() { remote_host=$1; eval "$2"; }
+chown() { :; }
+dpkg() { :; }
+systemctl() { echo "$1 $remote_host" >&3; read -r _ <&4; }
+`
+
+// fleet is an admin host's directory and the acceptor processes that its runbooks start.
+type fleet struct {
+	t         *testing.T
+	directory string
+	binary    string
+	topology  placement.Topology
+	processes map[string]*testenv.Process
+}
+
+// deployFleet runs the first deployment for pods with the given numbers of racks. The acceptor in
+// rack r of pod p is named "pPrR".
+func deployFleet(t *testing.T, rackCounts []int, variables ...string) *fleet {
+	t.Helper()
+	testenv.RequireProgram(t, "bash")
+	f := &fleet{
+		t: t, directory: t.TempDir(), binary: testenv.BuildBinary(t, "cmd/volease"),
+		topology: placement.Topology{Timing: testTiming}, processes: map[string]*testenv.Process{},
+	}
+	for pod, rackCount := range rackCounts {
+		for rack := range rackCount {
+			f.addAcceptors(fmt.Sprintf("p%dr%d", pod, rack))
+		}
+	}
+	requireNoError(t, os.WriteFile(f.getPath("volease.deb"), nil, 0o600))
+	f.runBlock("First deployment", 0, variables...)
+	return f
+}
+
+func (f *fleet) getPath(elements ...string) string {
+	return filepath.Join(append([]string{f.directory}, elements...)...)
+}
+
+func (f *fleet) addAcceptors(names ...string) {
+	for _, name := range names {
+		f.topology.Acceptors = append(f.topology.Acceptors, placement.Acceptor{
+			Name: name, Address: testenv.FindFreeAddress(f.t), Location: strings.Replace(name, "r", "/r", 1),
+		})
+	}
+	f.saveTopology()
+}
+
+func (f *fleet) removeAcceptors(names ...string) {
+	f.topology.Acceptors = slices.DeleteFunc(f.topology.Acceptors, func(a placement.Acceptor) bool { return slices.Contains(names, a.Name) })
+	f.saveTopology()
+}
+
+func (f *fleet) saveTopology() {
+	data, err := f.topology.Encode()
+	requireNoError(f.t, err)
+	requireNoError(f.t, os.WriteFile(f.getPath("topology.yaml"), data, 0o600))
+}
+
+func (f *fleet) startAcceptor(name string) {
+	f.processes[name] = testenv.StartProcess(f.t, exec.Command(f.binary, "acceptor",
+		"--config", f.getPath("hosts", name, "acceptor.yaml"), "--state-directory", f.getPath("hosts", name, "state")))
+}
+
+func (f *fleet) killAcceptors(names ...string) {
+	for _, name := range names {
+		f.processes[name].Kill()
+	}
+}
+
+func (f *fleet) getStoredMapPath(name string) string {
+	return f.getPath("hosts", name, "state", "cluster.map")
+}
+
+// controlService does what systemctl would do for the acceptor on host.
+func (f *fleet) controlService(verb, host string) {
+	if verb != "enable" {
+		f.processes[host].Signal(os.Interrupt)
+		if code := f.processes[host].WaitForExit(commandTimeout); code != 0 {
+			f.t.Fatalf("acceptor %s exited with code %d after SIGINT", host, code)
+		}
+	}
+	if verb != "disable" {
+		f.startAcceptor(host)
+	}
+}
+
+func (f *fleet) newCommand(program string, arguments ...string) *exec.Cmd {
+	command := exec.Command(program, arguments...)
+	command.Dir = f.directory
+	var names []string
+	for _, acceptor := range f.topology.Acceptors {
+		names = append(names, acceptor.Name)
+	}
+	command.Env = append(os.Environ(), "PATH="+filepath.Dir(f.binary)+":"+os.Getenv("PATH"),
+		"VOLEASE_CONFIG="+f.getPath("cluster", "admin.yaml"), "acceptors="+strings.Join(names, " "), "servers=s1 s2", "vm_hosts=v1")
+	return command
+}
+
+func (f *fleet) startVolease(arguments ...string) *testenv.Process {
+	return testenv.StartProcess(f.t, f.newCommand(f.binary, arguments...))
+}
+
+// runVolease requires the exit code and that the output contains expectedOutput.
+func (f *fleet) runVolease(expectedCode int, expectedOutput string, arguments ...string) {
+	f.t.Helper()
+	process := f.startVolease(arguments...)
+	if code := process.WaitForExit(commandTimeout); code != expectedCode || !strings.Contains(process.GetOutput(), expectedOutput) {
+		f.t.Fatalf("volease %q exited with code %d, expected %d and %q; output:\n%s", arguments, code, expectedCode, expectedOutput, process.GetOutput())
+	}
+}
+
+// runBlock runs one sh block of a section of docs/operations.md, and requires its success.
+func (f *fleet) runBlock(section string, index int, variables ...string) string {
+	f.t.Helper()
+	code, output := f.tryBlock(section, index, variables...)
+	if code != 0 {
+		f.t.Fatalf("block %d of %q exited with code %d:\n%s", index, section, code, output)
+	}
+	return output
+}
+
+func (f *fleet) tryBlock(section string, index int, variables ...string) (exitCode int, output string) {
+	f.t.Helper()
+	requests, shellRequests, err := os.Pipe()
+	requireNoError(f.t, err)
+	defer requests.Close()
+	shellAnswers, answers, err := os.Pipe()
+	requireNoError(f.t, err)
+	defer answers.Close()
+	defer shellAnswers.Close()
+
+	command := f.newCommand("bash", "-e", "-c", shellPrelude+loadBlock(f.t, section, index))
+	command.Env, command.ExtraFiles = append(command.Env, variables...), []*os.File{shellRequests, shellAnswers}
+	shell := testenv.StartProcess(f.t, command)
+	requireNoError(f.t, shellRequests.Close())
+	requireNoError(f.t, requests.SetReadDeadline(time.Now().Add(commandTimeout)))
+	for scanner := bufio.NewScanner(requests); scanner.Scan(); {
+		verb, host, _ := strings.Cut(scanner.Text(), " ")
+		f.controlService(verb, host)
+		fmt.Fprintln(answers)
+	}
+	exitCode = shell.WaitForExit(time.Second)
+	f.t.Logf("%s, block %d:\n%s", section, index, shell.GetOutput())
+	return exitCode, shell.GetOutput()
+}
+
+func loadBlock(t *testing.T, section string, index int) string {
+	t.Helper()
+	page, err := os.ReadFile(filepath.Join(testenv.FindModuleRoot(t), "docs", "operations.md"))
+	requireNoError(t, err)
+	_, text, _ := bytes.Cut(page, []byte("\n## "+section+"\n"))
+	text, _, _ = bytes.Cut(text, []byte("\n## "))
+	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(text, -1)
+	if index >= len(blocks) {
+		t.Fatalf("section %q has %d sh blocks, expected more than %d", section, len(blocks), index)
+	}
+	return string(blocks[index][1])
+}
+
+const changeSection = "Adding and retiring acceptors"
+
+// prepareChange edits the topology, reviews the plan and starts the new acceptors.
+func (f *fleet) prepareChange(added, removed string) {
+	f.t.Helper()
+	f.addAcceptors(strings.Fields(added)...)
+	f.removeAcceptors(strings.Fields(removed)...)
+	f.runBlock(changeSection, 0)
+	f.runBlock(changeSection, 1, "new_acceptors="+added)
+}
+
+// finishChange applies the topology, stops the retired acceptors and distributes the map.
+func (f *fleet) finishChange(retired string) {
+	f.t.Helper()
+	f.runBlock(changeSection, 2, "retired_acceptors="+retired)
+	f.runBlock(changeSection, 3)
+	f.runVolease(0, "needs no further change", "map", "plan")
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
