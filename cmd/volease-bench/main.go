@@ -62,7 +62,7 @@ Exit codes: 0 every promise held, 1 a violation, 2 the run could not be made or 
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newRandomCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newRandomCommand(), newRunMachineCommand(), newPackCommand())
 	return root
 }
 

@@ -81,9 +81,13 @@ func writeIfChanged(path string, content []byte) error {
 // a history, or the packed histories of several machines, it also
 // writes the reports, and the JSON Lines files if neither exists.
 func CheckDirectory(directory string, summary io.Writer) (*checker.Result, error) {
-	h, err := packed.LoadDirectory(directory)
-	if errors.Is(err, history.ErrNoHistory) {
-		h, err = history.Load(directory)
+	h, err := history.Load(directory)
+	if err == nil && h.Share != nil {
+		if h, err = packed.LoadDirectory(directory); err != nil {
+			return nil, fmt.Errorf("%s is the output of one machine; check needs the packed histories of all: %w", directory, err)
+		}
+	} else if errors.Is(err, history.ErrNoHistory) {
+		h, err = packed.LoadDirectory(directory)
 	}
 	if errors.Is(err, history.ErrNoHistory) {
 		return checkWithoutHistory(directory, summary)

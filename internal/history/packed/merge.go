@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,7 +19,7 @@ func LoadDirectory(directory string) (*history.History, error) {
 	var files []*machineFile
 	// The trailing separator makes the walk follow a directory that is a symbolic link.
 	err := filepath.WalkDir(directory+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && strings.HasPrefix(entry.Name(), "machine-") && strings.HasSuffix(path, fileSuffix) {
+		if isMatch, _ := filepath.Match(filePattern, filepath.Base(path)); err == nil && isMatch && !entry.IsDir() {
 			files = append(files, &machineFile{path: path})
 		}
 		return err
@@ -56,11 +55,11 @@ func validateSet(files []*machineFile) error {
 		case file.Share.Index < index:
 			return fmt.Errorf("%s repeats machine %d", file.path, file.Share.Index)
 		case file.Share.Index > index:
-			return fmt.Errorf("machine-%d%s is missing; found %d of %d files", index, fileSuffix, len(files), first.Share.Count)
+			return fmt.Errorf("%s is missing; found %d of %d files", GetFileName(index), len(files), first.Share.Count)
 		}
 	}
 	if len(files) != first.Share.Count {
-		return fmt.Errorf("machine-%d%s is missing; found %d of %d files", len(files), fileSuffix, len(files), first.Share.Count)
+		return fmt.Errorf("%s is missing; found %d of %d files", GetFileName(len(files)), len(files), first.Share.Count)
 	}
 	return nil
 }

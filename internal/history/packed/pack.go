@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	fileSuffix = ".history"
+	filePattern = "machine-*.history"
 	// fileMagic ends with the format version.
 	fileMagic     = "VLP1"
 	maxHeaderSize = 1 << 30
@@ -49,6 +49,9 @@ type runHeader struct {
 	Checkpoints []history.Checkpoint `json:"checkpoints"`
 }
 
+// GetFileName returns the name of a machine's packed history.
+func GetFileName(index int) string { return fmt.Sprintf("machine-%d.history", index) }
+
 // Pack writes the history that a machine left in outputDirectory to one file there, and
 // returns its path. The machine's processes must have ended, in whatever way.
 func Pack(outputDirectory string) (string, error) {
@@ -60,7 +63,7 @@ func Pack(outputDirectory string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("pack %s: %w", outputDirectory, err)
 	}
-	path := filepath.Join(outputDirectory, fmt.Sprintf("machine-%d%s", h.Share.Index, fileSuffix))
+	path := filepath.Join(outputDirectory, GetFileName(h.Share.Index))
 	return path, os.WriteFile(path, data, 0o644)
 }
 

@@ -10,6 +10,9 @@ import (
 
 // Execute implements director.Fleet.
 func (l *launcher) Execute(command director.Command) {
+	if l.config.Machine != nil && l.config.Machine.isExternal(&command) {
+		return
+	}
 	switch command.Kind {
 	case director.AddNetworkRule:
 		l.fail(l.state.Rules.Append(command.Rule))

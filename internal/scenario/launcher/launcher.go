@@ -43,8 +43,8 @@ type Config struct {
 	NodeArguments []string
 	// GetAddress returns the IPv4 address of a host and the first of its PortsPerHost ports.
 	GetAddress func(scenario.HostIndex) netip.AddrPort
-	// IsLocal selects the hosts that run on this machine. nil selects all.
-	IsLocal  func(scenario.HostIndex) bool
+	// Machine is nil if the whole fleet runs on this machine.
+	Machine  *MachineConfig
 	Progress io.Writer
 }
 
@@ -123,7 +123,7 @@ func (l *launcher) prepare() (err error) {
 	}
 	l.hosts = make([]*host, len(l.layout.Hosts))
 	for index := range int32(len(l.hosts)) {
-		if l.config.IsLocal == nil || l.config.IsLocal(index) {
+		if l.config.Machine == nil || l.config.Machine.IsLocal(index) {
 			l.hosts[index] = newHost(l, index)
 		}
 	}

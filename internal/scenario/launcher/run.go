@@ -17,8 +17,11 @@ const (
 
 // runScenario drives the director from time 0 to the end of the scenario.
 func (l *launcher) runScenario() error {
-	l.runOnHosts((*host).recordUsage)
-	timeZero, launcherCPU := sharedstate.ReadReferenceClock(), readCPUTime(os.Getpid())
+	timeZero, err := l.waitForTimeZero()
+	if err != nil {
+		return err
+	}
+	launcherCPU := readCPUTime(os.Getpid())
 	l.isMeasuring.Store(true)
 	l.state.SetTimeZero(timeZero)
 	l.recorder.MarkStart(timeZero)

@@ -19,6 +19,7 @@ func (l *launcher) buildSpec(index int32, role history.Role, startCount uint64) 
 		OutputDirectory: l.config.OutputDirectory, ClusterPublicKey: placement.FormatPublicKey(l.cluster.PublicKey),
 		KeyringFile: l.files.getMemberKeyringPath(), MapFile: l.files.getInitialMapPath(), Acceptors: l.listSeeds(host),
 		RoundTrips: l.roundTrips, RenewInterval: s.Timing.Renew.Duration(), Lookups: s.Lookups,
+		SendsMarkers: l.config.Machine != nil && role == history.RoleServer,
 	}
 	switch role {
 	case history.RoleAcceptor:

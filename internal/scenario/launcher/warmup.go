@@ -33,8 +33,10 @@ func (l *launcher) warmUp() error {
 	}
 	restartWait := time.Duration(float64(s.Timing.Lease.Duration()) * restartWaitFactor / (1 - s.Clocks.PPM/1e6))
 	votingAt := sharedstate.ReadReferenceClock().Add(restartWait)
-	if err := l.operator.createCluster(); err != nil {
-		return fmt.Errorf("create the cluster: %w", err)
+	if l.config.Machine == nil || l.config.Machine.IsOperator {
+		if err := l.operator.createCluster(); err != nil {
+			return fmt.Errorf("create the cluster: %w", err)
+		}
 	}
 	l.printStep("generating %d volume IDs", len(l.layout.Volumes))
 	if err := l.addInitialVolumes(); err != nil {
@@ -43,6 +45,12 @@ func (l *launcher) warmUp() error {
 	l.director, l.podVolumes = director.New(l.layout, l.recorder), lookupload.ListPodVolumes(l.layout)
 	vmHostCount := len(l.layout.Hosts) - l.layout.ServerCount
 	if s.Start == scenario.StartCold {
+		if l.config.Machine != nil {
+			// This leaves machine 0 the time to push the map.
+			if err := l.sleepUntil(l.getStandbyTime()); err != nil {
+				return err
+			}
+		}
 		l.printStep("stopping the acceptors for a cold start; starting %d VM processes", vmHostCount)
 		return l.startInitialHosts((*host).prepareColdStart)
 	}
@@ -53,6 +61,9 @@ func (l *launcher) warmUp() error {
 	l.printStep("waiting for the acceptors' restart wait of %.1f s", restartWait.Seconds())
 	if err := l.sleepUntil(votingAt); err != nil {
 		return err
+	}
+	if l.config.Machine != nil {
+		return l.acquireInitialLeasesOnSchedule()
 	}
 	return l.acquireInitialLeases()
 }

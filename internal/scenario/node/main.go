@@ -30,6 +30,8 @@ type process struct {
 	recorder *history.Recorder
 	logger   *slog.Logger
 	filter   *faultFilter
+	// markers is nil unless spec.SendsMarkers is set.
+	markers  *causalFilter
 	platform platform.Platform
 
 	reportMutex sync.Mutex
@@ -86,6 +88,10 @@ func (p *process) start() (func(Command), error) {
 	p.filter = newFaultFilter(p)
 	dialer := NewDialer(p.state, p.spec.Host, p.spec.RoundTrips)
 	p.platform = platform.Platform{Clock: &p.host.Clock, Filter: p.filter, DialContext: dialer.DialContext}
+	if p.spec.SendsMarkers {
+		p.markers = newCausalFilter(p.filter)
+		p.platform.Filter = p.markers
+	}
 	switch p.spec.Role {
 	case history.RoleAcceptor:
 		return startAcceptor(p)

@@ -43,6 +43,9 @@ type Spec struct {
 	StateDirectory   string
 	Acceptors        []string
 
+	// SendsMarkers turns on causalFilter, for a server in a run across machines.
+	SendsMarkers bool
+
 	RoundTrips    netfault.RoundTrips
 	RenewInterval time.Duration
 	Lookups       scenario.Lookups

@@ -93,6 +93,9 @@ func (t *termTable) recordEnd(lease *volease.Lease) {
 	ended := t.live[lease]
 	if errors.Is(lease.Err(), volease.ErrReleased) {
 		ended.record.EndByRelease(sharedstate.ReadReferenceClock())
+		if t.process.markers != nil {
+			t.process.markers.noteRelease()
+		}
 	} else {
 		ended.record.EndByExpiry(sharedstate.ReadReferenceClock())
 	}

@@ -1,0 +1,80 @@
+package multimachine
+
+import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/scenario"
+)
+
+func loadHostListText(t *testing.T, text string) ([]Machine, error) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "hosts.txt")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return LoadHostList(t.Context(), path)
+}
+
+func TestHostListAsEditorsSaveIt(t *testing.T) {
+	machines, err := loadHostListText(t, "\ufeff# reference\r\n127.0.0.1:7000\r\n\r\n  127.0.0.2:7000 \t a/p0  # first pod\r\n")
+	expected := []Machine{{netip.MustParseAddrPort("127.0.0.1:7000"), ""}, {netip.MustParseAddrPort("127.0.0.2:7000"), "a/p0"}}
+	if err != nil || !slices.Equal(machines, expected) {
+		t.Errorf("got %v with error %v, expected %v", machines, err, expected)
+	}
+}
+
+func TestBadHostListNamesTheLine(t *testing.T) {
+	for line, expected := range map[string]string{
+		"127.0.0.2": "missing port", "127.0.0.2:0": "port is", "127.0.0.2:1 a b": "found 3 fields", "0.0.0.0:1": "specific IPv4 address",
+	} {
+		if _, err := loadHostListText(t, "127.0.0.1:1\n"+line); err == nil || !strings.Contains(err.Error(), "hosts.txt:2: ") || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: got error %v, expected line 2 and %q", line, err, expected)
+		}
+	}
+}
+
+func TestHostsGoToTheLongestLocation(t *testing.T) {
+	var hosts []scenario.Host
+	for _, location := range []string{"a/p0/r0", "a/p0/r0", "a/p0/r0", "a/p0/r1", "a/p1/r0", "a/p0/vms"} {
+		hosts = append(hosts, scenario.Host{Location: location})
+	}
+	address := netip.MustParseAddrPort("127.0.0.1:7000")
+	machines := []Machine{{address, ""}, {address, "a/p0/r0"}, {address, "a/p0/r0"}, {address, "a/p0"}}
+	result, err := assignHosts(hosts, machines)
+	if err != nil || !slices.Equal(result.machines, []int{1, 2, 1, 3, 0, 3}) || result.addresses[0].Port() != 7001 || result.addresses[2].Port() != 7007 {
+		t.Errorf("got %+v with error %v", result, err)
+	}
+	for expected, machines := range map[string][]Machine{
+		"no machine covers": machines[1:],
+		"selects no host":   {{address, ""}, {address, "a/p7"}},
+		"needs ports above": {{netip.MustParseAddrPort("127.0.0.1:65530"), ""}},
+	} {
+		if _, err := assignHosts(hosts, machines); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("got error %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestScenarioThatNeedsACoordinatorIsRefused(t *testing.T) {
+	lasting := scenario.Range[scenario.Seconds]{Min: 1, Max: 1}
+	for _, current := range []struct {
+		scenario scenario.Scenario
+		expected string
+	}{
+		{scenario.Scenario{HostSets: map[string]scenario.HostSet{"top": {Busiest: 1}}}, "host_sets.top"},
+		{scenario.Scenario{Events: []scenario.Event{{Do: scenario.ActionKill}, {Do: scenario.ActionAbandon}}}, "events.1 (abandon)"},
+		{scenario.Scenario{Events: []scenario.Event{{Do: scenario.ActionPowerOff, For: lasting}}}, "does not rejoin"},
+	} {
+		if err := validateScenario(&current.scenario, ExternalActions); err == nil || !strings.Contains(err.Error(), current.expected) {
+			t.Errorf("got error %v, expected %q", err, current.expected)
+		}
+	}
+	if err := validateScenario(&scenario.Scenario{Events: []scenario.Event{{Do: scenario.ActionPowerOff, For: lasting}}}, nil); err != nil {
+		t.Errorf("an emulated power cycle was refused: %v", err)
+	}
+}

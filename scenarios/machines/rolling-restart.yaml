@@ -1,0 +1,62 @@
+schema: 1
+name: machines-rolling-restart
+summary: In every pod at once, the hosts with an acceptor drain and restart, one rack at a time.
+seed: 33
+start: warm
+duration_s: 145
+topology:
+  zones:
+    - name: a
+      pods:
+        - {count: 3, racks: [18, 18, 18, 18, 18, 18]}
+  acceptors_per_rack: 4
+  vms: 4800
+  rtt_ms: {rack: 0, pod: 0, zone: 0, region: 0}
+volumes:
+  count: 160000
+  skew: {sigma: 0.5, max_x_mean: 4}
+  secondary: {same_pod: 0.9, other_pod: 0.1, other_zone: 0, peers: 0}
+  ids:
+    - {weight: 1.0, shape: "vol-0{hex:16}"}
+clocks: {drift: uniform, ppm: 100, wall_offset_s: 5}
+lookups:
+  replica_poll_s: 3
+  vm_per_s: 4800
+  zipf: 1.0
+  hot: {keys: 5, share: 0.1}
+  missing_share: 0.001
+  timeout_ms: 500
+  retry: {after_ms: 250, backoff: 2, limit: 6}
+churn: {create_per_s: 8, delete_per_s: 8, handover_per_s: 8}
+host_sets:
+  acceptors0: {in: a/p0, cell_of: all, part: all}
+  acceptors1: {in: a/p1, cell_of: all, part: all}
+  acceptors2: {in: a/p2, cell_of: all, part: all}
+events:
+  - {at: 2, do: rolling_restart, hosts: acceptors0, batch: rack, every: 14, down: 1, drain: true}
+  - {at: 2, do: rolling_restart, hosts: acceptors1, batch: rack, every: 14, down: 1, drain: true}
+  - {at: 2, do: rolling_restart, hosts: acceptors2, batch: rack, every: 14, down: 1, drain: true}
+expect:
+  always: [no_overlap, stops_first, restart_wait, survives_minority, grant_in_5s, release_at_once, lookup_not_stale]
+full_scale:
+  topology:
+    zones:
+      - name: a
+        pods:
+          - {count: 5, racks: [80, 80, 80, 80, 80, 80, 80, 80, 80, 80]}
+    vms: 60000
+  volumes: {count: 2000000}
+  lookups: {vm_per_s: 60000}
+  churn: {create_per_s: 100, delete_per_s: 100, handover_per_s: 100}
+  host_sets:
+    acceptors0: {in: a/p0, cell_of: all, part: all}
+    acceptors1: {in: a/p1, cell_of: all, part: all}
+    acceptors2: {in: a/p2, cell_of: all, part: all}
+    acceptors3: {in: a/p3, cell_of: all, part: all}
+    acceptors4: {in: a/p4, cell_of: all, part: all}
+  events:
+    - {at: 2, do: rolling_restart, hosts: acceptors0, batch: rack, every: 14, down: 1, drain: true}
+    - {at: 2, do: rolling_restart, hosts: acceptors1, batch: rack, every: 14, down: 1, drain: true}
+    - {at: 2, do: rolling_restart, hosts: acceptors2, batch: rack, every: 14, down: 1, drain: true}
+    - {at: 2, do: rolling_restart, hosts: acceptors3, batch: rack, every: 14, down: 1, drain: true}
+    - {at: 2, do: rolling_restart, hosts: acceptors4, batch: rack, every: 14, down: 1, drain: true}
