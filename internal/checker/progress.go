@@ -41,7 +41,7 @@ func (w *worker) checkExpiry(term *history.Term, quorumTimes intervalSet) {
 	lost := min(term.End, term.EarlyEnd)
 	instant := interval{lost, lost}
 	// A withdrawal abandons the term for good, even if the server asks again before the deadline.
-	if !w.volume.isCandidateDuring(term.Host, interval{term.Start, lost}) {
+	if w.volume.hasWithdrawn(term.Host, interval{term.Start, lost}) {
 		return
 	}
 	if term.EarlyEnd < term.End && quorumTimes.covers(instant) {

@@ -103,10 +103,10 @@ func (r *run) loadVolume(v *volumeState, volume history.VolumeIndex) {
 	v.inUse = v.inUse.add(interval{inUseSince, history.Never})
 }
 
-// isCandidateDuring reports whether host asks for the lease throughout window.
-func (v *volumeState) isCandidateDuring(host history.HostID, window interval) bool {
+// hasWithdrawn reports whether a candidacy of host ends within the closed interval window.
+func (v *volumeState) hasWithdrawn(host history.HostID, window interval) bool {
 	return slices.ContainsFunc(v.candidacies, func(c candidacy) bool {
-		return c.host == host && c.start <= window.start && c.end > window.end
+		return c.host == host && c.end >= window.start && c.end <= window.end
 	})
 }
 

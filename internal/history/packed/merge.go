@@ -85,8 +85,8 @@ func merge(files []*machineFile) (*history.History, error) {
 			}
 			h.HostMachines[host] = int32(index)
 		}
-		for row, cell := range file.cells {
-			if err := h.SetVolume(history.VolumeIndex(index+row*len(files)), history.Volume{Cell: int32(cell)}); err != nil {
+		for row, volume := range file.cells[0] {
+			if err := h.SetVolume(history.VolumeIndex(volume), history.Volume{Cell: int32(file.cells[1][row])}); err != nil {
 				return nil, fmt.Errorf("%s: %w", file.path, err)
 			}
 		}

@@ -92,6 +92,9 @@ func loadMachine(outputDirectory string) (*history.History, error) {
 }
 
 func encode(h *history.History) ([]byte, error) {
+	if err := h.Validate(); err != nil {
+		return nil, err
+	}
 	mapping, clockError, err := fitClock(h.Probes)
 	if err != nil {
 		return nil, err
@@ -128,7 +131,7 @@ func encode(h *history.History) ([]byte, error) {
 type machineFile struct {
 	header
 	path    string
-	cells   []int64
+	cells   table
 	records *history.History
 }
 
@@ -169,7 +172,7 @@ func (f *machineFile) decode(data []byte) error {
 	if f.records, err = content.decode(); err != nil {
 		return err
 	}
-	f.cells, f.records.Processes = content.cells[0], f.Processes
+	f.cells, f.records.Processes = content.cells, f.Processes
 	f.records.ConvertTimes(f.Clock.convert)
 	return nil
 }

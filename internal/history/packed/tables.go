@@ -27,18 +27,19 @@ const (
 	flagPassedCheck       = 16
 )
 
-// tables is the bulk of one machine's history. The volume columns hold indexes in volumes.
+// tables is the bulk of one machine's history. Other than in cells, the volume columns hold
+// indexes in volumes.
 type tables struct {
 	// volumes is the sorted volumes that the other tables name.
 	volumes table
-	// cells holds the cell of every volume whose index, modulo the machine count, is this
-	// machine's index.
+	// cells holds a volume and its cell: for this machine's stripe of the initial volumes, and
+	// for the later ones that it names, which a machine that stopped early has not seen.
 	cells                               table
 	terms, candidacies, lookups, causal table
 }
 
 func newTables() *tables {
-	return &tables{newTable(1), newTable(1), newTable(10), newTable(4), newTable(10), newTable(4)}
+	return &tables{newTable(1), newTable(2), newTable(10), newTable(4), newTable(10), newTable(4)}
 }
 
 func (t *tables) listAll() []table {
@@ -48,9 +49,6 @@ func (t *tables) listAll() []table {
 // buildTables encodes h. Rows are sorted so that neighbours have similar times.
 func buildTables(h *history.History, lookups []history.Lookup, edges []history.CausalEdge) *tables {
 	t := newTables()
-	for volume := h.Share.Index; volume < len(h.Volumes); volume += h.Share.Count {
-		t.cells.appendRow(int64(h.Volumes[volume].Cell))
-	}
 	t.addTerms(h.Terms)
 	t.addCandidacies(h.Candidacies)
 	t.addLookups(lookups)
@@ -64,6 +62,14 @@ func buildTables(h *history.History, lookups []history.Lookup, edges []history.C
 		for row, volume := range column {
 			index, _ := slices.BinarySearch(t.volumes[0], volume)
 			column[row] = int64(index)
+		}
+	}
+	for volume := h.Share.Index; volume < min(h.Manifest.VolumeCount, len(h.Volumes)); volume += h.Share.Count {
+		t.cells.appendRow(int64(volume), int64(h.Volumes[volume].Cell))
+	}
+	for _, volume := range t.volumes[0] {
+		if volume >= int64(h.Manifest.VolumeCount) {
+			t.cells.appendRow(volume, int64(h.Volumes[volume].Cell))
 		}
 	}
 	return t
