@@ -28,7 +28,8 @@ func (e *Error) Error() string {
 		prefix = e.FileName + ": "
 	}
 	if e.KeyPath != "" {
-		prefix += e.KeyPath + ": "
+		quoted := strconv.Quote(e.KeyPath) // a key from the file may contain control characters
+		prefix += quoted[1:len(quoted)-1] + ": "
 	}
 	return prefix + e.Err.Error()
 }

@@ -88,6 +88,7 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		"wrapped:\n  name: a\n  size: 1":       `:3: wrapped: unknown key "size"`,
 		"other: &a {size: 1}\nitems: [<<: *a]": `:1: items[0]: unknown key "size"`,
 		"timeout: 1s\ntimeout: 2s":             `:2: mapping key "timeout" already defined at line 1`,
+		`by_name: {"a\nb": 1}`:                 `:1: by_name.a\nb: expected a mapping`,
 		"timeout: 3":                           `:1: timeout: expected a duration with a unit`,
 		"items: [{count: 1.5}]":                `:1: items[0].count: expected an unsigned 8-bit integer, found "1.5"`,
 		"items: [{count: 256}]":                `:1: items[0].count: expected an unsigned 8-bit integer, found "256"`,
