@@ -1,8 +1,13 @@
 package agent
 
 import (
+	"encoding/json"
+	"strconv"
+
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 )
 
 // jsonCodec replaces Connect's JSON codec, which ignores unknown keys.
@@ -10,10 +15,75 @@ type jsonCodec struct{ name string }
 
 func (c jsonCodec) Name() string { return c.name }
 
+// Marshal encodes the two batch responses directly, because protojson's reflection takes most
+// of the time of such a call; see journal/agent.md. A test compares the two encodings.
 func (jsonCodec) Marshal(message any) ([]byte, error) {
+	switch response := message.(type) {
+	case *voleasev1.LeaseResponse:
+		return encodeLeases(response.Leases), nil
+	case *voleasev1.LookupResponse:
+		return encodeHolders(response.Holders), nil
+	}
 	return protojson.Marshal(message.(proto.Message))
 }
 
 func (jsonCodec) Unmarshal(data []byte, message any) error {
 	return protojson.Unmarshal(data, message.(proto.Message))
+}
+
+func encodeLeases(leases []*voleasev1.Lease) []byte {
+	const typicalLeaseSize = 192
+	data := append(make([]byte, 0, typicalLeaseSize*len(leases)), `{"leases":[`...)
+	for _, lease := range leases {
+		data = append(data, '{')
+		data = appendUint64(data, `"leaseId":`, lease.LeaseId)
+		data = appendEnum(data, `"state":`, int32(lease.State), voleasev1.State_name)
+		data = appendEnum(data, `"reason":`, int32(lease.Reason), voleasev1.Reason_name)
+		data = appendUint64(data, `"token":`, lease.Token)
+		if lease.ValidForMs != 0 {
+			data = append(strconv.AppendUint(append(data, `"validForMs":`...), uint64(lease.ValidForMs), 10), ',')
+		}
+		// Clock readings are not negative.
+		data = appendUint64(data, `"deadlineBoottimeNs":`, uint64(lease.DeadlineBoottimeNs))
+		data = appendUint64(data, `"deadlineMonotonicRawNs":`, uint64(lease.DeadlineMonotonicRawNs))
+		data = appendTerminator(data, "},")
+	}
+	return appendTerminator(data, "]}")
+}
+
+func encodeHolders(holders []*voleasev1.Holder) []byte {
+	const typicalHolderSize = 48
+	data := append(make([]byte, 0, typicalHolderSize*len(holders)), `{"holders":[`...)
+	for _, holder := range holders {
+		data = append(data, '{')
+		if holder.Server != "" {
+			server, _ := json.Marshal(holder.Server) // Encoding a string cannot fail.
+			data = append(append(append(data, `"server":`...), server...), ',')
+		}
+		data = appendTerminator(appendUint64(data, `"token":`, holder.Token), "},")
+	}
+	return appendTerminator(data, "]}")
+}
+
+// appendUint64 and appendEnum omit a zero value, and end a field with a comma.
+func appendUint64(data []byte, key string, value uint64) []byte {
+	if value == 0 {
+		return data
+	}
+	return append(strconv.AppendUint(append(append(data, key...), '"'), value, 10), `",`...)
+}
+
+func appendEnum(data []byte, key string, value int32, names map[int32]string) []byte {
+	if value == 0 {
+		return data
+	}
+	return append(append(append(append(data, key...), '"'), names[value]...), `",`...)
+}
+
+// appendTerminator ends an object or an array, and removes the comma after its last element.
+func appendTerminator(data []byte, terminator string) []byte {
+	if last := len(data) - 1; data[last] == ',' {
+		data = data[:last]
+	}
+	return append(data, terminator...)
 }

@@ -61,6 +61,7 @@ func BenchmarkInterfaces(b *testing.B) {
 			benchmarkAPI(b, protocol.name, protocol.newClient(holder.socket), protocol.newClient(reader.socket), volumes[:size], free[:size], ids[:size])
 		}
 	}
+	measureCalls(b, "process-start/1/cli", func(context.Context) error { return exec.Command(c.binary, "version").Run() })
 	measureCalls(b, "lookup/1/cli", func(context.Context) error {
 		return exec.Command(c.binary, "lookup", "-c", c.configFile, volumes[0]).Run()
 	})

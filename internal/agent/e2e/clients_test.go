@@ -23,6 +23,7 @@ func TestClients(t *testing.T) {
 		"curl":               func(t *testing.T, c *cluster) { testCommandLineClient(t, c, buildCurlCommand) },
 		"grpcurl":            func(t *testing.T, c *cluster) { testCommandLineClient(t, c, buildGrpcurlCommand) },
 		"JSON errors":        testJSONErrors,
+		"time namespace":     testTimeNamespace,
 		"C example":          testCExample,
 		"Go example":         testGoExample,
 		"Go example fencing": testGoExampleFencing,
@@ -84,6 +85,19 @@ func testJSONErrors(t *testing.T, c *cluster) {
 			output := testenv.RunCommand(t, testTimeout, buildCurlCommand(t, a.socket, method, body))
 			expectSubstrings(t, output, "invalid_argument", message)
 		}
+	}
+}
+
+// A client with shifted clocks would misread a deadline on the agent's clocks.
+func testTimeNamespace(t *testing.T, c *cluster) {
+	arguments := []string{testenv.RequireProgram(t, "unshare"), "--map-root-user", "--time", "--fork", "--boottime=1000", "--monotonic=1000"}
+	if output, err := exec.Command(arguments[0], append(arguments[1:], "true")...).CombinedOutput(); err != nil {
+		t.Skipf("time namespaces are unavailable: %s", output)
+	}
+	curl := buildCurlCommand(t, c.startAgent(t, "a").socket, "Acquire", fmt.Sprintf(`{"volumeIds": [%q]}`, c.createVolume(t)))
+	output := testenv.RunCommand(t, testTimeout, exec.Command(arguments[0], append(arguments[1:], curl.Args...)...))
+	if !strings.Contains(output, "validForMs") || strings.Contains(output, "deadline") {
+		t.Errorf("response = %s, expected a duration and no host deadline", output)
 	}
 }
 
