@@ -128,6 +128,20 @@ func TestNoReleaseBeforeClientDeadline(t *testing.T) {
 	})
 }
 
+func TestDeadlineIncludesMargins(t *testing.T) {
+	f := newFixture()
+	claims, from := f.addHeldClaim(10*time.Second), caller{receivedAt: getRawTime(f.now), sharesClocks: true}
+	f.advanceClock(2 * time.Second) // The response is delayed, and 8 s of the timeout are left.
+	lease := f.buildResponse(claims, from).Leases[0]
+	expected := f.now.Add(7 * time.Second)
+	if lease.DeadlineBoottimeNs != expected.Boottime || lease.DeadlineMonotonicRawNs != expected.MonotonicRaw {
+		t.Errorf("lease = {%v}, expected the deadline %v, which leaves an eighth for slew", lease, expected)
+	}
+	if expected := uint32(9000 * 99 / 101); lease.ValidForMs != expected {
+		t.Errorf("valid_for_ms = %d, expected %d", lease.ValidForMs, expected)
+	}
+}
+
 func TestKeepAliveTimeoutReleasesLease(t *testing.T) {
 	f := newFixture()
 	claims := f.addHeldClaim(5 * time.Second)
