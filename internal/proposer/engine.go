@@ -111,6 +111,13 @@ func (e *Engine) findNextTick(after clock.Instant) clock.Instant {
 	return after + interval - (after+e.tickPhase)%interval
 }
 
+// computeRetryInstant returns the multiple of interval that is nearest to now plus interval.
+// Retransmissions that began at different times then share datagrams and wake-ups.
+func (e *Engine) computeRetryInstant(now clock.Instant, interval time.Duration) clock.Instant {
+	latest := now.Add(interval + interval/2)
+	return latest - (latest+e.tickPhase)%clock.Instant(interval)
+}
+
 // Receive implements transport.Handler.
 func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	message := &e.message

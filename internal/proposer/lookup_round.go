@@ -76,7 +76,10 @@ func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
 		e.askOneMember(now, l)
 	}
 	interval := min(minLookupRetryInterval<<min(l.retryCount, 4), maxLookupRetryInterval)
-	l.retryAt = now.Add(max(interval, min(2*l.cell.getRoundTrip(), 2*maxLookupRetryInterval)))
+	for interval < min(2*l.cell.getRoundTrip(), 2*maxLookupRetryInterval) {
+		interval *= 2
+	}
+	l.retryAt = e.computeRetryInstant(now, interval)
 	e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
 }
 
