@@ -167,7 +167,11 @@ func (s *faultSchedule) drawTopology() placement.Topology {
 
 func (s *faultSchedule) injectFault() {
 	target := s.acceptors[s.random.IntN(len(s.acceptors))]
-	switch kind := s.random.IntN(20); {
+	switch kind := s.random.IntN(24); {
+	case kind >= 22:
+		s.changeDuringPartition()
+	case kind >= 20:
+		s.tryToReviveOldMembers()
 	case kind < 4:
 		s.startOperator(applyTopology(s.drawTopology(), reconfig.Request{}))
 	case kind < 5:
@@ -197,6 +201,38 @@ func (s *faultSchedule) startOperator(run procedure) {
 	o := s.startCommand(run)
 	o.killAtWait = s.random.IntN(100)
 	s.commands = append(s.commands, o)
+}
+
+// changeDuringPartition replaces one member while one or two acceptors miss the change.
+func (s *faultSchedule) changeDuringPartition() {
+	members := s.getHead().Cells[0].Members
+	var names string
+	for _, member := range members[1:] {
+		names += s.findAcceptor(member).Name
+	}
+	if added := s.acceptors[s.random.IntN(len(s.acceptors))]; !slices.Contains(members, added.ID) {
+		s.backup = s.restored.disk
+		s.isolateAddresses(s.findAcceptor(members[0]).Address, s.findAcceptor(members[s.random.IntN(len(members))]).Address)
+		s.startOperator(applyTopology(makeCell(names+added.Name), reconfig.Request{}))
+		s.world.RunFor(s.drawDuration(10 * callTimeout))
+		s.tryToReviveOldMembers()
+	}
+}
+
+// tryToReviveOldMembers isolates the stale acceptors with the restored one and a wiped one, which
+// then restarts again with whatever it has stored.
+func (s *faultSchedule) tryToReviveOldMembers() {
+	wiped := s.acceptors[s.random.IntN(len(s.acceptors))]
+	side := []netip.AddrPort{s.restored.Address, wiped.Address}
+	for _, a := range s.acceptors {
+		if a.disk != s.getHead() {
+			side = append(side, a.Address)
+		}
+	}
+	s.isolateAddresses(side...)
+	s.restored.restartWith(s.backup)
+	wiped.restartWith(nil)
+	s.runAfter(time.Second, func() { wiped.restartWith(wiped.disk) })
 }
 
 // partitionNetwork cuts off some acceptors and servers. Acceptors with old maps are preferred,
