@@ -54,7 +54,7 @@ func TestDistribution(t *testing.T) {
 	t.Run("Debian package", func(t *testing.T) {
 		root := installPackage(t, findOneFile(t, dist, "*_"+runtime.GOARCH+".deb"))
 		checkInstalledFiles(t, root)
-		runMainJob(t, filepath.Join(root, "usr/bin"))
+		runMainJob(t, filepath.Join(root, "usr/bin"), filepath.Join(root, "usr/share/volease/scenarios"))
 	})
 }
 
@@ -95,7 +95,6 @@ func checkInstalledFiles(t *testing.T, root string) {
 		"usr/include/volease_lease.h":                     "#ifndef",
 		"usr/include/volease/v1/agent.proto":              "package volease.v1",
 		"usr/share/volease/alerts.yaml":                   "alert:",
-		"usr/share/volease/scenarios/demo.yaml":           "schema:",
 	} {
 		if content, err := os.ReadFile(filepath.Join(root, path)); !strings.Contains(string(content), expected) {
 			t.Errorf("/%s does not contain %q; error: %v", path, expected, err)
@@ -127,5 +126,5 @@ func TestGoInstallFromGitURL(t *testing.T) {
 		t.Setenv(name, value)
 	}
 	runProgram(t, binaryDirectory, "go", "install", module+"/cmd/...@"+commit)
-	runMainJob(t, binaryDirectory)
+	runMainJob(t, binaryDirectory, filepath.Join(root, "scenarios"))
 }

@@ -14,8 +14,8 @@ import (
 
 const jobTimeout = time.Minute
 
-// runMainJob fails over one volume with the volease command in binaryDirectory.
-func runMainJob(t *testing.T, binaryDirectory string) {
+// runMainJob fails over one volume, and then a rack, with the commands in binaryDirectory.
+func runMainJob(t *testing.T, binaryDirectory, scenarioDirectory string) {
 	t.Helper()
 	directory := t.TempDir()
 	volease := filepath.Join(binaryDirectory, "volease")
@@ -50,4 +50,6 @@ func runMainJob(t *testing.T, binaryDirectory string) {
 	if secondToken := checkHolder("server-2"); secondToken <= firstToken {
 		t.Errorf("token after the takeover = %d, expected more than %d", secondToken, firstToken)
 	}
+	// The exit code is 0 only if every promise held.
+	runProgram(t, t.TempDir(), filepath.Join(binaryDirectory, "volease-bench"), "run", filepath.Join(scenarioDirectory, "demo.yaml"))
 }

@@ -1,4 +1,4 @@
-// Package operations tests the monitoring endpoints, the status page, the alert rules and the
+// Package operations tests the monitoring endpoints, the HTML pages, the alert rules and the
 // systemd units against real processes and the programs that consume them.
 package operations
 

@@ -1,0 +1,46 @@
+package operations
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/checker"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/webstyle"
+)
+
+func TestReportOfRackFailureInBrowser(t *testing.T) {
+	testenv.RequireProgram(t, "chromium")
+	// Not parallel: the simulator's CPU load must not delay the clusters of the other tests.
+	directory := t.TempDir()
+	scenario := filepath.Join(testenv.FindModuleRoot(t), "scenarios/demo.yaml")
+	testenv.RunCommand(t, 5*testTimeout, exec.Command(testenv.BuildBinary(t, "cmd/volease-bench"), "run", scenario, "--mode", "sim", "--out", directory))
+	var report checker.Report
+	encoded, err := os.ReadFile(filepath.Join(directory, "report.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := json.Unmarshal(encoded, &report); err != nil {
+		t.Fatal(err)
+	}
+
+	page := testenv.RenderPage(t, "file://"+filepath.Join(directory, "report.html"))
+	for selector, expected := range map[string]string{
+		".verdict.ok":  "Every expected promise held",
+		".fault-label": "power_off rack-0",
+		".figure":      webstyle.FormatCount(int(slices.Max(report.VolumesWithoutPrimary.Counts))) + " most volumes without a primary",
+		".check":       "no_overlap 0 0 0",
+	} {
+		if texts := page.FindTexts(selector); !slices.Contains(texts, expected) {
+			t.Errorf("%s = %q, expected to contain %q", selector, texts, expected)
+		}
+	}
+	// The rack's volumes have no primary for about half of the run.
+	if count := page.CountPixels(0x2563c9); count < 50_000 || count > 150_000 {
+		t.Errorf("%d pixels have the series color, expected 50,000 to 150,000", count)
+	}
+}
