@@ -52,12 +52,16 @@ func newAvailability(h *history.History) *availability {
 	for _, change := range h.Cells {
 		a.cells[change.Cell] = append(a.cells[change.Cell], change)
 	}
-	impaired := make([][]interval, len(a.hosts))
+	impaired, catchingUp := make([][]interval, len(a.hosts)), make([][]interval, len(a.hosts))
 	for index := range h.Faults {
 		fault := &h.Faults[index]
-		if fault.Kind == history.FaultPause || fault.Kind == history.FaultCPULimit {
-			for _, host := range fault.Hosts {
+		for _, host := range fault.Hosts {
+			switch fault.Kind {
+			case history.FaultPause, history.FaultCPULimit:
 				impaired[host] = append(impaired[host], interval{fault.Start, fault.End})
+			case history.FaultCatchUp:
+				catchingUp[host] = append(catchingUp[host], interval{fault.Start, fault.End})
+			default:
 			}
 		}
 		if fault.OutOfModel {
@@ -71,6 +75,7 @@ func newAvailability(h *history.History) *availability {
 			host.serverActive = intervalSet{allTime}
 		}
 		host.serverActive, host.voting = host.serverActive.intersect(unimpaired), host.voting.intersect(unimpaired)
+		host.voting = host.voting.intersect(buildUnion(catchingUp[index]).complement())
 	}
 	return a
 }

@@ -14,6 +14,9 @@ const (
 	FaultPartition FaultKind = "partition" // Sides
 	FaultLink      FaultKind = "link"      // From, To, BothWays, Impairment
 	FaultHold      FaultKind = "hold"      // From, To, BothWays
+	// FaultCatchUp is not an event. The acceptors of Hosts may not vote (C4), because other faults
+	// keep them from the peers or the map that they need.
+	FaultCatchUp FaultKind = "catch_up"
 )
 
 // Impairment is the effect of a link fault on the flows that it selects. Zero values

@@ -29,13 +29,15 @@ type acceptorProcess struct {
 	fetcher     mapFetcher
 
 	hasVoted, isComparing, isWriting bool
+	// blockage is the open history.FaultCatchUp, or nil.
+	blockage *history.FaultID
 }
 
 func startAcceptor(h *host) *acceptorProcess {
 	s := h.sim
 	id := s.cluster.GetAcceptor(h.index).ID
 	p := &acceptorProcess{host: h, incarnation: h.random.Uint64() | 1, catchUp: reconfig.NewCatchUp(id, h.acceptorMap)}
-	p.fetcher = mapFetcher{host: h, node: h.acceptorNode, isRunning: p.isRunning, getMap: p.catchUp.GetMap, setMap: p.observeMap}
+	p.fetcher = mapFetcher{host: h, node: h.acceptorNode, isRunning: p.isRunning, getMap: p.catchUp.GetMap, setMap: p.observeMap, onFailure: p.beginBlockage}
 	h.recorder.RecordStart(h.getTime(), history.HostID(h.index), history.RoleAcceptor)
 	p.engine = acceptor.New(acceptor.Config{
 		ID: id, Incarnation: p.incarnation, MaxLeaseDuration: s.cluster.InitialMap.Timing.MaxLeaseDuration,
@@ -84,6 +86,9 @@ func (p *acceptorProcess) pushIfEmpty() {
 func (p *acceptorProcess) applyCatchUp() {
 	p.engine.Configure(p.catchUp.GetMap(), p.catchUp.CanVote)
 	p.storeMap()
+	if p.blockage != nil && !p.isBehind() {
+		p.endBlockage()
+	}
 	if !p.isComparing && len(p.catchUp.ListPendingPeers()) > 0 {
 		p.isComparing = true
 		p.scheduleComparison(0)
@@ -99,6 +104,7 @@ func (p *acceptorProcess) storeMap() {
 	p.host.runWhenActive(diskWriteDuration, p.isRunning, func() {
 		p.host.acceptorMap, p.isWriting = m, false
 		p.catchUp.MarkStored(m)
+		p.host.sim.operator.recordPublishedCells()
 		p.applyCatchUp()
 	})
 }
@@ -107,17 +113,51 @@ func (p *acceptorProcess) storeMap() {
 func (p *acceptorProcess) scheduleComparison(pause time.Duration) {
 	s := p.host.sim
 	p.host.runWhenActive(pause+s.getExchangeDuration(), p.isRunning, func() {
+		hasFailed := false
 		for _, index := range s.cluster.ListMemberHosts(p.catchUp.ListPendingPeers()) {
-			if peer := s.connectToAcceptor(p.host.index, index); peer != nil && peer.catchUp.GetMap() != nil {
-				s.fail(p.catchUp.ObserveMap(peer.catchUp.GetMap()))
-				p.catchUp.ObserveReport(s.cluster.GetAcceptor(index).ID, getVersion(peer.catchUp.GetStoredMap()))
+			peer := s.connectToAcceptor(p.host.index, index)
+			if peer == nil || peer.catchUp.GetStoredMap() == nil {
+				hasFailed = true
+				continue
 			}
+			s.fail(p.catchUp.ObserveMap(peer.catchUp.GetMap()))
+			p.catchUp.ObserveReport(s.cluster.GetAcceptor(index).ID, peer.catchUp.GetStoredMap().Version)
 		}
-		p.applyCatchUp()
+		if p.applyCatchUp(); hasFailed {
+			p.beginBlockage()
+		}
 		if p.isComparing = len(p.catchUp.ListPendingPeers()) > 0; p.isComparing {
 			p.scheduleComparison(min(2*pause+maxCompareInterval/10, maxCompareInterval))
 		}
 	})
+}
+
+// isBehind reports whether the newest map has a cell in which this acceptor should vote and cannot.
+func (p *acceptorProcess) isBehind() bool {
+	s := p.host.sim
+	id := s.cluster.GetAcceptor(p.host.index).ID
+	for index := range s.operator.head.Cells {
+		if s.operator.head.Cells[index].HasMember(id) && !p.catchUp.CanVote(placement.CellID(index)) {
+			return true
+		}
+	}
+	return false
+}
+
+// beginBlockage records that a peer which the acceptor needs in order to vote is unreachable or
+// has no map. The rules forbid a vote then, so the checker must not count on one.
+func (p *acceptorProcess) beginBlockage() {
+	if s := p.host.sim; p.blockage == nil && p.isBehind() {
+		id := s.recorders[0].BeginFault(history.Fault{Kind: history.FaultCatchUp, Start: s.getTime(), Hosts: []history.HostID{history.HostID(p.host.index)}})
+		p.blockage = &id
+	}
+}
+
+func (p *acceptorProcess) endBlockage() {
+	if s := p.host.sim; p.blockage != nil {
+		s.recorders[0].EndFault(s.getTime(), *p.blockage)
+		p.blockage = nil
+	}
 }
 
 func (p *acceptorProcess) buildReport() reconfig.Report {

@@ -64,6 +64,8 @@ type mapFetcher struct {
 	isRunning func() bool
 	getMap    func() *placement.Map
 	setMap    func(*placement.Map)
+	// onFailure, if set, is called when a fetch finds no map while some acceptors do not answer.
+	onFailure func()
 
 	isRequested, isFetching bool
 	nextSuggestionAt        time.Duration
@@ -91,6 +93,9 @@ func (f *mapFetcher) startFetch() {
 	s := f.host.sim
 	f.isRequested, f.isFetching = false, true
 	newer, duration := f.findNewerMap()
+	if newer == nil && duration > 0 && f.onFailure != nil {
+		f.onFailure()
+	}
 	f.host.runWhenActive(s.getExchangeDuration()+duration, f.isRunning, func() {
 		if getVersion(newer) > getVersion(f.getMap()) {
 			f.setMap(newer)

@@ -113,6 +113,7 @@ func (h *host) stop() {
 	if h.acceptor != nil {
 		h.recorder.RecordStop(h.getTime(), history.HostID(h.index), history.RoleAcceptor)
 		h.acceptorNode.Stop()
+		h.acceptor.endBlockage()
 	}
 	if h.server != nil {
 		h.recorder.RecordStop(h.getTime(), history.HostID(h.index), history.RoleServer)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -28,6 +29,8 @@ type operator struct {
 	cellHosts     [][]int32
 	acceptorHosts []int32
 	isMember      []bool
+	// unpublishedCells holds the cells whose members in head are not yet in the history.
+	unpublishedCells []placement.CellID
 
 	// changes holds the running change and the waiting ones.
 	changes []change
@@ -54,7 +57,35 @@ func (o *operator) setHead(m *placement.Map) {
 	for _, cell := range m.Cells {
 		o.cellHosts = append(o.cellHosts, s.cluster.ListMemberHosts(cell.Members))
 	}
-	s.cluster.RecordCells(s.recorders[0], s.getTime(), m)
+	for index, cell := range m.Cells {
+		if id := placement.CellID(index); cell.Epoch == m.Version {
+			o.unpublishedCells = slices.DeleteFunc(o.unpublishedCells, func(other placement.CellID) bool { return other == id })
+			if m.Version == 1 || cell.IsJoint() {
+				s.cluster.RecordCell(s.recorders[0], s.getTime(), m, id)
+			} else {
+				o.unpublishedCells = append(o.unpublishedCells, id)
+			}
+		}
+	}
+}
+
+// recordPublishedCells records the end of a joint configuration once a majority of the new members
+// knows of it. Until then, a server that can talk only to those members cannot learn that they suffice.
+func (o *operator) recordPublishedCells() {
+	s := o.sim
+	o.unpublishedCells = slices.DeleteFunc(o.unpublishedCells, func(id placement.CellID) bool {
+		informedCount := 0
+		for _, host := range o.cellHosts[id] {
+			if getVersion(s.hosts[host].acceptorMap) >= o.head.Cells[id].Epoch {
+				informedCount++
+			}
+		}
+		isPublished := informedCount > len(o.cellHosts[id])/2
+		if isPublished {
+			s.cluster.RecordCell(s.recorders[0], s.getTime(), o.head, id)
+		}
+		return isPublished
+	})
 }
 
 func (o *operator) addChange(added change) {

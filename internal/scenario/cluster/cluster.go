@@ -92,19 +92,23 @@ func (c *Cluster) ListMemberHosts(members []placement.MemberID) []scenario.HostI
 
 // RecordCells records the cells that version m created or changed.
 func (c *Cluster) RecordCells(recorder *history.Recorder, at history.Time, m *placement.Map) {
+	for index, cell := range m.Cells {
+		if cell.Epoch == m.Version {
+			c.RecordCell(recorder, at, m, placement.CellID(index))
+		}
+	}
+}
+
+// RecordCell records the members that one cell has in m.
+func (c *Cluster) RecordCell(recorder *history.Recorder, at history.Time, m *placement.Map, id placement.CellID) {
 	listHostIDs := func(members []placement.MemberID) (hosts []history.HostID) {
-		for _, id := range members {
-			hosts = append(hosts, history.HostID(c.memberHosts[id]))
+		for _, member := range members {
+			hosts = append(hosts, history.HostID(c.memberHosts[member]))
 		}
 		return hosts
 	}
-	for index, cell := range m.Cells {
-		if cell.Epoch == m.Version {
-			recorder.RecordCell(history.CellChange{
-				At: at, Cell: int32(index), Members: listHostIDs(cell.Members), NextMembers: listHostIDs(cell.NextMembers),
-			})
-		}
-	}
+	cell := &m.Cells[id]
+	recorder.RecordCell(history.CellChange{At: at, Cell: int32(id), Members: listHostIDs(cell.Members), NextMembers: listHostIDs(cell.NextMembers)})
 }
 
 // GenerateVolumeID returns the ID and the cell of a volume, whose home is where its first two
