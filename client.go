@@ -54,6 +54,7 @@ func Open(config Config) (*Client, error) {
 		stop()
 	})
 	c.goroutines.Go(func() { c.maps.run(ctx) })
+	c.goroutines.Go(func() { c.maps.fetchFromAnnouncers(ctx) })
 	c.goroutines.Go(func() {
 		keyring.WatchFile(ctx, c.config.KeyringFile, c.setKeyring, func(err error) {
 			c.config.Logger.Warn("keyring file is unusable; keeping the current keys", "error", err)
@@ -99,7 +100,7 @@ func (c *Client) buildEngineConfig() proposer.Config {
 	config := proposer.Config{
 		Name: c.config.Name, Location: c.config.Location, Map: c.maps.getMap(), Keyring: c.keys.Load(), Sender: c.loop,
 		KeepAliveTimeout: c.config.KeepAliveTimeout,
-		OnNewerMap:       func(uint64) { c.maps.requestRefresh() },
+		OnNewerMap:       c.maps.followAnnouncement,
 		OnSilentCell:     c.maps.suggestRefresh,
 	}
 	_, _ = rand.Read(config.Incarnation[:]) // crypto/rand.Read never returns an error.

@@ -31,7 +31,7 @@ type Config struct {
 	// not been called for that long.
 	KeepAliveTimeout time.Duration
 	// OnNewerMap, if set, is called for each reply from an acceptor with a newer map.
-	OnNewerMap func(version uint64)
+	OnNewerMap func(acceptor netip.AddrPort)
 	// OnSilentCell, if set, is called whenever a cell leaves an attempt or a lookup unanswered. All
 	// its members may have been replaced in a newer map.
 	OnSilentCell func()
@@ -168,7 +168,7 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 	e.sender.observeReply(now, &message.Header)
 	e.counter = max(e.counter, message.HighestCounter)
 	if message.MapVersion > e.clusterMap.Version && e.config.OnNewerMap != nil {
-		e.config.OnNewerMap(message.MapVersion)
+		e.config.OnNewerMap(e.sender.contact.Address)
 	}
 	for message.Next() {
 		switch entry.Kind {

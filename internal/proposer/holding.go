@@ -135,7 +135,12 @@ func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 		v.round = round{startedAt: e.findEarliestSendTime(now, v.cell)}
 	}
 	v.round.resent = 0
-	e.sendVoteRequests(now, v, ^v.round.voted)
+	members := ^v.round.voted
+	// Only the members that answer can tell of a map in which they are a majority.
+	if now.Sub(v.round.startedAt) >= e.durations.RenewInterval {
+		members = v.cell.getAllMembers()
+	}
+	e.sendVoteRequests(now, v, members)
 	e.timers.set(&v.timer, computeRetransmitInstant(now, v.term.Deadline))
 }
 

@@ -37,7 +37,7 @@ func (c *cluster) startServer(m *placement.Map) *server {
 	s.engine = proposer.New(proposer.Config{
 		Name: s.name, Location: m.Acceptors[0].Location, Incarnation: [16]byte{index}, Map: m, Keyring: c.keys,
 		Sender: s.node, Seed: c.random.Uint64(), OnDeadline: s.recordDeadline,
-		OnNewerMap: func(uint64) { s.node.ScheduleAction(0, s.fetchMap) },
+		OnNewerMap: func(netip.AddrPort) { s.node.ScheduleAction(0, s.fetchMap) },
 	}, s.node.Host().Now())
 	s.node.Start(s.engine)
 	s.node.Submit(s.claimNewCells)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -67,8 +68,8 @@ type mapFetcher struct {
 	// onFailure, if set, is called when a fetch finds no map while some acceptors do not answer.
 	onFailure func()
 
-	isRequested, isFetching bool
-	nextSuggestionAt        time.Duration
+	isRequested, isFetching              bool
+	nextSuggestionAt, nextAnnouncementAt time.Duration
 }
 
 // request schedules a fetch. It is for node context.
@@ -87,6 +88,23 @@ func (f *mapFetcher) suggest() {
 		f.nextSuggestionAt = now + minSuggestionInterval
 		f.request(0)
 	}
+}
+
+// followAnnouncement fetches from one acceptor, whatever else is in progress. It is for node context.
+func (f *mapFetcher) followAnnouncement(acceptor netip.AddrPort) {
+	now, s := f.host.machine.GetTime(), f.host.sim
+	if now < f.nextAnnouncementAt {
+		return
+	}
+	f.nextAnnouncementAt = now + minFetchInterval
+	f.node.ScheduleAction(0, func() {
+		f.host.runWhenActive(s.getExchangeDuration(), f.isRunning, func() {
+			peer := s.connectToAcceptor(f.host.index, s.findHost(acceptor).index)
+			if peer != nil && getVersion(peer.catchUp.GetMap()) > getVersion(f.getMap()) {
+				f.setMap(peer.catchUp.GetMap())
+			}
+		})
+	})
 }
 
 func (f *mapFetcher) startFetch() {
