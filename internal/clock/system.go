@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readSystemClock returns the kernel clock clockID in nanoseconds.
-func readSystemClock(clockID int32) int64 {
+// readBySystemCall returns the kernel clock clockID in nanoseconds.
+func readBySystemCall(clockID int32) int64 {
 	var reading unix.Timespec
 	if err := unix.ClockGettime(clockID, &reading); err != nil {
 		// Without a clock no deadline can be checked, so the process must not continue.
