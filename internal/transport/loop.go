@@ -166,6 +166,10 @@ func (l *Loop) wake() {
 
 // runIteration does a bounded amount of work, and returns the time until the next timer.
 func (l *Loop) runIteration(handler Handler, ready readiness) time.Duration {
+	if ready[ClassAcquisition] {
+		// A grant starts application code, which must not be able to starve the loop.
+		wakeRuntimeMonitor()
+	}
 	lastClass := l.readSockets(ready)
 	if l.admission.Len() > 0 {
 		l.admission.dispatchUpTo(l.clock.Now(), handler, lastClass)

@@ -44,7 +44,7 @@ func newMessageBatch() *messageBatch {
 // receive reads queued datagrams from source without blocking, and returns their number.
 // Errors of an unconnected UDP socket are transient, and equivalent to an empty buffer.
 func (b *messageBatch) receive(source socket) int {
-	count, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, uintptr(source),
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(source),
 		uintptr(unsafe.Pointer(&b.headers[0])), messageBatchSize, 0, 0, 0)
 	if errno != 0 {
 		return 0
@@ -75,7 +75,7 @@ func (b *messageBatch) add(host netip.Addr, port uint16, isIPv6Socket bool, payl
 // (no route, full buffer) is counted and skipped, so it cannot delay those to other peers.
 func (b *messageBatch) send(destination socket, stats *ClassStats) {
 	for index := 0; index < b.count; {
-		count, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, uintptr(destination),
+		count, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(destination),
 			uintptr(unsafe.Pointer(&b.headers[index])), uintptr(b.count-index), 0, 0, 0)
 		if errno != 0 {
 			stats.SendDrops++
