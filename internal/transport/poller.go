@@ -38,19 +38,21 @@ type readiness [ClassCount]bool
 // instance that holds the sockets and a timerfd. No system call blocks, so all of them are
 // raw: an ordinary one, like a runtime timer, also wakes the runtime's monitor thread.
 type poller struct {
-	epoll     int
-	timer     int
-	file      *os.File
-	parking   syscall.RawConn
-	createdAt time.Time
+	epoll         int
+	timer         int
+	renewalSocket socket
+	file          *os.File
+	parking       syscall.RawConn
+	createdAt     time.Time
 
 	// Only the loop goroutine uses these fields. Times count from createdAt.
-	timerDeadline time.Duration
-	yieldedAt     time.Duration
-	events        [ClassCount + 1]unix.EpollEvent
-	ready         readiness
-	pollCount     int
-	pollFunction  func(uintptr) bool
+	timerDeadline      time.Duration
+	yieldedAt          time.Duration
+	events             [ClassCount + 1]unix.EpollEvent
+	ready              readiness
+	pollCount          int
+	isIgnoringRenewals bool
+	pollFunction       func(uintptr) bool
 }
 
 func newPoller(sockets []socket) (*poller, error) {
@@ -63,7 +65,7 @@ func newPoller(sockets []socket) (*poller, error) {
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), unix.Close(epoll))
 	}
-	p := &poller{epoll: epoll, timer: timer, createdAt: time.Now(), timerDeadline: noTimeout}
+	p := &poller{epoll: epoll, timer: timer, renewalSocket: sockets[ClassRenewal], createdAt: time.Now(), timerDeadline: noTimeout}
 	p.pollFunction = func(uintptr) bool { return p.pollEvents() }
 
 	// os.NewFile registers a descriptor with the runtime only if it is non-blocking.
@@ -82,20 +84,25 @@ func newPoller(sockets []socket) (*poller, error) {
 	return p, nil
 }
 
-// wait returns the readable sockets. It may return early.
-func (p *poller) wait(timeout time.Duration) (readiness, error) {
+// wait returns the sockets to read. It may return early. For the first ignoreRenewalsFor,
+// the renewal socket does not end the wait.
+func (p *poller) wait(timeout, ignoreRenewalsFor time.Duration) (readiness, error) {
 	now := time.Since(p.createdAt)
 	if now-p.yieldedAt > yieldInterval {
 		p.yieldedAt = now
 		wakeRuntimeMonitor()
 		runtime.Gosched()
 	}
-	p.ready, p.pollCount = readiness{}, 0
+	// An ignored socket reports no events, so it is read after every wait.
+	p.ready, p.pollCount = readiness{ClassRenewal: p.isIgnoringRenewals}, 0
 	if timeout <= 0 {
 		p.pollEvents()
 		return p.ready, nil
 	}
-	if err := p.setTimer(now, timeout); err != nil {
+	if p.ready[ClassRenewal] = ignoreRenewalsFor > 0; p.ready[ClassRenewal] {
+		timeout = min(timeout, ignoreRenewalsFor)
+	}
+	if err := errors.Join(p.ignoreRenewals(ignoreRenewalsFor > 0), p.setTimer(now, timeout)); err != nil {
 		return p.ready, err
 	}
 	err := p.parking.Read(p.pollFunction)
@@ -150,6 +157,18 @@ func (p *poller) setTimer(now, timeout time.Duration) error {
 		return os.NewSyscallError("timerfd_settime", errno)
 	}
 	return nil
+}
+
+func (p *poller) ignoreRenewals(isIgnoring bool) error {
+	if isIgnoring == p.isIgnoringRenewals {
+		return nil
+	}
+	p.isIgnoringRenewals = isIgnoring
+	events := uint32(unix.EPOLLIN)
+	if isIgnoring {
+		events = 0
+	}
+	return p.control(unix.EPOLL_CTL_MOD, int(p.renewalSocket), int(ClassRenewal), events)
 }
 
 func (p *poller) control(operation, descriptor, eventID int, events uint32) error {

@@ -57,9 +57,6 @@ func (q *taskQueue) isEmpty() bool { return q.detached == nil && q.stack.Load() 
 // runTasks runs at most limit tasks. It reads source after it has detached them, so that
 // a task never sees an instant from before its submission.
 func (q *taskQueue) runTasks(source clock.Clock, limit int) {
-	if q.isEmpty() {
-		return
-	}
 	if q.detached == nil {
 		q.detached = reverseTasks(q.stack.Swap(nil))
 	}

@@ -1,0 +1,139 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+)
+
+// maxTasksPerIteration bounds the tasks of one class between two calls of Handler.Advance.
+// It is large enough to fill datagrams and takes about a millisecond.
+const maxTasksPerIteration = 1024
+
+// maxReadsPerIteration bounds the datagrams read from one socket per iteration. Reading
+// ahead of the handler lets Admission choose fairly. Reading a whole flood would leave no
+// time to handle it, so the kernel drops the excess.
+const maxReadsPerIteration = MaxBatchSize + MaxBatchSize/2
+
+// runIterationAndWait runs one iteration, sleeps unless work is queued, and returns the
+// sockets to read next.
+func (l *Loop) runIterationAndWait(handler Handler, ready readiness) (readiness, error) {
+	renewals := &l.stats.Classes[ClassRenewal]
+	sentBefore := renewals.SentDatagrams
+	timeout := l.runIteration(handler, ready)
+	ignoreFor := l.coalescer.recordIteration(l.clock.Now(), int(renewals.SentDatagrams-sentBefore), l.isUrgent)
+	l.isUrgent = false
+
+	if timeout <= 0 || l.hasQueuedWork() {
+		timeout = 0
+	} else {
+		l.stats.Sleeps++
+	}
+	l.publishStats()
+	ready, err := l.poller.wait(timeout, ignoreFor)
+	l.isWakePending.Store(false)
+	return ready, err
+}
+
+// runIteration does a bounded amount of work, and returns the time until the next timer.
+func (l *Loop) runIteration(handler Handler, ready readiness) time.Duration {
+	if ready[ClassAcquisition] {
+		// A grant starts application code, which must not be able to starve the loop.
+		wakeRuntimeMonitor()
+	}
+	lastClass := l.readSockets(ready)
+	if l.admission.Len() > 0 {
+		l.admission.dispatchUpTo(l.clock.Now(), handler, lastClass)
+	}
+	for class := range Class(ClassCount) {
+		if queue := &l.tasks[class]; !queue.isEmpty() {
+			l.isUrgent = l.isUrgent || class == ClassRenewal
+			queue.runTasks(l.clock, maxTasksPerIteration)
+		}
+	}
+	return l.advance(handler)
+}
+
+// readSockets fills the admission queues, and returns the last class that may be handled.
+// The renewal socket is read last: a release or renewal that arrived before an acquisition
+// is then queued as well, and has priority over it.
+func (l *Loop) readSockets(ready readiness) Class {
+	queues := &l.admission.queues
+	if ready[ClassAcquisition] && queues[ClassRenewal].length < MaxBatchSize {
+		l.readSocket(ClassAcquisition)
+	}
+	if ready[ClassLookup] && queues[ClassRenewal].length+queues[ClassAcquisition].length < MaxBatchSize {
+		l.readSocket(ClassLookup)
+	}
+	if ready[ClassRenewal] || l.hasUnreadRenewals || queues[ClassAcquisition].length > 0 {
+		l.hasUnreadRenewals = !l.readSocket(ClassRenewal)
+	}
+	if l.hasUnreadRenewals {
+		return ClassRenewal
+	}
+	return ClassLookup
+}
+
+// readSocket reads at most maxReadsPerIteration datagrams of class, and reports whether
+// that emptied the socket.
+func (l *Loop) readSocket(class Class) bool {
+	stats := &l.stats.Classes[class]
+	for range maxReadsPerIteration / messageBatchSize {
+		count := l.incoming.receive(l.sockets[class])
+		if count == 0 {
+			return true
+		}
+		now := l.clock.Now()
+		for index := range count {
+			datagram, isValid := l.incoming.getDatagram(index, class)
+			stats.ReceivedDatagrams++
+			stats.ReceivedBytes += uint64(len(datagram.Payload))
+			switch {
+			case !isValid:
+				stats.InvalidDrops++
+			case class == ClassAcquisition && len(datagram.Payload) == 0:
+				l.stats.WakeSignals++
+			case l.filter != nil:
+				l.filter.FilterIncoming(class, datagram.From, datagram.Payload)
+			default:
+				l.admission.Enqueue(now, datagram)
+			}
+		}
+		if count < messageBatchSize {
+			return true
+		}
+	}
+	return false
+}
+
+// advance runs the timers of handler and of the filter, writes all output, and returns the
+// system time until the next timer.
+func (l *Loop) advance(handler Handler) time.Duration {
+	l.stats.Iterations++
+	deadline := handler.Advance(l.clock.Now())
+	timeout := noTimeout
+	if l.filter != nil {
+		if delay, isPending := l.filter.ReleaseDue(); isPending {
+			timeout = delay
+		}
+	}
+	l.sendWakeSignals()
+	l.flushUpTo(ClassLookup)
+	if deadline == clock.Never {
+		return timeout
+	}
+	remaining := deadline.Sub(l.clock.Now())
+	if scaler, isScaled := l.clock.(SleepScaler); isScaled {
+		remaining = scaler.ScaleSleep(remaining)
+	}
+	return min(timeout, remaining)
+}
+
+func (l *Loop) hasQueuedWork() bool {
+	for class := range l.tasks {
+		if !l.tasks[class].isEmpty() {
+			return true
+		}
+	}
+	return l.admission.Len() > 0 || l.hasUnreadRenewals
+}
