@@ -55,9 +55,10 @@ type Engine struct {
 	nextSweepShard int
 
 	// The datagram in progress.
-	request wire.Message
-	reply   *wire.Batch
-	record  cursor
+	request     wire.Message
+	senderIndex uint32
+	reply       *wire.Batch
+	record      cursor
 }
 
 // New returns an acceptor whose restart wait begins at now. It does not vote before Configure.
@@ -99,9 +100,9 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 		e.config.OnNewerMap(request.MapVersion)
 	}
 	if request.Class != transport.ClassLookup {
-		sender := e.store.owners.acquire(request.Sender)
-		e.store.owners.updateContact(sender, request.Name, datagram.From, request.SentAt)
-		defer e.store.owners.release(sender)
+		e.senderIndex = e.store.owners.acquire(request.Sender)
+		e.store.owners.updateContact(e.senderIndex, request.Name, datagram.From, request.SentAt)
+		defer e.store.owners.release(e.senderIndex)
 	}
 	e.reply = e.endpoint.BeginReply(datagram, &request.Header)
 	e.reply.Header.MapVersion = e.mapVersion
@@ -134,6 +135,8 @@ func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, ent
 		e.handlePrepare(now, datagram.From, entry)
 	case wire.KindPropose, wire.KindRenew:
 		e.handlePropose(now, entry)
+	case wire.KindRenewGroup:
+		e.handleRenewGroup(now, entry)
 	case wire.KindRelease:
 		e.handleRelease(now, entry)
 	case wire.KindRelayRelease:

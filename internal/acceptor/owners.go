@@ -53,12 +53,7 @@ func (t *ownerTable) acquire(id paxoslease.Owner) uint32 {
 }
 
 func (t *ownerTable) add(id paxoslease.Owner) uint32 {
-	index := uint32(len(t.entries))
-	if last := len(t.freeIndexes) - 1; last >= 0 {
-		index, t.freeIndexes = t.freeIndexes[last], t.freeIndexes[:last]
-	} else {
-		t.entries = append(t.entries, owner{})
-	}
+	index := allocateIndex(&t.entries, &t.freeIndexes)
 	t.entries[index].id = id
 	t.indexes[id] = index
 	return index

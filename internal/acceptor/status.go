@@ -12,16 +12,18 @@ import (
 // Counters counts an acceptor's work since it started. Operations are counted per entry.
 type Counters struct {
 	wire.Counters
-	Prepares       uint64
-	Proposes       uint64
-	Renewals       uint64
-	Releases       uint64
-	Locates        uint64
-	BusyReplies    uint64
-	Rejections     uint64
-	Refusals       uint64
-	Notices        uint64
-	WaitersDropped uint64
+	Prepares        uint64
+	Proposes        uint64
+	Renewals        uint64
+	GroupRenewals   uint64
+	GroupMismatches uint64
+	Releases        uint64
+	Locates         uint64
+	BusyReplies     uint64
+	Rejections      uint64
+	Refusals        uint64
+	Notices         uint64
+	WaitersDropped  uint64
 }
 
 // Status is a snapshot of an acceptor.

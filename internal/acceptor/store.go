@@ -14,7 +14,8 @@ const (
 	stateAccepted  = 1 << 31
 	stateExtended  = 1 << 30 // the store has an extension for the key
 	stateContended = 1 << 29 // another owner asked while the accepted ballot was live
-	stateIndexMask = 1<<29 - 1
+	stateGrouped   = 1 << 28 // the index is that of a group, which names the owner
+	stateIndexMask = 1<<28 - 1
 )
 
 // idleRetention is how long a record without an acceptance or a tombstone is kept. It exceeds
@@ -31,6 +32,7 @@ type extension struct {
 type store struct {
 	table      table
 	owners     ownerTable
+	groups     groupTable
 	extensions map[placement.VolumeKey]extension
 	// floor is the highest promise of any freed record. It stands in for a missing record's.
 	floor uint64
@@ -42,17 +44,46 @@ type cursor struct {
 	key placement.VolumeKey
 	// slot is nil if the volume has no record.
 	slot *slot
+	// groupID, if set before save, attaches an accepted record to that group of its owner.
+	groupID uint32
 }
 
 func newStore(seed uint64) store {
-	return store{table: table{seed: seed}, owners: newOwnerTable()}
+	return store{table: table{seed: seed}, owners: newOwnerTable(), groups: groupTable{indexes: map[groupKey]uint32{}}}
 }
 
-func (s *store) getOwner(stored *slot) *owner { return &s.owners.entries[stored.state&stateIndexMask] }
+// getGroup returns the group to which a slot is attached, or nil.
+func (s *store) getGroup(stored *slot) *group {
+	if stored.state&stateGrouped == 0 {
+		return nil
+	}
+	return &s.groups.entries[stored.state&stateIndexMask]
+}
+
+func (s *store) getOwnerIndex(stored *slot) uint32 {
+	if g := s.getGroup(stored); g != nil {
+		return g.key.owner
+	}
+	return stored.state & stateIndexMask
+}
+
+func (s *store) getOwner(stored *slot) *owner { return &s.owners.entries[s.getOwnerIndex(stored)] }
+
+func (s *store) getBallot(stored *slot) paxoslease.Ballot {
+	return paxoslease.Ballot{Counter: stored.counter, Owner: s.getOwner(stored).id}
+}
+
+// getExpiry returns the later of a slot's own expiry and its group's.
+func (s *store) getExpiry(stored *slot) clock.Instant {
+	if g := s.getGroup(stored); g != nil {
+		return max(stored.expiry, g.Expiry)
+	}
+	return stored.expiry
+}
 
 // load unpacks the record of key into c.
 func (s *store) load(key *placement.VolumeKey, c *cursor) {
-	c.key, c.slot = *key, s.table.find(key)
+	c.key, c.slot, c.groupID = *key, s.table.find(key), 0
 	if c.slot == nil {
 		c.Record = paxoslease.Record{Promised: paxoslease.Ballot{Counter: s.floor}}
 		return
@@ -61,10 +92,9 @@ func (s *store) load(key *placement.VolumeKey, c *cursor) {
 }
 
 func (s *store) unpack(c *cursor) {
-	ballot := paxoslease.Ballot{Counter: c.slot.counter, Owner: s.getOwner(c.slot).id}
-	c.Record = paxoslease.Record{Promised: ballot}
+	c.Record = paxoslease.Record{Promised: s.getBallot(c.slot)}
 	if c.slot.state&stateAccepted != 0 {
-		c.Accepted, c.Expiry = ballot, c.slot.expiry
+		c.Accepted, c.Expiry = c.Promised, s.getExpiry(c.slot)
 	}
 	if c.slot.state&stateExtended != 0 {
 		stored := s.extensions[c.key]
@@ -74,23 +104,46 @@ func (s *store) unpack(c *cursor) {
 
 // save packs c back into the table.
 func (s *store) save(c *cursor, now clock.Instant) {
-	ballot, expiry, state := c.Promised, now, uint32(0)
+	ballot, expiry, flags := c.Promised, now, uint32(0)
 	if c.IsLive(now) {
-		ballot, expiry, state = c.Accepted, c.Expiry, stateAccepted
+		ballot, expiry, flags = c.Accepted, c.Expiry, stateAccepted
 	}
-	if c.slot == nil {
+	switch {
+	case c.slot == nil:
 		c.slot = s.table.insert(&c.key)
 		c.slot.state = s.owners.acquire(ballot.Owner)
+	case s.getBallot(c.slot) != ballot || flags == 0:
+		// R10: a released, expired or replaced acceptance leaves its group.
+		ownerIndex := s.owners.acquire(ballot.Owner)
+		s.releaseOwner(c.slot)
+		c.slot.state = c.slot.state&stateExtended | ownerIndex
 	}
-	index := c.slot.state & stateIndexMask
-	if s.owners.entries[index].id != ballot.Owner {
-		s.owners.release(index)
-		index = s.owners.acquire(ballot.Owner)
-	} else if c.slot.counter == ballot.Counter {
-		state |= c.slot.state & stateContended
-	}
-	c.slot.state = state | index | s.saveExtension(c, ballot)
 	c.slot.counter, c.slot.expiry = ballot.Counter, expiry
+	c.slot.state = c.slot.state&^stateExtended | flags | s.saveExtension(c, ballot)
+	// Group IDs increase, so a delayed renewal cannot move a record back to an earlier group.
+	if g := s.getGroup(c.slot); c.groupID != 0 && (g == nil || g.key.id < c.groupID) {
+		s.detach(c.slot)
+		index := s.groups.attach(groupKey{c.slot.state & stateIndexMask, c.groupID}, c.slot.computeDigest())
+		c.slot.state = c.slot.state&^stateIndexMask | stateGrouped | index
+	}
+}
+
+func (s *slot) computeDigest() paxoslease.Digest {
+	return paxoslease.ComputeDigest((*[12]byte)(&s.key), s.counter)
+}
+
+// detach takes a slot out of its group, if it has one.
+func (s *store) detach(stored *slot) {
+	if stored.state&stateGrouped != 0 {
+		ownerIndex := s.getOwnerIndex(stored)
+		s.groups.detach(stored.state&stateIndexMask, stored.computeDigest())
+		stored.state = stored.state&^(stateGrouped|stateIndexMask) | ownerIndex
+	}
+}
+
+func (s *store) releaseOwner(stored *slot) {
+	s.detach(stored)
+	s.owners.release(stored.state & stateIndexMask)
 }
 
 // saveExtension stores or removes the extension of c, whose slot holds slotBallot, and returns
@@ -120,20 +173,19 @@ func (s *store) deleteExtension(key placement.VolumeKey) {
 func (s *store) sweep(shardIndex int, now clock.Instant) {
 	var c cursor
 	s.table.sweep(shardIndex, func(stored *slot) bool {
-		if stored.state&stateExtended == 0 && now < stored.expiry {
+		if stored.state&stateExtended == 0 && (now < stored.expiry || now < s.getExpiry(stored)) {
 			return true
 		}
 		c.key, c.slot = stored.key, stored
 		s.unpack(&c)
 		c.DropExpiredTombstones(now)
 		if len(c.Tombstones) > 0 || now < max(c.Expiry, stored.expiry).Add(idleRetention) {
-			slotBallot := paxoslease.Ballot{Counter: stored.counter, Owner: s.getOwner(stored).id}
-			stored.state = stored.state&^stateExtended | s.saveExtension(&c, slotBallot)
+			stored.state = stored.state&^stateExtended | s.saveExtension(&c, s.getBallot(stored))
 			return true
 		}
 		s.floor = max(s.floor, c.Promised.Counter)
 		s.deleteExtension(stored.key)
-		s.owners.release(stored.state & stateIndexMask)
+		s.releaseOwner(stored)
 		return false
 	})
 }

@@ -44,10 +44,39 @@ func (e *Engine) handlePropose(now clock.Instant, entry *wire.Entry) {
 	}
 	previousExpiry := e.record.Expiry
 	verdict := e.record.Propose(paxoslease.Ballot{Counter: entry.Counter, Owner: e.request.Sender}, isRenewal, expiry, now)
-	if verdict == paxoslease.VerdictAccepted && isRenewal && entry.Duration == e.leaseDuration && previousExpiry > now {
-		e.margin.observe(now, previousExpiry.Sub(now))
+	if verdict == paxoslease.VerdictAccepted && isRenewal {
+		e.record.groupID = uint32(entry.Value)
+		e.observeMargin(now, entry, previousExpiry)
 	}
 	e.finishVote(now, entry, verdict)
+}
+
+// handleRenewGroup renews all records of a group, or none (R10).
+func (e *Engine) handleRenewGroup(now clock.Instant, entry *wire.Entry) {
+	e.counters.GroupRenewals++
+	if !e.checkMayVote(now, entry) {
+		return
+	}
+	expiry, ok := e.computeExpiry(now, entry)
+	if !ok {
+		return
+	}
+	g := e.store.groups.find(groupKey{e.senderIndex, uint32(entry.Counter)})
+	if g != nil {
+		e.observeMargin(now, entry, g.Expiry)
+	}
+	if g == nil || !g.Renew(entry.Digest, expiry) {
+		e.counters.GroupMismatches++
+		e.refuse(entry, wire.RefusalMismatch, 0)
+		return
+	}
+	e.reply.Append(&wire.Entry{Kind: wire.KindGroupAccept, Handle: entry.Handle, Counter: entry.Counter, Duration: min(entry.Duration, g.Expiry.Sub(now))})
+}
+
+func (e *Engine) observeMargin(now clock.Instant, renewal *wire.Entry, previousExpiry clock.Instant) {
+	if renewal.Duration == e.leaseDuration && previousExpiry > now {
+		e.margin.observe(now, previousExpiry.Sub(now))
+	}
 }
 
 // loadRecordForVote loads the entry's record and reports its tombstones (R6). If the acceptor
@@ -99,7 +128,11 @@ func (e *Engine) computeExpiry(now clock.Instant, entry *wire.Entry) (clock.Inst
 
 func (e *Engine) refuse(entry *wire.Entry, refusal wire.Refusal, duration time.Duration) {
 	e.counters.Refusals++
-	e.reply.Append(&wire.Entry{Kind: wire.KindRefuse, Handle: entry.Handle, Counter: entry.Counter, Value: uint64(refusal), Duration: duration})
+	kind := wire.KindRefuse
+	if entry.Kind == wire.KindRenewGroup {
+		kind = wire.KindGroupRefuse
+	}
+	e.reply.Append(&wire.Entry{Kind: kind, Handle: entry.Handle, Counter: entry.Counter, Value: uint64(refusal), Duration: duration})
 }
 
 // finishVote saves the record if the verdict is a vote, and sends the verdict.

@@ -171,6 +171,9 @@ func (e *Engine) buildVoteRequest(now clock.Instant, v *volume) wire.Entry {
 		request.Kind, request.Duration = wire.KindPropose, e.durations.ComputeFirstGrant(v.cell.getRoundTrip())
 	default:
 		request.Kind, request.Duration = wire.KindRenew, e.durations.ComputeRenewal(v.term.Deadline.Sub(now))
+		if v.group != nil {
+			request.Value = uint64(v.group.id)
+		}
 	}
 	return request
 }

@@ -27,6 +27,8 @@ type cell struct {
 
 	renewals limiter
 	attempts limiter
+	// openGroup is the group that terms join, or nil.
+	openGroup *group
 }
 
 // findMember returns the index of p in the cell, or -1.
@@ -144,7 +146,9 @@ func (e *Engine) restartInChangedCell(now clock.Instant, v *volume) {
 	case stateAttempting:
 		e.endAttempt(now, v)
 		e.queueAttempt(now, v)
-	case stateHolding, stateWaiting:
+	case stateHolding:
+		e.renewIndividually(now, v)
+	case stateWaiting:
 		e.timers.set(&v.timer, now)
 	default:
 	}

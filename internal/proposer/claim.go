@@ -47,8 +47,10 @@ type Claim struct {
 	KeepAliveTimeout time.Duration
 	Listener         ClaimListener
 
-	token      atomic.Uint64
-	deadline   atomic.Int64
+	token    atomic.Uint64
+	deadline atomic.Int64
+	// shared is set while the term is settled in a group, whose deadline then applies.
+	shared     atomic.Pointer[sharedDeadline]
 	isInvalid  atomic.Bool
 	hasStandby atomic.Bool
 	keepAlive  keepAlive
@@ -66,7 +68,33 @@ type Claim struct {
 func (c *Claim) Token() uint64 { return c.token.Load() }
 
 // Deadline returns the last deadline that the term was given, or 0 before the grant.
-func (c *Claim) Deadline() clock.Instant { return clock.Instant(c.deadline.Load()) }
+func (c *Claim) Deadline() clock.Instant {
+	if shared := c.shared.Load(); shared != nil {
+		// If the term left the group meanwhile, the value may be from a renewal that excluded it.
+		if deadline := shared.deadline.Load(); c.shared.Load() == shared {
+			return clock.Instant(deadline)
+		}
+	}
+	return clock.Instant(c.deadline.Load())
+}
+
+// sharedDeadline is the part of a group that claims read from any goroutine.
+type sharedDeadline struct {
+	deadline atomic.Int64
+	// hasInvalidClaim tells the group to check its members before its next renewal.
+	hasInvalidClaim atomic.Bool
+}
+
+func (c *Claim) shareDeadline(shared *sharedDeadline) {
+	if c.shared.Store(shared); c.isInvalid.Load() {
+		shared.hasInvalidClaim.Store(true)
+	}
+}
+
+func (c *Claim) unshareDeadline(deadline clock.Instant) {
+	c.deadline.Store(int64(deadline))
+	c.shared.Store(nil)
+}
 
 // IsValid reports whether the holder may act as primary at now. Once it has returned false for a
 // granted claim it always does, even if an extension was being stored at that moment (R2).
@@ -82,7 +110,12 @@ func (c *Claim) IsValid(now clock.Instant) bool {
 }
 
 // Invalidate makes IsValid false at once, ahead of Engine.Release.
-func (c *Claim) Invalidate() { c.isInvalid.Store(true) }
+func (c *Claim) Invalidate() {
+	c.isInvalid.Store(true)
+	if shared := c.shared.Load(); shared != nil {
+		shared.hasInvalidClaim.Store(true)
+	}
+}
 
 // HasStandby reports whether another server has told this holder that it waits for the lease.
 func (c *Claim) HasStandby() bool { return c.hasStandby.Load() }

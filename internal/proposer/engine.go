@@ -67,6 +67,8 @@ type Engine struct {
 	volumes       map[placement.VolumeKey]*volume
 	volumeHandles handleTable[volume]
 	releases      handleTable[release]
+	groups        handleTable[group]
+	lastGroupID   uint32
 	heldCount     int
 	claimCount    int
 	watchCount    int
@@ -174,6 +176,8 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 		switch entry.Kind {
 		case wire.KindLocated, wire.KindNoRecord:
 			e.handleLocateReply(now, entry)
+		case wire.KindGroupAccept, wire.KindGroupRefuse:
+			e.handleGroupReply(now, entry)
 		case wire.KindReleased:
 			e.handleReleased(now, entry)
 		default:

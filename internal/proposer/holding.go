@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -16,6 +17,12 @@ const (
 
 func computeRetransmitInstant(now, deadline clock.Instant) clock.Instant {
 	return min(deadline, now.Add(min(max(deadline.Sub(now)/10, minRetransmitInterval), renewalRetransmitInterval)))
+}
+
+// computeLatestRenewal bounds the next renewal. It precedes the next tick only if acceptors held the
+// lease for much less than D (R8).
+func computeLatestRenewal(now, deadline clock.Instant) clock.Instant {
+	return now.Add(deadline.Sub(now) * 2 / 5)
 }
 
 // handleAccept counts an acceptance of the volume's ballot (R2).
@@ -83,8 +90,11 @@ func (e *Engine) finishRound(now clock.Instant, v *volume) {
 		e.transmitRenewal(now, v)
 		return
 	}
-	// The second bound applies only if acceptors held the lease for much less than D (R8).
-	e.timers.set(&v.timer, min(e.findNextTick(finished.startedAt), now.Add(v.term.Deadline.Sub(now)*2/5)))
+	next := e.findNextTick(finished.startedAt)
+	if v.group != nil {
+		next = next.Add(e.durations.RenewInterval / 16) // By then the group's renewal should have settled the term.
+	}
+	e.timers.set(&v.timer, min(next, computeLatestRenewal(now, v.term.Deadline)))
 }
 
 // mayRenew reports whether the application still wants the held term and proves that it is alive.
@@ -107,6 +117,7 @@ func (e *Engine) handleHoldingTimeout(now clock.Instant, v *volume) {
 }
 
 func (e *Engine) suspendRenewal(now clock.Instant, v *volume) {
+	e.leaveGroup(v)
 	v.ticket.finish()
 	v.round = round{}
 	e.timers.set(&v.timer, min(v.term.Deadline, now.Add(keepAlivePollInterval)))
@@ -135,13 +146,20 @@ func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 		v.round = round{startedAt: e.findEarliestSendTime(now, v.cell)}
 	}
 	v.round.resent = 0
-	members := ^v.round.voted
-	// Only the members that answer can tell of a map in which they are a majority.
-	if now.Sub(v.round.startedAt) >= e.durations.RenewInterval {
-		members = v.cell.getAllMembers()
+	if v.group == nil && v.round.voted == 0 && e.durations.ComputeRenewal(v.term.Deadline.Sub(now)) == e.durations.Lease {
+		e.joinGroup(now, v)
 	}
-	e.sendVoteRequests(now, v, members)
+	e.sendVoteRequests(now, v, e.selectRenewalMembers(now, &v.round))
 	e.timers.set(&v.timer, computeRetransmitInstant(now, v.term.Deadline))
+}
+
+// selectRenewalMembers returns the members to which to transmit a renewal. A stalled round goes to
+// all, because only the members that answer can tell of a map in which they are a majority.
+func (e *Engine) selectRenewalMembers(now clock.Instant, r *round) paxoslease.MemberSet {
+	if now.Sub(r.startedAt) >= e.durations.RenewInterval {
+		return ^paxoslease.MemberSet(0)
+	}
+	return ^r.voted
 }
 
 // findEarliestSendTime returns the earliest send time that a renewal for c would carry now: a
@@ -157,6 +175,7 @@ func (e *Engine) findEarliestSendTime(now clock.Instant, c *cell) clock.Instant 
 
 // releaseTerm ends the held term locally, and only then releases its ballot (R6).
 func (e *Engine) releaseTerm(now clock.Instant, v *volume, flags wire.Flags) {
+	e.leaveGroup(v)
 	claim, reason := v.claim, EndReleased
 	if !v.term.IsHeld(now) {
 		reason = EndExpired

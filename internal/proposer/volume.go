@@ -60,6 +60,7 @@ type volume struct {
 
 	// followers are the servers and lookup clients to notify when the held term ends.
 	followers []follower
+	membership
 	following
 }
 
@@ -196,6 +197,9 @@ func (e *Engine) Cancel(now clock.Instant, claim *Claim) {
 func (e *Engine) Abandon(now clock.Instant, claim *Claim) {
 	e.Cancel(now, claim)
 	claim.isAbandoned = true
+	if claim.volume != nil {
+		e.renewIndividually(now, claim.volume)
+	}
 }
 
 // endClaim removes claim, whose term, if it had one, has been ended.

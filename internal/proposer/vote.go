@@ -51,7 +51,7 @@ func (e *Engine) resendVoteRequests(now clock.Instant, v *volume, members paxosl
 // handleVoteReply handles an acceptor's answer to a prepare, a propose or a renewal.
 func (e *Engine) handleVoteReply(now clock.Instant, entry *wire.Entry) {
 	v := e.volumeHandles.find(entry.Handle)
-	if v == nil || v.term.Counter != entry.Counter || v.state == stateUnclaimed || v.state == stateFollowing {
+	if v == nil || v.term.Counter != entry.Counter || v.state == stateUnclaimed || v.state == stateFollowing || v.isSettled {
 		return
 	}
 	member := v.cell.findMember(e.sender)

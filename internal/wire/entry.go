@@ -43,6 +43,7 @@ type Entry struct {
 	Ballot   paxoslease.Ballot
 	Address  netip.AddrPort
 	Contacts []Contact
+	Digest   paxoslease.Digest
 }
 
 // deltaState holds the previous entry's values, against which the next one's are encoded.
@@ -85,6 +86,9 @@ func (e *Entry) appendTo(buffer []byte, previous *deltaState) []byte {
 		for _, contact := range e.Contacts {
 			buffer = appendAddress(binary.LittleEndian.AppendUint64(buffer, uint64(contact.Node)), contact.Address)
 		}
+	}
+	if fields&fieldDigest != 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.Digest))
 	}
 	return buffer
 }
@@ -130,5 +134,8 @@ func (e *Entry) decode(d *decoder, previous *deltaState) {
 		for range d.readVarint(MaxContacts) {
 			e.Contacts = append(e.Contacts, Contact{NodeID(d.readFixed64()), d.readAddress()})
 		}
+	}
+	if fields&fieldDigest != 0 {
+		e.Digest = paxoslease.Digest(d.readFixed64())
 	}
 }

@@ -9,7 +9,7 @@ const (
 
 	KindPrepare      Kind = iota + 1 // FlagWait asks for a KindNotice if the blocking ballot is released
 	KindPropose                      // the second phase
-	KindRenew                        // a propose by a holder (R5)
+	KindRenew                        // a propose by a holder (R5); a non-zero Value attaches the record to that group (R10)
 	KindRelease                      // Contacts lists the standbys to notify, in order
 	KindRelayRelease                 // another owner's release (R6); it has no reply
 	KindLocate                       // asks for a candidate holder (R9); Counter is a nonce
@@ -33,6 +33,12 @@ const (
 	KindNotHeld  // the replier does not hold the lease
 	KindNotice   // Ballot was released; with FlagPositioned, Position is the receiver's turn
 	KindWithdraw // the sender is no longer a standby
+
+	// Group renewal (R10). Counter is the group's ID.
+
+	KindRenewGroup
+	KindGroupAccept // as KindAccept
+	KindGroupRefuse // as KindRefuse
 
 	kindCount
 )
@@ -61,6 +67,7 @@ const (
 	RefusalNotVoting                      // C4: not a member of the cell, or still catching up
 	RefusalDuration                       // R3: D exceeds max_lease_duration
 	RefusalTableFull
+	RefusalMismatch // R10: the acceptor has other records in the group
 )
 
 // transferGap is the number of turns that other standbys leave to a chosen successor.
@@ -86,13 +93,14 @@ const (
 	fieldBallot
 	fieldAddress
 	fieldContacts
+	fieldDigest
 )
 
 // fieldsByKind lists the Entry fields that each kind encodes.
 var fieldsByKind = [kindCount]fieldSet{
 	KindPrepare:      fieldKey | fieldHandle | fieldCell,
 	KindPropose:      fieldKey | fieldHandle | fieldCell | fieldDuration,
-	KindRenew:        fieldKey | fieldHandle | fieldCell | fieldDuration,
+	KindRenew:        fieldKey | fieldHandle | fieldCell | fieldDuration | fieldValue,
 	KindRelease:      fieldKey | fieldHandle | fieldContacts,
 	KindRelayRelease: fieldKey | fieldBallot,
 	KindLocate:       fieldKey | fieldHandle,
@@ -110,4 +118,7 @@ var fieldsByKind = [kindCount]fieldSet{
 	KindNotHeld:      fieldHandle,
 	KindNotice:       fieldKey | fieldPosition | fieldBallot,
 	KindWithdraw:     fieldKey,
+	KindRenewGroup:   fieldHandle | fieldCell | fieldDuration | fieldDigest,
+	KindGroupAccept:  fieldHandle | fieldDuration,
+	KindGroupRefuse:  fieldHandle | fieldDuration | fieldValue,
 }

@@ -37,7 +37,7 @@ func ContainsVote(payload []byte) bool {
 		return false
 	}
 	for message.Next() {
-		if kind := message.Entry.Kind; kind == KindPromise || kind == KindAccept {
+		if kind := message.Entry.Kind; kind == KindPromise || kind == KindAccept || kind == KindGroupAccept {
 			return true
 		}
 	}

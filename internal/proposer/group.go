@@ -1,0 +1,244 @@
+package proposer
+
+import (
+	"math"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	// maxGroupSize bounds the renewals that one mismatch causes.
+	maxGroupSize = 512
+	// A group that no longer takes members is dissolved below minGroupSize, so that churn does not
+	// leave many small ones.
+	minGroupSize = maxGroupSize / 8
+	// maxMemberLag is how far below the lease duration a joining member may push the group's D (R7).
+	maxMemberLag = time.Second
+)
+
+// group renews many terms of one cell with one entry per acceptor (R10). A member is first joining:
+// it has its own deadline and timer. Once the group's deadline covers it, it is settled: it shares
+// that deadline, and costs nothing per renewal. Whenever anything is out of the ordinary the group is
+// dissolved, and its terms are renewed one by one, which also puts them into a new group.
+type group struct {
+	paxoslease.Group
+	shared  sharedDeadline
+	id      uint32
+	handle  uint32
+	cell    *cell
+	members []*volume
+	// settledCount counts the settled members, and keepAliveCount those with a keep-alive timeout.
+	settledCount, keepAliveCount int
+
+	round round
+	timer timer
+}
+
+// membership is the part of a volume that relates it to its group.
+type membership struct {
+	group      *group
+	groupIndex int
+	joined     paxoslease.Membership
+	isSettled  bool
+}
+
+func (v *volume) computeDigest() paxoslease.Digest {
+	return paxoslease.ComputeDigest((*[12]byte)(&v.key), v.term.Counter)
+}
+
+// joinGroup puts a term into its cell's newest group. Its next renewal attaches it at the acceptors.
+func (e *Engine) joinGroup(now clock.Instant, v *volume) {
+	g := v.cell.openGroup
+	if g == nil || len(g.members) >= maxGroupSize {
+		if e.lastGroupID == math.MaxUint32 {
+			return
+		}
+		e.lastGroupID++
+		g = &group{id: e.lastGroupID, cell: v.cell}
+		g.handle, g.timer.task = e.groups.add(g), (*groupTimeout)(g)
+		v.cell.openGroup = g
+		e.timers.set(&g.timer, e.findNextTick(now))
+	}
+	v.membership = membership{group: g, groupIndex: len(g.members), joined: g.Join(v.computeDigest())}
+	g.members = append(g.members, v)
+	if v.claim.KeepAliveTimeout > 0 {
+		g.keepAliveCount++
+	}
+}
+
+// leaveGroup takes a term out of its group, if it has one. The term keeps its deadline, and the
+// caller must set its timer or end it.
+func (e *Engine) leaveGroup(v *volume) {
+	g := v.group
+	if g == nil {
+		return
+	}
+	if v.isSettled {
+		g.settledCount--
+		v.term.Deadline = g.Deadline
+		v.claim.unshareDeadline(g.Deadline)
+	}
+	if v.claim.KeepAliveTimeout > 0 {
+		g.keepAliveCount--
+	}
+	g.Leave(v.computeDigest())
+	last := len(g.members) - 1
+	g.members[v.groupIndex] = g.members[last]
+	g.members[last].groupIndex = v.groupIndex
+	g.members[last], g.members = nil, g.members[:last]
+	v.membership = membership{}
+	if last == 0 {
+		e.timers.stop(&g.timer)
+		e.groups.remove(g.handle)
+		if g.cell.openGroup == g {
+			g.cell.openGroup = nil
+		}
+	}
+}
+
+// renewIndividually takes a term out of its group, and lets its own timer decide what follows.
+func (e *Engine) renewIndividually(now clock.Instant, v *volume) {
+	e.leaveGroup(v)
+	v.round = round{}
+	e.timers.set(&v.timer, now)
+}
+
+func (e *Engine) dissolveGroup(now clock.Instant, g *group) {
+	e.counters.GroupsDissolved++
+	for len(g.members) > 0 {
+		e.renewIndividually(now, g.members[len(g.members)-1])
+	}
+}
+
+// hasExpired reports whether the settled members have passed their deadline, which is final (R2).
+func (g *group) hasExpired(now clock.Instant) bool { return g.settledCount > 0 && now >= g.Deadline }
+
+// groupTimeout is the task of group.timer.
+type groupTimeout group
+
+func (t *groupTimeout) run(e *Engine, now clock.Instant) {
+	g := (*group)(t)
+	if g.round.startedAt != 0 {
+		e.counters.RenewalRetransmissions++
+	}
+	g.round.resent = 0
+	e.transmitGroupRenewal(now, g, e.selectRenewalMembers(now, &g.round))
+}
+
+func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors paxoslease.MemberSet) {
+	isFragment := g.cell.openGroup != g && len(g.members) < minGroupSize
+	if g.hasExpired(now) || isFragment || e.keepAlive.hasLapsed(now, e.config.KeepAliveTimeout) {
+		e.dissolveGroup(now, g)
+		return
+	}
+	deadline := e.checkGroupMembers(now, g)
+	if len(g.members) == 0 {
+		return
+	}
+	if g.round.startedAt == 0 {
+		g.round = round{startedAt: e.findEarliestSendTime(now, g.cell)}
+	}
+	request := wire.Entry{
+		Kind: wire.KindRenewGroup, Handle: g.handle, Counter: uint64(g.id), Cell: g.cell.id, Epoch: g.cell.epoch,
+		Duration: e.durations.ComputeRenewal(deadline.Sub(now)), Digest: g.Digest,
+	}
+	g.RecordRequest(now, request.Duration)
+	for member, p := range g.cell.members {
+		if acceptors.Has(member) && now >= p.acceptor.votesFrom {
+			e.sendRequest(now, p, renewalClass, &request)
+		}
+	}
+	e.timers.setNoLaterThan(&g.timer, computeRetransmitInstant(now, deadline))
+}
+
+// checkGroupMembers removes the members that the group must not renew, and returns the earliest
+// deadline of the others, which bounds D (R7).
+func (e *Engine) checkGroupMembers(now clock.Instant, g *group) clock.Instant {
+	if !g.shared.hasInvalidClaim.Swap(false) && g.keepAliveCount == 0 && g.settledCount == len(g.members) {
+		return g.Deadline
+	}
+	earliest := clock.Never
+	for index := len(g.members) - 1; index >= 0; index-- {
+		v := g.members[index]
+		deadline := v.claim.Deadline()
+		isLagging := !v.isSettled && e.durations.ComputeRenewal(deadline.Sub(now)) < e.durations.Lease-maxMemberLag
+		if isLagging || !e.mayRenew(now, v) {
+			e.renewIndividually(now, v)
+		} else {
+			earliest = min(earliest, deadline)
+		}
+	}
+	return earliest
+}
+
+// handleGroupReply handles an acceptor's answer to a group renewal.
+func (e *Engine) handleGroupReply(now clock.Instant, entry *wire.Entry) {
+	g := e.groups.find(entry.Handle)
+	if g == nil || uint64(g.id) != entry.Counter || g.hasExpired(now) {
+		return
+	}
+	member := g.cell.findMember(e.sender)
+	switch {
+	case member < 0:
+	case entry.Kind == wire.KindGroupAccept:
+		e.handleGroupAccept(now, g, member, entry.Duration)
+	case wire.Refusal(entry.Value) == wire.RefusalMismatch:
+		e.dissolveGroup(now, g)
+	case e.observeRefusal(entry) && !g.round.resent.Has(member):
+		g.round.resent.Add(member)
+		e.transmitGroupRenewal(now, g, 1<<member)
+	}
+}
+
+func (e *Engine) handleGroupAccept(now clock.Instant, g *group, member int, hold time.Duration) {
+	sentAt := e.message.SentAt
+	if g.Add(g.cell.quorum, member, sentAt, hold) {
+		e.publishGroupDeadline(now, g)
+	}
+	if g.round.startedAt == 0 || sentAt < g.round.startedAt {
+		return
+	}
+	if g.round.voted.Add(member); !g.cell.quorum.HasMajority(g.round.voted) {
+		return
+	}
+	e.counters.Renewals += uint64(len(g.members))
+	next, timeLeft := e.findNextTick(g.round.startedAt), g.Deadline.Sub(now)
+	g.round = round{}
+	if e.durations.ComputeRenewal(timeLeft) < e.durations.Lease {
+		next = now // R7: the group grows back step by step.
+	}
+	e.timers.set(&g.timer, min(next, computeLatestRenewal(now, g.Deadline)))
+}
+
+// publishGroupDeadline passes the group's new deadline on to the members that it covers.
+func (e *Engine) publishGroupDeadline(now clock.Instant, g *group) {
+	if e.config.OnDeadline != nil {
+		for _, v := range g.members {
+			if v.isSettled {
+				e.config.OnDeadline(v.claim, g.Deadline)
+			}
+		}
+	}
+	g.shared.deadline.Store(int64(g.Deadline))
+	if g.settledCount == len(g.members) {
+		return
+	}
+	for _, v := range g.members {
+		if !v.isSettled && g.Covers(v.joined) && g.Deadline >= v.term.Deadline && v.claim.IsValid(now) {
+			e.settle(v)
+		}
+	}
+}
+
+func (e *Engine) settle(v *volume) {
+	v.term.Deadline = v.group.Deadline
+	e.publishDeadline(v)
+	v.claim.shareDeadline(&v.group.shared)
+	v.isSettled, v.round, v.contention = true, round{}, nil
+	v.group.settledCount++
+	v.ticket.finish()
+	e.timers.stop(&v.timer)
+}
