@@ -1,6 +1,7 @@
 package acceptor
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -43,6 +44,7 @@ type Engine struct {
 	endpoint *wire.Endpoint
 	store    store
 	notifier notifier
+	relay    relay
 	margin   marginWindow
 	counters Counters
 
@@ -63,18 +65,24 @@ type Engine struct {
 
 // New returns an acceptor whose restart wait begins at now. It does not vote before Configure.
 func New(config Config, now clock.Instant) *Engine {
-	return &Engine{
+	e := &Engine{
 		config:   config,
 		gate:     paxoslease.Gate{Incarnation: config.Incarnation, MaxLeaseDuration: config.MaxLeaseDuration, StartedAt: now},
 		endpoint: wire.NewEndpoint(wire.NewAcceptorIdentity(config.ID), config.Keyring, config.Sender),
 		store:    newStore(config.Incarnation),
 	}
+	e.relay = relay{
+		endpoint: e.endpoint, self: wire.RelayRef{Acceptor: wire.NodeID(config.ID), Incarnation: config.Incarnation},
+		slotIndexes: map[wire.NodeID]uint32{}, waitingIndexes: map[subscriberKey]int{},
+	}
+	return e
 }
 
 // Configure sets the cluster map. The acceptor votes in the cells that it is a member of and
 // for which canVote returns true during this call (C4). Records survive a change of map (C2).
 func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.CellID) bool) {
 	e.mapVersion, e.leaseDuration = clusterMap.Version, clusterMap.Timing.LeaseDuration
+	e.relay.interval, e.relay.minTimeLeft = clusterMap.Timing.RenewInterval, wire.ComputeMinVouchedTimeLeft(e.leaseDuration)
 	e.cells = make([]cellState, len(clusterMap.Cells))
 	for id, cell := range clusterMap.Cells {
 		isMember := slices.Contains(cell.Members, e.config.ID) || slices.Contains(cell.NextMembers, e.config.ID)
@@ -91,7 +99,7 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	if !e.endpoint.Open(datagram, request) {
 		return
 	}
-	if request.FromAcceptor || request.IsReply {
+	if request.FromAcceptor || (request.IsReply && request.Class != transport.ClassLookup) {
 		e.endpoint.Counters.DroppedForbidden++
 		return
 	}
@@ -124,11 +132,7 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 // credential is confined to the lookup class, which changes no record.
 func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, entry *wire.Entry) bool {
 	if datagram.Class == transport.ClassLookup {
-		if entry.Kind != wire.KindLocate {
-			return false
-		}
-		e.handleLocate(now, entry)
-		return true
+		return e.handleLookupEntry(now, datagram.From, entry)
 	}
 	switch entry.Kind {
 	case wire.KindPrepare:
@@ -147,9 +151,26 @@ func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, ent
 	return true
 }
 
+func (e *Engine) handleLookupEntry(now clock.Instant, from netip.AddrPort, entry *wire.Entry) bool {
+	contact := wire.Contact{Node: wire.GetNodeID(e.request.Sender), Address: from}
+	switch isMember := e.request.ReaderID == 0; {
+	case entry.Kind == wire.KindLocate:
+		e.handleLocate(now, entry)
+	case entry.Kind == wire.KindSubscribe:
+		e.relay.handleSubscribe(now, contact, e.request.ReaderID, entry)
+	case entry.Kind == wire.KindJoinRelay && isMember:
+		e.relay.handleJoin(now, contact, entry)
+	case entry.Kind == wire.KindVouch && isMember:
+		e.relay.handleVouch(contact.Node, entry)
+	default:
+		return false
+	}
+	return true
+}
+
 // Advance implements transport.Handler.
 func (e *Engine) Advance(now clock.Instant) clock.Instant {
-	next := e.sendNotices(now)
+	next := min(e.sendNotices(now), e.relay.advance(now))
 	if e.store.table.count == 0 && e.notifier.lists == nil {
 		return next
 	}

@@ -74,6 +74,9 @@ type Engine struct {
 	watchCount    int
 
 	lookupState
+	voucher voucher
+	// subscriptions is keyed by the relay's incarnation.
+	subscriptions map[uint64]*subscription
 
 	// The datagram in progress. sender is nil until it is needed.
 	message     wire.Message
@@ -94,6 +97,7 @@ func New(config Config, now clock.Instant) *Engine {
 		volumes:   map[placement.VolumeKey]*volume{},
 	}
 	e.lookups = map[placement.VolumeKey]*lookup{}
+	e.subscriptions, e.voucher.joinTimer.task = map[uint64]*subscription{}, joinTimeout{}
 	e.adoptMap(config.Map)
 	e.tickPhase = clock.Instant(e.random.Int64N(int64(e.durations.RenewInterval)))
 	e.KeepAlive(now)
@@ -155,6 +159,10 @@ func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram)
 			e.handleWithdraw(now, entry)
 		case entry.Kind == wire.KindNotice && !isFromReader:
 			e.handleNotice(now, entry)
+		case entry.Kind == wire.KindChallenge && message.FromAcceptor:
+			e.handleChallenge(now, entry, reply)
+		case entry.Kind == wire.KindReport && message.FromAcceptor:
+			e.handleReport(now, entry)
 		default:
 			e.endpoint.Counters.DroppedForbidden++
 			return
@@ -190,7 +198,7 @@ func (e *Engine) receiveServerReplies(now clock.Instant) {
 	message, entry := &e.message, &e.message.Entry
 	e.findSender(now).observeReply(now, &message.Header)
 	for message.Next() {
-		if entry.Kind != wire.KindHeld && entry.Kind != wire.KindNotHeld {
+		if entry.Kind != wire.KindHeld && entry.Kind != wire.KindHeldRelayed && entry.Kind != wire.KindNotHeld {
 			e.endpoint.Counters.DroppedForbidden++
 			return
 		}

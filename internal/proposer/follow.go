@@ -29,9 +29,12 @@ type Watch struct {
 type following struct {
 	watches []*Watch
 	// holder is the server that confirmed last or is likely to, or nil.
-	holder      *peer
-	followTimer timer
-	followDelay time.Duration
+	holder *peer
+	// relayedBy is set while a relay confirms the holder's term, in place of followTimer.
+	relayedBy    *relayedHolder
+	relayedIndex int
+	followTimer  timer
+	followDelay  time.Duration
 	// noticedAt is when the last release notice arrived. Older questions have outdated answers.
 	noticedAt clock.Instant
 	// reportsUnknownFrom keeps quick retries from reporting "unknown" more than once per interval.
@@ -108,6 +111,7 @@ func (v *volume) reportToWatches(now clock.Instant, answer Answer) {
 // handleFollowResult applies the outcome of the volume's own lookup, and schedules the next.
 func (e *Engine) handleFollowResult(now clock.Instant, v *volume, result *lookupResult) {
 	v.isLookingUp = false
+	v.stopRelaying()
 	if v.isHeld(now) || result.AskedAt < v.noticedAt {
 		e.timers.set(&v.followTimer, now)
 		e.freeVolumeIfUnused(now, v)
@@ -127,15 +131,20 @@ func (e *Engine) handleFollowResult(now clock.Instant, v *volume, result *lookup
 func (e *Engine) followHolder(now clock.Instant, v *volume, result *lookupResult) {
 	v.holder, v.followDelay = result.holder, 0
 	v.reportToWatches(now, result.Answer)
+	if v.isStandby() && !result.isRegistered {
+		e.timers.set(&v.followTimer, now)
+		return
+	}
+	if e.relayTerm(now, v, result); v.relayedBy != nil {
+		e.timers.stop(&v.followTimer)
+		return
+	}
 	next := e.findNextTick(now)
 	// A young term is asked again before it could end. One that is about to end is left to expire.
 	if timeLeft := result.ValidUntil.Sub(now); timeLeft > nearExpiry {
 		next = min(next, now.Add(timeLeft/2))
 	} else {
 		next = min(next, result.ValidUntil.Add(minFollowDelay))
-	}
-	if v.isStandby() && !result.isRegistered {
-		next = now
 	}
 	e.timers.setNoLaterThan(&v.followTimer, next)
 }

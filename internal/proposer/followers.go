@@ -53,6 +53,9 @@ func (e *Engine) handleConfirm(now clock.Instant, request *wire.Entry, reply *wi
 		} else if request.Flags&wire.FlagFollow != 0 {
 			e.addFollower(now, v, orderWatcher)
 		}
+		if request.Flags&wire.FlagFollow != 0 && e.announce(now, v) {
+			answer.Kind, answer.Relay = wire.KindHeldRelayed, e.voucher.relay
+		}
 	}
 	reply.Append(&answer)
 }

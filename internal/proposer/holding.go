@@ -70,6 +70,10 @@ func (e *Engine) grant(now clock.Instant, v *volume) {
 	if v.contention != nil && v.contention.predecessor != nil {
 		v.followers = append(v.followers, follower{v.contention.predecessor, orderWatcher, now})
 	}
+	v.stopRelaying()
+	if e.voucher.challengedAt == 0 && !e.voucher.joinTimer.isSet() {
+		e.expectChallenge() // The first followers then find a relay already.
+	}
 	v.claim.KeepAlive(now)
 	v.claim.token.Store(v.term.Counter)
 	e.publishDeadline(v)
@@ -176,6 +180,7 @@ func (e *Engine) findEarliestSendTime(now clock.Instant, c *cell) clock.Instant 
 // releaseTerm ends the held term locally, and only then releases its ballot (R6).
 func (e *Engine) releaseTerm(now clock.Instant, v *volume, flags wire.Flags) {
 	e.leaveGroup(v)
+	e.voucher.retract(v)
 	claim, reason := v.claim, EndReleased
 	if !v.term.IsHeld(now) {
 		reason = EndExpired

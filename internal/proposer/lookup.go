@@ -7,6 +7,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 const (
@@ -39,6 +40,8 @@ type LookupListener interface {
 type lookupResult struct {
 	Answer
 	holder *peer
+	// relay is set if the holder has announced the term there.
+	relay wire.RelayRef
 	// isRegistered tells that the holder knows this server as the standby at position.
 	isRegistered bool
 	position     uint8

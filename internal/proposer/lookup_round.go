@@ -220,8 +220,12 @@ func (e *Engine) handleConfirmReply(now clock.Instant, entry *wire.Entry) {
 	if l.follower == nil && (index != 0 || l.located != 0) {
 		e.hints.store(l.key, e.sender)
 	}
-	e.finishLookupRound(now, l, entry.Counter, &lookupResult{
+	result := lookupResult{
 		Answer: Answer{Holder: e.sender.name, Token: entry.Value, AskedAt: e.message.SentAt, ValidUntil: validUntil},
 		holder: e.sender, isRegistered: entry.Flags&wire.FlagStandby != 0, position: entry.Position,
-	})
+	}
+	if entry.Kind == wire.KindHeldRelayed {
+		result.relay = entry.Relay
+	}
+	e.finishLookupRound(now, l, entry.Counter, &result)
 }

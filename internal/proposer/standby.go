@@ -91,6 +91,7 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 	if v.claim != nil && !v.getContention().addTombstone(entry.Ballot, v.cell.getAllMembers()) {
 		return
 	}
+	v.stopRelaying()
 	v.noticedAt, v.followDelay = now, 0
 	// Only a later term ends a yield. An acceptor's notice without a position may be about a ballot
 	// that never won.
@@ -127,8 +128,12 @@ func (e *Engine) updateStandby(now clock.Instant, v *volume, result *lookupResul
 		v.ticket.finish()
 		v.state, v.position, v.contention = stateFollowing, result.position, nil
 		v.failureCount, v.hasLostHolder, v.yieldUntil = 0, false, 0
-		// The records outlast ValidUntil, so this is early enough even if no further answer comes.
-		e.timers.set(&v.timer, result.ValidUntil)
+		if v.relayedBy != nil {
+			e.timers.stop(&v.timer)
+		} else {
+			// The records outlast ValidUntil, so this is early enough even if no further answer comes.
+			e.timers.set(&v.timer, result.ValidUntil)
+		}
 	case result.Holder != "":
 	case v.state == stateFollowing:
 		v.hasLostHolder = true

@@ -20,6 +20,8 @@ type Counters struct {
 	Releases               uint64 // released ballots, including those of failed attempts
 	ReleasesRelayed        uint64
 	Confirmations          uint64 // questions answered for other nodes
+	RelayedConfirmations   uint64 // terms of other servers that relays confirmed
+	RelayFailures          uint64 // reports that were missing or unusable
 	Lookups                uint64
 	LookupsUnknown         uint64
 	LookupsShed            uint64 // answered "unknown" because MaxPendingLookups were pending

@@ -60,6 +60,8 @@ type volume struct {
 
 	// followers are the servers and lookup clients to notify when the held term ends.
 	followers []follower
+	// announcementPosition is the held term's index in voucher.announced plus one, or 0.
+	announcementPosition int
 	membership
 	following
 }
@@ -100,6 +102,7 @@ func (e *Engine) freeVolumeIfUnused(now clock.Instant, v *volume) {
 	if v.claim != nil || len(v.watches) > 0 || v.isLookingUp {
 		return
 	}
+	v.stopRelaying()
 	e.timers.stop(&v.followTimer)
 	if now < v.yieldUntil {
 		e.timers.set(&v.timer, v.yieldUntil)

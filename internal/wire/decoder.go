@@ -15,12 +15,12 @@ type decoder struct {
 	hasFailed bool
 }
 
-var zeroBytes [256]byte
+var zeroBytes [MaxDataSize]byte
 
 func (d *decoder) fail() { d.rest, d.hasFailed = nil, true }
 
-func (d *decoder) readBytes(count uint8) []byte {
-	if int(count) > len(d.rest) {
+func (d *decoder) readBytes(count int) []byte {
+	if count > len(d.rest) {
 		d.fail()
 		return zeroBytes[:count]
 	}
@@ -60,7 +60,7 @@ func (d *decoder) readDuration() time.Duration {
 }
 
 func (d *decoder) readAddress() netip.AddrPort {
-	address, ok := netip.AddrFromSlice(d.readBytes(d.readByte()))
+	address, ok := netip.AddrFromSlice(d.readBytes(int(d.readByte())))
 	if !ok {
 		d.fail()
 	}

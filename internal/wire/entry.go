@@ -44,6 +44,9 @@ type Entry struct {
 	Address  netip.AddrPort
 	Contacts []Contact
 	Digest   paxoslease.Digest
+	Relay    RelayRef
+	// Data aliases the payload after decoding.
+	Data []byte
 }
 
 // deltaState holds the previous entry's values, against which the next one's are encoded.
@@ -75,6 +78,14 @@ func (e *Entry) appendTo(buffer []byte, previous *deltaState) []byte {
 	if fields&fieldPosition != 0 {
 		buffer = append(buffer, e.Position)
 	}
+	if fields >= fieldBallot {
+		buffer = e.appendRareFields(buffer, fields)
+	}
+	return buffer
+}
+
+// appendRareFields encodes the fields that bulk acquisitions and renewals do not use.
+func (e *Entry) appendRareFields(buffer []byte, fields fieldSet) []byte {
 	if fields&fieldBallot != 0 {
 		buffer = append(binary.AppendUvarint(buffer, e.Ballot.Counter), e.Ballot.Owner[:]...)
 	}
@@ -90,6 +101,13 @@ func (e *Entry) appendTo(buffer []byte, previous *deltaState) []byte {
 	if fields&fieldDigest != 0 {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.Digest))
 	}
+	if fields&fieldRelay != 0 {
+		buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, uint64(e.Relay.Acceptor)), e.Relay.Incarnation)
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(e.Relay.Slot)), e.Relay.Round)
+	}
+	if fields&fieldData != 0 {
+		buffer = append(binary.AppendUvarint(buffer, uint64(len(e.Data))), e.Data...)
+	}
 	return buffer
 }
 
@@ -102,7 +120,7 @@ func (e *Entry) decode(d *decoder, previous *deltaState) {
 	}
 	fields := fieldsByKind[e.Kind]
 	if fields&fieldKey != 0 {
-		e.Key = placement.VolumeKey(d.readBytes(uint8(len(e.Key))))
+		e.Key = placement.VolumeKey(d.readBytes(len(e.Key)))
 	}
 	if fields&fieldHandle != 0 {
 		previous.handle = d.readDelta(previous.handle, math.MaxUint32)
@@ -122,6 +140,12 @@ func (e *Entry) decode(d *decoder, previous *deltaState) {
 	if fields&fieldPosition != 0 {
 		e.Position = d.readByte()
 	}
+	if fields >= fieldBallot {
+		e.decodeRareFields(d, fields)
+	}
+}
+
+func (e *Entry) decodeRareFields(d *decoder, fields fieldSet) {
 	if fields&fieldBallot != 0 {
 		e.Ballot.Counter = d.readVarint(paxoslease.MaxCounter)
 		e.Ballot.Owner = paxoslease.Owner(d.readBytes(16))
@@ -137,5 +161,11 @@ func (e *Entry) decode(d *decoder, previous *deltaState) {
 	}
 	if fields&fieldDigest != 0 {
 		e.Digest = paxoslease.Digest(d.readFixed64())
+	}
+	if fields&fieldRelay != 0 {
+		e.Relay = RelayRef{NodeID(d.readFixed64()), d.readFixed64(), uint32(d.readVarint(MaxRelaySlots - 1)), d.readVarint(maxInstant)}
+	}
+	if fields&fieldData != 0 {
+		e.Data = d.readBytes(int(d.readVarint(MaxDataSize)))
 	}
 }

@@ -11,6 +11,9 @@ var kindNames = [kindCount]string{
 	KindPromise: "promise", KindAccept: "accept", KindBusy: "busy", KindReject: "reject", KindRefuse: "refuse",
 	KindTombstone: "tombstone", KindReleased: "released", KindLocated: "located", KindNoRecord: "no_record",
 	KindConfirm: "confirm", KindHeld: "held", KindNotHeld: "not_held", KindNotice: "notice", KindWithdraw: "withdraw",
+	KindRenewGroup: "renew_group", KindGroupAccept: "group_accept", KindGroupRefuse: "group_refuse",
+	KindHeldRelayed: "held_relayed", KindJoinRelay: "join_relay", KindChallenge: "challenge", KindVouch: "vouch",
+	KindSubscribe: "subscribe", KindReport: "report",
 }
 
 // String describes a decoded entry for a packet trace: its kind and the non-zero fields that the
@@ -34,5 +37,8 @@ func (e *Entry) String() string {
 	write(fieldBallot, true, " ballot=%d/%x", e.Ballot.Counter, e.Ballot.Owner[:2])
 	write(fieldAddress, true, " address=%v", e.Address)
 	write(fieldContacts, len(e.Contacts) > 0, " contacts=%d", len(e.Contacts))
+	write(fieldDigest, true, " digest=%x", e.Digest)
+	write(fieldRelay, true, " slot=%d round=%d", e.Relay.Slot, e.Relay.Round)
+	write(fieldData, len(e.Data) > 0, " data=%x", e.Data)
 	return text.String()
 }

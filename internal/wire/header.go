@@ -106,7 +106,7 @@ func (h *Header) decode(d *decoder) {
 	h.Stamp.Clock = clock.Instant(d.readVarint(maxInstant))
 	h.HighestCounter = d.readVarint(paxoslease.MaxCounter)
 	h.RetryAfter = d.readDuration()
-	h.Name = d.readBytes(d.readByte())
+	h.Name = d.readBytes(int(d.readByte()))
 	if version != FormatVersion || len(h.Name) > MaxNameLength {
 		d.fail()
 	}

@@ -40,6 +40,15 @@ const (
 	KindGroupAccept // as KindAccept
 	KindGroupRefuse // as KindRefuse
 
+	// Relayed confirmations (R11).
+
+	KindHeldRelayed // as KindHeld; the term is announced under Relay
+	KindJoinRelay   // holder to relay; Value is the holder's generation
+	KindChallenge   // relay to holder; Value is the generation that the relay knows, Duration the least time left
+	KindVouch       // holder to relay; Value is the generation, Data the KeyHash of each retraction since the challenge's
+	KindSubscribe   // follower to relay; Counter is a nonce, Relay.Round the first round whose log it needs
+	KindReport      // relay to follower; Data is part Position of a Report, Value the nanoseconds that the subscribe waited
+
 	kindCount
 )
 
@@ -54,6 +63,8 @@ const (
 	FlagPositioned Flags = 1 // KindNotice
 	FlagStandby    Flags = 1 // KindConfirm, KindHeld: register the sender as a standby
 	FlagFollow     Flags = 2 // KindConfirm: send a KindNotice when the term is released
+	FlagRetractAll Flags = 1 // KindVouch
+	FlagLastPart   Flags = 1 // KindReport
 )
 
 // Refusal is the reason in a KindRefuse entry.
@@ -94,6 +105,8 @@ const (
 	fieldAddress
 	fieldContacts
 	fieldDigest
+	fieldRelay
+	fieldData
 )
 
 // fieldsByKind lists the Entry fields that each kind encodes.
@@ -118,6 +131,12 @@ var fieldsByKind = [kindCount]fieldSet{
 	KindNotHeld:      fieldHandle,
 	KindNotice:       fieldKey | fieldPosition | fieldBallot,
 	KindWithdraw:     fieldKey,
+	KindHeldRelayed:  fieldHandle | fieldDuration | fieldValue | fieldPosition | fieldRelay,
+	KindJoinRelay:    fieldValue,
+	KindChallenge:    fieldDuration | fieldValue | fieldRelay,
+	KindVouch:        fieldValue | fieldRelay | fieldData,
+	KindSubscribe:    fieldHandle | fieldRelay,
+	KindReport:       fieldHandle | fieldDuration | fieldValue | fieldPosition | fieldRelay | fieldData,
 	KindRenewGroup:   fieldHandle | fieldCell | fieldDuration | fieldDigest,
 	KindGroupAccept:  fieldHandle | fieldDuration,
 	KindGroupRefuse:  fieldHandle | fieldDuration | fieldValue,

@@ -1,0 +1,183 @@
+package proposer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// subscription is a follower's side of one relay incarnation (R11). It holds the terms that their
+// holders confirmed directly and announced there. Each report confirms again those whose holder
+// vouched and did not retract them. Any other term goes back to direct confirmation.
+type subscription struct {
+	relay *peer
+	// ref.Round is the first round whose retractions have not been applied.
+	ref wire.RelayRef
+	// holders is sorted by slot.
+	holders []*relayedHolder
+	// sentAt is the send time of the pending subscribe, which also is its nonce.
+	sentAt clock.Instant
+	// reportedAt is when the last report was applied, or clock.Never before the first.
+	reportedAt clock.Instant
+	// report collects the parts of the next report.
+	report    wire.Report
+	partCount uint8
+	partRound uint64
+	timer     timer
+}
+
+type relayedHolder struct {
+	slot  uint32
+	peer  *peer
+	terms []relayedTerm
+}
+
+type relayedTerm struct {
+	volume *volume
+	token  uint64
+	hash   wire.KeyHash
+}
+
+func (s *subscription) findHolder(slot uint32) (int, bool) {
+	return slices.BinarySearchFunc(s.holders, slot, func(h *relayedHolder, slot uint32) int { return int(h.slot) - int(slot) })
+}
+
+// cannotMissRetraction reports whether every retraction of a term that was announced under ref, in
+// answer to a question sent at askedAt, is still to be applied, and so is any reuse of the slot.
+func (s *subscription) cannotMissRetraction(ref wire.RelayRef, askedAt clock.Instant) bool {
+	return ref.Round >= s.ref.Round || (askedAt >= s.reportedAt && ref.Round+wire.RelayLogRounds >= s.ref.Round)
+}
+
+// relayTerm leaves the further confirmations of a term to its holder's relay, if possible.
+func (e *Engine) relayTerm(now clock.Instant, v *volume, result *lookupResult) {
+	ref := result.relay
+	if ref.Acceptor == 0 {
+		return
+	}
+	s := e.subscriptions[ref.Incarnation]
+	if s == nil {
+		if _, found := e.clusterMap.FindAcceptor(placement.MemberID(ref.Acceptor)); !found {
+			return
+		}
+		s = &subscription{relay: e.findAcceptor(placement.MemberID(ref.Acceptor)), ref: ref, reportedAt: clock.Never}
+		// Other holders may not have had this round's challenge yet.
+		s.ref.Round, s.timer.task = max(ref.Round, 1)-1, (*subscriptionTimeout)(s)
+		e.subscriptions[ref.Incarnation] = s
+		e.subscribe(now, s)
+	}
+	if !s.cannotMissRetraction(ref, result.AskedAt) {
+		return
+	}
+	index, found := s.findHolder(ref.Slot)
+	if !found {
+		s.holders = slices.Insert(s.holders, index, &relayedHolder{slot: ref.Slot, peer: result.holder})
+	}
+	if h := s.holders[index]; h.peer.contact.Node == result.holder.contact.Node {
+		v.relayedBy, v.relayedIndex = h, len(h.terms)
+		h.terms = append(h.terms, relayedTerm{v, result.Token, wire.HashKey(&v.key)})
+	}
+}
+
+// stopRelaying takes the volume out of its subscription, if it is in one.
+func (v *volume) stopRelaying() {
+	h := v.relayedBy
+	if h == nil {
+		return
+	}
+	last := len(h.terms) - 1
+	h.terms[last].volume.relayedIndex = v.relayedIndex
+	h.terms[v.relayedIndex] = h.terms[last]
+	h.terms[last], h.terms = relayedTerm{}, h.terms[:last]
+	v.relayedBy = nil
+}
+
+// confirmDirectly goes back to asking the holder, for its terms that retraction covers.
+func (e *Engine) confirmDirectly(now clock.Instant, h *relayedHolder, retraction wire.Retraction) {
+	for index := len(h.terms) - 1; index >= 0; index-- {
+		if term := h.terms[index]; retraction.IsAll || term.hash == retraction.Hash {
+			term.volume.stopRelaying()
+			e.timers.set(&term.volume.followTimer, now)
+		}
+	}
+}
+
+func (e *Engine) subscribe(now clock.Instant, s *subscription) {
+	s.sentAt, s.report, s.partCount = now, s.report[:0], 0
+	e.send(now, s.relay, lookupClass, &wire.Entry{Kind: wire.KindSubscribe, Relay: s.ref, Counter: uint64(now)})
+	// The jitter spreads the direct confirmations of all followers if the relay has failed.
+	interval := e.durations.RenewInterval
+	timeout := interval + wire.ComputeRelayWindow(interval) + interval/30 + time.Duration(e.random.Int64N(int64(interval/8)))
+	e.timers.set(&s.timer, now.Add(timeout))
+}
+
+// subscriptionTimeout is the task of subscription.timer.
+type subscriptionTimeout subscription
+
+func (t *subscriptionTimeout) run(e *Engine, now clock.Instant) {
+	e.counters.RelayFailures++
+	e.endSubscription(now, (*subscription)(t))
+}
+
+func (e *Engine) endSubscription(now clock.Instant, s *subscription) {
+	for _, h := range s.holders {
+		e.confirmDirectly(now, h, wire.Retraction{IsAll: true})
+	}
+	e.timers.stop(&s.timer)
+	delete(e.subscriptions, s.ref.Incarnation)
+}
+
+func (e *Engine) handleReport(now clock.Instant, entry *wire.Entry) {
+	s := e.subscriptions[entry.Relay.Incarnation]
+	if s == nil || entry.Counter != uint64(s.sentAt) || entry.Relay.Round < s.ref.Round {
+		return
+	}
+	if entry.Position != s.partCount || s.partCount == wire.MaxReportParts || (s.partCount > 0 && entry.Relay.Round != s.partRound) {
+		return
+	}
+	s.report, s.partCount, s.partRound = append(s.report, entry.Data...), s.partCount+1, entry.Relay.Round
+	if entry.Flags&wire.FlagLastPart == 0 {
+		return
+	}
+	// The round started after the subscribe had waited for Value on the relay's clock, so every
+	// holder vouched after askedAt, and its time left counts from then (R9).
+	askedAt := paxoslease.ComputeSupport(s.sentAt, time.Duration(min(entry.Value, uint64(time.Hour))))
+	answer := Answer{AskedAt: askedAt, ValidUntil: paxoslease.ComputeSupport(askedAt, entry.Duration)}
+	if !s.report.IsWellFormed() || now >= answer.ValidUntil || askedAt > now {
+		e.counters.RelayFailures++
+		e.endSubscription(now, s)
+		return
+	}
+	e.applyReport(now, s, answer)
+	s.ref.Round, s.reportedAt = entry.Relay.Round+1, now
+	if len(s.holders) == 0 {
+		e.endSubscription(now, s)
+	} else {
+		e.subscribe(now, s)
+	}
+}
+
+func (e *Engine) applyReport(now clock.Instant, s *subscription, answer Answer) {
+	for retraction := range s.report.Retractions {
+		if index, found := s.findHolder(retraction.Slot); found {
+			e.confirmDirectly(now, s.holders[index], retraction)
+		}
+	}
+	s.holders = slices.DeleteFunc(s.holders, func(h *relayedHolder) bool {
+		if !s.report.HasVouched(h.slot) {
+			e.confirmDirectly(now, h, wire.Retraction{IsAll: true})
+		}
+		e.counters.RelayedConfirmations += uint64(len(h.terms))
+		if e.watchCount > 0 {
+			answer.Holder = h.peer.name
+			for _, term := range h.terms {
+				answer.Token = term.token
+				term.volume.reportToWatches(now, answer)
+			}
+		}
+		return len(h.terms) == 0
+	})
+}

@@ -1,0 +1,117 @@
+package proposer
+
+import (
+	"encoding/binary"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// joinTriesPerRelay is how many joins an acceptor may leave unanswered before the next is tried.
+const joinTriesPerRelay = 3
+
+// voucher is a holder's side of relayed confirmations (R11). A term is announced when a follower is
+// told that the relay speaks for it. Each answer to a challenge then means: every announced term that
+// I have not retracted is held now, with at least the challenge's time left.
+type voucher struct {
+	// relay is the slot from the latest challenge; its Acceptor is 0 before the first.
+	relay        wire.RelayRef
+	challengedAt clock.Instant
+	// joinCount counts the joins since the last challenge.
+	joinCount int
+	joinTimer timer
+
+	announced []announcement
+	// generation counts all retractions; the latest are in retractions, by generation.
+	generation  uint64
+	retractions [wire.MaxRetractions]wire.KeyHash
+}
+
+// announcement repeats the volume's claim, so that a challenge reads one object less per term.
+type announcement struct {
+	volume *volume
+	claim  *Claim
+}
+
+// announce reports whether the relay speaks for the held term from now on.
+func (e *Engine) announce(now clock.Instant, v *volume) bool {
+	if !e.voucher.joinTimer.isSet() {
+		e.expectChallenge()
+	}
+	if e.voucher.relay.Acceptor == 0 || v.claim.Deadline().Sub(now) < wire.ComputeMinVouchedTimeLeft(e.durations.Lease) {
+		return false
+	}
+	if v.announcementPosition == 0 {
+		e.voucher.announced = append(e.voucher.announced, announcement{v, v.claim})
+		v.announcementPosition = len(e.voucher.announced)
+	}
+	return true
+}
+
+// retract must be called before an announced term ends.
+func (w *voucher) retract(v *volume) {
+	if v.announcementPosition == 0 {
+		return
+	}
+	last := len(w.announced) - 1
+	w.announced[last].volume.announcementPosition = v.announcementPosition
+	w.announced[v.announcementPosition-1] = w.announced[last]
+	w.announced[last], w.announced = announcement{}, w.announced[:last]
+	v.announcementPosition = 0
+	w.retractions[w.generation%wire.MaxRetractions] = wire.HashKey(&v.key)
+	w.generation++
+}
+
+// expectChallenge makes the holder join a relay if the next challenge is overdue.
+func (e *Engine) expectChallenge() {
+	at := e.voucher.challengedAt
+	if at != 0 {
+		at = at.Add(e.durations.RenewInterval + e.durations.RenewInterval/30)
+	}
+	e.timers.set(&e.voucher.joinTimer, at)
+}
+
+// joinTimeout is the task of voucher.joinTimer. All holders of a pod try its acceptors in the same
+// order, so that a follower needs about one relay per pod.
+type joinTimeout struct{}
+
+func (joinTimeout) run(e *Engine, now clock.Instant) {
+	w, relays := &e.voucher, e.clusterMap.ListNearbyAcceptors(e.config.Location)
+	if e.heldCount == 0 || len(relays) == 0 {
+		w.joinCount = 0
+		return
+	}
+	index := w.joinCount / joinTriesPerRelay
+	p := e.findAcceptor(relays[index%len(relays)])
+	e.send(now, p, lookupClass, &wire.Entry{Kind: wire.KindJoinRelay, Value: w.generation})
+	w.joinCount++
+	e.timers.set(&w.joinTimer, now.Add(min(e.durations.RenewInterval/50<<min(index, 4), e.durations.RenewInterval)+2*p.acceptor.roundTrip))
+}
+
+func (e *Engine) handleChallenge(now clock.Instant, challenge *wire.Entry, reply *wire.Batch) {
+	w := &e.voucher
+	isOutdated := challenge.Relay.Incarnation == w.relay.Incarnation && challenge.Relay.Round < w.relay.Round
+	if isOutdated || (challenge.Relay.Acceptor != w.relay.Acceptor && w.joinCount == 0) || challenge.Value > w.generation {
+		return
+	}
+	w.relay, w.challengedAt, w.joinCount = challenge.Relay, now, 0
+	for index := len(w.announced) - 1; index >= 0; index-- {
+		if a := w.announced[index]; !a.claim.IsValid(now) || a.claim.Deadline().Sub(now) < challenge.Duration {
+			w.retract(a.volume)
+		}
+	}
+	if len(w.announced) > 0 {
+		e.expectChallenge()
+	} else {
+		e.timers.stop(&w.joinTimer)
+	}
+	answer := wire.Entry{Kind: wire.KindVouch, Relay: challenge.Relay, Value: w.generation}
+	if w.generation-challenge.Value > wire.MaxRetractions {
+		answer.Flags = wire.FlagRetractAll
+	} else {
+		for generation := challenge.Value; generation < w.generation; generation++ {
+			answer.Data = binary.LittleEndian.AppendUint32(answer.Data, uint32(w.retractions[generation%wire.MaxRetractions]))
+		}
+	}
+	reply.Append(&answer)
+}
