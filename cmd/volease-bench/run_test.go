@@ -135,7 +135,7 @@ func TestBadInputIsNotJudged(t *testing.T) {
 		`test.yaml:15: unknown key "evnts"`: {"run", run.scenarioPath},
 		`--mode is "fast"`:                  {"run", run.scenarioPath, "--mode", "fast"},
 		"accepts 1 arg":                     {"run"},
-		"history":                           {"check", t.TempDir()},
+		"no such file":                      {"check", t.TempDir()},
 	} {
 		process := testenv.StartProcess(t, exec.Command(run.binary, arguments...))
 		if code := process.WaitForExit(runTimeout); code != exitNotJudged || !strings.Contains(process.GetOutput(), expected) {
@@ -179,5 +179,14 @@ func TestOutputDirectoryLosesOnlyAnEarlierRun(t *testing.T) {
 	defer second.Close()
 	if _, err := os.Stat(reportPath); err == nil {
 		t.Error("the report of the earlier run is still there")
+	}
+}
+
+// No acceptor has a stored map afterwards, so the leases return only through the operator's push.
+func TestFleetRecoversFromWipedDisks(t *testing.T) {
+	t.Parallel()
+	run := newBenchRun(t, "duration_s: 11\nevents: [{at: 0.5, do: power_off, hosts: all, wipe_disk: true, for: 0.5}]\n")
+	if terms := run.finish(run.start(), exitPromisesHeld).Checked.Terms; terms["crashed"] != 300 || terms["running"] != 300 {
+		t.Errorf("terms are %v, expected 300 crashed and 300 running", terms)
 	}
 }

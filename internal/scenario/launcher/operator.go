@@ -2,10 +2,15 @@ package launcher
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/jinhae-cloud/volease/internal/acceptornode"
 	"github.com/jinhae-cloud/volease/internal/history"
 	"github.com/jinhae-cloud/volease/internal/mapstore"
 	"github.com/jinhae-cloud/volease/internal/operator"
@@ -35,6 +40,7 @@ type mapOperator struct {
 	changes         serialQueue
 	running         sync.WaitGroup
 	unfinishedCount atomic.Int32
+	isPushing       atomic.Bool
 	// isMember is indexed by host and belongs to the tasks of changes.
 	isMember []bool
 }
@@ -136,6 +142,34 @@ func (h *host) decommissionIfOff() bool {
 		isOff <- h.isDecommissioned
 	})
 	return <-isOff
+}
+
+// schedulePush follows the runbook for a wiped acceptor. One that finds too few peers with a
+// stored map never votes (C4), so the operator pushes the map once per lease period until it has one.
+func (h *host) schedulePush() {
+	l := h.launcher
+	pushIfEmpty := func() {
+		_, err := os.Stat(filepath.Join(l.files.getStateDirectory(h.index), acceptornode.MapFileName))
+		if err == nil || h.children[history.RoleAcceptor] == nil || l.ctx.Err() != nil {
+			return
+		}
+		l.operator.pushMap()
+		h.schedulePush()
+	}
+	time.AfterFunc(l.layout.Scenario.Timing.Lease.Duration(), func() { h.queue.addTask(pushIfEmpty) })
+}
+
+// pushMap pushes the current map in the background, unless a push is running.
+func (o *mapOperator) pushMap() {
+	if o.isPushing.Swap(true) {
+		return
+	}
+	o.running.Go(func() {
+		defer o.isPushing.Store(false)
+		if _, err := o.procedures.Push(o.launcher.ctx); err != nil && !errors.Is(err, reconfig.ErrConflict) {
+			o.launcher.fail(fmt.Errorf("push the cluster map: %w", err))
+		}
+	})
 }
 
 func (o *mapOperator) recordUnfinishedChanges() {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -21,6 +22,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/platform"
 	"github.com/jinhae-cloud/volease/internal/scenario/sharedstate"
 )
+
+const processName = "volease-bench\x00"
 
 // process holds what all roles share.
 type process struct {
@@ -41,6 +44,8 @@ type process struct {
 // Run runs a node until the launcher closes the control socket. It must be the only activity
 // of the process. A failure on another goroutine ends the process with exit code 2.
 func Run() error {
+	// The kernel names the process "exe", after /proc/self/exe. The name is only for top and ps.
+	_ = unix.Prctl(unix.PR_SET_NAME, uintptr(unsafe.Pointer(unsafe.StringData(processName))), 0, 0, 0)
 	// A non-blocking descriptor is served by the runtime's poller instead of a thread.
 	if err := unix.SetNonblock(ControlDescriptor, true); err != nil {
 		return fmt.Errorf("descriptor %d is not a control socket of volease-bench run: %w", ControlDescriptor, err)
