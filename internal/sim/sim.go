@@ -105,12 +105,7 @@ func newSimulation(layout *scenario.Fleet, options Options) (*simulation, error)
 	if s.cluster, err = cluster.New(layout, func(host int32) netip.AddrPort { return getAddress(host, acceptorPort) }); err != nil {
 		return nil, err
 	}
-	roundTrips := s.scenario.Topology.RoundTrips
-	lookahead := min(roundTrips.Pod, roundTrips.Zone, roundTrips.Region).Duration() / 2
-	shardCount := min(max(layout.ServerCount/serversPerShard, 1), maxShardCount, len(layout.Racks)+1)
-	if lookahead < minLookahead || options.Trace != nil {
-		shardCount = 1
-	}
+	shards, shardCount, lookahead := assignShards(layout, options.Trace == nil)
 	s.world = kernel.NewWorld(kernel.Config{
 		Start: time.Second, Network: s.network, Seed: s.scenario.Seed, Cost: costModel, ShardCount: shardCount, Lookahead: lookahead,
 	})
@@ -118,7 +113,7 @@ func newSimulation(layout *scenario.Fleet, options Options) (*simulation, error)
 		s.recorders = append(s.recorders, history.NewMemoryRecorder())
 	}
 	s.recorders[0].SetManifest(s.cluster.BuildManifest(ModeName))
-	for index, shard := range assignShards(layout, shardCount) {
+	for index, shard := range shards {
 		if s.hosts = append(s.hosts, newHost(s, int32(index), shard)); s.err != nil {
 			return nil, s.err
 		}
@@ -131,18 +126,29 @@ func newSimulation(layout *scenario.Fleet, options Options) (*simulation, error)
 	return s, s.addInitialVolumes()
 }
 
-// assignShards returns the shard of each host. A rack stays together, because the delay within
-// it is below the lookahead.
-func assignShards(layout *scenario.Fleet, shardCount int) []int {
-	shards := make([]int, len(layout.Hosts))
-	for index, host := range layout.Hosts {
-		if host.Role == scenario.RoleVM {
-			shards[index] = (len(layout.Racks) + index - layout.ServerCount) % shardCount
-		} else {
-			shards[index] = host.Rack % shardCount
-		}
+// assignShards returns the shard of each host, and the least delay between shards. A shard has whole
+// racks, or whole pods if there are enough of them, which allows longer windows.
+func assignShards(layout *scenario.Fleet, isParallel bool) (shards []int, shardCount int, lookahead time.Duration) {
+	roundTrips := layout.Scenario.Topology.RoundTrips
+	isByPod := len(layout.Pods) >= maxShardCount
+	lookahead = min(roundTrips.Zone, roundTrips.Region).Duration() / 2
+	if !isByPod {
+		lookahead = min(lookahead, roundTrips.Pod.Duration()/2)
 	}
-	return shards
+	shardCount = min(max(layout.ServerCount/serversPerShard, 1), maxShardCount)
+	if lookahead < minLookahead || !isParallel {
+		shardCount = 1
+	}
+	for index, host := range layout.Hosts {
+		group := host.Rack
+		if isByPod {
+			group = host.Pod
+		} else if host.Role == scenario.RoleVM {
+			group = len(layout.Racks) + index - layout.ServerCount
+		}
+		shards = append(shards, group%shardCount)
+	}
+	return shards, shardCount, lookahead
 }
 
 func (s *simulation) addInitialVolumes() error {

@@ -9,12 +9,12 @@ import (
 const (
 	// minParallelEvents is the number of events in a window above which the next one is worth
 	// a synchronization.
-	minParallelEvents = 24
-	// spinCount is how often a worker polls for the next window before it sleeps. A window takes
-	// about as long as waking a thread.
-	spinCount = 1 << 15
-	// spinsPerYield lets other goroutines run when there are fewer cores than shards.
-	spinsPerYield = 1 << 10
+	minParallelEvents = 8
+	// maxWorkerCount bounds the cores that wait for the slowest shard of each window.
+	maxWorkerCount = 16
+	// spinCount is how often a goroutine polls before it gives up its core: about a millisecond,
+	// because a typical window takes no longer than waking a thread.
+	spinCount = 1 << 21
 )
 
 // workerPool runs one window on all shards. Any goroutine may claim any shard, so a worker that
@@ -42,7 +42,7 @@ func startWorkers(shards []*shard) *workerPool {
 	pool := &workerPool{shards: shards}
 	if len(shards) > 1 {
 		pool.claims, pool.wakeups = make([]claim, len(shards)), make(chan struct{}, len(shards))
-		for index := 1; index < min(len(shards), runtime.GOMAXPROCS(0)); index++ {
+		for index := 1; index < min(len(shards), runtime.GOMAXPROCS(0), maxWorkerCount); index++ {
 			pool.stopped.Go(func() { pool.serve(index) })
 		}
 	}
@@ -78,7 +78,7 @@ func (p *workerPool) runInParallel() {
 	}
 	p.claimShards(0, window)
 	for spin := 1; p.pendingCount.Load() > 0; spin++ {
-		if spin%spinsPerYield == 0 {
+		if spin%spinCount == 0 {
 			runtime.Gosched()
 		}
 	}
@@ -102,8 +102,6 @@ func (p *workerPool) serve(index int) {
 			if window := p.window.Load(); window != lastWindow {
 				p.claimShards(index, window)
 				lastWindow, spin = window, 0
-			} else if spin%spinsPerYield == 0 {
-				runtime.Gosched()
 			}
 		}
 		p.sleeperCount.Add(1)
