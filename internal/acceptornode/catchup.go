@@ -32,6 +32,7 @@ type peerSchedule struct {
 
 type compareResult struct {
 	peer       placement.MemberID
+	startedAt  clock.Instant
 	maxBackoff time.Duration
 }
 
@@ -55,7 +56,7 @@ func (n *Node) runCatchUp() {
 			inFlightCount++
 			nextStartAt = now.Add(compareSpacing)
 			member, _ := view.current.Map.FindAcceptor(peer)
-			n.goroutines.Go(func() { results <- compareResult{peer, n.compareVersions(*member)} })
+			n.goroutines.Go(func() { results <- compareResult{peer, now, n.compareVersions(*member)} })
 			continue
 		}
 		select {
@@ -66,7 +67,8 @@ func (n *Node) runCatchUp() {
 		case result := <-results:
 			inFlightCount--
 			backoff := min(max(minCompareBackoff, 2*schedules[result.peer].backoff), result.maxBackoff)
-			schedules[result.peer] = peerSchedule{dueAt: n.config.Platform.Clock.Now().Add(backoff/2 + rand.N(backoff/2)), backoff: backoff}
+			// Counted from the start, so that no pause follows a timeout.
+			schedules[result.peer] = peerSchedule{dueAt: result.startedAt.Add(backoff/2 + rand.N(backoff/2)), backoff: backoff}
 		}
 	}
 }

@@ -137,10 +137,10 @@ func (a *application) runMapPush(command *cobra.Command, wait time.Duration) err
 			result = last
 		}
 	}
-	if err := a.printMapResult(command, session, result, "The map is pushed"); err != nil || len(result.Lagging) == 0 {
-		return err
+	if len(result.Lagging) == 0 {
+		return a.printMapResult(command, session, result, "The map is pushed")
 	}
-	return &exitError{code: exitFailure}
+	return &exitError{code: exitFailure, err: a.printMapResult(command, session, result, "The push is incomplete")}
 }
 
 func (a *application) newMapExportCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -80,7 +81,7 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 		return err
 	}
 	var unmatched []string
-	request.Off, unmatched = selectAcceptors(head, options.off)
+	request.Off, unmatched = selectOffAcceptors(head, options.off)
 	for _, selector := range unmatched {
 		// Not an error: the same command line must work after the change has removed them.
 		fmt.Fprintf(command.ErrOrStderr(), "warning: --off %q matches no acceptor of map version %d\n", selector, head.Version)
@@ -101,6 +102,15 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 		return a.printMapResult(command, session, result, "The change is complete")
 	}
 	return a.printMapResult(command, session, result, "Nothing to change")
+}
+
+// selectOffAcceptors leaves out the acceptors that are joining, because a replacement may have
+// the name or the location of the acceptor that it replaces.
+func selectOffAcceptors(m *placement.Map, selectors []string) (members []placement.MemberID, unmatched []string) {
+	members, unmatched = selectAcceptors(m, selectors)
+	return slices.DeleteFunc(members, func(member placement.MemberID) bool {
+		return !slices.ContainsFunc(m.Cells, func(cell placement.Cell) bool { return slices.Contains(cell.Members, member) })
+	}), unmatched
 }
 
 func planTarget(command *cobra.Command, current *placement.Map, topology placement.Topology) (*placement.Map, error) {

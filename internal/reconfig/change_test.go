@@ -110,6 +110,9 @@ func TestKilledCommandCanBeFinishedOrAborted(t *testing.T) {
 // come in random order. Afterwards one change must succeed and every volume must get a holder.
 func TestRandomFaultsNeverGiveTwoHolders(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		if testing.Short() && seed >= *firstSeed+shortSeedCount {
+			break
+		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			initial := makeCell("ABCDE")
@@ -147,6 +150,7 @@ func TestRandomFaultsNeverGiveTwoHolders(t *testing.T) {
 const (
 	acceptorPool   = "ABCDEFGH"
 	maxServerCount = 6
+	shortSeedCount = 10
 )
 
 type faultSchedule struct {

@@ -63,9 +63,9 @@ func (c *cluster) runUntil(description string, condition func() bool) {
 	}
 }
 
-func (o *command) waitForStep(step reconfig.Step) {
+func (o *command) waitForBarrier() {
 	o.cluster.t.Helper()
-	o.cluster.runUntil("the command reaches step "+string(step), func() bool { return o.progress.Step == step })
+	o.cluster.runUntil("the command has passed the barrier and waits", func() bool { return o.progress.Step == reconfig.StepWait })
 }
 
 func (o *command) waitForExit() error {

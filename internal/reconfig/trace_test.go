@@ -112,7 +112,7 @@ func TestBarrierDoesNotCountMemberThatRestartsBetweenPasses(t *testing.T) {
 	c := newCluster(t, 1, makeCell("ABCDE"))
 	c.isolateAddresses(listAddresses("E")...)
 	change := c.startChange("ABCDF", reconfig.Request{})
-	change.waitForStep(reconfig.StepWait)
+	change.waitForBarrier()
 	change.isKilled = true
 
 	// Each pass of the resumed command finds a new incarnation of A, pushed and with the map stored.
@@ -161,7 +161,7 @@ func TestJointDeadlineNeedsBothMajorities(t *testing.T) {
 		return from == holder.node.Address() && slices.Contains(listAddresses("FGH"), to)
 	}
 	change := c.startChange("ABFGH", reconfig.Request{})
-	change.waitForStep(reconfig.StepWait)
+	change.waitForBarrier()
 	change.isKilled = true
 	deadline := holder.deadlines[0]
 	holder.setMap(c.getHead())
@@ -186,7 +186,7 @@ func TestAbortAndFinishHaveOneWinner(t *testing.T) {
 		c := newCluster(t, uint64(offset), makeCell("ABCDE"))
 		holder := c.startHolder()
 		change := c.startChange("ABFGH", reconfig.Request{})
-		change.waitForStep(reconfig.StepWait)
+		change.waitForBarrier()
 		c.world.RunFor(change.progress.Duration/101*100 + offset)
 		abort := c.startCommand(reconfig.Abort)
 		abortErr, changeErr := abort.waitForExit(), change.waitForExit()
@@ -297,7 +297,7 @@ func TestAbortedChangeCreatesNoHome(t *testing.T) {
 	before, target := c.getHead(), makePods(placement.Timing{}, 0, 5)
 	c.startAcceptors(target)
 	change := c.startCommand(applyTopology(target, reconfig.Request{}))
-	change.waitForStep(reconfig.StepWait)
+	change.waitForBarrier()
 	result := c.runToSuccess(reconfig.Abort)
 	if !reconfig.IsTargetReached(before, c.getHead()) || len(result.Retired) != 5 {
 		t.Fatalf("abort left the map %+v and retired %d acceptors", c.getHead(), len(result.Retired))

@@ -1,8 +1,11 @@
 package runbooks
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func TestDeployAndReplaceDeadAcceptor(t *testing.T) {
@@ -15,6 +18,9 @@ func TestDeployAndReplaceDeadAcceptor(t *testing.T) {
 	f.runVolease(0, "ok to stop p0r0, p0r1", "ok-to-stop", "p0r0", "p0/r1")
 	f.runVolease(2, `"p0/r"`, "ok-to-stop", "p0/r")
 
+	f.controlService("restart", "p0r0")
+	f.requireRefilled()
+
 	f.killAcceptors("p0r4")
 	f.runVolease(0, `"health":"degraded"`, "status", "--json")
 	f.runVolease(1, "unreachable", "ok-to-stop", "p0r0", "p0/r1")
@@ -26,4 +32,21 @@ func TestDeployAndReplaceDeadAcceptor(t *testing.T) {
 	f.runVolease(2, "is the map store", "map", "export", "cluster/map.store")
 	f.runVolease(2, "is not a map", "map", "export", "cluster/keyring.yaml")
 	l.requireNoLeaseLost()
+}
+
+// requireRefilled requires that each of five acceptors has every lease once it reports ready.
+func (f *fleet) requireRefilled() {
+	f.t.Helper()
+	var status struct {
+		Acceptors []struct {
+			RecordCount int `json:"record_count"`
+		} `json:"acceptors"`
+	}
+	output := testenv.RunCommand(f.t, commandTimeout, f.newCommand(f.binary, "status", "--wait", "1m", "--json"))
+	requireNoError(f.t, json.Unmarshal([]byte(output), &status))
+	for index := range 5 {
+		if count := status.Acceptors[index].RecordCount; count < volumeCount-handoverVolumeCount {
+			f.t.Fatalf("acceptor %d is ready with %d records, expected at least %d", index, count, volumeCount-handoverVolumeCount)
+		}
+	}
 }

@@ -171,7 +171,7 @@ func TestTwoDeadRacksThenLostMajority(t *testing.T) {
 	f := deployFleet(t, []int{5})
 	l := f.startLoad("p0/r0")
 	f.killAcceptors("p0r0", "p0r1")
-	f.prepareChange("p0r5 p0r6", "p0r0 p0r1")
+	f.prepareChange("p0r5 p0r1.new", "p0r0 p0r1") // one replacement is in the rack that --off names
 	f.runVolease(1, "with --off", "map", "apply", "--timeout", "1s")
 	f.runBlock("Rack loss", 0, "lost=p0r0,p0/r1")
 	l.requireNoLeaseLost()

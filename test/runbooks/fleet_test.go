@@ -46,7 +46,7 @@ type fleet struct {
 }
 
 // deployFleet runs the first deployment for pods with the given numbers of racks. The acceptor in
-// rack r of pod p is named "pPrR".
+// rack r of pod p is named "pPrR", or "pPrR.new".
 func deployFleet(t *testing.T, rackCounts []int, variables ...string) *fleet {
 	t.Helper()
 	testenv.RequireProgram(t, "bash")
@@ -71,7 +71,7 @@ func (f *fleet) getPath(elements ...string) string {
 func (f *fleet) addAcceptors(names ...string) {
 	for _, name := range names {
 		f.topology.Acceptors = append(f.topology.Acceptors, placement.Acceptor{
-			Name: name, Address: testenv.FindFreeAddress(f.t), Location: strings.Replace(name, "r", "/r", 1),
+			Name: name, Address: testenv.FindFreeAddress(f.t), Location: strings.Replace(strings.TrimSuffix(name, ".new"), "r", "/r", 1),
 		})
 	}
 	f.saveTopology()
