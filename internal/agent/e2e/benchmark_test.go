@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
@@ -61,6 +64,8 @@ func BenchmarkInterfaces(b *testing.B) {
 			benchmarkAPI(b, protocol.name, protocol.newClient(holder.socket), protocol.newClient(reader.socket), volumes[:size], free[:size], ids[:size])
 		}
 	}
+	measureRawJSON(b, "keep-alive", holder.socket, voleasev1.AgentServiceKeepAliveProcedure, &voleasev1.KeepAliveRequest{LeaseIds: ids}, `"STATE_HELD"`)
+	measureRawJSON(b, "lookup", reader.socket, voleasev1.AgentServiceLookupProcedure, &voleasev1.LookupRequest{VolumeIds: volumes}, `"holder"`)
 	measureCalls(b, "process-start/1/cli", func(context.Context) error { return exec.Command(c.binary, "version").Run() })
 	measureCalls(b, "lookup/1/cli", func(context.Context) error {
 		return exec.Command(c.binary, "lookup", "-c", c.configFile, volumes[0]).Run()
@@ -74,10 +79,37 @@ func newGRPCClient(socket string) voleasev1.AgentServiceClient {
 	return agent.NewUnixClient(socket, connect.WithGRPC())
 }
 
-// newJSONClient uses HTTP/1.1, as curl does.
+// newHTTPClient uses HTTP/1.1, as curl does.
+func newHTTPClient(socket string) *http.Client {
+	dial := func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) }
+	return &http.Client{Transport: &http.Transport{DialContext: dial}}
+}
+
 func newJSONClient(socket string) voleasev1.AgentServiceClient {
-	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", socket) }}
-	return voleasev1.NewAgentServiceClient(&http.Client{Transport: transport}, "http://localhost", connect.WithProtoJSON())
+	return voleasev1.NewAgentServiceClient(newHTTPClient(socket), "http://localhost", connect.WithProtoJSON())
+}
+
+// measureRawJSON leaves out the client's JSON library: it encodes the request once, and only
+// counts the occurrences of expectedValue in the response.
+func measureRawJSON(b *testing.B, name, socket, procedure string, request proto.Message, expectedValue string) {
+	b.Helper()
+	client := newHTTPClient(socket)
+	requestBody, err := protojson.Marshal(request)
+	requireNoError(b, err)
+	var body bytes.Buffer
+	measureCalls(b, fmt.Sprintf("%s/%d/raw-json", name, benchmarkLeaseCount), func(context.Context) error {
+		response, err := client.Post("http://localhost"+procedure, "application/json", bytes.NewReader(requestBody))
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body.Reset()
+		_, err = body.ReadFrom(response.Body)
+		if count := bytes.Count(body.Bytes(), []byte(expectedValue)); err == nil && count != benchmarkLeaseCount {
+			err = fmt.Errorf("response has %s %d times, expected %d", expectedValue, count, benchmarkLeaseCount)
+		}
+		return err
+	})
 }
 
 func benchmarkAPI(b *testing.B, protocol string, holder, reader voleasev1.AgentServiceClient, volumes, free []string, ids []uint64) {
