@@ -53,17 +53,19 @@ func (w sampleWriter) writeAcceptorState(status control.Status) {
 
 func (w sampleWriter) writeAcceptorCounters(status acceptornode.Status) {
 	counters := status.Engine.Counters
-	w.writeCounters("acceptor_requests_total", "Requests, counted per volume.", "operation", map[string]uint64{
-		"prepare": counters.Prepares,
-		"propose": counters.Proposes,
-		"renew":   counters.Renewals,
-		"release": counters.Releases,
-		"locate":  counters.Locates,
+	w.writeCounters("acceptor_requests_total", "Requests, counted per volume or per group of volumes.", "operation", map[string]uint64{
+		"prepare":     counters.Prepares,
+		"propose":     counters.Proposes,
+		"renew":       counters.Renewals,
+		"renew_group": counters.GroupRenewals,
+		"release":     counters.Releases,
+		"locate":      counters.Locates,
 	})
-	w.writeCounters("acceptor_denials_total", "Requests that were not granted, counted per volume.", "reason", map[string]uint64{
-		"busy":     counters.BusyReplies,
-		"rejected": counters.Rejections,
-		"refused":  counters.Refusals,
+	w.writeCounters("acceptor_denials_total", "Requests that were not granted.", "reason", map[string]uint64{
+		"busy":           counters.BusyReplies,
+		"rejected":       counters.Rejections,
+		"group_mismatch": counters.GroupMismatches,
+		"refused":        counters.Refusals,
 	})
 	w.writeCounter("acceptor_unauthenticated_control_requests_total", "HTTP requests that failed authentication.", status.RejectedRequestCount)
 }

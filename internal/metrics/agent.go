@@ -77,6 +77,7 @@ func (w sampleWriter) writeAgentCounters(snapshot AgentSnapshot) {
 	w.writeCounter("agent_renewal_retransmissions_total", "Retransmissions of renewals.", counters.RenewalRetransmissions)
 	w.writeCounter("agent_expirations_total", "Leases that ended at their deadline.", counters.Expirations)
 	w.writeCounter("agent_keep_alive_timeouts_total", "Volumes given up because a client sent no keep-alive.", snapshot.Agent.KeepAliveTimeoutCount)
+	w.writeCounter("agent_relay_failures_total", "Relayed confirmation reports that were missing or unusable.", counters.RelayFailures)
 	w.writeCounter("agent_lookups_total", "Lookups.", counters.Lookups)
 	w.writeCounter("agent_unknown_lookups_total", "Lookups that named no holder.", counters.LookupsUnknown)
 }
