@@ -1,9 +1,9 @@
 schema: 1
 name: machines-rolling-restart
-summary: In every pod at once, the hosts with an acceptor drain and restart, one rack at a time.
+summary: The hosts with an acceptor drain and restart, one rack every 6 s.
 seed: 33
 start: warm
-duration_s: 145
+duration_s: 118
 topology:
   zones:
     - name: a
@@ -29,13 +29,10 @@ lookups:
   retry: {after_ms: 250, backoff: 2, limit: 6}
 churn: {create_per_s: 8, delete_per_s: 8, handover_per_s: 8}
 host_sets:
-  acceptors0: {in: a/p0, cell_of: all, part: all}
-  acceptors1: {in: a/p1, cell_of: all, part: all}
-  acceptors2: {in: a/p2, cell_of: all, part: all}
+  acceptor_hosts: {cell_of: all, part: all}
+# An acceptor casts no vote for 11.3 s, so at most two members of a cell are out at once.
 events:
-  - {at: 2, do: rolling_restart, hosts: acceptors0, batch: rack, every: 14, down: 1, drain: true}
-  - {at: 2, do: rolling_restart, hosts: acceptors1, batch: rack, every: 14, down: 1, drain: true}
-  - {at: 2, do: rolling_restart, hosts: acceptors2, batch: rack, every: 14, down: 1, drain: true}
+  - {at: 2, do: rolling_restart, hosts: acceptor_hosts, batch: rack, every: 6, down: 1, drain: true}
 expect:
   always: [no_overlap, stops_first, restart_wait, survives_minority, grant_in_5s, release_at_once, lookup_not_stale]
 full_scale:
@@ -48,15 +45,4 @@ full_scale:
   volumes: {count: 2000000}
   lookups: {vm_per_s: 60000}
   churn: {create_per_s: 100, delete_per_s: 100, handover_per_s: 100}
-  host_sets:
-    acceptors0: {in: a/p0, cell_of: all, part: all}
-    acceptors1: {in: a/p1, cell_of: all, part: all}
-    acceptors2: {in: a/p2, cell_of: all, part: all}
-    acceptors3: {in: a/p3, cell_of: all, part: all}
-    acceptors4: {in: a/p4, cell_of: all, part: all}
-  events:
-    - {at: 2, do: rolling_restart, hosts: acceptors0, batch: rack, every: 14, down: 1, drain: true}
-    - {at: 2, do: rolling_restart, hosts: acceptors1, batch: rack, every: 14, down: 1, drain: true}
-    - {at: 2, do: rolling_restart, hosts: acceptors2, batch: rack, every: 14, down: 1, drain: true}
-    - {at: 2, do: rolling_restart, hosts: acceptors3, batch: rack, every: 14, down: 1, drain: true}
-    - {at: 2, do: rolling_restart, hosts: acceptors4, batch: rack, every: 14, down: 1, drain: true}
+  duration_s: 310
