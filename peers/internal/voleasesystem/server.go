@@ -44,8 +44,16 @@ type term struct {
 	client *volease.Client
 }
 
-// GetDeadline reads the reference clock last, so a delay can only make the result later.
+// GetDeadline converts from the client's clock to the reference clock. It repeats the readings
+// if the goroutine was descheduled between them, which in an overloaded process can last longer
+// than the drift margin. The remaining error can only make the deadline later.
 func (t term) GetDeadline() time.Duration {
-	timeLeft := t.lease.Deadline().Sub(t.client.Now())
-	return ledger.Now() + timeLeft
+	const maxConversionError = 100 * time.Microsecond
+	for {
+		before := ledger.Now()
+		clientNow := t.client.Now()
+		if after := ledger.Now(); after-before <= maxConversionError {
+			return after + t.lease.Deadline().Sub(clientNow)
+		}
+	}
 }
