@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
 )
 
 // noTimeout makes poller.wait sleep until a datagram or an interrupt.
@@ -28,6 +30,9 @@ const yieldInterval = time.Millisecond
 // timerEventID identifies the timer in epoll events; a socket's ID is its class.
 const timerEventID = ClassCount
 
+// pastDeadline has passed whatever the wall clock says.
+var pastDeadline = time.Unix(math.MinInt32, 0)
+
 // readiness tells, for each class, whether its socket has a datagram.
 type readiness [ClassCount]bool
 
@@ -43,9 +48,10 @@ type poller struct {
 	renewalSocket socket
 	file          *os.File
 	parking       syscall.RawConn
-	createdAt     time.Time
+	// systemClock is separate from the node's clock, which a harness may skew.
+	systemClock clock.Clock
 
-	// Only the loop goroutine uses these fields. Times count from createdAt.
+	// Only the loop goroutine uses these fields. Times are readings of systemClock.
 	timerDeadline      time.Duration
 	yieldedAt          time.Duration
 	events             [ClassCount + 1]unix.EpollEvent
@@ -65,7 +71,7 @@ func newPoller(sockets []socket) (*poller, error) {
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), unix.Close(epoll))
 	}
-	p := &poller{epoll: epoll, timer: timer, renewalSocket: sockets[ClassRenewal], createdAt: time.Now(), timerDeadline: noTimeout}
+	p := &poller{epoll: epoll, timer: timer, renewalSocket: sockets[ClassRenewal], systemClock: clock.NewAcceptorClock(), timerDeadline: noTimeout}
 	p.pollFunction = func(uintptr) bool { return p.pollEvents() }
 
 	// os.NewFile registers a descriptor with the runtime only if it is non-blocking.
@@ -87,7 +93,7 @@ func newPoller(sockets []socket) (*poller, error) {
 // wait returns the sockets to read. It may return early. For the first ignoreRenewalsFor,
 // the renewal socket does not end the wait.
 func (p *poller) wait(timeout, ignoreRenewalsFor time.Duration) (readiness, error) {
-	now := time.Since(p.createdAt)
+	now := time.Duration(p.systemClock.Now())
 	if now-p.yieldedAt > yieldInterval {
 		p.yieldedAt = now
 		wakeRuntimeMonitor()
@@ -108,7 +114,7 @@ func (p *poller) wait(timeout, ignoreRenewalsFor time.Duration) (readiness, erro
 	err := p.parking.Read(p.pollFunction)
 	isInterrupted := errors.Is(err, os.ErrDeadlineExceeded)
 	if hasParked := p.pollCount > 1 || (isInterrupted && p.pollCount > 0); hasParked {
-		p.yieldedAt = time.Since(p.createdAt)
+		p.yieldedAt = time.Duration(p.systemClock.Now())
 	}
 	if isInterrupted {
 		err = p.file.SetReadDeadline(time.Time{})
@@ -119,7 +125,7 @@ func (p *poller) wait(timeout, ignoreRenewalsFor time.Duration) (readiness, erro
 
 // interrupt ends the current or the next wait, without a system call. Any goroutine may call it.
 func (p *poller) interrupt() {
-	_ = p.file.SetReadDeadline(p.createdAt) // It fails only after close, when nothing waits.
+	_ = p.file.SetReadDeadline(pastDeadline) // It fails only after close, when nothing waits.
 }
 
 func (p *poller) close() error { return errors.Join(p.file.Close(), unix.Close(p.timer)) }
