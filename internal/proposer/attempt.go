@@ -67,7 +67,9 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 	if v.contention != nil {
 		v.contention.forgetExpiredBlockers(now)
 	}
-	e.sendVoteRequests(now, v, ^(v.round.voted | v.round.rejected))
+	if answered := v.round.voted | v.round.rejected; v.round.beginTransmission(now, v.cell, answered) {
+		e.sendVoteRequests(now, v, ^answered)
+	}
 	e.timers.set(&v.timer, min(now.Add(attemptRetransmitInterval), v.getPhaseDeadline(), v.findFreeInstant()))
 }
 

@@ -18,6 +18,9 @@ const (
 	maxCellWindow = 1024
 )
 
+// maxBacklogSilence is the longest gap between the replies of an acceptor whose queue is draining.
+const maxBacklogSilence = 90 * time.Millisecond
+
 // cell is a cell that this engine uses, in the newest configuration that it knows.
 type cell struct {
 	id      placement.CellID
@@ -44,6 +47,19 @@ func (c *cell) getRoundTrip() time.Duration {
 		roundTrip = max(roundTrip, member.acceptor.roundTrip)
 	}
 	return roundTrip
+}
+
+// isBacklogged reports whether a request that was sent at sentAt is probably still queued on its way
+// to enough members for a majority with those that have answered: they are answering older requests.
+// A retransmission would only lengthen those queues.
+func (c *cell) isBacklogged(now, sentAt clock.Instant, answered paxoslease.MemberSet) bool {
+	hopeful := answered
+	for member, p := range c.members {
+		if p.acceptor.answeredUntil < sentAt && now.Sub(p.acceptor.repliedAt) < maxBacklogSilence {
+			hopeful.Add(member)
+		}
+	}
+	return hopeful != answered && c.quorum.HasMajority(hopeful)
 }
 
 func (e *Engine) reportSilentCell(now clock.Instant, c *cell) {

@@ -153,7 +153,9 @@ func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 	if v.group == nil && v.round.voted == 0 && e.durations.ComputeRenewal(v.term.Deadline.Sub(now)) == e.durations.Lease {
 		e.joinGroup(now, v)
 	}
-	e.sendVoteRequests(now, v, e.selectRenewalMembers(now, &v.round))
+	if v.round.beginTransmission(now, v.cell, v.round.voted) {
+		e.sendVoteRequests(now, v, e.selectRenewalMembers(now, &v.round))
+	}
 	e.timers.set(&v.timer, computeRetransmitInstant(now, v.term.Deadline))
 }
 
@@ -191,7 +193,7 @@ func (e *Engine) releaseTerm(now clock.Instant, v *volume, flags wire.Flags) {
 	v.round = round{}
 	e.heldCount--
 	if reason == EndReleased {
-		v.yieldUntil, v.isReleaseUncontended = now.Add(yieldDuration), false
+		v.yieldUntil, v.isReleaseUncontended = max(now, v.noticedAt.Add(minYieldGap)).Add(yieldDuration), false
 	}
 	e.beginRelease(now, v, &release{claim: claim, contacts: e.notifyFollowers(now, v, flags), flags: flags})
 	if len(v.watches) > 0 {

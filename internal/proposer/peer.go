@@ -52,6 +52,8 @@ type acceptorState struct {
 	roundTripCount int
 	// roundTrip is the minimum of roundTrips.
 	roundTrip time.Duration
+	// repliedAt is when the last reply arrived, and answeredUntil the latest send time that a reply echoed.
+	repliedAt, answeredUntil clock.Instant
 }
 
 func (a *acceptorState) addRoundTrip(roundTrip time.Duration) {
@@ -73,6 +75,7 @@ func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
 		return
 	}
 	p.acceptor.addRoundTrip(now.Sub(header.SentAt))
+	p.acceptor.repliedAt, p.acceptor.answeredUntil = now, max(p.acceptor.answeredUntil, header.SentAt)
 	p.acceptor.sample.Observe(header.Stamp, header.SentAt, now)
 	for _, batch := range p.batches {
 		if batch != nil {

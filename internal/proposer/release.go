@@ -17,6 +17,8 @@ const (
 	// yieldDuration is how long a server that released a contended lease leaves it to the others. It
 	// is below the second of P5, because the successor may release before this server has seen it.
 	yieldDuration = 900 * time.Millisecond
+	// minYieldGap makes a yield end after the predecessor's, in spite of clock drift.
+	minYieldGap = 60 * time.Millisecond
 )
 
 // release sends one ballot's release until every member has acknowledged it, or every record must
@@ -34,6 +36,7 @@ type release struct {
 	acknowledged paxoslease.MemberSet
 	isContended  bool
 	startedAt    clock.Instant
+	sentAt       clock.Instant
 	timer        timer
 	ticket       ticket
 }
@@ -74,9 +77,12 @@ func (t *releaseStart) run(e *Engine, now clock.Instant) {
 	} else {
 		request.Contacts = r.contacts
 	}
-	for member, p := range r.cell.members {
-		if !r.acknowledged.Has(member) {
-			e.sendRequest(now, p, renewalClass, &request)
+	if !r.cell.isBacklogged(now, r.sentAt, r.acknowledged) {
+		r.sentAt = now
+		for member, p := range r.cell.members {
+			if !r.acknowledged.Has(member) {
+				e.sendRequest(now, p, renewalClass, &request)
+			}
 		}
 	}
 	// Only a prompt retransmission holds a slot; otherwise a dead member would delay renewals.

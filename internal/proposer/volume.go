@@ -70,6 +70,8 @@ type volume struct {
 type round struct {
 	// startedAt is 0 if no round is in progress.
 	startedAt clock.Instant
+	// sentAt is the time of the last regular transmission, or 0.
+	sentAt clock.Instant
 	// duration is the smallest D that the round has sent.
 	duration time.Duration
 	voted    paxoslease.MemberSet
@@ -79,6 +81,15 @@ type round struct {
 	resent paxoslease.MemberSet
 	// isRegistered tells that the prepare asks the acceptors to report a release.
 	isRegistered bool
+}
+
+// beginTransmission reports whether a regular transmission is to be made now, and if so records it.
+func (r *round) beginTransmission(now clock.Instant, c *cell, answered paxoslease.MemberSet) bool {
+	if c.isBacklogged(now, r.sentAt, answered) {
+		return false
+	}
+	r.sentAt = now
+	return true
 }
 
 // findOrAddVolume returns nil if ref names no cell, or the engine has MaxVolumes.

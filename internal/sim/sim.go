@@ -85,7 +85,7 @@ func Run(ctx context.Context, layout *scenario.Fleet, options Options) ([]*histo
 	if err != nil {
 		return nil, err
 	}
-	defer s.operator.stop()
+	defer func() { s.operator.stop() }() // A change replaces the function.
 	if err := s.warmUp(ctx); err != nil {
 		return nil, err
 	}

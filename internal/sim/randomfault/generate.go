@@ -113,6 +113,10 @@ func (g *generator) getDuration() float64 {
 
 func (g *generator) drawFleet() string {
 	candidateCount := min(pick(g, 2, 2, 2, 3, 4, 8), g.shape.maxCandidates)
+	volumeCount := pick(g, 1, 2, 3, 6, 12)
+	if g.drawChance(0.01) {
+		volumeCount = 600 // enough for full datagrams, limiter queues and overflowing retraction logs
+	}
 	return fmt.Sprintf(`topology:
   zones: %s
   vms: 1
@@ -121,7 +125,7 @@ func (g *generator) drawFleet() string {
 volumes: {count: %d, candidates: %d, skew: {sigma: %g}, secondary: {same_pod: 0.5, other_pod: 0.25, other_zone: 0.25}}
 clocks: {drift: %s, ppm: 10000, wall_offset_s: 5}
 `, g.shape.zones, pick(g, 1, 1, 2), pick(g, 0.25, 0.25, 2), pick(g, 0.6, 4), pick(g, 2, 2*g.timing.lease),
-		pick(g, 1, 2, 3, 6, 12), candidateCount, pick(g, 0.0, 3), pick(g, "extremes", "extremes", "uniform"))
+		volumeCount, candidateCount, pick(g, 0.0, 3), pick(g, "extremes", "extremes", "uniform"))
 }
 
 func (g *generator) drawWorkload() []string {
