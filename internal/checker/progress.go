@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/history"
@@ -11,6 +12,8 @@ const (
 	// toleratedGrantLimit is how long a grant may take with a delay of 50 to 250 ms each way.
 	toleratedGrantLimit = 3 * grantLimit
 	handoverLimit       = time.Second // P5
+	// firstGrantDuration is how long an acceptance lasts before the first renewal (R7).
+	firstGrantDuration = time.Second
 	// maxRenewalWindow limits how long before losing a lease a holder must have been able
 	// to talk to a majority for the loss to count against P7. Half the lease is the other limit.
 	maxRenewalWindow = 3 * time.Second
@@ -49,6 +52,11 @@ func (w *worker) checkExpiry(term *history.Term, quorumTimes intervalSet) {
 			"the lease of %s ended %v before its deadline", term, term.End.Sub(lost))
 	}
 	window := interval{max(term.Start, lost.Add(-min(w.history.Manifest.LeaseDuration/2, maxRenewalWindow))), lost}
+	// A lease that is no longer than a first grant cannot outlast the acceptances of a rival that it raced.
+	if lease := w.history.Manifest.LeaseDuration; lease <= firstGrantDuration && lost.Sub(term.Start) <= lease &&
+		w.isRivalInterrupted(term.Host, interval{term.Start.Add(-lease), lost}) {
+		return
+	}
 	if w.window.touches(instant) && quorumTimes.covers(window) {
 		w.addVolumeFinding(HealthyLeasesLost, w.volume.index, instant,
 			"%s lost the lease although it could talk to a voting majority since %s", term, quorumTimes.skipTo(lost)[0].start)
@@ -57,6 +65,25 @@ func (w *worker) checkExpiry(term *history.Term, quorumTimes intervalSet) {
 
 func (w *worker) canTalkToMajority(host history.HostID, window interval) bool {
 	return w.availability.getQuorumTimes(host, w.volume.cell, qualityPrompt).covers(window)
+}
+
+// isRivalInterrupted reports whether a candidate other than host stopped, or lost its majority,
+// within window while it was asking. It may have left acceptances that it cannot release. These
+// last for one first grant (R7), and nobody may overwrite them (R1).
+func (w *worker) isRivalInterrupted(host history.HostID, window interval) bool {
+	for _, rival := range w.volume.candidacies {
+		if rival.host == host {
+			continue
+		}
+		for _, quorum := range w.availability.getQuorumTimes(rival.host, w.volume.cell, qualityPrompt).skipTo(window.start) {
+			at := quorum.end
+			wasHolding := func(term history.Term) bool { return term.Host == rival.host && term.Start <= at && at <= term.End }
+			if at > max(window.start, rival.start) && at <= min(window.end, rival.end) && !slices.ContainsFunc(w.volume.terms, wasHolding) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (w *worker) checkRelease(termIndex int) {
@@ -71,7 +98,7 @@ func (w *worker) checkRelease(termIndex int) {
 			return
 		}
 	}
-	if !w.canTalkToMajority(term.Host, window) {
+	if !w.canTalkToMajority(term.Host, window) || w.isRivalInterrupted(term.Host, window) {
 		return
 	}
 	for _, other := range v.candidacies {

@@ -96,6 +96,30 @@ func TestLateGrantOnSlowLinkIsCountedApart(t *testing.T) {
 	}
 }
 
+func releaseWithThirdCandidate(crashAt float64) func(*fixture) {
+	return func(f *fixture) {
+		f.RecordStart(toTime(-20), spareAcceptor, history.RoleServer)
+		f.RecordCandidate(toTime(-1), spareAcceptor, 0)
+		f.RecordStop(toTime(crashAt), spareAcceptor, history.RoleServer)
+		f.addRelease()
+		f.addTerm(serverB, 21.6, 70)
+	}
+}
+
+// loseFirstGrant returns a history in which serverA loses a term from 2 s to 3 s, after serverB
+// crashed at 1.5 s.
+func loseFirstGrant(lease time.Duration, wasHolding bool) func(*fixture) {
+	return func(f *fixture) {
+		f.manifest.LeaseDuration = lease
+		if wasHolding {
+			f.addTerm(serverB, -1, 1.9)
+		}
+		f.RecordStop(toTime(1.5), serverB, history.RoleServer)
+		f.addTerm(serverA, 2, 3).EndByExpiry(toTime(3))
+		f.addTerm(serverA, 3.1, 70)
+	}
+}
+
 func TestReleaseAtOnce(t *testing.T) {
 	late := listChecks(checker.ReleaseAtOnce)
 	runVerdictCases(t, []verdictCase{
@@ -115,6 +139,9 @@ func TestReleaseAtOnce(t *testing.T) {
 			f.addFault(0, 61, history.Fault{Kind: history.FaultPartition, Sides: [][]history.HostID{{serverA}, {serverB}}})
 			f.addTerm(serverB, 23, 70)
 		}},
+		{"a third candidate crashes within the second", nil, releaseWithThirdCandidate(20.5)},
+		{"a third candidate crashed earlier", late, releaseWithThirdCandidate(19.9)},
+		{"a third candidate crashes later", late, releaseWithThirdCandidate(21.1)},
 		{"no standby", nil, func(f *fixture) {
 			f.RecordWithdrawal(toTime(19), serverA, 0)
 			f.RecordWithdrawal(toTime(19), serverB, 0)
@@ -140,6 +167,13 @@ func TestLostLeases(t *testing.T) {
 		{"after a partition that healed 3 s earlier", lost, expire(func(f *fixture) { f.addPartition(11, 17, serverA) })},
 		{"after a partition that healed 1 s earlier", nil, expire(func(f *fixture) { f.addPartition(11, 19, serverA) })},
 		{"abandoned", nil, expire(func(f *fixture) { f.RecordWithdrawal(toTime(12), serverA, 0) })},
+		{"abandoned by a server that asks again", nil, expire(func(f *fixture) {
+			f.RecordWithdrawal(toTime(12), serverA, 0)
+			f.RecordCandidate(toTime(13), serverA, 0)
+		})},
+		{"a 1 s lease after the crash of a rival", nil, loseFirstGrant(time.Second, false)},
+		{"a 1 s lease after the crash of the holder", lost, loseFirstGrant(time.Second, true)},
+		{"a 10 s lease after the crash of a rival", lost, loseFirstGrant(10*time.Second, false)},
 		{"expiry before the deadline", listChecks(checker.SurvivesMinority, checker.HealthyLeasesLost), func(f *fixture) {
 			f.restartAcceptor(11, acceptor0)
 			f.addTerm(serverA, -1, 20).EndByExpiry(toTime(12))

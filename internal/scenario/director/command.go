@@ -103,7 +103,7 @@ const (
 	ReplicaRemoved
 )
 
-// MinRankAfterHandOver is the least rank of a server that has handed a volume over. Unlike rank 0,
+// MinRankAfterHandOver is the least rank of a server that has released a volume. Unlike rank 0,
 // it leaves time for a replica that has not yet registered as a standby.
 const MinRankAfterHandOver = 1
 

@@ -153,7 +153,7 @@ events:
 `)
 	candidates := f.layout.Volumes[5].Candidates
 	for seconds, expected := range [][]int32{candidates, nil, candidates[1:], candidates, candidates[1:], candidates} {
-		requireEqual(t, "asking servers", f.advanceTo(float64(seconds)).listAskingServers(5), expected...)
+		requireEqual(t, "asking servers", mergeHosts(f.advanceTo(float64(seconds)).listAskingServers(5), nil), mergeHosts(expected, nil)...)
 	}
 }
 

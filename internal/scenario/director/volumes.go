@@ -87,6 +87,9 @@ func (d *Director) getReplica(volume, host int32) Replica {
 	if rank := slices.Index(candidates, host); rank >= 0 {
 		replica.Rank = uint8(rank)
 	}
+	if releaser, isReleased := d.volumes.releasedBy[volume]; isReleased && releaser == host {
+		replica.Rank = max(replica.Rank, MinRankAfterHandOver)
+	}
 	if replica.State == ReplicaAsking && d.hosts[host].drainCount > 0 {
 		replica.State = ReplicaIdle
 	}

@@ -69,9 +69,10 @@ var timings = []timing{{10, 3}, {10, 3}, {10, 3}, {10, 1}, {20, 2.5}, {3, 1}, {1
 
 // generator draws one schedule.
 type generator struct {
-	random *rand.Rand
-	shape  shape
-	timing timing
+	random      *rand.Rand
+	shape       shape
+	timing      timing
+	volumeCount int
 	// Faults start before faultWindow, in seconds.
 	faultWindow float64
 	// times holds the starts and ends of earlier events. Later events often coincide with them.
@@ -86,6 +87,9 @@ type generator struct {
 func Generate(seed uint64) Schedule {
 	g := &generator{random: scenario.NewRandom(seed, "random schedule", 0)}
 	g.shape, g.timing = pick(g, shapes...), pick(g, timings...)
+	if g.volumeCount = pick(g, 1, 2, 3, 6, 12); g.drawChance(0.005) {
+		g.volumeCount = 600 // enough for full datagrams, limiter queues and overflowing retraction logs
+	}
 	g.faultWindow = g.timing.lease*pick(g, 0.5, 1, 2) + 1
 	schedule := Schedule{Seed: seed, Workload: g.drawWorkload()}
 	start := scenario.StartWarm
@@ -113,10 +117,6 @@ func (g *generator) getDuration() float64 {
 
 func (g *generator) drawFleet() string {
 	candidateCount := min(pick(g, 2, 2, 2, 3, 4, 8), g.shape.maxCandidates)
-	volumeCount := pick(g, 1, 2, 3, 6, 12)
-	if g.drawChance(0.01) {
-		volumeCount = 600 // enough for full datagrams, limiter queues and overflowing retraction logs
-	}
 	return fmt.Sprintf(`topology:
   zones: %s
   vms: 1
@@ -125,7 +125,7 @@ func (g *generator) drawFleet() string {
 volumes: {count: %d, candidates: %d, skew: {sigma: %g}, secondary: {same_pod: 0.5, other_pod: 0.25, other_zone: 0.25}}
 clocks: {drift: %s, ppm: 10000, wall_offset_s: 5}
 `, g.shape.zones, pick(g, 1, 1, 2), pick(g, 0.25, 0.25, 2), pick(g, 0.6, 4), pick(g, 2, 2*g.timing.lease),
-		volumeCount, candidateCount, pick(g, 0.0, 3), pick(g, "extremes", "extremes", "uniform"))
+		g.volumeCount, candidateCount, pick(g, 0.0, 3), pick(g, "extremes", "extremes", "uniform"))
 }
 
 func (g *generator) drawWorkload() []string {

@@ -86,14 +86,16 @@ func (g *generator) drawEnds() string {
 }
 
 // addLink scales the impairments within which leases must be kept by the lease duration: a
-// holder with a short lease has only a few transmissions and round trips per term.
+// holder with a short lease has only a few transmissions and round trips per term. The
+// bandwidth is scaled by the number of volumes, whose requests it must carry.
 func (g *generator) addLink() {
 	scale := min(g.timing.lease/10, 1)
 	impairments := [][]string{
 		{"loss: 1", "loss: 1", "loss: 0.5", "loss: 0.3", fmt.Sprintf("loss: %.4f", 0.05*scale), "loss: 1, flow_share: 0.3"},
 		{fmt.Sprintf("delay_ms: [0, %.1f]", 45*scale), fmt.Sprintf("delay_ms: [0, %.1f]", 230*scale), "delay_ms: [0, 1500]", "delay_ms: 600", "delay_ms: [0, 12000]"},
 		{"duplicate: 1", "duplicate: 0.5, duplicate_delay_ms: [0, 500]", "duplicate: 0.5, duplicate_delay_ms: [0, 15000]"},
-		{"corrupt: 0.3", "max_packet_bytes: 140", "max_packet_bytes: 1280", "kbit_s: 8, queue_ms: 2000", "kbit_s: 1000, queue_ms: 20"},
+		{"corrupt: 0.3", "max_packet_bytes: 140", "max_packet_bytes: 1280", "kbit_s: 8, queue_ms: 2000",
+			fmt.Sprintf("kbit_s: %d, queue_ms: 20", max(1000, 80*g.volumeCount))},
 	}
 	var selected []string
 	first := pick(g, 0, 0, 0, 1, 1, 2, 3)
