@@ -23,6 +23,9 @@ const (
 type Watch struct {
 	Volume   placement.VolumeRef
 	Listener LookupListener
+
+	// startedAt keeps the answers to earlier questions from the listener (R9).
+	startedAt clock.Instant
 }
 
 // following is the part of a volume that tracks another server's term, for a standby or for watches.
@@ -48,7 +51,7 @@ func (e *Engine) Watch(now clock.Instant, watch *Watch) bool {
 	if v == nil || len(v.watches) >= MaxWatchesPerVolume {
 		return false
 	}
-	v.watches = append(v.watches, watch)
+	watch.startedAt, v.watches = now, append(v.watches, watch)
 	e.watchCount++
 	e.refresh(now, v)
 	return true
@@ -104,7 +107,9 @@ func (t *followTimeout) run(e *Engine, now clock.Instant) {
 func (v *volume) reportToWatches(now clock.Instant, answer Answer) {
 	v.reportsUnknownFrom = 0
 	for _, watch := range v.watches {
-		watch.Listener.OnAnswer(now, answer)
+		if answer.AskedAt >= watch.startedAt || answer.Holder == "" {
+			watch.Listener.OnAnswer(now, answer)
+		}
 	}
 }
 
@@ -131,7 +136,8 @@ func (e *Engine) handleFollowResult(now clock.Instant, v *volume, result *lookup
 func (e *Engine) followHolder(now clock.Instant, v *volume, result *lookupResult) {
 	v.holder, v.followDelay = result.holder, 0
 	v.reportToWatches(now, result.Answer)
-	if v.isStandby() && !result.isRegistered {
+	hasLaterWatch := len(v.watches) > 0 && result.AskedAt < v.watches[len(v.watches)-1].startedAt
+	if hasLaterWatch || (v.isStandby() && !result.isRegistered) {
 		e.timers.set(&v.followTimer, now)
 		return
 	}
