@@ -31,6 +31,9 @@ type follower struct {
 	order int
 	// seenAt is the time of its last confirmation.
 	seenAt clock.Instant
+	// sentAt is the send time of its latest request, on its own clock. A relay confirms the term from
+	// then on, so nothing would correct the effect of an earlier request that arrives late.
+	sentAt clock.Instant
 }
 
 func (f *follower) isStandby() bool { return f.order != orderWatcher }
@@ -69,8 +72,8 @@ func (v *volume) isHeld(now clock.Instant) bool {
 func (e *Engine) addFollower(now clock.Instant, v *volume, order int) int {
 	sender := e.findSender(now)
 	index := v.findFollower(sender)
-	if index >= 0 && v.followers[index].order == order {
-		v.followers[index].seenAt = now
+	if index >= 0 && (v.followers[index].order == order || e.message.SentAt < v.followers[index].sentAt) {
+		v.followers[index].seenAt, v.followers[index].sentAt = now, max(v.followers[index].sentAt, e.message.SentAt)
 		return index
 	}
 	if index >= 0 {
@@ -84,7 +87,7 @@ func (e *Engine) addFollower(now clock.Instant, v *volume, order int) int {
 			f.order = orderReplaced
 		}
 	}
-	v.followers = append(v.followers, follower{sender, order, now})
+	v.followers = append(v.followers, follower{sender, order, now, e.message.SentAt})
 	v.sortFollowers()
 	return v.findFollower(sender)
 }
@@ -111,8 +114,8 @@ func (e *Engine) handleWithdraw(now clock.Instant, request *wire.Entry) {
 	if v == nil {
 		return
 	}
-	if index := v.findFollower(e.findSender(now)); index >= 0 {
-		v.followers[index].order = orderWatcher
+	if index := v.findFollower(e.findSender(now)); index >= 0 && e.message.SentAt >= v.followers[index].sentAt {
+		v.followers[index].order, v.followers[index].sentAt = orderWatcher, e.message.SentAt
 		v.sortFollowers()
 	}
 }

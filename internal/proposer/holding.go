@@ -68,7 +68,7 @@ func (e *Engine) grant(now clock.Instant, v *volume) {
 	v.state, v.holder, v.yieldUntil = stateHolding, nil, 0
 	// The predecessor may be yielding. It must hear of a release that comes before it has registered.
 	if v.contention != nil && v.contention.predecessor != nil {
-		v.followers = append(v.followers, follower{v.contention.predecessor, orderWatcher, now})
+		v.followers = append(v.followers, follower{peer: v.contention.predecessor, order: orderWatcher, seenAt: now})
 	}
 	v.stopRelaying()
 	if e.voucher.challengedAt == 0 && !e.voucher.joinTimer.isSet() {
