@@ -120,12 +120,24 @@ func (s *store) save(c *cursor, now clock.Instant) {
 	}
 	c.slot.counter, c.slot.expiry = ballot.Counter, expiry
 	c.slot.state = c.slot.state&^stateExtended | flags | s.saveExtension(c, ballot)
-	// Group IDs increase, so a delayed renewal cannot move a record back to an earlier group.
-	if g := s.getGroup(c.slot); c.groupID != 0 && (g == nil || g.key.id < c.groupID) {
-		s.detach(c.slot)
-		index := s.groups.attach(groupKey{c.slot.state & stateIndexMask, c.groupID}, c.slot.computeDigest())
-		c.slot.state = c.slot.state&^stateIndexMask | stateGrouped | index
+	if c.groupID != 0 {
+		s.attach(c.slot, c.groupID)
 	}
+}
+
+// attach moves an accepted slot to a group of its owner, unless the request was delayed.
+func (s *store) attach(stored *slot, groupID uint32) {
+	// Group IDs increase, so a delayed renewal cannot move a record back to an earlier group.
+	if current := s.getGroup(stored); current != nil && current.key.id >= groupID {
+		return
+	}
+	// R8: nor can it give the record an expiry that the group has reached without it.
+	key := groupKey{s.getOwnerIndex(stored), groupID}
+	if target := s.groups.find(key); target != nil && target.Expiry > stored.expiry {
+		return
+	}
+	s.detach(stored)
+	stored.state = stored.state&^stateIndexMask | stateGrouped | s.groups.attach(key, stored.computeDigest())
 }
 
 func (s *slot) computeDigest() paxoslease.Digest {
