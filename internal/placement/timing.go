@@ -55,6 +55,11 @@ func (t Timing) Validate() error {
 		return yamlfile.FieldErrorf("timing.renew_interval", "%v is below the minimum of %v", t.RenewInterval, MinRenewInterval)
 	case t.RenewInterval > t.LeaseDuration/3:
 		return yamlfile.FieldErrorf("timing.renew_interval", "%v exceeds a third of lease_duration %v", t.RenewInterval, t.LeaseDuration)
+	case t.computeDriftMargin() > t.RenewInterval+renewalSlack/2:
+		// R7: each renewal must add more to a term than the drift margin and a round trip take away.
+		return yamlfile.FieldErrorf("timing.lease_duration",
+			"2.02%% of %v exceeds renew_interval %v by more than %v, so a term could not grow to its full duration; shorten the lease",
+			t.LeaseDuration, t.RenewInterval, renewalSlack/2)
 	case t.RenewInterval+renewalSlack+t.computeDriftMargin() > maxRecordOverhang:
 		return yamlfile.FieldErrorf("timing.renew_interval",
 			"%v plus 2.02%% of lease_duration %v exceeds %v, so a takeover could take more than 5s; lower either setting",
