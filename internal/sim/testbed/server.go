@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/proposer"
 	"github.com/jinhae-cloud/volease/internal/sim/kernel"
@@ -13,22 +15,39 @@ import (
 // Server is a proposer on a host of its own.
 type Server struct {
 	*kernel.Node
-	Engine  *proposer.Engine
+	Engine *proposer.Engine
+	// Owner is the server's incarnation.
+	Owner   paxoslease.Owner
+	name    string
 	testbed *Testbed
 }
 
 // AddServer starts a server. Each function of configure may change its configuration.
 func (b *Testbed) AddServer(name string, configure ...func(*proposer.Config)) *Server {
-	s := &Server{Node: b.AddHost(0).AddNode(makeAddress(2, b.serverCount)), testbed: b}
-	b.serverCount++
-	config := proposer.Config{Name: name, Map: b.Map, Keyring: b.Keyring, Sender: s.Node, Seed: b.random.Uint64()}
+	s := &Server{Node: b.addServerNode(), name: name, testbed: b}
+	config := proposer.Config{Name: name, Map: b.Map, Keyring: b.Keyring, Sender: s.Node, Seed: b.random.Uint64(), OnDeadline: checkDeadline}
 	binary.LittleEndian.PutUint64(config.Incarnation[:], b.random.Uint64())
 	for _, change := range configure {
 		change(&config)
 	}
-	s.Engine = proposer.New(config, s.Host().Now())
+	s.Engine, s.Owner = proposer.New(config, s.Host().Now()), config.Incarnation
 	s.Start(s.Engine)
 	return s
+}
+
+// AddReader starts a lookup client with a read-only credential.
+func (b *Testbed) AddReader(name string) *Server {
+	b.t.Helper()
+	keys, err := b.Keyring.DeriveReader(keyring.ComputeReaderID(name))
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return b.AddServer(name, func(config *proposer.Config) { config.Keyring = keys })
+}
+
+func (b *Testbed) addServerNode() *kernel.Node {
+	b.serverCount++
+	return b.AddHost(0).AddNode(makeAddress(2, b.serverCount-1))
 }
 
 // Claim is a proposer.Claim with a record of its events, in reference time.
@@ -51,6 +70,32 @@ func (s *Server) Acquire(volume placement.VolumeRef, configure ...func(*proposer
 	return claim
 }
 
+// Hold acquires a free volume, and runs until the grant.
+func (s *Server) Hold(volume placement.VolumeRef, configure ...func(*proposer.Claim)) *Claim {
+	s.testbed.t.Helper()
+	claim := s.Acquire(volume, configure...)
+	s.testbed.RunUntilTrue(s.name+" holds", time.Second, claim.IsHeld)
+	return claim
+}
+
+// StartTry starts a claim that does not wait as a standby.
+func (s *Server) StartTry(volume placement.VolumeRef) *Claim {
+	return s.Acquire(volume, func(claim *proposer.Claim) { claim.Try = true })
+}
+
+// Try is StartTry, and runs until the claim is granted or has ended.
+func (s *Server) Try(volume placement.VolumeRef) *Claim {
+	s.testbed.t.Helper()
+	claim := s.StartTry(volume)
+	s.testbed.RunUntilTrue("the try of "+s.name+" is decided", 5*time.Second, func() bool { return claim.Token() != 0 || claim.EndReason != 0 })
+	return claim
+}
+
+// GetBallot returns the ballot of the granted claim.
+func (c *Claim) GetBallot() paxoslease.Ballot {
+	return paxoslease.Ballot{Counter: c.Token(), Owner: c.server.Owner}
+}
+
 // IsHeld reports whether the claim is valid now. A crashed holder counts until its deadline.
 func (c *Claim) IsHeld() bool { return c.IsValid(c.server.Host().Now()) }
 
@@ -69,14 +114,10 @@ func (c *Claim) Abandon() {
 	c.server.Submit(func(now clock.Instant) { c.server.Engine.Abandon(now, &c.Claim) })
 }
 
-// OnGranted implements proposer.ClaimListener, and checks P1.
+// OnGranted implements proposer.ClaimListener.
 func (c *Claim) OnGranted(clock.Instant, *proposer.Claim) {
-	b := c.server.testbed
 	c.GrantedAt = c.server.Host().GetTime()
-	if previous := b.claims[c.Volume.Key]; previous != nil && previous.IsHeld() {
-		b.t.Errorf("overlap: token %d was granted at %s, while token %d is valid until %s", c.Token(), c.GrantedAt, previous.Token(), previous.GetReferenceDeadline())
-	}
-	b.claims[c.Volume.Key] = c
+	c.server.testbed.recordGrant(c)
 }
 
 // OnEnded implements proposer.ClaimListener.
@@ -88,10 +129,23 @@ func (c *Claim) OnEnded(_ clock.Instant, _ *proposer.Claim, reason proposer.EndR
 func (c *Claim) OnReleaseComplete(clock.Instant, *proposer.Claim) { c.IsReleaseComplete = true }
 
 // Answers collects the answers of a lookup or a watch.
-type Answers struct{ All []proposer.Answer }
+type Answers struct {
+	All    []proposer.Answer
+	server *Server
+	volume placement.VolumeRef
+	// calledAt is the reference time of the call.
+	calledAt time.Duration
+}
+
+func (s *Server) newAnswers(volume placement.VolumeRef) *Answers {
+	return &Answers{server: s, volume: volume, calledAt: s.Host().GetTime()}
+}
 
 // OnAnswer implements proposer.LookupListener.
-func (a *Answers) OnAnswer(_ clock.Instant, answer proposer.Answer) { a.All = append(a.All, answer) }
+func (a *Answers) OnAnswer(_ clock.Instant, answer proposer.Answer) {
+	a.checkAnswer(answer)
+	a.All = append(a.All, answer)
+}
 
 // GetLastHolder returns the holder in the latest answer, or "" if it is unknown or there is none.
 func (a *Answers) GetLastHolder() string {
@@ -103,7 +157,7 @@ func (a *Answers) GetLastHolder() string {
 
 // StartLookup starts a lookup with timeout, or with the default if that is 0.
 func (s *Server) StartLookup(volume placement.VolumeRef, timeout time.Duration) *Answers {
-	answers := &Answers{}
+	answers := s.newAnswers(volume)
 	s.Submit(func(now clock.Instant) { s.Engine.Lookup(now, volume, timeout, answers) })
 	return answers
 }
@@ -118,7 +172,7 @@ func (s *Server) Lookup(volume placement.VolumeRef) string {
 
 // Watch starts a watch.
 func (s *Server) Watch(volume placement.VolumeRef) *Answers {
-	answers := &Answers{}
+	answers := s.newAnswers(volume)
 	s.Submit(func(now clock.Instant) { s.Engine.Watch(now, &proposer.Watch{Volume: volume, Listener: answers}) })
 	return answers
 }

@@ -1,5 +1,6 @@
 // Package testbed runs one simulated cell and its servers for scripted protocol tests. It fails the
-// test as soon as two servers hold one volume.
+// test as soon as two servers hold one volume (P1), a term is extended after its end (R2), or a lookup
+// or a watch names a server that did not hold the lease during the call (P6).
 package testbed
 
 import (
@@ -15,7 +16,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/sim/kernel"
-	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // Delay is the one-way delay of the network.
@@ -27,22 +27,22 @@ type Testbed struct {
 	Map       *placement.Map
 	Keyring   *keyring.Keyring
 	Acceptors []*Acceptor
-	// Drop, if set, sees every datagram and returns whether to drop it.
-	Drop func(Packet) bool
 
 	t      testing.TB
 	random *rand.Rand
-	// claims holds each volume's most recently granted claim.
-	claims      map[placement.VolumeKey]*Claim
+	rules  []*Rule
+	// terms holds each volume's granted claims, in order.
+	terms       map[placement.VolumeKey][]*Claim
 	serverCount int
 }
 
 // Acceptor is one member of the cell.
 type Acceptor struct {
 	*kernel.Node
-	Engine  *acceptor.Engine
-	testbed *Testbed
-	id      placement.MemberID
+	Engine      *acceptor.Engine
+	testbed     *Testbed
+	id          placement.MemberID
+	incarnation uint64
 }
 
 // New returns a cell of memberCount acceptors. A zero timing selects the defaults.
@@ -60,9 +60,9 @@ func New(t testing.TB, memberCount int, timing placement.Timing) *Testbed {
 	}
 	b := &Testbed{
 		World: kernel.NewWorld(kernel.Config{Delay: Delay}), Map: clusterMap, Keyring: keyring.Generate(clusterMap.ClusterID),
-		t: t, random: rand.New(rand.NewPCG(1, 1)), claims: map[placement.VolumeKey]*Claim{}, //nolint:gosec // Runs must be reproducible.
+		t: t, random: rand.New(rand.NewPCG(1, 1)), terms: map[placement.VolumeKey][]*Claim{}, //nolint:gosec // Runs must be reproducible.
 	}
-	b.Intercept = func(message kernel.Message) bool { return b.Drop == nil || !b.Drop(Packet{message}) }
+	b.Intercept = b.applyRules
 	for _, description := range topology.Acceptors {
 		a := &Acceptor{Node: b.AddHost(0).AddNode(description.Address), testbed: b, id: placement.ComputeMemberID(description.Name, description.Address)}
 		a.Restart()
@@ -84,8 +84,9 @@ func (b *Testbed) GetRestartWait() time.Duration {
 // Restart replaces the acceptor by a new incarnation without records.
 func (a *Acceptor) Restart() {
 	b := a.testbed
+	a.incarnation = b.random.Uint64()
 	a.Engine = acceptor.New(acceptor.Config{
-		ID: a.id, Incarnation: b.random.Uint64(), MaxLeaseDuration: b.Map.Timing.MaxLeaseDuration, Keyring: b.Keyring, Sender: a.Node,
+		ID: a.id, Incarnation: a.incarnation, MaxLeaseDuration: b.Map.Timing.MaxLeaseDuration, Keyring: b.Keyring, Sender: a.Node,
 	}, a.Host().Now())
 	a.Engine.Configure(b.Map, func(placement.CellID) bool { return true })
 	a.Start(a.Engine)
@@ -94,6 +95,17 @@ func (a *Acceptor) Restart() {
 // Inspect returns the acceptor's record of volume.
 func (a *Acceptor) Inspect(volume placement.VolumeRef) acceptor.RecordView {
 	return a.Engine.Inspect(a.Host().Now(), volume.Key)
+}
+
+// GetStatus returns the engine's status.
+func (a *Acceptor) GetStatus() acceptor.Status { return a.Engine.GetStatus(a.Host().Now()) }
+
+// RestartCell restarts all acceptors at once, and runs until their restart wait has ended.
+func (b *Testbed) RestartCell() {
+	for _, a := range b.Acceptors {
+		a.Restart()
+	}
+	b.RunFor(b.GetRestartWait())
 }
 
 // MakeVolume returns the volume with the given index.
@@ -115,23 +127,4 @@ func (b *Testbed) RunUntilTrue(description string, timeout time.Duration, condit
 		b.RunFor(time.Millisecond)
 	}
 	return b.Now() - start
-}
-
-// Packet is a datagram in the network.
-type Packet struct{ kernel.Message }
-
-// HasKind reports whether the datagram has an entry of kind.
-func (p Packet) HasKind(kind wire.Kind) bool {
-	var message wire.Message
-	for ok := message.Parse(p.Payload); ok && message.Next(); {
-		if message.Entry.Kind == kind {
-			return true
-		}
-	}
-	return false
-}
-
-// Involves reports whether node sends or receives the datagram.
-func (p Packet) Involves(node *kernel.Node) bool {
-	return p.From == node.Address() || p.To == node.Address()
 }

@@ -1,0 +1,8 @@
+//go:build !long
+
+package protocol
+
+const (
+	massExpiryVolumeCount  = 2_000
+	randomNetworkSeedCount = 40
+)
