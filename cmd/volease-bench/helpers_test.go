@@ -85,6 +85,12 @@ func (s processStatus) isAlive() bool {
 	return exists && current.startTime == s.startTime && current.state != "Z"
 }
 
+// listNodes returns the children of the session leader that the process of a run has started.
+func listNodes(t *testing.T, run *testenv.Process) []processStatus {
+	t.Helper()
+	return listChildren(t, listChildren(t, run.PID())[0].pid)
+}
+
 func listChildren(t *testing.T, parent int) []processStatus {
 	t.Helper()
 	entries, err := os.ReadDir("/proc")

@@ -45,6 +45,8 @@ func reportError(err error) int {
 		return exitPromisesHeld
 	case errors.Is(err, errViolation):
 		return exitViolation
+	case errors.Is(err, errAlreadyReported):
+		return exitNotJudged
 	default:
 		fmt.Fprintf(os.Stderr, "%s: %v\n", programName, err)
 		return exitNotJudged

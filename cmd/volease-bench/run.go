@@ -34,6 +34,9 @@ func newRunCommand() *cobra.Command {
 		Example: "  volease-bench run scenarios/rack-failure.yaml --out out/rack-failure",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if options.mode == launcher.ModeName && !isSessionLeader() {
+				return runUntilSignal(runInNewSession)
+			}
 			if command.Flags().Changed("seed") {
 				options.Seed = &seed
 			}

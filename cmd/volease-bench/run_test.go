@@ -98,7 +98,7 @@ func TestNoNodeOutlivesTheRun(t *testing.T) {
 			var children []processStatus
 			testenv.WaitUntil(t, runTimeout, "a node is paused", func() bool {
 				if strings.Contains(process.GetOutput(), "pause") {
-					children = listChildren(t, process.PID())
+					children = listNodes(t, process)
 				}
 				return slices.ContainsFunc(children, func(child processStatus) bool { return child.state == "T" })
 			})
@@ -120,7 +120,7 @@ func TestUnexpectedExitOfNodeFailsTheRun(t *testing.T) {
 	t.Parallel()
 	process := newBenchRun(t, "duration_s: 120\n").start()
 	process.WaitForOutput("restart wait", runTimeout)
-	if err := syscall.Kill(listChildren(t, process.PID())[0].pid, syscall.SIGKILL); err != nil {
+	if err := syscall.Kill(listNodes(t, process)[0].pid, syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}
 	if code := process.WaitForExit(runTimeout); code != exitNotJudged || !strings.Contains(process.GetOutput(), "exited unexpectedly") {

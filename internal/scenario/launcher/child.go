@@ -74,14 +74,10 @@ func (c *child) kill() {
 	c.sendSignal(unix.SIGKILL)
 }
 
-func (c *child) reap() error {
+func (c *child) reap(spawner *spawner) error {
 	// Waiting for the socket first needs no thread, and leaves wait4 almost nothing to wait for.
 	<-c.disconnected
-	err := error(unix.EINTR)
-	for errors.Is(err, unix.EINTR) {
-		_, err = unix.Wait4(c.pid, nil, 0, nil)
-	}
-	return errors.Join(os.NewSyscallError("wait4", err), c.socket.Close())
+	return errors.Join(spawner.reap(c.pid), c.socket.Close())
 }
 
 // readCPUTime returns the CPU time of all threads of a process, without waking it.

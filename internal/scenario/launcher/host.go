@@ -139,7 +139,7 @@ func (h *host) stop() {
 	}
 	for role, running := range h.children {
 		if running != nil {
-			h.launcher.fail(running.reap())
+			h.launcher.fail(running.reap(h.launcher.spawner))
 			// A process that was still starting may have recorded its start after the stop above.
 			h.launcher.recorder.RecordStop(sharedstate.ReadReferenceClock(), history.HostID(h.index), history.Role(role))
 			h.launcher.processCount.Add(-1)

@@ -84,6 +84,8 @@ func Run(ctx context.Context, config Config) error {
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	err := l.prepare()
 	if err == nil {
+		context.AfterFunc(l.ctx, l.spawner.killAll)
+		go l.detectOverload()
 		err = l.warmUp()
 	}
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +18,8 @@ const (
 	maxSpawnerThreadCount = 8
 	// executablePath stays valid if the file is replaced during the run.
 	executablePath = "/proc/self/exe"
+	// nicenessIncrement gives a node without priority a third of the launcher's CPU share.
+	nicenessIncrement = 5
 )
 
 // spawner starts child processes that the kernel kills when the launcher dies, however it dies.
@@ -24,9 +27,14 @@ const (
 type spawner struct {
 	argv        []string
 	environment []string
+	niceness    int
 	// inherited holds descriptors 0, 1 and 2 of a child, and its shared state.
 	devNull, output, state *os.File
 	requests               chan func()
+
+	mutex sync.Mutex
+	// unreaped holds the process IDs that cannot have been reused.
+	unreaped map[int]struct{}
 }
 
 func newSpawner(argv []string, output, state *os.File) (*spawner, error) {
@@ -34,7 +42,12 @@ func newSpawner(argv []string, output, state *os.File) (*spawner, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &spawner{argv: argv, devNull: devNull, output: output, state: state, requests: make(chan func())}
+	// The system call returns 20 minus the niceness.
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	if err != nil {
+		return nil, errors.Join(os.NewSyscallError("getpriority", err), devNull.Close())
+	}
+	s := &spawner{argv: argv, niceness: 20 - priority + nicenessIncrement, devNull: devNull, output: output, state: state, requests: make(chan func()), unreaped: map[int]struct{}{}}
 	// One thread per node costs half the CPU time per wake-up of several.
 	s.environment = append(slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		return strings.HasPrefix(entry, "GOMAXPROCS=")
@@ -54,8 +67,9 @@ func newSpawner(argv []string, output, state *os.File) (*spawner, error) {
 // label is appended to the command line, for ps.
 //
 // A node with hasPriority gets a session of its own, which the kernel's autogroup scheduling
-// gives the same CPU share as all the other nodes together. Without that, an acceptor gets no
-// more CPU time on a busy machine than each of the hundreds of servers that wait for it.
+// gives the same CPU share as all the other nodes together, and the others get a higher
+// niceness. Without that, an acceptor gets no more CPU time on a busy machine than each of the
+// hundreds of servers that wait for it.
 func (s *spawner) spawn(label string, hasPriority bool) (pid int, socket *os.File, err error) {
 	done := make(chan struct{})
 	s.requests <- func() {
@@ -82,7 +96,34 @@ func (s *spawner) forkNode(label string, hasPriority bool) (int, *os.File, error
 	if err != nil {
 		return 0, nil, errors.Join(fmt.Errorf("start %s: %w", label, err), socket.Close())
 	}
+	if !hasPriority {
+		_ = unix.Setpriority(unix.PRIO_PGRP, pid, s.niceness) // The run is valid at any priority.
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unreaped[pid] = struct{}{}
 	return pid, socket, nil
+}
+
+// reap waits for a child that has been killed.
+func (s *spawner) reap(pid int) error {
+	s.mutex.Lock()
+	delete(s.unreaped, pid)
+	s.mutex.Unlock()
+	err := error(unix.EINTR)
+	for errors.Is(err, unix.EINTR) {
+		_, err = unix.Wait4(pid, nil, 0, nil)
+	}
+	return os.NewSyscallError("wait4", err)
+}
+
+// killAll kills every child from one goroutine, which is quick even on an overloaded machine.
+func (s *spawner) killAll() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for pid := range s.unreaped {
+		_ = unix.Kill(pid, unix.SIGKILL) // It cannot fail for a child that has not been reaped.
+	}
 }
 
 // close ends the threads, which kills any remaining child.

@@ -3,6 +3,7 @@ package launcher
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	stallTimeout = 30 * time.Second
 	// grantPollInterval is how often the warm-up counts the leases.
 	grantPollInterval = 50 * time.Millisecond
+	// warmUpReplicasPerCoreSecond paces the warm-up.
+	warmUpReplicasPerCoreSecond = 3000
 	// restartWaitFactor is the restart wait (R3) in maximum lease periods.
 	restartWaitFactor = 1.01
 )
@@ -136,16 +139,24 @@ func (l *launcher) acquireInitialLeases() error {
 }
 
 // sendInitialReplicas sends the first primaries or the other replicas, and returns their number.
+// A whole fleet on one machine gets them at a pace that the machine can take: a warm start
+// stands for a fleet that has been running, and cold starts have scenarios of their own.
 func (l *launcher) sendInitialReplicas(isPrimary bool) int {
-	replicaCount := 0
-	for index, h := range l.hosts[:l.layout.InitialServerCount] {
-		if h != nil {
-			replicas := slices.DeleteFunc(l.director.ListReplicas(int32(index)), func(replica director.Replica) bool {
-				return (replica.Rank == 0) != isPrimary
-			})
-			replicaCount += len(replicas)
-			h.queue.addTask(func() { h.sendReplicas(replicas) })
+	replicaCount, startedAt := 0, sharedstate.ReadReferenceClock()
+	replicaInterval := time.Second / time.Duration(warmUpReplicasPerCoreSecond*runtime.GOMAXPROCS(0))
+	for _, index := range scenario.NewRandom(l.layout.Scenario.Seed, "warm-up order", 0).Perm(l.layout.InitialServerCount) {
+		h := l.hosts[index]
+		if h == nil {
+			continue
 		}
+		if l.config.Machine == nil && l.sleepUntil(startedAt.Add(time.Duration(replicaCount)*replicaInterval)) != nil {
+			break
+		}
+		replicas := slices.DeleteFunc(l.director.ListReplicas(int32(index)), func(replica director.Replica) bool {
+			return (replica.Rank == 0) != isPrimary
+		})
+		replicaCount += len(replicas)
+		h.queue.addTask(func() { h.sendReplicas(replicas) })
 	}
 	return replicaCount
 }
@@ -156,7 +167,7 @@ func (l *launcher) waitForLeases(expectedCount int) error {
 		heldCount := l.sumCounters().heldCount
 		switch {
 		case heldCount >= expectedCount:
-			return nil
+			return context.Cause(l.ctx)
 		case heldCount > bestCount:
 			bestCount, improvedAt = heldCount, time.Now()
 		case time.Since(improvedAt) > stallTimeout:

@@ -78,7 +78,10 @@ func (t *termTable) recordDeadline(lease *volease.Lease, deadline volease.Instan
 		return
 	}
 	p := t.process
-	granted := &term{lease: lease, volume: t.volumes[lease.VolumeID()], grantedAt: sharedstate.ReadReferenceClock()}
+	// A process that is descheduled between the engine's decision and this call finds the deadline
+	// already passed. The term is then empty, and must not appear to begin inside a later one.
+	grantedAt := min(sharedstate.ReadReferenceClock(), p.host.Clock.ConvertToReference(deadline).Add(-time.Microsecond))
+	granted := &term{lease: lease, volume: t.volumes[lease.VolumeID()], grantedAt: grantedAt}
 	granted.record = p.recorder.BeginTerm(granted.grantedAt, history.HostID(p.spec.Host), history.VolumeIndex(granted.volume), lease.Token(), int64(deadline))
 	t.live[lease] = granted
 	p.host.GrantCount.Add(1)
