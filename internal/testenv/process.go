@@ -56,7 +56,11 @@ func StartProcess(t testing.TB, command *exec.Cmd) *Process {
 	}
 	t.Cleanup(func() {
 		process.Kill()
-		if output := process.GetOutput(); t.Failed() && output != "" {
+		output := process.GetOutput()
+		if _, report, found := strings.Cut(output, "WARNING: DATA RACE"); found {
+			t.Errorf("data race in %s:%.*s", command, maxLoggedBytes, report)
+		}
+		if t.Failed() && output != "" {
 			t.Logf("output of %s:\n%s", command, output[max(0, len(output)-maxLoggedBytes):])
 		}
 	})

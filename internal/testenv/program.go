@@ -58,7 +58,8 @@ var builds sync.Map
 
 // BuildBinary builds the main package at packagePath, which is relative to the module root
 // (for example "cmd/volease"), and returns the absolute path of the binary. All test packages
-// share the directory bin/test, so each binary is linked once per change of its source.
+// share the directory bin/test, so each binary is linked once per change of its source. Under
+// `go test -race` the binary has the race detector too, and a report fails the test.
 func BuildBinary(t testing.TB, packagePath string) string {
 	t.Helper()
 	root := FindModuleRoot(t)
@@ -76,7 +77,11 @@ func buildPackage(root, packagePath string) (string, error) {
 	if err := trackSourceFiles(root); err != nil {
 		return "", err
 	}
-	path := filepath.Join(root, "bin", "test", filepath.Base(packagePath))
+	directory, raceFlag := "test", "-race=false"
+	if isRaceEnabled {
+		directory, raceFlag = "test-race", "-race"
+	}
+	path := filepath.Join(root, "bin", directory, filepath.Base(packagePath))
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return "", err
 	}
@@ -88,7 +93,7 @@ func buildPackage(root, packagePath string) (string, error) {
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
 		return "", fmt.Errorf("lock %s: %w", lock.Name(), err)
 	}
-	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./"+packagePath)
+	command := exec.Command("go", "build", "-buildvcs=false", raceFlag, "-o", path, "./"+packagePath)
 	command.Dir = root
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build ./%s: %w\n%s", packagePath, err, output)
