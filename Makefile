@@ -4,6 +4,8 @@ TEST_FLAGS ?=
 
 # Directories with a go.mod, apart from the root.
 NESTED_MODULES = $(patsubst %/go.mod,%,$(wildcard */go.mod))
+# The packages that the build tag "long" changes, directly or through internal/mutation.
+LONG_PACKAGES = $(sort $(dir $(addprefix ./,$(shell git grep -lE '^//go:build .*long|internal/mutation"' -- '*.go' $(addprefix :!,$(NESTED_MODULES))))))
 SHELL_SCRIPTS = $(shell git grep -lE '^\#!/(usr/)?bin/(env )?(ba)?sh' -- ':!*.md' ':!*.go' ':!*.txtar')
 C_SOURCES = $(shell git ls-files '*.c' '*.h')
 
@@ -21,9 +23,9 @@ demo: build
 test-race:
 	go test -race -short $(TEST_FLAGS) ./...
 
-# The build tag adds the long tests to the ordinary ones.
+# Packages run one at a time, so that CPU-bound tests do not delay those with real deadlines.
 test-long:
-	go test -tags long -timeout 30m $(TEST_FLAGS) ./...
+	go test -tags long -p 1 -timeout 60m $(TEST_FLAGS) $(LONG_PACKAGES)
 
 lint:
 	for module in . $(NESTED_MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done

@@ -15,6 +15,9 @@ import (
 
 func TestReportOfRackFailureInBrowser(t *testing.T) {
 	testenv.RequireProgram(t, "chromium")
+	if testing.Short() {
+		t.Skip("the simulation is CPU-bound")
+	}
 	// Not parallel: the simulator's CPU load must not delay the clusters of the other tests.
 	directory := t.TempDir()
 	scenario := filepath.Join(testenv.FindModuleRoot(t), "scenarios/demo.yaml")
