@@ -45,7 +45,7 @@ func requireError(t *testing.T, err, expected error) {
 	}
 }
 
-// A holder that never learns of the change and a rival that learns of it at once.
+// A holder that never learns of the change and for each version a rival that starts with it.
 func TestHolderWithOldMapStopsBeforeNewMembersGrant(t *testing.T) {
 	for seed := range uint64(8) {
 		c := newCluster(t, seed, makeCell("ABCDE"))
@@ -53,12 +53,13 @@ func TestHolderWithOldMapStopsBeforeNewMembersGrant(t *testing.T) {
 		holder.isMapFrozen = true
 		change := c.startChange("FGHIJ", reconfig.Request{})
 		c.runUntil("the first version is committed", func() bool { return len(c.chain) > 1 })
-		rival := c.startServer(c.getHead())
+		c.startServer(c.getHead())
 		requireNoError(t, change.waitForExit())
-		rival.setMap(c.getHead())
+		c.startServer(c.getHead())
 		c.world.RunFor(settleTime)
-		if holder.isHolding(0) || !rival.isHolding(0) {
-			t.Fatalf("seed %d: old holder holds: %t, rival holds: %t", seed, holder.isHolding(0), rival.isHolding(0))
+		c.requireEveryVolumeHeld()
+		if holder.isHolding(0) {
+			t.Fatalf("seed %d: the server with the old map still holds the lease", seed)
 		}
 	}
 }

@@ -3,7 +3,9 @@
 package runbooks
 
 import (
+	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -21,14 +23,14 @@ func TestRackChangesWhileAnotherRackIsSilent(t *testing.T) {
 	f := deployFleet(t, []int{5, 5, 5})
 	l := f.startLoad("p0/r0", "p1/r0", "p2/r0")
 	for _, change := range []struct{ dead, silent, added, retired string }{
-		{dead: "p0r0", silent: "p0r1", added: "p0r5"},
-		{silent: "p2r0", added: "p1r5"},
+		{dead: "p0r0", silent: "p0r1 p0r2 p0r3 p0r4", added: "p0r5"},
+		{silent: "p1r0 p1r1 p1r2 p1r3 p1r4", added: "p1r5"},
 		{silent: "p2r1", retired: "p2r0 p2r1 p2r2 p2r3 p2r4"},
 	} {
 		f.killAcceptors(strings.Fields(change.dead)...)
-		silent := f.processes[change.silent]
-		silent.Signal(syscall.SIGSTOP)
 		f.prepareChange(change.added, change.dead+" "+change.retired)
+		silent := f.processes[f.selectNotJoining(strings.Fields(change.silent))]
+		silent.Signal(syscall.SIGSTOP)
 		apply := f.startVolease("map", "apply")
 		if change.dead != "" {
 			// Three of five members are too few for the barrier.
@@ -43,6 +45,27 @@ func TestRackChangesWhileAnotherRackIsSilent(t *testing.T) {
 		f.runVolease(0, ": ok", "status", "--wait", "1m")
 	}
 	l.requireNoLeaseLost()
+}
+
+// selectNotJoining returns a candidate that joins no cell in the plan. A change does not start
+// while a joining member is silent (C2).
+func (f *fleet) selectNotJoining(candidates []string) string {
+	f.t.Helper()
+	var plan struct {
+		Cells []struct {
+			Joining []string `json:"joining"`
+		} `json:"cells"`
+	}
+	command := f.newCommand(f.binary, "map", "plan", "--json")
+	command.Stderr = io.Discard
+	requireNoError(f.t, json.Unmarshal([]byte(testenv.RunCommand(f.t, commandTimeout, command)), &plan))
+	for _, cell := range plan.Cells {
+		candidates = slices.DeleteFunc(candidates, func(name string) bool { return slices.Contains(cell.Joining, name) })
+	}
+	if len(candidates) == 0 {
+		f.t.Fatal("every candidate joins a cell")
+	}
+	return candidates[0]
 }
 
 func TestCommandKilledAtEveryStepWithEtcd(t *testing.T) {
