@@ -166,10 +166,16 @@ func (s *mapSource) update(ctx context.Context, addresses []string) {
 	}
 }
 
-// listAddresses returns random acceptors of the current map, and then the configured ones.
+// listAddresses returns random acceptors of the client's pod, which it reaches even if the pod is cut
+// off, then random acceptors of the whole map, and then the configured ones.
 func (s *mapSource) listAddresses() []string {
 	var addresses []string
 	if current := s.getMap(); current != nil {
+		nearby := current.ListNearbyAcceptors(s.client.config.Location)
+		for _, index := range rand.Perm(len(nearby))[:min(len(nearby), maxFetchAddresses/4)] { //nolint:gosec // It only spreads load.
+			acceptor, _ := current.FindAcceptor(nearby[index])
+			addresses = append(addresses, acceptor.Address.String())
+		}
 		for _, index := range rand.Perm(len(current.Acceptors))[:min(len(current.Acceptors), maxFetchAddresses)] { //nolint:gosec // It only spreads load.
 			addresses = append(addresses, current.Acceptors[index].Address.String())
 		}
