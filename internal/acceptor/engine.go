@@ -161,7 +161,7 @@ func (e *Engine) handleLookupEntry(now clock.Instant, from netip.AddrPort, entry
 	case entry.Kind == wire.KindJoinRelay && isMember:
 		e.relay.handleJoin(now, contact, entry)
 	case entry.Kind == wire.KindVouch && isMember:
-		e.relay.handleVouch(contact.Node, entry)
+		e.relay.handleVouch(now, contact.Node, entry)
 	default:
 		return false
 	}

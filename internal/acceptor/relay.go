@@ -16,10 +16,12 @@ const (
 	relayBudget = 64
 	// A holder that has missed maxMissedRounds in a row is no longer challenged.
 	maxMissedRounds = 2
+	// maxQuietPeriod, or an eighth of a shorter interval, without a vouch ends a step of the round.
+	maxQuietPeriod = 125 * time.Millisecond
 )
 
 // relayPhase is the step of a round. A round challenges every holder, challenges the silent ones
-// again after half the window, and reports when all have vouched or the window has passed.
+// again, and reports.
 type relayPhase uint8
 
 const (
@@ -51,6 +53,8 @@ type relay struct {
 	round     uint64
 	phase     relayPhase
 	startedAt clock.Instant
+	// activeAt is the time of the round's last challenge or vouch.
+	activeAt clock.Instant
 	// cursor is the next slot to challenge, or the next subscriber to report to.
 	cursor       int
 	pendingCount int
@@ -110,7 +114,7 @@ func (r *relay) challenge(now clock.Instant, index uint32) {
 }
 
 // handleVouch counts a holder's answer. The round number proves that it follows the round's start.
-func (r *relay) handleVouch(node wire.NodeID, entry *wire.Entry) {
+func (r *relay) handleVouch(now clock.Instant, node wire.NodeID, entry *wire.Entry) {
 	isOpen := r.phase == relayChallenging || r.phase == relayRechallenging
 	ref := entry.Relay
 	if !isOpen || ref.Incarnation != r.self.Incarnation || ref.Round != r.round || int(ref.Slot) >= len(r.slots) {
@@ -130,6 +134,7 @@ func (r *relay) handleVouch(node wire.NodeID, entry *wire.Entry) {
 	if slot.isPending {
 		slot.isPending = false
 		r.pendingCount--
+		r.activeAt = now
 	}
 }
 
@@ -156,7 +161,6 @@ func (r *relay) handleSubscribe(now clock.Instant, contact wire.Contact, readerI
 
 // advance runs the round, and returns when it must be called again.
 func (r *relay) advance(now clock.Instant) clock.Instant {
-	window := wire.ComputeRelayWindow(r.interval)
 	switch r.phase {
 	case relayIdle:
 		if len(r.waiting) == 0 {
@@ -167,9 +171,9 @@ func (r *relay) advance(now clock.Instant) clock.Instant {
 		}
 		r.beginRound(now)
 	case relayChallenging:
-		return r.runChallengePhase(now, r.startedAt.Add(window/2), relayRechallenging)
+		return r.runChallengePhase(now, wire.ComputeMaxRoundDuration(r.interval)*2/3, relayRechallenging)
 	case relayRechallenging:
-		return r.runChallengePhase(now, r.startedAt.Add(window), relayReporting)
+		return r.runChallengePhase(now, wire.ComputeMaxRoundDuration(r.interval), relayReporting)
 	case relayReporting:
 		for end := min(r.cursor+relayBudget, len(r.serving)); r.cursor < end; r.cursor++ {
 			r.sendReport(now, &r.serving[r.cursor])
@@ -201,16 +205,21 @@ func (r *relay) beginRound(now clock.Instant) {
 	}
 }
 
-func (r *relay) runChallengePhase(now, end clock.Instant, nextPhase relayPhase) clock.Instant {
+// runChallengePhase ends when all have vouched, or the vouches have stopped coming, or the round is
+// maxDuration old. Waiting for slow holders costs less than all their followers asking them directly,
+// which would slow them further.
+func (r *relay) runChallengePhase(now clock.Instant, maxDuration time.Duration, nextPhase relayPhase) clock.Instant {
 	for budget := relayBudget; r.cursor < len(r.slots); r.cursor++ {
 		if budget == 0 {
 			return now
 		}
 		if r.slots[r.cursor].isPending {
 			r.challenge(now, uint32(r.cursor))
+			r.activeAt = now
 			budget--
 		}
 	}
+	end := min(r.startedAt.Add(maxDuration), r.activeAt.Add(min(r.interval/8, maxQuietPeriod)))
 	if r.pendingCount > 0 && now < end {
 		return end
 	}

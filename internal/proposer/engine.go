@@ -17,6 +17,10 @@ import (
 // received datagrams are handled in between.
 const advanceBudget = 2048
 
+// tickGranularity aligns the ticks of the servers on one host, so that their renewals reach an
+// acceptor together and wake it once.
+const tickGranularity = 20 * time.Millisecond
+
 // Config describes one proposer incarnation.
 type Config struct {
 	Name        string
@@ -74,7 +78,10 @@ type Engine struct {
 	watchCount    int
 
 	lookupState
-	voucher voucher
+	// follows paces the confirmations that standbys and watches need.
+	follows         limiter
+	followScheduler scheduler
+	voucher         voucher
 	// subscriptions is keyed by the relay's incarnation.
 	subscriptions map[uint64]*subscription
 
@@ -98,8 +105,9 @@ func New(config Config, now clock.Instant) *Engine {
 	}
 	e.lookups = map[placement.VolumeKey]*lookup{}
 	e.subscriptions, e.voucher.joinTimer.task = map[uint64]*subscription{}, joinTimeout{}
+	e.follows.scheduler = &e.followScheduler
 	e.adoptMap(config.Map)
-	e.tickPhase = clock.Instant(e.random.Int64N(int64(e.durations.RenewInterval)))
+	e.tickPhase = clock.Instant(time.Duration(e.random.Int64N(int64(e.durations.RenewInterval))).Truncate(tickGranularity))
 	e.KeepAlive(now)
 	return e
 }
@@ -113,15 +121,18 @@ func (e *Engine) KeepAlive(now clock.Instant) { e.keepAlive.record(now) }
 // findNextTick returns the first tick after the given instant. All periodic work happens on
 // ticks, so that it shares datagrams and wake-ups.
 func (e *Engine) findNextTick(after clock.Instant) clock.Instant {
-	interval := clock.Instant(e.durations.RenewInterval)
-	return after + interval - (after+e.tickPhase)%interval
+	return e.roundDown(after.Add(e.durations.RenewInterval), e.durations.RenewInterval)
 }
 
 // computeRetryInstant returns the multiple of interval that is nearest to now plus interval.
 // Retransmissions that began at different times then share datagrams and wake-ups.
 func (e *Engine) computeRetryInstant(now clock.Instant, interval time.Duration) clock.Instant {
-	latest := now.Add(interval + interval/2)
-	return latest - (latest+e.tickPhase)%clock.Instant(interval)
+	return e.roundDown(now.Add(interval+interval/2), interval)
+}
+
+// roundDown returns the latest instant, not after at, on this engine's grid of the given interval.
+func (e *Engine) roundDown(at clock.Instant, interval time.Duration) clock.Instant {
+	return at - (at+e.tickPhase)%clock.Instant(interval)
 }
 
 // Receive implements transport.Handler.
@@ -176,6 +187,9 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 		return
 	}
 	e.sender.observeReply(now, &message.Header)
+	if message.Class == lookupClass {
+		e.lookupLatency.observe(now.Sub(message.SentAt))
+	}
 	e.counter = max(e.counter, message.HighestCounter)
 	if message.MapVersion > e.clusterMap.Version && e.config.OnNewerMap != nil {
 		e.config.OnNewerMap(e.sender.contact.Address)
@@ -197,6 +211,7 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 func (e *Engine) receiveServerReplies(now clock.Instant) {
 	message, entry := &e.message, &e.message.Entry
 	e.findSender(now).observeReply(now, &message.Header)
+	e.lookupLatency.observe(now.Sub(message.SentAt))
 	for message.Next() {
 		if entry.Kind != wire.KindHeld && entry.Kind != wire.KindHeldRelayed && entry.Kind != wire.KindNotHeld {
 			e.endpoint.Counters.DroppedForbidden++
@@ -221,9 +236,12 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 		next.task.run(e, now)
 	}
 	e.attempts.startQueued(e, now, e.renewals.startQueued(e, now, advanceBudget))
+	e.followScheduler.window = min(minFollowWindow+len(e.volumes)/64, maxFollowWindow)
+	e.follows.schedule()
+	e.followScheduler.startQueued(e, now, advanceBudget)
 	e.beginLookupRounds(now)
 	e.finishBatches()
-	if len(e.renewals.ready)+len(e.attempts.ready)+len(e.startingLookups) > 0 {
+	if len(e.renewals.ready)+len(e.attempts.ready)+len(e.followScheduler.ready)+len(e.startingLookups) > 0 {
 		return now
 	}
 	if next := e.timers.findNext(); next != nil {

@@ -16,6 +16,13 @@ const (
 	confirmationTimeout = 400 * time.Millisecond
 	// While a change of holder is expected, the delay between lookups quadruples from minFollowDelay.
 	minFollowDelay = 5 * time.Millisecond
+	// After a silent holder's records expire, a watch leaves up to takeoverAllowance to the standby.
+	takeoverAllowance = 50 * time.Millisecond
+	// A term with less than minFollowedTimeLeft is left to expire before it is looked up again.
+	minFollowedTimeLeft = 250 * time.Millisecond
+	// The confirmations in flight for standbys and watches grow with the number of volumes, within these bounds.
+	minFollowWindow = 16
+	maxFollowWindow = 4096
 )
 
 // Watch is a subscription to a volume's holder. Its listener gets an answer every renewal interval
@@ -37,6 +44,7 @@ type following struct {
 	relayedBy    *relayedHolder
 	relayedIndex int
 	followTimer  timer
+	followTicket ticket
 	followDelay  time.Duration
 	// noticedAt is when the last release notice arrived. Older questions have outdated answers.
 	noticedAt clock.Instant
@@ -97,11 +105,20 @@ func (t *followTimeout) run(e *Engine, now clock.Instant) {
 		e.timers.set(&v.followTimer, e.findNextTick(now))
 	default:
 		v.isLookingUp = true
-		timeout := min(confirmationTimeout, e.durations.Lease/4) + 2*v.cell.getRoundTrip()
-		l := e.findOrAddLookup(v.key, v.cell)
-		l.follower = v
-		e.addWaiter(l, waiter{startedAt: now, timeoutAt: now.Add(timeout)})
+		e.follows.enqueue(&v.followTicket, (*followStart)(v))
 	}
+}
+
+// followStart is the task of volume.followTicket. The ticket is in flight until the lookup has an
+// answer or is first retransmitted, so that dead holders do not hold up the others.
+type followStart volume
+
+func (t *followStart) run(e *Engine, now clock.Instant) {
+	v := (*volume)(t)
+	timeout := min(confirmationTimeout, e.durations.Lease/4) + 2*max(v.cell.getRoundTrip(), e.lookupLatency.getTimeout())
+	l := e.findOrAddLookup(v.key, v.cell)
+	l.follower = v
+	e.addWaiter(l, waiter{startedAt: now, timeoutAt: now.Add(timeout)})
 }
 
 func (v *volume) reportToWatches(now clock.Instant, answer Answer) {
@@ -116,6 +133,7 @@ func (v *volume) reportToWatches(now clock.Instant, answer Answer) {
 // handleFollowResult applies the outcome of the volume's own lookup, and schedules the next.
 func (e *Engine) handleFollowResult(now clock.Instant, v *volume, result *lookupResult) {
 	v.isLookingUp = false
+	v.followTicket.finish()
 	v.stopRelaying()
 	if v.isHeld(now) || result.AskedAt < v.noticedAt {
 		e.timers.set(&v.followTimer, now)
@@ -147,7 +165,7 @@ func (e *Engine) followHolder(now clock.Instant, v *volume, result *lookupResult
 	}
 	next := e.findNextTick(now)
 	// A young term is asked again before it could end. One that is about to end is left to expire.
-	if timeLeft := result.ValidUntil.Sub(now); timeLeft > nearExpiry {
+	if timeLeft := result.ValidUntil.Sub(now); timeLeft > minFollowedTimeLeft {
 		next = min(next, now.Add(timeLeft/2))
 	} else {
 		next = min(next, result.ValidUntil.Add(minFollowDelay))
@@ -170,7 +188,7 @@ func (e *Engine) followUnknown(now clock.Instant, v *volume, result *lookupResul
 		e.timers.setNoLaterThan(&v.followTimer, nextTick)
 	case !result.isDenied && result.recordExpiry > now:
 		v.followDelay = 0
-		e.timers.setNoLaterThan(&v.followTimer, min(nextTick, result.recordExpiry.Add(minFollowDelay)))
+		e.timers.setNoLaterThan(&v.followTimer, min(nextTick, e.computeRetryInstant(result.recordExpiry, takeoverAllowance*2/3)))
 	default:
 		e.scheduleFollowRetry(now, v)
 	}

@@ -59,8 +59,9 @@ type lookupState struct {
 	idleLookups        []*lookup
 	pendingLookupCount int
 	// nonce is the last nonce sent; it only increases.
-	nonce uint64
-	hints hintCache
+	nonce         uint64
+	hints         hintCache
+	lookupLatency latencyEstimator
 }
 
 // waiter is one call to Lookup or, without a listener, the lookup of lookup.follower.

@@ -60,27 +60,42 @@ func (e *Engine) findHint(l *lookup) (wire.Contact, bool) {
 
 // transmitLookup asks every open candidate, and the cell if the candidates may not be enough.
 func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
-	isDoubtful := l.retryCount > 0
+	hasCandidate, hasResponsiveCandidate := false, false
 	for _, c := range l.candidates {
 		if !c.hasDenied {
-			isDoubtful = isDoubtful || c.peer.isUnresponsive(now)
+			hasCandidate, hasResponsiveCandidate = true, hasResponsiveCandidate || !c.peer.isUnresponsive(now)
 			e.sendConfirm(now, l, c.peer)
 		}
 	}
+	isHolderDown := hasCandidate && !hasResponsiveCandidate
 	// A standby whose holder is silent asks the cell by itself, with a prepare.
 	isForStandby := l.follower != nil && l.follower.isStandby() && len(l.waiters) == 1 && now >= l.follower.yieldUntil
-	switch hasCandidate := l.hasOpenCandidate(); {
-	case (!hasCandidate && l.retryCount > 0) || (l.retryCount == askAllRetry && !isForStandby):
+	switch {
+	case (!hasCandidate && l.retryCount > 0) || (l.retryCount == askAllRetry && !isForStandby && !isHolderDown):
 		e.askAllMembers(now, l)
-	case !hasCandidate || (isDoubtful && !isForStandby):
+	case !hasCandidate || (!isForStandby && (l.retryCount > 0 || isHolderDown)):
 		e.askOneMember(now, l)
 	}
+	l.retryAt = e.computeRetryInstant(now, e.computeLookupRetryInterval(l, isHolderDown))
+	e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
+}
+
+// computeLookupRetryInterval returns minLookupRetryInterval times a power of two, so that the grids of
+// different intervals coincide.
+func (e *Engine) computeLookupRetryInterval(l *lookup, isHolderDown bool) time.Duration {
 	interval := min(minLookupRetryInterval<<min(l.retryCount, 4), maxLookupRetryInterval)
-	for interval < min(2*l.cell.getRoundTrip(), 2*maxLookupRetryInterval) {
+	if isHolderDown {
+		interval = 2 * maxLookupRetryInterval
+	}
+	// A caller's timeout must still allow several tries.
+	limit := e.lookupLatency.getTimeout()
+	if first := &l.waiters[0]; first.listener != nil {
+		limit = min(limit, first.timeoutAt.Sub(first.startedAt)/8)
+	}
+	for interval < limit {
 		interval *= 2
 	}
-	l.retryAt = e.computeRetryInstant(now, interval)
-	e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
+	return interval
 }
 
 func (e *Engine) sendLookupRequest(now clock.Instant, l *lookup, p *peer, request *wire.Entry) {
@@ -141,6 +156,9 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 		e.denyLookup(now, l)
 	default:
 		l.retryCount++
+		if l.follower != nil && l.follower.followTicket.isInFlight {
+			l.follower.followTicket.finish()
+		}
 		e.transmitLookup(now, l)
 	}
 }

@@ -13,8 +13,9 @@ import (
 const (
 	roundTripSampleCount = 9
 	maxRoundTrip         = 600 * time.Millisecond
-	// unresponsiveAfter is how long a peer may leave all requests unanswered before it is only probed.
-	unresponsiveAfter = 400 * time.Millisecond
+	// A peer that has left at least minUnansweredCount transmissions unanswered for unresponsiveAfter is only probed.
+	minUnansweredCount = 3
+	unresponsiveAfter  = 400 * time.Millisecond
 	// A peer gets at most this many unanswered lookup datagrams per lookupWindowPeriod.
 	maxLookupDatagrams      = 256
 	maxProbeLookupDatagrams = 2
@@ -35,6 +36,8 @@ type peer struct {
 	lastUsedAt clock.Instant
 	// askedSince is the send time of the first request since the last reply, or 0.
 	askedSince clock.Instant
+	// unansweredCount counts the transmissions since the last reply.
+	unansweredCount int
 	// pausedUntil honours RetryAfter.
 	pausedUntil     [transport.ClassCount]clock.Instant
 	lookupDatagrams int
@@ -64,7 +67,7 @@ func (a *acceptorState) addRoundTrip(roundTrip time.Duration) {
 
 // observeReply updates what is known of p from the header of a reply.
 func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
-	p.askedSince, p.lastUsedAt = 0, now
+	p.askedSince, p.unansweredCount, p.lastUsedAt = 0, 0, now
 	if header.RetryAfter > 0 {
 		p.pausedUntil[header.Class] = now.Add(min(header.RetryAfter, wire.MaxRetryAfter))
 	}
@@ -85,7 +88,7 @@ func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
 }
 
 func (p *peer) isUnresponsive(now clock.Instant) bool {
-	return p.askedSince != 0 && now.Sub(p.askedSince) > unresponsiveAfter
+	return p.unansweredCount >= minUnansweredCount && now.Sub(p.askedSince) > unresponsiveAfter
 }
 
 // admitsLookup reports whether a lookup entry may be sent to p now. It keeps the offered load
@@ -114,6 +117,9 @@ type openBatch struct {
 func (e *Engine) sendRequest(now clock.Instant, p *peer, class transport.Class, entry *wire.Entry) {
 	if p.askedSince == 0 {
 		p.askedSince = now
+	}
+	if p.batches[class] == nil {
+		p.unansweredCount++
 	}
 	e.send(now, p, class, entry)
 }

@@ -101,6 +101,10 @@ func (e *Engine) confirmDirectly(now clock.Instant, h *relayedHolder, retraction
 		if term := h.terms[index]; retraction.IsAll || term.hash == retraction.Hash {
 			term.volume.stopRelaying()
 			e.timers.set(&term.volume.followTimer, now)
+			if term.volume.state == stateFollowing {
+				// However long the confirmation takes, the standby asks the cell before the records expire.
+				e.timers.set(&term.volume.timer, now.Add(e.durations.Lease/8))
+			}
 		}
 	}
 }
@@ -110,7 +114,7 @@ func (e *Engine) subscribe(now clock.Instant, s *subscription) {
 	e.send(now, s.relay, lookupClass, &wire.Entry{Kind: wire.KindSubscribe, Relay: s.ref, Counter: uint64(now)})
 	// The jitter spreads the direct confirmations of all followers if the relay has failed.
 	interval := e.durations.RenewInterval
-	timeout := interval + wire.ComputeRelayWindow(interval) + interval/30 + time.Duration(e.random.Int64N(int64(interval/8)))
+	timeout := interval + wire.ComputeMaxRoundDuration(interval) + interval/30 + time.Duration(e.random.Int64N(int64(interval/8)))
 	e.timers.set(&s.timer, now.Add(timeout))
 }
 

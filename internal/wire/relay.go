@@ -32,10 +32,8 @@ type RelayRef struct {
 	Round       uint64
 }
 
-// ComputeRelayWindow returns how long a relay's round waits for holders.
-func ComputeRelayWindow(renewInterval time.Duration) time.Duration {
-	return min(renewInterval/4, 250*time.Millisecond)
-}
+// ComputeMaxRoundDuration returns the longest time that a relay's round waits for holders.
+func ComputeMaxRoundDuration(renewInterval time.Duration) time.Duration { return renewInterval / 3 }
 
 // ComputeMinVouchedTimeLeft returns the time left below which a term is confirmed only directly. A
 // follower that loses the holder or the relay notices well within it.
