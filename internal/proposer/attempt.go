@@ -70,7 +70,7 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 	if answered := v.round.voted | v.round.rejected; v.round.beginTransmission(now, v.cell, answered) {
 		e.sendVoteRequests(now, v, ^answered)
 	}
-	e.timers.set(&v.timer, min(now.Add(attemptRetransmitInterval), v.getPhaseDeadline(), v.findFreeInstant()))
+	e.timers.set(&v.timer, min(e.computeRetryInstant(now, v.cell.stretchInterval(attemptRetransmitInterval)), v.getPhaseDeadline(), v.findFreeInstant()))
 }
 
 func (v *volume) getPhaseDeadline() clock.Instant {
@@ -103,7 +103,7 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 	quorum, freeAt := v.cell.quorum, v.findFreeInstant()
 	switch {
 	case v.state == stateWaiting && freeAt != clock.Never:
-		e.timers.setNoLaterThan(&v.timer, v.computeTakeoverInstant(now, freeAt))
+		e.timers.setNoLaterThan(&v.timer, e.computeTakeoverInstant(now, v, freeAt))
 	case v.state != stateAttempting:
 	case !quorum.IsBlockedBy(refused) || freeAt <= now.Add(imminentExpiry):
 		e.timers.setNoLaterThan(&v.timer, freeAt)
@@ -126,7 +126,8 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 		v.cell.attempts.shrinkWindow()
 		e.reportSilentCell(now, v.cell)
 		e.endAttempt(now, v)
-		e.waitUntil(v, now.Add(e.drawBackoff(v)))
+		// The cell is down or overloaded, so the probes of all volumes should share datagrams.
+		e.waitUntil(v, e.roundDown(now.Add(e.drawBackoff(v)+attemptRetransmitInterval/2), attemptRetransmitInterval))
 	case now >= v.getPhaseDeadline() || (hasAnswers && refused != 0):
 		// The silent members may be down, and only a new ballot can win the others.
 		e.retryAttempt(now, v)

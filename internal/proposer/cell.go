@@ -62,6 +62,14 @@ func (c *cell) isBacklogged(now, sentAt clock.Instant, answered paxoslease.Membe
 	return hopeful != answered && c.quorum.HasMajority(hopeful)
 }
 
+// stretchInterval doubles a retransmission interval while a round trip takes more than two of them.
+func (c *cell) stretchInterval(interval time.Duration) time.Duration {
+	for roundTrip := c.getRoundTrip(); 2*interval < roundTrip; {
+		interval *= 2
+	}
+	return interval
+}
+
 func (e *Engine) reportSilentCell(now clock.Instant, c *cell) {
 	if e.config.OnSilentCell != nil && !slices.ContainsFunc(c.members, func(p *peer) bool { return !p.isUnresponsive(now) }) {
 		e.config.OnSilentCell()

@@ -73,9 +73,12 @@ type Engine struct {
 	releases      handleTable[release]
 	groups        handleTable[group]
 	lastGroupID   uint32
-	heldCount     int
-	claimCount    int
-	watchCount    int
+	lastGrantAt   clock.Instant
+	// tricklingUntil is when young terms go back to renewing at once.
+	tricklingUntil clock.Instant
+	heldCount      int
+	claimCount     int
+	watchCount     int
 
 	lookupState
 	// follows paces the confirmations that standbys and watches need.

@@ -151,7 +151,7 @@ func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors pax
 			e.sendRequest(now, p, renewalClass, &request)
 		}
 	}
-	e.timers.setNoLaterThan(&g.timer, computeRetransmitInstant(now, deadline))
+	e.timers.setNoLaterThan(&g.timer, e.computeRetransmitInstant(now, g.cell, deadline))
 }
 
 // checkGroupMembers removes the members that the group must not renew, and returns the earliest

@@ -12,11 +12,20 @@ import (
 // minRetransmitInterval, when the term has too little time left for several tries.
 const (
 	renewalRetransmitInterval = 200 * time.Millisecond
-	minRetransmitInterval     = 40 * time.Millisecond
+	minRetransmitInterval     = 50 * time.Millisecond
 )
 
-func computeRetransmitInstant(now, deadline clock.Instant) clock.Instant {
-	return min(deadline, now.Add(min(max(deadline.Sub(now)/10, minRetransmitInterval), renewalRetransmitInterval)))
+// chooseRenewalGrid returns the retransmission interval for a term that has timeLeft.
+func chooseRenewalGrid(timeLeft time.Duration) time.Duration {
+	interval := renewalRetransmitInterval
+	for interval > minRetransmitInterval && 8*interval > timeLeft {
+		interval /= 2
+	}
+	return interval
+}
+
+func (e *Engine) computeRetransmitInstant(now clock.Instant, c *cell, deadline clock.Instant) clock.Instant {
+	return min(deadline, e.computeRetryInstant(now, c.stretchInterval(chooseRenewalGrid(deadline.Sub(now)))))
 }
 
 // computeLatestRenewal bounds the next renewal. It precedes the next tick only if acceptors held the
@@ -64,6 +73,7 @@ func (e *Engine) publishDeadline(v *volume) {
 func (e *Engine) grant(now clock.Instant, v *volume) {
 	e.counters.Grants++
 	e.heldCount++
+	e.observeGrant(now, v.cell)
 	v.cell.attempts.growWindow()
 	v.state, v.holder, v.yieldUntil = stateHolding, nil, 0
 	// The predecessor may be yielding. It must hear of a release that comes before it has registered.
@@ -90,8 +100,7 @@ func (e *Engine) finishRound(now clock.Instant, v *volume) {
 	v.round = round{}
 	v.ticket.finish()
 	if finished.duration < e.durations.Lease && e.mayRenew(now, v) {
-		// R7: the term grows step by step. It has little time left, so it bypasses the limiter.
-		e.transmitRenewal(now, v)
+		e.growTerm(now, v)
 		return
 	}
 	next := e.findNextTick(finished.startedAt)
@@ -99,6 +108,28 @@ func (e *Engine) finishRound(now clock.Instant, v *volume) {
 		next = next.Add(e.durations.RenewInterval / 16) // By then the group's renewal should have settled the term.
 	}
 	e.timers.set(&v.timer, min(next, computeLatestRenewal(now, v.term.Deadline)))
+}
+
+// growTerm renews a term whose last D was below the lease duration (R7). It does so at once, unless
+// grants are trickling in, as when a rack's volumes expire server by server: the renewals then wait
+// for a grid of at most an eighth of the time left, and share datagrams.
+func (e *Engine) growTerm(now clock.Instant, v *volume) {
+	timeLeft := v.term.Deadline.Sub(now)
+	if grid := chooseRenewalGrid(timeLeft); now < e.tricklingUntil && 8*grid <= timeLeft && v.cell.attempts.first == nil {
+		e.timers.set(&v.timer, e.roundDown(now.Add(grid), grid))
+		return
+	}
+	// The term has little time left, so it bypasses the limiter.
+	e.transmitRenewal(now, v)
+}
+
+// observeGrant detects grants that are too far apart to share datagrams, yet close enough to be batched.
+func (e *Engine) observeGrant(now clock.Instant, c *cell) {
+	const minGap, maxGap = 5 * time.Millisecond, 250 * time.Millisecond
+	if gap := now.Sub(e.lastGrantAt); gap > minGap && gap < maxGap && c.attempts.window == 0 {
+		e.tricklingUntil = now.Add(maxGap)
+	}
+	e.lastGrantAt = now
 }
 
 // mayRenew reports whether the application still wants the held term and proves that it is alive.
@@ -156,7 +187,7 @@ func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 	if v.round.beginTransmission(now, v.cell, v.round.voted) {
 		e.sendVoteRequests(now, v, e.selectRenewalMembers(now, &v.round))
 	}
-	e.timers.set(&v.timer, computeRetransmitInstant(now, v.term.Deadline))
+	e.timers.set(&v.timer, e.computeRetransmitInstant(now, v.cell, v.term.Deadline))
 }
 
 // selectRenewalMembers returns the members to which to transmit a renewal. A stalled round goes to

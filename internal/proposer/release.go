@@ -89,7 +89,7 @@ func (t *releaseStart) run(e *Engine, now clock.Instant) {
 	if interval > renewalRetransmitInterval {
 		r.ticket.finish()
 	}
-	e.timers.setNoLaterThan(&r.timer, now.Add(interval))
+	e.timers.setNoLaterThan(&r.timer, e.computeRetryInstant(now.Add(interval-minReleaseRetransmitInterval), minReleaseRetransmitInterval))
 }
 
 func (e *Engine) handleReleased(now clock.Instant, entry *wire.Entry) {

@@ -18,8 +18,10 @@ const (
 	// An attempt waits for records that expire within imminentExpiry, instead of giving up.
 	imminentExpiry = 20 * time.Millisecond
 	// Beyond nearExpiry clock drift matters, so a standby wakes early and asks again.
-	nearExpiry      = 250 * time.Millisecond
-	expiryAllowance = 50 * time.Microsecond
+	nearExpiry = 500 * time.Millisecond
+	// earlyPrepareGrid batches these early prepares across holders.
+	earlyPrepareGrid = 200 * time.Millisecond
+	expiryAllowance  = 50 * time.Microsecond
 	// unregisteredPollInterval applies while neither the holder nor the acceptors know the standby.
 	unregisteredPollInterval = 400 * time.Millisecond
 )
@@ -42,9 +44,9 @@ func (e *Engine) waitForTurn(now clock.Instant, v *volume) {
 }
 
 // computeTakeoverInstant returns when to prepare, given that a majority is expected to be free at freeAt.
-func (v *volume) computeTakeoverInstant(now, freeAt clock.Instant) clock.Instant {
+func (e *Engine) computeTakeoverInstant(now clock.Instant, v *volume, freeAt clock.Instant) clock.Instant {
 	if timeLeft := freeAt.Sub(now); timeLeft > nearExpiry {
-		return now.Add(paxoslease.DivideByDrift(timeLeft) - 2*imminentExpiry)
+		return e.roundDown(now.Add(paxoslease.DivideByDrift(timeLeft)-2*imminentExpiry), earlyPrepareGrid)
 	}
 	return freeAt.Add(v.computeTurnDelay())
 }
@@ -59,10 +61,10 @@ func (e *Engine) standBy(now clock.Instant, v *volume, freeAt clock.Instant) {
 	// The acceptors report a release only if this attempt's prepare registered with them.
 	pollInterval := unregisteredPollInterval
 	if v.round.isRegistered {
-		pollInterval = max(e.durations.RenewInterval, unregisteredPollInterval)
+		pollInterval = max(e.durations.Lease*2/3, unregisteredPollInterval)
 	}
 	e.endAttempt(now, v)
-	e.waitUntil(v, min(v.computeTakeoverInstant(now, freeAt), now.Add(pollInterval)))
+	e.waitUntil(v, min(e.computeTakeoverInstant(now, v, freeAt), now.Add(pollInterval)))
 	e.followBlocker(now, v)
 	v.hasLostHolder = true
 }
