@@ -55,8 +55,12 @@ func (t *attemptStart) run(e *Engine, now clock.Instant) {
 	// R4: every attempt has a new counter, so no earlier release or reply can apply to it.
 	e.counter = max(e.counter, v.claim.MinToken) + 1
 	v.state, v.term, v.round = stateAttempting, paxoslease.BeginAttempt(e.counter), round{startedAt: now, isRegistered: v.hasLostHolder}
+	if v.isPreparedForTakeover(now) {
+		v.term, v.round.isRegistered = paxoslease.BeginTakeover(e.counter), false
+	}
 	if v.contention != nil {
 		v.contention.forgetBlockers()
+		v.contention.takeoverAt = 0
 	}
 	e.transmitAttempt(now, v)
 }
@@ -116,7 +120,7 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 
 func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 	refused := v.round.rejected
-	if v.term.Phase == paxoslease.PhaseProposing {
+	if v.term.Phase == paxoslease.PhaseProposing && v.findFreeInstant() > now.Add(imminentExpiry) {
 		refused |= v.getBusyMembers()
 	}
 	hasAnswers := v.cell.quorum.HasMajority(v.round.voted | refused | v.getBusyMembers())

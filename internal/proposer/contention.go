@@ -20,6 +20,8 @@ type contention struct {
 	tombstones []tombstone
 	// blockerContact is the owner of the highest ballot in blockers: the likely holder.
 	blockerContact wire.Contact
+	// takeoverAt is when a majority becomes free, if a release or a prepare just before has shown it, or 0.
+	takeoverAt clock.Instant
 	// predecessor is the server whose notice announced the last release, or nil.
 	predecessor *peer
 }
@@ -50,11 +52,11 @@ func (v *volume) getBusyMembers() paxoslease.MemberSet {
 	return v.contention.busy
 }
 
-// findFreeInstant returns when a majority that includes a busy member is expected to promise, or
-// clock.Never if the replies to the prepare do not tell.
+// findFreeInstant returns when a majority that includes a busy member is expected to vote, or
+// clock.Never if the replies do not tell.
 func (v *volume) findFreeInstant() clock.Instant {
 	busy := v.getBusyMembers() &^ v.round.voted
-	if busy == 0 || v.term.Phase > paxoslease.PhasePreparing {
+	if busy == 0 {
 		return clock.Never
 	}
 	var freeAt paxoslease.MemberInstants

@@ -48,6 +48,8 @@ func (e *Engine) handleAccept(now clock.Instant, v *volume, member int, hold tim
 		v.round.voted.Add(member)
 		if hasAdvanced {
 			e.grant(now, v)
+		} else {
+			e.evaluateAttempt(now, v)
 		}
 		return
 	}

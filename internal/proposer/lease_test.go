@@ -54,14 +54,14 @@ func TestTakeoverLagIsNearTheDriftMargin(t *testing.T) {
 	}
 }
 
-func TestHandoverTakesFiveMessageDelaysEveryTime(t *testing.T) {
+func TestHandoverTakesThreeMessageDelaysEveryTime(t *testing.T) {
 	bed, a, b, holder, standby := startPair(t)
 	servers := []*testbed.Server{a, b}
 	for index := range 20 {
 		holder.Release()
 		next := servers[index%2].Acquire(testVolume)
 		bed.RunFor(20 * time.Millisecond)
-		if !standby.IsHeld() || !holder.IsReleaseComplete || standby.GrantedAt-holder.EndedAt > 5*testbed.Delay {
+		if !standby.IsHeld() || !holder.IsReleaseComplete || standby.GrantedAt-holder.EndedAt > 3*testbed.Delay {
 			t.Fatalf("handover %d: released at %s, granted at %s", index, holder.EndedAt, standby.GrantedAt)
 		}
 		holder, standby = standby, next

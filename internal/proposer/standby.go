@@ -22,6 +22,8 @@ const (
 	// earlyPrepareGrid batches these early prepares across holders.
 	earlyPrepareGrid = 200 * time.Millisecond
 	expiryAllowance  = 50 * time.Microsecond
+	// maxSampleAge keeps what R8 takes off a first grant below a tenth of it.
+	maxSampleAge = 4 * time.Second
 	// unregisteredPollInterval applies while neither the holder nor the acceptors know the standby.
 	unregisteredPollInterval = 400 * time.Millisecond
 )
@@ -48,7 +50,24 @@ func (e *Engine) computeTakeoverInstant(now clock.Instant, v *volume, freeAt clo
 	if timeLeft := freeAt.Sub(now); timeLeft > nearExpiry {
 		return e.roundDown(now.Add(paxoslease.DivideByDrift(timeLeft)-2*imminentExpiry), earlyPrepareGrid)
 	}
+	v.contention.takeoverAt = freeAt
 	return freeAt.Add(v.computeTurnDelay())
+}
+
+// isPreparedForTakeover reports whether the attempt may skip its prepare (R12): it is the first
+// candidate's, the cell has just become free, and the clock samples are fresh enough for a full D (R8).
+func (v *volume) isPreparedForTakeover(now clock.Instant) bool {
+	if v.position != 0 || v.contention == nil || v.contention.takeoverAt == 0 || v.claim.Try {
+		return false
+	}
+	var sampled paxoslease.MemberSet
+	for member, p := range v.cell.members {
+		if now.Sub(p.acceptor.repliedAt) < maxSampleAge {
+			sampled.Add(member)
+		}
+	}
+	delay := now.Sub(v.contention.takeoverAt)
+	return delay >= 0 && delay < nearExpiry && v.cell.quorum.HasMajority(sampled)
 }
 
 // standBy ends an attempt that another owner's records block until freeAt.
@@ -110,7 +129,7 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 		e.scheduleFollowRetry(now, v)
 	}
 	if entry.Flags&wire.FlagPositioned != 0 && v.claim != nil && !v.claim.Try {
-		v.position = entry.Position
+		v.position, v.contention.takeoverAt = entry.Position, now
 	}
 	switch v.state {
 	case stateAttempting:
