@@ -156,6 +156,12 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 		e.denyLookup(now, l)
 	default:
 		l.retryCount++
+		if l.hasOpenCandidate() {
+			// A silent candidate can keep the round open for as long as calls overlap. Meanwhile the
+			// records change, and a candidate that denied may win.
+			l.candidates = slices.DeleteFunc(l.candidates, func(c candidate) bool { return c.hasDenied })
+			l.located, l.hasAskedAll = 0, false
+		}
 		if l.follower != nil && l.follower.followTicket.isInFlight {
 			l.follower.followTicket.finish()
 		}
