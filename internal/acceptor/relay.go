@@ -16,8 +16,6 @@ const (
 	relayBudget = 64
 	// A holder that has missed maxMissedRounds in a row is no longer challenged.
 	maxMissedRounds = 2
-	// maxQuietPeriod, or an eighth of a shorter interval, without a vouch ends a step of the round.
-	maxQuietPeriod = 125 * time.Millisecond
 )
 
 // relayPhase is the step of a round. A round challenges every holder, challenges the silent ones
@@ -219,7 +217,7 @@ func (r *relay) runChallengePhase(now clock.Instant, maxDuration time.Duration, 
 			budget--
 		}
 	}
-	end := min(r.startedAt.Add(maxDuration), r.activeAt.Add(min(r.interval/8, maxQuietPeriod)))
+	end := min(r.startedAt.Add(maxDuration), r.activeAt.Add(wire.ComputeQuietPeriod(r.interval)))
 	if r.pendingCount > 0 && now < end {
 		return end
 	}

@@ -62,6 +62,19 @@ func (c *cell) isBacklogged(now, sentAt clock.Instant, answered paxoslease.Membe
 	return hopeful != answered && c.quorum.HasMajority(hopeful)
 }
 
+// isPrompt reports whether a majority has answered recently and quickly. If not, R8 and the network may
+// take so much off a first grant that it cannot be renewed in time.
+func (c *cell) isPrompt(now clock.Instant) bool {
+	const maxSampleAge, maxPromptRoundTrip = 4 * time.Second, 100 * time.Millisecond
+	var prompt paxoslease.MemberSet
+	for member, p := range c.members {
+		if now.Sub(p.acceptor.repliedAt) < maxSampleAge && p.acceptor.getLatestRoundTrip() < maxPromptRoundTrip {
+			prompt.Add(member)
+		}
+	}
+	return c.quorum.HasMajority(prompt)
+}
+
 // stretchInterval doubles a retransmission interval while a round trip takes more than two of them.
 func (c *cell) stretchInterval(interval time.Duration) time.Duration {
 	for roundTrip := c.getRoundTrip(); 2*interval < roundTrip; {

@@ -75,7 +75,7 @@ func (e *Engine) publishDeadline(v *volume) {
 func (e *Engine) grant(now clock.Instant, v *volume) {
 	e.counters.Grants++
 	e.heldCount++
-	e.observeGrant(now, v.cell)
+	e.observeGrant(now)
 	v.cell.attempts.growWindow()
 	v.state, v.holder, v.yieldUntil = stateHolding, nil, 0
 	// The predecessor may be yielding. It must hear of a release that comes before it has registered.
@@ -117,7 +117,7 @@ func (e *Engine) finishRound(now clock.Instant, v *volume) {
 // for a grid of at most an eighth of the time left, and share datagrams.
 func (e *Engine) growTerm(now clock.Instant, v *volume) {
 	timeLeft := v.term.Deadline.Sub(now)
-	if grid := chooseRenewalGrid(timeLeft); now < e.tricklingUntil && 8*grid <= timeLeft && v.cell.attempts.first == nil {
+	if grid := chooseRenewalGrid(timeLeft); now < e.tricklingUntil && 8*grid <= timeLeft && v.cell.isPrompt(now) {
 		e.timers.set(&v.timer, e.roundDown(now.Add(grid), grid))
 		return
 	}
@@ -126,9 +126,9 @@ func (e *Engine) growTerm(now clock.Instant, v *volume) {
 }
 
 // observeGrant detects grants that are too far apart to share datagrams, yet close enough to be batched.
-func (e *Engine) observeGrant(now clock.Instant, c *cell) {
+func (e *Engine) observeGrant(now clock.Instant) {
 	const minGap, maxGap = 5 * time.Millisecond, 250 * time.Millisecond
-	if gap := now.Sub(e.lastGrantAt); gap > minGap && gap < maxGap && c.attempts.window == 0 {
+	if gap := now.Sub(e.lastGrantAt); gap > minGap && gap < maxGap {
 		e.tricklingUntil = now.Add(maxGap)
 	}
 	e.lastGrantAt = now

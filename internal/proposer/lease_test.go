@@ -57,6 +57,8 @@ func TestTakeoverLagIsNearTheDriftMargin(t *testing.T) {
 func TestHandoverTakesThreeMessageDelaysEveryTime(t *testing.T) {
 	bed, a, b, holder, standby := startPair(t)
 	servers := []*testbed.Server{a, b}
+	b.Acquire(testbed.MakeVolume(1)) // Its renewals keep the clock samples of b fresh.
+	bed.RunFor(time.Second)
 	for index := range 20 {
 		holder.Release()
 		next := servers[index%2].Acquire(testVolume)

@@ -65,6 +65,10 @@ func (a *acceptorState) addRoundTrip(roundTrip time.Duration) {
 	a.roundTrip = slices.Min(a.roundTrips[:min(a.roundTripCount, roundTripSampleCount)])
 }
 
+func (a *acceptorState) getLatestRoundTrip() time.Duration {
+	return a.roundTrips[max(a.roundTripCount-1, 0)%roundTripSampleCount]
+}
+
 // observeReply updates what is known of p from the header of a reply.
 func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
 	p.askedSince, p.unansweredCount, p.lastUsedAt = 0, 0, now

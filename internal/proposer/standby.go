@@ -22,8 +22,6 @@ const (
 	// earlyPrepareGrid batches these early prepares across holders.
 	earlyPrepareGrid = 200 * time.Millisecond
 	expiryAllowance  = 50 * time.Microsecond
-	// maxSampleAge keeps what R8 takes off a first grant below a tenth of it.
-	maxSampleAge = 4 * time.Second
 	// unregisteredPollInterval applies while neither the holder nor the acceptors know the standby.
 	unregisteredPollInterval = 400 * time.Millisecond
 )
@@ -55,19 +53,13 @@ func (e *Engine) computeTakeoverInstant(now clock.Instant, v *volume, freeAt clo
 }
 
 // isPreparedForTakeover reports whether the attempt may skip its prepare (R12): it is the first
-// candidate's, the cell has just become free, and the clock samples are fresh enough for a full D (R8).
+// candidate's, the cell has just become free, and a first grant would leave enough time to renew it.
 func (v *volume) isPreparedForTakeover(now clock.Instant) bool {
 	if v.position != 0 || v.contention == nil || v.contention.takeoverAt == 0 || v.claim.Try {
 		return false
 	}
-	var sampled paxoslease.MemberSet
-	for member, p := range v.cell.members {
-		if now.Sub(p.acceptor.repliedAt) < maxSampleAge {
-			sampled.Add(member)
-		}
-	}
 	delay := now.Sub(v.contention.takeoverAt)
-	return delay >= 0 && delay < nearExpiry && v.cell.quorum.HasMajority(sampled)
+	return delay >= 0 && delay < nearExpiry && v.cell.isPrompt(now)
 }
 
 // standBy ends an attempt that another owner's records block until freeAt.

@@ -23,6 +23,8 @@ type subscription struct {
 	sentAt clock.Instant
 	// reportedAt is when the last report was applied, or clock.Never before the first.
 	reportedAt clock.Instant
+	// reportAge is the time from the start of the last round to its report; it is long under overload.
+	reportAge time.Duration
 	// report collects the parts of the next report.
 	report    wire.Report
 	partCount uint8
@@ -114,7 +116,8 @@ func (e *Engine) subscribe(now clock.Instant, s *subscription) {
 	e.send(now, s.relay, lookupClass, &wire.Entry{Kind: wire.KindSubscribe, Relay: s.ref, Counter: uint64(now)})
 	// The jitter spreads the direct confirmations of all followers if the relay has failed.
 	interval := e.durations.RenewInterval
-	timeout := interval + wire.ComputeMaxRoundDuration(interval) + interval/30 + time.Duration(e.random.Int64N(int64(interval/8)))
+	roundDuration := min(wire.ComputeMaxRoundDuration(interval), 2*wire.ComputeQuietPeriod(interval)+max(s.reportAge, 2*e.lookupLatency.getTimeout()))
+	timeout := interval + roundDuration + interval/60 + time.Duration(e.random.Int64N(int64(interval/8)))
 	e.timers.set(&s.timer, now.Add(timeout))
 }
 
@@ -156,7 +159,7 @@ func (e *Engine) handleReport(now clock.Instant, entry *wire.Entry) {
 		return
 	}
 	e.applyReport(now, s, answer)
-	s.ref.Round, s.reportedAt = entry.Relay.Round+1, now
+	s.ref.Round, s.reportedAt, s.reportAge = entry.Relay.Round+1, now, now.Sub(askedAt)
 	if len(s.holders) == 0 {
 		e.endSubscription(now, s)
 	} else {

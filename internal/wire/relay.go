@@ -35,6 +35,11 @@ type RelayRef struct {
 // ComputeMaxRoundDuration returns the longest time that a relay's round waits for holders.
 func ComputeMaxRoundDuration(renewInterval time.Duration) time.Duration { return renewInterval / 3 }
 
+// ComputeQuietPeriod returns how long each of a round's two steps waits after the last vouch.
+func ComputeQuietPeriod(renewInterval time.Duration) time.Duration {
+	return min(renewInterval/8, 125*time.Millisecond)
+}
+
 // ComputeMinVouchedTimeLeft returns the time left below which a term is confirmed only directly. A
 // follower that loses the holder or the relay notices well within it.
 func ComputeMinVouchedTimeLeft(leaseDuration time.Duration) time.Duration { return leaseDuration / 2 }
