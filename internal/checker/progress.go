@@ -52,15 +52,17 @@ func (w *worker) checkExpiry(term *history.Term, quorumTimes intervalSet) {
 			"the lease of %s ended %v before its deadline", term, term.End.Sub(lost))
 	}
 	window := interval{max(term.Start, lost.Add(-min(w.history.Manifest.LeaseDuration/2, maxRenewalWindow))), lost}
+	if !w.window.touches(instant) || !quorumTimes.covers(window) {
+		return
+	}
 	// A lease that is no longer than a first grant cannot outlast the acceptances of a rival that it raced.
 	if lease := w.history.Manifest.LeaseDuration; lease <= firstGrantDuration && lost.Sub(term.Start) <= lease &&
 		w.isRivalInterrupted(term.Host, interval{term.Start.Add(-lease), lost}) {
+		w.counters[counterExcusedByRival]++
 		return
 	}
-	if w.window.touches(instant) && quorumTimes.covers(window) {
-		w.addVolumeFinding(HealthyLeasesLost, w.volume.index, instant,
-			"%s lost the lease although it could talk to a voting majority since %s", term, quorumTimes.skipTo(lost)[0].start)
-	}
+	w.addVolumeFinding(HealthyLeasesLost, w.volume.index, instant,
+		"%s lost the lease although it could talk to a voting majority since %s", term, quorumTimes.skipTo(lost)[0].start)
 }
 
 func (w *worker) canTalkToMajority(host history.HostID, window interval) bool {
@@ -98,11 +100,15 @@ func (w *worker) checkRelease(termIndex int) {
 			return
 		}
 	}
-	if !w.canTalkToMajority(term.Host, window) || w.isRivalInterrupted(term.Host, window) {
+	if !w.canTalkToMajority(term.Host, window) {
 		return
 	}
 	for _, other := range v.candidacies {
 		if other.host != term.Host && other.start <= window.start && other.end > window.end && w.canTalkToMajority(other.host, window) {
+			if w.isRivalInterrupted(term.Host, window) {
+				w.counters[counterExcusedByRival]++
+				return
+			}
 			w.addVolumeFinding(ReleaseAtOnce, v.index, window,
 				"%s released at %s, and no other server held the lease %v later although %s was a standby",
 				term, term.ReleaseCall, handoverLimit, other.host)

@@ -52,6 +52,7 @@ type Report struct {
 	UnknownCallShare       float64  `json:"unknown_call_share"`
 	UnknownWatchShare      float64  `json:"unknown_watch_share"`
 	SlowLinkLateGrants     int64    `json:"slow_link_late_grants"`
+	ExcusedByRival         int64    `json:"excused_by_interrupted_rival"`
 	FreezesUnobserved      int64    `json:"freezes_unobserved"`
 	VolumesNeverRecovered  int64    `json:"volumes_never_recovered"`
 	NeverRecoveredExamples []string `json:"never_recovered_examples"`

@@ -42,6 +42,7 @@ func (r *run) buildResult(t *tally) *Result {
 		ViolationExamples: result.Violations, Checkpoints: r.buildCheckpointReports(t),
 		UnknownCallShare: t.callShare.getShare(), UnknownWatchShare: t.watchShare.getShare(),
 		SlowLinkLateGrants:     t.counters[counterSlowLinkLateGrants],
+		ExcusedByRival:         t.counters[counterExcusedByRival],
 		FreezesUnobserved:      t.counters[counterFreezesUnobserved],
 		VolumesNeverRecovered:  t.counters[counterNeverRecovered],
 		NeverRecoveredExamples: r.listLabels(t.neverRecovered),

@@ -18,6 +18,7 @@ const (
 	counterFirstVotes
 	counterTermsWithWriteCheck
 	counterSlowLinkLateGrants
+	counterExcusedByRival
 	counterFreezesUnobserved
 	counterNeverRecovered
 	counterTermsByReason // one per history.EndReason

@@ -87,6 +87,9 @@ func printNotes(output io.Writer, report *checker.Report) {
 	if report.SlowLinkLateGrants > 0 {
 		fmt.Fprintf(output, "grants later than 5 s on slow links: %d\n", report.SlowLinkLateGrants)
 	}
+	if report.ExcusedByRival > 0 {
+		fmt.Fprintf(output, "late handovers and lost first grants after a rival was interrupted: %d\n", report.ExcusedByRival)
+	}
 	for _, checkpoint := range report.Checkpoints {
 		fmt.Fprintf(output, "checkpoint %s on %s, %g to %g s: %d violations, %d of %d volumes held\n", checkpoint.Promise,
 			checkpoint.Volumes, checkpoint.FromS, checkpoint.AtS, checkpoint.Violations, checkpoint.HeldVolumeCount, checkpoint.VolumeCount)
