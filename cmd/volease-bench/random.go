@@ -35,7 +35,7 @@ It reduces each failing schedule and writes it as a scenario file, which "run --
 		Example: "  volease-bench random --first-seed 5000 --count 100000",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			debug.SetGCPercent(searchGCPercent)
+			defer debug.SetGCPercent(debug.SetGCPercent(searchGCPercent))
 			return runUntilSignal(func(ctx context.Context) error {
 				return searchSchedules(ctx, options, command.OutOrStdout(), command.ErrOrStderr())
 			})

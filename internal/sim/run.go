@@ -94,7 +94,7 @@ func (s *simulation) runScenario(ctx context.Context) error {
 	s.recorders[0].MarkStart(s.getTime())
 	s.director.SetOrigin(s.getTime())
 	if s.options.Trace != nil {
-		s.world.Intercept = s.traceMessage
+		s.world.Intercept = newTracer(s).traceMessage
 	}
 	for _, h := range s.hosts {
 		h.resetUsage()

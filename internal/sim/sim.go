@@ -99,6 +99,12 @@ func getAddress(host int32, port uint16) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(host >> 16), byte(host >> 8), byte(host)}), port)
 }
 
+// findHost is the inverse of getAddress.
+func (s *simulation) findHost(address netip.AddrPort) *host {
+	octets := address.Addr().As4()
+	return s.hosts[int(octets[1])<<16|int(octets[2])<<8|int(octets[3])]
+}
+
 func newSimulation(layout *scenario.Fleet, options Options) (*simulation, error) {
 	s := &simulation{options: options, scenario: layout.Scenario, layout: layout, network: director.NewNetworkModel(layout)}
 	var err error

@@ -67,6 +67,7 @@ type expectation struct {
 }
 
 func checkScenarioFiles(t *testing.T, expectations map[string]expectation) {
+	t.Helper()
 	for name, expected := range expectations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -3,38 +3,69 @@ package sim
 import (
 	"fmt"
 	"net/netip"
-	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/sim/kernel"
+	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
-// traceMessage writes one line for each entry of a datagram that is being sent.
-func (s *simulation) traceMessage(message kernel.Message) bool {
-	from := s.findHost(message.From)
-	prefix := fmt.Sprintf("%.6f %s > %s", (from.machine.GetTime() - s.origin).Seconds(), s.nameNode(message.From), s.nameNode(message.To))
+// tracer writes one line for each entry of each datagram that is sent, whether or not it arrives.
+type tracer struct {
+	sim     *simulation
+	volumes map[placement.VolumeKey]int
+	// requests holds the volume of each operation, because a reply does not repeat the key.
+	requests map[tracedRequest]int
+}
+
+type tracedRequest struct {
+	requester netip.AddrPort
+	isLookup  bool
+	handle    uint32
+	counter   uint64
+}
+
+func newTracer(s *simulation) *tracer {
+	return &tracer{sim: s, volumes: map[placement.VolumeKey]int{}, requests: map[tracedRequest]int{}}
+}
+
+func (t *tracer) traceMessage(message kernel.Message) bool {
+	s := t.sim
+	for index := len(t.volumes); index < len(s.volumes); index++ {
+		t.volumes[s.volumes[index].Key] = index
+	}
+	sentAt := s.findHost(message.From).machine.GetTime() - s.origin
+	prefix := fmt.Sprintf("%.6f %s > %s", sentAt.Seconds(), t.nameNode(message.From), t.nameNode(message.To))
 	var decoded wire.Message
 	decoded.Parse(message.Payload)
 	for decoded.Entry = (wire.Entry{}); decoded.Next(); decoded.Entry = (wire.Entry{}) {
-		line := fmt.Sprintf("%s %v", prefix, &decoded.Entry)
-		if volume := slices.IndexFunc(s.volumes, func(volume placement.VolumeRef) bool { return volume.Key == decoded.Entry.Key }); volume >= 0 {
-			line += fmt.Sprintf(" volume=%d", volume)
+		suffix := ""
+		if volume, isKnown := t.findVolume(message, &decoded); isKnown {
+			suffix = fmt.Sprintf(" volume=%d", volume)
 		}
-		fmt.Fprintln(s.options.Trace, line)
+		fmt.Fprintf(s.options.Trace, "%s %v%s\n", prefix, &decoded.Entry, suffix)
 	}
 	return true
 }
 
-func (s *simulation) findHost(address netip.AddrPort) *host {
-	octets := address.Addr().As4()
-	return s.hosts[int(octets[1])<<16|int(octets[2])<<8|int(octets[3])]
+func (t *tracer) findVolume(message kernel.Message, decoded *wire.Message) (int, bool) {
+	entry := &decoded.Entry
+	request := tracedRequest{message.From, message.Class == transport.ClassLookup, entry.Handle, entry.Counter}
+	volume, isKnown := t.volumes[entry.Key]
+	switch {
+	case isKnown && entry.Counter != 0:
+		t.requests[request] = volume
+	case decoded.IsReply && entry.Kind != wire.KindGroupAccept && entry.Kind != wire.KindGroupRefuse:
+		request.requester = message.To
+		volume, isKnown = t.requests[request]
+	}
+	return volume, isKnown
 }
 
-func (s *simulation) nameNode(address netip.AddrPort) string {
-	h := s.findHost(address)
+func (t *tracer) nameNode(address netip.AddrPort) string {
+	h := t.sim.findHost(address)
 	if address.Port() == acceptorPort {
-		return s.cluster.GetAcceptor(h.index).Name
+		return t.sim.cluster.GetAcceptor(h.index).Name
 	}
 	return h.layout.Name
 }
