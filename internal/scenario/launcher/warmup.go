@@ -3,7 +3,6 @@ package launcher
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
@@ -21,8 +20,8 @@ const (
 	stallTimeout = 30 * time.Second
 	// grantPollInterval is how often the warm-up counts the leases.
 	grantPollInterval = 50 * time.Millisecond
-	// warmUpReplicasPerCoreSecond paces the warm-up.
-	warmUpReplicasPerCoreSecond = 3000
+	// pacedProgressInterval is how often the warm-up prints its progress.
+	pacedProgressInterval = 5 * time.Second
 	// restartWaitFactor is the restart wait (R3) in maximum lease periods.
 	restartWaitFactor = 1.01
 )
@@ -142,21 +141,25 @@ func (l *launcher) acquireInitialLeases() error {
 // A whole fleet on one machine gets them at a pace that the machine can take: a warm start
 // stands for a fleet that has been running, and cold starts have scenarios of their own.
 func (l *launcher) sendInitialReplicas(isPrimary bool) int {
-	replicaCount, startedAt := 0, sharedstate.ReadReferenceClock()
-	replicaInterval := time.Second / time.Duration(warmUpReplicasPerCoreSecond*runtime.GOMAXPROCS(0))
-	for _, index := range scenario.NewRandom(l.layout.Scenario.Seed, "warm-up order", 0).Perm(l.layout.InitialServerCount) {
+	replicaCount, printedAt := 0, time.Now()
+	for position, index := range scenario.NewRandom(l.layout.Scenario.Seed, "warm-up order", 0).Perm(l.layout.InitialServerCount) {
 		h := l.hosts[index]
 		if h == nil {
 			continue
 		}
-		if l.config.Machine == nil && l.sleepUntil(startedAt.Add(time.Duration(replicaCount)*replicaInterval)) != nil {
-			break
-		}
+		startedAt := sharedstate.ReadReferenceClock()
 		replicas := slices.DeleteFunc(l.director.ListReplicas(int32(index)), func(replica director.Replica) bool {
 			return (replica.Rank == 0) != isPrimary
 		})
 		replicaCount += len(replicas)
 		h.queue.addTask(func() { h.sendReplicas(replicas) })
+		if l.config.Machine == nil && l.sleepUntil(startedAt.Add(computeWarmUpDelay(len(replicas), replicaCount))) != nil {
+			break
+		}
+		if time.Since(printedAt) >= pacedProgressInterval {
+			printedAt = time.Now()
+			l.printStep("%d of %d servers have asked; %d leases are held", position+1, l.layout.InitialServerCount, l.sumCounters().heldCount)
+		}
 	}
 	return replicaCount
 }
