@@ -55,9 +55,9 @@ func (w *worker) checkExpiry(term *history.Term, quorumTimes intervalSet) {
 	if !w.window.touches(instant) || !quorumTimes.covers(window) {
 		return
 	}
-	// A lease that is no longer than a first grant cannot outlast the acceptances of a rival that it raced.
-	if lease := w.history.Manifest.LeaseDuration; lease <= firstGrantDuration && lost.Sub(term.Start) <= lease &&
-		w.isRivalInterrupted(term.Host, interval{term.Start.Add(-lease), lost}) {
+	// A term that was never renewed cannot outlast the acceptances of a rival that it raced.
+	if firstGrant := min(w.history.Manifest.LeaseDuration, firstGrantDuration); lost.Sub(term.Start) <= firstGrant &&
+		w.isRivalInterrupted(term.Host, interval{term.Start.Add(-firstGrant), lost}) {
 		w.counters[counterExcusedByRival]++
 		return
 	}

@@ -173,7 +173,8 @@ func TestLostLeases(t *testing.T) {
 		})},
 		{"a 1 s lease after the crash of a rival", nil, loseFirstGrant(time.Second, false)},
 		{"a 1 s lease after the crash of the holder", lost, loseFirstGrant(time.Second, true)},
-		{"a 10 s lease after the crash of a rival", lost, loseFirstGrant(10*time.Second, false)},
+		{"the first grant of a 10 s lease after the crash of a rival", nil, loseFirstGrant(10*time.Second, false)},
+		{"a renewed 0.5 s lease after the crash of a rival", lost, loseFirstGrant(time.Second/2, false)},
 		{"expiry before the deadline", listChecks(checker.SurvivesMinority, checker.HealthyLeasesLost), func(f *fixture) {
 			f.restartAcceptor(11, acceptor0)
 			f.addTerm(serverA, -1, 20).EndByExpiry(toTime(12))

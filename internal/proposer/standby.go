@@ -106,9 +106,8 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 	}
 	v.stopRelaying()
 	v.noticedAt, v.followDelay = now, 0
-	// Only a later term ends a yield. An acceptor's notice without a position may be about a ballot
-	// that never won.
-	if entry.Ballot.Counter > v.term.Counter && (!e.message.FromAcceptor || entry.Flags&wire.FlagPositioned != 0) {
+	// Only a later term ends a yield. An acceptor's notice may be about a ballot that never won.
+	if entry.Ballot.Counter > v.term.Counter && !e.message.FromAcceptor {
 		v.yieldUntil = 0
 	}
 	if v.claim != nil && !e.message.FromAcceptor {
