@@ -57,6 +57,10 @@ Running the runbooks' own shell blocks found two faults in `status`. After every
 reported a healthy cluster as unavailable, because its seeds and its map file named only dead hosts. And it showed no
 change in progress if the command had been killed between the commit and the push. It now also reads the map store.
 
+The load of those tests (2,000 volumes, 3 s leases) loses leases if it is built with the race detector and shares two
+cores with eight busy loops: 1,224 and 3,231 in two runs, starting with first grants, which last 1 s. Without the detector
+it lost none in three such runs. The race run therefore skips it, and the ordinary run is unchanged.
+
 ## Cost at 400 acceptor processes
 
 20 pods, 590 cells, a 22 kB map, no leases, on one shared 32-core machine; two runs.

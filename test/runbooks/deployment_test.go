@@ -9,6 +9,9 @@ import (
 )
 
 func TestDeployAndReplaceDeadAcceptor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("P7 assumes nodes that get CPU time; race-instrumented ones on shared cores do not")
+	}
 	t.Parallel()
 	f := deployFleet(t, []int{5})
 	l := f.startLoad("p0/r0")

@@ -18,26 +18,29 @@ const (
 	// handoverInterval paces one release and one lookup, so that acquisitions run during a change.
 	handoverInterval = 10 * time.Millisecond
 	// handoverVolumeCount is the number of volumes that change hands. The others keep one term.
-	handoverVolumeCount = 100
+	handoverVolumeCount  = 100
+	maxLoggedExpiryCount = 5
 )
 
 // load is two storage servers that compete for every volume, and a VM host that looks them up. It
 // fails the test if a volume gets two holders.
 type load struct {
-	t       *testing.T
-	volumes []volease.VolumeID
-	reader  *volease.Client
+	t         *testing.T
+	volumes   []volease.VolumeID
+	reader    *volease.Client
+	startTime time.Time
 
 	mutex sync.Mutex
 	// leases holds the latest term of each volume.
 	leases                                map[volease.VolumeID]*volease.Lease
+	grantTimes                            map[volease.VolumeID]time.Duration
 	grantCount, expiredCount, lookupCount int
 }
 
 // startLoad creates volumes in the given racks and pairs of racks, and waits until all are held.
 func (f *fleet) startLoad(racks ...string) *load {
 	f.t.Helper()
-	l := &load{t: f.t, leases: map[volease.VolumeID]*volease.Lease{}}
+	l := &load{t: f.t, startTime: time.Now(), leases: map[volease.VolumeID]*volease.Lease{}, grantTimes: map[volease.VolumeID]time.Duration{}}
 	harness := &volease.Harness{OnDeadline: l.checkDeadline, OnEnded: l.countEnd}
 	servers := []*volease.Client{f.openClient("s1", "server.yaml", racks[0], harness), f.openClient("s2", "server.yaml", racks[0], harness)}
 	l.reader = f.openClient("v1", "lookup.yaml", racks[0], nil)
@@ -124,6 +127,7 @@ func (l *load) checkDeadline(lease *volease.Lease, _ volease.Instant) {
 			l.t.Errorf("two holders of %s: tokens %d and %d", lease.VolumeID().Name(), previous.Token(), lease.Token())
 		}
 		l.leases[lease.VolumeID()] = lease
+		l.grantTimes[lease.VolumeID()] = time.Since(l.startTime)
 		l.grantCount++
 	}
 }
@@ -132,7 +136,10 @@ func (l *load) countEnd(lease *volease.Lease) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if errors.Is(lease.Err(), volease.ErrExpired) {
-		l.expiredCount++
+		if l.expiredCount++; l.expiredCount <= maxLoggedExpiryCount {
+			l.t.Logf("%v after the load started, the lease of %s expired; it was granted after %v",
+				time.Since(l.startTime), lease.VolumeID().Name(), l.grantTimes[lease.VolumeID()])
+		}
 	}
 }
 
