@@ -17,6 +17,10 @@ const (
 	minGroupSize = maxGroupSize / 8
 	// maxMemberLag is how far below the lease duration a joining member may push the group's D (R7).
 	maxMemberLag = time.Second
+	// A young group is formed if at least minYoungGroupSize attempts are in flight, and takes members
+	// for about youngGroupDelay.
+	minYoungGroupSize = 8
+	youngGroupDelay   = 200 * time.Millisecond
 )
 
 // group renews many terms of one cell with one entry per acceptor (R10). A member is first joining:
@@ -32,6 +36,8 @@ type group struct {
 	members []*volume
 	// settledCount counts the settled members, and keepAliveCount those with a keep-alive timeout.
 	settledCount, keepAliveCount int
+	// isYoung is set until a group of new terms has reached the full lease duration.
+	isYoung bool
 
 	round round
 	timer timer
@@ -51,17 +57,42 @@ func (v *volume) computeDigest() paxoslease.Digest {
 
 // joinGroup puts a term into its cell's newest group. Its next renewal attaches it at the acceptors.
 func (e *Engine) joinGroup(now clock.Instant, v *volume) {
+	if g := v.cell.openGroup; g != nil && len(g.members) < maxGroupSize {
+		g.add(v)
+	} else if g = e.openGroup(v.cell, e.findNextTick(now)); g != nil {
+		g.add(v)
+	}
+}
+
+// joinYoungGroup puts a term that has just been granted into a group with others like it, if the cell is
+// granting many. The group then takes the steps of R7 for all, in place of two renewals of each.
+func (e *Engine) joinYoungGroup(now clock.Instant, v *volume) {
 	g := v.cell.openGroup
-	if g == nil || len(g.members) >= maxGroupSize {
-		if e.lastGroupID == math.MaxUint32 {
+	if g == nil || !g.isYoung || g.round.startedAt != 0 || g.Deadline != 0 || len(g.members) >= maxGroupSize {
+		if v.cell.attempts.inFlightCount < minYoungGroupSize {
 			return
 		}
-		e.lastGroupID++
-		g = &group{id: e.lastGroupID, cell: v.cell}
-		g.handle, g.timer.task = e.groups.add(g), (*groupTimeout)(g)
-		v.cell.openGroup = g
-		e.timers.set(&g.timer, e.findNextTick(now))
+		if g = e.openGroup(v.cell, e.computeRetryInstant(now, youngGroupDelay)); g == nil {
+			return
+		}
+		g.isYoung = true
 	}
+	g.add(v)
+}
+
+// openGroup returns a new group that is first renewed at renewAt, or nil if the IDs are exhausted.
+func (e *Engine) openGroup(c *cell, renewAt clock.Instant) *group {
+	if e.lastGroupID == math.MaxUint32 {
+		return nil
+	}
+	e.lastGroupID++
+	g := &group{id: e.lastGroupID, cell: c}
+	g.handle, g.timer.task, c.openGroup = e.groups.add(g), (*groupTimeout)(g), g
+	e.timers.set(&g.timer, renewAt)
+	return g
+}
+
+func (g *group) add(v *volume) {
 	v.membership = membership{group: g, groupIndex: len(g.members), joined: g.Join(v.computeDigest())}
 	g.members = append(g.members, v)
 	if v.claim.KeepAliveTimeout > 0 {
@@ -129,7 +160,7 @@ func (t *groupTimeout) run(e *Engine, now clock.Instant) {
 }
 
 func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors paxoslease.MemberSet) {
-	isFragment := g.cell.openGroup != g && len(g.members) < minGroupSize
+	isFragment := !g.isYoung && g.cell.openGroup != g && len(g.members) < minGroupSize
 	if g.hasExpired(now) || isFragment || e.keepAlive.hasLapsed(now, e.config.KeepAliveTimeout) {
 		e.dissolveGroup(now, g)
 		return
@@ -146,6 +177,7 @@ func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors pax
 		Duration: e.durations.ComputeRenewal(deadline.Sub(now)), Digest: g.Digest,
 	}
 	g.RecordRequest(now, request.Duration)
+	g.round.recordDuration(request.Duration)
 	for member, p := range g.cell.members {
 		if acceptors.Has(member) && now >= p.acceptor.votesFrom {
 			e.sendRequest(now, p, renewalClass, &request)
@@ -164,7 +196,7 @@ func (e *Engine) checkGroupMembers(now clock.Instant, g *group) clock.Instant {
 	for index := len(g.members) - 1; index >= 0; index-- {
 		v := g.members[index]
 		deadline := v.claim.Deadline()
-		isLagging := !v.isSettled && e.durations.ComputeRenewal(deadline.Sub(now)) < e.durations.Lease-maxMemberLag
+		isLagging := !g.isYoung && !v.isSettled && e.durations.ComputeRenewal(deadline.Sub(now)) < e.durations.Lease-maxMemberLag
 		if isLagging || !e.mayRenew(now, v) {
 			e.renewIndividually(now, v)
 		} else {
@@ -206,9 +238,10 @@ func (e *Engine) handleGroupAccept(now clock.Instant, g *group, member int, hold
 	}
 	e.counters.Renewals += uint64(len(g.members))
 	next, timeLeft := e.findNextTick(g.round.startedAt), g.Deadline.Sub(now)
+	g.isYoung = g.isYoung && g.round.duration < e.durations.Lease
 	g.round = round{}
-	if e.durations.ComputeRenewal(timeLeft) < e.durations.Lease {
-		next = now // R7: the group grows back step by step.
+	if g.isYoung || e.durations.ComputeRenewal(timeLeft) < e.durations.Lease {
+		next = now // R7: the group grows step by step.
 	}
 	e.timers.set(&g.timer, min(next, computeLatestRenewal(now, g.Deadline)))
 }

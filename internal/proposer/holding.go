@@ -93,6 +93,9 @@ func (e *Engine) grant(now clock.Instant, v *volume) {
 	if len(v.watches) > 0 {
 		e.timers.set(&v.followTimer, now)
 	}
+	if e.durations.ComputeRenewal(v.term.Deadline.Sub(now)) < e.durations.Lease && v.cell.isPrompt(now) && e.mayRenew(now, v) {
+		e.joinYoungGroup(now, v)
+	}
 	e.finishRound(now, v)
 }
 
@@ -117,7 +120,12 @@ func (e *Engine) finishRound(now clock.Instant, v *volume) {
 // for a grid of at most an eighth of the time left, and share datagrams.
 func (e *Engine) growTerm(now clock.Instant, v *volume) {
 	timeLeft := v.term.Deadline.Sub(now)
-	if grid := chooseRenewalGrid(timeLeft); now < e.tricklingUntil && 8*grid <= timeLeft && v.cell.isPrompt(now) {
+	if v.group != nil && v.group.isYoung && timeLeft > e.durations.ComputeRenewal(0) {
+		// The term is attached, and its group takes the further steps unless that fails.
+		e.timers.set(&v.timer, now.Add(min(3*youngGroupDelay, timeLeft/4)))
+		return
+	}
+	if grid := chooseRenewalGrid(timeLeft); v.group == nil && now < e.tricklingUntil && 8*grid <= timeLeft && v.cell.isPrompt(now) {
 		e.timers.set(&v.timer, e.roundDown(now.Add(grid), grid))
 		return
 	}

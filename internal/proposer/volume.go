@@ -83,6 +83,12 @@ type round struct {
 	isRegistered bool
 }
 
+func (r *round) recordDuration(duration time.Duration) {
+	if r.duration == 0 || duration < r.duration {
+		r.duration = duration
+	}
+}
+
 // beginTransmission reports whether a regular transmission is to be made now, and if so records it.
 func (r *round) beginTransmission(now clock.Instant, c *cell, answered paxoslease.MemberSet) bool {
 	if c.isBacklogged(now, r.sentAt, answered) {

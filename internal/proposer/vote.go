@@ -20,9 +20,7 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 	if request.Kind == wire.KindRenew {
 		class = renewalClass
 	}
-	if v.round.duration == 0 || request.Duration < v.round.duration {
-		v.round.duration = request.Duration
-	}
+	v.round.recordDuration(request.Duration)
 	for member, p := range v.cell.members {
 		isPaused := request.Kind == wire.KindPrepare && now < p.pausedUntil[class]
 		if !members.Has(member) || now < p.acceptor.votesFrom || isPaused {
