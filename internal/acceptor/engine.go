@@ -18,7 +18,7 @@ const (
 	MaxRecords = 1 << 25
 	// The table is swept in steps of shardsPerSweep shards, one step per sweepInterval.
 	sweepInterval  = time.Second
-	shardsPerSweep = 8
+	shardsPerSweep = 4
 )
 
 // Config describes one acceptor incarnation.

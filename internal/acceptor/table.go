@@ -5,18 +5,21 @@ import (
 	"math/bits"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/pages"
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
 const (
 	// shardCount bounds the pause of one resize or sweep to a fraction of the table.
-	shardCount = 64
+	shardCount = 32
 	// A shard is resized to resizedLoadPercent when its load leaves the range from
 	// minLoadPercent to maxLoadPercent. A small shard doubles instead.
-	minLoadPercent     = 60
-	resizedLoadPercent = 74
-	maxLoadPercent     = 88
-	smallShardSize     = 32
+	minLoadPercent     = 66
+	resizedLoadPercent = 78
+	maxLoadPercent     = 90
+	// overflowSize is the room for slots past the last bucket; more is appended if needed.
+	overflowSize   = 128
+	smallShardSize = 32
 )
 
 // slot is a record in 32 bytes without pointers. store defines the fields' meaning.
@@ -102,7 +105,7 @@ func (t *table) insert(key *placement.VolumeKey) *slot {
 func (t *table) resize(s *shard) {
 	previous := s.slots
 	s.bucketCount = max(s.count*100/resizedLoadPercent, min(2*s.count+2, smallShardSize))
-	s.slots = make([]slot, s.bucketCount, s.bucketCount+min(s.bucketCount/4, 2*smallShardSize))
+	s.slots = make([]slot, s.bucketCount, s.bucketCount+min(s.bucketCount/4, overflowSize))
 	next := 0
 	for index := range previous {
 		if previous[index].state == 0 {
@@ -115,6 +118,7 @@ func (t *table) resize(s *shard) {
 		s.slots[next] = previous[index]
 		next++
 	}
+	pages.Discard(previous)
 }
 
 // sweep removes the slots of one shard for which keep returns false. keep may modify the slot.

@@ -167,7 +167,7 @@ func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram)
 	defer reply.Finish()
 	for message.Next() {
 		switch {
-		case entry.Kind == wire.KindConfirm && !(isFromReader && entry.Flags&wire.FlagStandby != 0):
+		case entry.Kind == wire.KindConfirm && (!isFromReader || entry.Flags&wire.FlagStandby == 0):
 			e.handleConfirm(now, entry, reply)
 		case entry.Kind == wire.KindWithdraw:
 			e.handleWithdraw(now, entry)

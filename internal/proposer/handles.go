@@ -32,8 +32,6 @@ func (t *handleTable[T]) remove(handle uint32) {
 	t.freeHandles = append(t.freeHandles, handle)
 }
 
-func (t *handleTable[T]) count() int { return len(t.objects) - len(t.freeHandles) }
-
 // all iterates in handle order, which unlike a map's order is deterministic.
 func (t *handleTable[T]) all() iter.Seq[*T] {
 	return func(yield func(*T) bool) {

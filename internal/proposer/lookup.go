@@ -13,7 +13,7 @@ import (
 const (
 	// MaxPendingLookups bounds the unanswered calls to Lookup. Further ones get "unknown" at once.
 	MaxPendingLookups = 1 << 18
-	// DefaultLookupTimeout, plus four round trips, applies to a lookup without a timeout.
+	// DefaultLookupTimeout applies, with four round trips added, to a lookup without a timeout.
 	DefaultLookupTimeout = time.Second
 	// maxIdleLookups bounds the lookups that are kept for reuse.
 	maxIdleLookups = 1024
