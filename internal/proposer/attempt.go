@@ -74,7 +74,7 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 	if answered := v.round.voted | v.round.rejected; v.round.beginTransmission(now, v.cell, answered) {
 		e.sendVoteRequests(now, v, ^answered)
 	}
-	e.timers.set(&v.timer, min(e.computeRetryInstant(now, v.cell.stretchInterval(attemptRetransmitInterval)), v.getPhaseDeadline(), v.findFreeInstant()))
+	e.timers.set(&v.timer, min(e.computeRetryInstant(now, v.cell.stretchInterval(now, attemptRetransmitInterval)), v.getPhaseDeadline(), v.findFreeInstant()))
 }
 
 func (v *volume) getPhaseDeadline() clock.Instant {
@@ -131,7 +131,7 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 		e.reportSilentCell(now, v.cell)
 		e.endAttempt(now, v)
 		// The cell is down or overloaded, so the probes of all volumes should share datagrams.
-		e.waitUntil(v, e.roundDown(now.Add(e.drawBackoff(v)+attemptRetransmitInterval/2), attemptRetransmitInterval))
+		e.waitUntil(v, e.roundDown(now.Add(e.drawBackoff(now, v)+attemptRetransmitInterval/2), attemptRetransmitInterval))
 	case now >= v.getPhaseDeadline() || (hasAnswers && refused != 0):
 		// The silent members may be down, and only a new ballot can win the others.
 		e.retryAttempt(now, v)
@@ -145,7 +145,7 @@ func (e *Engine) retryAttempt(now clock.Instant, v *volume) {
 	freeAt := v.findFreeInstant()
 	v.cell.attempts.growWindow()
 	e.endAttempt(now, v)
-	e.waitUntil(v, min(now.Add(e.drawBackoff(v)), freeAt))
+	e.waitUntil(v, min(now.Add(e.drawBackoff(now, v)), freeAt))
 	e.followBlocker(now, v)
 }
 
@@ -158,8 +158,8 @@ func (e *Engine) endAttempt(now clock.Instant, v *volume) {
 	}
 }
 
-func (e *Engine) drawBackoff(v *volume) time.Duration {
-	roundTrip := v.cell.getRoundTrip()
+func (e *Engine) drawBackoff(now clock.Instant, v *volume) time.Duration {
+	roundTrip := v.cell.getMajorityRoundTrip(now)
 	limit := min((minBackoff+2*roundTrip)<<v.failureCount, maxBackoff+roundTrip)
 	v.failureCount = min(v.failureCount+1, 8)
 	return time.Duration(1 + e.random.Int64N(int64(limit)))

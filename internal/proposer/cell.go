@@ -49,6 +49,18 @@ func (c *cell) getRoundTrip() time.Duration {
 	return roundTrip
 }
 
+// getMajorityRoundTrip is getRoundTrip for the fastest majority that answers, if there is one. It
+// paces retries, so that a slow minority does not delay them.
+func (c *cell) getMajorityRoundTrip(now clock.Instant) time.Duration {
+	var answersAt paxoslease.MemberInstants
+	for member, p := range c.members {
+		if answersAt[member] = now.Add(p.acceptor.roundTrip); p.acceptor.roundTripCount == 0 || p.isUnresponsive(now) {
+			answersAt[member] = clock.Never
+		}
+	}
+	return min(c.quorum.FindEarliest(&answersAt).Sub(now), c.getRoundTrip())
+}
+
 // isBacklogged reports whether a request that was sent at sentAt is probably still queued on its way
 // to enough members for a majority with those that have answered: they are answering older requests.
 // A retransmission would only lengthen those queues.
@@ -76,8 +88,11 @@ func (c *cell) isPrompt(now clock.Instant) bool {
 }
 
 // stretchInterval doubles a retransmission interval while a round trip takes more than two of them.
-func (c *cell) stretchInterval(interval time.Duration) time.Duration {
-	for roundTrip := c.getRoundTrip(); 2*interval < roundTrip; {
+func (c *cell) stretchInterval(now clock.Instant, interval time.Duration) time.Duration {
+	if c.getRoundTrip() <= 2*interval {
+		return interval
+	}
+	for roundTrip := c.getMajorityRoundTrip(now); 2*interval < roundTrip; {
 		interval *= 2
 	}
 	return interval

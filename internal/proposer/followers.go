@@ -121,7 +121,7 @@ func (e *Engine) handleWithdraw(now clock.Instant, request *wire.Entry) {
 }
 
 // Transfer releases claim's lease so that the standby named server, or the first standby if server
-// is empty, takes it. The other standbys wait up to half a second for it. On error nothing changes.
+// is empty, takes it. The other standbys wait 300 ms longer than usual. On error nothing changes.
 func (e *Engine) Transfer(now clock.Instant, claim *Claim, server string) error {
 	v := claim.volume
 	if v == nil || v.claim != claim || !v.isHeld(now) {

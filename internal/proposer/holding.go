@@ -25,7 +25,7 @@ func chooseRenewalGrid(timeLeft time.Duration) time.Duration {
 }
 
 func (e *Engine) computeRetransmitInstant(now clock.Instant, c *cell, deadline clock.Instant) clock.Instant {
-	return min(deadline, e.computeRetryInstant(now, c.stretchInterval(chooseRenewalGrid(deadline.Sub(now)))))
+	return min(deadline, e.computeRetryInstant(now, c.stretchInterval(now, chooseRenewalGrid(deadline.Sub(now)))))
 }
 
 // computeLatestRenewal bounds the next renewal. It precedes the next tick only if acceptors held the
@@ -40,6 +40,12 @@ func (e *Engine) handleAccept(now clock.Instant, v *volume, member int, hold tim
 		return
 	}
 	if v.state == stateHolding && !v.claim.IsValid(now) {
+		return
+	}
+	// R8 shortened this acceptance, because the clock sample was old. The term would end before it could
+	// be renewed, so the propose is repeated with the sample of this reply.
+	if v.state == stateAttempting && hold < v.round.duration/2 {
+		e.resendVoteRequests(now, v, 1<<member)
 		return
 	}
 	sentAt := e.message.SentAt

@@ -14,6 +14,8 @@ const (
 	turnDuration     = 20 * time.Millisecond
 	maxTurnRoundTrip = 40 * time.Millisecond
 	maxTurnDelay     = 500 * time.Millisecond
+	// transferDelay is the additional time that the candidates leave to a chosen successor.
+	transferDelay = 300 * time.Millisecond
 
 	// An attempt waits for records that expire within imminentExpiry, instead of giving up.
 	imminentExpiry = 20 * time.Millisecond
@@ -31,6 +33,9 @@ func (v *volume) computeTurnDelay() time.Duration {
 		return 0
 	}
 	turn := turnDuration + min(2*v.cell.getRoundTrip(), maxTurnRoundTrip)
+	if v.position > wire.TransferPositionOffset {
+		return transferDelay + min(time.Duration(v.position-wire.TransferPositionOffset)*turn, maxTurnDelay)
+	}
 	return min(time.Duration(v.position)*turn, maxTurnDelay)
 }
 
@@ -151,6 +156,6 @@ func (e *Engine) updateStandby(now clock.Instant, v *volume, result *lookupResul
 		v.hasLostHolder = true
 		e.queueAttempt(now, v)
 	case v.state == stateWaiting && result.isDenied && !v.round.isRegistered:
-		e.timers.setNoLaterThan(&v.timer, now.Add(v.computeTurnDelay()+e.drawBackoff(v)))
+		e.timers.setNoLaterThan(&v.timer, now.Add(v.computeTurnDelay()+e.drawBackoff(now, v)))
 	}
 }

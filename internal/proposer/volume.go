@@ -181,7 +181,7 @@ func (e *Engine) Acquire(now clock.Instant, claim *Claim) {
 
 func (e *Engine) beginClaim(now clock.Instant, v *volume) {
 	claim := v.claim
-	v.failureCount, v.position, v.hasLostHolder = 0, claim.Rank, false
+	v.failureCount, v.position, v.hasLostHolder = 0, min(claim.Rank, wire.TransferPositionOffset), false
 	if claim.Try {
 		v.position = 0
 		claim.tryUntil = now.Add(tryTimeout + 4*v.cell.getRoundTrip())

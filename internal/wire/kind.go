@@ -81,13 +81,13 @@ const (
 	RefusalMismatch // R10: the acceptor has other records in the group
 )
 
-// transferGap is the number of turns that other standbys leave to a chosen successor.
-const transferGap = 20
+// TransferPositionOffset is added to the positions of the standbys behind a chosen successor.
+const TransferPositionOffset = 128
 
 // ComputePosition returns the turn of the standby at index in a release's contact list.
 func ComputePosition(index int, flags Flags) uint8 {
 	if index > 0 && flags&FlagTransfer != 0 {
-		index += transferGap
+		index += TransferPositionOffset
 	}
 	return uint8(index)
 }
