@@ -56,5 +56,5 @@ Left alone:
 - Decoding 5,000 lease IDs takes 3.9 ms. A second parser would have to repeat protojson's validation.
 - One call costs 0.5 to 1.1 ms more than through the library. `GOMAXPROCS=2` gave 5% to 40% less in one noisy
   pair of runs, which does not justify limiting large batches.
-- A lookup from the command line takes 22 ms, and `volease version` takes 15 ms. Scripts with many volumes use the
+- A lookup from the command line takes 23 ms, and `volease version` takes 15 ms. Scripts with many volumes use the
   agent.
