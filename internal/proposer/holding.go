@@ -49,6 +49,10 @@ func (e *Engine) handleAccept(now clock.Instant, v *volume, member int, hold tim
 		return
 	}
 	sentAt := e.message.SentAt
+	// A first grant that leaves no time for a renewal as slow as this answer would only be lost again.
+	if v.state == stateAttempting && paxoslease.ComputeSupport(sentAt, hold).Sub(now) < now.Sub(sentAt)*3/2 {
+		return
+	}
 	hasAdvanced := v.term.AddAcceptance(v.cell.quorum, member, sentAt, hold, now)
 	if v.state == stateAttempting {
 		v.round.voted.Add(member)

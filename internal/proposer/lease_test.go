@@ -197,3 +197,20 @@ func TestAcceptorsFreeIdleRecords(t *testing.T) {
 		}
 	}
 }
+
+func TestPausedProposerDoesNotReportAGrantThatItCannotRenew(t *testing.T) {
+	bed := testbed.New(t, 3, placement.Timing{})
+	a := bed.AddServer("a")
+	claim := a.Acquire(testVolume)
+	bed.RunFor(3 * testbed.Delay) // The propose is on its way.
+	for range 2 {
+		a.Host().Pause(false)
+		bed.RunFor(700 * time.Millisecond)
+		a.Host().Resume()
+		bed.RunFor(testbed.Delay / 2)
+	}
+	bed.RunFor(time.Second)
+	if !claim.IsHeld() {
+		t.Errorf("granted at %s, ended at %s", claim.GrantedAt, claim.EndedAt)
+	}
+}
