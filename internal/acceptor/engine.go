@@ -58,6 +58,7 @@ type Engine struct {
 
 	// The datagram in progress.
 	request     wire.Message
+	requestKeys []placement.VolumeKey
 	senderIndex uint32
 	reply       *wire.Batch
 	record      cursor
@@ -116,6 +117,7 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	e.reply.Header.MapVersion = e.mapVersion
 	e.reply.Header.Stamp = paxoslease.Stamp{Incarnation: e.config.Incarnation, Clock: now}
 	e.reply.Header.HighestCounter = e.highestCounter
+	e.prefetchRecords()
 	for request.Next() {
 		if !e.handleEntry(now, datagram, &request.Entry) {
 			e.endpoint.Counters.DroppedForbidden++
@@ -126,6 +128,12 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 		e.endpoint.Counters.DroppedMalformed++
 	}
 	e.reply.Finish()
+}
+
+// prefetchRecords loads the records that the datagram in progress names into the CPU's cache.
+func (e *Engine) prefetchRecords() {
+	e.requestKeys = e.request.AppendKeys(e.requestKeys[:0])
+	e.store.table.prefetch(e.requestKeys)
 }
 
 // handleEntry reports whether the entry is permitted in the datagram's class. A read-only

@@ -37,6 +37,8 @@ type table struct {
 	seed   uint64
 	count  int
 	shards [shardCount]shard
+	// prefetchedStates keeps the compiler from removing the loads of prefetch.
+	prefetchedStates uint32
 }
 
 type shard struct {
@@ -78,6 +80,23 @@ func (t *table) find(key *placement.VolumeKey) *slot {
 		return &s.slots[index]
 	}
 	return nil
+}
+
+// prefetch starts to load the slots at which the searches for keys begin. The loads do not depend
+// on each other, so their cache misses overlap; those of consecutive searches do not.
+func (t *table) prefetch(keys []placement.VolumeKey) {
+	// A key is on average 3 slots behind its home, and a cache line holds 2 slots.
+	const prefetchedSlotCount, slotsPerCacheLine = 6, 2
+	var states uint32
+	for index := range keys {
+		hash := t.hashKey(&keys[index])
+		s := &t.shards[hash%shardCount]
+		home := s.findHome(hash)
+		for position := home; position < min(home+prefetchedSlotCount, len(s.slots)); position += slotsPerCacheLine {
+			states |= s.slots[position].state
+		}
+	}
+	t.prefetchedStates = states
 }
 
 // insert adds a slot for key, which must be absent. The caller sets a non-zero state at once.

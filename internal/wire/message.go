@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/jinhae-cloud/volease/internal/placement"
+
 // Message is a datagram that is being decoded.
 type Message struct {
 	Header
@@ -25,6 +27,19 @@ func (m *Message) Next() bool {
 	}
 	m.Entry.decode(&m.decoder, &m.previous)
 	return !m.decoder.hasFailed
+}
+
+// AppendKeys appends the volume keys of the remaining entries to keys, without consuming them.
+// It overwrites m.Entry.
+func (m *Message) AppendKeys(keys []placement.VolumeKey) []placement.VolumeKey {
+	decoder, previous := m.decoder, m.previous
+	for m.Next() {
+		if fieldsByKind[m.Entry.Kind]&fieldKey != 0 {
+			keys = append(keys, m.Entry.Key)
+		}
+	}
+	m.decoder, m.previous = decoder, previous
+	return keys
 }
 
 // IsMalformed reports whether Next stopped at a malformed entry.
