@@ -6,13 +6,23 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime/debug"
 
 	"github.com/jinhae-cloud/volease/internal/scenario"
 	"github.com/jinhae-cloud/volease/internal/sim"
 )
 
+// Above largeFleetReplicaCount, the default garbage collection target would double a heap of tens of gigabytes.
+const (
+	largeFleetReplicaCount = 10_000_000
+	largeFleetGCPercent    = 15
+)
+
 // runSimulation is the runMode of the simulator.
 func (o runOptions) runSimulation(ctx context.Context, layout *scenario.Fleet, outputDirectory string, progress io.Writer) (err error) {
+	if volumes := layout.Scenario.Volumes; volumes.Count*volumes.CandidateCount > largeFleetReplicaCount && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(largeFleetGCPercent)
+	}
 	options := sim.Options{Progress: progress}
 	if o.tracePath != "" {
 		file, createErr := os.Create(o.tracePath)
