@@ -18,8 +18,9 @@ const (
 	maxOverloadDuration = 15 * time.Second
 
 	// The warm-up sends unpacedReplicaCount replicas at once. The others follow at the first
-	// rate while the machine has an idle core, and otherwise at the second.
+	// rate up to busyRunnablePerCore, and at the second above it.
 	unpacedReplicaCount       = 20_000
+	busyRunnablePerCore       = 6
 	idleReplicasPerCoreSecond = 3000
 	busyReplicasPerCoreSecond = 600
 )
@@ -62,7 +63,7 @@ func computeWarmUpDelay(replicaCount, sentCount int) time.Duration {
 		return 0
 	}
 	rate := idleReplicasPerCoreSecond
-	if countRunnableThreads() > runtime.NumCPU() {
+	if countRunnableThreads() > busyRunnablePerCore*runtime.NumCPU() {
 		rate = busyReplicasPerCoreSecond
 	}
 	return time.Duration(replicaCount) * time.Second / time.Duration(rate*runtime.GOMAXPROCS(0))
