@@ -1,6 +1,8 @@
 package acceptor
 
 import (
+	"slices"
+
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -11,13 +13,15 @@ import (
 func (e *Engine) handleRelease(now clock.Instant, entry *wire.Entry) {
 	ballot := paxoslease.Ballot{Counter: entry.Counter, Owner: e.request.Sender}
 	answer := wire.Entry{Kind: wire.KindReleased, Handle: entry.Handle, Counter: entry.Counter}
-	if e.releaseBallot(now, &entry.Key, ballot) {
+	isContended, wasReleased := e.releaseBallot(now, &entry.Key, ballot)
+	if isContended {
 		answer.Flags = wire.FlagContended
 	}
 	e.reply.Append(&answer)
 	for index, contact := range entry.Contacts {
-		// A standby whose prepare overtook this release needs no notice.
-		if e.record.Promised.Counter > ballot.Counter && wire.GetNodeID(e.record.Promised.Owner) == contact.Node {
+		// A standby whose request relayed this release ahead of it needs no notice. Without the
+		// relay, its promise is from a race that it lost.
+		if wasReleased && e.record.Promised.Counter > ballot.Counter && wire.GetNodeID(e.record.Promised.Owner) == contact.Node {
 			continue
 		}
 		standby := waiter{contact: contact, flags: wire.FlagPositioned, position: wire.ComputePosition(index, entry.Flags)}
@@ -28,22 +32,24 @@ func (e *Engine) handleRelease(now clock.Instant, entry *wire.Entry) {
 	e.notifier.announce(entry.Key, ballot, now.Add(namedNoticeDelay))
 }
 
-// releaseBallot applies R6, and reports whether another server has asked for the lease.
-func (e *Engine) releaseBallot(now clock.Instant, key *placement.VolumeKey, ballot paxoslease.Ballot) bool {
+// releaseBallot applies R6. It reports whether another server has asked for the lease, and whether the
+// ballot had been released before.
+func (e *Engine) releaseBallot(now clock.Instant, key *placement.VolumeKey, ballot paxoslease.Ballot) (isContended, wasReleased bool) {
 	e.counters.Releases++
 	e.store.load(key, &e.record)
 	if e.record.slot == nil && e.store.table.count >= MaxRecords {
-		return false
+		return false, false
 	}
-	isContended := e.record.slot != nil && e.record.slot.state&stateContended != 0
+	isContended = e.record.slot != nil && e.record.slot.state&stateContended != 0
+	wasReleased = slices.ContainsFunc(e.record.Tombstones, func(t paxoslease.Tombstone) bool { return t.Ballot == ballot })
 	e.record.Release(ballot, e.config.MaxLeaseDuration, now)
 	e.store.save(&e.record, now)
 	if !e.notifier.hasWaiters(*key) {
-		return isContended
+		return isContended, wasReleased
 	}
 	// The release of a losing attempt frees nothing while another acceptance is live.
 	if !e.record.IsLive(now) {
 		e.notifier.announce(*key, ballot, now)
 	}
-	return true
+	return true, wasReleased
 }

@@ -131,13 +131,20 @@ func (n *network) isLinkUsable(first, second history.HostID, quality linkQuality
 	if first == second {
 		return true
 	}
-	for index := range n.partitions {
-		if rule := &n.partitions[index]; rule.touches(window) && rule.separates(first, second) {
-			return false
-		}
+	if n.isPartitioned(first, second, window) {
+		return false
 	}
 	maxAddedDelay := quality.getMaxDelay() - n.getBaseDelay(first, second)
 	return n.isDirectionUsable(first, second, maxAddedDelay, window) && n.isDirectionUsable(second, first, maxAddedDelay, window)
+}
+
+func (n *network) isPartitioned(first, second history.HostID, window interval) bool {
+	for index := range n.partitions {
+		if rule := &n.partitions[index]; rule.touches(window) && rule.separates(first, second) {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *network) isDirectionUsable(from, to history.HostID, maxAddedDelay time.Duration, window interval) bool {

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/history"
@@ -57,7 +56,7 @@ func (w *worker) checkExpiry(term *history.Term, quorumTimes intervalSet) {
 	}
 	// A term that was never renewed cannot outlast the acceptances of a rival that it raced.
 	if firstGrant := min(w.history.Manifest.LeaseDuration, firstGrantDuration); lost.Sub(term.Start) <= firstGrant &&
-		w.isRivalInterrupted(term.Host, interval{term.Start.Add(-firstGrant), lost}) {
+		(w.isRivalInterrupted(term.Host, interval{term.Start.Add(-firstGrant), lost}) || w.mayDependOnFaultyMember(term.Host, interval{term.Start, lost})) {
 		w.counters[counterExcusedByRival]++
 		return
 	}
@@ -67,25 +66,6 @@ func (w *worker) checkExpiry(term *history.Term, quorumTimes intervalSet) {
 
 func (w *worker) canTalkToMajority(host history.HostID, window interval) bool {
 	return w.availability.getQuorumTimes(host, w.volume.cell, qualityPrompt).covers(window)
-}
-
-// isRivalInterrupted reports whether a candidate other than host stopped, or lost its majority,
-// within window while it was asking. It may have left acceptances that it cannot release. These
-// last for one first grant (R7), and nobody may overwrite them (R1).
-func (w *worker) isRivalInterrupted(host history.HostID, window interval) bool {
-	for _, rival := range w.volume.candidacies {
-		if rival.host == host {
-			continue
-		}
-		for _, quorum := range w.availability.getQuorumTimes(rival.host, w.volume.cell, qualityPrompt).skipTo(window.start) {
-			at := quorum.end
-			wasHolding := func(term history.Term) bool { return term.Host == rival.host && term.Start <= at && at <= term.End }
-			if at > max(window.start, rival.start) && at <= min(window.end, rival.end) && !slices.ContainsFunc(w.volume.terms, wasHolding) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func (w *worker) checkRelease(termIndex int) {
@@ -105,7 +85,7 @@ func (w *worker) checkRelease(termIndex int) {
 	}
 	for _, other := range v.candidacies {
 		if other.host != term.Host && other.start <= window.start && other.end > window.end && w.canTalkToMajority(other.host, window) {
-			if w.isRivalInterrupted(term.Host, window) {
+			if w.isRivalInterrupted(term.Host, window) || w.isRivalImpaired(term.Host, window) {
 				w.counters[counterExcusedByRival]++
 				return
 			}
@@ -119,29 +99,26 @@ func (w *worker) checkRelease(termIndex int) {
 
 // checkGaps runs grant_in_5s (P4) on every interval without a term.
 func (w *worker) checkGaps() {
-	terms := w.volume.terms
-	var last *history.Term
+	terms, lastEnd := w.volume.terms, history.Time(0)
 	for index := range terms {
-		w.checkGap(last, terms[index].Start)
-		if last == nil || terms[index].End > last.End {
-			last = &terms[index]
-		}
+		w.checkGap(terms[:index], lastEnd, terms[index].Start)
+		lastEnd = max(lastEnd, terms[index].End)
 	}
-	w.checkGap(last, history.Never)
+	w.checkGap(terms, lastEnd, history.Never)
 }
 
-// checkGap judges the time from the end of last, which may be nil, until end.
-func (w *worker) checkGap(last *history.Term, end history.Time) {
-	gap := interval{0, min(end, w.window.end)}
-	if last != nil {
-		gap.start = max(last.End, 0)
-	}
+// checkGap judges the time from start, when the last of the earlier terms ended, until end.
+func (w *worker) checkGap(earlier []history.Term, start, end history.Time) {
+	gap := interval{start, min(end, w.window.end)}
 	if gap.end.Sub(gap.start) <= grantLimit {
 		return
 	}
 	// A release that may not have reached the cell frees the lease only at its deadline.
-	if last != nil && last.Reason == history.EndReleased && !w.canTalkToMajority(last.Host, interval{last.End, last.End.Add(handoverLimit)}) {
-		gap.start = max(gap.start, last.Deadline)
+	for index := range earlier {
+		term := &earlier[index]
+		if term.Reason == history.EndReleased && term.Deadline > gap.start && !w.canTalkToMajority(term.Host, interval{term.End, term.End.Add(handoverLimit)}) {
+			gap.start = term.Deadline
+		}
 	}
 	limit := grantLimit
 	waiting, isLate := w.findWait(gap, qualityPrompt, limit)

@@ -142,6 +142,10 @@ func TestReleaseAtOnce(t *testing.T) {
 		{"a third candidate crashes within the second", nil, releaseWithThirdCandidate(20.5)},
 		{"a third candidate crashed earlier", late, releaseWithThirdCandidate(19.9)},
 		{"a third candidate crashes later", late, releaseWithThirdCandidate(21.1)},
+		{"a third candidate cannot hear", nil, func(f *fixture) {
+			releaseWithThirdCandidate(50)(f)
+			f.impairInbound(spareAcceptor, history.Impairment{Loss: 0.5})
+		}},
 		{"no standby", nil, func(f *fixture) {
 			f.RecordWithdrawal(toTime(19), serverA, 0)
 			f.RecordWithdrawal(toTime(19), serverB, 0)
@@ -175,6 +179,14 @@ func TestLostLeases(t *testing.T) {
 		{"a 1 s lease after the crash of the holder", lost, loseFirstGrant(time.Second, true)},
 		{"the first grant of a 10 s lease after the crash of a rival", nil, loseFirstGrant(10*time.Second, false)},
 		{"a renewed 0.5 s lease after the crash of a rival", lost, loseFirstGrant(time.Second/2, false)},
+		{"a first grant with a lossy member outside a bare majority", nil, func(f *fixture) {
+			loseFirstGrant(10*time.Second, true)(f)
+			f.impairInbound(acceptor0, history.Impairment{Loss: 0.5})
+		}},
+		{"a first grant with a partitioned member outside a bare majority", lost, func(f *fixture) {
+			loseFirstGrant(10*time.Second, true)(f)
+			f.addPartition(0, 10, acceptor0)
+		}},
 		{"expiry before the deadline", listChecks(checker.SurvivesMinority, checker.HealthyLeasesLost), func(f *fixture) {
 			f.restartAcceptor(11, acceptor0)
 			f.addTerm(serverA, -1, 20).EndByExpiry(toTime(12))
