@@ -16,13 +16,16 @@ const (
 	// drainServerCount servers release all their volumes at once.
 	drainServerCount = 5
 	// handoverInterval lets all processes go to sleep between two handovers.
-	handoverInterval    = 2 * time.Millisecond
-	standbysPerSecond   = 250_000
+	handoverInterval = 2 * time.Millisecond
+	// A new volease standby costs about 60 us, and all servers share the client's cores.
+	standbysPerSecond = 60_000
+	// A standby is in its holder's pod of serversPerPod, as in the reference fleet.
+	serversPerPod       = 800
 	lookupRetryInterval = 5 * time.Millisecond
 )
 
-// addStandbys gives each volume that never had a standby one on a random server that will
-// not fail, and waits until the standbys have learned the holders.
+// addStandbys gives each volume that never had a standby one, and waits until the standbys
+// have learned the holders.
 func (r *Run) addStandbys(ctx context.Context, volumes []int) error {
 	if r.ServerCount < r.FailingServerCount+handoverServerCount+drainServerCount {
 		return fmt.Errorf("%d servers are too few for failover", r.ServerCount)
@@ -32,12 +35,8 @@ func (r *Run) addStandbys(ctx context.Context, volumes []int) error {
 		if r.hasStandby[volume] {
 			continue
 		}
-		standby := volume / r.VolumesPerServer
-		for standby == volume/r.VolumesPerServer {
-			standby = r.FailingServerCount + rand.IntN(r.ServerCount-r.FailingServerCount)
-		}
 		r.hasStandby[volume] = true
-		r.failover.AddStandby(standby, volume)
+		r.failover.AddStandby(r.drawStandby(volume/r.VolumesPerServer), volume)
 		if addedCount++; addedCount%1000 == 0 {
 			time.Sleep(time.Duration(addedCount)*time.Second/standbysPerSecond - time.Since(start))
 		}
@@ -46,6 +45,17 @@ func (r *Run) addStandbys(ctx context.Context, volumes []int) error {
 		return nil
 	}
 	return Sleep(ctx, r.RenewInterval+time.Second)
+}
+
+// drawStandby returns another server of holder's pod that will not fail.
+func (r *Run) drawStandby(holder int) int {
+	podCount := (r.ServerCount + serversPerPod - 1) / serversPerPod
+	for {
+		standby := r.FailingServerCount + rand.IntN(r.ServerCount-r.FailingServerCount)
+		if standby != holder && standby*podCount/r.ServerCount == holder*podCount/r.ServerCount {
+			return standby
+		}
+	}
 }
 
 // measureHandover measures the time from a release to the standby's grant, for single
