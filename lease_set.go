@@ -66,7 +66,10 @@ func (s *LeaseSet) add(id VolumeID, isTry bool, options []AcquireOption) error {
 	if err != nil {
 		return err
 	}
-	return lease.start()
+	if err = lease.start(); err != nil {
+		s.Cancel(id)
+	}
+	return err
 }
 
 // Cancel withdraws the request for id, which then ends with ErrCancelled. A lease that has been
