@@ -39,9 +39,6 @@ func (b *Testbed) AddPeerAs(identity wire.Identity) *Peer {
 // GetIdentity returns the identity with which the acceptor sends.
 func (a *Acceptor) GetIdentity() wire.Identity { return wire.NewAcceptorIdentity(a.id) }
 
-// GetIncarnation returns the acceptor's current incarnation.
-func (a *Acceptor) GetIncarnation() uint64 { return a.incarnation }
-
 // BuildHeader returns the header of a request to the acceptor, with an exact stamp (R8).
 func (a *Acceptor) BuildHeader(class transport.Class) wire.Header {
 	return wire.Header{Class: class, Receiver: wire.NodeID(a.id), Stamp: paxoslease.Stamp{Incarnation: a.incarnation, Clock: a.Host().Now()}}

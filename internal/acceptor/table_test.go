@@ -1,0 +1,65 @@
+package acceptor
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+func makeKey(index int) placement.VolumeKey {
+	var key placement.VolumeKey
+	binary.LittleEndian.PutUint64(key[:], uint64(index))
+	return key
+}
+
+// The keys are confined to one shard, so that short runs grow, overflow, compact and shrink it.
+func TestTableBehavesAsMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		actual, expected := table{seed: rapid.Uint64().Draw(t, "seed")}, map[placement.VolumeKey]uint64{}
+		var keys []placement.VolumeKey
+		for index := 0; len(keys) < 300; index++ {
+			if key := makeKey(index); actual.hashKey(&key)%shardCount == 0 {
+				keys = append(keys, key)
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"insert": func(t *rapid.T) {
+				first := rapid.IntRange(0, len(keys)-1).Draw(t, "first")
+				for index, key := range keys[first : first+rapid.IntRange(1, len(keys)-first).Draw(t, "count")] {
+					if _, found := expected[key]; !found {
+						stored := actual.insert(&key)
+						stored.state, stored.counter, expected[key] = 1, uint64(index), uint64(index)
+					}
+				}
+			},
+			"sweep": func(t *rapid.T) {
+				mask, visitCount, count := rapid.Uint16().Draw(t, "mask"), 0, len(expected)
+				actual.sweep(0, func(stored *slot) bool {
+					visitCount++
+					isKept := mask&(1<<(stored.counter%16)) != 0
+					if !isKept {
+						delete(expected, stored.key)
+					}
+					return isKept
+				})
+				if s := &actual.shards[0]; visitCount != count || s.bucketCount > max(smallShardSize, 2*s.count) {
+					t.Fatalf("the sweep visited %d of %d slots, and left %d buckets for %d", visitCount, count, s.bucketCount, s.count)
+				}
+			},
+			"": func(t *rapid.T) {
+				for _, key := range keys {
+					counter, found := expected[key]
+					if stored := actual.find(&key); (stored != nil) != found || (found && stored.counter != counter) {
+						t.Fatalf("find(%x) = %+v, expected found = %t and counter %d", key, stored, found, counter)
+					}
+				}
+				if actual.count != len(expected) {
+					t.Fatalf("count = %d, expected %d", actual.count, len(expected))
+				}
+			},
+		})
+	})
+}
