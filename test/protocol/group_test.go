@@ -49,8 +49,11 @@ func TestGroupRenewalProtectsEveryMember(t *testing.T) {
 func TestLostJoinDoesNotExtendTerm(t *testing.T) {
 	c := newCell(t)
 	c.holdGroup()
-	c.Block(isJoin)
-	holder := c.a.Hold(volume)
+	c.RunFor(renewInterval - 50*time.Millisecond)
+	joins := c.Block(isJoin)
+	holder := c.a.Acquire(volume)
+	joins.WaitForMatch(time.Second)
+	c.StripKind(wire.KindRenew)
 	c.Block(from(c.a), matchAfterFirst(withKind(wire.KindRenewGroup)))
 	c.requireTakeover(holder, c.b.Acquire(volume))
 }

@@ -47,7 +47,7 @@ func runInBothRenewalModes(t *testing.T, test func(*cell)) {
 	t.Run("group", func(t *testing.T) { test(newCell(t)) })
 	t.Run("individual", func(t *testing.T) {
 		c := newCell(t)
-		c.Block(withKind(wire.KindRenewGroup))
+		c.StripKind(wire.KindRenewGroup)
 		test(c)
 	})
 }

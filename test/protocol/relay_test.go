@@ -179,6 +179,7 @@ func TestReplayedRelayTrafficGivesNoStaleAnswer(t *testing.T) {
 			recorded.Remove()
 			c.handOver()
 			lost := c.Block(withKind(kind))
+			c.RunFor(renewInterval - 60*time.Millisecond)
 			for range 200 {
 				c.RunFor(50 * time.Millisecond)
 				recorded.Deliver()
@@ -271,30 +272,24 @@ func TestHoldersMoveToNextRelay(t *testing.T) {
 	c.waitForAnswer("b", renewInterval+time.Second)
 }
 
-// The watcher's clock stands still while a's slot is freed and given to b, so no timeout protects it.
+// a no longer hears from any relay, and goes on announcing its terms under a slot that b now has.
 func TestReusedSlotDoesNotConfirmEarlierHolder(t *testing.T) {
 	c := newRelayedCell(t)
-	other := c.AddServer("c")
-	other.Hold(testbed.MakeVolume(2))
-	c.AddReader("other").Watch(testbed.MakeVolume(2))
-	c.waitForReport()
-	c.vm.Host().Pause(true)
-	c.RunFor(renewInterval + time.Second)
-	c.a.Stop()
+	c.vm.Watch(c.AddServer("c").Hold(testbed.MakeVolume(2)).Volume)
+	c.Block(involving(c.a), withKind(wire.KindJoinRelay, wire.KindChallenge))
 	c.RunFor(4 * wire.RelayLogRounds * renewInterval)
 	challenges := c.Capture(to(c.b), withKind(wire.KindChallenge))
-	c.b.Hold(volume)
-	c.AddReader("third").Watch(volume)
+	c.AddReader("other").Watch(c.b.Hold(testbed.MakeVolume(3)).Volume)
 	c.RunFor(renewInterval)
 	if _, entries := challenges.Packets[0].Decode(); entries[0].Relay.Slot != 0 {
 		t.Fatalf("b has slot %d; the trace needs a's slot 0", entries[0].Relay.Slot)
 	}
-	c.vm.Host().Resume()
-	c.RunFor(time.Millisecond)
-	count := len(c.answers.All)
+	c.Block(withKind(wire.KindNotice))
+	unsubscribed := c.AddReader("unsubscribed").Watch(volume)
 	c.RunFor(2 * renewInterval)
-	if added := c.answers.All[count:]; len(added) == 0 || slices.ContainsFunc(added, func(a proposer.Answer) bool { return a.Holder == "a" }) {
-		t.Errorf("the answers after the pause are %+v, expected none that names a", added)
+	c.holder.Release()
+	if c.RunFor(2 * renewInterval); c.answers.GetLastHolder() != "" || unsubscribed.GetLastHolder() != "" {
+		t.Errorf("the watches name %q and %q, expected unknown", c.answers.GetLastHolder(), unsubscribed.GetLastHolder())
 	}
 }
 

@@ -69,8 +69,8 @@ func TestTombstoneBlocksDelayedRenewal(t *testing.T) {
 	holder.Release()
 	c.RunFor(leaseDuration - time.Second)
 	renewals.Deliver()
-	if rival := c.b.Try(volume); !rival.IsHeld() {
-		t.Errorf("a delayed renewal restored the released record: the try of b ended with reason %d", rival.EndReason)
+	if record := c.Acceptors[0].Inspect(volume); record.Holder != "" {
+		t.Errorf("a delayed renewal restored the released record: %+v", record)
 	}
 }
 

@@ -39,7 +39,7 @@ func TestDeadlineCountsFromAnsweredTransmission(t *testing.T) {
 // its next renewal is that much too low, so the acceptor holds for less than D.
 func TestHolderCountsOnlyTimeThatAcceptorsHold(t *testing.T) {
 	c := newCell(t)
-	c.Block(withKind(wire.KindRenewGroup))
+	c.StripKind(wire.KindRenewGroup)
 	holder := c.holdSteadily()
 	cut := c.Block(from(c.a), to(c.Acceptors[1]))
 	c.Acceptors[1].Restart()

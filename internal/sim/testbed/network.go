@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/sim/kernel"
+	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -111,10 +112,44 @@ func matchesAll(packet Packet, filters []Filter) bool {
 	return !slices.ContainsFunc(filters, func(filter Filter) bool { return !filter(packet) })
 }
 
-// applyRules reports whether the network carries message.
-func (b *Testbed) applyRules(message kernel.Message) bool {
+// StripKind removes every entry of kind from the datagrams that are sent from now on, before the rules
+// see them. Unlike Block it spares the entries that share a datagram with them.
+func (b *Testbed) StripKind(kind wire.Kind) { b.strippedKind = kind }
+
+// intercept reports whether the network carries message unchanged.
+func (b *Testbed) intercept(message kernel.Message) bool {
+	packet := Packet{message}
+	if b.strippedKind == 0 || !MatchKind(b.strippedKind)(packet) {
+		return b.applyRules(packet)
+	}
+	header, entries := packet.Decode()
+	identity := wire.Identity{Sender: header.Sender, IsAcceptor: header.FromAcceptor, Name: string(header.Name)}
+	batch := wire.NewEndpoint(identity, b.Keyring, forwarder{b, message.From}).BeginRequest(message.To, header)
+	for index := range entries {
+		if entries[index].Kind != b.strippedKind {
+			batch.Append(&entries[index])
+		}
+	}
+	batch.Finish()
+	return false
+}
+
+// forwarder is a transport.Sender for the datagrams that intercept has rebuilt.
+type forwarder struct {
+	testbed *Testbed
+	from    netip.AddrPort
+}
+
+func (f forwarder) Send(class transport.Class, to netip.AddrPort, payload []byte) {
+	if message := (kernel.Message{From: f.from, To: to, Class: class, Payload: slices.Clone(payload)}); f.testbed.applyRules(Packet{message}) {
+		f.testbed.Deliver(message, Delay)
+	}
+}
+
+// applyRules reports whether no rule blocks packet.
+func (b *Testbed) applyRules(packet Packet) bool {
 	for _, rule := range b.rules {
-		if packet := (Packet{message}); matchesAll(packet, rule.filters) {
+		if matchesAll(packet, rule.filters) {
 			if rule.Packets = append(rule.Packets, packet); rule.isBlocking {
 				return false
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/sim/kernel"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // Delay is the one-way delay of the network.
@@ -28,9 +29,10 @@ type Testbed struct {
 	Keyring   *keyring.Keyring
 	Acceptors []*Acceptor
 
-	t      testing.TB
-	random *rand.Rand
-	rules  []*Rule
+	t            testing.TB
+	random       *rand.Rand
+	rules        []*Rule
+	strippedKind wire.Kind
 	// terms holds each volume's granted claims, in order.
 	terms       map[placement.VolumeKey][]*Claim
 	serverCount int
@@ -62,7 +64,7 @@ func New(t testing.TB, memberCount int, timing placement.Timing) *Testbed {
 		World: kernel.NewWorld(kernel.Config{Delay: Delay}), Map: clusterMap, Keyring: keyring.Generate(clusterMap.ClusterID),
 		t: t, random: rand.New(rand.NewPCG(1, 1)), terms: map[placement.VolumeKey][]*Claim{}, //nolint:gosec // Runs must be reproducible.
 	}
-	b.Intercept = b.applyRules
+	b.Intercept = b.intercept
 	for _, description := range topology.Acceptors {
 		a := &Acceptor{Node: b.AddHost(0).AddNode(description.Address), testbed: b, id: placement.ComputeMemberID(description.Name, description.Address)}
 		a.Restart()
