@@ -39,10 +39,11 @@ func (m *model) appendCandidateEvents(events []event, s *state, index uint8) []e
 	case c.term.Phase == PhaseIdle || bounds.neverEnds || bounds.isBrief:
 	case c.isMember:
 		events = append(events, event{kind: eventEnd, candidate: index}, event{kind: eventLeave, candidate: index})
-	case bounds.mayGroup && s.joinsLeft > 0 && s.isHeld(int(index)):
-		events = append(events, event{kind: eventEnd, candidate: index}, event{kind: eventJoin, candidate: index})
 	default:
 		events = append(events, event{kind: eventEnd, candidate: index})
+	}
+	if bounds.mayGroup && !c.isMember && s.joinsLeft > 0 && s.isHeld(int(index)) {
+		events = append(events, event{kind: eventJoin, candidate: index})
 	}
 	for acceptor := range uint8(acceptorCount) {
 		if s.acceptors[acceptor].votes[index] != (vote{}) && !c.isSettled {

@@ -37,7 +37,8 @@ type candidate struct {
 	// releasedCounter, if set, is an earlier term whose requests and release are still in the network.
 	releasedCounter uint64
 	// With mayGroup, only the group extends the term: the replies to its joins are lost.
-	mayGroup  bool
+	mayGroup bool
+	// neverEnds leaves out the release, and leaving the group. The term can still expire.
 	neverEnds bool
 	// isBrief leaves out renewals and the release. That is enough for a rival to cause an overlap.
 	isBrief bool

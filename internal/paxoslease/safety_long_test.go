@@ -25,5 +25,7 @@ func TestLongSearchOfGroupWithRejoinAndRestart(t *testing.T) {
 }
 
 func TestLongSearchOfGroupWithRival(t *testing.T) {
-	runSearch(t, newGroupModel(1, 0, candidate{owner: 2, firstCounter: 2, lastCounter: 2, skipsPrepare: true, isBrief: true}))
+	m := newGroupModel(1, 0, candidate{owner: 2, firstCounter: 2, lastCounter: 2, skipsPrepare: true, isBrief: true})
+	m.candidates[0].neverEnds = true
+	runSearch(t, m)
 }

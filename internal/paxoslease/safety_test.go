@@ -12,15 +12,15 @@ func skipIfShort(t *testing.T) {
 
 func TestSearchOfContestWithRestart(t *testing.T) {
 	skipIfShort(t)
-	runSearch(t, &model{leaseTicks: 2, restartCount: 1, candidates: []candidate{
+	runSearch(t, &model{leaseTicks: 2, restartCount: 1, hasLowStamps: true, candidates: []candidate{
 		{owner: 1, firstCounter: 1, lastCounter: 1},
-		{owner: 2, firstCounter: 2, lastCounter: 2},
+		{owner: 2, firstCounter: 2, lastCounter: 2, neverEnds: true},
 	}})
 }
 
 func TestSearchOfTakeoversWithEqualCounters(t *testing.T) {
 	skipIfShort(t)
-	runSearch(t, &model{leaseTicks: 2, hasLowStamps: true, candidates: []candidate{
+	runSearch(t, &model{leaseTicks: 2, candidates: []candidate{
 		{owner: 1, firstCounter: 1, lastCounter: 1, skipsPrepare: true},
 		{owner: 2, firstCounter: 1, lastCounter: 1, skipsPrepare: true, neverEnds: true},
 	}})

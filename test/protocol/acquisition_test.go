@@ -117,15 +117,15 @@ func TestAcceptancesPastTheirDeadlineGrantNothing(t *testing.T) {
 
 func TestAcceptancesOfGivenUpBallotAreIgnored(t *testing.T) {
 	c := newCell(t)
-	acceptances, releases := c.Block(to(c.a), withKind(wire.KindAccept)), c.Capture(from(c.a), withKind(wire.KindRelease))
-	stalled := c.a.Acquire(volume)
-	releases.WaitForMatch(time.Second)
-	c.Block(from(c.a), withKind(wire.KindPropose))
-	c.RunFor(300 * time.Millisecond)
+	acceptances := c.Block(to(c.a), withKind(wire.KindAccept))
+	first, second := c.a.Acquire(volume), c.a.Acquire(volume)
+	acceptances.WaitForMatch(time.Second)
+	proposes := c.Block(from(c.a), withKind(wire.KindPropose))
+	first.Release()
+	proposes.WaitForMatch(time.Second)
 	// The first ballot is released, yet its acceptances would still support a term.
-	acceptances.Deliver(matchTransmission(acceptances.Packets[0]))
-	if stalled.Token() != 0 {
-		t.Fatalf("a reported a win at %s", stalled.GrantedAt)
+	if acceptances.Deliver(); second.Token() != 0 {
+		t.Fatalf("a reported a win at %s", second.GrantedAt)
 	}
 }
 

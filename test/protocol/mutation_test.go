@@ -68,7 +68,8 @@ func TestRemovingRecordOrTimerRuleFailsTrace(t *testing.T) {
 		detectByTrace("R2 drift", "TestSlowHolderStopsBeforeFastAcceptorsExpire", overlap, ignoreDrift),
 		detectByTrace("R2 majority", "TestMinorityCannotExtendLease", anyFailure, acceptMinority),
 		detectByTrace("R2 no grant past deadline", "TestAcceptancesPastTheirDeadlineGrantNothing", "a reported a win",
-			disable("paxoslease/term", "t.Deadline <= now")),
+			disable("paxoslease/term", "t.Deadline <= now"),
+			disable("proposer/holding", "paxoslease.ComputeSupport(sentAt, hold).Sub(now) < now.Sub(sentAt)*3/2")),
 		detectByTrace("R2 expiry is final", "TestRepliesAfterDeadlineDoNotReviveTerm", revival,
 			disable("paxoslease/term", "t.Phase != PhaseProposing && !t.IsHeld(now)"),
 			disable("proposer/holding", "v.state == stateHolding && !v.claim.IsValid(now)")),
@@ -190,7 +191,7 @@ func TestRemovingSafetyRuleFailsSearch(t *testing.T) {
 	mutation.Run(t, []mutation.Mutant{
 		detectBySearch("R1 no overwrite", contest, overlap, allowOverwrite),
 		detectBySearch("R1 ballot never decreases", secondAttempt, overlap, allowLowerBallot),
-		detectBySearch("R1 expiry never moves earlier", takeovers, overlap, allowShortening),
+		detectBySearch("R1 expiry never moves earlier", contest, overlap, allowShortening),
 		detectBySearch("R2 drift", contest, overlap, ignoreDrift),
 		detectBySearch("R2 majority", contest, anyFailure, acceptMinority),
 		detectBySearch("R3 restart wait", contest, overlap, skipRestartWait),
