@@ -141,6 +141,7 @@ func (e *Engine) roundDown(at clock.Instant, interval time.Duration) clock.Insta
 // Receive implements transport.Handler.
 func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	message := &e.message
+	e.receivedCount++
 	if !e.endpoint.Open(datagram, message) {
 		return
 	}
@@ -230,6 +231,7 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 		e.evictIdleServers(now)
 		e.nextEviction = now.Add(peerIdleTimeout)
 	}
+	e.updateBacklog(now)
 	for range advanceBudget {
 		next := e.timers.findNext()
 		if next == nil || next.at > now {

@@ -62,6 +62,10 @@ type lookupState struct {
 	nonce         uint64
 	hints         hintCache
 	lookupLatency latencyEstimator
+	// receivedCount counts the datagrams since the last Advance. backlogSince is when the current
+	// series of full batches began, or 0.
+	receivedCount int
+	backlogSince  clock.Instant
 }
 
 // waiter is one call to Lookup or, without a listener, the lookup of lookup.follower.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -13,6 +14,8 @@ const (
 	// The interval between a lookup's transmissions doubles from the first bound to the second.
 	minLookupRetryInterval = 20 * time.Millisecond
 	maxLookupRetryInterval = 80 * time.Millisecond
+	// maxBacklogDeferral bounds how long received datagrams keep lookups from being sent.
+	maxBacklogDeferral = 20 * time.Millisecond
 	// askAllRetry is the retry that asks every member, in case those asked so far missed a new holder.
 	askAllRetry   = 3
 	maxCandidates = paxoslease.MaxMembers + 1
@@ -32,8 +35,26 @@ func (l *lookup) findCandidate(node wire.NodeID) int {
 	return slices.IndexFunc(l.candidates, func(c candidate) bool { return c.peer.contact.Node == node })
 }
 
+// updateBacklog notes whether more datagrams are waiting. One Advance can send far more requests
+// than one batch has replies, so a saturated client would otherwise leave the replies to time
+// out, and answer nothing for as long as callers retry.
+func (e *Engine) updateBacklog(now clock.Instant) {
+	switch {
+	case e.receivedCount < transport.MaxBatchSize || e.hasBacklog() && now.Sub(e.backlogSince) > maxBacklogDeferral:
+		e.backlogSince = 0
+	case !e.hasBacklog():
+		e.backlogSince = now
+	}
+	e.receivedCount = 0
+}
+
+func (e *Engine) hasBacklog() bool { return e.backlogSince != 0 }
+
 // beginLookupRounds starts the queued rounds, oldest first, within the budget of one Advance.
 func (e *Engine) beginLookupRounds(now clock.Instant) {
+	if e.hasBacklog() {
+		return
+	}
 	count := min(len(e.startingLookups), advanceBudget)
 	for _, l := range e.startingLookups[:count] {
 		l.isStarting, l.roundNonce = false, e.nonce+1
@@ -154,6 +175,10 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 		e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
 	case !l.hasOpenCandidate() && l.cell.quorum.HasMajority(l.located):
 		e.denyLookup(now, l)
+	case e.hasBacklog():
+		// The answer may be among the waiting datagrams.
+		l.retryAt = e.computeRetryInstant(now, maxBacklogDeferral)
+		e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
 	default:
 		l.retryCount++
 		if l.hasOpenCandidate() {
