@@ -89,8 +89,8 @@ func (w *worker) checkUnmatchedLookup(lookup *history.Lookup, terms []history.Te
 		w.staleLookups = append(w.staleLookups, stale)
 	}
 	w.addVolumeFinding(LookupNotStale, lookup.Volume, interval{stale.Call, stale.Return},
-		"a lookup by %s, called at %s and returned at %s, named %s (token %d), which did not hold the lease then",
-		stale.Observer, stale.Call, stale.Return, stale.Holder, stale.Token)
+		"a lookup by %s, called at %s and returned at %s, named %s, which did not hold the lease then",
+		stale.Observer, stale.Call, stale.Return, stale.Holder)
 }
 
 // countAnswerable counts the lookups of a volume with a healthy, reachable holder. Merged

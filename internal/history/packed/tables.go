@@ -19,6 +19,15 @@ func roundUp(at history.Time, shift int) int64   { return -(int64(-at) >> shift)
 func expandFine(units int64) history.Time        { return history.Time(units << fineShift) }
 func expandCoarse(units int64) history.Time      { return history.Time(units << coarseShift) }
 
+// joinIndexes returns one integer that sorts by host and then by volume, NoVolume first.
+func joinIndexes(host history.HostID, volume history.VolumeIndex) int64 {
+	return int64(host)<<32 | int64(volume-history.NoVolume)
+}
+
+func splitIndexes(joined int64) (history.HostID, history.VolumeIndex) {
+	return history.HostID(joined >> 32), history.VolumeIndex(joined) + history.NoVolume
+}
+
 // The flags of a term, above its end reason.
 const (
 	reasonMask            = 3
@@ -27,11 +36,11 @@ const (
 	flagPassedCheck       = 16
 )
 
-// tables is the bulk of one machine's history. Other than in cells, the volume columns hold
-// indexes in volumes.
+// tables is the bulk of one machine's history. The first column of terms, candidacies and
+// lookups is an index in replicas.
 type tables struct {
-	// volumes is the sorted volumes that the other tables name.
-	volumes table
+	// replicas holds the sorted results of joinIndexes that the other tables name.
+	replicas table
 	// cells holds a volume and its cell: for this machine's stripe of the initial volumes, and
 	// for the later ones that it names, which a machine that stopped early has not seen.
 	cells                               table
@@ -39,11 +48,11 @@ type tables struct {
 }
 
 func newTables() *tables {
-	return &tables{newTable(1), newTable(2), newTable(10), newTable(4), newTable(10), newTable(4)}
+	return &tables{newTable(1), newTable(2), newTable(9), newTable(3), newTable(8), newTable(4)}
 }
 
 func (t *tables) listAll() []table {
-	return []table{t.volumes, t.cells, t.terms, t.candidacies, t.lookups, t.causal}
+	return []table{t.replicas, t.cells, t.terms, t.candidacies, t.lookups, t.causal}
 }
 
 // buildTables encodes h. Rows are sorted so that neighbours have similar times.
@@ -56,20 +65,20 @@ func buildTables(h *history.History, lookups []history.Lookup, edges []history.C
 		received := roundUp(edge.ReceivedAt, fineShift)
 		t.causal.appendRow(int64(edge.From), int64(edge.To), received, received-roundDown(edge.SentAfter, fineShift))
 	}
-	volumeColumns := [][]int64{t.terms[0], t.candidacies[0], t.lookups[0]}
-	t.volumes[0] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(volumeColumns...))))
-	for _, column := range volumeColumns {
-		for row, volume := range column {
-			index, _ := slices.BinarySearch(t.volumes[0], volume)
+	replicaColumns := [][]int64{t.terms[0], t.candidacies[0], t.lookups[0]}
+	t.replicas[0] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(replicaColumns...))))
+	for _, column := range replicaColumns {
+		for row, replica := range column {
+			index, _ := slices.BinarySearch(t.replicas[0], replica)
 			column[row] = int64(index)
 		}
 	}
 	for volume := h.Share.Index; volume < min(h.Manifest.VolumeCount, len(h.Volumes)); volume += h.Share.Count {
 		t.cells.appendRow(int64(volume), int64(h.Volumes[volume].Cell))
 	}
-	for _, volume := range t.volumes[0] {
-		if volume >= int64(h.Manifest.VolumeCount) {
-			t.cells.appendRow(volume, int64(h.Volumes[volume].Cell))
+	for _, replica := range t.replicas[0] {
+		if _, volume := splitIndexes(replica); int(volume) >= h.Manifest.VolumeCount {
+			t.cells.appendRow(int64(volume), int64(h.Volumes[volume].Cell))
 		}
 	}
 	return t
@@ -91,7 +100,7 @@ func (t *tables) addTerms(terms []history.Term) {
 		if term.LastPassedCheck != history.NoTime {
 			flags, passedCheck = flags|flagPassedCheck, roundDown(term.LastPassedCheck, coarseShift)
 		}
-		t.terms.appendRow(int64(term.Volume), int64(term.Host), int64(term.Token), flags,
+		t.terms.appendRow(joinIndexes(term.Host, term.Volume), int64(term.Token), flags,
 			roundDown(term.Start, fineShift), roundDown(term.Deadline, fineShift), release, releaseDelay, earlyEnd, passedCheck)
 	}
 }
@@ -101,7 +110,7 @@ func (t *tables) addCandidacies(changes []history.CandidacyChange) {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(roundUp(a.At, coarseShift), roundUp(b.At, coarseShift)), cmp.Compare(a.Volume, b.Volume))
 	})
 	for _, change := range changes {
-		t.candidacies.appendRow(int64(change.Volume), int64(change.Host), roundUp(change.At, coarseShift), convertFlag(change.IsCandidate))
+		t.candidacies.appendRow(joinIndexes(change.Host, change.Volume), roundUp(change.At, coarseShift), convertFlag(change.IsCandidate))
 	}
 }
 
@@ -114,7 +123,7 @@ func (t *tables) addLookups(lookups []history.Lookup) {
 		lookup := &lookups[index]
 		call, lastCall := roundDown(lookup.Call, coarseShift), roundDown(lookup.LastCall, coarseShift)
 		latency, lastLatency := roundUp(lookup.Return, coarseShift)-call, roundUp(lookup.LastReturn, coarseShift)-lastCall
-		t.lookups.appendRow(int64(lookup.Volume), int64(lookup.Observer), int64(lookup.Holder), int64(lookup.Token),
+		t.lookups.appendRow(joinIndexes(lookup.Observer, lookup.Volume), int64(lookup.Holder),
 			int64(lookup.Source), int64(lookup.Count), call, latency, lastCall-call, lastLatency-latency)
 	}
 }
@@ -123,10 +132,10 @@ func (t *tables) addLookups(lookups []history.Lookup) {
 func (t *tables) decode() (*history.History, error) {
 	for _, column := range [][]int64{t.terms[0], t.candidacies[0], t.lookups[0]} {
 		for row, index := range column {
-			if index < 0 || index >= int64(t.volumes.getRowCount()) {
+			if index < 0 || index >= int64(t.replicas.getRowCount()) {
 				return nil, errMalformed
 			}
-			column[row] = t.volumes[0][index]
+			column[row] = t.replicas[0][index]
 		}
 	}
 	return &history.History{
@@ -149,10 +158,11 @@ func decodeRows[T any](t table, decode func(row []int64) T) []T {
 }
 
 func decodeTerm(row []int64) history.Term {
-	flags, deadline, release, releaseDelay := row[3], expandFine(row[5]), row[6], row[7]
+	host, volume := splitIndexes(row[0])
+	flags, deadline, release, releaseDelay := row[2], expandFine(row[4]), row[5], row[6]
 	term := history.Term{
-		Volume: history.VolumeIndex(row[0]), Host: history.HostID(row[1]), Token: uint64(row[2]),
-		Start: expandFine(row[4]), End: deadline, Deadline: deadline, ReleaseCall: deadline,
+		Volume: volume, Host: host, Token: uint64(row[1]),
+		Start: expandFine(row[3]), End: deadline, Deadline: deadline, ReleaseCall: deadline,
 		EarlyEnd: history.Never, LastPassedCheck: history.NoTime,
 		Reason: history.EndReason(flags & reasonMask), DeadlineDecreased: flags&flagDeadlineDecreased != 0,
 	}
@@ -160,27 +170,29 @@ func decodeTerm(row []int64) history.Term {
 		term.End, term.ReleaseCall = expandFine(release), expandFine(release-releaseDelay)
 	}
 	if flags&flagEarlyEnd != 0 {
-		term.EarlyEnd = expandFine(row[8])
+		term.EarlyEnd = expandFine(row[7])
 	}
 	if flags&flagPassedCheck != 0 {
-		term.LastPassedCheck = expandCoarse(row[9])
+		term.LastPassedCheck = expandCoarse(row[8])
 	}
 	return term
 }
 
 func decodeCandidacy(row []int64) history.CandidacyChange {
-	return history.CandidacyChange{Volume: history.VolumeIndex(row[0]), Host: history.HostID(row[1]), At: expandCoarse(row[2]), IsCandidate: row[3] != 0}
+	host, volume := splitIndexes(row[0])
+	return history.CandidacyChange{Volume: volume, Host: host, At: expandCoarse(row[1]), IsCandidate: row[2] != 0}
 }
 
 func decodeLookup(row []int64) history.Lookup {
-	call, latency := row[6], row[7]
-	lastCall, lastLatency := call+row[8], latency+row[9]
+	observer, volume := splitIndexes(row[0])
+	call, latency := row[4], row[5]
+	lastCall, lastLatency := call+row[6], latency+row[7]
 	return history.Lookup{
 		Answer: history.Answer{
-			Volume: history.VolumeIndex(row[0]), Observer: history.HostID(row[1]), Holder: history.HostID(row[2]), Token: uint64(row[3]),
+			Volume: volume, Observer: observer, Holder: history.HostID(row[1]),
 			Call: expandCoarse(call), Return: expandCoarse(call + latency),
 		},
-		Source: history.LookupSource(row[4]), Count: uint32(row[5]),
+		Source: history.LookupSource(row[2]), Count: uint32(row[3]),
 		LastCall: expandCoarse(lastCall), LastReturn: expandCoarse(lastCall + lastLatency),
 	}
 }
