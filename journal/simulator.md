@@ -1,0 +1,89 @@
+# The simulator
+
+## Problem
+
+The promises must hold at 2 and 20 million volumes, and under combinations of faults that nobody would script. Real
+processes reach neither: 40,000 servers do not fit a machine, and a failure on real sockets does not repeat.
+
+## Where to cut
+
+| Option | For | Against |
+| --- | --- | --- |
+| Run `volease.Client` and the acceptor node under `testing/synctest` | No code is left out. | Goroutine order is not reproducible, and there is one clock for all. |
+| Drive the engines through `transport.Handler` (chosen) | Exact replay; a clock per host; 12 ms per small run. | The client's and the node's goroutines are modelled. |
+
+The model of the map fetch was first written as "retry until it arrives". It passed 20,000 schedules with 7 lost leases.
+Rewritten to follow the production code (one fetch at a time, 2.5 s per dead address), it lost 37, and these were a
+product bug (4 below). A model that is kinder than the code hides bugs.
+
+Datagrams keep their HMAC, although it is a quarter of a small run's CPU: corruption, replay and read-only credentials
+then meet the real checks.
+
+## One director for both modes
+
+Sets, overlapping faults and churn are resolved once, into primitive commands. A handover goes to every replica and says
+"if you have held it since before now", so the director needs no run-time state for it, and separate machines derive the
+same commands. Network faults with a `spread` first had a start time per host. The checker's fault timeline could not
+express that without a record per pair, so a spread became up to 32 ordinary rules.
+
+## Parallel and still deterministic
+
+Racks, or pods in a large fleet, are divided into shards that advance in windows of the least delay between them (125 us).
+An event's order is its time, its origin and the origin's own counter, so nothing depends on which thread ran first.
+
+| Variant | Result, 2 million volumes |
+| --- | --- |
+| Spin with `runtime.Gosched` | 35% of all CPU in the scheduler's lock and futexes. |
+| Plain spin, at most 16 workers, any worker may claim any shard (chosen) | 115 s for `rack-failure` with 400 s of useful CPU. |
+| Windows of 1 ms by rounding delays up | Not built: it would falsify `rtt_ms`, handover and lookup latency. |
+
+The speed-up is only 3 to 4, because one server's tick outweighs everything else in its window. Memory is 3.2 KiB per
+volume, two thirds of it in the proposer, so 20 million volumes need more than the 60 GiB that were planned.
+
+## What random schedules found
+
+No schedule ever showed two holders, a stale lookup or an early vote. All findings were about progress. Each fix has a
+schedule in `internal/sim/testdata/`, except 7.
+
+| # | Promise | Cause | Fix |
+| --- | --- | --- | --- |
+| 1 | P5 | A releases and yields for 1 s. B wins and releases before A has registered, sees no rival, and takes the lease back. | B notifies its predecessor; a claim with a rank always yields; a yield lasts 0.9 s and ends after the predecessor's. |
+| 2 | P5 | A repeated notice, or one about a failed attempt, ended the releaser's yield. | Only the holder's own notice of a later term does. |
+| 3 | P7 | A stalled renewal went only to the silent members, so nobody told the holder of the map in which the others were a majority. | After one renewal interval it goes to all. |
+| 4 | P7 | A fetch that found nothing waited 2.5 s for a dead acceptor, and the fetch that renewals needed queued behind it. | Fetch from the acceptor that announced the map, separately. |
+| 5 | P4, P5 | Backoff followed the slowest member's round trip. A rival that could not win always had the newer ballot. | Backoff follows the fastest answering majority. |
+| 6 | P7 | A 48 s old clock sample cut an acceptance to 7 ms (R8), and it completed a grant. | An acceptance below half the duration is asked for again. |
+| 7 | P4, P7 | On a 1 Mbit/s link the round trip passed the retransmission interval, and each retransmission lengthened it. | No retransmission while the members are answering older requests. |
+| 8 | P5 | Behind an unreachable transfer target, all standbys hit the same 500 ms cap and duelled. | Their turns follow the target's 300 ms. |
+| 9 | P5 | An acceptor took a standby's promise from an old race for a fresh prepare, and sent no notice. | It also requires that the release was relayed. |
+
+For 1, delaying the releaser's new request in the harness was tried first (rank 255, 500 ms). Failures went from 11 in
+3,000 to 67 in 20,000, which is no change: the predecessor was still yielding. Equal yields without the notice left 19,
+because 1% of drift reorders two yields that start 4 ms apart.
+
+Fix 7 is partial. With 500 leases per server, one rack's servers at 1 Mbit/s and another rack failing:
+
+| Link queue | Healthy leases lost before | After |
+| --- | --- | --- |
+| 40 ms | 133 | 0 |
+| 200 ms | 0 | 0 |
+| 1,000 ms | 3,269 | 964 |
+| 200 ms, with the rack's acceptors on the slow links too | 141 | 17 |
+
+Draining those servers misses P4 and P5 either way. That needs a window in bytes across all peers, with lookups shed
+first. The first `slow-links.yaml` broke four racks at once, so that a bare majority ran through two 1 Mbit/s hosts that
+16 deaf servers were flooding. It still lost 4 leases, and the file now has those faults in two phases.
+
+## What no implementation can keep
+
+These failures were traced to the rules themselves. The checker now recognizes each, and `docs/guarantees.md` lists them.
+
+| Case | Why |
+| --- | --- |
+| An acceptor past its restart wait cannot reach its peers, though a server can reach it. | C4 forbids its vote. |
+| A version is committed but has reached no member. | Nobody can know of it. The simulator records a final cell once a majority has stored it. |
+| A rival crashes while proposing, or proposes without hearing replies. | Its first grant lasts 1 s (R7) and may not be overwritten (R1). P5 is stated for two replicas. |
+| A first grant used an impaired member's vote in place of a member with a dead process's record. | The same. |
+| A release was never delivered, and the same server won and lost a short term before the old deadline. | The record's expiry never moves earlier (R1). |
+
+One was the checker's own mistake: an abandoned term expires even if its server asks again before the deadline.
