@@ -215,7 +215,12 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 func (e *Engine) receiveServerReplies(now clock.Instant) {
 	message, entry := &e.message, &e.message.Entry
 	e.findSender(now).observeReply(now, &message.Header)
-	e.lookupLatency.observe(now.Sub(message.SentAt))
+	latency := now.Sub(message.SentAt)
+	if e.lookupLatency.observe(latency); latency > congestedLatency {
+		e.follows.shrinkWindow()
+	} else {
+		e.follows.growWindow()
+	}
 	for message.Next() {
 		if entry.Kind != wire.KindHeld && entry.Kind != wire.KindHeldRelayed && entry.Kind != wire.KindNotHeld {
 			e.endpoint.Counters.DroppedForbidden++

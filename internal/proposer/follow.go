@@ -23,6 +23,9 @@ const (
 	// The confirmations in flight for standbys and watches grow with the number of volumes, within these bounds.
 	minFollowWindow = 16
 	maxFollowWindow = 4096
+	// An answer slower than congestedLatency, which exceeds every tolerated round trip, halves that window.
+	// Timeouts do not, because dead holders cause them too.
+	congestedLatency = 550 * time.Millisecond
 )
 
 // Watch is a subscription to a volume's holder. Its listener gets an answer every renewal interval

@@ -75,12 +75,12 @@ func (e *Engine) standBy(now clock.Instant, v *volume, freeAt clock.Instant) {
 		return
 	}
 	// The acceptors report a release only if this attempt's prepare registered with them.
-	pollInterval := unregisteredPollInterval
+	pollAt := e.computeRetryInstant(now.Add(unregisteredPollInterval-earlyPrepareGrid), earlyPrepareGrid)
 	if v.round.isRegistered {
-		pollInterval = max(e.durations.Lease*2/3, unregisteredPollInterval)
+		pollAt = max(pollAt, e.roundDown(now.Add(e.durations.Lease*2/3), e.durations.RenewInterval))
 	}
 	e.endAttempt(now, v)
-	e.waitUntil(v, min(e.computeTakeoverInstant(now, v, freeAt), now.Add(pollInterval)))
+	e.waitUntil(v, min(e.computeTakeoverInstant(now, v, freeAt), pollAt))
 	e.followBlocker(now, v)
 	v.hasLostHolder = true
 }
