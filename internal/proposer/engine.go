@@ -192,7 +192,7 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 	}
 	e.sender.observeReply(now, &message.Header)
 	if message.Class == lookupClass {
-		e.lookupLatency.observe(now.Sub(message.SentAt))
+		e.observeLookupReply(now.Sub(message.SentAt))
 	}
 	e.counter = max(e.counter, message.HighestCounter)
 	if message.MapVersion > e.clusterMap.Version && e.config.OnNewerMap != nil {
@@ -216,7 +216,7 @@ func (e *Engine) receiveServerReplies(now clock.Instant) {
 	message, entry := &e.message, &e.message.Entry
 	e.findSender(now).observeReply(now, &message.Header)
 	latency := now.Sub(message.SentAt)
-	if e.lookupLatency.observe(latency); latency > congestedLatency {
+	if e.observeLookupReply(latency); latency > congestedLatency {
 		e.follows.shrinkWindow()
 	} else {
 		e.follows.growWindow()
@@ -249,13 +249,13 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 	e.followScheduler.window = min(minFollowWindow+len(e.volumes)/64, maxFollowWindow)
 	e.follows.schedule()
 	e.followScheduler.startQueued(e, now, advanceBudget)
-	e.beginLookupRounds(now)
+	wakeAt := e.beginLookupRounds(now)
 	e.finishBatches()
-	if len(e.renewals.ready)+len(e.attempts.ready)+len(e.followScheduler.ready)+len(e.startingLookups) > 0 {
+	if len(e.renewals.ready)+len(e.attempts.ready)+len(e.followScheduler.ready) > 0 {
 		return now
 	}
 	if next := e.timers.findNext(); next != nil {
-		return next.at
+		return min(wakeAt, next.at)
 	}
-	return clock.Never
+	return wakeAt
 }

@@ -49,8 +49,11 @@ func (e *Engine) handleAccept(now clock.Instant, v *volume, member int, hold tim
 		return
 	}
 	sentAt := e.message.SentAt
-	// A first grant that leaves no time for a renewal as slow as this answer would only be lost again.
-	if v.state == stateAttempting && paxoslease.ComputeSupport(sentAt, hold).Sub(now) < now.Sub(sentAt)*3/2 {
+	// A first grant would only be lost again if an old clock sample has taken much of it (R8), or if it
+	// leaves no time for a renewal as slow as this answer.
+	isShort := hold < e.durations.ComputeFirstGrant(0)/2 || paxoslease.ComputeSupport(sentAt, hold).Sub(now) < now.Sub(sentAt)*3/2
+	if v.state == stateAttempting && isShort {
+		e.resendVoteRequests(now, v, 1<<member)
 		return
 	}
 	hasAdvanced := v.term.AddAcceptance(v.cell.quorum, member, sentAt, hold, now)

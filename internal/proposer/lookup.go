@@ -55,7 +55,7 @@ type lookupResult struct {
 type lookupState struct {
 	lookups            map[placement.VolumeKey]*lookup
 	lookupHandles      handleTable[lookup]
-	startingLookups    []*lookup
+	lookupQueue        lookupQueue
 	idleLookups        []*lookup
 	pendingLookupCount int
 	// nonce is the last nonce sent; it only increases.
@@ -90,7 +90,7 @@ type lookup struct {
 	firstNonce uint64
 	timer      timer
 	timeoutAt  clock.Instant
-	isStarting bool
+	lookupLink
 
 	// The current round.
 	roundNonce   uint64
@@ -140,24 +140,18 @@ func (e *Engine) findOrAddLookup(key placement.VolumeKey, c *cell) *lookup {
 	*l = lookup{key: key, cell: c, firstNonce: e.nonce + 1, timeoutAt: clock.Never, waiters: l.waiters, candidates: l.candidates}
 	l.handle, l.timer.task = e.lookupHandles.add(l), (*lookupTimeout)(l)
 	e.lookups[key] = l
-	e.queueLookupRound(l)
 	return l
 }
 
 // addWaiter adds a call to l. If a round is in progress, the call waits for the next transmission.
 func (e *Engine) addWaiter(l *lookup, w waiter) {
 	w.firstNonce = e.nonce + 1
-	l.waiters = append(l.waiters, w)
-	if l.timeoutAt = min(l.timeoutAt, w.timeoutAt); !l.isStarting {
+	l.waiters, l.timeoutAt = append(l.waiters, w), min(l.timeoutAt, w.timeoutAt)
+	if len(l.waiters) == 1 || (l.list != nil && w.listener == nil) {
+		e.queueLookupRound(w.startedAt, l)
+	} else {
 		e.timers.setNoLaterThan(&l.timer, l.timeoutAt)
 	}
-}
-
-// queueLookupRound defers the round to Advance, so that calls which arrive together share it.
-func (e *Engine) queueLookupRound(l *lookup) {
-	l.isStarting = true
-	e.timers.stop(&l.timer)
-	e.startingLookups = append(e.startingLookups, l)
 }
 
 // finishLookupRound gives result to the calls that began before nonce was sent. The others get a new round.
@@ -170,7 +164,7 @@ func (e *Engine) finishLookupRound(now clock.Instant, l *lookup, nonce uint64, r
 		return
 	}
 	if l.waiters = slices.Delete(l.waiters, 0, count); len(l.waiters) > 0 {
-		e.queueLookupRound(l)
+		e.queueLookupRound(now, l)
 	} else {
 		e.freeLookup(l)
 	}
@@ -210,6 +204,7 @@ func (e *Engine) expireWaiters(now clock.Instant, l *lookup) {
 }
 
 func (e *Engine) freeLookup(l *lookup) {
+	l.unlink()
 	e.timers.stop(&l.timer)
 	delete(e.lookups, l.key)
 	e.lookupHandles.remove(l.handle)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
-	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -14,8 +13,6 @@ const (
 	// The interval between a lookup's transmissions doubles from the first bound to the second.
 	minLookupRetryInterval = 20 * time.Millisecond
 	maxLookupRetryInterval = 80 * time.Millisecond
-	// maxBacklogDeferral bounds how long received datagrams keep lookups from being sent.
-	maxBacklogDeferral = 20 * time.Millisecond
 	// askAllRetry is the retry that asks every member, in case those asked so far missed a new holder.
 	askAllRetry   = 3
 	maxCandidates = paxoslease.MaxMembers + 1
@@ -35,41 +32,14 @@ func (l *lookup) findCandidate(node wire.NodeID) int {
 	return slices.IndexFunc(l.candidates, func(c candidate) bool { return c.peer.contact.Node == node })
 }
 
-// updateBacklog notes whether more datagrams are waiting. One Advance can send far more requests
-// than one batch has replies, so a saturated client would otherwise leave the replies to time
-// out, and answer nothing for as long as callers retry.
-func (e *Engine) updateBacklog(now clock.Instant) {
-	switch {
-	case e.receivedCount < transport.MaxBatchSize || e.hasBacklog() && now.Sub(e.backlogSince) > maxBacklogDeferral:
-		e.backlogSince = 0
-	case !e.hasBacklog():
-		e.backlogSince = now
+func (e *Engine) beginLookupRound(now clock.Instant, l *lookup) {
+	l.unlink()
+	l.roundNonce = e.nonce + 1
+	l.candidates, l.located, l.hasAskedAll, l.recordExpiry, l.retryCount = l.candidates[:0], 0, false, 0, 0
+	if contact, found := e.findHint(l); found {
+		l.candidates = append(l.candidates, candidate{peer: e.findServer(now, contact)})
 	}
-	e.receivedCount = 0
-}
-
-func (e *Engine) hasBacklog() bool { return e.backlogSince != 0 }
-
-// beginLookupRounds starts the queued rounds, oldest first, within the budget of one Advance.
-func (e *Engine) beginLookupRounds(now clock.Instant) {
-	if e.hasBacklog() {
-		return
-	}
-	count := min(len(e.startingLookups), advanceBudget)
-	for _, l := range e.startingLookups[:count] {
-		l.isStarting, l.roundNonce = false, e.nonce+1
-		l.candidates, l.located, l.hasAskedAll, l.recordExpiry, l.retryCount = l.candidates[:0], 0, false, 0, 0
-		if contact, found := e.findHint(l); found {
-			l.candidates = append(l.candidates, candidate{peer: e.findServer(now, contact)})
-		}
-		e.transmitLookup(now, l)
-	}
-	clear(e.startingLookups[:count])
-	if count == len(e.startingLookups) {
-		e.startingLookups = e.startingLookups[:0]
-	} else {
-		e.startingLookups = e.startingLookups[count:]
-	}
+	e.transmitLookup(now, l)
 }
 
 func (e *Engine) findHint(l *lookup) (wire.Contact, bool) {
@@ -108,10 +78,10 @@ func (e *Engine) computeLookupRetryInterval(l *lookup, isHolderDown bool) time.D
 	if isHolderDown {
 		interval = 2 * maxLookupRetryInterval
 	}
-	// A caller's timeout must still allow several tries.
+	// A caller's timeout must still allow several tries, unless all answers are that slow.
 	limit := e.lookupLatency.getTimeout()
 	if first := &l.waiters[0]; first.listener != nil {
-		limit = min(limit, first.timeoutAt.Sub(first.startedAt)/8)
+		limit = min(limit, max(first.timeoutAt.Sub(first.startedAt)/8, e.lookupLatency.mean))
 	}
 	for interval < limit {
 		interval *= 2
@@ -171,6 +141,8 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 	switch {
 	case len(l.waiters) == 0:
 		e.freeLookup(l)
+	case l.list != nil:
+		e.timers.set(&l.timer, l.timeoutAt)
 	case now < l.retryAt:
 		e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
 	case !l.hasOpenCandidate() && l.cell.quorum.HasMajority(l.located):
@@ -198,7 +170,7 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 func (e *Engine) denyLookup(now clock.Instant, l *lookup) {
 	e.hints.remove(l.key)
 	if l.waiters[0].firstNonce > l.roundNonce {
-		e.queueLookupRound(l)
+		e.queueLookupRound(now, l)
 		return
 	}
 	result := lookupResult{isDenied: true}
@@ -212,7 +184,7 @@ func (e *Engine) denyLookup(now clock.Instant, l *lookup) {
 // findLookupForReply returns the lookup whose request entry answers, or nil.
 func (e *Engine) findLookupForReply(entry *wire.Entry) *lookup {
 	l := e.lookupHandles.find(entry.Handle)
-	if l == nil || l.isStarting || entry.Counter < l.firstNonce || entry.Counter > e.nonce {
+	if l == nil || l.list != nil || entry.Counter < l.firstNonce || entry.Counter > e.nonce {
 		return nil
 	}
 	return l

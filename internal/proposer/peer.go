@@ -101,12 +101,9 @@ func (p *peer) admitsLookup(now clock.Instant) bool {
 	if now >= p.lookupWindowEnd {
 		p.lookupDatagrams, p.lookupWindowEnd = 0, now.Add(lookupWindowPeriod)
 	}
-	limit, count := maxLookupDatagrams, p.lookupDatagrams+1
+	limit, count := maxLookupDatagrams, p.lookupDatagrams+max(1, p.countOpenDatagrams(lookupClass))
 	if p.isUnresponsive(now) {
 		limit = maxProbeLookupDatagrams
-	}
-	if batch := p.batches[transport.ClassLookup]; batch != nil {
-		count = p.lookupDatagrams + batch.DatagramCount
 	}
 	return count <= limit && now >= p.pausedUntil[transport.ClassLookup]
 }
@@ -125,7 +122,17 @@ func (e *Engine) sendRequest(now clock.Instant, p *peer, class transport.Class, 
 	if p.batches[class] == nil {
 		p.unansweredCount++
 	}
-	e.send(now, p, class, entry)
+	datagramCount := p.countOpenDatagrams(class)
+	if e.send(now, p, class, entry); class == lookupClass {
+		e.lookupQueue.unansweredCount += p.countOpenDatagrams(class) - datagramCount
+	}
+}
+
+func (p *peer) countOpenDatagrams(class transport.Class) int {
+	if p.batches[class] == nil {
+		return 0
+	}
+	return p.batches[class].DatagramCount
 }
 
 // send batches entry for p. The datagram's send time is that of its first entry, which is never
