@@ -16,6 +16,7 @@ import (
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/loopback"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/peers/internal/ledger"
 	"github.com/jinhae-cloud/volease/peers/internal/process"
@@ -115,7 +116,12 @@ func (s *System) openClient(configFile, name string) (*volease.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Name, config.Logger = name, slog.New(slog.DiscardHandler)
+	// An address for each client, because thousands would use up the ports of 127.0.0.1.
+	address, err := loopback.FindFreeAddress()
+	if err != nil {
+		return nil, err
+	}
+	config.Name, config.Listen, config.Logger = name, address.String(), slog.New(slog.DiscardHandler)
 	client, err := volease.Open(config)
 	if err != nil {
 		return nil, fmt.Errorf("open client %s: %w", name, err)
