@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -47,7 +48,10 @@ func newSpawner(argv []string, output, state *os.File) (*spawner, error) {
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("getpriority", err), devNull.Close())
 	}
-	s := &spawner{argv: argv, niceness: 20 - priority + nicenessIncrement, devNull: devNull, output: output, state: state, requests: make(chan func()), unreaped: map[int]struct{}{}}
+	s := &spawner{argv: argv, niceness: 20 - priority, devNull: devNull, output: output, state: state, requests: make(chan func()), unreaped: map[int]struct{}{}}
+	if session, err := unix.Getsid(0); err == nil && session == os.Getpid() {
+		s.setSessionNiceness(session)
+	}
 	// One thread per node costs half the CPU time per wake-up of several.
 	s.environment = append(slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		return strings.HasPrefix(entry, "GOMAXPROCS=")
@@ -96,13 +100,24 @@ func (s *spawner) forkNode(label string, hasPriority bool) (int, *os.File, error
 	if err != nil {
 		return 0, nil, errors.Join(fmt.Errorf("start %s: %w", label, err), socket.Close())
 	}
-	if !hasPriority {
-		_ = unix.Setpriority(unix.PRIO_PGRP, pid, s.niceness) // The run is valid at any priority.
+	if hasPriority {
+		s.setSessionNiceness(pid)
+	} else {
+		_ = unix.Setpriority(unix.PRIO_PGRP, pid, s.niceness+nicenessIncrement) // The run is valid at any priority.
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unreaped[pid] = struct{}{}
 	return pid, socket, nil
+}
+
+// setSessionNiceness gives a new session the launcher's niceness, which otherwise would have no
+// effect outside that session.
+func (s *spawner) setSessionNiceness(leader int) {
+	if s.niceness != 0 {
+		// The kernel may lack autogroup scheduling, or refuse; the run is valid at any priority.
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", leader), []byte(strconv.Itoa(s.niceness)), 0)
+	}
 }
 
 // reap waits for a child that has been killed.
