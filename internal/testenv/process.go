@@ -2,11 +2,13 @@ package testenv
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -28,6 +30,8 @@ type Process struct {
 	command *exec.Cmd
 	output  outputBuffer
 	exited  chan struct{}
+	// isGroupEmpty means that the group's ID may since have been given to an unrelated process.
+	isGroupEmpty atomic.Bool
 }
 
 // StartProcess starts command in its own process group. The group is killed when the test
@@ -75,6 +79,7 @@ func (p *Process) run(started chan<- error) {
 	started <- err
 	if err == nil {
 		_ = p.command.Wait() // WaitForExit reports the status from ProcessState.
+		p.isGroupEmpty.Store(errors.Is(syscall.Kill(-p.PID(), 0), syscall.ESRCH))
 		close(p.exited)
 	}
 }
@@ -98,7 +103,9 @@ func (p *Process) Signal(signal os.Signal) {
 
 // Kill sends SIGKILL to the process group and waits until the process has exited.
 func (p *Process) Kill() {
-	_ = syscall.Kill(-p.PID(), syscall.SIGKILL) // ESRCH means that the group is already empty.
+	if !p.isGroupEmpty.Swap(true) {
+		_ = syscall.Kill(-p.PID(), syscall.SIGKILL) // ESRCH means that the group is already empty.
+	}
 	<-p.exited
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/scenario/node"
 )
 
-// child is one node process. Only kill reaps it, so its process ID is valid until then.
+// child is one node process. Only host.stop reaps it, so its process ID is valid until then.
 type child struct {
 	pid     int
 	socket  *os.File
@@ -27,6 +27,23 @@ type child struct {
 	ready, disconnected chan struct{}
 	// chargedCPU is the CPU time that the history already accounts for.
 	chargedCPU time.Duration
+	// status is set by reap.
+	status unix.WaitStatus
+}
+
+// exitError is the failure of a node that the launcher did not kill.
+type exitError struct {
+	label string
+	child *child
+}
+
+// Error is complete once the child has been reaped.
+func (e *exitError) Error() string {
+	outcome := fmt.Sprintf("exit code %d", e.child.status.ExitStatus())
+	if e.child.status.Signaled() {
+		outcome = "signal: " + e.child.status.Signal().String()
+	}
+	return fmt.Sprintf("%s (process %d) exited unexpectedly (%s)", e.label, e.child.pid, outcome)
 }
 
 func (l *launcher) startChild(label string, spec node.Spec) (*child, error) {
@@ -47,7 +64,7 @@ func (l *launcher) readReports(label string, c *child) {
 		var report node.Report
 		if decoder.Decode(&report) != nil {
 			if !c.isKilled.Load() {
-				l.fail(fmt.Errorf("%s (process %d) %w", label, c.pid, errNodeExited))
+				l.fail(&exitError{label, c})
 			}
 			return
 		}
@@ -77,7 +94,9 @@ func (c *child) kill() {
 func (c *child) reap(spawner *spawner) error {
 	// Waiting for the socket first needs no thread, and leaves wait4 almost nothing to wait for.
 	<-c.disconnected
-	return errors.Join(spawner.reap(c.pid), c.socket.Close())
+	status, err := spawner.reap(c.pid)
+	c.status = status
+	return errors.Join(err, c.socket.Close())
 }
 
 // readCPUTime returns the CPU time of all threads of a process, without waking it.

@@ -29,10 +29,7 @@ import (
 // ModeName is the name of process mode on the command line and in reports.
 const ModeName = "process"
 
-var (
-	errNodeExited  = errors.New("exited unexpectedly")
-	errRunComplete = errors.New("the run is complete")
-)
+var errRunComplete = errors.New("the run is complete")
 
 // Config configures one run.
 type Config struct {
@@ -93,8 +90,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	l.cancel(errRunComplete)
 	closeErr := l.close()
-	if errors.Is(err, errNodeExited) {
-		err = fmt.Errorf("%w; %s has:\n%s", err, l.log.path, l.log.readFailure())
+	if exit, isExit := errors.AsType[*exitError](err); isExit {
+		err = fmt.Errorf("%w; see %s\n%s", exit, l.log.path, l.log.readFailure())
 	}
 	return errors.Join(err, closeErr)
 }

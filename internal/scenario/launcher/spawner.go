@@ -121,15 +121,15 @@ func (s *spawner) setSessionNiceness(leader int) {
 }
 
 // reap waits for a child that has been killed.
-func (s *spawner) reap(pid int) error {
+func (s *spawner) reap(pid int) (status unix.WaitStatus, err error) {
 	s.mutex.Lock()
 	delete(s.unreaped, pid)
 	s.mutex.Unlock()
-	err := error(unix.EINTR)
+	err = unix.EINTR
 	for errors.Is(err, unix.EINTR) {
-		_, err = unix.Wait4(pid, nil, 0, nil)
+		_, err = unix.Wait4(pid, &status, 0, nil)
 	}
-	return os.NewSyscallError("wait4", err)
+	return status, os.NewSyscallError("wait4", err)
 }
 
 // killAll kills every child from one goroutine, which is quick even on an overloaded machine.
