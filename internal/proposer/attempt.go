@@ -15,6 +15,12 @@ const (
 	// The backoff limit doubles from minBackoff, plus two round trips, to maxBackoff, plus one.
 	minBackoff = 4 * time.Millisecond
 	maxBackoff = 250 * time.Millisecond
+	// After minDuelFailures in a row, up to duelRoundTrips are added, within maxDuelDelay.
+	minDuelFailures = 5
+	duelRoundTrips  = 8
+	maxDuelDelay    = 2 * time.Second
+	// rejectionGrace is how long a rejected attempt that has answers from a majority waits for the others.
+	rejectionGrace = 20 * time.Millisecond
 	// keepAlivePollInterval is how often suspended work checks whether the application is back.
 	keepAlivePollInterval = 250 * time.Millisecond
 )
@@ -110,6 +116,10 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 		e.timers.setNoLaterThan(&v.timer, e.computeTakeoverInstant(now, v, freeAt))
 	case v.state != stateAttempting:
 	case !quorum.IsBlockedBy(refused) || freeAt <= now.Add(imminentExpiry):
+		// A new ballot can win the members that rejected this one, so the silent ones get little time.
+		if v.round.rejected != 0 && quorum.HasMajority(v.round.voted|v.round.rejected) {
+			freeAt = min(freeAt, now.Add(rejectionGrace+v.cell.getMajorityRoundTrip(now)/4))
+		}
 		e.timers.setNoLaterThan(&v.timer, freeAt)
 	case freeAt != clock.Never:
 		e.standBy(now, v, freeAt)
@@ -145,7 +155,7 @@ func (e *Engine) retryAttempt(now clock.Instant, v *volume) {
 	freeAt := v.findFreeInstant()
 	v.cell.attempts.growWindow()
 	e.endAttempt(now, v)
-	e.waitUntil(v, min(now.Add(e.drawBackoff(now, v)), freeAt))
+	e.waitUntil(v, min(now.Add(e.drawBackoff(now, v)+e.drawDuelDelay(now, v)), freeAt))
 	e.followBlocker(now, v)
 }
 
@@ -160,9 +170,25 @@ func (e *Engine) endAttempt(now clock.Instant, v *volume) {
 
 func (e *Engine) drawBackoff(now clock.Instant, v *volume) time.Duration {
 	roundTrip := v.cell.getMajorityRoundTrip(now)
+	if roundTrip >= maxRoundTrip {
+		roundTrip = 0 // No attempt succeeds on such a link, and the next must follow its recovery closely.
+	}
 	limit := min((minBackoff+2*roundTrip)<<v.failureCount, maxBackoff+roundTrip)
 	v.failureCount = min(v.failureCount+1, 8)
 	return time.Duration(1 + e.random.Int64N(int64(limit)))
+}
+
+// drawDuelDelay spreads candidates that keep preempting each other over several round trips. On a slow
+// link, the backoff alone leaves none of them the time to finish both phases.
+func (e *Engine) drawDuelDelay(now clock.Instant, v *volume) time.Duration {
+	if v.failureCount < minDuelFailures {
+		return 0
+	}
+	roundTrip := v.cell.findMajorityDelay(now, (*acceptorState).getLatestRoundTrip)
+	if roundTrip >= maxRoundTrip {
+		return 0
+	}
+	return time.Duration(e.random.Int64N(1 + int64(min(duelRoundTrips*roundTrip, maxDuelDelay))))
 }
 
 // buildVoteRequest returns the request that the volume's current phase sends.

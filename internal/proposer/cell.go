@@ -52,13 +52,19 @@ func (c *cell) getRoundTrip() time.Duration {
 // getMajorityRoundTrip is getRoundTrip for the fastest majority that answers, if there is one. It
 // paces retries, so that a slow minority does not delay them.
 func (c *cell) getMajorityRoundTrip(now clock.Instant) time.Duration {
+	return min(c.findMajorityDelay(now, func(a *acceptorState) time.Duration { return a.roundTrip }), c.getRoundTrip())
+}
+
+// findMajorityDelay returns the least delay that a majority of the answering members stays within.
+// Without such a majority it exceeds maxRoundTrip.
+func (c *cell) findMajorityDelay(now clock.Instant, getDelay func(*acceptorState) time.Duration) time.Duration {
 	var answersAt paxoslease.MemberInstants
 	for member, p := range c.members {
-		if answersAt[member] = now.Add(p.acceptor.roundTrip); p.acceptor.roundTripCount == 0 || p.isUnresponsive(now) {
+		if answersAt[member] = now.Add(getDelay(p.acceptor)); p.acceptor.roundTripCount == 0 || p.isUnresponsive(now) {
 			answersAt[member] = clock.Never
 		}
 	}
-	return min(c.quorum.FindEarliest(&answersAt).Sub(now), c.getRoundTrip())
+	return c.quorum.FindEarliest(&answersAt).Sub(now)
 }
 
 // isBacklogged reports whether a request that was sent at sentAt is probably still queued on its way

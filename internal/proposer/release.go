@@ -35,6 +35,7 @@ type release struct {
 
 	acknowledged paxoslease.MemberSet
 	isContended  bool
+	sendCount    uint8
 	startedAt    clock.Instant
 	sentAt       clock.Instant
 	timer        timer
@@ -78,10 +79,14 @@ func (t *releaseStart) run(e *Engine, now clock.Instant) {
 		request.Contacts = r.contacts
 	}
 	if !r.cell.isBacklogged(now, r.sentAt, r.acknowledged) {
-		r.sentAt = now
+		// Every third transmission uses other ports, in case the network drops one flow.
+		class := renewalClass
+		if r.sentAt, r.sendCount = now, r.sendCount+1; r.sendCount%3 == 0 {
+			class = acquisitionClass
+		}
 		for member, p := range r.cell.members {
 			if !r.acknowledged.Has(member) {
-				e.sendRequest(now, p, renewalClass, &request)
+				e.sendRequest(now, p, class, &request)
 			}
 		}
 	}

@@ -131,7 +131,10 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 	case stateAttempting:
 		e.relayReleases(now, v)
 	case stateWaiting, stateFollowing:
-		v.failureCount = 0
+		// An acceptor also announces the end of each failed attempt, so its notice does not end a duel.
+		if !e.message.FromAcceptor {
+			v.failureCount = 0
+		}
 		v.contention.forgetBlockers()
 		e.waitForTurn(now, v)
 	default:

@@ -30,7 +30,9 @@ type Failure struct {
 type Totals struct {
 	ScheduleCount, FailureCount                          int64
 	TermCount, TakeoverCount, HandoverCount, LookupCount int64
-	SimulatedSeconds                                     float64
+	// ExcusedCount counts the findings that the checker attributed to a faulty rival or member.
+	ExcusedCount     int64
+	SimulatedSeconds float64
 }
 
 func (t *Totals) addReport(report *checker.Report) {
@@ -40,6 +42,7 @@ func (t *Totals) addReport(report *checker.Report) {
 	t.TakeoverCount += report.TakeoverLagMs.Count
 	t.HandoverCount += report.HandoverMs.Count
 	t.LookupCount += report.Checked.LookupCalls + report.Checked.WatchObservations
+	t.ExcusedCount += report.ExcusedByRival
 	t.SimulatedSeconds += report.DurationS
 }
 
