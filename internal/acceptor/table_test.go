@@ -15,16 +15,20 @@ func makeKey(index int) placement.VolumeKey {
 	return key
 }
 
+func listKeysOfFirstShard(t *table, count int) (keys []placement.VolumeKey) {
+	for index := 0; len(keys) < count; index++ {
+		if key := makeKey(index); t.hashKey(&key)%shardCount == 0 {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // The keys are confined to one shard, so that short runs grow, overflow, compact and shrink it.
 func TestTableBehavesAsMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		actual, expected := table{seed: rapid.Uint64().Draw(t, "seed")}, map[placement.VolumeKey]uint64{}
-		var keys []placement.VolumeKey
-		for index := 0; len(keys) < 300; index++ {
-			if key := makeKey(index); actual.hashKey(&key)%shardCount == 0 {
-				keys = append(keys, key)
-			}
-		}
+		keys := listKeysOfFirstShard(&actual, 300)
 		t.Repeat(map[string]func(*rapid.T){
 			"insert": func(t *rapid.T) {
 				first := rapid.IntRange(0, len(keys)-1).Draw(t, "first")

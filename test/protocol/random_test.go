@@ -3,14 +3,17 @@ package protocol
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/proposer"
 	"github.com/jinhae-cloud/volease/internal/sim/testbed"
 )
 
-const randomVolumeCount = 4
+// Most calls go to the first randomVolumeCount volumes. Bulk calls, which form young groups, go to more.
+const randomVolumeCount, bulkVolumeCount = 4, 24
 
 // randomRun mixes calls and faults over a network that loses, delays and replays. Few volumes and
 // frequent calls make the races of groups and relays likely; the test bed checks P1, R2 and P6.
@@ -20,6 +23,8 @@ type randomRun struct {
 	servers []*testbed.Server
 	claims  []*testbed.Claim
 	watches []watchedVolume
+	// isHealthy limits the faults to the network and to restarts of one acceptor, so no lease may expire (P7).
+	isHealthy bool
 }
 
 type watchedVolume struct {
@@ -31,7 +36,7 @@ func TestRandomNetworkKeepsInvariantsAndRecovers(t *testing.T) {
 	for seed := range uint64(randomNetworkSeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			r := &randomRun{Testbed: testbed.New(t, 3, placement.Timing{}), random: rand.New(rand.NewPCG(seed, 0))}
+			r := &randomRun{Testbed: testbed.New(t, 3, placement.Timing{}), random: rand.New(rand.NewPCG(seed, 0)), isHealthy: seed%2 == 0}
 			for index := range 4 {
 				r.servers = append(r.servers, r.AddServer(fmt.Sprint("server-", index)))
 				r.servers[index].Host().SetClockRate(float64(r.random.IntN(3)-1) * fastClock)
@@ -43,6 +48,9 @@ func TestRandomNetworkKeepsInvariantsAndRecovers(t *testing.T) {
 			for range 120 {
 				r.takeStep()
 				r.RunFor(r.drawDelay(4 * time.Second))
+				if r.isHealthy && slices.ContainsFunc(r.claims, func(claim *testbed.Claim) bool { return claim.EndReason == proposer.EndExpired }) {
+					t.Fatalf("lease lost: a healthy holder's term expired before %s", r.Now())
+				}
 			}
 			faults.Remove()
 			r.requireRecovery(t)
@@ -68,6 +76,8 @@ func (r *randomRun) buildNetworkFaults() testbed.Filter {
 func (r *randomRun) takeStep() {
 	server, ref := r.servers[r.random.IntN(len(r.servers))], testbed.MakeVolume(r.random.IntN(randomVolumeCount))
 	switch choice := r.random.IntN(100); {
+	case choice < 3:
+		r.claims = append(r.claims, acquireRange(server, r.random.IntN(2)*bulkVolumeCount, bulkVolumeCount)...)
 	case choice < 30:
 		r.claims = append(r.claims, server.Acquire(ref))
 	case choice < 60 && len(r.claims) > 0:
@@ -82,6 +92,10 @@ func (r *randomRun) takeStep() {
 		r.watches = append(r.watches, watchedVolume{ref, server.Watch(ref)})
 	case choice < 93:
 		server.StartLookup(ref, 0)
+	case r.isHealthy:
+		if choice < 95 {
+			r.Acceptors[0].Restart()
+		}
 	case choice < 95:
 		r.Acceptors[r.random.IntN(len(r.Acceptors))].Restart()
 	case choice < 98:
