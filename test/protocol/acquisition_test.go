@@ -166,3 +166,23 @@ func TestCancellationAtEveryStepLeavesNothingBehind(t *testing.T) {
 		}
 	}
 }
+
+// A replayed notice of an earlier release makes the standby propose without a prepare (R12).
+func TestTakeoverWithoutPrepareCannotDisplaceHolder(t *testing.T) {
+	c := newCell(t)
+	earlier, standby := c.holdSteadily(), c.b.Acquire(volume)
+	c.RunFor(time.Second)
+	delayed := c.Block(to(c.b), withKind(wire.KindNotice))
+	earlier.Release()
+	c.RunFor(time.Millisecond)
+	holder := c.AddServer("c").Hold(volume)
+	c.RunFor(10 * time.Millisecond)
+	proposes := c.Capture(from(c.b), withKind(wire.KindPropose))
+	// The lookup's replies give b a counter above the holder's.
+	c.b.Lookup(testbed.MakeVolume(1))
+	delayed.Deliver(from(c.a))
+	if c.RunFor(2 * leaseDuration); len(proposes.Packets) == 0 || standby.Token() != 0 {
+		t.Errorf("b sent %d proposes and has token %d, expected some and 0", len(proposes.Packets), standby.Token())
+	}
+	c.requireHeld(holder)
+}

@@ -59,6 +59,7 @@ func TestRemovingRecordOrTimerRuleFailsTrace(t *testing.T) {
 	t.Parallel()
 	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("R1 no overwrite", "TestProposeThatStalledAcrossCellRestartIsRefused", anyFailure, allowOverwrite),
+		detectByTrace("R1 no overwrite by takeover", "TestTakeoverWithoutPrepareCannotDisplaceHolder", overlap, allowOverwrite),
 		detectByTrace("R1 ballot never decreases", "TestDelayedRenewalAndReleaseOfEarlierTermAreHarmless", overlap, allowLowerBallot),
 		detectByTrace("R1 expiry never moves earlier", "TestShortRenewalDoesNotShortenRecord", anyFailure, allowShortening),
 		detectByTrace("R2 send time", "TestDeadlineCountsFromAnsweredTransmission", anyFailure,
