@@ -1,0 +1,70 @@
+# Verifying the protocol
+
+A model that had not written the protocol code read it for ways to get a wrong answer, and then wrote the tests in
+`test/protocol`, the search in `internal/paxoslease` and the API tests. Before that, 10,000 random simulator schedules had
+passed with group renewal and relaying.
+
+## Bugs
+
+None gives two holders. The first four were predicted by reading and then reproduced by a trace; the fifth came from an API test.
+
+| Bug | Effect | Fix | Test |
+| --- | --- | --- | --- |
+| A new watch shared the confirmation that was in flight for its volume | It named a server that had released before the call (P6) | A watch skips answers asked for before it began, and asks again | `TestLaterCallDoesNotShareEarlierConfirmation/watch` |
+| A delayed join took over the expiry that its group had reached since | Takeover 8.2 s after an abandoned term's deadline (P4) | The acceptor does not attach a record that would gain time by it | `TestDelayedJoinCannotPinLease` |
+| A delayed withdrawal removed a standby that had registered again | With relaying nothing registers it once more, so `Transfer` failed for the rest of the term | The holder orders a follower's requests by their send time | `TestDelayedWithdrawalDoesNotRemoveLaterStandby` |
+| R7's growth stalled below the lease duration | With 60 s leases renewed every 500 ms, and with the defaults for 2 min, a holder renewed once per round trip for ever: 7,500 renewals in 3 intervals | `Timing.Validate` refuses such settings, which caps leases at about 85 s | `TestEveryValidTimingReachesSteadyState` |
+| `LeaseSet.Add` kept a request that failed on a closed client | The next call returned `ErrAlreadyAdded` | The request is removed | `TestCloseEndsEveryCallAndReleasesNothing` |
+
+For the watch, marking all older questions as outdated would have been one line. A stream of new watches would then discard every
+result, and a standby on that volume would never notice its holder's death. For R7, scaling the time left by `k` would let any
+lease grow, but it doubles the drift term in the bound behind P4, which the default timing does not leave room for.
+
+## Seen and left
+
+- With the race detector and a load average of 2,000 on 32 cores, one run lost terms out of 5,000 that were acquired at once.
+  The cause was not isolated; it fits a first grant of 1 s that gets no CPU.
+- `LookupBatch` checks each answer's time left when the whole batch is done. By reading, with leases of about 1 s, one dead
+  holder in a batch turns the other answers into "unknown". That is safe, and does not arise with 10 s leases.
+
+## Wrong guesses
+
+- The first trace for R2's `h` stopped the holder's clock for 4 s. It gave an overlap of 0.8 s on correct code, because the
+  deadline from before the stop never decreases; a stopped clock is outside P1. Every reply refreshes the sample, so a sample
+  that is too low needs the *first* reply of a new incarnation to wait through a suspend. The trace now does that.
+- The first trace for slot reuse paused the watcher, whose subscription then ends before any slot is freed. The case that matters is
+  a holder that no longer hears its relay and goes on announcing its old slot.
+- Dropping the datagrams with group renewals was meant to force per-volume renewal. Once both kinds shared datagrams it dropped
+  both, so the test bed now strips single entries.
+
+## What mutation showed about the tests
+
+Four of the first 71 mutants of the traces survived, each time because a second mechanism hid the first:
+
+| Removed | Hidden by |
+| --- | --- |
+| The tombstone | The rival relayed the release, and won anyway |
+| The digest, after a lost join | The joining term lagged, and left the group before its renewal |
+| The nonce of a report | The replay came so early that its waiting time lay in the future |
+| The check that a report's log is complete | The same check on the waiting time, with the watcher's clock stopped |
+
+Two more survived after the engine began to ignore late first acceptances. All 83 mutants take 525 CPU-seconds: 61 s with 6 at a time.
+
+## Sizing the search
+
+Instants are relative to now and the network only grows, so neither time nor duplication needs a bound. The frontier holds event
+paths instead of states. A core visits about 35,000 to 60,000 states a second.
+
+| Model | States |
+| --- | ---: |
+| One attempt each, no restart | 230,741 |
+| The same with one restart | 1,143,113 |
+| Two attempts and one, no restart | 1,514,229 |
+| Two attempts and one, one restart | not finished after 3 min on 3 cores |
+| Group without a rival, with votes for per-volume renewals too | 4,194,571 |
+| The same when only the group extends its terms | 166,932 |
+| That group with a rival, and a term that may leave and be released | not finished after 6 min on 3 cores |
+
+So the committed models restrict the rival where two attempts are explored, and the group models check that a majority would keep
+*any* rival out. The model with equal counters cannot detect a shortened expiry, because the promise rejects the rival first; that
+mutant runs against the model with a restart.
