@@ -4,17 +4,17 @@ import "github.com/jinhae-cloud/volease/internal/clock"
 
 // ticket is an object's entry in a limiter: first queued, then in flight until finish.
 type ticket struct {
-	task           task
-	limiter        *limiter
-	previous, next *ticket
-	isInFlight     bool
+	task       task
+	limiter    *limiter
+	node       listNode[*ticket]
+	isInFlight bool
 }
 
 // limiter bounds one cell's operations in flight of one traffic class, and starts the others in
 // order. Limits are per cell so that an unreachable cell cannot delay the others.
 type limiter struct {
 	scheduler     *scheduler
-	first, last   *ticket
+	queue         list[*ticket]
 	inFlightCount int
 	// window shrinks while a majority does not answer; 0 means the scheduler's full window.
 	window      int
@@ -33,13 +33,8 @@ func (l *limiter) enqueue(t *ticket, work task) {
 		return
 	}
 	t.finish()
-	*t = ticket{task: work, limiter: l, previous: l.last}
-	if l.last == nil {
-		l.first = t
-	} else {
-		l.last.next = t
-	}
-	l.last = t
+	*t = ticket{task: work, limiter: l}
+	l.queue.push(&t.node, t)
 	l.schedule()
 }
 
@@ -53,23 +48,9 @@ func (t *ticket) finish() {
 		l.inFlightCount--
 		l.schedule()
 	default:
-		l.unlink(t)
+		t.node.unlink()
 	}
 	*t = ticket{}
-}
-
-func (l *limiter) unlink(t *ticket) {
-	if t.previous == nil {
-		l.first = t.next
-	} else {
-		t.previous.next = t.next
-	}
-	if t.next == nil {
-		l.last = t.previous
-	} else {
-		t.next.previous = t.previous
-	}
-	t.previous, t.next = nil, nil
 }
 
 func (l *limiter) getWindow() int {
@@ -93,7 +74,7 @@ func (l *limiter) growWindow() {
 	l.schedule()
 }
 
-func (l *limiter) canStart() bool { return l.first != nil && l.inFlightCount < l.getWindow() }
+func (l *limiter) canStart() bool { return l.queue.first != nil && l.inFlightCount < l.getWindow() }
 
 func (l *limiter) schedule() {
 	if !l.isScheduled && l.canStart() {
@@ -108,8 +89,8 @@ func (s *scheduler) startQueued(e *Engine, now clock.Instant, budget int) int {
 	for ; index < len(s.ready) && budget > 0; index++ {
 		l := s.ready[index]
 		for ; budget > 0 && l.canStart(); budget-- {
-			t := l.first
-			l.unlink(t)
+			t := l.queue.first.value
+			t.node.unlink()
 			t.isInFlight = true
 			l.inFlightCount++
 			t.task.run(e, now)

@@ -90,7 +90,9 @@ type lookup struct {
 	firstNonce uint64
 	timer      timer
 	timeoutAt  clock.Instant
-	lookupLink
+	// node is linked while the next round is queued, since queuedAt.
+	node     listNode[*lookup]
+	queuedAt clock.Instant
 
 	// The current round.
 	roundNonce   uint64
@@ -147,7 +149,7 @@ func (e *Engine) findOrAddLookup(key placement.VolumeKey, c *cell) *lookup {
 func (e *Engine) addWaiter(l *lookup, w waiter) {
 	w.firstNonce = e.nonce + 1
 	l.waiters, l.timeoutAt = append(l.waiters, w), min(l.timeoutAt, w.timeoutAt)
-	if len(l.waiters) == 1 || (l.list != nil && w.listener == nil) {
+	if len(l.waiters) == 1 || (l.node.list != nil && w.listener == nil) {
 		e.queueLookupRound(w.startedAt, l)
 	} else {
 		e.timers.setNoLaterThan(&l.timer, l.timeoutAt)
@@ -204,7 +206,7 @@ func (e *Engine) expireWaiters(now clock.Instant, l *lookup) {
 }
 
 func (e *Engine) freeLookup(l *lookup) {
-	l.unlink()
+	l.node.unlink()
 	e.timers.stop(&l.timer)
 	delete(e.lookups, l.key)
 	e.lookupHandles.remove(l.handle)

@@ -21,58 +21,21 @@ const (
 // lookupQueue holds the lookups whose next round has not started. Rounds start in Advance, so that
 // calls which arrive together share them.
 type lookupQueue struct {
-	calls, follows lookupList
+	calls, follows list[*lookup]
 	// unansweredCount estimates the datagrams in flight. At resetAt they are taken as lost.
 	unansweredCount int
 	resetAt         clock.Instant
 }
 
-type lookupList struct{ first, last *lookup }
-
-// lookupLink is the part of a lookup that links it into a lookupList.
-type lookupLink struct {
-	// list is nil while a round is in progress.
-	list           *lookupList
-	previous, next *lookup
-	queuedAt       clock.Instant
-}
-
-func (list *lookupList) push(now clock.Instant, l *lookup) {
-	l.lookupLink = lookupLink{list: list, previous: list.last, queuedAt: now}
-	if list.last == nil {
-		list.first = l
-	} else {
-		list.last.next = l
-	}
-	list.last = l
-}
-
-func (l *lookup) unlink() {
-	if l.list == nil {
-		return
-	}
-	if l.previous == nil {
-		l.list.first = l.next
-	} else {
-		l.previous.next = l.next
-	}
-	if l.next == nil {
-		l.list.last = l.previous
-	} else {
-		l.next.previous = l.previous
-	}
-	l.lookupLink = lookupLink{}
-}
-
 // queueLookupRound ends the round of l, if any, and queues the next. A standby's or watch's round has
 // passed its own window already, and goes ahead of calls.
 func (e *Engine) queueLookupRound(now clock.Instant, l *lookup) {
-	list := &e.lookupQueue.calls
+	queue := &e.lookupQueue.calls
 	if l.follower != nil {
-		list = &e.lookupQueue.follows
+		queue = &e.lookupQueue.follows
 	}
-	l.unlink()
-	list.push(now, l)
+	l.queuedAt = now
+	queue.push(&l.node, l)
 	e.timers.set(&l.timer, l.timeoutAt)
 }
 
@@ -103,15 +66,15 @@ func (e *Engine) beginLookupRounds(now clock.Instant) clock.Instant {
 	for range advanceBudget {
 		switch {
 		case q.follows.first != nil:
-			e.beginLookupRound(now, q.follows.first)
+			e.beginLookupRound(now, q.follows.first.value)
 		case q.calls.first == nil:
 			return clock.Never
 		case q.unansweredCount >= maxUnansweredDatagrams:
 			return q.resetAt
-		case now.Sub(q.calls.first.queuedAt) > maxFairQueueDelay:
-			e.beginLookupRound(now, q.calls.last)
+		case now.Sub(q.calls.first.value.queuedAt) > maxFairQueueDelay:
+			e.beginLookupRound(now, q.calls.last.value)
 		default:
-			e.beginLookupRound(now, q.calls.first)
+			e.beginLookupRound(now, q.calls.first.value)
 		}
 	}
 	return now

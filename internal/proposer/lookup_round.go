@@ -33,7 +33,7 @@ func (l *lookup) findCandidate(node wire.NodeID) int {
 }
 
 func (e *Engine) beginLookupRound(now clock.Instant, l *lookup) {
-	l.unlink()
+	l.node.unlink()
 	l.roundNonce = e.nonce + 1
 	l.candidates, l.located, l.hasAskedAll, l.recordExpiry, l.retryCount = l.candidates[:0], 0, false, 0, 0
 	if contact, found := e.findHint(l); found {
@@ -141,7 +141,7 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 	switch {
 	case len(l.waiters) == 0:
 		e.freeLookup(l)
-	case l.list != nil:
+	case l.node.list != nil:
 		e.timers.set(&l.timer, l.timeoutAt)
 	case now < l.retryAt:
 		e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
@@ -184,7 +184,7 @@ func (e *Engine) denyLookup(now clock.Instant, l *lookup) {
 // findLookupForReply returns the lookup whose request entry answers, or nil.
 func (e *Engine) findLookupForReply(entry *wire.Entry) *lookup {
 	l := e.lookupHandles.find(entry.Handle)
-	if l == nil || l.list != nil || entry.Counter < l.firstNonce || entry.Counter > e.nonce {
+	if l == nil || l.node.list != nil || entry.Counter < l.firstNonce || entry.Counter > e.nonce {
 		return nil
 	}
 	return l
