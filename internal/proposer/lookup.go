@@ -13,7 +13,7 @@ import (
 const (
 	// MaxPendingLookups bounds the unanswered calls to Lookup. Further ones get "unknown" at once.
 	MaxPendingLookups = 1 << 18
-	// DefaultLookupTimeout applies, with four round trips added, to a lookup without a timeout.
+	// DefaultLookupTimeout applies, with twice the mean latency of answers added, to a lookup without a timeout.
 	DefaultLookupTimeout = time.Second
 	// maxIdleLookups bounds the lookups that are kept for reuse.
 	maxIdleLookups = 1024
@@ -119,7 +119,7 @@ func (e *Engine) Lookup(now clock.Instant, ref placement.VolumeRef, timeout time
 		return
 	}
 	if timeout <= 0 {
-		timeout = DefaultLookupTimeout + 4*c.getRoundTrip()
+		timeout = DefaultLookupTimeout + 2*e.lookupLatency.mean
 	}
 	e.pendingLookupCount++
 	e.addWaiter(e.findOrAddLookup(ref.Key, c), waiter{listener: listener, startedAt: now, timeoutAt: now.Add(timeout)})

@@ -59,6 +59,10 @@ func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
 		}
 	}
 	isHolderDown := hasCandidate && !hasResponsiveCandidate
+	// A silent holder must not hold up the confirmations of other volumes.
+	if l.follower != nil && l.follower.followTicket.isInFlight && (isHolderDown || l.retryCount > 0) {
+		l.follower.followTicket.finish()
+	}
 	// A standby whose holder is silent asks the cell by itself, with a prepare.
 	isForStandby := l.follower != nil && l.follower.isStandby() && len(l.waiters) == 1 && now >= l.follower.yieldUntil
 	switch {
@@ -158,9 +162,6 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 			// records change, and a candidate that denied may win.
 			l.candidates = slices.DeleteFunc(l.candidates, func(c candidate) bool { return c.hasDenied })
 			l.located, l.hasAskedAll = 0, false
-		}
-		if l.follower != nil && l.follower.followTicket.isInFlight {
-			l.follower.followTicket.finish()
 		}
 		e.transmitLookup(now, l)
 	}
