@@ -17,7 +17,7 @@ second, most with one entry and each waking a process.
 4. **Relay with retractions** (commit `d4b855d`). The vouch lists the ended terms by a 32-bit hash, so only their own
    followers ask again. The relay belongs to the holder's pod and sends the same bitmap to every subscriber. Chosen.
 
-[performance.md](performance.md) has the measured comparison of 1 and 4.
+Option 4 cut the datagrams of `steady.yaml` from 56,539 to 11,729 a second; see [renewal.md](renewal.md).
 
 ## What went wrong
 
@@ -32,3 +32,9 @@ second, most with one entry and each waking a process.
   denied just before its grant was never asked again. On 22 machines 9% of takeovers were never seen by their VM.
   Denials are now forgotten at each retry.
 - A new watch could share a confirmation that had been asked for before the call. A scripted trace found it.
+- 3,960 clients on 8 saturated cores stayed in direct confirmation for good: at a second per hop every lookup timed out, so
+  no term was ever announced. The window of confirmations now halves on answers slower than 550 ms, and the same run keeps
+  its latency near 100 ms. Timeouts cannot be the signal, because dead holders cause them too.
+- In a retry storm a CPU-bound VM client sent up to 2,048 requests for every 64 replies that it read, and answered 60% to 100%
+  "unknown". It now reads waiting replies first (which alone gave 1.6%), starts rounds only while fewer than 256 datagrams are
+  unanswered, and serves the newest call first once a backlog has formed.

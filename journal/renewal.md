@@ -1,0 +1,59 @@
+# Renewal: entries in a batch, or groups
+
+## Problem
+
+With one entry per volume, 2 million leases are 3.3 million renewal entries a second over the five acceptors of their
+cells. etcd holds the same keys on 4,000 leases for about 0.3 cores. No tuning of entries closes that gap.
+
+## Options
+
+| Design | Cost per interval | Outcome |
+| --- | --- | --- |
+| Entries in a batch | One entry per volume and acceptor | The `baseline` commit. It remains as the fallback. |
+| A group per (server, acceptor) | One entry per acceptor | Not built. `D` is bounded by the term with the least time left (R7), so one cell without a majority would shorten the leases of every other cell that shares the acceptor. |
+| A group per (server, cell), by sequence number | One entry per cell and acceptor | Not built. It needs acknowledged join and leave logs per member, and a lost leave keeps a record alive until it is repaired. |
+| A group per (server, cell), by digest | The same | Chosen, commit `c77e617`. Any disagreement stops the extension by itself. |
+
+A mismatch at one member dissolves the whole group, although repairing only that member would send a fifth of the
+entries. The repair needs state per term and member; dissolving needs none, and its worst case is the baseline's cost.
+
+## Gains
+
+Datagrams and bytes sent per second by all nodes, in the simulator, with `scenarios/steady.yaml` (160,000 volumes, with
+standbys, watches, churn and VM lookups). The simulator is deterministic, so each figure is one run.
+
+| Commit | Change | Datagrams/s | MB/s |
+| --- | --- | --- | --- |
+| `ab8154c` | Entries, direct confirmations | 65,839 | 14.15 |
+| `c77e617` | Group renewal | 56,539 | 5.76 |
+| `d4b855d` | Relayed confirmations ([lookups.md](lookups.md)) | 11,729 | 1.23 |
+
+[performance.md](../docs/performance.md) has the CPU figures on real processes.
+
+## Acquisitions
+
+A new term costs a prepare, a propose and three renewals (R7): 25 entries each way. In `BenchmarkAcquire`, which has
+no sockets, on a busy machine:
+
+| Commit | Change | us per lease | Request datagrams per lease |
+| --- | --- | --- | --- |
+| `e7f653e` | | 21.6 | 1.08 |
+| `800a43a` | Terms granted in bulk join a young group at their first renewal | 17.0 | 0.62 |
+
+The profile is flat after the acceptor's first table miss (24%): decoding 11%, HMAC 10%. Three times Redlock needs about
+5 us with sockets, which only a single round could approach. That means no prepare on plain acquisitions, and attaching
+at the propose. We did not build it: a standby's first request would then cost a release and a tombstone at five acceptors,
+and the group's renewal would overtake the propose, which travels in a lower class.
+
+## Memory
+
+A record is 32 bytes in a table sorted by hash, so misses stop early at a load of 78% to 90%. The first version measured
+360 bytes per lease over the cell, because replaced shards stayed resident until the next collection. Returning their pages
+at once (`fc3a5fc`, with the higher load) gave 208 to 217.
+
+## What went wrong
+
+- A delayed join attached a record to a group whose expiry had moved on, which pinned a dead holder's lease for 8.2 s.
+  A join now attaches only if the record's own expiry has reached the group's.
+- With a long lease and a short interval, R8's allowance kept `D` below the lease duration for ever, so holders renewed
+  once per round trip. Such settings are now refused.
