@@ -2,9 +2,8 @@
 // files of all machines onto the clock of machine 0.
 //
 // Packing keeps every term and a summary of every lookup that is sufficient to judge it. It
-// drops volume labels and the tokens of lookups,
-// and rounds the times of terms to 1 us and of lookups and write checks
-// to 0.5 ms. Merging requires the file of every machine.
+// drops volume labels and the tokens of lookups, and rounds the times of terms to 1 us and of
+// lookups and write checks to 0.5 ms. Merging requires the file of every machine.
 package packed
 
 import (

@@ -114,8 +114,12 @@ func (d *Director) listReplicaHosts(volumeSet string, selectsHolders bool) []int
 func (d *Director) selectCellPart(volumes []int32, part string, allowed []int32, random *rand.Rand) []int32 {
 	var cells [][]int32
 	hasReplica := make([]int, len(d.hosts))
+	// Cached member lists are told apart by address. Sorting one per volume would delay the event.
+	isListed := map[*int32]bool{}
 	for _, volume := range volumes {
-		cells = append(cells, d.fleet.ListCellMembers(volume))
+		if cell := d.fleet.ListCellMembers(volume); !isListed[&cell[0]] {
+			cells, isListed[&cell[0]] = append(cells, cell), true
+		}
 		for _, host := range d.volumes.entries[volume].Candidates {
 			hasReplica[host] = 1
 		}
