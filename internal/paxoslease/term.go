@@ -44,6 +44,18 @@ func (s *Support) Add(quorum Quorum, member int, sentAt clock.Instant, hold time
 // configuration, and so the meaning of member indexes, changes.
 func (s *Support) ForgetMembers() { s.until = MemberInstants{} }
 
+// ForgetBefore discards the acceptances whose support ends before instant, and returns their members.
+func (s *Support) ForgetBefore(instant clock.Instant) MemberSet {
+	var forgotten MemberSet
+	for member, until := range s.until {
+		if until != 0 && until < instant {
+			s.until[member] = 0
+			forgotten.Add(member)
+		}
+	}
+	return forgotten
+}
+
 // Term is one owner's attempt on one volume and, once a majority accepts, its tenure.
 type Term struct {
 	Support

@@ -56,6 +56,12 @@ func (e *Engine) handleAccept(now clock.Instant, v *volume, member int, hold tim
 		e.resendVoteRequests(now, v, 1<<member)
 		return
 	}
+	if v.state == stateAttempting {
+		// The deadline follows the oldest acceptance of the majority, which has aged since it was counted.
+		aged := v.term.ForgetBefore(now.Add(e.durations.ComputeFirstGrant(0) / 2))
+		v.round.voted &^= aged
+		e.resendVoteRequests(now, v, aged)
+	}
 	hasAdvanced := v.term.AddAcceptance(v.cell.quorum, member, sentAt, hold, now)
 	if v.state == stateAttempting {
 		v.round.voted.Add(member)

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/proposer"
 	"github.com/jinhae-cloud/volease/internal/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 var testVolume = testbed.MakeVolume(0)
@@ -211,6 +212,29 @@ func TestPausedProposerDoesNotReportAGrantThatItCannotRenew(t *testing.T) {
 	}
 	bed.RunFor(time.Second)
 	if !claim.IsHeld() {
+		t.Errorf("granted at %s, ended at %s", claim.GrantedAt, claim.EndedAt)
+	}
+}
+
+func TestAgedAcceptanceDoesNotCompleteAGrant(t *testing.T) {
+	bed := testbed.New(t, 3, placement.Timing{})
+	a := bed.AddServer("a")
+	bed.Block(testbed.MatchTo(bed.Acceptors[2]))
+	delayed := bed.Block(testbed.MatchTo(bed.Acceptors[1]), testbed.MatchKind(wire.KindPropose))
+	claim := a.Acquire(testVolume)
+	bed.RunFor(250 * time.Millisecond)
+	// Member 0 accepted at once. Member 1 accepts the latest retransmission, and a reads that late.
+	a.Host().Pause(false)
+	delayed.Packets = delayed.Packets[len(delayed.Packets)-1:]
+	delayed.Deliver()
+	delayed.Remove()
+	bed.RunFor(290 * time.Millisecond)
+	a.Host().Resume()
+	bed.RunFor(testbed.Delay / 2)
+	if claim.IsHeld() {
+		t.Errorf("granted at %s with the deadline %s", claim.GrantedAt, claim.GetReferenceDeadline())
+	}
+	if bed.RunFor(time.Second); !claim.IsHeld() {
 		t.Errorf("granted at %s, ended at %s", claim.GrantedAt, claim.EndedAt)
 	}
 }
