@@ -40,7 +40,7 @@ func (f *fixture) holdAll(client *volease.Client, ids []volease.VolumeID) (*vole
 
 func TestLeaseSetReportsOneGrantAndOneEndPerVolume(t *testing.T) {
 	f := newFixture(t)
-	set, leases := f.holdAll(f.a, f.generateIDs(5000))
+	set, leases := f.holdAll(f.a, f.generateIDs(scaleCount(5000)))
 	defer set.Close()
 	for _, lease := range leases {
 		lease.StartRelease()

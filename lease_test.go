@@ -221,7 +221,7 @@ func TestContendingClientsNeverOverlap(t *testing.T) {
 
 func TestConcurrentCallsOnThousandsOfVolumesAreBatched(t *testing.T) {
 	f := newFixture(t)
-	ids := f.generateIDs(3000)
+	ids := f.generateIDs(scaleCount(3000))
 	failures := make([]error, len(ids))
 	var workers sync.WaitGroup
 	for index, id := range ids {

@@ -55,43 +55,67 @@ func (c *Client) LookupBatch(ctx context.Context, ids []VolumeID) ([]Holder, err
 	if err != nil || len(refs) == 0 {
 		return nil, err
 	}
-	batch := &lookupBatch{entries: make([]lookupBatchEntry, len(refs)), pendingCount: len(refs), done: make(chan struct{})}
-	if err := c.submit(transport.ClassLookup, func(now Instant) { batch.start(c.engine, now, refs) }); err != nil {
-		return nil, err
-	}
-	if err := c.waitFor(ctx, batch.done); err != nil {
-		return nil, err
-	}
-	holders, now := make([]Holder, len(refs)), c.peekClock()
-	for index := range holders {
-		holders[index] = convertAnswer(batch.entries[index].answer, now)
+	batch, holders := &lookupBatch{refs: refs, entries: make([]lookupBatchEntry, len(refs))}, make([]Holder, len(refs))
+	// Answers can run out while the batch waits for a silent holder. Those who answered are then asked again.
+	for passCount, hasRunOut := 0, true; passCount < 2 && hasRunOut; passCount++ {
+		batch.done = make(chan struct{})
+		if err := c.submit(transport.ClassLookup, func(now Instant) { batch.start(c.engine, now) }); err != nil {
+			return nil, err
+		}
+		if err := c.waitFor(ctx, batch.done); err != nil {
+			return nil, err
+		}
+		hasRunOut = batch.convertAnswers(holders, c.peekClock())
 	}
 	return holders, nil
 }
 
 type lookupBatch struct {
+	refs         []placement.VolumeRef
 	entries      []lookupBatchEntry
 	pendingCount int
 	done         chan struct{}
 }
 
 type lookupBatchEntry struct {
+	// batch is nil before the first pass.
 	batch  *lookupBatch
 	answer proposer.Answer
 }
 
-func (b *lookupBatch) start(engine *proposer.Engine, now Instant, refs []placement.VolumeRef) {
-	for index, ref := range refs {
-		b.entries[index].batch = b
-		engine.Lookup(now, ref, 0, &b.entries[index])
+// start looks up every entry, except those that an earlier pass found unknown.
+func (b *lookupBatch) start(engine *proposer.Engine, now Instant) {
+	// The extra count keeps the batch open while the engine answers at once.
+	b.pendingCount = 1
+	for index, ref := range b.refs {
+		if entry := &b.entries[index]; entry.batch == nil || entry.answer.Holder != "" {
+			entry.batch = b
+			b.pendingCount++
+			engine.Lookup(now, ref, 0, entry)
+		}
 	}
+	b.countAnswer()
+}
+
+func (b *lookupBatch) countAnswer() {
+	if b.pendingCount--; b.pendingCount == 0 {
+		close(b.done)
+	}
+}
+
+// convertAnswers fills holders, and reports whether an answer has run out.
+func (b *lookupBatch) convertAnswers(holders []Holder, now Instant) (hasRunOut bool) {
+	for index := range holders {
+		answer := b.entries[index].answer
+		holders[index] = convertAnswer(answer, now)
+		hasRunOut = hasRunOut || holders[index].Server != answer.Holder
+	}
+	return hasRunOut
 }
 
 func (e *lookupBatchEntry) OnAnswer(_ Instant, answer proposer.Answer) {
 	e.answer = answer
-	if e.batch.pendingCount--; e.batch.pendingCount == 0 {
-		close(e.batch.done)
-	}
+	e.batch.countAnswer()
 }
 
 // LookupAsync starts a Lookup that gives up after timeout, or after the default if it is 0, and

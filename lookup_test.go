@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/voleasetest"
 )
 
 func lookUpAsync(client *volease.Client, id volease.VolumeID, timeout time.Duration) (volease.Holder, error) {
@@ -56,8 +57,8 @@ func TestLookupOfDeadHolderEndsWithContextOrTimeout(t *testing.T) {
 
 func TestLookupBatchAnswersEachID(t *testing.T) {
 	f := newFixture(t)
-	ids := f.generateIDs(3000)
-	_, leases := f.holdAll(f.a, ids[:2000])
+	ids := f.generateIDs(scaleCount(3000))
+	_, leases := f.holdAll(f.a, ids[:scaleCount(2000)])
 	holders, err := f.NewReadOnlyClient().LookupBatch(f.ctx, append(ids, ids[0]))
 	f.requireError("LookupBatch", err, nil)
 	for index, id := range append(ids, ids[0]) {
@@ -108,7 +109,7 @@ func (f *fixture) watch(client *volease.Client, ids ...volease.VolumeID) *voleas
 
 func TestWatcherFollowsThousandsOfVolumesThroughFailover(t *testing.T) {
 	f := newFixture(t)
-	ids := f.generateIDs(2000)
+	ids := f.generateIDs(scaleCount(2000))
 	watcher := f.watch(f.NewReadOnlyClient(), ids...)
 	f.waitForHolders(watcher, "", ids...)
 	f.holdAll(f.a, ids)
@@ -178,5 +179,19 @@ func TestSlowConsumerGetsNoOutdatedAnswer(t *testing.T) {
 	}
 	if observation := f.readObservations(watcher)[0]; observation.Holder.Server == "a" || (observation.Holder.Server != "" && observation.AskedAt < calledAt) {
 		t.Errorf("the first observation after the stall at %d is %+v", calledAt, observation)
+	}
+}
+
+// With leases of 1 s, the first answer runs out while the batch waits for the dead holder.
+func TestDeadHolderDoesNotHideOthersInBatch(t *testing.T) {
+	t.Parallel()
+	cluster := voleasetest.NewCluster(t, voleasetest.WithLeaseDuration(time.Second))
+	f := &fixture{Cluster: cluster, t: t, ctx: t.Context(), a: cluster.NewClient("a"), b: cluster.NewClient("b")}
+	ids := f.generateIDs(2)
+	f.holdAll(f.a, ids[:1])
+	f.holdAll(f.b, ids[1:])
+	f.requireError("Close", f.b.Close(), nil)
+	if holders, err := f.NewReadOnlyClient().LookupBatch(f.ctx, ids); err != nil || holders[0].Server != "a" || holders[1].Server != "" {
+		t.Errorf("LookupBatch = %v, %v; expected a and unknown", holders, err)
 	}
 }
