@@ -7,50 +7,27 @@ import (
 )
 
 // MaxCoalescingDelay is the longest time that a renewal-class datagram waits in the socket
-// of a sleeping Loop. It adds to the takeover lag, because a record's expiry counts from
-// the moment that the acceptor reads the request.
-const MaxCoalescingDelay = 10 * time.Millisecond
+// of a sleeping Loop. It must stay near a round trip: if a holder dies before it has read
+// the replies to a renewal, its records outlive its deadline by a whole renewal interval
+// (journal/transport.md).
+const MaxCoalescingDelay = time.Millisecond
 
-// coalescedBytesPerSecond is the rate of kernel buffer use that a coalescing window must
-// absorb. Where the buffer is small, the window is shorter than MaxCoalescingDelay.
-const coalescedBytesPerSecond = 100 << 20
-
-// coalescer decides when the renewal socket may not wake the loop. Renewals have seconds to
-// spare, and one wake-up costs as much as 20 datagrams (journal/transport.md).
-//
-// A node that sends two renewal-class datagrams within one window expects more: it is a
-// holder that awaits several replies, or an acceptor with steady traffic. For the next window
-// it reads that socket only when it is awake for another reason.
-//
-// Releases cannot wait. They are the output of renewal-class tasks, so such a task suspends
-// coalescing here, and its datagrams are followed by a wake signal to each receiver: an
-// empty datagram to the acquisition socket.
+// coalescer decides when the renewal socket may not wake the loop. A node that has just sent
+// several renewal-class datagrams is about to receive several, and one wake-up costs as much
+// as 20 datagrams. Until the window ends, it reads that socket only when it is awake anyway.
 type coalescer struct {
-	window time.Duration
-	// sentCount is the number of renewal-class datagrams sent since countedFrom.
-	sentCount   int
-	countedFrom clock.Instant
 	ignoreUntil clock.Instant
-	urgentUntil clock.Instant
-}
-
-func newCoalescer(receiveBufferSize int) coalescer {
-	return coalescer{window: min(MaxCoalescingDelay, time.Duration(receiveBufferSize)*time.Second/coalescedBytesPerSecond)}
 }
 
 // recordIteration returns how long the renewal socket may be ignored from now, or 0.
-// sentCount is the iteration's number of renewal-class datagrams.
-func (c *coalescer) recordIteration(now clock.Instant, sentCount int, isUrgent bool) time.Duration {
-	if isUrgent {
-		c.ignoreUntil, c.urgentUntil = 0, now.Add(c.window)
-	}
-	if sentCount > 0 && now >= c.urgentUntil {
-		if now.Sub(c.countedFrom) >= c.window {
-			c.sentCount, c.countedFrom = 0, now
-		}
-		if c.sentCount += sentCount; c.sentCount >= 2 && now >= c.ignoreUntil {
-			c.ignoreUntil = now.Add(c.window)
-		}
+// sentCount is the iteration's number of renewal-class datagrams. isUrgent tells that it ran a
+// renewal-class task, such as a release, whose caller waits for the replies.
+func (c *coalescer) recordIteration(now clock.Instant, sentCount uint64, isUrgent bool) time.Duration {
+	switch {
+	case isUrgent:
+		c.ignoreUntil = 0
+	case sentCount >= 2 && now >= c.ignoreUntil:
+		c.ignoreUntil = now.Add(MaxCoalescingDelay)
 	}
 	return max(0, c.ignoreUntil.Sub(now))
 }

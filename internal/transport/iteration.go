@@ -19,10 +19,9 @@ const maxReadsPerIteration = MaxBatchSize + MaxBatchSize/2
 // sockets to read next.
 func (l *Loop) runIterationAndWait(handler Handler, ready readiness) (readiness, error) {
 	renewals := &l.stats.Classes[ClassRenewal]
-	sentBefore := renewals.SentDatagrams
+	sentBefore, isUrgent := renewals.SentDatagrams, !l.tasks[ClassRenewal].isEmpty()
 	timeout := l.runIteration(handler, ready)
-	ignoreFor := l.coalescer.recordIteration(l.clock.Now(), int(renewals.SentDatagrams-sentBefore), l.isUrgent)
-	l.isUrgent = false
+	ignoreFor := l.coalescer.recordIteration(l.clock.Now(), renewals.SentDatagrams-sentBefore, isUrgent)
 
 	if timeout <= 0 || l.hasQueuedWork() {
 		timeout = 0
@@ -47,7 +46,6 @@ func (l *Loop) runIteration(handler Handler, ready readiness) time.Duration {
 	}
 	for class := range Class(ClassCount) {
 		if queue := &l.tasks[class]; !queue.isEmpty() {
-			l.isUrgent = l.isUrgent || class == ClassRenewal
 			queue.runTasks(l.clock, maxTasksPerIteration)
 		}
 	}
@@ -91,8 +89,6 @@ func (l *Loop) readSocket(class Class) bool {
 			switch {
 			case !isValid:
 				stats.InvalidDrops++
-			case class == ClassAcquisition && len(datagram.Payload) == 0:
-				l.stats.WakeSignals++
 			case l.filter != nil:
 				l.filter.FilterIncoming(class, datagram.From, datagram.Payload)
 			default:
@@ -117,7 +113,6 @@ func (l *Loop) advance(handler Handler) time.Duration {
 			timeout = delay
 		}
 	}
-	l.sendWakeSignals()
 	l.flushUpTo(ClassLookup)
 	if deadline == clock.Never {
 		return timeout

@@ -38,10 +38,6 @@ type Loop struct {
 	coalescer coalescer
 	// hasUnreadRenewals is set if the last read did not empty the renewal socket.
 	hasUnreadRenewals bool
-	// isUrgent is set during an iteration that runs a renewal-class task, and urgentPeers
-	// lists the receivers of that iteration's renewal-class datagrams.
-	isUrgent    bool
-	urgentPeers []netip.AddrPort
 
 	tasks [ClassCount]taskQueue
 	// isWakePending is set by the first wake since the loop last looked for work, so that
@@ -71,7 +67,6 @@ func Listen(config Config) (*Loop, error) {
 	if l.poller, err = newPoller(sockets); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen on %s: %w", config.Address, err), closeSockets(sockets))
 	}
-	l.coalescer = newCoalescer(sockets[ClassRenewal].getReceiveBufferSize())
 	for class := range l.outgoing {
 		l.outgoing[class] = newMessageBatch()
 	}
@@ -87,9 +82,7 @@ func (l *Loop) Address() netip.AddrPort { return l.address }
 // Submit queues task for the loop goroutine, without blocking. Tasks of one class run in
 // submission order, with an instant read after their submission, and are followed by
 // Handler.Advance. No class of tasks can starve another. If Run has been called, every
-// accepted task runs before Close returns. The renewal-class datagrams that a ClassRenewal
-// task causes are urgent: they and their replies are exempt from MaxCoalescingDelay. The
-// errors are ErrClosed and ErrQueueFull.
+// accepted task runs before Close returns. The errors are ErrClosed and ErrQueueFull.
 func (l *Loop) Submit(class Class, task func(now clock.Instant)) error {
 	if err := l.tasks[class].push(task); err != nil {
 		return err

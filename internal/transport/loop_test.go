@@ -93,18 +93,12 @@ func receiveValue[T any](t testing.TB, values <-chan T) T {
 	}
 }
 
-// runOnLoop runs a task that is not urgent.
+// runOnLoop runs task on the loop goroutine and waits until its output is written.
 func runOnLoop(t testing.TB, loop *Loop, task func()) {
-	t.Helper()
-	runTaskOfClass(t, loop, ClassLookup, task)
-}
-
-// runTaskOfClass runs task on the loop goroutine and waits until its output is written.
-func runTaskOfClass(t testing.TB, loop *Loop, class Class, task func()) {
 	t.Helper()
 	for _, step := range []func(){task, func() {}} {
 		done := make(chan bool)
-		if err := loop.Submit(class, func(clock.Instant) { step(); close(done) }); err != nil {
+		if err := loop.Submit(ClassLookup, func(clock.Instant) { step(); close(done) }); err != nil {
 			t.Fatal(err)
 		}
 		receiveValue(t, done)

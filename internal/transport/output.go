@@ -1,9 +1,6 @@
 package transport
 
-import (
-	"net/netip"
-	"slices"
-)
+import "net/netip"
 
 // Send implements Sender. The datagram leaves at the end of the iteration at the latest.
 func (l *Loop) Send(class Class, to netip.AddrPort, payload []byte) {
@@ -19,9 +16,6 @@ func (l *Loop) transmit(class Class, to netip.AddrPort, payload []byte) {
 		l.stats.Classes[class].SendDrops++
 		return
 	}
-	if class == ClassRenewal && l.isUrgent && !slices.Contains(l.urgentPeers, to) {
-		l.urgentPeers = append(l.urgentPeers, to)
-	}
 	batch := l.outgoing[class]
 	batch.add(to.Addr(), to.Port()+uint16(class), l.address.Addr().Is6(), payload)
 	if batch.count == messageBatchSize {
@@ -35,12 +29,4 @@ func (l *Loop) flushUpTo(lastClass Class) {
 	for class := ClassRenewal; class <= lastClass; class++ {
 		l.outgoing[class].send(l.sockets[class], &l.stats.Classes[class])
 	}
-}
-
-// sendWakeSignals makes the receivers of this iteration's urgent datagrams read them now.
-func (l *Loop) sendWakeSignals() {
-	for _, to := range l.urgentPeers {
-		l.transmit(ClassAcquisition, to, nil)
-	}
-	l.urgentPeers = l.urgentPeers[:0]
 }

@@ -110,12 +110,6 @@ func (s socket) setBufferSize(privilegedOption, cappedOption int) error {
 	return unix.SetsockoptInt(int(s), unix.SOL_SOCKET, cappedOption, socketBufferSize)
 }
 
-// getReceiveBufferSize returns the size that the kernel granted, or 0 if it does not report it.
-func (s socket) getReceiveBufferSize() int {
-	size, _ := unix.GetsockoptInt(int(s), unix.SOL_SOCKET, unix.SO_RCVBUF) // The size is 0 on error.
-	return size
-}
-
 // getKernelDropCount returns the number of datagrams that the kernel dropped on receipt,
 // or 0 if the kernel does not report it.
 func (s socket) getKernelDropCount() uint64 {

@@ -8,8 +8,6 @@ type Stats struct {
 	Iterations uint64
 	// Sleeps counts the iterations after which the loop had no work left.
 	Sleeps uint64
-	// WakeSignals counts received empty acquisition-class datagrams, which only wake the loop.
-	WakeSignals uint64
 }
 
 // ClassStats holds the counters of one socket. Byte counts are UDP payload sizes. Datagrams
