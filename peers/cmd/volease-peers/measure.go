@@ -30,6 +30,7 @@ type measureOptions struct {
 	duration         time.Duration
 	divisor          int
 	maxServerCount   int
+	acceptorCount    int
 }
 
 func (o *measureOptions) addFlags(flags *pflag.FlagSet) {
@@ -38,6 +39,7 @@ func (o *measureOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.profileDirectory, "profile-directory", "", "write CPU profiles of each phase under this directory; needs perf")
 	flags.StringVar(&o.phases, "phases", "", "comma-separated phases to run instead of the case's own")
 	flags.DurationVar(&o.duration, "duration", 6*time.Second, "length of each steady measurement")
+	flags.IntVar(&o.acceptorCount, "acceptors", 5, "number of volease acceptors")
 	flags.IntVar(&o.divisor, "divide", 1, "divide the numbers of servers and of churned volumes by this")
 	flags.IntVar(&o.maxServerCount, "max-servers", 4000, "spread the volumes over at most this many servers; a volease client needs 5 file descriptors")
 }
@@ -93,7 +95,7 @@ func measureCase(ctx context.Context, selected benchmarkCase, options measureOpt
 	run := workload.Run{
 		Environment: workload.Environment{
 			Parameters: parameters, Ledger: ledger.New(parameters.CountAllVolumes(), parameters.ServerCount),
-			Directory: directory, ServerCPUList: options.serverCPUList, Fail: fail,
+			Directory: directory, ServerCPUList: options.serverCPUList, AcceptorCount: options.acceptorCount, Fail: fail,
 		},
 		Report: func(name string, value float64) { fmt.Fprintln(output, name, formatValue(value)) },
 	}

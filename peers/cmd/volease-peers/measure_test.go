@@ -22,7 +22,7 @@ func TestSmallVoleaseCaseRunsToTheEnd(t *testing.T) {
 	selected.parameters.VolumesPerServer = 10
 	options := measureOptions{
 		dataDirectory: t.TempDir(), phases: "acquire,hold,handover,standby,freeze",
-		duration: 200 * time.Millisecond, divisor: 80, maxServerCount: 4000,
+		duration: 200 * time.Millisecond, divisor: 80, maxServerCount: 4000, acceptorCount: 5,
 	}
 	var output strings.Builder
 	if err := measureCase(t.Context(), selected, options, &output); err != nil {

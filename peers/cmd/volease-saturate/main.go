@@ -81,9 +81,9 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 	}
 	environment := workload.Environment{
 		Parameters: parameters, Ledger: ledger.New(parameters.CountAllVolumes(), parameters.ServerCount),
-		Directory: directory, ServerCPUList: o.serverCPUList, Fail: fail,
+		Directory: directory, ServerCPUList: o.serverCPUList, AcceptorCount: acceptorCount, Fail: fail,
 	}
-	system, err := voleasesystem.Options{AcceptorCount: acceptorCount}.StartSystem(ctx, environment)
+	system, err := voleasesystem.Options{}.StartSystem(ctx, environment)
 	if err != nil {
 		return err
 	}

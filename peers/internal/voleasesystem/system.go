@@ -4,7 +4,6 @@
 package voleasesystem
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,10 +27,8 @@ const (
 	startTimeout  = time.Minute
 )
 
-// Options selects the shape of a cluster and of its clients.
+// Options selects the shape of the clients.
 type Options struct {
-	// AcceptorCount is the size of the cluster's one pod. The default is one cell of 5.
-	AcceptorCount int
 	// SharesOneClient makes all servers use one client, so there can be no failover.
 	SharesOneClient bool
 }
@@ -63,7 +60,7 @@ func (o Options) StartSystem(ctx context.Context, environment workload.Environme
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	timing := placement.Timing{LeaseDuration: environment.LeaseDuration, RenewInterval: environment.RenewInterval}
-	cluster, err := bootstrap.CreateLocalCluster(ctx, environment.Directory, cmp.Or(o.AcceptorCount, placement.MaxCellSize), timing)
+	cluster, err := bootstrap.CreateLocalCluster(ctx, environment.Directory, environment.AcceptorCount, timing)
 	if err != nil {
 		return nil, err
 	}

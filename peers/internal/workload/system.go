@@ -41,6 +41,8 @@ type Environment struct {
 	Directory string
 	// ServerCPUList is where the cluster's processes run, in the syntax of taskset.
 	ServerCPUList string
+	// AcceptorCount is the size of a volease cluster, which is one pod.
+	AcceptorCount int
 	// Fail aborts the run from any goroutine.
 	Fail context.CancelCauseFunc
 }
