@@ -137,6 +137,7 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 	switch {
 	case now >= v.getPhaseDeadline() && !hasAnswers:
 		e.counters.AttemptTimeouts++
+		v.duelCount = 0
 		v.cell.attempts.shrinkWindow()
 		e.reportSilentCell(now, v.cell)
 		e.endAttempt(now, v)
@@ -146,6 +147,9 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 		// The silent members may be down, and only a new ballot can win the others.
 		e.retryAttempt(now, v)
 	default:
+		if hasAnswers {
+			v.cell.attempts.growWindow() // The cell works, so other volumes need not wait for its slow member.
+		}
 		e.transmitAttempt(now, v)
 	}
 }
@@ -169,9 +173,9 @@ func (e *Engine) endAttempt(now clock.Instant, v *volume) {
 }
 
 func (e *Engine) drawBackoff(now clock.Instant, v *volume) time.Duration {
-	roundTrip := v.cell.getMajorityRoundTrip(now)
+	roundTrip := v.cell.findMajorityDelay(now, (*acceptorState).getMinRoundTrip)
 	if roundTrip >= maxRoundTrip {
-		roundTrip = 0 // No attempt succeeds on such a link, and the next must follow its recovery closely.
+		roundTrip = 0 // No attempt can succeed now, and the next must follow the recovery closely.
 	}
 	limit := min((minBackoff+2*roundTrip)<<v.failureCount, maxBackoff+roundTrip)
 	v.failureCount = min(v.failureCount+1, 8)
@@ -181,7 +185,7 @@ func (e *Engine) drawBackoff(now clock.Instant, v *volume) time.Duration {
 // drawDuelDelay spreads candidates that keep preempting each other over several round trips. On a slow
 // link, the backoff alone leaves none of them the time to finish both phases.
 func (e *Engine) drawDuelDelay(now clock.Instant, v *volume) time.Duration {
-	if v.failureCount < minDuelFailures {
+	if v.duelCount = min(v.duelCount+1, minDuelFailures); v.duelCount < minDuelFailures {
 		return 0
 	}
 	roundTrip := v.cell.findMajorityDelay(now, (*acceptorState).getLatestRoundTrip)

@@ -52,7 +52,7 @@ func (c *cell) getRoundTrip() time.Duration {
 // getMajorityRoundTrip is getRoundTrip for the fastest majority that answers, if there is one. It
 // paces retries, so that a slow minority does not delay them.
 func (c *cell) getMajorityRoundTrip(now clock.Instant) time.Duration {
-	return min(c.findMajorityDelay(now, func(a *acceptorState) time.Duration { return a.roundTrip }), c.getRoundTrip())
+	return min(c.findMajorityDelay(now, (*acceptorState).getMinRoundTrip), c.getRoundTrip())
 }
 
 // findMajorityDelay returns the least delay that a majority of the answering members stays within.

@@ -65,6 +65,8 @@ func (a *acceptorState) addRoundTrip(roundTrip time.Duration) {
 	a.roundTrip = slices.Min(a.roundTrips[:min(a.roundTripCount, roundTripSampleCount)])
 }
 
+func (a *acceptorState) getMinRoundTrip() time.Duration { return a.roundTrip }
+
 func (a *acceptorState) getLatestRoundTrip() time.Duration {
 	return a.roundTrips[max(a.roundTripCount-1, 0)%roundTripSampleCount]
 }

@@ -133,7 +133,7 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 	case stateWaiting, stateFollowing:
 		// An acceptor also announces the end of each failed attempt, so its notice does not end a duel.
 		if !e.message.FromAcceptor {
-			v.failureCount = 0
+			v.failureCount, v.duelCount = 0, 0
 		}
 		v.contention.forgetBlockers()
 		e.waitForTurn(now, v)
@@ -147,7 +147,7 @@ func (e *Engine) updateStandby(now clock.Instant, v *volume, result *lookupResul
 	case result.isRegistered && (v.state == stateWaiting || v.state == stateFollowing || v.state == stateQueued):
 		v.ticket.finish()
 		v.state, v.position, v.contention = stateFollowing, result.position, nil
-		v.failureCount, v.hasLostHolder, v.yieldUntil = 0, false, 0
+		v.failureCount, v.duelCount, v.hasLostHolder, v.yieldUntil = 0, 0, false, 0
 		if v.relayedBy != nil {
 			e.timers.stop(&v.timer)
 		} else {

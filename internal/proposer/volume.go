@@ -42,8 +42,8 @@ type volume struct {
 	claim  *Claim
 
 	state state
-	// failureCount counts the attempts that failed in a row.
-	failureCount uint8
+	// failureCount counts the attempts that failed in a row, and duelCount the latest of those that met a rival.
+	failureCount, duelCount uint8
 	// position is this standby's turn among the candidates.
 	position uint8
 	// hasLostHolder is set when the holder stopped confirming, so that the acceptors must report its release.
@@ -181,6 +181,7 @@ func (e *Engine) Acquire(now clock.Instant, claim *Claim) {
 
 func (e *Engine) beginClaim(now clock.Instant, v *volume) {
 	claim := v.claim
+	v.duelCount = 0
 	v.failureCount, v.position, v.hasLostHolder = 0, min(claim.Rank, wire.TransferPositionOffset), false
 	if claim.Try {
 		v.position = 0
