@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/jinhae-cloud/volease/internal/history"
 	"github.com/jinhae-cloud/volease/internal/scenario/node"
 )
 
@@ -47,7 +46,7 @@ func (e *exitError) Error() string {
 }
 
 func (l *launcher) startChild(label string, spec node.Spec) (*child, error) {
-	pid, socket, err := l.spawner.spawn(label, spec.Role == history.RoleAcceptor)
+	pid, socket, err := l.spawner.spawn(label, spec.Role)
 	if err != nil {
 		return nil, err
 	}

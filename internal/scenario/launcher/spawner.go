@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/jinhae-cloud/volease/internal/history"
 )
 
 const (
@@ -19,9 +21,11 @@ const (
 	maxSpawnerThreadCount = 8
 	// executablePath stays valid if the file is replaced during the run.
 	executablePath = "/proc/self/exe"
-	// nicenessIncrement gives a node without priority a third of the launcher's CPU share.
-	nicenessIncrement = 5
 )
+
+// nicenessIncrements keeps the VMs, which stand for other machines, from taking the servers' CPU
+// time, and the servers from taking the launcher's. An increment of 5 divides the share by 3.
+var nicenessIncrements = [history.RoleCount]int{history.RoleServer: 5, history.RoleVM: 15}
 
 // spawner starts child processes that the kernel kills when the launcher dies, however it dies.
 // That signal is tied to the parent thread, so fixed threads call fork and live until close.
@@ -70,21 +74,21 @@ func newSpawner(argv []string, output, state *os.File) (*spawner, error) {
 // spawn starts a node and returns its process ID and the launcher's end of its control socket.
 // label is appended to the command line, for ps.
 //
-// A node with hasPriority gets a session of its own, which the kernel's autogroup scheduling
-// gives the same CPU share as all the other nodes together, and the others get a higher
-// niceness. Without that, an acceptor gets no more CPU time on a busy machine than each of the
-// hundreds of servers that wait for it.
-func (s *spawner) spawn(label string, hasPriority bool) (pid int, socket *os.File, err error) {
+// An acceptor gets a session of its own, which the kernel's autogroup scheduling gives the same
+// CPU share as all the servers together. Without that, it gets no more CPU time on a busy machine
+// than each of the hundreds of servers that wait for it.
+func (s *spawner) spawn(label string, role history.Role) (pid int, socket *os.File, err error) {
 	done := make(chan struct{})
 	s.requests <- func() {
 		defer close(done)
-		pid, socket, err = s.forkNode(label, hasPriority)
+		pid, socket, err = s.forkNode(label, role)
 	}
 	<-done
 	return pid, socket, err
 }
 
-func (s *spawner) forkNode(label string, hasPriority bool) (int, *os.File, error) {
+func (s *spawner) forkNode(label string, role history.Role) (int, *os.File, error) {
+	hasSession := role == history.RoleAcceptor
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return 0, nil, os.NewSyscallError("socketpair", err)
@@ -95,15 +99,15 @@ func (s *spawner) forkNode(label string, hasPriority bool) (int, *os.File, error
 		Env:   s.environment,
 		Files: []uintptr{s.devNull.Fd(), s.output.Fd(), s.output.Fd(), uintptr(pair[1]), s.state.Fd()},
 		// A process group of its own keeps the terminal's signals away from the node.
-		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: !hasPriority, Setsid: hasPriority},
+		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: !hasSession, Setsid: hasSession},
 	})
 	if err != nil {
 		return 0, nil, errors.Join(fmt.Errorf("start %s: %w", label, err), socket.Close())
 	}
-	if hasPriority {
+	if hasSession {
 		s.setSessionNiceness(pid)
 	} else {
-		_ = unix.Setpriority(unix.PRIO_PGRP, pid, s.niceness+nicenessIncrement) // The run is valid at any priority.
+		_ = unix.Setpriority(unix.PRIO_PGRP, pid, s.niceness+nicenessIncrements[role]) // The run is valid at any priority.
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
