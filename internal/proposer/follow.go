@@ -14,6 +14,8 @@ const (
 	// confirmationTimeout, or a quarter of a shorter lease, plus two round trips, is how long a
 	// holder has to confirm before it counts as lost.
 	confirmationTimeout = 400 * time.Millisecond
+	// A watch waits for a lookup for a third of the renewal interval, and at least minOverdueDelay.
+	minOverdueDelay = 500 * time.Millisecond
 	// While a change of holder is expected, the delay between lookups quadruples from minFollowDelay.
 	minFollowDelay = 5 * time.Millisecond
 	// After a silent holder's records expire, a watch leaves up to takeoverAllowance to the standby.
@@ -53,7 +55,9 @@ type following struct {
 	noticedAt clock.Instant
 	// reportsUnknownFrom keeps quick retries from reporting "unknown" more than once per interval.
 	reportsUnknownFrom clock.Instant
-	isLookingUp        bool
+	// overdueAt is when the watches stop waiting for an answer, or 0. It outlasts a discarded lookup.
+	overdueAt   clock.Instant
+	isLookingUp bool
 }
 
 // Watch starts watch. If a limit is exceeded it returns false, and the listener is not called.
@@ -102,14 +106,44 @@ type followTimeout volume
 func (t *followTimeout) run(e *Engine, now clock.Instant) {
 	v := (*volume)(t)
 	switch {
-	case v.isLookingUp || (len(v.watches) == 0 && !v.isStandby()):
+	case v.isLookingUp:
+		e.reportOverdueLookup(now, v)
+	case len(v.watches) == 0 && !v.isStandby():
+		v.overdueAt = 0
 	case v.isHeld(now):
+		v.overdueAt = 0
 		v.reportToWatches(now, e.answerLocally(now, v))
 		e.timers.set(&v.followTimer, e.findNextTick(now))
 	default:
 		v.isLookingUp = true
 		e.follows.enqueue(&v.followTicket, (*followStart)(v))
+		if v.overdueAt == 0 {
+			v.overdueAt = now.Add(e.computeOverdueDelay())
+		}
+		e.reportOverdueLookup(now, v)
 	}
+}
+
+func (e *Engine) computeOverdueDelay() time.Duration {
+	return max(minOverdueDelay, e.durations.RenewInterval/3)
+}
+
+// reportOverdueLookup answers the watches once per interval while their lookup is late, so that
+// they do not keep showing an old holder however long the lookup is queued.
+func (e *Engine) reportOverdueLookup(now clock.Instant, v *volume) {
+	if len(v.watches) == 0 {
+		return
+	}
+	if now >= v.overdueAt {
+		answer := Answer{AskedAt: now.Add(-e.computeOverdueDelay())} // The lookup has been pending at least since then.
+		if v.isHeld(now) {
+			answer = e.answerLocally(now, v)
+		}
+		v.reportToWatches(now, answer)
+		v.overdueAt = now.Add(e.durations.RenewInterval)
+		v.reportsUnknownFrom = min(v.overdueAt, e.findNextTick(now))
+	}
+	e.timers.set(&v.followTimer, v.overdueAt)
 }
 
 // followStart is the task of volume.followTicket. The ticket is in flight until the lookup has an
@@ -137,12 +171,16 @@ func (v *volume) reportToWatches(now clock.Instant, answer Answer) {
 func (e *Engine) handleFollowResult(now clock.Instant, v *volume, result *lookupResult) {
 	v.isLookingUp = false
 	v.followTicket.finish()
+	if v.followTimer.at == v.overdueAt {
+		e.timers.stop(&v.followTimer)
+	}
 	v.stopRelaying()
 	if v.isHeld(now) || result.AskedAt < v.noticedAt {
 		e.timers.set(&v.followTimer, now)
 		e.freeVolumeIfUnused(now, v)
 		return
 	}
+	v.overdueAt = 0
 	if result.Holder != "" {
 		e.followHolder(now, v, result)
 	} else {

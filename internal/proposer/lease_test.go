@@ -55,6 +55,16 @@ func TestTakeoverLagIsNearTheDriftMargin(t *testing.T) {
 	}
 }
 
+// A standby that has not heard from the cell recently must prepare (R12).
+func TestHandoverToIdleServerTakesFiveMessageDelays(t *testing.T) {
+	bed, _, _, holder, standby := startPair(t)
+	holder.Release()
+	bed.RunFor(20 * time.Millisecond)
+	if !standby.IsHeld() || standby.GrantedAt-holder.EndedAt > 5*testbed.Delay {
+		t.Fatalf("released at %s, granted at %s", holder.EndedAt, standby.GrantedAt)
+	}
+}
+
 func TestHandoverTakesThreeMessageDelaysEveryTime(t *testing.T) {
 	bed, a, b, holder, standby := startPair(t)
 	servers := []*testbed.Server{a, b}
