@@ -85,9 +85,10 @@ func (l *Lease) Release(ctx context.Context) error {
 }
 
 // Transfer is Release in favour of the standby named server, or of the first standby if server is
-// empty. If that server does not take the lease within 300 ms, another standby may. If it is
-// not a standby, Transfer returns ErrNoStandby and the lease stays held. After an error from ctx,
-// IsValid tells whether the lease was given up.
+// empty. If that server does not take the lease within 300 ms, another standby may, and a
+// candidate that has not reached this holder yet may at once. If server is not a standby, Transfer
+// returns ErrNoStandby and the lease stays held. After an error from ctx, IsValid tells whether the
+// lease was given up.
 func (l *Lease) Transfer(ctx context.Context, server string) error {
 	if err := ctx.Err(); err != nil {
 		return err
