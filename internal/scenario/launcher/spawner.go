@@ -23,9 +23,10 @@ const (
 	executablePath = "/proc/self/exe"
 )
 
-// nicenessIncrements keeps the VMs, which stand for other machines, from taking the servers' CPU
-// time, and the servers from taking the launcher's. An increment of 5 divides the share by 3.
-var nicenessIncrements = [history.RoleCount]int{history.RoleServer: 5, history.RoleVM: 15}
+// nicenessIncrements orders the roles on a busy machine; an increment of 5 divides the share by 3.
+// With equal shares, an acceptor gets no more CPU time than each of the hundreds of servers that
+// wait for it. VMs stand for other machines, and come last.
+var nicenessIncrements = [history.RoleCount]int{history.RoleServer: 10, history.RoleVM: 15}
 
 // spawner starts child processes that the kernel kills when the launcher dies, however it dies.
 // That signal is tied to the parent thread, so fixed threads call fork and live until close.
@@ -53,8 +54,9 @@ func newSpawner(argv []string, output, state *os.File) (*spawner, error) {
 		return nil, errors.Join(os.NewSyscallError("getpriority", err), devNull.Close())
 	}
 	s := &spawner{argv: argv, niceness: 20 - priority, devNull: devNull, output: output, state: state, requests: make(chan func()), unreaped: map[int]struct{}{}}
-	if session, err := unix.Getsid(0); err == nil && session == os.Getpid() {
-		s.setSessionNiceness(session)
+	if session, err := unix.Getsid(0); err == nil && session == os.Getpid() && s.niceness != 0 {
+		// Niceness otherwise counts only inside the session. The run is valid at any priority.
+		_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(s.niceness)), 0)
 	}
 	// One thread per node costs half the CPU time per wake-up of several.
 	s.environment = append(slices.DeleteFunc(os.Environ(), func(entry string) bool {
@@ -73,10 +75,6 @@ func newSpawner(argv []string, output, state *os.File) (*spawner, error) {
 
 // spawn starts a node and returns its process ID and the launcher's end of its control socket.
 // label is appended to the command line, for ps.
-//
-// An acceptor gets a session of its own, which the kernel's autogroup scheduling gives the same
-// CPU share as all the servers together. Without that, it gets no more CPU time on a busy machine
-// than each of the hundreds of servers that wait for it.
 func (s *spawner) spawn(label string, role history.Role) (pid int, socket *os.File, err error) {
 	done := make(chan struct{})
 	s.requests <- func() {
@@ -88,7 +86,6 @@ func (s *spawner) spawn(label string, role history.Role) (pid int, socket *os.Fi
 }
 
 func (s *spawner) forkNode(label string, role history.Role) (int, *os.File, error) {
-	hasSession := role == history.RoleAcceptor
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return 0, nil, os.NewSyscallError("socketpair", err)
@@ -99,29 +96,16 @@ func (s *spawner) forkNode(label string, role history.Role) (int, *os.File, erro
 		Env:   s.environment,
 		Files: []uintptr{s.devNull.Fd(), s.output.Fd(), s.output.Fd(), uintptr(pair[1]), s.state.Fd()},
 		// A process group of its own keeps the terminal's signals away from the node.
-		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: !hasSession, Setsid: hasSession},
+		Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
 	})
 	if err != nil {
 		return 0, nil, errors.Join(fmt.Errorf("start %s: %w", label, err), socket.Close())
 	}
-	if hasSession {
-		s.setSessionNiceness(pid)
-	} else {
-		_ = unix.Setpriority(unix.PRIO_PGRP, pid, s.niceness+nicenessIncrements[role]) // The run is valid at any priority.
-	}
+	_ = unix.Setpriority(unix.PRIO_PGRP, pid, s.niceness+nicenessIncrements[role]) // The run is valid at any priority.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unreaped[pid] = struct{}{}
 	return pid, socket, nil
-}
-
-// setSessionNiceness gives a new session the launcher's niceness, which otherwise would have no
-// effect outside that session.
-func (s *spawner) setSessionNiceness(leader int) {
-	if s.niceness != 0 {
-		// The kernel may lack autogroup scheduling, or refuse; the run is valid at any priority.
-		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", leader), []byte(strconv.Itoa(s.niceness)), 0)
-	}
 }
 
 // reap waits for a child that has been killed.
