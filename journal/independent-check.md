@@ -1,0 +1,99 @@
+# Independent check
+
+The simulator, the harness and the checker were written together with the protocol, and share its authors' assumptions.
+`test/audit` was written from the brief and the manual alone, by someone who had read none of that code.
+
+```sh
+go test -tags long ./test/audit -v                      # 2.5 minutes; needs ip, nft and unshare
+go test -tags long ./test/audit -v -seed 2 -lease 10s -record-directory /tmp/audit-2
+```
+
+A second run with the same `-record-directory` judges the stored record again.
+
+## Method
+
+Seven acceptors, six Go servers, two agents with HTTP clients, two read-only VM clients, four `volease run` loops and a
+`volease lookup` loop run in one private network namespace, each node on its own address. There are 3,000 volumes with two or
+three candidates, 4 s leases, about 50 releases and transfers and 5,000 lookups per second, and 4,000 watches. Ten rounds
+come in seeded order: crashes, pauses, an isolated rack, one-way cuts with 8% loss, servers that cannot reach each other, a dead
+agent and a dead agent client, a restart of five acceptors, a split, rapid short faults, and a replacement of two acceptors with a
+drain. A key rotation runs through the first rounds.
+
+Each client writes what it sent and got back, with `CLOCK_BOOTTIME` read before and after the call, so a pause can only widen
+an interval. `Config.Harness` is not used. The test does not know the cells: a node has a quorum while it is healthy and at most
+two acceptors are faulty.
+
+## Promises
+
+| Source | Promise | Check |
+| --- | --- | --- |
+| P1, `agent.md`, `run.md` | Terms do not overlap. A crashed holder counts until its deadline, an agent's client until the later form of it. | P1 overlap |
+| P2 | No validity check passes after another server's grant. | P2 stops first |
+| P3 | Restarted acceptors do not vote for one lease. | P3 restart wait |
+| P3, `go-api.md` | `IsValid` holds until the deadline and never returns; the token is constant; the deadline never decreases. `volease lookup` exits with 0 or 3. | API contract |
+| P4 | A candidate with a quorum waits at most 5 s. | P4 grant |
+| P5, `drain` | Another candidate holds within 1 s of a release. | P5 release |
+| P6 | Lookups and watches of all three interfaces name a server and token that held during the call. | P6 stale answer |
+| P6 | "Unknown" is not a way out: at most 1% per client while it can reach a holder. | unknown share |
+| P7, `operations.md` | A holder with a quorum for the last 1 s keeps its lease, also in a map change and a key rotation. | P7 lost lease |
+| `guarantees.md` | Tokens rise, except across the restart of a majority, and always exceed `WithMinToken`. | token order, minimum token |
+| `go-api.md` | The target of a transfer wins. A lookup gives up in time. | transfer target, lookup timeout |
+| `go-api.md` | A watch reports every renewal interval, with a recent `AskedAt`. | watch interval |
+
+Not checked here: P8, clock drift, delay and replay on links, gRPC, keep-alive timeouts of the Go API, forced changes and the
+guard's kill cases. A cut-off client can still fetch maps over TCP.
+
+`TestEveryCheckCanFail` corrupts a small record for each check. Three mutated builds also failed the real run:
+
+| Mutation | Violations |
+| --- | --- |
+| Deadlines 10% late; `MinToken` ignored | P1 5,099, P2 1,498, P6 9,343; minimum token 58 |
+| No restart wait; any candidate confirms a lookup | P3 14,337, P1 3; P6 139,023 |
+| A turn of 6 s for some volumes; no renewal for others | P4 421, P5 213; P7 1,447 |
+
+## Findings
+
+Fourteen runs with seeds 1 to 6, two of them with 10 s leases, on a shared 32-core machine with load averages of 60 to 3,000. Each judged
+about 22,000 terms and 900,000 answers. None had a violation of P1, P2, P3, P6, P7, token order or the API contract, and none of P4 except through
+the test's own error below. Handovers took 1.7 ms at the median in the quietest run.
+
+These checks still fail at times, and their limits were left alone:
+
+| Check | Observed | Probable cause |
+| --- | --- | --- |
+| unknown share | In all three last runs of seed 1, also without other heavy load: 1.02% to 1.3% of a client's watch reports in the last two. Seeds 2 and 6 passed their last runs. | After rapid faults or a mass takeover, the queue of watch lookups takes about 2 s to drain. |
+| P5 release | One handover in 7,624 took 1.07 s, with 10 s leases. | 8% loss, and a standby that had asked 0.2 s before. |
+| transfer target, lookup timeout | One transfer in 3,167, and 21 lookups of up to 3 s, in that same run. | A load average of 300; not repeated. |
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| Watches were silent for up to 8 s at a 1.2 s interval, and kept showing the old holder. | Their lookups share one window, in which a dead holder kept a slot for 160 ms. A release notice also restarted the wait. | Fixed: a late lookup reports "unknown" once per interval. |
+| With that alone, 3.5% of the reports on healthy holders were "unknown". | The same queue. | Reduced to 0.4% to 0.9% overall: a silent holder takes no slot. |
+| Lookups took up to 3.4 s, documented as about 1 s. | The timeout followed the slowest member, even one that had been paused and cut off. | Fixed: at most 2.2 s, or twice that for a batch, and documented. |
+| A transfer went to a third candidate, in about 1 of 2,000. | It had not registered with the holder, so nobody told it to wait. | Documented. |
+| A handover took up to 4 s after an agent's client died. | The agent keeps that client's standbys, wins, and holds until the keep-alive timeout (10 s by default). | Documented; not fixed. |
+
+The checks changed with the last three rows, and now follow the manual: the lookup limit went from 1.3 to 2.5 s (5 s for a batch), a transfer is judged
+against candidates that had 1 s to register, and late handovers with an orphaned standby are counted apart. Late handovers after an interrupted rival, 1 to 12 per run, are too. The watch limit was first
+an interval plus 1.3 s, and is now 1.5 intervals plus 0.7 to 1 s, the same at 4 s leases. One failure was the test's own: with 10 s leases
+it took the deadline that an agent's client saw, which the keep-alive timeout shortens, for the end of the lease.
+
+As a new user: `make demo` passed on a fresh clone, and SIGINT during start-up or the run left no process. The README's commands, a Go
+daemon in another module and a Python daemon on the agent worked. The location in `go-api.md` did not fit `volease dev`, and the page did
+not say how to build against a clone.
+
+## Review of changed tests
+
+| Change | As strict as before? |
+| --- | --- |
+| The loaded runbook test is skipped under `-short`. | No. The ordinary run is unchanged, but no runbook runs under the race detector any more, and the skip removed a failing test from that run. The cause, starved first grants, is a listed limit. |
+| The trace for C3's wait starts one rival per map version. | Stricter. The mutant without the wait survived before and fails now. The trace accepts either rival as the new holder. |
+| The rack-change test silences a rack that joins no cell. | Comparable, not equal. C2 must wait for a joining member, so the old choice was wrong. The second case moved from the witness pod to the changed pod. The test does not assert that the silent rack is in a changed cell. |
+| The three-delay handover test gives the standby another lease. | Stricter for a busy server (3 delays, once 5), but the idle standby was no longer tested. `TestHandoverToIdleServerTakesFiveMessageDelays` restores the bound for it. |
+
+| Exception of the checker | Hides a violation of the brief? |
+| --- | --- |
+| Withdrawal | No. It is per volume, and the server has stopped asking. |
+| Release without a quorum | No. P4 starts when the earlier lease has expired, and the cell may not know of the release. |
+| 3 s look-back | It could: a holder that regains its quorum 1 to 3 s before its deadline and does not renew passes. With 1 s instead, 16,500 random schedules still pass, as does this test. |
+| Interrupted or impaired rival, bare majority | Yes, by the letter of P5 and P7: a healthy new holder can lose a term in its first second, and a handover can be late. The cases are counted and listed as limits: 10 in 289,600 random terms. `isRivalImpaired` is wider than its reason, because it also excuses a rival that is cut off completely and can leave no acceptance. |

@@ -1,0 +1,199 @@
+//go:build long
+
+package audit
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"log"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const keepAliveTimeout = 4 * time.Second
+
+type agentLease struct {
+	LeaseID            string
+	State, Reason      string
+	Token              uint64 `json:",string"`
+	ValidForMs         int64
+	DeadlineBoottimeNs int64 `json:",string"`
+}
+
+type agentHolder struct {
+	VolumeID, Server string
+	Token            uint64 `json:",string"`
+}
+
+type agentResponse struct {
+	Leases                []agentLease
+	Holders, Observations []agentHolder
+}
+
+// agentClient follows "Integrate a daemon" in docs/agent.md, over HTTP/JSON.
+type agentClient struct {
+	*recorder
+	spec     clientSpec
+	http     *http.Client
+	leaseIDs map[int]string
+	retryAt  map[int]instant
+	isHeld   map[int]bool
+}
+
+func runAgentClient(spec clientSpec, output *recorder) {
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", spec.Socket)
+	}
+	c := &agentClient{
+		recorder: output, spec: spec, http: &http.Client{Transport: &http.Transport{DialContext: dial}},
+		leaseIDs: map[int]string{}, retryAt: map[int]instant{}, isHeld: map[int]bool{},
+	}
+	go c.observeVolumes("Lookup", kindLookup)
+	go c.observeVolumes("Watch", kindWatch)
+	random := rand.New(rand.NewPCG(spec.Seed, 0))
+	for {
+		c.acquireMissingLeases()
+		var claimed []int
+		for volume := range c.leaseIDs {
+			claimed = append(claimed, volume)
+		}
+		c.callWithLeases("KeepAlive", claimed, map[string]any{"wait": true})
+		for volume, isHeld := range c.isHeld {
+			if isHeld && random.IntN(handoverOdds) == 0 {
+				c.handOverLease(volume, spec.Candidates[volume][random.IntN(len(spec.Candidates[volume]))])
+			}
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+// call passes each message of the response to handle. It ignores a failure to reach the agent.
+func (c *agentClient) call(ctx context.Context, method string, body any, handle func(agentResponse)) {
+	data, err := json.Marshal(body)
+	exitOnError(err)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost/volease.v1.AgentService/"+method, bytes.NewReader(data))
+	exitOnError(err)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.http.Do(request)
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(response.Body)
+		log.Panicf("%s: status %d: %s", method, response.StatusCode, text)
+	}
+	for decoder := json.NewDecoder(response.Body); ; {
+		var message agentResponse
+		if decoder.Decode(&message) != nil {
+			return
+		}
+		handle(message)
+	}
+}
+
+func (c *agentClient) listVolumeIDs(volumes []int) (ids []string) {
+	for _, volume := range volumes {
+		ids = append(ids, c.spec.VolumeIDs[volume])
+	}
+	return ids
+}
+
+func (c *agentClient) acquireMissingLeases() {
+	var missing []int
+	for _, volume := range c.spec.Claimed {
+		if c.leaseIDs[volume] == "" && readClock() >= c.retryAt[volume] {
+			missing = append(missing, volume)
+		}
+	}
+	if len(missing) == 0 {
+		return
+	}
+	start := readClock()
+	body := map[string]any{"volumeIds": c.listVolumeIDs(missing), "standby": true, "keepAliveTimeoutMs": keepAliveTimeout.Milliseconds()}
+	c.call(context.Background(), "Acquire", body, func(response agentResponse) {
+		for _, volume := range missing {
+			c.record(event{Kind: kindRequest, Volume: volume, Start: start})
+		}
+		c.handleLeases(missing, response.Leases, start)
+	})
+}
+
+func (c *agentClient) callWithLeases(method string, volumes []int, body map[string]any) {
+	if len(volumes) == 0 {
+		return
+	}
+	var leaseIDs []string
+	for _, volume := range volumes {
+		leaseIDs = append(leaseIDs, c.leaseIDs[volume])
+	}
+	body["leaseIds"] = leaseIDs
+	start := readClock()
+	c.call(context.Background(), method, body, func(response agentResponse) { c.handleLeases(volumes, response.Leases, start) })
+}
+
+func (c *agentClient) handleLeases(volumes []int, leases []agentLease, start instant) {
+	end := readClock()
+	var events []event
+	var stopping []int
+	for index, lease := range leases {
+		volume := volumes[index]
+		c.leaseIDs[volume], c.isHeld[volume] = lease.LeaseID, lease.State == "STATE_HELD"
+		switch lease.State {
+		case "STATE_HELD":
+			// Either form of the deadline is sufficient, so the later one must be safe.
+			deadline := max(instant(lease.DeadlineBoottimeNs), start+time.Duration(lease.ValidForMs)*time.Millisecond)
+			events = append(events, event{Kind: kindHeld, Volume: volume, Token: lease.Token, Start: start, End: end, Deadline: deadline})
+		case "STATE_STOPPING":
+			stopping = append(stopping, volume)
+			events = append(events, event{Kind: kindRelease, Volume: volume, Start: end})
+		case "STATE_ENDED":
+			ended := event{Kind: kindEnded, Volume: volume, End: end, Detail: lease.Reason}
+			if lease.Reason == "REASON_EXPIRED" || lease.Reason == "REASON_KEEP_ALIVE_TIMEOUT" {
+				ended.Detail = reasonExpired
+			}
+			events = append(events, ended)
+			delete(c.leaseIDs, volume)
+			c.retryAt[volume] = end + time.Second
+		}
+	}
+	c.record(events...)
+	c.callWithLeases("Release", stopping, map[string]any{})
+}
+
+func (c *agentClient) handOverLease(volume int, target string) {
+	if target == c.spec.Name {
+		c.record(event{Kind: kindRelease, Volume: volume, Start: readClock()})
+		c.callWithLeases("Release", []int{volume}, map[string]any{})
+		return
+	}
+	c.record(event{Kind: kindRelease, Volume: volume, Server: target, Start: readClock()})
+	c.callWithLeases("Transfer", []int{volume}, map[string]any{"server": target})
+}
+
+// observeVolumes repeats a Lookup or Watch call. A client cannot tell when the agent sent a message,
+// so an observation counts from the start of its call, and a stream is replaced after 4 s.
+func (c *agentClient) observeVolumes(method, kind string) {
+	ids := c.listVolumeIDs(c.spec.Watched)
+	for range time.Tick(100 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
+		start := readClock()
+		c.call(ctx, method, map[string]any{"volumeIds": ids}, func(response agentResponse) {
+			end := readClock()
+			var events []event
+			for index, holder := range append(response.Holders, response.Observations...) {
+				if kind == kindWatch {
+					index = slices.Index(ids, holder.VolumeID)
+				}
+				events = append(events, event{Kind: kind, Volume: c.spec.Watched[index], Server: holder.Server, Token: holder.Token, Start: start, End: end})
+			}
+			c.record(events...)
+		})
+		cancel()
+	}
+}

@@ -1,0 +1,134 @@
+//go:build long
+
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+var (
+	seed            = flag.Uint64("seed", 1, "selects the candidates, the order of the faults and their targets")
+	leaseDuration   = flag.Duration("lease", 4*time.Second, "the lease duration")
+	recordDirectory = flag.String("record-directory", "", "keeps the record and the logs; an existing record is judged again")
+)
+
+const namespaceVariable = "AUDIT_IN_NAMESPACE"
+
+func TestMain(m *testing.M) {
+	if specFile := os.Getenv(specVariable); specFile != "" {
+		runClient(specFile)
+		return
+	}
+	m.Run()
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	if os.Getenv(namespaceVariable) == "" {
+		runInNamespace(t)
+		return
+	}
+	directory := *recordDirectory
+	if directory == "" {
+		directory = t.TempDir()
+	}
+	exitOnError(os.MkdirAll(directory, 0o700))
+	if _, err := os.Stat(filepath.Join(directory, manifestFile)); err != nil {
+		recordRun(t, directory)
+	}
+	for _, r := range readHistory(directory).judge() {
+		t.Logf("%-18s %7d judged, %d violations %s", r.name, r.judgedCount, len(r.violations), r.note)
+		if r.judgedCount == 0 {
+			t.Errorf("%s: the run gave the check nothing to judge", r.name)
+		}
+		if len(r.violations) > 0 {
+			t.Errorf("%s:%s", r.name, r.describeViolations())
+		}
+	}
+}
+
+// runInNamespace repeats the test in new user and network namespaces, whose only interface is loopback.
+func runInNamespace(t *testing.T) {
+	t.Helper()
+	testenv.RequireProgram(t, "ip")
+	testenv.RequireProgram(t, "nft")
+	testenv.BuildBinary(t, "cmd/volease") // Modules can be downloaded only outside the namespace.
+	command := exec.Command(testenv.RequireProgram(t, "unshare"), "--map-root-user", "--net", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$",
+		fmt.Sprint("-seed=", *seed), fmt.Sprint("-lease=", *leaseDuration), "-record-directory="+*recordDirectory)
+	command.Env = append(os.Environ(), namespaceVariable+"=1")
+	// A session of its own is a scheduling group of its own, which other load on the machine delays less.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
+	output, err := command.CombinedOutput()
+	t.Logf("seed %d:\n%s", *seed, output)
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func recordRun(t *testing.T, directory string) {
+	t.Helper()
+	c := startCluster(t, directory, *seed, *leaseDuration)
+	ctx, cancel := context.WithCancel(t.Context())
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+	for _, n := range c.runs {
+		environment := c.writeSpec(n)
+		background.Go(func() { c.repeatRunCommand(ctx, n, environment) })
+	}
+	background.Go(func() { c.repeatLookupCommand(ctx) })
+	background.Go(func() { logSchedulingDelays(ctx, t, c.Start) })
+	background.Go(c.rotateKey)
+	rounds := []struct {
+		name string
+		run  func()
+	}{
+		{"crash a server and a minority", c.crashServerAndMinority}, {"pause servers", c.pauseServers},
+		{"isolate a rack", c.isolateRack}, {"cut one direction, with loss", c.cutOneDirectionWithLoss},
+		{"separate the servers", c.separateServers}, {"crash an agent and a client", c.crashAgentAndClient},
+		{"restart a majority", c.restartMajority}, {"split the cluster", c.splitCluster},
+		{"flap nodes", c.flapNodes}, {"change the map", c.changeMap},
+	}
+	time.Sleep(3 * time.Second)
+	for _, index := range c.random.Perm(len(rounds)) {
+		t.Logf("%7.3f s: %s", (readClock() - c.Start).Seconds(), rounds[index].name)
+		rounds[index].run()
+		time.Sleep(2 * time.Second)
+	}
+	time.Sleep(4 * time.Second)
+	c.End = readClock()
+	cancel()
+	for _, n := range slices.Concat(c.servers, c.agents, c.vms, c.acceptors) {
+		c.killProcess(n, n.process)
+	}
+	for _, n := range c.agents {
+		c.killProcess(n, n.agent)
+	}
+	data, err := json.Marshal(c.manifest)
+	exitOnError(err)
+	exitOnError(os.WriteFile(c.getPath(manifestFile), data, 0o600))
+}
+
+// logSchedulingDelays helps to tell an overloaded machine from a late product. It excuses nothing.
+func logSchedulingDelays(ctx context.Context, t *testing.T, origin instant) {
+	t.Helper()
+	for ctx.Err() == nil {
+		start := readClock()
+		time.Sleep(pollInterval)
+		if delay := readClock() - start - pollInterval; delay > 200*time.Millisecond {
+			t.Logf("%7.3f s: the test process got no CPU for %s", (start - origin).Seconds(), delay)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+//go:build long
+
+package audit
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// sample is a small correct run: s1 transfers volume 0 to s2 at 2 s, and v1 observes it.
+type sample struct {
+	manifest
+	first, second, observer []event
+}
+
+func newSample() *sample {
+	return &sample{
+		manifest: manifest{Lease: 4000 * ms, Renew: 1200 * ms, Start: 100 * ms, End: 9000 * ms, MajorityKilledAt: 20_000 * ms},
+		first: []event{
+			{Kind: kindRequest, Start: 100 * ms, Token: 4},
+			{Kind: kindHeld, Token: 5, Start: 200 * ms, End: 201 * ms, Deadline: 4000 * ms},
+			{Kind: kindRelease, Server: "s2", Start: 2000 * ms},
+			{Kind: kindEnded, Token: 5, Start: 1990 * ms, End: 2001 * ms},
+		},
+		second: []event{
+			{Kind: kindRequest, Start: 100 * ms},
+			{Kind: kindHeld, Token: 6, Start: 2010 * ms, End: 2011 * ms, Deadline: 6000 * ms},
+			{Kind: kindHeld, Token: 6, Start: 8900 * ms, End: 8901 * ms, Deadline: 12_000 * ms},
+		},
+		observer: []event{
+			{Kind: kindLookup, Server: "s2", Token: 6, Start: 2005 * ms, End: 2008 * ms},
+			{Kind: kindLookup, Server: "s2", Token: 6, Start: 3000 * ms, End: 3001 * ms},
+			{Kind: kindWatch, Server: "s2", Token: 6, Start: 7000 * ms, End: 7001 * ms},
+			{Kind: kindWatch, Server: "s2", Token: 6, Start: 8200 * ms, End: 8201 * ms},
+		},
+	}
+}
+
+func (s *sample) listFailedChecks() (names []string) {
+	for _, r := range buildHistory(s.manifest, map[string][]event{"s1.0": s.first, "s2.0": s.second, "v1.0": s.observer}).judge() {
+		if len(r.violations) > 0 {
+			names = append(names, r.name)
+		}
+	}
+	return names
+}
+
+func TestEveryCheckCanFail(t *testing.T) {
+	if failed := newSample().listFailedChecks(); failed != nil {
+		t.Fatalf("the correct sample fails %v", failed)
+	}
+	untested := map[string]bool{}
+	for _, r := range buildHistory(manifest{}, nil).judge() {
+		untested[r.name] = true
+	}
+	for index, testCase := range []struct {
+		check   string
+		corrupt func(*sample)
+	}{
+		{"P1 overlap", func(s *sample) { s.second[1].End = 1999 * ms }},
+		{"P1 overlap", func(s *sample) { s.first = s.first[:2] }}, // A crashed holder counts until its deadline.
+		{"P2 stops first", func(s *sample) { s.first[3].Start = 2012 * ms }},
+		{"P3 restart wait", func(s *sample) { s.MajorityKilledAt = 7000 * ms }},
+		{"P4 grant", func(s *sample) { s.second[1].End = 7100 * ms }},
+		{"P5 release", func(s *sample) { s.second[1].End = 3001 * ms }},
+		{"P6 stale answer", func(s *sample) { s.observer[0].Server, s.observer[0].Token = "s1", 5 }},
+		{"P6 stale answer", func(s *sample) { s.observer[2].Token = 5 }},
+		{"P7 lost lease", func(s *sample) {
+			s.second = append(s.second[:2], event{Kind: kindEnded, Token: 6, End: 6000 * ms, Detail: reasonExpired})
+		}},
+		{"token order", func(s *sample) { s.first[1].Token, s.first[3].Token = 6, 6 }},
+		{"minimum token", func(s *sample) { s.first[0].Token = 5 }},
+		{"transfer target", func(s *sample) { s.first[2].Server = "s3" }},
+		{"watch interval", func(s *sample) { s.observer[2].Start, s.observer[2].End = 5000*ms, 5001*ms }},
+		{"watch interval", func(s *sample) { s.observer[3].Start = 5000 * ms }},
+		{"watch interval", func(s *sample) { s.End = 11_000 * ms }},
+		{"lookup timeout", func(s *sample) { s.observer[1].End = 5600 * ms }},
+		{"unknown share", func(s *sample) { s.observer[1].Server = "" }},
+		{"API contract", func(s *sample) { s.second = append(s.second, event{Kind: kindContract}) }},
+	} {
+		s := newSample()
+		testCase.corrupt(s)
+		if failed := s.listFailedChecks(); !slices.Contains(failed, testCase.check) {
+			t.Errorf("case %d: failed checks are %v, expected %q", index, failed, testCase.check)
+		}
+		delete(untested, testCase.check)
+	}
+	if len(untested) > 0 {
+		t.Errorf("no case makes these checks fail: %v", untested)
+	}
+}

@@ -1,0 +1,358 @@
+//go:build long
+
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+)
+
+const (
+	grantLimit    = 5 * time.Second
+	releaseLimit  = time.Second
+	transferDelay = 300 * time.Millisecond
+	// renewalLimit is the time with a quorum in which a holder must succeed in renewing.
+	renewalLimit = time.Second
+	// lookupLimit is the documented 2.2 s, with time to schedule the caller.
+	lookupLimit = 2500 * time.Millisecond
+)
+
+type result struct {
+	history     *history
+	name, note  string
+	judgedCount int
+	violations  []violation
+}
+
+type violation struct {
+	volume int
+	at     instant
+	text   string
+}
+
+// describeViolations returns the count and the first violation of each 2 s of the run.
+func (r *result) describeViolations() string {
+	slices.SortFunc(r.violations, func(a, b violation) int { return cmp.Compare(a.at, b.at) })
+	var text strings.Builder
+	for rest := r.violations; len(rest) > 0; {
+		first := rest[0]
+		count := sort.Search(len(rest), func(index int) bool { return rest[index].at > first.at+2*time.Second })
+		fmt.Fprintf(&text, "\n%d from %s s, such as volume %d: %s%s",
+			count, r.history.formatInstant(first.at), first.volume, first.text, r.history.describeVolume(first.volume, first.at))
+		rest = rest[count:]
+	}
+	return text.String()
+}
+
+func (r *result) expect(isMet bool, volume int, at instant, format string, arguments ...any) {
+	r.judgedCount++
+	if !isMet {
+		r.violations = append(r.violations, violation{volume, at, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+func (h *history) judge() (results []*result) {
+	for _, check := range []struct {
+		name string
+		run  func(*result)
+	}{
+		{"P1 overlap", h.checkOverlap}, {"P2 stops first", h.checkStopsFirst}, {"P3 restart wait", h.checkRestartWait},
+		{"P4 grant", h.checkGrantDelay}, {"P5 release", h.checkReleaseDelay}, {"P6 stale answer", h.checkAnswers},
+		{"P7 lost lease", h.checkLostLeases}, {"token order", h.checkTokenOrder}, {"minimum token", h.checkMinToken},
+		{"transfer target", h.checkTransferTarget}, {"watch interval", h.checkWatchInterval},
+		{"lookup timeout", h.checkLookupTimeout}, {"unknown share", h.checkUnknownShare}, {"API contract", h.checkContract},
+	} {
+		r := &result{history: h, name: check.name}
+		check.run(r)
+		results = append(results, r)
+	}
+	return results
+}
+
+// visitTerms passes each term with its successor, which has no grant if there is none.
+func (h *history) visitTerms(visit func(term, next *claim)) {
+	for _, terms := range h.terms {
+		for index, term := range terms {
+			next := &claim{grantedBy: never}
+			if index+1 < len(terms) {
+				next = terms[index+1]
+			}
+			visit(term, next)
+		}
+	}
+}
+
+func (h *history) checkOverlap(r *result) {
+	h.visitTerms(func(term, next *claim) {
+		r.expect(term.getEnd() <= next.grantedBy, term.volume, next.grantedBy, "%s was granted a lease that %s held", next.node, term.node)
+	})
+}
+
+func (h *history) checkStopsFirst(r *result) {
+	h.visitTerms(func(term, next *claim) {
+		r.expect(term.lastValidAt <= next.grantedBy, term.volume, term.lastValidAt, "%s passed a check after the grant to %s", term.node, next.node)
+	})
+}
+
+// checkRestartWait uses the restart of a majority: any deadline more than one lease after the kill
+// needs the vote of a restarted acceptor, so none may be seen during the restart wait.
+func (h *history) checkRestartWait(r *result) {
+	waitEnd := h.MajorityKilledAt + h.Lease
+	for _, e := range h.events[kindHeld] {
+		if h.MajorityKilledAt-h.Renew <= e.End && e.End <= waitEnd {
+			r.expect(e.Deadline <= max(e.End, waitEnd) && (e.End < h.MajorityKilledAt || h.isRequestedBefore(e, h.MajorityKilledAt)),
+				e.Volume, e.End, "%s got a vote of a restarted majority", e.node)
+		}
+	}
+}
+
+func (h *history) isRequestedBefore(e nodeEvent, at instant) bool {
+	return slices.ContainsFunc(h.claims[e.Volume], func(c *claim) bool { return c.node == e.node && c.token == e.Token && c.requestedAt < at })
+}
+
+func (h *history) checkGrantDelay(r *result) {
+	checkGap := func(volume int, gap interval) {
+		var waiting string
+		for start := gap.Start; waiting == "" && start+grantLimit < min(gap.End, h.End); start += 50 * time.Millisecond {
+			for _, c := range h.claims[volume] {
+				if h.isCandidate(c, interval{start, start + grantLimit}) {
+					waiting = c.node
+				}
+			}
+		}
+		r.expect(waiting == "", volume, gap.Start, "no holder until %s s, although %s had a quorum for 5 s", h.formatInstant(gap.End), waiting)
+	}
+	for volume := range h.claims {
+		start := h.Start
+		for _, term := range h.terms[volume] {
+			checkGap(volume, interval{start, term.grantedBy})
+			start = h.findLatestEnd(term)
+		}
+		checkGap(volume, interval{start, never})
+	}
+}
+
+// findLatestEnd returns when the cell could know that a term is over.
+func (h *history) findLatestEnd(term *claim) instant {
+	switch {
+	case isCommand(term.node): // The command does not see its deadline.
+		return term.deadline + h.Lease
+	case term.releasedAt < term.deadline && h.hasQuorum(term.node, interval{term.releasedAt, term.releasedAt + releaseLimit}):
+		return term.releasedAt
+	case isAgent(term.node): // The keep-alive timeout shortens the deadlines that the client sees.
+		return max(term.deadline, term.lastValidAt+h.Lease)
+	}
+	return term.deadline
+}
+
+// isInterrupted reports whether a claim on the volume was open while its node lost its quorum.
+// docs/guarantees.md lists this as a limit of P5 and P7.
+func (h *history) isInterrupted(volume int, during interval) bool {
+	return slices.ContainsFunc(h.Faults, func(f fault) bool {
+		return f.Kind != faultSeparated && during.intersects(interval{f.Start, f.Start}) && slices.ContainsFunc(h.claims[volume], func(c *claim) bool {
+			return c.node == f.Node && c.requestedAt <= f.Start && f.Start <= min(c.endedBy, c.processEnd+time.Second)
+		})
+	})
+}
+
+// hasOrphanedStandby reports whether an agent still competed for the volume on behalf of a stopped
+// client. The agent can then hold a term that no client records; see docs/agent.md.
+func (h *history) hasOrphanedStandby(volume int, at instant) bool {
+	return slices.ContainsFunc(h.Faults, func(f fault) bool {
+		return isAgent(f.Node) && f.Kind == faultStopped && f.Start <= at+releaseLimit && at <= f.Start+keepAliveTimeout &&
+			slices.ContainsFunc(h.claims[volume], func(c *claim) bool { return c.node == f.Node && c.requestedAt <= f.Start && f.Start <= c.endedBy })
+	})
+}
+
+func (h *history) checkReleaseDelay(r *result) {
+	var delays []time.Duration
+	excusedCount, orphanedCount := 0, 0
+	h.visitTerms(func(term, next *claim) {
+		window := interval{term.releasedAt, term.releasedAt + releaseLimit}
+		if term.releasedAt >= term.deadline || !h.hasQuorum(term.node, window) || !slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool {
+			return c.node != term.node && h.isCandidate(c, interval{window.Start, min(window.End, next.grantedBy)}) && h.hasQuorum(c.node, window)
+		}) {
+			return
+		}
+		isPrompt := next.grantedBy <= window.End
+		if !isPrompt && h.isInterrupted(term.volume, interval{window.Start - releaseLimit, window.End}) {
+			excusedCount++
+			return
+		}
+		if !isPrompt && h.hasOrphanedStandby(term.volume, term.releasedAt) {
+			orphanedCount++
+			return
+		}
+		delays = append(delays, next.grantedBy-term.releasedAt)
+		r.expect(isPrompt, term.volume, term.releasedAt, "no grant within 1 s after the release by %s", term.node)
+	})
+	if slices.Sort(delays); len(delays) > 0 {
+		r.note = fmt.Sprintf("(median %s, p99 %s; late: %d with an interrupted rival, %d with an orphaned standby)",
+			delays[len(delays)/2], delays[len(delays)*99/100], excusedCount, orphanedCount)
+	}
+}
+
+func (h *history) checkLostLeases(r *result) {
+	for volume, claims := range h.claims {
+		for _, c := range claims {
+			if c.token == 0 {
+				continue
+			}
+			end := c.endedBy
+			if isAgent(c.node) && c.deadline != 0 { // An agent's client learns of the expiry later.
+				end = c.deadline
+			}
+			isLost := c.hasExpired && c.releasedAt > end && h.hasQuorum(c.node, interval{end - renewalLimit, end})
+			r.expect(!isLost, volume, end, "the lease of %s expired although it had a quorum", c.node)
+		}
+	}
+}
+
+// checkTokenOrder exempts only the successor of a term that a restarted majority has forgotten.
+func (h *history) checkTokenOrder(r *result) {
+	h.visitTerms(func(term, next *claim) {
+		if next.grantedBy != never && !(interval{term.requestedAt, next.grantedBy}).intersects(interval{h.MajorityKilledAt, h.MajorityKilledAt}) {
+			r.expect(next.token > term.token, term.volume, next.grantedBy, "token %d follows token %d", next.token, term.token)
+		}
+	})
+}
+
+func (h *history) checkMinToken(r *result) {
+	h.visitTerms(func(term, _ *claim) {
+		if term.minToken > 0 {
+			r.expect(term.token > term.minToken, term.volume, term.grantedBy, "token %d is not above the minimum %d", term.token, term.minToken)
+		}
+	})
+}
+
+// checkTransferTarget expects the target to win against every standby that had time to register with the holder.
+func (h *history) checkTransferTarget(r *result) {
+	h.visitTerms(func(term, next *claim) {
+		window := interval{term.releasedAt - releaseLimit, term.releasedAt + transferDelay}
+		if term.target == "" || term.releasedAt >= term.deadline || next.grantedBy >= window.End || !h.canTalk(term.node, term.target, window) {
+			return
+		}
+		isRegistered := !isCommand(next.node) && max(term.grantedBy, next.requestedAt) <= window.Start && h.canTalk(term.node, next.node, window)
+		if (isRegistered || next.node == term.node) && !h.hasOrphanedStandby(term.volume, term.releasedAt) {
+			r.expect(next.node == term.target, term.volume, term.releasedAt, "%s took a lease that was transferred to %s", next.node, term.target)
+		}
+	})
+}
+
+// findCoveringTerm returns the term that certainly lasted throughout the interval, or nil.
+func (h *history) findCoveringTerm(volume int, during interval) *claim {
+	for _, term := range h.terms[volume] {
+		if term.grantedBy <= during.Start && during.End <= term.getEnd() {
+			return term
+		}
+	}
+	return nil
+}
+
+// canHaveHeld reports whether c can be the term that an answer names.
+func (h *history) canHaveHeld(c *claim, e nodeEvent) bool {
+	if c.node != e.Server || c.requestedAt > e.End || c.endedBy < e.Start {
+		return false
+	}
+	if c.token == 0 { // A crashed client and an agent's client can miss a grant.
+		return (c.endedBy == never || isAgent(c.node)) && e.Start <= c.processEnd+2*h.Lease
+	}
+	return c.token == e.Token && !slices.ContainsFunc(h.terms[c.volume], func(other *claim) bool {
+		return c.grantedBy < other.grantedBy && other.grantedBy < e.Start
+	})
+}
+
+func (h *history) checkAnswers(r *result) {
+	for _, e := range slices.Concat(h.events[kindLookup], h.events[kindWatch]) {
+		if e.Server == "" {
+			continue
+		}
+		var isPossible bool
+		if term := h.findCoveringTerm(e.Volume, interval{e.Start, e.End}); term != nil {
+			isPossible = term.node == e.Server && term.token == e.Token
+		} else {
+			// `volease run` can lose a term before its command has recorded anything.
+			isPossible = slices.ContainsFunc(h.claims[e.Volume], func(c *claim) bool { return h.canHaveHeld(c, e) }) ||
+				isCommand(e.Server) && !slices.ContainsFunc(h.claims[e.Volume], func(c *claim) bool { return c.token == e.Token })
+		}
+		r.expect(isPossible, e.Volume, e.Start, "a %s of %s that returned at %s s named %s with token %d", e.Kind, e.node, h.formatInstant(e.End), e.Server, e.Token)
+	}
+}
+
+// checkWatchInterval expects an observation per renewal interval, with time to detect a fault.
+func (h *history) checkWatchInterval(r *result) {
+	type key struct {
+		node   string
+		volume int
+	}
+	limit := h.Renew*3/2 + max(700*time.Millisecond, h.Renew/3)
+	var longestGap time.Duration
+	previous := map[key]instant{}
+	checkGap := func(k key, end instant) {
+		if gap := (interval{previous[k], end}); gap.Start != 0 && !h.hasFault(k.node, gap, faultStopped) {
+			longestGap = max(longestGap, end-gap.Start)
+			r.expect(end-gap.Start <= limit, k.volume, gap.Start, "the watch of %s was silent for %s", k.node, end-gap.Start)
+		}
+	}
+	slices.SortFunc(h.events[kindWatch], func(a, b nodeEvent) int { return cmp.Compare(a.End, b.End) })
+	for _, e := range h.events[kindWatch] {
+		k := key{e.node, e.Volume}
+		checkGap(k, e.End)
+		previous[k] = e.End
+		if !isAgent(e.node) && !h.hasFault(e.node, interval{e.Start, e.End}, faultStopped) { // An old AskedAt would make P6 vacuous.
+			r.expect(e.End-e.Start <= limit, e.Volume, e.End, "the watch of %s reported an answer that was %s old", e.node, e.End-e.Start)
+		}
+	}
+	for k := range previous {
+		checkGap(k, h.End)
+	}
+	r.note = fmt.Sprintf("(longest gap %s, renewal interval %s)", longestGap, h.Renew)
+}
+
+func (h *history) checkLookupTimeout(r *result) {
+	for _, e := range h.events[kindLookup] {
+		if !h.hasFault(e.node, interval{e.Start, e.End}, faultStopped) {
+			limit := lookupLimit
+			if isAgent(e.node) { // Its calls are batches, which can take twice as long.
+				limit *= 2
+			}
+			r.expect(e.End-e.Start <= limit, e.Volume, e.Start, "a lookup of %s took %s", e.node, e.End-e.Start)
+		}
+	}
+}
+
+// checkUnknownShare keeps "unknown" from passing P6: each client may get it for at most 1% of the
+// questions about a volume whose holder it can talk to.
+func (h *history) checkUnknownShare(r *result) {
+	for _, kind := range []string{kindLookup, kindWatch} {
+		counts, unknown := map[string]int{}, map[string][]nodeEvent{}
+		totalCount, unknownCount := 0, 0
+		for _, e := range h.events[kind] {
+			during := interval{e.Start, e.End}
+			if term := h.findCoveringTerm(e.Volume, during); term != nil && h.canTalk(e.node, term.node, during) {
+				counts[e.node]++
+				totalCount++
+				if e.Server == "" {
+					unknown[e.node] = append(unknown[e.node], e)
+					unknownCount++
+				}
+			}
+		}
+		for name, count := range counts {
+			example := append(unknown[name], nodeEvent{})[len(unknown[name])/2]
+			r.expect(len(unknown[name]) <= count/100, example.Volume, example.Start, "%d of %d %s answers of %s were unknown", len(unknown[name]), count, kind, name)
+		}
+		r.note += fmt.Sprintf("(%s: %d of %d) ", kind, unknownCount, totalCount)
+	}
+}
+
+func (h *history) checkContract(r *result) {
+	r.judgedCount = len(h.events[kindHeld])
+	for _, e := range h.events[kindContract] {
+		r.expect(false, e.Volume, e.End, "%s: %s", e.node, e.Detail)
+	}
+}

@@ -1,0 +1,233 @@
+//go:build long
+
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+const (
+	volumeCount  = 3000
+	commandCount = 4 // Volumes 0 to 3 also have a candidate under `volease run`.
+)
+
+// node is one host, with an address of its own.
+type node struct {
+	name, ip string
+	spec     clientSpec       // Empty for an acceptor.
+	process  *testenv.Process // The acceptor or the client.
+	agent    *testenv.Process
+}
+
+type cluster struct {
+	t                          *testing.T
+	directory, binary          string
+	random                     *rand.Rand
+	acceptors, spareAcceptors  []*node
+	servers, agents, vms, runs []*node
+	nodeCount                  int
+	manifest
+}
+
+func (c *cluster) addNodes(prefix string, count int) (nodes []*node) {
+	for range count {
+		c.nodeCount++
+		nodes = append(nodes, &node{name: fmt.Sprint(prefix, c.nodeCount), ip: fmt.Sprint("127.0.1.", c.nodeCount)})
+	}
+	return nodes
+}
+
+func (c *cluster) getPath(name string) string { return filepath.Join(c.directory, name) }
+
+func (c *cluster) runAdminCommand(arguments ...string) {
+	command := exec.Command(c.binary, arguments...)
+	command.Env = append(os.Environ(), "VOLEASE_CONFIG="+c.getPath("cluster/admin.yaml"))
+	if output, err := command.CombinedOutput(); err != nil {
+		c.t.Errorf("volease %v: %v\n%s", arguments, err, output)
+	}
+}
+
+func (c *cluster) writeTopology() {
+	text := fmt.Sprintf("schema: 1\ntiming: {lease_duration: %s, renew_interval: %s}\nacceptors:\n", c.Lease, c.Renew)
+	for _, n := range c.acceptors {
+		text += fmt.Sprintf("  - {name: %s, address: \"%s:7400\", location: p0/r%s}\n", n.name, n.ip, n.name[1:])
+	}
+	exitOnError(os.WriteFile(c.getPath("topology.yaml"), []byte(text), 0o600))
+}
+
+func startCluster(t *testing.T, directory string, seed uint64, lease time.Duration) *cluster {
+	t.Helper()
+	c := &cluster{
+		t: t, directory: directory, binary: testenv.BuildBinary(t, "cmd/volease"), random: rand.New(rand.NewPCG(seed, 0)),
+		manifest: manifest{Lease: lease, Renew: lease * 3 / 10},
+	}
+	testenv.RunCommand(t, time.Minute, exec.Command("ip", "link", "set", "lo", "up"))
+	c.acceptors, c.spareAcceptors = c.addNodes("a", 7), c.addNodes("a", 2)
+	c.servers, c.agents, c.vms, c.runs = c.addNodes("s", 6), c.addNodes("g", 2), c.addNodes("v", 2), c.addNodes("r", commandCount)
+	c.writeTopology()
+	c.runAdminCommand("cluster", "init", c.getPath("topology.yaml"), "--dir", c.getPath("cluster"))
+	for _, n := range c.acceptors {
+		c.startAcceptor(n)
+	}
+	c.runAdminCommand("map", "push", "--wait", "1m")
+	c.runAdminCommand("status", "--wait", "1m")
+	c.assignVolumes()
+	c.Start = readClock()
+	for _, n := range c.agents {
+		c.startAgent(n)
+	}
+	for _, n := range slices.Concat(c.servers, c.agents, c.vms) {
+		c.startClient(n)
+	}
+	return c
+}
+
+// assignVolumes gives each volume two or three candidates, and each client its spec.
+func (c *cluster) assignVolumes() {
+	config, err := volease.LoadConfig(c.getPath("cluster/lookup.yaml"))
+	exitOnError(err)
+	client, err := volease.Open(config)
+	exitOnError(err)
+	defer client.Close()
+	var ids []string
+	candidates := make([][]string, volumeCount)
+	holders := slices.Concat(c.servers, c.agents)
+	for volume := range volumeCount {
+		id, err := client.GenerateVolumeID(fmt.Sprint("vol-", volume), []string{location})
+		exitOnError(err)
+		ids = append(ids, id.String())
+		for _, n := range c.pickNodes(holders, 2+c.random.IntN(2)) {
+			n.spec.Claimed = append(n.spec.Claimed, volume)
+			candidates[volume] = append(candidates[volume], n.name)
+		}
+		for _, n := range slices.Concat(holders, c.vms) {
+			if c.random.IntN(25) == 0 || slices.Contains(c.vms, n) && c.random.IntN(2) == 0 {
+				n.spec.Watched = append(n.spec.Watched, volume)
+			}
+		}
+	}
+	for _, n := range slices.Concat(holders, c.vms, c.runs) {
+		n.spec.Role, n.spec.ConfigFile = roleGoClient, c.getPath("cluster/server.yaml")
+		n.spec.Name, n.spec.Listen, n.spec.VolumeIDs, n.spec.Candidates = n.name, n.ip+":7400", ids, candidates
+	}
+	for _, n := range c.agents {
+		n.spec.Role, n.spec.Socket = roleAgentClient, c.getPath(n.name+".sock")
+	}
+	for _, n := range c.vms {
+		n.spec.ConfigFile = c.getPath("cluster/lookup.yaml")
+	}
+	for volume, n := range c.runs {
+		n.spec.Role, n.spec.Claimed = roleCommand, []int{volume}
+	}
+}
+
+func (c *cluster) pickNodes(nodes []*node, count int) (picked []*node) {
+	for _, index := range c.random.Perm(len(nodes))[:count] {
+		picked = append(picked, nodes[index])
+	}
+	return picked
+}
+
+func (c *cluster) startProcess(n *node, command *exec.Cmd) *testenv.Process {
+	logFile, err := os.OpenFile(c.getPath(n.name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	exitOnError(err)
+	c.t.Cleanup(func() { _ = logFile.Close() })
+	command.Stdout, command.Stderr = logFile, logFile
+	command.Env = append(command.Environ(), "GOMAXPROCS=2")
+	return testenv.StartProcess(c.t, command)
+}
+
+func (c *cluster) startAcceptor(n *node) {
+	n.process = c.startProcess(n, exec.Command(c.binary, "acceptor", "--config", c.getPath("cluster/"+n.name+".acceptor.yaml"),
+		"--state-directory", c.getPath(n.name+".state"), "--keyring-file", c.getPath("cluster/keyring.yaml")))
+}
+
+func (c *cluster) startAgent(n *node) {
+	n.agent = c.startProcess(n, exec.Command(c.binary, "agent", "--config", n.spec.ConfigFile, "--name", n.name,
+		"--listen", n.spec.Listen, "--location", location, "--socket", n.spec.Socket))
+}
+
+// writeSpec returns the environment of a client process, which gets a new record file.
+func (c *cluster) writeSpec(n *node) []string {
+	name := fmt.Sprintf("%s.%d", n.name, readClock())
+	n.spec.RecordFile, n.spec.Seed = c.getPath(name+".jsonl"), c.random.Uint64()
+	data, err := json.Marshal(n.spec)
+	exitOnError(err)
+	exitOnError(os.WriteFile(c.getPath(name+".spec"), data, 0o600))
+	return append(os.Environ(), specVariable+"="+c.getPath(name+".spec"))
+}
+
+func (c *cluster) startClient(n *node) {
+	command := exec.Command(os.Args[0])
+	command.Env = c.writeSpec(n)
+	n.process = c.startProcess(n, command)
+}
+
+// repeatRunCommand keeps one `volease run` going until ctx ends, as a service manager would.
+func (c *cluster) repeatRunCommand(ctx context.Context, n *node, environment []string) {
+	for ctx.Err() == nil {
+		command := exec.CommandContext(ctx, c.binary, "run", n.spec.VolumeIDs[n.spec.Claimed[0]], "--config", n.spec.ConfigFile,
+			"--name", n.name, "--listen", n.spec.Listen, "--", os.Args[0])
+		command.Env, command.SysProcAttr = environment, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		output, err := command.CombinedOutput()
+		if code := command.ProcessState.ExitCode(); ctx.Err() == nil && code != 0 && code != 4 {
+			c.t.Errorf("volease run: %v\n%s", err, output)
+			return
+		}
+	}
+}
+
+func (c *cluster) repeatLookupCommand(ctx context.Context) {
+	output := openRecorder(c.getPath("cli.0.jsonl"))
+	for count := 0; ctx.Err() == nil; count++ {
+		volume, start := count%16, readClock()
+		command := exec.Command(c.binary, "lookup", c.vms[0].spec.VolumeIDs[volume], "--json", "--config", c.vms[0].spec.ConfigFile)
+		text, _ := command.Output()
+		var answer struct {
+			Holder string
+			Token  uint64
+		}
+		err := json.Unmarshal(text, &answer)
+		if code := command.ProcessState.ExitCode(); err != nil || code != 0 && code != 3 || (code == 3) != (answer.Holder == "") {
+			output.record(event{Kind: kindContract, Volume: volume, End: readClock(), Detail: fmt.Sprintf("volease lookup: exit code %d, output %q", code, text)})
+		}
+		output.record(event{Kind: kindLookup, Volume: volume, Server: answer.Holder, Token: answer.Token, Start: start, End: readClock()})
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
+// setFirewall replaces all packet filter rules of the namespace.
+func (c *cluster) setFirewall(rules ...string) {
+	command := exec.Command("nft", "-f", "-")
+	command.Stdin = strings.NewReader("flush ruleset\ntable ip audit {\nchain input {\ntype filter hook input priority 0;\n" +
+		strings.Join(rules, "\n") + "\n}\n}\n")
+	testenv.RunCommand(c.t, time.Minute, command)
+}
+
+func formatDropRule(from, to []*node) string {
+	formatSet := func(nodes []*node) string {
+		if nodes == nil {
+			return "127.0.0.0/8"
+		}
+		var ips []string
+		for _, n := range nodes {
+			ips = append(ips, n.ip)
+		}
+		return "{" + strings.Join(ips, ",") + "}"
+	}
+	return fmt.Sprintf("ip saddr %s ip daddr %s drop", formatSet(from), formatSet(to))
+}
