@@ -22,9 +22,9 @@ const (
 	takeoverAllowance = 50 * time.Millisecond
 	// A term with less than minFollowedTimeLeft is left to expire before it is looked up again.
 	minFollowedTimeLeft = 250 * time.Millisecond
-	// The confirmations in flight for standbys and watches grow with the number of volumes, within these bounds.
+	// The datagrams in flight for standbys and watches grow with the number of volumes, within these bounds.
 	minFollowWindow = 16
-	maxFollowWindow = 4096
+	maxFollowWindow = 256
 	// An answer slower than congestedLatency, which exceeds every tolerated round trip, halves that window.
 	// Timeouts do not, because dead holders cause them too.
 	congestedLatency = 550 * time.Millisecond
@@ -156,6 +156,14 @@ func (t *followStart) run(e *Engine, now clock.Instant) {
 	l := e.findOrAddLookup(v.key, v.cell)
 	l.follower = v
 	e.addWaiter(l, waiter{startedAt: now, timeoutAt: now.Add(timeout)})
+	if l.node.list == nil {
+		return
+	}
+	// The window limits datagrams, so a question that only adds to one takes no slot.
+	nonce, datagramCount := e.nonce, e.lookupQueue.unansweredCount
+	if e.beginLookupRound(now, l); e.nonce > nonce && e.lookupQueue.unansweredCount == datagramCount {
+		v.followTicket.finish()
+	}
 }
 
 func (v *volume) reportToWatches(now clock.Instant, answer Answer) {
