@@ -29,14 +29,15 @@ already use 1.7 cores, so most of the cost is wake-ups.
 
 ## Sharing the CPUs
 
-This took four tries, because nodes that stand for separate machines compete for one scheduler.
+This took five tries, because nodes that stand for separate machines compete for one scheduler.
 
 | Try | Result |
 | --- | --- |
 | All nodes equal | `rack-failure.yaml` collapsed. Each acceptor got 0.15 core, like each of the 320 servers that waited for it. |
 | Each acceptor in its own session, which autogroup scheduling weighs like all servers together | The small fleet passed. At full scale, a collapse starved the launcher, which shared the user's session: load 8,000 for ten minutes, and SIGINT had no effect. |
 | Also the whole run in its own session, with servers at niceness +5 and VMs at +5, then +15 | SIGINT always ends the run. The full-scale rack failure lost 330 and 326 first grants. Single servers stalled for up to 2 s, probably behind an acceptor that had almost all the weight on its CPU. |
-| One session; acceptors +0, servers +10, VMs +15 | Chosen. No lease lost in the same scenario. It also works where autogroup scheduling is off. |
+| One session; acceptors +0, servers +10, VMs +15 | No lease lost in the same scenario. But the acceptors starved again in the small fleet: draining a rack had a median handover of 1,602 ms, against 218 ms with the previous try. |
+| One session; servers and VMs at +19 in a large fleet | Chosen. The same drain has a median of 138 ms. It does not rely on autogroup scheduling. A small fleet gets a smaller step, so that other work does not starve it. |
 
 Wrong guesses:
 

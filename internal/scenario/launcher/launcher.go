@@ -133,8 +133,18 @@ func (l *launcher) prepare() (err error) {
 	if l.log, err = openNodeLog(filepath.Join(l.config.OutputDirectory, NodeLogName)); err != nil {
 		return err
 	}
-	l.spawner, err = newSpawner(l.config.NodeArguments, l.log.input, l.stateFile)
+	l.spawner, err = newSpawner(l.config.NodeArguments, l.countLocalHosts(), l.log.input, l.stateFile)
 	return err
+}
+
+func (l *launcher) countLocalHosts() int {
+	count := 0
+	for _, h := range l.hosts {
+		if h != nil {
+			count++
+		}
+	}
+	return count
 }
 
 func (l *launcher) listSockets() []sharedstate.Socket {

@@ -21,19 +21,19 @@ const (
 	maxSpawnerThreadCount = 8
 	// executablePath stays valid if the file is replaced during the run.
 	executablePath = "/proc/self/exe"
+	// Servers and VMs run one niceness step below the acceptors for this many hosts. With equal
+	// shares, an acceptor on a busy machine gets no more CPU time than each of the hundreds of
+	// servers that wait for it.
+	hostsPerNicenessStep = 16
 )
-
-// nicenessIncrements orders the roles on a busy machine; an increment of 5 divides the share by 3.
-// With equal shares, an acceptor gets no more CPU time than each of the hundreds of servers that
-// wait for it. VMs stand for other machines, and come last.
-var nicenessIncrements = [history.RoleCount]int{history.RoleServer: 10, history.RoleVM: 15}
 
 // spawner starts child processes that the kernel kills when the launcher dies, however it dies.
 // That signal is tied to the parent thread, so fixed threads call fork and live until close.
 type spawner struct {
 	argv        []string
 	environment []string
-	niceness    int
+	// clientNiceness is for servers and VMs.
+	clientNiceness int
 	// inherited holds descriptors 0, 1 and 2 of a child, and its shared state.
 	devNull, output, state *os.File
 	requests               chan func()
@@ -43,7 +43,7 @@ type spawner struct {
 	unreaped map[int]struct{}
 }
 
-func newSpawner(argv []string, output, state *os.File) (*spawner, error) {
+func newSpawner(argv []string, hostCount int, output, state *os.File) (*spawner, error) {
 	devNull, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
@@ -53,10 +53,11 @@ func newSpawner(argv []string, output, state *os.File) (*spawner, error) {
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("getpriority", err), devNull.Close())
 	}
-	s := &spawner{argv: argv, niceness: 20 - priority, devNull: devNull, output: output, state: state, requests: make(chan func()), unreaped: map[int]struct{}{}}
-	if session, err := unix.Getsid(0); err == nil && session == os.Getpid() && s.niceness != 0 {
+	niceness := 20 - priority
+	s := &spawner{argv: argv, clientNiceness: niceness + min(19, hostCount/hostsPerNicenessStep), devNull: devNull, output: output, state: state, requests: make(chan func()), unreaped: map[int]struct{}{}}
+	if session, err := unix.Getsid(0); err == nil && session == os.Getpid() && niceness != 0 {
 		// Niceness otherwise counts only inside the session. The run is valid at any priority.
-		_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(s.niceness)), 0)
+		_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(niceness)), 0)
 	}
 	// One thread per node costs half the CPU time per wake-up of several.
 	s.environment = append(slices.DeleteFunc(os.Environ(), func(entry string) bool {
@@ -101,7 +102,9 @@ func (s *spawner) forkNode(label string, role history.Role) (int, *os.File, erro
 	if err != nil {
 		return 0, nil, errors.Join(fmt.Errorf("start %s: %w", label, err), socket.Close())
 	}
-	_ = unix.Setpriority(unix.PRIO_PGRP, pid, s.niceness+nicenessIncrements[role]) // The run is valid at any priority.
+	if role != history.RoleAcceptor {
+		_ = unix.Setpriority(unix.PRIO_PGRP, pid, s.clientNiceness) // The run is valid at any priority.
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unreaped[pid] = struct{}{}
