@@ -9,13 +9,10 @@ import (
 )
 
 func TestDeployAndReplaceDeadAcceptor(t *testing.T) {
-	if testing.Short() {
-		t.Skip("P7 assumes nodes that get CPU time; race-instrumented ones on shared cores do not")
-	}
 	t.Parallel()
 	f := deployFleet(t, []int{5})
 	l := f.startLoad("p0/r0")
-	if output := f.runBlock("Frozen volume", 0, "volume="+l.volumes[volumeCount-1].String()); !strings.Contains(output, "holds the lease") {
+	if output := f.runBlock("Frozen volume", 0, "volume="+l.volumes[getVolumeCount()-1].String()); !strings.Contains(output, "holds the lease") {
 		t.Fatalf("explain does not name the holder:\n%s", output)
 	}
 	f.runVolease(0, "ok to stop p0r0, p0r1", "ok-to-stop", "p0r0", "p0/r1")
@@ -48,8 +45,8 @@ func (f *fleet) requireRefilled() {
 	output := testenv.RunCommand(f.t, commandTimeout, f.newCommand(f.binary, "status", "--wait", "1m", "--json"))
 	requireNoError(f.t, json.Unmarshal([]byte(output), &status))
 	for index := range 5 {
-		if count := status.Acceptors[index].RecordCount; count < volumeCount-handoverVolumeCount {
-			f.t.Fatalf("acceptor %d is ready with %d records, expected at least %d", index, count, volumeCount-handoverVolumeCount)
+		if count := status.Acceptors[index].RecordCount; count < getVolumeCount()-handoverVolumeCount {
+			f.t.Fatalf("acceptor %d is ready with %d records, expected at least %d", index, count, getVolumeCount()-handoverVolumeCount)
 		}
 	}
 }

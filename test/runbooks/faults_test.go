@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
@@ -29,7 +30,7 @@ func TestRackChangesWhileAnotherRackIsSilent(t *testing.T) {
 	} {
 		f.killAcceptors(strings.Fields(change.dead)...)
 		f.prepareChange(change.added, change.dead+" "+change.retired)
-		silent := f.processes[f.selectNotJoining(strings.Fields(change.silent))]
+		silent := f.processes[f.selectMemberOfChangedCell(strings.Fields(change.silent))]
 		silent.Signal(syscall.SIGSTOP)
 		apply := f.startVolease("map", "apply")
 		if change.dead != "" {
@@ -47,25 +48,48 @@ func TestRackChangesWhileAnotherRackIsSilent(t *testing.T) {
 	l.requireNoLeaseLost()
 }
 
-// selectNotJoining returns a candidate that joins no cell in the plan. A change does not start
-// while a joining member is silent (C2).
-func (f *fleet) selectNotJoining(candidates []string) string {
+// selectMemberOfChangedCell returns a candidate that is a member of a cell that the plan changes,
+// and joins no cell. A change does not start while a joining member is silent (C2).
+func (f *fleet) selectMemberOfChangedCell(candidates []string) string {
 	f.t.Helper()
 	var plan struct {
 		Cells []struct {
-			Joining []string `json:"joining"`
+			Cell    placement.CellID `json:"cell"`
+			Joining []string         `json:"joining"`
 		} `json:"cells"`
 	}
 	command := f.newCommand(f.binary, "map", "plan", "--json")
 	command.Stderr = io.Discard
 	requireNoError(f.t, json.Unmarshal([]byte(testenv.RunCommand(f.t, commandTimeout, command)), &plan))
+	current := f.loadExportedMap()
+	var members, joining []string
 	for _, cell := range plan.Cells {
-		candidates = slices.DeleteFunc(candidates, func(name string) bool { return slices.Contains(cell.Joining, name) })
+		joining = append(joining, cell.Joining...)
+		if int(cell.Cell) >= len(current.Cells) {
+			continue // A new cell has no members yet.
+		}
+		for _, id := range current.Cells[cell.Cell].Members {
+			acceptor, _ := current.FindAcceptor(id)
+			members = append(members, acceptor.Name)
+		}
 	}
-	if len(candidates) == 0 {
-		f.t.Fatal("every candidate joins a cell")
+	index := slices.IndexFunc(candidates, func(name string) bool { return slices.Contains(members, name) && !slices.Contains(joining, name) })
+	if index < 0 {
+		f.t.Fatalf("none of %q is a member of a changed cell and joins no cell; members: %q, joining: %q", candidates, members, joining)
 	}
-	return candidates[0]
+	return candidates[index]
+}
+
+// loadExportedMap returns the map of the first deployment or of the last finished change.
+func (f *fleet) loadExportedMap() *placement.Map {
+	f.t.Helper()
+	admin, err := volease.LoadConfig(f.getPath("cluster", "admin.yaml"))
+	requireNoError(f.t, err)
+	key, err := placement.ParsePublicKey(admin.ClusterPublicKey)
+	requireNoError(f.t, err)
+	exported, err := placement.LoadMap(f.getPath("cluster", "cluster.map"), key)
+	requireNoError(f.t, err)
+	return exported
 }
 
 func TestCommandKilledAtEveryStepWithEtcd(t *testing.T) {
@@ -200,7 +224,7 @@ func TestTwoDeadRacksThenLostMajority(t *testing.T) {
 	l.requireNoLeaseLost()
 
 	f.killAcceptors("p0r2", "p0r3", "p0r4")
-	frozen := l.volumes[volumeCount-1]
+	frozen := l.volumes[getVolumeCount()-1]
 	<-l.getLease(frozen).Done()
 	f.runVolease(1, ": unavailable", "status")
 	if code, output := f.tryBlock("Frozen volume", 0, "volume="+frozen.String()); code != 3 || !strings.Contains(output, "no voting majority") {

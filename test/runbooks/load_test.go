@@ -14,13 +14,21 @@ import (
 )
 
 const (
-	volumeCount = 2000
 	// handoverInterval paces one release and one lookup, so that acquisitions run during a change.
 	handoverInterval = 10 * time.Millisecond
 	// handoverVolumeCount is the number of volumes that change hands. The others keep one term.
 	handoverVolumeCount  = 100
 	maxLoggedExpiryCount = 5
 )
+
+// getVolumeCount returns the size of the load. The race detector, which runs with -short, multiplies
+// the CPU time of a bulk acquisition, and P7 assumes that a first grant of 1 s is renewed in time.
+func getVolumeCount() int {
+	if testing.Short() {
+		return 200
+	}
+	return 2000
+}
 
 // load is two storage servers that compete for every volume, and a VM host that looks them up. It
 // fails the test if a volume gets two holders.
@@ -44,7 +52,7 @@ func (f *fleet) startLoad(racks ...string) *load {
 	harness := &volease.Harness{OnDeadline: l.checkDeadline, OnEnded: l.countEnd}
 	servers := []*volease.Client{f.openClient("s1", "server.yaml", racks[0], harness), f.openClient("s2", "server.yaml", racks[0], harness)}
 	l.reader = f.openClient("v1", "lookup.yaml", racks[0], nil)
-	for index := range volumeCount {
+	for index := range getVolumeCount() {
 		id, err := servers[0].GenerateVolumeID(fmt.Sprint("volume-", index), []string{racks[index%len(racks)], racks[rand.N(len(racks))]})
 		requireNoError(f.t, err)
 		l.volumes = append(l.volumes, id)
@@ -99,7 +107,7 @@ func (l *load) runHandovers(ctx context.Context) {
 		if lease := l.getLease(l.volumes[rand.N(handoverVolumeCount)]); lease.IsValid() {
 			lease.StartRelease()
 		}
-		id := l.volumes[handoverVolumeCount+rand.N(volumeCount-handoverVolumeCount)]
+		id := l.volumes[handoverVolumeCount+rand.N(getVolumeCount()-handoverVolumeCount)]
 		before := l.getLease(id)
 		if holder, err := l.reader.Lookup(ctx, id); err == nil {
 			l.mutex.Lock()
@@ -164,13 +172,13 @@ func (l *load) requireNoLeaseLost() {
 	l.waitUntilAllHeld()
 	ctx, cancel := context.WithTimeout(l.t.Context(), 10*time.Second)
 	defer cancel()
-	if _, err := l.reader.Lookup(ctx, l.volumes[volumeCount-1]); err != nil {
+	if _, err := l.reader.Lookup(ctx, l.volumes[getVolumeCount()-1]); err != nil {
 		l.t.Errorf("lookup of a held volume: %v", err)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.t.Logf("%d grants, %d lookups, %d expired leases", l.grantCount, l.lookupCount, l.expiredCount)
-	if l.expiredCount > 0 || l.grantCount <= volumeCount {
-		l.t.Fatalf("%d healthy leases were lost, with %d handovers", l.expiredCount, l.grantCount-volumeCount)
+	if l.expiredCount > 0 || l.grantCount <= getVolumeCount() {
+		l.t.Fatalf("%d healthy leases were lost, with %d handovers", l.expiredCount, l.grantCount-getVolumeCount())
 	}
 }
