@@ -44,7 +44,6 @@ type Option func(*settings)
 type settings struct {
 	acceptorCount int
 	timing        placement.Timing
-	logger        *slog.Logger
 }
 
 // WithAcceptorCount sets the number of acceptors, from 3 to 100. With 3 or 5, every acceptor
@@ -57,14 +56,10 @@ func WithLeaseDuration(duration time.Duration) Option {
 	return func(s *settings) { s.timing.LeaseDuration = duration }
 }
 
-// WithLogger sets the logger of the acceptors and the clients. The default discards.
-func WithLogger(logger *slog.Logger) Option { return func(s *settings) { s.logger = logger } }
-
 // Cluster is a running set of acceptors in one pod, each in its own rack.
 type Cluster struct {
-	t      testing.TB
-	logger *slog.Logger
-	files  *bootstrap.Cluster
+	t     testing.TB
+	files *bootstrap.Cluster
 	// nodes is parallel to the map's acceptors. A stopped acceptor is nil.
 	nodes []*acceptornode.Node
 }
@@ -75,12 +70,11 @@ func NewCluster(t testing.TB, options ...Option) *Cluster {
 	s := settings{
 		acceptorCount: DefaultAcceptorCount,
 		timing:        placement.Timing{LeaseDuration: DefaultLeaseDuration},
-		logger:        slog.New(slog.DiscardHandler),
 	}
 	for _, option := range options {
 		option(&s)
 	}
-	c := &Cluster{t: t, logger: s.logger}
+	c := &Cluster{t: t}
 	var err error
 	c.files, err = bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), s.acceptorCount, s.timing)
 	c.requireSuccess("create the cluster", err)
@@ -162,7 +156,7 @@ func (c *Cluster) StartAcceptor(index int) {
 	c.requireSuccess("load the configuration of "+name, err)
 	nodeConfig, err := acceptornode.LoadConfig(node)
 	c.requireSuccess("load the configuration of "+name, err)
-	nodeConfig.Logger = c.logger.With("node", name)
+	nodeConfig.Logger = slog.New(slog.DiscardHandler)
 	c.nodes[index], err = acceptornode.Start(nodeConfig)
 	c.requireSuccess("start "+name, err)
 }
@@ -198,7 +192,7 @@ func (c *Cluster) loadConfig(path, name string) volease.Config {
 	c.t.Helper()
 	loaded, err := volease.LoadConfig(path)
 	c.requireSuccess("load the client configuration", err)
-	loaded.Name, loaded.Logger = name, c.logger.With("node", name)
+	loaded.Name, loaded.Logger = name, slog.New(slog.DiscardHandler)
 	return loaded
 }
 
