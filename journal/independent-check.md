@@ -1,7 +1,7 @@
 # Independent check
 
-The simulator, the harness and the checker were written together with the protocol, and share its authors' assumptions.
-`test/audit` was written from the brief and the manual alone, by someone who had read none of that code.
+The simulator, the harness and the checker were written together with the protocol, and share its assumptions.
+`test/audit` was written from the promises and the manual alone, without reading that code.
 
 ```sh
 go test -tags long ./test/audit -v                      # 2.5 minutes; needs ip, nft and unshare
@@ -86,12 +86,12 @@ not say how to build against a clone.
 
 | Change | As strict as before? |
 | --- | --- |
-| The loaded runbook test is skipped under `-short`. | No. The ordinary run is unchanged, but no runbook runs under the race detector any more, and the skip removed a failing test from that run. The cause, starved first grants, is a listed limit. |
+| The loaded runbook test is skipped under `-short`. | No. The ordinary run is unchanged, but no runbook runs under the race detector any more, and the skip removed a failing test from that run. The cause, starved first grants, is a listed limit. The skip was later replaced by a load of 200 volumes under `-short`. |
 | The trace for C3's wait starts one rival per map version. | Stricter. The mutant without the wait survived before and fails now. The trace accepts either rival as the new holder. |
-| The rack-change test silences a rack that joins no cell. | Comparable, not equal. C2 must wait for a joining member, so the old choice was wrong. The second case moved from the witness pod to the changed pod. The test does not assert that the silent rack is in a changed cell. |
+| The rack-change test silences a rack that joins no cell. | Comparable, not equal. C2 must wait for a joining member, so the old choice was wrong. The second case moved from the witness pod to the changed pod. It has since been made to require that the silent rack is a member of a changed cell. |
 | The three-delay handover test gives the standby another lease. | Stricter for a busy server (3 delays, once 5), but the idle standby was no longer tested. `TestHandoverToIdleServerTakesFiveMessageDelays` restores the bound for it. |
 
-| Exception of the checker | Hides a violation of the brief? |
+| Exception of the checker | Hides a violation of a promise? |
 | --- | --- |
 | Withdrawal | No. It is per volume, and the server has stopped asking. |
 | Release without a quorum | No. P4 starts when the earlier lease has expired, and the cell may not know of the release. |
