@@ -207,7 +207,8 @@ func (e *Engine) restartInChangedCell(now clock.Instant, v *volume) {
 	case stateHolding:
 		e.renewIndividually(now, v)
 	case stateWaiting:
-		e.timers.set(&v.timer, now)
+		// The standby must register with the new members, but not ahead of its turn.
+		e.timers.setNoLaterThan(&v.timer, now.Add(v.computeTurnDelay()))
 	default:
 	}
 }
