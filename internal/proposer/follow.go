@@ -22,9 +22,9 @@ const (
 	takeoverAllowance = 50 * time.Millisecond
 	// A term with less than minFollowedTimeLeft is left to expire before it is looked up again.
 	minFollowedTimeLeft = 250 * time.Millisecond
-	// The datagrams in flight for standbys and watches grow with the number of volumes, within these bounds.
+	// The holders being asked for standbys and watches grow with the number of volumes, within these bounds.
 	minFollowWindow = 16
-	maxFollowWindow = 256
+	maxFollowWindow = 4096
 	// An answer slower than congestedLatency, which exceeds every tolerated round trip, halves that window.
 	// Timeouts do not, because dead holders cause them too.
 	congestedLatency = 550 * time.Millisecond
@@ -159,9 +159,10 @@ func (t *followStart) run(e *Engine, now clock.Instant) {
 	if l.node.list == nil {
 		return
 	}
-	// The window limits datagrams, so a question that only adds to one takes no slot.
-	nonce, datagramCount := e.nonce, e.lookupQueue.unansweredCount
-	if e.beginLookupRound(now, l); e.nonce > nonce && e.lookupQueue.unansweredCount == datagramCount {
+	// The window limits the holders that are being asked. A further question to one of them takes no slot,
+	// so a silent holder cannot fill the window; its own limit bounds those questions.
+	isBeingAsked, nonce := v.holder != nil && v.holder.askedSince != 0, e.nonce
+	if e.beginLookupRound(now, l); isBeingAsked && e.nonce > nonce {
 		v.followTicket.finish()
 	}
 }
