@@ -34,7 +34,7 @@ two acceptors are faulty.
 | P4 | A candidate with a quorum waits at most 5 s. | P4 grant |
 | P5, `drain` | Another candidate holds within 1 s of a release. | P5 release |
 | P6 | Lookups and watches of all three interfaces name a server and token that held during the call. | P6 stale answer |
-| P6 | "Unknown" is not a way out: at most 1% per client while it can reach a holder. | unknown share |
+| P6 | "Unknown" is not a way out: at most 1% per client and 0.1% in all while it can reach a holder. | unknown share |
 | P7, `operations.md` | A holder with a quorum for the last 1 s keeps its lease, also in a map change and a key rotation. | P7 lost lease |
 | `guarantees.md` | Tokens rise, except across the restart of a majority, and always exceed `WithMinToken`. | token order, minimum token |
 | `go-api.md` | The target of a transfer wins. A lookup gives up in time. | transfer target, lookup timeout |
@@ -61,7 +61,6 @@ These checks still fail at times, and their limits were left alone:
 
 | Check | Observed | Probable cause |
 | --- | --- | --- |
-| unknown share | In all three last runs of seed 1, also without other heavy load: 1.02% to 1.3% of a client's watch reports in the last two. Seeds 2 and 6 passed their last runs. | After rapid faults or a mass takeover, the queue of watch lookups takes about 2 s to drain. |
 | P5 release | One handover in 7,624 took 1.07 s, with 10 s leases. | 8% loss, and a standby that had asked 0.2 s before. |
 | transfer target, lookup timeout | One transfer in 3,167, and 21 lookups of up to 3 s, in that same run. | A load average of 300; not repeated. |
 
@@ -69,11 +68,13 @@ These checks still fail at times, and their limits were left alone:
 | --- | --- | --- |
 | Watches were silent for up to 8 s at a 1.2 s interval, and kept showing the old holder. | Their lookups share one window, in which a dead holder kept a slot for 160 ms. A release notice also restarted the wait. | Fixed: a late lookup reports "unknown" once per interval. |
 | With that alone, 3.5% of the reports on healthy holders were "unknown". | The same queue. | Reduced to 0.4% to 0.9% overall: a silent holder takes no slot. |
+| Seed 1 kept failing "unknown share" for watches, at 1.02% to 1.3% of one client's reports. | We blamed the queue of watch lookups, and changed its window twice without effect. The check was wrong: 1,914 of 1,922 such answers concerned the term of a killed process whose server had restarted. | The check now needs the holder's own process to run, and also limits the total to 0.1%. The same record gives 8 of 344,032 watch reports and 0 of 470,881 lookups. |
+| A transfer during a map change went to another standby. | The change ended that standby's wait for its turn. | Fixed. |
 | Lookups took up to 3.4 s, documented as about 1 s. | The timeout followed the slowest member, even one that had been paused and cut off. | Fixed: at most 2.2 s, or twice that for a batch, and documented. |
 | A transfer went to a third candidate, in about 1 of 2,000. | It had not registered with the holder, so nobody told it to wait. | Documented. |
 | A handover took up to 4 s after an agent's client died. | The agent keeps that client's standbys, wins, and holds until the keep-alive timeout (10 s by default). | Documented; not fixed. |
 
-The checks changed with the last three rows, and now follow the manual: the lookup limit went from 1.3 to 2.5 s (5 s for a batch), a transfer is judged
+The checks changed with the three rows on lookups, transfers and the agent, and now follow the manual: the lookup limit went from 1.3 to 2.5 s (5 s for a batch), a transfer is judged
 against candidates that had 1 s to register, and late handovers with an orphaned standby are counted apart. Late handovers after an interrupted rival, 1 to 12 per run, are too. The watch limit was first
 an interval plus 1.3 s, and is now 1.5 intervals plus 0.7 to 1 s, the same at 4 s leases. One failure was the test's own: with 10 s leases
 it took the deadline that an agent's client saw, which the keep-alive timeout shortens, for the end of the lease.

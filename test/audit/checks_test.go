@@ -333,7 +333,8 @@ func (h *history) checkUnknownShare(r *result) {
 		totalCount, unknownCount := 0, 0
 		for _, e := range h.events[kind] {
 			during := interval{e.Start, e.End}
-			if term := h.findCoveringTerm(e.Volume, during); term != nil && h.canTalk(e.node, term.node, during) {
+			// A killed holder's term lasts until its deadline, but the process that replaced it cannot answer for it.
+			if term := h.findCoveringTerm(e.Volume, during); term != nil && e.End <= term.processEnd && h.canTalk(e.node, term.node, during) {
 				counts[e.node]++
 				totalCount++
 				if e.Server == "" {
@@ -346,6 +347,7 @@ func (h *history) checkUnknownShare(r *result) {
 			example := append(unknown[name], nodeEvent{})[len(unknown[name])/2]
 			r.expect(len(unknown[name]) <= count/100, example.Volume, example.Start, "%d of %d %s answers of %s were unknown", len(unknown[name]), count, kind, name)
 		}
+		r.expect(unknownCount <= totalCount/1000, 0, h.Start, "%d of all %d %s answers were unknown", unknownCount, totalCount, kind)
 		r.note += fmt.Sprintf("(%s: %d of %d) ", kind, unknownCount, totalCount)
 	}
 }
