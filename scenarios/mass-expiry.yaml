@@ -11,7 +11,7 @@ topology:
   vms: 4800
   rtt_ms: {rack: 0.1, pod: 0.25, zone: 0.6, region: 2}
 volumes:
-  count: 160000
+  count: 165000
   candidates: 2
   skew: {sigma: 0.5, max_x_mean: 4}
   secondary: {same_pod: 1.0}

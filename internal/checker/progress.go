@@ -15,7 +15,7 @@ const (
 	firstGrantDuration = time.Second
 	// maxRenewalWindow limits how long before losing a lease a holder must have been able
 	// to talk to a majority for the loss to count against P7. Half the lease is the other limit.
-	maxRenewalWindow = 3 * time.Second
+	maxRenewalWindow = time.Second
 )
 
 // checkTermEnds runs survives_minority (P3), release_at_once (P5) and healthy_leases_lost (P7).

@@ -146,6 +146,10 @@ func TestReleaseAtOnce(t *testing.T) {
 			releaseWithThirdCandidate(50)(f)
 			f.impairInbound(spareAcceptor, history.Impairment{Loss: 0.5})
 		}},
+		{"a third candidate is cut off", late, func(f *fixture) {
+			releaseWithThirdCandidate(50)(f)
+			f.addPartition(10, 30, spareAcceptor)
+		}},
 		{"no standby", nil, func(f *fixture) {
 			f.RecordWithdrawal(toTime(19), serverA, 0)
 			f.RecordWithdrawal(toTime(19), serverB, 0)
@@ -168,8 +172,8 @@ func TestLostLeases(t *testing.T) {
 		{"with a restarted minority", lost, expire(func(f *fixture) { f.restartAcceptor(11, acceptor0) })},
 		{"with a restarted majority", nil, expire(func(f *fixture) { f.restartAcceptor(11, acceptor0, acceptor1) })},
 		{"with 250 ms of delay", lost, expire(func(f *fixture) { f.impairInbound(serverA, history.Impairment{MaxDelay: 250 * time.Millisecond}) })},
-		{"after a partition that healed 3 s earlier", lost, expire(func(f *fixture) { f.addPartition(11, 17, serverA) })},
-		{"after a partition that healed 1 s earlier", nil, expire(func(f *fixture) { f.addPartition(11, 19, serverA) })},
+		{"after a partition that healed 1.0 s earlier", lost, expire(func(f *fixture) { f.addPartition(11, 19, serverA) })},
+		{"after a partition that healed 0.9 s earlier", nil, expire(func(f *fixture) { f.addPartition(11, 19.1, serverA) })},
 		{"abandoned", nil, expire(func(f *fixture) { f.RecordWithdrawal(toTime(12), serverA, 0) })},
 		{"abandoned by a server that asks again", nil, expire(func(f *fixture) {
 			f.RecordWithdrawal(toTime(12), serverA, 0)

@@ -29,25 +29,37 @@ func (w *worker) isRivalInterrupted(host history.HostID, window interval) bool {
 }
 
 // isRivalImpaired reports whether a candidate other than host was asking in window without a prompt
-// quorum. It may propose again and again without hearing that it has won.
+// quorum, but was not cut off. It may propose again and again without hearing that it has won.
 func (w *worker) isRivalImpaired(host history.HostID, window interval) bool {
 	return slices.ContainsFunc(w.volume.candidacies, func(rival candidacy) bool {
 		asking := rival.intersect(window)
-		return rival.host != host && !asking.isEmpty() && !w.canTalkToMajority(rival.host, asking)
+		return rival.host != host && !asking.isEmpty() && !w.canTalkToMajority(rival.host, asking) &&
+			(w.mayReachCell(rival.host, asking.start) || w.mayReachCell(rival.host, asking.end))
 	})
+}
+
+// mayReachCell reports whether host is on the same side of every partition as a member on another host.
+func (w *worker) mayReachCell(host history.HostID, at history.Time) bool {
+	return slices.ContainsFunc(w.listMembers(at), func(member history.HostID) bool {
+		return member != host && !w.availability.network.isPartitioned(host, member, interval{at, at})
+	})
+}
+
+func (w *worker) listMembers(at history.Time) []history.HostID {
+	var members []history.HostID
+	for index, change := range w.availability.cells[w.volume.cell] {
+		if index == 0 || change.At <= at {
+			members = change.Members
+		}
+	}
+	return members
 }
 
 // mayDependOnFaultyMember reports whether host could talk to a bare majority only, and a member outside
 // it may have voted for the term that began at window.start. That vote may have made up for a member
 // that held another acceptance.
 func (w *worker) mayDependOnFaultyMember(host history.HostID, window interval) bool {
-	a := w.availability
-	var members []history.HostID
-	for index, change := range a.cells[w.volume.cell] {
-		if index == 0 || change.At <= window.start {
-			members = change.Members
-		}
-	}
+	a, members := w.availability, w.listMembers(window.start)
 	usableCount, mayHaveVoted := 0, false
 	for _, member := range members {
 		voting := a.hosts[member].voting
