@@ -156,10 +156,10 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 
 // retryAttempt gives up an attempt that met a rival, and backs off.
 func (e *Engine) retryAttempt(now clock.Instant, v *volume) {
-	freeAt := v.findFreeInstant()
+	freeAt, duelDelay := v.findFreeInstant(), e.drawDuelDelay(now, v)
 	v.cell.attempts.growWindow()
 	e.endAttempt(now, v)
-	e.waitUntil(v, min(now.Add(e.drawBackoff(now, v)+e.drawDuelDelay(now, v)), freeAt))
+	e.waitUntil(v, min(now.Add(e.drawBackoff(now, v)+duelDelay), freeAt))
 	e.followBlocker(now, v)
 }
 
@@ -185,6 +185,9 @@ func (e *Engine) drawBackoff(now clock.Instant, v *volume) time.Duration {
 // drawDuelDelay spreads candidates that keep preempting each other over several round trips. On a slow
 // link, the backoff alone leaves none of them the time to finish both phases.
 func (e *Engine) drawDuelDelay(now clock.Instant, v *volume) time.Duration {
+	if v.round.rejected == 0 {
+		return 0
+	}
 	if v.duelCount = min(v.duelCount+1, minDuelFailures); v.duelCount < minDuelFailures {
 		return 0
 	}

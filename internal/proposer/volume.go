@@ -42,7 +42,7 @@ type volume struct {
 	claim  *Claim
 
 	state state
-	// failureCount counts the attempts that failed in a row, and duelCount the latest of those that met a rival.
+	// failureCount counts the attempts that failed in a row, and duelCount the latest of those that were preempted.
 	failureCount, duelCount uint8
 	// position is this standby's turn among the candidates.
 	position uint8

@@ -52,6 +52,9 @@ type Options struct {
 	Progress io.Writer
 	// Trace receives every datagram that is sent from time 0 on. It makes the run use one shard.
 	Trace io.Writer
+	// IsSequential keeps the run on one core, for callers that make several runs at once. It does not
+	// change the history.
+	IsSequential bool
 }
 
 // simulation is the fleet of one run. Only world context changes it.
@@ -113,7 +116,8 @@ func newSimulation(layout *scenario.Fleet, options Options) (*simulation, error)
 	}
 	shards, shardCount, lookahead := assignShards(layout, options.Trace == nil)
 	s.world = kernel.NewWorld(kernel.Config{
-		Start: time.Second, Network: s.network, Seed: s.scenario.Seed, Cost: costModel, ShardCount: shardCount, Lookahead: lookahead,
+		Start: time.Second, Network: s.network, Seed: s.scenario.Seed, Cost: costModel,
+		ShardCount: shardCount, Lookahead: lookahead, IsSequential: options.IsSequential,
 	})
 	for range shardCount {
 		s.recorders = append(s.recorders, history.NewMemoryRecorder())

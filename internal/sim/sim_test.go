@@ -53,7 +53,7 @@ func recordHistory(t *testing.T, layout *scenario.Fleet, options Options) *histo
 
 func judgeLayout(t *testing.T, layout *scenario.Fleet) *checker.Result {
 	t.Helper()
-	result, err := checker.Check(recordHistory(t, layout, Options{}))
+	result, err := checker.Check(recordHistory(t, layout, Options{IsSequential: true}))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -38,9 +38,9 @@ type claim struct {
 	_      [56]byte // fills a cache line
 }
 
-func startWorkers(shards []*shard) *workerPool {
+func startWorkers(shards []*shard, isSequential bool) *workerPool {
 	pool := &workerPool{shards: shards}
-	if len(shards) > 1 {
+	if len(shards) > 1 && !isSequential {
 		pool.claims, pool.wakeups = make([]claim, len(shards)), make(chan struct{}, len(shards))
 		for index := 1; index < min(len(shards), runtime.GOMAXPROCS(0), maxWorkerCount); index++ {
 			pool.stopped.Go(func() { pool.serve(index) })
@@ -64,7 +64,7 @@ func (p *workerPool) runWindow() {
 			shard.runWindow()
 		}
 	}
-	if len(p.shards) > 1 {
+	if p.claims != nil {
 		eventCount := p.shards[0].world.CountEvents()
 		p.isBusy, p.lastEventCount = eventCount-p.lastEventCount >= minParallelEvents, eventCount
 	}

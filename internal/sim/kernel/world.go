@@ -40,10 +40,11 @@ type Config struct {
 	Seed    uint64
 	Delay   time.Duration
 	Cost    CostModel
-	// ShardCount is the number of goroutines. Lookahead must not exceed the delay between any
-	// two hosts in different shards.
-	ShardCount int
-	Lookahead  time.Duration
+	// ShardCount is the number of shards. Lookahead must not exceed the delay between any two hosts
+	// in different shards. With IsSequential, the caller's goroutine runs all shards.
+	ShardCount   int
+	Lookahead    time.Duration
+	IsSequential bool
 }
 
 // Message is a datagram as an interceptor sees it.
@@ -109,7 +110,7 @@ func (w *World) RunFor(duration time.Duration) { w.RunUntil(w.now + duration) }
 
 // RunUntil handles all events up to and including the reference time end.
 func (w *World) RunUntil(end time.Duration) {
-	workers := startWorkers(w.shards)
+	workers := startWorkers(w.shards, w.config.IsSequential)
 	defer workers.stop()
 	for {
 		nextAction, nextEvent := w.actions.getNextTime(), never
