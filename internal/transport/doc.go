@@ -9,7 +9,6 @@
 //   - At most MaxBatchSize datagrams and maxTasksPerIteration tasks of each class are
 //     handled between two calls of Handler.Advance, so load cannot postpone a timer.
 //   - The loop has no periodic tick: it sleeps until a datagram, a task or a deadline.
-//   - To save wake-ups, a renewal-class datagram may wait MaxCoalescingDelay.
 //   - Every dropped datagram is counted in Stats.
 //
 // The caller authenticates datagrams, tolerates their loss, duplication and reordering, and

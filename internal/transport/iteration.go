@@ -18,18 +18,14 @@ const maxReadsPerIteration = MaxBatchSize + MaxBatchSize/2
 // runIterationAndWait runs one iteration, sleeps unless work is queued, and returns the
 // sockets to read next.
 func (l *Loop) runIterationAndWait(handler Handler, ready readiness) (readiness, error) {
-	renewals := &l.stats.Classes[ClassRenewal]
-	sentBefore, isUrgent := renewals.SentDatagrams, !l.tasks[ClassRenewal].isEmpty()
 	timeout := l.runIteration(handler, ready)
-	ignoreFor := l.coalescer.recordIteration(l.clock.Now(), renewals.SentDatagrams-sentBefore, isUrgent)
-
 	if timeout <= 0 || l.hasQueuedWork() {
 		timeout = 0
 	} else {
 		l.stats.Sleeps++
 	}
 	l.publishStats()
-	ready, err := l.poller.wait(timeout, ignoreFor)
+	ready, err := l.poller.wait(timeout)
 	l.isWakePending.Store(false)
 	return ready, err
 }

@@ -35,7 +35,6 @@ type Loop struct {
 	incoming  *messageBatch
 	outgoing  [ClassCount]*messageBatch
 	stats     Stats
-	coalescer coalescer
 	// hasUnreadRenewals is set if the last read did not empty the renewal socket.
 	hasUnreadRenewals bool
 

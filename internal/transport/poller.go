@@ -43,22 +43,20 @@ type readiness [ClassCount]bool
 // instance that holds the sockets and a timerfd. No system call blocks, so all of them are
 // raw: an ordinary one, like a runtime timer, also wakes the runtime's monitor thread.
 type poller struct {
-	epoll         int
-	timer         int
-	renewalSocket socket
-	file          *os.File
-	parking       syscall.RawConn
+	epoll   int
+	timer   int
+	file    *os.File
+	parking syscall.RawConn
 	// systemClock is separate from the node's clock, which a harness may skew.
 	systemClock clock.Clock
 
 	// Only the loop goroutine uses these fields. Times are readings of systemClock.
-	timerDeadline      time.Duration
-	yieldedAt          time.Duration
-	events             [ClassCount + 1]unix.EpollEvent
-	ready              readiness
-	pollCount          int
-	isIgnoringRenewals bool
-	pollFunction       func(uintptr) bool
+	timerDeadline time.Duration
+	yieldedAt     time.Duration
+	events        [ClassCount + 1]unix.EpollEvent
+	ready         readiness
+	pollCount     int
+	pollFunction  func(uintptr) bool
 }
 
 func newPoller(sockets []socket) (*poller, error) {
@@ -71,13 +69,13 @@ func newPoller(sockets []socket) (*poller, error) {
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), unix.Close(epoll))
 	}
-	p := &poller{epoll: epoll, timer: timer, renewalSocket: sockets[ClassRenewal], systemClock: clock.NewAcceptorClock(), timerDeadline: noTimeout}
+	p := &poller{epoll: epoll, timer: timer, systemClock: clock.NewAcceptorClock(), timerDeadline: noTimeout}
 	p.pollFunction = func(uintptr) bool { return p.pollEvents() }
 
 	// os.NewFile registers a descriptor with the runtime only if it is non-blocking.
-	err = errors.Join(unix.SetNonblock(epoll, true), p.control(unix.EPOLL_CTL_ADD, timer, timerEventID, unix.EPOLLIN|unix.EPOLLET))
+	err = errors.Join(unix.SetNonblock(epoll, true), p.addDescriptor(timer, timerEventID, unix.EPOLLIN|unix.EPOLLET))
 	for class, descriptor := range sockets {
-		err = errors.Join(err, p.control(unix.EPOLL_CTL_ADD, int(descriptor), class, unix.EPOLLIN))
+		err = errors.Join(err, p.addDescriptor(int(descriptor), class, unix.EPOLLIN))
 	}
 	p.file = os.NewFile(uintptr(epoll), "epoll")
 	if err == nil {
@@ -90,25 +88,20 @@ func newPoller(sockets []socket) (*poller, error) {
 	return p, nil
 }
 
-// wait returns the sockets to read. It may return early. For the first ignoreRenewalsFor,
-// the renewal socket does not end the wait.
-func (p *poller) wait(timeout, ignoreRenewalsFor time.Duration) (readiness, error) {
+// wait returns the sockets to read. It may return early.
+func (p *poller) wait(timeout time.Duration) (readiness, error) {
 	now := time.Duration(p.systemClock.Now())
 	if now-p.yieldedAt > yieldInterval {
 		p.yieldedAt = now
 		wakeRuntimeMonitor()
 		runtime.Gosched()
 	}
-	// An ignored socket reports no events, so it is read after every wait.
-	p.ready, p.pollCount = readiness{ClassRenewal: p.isIgnoringRenewals}, 0
+	p.ready, p.pollCount = readiness{}, 0
 	if timeout <= 0 {
 		p.pollEvents()
 		return p.ready, nil
 	}
-	if p.ready[ClassRenewal] = ignoreRenewalsFor > 0; p.ready[ClassRenewal] {
-		timeout = min(timeout, ignoreRenewalsFor)
-	}
-	if err := errors.Join(p.ignoreRenewals(ignoreRenewalsFor > 0), p.setTimer(now, timeout)); err != nil {
+	if err := p.setTimer(now, timeout); err != nil {
 		return p.ready, err
 	}
 	err := p.parking.Read(p.pollFunction)
@@ -165,20 +158,8 @@ func (p *poller) setTimer(now, timeout time.Duration) error {
 	return nil
 }
 
-func (p *poller) ignoreRenewals(isIgnoring bool) error {
-	if isIgnoring == p.isIgnoringRenewals {
-		return nil
-	}
-	p.isIgnoringRenewals = isIgnoring
-	events := uint32(unix.EPOLLIN)
-	if isIgnoring {
-		events = 0
-	}
-	return p.control(unix.EPOLL_CTL_MOD, int(p.renewalSocket), int(ClassRenewal), events)
-}
-
-func (p *poller) control(operation, descriptor, eventID int, events uint32) error {
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epoll, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(eventID)}))
+func (p *poller) addDescriptor(descriptor, eventID int, events uint32) error {
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(eventID)}))
 }
 
 // wakeRuntimeMonitor makes one ordinary system call. The runtime's monitor thread sleeps in
