@@ -48,8 +48,10 @@ type Node struct {
 	// voter belongs to the loop goroutine.
 	voter voter
 	maps  mapState
-	// hints holds at most one pending request to fetch a newer map.
-	hints chan mapHint
+	// pendingHint is the hint with the highest version that has not been followed, or nil.
+	pendingHint atomic.Pointer[mapHint]
+	// hintWake is signalled after every store of a hint in pendingHint.
+	hintWake chan struct{}
 	// catchUpWake is signalled after every change of maps.
 	catchUpWake chan struct{}
 
@@ -70,7 +72,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		incarnation: max(1, rand.Uint64()), hints: make(chan mapHint, 1), catchUpWake: make(chan struct{}, 1),
+		incarnation: max(1, rand.Uint64()), hintWake: make(chan struct{}, 1), catchUpWake: make(chan struct{}, 1),
 	}
 	n.keyring.Store(config.Keyring)
 	var err error

@@ -282,7 +282,10 @@ func TestSecondProcessWithSameNameNeverVotes(t *testing.T) {
 }
 
 func TestHintFromPeerFetchesNewerMap(t *testing.T) {
-	c := startActiveCluster(t)
+	c := startCluster(t)
+	// This hint stays pending while the node waits for its first map. It must not displace the next.
+	c.nodes[0].requestMap(mapHint{version: 1})
+	requireNoError(t, c.operator.CreateCluster(t.Context(), c.first))
 	c.commitNextVersion()
 	c.operator.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address != c.configs[4].Address.String() {

@@ -34,9 +34,18 @@ func (n *Node) requestMap(hint mapHint) {
 	if hint.version <= getVersion(n.GetMap()) {
 		return
 	}
+	for {
+		pending := n.pendingHint.Load()
+		if pending != nil && pending.version >= hint.version {
+			return
+		}
+		if n.pendingHint.CompareAndSwap(pending, &mapHint{version: hint.version, peer: hint.peer}) {
+			break
+		}
+	}
 	select {
-	case n.hints <- hint:
-	default: // A fetch is already pending, and it takes the newest map that it finds.
+	case n.hintWake <- struct{}{}:
+	default:
 	}
 }
 
@@ -59,8 +68,10 @@ func (n *Node) runMapRefresh() {
 		select {
 		case <-n.ctx.Done():
 			return
-		case hint := <-n.hints:
-			n.followHint(hint)
+		case <-n.hintWake:
+			if hint := n.pendingHint.Swap(nil); hint != nil {
+				n.followHint(*hint)
+			}
 		case <-time.After(refreshInterval/2 + rand.N(refreshInterval)):
 			_ = n.fetchMap(n.listFetchAddresses(0, 1)) // usually there is no newer map
 		}
