@@ -6,6 +6,8 @@ TEST_FLAGS ?=
 NESTED_MODULES = $(patsubst %/go.mod,%,$(wildcard */go.mod))
 # The packages that the build tag "long" changes, directly or through internal/mutation.
 LONG_PACKAGES = $(sort $(dir $(addprefix ./,$(shell git grep -lE '^//go:build .*long|internal/mutation"' -- '*.go' $(addprefix :!,$(NESTED_MODULES))))))
+# Those of them whose tests use no real deadlines.
+CPU_BOUND_PACKAGES = $(addprefix ./,internal/mutation/ internal/paxoslease/ internal/reconfig/ internal/sim/ test/protocol/)
 SHELL_SCRIPTS = $(shell git grep -lE '^\#!/(usr/)?bin/(env )?(ba)?sh' -- ':!*.md' ':!*.go' ':!*.txtar')
 C_SOURCES = $(shell git ls-files '*.c' '*.h')
 
@@ -23,9 +25,10 @@ demo: build
 test-race:
 	go test -race -short $(TEST_FLAGS) ./...
 
-# Packages run one at a time, so that CPU-bound tests do not delay those with real deadlines.
+# Packages with real deadlines run one at a time, so that no other test delays them.
 test-long:
-	go test -tags long -p 1 -timeout 60m $(TEST_FLAGS) $(LONG_PACKAGES)
+	go test -tags long -timeout 60m $(TEST_FLAGS) $(CPU_BOUND_PACKAGES)
+	go test -tags long -p 1 -timeout 60m $(TEST_FLAGS) $(filter-out $(CPU_BOUND_PACKAGES),$(LONG_PACKAGES))
 
 lint:
 	for module in . $(NESTED_MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done
