@@ -42,8 +42,9 @@ volume, two thirds of it in the proposer, so 20 million volumes need more than t
 
 ## What random schedules found
 
-No schedule ever showed two holders, a stale lookup or an early vote. All findings were about progress. Each fix has a
-schedule in `internal/sim/testdata/`, except 7.
+No schedule ever showed two holders, a stale lookup or an early vote. All findings were about progress. Each fix but 7 has a
+schedule in `internal/sim/testdata/`. Most depend on exact timing, so a later change to the engine can make one pass for
+another reason; the random search remains the real guard.
 
 | # | Promise | Cause | Fix |
 | --- | --- | --- | --- |
@@ -56,6 +57,11 @@ schedule in `internal/sim/testdata/`, except 7.
 | 7 | P4, P7 | On a 1 Mbit/s link the round trip passed the retransmission interval, and each retransmission lengthened it. | No retransmission while the members are answering older requests. |
 | 8 | P5 | Behind an unreachable transfer target, all standbys hit the same 500 ms cap and duelled. | Their turns follow the target's 300 ms. |
 | 9 | P5 | An acceptor took a standby's promise from an old race for a fresh prepare, and sent no notice. | It also requires that the release was relayed. |
+| 10 | P4 | Eight candidates with a 460 ms round trip preempted each other for 16 s. | After five preemptions, wait up to eight round trips, at most 2 s. |
+| 11 | P5 | Fix 10 itself, twice: timeouts, and attempts that a live holder blocked, counted as preemptions. | Only rejected attempts count. |
+| 12 | P5 | After an outage, late replies had inflated the round trip, and with it the backoff and the wait for dead members. | Backoff ignores the round trip while no majority answers; a rejected attempt waits 20 ms. |
+| 13 | P5 | One attempt that waited for a slow member kept its cell's window at 1. | Answers from a majority grow the window. |
+| 14 | P7 | A failed attempt's release was repeated on a dead flow, and its acceptances blocked the winner. | Every third transmission uses the other ports. |
 
 For 1, delaying the releaser's new request in the harness was tried first (rank 255, 500 ms). Failures went from 11 in
 3,000 to 67 in 20,000, which is no change: the predecessor was still yielding. Equal yields without the notice left 19,
@@ -86,4 +92,19 @@ These failures were traced to the rules themselves. The checker now recognizes e
 | A first grant used an impaired member's vote in place of a member with a dead process's record. | The same. |
 | A release was never delivered, and the same server won and lost a short term before the old deadline. | The record's expiry never moves earlier (R1). |
 
-One was the checker's own mistake: an abandoned term expires even if its server asks again before the deadline.
+The last three rows are exceptions to P5 and P7 as they are worded. The first two of them fired 141 times in a million
+schedules (`excused_by_interrupted_rival`). One further finding was the checker's own mistake: an abandoned term expires even if its server asks again before the deadline.
+
+## A million schedules
+
+Seeds 0 to 999,999 took 12,000 core-seconds: 9,247 simulated hours, 17.9 million terms, 3.4 million takeovers, 4.5 million
+handovers and 625 million lookups. Failures fell from 1 in 50 at the first run to 6 in the million, none of them of safety.
+The checker was not widened to cover them.
+
+| Seeds | What happened | State |
+| --- | --- | --- |
+| 85748, 966913 | A 0.5 s lease, less than 0.7 s old, was lost when acceptors and a rival crashed together. | Open. The rival's first grant is as long as the whole lease. A first grant of 0.3 s would fix it, and be lost under any load. |
+| 636447 | Four handovers within 85 ms, during a map change: the releaser won again. | Open. |
+| 751797 | Eight candidates without positions, 40 ms apart: the handover took 1.06 s. | Open. |
+| 539950 | No grant for 15.2 s on links with a 460 ms round trip; the checker's limit there is 15 s. | Open, not traced. |
+| 852323 | Finding 11. | Fixed. |
