@@ -36,7 +36,7 @@ type Config struct {
 	KeepAliveTimeout time.Duration
 	// OnNewerMap, if set, is called for each reply from an acceptor with a newer map.
 	OnNewerMap func(acceptor netip.AddrPort)
-	// OnSilentCell, if set, is called whenever a cell leaves an attempt or a lookup unanswered. All
+	// OnSilentCell, if set, is called when a cell leaves an attempt or a lookup unanswered. All
 	// its members may have been replaced in a newer map.
 	OnSilentCell func()
 	// OnDeadline, if set, is called with every deadline of a claim before the claim shows it.
@@ -60,6 +60,8 @@ type Engine struct {
 	tickPhase    clock.Instant
 	timers       timerHeap
 	nextEviction clock.Instant
+	// acceptorRepliedAt is the time of the last reply from any acceptor; see reportSilentCell.
+	acceptorRepliedAt, nextInformedReportAt clock.Instant
 
 	acceptors   map[wire.NodeID]*peer
 	servers     map[wire.NodeID]*peer
@@ -194,7 +196,7 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 	if message.Class == lookupClass {
 		e.observeLookupReply(now.Sub(message.SentAt))
 	}
-	e.counter = max(e.counter, message.HighestCounter)
+	e.acceptorRepliedAt, e.counter = now, max(e.counter, message.HighestCounter)
 	if message.MapVersion > e.clusterMap.Version && e.config.OnNewerMap != nil {
 		e.config.OnNewerMap(e.sender.contact.Address)
 	}

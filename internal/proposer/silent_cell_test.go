@@ -1,0 +1,43 @@
+package proposer_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/sim/testbed"
+)
+
+func TestSilentCellCausesFewMapFetchesWhileOtherAcceptorsAnswer(t *testing.T) {
+	bed := testbed.New(t, 3, placement.Timing{})
+	topology := placement.Topology{CellSize: 3, CellsPerPod: 1}
+	for _, acceptor := range bed.Map.Acceptors {
+		topology.Acceptors = append(topology.Acceptors,
+			placement.Acceptor{Name: acceptor.Name, Address: acceptor.Address, Location: "p0/" + acceptor.Location},
+			placement.Acceptor{Name: "absent-" + acceptor.Name, Address: netip.AddrPortFrom(acceptor.Address.Addr(), 8000), Location: "p1/" + acceptor.Location})
+	}
+	twoPods, _, err := placement.BuildMap(topology, bed.Map.ClusterID)
+	if err != nil {
+		t.Fatal(err)
+	}
+	unreachable := testbed.MakeVolume(1)
+	for _, home := range twoPods.Homes {
+		if len(home.Pods) == 1 && home.Pods[0] == "p1" {
+			unreachable.Cell = home.FirstCell
+		}
+	}
+	reportCount := 0
+	a := bed.AddServer("a", func(config *proposer.Config) { config.Map, config.OnSilentCell = twoPods, func() { reportCount++ } })
+	held := a.Acquire(testVolume)
+	a.Acquire(unreachable)
+	bed.RunFor(30 * time.Second)
+	if !held.IsHeld() || reportCount != 1 {
+		t.Fatalf("held.IsHeld() = %t, %d reports, expected 1", held.IsHeld(), reportCount)
+	}
+	for _, acceptor := range bed.Acceptors {
+		acceptor.Stop()
+	}
+	bed.RunUntilTrue("the silence is reported again", 5*time.Second, func() bool { return reportCount > 1 })
+}
