@@ -12,7 +12,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
-var tracedScenario = flag.String("traced-scenario", "", "scenario `file` that TestNodesWriteNoFile traces instead of its own")
+var tracedScenario = flag.String("traced-scenario", "", "scenario `file` that TestNodesWriteNoFile traces instead of its own; it must not restart hosts or change the map")
 
 // tracedCalls are the system calls that can change a file, and those that create a thread or a
 // process. A "?" marks the ones that some architectures lack.
