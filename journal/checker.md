@@ -41,7 +41,8 @@ The specification leaves some things open. These are the choices:
   that releases behind a partition leaves records that nobody may overwrite. The 5 s then start at its last deadline.
 - **How long a holder must have been healthy.** "At the moment of expiry" blames the product for a
   partition that healed 1 ms earlier. "For the whole lease" excuses a holder that ignores a healed network for 9 s. The
-  window is 3 s, or half a shorter lease: 15 retransmissions, which 10% loss on a bare majority does not defeat.
+  window was 3 s at first, for fear that 10% loss on a bare majority would defeat fewer retransmissions. A review found that
+  lenient, and it is now 1 s, or half a shorter lease. The runs across machines were judged with 3 s.
 - **"Must still be won" at 250 ms** has no limit in the specification. Without one the check could not fail, so it is 15 s.
 - **Freeze for every volume.** Zipf lookups never ask for most volumes, so the director has VMs watch those that
   a fault may hit. Takeovers that still go unseen are counted. That count exposed a real bug: in the retry storm, 912 of
