@@ -42,7 +42,7 @@ The specification leaves some things open. These are the choices:
 - **How long a holder must have been healthy.** "At the moment of expiry" blames the product for a
   partition that healed 1 ms earlier. "For the whole lease" excuses a holder that ignores a healed network for 9 s. The
   window was 3 s at first, for fear that 10% loss on a bare majority would defeat fewer retransmissions. A review found that
-  lenient, and it is now 1 s, or half a shorter lease. The runs across machines were judged with 3 s.
+  lenient, and it is now 1 s, or half a shorter lease. The runs on 1,000 machines were judged with 3 s; the last ones on 22 and 201 pass with either.
 - **"Must still be won" at 250 ms** has no limit in the specification. Without one the check could not fail, so it is 15 s.
 - **Freeze for every volume.** Zipf lookups never ask for most volumes, so the director has VMs watch those that
   a fault may hit. Takeovers that still go unseen are counted. That count exposed a real bug: in the retry storm, 912 of

@@ -249,6 +249,10 @@ func (d *Director) watchAffectedVolumes(hosts []int32) {
 		return
 	}
 	isFaulty := d.markHosts(hosts)
+	// A cell can lose its majority to this fault and an earlier one together.
+	for host := range d.hosts {
+		isFaulty[host] = isFaulty[host] || d.hosts[host].downCount > 0 || d.hosts[host].pauseCount > 0
+	}
 	var volumes []int32
 	for index := range d.volumes.entries {
 		entry := &d.volumes.entries[index]
