@@ -11,7 +11,7 @@ CPU_BOUND_PACKAGES = $(addprefix ./,internal/mutation/ internal/paxoslease/ inte
 SHELL_SCRIPTS = $(shell git grep -lE '^\#!/(usr/)?bin/(env )?(ba)?sh' -- ':!*.md' ':!*.go' ':!*.txtar')
 C_SOURCES = $(shell git ls-files '*.c' '*.h')
 
-.PHONY: build test demo test-race test-long test-modules lint check dist clean
+.PHONY: build test demo test-race test-long test-long-cpu-bound test-long-real-time test-modules lint check dist clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -25,9 +25,14 @@ demo: build
 test-race:
 	go test -race -short $(TEST_FLAGS) ./...
 
-# Packages with real deadlines run one at a time, so that no other test delays them.
 test-long:
-	go test -tags long -timeout 60m $(TEST_FLAGS) $(CPU_BOUND_PACKAGES)
+	$(MAKE) --jobs=2 --no-print-directory test-long-cpu-bound test-long-real-time
+
+# Tests with real deadlines run one package at a time, and have priority over the CPU-bound ones.
+test-long-cpu-bound:
+	nice -n 19 go test -tags long -timeout 60m $(TEST_FLAGS) $(CPU_BOUND_PACKAGES)
+
+test-long-real-time:
 	go test -tags long -p 1 -timeout 60m $(TEST_FLAGS) $(filter-out $(CPU_BOUND_PACKAGES),$(LONG_PACKAGES))
 
 lint:
