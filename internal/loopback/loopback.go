@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
+	"syscall"
 )
 
 const (
@@ -35,6 +37,13 @@ func FindFreeAddress() (netip.AddrPort, error) {
 func drawOctet() byte { return 1 + rand.N[byte](254) }
 
 func probeAddress(address netip.AddrPort) error {
+	// Package os forks once without ForkLock, to test for pidfd support. FindProcess completes that.
+	if self, err := os.FindProcess(os.Getpid()); err == nil {
+		_ = self.Release()
+	}
+	// A child process that is forked meanwhile would keep the sockets bound until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
 	if err != nil {
 		return err
