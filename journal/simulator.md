@@ -38,7 +38,7 @@ An event's order is its time, its origin and the origin's own counter, so nothin
 | Windows of 1 ms by rounding delays up | Not built: it would falsify `rtt_ms`, handover and lookup latency. |
 
 The speed-up is only 3 to 4, because one server's tick outweighs everything else in its window. Memory is 3.2 KiB per
-volume, two thirds of it in the proposer, so 20 million volumes need more than the 60 GiB that were planned.
+volume, two thirds of it in the proposer, so 20 million volumes took 74 GiB instead of the 60 GiB that were planned.
 
 ## What random schedules found
 
@@ -108,3 +108,17 @@ The checker was not widened to cover them.
 | 751797 | Eight candidates without positions, 40 ms apart: the handover took 1.06 s. | Open. |
 | 539950 | No grant for 15.2 s on links with a 460 ms round trip; the checker's limit there is 15 s. | Open, not traced. |
 | 852323 | Finding 11. | Fixed. |
+
+After that fix and two stricter checks, 282,806 further seeds gave 3 failures: two more 0.5 s leases lost during restarts,
+and a handover back to the releaser 4 ms after another one. They were not traced.
+
+## Load per node
+
+At 40,000 servers the acceptors sent 1.7 times as many packets each as at 4,000. The guess was the secondaries in other
+pods, and pods of 10 servers confirmed it: 4.0 packets a second per node at both 5 and 50 pods without them, 8.7 and 38.9
+with 10% of them. Each pair of pods has its own cells, so a server talks to about three more acceptors per pod that its
+volumes reach. Sharing the members of a pod's pair cells would reduce that; it was not tried.
+
+The large runs were made at low priority on a shared machine. A window waits for its slowest thread, so 12 threads got 4
+cores, and the 40,000 servers took an hour. `acceptor-restart --full-scale` was stopped after 65 of its 175 s for lack of
+memory and time, and run with a tenth of the volumes instead.
