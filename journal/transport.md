@@ -33,23 +33,37 @@ busy process. So the loop wakes it on purpose after 1 ms without sleep, and when
 arrives, since a grant starts application code. An application that later spins on all processors
 with no system call delays the loop until the next runtime timer, at most the 5 s keyring poll.
 
-## Fewer wake-ups
+## Fewer wake-ups: tried and removed
 
-After sending two renewal-class datagrams within 10 ms, a loop ignores that socket's readiness for
-10 ms, and reads it whenever it is awake anyway. A holder then wakes twice per tick instead of once per
-reply, and an acceptor at most 100 times a second for renewals.
+After sending two renewal-class datagrams, a loop ignored that socket's readiness for a window, so that
+a holder woke twice per tick instead of once per reply. Commit 1c2bc89 has a 10 ms window, with an empty
+datagram to the acquisition socket to keep releases prompt; 514beac has 1 ms.
 
-- The rule counts sent datagrams. Counting received ones makes a holder open a second, empty window
-  after it has read its replies.
-- A longer window saves little more, and goes straight into the takeover lag, which has 52 ms to spare.
-- Releases share the socket and must not wait. The kernel cannot wake on content, so the sender follows
-  them with an empty datagram to the acquisition socket.
-- With the default `net.core.rmem_max` the buffer holds 180 full datagrams, so the window shrinks with it.
+The guess was that renewals have seconds to spare, so the delay would be free. It was not. A holder that
+dies with unread replies leaves records that outlive its deadline by a renewal interval. With 80 servers
+failing at once and 10 to 20 ms of delay, that is likely for one of them, and one server is more than 1%
+of the volumes. One run had a takeover lag of 203 ms at the median and 3.2 s at p99, which fits.
+
+Cores of 800 idle server processes with 20 acceptors, three alternating runs:
+
+| | No window | 1 ms window |
+| --- | --- | --- |
+| Ticks at random times | 0.305-0.365 | 0.286-0.298 |
+| Ticks on a 20 ms grid (the default) | 0.263-0.296 | 0.279-0.318 |
+
+The grid gains as much without delaying anything, and the two do not add up. The 10 ms window was
+within 5% of the 1 ms one, in two runs on a busy machine.
+
+## Segmentation offload: not adopted
+
+With `UDP_SEGMENT`, an echo of 64 full datagrams took 622-675 us of CPU instead of 1,154-1,347. It needs
+datagrams of one size to one peer, so the format would need padding, and the loop a fallback for devices
+that refuse it. Only bulk acquisition sends such runs, and its profile puts the gain at about 7%.
 
 ## Overload
 
 Reading every datagram makes the queue perfectly fair, but at ten times the capacity the reading alone
-takes about half of the core. Reading only what can be handled leaves the choice to the kernel's tail
+would take an estimated half of the core. Reading only what can be handled leaves the choice to the kernel's tail
 drop, which is not fair at all. The loop reads 96 datagrams per 64 handled. The queue then fills with
 the flooders' excess, which is what it drops, and a quiet sender's datagram that gets through the kernel
 is handled in the next round. A class whose superiors fill a whole batch is not read.
@@ -59,3 +73,6 @@ read and be overtaken by the prepare that it caused.
 
 Tasks are not in strict priority: each class gets 1,024 per iteration. They are local calls, and a
 flood from the network should not starve them.
+
+At ten times the capacity, throughput stayed at 88-95% of its peak with full datagrams, and at 83% with
+one operation per datagram (`volease-saturate`).
