@@ -98,3 +98,48 @@ not say how to build against a clone.
 | Release without a quorum | No. P4 starts when the earlier lease has expired, and the cell may not know of the release. |
 | 3 s look-back | It could: a holder that regains its quorum 1 to 3 s before its deadline and does not renew passes. With 1 s instead, 16,500 random schedules still pass, as does this test. |
 | Interrupted or impaired rival, bare majority | Yes, by the letter of P5 and P7: a healthy new holder can lose a term in its first second, and a handover can be late. The cases are counted and listed as limits: 10 in 289,600 random terms. `isRivalImpaired` is wider than its reason, because it also excuses a rival that is cut off completely and can leave no acceptance. |
+
+## Repeat on the final code
+
+Commit `fda7690`, by a checker that wrote neither the code nor the test. Each seed ran once, two at a time, at 1-minute load
+averages of 2 to 16. **Three seeds passed and one failed**, on one transfer. No run violated P1 to P7.
+
+| Seed | Lease | Result | Terms | Named answers | Handovers; late and counted apart (rival, orphaned standby) | Transfers | Unknown lookups, watch reports |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 21 | 4 s | passed | 22,884 | 948,971 | 6,287; 7, 11 | 2,499 | 0 of 465,121, 6 of 351,325 |
+| 22 | 4 s | passed | 22,490 | 948,894 | 6,549; 6, 18 | 2,651 | 0 of 473,197, 12 of 345,516 |
+| 23 | 4 s | passed | 23,298 | 949,130 | 6,398; 1, 7 | 2,494 | 0 of 471,565, 4 of 346,846 |
+| 24 | 10 s | **failed**: transfer target | 25,442 | 1,023,051 | 8,852; 2, 8 | 3,454, 1 wrong | 0 of 630,097, 6 of 222,041 |
+
+The failure came at the end of the round of rapid short faults:
+
+```
+1 from 114.138 s, such as volume 544: g17 took a lease that was transferred to s11
+  s10 token 51376: requested 105.087, granted 112.397, deadline 122.672, released 114.138 s11, ended 114.138
+  g17 token 53709: requested 111.973, granted 114.141, deadline 200.791, released - , ended -
+  s11 token 0: requested 77.137, granted -, deadline -, released - , ended -
+```
+
+The machine was quiet, so load does not explain it, and may not have explained the earlier case, also with 10 s leases. The cause
+is not established, and the record was not kept. From the code: `followBlocker` waits for the next tick, up to 3 s, before it
+asks a server again that it has already asked. The agent g17 may thus have been known only to the acceptors, whose notice to such a
+waiter carries no position. The check allows 1 s to register. The engines were frozen, so this is **not fixed**; the check is unchanged, and
+`guarantees.md` lists the limit. To try first: have `handleRelease` give the acceptor's own waiters a position behind the target.
+
+The change to "unknown share" (`a4deb61`) is sound: it excludes only answers about a process that had ended, and its total limit is
+stricter. `efa023f` has since removed the 3 s look-back and the excess width of `isRivalImpaired` that the review above found.
+
+| Promise that the black-box test does not cover | Covered by |
+| --- | --- |
+| P8 | `TestNodesWriteNoFile` (skipped without `strace`, except in CI), `test/architecture` |
+| Drift, suspend, delay, replay, corruption, limited bandwidth | `test/protocol`, the exhaustive search, the simulator |
+| P7 under a flood | The `retry-storm` scenario, `internal/transport`, `volease-saturate` |
+| `TryAcquire`, rank order, `Abandon`, keep-alive timeouts of the Go API | The root package's tests, `test/protocol` |
+| gRPC, TLS, socket modes, the C header, the agent's shutdown | `internal/agent/e2e` |
+| The guard's kill cases and the exit codes of `volease run` | `internal/supervisor`, `internal/agent/e2e` |
+| `--off`, `--force`, wiped state, `ok-to-stop`, etcd | `test/runbooks`, `internal/reconfig` |
+| More than 16 standbys; the largest limits (16,777,216 volumes, 262,144 lookups, 8,192 connections) | No test found; the numbers equal the constants |
+
+Reading the manual against the constants found no wrong safety rule. `protocol.md` lacked the duel delay, the majority's round trip,
+the turn's true length, and the timers of releases, confirmations and map fetches. `guarantees.md` lacked the orphaned standby, the bare
+majority and the measured progress failures.
