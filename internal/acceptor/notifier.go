@@ -92,6 +92,16 @@ func (n *notifier) removeWaiter(key *placement.VolumeKey, node wire.NodeID) {
 	}
 }
 
+// positionWaiters gives every waiter of key the turn position. Standbys that the holder does not know
+// must also leave a transferred lease to its successor.
+func (n *notifier) positionWaiters(key placement.VolumeKey, position uint8) {
+	if list := n.lists[key]; list != nil {
+		for index := range list.waiters {
+			list.waiters[index].flags, list.waiters[index].position = wire.FlagPositioned, position
+		}
+	}
+}
+
 // hasWaiters reports whether a standby is registered for key.
 func (n *notifier) hasWaiters(key placement.VolumeKey) bool { return n.lists[key] != nil }
 

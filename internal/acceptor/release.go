@@ -18,6 +18,9 @@ func (e *Engine) handleRelease(now clock.Instant, entry *wire.Entry) {
 		answer.Flags = wire.FlagContended
 	}
 	e.reply.Append(&answer)
+	if entry.Flags&wire.FlagTransfer != 0 && len(entry.Contacts) > 0 {
+		e.notifier.positionWaiters(entry.Key, wire.ComputePosition(len(entry.Contacts), entry.Flags))
+	}
 	for index, contact := range entry.Contacts {
 		// A standby whose request relayed this release ahead of it needs no notice. Without the
 		// relay, its promise is from a race that it lost.

@@ -248,3 +248,23 @@ func TestAgedAcceptanceDoesNotCompleteAGrant(t *testing.T) {
 		t.Errorf("granted at %s, ended at %s", claim.GrantedAt, claim.EndedAt)
 	}
 }
+
+func TestTransferPrecedesAStandbyThatOnlyTheAcceptorsKnow(t *testing.T) {
+	bed, a, b, holder, successor := startPair(t)
+	c := bed.AddServer("c")
+	bed.Block(func(p testbed.Packet) bool { return p.From == c.Address() && p.To == a.Address() })
+	rival := c.Acquire(testVolume)
+	bed.RunFor(2 * time.Second)
+	b.Host().Pause(false)
+	a.Submit(func(now clock.Instant) {
+		if err := a.Engine.Transfer(now, &holder.Claim, "b"); err != nil {
+			t.Error(err)
+		}
+	})
+	bed.RunFor(10 * time.Millisecond)
+	b.Host().Resume()
+	bed.RunFor(time.Second)
+	if !successor.IsHeld() {
+		t.Errorf("successor.IsHeld() = false, rival.IsHeld() = %t", rival.IsHeld())
+	}
+}
