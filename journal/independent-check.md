@@ -123,8 +123,9 @@ The failure came at the end of the round of rapid short faults:
 The machine was quiet, so load does not explain it, and may not have explained the earlier case, also with 10 s leases. The cause
 is not established, and the record was not kept. From the code: `followBlocker` waits for the next tick, up to 3 s, before it
 asks a server again that it has already asked. The agent g17 may thus have been known only to the acceptors, whose notice to such a
-waiter carries no position. The check allows 1 s to register. The engines were frozen, so this is **not fixed**; the check is unchanged, and
-`guarantees.md` lists the limit. To try first: have `handleRelease` give the acceptor's own waiters a position behind the target.
+waiter carries no position. The check allows 1 s to register. A scripted trace reproduced that case, and `handleRelease` now
+gives the acceptor's own waiters a position behind the target. With the check unchanged, seed 24 then passed once. A failure this rare
+can pass by chance, so only the trace confirms the fix.
 
 The change to "unknown share" (`a4deb61`) is sound: it excludes only answers about a process that had ended, and its total limit is
 stricter. `efa023f` has since removed the 3 s look-back and the excess width of `isRivalImpaired` that the review above found.
