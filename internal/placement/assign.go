@@ -24,10 +24,13 @@ func newAssigner(m *Map, cellSize int) *assigner {
 	for _, pod := range m.Pods {
 		pods[pod.Name] = pods[pod.ServedBy]
 	}
+	assignPodGroups(m.Pods, pods)
+	witnessSets := witnessSets{}
 	for _, home := range m.Homes {
 		homePods := [2]*podState{pods[home.Pods[0]], pods[home.Pods[len(home.Pods)-1]]}
 		for id := home.FirstCell; id < home.FirstCell+CellID(home.CellCount); id++ {
 			cell := &cellState{id: id, kind: homeKind(len(home.Pods) - 1), pods: homePods, size: cellSize}
+			cell.witnesses = witnessSets.findSet(homePods, id-home.FirstCell)
 			for _, memberID := range m.Cells[id].Members {
 				if member, exists := candidates[memberID]; exists && len(cell.members) < cellSize {
 					cell.addMember(member)
@@ -63,9 +66,10 @@ func (a *assigner) addCandidates() map[string]*podState {
 		}
 		pod := pods[podName]
 		if pod == nil {
-			pod = &podState{index: c.pod, zone: c.zone, hasOneRack: true, contacts: map[*candidate]bool{}}
+			pod = &podState{index: c.pod, zone: c.zone, hasOneRack: true}
 			pods[podName] = pod
 		}
+		c.podState = pod
 		pod.candidates = append(pod.candidates, c)
 		pod.hasOneRack = pod.hasOneRack && c.rack == pod.candidates[0].rack
 		a.candidates = append(a.candidates, c)
@@ -76,7 +80,7 @@ func (a *assigner) addCandidates() map[string]*podState {
 // assignMembers writes the chosen members to the map's cells.
 func (a *assigner) assignMembers() {
 	// The last member is usually the witness. It is chosen after all other members of all
-	// cells, so that it can be an acceptor that the home's servers already talk to.
+	// cells, when the load of every acceptor from its own pod's homes is known.
 	for _, reservedCount := range []int{1, 0} {
 		for _, cell := range a.cells {
 			for len(cell.members) < cell.size-reservedCount {
@@ -116,7 +120,7 @@ func (a *assigner) selectCandidate(cell *cellState, skipped *candidate, costLimi
 			if addedCost == bestCost && cell.computeLoadPenalty(c) > bestPenalty {
 				continue
 			}
-			if penalty := cell.computeLoadPenalty(c) + cell.computePeerPenalty(c); addedCost < bestCost || penalty < bestPenalty {
+			if penalty := cell.computeLoadPenalty(c) + cell.computeMixPenalty(c); addedCost < bestCost || penalty < bestPenalty {
 				best, bestCost, bestPenalty = c, addedCost, penalty
 			}
 		}
@@ -131,31 +135,26 @@ func (a *assigner) selectCandidate(cell *cellState, skipped *candidate, costLimi
 	return best, best != nil
 }
 
-// Weights of the tie-breakers. One more cell on an acceptor is slightly cheaper than one more
-// acceptor for all servers of a pod to talk to.
-const (
-	penaltyPerCell       = 2 << 16
-	penaltyPerContact    = 3 << 16
-	penaltyPerSharedCell = 1
-)
+// penaltyPerCell outweighs every result of computeMixPenalty.
+const penaltyPerCell = 1 << 16
 
 func (c *cellState) computeLoadPenalty(added *candidate) int {
 	if c.isInHome(added) {
 		return added.homeCellCounts[c.kind] * penaltyPerCell
 	}
-	return (added.homeCellCounts[twoPodHome] + added.witnessCellCount) * penaltyPerCell
+	return c.computeWitnessPenalty(added)
 }
 
-// computePeerPenalty prefers a witness that the home's servers already talk to, and members
-// that share few cells, so that two failures affect few cells at once.
-func (c *cellState) computePeerPenalty(added *candidate) int {
-	penalty := 0
+// computeMixPenalty prefers members that share few cells, so that two failures affect few
+// cells at once.
+func (c *cellState) computeMixPenalty(added *candidate) int {
 	if !c.isInHome(added) {
-		return (countIf(!c.pods[0].contacts[added]) + countIf(!c.pods[1].contacts[added])) * penaltyPerContact
+		return 0
 	}
+	penalty := 0
 	for _, member := range c.members {
 		shared := member.sharedCellCounts[added]
-		penalty += shared * shared * penaltyPerSharedCell
+		penalty += shared * shared
 	}
 	return min(penalty, penaltyPerCell-1)
 }
@@ -231,11 +230,6 @@ func (c *cellState) relieveMembers(minCellCount int) bool {
 func (c *cellState) addMember(member *candidate) {
 	c.updateCounts(member, 1)
 	c.members = append(c.members, member)
-	for _, pod := range c.pods {
-		if pod.index != member.pod {
-			pod.contacts[member] = true
-		}
-	}
 }
 
 func (c *cellState) replaceMember(removed, added *candidate) {
@@ -251,6 +245,7 @@ func (c *cellState) updateCounts(member *candidate, delta int) {
 		member.homeCellCounts[c.kind] += delta
 	} else {
 		member.witnessCellCount += delta
+		c.witnesses[member] += delta
 	}
 	for _, other := range c.members {
 		member.sharedCellCounts[other] += delta

@@ -23,6 +23,7 @@ const (
 type candidate struct {
 	id                    MemberID
 	host, rack, pod, zone int
+	podState              *podState
 	// homeCellCounts counts the cells that it serves from inside their home, by home kind.
 	homeCellCounts [homeKindCount]int
 	// witnessCellCount counts the cells that it serves from outside their home.
@@ -44,8 +45,8 @@ type podState struct {
 	index, zone int
 	candidates  []*candidate
 	hasOneRack  bool
-	// contacts holds the acceptors of other pods that this pod's servers talk to.
-	contacts map[*candidate]bool
+	// group is the index of the pods that share witnesses with this one.
+	group int
 }
 
 // cellState is a cell whose members are being chosen.
@@ -56,6 +57,8 @@ type cellState struct {
 	pods    [2]*podState
 	size    int
 	members []*candidate
+	// witnesses is shared with the cells that should have the same witness.
+	witnesses witnessSet
 	// isChanged reports that the members differ from those in the current map.
 	isChanged bool
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // maxDefaultCellsPerPodPair bounds the default cell count of a two-pod home. Each such cell
-// adds up to three remote acceptors to those that a server of either pod talks to.
+// adds a witness to the acceptors at which a server of either pod renews.
 const maxDefaultCellsPerPodPair = 4
 
 // BuildMap returns version 1 of a cluster's map, and the placement rules that topology
