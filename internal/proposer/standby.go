@@ -14,6 +14,9 @@ const (
 	turnDuration     = 20 * time.Millisecond
 	maxTurnRoundTrip = 40 * time.Millisecond
 	maxTurnDelay     = 500 * time.Millisecond
+	// expiryTurnDuration replaces the turn after an expiry. Leases expire by the rack, so a turn must
+	// outlast the queues of a mass takeover, or the candidates preempt each other.
+	expiryTurnDuration = 100 * time.Millisecond
 	// transferDelay is the additional time that the candidates leave to a chosen successor.
 	transferDelay = 300 * time.Millisecond
 
@@ -50,11 +53,16 @@ func (e *Engine) waitForTurn(now clock.Instant, v *volume) {
 
 // computeTakeoverInstant returns when to prepare, given that a majority is expected to be free at freeAt.
 func (e *Engine) computeTakeoverInstant(now clock.Instant, v *volume, freeAt clock.Instant) clock.Instant {
+	if v.position > 0 {
+		// A later candidate needs no precision, so it prepares once, on a grid.
+		delay := max(v.computeTurnDelay(), min(time.Duration(v.position)*expiryTurnDuration, maxTurnDelay))
+		return e.computeRetryInstant(freeAt.Add(delay-expiryTurnDuration/2), expiryTurnDuration)
+	}
 	if timeLeft := freeAt.Sub(now); timeLeft > nearExpiry {
 		return e.roundDown(now.Add(paxoslease.DivideByDrift(timeLeft)-2*imminentExpiry), earlyPrepareGrid)
 	}
 	v.contention.takeoverAt = freeAt
-	return freeAt.Add(v.computeTurnDelay())
+	return freeAt
 }
 
 // isPreparedForTakeover reports whether the attempt may skip its prepare (R12): it is the first
@@ -91,7 +99,10 @@ func (e *Engine) followBlocker(now clock.Instant, v *volume) {
 		return
 	}
 	at, contact := e.findNextTick(now), v.contention.blockerContact
-	if v.holder == nil || v.holder.contact.Node != contact.Node || !v.hasLostHolder {
+	// Only the first two candidates register with a successor at once. The acceptors tell the others of a
+	// release, so their questions can wait for the tick and share datagrams.
+	isNewBlocker := v.holder == nil || v.holder.contact.Node != contact.Node
+	if !v.hasLostHolder || (isNewBlocker && v.position <= 1) {
 		at, v.followDelay = now, 0
 	}
 	v.holder = e.findServer(now, contact)
