@@ -74,7 +74,8 @@ func (e *Engine) handleRenewGroup(now clock.Instant, entry *wire.Entry) {
 }
 
 func (e *Engine) observeMargin(now clock.Instant, renewal *wire.Entry, previousExpiry clock.Instant) {
-	if renewal.Duration == e.leaseDuration && previousExpiry > now {
+	// A term that is still growing (R7) has little time left by design. Others may ask for 2% less (R13).
+	if renewal.Duration >= paxoslease.DivideByDrift(e.leaseDuration) && previousExpiry > now {
 		e.margin.observe(now, previousExpiry.Sub(now))
 	}
 }

@@ -1,6 +1,10 @@
 package paxoslease
 
-import "github.com/jinhae-cloud/volease/internal/clock"
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+)
 
 // Stamp is a value of one acceptor incarnation's clock. A reply carries a reading; a request
 // carries a lower bound for its send time, so that expires_at = Clock + D (R8).
@@ -38,4 +42,11 @@ func (s *Sample) Observe(stamp Stamp, sentAt, now clock.Instant) {
 // Estimate returns the stamp for a request sent at now.
 func (s *Sample) Estimate(now clock.Instant) Stamp {
 	return Stamp{s.stamp.Incarnation, s.stamp.Clock.Add(DivideByDrift(now.Sub(s.receivedAt)))}
+}
+
+// ComputeAllowance returns how far the stamp for now is behind the acceptor's clock if both clocks have
+// the same rate. The acceptor holds a request for that much less than its duration.
+func (s *Sample) ComputeAllowance(now clock.Instant) time.Duration {
+	age := now.Sub(s.receivedAt)
+	return age - DivideByDrift(age)
 }

@@ -32,10 +32,24 @@ type cell struct {
 	attempts limiter
 	// openGroup is the group that terms join, or nil.
 	openGroup *group
+	heldCount int
+	// lossyUntil is when renewals may skip members again.
+	lossyUntil clock.Instant
 }
 
 // findMember returns the index of p in the cell, or -1.
 func (c *cell) findMember(p *peer) int { return slices.Index(c.members, p) }
+
+// findMembers returns the members that satisfy predicate.
+func (c *cell) findMembers(predicate func(*peer) bool) paxoslease.MemberSet {
+	var members paxoslease.MemberSet
+	for member, p := range c.members {
+		if predicate(p) {
+			members.Add(member)
+		}
+	}
+	return members
+}
 
 func (c *cell) getAllMembers() paxoslease.MemberSet { return c.quorum.Members | c.quorum.NextMembers }
 
@@ -71,12 +85,9 @@ func (c *cell) findMajorityDelay(now clock.Instant, getDelay func(*acceptorState
 // to enough members for a majority with those that have answered: they are answering older requests.
 // A retransmission would only lengthen those queues.
 func (c *cell) isBacklogged(now, sentAt clock.Instant, answered paxoslease.MemberSet) bool {
-	hopeful := answered
-	for member, p := range c.members {
-		if p.acceptor.answeredUntil < sentAt && now.Sub(p.acceptor.repliedAt) < maxBacklogSilence {
-			hopeful.Add(member)
-		}
-	}
+	hopeful := answered | c.findMembers(func(p *peer) bool {
+		return p.acceptor.answeredUntil < sentAt && now.Sub(p.acceptor.repliedAt) < maxBacklogSilence
+	})
 	return hopeful != answered && c.quorum.HasMajority(hopeful)
 }
 
@@ -84,13 +95,9 @@ func (c *cell) isBacklogged(now, sentAt clock.Instant, answered paxoslease.Membe
 // take so much off a first grant that it cannot be renewed in time.
 func (c *cell) isPrompt(now clock.Instant) bool {
 	const maxSampleAge, maxPromptRoundTrip = 4 * time.Second, 100 * time.Millisecond
-	var prompt paxoslease.MemberSet
-	for member, p := range c.members {
-		if now.Sub(p.acceptor.repliedAt) < maxSampleAge && p.acceptor.getLatestRoundTrip() < maxPromptRoundTrip {
-			prompt.Add(member)
-		}
-	}
-	return c.quorum.HasMajority(prompt)
+	return c.quorum.HasMajority(c.findMembers(func(p *peer) bool {
+		return now.Sub(p.acceptor.repliedAt) < maxSampleAge && p.acceptor.getLatestRoundTrip() < maxPromptRoundTrip
+	}))
 }
 
 // stretchInterval doubles a retransmission interval while a round trip takes more than two of them.
@@ -135,7 +142,7 @@ func (e *Engine) findCell(id placement.CellID) *cell {
 
 func (e *Engine) configureCell(c *cell) {
 	configuration := &e.clusterMap.Cells[c.id]
-	c.epoch, c.members = configuration.Epoch, nil
+	c.epoch, c.members, e.rotation.members = configuration.Epoch, nil, nil
 	c.quorum = paxoslease.Quorum{Members: e.addMembers(c, configuration.Members), NextMembers: e.addMembers(c, configuration.NextMembers)}
 }
 

@@ -69,6 +69,7 @@ type Engine struct {
 	cells       map[placement.CellID]*cell
 	renewals    scheduler
 	attempts    scheduler
+	rotation    rotation
 
 	volumes       map[placement.VolumeKey]*volume
 	volumeHandles handleTable[volume]

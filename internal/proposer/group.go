@@ -152,11 +152,19 @@ type groupTimeout group
 
 func (t *groupTimeout) run(e *Engine, now clock.Instant) {
 	g := (*group)(t)
-	if g.round.startedAt != 0 {
+	acceptors := e.selectRenewalMembers(now, &g.round)
+	switch {
+	case g.round.startedAt != 0:
 		e.counters.RenewalRetransmissions++
+		g.cell.lossyUntil = now.Add(lossyTickCount * e.durations.RenewInterval)
+	case !g.isYoung && now >= g.cell.lossyUntil:
+		e.planTick(now)
+		if planned := g.cell.findMembers(func(p *peer) bool { return !p.acceptor.isSkipped }); g.cell.quorum.HasMajority(planned) {
+			acceptors = planned
+		}
 	}
 	g.round.resent = 0
-	e.transmitGroupRenewal(now, g, e.selectRenewalMembers(now, &g.round))
+	e.transmitGroupRenewal(now, g, acceptors)
 }
 
 func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors paxoslease.MemberSet) {
@@ -178,8 +186,10 @@ func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors pax
 	}
 	g.RecordRequest(now, request.Duration)
 	g.round.recordDuration(request.Duration)
+	durations := e.alignDurations(now, g.cell, acceptors, request.Duration)
 	for member, p := range g.cell.members {
 		if acceptors.Has(member) && now >= p.acceptor.votesFrom {
+			request.Duration = durations[member]
 			e.sendRequest(now, p, renewalClass, &request)
 		}
 	}

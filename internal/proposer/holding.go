@@ -94,6 +94,7 @@ func (e *Engine) publishDeadline(v *volume) {
 func (e *Engine) grant(now clock.Instant, v *volume) {
 	e.counters.Grants++
 	e.heldCount++
+	v.cell.heldCount++
 	e.observeGrant(now)
 	v.cell.attempts.growWindow()
 	v.state, v.holder, v.yieldUntil = stateHolding, nil, 0
@@ -252,6 +253,7 @@ func (e *Engine) releaseTerm(now clock.Instant, v *volume, flags wire.Flags) {
 	v.term.End()
 	v.round = round{}
 	e.heldCount--
+	v.cell.heldCount--
 	if reason == EndReleased {
 		v.yieldUntil, v.isReleaseUncontended = max(now, v.noticedAt.Add(minYieldGap)).Add(yieldDuration), false
 	}

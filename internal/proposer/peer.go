@@ -57,6 +57,8 @@ type acceptorState struct {
 	roundTrip time.Duration
 	// repliedAt is when the last reply arrived, and answeredUntil the latest send time that a reply echoed.
 	repliedAt, answeredUntil clock.Instant
+	// isSkipped is set if the first transmissions of this tick's group renewals leave the acceptor out.
+	isSkipped bool
 }
 
 func (a *acceptorState) addRoundTrip(roundTrip time.Duration) {

@@ -32,8 +32,8 @@ func (c *cell) requireGroupRenewal(claims ...*testbed.Claim) {
 	individual, grouped := c.Capture(from(c.a), withKind(wire.KindRenew)), c.Capture(from(c.a), withKind(wire.KindRenewGroup))
 	c.RunFor(5 * renewInterval)
 	c.requireHeld(claims...)
-	if expected := 5 * len(c.Acceptors); len(individual.Packets) > 0 || len(grouped.Packets) != expected {
-		c.t.Fatalf("%d individual and %d group renewals, expected 0 and %d", len(individual.Packets), len(grouped.Packets), expected)
+	if limit := 5 * len(c.Acceptors); len(individual.Packets) > 0 || len(grouped.Packets) > limit {
+		c.t.Fatalf("%d individual and %d group renewals, expected 0 and at most %d", len(individual.Packets), len(grouped.Packets), limit)
 	}
 }
 
