@@ -105,12 +105,17 @@ func (a *Agent) classifyEnd(event volease.LeaseEvent) voleasev1.Reason {
 
 func (a *Agent) runSweeps(ctx context.Context) {
 	for {
-		releasedCount, delay := a.table.sweep()
-		if releasedCount > 0 {
-			a.config.Logger.Warn("released leases after keep-alive timeout", "lease_count", releasedCount)
+		result := a.table.sweep()
+		if result.timeoutCount > 0 {
+			a.config.Logger.Warn("released leases after keep-alive timeout", "lease_count", result.timeoutCount)
 		}
+		if result.suspendedCount > 0 {
+			a.config.Logger.Info("suspended the standbys of an absent client", "standby_count", result.suspendedCount)
+		}
+		time.Sleep(minSweepInterval)
 		select {
-		case <-time.After(delay):
+		case <-time.After(result.delay - minSweepInterval):
+		case <-a.table.sweepRequests:
 		case <-ctx.Done():
 			return
 		}

@@ -6,7 +6,6 @@ import (
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 	"github.com/jinhae-cloud/volease/internal/hostclock"
-	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
 // heldLease is the part of a volease.Lease that the agent uses.
@@ -30,21 +29,28 @@ type caller struct {
 	receivedAt rawTime
 	// sharesClocks reports that the client is in the agent's time namespace.
 	sharesClocks bool
+	// isWaiting reports a KeepAlive with wait, which the client repeats at once.
+	isWaiting  bool
+	connection *connection
 }
 
 // claim is one acquisition by one client, from Acquire until its end. The table's mutex
 // protects all fields that change.
 type claim struct {
-	id      uint64
-	volume  placement.VolumeID
-	timeout time.Duration
+	id uint64
+	acquisition
+	presence
+	// isSuspended reports a standby without an acquisition, because its client seems gone.
+	isSuspended bool
 	// expiresAt is when the table ends the claim or, if it has ended, forgets it.
 	expiresAt rawTime
 	// clientStoppedAt is a time by which every deadline given to the client has passed.
 	// Unless the claim has ended, it is not after expiresAt.
 	clientStoppedAt rawTime
 
-	lease heldLease // nil before the grant
+	lease           heldLease // nil before the grant
+	grantedAt       rawTime
+	isGrantReported bool
 	// endReason is REASON_UNSPECIFIED until the claim ends.
 	endReason     voleasev1.Reason
 	isStopping    bool
@@ -57,6 +63,10 @@ type claim struct {
 	decided chan struct{}
 	// finished is closed when the volume can be claimed again.
 	finished chan struct{}
+}
+
+func newClaim(id uint64, request acquisition, expiresAt rawTime) *claim {
+	return &claim{id: id, acquisition: request, expiresAt: expiresAt, decided: make(chan struct{}), finished: make(chan struct{})}
 }
 
 func (c *claim) hasEnded() bool { return c.endReason != voleasev1.Reason_REASON_UNSPECIFIED }
@@ -90,7 +100,7 @@ func (c *claim) getKeepAliveDelay(now rawTime) time.Duration {
 // fillResponse writes the claim's state to response, with a new deadline if the lease is held.
 // now must have been read before the call.
 func (c *claim) fillResponse(response *voleasev1.Lease, now hostclock.Time, from caller) {
-	c.hasUnreportedChange = false
+	c.hasUnreportedChange, c.isGrantReported = false, c.lease != nil
 	response.LeaseId = c.id
 	switch {
 	case c.hasEnded():

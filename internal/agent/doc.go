@@ -6,6 +6,8 @@
 //   - The agent releases a lease only after its client has confirmed its stop, or after the
 //     last deadline given to that client has passed. This also applies to Drain and Shutdown.
 //   - A lease that no request names for its keep-alive timeout is released.
+//   - A standby whose client is gone is suspended: it stops competing, a lease that was never
+//     reported to it is released, and the next request that names it resumes it.
 //   - A lease ID is random and covers one acquisition, so no other client inherits a lease.
 //
 // The caller owns the volease.Client, does not acquire leases on it directly, and closes it

@@ -17,7 +17,7 @@ import (
 // describeCaller must be called before a method can block.
 func (a *Agent) describeCaller(ctx context.Context) caller {
 	_, sharesClocks := ctx.Value(http.LocalAddrContextKey).(sameClockAddress)
-	return caller{receivedAt: a.table.readRawTime(), sharesClocks: sharesClocks}
+	return caller{receivedAt: a.table.readRawTime(), sharesClocks: sharesClocks, connection: ctx.Value(connectionKey{}).(*connection)}
 }
 
 // Acquire implements voleasev1.AgentServiceHandler.
@@ -30,17 +30,18 @@ func (a *Agent) Acquire(ctx context.Context, request *voleasev1.AcquireRequest) 
 	if err != nil {
 		return nil, err
 	}
-	claims, err := a.table.addClaims(acquisitions)
+	claims, err := a.table.addClaims(acquisitions, from)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	if !request.Standby {
 		for _, c := range claims {
-			if err := waitForClose(ctx, c.decided); err != nil {
-				a.table.releaseClaims(claims) // The client never learned their IDs.
-				return nil, err
-			}
+			_ = waitForClose(ctx, c.decided) // It fails only if ctx ends.
 		}
+	}
+	if err := ctx.Err(); err != nil {
+		a.table.releaseClaims(claims) // The client never learned their IDs.
+		return nil, err
 	}
 	return a.table.buildResponse(claims, from), nil
 }
@@ -49,7 +50,8 @@ func (a *Agent) Acquire(ctx context.Context, request *voleasev1.AcquireRequest) 
 // arrival of the request, because a waiting request does not prove that the client is alive.
 func (a *Agent) KeepAlive(ctx context.Context, request *voleasev1.KeepAliveRequest) (*voleasev1.LeaseResponse, error) {
 	from := a.describeCaller(ctx)
-	claims, err := a.resolveLeaseIDs(request.LeaseIds)
+	from.isWaiting = request.Wait
+	claims, err := a.resolveLeaseIDs(request.LeaseIds, from)
 	if err != nil {
 		return nil, err
 	}
@@ -59,8 +61,11 @@ func (a *Agent) KeepAlive(ctx context.Context, request *voleasev1.KeepAliveReque
 		case <-wakeup:
 		case <-time.After(delay):
 		case <-ctx.Done():
-			return nil, ctx.Err()
 		}
+	}
+	if err := ctx.Err(); err != nil {
+		a.table.recordCancellation(claims)
+		return nil, err
 	}
 	return a.table.buildResponse(claims, from), nil
 }
@@ -68,7 +73,7 @@ func (a *Agent) KeepAlive(ctx context.Context, request *voleasev1.KeepAliveReque
 // Release implements voleasev1.AgentServiceHandler.
 func (a *Agent) Release(ctx context.Context, request *voleasev1.ReleaseRequest) (*voleasev1.LeaseResponse, error) {
 	from := a.describeCaller(ctx)
-	claims, err := a.resolveLeaseIDs(request.LeaseIds)
+	claims, err := a.resolveLeaseIDs(request.LeaseIds, from)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +92,7 @@ func (a *Agent) Transfer(ctx context.Context, request *voleasev1.TransferRequest
 			return nil, newArgumentError("server: %w", err)
 		}
 	}
-	claims, err := a.resolveLeaseIDs(request.LeaseIds)
+	claims, err := a.resolveLeaseIDs(request.LeaseIds, from)
 	if err != nil {
 		return nil, err
 	}

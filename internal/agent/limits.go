@@ -24,7 +24,13 @@ const (
 	maxKeepAliveTimeout = 10 * time.Second
 	// minKeepAliveDelay bounds the request rate of a waiting client near a deadline.
 	minKeepAliveDelay = 5 * time.Millisecond
-	// minSweepInterval bounds the CPU time spent on scanning for keep-alive timeouts.
+	// reconnectTimeout is the time in which a client can replace a cancelled request or a
+	// closed connection without a suspension of its standbys.
+	reconnectTimeout = 100 * time.Millisecond
+	// unreportedGrantTimeout is how long a grant is kept for a client that waits for grants but
+	// has no request running. Another standby then still wins within the 1 s of P5.
+	unreportedGrantTimeout = 500 * time.Millisecond
+	// minSweepInterval bounds the CPU time spent on scanning for timeouts.
 	minSweepInterval = 100 * time.Millisecond
 	// releaseTimeout bounds the wait for a cell's acknowledgement of a release or a transfer.
 	releaseTimeout = 2 * time.Second

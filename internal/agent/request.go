@@ -76,12 +76,12 @@ func (a *Agent) parseAcquireRequest(request *voleasev1.AcquireRequest) ([]acquis
 	return acquisitions, nil
 }
 
-func (a *Agent) resolveLeaseIDs(ids []uint64) ([]*claim, error) {
+func (a *Agent) resolveLeaseIDs(ids []uint64, from caller) ([]*claim, error) {
 	if err := a.checkLeasesEnabled(); err != nil {
 		return nil, err
 	}
 	if err := checkBatchSize("lease_ids", len(ids)); err != nil {
 		return nil, err
 	}
-	return a.table.findClaims(ids), nil
+	return a.table.findClaims(ids, from), nil
 }

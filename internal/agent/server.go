@@ -8,6 +8,7 @@ import (
 	"mime"
 	"net"
 	"net/http"
+	"sync"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
@@ -17,6 +18,9 @@ import (
 
 // responseControllerKey is the context key of a Watch call's *http.ResponseController.
 type responseControllerKey struct{}
+
+// connectionKey is the context key of a request's *connection.
+type connectionKey struct{}
 
 // Serve runs the API on the listeners until ctx ends or a listener fails. It then calls
 // Close, and closes the listeners afterwards, so that clients can confirm their stop.
@@ -30,6 +34,7 @@ func (a *Agent) Serve(ctx context.Context, listeners []net.Listener) (err error)
 		ErrorLog:          slog.NewLogLogger(serverLogHandler{a.config.Logger.Handler()}, slog.LevelWarn),
 		BaseContext:       func(net.Listener) context.Context { return requestContext },
 	}
+	a.trackConnections(server)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
@@ -49,6 +54,24 @@ func (a *Agent) Serve(ctx context.Context, listeners []net.Listener) (err error)
 	_ = server.Shutdown(flushContext)
 	cancelRequests()
 	return errors.Join(err, server.Close())
+}
+
+// trackConnections gives each request its connection, and tells the table when one closes.
+func (a *Agent) trackConnections(server *http.Server) {
+	var connections sync.Map // From net.Conn to *connection.
+	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
+		opened := &connection{}
+		connections.Store(socket, opened)
+		return context.WithValue(ctx, connectionKey{}, opened)
+	}
+	server.ConnState = func(socket net.Conn, state http.ConnState) {
+		if state != http.StateClosed {
+			return
+		}
+		if closed, isKnown := connections.LoadAndDelete(socket); isKnown {
+			a.table.recordClose(closed.(*connection))
+		}
+	}
 }
 
 // serverLogHandler moves the text of net/http's log lines into an attribute, because the

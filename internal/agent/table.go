@@ -35,11 +35,13 @@ type acquirer interface {
 type table struct {
 	acquirer  acquirer
 	readClock func() hostclock.Time
+	// sweepRequests receives a value when a sweep may be due earlier than the last one reported.
+	sweepRequests chan struct{}
 
 	mutex sync.Mutex
 	// byID keeps an ended claim until its client is told, or for one more keep-alive timeout.
 	byID map[uint64]*claim
-	// byVolume keeps a claim until recordEnd.
+	// byVolume keeps a claim until recordEnd. It has no suspended claims.
 	byVolume       map[placement.VolumeID]*claim
 	isDraining     bool
 	isShuttingDown bool
@@ -48,16 +50,23 @@ type table struct {
 
 func newTable(acquirer acquirer, readClock func() hostclock.Time) *table {
 	return &table{
-		acquirer: acquirer, readClock: readClock,
+		acquirer: acquirer, readClock: readClock, sweepRequests: make(chan struct{}, 1),
 		byID: map[uint64]*claim{}, byVolume: map[placement.VolumeID]*claim{},
 	}
 }
 
 func (t *table) readRawTime() rawTime { return getRawTime(t.readClock()) }
 
+func (t *table) requestSweep() {
+	select {
+	case t.sweepRequests <- struct{}{}:
+	default:
+	}
+}
+
 // addClaims returns one claim per acquisition. A claim that could not start has ended, and
-// has the ID 0.
-func (t *table) addClaims(acquisitions []acquisition) ([]*claim, error) {
+// has the ID 0. Like findClaims, it begins a request.
+func (t *table) addClaims(acquisitions []acquisition, from caller) ([]*claim, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if count := max(len(t.byID), len(t.byVolume)) + len(acquisitions); count > maxLeaseCount {
@@ -65,23 +74,32 @@ func (t *table) addClaims(acquisitions []acquisition) ([]*claim, error) {
 	}
 	now := t.readRawTime()
 	claims := make([]*claim, len(acquisitions))
+	from.connection.callCount++
 	for i, request := range acquisitions {
-		switch {
-		case t.isDraining || t.isShuttingDown:
-			claims[i] = newEndedClaim(0, voleasev1.Reason_REASON_DRAINING)
-		case t.byVolume[request.volume] != nil:
-			claims[i] = newEndedClaim(0, voleasev1.Reason_REASON_ALREADY_CLAIMED)
-		case t.acquirer.startAcquisition(request) != nil:
-			claims[i] = newEndedClaim(0, voleasev1.Reason_REASON_REFUSED)
-		default:
-			c := &claim{
-				id: t.generateID(), volume: request.volume, timeout: request.timeout, expiresAt: now + request.timeout,
-				decided: make(chan struct{}), finished: make(chan struct{}),
-			}
-			claims[i], t.byID[c.id], t.byVolume[c.volume] = c, c, c
+		c := newClaim(t.generateID(), request, now+request.timeout)
+		if reason := t.startClaim(c); reason != voleasev1.Reason_REASON_UNSPECIFIED {
+			c = newEndedClaim(0, reason)
+		} else {
+			t.byID[c.id] = c
 		}
+		c.recordCall(from)
+		claims[i] = c
 	}
 	return claims, nil
+}
+
+// startClaim starts the acquisition of c, or returns the reason why it cannot.
+func (t *table) startClaim(c *claim) voleasev1.Reason {
+	switch {
+	case t.isDraining || t.isShuttingDown:
+		return voleasev1.Reason_REASON_DRAINING
+	case t.byVolume[c.volume] != nil:
+		return voleasev1.Reason_REASON_ALREADY_CLAIMED
+	case t.acquirer.startAcquisition(c.acquisition) != nil:
+		return voleasev1.Reason_REASON_REFUSED
+	}
+	t.byVolume[c.volume] = c
+	return voleasev1.Reason_REASON_UNSPECIFIED
 }
 
 var closedChannel = func() chan struct{} {
@@ -104,17 +122,24 @@ func (t *table) generateID() uint64 {
 	}
 }
 
-// findClaims returns one claim per ID, and counts as a keep-alive for each.
-func (t *table) findClaims(ids []uint64) []*claim {
+// findClaims returns one claim per ID, and counts as a keep-alive for each. It begins a request,
+// which buildResponse or recordCancellation ends unless the claims have ended.
+func (t *table) findClaims(ids []uint64, from caller) []*claim {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := t.readRawTime()
 	claims := make([]*claim, len(ids))
+	from.connection.callCount++
 	for i, id := range ids {
-		if claims[i] = t.byID[id]; claims[i] == nil {
-			claims[i] = newEndedClaim(id, voleasev1.Reason_REASON_UNKNOWN_LEASE)
+		c := t.byID[id]
+		if c == nil {
+			c = newEndedClaim(id, voleasev1.Reason_REASON_UNKNOWN_LEASE)
 		}
-		claims[i].recordKeepAlive(now)
+		c.recordKeepAlive(now)
+		c.recordCall(from)
+		c.hasReturned = c.hasReturned || c.isSuspended
+		t.resumeClaim(c)
+		claims[i] = c
 	}
 	return claims
 }
@@ -141,6 +166,7 @@ func (t *table) buildResponse(claims []*claim, from caller) *voleasev1.LeaseResp
 	now := t.readClock()
 	for i, c := range claims {
 		response.Leases[i] = &storage[i]
+		c.runningCallCount--
 		c.fillResponse(&storage[i], now, from)
 		if c.hasEnded() {
 			delete(t.byID, c.id)
@@ -162,6 +188,8 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 	switch {
 	case c.hasEnded():
 		return
+	case c.isSuspended:
+		close(c.finished)
 	case c.lease != nil:
 		c.lease.StartRelease()
 	default:
@@ -202,7 +230,7 @@ func (t *table) recordGrant(volume placement.VolumeID, lease heldLease) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	c := t.byVolume[volume]
-	c.lease = lease
+	c.lease, c.grantedAt = lease, t.readRawTime()
 	close(c.decided)
 	if c.hasEnded() { // The cancellation came too late.
 		lease.StartRelease()
@@ -222,30 +250,43 @@ func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
 		close(c.decided)
 	}
 	close(c.finished)
+	if replacement := t.byID[c.id]; replacement != nil {
+		t.resumeClaim(replacement)
+	}
 }
 
-// sweep releases the leases of clients that sent no keep-alive or did not confirm a stop. It
-// returns their number, and the delay until the next sweep.
-func (t *table) sweep() (releasedCount int, delay time.Duration) {
+// sweepResult counts the claims that a sweep changed.
+type sweepResult struct {
+	timeoutCount, suspendedCount int
+	// delay is the time until the next sweep is due.
+	delay time.Duration
+}
+
+// sweep releases the leases of clients that sent no keep-alive or did not confirm a stop, and
+// suspends the standbys of clients that are gone.
+func (t *table) sweep() sweepResult {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	// No claim that is added later expires within minKeepAliveTimeout.
-	now, delay := t.readRawTime(), minKeepAliveTimeout
+	// No later grant or claim is due within unreportedGrantTimeout.
+	now, result := t.readRawTime(), sweepResult{delay: unreportedGrantTimeout}
 	for id, c := range t.byID {
-		switch {
+		switch dueAt := min(c.expiresAt, c.getSuspensionTime()); {
+		case dueAt > now:
+			result.delay = min(result.delay, dueAt-now)
 		case c.expiresAt > now:
-			delay = min(delay, c.expiresAt-now)
+			t.suspendClaim(c)
+			result.suspendedCount++
 		case c.hasEnded():
 			delete(t.byID, id)
 		case c.isStopping:
 			t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
 		default:
 			t.releaseClaim(c, voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT)
-			releasedCount++
+			result.timeoutCount++
 		}
 	}
-	t.timeoutCount += uint64(releasedCount)
-	return releasedCount, max(delay, minSweepInterval)
+	t.timeoutCount += uint64(result.timeoutCount)
+	return result
 }
 
 // startDrain refuses further acquisitions, withdraws standbys and asks clients to stop. It
@@ -256,6 +297,11 @@ func (t *table) startDrain(isShutdown bool) (ending []*claim, kept []placement.V
 	defer t.mutex.Unlock()
 	t.isDraining, t.isShuttingDown = true, t.isShuttingDown || isShutdown
 	now := t.readRawTime()
+	for _, c := range t.byID {
+		if c.isSuspended {
+			t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
+		}
+	}
 	for volume, c := range t.byVolume {
 		switch {
 		case c.hasEnded() || c.isStopping:

@@ -22,16 +22,19 @@ type fixture struct {
 	hasStandby     bool
 	isCancelled    bool
 	isReleased     bool
+	startCount     int
+	connection     *connection
 	onStartRelease func()
 }
 
 func newFixture() *fixture {
 	f := &fixture{now: hostclock.Time{Boottime: int64(2 * time.Hour), MonotonicRaw: int64(time.Hour)}, onStartRelease: func() {}}
+	f.connection = &connection{}
 	f.table = newTable(f, func() hostclock.Time { return f.now })
 	return f
 }
 
-func (f *fixture) startAcquisition(acquisition) error     { return nil }
+func (f *fixture) startAcquisition(acquisition) error     { f.startCount++; return nil }
 func (f *fixture) cancelAcquisition(placement.VolumeID)   { f.isCancelled = true }
 func (f *fixture) Token() uint64                          { return 7 }
 func (f *fixture) TimeLeft() time.Duration                { return f.leaseDeadline.GetTimeLeft(f.now) }
@@ -40,8 +43,12 @@ func (f *fixture) StartRelease()                          { f.isReleased = true;
 func (f *fixture) Release(context.Context) error          { return errors.ErrUnsupported }
 func (f *fixture) Transfer(context.Context, string) error { return errors.ErrUnsupported }
 
+func (f *fixture) describeCaller() caller {
+	return caller{receivedAt: getRawTime(f.now), sharesClocks: true, connection: f.connection}
+}
+
 func (f *fixture) addClaim(timeout time.Duration) []*claim {
-	claims, _ := f.addClaims([]acquisition{{volume: f.volume, timeout: timeout}})
+	claims, _ := f.addClaims([]acquisition{{volume: f.volume, timeout: timeout}}, f.describeCaller())
 	return claims
 }
 
@@ -61,8 +68,8 @@ func (f *fixture) advanceClock(duration time.Duration) {
 }
 
 func (f *fixture) sendKeepAlive(claims []*claim) *voleasev1.Lease {
-	from := caller{receivedAt: getRawTime(f.now), sharesClocks: true}
-	return f.buildResponse(f.findClaims([]uint64{claims[0].id}), from).Leases[0]
+	from := f.describeCaller()
+	return f.buildResponse(f.findClaims([]uint64{claims[0].id}, from), from).Leases[0]
 }
 
 func expectState(t *testing.T, lease *voleasev1.Lease, state voleasev1.State, reason voleasev1.Reason) {
@@ -102,7 +109,10 @@ func TestNoReleaseBeforeClientDeadline(t *testing.T) {
 		claims := f.addHeldClaim(time.Duration(rapid.IntRange(1, 10).Draw(t, "timeout")) * time.Second)
 		receivedAt := getRawTime(f.now)
 		t.Repeat(map[string]func(*rapid.T){
-			"receive": func(*rapid.T) { receivedAt = getRawTime(f.now); f.findClaims([]uint64{claims[0].id}) },
+			"receive": func(*rapid.T) {
+				receivedAt = getRawTime(f.now)
+				f.findClaims([]uint64{claims[0].id}, f.describeCaller())
+			},
 			"respond": func(*rapid.T) {
 				lease := f.buildResponse(claims, caller{receivedAt: receivedAt, sharesClocks: true}).Leases[0]
 				localDeadlines = append(localDeadlines, hostclock.Time{Boottime: lease.DeadlineBoottimeNs, MonotonicRaw: lease.DeadlineMonotonicRawNs})
@@ -217,7 +227,7 @@ func TestEndedClaimIsForgotten(t *testing.T) {
 }
 
 func TestLeaseCountIsLimited(t *testing.T) {
-	if _, err := newFixture().addClaims(make([]acquisition, maxLeaseCount+1)); !errors.Is(err, errTableFull) {
+	if _, err := newFixture().addClaims(make([]acquisition, maxLeaseCount+1), caller{}); !errors.Is(err, errTableFull) {
 		t.Errorf("error = %v, expected %v", err, errTableFull)
 	}
 }

@@ -159,18 +159,9 @@ func (h *history) isInterrupted(volume int, during interval) bool {
 	})
 }
 
-// hasOrphanedStandby reports whether an agent still competed for the volume on behalf of a stopped
-// client. The agent can then hold a term that no client records; see docs/agent.md.
-func (h *history) hasOrphanedStandby(volume int, at instant) bool {
-	return slices.ContainsFunc(h.Faults, func(f fault) bool {
-		return isAgent(f.Node) && f.Kind == faultStopped && f.Start <= at+releaseLimit && at <= f.Start+keepAliveTimeout &&
-			slices.ContainsFunc(h.claims[volume], func(c *claim) bool { return c.node == f.Node && c.requestedAt <= f.Start && f.Start <= c.endedBy })
-	})
-}
-
 func (h *history) checkReleaseDelay(r *result) {
 	var delays []time.Duration
-	excusedCount, orphanedCount := 0, 0
+	excusedCount := 0
 	h.visitTerms(func(term, next *claim) {
 		window := interval{term.releasedAt, term.releasedAt + releaseLimit}
 		if term.releasedAt >= term.deadline || !h.hasQuorum(term.node, window) || !slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool {
@@ -183,16 +174,12 @@ func (h *history) checkReleaseDelay(r *result) {
 			excusedCount++
 			return
 		}
-		if !isPrompt && h.hasOrphanedStandby(term.volume, term.releasedAt) {
-			orphanedCount++
-			return
-		}
 		delays = append(delays, next.grantedBy-term.releasedAt)
 		r.expect(isPrompt, term.volume, term.releasedAt, "no grant within 1 s after the release by %s", term.node)
 	})
 	if slices.Sort(delays); len(delays) > 0 {
-		r.note = fmt.Sprintf("(median %s, p99 %s; late: %d with an interrupted rival, %d with an orphaned standby)",
-			delays[len(delays)/2], delays[len(delays)*99/100], excusedCount, orphanedCount)
+		r.note = fmt.Sprintf("(median %s, p99 %s; late: %d with an interrupted rival)",
+			delays[len(delays)/2], delays[len(delays)*99/100], excusedCount)
 	}
 }
 
@@ -237,7 +224,7 @@ func (h *history) checkTransferTarget(r *result) {
 			return
 		}
 		isRegistered := !isCommand(next.node) && max(term.grantedBy, next.requestedAt) <= window.Start && h.canTalk(term.node, next.node, window)
-		if (isRegistered || next.node == term.node) && !h.hasOrphanedStandby(term.volume, term.releasedAt) {
+		if isRegistered || next.node == term.node {
 			r.expect(next.node == term.target, term.volume, term.releasedAt, "%s took a lease that was transferred to %s", next.node, term.target)
 		}
 	})
