@@ -137,7 +137,9 @@ func (w *worker) isAnswerable(observer history.HostID, window interval, terms []
 	if index < 0 || terms[index].End < window.end {
 		return false
 	}
-	return states[index].quorumTimes.covers(window) &&
+	// quorumTimes is per host, so it resumes when a new process replaces a crashed holder.
+	return w.availability.findServerStop(terms[index].Host, terms[index].Start) >= window.end &&
+		states[index].quorumTimes.covers(window) &&
 		w.availability.hosts[observer].serverActive.covers(window) &&
 		w.availability.network.isLinkUsable(observer, terms[index].Host, qualityPrompt, window)
 }

@@ -52,6 +52,18 @@ func TestUnknownShareCountsOnlyHealthyReachableHolders(t *testing.T) {
 	expectEqual(t, "shares", []float64{0.25, 1, 0}, []float64{report.UnknownLookupShare, report.UnknownCallShare, report.UnknownWatchShare})
 }
 
+func TestUnknownShareExcludesCrashedHolderWhoseHostRestarted(t *testing.T) {
+	f := newFixture()
+	f.addCrash()
+	f.RecordStart(toTime(13), serverA, history.RoleServer)
+	f.addTerm(serverA, 21, 70)
+	f.addLookup(serverA, 5, 5.1)
+	for _, at := range []float64{15 /* crashed process's term */, 25 /* new process's term */} {
+		f.addLookup(history.NoHost, at, at+0.1)
+	}
+	expectEqual(t, "share", 0.5, f.judge(t).Report.UnknownLookupShare)
+}
+
 func TestVolumesThatNeverRecover(t *testing.T) {
 	f := newFixture()
 	f.addCrash()
