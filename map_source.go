@@ -7,43 +7,29 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/mapfetch"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
 
-const (
-	mapFetchTimeout = 5 * time.Second
-	// maxFetchAddresses bounds the acceptors of the current map that one fetch asks.
-	maxFetchAddresses = 16
-	// minFetchInterval separates fetches, however often they are requested.
-	minFetchInterval = 100 * time.Millisecond
-	// minSuggestionInterval separates the fetches that a silent cell causes.
-	minSuggestionInterval = 5 * time.Second
-	// maxAnnouncerFetches bounds the concurrent fetches from acceptors that announced a newer map.
-	maxAnnouncerFetches = 4
-)
-
-// mapSource keeps a client's cluster map current. It fetches only when there is a sign of a newer one.
+// mapSource keeps a client's cluster map current, with the fetches that mapfetch.Policy admits.
 type mapSource struct {
-	client     *Client
-	publicKey  ed25519.PublicKey
-	current    atomic.Pointer[placement.Map]
-	requests   notifier
+	client    *Client
+	publicKey ed25519.PublicKey
+	current   atomic.Pointer[placement.Map]
+	// searches and announcers carry the admitted fetches to their goroutines.
+	searches   notifier
 	announcers chan netip.AddrPort
-	// These two fields are used on the loop goroutine only.
-	nextSuggestionAt, nextAnnouncementAt Instant
 
-	mutex sync.Mutex
-	// nextFetchDone is closed when a fetch that has not begun yet has ended.
-	nextFetchDone chan struct{}
+	mutex  sync.Mutex
+	policy mapfetch.Policy
+	// nextSearchDone is closed when a search that has not begun yet has ended.
+	nextSearchDone chan struct{}
 }
 
 func newMapSource(client *Client) (*mapSource, error) {
@@ -52,8 +38,8 @@ func newMapSource(client *Client) (*mapSource, error) {
 		return nil, fmt.Errorf("cluster_public_key: %w", err)
 	}
 	s := &mapSource{
-		client: client, publicKey: publicKey, requests: make(notifier, 1), nextFetchDone: make(chan struct{}),
-		announcers: make(chan netip.AddrPort, 1),
+		client: client, publicKey: publicKey, searches: make(notifier, 1), nextSearchDone: make(chan struct{}),
+		announcers: make(chan netip.AddrPort, mapfetch.MaxDirectFetchCount),
 	}
 	var clusterMap *placement.Map
 	if client.config.MapFile != "" {
@@ -73,73 +59,81 @@ func newMapSource(client *Client) (*mapSource, error) {
 
 func (s *mapSource) getMap() *placement.Map { return s.current.Load() }
 
-// requestRefresh schedules a fetch without blocking.
-func (s *mapSource) requestRefresh() { s.requests.notify() }
+// requestRefresh schedules a search without blocking. It returns a channel that is closed at its end.
+func (s *mapSource) requestRefresh() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.policy.RequestSearch() {
+		s.searches.notify()
+	}
+	return s.nextSearchDone
+}
 
-// suggestRefresh is requestRefresh for weak signs, at a lower rate.
+// refresh waits until a new search has ended, or ctx has.
+func (s *mapSource) refresh(ctx context.Context) {
+	_ = s.client.waitFor(ctx, s.requestRefresh()) // Either way the caller goes on with the current map.
+}
+
+// suggestRefresh implements proposer.Config.OnSilentCell.
 func (s *mapSource) suggestRefresh() {
-	if now := s.client.Now(); now >= s.nextSuggestionAt {
-		s.nextSuggestionAt = now.Add(minSuggestionInterval)
-		s.requestRefresh()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.policy.ObserveSilentCell(s.client.Now(), false) {
+		s.searches.notify()
 	}
 }
 
-// followAnnouncement schedules a fetch from an acceptor that has a newer map, without blocking.
+// followAnnouncement implements proposer.Config.OnNewerMap.
 func (s *mapSource) followAnnouncement(acceptor netip.AddrPort) {
-	if now := s.client.Now(); now >= s.nextAnnouncementAt {
-		s.nextAnnouncementAt = now.Add(minFetchInterval)
-		select {
-		case s.announcers <- acceptor:
-		default:
-		}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.policy.ObserveAnnouncement(s.client.Now()) {
+		s.announcers <- acceptor // The channel has room for all admitted fetches.
 	}
 }
 
-// fetchFromAnnouncers is separate from run, because renewals are refused until it succeeds. It must
-// not wait for a fetch that is waiting for an unreachable acceptor.
 func (s *mapSource) fetchFromAnnouncers(ctx context.Context) {
-	var fetches errgroup.Group
-	fetches.SetLimit(maxAnnouncerFetches)
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
 	for {
 		select {
 		case <-ctx.Done():
-			_ = fetches.Wait() // update logs its own errors.
 			return
 		case acceptor := <-s.announcers:
-			fetches.TryGo(func() error {
+			fetches.Go(func() {
 				s.update(ctx, []string{acceptor.String()})
-				return nil
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				s.policy.FinishDirectFetch()
 			})
 		}
 	}
 }
 
-// refresh waits until a new fetch has ended, or ctx has.
-func (s *mapSource) refresh(ctx context.Context) {
-	s.mutex.Lock()
-	done := s.nextFetchDone
-	s.mutex.Unlock()
-	s.requestRefresh()
-	_ = s.client.waitFor(ctx, done) // Either way the caller goes on with the current map.
-}
-
+// run carries out the searches.
 func (s *mapSource) run(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.requests:
+		case <-s.searches:
 		}
 		s.mutex.Lock()
-		done := s.nextFetchDone
-		s.nextFetchDone = make(chan struct{})
+		done := s.nextSearchDone
+		s.nextSearchDone = make(chan struct{})
 		s.mutex.Unlock()
 		s.update(ctx, s.listAddresses())
 		close(done)
 		select {
 		case <-ctx.Done():
-		case <-time.After(minFetchInterval):
+			return
+		case <-time.After(mapfetch.MinInterval):
 		}
+		s.mutex.Lock()
+		if s.policy.FinishSearch() {
+			s.searches.notify()
+		}
+		s.mutex.Unlock()
 	}
 }
 
@@ -166,31 +160,13 @@ func (s *mapSource) update(ctx context.Context, addresses []string) {
 	}
 }
 
-// listAddresses returns random acceptors of the client's pod, which it reaches even if the pod is cut
-// off, then random acceptors of the whole map, and then the configured ones.
 func (s *mapSource) listAddresses() []string {
-	var addresses []string
-	if current := s.getMap(); current != nil {
-		nearby := current.ListNearbyAcceptors(s.client.config.Location)
-		for _, index := range rand.Perm(len(nearby))[:min(len(nearby), maxFetchAddresses/4)] { //nolint:gosec // It only spreads load.
-			acceptor, _ := current.FindAcceptor(nearby[index])
-			addresses = append(addresses, acceptor.Address.String())
-		}
-		for _, index := range rand.Perm(len(current.Acceptors))[:min(len(current.Acceptors), maxFetchAddresses)] { //nolint:gosec // It only spreads load.
-			addresses = append(addresses, current.Acceptors[index].Address.String())
-		}
-	}
-	seeds := s.client.config.Acceptors
-	for _, index := range rand.Perm(len(seeds)) { //nolint:gosec // It only spreads load.
-		if !slices.Contains(addresses, seeds[index]) {
-			addresses = append(addresses, seeds[index])
-		}
-	}
-	return addresses
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // It only spreads load.
+	return mapfetch.ListAddresses(s.getMap(), s.client.config.Location, s.client.config.Acceptors, random)
 }
 
 func (s *mapSource) fetch(ctx context.Context, addresses []string) (*placement.Map, error) {
-	ctx, cancel := context.WithTimeout(ctx, mapFetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, mapfetch.Timeout)
 	defer cancel()
 	c := s.client
 	options := control.FetchOptions{Addresses: addresses, PublicKey: s.publicKey, Keyring: c.keys.Load(), DialContext: c.config.Harness.DialContext}

@@ -37,15 +37,19 @@ func startAcceptor(h *host) *acceptorProcess {
 	s := h.sim
 	id := s.cluster.GetAcceptor(h.index).ID
 	p := &acceptorProcess{host: h, incarnation: h.random.Uint64() | 1, catchUp: reconfig.NewCatchUp(id, h.acceptorMap)}
-	p.fetcher = mapFetcher{host: h, node: h.acceptorNode, isRunning: p.isRunning, getMap: p.catchUp.GetMap, setMap: p.observeMap, onFailure: p.beginBlockage}
+	p.fetcher = mapFetcher{
+		host: h, node: h.acceptorNode, isRunning: p.isRunning, seeds: h.listSeeds(),
+		getMap: p.catchUp.GetMap, setMap: p.observeMap, onFailure: p.beginBlockage,
+	}
 	h.recorder.RecordStart(h.getTime(), history.HostID(h.index), history.RoleAcceptor)
 	p.engine = acceptor.New(acceptor.Config{
 		ID: id, Incarnation: p.incarnation, MaxLeaseDuration: s.cluster.InitialMap.Timing.MaxLeaseDuration,
-		Keyring: s.cluster.Keyring, Sender: p, OnNewerMap: p.fetcher.request,
+		Keyring: s.cluster.Keyring, Sender: p, OnNewerMap: p.fetcher.requestSearch,
 	}, h.machine.Now())
 	h.acceptorNode.Start(p.engine)
 	if h.acceptorMap == nil {
-		p.fetcher.startFetch()
+		p.fetcher.policy.RequestSearch()
+		p.fetcher.runSearch()
 		h.runWhenActive(s.cluster.InitialMap.Timing.MaxLeaseDuration, p.isRunning, p.pushIfEmpty)
 	} else {
 		p.applyCatchUp()

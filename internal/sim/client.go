@@ -26,7 +26,7 @@ type client struct {
 func (c *client) open(h *host, isRunning func() bool, onDeadline func(*proposer.Claim, clock.Instant)) {
 	c.host, c.clusterMap = h, h.sim.cluster.InitialMap
 	c.fetcher = mapFetcher{
-		host: h, node: h.clientNode, isRunning: isRunning,
+		host: h, node: h.clientNode, isRunning: isRunning, seeds: h.listSeeds(),
 		getMap: func() *placement.Map { return c.clusterMap },
 		setMap: func(m *placement.Map) {
 			c.clusterMap = m
@@ -35,7 +35,7 @@ func (c *client) open(h *host, isRunning func() bool, onDeadline func(*proposer.
 	}
 	config := proposer.Config{
 		Name: h.layout.Name, Location: h.layout.Location, Map: c.clusterMap, Keyring: h.clientKeyring, Sender: h.clientNode,
-		Seed: h.random.Uint64(), OnNewerMap: c.fetcher.followAnnouncement, OnSilentCell: c.fetcher.suggest, OnDeadline: onDeadline,
+		Seed: h.random.Uint64(), OnNewerMap: c.fetcher.followAnnouncement, OnSilentCell: c.fetcher.observeSilentCell, OnDeadline: onDeadline,
 	}
 	binary.LittleEndian.PutUint64(config.Incarnation[:8], h.random.Uint64())
 	binary.LittleEndian.PutUint64(config.Incarnation[8:], h.random.Uint64())

@@ -4,21 +4,19 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/mapfetch"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/sim/kernel"
 )
 
 // The HTTP exchanges between nodes are modelled, in world context: one takes getExchangeDuration,
-// and succeeds if connectToAcceptor does at its end.
+// and succeeds if connectToAcceptor does.
 const (
 	exchangeServiceTime = 2 * time.Millisecond
 	// exchangeTimeout is the time that an exchange with an unreachable acceptor costs.
 	exchangeTimeout = 2500 * time.Millisecond
-	// A fetch tries up to fetchSampleSize acceptors, and moves on after fetchStagger of silence.
-	fetchSampleSize       = 16
-	fetchStagger          = 100 * time.Millisecond
-	minFetchInterval      = 100 * time.Millisecond
-	minSuggestionInterval = 5 * time.Second
+	// A fetch moves on to its next address after fetchStagger of silence.
+	fetchStagger = 100 * time.Millisecond
 	// resumePollInterval is how often a paused process's pending step is tried again.
 	resumePollInterval = 50 * time.Millisecond
 )
@@ -57,90 +55,86 @@ func getVersion(m *placement.Map) uint64 {
 	return m.Version
 }
 
-// mapFetcher follows control.FetchMap and its callers: one fetch at a time, over a random sample of
-// the acceptors.
+// mapFetcher carries out the fetches that mapfetch.Policy admits. Acceptors use its searches too,
+// in place of their own refresh loop.
 type mapFetcher struct {
 	host      *host
 	node      *kernel.Node
 	isRunning func() bool
 	getMap    func() *placement.Map
 	setMap    func(*placement.Map)
-	// onFailure, if set, is called when a fetch finds no map while some acceptors do not answer.
+	// onFailure, if set, is called when a search finds no map while some acceptors do not answer.
 	onFailure func()
 
-	isRequested, isFetching              bool
-	nextSuggestionAt, nextAnnouncementAt time.Duration
+	policy mapfetch.Policy
+	// seeds is the process's configured list of acceptors.
+	seeds []string
 }
 
-// request schedules a fetch. It is for node context.
-func (f *mapFetcher) request(uint64) {
-	if !f.isFetching {
-		f.isFetching = true
-		f.node.ScheduleAction(0, f.startFetch)
-	} else {
-		f.isRequested = true
+// requestSearch implements acceptor.Config.OnNewerMap.
+func (f *mapFetcher) requestSearch(uint64) {
+	if f.policy.RequestSearch() {
+		f.node.ScheduleAction(0, f.runSearch)
 	}
 }
 
-// suggest is request for a silent cell, at a lower rate.
-func (f *mapFetcher) suggest() {
-	if now := f.host.machine.GetTime(); now >= f.nextSuggestionAt {
-		f.nextSuggestionAt = now + minSuggestionInterval
-		f.request(0)
+// observeSilentCell implements proposer.Config.OnSilentCell.
+func (f *mapFetcher) observeSilentCell() {
+	if f.policy.ObserveSilentCell(f.host.machine.Now(), false) {
+		f.node.ScheduleAction(0, f.runSearch)
 	}
 }
 
-// followAnnouncement fetches from one acceptor, whatever else is in progress. It is for node context.
+// followAnnouncement implements proposer.Config.OnNewerMap.
 func (f *mapFetcher) followAnnouncement(acceptor netip.AddrPort) {
-	now, s := f.host.machine.GetTime(), f.host.sim
-	if now < f.nextAnnouncementAt {
-		return
+	if f.policy.ObserveAnnouncement(f.host.machine.Now()) {
+		f.node.ScheduleAction(0, func() { f.fetchMap([]string{acceptor.String()}, f.policy.FinishDirectFetch) })
 	}
-	f.nextAnnouncementAt = now + minFetchInterval
-	f.node.ScheduleAction(0, func() {
-		f.host.runWhenActive(s.getExchangeDuration(), f.isRunning, func() {
-			peer := s.connectToAcceptor(f.host.index, s.findHost(acceptor).index)
-			if peer != nil && getVersion(peer.catchUp.GetMap()) > getVersion(f.getMap()) {
-				f.setMap(peer.catchUp.GetMap())
+}
+
+func (f *mapFetcher) runSearch() {
+	h := f.host
+	f.fetchMap(mapfetch.ListAddresses(f.getMap(), h.layout.Location, f.seeds, h.random), func() {
+		h.runWhenActive(mapfetch.MinInterval, f.isRunning, func() {
+			if f.getMap() == nil {
+				f.policy.RequestSearch()
+			}
+			if f.policy.FinishSearch() {
+				f.runSearch()
 			}
 		})
 	})
 }
 
-func (f *mapFetcher) startFetch() {
-	s := f.host.sim
-	f.isRequested, f.isFetching = false, true
-	newer, duration := f.findNewerMap()
-	if newer == nil && duration > 0 && f.onFailure != nil {
+// fetchMap models control.FetchMap.
+func (f *mapFetcher) fetchMap(addresses []string, onFinished func()) {
+	newer, duration, hasTimeout := f.findNewerMap(addresses)
+	if newer == nil && hasTimeout && f.onFailure != nil {
 		f.onFailure()
 	}
-	f.host.runWhenActive(s.getExchangeDuration()+duration, f.isRunning, func() {
-		if getVersion(newer) > getVersion(f.getMap()) {
+	f.host.runWhenActive(min(duration, mapfetch.Timeout), f.isRunning, func() {
+		if duration <= mapfetch.Timeout && getVersion(newer) > getVersion(f.getMap()) {
 			f.setMap(newer)
 		}
-		f.host.runWhenActive(minFetchInterval, f.isRunning, func() {
-			if f.isFetching = false; f.isRequested || f.getMap() == nil {
-				f.startFetch()
-			}
-		})
+		onFinished()
 	})
 }
 
-// findNewerMap returns the result of a fetch that starts now, and the time that it waits for
-// acceptors that do not answer.
-func (f *mapFetcher) findNewerMap() (*placement.Map, time.Duration) {
+// findNewerMap returns the result and the duration of a fetch that starts now, and whether it
+// asked an acceptor that does not answer.
+func (f *mapFetcher) findNewerMap(addresses []string) (newer *placement.Map, duration time.Duration, hasTimeout bool) {
 	s := f.host.sim
-	seeds := s.operator.acceptorHosts
-	var staggerDelay, failureDelay time.Duration
-	offset := f.host.random.IntN(len(seeds))
-	for step := range min(fetchSampleSize, len(seeds)) {
-		peer := s.connectToAcceptor(f.host.index, seeds[(offset+step)%len(seeds)])
+	var startDelay time.Duration
+	for _, address := range addresses {
+		exchange := s.getExchangeDuration()
+		peer := s.connectToAcceptor(f.host.index, s.findHost(netip.MustParseAddrPort(address)).index)
 		if peer == nil {
-			failureDelay = staggerDelay + exchangeTimeout
-			staggerDelay += fetchStagger
+			exchange, hasTimeout = exchangeTimeout, true
 		} else if m := peer.catchUp.GetMap(); getVersion(m) > getVersion(f.getMap()) {
-			return m, staggerDelay
+			return m, startDelay + exchange, hasTimeout
 		}
+		duration = max(duration, startDelay+exchange)
+		startDelay += min(exchange, fetchStagger)
 	}
-	return nil, failureDelay
+	return nil, duration, hasTimeout
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/scenario"
+	"github.com/jinhae-cloud/volease/internal/scenario/cluster"
 	"github.com/jinhae-cloud/volease/internal/scenario/director"
 	"github.com/jinhae-cloud/volease/internal/sim/kernel"
 )
@@ -68,6 +69,8 @@ func newHost(s *simulation, index int32, shard int) *host {
 }
 
 func (h *host) getTime() history.Time { return history.Time(h.machine.GetTime()) }
+
+func (h *host) listSeeds() []string { return cluster.ListSeeds(h.sim.operator.head, h.layout.Location) }
 
 func (h *host) recordClock() {
 	change := history.ClockChange{Host: history.HostID(h.index), At: h.getTime(), Local: int64(h.machine.Now()), Rate: h.machine.GetClockRate()}

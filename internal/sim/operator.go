@@ -25,10 +25,9 @@ type operator struct {
 	sim  *simulation
 	head *placement.Map
 	// hashes is indexed by version, and cellHosts by the cells of head.
-	hashes        map[uint64][32]byte
-	cellHosts     [][]int32
-	acceptorHosts []int32
-	isMember      []bool
+	hashes    map[uint64][32]byte
+	cellHosts [][]int32
+	isMember  []bool
 	// unpublishedCells holds the cells whose members in head are not yet in the history.
 	unpublishedCells []placement.CellID
 
@@ -41,11 +40,8 @@ type operator struct {
 
 func newOperator(s *simulation) *operator {
 	o := &operator{sim: s, hashes: map[uint64][32]byte{}, stop: func() {}}
-	for index, host := range s.layout.Hosts {
+	for _, host := range s.layout.Hosts {
 		o.isMember = append(o.isMember, !host.IsAdded)
-		if host.HasAcceptor {
-			o.acceptorHosts = append(o.acceptorHosts, int32(index))
-		}
 	}
 	o.setHead(s.cluster.InitialMap)
 	return o

@@ -1,0 +1,87 @@
+package mapfetch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+func TestRequestsDuringSearchCauseOneMoreSearch(t *testing.T) {
+	var policy Policy
+	actual := []bool{
+		policy.RequestSearch(), policy.RequestSearch(), policy.RequestSearch(),
+		policy.FinishSearch(), policy.FinishSearch(), policy.RequestSearch(),
+	}
+	if expected := []bool{true, false, false, true, false, true}; !slices.Equal(actual, expected) {
+		t.Errorf("decisions = %v, expected %v", actual, expected)
+	}
+}
+
+func TestSilentCellCausesFewerSearchesWhileOtherAcceptorsAnswer(t *testing.T) {
+	for isInformed, expectedCount := range map[bool]int{false: 24, true: 2} {
+		var policy Policy
+		searchCount := 0
+		for now := clock.Instant(0); now < clock.Instant(2*time.Minute); now = now.Add(10 * time.Millisecond) {
+			if policy.ObserveSilentCell(now, isInformed) {
+				searchCount++
+				policy.FinishSearch()
+			}
+		}
+		if searchCount != expectedCount {
+			t.Errorf("isInformed = %t: %d searches in 2 minutes, expected %d", isInformed, searchCount, expectedCount)
+		}
+	}
+}
+
+func TestDirectFetchesAreLimitedButDoNotWaitForSearch(t *testing.T) {
+	var policy Policy
+	policy.RequestSearch()
+	var startTimes []time.Duration
+	for elapsed := time.Duration(0); elapsed < time.Second; elapsed += time.Millisecond {
+		if elapsed == 750*time.Millisecond {
+			policy.FinishDirectFetch()
+		}
+		if policy.ObserveAnnouncement(clock.Instant(elapsed)) {
+			startTimes = append(startTimes, elapsed)
+		}
+	}
+	if expected := []time.Duration{0, MinInterval, 2 * MinInterval, 3 * MinInterval, 750 * time.Millisecond}; !slices.Equal(startTimes, expected) {
+		t.Errorf("direct fetches start at %v, expected %v", startTimes, expected)
+	}
+}
+
+func TestSearchAsksOwnPodFirstAndSeedsLast(t *testing.T) {
+	var topology placement.Topology
+	for index := range 100 {
+		pod, rack := byte(index/10), byte(index%10)
+		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{
+			Name: fmt.Sprintf("acceptor-%d", index), Location: fmt.Sprintf("p%d/r%d", pod, rack),
+			Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, pod, rack + 1}), 7000),
+		})
+	}
+	current, _, err := placement.BuildMap(topology, placement.ClusterID{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const seed = "seed.example:7000"
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 50 {
+		addresses := ListAddresses(current, "p3/r0", []string{seed}, random)
+		isRemote := func(address string) bool { return !strings.HasPrefix(address, "10.0.3.") }
+		distinctCount := len(slices.Compact(slices.Sorted(slices.Values(addresses))))
+		if slices.ContainsFunc(addresses[:maxNearbyCount], isRemote) || addresses[len(addresses)-1] != seed ||
+			distinctCount != len(addresses) || len(addresses) <= maxSampleCount || len(addresses) > maxNearbyCount+maxSampleCount+1 {
+			t.Fatalf("addresses = %v, expected 4 in 10.0.3.0/24, then 12 to 16 others, then %s", addresses, seed)
+		}
+	}
+	if addresses := ListAddresses(nil, "p3/r0", []string{seed}, random); !slices.Equal(addresses, []string{seed}) {
+		t.Errorf("without a map, addresses = %v, expected only %s", addresses, seed)
+	}
+}
