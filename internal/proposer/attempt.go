@@ -111,6 +111,10 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 		return
 	}
 	quorum, freeAt := v.cell.quorum, v.findFreeInstant()
+	if freeAt != clock.Never {
+		// The answers tell when a majority is free, so a member that seems to be down is not waited for.
+		refused |= v.cell.findMembers(func(p *peer) bool { return !p.isReliable(now) }) &^ v.round.voted
+	}
 	switch {
 	case v.state == stateWaiting && freeAt != clock.Never:
 		e.timers.setNoLaterThan(&v.timer, e.computeTakeoverInstant(now, v, freeAt))
