@@ -20,6 +20,7 @@ type machineOptions struct {
 	outputDirectory, hostListPath, startTime string
 	index                                    int
 	external                                 []string
+	keepsPathsOpen                           bool
 }
 
 func newRunMachineCommand() *cobra.Command {
@@ -48,6 +49,8 @@ machine writes DIR/machine-INDEX.history. Copy those files into one directory an
 	flags.StringVar(&options.outputDirectory, "out", "", "output `directory`; an earlier run in it is replaced")
 	flags.StringSliceVar(&options.external, "external", nil,
 		fmt.Sprintf("`actions` that you carry out on the real machines, so that they are only recorded: any of %v", multimachine.ExternalActions))
+	flags.BoolVar(&options.keepsPathsOpen, "keep-paths-open", false,
+		"send an empty datagram to every other machine every 20 s, for networks that set paths up on demand")
 	flags.BoolVar(&options.FullScale, "full-scale", false, "merge the file's full_scale section over it")
 	flags.Uint64Var(&seed, "seed", 0, "replace the file's seed")
 	for _, name := range []string{"hosts", "index", "start-time", "out"} {
@@ -58,7 +61,7 @@ machine writes DIR/machine-INDEX.history. Copy those files into one directory an
 
 func runMachine(ctx context.Context, path string, options machineOptions, output, progress io.Writer) error {
 	config := multimachine.Config{
-		Index: options.index, OutputDirectory: options.outputDirectory, Progress: progress,
+		Index: options.index, OutputDirectory: options.outputDirectory, Progress: progress, KeepsPathsOpen: options.keepsPathsOpen,
 		NodeArguments: []string{programName, nodeCommandName},
 	}
 	for _, action := range options.external {
@@ -99,16 +102,19 @@ func runMachine(ctx context.Context, path string, options machineOptions, output
 }
 
 func newPackCommand() *cobra.Command {
-	return &cobra.Command{
+	var keepsAllLookups bool
+	command := &cobra.Command{
 		Use:   "pack DIR",
-		Short: "Write the packed history of a machine whose run-machine was killed",
+		Short: "Write the packed history of a machine again, or after its run-machine was killed",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			path, err := packed.Pack(arguments[0])
+			path, err := packed.Pack(arguments[0], keepsAllLookups)
 			if err == nil {
 				fmt.Fprintln(command.OutOrStdout(), path)
 			}
 			return err
 		},
 	}
+	command.Flags().BoolVar(&keepsAllLookups, "all-lookups", false, "also keep the lookups whose answers the scenario predicts")
+	return command
 }

@@ -39,7 +39,7 @@ events:
 	var machines []*testenv.Process
 	for index := range locations {
 		machines = append(machines, testenv.StartProcess(t, exec.Command(run.binary, "run-machine", run.scenarioPath,
-			"--hosts", hostListPath, "--index", strconv.Itoa(index), "--start-time", startTime, "--external", "power_off",
+			"--hosts", hostListPath, "--index", strconv.Itoa(index), "--start-time", startTime, "--external", "power_off", "--keep-paths-open",
 			"--out", filepath.Join(run.outputDirectory, strconv.Itoa(index)))))
 	}
 	machines[3].WaitForOutput("  6 s ", runTimeout)

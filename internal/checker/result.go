@@ -23,6 +23,8 @@ func (r *run) buildResult(t *tally) *Result {
 		}
 	}
 	t.latency.Merge(&h.FoldedLatency)
+	t.counters[counterLookupCalls] += h.ForecastLookups.Count
+	t.callShare = t.callShare.add(unknownShare{h.ForecastLookups.UnknownCount, h.ForecastLookups.Count})
 	t.latency.Unknown.Merge(&t.latency.Named)
 	allLatency, allShare := &t.latency.Unknown, t.callShare.add(t.watchShare)
 	result.Report = Report{

@@ -137,6 +137,10 @@ func (d *decoder) applyEvent(e *event) error {
 		h.Probes = append(h.Probes, ClockProbe{e.at, time.Duration(e.values[0]), Time(e.values[1]), time.Duration(e.values[2])})
 	case eventCausalEdge:
 		h.CausalEdges = append(h.CausalEdges, CausalEdge{host, HostID(e.values[1]), Time(e.values[2]), e.at})
+	case eventFirstPrimaries:
+		return json.Unmarshal(e.text, &h.Forecast.FirstPrimaries)
+	case eventDisturbance:
+		return appendDecodedJSON(&h.Forecast.Disturbances, e.text)
 	default:
 		return errTruncated
 	}

@@ -108,6 +108,8 @@ type History struct {
 	// Lookups holds the lookups other than those that VisitLookupBatch decodes on demand.
 	Lookups       []Lookup
 	FoldedLatency LookupLatency
+	// ForecastLookups counts further calls of a merged run. Their latencies are in FoldedLatency.
+	ForecastLookups ForecastLookups
 	// Candidacies with equal times are in recording order.
 	Candidacies []CandidacyChange
 	Processes   []Process
@@ -122,9 +124,10 @@ type History struct {
 	Machines     []Machine
 	HostMachines []int32
 	CausalEdges  []CausalEdge
-	// Share and Probes are set in the history of one machine, before it is merged.
-	Share  *MachineShare
-	Probes []ClockProbe
+	// Share, Probes and Forecast are set in the history of one machine, before it is merged.
+	Share    *MachineShare
+	Probes   []ClockProbe
+	Forecast Forecast
 
 	// Origin is time 0 on the recorders' reference clock.
 	Origin       Time

@@ -30,6 +30,8 @@ const (
 	eventShare
 	eventProbe
 	eventCausalEdge
+	eventFirstPrimaries
+	eventDisturbance
 	eventKindCount
 )
 

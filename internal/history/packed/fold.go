@@ -18,16 +18,22 @@ const (
 	edgeWindowMargin = time.Millisecond
 )
 
-// foldLookups merges the calls with equal answers, and returns them with the watch
-// observations and the latencies of the calls.
-func foldLookups(h *history.History) ([]history.Lookup, history.LookupLatency, error) {
+// callSummary is what a header keeps of the lookup calls.
+type callSummary struct {
+	Latency   history.LookupLatency   `json:"latency"`
+	Predicted history.ForecastLookups `json:"predicted"`
+}
+
+// foldLookups counts the calls that expected predicts, merges the other calls with equal
+// answers, and returns those with the watch observations.
+func foldLookups(h *history.History, expected *forecast) ([]history.Lookup, callSummary, error) {
 	type foldKey struct {
 		volume           history.VolumeIndex
 		observer, holder history.HostID
 		token            uint64
 	}
 	var lookups []history.Lookup
-	var latency history.LookupLatency
+	var summary callSummary
 	indexes := map[foldKey]int{}
 	fold := func(next *history.Lookup) {
 		if next.Source != history.SourceCall {
@@ -35,7 +41,12 @@ func foldLookups(h *history.History) ([]history.Lookup, history.LookupLatency, e
 			return
 		}
 		if next.Call >= 0 && next.Call < h.End {
-			latency.Add(&next.Answer)
+			summary.Latency.Add(&next.Answer)
+		}
+		if expected.isPredicted(&next.Answer) {
+			summary.Predicted.Count++
+			summary.Predicted.UnknownCount += convertFlag(next.Holder == history.NoHost)
+			return
 		}
 		key := foldKey{next.Volume, next.Observer, next.Holder, next.Token}
 		if next.Holder == history.NoHost {
@@ -59,10 +70,10 @@ func foldLookups(h *history.History) ([]history.Lookup, history.LookupLatency, e
 	}
 	for batchIndex := range h.GetLookupBatchCount() {
 		if err := h.VisitLookupBatch(batchIndex, fold); err != nil {
-			return nil, latency, err
+			return nil, summary, err
 		}
 	}
-	return lookups, latency, nil
+	return lookups, summary, nil
 }
 
 // selectUsefulEdges returns the causal edges that their receiver follows closely with a grant.

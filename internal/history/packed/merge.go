@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -78,7 +79,7 @@ func merge(files []*machineFile) (*history.History, error) {
 	for index, file := range files {
 		h.Machines = append(h.Machines, file.Machine)
 		h.Usage, h.Figures = append(h.Usage, file.Usage...), append(h.Figures, file.Figures...)
-		h.FoldedLatency.Merge(&file.Latency)
+		h.FoldedLatency.Merge(&file.Calls.Latency)
 		for _, host := range file.Share.Hosts {
 			if host < 0 || int(host) >= len(h.HostMachines) {
 				return nil, fmt.Errorf("%s: host %d is not in the fleet", file.path, host)
@@ -98,7 +99,39 @@ func merge(files []*machineFile) (*history.History, error) {
 		}
 		edge.SentAfter = files[h.HostMachines[edge.From]].Clock.convert(edge.SentAfter)
 	}
-	return h, nil
+	return h, applyForecast(h, files)
+}
+
+// applyForecast restores the holders of h.Lookups, and judges the calls that were only counted.
+func applyForecast(h *history.History, files []*machineFile) error {
+	recorded := history.Forecast{Disturbances: files[0].Run.Disturbances}
+	var clockError time.Duration
+	for _, file := range files {
+		h.ForecastLookups.Count += file.Calls.Predicted.Count
+		h.ForecastLookups.UnknownCount += file.Calls.Predicted.UnknownCount
+		for _, knot := range file.Clock {
+			clockError = max(clockError, knot.Offset.Abs()+file.Machine.ClockError)
+		}
+		for row, host := range file.cells[2] {
+			if host == int64(history.NoHost) {
+				continue
+			}
+			if host < 0 || host >= int64(len(h.Manifest.Hosts)) {
+				return fmt.Errorf("%s: first primary %d is not in the fleet", file.path, host)
+			}
+			for int64(len(recorded.FirstPrimaries)) <= file.cells[0][row] {
+				recorded.FirstPrimaries = append(recorded.FirstPrimaries, history.NoHost)
+			}
+			recorded.FirstPrimaries[file.cells[0][row]] = history.HostID(host)
+		}
+	}
+	for index := range h.Lookups {
+		h.Lookups[index].Holder = flipHolder(&h.Lookups[index], recorded.FirstPrimaries)
+	}
+	if h.ForecastLookups.Count > h.ForecastLookups.UnknownCount {
+		h.ForecastLookups.UnjudgedVolumes = newForecast(recorded, h.End).listUnjudgedVolumes(h.Terms, clockError)
+	}
+	return nil
 }
 
 func concatenate[T any](files []*machineFile, getRecords func(*history.History) []T) []T {

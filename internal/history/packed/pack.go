@@ -1,7 +1,8 @@
 // Package packed stores the history of one machine of a run in a small file, and merges the
 // files of all machines onto the clock of machine 0.
 //
-// Packing keeps every term and a summary of every lookup that is sufficient to judge it. It
+// Packing keeps every term and a summary of every lookup that is sufficient to judge it,
+// provided that the terms meet the scenario's forecast. It
 // drops volume labels and the tokens of lookups, and rounds the times of terms to 1 us and of
 // lookups and write checks to 0.5 ms. Merging requires the file of every machine.
 package packed
@@ -24,42 +25,44 @@ import (
 const (
 	filePattern = "machine-*.history"
 	// fileMagic ends with the format version.
-	fileMagic     = "VLP1"
+	fileMagic     = "VLP2"
 	maxHeaderSize = 1 << 30
 )
 
 // header is the part of a machine's history that is small enough for JSON.
 type header struct {
-	Share     history.MachineShare  `json:"share"`
-	Machine   history.Machine       `json:"machine"`
-	Clock     clockMapping          `json:"clock"`
-	Processes []history.Process     `json:"processes"`
-	Usage     []history.Usage       `json:"usage"`
-	Figures   []history.Figure      `json:"figures"`
-	Latency   history.LookupLatency `json:"latency"`
+	Share     history.MachineShare `json:"share"`
+	Machine   history.Machine      `json:"machine"`
+	Clock     clockMapping         `json:"clock"`
+	Processes []history.Process    `json:"processes"`
+	Usage     []history.Usage      `json:"usage"`
+	Figures   []history.Figure     `json:"figures"`
+	Calls     callSummary          `json:"calls"`
 	// Run is set in the file of machine 0. Every machine derives the same from the scenario.
 	Run *runHeader `json:"run,omitempty"`
 }
 
 type runHeader struct {
-	Manifest    history.Manifest     `json:"manifest"`
-	End         history.Time         `json:"end"`
-	Cells       []history.CellChange `json:"cells"`
-	Faults      []history.Fault      `json:"faults"`
-	Checkpoints []history.Checkpoint `json:"checkpoints"`
+	Manifest     history.Manifest      `json:"manifest"`
+	End          history.Time          `json:"end"`
+	Cells        []history.CellChange  `json:"cells"`
+	Faults       []history.Fault       `json:"faults"`
+	Checkpoints  []history.Checkpoint  `json:"checkpoints"`
+	Disturbances []history.Disturbance `json:"disturbances"`
 }
 
 // GetFileName returns the name of a machine's packed history.
 func GetFileName(index int) string { return fmt.Sprintf("machine-%d.history", index) }
 
 // Pack writes the history that a machine left in outputDirectory to one file there, and
-// returns its path. The machine's processes must have ended, in whatever way.
-func Pack(outputDirectory string) (string, error) {
+// returns its path. The machine's processes must have ended, in whatever way. With
+// keepsAllLookups the file is larger, and its lookups can be judged whatever the terms are.
+func Pack(outputDirectory string, keepsAllLookups bool) (string, error) {
 	h, err := loadMachine(outputDirectory)
 	if err != nil {
 		return "", err
 	}
-	data, err := encode(h)
+	data, err := encode(h, keepsAllLookups)
 	if err != nil {
 		return "", fmt.Errorf("pack %s: %w", outputDirectory, err)
 	}
@@ -91,7 +94,7 @@ func loadMachine(outputDirectory string) (*history.History, error) {
 	return history.Load(outputDirectory)
 }
 
-func encode(h *history.History) ([]byte, error) {
+func encode(h *history.History, keepsAllLookups bool) ([]byte, error) {
 	if err := h.Validate(); err != nil {
 		return nil, err
 	}
@@ -99,14 +102,19 @@ func encode(h *history.History) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	lookups, latency, err := foldLookups(h)
+	machine, expected := describeMachine(h, mapping), &forecast{}
+	// A machine that stopped early has not recorded the later disturbances.
+	if !keepsAllLookups && !machine.HasStopped {
+		expected = newForecast(h.Forecast, h.End)
+	}
+	lookups, calls, err := foldLookups(h, expected)
 	if err != nil {
 		return nil, err
 	}
-	head := header{*h.Share, describeMachine(h, mapping), mapping, h.Processes, sumUsage(h.Usage), h.Figures, latency, nil}
+	head := header{*h.Share, machine, mapping, h.Processes, sumUsage(h.Usage), h.Figures, calls, nil}
 	head.Machine.ClockError = clockError + 1<<fineShift
 	if h.Share.Index == 0 {
-		head.Run = &runHeader{h.Manifest, h.End, h.Cells, h.Faults, h.Checkpoints}
+		head.Run = &runHeader{h.Manifest, h.End, h.Cells, h.Faults, h.Checkpoints, h.Forecast.Disturbances}
 	}
 	text, err := json.Marshal(head)
 	if err != nil {
@@ -127,7 +135,7 @@ func encode(h *history.History) ([]byte, error) {
 }
 
 // machineFile is one decoded file. Its records are on the reference clock, except for the
-// SentAfter of causal edges.
+// SentAfter of causal edges. The holders of its lookups are still relative (see flipHolder).
 type machineFile struct {
 	header
 	path    string

@@ -27,6 +27,8 @@ type testMachine struct {
 	index  int
 	offset time.Duration
 	ppm    float64
+	// keepsAllLookups is the argument of Pack.
+	keepsAllLookups bool
 }
 
 // readClock returns the machine's reading at a reference time.
@@ -96,7 +98,7 @@ func packRun(t *testing.T, machines []*testMachine) string {
 		if err := m.Save(output); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := Pack(output); err != nil {
+		if _, err := Pack(output, m.keepsAllLookups); err != nil {
 			t.Fatal(err)
 		}
 	}

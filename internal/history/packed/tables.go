@@ -41,18 +41,21 @@ const (
 type tables struct {
 	// replicas holds the sorted results of joinIndexes that the other tables name.
 	replicas table
-	// cells holds a volume and its cell: for this machine's stripe of the initial volumes, and
+	// cells holds a volume, its cell and its first primary: for this machine's stripe of the initial volumes, and
 	// for the later ones that it names, which a machine that stopped early has not seen.
 	cells                               table
 	terms, candidacies, lookups, causal table
+	// firstCalls has a row for each row of lookups whose first call differs from its last.
+	// That is flagged in the lowest bit of the source.
+	firstCalls table
 }
 
 func newTables() *tables {
-	return &tables{newTable(1), newTable(2), newTable(9), newTable(3), newTable(8), newTable(4)}
+	return &tables{newTable(1), newTable(3), newTable(9), newTable(3), newTable(6), newTable(4), newTable(2)}
 }
 
 func (t *tables) listAll() []table {
-	return []table{t.replicas, t.cells, t.terms, t.candidacies, t.lookups, t.causal}
+	return []table{t.replicas, t.cells, t.terms, t.candidacies, t.lookups, t.causal, t.firstCalls}
 }
 
 // buildTables encodes h. Rows are sorted so that neighbours have similar times.
@@ -60,7 +63,7 @@ func buildTables(h *history.History, lookups []history.Lookup, edges []history.C
 	t := newTables()
 	t.addTerms(h.Terms)
 	t.addCandidacies(h.Candidacies)
-	t.addLookups(lookups)
+	t.addLookups(lookups, h.Forecast.FirstPrimaries)
 	for _, edge := range edges {
 		received := roundUp(edge.ReceivedAt, fineShift)
 		t.causal.appendRow(int64(edge.From), int64(edge.To), received, received-roundDown(edge.SentAfter, fineShift))
@@ -74,14 +77,26 @@ func buildTables(h *history.History, lookups []history.Lookup, edges []history.C
 		}
 	}
 	for volume := h.Share.Index; volume < min(h.Manifest.VolumeCount, len(h.Volumes)); volume += h.Share.Count {
-		t.cells.appendRow(int64(volume), int64(h.Volumes[volume].Cell))
+		t.addCell(h, history.VolumeIndex(volume))
 	}
 	for _, replica := range t.replicas[0] {
 		if _, volume := splitIndexes(replica); int(volume) >= h.Manifest.VolumeCount {
-			t.cells.appendRow(int64(volume), int64(h.Volumes[volume].Cell))
+			t.addCell(h, volume)
 		}
 	}
 	return t
+}
+
+func (t *tables) addCell(h *history.History, volume history.VolumeIndex) {
+	t.cells.appendRow(int64(volume), int64(h.Volumes[volume].Cell), int64(getFirstPrimary(h.Forecast.FirstPrimaries, volume)))
+}
+
+// flipHolder converts a lookup's holder to its stored form, which is 0 for the first primary, and back.
+func flipHolder(lookup *history.Lookup, firstPrimaries []history.HostID) history.HostID {
+	if lookup.Holder == history.NoHost {
+		return history.NoHost
+	}
+	return lookup.Holder ^ max(0, getFirstPrimary(firstPrimaries, lookup.Volume))
 }
 
 func (t *tables) addTerms(terms []history.Term) {
@@ -114,17 +129,23 @@ func (t *tables) addCandidacies(changes []history.CandidacyChange) {
 	}
 }
 
-func (t *tables) addLookups(lookups []history.Lookup) {
+// addLookups sorts by the last call, which the watches of one observer mostly share.
+func (t *tables) addLookups(lookups []history.Lookup, firstPrimaries []history.HostID) {
 	slices.SortFunc(lookups, func(a, b history.Lookup) int {
 		return cmp.Or(cmp.Compare(a.Observer, b.Observer), cmp.Compare(a.Source, b.Source),
+			cmp.Compare(roundDown(a.LastCall, coarseShift), roundDown(b.LastCall, coarseShift)),
 			cmp.Compare(roundDown(a.Call, coarseShift), roundDown(b.Call, coarseShift)), cmp.Compare(a.Volume, b.Volume))
 	})
 	for index := range lookups {
 		lookup := &lookups[index]
 		call, lastCall := roundDown(lookup.Call, coarseShift), roundDown(lookup.LastCall, coarseShift)
 		latency, lastLatency := roundUp(lookup.Return, coarseShift)-call, roundUp(lookup.LastReturn, coarseShift)-lastCall
-		t.lookups.appendRow(joinIndexes(lookup.Observer, lookup.Volume), int64(lookup.Holder),
-			int64(lookup.Source), int64(lookup.Count), call, latency, lastCall-call, lastLatency-latency)
+		hasFirstCall := call != lastCall || latency != lastLatency
+		t.lookups.appendRow(joinIndexes(lookup.Observer, lookup.Volume), int64(flipHolder(lookup, firstPrimaries)),
+			int64(lookup.Source)<<1|convertFlag(hasFirstCall), int64(lookup.Count), lastCall, lastLatency)
+		if hasFirstCall {
+			t.firstCalls.appendRow(call, latency)
+		}
 	}
 }
 
@@ -138,9 +159,21 @@ func (t *tables) decode() (*history.History, error) {
 			column[row] = t.replicas[0][index]
 		}
 	}
+	lookups, row := decodeRows(t.lookups, decodeLookup), 0
+	for index := range lookups {
+		if t.lookups[2][index]&1 == 0 {
+			continue
+		}
+		if row == t.firstCalls.getRowCount() {
+			return nil, errMalformed
+		}
+		call, latency := t.firstCalls[0][row], t.firstCalls[1][row]
+		lookups[index].Call, lookups[index].Return = expandCoarse(call), expandCoarse(call+latency)
+		row++
+	}
 	return &history.History{
 		Terms:       decodeRows(t.terms, decodeTerm),
-		Lookups:     decodeRows(t.lookups, decodeLookup),
+		Lookups:     lookups,
 		Candidacies: decodeRows(t.candidacies, decodeCandidacy),
 		CausalEdges: decodeRows(t.causal, decodeEdge),
 	}, nil
@@ -185,15 +218,14 @@ func decodeCandidacy(row []int64) history.CandidacyChange {
 
 func decodeLookup(row []int64) history.Lookup {
 	observer, volume := splitIndexes(row[0])
-	call, latency := row[4], row[5]
-	lastCall, lastLatency := call+row[6], latency+row[7]
+	lastCall, lastReturn := expandCoarse(row[4]), expandCoarse(row[4]+row[5])
 	return history.Lookup{
 		Answer: history.Answer{
 			Volume: volume, Observer: observer, Holder: history.HostID(row[1]),
-			Call: expandCoarse(call), Return: expandCoarse(call + latency),
+			Call: lastCall, Return: lastReturn,
 		},
-		Source: history.LookupSource(row[2]), Count: uint32(row[3]),
-		LastCall: expandCoarse(lastCall), LastReturn: expandCoarse(lastCall + lastLatency),
+		Source: history.LookupSource(row[2] >> 1), Count: uint32(row[3]),
+		LastCall: lastCall, LastReturn: lastReturn,
 	}
 }
 

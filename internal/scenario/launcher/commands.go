@@ -10,8 +10,10 @@ import (
 
 // Execute implements director.Fleet.
 func (l *launcher) Execute(command director.Command) {
-	if l.config.Machine != nil && l.config.Machine.isExternal(&command) {
-		return
+	if machine := l.config.Machine; machine != nil {
+		if machine.ObserveCommand(&command); machine.isExternal(&command) {
+			return
+		}
 	}
 	switch command.Kind {
 	case director.AddNetworkRule:

@@ -29,6 +29,8 @@ type MachineConfig struct {
 	// is called shortly before it, and returns a better one.
 	PlannedTimeZero history.Time
 	MeasureTimeZero func() (history.Time, error)
+	// ObserveCommand is called for every command of the scenario, whichever machine carries it out.
+	ObserveCommand func(*director.Command)
 }
 
 // isExternal reports whether command belongs to an action that is only recorded.

@@ -8,7 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jinhae-cloud/volease/internal/history"
 	"github.com/jinhae-cloud/volease/internal/scenario"
+	"github.com/jinhae-cloud/volease/internal/scenario/director"
+	"github.com/jinhae-cloud/volease/internal/scenario/netfault"
 )
 
 func loadHostListText(t *testing.T, text string) ([]Machine, error) {
@@ -76,5 +79,42 @@ func TestScenarioThatNeedsACoordinatorIsRefused(t *testing.T) {
 	}
 	if err := validateScenario(&scenario.Scenario{Events: []scenario.Event{{Do: scenario.ActionPowerOff, For: lasting}}}, nil); err != nil {
 		t.Errorf("an emulated power cycle was refused: %v", err)
+	}
+}
+
+func TestKeepAlivesReachEveryOtherMachineOncePerPeriod(t *testing.T) {
+	for _, machineCount := range []int{1, 7, 1000} {
+		machines := make([]Machine, machineCount)
+		for index := range machines {
+			machines[index].Address = netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(index))
+		}
+		self, counts := machineCount/2, make([]int, machineCount)
+		for tick := range int(keepAlivePeriod / probeInterval) {
+			for _, peer := range listKeepAlivePeers(machines, self, 33+tick) {
+				counts[peer.Address.Port()]++
+			}
+		}
+		expected := slices.Repeat([]int{1}, machineCount)
+		if expected[self] = 0; !slices.Equal(counts, expected) {
+			t.Errorf("%d machines: datagram counts are %v", machineCount, counts)
+		}
+	}
+}
+
+func TestNetworkRulesDisturbTheImpairedHosts(t *testing.T) {
+	from, to := netfault.NewHostSet([]int32{0}), netfault.NewHostSet([]int32{1, 2})
+	for _, test := range []struct {
+		rule     netfault.Rule
+		expected []history.HostID
+	}{
+		{netfault.Rule{Kind: netfault.KindPartition, Sides: []int32{1, 0, netfault.NoSide, 1}}, []history.HostID{1}},
+		{netfault.Rule{Kind: netfault.KindLink, From: from, To: to, Link: netfault.Impairment{Loss: 0.1}}, nil},
+		{netfault.Rule{Kind: netfault.KindLink, From: from, To: to, Link: netfault.Impairment{Loss: 0.2}}, []history.HostID{0}},
+		{netfault.Rule{Kind: netfault.KindLink, From: from, To: to, Link: netfault.Impairment{MaxPacketBytes: 500}, ImpairsTo: true}, []history.HostID{1, 2}},
+	} {
+		command := director.Command{Kind: director.AddNetworkRule, Rule: &test.rule}
+		if actual := describeDisturbance(&command, 4).Hosts; !slices.Equal(actual, test.expected) {
+			t.Errorf("rule %+v disturbs %v, expected %v", test.rule, actual, test.expected)
+		}
 	}
 }

@@ -24,6 +24,8 @@ const (
 	// recentProbeCount is the number of replies from which time 0 is estimated.
 	recentProbeCount = 25
 	probeMagic       = 0x31_43_4c_56 // "VLC1"; the last byte is the format version
+	// keepAlivePeriod is how often a machine sends to each other one, if it keeps paths open.
+	keepAlivePeriod = 20 * time.Second
 	// jiffy is the unit of /proc/stat.
 	jiffy = 10 * time.Millisecond
 )
@@ -44,7 +46,8 @@ type clockProber struct {
 	share    history.MachineShare
 	recorder *history.Recorder
 	// wallTimeZero is the start time on the local clock, according to the wall clock.
-	wallTimeZero history.Time
+	wallTimeZero   history.Time
+	keepsPathsOpen bool
 
 	mutex  sync.Mutex
 	recent []history.ClockProbe
@@ -93,7 +96,7 @@ func (p *clockProber) recordProbes(ctx context.Context) {
 	// A random phase spreads the load on machine 0.
 	timer := time.NewTimer(rand.N(probeInterval))
 	defer timer.Stop()
-	for ctx.Err() == nil {
+	for tick := 0; ctx.Err() == nil; tick++ {
 		select {
 		case <-timer.C:
 		case <-ctx.Done():
@@ -101,12 +104,29 @@ func (p *clockProber) recordProbes(ctx context.Context) {
 		timer.Reset(probeInterval)
 		probe := p.probeOnce()
 		p.recorder.RecordProbe(probe)
+		if p.keepsPathsOpen {
+			for _, peer := range listKeepAlivePeers(p.machines, p.share.Index, tick) {
+				_, _ = p.socket.WriteToUDPAddrPort(nil, peer.Address) // The next period repeats a failed send.
+			}
+		}
 		if probe.Reference != history.Never {
 			p.mutex.Lock()
 			p.recent = append(p.recent[max(len(p.recent)+1-recentProbeCount, 0):], probe)
 			p.mutex.Unlock()
 		}
 	}
+}
+
+// listKeepAlivePeers returns the machines that the machine at index sends to in one probe
+// interval. Each machine starts at its successor, so the datagrams also arrive evenly.
+func listKeepAlivePeers(machines []Machine, index, tick int) []Machine {
+	const ticksPerPeriod = int(keepAlivePeriod / probeInterval)
+	var peers []Machine
+	peerCount := len(machines) - 1
+	for turn := peerCount * tick / ticksPerPeriod; turn < peerCount*(tick+1)/ticksPerPeriod; turn++ {
+		peers = append(peers, machines[(index+1+turn%peerCount)%len(machines)])
+	}
+	return peers
 }
 
 func (p *clockProber) probeOnce() history.ClockProbe {

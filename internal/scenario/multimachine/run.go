@@ -26,6 +26,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/history"
 	"github.com/jinhae-cloud/volease/internal/history/packed"
 	"github.com/jinhae-cloud/volease/internal/scenario"
+	"github.com/jinhae-cloud/volease/internal/scenario/director"
 	"github.com/jinhae-cloud/volease/internal/scenario/launcher"
 	"github.com/jinhae-cloud/volease/internal/scenario/sharedstate"
 )
@@ -43,7 +44,10 @@ type Config struct {
 	// StartTime is the scenario's time 0 on the wall clock of machine 0.
 	StartTime time.Time
 	// External lists the actions that are recorded for the checker but not carried out.
-	External        []scenario.Action
+	External []scenario.Action
+	// KeepsPathsOpen is for networks that delay the first datagram to a peer after an idle period.
+	// It is off by default, because its cost grows with the machine count (journal/multi-machine.md).
+	KeepsPathsOpen  bool
 	OutputDirectory string
 	NodeArguments   []string
 	Progress        io.Writer
@@ -83,6 +87,11 @@ func Run(ctx context.Context, config Config) (string, error) {
 			IsLocal:    func(host scenario.HostIndex) bool { return hosts.machines[host] == config.Index },
 			IsOperator: config.Index == 0, External: config.External,
 			PlannedTimeZero: prober.wallTimeZero, MeasureTimeZero: measureTimeZero,
+			ObserveCommand: func(command *director.Command) {
+				if disturbance := describeDisturbance(command, len(config.Layout.Hosts)); len(disturbance.Hosts)+len(disturbance.Volumes) > 0 {
+					prober.recorder.RecordDisturbance(disturbance)
+				}
+			},
 		},
 	})
 	resumeCollection()
@@ -96,7 +105,7 @@ func Run(ctx context.Context, config Config) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return packed.Pack(config.OutputDirectory)
+	return packed.Pack(config.OutputDirectory, false)
 }
 
 // suspendGarbageCollection postpones collections until the heap has grown by maxGarbageBytes.
@@ -131,8 +140,12 @@ func newClockProber(config *Config, hosts assignment) (*clockProber, error) {
 		return nil, errors.Join(err, socket.Close())
 	}
 	recorder.SetShare(share)
+	recorder.RecordFirstPrimaries(listFirstPrimaries(config.Layout))
 	timeZero := sharedstate.ReadReferenceClock().Add(time.Until(config.StartTime))
-	return &clockProber{socket: socket, machines: config.Machines, share: share, recorder: recorder, wallTimeZero: timeZero}, nil
+	return &clockProber{
+		socket: socket, machines: config.Machines, share: share, recorder: recorder,
+		wallTimeZero: timeZero, keepsPathsOpen: config.KeepsPathsOpen,
+	}, nil
 }
 
 // computeRunID hashes everything that must be equal on all machines.
