@@ -4,11 +4,9 @@ import (
 	"github.com/jinhae-cloud/volease/internal/history"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/scenario"
+	"github.com/jinhae-cloud/volease/internal/scenario/cluster"
 	"github.com/jinhae-cloud/volease/internal/scenario/node"
 )
-
-// maxSeedCount bounds the acceptor addresses in the configuration of a node.
-const maxSeedCount = 16
 
 // buildSpec returns the configuration of a host's process number startCount. Any goroutine may call it.
 func (l *launcher) buildSpec(index int32, role history.Role, startCount uint64) node.Spec {
@@ -17,7 +15,7 @@ func (l *launcher) buildSpec(index int32, role history.Role, startCount uint64) 
 		Host: index, Role: role, Name: host.Name, Location: host.Location, Address: l.getAddress(index, role),
 		Seed:            scenario.NewRandom(s.Seed, "process", uint64(index)<<32|startCount).Uint64(),
 		OutputDirectory: l.config.OutputDirectory, ClusterPublicKey: placement.FormatPublicKey(l.cluster.PublicKey),
-		KeyringFile: l.files.getMemberKeyringPath(), MapFile: l.files.getInitialMapPath(), Acceptors: l.listSeeds(host),
+		KeyringFile: l.files.getMemberKeyringPath(), MapFile: l.files.getInitialMapPath(), Acceptors: cluster.ListSeeds(l.operator.getMap(), host.Location),
 		RoundTrips: l.roundTrips, RenewInterval: s.Timing.Renew.Duration(), Lookups: s.Lookups,
 		SendsMarkers: l.config.Machine != nil && role == history.RoleServer,
 	}
@@ -31,17 +29,4 @@ func (l *launcher) buildSpec(index int32, role history.Role, startCount uint64) 
 	default:
 	}
 	return spec
-}
-
-// listSeeds returns addresses of acceptors near host in the current map, as an operator
-// configures them.
-func (l *launcher) listSeeds(host *scenario.Host) []string {
-	current := l.operator.getMap()
-	members := current.ListNearbyAcceptors(host.Location)
-	var seeds []string
-	for _, id := range members[:min(len(members), maxSeedCount)] {
-		acceptor, _ := current.FindAcceptor(id)
-		seeds = append(seeds, acceptor.Address.String())
-	}
-	return seeds
 }
