@@ -30,7 +30,7 @@ var (
 	ErrReleased = errors.New("volease: the lease was released")
 	// ErrExpired means that the term passed its deadline.
 	ErrExpired = errors.New("volease: the lease expired")
-	// ErrNoStandby means that Transfer found no such standby. The lease is still held.
+	// ErrNoStandby means that Transfer or ConfirmStandby found no such standby. The lease is still held.
 	ErrNoStandby = errors.New("volease: no such standby waits for the lease")
 )
 

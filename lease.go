@@ -57,7 +57,8 @@ func (l *Lease) Done() <-chan struct{} { return l.ended.getChannel() }
 // Err returns nil until Done is closed, and then ErrReleased, ErrExpired or ErrClosed.
 func (l *Lease) Err() error { return errorsByEndReason[l.endReason.Load()] }
 
-// HasStandby reports whether another server has told this one that it waits for the lease.
+// HasStandby reports whether another server has told this one that it waits for the lease. It
+// does not notice by itself that the server has crashed; ConfirmStandby does.
 func (l *Lease) HasStandby() bool { return l.claim.HasStandby() }
 
 // KeepAlive proves that the volume's worker is alive; see WithKeepAliveTimeout.
@@ -85,25 +86,44 @@ func (l *Lease) Release(ctx context.Context) error {
 }
 
 // Transfer is Release in favour of the standby named server, or of the first standby if server is
-// empty. If that server does not take the lease within 300 ms, another standby may, and a
-// candidate that has not reached this holder yet may at once. If server is not a standby, Transfer
-// returns ErrNoStandby and the lease stays held. After an error from ctx, IsValid tells whether the
+// empty. It first asks that standby whether it still waits. If server is not a standby, or does not
+// answer within 300 ms plus a round trip, Transfer returns ErrNoStandby and the lease stays held. If
+// the standby then does not take the lease within 300 ms, another standby may, and a candidate that
+// has not reached this holder yet may at once. After an error from ctx, IsValid tells whether the
 // lease was given up.
 func (l *Lease) Transfer(ctx context.Context, server string) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	// The outcome must be settled before this call returns.
+	err := l.probeStandby(context.WithoutCancel(ctx), func(now Instant, onDone func(Instant, error)) {
+		l.client.engine.Transfer(now, &l.claim, server, onDone)
+	})
+	if err != nil {
+		return err
+	}
+	return l.client.waitFor(ctx, l.releaseComplete.getChannel())
+}
+
+// ConfirmStandby returns nil if another server confirms that it waits for the lease, and ErrNoStandby
+// if none does within 300 ms plus a round trip. It updates HasStandby.
+func (l *Lease) ConfirmStandby(ctx context.Context) error {
+	return l.probeStandby(ctx, func(now Instant, onDone func(Instant, error)) { l.client.engine.ConfirmStandby(now, &l.claim, onDone) })
+}
+
+// probeStandby runs begin on the event loop, and waits for its outcome.
+func (l *Lease) probeStandby(ctx context.Context, begin func(now Instant, onDone func(Instant, error))) error {
 	var result error
 	done := make(chan struct{})
-	err := l.client.submit(transport.ClassRenewal, func(now Instant) {
-		if result = l.client.engine.Transfer(now, &l.claim, server); errors.Is(result, proposer.ErrNotHeld) {
-			l.client.engine.Release(now, &l.claim)
+	onDone := func(now Instant, err error) {
+		if result = err; errors.Is(err, proposer.ErrNotHeld) {
+			l.client.engine.Release(now, &l.claim) // The deadline may have passed before its timer ran.
 		}
 		close(done)
-	})
+	}
+	err := l.client.submit(transport.ClassRenewal, func(now Instant) { begin(now, onDone) })
 	if err == nil {
-		// The loop answers promptly, and the outcome must be settled before this call returns.
-		err = l.client.waitFor(context.WithoutCancel(ctx), done)
+		err = l.client.waitFor(ctx, done)
 	}
 	switch {
 	case err != nil:
@@ -113,7 +133,7 @@ func (l *Lease) Transfer(ctx context.Context, server string) error {
 	case result != nil:
 		return l.Err()
 	default:
-		return l.client.waitFor(ctx, l.releaseComplete.getChannel())
+		return nil
 	}
 }
 

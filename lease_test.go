@@ -89,6 +89,7 @@ func TestTransferNeedsStandby(t *testing.T) {
 	f.requireError("Transfer without a standby", lease.Transfer(f.ctx, ""), volease.ErrNoStandby)
 	waitForGrant := f.startAcquire(f.ctx, f.b)
 	f.waitUntil("b is a standby", lease.HasStandby)
+	f.requireError("ConfirmStandby", lease.ConfirmStandby(f.ctx), nil)
 	f.requireError("Transfer to an absent server", lease.Transfer(f.ctx, "absent"), volease.ErrNoStandby)
 	f.requireError("Transfer with an ended context", lease.Transfer(newCancelledContext(t), "b"), context.Canceled)
 	if !lease.IsValid() {
@@ -97,6 +98,7 @@ func TestTransferNeedsStandby(t *testing.T) {
 	f.requireError("Transfer", lease.Transfer(f.ctx, "b"), nil)
 	_, err := waitForGrant()
 	f.requireError("Acquire", err, nil)
+	f.requireError("ConfirmStandby after the transfer", lease.ConfirmStandby(f.ctx), volease.ErrReleased)
 	f.requireError("a second Transfer", lease.Transfer(f.ctx, "b"), volease.ErrReleased)
 }
 

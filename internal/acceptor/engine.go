@@ -150,7 +150,7 @@ func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, ent
 	case wire.KindRenewGroup:
 		e.handleRenewGroup(now, entry)
 	case wire.KindRelease:
-		e.handleRelease(now, entry)
+		e.handleRelease(now, datagram.From, entry)
 	case wire.KindRelayRelease:
 		e.releaseBallot(now, &entry.Key, entry.Ballot)
 	default:
@@ -196,7 +196,7 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 }
 
 func (e *Engine) sendNotices(now clock.Instant) clock.Instant {
-	due, next := e.notifier.collectDue(now)
+	due, next := e.notifier.collectDue(now, e.hasLiveRecord)
 	for len(due) > 0 {
 		contact := due[0].contact
 		batch := e.endpoint.BeginRequest(contact.Address, wire.Header{
@@ -204,7 +204,7 @@ func (e *Engine) sendNotices(now clock.Instant) clock.Instant {
 		})
 		for ; len(due) > 0 && due[0].contact == contact; due = due[1:] {
 			n := &due[0]
-			batch.Append(&wire.Entry{Kind: wire.KindNotice, Flags: n.flags, Position: n.position, Key: n.list.key, Ballot: n.list.released})
+			batch.Append(&wire.Entry{Kind: wire.KindNotice, Flags: n.flags | n.list.releasedFlags, Position: n.position, Key: n.list.key, Ballot: n.list.released})
 			e.counters.Notices++
 		}
 		batch.Finish()

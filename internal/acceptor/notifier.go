@@ -18,6 +18,8 @@ const (
 	namedNoticeDelay = 50 * time.Millisecond
 	noticeInterval   = 150 * time.Millisecond
 	noticeCount      = 5
+	// releaserLifetime outlasts the time for which a server that released a lease leaves it to the others.
+	releaserLifetime = time.Second
 )
 
 // waiter is a standby that must hear of a release.
@@ -33,9 +35,20 @@ type waitList struct {
 	waiters []waiter
 	expiry  clock.Instant
 	// released is announced to the waiters at noticeAt, while noticesLeft is positive.
-	released    paxoslease.Ballot
-	noticeAt    clock.Instant
-	noticesLeft int
+	released paxoslease.Ballot
+	// releasedFlags is wire.FlagTerm if released is known to have won, and otherwise 0.
+	releasedFlags wire.Flags
+	noticeAt      clock.Instant
+	noticesLeft   int
+	releaser      releaser
+}
+
+// releaser is the server that released the latest term. Until expiry it may be waiting for another
+// server's term, without being registered with that server or here.
+type releaser struct {
+	contact wire.Contact
+	counter uint64
+	expiry  clock.Instant
 }
 
 type notice struct {
@@ -86,7 +99,7 @@ func (n *notifier) removeWaiter(key *placement.VolumeKey, node wire.NodeID) {
 		return
 	}
 	if list := n.lists[*key]; list != nil {
-		if list.removeWaiter(node); len(list.waiters) == 0 {
+		if list.removeWaiter(node); len(list.waiters) == 0 && list.releaser.expiry == 0 {
 			delete(n.lists, *key)
 		}
 	}
@@ -103,26 +116,56 @@ func (n *notifier) positionWaiters(key placement.VolumeKey, position uint8) {
 }
 
 // hasWaiters reports whether a standby is registered for key.
-func (n *notifier) hasWaiters(key placement.VolumeKey) bool { return n.lists[key] != nil }
+func (n *notifier) hasWaiters(key placement.VolumeKey) bool {
+	list := n.lists[key]
+	return list != nil && len(list.waiters) > 0
+}
+
+// findPredecessor returns the other server that recently released an earlier term of key than next did.
+func (n *notifier) findPredecessor(now clock.Instant, key placement.VolumeKey, next releaser) (wire.Contact, bool) {
+	list := n.lists[key]
+	if list == nil {
+		return wire.Contact{}, false
+	}
+	previous := list.releaser
+	return previous.contact, now < previous.expiry && previous.counter < next.counter && previous.contact.Node != next.contact.Node
+}
+
+// recordReleaser remembers next, unless its release is a repeated or a late one.
+func (n *notifier) recordReleaser(now clock.Instant, key placement.VolumeKey, next releaser) {
+	if list := n.findOrAddList(key); list != nil && (list.releaser.counter < next.counter || list.releaser.expiry <= now) {
+		list.releaser, list.expiry = next, max(list.expiry, next.expiry)
+	}
+}
 
 // announce starts notifying the waiters of key, at the instant firstAt, that ballot was released.
-func (n *notifier) announce(key placement.VolumeKey, ballot paxoslease.Ballot, firstAt clock.Instant) {
+// flags is wire.FlagTerm or 0.
+func (n *notifier) announce(key placement.VolumeKey, ballot paxoslease.Ballot, flags wire.Flags, firstAt clock.Instant) {
 	list := n.lists[key]
-	if list == nil || list.released == ballot {
+	if list == nil || len(list.waiters) == 0 {
+		return
+	}
+	if list.released == ballot {
+		list.releasedFlags |= flags
 		return
 	}
 	if list.noticesLeft == 0 {
 		n.announcing = append(n.announcing, list)
 	}
-	list.released, list.noticeAt, list.noticesLeft = ballot, firstAt, noticeCount
+	list.released, list.releasedFlags, list.noticeAt, list.noticesLeft = ballot, flags, firstAt, noticeCount
 }
 
-// collectDue returns the notices to send now, sorted by receiver, and the instant of the next.
-func (n *notifier) collectDue(now clock.Instant) ([]notice, clock.Instant) {
+// collectDue returns the notices to send now, sorted by receiver, and the instant of the next. The end of
+// a failed attempt is announced only until the volume has another acceptance.
+func (n *notifier) collectDue(now clock.Instant, hasLiveRecord func(clock.Instant, *placement.VolumeKey) bool) ([]notice, clock.Instant) {
 	var due []notice
 	next := clock.Never
 	n.announcing = slices.DeleteFunc(n.announcing, func(list *waitList) bool {
-		if list.noticeAt <= now {
+		switch {
+		case list.noticeAt > now:
+		case list.releasedFlags == 0 && hasLiveRecord(now, &list.key):
+			list.released, list.noticesLeft = paxoslease.Ballot{}, 0
+		default:
 			for _, w := range list.waiters {
 				due = append(due, notice{w, list})
 			}

@@ -1,6 +1,7 @@
 package acceptor
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -10,18 +11,29 @@ import (
 )
 
 // handleRelease records and acknowledges an owner's own release, also during the restart wait.
-func (e *Engine) handleRelease(now clock.Instant, entry *wire.Entry) {
+func (e *Engine) handleRelease(now clock.Instant, from netip.AddrPort, entry *wire.Entry) {
 	ballot := paxoslease.Ballot{Counter: entry.Counter, Owner: e.request.Sender}
-	answer := wire.Entry{Kind: wire.KindReleased, Handle: entry.Handle, Counter: entry.Counter}
 	isContended, wasReleased := e.releaseBallot(now, &entry.Key, ballot)
+	standbys := entry.Contacts
+	if entry.Flags&wire.FlagTerm != 0 {
+		sender := releaser{wire.Contact{Node: wire.GetNodeID(ballot.Owner), Address: from}, ballot.Counter, now.Add(releaserLifetime)}
+		predecessor, isRecent := e.notifier.findPredecessor(now, entry.Key, sender)
+		if isRecent && !slices.ContainsFunc(standbys, func(c wire.Contact) bool { return c.Node == predecessor.Node }) {
+			standbys = append(slices.Clip(standbys), predecessor)
+		}
+		if isContended = isContended || len(standbys) > 0; isContended {
+			e.notifier.recordReleaser(now, entry.Key, sender)
+		}
+	}
+	answer := wire.Entry{Kind: wire.KindReleased, Handle: entry.Handle, Counter: entry.Counter}
 	if isContended {
 		answer.Flags = wire.FlagContended
 	}
 	e.reply.Append(&answer)
-	if entry.Flags&wire.FlagTransfer != 0 && len(entry.Contacts) > 0 {
-		e.notifier.positionWaiters(entry.Key, wire.ComputePosition(len(entry.Contacts), entry.Flags))
+	if entry.Flags&wire.FlagTransfer != 0 && len(standbys) > 0 {
+		e.notifier.positionWaiters(entry.Key, wire.ComputePosition(len(standbys), entry.Flags))
 	}
-	for index, contact := range entry.Contacts {
+	for index, contact := range standbys {
 		// A standby whose request relayed this release ahead of it needs no notice. Without the
 		// relay, its promise is from a race that it lost.
 		if wasReleased && e.record.Promised.Counter > ballot.Counter && wire.GetNodeID(e.record.Promised.Owner) == contact.Node {
@@ -32,7 +44,10 @@ func (e *Engine) handleRelease(now clock.Instant, entry *wire.Entry) {
 			e.counters.WaitersDropped++
 		}
 	}
-	e.notifier.announce(entry.Key, ballot, now.Add(namedNoticeDelay))
+	// A proposer that does not set FlagTerm yet lists contacts only for a term.
+	if entry.Flags&wire.FlagTerm != 0 || len(standbys) > 0 {
+		e.notifier.announce(entry.Key, ballot, wire.FlagTerm, now.Add(namedNoticeDelay))
+	}
 }
 
 // releaseBallot applies R6. It reports whether another server has asked for the lease, and whether the
@@ -45,14 +60,19 @@ func (e *Engine) releaseBallot(now clock.Instant, key *placement.VolumeKey, ball
 	}
 	isContended = e.record.slot != nil && e.record.slot.state&stateContended != 0
 	wasReleased = slices.ContainsFunc(e.record.Tombstones, func(t paxoslease.Tombstone) bool { return t.Ballot == ballot })
+	wasLive := e.record.IsLive(now)
 	e.record.Release(ballot, e.config.MaxLeaseDuration, now)
 	e.store.save(&e.record, now)
 	if !e.notifier.hasWaiters(*key) {
 		return isContended, wasReleased
 	}
-	// The release of a losing attempt frees nothing while another acceptance is live.
-	if !e.record.IsLive(now) {
-		e.notifier.announce(*key, ballot, now)
+	if wasLive && !e.record.IsLive(now) {
+		e.notifier.announce(*key, ballot, 0, now)
 	}
 	return true, wasReleased
+}
+
+func (e *Engine) hasLiveRecord(now clock.Instant, key *placement.VolumeKey) bool {
+	e.store.load(key, &e.record)
+	return e.record.IsLive(now)
 }

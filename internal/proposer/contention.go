@@ -22,8 +22,6 @@ type contention struct {
 	blockerContact wire.Contact
 	// takeoverAt is when a majority becomes free, if a release or a prepare just before has shown it, or 0.
 	takeoverAt clock.Instant
-	// predecessor is the server whose notice announced the last release, or nil.
-	predecessor *peer
 }
 
 // blocker is a ballot that members have accepted.

@@ -83,6 +83,9 @@ type Engine struct {
 	claimCount     int
 	watchCount     int
 
+	// probes is keyed by the volume's handle.
+	probes map[uint32][]*probe
+
 	lookupState
 	// follows paces the confirmations that standbys and watches need.
 	follows         limiter
@@ -107,6 +110,7 @@ func New(config Config, now clock.Instant) *Engine {
 		acceptors: map[wire.NodeID]*peer{},
 		servers:   map[wire.NodeID]*peer{},
 		cells:     map[placement.CellID]*cell{},
+		probes:    map[uint32][]*probe{},
 		volumes:   map[placement.VolumeKey]*volume{},
 	}
 	e.lookups = map[placement.VolumeKey]*lookup{}
@@ -229,7 +233,11 @@ func (e *Engine) receiveServerReplies(now clock.Instant) {
 			e.endpoint.Counters.DroppedForbidden++
 			return
 		}
-		e.handleConfirmReply(now, entry)
+		if entry.Counter == probeCounter {
+			e.handleProbeReply(now, entry)
+		} else {
+			e.handleConfirmReply(now, entry)
+		}
 	}
 }
 

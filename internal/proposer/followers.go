@@ -2,19 +2,12 @@ package proposer
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/wire"
-)
-
-// The errors of Engine.Transfer.
-var (
-	ErrNoStandby = errors.New("no such standby waits for the lease")
-	ErrNotHeld   = errors.New("the lease is not held")
 )
 
 // A follower's order is its rank if it is a standby, or one of these.
@@ -34,9 +27,24 @@ type follower struct {
 	// sentAt is the send time of its latest request, on its own clock. A relay confirms the term from
 	// then on, so nothing would correct the effect of an earlier request that arrives late.
 	sentAt clock.Instant
+	// isSilent is set from an unanswered probe until the follower is heard again.
+	isSilent bool
+	// isFirst marks the standby that was first after the last sort.
+	isFirst bool
 }
 
 func (f *follower) isStandby() bool { return f.order != orderWatcher }
+
+// isLiveStandby reports whether f is a standby that shows no sign of having exited.
+func (f *follower) isLiveStandby() bool { return f.order < orderReplaced && !f.isSilent }
+
+// getSortKey puts a silent standby with the replaced ones.
+func (f *follower) getSortKey() int {
+	if f.isSilent {
+		return max(f.order, orderReplaced)
+	}
+	return f.order
+}
 
 func (v *volume) findFollower(p *peer) int {
 	return slices.IndexFunc(v.followers, func(f follower) bool {
@@ -48,7 +56,10 @@ func (v *volume) findFollower(p *peer) int {
 func (e *Engine) handleConfirm(now clock.Instant, request *wire.Entry, reply *wire.Batch) {
 	e.counters.Confirmations++
 	answer := wire.Entry{Kind: wire.KindNotHeld, Handle: request.Handle, Counter: request.Counter}
-	if v := e.volumes[request.Key]; v != nil && v.isHeld(now) {
+	v := e.volumes[request.Key]
+	if v == nil || v.claim == nil {
+		answer.Flags = wire.FlagUnclaimed
+	} else if v.isHeld(now) {
 		answer.Kind, answer.Value, answer.Duration = wire.KindHeld, v.term.Counter, v.claim.Deadline().Sub(now)
 		if request.Flags&wire.FlagStandby != 0 {
 			answer.Flags = wire.FlagStandby
@@ -73,8 +84,8 @@ func (e *Engine) addFollower(now clock.Instant, v *volume, order int) int {
 	sender := e.findSender(now)
 	index := v.findFollower(sender)
 	if index >= 0 && (v.followers[index].order == order || e.message.SentAt < v.followers[index].sentAt) {
-		v.followers[index].seenAt, v.followers[index].sentAt = now, max(v.followers[index].sentAt, e.message.SentAt)
-		return index
+		v.followers[index].sentAt = max(v.followers[index].sentAt, e.message.SentAt)
+		return e.markFollowerSeen(now, v, index)
 	}
 	if index >= 0 {
 		v.followers = slices.Delete(v.followers, index, index+1)
@@ -87,14 +98,27 @@ func (e *Engine) addFollower(now clock.Instant, v *volume, order int) int {
 			f.order = orderReplaced
 		}
 	}
-	v.followers = append(v.followers, follower{sender, order, now, e.message.SentAt})
-	v.sortFollowers()
+	v.followers = append(v.followers, follower{peer: sender, order: order, seenAt: now, sentAt: e.message.SentAt})
+	e.sortFollowers(now, v)
 	return v.findFollower(sender)
 }
 
-// evictFollower removes the watcher or else, for a new standby, the standby that was seen least recently.
+// markFollowerSeen records a message from the follower at index, and returns its new index.
+func (e *Engine) markFollowerSeen(now clock.Instant, v *volume, index int) int {
+	f := &v.followers[index]
+	if f.seenAt = now; !f.isSilent {
+		return index
+	}
+	p := f.peer
+	f.isSilent = false
+	e.sortFollowers(now, v)
+	return v.findFollower(p)
+}
+
+// evictFollower removes the follower that was seen least recently. A live standby makes room only for
+// another standby, and only if all followers are live standbys.
 func (v *volume) evictFollower(newOrder int) bool {
-	first := slices.IndexFunc(v.followers, func(f follower) bool { return !f.isStandby() })
+	first := slices.IndexFunc(v.followers, func(f follower) bool { return !f.isLiveStandby() })
 	if first < 0 && newOrder == orderWatcher {
 		return false
 	}
@@ -104,9 +128,21 @@ func (v *volume) evictFollower(newOrder int) bool {
 	return true
 }
 
-func (v *volume) sortFollowers() {
-	slices.SortStableFunc(v.followers, func(a, b follower) int { return cmp.Compare(a.order, b.order) })
-	v.claim.hasStandby.Store(len(v.followers) > 0 && v.followers[0].isStandby())
+// sortFollowers orders the followers of a held term. If another standby becomes the first, all must
+// confirm again: a relay reports no positions, and two standbys that both go first split the vote (R12).
+func (e *Engine) sortFollowers(now clock.Instant, v *volume) {
+	slices.SortStableFunc(v.followers, func(a, b follower) int { return cmp.Compare(a.getSortKey(), b.getSortKey()) })
+	v.claim.hasStandby.Store(len(v.followers) > 0 && v.followers[0].isLiveStandby())
+	if len(v.followers) == 0 || v.followers[0].isFirst || !v.followers[0].isStandby() {
+		return
+	}
+	for index := range v.followers {
+		v.followers[index].isFirst = index == 0
+	}
+	// A sole standby that is confirming now gets its position with the answer.
+	if v.followers[0].seenAt < now || (len(v.followers) > 1 && v.followers[1].isStandby()) {
+		e.voucher.retract(v)
+	}
 }
 
 func (e *Engine) handleWithdraw(now clock.Instant, request *wire.Entry) {
@@ -116,35 +152,17 @@ func (e *Engine) handleWithdraw(now clock.Instant, request *wire.Entry) {
 	}
 	if index := v.findFollower(e.findSender(now)); index >= 0 && e.message.SentAt >= v.followers[index].sentAt {
 		v.followers[index].order, v.followers[index].sentAt = orderWatcher, e.message.SentAt
-		v.sortFollowers()
+		e.sortFollowers(now, v)
 	}
-}
-
-// Transfer releases claim's lease so that the standby named server, or the first standby if server
-// is empty, takes it. The other standbys wait 300 ms longer than usual. On error nothing changes.
-func (e *Engine) Transfer(now clock.Instant, claim *Claim, server string) error {
-	v := claim.volume
-	if v == nil || v.claim != claim || !v.isHeld(now) {
-		return ErrNotHeld
-	}
-	index := slices.IndexFunc(v.followers, func(f follower) bool { return f.isStandby() && (server == "" || f.peer.name == server) })
-	if index < 0 {
-		return ErrNoStandby
-	}
-	var flags wire.Flags
-	if server != "" {
-		flags = wire.FlagTransfer
-		v.followers[index].order = -1
-		v.sortFollowers()
-	}
-	e.releaseTerm(now, v, flags)
-	return nil
 }
 
 // notifyFollowers tells the followers that the term has been released, and returns the standbys,
 // which the acceptors will notify again.
 func (e *Engine) notifyFollowers(now clock.Instant, v *volume, flags wire.Flags) []wire.Contact {
 	var standbys []wire.Contact
+	if flags&wire.FlagTransfer == 0 {
+		e.demoteUnresponsiveStandbys(now, v)
+	}
 	notice := wire.Entry{Kind: wire.KindNotice, Key: v.key, Ballot: paxoslease.Ballot{Counter: v.term.Counter, Owner: e.config.Incarnation}}
 	for index, f := range v.followers {
 		class := lookupClass
@@ -160,4 +178,15 @@ func (e *Engine) notifyFollowers(now clock.Instant, v *volume, flags wire.Flags)
 	}
 	v.followers = nil
 	return standbys
+}
+
+// demoteUnresponsiveStandbys moves back the standbys whose servers have stopped answering this one, in
+// probes or lookups of any volume.
+func (e *Engine) demoteUnresponsiveStandbys(now clock.Instant, v *volume) {
+	for index := range v.followers {
+		f := &v.followers[index]
+		p := cmp.Or(e.servers[f.peer.contact.Node], f.peer)
+		f.isSilent = f.isSilent || (p.isUnresponsive(now) && f.seenAt < p.askedSince)
+	}
+	e.sortFollowers(now, v)
 }

@@ -98,10 +98,6 @@ func (e *Engine) grant(now clock.Instant, v *volume) {
 	e.observeGrant(now)
 	v.cell.attempts.growWindow()
 	v.state, v.holder, v.yieldUntil = stateHolding, nil, 0
-	// The predecessor may be yielding. It must hear of a release that comes before it has registered.
-	if v.contention != nil && v.contention.predecessor != nil {
-		v.followers = append(v.followers, follower{peer: v.contention.predecessor, order: orderWatcher, seenAt: now})
-	}
 	v.stopRelaying()
 	if e.voucher.challengedAt == 0 && !e.voucher.joinTimer.isSet() {
 		e.expectChallenge() // The first followers then find a relay already.
@@ -255,9 +251,9 @@ func (e *Engine) releaseTerm(now clock.Instant, v *volume, flags wire.Flags) {
 	e.heldCount--
 	v.cell.heldCount--
 	if reason == EndReleased {
-		v.yieldUntil, v.isReleaseUncontended = max(now, v.noticedAt.Add(minYieldGap)).Add(yieldDuration), false
+		v.yieldUntil, v.isReleaseUncontended = now.Add(yieldDuration), false
 	}
-	e.beginRelease(now, v, &release{claim: claim, contacts: e.notifyFollowers(now, v, flags), flags: flags})
+	e.beginRelease(now, v, &release{claim: claim, contacts: e.notifyFollowers(now, v, flags), flags: flags | wire.FlagTerm})
 	if len(v.watches) > 0 {
 		v.followDelay = 0
 		e.scheduleFollowRetry(now, v)

@@ -1,12 +1,10 @@
 package proposer_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/proposer"
 	"github.com/jinhae-cloud/volease/internal/sim/testbed"
@@ -88,21 +86,6 @@ func TestUncontendedLeaseCanBeReacquiredAtOnce(t *testing.T) {
 	bed.RunUntilTrue("the first claim holds", 2*time.Millisecond, first.IsHeld)
 	first.Release()
 	bed.RunUntilTrue("the second claim holds", 2*time.Millisecond, second.IsHeld)
-}
-
-func TestTransferPrefersTheNamedStandby(t *testing.T) {
-	bed, a, _, holder, _ := startPair(t)
-	successor := bed.AddServer("c").Acquire(testVolume)
-	bed.RunFor(time.Second)
-	a.Submit(func(now clock.Instant) {
-		if err := a.Engine.Transfer(now, &holder.Claim, "absent"); !errors.Is(err, proposer.ErrNoStandby) || !holder.IsHeld() {
-			t.Errorf("Transfer to an absent server: error %v, IsHeld() = %t", err, holder.IsHeld())
-		}
-		if err := a.Engine.Transfer(now, &holder.Claim, "c"); err != nil {
-			t.Error(err)
-		}
-	})
-	bed.RunUntilTrue("c holds", 2*time.Millisecond, successor.IsHeld)
 }
 
 func TestTryReportsWhyItFailed(t *testing.T) {
@@ -246,25 +229,5 @@ func TestAgedAcceptanceDoesNotCompleteAGrant(t *testing.T) {
 	}
 	if bed.RunFor(time.Second); !claim.IsHeld() {
 		t.Errorf("granted at %s, ended at %s", claim.GrantedAt, claim.EndedAt)
-	}
-}
-
-func TestTransferPrecedesAStandbyThatOnlyTheAcceptorsKnow(t *testing.T) {
-	bed, a, b, holder, successor := startPair(t)
-	c := bed.AddServer("c")
-	bed.Block(func(p testbed.Packet) bool { return p.From == c.Address() && p.To == a.Address() })
-	rival := c.Acquire(testVolume)
-	bed.RunFor(2 * time.Second)
-	b.Host().Pause(false)
-	a.Submit(func(now clock.Instant) {
-		if err := a.Engine.Transfer(now, &holder.Claim, "b"); err != nil {
-			t.Error(err)
-		}
-	})
-	bed.RunFor(10 * time.Millisecond)
-	b.Host().Resume()
-	bed.RunFor(time.Second)
-	if !successor.IsHeld() {
-		t.Errorf("successor.IsHeld() = false, rival.IsHeld() = %t", rival.IsHeld())
 	}
 }

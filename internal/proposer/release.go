@@ -14,11 +14,9 @@ const (
 	// complete, the remaining members get it at the upper bound.
 	minReleaseRetransmitInterval = 100 * time.Millisecond
 	maxReleaseRetransmitInterval = time.Second
-	// yieldDuration is how long a server that released a contended lease leaves it to the others. It
-	// is below the second of P5, because the successor may release before this server has seen it.
+	// yieldDuration is how long a server that released a contended lease leaves it to the others, unless
+	// it learns of a later term. It is below the second of P5, in case that news is lost.
 	yieldDuration = 900 * time.Millisecond
-	// minYieldGap makes a yield end after the predecessor's, in spite of clock drift.
-	minYieldGap = 60 * time.Millisecond
 )
 
 // release sends one ballot's release until every member has acknowledged it, or every record must
@@ -142,6 +140,17 @@ func (v *volume) endNeedlessYield() bool {
 		v.yieldUntil = 0
 	}
 	return isNeedless
+}
+
+// endYieldOnNotice ends the yield of v if notice is about a later term, and reports whether it did.
+// An acceptor also announces ballots that never won.
+func (e *Engine) endYieldOnNotice(now clock.Instant, v *volume, notice *wire.Entry) bool {
+	isTerm := !e.message.FromAcceptor || notice.Flags&wire.FlagTerm != 0
+	if now >= v.yieldUntil || !isTerm || notice.Ballot.Counter <= v.term.Counter {
+		return false
+	}
+	v.yieldUntil = 0
+	return true
 }
 
 func (e *Engine) freeRelease(r *release) {

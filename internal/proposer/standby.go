@@ -116,19 +116,13 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 		return
 	}
 	e.counter = max(e.counter, entry.Ballot.Counter)
+	hasEndedYield := e.endYieldOnNotice(now, v, entry)
 	// The release may not have reached the acceptors yet, so the prepare carries it along.
-	if v.claim != nil && !v.getContention().addTombstone(entry.Ballot, v.cell.getAllMembers()) {
+	if v.claim != nil && !v.getContention().addTombstone(entry.Ballot, v.cell.getAllMembers()) && !hasEndedYield {
 		return
 	}
 	v.stopRelaying()
 	v.noticedAt, v.followDelay = now, 0
-	// Only a later term ends a yield. An acceptor's notice may be about a ballot that never won.
-	if entry.Ballot.Counter > v.term.Counter && !e.message.FromAcceptor {
-		v.yieldUntil = 0
-	}
-	if v.claim != nil && !e.message.FromAcceptor {
-		v.contention.predecessor = e.findSender(now)
-	}
 	if v.holder != nil && v.holder.contact.Node == wire.GetNodeID(entry.Ballot.Owner) {
 		v.holder = nil
 	}

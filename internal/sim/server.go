@@ -113,11 +113,22 @@ func (s *server) submitHandOver(command director.Command) {
 				continue
 			}
 			s.host.clientNode.AddCost(callCost)
-			held := &r.claim.Claim
 			r.Rank = max(r.Rank, director.MinRankAfterHandOver)
-			if command.Target == director.NoHost || s.engine.Transfer(now, held, s.host.sim.layout.Hosts[command.Target].Name) != nil {
-				s.engine.Release(now, held)
-			}
+			s.handOver(now, r.claim, command.Target)
+		}
+	})
+}
+
+// handOver releases held even if target is not a standby.
+func (s *server) handOver(now clock.Instant, held *claim, target int32) {
+	held.record.RecordReleaseCall(s.host.getTime())
+	if target == director.NoHost {
+		s.engine.Release(now, &held.Claim)
+		return
+	}
+	s.engine.Transfer(now, &held.Claim, s.host.sim.layout.Hosts[target].Name, func(now clock.Instant, err error) {
+		if err != nil {
+			s.engine.Release(now, &held.Claim)
 		}
 	})
 }

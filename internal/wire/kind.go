@@ -59,10 +59,12 @@ type Flags uint8
 const (
 	FlagWait       Flags = 1 // KindPrepare
 	FlagTransfer   Flags = 1 // KindRelease: the first contact is the chosen successor
+	FlagTerm       Flags = 2 // KindRelease, KindNotice from an acceptor: the ballot had won
 	FlagContended  Flags = 1 // KindReleased
 	FlagPositioned Flags = 1 // KindNotice
 	FlagStandby    Flags = 1 // KindConfirm, KindHeld: register the sender as a standby
 	FlagFollow     Flags = 2 // KindConfirm: send a KindNotice when the term is released
+	FlagUnclaimed  Flags = 1 // KindNotHeld: the replier does not wait for the lease either
 	FlagRetractAll Flags = 1 // KindVouch
 	FlagLastPart   Flags = 1 // KindReport
 )

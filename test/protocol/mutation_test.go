@@ -128,6 +128,9 @@ func TestRemovingAcquisitionOrReleaseRuleFailsTrace(t *testing.T) {
 			replace("proposer/vote", "if v.contention != nil {", "if v.contention != nil && v.state != stateHolding {")),
 		detectByTrace("R6 relay unchanged", "TestRelayedTombstoneOfEarlierBallotIsHarmless", overlap,
 			replace("proposer/contention", "t.ballot.Covers(b.ballot) {", "t.ballot.Owner == b.ballot.Owner {\nt.ballot = b.ballot")),
+		detectByTrace("R6 notice for the previous releaser", "TestReleaserTakesLeaseThatSuccessorReleasesAtOnce", timeout,
+			disable("acceptor/notifier", "now < previous.expiry")),
+		detectByTrace("R12 one first standby", "TestOnlyOneStandbyGoesFirst", timeout, replace("proposer/followers", "e.voucher.retract(v)", "")),
 		detectByTrace("R6 repeated notice", "TestLostNoticeIsRepeated", timeout, replace("acceptor/notifier", "list.noticesLeft--", "list.noticesLeft = 0")),
 	})
 }
@@ -136,7 +139,7 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 	t.Parallel()
 	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("R9 holder confirms", "TestLookupThroughCutOffAcceptorAfterHandover", staleAnswer,
-			replace("proposer/followers", "v != nil && v.isHeld(now) {", "v != nil && v.claim != nil {"),
+			replace("proposer/followers", "} else if v.isHeld(now) {", "} else {"),
 			replace("proposer/followers", "v.claim.Deadline().Sub(now)", "e.durations.Lease")),
 		detectByTrace("R9 drift", "TestConfirmationDelayedPastDeadlineGivesUnknown", "expected unknown",
 			replace("proposer/lookup_round", "paxoslease.ComputeSupport(e.message.SentAt, entry.Duration)", "e.message.SentAt.Add(entry.Duration)")),
