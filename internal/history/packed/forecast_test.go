@@ -19,6 +19,7 @@ type forecastRun struct {
 }
 
 func (r forecastRun) judge(t *testing.T, keepsAllLookups bool) (checker.Report, history.ForecastLookups) {
+	t.Helper()
 	const volume = 1
 	machines := newTestRun()
 	for _, m := range machines {
