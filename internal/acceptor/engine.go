@@ -145,7 +145,7 @@ func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, ent
 	switch entry.Kind {
 	case wire.KindPrepare:
 		e.handlePrepare(now, datagram.From, entry)
-	case wire.KindPropose, wire.KindRenew:
+	case wire.KindPropose, wire.KindProposeInGroup, wire.KindRenew:
 		e.handlePropose(now, entry)
 	case wire.KindRenewGroup:
 		e.handleRenewGroup(now, entry)

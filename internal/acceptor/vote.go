@@ -44,8 +44,10 @@ func (e *Engine) handlePropose(now clock.Instant, entry *wire.Entry) {
 	}
 	previousExpiry := e.record.Expiry
 	verdict := e.record.Propose(paxoslease.Ballot{Counter: entry.Counter, Owner: e.request.Sender}, isRenewal, expiry, now)
-	if verdict == paxoslease.VerdictAccepted && isRenewal {
+	if verdict == paxoslease.VerdictAccepted && entry.Kind != wire.KindPropose {
 		e.record.groupID = uint32(entry.Value)
+	}
+	if verdict == paxoslease.VerdictAccepted && isRenewal {
 		e.observeMargin(now, entry, previousExpiry)
 	}
 	e.finishVote(now, entry, verdict)

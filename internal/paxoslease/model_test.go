@@ -216,7 +216,7 @@ func (m *model) apply(s *state, e event) {
 	case eventBegin:
 		c.term = BeginAttempt(max(c.term.Counter+1, m.candidates[e.candidate].firstCounter))
 	case eventTakeover:
-		c.term = BeginTakeover(max(c.term.Counter+1, m.candidates[e.candidate].firstCounter))
+		c.term = BeginUnprepared(max(c.term.Counter+1, m.candidates[e.candidate].firstCounter))
 	case eventEnd:
 		m.endTerm(s, int(e.candidate))
 	case eventRequest:

@@ -67,10 +67,10 @@ type Term struct {
 // BeginAttempt returns a Term that is preparing counter.
 func BeginAttempt(counter uint64) Term { return Term{Counter: counter, Phase: PhasePreparing} }
 
-// BeginTakeover returns a Term that proposes counter without promises (R12). Neither P1 nor the order
+// BeginUnprepared returns a Term that proposes counter without promises (R12, R14). Neither P1 nor the order
 // of tokens needs them: an acceptor takes the propose only if R1 allows and counter exceeds its promise.
-// Promises avoid split votes, so this is for the one candidate whose turn it is.
-func BeginTakeover(counter uint64) Term { return Term{Counter: counter, Phase: PhaseProposing} }
+// Promises avoid split votes, so this is for a candidate that expects no rival.
+func BeginUnprepared(counter uint64) Term { return Term{Counter: counter, Phase: PhaseProposing} }
 
 // AddPromise counts member's promise, and reports whether it completed the first phase (R4).
 func (t *Term) AddPromise(quorum Quorum, member int) bool {

@@ -61,8 +61,9 @@ func (t *attemptStart) run(e *Engine, now clock.Instant) {
 	// R4: every attempt has a new counter, so no earlier release or reply can apply to it.
 	e.counter = max(e.counter, v.claim.MinToken) + 1
 	v.state, v.term, v.round = stateAttempting, paxoslease.BeginAttempt(e.counter), round{startedAt: now, isRegistered: v.hasLostHolder}
-	if v.isPreparedForTakeover(now) {
-		v.term, v.round.isRegistered = paxoslease.BeginTakeover(e.counter), false
+	if v.isPreparedForTakeover(now) || e.isLikelyVacant(now, v) {
+		v.term, v.round.isRegistered = paxoslease.BeginUnprepared(e.counter), false
+		e.reserveYoungGroup(now, v)
 	}
 	if v.contention != nil {
 		v.contention.forgetBlockers()
@@ -99,7 +100,11 @@ func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
 	v.round = round{startedAt: now}
 	if v.contention != nil {
 		v.contention.busy = 0
+	} else {
+		v.cell.vacancy.observeVacant(now)
 	}
+	v.cell.attempts.endProbe()
+	e.reserveYoungGroup(now, v)
 	e.transmitAttempt(now, v)
 }
 
@@ -110,6 +115,7 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 	if refused == 0 {
 		return
 	}
+	v.cell.vacancy = vacancy{}
 	quorum, freeAt := v.cell.quorum, v.findFreeInstant()
 	if freeAt != clock.Never {
 		// The answers tell when a majority is free, so a member that seems to be down is not waited for.
@@ -142,6 +148,7 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 	case now >= v.getPhaseDeadline() && !hasAnswers:
 		e.counters.AttemptTimeouts++
 		v.duelCount = 0
+		e.observeLoss(now, v.cell)
 		v.cell.attempts.shrinkWindow()
 		e.reportSilentCell(now, v.cell)
 		e.endAttempt(now, v)
@@ -170,6 +177,7 @@ func (e *Engine) retryAttempt(now clock.Instant, v *volume) {
 // endAttempt stops the attempt, if there is one. A ballot that was proposed is released (R6).
 func (e *Engine) endAttempt(now clock.Instant, v *volume) {
 	v.ticket.finish()
+	e.endReservation(now, v)
 	if v.term.End() {
 		v.round = round{}
 		e.beginRelease(now, v, &release{})
@@ -213,6 +221,9 @@ func (e *Engine) buildVoteRequest(now clock.Instant, v *volume) wire.Entry {
 		}
 	case paxoslease.PhaseProposing:
 		request.Kind, request.Duration = wire.KindPropose, e.durations.ComputeFirstGrant(v.cell.getRoundTrip())
+		if v.reservedGroup != nil {
+			request.Kind, request.Value = wire.KindProposeInGroup, uint64(v.reservedGroup.id)
+		}
 	default:
 		request.Kind, request.Duration = wire.KindRenew, e.durations.ComputeRenewal(v.term.Deadline.Sub(now))
 		if v.group != nil {

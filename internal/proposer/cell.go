@@ -7,6 +7,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -32,8 +33,9 @@ type cell struct {
 	attempts limiter
 	// openGroup is the group that terms join, or nil.
 	openGroup *group
+	vacancy   vacancy
 	heldCount int
-	// lossyUntil is when renewals may skip members again.
+	// lossyUntil is when the shortcuts of R13 and R14 apply again.
 	lossyUntil clock.Instant
 }
 
@@ -91,6 +93,23 @@ func (c *cell) isBacklogged(now, sentAt clock.Instant, answered paxoslease.Membe
 	return hopeful != answered && c.quorum.HasMajority(hopeful)
 }
 
+// observeLoss records that a majority of c left a request unanswered.
+func (e *Engine) observeLoss(now clock.Instant, c *cell) {
+	const lossyTickCount = 10
+	c.lossyUntil = now.Add(lossyTickCount * e.durations.RenewInterval)
+}
+
+// findEarliestSendTime returns the earliest send time that a request in class would carry now: a
+// batch that is already open keeps the time of its first entry.
+func (c *cell) findEarliestSendTime(now clock.Instant, class transport.Class) clock.Instant {
+	for _, p := range c.members {
+		if batch := p.batches[class]; batch != nil {
+			now = min(now, batch.Header.SentAt)
+		}
+	}
+	return now
+}
+
 // isPrompt reports whether a majority has answered recently and quickly. If not, R8 and the network may
 // take so much off a first grant that it cannot be renewed in time.
 func (c *cell) isPrompt(now clock.Instant) bool {
@@ -132,7 +151,7 @@ func (e *Engine) findCell(id placement.CellID) *cell {
 	if c != nil || int(id) >= len(e.clusterMap.Cells) {
 		return c
 	}
-	c = &cell{id: id, renewals: limiter{scheduler: &e.renewals}, attempts: limiter{scheduler: &e.attempts}}
+	c = &cell{id: id, renewals: limiter{scheduler: &e.renewals}, attempts: limiter{scheduler: &e.attempts, isProbing: true}}
 	e.configureCell(c)
 	e.cells[id] = c
 	e.renewals.window = min(max(totalWindow/len(e.cells), minCellWindow), maxCellWindow)

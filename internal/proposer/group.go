@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -17,10 +18,6 @@ const (
 	minGroupSize = maxGroupSize / 8
 	// maxMemberLag is how far below the lease duration a joining member may push the group's D (R7).
 	maxMemberLag = time.Second
-	// A young group is formed if at least minYoungGroupSize attempts are in flight, and takes members
-	// for about youngGroupDelay.
-	minYoungGroupSize = 8
-	youngGroupDelay   = 200 * time.Millisecond
 )
 
 // group renews many terms of one cell with one entry per acceptor (R10). A member is first joining:
@@ -38,6 +35,9 @@ type group struct {
 	settledCount, keepAliveCount int
 	// isYoung is set until a group of new terms has reached the full lease duration.
 	isYoung bool
+	// takesProposes is set while attempts may name the group, and reservedCount counts the undecided ones.
+	takesProposes bool
+	reservedCount int
 
 	round round
 	timer timer
@@ -57,27 +57,11 @@ func (v *volume) computeDigest() paxoslease.Digest {
 
 // joinGroup puts a term into its cell's newest group. Its next renewal attaches it at the acceptors.
 func (e *Engine) joinGroup(now clock.Instant, v *volume) {
-	if g := v.cell.openGroup; g != nil && len(g.members) < maxGroupSize {
+	if g := v.cell.openGroup; g != nil && !g.isFull() {
 		g.add(v)
 	} else if g = e.openGroup(v.cell, e.findNextTick(now)); g != nil {
 		g.add(v)
 	}
-}
-
-// joinYoungGroup puts a term that has just been granted into a group with others like it, if the cell is
-// granting many. The group then takes the steps of R7 for all, in place of two renewals of each.
-func (e *Engine) joinYoungGroup(now clock.Instant, v *volume) {
-	g := v.cell.openGroup
-	if g == nil || !g.isYoung || g.round.startedAt != 0 || g.Deadline != 0 || len(g.members) >= maxGroupSize {
-		if v.cell.attempts.inFlightCount < minYoungGroupSize {
-			return
-		}
-		if g = e.openGroup(v.cell, e.computeRetryInstant(now, youngGroupDelay)); g == nil {
-			return
-		}
-		g.isYoung = true
-	}
-	g.add(v)
 }
 
 // openGroup returns a new group that is first renewed at renewAt, or nil if the IDs are exhausted.
@@ -91,6 +75,8 @@ func (e *Engine) openGroup(c *cell, renewAt clock.Instant) *group {
 	e.timers.set(&g.timer, renewAt)
 	return g
 }
+
+func (g *group) isFull() bool { return len(g.members)+g.reservedCount >= maxGroupSize }
 
 func (g *group) add(v *volume) {
 	v.membership = membership{group: g, groupIndex: len(g.members), joined: g.Join(v.computeDigest())}
@@ -122,11 +108,15 @@ func (e *Engine) leaveGroup(v *volume) {
 	g.members[last], g.members = nil, g.members[:last]
 	v.membership = membership{}
 	if last == 0 {
-		e.timers.stop(&g.timer)
-		e.groups.remove(g.handle)
-		if g.cell.openGroup == g {
-			g.cell.openGroup = nil
-		}
+		e.freeGroup(g)
+	}
+}
+
+func (e *Engine) freeGroup(g *group) {
+	e.timers.stop(&g.timer)
+	e.groups.remove(g.handle)
+	if g.cell.openGroup == g {
+		g.cell.openGroup = nil
 	}
 }
 
@@ -138,6 +128,10 @@ func (e *Engine) renewIndividually(now clock.Instant, v *volume) {
 }
 
 func (e *Engine) dissolveGroup(now clock.Instant, g *group) {
+	if len(g.members) == 0 {
+		e.freeGroup(g) // None of its attempts was granted.
+		return
+	}
 	e.counters.GroupsDissolved++
 	for len(g.members) > 0 {
 		e.renewIndividually(now, g.members[len(g.members)-1])
@@ -152,11 +146,18 @@ type groupTimeout group
 
 func (t *groupTimeout) run(e *Engine, now clock.Instant) {
 	g := (*group)(t)
-	acceptors := e.selectRenewalMembers(now, &g.round)
+	if g.reservedCount > 0 {
+		e.awaitReservations(now, g)
+		return
+	}
+	acceptors, class := e.selectRenewalMembers(now, &g.round), renewalClass
 	switch {
 	case g.round.startedAt != 0:
 		e.counters.RenewalRetransmissions++
-		g.cell.lossyUntil = now.Add(lossyTickCount * e.durations.RenewInterval)
+		e.observeLoss(now, g.cell)
+	case g.isYoung && g.Deadline == 0:
+		// In a higher class it could overtake the proposes at the members that have not answered yet.
+		g.takesProposes, class = false, acquisitionClass
 	case !g.isYoung && now >= g.cell.lossyUntil:
 		e.planTick(now)
 		if planned := g.cell.findMembers(func(p *peer) bool { return !p.acceptor.isSkipped }); g.cell.quorum.HasMajority(planned) {
@@ -164,12 +165,12 @@ func (t *groupTimeout) run(e *Engine, now clock.Instant) {
 		}
 	}
 	g.round.resent = 0
-	e.transmitGroupRenewal(now, g, acceptors)
+	e.transmitGroupRenewal(now, g, acceptors, class)
 }
 
-func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors paxoslease.MemberSet) {
+func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors paxoslease.MemberSet, class transport.Class) {
 	isFragment := !g.isYoung && g.cell.openGroup != g && len(g.members) < minGroupSize
-	if g.hasExpired(now) || isFragment || e.keepAlive.hasLapsed(now, e.config.KeepAliveTimeout) {
+	if len(g.members) == 0 || g.hasExpired(now) || isFragment || e.keepAlive.hasLapsed(now, e.config.KeepAliveTimeout) {
 		e.dissolveGroup(now, g)
 		return
 	}
@@ -178,7 +179,7 @@ func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors pax
 		return
 	}
 	if g.round.startedAt == 0 {
-		g.round = round{startedAt: e.findEarliestSendTime(now, g.cell)}
+		g.round = round{startedAt: g.cell.findEarliestSendTime(now, class)}
 	}
 	request := wire.Entry{
 		Kind: wire.KindRenewGroup, Handle: g.handle, Counter: uint64(g.id), Cell: g.cell.id, Epoch: g.cell.epoch,
@@ -190,7 +191,7 @@ func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors pax
 	for member, p := range g.cell.members {
 		if acceptors.Has(member) && now >= p.acceptor.votesFrom {
 			request.Duration = durations[member]
-			e.sendRequest(now, p, renewalClass, &request)
+			e.sendRequest(now, p, class, &request)
 		}
 	}
 	e.timers.setNoLaterThan(&g.timer, e.computeRetransmitInstant(now, g.cell, deadline))
@@ -231,7 +232,7 @@ func (e *Engine) handleGroupReply(now clock.Instant, entry *wire.Entry) {
 		e.dissolveGroup(now, g)
 	case e.observeRefusal(entry) && !g.round.resent.Has(member):
 		g.round.resent.Add(member)
-		e.transmitGroupRenewal(now, g, 1<<member)
+		e.transmitGroupRenewal(now, g, 1<<member, renewalClass)
 	}
 }
 

@@ -109,9 +109,7 @@ func (e *Engine) grant(now clock.Instant, v *volume) {
 	if len(v.watches) > 0 {
 		e.timers.set(&v.followTimer, now)
 	}
-	if e.durations.ComputeRenewal(v.term.Deadline.Sub(now)) < e.durations.Lease && v.cell.isPrompt(now) && e.mayRenew(now, v) {
-		e.joinYoungGroup(now, v)
-	}
+	e.endReservation(now, v)
 	e.finishRound(now, v)
 }
 
@@ -136,9 +134,9 @@ func (e *Engine) finishRound(now clock.Instant, v *volume) {
 // for a grid of at most an eighth of the time left, and share datagrams.
 func (e *Engine) growTerm(now clock.Instant, v *volume) {
 	timeLeft := v.term.Deadline.Sub(now)
-	if v.group != nil && v.group.isYoung && timeLeft > e.durations.ComputeRenewal(0) {
-		// The term is attached, and its group takes the further steps unless that fails.
-		e.timers.set(&v.timer, now.Add(min(3*youngGroupDelay, timeLeft/4)))
+	if v.group != nil && v.group.isYoung {
+		// The term is attached, and its group takes the steps unless that fails.
+		e.timers.set(&v.timer, now.Add(timeLeft/4))
 		return
 	}
 	if grid := chooseRenewalGrid(timeLeft); v.group == nil && now < e.tricklingUntil && 8*grid <= timeLeft && v.cell.isPrompt(now) {
@@ -204,7 +202,7 @@ func (t *renewalStart) run(e *Engine, now clock.Instant) {
 // transmitRenewal sends the renewal to the members that have not accepted in this round (R5).
 func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 	if v.round.startedAt == 0 {
-		v.round = round{startedAt: e.findEarliestSendTime(now, v.cell)}
+		v.round = round{startedAt: v.cell.findEarliestSendTime(now, renewalClass)}
 	}
 	v.round.resent = 0
 	if v.group == nil && v.round.voted == 0 && e.durations.ComputeRenewal(v.term.Deadline.Sub(now)) == e.durations.Lease {
@@ -223,17 +221,6 @@ func (e *Engine) selectRenewalMembers(now clock.Instant, r *round) paxoslease.Me
 		return ^paxoslease.MemberSet(0)
 	}
 	return ^r.voted
-}
-
-// findEarliestSendTime returns the earliest send time that a renewal for c would carry now: a
-// batch that is already open keeps the time of its first entry.
-func (e *Engine) findEarliestSendTime(now clock.Instant, c *cell) clock.Instant {
-	for _, p := range c.members {
-		if batch := p.batches[renewalClass]; batch != nil {
-			now = min(now, batch.Header.SentAt)
-		}
-	}
-	return now
 }
 
 // releaseTerm ends the held term locally, and only then releases its ballot (R6).

@@ -2,6 +2,9 @@ package proposer
 
 import "github.com/jinhae-cloud/volease/internal/clock"
 
+// probeWindow applies until a cell has answered. The answers decide how the other attempts are made.
+const probeWindow = 32
+
 // ticket is an object's entry in a limiter: first queued, then in flight until finish.
 type ticket struct {
 	task       task
@@ -18,6 +21,7 @@ type limiter struct {
 	inFlightCount int
 	// window shrinks while a majority does not answer; 0 means the scheduler's full window.
 	window      int
+	isProbing   bool
 	isScheduled bool
 }
 
@@ -54,24 +58,33 @@ func (t *ticket) finish() {
 }
 
 func (l *limiter) getWindow() int {
-	if l.window == 0 {
+	switch {
+	case l.isProbing:
+		return probeWindow
+	case l.window == 0:
 		return l.scheduler.window
+	default:
+		return l.window
 	}
-	return l.window
 }
 
 // shrinkWindow records a timeout. A silent cell is left with one operation in flight, as a probe.
-func (l *limiter) shrinkWindow() { l.window = max(1, l.getWindow()/2) }
+func (l *limiter) shrinkWindow() { l.window, l.isProbing = max(1, l.getWindow()/2), false }
+
+// endProbe records the first answer from a majority.
+func (l *limiter) endProbe() {
+	l.isProbing = false
+	l.schedule()
+}
 
 // growWindow records an answer from a majority.
 func (l *limiter) growWindow() {
-	if l.window == 0 {
-		return
+	if l.window != 0 {
+		if l.window += 4; l.window >= l.scheduler.window {
+			l.window = 0
+		}
 	}
-	if l.window += 4; l.window >= l.scheduler.window {
-		l.window = 0
-	}
-	l.schedule()
+	l.endProbe()
 }
 
 func (l *limiter) canStart() bool { return l.queue.first != nil && l.inFlightCount < l.getWindow() }

@@ -10,12 +10,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
-const (
-	// Acceptors are skipped only if a record then still has a renewal interval plus minSkipMargin left.
-	minSkipMargin = time.Second
-	// After a group renewal had to be retransmitted, lossyTickCount ticks go to all members of its cell.
-	lossyTickCount = 10
-)
+// Acceptors are skipped only if a record then still has a renewal interval plus minSkipMargin left.
+const minSkipMargin = time.Second
 
 // rotation chooses the acceptors that a tick's group renewals skip (R13). A deadline needs only a
 // majority, and the cost of holding leases is that of the datagrams.

@@ -62,6 +62,8 @@ type volume struct {
 	followers []follower
 	// announcementPosition is the held term's index in voucher.announced plus one, or 0.
 	announcementPosition int
+	// reservedGroup is the young group that the attempt's proposes name, or nil.
+	reservedGroup *group
 	membership
 	following
 }

@@ -13,7 +13,7 @@ var kindNames = [kindCount]string{
 	KindConfirm: "confirm", KindHeld: "held", KindNotHeld: "not_held", KindNotice: "notice", KindWithdraw: "withdraw",
 	KindRenewGroup: "renew_group", KindGroupAccept: "group_accept", KindGroupRefuse: "group_refuse",
 	KindHeldRelayed: "held_relayed", KindJoinRelay: "join_relay", KindChallenge: "challenge", KindVouch: "vouch",
-	KindSubscribe: "subscribe", KindReport: "report",
+	KindSubscribe: "subscribe", KindReport: "report", KindProposeInGroup: "propose_in_group",
 }
 
 // String describes a decoded entry for a packet trace: its kind and the non-zero fields that the

@@ -49,6 +49,8 @@ const (
 	KindSubscribe   // follower to relay; Counter is a nonce, Relay.Round the first round whose log it needs
 	KindReport      // relay to follower; Data is part Position of a Report, Value the nanoseconds that the subscribe waited
 
+	KindProposeInGroup // a propose that attaches the record to the group Value (R14)
+
 	kindCount
 )
 
@@ -142,4 +144,6 @@ var fieldsByKind = [kindCount]fieldSet{
 	KindRenewGroup:   fieldHandle | fieldCell | fieldDuration | fieldDigest,
 	KindGroupAccept:  fieldHandle | fieldDuration,
 	KindGroupRefuse:  fieldHandle | fieldDuration | fieldValue,
+
+	KindProposeInGroup: fieldKey | fieldHandle | fieldCell | fieldDuration | fieldValue,
 }

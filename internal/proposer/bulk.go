@@ -1,0 +1,86 @@
+package proposer
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+)
+
+// A server that acquires many volumes at once needs one request per volume and acceptor (R14). Its
+// proposes attach the records to a young group, which then takes the steps of R7 for all of them. While
+// the cell's volumes keep turning out vacant, new claims also skip the prepare.
+const (
+	// minBulkSize is how many attempts must be in flight in a cell.
+	minBulkSize = 8
+	// minVacantCount is how many prepares in a row must have met no other ballot.
+	minVacantCount = 16
+	// A young group takes proposes for youngGroupDelay, and waits up to youngGroupTimeout for their outcome.
+	youngGroupDelay   = 20 * time.Millisecond
+	youngGroupTimeout = 200 * time.Millisecond
+)
+
+// vacancy predicts whether a cell's next new claim will find its volume free.
+type vacancy struct {
+	count      int
+	observedAt clock.Instant
+}
+
+func (p *vacancy) observeVacant(now clock.Instant) {
+	*p = vacancy{min(p.count+1, minVacantCount), now}
+}
+
+// isAcquiringInBulk also requires that a term outlives its first grant by far, and that the cell answers
+// promptly and without loss, because the group's first renewal comes later than a single term's.
+func (e *Engine) isAcquiringInBulk(now clock.Instant, c *cell) bool {
+	return c.attempts.inFlightCount >= minBulkSize && e.durations.ComputeRenewal(e.durations.ComputeFirstGrant(0)) < e.durations.Lease &&
+		now >= c.lossyUntil && c.isPrompt(now)
+}
+
+// isLikelyVacant reports whether the attempt may skip its prepare. A wrong guess costs a release.
+func (e *Engine) isLikelyVacant(now clock.Instant, v *volume) bool {
+	isNewClaim := v.contention == nil && v.position == 0 && v.failureCount == 0 && !v.hasLostHolder && v.holder == nil
+	prediction := v.cell.vacancy
+	return isNewClaim && prediction.count == minVacantCount && now.Sub(prediction.observedAt) < e.durations.RenewInterval && e.isAcquiringInBulk(now, v.cell)
+}
+
+// reserveYoungGroup chooses the group that the attempt's proposes name, if any.
+func (e *Engine) reserveYoungGroup(now clock.Instant, v *volume) {
+	if !e.isAcquiringInBulk(now, v.cell) {
+		return
+	}
+	g := v.cell.openGroup
+	if g == nil || !g.takesProposes || g.isFull() {
+		if g = e.openGroup(v.cell, now.Add(youngGroupDelay)); g == nil {
+			return
+		}
+		g.isYoung, g.takesProposes = true, true
+	}
+	v.reservedGroup = g
+	g.reservedCount++
+}
+
+// endReservation must be called when an attempt is granted or given up. A granted term joins the group.
+func (e *Engine) endReservation(now clock.Instant, v *volume) {
+	g := v.reservedGroup
+	v.reservedGroup = nil
+	if g == nil || e.groups.find(g.handle) != g {
+		return
+	}
+	if v.state == stateHolding {
+		g.add(v)
+	}
+	if g.reservedCount--; g.reservedCount == 0 && !g.takesProposes {
+		e.timers.set(&g.timer, now)
+	}
+}
+
+// awaitReservations handles the timeout of a group with undecided attempts. Their records are attached
+// but not in the digest, so the group could not be renewed.
+func (e *Engine) awaitReservations(now clock.Instant, g *group) {
+	if g.takesProposes {
+		g.takesProposes = false
+		e.timers.set(&g.timer, now.Add(youngGroupTimeout))
+	} else {
+		e.dissolveGroup(now, g)
+	}
+}
