@@ -6,23 +6,15 @@ import (
 	"errors"
 	"io"
 	"os"
-	"runtime/debug"
+	"runtime"
 
 	"github.com/jinhae-cloud/volease/internal/scenario"
 	"github.com/jinhae-cloud/volease/internal/sim"
 )
 
-// Above largeFleetReplicaCount, the default garbage collection target would double a heap of tens of gigabytes.
-const (
-	largeFleetReplicaCount = 10_000_000
-	largeFleetGCPercent    = 15
-)
-
 // runSimulation is the runMode of the simulator.
 func (o runOptions) runSimulation(ctx context.Context, layout *scenario.Fleet, outputDirectory string, progress io.Writer) (err error) {
-	if volumes := layout.Scenario.Volumes; volumes.Count*volumes.CandidateCount > largeFleetReplicaCount && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(largeFleetGCPercent)
-	}
+	configureHeap(layout.Scenario.Volumes)
 	options := sim.Options{Progress: progress}
 	if o.tracePath != "" {
 		file, createErr := os.Create(o.tracePath)
@@ -42,5 +34,6 @@ func (o runOptions) runSimulation(ctx context.Context, layout *scenario.Fleet, o
 			return err
 		}
 	}
+	runtime.GC() // The checker then reuses the fleet's memory.
 	return nil
 }

@@ -56,6 +56,9 @@ func (c *CatchUp) IsPushed() bool { return c.isPushed }
 
 // ObserveMap takes a verified map from any source and ignores one that is not newer.
 func (c *CatchUp) ObserveMap(m *placement.Map) error {
+	if m == c.current {
+		return nil
+	}
 	if c.current != nil {
 		if err := checkSameChain(c.current, m); err != nil {
 			return err

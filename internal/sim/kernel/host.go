@@ -29,13 +29,13 @@ type Host struct {
 // AddHost adds a host to a shard. Its clock is exact, and reads one second now.
 func (w *World) AddHost(shardIndex int) *Host {
 	host := &Host{
-		index: w.hostCount, shard: w.shards[shardIndex],
+		index: int32(len(w.hostShards)), shard: w.shards[shardIndex],
 		baseTime: w.now, baseReading: clock.Instant(time.Second), busyUntil: w.now,
 	}
 	if w.config.Network != nil {
 		host.endpoint = w.config.Network.NewEndpoint(host.index, w.config.Seed)
 	}
-	w.hostCount++
+	w.hostShards = append(w.hostShards, host.shard)
 	return host
 }
 

@@ -46,8 +46,27 @@ func (b *socketBuffer) pop() *packet {
 	return oldest
 }
 
+// admissionQueue is the production queue. An empty one has no state but its buffers, so the nodes of a
+// shard take turns with a few, which stay in the CPU cache.
+type admissionQueue struct {
+	transport.Admission
+	takenDropCount uint64
+}
+
+// takeDropCount returns the number of datagrams that were shed since the previous call.
+func (q *admissionQueue) takeDropCount() int64 {
+	var total uint64
+	for class := range transport.Class(transport.ClassCount) {
+		drops := q.Stats(class)
+		total += drops.OverflowDrops + drops.StaleDrops
+	}
+	count := total - q.takenDropCount
+	q.takenDropCount = total
+	return int64(count)
+}
+
 func (n *Node) hasQueuedWork() bool {
-	return len(n.tasks) > 0 || n.admission.Len() > 0 ||
+	return len(n.tasks) > 0 || n.admission != nil ||
 		n.sockets[0].oldest != nil || n.sockets[1].oldest != nil || n.sockets[2].oldest != nil
 }
 
@@ -138,6 +157,19 @@ func (n *Node) handleDatagram(local clock.Instant, datagram transport.Datagram) 
 }
 
 func (n *Node) handleQueuedWork(local clock.Instant) {
+	n.handleQueuedDatagrams(local)
+	for range min(len(n.tasks), maxTasksPerIteration) {
+		task := n.tasks[0]
+		n.tasks[0], n.tasks = nil, n.tasks[1:]
+		task(local)
+	}
+}
+
+func (n *Node) handleQueuedDatagrams(local clock.Instant) {
+	shard := n.host.shard
+	if n.admission == nil {
+		n.admission = shard.borrowAdmissionQueue()
+	}
 	renewalCount := n.admission.CountQueued(transport.ClassRenewal)
 	if renewalCount < transport.MaxBatchSize {
 		n.readSocket(local, transport.ClassAcquisition)
@@ -151,10 +183,9 @@ func (n *Node) handleQueuedWork(local clock.Instant) {
 			n.handleDatagram(local, datagram)
 		}
 	}
-	for range min(len(n.tasks), maxTasksPerIteration) {
-		task := n.tasks[0]
-		n.tasks[0], n.tasks = nil, n.tasks[1:]
-		task(local)
+	n.stats.AdmissionDrops += n.admission.takeDropCount()
+	if n.admission.Len() == 0 {
+		shard.idleQueues, n.admission = append(shard.idleQueues, n.admission), nil
 	}
 }
 

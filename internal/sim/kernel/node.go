@@ -51,9 +51,10 @@ type Node struct {
 	sequence uint64
 	stats    Stats
 
-	handler   transport.Handler
-	sockets   [transport.ClassCount]socketBuffer
-	admission transport.Admission
+	handler transport.Handler
+	sockets [transport.ClassCount]socketBuffer
+	// admission is borrowed from the shard while it holds datagrams, and is nil otherwise.
+	admission *admissionQueue
 	tasks     []func(now clock.Instant)
 	// timer is the last result of Advance. wakeAt is the time of the earliest queued wake-up.
 	timer             clock.Instant
@@ -62,14 +63,15 @@ type Node struct {
 	cost time.Duration
 }
 
-// AddNode adds a stopped node with an unused base address.
+// AddNode adds a stopped node with an unused IPv4 base address.
 func (h *Host) AddNode(address netip.AddrPort) *Node {
 	world := h.shard.world
-	if world.nodes[address] != nil {
+	key := makeRouteKey(address)
+	if world.routes[key].node != nil {
 		panic(fmt.Sprintf("kernel: address %s is in use", address))
 	}
-	node := &Node{host: h, address: address, index: uint64(len(world.nodes) + 1), wakeAt: never, busyUntil: world.now}
-	world.nodes[address] = node
+	node := &Node{host: h, address: address, index: uint64(len(world.routes) + 1), wakeAt: never, busyUntil: world.now}
+	world.routes[key] = route{node: node, nodeIndex: int32(node.index), hostIndex: h.index}
 	h.nodes = append(h.nodes, node)
 	return node
 }
@@ -84,14 +86,7 @@ func (n *Node) Host() *Host { return n.host }
 func (n *Node) IsRunning() bool { return n.handler != nil }
 
 // GetStats returns the node's counters.
-func (n *Node) GetStats() Stats {
-	stats := n.stats
-	for class := range transport.Class(transport.ClassCount) {
-		drops := n.admission.Stats(class)
-		stats.AdmissionDrops += int64(drops.OverflowDrops + drops.StaleDrops)
-	}
-	return stats
-}
+func (n *Node) GetStats() Stats { return n.stats }
 
 // Start replaces the node's process by one that runs handler. It is for world context.
 func (n *Node) Start(handler transport.Handler) {
@@ -102,8 +97,7 @@ func (n *Node) Start(handler transport.Handler) {
 
 // Stop kills the node's process, with its queued datagrams and tasks. It is for world context.
 func (n *Node) Stop() {
-	n.stats = n.GetStats()
-	n.handler, n.tasks, n.admission, n.sockets = nil, nil, transport.Admission{}, [transport.ClassCount]socketBuffer{}
+	n.handler, n.tasks, n.admission, n.sockets = nil, nil, nil, [transport.ClassCount]socketBuffer{}
 	n.busyUntil = n.host.GetTime()
 }
 
@@ -144,23 +138,23 @@ func (n *Node) Send(class transport.Class, to netip.AddrPort, payload []byte) {
 	if world.Intercept != nil && !world.Intercept(Message{From: n.address, To: to, Class: class, Payload: slices.Clone(payload)}) {
 		return
 	}
-	destination := world.nodes[to]
-	if destination == nil {
+	destination := world.routes[makeRouteKey(to)]
+	if destination.node == nil {
 		return
 	}
 	now := n.host.GetTime()
 	departure := n.host.getFinishTime(now, n.cost)
-	flow := (n.index<<24|destination.index)<<2 | uint64(class)
+	flow := (n.index<<24|uint64(destination.nodeIndex))<<2 | uint64(class)
 	if n.host.endpoint == nil {
 		shard.deliveries = append(shard.deliveries[:0], netfault.Delivery{Delay: world.config.Delay})
 	} else {
-		shard.deliveries = n.host.endpoint.Send(now, netfault.Packet{Peer: destination.host.index, Flow: flow, Size: len(payload)}, shard.deliveries)
+		shard.deliveries = n.host.endpoint.Send(now, netfault.Packet{Peer: destination.hostIndex, Flow: flow, Size: len(payload)}, shard.deliveries)
 	}
 	for _, delivery := range shard.deliveries {
 		sent := shard.allocatePacket(payload)
 		sent.from, sent.fromHost, sent.flow, sent.class, sent.isPastInboundLimits = n.address, n.host.index, flow, class, false
 		delivery.CorruptPayload(sent.payload)
-		arrival := event{at: departure + max(delivery.Delay, minDelay), order: n.takeOrder(), node: destination, packet: sent}
-		shard.route(arrival, destination.host.shard)
+		arrival := event{at: departure + max(delivery.Delay, minDelay), order: n.takeOrder(), node: destination.node, packet: sent}
+		shard.route(arrival, world.hostShards[destination.hostIndex])
 	}
 }

@@ -11,7 +11,7 @@ import (
 // Packets come in two capacities. Each shard keeps at most maxFreePackets of each for reuse.
 const (
 	smallPacketSize = 256
-	maxFreePackets  = 8192
+	maxFreePackets  = 2048
 )
 
 // shard runs the events of its hosts.
@@ -28,6 +28,7 @@ type shard struct {
 	// actions holds the world actions that nodes scheduled in this window.
 	actions     []event
 	freePackets [2][]*packet
+	idleQueues  []*admissionQueue
 	deliveries  []netfault.Delivery
 }
 
@@ -52,6 +53,7 @@ func (s *shard) runWindow() {
 			for _, arrival := range inbox.events {
 				s.queue.push(arrival)
 			}
+			clear(inbox.events)
 			inbox.events = inbox.events[:0]
 		}
 	}
@@ -82,6 +84,16 @@ func (s *shard) route(arrival event, destination *shard) {
 	s.earliestOutput = min(s.earliestOutput, arrival.at)
 }
 
+func (s *shard) borrowAdmissionQueue() *admissionQueue {
+	last := len(s.idleQueues) - 1
+	if last < 0 {
+		return &admissionQueue{}
+	}
+	queue := s.idleQueues[last]
+	s.idleQueues = s.idleQueues[:last]
+	return queue
+}
+
 func getSizeClass(size int) int {
 	if size <= smallPacketSize {
 		return 0
@@ -104,6 +116,7 @@ func (s *shard) allocatePacket(payload []byte) *packet {
 
 func (s *shard) freePacket(freed *packet) {
 	if free := &s.freePackets[getSizeClass(cap(freed.payload))]; len(*free) < maxFreePackets {
+		freed.next = nil
 		*free = append(*free, freed)
 	}
 }

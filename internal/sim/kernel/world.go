@@ -13,6 +13,7 @@ package kernel
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"net/netip"
 	"slices"
@@ -60,22 +61,37 @@ type World struct {
 	// carries it. It may keep the message and pass it to Deliver. It requires one shard.
 	Intercept func(Message) bool
 
-	config    Config
-	now       time.Duration
-	shards    []*shard
-	hostCount int32
-	nodes     map[netip.AddrPort]*Node
-	actions   eventQueue
-	sequence  uint64
+	config Config
+	now    time.Duration
+	shards []*shard
+	// hostShards is indexed by host.
+	hostShards []*shard
+	routes     map[routeKey]route
+	actions    eventQueue
+	sequence   uint64
 	// windowEnd and parity are constant while the shards run.
 	windowEnd time.Duration
 	parity    int
 }
 
+// route is what a sender needs of a node, so that sending does not load the receiver's memory.
+type route struct {
+	node                 *Node
+	nodeIndex, hostIndex int32
+}
+
+// routeKey is an IPv4 address and a port.
+type routeKey uint64
+
+func makeRouteKey(address netip.AddrPort) routeKey {
+	octets := address.Addr().As4()
+	return routeKey(binary.BigEndian.Uint32(octets[:]))<<16 | routeKey(address.Port())
+}
+
 // NewWorld returns a World without hosts.
 func NewWorld(config Config) *World {
 	config.Lookahead = max(cmp.Or(config.Lookahead, config.Delay), minDelay)
-	w := &World{config: config, now: config.Start, nodes: map[netip.AddrPort]*Node{}}
+	w := &World{config: config, now: config.Start, routes: map[routeKey]route{}}
 	shardCount := max(config.ShardCount, 1)
 	for index := range shardCount {
 		w.shards = append(w.shards, newShard(w, index, shardCount))
@@ -96,7 +112,7 @@ func (w *World) Schedule(at time.Duration, action func()) {
 // Deliver passes message to its destination after delay, without interception or faults. It
 // may be called in world context and from Intercept.
 func (w *World) Deliver(message Message, delay time.Duration) {
-	node := w.nodes[message.To]
+	node := w.routes[makeRouteKey(message.To)].node
 	if node == nil {
 		return
 	}
