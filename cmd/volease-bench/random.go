@@ -66,9 +66,11 @@ func searchSchedules(ctx context.Context, options searchOptions, output, progres
 			fmt.Fprintf(progress, "%d of %d schedules, %d failed\n", totals.ScheduleCount, options.count, totals.FailureCount)
 		}
 	})
-	fmt.Fprintf(output, "%d schedules in %.0f s, %d failed: %.0f simulated hours, %d terms, %d takeovers, %d handovers, %d lookups, %d findings excused by a faulty rival\n",
+	fmt.Fprintf(output, "%d schedules in %.0f s, %d failed: %.0f simulated hours, %d terms, %d takeovers, %d handovers, %d lookups\n",
 		totals.ScheduleCount, time.Since(startedAt).Seconds(), totals.FailureCount, totals.SimulatedSeconds/3600,
-		totals.TermCount, totals.TakeoverCount, totals.HandoverCount, totals.LookupCount, totals.ExcusedCount)
+		totals.TermCount, totals.TakeoverCount, totals.HandoverCount, totals.LookupCount)
+	fmt.Fprintf(output, "late grants that are no violation: %d behind a faulty third candidate, %d behind an undelivered release, %d behind a catch-up, %d on slow links\n",
+		totals.FaultyRivalCount, totals.LostReleaseCount, totals.CatchUpCount, totals.SlowLinkCount)
 	if ctx.Err() == nil && totals.FailureCount > 0 {
 		return errViolation
 	}

@@ -13,6 +13,9 @@ import (
 // clockRatio is k: the largest ratio between the rates of two clocks in the model.
 const clockRatio = 1.01 / 0.99
 
+// delayingFaultKinds can lengthen the round trip that a server measures.
+var delayingFaultKinds = []history.FaultKind{history.FaultPause, history.FaultCPULimit, history.FaultLink, history.FaultHold}
+
 type quorumKey struct {
 	cell    int32
 	quality linkQuality
@@ -23,10 +26,13 @@ type hostAvailability struct {
 	// servers is sorted by start.
 	servers []history.Process
 	// serverActive is when the server runs with no pause and no CPU limit; for a VM, when
-	// it has neither. voting is the same for the acceptor, after its restart wait.
-	serverActive intervalSet
-	voting       intervalSet
-	isOutOfModel bool
+	// it has neither. acceptorActive is the same for the acceptor, after its restart wait, and
+	// voting is the part of that in which C4 lets it vote.
+	serverActive   intervalSet
+	acceptorActive intervalSet
+	voting         intervalSet
+	paused         intervalSet
+	isOutOfModel   bool
 
 	mutex   sync.Mutex
 	quorums map[quorumKey]*intervalSet
@@ -40,6 +46,8 @@ type availability struct {
 	// cells holds each cell's changes in time order.
 	cells         map[int32][]history.CellChange
 	hasOutOfModel bool
+	// firstDelayAt is the start of the first fault that can delay a reply, or Never.
+	firstDelayAt history.Time
 }
 
 func newAvailability(h *history.History) *availability {
@@ -47,37 +55,49 @@ func newAvailability(h *history.History) *availability {
 		network: newNetwork(h),
 		hosts:   make([]hostAvailability, len(h.Manifest.Hosts)),
 		cells:   map[int32][]history.CellChange{},
+
+		firstDelayAt: history.Never,
 	}
 	slices.SortStableFunc(h.Cells, func(a, b history.CellChange) int { return cmp.Compare(a.At, b.At) })
 	for _, change := range h.Cells {
 		a.cells[change.Cell] = append(a.cells[change.Cell], change)
 	}
-	impaired, catchingUp := make([][]interval, len(a.hosts)), make([][]interval, len(a.hosts))
+	a.addProcesses(h)
+	a.addFaults(h)
+	return a
+}
+
+func (a *availability) addFaults(h *history.History) {
+	type hostFault struct {
+		host history.HostID
+		kind history.FaultKind
+	}
+	times := map[hostFault][]interval{}
 	for index := range h.Faults {
 		fault := &h.Faults[index]
 		for _, host := range fault.Hosts {
-			switch fault.Kind {
-			case history.FaultPause, history.FaultCPULimit:
-				impaired[host] = append(impaired[host], interval{fault.Start, fault.End})
-			case history.FaultCatchUp:
-				catchingUp[host] = append(catchingUp[host], interval{fault.Start, fault.End})
-			default:
-			}
+			times[hostFault{host, fault.Kind}] = append(times[hostFault{host, fault.Kind}], interval{fault.Start, fault.End})
+		}
+		if slices.Contains(delayingFaultKinds, fault.Kind) {
+			a.firstDelayAt = min(a.firstDelayAt, fault.Start)
 		}
 		if fault.OutOfModel {
 			a.markOutOfModel(fault)
 		}
 	}
-	a.addProcesses(h)
 	for index := range a.hosts {
-		host, unimpaired := &a.hosts[index], buildUnion(impaired[index]).complement()
+		getTimes := func(kind history.FaultKind) intervalSet {
+			return buildUnion(times[hostFault{history.HostID(index), kind}])
+		}
+		host := &a.hosts[index]
 		if h.Manifest.Hosts[index].IsVM && len(host.servers) == 0 {
 			host.serverActive = intervalSet{allTime}
 		}
-		host.serverActive, host.voting = host.serverActive.intersect(unimpaired), host.voting.intersect(unimpaired)
-		host.voting = host.voting.intersect(buildUnion(catchingUp[index]).complement())
+		host.paused = getTimes(history.FaultPause)
+		unimpaired := host.paused.complement().intersect(getTimes(history.FaultCPULimit).complement())
+		host.serverActive, host.acceptorActive = host.serverActive.intersect(unimpaired), host.acceptorActive.intersect(unimpaired)
+		host.voting = host.acceptorActive.intersect(getTimes(history.FaultCatchUp).complement())
 	}
-	return a
 }
 
 func (a *availability) addProcesses(h *history.History) {
@@ -90,7 +110,7 @@ func (a *availability) addProcesses(h *history.History) {
 		host := &a.hosts[process.Host]
 		if process.Role == history.RoleAcceptor {
 			waitEnd := min(process.FirstVote, findWaitEnd(h, process, restartWait))
-			host.voting = host.voting.add(interval{waitEnd, process.Stop})
+			host.acceptorActive = host.acceptorActive.add(interval{waitEnd, process.Stop})
 		} else {
 			host.servers = append(host.servers, process)
 			host.serverActive = host.serverActive.add(interval{process.Start, process.Stop})
@@ -194,7 +214,11 @@ func (a *availability) getQuorumTimes(host history.HostID, cell int32, quality l
 func (a *availability) findMajorityTimes(host history.HostID, members []history.HostID, quality linkQuality) intervalSet {
 	sets := make([]intervalSet, len(members))
 	for index, member := range members {
-		sets[index] = a.hosts[member].voting.intersect(a.network.findUsableTimes(host, member, quality))
+		voting := a.hosts[member].voting
+		if quality == qualityPromptWithoutCatchUp {
+			voting = a.hosts[member].acceptorActive
+		}
+		sets[index] = voting.intersect(a.network.findUsableTimes(host, member, quality))
 	}
 	return findMajority(sets)
 }

@@ -22,13 +22,15 @@ type linkQuality uint8
 const (
 	qualityPrompt    linkQuality = iota // the time limits of P4 and P5 apply
 	qualityTolerated                    // leases must still be won and kept
+	// qualityPromptWithoutCatchUp is qualityPrompt, but also counts the members that C4 keeps from voting.
+	qualityPromptWithoutCatchUp
 )
 
 func (q linkQuality) getMaxDelay() time.Duration {
-	if q == qualityPrompt {
-		return maxPromptDelay
+	if q == qualityTolerated {
+		return maxToleratedDelay
 	}
-	return maxToleratedDelay
+	return maxPromptDelay
 }
 
 // hostSet is one end of a link fault.

@@ -11,8 +11,8 @@ const (
 	// toleratedGrantLimit is how long a grant may take with a delay of 50 to 250 ms each way.
 	toleratedGrantLimit = 3 * grantLimit
 	handoverLimit       = time.Second // P5
-	// firstGrantDuration is how long an acceptance lasts before the first renewal (R7).
-	firstGrantDuration = time.Second
+	// releaseDeliveryLimit covers the longest pause between two transmissions of a release, twice.
+	releaseDeliveryLimit = 2 * time.Second
 	// maxRenewalWindow limits how long before losing a lease a holder must have been able
 	// to talk to a majority for the loss to count against P7. Half the lease is the other limit.
 	maxRenewalWindow = time.Second
@@ -54,12 +54,6 @@ func (w *worker) checkExpiry(term *history.Term, quorumTimes intervalSet) {
 	if !w.window.touches(instant) || !quorumTimes.covers(window) {
 		return
 	}
-	// A term that was never renewed cannot outlast the acceptances of a rival that it raced.
-	if firstGrant := min(w.history.Manifest.LeaseDuration, firstGrantDuration); lost.Sub(term.Start) <= firstGrant &&
-		(w.isRivalInterrupted(term.Host, interval{term.Start.Add(-firstGrant), lost}) || w.mayDependOnFaultyMember(term.Host, interval{term.Start, lost})) {
-		w.counters[counterExcusedByRival]++
-		return
-	}
 	w.addVolumeFinding(HealthyLeasesLost, w.volume.index, instant,
 		"%s lost the lease although it could talk to a voting majority since %s", term, quorumTimes.skipTo(lost)[0].start)
 }
@@ -83,18 +77,31 @@ func (w *worker) checkRelease(termIndex int) {
 	if !w.canTalkToMajority(term.Host, window) {
 		return
 	}
-	for _, other := range v.candidacies {
-		if other.host != term.Host && other.start <= window.start && other.end > window.end && w.canTalkToMajority(other.host, window) {
-			if w.isRivalInterrupted(term.Host, window) || w.isRivalImpaired(term.Host, window) {
-				w.counters[counterExcusedByRival]++
-				return
-			}
-			w.addVolumeFinding(ReleaseAtOnce, v.index, window,
-				"%s released at %s, and no other server held the lease %v later although %s was a standby",
-				term, term.ReleaseCall, handoverLimit, other.host)
+	standby, isFound := w.findStandby(term.Host, window)
+	if !isFound {
+		return
+	}
+	if deadline := w.findHandoverDeadline(term.Host, window); deadline > window.end {
+		window.end = min(deadline, w.window.end)
+		isGranted := termIndex+1 < len(v.terms) && v.terms[termIndex+1].Start <= deadline
+		if standby, isFound = w.findStandby(term.Host, window); isGranted || !isFound || deadline > w.window.end {
+			w.counters[counterExcusedByRival]++
 			return
 		}
 	}
+	w.addVolumeFinding(ReleaseAtOnce, v.index, window,
+		"%s released at %s, and no other server held the lease %v later although %s was a standby",
+		term, term.ReleaseCall, window.end.Sub(window.start), standby)
+}
+
+// findStandby returns a candidate other than holder that can talk to a voting majority throughout window.
+func (w *worker) findStandby(holder history.HostID, window interval) (history.HostID, bool) {
+	for _, other := range w.volume.candidacies {
+		if other.host != holder && other.start <= window.start && other.end > window.end && w.canTalkToMajority(other.host, window) {
+			return other.host, true
+		}
+	}
+	return history.NoHost, false
 }
 
 // checkGaps runs grant_in_5s (P4) on every interval without a term.
@@ -113,24 +120,55 @@ func (w *worker) checkGap(earlier []history.Term, start, end history.Time) {
 	if gap.end.Sub(gap.start) <= grantLimit {
 		return
 	}
-	// A release that may not have reached the cell frees the lease only at its deadline.
+	judged := gap
 	for index := range earlier {
-		term := &earlier[index]
-		if term.Reason == history.EndReleased && term.Deadline > gap.start && !w.canTalkToMajority(term.Host, interval{term.End, term.End.Add(handoverLimit)}) {
-			gap.start = term.Deadline
+		if term := &earlier[index]; term.Reason == history.EndReleased && term.Deadline > judged.start {
+			judged.start = max(judged.start, min(term.Deadline, w.findReleaseDelivery(term)))
 		}
 	}
 	limit := grantLimit
-	waiting, isLate := w.findWait(gap, qualityPrompt, limit)
+	waiting, isLate := w.findWait(judged, qualityPrompt, limit)
 	if !isLate {
 		limit = toleratedGrantLimit
-		waiting, isLate = w.findWait(gap, qualityTolerated, limit)
+		waiting, isLate = w.findWait(judged, qualityTolerated, limit)
 	}
-	if isLate {
-		w.addVolumeFinding(GrantIn5s, w.volume.index, interval{waiting.start.Add(limit), waiting.end},
-			"no holder from %s to %s, although candidate %s could talk to a voting majority all that time",
-			waiting.start, waiting.end, waiting.host)
-	} else if _, isSlow := w.findWait(gap, qualityTolerated, grantLimit); isSlow {
+	if !isLate {
+		w.countLateGrant(gap, judged)
+		return
+	}
+	w.addVolumeFinding(GrantIn5s, w.volume.index, interval{waiting.start.Add(limit), waiting.end},
+		"no holder from %s to %s, although candidate %s could talk to a voting majority all that time",
+		waiting.start, waiting.end, waiting.host)
+}
+
+// findReleaseDelivery returns from when the releaser of term can deliver its release, or Never. Until then,
+// or until the term's deadline, the records are live and nobody may overwrite them (R1).
+func (w *worker) findReleaseDelivery(term *history.Term) history.Time {
+	if w.canTalkToMajority(term.Host, interval{term.End, term.End.Add(handoverLimit)}) {
+		return term.End
+	}
+	running := interval{term.End, w.availability.findServerStop(term.Host, term.Start)}
+	for _, quorum := range w.availability.getQuorumTimes(term.Host, w.volume.cell, qualityPrompt).skipTo(term.End) {
+		if part := quorum.intersect(running); !part.isEmpty() && part.end.Sub(part.start) >= releaseDeliveryLimit {
+			return part.start
+		}
+	}
+	return history.Never
+}
+
+// countLateGrant counts a wait of more than 5 s in gap that is no violation, by its cause. judged is the
+// part of gap after the delivery of all earlier releases.
+func (w *worker) countLateGrant(gap, judged interval) {
+	hasWait := func(within interval, quality linkQuality) bool {
+		_, isFound := w.findWait(within, quality, grantLimit)
+		return isFound
+	}
+	switch {
+	case hasWait(gap, qualityPrompt):
+		w.counters[counterExcusedByLostRelease]++
+	case hasWait(judged, qualityPromptWithoutCatchUp):
+		w.counters[counterExcusedByCatchUp]++
+	case hasWait(judged, qualityTolerated):
 		w.counters[counterSlowLinkLateGrants]++
 	}
 }

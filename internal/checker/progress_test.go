@@ -45,10 +45,15 @@ func TestGrantIn5s(t *testing.T) {
 			f.RecordCell(history.CellChange{At: toTime(15), Members: members, NextMembers: []history.HostID{acceptor0, acceptor1, spareAcceptor}})
 			f.addPartition(10, 36, acceptor0, spareAcceptor)
 		})},
-		{"a release that cannot reach the cell counts from the deadline", nil, func(f *fixture) {
-			f.addRelease()
-			f.addPartition(19, 61, serverA)
-			f.addTerm(serverB, 33, 70)
+		{"later than 5 s after a catch-up", late, recordTakeover(35.1, addCatchUp)},
+		{"within 5 s of an undelivered release's deadline", nil, releaseBehindPartition(61, 33)},
+		{"later than 5 s after an undelivered release's deadline", late, releaseBehindPartition(61, 33.1)},
+		{"within 5 s of the releaser's return", nil, releaseBehindPartition(22, 27)},
+		{"later than 5 s after the releaser's return", late, releaseBehindPartition(22, 27.1)},
+		{"a restarted releaser cannot deliver the release", nil, func(f *fixture) {
+			releaseBehindPartition(22, 33)(f)
+			f.RecordStop(toTime(21), serverA, history.RoleServer)
+			f.RecordStart(toTime(21), serverA, history.RoleServer)
 		}},
 	})
 }
@@ -96,13 +101,47 @@ func TestLateGrantOnSlowLinkIsCountedApart(t *testing.T) {
 	}
 }
 
-func releaseWithThirdCandidate(crashAt float64) func(*fixture) {
+func TestExcusedLateGrantsAreCounted(t *testing.T) {
+	for name, current := range map[string]struct {
+		record func(*fixture)
+		// expected holds the counts for a faulty rival, an undelivered release and a catch-up.
+		expected [3]int64
+	}{
+		"faulty rival":        {releaseWithThirdCandidate(20.5, 21.6), [3]int64{1, 0, 0}},
+		"undelivered release": {releaseBehindPartition(61, 33), [3]int64{0, 1, 0}},
+		"catch-up":            {recordTakeover(35, addCatchUp), [3]int64{0, 0, 1}},
+		"none":                {recordTakeover(25, nil), [3]int64{}},
+	} {
+		f := newFixture()
+		current.record(f)
+		result := f.judge(t)
+		report := result.Report
+		if counts := [3]int64{report.ExcusedByRival, report.ExcusedByLostRelease, report.ExcusedByCatchUp}; result.HasViolation() || counts != current.expected {
+			t.Errorf("%s: violations %v and counts %v, expected none and %v", name, result.Violations, counts, current.expected)
+		}
+	}
+}
+
+// addCatchUp keeps a majority from voting until 30 s.
+func addCatchUp(f *fixture) {
+	f.addFault(10, 30, history.Fault{Kind: history.FaultCatchUp, Hosts: []history.HostID{acceptor0, acceptor1}})
+}
+
+func releaseBehindPartition(healAt, grant float64) func(*fixture) {
+	return func(f *fixture) {
+		f.addRelease()
+		f.addPartition(19, healAt, serverA)
+		f.addTerm(serverB, grant, 70)
+	}
+}
+
+func releaseWithThirdCandidate(crashAt, grant float64) func(*fixture) {
 	return func(f *fixture) {
 		f.RecordStart(toTime(-20), spareAcceptor, history.RoleServer)
 		f.RecordCandidate(toTime(-1), spareAcceptor, 0)
 		f.RecordStop(toTime(crashAt), spareAcceptor, history.RoleServer)
 		f.addRelease()
-		f.addTerm(serverB, 21.6, 70)
+		f.addTerm(serverB, grant, 70)
 	}
 }
 
@@ -139,15 +178,29 @@ func TestReleaseAtOnce(t *testing.T) {
 			f.addFault(0, 61, history.Fault{Kind: history.FaultPartition, Sides: [][]history.HostID{{serverA}, {serverB}}})
 			f.addTerm(serverB, 23, 70)
 		}},
-		{"a third candidate crashes within the second", nil, releaseWithThirdCandidate(20.5)},
-		{"a third candidate crashed earlier", late, releaseWithThirdCandidate(19.9)},
-		{"a third candidate crashes later", late, releaseWithThirdCandidate(21.1)},
+		{"a third candidate crashes within the second", nil, releaseWithThirdCandidate(20.5, 21.6)},
+		{"1 s after the first grant of a crashed third candidate", nil, releaseWithThirdCandidate(20.5, 22.8)},
+		{"later than that", late, releaseWithThirdCandidate(20.5, 22.81)},
+		{"later than that, after a third candidate was cut off", late, func(f *fixture) {
+			releaseWithThirdCandidate(50, 22.81)(f)
+			f.addPartition(20.5, 30, spareAcceptor)
+		}},
+		{"an earlier delay may have lengthened that first grant", nil, func(f *fixture) {
+			releaseWithThirdCandidate(20.5, 24.3)(f)
+			f.addFault(5, 6, history.Fault{Kind: history.FaultPause, Hosts: []history.HostID{acceptor0}})
+		}},
+		{"a third candidate is paused", late, func(f *fixture) {
+			releaseWithThirdCandidate(50, 21.6)(f)
+			f.addFault(10, 30, history.Fault{Kind: history.FaultPause, Hosts: []history.HostID{spareAcceptor}})
+		}},
+		{"a third candidate crashed earlier", late, releaseWithThirdCandidate(19.9, 21.6)},
+		{"a third candidate crashes later", late, releaseWithThirdCandidate(21.1, 21.6)},
 		{"a third candidate cannot hear", nil, func(f *fixture) {
-			releaseWithThirdCandidate(50)(f)
+			releaseWithThirdCandidate(50, 21.6)(f)
 			f.impairInbound(spareAcceptor, history.Impairment{Loss: 0.5})
 		}},
 		{"a third candidate is cut off", late, func(f *fixture) {
-			releaseWithThirdCandidate(50)(f)
+			releaseWithThirdCandidate(50, 21.6)(f)
 			f.addPartition(10, 30, spareAcceptor)
 		}},
 		{"no standby", nil, func(f *fixture) {
@@ -179,11 +232,11 @@ func TestLostLeases(t *testing.T) {
 			f.RecordWithdrawal(toTime(12), serverA, 0)
 			f.RecordCandidate(toTime(13), serverA, 0)
 		})},
-		{"a 1 s lease after the crash of a rival", nil, loseFirstGrant(time.Second, false)},
+		{"a 1 s lease after the crash of a rival", lost, loseFirstGrant(time.Second, false)},
 		{"a 1 s lease after the crash of the holder", lost, loseFirstGrant(time.Second, true)},
-		{"the first grant of a 10 s lease after the crash of a rival", nil, loseFirstGrant(10*time.Second, false)},
+		{"the first grant of a 10 s lease after the crash of a rival", lost, loseFirstGrant(10*time.Second, false)},
 		{"a renewed 0.5 s lease after the crash of a rival", lost, loseFirstGrant(time.Second/2, false)},
-		{"a first grant with a lossy member outside a bare majority", nil, func(f *fixture) {
+		{"a first grant with a lossy member outside a bare majority", lost, func(f *fixture) {
 			loseFirstGrant(10*time.Second, true)(f)
 			f.impairInbound(acceptor0, history.Impairment{Loss: 0.5})
 		}},

@@ -53,6 +53,8 @@ type Report struct {
 	UnknownWatchShare      float64  `json:"unknown_watch_share"`
 	SlowLinkLateGrants     int64    `json:"slow_link_late_grants"`
 	ExcusedByRival         int64    `json:"excused_by_interrupted_rival"`
+	ExcusedByLostRelease   int64    `json:"excused_by_undelivered_release"`
+	ExcusedByCatchUp       int64    `json:"excused_by_catch_up"`
 	FreezesUnobserved      int64    `json:"freezes_unobserved"`
 	VolumesNeverRecovered  int64    `json:"volumes_never_recovered"`
 	NeverRecoveredExamples []string `json:"never_recovered_examples"`

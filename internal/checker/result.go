@@ -45,6 +45,8 @@ func (r *run) buildResult(t *tally) *Result {
 		UnknownCallShare: t.callShare.getShare(), UnknownWatchShare: t.watchShare.getShare(),
 		SlowLinkLateGrants:     t.counters[counterSlowLinkLateGrants],
 		ExcusedByRival:         t.counters[counterExcusedByRival],
+		ExcusedByLostRelease:   t.counters[counterExcusedByLostRelease],
+		ExcusedByCatchUp:       t.counters[counterExcusedByCatchUp],
 		FreezesUnobserved:      t.counters[counterFreezesUnobserved],
 		VolumesNeverRecovered:  t.counters[counterNeverRecovered],
 		NeverRecoveredExamples: r.listLabels(t.neverRecovered),

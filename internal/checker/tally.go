@@ -19,6 +19,8 @@ const (
 	counterTermsWithWriteCheck
 	counterSlowLinkLateGrants
 	counterExcusedByRival
+	counterExcusedByLostRelease
+	counterExcusedByCatchUp
 	counterFreezesUnobserved
 	counterNeverRecovered
 	counterTermsByReason // one per history.EndReason

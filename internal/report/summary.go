@@ -88,7 +88,11 @@ func printNotes(output io.Writer, report *checker.Report) {
 		fmt.Fprintf(output, "grants later than 5 s on slow links: %d\n", report.SlowLinkLateGrants)
 	}
 	if report.ExcusedByRival > 0 {
-		fmt.Fprintf(output, "late handovers and lost first grants after a rival was interrupted: %d\n", report.ExcusedByRival)
+		fmt.Fprintf(output, "handovers later than 1 s behind a faulty third candidate: %d\n", report.ExcusedByRival)
+	}
+	if report.ExcusedByLostRelease+report.ExcusedByCatchUp > 0 {
+		fmt.Fprintf(output, "grants later than 5 s behind an undelivered release: %d; behind an acceptor's catch-up: %d\n",
+			report.ExcusedByLostRelease, report.ExcusedByCatchUp)
 	}
 	for _, checkpoint := range report.Checkpoints {
 		fmt.Fprintf(output, "checkpoint %s on %s, %g to %g s: %d violations, %d of %d volumes held\n", checkpoint.Promise,

@@ -30,9 +30,9 @@ type Failure struct {
 type Totals struct {
 	ScheduleCount, FailureCount                          int64
 	TermCount, TakeoverCount, HandoverCount, LookupCount int64
-	// ExcusedCount counts the findings that the checker attributed to a faulty rival or member.
-	ExcusedCount     int64
-	SimulatedSeconds float64
+	// These count the late grants that the checker excused, by their cause.
+	FaultyRivalCount, LostReleaseCount, CatchUpCount, SlowLinkCount int64
+	SimulatedSeconds                                                float64
 }
 
 func (t *Totals) addReport(report *checker.Report) {
@@ -42,7 +42,10 @@ func (t *Totals) addReport(report *checker.Report) {
 	t.TakeoverCount += report.TakeoverLagMs.Count
 	t.HandoverCount += report.HandoverMs.Count
 	t.LookupCount += report.Checked.LookupCalls + report.Checked.WatchObservations
-	t.ExcusedCount += report.ExcusedByRival
+	t.FaultyRivalCount += report.ExcusedByRival
+	t.LostReleaseCount += report.ExcusedByLostRelease
+	t.CatchUpCount += report.ExcusedByCatchUp
+	t.SlowLinkCount += report.SlowLinkLateGrants
 	t.SimulatedSeconds += report.DurationS
 }
 
