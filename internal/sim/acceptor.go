@@ -63,6 +63,9 @@ func (p *acceptorProcess) getRestartWaitLeft() time.Duration {
 	return p.engine.GetStatus(p.host.machine.Now()).RestartWaitLeft
 }
 
+// GetWorkspace implements wire.WorkspaceProvider.
+func (p *acceptorProcess) GetWorkspace() *wire.Workspace { return p.host.acceptorNode.GetWorkspace() }
+
 // Send implements transport.Sender, and records the first vote.
 func (p *acceptorProcess) Send(class transport.Class, to netip.AddrPort, payload []byte) {
 	if !p.hasVoted && wire.ContainsVote(payload) {

@@ -15,55 +15,66 @@ const (
 	keyContext    = "volease datagram key v1"
 )
 
+// keyName names the key of a datagram within a keyring.
 type keyName struct {
+	keys     *keyring.Keyring
 	keyID    uint32
 	readerID uint64
 }
 
-// authenticator computes tags with the keys of one keyring.
+// authenticator computes tags. The zero value is ready for use.
 type authenticator struct {
-	keys   *keyring.Keyring
 	states map[keyName]hash.Hash
-	sum    [sha256.Size]byte
-}
-
-func newAuthenticator(keys *keyring.Keyring) *authenticator {
-	return &authenticator{keys: keys, states: map[keyName]hash.Hash{}}
+	// lastState belongs to lastName. A reply has the key of its request, so it saves most map accesses.
+	lastName  keyName
+	lastState hash.Hash
+	sum       [sha256.Size]byte
 }
 
 // computeTag returns the tag of content, valid until the next call, or nil if the keyring
 // lacks the named key.
 func (a *authenticator) computeTag(name keyName, content []byte) []byte {
-	state := a.states[name]
+	if name != a.lastName {
+		a.lastName, a.lastState = name, a.findOrCreateState(name)
+	}
+	state := a.lastState
 	if state == nil {
-		if state = a.createState(name); state == nil {
-			return nil
-		}
-		if len(a.states) >= maxCachedKeys {
-			clear(a.states)
-		}
-		a.states[name] = state
+		return nil
 	}
 	state.Reset()
 	state.Write(content)
 	return state.Sum(a.sum[:0])[:tagSize]
 }
 
-func (a *authenticator) createState(name keyName) hash.Hash {
-	if a.keys.ReaderID != 0 && name.readerID != a.keys.ReaderID {
+func (a *authenticator) findOrCreateState(name keyName) hash.Hash {
+	state := a.states[name]
+	if state == nil {
+		if state = createState(name); state == nil {
+			return nil
+		}
+		if a.states == nil || len(a.states) >= maxCachedKeys {
+			a.states = map[keyName]hash.Hash{}
+		}
+		a.states[name] = state
+	}
+	return state
+}
+
+func createState(name keyName) hash.Hash {
+	if name.keys.ReaderID != 0 && name.readerID != name.keys.ReaderID {
 		return nil
 	}
-	for _, key := range a.keys.Keys {
+	for _, key := range name.keys.Keys {
 		if key.ID != name.keyID {
 			continue
 		}
 		secret := key.Secret
-		if name.readerID != a.keys.ReaderID {
+		if name.readerID != name.keys.ReaderID {
 			secret = keyring.DeriveReaderSecret(secret, name.readerID)
 		}
 		derivation := hmac.New(sha256.New, secret[:])
 		derivation.Write([]byte(keyContext))
-		derivation.Write(a.keys.ClusterID[:])
+		derivation.Write(name.keys.ClusterID[:])
 		return hmac.New(sha256.New, derivation.Sum(nil))
 	}
 	return nil

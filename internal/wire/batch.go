@@ -50,8 +50,8 @@ func (b *Batch) Finish() {
 	if len(b.buffer) > 0 {
 		b.sendDatagram()
 	}
-	if len(b.endpoint.idleBatches) < maxIdleBatches {
-		b.endpoint.idleBatches = append(b.endpoint.idleBatches, b)
+	if workspace := b.endpoint.workspace; len(workspace.idleBatches) < maxIdleBatches {
+		workspace.idleBatches = append(workspace.idleBatches, b)
 	}
 }
 
@@ -61,7 +61,7 @@ func (b *Batch) sendDatagram() {
 	start := headerRoom - len(header)
 	copy(b.buffer[start:], header)
 	// The tag is nil only if the key was removed while the batch was open.
-	if tag := endpoint.authenticator.computeTag(keyName{b.Header.KeyID, b.Header.ReaderID}, b.buffer[start:]); tag != nil {
+	if tag := endpoint.computeTag(&b.Header, b.buffer[start:]); tag != nil {
 		b.buffer = append(b.buffer, tag...)
 		endpoint.sender.Send(b.Header.Class, b.address, b.buffer[start:])
 		endpoint.Counters.DatagramsSent++

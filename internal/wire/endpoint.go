@@ -14,7 +14,7 @@ const (
 	overloadQueueDelay = 50 * time.Millisecond
 	// MaxRetryAfter bounds the pause that a reply can ask for.
 	MaxRetryAfter = 100 * time.Millisecond
-	// maxIdleBatches bounds the buffers that an Endpoint keeps for reuse.
+	// maxIdleBatches bounds the buffers that a Workspace keeps for reuse.
 	maxIdleBatches = 64
 )
 
@@ -28,25 +28,50 @@ type Counters struct {
 	DroppedForbidden       uint64 // an operation that the sender's role does not permit
 }
 
-// Endpoint opens received datagrams and builds outgoing ones for one node.
-type Endpoint struct {
-	Counters      Counters
-	identity      Identity
-	sender        transport.Sender
-	authenticator *authenticator
+// Workspace holds an Endpoint's keyed hash states and idle buffers. Endpoints that never run
+// concurrently may share one, which keeps it in the CPU cache. The zero value is ready for use.
+type Workspace struct {
+	authenticator authenticator
 	idleBatches   []*Batch
 }
 
-// NewEndpoint returns an Endpoint that sends through sender.
+// Endpoint opens received datagrams and builds outgoing ones for one node.
+type Endpoint struct {
+	Counters  Counters
+	identity  Identity
+	keys      *keyring.Keyring
+	sender    transport.Sender
+	workspace *Workspace
+}
+
+// WorkspaceProvider is a transport.Sender that supplies the Workspace of its Endpoints.
+type WorkspaceProvider interface {
+	GetWorkspace() *Workspace
+}
+
+// NewEndpoint returns an Endpoint that sends through sender. It has a Workspace of its own, unless
+// sender is a WorkspaceProvider.
 func NewEndpoint(identity Identity, keys *keyring.Keyring, sender transport.Sender) *Endpoint {
-	return &Endpoint{identity: identity, sender: sender, authenticator: newAuthenticator(keys)}
+	endpoint := &Endpoint{identity: identity, keys: keys, sender: sender}
+	if provider, isProvider := sender.(WorkspaceProvider); isProvider {
+		endpoint.workspace = provider.GetWorkspace()
+	} else {
+		endpoint.workspace = &Workspace{}
+	}
+	return endpoint
 }
 
 // SetKeyring replaces the keys.
-func (e *Endpoint) SetKeyring(keys *keyring.Keyring) { e.authenticator = newAuthenticator(keys) }
+func (e *Endpoint) SetKeyring(keys *keyring.Keyring) {
+	e.keys, e.workspace.authenticator = keys, authenticator{}
+}
+
+func (e *Endpoint) computeTag(header *Header, content []byte) []byte {
+	return e.workspace.authenticator.computeTag(keyName{e.keys, header.KeyID, header.ReaderID}, content)
+}
 
 // IsReadOnly reports whether this node has a read-only credential.
-func (e *Endpoint) IsReadOnly() bool { return e.authenticator.keys.ReaderID != 0 }
+func (e *Endpoint) IsReadOnly() bool { return e.keys.ReaderID != 0 }
 
 // IsFromReader reports whether the sender of an opened datagram has a read-only credential.
 func (e *Endpoint) IsFromReader(header *Header) bool { return header.ReaderID != 0 && !e.IsReadOnly() }
@@ -65,7 +90,7 @@ func (e *Endpoint) Open(datagram transport.Datagram, message *Message) bool {
 		return false
 	}
 	content, tag := payload[:len(payload)-tagSize], payload[len(payload)-tagSize:]
-	if !hmac.Equal(tag, e.authenticator.computeTag(keyName{message.KeyID, message.ReaderID}, content)) {
+	if !hmac.Equal(tag, e.computeTag(&message.Header, content)) {
 		e.Counters.DroppedUnauthenticated++
 		return false
 	}
@@ -79,7 +104,7 @@ func (e *Endpoint) Open(datagram transport.Datagram, message *Message) bool {
 // BeginRequest returns an empty batch for the node at address, signed with the primary key.
 // The sender's fields of header are ignored.
 func (e *Endpoint) BeginRequest(address netip.AddrPort, header Header) *Batch {
-	keys := e.authenticator.keys
+	keys := e.keys
 	header.KeyID = keys.PrimaryID
 	if keys.ReaderID != 0 {
 		header.ReaderID = keys.ReaderID
@@ -101,11 +126,11 @@ func (e *Endpoint) BeginReply(datagram transport.Datagram, request *Header) *Bat
 
 func (e *Endpoint) beginBatch(address netip.AddrPort, header *Header) *Batch {
 	var batch *Batch
-	if last := len(e.idleBatches) - 1; last >= 0 {
-		batch, e.idleBatches = e.idleBatches[last], e.idleBatches[:last]
+	if last := len(e.workspace.idleBatches) - 1; last >= 0 {
+		batch, e.workspace.idleBatches = e.workspace.idleBatches[last], e.workspace.idleBatches[:last]
 	} else {
-		batch = &Batch{endpoint: e}
+		batch = &Batch{}
 	}
-	batch.Header, batch.address, batch.DatagramCount = *header, address, 0
+	batch.Header, batch.endpoint, batch.address, batch.DatagramCount = *header, e, address, 0
 	return batch
 }

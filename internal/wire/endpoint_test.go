@@ -57,6 +57,27 @@ func TestDatagramIsBoundToClusterKeyReceiverAndClass(t *testing.T) {
 	}
 }
 
+type sharingSender struct {
+	datagramList
+	workspace Workspace
+}
+
+func (s *sharingSender) GetWorkspace() *Workspace { return &s.workspace }
+
+func TestEndpointsThatShareWorkspaceKeepTheirOwnKeys(t *testing.T) {
+	valid := encodeEntries(testSender, testKeys, testHeader, sampleEntries[0])[0]
+	otherSecret := *testKeys
+	otherSecret.Keys = []keyring.Key{{ID: 1}}
+	sender := &sharingSender{}
+	member, outsider := NewEndpoint(testReceiver, testKeys, sender), NewEndpoint(testReceiver, &otherSecret, sender)
+	actual := []bool{member.Open(valid, &Message{}), outsider.Open(valid, &Message{}), member.Open(valid, &Message{})}
+	member.SetKeyring(&otherSecret)
+	actual = append(actual, member.Open(valid, &Message{}))
+	if expected := []bool{true, false, true, false}; !slices.Equal(actual, expected) {
+		t.Errorf("Open = %v, expected %v", actual, expected)
+	}
+}
+
 // FuzzDecodeDatagram requires that no payload panics, that the decoder ends, and that whatever decodes
 // survives another round trip.
 func FuzzDecodeDatagram(f *testing.F) {

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/scenario/netfault"
 	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // sequenceBits is the part of an event's order that holds its origin's sequence number.
@@ -124,6 +125,9 @@ func (n *Node) takeOrder() uint64 {
 	n.sequence++
 	return n.index<<sequenceBits | n.sequence
 }
+
+// GetWorkspace implements wire.WorkspaceProvider: the nodes of a shard share one.
+func (n *Node) GetWorkspace() *wire.Workspace { return &n.host.shard.workspace }
 
 // Send implements transport.Sender.
 func (n *Node) Send(class transport.Class, to netip.AddrPort, payload []byte) {

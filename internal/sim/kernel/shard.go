@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/scenario/netfault"
 	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // Packets come in two capacities. Each shard keeps at most maxFreePackets of each for reuse.
@@ -28,6 +29,7 @@ type shard struct {
 	// actions holds the world actions that nodes scheduled in this window.
 	actions     []event
 	freePackets [2][]*packet
+	workspace   wire.Workspace
 	idleQueues  []*admissionQueue
 	deliveries  []netfault.Delivery
 }
