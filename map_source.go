@@ -75,10 +75,10 @@ func (s *mapSource) refresh(ctx context.Context) {
 }
 
 // suggestRefresh implements proposer.Config.OnSilentCell.
-func (s *mapSource) suggestRefresh() {
+func (s *mapSource) suggestRefresh(isInformed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.policy.ObserveSilentCell(s.client.Now(), false) {
+	if s.policy.ObserveSilentCell(s.client.Now(), isInformed) {
 		s.searches.notify()
 	}
 }

@@ -130,19 +130,13 @@ func (c *cell) stretchInterval(now clock.Instant, interval time.Duration) time.D
 	return interval
 }
 
-// reportSilentCell suggests a map fetch if no member of c answers. Every reply tells of a newer map, so
-// while other acceptors answer the fetch is rare: a partition must not add TCP load to the whole fleet.
+// reportSilentCell calls Config.OnSilentCell if no member of c answers.
 func (e *Engine) reportSilentCell(now clock.Instant, c *cell) {
-	const minInformedInterval = time.Minute
 	if e.config.OnSilentCell == nil || slices.ContainsFunc(c.members, func(p *peer) bool { return !p.isUnresponsive(now) }) {
 		return
 	}
 	isInformed := e.acceptorRepliedAt != 0 && now.Sub(e.acceptorRepliedAt) < e.durations.RenewInterval+unresponsiveAfter
-	if isInformed && now < e.nextInformedReportAt {
-		return
-	}
-	e.nextInformedReportAt = now.Add(minInformedInterval)
-	e.config.OnSilentCell()
+	e.config.OnSilentCell(isInformed)
 }
 
 // findCell returns the cell with id, or nil if the map has none.

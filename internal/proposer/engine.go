@@ -37,8 +37,8 @@ type Config struct {
 	// OnNewerMap, if set, is called for each reply from an acceptor with a newer map.
 	OnNewerMap func(acceptor netip.AddrPort)
 	// OnSilentCell, if set, is called when a cell leaves an attempt or a lookup unanswered. All
-	// its members may have been replaced in a newer map.
-	OnSilentCell func()
+	// its members may have been replaced in a newer map. isInformed tells that other acceptors answer.
+	OnSilentCell func(isInformed bool)
 	// OnDeadline, if set, is called with every deadline of a claim before the claim shows it.
 	OnDeadline func(claim *Claim, deadline clock.Instant)
 }
@@ -61,7 +61,7 @@ type Engine struct {
 	timers       timerHeap
 	nextEviction clock.Instant
 	// acceptorRepliedAt is the time of the last reply from any acceptor; see reportSilentCell.
-	acceptorRepliedAt, nextInformedReportAt clock.Instant
+	acceptorRepliedAt clock.Instant
 
 	acceptors   map[wire.NodeID]*peer
 	servers     map[wire.NodeID]*peer

@@ -10,7 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/sim/testbed"
 )
 
-func TestSilentCellCausesFewMapFetchesWhileOtherAcceptorsAnswer(t *testing.T) {
+func TestSilentCellReportTellsWhetherOtherAcceptorsAnswer(t *testing.T) {
 	bed := testbed.New(t, 3, placement.Timing{})
 	topology := placement.Topology{CellSize: 3, CellsPerPod: 1}
 	for _, acceptor := range bed.Map.Acceptors {
@@ -28,16 +28,18 @@ func TestSilentCellCausesFewMapFetchesWhileOtherAcceptorsAnswer(t *testing.T) {
 			unreachable.Cell = home.FirstCell
 		}
 	}
-	reportCount := 0
-	a := bed.AddServer("a", func(config *proposer.Config) { config.Map, config.OnSilentCell = twoPods, func() { reportCount++ } })
+	reportCounts := map[bool]int{}
+	a := bed.AddServer("a", func(config *proposer.Config) {
+		config.Map, config.OnSilentCell = twoPods, func(isInformed bool) { reportCounts[isInformed]++ }
+	})
 	held := a.Acquire(testVolume)
 	a.Acquire(unreachable)
 	bed.RunFor(30 * time.Second)
-	if !held.IsHeld() || reportCount != 1 {
-		t.Fatalf("held.IsHeld() = %t, %d reports, expected 1", held.IsHeld(), reportCount)
+	if !held.IsHeld() || reportCounts[true] == 0 || reportCounts[false] != 0 {
+		t.Fatalf("held.IsHeld() = %t, reports by isInformed = %v, expected only informed ones", held.IsHeld(), reportCounts)
 	}
 	for _, acceptor := range bed.Acceptors {
 		acceptor.Stop()
 	}
-	bed.RunUntilTrue("the silence is reported again", 5*time.Second, func() bool { return reportCount > 1 })
+	bed.RunUntilTrue("a report is not informed", 5*time.Second, func() bool { return reportCounts[false] > 0 })
 }

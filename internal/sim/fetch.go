@@ -79,8 +79,8 @@ func (f *mapFetcher) requestSearch(uint64) {
 }
 
 // observeSilentCell implements proposer.Config.OnSilentCell.
-func (f *mapFetcher) observeSilentCell() {
-	if f.policy.ObserveSilentCell(f.host.machine.Now(), false) {
+func (f *mapFetcher) observeSilentCell(isInformed bool) {
+	if f.policy.ObserveSilentCell(f.host.machine.Now(), isInformed) {
 		f.node.ScheduleAction(0, f.runSearch)
 	}
 }
