@@ -155,10 +155,10 @@ func (t *groupTimeout) run(e *Engine, now clock.Instant) {
 	case g.round.startedAt != 0:
 		e.counters.RenewalRetransmissions++
 		e.observeLoss(now, g.cell)
-	case g.isYoung && g.Deadline == 0:
+	case g.isYoung:
 		// In a higher class it could overtake the proposes at the members that have not answered yet.
 		g.takesProposes, class = false, acquisitionClass
-	case !g.isYoung && now >= g.cell.lossyUntil:
+	case now >= g.cell.lossyUntil:
 		e.planTick(now)
 		if planned := g.cell.findMembers(func(p *peer) bool { return !p.acceptor.isSkipped }); g.cell.quorum.HasMajority(planned) {
 			acceptors = planned
