@@ -21,26 +21,31 @@ type groupTable struct {
 	entries     []group
 	indexes     map[groupKey]uint32
 	freeIndexes []uint32
+	// recent is the index that was found last. It saves map lookups for the entries of a datagram.
+	recent uint32
 }
 
 // find returns the group with key, or nil.
 func (t *groupTable) find(key groupKey) *group {
-	if index, found := t.indexes[key]; found {
-		return &t.entries[index]
+	if int(t.recent) >= len(t.entries) || t.entries[t.recent].key != key {
+		index, found := t.indexes[key]
+		if !found {
+			return nil
+		}
+		t.recent = index
 	}
-	return nil
+	return &t.entries[t.recent]
 }
 
 // attach adds a record to the group with key, creating it if necessary, and returns its index.
 func (t *groupTable) attach(key groupKey, digest paxoslease.Digest) uint32 {
-	index, found := t.indexes[key]
-	if !found {
-		index = allocateIndex(&t.entries, &t.freeIndexes)
-		t.entries[index].key, t.indexes[key] = key, index
+	if t.find(key) == nil {
+		t.recent = allocateIndex(&t.entries, &t.freeIndexes)
+		t.entries[t.recent].key, t.indexes[key] = key, t.recent
 	}
-	t.entries[index].Digest += digest
-	t.entries[index].recordCount++
-	return index
+	t.entries[t.recent].Digest += digest
+	t.entries[t.recent].recordCount++
+	return t.recent
 }
 
 func (t *groupTable) detach(index uint32, digest paxoslease.Digest) {

@@ -58,10 +58,10 @@ func (s *Support) ForgetBefore(instant clock.Instant) MemberSet {
 
 // Term is one owner's attempt on one volume and, once a majority accepts, its tenure.
 type Term struct {
-	Support
 	Counter  uint64
 	Phase    Phase
 	Promised MemberSet
+	Support
 }
 
 // BeginAttempt returns a Term that is preparing counter.

@@ -100,10 +100,9 @@ func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
 	v.round = round{startedAt: now}
 	if v.contention != nil {
 		v.contention.busy = 0
-	} else {
-		v.cell.vacancy.observeVacant(now)
+	} else if v.cell.vacancy.observeVacant(now) {
+		v.cell.attempts.endProbe()
 	}
-	v.cell.attempts.endProbe()
 	e.reserveYoungGroup(now, v)
 	e.transmitAttempt(now, v)
 }

@@ -25,8 +25,10 @@ type vacancy struct {
 	observedAt clock.Instant
 }
 
-func (p *vacancy) observeVacant(now clock.Instant) {
+// observeVacant reports whether enough volumes have been vacant.
+func (p *vacancy) observeVacant(now clock.Instant) bool {
 	*p = vacancy{min(p.count+1, minVacantCount), now}
+	return p.count == minVacantCount
 }
 
 // isAcquiringInBulk also requires that a term outlives its first grant by far, and that the cell answers

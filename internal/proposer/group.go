@@ -46,8 +46,8 @@ type group struct {
 // membership is the part of a volume that relates it to its group.
 type membership struct {
 	group      *group
-	groupIndex int
 	joined     paxoslease.Membership
+	groupIndex int32
 	isSettled  bool
 }
 
@@ -79,7 +79,7 @@ func (e *Engine) openGroup(c *cell, renewAt clock.Instant) *group {
 func (g *group) isFull() bool { return len(g.members)+g.reservedCount >= maxGroupSize }
 
 func (g *group) add(v *volume) {
-	v.membership = membership{group: g, groupIndex: len(g.members), joined: g.Join(v.computeDigest())}
+	v.membership = membership{group: g, groupIndex: int32(len(g.members)), joined: g.Join(v.computeDigest())}
 	g.members = append(g.members, v)
 	if v.claim.KeepAliveTimeout > 0 {
 		g.keepAliveCount++

@@ -36,7 +36,8 @@ func computeLatestRenewal(now, deadline clock.Instant) clock.Instant {
 
 // handleAccept counts an acceptance of the volume's ballot (R2).
 func (e *Engine) handleAccept(now clock.Instant, v *volume, member int, hold time.Duration) {
-	if v.state != stateHolding && v.state != stateAttempting {
+	// A late acceptance of its first grant adds nothing to a term that is in a group.
+	if v.state != stateAttempting && (v.state != stateHolding || (v.group != nil && e.message.Class == acquisitionClass)) {
 		return
 	}
 	if v.state == stateHolding && !v.claim.IsValid(now) {

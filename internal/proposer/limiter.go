@@ -71,7 +71,7 @@ func (l *limiter) getWindow() int {
 // shrinkWindow records a timeout. A silent cell is left with one operation in flight, as a probe.
 func (l *limiter) shrinkWindow() { l.window, l.isProbing = max(1, l.getWindow()/2), false }
 
-// endProbe records the first answer from a majority.
+// endProbe opens the full window.
 func (l *limiter) endProbe() {
 	l.isProbing = false
 	l.schedule()

@@ -36,10 +36,10 @@ const (
 // volume is all that the engine keeps for a claimed or watched volume. It has one Term, so an owner
 // has at most one attempt or term per volume (R4).
 type volume struct {
-	key    placement.VolumeKey
-	handle uint32
-	cell   *cell
-	claim  *Claim
+	// The fields up to term.Counter share a cache line. They are all that a late reply reads.
+	cell  *cell
+	claim *Claim
+	membership
 
 	state state
 	// failureCount counts the attempts that failed in a row, and duelCount the latest of those that were preempted.
@@ -52,6 +52,8 @@ type volume struct {
 	isReleaseUncontended bool
 	term                 paxoslease.Term
 	round                round
+	key                  placement.VolumeKey
+	handle               uint32
 	contention           *contention
 	timer                timer
 	ticket               ticket
@@ -64,7 +66,6 @@ type volume struct {
 	announcementPosition int
 	// reservedGroup is the young group that the attempt's proposes name, or nil.
 	reservedGroup *group
-	membership
 	following
 }
 
