@@ -224,6 +224,7 @@ func (e *Engine) SetMap(now clock.Instant, clusterMap *placement.Map) {
 func (e *Engine) adoptMap(clusterMap *placement.Map) {
 	e.clusterMap = clusterMap
 	e.durations = paxoslease.Durations{Lease: clusterMap.Timing.LeaseDuration, RenewInterval: clusterMap.Timing.RenewInterval}
+	e.ticks.adoptMap(clusterMap, e.config.Location)
 }
 
 func (e *Engine) restartInChangedCell(now clock.Instant, v *volume) {

@@ -17,10 +17,6 @@ import (
 // received datagrams are handled in between.
 const advanceBudget = 2048
 
-// tickGranularity aligns the ticks of the servers on one host, so that their renewals reach an
-// acceptor together and wake it once.
-const tickGranularity = 20 * time.Millisecond
-
 // Config describes one proposer incarnation.
 type Config struct {
 	Name        string
@@ -56,8 +52,9 @@ type Engine struct {
 
 	// counter is the last ballot counter used or seen; it only increases.
 	counter uint64
-	// tickPhase offsets this server's ticks from those of other servers.
+	// tickPhase offsets this server's ticks and retry grids from those of other servers.
 	tickPhase    clock.Instant
+	ticks        tickSchedule
 	timers       timerHeap
 	nextEviction clock.Instant
 	// acceptorRepliedAt is the time of the last reply from any acceptor; see reportSilentCell.
@@ -117,7 +114,8 @@ func New(config Config, now clock.Instant) *Engine {
 	e.subscriptions, e.voucher.joinTimer.task = map[uint64]*subscription{}, joinTimeout{}
 	e.follows.scheduler = &e.followScheduler
 	e.adoptMap(config.Map)
-	e.tickPhase = clock.Instant(time.Duration(e.random.Int64N(int64(e.durations.RenewInterval))).Truncate(tickGranularity))
+	e.tickPhase = clock.Instant(e.random.Int64N(int64(e.durations.RenewInterval)))
+	e.ticks.start(e.roundDown(now, e.durations.RenewInterval))
 	e.KeepAlive(now)
 	return e
 }
@@ -128,11 +126,8 @@ func (e *Engine) SetKeyring(keys *keyring.Keyring) { e.endpoint.SetKeyring(keys)
 // KeepAlive records that the application was alive at now. It is safe for concurrent use.
 func (e *Engine) KeepAlive(now clock.Instant) { e.keepAlive.record(now) }
 
-// findNextTick returns the first tick after the given instant. All periodic work happens on
-// ticks, so that it shares datagrams and wake-ups.
-func (e *Engine) findNextTick(after clock.Instant) clock.Instant {
-	return e.roundDown(after.Add(e.durations.RenewInterval), e.durations.RenewInterval)
-}
+// findNextTick returns the first tick after the given instant; see tickSchedule.
+func (e *Engine) findNextTick(after clock.Instant) clock.Instant { return e.ticks.findNext(after) }
 
 // computeRetryInstant returns the multiple of interval that is nearest to now plus interval.
 // Retransmissions that began at different times then share datagrams and wake-ups.
@@ -198,6 +193,7 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 		return
 	}
 	e.sender.observeReply(now, &message.Header)
+	e.ticks.observeReply(now, &message.Header)
 	if message.Class == lookupClass {
 		e.observeLookupReply(now.Sub(message.SentAt))
 	}

@@ -32,7 +32,7 @@ type rotationMember struct {
 
 // planTick sets acceptorState.isSkipped for the current tick, unless it has done so before.
 func (e *Engine) planTick(now clock.Instant) {
-	r, tick := &e.rotation, e.roundDown(now, e.durations.RenewInterval)
+	r, tick := &e.rotation, e.findNextTick(now)
 	if tick == r.plannedTick || e.durations.Lease < 3*e.durations.RenewInterval+minSkipMargin {
 		return
 	}

@@ -85,7 +85,7 @@ func (e *Engine) standBy(now clock.Instant, v *volume, freeAt clock.Instant) {
 	// The acceptors report a release only if this attempt's prepare registered with them.
 	pollAt := e.computeRetryInstant(now.Add(unregisteredPollInterval-earlyPrepareGrid), earlyPrepareGrid)
 	if v.round.isRegistered {
-		pollAt = max(pollAt, e.roundDown(now.Add(e.durations.Lease*2/3), e.durations.RenewInterval))
+		pollAt = max(pollAt, e.ticks.findLastWithin(now, e.durations.Lease*2/3))
 	}
 	e.endAttempt(now, v)
 	e.waitUntil(v, min(e.computeTakeoverInstant(now, v, freeAt), pollAt))

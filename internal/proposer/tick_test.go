@@ -1,0 +1,69 @@
+package proposer
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	tickTestInterval = 3 * time.Second
+	tickTestSlot     = tickTestInterval / tickSlotCount
+)
+
+var tickTestReference = wire.NewAcceptorIdentity(7).Sender
+
+func startTickSchedule(at clock.Instant) *tickSchedule {
+	schedule := &tickSchedule{interval: tickTestInterval, reference: wire.GetNodeID(tickTestReference)}
+	schedule.start(at)
+	return schedule
+}
+
+// observeClock gives schedule a reply of sender whose clock is offset ahead of the local one.
+func observeClock(schedule *tickSchedule, sender [16]byte, sentAt clock.Instant, roundTrip, offset time.Duration) {
+	header := wire.Header{Sender: sender, SentAt: sentAt}
+	header.Stamp.Clock = sentAt.Add(roundTrip/2 + offset)
+	schedule.observeReply(sentAt.Add(roundTrip), &header)
+}
+
+func TestTicksOfServersWithDifferentClocksShareAllSlots(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	serverCounts := map[time.Duration]int{}
+	for range 800 {
+		offset, startedAt := time.Duration(random.Int64N(int64(time.Hour))), clock.Instant(random.Int64N(int64(time.Hour)))
+		schedule := startTickSchedule(startedAt)
+		observeClock(schedule, tickTestReference, startedAt, time.Millisecond, offset)
+		observeClock(schedule, wire.NewAcceptorIdentity(8).Sender, startedAt, time.Millisecond, offset/2)
+		observeClock(schedule, tickTestReference, startedAt, tickTestSlot, offset/3)
+		serverCounts[(time.Duration(schedule.findNext(startedAt))+offset)%tickTestInterval]++
+	}
+	if len(serverCounts) != tickSlotCount {
+		t.Errorf("800 servers tick at %d instants of the reference clock, expected %d", len(serverCounts), tickSlotCount)
+	}
+}
+
+func TestErraticReferenceClockBarelyChangesTheTickInterval(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 0))
+	tick := clock.Instant(time.Second)
+	schedule := startTickSchedule(tick)
+	for range 1000 {
+		next := schedule.findNext(tick)
+		if deviation := (next.Sub(tick) - tickTestInterval).Abs(); deviation > tickTestSlot/2 {
+			t.Fatalf("the tick after %d is %d; expected %v later, within %v", tick, next, tickTestInterval, tickTestSlot/2)
+		}
+		observeClock(schedule, tickTestReference, tick, time.Millisecond, time.Duration(random.Int64()>>2))
+		if again := schedule.findNext(tick.Add(time.Millisecond)); again != next {
+			t.Fatalf("a reply moved the tick from %d to %d", next, again)
+		}
+		if missed := schedule.findNext(tick - 1); missed != tick {
+			t.Fatalf("findNext(%d) = %d, expected the missed tick %d", tick-1, missed, tick)
+		}
+		if last := schedule.findLastWithin(tick, tickTestInterval*5/2); last != next.Add(tickTestInterval) {
+			t.Fatalf("findLastWithin(%d, 2.5 intervals) = %d, expected one interval after %d", tick, last, next)
+		}
+		tick = next
+	}
+}
