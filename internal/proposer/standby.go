@@ -135,6 +135,8 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 	switch v.state {
 	case stateAttempting:
 		e.relayReleases(now, v)
+		// The notice shows that the network delivers now, so the silent members are asked again too.
+		e.resendVoteRequests(now, v, ^(v.round.voted | v.round.rejected | v.getBusyMembers()))
 	case stateWaiting, stateFollowing:
 		// An acceptor also announces the end of each failed attempt, so its notice does not end a duel.
 		if !e.message.FromAcceptor {
