@@ -16,9 +16,12 @@ import (
 const (
 	// MaxRecords bounds the volumes of one acceptor. At the limit it refuses new volumes.
 	MaxRecords = 1 << 25
-	// The table is swept in steps of shardsPerSweep shards, one step per sweepInterval.
-	sweepInterval  = time.Second
-	shardsPerSweep = 4
+	// The table is swept in steps of shardsPerSweep shards, one step per sweepInterval. After a step that
+	// passed over more than quietSweepRatio live records per other record, the next waits quietSweepInterval.
+	sweepInterval      = time.Second
+	shardsPerSweep     = 4
+	quietSweepRatio    = 256
+	quietSweepInterval = 8 * time.Second
 )
 
 // Config describes one acceptor incarnation.
@@ -183,16 +186,26 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 		return next
 	}
 	if e.nextSweepAt <= now {
-		for range shardsPerSweep {
-			e.store.sweep(e.nextSweepShard, now)
-			e.nextSweepShard = (e.nextSweepShard + 1) % shardCount
-		}
-		if e.nextSweepShard == 0 {
-			e.notifier.sweep(now)
-		}
-		e.nextSweepAt = now.Add(sweepInterval)
+		e.nextSweepAt = now.Add(e.sweep(now))
 	}
 	return min(next, e.nextSweepAt)
+}
+
+// sweep runs one step, and returns the delay before the next.
+func (e *Engine) sweep(now clock.Instant) time.Duration {
+	liveCount, otherCount := 0, 0
+	for range shardsPerSweep {
+		live, other := e.store.sweep(e.nextSweepShard, now)
+		liveCount, otherCount = liveCount+live, otherCount+other
+		e.nextSweepShard = (e.nextSweepShard + 1) % shardCount
+	}
+	if e.nextSweepShard == 0 {
+		e.notifier.sweep(now)
+	}
+	if liveCount > quietSweepRatio*(otherCount+1) {
+		return quietSweepInterval
+	}
+	return sweepInterval
 }
 
 func (e *Engine) sendNotices(now clock.Instant) clock.Instant {

@@ -181,13 +181,16 @@ func (s *store) deleteExtension(key placement.VolumeKey) {
 	}
 }
 
-// sweep frees the idle records and expired tombstones of one shard.
-func (s *store) sweep(shardIndex int, now clock.Instant) {
+// sweep frees the idle records and expired tombstones of one shard. It returns the number of live
+// records without an extension, and that of the others.
+func (s *store) sweep(shardIndex int, now clock.Instant) (liveCount, otherCount int) {
 	var c cursor
 	s.table.sweep(shardIndex, func(stored *slot) bool {
 		if stored.state&stateExtended == 0 && (now < stored.expiry || now < s.getExpiry(stored)) {
+			liveCount++
 			return true
 		}
+		otherCount++
 		c.key, c.slot = stored.key, stored
 		s.unpack(&c)
 		c.DropExpiredTombstones(now)
@@ -200,4 +203,5 @@ func (s *store) sweep(shardIndex int, now clock.Instant) {
 		s.releaseOwner(stored)
 		return false
 	})
+	return liveCount, otherCount
 }
