@@ -18,6 +18,9 @@ const (
 	diskWriteDuration = 10 * time.Millisecond
 	// maxCompareInterval is the longest pause between two rounds of the catch-up.
 	maxCompareInterval = time.Second
+	// blockageTimeout ends a blockage without a further failed exchange, so that it cannot excuse an
+	// acceptor that has stopped trying.
+	blockageTimeout = exchangeTimeout + maxCompareInterval
 )
 
 // acceptorProcess is one incarnation of an acceptor. It drives reconfig.CatchUp in world context.
@@ -31,6 +34,8 @@ type acceptorProcess struct {
 	hasVoted, isComparing, isWriting bool
 	// blockage is the open history.FaultCatchUp, or nil.
 	blockage *history.FaultID
+	// failureCount counts the exchanges that began or prolonged a blockage.
+	failureCount int
 }
 
 func startAcceptor(h *host) *acceptorProcess {
@@ -127,6 +132,10 @@ func (p *acceptorProcess) scheduleComparison(pause time.Duration) {
 				hasFailed = true
 				continue
 			}
+			// Whichever of the two has the older map fetches the other's.
+			if own := p.catchUp.GetMap(); getVersion(own) > getVersion(peer.catchUp.GetMap()) {
+				peer.host.runWhenActive(s.getExchangeDuration(), peer.isRunning, func() { peer.observeMap(own) })
+			}
 			s.fail(p.catchUp.ObserveMap(peer.catchUp.GetMap()))
 			p.catchUp.ObserveReport(s.cluster.GetAcceptor(index).ID, peer.catchUp.GetStoredMap().Version)
 		}
@@ -154,7 +163,18 @@ func (p *acceptorProcess) isBehind() bool {
 // beginBlockage records that a peer which the acceptor needs in order to vote is unreachable or
 // has no map. The rules forbid a vote then, so the checker must not count on one.
 func (p *acceptorProcess) beginBlockage() {
-	if s := p.host.sim; p.blockage == nil && p.isBehind() {
+	s := p.host.sim
+	if !p.isBehind() {
+		return
+	}
+	p.failureCount++
+	failureCount := p.failureCount
+	p.host.runWhenActive(blockageTimeout, p.isRunning, func() {
+		if p.failureCount == failureCount {
+			p.endBlockage()
+		}
+	})
+	if p.blockage == nil {
 		id := s.recorders[0].BeginFault(history.Fault{Kind: history.FaultCatchUp, Start: s.getTime(), Hosts: []history.HostID{history.HostID(p.host.index)}})
 		p.blockage = &id
 	}
