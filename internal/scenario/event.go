@@ -85,13 +85,13 @@ type Event struct {
 	// To holds host sets in a link or a hold, and exactly one target in a handover.
 	To             Names               `yaml:"to"`
 	BothWays       bool                `yaml:"both_ways"`
-	Loss           float64             `yaml:"loss"`
+	Loss           Range[float64]      `yaml:"loss"`
 	Delay          Range[Milliseconds] `yaml:"delay_ms"`
-	Duplicate      float64             `yaml:"duplicate"`
+	Duplicate      Range[float64]      `yaml:"duplicate"`
 	DuplicateDelay Range[Milliseconds] `yaml:"duplicate_delay_ms"`
-	Corrupt        float64             `yaml:"corrupt"`
+	Corrupt        Range[float64]      `yaml:"corrupt"`
 	MaxPacketBytes int                 `yaml:"max_packet_bytes"`
-	KbitPerSecond  float64             `yaml:"kbit_s"`
+	KbitPerSecond  Range[float64]      `yaml:"kbit_s"`
 	Queue          Milliseconds        `yaml:"queue_ms"`
 	// FlowShare is 1 in a link that does not give it.
 	FlowShare    float64        `yaml:"flow_share"`

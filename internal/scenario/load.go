@@ -144,7 +144,7 @@ func applyEventDefaults(event *Event) {
 		event.Clock = cmp.Or(event.Clock, ClockRuns)
 	case ActionLink:
 		event.FlowShare = cmp.Or(event.FlowShare, 1)
-		if event.KbitPerSecond > 0 {
+		if !event.KbitPerSecond.IsZero() {
 			event.Queue = cmp.Or(event.Queue, 100)
 		}
 	case ActionHold:

@@ -72,12 +72,12 @@ func (v *validator) checkEventTimes(path string, event *Event) {
 
 func (v *validator) checkEventNumbers(path string, event *Event) {
 	checkRange(v, path+".ppm", event.PPM, -maxPPM, maxPPM)
-	checkNumber(v, path+".loss", event.Loss, 0, 1)
-	checkNumber(v, path+".duplicate", event.Duplicate, 0, 1)
-	checkNumber(v, path+".corrupt", event.Corrupt, 0, 1)
+	checkRange(v, path+".loss", event.Loss, 0, 1)
+	checkRange(v, path+".duplicate", event.Duplicate, 0, 1)
+	checkRange(v, path+".corrupt", event.Corrupt, 0, 1)
 	checkNumber(v, path+".flow_share", event.FlowShare, 0, 1)
 	checkNumber(v, path+".max_packet_bytes", event.MaxPacketBytes, 0, 65_535)
-	checkNumber(v, path+".kbit_s", event.KbitPerSecond, 0, 1e9)
+	checkRange(v, path+".kbit_s", event.KbitPerSecond, 0, 1e9)
 	checkNumber(v, path+".max_packets", event.MaxPackets, 0, 1_000_000)
 	checkNumber(v, path+".x", event.Multiplier, 0, 1e6)
 }

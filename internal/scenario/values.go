@@ -30,9 +30,12 @@ type Range[T ~float64] struct{ Min, Max T }
 // IsZero reports whether the range is absent or exactly 0.
 func (r Range[T]) IsZero() bool { return r.Min == 0 && r.Max == 0 }
 
+// IsConstant reports whether the range is a single number.
+func (r Range[T]) IsConstant() bool { return r.Min == r.Max }
+
 // Draw returns a uniform value in the range. A single number consumes no randomness.
 func (r Range[T]) Draw(random *rand.Rand) T {
-	if r.Min == r.Max {
+	if r.IsConstant() {
 		return r.Min
 	}
 	return r.Min + T(random.Float64())*(r.Max-r.Min)

@@ -95,6 +95,20 @@ func TestSpreadLinkImpairsEachHostForTheWholeDuration(t *testing.T) {
 	}
 }
 
+func TestLinkRangeIsDrawnPerHost(t *testing.T) {
+	f := startFakeFleet(t, "events: [{at: 1, do: link, from: a/p0/r1, to: rest, loss: [0.2, 0.4], kbit_s: [100, 200]}]").advanceTo(100)
+	losses := map[float64]bool{}
+	for _, command := range f.listCommands(AddNetworkRule) {
+		link := command.Rule.Link
+		if losses[link.Loss] = true; link.Loss < 0.2 || link.Loss > 0.4 || link.BitsPerSecond < 1e5 || link.BitsPerSecond > 2e5 {
+			t.Fatalf("impairment %+v is outside the event's ranges", link)
+		}
+	}
+	if len(losses) != 3 {
+		t.Fatalf("the rules have the losses %v, expected one for each of 3 hosts", losses)
+	}
+}
+
 func TestDerivedHostSetIsFixedWithItsVolumeSet(t *testing.T) {
 	f := startFakeFleet(t, `
 volume_sets: {probe: {count: 1}}

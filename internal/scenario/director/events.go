@@ -77,11 +77,16 @@ func (o occurrence) drawDuration() time.Duration {
 	return max(o.For.Draw(o.random).Duration(), time.Nanosecond)
 }
 
-// splitHosts divides hosts into groups that start and end together. That is one group, unless
-// the event has a spread or a range of durations.
+// isUniform reports whether the event has the same times and link impairments on all its hosts.
+func (o occurrence) isUniform() bool {
+	return o.Spread == 0 && o.For.IsConstant() &&
+		o.Loss.IsConstant() && o.Duplicate.IsConstant() && o.Corrupt.IsConstant() && o.KbitPerSecond.IsConstant()
+}
+
+// splitHosts divides hosts into groups that share their draws. A uniform event has one group.
 func (o occurrence) splitHosts(hosts []int32, maxGroupCount int) [][]int32 {
 	groupCount := min(len(hosts), maxGroupCount)
-	if o.Spread == 0 && o.For.Min == o.For.Max {
+	if o.isUniform() {
 		groupCount = min(groupCount, 1)
 	}
 	groups := make([][]int32, groupCount)

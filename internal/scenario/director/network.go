@@ -48,7 +48,7 @@ func (d *Director) runPartition(event occurrence) {
 	slices.SortStableFunc(sides, func(a, b []int32) int { return len(b) - len(a) })
 	affected := slices.Concat(sides[1:]...)
 	d.watchAffectedVolumes(affected)
-	if event.Spread == 0 && event.For.Min == event.For.Max {
+	if event.isUniform() {
 		d.addPartitionRule(event, sides, affected, event.drawDuration())
 		return
 	}
@@ -146,11 +146,9 @@ func (d *Director) runLinkFault(event occurrence) {
 	} else if isRest(event.To) {
 		to = subtractHosts(d.listEveryHost(), from)
 	}
-	template := newLinkRule(event.Event)
-	template.BothWays = event.BothWays && !slices.Equal(from, to)
-	template.ImpairsTo = len(to) < len(from)
+	isBothWays, impairsTo := event.BothWays && !slices.Equal(from, to), len(to) < len(from)
 	impaired := from
-	if template.ImpairsTo {
+	if impairsTo {
 		impaired = to
 	}
 	if canEndLeases(event.Event) {
@@ -158,41 +156,42 @@ func (d *Director) runLinkFault(event occurrence) {
 	}
 	for _, group := range event.splitHosts(impaired, maxRulesPerEvent) {
 		groupFrom, groupTo := group, to
-		if template.ImpairsTo {
+		if impairsTo {
 			groupFrom, groupTo = from, group
 		}
-		rule, duration := template, event.drawDuration()
+		rule, duration := drawLinkRule(event), event.drawDuration()
+		rule.BothWays, rule.ImpairsTo = isBothWays, impairsTo
 		rule.From, rule.To = netfault.NewHostSet(groupFrom), netfault.NewHostSet(groupTo)
 		d.scheduleAfter(event.drawStartDelay(), func() {
 			fault := d.describeFault(event, group, duration)
 			fault.From, fault.To = convertIndexes[history.HostID](groupFrom), convertIndexes[history.HostID](groupTo)
 			fault.BothWays = rule.BothWays
 			fault.Impairment = history.Impairment{
-				Loss: event.Loss, Corrupt: event.Corrupt, MaxDelay: rule.Link.Delay.Max,
-				KbitPerSecond: event.KbitPerSecond, MaxPacketBytes: event.MaxPacketBytes,
+				Loss: rule.Link.Loss, Corrupt: rule.Link.Corrupt, MaxDelay: rule.Link.Delay.Max,
+				KbitPerSecond: rule.Link.BitsPerSecond / 1000, MaxPacketBytes: event.MaxPacketBytes,
 			}
 			d.addRule(rule, fault, duration)
 		})
 	}
 }
 
-func newLinkRule(event *scenario.Event) netfault.Rule {
+func drawLinkRule(event occurrence) netfault.Rule {
 	if event.Do == scenario.ActionHold {
 		return netfault.Rule{Kind: netfault.KindHold, MaxPackets: event.MaxPackets}
 	}
 	return netfault.Rule{Kind: netfault.KindLink, Link: netfault.Impairment{
-		Loss: event.Loss, Duplicate: event.Duplicate, Corrupt: event.Corrupt,
+		Loss: event.Loss.Draw(event.random), Duplicate: event.Duplicate.Draw(event.random), Corrupt: event.Corrupt.Draw(event.random),
 		Delay:          netfault.Interval{Min: event.Delay.Min.Duration(), Max: event.Delay.Max.Duration()},
 		DuplicateDelay: netfault.Interval{Min: event.DuplicateDelay.Min.Duration(), Max: event.DuplicateDelay.Max.Duration()},
 		MaxPacketBytes: event.MaxPacketBytes, FlowShare: event.FlowShare,
-		BitsPerSecond: event.KbitPerSecond * 1000, MaxQueueDelay: event.Queue.Duration(),
+		BitsPerSecond: event.KbitPerSecond.Draw(event.random) * 1000, MaxQueueDelay: event.Queue.Duration(),
 	}}
 }
 
 // canEndLeases reports whether a link or hold event exceeds the limits within which leases must be kept.
 func canEndLeases(event *scenario.Event) bool {
-	return event.Do == scenario.ActionHold || event.Loss+event.Corrupt > 0.1 || event.Delay.Max > 250 ||
-		event.KbitPerSecond > 0 || event.MaxPacketBytes > 0
+	return event.Do == scenario.ActionHold || event.Loss.Max+event.Corrupt.Max > 0.1 || event.Delay.Max > 250 ||
+		event.KbitPerSecond.Max > 0 || event.MaxPacketBytes > 0
 }
 
 func (d *Director) runReplay(event occurrence) {
