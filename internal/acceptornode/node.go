@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/netutil"
 
@@ -27,6 +28,9 @@ const (
 	maxConnectionCount = 512
 	// maxBindAttempts limits the search for a port that is free for both UDP and TCP.
 	maxBindAttempts = 20
+	// renewalBatchWindow is about as long as the burst of renewals that one tick of a pod sends. It adds
+	// at most that much to a takeover's lag, and nothing to a handover (journal/transport.md).
+	renewalBatchWindow = time.Millisecond
 )
 
 var errNoMap = errors.New("the acceptor has no map")
@@ -111,7 +115,9 @@ func Start(config Config) (*Node, error) {
 // bindAddress binds the UDP ports and the TCP port of the base address.
 func (n *Node) bindAddress() error {
 	for attempt := 1; ; attempt++ {
-		loop, err := transport.Listen(transport.Config{Address: n.config.Address, Clock: n.config.Platform.Clock, Filter: n.config.Platform.Filter})
+		loop, err := transport.Listen(transport.Config{
+			Address: n.config.Address, Clock: n.config.Platform.Clock, Filter: n.config.Platform.Filter, RenewalBatchWindow: renewalBatchWindow,
+		})
 		if err != nil {
 			return err
 		}

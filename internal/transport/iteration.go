@@ -23,6 +23,10 @@ func (l *Loop) runIterationAndWait(handler Handler, ready readiness) (readiness,
 		timeout = 0
 	} else {
 		l.stats.Sleeps++
+		timeout = l.moderation.limitTimeout(l.clock, timeout)
+		if err := l.poller.ignoreRenewals(l.moderation.isDeferring); err != nil {
+			return ready, err
+		}
 	}
 	l.publishStats()
 	ready, err := l.poller.wait(timeout)
@@ -59,7 +63,7 @@ func (l *Loop) readSockets(ready readiness) Class {
 	if ready[ClassLookup] && queues[ClassRenewal].length+queues[ClassAcquisition].length < MaxBatchSize {
 		l.readSocket(ClassLookup)
 	}
-	if ready[ClassRenewal] || l.hasUnreadRenewals || queues[ClassAcquisition].length > 0 {
+	if ready[ClassRenewal] || l.moderation.isDeferring || l.hasUnreadRenewals || queues[ClassAcquisition].length > 0 {
 		l.hasUnreadRenewals = !l.readSocket(ClassRenewal)
 	}
 	if l.hasUnreadRenewals {
@@ -82,6 +86,9 @@ func (l *Loop) readSocket(class Class) bool {
 			datagram, isValid := l.incoming.getDatagram(index, class)
 			stats.ReceivedDatagrams++
 			stats.ReceivedBytes += uint64(len(datagram.Payload))
+			if class == ClassRenewal {
+				l.moderation.observeRenewal(now, datagram.From)
+			}
 			switch {
 			case !isValid:
 				stats.InvalidDrops++

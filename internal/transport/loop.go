@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 )
@@ -19,6 +20,9 @@ type Config struct {
 	Clock clock.Clock
 	// Filter is nil in production.
 	Filter Filter
+	// RenewalBatchWindow, if positive, is how long a burst of renewal-class datagrams from several
+	// senders may wait in the kernel, so that one wake-up serves many.
+	RenewalBatchWindow time.Duration
 }
 
 // Loop is the event loop of one node. Send is for the loop goroutine, which is the one
@@ -31,10 +35,11 @@ type Loop struct {
 	poller  *poller
 
 	// Only the loop goroutine uses these fields.
-	admission Admission
-	incoming  *messageBatch
-	outgoing  [ClassCount]*messageBatch
-	stats     Stats
+	admission  Admission
+	incoming   *messageBatch
+	outgoing   [ClassCount]*messageBatch
+	stats      Stats
+	moderation moderation
 	// hasUnreadRenewals is set if the last read did not empty the renewal socket.
 	hasUnreadRenewals bool
 
@@ -63,6 +68,7 @@ func Listen(config Config) (*Loop, error) {
 		return nil, fmt.Errorf("listen on %s: %w", config.Address, err)
 	}
 	l := &Loop{address: address, clock: config.Clock, filter: config.Filter, sockets: sockets, incoming: newMessageBatch()}
+	l.moderation.window = config.RenewalBatchWindow
 	if l.poller, err = newPoller(sockets); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen on %s: %w", config.Address, err), closeSockets(sockets))
 	}

@@ -43,20 +43,22 @@ type readiness [ClassCount]bool
 // instance that holds the sockets and a timerfd. No system call blocks, so all of them are
 // raw: an ordinary one, like a runtime timer, also wakes the runtime's monitor thread.
 type poller struct {
-	epoll   int
-	timer   int
-	file    *os.File
-	parking syscall.RawConn
+	epoll         int
+	timer         int
+	renewalSocket socket
+	file          *os.File
+	parking       syscall.RawConn
 	// systemClock is separate from the node's clock, which a harness may skew.
 	systemClock clock.Clock
 
 	// Only the loop goroutine uses these fields. Times are readings of systemClock.
-	timerDeadline time.Duration
-	yieldedAt     time.Duration
-	events        [ClassCount + 1]unix.EpollEvent
-	ready         readiness
-	pollCount     int
-	pollFunction  func(uintptr) bool
+	timerDeadline      time.Duration
+	yieldedAt          time.Duration
+	events             [ClassCount + 1]unix.EpollEvent
+	ready              readiness
+	pollCount          int
+	isIgnoringRenewals bool
+	pollFunction       func(uintptr) bool
 }
 
 func newPoller(sockets []socket) (*poller, error) {
@@ -69,13 +71,13 @@ func newPoller(sockets []socket) (*poller, error) {
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), unix.Close(epoll))
 	}
-	p := &poller{epoll: epoll, timer: timer, systemClock: clock.NewAcceptorClock(), timerDeadline: noTimeout}
+	p := &poller{epoll: epoll, timer: timer, renewalSocket: sockets[ClassRenewal], systemClock: clock.NewAcceptorClock(), timerDeadline: noTimeout}
 	p.pollFunction = func(uintptr) bool { return p.pollEvents() }
 
 	// os.NewFile registers a descriptor with the runtime only if it is non-blocking.
-	err = errors.Join(unix.SetNonblock(epoll, true), p.addDescriptor(timer, timerEventID, unix.EPOLLIN|unix.EPOLLET))
+	err = errors.Join(unix.SetNonblock(epoll, true), p.setEvents(unix.EPOLL_CTL_ADD, timer, timerEventID, unix.EPOLLIN|unix.EPOLLET))
 	for class, descriptor := range sockets {
-		err = errors.Join(err, p.addDescriptor(int(descriptor), class, unix.EPOLLIN))
+		err = errors.Join(err, p.setEvents(unix.EPOLL_CTL_ADD, int(descriptor), class, unix.EPOLLIN))
 	}
 	p.file = os.NewFile(uintptr(epoll), "epoll")
 	if err == nil {
@@ -158,8 +160,27 @@ func (p *poller) setTimer(now, timeout time.Duration) error {
 	return nil
 }
 
-func (p *poller) addDescriptor(descriptor, eventID int, events uint32) error {
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(eventID)}))
+// ignoreRenewals sets whether wait disregards the renewal socket.
+func (p *poller) ignoreRenewals(isIgnored bool) error {
+	if isIgnored == p.isIgnoringRenewals {
+		return nil
+	}
+	p.isIgnoringRenewals = isIgnored
+	events := uint32(unix.EPOLLIN)
+	if isIgnored {
+		events = 0
+	}
+	return p.setEvents(unix.EPOLL_CTL_MOD, int(p.renewalSocket), int(ClassRenewal), events)
+}
+
+// setEvents adds descriptor to the epoll instance, or modifies its events, depending on operation.
+func (p *poller) setEvents(operation, descriptor, eventID int, events uint32) error {
+	event := unix.EpollEvent{Events: events, Fd: int32(eventID)}
+	_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.epoll), uintptr(operation), uintptr(descriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
+	if errno != 0 {
+		return os.NewSyscallError("epoll_ctl", errno)
+	}
+	return nil
 }
 
 // wakeRuntimeMonitor makes one ordinary system call. The runtime's monitor thread sleeps in

@@ -1,0 +1,43 @@
+package transport
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+)
+
+// moderation limits the wake-ups that a burst of renewals causes, as a network card limits its
+// interrupts. A burst is two renewal-class datagrams of different senders within the window. The
+// renewal socket then does not wake the loop for one window, but is read in every iteration, so
+// the other classes cannot overtake it. An isolated exchange is never delayed.
+type moderation struct {
+	// window is 0 if moderation is off.
+	window        time.Duration
+	lastSender    netip.AddrPort
+	lastReadAt    clock.Instant
+	isDeferring   bool
+	deferredUntil clock.Instant
+}
+
+// observeRenewal records a renewal-class datagram that was read at now.
+func (m *moderation) observeRenewal(now clock.Instant, from netip.AddrPort) {
+	if now >= m.deferredUntil && from != m.lastSender && now.Sub(m.lastReadAt) < m.window {
+		m.deferredUntil = now.Add(m.window)
+	}
+	m.lastSender, m.lastReadAt = from, now
+}
+
+// limitTimeout updates isDeferring for the sleep that begins now, and returns its timeout.
+func (m *moderation) limitTimeout(source clock.Clock, timeout time.Duration) time.Duration {
+	if m.deferredUntil == 0 {
+		return timeout
+	}
+	// The poller's timer may expire up to timerTolerance early.
+	remaining := m.deferredUntil.Sub(source.Now())
+	if m.isDeferring = remaining > timerTolerance; m.isDeferring {
+		return min(timeout, remaining)
+	}
+	m.deferredUntil = 0
+	return timeout
+}

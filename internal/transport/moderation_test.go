@@ -1,0 +1,72 @@
+package transport
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+)
+
+type fixedClock clock.Instant
+
+func (c fixedClock) Now() clock.Instant { return clock.Instant(c) }
+
+func TestOnlyABurstFromSeveralSendersIsDeferred(t *testing.T) {
+	const window, startedAt = time.Millisecond, clock.Instant(time.Second)
+	first, second := netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("127.0.0.1:2")
+	for name, test := range map[string]struct {
+		window, gap, expectedTimeout time.Duration
+		sender                       netip.AddrPort
+	}{
+		"burst":        {window: window, gap: window / 2, sender: second, expectedTimeout: window},
+		"one sender":   {window: window, gap: window / 2, sender: first, expectedTimeout: time.Hour},
+		"far apart":    {window: window, gap: window, sender: second, expectedTimeout: time.Hour},
+		"switched off": {sender: second, expectedTimeout: time.Hour},
+	} {
+		m, now := moderation{window: test.window}, startedAt.Add(test.gap)
+		m.observeRenewal(startedAt, first)
+		m.observeRenewal(now, test.sender)
+		if timeout := m.limitTimeout(fixedClock(now), time.Hour); timeout != test.expectedTimeout || m.isDeferring != (timeout == window) {
+			t.Errorf("%s: timeout %v and isDeferring %t, expected timeout %v", name, timeout, m.isDeferring, test.expectedTimeout)
+		}
+		if timeout := m.limitTimeout(fixedClock(now.Add(window)), time.Hour); timeout != time.Hour || m.isDeferring {
+			t.Errorf("%s: after the window, timeout %v and isDeferring %t", name, timeout, m.isDeferring)
+		}
+	}
+}
+
+// startDeferringLoop returns a sender, and a receiver that has just handled a burst of renewals.
+func startDeferringLoop(t *testing.T, window time.Duration) (sender, receiver *Loop, datagrams <-chan Datagram) {
+	t.Helper()
+	receiver = listenOn(t, "127.0.0.1", Config{RenewalBatchWindow: window})
+	for range 2 {
+		sender = listenOn(t, "127.0.0.1", Config{})
+		startLoop(t, sender, &funcHandler{})
+		runOnLoop(t, sender, func() { sender.Send(ClassRenewal, receiver.Address(), []byte("burst")) })
+	}
+	datagrams = startRecorder(t, receiver)
+	receiveValue(t, datagrams)
+	receiveValue(t, datagrams)
+	return sender, receiver, datagrams
+}
+
+func TestDeferredReleaseIsHandledBeforeTheAcquisitionThatWakesTheLoop(t *testing.T) {
+	sender, receiver, datagrams := startDeferringLoop(t, time.Hour)
+	for _, class := range []Class{ClassRenewal, ClassAcquisition} {
+		runOnLoop(t, sender, func() { sender.Send(class, receiver.Address(), []byte("x")) })
+	}
+	for _, expected := range []Class{ClassRenewal, ClassAcquisition} {
+		if actual := receiveValue(t, datagrams).Class; actual != expected {
+			t.Fatalf("handled class %d, expected %d", actual, expected)
+		}
+	}
+}
+
+func TestRenewalsAreHandledDuringAndAfterADeferral(t *testing.T) {
+	sender, receiver, datagrams := startDeferringLoop(t, 5*time.Millisecond)
+	for range 3 {
+		runOnLoop(t, sender, func() { sender.Send(ClassRenewal, receiver.Address(), []byte("x")) })
+		receiveValue(t, datagrams)
+	}
+}
