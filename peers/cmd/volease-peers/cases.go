@@ -45,6 +45,7 @@ func makeChurnFleet() workload.Parameters {
 var benchmarkCases = []benchmarkCase{
 	{"volease", voleasesystem.Options{}.Start, makeFleet(4000, 500), "acquire,hold,lookup,hot,handover,takeover"},
 	{"etcd", etcdsystem.LeasePerServer.Start, makeFleet(4000, 500), "acquire,hold,lookup,handover,takeover"},
+	{"etcd-connection-per-server", etcdsystem.ConnectionPerServer.Start, makeFleet(4000, 500), "acquire,hold"},
 	// Neither a lease per volume nor Redlock can renew 2 million leases every 3 s.
 	{"etcd-lease-per-volume", etcdsystem.LeasePerVolume.Start, makeFleet(200, 500), "acquire,hold,takeover"},
 	{"redlock", redlocksystem.Start, makeFleet(1000, 500), "acquire,hold"},

@@ -64,25 +64,26 @@ func (c *cluster) start(ctx context.Context, environment workload.Environment) e
 		if err := c.Start(memberEnvironment, arguments...); err != nil {
 			return err
 		}
-		if err := c.connect(clientAddresses[index]); err != nil {
+		if _, err := c.connect("passthrough:///"+clientAddresses[index], connectionsPerMember); err != nil {
 			return err
 		}
 	}
 	return c.findLeader(ctx)
 }
 
-func (c *cluster) connect(address string) error {
-	for range connectionsPerMember {
-		connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithNoProxy(),
+// connect opens count connections to target, and returns them.
+func (c *cluster) connect(target string, count int) ([]*grpc.ClientConn, error) {
+	for range count {
+		connection, err := grpc.NewClient(target, grpc.WithNoProxy(),
 			grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithInitialWindowSize(4<<20), grpc.WithInitialConnWindowSize(16<<20),
 			grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(256<<20)))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		c.connections = append(c.connections, connection)
 	}
-	return nil
+	return c.connections[len(c.connections)-count:], nil
 }
 
 func (c *cluster) findLeader(ctx context.Context) error {

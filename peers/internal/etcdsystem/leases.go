@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"github.com/jinhae-cloud/volease/peers/internal/ledger"
 )
@@ -51,10 +52,22 @@ func (s *System) grantLease(index, server int) (*lease, error) {
 	return granted, nil
 }
 
-// renewLeases renews every keepAliveStreamCount-th lease, from firstIndex on, over one
+// startRenewals starts one keep-alive stream on each connection that the pattern uses for renewals.
+func (s *System) startRenewals() (err error) {
+	connections := s.leaderConnections[:min(keepAliveStreamCount, len(s.leases))]
+	if s.pattern.hasConnectionPerServer {
+		connections, err = s.connect(connections[0].Target(), s.ServerCount)
+	}
+	for index, connection := range connections {
+		s.startWorker(func() error { return s.renewLeases(connection, index, len(connections)) })
+	}
+	return err
+}
+
+// renewLeases renews every streamCount-th lease, from firstIndex on, over one
 // stream. The renewals are spread evenly over the renewal interval.
-func (s *System) renewLeases(firstIndex int) error {
-	stream, err := etcdserverpb.NewLeaseClient(s.leaderConnections[firstIndex]).LeaseKeepAlive(s.ctx)
+func (s *System) renewLeases(connection *grpc.ClientConn, firstIndex, streamCount int) error {
+	stream, err := etcdserverpb.NewLeaseClient(connection).LeaseKeepAlive(s.ctx)
 	if err != nil {
 		return err
 	}
@@ -63,7 +76,7 @@ func (s *System) renewLeases(firstIndex int) error {
 	s.startWorker(func() error { return s.receiveKeepAlives(stream, pending) })
 
 	for roundStart := ledger.Now(); s.ctx.Err() == nil; roundStart += s.RenewInterval {
-		for index := firstIndex; index < len(s.leases); index += keepAliveStreamCount {
+		for index := firstIndex; index < len(s.leases); index += streamCount {
 			dueAt := roundStart + time.Duration(float64(s.RenewInterval)*float64(index)/float64(len(s.leases)))
 			time.Sleep(dueAt.Truncate(keepAliveTick) - ledger.Now())
 			current := s.leases[index].Load()

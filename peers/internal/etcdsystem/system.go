@@ -18,7 +18,8 @@ import (
 
 // Pattern is a way to map volumes to etcd leases.
 type Pattern struct {
-	isPerVolume bool
+	isPerVolume            bool
+	hasConnectionPerServer bool
 	// batchSize is the largest number of keys per transaction; etcd allows 128.
 	batchSize   int
 	workerCount int
@@ -27,6 +28,9 @@ type Pattern struct {
 var (
 	// LeasePerServer attaches all keys of a server to one lease.
 	LeasePerServer = Pattern{batchSize: 100, workerCount: 32}
+	// ConnectionPerServer is LeasePerServer with each lease renewed over a connection of its own, as
+	// on separate hosts.
+	ConnectionPerServer = Pattern{hasConnectionPerServer: true, batchSize: 100, workerCount: 32}
 	// LeasePerVolume gives each key its own lease, so one volume can fail alone.
 	LeasePerVolume = Pattern{isPerVolume: true, batchSize: 1, workerCount: 1024}
 )
@@ -79,8 +83,8 @@ func (s *System) startClients() error {
 	if err := s.start(s.ctx, s.Environment); err != nil {
 		return err
 	}
-	for index := range min(keepAliveStreamCount, len(s.leases)) {
-		s.startWorker(func() error { return s.renewLeases(index) })
+	if err := s.startRenewals(); err != nil {
+		return err
 	}
 	for range s.pattern.workerCount {
 		s.startWorker(s.serveAcquisitions)
