@@ -110,7 +110,7 @@ func New(config Config, now clock.Instant) *Engine {
 		probes:    map[uint32][]*probe{},
 		volumes:   map[placement.VolumeKey]*volume{},
 	}
-	e.lookups = map[placement.VolumeKey]*lookup{}
+	e.lookups, e.firstMembers = map[placement.VolumeKey]*lookup{}, map[*cell]int{}
 	e.subscriptions, e.voucher.joinTimer.task = map[uint64]*subscription{}, joinTimeout{}
 	e.follows.scheduler = &e.followScheduler
 	e.adoptMap(config.Map)
@@ -143,7 +143,6 @@ func (e *Engine) roundDown(at clock.Instant, interval time.Duration) clock.Insta
 // Receive implements transport.Handler.
 func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	message := &e.message
-	e.receivedCount++
 	if !e.endpoint.Open(datagram, message) {
 		return
 	}
@@ -195,7 +194,7 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 	e.sender.observeReply(now, &message.Header)
 	e.ticks.observeReply(now, &message.Header)
 	if message.Class == lookupClass {
-		e.observeLookupReply(now.Sub(message.SentAt))
+		e.observeLookupReply(now)
 	}
 	e.acceptorRepliedAt, e.counter = now, max(e.counter, message.HighestCounter)
 	if message.MapVersion > e.clusterMap.Version && e.config.OnNewerMap != nil {
@@ -218,12 +217,7 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 func (e *Engine) receiveServerReplies(now clock.Instant) {
 	message, entry := &e.message, &e.message.Entry
 	e.findSender(now).observeReply(now, &message.Header)
-	latency := now.Sub(message.SentAt)
-	if e.observeLookupReply(latency); latency > congestedLatency {
-		e.follows.shrinkWindow()
-	} else {
-		e.follows.growWindow()
-	}
+	e.observeLookupReply(now)
 	for message.Next() {
 		if entry.Kind != wire.KindHeld && entry.Kind != wire.KindHeldRelayed && entry.Kind != wire.KindNotHeld {
 			e.endpoint.Counters.DroppedForbidden++
@@ -243,7 +237,6 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 		e.evictIdleServers(now)
 		e.nextEviction = now.Add(peerIdleTimeout)
 	}
-	e.updateBacklog(now)
 	for range advanceBudget {
 		next := e.timers.findNext()
 		if next == nil || next.at > now {
@@ -253,10 +246,10 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 		next.task.run(e, now)
 	}
 	e.attempts.startQueued(e, now, e.renewals.startQueued(e, now, advanceBudget))
-	e.followScheduler.window = min(minFollowWindow+len(e.volumes)/64, maxFollowWindow)
+	e.followScheduler.window = e.computeFollowWindow()
 	e.follows.schedule()
 	e.followScheduler.startQueued(e, now, advanceBudget)
-	wakeAt := e.beginLookupRounds(now)
+	wakeAt := e.transmitQueuedLookups(now)
 	e.finishBatches()
 	if len(e.renewals.ready)+len(e.attempts.ready)+len(e.followScheduler.ready) > 0 {
 		return now

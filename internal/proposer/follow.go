@@ -100,6 +100,22 @@ func (e *Engine) Unwatch(now clock.Instant, watch *Watch) {
 // isStandby reports whether the volume has a claim that waits for another server's term to end.
 func (v *volume) isStandby() bool { return v.claim != nil && !v.claim.Try && v.state != stateHolding }
 
+// findsSuccessorByPrepare reports whether a standby whose holder is silent can leave the cell to its
+// attempts. Once the records have expired its watches cannot, or they would miss the next holder.
+func (v *volume) findsSuccessorByPrepare(now clock.Instant) bool {
+	if !v.isStandby() || now < v.yieldUntil {
+		return false
+	}
+	freeAt := v.findFreeInstant()
+	return len(v.watches) == 0 || v.state == stateFollowing || (freeAt != clock.Never && now < freeAt)
+}
+
+// computeFollowWindow returns the number of holders that may be asked at once. The volumes that are only
+// watched count more: they are in the few lookup clients, and each needs its holder located first.
+func (e *Engine) computeFollowWindow() int {
+	return min(minFollowWindow+len(e.volumes)/64+max(0, len(e.volumes)-e.claimCount)/8, maxFollowWindow)
+}
+
 // followTimeout is the task of volume.followTimer.
 type followTimeout volume
 
@@ -122,6 +138,10 @@ func (t *followTimeout) run(e *Engine, now clock.Instant) {
 		}
 		e.reportOverdueLookup(now, v)
 	}
+}
+
+func (e *Engine) computeConfirmationTimeout() time.Duration {
+	return min(confirmationTimeout, e.durations.Lease/4)
 }
 
 func (e *Engine) computeOverdueDelay() time.Duration {
@@ -152,17 +172,13 @@ type followStart volume
 
 func (t *followStart) run(e *Engine, now clock.Instant) {
 	v := (*volume)(t)
-	timeout := min(confirmationTimeout, e.durations.Lease/4) + 2*max(v.cell.getRoundTrip(), e.lookupLatency.getTimeout())
+	timeout := e.computeConfirmationTimeout() + 2*max(v.cell.getRoundTrip(), e.lookupLatency.getTimeout())
 	l := e.findOrAddLookup(v.key, v.cell)
 	l.follower = v
-	e.addWaiter(l, waiter{startedAt: now, timeoutAt: now.Add(timeout)})
-	if l.node.list == nil {
-		return
-	}
 	// The window limits the holders that are being asked. A further question to one of them takes no slot,
 	// so a silent holder cannot fill the window; its own limit bounds those questions.
 	isBeingAsked, nonce := v.holder != nil && v.holder.askedSince != 0, e.nonce
-	if e.beginLookupRound(now, l); isBeingAsked && e.nonce > nonce {
+	if e.addWaiter(l, waiter{startedAt: now, timeoutAt: now.Add(timeout)}); isBeingAsked && e.nonce > nonce {
 		v.followTicket.finish()
 	}
 }
@@ -238,7 +254,7 @@ func (e *Engine) followUnknown(now clock.Instant, v *volume, result *lookupResul
 		e.timers.setNoLaterThan(&v.followTimer, nextTick)
 	case !result.isDenied && result.recordExpiry > now:
 		v.followDelay = 0
-		e.timers.setNoLaterThan(&v.followTimer, min(nextTick, e.computeRetryInstant(result.recordExpiry, takeoverAllowance*2/3)))
+		e.timers.setNoLaterThan(&v.followTimer, min(nextTick, e.computeSuccessorInstant(result.recordExpiry)))
 	default:
 		e.scheduleFollowRetry(now, v)
 	}

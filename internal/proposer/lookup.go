@@ -62,10 +62,8 @@ type lookupState struct {
 	nonce         uint64
 	hints         hintCache
 	lookupLatency latencyEstimator
-	// receivedCount counts the datagrams since the last Advance. backlogSince is when the current
-	// series of full batches began, or 0.
-	receivedCount int
-	backlogSince  clock.Instant
+	// firstMembers counts, per cell, how often lookups have moved on to another first member.
+	firstMembers map[*cell]int
 }
 
 // waiter is one call to Lookup or, without a listener, the lookup of lookup.follower.
@@ -90,12 +88,12 @@ type lookup struct {
 	firstNonce uint64
 	timer      timer
 	timeoutAt  clock.Instant
-	// node is linked while the next round is queued, since queuedAt.
-	node     listNode[*lookup]
-	queuedAt clock.Instant
+	// node is linked while the lookup waits for a peer's turn.
+	node listNode[*lookup]
 
-	// The current round.
+	// The current round. roundNonce is 0 until its first transmission.
 	roundNonce   uint64
+	firstMember  int
 	candidates   []candidate
 	located      paxoslease.MemberSet
 	hasAskedAll  bool
@@ -145,12 +143,13 @@ func (e *Engine) findOrAddLookup(key placement.VolumeKey, c *cell) *lookup {
 	return l
 }
 
-// addWaiter adds a call to l. If a round is in progress, the call waits for the next transmission.
+// addWaiter adds a call to l. If a round is in progress, the call waits for the next transmission. A
+// standby or a watch does not wait for a queue.
 func (e *Engine) addWaiter(l *lookup, w waiter) {
 	w.firstNonce = e.nonce + 1
 	l.waiters, l.timeoutAt = append(l.waiters, w), min(l.timeoutAt, w.timeoutAt)
 	if len(l.waiters) == 1 || (l.node.list != nil && w.listener == nil) {
-		e.queueLookupRound(w.startedAt, l)
+		e.beginLookupRound(w.startedAt, l)
 	} else {
 		e.timers.setNoLaterThan(&l.timer, l.timeoutAt)
 	}
@@ -166,7 +165,7 @@ func (e *Engine) finishLookupRound(now clock.Instant, l *lookup, nonce uint64, r
 		return
 	}
 	if l.waiters = slices.Delete(l.waiters, 0, count); len(l.waiters) > 0 {
-		e.queueLookupRound(now, l)
+		e.beginLookupRound(now, l)
 	} else {
 		e.freeLookup(l)
 	}

@@ -4,84 +4,143 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
-	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 const (
-	// No round starts for a call while maxUnansweredDatagrams lookup datagrams are in flight. An
-	// overloaded client thus finishes the lookups that it starts, instead of retransmitting them all.
-	maxUnansweredDatagrams = 256
-	// Once the oldest round has been queued for maxFairQueueDelay, the newest starts first: the old ones
-	// would time out anyway.
-	maxFairQueueDelay = 50 * time.Millisecond
-	// maxBacklogDeferral bounds how long received datagrams keep lookups from being sent.
-	maxBacklogDeferral = 20 * time.Millisecond
+	// No call is transmitted while the window of unanswered lookup datagrams is full. An overloaded client
+	// thus finishes the lookups that it starts. Within these bounds the window is the number of known servers
+	// divided by maxWindowsPerCycle, so a call waits for at most about that many answers' latency.
+	minLookupWindow    = 256
+	maxLookupWindow    = 2048
+	maxWindowsPerCycle = 4
+	// maxLookupsPerTurn bounds the lookups that one peer's queue transmits before the next peer's does.
+	maxLookupsPerTurn = 8192
+
+	// One peer gets at most maxPeerDatagrams unanswered lookup datagrams per peerWindowPeriod.
+	maxPeerDatagrams = 256
+	peerWindowPeriod = 100 * time.Millisecond
+	// An unresponsive peer gets one probe of maxProbeDatagrams per period. That period grows by
+	// probePeriodStep with each unanswered transmission, as long as every lookup still meets a probe.
+	maxProbeDatagrams = 2
+	probePeriodStep   = 10 * time.Millisecond
 )
 
-// lookupQueue holds the lookups whose next round has not started. Rounds start in Advance, so that
-// calls which arrive together share them.
+// lookupQueue holds the calls that wait for their first transmission to a peer. They wait per peer, and
+// each peer's turn takes all of its calls, so the longer they wait, the fewer datagrams they need.
 type lookupQueue struct {
-	calls, follows list[*lookup]
-	// unansweredCount estimates the datagrams in flight. At resetAt they are taken as lost.
-	unansweredCount int
-	resetAt         clock.Instant
+	readyPeers list[*peer]
+	// The datagrams in flight to responsive peers are counted per period, which outlasts an answer's
+	// latency. Those from before the previous period are taken as lost.
+	currentCount, previousCount int
+	periodStart, periodEnd      clock.Instant
 }
 
-// queueLookupRound ends the round of l, if any, and queues the next. A standby's or watch's round has
-// passed its own window already, and goes ahead of calls.
-func (e *Engine) queueLookupRound(now clock.Instant, l *lookup) {
-	queue := &e.lookupQueue.calls
-	if l.follower != nil {
-		queue = &e.lookupQueue.follows
+// lookupPeer is the part of a peer that paces the lookups sent to it.
+type lookupPeer struct {
+	queuedLookups list[*lookup]
+	readyNode     listNode[*peer]
+	// lookupDatagrams counts the unanswered datagrams of the period that ends at lookupWindowEnd.
+	lookupDatagrams int
+	lookupWindowEnd clock.Instant
+	// lookupAnsweredUntil is the latest send time that a reply of the lookup class has echoed.
+	lookupAnsweredUntil clock.Instant
+}
+
+// queueLookup suspends the retransmissions of l until p's next turn.
+func (e *Engine) queueLookup(l *lookup, p *peer) {
+	p.queuedLookups.push(&l.node, l)
+	if p.readyNode.list == nil {
+		e.lookupQueue.readyPeers.push(&p.readyNode, p)
 	}
-	l.queuedAt = now
-	queue.push(&l.node, l)
 	e.timers.set(&l.timer, l.timeoutAt)
 }
 
-// updateBacklog notes whether more datagrams are waiting. One Advance can send far more requests
-// than one batch has replies, so a saturated client would otherwise leave the replies to time
-// out, and answer nothing for as long as callers retry.
-func (e *Engine) updateBacklog(now clock.Instant) {
-	switch {
-	case e.receivedCount < transport.MaxBatchSize || e.hasBacklog() && now.Sub(e.backlogSince) > maxBacklogDeferral:
-		e.backlogSince = 0
-	case !e.hasBacklog():
-		e.backlogSince = now
-	}
-	e.receivedCount = 0
-}
-
-func (e *Engine) hasBacklog() bool { return e.backlogSince != 0 }
-
-// beginLookupRounds starts queued rounds within the budget of one Advance, and returns when more can start.
-func (e *Engine) beginLookupRounds(now clock.Instant) clock.Instant {
+// transmitQueuedLookups gives peers their turns within the budget of one Advance, and returns when the
+// next can have one.
+func (e *Engine) transmitQueuedLookups(now clock.Instant) clock.Instant {
 	q := &e.lookupQueue
-	if e.hasBacklog() {
-		return now
+	if now >= q.periodEnd {
+		q.currentCount, q.previousCount = 0, q.currentCount
+		q.periodStart, q.periodEnd = now, now.Add(max(minLookupRetryInterval, e.lookupLatency.getTimeout()))
 	}
-	if now >= q.resetAt {
-		q.unansweredCount, q.resetAt = 0, now.Add(max(minLookupRetryInterval, e.lookupLatency.getTimeout()))
-	}
-	for range advanceBudget {
-		switch {
-		case q.follows.first != nil:
-			e.beginLookupRound(now, q.follows.first.value)
-		case q.calls.first == nil:
-			return clock.Never
-		case q.unansweredCount >= maxUnansweredDatagrams:
-			return q.resetAt
-		case now.Sub(q.calls.first.value.queuedAt) > maxFairQueueDelay:
-			e.beginLookupRound(now, q.calls.last.value)
-		default:
-			e.beginLookupRound(now, q.calls.first.value)
+	window := min(max(len(e.servers)/maxWindowsPerCycle, minLookupWindow), maxLookupWindow)
+	for budget := advanceBudget; q.readyPeers.first != nil; {
+		if q.currentCount+q.previousCount >= window {
+			return q.periodEnd
+		}
+		if budget <= 0 {
+			return now
+		}
+		p := q.readyPeers.first.value
+		p.readyNode.unlink()
+		// The newest go first, because in a queue that does not drain the oldest would time out anyway.
+		for count := 0; count < maxLookupsPerTurn && p.queuedLookups.last != nil; count++ {
+			e.resumeLookup(now, p.queuedLookups.last.value, p)
+			budget--
+		}
+		if p.queuedLookups.first != nil {
+			q.readyPeers.push(&p.readyNode, p)
 		}
 	}
-	return now
+	return clock.Never
 }
 
-// observeLookupReply accounts for one reply datagram of the lookup class.
-func (e *Engine) observeLookupReply(latency time.Duration) {
-	e.lookupQueue.unansweredCount = max(0, e.lookupQueue.unansweredCount-1)
+// admitsLookup reports whether a lookup entry may be sent to p now. It keeps the offered load
+// bounded however often callers retry.
+func (e *Engine) admitsLookup(now clock.Instant, p *peer) bool {
+	isUnresponsive := p.isUnresponsive(now)
+	if now >= p.lookupWindowEnd {
+		p.lookupDatagrams, p.lookupWindowEnd = 0, now.Add(peerWindowPeriod)
+		if isUnresponsive {
+			maxPeriod := max(minLookupRetryInterval, e.computeConfirmationTimeout()-silentHolderRetryInterval)
+			p.lookupWindowEnd = now.Add(min(time.Duration(p.unansweredCount)*probePeriodStep, maxPeriod))
+		}
+	}
+	openCount := max(1, p.countOpenDatagrams(lookupClass))
+	switch {
+	case now < p.pausedUntil[lookupClass]:
+		return false
+	case isUnresponsive:
+		return p.lookupDatagrams == 0 && openCount <= maxProbeDatagrams
+	default:
+		return p.lookupDatagrams+openCount <= maxPeerDatagrams
+	}
+}
+
+// sendLookupRequest sends request for l, with a new nonce, if p admits it.
+func (e *Engine) sendLookupRequest(now clock.Instant, l *lookup, p *peer, request *wire.Entry) {
+	if !e.admitsLookup(now, p) {
+		return
+	}
+	e.nonce++
+	request.Key, request.Handle, request.Counter = l.key, l.handle, e.nonce
+	datagramCount := p.countOpenDatagrams(lookupClass)
+	if e.sendRequest(now, p, lookupClass, request); !p.isUnresponsive(now) {
+		e.lookupQueue.currentCount += p.countOpenDatagrams(lookupClass) - datagramCount
+	}
+}
+
+// observeLookupReply accounts for the datagram in progress, a reply of the lookup class.
+func (e *Engine) observeLookupReply(now clock.Instant) {
+	p, latency := e.sender, now.Sub(e.message.SentAt)
+	p.lookupDatagrams = max(0, p.lookupDatagrams-1)
+	if q := &e.lookupQueue; e.message.SentAt >= q.periodStart {
+		q.currentCount = max(0, q.currentCount-1)
+	} else {
+		q.previousCount = max(0, q.previousCount-1)
+	}
+	// The delay of a duplicate, or of a reply that others have overtaken, does not indicate load.
+	if e.message.SentAt <= p.lookupAnsweredUntil {
+		return
+	}
+	p.lookupAnsweredUntil = e.message.SentAt
 	e.lookupLatency.observe(latency)
+	switch {
+	case p.acceptor != nil:
+	case latency > congestedLatency:
+		e.follows.shrinkWindow()
+	default:
+		e.follows.growWindow()
+	}
 }

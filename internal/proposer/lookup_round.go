@@ -13,6 +13,8 @@ const (
 	// The interval between a lookup's transmissions doubles from the first bound to the second.
 	minLookupRetryInterval = 20 * time.Millisecond
 	maxLookupRetryInterval = 80 * time.Millisecond
+	// silentHolderRetryInterval applies instead while every candidate is unresponsive.
+	silentHolderRetryInterval = 2 * maxLookupRetryInterval
 	// askAllRetry is the retry that asks every member, in case those asked so far missed a new holder.
 	askAllRetry   = 3
 	maxCandidates = paxoslease.MaxMembers + 1
@@ -32,21 +34,52 @@ func (l *lookup) findCandidate(node wire.NodeID) int {
 	return slices.IndexFunc(l.candidates, func(c candidate) bool { return c.peer.contact.Node == node })
 }
 
+// beginLookupRound ends the round of l, if any, and begins the next. Calls are queued until Advance, so
+// that those which arrive together share the round. A standby or a watch has passed its own window already.
 func (e *Engine) beginLookupRound(now clock.Instant, l *lookup) {
-	l.node.unlink()
-	l.roundNonce = e.nonce + 1
-	l.candidates, l.located, l.hasAskedAll, l.recordExpiry, l.retryCount = l.candidates[:0], 0, false, 0, 0
-	if contact, found := e.findHint(l); found {
-		l.candidates = append(l.candidates, candidate{peer: e.findServer(now, contact)})
+	l.roundNonce, l.candidates, l.located, l.hasAskedAll, l.recordExpiry, l.retryCount = 0, l.candidates[:0], 0, false, 0, 0
+	first := e.addHintedCandidate(now, l)
+	if first == nil {
+		first = l.cell.members[e.findFirstMember(l.cell)]
 	}
-	e.transmitLookup(now, l)
+	if l.follower != nil {
+		e.resumeLookup(now, l, first)
+	} else {
+		e.queueLookup(l, first)
+	}
 }
 
-func (e *Engine) findHint(l *lookup) (wire.Contact, bool) {
-	if v := e.volumes[l.key]; v != nil && v.holder != nil {
-		return v.holder.contact, true
+// resumeLookup makes the transmission to p for which l has waited.
+func (e *Engine) resumeLookup(now clock.Instant, l *lookup, p *peer) {
+	l.node.unlink()
+	if l.roundNonce == 0 {
+		l.roundNonce, l.firstMember = e.nonce+1, e.findFirstMember(l.cell)
+		e.transmitLookup(now, l)
+		return
 	}
-	return e.hints.find(l.key)
+	e.sendConfirm(now, l, p)
+	e.scheduleLookupRetry(now, l, p.isUnresponsive(now))
+}
+
+// addCandidate returns the peer for contact, or nil if the round does not need or cannot take it.
+func (e *Engine) addCandidate(now clock.Instant, l *lookup, contact wire.Contact) *peer {
+	if contact.Node == e.node || l.findCandidate(contact.Node) >= 0 || len(l.candidates) == maxCandidates {
+		return nil
+	}
+	p := e.findServer(now, contact)
+	l.candidates = append(l.candidates, candidate{peer: p})
+	return p
+}
+
+// addHintedCandidate is addCandidate for the likely holder, if one is known.
+func (e *Engine) addHintedCandidate(now clock.Instant, l *lookup) *peer {
+	if v := e.volumes[l.key]; v != nil && v.holder != nil {
+		return e.addCandidate(now, l, v.holder.contact)
+	}
+	if contact, found := e.hints.find(l.key); found {
+		return e.addCandidate(now, l, contact)
+	}
+	return nil
 }
 
 // transmitLookup asks every open candidate, and the cell if the candidates may not be enough.
@@ -63,15 +96,26 @@ func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
 	if l.follower != nil && l.follower.followTicket.isInFlight && (isHolderDown || l.retryCount > 0) {
 		l.follower.followTicket.finish()
 	}
-	// A standby whose holder is silent asks the cell by itself, with a prepare.
-	isForStandby := l.follower != nil && l.follower.isStandby() && len(l.waiters) == 1 && now >= l.follower.yieldUntil
+	isLeftToStandby := l.follower != nil && len(l.waiters) == 1 && l.follower.findsSuccessorByPrepare(now)
 	switch {
-	case (!hasCandidate && l.retryCount > 0) || (l.retryCount == askAllRetry && !isForStandby && !isHolderDown):
+	case (!hasCandidate && l.retryCount > 0) || (l.retryCount == askAllRetry && !isLeftToStandby && !isHolderDown):
 		e.askAllMembers(now, l)
-	case !hasCandidate || (!isForStandby && (l.retryCount > 0 || isHolderDown)):
+	case !hasCandidate || (!isLeftToStandby && (l.retryCount > 0 || isHolderDown)):
 		e.askOneMember(now, l)
 	}
-	l.retryAt = e.computeRetryInstant(now, e.computeLookupRetryInterval(l, isHolderDown))
+	e.scheduleLookupRetry(now, l, isHolderDown)
+}
+
+func (e *Engine) scheduleLookupRetry(now clock.Instant, l *lookup, isHolderDown bool) {
+	e.setLookupRetry(now, l, e.computeRetryInstant(now, e.computeLookupRetryInterval(l, isHolderDown)))
+}
+
+// setLookupRetry schedules the next transmission for at, or for when a silent candidate can have a successor.
+func (e *Engine) setLookupRetry(now clock.Instant, l *lookup, at clock.Instant) {
+	if successorAt := e.computeSuccessorInstant(l.recordExpiry); l.recordExpiry != 0 && successorAt > now {
+		at = min(at, successorAt)
+	}
+	l.retryAt = at
 	e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
 }
 
@@ -80,7 +124,7 @@ func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
 func (e *Engine) computeLookupRetryInterval(l *lookup, isHolderDown bool) time.Duration {
 	interval := min(minLookupRetryInterval<<min(l.retryCount, 4), maxLookupRetryInterval)
 	if isHolderDown {
-		interval = 2 * maxLookupRetryInterval
+		interval = silentHolderRetryInterval
 	}
 	// A caller's timeout must still allow several tries, unless all answers are that slow.
 	limit := e.lookupLatency.getTimeout()
@@ -93,14 +137,6 @@ func (e *Engine) computeLookupRetryInterval(l *lookup, isHolderDown bool) time.D
 	return interval
 }
 
-func (e *Engine) sendLookupRequest(now clock.Instant, l *lookup, p *peer, request *wire.Entry) {
-	if p.admitsLookup(now) {
-		e.nonce++
-		request.Key, request.Handle, request.Counter = l.key, l.handle, e.nonce
-		e.sendRequest(now, p, lookupClass, request)
-	}
-}
-
 func (e *Engine) sendConfirm(now clock.Instant, l *lookup, p *peer) {
 	request := wire.Entry{Kind: wire.KindConfirm}
 	if v := l.follower; v != nil && v.isStandby() {
@@ -109,29 +145,6 @@ func (e *Engine) sendConfirm(now clock.Instant, l *lookup, p *peer) {
 		request.Flags = wire.FlagFollow
 	}
 	e.sendLookupRequest(now, l, p, &request)
-}
-
-// askOneMember asks a responsive member for a candidate. Each retry moves on to the next member. The
-// first choice is the same for all of this engine's lookups in a cell, so that they share datagrams.
-func (e *Engine) askOneMember(now clock.Instant, l *lookup) {
-	members := l.cell.members
-	first := int(e.node%wire.NodeID(len(members))) + l.retryCount
-	for offset := range members {
-		if p := members[(first+offset)%len(members)]; !p.isUnresponsive(now) {
-			e.sendLookupRequest(now, l, p, &wire.Entry{Kind: wire.KindLocate})
-			return
-		}
-	}
-	e.askAllMembers(now, l)
-}
-
-func (e *Engine) askAllMembers(now clock.Instant, l *lookup) {
-	l.hasAskedAll = true
-	for member, p := range l.cell.members {
-		if !l.located.Has(member) {
-			e.sendLookupRequest(now, l, p, &wire.Entry{Kind: wire.KindLocate})
-		}
-	}
 }
 
 // lookupTimeout is the task of lookup.timer.
@@ -151,10 +164,6 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 		e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
 	case !l.hasOpenCandidate() && l.cell.quorum.HasMajority(l.located):
 		e.denyLookup(now, l)
-	case e.hasBacklog():
-		// The answer may be among the waiting datagrams.
-		l.retryAt = e.computeRetryInstant(now, maxBacklogDeferral)
-		e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
 	default:
 		l.retryCount++
 		if l.hasOpenCandidate() {
@@ -163,6 +172,7 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 			l.candidates = slices.DeleteFunc(l.candidates, func(c candidate) bool { return c.hasDenied })
 			l.located, l.hasAskedAll = 0, false
 		}
+		e.addHintedCandidate(now, l) // A standby's prepare may have found another holder.
 		e.transmitLookup(now, l)
 	}
 }
@@ -171,7 +181,7 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 func (e *Engine) denyLookup(now clock.Instant, l *lookup) {
 	e.hints.remove(l.key)
 	if l.waiters[0].firstNonce > l.roundNonce {
-		e.queueLookupRound(now, l)
+		e.beginLookupRound(now, l)
 		return
 	}
 	result := lookupResult{isDenied: true}
@@ -185,40 +195,10 @@ func (e *Engine) denyLookup(now clock.Instant, l *lookup) {
 // findLookupForReply returns the lookup whose request entry answers, or nil.
 func (e *Engine) findLookupForReply(entry *wire.Entry) *lookup {
 	l := e.lookupHandles.find(entry.Handle)
-	if l == nil || l.node.list != nil || entry.Counter < l.firstNonce || entry.Counter > e.nonce {
+	if l == nil || l.roundNonce == 0 || entry.Counter < l.firstNonce || entry.Counter > e.nonce {
 		return nil
 	}
 	return l
-}
-
-func (e *Engine) handleLocateReply(now clock.Instant, entry *wire.Entry) {
-	l := e.findLookupForReply(entry)
-	if l == nil || entry.Counter < l.roundNonce {
-		return
-	}
-	if member := l.cell.findMember(e.sender); member >= 0 {
-		l.located.Add(member)
-	}
-	if entry.Kind == wire.KindLocated {
-		l.recordExpiry = now.Add(entry.Duration)
-		node := wire.GetNodeID(entry.Ballot.Owner)
-		if node != e.node && l.findCandidate(node) < 0 && len(l.candidates) < maxCandidates {
-			p := e.findServer(now, wire.Contact{Node: node, Address: entry.Address})
-			l.candidates = append(l.candidates, candidate{peer: p})
-			e.sendConfirm(now, l, p)
-		}
-	}
-	e.continueWithoutCandidate(now, l)
-}
-
-func (e *Engine) continueWithoutCandidate(now clock.Instant, l *lookup) {
-	switch {
-	case l.hasOpenCandidate():
-	case l.located == l.cell.getAllMembers():
-		e.denyLookup(now, l)
-	case !l.hasAskedAll:
-		e.askAllMembers(now, l)
-	}
 }
 
 func (e *Engine) handleConfirmReply(now clock.Instant, entry *wire.Entry) {

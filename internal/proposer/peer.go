@@ -16,10 +16,6 @@ const (
 	// A peer that has left at least minUnansweredCount transmissions unanswered for unresponsiveAfter is only probed.
 	minUnansweredCount = 3
 	unresponsiveAfter  = 400 * time.Millisecond
-	// A peer gets at most this many unanswered lookup datagrams per lookupWindowPeriod.
-	maxLookupDatagrams      = 256
-	maxProbeLookupDatagrams = 2
-	lookupWindowPeriod      = 100 * time.Millisecond
 
 	maxServerPeers  = 1 << 16
 	peerIdleTimeout = time.Minute
@@ -39,9 +35,8 @@ type peer struct {
 	// unansweredCount counts the transmissions since the last reply.
 	unansweredCount int
 	// pausedUntil honours RetryAfter.
-	pausedUntil     [transport.ClassCount]clock.Instant
-	lookupDatagrams int
-	lookupWindowEnd clock.Instant
+	pausedUntil [transport.ClassCount]clock.Instant
+	lookupPeer
 
 	// acceptor is nil unless the peer is one.
 	acceptor *acceptorState
@@ -79,9 +74,6 @@ func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
 	if header.RetryAfter > 0 {
 		p.pausedUntil[header.Class] = now.Add(min(header.RetryAfter, wire.MaxRetryAfter))
 	}
-	if header.Class == transport.ClassLookup {
-		p.lookupDatagrams = max(0, p.lookupDatagrams-1)
-	}
 	if p.acceptor == nil {
 		return
 	}
@@ -99,19 +91,6 @@ func (p *peer) isUnresponsive(now clock.Instant) bool {
 	return p.unansweredCount >= minUnansweredCount && now.Sub(p.askedSince) > unresponsiveAfter
 }
 
-// admitsLookup reports whether a lookup entry may be sent to p now. It keeps the offered load
-// bounded however often callers retry.
-func (p *peer) admitsLookup(now clock.Instant) bool {
-	if now >= p.lookupWindowEnd {
-		p.lookupDatagrams, p.lookupWindowEnd = 0, now.Add(lookupWindowPeriod)
-	}
-	limit, count := maxLookupDatagrams, p.lookupDatagrams+max(1, p.countOpenDatagrams(lookupClass))
-	if p.isUnresponsive(now) {
-		limit = maxProbeLookupDatagrams
-	}
-	return count <= limit && now >= p.pausedUntil[transport.ClassLookup]
-}
-
 // openBatch names a batch that the next Advance must finish.
 type openBatch struct {
 	peer  *peer
@@ -126,10 +105,7 @@ func (e *Engine) sendRequest(now clock.Instant, p *peer, class transport.Class, 
 	if p.batches[class] == nil {
 		p.unansweredCount++
 	}
-	datagramCount := p.countOpenDatagrams(class)
-	if e.send(now, p, class, entry); class == lookupClass {
-		e.lookupQueue.unansweredCount += p.countOpenDatagrams(class) - datagramCount
-	}
+	e.send(now, p, class, entry)
 }
 
 func (p *peer) countOpenDatagrams(class transport.Class) int {

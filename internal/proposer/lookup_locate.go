@@ -1,0 +1,80 @@
+package proposer
+
+import (
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// findFirstMember returns the index of the member that a lookup asks first. It is the same for all of
+// this engine's lookups in c, so that they share datagrams.
+func (e *Engine) findFirstMember(c *cell) int {
+	return (int(e.node%wire.NodeID(len(c.members))) + e.firstMembers[c]) % len(c.members)
+}
+
+// askOneMember asks a member that is likely to answer for a candidate. Each retry moves on to the next member.
+func (e *Engine) askOneMember(now clock.Instant, l *lookup) {
+	members := l.cell.members
+	for offset := range members {
+		if p := members[(l.firstMember+l.retryCount+offset)%len(members)]; !p.isUnresponsive(now) && e.admitsLookup(now, p) {
+			e.sendLookupRequest(now, l, p, &wire.Entry{Kind: wire.KindLocate})
+			return
+		}
+	}
+	e.askAllMembers(now, l)
+}
+
+func (e *Engine) askAllMembers(now clock.Instant, l *lookup) {
+	l.hasAskedAll = true
+	for member, p := range l.cell.members {
+		if !l.located.Has(member) {
+			e.sendLookupRequest(now, l, p, &wire.Entry{Kind: wire.KindLocate})
+		}
+	}
+}
+
+func (e *Engine) handleLocateReply(now clock.Instant, entry *wire.Entry) {
+	l := e.findLookupForReply(entry)
+	if l == nil || entry.Counter < l.roundNonce {
+		return
+	}
+	member := l.cell.findMember(e.sender)
+	if member >= 0 {
+		l.located.Add(member)
+	}
+	if entry.Kind == wire.KindLocated {
+		l.recordExpiry = now.Add(entry.Duration)
+		e.setLookupRetry(now, l, l.retryAt)
+		if p := e.addCandidate(now, l, wire.Contact{Node: wire.GetNodeID(entry.Ballot.Owner), Address: entry.Address}); p != nil {
+			e.confirmLocated(now, l, p, member)
+		}
+	}
+	e.continueWithoutCandidate(now, l)
+}
+
+// confirmLocated asks the new candidate p, which member has named.
+func (e *Engine) confirmLocated(now clock.Instant, l *lookup, p *peer, member int) {
+	// The first member is saturated or has no record, and later lookups would find the same.
+	if member != l.firstMember && l.firstMember == e.findFirstMember(l.cell) {
+		e.firstMembers[l.cell]++
+	}
+	if l.follower == nil && l.node.list == nil {
+		e.queueLookup(l, p)
+	} else {
+		e.sendConfirm(now, l, p)
+	}
+}
+
+// computeSuccessorInstant returns when a standby should have replaced a holder whose records last until recordExpiry.
+func (e *Engine) computeSuccessorInstant(recordExpiry clock.Instant) clock.Instant {
+	return e.computeRetryInstant(recordExpiry, takeoverAllowance*2/3)
+}
+
+func (e *Engine) continueWithoutCandidate(now clock.Instant, l *lookup) {
+	switch {
+	case l.hasOpenCandidate():
+	case l.located == l.cell.getAllMembers():
+		e.denyLookup(now, l)
+	case !l.hasAskedAll:
+		e.askAllMembers(now, l)
+	}
+}
