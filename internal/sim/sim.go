@@ -32,9 +32,11 @@ const ModeName = "sim"
 const (
 	// A fleet gets one shard per serversPerShard servers, if its round trips allow windows of
 	// minLookahead. The count does not depend on the machine, so neither does the history.
-	serversPerShard = 40
-	maxShardCount   = 25
-	minLookahead    = 20 * time.Microsecond
+	// Shards of whole pods have more work per window, which pays for more of them.
+	serversPerShard   = 40
+	maxRackShardCount = 25
+	maxPodShardCount  = 64
+	minLookahead      = 20 * time.Microsecond
 
 	acceptorPort = 7000
 	clientPort   = 7100
@@ -140,12 +142,12 @@ func newSimulation(layout *scenario.Fleet, options Options) (*simulation, error)
 // racks, or whole pods if there are enough of them, which allows longer windows.
 func assignShards(layout *scenario.Fleet, isParallel bool) (shards []int, shardCount int, lookahead time.Duration) {
 	roundTrips := layout.Scenario.Topology.RoundTrips
-	isByPod := len(layout.Pods) >= maxShardCount
-	lookahead = min(roundTrips.Zone, roundTrips.Region).Duration() / 2
+	isByPod := len(layout.Pods) >= maxRackShardCount
+	lookahead, shardCount = min(roundTrips.Zone, roundTrips.Region).Duration()/2, min(len(layout.Pods), maxPodShardCount)
 	if !isByPod {
-		lookahead = min(lookahead, roundTrips.Pod.Duration()/2)
+		lookahead, shardCount = min(lookahead, roundTrips.Pod.Duration()/2), maxRackShardCount
 	}
-	shardCount = min(max(layout.ServerCount/serversPerShard, 1), maxShardCount)
+	shardCount = min(max(layout.ServerCount/serversPerShard, 1), shardCount)
 	if lookahead < minLookahead || !isParallel {
 		shardCount = 1
 	}
