@@ -68,8 +68,8 @@ type Node struct {
 func (h *Host) AddNode(address netip.AddrPort) *Node {
 	world := h.shard.world
 	key := makeRouteKey(address)
-	if world.routes[key].node != nil {
-		panic(fmt.Sprintf("kernel: address %s is in use", address))
+	if key == noRoute || world.routes[key].node != nil {
+		panic(fmt.Sprintf("kernel: address %s is in use, or is not IPv4", address))
 	}
 	node := &Node{host: h, address: address, index: uint64(len(world.routes) + 1), wakeAt: never, busyUntil: world.now}
 	world.routes[key] = route{node: node, nodeIndex: int32(node.index), hostIndex: h.index}

@@ -80,10 +80,15 @@ type route struct {
 	nodeIndex, hostIndex int32
 }
 
-// routeKey is an IPv4 address and a port.
+// routeKey is an IPv4 address and a port. Any other address has the key noRoute.
 type routeKey uint64
 
+const noRoute routeKey = math.MaxUint64
+
 func makeRouteKey(address netip.AddrPort) routeKey {
+	if !address.Addr().Is4() {
+		return noRoute
+	}
 	octets := address.Addr().As4()
 	return routeKey(binary.BigEndian.Uint32(octets[:]))<<16 | routeKey(address.Port())
 }
