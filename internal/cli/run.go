@@ -27,10 +27,11 @@ const (
 )
 
 type runOptions struct {
-	isTry       bool
-	rank        uint8
-	minToken    uint64
-	stopTimeout time.Duration
+	isTry             bool
+	isSeccompDisabled bool
+	rank              uint8
+	minToken          uint64
+	stopTimeout       time.Duration
 }
 
 func (a *application) newRunCommand() *cobra.Command {
@@ -61,6 +62,7 @@ command's, or 4 if the lease was lost, or 3 if --try found it held elsewhere.`,
 	flags.Uint8Var(&options.rank, "rank", 0, "`preference` among standbys; a lower rank goes first")
 	flags.Uint64Var(&options.minToken, "min-token", 0, "fencing `token` that the lease's token must exceed")
 	flags.DurationVar(&options.stopTimeout, "stop-timeout", 10*time.Second, "`time` from SIGTERM or SIGINT to SIGKILL")
+	flags.BoolVar(&options.isSeccompDisabled, "no-seccomp", false, "install no seccomp filter, for a command that needs a seccomp listener of its own")
 	return command
 }
 
@@ -118,7 +120,7 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 	logger.Info("starting the command", "volume", volume, "token", lease.Token())
 	result, err := supervisor.Run(supervisor.Config{
 		Path: path, Arguments: arguments, Environment: buildCommandEnvironment(lease),
-		StopTimeout: options.stopTimeout, Signals: signals,
+		StopTimeout: options.stopTimeout, IsSeccompDisabled: options.isSeccompDisabled, Signals: signals,
 		GuardArguments: []string{guardCommandName, guardCommandName},
 	}, lease)
 	switch {

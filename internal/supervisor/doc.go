@@ -9,7 +9,8 @@
 // Guarantees, without privileges:
 //   - The command and all its descendants receive SIGKILL before the lease's deadline if the
 //     lease is not renewed, if either process is killed, or if one or both are stopped.
-//   - If both are killed at once, the kernel kills the command and its process group.
+//   - If both are killed at once, the kernel kills the command's process group and, where a
+//     seccomp filter can report them to the guard, all groups that descendants have created.
 //   - Run returns only after the command and all its descendants have exited.
 //
 // The caller of Run must have no other child processes, because Run may kill them, and must

@@ -35,7 +35,7 @@ type guard struct {
 // RunGuard is the main function of the guard process. descriptor is the socket to the
 // wrapper, whose number Run appends to Config.GuardArguments.
 func RunGuard(descriptor int) error {
-	// The parent-death signal and no_new_privs belong to the thread that starts the command.
+	// The parent-death signal, no_new_privs and the seccomp filter belong to the thread that starts the command.
 	runtime.LockOSThread()
 	// A service manager may signal every process of the unit. Only the wrapper forwards.
 	SubscribeToSignals()
@@ -135,10 +135,19 @@ func (g *guard) prepareProcess() (err error) {
 	return err
 }
 
-func (g *guard) startCommand(start startMessage) error {
-	pipe, err := createKillPipe()
-	if err != nil {
+func (g *guard) startCommand(start startMessage) (err error) {
+	// A descendant can join the guard's own group.
+	killer := &groupKiller{pipes: map[int]killPipe{}}
+	if err := killer.addGroups(os.Getpid()); err != nil {
 		return err
+	}
+	attributes := &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL}
+	if !start.IsSeccompDisabled {
+		if filter := installGroupFilter(); filter != nil {
+			marker := exemptionMarker << 32
+			attributes.Pgid = int(marker)
+			go filter.answerCalls(killer)
+		}
 	}
 	timeLeft := g.deadlines.Terminate.GetTimeLeft(hostclock.Now())
 	if timeLeft <= 0 {
@@ -151,12 +160,12 @@ func (g *guard) startCommand(start startMessage) error {
 	g.commandPID, err = syscall.ForkExec(start.Path, start.Arguments, &syscall.ProcAttr{
 		Env:   os.Environ(),
 		Files: []uintptr{0, 1, 2},
-		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL},
+		Sys:   attributes,
 	})
 	if err != nil {
 		return fmt.Errorf("execute %s: %w", start.Path, err)
 	}
-	return pipe.arm(g.commandPID)
+	return killer.addGroups(g.commandPID)
 }
 
 // enforceDeadlines sends SIGTERM if it is due, and returns the time until the next deadline.

@@ -14,11 +14,12 @@ import (
 const protocolVersion = 1
 
 type startMessage struct {
-	Version     int
-	Path        string
-	Arguments   []string
-	StopTimeout time.Duration
-	Deadlines   deadlines
+	Version           int
+	Path              string
+	Arguments         []string
+	StopTimeout       time.Duration
+	IsSeccompDisabled bool
+	Deadlines         deadlines
 }
 
 // updateMessage carries a signal for the command, or new deadlines if Signal is 0.

@@ -6,11 +6,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
@@ -46,7 +49,7 @@ func runWrapper(mode string, arguments []string) int {
 	}
 	result, err := Run(Config{
 		Path: arguments[0], Arguments: arguments, Environment: os.Environ(),
-		StopTimeout: time.Second, Signals: SubscribeToSignals(), GuardArguments: []string{"guard"},
+		IsSeccompDisabled: mode == "no-seccomp", StopTimeout: time.Second, Signals: SubscribeToSignals(), GuardArguments: []string{"guard"},
 	}, lease)
 	switch {
 	case err != nil:
@@ -139,14 +142,52 @@ func TestDescendantsExitBeforeDeadline(t *testing.T) {
 	}
 }
 
-func TestProcessGroupExitsWhenGuardAndWrapperAreKilled(t *testing.T) {
-	wrapper := startScript(t, "renewed", `trap '' TERM HUP; sleep 0.2; sleep 20 & echo "pids $! $PPID."; wait`)
-	descendantPID, guardPID := readPIDs(t, wrapper)
-	// A stopped wrapper cannot react to the death of the guard.
-	wrapper.Signal(syscall.SIGSTOP)
-	sendSignal(t, guardPID, syscall.SIGKILL)
-	wrapper.Signal(syscall.SIGKILL)
-	testenv.WaitUntil(t, testLeaseDuration, "the descendant has exited", func() bool { return !isRunning(descendantPID) })
+// requireGroupFilter skips the test where the guard cannot install its seccomp filter.
+func requireGroupFilter(t *testing.T) {
+	t.Helper()
+	isAvailable := make(chan bool)
+	go func() {
+		runtime.LockOSThread() // The thread and its filter end with this goroutine.
+		isAvailable <- unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == nil && installGroupFilter() != nil
+	}()
+	if !<-isAvailable {
+		t.Skip("the seccomp filter needs Linux 5.19 and no inherited filter")
+	}
+}
+
+func TestDescendantsExitWhenGuardAndWrapperAreKilled(t *testing.T) {
+	const report = `sh -c 'sleep 0.2; echo "pids $$ $0."; exec sleep 20' $PPID`
+	for name, testCase := range map[string]struct{ mode, script string }{
+		"same group, without the filter": {"no-seccomp", report + " & wait"},
+		"closed descriptors":             {"no-seccomp", `for path in /proc/$$/fd/??; do eval "exec ${path##*/}>&-" 2>/dev/null; done; ` + report + " & wait"},
+		"new session":                    {"renewed", "(setsid " + report + " &); sleep 20"},
+		"session without its leader":     {"renewed", `setsid sh -c '"$@" &' - ` + report + "; sleep 20"},
+		"job control":                    {"renewed", "set -m; " + report + " & wait"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if testCase.mode != "no-seccomp" {
+				requireGroupFilter(t)
+			}
+			wrapper := testenv.StartProcess(t, buildWrapperCommand(testCase.mode, testenv.RequireProgram(t, "bash"), "-c", "trap '' TERM HUP; "+testCase.script))
+			descendantPID, guardPID := readPIDs(t, wrapper)
+			// A stopped wrapper cannot react to the death of the guard.
+			wrapper.Signal(syscall.SIGSTOP)
+			sendSignal(t, guardPID, syscall.SIGKILL)
+			wrapper.Signal(syscall.SIGKILL)
+			testenv.WaitUntil(t, testLeaseDuration, "the descendant has exited", func() bool { return !isRunning(descendantPID) })
+		})
+	}
+}
+
+func TestGuardClosesPipesOfEndedGroups(t *testing.T) {
+	requireGroupFilter(t)
+	expectExitCode(t, startScript(t, "renewed", `for i in $(seq 100); do setsid true || exit 1; done; test $(ls /proc/$PPID/fd | wc -l) -lt 30`), 0)
+}
+
+func TestFilterCanBeDisabled(t *testing.T) {
+	requireGroupFilter(t)
+	expectExitCode(t, startScript(t, "no-seccomp", `grep -q "^Seccomp:.0" /proc/self/status`), 0)
 }
 
 func TestExpiryTerminatesAndThenKills(t *testing.T) {

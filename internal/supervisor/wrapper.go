@@ -33,6 +33,8 @@ type Config struct {
 	Environment []string
 	// StopTimeout is the time from a forwarded SIGTERM or SIGINT to SIGKILL.
 	StopTimeout time.Duration
+	// IsSeccompDisabled omits the filter that reports new process groups to the guard.
+	IsSeccompDisabled bool
 	// Signals are forwarded to the command.
 	Signals <-chan os.Signal
 	// GuardArguments is the argv with which the current executable calls RunGuard.
@@ -104,7 +106,7 @@ func superviseGuard(config Config, lease Lease, socket *os.File) (resultMessage,
 	next := plan.computeDeadlines(hostclock.Now(), lease)
 	err := encoder.Encode(startMessage{
 		Version: protocolVersion, Path: config.Path, Arguments: config.Arguments,
-		StopTimeout: config.StopTimeout, Deadlines: next,
+		StopTimeout: config.StopTimeout, IsSeccompDisabled: config.IsSeccompDisabled, Deadlines: next,
 	})
 	if err != nil {
 		return resultMessage{}, err

@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"errors"
 	"os"
 	"time"
 	"unsafe"
@@ -43,27 +42,4 @@ func (t *resumeTimer) arm(delay time.Duration) error {
 		return os.NewSyscallError("timer_settime", errno)
 	}
 	return nil
-}
-
-// killPipe makes the kernel send SIGKILL to a process group when this process exits. This
-// process keeps the only write end open, and the command inherits the read end. Closing the
-// write end raises the read end's I/O signal, which F_SETSIG changes to SIGKILL.
-type killPipe struct {
-	readEnd int
-}
-
-func createKillPipe() (killPipe, error) {
-	var ends [2]int
-	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
-		return killPipe{}, os.NewSyscallError("pipe2", err)
-	}
-	readEnd, err := duplicateForChild(ends[0])
-	return killPipe{readEnd: readEnd}, err
-}
-
-func (p killPipe) arm(processGroup int) error {
-	_, ownerError := unix.FcntlInt(uintptr(p.readEnd), unix.F_SETOWN, -processGroup)
-	_, signalError := unix.FcntlInt(uintptr(p.readEnd), unix.F_SETSIG, int(unix.SIGKILL))
-	_, flagError := unix.FcntlInt(uintptr(p.readEnd), unix.F_SETFL, unix.O_ASYNC)
-	return os.NewSyscallError("fcntl", errors.Join(ownerError, signalError, flagError))
 }
