@@ -92,3 +92,20 @@ func TestEveryCheckCanFail(t *testing.T) {
 		t.Errorf("no case makes these checks fail: %v", untested)
 	}
 }
+
+// The agent g2 wins token 6 after the release, while its client is absent, and later token 8.
+func TestAnswersAboutUnreportedTerm(t *testing.T) {
+	s := newSample()
+	s.second = []event{{Kind: kindRequest, Start: 100 * ms}, {Kind: kindHeld, Token: 8, Start: 2900 * ms, End: 2901 * ms, Deadline: 3000 * ms}}
+	for _, testCase := range []struct {
+		token      uint64
+		at         instant
+		isPossible bool
+	}{{6, 2100 * ms, true}, {5, 2100 * ms, false}, {9, 2100 * ms, false}, {6, 1000 * ms, false}, {6, 2950 * ms, false}, {6, 3500 * ms, false}} {
+		answer := event{Kind: kindLookup, Server: "g2", Token: testCase.token, Start: testCase.at, End: testCase.at + ms}
+		r := &result{history: buildHistory(s.manifest, map[string][]event{"s1.0": s.first, "g2.0": s.second, "v1.0": {answer}})}
+		if r.history.checkAnswers(r); (len(r.violations) == 0) != testCase.isPossible {
+			t.Errorf("%+v: %d violations", testCase, len(r.violations))
+		}
+	}
+}

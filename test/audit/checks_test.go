@@ -199,10 +199,14 @@ func (h *history) checkLostLeases(r *result) {
 	}
 }
 
+func (h *history) canForgetToken(during interval) bool {
+	return during.intersects(interval{h.MajorityKilledAt, h.MajorityKilledAt})
+}
+
 // checkTokenOrder exempts only the successor of a term that a restarted majority has forgotten.
 func (h *history) checkTokenOrder(r *result) {
 	h.visitTerms(func(term, next *claim) {
-		if next.grantedBy != never && !(interval{term.requestedAt, next.grantedBy}).intersects(interval{h.MajorityKilledAt, h.MajorityKilledAt}) {
+		if next.grantedBy != never && !h.canForgetToken(interval{term.requestedAt, next.grantedBy}) {
 			r.expect(next.token > term.token, term.volume, next.grantedBy, "token %d follows token %d", next.token, term.token)
 		}
 	})
@@ -245,11 +249,24 @@ func (h *history) canHaveHeld(c *claim, e nodeEvent) bool {
 	if c.node != e.Server || c.requestedAt > e.End || c.endedBy < e.Start {
 		return false
 	}
-	if c.token == 0 { // A crashed client and an agent's client can miss a grant.
-		return (c.endedBy == never || isAgent(c.node)) && e.Start <= c.processEnd+2*h.Lease
+	if c.token == e.Token {
+		return !slices.ContainsFunc(h.terms[c.volume], func(other *claim) bool {
+			return c.grantedBy < other.grantedBy && other.grantedBy < e.Start
+		})
 	}
-	return c.token == e.Token && !slices.ContainsFunc(h.terms[c.volume], func(other *claim) bool {
-		return c.grantedBy < other.grantedBy && other.grantedBy < e.Start
+	// A crashed client can miss a grant. An agent releases one that its client has missed, and can win again.
+	canMissGrant := c.token == 0 && c.endedBy == never || isAgent(c.node) && e.Start < c.grantedBy
+	return canMissGrant && e.Start <= c.processEnd+2*h.Lease && h.fitsTokenOrder(e)
+}
+
+// fitsTokenOrder reports whether the token of an unrecorded term is above those of the terms that began
+// before the answer's call, and below those of its server's later terms.
+func (h *history) fitsTokenOrder(e nodeEvent) bool {
+	return !slices.ContainsFunc(h.terms[e.Volume], func(term *claim) bool {
+		if term.grantedBy < e.Start {
+			return term.token >= e.Token && !h.canForgetToken(interval{term.requestedAt, e.End})
+		}
+		return e.End < term.grantedBy && term.token <= e.Token && term.node == e.Server && !h.canForgetToken(interval{e.Start - h.Lease, term.grantedBy})
 	})
 }
 
