@@ -181,7 +181,7 @@ func TestWipedAndRestoredStateDirectories(t *testing.T) {
 	f.killAcceptors("p0r0", "p0r1", "p0r2", "p0r3", "p0r5", "p0r6")
 	requireNoError(t, errors.Join(os.Remove(f.getStoredMapPath("p0r0")), os.WriteFile(f.getStoredMapPath("p0r3"), backup, 0o600)))
 	for _, name := range []string{"p0r0", "p0r3", "p0r4"} {
-		f.startAcceptor(name)
+		f.startService(name)
 	}
 	stale := f.openClient("s1", "server.yaml", "p0/r0", nil)
 	for end := time.Now().Add(3 * testTiming.LeaseDuration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
@@ -194,7 +194,7 @@ func TestWipedAndRestoredStateDirectories(t *testing.T) {
 	// With three of the five current members wiped, only a push helps.
 	requireNoError(t, errors.Join(os.Remove(f.getStoredMapPath("p0r1")), os.Remove(f.getStoredMapPath("p0r2"))))
 	for _, name := range []string{"p0r1", "p0r2", "p0r5", "p0r6"} {
-		f.startAcceptor(name)
+		f.startService(name)
 	}
 	f.runVolease(1, ": unavailable", "status", "--wait", "6s")
 	f.runBlock("Wiped state directories", 0)

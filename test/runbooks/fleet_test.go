@@ -22,7 +22,7 @@ const commandTimeout = 3 * time.Minute
 var testTiming = placement.Timing{LeaseDuration: 3 * time.Second, RenewInterval: 500 * time.Millisecond}
 
 // shellPrelude replaces remote commands with local ones. A host is a directory under hosts/, and
-// systemctl is a request on descriptor 3 that the test answers on descriptor 4.
+// dpkg and systemctl are requests on descriptor 3 that the test answers on descriptor 4.
 const shellPrelude = `
 scp() {
   local target=${*: -1}
@@ -30,28 +30,42 @@ scp() {
   mkdir -p "$directory"
   cp "${@:1:$#-1}" "$directory/${target##*/}"
 }
-ssh() { remote_host=$1; eval "$2"; }
+ssh() { remote_host=$1; VOLEASE_SOCKET=$socket_directory/$1.sock eval "$2"; }
 chown() { :; }
-dpkg() { :; }
+dpkg() { systemctl install; }
 systemctl() { echo "$1 $remote_host" >&3; read -r _ <&4; }
 `
 
-// fleet is an admin host's directory and the acceptor processes that its runbooks start.
+// fleet is an admin host's directory and the processes that its runbooks start.
 type fleet struct {
 	t         *testing.T
 	directory string
-	binary    string
-	topology  placement.Topology
-	processes map[string]*testenv.Process
+	// binary is the admin host's, and the content of volease.deb.
+	binary string
+	// upgradedHosts have installed binary. The others have initialBinary.
+	upgradedHosts   map[string]bool
+	initialBinary   string
+	socketDirectory string
+	topology        placement.Topology
+	processes       map[string]*testenv.Process
 }
 
-// deployFleet runs the first deployment for pods with the given numbers of racks. The acceptor in
-// rack r of pod p is named "pPrR", or "pPrR.new".
+// deployFleet runs the first deployment of a new fleet.
 func deployFleet(t *testing.T, rackCounts []int, variables ...string) *fleet {
+	t.Helper()
+	f := newFleet(t, testenv.BuildBinary(t, "cmd/volease"), rackCounts)
+	f.runBlock("First deployment", 0, variables...)
+	return f
+}
+
+// newFleet writes the topology of pods with the given numbers of racks. The acceptor in rack r of
+// pod p is named "pPrR", or "pPrR.new". The names of servers start with s, and of VM hosts with v.
+func newFleet(t *testing.T, binary string, rackCounts []int) *fleet {
 	t.Helper()
 	testenv.RequireProgram(t, "bash")
 	f := &fleet{
-		t: t, directory: t.TempDir(), binary: testenv.BuildBinary(t, "cmd/volease"),
+		t: t, directory: t.TempDir(), socketDirectory: testenv.CreateShortDirectory(t),
+		binary: binary, initialBinary: binary, upgradedHosts: map[string]bool{},
 		topology: placement.Topology{Timing: testTiming}, processes: map[string]*testenv.Process{},
 	}
 	for pod, rackCount := range rackCounts {
@@ -60,7 +74,6 @@ func deployFleet(t *testing.T, rackCounts []int, variables ...string) *fleet {
 		}
 	}
 	requireNoError(t, os.WriteFile(f.getPath("volease.deb"), nil, 0o600))
-	f.runBlock("First deployment", 0, variables...)
 	return f
 }
 
@@ -88,9 +101,24 @@ func (f *fleet) saveTopology() {
 	requireNoError(f.t, os.WriteFile(f.getPath("topology.yaml"), data, 0o600))
 }
 
-func (f *fleet) startAcceptor(name string) {
-	f.processes[name] = testenv.StartProcess(f.t, exec.Command(f.binary, "acceptor",
-		"--config", f.getPath("hosts", name, "acceptor.yaml"), "--state-directory", f.getPath("hosts", name, "state")))
+func (f *fleet) getSocketPath(host string) string {
+	return filepath.Join(f.socketDirectory, host+".sock")
+}
+
+// startService starts the agent of a server or VM host, or else the host's acceptor.
+func (f *fleet) startService(host string) {
+	binary := f.initialBinary
+	if f.upgradedHosts[host] {
+		binary = f.binary
+	}
+	if file, isAgent := map[byte]string{'s': "server.yaml", 'v': "lookup.yaml"}[host[0]]; isAgent {
+		f.processes[host] = testenv.StartProcess(f.t, exec.Command(binary, "agent",
+			"--config", f.getPath("hosts", host, file), "--name", host, "--location", "p0/r0", "--socket", f.getSocketPath(host)))
+		f.processes[host].WaitForOutput("agent is listening", commandTimeout)
+		return
+	}
+	f.processes[host] = testenv.StartProcess(f.t, exec.Command(binary, "acceptor",
+		"--config", f.getPath("hosts", host, "acceptor.yaml"), "--state-directory", f.getPath("hosts", host, "state")))
 }
 
 func (f *fleet) killAcceptors(names ...string) {
@@ -103,16 +131,20 @@ func (f *fleet) getStoredMapPath(name string) string {
 	return f.getPath("hosts", name, "state", "cluster.map")
 }
 
-// controlService does what systemctl would do for the acceptor on host.
+// controlService does what dpkg or systemctl would do for the service on host.
 func (f *fleet) controlService(verb, host string) {
+	if verb == "install" {
+		f.upgradedHosts[host] = true
+		return
+	}
 	if verb != "enable" {
 		f.processes[host].Signal(os.Interrupt)
 		if code := f.processes[host].WaitForExit(commandTimeout); code != 0 {
-			f.t.Fatalf("acceptor %s exited with code %d after SIGINT", host, code)
+			f.t.Fatalf("the service on %s exited with code %d after SIGINT", host, code)
 		}
 	}
 	if verb != "disable" {
-		f.startAcceptor(host)
+		f.startService(host)
 	}
 }
 
@@ -124,7 +156,8 @@ func (f *fleet) newCommand(program string, arguments ...string) *exec.Cmd {
 		names = append(names, acceptor.Name)
 	}
 	command.Env = append(os.Environ(), "PATH="+filepath.Dir(f.binary)+":"+os.Getenv("PATH"),
-		"VOLEASE_CONFIG="+f.getPath("cluster", "admin.yaml"), "acceptors="+strings.Join(names, " "), "servers=s1 s2", "vm_hosts=v1")
+		"VOLEASE_CONFIG="+f.getPath("cluster", "admin.yaml"), "acceptors="+strings.Join(names, " "), "servers=s1 s2", "vm_hosts=v1",
+		"socket_directory="+f.socketDirectory)
 	return command
 }
 

@@ -47,9 +47,9 @@ func testSocketPermissions(t *testing.T, c *cluster) {
 }
 
 func testRefusedSettings(t *testing.T, c *cluster) {
-	running, openDirectory := c.startAgent(t, "a"), createShortDirectory(t)
+	running, openDirectory := c.startAgent(t, "a"), testenv.CreateShortDirectory(t)
 	requireNoError(t, os.Chmod(openDirectory, 0o777))
-	regularFile := filepath.Join(createShortDirectory(t), "file")
+	regularFile := filepath.Join(testenv.CreateShortDirectory(t), "file")
 	requireNoError(t, os.WriteFile(regularFile, nil, 0o600))
 	for message, arguments := range map[string][]string{
 		"in use by another agent": {"--socket", running.socket},

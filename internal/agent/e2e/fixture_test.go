@@ -80,15 +80,6 @@ func newContext(t testing.TB) context.Context {
 	return ctx
 }
 
-// createShortDirectory returns a directory whose path leaves room for a socket's name.
-func createShortDirectory(t testing.TB) string {
-	t.Helper()
-	directory, err := os.MkdirTemp("", "e2e") //nolint:usetesting // t.TempDir can exceed the limit on socket paths.
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, os.RemoveAll(directory)) })
-	return directory
-}
-
 func (c *cluster) openClient(t testing.TB, name string) *volease.Client {
 	t.Helper()
 	config, err := volease.LoadConfig(c.configFile)
@@ -155,7 +146,7 @@ type agentProcess struct {
 
 func (c *cluster) startAgent(t testing.TB, name string, arguments ...string) *agentProcess {
 	t.Helper()
-	return c.startAgentAt(t, filepath.Join(createShortDirectory(t), "agent.sock"), name, arguments...)
+	return c.startAgentAt(t, filepath.Join(testenv.CreateShortDirectory(t), "agent.sock"), name, arguments...)
 }
 
 func (c *cluster) startAgentAt(t testing.TB, socket, name string, arguments ...string) *agentProcess {

@@ -155,7 +155,7 @@ func (s *nbdServer) listWrites() []nbdWrite {
 func (c *cluster) startNBDServer(t *testing.T, index int, volume, image string) *nbdServer {
 	t.Helper()
 	qemuIO := testenv.RequireProgram(t, "qemu-io")
-	s := &nbdServer{socket: filepath.Join(createShortDirectory(t), "nbd.sock")}
+	s := &nbdServer{socket: filepath.Join(testenv.CreateShortDirectory(t), "nbd.sock")}
 	// QEMU's own image lock is off, so that only the lease keeps the servers apart.
 	s.Process = c.startWrapper(t, fmt.Sprint("server-", index), volume, "--", testenv.RequireProgram(t, "qemu-nbd"),
 		"--persistent", "--shared=8", "--socket", s.socket, "--image-opts", "driver=raw,file.locking=off,file.filename="+image)

@@ -1,0 +1,145 @@
+//go:build long
+
+package runbooks
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/agent"
+	"github.com/jinhae-cloud/volease/internal/hostclock"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+const (
+	agentVolumeCount = 300
+	daemonInterval   = 50 * time.Millisecond
+)
+
+// term is the latest grant of a volume, as its storage daemon knows it.
+type term struct {
+	server         string
+	leaseID, token uint64
+	deadline       hostclock.Time
+	isStopped      bool
+}
+
+func (t term) isValid() bool { return !t.isStopped && t.deadline.GetTimeLeft(hostclock.Now()) > 0 }
+
+// agentLoad is one storage daemon per server, which competes for every volume through its agent as
+// docs/agent.md describes. It fails the test if terms overlap, tokens fall or a lease expires.
+type agentLoad struct {
+	*fleet
+	volumes []string
+	// agents has the clients of the servers and the VM host.
+	agents map[string]voleasev1.AgentServiceClient
+	// random selects the targets of transfers.
+	random *rand.Rand
+
+	mutex sync.Mutex
+	terms []term
+}
+
+func (f *fleet) startAgentLoad(servers []string, vmHost string, racks ...string) *agentLoad {
+	l := &agentLoad{fleet: f, agents: map[string]voleasev1.AgentServiceClient{}, terms: make([]term, agentVolumeCount)}
+	l.random = rand.New(rand.NewPCG(1, 0))
+	for _, host := range append(slices.Clone(servers), vmHost) {
+		f.startService(host)
+		l.agents[host] = agent.NewUnixClient(f.getSocketPath(host))
+	}
+	for index := range agentVolumeCount {
+		response, err := l.agents[servers[0]].GenerateVolumeID(f.t.Context(), &voleasev1.GenerateVolumeIDRequest{
+			Name: fmt.Sprint("volume-", index), ReplicaLocations: []string{racks[index%len(racks)], racks[index/2%len(racks)]},
+		})
+		requireNoError(f.t, err)
+		l.volumes = append(l.volumes, response.VolumeId)
+	}
+	var daemons sync.WaitGroup
+	f.t.Cleanup(daemons.Wait)
+	for _, server := range servers {
+		daemons.Go(func() { l.runDaemon(f.t.Context(), server) })
+	}
+	return l
+}
+
+// runDaemon retries every failed call, because its agent restarts.
+func (l *agentLoad) runDaemon(ctx context.Context, server string) {
+	client, leaseIDs := l.agents[server], make([]uint64, len(l.volumes))
+	for ; ctx.Err() == nil; time.Sleep(daemonInterval) {
+		for index, volume := range l.volumes {
+			if leaseIDs[index] == 0 {
+				response, err := client.Acquire(ctx, &voleasev1.AcquireRequest{VolumeIds: []string{volume}, Standby: true})
+				if err != nil || response.Leases[0].LeaseId == 0 {
+					break
+				}
+				leaseIDs[index] = response.Leases[0].LeaseId
+			}
+		}
+		response, _ := client.KeepAlive(ctx, &voleasev1.KeepAliveRequest{LeaseIds: leaseIDs})
+		var stopped []uint64
+		for index, lease := range response.GetLeases() {
+			l.recordState(server, index, lease)
+			if lease.State == voleasev1.State_STATE_ENDED {
+				leaseIDs[index] = 0
+			} else if lease.Reason == voleasev1.Reason_REASON_DRAINING {
+				stopped = append(stopped, lease.LeaseId)
+			}
+		}
+		if len(stopped) > 0 {
+			_, _ = client.Release(ctx, &voleasev1.ReleaseRequest{LeaseIds: stopped}) // A failure is repeated in the next iteration.
+		}
+	}
+}
+
+func (l *agentLoad) recordState(server string, index int, lease *voleasev1.Lease) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	current := &l.terms[index]
+	deadline := hostclock.Time{Boottime: lease.DeadlineBoottimeNs, MonotonicRaw: lease.DeadlineMonotonicRawNs}
+	switch isHeld := lease.State == voleasev1.State_STATE_HELD; {
+	case lease.Reason == voleasev1.Reason_REASON_EXPIRED:
+		l.t.Errorf("%s lost the lease of volume %d", server, index)
+	case lease.LeaseId == current.leaseID:
+		current.deadline, current.isStopped = deadline, current.isStopped || !isHeld
+	case isHeld:
+		if current.isValid() || lease.Token <= current.token {
+			l.t.Errorf("%s won volume %d with token %d after %+v, whose validity is %v", server, index, lease.Token, *current, current.isValid())
+		}
+		*current = term{server: server, leaseID: lease.LeaseId, token: lease.Token, deadline: deadline}
+	}
+}
+
+func (l *agentLoad) listTerms() []term {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.terms)
+}
+
+func (l *agentLoad) waitUntilAllHeld(timeout time.Duration) {
+	l.t.Helper()
+	testenv.WaitUntil(l.t, timeout, "every volume has a holder", func() bool {
+		return !slices.ContainsFunc(l.listTerms(), func(t term) bool { return !t.isValid() })
+	})
+}
+
+// transferLease requires that target, which must have had time to register, wins the volume.
+func (l *agentLoad) transferLease(index int, target string) {
+	l.t.Helper()
+	l.mutex.Lock()
+	previous := l.terms[index]
+	l.terms[index].isStopped = previous.server != target
+	l.mutex.Unlock()
+	if previous.server == target {
+		return
+	}
+	response, err := l.agents[previous.server].Transfer(l.t.Context(), &voleasev1.TransferRequest{LeaseIds: []uint64{previous.leaseID}, Server: target})
+	requireNoError(l.t, err)
+	if lease := response.Leases[0]; lease.Reason != voleasev1.Reason_REASON_RELEASED {
+		l.t.Fatalf("the transfer of volume %d from %s to %s returned {%v}", index, previous.server, target, lease)
+	}
+}

@@ -1,0 +1,11 @@
+schema: 1
+cluster_public_key: ed25519:gobqQhjBwVEMO_AM36JO2OQmGfCYSoLfYLuINIEydMY
+keyring_file: keyring.yaml
+map_file: cluster.map
+acceptors:
+  - 127.203.77.1:17400
+  - 127.203.77.2:17400
+  - 127.203.77.3:17400
+  - 127.203.77.4:17400
+  - 127.203.77.5:17400
+  - 127.203.77.6:17400
