@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
-	"connectrpc.com/grpcreflect"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 )
@@ -103,9 +102,7 @@ func (a *Agent) buildHandler() http.Handler {
 			_ = connect.NewErrorWriter().Write(response, request, err) // The client may be gone.
 		}
 	})
-	reflector := grpcreflect.NewStaticReflector(voleasev1.AgentServiceName)
-	mux.Handle(grpcreflect.NewHandlerV1(reflector, connect.WithReadMaxBytes(maxHeaderBytes)))
-	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, connect.WithReadMaxBytes(maxHeaderBytes)))
+	handleReflection(mux)
 	return mux
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +15,12 @@ import (
 	"github.com/jinhae-cloud/volease/internal/config"
 )
 
-const defaultLookupTimeout = 2 * time.Second
+const (
+	defaultLookupTimeout = 2 * time.Second
+	// lookupGCPercent moves the first garbage collection from a heap of 4 MB, which the process's
+	// start alone approaches, to 16 MB. A collection would take a quarter of the command's time.
+	lookupGCPercent = 400
+)
 
 // holderResult is {"holder": null} if the holder is unknown.
 type holderResult struct {
@@ -47,6 +53,7 @@ If no server confirms, the holder is unknown and the exit code is 3.`,
 }
 
 func (a *application) runLookup(command *cobra.Command, idText string, timeout time.Duration) error {
+	debug.SetGCPercent(lookupGCPercent)
 	if timeout <= 0 {
 		return newUsageError("--timeout %v is not positive", timeout)
 	}

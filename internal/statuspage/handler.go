@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	_ "embed"
+	"html/template"
 	"net/http"
 	"sync"
 	"time"
@@ -25,7 +26,8 @@ const (
 //go:embed page.html
 var templateSource string
 
-var pageTemplate = webstyle.MustParse(templateSource)
+// getTemplate parses on first use, so that other commands of the binary start faster.
+var getTemplate = sync.OnceValue(func() *template.Template { return webstyle.MustParse(templateSource) })
 
 // Handler serves the page.
 type Handler struct {
@@ -78,7 +80,7 @@ func (h *Handler) getResponse(ctx context.Context) (response, error) {
 	}
 	data.SurveyedAt = time.Now().UTC()
 	var body bytes.Buffer
-	if err := pageTemplate.Execute(&body, data); err != nil {
+	if err := getTemplate().Execute(&body, data); err != nil {
 		return response{}, err
 	}
 	h.response, h.validUntil = response{statusCode, body.Bytes()}, time.Now().Add(cacheDuration)
