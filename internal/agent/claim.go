@@ -13,6 +13,7 @@ type heldLease interface {
 	Token() uint64
 	TimeLeft() time.Duration
 	HasStandby() bool
+	ConfirmStandby(ctx context.Context) error
 	StartRelease()
 	Release(ctx context.Context) error
 	Transfer(ctx context.Context, server string) error

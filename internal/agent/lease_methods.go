@@ -114,7 +114,7 @@ func (a *Agent) transferClaims(ctx context.Context, claims []*claim, server stri
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentTransfers)
+	group.SetLimit(maxConcurrentProbes)
 	for i, lease := range leases {
 		if lease == nil {
 			continue
@@ -136,6 +136,7 @@ func (a *Agent) Drain(ctx context.Context, _ *voleasev1.DrainRequest) (*voleasev
 	if err := a.checkLeasesEnabled(); err != nil {
 		return nil, err
 	}
+	a.confirmStandbys(ctx)
 	ending, kept := a.table.startDrain(false)
 	a.config.Logger.Info("draining", "ending_count", len(ending), "kept_count", len(kept))
 	if err := waitForReleases(ctx, ending); err != nil {
@@ -151,6 +152,20 @@ func (a *Agent) Drain(ctx context.Context, _ *voleasev1.DrainRequest) (*voleasev
 		response.KeptVolumeIds = append(response.KeptVolumeIds, volume.String())
 	}
 	return response, nil
+}
+
+// confirmStandbys updates HasStandby, so that a drain keeps a lease whose standbys have died.
+func (a *Agent) confirmStandbys(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentProbes)
+	for _, lease := range a.table.listLeases() {
+		if ctx.Err() == nil && lease.HasStandby() {
+			group.Go(func() error { return lease.ConfirmStandby(ctx) })
+		}
+	}
+	_ = group.Wait() // HasStandby has the outcomes.
 }
 
 // Resume implements voleasev1.AgentServiceHandler.

@@ -13,8 +13,9 @@ const (
 	// maxLookupCount bounds the volumes in all running Lookup and Watch calls.
 	maxLookupCount     = 500_000
 	maxConnectionCount = 8192
-	// maxConcurrentTransfers bounds the goroutines of one Transfer call.
-	maxConcurrentTransfers = 512
+	// maxConcurrentProbes bounds the goroutines of one Transfer or Drain call. A dead standby takes
+	// 300 ms per lease, so this asks maxBatchSize of them within releaseTimeout.
+	maxConcurrentProbes = 4096
 )
 
 const (
@@ -32,7 +33,8 @@ const (
 	unreportedGrantTimeout = 500 * time.Millisecond
 	// minSweepInterval bounds the CPU time spent on scanning for timeouts.
 	minSweepInterval = 100 * time.Millisecond
-	// releaseTimeout bounds the wait for a cell's acknowledgement of a release or a transfer.
+	// releaseTimeout bounds the wait for a cell's acknowledgement of a release or a transfer,
+	// and for the standbys' confirmations before a drain.
 	releaseTimeout = 2 * time.Second
 	// flushTimeout bounds the wait for running requests at the end of a shutdown.
 	flushTimeout = 200 * time.Millisecond

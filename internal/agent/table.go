@@ -289,6 +289,17 @@ func (t *table) sweep() sweepResult {
 	return result
 }
 
+func (t *table) listLeases() (leases []heldLease) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, c := range t.byVolume {
+		if c.lease != nil && !c.hasEnded() {
+			leases = append(leases, c.lease)
+		}
+	}
+	return leases
+}
+
 // startDrain refuses further acquisitions, withdraws standbys and asks clients to stop. It
 // returns the claims that will end, and the volumes that stay held for lack of a standby. A
 // shutdown keeps none, and cannot be undone.

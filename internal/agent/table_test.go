@@ -40,6 +40,7 @@ func (f *fixture) Token() uint64                          { return 7 }
 func (f *fixture) TimeLeft() time.Duration                { return f.leaseDeadline.GetTimeLeft(f.now) }
 func (f *fixture) HasStandby() bool                       { return f.hasStandby }
 func (f *fixture) StartRelease()                          { f.isReleased = true; f.onStartRelease() }
+func (f *fixture) ConfirmStandby(context.Context) error   { return errors.ErrUnsupported }
 func (f *fixture) Release(context.Context) error          { return errors.ErrUnsupported }
 func (f *fixture) Transfer(context.Context, string) error { return errors.ErrUnsupported }
 

@@ -27,6 +27,7 @@ func TestAgent(t *testing.T) {
 		"SIGTERM with a confirmation":  testShutdownWaitsForConfirmation,
 		"one volume's worker hangs":    testHungWorker,
 		"drain":                        testDrain,
+		"drain with a dead standby":    testDrainWithDeadStandby,
 	})
 }
 
@@ -234,4 +235,21 @@ func testDrain(t *testing.T, c *cluster) {
 	expectLease(t, a.acquireLease(t, volumes[2], false), stateEnded, voleasev1.Reason_REASON_DRAINING)
 	testenv.RunCommand(t, testTimeout, exec.Command(c.binary, "drain", "--socket", a.socket, "--resume"))
 	a.holdLease(t, volumes[2])
+}
+
+func testDrainWithDeadStandby(t *testing.T, c *cluster) {
+	a, b, volumes := c.startAgent(t, "a"), c.startAgent(t, "b"), c.createVolumes(t, 100)
+	ids := a.holdLeases(t, &voleasev1.AcquireRequest{VolumeIds: volumes})
+	_, err := b.Acquire(newContext(t), &voleasev1.AcquireRequest{VolumeIds: volumes, Standby: true})
+	requireNoError(t, err)
+	time.Sleep(leaseDuration) // The holder learns of the standby.
+	b.Kill()
+	drained, err := a.Drain(newContext(t), &voleasev1.DrainRequest{})
+	requireNoError(t, err)
+	if len(drained.KeptVolumeIds) != len(volumes) {
+		t.Fatalf("the drain kept %d leases, expected %d", len(drained.KeptVolumeIds), len(volumes))
+	}
+	response, err := a.KeepAlive(newContext(t), &voleasev1.KeepAliveRequest{LeaseIds: ids})
+	requireNoError(t, err)
+	listLeaseIDs(t, response, stateHeld)
 }
