@@ -21,6 +21,28 @@ one lease duration.
 with 5,000 volumes does not withdraw and register again on every poll. `KeepAlive` can wait for a third of the time
 left, because a first grant is only about 1 s long (R7) and a client with a fixed 3 s timer would miss it.
 
+## Absent clients
+
+The agent kept a dead client's standbys until the keep-alive timeout, won leases for them, and so froze those volumes. The
+audit counted 7 to 18 such handovers per run. The difficulty is that the manual lets a live client do what a dead one does:
+cancel a waiting `KeepAlive`, or close its connection after every request.
+
+| Option | Outcome |
+| --- | --- |
+| End the standby when its request is cancelled or its connection closes | Rejected on paper. It breaks curl, the C example and cancel-and-resend. |
+| Watch the peer's process with a pidfd | Rejected on paper. curl exits too, and TCP has no process. |
+| Compete only while a request waits | Rejected on paper. A polling client would never win, and every poll would register again. |
+| Release every unreported grant after 0.5 s | Rejected on paper. Two polling clients would pass the lease back and forth forever. |
+| Suspend on evidence, keep the lease ID, resume on the next request | Chosen. A wrong guess costs one registration and is invisible to the client. |
+
+Weak evidence counts once per lease ID, so a slow or unusual client cannot be starved. Four of the five process tests fail
+on the earlier code; the fifth guards polling with curl.
+
+The first audit without the exception had no late handover, but 23 violations of P6. They were the check's: it assumed one
+term per lease ID, and lookups had correctly named terms that the agent won and released while its client was blocked. The
+check now accepts an unrecorded term of an agent before the claim's recorded grant, and requires of every unrecorded term
+that its token fits between the recorded ones. Before, a claim without a grant excused any token.
+
 ## Margins
 
 The obvious deadline, both clocks plus `TimeLeft`, is wrong. The holder's clock follows whichever clock is faster at
@@ -56,5 +78,20 @@ Left alone:
 - Decoding 5,000 lease IDs takes 3.9 ms. A second parser would have to repeat protojson's validation.
 - One call costs 0.5 to 1.1 ms more than through the library. `GOMAXPROCS=2` gave 5% to 40% less in one noisy
   pair of runs, which does not justify limiting large batches.
-- A lookup from the command line takes 23 ms, and `volease version` takes 15 ms. Scripts with many volumes use the
-  agent.
+
+## The command line's start
+
+A lookup from the command line took 21 ms, against 3.7 ms for an empty Go program. `GODEBUG=inittrace=1` showed 9.8 ms of
+package initialization, which we took for the whole gap. `perf` showed a second cost: initialization leaves 2.1 MB on the
+heap, so a lookup started a garbage collection and its worker threads just before it exited.
+
+| Change, each added to the row above | p50 in ms, three runs of 150 alternating calls | CPU in ms |
+| --- | --- | --- |
+| None | 22.1, 20.6, 21.9 | 29 to 31 |
+| `lookup` defers the first collection to 16 MB | 17.8, 17.1, 17.6 | 19 to 20 |
+| The status page's template is parsed on first use | 17.6, 16.4, 18.2 | 18 to 19 |
+| grpc-go's reflection server, which etcd's client already links, replaces connect's | 15.7, 14.5, 15.4 | 16 to 18 |
+
+The machine had 32 cores and a load average of about 30. `volease version` went from 14.1 to 14.9 ms to 11.8 to 12.7 ms.
+The remaining 6.4 ms of initialization are Prometheus's default registry (1.1 ms), protobuf descriptors and many small
+packages. Only a second binary for the daemons would remove them, and `volease acceptor` and `volease agent` are fixed names.

@@ -72,7 +72,7 @@ These checks still fail at times, and their limits were left alone:
 | A transfer during a map change went to another standby. | The change ended that standby's wait for its turn. | Fixed. |
 | Lookups took up to 3.4 s, documented as about 1 s. | The timeout followed the slowest member, even one that had been paused and cut off. | Fixed: at most 2.2 s, or twice that for a batch, and documented. |
 | A transfer went to a third candidate, in about 1 of 2,000. | It had not registered with the holder, so nobody told it to wait. | Documented. |
-| A handover took up to 4 s after an agent's client died. | The agent keeps that client's standbys, wins, and holds until the keep-alive timeout (10 s by default). | Documented; not fixed. |
+| A handover took up to 4 s after an agent's client died. | The agent keeps that client's standbys, wins, and holds until the keep-alive timeout (10 s by default). | Fixed later, and the exception was removed; see [agent.md](agent.md#absent-clients). |
 
 The checks changed with the three rows on lookups, transfers and the agent, and now follow the manual: the lookup limit went from 1.3 to 2.5 s (5 s for a batch), a transfer is judged
 against candidates that had 1 s to register, and late handovers with an orphaned standby are counted apart. Late handovers after an interrupted rival, 1 to 12 per run, are too. The watch limit was first

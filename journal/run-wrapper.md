@@ -15,7 +15,7 @@ Only the last was built. The others were rejected from their documented behaviou
 | A cgroup with `cgroup.kill` | It needs root or delegation, and a running process to write the file. |
 | A PID namespace | The kernel would kill everything, but the command's PIDs differ from the host's, which breaks PID files. Without root it needs a user namespace, which some distributions restrict. |
 | `ptrace` with `PTRACE_O_EXITKILL` | It excludes debuggers and `strace`, and stops the command at every signal. |
-| A guard process in its own session; guard and wrapper are subreapers | Chosen. It is incomplete only if the guard is killed while the wrapper is dead or stopped. |
+| A guard process in its own session; guard and wrapper are subreapers | Chosen. The kernel triggers below cover a guard that is killed while the wrapper is dead or stopped. |
 
 ## Kernel triggers
 
@@ -23,8 +23,9 @@ The first idea for a stopped guard was a POSIX timer that sends it SIGKILL. That
 merely slow dies in the middle of its work, and descendants in other sessions survive for good. The timer sends
 SIGCONT instead, which resumes the guard, and on `CLOCK_BOOTTIME` it also ends the guard's sleep after a suspend.
 
-For a killed guard, the command inherits a pipe whose I/O signal is SIGKILL for its process group. The guard holds
-the only write end.
+For a killed guard, a pipe has SIGKILL for the command's process group as its I/O signal. At first the command inherited
+the read end, and could close it. The guard now holds both ends with both armed, because the kernel closes them in no
+fixed order and the first close signals the other end.
 
 Each mechanism was removed in turn:
 
@@ -32,7 +33,28 @@ Each mechanism was removed in turn:
 | --- | --- |
 | Subreaper | All six faults of `TestDescendantsExitBeforeDeadline` |
 | SIGCONT timer | The two in which the guard is stopped |
-| Pipe | `TestProcessGroupExitsWhenGuardAndWrapperAreKilled` |
+| Pipe | `TestDescendantsExitWhenGuardAndWrapperAreKilled` |
+| Seccomp filter | Its three cases with a new group or session |
+
+## Descendants in other process groups
+
+One pipe covers one group, so a descendant that called `setsid` survived the death of both processes.
+
+| Option | Outcome |
+| --- | --- |
+| A PID namespace, a cgroup, `ptrace` | Rejected as above. Changed PIDs would also break commands that work today. |
+| Refuse `setsid` with seccomp | Rejected on paper. It breaks those commands too. |
+| Scan the descendants and arm a pipe per group | Rejected on paper. A group is uncovered until the next scan. |
+| A seccomp listener that arms the pipe before the call continues | Chosen. PIDs stay, and it needs no privileges. |
+
+| Three alternating runs, busy machine | `--no-seccomp` | Filter |
+| --- | --- | --- |
+| `getppid`, ns | 223, 243, 252 | 282, 290, 278 |
+| `setpgid`, µs | 0.4, 0.4, 0.4 | 207, 193, 203 |
+
+The guard's own fork calls `setpgid` under the filter, while the forking thread keeps its processor of the Go runtime. With
+`GOMAXPROCS=1`, or during a garbage collection, the answering goroutine could not run. That one call carries a marker that the
+filter lets pass, and its group is armed just after the fork.
 
 ## Timing
 
