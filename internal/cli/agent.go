@@ -73,13 +73,11 @@ func (a *application) runAgent(command *cobra.Command, options agentOptions) err
 	if err != nil {
 		return err
 	}
-	logger, flush := a.newLogger(command)
-	defer flush()
-	client, err := openClient(node, logger)
+	client, logger, closeClient, err := a.openClient(command, node)
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer closeClient()
 
 	service := agent.New(agent.Config{Client: client, IsLookupOnly: options.isLookupOnly, Logger: logger})
 	monitor, err := startAgentMonitoring(node.MetricsListen, logger, service, client)

@@ -15,15 +15,26 @@ const lookupClientName = "volease-cli"
 
 var errNoMapSource = newUsageError("neither acceptors nor map_file is set; put one in the file named by --config, or use --acceptors")
 
-// openClient calls volease.Open with a node configuration.
-func openClient(node config.Node, logger *slog.Logger) (*volease.Client, error) {
+// openClient calls volease.Open with a node configuration. closeClient also flushes the logger.
+func (a *application) openClient(command *cobra.Command, node config.Node) (client *volease.Client, logger *slog.Logger, closeClient func(), err error) {
 	if node.MapFile == "" && len(node.Acceptors) == 0 {
-		return nil, errNoMapSource
+		return nil, nil, nil, errNoMapSource
 	}
-	return volease.Open(volease.Config{
+	logger, flushLogger := a.newLogger(command)
+	client, err = volease.Open(volease.Config{
 		Name: node.Name, Location: node.Location, Listen: node.Listen, ClusterPublicKey: node.ClusterPublicKey,
 		KeyringFile: node.KeyringFile, MapFile: node.MapFile, Acceptors: node.Acceptors, Logger: logger,
 	})
+	if err != nil {
+		flushLogger()
+		return nil, nil, nil, err
+	}
+	return client, logger, func() {
+		if err := client.Close(); err != nil {
+			logger.Warn("closing the client failed", "error", err)
+		}
+		flushLogger()
+	}, nil
 }
 
 // openLookupClient opens a client on free ports, so that it can use the configuration file of
@@ -33,15 +44,6 @@ func (a *application) openLookupClient(command *cobra.Command, node config.Node)
 	if address, err := netip.ParseAddrPort(node.Listen); err == nil {
 		node.Listen = netip.AddrPortFrom(address.Addr(), 0).String()
 	}
-	logger, flushLogger := a.newLogger(command)
-	if client, err = openClient(node, logger); err != nil {
-		flushLogger()
-		return nil, nil, err
-	}
-	return client, func() {
-		if err := client.Close(); err != nil {
-			logger.Warn("closing the client failed", "error", err)
-		}
-		flushLogger()
-	}, nil
+	client, _, closeClient, err = a.openClient(command, node)
+	return client, closeClient, err
 }

@@ -48,7 +48,8 @@ func Main() int {
 		return exitUsage
 	}
 	if exit, ok := errors.AsType[*exitError](err); !ok || exit.err != nil {
-		fmt.Fprintf(os.Stderr, "volease: %v\n", err)
+		// Errors of package volease already start with its name.
+		fmt.Fprintf(os.Stderr, "volease: %s\n", strings.TrimPrefix(err.Error(), "volease: "))
 	}
 	return selectExitCode(err)
 }

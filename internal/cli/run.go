@@ -101,13 +101,11 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 	if err != nil {
 		return err
 	}
-	logger, flush := a.newLogger(command)
-	defer flush()
-	client, err := openClient(node, logger)
+	client, logger, closeClient, err := a.openClient(command, node)
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer closeClient()
 
 	logger.Info("waiting for the lease", "volume", volume)
 	lease, err := acquireUntilSignal(client, volume, options, signals)
