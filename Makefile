@@ -5,7 +5,7 @@ TEST_FLAGS ?=
 # Directories with a go.mod, apart from the root.
 NESTED_MODULES = $(patsubst %/go.mod,%,$(wildcard */go.mod))
 # The packages that the build tag "long" changes, directly or through internal/mutation.
-LONG_PACKAGES = $(sort $(dir $(addprefix ./,$(shell git grep -lE '^//go:build .*long|internal/mutation"' -- '*.go' $(addprefix :!,$(NESTED_MODULES))))))
+LONG_PACKAGES = $(sort $(dir $(shell grep -rlE --include='*.go' $(addprefix --exclude-dir=,$(NESTED_MODULES)) '^//go:build .*long|internal/mutation"' .)))
 # Those of them whose tests use no real deadlines.
 CPU_BOUND_PACKAGES = $(addprefix ./,internal/mutation/ internal/paxoslease/ internal/reconfig/ internal/sim/ test/protocol/)
 SHELL_SCRIPTS = $(shell git grep -lE '^\#!/(usr/)?bin/(env )?(ba)?sh' -- ':!*.md' ':!*.go' ':!*.txtar')
