@@ -78,8 +78,12 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 	if v.contention != nil {
 		v.contention.forgetExpiredBlockers(now)
 	}
-	if answered := v.round.voted | v.round.rejected; v.round.beginTransmission(now, v.cell, answered) {
-		e.sendVoteRequests(now, v, ^answered)
+	answered, isFirst := v.round.voted|v.round.rejected, v.round.sentAt == 0
+	if v.round.beginTransmission(now, v.cell, answered) {
+		if v.round.skipped = 0; isFirst && v.reservedGroup == nil && e.isLeaseLong() {
+			v.round.skipped = ^v.cell.selectFastMembers(now)
+		}
+		e.sendVoteRequests(now, v, ^(answered | v.round.skipped))
 	}
 	e.timers.set(&v.timer, min(e.computeRetryInstant(now, v.cell.stretchInterval(now, attemptRetransmitInterval)), v.getPhaseDeadline(), v.findFreeInstant()))
 }
@@ -118,7 +122,7 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 	quorum, freeAt := v.cell.quorum, v.findFreeInstant()
 	if freeAt != clock.Never {
 		// The answers tell when a majority is free, so a member that seems to be down is not waited for.
-		refused |= v.cell.findMembers(func(p *peer) bool { return !p.isReliable(now) }) &^ v.round.voted
+		refused |= v.round.skipped | v.cell.findMembers(func(p *peer) bool { return p.isSilent(now) || now < p.acceptor.votesFrom })&^v.round.voted
 	}
 	switch {
 	case v.state == stateWaiting && freeAt != clock.Never:
@@ -147,7 +151,7 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 	case now >= v.getPhaseDeadline() && !hasAnswers:
 		e.counters.AttemptTimeouts++
 		v.duelCount = 0
-		e.observeLoss(now, v.cell)
+		v.cell.observeLoss(now, ^v.round.voted)
 		v.cell.attempts.shrinkWindow()
 		e.reportSilentCell(now, v.cell)
 		e.endAttempt(now, v)

@@ -35,7 +35,7 @@ func (p *vacancy) observeVacant(now clock.Instant) bool {
 // promptly and without loss, because the group's first renewal comes later than a single term's.
 func (e *Engine) isAcquiringInBulk(now clock.Instant, c *cell) bool {
 	return c.attempts.inFlightCount >= minBulkSize && e.durations.ComputeRenewal(e.durations.ComputeFirstGrant(0)) < e.durations.Lease &&
-		now >= c.lossyUntil && c.isPrompt(now)
+		c.quorum.HasMajority(c.findReliableMembers(now)) && c.isPrompt(now)
 }
 
 // isLikelyVacant reports whether the attempt may skip its prepare. A wrong guess costs a release.

@@ -35,8 +35,6 @@ type cell struct {
 	openGroup *group
 	vacancy   vacancy
 	heldCount int
-	// lossyUntil is when the shortcuts of R13 and R14 apply again.
-	lossyUntil clock.Instant
 }
 
 // findMember returns the index of p in the cell, or -1.
@@ -91,12 +89,6 @@ func (c *cell) isBacklogged(now, sentAt clock.Instant, answered paxoslease.Membe
 		return p.acceptor.answeredUntil < sentAt && now.Sub(p.acceptor.repliedAt) < maxBacklogSilence
 	})
 	return hopeful != answered && c.quorum.HasMajority(hopeful)
-}
-
-// observeLoss records that a majority of c left a request unanswered.
-func (e *Engine) observeLoss(now clock.Instant, c *cell) {
-	const lossyTickCount = 10
-	c.lossyUntil = now.Add(lossyTickCount * e.durations.RenewInterval)
 }
 
 // findEarliestSendTime returns the earliest send time that a request in class would carry now: a

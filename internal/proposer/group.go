@@ -154,15 +154,12 @@ func (t *groupTimeout) run(e *Engine, now clock.Instant) {
 	switch {
 	case g.round.startedAt != 0:
 		e.counters.RenewalRetransmissions++
-		e.observeLoss(now, g.cell)
 	case g.isYoung:
 		// In a higher class it could overtake the proposes at the members that have not answered yet.
 		g.takesProposes, class = false, acquisitionClass
-	case now >= g.cell.lossyUntil:
+	default:
 		e.planTick(now)
-		if planned := g.cell.findMembers(func(p *peer) bool { return !p.acceptor.isSkipped }); g.cell.quorum.HasMajority(planned) {
-			acceptors = planned
-		}
+		acceptors = g.cell.requireMajority(now, g.cell.findPlannedMembers())
 	}
 	g.round.resent = 0
 	e.transmitGroupRenewal(now, g, acceptors, class)
@@ -230,7 +227,7 @@ func (e *Engine) handleGroupReply(now clock.Instant, entry *wire.Entry) {
 		e.handleGroupAccept(now, g, member, entry.Duration)
 	case wire.Refusal(entry.Value) == wire.RefusalMismatch:
 		e.dissolveGroup(now, g)
-	case e.observeRefusal(entry) && !g.round.resent.Has(member):
+	case e.observeRefusal(now, entry) && !g.round.resent.Has(member):
 		g.round.resent.Add(member)
 		e.transmitGroupRenewal(now, g, 1<<member, renewalClass)
 	}

@@ -15,9 +15,11 @@ const (
 	minRetransmitInterval     = 50 * time.Millisecond
 )
 
-// chooseRenewalGrid returns the retransmission interval for a term that has timeLeft.
-func chooseRenewalGrid(timeLeft time.Duration) time.Duration {
-	interval := renewalRetransmitInterval
+// maxGrowthGrid bounds how long a step of R7 waits for others.
+const maxGrowthGrid = 4 * renewalRetransmitInterval
+
+// chooseRenewalGrid halves interval until a term that has timeLeft can afford to wait for it.
+func chooseRenewalGrid(interval, timeLeft time.Duration) time.Duration {
 	for interval > minRetransmitInterval && 8*interval > timeLeft {
 		interval /= 2
 	}
@@ -25,7 +27,7 @@ func chooseRenewalGrid(timeLeft time.Duration) time.Duration {
 }
 
 func (e *Engine) computeRetransmitInstant(now clock.Instant, c *cell, deadline clock.Instant) clock.Instant {
-	return min(deadline, e.computeRetryInstant(now, c.stretchInterval(now, chooseRenewalGrid(deadline.Sub(now)))))
+	return min(deadline, e.computeRetryInstant(now, c.stretchInterval(now, chooseRenewalGrid(renewalRetransmitInterval, deadline.Sub(now)))))
 }
 
 // computeLatestRenewal bounds the next renewal. It precedes the next tick only if acceptors held the
@@ -140,7 +142,7 @@ func (e *Engine) growTerm(now clock.Instant, v *volume) {
 		e.timers.set(&v.timer, now.Add(timeLeft/4))
 		return
 	}
-	if grid := chooseRenewalGrid(timeLeft); v.group == nil && now < e.tricklingUntil && 8*grid <= timeLeft && v.cell.isPrompt(now) {
+	if grid := chooseRenewalGrid(maxGrowthGrid, timeLeft); v.group == nil && now < e.tricklingUntil && 8*grid <= timeLeft && v.cell.isPrompt(now) {
 		e.timers.set(&v.timer, e.roundDown(now.Add(grid), grid))
 		return
 	}
@@ -209,19 +211,14 @@ func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 	if v.group == nil && v.round.voted == 0 && e.durations.ComputeRenewal(v.term.Deadline.Sub(now)) == e.durations.Lease {
 		e.joinGroup(now, v)
 	}
+	members := e.selectRenewalMembers(now, &v.round)
+	if v.round.sentAt == 0 && v.group == nil && e.isLeaseLong() {
+		members = e.selectBareMajority(now, v.cell)
+	}
 	if v.round.beginTransmission(now, v.cell, v.round.voted) {
-		e.sendVoteRequests(now, v, e.selectRenewalMembers(now, &v.round))
+		e.sendVoteRequests(now, v, members)
 	}
 	e.timers.set(&v.timer, e.computeRetransmitInstant(now, v.cell, v.term.Deadline))
-}
-
-// selectRenewalMembers returns the members to which to transmit a renewal. A stalled round goes to
-// all, because only the members that answer can tell of a map in which they are a majority.
-func (e *Engine) selectRenewalMembers(now clock.Instant, r *round) paxoslease.MemberSet {
-	if now.Sub(r.startedAt) >= e.durations.RenewInterval {
-		return ^paxoslease.MemberSet(0)
-	}
-	return ^r.voted
 }
 
 // releaseTerm ends the held term locally, and only then releases its ballot (R6).

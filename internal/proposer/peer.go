@@ -52,6 +52,8 @@ type acceptorState struct {
 	roundTrip time.Duration
 	// repliedAt is when the last reply arrived, and answeredUntil the latest send time that a reply echoed.
 	repliedAt, answeredUntil clock.Instant
+	// lossyUntil is when the acceptor is relied on again, after it missed or refused a request.
+	lossyUntil clock.Instant
 	// isSkipped is set if the first transmissions of this tick's group renewals leave the acceptor out.
 	isSkipped bool
 }
@@ -70,6 +72,9 @@ func (a *acceptorState) getLatestRoundTrip() time.Duration {
 
 // observeReply updates what is known of p from the header of a reply.
 func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
+	if p.acceptor != nil && p.askedSince != 0 && header.SentAt.Sub(p.askedSince) >= minRetransmitInterval {
+		p.acceptor.lossyUntil = now.Add(lossyDuration) // It answers a later request than the first.
+	}
 	p.askedSince, p.unansweredCount, p.lastUsedAt = 0, 0, now
 	if header.RetryAfter > 0 {
 		p.pausedUntil[header.Class] = now.Add(min(header.RetryAfter, wire.MaxRetryAfter))

@@ -10,8 +10,11 @@ import (
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
-// Acceptors are skipped only if a record then still has a renewal interval plus minSkipMargin left.
-const minSkipMargin = time.Second
+// isLeaseLong reports whether requests may skip members. A record that missed a tick must still have a
+// renewal interval and a second left, and a retransmission must cost little of a term.
+func (e *Engine) isLeaseLong() bool {
+	return e.durations.Lease >= 3*e.durations.RenewInterval+time.Second
+}
 
 // rotation chooses the acceptors that a tick's group renewals skip (R13). A deadline needs only a
 // majority, and the cost of holding leases is that of the datagrams.
@@ -33,7 +36,7 @@ type rotationMember struct {
 // planTick sets acceptorState.isSkipped for the current tick, unless it has done so before.
 func (e *Engine) planTick(now clock.Instant) {
 	r, tick := &e.rotation, e.findNextTick(now)
-	if tick == r.plannedTick || e.durations.Lease < 3*e.durations.RenewInterval+minSkipMargin {
+	if tick == r.plannedTick || !e.isLeaseLong() {
 		return
 	}
 	if r.plannedTick = tick; r.members == nil {
@@ -45,6 +48,7 @@ func (e *Engine) planTick(now clock.Instant) {
 	}
 	for index := range r.members {
 		m := &r.members[index]
+		// An unreliable acceptor is never skipped, so that its recovery is noticed.
 		if m.peer.isReliable(now) && (!m.wasSkipped || m.mayLapse()) {
 			m.peer.acceptor.isSkipped = true
 			m.peer.acceptor.isSkipped = !slices.ContainsFunc(m.cells, func(c *cell) bool { return c.needsMoreMembers(now) })
@@ -79,17 +83,13 @@ func (m *rotationMember) mayLapse() bool {
 	return m.isRemote && heldCount < minGroupSize
 }
 
-// isReliable reports whether the acceptor can be expected to vote. The others are never skipped, so that
-// their return is noticed.
-func (p *peer) isReliable(now clock.Instant) bool {
-	return now >= p.acceptor.votesFrom && (p.askedSince == 0 || now.Sub(p.askedSince) < renewalRetransmitInterval)
-}
-
 // needsMoreMembers reports whether the members that are not skipped may fail to renew the cell's terms.
 func (c *cell) needsMoreMembers(now clock.Instant) bool {
-	return c.heldCount > 0 && (now < c.lossyUntil || !c.quorum.HasMajority(c.findMembers(func(p *peer) bool {
-		return !p.acceptor.isSkipped && p.isReliable(now)
-	})))
+	return c.heldCount > 0 && !c.quorum.HasMajority(c.findPlannedMembers()&c.findReliableMembers(now))
+}
+
+func (c *cell) findPlannedMembers() paxoslease.MemberSet {
+	return c.findMembers(func(p *peer) bool { return !p.acceptor.isSkipped })
 }
 
 // listRotationMembers puts the remote acceptors first, and of those the least shared. The order of

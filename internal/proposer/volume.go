@@ -79,6 +79,8 @@ type round struct {
 	duration time.Duration
 	voted    paxoslease.MemberSet
 	rejected paxoslease.MemberSet
+	// skipped holds the members that the last regular transmission of an attempt left out.
+	skipped paxoslease.MemberSet
 	// resent holds the members that got an extra request since the last regular transmission.
 	// One each keeps duplicated replies from multiplying requests.
 	resent paxoslease.MemberSet

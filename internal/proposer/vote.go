@@ -70,7 +70,7 @@ func (e *Engine) handleVoteReply(now clock.Instant, entry *wire.Entry) {
 		v.round.rejected.Add(member)
 		e.evaluateAttempt(now, v)
 	case wire.KindRefuse:
-		if e.observeRefusal(entry) {
+		if e.observeRefusal(now, entry) {
 			e.resendVoteRequests(now, v, 1<<member)
 		}
 	default:
@@ -79,10 +79,12 @@ func (e *Engine) handleVoteReply(now clock.Instant, entry *wire.Entry) {
 }
 
 // observeRefusal records a refusal by the sender, and reports whether to retry at once (R8).
-func (e *Engine) observeRefusal(entry *wire.Entry) bool {
+func (e *Engine) observeRefusal(now clock.Instant, entry *wire.Entry) bool {
 	refusal := wire.Refusal(entry.Value)
 	if state := e.sender.acceptor; refusal == wire.RefusalRestartWait {
 		state.votesFrom = max(state.votesFrom, paxoslease.ComputeSupport(e.message.SentAt, entry.Duration))
+	} else if refusal != wire.RefusalStaleStamp {
+		state.lossyUntil = now.Add(lossyDuration)
 	}
 	return refusal == wire.RefusalStaleStamp
 }
