@@ -25,6 +25,8 @@ const (
 // waiter is a standby that must hear of a release.
 type waiter struct {
 	contact wire.Contact
+	// counter is that of the request or the release that registered it. Earlier requests do not remove it.
+	counter uint64
 	// flags and position are copied into the notice.
 	flags    wire.Flags
 	position uint8
@@ -75,17 +77,16 @@ func (n *notifier) findOrAddList(key placement.VolumeKey) *waitList {
 	return list
 }
 
-func (l *waitList) removeWaiter(node wire.NodeID) {
-	l.waiters = slices.DeleteFunc(l.waiters, func(w waiter) bool { return w.contact.Node == node })
-}
-
 // addWaiter registers w until expiry, and reports whether there was room.
 func (n *notifier) addWaiter(key placement.VolumeKey, w waiter, expiry clock.Instant) bool {
 	list := n.findOrAddList(key)
 	if list == nil {
 		return false
 	}
-	list.removeWaiter(w.contact.Node)
+	if index := slices.IndexFunc(list.waiters, func(other waiter) bool { return other.contact.Node == w.contact.Node }); index >= 0 {
+		w.counter = max(w.counter, list.waiters[index].counter)
+		list.waiters = slices.Delete(list.waiters, index, index+1)
+	}
 	if len(list.waiters) == wire.MaxContacts {
 		list.waiters = slices.Delete(list.waiters, 0, 1)
 	}
@@ -94,12 +95,14 @@ func (n *notifier) addWaiter(key placement.VolumeKey, w waiter, expiry clock.Ins
 	return true
 }
 
-func (n *notifier) removeWaiter(key *placement.VolumeKey, node wire.NodeID) {
+// removeWaiter unregisters node, which has sent a request with counter.
+func (n *notifier) removeWaiter(key *placement.VolumeKey, node wire.NodeID, counter uint64) {
 	if len(n.lists) == 0 {
 		return
 	}
 	if list := n.lists[*key]; list != nil {
-		if list.removeWaiter(node); len(list.waiters) == 0 && list.releaser.expiry == 0 {
+		list.waiters = slices.DeleteFunc(list.waiters, func(w waiter) bool { return w.contact.Node == node && w.counter <= counter })
+		if len(list.waiters) == 0 && list.releaser.expiry == 0 {
 			delete(n.lists, *key)
 		}
 	}

@@ -39,7 +39,7 @@ func (e *Engine) handleRelease(now clock.Instant, from netip.AddrPort, entry *wi
 		if wasReleased && e.record.Promised.Counter > ballot.Counter && wire.GetNodeID(e.record.Promised.Owner) == contact.Node {
 			continue
 		}
-		standby := waiter{contact: contact, flags: wire.FlagPositioned, position: wire.ComputePosition(index, entry.Flags)}
+		standby := waiter{contact: contact, counter: ballot.Counter, flags: wire.FlagPositioned, position: wire.ComputePosition(index, entry.Flags)}
 		if !e.notifier.addWaiter(entry.Key, standby, now) {
 			e.counters.WaitersDropped++
 		}

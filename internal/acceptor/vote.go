@@ -15,14 +15,14 @@ const maxReportedTombstones = 4
 func (e *Engine) handlePrepare(now clock.Instant, from netip.AddrPort, entry *wire.Entry) {
 	e.counters.Prepares++
 	contact := wire.Contact{Node: wire.GetNodeID(e.request.Sender), Address: from}
-	e.notifier.removeWaiter(&entry.Key, contact.Node)
+	e.notifier.removeWaiter(&entry.Key, contact.Node, entry.Counter)
 	if !e.loadRecordForVote(now, entry) {
 		return
 	}
 	verdict := e.record.Prepare(paxoslease.Ballot{Counter: entry.Counter, Owner: e.request.Sender}, now)
 	e.finishVote(now, entry, verdict)
 	// A standby that this acceptor promised may still be blocked elsewhere, and need the notice.
-	if entry.Flags&wire.FlagWait != 0 && !e.notifier.addWaiter(entry.Key, waiter{contact: contact}, now.Add(e.config.MaxLeaseDuration)) {
+	if entry.Flags&wire.FlagWait != 0 && !e.notifier.addWaiter(entry.Key, waiter{contact: contact, counter: entry.Counter}, now.Add(e.config.MaxLeaseDuration)) {
 		e.counters.WaitersDropped++
 	}
 }
@@ -33,7 +33,7 @@ func (e *Engine) handlePropose(now clock.Instant, entry *wire.Entry) {
 		e.counters.Renewals++
 	} else {
 		e.counters.Proposes++
-		e.notifier.removeWaiter(&entry.Key, wire.GetNodeID(e.request.Sender))
+		e.notifier.removeWaiter(&entry.Key, wire.GetNodeID(e.request.Sender), entry.Counter)
 	}
 	if !e.loadRecordForVote(now, entry) {
 		return

@@ -1,6 +1,7 @@
 package proposer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -101,6 +102,11 @@ func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
 		e.evaluateAttempt(now, v)
 		return
 	}
+	if v.hasOutdatedPromises() {
+		v.term.Phase, v.round.voted = paxoslease.PhasePreparing, 0
+		e.retryAttempt(now, v)
+		return
+	}
 	v.round = round{startedAt: now}
 	if v.contention != nil {
 		v.contention.busy = 0
@@ -109,6 +115,16 @@ func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
 	}
 	e.reserveYoungGroup(now, v)
 	e.transmitAttempt(now, v)
+}
+
+// hasOutdatedPromises reports whether a rival may have won since the first promises: a higher ballot has
+// been accepted, or the attempt waited for a member's restart wait, as its rivals did. The propose would
+// then take the members that the winner has not reached yet, which it may need to renew a short lease.
+func (v *volume) hasOutdatedPromises() bool {
+	if v.contention != nil && slices.ContainsFunc(v.contention.blockers, func(b blocker) bool { return b.members != 0 && b.ballot.Counter >= v.term.Counter }) {
+		return true
+	}
+	return v.round.voted&v.cell.findMembers(func(p *peer) bool { return p.acceptor.votesFrom > v.round.startedAt }) != 0
 }
 
 // evaluateAttempt acts on the refusals so far. It also runs for replies that arrive after the
@@ -213,6 +229,17 @@ func (e *Engine) drawDuelDelay(now clock.Instant, v *volume) time.Duration {
 	return time.Duration(e.random.Int64N(1 + int64(min(duelRoundTrips*roundTrip, maxDuelDelay))))
 }
 
+// computeFirstGrant returns D for a propose (R7). The term outlasts the other owners' records that a
+// minority has reported, because it needs those members if one of its own fails before the first renewal.
+func (e *Engine) computeFirstGrant(now clock.Instant, v *volume) time.Duration {
+	duration := e.durations.ComputeFirstGrant(v.cell.getRoundTrip())
+	if v.contention == nil {
+		return duration
+	}
+	outlasting := v.contention.findLastExpiry().Sub(now) + duration/2
+	return max(duration, min(outlasting, e.durations.ComputeRenewal(0)))
+}
+
 // buildVoteRequest returns the request that the volume's current phase sends.
 func (e *Engine) buildVoteRequest(now clock.Instant, v *volume) wire.Entry {
 	request := wire.Entry{Key: v.key, Handle: v.handle, Counter: v.term.Counter, Cell: v.cell.id, Epoch: v.cell.epoch}
@@ -223,7 +250,7 @@ func (e *Engine) buildVoteRequest(now clock.Instant, v *volume) wire.Entry {
 			request.Flags = wire.FlagWait
 		}
 	case paxoslease.PhaseProposing:
-		request.Kind, request.Duration = wire.KindPropose, e.durations.ComputeFirstGrant(v.cell.getRoundTrip())
+		request.Kind, request.Duration = wire.KindPropose, e.computeFirstGrant(now, v)
 		if v.reservedGroup != nil {
 			request.Kind, request.Value = wire.KindProposeInGroup, uint64(v.reservedGroup.id)
 		}

@@ -71,6 +71,19 @@ func (v *volume) findFreeInstant() clock.Instant {
 	return v.cell.quorum.FindEarliest(&freeAt)
 }
 
+// findLastExpiry returns when the last of the blockers' records expires, or 0 if there is none.
+func (c *contention) findLastExpiry() clock.Instant {
+	var last clock.Instant
+	for _, b := range c.blockers {
+		for member, freeAt := range c.freeAt {
+			if b.members.Has(member) {
+				last = max(last, freeAt)
+			}
+		}
+	}
+	return last
+}
+
 func (c *contention) forgetBlockers() { c.busy, c.blockers = 0, c.blockers[:0] }
 
 func (c *contention) forgetExpiredBlockers(now clock.Instant) {

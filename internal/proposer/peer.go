@@ -82,7 +82,10 @@ func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
 	if p.acceptor == nil {
 		return
 	}
-	p.acceptor.addRoundTrip(now.Sub(header.SentAt))
+	// A reply that later ones have overtaken tells of a delay that is over.
+	if header.SentAt >= p.acceptor.answeredUntil {
+		p.acceptor.addRoundTrip(now.Sub(header.SentAt))
+	}
 	p.acceptor.repliedAt, p.acceptor.answeredUntil = now, max(p.acceptor.answeredUntil, header.SentAt)
 	p.acceptor.sample.Observe(header.Stamp, header.SentAt, now)
 	for _, batch := range p.batches {
