@@ -84,7 +84,7 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 		if v.round.skipped = 0; isFirst && v.reservedGroup == nil && e.isLeaseLong() {
 			v.round.skipped = ^v.cell.selectFastMembers(now)
 		}
-		e.sendVoteRequests(now, v, ^(answered | v.round.skipped))
+		e.sendVoteRequests(now, v, e.selectUsefulMembers(now, v.cell, ^(answered|v.round.skipped)))
 	}
 	e.timers.set(&v.timer, min(e.computeRetryInstant(now, v.cell.stretchInterval(now, attemptRetransmitInterval)), v.getPhaseDeadline(), v.findFreeInstant()))
 }

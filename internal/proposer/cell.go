@@ -35,6 +35,8 @@ type cell struct {
 	openGroup *group
 	vacancy   vacancy
 	heldCount int
+	// minorityAskedAt is when the answering members were last asked although they are no majority.
+	minorityAskedAt clock.Instant
 }
 
 // findMember returns the index of p in the cell, or -1.

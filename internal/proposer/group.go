@@ -150,7 +150,7 @@ func (t *groupTimeout) run(e *Engine, now clock.Instant) {
 		e.awaitReservations(now, g)
 		return
 	}
-	acceptors, class := e.selectRenewalMembers(now, &g.round), renewalClass
+	acceptors, class := e.selectRenewalMembers(now, g.cell, &g.round), renewalClass
 	switch {
 	case g.round.startedAt != 0:
 		e.counters.RenewalRetransmissions++

@@ -211,7 +211,7 @@ func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 	if v.group == nil && v.round.voted == 0 && e.durations.ComputeRenewal(v.term.Deadline.Sub(now)) == e.durations.Lease {
 		e.joinGroup(now, v)
 	}
-	members := e.selectRenewalMembers(now, &v.round)
+	members := e.selectRenewalMembers(now, v.cell, &v.round)
 	if v.round.sentAt == 0 && v.group == nil && e.isLeaseLong() {
 		members = e.selectBareMajority(now, v.cell)
 	}

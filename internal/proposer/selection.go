@@ -85,9 +85,9 @@ func (c *cell) requireMajority(now clock.Instant, members paxoslease.MemberSet) 
 
 // selectRenewalMembers returns the members that have yet to accept a renewal. A stalled round goes to
 // all, because only the members that answer can tell of a map in which they are a majority.
-func (e *Engine) selectRenewalMembers(now clock.Instant, r *round) paxoslease.MemberSet {
+func (e *Engine) selectRenewalMembers(now clock.Instant, c *cell, r *round) paxoslease.MemberSet {
 	if now.Sub(r.startedAt) >= e.durations.RenewInterval {
-		return allMembers
+		return e.selectUsefulMembers(now, c, allMembers)
 	}
 	return ^r.voted
 }
