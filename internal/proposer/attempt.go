@@ -229,17 +229,6 @@ func (e *Engine) drawDuelDelay(now clock.Instant, v *volume) time.Duration {
 	return time.Duration(e.random.Int64N(1 + int64(min(duelRoundTrips*roundTrip, maxDuelDelay))))
 }
 
-// computeFirstGrant returns D for a propose (R7). The term outlasts the other owners' records that a
-// minority has reported, because it needs those members if one of its own fails before the first renewal.
-func (e *Engine) computeFirstGrant(now clock.Instant, v *volume) time.Duration {
-	duration := e.durations.ComputeFirstGrant(v.cell.getRoundTrip())
-	if v.contention == nil {
-		return duration
-	}
-	outlasting := v.contention.findLastExpiry().Sub(now) + duration/2
-	return max(duration, min(outlasting, e.durations.ComputeRenewal(0)))
-}
-
 // buildVoteRequest returns the request that the volume's current phase sends.
 func (e *Engine) buildVoteRequest(now clock.Instant, v *volume) wire.Entry {
 	request := wire.Entry{Key: v.key, Handle: v.handle, Counter: v.term.Counter, Cell: v.cell.id, Epoch: v.cell.epoch}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
-	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -38,32 +37,15 @@ func computeLatestRenewal(now, deadline clock.Instant) clock.Instant {
 
 // handleAccept counts an acceptance of the volume's ballot (R2).
 func (e *Engine) handleAccept(now clock.Instant, v *volume, member int, hold time.Duration) {
-	// A late acceptance of its first grant adds nothing to a term that is in a group.
-	if v.state != stateAttempting && (v.state != stateHolding || (v.group != nil && e.message.Class == acquisitionClass)) {
-		return
-	}
-	if v.state == stateHolding && !v.claim.IsValid(now) {
-		return
-	}
-	// R8 shortened this acceptance, because the clock sample was old. The term would end before it could
-	// be renewed, so the propose is repeated with the sample of this reply.
-	if v.state == stateAttempting && hold < v.round.duration/2 {
-		e.resendVoteRequests(now, v, 1<<member)
-		return
-	}
 	sentAt := e.message.SentAt
-	// A first grant would only be lost again if an old clock sample has taken much of it (R8), or if it
-	// leaves no time for a renewal as slow as this answer.
-	isShort := hold < e.durations.ComputeFirstGrant(0)/2 || paxoslease.ComputeSupport(sentAt, hold).Sub(now) < now.Sub(sentAt)*3/2
-	if v.state == stateAttempting && isShort {
-		e.resendVoteRequests(now, v, 1<<member)
+	switch {
+	case v.state == stateAttempting && !e.checkFirstAcceptance(now, v, member, hold):
 		return
-	}
-	if v.state == stateAttempting {
-		// The deadline follows the oldest acceptance of the majority, which has aged since it was counted.
-		aged := v.term.ForgetBefore(now.Add(e.durations.ComputeFirstGrant(0) / 2))
-		v.round.voted &^= aged
-		e.resendVoteRequests(now, v, aged)
+	case v.state == stateAttempting:
+	case v.state != stateHolding, v.group != nil && e.message.Class == acquisitionClass:
+		return // A late acceptance of its first grant adds nothing to a term that is in a group.
+	case !v.claim.IsValid(now):
+		return
 	}
 	hasAdvanced := v.term.AddAcceptance(v.cell.quorum, member, sentAt, hold, now)
 	if v.state == stateAttempting {
@@ -142,7 +124,7 @@ func (e *Engine) growTerm(now clock.Instant, v *volume) {
 		e.timers.set(&v.timer, now.Add(timeLeft/4))
 		return
 	}
-	if grid := chooseRenewalGrid(maxGrowthGrid, timeLeft); v.group == nil && now < e.tricklingUntil && 8*grid <= timeLeft && v.cell.isPrompt(now) {
+	if grid := chooseRenewalGrid(maxGrowthGrid, timeLeft); v.group == nil && now < e.tricklingUntil && 8*grid <= timeLeft && v.cell.findMajorityDelay(now, (*acceptorState).getLatestRoundTrip) <= timeLeft/8 {
 		e.timers.set(&v.timer, e.roundDown(now.Add(grid), grid))
 		return
 	}
