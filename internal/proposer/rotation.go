@@ -48,8 +48,9 @@ func (e *Engine) planTick(now clock.Instant) {
 	}
 	for index := range r.members {
 		m := &r.members[index]
-		// An unreliable acceptor is never skipped, so that its recovery is noticed.
-		if m.peer.isReliable(now) && (!m.wasSkipped || m.mayLapse()) {
+		// An acceptor is not skipped while it is unreliable, so that its recovery is noticed, or needs refilling.
+		hasRestarted := m.peer.acceptor.votesFrom != 0 && now.Sub(m.peer.acceptor.votesFrom) < 2*e.durations.RenewInterval
+		if m.peer.isReliable(now) && !hasRestarted && (!m.wasSkipped || m.mayLapse()) {
 			m.peer.acceptor.isSkipped = true
 			m.peer.acceptor.isSkipped = !slices.ContainsFunc(m.cells, func(c *cell) bool { return c.needsMoreMembers(now) })
 		}
