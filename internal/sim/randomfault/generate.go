@@ -87,9 +87,7 @@ type generator struct {
 func Generate(seed uint64) Schedule {
 	g := &generator{random: scenario.NewRandom(seed, "random schedule", 0)}
 	g.shape, g.timing = pick(g, shapes...), pick(g, timings...)
-	if g.volumeCount = pick(g, 1, 2, 3, 6, 12); g.drawChance(0.005) {
-		g.volumeCount = 600 // enough for full datagrams, limiter queues and overflowing retraction logs
-	}
+	g.volumeCount = g.drawVolumeCount()
 	g.faultWindow = g.timing.lease*pick(g, 0.5, 1, 2) + 1
 	schedule := Schedule{Seed: seed, Workload: g.drawWorkload()}
 	start := scenario.StartWarm
@@ -104,6 +102,17 @@ func Generate(seed uint64) Schedule {
 	schedule.Header = fmt.Sprintf("schema: 1\nname: random-%d\nseed: %d\nstart: %s\nduration_s: %.3f\ntiming: {lease_s: %g, renew_s: %g}\n",
 		seed, seed, start, g.getDuration(), g.timing.lease, g.timing.renew) + g.drawFleet()
 	return schedule
+}
+
+func (g *generator) drawVolumeCount() int {
+	switch draw := g.random.Float64(); {
+	case draw < 0.005:
+		return 600 // enough for full datagrams, limiter queues and overflowing retraction logs
+	case draw < 0.025:
+		return 100 // enough for acquisition in bulk
+	default:
+		return pick(g, 1, 2, 3, 6, 12)
+	}
 }
 
 // getDuration leaves time for a restart wait and a grant after the last fault, and for a change of the map.

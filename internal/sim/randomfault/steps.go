@@ -91,11 +91,11 @@ func (g *generator) drawEnds() string {
 func (g *generator) addLink() {
 	scale := min(g.timing.lease/10, 1)
 	impairments := [][]string{
-		{"loss: 1", "loss: 1", "loss: 0.5", "loss: 0.3", fmt.Sprintf("loss: %.4f", 0.05*scale), "loss: 1, flow_share: 0.3"},
+		{"loss: 1", "loss: 1", "loss: 0.5", "loss: 0.3", fmt.Sprintf("loss: %.4f", pick(g, 0.05, 0.1)*scale), "loss: 1, flow_share: 0.3"},
 		{fmt.Sprintf("delay_ms: [0, %.1f]", 45*scale), fmt.Sprintf("delay_ms: [0, %.1f]", 230*scale), "delay_ms: [0, 1500]", "delay_ms: 600", "delay_ms: [0, 12000]"},
 		{"duplicate: 1", "duplicate: 0.5, duplicate_delay_ms: [0, 500]", "duplicate: 0.5, duplicate_delay_ms: [0, 15000]"},
 		{"corrupt: 0.3", "max_packet_bytes: 140", "max_packet_bytes: 1280", "kbit_s: 8, queue_ms: 2000",
-			fmt.Sprintf("kbit_s: %d, queue_ms: 20", max(1000, 80*g.volumeCount))},
+			fmt.Sprintf("kbit_s: 1000, queue_ms: %d", pick(g, 20, 200, 1000))},
 	}
 	var selected []string
 	first := pick(g, 0, 0, 0, 1, 1, 2, 3)
