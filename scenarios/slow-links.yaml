@@ -3,7 +3,7 @@ name: slow-links
 summary: Long and reordering delays, narrow links, a small MTU and dead flows.
 seed: 15
 start: warm
-duration_s: 75
+duration_s: 60
 topology:
   zones: [{name: a, pods: [{count: 1, racks: [8, 8, 8, 8, 8, 8]}]}]
   vms: 400
@@ -24,6 +24,6 @@ events:
   - {at: 4, do: kill, hosts: a/p0/r0, for: 20}
   - {at: 30, do: link, from: a/p0/r1, to: rest, both_ways: true, kbit_s: 1000, queue_ms: 40, for: 20}
   - {at: 30, do: link, from: a/p0/r2, to: rest, both_ways: true, kbit_s: 16, queue_ms: 3000, for: 20}
-  - {at: 52, do: link, from: a/p0/r3, to: rest, max_packet_bytes: 600, for: 20}
-  - {at: 52, do: link, from: a/p0/r4, to: rest, loss: 1, flow_share: 0.2, for: 20}
-  - {at: 52, do: link, from: a/p0/r5, to: rest, corrupt: 0.02, for: 20}
+  - {at: 30, do: link, from: a/p0/r3, to: rest, max_packet_bytes: 600, for: 20}
+  - {at: 30, do: link, from: a/p0/r4, to: rest, loss: 1, flow_share: 0.2, for: 20}
+  - {at: 30, do: link, from: a/p0/r5, to: rest, corrupt: 0.02, for: 20}

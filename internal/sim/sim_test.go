@@ -97,6 +97,7 @@ func TestScenarioFiles(t *testing.T) {
 		"pod-isolation":          {takeoverCount: 200, handoverCount: 500},
 		"heavy-loss":             {takeoverCount: 1000},
 		"slow-links":             {takeoverCount: 1000},
+		"narrow-links":           {takeoverCount: 3000},
 		"pauses":                 {takeoverCount: 500},
 		"replay-across-restarts": {takeoverCount: 4000, handoverCount: 3000},
 		"clock-faults":           {takeoverCount: 1000},
