@@ -44,6 +44,8 @@ type candidate struct {
 	isBrief bool
 	// skipsPrepare makes every attempt a takeover (R12).
 	skipsPrepare bool
+	// attachesAtPropose makes its proposes attach the record to the group, before it has won (R14).
+	attachesAtPropose bool
 }
 
 // model holds the bounds of one search.
@@ -374,7 +376,8 @@ func (m *model) deliverRequest(s *state, e event) {
 			a.group.Digest -= m.computeDigest(index, previous.Counter)
 		}
 	}
-	if e.request == requestJoin && a.attached&(1<<e.candidate) == 0 && a.group.Expiry <= record.Expiry {
+	isAttaching := e.request == requestJoin || (e.request == requestPropose && m.candidates[e.candidate].attachesAtPropose)
+	if isAttaching && a.attached&(1<<e.candidate) == 0 && a.group.Expiry <= record.Expiry {
 		a.attached |= 1 << e.candidate
 		a.group.Digest += m.computeDigest(int(e.candidate), ballot.Counter)
 	}

@@ -1,6 +1,9 @@
 package paxoslease
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // The race detector makes a search ten times slower, and would find nothing in these plain values.
 func skipIfShort(t *testing.T) {
@@ -37,6 +40,15 @@ func TestSearchOfAttemptAfterReleasedTerm(t *testing.T) {
 func TestSearchOfGroup(t *testing.T) {
 	skipIfShort(t)
 	runSearch(t, newGroupModel(1, 0))
+}
+
+// The first volume starts free. Its propose attaches it, whether or not the attempt wins.
+func TestSearchOfProposeInGroup(t *testing.T) {
+	skipIfShort(t)
+	m := newGroupModel(1, 0)
+	m.candidates[0].skipsPrepare, m.candidates[0].attachesAtPropose = true, true
+	m.initialEvents = m.initialEvents[slices.Index(m.initialEvents, event{kind: eventBegin, candidate: 1}):]
+	runSearch(t, m)
 }
 
 // newGroupModel returns an owner that holds two volumes, and rivals for the first. The second term is
