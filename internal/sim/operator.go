@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
+	"github.com/jinhae-cloud/volease/internal/scenario/cluster"
 )
 
 var errRunEnded = errors.New("the run has ended")
@@ -28,8 +28,7 @@ type operator struct {
 	hashes    map[uint64][32]byte
 	cellHosts [][]int32
 	isMember  []bool
-	// unpublishedCells holds the cells whose members in head are not yet in the history.
-	unpublishedCells []placement.CellID
+	cells     *cluster.CellRecorder
 
 	// changes holds the running change and the waiting ones.
 	changes []change
@@ -39,7 +38,7 @@ type operator struct {
 }
 
 func newOperator(s *simulation) *operator {
-	o := &operator{sim: s, hashes: map[uint64][32]byte{}, stop: func() {}}
+	o := &operator{sim: s, hashes: map[uint64][32]byte{}, cells: s.cluster.NewCellRecorder(s.recorders[0]), stop: func() {}}
 	for _, host := range s.layout.Hosts {
 		o.isMember = append(o.isMember, !host.IsAdded)
 	}
@@ -53,35 +52,11 @@ func (o *operator) setHead(m *placement.Map) {
 	for _, cell := range m.Cells {
 		o.cellHosts = append(o.cellHosts, s.cluster.ListMemberHosts(cell.Members))
 	}
-	for index, cell := range m.Cells {
-		if id := placement.CellID(index); cell.Epoch == m.Version {
-			o.unpublishedCells = slices.DeleteFunc(o.unpublishedCells, func(other placement.CellID) bool { return other == id })
-			if m.Version == 1 || cell.IsJoint() {
-				s.cluster.RecordCell(s.recorders[0], s.getTime(), m, id)
-			} else {
-				o.unpublishedCells = append(o.unpublishedCells, id)
-			}
-		}
-	}
+	o.cells.ObserveCommit(s.getTime(), m)
 }
 
-// recordPublishedCells records the end of a joint configuration once a majority of the new members
-// knows of it. Until then, a server that can talk only to those members cannot learn that they suffice.
 func (o *operator) recordPublishedCells() {
-	s := o.sim
-	o.unpublishedCells = slices.DeleteFunc(o.unpublishedCells, func(id placement.CellID) bool {
-		informedCount := 0
-		for _, host := range o.cellHosts[id] {
-			if getVersion(s.hosts[host].acceptorMap) >= o.head.Cells[id].Epoch {
-				informedCount++
-			}
-		}
-		isPublished := informedCount > len(o.cellHosts[id])/2
-		if isPublished {
-			s.cluster.RecordCell(s.recorders[0], s.getTime(), o.head, id)
-		}
-		return isPublished
-	})
+	o.cells.RecordPublishedCells(o.sim.getTime(), func(host int32) uint64 { return getVersion(o.sim.hosts[host].acceptorMap) })
 }
 
 func (o *operator) addChange(added change) {

@@ -90,27 +90,6 @@ func (c *Cluster) ListMemberHosts(members []placement.MemberID) []scenario.HostI
 	return hosts
 }
 
-// RecordCells records the cells that version m created or changed.
-func (c *Cluster) RecordCells(recorder *history.Recorder, at history.Time, m *placement.Map) {
-	for index, cell := range m.Cells {
-		if cell.Epoch == m.Version {
-			c.RecordCell(recorder, at, m, placement.CellID(index))
-		}
-	}
-}
-
-// RecordCell records the members that one cell has in m.
-func (c *Cluster) RecordCell(recorder *history.Recorder, at history.Time, m *placement.Map, id placement.CellID) {
-	listHostIDs := func(members []placement.MemberID) (hosts []history.HostID) {
-		for _, member := range members {
-			hosts = append(hosts, history.HostID(c.memberHosts[member]))
-		}
-		return hosts
-	}
-	cell := &m.Cells[id]
-	recorder.RecordCell(history.CellChange{At: at, Cell: int32(id), Members: listHostIDs(cell.Members), NextMembers: listHostIDs(cell.NextMembers)})
-}
-
 // GenerateVolumeID returns the ID and the cell of a volume, whose home is where its first two
 // candidates are. A negative index gives an ID for lookups of a volume that does not exist.
 func (c *Cluster) GenerateVolumeID(index scenario.VolumeIndex, volume scenario.Volume) (placement.VolumeID, placement.VolumeRef, error) {

@@ -17,7 +17,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
 	"github.com/jinhae-cloud/volease/internal/scenario/node"
-	"github.com/jinhae-cloud/volease/internal/scenario/sharedstate"
 )
 
 // mapVersion is a map with the hosts of each of its cells.
@@ -43,6 +42,7 @@ type mapOperator struct {
 	isPushing       atomic.Bool
 	// isMember is indexed by host and belongs to the tasks of changes.
 	isMember []bool
+	cells    cellState
 }
 
 func newMapOperator(l *launcher) *mapOperator {
@@ -54,6 +54,7 @@ func newMapOperator(l *launcher) *mapOperator {
 	for _, host := range l.layout.Hosts {
 		o.isMember = append(o.isMember, !host.IsAdded)
 	}
+	o.cells.recorder = l.cluster.NewCellRecorder(l.recorder)
 	o.setMap(l.cluster.InitialMap)
 	return o
 }
@@ -80,7 +81,7 @@ func (o *mapOperator) Swap(ctx context.Context, previous, next []byte) error {
 	if err := o.Store.Swap(ctx, previous, next); err != nil {
 		return err
 	}
-	l.cluster.RecordCells(l.recorder, sharedstate.ReadReferenceClock(), m)
+	o.recordCells(m)
 	o.setMap(m)
 	if previous != nil {
 		l.printStep("-- map version %d: %d acceptors, %d joint cells", m.Version, len(m.Acceptors), len(reconfig.ListJointCells(m)))
