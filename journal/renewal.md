@@ -38,12 +38,20 @@ no sockets, on a busy machine:
 | Commit | Change | us per lease | Request datagrams per lease |
 | --- | --- | --- | --- |
 | `e7f653e` | | 21.6 | 1.08 |
-| `800a43a` | Terms granted in bulk join a young group at their first renewal | 17.0 | 0.62 |
+| `800a43a` | Terms granted in bulk join a young group at their first renewal | 16.5 to 17.0 | 0.62 |
+| `f1fe228` | The propose attaches to the group, and vacant cells skip the prepare (R14) | 8.1 | 0.23 |
 
-The profile is flat after the acceptor's first table miss (24%): decoding 11%, HMAC 10%. Three times Redlock needs about
-5 us with sockets, which only a single round could approach. That means no prepare on plain acquisitions, and attaching
-at the propose. We did not build it: a standby's first request would then cost a release and a tombstone at five acceptors,
-and the group's renewal would overtake the propose, which travels in a lower class.
+Three times Redlock needs about 5 us with sockets, which only a single round could approach. Two objections had kept us from
+building it. A standby's first request would cost a release and a tombstone at five acceptors: a cell's first 32 attempts now
+prepare, and the others skip the prepare only after 16 vacant volumes in a row. And the group's renewal would overtake the
+propose, which travels in a lower class: a young group's renewals now use that class too.
+
+At first only the group's first renewal did. The second overtook the proposes at the slowest members, and the mismatch
+dissolved the group: 402,000 datagrams of single renewals for 2 million leases, against 104,000 once all three did.
+
+With sockets the gain is smaller than in the engines, because half of the cost is in the kernel
+([performance.md](../docs/performance.md)). Not built: growing the acceptor's table in place (13% of the engines' time), and
+a shorter encoding of the propose (28% of its bytes).
 
 ## Memory
 

@@ -24,6 +24,20 @@ polls, an early prepare, prepare, propose and three renewals) each went out in d
 Pacing alone cost 10% more datagrams, because a window splits batches. We kept it: without it the full fleet on one machine
 collapses ([lookups.md](lookups.md)).
 
+Since a pod's servers share tick slots, a slot's leases expire within a millisecond or two. Putting the proposes on a 4 ms grid
+cut them from 158,000 to 96,000 datagrams, and the lag's p99 from 203.6 to 202.0 ms.
+
+## Eight candidates
+
+`mass-expiry-8-candidates.yaml` lost leases on real processes, and sent 16 million datagrams in the simulator, 3.7 million of
+them notices. Our first guess was that turns of 20 ms were shorter than the queues. Turns of 100 ms halved the prepares
+and changed little else: 15.8 million datagrams, lag p99 1,635 ms for 1,772.
+
+The trace of one volume showed two standbys proposing at the same instant. A standby learns its position when it registers, and
+relayed confirmations carry none, so it kept position 0 after a better rank had arrived. Each loser released its ballot, and each
+release made the acceptors notify all other standbys. The holder now retracts the term whenever its first standby changes.
+With half the volumes, that alone took the busiest second from 3.2 to 0.5 million datagrams and the lag's p99 from 288 to 201 ms.
+
 ## Two of the design's rules changed
 
 - **R4, two phases.** Promises appear nowhere in the argument for P1, and tokens rise without them, because a propose needs
@@ -34,7 +48,7 @@ collapses ([lookups.md](lookups.md)).
 
 ## Considered and not built
 
-- Sending to a majority only saves 40% of a round, but the takeover would then wait for a slow member.
+- Sending to a majority only: see [member-selection.md](member-selection.md).
 - Parking the prepare at the acceptor until the expiry saves half a round trip and no datagram.
 
 ## What went wrong
