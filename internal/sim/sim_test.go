@@ -106,6 +106,10 @@ func TestScenarioFiles(t *testing.T) {
 		"acceptor-restart":       {takeoverCount: 3500, handoverCount: 4000},
 		"replace-rack":           {takeoverCount: 500, mapVersion: 5},
 		"retire-pod":             {handoverCount: 1000, mapVersion: 5},
+		"grow-and-shrink":        {takeoverCount: 300, handoverCount: 3000, mapVersion: 9},
+		"zone-outage":            {takeoverCount: 2000, handoverCount: 1000},
+		"tiny-pods":              {takeoverCount: 2000},
+		"gray-network":           {takeoverCount: 1000},
 	})
 }
 
