@@ -21,8 +21,9 @@ const (
 )
 
 type searchOptions struct {
-	firstSeed, count, maxFailures uint64
-	outputDirectory               string
+	seeds           randomfault.Range
+	maxFailures     uint64
+	outputDirectory string
 }
 
 func newRandomCommand() *cobra.Command {
@@ -42,8 +43,9 @@ It reduces each failing schedule and writes it as a scenario file, which "run --
 		},
 	}
 	flags := command.Flags()
-	flags.Uint64Var(&options.firstSeed, "first-seed", 0, "seed of the first schedule")
-	flags.Uint64Var(&options.count, "count", 1000, "number of schedules, with consecutive seeds")
+	flags.Uint64Var(&options.seeds.FirstSeed, "first-seed", 0, "seed of the first schedule")
+	flags.Uint64Var(&options.seeds.Count, "count", 1000, "number of schedules, with consecutive seeds")
+	flags.StringVar(&options.seeds.Background, "background", "", "`keys` of a link fault on all links throughout, such as \"loss: 0.1, delay_ms: 39\"")
 	flags.Uint64Var(&options.maxFailures, "max-failures", 20, "stop after this many failing schedules")
 	flags.StringVar(&options.outputDirectory, "out", filepath.Join("out", "random"), "`directory` for the failing schedules")
 	return command
@@ -53,7 +55,7 @@ func searchSchedules(ctx context.Context, options searchOptions, output, progres
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	startedAt, printedAt := time.Now(), time.Now()
-	totals := randomfault.Search(ctx, options.firstSeed, options.count, func(totals randomfault.Totals, failure *randomfault.Failure) {
+	totals := randomfault.Search(ctx, options.seeds, func(totals randomfault.Totals, failure *randomfault.Failure) {
 		if failure != nil {
 			if err := writeFailure(options.outputDirectory, failure, output); err != nil {
 				cancel(err)
@@ -63,7 +65,7 @@ func searchSchedules(ctx context.Context, options searchOptions, output, progres
 		}
 		if time.Since(printedAt) >= searchProgressInterval {
 			printedAt = time.Now()
-			fmt.Fprintf(progress, "%d of %d schedules, %d failed\n", totals.ScheduleCount, options.count, totals.FailureCount)
+			fmt.Fprintf(progress, "%d of %d schedules, %d failed\n", totals.ScheduleCount, options.seeds.Count, totals.FailureCount)
 		}
 	})
 	fmt.Fprintf(output, "%d schedules in %.0f s, %d failed: %.0f simulated hours, %d terms, %d takeovers, %d handovers, %d lookups\n",

@@ -38,7 +38,7 @@ type waitList struct {
 	expiry  clock.Instant
 	// released is announced to the waiters at noticeAt, while noticesLeft is positive.
 	released paxoslease.Ballot
-	// releasedFlags is wire.FlagTerm if released is known to have won, and otherwise 0.
+	// releasedFlags is wire.FlagTerm if released is known to have been a term, and otherwise 0.
 	releasedFlags wire.Flags
 	noticeAt      clock.Instant
 	noticesLeft   int

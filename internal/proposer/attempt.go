@@ -13,13 +13,8 @@ const (
 	attemptRetransmitInterval = 100 * time.Millisecond
 	// phaseTimeout, plus two round trips, bounds each phase of an attempt.
 	phaseTimeout = 300 * time.Millisecond
-	// The backoff limit doubles from minBackoff, plus two round trips, to maxBackoff, plus one.
-	minBackoff = 4 * time.Millisecond
-	maxBackoff = 250 * time.Millisecond
-	// After minDuelFailures in a row, up to duelRoundTrips are added, within maxDuelDelay.
-	minDuelFailures = 5
-	duelRoundTrips  = 8
-	maxDuelDelay    = 2 * time.Second
+	// maxUrgentRoundTrip is a little above the longest round trip for which P5 is promised.
+	maxUrgentRoundTrip = 120 * time.Millisecond
 	// rejectionGrace is how long a rejected attempt that has answers from a majority waits for the others.
 	rejectionGrace = 20 * time.Millisecond
 	// keepAlivePollInterval is how often suspended work checks whether the application is back.
@@ -59,18 +54,28 @@ type attemptStart volume
 func (t *attemptStart) run(e *Engine, now clock.Instant) {
 	v := (*volume)(t)
 	e.counters.Attempts++
-	// R4: every attempt has a new counter, so no earlier release or reply can apply to it.
-	e.counter = max(e.counter, v.claim.MinToken) + 1
-	v.state, v.term, v.round = stateAttempting, paxoslease.BeginAttempt(e.counter), round{startedAt: now, isRegistered: v.hasLostHolder}
+	v.state, v.round = stateAttempting, round{startedAt: now}
 	if v.isPreparedForTakeover(now) || e.isLikelyVacant(now, v) {
-		v.term, v.round.isRegistered = paxoslease.BeginUnprepared(e.counter), false
+		v.term = paxoslease.BeginUnprepared(e.allocateCounter(v, 1))
 		e.reserveYoungGroup(now, v)
+	} else {
+		// A server that hears nothing repeats its prepare. New counters would keep preempting the others.
+		if !v.isPrepareUnanswered || v.failureCount == 0 {
+			v.term.Counter = e.allocateCounter(v, e.drawCounterStep(v))
+		}
+		v.term, v.round.isRegistered = paxoslease.BeginAttempt(v.term.Counter), v.hasLostHolder
 	}
-	if v.contention != nil {
-		v.contention.forgetBlockers()
-		v.contention.takeoverAt = 0
+	if v.isPrepareUnanswered = false; v.contention != nil {
+		v.contention.beginAttempt(v.term.Phase)
 	}
 	e.transmitAttempt(now, v)
+}
+
+// allocateCounter returns a counter that exceeds all known ones by step, so that no earlier release or
+// acceptance can apply to it (R4).
+func (e *Engine) allocateCounter(v *volume, step uint64) uint64 {
+	e.counter = max(e.counter, v.claim.MinToken) + step
+	return e.counter
 }
 
 // transmitAttempt sends the current phase's request to the members that may still vote for it.
@@ -80,13 +85,24 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 		v.contention.forgetExpiredBlockers(now)
 	}
 	answered, isFirst := v.round.voted|v.round.rejected, v.round.sentAt == 0
-	if v.round.beginTransmission(now, v.cell, answered) {
+	interval, maxPause := v.cell.stretchInterval(now, attemptRetransmitInterval), phaseTimeout+2*maxRoundTrip
+	if v.isUrgent(now) {
+		interval, maxPause = minRetransmitInterval, 0
+	}
+	if v.round.beginTransmission(now, v.cell, answered, maxPause) {
 		if v.round.skipped = 0; isFirst && v.reservedGroup == nil && e.isLeaseLong() {
 			v.round.skipped = ^v.cell.selectFastMembers(now)
 		}
 		e.sendVoteRequests(now, v, e.selectUsefulMembers(now, v.cell, ^(answered|v.round.skipped)))
 	}
-	e.timers.set(&v.timer, min(e.computeRetryInstant(now, v.cell.stretchInterval(now, attemptRetransmitInterval)), v.getPhaseDeadline(), v.findFreeInstant()))
+	e.timers.set(&v.timer, min(e.computeRetryInstant(now, interval), v.getPhaseDeadline(), v.findFreeInstant()))
+}
+
+// isUrgent reports whether the attempt follows a release, and can afford the transmissions that make P5
+// likely under loss: few attempts are in flight, and they meet no queue.
+func (v *volume) isUrgent(now clock.Instant) bool {
+	return v.noticedAt != 0 && now.Sub(v.noticedAt) < yieldDuration && v.cell.attempts.inFlightCount < minBulkSize &&
+		v.cell.findMajorityDelay(now, (*acceptorState).getLatestRoundTrip) <= maxUrgentRoundTrip
 }
 
 func (v *volume) getPhaseDeadline() clock.Instant {
@@ -94,8 +110,8 @@ func (v *volume) getPhaseDeadline() clock.Instant {
 }
 
 func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
-	if v.term.Phase > paxoslease.PhasePreparing {
-		return
+	if v.term.Phase > paxoslease.PhasePreparing || v.round.startedAt.Sub(e.message.SentAt) > minRetransmitInterval {
+		return // The latter answers an earlier attempt with this counter.
 	}
 	v.round.voted.Add(member)
 	if !v.term.AddPromise(v.cell.quorum, member) {
@@ -137,8 +153,11 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 	v.cell.vacancy = vacancy{}
 	quorum, freeAt := v.cell.quorum, v.findFreeInstant()
 	if freeAt != clock.Never {
+		if !quorum.IsBlockedBy(refused) && freeAt > now.Add(imminentExpiry) {
+			e.resendVoteRequests(now, v, v.round.skipped) // These slower members may be free sooner.
+		}
 		// The answers tell when a majority is free, so a member that seems to be down is not waited for.
-		refused |= v.round.skipped | v.cell.findMembers(func(p *peer) bool { return p.isSilent(now) || now < p.acceptor.votesFrom })&^v.round.voted
+		refused |= v.cell.findMembers(func(p *peer) bool { return p.isSilent(now) || now < p.acceptor.votesFrom })&^v.round.voted
 	}
 	switch {
 	case v.state == stateWaiting && freeAt != clock.Never:
@@ -166,7 +185,7 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 	switch {
 	case now >= v.getPhaseDeadline() && !hasAnswers:
 		e.counters.AttemptTimeouts++
-		v.duelCount = 0
+		v.duelCount, v.isPrepareUnanswered = 0, v.term.Phase == paxoslease.PhasePreparing && refused|v.getBusyMembers() == 0
 		v.cell.observeLoss(now, ^v.round.voted)
 		v.cell.attempts.shrinkWindow()
 		e.reportSilentCell(now, v.cell)
@@ -184,15 +203,6 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 	}
 }
 
-// retryAttempt gives up an attempt that met a rival, and backs off.
-func (e *Engine) retryAttempt(now clock.Instant, v *volume) {
-	freeAt, duelDelay := v.findFreeInstant(), e.drawDuelDelay(now, v)
-	v.cell.attempts.growWindow()
-	e.endAttempt(now, v)
-	e.waitUntil(v, min(now.Add(e.drawBackoff(now, v)+duelDelay), freeAt))
-	e.followBlocker(now, v)
-}
-
 // endAttempt stops the attempt, if there is one. A ballot that was proposed is released (R6).
 func (e *Engine) endAttempt(now clock.Instant, v *volume) {
 	v.ticket.finish()
@@ -201,32 +211,6 @@ func (e *Engine) endAttempt(now clock.Instant, v *volume) {
 		v.round = round{}
 		e.beginRelease(now, v, &release{})
 	}
-}
-
-func (e *Engine) drawBackoff(now clock.Instant, v *volume) time.Duration {
-	roundTrip := v.cell.findMajorityDelay(now, (*acceptorState).getMinRoundTrip)
-	if roundTrip >= maxRoundTrip {
-		roundTrip = 0 // No attempt can succeed now, and the next must follow the recovery closely.
-	}
-	limit := min((minBackoff+2*roundTrip)<<v.failureCount, maxBackoff+roundTrip)
-	v.failureCount = min(v.failureCount+1, 8)
-	return time.Duration(1 + e.random.Int64N(int64(limit)))
-}
-
-// drawDuelDelay spreads candidates that keep preempting each other over several round trips. On a slow
-// link, the backoff alone leaves none of them the time to finish both phases.
-func (e *Engine) drawDuelDelay(now clock.Instant, v *volume) time.Duration {
-	if v.round.rejected == 0 {
-		return 0
-	}
-	if v.duelCount = min(v.duelCount+1, minDuelFailures); v.duelCount < minDuelFailures {
-		return 0
-	}
-	roundTrip := v.cell.findMajorityDelay(now, (*acceptorState).getLatestRoundTrip)
-	if roundTrip >= maxRoundTrip {
-		return 0
-	}
-	return time.Duration(e.random.Int64N(1 + int64(min(duelRoundTrips*roundTrip, maxDuelDelay))))
 }
 
 // buildVoteRequest returns the request that the volume's current phase sends.

@@ -86,6 +86,14 @@ func (c *contention) findLastExpiry() clock.Instant {
 
 func (c *contention) forgetBlockers() { c.busy, c.blockers = 0, c.blockers[:0] }
 
+// beginAttempt forgets what the replies to the attempt will tell again. One that starts with its propose
+// needs the blockers to choose its duration.
+func (c *contention) beginAttempt(phase paxoslease.Phase) {
+	if c.busy, c.takeoverAt = 0, 0; phase == paxoslease.PhasePreparing {
+		c.forgetBlockers()
+	}
+}
+
 func (c *contention) forgetExpiredBlockers(now clock.Instant) {
 	for member, freeAt := range c.freeAt {
 		if freeAt <= now {

@@ -28,10 +28,28 @@ func (c *cell) estimateRoundTrip(now clock.Instant) time.Duration {
 	return c.getRoundTrip()
 }
 
+// needsLongerGrant reports whether a record that the replies to the propose have revealed outlasts the
+// acceptances, of which the latest supports the term until support. The propose is then repeated once.
+func (e *Engine) needsLongerGrant(v *volume, support clock.Instant) bool {
+	if v.contention == nil || v.round.extendedAt != 0 || v.round.duration >= e.durations.ComputeRenewal(0) {
+		return false
+	}
+	return v.contention.findLastExpiry() > min(support, paxoslease.ComputeSupport(v.round.startedAt, v.round.duration)).Add(-attemptRetransmitInterval)
+}
+
 // checkFirstAcceptance reports whether an acceptance leaves the term enough time to be renewed. It repeats
 // the propose, with this reply's clock sample and round trip, to each member whose acceptance does not.
 func (e *Engine) checkFirstAcceptance(now clock.Instant, v *volume, member int, hold time.Duration) bool {
 	sentAt := e.message.SentAt
+	if sentAt < v.round.extendedAt {
+		return false
+	}
+	if e.needsLongerGrant(v, paxoslease.ComputeSupport(sentAt, hold)) {
+		v.term.ForgetMembers()
+		v.round.extendedAt, v.round.voted, v.round.resent = v.cell.findEarliestSendTime(now, acquisitionClass), 0, 0
+		e.resendVoteRequests(now, v, ^(v.round.rejected | v.getBusyMembers()))
+		return false
+	}
 	timeLeft, roundTrip := paxoslease.ComputeSupport(sentAt, hold).Sub(now), now.Sub(sentAt)
 	isSampleOld := hold < v.round.duration/2 // R8
 	// A queue that is building up makes the renewal slower still.

@@ -26,7 +26,9 @@ func chooseRenewalGrid(interval, timeLeft time.Duration) time.Duration {
 }
 
 func (e *Engine) computeRetransmitInstant(now clock.Instant, c *cell, deadline clock.Instant) clock.Instant {
-	return min(deadline, e.computeRetryInstant(now, c.stretchInterval(now, chooseRenewalGrid(renewalRetransmitInterval, deadline.Sub(now)))))
+	timeLeft := deadline.Sub(now)
+	interval := c.stretchInterval(now, chooseRenewalGrid(renewalRetransmitInterval, timeLeft))
+	return min(deadline, e.computeRetryInstant(now, min(interval, max(attemptRetransmitInterval, chooseRenewalGrid(interval, timeLeft)))))
 }
 
 // computeLatestRenewal bounds the next renewal. It precedes the next tick only if acceptors held the
@@ -197,7 +199,7 @@ func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 	if v.round.sentAt == 0 && v.group == nil && e.isLeaseLong() {
 		members = e.selectBareMajority(now, v.cell)
 	}
-	if v.round.beginTransmission(now, v.cell, v.round.voted) {
+	if v.round.beginTransmission(now, v.cell, v.round.voted, v.term.Deadline.Sub(now)/8) {
 		e.sendVoteRequests(now, v, members)
 	}
 	e.timers.set(&v.timer, e.computeRetransmitInstant(now, v.cell, v.term.Deadline))
@@ -220,7 +222,12 @@ func (e *Engine) releaseTerm(now clock.Instant, v *volume, flags wire.Flags) {
 	if reason == EndReleased {
 		v.yieldUntil, v.isReleaseUncontended = now.Add(yieldDuration), false
 	}
-	e.beginRelease(now, v, &release{claim: claim, contacts: e.notifyFollowers(now, v, flags), flags: flags | wire.FlagTerm})
+	r := &release{claim: claim}
+	// The standbys of an expired term have missed its confirmations, and are asking the cell by themselves.
+	if standbys := e.notifyFollowers(now, v, flags); reason == EndReleased {
+		r.contacts, r.flags = standbys, flags|wire.FlagTerm
+	}
+	e.beginRelease(now, v, r)
 	if len(v.watches) > 0 {
 		v.followDelay = 0
 		e.scheduleFollowRetry(now, v)

@@ -82,11 +82,11 @@ func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
 	if p.acceptor == nil {
 		return
 	}
-	// A reply that later ones have overtaken tells of a delay that is over.
+	// A reply that later ones have overtaken tells of a delay that is over, and not of a queue.
 	if header.SentAt >= p.acceptor.answeredUntil {
 		p.acceptor.addRoundTrip(now.Sub(header.SentAt))
+		p.acceptor.repliedAt, p.acceptor.answeredUntil = now, header.SentAt
 	}
-	p.acceptor.repliedAt, p.acceptor.answeredUntil = now, max(p.acceptor.answeredUntil, header.SentAt)
 	p.acceptor.sample.Observe(header.Stamp, header.SentAt, now)
 	for _, batch := range p.batches {
 		if batch != nil {

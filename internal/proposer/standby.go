@@ -12,7 +12,7 @@ const (
 	// A candidate waits turnDuration, plus up to maxTurnRoundTrip for the network, for each
 	// candidate ahead of it, and maxTurnDelay in all.
 	turnDuration     = 20 * time.Millisecond
-	maxTurnRoundTrip = 40 * time.Millisecond
+	maxTurnRoundTrip = 150 * time.Millisecond
 	maxTurnDelay     = 500 * time.Millisecond
 	// expiryTurnDuration replaces the turn after an expiry. Leases expire by the rack, so a turn must
 	// outlast the queues of a mass takeover, or the candidates preempt each other.
@@ -26,7 +26,9 @@ const (
 	nearExpiry = 500 * time.Millisecond
 	// earlyPrepareGrid batches these early prepares across holders.
 	earlyPrepareGrid = 200 * time.Millisecond
-	expiryAllowance  = 50 * time.Microsecond
+	// takeoverGrid batches the proposes for the holders that renewed in the same tick slot.
+	takeoverGrid    = 4 * time.Millisecond
+	expiryAllowance = 50 * time.Microsecond
 	// unregisteredPollInterval applies while neither the holder nor the acceptors know the standby.
 	unregisteredPollInterval = 400 * time.Millisecond
 )
@@ -35,7 +37,7 @@ func (v *volume) computeTurnDelay() time.Duration {
 	if v.position == 0 {
 		return 0
 	}
-	turn := turnDuration + min(2*v.cell.getRoundTrip(), maxTurnRoundTrip)
+	turn := turnDuration + min(3*v.cell.getRoundTrip(), maxTurnRoundTrip)
 	if v.position > wire.TransferPositionOffset {
 		return transferDelay + min(time.Duration(v.position-wire.TransferPositionOffset)*turn, maxTurnDelay)
 	}
@@ -62,7 +64,7 @@ func (e *Engine) computeTakeoverInstant(now clock.Instant, v *volume, freeAt clo
 		return e.roundDown(now.Add(paxoslease.DivideByDrift(timeLeft)-2*imminentExpiry), earlyPrepareGrid)
 	}
 	v.contention.takeoverAt = freeAt
-	return freeAt
+	return e.roundDown(freeAt.Add(takeoverGrid), takeoverGrid)
 }
 
 // isPreparedForTakeover reports whether the attempt may skip its prepare (R12): it is the first

@@ -48,6 +48,8 @@ type volume struct {
 	position uint8
 	// hasLostHolder is set when the holder stopped confirming, so that the acceptors must report its release.
 	hasLostHolder bool
+	// isPrepareUnanswered is set when the last attempt timed out before it proposed or was rejected.
+	isPrepareUnanswered bool
 	// isReleaseUncontended is set when the last release completed without a sign of another candidate.
 	isReleaseUncontended bool
 	term                 paxoslease.Term
@@ -75,6 +77,8 @@ type round struct {
 	startedAt clock.Instant
 	// sentAt is the time of the last regular transmission, or 0.
 	sentAt clock.Instant
+	// extendedAt is when the propose was repeated with a longer duration, or 0.
+	extendedAt clock.Instant
 	// duration is the smallest D that the round has sent.
 	duration time.Duration
 	voted    paxoslease.MemberSet
@@ -86,6 +90,8 @@ type round struct {
 	resent paxoslease.MemberSet
 	// isRegistered tells that the prepare asks the acceptors to report a release.
 	isRegistered bool
+	// isRepeated tells that the propose follows a preempted one.
+	isRepeated bool
 }
 
 func (r *round) recordDuration(duration time.Duration) {
@@ -95,8 +101,9 @@ func (r *round) recordDuration(duration time.Duration) {
 }
 
 // beginTransmission reports whether a regular transmission is to be made now, and if so records it.
-func (r *round) beginTransmission(now clock.Instant, c *cell, answered paxoslease.MemberSet) bool {
-	if c.isBacklogged(now, r.sentAt, answered) {
+// A backlog postpones it until maxPause after the last one.
+func (r *round) beginTransmission(now clock.Instant, c *cell, answered paxoslease.MemberSet, maxPause time.Duration) bool {
+	if (r.sentAt == 0 || now.Sub(r.sentAt) < maxPause) && c.isBacklogged(now, r.sentAt, answered) {
 		return false
 	}
 	r.sentAt = now
@@ -186,7 +193,7 @@ func (e *Engine) Acquire(now clock.Instant, claim *Claim) {
 
 func (e *Engine) beginClaim(now clock.Instant, v *volume) {
 	claim := v.claim
-	v.duelCount = 0
+	v.duelCount, v.isPrepareUnanswered = 0, false
 	v.failureCount, v.position, v.hasLostHolder = 0, min(claim.Rank, wire.TransferPositionOffset), false
 	if claim.Try {
 		v.position = 0

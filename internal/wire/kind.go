@@ -61,7 +61,7 @@ type Flags uint8
 const (
 	FlagWait       Flags = 1 // KindPrepare
 	FlagTransfer   Flags = 1 // KindRelease: the first contact is the chosen successor
-	FlagTerm       Flags = 2 // KindRelease, KindNotice from an acceptor: the ballot had won
+	FlagTerm       Flags = 2 // KindRelease, KindNotice from an acceptor: the ballot held the lease until its release
 	FlagContended  Flags = 1 // KindReleased
 	FlagPositioned Flags = 1 // KindNotice
 	FlagStandby    Flags = 1 // KindConfirm, KindHeld: register the sender as a standby

@@ -56,6 +56,12 @@ func TestRivalWithOutdatedPromiseDoesNotBlockHolder(t *testing.T) {
 }
 
 func TestFirstGrantOutlastsRecordOfCrashedHolder(t *testing.T) {
+	t.Run("reported to the prepare", func(t *testing.T) { checkFirstGrantOutlastsRecord(t, wire.KindPrepare) })
+	t.Run("reported to the propose", func(t *testing.T) { checkFirstGrantOutlastsRecord(t, wire.KindPropose) })
+}
+
+func checkFirstGrantOutlastsRecord(t *testing.T, reportedTo wire.Kind) {
+	t.Helper()
 	c := newCell(t)
 	// Only acceptor 2 gets the renewal, so its record outlasts the first grant on the others by 3.5 s.
 	c.Block(from(c.a), isRenewal, func(packet testbed.Packet) bool { return packet.To != c.Acceptors[2].Address() })
@@ -64,13 +70,144 @@ func TestFirstGrantOutlastsRecordOfCrashedHolder(t *testing.T) {
 	c.a.Stop()
 	c.RunFor(2 * time.Second)
 	c.Block(from(c.b), to(c.Acceptors[0]), isRenewal)
-	promises := c.Block(from(c.Acceptors[0]), withKind(wire.KindPromise))
+	c.Block(to(c.Acceptors[2]), withKind(wire.KindPrepare, wire.KindPropose), func(packet testbed.Packet) bool { return !withKind(reportedTo)(packet) })
+	c.delayLinks(c.Acceptors[0], time.Millisecond)
 	holder := c.b.Acquire(volume)
-	promises.WaitForMatch(time.Second)
-	promises.Remove()
 	c.RunUntilTrue("b holds", time.Second, holder.IsHeld)
 	c.RunFor(leaseDuration)
 	c.requireHeld(holder)
+}
+
+// b's last prepare before the expiry tells it of acceptor 2's record, and it then proposes directly (R12).
+func TestTakeoverOutlastsRecordOfCrashedHolder(t *testing.T) {
+	c := newCell(t)
+	holder, standby := c.holdSteadily(), c.b.Acquire(volume)
+	c.RunFor(leaseDuration)
+	c.Block(from(c.a), to(c.Acceptors[0]))
+	c.Block(from(c.a), to(c.Acceptors[1]))
+	c.RunUntilTrue("acceptor 2 alone has a renewal", leaseDuration, func() bool {
+		return c.Acceptors[2].Inspect(volume).TimeLeft > c.Acceptors[0].Inspect(volume).TimeLeft+2*time.Second &&
+			c.Acceptors[2].Inspect(volume).TimeLeft > c.Acceptors[1].Inspect(volume).TimeLeft+2*time.Second
+	})
+	c.a.Stop()
+	c.Block(from(c.b), to(c.Acceptors[0]), isRenewal)
+	c.requireTakeover(holder, standby)
+	c.RunFor(leaseDuration)
+	c.requireHeld(standby)
+}
+
+// delayLinks delays every datagram from or to node by delay.
+func (c *cell) delayLinks(node testbed.Addressable, delay time.Duration) {
+	c.Block(func(packet testbed.Packet) bool {
+		isDelayed := involving(node)(packet)
+		if isDelayed {
+			c.Deliver(packet.Message, delay)
+		}
+		return isDelayed
+	})
+}
+
+func TestDeafProposerDoesNotPreemptSlowRival(t *testing.T) {
+	c := newCell(t)
+	c.a.Hold(testbed.MakeVolume(1)).Release()
+	c.Block(to(c.a))
+	c.a.Acquire(volume)
+	c.delayLinks(c.b, 240*time.Millisecond)
+	c.RunUntilTrue("b holds", grantTimeout, c.b.Acquire(volume).IsHeld)
+}
+
+func TestPreemptedProposeIsRepeatedAboveRivalsPrepares(t *testing.T) {
+	c := newCell(t)
+	rival := c.AddPeer("rival")
+	c.delayLinks(c.b, 40*time.Millisecond)
+	claim := c.b.Acquire(volume)
+	// The rival's counter rises twice in each of b's round trips.
+	for counter := uint64(1); counter <= 20 && !claim.IsHeld(); counter++ {
+		c.RunFor(45 * time.Millisecond)
+		for _, acceptor := range c.Acceptors {
+			rival.Ask(acceptor, wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: counter + 1, Epoch: c.Map.Cells[0].Epoch})
+		}
+	}
+	c.requireHeld(claim)
+}
+
+func TestRejectedCandidatesChooseDifferentCounters(t *testing.T) {
+	c := newCell(t)
+	c.askAll(c.AddPeer("rival"), wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: 5, Epoch: c.Map.Cells[0].Epoch}, wire.KindPromise)
+	retries := c.Block(withEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindPrepare && entry.Counter > 5 }))
+	c.a.Acquire(volume)
+	c.b.Acquire(volume)
+	c.RunFor(50 * time.Millisecond)
+	counters := map[uint64]bool{}
+	for _, packet := range retries.Packets {
+		_, entries := packet.Decode()
+		counters[entries[0].Counter] = true
+	}
+	if len(counters) != 2 {
+		t.Errorf("the retries have the counters %v, expected two", counters)
+	}
+}
+
+func TestSecondStandbyLeavesFirstItsRoundTrips(t *testing.T) {
+	c := newCell(t)
+	holder, second := c.holdSteadily(), c.AddServer("c")
+	c.delayLinks(c.b, 45*time.Millisecond)
+	prepares := c.Capture(from(second), withKind(wire.KindPrepare))
+	c.delayLinks(second, 45*time.Millisecond)
+	first := c.addStandby(c.b, 1)
+	c.addStandby(second, 2)
+	prepares.Packets = nil
+	holder.Release()
+	if c.RunFor(200 * time.Millisecond); len(prepares.Packets) != 0 {
+		t.Errorf("the second standby sent %d prepares during the first's attempt, expected 0", len(prepares.Packets))
+	}
+	c.RunUntilTrue("b holds", 50*time.Millisecond, first.IsHeld)
+}
+
+func TestHandoverRetransmitsOftenEnoughForLoss(t *testing.T) {
+	c := newCell(t)
+	holder := c.holdSteadily()
+	standby := c.addStandby(c.b, 0)
+	lost := c.Block(from(c.b), withKind(wire.KindPrepare, wire.KindPropose), func(packet testbed.Packet) bool { return packet.To != c.Acceptors[1].Address() })
+	holder.Release()
+	c.RunFor(290 * time.Millisecond)
+	if count := len(lost.Packets) / 2; count < 6 {
+		t.Errorf("%d transmissions in 290 ms, expected at least 6", count)
+	}
+	lost.Remove()
+	c.RunUntilTrue("b holds", 100*time.Millisecond, standby.IsHeld)
+}
+
+func TestFirstRenewalOnSlowLinkSurvivesFiveLosses(t *testing.T) {
+	c := newCell(t)
+	lostCount := 0
+	c.Block(from(c.a), isRenewal, func(testbed.Packet) bool {
+		lostCount++
+		return lostCount <= 5*len(c.Acceptors)
+	})
+	c.delayLinks(c.a, 240*time.Millisecond)
+	holder := c.a.Acquire(volume)
+	c.RunUntilTrue("a holds", grantTimeout, holder.IsHeld)
+	c.RunFor(leaseDuration)
+	c.requireHeld(holder)
+}
+
+func TestReplayedRepliesDoNotPostponeRetransmission(t *testing.T) {
+	c := newCell(t)
+	replies := c.Capture(to(c.b))
+	earlier := c.b.Hold(testbed.MakeVolume(1))
+	c.RunFor(time.Second)
+	replies.Remove()
+	earlier.Release()
+	c.RunFor(time.Second)
+	lost := c.Block(from(c.b))
+	claim := c.b.Acquire(volume)
+	for range 20 {
+		c.RunFor(10 * time.Millisecond)
+		lost.Remove()
+		replies.Deliver()
+	}
+	c.requireHeld(claim)
 }
 
 func TestDelayedPrepareDoesNotUnregisterStandby(t *testing.T) {

@@ -84,9 +84,14 @@ type generator struct {
 }
 
 // Generate returns the schedule of seed: up to 8 steps on at most 14 servers, and then time to recover.
-func Generate(seed uint64) Schedule {
+// Unless background is empty, it holds the keys of a link fault on all links for the whole run, such as
+// "loss: 0.1", and the timing is the default one.
+func Generate(seed uint64, background string) Schedule {
 	g := &generator{random: scenario.NewRandom(seed, "random schedule", 0)}
 	g.shape, g.timing = pick(g, shapes...), pick(g, timings...)
+	if background != "" {
+		g.timing = timings[0]
+	}
 	g.volumeCount = g.drawVolumeCount()
 	g.faultWindow = g.timing.lease*pick(g, 0.5, 1, 2) + 1
 	schedule := Schedule{Seed: seed, Workload: g.drawWorkload()}
@@ -95,6 +100,9 @@ func Generate(seed uint64) Schedule {
 		start = scenario.StartCold
 		g.step.Events = []string{fmt.Sprintf("{at: 0, do: boot, hosts: all, spread: %g}", pick(g, 0, 1, g.timing.lease))}
 		schedule.Steps = append(schedule.Steps, g.step)
+	}
+	if background != "" {
+		schedule.Steps = append(schedule.Steps, Step{Events: []string{"{at: 0, do: link, from: all, to: all, " + background + "}"}})
 	}
 	for range 1 + g.random.IntN(8) {
 		schedule.Steps = append(schedule.Steps, g.drawStep())

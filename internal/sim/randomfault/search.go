@@ -113,9 +113,16 @@ func Reduce(failure Failure) Failure {
 	return failure
 }
 
-// Search judges the schedules of count seeds from first, on all cores, until ctx ends. It calls
-// report after each one, from one goroutine at a time; failure is nil if the schedule passed.
-func Search(ctx context.Context, first, count uint64, report func(totals Totals, failure *Failure)) Totals {
+// Range selects the schedules of Count seeds from FirstSeed.
+type Range struct {
+	FirstSeed, Count uint64
+	// Background is passed to Generate.
+	Background string
+}
+
+// Search judges the schedules of seeds, on all cores, until ctx ends. It calls report after each
+// one, from one goroutine at a time; failure is nil if the schedule passed.
+func Search(ctx context.Context, seeds Range, report func(totals Totals, failure *Failure)) Totals {
 	var (
 		next    atomic.Uint64
 		mutex   sync.Mutex
@@ -124,8 +131,8 @@ func Search(ctx context.Context, first, count uint64, report func(totals Totals,
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for offset := next.Add(1) - 1; offset < count && ctx.Err() == nil; offset = next.Add(1) - 1 {
-				result, failure := JudgeSchedule(Generate(first + offset))
+			for offset := next.Add(1) - 1; offset < seeds.Count && ctx.Err() == nil; offset = next.Add(1) - 1 {
+				result, failure := JudgeSchedule(Generate(seeds.FirstSeed+offset, seeds.Background))
 				if failure != nil {
 					*failure = Reduce(*failure)
 				}

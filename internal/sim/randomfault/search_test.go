@@ -12,20 +12,28 @@ func TestFixedSampleKeepsEveryPromise(t *testing.T) {
 	if testing.Short() {
 		count = 50
 	}
-	totals := Search(t.Context(), 0, count, func(_ Totals, failure *Failure) {
+	requireSamplePasses(t, Range{Count: count})
+	for _, background := range []string{"loss: 0.1", "delay_ms: 239"} {
+		requireSamplePasses(t, Range{Count: count / 10, Background: background})
+	}
+}
+
+func requireSamplePasses(t *testing.T, seeds Range) {
+	t.Helper()
+	totals := Search(t.Context(), seeds, func(_ Totals, failure *Failure) {
 		if failure != nil {
 			t.Errorf("seed %d: %s\n%s", failure.Schedule.Seed, failure.Detail, failure.Schedule.FormatScenario())
 		}
 	})
-	if expected := int64(count); totals.ScheduleCount != expected || totals.TakeoverCount < expected/2 || totals.HandoverCount < expected {
-		t.Errorf("totals are %+v, expected %d schedules with takeovers and handovers", totals, count)
+	if expected := int64(seeds.Count); totals.ScheduleCount != expected || totals.TakeoverCount < expected/2 || totals.HandoverCount < expected {
+		t.Errorf("totals of %+v are %+v, expected all its schedules, with takeovers and handovers", seeds, totals)
 	}
 }
 
 func TestSchedulesUseEveryAction(t *testing.T) {
 	actions := map[scenario.Action]bool{}
 	for seed := range uint64(300) {
-		parsed, err := scenario.Parse([]byte(Generate(seed).FormatScenario()), scenario.Options{})
+		parsed, err := scenario.Parse([]byte(Generate(seed, "").FormatScenario()), scenario.Options{})
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
