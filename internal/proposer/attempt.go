@@ -157,7 +157,7 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 			e.resendVoteRequests(now, v, v.round.skipped) // These slower members may be free sooner.
 		}
 		// The answers tell when a majority is free, so a member that seems to be down is not waited for.
-		refused |= v.cell.findMembers(func(p *peer) bool { return p.isSilent(now) || now < p.acceptor.votesFrom })&^v.round.voted
+		refused |= v.cell.findMembers(func(p *peer) bool { return p.isSilent(now) || now < p.acceptor.votesFrom }) &^ v.round.voted
 	}
 	switch {
 	case v.state == stateWaiting && freeAt != clock.Never:

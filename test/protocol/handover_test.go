@@ -170,8 +170,13 @@ func TestReleaserTakesLeaseThatSuccessorReleasesAtOnce(t *testing.T) {
 
 func TestFailedAttemptDoesNotEndYield(t *testing.T) {
 	c := newCell(t)
-	holder := c.holdSteadily()
-	standby := c.addStandby(c.b, 0)
+	// Acceptor 2 gets no request of a's attempt, so a stays registered there.
+	first := c.b.Hold(volume)
+	holder := c.addStandby(c.a, 0)
+	c.Block(from(c.a), to(c.Acceptors[2]), withKind(wire.KindPrepare, wire.KindPropose))
+	first.Release()
+	standby := c.b.Acquire(volume)
+	c.RunUntilTrue("b is a standby", 100*time.Millisecond, holder.HasStandby)
 	holder.Release()
 	c.a.Acquire(volume)
 	acceptances := c.Block(to(c.b), withKind(wire.KindAccept))

@@ -111,7 +111,10 @@ func TestDeafProposerDoesNotPreemptSlowRival(t *testing.T) {
 	c := newCell(t)
 	c.a.Hold(testbed.MakeVolume(1)).Release()
 	c.Block(to(c.a))
-	c.a.Acquire(volume)
+	// The attempts for the other volumes make the counters of a rise fast.
+	for index := range 100 {
+		c.a.Acquire(testbed.MakeVolume(index))
+	}
 	c.delayLinks(c.b, 240*time.Millisecond)
 	c.RunUntilTrue("b holds", grantTimeout, c.b.Acquire(volume).IsHeld)
 }
@@ -121,11 +124,13 @@ func TestPreemptedProposeIsRepeatedAboveRivalsPrepares(t *testing.T) {
 	rival := c.AddPeer("rival")
 	c.delayLinks(c.b, 40*time.Millisecond)
 	claim := c.b.Acquire(volume)
-	// The rival's counter rises twice in each of b's round trips.
-	for counter := uint64(1); counter <= 20 && !claim.IsHeld(); counter++ {
-		c.RunFor(45 * time.Millisecond)
-		for _, acceptor := range c.Acceptors {
-			rival.Ask(acceptor, wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: counter + 1, Epoch: c.Map.Cells[0].Epoch})
+	// The rival outbids each promise that b gets.
+	var counter uint64
+	for range 100 {
+		c.RunFor(10 * time.Millisecond)
+		if record := c.Acceptors[0].Inspect(volume); record.PromisedCounter > counter && record.Holder == "" {
+			counter = record.PromisedCounter + 1
+			c.askAll(rival, wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: counter, Epoch: c.Map.Cells[0].Epoch}, wire.KindPromise)
 		}
 	}
 	c.requireHeld(claim)

@@ -1,0 +1,33 @@
+package protocol
+
+import (
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/mutation"
+)
+
+// These rules only serve P4, P5 and P7, so their mutants cost a lease or time, never an overlap.
+func TestRemovingContentionRuleFailsTrace(t *testing.T) {
+	t.Parallel()
+	const outdatedPromise = "TestRivalWithOutdatedPromiseDoesNotBlockHolder"
+	mutation.Run(t, []mutation.Mutant{
+		detectByTrace("promises before a higher ballot", outdatedPromise, leaseLost, disable("proposer/attempt", "b.ballot.Counter >= v.term.Counter")),
+		detectByTrace("promises before a restart wait", outdatedPromise, leaseLost, disable("proposer/attempt", "p.acceptor.votesFrom > v.round.startedAt")),
+		detectByTrace("first grant outlasts records", "TestTakeoverOutlastsRecordOfCrashedHolder", leaseLost,
+			replace("proposer/contention", "last = max(last, freeAt)", "_ = freeAt")),
+		detectByTrace("first grant is extended", "TestFirstGrantOutlastsRecordOfCrashedHolder", leaseLost, force("proposer/first_grant", "v.round.extendedAt != 0")),
+		detectByTrace("slower members are asked", "TestFirstGrantOutlastsRecordOfCrashedHolder", timeout,
+			replace("proposer/attempt", "e.resendVoteRequests(now, v, v.round.skipped)", "refused |= v.round.skipped")),
+		detectByTrace("unanswered prepare keeps its counter", "TestDeafProposerDoesNotPreemptSlowRival", timeout, force("proposer/attempt", "!v.isPrepareUnanswered")),
+		detectByTrace("preempted propose is repeated", "TestPreemptedProposeIsRepeatedAboveRivalsPrepares", leaseLost, disable("proposer/retry", "!v.round.isRepeated")),
+		detectByTrace("random counter step", "TestRejectedCandidatesChooseDifferentCounters", "expected two", force("proposer/retry", "v.duelCount == 0")),
+		detectByTrace("turn covers an attempt", "TestSecondStandbyLeavesFirstItsRoundTrips", "prepares", replace("proposer/standby", "3*v.cell.getRoundTrip()", "0")),
+		detectByTrace("urgent handover", "TestHandoverRetransmitsOftenEnoughForLoss", "transmissions", disable("proposer/attempt", "v.noticedAt != 0")),
+		detectByTrace("young term is retransmitted", "TestFirstRenewalOnSlowLinkSurvivesFiveLosses", leaseLost,
+			replace("proposer/holding", "max(attemptRetransmitInterval, chooseRenewalGrid(interval, timeLeft))", "interval")),
+		detectByTrace("overtaken replies", "TestReplayedRepliesDoNot(Slow|Postpone)Retransmission", anyFailure, force("proposer/peer", "header.SentAt >= p.acceptor.answeredUntil")),
+		detectByTrace("registration outlasts a late prepare", "TestDelayedPrepareDoesNotUnregisterStandby", timeout, force("acceptor/notifier", "w.counter <= counter")),
+		detectByTrace("only a term ends a yield", "TestFailedAttemptDoesNotEndYield", timeout, force("proposer/release", "notice.Flags&wire.FlagTerm != 0")),
+		detectByTrace("probe ignores earlier answers", "TestTransferToCrashedStandbyKeepsLease", "Transfer", disable("proposer/transfer", "e.message.SentAt < p.sentAt")),
+	})
+}
