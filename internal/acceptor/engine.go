@@ -103,7 +103,7 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	if !e.endpoint.Open(datagram, request) {
 		return
 	}
-	if request.FromAcceptor || (request.IsReply && request.Class != transport.ClassLookup) {
+	if request.FromAcceptor {
 		e.endpoint.Counters.DroppedForbidden++
 		return
 	}
@@ -111,7 +111,7 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	if request.MapVersion > e.mapVersion && !isFromReader && e.config.OnNewerMap != nil {
 		e.config.OnNewerMap(request.MapVersion)
 	}
-	if request.Class != transport.ClassLookup {
+	if request.Class != transport.ClassLookup && !request.IsReply {
 		e.senderIndex = e.store.owners.acquire(request.Sender)
 		e.store.owners.updateContact(e.senderIndex, request.Name, datagram.From, request.SentAt)
 		defer e.store.owners.release(e.senderIndex)
@@ -142,6 +142,13 @@ func (e *Engine) prefetchRecords() {
 // handleEntry reports whether the entry is permitted in the datagram's class. A read-only
 // credential is confined to the lookup class, which changes no record.
 func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, entry *wire.Entry) bool {
+	// The only replies that an acceptor gets answer its relay's challenges.
+	if e.request.IsReply {
+		if entry.Kind == wire.KindVouch {
+			e.relay.handleVouch(now, wire.GetNodeID(e.request.Sender), entry)
+		}
+		return entry.Kind == wire.KindVouch
+	}
 	if datagram.Class == transport.ClassLookup {
 		return e.handleLookupEntry(now, datagram.From, entry)
 	}
@@ -171,8 +178,6 @@ func (e *Engine) handleLookupEntry(now clock.Instant, from netip.AddrPort, entry
 		e.relay.handleSubscribe(now, contact, e.request.ReaderID, entry)
 	case entry.Kind == wire.KindJoinRelay && isMember:
 		e.relay.handleJoin(now, contact, entry)
-	case entry.Kind == wire.KindVouch && isMember:
-		e.relay.handleVouch(now, contact.Node, entry)
 	default:
 		return false
 	}

@@ -16,6 +16,9 @@ const (
 	relayBudget = 64
 	// A holder that has missed maxMissedRounds in a row is no longer challenged.
 	maxMissedRounds = 2
+	// relayClass carries a round's datagrams between members. They are few, and if a mass takeover starved
+	// them, every follower would add its direct confirmations to the overload.
+	relayClass = transport.ClassRenewal
 )
 
 // relayPhase is the step of a round. A round challenges every holder, challenges the silent ones
@@ -83,6 +86,8 @@ type subscriber struct {
 	// nonce identifies the subscription, and firstRound is the first round whose log it needs.
 	nonce, firstRound uint64
 	arrivedAt         clock.Instant
+	// standingRounds is the number of reports still due to a standing subscription, or 0 for another.
+	standingRounds int
 }
 
 // handleJoin gives the holder a slot, and tells it which by a challenge.
@@ -106,7 +111,7 @@ func (r *relay) handleJoin(now clock.Instant, contact wire.Contact, entry *wire.
 func (r *relay) challenge(now clock.Instant, index uint32) {
 	slot, ref := &r.slots[index], r.self
 	slot.challengedRound, ref.Slot, ref.Round = r.round, index, r.round
-	batch := r.endpoint.BeginRequest(slot.contact.Address, wire.Header{Class: transport.ClassLookup, Receiver: slot.contact.Node, SentAt: now})
+	batch := r.endpoint.BeginRequest(slot.contact.Address, wire.Header{Class: relayClass, Receiver: slot.contact.Node, SentAt: now})
 	batch.Append(&wire.Entry{Kind: wire.KindChallenge, Relay: ref, Value: slot.generation, Duration: r.minTimeLeft})
 	batch.Finish()
 }
@@ -146,11 +151,27 @@ func (r *relay) handleSubscribe(now clock.Instant, contact wire.Contact, readerI
 	if entry.Relay.Incarnation != r.self.Incarnation || r.interval == 0 {
 		return
 	}
-	key := subscriberKey{contact.Node, readerID}
 	s := subscriber{contact: contact, readerID: readerID, nonce: entry.Counter, firstRound: entry.Relay.Round, arrivedAt: now}
+	if entry.Flags&wire.FlagStanding != 0 {
+		s.standingRounds = wire.StandingRounds
+	}
+	r.queueSubscriber(s)
+}
+
+// continueSubscription queues a standing subscriber that has had this round's report for the next round.
+func (r *relay) continueSubscription(s subscriber) {
+	if s.standingRounds > 1 {
+		s.standingRounds, s.firstRound = s.standingRounds-1, r.round+1
+		r.queueSubscriber(s)
+	}
+}
+
+// queueSubscriber keeps each node's latest subscribe, and of its duplicates the first to arrive.
+func (r *relay) queueSubscriber(s subscriber) {
+	key := subscriberKey{s.contact.Node, s.readerID}
 	if index, found := r.waitingIndexes[key]; found {
-		if s.nonce > r.waiting[index].nonce {
-			r.waiting[index] = s
+		if queued := &r.waiting[index]; s.nonce > queued.nonce || (s.nonce == queued.nonce && s.arrivedAt < queued.arrivedAt) {
+			*queued = s
 		}
 	} else if len(r.waiting) < maxSubscribers {
 		r.waitingIndexes[key], r.waiting = len(r.waiting), append(r.waiting, s)
@@ -175,6 +196,7 @@ func (r *relay) advance(now clock.Instant) clock.Instant {
 	case relayReporting:
 		for end := min(r.cursor+relayBudget, len(r.serving)); r.cursor < end; r.cursor++ {
 			r.sendReport(now, &r.serving[r.cursor])
+			r.continueSubscription(r.serving[r.cursor])
 		}
 		if r.cursor == len(r.serving) {
 			r.phase = relayIdle
@@ -250,9 +272,16 @@ func (r *relay) buildReport(firstRound uint64) wire.Report {
 }
 
 func (r *relay) sendReport(now clock.Instant, s *subscriber) {
-	batch := r.endpoint.BeginRequest(s.contact.Address, wire.Header{Class: transport.ClassLookup, ReaderID: s.readerID, Receiver: s.contact.Node, SentAt: now})
+	header := wire.Header{Class: relayClass, ReaderID: s.readerID, Receiver: s.contact.Node, SentAt: now}
+	if s.readerID != 0 {
+		header.Class = transport.ClassLookup
+	}
+	batch := r.endpoint.BeginRequest(s.contact.Address, header)
 	entry := wire.Entry{Kind: wire.KindReport, Relay: r.self, Counter: s.nonce, Duration: r.minTimeLeft, Value: uint64(r.startedAt.Sub(s.arrivedAt))}
 	entry.Relay.Round = r.round
+	if s.standingRounds > 0 {
+		entry.Handle = uint32(r.round + 1 - s.firstRound)
+	}
 	// An empty report tells the subscriber to start over.
 	for report := r.buildReport(s.firstRound); entry.Flags == 0; entry.Position++ {
 		size := min(len(report), wire.MaxDataSize)

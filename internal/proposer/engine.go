@@ -246,12 +246,9 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 		next.task.run(e, now)
 	}
 	e.attempts.startQueued(e, now, e.renewals.startQueued(e, now, advanceBudget))
-	e.followScheduler.window = e.computeFollowWindow()
-	e.follows.schedule()
-	e.followScheduler.startQueued(e, now, advanceBudget)
-	wakeAt := e.transmitQueuedLookups(now)
+	wakeAt := min(e.startQueuedFollows(now), e.transmitQueuedLookups(now))
 	e.finishBatches()
-	if len(e.renewals.ready)+len(e.attempts.ready)+len(e.followScheduler.ready) > 0 {
+	if len(e.renewals.ready)+len(e.attempts.ready) > 0 {
 		return now
 	}
 	if next := e.timers.findNext(); next != nil {

@@ -116,6 +116,20 @@ func (e *Engine) computeFollowWindow() int {
 	return min(minFollowWindow+len(e.volumes)/64+max(0, len(e.volumes)-e.claimCount)/8, maxFollowWindow)
 }
 
+// startQueuedFollows fills the window, and returns when it must be called again. It waits until a quarter
+// of the window is free, so that the questions share datagrams instead of following the answers one by one.
+func (e *Engine) startQueuedFollows(now clock.Instant) clock.Instant {
+	e.followScheduler.window = e.computeFollowWindow()
+	if 4*e.follows.inFlightCount > 3*e.follows.getWindow() {
+		return clock.Never
+	}
+	e.follows.schedule()
+	if e.followScheduler.startQueued(e, now, advanceBudget) == 0 {
+		return now
+	}
+	return clock.Never
+}
+
 // followTimeout is the task of volume.followTimer.
 type followTimeout volume
 

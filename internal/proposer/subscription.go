@@ -19,8 +19,8 @@ type subscription struct {
 	ref wire.RelayRef
 	// holders is sorted by slot.
 	holders []*relayedHolder
-	// sentAt is the send time of the pending subscribe, which also is its nonce.
-	sentAt clock.Instant
+	// startedAt is the send time of the first subscribe. Each subscribe has its send time as its nonce.
+	startedAt clock.Instant
 	// reportedAt is when the last report was applied, or clock.Never before the first.
 	reportedAt clock.Instant
 	// reportAge is the time from the start of the last round to its report; it is long under overload.
@@ -65,11 +65,12 @@ func (e *Engine) relayTerm(now clock.Instant, v *volume, result *lookupResult) {
 		if _, found := e.clusterMap.FindAcceptor(placement.MemberID(ref.Acceptor)); !found {
 			return
 		}
-		s = &subscription{relay: e.findAcceptor(placement.MemberID(ref.Acceptor)), ref: ref, reportedAt: clock.Never}
+		s = &subscription{relay: e.findAcceptor(placement.MemberID(ref.Acceptor)), ref: ref, startedAt: now, reportedAt: clock.Never}
 		// Other holders may not have had this round's challenge yet.
 		s.ref.Round, s.timer.task = max(ref.Round, 1)-1, (*subscriptionTimeout)(s)
 		e.subscriptions[ref.Incarnation] = s
 		e.subscribe(now, s)
+		e.expectReport(now, s)
 	}
 	if !s.cannotMissRetraction(ref, result.AskedAt) {
 		return
@@ -112,8 +113,11 @@ func (e *Engine) confirmDirectly(now clock.Instant, h *relayedHolder, retraction
 }
 
 func (e *Engine) subscribe(now clock.Instant, s *subscription) {
-	s.sentAt, s.report, s.partCount = now, s.report[:0], 0
-	e.send(now, s.relay, lookupClass, &wire.Entry{Kind: wire.KindSubscribe, Relay: s.ref, Counter: uint64(now)})
+	e.send(now, s.relay, lookupClass, &wire.Entry{Kind: wire.KindSubscribe, Flags: wire.FlagStanding, Relay: s.ref, Counter: uint64(now)})
+}
+
+func (e *Engine) expectReport(now clock.Instant, s *subscription) {
+	s.report, s.partCount = s.report[:0], 0
 	// The jitter spreads the direct confirmations of all followers if the relay has failed.
 	interval := e.durations.RenewInterval
 	roundDuration := min(wire.ComputeMaxRoundDuration(interval), 2*wire.ComputeQuietPeriod(interval)+max(s.reportAge, 2*e.lookupLatency.getTimeout()))
@@ -139,32 +143,46 @@ func (e *Engine) endSubscription(now clock.Instant, s *subscription) {
 
 func (e *Engine) handleReport(now clock.Instant, entry *wire.Entry) {
 	s := e.subscriptions[entry.Relay.Incarnation]
-	if s == nil || entry.Counter != uint64(s.sentAt) || entry.Relay.Round < s.ref.Round {
+	if s == nil || entry.Counter < uint64(s.startedAt) || entry.Relay.Round < s.ref.Round {
 		return
 	}
 	if entry.Position != s.partCount || s.partCount == wire.MaxReportParts || (s.partCount > 0 && entry.Relay.Round != s.partRound) {
 		return
 	}
 	s.report, s.partCount, s.partRound = append(s.report, entry.Data...), s.partCount+1, entry.Relay.Round
-	if entry.Flags&wire.FlagLastPart == 0 {
-		return
+	if entry.Flags&wire.FlagLastPart != 0 {
+		e.completeReport(now, s, entry)
 	}
+}
+
+// completeReport handles the report whose last part is entry.
+func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.Entry) {
 	// The round started after the subscribe had waited for Value on the relay's clock, so every
 	// holder vouched after askedAt, and its time left counts from then (R9).
-	askedAt := paxoslease.ComputeSupport(s.sentAt, time.Duration(min(entry.Value, uint64(time.Hour))))
+	subscribedAt, waited := clock.Instant(entry.Counter), time.Duration(min(entry.Value, uint64(time.Hour)))
+	askedAt := paxoslease.ComputeSupport(subscribedAt, waited)
 	answer := Answer{AskedAt: askedAt, ValidUntil: paxoslease.ComputeSupport(askedAt, entry.Duration)}
-	if !s.report.IsWellFormed() || now >= answer.ValidUntil || askedAt > now {
+	// A standing subscription's log begins after the last report that was sent, which may have been lost.
+	isStanding := entry.Handle != 0
+	hasGap := isStanding && entry.Relay.Round-s.ref.Round >= uint64(entry.Handle)
+	if !s.report.IsWellFormed() || hasGap || now >= answer.ValidUntil || askedAt > now {
+		// A report without vouches sends every term back to direct confirmation, so no earlier log is needed.
 		e.counters.RelayFailures++
+		s.report = wire.NewReport(0)
+	}
+	// A subscription outlasts its terms by one round. Those that were retracted are about to return, and a
+	// new subscription's first log would retract them again.
+	if len(s.holders) == 0 {
 		e.endSubscription(now, s)
 		return
 	}
 	e.applyReport(now, s, answer)
-	s.ref.Round, s.reportedAt, s.reportAge = entry.Relay.Round+1, now, now.Sub(askedAt)
-	if len(s.holders) == 0 {
-		e.endSubscription(now, s)
-	} else {
+	s.ref.Round, s.reportedAt, s.reportAge = entry.Relay.Round+1, now, now.Sub(subscribedAt)-waited
+	// Subscribing again after half of the rounds leaves the other half for repeating it.
+	if !isStanding || waited > e.durations.RenewInterval*(wire.StandingRounds-1)/2 {
 		e.subscribe(now, s)
 	}
+	e.expectReport(now, s)
 }
 
 func (e *Engine) applyReport(now clock.Instant, s *subscription, answer Answer) {

@@ -47,7 +47,7 @@ const (
 	KindChallenge   // relay to holder; Value is the generation that the relay knows, Duration the least time left
 	KindVouch       // holder to relay; Value is the generation, Data the KeyHash of each retraction since the challenge's
 	KindSubscribe   // follower to relay; Counter is a nonce, Relay.Round the first round whose log it needs
-	KindReport      // relay to follower; Data is part Position of a Report, Value the nanoseconds that the subscribe waited
+	KindReport      // relay to follower; Data is part Position of a Report, Value the nanoseconds that the subscribe waited, Handle the rounds in the log, or 0 without FlagStanding
 
 	KindProposeInGroup // a propose that attaches the record to the group Value (R14)
 
@@ -68,6 +68,7 @@ const (
 	FlagFollow     Flags = 2 // KindConfirm: send a KindNotice when the term is released
 	FlagUnclaimed  Flags = 1 // KindNotHeld: the replier does not wait for the lease either
 	FlagRetractAll Flags = 1 // KindVouch
+	FlagStanding   Flags = 1 // KindSubscribe: report on StandingRounds rounds, not on one
 	FlagLastPart   Flags = 1 // KindReport
 )
 

@@ -19,6 +19,8 @@ const (
 	// RelayLogRounds is the number of rounds whose retractions a relay keeps. A relay frees a slot only
 	// when twice as many rounds have passed since its last challenge.
 	RelayLogRounds = 4
+	// StandingRounds is the number of reports that answer one KindSubscribe with FlagStanding.
+	StandingRounds = 8
 
 	retractionSize = 6
 	allTermsFlag   = 1 << 15

@@ -68,6 +68,8 @@ func (c *relayedCell) waitForAnswer(holder string, timeout time.Duration) {
 	c.RunUntilTrue("the watch names "+holder, timeout, func() bool { return c.answers.GetLastHolder() == holder })
 }
 
+const subscriptionDuration = wire.StandingRounds * renewInterval
+
 var relayKinds = map[string]wire.Kind{
 	"challenge": wire.KindChallenge, "vouch": wire.KindVouch, "subscribe": wire.KindSubscribe, "report": wire.KindReport,
 }
@@ -123,7 +125,11 @@ func TestLostRelayTrafficFallsBackToDirectConfirmation(t *testing.T) {
 	for name, kind := range relayKinds {
 		t.Run(name, func(t *testing.T) {
 			c := newRelayedCell(t)
-			lost, count := c.Block(withKind(kind)), len(c.answers.All)
+			lost := c.Block(withKind(kind))
+			if kind == wire.KindSubscribe {
+				c.RunFor(subscriptionDuration)
+			}
+			count := len(c.answers.All)
 			c.RunFor(4 * renewInterval)
 			if added := c.answers.All[count:]; len(added) < 3 || slices.ContainsFunc(added, func(a proposer.Answer) bool { return a.Holder != "a" }) {
 				t.Fatalf("the answers during the loss are %+v, expected at least 3 that name a", added)
@@ -155,7 +161,7 @@ func TestDelayedRelayTrafficGivesNoStaleAnswer(t *testing.T) {
 			t.Run(name+"/"+delay.String(), func(t *testing.T) {
 				c := newRelayedCell(t)
 				delayed := c.Block(withKind(kind))
-				delayed.WaitForMatch(2 * renewInterval)
+				delayed.WaitForMatch(subscriptionDuration)
 				c.handOver()
 				c.RunFor(delay)
 				c.vm.Watch(volume)
@@ -175,6 +181,7 @@ func TestReplayedRelayTrafficGivesNoStaleAnswer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newRelayedCell(t)
 			recorded := c.Capture(withKind(kind))
+			recorded.WaitForMatch(subscriptionDuration)
 			c.waitForReport()
 			recorded.Remove()
 			c.handOver()
@@ -214,22 +221,23 @@ func TestReportThatWaitedThroughPauseIsDiscarded(t *testing.T) {
 	}
 }
 
-// Rounds that another subscriber asks for go by while the watcher's subscribe is under way. Each
-// round trip of the watcher then needs the log of more than one round.
+// Rounds that another subscriber asks for go by while a watcher's first subscribe is under way. Its
+// report then needs the log of more than one round.
 func TestReportCarriesRetractionsOfSkippedRounds(t *testing.T) {
 	c := newRelayedCell(t)
-	c.AddReader("other").Watch(testbed.MakeVolume(1))
-	c.RunFor(2 * renewInterval)
-	c.waitForReport()
-	delayed := c.Block(to(c.vm), withKind(wire.KindReport))
-	delayed.WaitForMatch(2 * renewInterval)
+	late := c.AddReader("late")
+	c.Block(to(late), withKind(wire.KindNotice))
+	delayed := c.Block(from(late), withKind(wire.KindSubscribe))
+	answers := late.Watch(volume)
+	delayed.WaitForMatch(time.Second)
 	delayed.Remove()
-	c.vm.Host().Pause(false)
+	late.Host().Pause(false)
 	c.handOver()
-	c.RunFor(renewInterval + time.Second)
+	c.waitForReport()
 	delayed.Deliver()
-	c.vm.Host().Resume()
-	c.requireRelayed("b")
+	c.waitForReport()
+	late.Host().Resume()
+	c.RunUntilTrue("the late watch names b", time.Second, func() bool { return answers.GetLastHolder() == "b" })
 }
 
 // The confirmation with which a term would enter the subscription arrives after the report that

@@ -1,0 +1,62 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+func TestOneSubscribeServesSeveralRounds(t *testing.T) {
+	c := newRelayedCell(t)
+	subscribes, reports := c.Capture(from(c.vm), withKind(wire.KindSubscribe)), c.Capture(to(c.vm), withKind(wire.KindReport))
+	if c.RunFor(20 * renewInterval); len(subscribes.Packets) != 5 || len(reports.Packets) != 20 {
+		t.Errorf("%d subscribes and %d reports, expected 5 and 20", len(subscribes.Packets), len(reports.Packets))
+	}
+}
+
+func TestLostSubscribeIsRepeatedBeforeSubscriptionEnds(t *testing.T) {
+	c := newRelayedCell(t)
+	lost, direct := c.Block(withKind(wire.KindSubscribe)), c.Capture(from(c.vm), withKind(wire.KindConfirm))
+	c.RunUntilTrue("three subscribes are lost", subscriptionDuration, func() bool { return len(lost.Packets) == 3 })
+	lost.Remove()
+	if c.RunFor(2 * subscriptionDuration); len(direct.Packets) > 0 {
+		t.Errorf("%d direct confirmations, expected none", len(direct.Packets))
+	}
+}
+
+func TestRelayStopsReportingToDeadSubscriber(t *testing.T) {
+	c := newRelayedCell(t)
+	c.vm.Stop()
+	reports := c.Capture(to(c.vm), withKind(wire.KindReport))
+	if c.RunFor(3 * subscriptionDuration); len(reports.Packets) > wire.StandingRounds {
+		t.Errorf("%d reports, expected at most %d", len(reports.Packets), wire.StandingRounds)
+	}
+}
+
+// The watcher is paused, so it reads the next report before its timeout notices the lost one.
+func TestReportAfterLostReportIsNotApplied(t *testing.T) {
+	c := newRelayedCell(t)
+	c.handOver()
+	lost := c.Block(to(c.vm), withKind(wire.KindReport))
+	lost.WaitForMatch(2 * renewInterval)
+	lost.Remove()
+	c.vm.Host().Pause(false)
+	c.waitForReport()
+	c.vm.Host().Resume()
+	c.waitForAnswer("b", time.Second)
+}
+
+// An acceptor or a server that acquisitions saturate reads no datagram of the lookup class.
+func TestRelayConfirmsWhileLookupsStarve(t *testing.T) {
+	c := newRelayedCell(t)
+	answers := c.b.Watch(volume)
+	c.RunFor(2 * renewInterval)
+	c.Block(func(p testbed.Packet) bool { return p.Class == transport.ClassLookup })
+	count := len(answers.All)
+	if c.RunFor(3 * renewInterval); len(answers.All) != count+3 || answers.GetLastHolder() != "a" {
+		t.Errorf("the answers are %+v, expected 3 that name a", answers.All[count:])
+	}
+}
