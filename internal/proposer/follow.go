@@ -18,6 +18,8 @@ const (
 	minOverdueDelay = 500 * time.Millisecond
 	// While a change of holder is expected, the delay between lookups quadruples from minFollowDelay.
 	minFollowDelay = 5 * time.Millisecond
+	// Until that delay reaches maxAttemptWait, a watch waits for this server's own attempt.
+	maxAttemptWait = 100 * time.Millisecond
 	// After a silent holder's records expire, a watch leaves up to takeoverAllowance to the standby.
 	takeoverAllowance = 50 * time.Millisecond
 	// A term with less than minFollowedTimeLeft is left to expire before it is looked up again.
@@ -144,6 +146,9 @@ func (t *followTimeout) run(e *Engine, now clock.Instant) {
 		v.overdueAt = 0
 		v.reportToWatches(now, e.answerLocally(now, v))
 		e.timers.set(&v.followTimer, e.findNextTick(now))
+	case v.holder == nil && (v.state == stateQueued || v.state == stateAttempting) && v.followDelay < maxAttemptWait:
+		// The attempt will win or name the holder, so asking the cell as well would only add to its load.
+		e.scheduleFollowRetry(now, v)
 	default:
 		v.isLookingUp = true
 		e.follows.enqueue(&v.followTicket, (*followStart)(v))

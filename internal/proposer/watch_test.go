@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // The lookups of many watches queue for one window, which a dead holder drains slowly.
@@ -45,4 +46,40 @@ func TestDeadHolderDoesNotDelayWatchesOfOtherHolders(t *testing.T) {
 	healthy.Hold(testbed.MakeVolume(0))
 	answers := vm.Watch(testbed.MakeVolume(0))
 	bed.RunUntilTrue("the watch names the healthy holder", 200*time.Millisecond, func() bool { return answers.GetLastHolder() == "healthy" })
+}
+
+func TestWatchWaitsForOwnAttempt(t *testing.T) {
+	bed := testbed.New(t, 5, placement.Timing{})
+	holder, standby := bed.AddServer("a").Hold(testbed.MakeVolume(0)), bed.AddServer("b")
+	delayPackets(bed, testbed.MatchTo(standby), 30*time.Millisecond, false)
+	locates := bed.Capture(testbed.MatchFrom(standby), testbed.MatchKind(wire.KindLocate))
+	standby.Acquire(holder.Volume)
+	answers := standby.Watch(holder.Volume)
+	bed.RunFor(5 * time.Second)
+	locates.Packets = nil
+	holder.Release()
+	bed.RunUntilTrue("the watch names b", time.Second, func() bool { return answers.GetLastHolder() == "b" })
+	if len(locates.Packets) > 0 {
+		t.Errorf("%d locates during the handover, expected none", len(locates.Packets))
+	}
+}
+
+// The retractions of one round exceed a vouch, so the holder retracts all its terms.
+func TestRetractionOfAllTermsCostsOneDirectConfirmation(t *testing.T) {
+	bed := testbed.New(t, 5, placement.Timing{})
+	holder, vm := bed.AddServer("a"), bed.AddReader("vm")
+	var claims []*testbed.Claim
+	for index := range wire.MaxRetractions + 2 {
+		claims = append(claims, holder.Hold(testbed.MakeVolume(index)))
+		bed.AddReader("other").Watch(testbed.MakeVolume(index))
+	}
+	vm.Watch(claims[0].Volume)
+	bed.RunFor(10 * time.Second)
+	direct := bed.Capture(testbed.MatchFrom(vm), testbed.MatchKind(wire.KindConfirm))
+	for _, claim := range claims[1:] {
+		claim.Release()
+	}
+	if bed.RunFor(15 * time.Second); len(direct.Packets) != 1 {
+		t.Errorf("%d direct confirmations, expected 1", len(direct.Packets))
+	}
 }
