@@ -143,6 +143,7 @@ func (e *Engine) roundDown(at clock.Instant, interval time.Duration) clock.Insta
 // Receive implements transport.Handler.
 func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	message := &e.message
+	e.lookupQueue.receivedCount++
 	if !e.endpoint.Open(datagram, message) {
 		return
 	}
@@ -237,6 +238,7 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 		e.evictIdleServers(now)
 		e.nextEviction = now.Add(peerIdleTimeout)
 	}
+	e.lookupQueue.updateBacklog(now)
 	for range advanceBudget {
 		next := e.timers.findNext()
 		if next == nil || next.at > now {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -16,6 +17,9 @@ const (
 	maxWindowsPerCycle = 4
 	// maxLookupsPerTurn bounds the lookups that one peer's queue transmits before the next peer's does.
 	maxLookupsPerTurn = 8192
+
+	// maxBacklogDeferral bounds how long received datagrams keep lookups from being sent.
+	maxBacklogDeferral = 20 * time.Millisecond
 
 	// One peer gets at most maxPeerDatagrams unanswered lookup datagrams per peerWindowPeriod.
 	maxPeerDatagrams = 256
@@ -34,6 +38,10 @@ type lookupQueue struct {
 	// latency. Those from before the previous period are taken as lost.
 	currentCount, previousCount int
 	periodStart, periodEnd      clock.Instant
+	// receivedCount counts the datagrams since the last Advance. backlogSince is when the current
+	// series of full batches began, or 0.
+	receivedCount int
+	backlogSince  clock.Instant
 }
 
 // lookupPeer is the part of a peer that paces the lookups sent to it.
@@ -46,6 +54,20 @@ type lookupPeer struct {
 	// lookupAnsweredUntil is the latest send time that a reply of the lookup class has echoed.
 	lookupAnsweredUntil clock.Instant
 }
+
+// updateBacklog notes whether more datagrams are waiting. A client that is short of CPU then reads them
+// before it sends, so that it retransmits nothing that has been answered, and its calls collect.
+func (q *lookupQueue) updateBacklog(now clock.Instant) {
+	switch {
+	case q.receivedCount < transport.MaxBatchSize || q.hasBacklog() && now.Sub(q.backlogSince) > maxBacklogDeferral:
+		q.backlogSince = 0
+	case !q.hasBacklog():
+		q.backlogSince = now
+	}
+	q.receivedCount = 0
+}
+
+func (q *lookupQueue) hasBacklog() bool { return q.backlogSince != 0 }
 
 // queueLookup suspends the retransmissions of l until p's next turn.
 func (e *Engine) queueLookup(l *lookup, p *peer) {
@@ -69,7 +91,7 @@ func (e *Engine) transmitQueuedLookups(now clock.Instant) clock.Instant {
 		if q.currentCount+q.previousCount >= window {
 			return q.periodEnd
 		}
-		if budget <= 0 {
+		if budget <= 0 || q.hasBacklog() {
 			return now
 		}
 		p := q.readyPeers.first.value

@@ -164,6 +164,9 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 		e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
 	case !l.hasOpenCandidate() && l.cell.quorum.HasMajority(l.located):
 		e.denyLookup(now, l)
+	case e.lookupQueue.hasBacklog():
+		// The answer may be among the waiting datagrams.
+		e.setLookupRetry(now, l, e.computeRetryInstant(now, maxBacklogDeferral))
 	default:
 		l.retryCount++
 		if l.hasOpenCandidate() {
