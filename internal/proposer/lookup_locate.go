@@ -13,9 +13,10 @@ func (e *Engine) findFirstMember(c *cell) int {
 
 // askOneMember asks a member that is likely to answer for a candidate. Each retry moves on to the next member.
 func (e *Engine) askOneMember(now clock.Instant, l *lookup) {
-	members := l.cell.members
+	members, fast := l.cell.members, l.cell.selectFastMembers(now)
 	for offset := range members {
-		if p := members[(l.firstMember+l.retryCount+offset)%len(members)]; !p.isUnresponsive(now) && e.admitsLookup(now, p) {
+		member := (l.firstMember + l.retryCount + offset) % len(members)
+		if p := members[member]; fast.Has(member) && !p.isUnresponsive(now) && e.admitsLookup(now, p) {
 			e.sendLookupRequest(now, l, p, &wire.Entry{Kind: wire.KindLocate})
 			return
 		}
