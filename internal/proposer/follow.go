@@ -268,7 +268,7 @@ func (e *Engine) followUnknown(now clock.Instant, v *volume, result *lookupResul
 		v.holder = nil
 	}
 	switch {
-	case v.isStandby() && !result.isDenied && now >= v.yieldUntil:
+	case v.isStandby() && (!result.isDenied || v.failureCount > 0) && now >= v.yieldUntil:
 		// The standby's attempts find the next holder.
 		e.timers.setNoLaterThan(&v.followTimer, nextTick)
 	case !result.isDenied && result.recordExpiry > now:
@@ -282,5 +282,5 @@ func (e *Engine) followUnknown(now clock.Instant, v *volume, result *lookupResul
 // scheduleFollowRetry schedules the next lookup of a volume that is between holders.
 func (e *Engine) scheduleFollowRetry(now clock.Instant, v *volume) {
 	v.followDelay = min(max(4*v.followDelay, minFollowDelay), e.durations.RenewInterval)
-	e.timers.setNoLaterThan(&v.followTimer, min(now.Add(v.followDelay), e.findNextTick(now)))
+	e.timers.setNoLaterThan(&v.followTimer, min(e.computeRetryInstant(now, v.followDelay), e.findNextTick(now)))
 }
