@@ -27,9 +27,9 @@ const (
 	// The holders being asked for standbys and watches grow with the number of volumes, within these bounds.
 	minFollowWindow = 16
 	maxFollowWindow = 4096
-	// An answer slower than congestedLatency, which exceeds every tolerated round trip, halves that window.
-	// Timeouts do not, because dead holders cause them too.
-	congestedLatency = 550 * time.Millisecond
+	// An answer that has been queued for maxQueueDelay halves that window, so that a relay's rounds still get
+	// through. Timeouts do not, because dead holders cause them too.
+	maxQueueDelay = 150 * time.Millisecond
 )
 
 // Watch is a subscription to a volume's holder. Its listener gets an answer every renewal interval
@@ -118,6 +118,19 @@ func (e *Engine) computeFollowWindow() int {
 	return min(minFollowWindow+len(e.volumes)/64+max(0, len(e.volumes)-e.claimCount)/8, maxFollowWindow)
 }
 
+// isCongested reports whether a holder's answer was slower than the network explains. No server is much
+// farther than the farthest acceptor, unless its own link is slow.
+func (e *Engine) isCongested(latency time.Duration) bool {
+	if latency <= maxQueueDelay {
+		return false
+	}
+	var roundTrip time.Duration
+	for _, p := range e.acceptors {
+		roundTrip = max(roundTrip, p.acceptor.roundTrip)
+	}
+	return latency > min(maxQueueDelay+2*roundTrip, maxRoundTrip)
+}
+
 // startQueuedFollows fills the window, and returns when it must be called again. It waits until a quarter
 // of the window is free, so that the questions share datagrams instead of following the answers one by one.
 func (e *Engine) startQueuedFollows(now clock.Instant) clock.Instant {
@@ -202,6 +215,11 @@ func (t *followStart) run(e *Engine, now clock.Instant) {
 	}
 }
 
+// hasWatchSince reports whether a watch began after askedAt, so that it needs a later question.
+func (v *volume) hasWatchSince(askedAt clock.Instant) bool {
+	return len(v.watches) > 0 && askedAt < v.watches[len(v.watches)-1].startedAt
+}
+
 func (v *volume) reportToWatches(now clock.Instant, answer Answer) {
 	v.reportsUnknownFrom = 0
 	for _, watch := range v.watches {
@@ -239,8 +257,7 @@ func (e *Engine) handleFollowResult(now clock.Instant, v *volume, result *lookup
 func (e *Engine) followHolder(now clock.Instant, v *volume, result *lookupResult) {
 	v.holder, v.followDelay = result.holder, 0
 	v.reportToWatches(now, result.Answer)
-	hasLaterWatch := len(v.watches) > 0 && result.AskedAt < v.watches[len(v.watches)-1].startedAt
-	if hasLaterWatch || (v.isStandby() && !result.isRegistered) {
+	if v.hasWatchSince(result.AskedAt) || (v.isStandby() && !result.isRegistered) {
 		e.timers.set(&v.followTimer, now)
 		return
 	}

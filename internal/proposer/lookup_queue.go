@@ -160,7 +160,7 @@ func (e *Engine) observeLookupReply(now clock.Instant) {
 	e.lookupLatency.observe(latency)
 	switch {
 	case p.acceptor != nil:
-	case latency > congestedLatency:
+	case e.isCongested(latency):
 		e.follows.shrinkWindow()
 	default:
 		e.follows.growWindow()

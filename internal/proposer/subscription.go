@@ -12,7 +12,9 @@ import (
 
 // subscription is a follower's side of one relay incarnation (R11). It holds the terms that their
 // holders confirmed directly and announced there. Each report confirms again those whose holder
-// vouched and did not retract them. Any other term goes back to direct confirmation.
+// vouched and did not retract them. Any other term goes back to direct confirmation. Unless it was
+// retracted it also stays here until it has that answer, so that under overload the next report can
+// replace the confirmations that are still queued.
 type subscription struct {
 	relay *peer
 	// ref.Round is the first round whose retractions have not been applied.
@@ -25,6 +27,8 @@ type subscription struct {
 	reportedAt clock.Instant
 	// reportAge is the time from the start of the last round to its report; it is long under overload.
 	reportAge time.Duration
+	// isOverdue is set from a timeout until the next report.
+	isOverdue bool
 	// report collects the parts of the next report.
 	report    wire.Report
 	partCount uint8
@@ -36,6 +40,8 @@ type relayedHolder struct {
 	slot  uint32
 	peer  *peer
 	terms []relayedTerm
+	// isUnconfirmed is set if the holder's terms have been queued for direct confirmation since its last vouch.
+	isUnconfirmed bool
 }
 
 type relayedTerm struct {
@@ -98,17 +104,50 @@ func (v *volume) stopRelaying() {
 	v.relayedBy = nil
 }
 
-// confirmDirectly goes back to asking the holder, for its terms that retraction covers.
-func (e *Engine) confirmDirectly(now clock.Instant, h *relayedHolder, retraction wire.Retraction) {
+// confirmDirectly asks the holder of a term that the relay has not confirmed.
+func (e *Engine) confirmDirectly(now clock.Instant, v *volume) {
+	e.timers.set(&v.followTimer, now)
+	if v.state == stateFollowing {
+		// However long the confirmation takes, the standby asks the cell in time for P4.
+		e.timers.setNoLaterThan(&v.timer, now.Add(e.durations.Lease/3))
+	}
+}
+
+// cancelDirectConfirmation undoes confirmDirectly if the question is still queued and answer serves as well.
+func (e *Engine) cancelDirectConfirmation(v *volume, answer Answer) {
+	isServed := v.state == stateFollowing || (v.claim == nil && len(v.watches) > 0)
+	if !isServed || v.hasWatchSince(answer.AskedAt) || !v.isLookingUp || v.followTicket.node.list == nil {
+		return
+	}
+	v.followTicket.finish()
+	v.isLookingUp, v.overdueAt = false, 0
+	e.timers.stop(&v.followTimer)
+	if v.state == stateFollowing {
+		e.timers.stop(&v.timer)
+	}
+}
+
+// retractTerms takes the terms of h that retraction covers out of their subscription.
+func (e *Engine) retractTerms(now clock.Instant, h *relayedHolder, retraction wire.Retraction) {
 	for index := len(h.terms) - 1; index >= 0; index-- {
 		if term := h.terms[index]; retraction.IsAll || term.hash == retraction.Hash {
 			term.volume.stopRelaying()
-			e.timers.set(&term.volume.followTimer, now)
-			if term.volume.state == stateFollowing {
-				// However long the confirmation takes, the standby asks the cell before the records expire.
-				e.timers.set(&term.volume.timer, now.Add(e.durations.Lease/8))
-			}
+			e.confirmDirectly(now, term.volume)
 		}
+	}
+}
+
+func (e *Engine) retractAllTerms(now clock.Instant, s *subscription) {
+	for _, h := range s.holders {
+		e.retractTerms(now, h, wire.Retraction{IsAll: true})
+	}
+}
+
+// handleMissingVouch handles a round that brought no vouch of h.
+func (e *Engine) handleMissingVouch(now clock.Instant, h *relayedHolder) {
+	h.isUnconfirmed = true
+	for _, term := range h.terms {
+		e.confirmDirectly(now, term.volume)
 	}
 }
 
@@ -129,14 +168,23 @@ func (e *Engine) expectReport(now clock.Instant, s *subscription) {
 type subscriptionTimeout subscription
 
 func (t *subscriptionTimeout) run(e *Engine, now clock.Instant) {
+	s := (*subscription)(t)
 	e.counters.RelayFailures++
-	e.endSubscription(now, (*subscription)(t))
+	if s.isOverdue {
+		e.endSubscription(now, s)
+		return
+	}
+	s.isOverdue = true
+	for _, h := range s.holders {
+		e.handleMissingVouch(now, h)
+	}
+	// If the report was lost, the next one needs its log.
+	e.subscribe(now, s)
+	e.expectReport(now, s)
 }
 
 func (e *Engine) endSubscription(now clock.Instant, s *subscription) {
-	for _, h := range s.holders {
-		e.confirmDirectly(now, h, wire.Retraction{IsAll: true})
-	}
+	e.retractAllTerms(now, s)
 	e.timers.stop(&s.timer)
 	delete(e.subscriptions, s.ref.Incarnation)
 }
@@ -166,8 +214,9 @@ func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.
 	isStanding := entry.Handle != 0
 	hasGap := isStanding && entry.Relay.Round-s.ref.Round >= uint64(entry.Handle)
 	if !s.report.IsWellFormed() || hasGap || now >= answer.ValidUntil || askedAt > now {
-		// A report without vouches sends every term back to direct confirmation, so no earlier log is needed.
+		// A subscription without terms needs no earlier log, so it can continue.
 		e.counters.RelayFailures++
+		e.retractAllTerms(now, s)
 		s.report = wire.NewReport(0)
 	}
 	// A subscription outlasts its terms by one round. Those that were retracted are about to return, and a
@@ -178,6 +227,7 @@ func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.
 	}
 	e.applyReport(now, s, answer)
 	s.ref.Round, s.reportedAt, s.reportAge = entry.Relay.Round+1, now, now.Sub(subscribedAt)-waited
+	s.isOverdue = false
 	// Subscribing again after half of the rounds leaves the other half for repeating it.
 	if !isStanding || waited > e.durations.RenewInterval*(wire.StandingRounds-1)/2 {
 		e.subscribe(now, s)
@@ -188,21 +238,32 @@ func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.
 func (e *Engine) applyReport(now clock.Instant, s *subscription, answer Answer) {
 	for retraction := range s.report.Retractions {
 		if index, found := s.findHolder(retraction.Slot); found {
-			e.confirmDirectly(now, s.holders[index], retraction)
+			e.retractTerms(now, s.holders[index], retraction)
 		}
 	}
 	s.holders = slices.DeleteFunc(s.holders, func(h *relayedHolder) bool {
 		if !s.report.HasVouched(h.slot) {
-			e.confirmDirectly(now, h, wire.Retraction{IsAll: true})
-		}
-		e.counters.RelayedConfirmations += uint64(len(h.terms))
-		if e.watchCount > 0 {
-			answer.Holder = h.peer.name
-			for _, term := range h.terms {
-				answer.Token = term.token
-				term.volume.reportToWatches(now, answer)
-			}
+			e.handleMissingVouch(now, h)
+		} else {
+			e.applyVouch(now, h, answer)
 		}
 		return len(h.terms) == 0
 	})
+}
+
+func (e *Engine) applyVouch(now clock.Instant, h *relayedHolder, answer Answer) {
+	e.counters.RelayedConfirmations += uint64(len(h.terms))
+	if h.isUnconfirmed {
+		h.isUnconfirmed = false
+		for _, term := range h.terms {
+			e.cancelDirectConfirmation(term.volume, answer)
+		}
+	}
+	if e.watchCount > 0 {
+		answer.Holder = h.peer.name
+		for _, term := range h.terms {
+			answer.Token = term.token
+			term.volume.reportToWatches(now, answer)
+		}
+	}
 }

@@ -1,6 +1,8 @@
 package proposer_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,5 +83,34 @@ func TestRetractionOfAllTermsCostsOneDirectConfirmation(t *testing.T) {
 	}
 	if bed.RunFor(15 * time.Second); len(direct.Packets) != 1 {
 		t.Errorf("%d direct confirmations, expected 1", len(direct.Packets))
+	}
+}
+
+// Direct answers are so slow that confirming every holder would take many rounds.
+func TestReportReplacesQueuedDirectConfirmations(t *testing.T) {
+	const holderCount = 200
+	for _, lostKind := range []wire.Kind{wire.KindReport, wire.KindVouch} {
+		bed := testbed.New(t, 5, placement.Timing{})
+		standby := bed.AddServer("standby")
+		watches := make([]*testbed.Answers, holderCount)
+		for index := range watches {
+			volume := bed.AddServer(fmt.Sprint("server-", index)).Hold(testbed.MakeVolume(index)).Volume
+			standby.Acquire(volume)
+			watches[index] = standby.Watch(volume)
+		}
+		bed.RunFor(10 * time.Second)
+		delayPackets(bed, testbed.MatchKind(wire.KindHeldRelayed), 300*time.Millisecond, false)
+		lost := bed.Block(testbed.MatchKind(lostKind))
+		lost.WaitForMatch(4 * time.Second)
+		bed.RunFor(time.Second)
+		lost.Remove()
+		bed.RunFor(3 * time.Second)
+		direct := bed.Capture(testbed.MatchFrom(standby), testbed.MatchKind(wire.KindConfirm, wire.KindPrepare))
+		if bed.RunFor(6 * time.Second); len(direct.Packets) > 0 {
+			t.Errorf("kind %d lost: %d requests after the next report, expected none", lostKind, len(direct.Packets))
+		}
+		if index := slices.IndexFunc(watches, func(w *testbed.Answers) bool { return w.GetLastHolder() == "" }); index >= 0 {
+			t.Errorf("kind %d lost: watch %d ends with unknown", lostKind, index)
+		}
 	}
 }
