@@ -42,12 +42,17 @@ no sockets, on a busy machine:
 | `f1fe228` | The propose attaches to the group, and vacant cells skip the prepare (R14) | 8.1 | 0.23 |
 
 Three times Redlock needs about 5 us with sockets, which only a single round could approach. Two objections had kept us from
-building it. A standby's first request would cost a release and a tombstone at five acceptors: a cell's first 32 attempts now
+building it. A standby's first request would cost a release and a tombstone at five acceptors: a server's first 24 attempts now
 prepare, and the others skip the prepare only after 16 vacant volumes in a row. And the group's renewal would overtake the
 propose, which travels in a lower class: a young group's renewals now use that class too.
 
 At first only the group's first renewal did. The second overtook the proposes at the slowest members, and the mismatch
 dissolved the group: 402,000 datagrams of single renewals for 2 million leases, against 104,000 once all three did.
+
+The probe was at first per cell. A server's 500 volumes are spread over 5 to 20 cells, so a third to all of them still prepared.
+With one probe for all cells, and mature terms kept out of young groups, the requests fell from 503,000 to 364,000 datagrams.
+Answering consecutive datagrams of one transmission together halved the replies to proposes in the simulator; on a busy
+machine its CPU gain was within the noise.
 
 With sockets the gain is smaller than in the engines, because half of the cost is in the kernel
 ([performance.md](../docs/performance.md)). Not built: growing the acceptor's table in place (13% of the engines' time), and

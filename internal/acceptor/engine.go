@@ -58,6 +58,7 @@ type Engine struct {
 
 	nextSweepAt    clock.Instant
 	nextSweepShard int
+	openReplies    openReplies
 
 	// The datagram in progress.
 	request     wire.Message
@@ -116,7 +117,7 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 		e.store.owners.updateContact(e.senderIndex, request.Name, datagram.From, request.SentAt)
 		defer e.store.owners.release(e.senderIndex)
 	}
-	e.reply = e.endpoint.BeginReply(datagram, &request.Header)
+	e.reply = e.openReplies.take(e.endpoint, datagram, &request.Header)
 	e.reply.Header.MapVersion = e.mapVersion
 	e.reply.Header.Stamp = paxoslease.Stamp{Incarnation: e.config.Incarnation, Clock: now}
 	e.reply.Header.HighestCounter = e.highestCounter
@@ -130,7 +131,7 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	if request.IsMalformed() {
 		e.endpoint.Counters.DroppedMalformed++
 	}
-	e.reply.Finish()
+	e.openReplies.finish(datagram, e.reply)
 }
 
 // prefetchRecords loads the records that the datagram in progress names into the CPU's cache.
@@ -186,6 +187,7 @@ func (e *Engine) handleLookupEntry(now clock.Instant, from netip.AddrPort, entry
 
 // Advance implements transport.Handler.
 func (e *Engine) Advance(now clock.Instant) clock.Instant {
+	e.openReplies.finishAll()
 	next := min(e.sendNotices(now), e.relay.advance(now))
 	if e.store.table.count == 0 && e.notifier.lists == nil {
 		return next

@@ -126,8 +126,8 @@ func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
 	v.round = round{startedAt: now}
 	if v.contention != nil {
 		v.contention.busy = 0
-	} else if v.cell.vacancy.observeVacant(now) {
-		v.cell.attempts.endProbe()
+	} else if e.vacancy.observeVacant(now) {
+		e.attempts.endProbe()
 	}
 	e.reserveYoungGroup(now, v)
 	e.transmitAttempt(now, v)
@@ -150,7 +150,7 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 	if refused == 0 {
 		return
 	}
-	v.cell.vacancy = vacancy{}
+	e.vacancy = vacancy{}
 	quorum, freeAt := v.cell.quorum, v.findFreeInstant()
 	if freeAt != clock.Never {
 		if !quorum.IsBlockedBy(refused) && freeAt > now.Add(imminentExpiry) {

@@ -8,9 +8,9 @@ import (
 
 // A server that acquires many volumes at once needs one request per volume and acceptor (R14). Its
 // proposes attach the records to a young group, which then takes the steps of R7 for all of them. While
-// the cell's volumes keep turning out vacant, new claims also skip the prepare.
+// volumes keep turning out vacant, new claims also skip the prepare.
 const (
-	// minBulkSize is how many attempts must be in flight in a cell.
+	// minBulkSize is how many attempts must be in flight or queued in a cell.
 	minBulkSize = 8
 	// minVacantCount is how many prepares in a row must have met no other ballot.
 	minVacantCount = 16
@@ -19,7 +19,7 @@ const (
 	youngGroupTimeout = 200 * time.Millisecond
 )
 
-// vacancy predicts whether a cell's next new claim will find its volume free.
+// vacancy predicts whether the next new claim will find its volume free.
 type vacancy struct {
 	count      int
 	observedAt clock.Instant
@@ -34,15 +34,14 @@ func (p *vacancy) observeVacant(now clock.Instant) bool {
 // isAcquiringInBulk also requires that a term outlives its first grant by far, and that the cell answers
 // promptly and without loss, because the group's first renewal comes later than a single term's.
 func (e *Engine) isAcquiringInBulk(now clock.Instant, c *cell) bool {
-	return c.attempts.inFlightCount >= minBulkSize && e.durations.ComputeRenewal(e.durations.ComputeFirstGrant(0)) < e.durations.Lease &&
+	return c.attempts.inFlightCount+c.attempts.queuedCount >= minBulkSize && e.durations.ComputeRenewal(e.durations.ComputeFirstGrant(0)) < e.durations.Lease &&
 		c.quorum.HasMajority(c.findReliableMembers(now)) && c.isPrompt(now)
 }
 
 // isLikelyVacant reports whether the attempt may skip its prepare. A wrong guess costs a release.
 func (e *Engine) isLikelyVacant(now clock.Instant, v *volume) bool {
 	isNewClaim := v.contention == nil && v.position == 0 && v.failureCount == 0 && !v.hasLostHolder && v.holder == nil
-	prediction := v.cell.vacancy
-	return isNewClaim && prediction.count == minVacantCount && now.Sub(prediction.observedAt) < e.durations.RenewInterval && e.isAcquiringInBulk(now, v.cell)
+	return isNewClaim && e.vacancy.count == minVacantCount && now.Sub(e.vacancy.observedAt) < e.durations.RenewInterval && e.isAcquiringInBulk(now, v.cell)
 }
 
 // reserveYoungGroup chooses the group that the attempt's proposes name, if any.
@@ -50,12 +49,12 @@ func (e *Engine) reserveYoungGroup(now clock.Instant, v *volume) {
 	if !e.isAcquiringInBulk(now, v.cell) {
 		return
 	}
-	g := v.cell.openGroup
+	g := v.cell.youngGroup
 	if g == nil || !g.takesProposes || g.isFull() {
 		if g = e.openGroup(v.cell, now.Add(youngGroupDelay)); g == nil {
 			return
 		}
-		g.isYoung, g.takesProposes = true, true
+		g.isYoung, g.takesProposes, v.cell.youngGroup = true, true, g
 	}
 	v.reservedGroup = g
 	g.reservedCount++
@@ -85,4 +84,10 @@ func (e *Engine) awaitReservations(now clock.Instant, g *group) {
 	} else {
 		e.dissolveGroup(now, g)
 	}
+}
+
+// mayHaveOvertakenProposes reports whether the reply in progress answers a young group's retransmission,
+// which has a higher class than the proposes that may still be queued at that member.
+func (e *Engine) mayHaveOvertakenProposes(now clock.Instant, g *group) bool {
+	return g.isYoung && e.message.Class == renewalClass && (g.round.startedAt == 0 || now.Sub(g.round.startedAt) < 2*youngGroupTimeout)
 }

@@ -33,8 +33,9 @@ type cell struct {
 	attempts limiter
 	// openGroup is the group that terms join, or nil.
 	openGroup *group
-	vacancy   vacancy
-	heldCount int
+	// youngGroup is the latest group that proposes have named, or nil.
+	youngGroup *group
+	heldCount  int
 	// minorityAskedAt is when the answering members were last asked although they are no majority.
 	minorityAskedAt clock.Instant
 }
@@ -139,7 +140,10 @@ func (e *Engine) findCell(id placement.CellID) *cell {
 	if c != nil || int(id) >= len(e.clusterMap.Cells) {
 		return c
 	}
-	c = &cell{id: id, renewals: limiter{scheduler: &e.renewals}, attempts: limiter{scheduler: &e.attempts, isProbing: true}}
+	c = &cell{id: id, renewals: limiter{scheduler: &e.renewals}, attempts: limiter{scheduler: &e.attempts}}
+	if len(e.cells) == 0 || e.attempts.probing != nil {
+		e.attempts.probing = append(e.attempts.probing, &c.attempts)
+	}
 	e.configureCell(c)
 	e.cells[id] = c
 	e.renewals.window = min(max(totalWindow/len(e.cells), minCellWindow), maxCellWindow)

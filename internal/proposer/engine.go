@@ -67,6 +67,7 @@ type Engine struct {
 	renewals    scheduler
 	attempts    scheduler
 	rotation    rotation
+	vacancy     vacancy
 
 	volumes       map[placement.VolumeKey]*volume
 	volumeHandles handleTable[volume]

@@ -56,8 +56,9 @@ func (v *volume) computeDigest() paxoslease.Digest {
 }
 
 // joinGroup puts a term into its cell's newest group. Its next renewal attaches it at the acceptors.
+// That renewal would overtake those of a young group, so the term then starts a new one.
 func (e *Engine) joinGroup(now clock.Instant, v *volume) {
-	if g := v.cell.openGroup; g != nil && !g.isFull() {
+	if g := v.cell.openGroup; g != nil && !g.isYoung && !g.isFull() {
 		g.add(v)
 	} else if g = e.openGroup(v.cell, e.findNextTick(now)); g != nil {
 		g.add(v)
@@ -115,6 +116,7 @@ func (e *Engine) leaveGroup(v *volume) {
 func (e *Engine) freeGroup(g *group) {
 	e.timers.stop(&g.timer)
 	e.groups.remove(g.handle)
+	g.takesProposes = false
 	if g.cell.openGroup == g {
 		g.cell.openGroup = nil
 	}
@@ -225,6 +227,7 @@ func (e *Engine) handleGroupReply(now clock.Instant, entry *wire.Entry) {
 	case member < 0:
 	case entry.Kind == wire.KindGroupAccept:
 		e.handleGroupAccept(now, g, member, entry.Duration)
+	case wire.Refusal(entry.Value) == wire.RefusalMismatch && e.mayHaveOvertakenProposes(now, g):
 	case wire.Refusal(entry.Value) == wire.RefusalMismatch:
 		e.dissolveGroup(now, g)
 	case e.observeRefusal(now, entry) && !g.round.resent.Has(member):

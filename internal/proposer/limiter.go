@@ -2,8 +2,12 @@ package proposer
 
 import "github.com/jinhae-cloud/volease/internal/clock"
 
-// probeWindow applies until a cell has answered. The answers decide how the other attempts are made.
-const probeWindow = 32
+// Until the first answers, which decide how the other attempts are made, the cells share
+// totalProbeWindow, and each gets at least minProbeWindow.
+const (
+	totalProbeWindow = 24
+	minProbeWindow   = 2
+)
 
 // ticket is an object's entry in a limiter: first queued, then in flight until finish.
 type ticket struct {
@@ -18,10 +22,10 @@ type ticket struct {
 type limiter struct {
 	scheduler     *scheduler
 	queue         list[*ticket]
+	queuedCount   int
 	inFlightCount int
 	// window shrinks while a majority does not answer; 0 means the scheduler's full window.
 	window      int
-	isProbing   bool
 	isScheduled bool
 }
 
@@ -29,6 +33,8 @@ type limiter struct {
 type scheduler struct {
 	window int
 	ready  []*limiter
+	// probing holds the limiters until endProbe; it is nil afterwards, and for the classes that do not probe.
+	probing []*limiter
 }
 
 // enqueue queues t, unless it is queued already. A ticket in flight first gives up its slot.
@@ -39,6 +45,7 @@ func (l *limiter) enqueue(t *ticket, work task) {
 	t.finish()
 	*t = ticket{task: work, limiter: l}
 	l.queue.push(&t.node, t)
+	l.queuedCount++
 	l.schedule()
 }
 
@@ -53,14 +60,15 @@ func (t *ticket) finish() {
 		l.schedule()
 	default:
 		t.node.unlink()
+		l.queuedCount--
 	}
 	*t = ticket{}
 }
 
 func (l *limiter) getWindow() int {
 	switch {
-	case l.isProbing:
-		return probeWindow
+	case len(l.scheduler.probing) > 0:
+		return max(totalProbeWindow/len(l.scheduler.probing), minProbeWindow)
 	case l.window == 0:
 		return l.scheduler.window
 	default:
@@ -69,12 +77,18 @@ func (l *limiter) getWindow() int {
 }
 
 // shrinkWindow records a timeout. A silent cell is left with one operation in flight, as a probe.
-func (l *limiter) shrinkWindow() { l.window, l.isProbing = max(1, l.getWindow()/2), false }
+func (l *limiter) shrinkWindow() {
+	l.window = max(1, l.getWindow()/2)
+	l.scheduler.endProbe()
+}
 
-// endProbe opens the full window.
-func (l *limiter) endProbe() {
-	l.isProbing = false
-	l.schedule()
+// endProbe opens the full windows.
+func (s *scheduler) endProbe() {
+	limiters := s.probing
+	s.probing = nil
+	for _, l := range limiters {
+		l.schedule()
+	}
 }
 
 // growWindow records an answer from a majority.
@@ -84,7 +98,8 @@ func (l *limiter) growWindow() {
 			l.window = 0
 		}
 	}
-	l.endProbe()
+	l.scheduler.endProbe()
+	l.schedule()
 }
 
 func (l *limiter) canStart() bool { return l.queue.first != nil && l.inFlightCount < l.getWindow() }
@@ -105,6 +120,7 @@ func (s *scheduler) startQueued(e *Engine, now clock.Instant, budget int) int {
 			t := l.queue.first.value
 			t.node.unlink()
 			t.isInFlight = true
+			l.queuedCount--
 			l.inFlightCount++
 			t.task.run(e, now)
 		}
