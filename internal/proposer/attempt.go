@@ -53,6 +53,10 @@ type attemptStart volume
 
 func (t *attemptStart) run(e *Engine, now clock.Instant) {
 	v := (*volume)(t)
+	if e.trySample(now, v) {
+		return
+	}
+	v.isKnownToHolder = false
 	e.counters.Attempts++
 	v.state, v.round = stateAttempting, round{startedAt: now}
 	if v.isPreparedForTakeover(now) || e.isLikelyVacant(now, v) {

@@ -68,6 +68,7 @@ type Engine struct {
 	attempts    scheduler
 	rotation    rotation
 	vacancy     vacancy
+	suspicion   suspicion
 
 	volumes       map[placement.VolumeKey]*volume
 	volumeHandles handleTable[volume]

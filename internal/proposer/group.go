@@ -227,9 +227,10 @@ func (e *Engine) handleGroupReply(now clock.Instant, entry *wire.Entry) {
 	case member < 0:
 	case entry.Kind == wire.KindGroupAccept:
 		e.handleGroupAccept(now, g, member, entry.Duration)
-	case wire.Refusal(entry.Value) == wire.RefusalMismatch && e.mayHaveOvertakenProposes(now, g):
 	case wire.Refusal(entry.Value) == wire.RefusalMismatch:
-		e.dissolveGroup(now, g)
+		if !e.mayHaveOvertakenProposes(now, g) {
+			e.dissolveGroup(now, g)
+		}
 	case e.observeRefusal(now, entry) && !g.round.resent.Has(member):
 		g.round.resent.Add(member)
 		e.transmitGroupRenewal(now, g, 1<<member, renewalClass)

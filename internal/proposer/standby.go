@@ -155,7 +155,7 @@ func (e *Engine) updateStandby(now clock.Instant, v *volume, result *lookupResul
 	switch {
 	case result.isRegistered && (v.state == stateWaiting || v.state == stateFollowing || v.state == stateQueued):
 		v.ticket.finish()
-		v.state, v.position, v.contention = stateFollowing, result.position, nil
+		v.state, v.position, v.contention, v.isKnownToHolder = stateFollowing, result.position, nil, true
 		v.failureCount, v.duelCount, v.hasLostHolder, v.yieldUntil = 0, 0, false, 0
 		if v.relayedBy != nil {
 			e.timers.stop(&v.timer)

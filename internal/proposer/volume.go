@@ -50,6 +50,8 @@ type volume struct {
 	hasLostHolder bool
 	// isPrepareUnanswered is set when the last attempt timed out before it proposed or was rejected.
 	isPrepareUnanswered bool
+	// isKnownToHolder is set from the holder's confirmation of this standby until the next attempt.
+	isKnownToHolder bool
 	// isReleaseUncontended is set when the last release completed without a sign of another candidate.
 	isReleaseUncontended bool
 	term                 paxoslease.Term
@@ -92,6 +94,8 @@ type round struct {
 	isRegistered bool
 	// isRepeated tells that the propose follows a preempted one.
 	isRepeated bool
+	// isSample tells that the prepare went to one member, only to learn the time left.
+	isSample bool
 }
 
 func (r *round) recordDuration(duration time.Duration) {

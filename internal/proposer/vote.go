@@ -56,6 +56,10 @@ func (e *Engine) handleVoteReply(now clock.Instant, entry *wire.Entry) {
 	if member < 0 {
 		return
 	}
+	if v.round.isSample {
+		e.handleSampleReply(now, v, entry)
+		return
+	}
 	switch entry.Kind {
 	case wire.KindPromise:
 		e.handlePromise(now, v, member)

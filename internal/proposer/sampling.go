@@ -1,0 +1,68 @@
+package proposer
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// When confirmations fail for many volumes at once, the cause may be overload, which a registered prepare
+// to every member would sustain. Such a standby first samples one member, and prepares only once that
+// member's record has less time left than a running holder ever leaves it.
+const (
+	// minSuspicionCount is how many polls within a lease duration start the sampling.
+	minSuspicionCount = 16
+	sampleTimeout     = 300 * time.Millisecond
+	// maxSampleTries is how many members may leave a sample unanswered before all are asked.
+	maxSampleTries = 3
+)
+
+// suspicion counts the recent polls for holders that had been confirming.
+type suspicion struct {
+	count    int
+	latestAt clock.Instant
+}
+
+// trySample asks one member in place of an attempt, and reports whether it did.
+func (e *Engine) trySample(now clock.Instant, v *volume) bool {
+	if !v.isKnownToHolder || v.holder == nil || v.contention != nil || !e.isLeaseLong() {
+		return false
+	}
+	if now.Sub(e.suspicion.latestAt) > e.durations.Lease {
+		e.suspicion.count = 0
+	}
+	e.suspicion = suspicion{min(e.suspicion.count+1, minSuspicionCount), now}
+	if e.suspicion.count < minSuspicionCount || v.failureCount >= maxSampleTries {
+		return false
+	}
+	members := e.selectBareMajority(now, v.cell) & v.cell.getAllMembers()
+	for range int(v.failureCount) % bits.OnesCount16(uint16(members)) {
+		members &= members - 1
+	}
+	e.counter++
+	v.failureCount++
+	v.term, v.round = paxoslease.Term{Counter: e.counter}, round{isSample: true}
+	request := wire.Entry{Kind: wire.KindPrepare, Key: v.key, Handle: v.handle, Counter: e.counter, Cell: v.cell.id, Epoch: v.cell.epoch}
+	e.sendRequest(now, v.cell.members[bits.TrailingZeros16(uint16(members))], acquisitionClass, &request)
+	e.waitUntil(v, e.computeRetryInstant(now, sampleTimeout))
+	return true
+}
+
+// handleSampleReply schedules the next sample, or an attempt.
+func (e *Engine) handleSampleReply(now clock.Instant, v *volume, entry *wire.Entry) {
+	if entry.Kind == wire.KindTombstone || v.state != stateWaiting || v.contention != nil {
+		return
+	}
+	v.round, v.failureCount = round{}, 0
+	// A member that a tick skips (R13) is renewed with two intervals less than the lease duration left.
+	spareTime := entry.Duration - (e.durations.Lease - e.durations.RenewInterval*11/5)
+	if entry.Kind == wire.KindBusy && spareTime > 0 && v.holder != nil && v.holder.contact.Node == wire.GetNodeID(entry.Ballot.Owner) {
+		e.waitUntil(v, e.roundDown(now.Add(spareTime+sampleTimeout), sampleTimeout))
+		return
+	}
+	v.isKnownToHolder, v.hasLostHolder = false, true
+	e.queueAttempt(now, v)
+}

@@ -1,0 +1,51 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// loseConfirmations lets b stand by for many volumes of a, and then drops all their confirmations.
+func (c *cell) loseConfirmations() (holders, standbys []*testbed.Claim) {
+	holders = acquireRange(c.a, 0, bulkCount)
+	c.RunFor(leaseDuration)
+	standbys = acquireRange(c.b, 0, bulkCount)
+	c.RunFor(leaseDuration)
+	c.Block(to(c.b), withKind(wire.KindReport, wire.KindHeld, wire.KindHeldRelayed))
+	return holders, standbys
+}
+
+func TestStandbysOfRunningHolderSampleOneMember(t *testing.T) {
+	c := newCellOfFive(t)
+	holders, standbys := c.loseConfirmations()
+	prepares := c.Capture(from(c.b), withKind(wire.KindPrepare))
+	c.RunFor(time.Minute)
+	// Polls of all five members every 6 s would be 50 per volume.
+	if count := countEntries(prepares, wire.KindPrepare); count < bulkCount || count > 16*bulkCount {
+		t.Errorf("%d prepares for %d volumes in a minute, expected 1 to 16 each", count, bulkCount)
+	}
+	c.requireHeld(holders...)
+	holders[bulkCount-1].Release()
+	c.RunUntilTrue("the standby holds", 10*time.Millisecond, standbys[bulkCount-1].IsHeld)
+}
+
+func TestSamplingDoesNotDelayTakeover(t *testing.T) {
+	for stopAfter := time.Duration(0); stopAfter < 5*renewInterval; stopAfter += 700 * time.Millisecond {
+		c := newCellOfFive(t)
+		holders, standbys := c.loseConfirmations()
+		c.RunFor(stopAfter)
+		// The records of a renewal that is in flight would outlast the holder's deadline by an interval.
+		c.Block(from(c.a))
+		c.RunFor(time.Millisecond)
+		c.Acceptors[int(stopAfter/time.Second)%5].Stop()
+		c.RunFor(leaseDuration + time.Second)
+		for index, standby := range standbys {
+			if lag := standby.GrantedAt - holders[index].GetReferenceDeadline(); !standby.IsHeld() || lag > 210*time.Millisecond {
+				t.Fatalf("a stopped after %s: volume %d has token %d and lag %s, expected at most 210ms", stopAfter, index, standby.Token(), lag)
+			}
+		}
+	}
+}
