@@ -39,17 +39,16 @@ func computeLatestRenewal(now, deadline clock.Instant) clock.Instant {
 
 // handleAccept counts an acceptance of the volume's ballot (R2).
 func (e *Engine) handleAccept(now clock.Instant, v *volume, member int, hold time.Duration) {
-	sentAt := e.message.SentAt
 	switch {
 	case v.state == stateAttempting && !e.checkFirstAcceptance(now, v, member, hold):
 		return
 	case v.state == stateAttempting:
-	case v.state != stateHolding, v.group != nil && e.message.Class == acquisitionClass:
+	case v.state != stateHolding, v.group != nil && e.message.Class == acquisitionClass && !v.round.isAnsweredBy(&e.message.Header):
 		return // A late acceptance of its first grant adds nothing to a term that is in a group.
 	case !v.claim.IsValid(now):
 		return
 	}
-	hasAdvanced := v.term.AddAcceptance(v.cell.quorum, member, sentAt, hold, now)
+	hasAdvanced := v.term.AddAcceptance(v.cell.quorum, member, e.message.SentAt, hold, now)
 	if v.state == stateAttempting {
 		v.round.voted.Add(member)
 		if hasAdvanced {
@@ -62,8 +61,7 @@ func (e *Engine) handleAccept(now clock.Instant, v *volume, member int, hold tim
 	if hasAdvanced {
 		e.publishDeadline(v)
 	}
-	// An acceptance of the first grant is no answer to a renewal, even if both share a send time.
-	if v.round.startedAt != 0 && sentAt >= v.round.startedAt && e.message.Class == renewalClass {
+	if v.round.isAnsweredBy(&e.message.Header) {
 		if v.round.voted.Add(member); v.cell.quorum.HasMajority(v.round.voted) {
 			e.counters.Renewals++
 			e.finishRound(now, v)

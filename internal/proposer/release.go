@@ -77,14 +77,10 @@ func (t *releaseStart) run(e *Engine, now clock.Instant) {
 		request.Contacts = r.contacts
 	}
 	if !r.cell.isBacklogged(now, r.sentAt, r.acknowledged) {
-		// Every third transmission uses other ports, in case the network drops one flow.
-		class := renewalClass
-		if r.sentAt, r.sendCount = now, r.sendCount+1; r.sendCount%3 == 0 {
-			class = acquisitionClass
-		}
+		r.sentAt, r.sendCount = now, r.sendCount+1
 		for member, p := range r.cell.members {
 			if !r.acknowledged.Has(member) {
-				e.sendRequest(now, p, class, &request)
+				e.sendRequest(now, p, selectRenewalClass(r.sendCount), &request)
 			}
 		}
 	}

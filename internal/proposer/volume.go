@@ -90,6 +90,8 @@ type round struct {
 	// resent holds the members that got an extra request since the last regular transmission.
 	// One each keeps duplicated replies from multiplying requests.
 	resent paxoslease.MemberSet
+	// sendCount counts the regular transmissions.
+	sendCount uint8
 	// isRegistered tells that the prepare asks the acceptors to report a release.
 	isRegistered bool
 	// isRepeated tells that the propose follows a preempted one.
@@ -104,13 +106,19 @@ func (r *round) recordDuration(duration time.Duration) {
 	}
 }
 
+// isAnsweredBy reports whether an acceptance with header answers the renewal in progress. One of the
+// first grant does not, even if both share a send time.
+func (r *round) isAnsweredBy(header *wire.Header) bool {
+	return r.startedAt != 0 && (header.SentAt > r.startedAt || (header.SentAt == r.startedAt && header.Class == renewalClass))
+}
+
 // beginTransmission reports whether a regular transmission is to be made now, and if so records it.
 // A backlog postpones it until maxPause after the last one.
 func (r *round) beginTransmission(now clock.Instant, c *cell, answered paxoslease.MemberSet, maxPause time.Duration) bool {
 	if (r.sentAt == 0 || now.Sub(r.sentAt) < maxPause) && c.isBacklogged(now, r.sentAt, answered) {
 		return false
 	}
-	r.sentAt = now
+	r.sentAt, r.sendCount = now, r.sendCount+1
 	return true
 }
 

@@ -18,7 +18,7 @@ const (
 func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslease.MemberSet) {
 	request, class := e.buildVoteRequest(now, v), acquisitionClass
 	if request.Kind == wire.KindRenew {
-		class = renewalClass
+		class = selectRenewalClass(v.round.sendCount)
 	}
 	v.round.recordDuration(request.Duration)
 	for member, p := range v.cell.members {
@@ -34,6 +34,15 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 		}
 		e.sendRequest(now, p, class, &request)
 	}
+}
+
+// selectRenewalClass returns the class for the transmission of a renewal or a release that is the
+// sendCount-th. Every third one uses other ports, in case the network drops one flow.
+func selectRenewalClass(sendCount uint8) transport.Class {
+	if sendCount != 0 && sendCount%3 == 0 {
+		return acquisitionClass
+	}
+	return renewalClass
 }
 
 // resendVoteRequests repeats the current request at once, to members whose refusal no longer applies.

@@ -18,16 +18,27 @@ func TestRemovingContentionRuleFailsTrace(t *testing.T) {
 		detectByTrace("first grant is extended", "TestFirstGrantOutlastsRecordOfCrashedHolder", leaseLost, force("proposer/first_grant", "v.round.extendedAt != 0")),
 		detectByTrace("slower members are asked", "TestFirstGrantOutlastsRecordOfCrashedHolder", timeout,
 			replace("proposer/attempt", "e.resendVoteRequests(now, v, v.round.skipped)", "refused |= v.round.skipped")),
-		detectByTrace("unanswered prepare keeps its counter", "TestDeafProposerDoesNotPreemptSlowRival", timeout, force("proposer/attempt", "!v.isPrepareUnanswered")),
+		detectByTrace("unanswered prepare keeps its counter", "TestDeafProposerDoesNotPreemptSlowRival", "raised the promise", force("proposer/attempt", "!v.isPrepareUnanswered")),
 		detectByTrace("preempted propose is repeated", "TestPreemptedProposeIsRepeatedAboveRivalsPrepares", leaseLost, disable("proposer/retry", "!v.round.isRepeated")),
 		detectByTrace("random counter step", "TestRejectedCandidatesChooseDifferentCounters", "expected two", force("proposer/retry", "v.duelCount == 0")),
 		detectByTrace("turn covers an attempt", "TestSecondStandbyLeavesFirstItsRoundTrips", "prepares", replace("proposer/standby", "3*v.cell.getRoundTrip()", "0")),
 		detectByTrace("urgent handover", "TestHandoverRetransmitsOftenEnoughForLoss", "transmissions", disable("proposer/attempt", "v.noticedAt != 0")),
 		detectByTrace("young term is retransmitted", "TestFirstRenewalOnSlowLinkSurvivesFiveLosses", leaseLost,
 			replace("proposer/holding", "max(attemptRetransmitInterval, chooseRenewalGrid(interval, timeLeft))", "interval")),
+		detectByTrace("other ports", "TestRenewalAvoidsDeadFlow", leaseLost, disable("proposer/vote", "sendCount%3 == 0")),
 		detectByTrace("overtaken replies", "TestReplayedRepliesDoNot(Slow|Postpone)Retransmission", anyFailure, force("proposer/peer", "header.SentAt >= p.acceptor.answeredUntil")),
 		detectByTrace("registration outlasts a late prepare", "TestDelayedPrepareDoesNotUnregisterStandby", timeout, force("acceptor/notifier", "w.counter <= counter")),
 		detectByTrace("only a term ends a yield", "TestFailedAttemptDoesNotEndYield", timeout, force("proposer/release", "notice.Flags&wire.FlagTerm != 0")),
 		detectByTrace("probe ignores earlier answers", "TestTransferToCrashedStandbyKeepsLease", "Transfer", disable("proposer/transfer", "e.message.SentAt < p.sentAt")),
+	})
+}
+
+func TestRemovingRotationOrBulkRuleFailsTrace(t *testing.T) {
+	t.Parallel()
+	mutation.Run(t, []mutation.Mutant{
+		detectByTrace("R13 a majority remains", "TestTickRenewsAtMajorityAndKeepsEveryRecordLive", anyFailure,
+			replace("proposer/rotation", "return c.needsMoreMembers(now)", "return false")),
+		detectByTrace("R13 no skip twice", "TestTickRenewsAtMajorityAndKeepsEveryRecordLive", anyFailure, force("proposer/rotation", "!m.wasSkipped")),
+		detectByTrace("R14 only granted terms join", "TestYoungGroupDoesNotKeepHalfWonVolumeAlive", anyFailure, force("proposer/bulk", "v.state == stateHolding")),
 	})
 }

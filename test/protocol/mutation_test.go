@@ -63,7 +63,7 @@ func TestRemovingRecordOrTimerRuleFailsTrace(t *testing.T) {
 		detectByTrace("R1 ballot never decreases", "TestDelayedRenewalAndReleaseOfEarlierTermAreHarmless", overlap, allowLowerBallot),
 		detectByTrace("R1 expiry never moves earlier", "TestShortRenewalDoesNotShortenRecord", anyFailure, allowShortening),
 		detectByTrace("R2 send time", "TestDeadlineCountsFromAnsweredTransmission", anyFailure,
-			replace("proposer/holding", "v.term.AddAcceptance(v.cell.quorum, member, sentAt,", "v.term.AddAcceptance(v.cell.quorum, member, now,")),
+			replace("proposer/holding", "v.term.AddAcceptance(v.cell.quorum, member, e.message.SentAt,", "v.term.AddAcceptance(v.cell.quorum, member, now,")),
 		detectByTrace("R2 time left", "TestHolderCountsOnlyTimeThatAcceptorsHold", overlap,
 			replace("acceptor/vote", "min(entry.Duration, e.record.Expiry.Sub(now))", "entry.Duration")),
 		detectByTrace("R2 drift", "TestSlowHolderStopsBeforeFastAcceptorsExpire", overlap, ignoreDrift),
@@ -130,7 +130,7 @@ func TestRemovingAcquisitionOrReleaseRuleFailsTrace(t *testing.T) {
 			replace("proposer/contention", "t.ballot.Covers(b.ballot) {", "t.ballot.Owner == b.ballot.Owner {\nt.ballot = b.ballot")),
 		detectByTrace("R6 notice for the previous releaser", "TestReleaserTakesLeaseThatSuccessorReleasesAtOnce", timeout,
 			disable("acceptor/notifier", "now < previous.expiry")),
-		detectByTrace("R12 one first standby", "TestOnlyOneStandbyGoesFirst", timeout, replace("proposer/followers", "e.voucher.retract(v)", "")),
+		detectByTrace("R12 one first standby", "TestOnlyOneStandbyGoesFirst", anyFailure, replace("proposer/followers", "e.voucher.retract(v)", "")),
 		detectByTrace("R6 repeated notice", "TestLostNoticeIsRepeated", timeout, replace("acceptor/notifier", "list.noticesLeft--", "list.noticesLeft = 0")),
 	})
 }

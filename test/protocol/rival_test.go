@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -111,9 +112,12 @@ func TestDeafProposerDoesNotPreemptSlowRival(t *testing.T) {
 	c := newCell(t)
 	c.a.Hold(testbed.MakeVolume(1)).Release()
 	c.Block(to(c.a))
-	// The attempts for the other volumes make the counters of a rise fast.
-	for index := range 100 {
-		c.a.Acquire(testbed.MakeVolume(index))
+	c.a.Acquire(volume)
+	c.RunFor(time.Millisecond)
+	first := c.Acceptors[0].Inspect(volume).PromisedCounter
+	c.RunFor(2 * time.Second)
+	if last := c.Acceptors[0].Inspect(volume).PromisedCounter; last != first {
+		t.Fatalf("the deaf proposer raised the promise from %d to %d", first, last)
 	}
 	c.delayLinks(c.b, 240*time.Millisecond)
 	c.RunUntilTrue("b holds", grantTimeout, c.b.Acquire(volume).IsHeld)
@@ -194,6 +198,15 @@ func TestFirstRenewalOnSlowLinkSurvivesFiveLosses(t *testing.T) {
 	holder := c.a.Acquire(volume)
 	c.RunUntilTrue("a holds", grantTimeout, holder.IsHeld)
 	c.RunFor(leaseDuration)
+	c.requireHeld(holder)
+}
+
+func TestRenewalAvoidsDeadFlow(t *testing.T) {
+	c := newCell(t)
+	c.Acceptors[0].Stop()
+	c.Block(to(c.Acceptors[1]), func(packet testbed.Packet) bool { return packet.Class == transport.ClassRenewal })
+	holder := c.a.Hold(volume)
+	c.RunFor(3 * leaseDuration)
 	c.requireHeld(holder)
 }
 
