@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/slab"
 )
 
 // noOwner is the index of the permanent entry for records whose ballot has no owner.
@@ -24,16 +25,15 @@ type owner struct {
 
 // ownerTable interns owners, so that a slot needs only an index. Index 0 is unused.
 type ownerTable struct {
-	entries     []owner
-	indexes     map[paxoslease.Owner]uint32
-	freeIndexes []uint32
+	slab.Slab[owner]
+	indexes map[paxoslease.Owner]uint32
 	// recent is the index that was acquired last. It saves a map lookup per entry of a datagram.
 	recent uint32
 }
 
 func newOwnerTable() ownerTable {
 	return ownerTable{
-		entries: []owner{noOwner: {referenceCount: 1}},
+		Slab:    slab.Slab[owner]{Values: []owner{noOwner: {referenceCount: 1}}},
 		indexes: map[paxoslease.Owner]uint32{{}: noOwner},
 		recent:  noOwner,
 	}
@@ -41,39 +41,32 @@ func newOwnerTable() ownerTable {
 
 // acquire returns the index of id, with one more reference.
 func (t *ownerTable) acquire(id paxoslease.Owner) uint32 {
-	if t.entries[t.recent].id != id {
+	if t.Values[t.recent].id != id {
 		index, found := t.indexes[id]
 		if !found {
-			index = t.add(id)
+			index = t.Add(owner{id: id})
+			t.indexes[id] = index
 		}
 		t.recent = index
 	}
-	t.entries[t.recent].referenceCount++
+	t.Values[t.recent].referenceCount++
 	return t.recent
-}
-
-func (t *ownerTable) add(id paxoslease.Owner) uint32 {
-	index := allocateIndex(&t.entries, &t.freeIndexes)
-	t.entries[index].id = id
-	t.indexes[id] = index
-	return index
 }
 
 // release drops one reference, and frees the entry with the last one.
 func (t *ownerTable) release(index uint32) {
-	entry := &t.entries[index]
+	entry := &t.Values[index]
 	if entry.referenceCount--; entry.referenceCount > 0 {
 		return
 	}
 	delete(t.indexes, entry.id)
-	*entry = owner{}
-	t.freeIndexes = append(t.freeIndexes, index)
+	t.Remove(index)
 	t.recent = noOwner
 }
 
 // updateContact stores the name and address from a datagram of the owner at index.
 func (t *ownerTable) updateContact(index uint32, name []byte, address netip.AddrPort, sentAt clock.Instant) {
-	entry := &t.entries[index]
+	entry := &t.Values[index]
 	if sentAt <= entry.latestSentAt {
 		return
 	}

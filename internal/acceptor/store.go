@@ -57,7 +57,7 @@ func (s *store) getGroup(stored *slot) *group {
 	if stored.state&stateGrouped == 0 {
 		return nil
 	}
-	return &s.groups.entries[stored.state&stateIndexMask]
+	return &s.groups.Values[stored.state&stateIndexMask]
 }
 
 func (s *store) getOwnerIndex(stored *slot) uint32 {
@@ -67,7 +67,7 @@ func (s *store) getOwnerIndex(stored *slot) uint32 {
 	return stored.state & stateIndexMask
 }
 
-func (s *store) getOwner(stored *slot) *owner { return &s.owners.entries[s.getOwnerIndex(stored)] }
+func (s *store) getOwner(stored *slot) *owner { return &s.owners.Values[s.getOwnerIndex(stored)] }
 
 func (s *store) getBallot(stored *slot) paxoslease.Ballot {
 	return paxoslease.Ballot{Counter: stored.counter, Owner: s.getOwner(stored).id}

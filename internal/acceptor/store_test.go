@@ -162,7 +162,7 @@ func (m *storeModel) checkReferences(t *rapid.T) {
 		}
 	}
 	for index, count := range ownerCounts {
-		if actual := m.store.owners.entries[index].referenceCount; actual != count {
+		if actual := m.store.owners.Values[index].referenceCount; actual != count {
 			t.Fatalf("owner %d has %d references, expected %d", index, actual, count)
 		}
 	}

@@ -72,7 +72,7 @@ func (e *Engine) openGroup(c *cell, renewAt clock.Instant) *group {
 	}
 	e.lastGroupID++
 	g := &group{id: e.lastGroupID, cell: c}
-	g.handle, g.timer.task, c.openGroup = e.groups.add(g), (*groupTimeout)(g), g
+	g.handle, g.timer.task, c.openGroup = e.groups.Add(g), (*groupTimeout)(g), g
 	e.timers.set(&g.timer, renewAt)
 	return g
 }
@@ -115,7 +115,7 @@ func (e *Engine) leaveGroup(v *volume) {
 
 func (e *Engine) freeGroup(g *group) {
 	e.timers.stop(&g.timer)
-	e.groups.remove(g.handle)
+	e.groups.Remove(g.handle)
 	g.takesProposes = false
 	if g.cell.openGroup == g {
 		g.cell.openGroup = nil

@@ -138,7 +138,7 @@ func (e *Engine) findOrAddLookup(key placement.VolumeKey, c *cell) *lookup {
 		l = &lookup{}
 	}
 	*l = lookup{key: key, cell: c, firstNonce: e.nonce + 1, timeoutAt: clock.Never, waiters: l.waiters, candidates: l.candidates}
-	l.handle, l.timer.task = e.lookupHandles.add(l), (*lookupTimeout)(l)
+	l.handle, l.timer.task = e.lookupHandles.Add(l), (*lookupTimeout)(l)
 	e.lookups[key] = l
 	return l
 }
@@ -208,7 +208,7 @@ func (e *Engine) freeLookup(l *lookup) {
 	l.node.unlink()
 	e.timers.stop(&l.timer)
 	delete(e.lookups, l.key)
-	e.lookupHandles.remove(l.handle)
+	e.lookupHandles.Remove(l.handle)
 	if len(e.idleLookups) < maxIdleLookups && cap(l.waiters) <= 64 {
 		e.idleLookups = append(e.idleLookups, l)
 	}

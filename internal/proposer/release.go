@@ -45,7 +45,7 @@ func (e *Engine) beginRelease(now clock.Instant, v *volume, r *release) {
 	e.counters.Releases++
 	r.key, r.counter, r.cell, r.startedAt = v.key, v.term.Counter, v.cell, now
 	r.isContended = len(r.contacts) > 0
-	r.handle, r.timer.task = e.releases.add(r), (*releaseTimeout)(r)
+	r.handle, r.timer.task = e.releases.Add(r), (*releaseTimeout)(r)
 	r.timer.task.run(e, now)
 }
 
@@ -152,5 +152,5 @@ func (e *Engine) endYieldOnNotice(now clock.Instant, v *volume, notice *wire.Ent
 func (e *Engine) freeRelease(r *release) {
 	r.ticket.finish()
 	e.timers.stop(&r.timer)
-	e.releases.remove(r.handle)
+	e.releases.Remove(r.handle)
 }

@@ -134,7 +134,7 @@ func (e *Engine) findOrAddVolume(ref placement.VolumeRef) *volume {
 	}
 	v = &volume{key: ref.Key, cell: c}
 	v.timer.task, v.followTimer.task = (*volumeTimeout)(v), (*followTimeout)(v)
-	v.handle = e.volumeHandles.add(v)
+	v.handle = e.volumeHandles.Add(v)
 	e.volumes[ref.Key] = v
 	return v
 }
@@ -151,7 +151,7 @@ func (e *Engine) freeVolumeIfUnused(now clock.Instant, v *volume) {
 	}
 	e.timers.stop(&v.timer)
 	delete(e.volumes, v.key)
-	e.volumeHandles.remove(v.handle)
+	e.volumeHandles.Remove(v.handle)
 }
 
 // volumeTimeout is the task of volume.timer.
