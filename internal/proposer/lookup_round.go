@@ -15,6 +15,8 @@ const (
 	maxLookupRetryInterval = 80 * time.Millisecond
 	// silentHolderRetryInterval applies instead while every candidate is unresponsive.
 	silentHolderRetryInterval = 2 * maxLookupRetryInterval
+	// A standby without watches asks a holder that has left maxStandbyTransmissions unanswered once per lookup.
+	maxStandbyTransmissions = 3
 	// askAllRetry is the retry that asks every member, in case those asked so far missed a new holder.
 	askAllRetry   = 3
 	maxCandidates = paxoslease.MaxMembers + 1
@@ -84,10 +86,14 @@ func (e *Engine) addHintedCandidate(now clock.Instant, l *lookup) *peer {
 
 // transmitLookup asks every open candidate, and the cell if the candidates may not be enough.
 func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
+	isLeftToStandby := l.follower != nil && len(l.waiters) == 1 && l.follower.findsSuccessorByPrepare(now)
 	hasCandidate, hasResponsiveCandidate := false, false
 	for _, c := range l.candidates {
-		if !c.hasDenied {
-			hasCandidate, hasResponsiveCandidate = true, hasResponsiveCandidate || !c.peer.isUnresponsive(now)
+		if c.hasDenied {
+			continue
+		}
+		hasCandidate, hasResponsiveCandidate = true, hasResponsiveCandidate || !c.peer.isUnresponsive(now)
+		if !isLeftToStandby || len(l.follower.watches) > 0 || l.retryCount == 0 || c.peer.unansweredCount < maxStandbyTransmissions {
 			e.sendConfirm(now, l, c.peer)
 		}
 	}
@@ -96,7 +102,6 @@ func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
 	if l.follower != nil && l.follower.followTicket.isInFlight && (isHolderDown || l.retryCount > 0) {
 		l.follower.followTicket.finish()
 	}
-	isLeftToStandby := l.follower != nil && len(l.waiters) == 1 && l.follower.findsSuccessorByPrepare(now)
 	switch {
 	case (!hasCandidate && l.retryCount > 0) || (l.retryCount == askAllRetry && !isLeftToStandby && !isHolderDown):
 		e.askAllMembers(now, l)

@@ -143,3 +143,16 @@ func TestLaterStandbysWatchIsNotUnknownAfterTakeover(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbyWithoutWatchProbesDeadHolderOncePerInterval(t *testing.T) {
+	bed := testbed.New(t, 5, placement.Timing{})
+	dead, standby := bed.AddServer("dead"), bed.AddServer("b")
+	claim := standby.Acquire(dead.Hold(testbed.MakeVolume(0)).Volume)
+	bed.RunFor(10 * time.Second)
+	dead.Stop()
+	probes := bed.Capture(testbed.MatchFrom(standby), testbed.MatchKind(wire.KindConfirm))
+	// The first lookup has 3 transmissions, and at most 3 ticks follow before the expiry.
+	if bed.RunUntilTrue("b holds", 11*time.Second, claim.IsHeld); len(probes.Packets) > 6 {
+		t.Errorf("%d questions to the dead holder, expected at most 6", len(probes.Packets))
+	}
+}
