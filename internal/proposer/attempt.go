@@ -166,6 +166,8 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 	switch {
 	case v.state == stateWaiting && freeAt != clock.Never:
 		e.timers.setNoLaterThan(&v.timer, e.computeTakeoverInstant(now, v, freeAt))
+	case v.state == stateHolding && freeAt > now:
+		e.timers.setNoLaterThan(&v.timer, freeAt) // The next regular transmission may be too late.
 	case v.state != stateAttempting:
 	case !quorum.IsBlockedBy(refused) || freeAt <= now.Add(imminentExpiry):
 		// A new ballot can win the members that rejected this one, so the silent ones get little time.

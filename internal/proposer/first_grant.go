@@ -28,29 +28,35 @@ func (c *cell) estimateRoundTrip(now clock.Instant) time.Duration {
 	return c.getRoundTrip()
 }
 
-// needsLongerGrant reports whether a record that the replies to the propose have revealed outlasts the
-// acceptances, of which the latest supports the term until support. The propose is then repeated once.
-func (e *Engine) needsLongerGrant(v *volume, support clock.Instant) bool {
-	if v.contention == nil || v.round.extendedAt != 0 || v.round.duration >= e.durations.ComputeRenewal(0) {
+// raiseMinSupport makes the grant outlast a record that the replies to the propose have revealed, and
+// reports whether that discards acceptances. It does so once, and only if the longest first grant
+// achieves it within half of the phase.
+func (e *Engine) raiseMinSupport(v *volume, support clock.Instant) bool {
+	if v.contention == nil || v.round.minSupport != 0 {
 		return false
 	}
-	return v.contention.findLastExpiry() > min(support, paxoslease.ComputeSupport(v.round.startedAt, v.round.duration)).Add(-attemptRetransmitInterval)
+	minSupport := v.contention.findLastExpiry().Add(minRetransmitInterval + v.cell.getRoundTrip())
+	lowest := min(support, paxoslease.ComputeSupport(v.round.startedAt, v.round.duration))
+	if minSupport <= lowest || minSupport > paxoslease.ComputeSupport(v.round.startedAt.Add(phaseTimeout/2), e.durations.ComputeRenewal(0)) {
+		return false
+	}
+	v.round.minSupport = minSupport
+	return true
 }
 
 // checkFirstAcceptance reports whether an acceptance leaves the term enough time to be renewed. It repeats
 // the propose, with this reply's clock sample and round trip, to each member whose acceptance does not.
 func (e *Engine) checkFirstAcceptance(now clock.Instant, v *volume, member int, hold time.Duration) bool {
 	sentAt := e.message.SentAt
-	if sentAt < v.round.extendedAt {
+	support := paxoslease.ComputeSupport(sentAt, hold)
+	if e.raiseMinSupport(v, support) {
+		v.round.voted, v.round.resent = v.round.voted&^v.term.ForgetBefore(v.round.minSupport), 0
+		e.resendVoteRequests(now, v, ^(v.round.voted | v.round.rejected | v.getBusyMembers()))
+	}
+	if support < v.round.minSupport {
 		return false
 	}
-	if e.needsLongerGrant(v, paxoslease.ComputeSupport(sentAt, hold)) {
-		v.term.ForgetMembers()
-		v.round.extendedAt, v.round.voted, v.round.resent = v.cell.findEarliestSendTime(now, acquisitionClass), 0, 0
-		e.resendVoteRequests(now, v, ^(v.round.rejected | v.getBusyMembers()))
-		return false
-	}
-	timeLeft, roundTrip := paxoslease.ComputeSupport(sentAt, hold).Sub(now), now.Sub(sentAt)
+	timeLeft, roundTrip := support.Sub(now), now.Sub(sentAt)
 	isSampleOld := hold < v.round.duration/2 // R8
 	// A queue that is building up makes the renewal slower still.
 	isCongested := timeLeft < 3*roundTrip && e.computeFirstGrant(now, v) > hold*3/2

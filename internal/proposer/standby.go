@@ -70,11 +70,16 @@ func (e *Engine) computeTakeoverInstant(now clock.Instant, v *volume, freeAt clo
 // isPreparedForTakeover reports whether the attempt may skip its prepare (R12): it is the first
 // candidate's, the cell has just become free, and a first grant would leave enough time to renew it.
 func (v *volume) isPreparedForTakeover(now clock.Instant) bool {
-	if v.position != 0 || v.contention == nil || v.contention.takeoverAt == 0 || v.claim.Try {
+	if v.position != 0 || v.contention == nil || v.contention.takeoverAt == 0 || v.claim.Try || v.isContested(now) {
 		return false
 	}
 	delay := now.Sub(v.contention.takeoverAt)
 	return delay >= 0 && delay < nearExpiry && v.cell.isPrompt(now)
+}
+
+// isContested reports whether a rival's promise has rejected an attempt so recently that the rival may be proposing.
+func (v *volume) isContested(now clock.Instant) bool {
+	return v.contention.rejectedAt != 0 && now.Sub(v.contention.rejectedAt) < phaseTimeout
 }
 
 // standBy ends an attempt that another owner's records block until freeAt.

@@ -79,8 +79,8 @@ type round struct {
 	startedAt clock.Instant
 	// sentAt is the time of the last regular transmission, or 0.
 	sentAt clock.Instant
-	// extendedAt is when the propose was repeated with a longer duration, or 0.
-	extendedAt clock.Instant
+	// minSupport is until when an acceptance of the propose must support the term, or 0.
+	minSupport clock.Instant
 	// duration is the smallest D that the round has sent.
 	duration time.Duration
 	voted    paxoslease.MemberSet

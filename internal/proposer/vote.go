@@ -80,7 +80,9 @@ func (e *Engine) handleVoteReply(now clock.Instant, entry *wire.Entry) {
 		v.getContention().addTombstone(entry.Ballot, 0)
 		e.relayReleases(now, v)
 	case wire.KindReject:
-		v.round.rejected.Add(member)
+		if v.round.rejected.Add(member); v.contention != nil {
+			v.contention.rejectedAt = now
+		}
 		e.evaluateAttempt(now, v)
 	case wire.KindRefuse:
 		if e.observeRefusal(now, entry) {

@@ -97,6 +97,61 @@ func TestTakeoverOutlastsRecordOfCrashedHolder(t *testing.T) {
 	c.requireHeld(standby)
 }
 
+// leaveRecordOnAcceptor2 lets b propose to acceptor 2 alone, and crash.
+func (c *cell) leaveRecordOnAcceptor2() {
+	c.t.Helper()
+	lost := c.Block(from(c.b), withKind(wire.KindPropose), func(packet testbed.Packet) bool { return packet.To != c.Acceptors[2].Address() })
+	c.b.Acquire(volume)
+	lost.WaitForMatch(time.Second)
+	c.b.Stop()
+}
+
+// The first grant cannot be longer than the rival's, so it must begin later.
+func TestShortLeaseOutlastsRecordOfCrashedRival(t *testing.T) {
+	c := newCellWithTiming(t, shortLease)
+	c.leaveRecordOnAcceptor2()
+	c.delayLinks(c.Acceptors[0], 200*time.Microsecond)
+	holder := c.a.Hold(volume)
+	c.Acceptors[0].Stop()
+	c.RunFor(2 * time.Second)
+	c.requireHeld(holder)
+}
+
+func TestHolderRenewsAsSoonAsRivalsRecordExpires(t *testing.T) {
+	// The record expires 5 to 45 ms before the deadline, wherever the retransmissions fall.
+	for lead := 15 * time.Millisecond; lead < 60*time.Millisecond; lead += 10 * time.Millisecond {
+		c := newCellWithTiming(t, shortLease)
+		c.leaveRecordOnAcceptor2()
+		c.RunFor(lead)
+		cut := c.Block(from(c.a), to(c.Acceptors[2]))
+		holder := c.a.Hold(volume)
+		c.Acceptors[0].Stop()
+		cut.Remove()
+		c.RunFor(2 * time.Second)
+		c.requireHeld(holder)
+	}
+}
+
+func TestRejectedStandbyDoesNotSkipPrepare(t *testing.T) {
+	c := newCell(t)
+	holder := c.holdSteadily()
+	standby := c.addStandby(c.b, 0)
+	// Without the notice, b learns of the release from the relay, and a rival's promise rejects its prepare.
+	notices := c.Block(to(c.b), withKind(wire.KindNotice))
+	holder.Release()
+	prepares := c.Block(from(c.b), withKind(wire.KindPrepare))
+	prepares.WaitForMatch(leaseDuration)
+	prepares.Remove()
+	c.askAll(c.AddPeer("rival"), wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: 100, Epoch: c.Map.Cells[0].Epoch}, wire.KindPromise)
+	prepares.Deliver()
+	requests := c.Capture(from(c.b), withKind(wire.KindPrepare, wire.KindPropose))
+	notices.Deliver(from(c.a))
+	c.RunUntilTrue("b holds", 100*time.Millisecond, standby.IsHeld)
+	if withKind(wire.KindPropose)(requests.Packets[0]) {
+		t.Error("b proposed without a prepare right after a rejection")
+	}
+}
+
 // delayLinks delays every datagram from or to node by delay.
 func (c *cell) delayLinks(node testbed.Addressable, delay time.Duration) {
 	c.Block(func(packet testbed.Packet) bool {

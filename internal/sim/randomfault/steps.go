@@ -86,8 +86,7 @@ func (g *generator) drawEnds() string {
 }
 
 // addLink scales the impairments within which leases must be kept by the lease duration: a
-// holder with a short lease has only a few transmissions and round trips per term. The
-// bandwidth is scaled by the number of volumes, whose requests it must carry.
+// holder with a short lease has only a few transmissions and round trips per term.
 func (g *generator) addLink() {
 	scale := min(g.timing.lease/10, 1)
 	impairments := [][]string{
@@ -95,7 +94,7 @@ func (g *generator) addLink() {
 		{fmt.Sprintf("delay_ms: [0, %.1f]", 45*scale), fmt.Sprintf("delay_ms: [0, %.1f]", 230*scale), "delay_ms: [0, 1500]", "delay_ms: 600", "delay_ms: [0, 12000]"},
 		{"duplicate: 1", "duplicate: 0.5, duplicate_delay_ms: [0, 500]", "duplicate: 0.5, duplicate_delay_ms: [0, 15000]"},
 		{"corrupt: 0.3", "max_packet_bytes: 140", "max_packet_bytes: 1280", "kbit_s: 8, queue_ms: 2000",
-			fmt.Sprintf("kbit_s: 1000, queue_ms: %d", pick(g, 20, 200, 1000))},
+			fmt.Sprintf("kbit_s: %.0f, queue_ms: %d", g.computeMinBandwidth(), pick(g, 20, 200, 1000))},
 	}
 	var selected []string
 	first := pick(g, 0, 0, 0, 1, 1, 2, 3)
@@ -105,6 +104,13 @@ func (g *generator) addLink() {
 		}
 	}
 	g.addFault("link, %s, %s", g.drawEnds(), strings.Join(selected, ", "))
+}
+
+// computeMinBandwidth returns 1 Mbit/s, in kbit/s, unless that cannot carry a handover of all volumes in time.
+// One handover puts about 1 kB on an acceptor's link, and several times that with 8 candidates and their lookups.
+func (g *generator) computeMinBandwidth() float64 {
+	const kbitPerHandover = 40
+	return max(1000, kbitPerHandover*float64(g.volumeCount)/min(g.timing.lease, 1))
 }
 
 func (g *generator) addHold() {
