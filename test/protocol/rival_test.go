@@ -136,16 +136,16 @@ func TestRejectedStandbyDoesNotSkipPrepare(t *testing.T) {
 	c := newCell(t)
 	holder := c.holdSteadily()
 	standby := c.addStandby(c.b, 0)
-	// Without the notice, b learns of the release from the relay, and a rival's promise rejects its prepare.
+	// The notice arrives during an attempt of b, which a rival's promise then rejects.
 	notices := c.Block(to(c.b), withKind(wire.KindNotice))
 	holder.Release()
 	prepares := c.Block(from(c.b), withKind(wire.KindPrepare))
 	prepares.WaitForMatch(leaseDuration)
+	notices.Deliver(from(c.a))
 	prepares.Remove()
 	c.askAll(c.AddPeer("rival"), wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: 100, Epoch: c.Map.Cells[0].Epoch}, wire.KindPromise)
 	prepares.Deliver()
 	requests := c.Capture(from(c.b), withKind(wire.KindPrepare, wire.KindPropose))
-	notices.Deliver(from(c.a))
 	c.RunUntilTrue("b holds", 100*time.Millisecond, standby.IsHeld)
 	if withKind(wire.KindPropose)(requests.Packets[0]) {
 		t.Error("b proposed without a prepare right after a rejection")
