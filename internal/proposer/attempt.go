@@ -66,6 +66,8 @@ func (t *attemptStart) run(e *Engine, now clock.Instant) {
 		// A server that hears nothing repeats its prepare. New counters would keep preempting the others.
 		if !v.isPrepareUnanswered || v.failureCount == 0 {
 			v.term.Counter = e.allocateCounter(v, e.drawCounterStep(v))
+		} else {
+			v.round.resumedAt = v.cell.findEarliestSendTime(now, acquisitionClass)
 		}
 		v.term, v.round.isRegistered = paxoslease.BeginAttempt(v.term.Counter), v.hasLostHolder
 	}
@@ -114,8 +116,8 @@ func (v *volume) getPhaseDeadline() clock.Instant {
 }
 
 func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
-	if v.term.Phase > paxoslease.PhasePreparing || v.round.startedAt.Sub(e.message.SentAt) > minRetransmitInterval {
-		return // The latter answers an earlier attempt with this counter.
+	if v.term.Phase > paxoslease.PhasePreparing || e.message.SentAt < v.round.resumedAt {
+		return
 	}
 	v.round.voted.Add(member)
 	if !v.term.AddPromise(v.cell.quorum, member) {

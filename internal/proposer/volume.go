@@ -79,6 +79,9 @@ type round struct {
 	startedAt clock.Instant
 	// sentAt is the time of the last regular transmission, or 0.
 	sentAt clock.Instant
+	// resumedAt is the earliest send time of a prepare that repeats an earlier attempt's counter, or 0.
+	// The promises for that attempt may be outdated.
+	resumedAt clock.Instant
 	// minSupport is until when an acceptance of the propose must support the term, or 0.
 	minSupport clock.Instant
 	// duration is the smallest D that the round has sent.
