@@ -137,6 +137,8 @@ func (p *acceptorProcess) scheduleComparison(pause time.Duration) {
 				peer.host.runWhenActive(s.getExchangeDuration(), peer.isRunning, func() { peer.observeMap(own) })
 			}
 			s.fail(p.catchUp.ObserveMap(peer.catchUp.GetMap()))
+			// New members that restarted since the operator's push wait for each other, until the next push.
+			hasFailed = hasFailed || (getVersion(peer.catchUp.GetStoredMap()) < getVersion(peer.catchUp.GetMap()) && !peer.isWriting)
 			p.catchUp.ObserveReport(s.cluster.GetAcceptor(index).ID, peer.catchUp.GetStoredMap().Version)
 		}
 		if p.applyCatchUp(); hasFailed {
