@@ -151,6 +151,7 @@ var errorsByEndReason = [...]error{
 type leaseListener Lease
 
 func (l *leaseListener) OnGranted(Instant, *proposer.Claim) {
+	l.client.loop.EnablePreemption()
 	if l.set != nil {
 		l.set.addEvent((*Lease)(l), nil)
 	} else {

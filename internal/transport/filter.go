@@ -51,4 +51,4 @@ func (k loopLink) Deliver(class Class, from netip.AddrPort, payload []byte) {
 	k.loop.admission.Enqueue(k.loop.clock.Now(), Datagram{Class: class, From: from, Payload: payload})
 }
 
-func (k loopLink) Wake() { k.loop.wake() }
+func (k loopLink) Wake() { k.loop.poller.interrupt() }

@@ -15,31 +15,29 @@ const maxTasksPerIteration = 1024
 // time to handle it, so the kernel drops the excess.
 const maxReadsPerIteration = MaxBatchSize + MaxBatchSize/2
 
-// runIterationAndWait runs one iteration, sleeps unless work is queued, and returns the
-// sockets to read next.
-func (l *Loop) runIterationAndWait(handler Handler, ready readiness) (readiness, error) {
-	timeout := l.runIteration(handler, ready)
-	if timeout <= 0 || l.hasQueuedWork() {
-		timeout = 0
-	} else {
+// iterate runs one iteration unless the loop is closing, and returns the sleep that is to follow.
+func (l *Loop) iterate(handler Handler, ready readiness) (request sleepRequest, isClosed bool) {
+	if l.isClosing.Load() {
+		return request, true
+	}
+	if timeout := l.runIteration(handler, ready); timeout > 0 && !l.hasQueuedWork() {
 		l.stats.Sleeps++
-		timeout = l.moderation.limitTimeout(l.clock, timeout)
-		if err := l.poller.ignoreRenewals(l.moderation.isDeferring); err != nil {
-			return ready, err
-		}
+		request = l.moderation.planSleep(l.clock, timeout)
+	}
+	if l.needsPreemption {
+		l.needsPreemption = false
+		wakeRuntimeMonitor()
 	}
 	l.publishStats()
-	ready, err := l.poller.wait(timeout)
-	l.isWakePending.Store(false)
-	return ready, err
+	return request, false
 }
+
+// EnablePreemption must be called on the loop goroutine when it has started application code that may
+// compute for long. The runtime preempts no goroutine of a process that has only run the loop.
+func (l *Loop) EnablePreemption() { l.needsPreemption = true }
 
 // runIteration does a bounded amount of work, and returns the time until the next timer.
 func (l *Loop) runIteration(handler Handler, ready readiness) time.Duration {
-	if ready[ClassAcquisition] {
-		// A grant starts application code, which must not be able to starve the loop.
-		wakeRuntimeMonitor()
-	}
 	lastClass := l.readSockets(ready)
 	if l.admission.Len() > 0 {
 		l.admission.dispatchUpTo(l.clock.Now(), handler, lastClass)
@@ -57,13 +55,14 @@ func (l *Loop) runIteration(handler Handler, ready readiness) time.Duration {
 // is then queued as well, and has priority over it.
 func (l *Loop) readSockets(ready readiness) Class {
 	queues := &l.admission.queues
+	l.isReceivingBurst = false
 	if ready[ClassAcquisition] && queues[ClassRenewal].length < MaxBatchSize {
 		l.readSocket(ClassAcquisition)
 	}
 	if ready[ClassLookup] && queues[ClassRenewal].length+queues[ClassAcquisition].length < MaxBatchSize {
 		l.readSocket(ClassLookup)
 	}
-	if ready[ClassRenewal] || l.moderation.isDeferring || l.hasUnreadRenewals || queues[ClassAcquisition].length > 0 {
+	if ready[ClassRenewal] || l.hasUnreadRenewals || queues[ClassAcquisition].length > 0 {
 		l.hasUnreadRenewals = !l.readSocket(ClassRenewal)
 	}
 	if l.hasUnreadRenewals {
@@ -82,6 +81,7 @@ func (l *Loop) readSocket(class Class) bool {
 			return true
 		}
 		now := l.clock.Now()
+		l.isReceivingBurst = l.isReceivingBurst || (count > 1 && class != ClassRenewal)
 		for index := range count {
 			datagram, isValid := l.incoming.getDatagram(index, class)
 			stats.ReceivedDatagrams++
@@ -133,5 +133,5 @@ func (l *Loop) hasQueuedWork() bool {
 			return true
 		}
 	}
-	return l.admission.Len() > 0 || l.hasUnreadRenewals
+	return l.admission.Len() > 0 || l.hasUnreadRenewals || l.isReceivingBurst
 }

@@ -42,13 +42,14 @@ type Loop struct {
 	moderation moderation
 	// hasUnreadRenewals is set if the last read did not empty the renewal socket.
 	hasUnreadRenewals bool
+	// isReceivingBurst is set if the last iteration read several acquisitions or lookups at once. More
+	// have probably arrived since, and another read costs less than a sleep.
+	isReceivingBurst bool
+	needsPreemption  bool
 
-	tasks [ClassCount]taskQueue
-	// isWakePending is set by the first wake since the loop last looked for work, so that
-	// a burst of tasks costs one interrupt.
-	isWakePending atomic.Bool
-	isClosing     atomic.Bool
-	running       sync.WaitGroup
+	tasks     [ClassCount]taskQueue
+	isClosing atomic.Bool
+	running   sync.WaitGroup
 
 	// mutex guards the fields below.
 	mutex          sync.Mutex
@@ -92,7 +93,7 @@ func (l *Loop) Submit(class Class, task func(now clock.Instant)) error {
 	if err := l.tasks[class].push(task); err != nil {
 		return err
 	}
-	l.wake()
+	l.poller.interrupt()
 	return nil
 }
 
@@ -113,11 +114,7 @@ func (l *Loop) Run(handler Handler) error {
 	l.mutex.Unlock()
 	defer l.running.Done()
 
-	var ready readiness
-	var err error
-	for err == nil && !l.isClosing.Load() {
-		ready, err = l.runIterationAndWait(handler, ready)
-	}
+	err := l.poller.run(func(ready readiness) (sleepRequest, bool) { return l.iterate(handler, ready) })
 	for class := range l.tasks {
 		l.tasks[class].closeAndDrain(l.clock)
 	}
@@ -145,10 +142,4 @@ func (l *Loop) Close() error {
 		l.tasks[class].close()
 	}
 	return errors.Join(l.poller.close(), closeSockets(l.sockets))
-}
-
-func (l *Loop) wake() {
-	if !l.isWakePending.Load() && !l.isWakePending.Swap(true) {
-		l.poller.interrupt()
-	}
 }

@@ -16,7 +16,6 @@ type moderation struct {
 	window        time.Duration
 	lastSender    netip.AddrPort
 	lastReadAt    clock.Instant
-	isDeferring   bool
 	deferredUntil clock.Instant
 }
 
@@ -28,16 +27,14 @@ func (m *moderation) observeRenewal(now clock.Instant, from netip.AddrPort) {
 	m.lastSender, m.lastReadAt = from, now
 }
 
-// limitTimeout updates isDeferring for the sleep that begins now, and returns its timeout.
-func (m *moderation) limitTimeout(source clock.Clock, timeout time.Duration) time.Duration {
-	if m.deferredUntil == 0 {
-		return timeout
+// planSleep returns the sleep that begins now and lasts at most timeout.
+func (m *moderation) planSleep(source clock.Clock, timeout time.Duration) sleepRequest {
+	if m.deferredUntil != 0 {
+		// The poller's timer may expire up to timerTolerance early.
+		if remaining := m.deferredUntil.Sub(source.Now()); remaining > timerTolerance {
+			return sleepRequest{timeout: min(timeout, remaining), ignoresRenewals: true}
+		}
+		m.deferredUntil = 0
 	}
-	// The poller's timer may expire up to timerTolerance early.
-	remaining := m.deferredUntil.Sub(source.Now())
-	if m.isDeferring = remaining > timerTolerance; m.isDeferring {
-		return min(timeout, remaining)
-	}
-	m.deferredUntil = 0
-	return timeout
+	return sleepRequest{timeout: timeout}
 }

@@ -27,11 +27,12 @@ func TestOnlyABurstFromSeveralSendersIsDeferred(t *testing.T) {
 		m, now := moderation{window: test.window}, startedAt.Add(test.gap)
 		m.observeRenewal(startedAt, first)
 		m.observeRenewal(now, test.sender)
-		if timeout := m.limitTimeout(fixedClock(now), time.Hour); timeout != test.expectedTimeout || m.isDeferring != (timeout == window) {
-			t.Errorf("%s: timeout %v and isDeferring %t, expected timeout %v", name, timeout, m.isDeferring, test.expectedTimeout)
+		expected := sleepRequest{timeout: test.expectedTimeout, ignoresRenewals: test.expectedTimeout == window}
+		if actual := m.planSleep(fixedClock(now), time.Hour); actual != expected {
+			t.Errorf("%s: planSleep = %+v, expected %+v", name, actual, expected)
 		}
-		if timeout := m.limitTimeout(fixedClock(now.Add(window)), time.Hour); timeout != time.Hour || m.isDeferring {
-			t.Errorf("%s: after the window, timeout %v and isDeferring %t", name, timeout, m.isDeferring)
+		if actual := m.planSleep(fixedClock(now.Add(window)), time.Hour); actual != (sleepRequest{timeout: time.Hour}) {
+			t.Errorf("%s: planSleep = %+v after the window, expected an ordinary sleep", name, actual)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -14,7 +15,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/clock"
 )
 
-// noTimeout makes poller.wait sleep until a datagram or an interrupt.
+// noTimeout makes the poller sleep until a datagram or an interrupt.
 const noTimeout time.Duration = math.MaxInt64
 
 // timerTolerance is the smallest change of a deadline for which the timer is set again.
@@ -30,35 +31,49 @@ const yieldInterval = time.Millisecond
 // timerEventID identifies the timer in epoll events; a socket's ID is its class.
 const timerEventID = ClassCount
 
+const socketEvents = unix.EPOLLIN | unix.EPOLLONESHOT
+
 // pastDeadline has passed whatever the wall clock says.
 var pastDeadline = time.Unix(math.MinInt32, 0)
 
-// readiness tells, for each class, whether its socket has a datagram.
+// readiness tells, for each class, whether its socket may have a datagram.
 type readiness [ClassCount]bool
 
-// poller sleeps until a socket is readable, a timeout passes or interrupt is called.
+// sleepRequest is what an iteration asks of the poller.
+type sleepRequest struct {
+	// timeout is not positive if more work is ready.
+	timeout time.Duration
+	// ignoresRenewals keeps the renewal socket from ending the sleep.
+	ignoresRenewals bool
+}
+
+// poller runs iterations, and sleeps between them until a socket is readable, a timeout passes or
+// interrupt is called.
 //
 // A wake-up costs far more than a datagram, so the poller wakes as few threads as it can
 // (journal/transport.md). The goroutine parks in the runtime's network poller, on an epoll
 // instance that holds the sockets and a timerfd. No system call blocks, so all of them are
-// raw: an ordinary one, like a runtime timer, also wakes the runtime's monitor thread.
+// raw: an ordinary one, like a runtime timer, also wakes the runtime's monitor thread. A socket
+// reports one event per sleep, or each datagram for a busy loop would wake an idle thread.
 type poller struct {
-	epoll         int
-	timer         int
-	renewalSocket socket
-	file          *os.File
-	parking       syscall.RawConn
+	epoll   int
+	timer   int
+	sockets []socket
+	file    *os.File
+	parking syscall.RawConn
 	// systemClock is separate from the node's clock, which a harness may skew.
 	systemClock clock.Clock
+	// isInterrupted is set by the first interrupt since the last sleep, so that a burst of them sets the
+	// read deadline once.
+	isInterrupted atomic.Bool
 
 	// Only the loop goroutine uses these fields. Times are readings of systemClock.
-	timerDeadline      time.Duration
-	yieldedAt          time.Duration
-	events             [ClassCount + 1]unix.EpollEvent
-	ready              readiness
-	pollCount          int
-	isIgnoringRenewals bool
-	pollFunction       func(uintptr) bool
+	timerDeadline time.Duration
+	// yieldedAt is 0 if the goroutine has parked since the last iteration.
+	yieldedAt time.Duration
+	events    [ClassCount + 1]unix.EpollEvent
+	// ready is set from a socket's event until the socket is armed for the next one.
+	ready readiness
 }
 
 func newPoller(sockets []socket) (*poller, error) {
@@ -71,13 +86,12 @@ func newPoller(sockets []socket) (*poller, error) {
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), unix.Close(epoll))
 	}
-	p := &poller{epoll: epoll, timer: timer, renewalSocket: sockets[ClassRenewal], systemClock: clock.NewAcceptorClock(), timerDeadline: noTimeout}
-	p.pollFunction = func(uintptr) bool { return p.pollEvents() }
+	p := &poller{epoll: epoll, timer: timer, sockets: sockets, systemClock: clock.NewAcceptorClock(), timerDeadline: noTimeout}
 
 	// os.NewFile registers a descriptor with the runtime only if it is non-blocking.
 	err = errors.Join(unix.SetNonblock(epoll, true), p.setEvents(unix.EPOLL_CTL_ADD, timer, timerEventID, unix.EPOLLIN|unix.EPOLLET))
 	for class, descriptor := range sockets {
-		err = errors.Join(err, p.setEvents(unix.EPOLL_CTL_ADD, int(descriptor), class, unix.EPOLLIN))
+		err = errors.Join(err, p.setEvents(unix.EPOLL_CTL_ADD, int(descriptor), class, socketEvents))
 	}
 	p.file = os.NewFile(uintptr(epoll), "epoll")
 	if err == nil {
@@ -90,48 +104,78 @@ func newPoller(sockets []socket) (*poller, error) {
 	return p, nil
 }
 
-// wait returns the sockets to read. It may return early.
-func (p *poller) wait(timeout time.Duration) (readiness, error) {
-	now := time.Duration(p.systemClock.Now())
-	if now-p.yieldedAt > yieldInterval {
-		p.yieldedAt = now
+// run calls iterate with the sockets to read, until it reports that the loop has closed. A sleep
+// may end early.
+func (p *poller) run(iterate func(readiness) (request sleepRequest, isClosed bool)) error {
+	var isClosed bool
+	var iterationError error
+	// Read forgets earlier events when it begins, but not between two calls of its callback. Iterating
+	// in the callback therefore saves a poll before each sleep.
+	runUntilIdle := func(uintptr) bool {
+		isClosed, iterationError = p.runUntilIdle(iterate)
+		return isClosed || iterationError != nil
+	}
+	for {
+		if err := p.file.SetReadDeadline(time.Time{}); err != nil {
+			return err
+		}
+		p.isInterrupted.Store(false)
+		if err := p.parking.Read(runUntilIdle); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return errors.Join(err, iterationError)
+		}
+	}
+}
+
+// runUntilIdle calls iterate until it asks for a sleep, and then prepares the wake-up.
+func (p *poller) runUntilIdle(iterate func(readiness) (sleepRequest, bool)) (isClosed bool, err error) {
+	for {
+		p.yieldIfDue()
+		if err := p.pollEvents(); err != nil {
+			return false, err
+		}
+		request, isClosed := iterate(p.ready)
+		if isClosed {
+			return true, nil
+		}
+		if request.timeout > 0 {
+			if !p.isInterrupted.Load() {
+				p.yieldedAt = 0
+			}
+			return false, errors.Join(p.setTimer(request.timeout), p.armSockets(request.ignoresRenewals))
+		}
+	}
+}
+
+// yieldIfDue lets other goroutines run if the loop has not parked for yieldInterval.
+func (p *poller) yieldIfDue() {
+	if p.yieldedAt != 0 {
+		if time.Duration(p.systemClock.Now())-p.yieldedAt < yieldInterval {
+			return
+		}
 		wakeRuntimeMonitor()
 		runtime.Gosched()
 	}
-	p.ready, p.pollCount = readiness{}, 0
-	if timeout <= 0 {
-		p.pollEvents()
-		return p.ready, nil
-	}
-	if err := p.setTimer(now, timeout); err != nil {
-		return p.ready, err
-	}
-	err := p.parking.Read(p.pollFunction)
-	isInterrupted := errors.Is(err, os.ErrDeadlineExceeded)
-	if hasParked := p.pollCount > 1 || (isInterrupted && p.pollCount > 0); hasParked {
-		p.yieldedAt = time.Duration(p.systemClock.Now())
-	}
-	if isInterrupted {
-		err = p.file.SetReadDeadline(time.Time{})
-		p.pollEvents()
-	}
-	return p.ready, err
+	p.yieldedAt = time.Duration(p.systemClock.Now())
 }
 
-// interrupt ends the current or the next wait, without a system call. Any goroutine may call it.
+// interrupt ends the current or the next sleep, without a system call. Any goroutine may call it.
 func (p *poller) interrupt() {
-	_ = p.file.SetReadDeadline(pastDeadline) // It fails only after close, when nothing waits.
+	if !p.isInterrupted.Load() && !p.isInterrupted.Swap(true) {
+		_ = p.file.SetReadDeadline(pastDeadline) // It fails only after close, when nothing waits.
+	}
 }
 
 func (p *poller) close() error { return errors.Join(p.file.Close(), unix.Close(p.timer)) }
 
-// pollEvents updates ready without blocking, and reports whether there was an event.
-func (p *poller) pollEvents() bool {
-	p.pollCount++
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll),
-		uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
+// pollEvents updates ready without blocking.
+func (p *poller) pollEvents() error {
+	count, errno := uintptr(0), unix.EINTR
+	for errno == unix.EINTR {
+		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll),
+			uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
+	}
 	if errno != 0 {
-		return true // EINTR: the caller polls again.
+		return os.NewSyscallError("epoll_pwait", errno)
 	}
 	for _, event := range p.events[:count] {
 		if event.Fd == timerEventID {
@@ -140,14 +184,14 @@ func (p *poller) pollEvents() bool {
 			p.ready[event.Fd] = true
 		}
 	}
-	return count > 0
+	return nil
 }
 
-// setTimer makes the timer expire timeout after now, or stops it for noTimeout.
-func (p *poller) setTimer(now, timeout time.Duration) error {
+// setTimer makes the timer expire after timeout, or stops it for noTimeout.
+func (p *poller) setTimer(timeout time.Duration) error {
 	deadline, setting := noTimeout, unix.ItimerSpec{}
 	if timeout < noTimeout/2 {
-		deadline = now + timeout
+		deadline = time.Duration(p.systemClock.Now()) + timeout
 		setting.Value = unix.NsecToTimespec(int64(timeout + timeout/timerSlackDivisor))
 	}
 	if (deadline - p.timerDeadline).Abs() < timerTolerance {
@@ -160,17 +204,18 @@ func (p *poller) setTimer(now, timeout time.Duration) error {
 	return nil
 }
 
-// ignoreRenewals sets whether wait disregards the renewal socket.
-func (p *poller) ignoreRenewals(isIgnored bool) error {
-	if isIgnored == p.isIgnoringRenewals {
-		return nil
+// armSockets makes each socket that has had its event report the next one, or a datagram that is unread.
+func (p *poller) armSockets(ignoresRenewals bool) error {
+	for class, isReady := range p.ready {
+		if !isReady || (ignoresRenewals && Class(class) == ClassRenewal) {
+			continue
+		}
+		p.ready[class] = false
+		if err := p.setEvents(unix.EPOLL_CTL_MOD, int(p.sockets[class]), class, socketEvents); err != nil {
+			return err
+		}
 	}
-	p.isIgnoringRenewals = isIgnored
-	events := uint32(unix.EPOLLIN)
-	if isIgnored {
-		events = 0
-	}
-	return p.setEvents(unix.EPOLL_CTL_MOD, int(p.renewalSocket), int(ClassRenewal), events)
+	return nil
 }
 
 // setEvents adds descriptor to the epoll instance, or modifies its events, depending on operation.
