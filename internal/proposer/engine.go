@@ -251,7 +251,7 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 	}
 	e.attempts.startQueued(e, now, e.renewals.startQueued(e, now, advanceBudget))
 	wakeAt := min(e.startQueuedFollows(now), e.transmitQueuedLookups(now))
-	e.finishBatches()
+	wakeAt = min(wakeAt, e.finishBatches(now))
 	if len(e.renewals.ready)+len(e.attempts.ready) > 0 {
 		return now
 	}

@@ -178,7 +178,7 @@ func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors pax
 		return
 	}
 	if g.round.startedAt == 0 {
-		g.round = round{startedAt: g.cell.findEarliestSendTime(now, class)}
+		g.round = round{startedAt: g.cell.findEarliestSendTime(now, class), nextTick: e.findNextTick(now)}
 	}
 	request := wire.Entry{
 		Kind: wire.KindRenewGroup, Handle: g.handle, Counter: uint64(g.id), Cell: g.cell.id, Epoch: g.cell.epoch,
@@ -191,6 +191,7 @@ func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors pax
 		if acceptors.Has(member) && now >= p.acceptor.votesFrom {
 			request.Duration = durations[member]
 			e.sendRequest(now, p, class, &request)
+			p.acceptor.pacer.limitDelay(now, class, deadline)
 		}
 	}
 	e.timers.setNoLaterThan(&g.timer, e.computeRetransmitInstant(now, g.cell, deadline))
@@ -249,7 +250,7 @@ func (e *Engine) handleGroupAccept(now clock.Instant, g *group, member int, hold
 		return
 	}
 	e.counters.Renewals += uint64(len(g.members))
-	next, timeLeft := e.findNextTick(g.round.startedAt), g.Deadline.Sub(now)
+	next, timeLeft := g.round.nextTick, g.Deadline.Sub(now)
 	g.isYoung = g.isYoung && g.round.duration < e.durations.Lease
 	g.round = round{}
 	if g.isYoung || e.durations.ComputeRenewal(timeLeft) < e.durations.Lease {

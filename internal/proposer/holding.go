@@ -107,7 +107,7 @@ func (e *Engine) finishRound(now clock.Instant, v *volume) {
 		e.growTerm(now, v)
 		return
 	}
-	next := e.findNextTick(finished.startedAt)
+	next := max(finished.nextTick, e.findNextTick(finished.startedAt))
 	if v.group != nil {
 		next = next.Add(e.durations.RenewInterval / 16) // By then the group's renewal should have settled the term.
 	}
@@ -187,7 +187,7 @@ func (t *renewalStart) run(e *Engine, now clock.Instant) {
 // transmitRenewal sends the renewal to the members that have not accepted in this round (R5).
 func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 	if v.round.startedAt == 0 {
-		v.round = round{startedAt: v.cell.findEarliestSendTime(now, renewalClass)}
+		v.round = round{startedAt: v.cell.findEarliestSendTime(now, renewalClass), nextTick: e.findNextTick(now)}
 	}
 	v.round.resent = 0
 	if v.group == nil && v.round.voted == 0 && e.durations.ComputeRenewal(v.term.Deadline.Sub(now)) == e.durations.Lease {

@@ -56,6 +56,7 @@ type acceptorState struct {
 	lossyUntil clock.Instant
 	// isSkipped is set if the first transmissions of this tick's group renewals leave the acceptor out.
 	isSkipped bool
+	pacer     pacer
 }
 
 func (a *acceptorState) addRoundTrip(roundTrip time.Duration) {
@@ -87,6 +88,7 @@ func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
 		p.acceptor.addRoundTrip(now.Sub(header.SentAt))
 		p.acceptor.repliedAt, p.acceptor.answeredUntil = now, header.SentAt
 	}
+	p.acceptor.pacer.observeReply(now, header.Class, header.SentAt)
 	p.acceptor.sample.Observe(header.Stamp, header.SentAt, now)
 	for _, batch := range p.batches {
 		if batch != nil {
@@ -99,7 +101,7 @@ func (p *peer) isUnresponsive(now clock.Instant) bool {
 	return p.unansweredCount >= minUnansweredCount && now.Sub(p.askedSince) > unresponsiveAfter
 }
 
-// openBatch names a batch that the next Advance must finish.
+// openBatch names a batch that Advance must finish.
 type openBatch struct {
 	peer  *peer
 	class transport.Class
@@ -137,17 +139,26 @@ func (e *Engine) send(now clock.Instant, p *peer, class transport.Class, entry *
 	p.batches[class].Append(entry)
 }
 
-func (e *Engine) finishBatches() {
-	for _, open := range e.openBatches {
+// finishBatches sends the open batches that are due, and returns when the next one is.
+func (e *Engine) finishBatches(now clock.Instant) clock.Instant {
+	next := clock.Never
+	e.openBatches = slices.DeleteFunc(e.openBatches, func(open openBatch) bool {
+		if at := e.findFinishInstant(now, open); at > now {
+			next = min(next, at)
+			return false
+		}
 		batch := open.peer.batches[open.class]
 		if open.class == transport.ClassLookup {
 			open.peer.lookupDatagrams += batch.DatagramCount
 		}
+		if state := open.peer.acceptor; state != nil {
+			state.pacer.classes[open.class].observeFinish(now, batch.Header.SentAt, e.durations.RenewInterval)
+		}
 		open.peer.batches[open.class] = nil
 		batch.Finish()
-	}
-	clear(e.openBatches)
-	e.openBatches = e.openBatches[:0]
+		return true
+	})
+	return next
 }
 
 // findServer returns the peer for another proposer, and creates it if necessary. A peer that has

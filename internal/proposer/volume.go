@@ -75,6 +75,8 @@ type volume struct {
 
 // round tracks one phase of an attempt, or one renewal, across its retransmissions.
 type round struct {
+	// nextTick follows the start of a renewal. startedAt may precede the tick, if a batch was open already.
+	nextTick clock.Instant
 	// startedAt is 0 if no round is in progress.
 	startedAt clock.Instant
 	// sentAt is the time of the last regular transmission, or 0.

@@ -32,7 +32,9 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 				e.send(now, p, class, &wire.Entry{Kind: wire.KindRelayRelease, Key: v.key, Ballot: ballot})
 			}
 		}
-		e.sendRequest(now, p, class, &request)
+		if e.sendRequest(now, p, class, &request); class == renewalClass {
+			p.acceptor.pacer.limitDelay(now, class, v.term.Deadline)
+		}
 	}
 }
 

@@ -1,0 +1,98 @@
+package proposer
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+const (
+	// Round trips up to twice the shortest plus minQueueDelay show no queue.
+	minQueueDelay = 10 * time.Millisecond
+	// The interval between batches is intervalPerQueueDelay times the queue's delay, and at most
+	// maxBatchInterval or a tenth of the renewal interval. It then falls by 1 ms every intervalDecayDivisor ms.
+	intervalPerQueueDelay = 2
+	maxBatchInterval      = 300 * time.Millisecond
+	intervalDecayDivisor  = 4
+	// A timed batch without a reply for timedBatchTimeout is taken as lost.
+	timedBatchTimeout = 2 * time.Second
+)
+
+// pacer spaces the batches for one acceptor while datagrams queue on their way to it. The more servers
+// ask, the more entries then share a datagram, and the queue stays short enough for attempts to finish.
+// Retransmissions and the releases of failed attempts would otherwise keep it full.
+// After an idle interval two batches are sent at once, so the phases of a single attempt are not delayed.
+type pacer struct {
+	shortestRoundTrip time.Duration
+	classes           [transport.ClassCount]pacedClass
+}
+
+type pacedClass struct {
+	// pacedUntil is when the interval between batches has fallen to 0.
+	pacedUntil clock.Instant
+	// scheduledAt is when the next batch may be sent.
+	scheduledAt clock.Instant
+	// dueAt bounds the wait of the open batch, or is 0.
+	dueAt clock.Instant
+	// One batch at a time is timed from when it was finished, because its send time includes the pacing.
+	timedFinishedAt, timedSentAt clock.Instant
+}
+
+func (c *pacedClass) getInterval(now clock.Instant, renewInterval time.Duration) time.Duration {
+	return min(max(0, c.pacedUntil.Sub(now))/intervalDecayDivisor, maxBatchInterval, renewInterval/10)
+}
+
+func (c *pacedClass) observeFinish(now, sentAt clock.Instant, renewInterval time.Duration) {
+	interval := c.getInterval(now, renewInterval)
+	c.scheduledAt, c.dueAt = min(max(now, c.scheduledAt.Add(interval)), now.Add(interval)), 0
+	if c.timedFinishedAt == 0 || now.Sub(c.timedFinishedAt) > timedBatchTimeout {
+		c.timedFinishedAt, c.timedSentAt = now, sentAt
+	}
+}
+
+func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt clock.Instant) {
+	c := &p.classes[class]
+	if c.timedFinishedAt == 0 || sentAt < c.timedSentAt {
+		return
+	}
+	roundTrip := now.Sub(c.timedFinishedAt)
+	if c.timedFinishedAt = 0; sentAt > c.timedSentAt {
+		return
+	}
+	if p.shortestRoundTrip == 0 || roundTrip < p.shortestRoundTrip {
+		p.shortestRoundTrip = roundTrip
+	}
+	if roundTrip <= 2*p.shortestRoundTrip+minQueueDelay {
+		return
+	}
+	// The excess over maxBatchInterval keeps the interval there until the next sample.
+	until := now.Add(intervalDecayDivisor * min(intervalPerQueueDelay*(roundTrip-p.shortestRoundTrip), maxBatchInterval*3/2))
+	for paced := range p.classes {
+		// An acceptor serves lookups last, so their delay tells nothing about the other classes.
+		if class != lookupClass || transport.Class(paced) == lookupClass {
+			p.classes[paced].pacedUntil = max(p.classes[paced].pacedUntil, until)
+		}
+	}
+}
+
+// limitDelay lets the open batch wait for at most an eighth of the time until deadline, which leaves a
+// young term as many tries as without pacing.
+func (p *pacer) limitDelay(now clock.Instant, class transport.Class, deadline clock.Instant) {
+	c := &p.classes[class]
+	c.dueAt = min(cmp.Or(c.dueAt, clock.Never), now.Add(deadline.Sub(now)/8))
+}
+
+// findFinishInstant returns when the open batch is to be sent.
+func (e *Engine) findFinishInstant(now clock.Instant, open openBatch) clock.Instant {
+	if open.peer.acceptor == nil {
+		return now
+	}
+	c := &open.peer.acceptor.pacer.classes[open.class]
+	interval := c.getInterval(now, e.durations.RenewInterval)
+	if interval == 0 {
+		return now
+	}
+	return min(c.scheduledAt, cmp.Or(c.dueAt, clock.Never), c.pacedUntil)
+}
