@@ -92,6 +92,8 @@ type Engine struct {
 	voucher         voucher
 	// subscriptions is keyed by the relay's incarnation.
 	subscriptions map[uint64]*subscription
+	// retractions belongs to the report in progress.
+	retractions wire.RetractionSet
 
 	// The datagram in progress. sender is nil until it is needed.
 	message     wire.Message

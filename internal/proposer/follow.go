@@ -42,13 +42,19 @@ type Watch struct {
 	startedAt clock.Instant
 }
 
+func (watch *Watch) report(now clock.Instant, answer Answer) {
+	if answer.AskedAt >= watch.startedAt || answer.Holder == "" {
+		watch.Listener.OnAnswer(now, answer)
+	}
+}
+
 // following is the part of a volume that tracks another server's term, for a standby or for watches.
 type following struct {
 	watches []*Watch
 	// holder is the server that confirmed last or is likely to, or nil.
 	holder *peer
 	// relayedBy is set while a relay confirms the holder's term, in place of followTimer.
-	relayedBy    *relayedHolder
+	relayedBy    *subscription
 	relayedIndex int
 	followTimer  timer
 	followTicket ticket
@@ -69,6 +75,7 @@ func (e *Engine) Watch(now clock.Instant, watch *Watch) bool {
 		return false
 	}
 	watch.startedAt, v.watches = now, append(v.watches, watch)
+	v.updateRelayedWatch()
 	e.watchCount++
 	e.refresh(now, v)
 	return true
@@ -94,6 +101,7 @@ func (e *Engine) Unwatch(now clock.Instant, watch *Watch) {
 	}
 	if index := slices.Index(v.watches, watch); index >= 0 {
 		v.watches = slices.Delete(v.watches, index, index+1)
+		v.updateRelayedWatch()
 		e.watchCount--
 		e.freeVolumeIfUnused(now, v)
 	}
@@ -223,9 +231,7 @@ func (v *volume) hasWatchSince(askedAt clock.Instant) bool {
 func (v *volume) reportToWatches(now clock.Instant, answer Answer) {
 	v.reportsUnknownFrom = 0
 	for _, watch := range v.watches {
-		if answer.AskedAt >= watch.startedAt || answer.Holder == "" {
-			watch.Listener.OnAnswer(now, answer)
-		}
+		watch.report(now, answer)
 	}
 }
 

@@ -1,7 +1,6 @@
 package proposer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -18,9 +17,8 @@ import (
 type subscription struct {
 	relay *peer
 	// ref.Round is the first round whose retractions have not been applied.
-	ref wire.RelayRef
-	// holders is sorted by slot.
-	holders []*relayedHolder
+	ref   wire.RelayRef
+	terms []relayedTerm
 	// startedAt is the send time of the first subscribe. Each subscribe has its send time as its nonce.
 	startedAt clock.Instant
 	// reportedAt is when the last report was applied, or clock.Never before the first.
@@ -34,24 +32,6 @@ type subscription struct {
 	partCount uint8
 	partRound uint64
 	timer     timer
-}
-
-type relayedHolder struct {
-	slot  uint32
-	peer  *peer
-	terms []relayedTerm
-	// isUnconfirmed is set if the holder's terms have been queued for direct confirmation since its last vouch.
-	isUnconfirmed bool
-}
-
-type relayedTerm struct {
-	volume *volume
-	token  uint64
-	hash   wire.KeyHash
-}
-
-func (s *subscription) findHolder(slot uint32) (int, bool) {
-	return slices.BinarySearchFunc(s.holders, slot, func(h *relayedHolder, slot uint32) int { return int(h.slot) - int(slot) })
 }
 
 // cannotMissRetraction reports whether every retraction of a term that was announced under ref, in
@@ -81,74 +61,9 @@ func (e *Engine) relayTerm(now clock.Instant, v *volume, result *lookupResult) {
 	if !s.cannotMissRetraction(ref, result.AskedAt) {
 		return
 	}
-	index, found := s.findHolder(ref.Slot)
-	if !found {
-		s.holders = slices.Insert(s.holders, index, &relayedHolder{slot: ref.Slot, peer: result.holder})
-	}
-	if h := s.holders[index]; h.peer.contact.Node == result.holder.contact.Node {
-		v.relayedBy, v.relayedIndex = h, len(h.terms)
-		h.terms = append(h.terms, relayedTerm{v, result.Token, wire.HashKey(&v.key)})
-	}
-}
-
-// stopRelaying takes the volume out of its subscription, if it is in one.
-func (v *volume) stopRelaying() {
-	h := v.relayedBy
-	if h == nil {
-		return
-	}
-	last := len(h.terms) - 1
-	h.terms[last].volume.relayedIndex = v.relayedIndex
-	h.terms[v.relayedIndex] = h.terms[last]
-	h.terms[last], h.terms = relayedTerm{}, h.terms[:last]
-	v.relayedBy = nil
-}
-
-// confirmDirectly asks the holder of a term that the relay has not confirmed.
-func (e *Engine) confirmDirectly(now clock.Instant, v *volume) {
-	e.timers.set(&v.followTimer, now)
-	if v.state == stateFollowing {
-		// However long the confirmation takes, the standby asks the cell in time for P4.
-		e.timers.setNoLaterThan(&v.timer, now.Add(e.durations.Lease/3))
-	}
-}
-
-// cancelDirectConfirmation undoes confirmDirectly if the question is still queued and answer serves as well.
-func (e *Engine) cancelDirectConfirmation(v *volume, answer Answer) {
-	isServed := v.state == stateFollowing || (v.claim == nil && len(v.watches) > 0)
-	if !isServed || v.hasWatchSince(answer.AskedAt) || !v.isLookingUp || v.followTicket.node.list == nil {
-		return
-	}
-	v.followTicket.finish()
-	v.isLookingUp, v.overdueAt = false, 0
-	e.timers.stop(&v.followTimer)
-	if v.state == stateFollowing {
-		e.timers.stop(&v.timer)
-	}
-}
-
-// retractTerms takes the terms of h that retraction covers out of their subscription.
-func (e *Engine) retractTerms(now clock.Instant, h *relayedHolder, retraction wire.Retraction) {
-	for index := len(h.terms) - 1; index >= 0; index-- {
-		if term := h.terms[index]; retraction.IsAll || term.hash == retraction.Hash {
-			term.volume.stopRelaying()
-			e.confirmDirectly(now, term.volume)
-		}
-	}
-}
-
-func (e *Engine) retractAllTerms(now clock.Instant, s *subscription) {
-	for _, h := range s.holders {
-		e.retractTerms(now, h, wire.Retraction{IsAll: true})
-	}
-}
-
-// handleMissingVouch handles a round that brought no vouch of h.
-func (e *Engine) handleMissingVouch(now clock.Instant, h *relayedHolder) {
-	h.isUnconfirmed = true
-	for _, term := range h.terms {
-		e.confirmDirectly(now, term.volume)
-	}
+	v.relayedBy, v.relayedIndex = s, len(s.terms)
+	s.terms = append(s.terms, relayedTerm{volume: v, holder: result.Holder, token: result.Token, hash: wire.HashKey(&v.key), slot: uint16(ref.Slot)})
+	v.updateRelayedWatch()
 }
 
 func (e *Engine) subscribe(now clock.Instant, s *subscription) {
@@ -175,8 +90,8 @@ func (t *subscriptionTimeout) run(e *Engine, now clock.Instant) {
 		return
 	}
 	s.isOverdue = true
-	for _, h := range s.holders {
-		e.handleMissingVouch(now, h)
+	for index := range s.terms {
+		e.handleMissingVouch(now, &s.terms[index])
 	}
 	// If the report was lost, the next one needs its log.
 	e.subscribe(now, s)
@@ -221,7 +136,7 @@ func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.
 	}
 	// A subscription outlasts its terms by one round. Those that were retracted are about to return, and a
 	// new subscription's first log would retract them again.
-	if len(s.holders) == 0 {
+	if len(s.terms) == 0 {
 		e.endSubscription(now, s)
 		return
 	}
@@ -233,37 +148,4 @@ func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.
 		e.subscribe(now, s)
 	}
 	e.expectReport(now, s)
-}
-
-func (e *Engine) applyReport(now clock.Instant, s *subscription, answer Answer) {
-	for retraction := range s.report.Retractions {
-		if index, found := s.findHolder(retraction.Slot); found {
-			e.retractTerms(now, s.holders[index], retraction)
-		}
-	}
-	s.holders = slices.DeleteFunc(s.holders, func(h *relayedHolder) bool {
-		if !s.report.HasVouched(h.slot) {
-			e.handleMissingVouch(now, h)
-		} else {
-			e.applyVouch(now, h, answer)
-		}
-		return len(h.terms) == 0
-	})
-}
-
-func (e *Engine) applyVouch(now clock.Instant, h *relayedHolder, answer Answer) {
-	e.counters.RelayedConfirmations += uint64(len(h.terms))
-	if h.isUnconfirmed {
-		h.isUnconfirmed = false
-		for _, term := range h.terms {
-			e.cancelDirectConfirmation(term.volume, answer)
-		}
-	}
-	if e.watchCount > 0 {
-		answer.Holder = h.peer.name
-		for _, term := range h.terms {
-			answer.Token = term.token
-			term.volume.reportToWatches(now, answer)
-		}
-	}
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -105,4 +106,38 @@ func (r Report) Retractions(yield func(Retraction) bool) {
 			return
 		}
 	}
+}
+
+// RetractionSet indexes the log of a report.
+type RetractionSet struct {
+	// slots has a bit for each slot with a retraction.
+	slots [MaxRelaySlots / 64]uint64
+	keys  []uint64
+}
+
+func (r Retraction) computeSortKey() uint64 {
+	if r.IsAll {
+		return uint64(r.Slot)<<33 | 1<<32
+	}
+	return uint64(r.Slot)<<33 | uint64(r.Hash)
+}
+
+// Load replaces the content of s by the log of report.
+func (s *RetractionSet) Load(report Report) {
+	*s = RetractionSet{keys: s.keys[:0]}
+	for retraction := range report.Retractions {
+		s.slots[retraction.Slot%MaxRelaySlots/64] |= 1 << (retraction.Slot % 64)
+		s.keys = append(s.keys, retraction.computeSortKey())
+	}
+	slices.Sort(s.keys)
+}
+
+// Covers reports whether the term with hash, of the holder in slot, has been retracted.
+func (s *RetractionSet) Covers(slot uint32, hash KeyHash) bool {
+	if s.slots[slot/64]&(1<<(slot%64)) == 0 {
+		return false
+	}
+	_, hasTerm := slices.BinarySearch(s.keys, Retraction{Slot: slot, Hash: hash}.computeSortKey())
+	_, hasAll := slices.BinarySearch(s.keys, Retraction{Slot: slot, IsAll: true}.computeSortKey())
+	return hasTerm || hasAll
 }

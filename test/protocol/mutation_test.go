@@ -150,7 +150,7 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 		detectByTrace("R11 retraction before expiry", "TestExpiringTermIsRetractedInTime", "past the deadline",
 			disable("proposer/vouch", "a.claim.Deadline().Sub(now) < challenge.Duration")),
 		detectByTrace("R11 retraction of all", "TestManyRetractionsInOneRound", staleAnswer, disable("acceptor/relay", "entry.Flags&wire.FlagRetractAll != 0")),
-		detectByTrace("R11 holder must vouch", "TestSilentHolderIsNotConfirmed", timeout, disable("proposer/subscription", "!s.report.HasVouched(h.slot)")),
+		detectByTrace("R11 holder must vouch", "TestSilentHolderIsNotConfirmed", timeout, disable("proposer/relayed_term", "!s.report.HasVouched(uint32(term.slot))")),
 		detectByTrace("R11 vouch of this round", "TestReplayedRelayTrafficGivesNoStaleAnswer", staleAnswer, disable("acceptor/relay", "ref.Round != r.round")),
 		detectByTrace("R11 time of the subscribe", "TestDelayedRelayTrafficGivesNoStaleAnswer", staleAnswer,
 			replace("proposer/subscription", "paxoslease.ComputeSupport(subscribedAt, waited)", "now")),

@@ -1,0 +1,113 @@
+package proposer
+
+import (
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// relayedTerm is a term in a subscription. It has all that a report needs, because the volume and its
+// holder's peer have left the CPU's cache since the last one.
+type relayedTerm struct {
+	volume *volume
+	// soleWatch is set if the volume has exactly one watch.
+	soleWatch *Watch
+	holder    string
+	token     uint64
+	hash      wire.KeyHash
+	slot      uint16
+	// isUnconfirmed is set if the term has been queued for direct confirmation since its holder's last vouch.
+	isUnconfirmed bool
+}
+
+// updateRelayedWatch must follow every change of v.watches.
+func (v *volume) updateRelayedWatch() {
+	if v.relayedBy == nil {
+		return
+	}
+	term := &v.relayedBy.terms[v.relayedIndex]
+	if term.soleWatch = nil; len(v.watches) == 1 {
+		term.soleWatch = v.watches[0]
+	}
+}
+
+// stopRelaying takes the volume out of its subscription, if it is in one.
+func (v *volume) stopRelaying() {
+	s := v.relayedBy
+	if s == nil {
+		return
+	}
+	last := len(s.terms) - 1
+	s.terms[last].volume.relayedIndex = v.relayedIndex
+	s.terms[v.relayedIndex] = s.terms[last]
+	s.terms[last], s.terms = relayedTerm{}, s.terms[:last]
+	v.relayedBy = nil
+}
+
+func (e *Engine) applyReport(now clock.Instant, s *subscription, answer Answer) {
+	e.retractions.Load(s.report)
+	for index := len(s.terms) - 1; index >= 0; index-- {
+		switch term := &s.terms[index]; {
+		case e.retractions.Covers(uint32(term.slot), term.hash):
+			e.retractTerm(now, term.volume)
+		case !s.report.HasVouched(uint32(term.slot)):
+			e.handleMissingVouch(now, term)
+		default:
+			e.applyVouch(now, term, answer)
+		}
+	}
+}
+
+func (e *Engine) applyVouch(now clock.Instant, term *relayedTerm, answer Answer) {
+	e.counters.RelayedConfirmations++
+	answer.Holder, answer.Token = term.holder, term.token
+	switch {
+	case term.isUnconfirmed:
+		term.isUnconfirmed = false
+		e.cancelDirectConfirmation(term.volume, answer)
+		term.volume.reportToWatches(now, answer)
+	case term.soleWatch != nil:
+		term.soleWatch.report(now, answer)
+	case e.watchCount > 0:
+		term.volume.reportToWatches(now, answer)
+	}
+}
+
+// handleMissingVouch handles a round that brought no vouch for term.
+func (e *Engine) handleMissingVouch(now clock.Instant, term *relayedTerm) {
+	term.isUnconfirmed = true
+	e.confirmDirectly(now, term.volume)
+}
+
+func (e *Engine) retractTerm(now clock.Instant, v *volume) {
+	v.stopRelaying()
+	e.confirmDirectly(now, v)
+}
+
+func (e *Engine) retractAllTerms(now clock.Instant, s *subscription) {
+	for len(s.terms) > 0 {
+		e.retractTerm(now, s.terms[len(s.terms)-1].volume)
+	}
+}
+
+// confirmDirectly asks the holder of a term that the relay has not confirmed.
+func (e *Engine) confirmDirectly(now clock.Instant, v *volume) {
+	e.timers.set(&v.followTimer, now)
+	if v.state == stateFollowing {
+		// However long the confirmation takes, the standby asks the cell in time for P4.
+		e.timers.setNoLaterThan(&v.timer, now.Add(e.durations.Lease/3))
+	}
+}
+
+// cancelDirectConfirmation undoes confirmDirectly if the question is still queued and answer serves as well.
+func (e *Engine) cancelDirectConfirmation(v *volume, answer Answer) {
+	isServed := v.state == stateFollowing || (v.claim == nil && len(v.watches) > 0)
+	if !isServed || v.hasWatchSince(answer.AskedAt) || !v.isLookingUp || v.followTicket.node.list == nil {
+		return
+	}
+	v.followTicket.finish()
+	v.isLookingUp, v.overdueAt = false, 0
+	e.timers.stop(&v.followTimer)
+	if v.state == stateFollowing {
+		e.timers.stop(&v.timer)
+	}
+}
