@@ -22,3 +22,7 @@ command lines, and transfers. With mixed servers it also kills one agent of each
 
 `volease drain` exits with 1 if a lease moved to the server a moment ago, because no standby has registered with the new holder
 yet. On a busy server that would stop the rollout. The runbook repeats the drain once, which works with the release's agents too.
+
+One run reported two holders, for a single poll and on a volume that had just been transferred. The test's daemon had applied a
+`KeepAlive` response that the transfer overtook, which the manual tells clients to ignore. Transfers now exclude running polls, so
+any `STATE_HELD` after a transfer still fails the test. A build with another datagram version fails it too.

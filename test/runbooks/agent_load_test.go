@@ -41,6 +41,10 @@ type agentLoad struct {
 	// random selects the targets of transfers.
 	random *rand.Rand
 
+	// transferMutex keeps a transfer from overtaking a KeepAlive response, whose deadline the
+	// daemon would then have to ignore.
+	transferMutex sync.RWMutex
+
 	mutex sync.Mutex
 	terms []term
 }
@@ -80,6 +84,7 @@ func (l *agentLoad) runDaemon(ctx context.Context, server string) {
 				leaseIDs[index] = response.Leases[0].LeaseId
 			}
 		}
+		l.transferMutex.RLock()
 		response, _ := client.KeepAlive(ctx, &voleasev1.KeepAliveRequest{LeaseIds: leaseIDs})
 		var stopped []uint64
 		for index, lease := range response.GetLeases() {
@@ -90,6 +95,7 @@ func (l *agentLoad) runDaemon(ctx context.Context, server string) {
 				stopped = append(stopped, lease.LeaseId)
 			}
 		}
+		l.transferMutex.RUnlock()
 		if len(stopped) > 0 {
 			_, _ = client.Release(ctx, &voleasev1.ReleaseRequest{LeaseIds: stopped}) // A failure is repeated in the next iteration.
 		}
@@ -130,6 +136,8 @@ func (l *agentLoad) waitUntilAllHeld(timeout time.Duration) {
 // transferLease requires that target, which must have had time to register, wins the volume.
 func (l *agentLoad) transferLease(index int, target string) {
 	l.t.Helper()
+	l.transferMutex.Lock()
+	defer l.transferMutex.Unlock()
 	l.mutex.Lock()
 	previous := l.terms[index]
 	l.terms[index].isStopped = previous.server != target
