@@ -19,13 +19,19 @@ const MaxQueueDelay = 200 * time.Millisecond
 // allocated on demand, up to about 1.3 KiB per datagram.
 var queueCapacities = [ClassCount]int{ClassRenewal: 8192, ClassAcquisition: 4096, ClassLookup: 4096}
 
-// Admission orders received datagrams: strict priority between classes, round-robin between
+// maxAcquisitionStreak is the number of acquisition datagrams after which a queued lookup goes first. A
+// mass takeover saturates all members of a cell at once, just when VMs need to locate the new holders.
+const maxAcquisitionStreak = MaxBatchSize - 1
+
+// Admission orders received datagrams: by class, apart from maxAcquisitionStreak, round-robin between
 // the senders of a class, and arrival order for one sender. A full class drops the oldest
 // datagram of the sender that has the most. The zero value is empty and ready for use. It
 // is deterministic, and not safe for concurrent use.
 type Admission struct {
 	queues [ClassCount]fairQueue
 	stats  [ClassCount]AdmissionStats
+	// acquisitionStreak counts the acquisition datagrams that have gone ahead of a queued lookup.
+	acquisitionStreak int
 }
 
 // AdmissionStats counts the datagrams that one class dropped.
@@ -65,8 +71,19 @@ func (a *Admission) Len() int {
 	return a.queues[ClassRenewal].length + a.queues[ClassAcquisition].length + a.queues[ClassLookup].length
 }
 
-// CountQueued returns the number of queued datagrams of class.
-func (a *Admission) CountQueued(class Class) int { return a.queues[class].length }
+// ShouldRead reports whether the driver should read the socket of class. Reading a flood that
+// cannot be handled yet would take time from the classes above it.
+func (a *Admission) ShouldRead(class Class) bool {
+	renewalCount := a.queues[ClassRenewal].length
+	switch {
+	case class == ClassRenewal:
+		return true
+	case class == ClassLookup && a.queues[ClassLookup].length > 0:
+		return renewalCount+a.queues[ClassAcquisition].length < MaxBatchSize
+	default:
+		return renewalCount < MaxBatchSize
+	}
+}
 
 // Stats returns the drop counters of class.
 func (a *Admission) Stats(class Class) AdmissionStats { return a.stats[class] }
@@ -83,16 +100,27 @@ func (a *Admission) dispatchUpTo(now clock.Instant, handler Handler, lastClass C
 }
 
 func (a *Admission) dequeueUpTo(now clock.Instant, lastClass Class) (Datagram, bool) {
-	for class := ClassRenewal; class <= lastClass; class++ {
-		queue := &a.queues[class]
-		for queue.length > 0 {
+	order := [ClassCount]Class{ClassRenewal, ClassAcquisition, ClassLookup}
+	if a.acquisitionStreak >= maxAcquisitionStreak {
+		order = [ClassCount]Class{ClassRenewal, ClassLookup, ClassAcquisition}
+	}
+	for _, class := range order {
+		for queue := &a.queues[class]; class <= lastClass && queue.length > 0; {
 			from, payload, arrivedAt := queue.pop()
-			delay := now.Sub(arrivedAt)
-			if class == ClassRenewal || delay <= MaxQueueDelay {
+			if delay := now.Sub(arrivedAt); class == ClassRenewal || delay <= MaxQueueDelay {
+				a.updateStreak(class)
 				return Datagram{Class: class, From: from, Payload: payload, QueueDelay: delay}, true
 			}
 			a.stats[class].StaleDrops++
 		}
 	}
 	return Datagram{}, false
+}
+
+func (a *Admission) updateStreak(dequeued Class) {
+	if dequeued == ClassLookup || a.queues[ClassLookup].length == 0 {
+		a.acquisitionStreak = 0
+	} else if dequeued == ClassAcquisition {
+		a.acquisitionStreak++
+	}
 }

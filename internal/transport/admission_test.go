@@ -42,6 +42,36 @@ func TestAdmissionOrdersByClassThenRoundRobin(t *testing.T) {
 	}
 }
 
+func TestAdmissionServesOneLookupPerBatchOfAcquisitions(t *testing.T) {
+	const batchCount = 3
+	var admission Admission
+	for range batchCount * MaxBatchSize {
+		admission.Enqueue(1, makeDatagram(ClassRenewal, 1, "renewal"))
+		admission.Enqueue(1, makeDatagram(ClassAcquisition, 1, "acquisition"))
+		admission.Enqueue(1, makeDatagram(ClassLookup, 1, "lookup"))
+	}
+	expected := slices.Repeat([]string{"renewal"}, batchCount*MaxBatchSize)
+	for range batchCount {
+		expected = append(append(expected, slices.Repeat([]string{"acquisition"}, MaxBatchSize-1)...), "lookup")
+	}
+	if actual := dequeueAll(&admission, 1)[:len(expected)]; !slices.Equal(actual, expected) {
+		t.Errorf("order = %q, expected %q", actual, expected)
+	}
+}
+
+func TestAdmissionReadsLookupsBehindAcquisitionsOnlyToRefill(t *testing.T) {
+	var admission Admission
+	for range MaxBatchSize {
+		admission.Enqueue(1, makeDatagram(ClassAcquisition, 1, "acquisition"))
+	}
+	if !admission.ShouldRead(ClassLookup) {
+		t.Error("ShouldRead(ClassLookup) = false with no lookup queued")
+	}
+	if admission.Enqueue(1, makeDatagram(ClassLookup, 1, "lookup")); admission.ShouldRead(ClassLookup) {
+		t.Error("ShouldRead(ClassLookup) = true with a lookup queued behind a batch of acquisitions")
+	}
+}
+
 func TestAdmissionShedsStaleDatagramsExceptRenewals(t *testing.T) {
 	var admission Admission
 	for class := range Class(ClassCount) {

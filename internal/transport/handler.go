@@ -10,7 +10,7 @@ import (
 // MaxDatagramSize is the largest UDP payload that a node sends or accepts.
 const MaxDatagramSize = 1200
 
-// Class is a traffic class. A lower value has strict priority over a higher one. A node
+// Class is a traffic class. A lower value has priority over a higher one (see Admission). A node
 // with base address host:port sends and receives class c on UDP port port+c.
 type Class uint8
 

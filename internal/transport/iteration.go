@@ -56,10 +56,10 @@ func (l *Loop) runIteration(handler Handler, ready readiness) time.Duration {
 func (l *Loop) readSockets(ready readiness) Class {
 	queues := &l.admission.queues
 	l.isReceivingBurst = false
-	if ready[ClassAcquisition] && queues[ClassRenewal].length < MaxBatchSize {
+	if ready[ClassAcquisition] && l.admission.ShouldRead(ClassAcquisition) {
 		l.readSocket(ClassAcquisition)
 	}
-	if ready[ClassLookup] && queues[ClassRenewal].length+queues[ClassAcquisition].length < MaxBatchSize {
+	if ready[ClassLookup] && l.admission.ShouldRead(ClassLookup) {
 		l.readSocket(ClassLookup)
 	}
 	if ready[ClassRenewal] || l.hasUnreadRenewals || queues[ClassAcquisition].length > 0 {

@@ -170,14 +170,11 @@ func (n *Node) handleQueuedDatagrams(local clock.Instant) {
 	if n.admission == nil {
 		n.admission = shard.borrowAdmissionQueue()
 	}
-	renewalCount := n.admission.CountQueued(transport.ClassRenewal)
-	if renewalCount < transport.MaxBatchSize {
-		n.readSocket(local, transport.ClassAcquisition)
+	for _, class := range [...]transport.Class{transport.ClassAcquisition, transport.ClassLookup, transport.ClassRenewal} {
+		if n.admission.ShouldRead(class) {
+			n.readSocket(local, class)
+		}
 	}
-	if renewalCount+n.admission.CountQueued(transport.ClassAcquisition) < transport.MaxBatchSize {
-		n.readSocket(local, transport.ClassLookup)
-	}
-	n.readSocket(local, transport.ClassRenewal)
 	for count := 0; count < transport.MaxBatchSize && n.admission.Len() > 0; count++ {
 		if datagram, isFound := n.admission.Dequeue(local); isFound {
 			n.handleDatagram(local, datagram)
