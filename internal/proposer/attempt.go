@@ -96,7 +96,9 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 		interval, maxPause = minRetransmitInterval, 0
 	}
 	if v.round.beginTransmission(now, v.cell, answered, maxPause) {
-		if v.round.skipped = 0; isFirst && v.reservedGroup == nil && e.isLeaseLong() {
+		// A retransmission that only waits for records to expire does not need the slow members either.
+		hasAnswers := v.cell.quorum.HasMajority(v.round.voted | v.getBusyMembers())
+		if v.round.skipped = 0; (isFirst || hasAnswers) && v.reservedGroup == nil && e.isLeaseLong() {
 			v.round.skipped = ^v.cell.selectFastMembers(now)
 		}
 		e.sendVoteRequests(now, v, e.selectUsefulMembers(now, v.cell, ^(answered|v.round.skipped)))
@@ -160,7 +162,9 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 	quorum, freeAt := v.cell.quorum, v.findFreeInstant()
 	if freeAt != clock.Never {
 		if !quorum.IsBlockedBy(refused) && freeAt > now.Add(imminentExpiry) {
-			e.resendVoteRequests(now, v, v.round.skipped) // These slower members may be free sooner.
+			// The slower members may be free sooner, unless their answers take longer than that.
+			timely := v.cell.findMembers(func(p *peer) bool { return now.Add(p.getCurrentDelay(now)) < freeAt })
+			e.resendVoteRequests(now, v, v.round.skipped&timely)
 		}
 		// The answers tell when a majority is free, so a member that seems to be down is not waited for.
 		refused |= v.cell.findMembers(func(p *peer) bool { return p.isSilent(now) || now < p.acceptor.votesFrom }) &^ v.round.voted

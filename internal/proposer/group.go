@@ -229,7 +229,8 @@ func (e *Engine) handleGroupReply(now clock.Instant, entry *wire.Entry) {
 	case entry.Kind == wire.KindGroupAccept:
 		e.handleGroupAccept(now, g, member, entry.Duration)
 	case wire.Refusal(entry.Value) == wire.RefusalMismatch:
-		if !e.mayHaveOvertakenProposes(now, g) {
+		// A slow member is refilled once a majority needs it. A congested one would drop the refill on every tick.
+		if !e.mayHaveOvertakenProposes(now, g) && g.cell.selectFastMembers(now).Has(member) {
 			e.dissolveGroup(now, g)
 		}
 	case e.observeRefusal(now, entry) && !g.round.resent.Has(member):

@@ -196,6 +196,8 @@ func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 	members := e.selectRenewalMembers(now, v.cell, &v.round)
 	if v.round.sentAt == 0 && v.group == nil && e.isLeaseLong() {
 		members = e.selectBareMajority(now, v.cell)
+	} else if v.round.sentAt == 0 && e.isLeaseLong() {
+		members = v.cell.selectFastMembers(now)
 	}
 	if v.round.beginTransmission(now, v.cell, v.round.voted, v.term.Deadline.Sub(now)/8) {
 		e.sendVoteRequests(now, v, members)

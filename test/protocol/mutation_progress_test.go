@@ -17,7 +17,7 @@ func TestRemovingContentionRuleFailsTrace(t *testing.T) {
 			replace("proposer/contention", "last = max(last, freeAt)", "_ = freeAt")),
 		detectByTrace("first grant is extended", "TestFirstGrantOutlastsRecordOfCrashedHolder", leaseLost, force("proposer/first_grant", "v.round.minSupport != 0")),
 		detectByTrace("slower members are asked", "TestFirstGrantOutlastsRecordOfCrashedHolder", timeout,
-			replace("proposer/attempt", "e.resendVoteRequests(now, v, v.round.skipped)", "refused |= v.round.skipped")),
+			replace("proposer/attempt", "e.resendVoteRequests(now, v, v.round.skipped&timely)", "refused |= v.round.skipped & timely")),
 		detectByTrace("unanswered prepare keeps its counter", "TestDeafProposerDoesNotPreemptSlowRival", "raised the promise", force("proposer/attempt", "!v.isPrepareUnanswered")),
 		detectByTrace("preempted propose is repeated", "TestPreemptedProposeIsRepeatedAboveRivalsPrepares", leaseLost, disable("proposer/retry", "!v.round.isRepeated")),
 		detectByTrace("random counter step", "TestRejectedCandidatesChooseDifferentCounters", "expected two", force("proposer/retry", "v.duelCount == 0")),
