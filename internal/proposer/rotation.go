@@ -85,8 +85,9 @@ func (m *rotationMember) mayLapse() bool {
 }
 
 // needsMoreMembers reports whether the members that are not skipped may fail to renew the cell's terms.
+// A slow one may lack the records.
 func (c *cell) needsMoreMembers(now clock.Instant) bool {
-	return c.heldCount > 0 && !c.quorum.HasMajority(c.findPlannedMembers()&c.findReliableMembers(now))
+	return c.heldCount > 0 && !c.quorum.HasMajority(c.findPlannedMembers()&c.findReliableMembers(now)&c.selectFastMembers(now))
 }
 
 func (c *cell) findPlannedMembers() paxoslease.MemberSet {
