@@ -8,8 +8,12 @@ import (
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
-// tickSlotCount is the number of instants per renewal interval at which the servers of a pod tick.
-const tickSlotCount = 30
+// The servers of a pod tick about every tickSlotDuration, but at minTickSlotCount or more instants per
+// renewal interval. Leases that were renewed together also expire together, so their takeovers share datagrams.
+const (
+	tickSlotDuration = 100 * time.Millisecond
+	minTickSlotCount = 3
+)
 
 // tickSchedule chooses a server's ticks, one per renewal interval. All periodic work happens on
 // ticks, so that it shares datagrams and wake-ups.
@@ -37,7 +41,9 @@ func (s *tickSchedule) adoptMap(clusterMap *placement.Map, location string) {
 	}
 }
 
-func (s *tickSchedule) getSlotDuration() time.Duration { return s.interval / tickSlotCount }
+func (s *tickSchedule) getSlotDuration() time.Duration {
+	return s.interval / max(s.interval/tickSlotDuration, minTickSlotCount)
+}
 
 // observeReply reads the reference clock from an acceptor's reply, unless its round trip makes the reading too inexact.
 func (s *tickSchedule) observeReply(now clock.Instant, header *wire.Header) {

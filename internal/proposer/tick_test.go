@@ -9,10 +9,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
-const (
-	tickTestInterval = 3 * time.Second
-	tickTestSlot     = tickTestInterval / tickSlotCount
-)
+const tickTestInterval = 3 * time.Second
 
 var tickTestReference = wire.NewAcceptorIdentity(7).Sender
 
@@ -37,11 +34,11 @@ func TestTicksOfServersWithDifferentClocksShareAllSlots(t *testing.T) {
 		schedule := startTickSchedule(startedAt)
 		observeClock(schedule, tickTestReference, startedAt, time.Millisecond, offset)
 		observeClock(schedule, wire.NewAcceptorIdentity(8).Sender, startedAt, time.Millisecond, offset/2)
-		observeClock(schedule, tickTestReference, startedAt, tickTestSlot, offset/3)
+		observeClock(schedule, tickTestReference, startedAt, tickSlotDuration, offset/3)
 		serverCounts[(time.Duration(schedule.findNext(startedAt))+offset)%tickTestInterval]++
 	}
-	if len(serverCounts) != tickSlotCount {
-		t.Errorf("800 servers tick at %d instants of the reference clock, expected %d", len(serverCounts), tickSlotCount)
+	if expected := int(tickTestInterval / tickSlotDuration); len(serverCounts) != expected {
+		t.Errorf("800 servers tick at %d instants of the reference clock, expected %d", len(serverCounts), expected)
 	}
 }
 
@@ -51,8 +48,8 @@ func TestErraticReferenceClockBarelyChangesTheTickInterval(t *testing.T) {
 	schedule := startTickSchedule(tick)
 	for range 1000 {
 		next := schedule.findNext(tick)
-		if deviation := (next.Sub(tick) - tickTestInterval).Abs(); deviation > tickTestSlot/2 {
-			t.Fatalf("the tick after %d is %d; expected %v later, within %v", tick, next, tickTestInterval, tickTestSlot/2)
+		if deviation := (next.Sub(tick) - tickTestInterval).Abs(); deviation > tickSlotDuration/2 {
+			t.Fatalf("the tick after %d is %d; expected %v later, within %v", tick, next, tickTestInterval, tickSlotDuration/2)
 		}
 		observeClock(schedule, tickTestReference, tick, time.Millisecond, time.Duration(random.Int64()>>2))
 		if again := schedule.findNext(tick.Add(time.Millisecond)); again != next {
