@@ -106,11 +106,17 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 	e.timers.set(&v.timer, min(e.computeRetryInstant(now, interval), v.getPhaseDeadline(), v.findFreeInstant()))
 }
 
-// isUrgent reports whether the attempt follows a release, and can afford the transmissions that make P5
-// likely under loss: few attempts are in flight, and they meet no queue.
+// isUrgent reports whether the attempt follows a term's release. It is then not paced, and is retransmitted
+// often enough to make P5 likely under loss.
 func (v *volume) isUrgent(now clock.Instant) bool {
-	return v.noticedAt != 0 && now.Sub(v.noticedAt) < yieldDuration && v.cell.attempts.inFlightCount < minBulkSize &&
-		v.cell.findMajorityDelay(now, (*acceptorState).getLatestRoundTrip) <= maxUrgentRoundTrip
+	c := v.contention
+	return c != nil && c.termReleasedAt != 0 && now.Sub(c.termReleasedAt) < yieldDuration && v.cell.affordsUrgency(now, &v.cell.attempts)
+}
+
+// affordsUrgency reports whether few of the operations of l are in flight, and they meet no long queue.
+func (c *cell) affordsUrgency(now clock.Instant, l *limiter) bool {
+	return l.inFlightCount < minBulkSize &&
+		c.findMajorityDelay(now, func(a *acceptorState) time.Duration { return a.pacer.latestRoundTrip }) <= maxUrgentRoundTrip
 }
 
 func (v *volume) getPhaseDeadline() clock.Instant {

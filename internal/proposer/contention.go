@@ -22,6 +22,8 @@ type contention struct {
 	blockerContact wire.Contact
 	// takeoverAt is when a majority becomes free, if a release or a prepare just before has shown it, or 0.
 	takeoverAt clock.Instant
+	// termReleasedAt is when the last notice of a term's release arrived, or 0.
+	termReleasedAt clock.Instant
 	// rejectedAt is when a member last rejected an attempt, or 0.
 	rejectedAt clock.Instant
 }

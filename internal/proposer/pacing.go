@@ -26,7 +26,9 @@ const (
 // After an idle interval two batches are sent at once, so the phases of a single attempt are not delayed.
 type pacer struct {
 	shortestRoundTrip time.Duration
-	classes           [transport.ClassCount]pacedClass
+	// latestRoundTrip is that of the last timed vote or release, without the pacing.
+	latestRoundTrip time.Duration
+	classes         [transport.ClassCount]pacedClass
 }
 
 type pacedClass struct {
@@ -60,6 +62,9 @@ func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt cl
 	roundTrip := now.Sub(c.timedFinishedAt)
 	if c.timedFinishedAt = 0; sentAt > c.timedSentAt {
 		return
+	}
+	if class != lookupClass {
+		p.latestRoundTrip = roundTrip
 	}
 	if p.shortestRoundTrip == 0 || roundTrip < p.shortestRoundTrip {
 		p.shortestRoundTrip = roundTrip

@@ -78,9 +78,12 @@ func (t *releaseStart) run(e *Engine, now clock.Instant) {
 	}
 	if !r.cell.isBacklogged(now, r.sentAt, r.acknowledged) {
 		r.sentAt, r.sendCount = now, r.sendCount+1
+		class, isUrgent := selectRenewalClass(r.sendCount), len(request.Contacts) > 0 && r.cell.affordsUrgency(now, &r.cell.renewals)
 		for member, p := range r.cell.members {
 			if !r.acknowledged.Has(member) {
-				e.sendRequest(now, p, selectRenewalClass(r.sendCount), &request)
+				if e.sendRequest(now, p, class, &request); isUrgent {
+					p.acceptor.pacer.limitDelay(now, class, now)
+				}
 			}
 		}
 	}
@@ -138,11 +141,9 @@ func (v *volume) endNeedlessYield() bool {
 	return isNeedless
 }
 
-// endYieldOnNotice ends the yield of v if notice is about a later term, and reports whether it did.
-// An acceptor also announces ballots that never won.
-func (e *Engine) endYieldOnNotice(now clock.Instant, v *volume, notice *wire.Entry) bool {
-	isTerm := !e.message.FromAcceptor || notice.Flags&wire.FlagTerm != 0
-	if now >= v.yieldUntil || !isTerm || notice.Ballot.Counter <= v.term.Counter {
+// endYield ends a yield if the released term with token is later than this server's, and reports whether it did.
+func (v *volume) endYield(now clock.Instant, token uint64) bool {
+	if now >= v.yieldUntil || token <= v.term.Counter {
 		return false
 	}
 	v.yieldUntil = 0

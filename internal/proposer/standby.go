@@ -123,7 +123,12 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 		return
 	}
 	e.counter = max(e.counter, entry.Ballot.Counter)
-	hasEndedYield := e.endYieldOnNotice(now, v, entry)
+	// An acceptor also announces ballots that never won.
+	isTerm := !e.message.FromAcceptor || entry.Flags&wire.FlagTerm != 0
+	hasEndedYield := isTerm && v.endYield(now, entry.Ballot.Counter)
+	if isTerm && v.claim != nil {
+		v.getContention().termReleasedAt = now
+	}
 	// The release may not have reached the acceptors yet, so the prepare carries it along.
 	if v.claim != nil && !v.getContention().addTombstone(entry.Ballot, v.cell.getAllMembers()) && !hasEndedYield {
 		return

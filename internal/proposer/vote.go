@@ -21,6 +21,7 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 		class = selectRenewalClass(v.round.sendCount)
 	}
 	v.round.recordDuration(request.Duration)
+	isUrgent := v.isUrgent(now)
 	for member, p := range v.cell.members {
 		isPaused := request.Kind == wire.KindPrepare && now < p.pausedUntil[class]
 		if !members.Has(member) || now < p.acceptor.votesFrom || isPaused {
@@ -34,6 +35,8 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 		}
 		if e.sendRequest(now, p, class, &request); class == renewalClass {
 			p.acceptor.pacer.limitDelay(now, class, v.term.Deadline)
+		} else if isUrgent {
+			p.acceptor.pacer.limitDelay(now, class, now)
 		}
 	}
 }

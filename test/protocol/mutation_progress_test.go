@@ -22,7 +22,8 @@ func TestRemovingContentionRuleFailsTrace(t *testing.T) {
 		detectByTrace("preempted propose is repeated", "TestPreemptedProposeIsRepeatedAboveRivalsPrepares", leaseLost, disable("proposer/retry", "!v.round.isRepeated")),
 		detectByTrace("random counter step", "TestRejectedCandidatesChooseDifferentCounters", "expected two", force("proposer/retry", "v.duelCount == 0")),
 		detectByTrace("turn covers an attempt", "TestSecondStandbyLeavesFirstItsRoundTrips", "prepares", replace("proposer/standby", "3*v.cell.getRoundTrip()", "0")),
-		detectByTrace("urgent handover", "TestHandoverRetransmitsOftenEnoughForLoss", "transmissions", disable("proposer/attempt", "v.noticedAt != 0")),
+		detectByTrace("urgent handover", "TestHandoverRetransmitsOftenEnoughForLoss", "transmissions", disable("proposer/attempt", "c.termReleasedAt != 0")),
+		detectByTrace("handover is not paced", "TestHandoverIsNotPacedAfterRiseInDelay", timeout, replace("proposer/vote", "isUrgent := v.isUrgent(now)", "isUrgent := false")),
 		detectByTrace("young term is retransmitted", "TestFirstRenewalOnSlowLinkSurvivesFiveLosses", leaseLost,
 			replace("proposer/holding", "max(attemptRetransmitInterval, chooseRenewalGrid(interval, timeLeft))", "interval")),
 		detectByTrace("renewal at a record's expiry", "TestHolderRenewsAsSoonAsRivalsRecordExpires", leaseLost, disable("proposer/attempt", "v.state == stateHolding && freeAt > now")),
@@ -30,7 +31,7 @@ func TestRemovingContentionRuleFailsTrace(t *testing.T) {
 		detectByTrace("other ports", "TestRenewalAvoidsDeadFlow", leaseLost, disable("proposer/vote", "sendCount%3 == 0")),
 		detectByTrace("overtaken replies", "TestReplayedRepliesDoNot(Slow|Postpone)Retransmission", anyFailure, force("proposer/peer", "header.SentAt >= p.acceptor.answeredUntil")),
 		detectByTrace("registration outlasts a late prepare", "TestDelayedPrepareDoesNotUnregisterStandby", timeout, force("acceptor/notifier", "w.counter <= counter")),
-		detectByTrace("only a term ends a yield", "TestFailedAttemptDoesNotEndYield", timeout, force("proposer/release", "notice.Flags&wire.FlagTerm != 0")),
+		detectByTrace("only a term ends a yield", "TestFailedAttemptDoesNotEndYield", timeout, force("proposer/standby", "entry.Flags&wire.FlagTerm != 0")),
 		detectByTrace("probe ignores earlier answers", "TestTransferToCrashedStandbyKeepsLease", "Transfer", disable("proposer/transfer", "e.message.SentAt < p.sentAt")),
 	})
 }
