@@ -40,6 +40,60 @@ An event's order is its time, its origin and the origin's own counter, so nothin
 The speed-up is only 3 to 4, because one server's tick outweighs everything else in its window. Memory is 3.2 KiB per
 volume, two thirds of it in the proposer, so 20 million volumes took 74 GiB instead of the 60 GiB that were planned.
 
+## Speed and memory
+
+A large run costs about 9 us per event and a tiny one under 1 us, with the same code. Each event visits another of 4,000
+engines, so nearly every load misses the cache; the guesses were the event queue (2%), the checker (16 s of 1,100) and
+garbage collection (5 to 8%). The benchmark was 10 s of the retry storm with 1,600 servers and 600,000 volumes, on one core.
+The four builds ran once, at the same time, on a busy machine, so differences below 5% are noise.
+
+| Change, each on top of the one before | CPU, user + system | Peak memory |
+| --- | --- | --- |
+| Before | 155 + 5 s | 3.8 GiB |
+| Transparent huge pages for the heap | 137 + 13 s | 3.3 GiB |
+| Routes by value; one admission queue per shard in place of one per node | 136 + 13 s | 3.2 GiB |
+| One set of HMAC states and batch buffers per shard | 115 + 12 s | 3.0 GiB |
+
+The last two rows leave histories identical (compared on two scenarios), and take 16% off random schedules. Stale pointers in
+free packets and outboxes had kept 2 GiB alive after 110 s of `acceptor-restart`. What remains is flat and is the engines'
+own work, so the larger gains came from fewer datagrams: a warm-up at 2 million volumes fell from 35 to 12 million events.
+
+| Not done | Why |
+| --- | --- |
+| Skipping the HMAC (12% of a large run) | Corruption, replay and read-only credentials would no longer meet the real checks. |
+| Prefetching the next event's node and packet | At most 6% by the profile. |
+| Shards that advance without a common barrier | It would only help an otherwise idle machine, in the runs that are short already. |
+| Profile-guided optimization | Process mode shares the binary, and would measure other code than users build. |
+
+The most expensive phase is a restart of the whole fleet: with 320 servers it took 13.7 million datagrams, 80% of them from
+watches that found no holder. Retries on a grid removed 6%, and leaving the search to a volume's own attempts 13% more.
+With further changes to lookups it is 7.0 million. It is still two thirds of `rolling-restart`.
+
+## One policy for map fetches
+
+The client and the simulator each had the rate limits, and the engine a third one for silent cells. The copies had drifted:
+the simulator asked 16 consecutive acceptors of the whole fleet, added ones included, and had neither the 5 s timeout
+nor the limit of four direct fetches. `internal/mapfetch` now decides for both. The acceptors' refresh loop is still modelled.
+
+## Scenarios that nobody had written
+
+Nineteen files tried several zones, uneven racks, tiny pods, other timings, 8 candidates, cold starts and every event with
+`repeat` and `spread`. A throwaway generator added 760 simulated fleets of 3 to about 100 servers with up to 12,000 volumes, and 120
+in process mode. Eighteen more files put one gray failure each on 320 servers. No run inside the fault model broke safety.
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| Process mode: 15 leases "lost" when a pod was cut off during a `retire` | The launcher recorded a final cell at its commit, but the operator was cut off and no acceptor had it. | Both modes share the simulator's rule. |
+| One rack at 1 Mbit/s and another off: 130 to 330 kB/s of renewals into the slow acceptors, for ever | They dropped the refill, so the digests differed again on every tick. | A slow member is refilled when a majority needs it: under 25 kB/s. |
+| The same run: 250 kB/s of prepares into them | Retransmissions that only waited for an expiry went to all members. | 70 kB/s. With both fixes, late grants fell from 279 to 196, and lost leases from 3 to 0. |
+| A tenth of 320 hosts at 1 Mbit/s with a 2 s queue, and no other fault: 1,779 leases lost | To measure freeze, the director started about 30,000 VM watches at that instant. | It starts none for a link on which leases must be kept, and the run passes. The change removes load from a failing test, so a model that did not write it checked it. Such a burst of watches from real users would still cost leases. |
+| Up to 11% of lookups unknown under loss or fast rollouts | See `lookups.md`. | Below 0.15% on those files. |
+| One handover of 1.2 s after a cold start and a remirror | See `verification.md`. | Passes. |
+
+Of the 21 failures among the 760, 19 had a link of 1 Mbit/s and one of 10, mostly with hundreds of acquisitions or handovers per host.
+Senders do not pace to bandwidth, so these still fail: the rack at 1 Mbit/s above has 170 late grants, all on the two hosts
+whose link carries an acceptor as well. Timings that break R7's bound, such as 30 s leases renewed every 3 s, are refused by design.
+
 ## What random schedules found
 
 No schedule ever showed two holders, a stale lookup or an early vote. All findings were about progress. Each fix but 7 has a
