@@ -150,6 +150,10 @@ func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, ent
 		}
 		return entry.Kind == wire.KindVouch
 	}
+	if entry.Kind == wire.KindJoinRelay && e.request.ReaderID == 0 {
+		e.relay.handleJoin(now, wire.Contact{Node: wire.GetNodeID(e.request.Sender), Address: datagram.From}, entry)
+		return true
+	}
 	if datagram.Class == transport.ClassLookup {
 		return e.handleLookupEntry(now, datagram.From, entry)
 	}
@@ -172,13 +176,11 @@ func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, ent
 
 func (e *Engine) handleLookupEntry(now clock.Instant, from netip.AddrPort, entry *wire.Entry) bool {
 	contact := wire.Contact{Node: wire.GetNodeID(e.request.Sender), Address: from}
-	switch isMember := e.request.ReaderID == 0; {
-	case entry.Kind == wire.KindLocate:
+	switch entry.Kind {
+	case wire.KindLocate:
 		e.handleLocate(now, entry)
-	case entry.Kind == wire.KindSubscribe:
+	case wire.KindSubscribe:
 		e.relay.handleSubscribe(now, contact, e.request.ReaderID, entry)
-	case entry.Kind == wire.KindJoinRelay && isMember:
-		e.relay.handleJoin(now, contact, entry)
 	default:
 		return false
 	}

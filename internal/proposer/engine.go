@@ -86,10 +86,8 @@ type Engine struct {
 	probes map[uint32][]*probe
 
 	lookupState
-	// follows paces the confirmations that standbys and watches need.
-	follows         limiter
-	followScheduler scheduler
-	voucher         voucher
+	followWindow followWindow
+	voucher      voucher
 	// subscriptions is keyed by the relay's incarnation.
 	subscriptions map[uint64]*subscription
 	// retractions belongs to the report in progress.
@@ -116,7 +114,7 @@ func New(config Config, now clock.Instant) *Engine {
 	}
 	e.lookups, e.firstMembers = map[placement.VolumeKey]*lookup{}, map[*cell]int{}
 	e.subscriptions, e.voucher.joinTimer.task = map[uint64]*subscription{}, joinTimeout{}
-	e.follows.scheduler = &e.followScheduler
+	e.followWindow.limiter.scheduler = &e.followWindow.scheduler
 	e.adoptMap(config.Map)
 	e.tickPhase = clock.Instant(e.random.Int64N(int64(e.durations.RenewInterval)))
 	e.ticks.start(e.roundDown(now, e.durations.RenewInterval))

@@ -24,12 +24,6 @@ const (
 	takeoverAllowance = 50 * time.Millisecond
 	// A term with less than minFollowedTimeLeft is left to expire before it is looked up again.
 	minFollowedTimeLeft = 250 * time.Millisecond
-	// The holders being asked for standbys and watches grow with the number of volumes, within these bounds.
-	minFollowWindow = 16
-	maxFollowWindow = 4096
-	// An answer that has been queued for maxQueueDelay halves that window, so that a relay's rounds still get
-	// through. Timeouts do not, because dead holders cause them too.
-	maxQueueDelay = 150 * time.Millisecond
 )
 
 // Watch is a subscription to a volume's holder. Its listener gets an answer every renewal interval
@@ -120,39 +114,6 @@ func (v *volume) findsSuccessorByPrepare(now clock.Instant) bool {
 	return len(v.watches) == 0 || v.state == stateFollowing || (freeAt != clock.Never && now < freeAt)
 }
 
-// computeFollowWindow returns the number of holders that may be asked at once. The volumes that are only
-// watched count more: they are in the few lookup clients, and each needs its holder located first.
-func (e *Engine) computeFollowWindow() int {
-	return min(minFollowWindow+len(e.volumes)/64+max(0, len(e.volumes)-e.claimCount)/8, maxFollowWindow)
-}
-
-// isCongested reports whether a holder's answer was slower than the network explains. No server is much
-// farther than the farthest acceptor, unless its own link is slow.
-func (e *Engine) isCongested(latency time.Duration) bool {
-	if latency <= maxQueueDelay {
-		return false
-	}
-	var roundTrip time.Duration
-	for _, p := range e.acceptors {
-		roundTrip = max(roundTrip, p.acceptor.roundTrip)
-	}
-	return latency > min(maxQueueDelay+2*roundTrip, maxRoundTrip)
-}
-
-// startQueuedFollows fills the window, and returns when it must be called again. It waits until a quarter
-// of the window is free, so that the questions share datagrams instead of following the answers one by one.
-func (e *Engine) startQueuedFollows(now clock.Instant) clock.Instant {
-	e.followScheduler.window = e.computeFollowWindow()
-	if 4*e.follows.inFlightCount > 3*e.follows.getWindow() {
-		return clock.Never
-	}
-	e.follows.schedule()
-	if e.followScheduler.startQueued(e, now, advanceBudget) == 0 {
-		return now
-	}
-	return clock.Never
-}
-
 // followTimeout is the task of volume.followTimer.
 type followTimeout volume
 
@@ -172,7 +133,7 @@ func (t *followTimeout) run(e *Engine, now clock.Instant) {
 		e.scheduleFollowRetry(now, v)
 	default:
 		v.isLookingUp = true
-		e.follows.enqueue(&v.followTicket, (*followStart)(v))
+		e.followWindow.limiter.enqueue(&v.followTicket, (*followStart)(v))
 		if v.overdueAt == 0 {
 			v.overdueAt = now.Add(e.computeOverdueDelay())
 		}
@@ -207,7 +168,7 @@ func (e *Engine) reportOverdueLookup(now clock.Instant, v *volume) {
 }
 
 // followStart is the task of volume.followTicket. The ticket is in flight until the lookup has an
-// answer or is first retransmitted, so that dead holders do not hold up the others.
+// answer or its holder seems dead, so that dead holders do not hold up the others.
 type followStart volume
 
 func (t *followStart) run(e *Engine, now clock.Instant) {
@@ -217,7 +178,11 @@ func (t *followStart) run(e *Engine, now clock.Instant) {
 	l.follower = v
 	// The window limits the holders that are being asked. A further question to one of them takes no slot,
 	// so a silent holder cannot fill the window; its own limit bounds those questions.
-	isBeingAsked, nonce := v.holder != nil && v.holder.askedSince != 0, e.nonce
+	// Under overload that holds only for a question that shares their datagram.
+	nonce, isBeingAsked := e.nonce, v.holder != nil && v.holder.askedSince != 0
+	if isBeingAsked && e.followWindow.isOverloaded(now) {
+		isBeingAsked = v.holder.countOpenLookupDatagrams() > 0
+	}
 	if e.addWaiter(l, waiter{startedAt: now, timeoutAt: now.Add(timeout)}); isBeingAsked && e.nonce > nonce {
 		v.followTicket.finish()
 	}

@@ -108,6 +108,13 @@ func (e *Engine) transmitQueuedLookups(now clock.Instant) clock.Instant {
 	return clock.Never
 }
 
+func (p *peer) countOpenLookupDatagrams() int {
+	if p.batches[lookupClass] == nil {
+		return 0
+	}
+	return p.batches[lookupClass].DatagramCount
+}
+
 // admitsLookup reports whether a lookup entry may be sent to p now. It keeps the offered load
 // bounded however often callers retry.
 func (e *Engine) admitsLookup(now clock.Instant, p *peer) bool {
@@ -119,7 +126,7 @@ func (e *Engine) admitsLookup(now clock.Instant, p *peer) bool {
 			p.lookupWindowEnd = now.Add(min(time.Duration(p.unansweredCount)*probePeriodStep, maxPeriod))
 		}
 	}
-	openCount := max(1, p.countOpenDatagrams(lookupClass))
+	openCount := max(1, p.countOpenLookupDatagrams())
 	switch {
 	case now < p.pausedUntil[lookupClass]:
 		return false
@@ -137,9 +144,9 @@ func (e *Engine) sendLookupRequest(now clock.Instant, l *lookup, p *peer, reques
 	}
 	e.nonce++
 	request.Key, request.Handle, request.Counter = l.key, l.handle, e.nonce
-	datagramCount := p.countOpenDatagrams(lookupClass)
+	datagramCount := p.countOpenLookupDatagrams()
 	if e.sendRequest(now, p, lookupClass, request); !p.isUnresponsive(now) {
-		e.lookupQueue.currentCount += p.countOpenDatagrams(lookupClass) - datagramCount
+		e.lookupQueue.currentCount += p.countOpenLookupDatagrams() - datagramCount
 	}
 }
 
@@ -158,11 +165,7 @@ func (e *Engine) observeLookupReply(now clock.Instant) {
 	}
 	p.lookupAnsweredUntil = e.message.SentAt
 	e.lookupLatency.observe(latency)
-	switch {
-	case p.acceptor != nil:
-	case e.isCongested(latency):
-		e.follows.shrinkWindow()
-	default:
-		e.follows.growWindow()
+	if p.acceptor == nil {
+		e.adjustFollowWindow(now, latency)
 	}
 }

@@ -118,13 +118,6 @@ func (e *Engine) sendRequest(now clock.Instant, p *peer, class transport.Class, 
 	e.send(now, p, class, entry)
 }
 
-func (p *peer) countOpenDatagrams(class transport.Class) int {
-	if p.batches[class] == nil {
-		return 0
-	}
-	return p.batches[class].DatagramCount
-}
-
 // send batches entry for p. The datagram's send time is that of its first entry, which is never
 // later than the real one (R2).
 func (e *Engine) send(now clock.Instant, p *peer, class transport.Class, entry *wire.Entry) {

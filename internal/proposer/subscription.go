@@ -128,11 +128,14 @@ func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.
 	// A standing subscription's log begins after the last report that was sent, which may have been lost.
 	isStanding := entry.Handle != 0
 	hasGap := isStanding && entry.Relay.Round-s.ref.Round >= uint64(entry.Handle)
-	if !s.report.IsWellFormed() || hasGap || now >= answer.ValidUntil || askedAt > now {
+	if !s.report.IsWellFormed() || hasGap || askedAt > now {
 		// A subscription without terms needs no earlier log, so it can continue.
 		e.counters.RelayFailures++
 		e.retractAllTerms(now, s)
 		s.report = wire.NewReport(0)
+	} else if now >= answer.ValidUntil {
+		e.counters.RelayFailures++
+		s.report.ClearVouches()
 	}
 	// A subscription outlasts its terms by one round. Those that were retracted are about to return, and a
 	// new subscription's first log would retract them again.

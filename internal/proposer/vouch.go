@@ -2,8 +2,12 @@ package proposer
 
 import (
 	"encoding/binary"
+	"slices"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -17,6 +21,8 @@ type voucher struct {
 	// relay is the slot from the latest challenge; its Acceptor is 0 before the first.
 	relay        wire.RelayRef
 	challengedAt clock.Instant
+	// relayClass is the class of that challenge. A relay accepts joins in it too.
+	relayClass transport.Class
 	// joinCount counts the joins since the last challenge.
 	joinCount int
 	joinTimer timer
@@ -83,27 +89,65 @@ func (joinTimeout) run(e *Engine, now clock.Instant) {
 	}
 	index := w.joinCount / joinTriesPerRelay
 	p := e.findAcceptor(relays[index%len(relays)])
-	e.send(now, p, lookupClass, &wire.Entry{Kind: wire.KindJoinRelay, Value: w.generation})
+	class := lookupClass
+	if p.contact.Node == w.relay.Acceptor {
+		class = w.relayClass
+	}
+	e.send(now, p, class, &wire.Entry{Kind: wire.KindJoinRelay, Value: w.generation})
 	w.joinCount++
 	e.timers.set(&w.joinTimer, now.Add(min(e.durations.RenewInterval/50<<min(index, 4), e.durations.RenewInterval)+2*p.acceptor.roundTrip))
+}
+
+// acceptsRelay reports whether a challenge from acceptor makes it the holder's relay. An earlier one in the
+// order always does: a holder that has moved on during a stall thus returns to where its followers are.
+func (e *Engine) acceptsRelay(acceptor wire.NodeID) bool {
+	w := &e.voucher
+	if acceptor == w.relay.Acceptor || w.joinCount > 0 {
+		return true
+	}
+	relays := e.clusterMap.ListNearbyAcceptors(e.config.Location)
+	index := slices.Index(relays, placement.MemberID(acceptor))
+	return index >= 0 && index < slices.Index(relays, placement.MemberID(w.relay.Acceptor))
+}
+
+// retractShortTerms retracts the terms that are invalid or have less than minTimeLeft, and reports whether
+// the holder can vouch for the rest. If most terms only lack a renewal, as after a stall, it retracts none:
+// their followers could not return to the relay without asking directly.
+func (w *voucher) retractShortTerms(now clock.Instant, minTimeLeft time.Duration) bool {
+	shortCount := 0
+	for index := len(w.announced) - 1; index >= 0; index-- {
+		if a := w.announced[index]; !a.claim.IsValid(now) {
+			w.retract(a.volume)
+		} else if a.claim.Deadline().Sub(now) < minTimeLeft {
+			shortCount++
+		}
+	}
+	if shortCount > min(len(w.announced)/2, wire.MaxRetractions) {
+		return false
+	}
+	for index := len(w.announced) - 1; index >= 0 && shortCount > 0; index-- {
+		if a := w.announced[index]; a.claim.Deadline().Sub(now) < minTimeLeft {
+			w.retract(a.volume)
+		}
+	}
+	return true
 }
 
 func (e *Engine) handleChallenge(now clock.Instant, challenge *wire.Entry, reply *wire.Batch) {
 	w := &e.voucher
 	isOutdated := challenge.Relay.Incarnation == w.relay.Incarnation && challenge.Relay.Round < w.relay.Round
-	if isOutdated || (challenge.Relay.Acceptor != w.relay.Acceptor && w.joinCount == 0) || challenge.Value > w.generation {
+	if isOutdated || !e.acceptsRelay(challenge.Relay.Acceptor) || challenge.Value > w.generation {
 		return
 	}
-	w.relay, w.challengedAt, w.joinCount = challenge.Relay, now, 0
-	for index := len(w.announced) - 1; index >= 0; index-- {
-		if a := w.announced[index]; !a.claim.IsValid(now) || a.claim.Deadline().Sub(now) < challenge.Duration {
-			w.retract(a.volume)
-		}
-	}
+	w.relay, w.relayClass, w.challengedAt, w.joinCount = challenge.Relay, e.message.Class, now, 0
+	canVouch := w.retractShortTerms(now, challenge.Duration)
 	if len(w.announced) > 0 {
 		e.expectChallenge()
 	} else {
 		e.timers.stop(&w.joinTimer)
+	}
+	if !canVouch {
+		return
 	}
 	answer := wire.Entry{Kind: wire.KindVouch, Relay: challenge.Relay, Value: w.generation}
 	if w.generation-challenge.Value > wire.MaxRetractions {

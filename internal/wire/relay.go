@@ -92,6 +92,9 @@ func (r Report) getLogOffset() int { return 2 + int(binary.LittleEndian.Uint16(r
 // SetVouched marks slot as having vouched.
 func (r Report) SetVouched(slot int) { r[2+slot/8] |= 1 << (slot % 8) }
 
+// ClearVouches leaves only the log.
+func (r Report) ClearVouches() { clear(r[2:r.getLogOffset()]) }
+
 // HasVouched reports whether the holder in slot vouched in the round.
 func (r Report) HasVouched(slot uint32) bool {
 	index := 2 + int(slot/8)

@@ -1,0 +1,100 @@
+package proposer
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+)
+
+const (
+	// The full window grows with the number of volumes, within these bounds.
+	minFollowWindow = 16
+	maxFollowWindow = 4096
+	// minSlowStreak answers in a row that were queued for maxQueueDelay halve the window, down to the full
+	// one divided by maxFollowWindowDivisor. Timeouts do not, because dead holders cause them too.
+	minSlowStreak          = 3
+	maxQueueDelay          = 100 * time.Millisecond
+	maxFollowWindowDivisor = 16
+	// congestionDuration is how long such answers count as a sign of overload.
+	congestionDuration = time.Second
+	growthDelay        = 250 * time.Millisecond
+)
+
+// followWindow limits the holders that are being asked for standbys and watches. When a whole fleet falls
+// back to direct confirmation, it keeps queues so short that renewals and the relays' rounds get through.
+type followWindow struct {
+	limiter   limiter
+	scheduler scheduler
+	// divisor is the full window divided by the current one, or 0 for 1.
+	divisor int
+	// adjustedAt is the time of the last change of divisor. Only later questions can cause the next.
+	adjustedAt clock.Instant
+	// slowStreak counts the slow answers in a row. slowAt is when it was last at least minSlowStreak, or 0.
+	slowStreak int
+	slowAt     clock.Instant
+	// answeredUntil is the latest send time that a holder's answer has echoed.
+	answeredUntil clock.Instant
+}
+
+// startQueuedFollows fills the window, and returns when it must be called again. It waits until a quarter
+// of the window is free, so that the questions share datagrams instead of following the answers one by one.
+func (e *Engine) startQueuedFollows(now clock.Instant) clock.Instant {
+	w := &e.followWindow
+	// The volumes that are only watched count more: they are in the few lookup clients, and each needs its
+	// holder located first.
+	full := min(minFollowWindow+len(e.volumes)/64+max(0, len(e.volumes)-e.claimCount)/8, maxFollowWindow)
+	if w.scheduler.window = full / max(w.divisor, 1); 4*w.limiter.inFlightCount > 3*w.scheduler.window {
+		return clock.Never
+	}
+	w.limiter.schedule()
+	if w.scheduler.startQueued(e, now, advanceBudget) == 0 {
+		return now
+	}
+	return clock.Never
+}
+
+// isOverloaded reports whether a holder that has not answered yet is more likely slow than dead.
+func (w *followWindow) isOverloaded(now clock.Instant) bool {
+	return w.slowAt != 0 && now.Sub(w.slowAt) < congestionDuration
+}
+
+// isHolderLate reports whether a question that is unanswered since askedAt should give up its slot: it has
+// been overtaken, or nobody answers, so its holder may be dead.
+func (e *Engine) isHolderLate(now, askedAt clock.Instant) bool {
+	w := &e.followWindow
+	return !w.isOverloaded(now) && (w.answeredUntil >= askedAt || now.Sub(askedAt) >= e.computeConfirmationTimeout()/4)
+}
+
+// adjustFollowWindow accounts for a holder's answer. The window changes at most once per round trip, and
+// doubles only after growthDelay without a slow answer.
+func (e *Engine) adjustFollowWindow(now clock.Instant, latency time.Duration) {
+	w := &e.followWindow
+	if w.slowStreak++; !e.isCongested(latency) {
+		w.slowStreak = 0
+	}
+	isSlow, isAfterAdjustment := w.slowStreak >= minSlowStreak, now.Add(-latency) >= w.adjustedAt
+	w.answeredUntil = max(w.answeredUntil, now.Add(-latency))
+	if isSlow {
+		w.slowAt = now
+	}
+	switch {
+	case !isAfterAdjustment:
+	case isSlow:
+		w.divisor, w.adjustedAt = min(max(2*w.divisor, 2), maxFollowWindowDivisor), now
+	case now.Sub(w.slowAt) >= growthDelay:
+		w.divisor, w.adjustedAt = w.divisor/2, now
+	}
+}
+
+// isCongested reports whether a holder's answer was slower than the network explains. No server is much
+// farther than the farthest acceptor, unless its own link is slow.
+func (e *Engine) isCongested(latency time.Duration) bool {
+	if latency <= maxQueueDelay {
+		return false
+	}
+	var roundTrip time.Duration
+	for _, p := range e.acceptors {
+		roundTrip = max(roundTrip, p.acceptor.roundTrip)
+	}
+	return latency > min(maxQueueDelay+2*roundTrip, maxRoundTrip)
+}

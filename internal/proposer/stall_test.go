@@ -1,0 +1,65 @@
+package proposer_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// newWatchedFleet returns a lookup client whose watches of one volume per holder are all relayed.
+func newWatchedFleet(t *testing.T, holderCount int) (*testbed.Testbed, *testbed.Server) {
+	t.Helper()
+	bed := testbed.New(t, 5, placement.Timing{})
+	vm := bed.AddReader("vm")
+	for index := range holderCount {
+		vm.Watch(bed.AddServer(fmt.Sprint("server-", index)).Hold(testbed.MakeVolume(index)).Volume)
+	}
+	bed.RunFor(10 * time.Second)
+	return bed, vm
+}
+
+func TestHolderDoesNotRetractTermsWhoseRenewalIsLate(t *testing.T) {
+	bed, _ := newWatchedFleet(t, 10)
+	retractions := bed.Capture(testbed.MatchEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindVouch && entry.Value > 0 }))
+	lost := bed.Block(testbed.MatchKind(wire.KindRenew, wire.KindRenewGroup))
+	bed.RunFor(6 * time.Second)
+	lost.Remove()
+	if bed.RunFor(6 * time.Second); len(retractions.Packets) > 0 {
+		t.Errorf("%d vouches with retractions, expected none", len(retractions.Packets))
+	}
+}
+
+func TestHolderReturnsToRelayWhoseChallengeWasLate(t *testing.T) {
+	bed, _ := newWatchedFleet(t, 1)
+	vouches := bed.Capture(testbed.MatchKind(wire.KindVouch))
+	vouches.WaitForMatch(4 * time.Second)
+	relay := vouches.Packets[0].To
+	delayed := bed.Block(testbed.MatchKind(wire.KindChallenge), func(p testbed.Packet) bool { return p.From == relay })
+	if vouches.WaitForMatch(4 * time.Second); vouches.Packets[1].To == relay {
+		t.Fatal("the holder has not moved to another relay")
+	}
+	delayed.Remove()
+	delayed.Deliver()
+	bed.RunFor(10 * time.Second)
+	if last := vouches.Packets[len(vouches.Packets)-1].To; last != relay {
+		t.Errorf("the holder vouches to %s, expected %s", last, relay)
+	}
+}
+
+func TestSlowAnswersLimitRateOfDirectConfirmations(t *testing.T) {
+	bed, vm := newWatchedFleet(t, 300)
+	bed.Block(testbed.MatchKind(wire.KindReport))
+	delayPackets(bed, testbed.MatchKind(wire.KindHeldRelayed), 250*time.Millisecond, false)
+	direct := bed.Capture(testbed.MatchFrom(vm), testbed.MatchKind(wire.KindConfirm))
+	direct.WaitForMatch(5 * time.Second)
+	bed.RunFor(1500 * time.Millisecond)
+	direct.Packets = nil
+	// The smallest window is 3, and a round trip takes a quarter of a second.
+	if bed.RunFor(time.Second); len(direct.Packets) == 0 || len(direct.Packets) > 20 {
+		t.Errorf("%d direct confirmations in a second, expected 1 to 20", len(direct.Packets))
+	}
+}
