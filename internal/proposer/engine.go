@@ -114,7 +114,6 @@ func New(config Config, now clock.Instant) *Engine {
 	}
 	e.lookups, e.firstMembers = map[placement.VolumeKey]*lookup{}, map[*cell]int{}
 	e.subscriptions, e.voucher.joinTimer.task = map[uint64]*subscription{}, joinTimeout{}
-	e.followWindow.limiter.scheduler = &e.followWindow.scheduler
 	e.adoptMap(config.Map)
 	e.tickPhase = clock.Instant(e.random.Int64N(int64(e.durations.RenewInterval)))
 	e.ticks.start(e.roundDown(now, e.durations.RenewInterval))

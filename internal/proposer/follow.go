@@ -121,6 +121,9 @@ func (t *followTimeout) run(e *Engine, now clock.Instant) {
 	v := (*volume)(t)
 	switch {
 	case v.isLookingUp:
+		if v.followTicket.node.list != nil {
+			e.followWindow.enqueue(v) // A prepare may have named the holder, which changes the queue.
+		}
 		e.reportOverdueLookup(now, v)
 	case len(v.watches) == 0 && !v.isStandby():
 		v.overdueAt = 0
@@ -133,7 +136,7 @@ func (t *followTimeout) run(e *Engine, now clock.Instant) {
 		e.scheduleFollowRetry(now, v)
 	default:
 		v.isLookingUp = true
-		e.followWindow.limiter.enqueue(&v.followTicket, (*followStart)(v))
+		e.followWindow.enqueue(v)
 		if v.overdueAt == 0 {
 			v.overdueAt = now.Add(e.computeOverdueDelay())
 		}

@@ -23,8 +23,8 @@ const (
 // followWindow limits the holders that are being asked for standbys and watches. When a whole fleet falls
 // back to direct confirmation, it keeps queues so short that renewals and the relays' rounds get through.
 type followWindow struct {
-	limiter   limiter
-	scheduler scheduler
+	// The volumes without a likely holder have a queue of their own, so that their retries delay no others.
+	confirms, locates followQueue
 	// divisor is the full window divided by the current one, or 0 for 1.
 	divisor int
 	// adjustedAt is the time of the last change of divisor. Only later questions can cause the next.
@@ -36,18 +36,38 @@ type followWindow struct {
 	answeredUntil clock.Instant
 }
 
-// startQueuedFollows fills the window, and returns when it must be called again. It waits until a quarter
-// of the window is free, so that the questions share datagrams instead of following the answers one by one.
+type followQueue struct {
+	limiter   limiter
+	scheduler scheduler
+}
+
+func (w *followWindow) enqueue(v *volume) {
+	q := &w.confirms
+	if v.holder == nil {
+		q = &w.locates
+	}
+	q.limiter.scheduler = &q.scheduler
+	q.limiter.enqueue(&v.followTicket, (*followStart)(v))
+}
+
+// startQueuedFollows fills the windows, and returns when it must be called again.
 func (e *Engine) startQueuedFollows(now clock.Instant) clock.Instant {
 	w := &e.followWindow
 	// The volumes that are only watched count more: they are in the few lookup clients, and each needs its
 	// holder located first.
 	full := min(minFollowWindow+len(e.volumes)/64+max(0, len(e.volumes)-e.claimCount)/8, maxFollowWindow)
-	if w.scheduler.window = full / max(w.divisor, 1); 4*w.limiter.inFlightCount > 3*w.scheduler.window {
+	window := full / max(w.divisor, 1)
+	return min(w.confirms.startQueued(e, now, window), w.locates.startQueued(e, now, window))
+}
+
+// startQueued waits until a quarter of window is free, so that the questions share datagrams instead of
+// following the answers one by one.
+func (q *followQueue) startQueued(e *Engine, now clock.Instant, window int) clock.Instant {
+	if q.limiter.queue.first == nil || 4*q.limiter.inFlightCount > 3*window {
 		return clock.Never
 	}
-	w.limiter.schedule()
-	if w.scheduler.startQueued(e, now, advanceBudget) == 0 {
+	q.scheduler.window = window
+	if q.limiter.schedule(); q.scheduler.startQueued(e, now, advanceBudget) == 0 {
 		return now
 	}
 	return clock.Never

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/proposer"
 	"github.com/jinhae-cloud/volease/internal/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -112,5 +113,21 @@ func TestReportReplacesQueuedDirectConfirmations(t *testing.T) {
 		if index := slices.IndexFunc(watches, func(w *testbed.Answers) bool { return w.GetLastHolder() == "" }); index >= 0 {
 			t.Errorf("kind %d lost: watch %d ends with unknown", lostKind, index)
 		}
+	}
+}
+
+func TestVacantVolumesDoNotDelayDirectConfirmations(t *testing.T) {
+	bed := testbed.New(t, 5, placement.Timing{})
+	vm := bed.AddReader("vm")
+	bed.Block(testbed.MatchKind(wire.KindReport))
+	answers := vm.Watch(bed.AddServer("a").Hold(testbed.MakeVolume(0)).Volume)
+	bed.RunFor(time.Second)
+	delayPackets(bed, testbed.MatchKind(wire.KindNoRecord), 200*time.Millisecond, false)
+	for index := range 2000 {
+		vm.Watch(testbed.MakeVolume(1 + index))
+	}
+	bed.RunFor(10 * time.Second)
+	if slices.ContainsFunc(answers.All, func(answer proposer.Answer) bool { return answer.Holder != "a" }) {
+		t.Errorf("the answers are %+v, expected all to name a", answers.All)
 	}
 }
