@@ -1,0 +1,89 @@
+# P4, P5 and P7 in random schedules
+
+## Problem
+
+A million schedules had 6 failures of P4, P5 or P7, and the checker excused 141 more findings. With the excuses turned
+into failures, 400,000 further seeds on `4b947d8` gave 29: 22 handovers behind a faulty third candidate, 2 other late
+handovers and 5 lost leases.
+
+At one failure in 50,000 schedules, each cause took minutes to find. `--background` puts one impairment on all links for
+the whole run, and found the same causes, and more, in seconds.
+
+## Causes
+
+| Promise | Cause | Change |
+| --- | --- | --- |
+| P7 | A rival's promises stayed valid across retransmissions. When a member left its restart wait, the rival completed its majority and proposed there, although another server had won meanwhile. It then crashed with one of the holder's members. | A higher ballot in a reply, or a restart wait that ends during the phase, starts a new attempt. |
+| P7 | A first grant ended before a crashed process's records on a minority did. | The first grant outlasts the records that it knows of. A 0.5 s lease cannot ask for more, so its grant waits up to 150 ms. |
+| P7 | Such a record expired 23 ms before the deadline, between two retransmissions. | The holder renews at the expiry. |
+| P7 | A term was won on the acquisition ports, and a member had a dead flow on the renewal ports. | Every third transmission uses the other ports. |
+| P7 | Replayed replies displaced all nine round trip samples, and looked like a draining queue. Retransmissions stopped. | Overtaken replies count for neither. |
+| P7 | On a 480 ms round trip a first renewal had two transmissions. | Stretching and backlog leave a term about eight. |
+| P5 | B released before its predecessor A had seen the term. Both yielded, and 1% of drift decided who came back first. | The acceptors remember A for 1 s and notify it. This replaced a direct notice and a 60 ms offset, which both failed in a chain of three releases. |
+| P5 | A delayed prepare removed its sender's later registration. | A registration has a counter. |
+| P5 | Turns of at most 60 ms were shorter than an attempt, and rejected rivals chose equal counters. | Turns cover three round trips; a random counter step; a preempted propose is repeated once. |
+| P4 | A deaf proposer with a stale, short round trip raised the promise every 0.6 s. A healthy rival with a 480 ms round trip never caught up. | An unanswered prepare keeps its counter. |
+| P4 | A candidate waited for a minority's record without asking a slower member that was free. | It asks. |
+
+Two failures were the simulator's. A version comparison did not make the peer fetch a newer map, as it does in
+production. And new members that wait for each other's stored maps (C4) were recorded as voting.
+
+## Gains
+
+Failing schedules of 6,000 (1,500 in the last column), with the same seeds. Each row adds to those above it.
+
+| Change | 10% loss | and 0-39 ms | and 39 ms | 239 ms | 239 ms, 10% loss |
+| --- | --- | --- | --- | --- | --- |
+| Outdated promises, yields, registrations | 2 | 18 | 58 | 13 | 52 |
+| Unanswered prepare, repeated propose, replayed replies | 0 | 5 | 11 | 4 | 42 |
+| Longer turns, 50 ms retransmissions in a handover, more for young terms | 0 | 1 | 6 | 1 | 2 |
+| Random counter step, extended first grant | 0 | 0 | 1 | 3 | 1 |
+| Pacing for queues ([multi-machine.md](multi-machine.md)) | 1 | 0 | 22 | 2 | 3 |
+| Handovers bypass the pacing (of 12,000) | | | 5 | | |
+
+The changes within a row were not measured one by one. Each has a scripted trace that fails without it
+(`mutation_progress_test.go`).
+
+## Changes to the design's rules
+
+- **R4, a new counter for every attempt.** An unanswered prepare is repeated with its counter. That ballot was never
+  proposed, so no release or acceptance can apply to it.
+- **R6, a proposer that gives up releases.** A repeated propose sends no release for the preempted ballot. The release of
+  the higher one covers it.
+- **R7, `D = 1 s + 3 rtt`.** A first grant may be longer, within the same bound.
+- **`rtt` includes late replies.** It still does, unless a later request has been answered.
+
+## Considered and not built
+
+- **A first grant of 0.7 s** would keep P5 when the successor dies within a round trip of its propose. A successor that
+  dies one round trip later freezes the volume for 4.5 s anyway, and every starved process would lose its term sooner.
+- **Letting a holder evict a rival's record.** If a ballot could win only within a fixed time, a server that still holds
+  after that time would know that the ballot is dead, and could release it. That removes the last way to lose a young
+  term. But P1 would then depend on a bound that released versions do not keep, and the bound must exceed a slow round
+  trip while staying below half of a 0.5 s lease.
+- **Capping the stretch of retransmissions** against replayed samples. No trace failed without it once overtaken replies
+  were ignored.
+
+## Dead standbys
+
+A relayed standby sends its holder nothing, so the holder cannot notice its crash.
+
+| Option | Result |
+| --- | --- |
+| A heartbeat per pair | Not built. There are about 900,000 pairs; once a minute is still 30,000 datagrams a second, and a minute late. |
+| The relay lists subscribers that have gone | Not built. It is several rounds late, and forgets them when it restarts. |
+| Ask when it matters (chosen) | One more round trip per `Transfer` or drain. It also finds a standby that died a moment ago, or whose withdrawal was lost. |
+
+A plain release does not ask, because it must not wait. It puts a standby last if that server has stopped answering
+anything else; otherwise a dead one costs a turn. A silent standby stays registered: it may only be cut off from the holder,
+and the acceptors must still notify it.
+
+## The checker
+
+| Exception | Before | Now |
+| --- | --- | --- |
+| A lost first grant near a faulty rival or member | Excused | A violation |
+| A handover behind an interrupted candidate | No limit but P4 | The rival's first grant plus 1 s |
+| A paused candidate, or one that is cut off within the second | Counted as one that keeps proposing | Not so |
+| An undelivered release | The 5 s start at its deadline; not counted | Also when the releaser can deliver it; counted |
+| An acceptor that C4 holds back | Until it has caught up; not counted | At most 3.5 s after a failed exchange; counted |
