@@ -22,6 +22,8 @@ type replica struct {
 	// term is nil unless the server knows that it holds the lease.
 	term  *term
 	watch history.WatchRecord
+	// nextObserved followed this replica in the last result of Watcher.Next.
+	nextObserved *replica
 }
 
 // server is a simulated storage server.
@@ -117,6 +119,7 @@ func (s *server) reconcile(r *replica) {
 		delete(s.byVolume, r.Volume)
 		delete(s.byID, r.id)
 		s.terms.removeVolume(r.id)
+		r.nextObserved = nil
 	}
 }
 
@@ -171,13 +174,27 @@ func (s *server) consumeObservations() {
 		returnedAt := sharedstate.ReadReferenceClock()
 		s.exitOnError("wait for observations", err)
 		s.mutex.Lock()
+		previous := &replica{}
 		for index := range observations {
-			if r := s.byID[observations[index].ID]; r != nil && r.isWatched {
+			if r := s.findWatchedReplica(observations[index].ID, previous.nextObserved); r != nil {
 				s.recordObservation(&r.watch, r.Volume, &observations[index], returnedAt)
+				previous.nextObserved, previous = r, r
 			}
 		}
 		s.mutex.Unlock()
 	}
+}
+
+// findWatchedReplica returns nil if id is not watched. Observations mostly repeat their order, and
+// a right guess saves the cache misses of the map.
+func (s *server) findWatchedReplica(id volease.VolumeID, guess *replica) *replica {
+	if guess != nil && guess.isWatched && guess.id == id {
+		return guess
+	}
+	if r := s.byID[id]; r != nil && r.isWatched {
+		return r
+	}
+	return nil
 }
 
 func (s *server) pollHolders(period time.Duration) {

@@ -34,6 +34,8 @@ type term struct {
 // than once per renewal.
 type termTable struct {
 	process *process
+	// records repeats those of live for the client's event loop, which renews them without the mutex.
+	records map[*volease.Lease]history.TermRecord
 	// mutex is never held during a blocking call, because the client's event loop takes it.
 	mutex   sync.Mutex
 	volumes map[volease.VolumeID]int32
@@ -46,6 +48,7 @@ type termTable struct {
 
 func newTermTable(p *process) *termTable {
 	t := &termTable{process: p, volumes: map[volease.VolumeID]int32{}, live: map[*volease.Lease]*term{}, nextWriteAt: clock.Never}
+	t.records = map[*volease.Lease]history.TermRecord{}
 	t.timer = time.AfterFunc(time.Duration(clock.Never), t.writeAll)
 	return t
 }
@@ -71,19 +74,19 @@ func (t *termTable) findTerm(lease *volease.Lease) *term {
 
 // recordDeadline is Harness.OnDeadline.
 func (t *termTable) recordDeadline(lease *volease.Lease, deadline volease.Instant) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if existing := t.live[lease]; existing != nil {
-		existing.record.SetDeadline(int64(deadline))
+	if record, isFound := t.records[lease]; isFound {
+		record.SetDeadline(int64(deadline))
 		return
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	p := t.process
 	// A process that is descheduled between the engine's decision and this call finds the deadline
 	// already passed. The term is then empty, and must not appear to begin inside a later one.
 	grantedAt := min(sharedstate.ReadReferenceClock(), p.host.Clock.ConvertToReference(deadline).Add(-time.Microsecond))
 	granted := &term{lease: lease, volume: t.volumes[lease.VolumeID()], grantedAt: grantedAt}
 	granted.record = p.recorder.BeginTerm(granted.grantedAt, history.HostID(p.spec.Host), history.VolumeIndex(granted.volume), lease.Token(), int64(deadline))
-	t.live[lease] = granted
+	t.live[lease], t.records[lease] = granted, granted.record
 	p.host.GrantCount.Add(1)
 	p.state.SetHolder(granted.volume, p.spec.Host)
 	p.host.HeldCount.Store(int32(len(t.live)))
@@ -103,6 +106,7 @@ func (t *termTable) recordEnd(lease *volease.Lease) {
 		ended.record.EndByExpiry(sharedstate.ReadReferenceClock())
 	}
 	delete(t.live, lease)
+	delete(t.records, lease)
 	t.process.state.ClearHolder(ended.volume, t.process.spec.Host)
 	t.process.host.HeldCount.Store(int32(len(t.live)))
 }
