@@ -38,3 +38,87 @@ Option 4 cut the datagrams of `steady.yaml` from 56,539 to 11,729 a second; see 
 - In a retry storm a CPU-bound VM client sent up to 2,048 requests for every 64 replies that it read, and answered 60% to 100%
   "unknown". It now reads waiting replies first (which alone gave 1.6%), starts rounds only while fewer than 256 datagrams are
   unanswered, and serves the newest call first once a backlog has formed.
+
+## Which lookups were unknown
+
+The checker was made to print every "unknown" that it counts, with the observer, the holder and the term's age.
+
+| Cause | Change | Its own gain (simulator) |
+| --- | --- | --- |
+| The checker took a crashed process for a healthy holder as soon as a new process ran on its host. The giveaway was servers that could not reach "themselves". | The check uses the process that began the term. Someone else reviewed it. | `rolling-restart`, same history: 1.187% to 0.018% |
+| A later standby's watch asked only the dead holder, also after the records had expired and its own prepare had named the successor. Duplicates that were seconds late inflated the latency estimate. | The watch asks the cell from the expiry, a retry picks up the new holder, and only a peer's newest answer is a latency sample. | 8 candidates with 8% loss and duplicates: 2.73% to 0.029%. 30% duplicates: 1.35% to 0. A zone outage: 0.33% to 0.054%. One commit, so not separated further. |
+| The retries for vacant volumes filled the queue of direct confirmations. | They have their own queue. | The same 8 candidates, after other changes had slowed locates: 2.58% to 0.11%. Moving a volume once its prepare names a holder: to 0.045%. |
+| Acquisitions saturate all five members at once, and none reads a locate. Trying other members cannot help. | One lookup datagram per 63 acquisition datagrams. **This changes the design's strict priority**; renewals keep theirs. | Freeze p99 with 1 s leases on a busy machine, two alternating runs: 1,486 and 1,776 ms to 1,453 and 1,684 ms. That is within the noise; the unit test shows the rule. |
+
+Failures:
+
+- Probing a silent holder only every 400 ms saved datagrams, but with 1 s leases whole lookups fell between two probes after
+  a partition (0.04% to 0.15%). The period now stays below the confirmation timeout. It also grew too fast for 50% loss
+  (0.013% to 0.074%; 0.015% with a third of the step).
+- One probe per tick for every standby raised two scenarios to 0.11% and 0.12%. Only standbys without a watch do that now.
+- I blamed the new congestion signal for the 2.58% above. Three variants without it gave the same figure, and so did
+  the commit before it.
+
+On real processes, what remains falls in the seconds in which the machine's CPUs are saturated: VM calls with a
+500 ms timeout return after up to 1.8 s, so their process was not running. With 40 servers in place of 320 and the
+same lookups, the storm leaves 0.001% to 0.009% unknown.
+
+## The two fixes for a saturated client
+
+The storm with 120 servers and VM processes limited to 0.25 cores; named answers a second out of about 150,000, two runs each:
+
+| Deferral while datagrams wait | Window of unanswered datagrams | Answers |
+| --- | --- | --- |
+| yes | yes | 149,400; 148,000 |
+| yes | no | 149,600; 149,500 |
+| no | yes | 98,600; 95,100 |
+| no | no | 97,300; 97,900 |
+
+The window did nothing, and a unit test showed why: replies to datagrams from before a reset were subtracted from the new count, so
+it grew by 256 every period. I repaired it, queued calls per peer so that waiting fills datagrams, and removed the deferral
+before this table was complete. That was wrong. At 0.18 cores the new window alone answers 94,000 and 103,000, the deferral alone
+129,000 and 118,000, and both 122,000 and 128,000. The window earns its place when the other side is slow: with 320 servers on
+an oversubscribed machine, 8.4% and 7.5% were unknown with it, and 11.6% and 22.7% without. Both stay.
+
+## Datagrams and CPU of relayed confirmations
+
+The guess was that they are most of the full fleet's 113,000 datagrams a second. Counted in the simulator, per 3 s: group renewals
+240,000, churn 52,000, relays 48,000 (4,000 challenges, 4,000 vouches, 20,000 subscribes and 20,000 reports).
+
+| Change | Gain |
+| --- | --- |
+| A subscribe stands for 8 rounds and is repeated after 4 | 15,000 of the 48,000, and three lost subscribes in a row cost nothing |
+| A flat table of terms in place of six pointers per term | Applying reports: 12.4% to 5.5% of a steady server's CPU |
+| A subscription outlives the retraction of all its terms, and a report that overflows | One round of direct confirmations instead of three. A new subscription began with the previous round's log, which retracted everything again. |
+
+Not built: one relay that forwards the other pods' reports. At the fleet's churn a report is about 800 bytes, so they would not
+share datagrams without a filter per subscriber, and unless all rounds are synchronized the answers are 3 s older. Sending the
+report on the follower's tick has the same cost in age.
+
+Left: a holder retracts a term when its first standby changes. With 8 candidates that hits about 30% of the new terms after a
+takeover, overflows the report, and costs one more round of direct confirmations. A message to the displaced standby would do.
+
+## Collapse after a stall
+
+After a 3.5 s pause of all 4,000 servers, the machine stayed at 550,000 datagrams a second. Four things fed each other, and each has a test:
+
+- Holders retracted every term whose renewal was late, and a retracted term needs a direct confirmation.
+- Their joins went unanswered, so they scattered over other relays, which voided all announcements.
+- Challenges and vouches had the lowest priority.
+- A slot of the follow window was given up after 20 ms without an answer, long before a slow answer could shrink the window.
+
+A term that only misses a vouch now stays subscribed, so one good round empties the queues. A single slow answer
+is no longer the signal, because a late duplicate of a lost answer looks the same.
+
+## Misses
+
+- **Lookups per core-second.** Ten times etcd is 15 us per lookup, and the two datagrams take 11. In the profile of the client
+  process, which also holds the servers, system calls are 36% and the scheduler 22%; handling a confirmation is 7% at the holder
+  and 7% at the client, mostly cache misses. With 1,024 calls in flight over 3,960 holders there is little to batch. An answer from a
+  cache would need holders to promise not to release, which R9 and P5 exclude.
+- **Lookup p99.** At 60,000 a second the one lookup client's loop is near its limit, and half of its time is in sending. I
+  suspected the alignment of ticks for the rise since `a9540d7`, and a busy machine agreed (39 against 13 ms). An idle one did not: 3.2,
+  3.4 and 3.7 ms with 30, 100 and 300 slots. The rise is still unexplained.
+- **Freeze with 1 s leases** was neither a cached dead holder nor the spacing of retries. For 400 ms, takeover datagrams of one to three
+  entries saturated the acceptors, which answered 16,000 of 91,000 locates; the 40,000 confirmations then took about 100 ms.
+  A 20 ms grid for proposes gained nothing measurable. Coarser tick slots did (see [transport.md](transport.md)).
