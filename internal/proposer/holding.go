@@ -95,6 +95,10 @@ func (e *Engine) grant(now clock.Instant, v *volume) {
 		e.timers.set(&v.followTimer, now)
 	}
 	e.endReservation(now, v)
+	if v.round.sendCount > 1 {
+		// The oldest acceptance has aged, so even a term whose D was the lease duration must grow.
+		v.round.recordDuration(v.term.Deadline.Sub(now))
+	}
 	e.finishRound(now, v)
 }
 

@@ -142,7 +142,10 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 		e.scheduleFollowRetry(now, v)
 	}
 	if entry.Flags&wire.FlagPositioned != 0 && v.claim != nil && !v.claim.Try {
-		v.position, v.contention.takeoverAt = entry.Position, now
+		// An acceptor's notice comes so late that the next standby may have won.
+		if v.position = entry.Position; !e.message.FromAcceptor {
+			v.contention.takeoverAt = now
+		}
 	}
 	switch v.state {
 	case stateAttempting:

@@ -132,6 +132,32 @@ func TestHolderRenewsAsSoonAsRivalsRecordExpires(t *testing.T) {
 	}
 }
 
+func TestStandbyPreparesAfterAcceptorsNotice(t *testing.T) {
+	c := newCell(t)
+	holder := c.holdSteadily()
+	c.b.Hold(testbed.MakeVolume(1)) // The cell is then prompt for b.
+	standby := c.addStandby(c.b, 0)
+	c.Block(from(c.a), to(c.b))
+	prepares := c.Capture(from(c.b), withKind(wire.KindPrepare))
+	holder.Release()
+	if c.RunUntilTrue("b holds", 100*time.Millisecond, standby.IsHeld); len(prepares.Packets) == 0 {
+		t.Error("b proposed without a prepare after an acceptor's notice")
+	}
+}
+
+func TestShortLeaseFromTwoTransmissionsIsRenewedAtOnce(t *testing.T) {
+	c := newCellWithTiming(t, shortLease)
+	c.Acceptors[2].Stop()
+	lost := c.Block(to(c.Acceptors[1]), withKind(wire.KindPropose))
+	holder := c.a.Acquire(volume)
+	lost.WaitForMatch(time.Second)
+	lost.Remove()
+	c.RunUntilTrue("a holds", time.Second, holder.IsHeld)
+	if c.RunFor(time.Millisecond); holder.GetReferenceDeadline()-c.Now() < 480*time.Millisecond {
+		t.Errorf("the term has %s left just after its grant, expected at least 480ms", holder.GetReferenceDeadline()-c.Now())
+	}
+}
+
 func TestRejectedStandbyDoesNotSkipPrepare(t *testing.T) {
 	c := newCell(t)
 	holder := c.holdSteadily()
