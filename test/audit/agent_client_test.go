@@ -25,6 +25,11 @@ type agentLease struct {
 	DeadlineBoottimeNs int64 `json:",string"`
 }
 
+// getDeadline returns the later form of the deadline. Either is sufficient, so that one must be safe.
+func (l agentLease) getDeadline(sentAt instant) instant {
+	return max(instant(l.DeadlineBoottimeNs), sentAt+time.Duration(l.ValidForMs)*time.Millisecond)
+}
+
 type agentHolder struct {
 	VolumeID, Server string
 	Token            uint64 `json:",string"`
@@ -45,14 +50,18 @@ type agentClient struct {
 	isHeld   map[int]bool
 }
 
-func runAgentClient(spec clientSpec, output *recorder) {
+func newAgentClient(spec clientSpec, output *recorder) *agentClient {
 	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", spec.Socket)
 	}
-	c := &agentClient{
+	return &agentClient{
 		recorder: output, spec: spec, http: &http.Client{Transport: &http.Transport{DialContext: dial}},
 		leaseIDs: map[int]string{}, retryAt: map[int]instant{}, isHeld: map[int]bool{},
 	}
+}
+
+func runAgentClient(spec clientSpec, output *recorder) {
+	c := newAgentClient(spec, output)
 	go c.observeVolumes("Lookup", kindLookup)
 	go c.observeVolumes("Watch", kindWatch)
 	random := rand.New(rand.NewPCG(spec.Seed, 0))
@@ -146,9 +155,7 @@ func (c *agentClient) handleLeases(volumes []int, leases []agentLease, start ins
 		c.leaseIDs[volume], c.isHeld[volume] = lease.LeaseID, lease.State == "STATE_HELD"
 		switch lease.State {
 		case "STATE_HELD":
-			// Either form of the deadline is sufficient, so the later one must be safe.
-			deadline := max(instant(lease.DeadlineBoottimeNs), start+time.Duration(lease.ValidForMs)*time.Millisecond)
-			events = append(events, event{Kind: kindHeld, Volume: volume, Token: lease.Token, Start: start, End: end, Deadline: deadline})
+			events = append(events, event{Kind: kindHeld, Volume: volume, Token: lease.Token, Start: start, End: end, Deadline: lease.getDeadline(start)})
 		case "STATE_STOPPING":
 			stopping = append(stopping, volume)
 			events = append(events, event{Kind: kindRelease, Volume: volume, Start: end})

@@ -21,7 +21,7 @@ import (
 
 var (
 	seed            = flag.Uint64("seed", 1, "selects the candidates, the order of the faults and their targets")
-	leaseDuration   = flag.Duration("lease", 4*time.Second, "the lease duration")
+	leaseDuration   = flag.Duration("lease", 4*time.Second, "the lease duration of the workload one-pod")
 	recordDirectory = flag.String("record-directory", "", "keeps the record and the logs; an existing record is judged again")
 )
 
@@ -36,19 +36,32 @@ func TestMain(m *testing.M) {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	if os.Getenv(namespaceVariable) == "" {
-		runInNamespace(t)
-		return
+	for _, w := range listWorkloads() {
+		t.Run(w.name, func(t *testing.T) {
+			t.Parallel()
+			if os.Getenv(namespaceVariable) == "" {
+				runInNamespace(t)
+			} else {
+				judgeWorkload(t, w)
+			}
+		})
 	}
-	directory := *recordDirectory
-	if directory == "" {
+}
+
+func judgeWorkload(t *testing.T, w workload) {
+	t.Helper()
+	directory := filepath.Join(*recordDirectory, w.name)
+	if *recordDirectory == "" {
 		directory = t.TempDir()
 	}
 	exitOnError(os.MkdirAll(directory, 0o700))
 	if _, err := os.Stat(filepath.Join(directory, manifestFile)); err != nil {
-		recordRun(t, directory)
+		recordRun(t, directory, w)
 	}
 	for _, r := range readHistory(directory).judge() {
+		if slices.Contains(w.inapplicableChecks, r.name) {
+			continue
+		}
 		t.Logf("%-18s %7d judged, %d violations %s", r.name, r.judgedCount, len(r.violations), r.note)
 		if r.judgedCount == 0 {
 			t.Errorf("%s: the run gave the check nothing to judge", r.name)
@@ -77,9 +90,9 @@ func runInNamespace(t *testing.T) {
 	}
 }
 
-func recordRun(t *testing.T, directory string) {
+func recordRun(t *testing.T, directory string, w workload) {
 	t.Helper()
-	c := startCluster(t, directory, *seed, *leaseDuration)
+	c := startCluster(t, directory, *seed, w)
 	ctx, cancel := context.WithCancel(t.Context())
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -91,23 +104,21 @@ func recordRun(t *testing.T, directory string) {
 	background.Go(func() { c.repeatLookupCommand(ctx) })
 	background.Go(func() { logSchedulingDelays(ctx, t, c.Start) })
 	background.Go(c.rotateKey)
-	rounds := []struct {
-		name string
-		run  func()
-	}{
-		{"crash a server and a minority", c.crashServerAndMinority}, {"pause servers", c.pauseServers},
-		{"isolate a rack", c.isolateRack}, {"cut one direction, with loss", c.cutOneDirectionWithLoss},
-		{"separate the servers", c.separateServers}, {"crash an agent and a client", c.crashAgentAndClient},
-		{"restart a majority", c.restartMajority}, {"split the cluster", c.splitCluster},
-		{"flap nodes", c.flapNodes}, {"change the map", c.changeMap},
+	time.Sleep(time.Second)
+	hasLapsedRecords := false
+	for _, index := range c.random.Perm(len(w.rounds)) {
+		time.Sleep(w.quietDuration)
+		if lapsedCount := c.countLapsedRecords(); lapsedCount > 0 {
+			hasLapsedRecords = true
+			t.Logf("%d lapsed records in %d volumes", lapsedCount, lapseSampleSize)
+		}
+		t.Logf("%7.3f s: %s", (readClock() - c.Start).Seconds(), w.rounds[index].name)
+		w.rounds[index].run(c)
 	}
-	time.Sleep(3 * time.Second)
-	for _, index := range c.random.Perm(len(rounds)) {
-		t.Logf("%7.3f s: %s", (readClock() - c.Start).Seconds(), rounds[index].name)
-		rounds[index].run()
-		time.Sleep(2 * time.Second)
+	if w.podCount > 1 && !hasLapsedRecords {
+		t.Error("no round began with a lapsed record")
 	}
-	time.Sleep(4 * time.Second)
+	time.Sleep(6 * time.Second)
 	c.End = readClock()
 	cancel()
 	for _, n := range slices.Concat(c.servers, c.agents, c.vms, c.acceptors) {

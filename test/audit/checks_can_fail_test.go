@@ -76,6 +76,18 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"transfer target", func(s *sample) { s.first[2].Server = "s3" }},
 		{"watch interval", func(s *sample) { s.observer[2].Start, s.observer[2].End = 5000*ms, 5001*ms }},
 		{"watch interval", func(s *sample) { s.observer[3].Start = 5000 * ms }},
+		{"standby answer", func(s *sample) {
+			s.first = append(s.first, event{Kind: kindConfirm, Server: "s2", Start: 500 * ms, End: 501 * ms})
+			s.Faults = []fault{{"s2", faultStopped, interval{400 * ms, 1600 * ms}}}
+		}},
+		{"standby answer", func(s *sample) {
+			s.Renew = 300 * ms
+			s.first = append(s.first, event{Kind: kindConfirm, Start: 1600 * ms, End: 1900 * ms, Detail: reasonNoStandby})
+		}},
+		{"rank order", func(s *sample) {
+			s.Renew, s.first[2].Server, s.second[0].Rank = 300*ms, "", 1
+			s.observer = append(s.observer, event{Kind: kindRequest, Start: 100 * ms})
+		}},
 		{"watch interval", func(s *sample) { s.End = 11_000 * ms }},
 		{"lookup timeout", func(s *sample) { s.observer[1].End = 5600 * ms }},
 		{"unknown share", func(s *sample) { s.observer[1].Server = "" }},

@@ -63,7 +63,8 @@ func (h *history) judge() (results []*result) {
 		{"P1 overlap", h.checkOverlap}, {"P2 stops first", h.checkStopsFirst}, {"P3 restart wait", h.checkRestartWait},
 		{"P4 grant", h.checkGrantDelay}, {"P5 release", h.checkReleaseDelay}, {"P6 stale answer", h.checkAnswers},
 		{"P7 lost lease", h.checkLostLeases}, {"token order", h.checkTokenOrder}, {"minimum token", h.checkMinToken},
-		{"transfer target", h.checkTransferTarget}, {"watch interval", h.checkWatchInterval},
+		{"transfer target", h.checkTransferTarget}, {"standby answer", h.checkStandbyAnswers}, {"rank order", h.checkRankOrder},
+		{"watch interval", h.checkWatchInterval},
 		{"lookup timeout", h.checkLookupTimeout}, {"unknown share", h.checkUnknownShare}, {"API contract", h.checkContract},
 	} {
 		r := &result{history: h, name: check.name}

@@ -20,15 +20,11 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
-const (
-	volumeCount  = 3000
-	commandCount = 4 // Volumes 0 to 3 also have a candidate under `volease run`.
-)
-
 // node is one host, with an address of its own.
 type node struct {
 	name, ip string
-	spec     clientSpec       // Empty for an acceptor.
+	pod      int
+	spec     clientSpec       // Without a role for an acceptor.
 	process  *testenv.Process // The acceptor or the client.
 	agent    *testenv.Process
 }
@@ -39,14 +35,18 @@ type cluster struct {
 	random                     *rand.Rand
 	acceptors, spareAcceptors  []*node
 	servers, agents, vms, runs []*node
+	bulkServers                []*node // They run only during a round.
 	nodeCount                  int
+	workload
 	manifest
 }
 
 func (c *cluster) addNodes(prefix string, count int) (nodes []*node) {
 	for range count {
 		c.nodeCount++
-		nodes = append(nodes, &node{name: fmt.Sprint(prefix, c.nodeCount), ip: fmt.Sprint("127.0.1.", c.nodeCount)})
+		n := &node{name: fmt.Sprint(prefix, c.nodeCount), ip: fmt.Sprint("127.0.1.", c.nodeCount), pod: c.nodeCount % c.podCount}
+		n.spec.Location = fmt.Sprintf("p%d/r%d", n.pod, c.nodeCount)
+		nodes = append(nodes, n)
 	}
 	return nodes
 }
@@ -64,20 +64,23 @@ func (c *cluster) runAdminCommand(arguments ...string) {
 func (c *cluster) writeTopology() {
 	text := fmt.Sprintf("schema: 1\ntiming: {lease_duration: %s, renew_interval: %s}\nacceptors:\n", c.Lease, c.Renew)
 	for _, n := range c.acceptors {
-		text += fmt.Sprintf("  - {name: %s, address: \"%s:7400\", location: p0/r%s}\n", n.name, n.ip, n.name[1:])
+		text += fmt.Sprintf("  - {name: %s, address: \"%s:7400\", location: %s}\n", n.name, n.ip, n.spec.Location)
 	}
 	exitOnError(os.WriteFile(c.getPath("topology.yaml"), []byte(text), 0o600))
 }
 
-func startCluster(t *testing.T, directory string, seed uint64, lease time.Duration) *cluster {
+func startCluster(t *testing.T, directory string, seed uint64, w workload) *cluster {
 	t.Helper()
 	c := &cluster{
 		t: t, directory: directory, binary: testenv.BuildBinary(t, "cmd/volease"), random: rand.New(rand.NewPCG(seed, 0)),
-		manifest: manifest{Lease: lease, Renew: lease * 3 / 10},
+		workload: w, manifest: manifest{Lease: w.lease, Renew: w.lease * 3 / 10},
 	}
 	testenv.RunCommand(t, time.Minute, exec.Command("ip", "link", "set", "lo", "up"))
-	c.acceptors, c.spareAcceptors = c.addNodes("a", 7), c.addNodes("a", 2)
-	c.servers, c.agents, c.vms, c.runs = c.addNodes("s", 6), c.addNodes("g", 2), c.addNodes("v", 2), c.addNodes("r", commandCount)
+	c.acceptors, c.spareAcceptors = c.addNodes("a", w.acceptorCount), c.addNodes("a", 2)
+	c.servers, c.agents, c.vms, c.runs = c.addNodes("s", w.serverCount), c.addNodes("g", w.agentCount), c.addNodes("v", 2), c.addNodes("r", w.commandCount)
+	if w.bulkVolumeCount > 0 {
+		c.bulkServers = c.addNodes("s", 2)
+	}
 	c.writeTopology()
 	c.runAdminCommand("cluster", "init", c.getPath("topology.yaml"), "--dir", c.getPath("cluster"))
 	for _, n := range c.acceptors {
@@ -96,7 +99,19 @@ func startCluster(t *testing.T, directory string, seed uint64, lease time.Durati
 	return c
 }
 
-// assignVolumes gives each volume two or three candidates, and each client its spec.
+// pickCandidates returns the servers that compete for a volume. The first two determine its cell.
+func (c *cluster) pickCandidates(volume int) []*node {
+	holders := slices.Concat(c.servers, c.agents)
+	if volume >= c.volumeCount {
+		return c.pickNodes(c.bulkServers, 1+c.random.IntN(5)/4)
+	}
+	if volume < c.contendedCount {
+		return c.pickNodes(holders, len(holders))
+	}
+	return c.pickNodes(holders, 2+c.random.IntN(2))
+}
+
+// assignVolumes gives each volume its candidates, and each client its spec.
 func (c *cluster) assignVolumes() {
 	config, err := volease.LoadConfig(c.getPath("cluster/lookup.yaml"))
 	exitOnError(err)
@@ -104,28 +119,33 @@ func (c *cluster) assignVolumes() {
 	exitOnError(err)
 	defer client.Close()
 	var ids []string
-	candidates := make([][]string, volumeCount)
+	candidates := make([][]string, c.volumeCount+c.bulkVolumeCount)
 	holders := slices.Concat(c.servers, c.agents)
-	for volume := range volumeCount {
-		id, err := client.GenerateVolumeID(fmt.Sprint("vol-", volume), []string{location})
+	for volume := range candidates {
+		var locations []string
+		for _, n := range c.pickCandidates(volume) {
+			n.spec.Claimed = append(n.spec.Claimed, volume)
+			candidates[volume], locations = append(candidates[volume], n.name), append(locations, n.spec.Location)
+		}
+		id, err := client.GenerateVolumeID(fmt.Sprint("vol-", volume), locations[:min(2, len(locations))])
 		exitOnError(err)
 		ids = append(ids, id.String())
-		for _, n := range c.pickNodes(holders, 2+c.random.IntN(2)) {
-			n.spec.Claimed = append(n.spec.Claimed, volume)
-			candidates[volume] = append(candidates[volume], n.name)
-		}
 		for _, n := range slices.Concat(holders, c.vms) {
-			if c.random.IntN(25) == 0 || slices.Contains(c.vms, n) && c.random.IntN(2) == 0 {
+			if c.random.IntN(25) == 0 || slices.Contains(c.vms, n) && volume < c.volumeCount && c.random.IntN(2) == 0 {
 				n.spec.Watched = append(n.spec.Watched, volume)
 			}
 		}
 	}
-	for _, n := range slices.Concat(holders, c.vms, c.runs) {
+	for _, n := range c.bulkServers { // Other servers hold some of the volumes in each bulk acquisition.
+		n.spec.Claimed = append(n.spec.Claimed, c.random.Perm(c.volumeCount)[:c.volumeCount/4]...)
+		c.random.Shuffle(len(n.spec.Claimed), func(a, b int) { n.spec.Claimed[a], n.spec.Claimed[b] = n.spec.Claimed[b], n.spec.Claimed[a] })
+	}
+	for _, n := range slices.Concat(holders, c.vms, c.runs, c.bulkServers) {
 		n.spec.Role, n.spec.ConfigFile = roleGoClient, c.getPath("cluster/server.yaml")
 		n.spec.Name, n.spec.Listen, n.spec.VolumeIDs, n.spec.Candidates = n.name, n.ip+":7400", ids, candidates
 	}
 	for _, n := range c.agents {
-		n.spec.Role, n.spec.Socket = roleAgentClient, c.getPath(n.name+".sock")
+		n.spec.Role, n.spec.Socket = c.agentRole, c.getPath(n.name+".sock")
 	}
 	for _, n := range c.vms {
 		n.spec.ConfigFile = c.getPath("cluster/lookup.yaml")
@@ -158,7 +178,7 @@ func (c *cluster) startAcceptor(n *node) {
 
 func (c *cluster) startAgent(n *node) {
 	n.agent = c.startProcess(n, exec.Command(c.binary, "agent", "--config", n.spec.ConfigFile, "--name", n.name,
-		"--listen", n.spec.Listen, "--location", location, "--socket", n.spec.Socket))
+		"--listen", n.spec.Listen, "--location", n.spec.Location, "--socket", n.spec.Socket))
 }
 
 // writeSpec returns the environment of a client process, which gets a new record file.

@@ -112,10 +112,10 @@ func (c *cluster) crashAgentAndClient() {
 	undoAfter(c.getRoundDuration(), c.killAgent(agents[0]), c.killNode(agents[1]))
 }
 
-// restartMajority leaves no cell a voting majority: five of the seven acceptors restart at once.
+// restartMajority leaves no cell a voting majority: all but two acceptors restart at once.
 func (c *cluster) restartMajority() {
 	var faults []undoFunc
-	for _, n := range c.pickNodes(c.acceptors, 5) {
+	for _, n := range c.pickNodes(c.acceptors, len(c.acceptors)-2) {
 		faults = append(faults, c.killNode(n))
 	}
 	c.MajorityKilledAt = readClock()
@@ -135,7 +135,7 @@ func (c *cluster) splitCluster() {
 func (c *cluster) flapNodes() {
 	for end := readClock() + c.getRoundDuration(); readClock() < end; {
 		acceptors, clients := c.pickNodes(c.acceptors, 4), c.pickNodes(slices.Concat(c.servers, c.agents), 3)
-		undoAfter(time.Duration(c.random.Int64N(int64(c.Lease/3))),
+		undoAfter(c.pickDuration(c.Lease/3),
 			c.pauseNode(acceptors[0]), c.pauseNode(acceptors[1]), c.pauseNode(clients[0]), c.killNode(clients[1]),
 			c.isolateNodes(append(acceptors[2:2+c.random.IntN(3)], clients[2])...))
 		time.Sleep(time.Duration(c.random.IntN(400)) * time.Millisecond)

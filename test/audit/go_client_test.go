@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -44,7 +45,7 @@ type goClient struct {
 func runGoClient(spec clientSpec, output *recorder) {
 	config, err := volease.LoadConfig(spec.ConfigFile)
 	exitOnError(err)
-	config.Name, config.Listen, config.Location = spec.Name, spec.Listen, location
+	config.Name, config.Listen, config.Location = spec.Name, spec.Listen, spec.Location
 	client, err := volease.Open(config)
 	exitOnError(err)
 	c := &goClient{
@@ -60,33 +61,65 @@ func runGoClient(spec clientSpec, output *recorder) {
 	}
 	go c.watchVolumes()
 	go c.lookUpVolumes()
-	for _, volume := range spec.Claimed {
-		c.requestLease(volume, 0)
+	c.requestLeases(spec.Claimed, 0)
+	if spec.CancelAfter > 0 {
+		c.handleLeaseEvents(spec.CancelAfter)
+		c.cancelRequests()
 	}
 	for {
-		ctx, cancel := context.WithTimeout(context.Background(), pollInterval)
-		for ctx.Err() == nil {
-			events, _ := c.set.Next(ctx)
-			for _, e := range events {
-				c.handleLeaseEvent(e)
-			}
-		}
-		cancel()
+		c.handleLeaseEvents(pollInterval)
 		c.pollLeases()
 	}
 }
 
-func (c *goClient) requestLease(volume int, lastToken uint64) {
-	var minToken uint64
-	if volume%16 == 0 {
-		minToken = lastToken + c.random.Uint64N(1000)
+// requestLeases records all requests first, so that the calls follow each other without a delay.
+func (c *goClient) requestLeases(volumes []int, lastToken uint64) {
+	var requests []event
+	for _, volume := range volumes {
+		request := event{Kind: kindRequest, Volume: volume, Rank: c.random.IntN(len(c.spec.Candidates[volume])), Start: readClock()}
+		if volume%16 == 0 {
+			request.Token = lastToken + c.random.Uint64N(1000)
+		}
+		requests = append(requests, request)
 	}
-	c.record(event{Kind: kindRequest, Volume: volume, Token: minToken, Start: readClock()})
-	exitOnError(c.set.Add(c.ids[volume], volease.WithMinToken(minToken), volease.WithRank(c.random.IntN(2))))
+	c.record(requests...)
+	for _, request := range requests {
+		exitOnError(c.set.Add(c.ids[request.Volume], volease.WithMinToken(request.Token), volease.WithRank(request.Rank)))
+	}
+}
+
+func (c *goClient) cancelRequests() {
+	pending := slices.DeleteFunc(slices.Clone(c.spec.Claimed), func(volume int) bool { return c.leases[volume] != nil })
+	var events []event
+	for _, volume := range pending {
+		events = append(events, event{Kind: kindRelease, Volume: volume, Start: readClock()})
+	}
+	c.record(events...)
+	for _, volume := range pending {
+		c.set.Cancel(c.ids[volume])
+	}
+}
+
+func (c *goClient) handleLeaseEvents(duration time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), duration)
+	defer cancel()
+	for ctx.Err() == nil {
+		events, _ := c.set.Next(ctx)
+		for _, e := range events {
+			c.handleLeaseEvent(e)
+		}
+	}
 }
 
 func (c *goClient) handleLeaseEvent(e volease.LeaseEvent) {
 	volume := c.indexes[e.ID]
+	if errors.Is(e.Err, volease.ErrCancelled) {
+		c.record(event{Kind: kindEnded, Volume: volume, End: readClock()})
+		if volume%2 == 0 { // The others are left to their other candidates.
+			c.requestLeases([]int{volume}, 0)
+		}
+		return
+	}
 	if e.Lease == nil {
 		exitOnError(e.Err)
 	}
@@ -109,7 +142,7 @@ func (c *goClient) handleLeaseEvent(e volease.LeaseEvent) {
 		ended.End, ended.Detail = min(ended.End, readClock()-elapsed+elapsed/1000), reasonExpired
 	}
 	c.record(ended)
-	c.requestLease(volume, lease.token)
+	c.requestLeases([]int{volume}, lease.token)
 }
 
 // checkLease is a primary's check before a write. It records every new deadline.
@@ -147,6 +180,10 @@ func (c *goClient) pollLeases() {
 		c.checkLease(volume, lease)
 		if lease.invalidAt == 0 && !lease.isReleasing && c.random.IntN(handoverOdds) == 0 {
 			c.handOverLease(volume, lease)
+		} else if lease.invalidAt == 0 && c.random.IntN(handoverOdds) == 0 {
+			go func() {
+				_ = c.askStandby(volume, "", func() error { return lease.ConfirmStandby(context.Background()) })
+			}()
 		}
 	}
 }
@@ -165,10 +202,23 @@ func (c *goClient) handOverLease(volume int, lease *heldLease) {
 	}
 	c.record(event{Kind: kindRelease, Volume: volume, Server: target, Start: readClock()})
 	go func() {
-		if errors.Is(lease.Transfer(context.Background(), target), volease.ErrNoStandby) {
+		if errors.Is(c.askStandby(volume, target, func() error { return lease.Transfer(context.Background(), target) }), volease.ErrNoStandby) {
 			c.kept <- lease
 		}
 	}()
+}
+
+// askStandby records the outcome of a call that needs an answer from the standby named server, or from any.
+func (c *goClient) askStandby(volume int, server string, call func() error) error {
+	outcome := event{Kind: kindConfirm, Volume: volume, Server: server, Start: readClock()}
+	err := call()
+	if outcome.End = readClock(); errors.Is(err, volease.ErrNoStandby) {
+		outcome.Detail = reasonNoStandby
+	}
+	if err == nil || outcome.Detail != "" {
+		c.record(outcome)
+	}
+	return err
 }
 
 func (c *goClient) watchVolumes() {

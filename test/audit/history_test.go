@@ -44,7 +44,7 @@ type manifest struct {
 // claim is one request for a lease, and its term if the client saw a grant.
 type claim struct {
 	node            string
-	volume          int
+	volume, rank    int
 	minToken, token uint64
 	requestedAt     instant
 	grantedBy       instant // When the client first saw the lease valid.
@@ -142,7 +142,7 @@ func (h *history) addProcess(name string, events []event) {
 		}
 		switch e.Kind {
 		case kindRequest:
-			c.requestedAt, c.minToken = e.Start, e.Token
+			c.requestedAt, c.minToken, c.rank = e.Start, e.Token, e.Rank
 		case kindHeld:
 			if e.Deadline >= e.End { // An agent's answer can arrive after its deadline.
 				c.grantedBy = min(c.grantedBy, e.End)

@@ -39,15 +39,18 @@ const (
 	kindEnded    = "ended"    // The request was over by End. Start is the last passed validity check.
 	kindLookup   = "lookup"   // A lookup named Server, or nobody.
 	kindWatch    = "watch"    // A watch named Server, or nobody.
+	kindConfirm  = "confirm"  // The standby Server, or any, confirmed that it waits, unless Detail is reasonNoStandby.
 	kindContract = "contract" // A call broke the API contract in Detail.
 
-	reasonExpired = "expired"
+	reasonExpired   = "expired"
+	reasonNoStandby = "no standby"
 )
 
 type event struct {
 	Kind     string
 	Volume   int
 	Server   string  `json:",omitempty"`
+	Rank     int     `json:",omitempty"`
 	Token    uint64  `json:",omitempty"`
 	Start    instant `json:",omitempty"`
 	End      instant `json:",omitempty"`
@@ -88,10 +91,13 @@ type clientSpec struct {
 	Name       string
 	ConfigFile string
 	Listen     string
+	Location   string
 	Socket     string
 	RecordFile string
 	Seed       uint64
-	VolumeIDs  []string
+	// CancelAfter, if not 0, is when a Go client withdraws the requests that it made at its start.
+	CancelAfter time.Duration
+	VolumeIDs   []string
 	// Claimed and Watched are indexes into VolumeIDs.
 	Claimed, Watched []int
 	// Candidates has the names of the servers that compete for each volume.
@@ -99,11 +105,11 @@ type clientSpec struct {
 }
 
 const (
-	roleGoClient    = "go-client"
-	roleAgentClient = "agent-client"
-	roleCommand     = "command"
-	specVariable    = "AUDIT_CLIENT_SPEC"
-	location        = "p0/r0"
+	roleGoClient         = "go-client"
+	roleAgentClient      = "agent-client"
+	roleUnreliableClient = "unreliable-client"
+	roleCommand          = "command"
+	specVariable         = "AUDIT_CLIENT_SPEC"
 )
 
 // runClient is the main function of every client process.
@@ -113,6 +119,6 @@ func runClient(specFile string) {
 	var spec clientSpec
 	exitOnError(json.Unmarshal(data, &spec))
 	map[string]func(clientSpec, *recorder){
-		roleGoClient: runGoClient, roleAgentClient: runAgentClient, roleCommand: runCommand,
+		roleGoClient: runGoClient, roleAgentClient: runAgentClient, roleUnreliableClient: runUnreliableClient, roleCommand: runCommand,
 	}[spec.Role](spec, openRecorder(spec.RecordFile))
 }

@@ -1,0 +1,81 @@
+//go:build long
+
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// isRegistered reports whether c had a renewal interval and 1 s to tell the holder of term that it waits.
+func (h *history) isRegistered(c, term *claim, during interval) bool {
+	during.Start -= h.Renew + time.Second
+	return c.node != term.node && term.grantedBy <= during.Start && h.isCandidate(c, during) && h.canTalk(c.node, term.node, during)
+}
+
+// checkStandbyAnswers judges Transfer and ConfirmStandby: a standby that was stopped during the whole
+// call does not confirm, and one that is registered does.
+func (h *history) checkStandbyAnswers(r *result) {
+	stoppedCount := 0
+	for _, e := range h.events[kindConfirm] {
+		during := interval{e.Start, e.End}
+		standbys := slices.DeleteFunc(slices.Clone(h.claims[e.Volume]), func(c *claim) bool {
+			return c.node == e.node || e.Server != "" && c.node != e.Server
+		})
+		isStopped := func(c *claim) bool {
+			return slices.ContainsFunc(h.Faults, func(f fault) bool {
+				// The client of an agent can be stopped while the agent answers.
+				return f.Node == c.node && !isAgent(c.node) && f.Kind == faultStopped && f.Start+pollInterval <= e.Start && e.End <= f.End-releaseLimit
+			})
+		}
+		canAnswer :=
+			slices.ContainsFunc(standbys, func(c *claim) bool { return !isStopped(c) })
+		if !canAnswer && len(standbys) > 0 {
+			stoppedCount++
+		}
+		if e.Detail == "" {
+			r.expect(canAnswer, e.Volume, e.Start, "a stopped standby %q answered %s", e.Server, e.node)
+			continue
+		}
+		for _, term := range h.terms[e.Volume] {
+			if term.node == e.node && term.grantedBy <= e.Start && e.End <= min(term.lastValidAt, term.endedBy) {
+				r.expect(!slices.ContainsFunc(standbys, func(c *claim) bool { return h.isRegistered(c, term, during) }),
+					e.Volume, e.Start, "%s found no standby %q by %s s", e.node, e.Server, h.formatInstant(e.End))
+			}
+		}
+	}
+	r.note = fmt.Sprintf("(%d calls with only stopped standbys)", stoppedCount)
+}
+
+// checkRankOrder allows a higher rank to win 5% of the contests between registered standbys, because
+// ranks are only about 20 ms apart.
+func (h *history) checkRankOrder(r *result) {
+	var contests, inversions [2][]*claim // After an expiry, and after a release.
+	h.visitTerms(func(term, next *claim) {
+		if term.target != "" || next.grantedBy == never {
+			return
+		}
+		kind, lastContact := 0, term.lastValidAt-h.Lease
+		if term.releasedAt < term.deadline {
+			kind, lastContact = 1, term.releasedAt
+		}
+		isContestant := func(c *claim) bool {
+			return h.isRegistered(c, term, interval{lastContact, lastContact}) && h.isCandidate(c, interval{lastContact, next.grantedBy})
+		}
+		rivals := slices.DeleteFunc(slices.Clone(h.claims[term.volume]), func(c *claim) bool { return c.rank == next.rank || !isContestant(c) })
+		if len(rivals) > 0 && isContestant(next) {
+			contests[kind] = append(contests[kind], next)
+			if slices.ContainsFunc(rivals, func(c *claim) bool { return c.rank < next.rank }) {
+				inversions[kind] = append(inversions[kind], next)
+			}
+		}
+	})
+	for kind, name := range []string{"expiry", "release"} {
+		r.note += fmt.Sprintf("(%s: %d of %d) ", name, len(inversions[kind]), len(contests[kind]))
+		for _, winner := range contests[kind] {
+			r.expect(len(inversions[kind]) <= len(contests[kind])/20 || !slices.Contains(inversions[kind], winner),
+				winner.volume, winner.grantedBy, "%s won with rank %d against a lower rank", winner.node, winner.rank)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+//go:build long
+
+package audit
+
+import "time"
+
+const defaultLeaseDuration = 10 * time.Second
+
+type round struct {
+	name string
+	run  func(*cluster)
+}
+
+// workload describes one cluster, its clients and its faults.
+type workload struct {
+	name                                             string
+	lease                                            time.Duration
+	podCount, acceptorCount, serverCount, agentCount int
+	agentRole                                        string
+	// The first contendedCount volumes have every server and agent as a candidate, and the first
+	// commandCount also a `volease run`. The bulk volumes are in addition to volumeCount.
+	volumeCount, contendedCount, commandCount, bulkVolumeCount int
+	// quietDuration is the time without faults before each round.
+	quietDuration      time.Duration
+	rounds             []round
+	inapplicableChecks []string
+}
+
+func listWorkloads() []workload {
+	return []workload{{
+		name: "one-pod", lease: *leaseDuration, podCount: 1, acceptorCount: 7, serverCount: 6, agentCount: 2, agentRole: roleAgentClient,
+		volumeCount: 3000, commandCount: 4, quietDuration: 2 * time.Second,
+		rounds: []round{
+			{"crash a server and a minority", (*cluster).crashServerAndMinority}, {"pause servers", (*cluster).pauseServers},
+			{"isolate a rack", (*cluster).isolateRack}, {"cut one direction, with loss", (*cluster).cutOneDirectionWithLoss},
+			{"separate the servers", (*cluster).separateServers}, {"crash an agent and a client", (*cluster).crashAgentAndClient},
+			{"restart a majority", (*cluster).restartMajority}, {"split the cluster", (*cluster).splitCluster},
+			{"flap nodes", (*cluster).flapNodes}, {"change the map", (*cluster).changeMap},
+		},
+	}, {
+		// A server has fewer than 64 terms, and each fault follows a quiet lease duration, so remote records lapse.
+		name: "four-pods", lease: defaultLeaseDuration, podCount: 4, acceptorCount: 8, serverCount: 6, agentCount: 2, agentRole: roleAgentClient,
+		volumeCount: 360, contendedCount: 90, bulkVolumeCount: 6000, quietDuration: defaultLeaseDuration,
+		rounds: []round{
+			{"crash two acceptors", (*cluster).crashTwoAcceptors}, {"crash a pod", (*cluster).crashPod},
+			{"isolate a pod", (*cluster).isolatePod}, {"restart a witness and isolate a pod", (*cluster).restartWitnessAndIsolatePod},
+			{"pause acceptors in turn", (*cluster).pauseAcceptorsInTurn}, {"pause all servers", (*cluster).pauseAllServers},
+			{"cancel a bulk acquisition", (*cluster).cancelBulkAcquisition}, {"crash in a bulk acquisition", (*cluster).crashInBulkAcquisition},
+		},
+		inapplicableChecks: []string{"P3 restart wait"},
+	}, {
+		// These clients are absent most of the time, so only the safety promises apply.
+		name: "unreliable-clients", lease: defaultLeaseDuration, podCount: 1, acceptorCount: 5, agentCount: 3, agentRole: roleUnreliableClient,
+		volumeCount: 200, quietDuration: 10 * time.Second,
+		rounds: []round{{"pause agents", (*cluster).pauseAgents}, {"drain agents", (*cluster).drainAgents}},
+		inapplicableChecks: []string{
+			"P3 restart wait", "P4 grant", "P5 release", "P7 lost lease", "minimum token", "transfer target", "standby answer", "rank order", "unknown share",
+		},
+	}}
+}
