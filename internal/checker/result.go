@@ -23,8 +23,11 @@ func (r *run) buildResult(t *tally) *Result {
 		}
 	}
 	t.latency.Merge(&h.FoldedLatency)
-	t.counters[counterLookupCalls] += h.ForecastLookups.Count
-	t.callShare = t.callShare.add(unknownShare{h.ForecastLookups.UnknownCount, h.ForecastLookups.Count})
+	calls, observations := h.ForecastLookups.Calls, h.ForecastLookups.Observations
+	t.counters[counterLookupCalls] += calls.Total
+	t.counters[counterWatchObservations] += observations.Total
+	t.callShare = t.callShare.add(unknownShare{calls.Unknown, calls.Total})
+	t.watchShare = t.watchShare.add(unknownShare{observations.Unknown, observations.Total})
 	t.latency.Unknown.Merge(&t.latency.Named)
 	allLatency, allShare := &t.latency.Unknown, t.callShare.add(t.watchShare)
 	result.Report = Report{

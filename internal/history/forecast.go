@@ -18,11 +18,23 @@ type Disturbance struct {
 	Volumes []VolumeIndex `json:"volumes,omitempty"`
 }
 
-// ForecastLookups counts the lookup calls of undisturbed volumes by undisturbed hosts that named
-// the first primary or answered "unknown". The terms decide all of them at once.
+// AnswerCount counts answers, and those among them that were "unknown".
+type AnswerCount struct {
+	Total   int64 `json:"total"`
+	Unknown int64 `json:"unknown"`
+}
+
+// Add adds other to c.
+func (c *AnswerCount) Add(other AnswerCount) {
+	c.Total += other.Total
+	c.Unknown += other.Unknown
+}
+
+// ForecastLookups counts the answers about undisturbed volumes, given to undisturbed hosts, that
+// named the first primary or were "unknown". The terms decide all of them at once.
 type ForecastLookups struct {
-	Count        int64 `json:"count"`
-	UnknownCount int64 `json:"unknown_count"`
+	Calls        AnswerCount `json:"calls"`
+	Observations AnswerCount `json:"observations"`
 	// UnjudgedVolumes are those whose first term broke the forecast. The counted lookups
 	// that name their first primaries may be stale.
 	UnjudgedVolumes []VolumeIndex `json:"-"`

@@ -108,7 +108,7 @@ type History struct {
 	// Lookups holds the lookups other than those that VisitLookupBatch decodes on demand.
 	Lookups       []Lookup
 	FoldedLatency LookupLatency
-	// ForecastLookups counts further calls of a merged run. Their latencies are in FoldedLatency.
+	// ForecastLookups counts further answers of a merged run. The latencies of its calls are in FoldedLatency.
 	ForecastLookups ForecastLookups
 	// Candidacies with equal times are in recording order.
 	Candidacies []CandidacyChange

@@ -98,7 +98,7 @@ func CheckDirectory(directory string, summary io.Writer) (*checker.Result, error
 	result, err := checkHistory(directory, h, summary)
 	if volumes := h.ForecastLookups.UnjudgedVolumes; err == nil && len(volumes) > 0 {
 		err = fmt.Errorf("%s is not judged for %d volumes, such as %s, whose first terms differ from what the scenario predicts; "+
-			"run `volease-bench pack --all-lookups` on the machines with VMs, and check those files in a new directory",
+			"run `volease-bench pack --all-lookups` on every machine, and check those files in a new directory",
 			checker.LookupNotStale, len(volumes), h.GetVolumeLabel(volumes[0]))
 		if result.HasViolation() {
 			fmt.Fprintln(summary, err)

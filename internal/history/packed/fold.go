@@ -18,34 +18,41 @@ const (
 	edgeWindowMargin = time.Millisecond
 )
 
-// callSummary is what a header keeps of the lookup calls.
-type callSummary struct {
+// lookupSummary is what a header keeps of the lookups.
+type lookupSummary struct {
 	Latency   history.LookupLatency   `json:"latency"`
 	Predicted history.ForecastLookups `json:"predicted"`
 }
 
-// foldLookups counts the calls that expected predicts, merges the other calls with equal
-// answers, and returns those with the watch observations.
-func foldLookups(h *history.History, expected *forecast) ([]history.Lookup, callSummary, error) {
+func (s *lookupSummary) countPredicted(lookup *history.Lookup) {
+	count, total := &s.Predicted.Calls, int64(lookup.Count)
+	if lookup.Source == history.SourceWatch {
+		count = &s.Predicted.Observations
+	}
+	count.Add(history.AnswerCount{Total: total, Unknown: total * convertFlag(lookup.Holder == history.NoHost)})
+}
+
+// foldLookups counts the answers that expected predicts, merges the other calls with equal
+// answers, and returns those with the other watch observations.
+func foldLookups(h *history.History, expected *forecast) ([]history.Lookup, lookupSummary, error) {
 	type foldKey struct {
 		volume           history.VolumeIndex
 		observer, holder history.HostID
 		token            uint64
 	}
 	var lookups []history.Lookup
-	var summary callSummary
+	var summary lookupSummary
 	indexes := map[foldKey]int{}
 	fold := func(next *history.Lookup) {
-		if next.Source != history.SourceCall {
-			lookups = append(lookups, *next)
-			return
-		}
-		if next.Call >= 0 && next.Call < h.End {
+		if next.Source == history.SourceCall && next.Call >= 0 && next.Call < h.End {
 			summary.Latency.Add(&next.Answer)
 		}
-		if expected.isPredicted(&next.Answer) {
-			summary.Predicted.Count++
-			summary.Predicted.UnknownCount += convertFlag(next.Holder == history.NoHost)
+		if expected.isPredicted(next) {
+			summary.countPredicted(next)
+			return
+		}
+		if next.Source != history.SourceCall {
+			lookups = append(lookups, *next)
 			return
 		}
 		key := foldKey{next.Volume, next.Observer, next.Holder, next.Token}

@@ -55,14 +55,14 @@ func (f *forecast) getUndisturbedEnd(volume history.VolumeIndex) history.Time {
 	return min(findEnd(f.volumes, volume, f.end), findEnd(f.hosts, f.firstPrimaries[volume], f.end))
 }
 
-// isPredicted reports whether answer cannot be stale if its volume's first term meets the forecast.
-func (f *forecast) isPredicted(answer *history.Answer) bool {
-	primary := getFirstPrimary(f.firstPrimaries, answer.Volume)
-	if primary == history.NoHost || answer.Volume%sampledVolumeStride == 0 || answer.Holder != primary && answer.Holder != history.NoHost {
+// isPredicted reports whether lookup cannot be stale if its volume's first term meets the forecast.
+func (f *forecast) isPredicted(lookup *history.Lookup) bool {
+	primary := getFirstPrimary(f.firstPrimaries, lookup.Volume)
+	if primary == history.NoHost || lookup.Volume%sampledVolumeStride == 0 || lookup.Holder != primary && lookup.Holder != history.NoHost {
 		return false
 	}
-	end := min(f.getUndisturbedEnd(answer.Volume), findEnd(f.hosts, answer.Observer, f.end))
-	return answer.Call >= 0 && answer.Return.Add(forecastMargin) < end
+	end := min(f.getUndisturbedEnd(lookup.Volume), findEnd(f.hosts, lookup.Observer, f.end))
+	return min(lookup.Call, lookup.LastCall) >= 0 && max(lookup.Return, lookup.LastReturn).Add(forecastMargin) < end
 }
 
 // listUnjudgedVolumes returns the volumes for which isPredicted's condition is not established.

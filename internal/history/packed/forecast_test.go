@@ -56,7 +56,7 @@ func TestPredictedLookupsAreCounted(t *testing.T) {
 		calls:   []time.Duration{time.Second, 2 * time.Second, 3 * time.Second, 29500 * time.Millisecond, 31 * time.Second},
 	}
 	report, counted := run.judge(t, false)
-	if counted.Count != 2 || counted.UnknownCount != 1 || len(counted.UnjudgedVolumes) != 0 {
+	if counted.Calls != (history.AnswerCount{Total: 2, Unknown: 1}) || len(counted.UnjudgedVolumes) != 0 {
 		t.Errorf("counted %+v, expected 2 calls, 1 unknown and no unjudged volume", counted)
 	}
 	if report.Violations["lookup_not_stale"] != 2 || report.Checked.LookupCalls != 5 {
@@ -92,7 +92,8 @@ func TestForecastHidesNoStaleLookup(t *testing.T) {
 		for at := history.Time(-2e9); at < 6e9; at += 50e6 {
 			for _, holder := range []history.HostID{1, 2} {
 				isHeld := holder == term.Host && term.Start.Add(2*clockError) <= at && at.Add(2*clockError) <= term.End
-				if !isHeld && f.isPredicted(&history.Answer{Volume: volume, Holder: holder, Call: at, Return: at}) {
+				series := history.Lookup{Answer: history.Answer{Volume: volume, Holder: holder, Call: min(at, 0), Return: min(at, 0)}, LastCall: at, LastReturn: at}
+				if !isHeld && f.isPredicted(&series) {
 					t.Fatalf("an answer at %d that names host %d is only counted", at, holder)
 				}
 			}

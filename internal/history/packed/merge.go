@@ -79,7 +79,7 @@ func merge(files []*machineFile) (*history.History, error) {
 	for index, file := range files {
 		h.Machines = append(h.Machines, file.Machine)
 		h.Usage, h.Figures = append(h.Usage, file.Usage...), append(h.Figures, file.Figures...)
-		h.FoldedLatency.Merge(&file.Calls.Latency)
+		h.FoldedLatency.Merge(&file.Lookups.Latency)
 		for _, host := range file.Share.Hosts {
 			if host < 0 || int(host) >= len(h.HostMachines) {
 				return nil, fmt.Errorf("%s: host %d is not in the fleet", file.path, host)
@@ -102,13 +102,14 @@ func merge(files []*machineFile) (*history.History, error) {
 	return h, applyForecast(h, files)
 }
 
-// applyForecast restores the holders of h.Lookups, and judges the calls that were only counted.
+// applyForecast restores the holders of h.Lookups, and judges the answers that were only counted.
 func applyForecast(h *history.History, files []*machineFile) error {
 	recorded := history.Forecast{Disturbances: files[0].Run.Disturbances}
+	counted := &h.ForecastLookups
 	var clockError time.Duration
 	for _, file := range files {
-		h.ForecastLookups.Count += file.Calls.Predicted.Count
-		h.ForecastLookups.UnknownCount += file.Calls.Predicted.UnknownCount
+		counted.Calls.Add(file.Lookups.Predicted.Calls)
+		counted.Observations.Add(file.Lookups.Predicted.Observations)
 		for _, knot := range file.Clock {
 			clockError = max(clockError, knot.Offset.Abs()+file.Machine.ClockError)
 		}
@@ -128,8 +129,8 @@ func applyForecast(h *history.History, files []*machineFile) error {
 	for index := range h.Lookups {
 		h.Lookups[index].Holder = flipHolder(&h.Lookups[index], recorded.FirstPrimaries)
 	}
-	if h.ForecastLookups.Count > h.ForecastLookups.UnknownCount {
-		h.ForecastLookups.UnjudgedVolumes = newForecast(recorded, h.End).listUnjudgedVolumes(h.Terms, clockError)
+	if counted.Calls.Total+counted.Observations.Total > counted.Calls.Unknown+counted.Observations.Unknown {
+		counted.UnjudgedVolumes = newForecast(recorded, h.End).listUnjudgedVolumes(h.Terms, clockError)
 	}
 	return nil
 }

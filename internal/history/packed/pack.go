@@ -37,7 +37,7 @@ type header struct {
 	Processes []history.Process    `json:"processes"`
 	Usage     []history.Usage      `json:"usage"`
 	Figures   []history.Figure     `json:"figures"`
-	Calls     callSummary          `json:"calls"`
+	Lookups   lookupSummary        `json:"lookups"`
 	// Run is set in the file of machine 0. Every machine derives the same from the scenario.
 	Run *runHeader `json:"run,omitempty"`
 }
@@ -107,11 +107,11 @@ func encode(h *history.History, keepsAllLookups bool) ([]byte, error) {
 	if !keepsAllLookups && !machine.HasStopped {
 		expected = newForecast(h.Forecast, h.End)
 	}
-	lookups, calls, err := foldLookups(h, expected)
+	lookups, summary, err := foldLookups(h, expected)
 	if err != nil {
 		return nil, err
 	}
-	head := header{*h.Share, machine, mapping, h.Processes, sumUsage(h.Usage), h.Figures, calls, nil}
+	head := header{*h.Share, machine, mapping, h.Processes, sumUsage(h.Usage), h.Figures, summary, nil}
 	head.Machine.ClockError = clockError + 1<<fineShift
 	if h.Share.Index == 0 {
 		head.Run = &runHeader{h.Manifest, h.End, h.Cells, h.Faults, h.Checkpoints, h.Forecast.Disturbances}

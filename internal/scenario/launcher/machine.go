@@ -12,9 +12,12 @@ import (
 	"github.com/jinhae-cloud/volease/internal/scenario/sharedstate"
 )
 
-// standbyLeadRenewalCount is how many renewal intervals before time 0 the standbys are added
+// standbyLeadRenewalCount is how many renewal intervals before time 0 the standbys have been added
 // in a run across machines.
 const standbyLeadRenewalCount = 3
+
+// fleetReplicasPerSecond is the rate at which all machines together add replicas during the warm-up.
+const fleetReplicasPerSecond = 200_000
 
 // MachineConfig makes a launcher run one machine's share of a scenario. Fixed times replace
 // the waits for the whole fleet.
@@ -48,7 +51,20 @@ func (m *MachineConfig) isExternal(command *director.Command) bool {
 }
 
 func (l *launcher) getStandbyTime() history.Time {
-	return l.config.Machine.PlannedTimeZero.Add(-standbyLeadRenewalCount * l.layout.Scenario.Timing.Renew.Duration())
+	return l.config.Machine.PlannedTimeZero.Add(-standbyLeadRenewalCount*l.layout.Scenario.Timing.Renew.Duration() - l.getReplicaRampDuration())
+}
+
+// getReplicaRampDuration returns how long the fleet takes to add one replica of every volume.
+func (l *launcher) getReplicaRampDuration() time.Duration {
+	return time.Duration(len(l.layout.Volumes)) * time.Second / fleetReplicasPerSecond
+}
+
+// waitForReplicaTurn waits until the server at position in the warm-up order may add its replicas.
+func (l *launcher) waitForReplicaTurn(rampStart history.Time, position int) error {
+	if l.config.Machine == nil {
+		return nil
+	}
+	return l.sleepUntil(rampStart.Add(l.getReplicaRampDuration() * time.Duration(position) / time.Duration(l.layout.InitialServerCount)))
 }
 
 // acquireInitialLeasesOnSchedule is acquireInitialLeases for one machine of several. It cannot

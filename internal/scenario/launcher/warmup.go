@@ -138,14 +138,17 @@ func (l *launcher) acquireInitialLeases() error {
 }
 
 // sendInitialReplicas sends the first primaries or the other replicas, and returns their number.
-// A whole fleet on one machine gets them at a pace that the machine can take: a warm start
+// The fleet gets them at a pace that its machines can take: a warm start
 // stands for a fleet that has been running, and cold starts have scenarios of their own.
 func (l *launcher) sendInitialReplicas(isPrimary bool) int {
-	replicaCount, printedAt := 0, time.Now()
+	replicaCount, printedAt, rampStart := 0, time.Now(), sharedstate.ReadReferenceClock()
 	for position, index := range scenario.NewRandom(l.layout.Scenario.Seed, "warm-up order", 0).Perm(l.layout.InitialServerCount) {
 		h := l.hosts[index]
 		if h == nil {
 			continue
+		}
+		if l.waitForReplicaTurn(rampStart, position) != nil {
+			break
 		}
 		startedAt := sharedstate.ReadReferenceClock()
 		replicas := slices.DeleteFunc(l.director.ListReplicas(int32(index)), func(replica director.Replica) bool {

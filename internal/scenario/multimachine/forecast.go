@@ -9,8 +9,11 @@ import (
 	"github.com/jinhae-cloud/volease/internal/scenario/netfault"
 )
 
-// maxHarmlessLoss is the loss at which two hosts can still talk.
-const maxHarmlessLoss = 0.1
+// isHarmless reports whether two hosts can still talk over link.
+func isHarmless(link *netfault.Impairment) bool {
+	const maxLoss = 0.1
+	return link.Loss+link.Corrupt <= maxLoss && link.Delay.Max == 0 && link.MaxPacketBytes == 0 && link.BitsPerSecond == 0
+}
 
 func listFirstPrimaries(layout *scenario.Fleet) []history.HostID {
 	if layout.Scenario.Start == scenario.StartCold {
@@ -62,7 +65,7 @@ func selectImpairedHosts(rule *netfault.Rule) func(host int32) bool {
 		}
 		largest := int32(slices.Index(sizes, slices.Max(sizes)))
 		return func(host int32) bool { return rule.Sides[host] != largest && rule.Sides[host] != netfault.NoSide }
-	case rule.Link == netfault.Impairment{Loss: min(rule.Link.Loss, maxHarmlessLoss)}:
+	case rule.Kind == netfault.KindLink && isHarmless(&rule.Link):
 		return func(int32) bool { return false }
 	case rule.ImpairsTo:
 		return rule.To.Contains

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/history"
 	"github.com/jinhae-cloud/volease/internal/scenario"
@@ -108,7 +109,7 @@ func TestNetworkRulesDisturbTheImpairedHosts(t *testing.T) {
 		expected []history.HostID
 	}{
 		{netfault.Rule{Kind: netfault.KindPartition, Sides: []int32{1, 0, netfault.NoSide, 1}}, []history.HostID{1}},
-		{netfault.Rule{Kind: netfault.KindLink, From: from, To: to, Link: netfault.Impairment{Loss: 0.1}}, nil},
+		{netfault.Rule{Kind: netfault.KindLink, From: from, To: to, Link: netfault.Impairment{Loss: 0.1, FlowShare: 1, MaxQueueDelay: time.Second}}, nil},
 		{netfault.Rule{Kind: netfault.KindLink, From: from, To: to, Link: netfault.Impairment{Loss: 0.2}}, []history.HostID{0}},
 		{netfault.Rule{Kind: netfault.KindLink, From: from, To: to, Link: netfault.Impairment{MaxPacketBytes: 500}, ImpairsTo: true}, []history.HostID{1, 2}},
 	} {
