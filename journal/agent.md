@@ -95,3 +95,15 @@ heap, so a lookup started a garbage collection and its worker threads just befor
 The machine had 32 cores and a load average of about 30. `volease version` went from 14.1 to 14.9 ms to 11.8 to 12.7 ms.
 The remaining 6.4 ms of initialization are Prometheus's default registry (1.1 ms), protobuf descriptors and many small
 packages. Only a second binary for the daemons would remove them, and `volease acceptor` and `volease agent` are fixed names.
+
+## A Transfer that arrives after its retry
+
+The independent check produced two primaries through the API. A `Transfer` timed out in transit, its retry answered
+`REASON_NO_STANDBY`, the client resumed, and then the first request arrived and released the lease.
+
+| Option | Outcome |
+| --- | --- |
+| Tell clients never to resume after a failed call | Leaves clients that follow the released manual unsafe. |
+| A counter that the request echoes | The same, and it adds to the API. |
+| Make every further `Transfer` wait for `Release` or the last deadline | Safe behind a proxy too, but a client that polls `Transfer` until its standby appears would freeze the volume for up to 10 s. |
+| Refuse a further `Transfer` on a connection that is older than the answer | Chosen. The client repeats a failed call anyway. A proxy hides the order, which the manual states. |

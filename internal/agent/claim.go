@@ -56,6 +56,7 @@ type claim struct {
 	endReason     voleasev1.Reason
 	isStopping    bool
 	transferCount int // running Transfer calls
+	resumption    resumption
 
 	hasUnreportedChange bool
 	// wakeup belongs to the latest KeepAlive call that waits for a change.

@@ -2,16 +2,13 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
-	"github.com/jinhae-cloud/volease/internal/config"
 )
 
 // describeCaller must be called before a method can block.
@@ -82,53 +79,6 @@ func (a *Agent) Release(ctx context.Context, request *voleasev1.ReleaseRequest) 
 		return nil, err
 	}
 	return a.table.buildResponse(claims, from), nil
-}
-
-// Transfer implements voleasev1.AgentServiceHandler.
-func (a *Agent) Transfer(ctx context.Context, request *voleasev1.TransferRequest) (*voleasev1.LeaseResponse, error) {
-	from := a.describeCaller(ctx)
-	if request.Server != "" {
-		if err := config.ValidateName(request.Server); err != nil {
-			return nil, newArgumentError("server: %w", err)
-		}
-	}
-	claims, err := a.resolveLeaseIDs(request.LeaseIds, from)
-	if err != nil {
-		return nil, err
-	}
-	a.transferClaims(ctx, claims, request.Server)
-	response := a.table.buildResponse(claims, from)
-	for _, lease := range response.Leases {
-		if lease.State == voleasev1.State_STATE_HELD {
-			lease.Reason = voleasev1.Reason_REASON_NO_STANDBY
-		}
-	}
-	return response, nil
-}
-
-// transferClaims returns when the outcome of each transfer is in the table.
-func (a *Agent) transferClaims(ctx context.Context, claims []*claim, server string) {
-	leases := a.table.beginTransfers(claims)
-	defer a.table.endTransfers(claims)
-	// A transfer whose client disconnects must still reach its outcome before endTransfers.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
-	defer cancel()
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentProbes)
-	for i, lease := range leases {
-		if lease == nil {
-			continue
-		}
-		group.Go(func() error {
-			if err := lease.Transfer(ctx, server); !errors.Is(err, volease.ErrNoStandby) {
-				// The client has stopped, so a transfer of unknown outcome becomes a release.
-				a.table.releaseClaims(claims[i : i+1])
-				<-claims[i].finished
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // No function returns an error.
 }
 
 // Drain implements voleasev1.AgentServiceHandler.

@@ -59,7 +59,7 @@ func (a *Agent) Serve(ctx context.Context, listeners []net.Listener) (err error)
 func (a *Agent) trackConnections(server *http.Server) {
 	var connections sync.Map // From net.Conn to *connection.
 	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
-		opened := &connection{}
+		opened := &connection{openedAt: a.table.readRawTime()}
 		connections.Store(socket, opened)
 		return context.WithValue(ctx, connectionKey{}, opened)
 	}

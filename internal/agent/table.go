@@ -203,29 +203,6 @@ func (t *table) markEnded(c *claim, reason voleasev1.Reason) {
 	c.notifyChange()
 }
 
-// beginTransfers returns the lease of each claim that is held, and nil for the others. These
-// claims get no deadline until endTransfers.
-func (t *table) beginTransfers(claims []*claim) []heldLease {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	leases := make([]heldLease, len(claims))
-	for i, c := range claims {
-		c.transferCount++
-		if !c.hasEnded() {
-			leases[i] = c.lease
-		}
-	}
-	return leases
-}
-
-func (t *table) endTransfers(claims []*claim) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, c := range claims {
-		c.transferCount--
-	}
-}
-
 func (t *table) recordGrant(volume placement.VolumeID, lease heldLease) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -211,9 +211,9 @@ func TestGrantAfterWithdrawalIsReleased(t *testing.T) {
 func TestNoDeadlineDuringTransfer(t *testing.T) {
 	f := newFixture()
 	claims := f.addHeldClaim(time.Second)
-	f.beginTransfers(claims)
+	f.beginTransfers(t.Context(), claims, f.describeCaller())
 	expectState(t, f.sendKeepAlive(claims), stateStopping, noReason)
-	f.endTransfers(claims)
+	f.endTransfers(claims, f.describeCaller())
 	expectState(t, f.sendKeepAlive(claims), stateHeld, noReason)
 }
 
