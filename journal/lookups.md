@@ -89,6 +89,7 @@ The guess was that they are most of the full fleet's 113,000 datagrams a second.
 | --- | --- |
 | A subscribe stands for 8 rounds and is repeated after 4 | 15,000 of the 48,000, and three lost subscribes in a row cost nothing |
 | A flat table of terms in place of six pointers per term | Applying reports: 12.4% to 5.5% of a steady server's CPU |
+| A holder's queued volumes share one slot of the follow window | The flat table had lost the order by holder, so each fallback took one datagram per term. Servers' datagrams a second in `mass-expiry-8-candidates`: 442,000 to 133,000 (281,000 before all this work and that on prepares). |
 | A subscription outlives the retraction of all its terms, and a report that overflows | One round of direct confirmations instead of three. A new subscription began with the previous round's log, which retracted everything again. |
 
 Not built: one relay that forwards the other pods' reports. At the fleet's churn a report is about 800 bytes, so they would not

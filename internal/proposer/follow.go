@@ -170,25 +170,11 @@ func (e *Engine) reportOverdueLookup(now clock.Instant, v *volume) {
 	e.timers.set(&v.followTimer, v.overdueAt)
 }
 
-// followStart is the task of volume.followTicket. The ticket is in flight until the lookup has an
-// answer or its holder seems dead, so that dead holders do not hold up the others.
-type followStart volume
-
-func (t *followStart) run(e *Engine, now clock.Instant) {
-	v := (*volume)(t)
+func (e *Engine) beginFollowLookup(now clock.Instant, v *volume) {
 	timeout := e.computeConfirmationTimeout() + 2*max(v.cell.getRoundTrip(), e.lookupLatency.getTimeout())
 	l := e.findOrAddLookup(v.key, v.cell)
 	l.follower = v
-	// The window limits the holders that are being asked. A further question to one of them takes no slot,
-	// so a silent holder cannot fill the window; its own limit bounds those questions.
-	// Under overload that holds only for a question that shares their datagram.
-	nonce, isBeingAsked := e.nonce, v.holder != nil && v.holder.askedSince != 0
-	if isBeingAsked && e.followWindow.isOverloaded(now) {
-		isBeingAsked = v.holder.countOpenLookupDatagrams() > 0
-	}
-	if e.addWaiter(l, waiter{startedAt: now, timeoutAt: now.Add(timeout)}); isBeingAsked && e.nonce > nonce {
-		v.followTicket.finish()
-	}
+	e.addWaiter(l, waiter{startedAt: now, timeoutAt: now.Add(timeout)})
 }
 
 // hasWatchSince reports whether a watch began after askedAt, so that it needs a later question.

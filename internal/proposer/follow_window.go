@@ -10,6 +10,9 @@ const (
 	// The full window grows with the number of volumes, within these bounds.
 	minFollowWindow = 16
 	maxFollowWindow = 4096
+	// One slot serves up to maxVolumesPerFollowSlot volumes of a holder, so an Advance fills only a few.
+	maxVolumesPerFollowSlot   = 256
+	maxConfirmSlotsPerAdvance = 32
 	// minSlowStreak answers in a row that were queued for maxQueueDelay halve the window, down to the full
 	// one divided by maxFollowWindowDivisor. Timeouts do not, because dead holders cause them too.
 	minSlowStreak          = 3
@@ -25,6 +28,8 @@ const (
 type followWindow struct {
 	// The volumes without a likely holder have a queue of their own, so that their retries delay no others.
 	confirms, locates followQueue
+	// queuedByHolder indexes confirms. It may still have volumes that have left that queue.
+	queuedByHolder map[*peer][]*volume
 	// divisor is the full window divided by the current one, or 0 for 1.
 	divisor int
 	// adjustedAt is the time of the last change of divisor. Only later questions can cause the next.
@@ -42,12 +47,44 @@ type followQueue struct {
 }
 
 func (w *followWindow) enqueue(v *volume) {
-	q := &w.confirms
-	if v.holder == nil {
-		q = &w.locates
+	q := &w.locates
+	if v.holder != nil {
+		q = &w.confirms
+	}
+	if q == &w.confirms && v.followTicket.limiter != &q.limiter {
+		if q.limiter.queue.first == nil {
+			w.queuedByHolder = map[*peer][]*volume{}
+		}
+		w.queuedByHolder[v.holder] = append(w.queuedByHolder[v.holder], v)
 	}
 	q.limiter.scheduler = &q.scheduler
 	q.limiter.enqueue(&v.followTicket, (*followStart)(v))
+}
+
+// followStart is the task of volume.followTicket. The ticket is in flight until the lookup has an answer
+// or its holder seems dead. The holder's other queued volumes share its slot and its datagrams.
+type followStart volume
+
+func (t *followStart) run(e *Engine, now clock.Instant) {
+	v, w := (*volume)(t), &e.followWindow
+	holder := v.holder
+	e.beginFollowLookup(now, v)
+	queued := w.queuedByHolder[holder]
+	for count := 0; len(queued) > 0 && count < maxVolumesPerFollowSlot; count++ {
+		if !holder.isUnresponsive(now) && !e.admitsLookup(now, holder) {
+			break
+		}
+		if other := queued[0]; other.followTicket.node.list == &w.confirms.limiter.queue {
+			other.followTicket.finish()
+			e.beginFollowLookup(now, other)
+		}
+		queued = queued[1:]
+	}
+	if len(queued) > 0 {
+		w.queuedByHolder[holder] = queued
+	} else {
+		delete(w.queuedByHolder, holder)
+	}
 }
 
 // startQueuedFollows fills the windows, and returns when it must be called again.
@@ -57,17 +94,17 @@ func (e *Engine) startQueuedFollows(now clock.Instant) clock.Instant {
 	// holder located first.
 	full := min(minFollowWindow+len(e.volumes)/64+max(0, len(e.volumes)-e.claimCount)/8, maxFollowWindow)
 	window := full / max(w.divisor, 1)
-	return min(w.confirms.startQueued(e, now, window), w.locates.startQueued(e, now, window))
+	return min(w.confirms.startQueued(e, now, window, maxConfirmSlotsPerAdvance), w.locates.startQueued(e, now, window, advanceBudget))
 }
 
 // startQueued waits until a quarter of window is free, so that the questions share datagrams instead of
 // following the answers one by one.
-func (q *followQueue) startQueued(e *Engine, now clock.Instant, window int) clock.Instant {
+func (q *followQueue) startQueued(e *Engine, now clock.Instant, window, budget int) clock.Instant {
 	if q.limiter.queue.first == nil || 4*q.limiter.inFlightCount > 3*window {
 		return clock.Never
 	}
 	q.scheduler.window = window
-	if q.limiter.schedule(); q.scheduler.startQueued(e, now, advanceBudget) == 0 {
+	if q.limiter.schedule(); q.scheduler.startQueued(e, now, budget) == 0 {
 		return now
 	}
 	return clock.Never

@@ -63,3 +63,23 @@ func TestSlowAnswersLimitRateOfDirectConfirmations(t *testing.T) {
 		t.Errorf("%d direct confirmations in a second, expected 1 to 20", len(direct.Packets))
 	}
 }
+
+func TestDirectConfirmationsShareOneDatagramPerHolder(t *testing.T) {
+	const holderCount, volumesPerHolder = 100, 10
+	bed := testbed.New(t, 5, placement.Timing{})
+	standby := bed.AddServer("standby")
+	holders := make([]*testbed.Server, holderCount)
+	for index := range holders {
+		holders[index] = bed.AddServer(fmt.Sprint("server-", index))
+	}
+	for index := range holderCount * volumesPerHolder {
+		standby.Acquire(holders[index%holderCount].Hold(testbed.MakeVolume(index)).Volume)
+	}
+	bed.RunFor(10 * time.Second)
+	bed.Block(testbed.MatchKind(wire.KindReport))
+	direct := bed.Capture(testbed.MatchFrom(standby), testbed.MatchKind(wire.KindConfirm))
+	direct.WaitForMatch(5 * time.Second)
+	if bed.RunFor(time.Second); len(direct.Packets) != holderCount {
+		t.Errorf("%d datagrams, expected %d", len(direct.Packets), holderCount)
+	}
+}
