@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 const (
@@ -37,6 +38,10 @@ type followWindow struct {
 	// slowStreak counts the slow answers in a row. slowAt is when it was last at least minSlowStreak, or 0.
 	slowStreak int
 	slowAt     clock.Instant
+	// recoveryEnd is when the relays have had a full round after a stall of this process. If others are slow
+	// too, the stall was not its own, and confirms is suspended until then: that round will replace them.
+	recoveryEnd clock.Instant
+	isSuspended bool
 	// answeredUntil is the latest send time that a holder's answer has echoed.
 	answeredUntil clock.Instant
 }
@@ -94,7 +99,11 @@ func (e *Engine) startQueuedFollows(now clock.Instant) clock.Instant {
 	// holder located first.
 	full := min(minFollowWindow+len(e.volumes)/64+max(0, len(e.volumes)-e.claimCount)/8, maxFollowWindow)
 	window := full / max(w.divisor, 1)
-	return min(w.confirms.startQueued(e, now, window, maxConfirmSlotsPerAdvance), w.locates.startQueued(e, now, window, advanceBudget))
+	next := w.recoveryEnd
+	if w.isSuspended = w.isSuspended && now < w.recoveryEnd; !w.isSuspended {
+		next = w.confirms.startQueued(e, now, window, maxConfirmSlotsPerAdvance)
+	}
+	return min(next, w.locates.startQueued(e, now, window, advanceBudget))
 }
 
 // startQueued waits until a quarter of window is free, so that the questions share datagrams instead of
@@ -108,6 +117,13 @@ func (q *followQueue) startQueued(e *Engine, now clock.Instant, window, budget i
 		return now
 	}
 	return clock.Never
+}
+
+// observeTimeout notes that the timeout of a report, due at dueAt, has been handled at now.
+func (w *followWindow) observeTimeout(now, dueAt clock.Instant, interval time.Duration) {
+	if isStalled := now.Sub(dueAt) > wire.ComputeQuietPeriod(interval); isStalled && now >= w.recoveryEnd {
+		w.recoveryEnd = now.Add(interval + wire.ComputeMaxRoundDuration(interval))
+	}
 }
 
 // isOverloaded reports whether a holder that has not answered yet is more likely slow than dead.
@@ -132,7 +148,7 @@ func (e *Engine) adjustFollowWindow(now clock.Instant, latency time.Duration) {
 	isSlow, isAfterAdjustment := w.slowStreak >= minSlowStreak, now.Add(-latency) >= w.adjustedAt
 	w.answeredUntil = max(w.answeredUntil, now.Add(-latency))
 	if isSlow {
-		w.slowAt = now
+		w.slowAt, w.isSuspended = now, now < w.recoveryEnd
 	}
 	switch {
 	case !isAfterAdjustment:

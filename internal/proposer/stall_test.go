@@ -83,3 +83,24 @@ func TestDirectConfirmationsShareOneDatagramPerHolder(t *testing.T) {
 		t.Errorf("%d datagrams, expected %d", len(direct.Packets), holderCount)
 	}
 }
+
+func TestStalledFollowerWaitsForRelayOnlyIfHoldersAreSlow(t *testing.T) {
+	const holderCount = 300
+	for _, delay := range []time.Duration{time.Millisecond, 150 * time.Millisecond} {
+		bed, vm := newWatchedFleet(t, holderCount)
+		delayPackets(bed, testbed.MatchKind(wire.KindHeldRelayed), delay, false)
+		bed.Block(testbed.MatchKind(wire.KindReport))
+		vm.Host().Pause(false)
+		bed.RunFor(5 * time.Second)
+		direct := bed.Capture(testbed.MatchFrom(vm), testbed.MatchKind(wire.KindConfirm))
+		vm.Host().Resume()
+		bed.RunFor(time.Second)
+		firstCount := len(direct.Packets)
+		bed.RunFor(2 * time.Second)
+		if isPrompt := delay == time.Millisecond; isPrompt && firstCount < holderCount {
+			t.Errorf("prompt answers: %d questions in the first second, expected %d", firstCount, holderCount)
+		} else if !isPrompt && len(direct.Packets) > firstCount {
+			t.Errorf("slow answers: %d questions after the first second, expected none", len(direct.Packets)-firstCount)
+		}
+	}
+}

@@ -85,6 +85,7 @@ type subscriptionTimeout subscription
 func (t *subscriptionTimeout) run(e *Engine, now clock.Instant) {
 	s := (*subscription)(t)
 	e.counters.RelayFailures++
+	e.followWindow.observeTimeout(now, s.timer.at, e.durations.RenewInterval)
 	if s.isOverdue {
 		e.endSubscription(now, s)
 		return
