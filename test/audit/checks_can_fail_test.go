@@ -120,4 +120,8 @@ func TestAnswersAboutUnreportedTerm(t *testing.T) {
 			t.Errorf("%+v: %d violations", testCase, len(r.violations))
 		}
 	}
+	answer := nodeEvent{event: event{Server: "g2", Token: 6, Start: 150 * ms, End: 151 * ms}}
+	if buildHistory(s.manifest, map[string][]event{"s1.0": s.first}).fitsTokenOrder(answer) {
+		t.Error("token 6 fits before another server's term with token 5")
+	}
 }

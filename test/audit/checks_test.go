@@ -261,13 +261,13 @@ func (h *history) canHaveHeld(c *claim, e nodeEvent) bool {
 }
 
 // fitsTokenOrder reports whether the token of an unrecorded term is above those of the terms that began
-// before the answer's call, and below those of its server's later terms.
+// before the answer's call, and below those of the terms that began after its return.
 func (h *history) fitsTokenOrder(e nodeEvent) bool {
 	return !slices.ContainsFunc(h.terms[e.Volume], func(term *claim) bool {
 		if term.grantedBy < e.Start {
 			return term.token >= e.Token && !h.canForgetToken(interval{term.requestedAt, e.End})
 		}
-		return e.End < term.grantedBy && term.token <= e.Token && term.node == e.Server && !h.canForgetToken(interval{e.Start - h.Lease, term.grantedBy})
+		return e.End < term.grantedBy && term.token <= e.Token && !h.canForgetToken(interval{e.Start - h.Lease, term.grantedBy})
 	})
 }
 
