@@ -49,7 +49,8 @@ func (e *Engine) raiseMinSupport(v *volume, support clock.Instant) bool {
 func (e *Engine) checkFirstAcceptance(now clock.Instant, v *volume, member int, hold time.Duration) bool {
 	sentAt := e.message.SentAt
 	support := paxoslease.ComputeSupport(sentAt, hold)
-	if e.raiseMinSupport(v, support) {
+	// Only a majority asks for more. A minority would prolong its own records, which block the winner.
+	if v.cell.quorum.HasMajority(v.round.voted|1<<member) && e.raiseMinSupport(v, support) {
 		v.round.voted, v.round.resent = v.round.voted&^v.term.ForgetBefore(v.round.minSupport), 0
 		e.resendVoteRequests(now, v, ^(v.round.voted | v.round.rejected | v.getBusyMembers()))
 	}

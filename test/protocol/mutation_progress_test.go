@@ -31,6 +31,7 @@ func TestRemovingContentionRuleFailsTrace(t *testing.T) {
 		detectByTrace("late notice prepares", "TestStandbyPreparesAfterAcceptorsNotice", "proposed",
 			replace("proposer/standby", "entry.Position; !e.message.FromAcceptor", "entry.Position; true")),
 		detectByTrace("aged grant is renewed", "TestShortLeaseFromTwoTransmissionsIsRenewedAtOnce", "left", disable("proposer/holding", "v.round.sendCount > 1")),
+		detectByTrace("only a majority extends", "TestMinorityDoesNotProlongItsRecords", "expected 1", force("proposer/first_grant", "v.cell.quorum.HasMajority(v.round.voted|1<<member)")),
 		detectByTrace("other ports", "TestRenewalAvoidsDeadFlow", leaseLost, disable("proposer/vote", "sendCount%3 == 0")),
 		detectByTrace("overtaken replies", "TestReplayedRepliesDoNot(Slow|Postpone)Retransmission", anyFailure, force("proposer/peer", "header.SentAt >= p.acceptor.answeredUntil")),
 		detectByTrace("registration outlasts a late prepare", "TestDelayedPrepareDoesNotUnregisterStandby", timeout, force("acceptor/notifier", "w.counter <= counter")),

@@ -117,6 +117,19 @@ func TestShortLeaseOutlastsRecordOfCrashedRival(t *testing.T) {
 	c.requireHeld(holder)
 }
 
+func TestMinorityDoesNotProlongItsRecords(t *testing.T) {
+	c := newCellWithTiming(t, shortLease)
+	c.leaveRecordOnAcceptor2()
+	c.Block(to(c.Acceptors[0]), withKind(wire.KindPropose))
+	proposes := c.Capture(to(c.Acceptors[1]), withKind(wire.KindPropose))
+	c.delayLinks(c.Acceptors[1], 200*time.Microsecond)
+	c.a.Acquire(volume)
+	proposes.WaitForMatch(time.Second)
+	if c.RunFor(10 * time.Millisecond); len(proposes.Packets) != 1 {
+		t.Errorf("acceptor 1 got %d proposes, expected 1", len(proposes.Packets))
+	}
+}
+
 func TestHolderRenewsAsSoonAsRivalsRecordExpires(t *testing.T) {
 	// The record expires 5 to 45 ms before the deadline, wherever the retransmissions fall.
 	for lead := 15 * time.Millisecond; lead < 60*time.Millisecond; lead += 10 * time.Millisecond {
