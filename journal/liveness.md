@@ -14,7 +14,7 @@ the whole run, and found the same causes, and more, in seconds.
 | Promise | Cause | Change |
 | --- | --- | --- |
 | P7 | A rival's promises stayed valid across retransmissions. When a member left its restart wait, the rival completed its majority and proposed there, although another server had won meanwhile. It then crashed with one of the holder's members. | A higher ballot in a reply, or a restart wait that ends during the phase, starts a new attempt. |
-| P7 | A first grant ended before a crashed process's records on a minority did. | The first grant outlasts the records that it knows of. A 0.5 s lease cannot ask for more, so its grant waits up to 150 ms. |
+| P7 | A first grant ended before a crashed process's records on a minority did. | The first grant outlasts the records that it knows of. A 0.5 s lease cannot ask for more, so its grant waits up to 150 ms. At first both sides of a split vote did so and prolonged each other; now only a majority does. |
 | P7 | Such a record expired 23 ms before the deadline, between two retransmissions. | The holder renews at the expiry. |
 | P7 | A first standby proposed without a prepare (R12) right after a rejection, or after an acceptor's notice, which comes 50 ms late. Another standby was winning. | It prepares in both cases. |
 | P7 | A 0.5 s grant rested on acceptances that were 120 ms old, so a rival's later ones outlasted it. | It is renewed at once. |
@@ -24,6 +24,8 @@ the whole run, and found the same causes, and more, in seconds.
 | P5 | B released before its predecessor A had seen the term. Both yielded, and 1% of drift decided who came back first. | The acceptors remember A for 1 s and notify it. This replaced a direct notice and a 60 ms offset, which both failed in a chain of three releases. |
 | P5 | A delayed prepare removed its sender's later registration. | A registration has a counter. |
 | P5 | Turns of at most 60 ms were shorter than an attempt, and rejected rivals chose equal counters. | Turns cover three round trips; a random counter step; a preempted propose is repeated once. |
+| P5 | A standby's sample found a new term of the same holder, which did not know the standby. | The sample compares the token. |
+| P5 | Answers that had waited through an acceptor's pause started 1.8 s of pacing. | A round trip without any queue shortens it. |
 | P4 | A deaf proposer with a stale, short round trip raised the promise every 0.6 s. A healthy rival with a 480 ms round trip never caught up. | An unanswered prepare keeps its counter. |
 | P4 | A candidate waited for a minority's record without asking a slower member that was free. | It asks. |
 

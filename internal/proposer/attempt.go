@@ -56,7 +56,7 @@ func (t *attemptStart) run(e *Engine, now clock.Instant) {
 	if e.trySample(now, v) {
 		return
 	}
-	v.isKnownToHolder = false
+	v.registeredToken = 0
 	e.counters.Attempts++
 	v.state, v.round = stateAttempting, round{startedAt: now}
 	if v.isPreparedForTakeover(now) || e.isLikelyVacant(now, v) {

@@ -28,7 +28,7 @@ type suspicion struct {
 
 // trySample asks one member in place of an attempt, and reports whether it did.
 func (e *Engine) trySample(now clock.Instant, v *volume) bool {
-	if !v.isKnownToHolder || v.holder == nil || v.contention != nil || !e.isLeaseLong() {
+	if v.registeredToken == 0 || v.holder == nil || v.contention != nil || !e.isLeaseLong() {
 		return false
 	}
 	if now.Sub(e.suspicion.latestAt) > e.durations.Lease {
@@ -59,10 +59,11 @@ func (e *Engine) handleSampleReply(now clock.Instant, v *volume, entry *wire.Ent
 	v.round, v.failureCount = round{}, 0
 	// A member that a tick skips (R13) is renewed with two intervals less than the lease duration left.
 	spareTime := entry.Duration - (e.durations.Lease - e.durations.RenewInterval*11/5)
-	if entry.Kind == wire.KindBusy && spareTime > 0 && v.holder != nil && v.holder.contact.Node == wire.GetNodeID(entry.Ballot.Owner) {
+	isSameTerm := v.holder != nil && v.holder.contact.Node == wire.GetNodeID(entry.Ballot.Owner) && entry.Ballot.Counter == v.registeredToken
+	if entry.Kind == wire.KindBusy && spareTime > 0 && isSameTerm {
 		e.waitUntil(v, e.roundDown(now.Add(spareTime+sampleTimeout), sampleTimeout))
 		return
 	}
-	v.isKnownToHolder, v.hasLostHolder = false, true
+	v.registeredToken, v.hasLostHolder = 0, true
 	e.queueAttempt(now, v)
 }

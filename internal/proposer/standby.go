@@ -168,7 +168,7 @@ func (e *Engine) updateStandby(now clock.Instant, v *volume, result *lookupResul
 	switch {
 	case result.isRegistered && (v.state == stateWaiting || v.state == stateFollowing || v.state == stateQueued):
 		v.ticket.finish()
-		v.state, v.position, v.contention, v.isKnownToHolder = stateFollowing, result.position, nil, true
+		v.state, v.position, v.contention, v.registeredToken = stateFollowing, result.position, nil, result.Token
 		v.failureCount, v.duelCount, v.hasLostHolder, v.yieldUntil = 0, 0, false, 0
 		if v.relayedBy != nil {
 			e.timers.stop(&v.timer)

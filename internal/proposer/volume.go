@@ -50,8 +50,6 @@ type volume struct {
 	hasLostHolder bool
 	// isPrepareUnanswered is set when the last attempt timed out before it proposed or was rejected.
 	isPrepareUnanswered bool
-	// isKnownToHolder is set from the holder's confirmation of this standby until the next attempt.
-	isKnownToHolder bool
 	// isReleaseUncontended is set when the last release completed without a sign of another candidate.
 	isReleaseUncontended bool
 	term                 paxoslease.Term
@@ -61,6 +59,8 @@ type volume struct {
 	contention           *contention
 	timer                timer
 	ticket               ticket
+	// registeredToken is the term whose holder has confirmed this standby since the last attempt, or 0.
+	registeredToken uint64
 	// yieldUntil keeps a server that released the lease from taking it back ahead of its standbys.
 	yieldUntil clock.Instant
 

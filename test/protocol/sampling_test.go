@@ -49,3 +49,20 @@ func TestSamplingDoesNotDelayTakeover(t *testing.T) {
 		}
 	}
 }
+
+// The holder of the new term does not know the standby, so the standby must register with the acceptors.
+func TestSampleTellsNewTermOfSameHolderApart(t *testing.T) {
+	c := newCellOfFive(t)
+	holders, standbys := c.loseConfirmations()
+	c.Block(involving(c.a), involving(c.b))
+	notices := c.Block(to(c.b), withKind(wire.KindNotice))
+	c.RunFor(leaseDuration)
+	last := holders[bulkCount-1]
+	last.Release()
+	next := c.a.Acquire(last.Volume)
+	c.RunFor(2 * leaseDuration)
+	c.requireHeld(next)
+	notices.Remove()
+	next.Release()
+	c.RunUntilTrue("the standby holds", 100*time.Millisecond, standbys[bulkCount-1].IsHeld)
+}
