@@ -107,3 +107,7 @@ The independent check produced two primaries through the API. A `Transfer` timed
 | A counter that the request echoes | The same, and it adds to the API. |
 | Make every further `Transfer` wait for `Release` or the last deadline | Safe behind a proxy too, but a client that polls `Transfer` until its standby appears would freeze the volume for up to 10 s. |
 | Refuse a further `Transfer` on a connection that is older than the answer | Chosen. The client repeats a failed call anyway. A proxy hides the order, which the manual states. |
+
+The repeated check found a second way. While a `Transfer` probed a dead standby, a waiting `KeepAlive` answered `STATE_STOPPING`,
+the client's control loop called `Release`, and the `Transfer` then returned a deadline. `KeepAlive` now answers `STATE_HELD`
+without a deadline during a `Transfer`.

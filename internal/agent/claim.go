@@ -112,7 +112,8 @@ func (c *claim) fillResponse(response *voleasev1.Lease, now hostclock.Time, from
 	case c.isStopping:
 		response.State, response.Reason = voleasev1.State_STATE_STOPPING, voleasev1.Reason_REASON_DRAINING
 	case c.transferCount > 0:
-		response.State = voleasev1.State_STATE_STOPPING
+		// STATE_STOPPING would make the client release a lease that the Transfer may still keep.
+		response.State, response.Token = voleasev1.State_STATE_HELD, c.lease.Token()
 	default:
 		c.fillDeadline(response, now, from)
 	}

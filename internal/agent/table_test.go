@@ -212,7 +212,9 @@ func TestNoDeadlineDuringTransfer(t *testing.T) {
 	f := newFixture()
 	claims := f.addHeldClaim(time.Second)
 	f.beginTransfers(t.Context(), claims, f.describeCaller())
-	expectState(t, f.sendKeepAlive(claims), stateStopping, noReason)
+	if lease := f.sendKeepAlive(claims); lease.State != stateHeld || lease.ValidForMs != 0 || lease.DeadlineBoottimeNs != 0 {
+		t.Errorf("lease = {%v}, expected STATE_HELD without a deadline", lease)
+	}
 	f.endTransfers(claims, f.describeCaller())
 	expectState(t, f.sendKeepAlive(claims), stateHeld, noReason)
 }

@@ -59,7 +59,11 @@ func (a *Agent) Transfer(ctx context.Context, request *voleasev1.TransferRequest
 	a.table.endTransfers(claims, from)
 	response := a.table.buildResponse(claims, from)
 	for _, lease := range response.Leases {
-		if lease.State == voleasev1.State_STATE_HELD {
+		switch {
+		case lease.State != voleasev1.State_STATE_HELD:
+		case lease.ValidForMs == 0:
+			lease.State = voleasev1.State_STATE_STOPPING // Another Transfer is running, and may release the lease.
+		default:
 			lease.Reason = voleasev1.Reason_REASON_NO_STANDBY
 		}
 	}

@@ -66,6 +66,7 @@ type AgentServiceClient interface {
 	Release(context.Context, *ReleaseRequest) (*LeaseResponse, error)
 	// Transfer confirms that the client has stopped, and hands each lease to a standby. A
 	// lease without that standby stays held, with REASON_NO_STANDBY and a new deadline.
+	// Use that deadline only if no Release and no later Transfer was sent for the lease.
 	Transfer(context.Context, *TransferRequest) (*LeaseResponse, error)
 	// Lookup returns the current holder of each volume, or none if it is unknown.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
@@ -249,6 +250,7 @@ type AgentServiceHandler interface {
 	Release(context.Context, *ReleaseRequest) (*LeaseResponse, error)
 	// Transfer confirms that the client has stopped, and hands each lease to a standby. A
 	// lease without that standby stays held, with REASON_NO_STANDBY and a new deadline.
+	// Use that deadline only if no Release and no later Transfer was sent for the lease.
 	Transfer(context.Context, *TransferRequest) (*LeaseResponse, error)
 	// Lookup returns the current holder of each volume, or none if it is unknown.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
