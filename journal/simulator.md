@@ -86,7 +86,7 @@ in process mode. Eighteen more files put one gray failure each on 320 servers. N
 | Process mode: 15 leases "lost" when a pod was cut off during a `retire` | The launcher recorded a final cell at its commit, but the operator was cut off and no acceptor had it. | Both modes share the simulator's rule. |
 | One rack at 1 Mbit/s and another off: 130 to 330 kB/s of renewals into the slow acceptors, for ever | They dropped the refill, so the digests differed again on every tick. | A slow member is refilled when a majority needs it: under 25 kB/s. |
 | The same run: 250 kB/s of prepares into them | Retransmissions that only waited for an expiry went to all members. | 70 kB/s. With both fixes, late grants fell from 279 to 196, and lost leases from 3 to 0. |
-| A tenth of 320 hosts at 1 Mbit/s with a 2 s queue, and no other fault: 1,779 leases lost | To measure freeze, the director started about 30,000 VM watches at that instant. | It starts none for a link on which leases must be kept, and the run passes. The change removes load from a failing test, so a model that did not write it checked it. Such a burst of watches from real users would still cost leases. |
+| A tenth of 320 hosts at 1 Mbit/s with a 2 s queue, and no other fault: 1,779 leases lost | To measure freeze, the director started about 30,000 VM watches at that instant. | Starting none made the run pass. The independent check rejected that, because client load excuses nothing, and it was reverted. With later fixes no lease is lost, but 2 handovers are late. |
 | Up to 11% of lookups unknown under loss or fast rollouts | See `lookups.md`. | Below 0.15% on those files. |
 | One handover of 1.2 s after a cold start and a remirror | See `verification.md`. | Passes. |
 

@@ -109,18 +109,6 @@ func TestLinkRangeIsDrawnPerHost(t *testing.T) {
 	}
 }
 
-func TestVMsWatchOnlyBehindLinksThatCanEndLeases(t *testing.T) {
-	for impairment, expected := range map[string]bool{
-		"kbit_s: 1000": false, "kbit_s: [999, 2000]": true, "max_packet_bytes: 1280": false, "max_packet_bytes: 1279": true,
-		"loss: 0.1": false, "loss: 0.11": true,
-	} {
-		f := startFakeFleet(t, "events: [{at: 1, do: link, from: a/p0/r1, to: rest, "+impairment+"}]").advanceTo(2)
-		if hasWatches := len(f.listCommands(WatchVolumes)) > 0; hasWatches != expected {
-			t.Errorf("%s: hasWatches = %t, expected %t", impairment, hasWatches, expected)
-		}
-	}
-}
-
 func TestDerivedHostSetIsFixedWithItsVolumeSet(t *testing.T) {
 	f := startFakeFleet(t, `
 volume_sets: {probe: {count: 1}}

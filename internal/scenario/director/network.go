@@ -190,9 +190,8 @@ func drawLinkRule(event occurrence) netfault.Rule {
 
 // canEndLeases reports whether a link or hold event exceeds the limits within which leases must be kept.
 func canEndLeases(event *scenario.Event) bool {
-	isNarrow := !event.KbitPerSecond.IsZero() && event.KbitPerSecond.Min < 1000
-	dropsLargePackets := event.MaxPacketBytes > 0 && event.MaxPacketBytes < 1280
-	return event.Do == scenario.ActionHold || event.Loss.Max+event.Corrupt.Max > 0.1 || event.Delay.Max > 250 || isNarrow || dropsLargePackets
+	return event.Do == scenario.ActionHold || event.Loss.Max+event.Corrupt.Max > 0.1 || event.Delay.Max > 250 ||
+		event.KbitPerSecond.Max > 0 || event.MaxPacketBytes > 0
 }
 
 func (d *Director) runReplay(event occurrence) {
