@@ -15,6 +15,7 @@ the whole run, and found the same causes, and more, in seconds.
 | --- | --- | --- |
 | P7 | A rival's promises stayed valid across retransmissions. When a member left its restart wait, the rival completed its majority and proposed there, although another server had won meanwhile. It then crashed with one of the holder's members. | A higher ballot in a reply, or a restart wait that ends during the phase, starts a new attempt. |
 | P7 | A first grant ended before a crashed process's records on a minority did. | The first grant outlasts the records that it knows of. A 0.5 s lease cannot ask for more, so its grant waits up to 150 ms. At first both sides of a split vote did so and prolonged each other; now only a majority does. |
+| P7 | That longer first grant had a side effect: a candidate that had just seen a live rival's acceptances proposed, lost, and left records that outlasted the winner's. | It leaves a newly seen rival one retransmission first. |
 | P7 | Such a record expired 23 ms before the deadline, between two retransmissions. | The holder renews at the expiry. |
 | P7 | A first standby proposed without a prepare (R12) right after a rejection, or after an acceptor's notice, which comes 50 ms late. Another standby was winning. | It prepares in both cases. |
 | P7 | A 0.5 s grant rested on acceptances that were 120 ms old, so a rival's later ones outlasted it. | It is renewed at once. |

@@ -132,9 +132,10 @@ func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
 		e.evaluateAttempt(now, v)
 		return
 	}
-	if v.hasOutdatedPromises() {
+	if deferUntil := v.findRivalsDeadline(now); deferUntil > now || v.hasOutdatedPromises() {
 		v.term.Phase, v.round.voted = paxoslease.PhasePreparing, 0
 		e.retryAttempt(now, v)
+		e.timers.set(&v.timer, max(v.timer.at, deferUntil))
 		return
 	}
 	v.round = round{startedAt: now}
@@ -145,6 +146,15 @@ func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
 	}
 	e.reserveYoungGroup(now, v)
 	e.transmitAttempt(now, v)
+}
+
+// findRivalsDeadline returns until when a rival that has just got the acceptances of a minority may need to
+// get the others, or 0. A propose before then would split the vote, and its records could outlast the winner's.
+func (v *volume) findRivalsDeadline(now clock.Instant) clock.Instant {
+	if v.contention == nil {
+		return 0
+	}
+	return min(v.contention.findLastExpiry(), v.contention.blockerSeenAt.Add(attemptRetransmitInterval+2*v.cell.estimateRoundTrip(now)))
 }
 
 // hasOutdatedPromises reports whether a rival may have won since the first promises: a higher ballot has

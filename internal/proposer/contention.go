@@ -20,6 +20,8 @@ type contention struct {
 	tombstones []tombstone
 	// blockerContact is the owner of the highest ballot in blockers: the likely holder.
 	blockerContact wire.Contact
+	// blockerSeenAt is when the owner of blockerContact was first reported.
+	blockerSeenAt clock.Instant
 	// takeoverAt is when a majority becomes free, if a release or a prepare just before has shown it, or 0.
 	takeoverAt clock.Instant
 	// termReleasedAt is when the last notice of a term's release arrived, or 0.
@@ -106,7 +108,7 @@ func (c *contention) forgetExpiredBlockers(now clock.Instant) {
 	}
 }
 
-func (c *contention) addBlocker(member int, entry *wire.Entry, freeAt clock.Instant) {
+func (c *contention) addBlocker(now clock.Instant, member int, entry *wire.Entry, freeAt clock.Instant) {
 	c.busy.Add(member)
 	c.freeAt[member] = freeAt
 	isHighest, isKnown := true, false
@@ -123,8 +125,8 @@ func (c *contention) addBlocker(member int, entry *wire.Entry, freeAt clock.Inst
 	if !isKnown {
 		c.blockers = append(c.blockers, blocker{entry.Ballot, 1 << member})
 	}
-	if isHighest {
-		c.blockerContact = wire.Contact{Node: wire.GetNodeID(entry.Ballot.Owner), Address: entry.Address}
+	if contact := (wire.Contact{Node: wire.GetNodeID(entry.Ballot.Owner), Address: entry.Address}); isHighest && contact != c.blockerContact {
+		c.blockerContact, c.blockerSeenAt = contact, now
 	}
 }
 
@@ -177,7 +179,7 @@ func (e *Engine) handleBusy(now clock.Instant, v *volume, member int, entry *wir
 	// The acceptor read its clock about halfway through the round trip. The allowance covers
 	// the usual difference in clock rates; a larger one costs one more prepare.
 	readAt := e.message.SentAt.Add(now.Sub(e.message.SentAt) / 2)
-	v.getContention().addBlocker(member, entry, readAt.Add(entry.Duration+entry.Duration/1024+expiryAllowance))
+	v.getContention().addBlocker(now, member, entry, readAt.Add(entry.Duration+entry.Duration/1024+expiryAllowance))
 	e.relayReleases(now, v)
 	e.evaluateAttempt(now, v)
 }

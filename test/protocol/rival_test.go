@@ -34,6 +34,7 @@ func TestRivalWithOutdatedPromiseDoesNotBlockHolder(t *testing.T) {
 		holder := c.a.Hold(volume)
 		if delay != nil {
 			toAcceptor1.Deliver()
+			c.RunFor(110 * time.Millisecond)
 			delay.Remove()
 		}
 		c.Capture(from(c.Acceptors[2]), to(c.b), withKind(wire.KindPromise)).WaitForMatch(time.Second)
@@ -117,12 +118,28 @@ func TestShortLeaseOutlastsRecordOfCrashedRival(t *testing.T) {
 	c.requireHeld(holder)
 }
 
+func TestCandidateLetsRivalFinishItsPropose(t *testing.T) {
+	c := newCell(t)
+	lost := c.Block(from(c.b), withKind(wire.KindPropose), func(packet testbed.Packet) bool { return packet.To != c.Acceptors[2].Address() })
+	c.b.Acquire(volume)
+	lost.WaitForMatch(time.Second)
+	proposes := c.Capture(from(c.a), withKind(wire.KindPropose))
+	c.delayLinks(c.Acceptors[0], 200*time.Microsecond)
+	claim := c.a.Acquire(volume)
+	if c.RunFor(95 * time.Millisecond); len(proposes.Packets) != 0 {
+		t.Errorf("a proposed in %d datagrams right after b, expected 0", len(proposes.Packets))
+	}
+	c.b.Stop()
+	c.RunUntilTrue("a holds", 150*time.Millisecond, claim.IsHeld)
+}
+
 func TestMinorityDoesNotProlongItsRecords(t *testing.T) {
 	c := newCellWithTiming(t, shortLease)
 	c.leaveRecordOnAcceptor2()
 	c.Block(to(c.Acceptors[0]), withKind(wire.KindPropose))
+	c.Block(to(c.Acceptors[2]), withKind(wire.KindPrepare))
 	proposes := c.Capture(to(c.Acceptors[1]), withKind(wire.KindPropose))
-	c.delayLinks(c.Acceptors[1], 200*time.Microsecond)
+	c.delayLinks(c.Acceptors[1], time.Millisecond)
 	c.a.Acquire(volume)
 	proposes.WaitForMatch(time.Second)
 	if c.RunFor(10 * time.Millisecond); len(proposes.Packets) != 1 {
