@@ -69,6 +69,10 @@ func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt cl
 	if p.shortestRoundTrip == 0 || roundTrip < p.shortestRoundTrip {
 		p.shortestRoundTrip = roundTrip
 	}
+	// No queue at all: the long round trip may have come from a pause or a partition that has ended.
+	if roundTrip <= 2*p.shortestRoundTrip {
+		c.pacedUntil = min(c.pacedUntil, now.Add(c.pacedUntil.Sub(now)/4))
+	}
 	if roundTrip <= 2*p.shortestRoundTrip+minQueueDelay {
 		return
 	}

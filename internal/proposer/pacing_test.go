@@ -50,3 +50,19 @@ func TestBatchesArePacedOnlyWhileAnAcceptorHasAQueue(t *testing.T) {
 		t.Errorf("%d datagrams without a queue, %d with one and %d afterwards; expected under half with one", before, queued, after)
 	}
 }
+
+func TestPacingEndsSoonAfterAnAcceptorsPause(t *testing.T) {
+	bed := testbed.New(t, 3, placement.Timing{})
+	a := bed.AddServer("a")
+	a.Hold(testbed.MakeVolume(0))
+	bed.Acceptors[1].Stop()
+	bed.Acceptors[0].Host().Pause(false)
+	claim := a.Acquire(testbed.MakeVolume(1))
+	bed.RunFor(1500 * time.Millisecond)
+	bed.Acceptors[0].Host().Resume()
+	bed.RunUntilTrue("a holds", time.Second, claim.IsHeld)
+	bed.RunFor(600 * time.Millisecond)
+	for index := range 3 {
+		bed.RunUntilTrue("a holds without pacing", 20*time.Millisecond, a.Acquire(testbed.MakeVolume(2+index)).IsHeld)
+	}
+}
