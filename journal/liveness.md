@@ -28,6 +28,7 @@ the whole run, and found the same causes, and more, in seconds.
 | P5 | A standby's sample found a new term of the same holder, which did not know the standby. | The sample compares the token. |
 | P5 | Answers that had waited through an acceptor's pause started 1.8 s of pacing. | A round trip without any queue shortens it. |
 | P4 | A deaf proposer with a stale, short round trip raised the promise every 0.6 s. A healthy rival with a 480 ms round trip never caught up. | An unanswered prepare keeps its counter. |
+| P4 | With that counter kept, a reply that had been held up for 20 s still counted, and its time left was taken to start halfway. | It starts at most 0.3 s after the request. |
 | P4 | A candidate waited for a minority's record without asking a slower member that was free. | It asks. |
 
 Two failures were the simulator's. A version comparison did not make the peer fetch a newer map, as it does in

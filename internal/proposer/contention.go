@@ -176,9 +176,9 @@ func (c *contention) takeRelays(member int) []paxoslease.Ballot {
 }
 
 func (e *Engine) handleBusy(now clock.Instant, v *volume, member int, entry *wire.Entry) {
-	// The acceptor read its clock about halfway through the round trip. The allowance covers
-	// the usual difference in clock rates; a larger one costs one more prepare.
-	readAt := e.message.SentAt.Add(now.Sub(e.message.SentAt) / 2)
+	// The acceptor read its clock about halfway through the round trip, unless the reply was held up. The
+	// allowance covers the usual difference in clock rates; a larger one costs one more prepare.
+	readAt := e.message.SentAt.Add(min(now.Sub(e.message.SentAt), maxRoundTrip) / 2)
 	v.getContention().addBlocker(now, member, entry, readAt.Add(entry.Duration+entry.Duration/1024+expiryAllowance))
 	e.relayReleases(now, v)
 	e.evaluateAttempt(now, v)

@@ -34,6 +34,8 @@ func TestRemovingContentionRuleFailsTrace(t *testing.T) {
 		detectByTrace("only a majority extends", "TestMinorityDoesNotProlongItsRecords", "expected 1", force("proposer/first_grant", "v.cell.quorum.HasMajority(v.round.voted|1<<member)")),
 		detectByTrace("sample names the term", "TestSampleTellsNewTermOfSameHolderApart", timeout, force("proposer/sampling", "entry.Ballot.Counter == v.registeredToken")),
 		detectByTrace("rival finishes first", "TestCandidateLetsRivalFinishItsPropose", "proposed", replace("proposer/attempt", "v.findRivalsDeadline(now);", "now;")),
+		detectByTrace("age of a busy reply", "TestDelayedBusyRepliesDoNotPostponeTakeover", timeout,
+			replace("proposer/contention", "min(now.Sub(e.message.SentAt), maxRoundTrip)", "now.Sub(e.message.SentAt)")),
 		detectByTrace("other ports", "TestRenewalAvoidsDeadFlow", leaseLost, disable("proposer/vote", "sendCount%3 == 0")),
 		detectByTrace("overtaken replies", "TestReplayedRepliesDoNot(Slow|Postpone)Retransmission", anyFailure, force("proposer/peer", "header.SentAt >= p.acceptor.answeredUntil")),
 		detectByTrace("registration outlasts a late prepare", "TestDelayedPrepareDoesNotUnregisterStandby", timeout, force("acceptor/notifier", "w.counter <= counter")),

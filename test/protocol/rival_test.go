@@ -339,6 +339,20 @@ func TestReplayedRepliesDoNotPostponeRetransmission(t *testing.T) {
 	c.requireHeld(claim)
 }
 
+func TestDelayedBusyRepliesDoNotPostponeTakeover(t *testing.T) {
+	c := newCell(t)
+	c.holdSteadily()
+	standby := c.addStandby(c.b, 0)
+	c.a.Stop()
+	replies := c.Block(to(c.b), withKind(wire.KindBusy, wire.KindPromise))
+	replies.WaitForMatch(leaseDuration)
+	first := replies.Packets[0]
+	c.RunFor(2 * leaseDuration)
+	replies.Deliver(matchTransmission(first))
+	replies.Remove()
+	c.RunUntilTrue("b holds", time.Second, standby.IsHeld)
+}
+
 func TestDelayedPrepareDoesNotUnregisterStandby(t *testing.T) {
 	c := newCell(t)
 	holder := c.holdSteadily()
