@@ -56,7 +56,7 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 		makeMutant("C4 wiped member counts only others", "reconfig/catchup.go",
 			"return c.storedCells[id]", "return true", "TestReimagedMember", revivedMajority),
 		makeMutant("C4 no stored map before catching up", "reconfig/catchup.go",
-			"!c.CanVote(cell) && !c.storedCells[cell]", "false && c.storedCells[cell]", "TestReimagedMember", "A stored a map: true"),
+			"!c.CanVote(cell) && !c.storedCells[cell]", "false && c.storedCells[cell]", "TestReimagedMember", revivedMajority),
 		makeMutant("C4 push reads the store last", "reconfig/push.go",
 			"loaded, err := environment.LoadMap()", "loaded, err := head, error(nil)", "TestPushReadsStore", revivedMajority),
 		withPackage("control", makeMutant("C4 push names the incarnation", "control/auth.go",
