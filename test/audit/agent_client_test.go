@@ -81,7 +81,8 @@ func runAgentClient(spec clientSpec, output *recorder) {
 	}
 }
 
-// call passes each message of the response to handle. It ignores a failure to reach the agent.
+// call passes each message of the response to handle. It ignores a failure to reach the agent, and an
+// aborted Transfer, which has no effect.
 func (c *agentClient) call(ctx context.Context, method string, body any, handle func(agentResponse)) {
 	data, err := json.Marshal(body)
 	exitOnError(err)
@@ -93,6 +94,9 @@ func (c *agentClient) call(ctx context.Context, method string, body any, handle 
 		return
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusConflict && method == "Transfer" {
+		return
+	}
 	if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(response.Body)
 		log.Panicf("%s: status %d: %s", method, response.StatusCode, text)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -25,7 +26,11 @@ var (
 	recordDirectory = flag.String("record-directory", "", "keeps the record and the logs; an existing record is judged again")
 )
 
-const namespaceVariable = "AUDIT_IN_NAMESPACE"
+const (
+	namespaceVariable = "AUDIT_IN_NAMESPACE"
+	// With fewer CPUs the workloads would starve each other, and P4, P5 and P7 presume CPU time.
+	minParallelCPUCount = 8
+)
 
 func TestMain(m *testing.M) {
 	if specFile := os.Getenv(specVariable); specFile != "" {
@@ -38,7 +43,9 @@ func TestMain(m *testing.M) {
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, w := range listWorkloads() {
 		t.Run(w.name, func(t *testing.T) {
-			t.Parallel()
+			if runtime.NumCPU() >= minParallelCPUCount {
+				t.Parallel()
+			}
 			if os.Getenv(namespaceVariable) == "" {
 				runInNamespace(t)
 			} else {

@@ -15,10 +15,11 @@ import (
 const groupSize = 4
 
 type agentClaim struct {
-	volume    int
-	leaseID   string
-	token     uint64
-	isStopped bool
+	volume     int
+	leaseID    string
+	token      uint64
+	isStopped  bool
+	isReleased bool // A Release has been sent.
 }
 
 // unreliableClient follows docs/agent.md, but cancels calls, closes connections, drops and delays
@@ -47,9 +48,10 @@ func pickDelay(random *rand.Rand) time.Duration {
 	return time.Duration(random.Int64N(int64(100*time.Millisecond) << random.IntN(5)))
 }
 
-func (c *unreliableClient) runWorker(volumes []int, isAcquirer bool, random *rand.Rand) {
+// runWorker sends keep-alives. The owner also acquires and gives up the leases.
+func (c *unreliableClient) runWorker(volumes []int, isOwner bool, random *rand.Rand) {
 	for {
-		if isAcquirer {
+		if isOwner {
 			c.acquireLeases(volumes, random)
 		}
 		if random.IntN(4) == 0 {
@@ -57,13 +59,15 @@ func (c *unreliableClient) runWorker(volumes []int, isAcquirer bool, random *ran
 		}
 		time.Sleep(pollInterval + pickDelay(random))
 		c.callUnreliably("KeepAlive", c.listClaims(func(*agentClaim) bool { return true }), map[string]any{"wait": random.IntN(4) > 0}, random)
-		stopped := c.listClaims(func(claim *agentClaim) bool {
-			if claim.token != 0 && random.IntN(3) == 0 {
-				c.stopClaim(claim)
-			}
-			return claim.isStopped
-		})
-		c.callUnreliably([]string{"Release", "Transfer"}[random.IntN(2)], stopped, map[string]any{}, random)
+		if !isOwner {
+			continue
+		}
+		stopping := c.listClaims(func(claim *agentClaim) bool { return claim.isStopped || claim.token != 0 && random.IntN(3) == 0 })
+		if random.IntN(3) == 0 {
+			c.callUnreliably("Release", stopping, map[string]any{}, random)
+		} else { // The server "absent" makes the agent keep the lease.
+			c.callUnreliably("Transfer", stopping, map[string]any{"server": []string{"", "absent"}[random.IntN(2)]}, random)
+		}
 	}
 }
 
@@ -100,18 +104,29 @@ func (c *unreliableClient) acquireLeases(volumes []int, random *rand.Rand) {
 	}
 }
 
+// beginCall returns the IDs of claims, and stops using those that the call gives up.
+func (c *unreliableClient) beginCall(method string, claims []*agentClaim) (leaseIDs []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, claim := range claims {
+		leaseIDs = append(leaseIDs, claim.leaseID)
+		if method == "KeepAlive" || c.claims[claim.volume] != claim {
+			continue
+		}
+		c.stopClaim(claim)
+		claim.isReleased = claim.isReleased || method == "Release"
+	}
+	return leaseIDs
+}
+
 func (c *unreliableClient) callUnreliably(method string, claims []*agentClaim, body map[string]any, random *rand.Rand) {
 	if len(claims) == 0 {
 		return
 	}
-	var leaseIDs []string
-	for _, claim := range claims {
-		leaseIDs = append(leaseIDs, claim.leaseID)
-	}
-	body["leaseIds"] = leaseIDs
+	body["leaseIds"] = c.beginCall(method, claims)
+	start := readClock()
 	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(pickDelay(random)/4, time.Minute))
 	defer cancel()
-	start := readClock()
 	c.call(ctx, method, body, func(response agentResponse) {
 		if time.Sleep(pickDelay(random)); random.IntN(8) == 0 {
 			return
@@ -127,6 +142,9 @@ func (c *unreliableClient) callUnreliably(method string, claims []*agentClaim, b
 // applyState keeps the last deadline of an ended lease in the record, so an early release is an overlap.
 func (c *unreliableClient) applyState(claim *agentClaim, lease agentLease, start instant) {
 	end := readClock()
+	if lease.Reason == "REASON_NO_STANDBY" && !claim.isReleased {
+		claim.isStopped = false
+	}
 	switch {
 	case c.claims[claim.volume] != claim:
 	case lease.State == "STATE_ENDED":
