@@ -131,3 +131,14 @@ func matchAfterFirst(trigger testbed.Filter) testbed.Filter {
 		return triggeredAt != 0 && getSendTime(packet) > triggeredAt
 	}
 }
+
+// delayLinks delays every datagram from or to node by delay.
+func (c *cell) delayLinks(node testbed.Addressable, delay time.Duration) {
+	c.Block(func(packet testbed.Packet) bool {
+		isDelayed := involving(node)(packet)
+		if isDelayed {
+			c.Deliver(packet.Message, delay)
+		}
+		return isDelayed
+	})
+}

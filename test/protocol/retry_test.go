@@ -1,0 +1,174 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+func TestDeafProposerDoesNotPreemptSlowRival(t *testing.T) {
+	c := newCell(t)
+	c.a.Hold(testbed.MakeVolume(1)).Release()
+	c.Block(to(c.a))
+	c.a.Acquire(volume)
+	c.RunFor(time.Millisecond)
+	first := c.Acceptors[0].Inspect(volume).PromisedCounter
+	c.RunFor(2 * time.Second)
+	if last := c.Acceptors[0].Inspect(volume).PromisedCounter; last != first {
+		t.Fatalf("the deaf proposer raised the promise from %d to %d", first, last)
+	}
+	c.delayLinks(c.b, 240*time.Millisecond)
+	c.RunUntilTrue("b holds", grantTimeout, c.b.Acquire(volume).IsHeld)
+}
+
+func TestPreemptedProposeIsRepeatedAboveRivalsPrepares(t *testing.T) {
+	c := newCell(t)
+	rival := c.AddPeer("rival")
+	c.delayLinks(c.b, 40*time.Millisecond)
+	claim := c.b.Acquire(volume)
+	// The rival outbids each promise that b gets.
+	var counter uint64
+	for range 100 {
+		c.RunFor(10 * time.Millisecond)
+		if record := c.Acceptors[0].Inspect(volume); record.PromisedCounter > counter && record.Holder == "" {
+			counter = record.PromisedCounter + 1
+			c.askAll(rival, wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: counter, Epoch: c.Map.Cells[0].Epoch}, wire.KindPromise)
+		}
+	}
+	c.requireHeld(claim)
+}
+
+func TestRejectedCandidatesChooseDifferentCounters(t *testing.T) {
+	c := newCell(t)
+	c.askAll(c.AddPeer("rival"), wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: 5, Epoch: c.Map.Cells[0].Epoch}, wire.KindPromise)
+	retries := c.Block(withEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindPrepare && entry.Counter > 5 }))
+	c.a.Acquire(volume)
+	c.b.Acquire(volume)
+	c.RunFor(50 * time.Millisecond)
+	counters := map[uint64]bool{}
+	for _, packet := range retries.Packets {
+		_, entries := packet.Decode()
+		counters[entries[0].Counter] = true
+	}
+	if len(counters) != 2 {
+		t.Errorf("the retries have the counters %v, expected two", counters)
+	}
+}
+
+func TestSecondStandbyLeavesFirstItsRoundTrips(t *testing.T) {
+	c := newCell(t)
+	holder, second := c.holdSteadily(), c.AddServer("c")
+	c.delayLinks(c.b, 45*time.Millisecond)
+	prepares := c.Capture(from(second), withKind(wire.KindPrepare))
+	c.delayLinks(second, 45*time.Millisecond)
+	first := c.addStandby(c.b, 1)
+	c.addStandby(second, 2)
+	prepares.Packets = nil
+	holder.Release()
+	if c.RunFor(200 * time.Millisecond); len(prepares.Packets) != 0 {
+		t.Errorf("the second standby sent %d prepares during the first's attempt, expected 0", len(prepares.Packets))
+	}
+	c.RunUntilTrue("b holds", 50*time.Millisecond, first.IsHeld)
+}
+
+func TestHandoverRetransmitsOftenEnoughForLoss(t *testing.T) {
+	c := newCell(t)
+	holder := c.holdSteadily()
+	standby := c.addStandby(c.b, 0)
+	lost := c.Block(from(c.b), withKind(wire.KindPrepare, wire.KindPropose), func(packet testbed.Packet) bool { return packet.To != c.Acceptors[1].Address() })
+	holder.Release()
+	c.RunFor(290 * time.Millisecond)
+	if count := len(lost.Packets) / 2; count < 6 {
+		t.Errorf("%d transmissions in 290 ms, expected at least 6", count)
+	}
+	lost.Remove()
+	c.RunUntilTrue("b holds", 100*time.Millisecond, standby.IsHeld)
+}
+
+func TestFirstRenewalOnSlowLinkSurvivesFiveLosses(t *testing.T) {
+	c := newCell(t)
+	lostCount := 0
+	c.Block(from(c.a), isRenewal, func(testbed.Packet) bool {
+		lostCount++
+		return lostCount <= 5*len(c.Acceptors)
+	})
+	c.delayLinks(c.a, 240*time.Millisecond)
+	holder := c.a.Acquire(volume)
+	c.RunUntilTrue("a holds", grantTimeout, holder.IsHeld)
+	c.RunFor(leaseDuration)
+	c.requireHeld(holder)
+}
+
+func TestRenewalAvoidsDeadFlow(t *testing.T) {
+	c := newCell(t)
+	c.Acceptors[0].Stop()
+	c.Block(to(c.Acceptors[1]), func(packet testbed.Packet) bool { return packet.Class == transport.ClassRenewal })
+	holder := c.a.Hold(volume)
+	c.RunFor(3 * leaseDuration)
+	c.requireHeld(holder)
+}
+
+func TestReplayedRepliesDoNotPostponeRetransmission(t *testing.T) {
+	c := newCell(t)
+	replies := c.Capture(to(c.b))
+	earlier := c.b.Hold(testbed.MakeVolume(1))
+	c.RunFor(time.Second)
+	replies.Remove()
+	earlier.Release()
+	c.RunFor(time.Second)
+	lost := c.Block(from(c.b))
+	claim := c.b.Acquire(volume)
+	for range 20 {
+		c.RunFor(10 * time.Millisecond)
+		lost.Remove()
+		replies.Deliver()
+	}
+	c.requireHeld(claim)
+}
+
+func TestDelayedBusyRepliesDoNotPostponeTakeover(t *testing.T) {
+	c := newCell(t)
+	holder := c.holdSteadily()
+	standby := c.addStandby(c.b, 0)
+	c.a.Stop()
+	replies := c.Block(to(c.b), withKind(wire.KindBusy, wire.KindPromise))
+	replies.WaitForMatch(leaseDuration)
+	first := replies.Packets[0]
+	c.RunFor(holder.GetReferenceDeadline() - c.Now() + 500*time.Millisecond)
+	replies.Deliver(matchTransmission(first))
+	replies.Remove()
+	c.RunUntilTrue("b holds", time.Second, standby.IsHeld)
+}
+
+func TestDelayedPrepareDoesNotUnregisterStandby(t *testing.T) {
+	c := newCell(t)
+	holder := c.holdSteadily()
+	c.Block(involving(c.a), involving(c.b))
+	first := c.Capture(from(c.b), withKind(wire.KindPrepare))
+	standby := c.b.Acquire(volume)
+	c.RunFor(time.Millisecond)
+	first.Remove()
+	c.RunFor(time.Second)
+	first.Deliver()
+	holder.Release()
+	c.RunUntilTrue("b holds", 100*time.Millisecond, standby.IsHeld)
+}
+
+func TestReplayedRepliesDoNotSlowRetransmission(t *testing.T) {
+	c := newCell(t)
+	replies := c.Capture(to(c.b))
+	for index := range 9 {
+		c.b.Hold(testbed.MakeVolume(1 + index))
+	}
+	replies.Remove()
+	c.RunFor(renewInterval + time.Second)
+	replies.Deliver()
+	lost := c.Block(from(c.b))
+	claim := c.b.Acquire(volume)
+	c.RunFor(10 * time.Millisecond)
+	lost.Remove()
+	c.RunUntilTrue("b holds", 150*time.Millisecond, claim.IsHeld)
+}
