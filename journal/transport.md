@@ -29,8 +29,8 @@ runtime timer. Runtime timers are also rounded to a millisecond. The timerfd cos
 system call.
 
 Leaving the monitor asleep has a price: it is what preempts goroutines, and what polls the network in a
-busy process. So the loop wakes it on purpose after 1 ms without sleep, and when acquisition traffic
-arrives, since a grant starts application code. An application that later spins on all processors
+busy process. So the loop wakes it on purpose after 1 ms without sleep, and after a grant,
+which starts application code. An application that later spins on all processors
 with no system call delays the loop until the next runtime timer, at most the 5 s keyring poll.
 
 ## Fewer wake-ups: tried and removed
@@ -53,6 +53,72 @@ Cores of 800 idle server processes with 20 acceptors, three alternating runs:
 
 The grid gains as much without delaying anything, and the two do not add up. The 10 ms window was
 within 5% of the 1 ms one, in two runs on a busy machine.
+
+## Aligned ticks
+
+In the full fleet an acceptor woke once per renewal, at 55 us each. The 20 ms grid above had been measured with one clock
+for all processes; real hosts, and those of the harness, have unrelated clocks. Servers now round their ticks to slots on
+the clock of their pod's first acceptor, which every reply samples anyway (R8). Nothing is delayed.
+
+Cores of 1,600 server processes and 40 acceptors on 8 CPUs, four variants side by side on an idle machine. A range is two runs.
+
+| Variant | Acceptors | Servers |
+| --- | --- | --- |
+| 20 ms grid on each host's own clock | 0.56-0.60 | 0.59-0.60 |
+| Shared slots of 100, 200 and 500 ms | 0.45; 0.37-0.44; 0.37 | 0.67; 0.65-0.70; 0.66 |
+| 200 ms, and the acceptor defers a burst for 0.5 ms | 0.33 | 0.62 |
+| 200 ms, and the holder defers its replies for 1 or 3 ms | 0.40; 0.39 | 0.65; 0.65 |
+| 200 ms, and both defer (0.5 and 2 ms) | 0.33 | 0.59 |
+| 200 ms, without the keyring poll | 0.41 | 0.53 |
+
+Kept: slots of 100 ms, and a deferral of 1 ms in the acceptor that only datagrams of two different senders start. Deferring at
+the holder failed a second time: its timer costs as much as the wake-ups that it saves, and in the peer comparison it raised the
+client's CPU from 0.14 to 0.17-0.19 cores. Longer windows (2 and 3 ms) gave 4.16 cores for the full fleet against 4.05,
+with 8% more datagrams, probably because members then look slow and ticks skip fewer.
+
+The slot length, one run each in the peer comparison:
+
+| Leases | Slot | Cores to hold | Other |
+| --- | --- | --- | --- |
+| 10 s | 100, 30, 10 ms | 0.26, 0.32, 0.49 | Lookup p99 3.2, 3.4, 3.7 ms |
+| 1 s | 100, 50, 30, 10 ms | 2.8, 3.1, 3.2, 3.9 | Freeze p99 1.13, 1.46, 1.40, 1.42 s |
+
+The guess that bursts of ticks cause the lookups' tail was wrong. The freeze gains because leases that were renewed together
+expire together, so a standby's takeovers share datagrams; with three slots it also depends on the fault's phase, by up to 100 ms.
+
+## One event per sleep
+
+With several processors, an idle thread of the runtime waits on the loop's epoll descriptor while the loop runs, and each arriving
+datagram woke it: 13% of an acceptor's CPU in bulk acquisition. Sockets are now `EPOLLONESHOT` and are armed only before a sleep.
+The same commit runs iterations inside the runtime's read callback, which saves one poll per sleep, and wakes the monitor thread
+for a grant instead of for any acquisition datagram. Three pairs of runs, side by side:
+
+| | Before | After |
+| --- | --- | --- |
+| Acquisitions per core-second | 31,800, 41,300, 39,100 | 34,600, 42,900, 43,900 |
+| Lookups per core-second | 24,900, 25,000, 25,300 | 27,100, 25,700, 25,900 |
+| Cores to hold | 0.38, 0.36, 0.36 | 0.39, 0.36, 0.33 |
+
+## What holding still costs
+
+A tick in the peer comparison is 3.1 datagrams each way, 3 iterations and 1.3 thread sleeps, and costs the client 140 to 200 us:
+the Go scheduler and its futex calls 35%, `sendmmsg` 16%, the engine's cache misses 20%, the keyring poll 4% plus its wake-ups,
+authentication 3%. Considered and not built:
+
+- **No keyring poll** saves 0.03 to 0.05 cores there, and about 0.35 in the full fleet, since a runtime timer wakes two threads. But
+  that timer is also what bounds the sleep of the monitor thread, and a `stat` on the loop could block renewals.
+- **One poller or one poll for all clients of a process** would help only the comparison: a server opens one client. The
+  comparison has the opposite case instead, etcd with a connection per server.
+- **Cheaper authentication** has 3% to gain.
+
+The harness's recording was a quarter of the servers' CPU in the full fleet. Avoiding a map and a mutex there took the servers
+from 2.80 to 2.63 cores (one run each); that is no gain for users.
+
+## A stall of the whole fleet on one machine
+
+One `rack-failure.yaml --full-scale` run collapsed while the host withheld CPU. Pausing all 4,200 processes for 3.5 s reproduces
+it. Followers fall back to direct confirmation, which is a million datagrams a second, and the machine carries 780,000. The
+first attempt lost 5,186 leases. After the fixes in [lookups.md](lookups.md) it lost 38, but the load had still not fallen 17 s later.
 
 ## Segmentation offload: not adopted
 
