@@ -53,7 +53,7 @@ type following struct {
 	followTimer  timer
 	followTicket ticket
 	followDelay  time.Duration
-	// noticedAt is when the last release notice arrived. Older questions have outdated answers.
+	// noticedAt is when the last release notice arrived or a claim was withdrawn. Older questions have outdated answers.
 	noticedAt clock.Instant
 	// reportsUnknownFrom keeps quick retries from reporting "unknown" more than once per interval.
 	reportsUnknownFrom clock.Instant

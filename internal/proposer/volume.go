@@ -268,6 +268,7 @@ func (e *Engine) endClaim(now clock.Instant, claim *Claim, reason EndReason) {
 	}
 	if reason == EndCancelled && v.holder != nil && v.claim == nil {
 		e.send(now, v.holder, lookupClass, &wire.Entry{Kind: wire.KindWithdraw, Key: v.key})
+		v.noticedAt = now.Add(time.Nanosecond) // This undoes the registration that a pending answer reports.
 	}
 	e.endAttempt(now, v)
 	e.timers.stop(&v.timer)
