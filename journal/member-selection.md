@@ -16,7 +16,7 @@ Every request went to all five members, although three decide. That cost in thre
 | A rotating majority; no member is skipped twice | Chosen, `d19f773`. 3 datagrams per tick for 5 with one cell. With 20 overlapping cells per pod the greedy choice saves only about a quarter. |
 | Remote members with few terms lapse | Chosen with it. Refilling fewer than 64 terms is cheap. |
 | Takeovers leave out slow members | Chosen, `6034f6d`. |
-| The early prepare and the propose go to a bare majority | Built and dropped. Proposes fell from 96,000 to 74,000 datagrams in `rack-failure`, but the largest lag rose from 205 to 361 ms. |
+| The early prepare and the propose go to a bare majority | Built (`f216990`) and dropped. Proposes fell from 96,000 to 74,000 datagrams in `rack-failure`, but the largest lag rose from 205 to 361 ms. |
 | A byte pacer per server | Not built. Loss and delay do not tell a narrow link from a dead cell or a busy CPU, so it could throttle a healthy server. A drain exceeds 1 Mbit/s however it is paced. |
 
 ## Gains on narrow links

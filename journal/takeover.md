@@ -38,6 +38,14 @@ relayed confirmations carry none, so it kept position 0 after a better rank had 
 release made the acceptors notify all other standbys. The holder now retracts the term whenever its first standby changes.
 With half the volumes, that alone took the busiest second from 3.2 to 0.5 million datagrams and the lag's p99 from 288 to 201 ms.
 
+## Standbys that suspect every holder
+
+A full-scale rack failure on one machine once collapsed: confirmations fell behind, and all standbys polled all members with
+registered prepares, 37% of the acceptors' CPU. A standby with 16 or more suspected volumes now samples one member. With all
+confirmations dropped for a minute, `TestStandbysOfRunningHolderSampleOneMember` allows 16 prepares per volume where polling
+sends about 50. Prepares fell to 9% of the acceptors' CPU, but a stalled fleet still did not recover: the direct confirmations
+are the larger part ([lookups.md](lookups.md)).
+
 ## Two of the design's rules changed
 
 - **R4, two phases.** Promises appear nowhere in the argument for P1, and tokens rise without them, because a propose needs
