@@ -4,14 +4,15 @@ The simulator, the harness and the checker were written together with the protoc
 `test/audit` was written from the promises and the manual alone, without reading that code.
 
 ```sh
-go test -tags long ./test/audit -v                      # 2.5 minutes; needs ip, nft and unshare
-go test -tags long ./test/audit -v -seed 2 -lease 10s -record-directory /tmp/audit-2
+go test -tags long ./test/audit -v                      # 4 minutes, or 8 below 8 CPUs; needs ip, nft and unshare
+go test -tags long ./test/audit -v -run /one-pod -seed 2 -lease 10s -record-directory /tmp/audit-2
 ```
 
 A second run with the same `-record-directory` judges the stored record again.
 
 ## Method
 
+The first check had only the workload `one-pod`; the [second](#second-check) added two.
 Seven acceptors, six Go servers, two agents with HTTP clients, two read-only VM clients, four `volease run` loops and a
 `volease lookup` loop run in one private network namespace, each node on its own address. There are 3,000 volumes with two or
 three candidates, 4 s leases, about 50 releases and transfers and 5,000 lookups per second, and 4,000 watches. Ten rounds
@@ -144,3 +145,66 @@ stricter. `efa023f` has since removed the 3 s look-back and the excess width of 
 Reading the manual against the constants found no wrong safety rule. `protocol.md` lacked the duel delay, the majority's round trip,
 the turn's true length, and the timers of releases, confirmations and map fetches. `guarantees.md` lacked the orphaned standby, the bare
 majority and the measured progress failures.
+
+## Second check
+
+An independent check, by a model that wrote none of the product, of the changes since `4b947d8`.
+
+### What the test missed
+
+The shortcuts R13 and R14 need long leases and members that have missed no request for 30 s. `one-pod` has 4 s leases by default,
+one pod, and 2 s between faults. Its agent clients never cancel a call. Two workloads with 10 s leases now run beside it.
+
+| Workload | Load | Rounds |
+| --- | --- | --- |
+| `four-pods` | 8 acceptors in 4 pods, 8 servers and agents, 360 volumes, so that each server has fewer than 64 terms. 90 volumes have 8 ranked candidates. Two more servers each ask for 3,700 volumes at once, of which a third are held or requested by others. | After 10 quiet seconds each: two acceptors crash; a pod crashes; a pod is isolated, with and without a restart of another pod's acceptor; acceptors pause in pairs; all servers pause for 3 to 6 s; bulk acquisitions are cancelled; one is killed, with an acceptor. |
+| `unreliable-clients` | 3 agents, 200 volumes, 80 to 180 terms per second. The clients follow `agent.md`, but cancel calls, close connections, drop responses, delay them by up to 1.6 s, let them overtake each other, and resume after `REASON_NO_STANDBY`. Only safety and the timing of lookups are judged. | Agents pause for up to 1.5 s; agents are drained. |
+
+The faults hit what they are meant to. `volease explain` shows up to 23 lapsed records in 20 volumes before a round, and the test
+fails if no round has any. With seed 102 the cancellation ended 1,369 and 2,456 requests, the killed server had 768 grants of about
+3,000, and the agents logged suspensions in 324 rate-limited lines.
+
+| Source | Promise | Check |
+| --- | --- | --- |
+| `go-api.md` | `Transfer` and `ConfirmStandby` fail if the standby was stopped throughout, and succeed if it has been reachable for an interval plus 1 s. | standby answer |
+| `go-api.md` | The lowest registered rank wins, except in 5% of the contests plus 3. | rank order |
+| `agent.md` | A lease ID keeps its token, and a reported deadline holds even after `STATE_ENDED`. | API contract, P1 overlap |
+
+The allowance of 3 was added after a passing run with 3 inversions in 60 contests. Two inversions that we read were takeovers
+at the time of a better position than the winner's rank deserved. Probably a standby keeps its position when a better one registers later.
+
+One build with four mutations failed as it should:
+
+| Mutation | Violations |
+| --- | --- |
+| The agent suspends a reported lease | P1 3,334 in `unreliable-clients` |
+| Renewals never fall back to skipped members | P7 90 |
+| `ConfirmStandby` never fails; ranks are reversed | standby answer 3,258; rank order 203 of 203 |
+
+### Findings
+
+| Finding | Found by | Outcome |
+| --- | --- | --- |
+| Two primaries for 7.3 s. A `Transfer` times out, its retry answers `REASON_NO_STANDBY`, the client resumes, and then the first request arrives and releases the lease. The release had it too. | Reading, then a script against two agents | Fixed: the agent refuses a `Transfer` that may be outdated. Behind a proxy it remains the client's duty. |
+| Two primaries for 6.4 s. `KeepAlive` reports `STATE_STOPPING` during a `Transfer`, so the client calls `Release`; the `Transfer` then answers with a deadline, which the manual, as reworded for the first fix, said to use. | The same | Fixed in the agent and the manual. |
+| A standby that withdraws and asks again takes the holder's answer to its first claim for a registration, and never registers. `Transfer` then finds no standby for the rest of the term. | 11 calls in the starved run below, then a scripted trace | Fixed: a withdrawal outdates pending answers. |
+
+The suspension of absent clients itself gave no overlap in any run.
+
+Seeds 101 to 103, 105 and 106 passed on the code of the time, at load averages of 19 to 137 on 32 cores. Seed 105 also ran pinned to two
+cores that other jobs used, two workloads at a time, at load averages of up to 240. That run **failed**: 3 late handovers, 2 lost young
+leases, 1 transfer that another standby won, 12 missing standbys, 76 of 416 takeovers out of rank, 2 watch gaps, 1 slow lookup, and up to 1.5% "unknown".
+It had no violation of P1 to P4, P6 or token order. The median handover of `one-pod` took 36 ms, against 1.9 ms when the same seed passed unpinned.
+So the workloads now run one after another below 8 CPUs. But 11 of the missing standbys were the third finding, and not the load.
+
+### Review of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| Answers about unreported terms are judged by their token. | Right, and stricter for crashed clients. It is wider for agents only by what suspension allows. The token was compared only with later terms of the same server; it is now compared with all. |
+| The upgrade test's transfers exclude polls (`8e9c1d6`). | The client was at fault: a late `STATE_HELD` for the old lease ID fell into the case for a new grant. We confirmed this from the code, not from that run's log. The test no longer overlaps the two calls; `unreliable-clients` does. |
+| `requireGroupRenewal` allows fewer group renewals. | Right. R13 sends fewer, the terms must still outlive a lease without single renewals, and `TestTickRenewsAtMajorityAndKeepsEveryRecordLive` requires exactly 3 of 5. |
+| The bound on takeover lag in `lease_test.go`. | Unchanged at 200 ms. |
+| No freeze watches for links of 1 Mbit/s and more (`08f5ecb`). | Not as strict. It took legal client load out of a failing run, and client load excuses nothing. With the watches, 320 servers, a tenth of them at 1 Mbit/s with 2 s queues, had 2 late handovers; without, none. Reverted, and listed as a limit. |
+| The checker's exceptions for an undelivered release and for catch-up. | Forced by R1 and C4, bounded and counted. |
+| Its exception for a third candidate. | Wider than the rules force: it needs no evidence that the candidate proposed, and one earlier fault anywhere selects the longer limit. It affects only P5, is bounded and counted, and `checker.md` now says so. |

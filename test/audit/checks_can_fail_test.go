@@ -87,6 +87,13 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"rank order", func(s *sample) {
 			s.Renew, s.first[2].Server, s.second[0].Rank = 300*ms, "", 1
 			s.observer = append(s.observer, event{Kind: kindRequest, Start: 100 * ms})
+			for _, events := range []*[]event{&s.first, &s.second, &s.observer} {
+				for _, e := range *events {
+					for e.Volume = 1; e.Volume <= inversionAllowance; e.Volume++ {
+						*events = append(*events, e)
+					}
+				}
+			}
 		}},
 		{"watch interval", func(s *sample) { s.End = 11_000 * ms }},
 		{"lookup timeout", func(s *sample) { s.observer[1].End = 5600 * ms }},

@@ -191,7 +191,7 @@ func (h *history) describeVolume(volume int, at instant) string {
 	var text strings.Builder
 	for _, c := range h.claims[volume] {
 		if (interval{c.requestedAt, min(c.endedBy, max(c.processEnd, c.deadline))}).intersects(interval{at - time.Second, at + time.Second}) {
-			fmt.Fprintf(&text, "\n  %s token %d: requested %s, granted %s, deadline %s, released %s %s, ended %s", c.node, c.token, h.formatInstant(c.requestedAt),
+			fmt.Fprintf(&text, "\n  %s rank %d token %d: requested %s, granted %s, deadline %s, released %s %s, ended %s", c.node, c.rank, c.token, h.formatInstant(c.requestedAt),
 				h.formatInstant(c.grantedBy), h.formatInstant(c.deadline), h.formatInstant(c.releasedAt), c.target, h.formatInstant(c.endedBy))
 		}
 	}

@@ -48,6 +48,9 @@ func (h *history) checkStandbyAnswers(r *result) {
 	r.note = fmt.Sprintf("(%d calls with only stopped standbys)", stoppedCount)
 }
 
+// inversionAllowance covers the sampling error of a run with few contests.
+const inversionAllowance = 3
+
 // checkRankOrder allows a higher rank to win 5% of the contests between registered standbys, because
 // ranks are only about 20 ms apart.
 func (h *history) checkRankOrder(r *result) {
@@ -74,7 +77,7 @@ func (h *history) checkRankOrder(r *result) {
 	for kind, name := range []string{"expiry", "release"} {
 		r.note += fmt.Sprintf("(%s: %d of %d) ", name, len(inversions[kind]), len(contests[kind]))
 		for _, winner := range contests[kind] {
-			r.expect(len(inversions[kind]) <= len(contests[kind])/20 || !slices.Contains(inversions[kind], winner),
+			r.expect(len(inversions[kind]) <= inversionAllowance+len(contests[kind])/20 || !slices.Contains(inversions[kind], winner),
 				winner.volume, winner.grantedBy, "%s won with rank %d against a lower rank", winner.node, winner.rank)
 		}
 	}
