@@ -101,7 +101,8 @@ takeover, overflows the report, and costs one more round of direct confirmations
 
 ## Collapse after a stall
 
-After a 3.5 s pause of all 4,000 servers, the machine stayed at 550,000 datagrams a second. Four things fed each other, and each has a test:
+After a 3.5 s pause of all 4,000 servers, the machine stayed at 550,000 datagrams a second. Reading the code showed four amplifiers. Each is
+fixed and has a test, but their gains were not measured apart:
 
 - Holders retracted every term whose renewal was late, and a retracted term needs a direct confirmation.
 - Their joins went unanswered, so they scattered over other relays, which voided all announcements.
@@ -110,6 +111,16 @@ After a 3.5 s pause of all 4,000 servers, the machine stayed at 550,000 datagram
 
 A term that only misses a vouch now stays subscribed, so one good round empties the queues. A single slow answer
 is no longer the signal, because a late duplicate of a lost answer looks the same.
+
+**The fleet still does not recover on one machine.** With these fixes it stayed at 730,000 to 840,000 datagrams a second. A follower
+that was stalled and finds its holders slow was then made to wait for the relays' next round. The run is no longer aborted,
+but it stays at 30 cores and 600,000 to 790,000 datagrams a second, with 67% unknown and 38 leases lost (one run, noisy host).
+With 640 servers on 6 busy cores, every holder vouches again from the second round, yet direct confirmations go on for at least 13 s, so
+they are either not cancelled or queued again. Two suspects are not confirmed:
+
+- `Watcher.Next` asks directly for every answer that it collects more than 200 ms late. A starved run showed up to 23,000 of these a
+  second, but it never left its warm-up. Waiting for the next report would do for a relayed term.
+- A standby that has begun to sample the cell, a third of the lease after the missed vouch, is no longer served by a report.
 
 ## Misses
 
