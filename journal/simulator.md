@@ -85,14 +85,16 @@ in process mode. Eighteen more files put one gray failure each on 320 servers. N
 | --- | --- | --- |
 | Process mode: 15 leases "lost" when a pod was cut off during a `retire` | The launcher recorded a final cell at its commit, but the operator was cut off and no acceptor had it. | Both modes share the simulator's rule. |
 | One rack at 1 Mbit/s and another off: 130 to 330 kB/s of renewals into the slow acceptors, for ever | They dropped the refill, so the digests differed again on every tick. | A slow member is refilled when a majority needs it: under 25 kB/s. |
-| The same run: 250 kB/s of prepares into them | Retransmissions that only waited for an expiry went to all members. | 70 kB/s. With both fixes, late grants fell from 279 to 196, and lost leases from 3 to 0. |
-| A tenth of 320 hosts at 1 Mbit/s with a 2 s queue, and no other fault: 1,779 leases lost | To measure freeze, the director started about 30,000 VM watches at that instant. | Starting none made the run pass. The independent check rejected that, because client load excuses nothing, and it was reverted. With later fixes no lease is lost, but 2 handovers are late. |
+| The same run: 250 kB/s of prepares into them | Retransmissions that only waited for an expiry went to all members. | 70 kB/s. With both fixes, and without the watches of the next row, late grants fell from 279 to 196 and lost leases from 3 to 0. |
+| A tenth of 320 hosts at 1 Mbit/s with a 2 s queue, and no other fault: 1,779 leases lost | To measure freeze, the director started about 30,000 VM watches at that instant. | Starting none made the run pass. The independent check rejected that, because client load excuses nothing, and it was reverted. One later commit lost no lease, but `249092d` loses the same 1,779. Open. |
 | Up to 11% of lookups unknown under loss or fast rollouts | See `lookups.md`. | Below 0.15% on those files. |
 | One handover of 1.2 s after a cold start and a remirror | See `verification.md`. | Passes. |
 
 Of the 21 failures among the 760, 19 had a link of 1 Mbit/s and one of 10, mostly with hundreds of acquisitions or handovers per host.
-Senders do not pace to bandwidth, so these still fail: the rack at 1 Mbit/s above has 170 late grants, all on the two hosts
-whose link carries an acceptor as well. Timings that break R7's bound, such as 30 s leases renewed every 3 s, are refused by design.
+Senders do not pace to bandwidth, so these still fail: at `249092d` the rack at 1 Mbit/s above has 425 late grants, 3 late
+handovers and 3 lost leases. The late grants that were inspected were on the two hosts whose link carries an acceptor as well.
+A further 1,112 fleets without such links gave two late handovers, which pass at `249092d`, and one run that exceeded the
+generator's 120 s limit under six overlapping lookup surges. Timings that break R7's bound, such as 30 s leases renewed every 3 s, are refused by design.
 
 ## What random schedules found
 
@@ -174,5 +176,9 @@ with 10% of them. Each pair of pods has its own cells, so a server talks to abou
 volumes reach. Sharing the members of a pod's pair cells would reduce that; it was not tried.
 
 The large runs were made at low priority on a shared machine. A window waits for its slowest thread, so 12 threads got 4
-cores, and the 40,000 servers took an hour. `acceptor-restart --full-scale` was stopped after 65 of its 175 s for lack of
-memory and time, and run with a tenth of the volumes instead.
+cores, and the 40,000 servers took an hour. `nice` does not help between terminal sessions, which Linux schedules as groups.
+With `GOGC=15`, collection is about 30% of that run; a higher value does not fit, since 55 GiB are live, 40% of them in
+`proposer.volume`.
+
+Without `--full-scale`, the file's seed stops three members of one two-pod cell. Its 20,000 volumes stay without a holder, and
+their retries more than double the servers' packets, so the comparison of load per node uses `--seed 27`.
