@@ -208,3 +208,21 @@ So the workloads now run one after another below 8 CPUs. But 11 of the missing s
 | No freeze watches for links of 1 Mbit/s and more (`08f5ecb`). | Not as strict. It took legal client load out of a failing run, and client load excuses nothing. With the watches, 320 servers, a tenth of them at 1 Mbit/s with 2 s queues, had 2 late handovers; without, none. Reverted, and listed as a limit. |
 | The checker's exceptions for an undelivered release and for catch-up. | Forced by R1 and C4, bounded and counted. |
 | Its exception for a third candidate. | Wider than the rules force: it needs no evidence that the candidate proposed, and one earlier fault anywhere selects the longer limit. It affects only P5, is bounded and counted, and `checker.md` now says so. |
+
+### Repeat after the last fixes
+
+Product code of `36e6edf`. Each seed ran once, with all three workloads, two seeds at a time on 32 shared cores.
+**All four passed, with no violation of any check**, and no late handover was excused.
+
+| Seed | Lease of `one-pod` | 1-minute load average | Terms | Named answers | Handovers | Standby answers |
+| --- | --- | --- | --- | --- | --- | --- |
+| 201 | 10 s | 66 to 162 | 49,953 | 1,605,207 | 9,355 | 24,577 |
+| 202 | 10 s | 66 to 162 | 49,450 | 1,580,012 | 9,225 | 24,076 |
+| 203 | 10 s | 51 to 69 | 48,884 | 1,598,046 | 9,228 | 24,571 |
+| 204 | 4 s | 49 to 69 | 50,025 | 1,590,006 | 7,237 | 18,689 |
+
+With seed 201, 9 of the 168 takeovers in `one-pod` were out of rank, which passes only with the allowance of 3; we did not find the cause. The
+other seven runs that judge ranks had none after an expiry. `go test -tags long ./test/runbooks -run Release` passed at load averages of 36 to 48.
+
+Still not checked here: gRPC, requests that are delayed on their way to the agent, a rolling upgrade under these faults, and a
+machine with two cores of its own.
