@@ -98,7 +98,7 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 	if v.round.beginTransmission(now, v.cell, answered, maxPause) {
 		// A retransmission that only waits for records to expire does not need the slow members either.
 		hasAnswers := v.cell.quorum.HasMajority(v.round.voted | v.getBusyMembers())
-		if v.round.skipped = 0; (isFirst || hasAnswers) && v.reservedGroup == nil && e.isLeaseLong() {
+		if v.round.skipped = 0; (isFirst || (hasAnswers && !v.isUrgent(now))) && v.reservedGroup == nil && e.isLeaseLong() {
 			v.round.skipped = ^v.cell.selectFastMembers(now)
 		}
 		e.sendVoteRequests(now, v, e.selectUsefulMembers(now, v.cell, ^(answered|v.round.skipped)))
@@ -176,7 +176,12 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 	}
 	e.vacancy = vacancy{}
 	quorum, freeAt := v.cell.quorum, v.findFreeInstant()
-	if freeAt != clock.Never {
+	switch {
+	case freeAt == clock.Never:
+	case v.state == stateAttempting && v.isUrgent(now) && !quorum.IsBlockedBy(refused):
+		// After a release, any member that may be free is worth the attempt's retransmissions.
+		e.resendVoteRequests(now, v, v.round.skipped)
+	default:
 		if !quorum.IsBlockedBy(refused) && freeAt > now.Add(imminentExpiry) {
 			// The slower members may be free sooner, unless their answers take longer than that.
 			timely := v.cell.findMembers(func(p *peer) bool { return now.Add(p.getCurrentDelay(now)) < freeAt })

@@ -128,7 +128,9 @@ func (e *Engine) growTerm(now clock.Instant, v *volume) {
 		e.timers.set(&v.timer, now.Add(timeLeft/4))
 		return
 	}
-	if grid := chooseRenewalGrid(maxGrowthGrid, timeLeft); v.group == nil && now < e.tricklingUntil && 8*grid <= timeLeft && v.cell.findMajorityDelay(now, (*acceptorState).getLatestRoundTrip) <= timeLeft/8 {
+	// After failed attempts the vote may have been split, and the term is lost if a member fails while it waits.
+	mayWait := v.group == nil && v.failureCount == 0 && now < e.tricklingUntil
+	if grid := chooseRenewalGrid(maxGrowthGrid, timeLeft); mayWait && 8*grid <= timeLeft && v.cell.findMajorityDelay(now, (*acceptorState).getLatestRoundTrip) <= timeLeft/8 {
 		e.timers.set(&v.timer, e.roundDown(now.Add(grid), grid))
 		return
 	}

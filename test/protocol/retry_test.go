@@ -172,3 +172,36 @@ func TestReplayedRepliesDoNotSlowRetransmission(t *testing.T) {
 	lost.Remove()
 	c.RunUntilTrue("b holds", 150*time.Millisecond, claim.IsHeld)
 }
+
+// Acceptor 2 has a crashed process's record, so the standby needs acceptor 0, which has been silent.
+func TestHandoverKeepsAskingSilentMemberThatItNeeds(t *testing.T) {
+	c := newCell(t)
+	holder := c.holdSteadily()
+	standby := c.addStandby(c.b, 0)
+	lost := c.Block(from(c.b), to(c.Acceptors[0]))
+	c.b.Hold(testbed.MakeVolume(1))
+	c.RunFor(time.Second)
+	notices := c.Block(to(c.b), withKind(wire.KindNotice))
+	holder.Release()
+	c.RunFor(time.Millisecond)
+	crashed := c.AddPeer("crashed")
+	crashed.Ask(c.Acceptors[2], wire.Entry{Kind: wire.KindRenew, Key: volume.Key, Counter: 1, Epoch: c.Map.Cells[0].Epoch, Duration: 3 * time.Second})
+	notices.Remove()
+	c.RunFor(200 * time.Millisecond)
+	lost.Remove()
+	c.RunUntilTrue("b holds", 150*time.Millisecond, standby.IsHeld)
+}
+
+func TestContestedGrantIsRenewedAtOnce(t *testing.T) {
+	c := newCell(t)
+	// Grants that trickle in make the growth of new terms wait for a grid.
+	for index := range 3 {
+		c.a.Hold(testbed.MakeVolume(1 + index))
+		c.RunFor(10 * time.Millisecond)
+	}
+	c.askAll(c.AddPeer("rival"), wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: 100, Epoch: c.Map.Cells[0].Epoch}, wire.KindPromise)
+	holder := c.a.Hold(volume)
+	if c.RunFor(time.Millisecond); holder.GetReferenceDeadline()-c.Now() < 2*time.Second {
+		t.Errorf("the term has %s left 1 ms after its grant, expected at least 2s", holder.GetReferenceDeadline()-c.Now())
+	}
+}
