@@ -19,12 +19,14 @@ the whole run, and found the same causes, and more, in seconds.
 | P7 | Such a record expired 23 ms before the deadline, between two retransmissions. | The holder renews at the expiry. |
 | P7 | A first standby proposed without a prepare (R12) right after a rejection, or after an acceptor's notice, which comes 50 ms late. Another standby was winning. | It prepares in both cases. |
 | P7 | A 0.5 s grant rested on acceptances that were 120 ms old, so a rival's later ones outlasted it. | It is renewed at once. |
+| P7 | A grant that had split the vote waited 58 ms for the growth grid, and one of its members and the rival crashed meanwhile. | A grant after failed attempts is renewed at once. |
 | P7 | A term was won on the acquisition ports, and a member had a dead flow on the renewal ports. | Every third transmission uses the other ports. |
 | P7 | Replayed replies displaced all nine round trip samples, and looked like a draining queue. Retransmissions stopped. | Overtaken replies count for neither. |
 | P7 | On a 480 ms round trip a first renewal had two transmissions. | Stretching and backlog leave a term about eight. |
 | P5 | B released before its predecessor A had seen the term. Both yielded, and 1% of drift decided who came back first. | The acceptors remember A for 1 s and notify it. This replaced a direct notice and a 60 ms offset, which both failed in a chain of three releases. |
 | P5 | A delayed prepare removed its sender's later registration. | A registration has a counter. |
 | P5 | Turns of at most 60 ms were shorter than an attempt, and rejected rivals chose equal counters. | Turns cover three round trips; a random counter step; a preempted propose is repeated once. |
+| P5 | A crashed holder had records on two members, and the standby had given up on a lossy one that was free. | A handover keeps asking it. |
 | P5 | A standby's sample found a new term of the same holder, which did not know the standby. | The sample compares the token. |
 | P5 | Answers that had waited through an acceptor's pause started 1.8 s of pacing. | A round trip without any queue shortens it. |
 | P4 | A deaf proposer with a stale, short round trip raised the promise every 0.6 s. A healthy rival with a 480 ms round trip never caught up. | An unanswered prepare keeps its counter. |
