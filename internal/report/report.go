@@ -33,6 +33,9 @@ const (
 	HTMLFileName    = "report.html"
 )
 
+var errLookupsNotJudged = errors.New("some lookups are not judged; run `volease-bench pack --all-lookups` on every machine, " +
+	"and check those files in a new directory")
+
 // Write judges h, writes the output files to outputDirectory and prints a summary.
 func Write(outputDirectory string, h *history.History, summary io.Writer) (*checker.Result, error) {
 	result, err := checker.Check(h)
@@ -49,7 +52,7 @@ func Write(outputDirectory string, h *history.History, summary io.Writer) (*chec
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	PrintSummary(summary, result)
+	printSummary(summary, result, h)
 	return result, nil
 }
 
@@ -96,14 +99,8 @@ func CheckDirectory(directory string, summary io.Writer) (*checker.Result, error
 		return nil, err
 	}
 	result, err := checkHistory(directory, h, summary)
-	if volumes := h.ForecastLookups.UnjudgedVolumes; err == nil && len(volumes) > 0 {
-		err = fmt.Errorf("%s is not judged for %d volumes, such as %s, whose first terms differ from what the scenario predicts; "+
-			"run `volease-bench pack --all-lookups` on every machine, and check those files in a new directory",
-			checker.LookupNotStale, len(volumes), h.GetVolumeLabel(volumes[0]))
-		if result.HasViolation() {
-			fmt.Fprintln(summary, err)
-			return result, nil
-		}
+	if err == nil && !result.HasViolation() && len(h.ForecastLookups.UnjudgedVolumes) > 0 {
+		return nil, errLookupsNotJudged
 	}
 	return result, err
 }
@@ -119,7 +116,7 @@ func checkHistory(directory string, h *history.History, summary io.Writer) (*che
 	if err := writeReports(directory, &result.Report); err != nil {
 		return nil, err
 	}
-	PrintSummary(summary, result)
+	printSummary(summary, result, h)
 	return result, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/jinhae-cloud/volease/internal/checker"
+	"github.com/jinhae-cloud/volease/internal/history"
 )
 
 // printedViolationCount limits the violations of one check that are printed.
@@ -21,8 +22,8 @@ func countTerms(report *checker.Report) (count int64) {
 	return count
 }
 
-// PrintSummary prints the main figures, the first violations and the verdict.
-func PrintSummary(output io.Writer, result *checker.Result) {
+// printSummary prints the main figures, the first violations and the verdict.
+func printSummary(output io.Writer, result *checker.Result, h *history.History) {
 	report := &result.Report
 	fmt.Fprintf(output, "%s (%s mode, seed %d): %d volumes, %d processes, %.1f s\n",
 		report.Scenario, report.Mode, report.Seed, report.VolumeCount, report.ProcessCount, report.DurationS)
@@ -33,6 +34,13 @@ func PrintSummary(output io.Writer, result *checker.Result) {
 	printMeasurements(table, report)
 	_ = table.Flush() // a summary that cannot be printed does not change the verdict
 	printNotes(output, report)
+	if volumes := h.ForecastLookups.UnjudgedVolumes; len(volumes) > 0 {
+		fmt.Fprintf(output, "\nNOT JUDGED: %s for %d volumes, such as %s, whose first terms differ from what the scenario predicts\n",
+			checker.LookupNotStale, len(volumes), h.GetVolumeLabel(volumes[0]))
+		if !result.HasViolation() {
+			return
+		}
+	}
 	printVerdict(output, result)
 }
 

@@ -1,6 +1,8 @@
 package multimachine
 
 import (
+	"context"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -117,5 +119,34 @@ func TestNetworkRulesDisturbTheImpairedHosts(t *testing.T) {
 		if actual := describeDisturbance(&command, 4).Hosts; !slices.Equal(actual, test.expected) {
 			t.Errorf("rule %+v disturbs %v, expected %v", test.rule, actual, test.expected)
 		}
+	}
+}
+
+func TestProbeFollowsAnEndThatInterruptsAnother(t *testing.T) {
+	var sockets [2]*net.UDPConn
+	machines := make([]Machine, len(sockets))
+	for index := range sockets {
+		socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		sockets[index], machines[index].Address = socket, socket.LocalAddr().(*net.UDPAddr).AddrPort()
+	}
+	reference := &clockProber{socket: sockets[0]}
+	prober := &clockProber{socket: sockets[1], machines: machines, share: history.MachineShare{Index: 1}, recorder: history.NewMemoryRecorder()}
+	ctx, endRun := context.WithCancel(t.Context())
+	defer endRun()
+	go prober.recordProbes(ctx)
+	if err := sockets[0].SetReadDeadline(time.Now().Add(10 * time.Second)); err != nil {
+		t.Fatal(err)
+	}
+	for count := range 2 {
+		packet, from, err := reference.receive()
+		if err != nil {
+			t.Fatalf("after %d probes: %v", count, err)
+		}
+		endRun()
+		reference.send(packet, from)
 	}
 }

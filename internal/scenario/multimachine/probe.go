@@ -96,11 +96,13 @@ func (p *clockProber) recordProbes(ctx context.Context) {
 	// A random phase spreads the load on machine 0.
 	timer := time.NewTimer(rand.N(probeInterval))
 	defer timer.Stop()
-	for tick := 0; ctx.Err() == nil; tick++ {
+	for tick, isLast := 0, false; !isLast; tick++ {
 		select {
 		case <-timer.C:
 		case <-ctx.Done():
 		}
+		// A machine whose last probe precedes the end of the run counts as stopped.
+		isLast = ctx.Err() != nil
 		timer.Reset(probeInterval)
 		probe := p.probeOnce()
 		p.recorder.RecordProbe(probe)
