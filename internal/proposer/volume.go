@@ -210,7 +210,7 @@ func (e *Engine) Acquire(now clock.Instant, claim *Claim) {
 
 func (e *Engine) beginClaim(now clock.Instant, v *volume) {
 	claim := v.claim
-	v.duelCount, v.isPrepareUnanswered = 0, false
+	v.duelCount, v.isPrepareUnanswered, v.registeredToken = 0, false, 0
 	v.failureCount, v.position, v.hasLostHolder = 0, min(claim.Rank, wire.TransferPositionOffset), false
 	if claim.Try {
 		v.position = 0

@@ -66,3 +66,23 @@ func TestSampleTellsNewTermOfSameHolderApart(t *testing.T) {
 	next.Release()
 	c.RunUntilTrue("the standby holds", 100*time.Millisecond, standbys[bulkCount-1].IsHeld)
 }
+
+// A watch keeps the volume's state across claims, but the holder has forgotten the withdrawn standby.
+func TestNewClaimRegistersInsteadOfSampling(t *testing.T) {
+	c := newCellOfFive(t)
+	holders := acquireRange(c.a, 0, bulkCount)
+	c.RunFor(leaseDuration)
+	for _, standby := range acquireRange(c.b, 0, bulkCount) {
+		c.b.Watch(standby.Volume)
+		c.RunFor(10 * time.Millisecond)
+		standby.Release()
+	}
+	c.RunFor(leaseDuration)
+	acquireRange(c.b, 0, bulkCount)
+	c.RunFor(time.Second)
+	for index, holder := range holders {
+		if !holder.HasStandby() {
+			t.Fatalf("the holder of volume %d has no standby", index)
+		}
+	}
+}
