@@ -43,7 +43,38 @@ witnesses: 7% of fan-out at 5 pods and 3% at 50. In exchange two acceptors per p
 against at most 6,400. Spread is the default. Reusing contacts as witnesses gains 25% at 50 pods, of which choosing
 witnesses last gives 10 acceptors.
 
-Fan-out still grows by about 2 per pod if a server's volumes span every other pod. That follows from 2+2+1 cells.
+## Witnesses shared between groups of pods
+
+The table above counts all five members. Once a server renewed only at its own pod's two members and the witness, the
+other pod's members stopped counting, and reusing them as witnesses no longer helped: a pod had up to 49 witnesses at 50 pods.
+
+No placement makes that number constant without a hot spot. A cell has one member outside its two pods, so two pods must share a
+witness, and (witnesses per pod) x (pods per witness) is at least the pod count.
+
+| Option, at 50 pods | Witnesses per pod | Servers per witness | Verdict |
+| --- | --- | --- | --- |
+| One per pair | 49 | 1,600 | Renewals grow with the fleet |
+| Three for the whole fleet | 3 | 40,000 | Flat mean, but 13,000 renewals a second on each (computed) |
+| A projective plane | 8 | 6,400 | The optimum, but adding a pod has no natural position (not built) |
+| **One per pair of groups of 5 pods** | 10 | 8,000 | Chosen. Five more pods add one witness, and a replaced witness is replaced by one acceptor |
+
+A pod's relay is never a witness, since it is the busiest acceptor already. Existing cells keep their members, so an old map gains
+only as its witnesses are replaced.
+
+Datagrams a second per server, by kind, in the simulator with 40 servers and 20 acceptors per pod, 500 volumes per server and a tenth of the
+secondaries in other pods. Renewal at a majority is included; its gain and that of the witnesses were not measured apart.
+
+| Sent by | Kind | 5 pods | 50 pods |
+| --- | --- | --- | --- |
+| Server | Answers to VM lookups | 15 | 15 |
+| Server | Group renewals (the acceptors send as many) | 6.5 | 9.8 |
+| Server | Subscribes, before one stood for four rounds | 1.5 | 10.8 |
+| Acceptor | Answers to locates | 6.5 | 6.5 |
+| Acceptor | Relay reports | 1.5 | 10.8 |
+
+So the load is **still not flat**, and what grows now is the reports: one per pod in which a server follows a holder. A relay that
+subscribed to the other relays for its own pod would be flat. It was not built, because unsynchronized rounds make answers
+3 s older. Putting all of a pod's two-pod cells on 8 of its acceptors would save about 4 more renewals per tick (estimated), and was left.
 
 ## Balance and mix
 
