@@ -115,5 +115,5 @@ and the series used 708 core-hours against a limit of 700.
 - Each machine stored the cells of a fixed stripe of the volumes, but one that loses power has not seen those created later.
 - 2 cores per acceptor machine were chosen for the 1,000 from mean load. The peaks on 201 machines (3.3 cores) said otherwise.
 - The second 1,000 had 2 cores there again, for lack of budget. The simulator had predicted a lag of seconds at that size, correctly.
-- 46 s of warm-up left some first primaries without their lease when the standbys came, twice. Those volumes broke the forecast.
+- Warm-ups of 43 and 46 s left some first primaries without their lease when the standbys came. Those volumes broke the forecast.
 - A probe in flight at the end of a run was the last one, so 173 machines counted as stopped up to 0.2 s early.
