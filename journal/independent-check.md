@@ -226,3 +226,7 @@ other seven runs that judge ranks had none after an expiry. `go test -tags long 
 
 Still not checked here: gRPC, requests that are delayed on their way to the agent, a rolling upgrade under these faults, and a
 machine with two cores of its own.
+
+Two more changes to the lease code followed that check, and the audit was run again on `1a14953` at a load average of about 40. Seed 301
+passed. Seed 302 broke none of P1 to P7, but failed the watch interval: 4 watches of one agent were silent for 2.52 s while nodes flapped. The
+test allows 2.5 s and the manual 2.8 s. The cause was not traced, and the limit was left as it is.
