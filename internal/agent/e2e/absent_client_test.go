@@ -49,11 +49,17 @@ func (c contest) repeatWithCurl(t *testing.T, rate, body string) *testenv.Proces
 	return testenv.StartProcess(t, exec.Command(curl.Path, append(curl.Args[1:], "--rate", rate)...))
 }
 
+// waitForSecondResponse waits until the connection has carried several requests. A client that is killed
+// right after its first response looks like one that opens a connection for each request.
+func waitForSecondResponse(t *testing.T, client *testenv.Process) {
+	testenv.WaitUntil(t, testTimeout, "the client has two responses", func() bool { return strings.Count(client.GetOutput(), "STATE_STANDBY") >= 2 })
+}
+
 func testClientKilledWhileWaiting(t *testing.T, c *cluster) {
 	a := c.startContest(t)
 	body := fmt.Sprintf(`{"leaseIds": ["%d"], "wait": true}`, a.acquireLease(t, a.volume, true).LeaseId)
 	client := a.repeatWithCurl(t, "100/s", body)
-	client.WaitForOutput("STATE_STANDBY", testTimeout)
+	waitForSecondResponse(t, client)
 	a.waitForRegistration(t, true)
 	client.Kill()
 	a.waitForRegistration(t, false)
@@ -64,7 +70,7 @@ func testClientKilledWhileWaiting(t *testing.T, c *cluster) {
 func testClientKilledBetweenRequests(t *testing.T, c *cluster) {
 	a := c.startContest(t)
 	client := a.repeatWithCurl(t, "2/s", fmt.Sprintf(`{"leaseIds": ["%d"]}`, a.acquireLease(t, a.volume, true).LeaseId))
-	testenv.WaitUntil(t, testTimeout, "the client has two responses", func() bool { return strings.Count(client.GetOutput(), "STATE_STANDBY") >= 2 })
+	waitForSecondResponse(t, client)
 	a.waitForRegistration(t, true)
 	client.Kill()
 	a.waitForRegistration(t, false)
