@@ -52,6 +52,20 @@ Failing schedules of 6,000 (1,500 in the last column), with the same seeds. Each
 The changes within a row were not measured one by one. Each has a scripted trace that fails without it
 (`mutation_progress_test.go`).
 
+## The million
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| `9ab5ac6` with the shorter pacing | 0 to 373,819 | 1, fixed |
+| `977d447` | 330,000 to 999,999 | 2, fixed |
+| `f8e23e3` | 0 to 999,999 | 0 |
+| `108d16f` | 94,346 fresh ones from 30,000,000 | 1, open |
+
+The last three fixes came from the million's own seeds, so its clean run overstates how rare failures are. The open one,
+seed 30037122, loses a 0.5 s lease that is 1.5 s old. Under a flapping partition the holder's records lapsed on two members,
+a rival proposed there, and was cut off before it could release. Its first grant is as long as the whole lease, so it outlasted
+the holder's time left. Only a shorter first grant or an eviction (below) would remove that.
+
 ## Changes to the design's rules
 
 - **R4, a new counter for every attempt.** An unanswered prepare is repeated with its counter. That ballot was never
