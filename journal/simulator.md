@@ -69,6 +69,10 @@ The most expensive phase is a restart of the whole fleet: with 320 servers it to
 watches that found no holder. Retries on a grid removed 6%, and leaving the search to a volume's own attempts 13% more.
 With further changes to lookups it is 7.0 million. It is still two thirds of `rolling-restart`.
 
+End to end the gain is small. On a fully loaded machine `retry-storm` and `rolling-restart` still took 4,200 to 4,300
+core-seconds, against about 4,500 before, with 10 and 16 GiB instead of up to 21. Threads that spin while another is
+descheduled are part of that: the same `rolling-restart` took 3,540 at a lower load. `large-fleet` still needs 72 GiB.
+
 ## One policy for map fetches
 
 The client and the simulator each had the rate limits, and the engine a third one for silent cells. The copies had drifted:
