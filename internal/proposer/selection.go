@@ -46,11 +46,15 @@ func (c *cell) observeLoss(now clock.Instant, members paxoslease.MemberSet) {
 // majority. Leaving out a congested or silent minority lets its link recover, and that link also carries
 // the renewals of a server on the same host. Retransmissions and ticks still reach those members.
 func (c *cell) selectFastMembers(now clock.Instant) paxoslease.MemberSet {
-	fast := c.findMembers(func(p *peer) bool { return p.acceptor.roundTrip <= maxExtraRoundTrip && p.getCurrentDelay(now) <= maxExtraDelay })
+	fast := c.findMembers(func(p *peer) bool {
+		return p.acceptor.roundTrip <= maxExtraRoundTrip && p.getCurrentDelay(now) <= maxExtraDelay
+	})
 	if fast != c.getAllMembers() {
 		roundTripLimit := 2*c.findMajorityDelay(now, (*acceptorState).getMinRoundTrip) + maxExtraRoundTrip
 		delayLimit := 2*c.findMajorityDelay(now, (*acceptorState).getLatestRoundTrip) + maxExtraDelay
-		fast = c.findMembers(func(p *peer) bool { return p.acceptor.roundTrip <= roundTripLimit && p.getCurrentDelay(now) <= delayLimit })
+		fast = c.findMembers(func(p *peer) bool {
+			return p.acceptor.roundTrip <= roundTripLimit && p.getCurrentDelay(now) <= delayLimit
+		})
 	}
 	return c.requireMajority(now, fast)
 }

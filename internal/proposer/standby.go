@@ -26,7 +26,9 @@ const (
 	nearExpiry = 500 * time.Millisecond
 	// earlyPrepareGrid batches these early prepares across holders.
 	earlyPrepareGrid = 200 * time.Millisecond
-	expiryAllowance  = 50 * time.Microsecond
+	// takeoverGrid batches the proposes for the holders that renewed in the same tick slot.
+	takeoverGrid    = 4 * time.Millisecond
+	expiryAllowance = 50 * time.Microsecond
 	// unregisteredPollInterval applies while neither the holder nor the acceptors know the standby.
 	unregisteredPollInterval = 400 * time.Millisecond
 )
@@ -62,7 +64,7 @@ func (e *Engine) computeTakeoverInstant(now clock.Instant, v *volume, freeAt clo
 		return e.roundDown(now.Add(paxoslease.DivideByDrift(timeLeft)-2*imminentExpiry), earlyPrepareGrid)
 	}
 	v.contention.takeoverAt = freeAt
-	return freeAt
+	return e.roundDown(freeAt.Add(takeoverGrid), takeoverGrid)
 }
 
 // isPreparedForTakeover reports whether the attempt may skip its prepare (R12): it is the first
