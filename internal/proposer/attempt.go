@@ -61,7 +61,9 @@ func (t *attemptStart) run(e *Engine, now clock.Instant) {
 	e.counters.Attempts++
 	// R4: every attempt has a new counter, so no earlier release or reply can apply to it.
 	e.counter = max(e.counter, v.claim.MinToken) + 1
-	v.state, v.term, v.round = stateAttempting, paxoslease.BeginAttempt(e.counter), round{startedAt: now, isRegistered: v.hasLostHolder}
+	isAtExpiry := v.hasLostHolder && v.position == 0 && v.failureCount == 0 && v.findFreeInstant() < now.Add(nearExpiry)
+	v.state, v.term = stateAttempting, paxoslease.BeginAttempt(e.counter)
+	v.round = round{startedAt: now, isRegistered: v.hasLostHolder, isAtExpiry: isAtExpiry}
 	if v.isPreparedForTakeover(now) || e.isLikelyVacant(now, v) {
 		v.term, v.round.isRegistered = paxoslease.BeginUnprepared(e.counter), false
 		e.reserveYoungGroup(now, v)
@@ -82,7 +84,9 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 	answered, isFirst := v.round.voted|v.round.rejected, v.round.sentAt == 0
 	if v.round.beginTransmission(now, v.cell, answered) {
 		if v.round.skipped = 0; isFirst && v.reservedGroup == nil && e.isLeaseLong() {
-			v.round.skipped = ^v.cell.selectFastMembers(now)
+			if v.round.skipped = ^v.cell.selectFastMembers(now); v.round.isAtExpiry {
+				v.round.skipped = ^e.selectBareMajority(now, v.cell)
+			}
 		}
 		e.sendVoteRequests(now, v, e.selectUsefulMembers(now, v.cell, ^(answered|v.round.skipped)))
 	}

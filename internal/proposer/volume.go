@@ -86,6 +86,8 @@ type round struct {
 	resent paxoslease.MemberSet
 	// isRegistered tells that the prepare asks the acceptors to report a release.
 	isRegistered bool
+	// isAtExpiry marks the first standby's requests around a lost holder's expiry. They come by the rack.
+	isAtExpiry bool
 }
 
 func (r *round) recordDuration(duration time.Duration) {
