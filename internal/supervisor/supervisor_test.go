@@ -159,7 +159,7 @@ func TestDescendantsExitWhenGuardAndWrapperAreKilled(t *testing.T) {
 	const report = `sh -c 'sleep 0.2; echo "pids $$ $0."; exec sleep 20' $PPID`
 	for name, testCase := range map[string]struct{ mode, script string }{
 		"same group, without the filter": {"no-seccomp", report + " & wait"},
-		"closed descriptors":             {"no-seccomp", `for path in /proc/$$/fd/??; do eval "exec ${path##*/}>&-" 2>/dev/null; done; ` + report + " & wait"},
+		"closed descriptors":             {"no-seccomp", `for path in /proc/$$/fd/*; do descriptor=${path##*/}; ((descriptor <= 2)) || exec {descriptor}>&-; done; ` + report + " & wait"},
 		"new session":                    {"renewed", "(setsid " + report + " &); sleep 20"},
 		"session without its leader":     {"renewed", `setsid sh -c '"$@" &' - ` + report + "; sleep 20"},
 		"job control":                    {"renewed", "set -m; " + report + " & wait"},
