@@ -195,14 +195,12 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 	}
 	e.sender.observeReply(now, &message.Header)
 	e.ticks.observeReply(now, &message.Header)
-	if message.Class == lookupClass {
-		e.observeLookupReply(now)
-	}
 	e.acceptorRepliedAt, e.counter = now, max(e.counter, message.HighestCounter)
 	if message.MapVersion > e.clusterMap.Version && e.config.OnNewerMap != nil {
 		e.config.OnNewerMap(e.sender.contact.Address)
 	}
-	for message.Next() {
+	entryCount := 0
+	for ; message.Next(); entryCount++ {
 		switch entry.Kind {
 		case wire.KindLocated, wire.KindNoRecord:
 			e.handleLocateReply(now, entry)
@@ -214,13 +212,16 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 			e.handleVoteReply(now, entry)
 		}
 	}
+	if message.Class == lookupClass {
+		e.observeLookupReply(now, entryCount)
+	}
 }
 
 func (e *Engine) receiveServerReplies(now clock.Instant) {
 	message, entry := &e.message, &e.message.Entry
 	e.findSender(now).observeReply(now, &message.Header)
-	e.observeLookupReply(now)
-	for message.Next() {
+	entryCount := 0
+	for ; message.Next(); entryCount++ {
 		if entry.Kind != wire.KindHeld && entry.Kind != wire.KindHeldRelayed && entry.Kind != wire.KindNotHeld {
 			e.endpoint.Counters.DroppedForbidden++
 			return
@@ -230,6 +231,9 @@ func (e *Engine) receiveServerReplies(now clock.Instant) {
 		} else {
 			e.handleConfirmReply(now, entry)
 		}
+	}
+	if message.Class == lookupClass {
+		e.observeLookupReply(now, entryCount)
 	}
 }
 

@@ -11,6 +11,18 @@ func (e *Engine) findFirstMember(c *cell) int {
 	return (int(e.node%wire.NodeID(len(c.members))) + e.firstMembers[c]) % len(c.members)
 }
 
+// selectFirstMember returns the first member, after moving on from one whose lookups wait behind a queue.
+func (e *Engine) selectFirstMember(now clock.Instant, c *cell) *peer {
+	for range c.members {
+		if p := c.members[e.findFirstMember(c)]; !p.defersLookups(now) || p.getCurrentDelay(now) <= targetQueueDelay {
+			return p
+		}
+		e.firstMembers[c]++
+	}
+	e.firstMembers[c]++ // All members are congested, so they take turns.
+	return c.members[e.findFirstMember(c)]
+}
+
 // askOneMember asks a member that is likely to answer for a candidate. Each retry moves on to the next member.
 func (e *Engine) askOneMember(now clock.Instant, l *lookup) {
 	members, fast := l.cell.members, l.cell.selectFastMembers(now)
@@ -58,7 +70,11 @@ func (e *Engine) confirmLocated(now clock.Instant, l *lookup, p *peer, member in
 	if member != l.firstMember && l.firstMember == e.findFirstMember(l.cell) {
 		e.firstMembers[l.cell]++
 	}
-	if l.follower == nil && l.node.list == nil {
+	isDeferred := p.defersLookups(now)
+	if isDeferred {
+		e.hints.store(l.key, p) // If the lookup times out, the next need not ask the cell.
+	}
+	if (l.follower == nil || isDeferred) && l.node.list == nil {
 		e.queueLookup(l, p)
 	} else {
 		e.sendConfirm(now, l, p)

@@ -21,9 +21,6 @@ const (
 	// maxBacklogDeferral bounds how long received datagrams keep lookups from being sent.
 	maxBacklogDeferral = 20 * time.Millisecond
 
-	// One peer gets at most maxPeerDatagrams unanswered lookup datagrams per peerWindowPeriod.
-	maxPeerDatagrams = 256
-	peerWindowPeriod = 100 * time.Millisecond
 	// An unresponsive peer gets one probe of maxProbeDatagrams per period. That period grows by
 	// probePeriodStep with each unanswered transmission, as long as every lookup still meets a probe.
 	maxProbeDatagrams = 2
@@ -42,13 +39,17 @@ type lookupQueue struct {
 	// series of full batches began, or 0.
 	receivedCount int
 	backlogSince  clock.Instant
+	baseLatency   recentMinimum
 }
 
 // lookupPeer is the part of a peer that paces the lookups sent to it.
 type lookupPeer struct {
 	queuedLookups list[*lookup]
 	readyNode     listNode[*peer]
-	// lookupDatagrams counts the unanswered datagrams of the period that ends at lookupWindowEnd.
+	lookupWindow  congestionWindow
+	// windowTimer runs while queuedLookups wait for lookupWindow.
+	windowTimer timer
+	// lookupDatagrams counts the datagrams of the probe period that ends at lookupWindowEnd.
 	lookupDatagrams int
 	lookupWindowEnd clock.Instant
 	// lookupAnsweredUntil is the latest send time that a reply of the lookup class has echoed.
@@ -72,10 +73,22 @@ func (q *lookupQueue) hasBacklog() bool { return q.backlogSince != 0 }
 // queueLookup suspends the retransmissions of l until p's next turn.
 func (e *Engine) queueLookup(l *lookup, p *peer) {
 	p.queuedLookups.push(&l.node, l)
-	if p.readyNode.list == nil {
+	if p.readyNode.list == nil && !p.windowTimer.isSet() {
 		e.lookupQueue.readyPeers.push(&p.readyNode, p)
 	}
 	e.timers.set(&l.timer, l.timeoutAt)
+}
+
+// windowTimeout is the task of lookupPeer.windowTimer.
+type windowTimeout peer
+
+func (t *windowTimeout) run(e *Engine, _ clock.Instant) {
+	e.lookupQueue.readyPeers.push(&t.readyNode, (*peer)(t))
+}
+
+// defersLookups reports whether first transmissions to p must wait for its congestion window.
+func (p *peer) defersLookups(now clock.Instant) bool {
+	return p.lookupWindow.isBlocked(now) && !p.isUnresponsive(now)
 }
 
 // transmitQueuedLookups gives peers their turns within the budget of one Advance, and returns when the
@@ -97,11 +110,14 @@ func (e *Engine) transmitQueuedLookups(now clock.Instant) clock.Instant {
 		p := q.readyPeers.first.value
 		p.readyNode.unlink()
 		// The newest go first, because in a queue that does not drain the oldest would time out anyway.
-		for count := 0; count < maxLookupsPerTurn && p.queuedLookups.last != nil; count++ {
+		for count := 0; count < maxLookupsPerTurn && p.queuedLookups.last != nil && !p.defersLookups(now); count++ {
 			e.resumeLookup(now, p.queuedLookups.last.value, p)
 			budget--
 		}
-		if p.queuedLookups.first != nil {
+		if p.queuedLookups.first != nil && p.defersLookups(now) {
+			p.windowTimer.task = (*windowTimeout)(p)
+			e.timers.set(&p.windowTimer, p.lookupWindow.getTimeoutInstant())
+		} else if p.queuedLookups.first != nil {
 			q.readyPeers.push(&p.readyNode, p)
 		}
 	}
@@ -118,23 +134,17 @@ func (p *peer) countOpenLookupDatagrams() int {
 // admitsLookup reports whether a lookup entry may be sent to p now. It keeps the offered load
 // bounded however often callers retry.
 func (e *Engine) admitsLookup(now clock.Instant, p *peer) bool {
-	isUnresponsive := p.isUnresponsive(now)
-	if now >= p.lookupWindowEnd {
-		p.lookupDatagrams, p.lookupWindowEnd = 0, now.Add(peerWindowPeriod)
-		if isUnresponsive {
-			maxPeriod := max(minLookupRetryInterval, e.computeConfirmationTimeout()-silentHolderRetryInterval)
-			p.lookupWindowEnd = now.Add(min(time.Duration(p.unansweredCount)*probePeriodStep, maxPeriod))
-		}
-	}
-	openCount := max(1, p.countOpenLookupDatagrams())
-	switch {
-	case now < p.pausedUntil[lookupClass]:
+	if now < p.pausedUntil[lookupClass] {
 		return false
-	case isUnresponsive:
-		return p.lookupDatagrams == 0 && openCount <= maxProbeDatagrams
-	default:
-		return p.lookupDatagrams+openCount <= maxPeerDatagrams
 	}
+	if hasRoom := p.lookupWindow.hasRoom(now); !p.isUnresponsive(now) {
+		return hasRoom
+	}
+	if now >= p.lookupWindowEnd {
+		maxPeriod := max(minLookupRetryInterval, e.computeConfirmationTimeout()-silentHolderRetryInterval)
+		p.lookupDatagrams, p.lookupWindowEnd = 0, now.Add(min(time.Duration(p.unansweredCount)*probePeriodStep, maxPeriod))
+	}
+	return p.lookupDatagrams == 0 && p.countOpenLookupDatagrams() <= maxProbeDatagrams
 }
 
 // sendLookupRequest sends request for l, with a new nonce, if p admits it.
@@ -147,13 +157,20 @@ func (e *Engine) sendLookupRequest(now clock.Instant, l *lookup, p *peer, reques
 	datagramCount := p.countOpenLookupDatagrams()
 	if e.sendRequest(now, p, lookupClass, request); !p.isUnresponsive(now) {
 		e.lookupQueue.currentCount += p.countOpenLookupDatagrams() - datagramCount
+		p.lookupWindow.observeEntry(now, p.batches[lookupClass].Header.SentAt)
 	}
 }
 
-// observeLookupReply accounts for the datagram in progress, a reply of the lookup class.
-func (e *Engine) observeLookupReply(now clock.Instant) {
+// observeLookupReply accounts for the datagram in progress, a reply of the lookup class with entryCount answers.
+func (e *Engine) observeLookupReply(now clock.Instant, entryCount int) {
 	p, latency := e.sender, now.Sub(e.message.SentAt)
-	p.lookupDatagrams = max(0, p.lookupDatagrams-1)
+	if e.message.SentAt < p.lookupAnsweredUntil {
+		p.lookupWindow.reorderingUntil = now.Add(reorderingDuration)
+	}
+	p.lookupWindow.observeReply(now, e.message.SentAt, entryCount, e.lookupQueue.baseLatency.observe(now, latency))
+	if p.windowTimer.isSet() && !p.defersLookups(now) {
+		e.timers.set(&p.windowTimer, now)
+	}
 	if q := &e.lookupQueue; e.message.SentAt >= q.periodStart {
 		q.currentCount = max(0, q.currentCount-1)
 	} else {

@@ -42,9 +42,9 @@ func (e *Engine) beginLookupRound(now clock.Instant, l *lookup) {
 	l.roundNonce, l.candidates, l.located, l.hasAskedAll, l.recordExpiry, l.retryCount = 0, l.candidates[:0], 0, false, 0, 0
 	first := e.addHintedCandidate(now, l)
 	if first == nil {
-		first = l.cell.members[e.findFirstMember(l.cell)]
+		first = e.selectFirstMember(now, l.cell)
 	}
-	if l.follower != nil {
+	if l.follower != nil && !first.defersLookups(now) {
 		e.resumeLookup(now, l, first)
 	} else {
 		e.queueLookup(l, first)
