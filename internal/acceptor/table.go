@@ -3,6 +3,7 @@ package acceptor
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/pages"
@@ -10,42 +11,44 @@ import (
 )
 
 const (
-	// shardCount bounds the pause of one resize or sweep to a fraction of the table.
+	// shardCount bounds the pause of one index rebuild or sweep to a fraction of the table.
 	shardCount = 32
-	// A shard is resized to resizedLoadPercent when its load leaves the range from
-	// minLoadPercent to maxLoadPercent. A small shard doubles instead.
-	minLoadPercent     = 66
-	resizedLoadPercent = 78
-	maxLoadPercent     = 90
-	// overflowSize is the room for slots past the last bucket; more is appended if needed.
-	overflowSize   = 128
-	smallShardSize = 32
+	// chunkSize is the number of slots per allocation.
+	chunkSize = 64
+	// An index is resized to resizedLoadPercent when its load reaches maxLoadPercent or falls below a third.
+	resizedLoadPercent = 50
+	maxLoadPercent     = 85
+	minBucketCount     = 16
+
+	// A bucket is 0 if it is empty. Otherwise it is a slot's index in its shard, below a non-zero tag from the
+	// key's hash.
+	slotIndexBits = 25
+	slotIndexMask = 1<<slotIndexBits - 1
 )
 
 // slot is a record in 32 bytes without pointers. store defines the fields' meaning.
 type slot struct {
-	key placement.VolumeKey
-	// state is 0 in an empty slot.
+	key     placement.VolumeKey
 	state   uint32
 	counter uint64
 	expiry  clock.Instant
 }
 
-// table is an open-addressing hash table whose slots are sorted by hash. The order lets a miss
-// stop early at a high load, and makes a resize one sequential pass.
+// table is a hash table of at most 1<<slotIndexBits slots. The slots are dense, and growth rebuilds only
+// the index of 4 bytes per bucket. Inserting an absent key reads one cache line and appends.
 type table struct {
 	seed   uint64
 	count  int
 	shards [shardCount]shard
-	// prefetchedStates keeps the compiler from removing the loads of prefetch.
-	prefetchedStates uint32
+	// prefetchedBits keeps the compiler from removing the loads of prefetch.
+	prefetchedBits uint32
 }
 
 type shard struct {
-	// slots has bucketCount home positions and then an overflow area; probes never wrap around.
-	slots       []slot
-	bucketCount int
-	count       int
+	// buckets is an open-addressing index with linear probing. It has an empty bucket unless it is nil.
+	buckets []uint32
+	chunks  []*[chunkSize]slot
+	count   uint32
 }
 
 func (t *table) hashKey(key *placement.VolumeKey) uint64 {
@@ -53,118 +56,128 @@ func (t *table) hashKey(key *placement.VolumeKey) uint64 {
 	return (high ^ low ^ uint64(binary.LittleEndian.Uint32(key[8:]))) * 0xd6e8feb86659fd93
 }
 
+func computeTag(hash uint64) uint32 { return max(uint32(hash)&^slotIndexMask, 1<<slotIndexBits) }
+
+func (s *shard) getSlot(index uint32) *slot { return &s.chunks[index/chunkSize][index%chunkSize] }
+
+func (s *shard) isFull() bool { return int(s.count)*100 >= len(s.buckets)*maxLoadPercent }
+
 func (s *shard) findHome(hash uint64) int {
-	home, _ := bits.Mul64(hash, uint64(s.bucketCount))
+	home, _ := bits.Mul64(hash, uint64(len(s.buckets)))
 	return int(home)
 }
 
-// search returns the index of key in s, or the index at which to insert it.
-func (t *table) search(s *shard, key *placement.VolumeKey, hash uint64) (int, bool) {
-	index := s.findHome(hash)
-	for ; index < len(s.slots) && s.slots[index].state != 0; index++ {
-		if s.slots[index].key == *key {
-			return index, true
-		}
-		if t.hashKey(&s.slots[index].key) > hash {
-			break
-		}
+func (s *shard) findNextPosition(position int) int {
+	if position+1 == len(s.buckets) {
+		return 0
 	}
-	return index, false
+	return position + 1
 }
 
-// find returns the slot of key, or nil. The pointer is valid until the next insert or sweep.
+// find returns the slot of key, or nil. The pointer is valid until the next sweep.
 func (t *table) find(key *placement.VolumeKey) *slot {
 	hash := t.hashKey(key)
-	s := &t.shards[hash%shardCount]
-	if index, found := t.search(s, key, hash); found {
-		return &s.slots[index]
+	s, tag := &t.shards[hash%shardCount], computeTag(hash)
+	if s.count == 0 {
+		return nil
+	}
+	for position := s.findHome(hash); s.buckets[position] != 0; position = s.findNextPosition(position) {
+		if index := s.buckets[position] ^ tag; index <= slotIndexMask && s.getSlot(index).key == *key {
+			return s.getSlot(index)
+		}
 	}
 	return nil
 }
 
-// prefetch starts to load the slots at which the searches for keys begin. The loads do not depend
-// on each other, so their cache misses overlap; those of consecutive searches do not.
+// prefetch loads the home buckets of keys into the CPU's cache, and then the slots that probably hold
+// keys. The loads of a pass do not depend on each other, so their cache misses overlap; those of
+// consecutive calls of find do not.
 func (t *table) prefetch(keys []placement.VolumeKey) {
-	// A key is on average 3 slots behind its home, and a cache line holds 2 slots.
-	const prefetchedSlotCount, slotsPerCacheLine = 6, 2
-	var states uint32
-	for index := range keys {
-		hash := t.hashKey(&keys[index])
-		s := &t.shards[hash%shardCount]
-		home := s.findHome(hash)
-		for position := home; position < min(home+prefetchedSlotCount, len(s.slots)); position += slotsPerCacheLine {
-			states |= s.slots[position].state
+	const passSize = 64
+	var loadedBits uint32
+	var hashes [passSize]uint64
+	var candidates [passSize]*slot
+	for pass := range slices.Chunk(keys, passSize) {
+		hashCount, candidateCount := 0, 0
+		for index := range pass {
+			hash := t.hashKey(&pass[index])
+			if s := &t.shards[hash%shardCount]; s.count > 0 {
+				loadedBits |= s.buckets[s.findHome(hash)]
+				hashes[hashCount] = hash
+				hashCount++
+			}
+		}
+		for _, hash := range hashes[:hashCount] {
+			s, tag := &t.shards[hash%shardCount], computeTag(hash)
+			for position := s.findHome(hash); s.buckets[position] != 0; position = s.findNextPosition(position) {
+				if index := s.buckets[position] ^ tag; index <= slotIndexMask {
+					candidates[candidateCount] = s.getSlot(index)
+					candidateCount++
+					break
+				}
+			}
+		}
+		for _, candidate := range candidates[:candidateCount] {
+			loadedBits |= candidate.state
 		}
 	}
-	t.prefetchedStates = states
+	t.prefetchedBits = loadedBits
 }
 
-// insert adds a slot for key, which must be absent. The caller sets a non-zero state at once.
+// insert adds a slot for key, which must be absent.
 func (t *table) insert(key *placement.VolumeKey) *slot {
 	hash := t.hashKey(key)
 	s := &t.shards[hash%shardCount]
-	if s.count*100 >= s.bucketCount*maxLoadPercent {
-		t.resize(s)
+	if s.isFull() {
+		t.rebuildIndex(s)
 	}
-	index, _ := t.search(s, key, hash)
-	empty := index
-	for empty < len(s.slots) && s.slots[empty].state != 0 {
-		empty++
+	if s.count%chunkSize == 0 {
+		s.chunks = append(s.chunks, new([chunkSize]slot))
 	}
-	if empty == len(s.slots) {
-		s.slots = append(s.slots, slot{})
-	}
-	copy(s.slots[index+1:empty+1], s.slots[index:empty])
-	s.slots[index] = slot{key: *key}
+	inserted := s.getSlot(s.count)
+	*inserted = slot{key: *key}
+	s.addToIndex(hash, s.count)
 	s.count++
 	t.count++
-	return &s.slots[index]
+	return inserted
 }
 
-func (t *table) resize(s *shard) {
-	previous := s.slots
-	s.bucketCount = max(s.count*100/resizedLoadPercent, min(2*s.count+2, smallShardSize))
-	s.slots = make([]slot, s.bucketCount, s.bucketCount+min(s.bucketCount/4, overflowSize))
-	next := 0
-	for index := range previous {
-		if previous[index].state == 0 {
-			continue
-		}
-		next = max(next, s.findHome(t.hashKey(&previous[index].key)))
-		if next == len(s.slots) {
-			s.slots = append(s.slots, slot{})
-		}
-		s.slots[next] = previous[index]
-		next++
+func (s *shard) addToIndex(hash uint64, index uint32) {
+	position := s.findHome(hash)
+	for s.buckets[position] != 0 {
+		position = s.findNextPosition(position)
 	}
-	pages.Discard(previous)
+	s.buckets[position] = computeTag(hash) | index
 }
 
-// sweep removes the slots of one shard for which keep returns false. keep may modify the slot.
+func (t *table) rebuildIndex(s *shard) {
+	if bucketCount := max(int(s.count)*100/resizedLoadPercent, minBucketCount); s.isFull() || len(s.buckets) > bucketCount+bucketCount/2 {
+		pages.Discard(s.buckets)
+		s.buckets = make([]uint32, bucketCount)
+	}
+	// A new page that is read before it is written takes two page faults.
+	clear(s.buckets)
+	for index := range s.count {
+		s.addToIndex(t.hashKey(&s.getSlot(index).key), index)
+	}
+}
+
+// sweep removes the slots of one shard for which keep returns false. keep may modify the slot, apart from
+// its key, and must not use the table.
 func (t *table) sweep(shardIndex int, keep func(*slot) bool) {
 	s := &t.shards[shardIndex]
-	next, isCompacting := 0, false
-	for index := range s.slots {
-		current := &s.slots[index]
-		switch {
-		case current.state == 0:
-			isCompacting = false
-		case !keep(current):
-			*current = slot{}
+	previousCount := s.count
+	for index := uint32(0); index < s.count; {
+		if current := s.getSlot(index); keep(current) {
+			index++
+		} else {
 			s.count--
-			t.count--
-			if !isCompacting {
-				next, isCompacting = index, true
-			}
-		case isCompacting:
-			next = max(next, s.findHome(t.hashKey(&current.key)))
-			if next < index {
-				s.slots[next], *current = *current, slot{}
-			}
-			next++
+			*current = *s.getSlot(s.count)
 		}
 	}
-	if s.bucketCount > smallShardSize && s.count*100 < s.bucketCount*minLoadPercent {
-		t.resize(s)
+	if s.count < previousCount {
+		t.count -= int(previousCount - s.count)
+		s.chunks = slices.Delete(s.chunks, int(s.count+chunkSize-1)/chunkSize, len(s.chunks))
+		t.rebuildIndex(s)
 	}
 }

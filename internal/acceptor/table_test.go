@@ -24,7 +24,7 @@ func listKeysOfFirstShard(t *table, count int) (keys []placement.VolumeKey) {
 	return keys
 }
 
-// The keys are confined to one shard, so that short runs grow, overflow, compact and shrink it.
+// The keys are confined to one shard, so that short runs grow, compact and shrink it.
 func TestTableBehavesAsMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		actual, expected := table{seed: rapid.Uint64().Draw(t, "seed")}, map[placement.VolumeKey]uint64{}
@@ -49,8 +49,9 @@ func TestTableBehavesAsMap(t *testing.T) {
 					}
 					return isKept
 				})
-				if s := &actual.shards[0]; visitCount != count || s.bucketCount > max(smallShardSize, 2*s.count) {
-					t.Fatalf("the sweep visited %d of %d slots, and left %d buckets for %d", visitCount, count, s.bucketCount, s.count)
+				s, keptCount := &actual.shards[0], len(expected)
+				if visitCount != count || len(s.buckets) > 3*max(minBucketCount/2, keptCount) || len(s.chunks)*chunkSize >= keptCount+chunkSize {
+					t.Fatalf("the sweep visited %d of %d slots, and left %d buckets and %d chunks for %d", visitCount, count, len(s.buckets), len(s.chunks), keptCount)
 				}
 			},
 			"": func(t *rapid.T) {
