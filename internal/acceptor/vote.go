@@ -142,7 +142,7 @@ func (e *Engine) refuse(entry *wire.Entry, refusal wire.Refusal, duration time.D
 func (e *Engine) finishVote(now clock.Instant, entry *wire.Entry, verdict paxoslease.Verdict) {
 	e.highestCounter = max(e.highestCounter, entry.Counter)
 	e.reply.Header.HighestCounter = e.highestCounter
-	answer := wire.Entry{Handle: entry.Handle, Counter: entry.Counter}
+	answer := wire.Entry{Handle: entry.Handle, Counter: entry.Counter, AllowsRepeat: entry.AllowsRepeat}
 	switch verdict {
 	case paxoslease.VerdictPromised:
 		e.store.save(&e.record, now)

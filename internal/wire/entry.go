@@ -16,6 +16,9 @@ const MaxContacts = 16
 const (
 	kindBits = 6
 	kindMask = 1<<kindBits - 1
+	// repeatTag starts an entry that differs from the previous one only in Key, in Handle, and by a Counter
+	// that is 1 higher.
+	repeatTag = kindMask
 )
 
 // Contact is what is needed to send to a proposer.
@@ -30,7 +33,10 @@ type Entry struct {
 	Kind     Kind
 	Flags    Flags
 	Position uint8
-	Key      placement.VolumeKey
+	// AllowsRepeat tells that the other node knows repeatTag. Decoding sets it for an entry with that tag,
+	// and a KindAccept is encoded with the tag only if it is set.
+	AllowsRepeat bool
+	Key          placement.VolumeKey
 	// Handle is the requester's index for the operation. Replies carry it in place of Key.
 	Handle uint32
 	Cell   placement.CellID
@@ -53,9 +59,57 @@ type Entry struct {
 type deltaState struct {
 	handle  uint64
 	counter uint64
+	repeatedFields
+}
+
+// repeatedFields are those that an entry with repeatTag takes from the previous entry.
+type repeatedFields struct {
+	kind     Kind
+	flags    Flags
+	cell     placement.CellID
+	epoch    uint64
+	duration time.Duration
+	value    uint64
+}
+
+func (e *Entry) getRepeatedFields() repeatedFields {
+	return repeatedFields{e.Kind, e.Flags, e.Cell, e.Epoch, e.Duration, e.Value}
+}
+
+func (e *Entry) canRepeat(previous *deltaState) bool {
+	return (e.Kind == KindProposeInGroup || (e.Kind == KindAccept && e.AllowsRepeat)) &&
+		e.Counter == previous.counter+1 && e.getRepeatedFields() == previous.repeatedFields
+}
+
+func (e *Entry) appendRepeat(buffer []byte, previous *deltaState) []byte {
+	buffer = append(buffer, repeatTag)
+	if e.Kind == KindProposeInGroup {
+		buffer = append(buffer, e.Key[:]...)
+	}
+	buffer = binary.AppendVarint(buffer, int64(uint64(e.Handle)-previous.handle))
+	previous.handle, previous.counter = uint64(e.Handle), e.Counter
+	return buffer
+}
+
+func (e *Entry) decodeRepeat(d *decoder, previous *deltaState) {
+	if (previous.kind != KindProposeInGroup && previous.kind != KindAccept) || previous.counter == paxoslease.MaxCounter {
+		d.fail()
+		return
+	}
+	if previous.kind == KindProposeInGroup {
+		e.Key = placement.VolumeKey(d.readBytes(len(e.Key)))
+	}
+	previous.handle = d.readDelta(previous.handle, math.MaxUint32)
+	previous.counter++
+	e.Kind, e.Flags, e.Handle, e.Counter = previous.kind, previous.flags, uint32(previous.handle), previous.counter
+	e.Cell, e.Epoch, e.Duration, e.Value = previous.cell, previous.epoch, previous.duration, previous.value
 }
 
 func (e *Entry) appendTo(buffer []byte, previous *deltaState) []byte {
+	if e.canRepeat(previous) {
+		return e.appendRepeat(buffer, previous)
+	}
+	previous.repeatedFields = e.getRepeatedFields()
 	fields := fieldsByKind[e.Kind]
 	buffer = append(buffer, byte(e.Kind)|byte(e.Flags)<<kindBits)
 	if fields&fieldKey != 0 {
@@ -113,6 +167,10 @@ func (e *Entry) appendRareFields(buffer []byte, fields fieldSet) []byte {
 
 func (e *Entry) decode(d *decoder, previous *deltaState) {
 	tag := d.readByte()
+	if e.AllowsRepeat = tag == repeatTag; e.AllowsRepeat {
+		e.decodeRepeat(d, previous)
+		return
+	}
 	e.Kind, e.Flags = Kind(tag&kindMask), Flags(tag>>kindBits)
 	if e.Kind == 0 || e.Kind >= kindCount {
 		d.fail()
@@ -143,6 +201,7 @@ func (e *Entry) decode(d *decoder, previous *deltaState) {
 	if fields >= fieldBallot {
 		e.decodeRareFields(d, fields)
 	}
+	previous.repeatedFields = e.getRepeatedFields()
 }
 
 func (e *Entry) decodeRareFields(d *decoder, fields fieldSet) {

@@ -33,7 +33,7 @@ var (
 		Class: transport.ClassAcquisition, Receiver: 5, SentAt: 1_000_000_006, MapVersion: 7,
 		Stamp: paxoslease.Stamp{Incarnation: 8, Clock: 9_000_000_000}, HighestCounter: 10, RetryAfter: 11 * time.Millisecond,
 	}
-	entryOptions = cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{})}
+	entryOptions = cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{}), cmpopts.IgnoreFields(Entry{}, "AllowsRepeat")}
 )
 
 type datagramList []transport.Datagram
@@ -161,6 +161,49 @@ func TestRandomEntriesRoundTrip(t *testing.T) {
 	})
 }
 
+// listRun returns count entries that differ from first in Key, Handle and Counter only.
+func listRun(first Entry, count int) (entries []Entry) {
+	for offset := range count {
+		entry := first
+		entry.Key[1], entry.Handle, entry.Counter = byte(offset), first.Handle^uint32(offset), first.Counter+uint64(offset)
+		entry = selectFields(first.Kind, entry)
+		entry.AllowsRepeat = first.AllowsRepeat
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func TestRunsOfEntriesRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var entries []Entry
+		first := Entry{Kind: KindProposeInGroup, AllowsRepeat: true}
+		changes := []func(){
+			func() { first.Kind = KindProposeInGroup }, func() { first.Kind = KindAccept }, func() { first.Kind = KindRenew },
+			func() { first.Flags ^= 1 }, func() { first.Cell++ }, func() { first.Epoch++ }, func() { first.Value++ },
+			func() { first.Duration += time.Microsecond }, func() { first.Counter++ }, func() { first.Handle ^= math.MaxUint32 },
+		}
+		for _, change := range rapid.SliceOfN(rapid.IntRange(0, len(changes)-1), 1, 12).Draw(t, "changes") {
+			changes[change]()
+			entries = append(entries, listRun(first, rapid.IntRange(1, 30).Draw(t, "count"))...)
+			first.Counter = entries[len(entries)-1].Counter + 1
+		}
+		requireRoundTrip(t, testSender, testKeys, testHeader, entries)
+	})
+}
+
+func TestRepeatWithoutRepeatableEntryIsMalformed(t *testing.T) {
+	for _, previous := range []deltaState{
+		{},
+		{repeatedFields: repeatedFields{kind: KindRelease}},
+		{counter: paxoslease.MaxCounter, repeatedFields: repeatedFields{kind: KindAccept}},
+	} {
+		message := Message{decoder: decoder{rest: []byte{0: repeatTag, 13: 0}}, previous: previous}
+		if message.Next() || !message.IsMalformed() {
+			t.Errorf("a repeat after %+v was decoded as %q", previous, &message.Entry)
+		}
+	}
+}
+
 // Every field is at its limit, except that only a server's datagrams carry a name and only an
 // acceptor's carry a full report part.
 func TestLargestEntriesFitUnderLargestHeader(t *testing.T) {
@@ -193,6 +236,14 @@ func TestDatagramsMatchGoldenFile(t *testing.T) {
 	}
 	for _, datagram := range encodeEntries(testSender, testKeys, testHeader, sampleEntries[:KindReport]...) {
 		fmt.Fprintf(&actual, "one batch of the kinds up to report\n%s\n", hex.EncodeToString(datagram.Payload))
+	}
+	for _, kind := range []Kind{KindProposeInGroup, KindAccept} {
+		for _, allowsRepeat := range []bool{false, true} {
+			first := sampleEntries[kind-1]
+			first.AllowsRepeat = allowsRepeat
+			payload := encodeEntries(testSender, testKeys, testHeader, listRun(first, 3)...)[0].Payload
+			fmt.Fprintf(&actual, "a run of %s with AllowsRepeat=%t\n%x\n", kindNames[kind], allowsRepeat, payload)
+		}
 	}
 	if *shouldUpdateGolden {
 		if err := os.WriteFile(path, []byte(actual.String()), 0o600); err != nil {
