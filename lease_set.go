@@ -4,13 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/slab"
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
 
 // ErrAlreadyAdded means that a LeaseSet already waits for the volume.
 var ErrAlreadyAdded = errors.New("volease: the set already waits for this volume")
+
+// maxReservedEvents bounds the room that a LeaseSet reserves for the events of its waiting requests.
+const maxReservedEvents = 512
 
 // LeaseEvent reports a grant or the end of a request that was added to a LeaseSet.
 type LeaseEvent struct {
@@ -29,14 +36,19 @@ type LeaseSet struct {
 
 	mutex sync.Mutex
 	// waiting holds the requests that are neither granted, ended nor cancelled.
-	waiting  map[VolumeID]*Lease
+	waiting  slab.Keyed[placement.VolumeKey, Lease]
 	events   []LeaseEvent
 	isClosed bool
 }
 
 // NewLeaseSet returns an empty set.
 func (c *Client) NewLeaseSet() *LeaseSet {
-	return &LeaseSet{client: c, hasEvents: make(notifier, 1), waiting: map[VolumeID]*Lease{}}
+	return &LeaseSet{client: c, hasEvents: make(notifier, 1), waiting: newLeaseTable()}
+}
+
+func newLeaseTable() slab.Keyed[placement.VolumeKey, Lease] {
+	seed := rand.Uint64() //nolint:gosec // The runtime seeds its own maps from the same generator.
+	return slab.NewKeyed(seed, func(lease *Lease) placement.VolumeKey { return lease.claim.Volume.Key })
 }
 
 // Add starts one Acquire of id. To compete again after the lease ends, call Add again.
@@ -57,10 +69,10 @@ func (s *LeaseSet) add(id VolumeID, isTry bool, options []AcquireOption) error {
 	switch {
 	case s.isClosed:
 		err = ErrClosed
-	case s.waiting[id] != nil:
+	case s.waiting.Find(lease.claim.Volume.Key) != nil:
 		err = fmt.Errorf("%w: %s", ErrAlreadyAdded, id)
 	default:
-		s.waiting[id] = lease
+		s.waiting.Add(lease)
 	}
 	s.mutex.Unlock()
 	if err != nil {
@@ -76,8 +88,10 @@ func (s *LeaseSet) add(id VolumeID, isTry bool, options []AcquireOption) error {
 // granted, even if Next has not returned it yet, is not affected.
 func (s *LeaseSet) Cancel(id VolumeID) {
 	s.mutex.Lock()
-	lease := s.waiting[id]
-	delete(s.waiting, id)
+	lease := s.waiting.Find(placement.GetVolumeKey(id))
+	if lease != nil {
+		s.waiting.Remove(lease)
+	}
 	s.mutex.Unlock()
 	if lease != nil {
 		lease.cancel()
@@ -96,10 +110,11 @@ func (s *LeaseSet) addEvent(lease *Lease, err error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.waiting[lease.id] == lease {
-		delete(s.waiting, lease.id)
-	}
+	s.waiting.Remove(lease)
 	if !s.isClosed {
+		if len(s.events) == cap(s.events) {
+			s.events = slices.Grow(s.events, min(s.waiting.Len()+1, maxReservedEvents))
+		}
 		s.events = append(s.events, event)
 		s.hasEvents.notify()
 	} else if err == nil {
@@ -112,8 +127,10 @@ func (s *LeaseSet) addEvent(lease *Lease, err error) {
 func (s *LeaseSet) Next(ctx context.Context) ([]LeaseEvent, error) {
 	for err := error(nil); ; err = s.client.waitFor(ctx, s.hasEvents) {
 		s.mutex.Lock()
-		events, isClosed := s.events, s.isClosed
-		s.events = nil
+		events, isClosed := slices.Clip(s.events), s.isClosed
+		if s.events = s.events[len(events):]; cap(s.events) == 0 || len(events) > maxReservedEvents {
+			s.events = nil
+		}
 		s.mutex.Unlock()
 		switch {
 		case len(events) > 0:
@@ -132,10 +149,10 @@ func (s *LeaseSet) Next(ctx context.Context) ([]LeaseEvent, error) {
 func (s *LeaseSet) Close() {
 	s.mutex.Lock()
 	waiting, events := s.waiting, s.events
-	s.waiting, s.events, s.isClosed = nil, nil, true
+	s.waiting, s.events, s.isClosed = newLeaseTable(), nil, true
 	s.mutex.Unlock()
 	s.hasEvents.notify()
-	for _, lease := range waiting {
+	for lease := range waiting.All {
 		lease.cancel()
 	}
 	for _, event := range events {

@@ -70,6 +70,9 @@ type VolumeID struct {
 // String returns the text of the ID, which ParseVolumeID accepts.
 func (id VolumeID) String() string { return id.text }
 
+// GetVolumeKey returns the lease key of id. It is no method, because VolumeID is public API.
+func GetVolumeKey(id VolumeID) VolumeKey { return id.key }
+
 // IsZero reports whether id is the zero value.
 func (id VolumeID) IsZero() bool { return id.text == "" }
 

@@ -202,7 +202,7 @@ func (e *Engine) SetMap(now clock.Instant, clusterMap *placement.Map) {
 	if len(changed) == 0 {
 		return
 	}
-	for v := range e.volumeHandles.all() {
+	for v := range e.volumes.All {
 		if changed[v.cell] {
 			e.restartInChangedCell(now, v)
 		}
@@ -212,7 +212,7 @@ func (e *Engine) SetMap(now clock.Instant, clusterMap *placement.Map) {
 			r.acknowledged = 0
 		}
 	}
-	for l := range e.lookupHandles.all() {
+	for l := range e.lookups.All {
 		if changed[l.cell] {
 			l.located = 0
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/slab"
 	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -25,7 +26,7 @@ type Config struct {
 	Map         *placement.Map
 	Keyring     *keyring.Keyring
 	Sender      transport.Sender
-	// Seed drives all jitter.
+	// Seed drives all jitter, and seeds the hash tables.
 	Seed uint64
 	// KeepAliveTimeout, if positive, suspends renewals and attempts whenever Engine.KeepAlive has
 	// not been called for that long.
@@ -70,12 +71,11 @@ type Engine struct {
 	vacancy     vacancy
 	suspicion   suspicion
 
-	volumes       map[placement.VolumeKey]*volume
-	volumeHandles handleTable[volume]
-	releases      handleTable[release]
-	groups        handleTable[group]
-	lastGroupID   uint32
-	lastGrantAt   clock.Instant
+	volumes     slab.Keyed[placement.VolumeKey, volume]
+	releases    handleTable[release]
+	groups      handleTable[group]
+	lastGroupID uint32
+	lastGrantAt clock.Instant
 	// tricklingUntil is when young terms go back to renewing at once.
 	tricklingUntil clock.Instant
 	heldCount      int
@@ -110,9 +110,9 @@ func New(config Config, now clock.Instant) *Engine {
 		servers:   map[wire.NodeID]*peer{},
 		cells:     map[placement.CellID]*cell{},
 		probes:    map[uint32][]*probe{},
-		volumes:   map[placement.VolumeKey]*volume{},
+		volumes:   slab.NewKeyed(config.Seed, func(v *volume) placement.VolumeKey { return v.key }),
 	}
-	e.lookups, e.firstMembers = map[placement.VolumeKey]*lookup{}, map[*cell]int{}
+	e.lookups, e.firstMembers = slab.NewKeyed(config.Seed, func(l *lookup) placement.VolumeKey { return l.key }), map[*cell]int{}
 	e.subscriptions, e.voucher.joinTimer.task = map[uint64]*subscription{}, joinTimeout{}
 	e.adoptMap(config.Map)
 	e.tickPhase = clock.Instant(e.random.Int64N(int64(e.durations.RenewInterval)))

@@ -77,7 +77,7 @@ func (e *Engine) Watch(now clock.Instant, watch *Watch) bool {
 
 // Refresh asks for a new answer for watch ahead of the next interval.
 func (e *Engine) Refresh(now clock.Instant, watch *Watch) {
-	if v := e.volumes[watch.Volume.Key]; v != nil {
+	if v := e.volumes.Find(watch.Volume.Key); v != nil {
 		e.refresh(now, v)
 	}
 }
@@ -89,7 +89,7 @@ func (e *Engine) refresh(now clock.Instant, v *volume) {
 
 // Unwatch stops watch.
 func (e *Engine) Unwatch(now clock.Instant, watch *Watch) {
-	v := e.volumes[watch.Volume.Key]
+	v := e.volumes.Find(watch.Volume.Key)
 	if v == nil {
 		return
 	}

@@ -97,7 +97,7 @@ func (e *Engine) startQueuedFollows(now clock.Instant) clock.Instant {
 	w := &e.followWindow
 	// The volumes that are only watched count more: they are in the few lookup clients, and each needs its
 	// holder located first.
-	full := min(minFollowWindow+len(e.volumes)/64+max(0, len(e.volumes)-e.claimCount)/8, maxFollowWindow)
+	full := min(minFollowWindow+e.volumes.Len()/64+max(0, e.volumes.Len()-e.claimCount)/8, maxFollowWindow)
 	window := full / max(w.divisor, 1)
 	next := w.recoveryEnd
 	if w.isSuspended = w.isSuspended && now < w.recoveryEnd; !w.isSuspended {

@@ -56,7 +56,7 @@ func (v *volume) findFollower(p *peer) int {
 func (e *Engine) handleConfirm(now clock.Instant, request *wire.Entry, reply *wire.Batch) {
 	e.counters.Confirmations++
 	answer := wire.Entry{Kind: wire.KindNotHeld, Handle: request.Handle, Counter: request.Counter}
-	v := e.volumes[request.Key]
+	v := e.volumes.Find(request.Key)
 	if v == nil || v.claim == nil {
 		answer.Flags = wire.FlagUnclaimed
 	} else if v.isHeld(now) {
@@ -146,7 +146,7 @@ func (e *Engine) sortFollowers(now clock.Instant, v *volume) {
 }
 
 func (e *Engine) handleWithdraw(now clock.Instant, request *wire.Entry) {
-	v := e.volumes[request.Key]
+	v := e.volumes.Find(request.Key)
 	if v == nil {
 		return
 	}

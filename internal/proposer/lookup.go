@@ -7,6 +7,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/slab"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -53,8 +54,7 @@ type lookupResult struct {
 
 // lookupState is the part of Engine that serves lookups.
 type lookupState struct {
-	lookups            map[placement.VolumeKey]*lookup
-	lookupHandles      handleTable[lookup]
+	lookups            slab.Keyed[placement.VolumeKey, lookup]
 	lookupQueue        lookupQueue
 	idleLookups        []*lookup
 	pendingLookupCount int
@@ -105,7 +105,7 @@ type lookup struct {
 // Lookup finds the holder of a volume, and calls listener exactly once. timeout 0 means the default.
 func (e *Engine) Lookup(now clock.Instant, ref placement.VolumeRef, timeout time.Duration, listener LookupListener) {
 	e.counters.Lookups++
-	if v := e.volumes[ref.Key]; v != nil && v.isHeld(now) {
+	if v := e.volumes.Find(ref.Key); v != nil && v.isHeld(now) {
 		listener.OnAnswer(now, e.answerLocally(now, v))
 		return
 	}
@@ -128,7 +128,7 @@ func (e *Engine) answerLocally(now clock.Instant, v *volume) Answer {
 }
 
 func (e *Engine) findOrAddLookup(key placement.VolumeKey, c *cell) *lookup {
-	l := e.lookups[key]
+	l := e.lookups.Find(key)
 	if l != nil {
 		return l
 	}
@@ -138,8 +138,7 @@ func (e *Engine) findOrAddLookup(key placement.VolumeKey, c *cell) *lookup {
 		l = &lookup{}
 	}
 	*l = lookup{key: key, cell: c, firstNonce: e.nonce + 1, timeoutAt: clock.Never, waiters: l.waiters, candidates: l.candidates}
-	l.handle, l.timer.task = e.lookupHandles.Add(l), (*lookupTimeout)(l)
-	e.lookups[key] = l
+	l.handle, l.timer.task = e.lookups.Add(l), (*lookupTimeout)(l)
 	return l
 }
 
@@ -207,8 +206,7 @@ func (e *Engine) expireWaiters(now clock.Instant, l *lookup) {
 func (e *Engine) freeLookup(l *lookup) {
 	l.node.unlink()
 	e.timers.stop(&l.timer)
-	delete(e.lookups, l.key)
-	e.lookupHandles.Remove(l.handle)
+	e.lookups.Remove(l)
 	if len(e.idleLookups) < maxIdleLookups && cap(l.waiters) <= 64 {
 		e.idleLookups = append(e.idleLookups, l)
 	}

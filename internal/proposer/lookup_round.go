@@ -75,7 +75,7 @@ func (e *Engine) addCandidate(now clock.Instant, l *lookup, contact wire.Contact
 
 // addHintedCandidate is addCandidate for the likely holder, if one is known.
 func (e *Engine) addHintedCandidate(now clock.Instant, l *lookup) *peer {
-	if v := e.volumes[l.key]; v != nil && v.holder != nil {
+	if v := e.volumes.Find(l.key); v != nil && v.holder != nil {
 		return e.addCandidate(now, l, v.holder.contact)
 	}
 	if contact, found := e.hints.find(l.key); found {
@@ -195,7 +195,7 @@ func (e *Engine) denyLookup(now clock.Instant, l *lookup) {
 	}
 	result := lookupResult{isDenied: true}
 	// No request goes to this process itself, which may have won since the call.
-	if v := e.volumes[l.key]; v != nil && v.isHeld(now) {
+	if v := e.volumes.Find(l.key); v != nil && v.isHeld(now) {
 		result.Answer = e.answerLocally(now, v)
 	}
 	e.finishLookupRound(now, l, l.roundNonce, &result)
@@ -203,7 +203,7 @@ func (e *Engine) denyLookup(now clock.Instant, l *lookup) {
 
 // findLookupForReply returns the lookup whose request entry answers, or nil.
 func (e *Engine) findLookupForReply(entry *wire.Entry) *lookup {
-	l := e.lookupHandles.find(entry.Handle)
+	l := e.lookups.FindByHandle(entry.Handle)
 	if l == nil || l.roundNonce == 0 || entry.Counter < l.firstNonce || entry.Counter > e.nonce {
 		return nil
 	}

@@ -122,7 +122,7 @@ func (e *Engine) completeRelease(now clock.Instant, r *release) {
 		return
 	}
 	r.claim = nil
-	if v := e.volumes[r.key]; v != nil && !r.isContended && v.term.Counter == r.counter && now < v.yieldUntil {
+	if v := e.volumes.Find(r.key); v != nil && !r.isContended && v.term.Counter == r.counter && now < v.yieldUntil {
 		v.isReleaseUncontended = true
 		if v.endNeedlessYield() && v.state == stateWaiting {
 			e.waitForTurn(now, v)

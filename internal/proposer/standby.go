@@ -118,7 +118,7 @@ func (e *Engine) followBlocker(now clock.Instant, v *volume) {
 
 // handleNotice handles the news that a ballot was released, from its owner or from an acceptor.
 func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
-	v := e.volumes[entry.Key]
+	v := e.volumes.Find(entry.Key)
 	if v == nil || v.state == stateHolding || entry.Ballot.Owner == e.config.Incarnation {
 		return
 	}

@@ -48,7 +48,7 @@ func (e *Engine) GetStatus(now clock.Instant) Status {
 	}
 	status.Counters.Counters = e.endpoint.Counters
 	earliest := clock.Never
-	for v := range e.volumeHandles.all() {
+	for v := range e.volumes.All {
 		if v.state == stateHolding {
 			earliest = min(earliest, v.claim.Deadline())
 		}

@@ -129,18 +129,17 @@ func (r *round) beginTransmission(now clock.Instant, c *cell, answered paxosleas
 
 // findOrAddVolume returns nil if ref names no cell, or the engine has MaxVolumes.
 func (e *Engine) findOrAddVolume(ref placement.VolumeRef) *volume {
-	v := e.volumes[ref.Key]
+	v := e.volumes.Find(ref.Key)
 	if v != nil {
 		return v
 	}
 	c := e.findCell(ref.Cell)
-	if c == nil || len(e.volumes) >= MaxVolumes {
+	if c == nil || e.volumes.Len() >= MaxVolumes {
 		return nil
 	}
 	v = &volume{key: ref.Key, cell: c}
 	v.timer.task, v.followTimer.task = (*volumeTimeout)(v), (*followTimeout)(v)
-	v.handle = e.volumeHandles.Add(v)
-	e.volumes[ref.Key] = v
+	v.handle = e.volumes.Add(v)
 	return v
 }
 
@@ -155,8 +154,7 @@ func (e *Engine) freeVolumeIfUnused(now clock.Instant, v *volume) {
 		return
 	}
 	e.timers.stop(&v.timer)
-	delete(e.volumes, v.key)
-	e.volumeHandles.Remove(v.handle)
+	e.volumes.Remove(v)
 }
 
 // volumeTimeout is the task of volume.timer.

@@ -62,7 +62,7 @@ func (e *Engine) resendVoteRequests(now clock.Instant, v *volume, members paxosl
 
 // handleVoteReply handles an acceptor's answer to a prepare, a propose or a renewal.
 func (e *Engine) handleVoteReply(now clock.Instant, entry *wire.Entry) {
-	v := e.volumeHandles.find(entry.Handle)
+	v := e.volumes.FindByHandle(entry.Handle)
 	if v == nil || v.term.Counter != entry.Counter || v.state == stateUnclaimed || v.state == stateFollowing || v.isSettled {
 		return
 	}

@@ -26,3 +26,23 @@ func (s *Slab[T]) Remove(index uint32) {
 	s.Values[index] = zero
 	s.freeIndexes = append(s.freeIndexes, index)
 }
+
+// Handles gives objects small reusable indexes, which replies carry in place of volume keys.
+type Handles[T any] struct{ Slab[*T] }
+
+// Find returns the object with handle, or nil.
+func (t *Handles[T]) Find(handle uint32) *T {
+	if int(handle) >= len(t.Values) {
+		return nil
+	}
+	return t.Values[handle]
+}
+
+// All iterates in handle order, which unlike a map's order is deterministic.
+func (t *Handles[T]) All(yield func(*T) bool) {
+	for handle := range len(t.Values) {
+		if object := t.Values[handle]; object != nil && !yield(object) {
+			return
+		}
+	}
+}
