@@ -1,13 +1,13 @@
 package acceptor
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/pages"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/slab"
 )
 
 const (
@@ -52,8 +52,7 @@ type shard struct {
 }
 
 func (t *table) hashKey(key *placement.VolumeKey) uint64 {
-	high, low := bits.Mul64(binary.LittleEndian.Uint64(key[:])^t.seed, 0x9e3779b97f4a7c15)
-	return (high ^ low ^ uint64(binary.LittleEndian.Uint32(key[8:]))) * 0xd6e8feb86659fd93
+	return slab.HashKey(t.seed, (*[12]byte)(key))
 }
 
 func computeTag(hash uint64) uint32 { return max(uint32(hash)&^slotIndexMask, 1<<slotIndexBits) }
@@ -89,39 +88,52 @@ func (t *table) find(key *placement.VolumeKey) *slot {
 	return nil
 }
 
-// prefetch loads the home buckets of keys into the CPU's cache, and then the slots that probably hold
-// keys. The loads of a pass do not depend on each other, so their cache misses overlap; those of
-// consecutive calls of find do not.
+// prefetch loads the buckets for keys into the CPU's cache, and then the slots that probably hold or
+// will hold keys. The loads of one loop do not depend on each other, so their cache misses overlap; those
+// of consecutive calls of find do not.
 func (t *table) prefetch(keys []placement.VolumeKey) {
-	const passSize = 64
-	var loadedBits uint32
+	if len(keys) < 2 {
+		return
+	}
+	const passSize, typicalProbeLength = 96, 10
 	var hashes [passSize]uint64
-	var candidates [passSize]*slot
+	var addresses [2 * passSize]*uint32
 	for pass := range slices.Chunk(keys, passSize) {
-		hashCount, candidateCount := 0, 0
+		targets := addresses[:0]
 		for index := range pass {
-			hash := t.hashKey(&pass[index])
+			hashes[index] = t.hashKey(&pass[index])
+			if s := &t.shards[hashes[index]%shardCount]; s.count > 0 {
+				home := s.findHome(hashes[index])
+				targets = append(targets, &s.buckets[home], &s.buckets[min(home+typicalProbeLength, len(s.buckets)-1)])
+			}
+		}
+		t.loadAll(targets)
+		targets = targets[:0]
+		for _, hash := range hashes[:len(pass)] {
 			if s := &t.shards[hash%shardCount]; s.count > 0 {
-				loadedBits |= s.buckets[s.findHome(hash)]
-				hashes[hashCount] = hash
-				hashCount++
+				targets = append(targets, &s.guessSlot(hash).state)
 			}
 		}
-		for _, hash := range hashes[:hashCount] {
-			s, tag := &t.shards[hash%shardCount], computeTag(hash)
-			for position := s.findHome(hash); s.buckets[position] != 0; position = s.findNextPosition(position) {
-				if index := s.buckets[position] ^ tag; index <= slotIndexMask {
-					candidates[candidateCount] = s.getSlot(index)
-					candidateCount++
-					break
-				}
-			}
-		}
-		for _, candidate := range candidates[:candidateCount] {
-			loadedBits |= candidate.state
-		}
+		t.loadAll(targets)
+	}
+}
+
+func (t *table) loadAll(targets []*uint32) {
+	var loadedBits uint32
+	for _, target := range targets {
+		loadedBits |= *target
 	}
 	t.prefetchedBits = loadedBits
+}
+
+// guessSlot returns the first slot with the tag of hash, or else the one nearest to the next insertion.
+func (s *shard) guessSlot(hash uint64) *slot {
+	for position := s.findHome(hash); s.buckets[position] != 0; position = s.findNextPosition(position) {
+		if index := s.buckets[position] ^ computeTag(hash); index <= slotIndexMask {
+			return s.getSlot(index)
+		}
+	}
+	return s.getSlot(min(s.count+1, uint32(len(s.chunks))*chunkSize-1))
 }
 
 // insert adds a slot for key, which must be absent.

@@ -63,6 +63,7 @@ func (t *Keyed[K, T]) Find(key K) *T {
 func (t *Keyed[K, T]) Add(object *T) uint32 {
 	if previous := t.buckets; 4*t.Len() >= 3*len(previous) {
 		t.buckets = make([]bucket, 2*len(previous))
+		clear(t.buckets) // A new page that is read before it is written takes two page faults.
 		for _, moved := range previous {
 			if moved.hash != 0 {
 				t.insertBucket(moved)
