@@ -35,11 +35,13 @@ type Loop struct {
 	poller  *poller
 
 	// Only the loop goroutine uses these fields.
-	admission  Admission
-	incoming   *messageBatch
-	outgoing   [ClassCount]*messageBatch
-	stats      Stats
-	moderation moderation
+	admission Admission
+	incoming  *receiveBatch
+	outgoing  [ClassCount]*sendBatch
+	// outgoingPayloads holds the payloads of outgoing, without gaps.
+	outgoingPayloads []byte
+	stats            Stats
+	moderation       moderation
 	// hasUnreadRenewals is set if the last read did not empty the renewal socket.
 	hasUnreadRenewals bool
 	// isReceivingBurst is set if the last iteration read several acquisitions or lookups at once. More
@@ -68,14 +70,17 @@ func Listen(config Config) (*Loop, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", config.Address, err)
 	}
-	l := &Loop{address: address, clock: config.Clock, filter: config.Filter, sockets: sockets, incoming: newMessageBatch()}
+	l := &Loop{address: address, clock: config.Clock, filter: config.Filter, sockets: sockets, incoming: newReceiveBatch()}
 	l.moderation.window = config.RenewalBatchWindow
 	if l.poller, err = newPoller(sockets); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen on %s: %w", config.Address, err), closeSockets(sockets))
 	}
 	for class := range l.outgoing {
-		l.outgoing[class] = newMessageBatch()
+		l.outgoing[class] = &sendBatch{}
 	}
+	l.outgoingPayloads = make([]byte, 0, outputBufferSize)
+	// Only bulk acquisitions gain from segmentation, and renewals then do not depend on a driver's support.
+	l.outgoing[ClassAcquisition].usesSegmentation = sockets[ClassAcquisition].supportsSegmentation()
 	if l.filter != nil {
 		l.filter.Attach(loopLink{l})
 	}

@@ -2,6 +2,9 @@ package transport
 
 import "net/netip"
 
+// outputBufferSize has room for a window of 512 proposes to each member of a cell.
+const outputBufferSize = 48 * MaxDatagramSize
+
 // Send implements Sender. The datagram leaves at the end of the iteration at the latest.
 func (l *Loop) Send(class Class, to netip.AddrPort, payload []byte) {
 	if l.filter != nil {
@@ -16,8 +19,12 @@ func (l *Loop) transmit(class Class, to netip.AddrPort, payload []byte) {
 		l.stats.Classes[class].SendDrops++
 		return
 	}
-	batch := l.outgoing[class]
-	batch.add(to.Addr(), to.Port()+uint16(class), l.address.Addr().Is6(), payload)
+	if len(l.outgoingPayloads)+len(payload) > outputBufferSize {
+		l.flushUpTo(ClassLookup)
+	}
+	batch, start := l.outgoing[class], len(l.outgoingPayloads)
+	l.outgoingPayloads = append(l.outgoingPayloads, payload...)
+	batch.add(to.Addr(), to.Port()+uint16(class), l.address.Addr().Is6(), l.outgoingPayloads[start:])
 	if batch.count == messageBatchSize {
 		l.flushUpTo(class)
 	}
@@ -28,5 +35,8 @@ func (l *Loop) transmit(class Class, to netip.AddrPort, payload []byte) {
 func (l *Loop) flushUpTo(lastClass Class) {
 	for class := ClassRenewal; class <= lastClass; class++ {
 		l.outgoing[class].send(l.sockets[class], &l.stats.Classes[class])
+	}
+	if lastClass == ClassLookup {
+		l.outgoingPayloads = l.outgoingPayloads[:0]
 	}
 }

@@ -110,6 +110,13 @@ func (s socket) setBufferSize(privilegedOption, cappedOption int) error {
 	return unix.SetsockoptInt(int(s), unix.SOL_SOCKET, cappedOption, socketBufferSize)
 }
 
+// supportsSegmentation reports whether the kernel knows UDP_SEGMENT. One that does not ignores the
+// control message, and would send a single large datagram.
+func (s socket) supportsSegmentation() bool {
+	_, err := unix.GetsockoptInt(int(s), unix.SOL_UDP, unix.UDP_SEGMENT)
+	return err == nil
+}
+
 // getKernelDropCount returns the number of datagrams that the kernel dropped on receipt,
 // or 0 if the kernel does not report it.
 func (s socket) getKernelDropCount() uint64 {

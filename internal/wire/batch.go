@@ -23,24 +23,31 @@ type Batch struct {
 	address       netip.AddrPort
 	buffer        []byte
 	previous      deltaState
+	// hasRepeat is set if the current datagram has a repeatTag, so its receiver knows paddingTag too.
+	hasRepeat bool
 }
 
 // Append adds entry to the batch.
 func (b *Batch) Append(entry *Entry) {
 	if len(b.buffer) == 0 {
 		b.buffer = append(b.buffer, zeroBytes[:headerRoom]...)
-		b.previous = deltaState{}
+		b.previous, b.hasRepeat = deltaState{}, false
 		b.DatagramCount++
 	}
 	size := len(b.buffer)
 	b.buffer = entry.appendTo(b.buffer, &b.previous)
-	if len(b.buffer)-headerRoom <= transport.MaxDatagramSize-maxHeaderSize-len(b.endpoint.identity.Name)-tagSize {
+	fullSize := headerRoom + transport.MaxDatagramSize - maxHeaderSize - len(b.endpoint.identity.Name) - tagSize
+	if len(b.buffer) <= fullSize {
+		b.hasRepeat = b.hasRepeat || b.buffer[size] == repeatTag
 		return
 	}
 	if size == headerRoom {
 		panic("wire: one entry exceeds MaxDatagramSize")
 	}
-	b.buffer = b.buffer[:size]
+	if b.buffer = b.buffer[:size]; b.hasRepeat && size < fullSize {
+		// Datagrams of one size can pass through the kernel together.
+		b.buffer = append(append(b.buffer, paddingTag), make([]byte, fullSize-size-1)...)
+	}
 	b.sendDatagram()
 	b.Append(entry)
 }

@@ -129,7 +129,7 @@ func (e *Endpoint) beginBatch(address netip.AddrPort, header *Header) *Batch {
 	if last := len(e.workspace.idleBatches) - 1; last >= 0 {
 		batch, e.workspace.idleBatches = e.workspace.idleBatches[last], e.workspace.idleBatches[:last]
 	} else {
-		batch = &Batch{}
+		batch = &Batch{buffer: make([]byte, 0, headerRoom+transport.MaxDatagramSize)}
 	}
 	batch.Header, batch.endpoint, batch.address, batch.DatagramCount = *header, e, address, 0
 	return batch

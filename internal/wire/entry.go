@@ -19,6 +19,8 @@ const (
 	// repeatTag starts an entry that differs from the previous one only in Key, in Handle, and by a Counter
 	// that is 1 higher.
 	repeatTag = kindMask
+	// paddingTag ends the entries of a datagram.
+	paddingTag = kindMask - 1
 )
 
 // Contact is what is needed to send to a proposer.

@@ -22,7 +22,7 @@ func (m *Message) Parse(payload []byte) bool {
 
 // Next decodes the next entry. It returns false at the end, or at a malformed entry.
 func (m *Message) Next() bool {
-	if len(m.decoder.rest) == 0 {
+	if len(m.decoder.rest) == 0 || m.decoder.rest[0] == paddingTag {
 		return false
 	}
 	m.Entry.decode(&m.decoder, &m.previous)

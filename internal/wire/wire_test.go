@@ -191,6 +191,18 @@ func TestRunsOfEntriesRoundTrip(t *testing.T) {
 	})
 }
 
+func TestFullDatagramsOfARunHaveOneSize(t *testing.T) {
+	entries := listRun(sampleEntries[KindProposeInGroup-1], 400)
+	entries[100].Cell++
+	datagrams := encodeEntries(testSender, testKeys, testHeader, entries...)
+	for index, datagram := range datagrams[:len(datagrams)-1] {
+		if size, expected := len(datagram.Payload), len(datagrams[0].Payload); size != expected {
+			t.Errorf("datagram %d has %d bytes, expected %d", index, size, expected)
+		}
+	}
+	requireRoundTrip(t, testSender, testKeys, testHeader, entries)
+}
+
 func TestRepeatWithoutRepeatableEntryIsMalformed(t *testing.T) {
 	for _, previous := range []deltaState{
 		{},

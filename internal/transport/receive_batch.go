@@ -17,18 +17,16 @@ type messageHeader struct {
 	length uint32
 }
 
-// messageBatch holds the arguments of recvmmsg or of sendmmsg.
-type messageBatch struct {
+// receiveBatch holds the arguments of recvmmsg.
+type receiveBatch struct {
 	headers   [messageBatchSize]messageHeader
 	vectors   [messageBatchSize]unix.Iovec
 	addresses [messageBatchSize]socketAddress
-	payloads  *[messageBatchSize][MaxDatagramSize]byte
-	// count is the number of datagrams that wait for send.
-	count int
+	payloads  [][MaxDatagramSize]byte
 }
 
-func newMessageBatch() *messageBatch {
-	batch := &messageBatch{payloads: new([messageBatchSize][MaxDatagramSize]byte)}
+func newReceiveBatch() *receiveBatch {
+	batch := &receiveBatch{payloads: make([][MaxDatagramSize]byte, messageBatchSize)}
 	for index := range batch.headers {
 		batch.vectors[index].Base = &batch.payloads[index][0]
 		batch.vectors[index].SetLen(MaxDatagramSize)
@@ -43,7 +41,7 @@ func newMessageBatch() *messageBatch {
 
 // receive reads queued datagrams from source without blocking, and returns their number.
 // Errors of an unconnected UDP socket are transient, and equivalent to an empty buffer.
-func (b *messageBatch) receive(source socket) int {
+func (b *receiveBatch) receive(source socket) int {
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(source),
 		uintptr(unsafe.Pointer(&b.headers[0])), messageBatchSize, 0, 0, 0)
 	if errno != 0 {
@@ -54,7 +52,7 @@ func (b *messageBatch) receive(source socket) int {
 
 // getDatagram returns the received datagram at index. It returns false if the datagram
 // exceeded MaxDatagramSize, or if its source port is not that of a node's socket of class.
-func (b *messageBatch) getDatagram(index int, class Class) (Datagram, bool) {
+func (b *receiveBatch) getDatagram(index int, class Class) (Datagram, bool) {
 	header := &b.headers[index]
 	host, port := b.addresses[index].decode()
 	if header.Flags&unix.MSG_TRUNC != 0 || port <= uint16(class) {
@@ -62,30 +60,4 @@ func (b *messageBatch) getDatagram(index int, class Class) (Datagram, bool) {
 	}
 	from := netip.AddrPortFrom(host, port-uint16(class))
 	return Datagram{Class: class, From: from, Payload: b.payloads[index][:header.length]}, true
-}
-
-// add appends a copy of payload to a batch that is not full.
-func (b *messageBatch) add(host netip.Addr, port uint16, isIPv6Socket bool, payload []byte) {
-	b.headers[b.count].Namelen = b.addresses[b.count].encode(host, port, isIPv6Socket)
-	b.vectors[b.count].SetLen(copy(b.payloads[b.count][:], payload))
-	b.count++
-}
-
-// send writes the batch to destination and empties it. A datagram that the kernel refuses
-// (no route, full buffer) is counted and skipped, so it cannot delay those to other peers.
-func (b *messageBatch) send(destination socket, stats *ClassStats) {
-	for index := 0; index < b.count; {
-		count, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(destination),
-			uintptr(unsafe.Pointer(&b.headers[index])), uintptr(b.count-index), 0, 0, 0)
-		if errno != 0 {
-			stats.SendDrops++
-			index++
-			continue
-		}
-		for end := index + int(count); index < end; index++ {
-			stats.SentDatagrams++
-			stats.SentBytes += uint64(b.headers[index].length)
-		}
-	}
-	b.count = 0
 }
