@@ -12,7 +12,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
 
-// maxObservationAge is how long an answer may wait for Next. An older one is asked for again.
+// maxObservationAge is how long an answer may wait for a call of Next. An older one is asked for again. Time
+// within the call does not count: a process that is short of CPU would only add to its load.
 const maxObservationAge = 200 * time.Millisecond
 
 // Observation is one answer of a Watcher.
@@ -171,6 +172,7 @@ func (e *watchEntry) OnAnswer(now Instant, answer proposer.Answer) {
 // is valid until the next call, and only one goroutine may call Next at a time. The error is that
 // of ctx, ErrClosed, or ErrLimit if the client could not watch one of the volumes.
 func (w *Watcher) Next(ctx context.Context) ([]Observation, error) {
+	calledAt := w.client.peekClock()
 	for {
 		if w.isClosed.Load() {
 			return nil, ErrClosed
@@ -178,7 +180,7 @@ func (w *Watcher) Next(ctx context.Context) ([]Observation, error) {
 		if w.isOverLimit.Swap(false) {
 			return nil, ErrLimit
 		}
-		if w.collectObservations(); len(w.observations) > 0 {
+		if w.collectObservations(calledAt); len(w.observations) > 0 {
 			return w.observations, nil
 		}
 		if err := w.client.waitFor(ctx, w.hasAnswers); err != nil {
@@ -187,7 +189,7 @@ func (w *Watcher) Next(ctx context.Context) ([]Observation, error) {
 	}
 }
 
-func (w *Watcher) collectObservations() {
+func (w *Watcher) collectObservations(calledAt Instant) {
 	w.answerMutex.Lock()
 	answers := w.answers
 	w.answers, w.spareAnswers = w.spareAnswers[:0], answers
@@ -202,7 +204,7 @@ func (w *Watcher) collectObservations() {
 		holder := convertAnswer(pending.answer, now)
 		switch {
 		case pending.entry.isRemoved.Load():
-		case now.Sub(pending.receivedAt) > maxObservationAge || holder.Server != pending.answer.Holder:
+		case calledAt.Sub(pending.receivedAt) > maxObservationAge || holder.Server != pending.answer.Holder:
 			outdated = append(outdated, pending.entry)
 		default:
 			w.observations = append(w.observations, Observation{pending.entry.id, holder, pending.answer.AskedAt})

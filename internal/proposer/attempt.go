@@ -141,7 +141,7 @@ func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
 	v.round = round{startedAt: now}
 	if v.contention != nil {
 		v.contention.busy = 0
-	} else if e.vacancy.observeVacant(now) {
+	} else if e.vacancy.add(now, e.durations.RenewInterval) >= minVacantCount {
 		e.attempts.endProbe()
 	}
 	e.reserveYoungGroup(now, v)
@@ -174,7 +174,7 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 	if refused == 0 {
 		return
 	}
-	e.vacancy = vacancy{}
+	e.vacancy = streak{}
 	quorum, freeAt := v.cell.quorum, v.findFreeInstant()
 	switch {
 	case freeAt == clock.Never:

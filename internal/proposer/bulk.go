@@ -19,18 +19,6 @@ const (
 	youngGroupTimeout = 200 * time.Millisecond
 )
 
-// vacancy predicts whether the next new claim will find its volume free.
-type vacancy struct {
-	count      int
-	observedAt clock.Instant
-}
-
-// observeVacant reports whether enough volumes have been vacant.
-func (p *vacancy) observeVacant(now clock.Instant) bool {
-	*p = vacancy{min(p.count+1, minVacantCount), now}
-	return p.count == minVacantCount
-}
-
 // isAcquiringInBulk also requires that a term outlives its first grant by far, and that the cell answers
 // promptly and without loss, because the group's first renewal comes later than a single term's.
 func (e *Engine) isAcquiringInBulk(now clock.Instant, c *cell) bool {
@@ -41,7 +29,7 @@ func (e *Engine) isAcquiringInBulk(now clock.Instant, c *cell) bool {
 // isLikelyVacant reports whether the attempt may skip its prepare. A wrong guess costs a release.
 func (e *Engine) isLikelyVacant(now clock.Instant, v *volume) bool {
 	isNewClaim := v.contention == nil && v.position == 0 && v.failureCount == 0 && !v.hasLostHolder && v.holder == nil
-	return isNewClaim && e.vacancy.count == minVacantCount && now.Sub(e.vacancy.observedAt) < e.durations.RenewInterval && e.isAcquiringInBulk(now, v.cell)
+	return isNewClaim && e.vacancy.getCount(now) >= minVacantCount && e.isAcquiringInBulk(now, v.cell)
 }
 
 // reserveYoungGroup chooses the group that the attempt's proposes name, if any.

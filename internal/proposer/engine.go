@@ -68,8 +68,8 @@ type Engine struct {
 	renewals    scheduler
 	attempts    scheduler
 	rotation    rotation
-	vacancy     vacancy
-	suspicion   suspicion
+	// vacancy counts the prepares that met no other ballot, and suspicion the polls for holders that had been confirming.
+	vacancy, suspicion streak
 
 	volumes     slab.Keyed[placement.VolumeKey, volume]
 	releases    handleTable[release]

@@ -196,7 +196,10 @@ func (e *Engine) handleFollowResult(now clock.Instant, v *volume, result *lookup
 	if v.followTimer.at == v.overdueAt {
 		e.timers.stop(&v.followTimer)
 	}
-	v.stopRelaying()
+	// A timeout tells nothing about the term, so the next vouch may still confirm it.
+	if result.Holder != "" || result.isDenied {
+		v.stopRelaying()
+	}
 	if v.isHeld(now) || result.AskedAt < v.noticedAt {
 		e.timers.set(&v.followTimer, now)
 		e.freeVolumeIfUnused(now, v)

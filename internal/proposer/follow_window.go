@@ -22,6 +22,8 @@ const (
 	// congestionDuration is how long such answers count as a sign of overload.
 	congestionDuration = time.Second
 	growthDelay        = 250 * time.Millisecond
+	// locatedWatchGrid collects the first confirmations of many new watches.
+	locatedWatchGrid = 40 * time.Millisecond
 )
 
 // followWindow limits the holders that are being asked for standbys and watches. When a whole fleet falls
@@ -92,9 +94,27 @@ func (t *followStart) run(e *Engine, now clock.Instant) {
 	}
 }
 
+// deferConfirmation ends the lookup of a watch whose likely holder has just been located, if other volumes
+// are waiting, and reports whether it did. The question then shares a datagram with the holder's others.
+func (e *Engine) deferConfirmation(now clock.Instant, l *lookup, holder *peer) bool {
+	v, w := l.follower, &e.followWindow
+	if v == nil || v.claim != nil || v.holder != nil || len(l.waiters) > 1 || w.locates.limiter.queuedCount+w.confirms.limiter.queuedCount == 0 {
+		return false
+	}
+	l.waiters = l.waiters[:0]
+	e.freeLookup(l)
+	v.followTicket.finish()
+	v.holder, v.isLookingUp = holder, false
+	e.timers.set(&v.followTimer, e.roundDown(now.Add(locatedWatchGrid), locatedWatchGrid))
+	return true
+}
+
 // startQueuedFollows fills the windows, and returns when it must be called again.
 func (e *Engine) startQueuedFollows(now clock.Instant) clock.Instant {
 	w := &e.followWindow
+	if e.lookupQueue.hasBacklog() {
+		return now
+	}
 	// The volumes that are only watched count more: they are in the few lookup clients, and each needs its
 	// holder located first.
 	full := min(minFollowWindow+e.volumes.Len()/64+max(0, e.volumes.Len()-e.claimCount)/8, maxFollowWindow)
@@ -119,10 +139,12 @@ func (q *followQueue) startQueued(e *Engine, now clock.Instant, window, budget i
 	return clock.Never
 }
 
-// observeTimeout notes that the timeout of a report, due at dueAt, has been handled at now.
+// observeTimeout notes that the timeout of a report, due at dueAt, has been handled at now. After a stall the
+// window starts at its minimum, because every other follower may be about to fill its own.
 func (w *followWindow) observeTimeout(now, dueAt clock.Instant, interval time.Duration) {
 	if isStalled := now.Sub(dueAt) > wire.ComputeQuietPeriod(interval); isStalled && now >= w.recoveryEnd {
 		w.recoveryEnd = now.Add(interval + wire.ComputeMaxRoundDuration(interval))
+		w.divisor, w.adjustedAt, w.slowAt = maxFollowWindowDivisor, now, now
 	}
 }
 
@@ -134,8 +156,7 @@ func (w *followWindow) isOverloaded(now clock.Instant) bool {
 // isHolderLate reports whether a question that is unanswered since askedAt should give up its slot: it has
 // been overtaken, or nobody answers, so its holder may be dead.
 func (e *Engine) isHolderLate(now, askedAt clock.Instant) bool {
-	w := &e.followWindow
-	return !w.isOverloaded(now) && (w.answeredUntil >= askedAt || now.Sub(askedAt) >= e.computeConfirmationTimeout()/4)
+	return e.followWindow.answeredUntil >= askedAt || now.Sub(askedAt) >= e.computeConfirmationTimeout()/4
 }
 
 // adjustFollowWindow accounts for a holder's answer. The window changes at most once per round trip, and
@@ -160,10 +181,10 @@ func (e *Engine) adjustFollowWindow(now clock.Instant, latency time.Duration) {
 }
 
 // isCongested reports whether a holder's answer was slower than the network explains. No server is much
-// farther than the farthest acceptor, unless its own link is slow.
+// farther than the farthest acceptor, unless its own link is slow. A backlog inflates the acceptors' round trips too.
 func (e *Engine) isCongested(latency time.Duration) bool {
-	if latency <= maxQueueDelay {
-		return false
+	if latency <= maxQueueDelay || e.lookupQueue.hasBacklog() {
+		return latency > maxQueueDelay
 	}
 	var roundTrip time.Duration
 	for _, p := range e.acceptors {

@@ -58,6 +58,9 @@ func (e *Engine) handleLocateReply(now clock.Instant, entry *wire.Entry) {
 		l.recordExpiry = now.Add(entry.Duration)
 		e.setLookupRetry(now, l, l.retryAt)
 		if p := e.addCandidate(now, l, wire.Contact{Node: wire.GetNodeID(entry.Ballot.Owner), Address: entry.Address}); p != nil {
+			if e.deferConfirmation(now, l, p) {
+				return
+			}
 			e.confirmLocated(now, l, p, member)
 		}
 	}

@@ -182,7 +182,7 @@ func (e *Engine) observeLookupReply(now clock.Instant, entryCount int) {
 	}
 	p.lookupAnsweredUntil = e.message.SentAt
 	e.lookupLatency.observe(latency)
-	if p.acceptor == nil {
+	if p.acceptor == nil || e.lookupQueue.hasBacklog() {
 		e.adjustFollowWindow(now, latency)
 	}
 }

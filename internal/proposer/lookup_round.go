@@ -99,7 +99,7 @@ func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
 	}
 	isHolderDown := hasCandidate && !hasResponsiveCandidate
 	// A silent holder must not hold up the confirmations of other volumes.
-	isLate := l.retryCount > 0 && (!hasCandidate || e.isHolderLate(now, l.waiters[0].startedAt))
+	isLate := l.retryCount > 0 && !e.followWindow.isOverloaded(now) && (!hasCandidate || e.isHolderLate(now, l.waiters[0].startedAt))
 	if l.follower != nil && l.follower.followTicket.isInFlight && (isHolderDown || isLate) {
 		l.follower.followTicket.finish()
 	}

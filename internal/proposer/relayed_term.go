@@ -74,8 +74,10 @@ func (e *Engine) applyVouch(now clock.Instant, term *relayedTerm, answer Answer)
 
 // handleMissingVouch handles a round that brought no vouch for term.
 func (e *Engine) handleMissingVouch(now clock.Instant, term *relayedTerm) {
-	term.isUnconfirmed = true
-	e.confirmDirectly(now, term.volume)
+	if !term.isUnconfirmed {
+		term.isUnconfirmed = true
+		e.confirmDirectly(now, term.volume)
+	}
 }
 
 func (e *Engine) retractTerm(now clock.Instant, v *volume) {
@@ -98,16 +100,20 @@ func (e *Engine) confirmDirectly(now clock.Instant, v *volume) {
 	}
 }
 
-// cancelDirectConfirmation undoes confirmDirectly if the question is still queued and answer serves as well.
+// cancelDirectConfirmation undoes confirmDirectly and the sampling that may have followed it, if answer
+// serves as well. A question that is in flight runs its course.
 func (e *Engine) cancelDirectConfirmation(v *volume, answer Answer) {
-	isServed := v.state == stateFollowing || (v.claim == nil && len(v.watches) > 0)
-	if !isServed || v.hasWatchSince(answer.AskedAt) || !v.isLookingUp || v.followTicket.node.list == nil {
+	isRegistered := v.isStandby() && v.registeredToken == answer.Token && v.contention == nil
+	isInFlight := v.isLookingUp && v.followTicket.node.list == nil
+	if isServed := isRegistered || (v.claim == nil && len(v.watches) > 0); !isServed || isInFlight || v.hasWatchSince(answer.AskedAt) {
 		return
 	}
 	v.followTicket.finish()
 	v.isLookingUp, v.overdueAt = false, 0
 	e.timers.stop(&v.followTimer)
-	if v.state == stateFollowing {
+	if isRegistered {
+		v.ticket.finish()
+		v.state, v.round, v.failureCount, v.hasLostHolder = stateFollowing, round{}, 0, false
 		e.timers.stop(&v.timer)
 	}
 }

@@ -20,32 +20,21 @@ const (
 	maxSampleTries = 3
 )
 
-// suspicion counts the recent polls for holders that had been confirming.
-type suspicion struct {
-	count    int
-	latestAt clock.Instant
-}
-
 // trySample asks one member in place of an attempt, and reports whether it did.
 func (e *Engine) trySample(now clock.Instant, v *volume) bool {
 	if v.registeredToken == 0 || v.holder == nil || v.contention != nil || !e.isLeaseLong() {
 		return false
 	}
-	if now.Sub(e.suspicion.latestAt) > e.durations.Lease {
-		e.suspicion.count = 0
-	}
-	e.suspicion = suspicion{min(e.suspicion.count+1, minSuspicionCount), now}
-	if e.suspicion.count < minSuspicionCount || v.failureCount >= maxSampleTries {
+	if e.suspicion.add(now, e.durations.Lease) < minSuspicionCount || v.failureCount >= maxSampleTries {
 		return false
 	}
 	members := e.selectBareMajority(now, v.cell) & v.cell.getAllMembers()
 	for range int(v.failureCount) % bits.OnesCount16(uint16(members)) {
 		members &= members - 1
 	}
-	e.counter++
 	v.failureCount++
-	v.term, v.round = paxoslease.Term{Counter: e.counter}, round{isSample: true}
-	request := wire.Entry{Kind: wire.KindPrepare, Key: v.key, Handle: v.handle, Counter: e.counter, Cell: v.cell.id, Epoch: v.cell.epoch}
+	v.term, v.round = paxoslease.Term{Counter: e.allocateCounter(v, 1)}, round{isSample: true}
+	request := wire.Entry{Kind: wire.KindPrepare, Key: v.key, Handle: v.handle, Counter: v.term.Counter, Cell: v.cell.id, Epoch: v.cell.epoch}
 	e.sendRequest(now, v.cell.members[bits.TrailingZeros16(uint16(members))], acquisitionClass, &request)
 	e.waitUntil(v, e.computeRetryInstant(now, sampleTimeout))
 	return true

@@ -104,3 +104,51 @@ func TestStalledFollowerWaitsForRelayOnlyIfHoldersAreSlow(t *testing.T) {
 		}
 	}
 }
+
+// A third of the terms was renewed a tick before the pause, and has less than half a lease left after it.
+func TestStalledHolderRenewsInsteadOfRetracting(t *testing.T) {
+	bed := testbed.New(t, 5, placement.Timing{})
+	holder, vm := bed.AddServer("a"), bed.AddReader("vm")
+	vm.Watch(holder.Hold(testbed.MakeVolume(0)).Volume)
+	bed.RunFor(10 * time.Second)
+	bed.Capture(testbed.MatchKind(wire.KindGroupAccept)).WaitForMatch(4 * time.Second)
+	bed.RunFor(2 * time.Second)
+	vm.Watch(holder.Hold(testbed.MakeVolume(1)).Volume)
+	vm.Watch(holder.Hold(testbed.MakeVolume(2)).Volume)
+	bed.RunFor(900 * time.Millisecond)
+	holder.Host().Pause(false)
+	bed.RunFor(3200 * time.Millisecond)
+	retractions := bed.Capture(testbed.MatchEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindVouch && entry.Value > 0 }))
+	holder.Host().Resume()
+	if bed.RunFor(6 * time.Second); len(retractions.Packets) > 0 {
+		t.Errorf("%d vouches with retractions, expected none", len(retractions.Packets))
+	}
+}
+
+func TestConfirmationsOfNewWatchesShareDatagrams(t *testing.T) {
+	const holderCount, volumeCount = 50, 5000
+	bed := testbed.New(t, 5, placement.Timing{})
+	for index := range holderCount {
+		holder := bed.AddServer(fmt.Sprint("server-", index))
+		for volume := index; volume < volumeCount; volume += holderCount {
+			holder.Acquire(testbed.MakeVolume(volume))
+		}
+	}
+	bed.RunFor(5 * time.Second)
+	// Each answer of the cell arrives alone.
+	var delay time.Duration
+	bed.Block(testbed.MatchKind(wire.KindLocated), func(packet testbed.Packet) bool {
+		delay = (delay + 37*time.Microsecond) % (5 * time.Millisecond)
+		bed.Deliver(packet.Message, delay)
+		return true
+	})
+	vm := bed.AddReader("vm")
+	direct := bed.Capture(testbed.MatchFrom(vm), testbed.MatchKind(wire.KindConfirm))
+	var last *testbed.Answers
+	for index := range volumeCount {
+		last = vm.Watch(testbed.MakeVolume(index))
+	}
+	if bed.RunFor(200 * time.Millisecond); last.GetLastHolder() == "" || len(direct.Packets) > volumeCount/2 {
+		t.Errorf("the last watch names %q after %d datagrams, expected a holder and at most %d", last.GetLastHolder(), len(direct.Packets), volumeCount/2)
+	}
+}

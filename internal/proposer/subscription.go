@@ -121,6 +121,12 @@ func (e *Engine) handleReport(now clock.Instant, entry *wire.Entry) {
 
 // completeReport handles the report whose last part is entry.
 func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.Entry) {
+	// A subscription outlasts its terms by one round. Those that were retracted are about to return, and a
+	// new subscription's first log would retract them again.
+	if len(s.terms) == 0 {
+		e.endSubscription(now, s)
+		return
+	}
 	// The round started after the subscribe had waited for Value on the relay's clock, so every
 	// holder vouched after askedAt, and its time left counts from then (R9).
 	subscribedAt, waited := clock.Instant(entry.Counter), time.Duration(min(entry.Value, uint64(time.Hour)))
@@ -137,12 +143,6 @@ func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.
 	} else if now >= answer.ValidUntil {
 		e.counters.RelayFailures++
 		s.report.ClearVouches()
-	}
-	// A subscription outlasts its terms by one round. Those that were retracted are about to return, and a
-	// new subscription's first log would retract them again.
-	if len(s.terms) == 0 {
-		e.endSubscription(now, s)
-		return
 	}
 	e.applyReport(now, s, answer)
 	s.ref.Round, s.reportedAt, s.reportAge = entry.Relay.Round+1, now, now.Sub(subscribedAt)-waited

@@ -111,14 +111,18 @@ func (e *Engine) acceptsRelay(acceptor wire.NodeID) bool {
 }
 
 // retractShortTerms retracts the terms that are invalid or have less than minTimeLeft, and reports whether
-// the holder can vouch for the rest. If most terms only lack a renewal, as after a stall, it retracts none:
-// their followers could not return to the relay without asking directly.
-func (w *voucher) retractShortTerms(now clock.Instant, minTimeLeft time.Duration) bool {
-	shortCount := 0
+// the holder can vouch for the rest. It retracts no valid term if many lack a renewal, or if one is about to
+// get it, as after a stall: their followers could not return to the relay without asking directly.
+func (e *Engine) retractShortTerms(now clock.Instant, minTimeLeft time.Duration) bool {
+	w, shortCount := &e.voucher, 0
 	for index := len(w.announced) - 1; index >= 0; index-- {
-		if a := w.announced[index]; !a.claim.IsValid(now) {
+		switch a := w.announced[index]; {
+		case !a.claim.IsValid(now):
 			w.retract(a.volume)
-		} else if a.claim.Deadline().Sub(now) < minTimeLeft {
+		case a.claim.Deadline().Sub(now) >= minTimeLeft:
+		case e.isRenewalImminent(now, a.volume):
+			return false
+		default:
 			shortCount++
 		}
 	}
@@ -133,6 +137,15 @@ func (w *voucher) retractShortTerms(now clock.Instant, minTimeLeft time.Duration
 	return true
 }
 
+// isRenewalImminent reports whether the held term's renewal has not had the time to fail.
+func (e *Engine) isRenewalImminent(now clock.Instant, v *volume) bool {
+	startedAt := v.round.startedAt
+	if v.isSettled {
+		startedAt = v.group.round.startedAt
+	}
+	return e.mayRenew(now, v) && (startedAt == 0 || now.Sub(startedAt) < wire.ComputeMaxRoundDuration(e.durations.RenewInterval))
+}
+
 func (e *Engine) handleChallenge(now clock.Instant, challenge *wire.Entry, reply *wire.Batch) {
 	w := &e.voucher
 	isOutdated := challenge.Relay.Incarnation == w.relay.Incarnation && challenge.Relay.Round < w.relay.Round
@@ -140,7 +153,7 @@ func (e *Engine) handleChallenge(now clock.Instant, challenge *wire.Entry, reply
 		return
 	}
 	w.relay, w.relayClass, w.challengedAt, w.joinCount = challenge.Relay, e.message.Class, now, 0
-	canVouch := w.retractShortTerms(now, challenge.Duration)
+	canVouch := e.retractShortTerms(now, challenge.Duration)
 	if len(w.announced) > 0 {
 		e.expectChallenge()
 	} else {

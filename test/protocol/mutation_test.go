@@ -148,7 +148,7 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 		detectByTrace("R11 retraction at release", "TestNewTermOfSameHolderIsNotConfirmedWithOldToken", staleAnswer, replace("proposer/vouch", "w.generation++", "")),
 		detectByTrace("R11 retraction when invalid", "TestInvalidatedTermIsRetracted", "expected unknown", disable("proposer/vouch", "!a.claim.IsValid(now)")),
 		detectByTrace("R11 retraction before expiry", "TestExpiringTermIsRetractedInTime", "past the deadline",
-			replace("proposer/vouch", "w.retractShortTerms(now, challenge.Duration)", "w.retractShortTerms(now, 0)")),
+			replace("proposer/vouch", "e.retractShortTerms(now, challenge.Duration)", "e.retractShortTerms(now, 0)")),
 		detectByTrace("R11 retraction of all", "TestManyRetractionsInOneRound", staleAnswer, disable("acceptor/relay", "entry.Flags&wire.FlagRetractAll != 0")),
 		detectByTrace("R11 holder must vouch", "TestSilentHolderIsNotConfirmed", timeout, disable("proposer/relayed_term", "!s.report.HasVouched(uint32(term.slot))")),
 		detectByTrace("R11 vouch of this round", "TestReplayedRelayTrafficGivesNoStaleAnswer", staleAnswer, disable("acceptor/relay", "ref.Round != r.round")),

@@ -86,3 +86,20 @@ func TestNewClaimRegistersInsteadOfSampling(t *testing.T) {
 		}
 	}
 }
+
+func TestVouchEndsSampling(t *testing.T) {
+	c := newCellOfFive(t)
+	acquireRange(c.a, 0, bulkCount)
+	c.RunFor(leaseDuration)
+	acquireRange(c.b, 0, bulkCount)
+	c.RunFor(leaseDuration)
+	c.Block(to(c.b), isConfirmation)
+	lost := c.Block(withKind(wire.KindVouch))
+	c.Capture(from(c.b), withKind(wire.KindPrepare)).WaitForMatch(2 * renewInterval)
+	lost.Remove()
+	c.RunFor(2 * renewInterval)
+	samples := c.Capture(from(c.b), withEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindPrepare && entry.Flags == 0 }))
+	if c.RunFor(leaseDuration); len(samples.Packets) > 0 {
+		t.Errorf("%d datagrams with samples after the vouch, expected none", len(samples.Packets))
+	}
+}

@@ -60,3 +60,13 @@ func TestRelayConfirmsWhileLookupsStarve(t *testing.T) {
 		t.Errorf("the answers are %+v, expected 3 that name a", answers.All[count:])
 	}
 }
+
+// A new subscription would begin with the log that has just overflowed.
+func TestReportOverflowCostsOneDirectConfirmation(t *testing.T) {
+	c := newRelayedCell(t)
+	c.watchAndRelease(11, wire.MaxRetractions)
+	direct := c.Capture(from(c.vm), withEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindConfirm && entry.Key == volume.Key }))
+	if c.RunFor(5 * renewInterval); len(direct.Packets) != 1 {
+		t.Errorf("%d direct confirmations, expected 1", len(direct.Packets))
+	}
+}
