@@ -49,9 +49,10 @@ type Loop struct {
 	isReceivingBurst bool
 	needsPreemption  bool
 
-	tasks     [ClassCount]taskQueue
-	isClosing atomic.Bool
-	running   sync.WaitGroup
+	lookupSenders backgroundSenders
+	tasks         [ClassCount]taskQueue
+	isClosing     atomic.Bool
+	running       sync.WaitGroup
 
 	// mutex guards the fields below.
 	mutex          sync.Mutex
@@ -124,6 +125,7 @@ func (l *Loop) Run(handler Handler) error {
 		l.tasks[class].closeAndDrain(l.clock)
 	}
 	l.advance(handler)
+	l.lookupSenders.running.Wait()
 	l.publishStats()
 	return err
 }

@@ -25,9 +25,14 @@ func (l *Loop) transmit(class Class, to netip.AddrPort, payload []byte) {
 	batch, start := l.outgoing[class], len(l.outgoingPayloads)
 	l.outgoingPayloads = append(l.outgoingPayloads, payload...)
 	batch.add(to.Addr(), to.Port()+uint16(class), l.address.Addr().Is6(), l.outgoingPayloads[start:])
-	if batch.count == messageBatchSize {
-		l.flushUpTo(class)
+	if batch.count < messageBatchSize {
+		return
 	}
+	if class == ClassLookup {
+		l.flushUpTo(ClassAcquisition)
+		l.outgoing[class] = l.lookupSenders.startSending(batch, l.sockets[class])
+	}
+	l.flushUpTo(class)
 }
 
 // flushUpTo writes the output of lastClass and of all classes of higher priority, so that

@@ -61,3 +61,25 @@ func TestSegmentedDatagramsArriveUnchangedAndInOrder(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryLookupOfABurstIsSentOnceBeforeCloseReturns(t *testing.T) {
+	const datagramCount = 6*messageBatchSize + 1
+	sender, receiver := listenOn(t, "127.0.0.1", Config{}), listenOn(t, "127.0.0.1", Config{})
+	startRecorder(t, sender)
+	runOnLoop(t, sender, func() {
+		for index := range datagramCount {
+			sender.Send(ClassLookup, receiver.Address(), bytes.Repeat([]byte{byte(index)}, index+1))
+		}
+	})
+	if err := sender.Close(); err != nil || sender.Stats().Classes[ClassLookup].SentDatagrams != datagramCount {
+		t.Fatalf("Close = %v with %+v, expected %d sent datagrams", err, sender.Stats().Classes[ClassLookup], datagramCount)
+	}
+	datagrams, isReceived := startRecorder(t, receiver), map[byte]bool{}
+	for range datagramCount {
+		payload := receiveValue(t, datagrams).Payload
+		if isReceived[payload[0]] || !bytes.Equal(payload, bytes.Repeat(payload[:1], int(payload[0])+1)) {
+			t.Fatalf("payload %x is a duplicate or was not sent", payload)
+		}
+		isReceived[payload[0]] = true
+	}
+}

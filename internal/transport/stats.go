@@ -39,6 +39,7 @@ func (l *Loop) Stats() Stats {
 	for class, count := range l.kernelDrops {
 		stats.Classes[class].KernelDrops = count
 	}
+	l.lookupSenders.addStatsTo(&stats.Classes[ClassLookup])
 	return stats
 }
 
