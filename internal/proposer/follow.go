@@ -133,13 +133,12 @@ func (t *followTimeout) run(e *Engine, now clock.Instant) {
 		e.timers.set(&v.followTimer, e.findNextTick(now))
 	case v.holder == nil && (v.state == stateQueued || v.state == stateAttempting) && v.followDelay < maxAttemptWait:
 		// The attempt will win or name the holder, so asking the cell as well would only add to its load.
+		e.reportOverdueLookup(now, v)
 		e.scheduleFollowRetry(now, v)
 	default:
 		v.isLookingUp = true
 		e.followWindow.enqueue(v)
-		if v.overdueAt == 0 {
-			v.overdueAt = now.Add(e.computeOverdueDelay())
-		}
+		e.expectAnswer(now, v)
 		e.reportOverdueLookup(now, v)
 	}
 }
@@ -152,10 +151,17 @@ func (e *Engine) computeOverdueDelay() time.Duration {
 	return max(minOverdueDelay, e.durations.RenewInterval/3)
 }
 
+// expectAnswer starts the watches' wait for an answer, unless they are already waiting.
+func (e *Engine) expectAnswer(now clock.Instant, v *volume) {
+	if v.overdueAt == 0 {
+		v.overdueAt = now.Add(e.computeOverdueDelay())
+	}
+}
+
 // reportOverdueLookup answers the watches once per interval while their lookup is late, so that
 // they do not keep showing an old holder however long the lookup is queued.
 func (e *Engine) reportOverdueLookup(now clock.Instant, v *volume) {
-	if len(v.watches) == 0 {
+	if len(v.watches) == 0 || v.overdueAt == 0 {
 		return
 	}
 	if now >= v.overdueAt {

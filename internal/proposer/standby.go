@@ -139,6 +139,7 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 		v.holder = nil
 	}
 	if len(v.watches) > 0 {
+		e.expectAnswer(now, v)
 		e.scheduleFollowRetry(now, v)
 	}
 	if entry.Flags&wire.FlagPositioned != 0 && v.claim != nil && !v.claim.Try {

@@ -131,3 +131,16 @@ func TestVacantVolumesDoNotDelayDirectConfirmations(t *testing.T) {
 		t.Errorf("the answers are %+v, expected all to name a", answers.All)
 	}
 }
+
+// The standby receives the release notice, but its attempt and its lookups get no answer.
+func TestWaitForOwnAttemptDoesNotDelayOverdueReport(t *testing.T) {
+	bed := testbed.New(t, 5, placement.Timing{LeaseDuration: 4 * time.Second, RenewInterval: 1200 * time.Millisecond})
+	holder, standby := bed.AddServer("a").Hold(testbed.MakeVolume(0)), bed.AddServer("b")
+	standby.Acquire(holder.Volume)
+	answers := standby.Watch(holder.Volume)
+	bed.RunFor(5 * time.Second)
+	bed.Block(testbed.MatchFrom(standby))
+	holder.Release()
+	// minOverdueDelay, and the delay of the notice.
+	bed.RunUntilTrue("the watch reports unknown", 510*time.Millisecond, func() bool { return answers.GetLastHolder() == "" })
+}
