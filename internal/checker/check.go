@@ -27,6 +27,8 @@ type run struct {
 	causalOrder     causalOrder
 	maxClockError   time.Duration
 	seriesStep      time.Duration
+	// surges is when a lookup_surge is in progress.
+	surges intervalSet
 	// termStates is parallel to terms.items.
 	termStates []termState
 }
@@ -95,6 +97,7 @@ func newRun(h *history.History) (*run, error) {
 		candidacies:  groupByVolume(h.Candidacies, len(h.Volumes), func(change *history.CandidacyChange) history.VolumeIndex { return change.Volume }),
 		causalOrder:  newCausalOrder(h.CausalEdges),
 		seriesStep:   chooseSeriesStep(h.End.Sub(0)),
+		surges:       listSurges(h.Faults),
 		termStates:   make([]termState, len(h.Terms)),
 	}
 	h.Terms, h.Candidacies = r.terms.items, r.candidacies.items

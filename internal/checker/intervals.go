@@ -54,6 +54,12 @@ func (s intervalSet) skipTo(at history.Time) intervalSet {
 	return s[sort.Search(len(s), func(index int) bool { return s[index].end >= at }):]
 }
 
+// touches reports whether the set contains an instant of the closed interval window.
+func (s intervalSet) touches(window interval) bool {
+	rest := s.skipTo(window.start + 1)
+	return len(rest) > 0 && rest[0].touches(window)
+}
+
 // covers reports whether window lies within one interval of the set.
 func (s intervalSet) covers(window interval) bool {
 	rest := s.skipTo(window.end)

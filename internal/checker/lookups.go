@@ -111,23 +111,42 @@ func (w *worker) countAnswerable(lookup *history.Lookup, terms []history.Term, s
 	for first < end && getWindow(end-1).end > w.window.end {
 		end--
 	}
-	count := int64(end - first)
-	if count > 0 && !w.isAnswerable(lookup.Observer, interval{getWindow(first).start, getWindow(end - 1).end}, terms, states) {
-		count = 0
-		for index := first; index < end && end-first > 1; index++ {
-			if w.isAnswerable(lookup.Observer, getWindow(index), terms, states) {
-				count++
+	countAnswers := func(isCounted func(interval) bool) unknownShare {
+		count := int64(end - first)
+		if count > 0 && !isCounted(interval{getWindow(first).start, getWindow(end - 1).end}) {
+			count = 0
+			for index := first; index < end && end-first > 1; index++ {
+				if isCounted(getWindow(index)) {
+					count++
+				}
 			}
 		}
+		if lookup.Holder == history.NoHost {
+			return unknownShare{count, count}
+		}
+		return unknownShare{total: count}
 	}
+	isAnswerable := func(window interval) bool { return w.isAnswerable(lookup.Observer, window, terms, states) }
 	share := &w.callShare
 	if lookup.Source == history.SourceWatch {
 		share = &w.watchShare
 	}
-	share.total += count
-	if lookup.Holder == history.NoHost {
-		share.unknown += count
+	*share = share.add(countAnswers(isAnswerable))
+	if len(w.surges) > 0 {
+		w.shareOutsideSurges = w.shareOutsideSurges.add(countAnswers(func(window interval) bool {
+			return !w.surges.touches(window) && isAnswerable(window)
+		}))
 	}
+}
+
+func listSurges(faults []history.Fault) intervalSet {
+	var surges []interval
+	for index := range faults {
+		if fault := &faults[index]; fault.Kind == history.FaultLookupSurge {
+			surges = append(surges, interval{fault.Start, fault.End})
+		}
+	}
+	return buildUnion(surges)
 }
 
 // isAnswerable reports whether, throughout window, one server holds the lease and can

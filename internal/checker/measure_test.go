@@ -52,6 +52,18 @@ func TestUnknownShareCountsOnlyHealthyReachableHolders(t *testing.T) {
 	expectEqual(t, "shares", []float64{0.25, 1, 0}, []float64{report.UnknownLookupShare, report.UnknownCallShare, report.UnknownWatchShare})
 }
 
+func TestUnknownShareOutsideSurges(t *testing.T) {
+	f := newFixture()
+	f.addTerm(serverA, -1, 70)
+	f.addWatch(serverA, 3, 8, 13, 18, 23)
+	for _, at := range []float64{9.95 /* returns in the surge */, 15, 19.95 /* called in the surge */, 20, 25} {
+		f.addLookup(history.NoHost, at, at+0.1)
+	}
+	f.addFault(10, 20, history.Fault{Kind: history.FaultLookupSurge})
+	report := f.judge(t).Report
+	expectEqual(t, "shares", []float64{0.5, 0.4}, []float64{report.UnknownLookupShare, *report.UnknownShareOutsideSurges})
+}
+
 func TestUnknownShareExcludesCrashedHolderWhoseHostRestarted(t *testing.T) {
 	f := newFixture()
 	f.addCrash()

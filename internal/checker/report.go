@@ -49,6 +49,9 @@ type Report struct {
 	ViolationExamples []Violation        `json:"violation_examples"`
 	Checkpoints       []CheckpointReport `json:"checkpoints"`
 
+	// UnknownShareOutsideSurges is nil without a lookup_surge, or if packing has dropped the times of lookups.
+	UnknownShareOutsideSurges *float64 `json:"unknown_lookup_share_outside_surges,omitempty"`
+
 	UnknownCallShare       float64  `json:"unknown_call_share"`
 	UnknownWatchShare      float64  `json:"unknown_watch_share"`
 	SlowLinkLateGrants     int64    `json:"slow_link_late_grants"`

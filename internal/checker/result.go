@@ -59,6 +59,9 @@ func (r *run) buildResult(t *tally) *Result {
 		FaultMarks:             r.buildFaultMarks(),
 		VolumesWithoutPrimary:  r.buildSeries(t.vacancyChanges),
 	}
+	if len(r.surges) > 0 && calls.Total+observations.Total == 0 {
+		result.Report.UnknownShareOutsideSurges = new(t.shareOutsideSurges.getShare())
+	}
 	for _, figure := range h.Figures {
 		result.Report.Figures[figure.Name] += figure.Value
 	}

@@ -43,6 +43,7 @@ type tally struct {
 	takeoverLags, freezes, handovers  []time.Duration
 	latency                           history.LookupLatency
 	callShare, watchShare             unknownShare
+	shareOutsideSurges                unknownShare
 	staleLookups                      []history.Answer
 	neverRecovered                    []history.VolumeIndex
 	// vacancyChanges holds the differences of the series of volumes without a primary.
@@ -76,6 +77,7 @@ func (t *tally) merge(other *tally) {
 	t.handovers = append(t.handovers, other.handovers...)
 	t.latency.Merge(&other.latency)
 	t.callShare, t.watchShare = t.callShare.add(other.callShare), t.watchShare.add(other.watchShare)
+	t.shareOutsideSurges = t.shareOutsideSurges.add(other.shareOutsideSurges)
 	t.staleLookups = append(t.staleLookups, other.staleLookups...)
 	t.neverRecovered = append(t.neverRecovered, other.neverRecovered...)
 	addElements(t.vacancyChanges, other.vacancyChanges)

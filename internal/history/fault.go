@@ -2,9 +2,9 @@ package history
 
 import "time"
 
-// FaultKind is the `do` of a scenario event. The kinds declared here affect which hosts
-// can talk. Any other kind is a mark on the timeline: the effect of a kill, for example,
-// comes from RecordStop and RecordStart.
+// FaultKind is the `do` of a scenario event. A kind that does not affect which hosts can
+// talk is a mark on the timeline: the effect of a kill, for example, comes from
+// RecordStop and RecordStart.
 type FaultKind string
 
 // The fault kinds that affect which hosts can talk.
@@ -18,6 +18,9 @@ const (
 	// keep them from the peers or the map that they need.
 	FaultCatchUp FaultKind = "catch_up"
 )
+
+// FaultLookupSurge marks the overload that unknown_lookup_share_outside_surges leaves out.
+const FaultLookupSurge FaultKind = "lookup_surge"
 
 // Impairment is the effect of a link fault on the flows that it selects. Zero values
 // mean no effect.

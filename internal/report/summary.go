@@ -85,6 +85,9 @@ func printMeasurements(table io.Writer, report *checker.Report) {
 
 func printNotes(output io.Writer, report *checker.Report) {
 	fmt.Fprintf(output, "\nunknown lookups with a healthy holder: %.4f%%\n", 100*report.UnknownLookupShare)
+	if share := report.UnknownShareOutsideSurges; share != nil {
+		fmt.Fprintf(output, "the same outside lookup surges: %.4f%%\n", *share*100)
+	}
 	if report.VolumesNeverRecovered > 0 {
 		fmt.Fprintf(output, "volumes without a primary at the end: %d, such as %s\n", report.VolumesNeverRecovered,
 			strings.Join(report.NeverRecoveredExamples[:min(len(report.NeverRecoveredExamples), 3)], ", "))
