@@ -133,14 +133,15 @@ func (l *launcher) prepare() (err error) {
 	if l.log, err = openNodeLog(filepath.Join(l.config.OutputDirectory, NodeLogName)); err != nil {
 		return err
 	}
-	l.spawner, err = newSpawner(l.config.NodeArguments, l.countLocalHosts(), l.log.input, l.stateFile)
+	nicenessSteps := computeNicenessSteps(l.countLocalHosts(history.RoleServer), l.countLocalHosts(history.RoleVM))
+	l.spawner, err = newSpawner(l.config.NodeArguments, nicenessSteps, l.log.input, l.stateFile)
 	return err
 }
 
-func (l *launcher) countLocalHosts() int {
+func (l *launcher) countLocalHosts(clientRole history.Role) int {
 	count := 0
 	for _, h := range l.hosts {
-		if h != nil {
+		if h != nil && h.clientRole == clientRole {
 			count++
 		}
 	}

@@ -21,19 +21,15 @@ const (
 	maxSpawnerThreadCount = 8
 	// executablePath stays valid if the file is replaced during the run.
 	executablePath = "/proc/self/exe"
-	// Servers and VMs run one niceness step below the acceptors for this many hosts. With equal
-	// shares, an acceptor on a busy machine gets no more CPU time than each of the hundreds of
-	// servers that wait for it.
-	hostsPerNicenessStep = 16
 )
 
 // spawner starts child processes that the kernel kills when the launcher dies, however it dies.
 // That signal is tied to the parent thread, so fixed threads call fork and live until close.
 type spawner struct {
-	argv        []string
-	environment []string
-	// clientNiceness is for servers and VMs.
-	clientNiceness int
+	argv          []string
+	environment   []string
+	niceness      int
+	nicenessSteps [history.RoleCount]int
 	// inherited holds descriptors 0, 1 and 2 of a child, and its shared state.
 	devNull, output, state *os.File
 	requests               chan func()
@@ -43,7 +39,7 @@ type spawner struct {
 	unreaped map[int]struct{}
 }
 
-func newSpawner(argv []string, hostCount int, output, state *os.File) (*spawner, error) {
+func newSpawner(argv []string, nicenessSteps [history.RoleCount]int, output, state *os.File) (*spawner, error) {
 	devNull, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
@@ -54,7 +50,7 @@ func newSpawner(argv []string, hostCount int, output, state *os.File) (*spawner,
 		return nil, errors.Join(os.NewSyscallError("getpriority", err), devNull.Close())
 	}
 	niceness := 20 - priority
-	s := &spawner{argv: argv, clientNiceness: niceness + min(19, hostCount/hostsPerNicenessStep), devNull: devNull, output: output, state: state, requests: make(chan func()), unreaped: map[int]struct{}{}}
+	s := &spawner{argv: argv, niceness: niceness, nicenessSteps: nicenessSteps, devNull: devNull, output: output, state: state, requests: make(chan func()), unreaped: map[int]struct{}{}}
 	if session, err := unix.Getsid(0); err == nil && session == os.Getpid() && niceness != 0 {
 		// Niceness otherwise counts only inside the session. The run is valid at any priority.
 		_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(niceness)), 0)
@@ -102,8 +98,8 @@ func (s *spawner) forkNode(label string, role history.Role) (int, *os.File, erro
 	if err != nil {
 		return 0, nil, errors.Join(fmt.Errorf("start %s: %w", label, err), socket.Close())
 	}
-	if role != history.RoleAcceptor {
-		_ = unix.Setpriority(unix.PRIO_PGRP, pid, s.clientNiceness) // The run is valid at any priority.
+	if step := s.nicenessSteps[role]; step > 0 {
+		_ = unix.Setpriority(unix.PRIO_PGRP, pid, s.niceness+step) // The run is valid at any priority.
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
