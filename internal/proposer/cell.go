@@ -36,6 +36,8 @@ type cell struct {
 	// youngGroup is the latest group that proposes have named, or nil.
 	youngGroup *group
 	heldCount  int
+	// dependable holds the members that were reliable and fast when the current tick was planned.
+	dependable paxoslease.MemberSet
 	// minorityAskedAt is when the answering members were last asked although they are no majority.
 	minorityAskedAt clock.Instant
 }

@@ -71,11 +71,12 @@ type Engine struct {
 	// vacancy counts the prepares that met no other ballot, and suspicion the polls for holders that had been confirming.
 	vacancy, suspicion streak
 
-	volumes     slab.Keyed[placement.VolumeKey, volume]
-	releases    handleTable[release]
-	groups      handleTable[group]
-	lastGroupID uint32
-	lastGrantAt clock.Instant
+	volumes      slab.Keyed[placement.VolumeKey, volume]
+	releases     handleTable[release]
+	groups       handleTable[group]
+	lastGroupID  uint32
+	nextRefillAt clock.Instant
+	lastGrantAt  clock.Instant
 	// tricklingUntil is when young terms go back to renewing at once.
 	tricklingUntil clock.Instant
 	heldCount      int

@@ -22,7 +22,7 @@ const (
 
 // group renews many terms of one cell with one entry per acceptor (R10). A member is first joining:
 // it has its own deadline and timer. Once the group's deadline covers it, it is settled: it shares
-// that deadline, and costs nothing per renewal. Whenever anything is out of the ordinary the group is
+// that deadline, and costs nothing per renewal. If no majority has the group, it is
 // dissolved, and its terms are renewed one by one, which also puts them into a new group.
 type group struct {
 	paxoslease.Group
@@ -39,8 +39,9 @@ type group struct {
 	takesProposes bool
 	reservedCount int
 
-	round round
-	timer timer
+	round  round
+	timer  timer
+	refill refill
 }
 
 // membership is the part of a volume that relates it to its group.
@@ -73,6 +74,7 @@ func (e *Engine) openGroup(c *cell, renewAt clock.Instant) *group {
 	e.lastGroupID++
 	g := &group{id: e.lastGroupID, cell: c}
 	g.handle, g.timer.task, c.openGroup = e.groups.Add(g), (*groupTimeout)(g), g
+	g.refill.timer.task = (*refillTimeout)(g)
 	e.timers.set(&g.timer, renewAt)
 	return g
 }
@@ -115,6 +117,7 @@ func (e *Engine) leaveGroup(v *volume) {
 
 func (e *Engine) freeGroup(g *group) {
 	e.timers.stop(&g.timer)
+	e.timers.stop(&g.refill.timer)
 	e.groups.Remove(g.handle)
 	g.takesProposes = false
 	if g.cell.openGroup == g {
@@ -165,6 +168,8 @@ func (t *groupTimeout) run(e *Engine, now clock.Instant) {
 	}
 	g.round.resent = 0
 	e.transmitGroupRenewal(now, g, acceptors, class)
+	g.round.sendCount = min(g.round.sendCount+1, math.MaxUint8-1)
+	g.round.skipped = g.cell.getAllMembers() &^ acceptors
 }
 
 func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors paxoslease.MemberSet, class transport.Class) {
@@ -229,10 +234,7 @@ func (e *Engine) handleGroupReply(now clock.Instant, entry *wire.Entry) {
 	case entry.Kind == wire.KindGroupAccept:
 		e.handleGroupAccept(now, g, member, entry.Duration)
 	case wire.Refusal(entry.Value) == wire.RefusalMismatch:
-		// A slow member is refilled once a majority needs it. A congested one would drop the refill on every tick.
-		if !e.mayHaveOvertakenProposes(now, g) && g.cell.selectFastMembers(now).Has(member) {
-			e.dissolveGroup(now, g)
-		}
+		e.handleMismatch(now, g, member)
 	case e.observeRefusal(now, entry) && !g.round.resent.Has(member):
 		g.round.resent.Add(member)
 		e.transmitGroupRenewal(now, g, 1<<member, renewalClass)
@@ -244,6 +246,9 @@ func (e *Engine) handleGroupAccept(now clock.Instant, g *group, member int, hold
 	if g.Add(g.cell.quorum, member, sentAt, hold) {
 		e.publishGroupDeadline(now, g)
 	}
+	if sentAt > g.refill.sentAt {
+		g.refill.sent &^= 1 << member
+	}
 	if g.round.startedAt == 0 || sentAt < g.round.startedAt {
 		return
 	}
@@ -251,13 +256,14 @@ func (e *Engine) handleGroupAccept(now clock.Instant, g *group, member int, hold
 		return
 	}
 	e.counters.Renewals += uint64(len(g.members))
-	next, timeLeft := g.round.nextTick, g.Deadline.Sub(now)
+	next, timeLeft, mismatched := g.round.nextTick, g.Deadline.Sub(now), g.round.rejected
 	g.isYoung = g.isYoung && g.round.duration < e.durations.Lease
 	g.round = round{}
 	if g.isYoung || e.durations.ComputeRenewal(timeLeft) < e.durations.Lease {
 		next = now // R7: the group grows step by step.
 	}
 	e.timers.set(&g.timer, min(next, computeLatestRenewal(now, g.Deadline)))
+	e.scheduleRefill(now, g, mismatched)
 }
 
 // publishGroupDeadline passes the group's new deadline on to the members that it covers.

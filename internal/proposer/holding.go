@@ -203,7 +203,7 @@ func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 	if v.round.sentAt == 0 && v.group == nil && e.isLeaseLong() {
 		members = e.selectBareMajority(now, v.cell)
 	} else if v.round.sentAt == 0 && e.isLeaseLong() {
-		members = v.cell.selectFastMembers(now)
+		members = v.group.selectJoinMembers(now)
 	}
 	if v.round.beginTransmission(now, v.cell, v.round.voted, v.term.Deadline.Sub(now)/8) {
 		e.sendVoteRequests(now, v, members)

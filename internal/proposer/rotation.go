@@ -42,6 +42,10 @@ func (e *Engine) planTick(now clock.Instant) {
 	if r.plannedTick = tick; r.members == nil {
 		r.members = e.listRotationMembers()
 	}
+	for _, c := range e.cells {
+		// A slow member may lack the records.
+		c.dependable = c.findReliableMembers(now) & c.selectFastMembers(now)
+	}
 	for index := range r.members {
 		m := &r.members[index]
 		m.wasSkipped, m.peer.acceptor.isSkipped = m.peer.acceptor.isSkipped, false
@@ -52,7 +56,7 @@ func (e *Engine) planTick(now clock.Instant) {
 		hasRestarted := m.peer.acceptor.votesFrom != 0 && now.Sub(m.peer.acceptor.votesFrom) < 2*e.durations.RenewInterval
 		if m.peer.isReliable(now) && !hasRestarted && (!m.wasSkipped || m.mayLapse()) {
 			m.peer.acceptor.isSkipped = true
-			m.peer.acceptor.isSkipped = !slices.ContainsFunc(m.cells, func(c *cell) bool { return c.needsMoreMembers(now) })
+			m.peer.acceptor.isSkipped = !slices.ContainsFunc(m.cells, (*cell).needsMoreMembers)
 		}
 	}
 }
@@ -85,9 +89,8 @@ func (m *rotationMember) mayLapse() bool {
 }
 
 // needsMoreMembers reports whether the members that are not skipped may fail to renew the cell's terms.
-// A slow one may lack the records.
-func (c *cell) needsMoreMembers(now clock.Instant) bool {
-	return c.heldCount > 0 && !c.quorum.HasMajority(c.findPlannedMembers()&c.findReliableMembers(now)&c.selectFastMembers(now))
+func (c *cell) needsMoreMembers() bool {
+	return c.heldCount > 0 && !c.quorum.HasMajority(c.findPlannedMembers()&c.dependable)
 }
 
 func (c *cell) findPlannedMembers() paxoslease.MemberSet {

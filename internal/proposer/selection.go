@@ -22,7 +22,12 @@ const allMembers = ^paxoslease.MemberSet(0)
 
 // isReliable reports whether the acceptor can be expected to vote on a first transmission.
 func (p *peer) isReliable(now clock.Instant) bool {
-	return now >= max(p.acceptor.votesFrom, p.acceptor.lossyUntil) && !p.isSilent(now)
+	return now >= p.acceptor.lossyUntil && p.isVoting(now)
+}
+
+// isVoting reports whether the acceptor is neither in its restart wait nor silent.
+func (p *peer) isVoting(now clock.Instant) bool {
+	return now >= p.acceptor.votesFrom && !p.isSilent(now)
 }
 
 func (p *peer) isSilent(now clock.Instant) bool {
@@ -79,9 +84,13 @@ func (e *Engine) selectBareMajority(now clock.Instant, c *cell) paxoslease.Membe
 	return c.requireMajority(now, members)
 }
 
+func (c *cell) hasReliableMajority(now clock.Instant, members paxoslease.MemberSet) bool {
+	return c.quorum.HasMajority(members & c.findReliableMembers(now))
+}
+
 // requireMajority returns members, or all members if the reliable ones among them are no majority.
 func (c *cell) requireMajority(now clock.Instant, members paxoslease.MemberSet) paxoslease.MemberSet {
-	if !c.quorum.HasMajority(members & c.findReliableMembers(now)) {
+	if !c.hasReliableMajority(now, members) {
 		return allMembers
 	}
 	return members

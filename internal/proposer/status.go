@@ -16,6 +16,7 @@ type Counters struct {
 	Renewals               uint64
 	RenewalRetransmissions uint64
 	GroupsDissolved        uint64
+	GroupsRefilled         uint64
 	Expirations            uint64 // terms that ended at their deadline
 	Releases               uint64 // released ballots, including those of failed attempts
 	ReleasesRelayed        uint64

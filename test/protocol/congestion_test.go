@@ -28,10 +28,14 @@ func TestCongestedMemberIsRefilledOnlyWhenMajorityNeedsIt(t *testing.T) {
 	server := bed.AddServer("a")
 	claim := server.Acquire(testbed.MakeVolume(1))
 	runWithQueue(10 * time.Second)
-	before := server.GetStatus().Counters.GroupsDissolved
+	countRepairs := func() uint64 {
+		counters := server.GetStatus().Counters
+		return counters.GroupsDissolved + counters.GroupsRefilled
+	}
+	before := countRepairs()
 	runWithQueue(30 * time.Second)
-	if count := server.GetStatus().Counters.GroupsDissolved - before; count > 1 {
-		t.Errorf("%d groups were dissolved in 10 ticks, expected at most 1", count)
+	if count := countRepairs() - before; count > 1 {
+		t.Errorf("%d groups were dissolved or refilled in 10 ticks, expected at most 1", count)
 	}
 
 	dropped.Remove()

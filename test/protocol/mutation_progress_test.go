@@ -51,7 +51,7 @@ func TestRemovingRotationOrBulkRuleFailsTrace(t *testing.T) {
 	t.Parallel()
 	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("R13 a majority remains", "TestTickRenewsAtMajorityAndKeepsEveryRecordLive", anyFailure,
-			replace("proposer/rotation", "return c.needsMoreMembers(now)", "return false")),
+			replace("proposer/rotation", "return c.heldCount > 0 &&", "return false &&")),
 		detectByTrace("R13 no skip twice", "TestTickRenewsAtMajorityAndKeepsEveryRecordLive", anyFailure, force("proposer/rotation", "!m.wasSkipped")),
 		detectByTrace("R14 only granted terms join", "TestYoungGroupDoesNotKeepHalfWonVolumeAlive", anyFailure, force("proposer/bulk", "v.state == stateHolding")),
 	})
