@@ -15,7 +15,8 @@ const (
 	stateExtended  = 1 << 30 // the store has an extension for the key
 	stateContended = 1 << 29 // another owner asked while the accepted ballot was live
 	stateGrouped   = 1 << 28 // the index is that of a group, which names the owner
-	stateIndexMask = 1<<28 - 1
+	stateAtFloor   = 1 << 27 // a renewal below the floor created the record, so the floor is its promise
+	stateIndexMask = 1<<27 - 1
 )
 
 // idleRetention is how long a record without an acceptance or a tombstone is kept. It exceeds
@@ -100,7 +101,12 @@ func (s *store) unpack(c *cursor) {
 		stored := s.extensions[c.key]
 		c.Promised, c.Tombstones = stored.promised, stored.tombstones
 	}
+	if c.slot.state&stateAtFloor != 0 || c.hasFloorAsPromise() {
+		c.Promised = paxoslease.Ballot{Counter: max(c.Promised.Counter, s.floor)}
+	}
 }
+
+func (c *cursor) hasFloorAsPromise() bool { return c.Promised.Owner == paxoslease.Owner{} }
 
 // save packs c back into the table.
 func (s *store) save(c *cursor, now clock.Instant) {
@@ -119,7 +125,7 @@ func (s *store) save(c *cursor, now clock.Instant) {
 		c.slot.state = c.slot.state&stateExtended | ownerIndex
 	}
 	c.slot.counter, c.slot.expiry = ballot.Counter, expiry
-	c.slot.state = c.slot.state&^stateExtended | flags | s.saveExtension(c, ballot)
+	c.slot.state = c.slot.state&^(stateExtended|stateAtFloor) | flags | s.saveExtension(c, ballot)
 	if c.groupID != 0 {
 		s.attach(c.slot, c.groupID)
 	}
@@ -159,9 +165,9 @@ func (s *store) releaseOwner(stored *slot) {
 }
 
 // saveExtension stores or removes the extension of c, whose slot holds slotBallot, and returns
-// the slot's new stateExtended flag.
+// the slot's new stateExtended and stateAtFloor flags.
 func (s *store) saveExtension(c *cursor, slotBallot paxoslease.Ballot) uint32 {
-	if c.Promised != slotBallot || len(c.Tombstones) > 0 {
+	if (c.Promised != slotBallot && !c.hasFloorAsPromise()) || len(c.Tombstones) > 0 {
 		if s.extensions == nil {
 			s.extensions = map[placement.VolumeKey]extension{}
 		}
@@ -170,6 +176,9 @@ func (s *store) saveExtension(c *cursor, slotBallot paxoslease.Ballot) uint32 {
 	}
 	if c.slot.state&stateExtended != 0 {
 		s.deleteExtension(c.key)
+	}
+	if c.Promised != slotBallot {
+		return stateAtFloor
 	}
 	return 0
 }
@@ -195,7 +204,7 @@ func (s *store) sweep(shardIndex int, now clock.Instant) (liveCount, otherCount 
 		s.unpack(&c)
 		c.DropExpiredTombstones(now)
 		if len(c.Tombstones) > 0 || now < max(c.Expiry, stored.expiry).Add(idleRetention) {
-			stored.state = stored.state&^stateExtended | s.saveExtension(&c, s.getBallot(stored))
+			stored.state = stored.state&^(stateExtended|stateAtFloor) | s.saveExtension(&c, s.getBallot(stored))
 			return true
 		}
 		s.floor = max(s.floor, c.Promised.Counter)

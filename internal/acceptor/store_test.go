@@ -120,6 +120,9 @@ func (m *storeModel) sweep(t *rapid.T) {
 		if m.load(index).slot == nil {
 			m.groups[index] = modelGroup{}
 		}
+		if promised := &m.records[index].Promised; promised.Owner == (paxoslease.Owner{}) {
+			promised.Counter = m.store.floor
+		}
 	}
 }
 
@@ -174,6 +177,17 @@ func (m *storeModel) checkReferences(t *rapid.T) {
 	actual := [3]int{len(m.store.owners.indexes), len(m.store.groups.indexes), len(m.store.extensions)}
 	if expected := [3]int{len(ownerCounts), len(groupCounts), extensionCount}; actual != expected {
 		t.Fatalf("owners, groups and extensions number %v, expected %v", actual, expected)
+	}
+}
+
+func TestRenewalBelowFloorNeedsNoExtension(t *testing.T) {
+	m := &storeModel{store: newStore(1), now: 1}
+	m.store.floor = 9
+	c, ballot := m.load(0), paxoslease.Ballot{Counter: 5, Owner: paxoslease.Owner{1}}
+	c.Propose(ballot, true, m.now.Add(time.Second), m.now)
+	m.store.save(c, m.now)
+	if c = m.load(0); c.Accepted != ballot || c.Promised.Counter != 9 || len(m.store.extensions) != 0 {
+		t.Errorf("the record is %+v with %d extensions, expected promise 9 and none", c.Record, len(m.store.extensions))
 	}
 }
 
