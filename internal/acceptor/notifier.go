@@ -193,7 +193,5 @@ func (n *notifier) sweep(now clock.Instant) {
 			delete(n.lists, key)
 		}
 	}
-	if len(n.lists) == 0 {
-		n.lists = nil
-	}
+	n.lists = compactMap(n.lists)
 }

@@ -175,19 +175,12 @@ func (s *store) saveExtension(c *cursor, slotBallot paxoslease.Ballot) uint32 {
 		return stateExtended
 	}
 	if c.slot.state&stateExtended != 0 {
-		s.deleteExtension(c.key)
+		delete(s.extensions, c.key)
 	}
 	if c.Promised != slotBallot {
 		return stateAtFloor
 	}
 	return 0
-}
-
-func (s *store) deleteExtension(key placement.VolumeKey) {
-	delete(s.extensions, key)
-	if len(s.extensions) == 0 {
-		s.extensions = nil // A Go map does not return its memory.
-	}
 }
 
 // sweep frees the idle records and expired tombstones of one shard. It returns the number of live
@@ -208,9 +201,12 @@ func (s *store) sweep(shardIndex int, now clock.Instant) (liveCount, otherCount 
 			return true
 		}
 		s.floor = max(s.floor, c.Promised.Counter)
-		s.deleteExtension(stored.key)
+		delete(s.extensions, stored.key)
 		s.releaseOwner(stored)
 		return false
 	})
+	if shardIndex == shardCount-1 {
+		s.extensions = compactMap(s.extensions)
+	}
 	return liveCount, otherCount
 }
