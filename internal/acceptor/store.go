@@ -102,7 +102,7 @@ func (s *store) unpack(c *cursor) {
 		c.Promised, c.Tombstones = stored.promised, stored.tombstones
 	}
 	if c.slot.state&stateAtFloor != 0 || c.hasFloorAsPromise() {
-		c.Promised = paxoslease.Ballot{Counter: max(c.Promised.Counter, s.floor)}
+		c.Promised = paxoslease.Ballot{Counter: s.floor}
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 const refillTimePerTerm = 5 * time.Microsecond
 
 // refill attaches a group's terms at a minority of the cell that lacks some of them, as after a restart.
-// Dissolving the group would renew every term at every member. A refill is not retransmitted: if the
-// member still reports a mismatch afterwards, the group is dissolved after all.
+// Dissolving the group would renew every term at every member. A member that still reports a mismatch gets
+// another refill if it is lossy. Otherwise it has a record too many, and the group is dissolved after all.
 type refill struct {
 	// skipped holds the members that the renewals of joining terms have left out.
 	skipped paxoslease.MemberSet
@@ -39,7 +39,10 @@ func (e *Engine) handleMismatch(now clock.Instant, g *group, member int) {
 		return
 	}
 	if r.startedAt == 0 || sentAt < r.startedAt {
-		e.scheduleRefill(now, g, 1<<member)
+		// A request that was delayed or duplicated may have had an outdated digest.
+		if e.sender.acceptor.answeredUntil.Sub(sentAt) < renewalRetransmitInterval {
+			e.scheduleRefill(now, g, 1<<member)
+		}
 		return
 	}
 	isFirst := r.rejected == 0
@@ -58,12 +61,12 @@ func (e *Engine) scheduleRefill(now clock.Instant, g *group, members paxoslease.
 		return
 	}
 	// A slow member is refilled once a majority needs it. A congested one would drop the refill on every tick.
-	if members &= g.cell.selectFastMembers(now); members&g.refill.sent != 0 {
+	if members &= g.cell.selectFastMembers(now); members&g.refill.sent&g.cell.findReliableMembers(now) != 0 {
 		e.dissolveGroup(now, g)
 		return
 	}
 	if g.refill.pending |= members; g.refill.pending != 0 && !g.refill.timer.isSet() {
-		at := max(now, e.nextRefillAt)
+		at := max(now.Add(-maxGroupSize*refillTimePerTerm), e.nextRefillAt) // Small groups share datagrams.
 		e.nextRefillAt = at.Add(time.Duration(len(g.members)) * refillTimePerTerm)
 		e.timers.set(&g.refill.timer, at)
 	}
@@ -84,7 +87,8 @@ func (t *refillTimeout) run(e *Engine, now clock.Instant) {
 			continue
 		}
 		request := e.buildVoteRequest(now, v)
-		request.Duration = e.durations.ComputeRenewal(v.claim.Deadline().Sub(now))
+		// A record that outlived the other members' would delay a takeover.
+		request.Duration = min(paxoslease.MultiplyByDrift(v.claim.Deadline().Sub(now)), e.durations.Lease)
 		for member, p := range g.cell.members {
 			if members.Has(member) {
 				e.sendRequest(now, p, renewalClass, &request)

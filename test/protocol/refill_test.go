@@ -41,14 +41,14 @@ func TestRefillDoesNotExtendInvalidatedTerm(t *testing.T) {
 	holder, _ := c.a.Hold(volume), c.holdGroup()
 	c.Acceptors[0].Restart()
 	c.RunFor(c.GetRestartWait())
-	mismatches := c.Block(withEntry(func(entry wire.Entry) bool {
+	acceptances := c.Block(withKind(wire.KindGroupAccept))
+	c.Capture(withEntry(func(entry wire.Entry) bool {
 		return entry.Kind == wire.KindGroupRefuse && wire.Refusal(entry.Value) == wire.RefusalMismatch
-	}))
-	mismatches.WaitForMatch(leaseDuration)
-	c.RunFor(10 * time.Millisecond)
+	})).WaitForMatch(leaseDuration)
+	c.RunFor(time.Millisecond)
 	holder.Invalidate()
 	renewals, invalid := c.Capture(withKind(wire.KindRenew)), c.Capture(isJoin)
-	mismatches.Deliver()
+	acceptances.Deliver()
 	c.RunFor(10 * time.Millisecond)
 	if len(renewals.Packets) != 1 || len(invalid.Packets) != 0 {
 		t.Errorf("%d refills, %d of them with the invalid term; expected 1 and 0", len(renewals.Packets), len(invalid.Packets))
