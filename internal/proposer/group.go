@@ -233,6 +233,8 @@ func (e *Engine) handleGroupReply(now clock.Instant, entry *wire.Entry) {
 	case member < 0:
 	case entry.Kind == wire.KindGroupAccept:
 		e.handleGroupAccept(now, g, member, entry.Duration)
+	case e.sender.acceptor.answeredUntil.Sub(e.message.SentAt) >= renewalRetransmitInterval && !g.round.isAnsweredBy(&e.message.Header):
+		// The request was delayed or duplicated, so its digest and stamp may be outdated.
 	case wire.Refusal(entry.Value) == wire.RefusalMismatch:
 		e.handleMismatch(now, g, member)
 	case e.observeRefusal(now, entry) && !g.round.resent.Has(member):

@@ -39,10 +39,7 @@ func (e *Engine) handleMismatch(now clock.Instant, g *group, member int) {
 		return
 	}
 	if r.startedAt == 0 || sentAt < r.startedAt {
-		// A request that was delayed or duplicated may have had an outdated digest.
-		if e.sender.acceptor.answeredUntil.Sub(sentAt) < renewalRetransmitInterval {
-			e.scheduleRefill(now, g, 1<<member)
-		}
+		e.scheduleRefill(now, g, 1<<member)
 		return
 	}
 	isFirst := r.rejected == 0
