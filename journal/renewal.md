@@ -58,6 +58,28 @@ With sockets the gain is smaller than in the engines, because half of the cost i
 ([performance.md](../docs/performance.md)). Not built: growing the acceptor's table in place (13% of the engines' time), and
 a shorter encoding of the propose (28% of its bytes).
 
+## Refilling one member
+
+Holding 2 million leases took 0.96 cores just after loading, and needed 20 s to fall to 0.38. The guesses were the 30 s in
+which a lossy acceptor is not skipped, the pacer, and the tick's planning. All three were wrong. Counters showed groups being
+dissolved at a rate that halved with each tick: 3,823, 2,071, 1,395, 509. One member's mismatch dissolved a group, the
+renewals into the next group skipped whichever members looked slow during that burst, and so that group mismatched too.
+
+| Option | Result |
+| --- | --- |
+| Send every joining renewal to all members | Not built: skipping is what lets a congested member's link recover |
+| Ignore a mismatch until a majority needs that member | Not built: the refill would come at the moment of the next failure |
+| Keep the group, and renew its terms once at that member (chosen) | Dissolutions after loading: 9,000 to 0; while loading: 10,500 to 370. Cores in the first 6 s: 0.96 to 0.55 (4+2 CPUs, one run each) |
+
+With 2% corruption and 30% late duplicates, the simulator then showed 8% *more* datagrams. Repeating the refill for a lossy member
+and letting small refills share datagrams changed nothing. The cause was older: the refusal of a late duplicate started a new
+renewal round, and groups now lived long enough to get many. Ignoring overtaken refusals took the acceptors from 2,450 datagrams a
+second to 1,530 (2,250 before all this), and lag p99 from 580-880 ms to 515, which is the floor with those clocks (three seeds).
+
+The acceptors' profile had a second cause: the sweep was 43% of their CPU. A record that a renewal creates below the floor has a promise
+above its ballot, which took an extension for the whole term, 88,000 of them on one acceptor. That kept the sweep at its fast
+rate. One bit in the slot now says that the promise is the floor.
+
 ## Memory
 
 A record is 32 bytes in a table sorted by hash, so misses stop early at a load of 78% to 90%. The first version measured
