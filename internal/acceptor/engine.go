@@ -15,7 +15,7 @@ import (
 
 const (
 	// MaxRecords bounds the volumes of one acceptor. At the limit it refuses new volumes.
-	MaxRecords = 1 << slotIndexBits
+	MaxRecords = 1 << 25
 	// The table is swept in steps of shardsPerSweep shards, one step per sweepInterval. After a step that
 	// passed over more than quietSweepRatio live records per other record, the next waits quietSweepInterval.
 	sweepInterval      = time.Second

@@ -55,7 +55,7 @@ func (e *Engine) handleRelease(now clock.Instant, from netip.AddrPort, entry *wi
 func (e *Engine) releaseBallot(now clock.Instant, key *placement.VolumeKey, ballot paxoslease.Ballot) (isContended, wasReleased bool) {
 	e.counters.Releases++
 	e.store.load(key, &e.record)
-	if e.record.slot == nil && e.store.table.count >= MaxRecords {
+	if e.record.slot == nil && !e.store.table.hasRoom(key) {
 		return false, false
 	}
 	isContended = e.record.slot != nil && e.record.slot.state&stateContended != 0

@@ -1,6 +1,7 @@
 package acceptor
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 
@@ -14,16 +15,13 @@ const (
 	// shardCount bounds the pause of one index rebuild or sweep to a fraction of the table.
 	shardCount = 32
 	// chunkSize is the number of slots per allocation.
-	chunkSize = 64
+	chunkSize = 128
 	// An index is resized to resizedLoadPercent when its load reaches maxLoadPercent or falls below a third.
 	resizedLoadPercent = 50
-	maxLoadPercent     = 85
-	minBucketCount     = 16
-
-	// A bucket is 0 if it is empty. Otherwise it is a slot's index in its shard, below a non-zero tag from the
-	// key's hash.
-	slotIndexBits = 25
-	slotIndexMask = 1<<slotIndexBits - 1
+	maxLoadPercent     = 88
+	bucketSize         = 16
+	// maxShardSize is the number of slots that the 3 bytes of bucket.slotIndexes can address.
+	maxShardSize = 1 << 24
 )
 
 // slot is a record in 32 bytes without pointers. store defines the fields' meaning.
@@ -34,117 +32,139 @@ type slot struct {
 	expiry  clock.Instant
 }
 
-// table is a hash table of at most 1<<slotIndexBits slots. The slots are dense, and growth rebuilds only
-// the index of 4 bytes per bucket. Inserting an absent key reads one cache line and appends.
+// bucket is one cache line of a shard's index. It is filled from position 0.
+type bucket struct {
+	// tags has a non-zero byte of each key's hash, and 0 at the empty positions.
+	tags        [bucketSize]byte
+	slotIndexes [bucketSize][3]byte
+}
+
+// matchTag returns a bit for each position that has tag.
+func (b *bucket) matchTag(tag byte) uint16 {
+	pattern := uint64(tag) * 0x0101010101010101
+	return findZeroBytes(binary.LittleEndian.Uint64(b.tags[:])^pattern) | findZeroBytes(binary.LittleEndian.Uint64(b.tags[8:])^pattern)<<8
+}
+
+// findZeroBytes returns a bit for each byte of word that is 0.
+func findZeroBytes(word uint64) uint16 {
+	const lowBits, gatherHighBits = 0x7f7f7f7f7f7f7f7f, 0x0002040810204081
+	return uint16(^((word&lowBits + lowBits) | word | lowBits) * gatherHighBits >> 56)
+}
+
+func (b *bucket) isFull() bool { return b.tags[bucketSize-1] != 0 }
+
+// getSlotIndex returns the slot index at the first position of matches.
+func (b *bucket) getSlotIndex(matches uint16) uint32 {
+	encoded := &b.slotIndexes[bits.TrailingZeros16(matches)]
+	return uint32(encoded[0]) | uint32(encoded[1])<<8 | uint32(encoded[2])<<16
+}
+
+// table is a hash table with dense slots, so growth rebuilds only an index of 4 bytes per position.
+// Inserting a key reads one cache line and appends a slot.
 type table struct {
-	seed   uint64
-	count  int
-	shards [shardCount]shard
+	seed            uint64
+	count           int
+	shards          [shardCount]shard
+	prefetchTargets []prefetchTarget
 	// prefetchedBits keeps the compiler from removing the loads of prefetch.
 	prefetchedBits uint32
 }
 
 type shard struct {
-	// buckets is an open-addressing index with linear probing. It has an empty bucket unless it is nil.
-	buckets []uint32
-	chunks  []*[chunkSize]slot
-	count   uint32
+	// buckets is an open-addressing index in which a full bucket overflows into the next. It is never full.
+	buckets []bucket
+	// The elements of chunks are slices, because the nil check of a pointer would load another cache line.
+	chunks [][]slot
+	count  uint32
 }
 
 func (t *table) hashKey(key *placement.VolumeKey) uint64 {
 	return slab.HashKey(t.seed, (*[12]byte)(key))
 }
 
-func computeTag(hash uint64) uint32 { return max(uint32(hash)&^slotIndexMask, 1<<slotIndexBits) }
+func computeTag(hash uint64) byte { return max(byte(hash>>24), 1) }
 
 func (s *shard) getSlot(index uint32) *slot { return &s.chunks[index/chunkSize][index%chunkSize] }
 
-func (s *shard) isFull() bool { return int(s.count)*100 >= len(s.buckets)*maxLoadPercent }
+func (s *shard) needsResize() bool {
+	return int(s.count)*100 >= len(s.buckets)*bucketSize*maxLoadPercent
+}
 
 func (s *shard) findHome(hash uint64) int {
 	home, _ := bits.Mul64(hash, uint64(len(s.buckets)))
 	return int(home)
 }
 
-func (s *shard) findNextPosition(position int) int {
-	if position+1 == len(s.buckets) {
-		return 0
-	}
-	return position + 1
+// hasRoom reports whether key may be inserted.
+func (t *table) hasRoom(key *placement.VolumeKey) bool {
+	return t.count < maxShardSize || (t.count < MaxRecords && t.shards[t.hashKey(key)%shardCount].count < maxShardSize)
 }
 
 // find returns the slot of key, or nil. The pointer is valid until the next sweep.
 func (t *table) find(key *placement.VolumeKey) *slot {
 	hash := t.hashKey(key)
-	s, tag := &t.shards[hash%shardCount], computeTag(hash)
+	s := &t.shards[hash%shardCount]
 	if s.count == 0 {
 		return nil
 	}
-	for position := s.findHome(hash); s.buckets[position] != 0; position = s.findNextPosition(position) {
-		if index := s.buckets[position] ^ tag; index <= slotIndexMask && s.getSlot(index).key == *key {
-			return s.getSlot(index)
+	for index := s.findHome(hash); ; index = (index + 1) % len(s.buckets) {
+		b := &s.buckets[index]
+		for matches := b.matchTag(computeTag(hash)); matches != 0; matches &= matches - 1 {
+			if candidate := s.getSlot(b.getSlotIndex(matches)); candidate.key == *key {
+				return candidate
+			}
+		}
+		if !b.isFull() {
+			return nil
 		}
 	}
-	return nil
 }
 
-// prefetch loads the buckets for keys into the CPU's cache, and then the slots that probably hold or
+// prefetch loads the home buckets of keys into the CPU's cache, and then the slots that probably hold or
 // will hold keys. The loads of one loop do not depend on each other, so their cache misses overlap; those
 // of consecutive calls of find do not.
 func (t *table) prefetch(keys []placement.VolumeKey) {
-	if len(keys) < 2 {
-		return
-	}
-	const passSize, typicalProbeLength = 96, 10
-	var hashes [passSize]uint64
-	var addresses [2 * passSize]*uint32
-	for pass := range slices.Chunk(keys, passSize) {
-		targets := addresses[:0]
-		for index := range pass {
-			hashes[index] = t.hashKey(&pass[index])
-			if s := &t.shards[hashes[index]%shardCount]; s.count > 0 {
-				home := s.findHome(hashes[index])
-				targets = append(targets, &s.buckets[home], &s.buckets[min(home+typicalProbeLength, len(s.buckets)-1)])
-			}
+	targets := t.prefetchTargets[:0]
+	for index := range keys {
+		hash := t.hashKey(&keys[index])
+		if s := &t.shards[hash%shardCount]; s.count > 0 {
+			targets = append(targets, prefetchTarget{hash: hash, bucket: &s.buckets[s.findHome(hash)]})
 		}
-		t.loadAll(targets)
-		targets = targets[:0]
-		for _, hash := range hashes[:len(pass)] {
-			if s := &t.shards[hash%shardCount]; s.count > 0 {
-				targets = append(targets, &s.guessSlot(hash).state)
-			}
-		}
-		t.loadAll(targets)
 	}
-}
-
-func (t *table) loadAll(targets []*uint32) {
 	var loadedBits uint32
 	for _, target := range targets {
-		loadedBits |= *target
+		loadedBits |= uint32(target.bucket.tags[0])
 	}
-	t.prefetchedBits = loadedBits
-}
-
-// guessSlot returns the first slot with the tag of hash, or else the one nearest to the next insertion.
-func (s *shard) guessSlot(hash uint64) *slot {
-	for position := s.findHome(hash); s.buckets[position] != 0; position = s.findNextPosition(position) {
-		if index := s.buckets[position] ^ computeTag(hash); index <= slotIndexMask {
-			return s.getSlot(index)
+	for index, target := range targets {
+		s := &t.shards[target.hash%shardCount]
+		slotIndex := min(s.count+1, uint32(len(s.chunks))*chunkSize-1)
+		if matches := target.bucket.matchTag(computeTag(target.hash)); matches != 0 {
+			slotIndex = target.bucket.getSlotIndex(matches)
 		}
+		targets[index].slot = s.getSlot(slotIndex)
 	}
-	return s.getSlot(min(s.count+1, uint32(len(s.chunks))*chunkSize-1))
+	for _, target := range targets {
+		loadedBits |= target.slot.state
+	}
+	clear(targets)
+	t.prefetchTargets, t.prefetchedBits = targets, loadedBits
 }
 
-// insert adds a slot for key, which must be absent.
+type prefetchTarget struct {
+	hash   uint64
+	bucket *bucket
+	slot   *slot
+}
+
+// insert adds a slot for key, which must be absent and have room.
 func (t *table) insert(key *placement.VolumeKey) *slot {
 	hash := t.hashKey(key)
 	s := &t.shards[hash%shardCount]
-	if s.isFull() {
+	if s.needsResize() {
 		t.rebuildIndex(s)
 	}
 	if s.count%chunkSize == 0 {
-		s.chunks = append(s.chunks, new([chunkSize]slot))
+		s.chunks = append(s.chunks, make([]slot, chunkSize))
 	}
 	inserted := s.getSlot(s.count)
 	*inserted = slot{key: *key}
@@ -154,18 +174,20 @@ func (t *table) insert(key *placement.VolumeKey) *slot {
 	return inserted
 }
 
-func (s *shard) addToIndex(hash uint64, index uint32) {
-	position := s.findHome(hash)
-	for s.buckets[position] != 0 {
-		position = s.findNextPosition(position)
+func (s *shard) addToIndex(hash uint64, slotIndex uint32) {
+	index := s.findHome(hash)
+	for s.buckets[index].isFull() {
+		index = (index + 1) % len(s.buckets)
 	}
-	s.buckets[position] = computeTag(hash) | index
+	b := &s.buckets[index]
+	position := bits.TrailingZeros16(b.matchTag(0))
+	b.tags[position], b.slotIndexes[position] = computeTag(hash), [3]byte{byte(slotIndex), byte(slotIndex >> 8), byte(slotIndex >> 16)}
 }
 
 func (t *table) rebuildIndex(s *shard) {
-	if bucketCount := max(int(s.count)*100/resizedLoadPercent, minBucketCount); s.isFull() || len(s.buckets) > bucketCount+bucketCount/2 {
+	if bucketCount := int(s.count)*100/resizedLoadPercent/bucketSize + 1; s.needsResize() || len(s.buckets) > bucketCount+bucketCount/2 {
 		pages.Discard(s.buckets)
-		s.buckets = make([]uint32, bucketCount)
+		s.buckets = make([]bucket, bucketCount)
 	}
 	// A new page that is read before it is written takes two page faults.
 	clear(s.buckets)

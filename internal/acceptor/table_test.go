@@ -50,7 +50,7 @@ func TestTableBehavesAsMap(t *testing.T) {
 					return isKept
 				})
 				s, keptCount := &actual.shards[0], len(expected)
-				if visitCount != count || len(s.buckets) > 3*max(minBucketCount/2, keptCount) || len(s.chunks)*chunkSize >= keptCount+chunkSize {
+				if visitCount != count || len(s.buckets) > 3*keptCount/bucketSize+2 || len(s.chunks)*chunkSize >= keptCount+chunkSize {
 					t.Fatalf("the sweep visited %d of %d slots, and left %d buckets and %d chunks for %d", visitCount, count, len(s.buckets), len(s.chunks), keptCount)
 				}
 			},

@@ -90,7 +90,7 @@ func (e *Engine) loadRecordForVote(now clock.Instant, entry *wire.Entry) bool {
 	for index := len(tombstones) - 1; index >= max(0, len(tombstones)-maxReportedTombstones); index-- {
 		e.reply.Append(&wire.Entry{Kind: wire.KindTombstone, Handle: entry.Handle, Counter: entry.Counter, Ballot: tombstones[index].Ballot})
 	}
-	if e.record.slot == nil && e.store.table.count >= MaxRecords {
+	if e.record.slot == nil && !e.store.table.hasRoom(&entry.Key) {
 		e.refuse(entry, wire.RefusalTableFull, 0)
 		return false
 	}
