@@ -28,9 +28,9 @@ const (
 	maxConnectionCount = 512
 	// maxBindAttempts limits the search for a port that is free for both UDP and TCP.
 	maxBindAttempts = 20
-	// renewalBatchWindow is about as long as the burst of renewals that one tick of a pod sends. It adds
-	// at most that much to a takeover's lag, and nothing to a handover (journal/transport.md).
-	renewalBatchWindow = time.Millisecond
+	// batchWindow is about as long as the burst of renewals that one tick of a pod sends. It adds
+	// at most that much to an exchange in a burst, and nothing to an isolated handover (journal/transport.md).
+	batchWindow = time.Millisecond
 )
 
 var errNoMap = errors.New("the acceptor has no map")
@@ -116,7 +116,7 @@ func Start(config Config) (*Node, error) {
 func (n *Node) bindAddress() error {
 	for attempt := 1; ; attempt++ {
 		loop, err := transport.Listen(transport.Config{
-			Address: n.config.Address, Clock: n.config.Platform.Clock, Filter: n.config.Platform.Filter, RenewalBatchWindow: renewalBatchWindow,
+			Address: n.config.Address, Clock: n.config.Platform.Clock, Filter: n.config.Platform.Filter, BatchWindow: batchWindow,
 		})
 		if err != nil {
 			return err

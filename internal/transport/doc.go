@@ -9,7 +9,7 @@
 //   - At most MaxBatchSize datagrams and maxTasksPerIteration tasks of each class are
 //     handled between two calls of Handler.Advance, so load cannot postpone a timer.
 //   - The loop has no periodic tick: it sleeps until a datagram, a task or a deadline.
-//   - Only Config.RenewalBatchWindow lets a sleeping loop leave a datagram unread.
+//   - Only Config.BatchWindow lets a sleeping loop leave a datagram unread.
 //   - Every dropped datagram is counted in Stats.
 //
 // The caller authenticates datagrams, tolerates their loss, duplication and reordering, and

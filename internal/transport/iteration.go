@@ -86,9 +86,7 @@ func (l *Loop) readSocket(class Class) bool {
 			datagram, isValid := l.incoming.getDatagram(index, class)
 			stats.ReceivedDatagrams++
 			stats.ReceivedBytes += uint64(len(datagram.Payload))
-			if class == ClassRenewal {
-				l.moderation.observeRenewal(now, datagram.From)
-			}
+			l.moderation.observeDatagram(now, &datagram)
 			switch {
 			case !isValid:
 				stats.InvalidDrops++

@@ -20,9 +20,9 @@ type Config struct {
 	Clock clock.Clock
 	// Filter is nil in production.
 	Filter Filter
-	// RenewalBatchWindow, if positive, is how long a burst of renewal-class datagrams from several
+	// BatchWindow, if positive, is how long a burst of renewals or bulk acquisitions from several
 	// senders may wait in the kernel, so that one wake-up serves many.
-	RenewalBatchWindow time.Duration
+	BatchWindow time.Duration
 }
 
 // Loop is the event loop of one node. Send is for the loop goroutine, which is the one
@@ -72,7 +72,7 @@ func Listen(config Config) (*Loop, error) {
 		return nil, fmt.Errorf("listen on %s: %w", config.Address, err)
 	}
 	l := &Loop{address: address, clock: config.Clock, filter: config.Filter, sockets: sockets, incoming: newReceiveBatch()}
-	l.moderation.window = config.RenewalBatchWindow
+	l.moderation.window = config.BatchWindow
 	if l.poller, err = newPoller(sockets); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen on %s: %w", config.Address, err), closeSockets(sockets))
 	}

@@ -18,16 +18,23 @@ func TestOnlyABurstFromSeveralSendersIsDeferred(t *testing.T) {
 	for name, test := range map[string]struct {
 		window, gap, expectedTimeout time.Duration
 		sender                       netip.AddrPort
+		class                        Class
+		size                         int
 	}{
-		"burst":        {window: window, gap: window / 2, sender: second, expectedTimeout: window},
-		"one sender":   {window: window, gap: window / 2, sender: first, expectedTimeout: time.Hour},
-		"far apart":    {window: window, gap: window, sender: second, expectedTimeout: time.Hour},
-		"switched off": {sender: second, expectedTimeout: time.Hour},
+		"burst":                {window: window, gap: window / 2, sender: second, expectedTimeout: window},
+		"one sender":           {window: window, gap: window / 2, sender: first, expectedTimeout: time.Hour},
+		"far apart":            {window: window, gap: window, sender: second, expectedTimeout: time.Hour},
+		"bulk acquisitions":    {window: window, sender: second, class: ClassAcquisition, size: MaxDatagramSize, expectedTimeout: window},
+		"one bulk acquisition": {window: window, sender: first, class: ClassAcquisition, size: MaxDatagramSize, expectedTimeout: time.Hour},
+		"single acquisitions":  {window: window, sender: second, class: ClassAcquisition, size: 100, expectedTimeout: time.Hour},
+		"lookups":              {window: window, sender: second, class: ClassLookup, size: MaxDatagramSize, expectedTimeout: time.Hour},
+		"switched off":         {sender: second, expectedTimeout: time.Hour},
 	} {
 		m, now := moderation{window: test.window}, startedAt.Add(test.gap)
-		m.observeRenewal(startedAt, first)
-		m.observeRenewal(now, test.sender)
-		expected := sleepRequest{timeout: test.expectedTimeout, ignoresRenewals: test.expectedTimeout == window}
+		m.observeDatagram(startedAt, &Datagram{Class: test.class, From: first, Payload: make([]byte, test.size)})
+		m.observeDatagram(now, &Datagram{Class: test.class, From: test.sender})
+		expected := sleepRequest{timeout: test.expectedTimeout}
+		expected.ignoresSocket[test.class] = test.expectedTimeout == window
 		if actual := m.planSleep(fixedClock(now), time.Hour); actual != expected {
 			t.Errorf("%s: planSleep = %+v, expected %+v", name, actual, expected)
 		}
@@ -40,7 +47,7 @@ func TestOnlyABurstFromSeveralSendersIsDeferred(t *testing.T) {
 // startDeferringLoop returns a sender, and a receiver that has just handled a burst of renewals.
 func startDeferringLoop(t *testing.T, window time.Duration) (sender, receiver *Loop, datagrams <-chan Datagram) {
 	t.Helper()
-	receiver = listenOn(t, "127.0.0.1", Config{RenewalBatchWindow: window})
+	receiver = listenOn(t, "127.0.0.1", Config{BatchWindow: window})
 	for range 2 {
 		sender = listenOn(t, "127.0.0.1", Config{})
 		startLoop(t, sender, &funcHandler{})

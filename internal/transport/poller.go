@@ -43,8 +43,8 @@ type readiness [ClassCount]bool
 type sleepRequest struct {
 	// timeout is not positive if more work is ready.
 	timeout time.Duration
-	// ignoresRenewals keeps the renewal socket from ending the sleep.
-	ignoresRenewals bool
+	// ignoresSocket keeps the socket of a class from ending the sleep.
+	ignoresSocket [ClassCount]bool
 }
 
 // poller runs iterations, and sleeps between them until a socket is readable, a timeout passes or
@@ -141,7 +141,7 @@ func (p *poller) runUntilIdle(iterate func(readiness) (sleepRequest, bool)) (isC
 			if !p.isInterrupted.Load() {
 				p.yieldedAt = 0
 			}
-			return false, errors.Join(p.setTimer(request.timeout), p.armSockets(request.ignoresRenewals))
+			return false, errors.Join(p.setTimer(request.timeout), p.armSockets(request.ignoresSocket))
 		}
 	}
 }
@@ -205,9 +205,9 @@ func (p *poller) setTimer(timeout time.Duration) error {
 }
 
 // armSockets makes each socket that has had its event report the next one, or a datagram that is unread.
-func (p *poller) armSockets(ignoresRenewals bool) error {
+func (p *poller) armSockets(ignoresSocket [ClassCount]bool) error {
 	for class, isReady := range p.ready {
-		if !isReady || (ignoresRenewals && Class(class) == ClassRenewal) {
+		if !isReady || ignoresSocket[class] {
 			continue
 		}
 		p.ready[class] = false
