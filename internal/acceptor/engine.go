@@ -76,10 +76,7 @@ func New(config Config, now clock.Instant) *Engine {
 		endpoint: wire.NewEndpoint(wire.NewAcceptorIdentity(config.ID), config.Keyring, config.Sender),
 		store:    newStore(config.Incarnation),
 	}
-	e.relay = relay{
-		endpoint: e.endpoint, self: wire.RelayRef{Acceptor: wire.NodeID(config.ID), Incarnation: config.Incarnation},
-		slotIndexes: map[wire.NodeID]uint32{}, waitingIndexes: map[subscriberKey]int{},
-	}
+	e.relay = newRelay(e.endpoint, config)
 	return e
 }
 
@@ -87,7 +84,7 @@ func New(config Config, now clock.Instant) *Engine {
 // for which canVote returns true during this call (C4). Records survive a change of map (C2).
 func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.CellID) bool) {
 	e.mapVersion, e.leaseDuration = clusterMap.Version, clusterMap.Timing.LeaseDuration
-	e.relay.interval, e.relay.minTimeLeft = clusterMap.Timing.RenewInterval, wire.ComputeMinVouchedTimeLeft(e.leaseDuration)
+	e.relay.configure(clusterMap)
 	e.cells = make([]cellState, len(clusterMap.Cells))
 	for id, cell := range clusterMap.Cells {
 		isMember := slices.Contains(cell.Members, e.config.ID) || slices.Contains(cell.NextMembers, e.config.ID)
@@ -105,7 +102,7 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 		return
 	}
 	if request.FromAcceptor {
-		e.endpoint.Counters.DroppedForbidden++
+		e.receiveFromRelay(now, datagram.From)
 		return
 	}
 	isFromReader := e.endpoint.IsFromReader(&request.Header)
@@ -132,6 +129,24 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 		e.endpoint.Counters.DroppedMalformed++
 	}
 	e.openReplies.finish(datagram, e.reply)
+}
+
+// receiveFromRelay handles the datagram in progress, which another acceptor sent.
+func (e *Engine) receiveFromRelay(now clock.Instant, from netip.AddrPort) {
+	for request := &e.request; request.Next(); {
+		switch request.Entry.Kind {
+		case wire.KindSubscribe:
+			e.relay.handleSubscribe(now, &request.Header, from, &request.Entry)
+		case wire.KindReport:
+			e.relay.handleUpstreamReport(now, &request.Entry)
+		default:
+			e.endpoint.Counters.DroppedForbidden++
+			return
+		}
+	}
+	if e.request.IsMalformed() {
+		e.endpoint.Counters.DroppedMalformed++
+	}
 }
 
 // prefetchRecords loads the records that the datagram in progress names into the CPU's cache.
@@ -175,12 +190,11 @@ func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, ent
 }
 
 func (e *Engine) handleLookupEntry(now clock.Instant, from netip.AddrPort, entry *wire.Entry) bool {
-	contact := wire.Contact{Node: wire.GetNodeID(e.request.Sender), Address: from}
 	switch entry.Kind {
 	case wire.KindLocate:
 		e.handleLocate(now, entry)
 	case wire.KindSubscribe:
-		e.relay.handleSubscribe(now, contact, e.request.ReaderID, entry)
+		e.relay.handleSubscribe(now, &e.request.Header, from, entry)
 	default:
 		return false
 	}

@@ -1,18 +1,20 @@
 package acceptor
 
 import (
-	"encoding/binary"
+	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 const (
-	maxSubscribers = 1 << 17
-	// relayBudget bounds the datagrams that one Advance sends, so that votes are handled in between.
+	// Once a round's log has maxLogSize bytes, a holder that retracts a term retracts all.
+	maxLogSize = 1 << 18
+	// relayBudget bounds the holders, and the subscribers, that one Advance sends to, so that votes are handled in between.
 	relayBudget = 64
 	// A holder that has missed maxMissedRounds in a row is no longer challenged.
 	maxMissedRounds = 2
@@ -21,22 +23,20 @@ const (
 	relayClass = transport.ClassRenewal
 )
 
-// relayPhase is the step of a round. A round challenges every holder, challenges the silent ones
-// again, and reports.
+// relayPhase is the step of a round. A round challenges every holder, and then the silent ones again.
 type relayPhase uint8
 
 const (
 	relayIdle relayPhase = iota
 	relayChallenging
 	relayRechallenging
-	relayReporting
 )
 
 // relay confirms all holders that have joined it once per renewal interval, for all its subscribers
 // (R11). It casts no vote, so it also works during the restart wait.
 type relay struct {
-	endpoint *wire.Endpoint
-	self     wire.RelayRef
+	endpoint   *wire.Endpoint
+	clusterMap *placement.Map
 	// interval is 0 until the acceptor has a map.
 	interval time.Duration
 	// minTimeLeft is what every term that a holder vouches for must have left.
@@ -44,23 +44,25 @@ type relay struct {
 
 	slots       []relaySlot
 	slotIndexes map[wire.NodeID]uint32
-	// logs holds the retractions of the latest rounds, by round number.
-	logs [wire.RelayLogRounds][]byte
 
-	// waiting are served by the next round, serving by the current one.
-	waiting, serving []subscriber
-	waitingIndexes   map[subscriberKey]int
-
+	// The round in progress, or the last one.
+	log       wire.AddressedLog
 	round     uint64
 	phase     relayPhase
 	startedAt clock.Instant
 	// activeAt is the time of the round's last challenge or vouch.
 	activeAt clock.Instant
-	// cursor is the next slot to challenge, or the next subscriber to report to.
+	// cursor is the next slot to challenge.
 	cursor       int
 	pendingCount int
-	// reports caches the current round's report by the number of earlier rounds in its log.
-	reports [wire.RelayLogRounds]wire.Report
+
+	feed      feed
+	upstreams []*upstream
+	// relays get their report when a round ends, and followers theirs at reportAt.
+	relays, followers subscriberTable
+	reportAt          clock.Instant
+	// report is a buffer.
+	report wire.Report
 }
 
 // relaySlot is free if contact.Node is 0.
@@ -75,19 +77,22 @@ type relaySlot struct {
 	isPending      bool
 }
 
-type subscriberKey struct {
-	node     wire.NodeID
-	readerID uint64
+func newRelay(endpoint *wire.Endpoint, config Config) relay {
+	return relay{
+		endpoint: endpoint, feed: feed{ref: wire.RelayRef{Acceptor: wire.NodeID(config.ID), Incarnation: config.Incarnation}},
+		slotIndexes: map[wire.NodeID]uint32{}, reportAt: clock.Never,
+		relays: subscriberTable{indexes: map[subscriberKey]int{}}, followers: subscriberTable{indexes: map[subscriberKey]int{}},
+	}
 }
 
-type subscriber struct {
-	contact  wire.Contact
-	readerID uint64
-	// nonce identifies the subscription, and firstRound is the first round whose log it needs.
-	nonce, firstRound uint64
-	arrivedAt         clock.Instant
-	// standingRounds is the number of reports still due to a standing subscription, or 0 for another.
-	standingRounds int
+func (r *relay) configure(clusterMap *placement.Map) {
+	r.clusterMap, r.interval = clusterMap, clusterMap.Timing.RenewInterval
+	r.minTimeLeft = wire.ComputeMinVouchedTimeLeft(clusterMap.Timing.LeaseDuration)
+}
+
+// computeSubscriptionLifetime returns how long a subscribe is kept if its rounds do not come.
+func (r *relay) computeSubscriptionLifetime() time.Duration {
+	return (wire.StandingRounds + 2) * r.interval
 }
 
 // handleJoin gives the holder a slot, and tells it which by a challenge.
@@ -109,29 +114,29 @@ func (r *relay) handleJoin(now clock.Instant, contact wire.Contact, entry *wire.
 }
 
 func (r *relay) challenge(now clock.Instant, index uint32) {
-	slot, ref := &r.slots[index], r.self
+	slot, ref := &r.slots[index], r.feed.ref
 	slot.challengedRound, ref.Slot, ref.Round = r.round, index, r.round
 	batch := r.endpoint.BeginRequest(slot.contact.Address, wire.Header{Class: relayClass, Receiver: slot.contact.Node, SentAt: now})
-	batch.Append(&wire.Entry{Kind: wire.KindChallenge, Relay: ref, Value: slot.generation, Duration: r.minTimeLeft})
+	batch.Append(&wire.Entry{Kind: wire.KindChallenge, Flags: wire.FlagForwarding | wire.FlagAudiences, Relay: ref, Value: slot.generation, Duration: r.minTimeLeft})
 	batch.Finish()
 }
 
 // handleVouch counts a holder's answer. The round number proves that it follows the round's start.
 func (r *relay) handleVouch(now clock.Instant, node wire.NodeID, entry *wire.Entry) {
-	isOpen := r.phase == relayChallenging || r.phase == relayRechallenging
 	ref := entry.Relay
-	if !isOpen || ref.Incarnation != r.self.Incarnation || ref.Round != r.round || int(ref.Slot) >= len(r.slots) {
+	if r.phase == relayIdle || ref.Incarnation != r.feed.ref.Incarnation || ref.Round != r.round || int(ref.Slot) >= len(r.slots) {
 		return
 	}
 	slot := &r.slots[ref.Slot]
 	if slot.contact.Node != node || slot.vouchedRound == r.round {
 		return
 	}
-	if entry.Flags&wire.FlagRetractAll != 0 {
-		r.log(wire.Retraction{Slot: ref.Slot, IsAll: true})
-	}
-	for hashes := entry.Data; len(hashes) >= 4; hashes = hashes[4:] {
-		r.log(wire.Retraction{Slot: ref.Slot, Hash: wire.KeyHash(binary.LittleEndian.Uint32(hashes))})
+	if entry.Flags&wire.FlagRetractAll != 0 || (len(entry.Data) > 0 && len(r.log) >= maxLogSize) {
+		r.retractSlot(ref.Slot)
+	} else {
+		for term := range entry.RetractedTerms {
+			r.log = r.log.Append(wire.Retraction{Slot: ref.Slot, Hash: term.Hash}, term.Audience)
+		}
 	}
 	slot.generation, slot.vouchedRound, slot.lastHeardRound = entry.Value, r.round, r.round
 	if slot.isPending {
@@ -141,84 +146,78 @@ func (r *relay) handleVouch(now clock.Instant, node wire.NodeID, entry *wire.Ent
 	}
 }
 
-func (r *relay) log(retraction wire.Retraction) {
-	log := &r.logs[r.round%wire.RelayLogRounds]
-	*log = retraction.AppendTo(*log)
+func (r *relay) retractSlot(index uint32) {
+	r.log = r.log.Append(wire.Retraction{Slot: index, IsAll: true}, wire.Everyone)
 }
 
-// handleSubscribe queues a subscriber for the next round that starts.
-func (r *relay) handleSubscribe(now clock.Instant, contact wire.Contact, readerID uint64, entry *wire.Entry) {
-	if entry.Relay.Incarnation != r.self.Incarnation || r.interval == 0 {
-		return
-	}
-	s := subscriber{contact: contact, readerID: readerID, nonce: entry.Counter, firstRound: entry.Relay.Round, arrivedAt: now}
-	if entry.Flags&wire.FlagStanding != 0 {
-		s.standingRounds = wire.StandingRounds
-	}
-	r.queueSubscriber(s)
-}
-
-// continueSubscription queues a standing subscriber that has had this round's report for the next round.
-func (r *relay) continueSubscription(s subscriber) {
-	if s.standingRounds > 1 {
-		s.standingRounds, s.firstRound = s.standingRounds-1, r.round+1
-		r.queueSubscriber(s)
-	}
-}
-
-// queueSubscriber keeps each node's latest subscribe, and of its duplicates the first to arrive.
-func (r *relay) queueSubscriber(s subscriber) {
-	key := subscriberKey{s.contact.Node, s.readerID}
-	if index, found := r.waitingIndexes[key]; found {
-		if queued := &r.waiting[index]; s.nonce > queued.nonce || (s.nonce == queued.nonce && s.arrivedAt < queued.arrivedAt) {
-			*queued = s
+// handleSubscribe registers a subscriber for the rounds that start from now on.
+func (r *relay) handleSubscribe(now clock.Instant, header *wire.Header, address netip.AddrPort, entry *wire.Entry) {
+	key := subscriberKey{node: wire.GetNodeID(header.Sender), readerID: header.ReaderID}
+	isOwn := entry.Relay.Incarnation == r.feed.ref.Incarnation
+	switch {
+	case r.interval == 0:
+	case isOwn && header.FromAcceptor:
+		key.isRelay, key.incarnation = true, entry.Handle
+		r.relays.add(now, key, address, &r.feed, entry)
+	case isOwn:
+		r.followers.add(now, key, address, &r.feed, entry)
+	case entry.Relay.Acceptor != r.feed.ref.Acceptor && !header.FromAcceptor && header.ReaderID == 0:
+		if forwarded := r.requestUpstream(now, entry.Relay); forwarded != nil {
+			r.followers.add(now, key, address, forwarded, entry)
 		}
-	} else if len(r.waiting) < maxSubscribers {
-		r.waitingIndexes[key], r.waiting = len(r.waiting), append(r.waiting, s)
 	}
 }
 
-// advance runs the round, and returns when it must be called again.
+// advance runs the round and sends reports, and returns when it must be called again.
 func (r *relay) advance(now clock.Instant) clock.Instant {
+	next := r.advanceRound(now)
+	if now >= r.reportAt && r.followers.remainingCount == 0 {
+		r.followers.beginPass()
+		r.reportAt, r.feed.isUnsent = clock.Never, false
+		for _, u := range r.upstreams {
+			u.isUnsent = false
+		}
+	}
+	r.continuePass(now, &r.relays)
+	if r.continuePass(now, &r.followers); r.relays.remainingCount+r.followers.remainingCount > 0 {
+		return now
+	}
+	return min(next, r.reportAt)
+}
+
+func (r *relay) advanceRound(now clock.Instant) clock.Instant {
 	switch r.phase {
 	case relayIdle:
-		if len(r.waiting) == 0 {
+		if len(r.followers.subscribers)+len(r.relays.subscribers) == 0 {
+			r.upstreams = nil
 			return clock.Never
 		}
-		if next := r.startedAt.Add(r.interval); r.round > 0 && now < next {
+		if next := r.findNextRoundStart(); r.round > 0 && now < next {
 			return next
 		}
 		r.beginRound(now)
 	case relayChallenging:
 		return r.runChallengePhase(now, wire.ComputeMaxRoundDuration(r.interval)*2/3, relayRechallenging)
 	case relayRechallenging:
-		return r.runChallengePhase(now, wire.ComputeMaxRoundDuration(r.interval), relayReporting)
-	case relayReporting:
-		for end := min(r.cursor+relayBudget, len(r.serving)); r.cursor < end; r.cursor++ {
-			r.sendReport(now, &r.serving[r.cursor])
-			r.continueSubscription(r.serving[r.cursor])
+		if next := r.runChallengePhase(now, wire.ComputeMaxRoundDuration(r.interval), relayIdle); r.phase != relayIdle {
+			return next
 		}
-		if r.cursor == len(r.serving) {
-			r.phase = relayIdle
-		}
+		r.finishRound()
 	}
 	return now
 }
 
 func (r *relay) beginRound(now clock.Instant) {
 	r.round++
-	r.phase, r.startedAt, r.cursor, r.pendingCount = relayChallenging, now, 0, 0
-	r.logs[r.round%wire.RelayLogRounds] = nil
-	clear(r.reports[:])
-	r.serving, r.waiting = r.waiting, r.serving[:0]
-	clear(r.waitingIndexes)
+	r.phase, r.startedAt, r.cursor, r.pendingCount, r.log = relayChallenging, now, 0, 0, nil
+	r.maintainUpstreams(now)
 	for index := range r.slots {
 		slot := &r.slots[index]
 		if slot.isPending = slot.contact.Node != 0 && r.round <= slot.lastHeardRound+maxMissedRounds; slot.isPending {
 			r.pendingCount++
 		} else if slot.contact.Node != 0 && r.round > slot.challengedRound+2*wire.RelayLogRounds {
 			// Subscribers must forget the holder before another one vouches in its slot.
-			r.log(wire.Retraction{Slot: uint32(index), IsAll: true})
+			r.retractSlot(uint32(index))
 			delete(r.slotIndexes, slot.contact.Node)
 			*slot = relaySlot{}
 		}
@@ -247,48 +246,16 @@ func (r *relay) runChallengePhase(now clock.Instant, maxDuration time.Duration, 
 	return now
 }
 
-// buildReport returns the current round's report with the log since firstRound, or nil if that log
-// is no longer kept or is too long.
-func (r *relay) buildReport(firstRound uint64) wire.Report {
-	if firstRound > r.round || r.round-firstRound >= wire.RelayLogRounds {
-		return nil
-	}
-	report := &r.reports[r.round-firstRound]
-	if *report == nil {
-		*report = wire.NewReport(len(r.slots))
-		for index := range r.slots {
-			if r.slots[index].vouchedRound == r.round {
-				report.SetVouched(index)
-			}
-		}
-		for round := firstRound; round <= r.round; round++ {
-			*report = append(*report, r.logs[round%wire.RelayLogRounds]...)
+func (r *relay) finishRound() {
+	vouches := wire.NewReport(len(r.slots))
+	// No follower has a term in a slot that is not in use, and marking those keeps the report's list form short.
+	for index := range (len(r.slots) + 7) &^ 7 {
+		if index >= len(r.slots) || r.slots[index].contact.Node == 0 || r.slots[index].vouchedRound == r.round {
+			vouches.SetVouched(index)
 		}
 	}
-	if len(*report) > wire.MaxReportParts*wire.MaxDataSize {
-		return nil
-	}
-	return *report
-}
-
-func (r *relay) sendReport(now clock.Instant, s *subscriber) {
-	header := wire.Header{Class: relayClass, ReaderID: s.readerID, Receiver: s.contact.Node, SentAt: now}
-	if s.readerID != 0 {
-		header.Class = transport.ClassLookup
-	}
-	batch := r.endpoint.BeginRequest(s.contact.Address, header)
-	entry := wire.Entry{Kind: wire.KindReport, Relay: r.self, Counter: s.nonce, Duration: r.minTimeLeft, Value: uint64(r.startedAt.Sub(s.arrivedAt))}
-	entry.Relay.Round = r.round
-	if s.standingRounds > 0 {
-		entry.Handle = uint32(r.round + 1 - s.firstRound)
-	}
-	// An empty report tells the subscriber to start over.
-	for report := r.buildReport(s.firstRound); entry.Flags == 0; entry.Position++ {
-		size := min(len(report), wire.MaxDataSize)
-		if entry.Data, report = report[:size], report[size:]; len(report) == 0 {
-			entry.Flags = wire.FlagLastPart
-		}
-		batch.Append(&entry)
-	}
-	batch.Finish()
+	r.feed.publish(r.round, r.round, r.startedAt, vouches, r.log)
+	r.feed.minTimeLeft = r.minTimeLeft
+	r.relays.beginPass()
+	r.scheduleReports()
 }

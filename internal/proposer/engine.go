@@ -91,6 +91,8 @@ type Engine struct {
 	voucher      voucher
 	// subscriptions is keyed by the relay's incarnation.
 	subscriptions map[uint64]*subscription
+	// resubscribedAt is when a report last caused a subscribe.
+	resubscribedAt clock.Instant
 	// retractions belongs to the report in progress.
 	retractions wire.RetractionSet
 
@@ -180,7 +182,7 @@ func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram)
 			e.handleNotice(now, entry)
 		case entry.Kind == wire.KindChallenge && message.FromAcceptor:
 			e.handleChallenge(now, entry, reply)
-		case entry.Kind == wire.KindReport && message.FromAcceptor:
+		case (entry.Kind == wire.KindReport || entry.Kind == wire.KindForwardedReport) && message.FromAcceptor:
 			e.handleReport(now, entry)
 		default:
 			e.endpoint.Counters.DroppedForbidden++

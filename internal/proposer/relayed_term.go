@@ -43,13 +43,13 @@ func (v *volume) stopRelaying() {
 	v.relayedBy = nil
 }
 
-func (e *Engine) applyReport(now clock.Instant, s *subscription, answer Answer) {
-	e.retractions.Load(s.report)
+func (e *Engine) applyReport(now clock.Instant, s *subscription, report wire.Report, answer Answer) {
+	e.retractions.Load(report)
 	for index := len(s.terms) - 1; index >= 0; index-- {
 		switch term := &s.terms[index]; {
 		case e.retractions.Covers(uint32(term.slot), term.hash):
 			e.retractTerm(now, term.volume)
-		case !s.report.HasVouched(uint32(term.slot)):
+		case !report.HasVouched(uint32(term.slot)):
 			e.handleMissingVouch(now, term)
 		default:
 			e.applyVouch(now, term, answer)

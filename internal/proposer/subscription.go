@@ -27,11 +27,10 @@ type subscription struct {
 	reportAge time.Duration
 	// isOverdue is set from a timeout until the next report.
 	isOverdue bool
-	// report collects the parts of the next report.
-	report    wire.Report
-	partCount uint8
-	partRound uint64
-	timer     timer
+	// forwardedAt is when this server's own relay last forwarded a current report, or 0.
+	forwardedAt clock.Instant
+	parts       wire.ReportAssembler
+	timer       timer
 }
 
 // cannotMissRetraction reports whether every retraction of a term that was announced under ref, in
@@ -55,7 +54,7 @@ func (e *Engine) relayTerm(now clock.Instant, v *volume, result *lookupResult) {
 		// Other holders may not have had this round's challenge yet.
 		s.ref.Round, s.timer.task = max(ref.Round, 1)-1, (*subscriptionTimeout)(s)
 		e.subscriptions[ref.Incarnation] = s
-		e.subscribe(now, s)
+		e.subscribe(now, s, e.findForwarder(now, s))
 		e.expectReport(now, s)
 	}
 	if !s.cannotMissRetraction(ref, result.AskedAt) {
@@ -66,12 +65,24 @@ func (e *Engine) relayTerm(now clock.Instant, v *volume, result *lookupResult) {
 	v.updateRelayedWatch()
 }
 
-func (e *Engine) subscribe(now clock.Instant, s *subscription) {
-	e.send(now, s.relay, lookupClass, &wire.Entry{Kind: wire.KindSubscribe, Flags: wire.FlagStanding, Relay: s.ref, Counter: uint64(now)})
+// findForwarder returns this server's own relay if that can forward the reports of s, and otherwise s.relay.
+func (e *Engine) findForwarder(now clock.Instant, s *subscription) *peer {
+	w := &e.voucher
+	if own := e.acceptors[w.relay.Acceptor]; own != nil && w.isForwarding && e.isWithinLastRound(now, w.challengedAt) {
+		return own
+	}
+	return s.relay
+}
+
+func (e *Engine) isWithinLastRound(now, at clock.Instant) bool {
+	return at != 0 && now.Sub(at) < e.durations.RenewInterval*3/2
+}
+
+func (e *Engine) subscribe(now clock.Instant, s *subscription, receiver *peer) {
+	e.send(now, receiver, lookupClass, &wire.Entry{Kind: wire.KindSubscribe, Flags: wire.FlagStanding, Relay: s.ref, Counter: uint64(now)})
 }
 
 func (e *Engine) expectReport(now clock.Instant, s *subscription) {
-	s.report, s.partCount = s.report[:0], 0
 	// The jitter spreads the direct confirmations of all followers if the relay has failed.
 	interval := e.durations.RenewInterval
 	roundDuration := min(wire.ComputeMaxRoundDuration(interval), 2*wire.ComputeQuietPeriod(interval)+max(s.reportAge, 2*e.lookupLatency.getTimeout()))
@@ -94,8 +105,8 @@ func (t *subscriptionTimeout) run(e *Engine, now clock.Instant) {
 	for index := range s.terms {
 		e.handleMissingVouch(now, &s.terms[index])
 	}
-	// If the report was lost, the next one needs its log.
-	e.subscribe(now, s)
+	// If the report was lost, the next one needs its log. The forwarder may have failed.
+	e.subscribe(now, s, s.relay)
 	e.expectReport(now, s)
 }
 
@@ -107,14 +118,13 @@ func (e *Engine) endSubscription(now clock.Instant, s *subscription) {
 
 func (e *Engine) handleReport(now clock.Instant, entry *wire.Entry) {
 	s := e.subscriptions[entry.Relay.Incarnation]
+	if s != nil && entry.Kind == wire.KindForwardedReport && entry.Relay.Round+1 >= s.ref.Round {
+		s.forwardedAt = now
+	}
 	if s == nil || entry.Counter < uint64(s.startedAt) || entry.Relay.Round < s.ref.Round {
 		return
 	}
-	if entry.Position != s.partCount || s.partCount == wire.MaxReportParts || (s.partCount > 0 && entry.Relay.Round != s.partRound) {
-		return
-	}
-	s.report, s.partCount, s.partRound = append(s.report, entry.Data...), s.partCount+1, entry.Relay.Round
-	if entry.Flags&wire.FlagLastPart != 0 {
+	if s.parts.Add(entry, wire.GetMaxReportParts(false)) {
 		e.completeReport(now, s, entry)
 	}
 }
@@ -133,23 +143,33 @@ func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.
 	askedAt := paxoslease.ComputeSupport(subscribedAt, waited)
 	answer := Answer{AskedAt: askedAt, ValidUntil: paxoslease.ComputeSupport(askedAt, entry.Duration)}
 	// A standing subscription's log begins after the last report that was sent, which may have been lost.
-	isStanding := entry.Handle != 0
+	report, isStanding := s.parts.Report, entry.Handle != 0
 	hasGap := isStanding && entry.Relay.Round-s.ref.Round >= uint64(entry.Handle)
-	if !s.report.IsWellFormed() || hasGap || askedAt > now {
+	if !report.IsWellFormed() || hasGap || askedAt > now {
 		// A subscription without terms needs no earlier log, so it can continue.
 		e.counters.RelayFailures++
 		e.retractAllTerms(now, s)
-		s.report = wire.NewReport(0)
+		report = wire.NewReport(0)
 	} else if now >= answer.ValidUntil {
 		e.counters.RelayFailures++
-		s.report.ClearVouches()
+		report = report.RemoveVouches()
 	}
-	e.applyReport(now, s, answer)
+	e.applyReport(now, s, report, answer)
 	s.ref.Round, s.reportedAt, s.reportAge = entry.Relay.Round+1, now, now.Sub(subscribedAt)-waited
 	s.isOverdue = false
-	// Subscribing again after half of the rounds leaves the other half for repeating it.
-	if !isStanding || waited > e.durations.RenewInterval*(wire.StandingRounds-1)/2 {
-		e.subscribe(now, s)
-	}
+	e.resubscribeIfDue(now, s, waited, isStanding)
 	e.expectReport(now, s)
+}
+
+// resubscribeIfDue follows a report on a subscribe that had waited for the given time. Subscribing again after
+// half of the rounds leaves two tries for the forwarder and two for the relay itself. The subscriptions in the
+// rest of the datagram join in, so that they share one in future.
+func (e *Engine) resubscribeIfDue(now clock.Instant, s *subscription, waited time.Duration, isStanding bool) {
+	switch roundCount := (waited + e.durations.RenewInterval/2) / e.durations.RenewInterval; {
+	case !isStanding || (roundCount >= wire.StandingRounds*3/4 && !e.isWithinLastRound(now, s.forwardedAt)):
+		e.subscribe(now, s, s.relay)
+	case roundCount >= wire.StandingRounds/2 || e.resubscribedAt == now:
+		e.resubscribedAt = now
+		e.subscribe(now, s, e.findForwarder(now, s))
+	}
 }

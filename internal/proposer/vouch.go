@@ -1,7 +1,6 @@
 package proposer
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -23,6 +22,8 @@ type voucher struct {
 	challengedAt clock.Instant
 	// relayClass is the class of that challenge. A relay accepts joins in it too.
 	relayClass transport.Class
+	// isForwarding tells that the relay forwards the rounds of other relays.
+	isForwarding bool
 	// joinCount counts the joins since the last challenge.
 	joinCount int
 	joinTimer timer
@@ -30,16 +31,17 @@ type voucher struct {
 	announced []announcement
 	// generation counts all retractions; the latest are in retractions, by generation.
 	generation  uint64
-	retractions [wire.MaxRetractions]wire.KeyHash
+	retractions [wire.MaxRetractions]wire.RetractedTerm
 }
 
 // announcement repeats the volume's claim, so that a challenge reads one object less per term.
 type announcement struct {
-	volume *volume
-	claim  *Claim
+	volume   *volume
+	claim    *Claim
+	audience wire.Audience
 }
 
-// announce reports whether the relay speaks for the held term from now on.
+// announce reports whether the relay speaks for the held term to the sender from now on.
 func (e *Engine) announce(now clock.Instant, v *volume) bool {
 	if !e.voucher.joinTimer.isSet() {
 		e.expectChallenge()
@@ -48,9 +50,10 @@ func (e *Engine) announce(now clock.Instant, v *volume) bool {
 		return false
 	}
 	if v.announcementPosition == 0 {
-		e.voucher.announced = append(e.voucher.announced, announcement{v, v.claim})
+		e.voucher.announced = append(e.voucher.announced, announcement{volume: v, claim: v.claim})
 		v.announcementPosition = len(e.voucher.announced)
 	}
+	e.voucher.announced[v.announcementPosition-1].audience |= wire.ComputeAudience(wire.GetNodeID(e.message.Sender))
 	return true
 }
 
@@ -59,12 +62,12 @@ func (w *voucher) retract(v *volume) {
 	if v.announcementPosition == 0 {
 		return
 	}
+	w.retractions[w.generation%wire.MaxRetractions] = wire.RetractedTerm{Hash: wire.HashKey(&v.key), Audience: w.announced[v.announcementPosition-1].audience}
 	last := len(w.announced) - 1
 	w.announced[last].volume.announcementPosition = v.announcementPosition
 	w.announced[v.announcementPosition-1] = w.announced[last]
 	w.announced[last], w.announced = announcement{}, w.announced[:last]
 	v.announcementPosition = 0
-	w.retractions[w.generation%wire.MaxRetractions] = wire.HashKey(&v.key)
 	w.generation++
 }
 
@@ -153,6 +156,7 @@ func (e *Engine) handleChallenge(now clock.Instant, challenge *wire.Entry, reply
 		return
 	}
 	w.relay, w.relayClass, w.challengedAt, w.joinCount = challenge.Relay, e.message.Class, now, 0
+	w.isForwarding = challenge.Flags&wire.FlagForwarding != 0
 	canVouch := e.retractShortTerms(now, challenge.Duration)
 	if len(w.announced) > 0 {
 		e.expectChallenge()
@@ -162,12 +166,12 @@ func (e *Engine) handleChallenge(now clock.Instant, challenge *wire.Entry, reply
 	if !canVouch {
 		return
 	}
-	answer := wire.Entry{Kind: wire.KindVouch, Relay: challenge.Relay, Value: w.generation}
+	answer := wire.Entry{Kind: wire.KindVouch, Flags: challenge.Flags & wire.FlagAudiences, Relay: challenge.Relay, Value: w.generation}
 	if w.generation-challenge.Value > wire.MaxRetractions {
 		answer.Flags = wire.FlagRetractAll
 	} else {
 		for generation := challenge.Value; generation < w.generation; generation++ {
-			answer.Data = binary.LittleEndian.AppendUint32(answer.Data, uint32(w.retractions[generation%wire.MaxRetractions]))
+			answer.Data = w.retractions[generation%wire.MaxRetractions].AppendTo(answer.Data, answer.Flags)
 		}
 	}
 	reply.Append(&answer)

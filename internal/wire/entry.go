@@ -161,6 +161,9 @@ func (e *Entry) appendRareFields(buffer []byte, fields fieldSet) []byte {
 		buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, uint64(e.Relay.Acceptor)), e.Relay.Incarnation)
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(e.Relay.Slot)), e.Relay.Round)
 	}
+	if fields&fieldRound != 0 {
+		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, e.Relay.Incarnation), e.Relay.Round)
+	}
 	if fields&fieldData != 0 {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(e.Data))), e.Data...)
 	}
@@ -225,6 +228,9 @@ func (e *Entry) decodeRareFields(d *decoder, fields fieldSet) {
 	}
 	if fields&fieldRelay != 0 {
 		e.Relay = RelayRef{NodeID(d.readFixed64()), d.readFixed64(), uint32(d.readVarint(MaxRelaySlots - 1)), d.readVarint(maxInstant)}
+	}
+	if fields&fieldRound != 0 {
+		e.Relay = RelayRef{Incarnation: d.readFixed64(), Round: d.readVarint(maxInstant)}
 	}
 	if fields&fieldData != 0 {
 		e.Data = d.readBytes(int(d.readVarint(MaxDataSize)))

@@ -13,7 +13,7 @@ var kindNames = [kindCount]string{
 	KindConfirm: "confirm", KindHeld: "held", KindNotHeld: "not_held", KindNotice: "notice", KindWithdraw: "withdraw",
 	KindRenewGroup: "renew_group", KindGroupAccept: "group_accept", KindGroupRefuse: "group_refuse",
 	KindHeldRelayed: "held_relayed", KindJoinRelay: "join_relay", KindChallenge: "challenge", KindVouch: "vouch",
-	KindSubscribe: "subscribe", KindReport: "report", KindProposeInGroup: "propose_in_group",
+	KindSubscribe: "subscribe", KindReport: "report", KindProposeInGroup: "propose_in_group", KindForwardedReport: "forwarded_report",
 }
 
 // String describes a decoded entry for a packet trace: its kind and the non-zero fields that the
@@ -39,6 +39,7 @@ func (e *Entry) String() string {
 	write(fieldContacts, len(e.Contacts) > 0, " contacts=%d", len(e.Contacts))
 	write(fieldDigest, true, " digest=%x", e.Digest)
 	write(fieldRelay, true, " slot=%d round=%d", e.Relay.Slot, e.Relay.Round)
+	write(fieldRound, true, " round=%d", e.Relay.Round)
 	write(fieldData, len(e.Data) > 0, " data=%x", e.Data)
 	return text.String()
 }

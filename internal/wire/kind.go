@@ -45,11 +45,13 @@ const (
 	KindHeldRelayed // as KindHeld; the term is announced under Relay
 	KindJoinRelay   // holder to relay; Value is the holder's generation
 	KindChallenge   // relay to holder; Value is the generation that the relay knows, Duration the least time left
-	KindVouch       // holder to relay; Value is the generation, Data the KeyHash of each retraction since the challenge's
-	KindSubscribe   // follower to relay; Counter is a nonce, Relay.Round the first round whose log it needs
+	KindVouch       // holder to relay; Value is the generation, Data a RetractedTerm for each retraction since the challenge's
+	KindSubscribe   // follower or relay to relay; Counter is a nonce, Relay.Round the first round whose log it needs
 	KindReport      // relay to follower; Data is part Position of a Report, Value the nanoseconds that the subscribe waited, Handle the rounds in the log, or 0 without FlagStanding
 
 	KindProposeInGroup // a propose that attaches the record to the group Value (R14)
+
+	KindForwardedReport // a KindReport from the follower's own relay, on a round of another (R11)
 
 	kindCount
 )
@@ -68,8 +70,10 @@ const (
 	FlagFollow     Flags = 2 // KindConfirm: send a KindNotice when the term is released
 	FlagUnclaimed  Flags = 1 // KindNotHeld: the replier does not wait for the lease either
 	FlagRetractAll Flags = 1 // KindVouch
+	FlagAudiences  Flags = 2 // KindVouch: each retraction has an Audience. KindChallenge: the relay accepts that
+	FlagForwarding Flags = 1 // KindChallenge: the relay accepts a KindSubscribe that names another relay
 	FlagStanding   Flags = 1 // KindSubscribe: report on StandingRounds rounds, not on one
-	FlagLastPart   Flags = 1 // KindReport
+	FlagLastPart   Flags = 1 // KindReport, KindForwardedReport
 )
 
 // Refusal is the reason in a KindRefuse entry.
@@ -111,6 +115,7 @@ const (
 	fieldContacts
 	fieldDigest
 	fieldRelay
+	fieldRound // Relay.Incarnation and Relay.Round
 	fieldData
 )
 
@@ -146,5 +151,6 @@ var fieldsByKind = [kindCount]fieldSet{
 	KindGroupAccept:  fieldHandle | fieldDuration,
 	KindGroupRefuse:  fieldHandle | fieldDuration | fieldValue,
 
-	KindProposeInGroup: fieldKey | fieldHandle | fieldCell | fieldDuration | fieldValue,
+	KindForwardedReport: fieldHandle | fieldDuration | fieldValue | fieldPosition | fieldRound | fieldData,
+	KindProposeInGroup:  fieldKey | fieldHandle | fieldCell | fieldDuration | fieldValue,
 }

@@ -15,8 +15,6 @@ const (
 	MaxRetractions = 128
 	// MaxDataSize bounds Entry.Data.
 	MaxDataSize = 1000
-	// MaxReportParts bounds the KindReport entries of one report.
-	MaxReportParts = 8
 	// RelayLogRounds is the number of rounds whose retractions a relay keeps. A relay frees a slot only
 	// when twice as many rounds have passed since its last challenge.
 	RelayLogRounds = 4
@@ -25,6 +23,8 @@ const (
 
 	retractionSize = 6
 	allTermsFlag   = 1 << 15
+	// listFlag marks a report that lists the slots without a vouch, in place of the bitmap.
+	listFlag = 1 << 15
 )
 
 // RelayRef names a holder's slot at one incarnation of a relay, in one round (R11).
@@ -33,6 +33,14 @@ type RelayRef struct {
 	Incarnation uint64
 	Slot        uint32
 	Round       uint64
+}
+
+// GetMaxReportParts bounds the entries of one report. A relay's has the retractions for all followers.
+func GetMaxReportParts(isForRelay bool) int {
+	if isForRelay {
+		return 32
+	}
+	return 8
 }
 
 // ComputeMaxRoundDuration returns the longest time that a relay's round waits for holders.
@@ -72,7 +80,7 @@ func (r Retraction) AppendTo(log []byte) []byte {
 }
 
 // Report is the outcome of a relay's round: which slots vouched, and a log of retractions. It is
-// the bitmap's length in two bytes, the bitmap, and the log.
+// the bitmap's length in two bytes, the bitmap, and the log. See Compact for the other form.
 type Report []byte
 
 // NewReport returns a report for slotCount slots with an empty log.
@@ -83,20 +91,52 @@ func NewReport(slotCount int) Report {
 }
 
 // IsWellFormed reports whether the other methods may be called.
-func (r Report) IsWellFormed() bool {
-	return len(r) >= 2 && r.getLogOffset() <= len(r) && (len(r)-r.getLogOffset())%retractionSize == 0
+func (r Report) IsWellFormed() bool { return r.hasLogOf(retractionSize) }
+
+func (r Report) hasLogOf(itemSize int) bool {
+	return len(r) >= 2 && r.getLogOffset() <= len(r) && (len(r)-r.getLogOffset())%itemSize == 0
 }
 
-func (r Report) getLogOffset() int { return 2 + int(binary.LittleEndian.Uint16(r)) }
+func (r Report) getLogOffset() int { return 2 + int(binary.LittleEndian.Uint16(r)&^listFlag) }
+
+func (r Report) isList() bool { return binary.LittleEndian.Uint16(r)&listFlag != 0 }
+
+// Compact returns the shorter form of a report without a log: its bitmap, or a list of the slots that have not
+// vouched. In a list, the slots beyond the bitmap count as vouched. They were assigned after the round, so their
+// holders have confirmed each announced term directly since its start.
+func (r Report) Compact() Report {
+	if r.isList() {
+		return r
+	}
+	list := NewReport(0)
+	for slot := range uint32(8 * (len(r) - 2)) {
+		if !r.HasVouched(slot) {
+			list = binary.LittleEndian.AppendUint16(list, uint16(slot))
+		}
+	}
+	if len(list) >= len(r) {
+		return r
+	}
+	binary.LittleEndian.PutUint16(list, uint16(len(list)-2)|listFlag)
+	return list
+}
 
 // SetVouched marks slot as having vouched.
 func (r Report) SetVouched(slot int) { r[2+slot/8] |= 1 << (slot % 8) }
 
-// ClearVouches leaves only the log.
-func (r Report) ClearVouches() { clear(r[2:r.getLogOffset()]) }
+// RemoveVouches returns a report with only the log of r.
+func (r Report) RemoveVouches() Report { return append(NewReport(0), r[r.getLogOffset():]...) }
 
 // HasVouched reports whether the holder in slot vouched in the round.
 func (r Report) HasVouched(slot uint32) bool {
+	if r.isList() {
+		for list := r[2:r.getLogOffset()]; len(list) >= 2; list = list[2:] {
+			if uint32(binary.LittleEndian.Uint16(list)) == slot {
+				return false
+			}
+		}
+		return true
+	}
 	index := 2 + int(slot/8)
 	return index < r.getLogOffset() && r[index]&(1<<(slot%8)) != 0
 }
@@ -109,6 +149,30 @@ func (r Report) Retractions(yield func(Retraction) bool) {
 			return
 		}
 	}
+}
+
+// ReportAssembler joins the parts of a report. The zero value expects a first part.
+type ReportAssembler struct {
+	Report    Report
+	partCount int
+	// The parts of one report have the same kind, round and nonce.
+	kind         Kind
+	round, nonce uint64
+}
+
+// Add takes entry if it is a first part or the next one, and reports whether it completes a.Report.
+func (a *ReportAssembler) Add(entry *Entry, maxPartCount int) bool {
+	if entry.Kind != a.kind || entry.Relay.Round != a.round || entry.Counter != a.nonce {
+		if entry.Position != 0 {
+			return false
+		}
+		*a = ReportAssembler{Report: a.Report[:0], kind: entry.Kind, round: entry.Relay.Round, nonce: entry.Counter}
+	}
+	if int(entry.Position) != a.partCount || a.partCount == maxPartCount {
+		return false
+	}
+	a.Report, a.partCount = append(a.Report, entry.Data...), a.partCount+1
+	return entry.Flags&FlagLastPart != 0
 }
 
 // RetractionSet indexes the log of a report.

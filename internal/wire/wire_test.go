@@ -72,6 +72,7 @@ func selectFields(kind Kind, all Entry) Entry {
 		fieldBallot:   func() { entry.Ballot = all.Ballot },
 		fieldAddress:  func() { entry.Address = all.Address },
 		fieldContacts: func() { entry.Contacts = all.Contacts },
+		fieldRound:    func() { entry.Relay = RelayRef{Incarnation: all.Relay.Incarnation, Round: all.Relay.Round} },
 		fieldDigest:   func() { entry.Digest = all.Digest },
 		fieldRelay:    func() { entry.Relay = all.Relay },
 		fieldData:     func() { entry.Data = all.Data },
@@ -235,7 +236,7 @@ func TestLargestEntriesFitUnderLargestHeader(t *testing.T) {
 	}
 	largest.Data = make([]byte, MaxDataSize)
 	requireRoundTrip(t, NewAcceptorIdentity(1), keys, header, listEveryKind(largest))
-	largest.Data = make([]byte, 4*MaxRetractions)
+	largest.Data = make([]byte, (4+audienceSize)*MaxRetractions)
 	requireRoundTrip(t, Identity{Name: strings.Repeat("n", MaxNameLength)}, keys, header, listEveryKind(largest))
 }
 

@@ -1,0 +1,149 @@
+package acceptor
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// These bound one subscriberTable.
+const (
+	maxSubscribers   = 1 << 17
+	maxSubscriptions = 1 << 19
+)
+
+// subscriberTable reports to its subscribers in passes. A pass sends each one batch, on all its feeds.
+type subscriberTable struct {
+	subscribers       []subscriber
+	indexes           map[subscriberKey]int
+	subscriptionCount int
+	// remainingCount is the number of subscribers that the current pass has yet to visit.
+	remainingCount int
+}
+
+type subscriberKey struct {
+	node     wire.NodeID
+	readerID uint64
+	// incarnation tells apart the runs of a relay, whose node stays the same.
+	incarnation uint32
+	isRelay     bool
+}
+
+type subscriber struct {
+	subscriberKey
+	address       netip.AddrPort
+	subscriptions []subscription
+}
+
+type subscription struct {
+	feed *feed
+	// previous serves a round that started before latest arrived.
+	latest, previous subscribeRequest
+}
+
+type subscribeRequest struct {
+	// firstRound is the first round whose log the next report needs.
+	nonce, firstRound uint64
+	arrivedAt         clock.Instant
+	// reportCount is the number of reports still due.
+	reportCount uint8
+	isStanding  bool
+}
+
+// add keeps each node's two latest subscribes to f, and of their duplicates the first to arrive.
+func (t *subscriberTable) add(now clock.Instant, key subscriberKey, address netip.AddrPort, f *feed, entry *wire.Entry) {
+	request := subscribeRequest{nonce: entry.Counter, firstRound: entry.Relay.Round, arrivedAt: now, reportCount: 1}
+	if entry.Flags&wire.FlagStanding != 0 {
+		request.reportCount, request.isStanding = wire.StandingRounds, true
+	}
+	index, found := t.indexes[key]
+	if !found {
+		if index = len(t.subscribers); index == maxSubscribers {
+			return
+		}
+		t.indexes[key], t.subscribers = index, append(t.subscribers, subscriber{subscriberKey: key, address: address})
+	}
+	s := &t.subscribers[index]
+	switch index = slices.IndexFunc(s.subscriptions, func(other subscription) bool { return other.feed == f }); {
+	case index >= 0 && request.nonce > s.subscriptions[index].latest.nonce:
+		s.address, s.subscriptions[index] = address, subscription{f, request, s.subscriptions[index].latest}
+	case index < 0 && t.subscriptionCount < maxSubscriptions:
+		s.subscriptions = append(s.subscriptions, subscription{feed: f, latest: request})
+		t.subscriptionCount++
+	}
+}
+
+// findDueRequest returns the subscribe that the feed's latest round answers, or nil. R11 needs a round
+// that started after the subscribe arrived.
+func (s *subscription) findDueRequest() *subscribeRequest {
+	request := &s.latest
+	if request.arrivedAt > s.feed.startedAt {
+		request = &s.previous
+	}
+	if s.feed.vouches == nil || request.reportCount == 0 || request.arrivedAt > s.feed.startedAt || request.firstRound > s.feed.ref.Round {
+		return nil
+	}
+	return request
+}
+
+func (t *subscriberTable) beginPass() { t.remainingCount = len(t.subscribers) }
+
+// continuePass visits up to relayBudget subscribers of t, and removes those whose subscriptions have ended.
+func (r *relay) continuePass(now clock.Instant, t *subscriberTable) {
+	for end := max(0, t.remainingCount-relayBudget); t.remainingCount > end; {
+		t.remainingCount--
+		s := &t.subscribers[t.remainingCount]
+		r.sendReports(now, s)
+		t.subscriptionCount -= len(s.subscriptions)
+		s.subscriptions = slices.DeleteFunc(s.subscriptions, func(ended subscription) bool {
+			return ended.latest.reportCount == 0 || now.Sub(ended.latest.arrivedAt) > r.computeSubscriptionLifetime()
+		})
+		if t.subscriptionCount += len(s.subscriptions); len(s.subscriptions) == 0 {
+			t.remove(t.remainingCount)
+		}
+	}
+}
+
+func (t *subscriberTable) remove(index int) {
+	key, last := t.subscribers[index].subscriberKey, len(t.subscribers)-1
+	t.subscribers[index], t.indexes[t.subscribers[last].subscriberKey] = t.subscribers[last], index
+	t.subscribers = slices.Delete(t.subscribers, last, last+1)
+	delete(t.indexes, key)
+}
+
+func (r *relay) sendReports(now clock.Instant, s *subscriber) {
+	header := wire.Header{Class: relayClass, ReaderID: s.readerID, Receiver: s.node, SentAt: now}
+	if s.readerID != 0 {
+		header.Class = transport.ClassLookup
+	}
+	batch := r.endpoint.BeginRequest(s.address, header)
+	for index := range s.subscriptions {
+		if request := s.subscriptions[index].findDueRequest(); request != nil {
+			r.appendReport(batch, s, s.subscriptions[index].feed, request)
+		}
+	}
+	batch.Finish()
+}
+
+func (r *relay) appendReport(batch *wire.Batch, s *subscriber, f *feed, request *subscribeRequest) {
+	entry := wire.Entry{Kind: wire.KindReport, Relay: f.ref, Counter: request.nonce, Duration: f.minTimeLeft, Value: uint64(f.startedAt.Sub(request.arrivedAt))}
+	if f != &r.feed {
+		entry.Kind = wire.KindForwardedReport
+	}
+	if request.isStanding {
+		entry.Handle = uint32(f.ref.Round + 1 - request.firstRound)
+	}
+	r.report = f.buildReport(r.report[:0], request.firstRound, s)
+	// An empty report tells the subscriber to start over.
+	for report := r.report; entry.Flags == 0; entry.Position++ {
+		size := min(len(report), wire.MaxDataSize)
+		if entry.Data, report = report[:size], report[size:]; len(report) == 0 {
+			entry.Flags = wire.FlagLastPart
+		}
+		batch.Append(&entry)
+	}
+	request.firstRound, request.reportCount = f.ref.Round+1, request.reportCount-1
+}
