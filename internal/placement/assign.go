@@ -135,12 +135,28 @@ func (a *assigner) selectCandidate(cell *cellState, skipped *candidate, costLimi
 	return best, best != nil
 }
 
+// maxTwoPodMembersPerPod bounds a pod's acceptors that are in its two-pod cells. A server needs their votes
+// on every tick (R13), so its packet count would otherwise grow with the number of pods.
+const maxTwoPodMembersPerPod = 8
+
+// getHomeLoad returns the number of cells of kind that c is in, or MaxCellCount if it should stay out of them.
+func (c *candidate) getHomeLoad(kind homeKind) int {
+	if kind != twoPodHome || c.homeCellCounts[kind] > 0 {
+		return c.homeCellCounts[kind]
+	}
+	memberCount := 0
+	for _, other := range c.podState.candidates {
+		memberCount += countIf(other.homeCellCounts[kind] > 0)
+	}
+	return countIf(memberCount >= maxTwoPodMembersPerPod) * MaxCellCount
+}
+
 // penaltyPerCell outweighs every result of computeMixPenalty.
 const penaltyPerCell = 1 << 16
 
 func (c *cellState) computeLoadPenalty(added *candidate) int {
 	if c.isInHome(added) {
-		return added.homeCellCounts[c.kind] * penaltyPerCell
+		return added.getHomeLoad(c.kind) * penaltyPerCell
 	}
 	return c.computeWitnessPenalty(added)
 }
@@ -212,7 +228,7 @@ func (c *cellState) relieveMembers(minCellCount int) bool {
 		var best *candidate
 		cellCountLimit := member.homeCellCounts[c.kind] - 1
 		for _, other := range c.pods[countIf(member.pod != c.pods[0].index)].candidates {
-			if other.homeCellCounts[c.kind] >= cellCountLimit {
+			if other.getHomeLoad(c.kind) >= cellCountLimit {
 				continue
 			}
 			if otherCost, isAllowed := c.computeCost(other, member); isAllowed && otherCost <= currentCost {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 	"testing"
 )
@@ -59,6 +60,26 @@ func TestRelaysAreNotWitnesses(t *testing.T) {
 			if !slices.Contains(m.GetHome(cell).Pods, getPodOf(member)) && member.ID == m.ListNearbyAcceptors(member.Location)[0] {
 				t.Fatalf("the relay %s is the witness of cell %d", member.Name, cell)
 			}
+		}
+	}
+}
+
+func TestTwoPodCellsUseFewAcceptorsOfEachPod(t *testing.T) {
+	m := mustPlanMap(t, mustBuildMap(t, newEvenTopology(12, 10)), newEvenTopology(13, 11))
+	cellCounts := map[string]map[MemberID]int{}
+	for cell := range CellID(len(m.Cells)) {
+		for _, member := range listMembers(m, cell) {
+			if pods, pod := m.GetHome(cell).Pods, getPodOf(member); len(pods) == 2 && slices.Contains(pods, pod) {
+				if cellCounts[pod] == nil {
+					cellCounts[pod] = map[MemberID]int{}
+				}
+				cellCounts[pod][member.ID]++
+			}
+		}
+	}
+	for pod, counts := range cellCounts {
+		if len(counts) != maxTwoPodMembersPerPod || slices.Max(slices.Collect(maps.Values(counts))) != 3 {
+			t.Errorf("pod %s has the two-pod cell counts %v, expected 3 on each of %d acceptors", pod, counts, maxTwoPodMembersPerPod)
 		}
 	}
 }
