@@ -172,7 +172,11 @@ func (a *ReportAssembler) Add(entry *Entry, maxPartCount int) bool {
 		return false
 	}
 	a.Report, a.partCount = append(a.Report, entry.Data...), a.partCount+1
-	return entry.Flags&FlagLastPart != 0
+	if entry.Flags&FlagLastPart == 0 {
+		return false
+	}
+	*a = ReportAssembler{Report: a.Report}
+	return true
 }
 
 // RetractionSet indexes the log of a report.

@@ -134,7 +134,7 @@ func TestRoundAfterLostUpstreamReportIsNotForwarded(t *testing.T) {
 }
 
 func TestDelayedForwardingGivesNoStaleAnswer(t *testing.T) {
-	for _, delay := range []time.Duration{10 * time.Millisecond, 280 * time.Millisecond, renewInterval} {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 150 * time.Millisecond, 280 * time.Millisecond, renewInterval} {
 		runForEachForwardingStep(t, func(c *forwardedCell, step []testbed.Filter) {
 			c.Capture(c.listSteps()["subscribe"]...).WaitForMatch(subscriptionDuration)
 			c.RunFor(time.Millisecond)
