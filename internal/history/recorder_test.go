@@ -185,3 +185,17 @@ func BenchmarkRecording(b *testing.B) {
 		})
 	}
 }
+
+func TestUnknownAnswersShareSlotOnlyWhileEvenlySpaced(t *testing.T) {
+	r := NewMemoryRecorder()
+	var watch WatchRecord
+	var counts []int64
+	for _, second := range []Time{1, 4, 7, 8, 11, 14} {
+		at := second * Time(time.Second)
+		r.RecordObservation(&watch, Answer{Holder: NoHost, Call: at, Return: at})
+		counts = append(counts, watch.slot[watchCount].Load())
+	}
+	if expected := []int64{1, 2, 3, 1, 2, 3}; !slices.Equal(counts, expected) {
+		t.Errorf("the slots' counts are %v, expected %v", counts, expected)
+	}
+}

@@ -1,8 +1,14 @@
 package history
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"time"
+)
 
 const slotSize = 64
+
+// maxSpacingError bounds how unevenly the "unknown" answers of one slot are spaced.
+const maxSpacingError = 50 * time.Millisecond
 
 // The first word of a slot holds its kind, host and volume.
 const (
@@ -131,7 +137,8 @@ type WatchRecord struct{ slot *words }
 // intersect it exactly if those two do. Calls for one watch must not run concurrently.
 func (r *Recorder) RecordObservation(watch *WatchRecord, answer Answer) {
 	slot := watch.slot
-	if slot == nil || slot[watchHolder].Load() != int64(answer.Holder) || slot[slotToken].Load() != int64(answer.Token) {
+	if slot == nil || slot[watchHolder].Load() != int64(answer.Holder) || slot[slotToken].Load() != int64(answer.Token) ||
+		(answer.Holder == NoHost && !keepsSpacing(slot, answer.Return)) {
 		call, returned := int64(answer.Call), int64(answer.Return)
 		values := [6]int64{int64(answer.Holder), 1, call, returned, call, returned}
 		watch.slot = r.appendSlot(slotKindWatch, answer.Observer, answer.Volume, answer.Token, values)
@@ -143,4 +150,11 @@ func (r *Recorder) RecordObservation(watch *WatchRecord, answer Answer) {
 		slot[watchLastCall].Store(int64(answer.Call))
 	}
 	slot[watchCount].Add(1)
+}
+
+// keepsSpacing reports whether the answers of a watch slot remain evenly spaced with one that is returned
+// at returnedAt. The checker interpolates their times, which decide whether an "unknown" counts.
+func keepsSpacing(slot *words, returnedAt Time) bool {
+	first, last, gapCount := Time(slot[watchFirstReturn].Load()), Time(slot[watchLastReturn].Load()), slot[watchCount].Load()-1
+	return gapCount == 0 || (returnedAt.Sub(last)-last.Sub(first)/time.Duration(gapCount)).Abs() <= maxSpacingError
 }
