@@ -98,6 +98,7 @@ func TestProposerRelaysMissedRelease(t *testing.T) {
 func TestHolderRelaysMissedRelease(t *testing.T) {
 	c := newCell(t)
 	c.releaseWithoutAcceptor2()
+	c.b.Hold(testbed.MakeVolume(1)) // b learns the counters, so it is not rejected and renews after its grant.
 	// b wins on acceptors 0 and 1, and 0 crashes before the first renewal.
 	c.Block(to(c.Acceptors[2]), func(packet testbed.Packet) bool { return packet.Class == transport.ClassAcquisition })
 	c.Block(to(c.Acceptors[0]), isRenewal)

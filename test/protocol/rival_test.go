@@ -9,7 +9,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
-// shortLease has a first grant that is as long as the whole lease.
+// shortLease is the shortest allowed.
 var shortLease = placement.Timing{LeaseDuration: 500 * time.Millisecond, RenewInterval: 150 * time.Millisecond}
 
 func newCellWithTiming(t *testing.T, timing placement.Timing) *cell {
@@ -70,10 +70,11 @@ func checkFirstGrantOutlastsRecord(t *testing.T, reportedTo wire.Kind) {
 	c.RunFor(time.Millisecond)
 	c.a.Stop()
 	c.RunFor(2 * time.Second)
-	c.Block(from(c.b), to(c.Acceptors[0]), isRenewal)
 	c.Block(to(c.Acceptors[2]), withKind(wire.KindPrepare, wire.KindPropose), func(packet testbed.Packet) bool { return !withKind(reportedTo)(packet) })
+	var holder *testbed.Claim
+	c.Block(from(c.b), to(c.Acceptors[0]), isRenewal, func(testbed.Packet) bool { return holder.Token() != 0 })
 	c.delayLinks(c.Acceptors[0], time.Millisecond)
-	holder := c.b.Acquire(volume)
+	holder = c.b.Acquire(volume)
 	c.RunUntilTrue("b holds", time.Second, holder.IsHeld)
 	c.RunFor(leaseDuration)
 	c.requireHeld(holder)
@@ -106,7 +107,6 @@ func (c *cell) leaveRecordOnAcceptor2() {
 	c.b.Stop()
 }
 
-// The first grant cannot be longer than the rival's, so it must begin later.
 func TestShortLeaseOutlastsRecordOfCrashedRival(t *testing.T) {
 	c := newCellWithTiming(t, shortLease)
 	c.leaveRecordOnAcceptor2()
@@ -151,6 +151,7 @@ func TestHolderRenewsAsSoonAsRivalsRecordExpires(t *testing.T) {
 	for lead := 15 * time.Millisecond; lead < 60*time.Millisecond; lead += 10 * time.Millisecond {
 		c := newCellWithTiming(t, shortLease)
 		c.leaveRecordOnAcceptor2()
+		c.a.Hold(testbed.MakeVolume(1)) // a learns the counters, so it is not rejected and renews after its grant.
 		c.RunFor(lead)
 		cut := c.Block(from(c.a), to(c.Acceptors[2]))
 		holder := c.a.Hold(volume)
