@@ -36,9 +36,10 @@ type Durations struct {
 	RenewInterval time.Duration
 }
 
-// ComputeFirstGrant returns D for a propose that is not a renewal.
+// ComputeFirstGrant returns D for a propose that is not a renewal. It is less than a running holder has
+// left, so the records of a rival that fails expire while that holder can still use their members.
 func (d Durations) ComputeFirstGrant(roundTrip time.Duration) time.Duration {
-	return min(firstGrantBase+3*roundTrip, d.ComputeRenewal(0))
+	return min(min(firstGrantBase, d.Lease/2)+3*roundTrip, d.ComputeRenewal(0))
 }
 
 // ComputeRenewal returns D for the renewal of a term that has timeLeft.

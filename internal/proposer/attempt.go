@@ -1,7 +1,6 @@
 package proposer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -65,7 +64,7 @@ func (t *attemptStart) run(e *Engine, now clock.Instant) {
 	} else {
 		// A server that hears nothing repeats its prepare. New counters would keep preempting the others.
 		if !v.isPrepareUnanswered || v.failureCount == 0 {
-			v.term.Counter = e.allocateCounter(v, e.drawCounterStep(v))
+			v.term.Counter = e.allocateCounter(v, 1)
 		} else {
 			v.round.resumedAt = v.cell.findEarliestSendTime(now, acquisitionClass)
 		}
@@ -91,9 +90,11 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 		v.contention.forgetExpiredBlockers(now)
 	}
 	answered, isFirst := v.round.voted|v.round.rejected, v.round.sentAt == 0
-	interval, maxPause := v.cell.stretchInterval(now, attemptRetransmitInterval), phaseTimeout+2*maxRoundTrip
+	interval, maxPause := attemptRetransmitInterval, phaseTimeout+2*maxRoundTrip
 	if v.isUrgent(now) {
 		interval, maxPause = minRetransmitInterval, 0
+	} else if v.cell.attempts.inFlightCount >= minBulkSize || v.term.Phase == paxoslease.PhasePreparing {
+		interval = v.cell.stretchInterval(now, interval)
 	}
 	if v.round.beginTransmission(now, v.cell, answered, maxPause) {
 		// A retransmission that only waits for records to expire does not need the slow members either.
@@ -102,6 +103,8 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 			v.round.skipped = ^v.cell.selectFastMembers(now)
 		}
 		e.sendVoteRequests(now, v, e.selectUsefulMembers(now, v.cell, ^(answered|v.round.skipped)))
+	} else {
+		interval = attemptRetransmitInterval
 	}
 	e.timers.set(&v.timer, min(e.computeRetryInstant(now, interval), v.getPhaseDeadline(), v.findFreeInstant()))
 }
@@ -120,7 +123,11 @@ func (c *cell) affordsUrgency(now clock.Instant, l *limiter) bool {
 }
 
 func (v *volume) getPhaseDeadline() clock.Instant {
-	return v.round.startedAt.Add(phaseTimeout + 2*v.cell.getRoundTrip())
+	deadline := v.round.startedAt.Add(phaseTimeout + 2*v.cell.getRoundTrip())
+	if v.term.Phase == paxoslease.PhaseHolding {
+		return min(deadline, v.term.Deadline)
+	}
+	return deadline
 }
 
 func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
@@ -132,13 +139,16 @@ func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
 		e.evaluateAttempt(now, v)
 		return
 	}
-	if deferUntil := v.findRivalsDeadline(now); deferUntil > now || v.hasOutdatedPromises() {
+	if deferUntil := v.findRivalsDeadline(now); deferUntil > now {
 		v.term.Phase, v.round.voted = paxoslease.PhasePreparing, 0
 		e.retryAttempt(now, v)
 		e.timers.set(&v.timer, max(v.timer.at, deferUntil))
 		return
 	}
 	v.round = round{startedAt: now}
+	if v.wasRejected {
+		e.outbidPrepares(v)
+	}
 	if v.contention != nil {
 		v.contention.busy = 0
 	} else if e.vacancy.add(now, e.durations.RenewInterval) >= minVacantCount {
@@ -155,16 +165,6 @@ func (v *volume) findRivalsDeadline(now clock.Instant) clock.Instant {
 		return 0
 	}
 	return min(v.contention.findLastExpiry(), v.contention.blockerSeenAt.Add(attemptRetransmitInterval+2*v.cell.estimateRoundTrip(now)))
-}
-
-// hasOutdatedPromises reports whether a rival may have won since the first promises: a higher ballot has
-// been accepted, or the attempt waited for a member's restart wait, as its rivals did. The propose would
-// then take the members that the winner has not reached yet, which it may need to renew a short lease.
-func (v *volume) hasOutdatedPromises() bool {
-	if v.contention != nil && slices.ContainsFunc(v.contention.blockers, func(b blocker) bool { return b.members != 0 && b.ballot.Counter >= v.term.Counter }) {
-		return true
-	}
-	return v.round.voted&v.cell.findMembers(func(p *peer) bool { return p.acceptor.votesFrom > v.round.startedAt }) != 0
 }
 
 // evaluateAttempt acts on the refusals so far. It also runs for replies that arrive after the
@@ -188,7 +188,7 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 			e.resendVoteRequests(now, v, v.round.skipped&timely)
 		}
 		// The answers tell when a majority is free, so a member that seems to be down is not waited for.
-		refused |= v.cell.findMembers(func(p *peer) bool { return p.isSilent(now) || now < p.acceptor.votesFrom }) &^ v.round.voted
+		refused |= v.cell.findUnavailableMembers(now) &^ v.round.voted
 	}
 	switch {
 	case v.state == stateWaiting && freeAt != clock.Never:
@@ -209,23 +209,30 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 	}
 }
 
+// findUnavailableMembers returns the members that seem to be down, or are in their restart wait.
+func (c *cell) findUnavailableMembers(now clock.Instant) paxoslease.MemberSet {
+	return c.findMembers(func(p *peer) bool { return p.isSilent(now.Add(-p.acceptor.roundTrip)) || now < p.acceptor.votesFrom })
+}
+
 func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 	refused := v.round.rejected
-	if v.term.Phase == paxoslease.PhaseProposing && v.findFreeInstant() > now.Add(imminentExpiry) {
+	if v.term.Phase >= paxoslease.PhaseProposing && v.findFreeInstant() > now.Add(imminentExpiry) {
 		refused |= v.getBusyMembers()
 	}
 	hasAnswers := v.cell.quorum.HasMajority(v.round.voted | refused | v.getBusyMembers())
+	// A propose has acceptances to lose, so it goes on for as long as the members that are up can complete it.
+	mayComplete := v.term.Phase >= paxoslease.PhaseProposing && !v.cell.quorum.IsBlockedBy(refused|v.cell.findUnavailableMembers(now)&^v.round.voted)
 	switch {
 	case now >= v.getPhaseDeadline() && !hasAnswers:
 		e.counters.AttemptTimeouts++
-		v.duelCount, v.isPrepareUnanswered = 0, v.term.Phase == paxoslease.PhasePreparing && refused|v.getBusyMembers() == 0
+		v.isPrepareUnanswered = v.term.Phase == paxoslease.PhasePreparing && refused|v.getBusyMembers() == 0
 		v.cell.observeLoss(now, ^v.round.voted)
 		v.cell.attempts.shrinkWindow()
 		e.reportSilentCell(now, v.cell)
 		e.endAttempt(now, v)
 		// The cell is down or overloaded, so the probes of all volumes should share datagrams.
 		e.waitUntil(v, e.roundDown(now.Add(e.drawBackoff(now, v)+attemptRetransmitInterval/2), attemptRetransmitInterval))
-	case now >= v.getPhaseDeadline() || (hasAnswers && refused != 0):
+	case now >= v.getPhaseDeadline() || (hasAnswers && refused != 0 && (!mayComplete || v.mayRepeatPropose(now))):
 		// The silent members may be down, and only a new ballot can win the others.
 		e.retryAttempt(now, v)
 	default:
@@ -256,13 +263,15 @@ func (e *Engine) buildVoteRequest(now clock.Instant, v *volume) wire.Entry {
 			request.Flags = wire.FlagWait
 		}
 	case paxoslease.PhaseProposing:
-		request.Kind, request.Duration = wire.KindPropose, e.computeFirstGrant(now, v)
+		request.Kind, request.Duration = wire.KindPropose, e.durations.ComputeFirstGrant(v.cell.estimateRoundTrip(now))
 		if v.reservedGroup != nil {
 			request.Kind, request.Value = wire.KindProposeInGroup, uint64(v.reservedGroup.id)
 		}
 	default:
 		request.Kind, request.Duration = wire.KindRenew, e.durations.ComputeRenewal(v.term.Deadline.Sub(now))
-		if v.group != nil {
+		if v.state == stateAttempting {
+			request.Duration = e.computeExtendedGrant(now, v)
+		} else if v.group != nil {
 			request.Value = uint64(v.group.id)
 		}
 	}

@@ -238,7 +238,7 @@ func (e *Engine) restartInChangedCell(now clock.Instant, v *volume) {
 		e.renewIndividually(now, v)
 	case stateWaiting:
 		// The standby must register with the new members, but not ahead of its turn.
-		e.timers.setNoLaterThan(&v.timer, now.Add(v.computeTurnDelay()))
+		e.timers.setNoLaterThan(&v.timer, now.Add(v.computeTurnDelay(now)))
 	default:
 	}
 }

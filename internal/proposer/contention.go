@@ -26,8 +26,6 @@ type contention struct {
 	takeoverAt clock.Instant
 	// termReleasedAt is when the last notice of a term's release arrived, or 0.
 	termReleasedAt clock.Instant
-	// rejectedAt is when a member last rejected an attempt, or 0.
-	rejectedAt clock.Instant
 }
 
 // blocker is a ballot that members have accepted.
@@ -188,7 +186,7 @@ func (e *Engine) handleBusy(now clock.Instant, v *volume, member int, entry *wir
 func (e *Engine) relayReleases(now clock.Instant, v *volume) {
 	freed := v.contention.matchTombstones()
 	if freed != 0 && v.state == stateWaiting {
-		e.timers.setNoLaterThan(&v.timer, now.Add(v.computeTurnDelay()))
+		e.timers.setNoLaterThan(&v.timer, now.Add(v.computeTurnDelay(now)))
 	}
 	e.resendVoteRequests(now, v, freed)
 }

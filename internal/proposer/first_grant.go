@@ -7,16 +7,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 )
 
-// computeFirstGrant returns D for a propose (R7). The term outlasts the other owners' records that a
-// minority has reported, because it needs those members if one of its own fails before the first renewal.
-func (e *Engine) computeFirstGrant(now clock.Instant, v *volume) time.Duration {
-	duration := e.durations.ComputeFirstGrant(v.cell.estimateRoundTrip(now))
-	if v.contention == nil {
-		return duration
-	}
-	outlasting := v.contention.findLastExpiry().Sub(now) + duration/2
-	return max(duration, min(outlasting, e.durations.ComputeRenewal(0)))
-}
+// A propose asks for little time, so that the records of a ballot that loses block nobody for long (R7).
+// A ballot that wins is granted to its claim at once if its first renewal is safe, and otherwise after that renewal.
 
 // estimateRoundTrip returns rtt, or the latest round trip of a majority if a sudden queue has made that longer.
 func (c *cell) estimateRoundTrip(now clock.Instant) time.Duration {
@@ -28,46 +20,48 @@ func (c *cell) estimateRoundTrip(now clock.Instant) time.Duration {
 	return c.getRoundTrip()
 }
 
-// raiseMinSupport makes the grant outlast a record that the replies to the propose have revealed, and
-// reports whether that discards acceptances. It does so once, and only if the longest first grant
-// achieves it within half of the phase.
-func (e *Engine) raiseMinSupport(v *volume, support clock.Instant) bool {
-	if v.contention == nil || v.round.minSupport != 0 {
-		return false
+// handleAttemptAccept counts an acceptance of a ballot that has not been granted (R2).
+func (e *Engine) handleAttemptAccept(now clock.Instant, v *volume, member int, hold time.Duration) {
+	sentAt := e.message.SentAt
+	roundTrip, hadWon := now.Sub(sentAt), v.term.Phase == paxoslease.PhaseHolding
+	if hadWon && !v.round.isAnsweredBy(&e.message.Header) {
+		return
 	}
-	minSupport := v.contention.findLastExpiry().Add(minRetransmitInterval + v.cell.getRoundTrip())
-	lowest := min(support, paxoslease.ComputeSupport(v.round.startedAt, v.round.duration))
-	if minSupport <= lowest || minSupport > paxoslease.ComputeSupport(v.round.startedAt.Add(phaseTimeout/2), e.durations.ComputeRenewal(0)) {
-		return false
+	// After an old clock sample (R8) or a rise in delay, a new request gets more time.
+	if paxoslease.ComputeSupport(sentAt, hold) < now.Add(roundTrip*3/2) {
+		e.resendVoteRequests(now, v, 1<<member)
+		return
 	}
-	v.round.minSupport = minSupport
-	return true
+	v.round.voted.Add(member)
+	v.term.AddAcceptance(v.cell.quorum, member, sentAt, hold, now)
+	switch {
+	case !v.cell.quorum.HasMajority(v.round.voted):
+		e.evaluateAttempt(now, v)
+	case !v.term.IsHeld(now):
+		e.retryAttempt(now, v)
+	case hadWon || e.isFirstRenewalSafe(now, v, roundTrip):
+		e.grant(now, v)
+	default:
+		e.endReservation(now, v)
+		v.round = round{startedAt: v.cell.findEarliestSendTime(now, renewalClass)}
+		e.transmitAttempt(now, v)
+	}
 }
 
-// checkFirstAcceptance reports whether an acceptance leaves the term enough time to be renewed. It repeats
-// the propose, with this reply's clock sample and round trip, to each member whose acceptance does not.
-func (e *Engine) checkFirstAcceptance(now clock.Instant, v *volume, member int, hold time.Duration) bool {
-	sentAt := e.message.SentAt
-	support := paxoslease.ComputeSupport(sentAt, hold)
-	// Only a majority asks for more. A minority would prolong its own records, which block the winner.
-	if v.cell.quorum.HasMajority(v.round.voted|1<<member) && e.raiseMinSupport(v, support) {
-		v.round.voted, v.round.resent = v.round.voted&^v.term.ForgetBefore(v.round.minSupport), 0
-		e.resendVoteRequests(now, v, ^(v.round.voted | v.round.rejected | v.getBusyMembers()))
+// isFirstRenewalSafe reports whether a ballot that has just won has the time for many transmissions, and can
+// replace a member that fails meanwhile. A rival's record on the other members would prevent that (R1).
+func (e *Engine) isFirstRenewalSafe(now clock.Instant, v *volume, roundTrip time.Duration) bool {
+	latestStart := v.term.Deadline.Add(-3*roundTrip - e.durations.ComputeFirstGrant(0)/2)
+	return !v.wasRejected && now <= latestStart && (v.contention == nil || v.contention.findLastExpiry() <= latestStart)
+}
+
+// computeExtendedGrant returns D for a renewal that precedes the grant. It outlasts the known records and any
+// rival's first grant, but no more, because a crash now would block the volume without a term (P4).
+func (e *Engine) computeExtendedGrant(now clock.Instant, v *volume) time.Duration {
+	firstGrant := e.durations.ComputeFirstGrant(v.cell.estimateRoundTrip(now))
+	longest := firstGrant
+	if v.contention != nil {
+		longest = max(longest, v.contention.findLastExpiry().Sub(now))
 	}
-	if support < v.round.minSupport {
-		return false
-	}
-	timeLeft, roundTrip := support.Sub(now), now.Sub(sentAt)
-	isSampleOld := hold < v.round.duration/2 // R8
-	// A queue that is building up makes the renewal slower still.
-	isCongested := timeLeft < 3*roundTrip && e.computeFirstGrant(now, v) > hold*3/2
-	if isSampleOld || isCongested || timeLeft < roundTrip*3/2 {
-		e.resendVoteRequests(now, v, 1<<member)
-		return false
-	}
-	// The deadline follows the oldest acceptance of the majority, which has aged since it was counted.
-	aged := v.term.ForgetBefore(now.Add(e.durations.ComputeFirstGrant(0) / 2))
-	v.round.voted &^= aged
-	e.resendVoteRequests(now, v, aged)
-	return true
+	return min(longest+firstGrant/2, e.durations.ComputeRenewal(0))
 }

@@ -26,9 +26,9 @@ func chooseRenewalGrid(interval, timeLeft time.Duration) time.Duration {
 }
 
 func (e *Engine) computeRetransmitInstant(now clock.Instant, c *cell, deadline clock.Instant) clock.Instant {
-	timeLeft := deadline.Sub(now)
-	interval := c.stretchInterval(now, chooseRenewalGrid(renewalRetransmitInterval, timeLeft))
-	return min(deadline, e.computeRetryInstant(now, min(interval, max(attemptRetransmitInterval, chooseRenewalGrid(interval, timeLeft)))))
+	// Only the transmissions that are answered before the deadline count.
+	interval := chooseRenewalGrid(c.stretchInterval(now, renewalRetransmitInterval), deadline.Sub(now)-c.getRoundTrip())
+	return min(deadline, e.computeRetryInstant(now, interval))
 }
 
 // computeLatestRenewal bounds the next renewal. It precedes the next tick only if acceptors held the
@@ -40,25 +40,15 @@ func computeLatestRenewal(now, deadline clock.Instant) clock.Instant {
 // handleAccept counts an acceptance of the volume's ballot (R2).
 func (e *Engine) handleAccept(now clock.Instant, v *volume, member int, hold time.Duration) {
 	switch {
-	case v.state == stateAttempting && !e.checkFirstAcceptance(now, v, member, hold):
-		return
 	case v.state == stateAttempting:
+		e.handleAttemptAccept(now, v, member, hold)
+		return
 	case v.state != stateHolding, v.group != nil && e.message.Class == acquisitionClass && !v.round.isAnsweredBy(&e.message.Header):
 		return // A late acceptance of its first grant adds nothing to a term that is in a group.
 	case !v.claim.IsValid(now):
 		return
 	}
-	hasAdvanced := v.term.AddAcceptance(v.cell.quorum, member, e.message.SentAt, hold, now)
-	if v.state == stateAttempting {
-		v.round.voted.Add(member)
-		if hasAdvanced {
-			e.grant(now, v)
-		} else {
-			e.evaluateAttempt(now, v)
-		}
-		return
-	}
-	if hasAdvanced {
+	if v.term.AddAcceptance(v.cell.quorum, member, e.message.SentAt, hold, now) {
 		e.publishDeadline(v)
 	}
 	if v.round.isAnsweredBy(&e.message.Header) {
@@ -95,10 +85,6 @@ func (e *Engine) grant(now clock.Instant, v *volume) {
 		e.timers.set(&v.followTimer, now)
 	}
 	e.endReservation(now, v)
-	if v.round.sendCount > 1 {
-		// The oldest acceptance has aged, so even a term whose D was the lease duration must grow.
-		v.round.recordDuration(v.term.Deadline.Sub(now))
-	}
 	e.finishRound(now, v)
 }
 

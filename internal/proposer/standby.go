@@ -33,11 +33,11 @@ const (
 	unregisteredPollInterval = 400 * time.Millisecond
 )
 
-func (v *volume) computeTurnDelay() time.Duration {
+func (v *volume) computeTurnDelay(now clock.Instant) time.Duration {
 	if v.position == 0 {
 		return 0
 	}
-	turn := turnDuration + min(3*v.cell.getRoundTrip(), maxTurnRoundTrip)
+	turn := turnDuration + min(3*v.cell.estimateRoundTrip(now), maxTurnRoundTrip)
 	if v.position > wire.TransferPositionOffset {
 		return transferDelay + min(time.Duration(v.position-wire.TransferPositionOffset)*turn, maxTurnDelay)
 	}
@@ -46,7 +46,7 @@ func (v *volume) computeTurnDelay() time.Duration {
 
 // waitForTurn queues an attempt after the candidates that rank higher have had theirs.
 func (e *Engine) waitForTurn(now clock.Instant, v *volume) {
-	if delay := v.computeTurnDelay(); delay > 0 {
+	if delay := v.computeTurnDelay(now); delay > 0 {
 		e.waitUntil(v, now.Add(delay))
 	} else {
 		e.queueAttempt(now, v)
@@ -57,29 +57,25 @@ func (e *Engine) waitForTurn(now clock.Instant, v *volume) {
 func (e *Engine) computeTakeoverInstant(now clock.Instant, v *volume, freeAt clock.Instant) clock.Instant {
 	if v.position > 0 {
 		// A later candidate needs no precision, so it prepares once, on a grid.
-		delay := max(v.computeTurnDelay(), min(time.Duration(v.position)*expiryTurnDuration, maxTurnDelay))
+		delay := max(v.computeTurnDelay(now), min(time.Duration(v.position)*expiryTurnDuration, maxTurnDelay))
 		return e.computeRetryInstant(freeAt.Add(delay-expiryTurnDuration/2), expiryTurnDuration)
 	}
 	if timeLeft := freeAt.Sub(now); timeLeft > nearExpiry {
-		return e.roundDown(now.Add(paxoslease.DivideByDrift(timeLeft)-2*imminentExpiry), earlyPrepareGrid)
+		return e.roundDown(now.Add(paxoslease.DivideByDrift(timeLeft)-2*imminentExpiry-min(v.cell.getRoundTrip(), maxUrgentRoundTrip)), earlyPrepareGrid)
 	}
-	v.contention.takeoverAt = freeAt
+	// While a majority is busy, rejections come from the polls of other standbys, which will wait for their turn.
+	v.contention.takeoverAt, v.wasRejected = freeAt, false
 	return e.roundDown(freeAt.Add(takeoverGrid), takeoverGrid)
 }
 
 // isPreparedForTakeover reports whether the attempt may skip its prepare (R12): it is the first
 // candidate's, the cell has just become free, and a first grant would leave enough time to renew it.
 func (v *volume) isPreparedForTakeover(now clock.Instant) bool {
-	if v.position != 0 || v.contention == nil || v.contention.takeoverAt == 0 || v.claim.Try || v.isContested(now) {
+	if v.position != 0 || v.contention == nil || v.contention.takeoverAt == 0 || v.claim.Try || v.wasRejected {
 		return false
 	}
 	delay := now.Sub(v.contention.takeoverAt)
 	return delay >= 0 && delay < nearExpiry && v.cell.isPrompt(now)
-}
-
-// isContested reports whether a rival's promise has rejected an attempt so recently that the rival may be proposing.
-func (v *volume) isContested(now clock.Instant) bool {
-	return v.contention.rejectedAt != 0 && now.Sub(v.contention.rejectedAt) < phaseTimeout
 }
 
 // standBy ends an attempt that another owner's records block until freeAt.
@@ -93,6 +89,10 @@ func (e *Engine) standBy(now clock.Instant, v *volume, freeAt clock.Instant) {
 	pollAt := e.computeRetryInstant(now.Add(unregisteredPollInterval-earlyPrepareGrid), earlyPrepareGrid)
 	if v.round.isRegistered {
 		pollAt = max(pollAt, e.ticks.findLastWithin(now, e.durations.Lease*2/3))
+	}
+	// A poll that meets the expiry would take the lease out of turn.
+	if pollAt > freeAt.Add(-2*imminentExpiry) {
+		pollAt = clock.Never
 	}
 	e.endAttempt(now, v)
 	e.waitUntil(v, min(e.computeTakeoverInstant(now, v, freeAt), pollAt))
@@ -156,7 +156,7 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 	case stateWaiting, stateFollowing:
 		// An acceptor also announces the end of each failed attempt, so its notice does not end a duel.
 		if !e.message.FromAcceptor {
-			v.failureCount, v.duelCount = 0, 0
+			v.failureCount, v.wasRejected = 0, false
 		}
 		v.contention.forgetBlockers()
 		e.waitForTurn(now, v)
@@ -170,7 +170,7 @@ func (e *Engine) updateStandby(now clock.Instant, v *volume, result *lookupResul
 	case result.isRegistered && (v.state == stateWaiting || v.state == stateFollowing || v.state == stateQueued):
 		v.ticket.finish()
 		v.state, v.position, v.contention, v.registeredToken = stateFollowing, result.position, nil, result.Token
-		v.failureCount, v.duelCount, v.hasLostHolder, v.yieldUntil = 0, 0, false, 0
+		v.failureCount, v.wasRejected, v.hasLostHolder, v.yieldUntil = 0, false, false, 0
 		if v.relayedBy != nil {
 			e.timers.stop(&v.timer)
 		} else {
@@ -182,6 +182,6 @@ func (e *Engine) updateStandby(now clock.Instant, v *volume, result *lookupResul
 		v.hasLostHolder = true
 		e.queueAttempt(now, v)
 	case v.state == stateWaiting && result.isDenied && !v.round.isRegistered:
-		e.timers.setNoLaterThan(&v.timer, now.Add(v.computeTurnDelay()+e.drawBackoff(now, v)))
+		e.timers.setNoLaterThan(&v.timer, now.Add(v.computeTurnDelay(now)+e.drawBackoff(now, v)))
 	}
 }

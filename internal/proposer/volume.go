@@ -42,8 +42,10 @@ type volume struct {
 	membership
 
 	state state
-	// failureCount counts the attempts that failed in a row, and duelCount the latest of those that were preempted.
-	failureCount, duelCount uint8
+	// failureCount counts the attempts that failed in a row.
+	failureCount uint8
+	// wasRejected is set if a member has rejected a ballot since the last known term, so a rival may be attempting.
+	wasRejected bool
 	// position is this standby's turn among the candidates.
 	position uint8
 	// hasLostHolder is set when the holder stopped confirming, so that the acceptors must report its release.
@@ -84,8 +86,6 @@ type round struct {
 	// resumedAt is the earliest send time of a prepare that repeats an earlier attempt's counter, or 0.
 	// The promises for that attempt may be outdated.
 	resumedAt clock.Instant
-	// minSupport is until when an acceptance of the propose must support the term, or 0.
-	minSupport clock.Instant
 	// duration is the smallest D that the round has sent.
 	duration time.Duration
 	voted    paxoslease.MemberSet
@@ -208,7 +208,7 @@ func (e *Engine) Acquire(now clock.Instant, claim *Claim) {
 
 func (e *Engine) beginClaim(now clock.Instant, v *volume) {
 	claim := v.claim
-	v.duelCount, v.isPrepareUnanswered, v.registeredToken = 0, false, 0
+	v.wasRejected, v.isPrepareUnanswered, v.registeredToken = false, false, 0
 	v.failureCount, v.position, v.hasLostHolder = 0, min(claim.Rank, wire.TransferPositionOffset), false
 	if claim.Try {
 		v.position = 0

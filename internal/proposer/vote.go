@@ -85,9 +85,8 @@ func (e *Engine) handleVoteReply(now clock.Instant, entry *wire.Entry) {
 		v.getContention().addTombstone(entry.Ballot, 0)
 		e.relayReleases(now, v)
 	case wire.KindReject:
-		if v.round.rejected.Add(member); v.contention != nil {
-			v.contention.rejectedAt = now
-		}
+		v.round.rejected.Add(member)
+		v.wasRejected = true
 		e.evaluateAttempt(now, v)
 	case wire.KindRefuse:
 		if e.observeRefusal(now, entry) {

@@ -2,10 +2,12 @@ package protocol
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/proposer"
 	"github.com/jinhae-cloud/volease/internal/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/wire"
@@ -244,4 +246,32 @@ func TestStandbyMovesUpWhenFirstWithdraws(t *testing.T) {
 	if lag := successor.GrantedAt - holder.GetReferenceDeadline(); lag > 215*time.Millisecond {
 		t.Errorf("takeover lag %s, expected the drift margin of 198 ms without a turn's delay", lag)
 	}
+}
+
+// Expiries and the standbys' polls both follow ticks, so some polls arrive within the first standby's turn.
+func TestTakeoversAfterExpiryFollowRank(t *testing.T) {
+	const holderCount, standbyCount = 30, 7
+	c := newCellWithTiming(t, placement.Timing{LeaseDuration: 4 * time.Second, RenewInterval: 1200 * time.Millisecond})
+	c.delayLinks(c.b, 30*time.Millisecond)
+	standbys := []*testbed.Server{c.b}
+	for len(standbys) < standbyCount {
+		standbys = append(standbys, c.AddServer(fmt.Sprint("standby-", len(standbys))))
+	}
+	var holders []*testbed.Server
+	var successors []*testbed.Claim
+	for index := range holderCount {
+		holders = append(holders, c.AddServer(fmt.Sprint("holder-", index)))
+		holders[index].Hold(testbed.MakeVolume(index))
+		for rank, standby := range standbys {
+			if claim := standby.Acquire(testbed.MakeVolume(index), withRank(uint8(rank))); rank == 0 {
+				successors = append(successors, claim)
+			}
+		}
+	}
+	c.RunFor(leaseDuration)
+	for _, holder := range holders {
+		holder.Stop()
+	}
+	c.RunFor(leaseDuration + time.Second)
+	c.requireHeld(successors...)
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -41,21 +42,16 @@ func TestPreemptedProposeIsRepeatedAboveRivalsPrepares(t *testing.T) {
 	c.requireHeld(claim)
 }
 
-func TestRejectedCandidatesChooseDifferentCounters(t *testing.T) {
+func TestPreemptedProposeNeedsNoNewPrepare(t *testing.T) {
 	c := newCell(t)
-	c.askAll(c.AddPeer("rival"), wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: 5, Epoch: c.Map.Cells[0].Epoch}, wire.KindPromise)
-	retries := c.Block(withEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindPrepare && entry.Counter > 5 }))
-	c.a.Acquire(volume)
-	c.b.Acquire(volume)
-	c.RunFor(50 * time.Millisecond)
-	counters := map[uint64]bool{}
-	for _, packet := range retries.Packets {
-		_, entries := packet.Decode()
-		counters[entries[0].Counter] = true
-	}
-	if len(counters) != 2 {
-		t.Errorf("the retries have the counters %v, expected two", counters)
-	}
+	proposes := c.Block(from(c.b), withKind(wire.KindPropose))
+	claim := c.b.Acquire(volume)
+	proposes.WaitForMatch(time.Second)
+	c.askAll(c.AddPeer("rival"), wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: 100, Epoch: c.Map.Cells[0].Epoch}, wire.KindPromise)
+	c.Block(from(c.b), withKind(wire.KindPrepare))
+	proposes.Remove()
+	proposes.Deliver()
+	c.RunUntilTrue("b holds", 10*time.Millisecond, claim.IsHeld)
 }
 
 func TestSecondStandbyLeavesFirstItsRoundTrips(t *testing.T) {
@@ -99,6 +95,25 @@ func TestFirstRenewalOnSlowLinkSurvivesFiveLosses(t *testing.T) {
 	holder := c.a.Acquire(volume)
 	c.RunUntilTrue("a holds", grantTimeout, holder.IsHeld)
 	c.RunFor(leaseDuration)
+	c.requireHeld(holder)
+}
+
+func TestRenewalOnSlowLinkSurvivesNineLossesInLastSecond(t *testing.T) {
+	c := newCell(t)
+	holder := c.holdSteadily()
+	remainingLosses := 0
+	c.Block(from(c.a), isRenewal, func(testbed.Packet) bool {
+		remainingLosses--
+		return remainingLosses >= 0
+	})
+	c.delayLinks(c.a, 240*time.Millisecond)
+	c.RunFor(6 * leaseDuration)
+	c.waitForRenewal(holder)
+	c.RunFor(time.Second)
+	remainingLosses = math.MaxInt
+	c.RunUntil(holder.GetReferenceDeadline() - time.Second)
+	remainingLosses = 9 * len(c.Acceptors)
+	c.RunFor(2 * leaseDuration)
 	c.requireHeld(holder)
 }
 
