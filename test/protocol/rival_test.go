@@ -154,6 +154,7 @@ func TestHolderRenewsAsSoonAsRivalsRecordExpires(t *testing.T) {
 		c.a.Hold(testbed.MakeVolume(1)) // a learns the counters, so it is not rejected and renews after its grant.
 		c.RunFor(lead)
 		cut := c.Block(from(c.a), to(c.Acceptors[2]))
+		c.Block(to(c.Acceptors[0]), isRenewal)
 		holder := c.a.Hold(volume)
 		c.Acceptors[0].Stop()
 		cut.Remove()
