@@ -172,7 +172,8 @@ func (n *notifier) collectDue(now clock.Instant, hasLiveRecord func(clock.Instan
 			for _, w := range list.waiters {
 				due = append(due, notice{w, list})
 			}
-			list.noticeAt = now.Add(noticeInterval)
+			// The grid lets the repeated notices for one standby share a datagram.
+			list.noticeAt = clock.Instant((time.Duration(now) + noticeInterval).Round(noticeInterval))
 			list.noticesLeft--
 		}
 		if len(list.waiters) == 0 || list.noticesLeft == 0 {

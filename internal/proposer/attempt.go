@@ -102,6 +102,9 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 		if v.round.skipped = 0; (isFirst || (hasAnswers && !v.isUrgent(now))) && v.reservedGroup == nil && e.isLeaseLong() {
 			v.round.skipped = ^v.cell.selectFastMembers(now)
 		}
+		if isFirst && v.followsRelease(now) {
+			v.round.skipped = ^e.selectWideMembers(now, v.cell)
+		}
 		e.sendVoteRequests(now, v, e.selectUsefulMembers(now, v.cell, ^(answered|v.round.skipped)))
 	} else {
 		interval = attemptRetransmitInterval
@@ -112,14 +115,17 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 // isUrgent reports whether the attempt follows a term's release. It is then not paced, and is retransmitted
 // often enough to make P5 likely under loss.
 func (v *volume) isUrgent(now clock.Instant) bool {
+	return v.followsRelease(now) && v.cell.affordsUrgency(now, &v.cell.attempts)
+}
+
+func (v *volume) followsRelease(now clock.Instant) bool {
 	c := v.contention
-	return c != nil && c.termReleasedAt != 0 && now.Sub(c.termReleasedAt) < yieldDuration && v.cell.affordsUrgency(now, &v.cell.attempts)
+	return c != nil && c.termReleasedAt != 0 && now.Sub(c.termReleasedAt) < yieldDuration
 }
 
 // affordsUrgency reports whether few of the operations of l are in flight, and they meet no long queue.
 func (c *cell) affordsUrgency(now clock.Instant, l *limiter) bool {
-	return l.inFlightCount < minBulkSize &&
-		c.findMajorityDelay(now, func(a *acceptorState) time.Duration { return a.pacer.latestRoundTrip }) <= maxUrgentRoundTrip
+	return l.inFlightCount < minBulkSize && c.getUnpacedRoundTrip(now) <= maxUrgentRoundTrip
 }
 
 func (v *volume) getPhaseDeadline() clock.Instant {
@@ -223,6 +229,8 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 	// A propose has acceptances to lose, so it goes on for as long as the members that are up can complete it.
 	mayComplete := v.term.Phase >= paxoslease.PhaseProposing && !v.cell.quorum.IsBlockedBy(refused|v.cell.findUnavailableMembers(now)&^v.round.voted)
 	switch {
+	case now >= v.getPhaseDeadline() && !hasAnswers && now.Sub(v.round.startedAt) < phaseTimeout+2*maxRoundTrip && v.cell.isBacklogged(now, v.round.sentAt, v.round.voted):
+		e.timers.set(&v.timer, e.computeRetryInstant(now, attemptRetransmitInterval))
 	case now >= v.getPhaseDeadline() && !hasAnswers:
 		e.counters.AttemptTimeouts++
 		v.isPrepareUnanswered = v.term.Phase == paxoslease.PhasePreparing && refused|v.getBusyMembers() == 0

@@ -19,9 +19,6 @@ const (
 	maxCellWindow = 1024
 )
 
-// maxBacklogSilence is the longest gap between the replies of an acceptor whose queue is draining.
-const maxBacklogSilence = 90 * time.Millisecond
-
 // cell is a cell that this engine uses, in the newest configuration that it knows.
 type cell struct {
 	id      placement.CellID
@@ -31,6 +28,8 @@ type cell struct {
 
 	renewals limiter
 	attempts limiter
+	releases limiter
+	replies  *replyStream
 	// openGroup is the group that terms join, or nil.
 	openGroup *group
 	// youngGroup is the latest group that proposes have named, or nil.
@@ -86,14 +85,9 @@ func (c *cell) findMajorityDelay(now clock.Instant, getDelay func(*acceptorState
 	return c.quorum.FindEarliest(&answersAt).Sub(now)
 }
 
-// isBacklogged reports whether a request that was sent at sentAt is probably still queued on its way
-// to enough members for a majority with those that have answered: they are answering older requests.
-// A retransmission would only lengthen those queues.
-func (c *cell) isBacklogged(now, sentAt clock.Instant, answered paxoslease.MemberSet) bool {
-	hopeful := answered | c.findMembers(func(p *peer) bool {
-		return p.acceptor.answeredUntil < sentAt && now.Sub(p.acceptor.repliedAt) < maxBacklogSilence
-	})
-	return hopeful != answered && c.quorum.HasMajority(hopeful)
+// getUnpacedRoundTrip returns the latest round trip of the fastest majority, without the delay of pacing.
+func (c *cell) getUnpacedRoundTrip(now clock.Instant) time.Duration {
+	return c.findMajorityDelay(now, func(a *acceptorState) time.Duration { return a.pacer.latestRoundTrip })
 }
 
 // findEarliestSendTime returns the earliest send time that a request in class would carry now: a
@@ -142,7 +136,8 @@ func (e *Engine) findCell(id placement.CellID) *cell {
 	if c != nil || int(id) >= len(e.clusterMap.Cells) {
 		return c
 	}
-	c = &cell{id: id, renewals: limiter{scheduler: &e.renewals}, attempts: limiter{scheduler: &e.attempts}}
+	c = &cell{id: id, renewals: limiter{scheduler: &e.renewals}, replies: &e.replies}
+	c.releases, c.attempts = limiter{scheduler: &e.renewals, cell: c}, limiter{scheduler: &e.attempts, cell: c}
 	if len(e.cells) == 0 || e.attempts.probing != nil {
 		e.attempts.probing = append(e.attempts.probing, &c.attempts)
 	}

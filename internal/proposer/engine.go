@@ -70,6 +70,10 @@ type Engine struct {
 	rotation    rotation
 	// vacancy counts the prepares that met no other ballot, and suspicion the polls for holders that had been confirming.
 	vacancy, suspicion streak
+	replies            replyStream
+	uplink             uplink
+	// peakDelay is the maximum over all acceptors.
+	peakDelay peakDelay
 
 	volumes      slab.Keyed[placement.VolumeKey, volume]
 	releases     handleTable[release]
@@ -117,6 +121,8 @@ func New(config Config, now clock.Instant) *Engine {
 	}
 	e.lookups, e.firstMembers = slab.NewKeyed(config.Seed, func(l *lookup) placement.VolumeKey { return l.key }), map[*cell]int{}
 	e.subscriptions, e.voucher.joinTimer.task = map[uint64]*subscription{}, joinTimeout{}
+	e.renewals = scheduler{uplink: &e.uplink, maxUplinkQueue: 3 * maxUplinkQueue}
+	e.attempts = scheduler{uplink: &e.uplink, maxUplinkQueue: 3 * maxUplinkQueue / 2}
 	e.adoptMap(config.Map)
 	e.tickPhase = clock.Instant(e.random.Int64N(int64(e.durations.RenewInterval)))
 	e.ticks.start(e.roundDown(now, e.durations.RenewInterval))
@@ -171,7 +177,13 @@ func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram)
 	message, entry := &e.message, &e.message.Entry
 	isFromReader := e.endpoint.IsFromReader(&message.Header)
 	reply := e.endpoint.BeginReply(datagram, &message.Header)
-	defer reply.Finish()
+	defer func() {
+		// Replies do not wait. A quarter of their bytes is not counted, so that they cannot starve the requests.
+		if reply.DatagramCount > 0 {
+			e.uplink.observeDatagram(now, ((reply.DatagramCount-1)*transport.MaxDatagramSize+reply.EstimateOpenSize())*3/4)
+		}
+		reply.Finish()
+	}()
 	for message.Next() {
 		switch {
 		case entry.Kind == wire.KindConfirm && (!isFromReader || entry.Flags&wire.FlagStandby == 0):
@@ -196,7 +208,10 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 	if e.sender = e.acceptors[wire.GetNodeID(message.Sender)]; e.sender == nil {
 		return
 	}
+	e.replies.observeReply(now, message.SentAt, e.sender.acceptor.answeredUntil)
 	e.sender.observeReply(now, &message.Header)
+	e.sender.acceptor.pacer.observeReply(now, message.Class, message.SentAt, &e.uplink)
+	e.peakDelay.observe(now, e.sender.acceptor.pacer.peakDelay.get(now))
 	e.ticks.observeReply(now, &message.Header)
 	e.acceptorRepliedAt, e.counter = now, max(e.counter, message.HighestCounter)
 	if message.MapVersion > e.clusterMap.Version && e.config.OnNewerMap != nil {
@@ -223,6 +238,7 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 func (e *Engine) receiveServerReplies(now clock.Instant) {
 	message, entry := &e.message, &e.message.Entry
 	e.findSender(now).observeReply(now, &message.Header)
+	e.replies.observeReply(now, message.SentAt, e.sender.lookupAnsweredUntil)
 	entryCount := 0
 	for ; message.Next(); entryCount++ {
 		if entry.Kind != wire.KindHeld && entry.Kind != wire.KindHeldRelayed && entry.Kind != wire.KindNotHeld {
@@ -258,9 +274,7 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 	e.attempts.startQueued(e, now, e.renewals.startQueued(e, now, advanceBudget))
 	wakeAt := min(e.startQueuedFollows(now), e.transmitQueuedLookups(now))
 	wakeAt = min(wakeAt, e.finishBatches(now))
-	if len(e.renewals.ready)+len(e.attempts.ready) > 0 {
-		return now
-	}
+	wakeAt = min(wakeAt, e.renewals.findWakeInstant(now), e.attempts.findWakeInstant(now))
 	if next := e.timers.findNext(); next != nil {
 		return min(wakeAt, next.at)
 	}

@@ -164,6 +164,8 @@ func (e *Engine) notifyFollowers(now clock.Instant, v *volume, flags wire.Flags)
 		e.demoteUnresponsiveStandbys(now, v)
 	}
 	notice := wire.Entry{Kind: wire.KindNotice, Key: v.key, Ballot: paxoslease.Ballot{Counter: v.term.Counter, Owner: e.config.Incarnation}}
+	// A drain through a narrow link notifies only the standbys. The watchers learn of it within an interval.
+	isDeferred := e.uplink.isNarrow(now) && v.cell.releases.queuedCount > 0
 	for index, f := range v.followers {
 		class := lookupClass
 		notice.Flags, notice.Position = 0, 0
@@ -171,7 +173,12 @@ func (e *Engine) notifyFollowers(now clock.Instant, v *volume, flags wire.Flags)
 			class, notice.Flags, notice.Position = acquisitionClass, wire.FlagPositioned, wire.ComputePosition(index, flags)
 			standbys = append(standbys, f.peer.contact)
 		}
-		e.send(now, f.peer, class, &notice)
+		if isDeferred {
+			notice.Flags |= wire.FlagDeferred
+		}
+		if f.isStandby() || !isDeferred {
+			e.send(now, f.peer, class, &notice)
+		}
 	}
 	if len(standbys) > 0 {
 		v.holder = v.followers[0].peer

@@ -1,6 +1,10 @@
 package proposer
 
-import "github.com/jinhae-cloud/volease/internal/clock"
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+)
 
 // Until the first answers, which decide how the other attempts are made, the cells share
 // totalProbeWindow, and each gets at least minProbeWindow.
@@ -27,12 +31,20 @@ type limiter struct {
 	// window shrinks while a majority does not answer; 0 means the scheduler's full window.
 	window      int
 	isScheduled bool
+	// cell is nil unless delayWindow applies.
+	cell        *cell
+	delayWindow delayWindow
+	// hasBacklog is set if operations were left in the queue when the last ones were started.
+	hasBacklog bool
 }
 
 // scheduler runs the limiters of one traffic class in turn.
 type scheduler struct {
 	window int
 	ready  []*limiter
+	// No operation starts while the queue of uplink, if that is set, exceeds maxUplinkQueue.
+	uplink         *uplink
+	maxUplinkQueue time.Duration
 	// probing holds the limiters until endProbe; it is nil afterwards, and for the classes that do not probe.
 	probing []*limiter
 }
@@ -93,6 +105,7 @@ func (s *scheduler) endProbe() {
 
 // growWindow records an answer from a majority.
 func (l *limiter) growWindow() {
+	l.delayWindow.answeredCount++
 	if l.window != 0 {
 		if l.window += 4; l.window >= l.scheduler.window {
 			l.window = 0
@@ -102,21 +115,46 @@ func (l *limiter) growWindow() {
 	l.schedule()
 }
 
-func (l *limiter) canStart() bool { return l.queue.first != nil && l.inFlightCount < l.getWindow() }
+func (l *limiter) canStart() bool {
+	return l.queue.first != nil && l.inFlightCount < l.getWindow() && (l.delayWindow.size == 0 || l.inFlightCount < int(l.delayWindow.size))
+}
+
+// markUrgent records that a handover is about to queue an operation.
+func (l *limiter) markUrgent() { l.delayWindow.urgentCount++ }
 
 func (l *limiter) schedule() {
-	if !l.isScheduled && l.canStart() {
+	mayGrow := l.cell != nil && l.queue.first != nil && l.delayWindow.answeredCount+l.delayWindow.urgentCount > 0
+	if !l.isScheduled && (mayGrow || l.canStart()) {
 		l.isScheduled = true
 		l.scheduler.ready = append(l.scheduler.ready, l)
 	}
 }
 
+// findStartInstant returns when the uplink has room for further operations.
+func (s *scheduler) findStartInstant() clock.Instant {
+	if s.uplink == nil {
+		return 0
+	}
+	return s.uplink.idleAt.Add(-s.maxUplinkQueue)
+}
+
+// findWakeInstant returns when startQueued must be called again.
+func (s *scheduler) findWakeInstant(now clock.Instant) clock.Instant {
+	if len(s.ready) == 0 {
+		return clock.Never
+	}
+	return max(now, s.findStartInstant())
+}
+
 // startQueued runs up to budget queued tasks, and returns the budget that is left.
 func (s *scheduler) startQueued(e *Engine, now clock.Instant, budget int) int {
 	index := 0
-	for ; index < len(s.ready) && budget > 0; index++ {
+	for ; index < len(s.ready) && budget > 0 && now >= s.findStartInstant(); index++ {
 		l := s.ready[index]
-		for ; budget > 0 && l.canStart(); budget-- {
+		if l.cell != nil {
+			l.delayWindow.adjust(now, l.cell.getUnpacedRoundTrip(now), len(e.cells), l.hasBacklog)
+		}
+		for ; budget > 0 && l.canStart() && now >= s.findStartInstant(); budget-- {
 			t := l.queue.first.value
 			t.node.unlink()
 			t.isInFlight = true
@@ -124,7 +162,7 @@ func (s *scheduler) startQueued(e *Engine, now clock.Instant, budget int) int {
 			l.inFlightCount++
 			t.task.run(e, now)
 		}
-		l.isScheduled = false
+		l.isScheduled, l.hasBacklog = false, l.queue.first != nil
 		l.schedule()
 	}
 	s.ready = s.ready[:copy(s.ready, s.ready[index:])]

@@ -92,14 +92,14 @@ type lookup struct {
 	node listNode[*lookup]
 
 	// The current round. roundNonce is 0 until its first transmission.
-	roundNonce   uint64
-	firstMember  int
-	candidates   []candidate
-	located      paxoslease.MemberSet
-	hasAskedAll  bool
-	recordExpiry clock.Instant
-	retryCount   int
-	retryAt      clock.Instant
+	roundNonce      uint64
+	firstMember     int
+	candidates      []candidate
+	located         paxoslease.MemberSet
+	hasAskedAll     bool
+	recordExpiry    clock.Instant
+	retryCount      int
+	sentAt, retryAt clock.Instant
 }
 
 // Lookup finds the holder of a volume, and calls listener exactly once. timeout 0 means the default.

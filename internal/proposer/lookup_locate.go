@@ -38,8 +38,12 @@ func (e *Engine) askOneMember(now clock.Instant, l *lookup) {
 
 func (e *Engine) askAllMembers(now clock.Instant, l *lookup) {
 	l.hasAskedAll = true
+	members := ^l.located
+	if l.follower != nil && l.retryCount == 0 {
+		members &= e.selectWideMembers(now, l.cell)
+	}
 	for member, p := range l.cell.members {
-		if !l.located.Has(member) {
+		if members.Has(member) {
 			e.sendLookupRequest(now, l, p, &wire.Entry{Kind: wire.KindLocate})
 		}
 	}

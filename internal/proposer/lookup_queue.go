@@ -153,6 +153,7 @@ func (e *Engine) sendLookupRequest(now clock.Instant, l *lookup, p *peer, reques
 		return
 	}
 	e.nonce++
+	l.sentAt = now
 	request.Key, request.Handle, request.Counter = l.key, l.handle, e.nonce
 	datagramCount := p.countOpenLookupDatagrams()
 	if e.sendRequest(now, p, lookupClass, request); !p.isUnresponsive(now) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 const (
@@ -16,6 +17,9 @@ const (
 	intervalPerQueueDelay = 2
 	maxBatchInterval      = 300 * time.Millisecond
 	intervalDecayDivisor  = 4
+	// After minSteadyCount round trips within maxSteadyDeviation, the path has become longer: a queue would vary.
+	minSteadyCount     = 3
+	maxSteadyDeviation = time.Millisecond
 	// A timed batch without a reply for timedBatchTimeout is taken as lost.
 	timedBatchTimeout = 2 * time.Second
 )
@@ -26,9 +30,18 @@ const (
 // After an idle interval two batches are sent at once, so the phases of a single attempt are not delayed.
 type pacer struct {
 	shortestRoundTrip time.Duration
+	// steadyCount counts the latest round trips that were close to steadyRoundTrip.
+	steadyRoundTrip time.Duration
+	steadyCount     int
 	// latestRoundTrip is that of the last timed vote or release, without the pacing.
 	latestRoundTrip time.Duration
-	classes         [transport.ClassCount]pacedClass
+	// remoteRoundTrip is the part of it that this host's own link does not explain.
+	remoteRoundTrip time.Duration
+	peakDelay       peakDelay
+	// lateReleaseCount counts the complete releases that were sent in the period until lateReleasePeriodEnd.
+	lateReleaseCount     int
+	lateReleasePeriodEnd clock.Instant
+	classes              [transport.ClassCount]pacedClass
 }
 
 type pacedClass struct {
@@ -40,21 +53,27 @@ type pacedClass struct {
 	dueAt clock.Instant
 	// One batch at a time is timed from when it was finished, because its send time includes the pacing.
 	timedFinishedAt, timedSentAt clock.Instant
+	// timedOffset is uplink.sentByteCount after that batch, or 0 if it had several datagrams.
+	timedOffset      int
+	timedUplinkDelay time.Duration
 }
 
 func (c *pacedClass) getInterval(now clock.Instant, renewInterval time.Duration) time.Duration {
 	return min(max(0, c.pacedUntil.Sub(now))/intervalDecayDivisor, maxBatchInterval, renewInterval/10)
 }
 
-func (c *pacedClass) observeFinish(now, sentAt clock.Instant, renewInterval time.Duration) {
+func (c *pacedClass) observeFinish(now clock.Instant, batch *wire.Batch, link *uplink, renewInterval time.Duration) {
 	interval := c.getInterval(now, renewInterval)
 	c.scheduledAt, c.dueAt = min(max(now, c.scheduledAt.Add(interval)), now.Add(interval)), 0
 	if c.timedFinishedAt == 0 || now.Sub(c.timedFinishedAt) > timedBatchTimeout {
-		c.timedFinishedAt, c.timedSentAt = now, sentAt
+		c.timedFinishedAt, c.timedSentAt, c.timedUplinkDelay = now, batch.Header.SentAt, link.getQueueDelay(now)
+		if c.timedOffset = link.sentByteCount; batch.DatagramCount > 1 {
+			c.timedOffset = 0
+		}
 	}
 }
 
-func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt clock.Instant) {
+func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt clock.Instant, link *uplink) {
 	c := &p.classes[class]
 	if c.timedFinishedAt == 0 || sentAt < c.timedSentAt {
 		return
@@ -63,11 +82,22 @@ func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt cl
 	if c.timedFinishedAt = 0; sentAt > c.timedSentAt {
 		return
 	}
-	if class != lookupClass {
-		p.latestRoundTrip = roundTrip
+	if c.timedOffset != 0 {
+		link.observeReply(now, now.Add(-roundTrip), c.timedOffset)
 	}
-	if p.shortestRoundTrip == 0 || roundTrip < p.shortestRoundTrip {
+	if class != lookupClass {
+		p.latestRoundTrip, p.remoteRoundTrip = roundTrip, max(0, roundTrip-c.timedUplinkDelay)
+	}
+	if p.steadyCount++; (roundTrip - p.steadyRoundTrip).Abs() > maxSteadyDeviation {
+		p.steadyRoundTrip, p.steadyCount = roundTrip, 1
+	}
+	if p.shortestRoundTrip == 0 || p.steadyCount == minSteadyCount || roundTrip < p.shortestRoundTrip {
 		p.shortestRoundTrip = roundTrip
+	}
+	if roundTrip <= maxWideRoundTrip {
+		p.peakDelay = peakDelay{}
+	} else if class != lookupClass {
+		p.peakDelay.observe(now, roundTrip-p.shortestRoundTrip)
 	}
 	// No queue at all: the long round trip may have come from a pause or a partition that has ended.
 	if roundTrip <= 2*p.shortestRoundTrip {
@@ -86,6 +116,16 @@ func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt cl
 	}
 }
 
+// admitLateRelease reports whether a slow acceptor may be sent a release that a majority has already. One
+// datagram of them per period leaves its link usable while a whole rack is drained.
+func (p *pacer) admitLateRelease(now clock.Instant) bool {
+	if now >= p.lateReleasePeriodEnd {
+		p.lateReleaseCount, p.lateReleasePeriodEnd = 0, now.Add(maxReleaseRetransmitInterval)
+	}
+	p.lateReleaseCount++
+	return p.lateReleaseCount <= initialCongestionWindow
+}
+
 // limitDelay lets the open batch wait for at most an eighth of the time until deadline, which leaves a
 // young term as many tries as without pacing.
 func (p *pacer) limitDelay(now clock.Instant, class transport.Class, deadline clock.Instant) {
@@ -95,13 +135,16 @@ func (p *pacer) limitDelay(now clock.Instant, class transport.Class, deadline cl
 
 // findFinishInstant returns when the open batch is to be sent.
 func (e *Engine) findFinishInstant(now clock.Instant, open openBatch) clock.Instant {
+	at := now
+	if open.class != renewalClass {
+		at = min(e.uplink.findSendInstant(), open.peer.batches[open.class].Header.SentAt.Add(maxUplinkWait))
+	}
 	if open.peer.acceptor == nil {
-		return now
+		return at
 	}
 	c := &open.peer.acceptor.pacer.classes[open.class]
-	interval := c.getInterval(now, e.durations.RenewInterval)
-	if interval == 0 {
-		return now
+	if c.getInterval(now, e.durations.RenewInterval) == 0 {
+		return at
 	}
-	return min(c.scheduledAt, cmp.Or(c.dueAt, clock.Never), c.pacedUntil)
+	return max(at, min(c.scheduledAt, cmp.Or(c.dueAt, clock.Never), c.pacedUntil))
 }

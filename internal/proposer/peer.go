@@ -88,7 +88,6 @@ func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
 		p.acceptor.addRoundTrip(now.Sub(header.SentAt))
 		p.acceptor.repliedAt, p.acceptor.answeredUntil = now, header.SentAt
 	}
-	p.acceptor.pacer.observeReply(now, header.Class, header.SentAt)
 	p.acceptor.sample.Observe(header.Stamp, header.SentAt, now)
 	for _, batch := range p.batches {
 		if batch != nil {
@@ -129,7 +128,11 @@ func (e *Engine) send(now clock.Instant, p *peer, class transport.Class, entry *
 		p.batches[class], p.lastUsedAt = e.endpoint.BeginRequest(p.contact.Address, header), now
 		e.openBatches = append(e.openBatches, openBatch{p, class})
 	}
-	p.batches[class].Append(entry)
+	batch := p.batches[class]
+	datagramCount := max(batch.DatagramCount, 1)
+	if batch.Append(entry); batch.DatagramCount > datagramCount {
+		e.uplink.observeDatagram(now, transport.MaxDatagramSize)
+	}
 }
 
 // finishBatches sends the open batches that are due, and returns when the next one is.
@@ -144,8 +147,9 @@ func (e *Engine) finishBatches(now clock.Instant) clock.Instant {
 		if open.class == transport.ClassLookup {
 			open.peer.lookupDatagrams += batch.DatagramCount
 		}
+		e.uplink.observeDatagram(now, batch.EstimateOpenSize())
 		if state := open.peer.acceptor; state != nil {
-			state.pacer.classes[open.class].observeFinish(now, batch.Header.SentAt, e.durations.RenewInterval)
+			state.pacer.classes[open.class].observeFinish(now, batch, &e.uplink, e.durations.RenewInterval)
 		}
 		open.peer.batches[open.class] = nil
 		batch.Finish()

@@ -10,6 +10,9 @@ import (
 // refillTimePerTerm spaces the refills of a server's groups, which bounds the burst after an acceptor's restart.
 const refillTimePerTerm = 5 * time.Microsecond
 
+// refillBytesPerTerm is twice the size of a renewal for two members, which leaves half of a narrow link free.
+const refillBytesPerTerm = 96
+
 // refill attaches a group's terms at a minority of the cell that lacks some of them, as after a restart.
 // Dissolving the group would renew every term at every member. A member that still reports a mismatch gets
 // another refill if it is lossy. Otherwise it has a record too many, and the group is dissolved after all.
@@ -58,13 +61,13 @@ func (e *Engine) scheduleRefill(now clock.Instant, g *group, members paxoslease.
 		return
 	}
 	// A slow member is refilled once a majority needs it. A congested one would drop the refill on every tick.
-	if members &= g.cell.selectFastMembers(now); members&g.refill.sent&g.cell.findReliableMembers(now) != 0 {
+	if members &= g.cell.selectFastMembers(now) &^ e.findCongestedMembers(now, g.cell, 0, 0); members&g.refill.sent&g.cell.findReliableMembers(now) != 0 {
 		e.dissolveGroup(now, g)
 		return
 	}
 	if g.refill.pending |= members; g.refill.pending != 0 && !g.refill.timer.isSet() {
 		at := max(now.Add(-maxGroupSize*refillTimePerTerm), e.nextRefillAt) // Small groups share datagrams.
-		e.nextRefillAt = at.Add(time.Duration(len(g.members)) * refillTimePerTerm)
+		e.nextRefillAt = at.Add(time.Duration(len(g.members)) * max(refillTimePerTerm, e.uplink.getByteTime(now)*refillBytesPerTerm))
 		e.timers.set(&g.refill.timer, at)
 	}
 }

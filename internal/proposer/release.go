@@ -46,6 +46,9 @@ func (e *Engine) beginRelease(now clock.Instant, v *volume, r *release) {
 	r.key, r.counter, r.cell, r.startedAt = v.key, v.term.Counter, v.cell, now
 	r.isContended = len(r.contacts) > 0
 	r.handle, r.timer.task = e.releases.Add(r), (*releaseTimeout)(r)
+	if r.isContended {
+		r.cell.releases.markUrgent()
+	}
 	r.timer.task.run(e, now)
 }
 
@@ -60,27 +63,35 @@ func (t *releaseTimeout) run(e *Engine, now clock.Instant) {
 		e.freeRelease(r)
 		return
 	}
-	r.cell.renewals.enqueue(&r.ticket, (*releaseStart)(r))
+	r.cell.releases.enqueue(&r.ticket, (*releaseStart)(r))
 	e.timers.set(&r.timer, expiry)
 }
 
-// releaseStart is the task of a release's ticket in the cell's renewal limiter.
+// releaseStart is the task of a release's ticket in the cell's release limiter.
 type releaseStart release
 
 func (t *releaseStart) run(e *Engine, now clock.Instant) {
 	r := (*release)(t)
 	request := wire.Entry{Kind: wire.KindRelease, Flags: r.flags, Key: r.key, Handle: r.handle, Counter: r.counter}
 	interval := min(max(now.Sub(r.startedAt)/4, minReleaseRetransmitInterval), maxReleaseRetransmitInterval)
-	if r.cell.quorum.HasMajority(r.acknowledged) {
+	isComplete := r.cell.quorum.HasMajority(r.acknowledged)
+	if isComplete {
 		interval = maxReleaseRetransmitInterval
-	} else {
-		request.Contacts = r.contacts
 	}
-	if !r.cell.isBacklogged(now, r.sentAt, r.acknowledged) {
+	// The notices go first, because each standby's request carries the release along.
+	isDeferred := e.uplink.isBusy(now) && (isComplete || r.cell.releases.queuedCount > 0 && now.Sub(r.startedAt) < yieldDuration)
+	if !isDeferred && !r.cell.isBacklogged(now, r.sentAt, r.acknowledged) {
+		members, fast := ^r.acknowledged, e.selectWideMembers(now, r.cell)&^e.findCongestedMembers(now, r.cell, 0, 0)
+		if r.sentAt == 0 && r.cell.quorum.HasMajority(fast) {
+			members = fast
+		}
 		r.sentAt, r.sendCount = now, r.sendCount+1
-		class, isUrgent := selectRenewalClass(r.sendCount), len(request.Contacts) > 0 && r.cell.affordsUrgency(now, &r.cell.renewals)
+		class, isUrgent := selectRenewalClass(r.sendCount), !isComplete && len(r.contacts) > 0 && r.cell.affordsUrgency(now, &r.cell.releases)
 		for member, p := range r.cell.members {
-			if !r.acknowledged.Has(member) {
+			if members.Has(member) && (!isComplete || fast.Has(member) || p.acceptor.pacer.admitLateRelease(now)) {
+				if request.Contacts = r.contacts; isComplete || e.sharesNarrowUplink(now, p) {
+					request.Contacts = nil
+				}
 				if e.sendRequest(now, p, class, &request); isUrgent {
 					p.acceptor.pacer.limitDelay(now, class, now)
 				}
@@ -107,6 +118,7 @@ func (e *Engine) handleReleased(now clock.Instant, entry *wire.Entry) {
 	r.isContended = r.isContended || entry.Flags&wire.FlagContended != 0
 	if r.cell.quorum.HasMajority(r.acknowledged) {
 		if r.ticket.isInFlight {
+			r.cell.releases.growWindow()
 			r.ticket.finish()
 		}
 		e.completeRelease(now, r)

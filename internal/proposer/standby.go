@@ -130,7 +130,11 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 		v.getContention().termReleasedAt = now
 	}
 	// The release may not have reached the acceptors yet, so the prepare carries it along.
-	if v.claim != nil && !v.getContention().addTombstone(entry.Ballot, v.cell.getAllMembers()) && !hasEndedYield {
+	relayTo := v.cell.getAllMembers()
+	if e.uplink.isBusy(now) && entry.Flags&wire.FlagDeferred == 0 {
+		relayTo = 0 // That would more than double the bytes, and a member that needs it will say so.
+	}
+	if v.claim != nil && !v.getContention().addTombstone(entry.Ballot, relayTo) && !hasEndedYield {
 		return
 	}
 	v.stopRelaying()
@@ -159,6 +163,9 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 			v.failureCount, v.wasRejected = 0, false
 		}
 		v.contention.forgetBlockers()
+		if isTerm {
+			v.cell.attempts.markUrgent()
+		}
 		e.waitForTurn(now, v)
 	default:
 	}

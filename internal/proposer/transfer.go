@@ -80,6 +80,10 @@ func (t *probeTransmission) run(e *Engine, now clock.Instant) {
 		e.finishProbe(now, p, ErrNotHeld)
 		return
 	}
+	if p.sentAt != 0 && e.replies.isDraining(now, p.sentAt) {
+		e.timers.set(&p.timer, e.computeRetryInstant(now, probeRetransmitInterval))
+		return
+	}
 	if now >= p.timeoutAt || !slices.ContainsFunc(v.followers, p.selects) {
 		for index, f := range v.followers {
 			v.followers[index].isSilent = f.isSilent || p.selects(f)

@@ -22,6 +22,7 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 	}
 	v.round.recordDuration(request.Duration)
 	isUrgent := v.isUrgent(now)
+	members &^= e.findCongestedMembers(now, v.cell, now.Sub(v.round.startedAt), v.findLastingRefusals(now))
 	for member, p := range v.cell.members {
 		isPaused := request.Kind == wire.KindPrepare && now < p.pausedUntil[class]
 		if !members.Has(member) || now < p.acceptor.votesFrom || isPaused {
@@ -39,6 +40,17 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 			p.acceptor.pacer.limitDelay(now, class, now)
 		}
 	}
+}
+
+// findLastingRefusals returns the members that will not vote for v before even a congested one could.
+func (v *volume) findLastingRefusals(now clock.Instant) paxoslease.MemberSet {
+	refused := v.round.rejected
+	for member, busy := 0, v.getBusyMembers(); busy>>member != 0; member++ {
+		if busy.Has(member) && (v.state == stateHolding || v.contention.freeAt[member].Sub(now) > maxRoundTrip) {
+			refused.Add(member)
+		}
+	}
+	return refused
 }
 
 // selectRenewalClass returns the class for the transmission of a renewal or a release that is the

@@ -52,6 +52,12 @@ func (b *Batch) Append(entry *Entry) {
 	b.Append(entry)
 }
 
+// EstimateOpenSize returns about how many bytes the datagram in progress will take, with its IP and UDP headers.
+func (b *Batch) EstimateOpenSize() int {
+	const typicalOverhead = 108
+	return len(b.buffer) - headerRoom + typicalOverhead
+}
+
 // Finish sends the remaining entries, if any. The batch must not be used afterwards.
 func (b *Batch) Finish() {
 	if len(b.buffer) > 0 {

@@ -66,6 +66,7 @@ const (
 	FlagTerm       Flags = 2 // KindRelease, KindNotice from an acceptor: the ballot held the lease until its release
 	FlagContended  Flags = 1 // KindReleased
 	FlagPositioned Flags = 1 // KindNotice
+	FlagDeferred   Flags = 2 // KindNotice from the holder: its release waits behind other notices
 	FlagStandby    Flags = 1 // KindConfirm, KindHeld: register the sender as a standby
 	FlagFollow     Flags = 2 // KindConfirm: send a KindNotice when the term is released
 	FlagUnclaimed  Flags = 1 // KindNotHeld: the replier does not wait for the lease either

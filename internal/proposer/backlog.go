@@ -1,0 +1,125 @@
+package proposer
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+)
+
+const (
+	// maxBacklogSilence is the longest gap between the replies of an acceptor whose queue is draining.
+	maxBacklogSilence = 90 * time.Millisecond
+	// maxStreamGap is the longest gap between datagrams on a saturated link: two full ones at 1 Mbit/s.
+	maxStreamGap = 20 * time.Millisecond
+	// minStreamLength is more replies than a few operations cause.
+	minStreamLength = 16
+
+	// A member is congested if its peak delay exceeds twice a majority's by minCongestedDelay.
+	minCongestedDelay = 40 * time.Millisecond
+	// The delay of a queue that overflows counts overflowFactor times.
+	overflowFactor = 6
+	// peakDelayHalfLife lets a peak outlast the pauses between the bursts of a mass takeover.
+	peakDelayHalfLife = 2 * time.Second
+)
+
+// replyStream describes the latest replies from all peers. They arrive back to back and in the order of
+// their requests while a queue on this host's own link drains.
+type replyStream struct {
+	arrivedAt, sentAt clock.Instant
+	length            int
+	shortestRoundTrip time.Duration
+}
+
+// observeReply records the reply to a request from sentAt. Its sender has answered those up to answeredUntil.
+func (s *replyStream) observeReply(now, sentAt, answeredUntil clock.Instant) {
+	// An acceptor on this host does not use the link, and a replayed reply tells nothing about its queue.
+	if roundTrip := now.Sub(sentAt); roundTrip <= maxWideRoundTrip || roundTrip > timedBatchTimeout || sentAt < answeredUntil {
+		return
+	}
+	if s.length++; now.Sub(s.arrivedAt) > maxBacklogSilence {
+		s.length, s.shortestRoundTrip = 1, now.Sub(sentAt)
+	}
+	s.arrivedAt, s.sentAt, s.shortestRoundTrip = now, sentAt, min(s.shortestRoundTrip, now.Sub(sentAt))
+}
+
+// isDraining reports whether the replies that are arriving now answer requests from sentAt or earlier.
+func (s *replyStream) isDraining(now, sentAt clock.Instant) bool {
+	hasQueue := s.arrivedAt.Sub(s.sentAt) > s.shortestRoundTrip+targetQueueDelay
+	return hasQueue && s.length >= minStreamLength && now.Sub(s.arrivedAt) <= maxStreamGap && s.sentAt <= sentAt
+}
+
+// isBacklogged reports whether a request that was sent at sentAt is probably still queued on its way
+// to enough members for a majority with those that have answered: older requests are being answered.
+// A retransmission would only lengthen those queues.
+func (c *cell) isBacklogged(now, sentAt clock.Instant, answered paxoslease.MemberSet) bool {
+	isDraining := c.replies.isDraining(now, sentAt)
+	hopeful := answered | c.findMembers(func(p *peer) bool {
+		if isDraining {
+			return p.acceptor.answeredUntil <= sentAt && !p.isUnresponsive(now)
+		}
+		return p.acceptor.answeredUntil < sentAt && now.Sub(p.acceptor.repliedAt) < maxBacklogSilence
+	})
+	return hopeful != answered && c.quorum.HasMajority(hopeful)
+}
+
+// peakDelay is the maximum of an acceptor's queueing delays, each of which decays exponentially.
+type peakDelay struct {
+	delay time.Duration
+	at    clock.Instant
+}
+
+func (p *peakDelay) get(now clock.Instant) time.Duration {
+	return p.delay >> (max(0, now.Sub(p.at)) / peakDelayHalfLife)
+}
+
+func (p *peakDelay) observe(now clock.Instant, delay time.Duration) {
+	if delay = min(delay, maxRoundTrip); delay >= p.get(now) {
+		*p = peakDelay{delay, now}
+	}
+}
+
+// estimateQueueDelay returns the acceptor's peak delay, or more if it also misses requests: a short queue
+// shows its overload as loss.
+func (p *peer) estimateQueueDelay(now clock.Instant) time.Duration {
+	delay := p.acceptor.pacer.peakDelay.get(now)
+	if !p.isReliable(now) {
+		return min(overflowFactor*delay, maxRoundTrip)
+	}
+	return delay
+}
+
+// selectWideMembers returns the members for the first transmissions of a handover. A drain floods a narrow
+// link before any reply can tell of it, so the latest round trip must be enough to leave a member out.
+func (e *Engine) selectWideMembers(now clock.Instant, c *cell) paxoslease.MemberSet {
+	if !e.isLeaseLong() {
+		return allMembers
+	}
+	roundTrip := c.findMajorityDelay(now, func(a *acceptorState) time.Duration { return a.pacer.remoteRoundTrip })
+	limit := 2*min(roundTrip, maxRoundTrip) + maxExtraRoundTrip
+	wide := c.findMembers(func(p *peer) bool { return p.acceptor.pacer.remoteRoundTrip <= limit })
+	return c.requireMajority(now, wide&c.selectFastMembers(now))
+}
+
+// sharesNarrowUplink reports whether the acceptor p is on this host, and that has a narrow link.
+func (e *Engine) sharesNarrowUplink(now clock.Instant, p *peer) bool {
+	return e.uplink.isNarrow(now) && p.acceptor.roundTrip <= maxWideRoundTrip/4 && p.acceptor.pacer.latestRoundTrip <= maxWideRoundTrip/4
+}
+
+// findCongestedMembers returns the members that an operation of the given age leaves out, in retransmissions
+// too. They are behind queues that are longer than that age, and the others, without those that have refused,
+// are a majority. The link of such a member also carries the renewals of the server on its host.
+func (e *Engine) findCongestedMembers(now clock.Instant, c *cell, age time.Duration, refused paxoslease.MemberSet) paxoslease.MemberSet {
+	if overflowFactor*e.peakDelay.get(now) <= max(minCongestedDelay, age) || !e.isLeaseLong() {
+		return 0
+	}
+	var delays paxoslease.MemberInstants
+	for member, p := range c.members {
+		delays[member] = now.Add(p.estimateQueueDelay(now))
+		if refused.Has(member) || p.isUnresponsive(now) || now < p.acceptor.votesFrom {
+			delays[member] = now.Add(maxRoundTrip)
+		}
+	}
+	limit := max(2*c.quorum.FindEarliest(&delays).Sub(now)+minCongestedDelay, age)
+	return c.findMembers(func(p *peer) bool { return p.estimateQueueDelay(now) > limit })
+}
