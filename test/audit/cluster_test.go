@@ -145,7 +145,7 @@ func (c *cluster) assignVolumes() {
 		n.spec.Name, n.spec.Listen, n.spec.VolumeIDs, n.spec.Candidates = n.name, n.ip+":7400", ids, candidates
 	}
 	for _, n := range c.agents {
-		n.spec.Role, n.spec.Socket = c.agentRole, c.getPath(n.name+".sock")
+		n.spec.Role, n.spec.Socket = c.agentRole, filepath.Join(testenv.CreateShortDirectory(c.t), "agent.sock")
 	}
 	for _, n := range c.vms {
 		n.spec.ConfigFile = c.getPath("cluster/lookup.yaml")
