@@ -60,15 +60,19 @@ func (e *Engine) applyReport(now clock.Instant, s *subscription, report wire.Rep
 func (e *Engine) applyVouch(now clock.Instant, term *relayedTerm, answer Answer) {
 	e.counters.RelayedConfirmations++
 	answer.Holder, answer.Token = term.holder, term.token
-	switch {
-	case term.isUnconfirmed:
+	if term.isUnconfirmed {
 		term.isUnconfirmed = false
 		e.cancelDirectConfirmation(term.volume, answer)
-		term.volume.reportToWatches(now, answer)
-	case term.soleWatch != nil:
-		term.soleWatch.report(now, answer)
-	case e.watchCount > 0:
-		term.volume.reportToWatches(now, answer)
+	} else if watch := term.soleWatch; watch != nil && answer.AskedAt >= watch.startedAt {
+		watch.report(now, answer)
+		return
+	}
+	if e.watchCount == 0 {
+		return
+	}
+	// A watch that began during the round gets no answer from it, and the next round may fail too.
+	if term.volume.reportToWatches(now, answer); term.volume.hasWatchSince(answer.AskedAt) {
+		e.handleMissingVouch(now, term)
 	}
 }
 

@@ -132,9 +132,11 @@ func TestVacantVolumesDoNotDelayDirectConfirmations(t *testing.T) {
 	}
 }
 
+var shortWatchTiming = placement.Timing{LeaseDuration: 4 * time.Second, RenewInterval: 1200 * time.Millisecond}
+
 // The standby receives the release notice, but its attempt and its lookups get no answer.
 func TestWaitForOwnAttemptDoesNotDelayOverdueReport(t *testing.T) {
-	bed := testbed.New(t, 5, placement.Timing{LeaseDuration: 4 * time.Second, RenewInterval: 1200 * time.Millisecond})
+	bed := testbed.New(t, 5, shortWatchTiming)
 	holder, standby := bed.AddServer("a").Hold(testbed.MakeVolume(0)), bed.AddServer("b")
 	standby.Acquire(holder.Volume)
 	answers := standby.Watch(holder.Volume)
@@ -143,4 +145,19 @@ func TestWaitForOwnAttemptDoesNotDelayOverdueReport(t *testing.T) {
 	holder.Release()
 	// minOverdueDelay, and the delay of the notice.
 	bed.RunUntilTrue("the watch reports unknown", 510*time.Millisecond, func() bool { return answers.GetLastHolder() == "" })
+}
+
+// A report of a round that began before a watch is no answer for that watch (R9).
+func TestReportOlderThanWatchDoesNotDelayNextAnswer(t *testing.T) {
+	bed := testbed.New(t, 5, shortWatchTiming)
+	volume, vm := bed.AddServer("a").Hold(testbed.MakeVolume(0)).Volume, bed.AddReader("vm")
+	vm.Watch(volume)
+	bed.RunFor(5 * time.Second)
+	reports := bed.Block(testbed.MatchKind(wire.KindReport))
+	reports.WaitForMatch(2 * time.Second)
+	answers := vm.Watch(volume)
+	bed.RunFor(time.Second)
+	answers.All = nil
+	reports.Deliver()
+	bed.RunUntilTrue("the watch has its second answer", shortWatchTiming.RenewInterval*3/2-time.Second, func() bool { return len(answers.All) > 0 })
 }
