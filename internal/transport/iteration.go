@@ -33,8 +33,14 @@ func (l *Loop) iterate(handler Handler, ready readiness) (request sleepRequest, 
 }
 
 // EnablePreemption must be called on the loop goroutine when it has started application code that may
-// compute for long. The runtime preempts no goroutine of a process that has only run the loop.
-func (l *Loop) EnablePreemption() { l.needsPreemption = true }
+// compute for long. The runtime preempts no goroutine of a process that has only run the loop. It also
+// arms the watchdog, which preempts the garbage collector.
+func (l *Loop) EnablePreemption() {
+	if !l.needsPreemption {
+		l.needsPreemption = true
+		l.watchdog.arm()
+	}
+}
 
 // runIteration does a bounded amount of work, and returns the time until the next timer.
 func (l *Loop) runIteration(handler Handler, ready readiness) time.Duration {

@@ -28,11 +28,12 @@ type Config struct {
 // Loop is the event loop of one node. Send is for the loop goroutine, which is the one
 // that calls Run; all other methods are safe for concurrent use.
 type Loop struct {
-	address netip.AddrPort
-	clock   clock.Clock
-	filter  Filter
-	sockets []socket
-	poller  *poller
+	address  netip.AddrPort
+	clock    clock.Clock
+	filter   Filter
+	sockets  []socket
+	poller   *poller
+	watchdog *watchdog
 
 	// Only the loop goroutine uses these fields.
 	admission Admission
@@ -76,6 +77,7 @@ func Listen(config Config) (*Loop, error) {
 	if l.poller, err = newPoller(sockets); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen on %s: %w", config.Address, err), closeSockets(sockets))
 	}
+	l.watchdog = newWatchdog(l.poller.getRunTime, rescheduleGoroutines)
 	for class := range l.outgoing {
 		l.outgoing[class] = &sendBatch{}
 	}

@@ -66,12 +66,12 @@ type poller struct {
 	// isInterrupted is set by the first interrupt since the last sleep, so that a burst of them sets the
 	// read deadline once.
 	isInterrupted atomic.Bool
+	// yieldedAt is a reading of systemClock, or 0 if the goroutine has parked since the last iteration.
+	yieldedAt atomic.Int64
 
 	// Only the loop goroutine uses these fields. Times are readings of systemClock.
 	timerDeadline time.Duration
-	// yieldedAt is 0 if the goroutine has parked since the last iteration.
-	yieldedAt time.Duration
-	events    [ClassCount + 1]unix.EpollEvent
+	events        [ClassCount + 1]unix.EpollEvent
 	// ready is set from a socket's event until the socket is armed for the next one.
 	ready readiness
 }
@@ -107,6 +107,7 @@ func newPoller(sockets []socket) (*poller, error) {
 // run calls iterate with the sockets to read, until it reports that the loop has closed. A sleep
 // may end early.
 func (p *poller) run(iterate func(readiness) (request sleepRequest, isClosed bool)) error {
+	defer p.yieldedAt.Store(0)
 	var isClosed bool
 	var iterationError error
 	// Read forgets earlier events when it begins, but not between two calls of its callback. Iterating
@@ -139,7 +140,7 @@ func (p *poller) runUntilIdle(iterate func(readiness) (sleepRequest, bool)) (isC
 		}
 		if request.timeout > 0 {
 			if !p.isInterrupted.Load() {
-				p.yieldedAt = 0
+				p.yieldedAt.Store(0)
 			}
 			return false, errors.Join(p.setTimer(request.timeout), p.armSockets(request.ignoresSocket))
 		}
@@ -148,14 +149,23 @@ func (p *poller) runUntilIdle(iterate func(readiness) (sleepRequest, bool)) (isC
 
 // yieldIfDue lets other goroutines run if the loop has not parked for yieldInterval.
 func (p *poller) yieldIfDue() {
-	if p.yieldedAt != 0 {
-		if time.Duration(p.systemClock.Now())-p.yieldedAt < yieldInterval {
+	if runTime := p.getRunTime(); runTime > 0 {
+		if runTime < yieldInterval {
 			return
 		}
 		wakeRuntimeMonitor()
 		runtime.Gosched()
 	}
-	p.yieldedAt = time.Duration(p.systemClock.Now())
+	p.yieldedAt.Store(int64(p.systemClock.Now()))
+}
+
+// getRunTime returns how long ago the loop last woke or yielded, or 0 if it is parked. Any goroutine may call it.
+func (p *poller) getRunTime() time.Duration {
+	yieldedAt := clock.Instant(p.yieldedAt.Load())
+	if yieldedAt == 0 {
+		return 0
+	}
+	return p.systemClock.Now().Sub(yieldedAt)
 }
 
 // interrupt ends the current or the next sleep, without a system call. Any goroutine may call it.
