@@ -52,7 +52,7 @@ func (e *Engine) reserveYoungGroup(now clock.Instant, v *volume) {
 func (e *Engine) endReservation(now clock.Instant, v *volume) {
 	g := v.reservedGroup
 	v.reservedGroup = nil
-	if g == nil || e.groups.find(g.handle) != g {
+	if g == nil || e.groups.Find(g.handle) != g {
 		return
 	}
 	if v.state == stateHolding {

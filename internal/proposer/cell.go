@@ -204,7 +204,7 @@ func (e *Engine) SetMap(now clock.Instant, clusterMap *placement.Map) {
 			e.restartInChangedCell(now, v)
 		}
 	}
-	for r := range e.releases.all() {
+	for r := range e.releases.All {
 		if changed[r.cell] {
 			r.acknowledged = 0
 		}

@@ -76,8 +76,8 @@ type Engine struct {
 	peakDelay peakDelay
 
 	volumes      slab.Keyed[placement.VolumeKey, volume]
-	releases     handleTable[release]
-	groups       handleTable[group]
+	releases     slab.Handles[release]
+	groups       slab.Handles[group]
 	lastGroupID  uint32
 	nextRefillAt clock.Instant
 	lastGrantAt  clock.Instant

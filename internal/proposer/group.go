@@ -224,7 +224,7 @@ func (e *Engine) checkGroupMembers(now clock.Instant, g *group) clock.Instant {
 
 // handleGroupReply handles an acceptor's answer to a group renewal.
 func (e *Engine) handleGroupReply(now clock.Instant, entry *wire.Entry) {
-	g := e.groups.find(entry.Handle)
+	g := e.groups.Find(entry.Handle)
 	if g == nil || uint64(g.id) != entry.Counter || g.hasExpired(now) {
 		return
 	}

@@ -106,7 +106,7 @@ func (t *releaseStart) run(e *Engine, now clock.Instant) {
 }
 
 func (e *Engine) handleReleased(now clock.Instant, entry *wire.Entry) {
-	r := e.releases.find(entry.Handle)
+	r := e.releases.Find(entry.Handle)
 	if r == nil || r.counter != entry.Counter {
 		return
 	}
