@@ -13,8 +13,13 @@ import (
 // clockRatio is k: the largest ratio between the rates of two clocks in the model.
 const clockRatio = 1.01 / 0.99
 
-// delayingFaultKinds can lengthen the round trip that a server measures.
-var delayingFaultKinds = []history.FaultKind{history.FaultPause, history.FaultCPULimit, history.FaultLink, history.FaultHold}
+// canDelayReplies reports whether fault can lengthen the round trip that a server measures.
+func canDelayReplies(fault *history.Fault) bool {
+	if fault.Kind == history.FaultLink {
+		return fault.Impairment.MaxDelay > 0 || fault.Impairment.KbitPerSecond > 0
+	}
+	return fault.Kind == history.FaultPause || fault.Kind == history.FaultCPULimit || fault.Kind == history.FaultHold
+}
 
 type quorumKey struct {
 	cell    int32
@@ -78,7 +83,7 @@ func (a *availability) addFaults(h *history.History) {
 		for _, host := range fault.Hosts {
 			times[hostFault{host, fault.Kind}] = append(times[hostFault{host, fault.Kind}], interval{fault.Start, fault.End})
 		}
-		if slices.Contains(delayingFaultKinds, fault.Kind) {
+		if canDelayReplies(fault) {
 			a.firstDelayAt = min(a.firstDelayAt, fault.Start)
 		}
 		if fault.OutOfModel {

@@ -149,6 +149,21 @@ func (n *network) isPartitioned(first, second history.HostID, window interval) b
 	return false
 }
 
+// isDirectionBlocked reports whether one fault lets no packet pass in that direction throughout window.
+func (n *network) isDirectionBlocked(from, to history.HostID, window interval) bool {
+	if from == to {
+		return false
+	}
+	for _, rules := range n.listRules(from, to) {
+		if slices.ContainsFunc(rules, func(r linkRule) bool {
+			return r.intersect(window) == window && r.matches(from, to) && r.impairment.Loss >= 1 && !r.impairment.SparesFlows
+		}) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(n.partitions, func(r partitionRule) bool { return r.intersect(window) == window && r.separates(from, to) })
+}
+
 func (n *network) isDirectionUsable(from, to history.HostID, maxAddedDelay time.Duration, window interval) bool {
 	deliveredShare, delay := 1.0, time.Duration(0)
 	for _, rules := range n.listRules(from, to) {

@@ -145,6 +145,13 @@ func releaseWithThirdCandidate(crashAt, grant float64) func(*fixture) {
 	}
 }
 
+func releaseWithRivalInMinority(grant float64) func(*fixture) {
+	return func(f *fixture) {
+		releaseWithThirdCandidate(50, grant)(f)
+		f.addFault(10, 30, history.Fault{Kind: history.FaultPartition, Sides: [][]history.HostID{{spareAcceptor}, {acceptor0, acceptor1}}})
+	}
+}
+
 // loseFirstGrant returns a history in which serverA loses a term from 2 s to 3 s, after serverB
 // crashed at 1.5 s.
 func loseFirstGrant(lease time.Duration, wasHolding bool) func(*fixture) {
@@ -198,6 +205,20 @@ func TestReleaseAtOnce(t *testing.T) {
 		{"a third candidate cannot hear", nil, func(f *fixture) {
 			releaseWithThirdCandidate(50, 21.6)(f)
 			f.impairInbound(spareAcceptor, history.Impairment{Loss: 0.5})
+		}},
+		{"a third candidate receives nothing", late, func(f *fixture) {
+			releaseWithThirdCandidate(50, 21.6)(f)
+			f.impairInbound(spareAcceptor, history.Impairment{Loss: 1})
+		}},
+		{"a third candidate has dead flows", nil, func(f *fixture) {
+			releaseWithThirdCandidate(50, 24)(f)
+			f.impairInbound(spareAcceptor, history.Impairment{Loss: 1, SparesFlows: true})
+		}},
+		{"a third candidate reaches only a minority", nil, releaseWithRivalInMinority(22.3)},
+		{"later than its one first grant", late, releaseWithRivalInMinority(22.31)},
+		{"earlier loss does not lengthen a first grant", late, func(f *fixture) {
+			releaseWithThirdCandidate(20.5, 22.81)(f)
+			f.impairInbound(serverA, history.Impairment{Loss: 0.05})
 		}},
 		{"a third candidate is cut off", late, func(f *fixture) {
 			releaseWithThirdCandidate(50, 21.6)(f)

@@ -19,11 +19,18 @@ const (
 // findHandoverDeadline returns by when some server must hold the lease that releaser released at
 // window.start. It is window.end unless another candidate is faulty.
 func (w *worker) findHandoverDeadline(releaser history.HostID, window interval) history.Time {
-	if w.isRivalImpaired(releaser, window) {
-		return window.start.Add(grantLimit)
+	interruptions := w.listInterruptions(releaser, window.start)
+	for _, rival := range w.listImpairedRivals(releaser, window) {
+		if w.mayProposeRepeatedly(rival) {
+			return window.start.Add(grantLimit)
+		}
+		if w.mayProposeOnce(rival, releaser) {
+			interruptions = append(interruptions, rival.start)
+		}
 	}
+	slices.Sort(interruptions)
 	deadline := window.end
-	for _, at := range w.listInterruptions(releaser, window.start) {
+	for _, at := range interruptions {
 		if at <= deadline {
 			deadline = at.Add(w.computeMaxFirstGrant(at) + handoverLimit)
 		}
@@ -40,7 +47,7 @@ func (w *worker) computeMaxFirstGrant(at history.Time) time.Duration {
 	return min(firstGrantBase+3*roundTrip, w.history.Manifest.LeaseDuration)
 }
 
-// listInterruptions returns, in order, the times later than after at which a candidate other than
+// listInterruptions returns the times later than after at which a candidate other than
 // host stopped or lost its prompt quorum.
 func (w *worker) listInterruptions(host history.HostID, after history.Time) []history.Time {
 	var times []history.Time
@@ -54,37 +61,54 @@ func (w *worker) listInterruptions(host history.HostID, after history.Time) []hi
 			}
 		}
 	}
-	slices.Sort(times)
 	return times
 }
 
-// isRivalImpaired reports whether a candidate other than host was asking in window without a prompt
-// quorum, but was neither paused nor cut off. It may propose again and again without hearing that it has won.
-func (w *worker) isRivalImpaired(host history.HostID, window interval) bool {
+// listImpairedRivals returns the parts of window in which a candidate other than host ran and asked without a prompt quorum.
+func (w *worker) listImpairedRivals(host history.HostID, window interval) []candidacy {
+	var rivals []candidacy
 	for _, rival := range w.volume.candidacies {
 		if rival.host == host {
 			continue
 		}
 		withoutQuorum := w.availability.getQuorumTimes(rival.host, w.volume.cell, qualityPrompt).complement()
 		for _, part := range withoutQuorum.intersect(w.availability.hosts[rival.host].paused.complement()) {
-			asking := part.intersect(rival.interval).intersect(window)
-			if !asking.isEmpty() && (w.mayReachCell(rival.host, asking.start) || w.mayReachCell(rival.host, asking.end-1)) {
-				return true
+			if asking := part.intersect(rival.interval).intersect(window); !asking.isEmpty() {
+				rivals = append(rivals, candidacy{asking, rival.host})
 			}
 		}
 	}
-	return false
+	return rivals
 }
 
-// mayReachCell reports whether host is on the same side of every partition as a member on another host.
-func (w *worker) mayReachCell(host history.HostID, at history.Time) bool {
+// mayProposeRepeatedly reports whether rival can get a majority of promises. It may then propose again and
+// again without hearing that it has won.
+func (w *worker) mayProposeRepeatedly(rival candidacy) bool {
+	network, members, count := w.availability.network, w.listMembers(rival.start), 0
+	for _, member := range members {
+		if !network.isDirectionBlocked(rival.host, member, rival.interval) && !network.isDirectionBlocked(member, rival.host, rival.interval) {
+			count++
+		}
+	}
+	return 2*count > len(members)
+}
+
+// mayProposeOnce reports whether rival can get the notice of releaser, and then propose without promises (R12).
+func (w *worker) mayProposeOnce(rival candidacy, releaser history.HostID) bool {
+	network := w.availability.network
+	return !network.isDirectionBlocked(releaser, rival.host, rival.interval) &&
+		slices.ContainsFunc(w.listMembers(rival.start), func(member history.HostID) bool {
+			return member != rival.host && !network.isDirectionBlocked(rival.host, member, rival.interval)
+		})
+}
+
+// listMembers returns the members of the volume's cell at the given time.
+func (w *worker) listMembers(at history.Time) []history.HostID {
 	var members []history.HostID
 	for index, change := range w.availability.cells[w.volume.cell] {
 		if index == 0 || change.At <= at {
 			members = change.Members
 		}
 	}
-	return slices.ContainsFunc(members, func(member history.HostID) bool {
-		return member != host && !w.availability.network.isPartitioned(host, member, interval{at, at})
-	})
+	return members
 }

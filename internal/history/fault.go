@@ -30,6 +30,8 @@ type Impairment struct {
 	MaxDelay       time.Duration `json:"max_delay_ns,omitempty"`
 	KbitPerSecond  float64       `json:"kbit_s,omitempty"`
 	MaxPacketBytes int           `json:"max_packet_bytes,omitempty"`
+	// SparesFlows is set if the fault hits only a share of the flows.
+	SparesFlows bool `json:"spares_flows,omitempty"`
 }
 
 // Fault is one interval of the fault timeline. An event with `spread` or `repeat` is

@@ -169,6 +169,7 @@ func (d *Director) runLinkFault(event occurrence) {
 			fault.Impairment = history.Impairment{
 				Loss: rule.Link.Loss, Corrupt: rule.Link.Corrupt, MaxDelay: rule.Link.Delay.Max,
 				KbitPerSecond: rule.Link.BitsPerSecond / 1000, MaxPacketBytes: event.MaxPacketBytes,
+				SparesFlows: event.FlowShare < 1,
 			}
 			d.addRule(rule, fault, duration)
 		})
