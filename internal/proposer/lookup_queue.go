@@ -157,7 +157,9 @@ func (e *Engine) sendLookupRequest(now clock.Instant, l *lookup, p *peer, reques
 	request.Key, request.Handle, request.Counter = l.key, l.handle, e.nonce
 	datagramCount := p.countOpenLookupDatagrams()
 	if e.sendRequest(now, p, lookupClass, request); !p.isUnresponsive(now) {
-		e.lookupQueue.currentCount += p.countOpenLookupDatagrams() - datagramCount
+		if l.follower == nil { // Standbys and watches have their own window, and must not fill that of the calls.
+			e.lookupQueue.currentCount += p.countOpenLookupDatagrams() - datagramCount
+		}
 		p.lookupWindow.observeEntry(now, p.batches[lookupClass].Header.SentAt)
 	}
 }

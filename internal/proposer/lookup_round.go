@@ -132,9 +132,9 @@ func (e *Engine) computeLookupRetryInterval(l *lookup, isHolderDown bool) time.D
 	if isHolderDown {
 		interval = silentHolderRetryInterval
 	}
-	// A caller's timeout must still allow several tries, unless all answers are that slow.
+	// The timeout must still allow several tries, unless all answers are that slow. Only calls get them under overload.
 	limit := e.lookupLatency.getTimeout()
-	if first := &l.waiters[0]; first.listener != nil {
+	if first := &l.waiters[0]; first.listener != nil || (l.retryCount > 0 && !e.followWindow.isOverloaded(l.sentAt)) {
 		limit = min(limit, max(first.timeoutAt.Sub(first.startedAt)/8, e.lookupLatency.mean))
 	}
 	for interval < limit {
