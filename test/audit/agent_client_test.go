@@ -13,6 +13,11 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
+
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/agent"
 )
 
 const keepAliveTimeout = 4 * time.Second
@@ -40,11 +45,12 @@ type agentResponse struct {
 	Holders, Observations []agentHolder
 }
 
-// agentClient follows "Integrate a daemon" in docs/agent.md, over HTTP/JSON.
+// agentClient follows "Integrate a daemon" in docs/agent.md, over HTTP/JSON or gRPC.
 type agentClient struct {
 	*recorder
 	spec     clientSpec
 	http     *http.Client
+	grpc     voleasev1.AgentServiceClient
 	leaseIDs map[int]string
 	retryAt  map[int]instant
 	isHeld   map[int]bool
@@ -56,6 +62,7 @@ func newAgentClient(spec clientSpec, output *recorder) *agentClient {
 	}
 	return &agentClient{
 		recorder: output, spec: spec, http: &http.Client{Transport: &http.Transport{DialContext: dial}},
+		grpc:     agent.NewUnixClient(spec.Socket, connect.WithGRPC()),
 		leaseIDs: map[int]string{}, retryAt: map[int]instant{}, isHeld: map[int]bool{},
 	}
 }
@@ -86,6 +93,10 @@ func runAgentClient(spec clientSpec, output *recorder) {
 func (c *agentClient) call(ctx context.Context, method string, body any, handle func(agentResponse)) {
 	data, err := json.Marshal(body)
 	exitOnError(err)
+	if c.spec.UsesGRPC {
+		c.callGRPC(ctx, method, data, handle)
+		return
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost/volease.v1.AgentService/"+method, bytes.NewReader(data))
 	exitOnError(err)
 	request.Header.Set("Content-Type", "application/json")

@@ -23,6 +23,7 @@ import (
 var (
 	seed            = flag.Uint64("seed", 1, "selects the candidates, the order of the faults and their targets")
 	leaseDuration   = flag.Duration("lease", 4*time.Second, "the lease duration of the workload one-pod")
+	oldCommit       = flag.String("old-commit", testenv.ReleaseCommit, "the version of the old nodes in the workload mixed-versions")
 	recordDirectory = flag.String("record-directory", "", "keeps the record and the logs; an existing record is judged again")
 )
 
@@ -47,7 +48,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 				t.Parallel()
 			}
 			if os.Getenv(namespaceVariable) == "" {
-				runInNamespace(t)
+				runInNamespace(t, w)
 			} else {
 				judgeWorkload(t, w)
 			}
@@ -80,13 +81,16 @@ func judgeWorkload(t *testing.T, w workload) {
 }
 
 // runInNamespace repeats the test in new user and network namespaces, whose only interface is loopback.
-func runInNamespace(t *testing.T) {
+func runInNamespace(t *testing.T, w workload) {
 	t.Helper()
 	testenv.RequireProgram(t, "ip")
 	testenv.RequireProgram(t, "nft")
 	testenv.BuildBinary(t, "cmd/volease") // Modules can be downloaded only outside the namespace.
+	if w.hasOldNodes {
+		testenv.BuildCommit(t, *oldCommit)
+	}
 	command := exec.Command(testenv.RequireProgram(t, "unshare"), "--map-root-user", "--net", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$",
-		fmt.Sprint("-seed=", *seed), fmt.Sprint("-lease=", *leaseDuration), "-record-directory="+*recordDirectory)
+		fmt.Sprint("-seed=", *seed), fmt.Sprint("-lease=", *leaseDuration), "-old-commit="+*oldCommit, "-record-directory="+*recordDirectory)
 	command.Env = append(os.Environ(), namespaceVariable+"=1")
 	// A session of its own is a scheduling group of its own, which other load on the machine delays less.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
@@ -122,7 +126,7 @@ func recordRun(t *testing.T, directory string, w workload) {
 		t.Logf("%7.3f s: %s", (readClock() - c.Start).Seconds(), w.rounds[index].name)
 		w.rounds[index].run(c)
 	}
-	if w.podCount > 1 && !hasLapsedRecords {
+	if w.expectsLapsedRecords && !hasLapsedRecords {
 		t.Error("no round began with a lapsed record")
 	}
 	time.Sleep(6 * time.Second)

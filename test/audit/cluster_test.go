@@ -24,19 +24,20 @@ import (
 type node struct {
 	name, ip string
 	pod      int
+	isOld    bool             // Its acceptor or agent runs oldBinary.
 	spec     clientSpec       // Without a role for an acceptor.
 	process  *testenv.Process // The acceptor or the client.
 	agent    *testenv.Process
 }
 
 type cluster struct {
-	t                          *testing.T
-	directory, binary          string
-	random                     *rand.Rand
-	acceptors, spareAcceptors  []*node
-	servers, agents, vms, runs []*node
-	bulkServers                []*node // They run only during a round.
-	nodeCount                  int
+	t                            *testing.T
+	directory, binary, oldBinary string
+	random                       *rand.Rand
+	acceptors, spareAcceptors    []*node
+	servers, agents, vms, runs   []*node
+	bulkServers                  []*node // They run only during a round.
+	nodeCount                    int
 	workload
 	manifest
 }
@@ -45,6 +46,7 @@ func (c *cluster) addNodes(prefix string, count int) (nodes []*node) {
 	for range count {
 		c.nodeCount++
 		n := &node{name: fmt.Sprint(prefix, c.nodeCount), ip: fmt.Sprint("127.0.1.", c.nodeCount), pod: c.nodeCount % c.podCount}
+		n.isOld, n.spec.UsesGRPC = c.hasOldNodes && c.nodeCount%2 == 0, c.hasGRPCClients && len(nodes) < count/2
 		n.spec.Location = fmt.Sprintf("p%d/r%d", n.pod, c.nodeCount)
 		nodes = append(nodes, n)
 	}
@@ -74,6 +76,9 @@ func startCluster(t *testing.T, directory string, seed uint64, w workload) *clus
 	c := &cluster{
 		t: t, directory: directory, binary: testenv.BuildBinary(t, "cmd/volease"), random: rand.New(rand.NewPCG(seed, 0)),
 		workload: w, manifest: manifest{Lease: w.lease, Renew: w.lease * 3 / 10},
+	}
+	if w.hasOldNodes {
+		c.oldBinary = testenv.BuildCommit(t, *oldCommit)
 	}
 	testenv.RunCommand(t, time.Minute, exec.Command("ip", "link", "set", "lo", "up"))
 	c.acceptors, c.spareAcceptors = c.addNodes("a", w.acceptorCount), c.addNodes("a", 2)
@@ -171,13 +176,20 @@ func (c *cluster) startProcess(n *node, command *exec.Cmd) *testenv.Process {
 	return testenv.StartProcess(c.t, command)
 }
 
+func (c *cluster) getBinary(n *node) string {
+	if n.isOld {
+		return c.oldBinary
+	}
+	return c.binary
+}
+
 func (c *cluster) startAcceptor(n *node) {
-	n.process = c.startProcess(n, exec.Command(c.binary, "acceptor", "--config", c.getPath("cluster/"+n.name+".acceptor.yaml"),
+	n.process = c.startProcess(n, exec.Command(c.getBinary(n), "acceptor", "--config", c.getPath("cluster/"+n.name+".acceptor.yaml"),
 		"--state-directory", c.getPath(n.name+".state"), "--keyring-file", c.getPath("cluster/keyring.yaml")))
 }
 
 func (c *cluster) startAgent(n *node) {
-	n.agent = c.startProcess(n, exec.Command(c.binary, "agent", "--config", n.spec.ConfigFile, "--name", n.name,
+	n.agent = c.startProcess(n, exec.Command(c.getBinary(n), "agent", "--config", n.spec.ConfigFile, "--name", n.name,
 		"--listen", n.spec.Listen, "--location", n.spec.Location, "--socket", n.spec.Socket))
 }
 

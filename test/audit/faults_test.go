@@ -11,6 +11,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
+const lossRule = "meta l4proto udp numgen random mod 100 < 8 drop"
+
 // A fault starts when it is injected. Calling the result undoes it.
 type undoFunc func()
 
@@ -33,10 +35,13 @@ func (c *cluster) killProcess(n *node, process *testenv.Process) {
 	}
 }
 
+// getAcceptorRecovery returns the time for the start and the restart wait.
+func (c *cluster) getAcceptorRecovery() time.Duration { return c.Lease*101/100 + 300*time.Millisecond }
+
 func (c *cluster) killNode(n *node) undoFunc {
 	start, recovery := c.startClient, time.Duration(0)
 	if n.spec.Role == "" {
-		start, recovery = c.startAcceptor, c.Lease*101/100+300*time.Millisecond // The restart wait and the start.
+		start, recovery = c.startAcceptor, c.getAcceptorRecovery()
 	}
 	unmark := c.markFault(faultStopped, recovery, n)
 	c.killProcess(n, n.process)
@@ -98,7 +103,7 @@ func (c *cluster) isolateRack() {
 func (c *cluster) cutOneDirectionWithLoss() {
 	servers := c.pickNodes(c.servers, 2)
 	undoAfter(c.getRoundDuration(), c.filterPackets(faultCutOff, servers,
-		formatDropRule(servers[:1], nil), formatDropRule(nil, servers[1:]), "meta l4proto udp numgen random mod 100 < 8 drop"))
+		formatDropRule(servers[:1], nil), formatDropRule(nil, servers[1:]), lossRule))
 }
 
 // separateServers leaves every server its cell, but no other server.

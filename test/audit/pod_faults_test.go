@@ -23,7 +23,7 @@ func filterByPod(nodes []*node, pod int) []*node {
 
 // countLapsedRecords counts, in a sample of held volumes, the voting members without a live record.
 func (c *cluster) countLapsedRecords() (count int) {
-	if c.podCount == 1 {
+	if !c.expectsLapsedRecords {
 		return 0
 	}
 	for _, id := range c.vms[0].spec.VolumeIDs[:lapseSampleSize] {

@@ -93,6 +93,7 @@ type clientSpec struct {
 	Listen     string
 	Location   string
 	Socket     string
+	UsesGRPC   bool
 	RecordFile string
 	Seed       uint64
 	// CancelAfter, if not 0, is when a Go client withdraws the requests that it made at its start.

@@ -20,6 +20,8 @@ type workload struct {
 	// The first contendedCount volumes have every server and agent as a candidate, and the first
 	// commandCount also a `volease run`. The bulk volumes are in addition to volumeCount.
 	volumeCount, contendedCount, commandCount, bulkVolumeCount int
+	// With hasOldNodes, half of the acceptors and agents run -old-commit. With hasGRPCClients, half of the agents' clients use gRPC.
+	hasOldNodes, hasGRPCClients, expectsLapsedRecords bool
 	// quietDuration is the time without faults before each round.
 	quietDuration      time.Duration
 	rounds             []round
@@ -40,7 +42,7 @@ func listWorkloads() []workload {
 	}, {
 		// A server has fewer than 64 terms, and each fault follows a quiet lease duration, so remote records lapse.
 		name: "four-pods", lease: defaultLeaseDuration, podCount: 4, acceptorCount: 8, serverCount: 6, agentCount: 2, agentRole: roleAgentClient,
-		volumeCount: 360, contendedCount: 90, bulkVolumeCount: 6000, quietDuration: defaultLeaseDuration,
+		volumeCount: 360, contendedCount: 90, bulkVolumeCount: 6000, quietDuration: defaultLeaseDuration, expectsLapsedRecords: true,
 		rounds: []round{
 			{"crash two acceptors", (*cluster).crashTwoAcceptors}, {"crash a pod", (*cluster).crashPod},
 			{"isolate a pod", (*cluster).isolatePod}, {"restart a witness and isolate a pod", (*cluster).restartWitnessAndIsolatePod},
@@ -48,6 +50,24 @@ func listWorkloads() []workload {
 			{"cancel a bulk acquisition", (*cluster).cancelBulkAcquisition}, {"crash in a bulk acquisition", (*cluster).crashInBulkAcquisition},
 		},
 		inapplicableChecks: []string{"P3 restart wait"},
+	}, {
+		// Most watched terms are confirmed by the relay of another pod, in a round every 1.2 s.
+		name: "relays", lease: 4 * time.Second, podCount: 3, acceptorCount: 6, serverCount: 6, agentCount: 2, agentRole: roleAgentClient,
+		volumeCount: 1500, quietDuration: 4 * time.Second, hasGRPCClients: true,
+		rounds: []round{
+			{"separate the acceptors", (*cluster).separateAcceptors}, {"lose datagrams between acceptors", (*cluster).loseAcceptorDatagrams},
+			{"restart acceptors in turn", (*cluster).restartAcceptorsInTurn}, {"pause relays and followers", (*cluster).pauseRelaysAndFollowers},
+			{"drain an agent, with loss", (*cluster).drainAgentWithLoss}, {"isolate a pod", (*cluster).isolatePod},
+		},
+		inapplicableChecks: []string{"P3 restart wait"},
+	}, {
+		name: "mixed-versions", lease: defaultLeaseDuration, podCount: 3, acceptorCount: 6, serverCount: 3, agentCount: 4, agentRole: roleAgentClient,
+		volumeCount: 1500, bulkVolumeCount: 3000, quietDuration: 5 * time.Second, hasOldNodes: true, hasGRPCClients: true,
+		rounds: []round{
+			{"upgrade and downgrade acceptors", (*cluster).restartAcceptorsInTurn}, {"upgrade and downgrade agents", (*cluster).switchAgentVersions},
+			{"restart a majority", (*cluster).restartMajority}, {"cut one direction, with loss", (*cluster).cutOneDirectionWithLoss},
+			{"isolate a pod", (*cluster).isolatePod}, {"crash in a bulk acquisition", (*cluster).crashInBulkAcquisition},
+		},
 	}, {
 		// These clients are absent most of the time, so only the safety promises apply.
 		name: "unreliable-clients", lease: defaultLeaseDuration, podCount: 1, acceptorCount: 5, agentCount: 3, agentRole: roleUnreliableClient,

@@ -5,8 +5,6 @@ package runbooks
 import (
 	"context"
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -16,8 +14,6 @@ import (
 )
 
 const (
-	// releaseCommit is the latest release. Its nodes must interoperate with this build's.
-	releaseCommit = "4b947d8d7fed12c69be43bbd314bd68352883e32"
 	// The limits of P4 and P5.
 	grantLimit    = 5 * time.Second
 	handoverLimit = time.Second
@@ -27,19 +23,6 @@ const (
 
 var upgradeServers = []string{"s1", "s2", "s3"}
 
-// buildRelease builds the release's volease from the Git history.
-func buildRelease(t *testing.T) string {
-	t.Helper()
-	directory := t.TempDir()
-	archive, binary := filepath.Join(directory, "source.tar"), filepath.Join(directory, "volease")
-	if output, err := exec.Command("git", "-C", testenv.FindModuleRoot(t), "archive", "-o", archive, releaseCommit).CombinedOutput(); err != nil {
-		t.Skipf("the mixed-version run needs commit %s of the Git history; TestStoredFilesOfRelease does not: %v: %s", releaseCommit, err, output)
-	}
-	testenv.RunCommand(t, commandTimeout, exec.Command(testenv.RequireProgram(t, "tar"), "-xf", archive, "-C", directory))
-	testenv.RunCommand(t, 10*time.Minute, exec.Command("go", "-C", directory, "build", "-buildvcs=false", "-o", binary, "./cmd/volease"))
-	return binary
-}
-
 // upgradeStep runs one block of the upgrade runbook on some hosts.
 type upgradeStep struct {
 	blockIndex int
@@ -47,7 +30,7 @@ type upgradeStep struct {
 }
 
 func TestUpgradeFromRelease(t *testing.T) {
-	release := buildRelease(t)
+	release := testenv.BuildCommit(t, testenv.ReleaseCommit)
 	// The first acceptors are a minority of each pod.
 	acceptorSteps := []upgradeStep{{0, "acceptors=p0r0 p1r0 p0r1 p1r1"}, {0, "acceptors=p0r2 p1r2"}, {0, "acceptors=p0r3 p0r4 p1r3 p1r4"}}
 	serverSteps := []upgradeStep{{1, "servers=s1"}, {1, "servers=s2 s3"}, {2, "vm_hosts=v1"}}

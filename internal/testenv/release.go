@@ -1,0 +1,24 @@
+package testenv
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// ReleaseCommit is the latest release. Its nodes must interoperate with this build's.
+const ReleaseCommit = "4b947d8d7fed12c69be43bbd314bd68352883e32"
+
+// BuildCommit builds cmd/volease from commit, and returns its path. It skips the test if the Git history lacks commit.
+func BuildCommit(t testing.TB, commit string) string {
+	t.Helper()
+	directory := t.TempDir()
+	archive, binary := filepath.Join(directory, "source.tar"), filepath.Join(directory, "volease")
+	if output, err := exec.Command("git", "-C", FindModuleRoot(t), "archive", "-o", archive, commit).CombinedOutput(); err != nil {
+		t.Skipf("the mixed-version run needs commit %s of the Git history: %v: %s", commit, err, output)
+	}
+	RunCommand(t, time.Minute, exec.Command(RequireProgram(t, "tar"), "-xf", archive, "-C", directory))
+	RunCommand(t, 10*time.Minute, exec.Command("go", "-C", directory, "build", "-buildvcs=false", "-o", binary, "./cmd/volease"))
+	return binary
+}
