@@ -75,7 +75,7 @@ func startCluster(t *testing.T, directory string, seed uint64, w workload) *clus
 	t.Helper()
 	c := &cluster{
 		t: t, directory: directory, binary: testenv.BuildBinary(t, "cmd/volease"), random: rand.New(rand.NewPCG(seed, 0)),
-		workload: w, manifest: manifest{Lease: w.lease, Renew: w.lease * 3 / 10},
+		workload: w, manifest: manifest{Lease: w.lease, Renew: w.lease * 3 / 10, DrainedAt: map[string][]instant{}},
 	}
 	if w.hasOldNodes {
 		c.oldBinary = testenv.BuildCommit(t, *oldCommit)

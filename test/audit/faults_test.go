@@ -168,6 +168,7 @@ func (c *cluster) changeMap() {
 }
 
 func (c *cluster) drainAgent(n *node) {
+	c.DrainedAt[n.name] = append(c.DrainedAt[n.name], readClock())
 	// Exit code 1 means that a lease had no standby, and was kept.
 	process := c.startProcess(n, exec.Command(c.binary, "drain", "--socket", n.spec.Socket))
 	if code := process.WaitForExit(time.Minute); code > 1 {

@@ -39,6 +39,8 @@ type manifest struct {
 	Start, End       instant
 	MajorityKilledAt instant
 	Faults           []fault
+	// DrainedAt holds the start of each `volease drain`, by agent.
+	DrainedAt map[string][]instant
 }
 
 // claim is one request for a lease, and its term if the client saw a grant.
@@ -53,6 +55,7 @@ type claim struct {
 	releasedAt      instant
 	target          string  // Of a transfer.
 	endedBy         instant // When the claim was certainly over.
+	withdrawnFrom   instant // The start of the drain that ended the claim. The client learns of it later.
 	processEnd      instant
 	hasExpired      bool
 }
@@ -136,7 +139,7 @@ func (h *history) addProcess(name string, events []event) {
 		h.events[e.Kind] = append(h.events[e.Kind], nodeEvent{e, name})
 		c := current[e.Volume]
 		if e.Kind == kindRequest || isCommand(name) && (c == nil || c.token != e.Token) {
-			c = &claim{node: name, volume: e.Volume, grantedBy: never, releasedAt: never, endedBy: never, processEnd: processEnd}
+			c = &claim{node: name, volume: e.Volume, grantedBy: never, releasedAt: never, endedBy: never, withdrawnFrom: never, processEnd: processEnd}
 			current[e.Volume] = c
 			h.claims[e.Volume] = append(h.claims[e.Volume], c)
 		}
@@ -154,6 +157,11 @@ func (h *history) addProcess(name string, events []event) {
 		case kindEnded:
 			c.token, c.lastValidAt = cmp.Or(c.token, e.Token), max(c.lastValidAt, e.Start)
 			c.endedBy, c.hasExpired = e.End, e.Detail == reasonExpired
+			for _, at := range h.DrainedAt[name] {
+				if e.Detail == reasonDraining && at <= e.End {
+					c.withdrawnFrom = at
+				}
+			}
 		}
 	}
 }
@@ -176,7 +184,7 @@ func (h *history) canTalk(a, b string, during interval) bool {
 
 // isCandidate reports whether c asked for the lease and had a quorum throughout.
 func (h *history) isCandidate(c *claim, during interval) bool {
-	return !isCommand(c.node) && c.requestedAt <= during.Start && during.End <= min(c.endedBy, c.releasedAt, c.processEnd) && h.hasQuorum(c.node, during)
+	return !isCommand(c.node) && c.requestedAt <= during.Start && during.End <= min(c.endedBy, c.withdrawnFrom, c.releasedAt, c.processEnd) && h.hasQuorum(c.node, during)
 }
 
 func (h *history) formatInstant(at instant) string {

@@ -43,6 +43,7 @@ const (
 	kindContract = "contract" // A call broke the API contract in Detail.
 
 	reasonExpired   = "expired"
+	reasonDraining  = "REASON_DRAINING"
 	reasonNoStandby = "no standby"
 )
 
