@@ -22,6 +22,8 @@ type workload struct {
 	volumeCount, contendedCount, commandCount, bulkVolumeCount int
 	// With hasOldNodes, half of the acceptors and agents run -old-commit. With hasGRPCClients, half of the agents' clients use gRPC.
 	hasOldNodes, hasGRPCClients, expectsLapsedRecords bool
+	// isOptional is set if the workload needs -all.
+	isOptional bool
 	// quietDuration is the time without faults before each round.
 	quietDuration      time.Duration
 	rounds             []round
@@ -53,7 +55,7 @@ func listWorkloads() []workload {
 	}, {
 		// Most watched terms are confirmed by the relay of another pod, in a round every 1.2 s.
 		name: "relays", lease: 4 * time.Second, podCount: 3, acceptorCount: 6, serverCount: 6, agentCount: 2, agentRole: roleAgentClient,
-		volumeCount: 1500, quietDuration: 4 * time.Second, hasGRPCClients: true,
+		volumeCount: 1500, quietDuration: 4 * time.Second, hasGRPCClients: true, isOptional: true,
 		rounds: []round{
 			{"separate the acceptors", (*cluster).separateAcceptors}, {"lose datagrams between acceptors", (*cluster).loseAcceptorDatagrams},
 			{"restart acceptors in turn", (*cluster).restartAcceptorsInTurn}, {"pause relays and followers", (*cluster).pauseRelaysAndFollowers},
@@ -62,7 +64,7 @@ func listWorkloads() []workload {
 		inapplicableChecks: []string{"P3 restart wait"},
 	}, {
 		name: "mixed-versions", lease: defaultLeaseDuration, podCount: 3, acceptorCount: 6, serverCount: 3, agentCount: 4, agentRole: roleAgentClient,
-		volumeCount: 1500, bulkVolumeCount: 3000, quietDuration: 5 * time.Second, hasOldNodes: true, hasGRPCClients: true,
+		volumeCount: 1500, bulkVolumeCount: 3000, quietDuration: 5 * time.Second, hasOldNodes: true, hasGRPCClients: true, isOptional: true,
 		rounds: []round{
 			{"upgrade and downgrade acceptors", (*cluster).restartAcceptorsInTurn}, {"upgrade and downgrade agents", (*cluster).switchAgentVersions},
 			{"restart a majority", (*cluster).restartMajority}, {"cut one direction, with loss", (*cluster).cutOneDirectionWithLoss},
