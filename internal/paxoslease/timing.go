@@ -36,10 +36,10 @@ type Durations struct {
 	RenewInterval time.Duration
 }
 
-// ComputeFirstGrant returns D for a propose that is not a renewal. It is less than a running holder has
+// ComputeFirstGrant returns D for a propose that is not a renewal. It is at most what a running holder has
 // left, so the records of a rival that fails expire while that holder can still use their members.
 func (d Durations) ComputeFirstGrant(roundTrip time.Duration) time.Duration {
-	return min(min(firstGrantBase, d.Lease/2)+3*roundTrip, d.ComputeRenewal(0))
+	return min(min(firstGrantBase, d.Lease/2)+3*roundTrip, d.Lease-d.RenewInterval, d.ComputeRenewal(0))
 }
 
 // ComputeRenewal returns D for the renewal of a term that has timeLeft.

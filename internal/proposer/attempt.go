@@ -1,6 +1,7 @@
 package proposer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -109,7 +110,7 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 	} else {
 		interval = attemptRetransmitInterval
 	}
-	e.timers.set(&v.timer, min(e.computeRetryInstant(now, interval), v.getPhaseDeadline(), v.findFreeInstant()))
+	e.timers.set(&v.timer, min(e.computeRetryInstant(now, interval), e.computePhaseDeadline(v), v.findFreeInstant()))
 }
 
 // isUrgent reports whether the attempt follows a term's release. It is then not paced, and is retransmitted
@@ -128,8 +129,10 @@ func (c *cell) affordsUrgency(now clock.Instant, l *limiter) bool {
 	return l.inFlightCount < minBulkSize && c.getUnpacedRoundTrip(now) <= maxUrgentRoundTrip
 }
 
-func (v *volume) getPhaseDeadline() clock.Instant {
-	deadline := v.round.startedAt.Add(phaseTimeout + 2*v.cell.getRoundTrip())
+// computePhaseDeadline returns when the current phase gives up. One that is long for the lease could span a whole
+// term of a rival, and keep prolonging records that its holder needs.
+func (e *Engine) computePhaseDeadline(v *volume) clock.Instant {
+	deadline := v.round.startedAt.Add(min(phaseTimeout+2*v.cell.getRoundTrip(), e.durations.Lease/2))
 	if v.term.Phase == paxoslease.PhaseHolding {
 		return min(deadline, v.term.Deadline)
 	}
@@ -145,7 +148,7 @@ func (e *Engine) handlePromise(now clock.Instant, v *volume, member int) {
 		e.evaluateAttempt(now, v)
 		return
 	}
-	if deferUntil := v.findRivalsDeadline(now); deferUntil > now {
+	if deferUntil := v.findRivalsDeadline(now); deferUntil > now || v.hasOutdatedPromises() {
 		v.term.Phase, v.round.voted = paxoslease.PhasePreparing, 0
 		e.retryAttempt(now, v)
 		e.timers.set(&v.timer, max(v.timer.at, deferUntil))
@@ -171,6 +174,16 @@ func (v *volume) findRivalsDeadline(now clock.Instant) clock.Instant {
 		return 0
 	}
 	return min(v.contention.findLastExpiry(), v.contention.blockerSeenAt.Add(attemptRetransmitInterval+2*v.cell.estimateRoundTrip(now)))
+}
+
+// hasOutdatedPromises reports whether a rival may have won since the first promises: a higher ballot has
+// been accepted, or the attempt waited for a member's restart wait, as its rivals did. The propose would
+// then take the members that the winner has not reached yet.
+func (v *volume) hasOutdatedPromises() bool {
+	if v.contention != nil && slices.ContainsFunc(v.contention.blockers, func(b blocker) bool { return b.members != 0 && b.ballot.Counter >= v.term.Counter }) {
+		return true
+	}
+	return v.round.voted&v.cell.findMembers(func(p *peer) bool { return p.acceptor.votesFrom > v.round.startedAt }) != 0
 }
 
 // evaluateAttempt acts on the refusals so far. It also runs for replies that arrive after the
@@ -229,9 +242,9 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 	// A propose has acceptances to lose, so it goes on for as long as the members that are up can complete it.
 	mayComplete := v.term.Phase >= paxoslease.PhaseProposing && !v.cell.quorum.IsBlockedBy(refused|v.cell.findUnavailableMembers(now)&^v.round.voted)
 	switch {
-	case now >= v.getPhaseDeadline() && !hasAnswers && now.Sub(v.round.startedAt) < phaseTimeout+2*maxRoundTrip && v.cell.isBacklogged(now, v.round.sentAt, v.round.voted):
+	case now >= e.computePhaseDeadline(v) && !hasAnswers && now.Sub(v.round.startedAt) < phaseTimeout+2*maxRoundTrip && v.cell.isBacklogged(now, v.round.sentAt, v.round.voted):
 		e.timers.set(&v.timer, e.computeRetryInstant(now, attemptRetransmitInterval))
-	case now >= v.getPhaseDeadline() && !hasAnswers:
+	case now >= e.computePhaseDeadline(v) && !hasAnswers:
 		e.counters.AttemptTimeouts++
 		v.isPrepareUnanswered = v.term.Phase == paxoslease.PhasePreparing && refused|v.getBusyMembers() == 0
 		v.cell.observeLoss(now, ^v.round.voted)
@@ -240,7 +253,7 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 		e.endAttempt(now, v)
 		// The cell is down or overloaded, so the probes of all volumes should share datagrams.
 		e.waitUntil(v, e.roundDown(now.Add(e.drawBackoff(now, v)+attemptRetransmitInterval/2), attemptRetransmitInterval))
-	case now >= v.getPhaseDeadline() || (hasAnswers && refused != 0 && (!mayComplete || v.mayRepeatPropose(now))):
+	case now >= e.computePhaseDeadline(v) || (hasAnswers && refused != 0 && (!mayComplete || v.mayRepeatPropose(now))):
 		// The silent members may be down, and only a new ballot can win the others.
 		e.retryAttempt(now, v)
 	default:

@@ -9,11 +9,14 @@ import (
 // These rules only serve P4, P5 and P7, so their mutants cost a lease or time, never an overlap.
 func TestRemovingContentionRuleFailsTrace(t *testing.T) {
 	t.Parallel()
+	const outdatedPromise = "TestRivalWithOutdatedPromiseDoesNotBlockHolder"
 	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("first grant outlasts records", "TestTakeoverOutlastsRecordOfCrashedHolder", leaseLost,
 			replace("proposer/contention", "last = max(last, freeAt)", "_ = freeAt")),
 		detectByTrace("renewal precedes grant", "TestFirstGrantOutlastsRecordOfCrashedHolder", leaseLost, force("proposer/first_grant", "e.isFirstRenewalSafe(now, v, roundTrip)")),
-		detectByTrace("short lease has a shorter first grant", "TestRivalWithOutdatedPromiseDoesNotBlockHolder", leaseLost, replace("paxoslease/timing", "d.Lease/2", "d.Lease")),
+		detectByTrace("promises before a higher ballot", outdatedPromise, "proposed", disable("proposer/attempt", "b.ballot.Counter >= v.term.Counter")),
+		detectByTrace("promises before a restart wait", outdatedPromise, "proposed", disable("proposer/attempt", "p.acceptor.votesFrom > v.round.startedAt")),
+		detectByTrace("contested grant is renewed", "TestContestedGrantIsRenewedAtOnce", "left", force("proposer/holding", "v.failureCount == 0")),
 		detectByTrace("contested takeover prepares", "TestRejectedStandbyDoesNotSkipPrepare", "proposed", replace("proposer/standby", " || v.wasRejected", "")),
 		detectByTrace("no poll at the expiry", "TestTakeoversAfterExpiryFollowRank", leaseLost, disable("proposer/standby", "pollAt > freeAt.Add(-2*imminentExpiry)")),
 		detectByTrace("slower members are asked", "TestFirstGrantOutlastsRecordOfCrashedHolder", timeout,

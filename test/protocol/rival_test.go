@@ -37,7 +37,9 @@ func TestRivalWithOutdatedPromiseDoesNotBlockHolder(t *testing.T) {
 			delay.Remove()
 		}
 		c.Capture(from(c.Acceptors[2]), to(c.b), withKind(wire.KindPromise)).WaitForMatch(time.Second)
-		c.RunFor(time.Millisecond)
+		if c.RunFor(time.Millisecond); c.Acceptors[2].Inspect(volume).Holder == "b" {
+			t.Error("b proposed with an outdated promise")
+		}
 		c.b.Stop()
 		c.Acceptors[0].Stop()
 		toAcceptor2.Remove()
