@@ -85,8 +85,8 @@ func (e *Engine) handleMissingVouch(now clock.Instant, term *relayedTerm) {
 }
 
 func (e *Engine) retractTerm(now clock.Instant, v *volume) {
-	v.stopRelaying()
 	e.confirmDirectly(now, v)
+	v.stopRelaying()
 }
 
 func (e *Engine) retractAllTerms(now clock.Instant, s *subscription) {
@@ -99,8 +99,10 @@ func (e *Engine) retractAllTerms(now clock.Instant, s *subscription) {
 func (e *Engine) confirmDirectly(now clock.Instant, v *volume) {
 	e.timers.set(&v.followTimer, now)
 	if v.state == stateFollowing {
-		// However long the confirmation takes, the standby asks the cell in time for P4.
-		e.timers.setNoLaterThan(&v.timer, now.Add(e.durations.Lease/3))
+		// However long the confirmation takes, the standby asks the cell in time for P4. After a long pause of
+		// its own it does so at once, because a new holder may release without knowing of it (P5).
+		mayHaveExpiredAt := v.relayedBy.confirmedAt.Add(e.durations.Lease - e.durations.RenewInterval)
+		e.timers.setNoLaterThan(&v.timer, min(now.Add(e.durations.Lease/3), max(now, mayHaveExpiredAt)))
 	}
 }
 

@@ -23,6 +23,8 @@ type subscription struct {
 	startedAt clock.Instant
 	// reportedAt is when the last report was applied, or clock.Never before the first.
 	reportedAt clock.Instant
+	// confirmedAt is when the last report that came in time was applied, or startedAt.
+	confirmedAt clock.Instant
 	// reportAge is the time from the start of the last round to its report; it is long under overload.
 	reportAge time.Duration
 	// isOverdue is set from a timeout until the next report.
@@ -50,7 +52,7 @@ func (e *Engine) relayTerm(now clock.Instant, v *volume, result *lookupResult) {
 		if _, found := e.clusterMap.FindAcceptor(placement.MemberID(ref.Acceptor)); !found {
 			return
 		}
-		s = &subscription{relay: e.findAcceptor(placement.MemberID(ref.Acceptor)), ref: ref, startedAt: now, reportedAt: clock.Never}
+		s = &subscription{relay: e.findAcceptor(placement.MemberID(ref.Acceptor)), ref: ref, startedAt: now, confirmedAt: now, reportedAt: clock.Never}
 		// Other holders may not have had this round's challenge yet.
 		s.ref.Round, s.timer.task = max(ref.Round, 1)-1, (*subscriptionTimeout)(s)
 		e.subscriptions[ref.Incarnation] = s
@@ -145,14 +147,17 @@ func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.
 	// A standing subscription's log begins after the last report that was sent, which may have been lost.
 	report, isStanding := s.parts.Report, entry.Handle != 0
 	hasGap := isStanding && entry.Relay.Round-s.ref.Round >= uint64(entry.Handle)
-	if !report.IsWellFormed() || hasGap || askedAt > now {
+	switch {
+	case !report.IsWellFormed() || hasGap || askedAt > now:
 		// A subscription without terms needs no earlier log, so it can continue.
 		e.counters.RelayFailures++
 		e.retractAllTerms(now, s)
 		report = wire.NewReport(0)
-	} else if now >= answer.ValidUntil {
+	case now >= answer.ValidUntil:
 		e.counters.RelayFailures++
 		report = report.RemoveVouches()
+	default:
+		s.confirmedAt = now
 	}
 	e.applyReport(now, s, report, answer)
 	s.ref.Round, s.reportedAt, s.reportAge = entry.Relay.Round+1, now, now.Sub(subscribedAt)-waited
