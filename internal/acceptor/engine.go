@@ -161,7 +161,7 @@ func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, ent
 	// The only replies that an acceptor gets answer its relay's challenges.
 	if e.request.IsReply {
 		if entry.Kind == wire.KindVouch {
-			e.relay.handleVouch(now, wire.GetNodeID(e.request.Sender), entry)
+			e.relay.handleVouch(now, &e.request.Header, entry)
 		}
 		return entry.Kind == wire.KindVouch
 	}

@@ -55,6 +55,7 @@ type relay struct {
 	// cursor is the next slot to challenge.
 	cursor       int
 	pendingCount int
+	pacer        relayPacer
 
 	feed      feed
 	upstreams []*upstream
@@ -110,7 +111,10 @@ func (r *relay) handleJoin(now clock.Instant, contact wire.Contact, entry *wire.
 		r.slots[index], r.slotIndexes[contact.Node] = relaySlot{contact: contact, generation: entry.Value}, index
 	}
 	r.slots[index].lastHeardRound = r.round
-	r.challenge(now, index)
+	// While only earlier slots have vouched, the round's own challenge is still queued.
+	if r.phase != relayChallenging || !r.slots[index].isPending || r.pacer.lastArrivedAt < r.startedAt || r.pacer.lastSlot > index {
+		r.challenge(now, index)
+	}
 }
 
 func (r *relay) challenge(now clock.Instant, index uint32) {
@@ -122,15 +126,16 @@ func (r *relay) challenge(now clock.Instant, index uint32) {
 }
 
 // handleVouch counts a holder's answer. The round number proves that it follows the round's start.
-func (r *relay) handleVouch(now clock.Instant, node wire.NodeID, entry *wire.Entry) {
+func (r *relay) handleVouch(now clock.Instant, header *wire.Header, entry *wire.Entry) {
 	ref := entry.Relay
 	if r.phase == relayIdle || ref.Incarnation != r.feed.ref.Incarnation || ref.Round != r.round || int(ref.Slot) >= len(r.slots) {
 		return
 	}
 	slot := &r.slots[ref.Slot]
-	if slot.contact.Node != node || slot.vouchedRound == r.round {
+	if slot.contact.Node != wire.GetNodeID(header.Sender) || slot.vouchedRound == r.round {
 		return
 	}
+	r.pacer.observeVouch(now, header.SentAt, ref.Slot)
 	if entry.Flags&wire.FlagRetractAll != 0 || (len(entry.Data) > 0 && len(r.log) >= maxLogSize) {
 		r.retractSlot(ref.Slot)
 	} else {
@@ -180,7 +185,7 @@ func (r *relay) advance(now clock.Instant) clock.Instant {
 	}
 	r.continuePass(now, &r.relays)
 	if r.continuePass(now, &r.followers); r.relays.remainingCount+r.followers.remainingCount > 0 {
-		return now
+		return min(next, max(now, r.pacer.idleAt))
 	}
 	return min(next, r.reportAt)
 }
@@ -228,6 +233,9 @@ func (r *relay) beginRound(now clock.Instant) {
 // maxDuration old. Waiting for slow holders costs less than all their followers asking them directly,
 // which would slow them further.
 func (r *relay) runChallengePhase(now clock.Instant, maxDuration time.Duration, nextPhase relayPhase) clock.Instant {
+	if r.cursor < len(r.slots) && now < r.pacer.idleAt {
+		return r.pacer.idleAt
+	}
 	for budget := relayBudget; r.cursor < len(r.slots); r.cursor++ {
 		if budget == 0 {
 			return now
@@ -235,7 +243,9 @@ func (r *relay) runChallengePhase(now clock.Instant, maxDuration time.Duration, 
 		if r.slots[r.cursor].isPending {
 			r.challenge(now, uint32(r.cursor))
 			r.activeAt = now
-			budget--
+			if budget--; !r.pacer.observeBatch(now, challengeCost) {
+				budget = 0
+			}
 		}
 	}
 	end := min(r.startedAt.Add(maxDuration), r.activeAt.Add(wire.ComputeQuietPeriod(r.interval)))
@@ -243,6 +253,7 @@ func (r *relay) runChallengePhase(now clock.Instant, maxDuration time.Duration, 
 		return end
 	}
 	r.phase, r.cursor = nextPhase, 0
+	r.pacer.updateEstimate(wire.ComputeMaxRoundDuration(r.interval) * 3 / 4 / time.Duration(max(len(r.slots), 1)))
 	return now
 }
 

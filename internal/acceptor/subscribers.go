@@ -93,10 +93,11 @@ func (t *subscriberTable) beginPass() { t.remainingCount = len(t.subscribers) }
 
 // continuePass visits up to relayBudget subscribers of t, and removes those whose subscriptions have ended.
 func (r *relay) continuePass(now clock.Instant, t *subscriberTable) {
-	for end := max(0, t.remainingCount-relayBudget); t.remainingCount > end; {
+	hasRoom := now >= r.pacer.idleAt
+	for end := max(0, t.remainingCount-relayBudget); hasRoom && t.remainingCount > end; {
 		t.remainingCount--
 		s := &t.subscribers[t.remainingCount]
-		r.sendReports(now, s)
+		hasRoom = r.pacer.observeBatch(now, r.sendReports(now, s))
 		t.subscriptionCount -= len(s.subscriptions)
 		s.subscriptions = slices.DeleteFunc(s.subscriptions, func(ended subscription) bool {
 			return ended.latest.reportCount == 0 || now.Sub(ended.latest.arrivedAt) > r.computeSubscriptionLifetime()
@@ -114,7 +115,8 @@ func (t *subscriberTable) remove(index int) {
 	delete(t.indexes, key)
 }
 
-func (r *relay) sendReports(now clock.Instant, s *subscriber) {
+// sendReports returns about how many bytes it has sent.
+func (r *relay) sendReports(now clock.Instant, s *subscriber) int {
 	header := wire.Header{Class: relayClass, ReaderID: s.readerID, Receiver: s.node, SentAt: now}
 	if s.readerID != 0 {
 		header.Class = transport.ClassLookup
@@ -125,7 +127,8 @@ func (r *relay) sendReports(now clock.Instant, s *subscriber) {
 			r.appendReport(batch, s, s.subscriptions[index].feed, request)
 		}
 	}
-	batch.Finish()
+	defer batch.Finish()
+	return batch.EstimateSize()
 }
 
 func (r *relay) appendReport(batch *wire.Batch, s *subscriber, f *feed, request *subscribeRequest) {

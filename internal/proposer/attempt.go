@@ -104,7 +104,9 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 			v.round.skipped = ^v.cell.selectFastMembers(now)
 		}
 		if isFirst && v.followsRelease(now) {
-			v.round.skipped = ^e.selectWideMembers(now, v.cell)
+			if v.round.skipped = ^e.selectWideMembers(now, v.cell); v.reservedGroup != nil {
+				v.round.skipped = ^v.reservedGroup.selectJoinMembers(now, ^v.round.skipped)
+			}
 		}
 		e.sendVoteRequests(now, v, e.selectUsefulMembers(now, v.cell, ^(answered|v.round.skipped)))
 	} else {
@@ -284,7 +286,7 @@ func (e *Engine) buildVoteRequest(now clock.Instant, v *volume) wire.Entry {
 			request.Flags = wire.FlagWait
 		}
 	case paxoslease.PhaseProposing:
-		request.Kind, request.Duration = wire.KindPropose, e.durations.ComputeFirstGrant(v.cell.estimateRoundTrip(now))
+		request.Kind, request.Duration = wire.KindPropose, e.computeFirstGrant(now, v.cell)
 		if v.reservedGroup != nil {
 			request.Kind, request.Value = wire.KindProposeInGroup, uint64(v.reservedGroup.id)
 		}

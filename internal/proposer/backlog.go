@@ -95,9 +95,9 @@ func (e *Engine) selectWideMembers(now clock.Instant, c *cell) paxoslease.Member
 	if !e.isLeaseLong() {
 		return allMembers
 	}
-	roundTrip := c.findMajorityDelay(now, func(a *acceptorState) time.Duration { return a.pacer.remoteRoundTrip })
-	limit := 2*min(roundTrip, maxRoundTrip) + maxExtraRoundTrip
-	wide := c.findMembers(func(p *peer) bool { return p.acceptor.pacer.remoteRoundTrip <= limit })
+	roundTrip := c.findMajorityDelay(now, func(a *acceptorState) time.Duration { return a.pacer.remoteRoundTrips.getLatest(now) })
+	limit := min(roundTrip, maxRoundTrip) + c.getMajorityRoundTrip(now) + maxExtraRoundTrip
+	wide := c.findMembers(func(p *peer) bool { return p.acceptor.pacer.remoteRoundTrips.getLatest(now) <= limit })
 	return c.requireMajority(now, wide&c.selectFastMembers(now))
 }
 

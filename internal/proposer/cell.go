@@ -137,14 +137,14 @@ func (e *Engine) findCell(id placement.CellID) *cell {
 		return c
 	}
 	c = &cell{id: id, renewals: limiter{scheduler: &e.renewals}, replies: &e.replies}
-	c.releases, c.attempts = limiter{scheduler: &e.renewals, cell: c}, limiter{scheduler: &e.attempts, cell: c}
+	c.releases, c.attempts = limiter{scheduler: &e.releaseScheduler, cell: c}, limiter{scheduler: &e.attempts, cell: c}
 	if len(e.cells) == 0 || e.attempts.probing != nil {
 		e.attempts.probing = append(e.attempts.probing, &c.attempts)
 	}
 	e.configureCell(c)
 	e.cells[id] = c
 	e.renewals.window = min(max(totalWindow/len(e.cells), minCellWindow), maxCellWindow)
-	e.attempts.window = e.renewals.window / 2
+	e.releaseScheduler.window, e.attempts.window = e.renewals.window, e.renewals.window/2
 	return c
 }
 

@@ -41,6 +41,14 @@ func (m *recentMinimum) observe(now clock.Instant, sample time.Duration) time.Du
 	return min(m.current, m.previous)
 }
 
+// getLatest returns the minimum of the latest period, once that is old enough not to show just one burst.
+func (m *recentMinimum) getLatest(now clock.Instant) time.Duration {
+	if now < m.periodEnd {
+		return min(m.current, m.previous)
+	}
+	return m.current
+}
+
 // congestionWindow bounds the unanswered lookup entries of one peer (journal/narrow-links.md). It triples per
 // round trip while replies meet no queue, and halves per round trip while they do.
 type congestionWindow struct {

@@ -61,13 +61,14 @@ type Engine struct {
 	// acceptorRepliedAt is the time of the last reply from any acceptor; see reportSilentCell.
 	acceptorRepliedAt clock.Instant
 
-	acceptors   map[wire.NodeID]*peer
-	servers     map[wire.NodeID]*peer
-	openBatches []openBatch
-	cells       map[placement.CellID]*cell
-	renewals    scheduler
-	attempts    scheduler
-	rotation    rotation
+	acceptors        map[wire.NodeID]*peer
+	servers          map[wire.NodeID]*peer
+	openBatches      []openBatch
+	cells            map[placement.CellID]*cell
+	renewals         scheduler
+	attempts         scheduler
+	releaseScheduler scheduler
+	rotation         rotation
 	// vacancy counts the prepares that met no other ballot, and suspicion the polls for holders that had been confirming.
 	vacancy, suspicion streak
 	replies            replyStream
@@ -121,7 +122,8 @@ func New(config Config, now clock.Instant) *Engine {
 	}
 	e.lookups, e.firstMembers = slab.NewKeyed(config.Seed, func(l *lookup) placement.VolumeKey { return l.key }), map[*cell]int{}
 	e.subscriptions, e.voucher.joinTimer.task = map[uint64]*subscription{}, joinTimeout{}
-	e.renewals = scheduler{uplink: &e.uplink, maxUplinkQueue: 3 * maxUplinkQueue}
+	e.renewals = scheduler{uplink: &e.uplink, maxUplinkQueue: 4 * maxUplinkQueue}
+	e.releaseScheduler = scheduler{uplink: &e.uplink, maxUplinkQueue: 2 * maxUplinkQueue}
 	e.attempts = scheduler{uplink: &e.uplink, maxUplinkQueue: 3 * maxUplinkQueue / 2}
 	e.adoptMap(config.Map)
 	e.tickPhase = clock.Instant(e.random.Int64N(int64(e.durations.RenewInterval)))
@@ -179,9 +181,7 @@ func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram)
 	reply := e.endpoint.BeginReply(datagram, &message.Header)
 	defer func() {
 		// Replies do not wait. A quarter of their bytes is not counted, so that they cannot starve the requests.
-		if reply.DatagramCount > 0 {
-			e.uplink.observeDatagram(now, ((reply.DatagramCount-1)*transport.MaxDatagramSize+reply.EstimateOpenSize())*3/4)
-		}
+		e.uplink.observeDatagram(now, reply.EstimateSize()*3/4)
 		reply.Finish()
 	}()
 	for message.Next() {
@@ -271,10 +271,15 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 		e.timers.stop(next)
 		next.task.run(e, now)
 	}
-	e.attempts.startQueued(e, now, e.renewals.startQueued(e, now, advanceBudget))
+	schedulers, budget := [...]*scheduler{&e.renewals, &e.releaseScheduler, &e.attempts}, advanceBudget
+	for _, s := range schedulers {
+		budget = s.startQueued(e, now, budget)
+	}
 	wakeAt := min(e.startQueuedFollows(now), e.transmitQueuedLookups(now))
 	wakeAt = min(wakeAt, e.finishBatches(now))
-	wakeAt = min(wakeAt, e.renewals.findWakeInstant(now), e.attempts.findWakeInstant(now))
+	for _, s := range schedulers {
+		wakeAt = min(wakeAt, s.findWakeInstant(now))
+	}
 	if next := e.timers.findNext(); next != nil {
 		return min(wakeAt, next.at)
 	}

@@ -10,6 +10,14 @@ import (
 // A propose asks for little time, so that the records of a ballot that loses block nobody for long (R7).
 // A ballot that wins is granted to its claim at once if its first renewal is safe, and otherwise after that renewal.
 
+// computeFirstGrant returns D for a propose. On a narrow link a burst can delay the renewal by the whole queue.
+func (e *Engine) computeFirstGrant(now clock.Instant, c *cell) time.Duration {
+	if e.uplink.isNarrow(now) {
+		return e.durations.ComputeFirstGrant(maxRoundTrip)
+	}
+	return e.durations.ComputeFirstGrant(c.estimateRoundTrip(now))
+}
+
 // estimateRoundTrip returns rtt, or the latest round trip of a majority if a sudden queue has made that longer.
 func (c *cell) estimateRoundTrip(now clock.Instant) time.Duration {
 	if c.findMembers(func(p *peer) bool { return p.acceptor.getLatestRoundTrip() > maxExtraDelay }) != 0 {
@@ -58,7 +66,7 @@ func (e *Engine) isFirstRenewalSafe(now clock.Instant, v *volume, roundTrip time
 // computeExtendedGrant returns D for a renewal that precedes the grant. It outlasts the known records and any
 // rival's first grant, but no more, because a crash now would block the volume without a term (P4).
 func (e *Engine) computeExtendedGrant(now clock.Instant, v *volume) time.Duration {
-	firstGrant := e.durations.ComputeFirstGrant(v.cell.estimateRoundTrip(now))
+	firstGrant := e.computeFirstGrant(now, v.cell)
 	longest := firstGrant
 	if v.contention != nil {
 		longest = max(longest, v.contention.findLastExpiry().Sub(now))

@@ -119,6 +119,9 @@ func (e *Engine) startQueuedFollows(now clock.Instant) clock.Instant {
 	// holder located first.
 	full := min(minFollowWindow+e.volumes.Len()/64+max(0, e.volumes.Len()-e.claimCount)/8, maxFollowWindow)
 	window := full / max(w.divisor, 1)
+	if e.uplink.isNarrow(now) && e.claimCount > 0 {
+		window = full // The uplink paces the questions, and the prepares of an unregistered standby cost far more.
+	}
 	next := w.recoveryEnd
 	if w.isSuspended = w.isSuspended && now < w.recoveryEnd; !w.isSuspended {
 		next = w.confirms.startQueued(e, now, window, maxConfirmSlotsPerAdvance)

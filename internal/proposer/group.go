@@ -162,6 +162,7 @@ func (t *groupTimeout) run(e *Engine, now clock.Instant) {
 	case g.isYoung:
 		// In a higher class it could overtake the proposes at the members that have not answered yet.
 		g.takesProposes, class = false, acquisitionClass
+		acceptors = g.cell.requireMajority(now, ^g.refill.skipped)
 	default:
 		e.planTick(now)
 		acceptors = g.cell.requireMajority(now, g.cell.findPlannedMembers())

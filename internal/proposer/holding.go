@@ -189,7 +189,7 @@ func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 	if v.round.sentAt == 0 && v.group == nil && e.isLeaseLong() {
 		members = e.selectBareMajority(now, v.cell)
 	} else if v.round.sentAt == 0 && e.isLeaseLong() {
-		members = v.group.selectJoinMembers(now)
+		members = v.group.selectJoinMembers(now, e.selectPreferredMembers(now, v))
 	}
 	if v.round.beginTransmission(now, v.cell, v.round.voted, v.term.Deadline.Sub(now)/8) {
 		e.sendVoteRequests(now, v, members)

@@ -26,6 +26,9 @@ func (e *Engine) selectFirstMember(now clock.Instant, c *cell) *peer {
 // askOneMember asks a member that is likely to answer for a candidate. Each retry moves on to the next member.
 func (e *Engine) askOneMember(now clock.Instant, l *lookup) {
 	members, fast := l.cell.members, l.cell.selectFastMembers(now)
+	if l.follower != nil && e.claimCount > 0 {
+		fast = e.selectWideMembers(now, l.cell)
+	}
 	for offset := range members {
 		member := (l.firstMember + l.retryCount + offset) % len(members)
 		if p := members[member]; fast.Has(member) && !p.isUnresponsive(now) && e.admitsLookup(now, p) {

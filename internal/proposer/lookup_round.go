@@ -93,7 +93,8 @@ func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
 			continue
 		}
 		hasCandidate, hasResponsiveCandidate = true, hasResponsiveCandidate || !c.peer.isUnresponsive(now)
-		if !isLeftToStandby || len(l.follower.watches) > 0 || l.retryCount == 0 || c.peer.unansweredCount < maxStandbyTransmissions {
+		if !isLeftToStandby || (len(l.follower.watches) > 0 && (l.sentAt == 0 || !l.cell.hasReliableMajority(now, allMembers))) ||
+			l.retryCount == 0 || c.peer.unansweredCount < maxStandbyTransmissions {
 			e.sendConfirm(now, l, c.peer)
 		}
 	}
@@ -113,7 +114,7 @@ func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
 }
 
 func (e *Engine) scheduleLookupRetry(now clock.Instant, l *lookup, isHolderDown bool) {
-	e.setLookupRetry(now, l, e.computeRetryInstant(now, e.computeLookupRetryInterval(l, isHolderDown)))
+	e.setLookupRetry(now, l, e.computeRetryInstant(now, e.computeLookupRetryInterval(now, l, isHolderDown)))
 }
 
 // setLookupRetry schedules the next transmission for at, or for when a silent candidate can have a successor.
@@ -127,9 +128,9 @@ func (e *Engine) setLookupRetry(now clock.Instant, l *lookup, at clock.Instant) 
 
 // computeLookupRetryInterval returns minLookupRetryInterval times a power of two, so that the grids of
 // different intervals coincide.
-func (e *Engine) computeLookupRetryInterval(l *lookup, isHolderDown bool) time.Duration {
+func (e *Engine) computeLookupRetryInterval(now clock.Instant, l *lookup, isHolderDown bool) time.Duration {
 	interval := min(minLookupRetryInterval<<min(l.retryCount, 4), maxLookupRetryInterval)
-	if isHolderDown {
+	if isHolderDown || l.followsMissingVouch(now) {
 		interval = silentHolderRetryInterval
 	}
 	// The timeout must still allow several tries, unless all answers are that slow. Only calls get them under overload.
@@ -141,6 +142,14 @@ func (e *Engine) computeLookupRetryInterval(l *lookup, isHolderDown bool) time.D
 		interval *= 2
 	}
 	return interval
+}
+
+// followsMissingVouch reports whether l only confirms a term whose holder missed a relay's round, although this
+// node loses no datagrams. That holder is down or behind a queue, and all its followers are asking it now.
+func (l *lookup) followsMissingVouch(now clock.Instant) bool {
+	v := l.follower
+	return v != nil && len(l.waiters) == 1 && v.state == stateFollowing && v.relayedBy != nil && v.relayedBy.terms[v.relayedIndex].isUnconfirmed &&
+		l.waiters[0].timeoutAt.Sub(now) > silentHolderRetryInterval && l.cell.hasReliableMajority(now, allMembers)
 }
 
 func (e *Engine) sendConfirm(now clock.Instant, l *lookup, p *peer) {

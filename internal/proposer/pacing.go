@@ -35,9 +35,9 @@ type pacer struct {
 	steadyCount     int
 	// latestRoundTrip is that of the last timed vote or release, without the pacing.
 	latestRoundTrip time.Duration
-	// remoteRoundTrip is the part of it that this host's own link does not explain.
-	remoteRoundTrip time.Duration
-	peakDelay       peakDelay
+	// remoteRoundTrips has the part of each that this host's own link does not explain.
+	remoteRoundTrips recentMinimum
+	peakDelay        peakDelay
 	// lateReleaseCount counts the complete releases that were sent in the period until lateReleasePeriodEnd.
 	lateReleaseCount     int
 	lateReleasePeriodEnd clock.Instant
@@ -86,7 +86,8 @@ func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt cl
 		link.observeReply(now, now.Add(-roundTrip), c.timedOffset)
 	}
 	if class != lookupClass {
-		p.latestRoundTrip, p.remoteRoundTrip = roundTrip, max(0, roundTrip-c.timedUplinkDelay)
+		p.latestRoundTrip = roundTrip
+		p.remoteRoundTrips.observe(now, max(1, roundTrip-c.timedUplinkDelay))
 	}
 	if p.steadyCount++; (roundTrip - p.steadyRoundTrip).Abs() > maxSteadyDeviation {
 		p.steadyRoundTrip, p.steadyCount = roundTrip, 1
@@ -136,7 +137,7 @@ func (p *pacer) limitDelay(now clock.Instant, class transport.Class, deadline cl
 // findFinishInstant returns when the open batch is to be sent.
 func (e *Engine) findFinishInstant(now clock.Instant, open openBatch) clock.Instant {
 	at := now
-	if open.class != renewalClass {
+	if open.class == lookupClass || (open.class == acquisitionClass && (open.peer.acceptor == nil || now >= e.uplink.expeditedUntil)) {
 		at = min(e.uplink.findSendInstant(), open.peer.batches[open.class].Header.SentAt.Add(maxUplinkWait))
 	}
 	if open.peer.acceptor == nil {

@@ -27,8 +27,8 @@ type refill struct {
 
 // selectJoinMembers returns the members for the first transmission of a joining term's renewal. All
 // terms leave out the same minority, or no majority would have the whole group.
-func (g *group) selectJoinMembers(now clock.Instant) paxoslease.MemberSet {
-	if members := g.cell.selectFastMembers(now) &^ g.refill.skipped; g.cell.hasReliableMajority(now, members) {
+func (g *group) selectJoinMembers(now clock.Instant, preferred paxoslease.MemberSet) paxoslease.MemberSet {
+	if members := preferred &^ g.refill.skipped; g.cell.hasReliableMajority(now, members) {
 		g.refill.skipped = g.cell.getAllMembers() &^ members
 		g.refill.sent &^= g.refill.skipped
 	}

@@ -72,9 +72,17 @@ func (p *peer) getCurrentDelay(now clock.Instant) time.Duration {
 	return max(p.acceptor.getLatestRoundTrip(), now.Sub(p.askedSince))
 }
 
+// selectPreferredMembers is selectWideMembers after a change of holder, and otherwise selectFastMembers.
+func (e *Engine) selectPreferredMembers(now clock.Instant, v *volume) paxoslease.MemberSet {
+	if v.contention != nil {
+		return e.selectWideMembers(now, v.cell)
+	}
+	return v.cell.selectFastMembers(now)
+}
+
 // selectBareMajority returns the members for the first transmission of a step of R7. The last step goes to all.
 func (e *Engine) selectBareMajority(now clock.Instant, c *cell) paxoslease.MemberSet {
-	members := c.selectFastMembers(now) & c.findReliableMembers(now)
+	members := e.selectWideMembers(now, c) & c.findReliableMembers(now)
 	for offset := range c.members {
 		// The order differs between servers, which spreads the load.
 		if rest := members &^ (1 << ((uint64(e.node) + uint64(offset)) % uint64(len(c.members)))); c.quorum.HasMajority(rest) {

@@ -167,6 +167,10 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 			v.cell.attempts.markUrgent()
 		}
 		e.waitForTurn(now, v)
+		if isTerm && e.uplink.expediteHandover(now) && v.state == stateQueued {
+			v.ticket.finish()
+			(*attemptStart)(v).run(e, now)
+		}
 	default:
 	}
 }

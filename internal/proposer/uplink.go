@@ -11,8 +11,10 @@ const (
 	// maxByteTime, nothing is promised.
 	minNarrowByteTime = 1500 * time.Nanosecond
 	maxByteTime       = 8 * time.Microsecond
-	// minTrainLength is how many replies in a row must be evenly spaced.
-	minTrainLength = 4
+	// An estimate takes minGapCount gaps in a row, or minEvenGapCount even ones.
+	minGapCount     = 5
+	minEvenGapCount = 3
+	maxOrderScore   = 32
 	// uplinkEstimateLifetime outlasts a mass takeover, during which trains are rare.
 	uplinkEstimateLifetime = 30 * time.Second
 	// maxUplinkQueue is the queue on the link above which batches wait, for at most maxUplinkWait.
@@ -31,7 +33,12 @@ type uplink struct {
 	// idleAt is when the link has carried all that has been sent.
 	idleAt        clock.Instant
 	sentByteCount int
-	train         packetTrain
+	// orderScore rises with each gap that fits a narrow link, and falls twice as fast with the others. Jitter
+	// thus keeps it negative, although it sometimes forms a train by chance.
+	orderScore int
+	// handoverAt is the time of the latest handover to this server. Acquisitions do not wait until expeditedUntil.
+	handoverAt, expeditedUntil clock.Instant
+	train                      packetTrain
 }
 
 type packetTrain struct {
@@ -40,8 +47,12 @@ type packetTrain struct {
 	arrivedAt clock.Instant
 	offset    int
 	byteTime  time.Duration
-	// evenCount counts the evenly spaced replies in a row, and denseCount those without a gap.
-	evenCount, denseCount int
+	// promptCount counts the replies that came too soon for a narrow link.
+	promptCount int
+	// gapCount counts the latest gaps in a row that fit a narrow link, and byteTimeSum adds up their byte
+	// times. evenCount counts those that also fit each other, as they do without other traffic.
+	gapCount, evenCount int
+	byteTimeSum         time.Duration
 }
 
 func (u *uplink) isNarrow(now clock.Instant) bool { return now < u.narrowUntil }
@@ -65,26 +76,48 @@ func (u *uplink) observeDatagram(now clock.Instant, byteCount int) {
 func (u *uplink) observeReply(now, sentAt clock.Instant, offset int) {
 	t := &u.train
 	if sentAt != t.sentAt {
-		*t = packetTrain{sentAt: sentAt, arrivedAt: now, offset: offset}
-		return
-	}
-	var byteTime time.Duration
-	if offset > t.offset {
-		byteTime = now.Sub(t.arrivedAt) / time.Duration(offset-t.offset)
-	}
-	if t.evenCount++; byteTime < minNarrowByteTime || (byteTime-t.byteTime).Abs() > byteTime/4 {
-		t.evenCount = 2
-	}
-	if now.Sub(sentAt) <= maxWideRoundTrip && byteTime < minNarrowByteTime {
-		t.denseCount++
+		*t = packetTrain{sentAt: sentAt}
 	}
 	switch {
-	case t.evenCount >= minTrainLength:
-		u.byteTime, u.narrowUntil = min(byteTime, maxByteTime), now.Add(uplinkEstimateLifetime)
-	case t.denseCount >= 2:
-		*u = uplink{sentByteCount: u.sentByteCount}
+	case now.Sub(sentAt) <= maxWideRoundTrip:
+		// One may come from this host, and one is the first on the link.
+		if t.promptCount++; t.promptCount > 2 {
+			u.narrowUntil, u.idleAt, u.orderScore = 0, 0, 0
+		}
+		return
+	case t.offset == 0:
+	case offset > t.offset && now.Sub(t.arrivedAt) >= time.Duration(offset-t.offset)*minNarrowByteTime:
+		u.observeGap(now, now.Sub(t.arrivedAt)/time.Duration(offset-t.offset))
+	default:
+		t.gapCount, t.evenCount, t.byteTimeSum = 0, 0, 0
+		if u.orderScore = max(u.orderScore-2, -maxOrderScore); u.orderScore <= -maxOrderScore/2 {
+			u.narrowUntil, u.idleAt = 0, 0
+		}
 	}
-	t.arrivedAt, t.offset, t.byteTime = now, offset, byteTime
+	t.arrivedAt, t.offset = now, offset
+}
+
+// observeGap records a reply that arrived in order, and byteTime per byte after the previous one.
+func (u *uplink) observeGap(now clock.Instant, byteTime time.Duration) {
+	t := &u.train
+	if t.evenCount++; (byteTime - t.byteTime).Abs() > byteTime/4 {
+		t.evenCount = 1
+	}
+	t.gapCount, t.byteTime, t.byteTimeSum = t.gapCount+1, byteTime, t.byteTimeSum+min(byteTime, 2*maxByteTime)
+	u.orderScore = min(u.orderScore+1, maxOrderScore)
+	if u.orderScore >= minEvenGapCount && (t.evenCount >= minEvenGapCount || t.gapCount >= minGapCount) {
+		u.byteTime, u.narrowUntil = min(t.byteTimeSum/time.Duration(t.gapCount), maxByteTime), now.Add(uplinkEstimateLifetime)
+	}
+}
+
+// expediteHandover reports whether a handover that begins now may overtake the work that waits for a
+// narrow link. Those of a drain may not, because they must share datagrams.
+func (u *uplink) expediteHandover(now clock.Instant) bool {
+	if u.expeditedUntil = 0; u.isNarrow(now) && now.Sub(u.handoverAt) > attemptRetransmitInterval {
+		u.expeditedUntil = now.Add(yieldDuration / 2)
+	}
+	u.handoverAt = now
+	return u.expeditedUntil != 0
 }
 
 // findSendInstant returns when the link has room for another datagram.

@@ -58,6 +58,14 @@ func (b *Batch) EstimateOpenSize() int {
 	return len(b.buffer) - headerRoom + typicalOverhead
 }
 
+// EstimateSize is EstimateOpenSize for all datagrams of the batch.
+func (b *Batch) EstimateSize() int {
+	if b.DatagramCount == 0 {
+		return 0
+	}
+	return (b.DatagramCount-1)*transport.MaxDatagramSize + b.EstimateOpenSize()
+}
+
 // Finish sends the remaining entries, if any. The batch must not be used afterwards.
 func (b *Batch) Finish() {
 	if len(b.buffer) > 0 {
