@@ -103,7 +103,7 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 		if v.round.skipped = 0; (isFirst || (hasAnswers && !v.isUrgent(now))) && v.reservedGroup == nil && e.isLeaseLong() {
 			v.round.skipped = ^v.cell.selectFastMembers(now)
 		}
-		if isFirst && v.followsRelease(now) {
+		if isFirst && (v.followsRelease(now) || v.round.isRegistered) {
 			if v.round.skipped = ^e.selectWideMembers(now, v.cell); v.reservedGroup != nil {
 				v.round.skipped = ^v.reservedGroup.selectJoinMembers(now, ^v.round.skipped)
 			}
@@ -206,6 +206,9 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 		if !quorum.IsBlockedBy(refused) && freeAt > now.Add(imminentExpiry) {
 			// The slower members may be free sooner, unless their answers take longer than that.
 			timely := v.cell.findMembers(func(p *peer) bool { return now.Add(p.getCurrentDelay(now)) < freeAt })
+			if freeAt.Sub(now) < nearExpiry {
+				timely &= e.selectWideMembers(now, v.cell)
+			}
 			e.resendVoteRequests(now, v, v.round.skipped&timely)
 		}
 		// The answers tell when a majority is free, so a member that seems to be down is not waited for.

@@ -90,7 +90,7 @@ func (u *uplink) observeReply(now, sentAt clock.Instant, offset int) {
 		u.observeGap(now, now.Sub(t.arrivedAt)/time.Duration(offset-t.offset))
 	default:
 		t.gapCount, t.evenCount, t.byteTimeSum = 0, 0, 0
-		if u.orderScore = max(u.orderScore-2, -maxOrderScore); u.orderScore <= -maxOrderScore/2 {
+		if u.orderScore = max(u.orderScore-2, -maxOrderScore/2); u.orderScore <= 0 {
 			u.narrowUntil, u.idleAt = 0, 0
 		}
 	}
@@ -105,7 +105,7 @@ func (u *uplink) observeGap(now clock.Instant, byteTime time.Duration) {
 	}
 	t.gapCount, t.byteTime, t.byteTimeSum = t.gapCount+1, byteTime, t.byteTimeSum+min(byteTime, 2*maxByteTime)
 	u.orderScore = min(u.orderScore+1, maxOrderScore)
-	if u.orderScore >= minEvenGapCount && (t.evenCount >= minEvenGapCount || t.gapCount >= minGapCount) {
+	if min(t.evenCount, u.orderScore) >= minEvenGapCount || min(t.gapCount, u.orderScore/2) >= minGapCount {
 		u.byteTime, u.narrowUntil = min(t.byteTimeSum/time.Duration(t.gapCount), maxByteTime), now.Add(uplinkEstimateLifetime)
 	}
 }
