@@ -65,7 +65,7 @@ func (t *attemptStart) run(e *Engine, now clock.Instant) {
 	} else {
 		// A server that hears nothing repeats its prepare. New counters would keep preempting the others.
 		if !v.isPrepareUnanswered || v.failureCount == 0 {
-			v.term.Counter = e.allocateCounter(v, 1)
+			v.term.Counter = e.allocateCounter(v, e.drawCounterStep(v))
 		} else {
 			v.round.resumedAt = v.cell.findEarliestSendTime(now, acquisitionClass)
 		}

@@ -13,6 +13,8 @@ const (
 	maxBackoff = 250 * time.Millisecond
 	// preemptionLead exceeds the counters that rivals allocate within a round trip.
 	preemptionLead = 256
+	// maxCounterStep bounds the random step of a counter after a rejection.
+	maxCounterStep = 32
 )
 
 // retryAttempt gives up an attempt that met a rival, and backs off.
@@ -44,6 +46,15 @@ func (v *volume) mayRepeatPropose(now clock.Instant) bool {
 // rivals would keep preempting each other. The release of the new ballot covers the earlier one (R6).
 func (e *Engine) outbidPrepares(v *volume) {
 	v.term = paxoslease.BeginUnprepared(e.allocateCounter(v, preemptionLead))
+}
+
+// drawCounterStep returns by how much the next prepare's counter exceeds the known ones. Rejected
+// candidates all know the same highest counter, and equal counters would split the promises again.
+func (e *Engine) drawCounterStep(v *volume) uint64 {
+	if !v.wasRejected {
+		return 1
+	}
+	return 1 + e.random.Uint64N(maxCounterStep)
 }
 
 func (e *Engine) drawBackoff(now clock.Instant, v *volume) time.Duration {

@@ -25,6 +25,7 @@ func TestRemovingContentionRuleFailsTrace(t *testing.T) {
 		detectByTrace("preempted propose is repeated", "TestPreemptedProposeNeedsNoNewPrepare", timeout, disable("proposer/retry", "!v.round.isRepeated")),
 		detectByTrace("propose outbids prepares", "TestPreemptedProposeIsRepeatedAboveRivalsPrepares", leaseLost,
 			disable("proposer/retry", "!v.round.isRepeated"), disable("proposer/attempt", "v.wasRejected")),
+		detectByTrace("random counter step", "TestRejectedCandidatesChooseDifferentCounters", "expected two", force("proposer/retry", "!v.wasRejected")),
 		detectByTrace("turn covers an attempt", "TestSecondStandbyLeavesFirstItsRoundTrips", "prepares", replace("proposer/standby", "3*v.cell.estimateRoundTrip(now)", "0")),
 		detectByTrace("urgent handover", "TestHandoverRetransmitsOftenEnoughForLoss", "transmissions", disable("proposer/attempt", "c.termReleasedAt != 0")),
 		detectByTrace("handover is not paced", "TestHandoverIsNotPacedAfterRiseInDelay", timeout, replace("proposer/vote", "isUrgent := v.isUrgent(now)", "isUrgent := false")),

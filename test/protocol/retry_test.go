@@ -54,6 +54,23 @@ func TestPreemptedProposeNeedsNoNewPrepare(t *testing.T) {
 	c.RunUntilTrue("b holds", 10*time.Millisecond, claim.IsHeld)
 }
 
+func TestRejectedCandidatesChooseDifferentCounters(t *testing.T) {
+	c := newCell(t)
+	c.askAll(c.AddPeer("rival"), wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: 5, Epoch: c.Map.Cells[0].Epoch}, wire.KindPromise)
+	retries := c.Block(withEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindPrepare && entry.Counter > 5 }))
+	c.a.Acquire(volume)
+	c.b.Acquire(volume)
+	c.RunFor(50 * time.Millisecond)
+	counters := map[uint64]bool{}
+	for _, packet := range retries.Packets {
+		_, entries := packet.Decode()
+		counters[entries[0].Counter] = true
+	}
+	if len(counters) != 2 {
+		t.Errorf("the retries have the counters %v, expected two", counters)
+	}
+}
+
 func TestSecondStandbyLeavesFirstItsRoundTrips(t *testing.T) {
 	c := newCell(t)
 	holder, second := c.holdSteadily(), c.AddServer("c")
