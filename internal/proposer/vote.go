@@ -34,10 +34,10 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 				e.send(now, p, class, &wire.Entry{Kind: wire.KindRelayRelease, Key: v.key, Ballot: ballot})
 			}
 		}
-		if e.sendRequest(now, p, class, &request); class == renewalClass {
-			p.acceptor.pacer.limitDelay(now, class, v.term.Deadline)
-		} else if isUrgent {
+		if e.sendRequest(now, p, class, &request); isUrgent {
 			p.acceptor.pacer.limitDelay(now, class, now)
+		} else if class == renewalClass {
+			p.acceptor.pacer.limitDelay(now, class, v.term.Deadline)
 		}
 	}
 }
