@@ -61,11 +61,12 @@ type Engine struct {
 	openReplies    openReplies
 
 	// The datagram in progress.
-	request     wire.Message
-	requestKeys []placement.VolumeKey
-	senderIndex uint32
-	reply       *wire.Batch
-	record      cursor
+	request       wire.Message
+	requestKeys   []placement.VolumeKey
+	senderIndex   uint32
+	relayedBallot paxoslease.Ballot
+	reply         *wire.Batch
+	record        cursor
 }
 
 // New returns an acceptor whose restart wait begins at now. It does not vote before Configure.
@@ -114,6 +115,7 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 		e.store.owners.updateContact(e.senderIndex, request.Name, datagram.From, request.SentAt)
 		defer e.store.owners.release(e.senderIndex)
 	}
+	e.relayedBallot = paxoslease.Ballot{}
 	e.reply = e.openReplies.take(e.endpoint, datagram, &request.Header)
 	e.reply.Header.MapVersion = e.mapVersion
 	e.reply.Header.Stamp = paxoslease.Stamp{Incarnation: e.config.Incarnation, Clock: now}
@@ -183,6 +185,7 @@ func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, ent
 		e.handleRelease(now, datagram.From, entry)
 	case wire.KindRelayRelease:
 		e.releaseBallot(now, &entry.Key, entry.Ballot)
+		e.relayedBallot = entry.Ballot
 	default:
 		return false
 	}

@@ -88,7 +88,10 @@ func (e *Engine) loadRecordForVote(now clock.Instant, entry *wire.Entry) bool {
 	e.store.load(&entry.Key, &e.record)
 	tombstones := e.record.Tombstones
 	for index := len(tombstones) - 1; index >= max(0, len(tombstones)-maxReportedTombstones); index-- {
-		e.reply.Append(&wire.Entry{Kind: wire.KindTombstone, Handle: entry.Handle, Counter: entry.Counter, Ballot: tombstones[index].Ballot})
+		// The sender knows its own releases, and the one that it has just relayed.
+		if ballot := tombstones[index].Ballot; ballot.Owner != e.request.Sender && ballot != e.relayedBallot {
+			e.reply.Append(&wire.Entry{Kind: wire.KindTombstone, Handle: entry.Handle, Counter: entry.Counter, Ballot: ballot})
+		}
 	}
 	if e.record.slot == nil && !e.store.table.hasRoom(&entry.Key) {
 		e.refuse(entry, wire.RefusalTableFull, 0)

@@ -247,7 +247,7 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 	// A propose has acceptances to lose, so it goes on for as long as the members that are up can complete it.
 	mayComplete := v.term.Phase >= paxoslease.PhaseProposing && !v.cell.quorum.IsBlockedBy(refused|v.cell.findUnavailableMembers(now)&^v.round.voted)
 	switch {
-	case now >= e.computePhaseDeadline(v) && !hasAnswers && now.Sub(v.round.startedAt) < phaseTimeout+2*maxRoundTrip && v.cell.isBacklogged(now, v.round.sentAt, v.round.voted):
+	case now >= e.computePhaseDeadline(v) && !hasAnswers && e.mayBeQueued(now, v):
 		e.timers.set(&v.timer, e.computeRetryInstant(now, attemptRetransmitInterval))
 	case now >= e.computePhaseDeadline(v) && !hasAnswers:
 		e.counters.AttemptTimeouts++

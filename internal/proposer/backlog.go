@@ -63,6 +63,14 @@ func (c *cell) isBacklogged(now, sentAt clock.Instant, answered paxoslease.Membe
 	return hopeful != answered && c.quorum.HasMajority(hopeful)
 }
 
+// mayBeQueued reports whether the answers to an attempt whose phase has timed out are still worth waiting for.
+// On a narrow link a queue can grow faster than rtt follows, and a new attempt would add a release to it.
+func (e *Engine) mayBeQueued(now clock.Instant, v *volume) bool {
+	age := now.Sub(v.round.startedAt)
+	return age < min(phaseTimeout+2*maxRoundTrip, e.durations.Lease/2) && (v.cell.isBacklogged(now, v.round.sentAt, v.round.voted) ||
+		(e.uplink.isNarrow(now) && age < phaseTimeout+4*v.cell.estimateRoundTrip(now)))
+}
+
 // peakDelay is the maximum of an acceptor's queueing delays, each of which decays exponentially.
 type peakDelay struct {
 	delay time.Duration

@@ -12,8 +12,8 @@ import (
 
 // computeFirstGrant returns D for a propose. On a narrow link a burst can delay the renewal by the whole queue.
 func (e *Engine) computeFirstGrant(now clock.Instant, c *cell) time.Duration {
-	if e.uplink.isNarrow(now) {
-		return e.durations.ComputeFirstGrant(maxRoundTrip)
+	if e.uplink.isNarrow(now) && e.isLeaseLong() {
+		return e.durations.ComputeRenewal(0)
 	}
 	return e.durations.ComputeFirstGrant(c.estimateRoundTrip(now))
 }

@@ -136,10 +136,13 @@ func (p *pacer) limitDelay(now clock.Instant, class transport.Class, deadline cl
 
 // findFinishInstant returns when the open batch is to be sent.
 func (e *Engine) findFinishInstant(now clock.Instant, open openBatch) clock.Instant {
-	at := now
-	if open.class == lookupClass || (open.class == acquisitionClass && (open.peer.acceptor == nil || now >= e.uplink.expeditedUntil)) {
-		at = min(e.uplink.findSendInstant(), open.peer.batches[open.class].Header.SentAt.Add(maxUplinkWait))
+	maxWait := maxUplinkWait
+	if open.peer.acceptor != nil && open.class != lookupClass {
+		if maxWait = maxVoteUplinkWait; open.class == acquisitionClass && now < e.uplink.expeditedUntil {
+			maxWait = 0
+		}
 	}
+	at := min(e.uplink.findSendInstant(), open.peer.batches[open.class].Header.SentAt.Add(min(maxWait, e.durations.Lease/10)))
 	if open.peer.acceptor == nil {
 		return at
 	}

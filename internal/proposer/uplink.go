@@ -20,6 +20,8 @@ const (
 	// maxUplinkQueue is the queue on the link above which batches wait, for at most maxUplinkWait.
 	maxUplinkQueue = 10 * time.Millisecond
 	maxUplinkWait  = time.Second
+	// Votes and releases wait only long enough to share datagrams.
+	maxVoteUplinkWait = 80 * time.Millisecond
 )
 
 // uplink keeps the queue of a narrow link in this process, where classes have priority and entries share
@@ -48,7 +50,7 @@ type packetTrain struct {
 	offset    int
 	byteTime  time.Duration
 	// promptCount counts the replies that came too soon for a narrow link.
-	promptCount int
+	replyCount, promptCount int
 	// gapCount counts the latest gaps in a row that fit a narrow link, and byteTimeSum adds up their byte
 	// times. evenCount counts those that also fit each other, as they do without other traffic.
 	gapCount, evenCount int
@@ -76,14 +78,15 @@ func (u *uplink) observeDatagram(now clock.Instant, byteCount int) {
 func (u *uplink) observeReply(now, sentAt clock.Instant, offset int) {
 	t := &u.train
 	if sentAt != t.sentAt {
-		*t = packetTrain{sentAt: sentAt}
-	}
-	switch {
-	case now.Sub(sentAt) <= maxWideRoundTrip:
-		// One may come from this host, and one is the first on the link.
-		if t.promptCount++; t.promptCount > 2 {
+		// A few acceptors may be on this side of the narrow link.
+		if t.promptCount >= minEvenGapCount && 2*t.promptCount > t.replyCount {
 			u.narrowUntil, u.idleAt, u.orderScore = 0, 0, 0
 		}
+		*t = packetTrain{sentAt: sentAt}
+	}
+	switch t.replyCount++; {
+	case now.Sub(sentAt) <= maxWideRoundTrip:
+		t.promptCount++
 		return
 	case t.offset == 0:
 	case offset > t.offset && now.Sub(t.arrivedAt) >= time.Duration(offset-t.offset)*minNarrowByteTime:

@@ -1,6 +1,8 @@
 package proposer
 
 import (
+	"time"
+
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/transport"
@@ -22,7 +24,11 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 	}
 	v.round.recordDuration(request.Duration)
 	isUrgent := v.isUrgent(now)
-	members &^= e.findCongestedMembers(now, v.cell, now.Sub(v.round.startedAt), v.findLastingRefusals(now))
+	age := now.Sub(v.round.startedAt)
+	if v.state == stateAttempting {
+		age += time.Duration(v.failureCount) * phaseTimeout
+	}
+	members &^= e.findCongestedMembers(now, v.cell, age, v.findLastingRefusals(now))
 	for member, p := range v.cell.members {
 		isPaused := request.Kind == wire.KindPrepare && now < p.pausedUntil[class]
 		if !members.Has(member) || now < p.acceptor.votesFrom || isPaused {
