@@ -98,6 +98,8 @@ func TestScenarioFiles(t *testing.T) {
 		"heavy-loss":             {takeoverCount: 1000},
 		"slow-links":             {takeoverCount: 1000},
 		"narrow-links":           {takeoverCount: 3000},
+		"narrow-takeover":        {takeoverCount: 17_000},
+		"narrow-drain":           {handoverCount: 8000},
 		"pauses":                 {takeoverCount: 500},
 		"replay-across-restarts": {takeoverCount: 4000, handoverCount: 3000},
 		"clock-faults":           {takeoverCount: 1000},
