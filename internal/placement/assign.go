@@ -29,7 +29,7 @@ func newAssigner(m *Map, cellSize int) *assigner {
 	for _, home := range m.Homes {
 		homePods := [2]*podState{pods[home.Pods[0]], pods[home.Pods[len(home.Pods)-1]]}
 		for id := home.FirstCell; id < home.FirstCell+CellID(home.CellCount); id++ {
-			cell := &cellState{id: id, kind: homeKind(len(home.Pods) - 1), pods: homePods, size: cellSize}
+			cell := &cellState{id: id, kind: homeKind(len(home.Pods) - 1), pods: homePods, size: cellSize, homeCellCount: home.CellCount}
 			cell.witnesses = witnessSets.findSet(homePods, id-home.FirstCell)
 			for _, memberID := range m.Cells[id].Members {
 				if member, exists := candidates[memberID]; exists && len(cell.members) < cellSize {
@@ -135,20 +135,20 @@ func (a *assigner) selectCandidate(cell *cellState, skipped *candidate, costLimi
 	return best, best != nil
 }
 
-// maxTwoPodMembersPerPod bounds a pod's acceptors that are in its two-pod cells. A server needs their votes
-// on every tick (R13), so its packet count would otherwise grow with the number of pods.
+// maxTwoPodMembersPerPod bounds a pod's acceptors that are in its two-pod cells, per cell of a two-pod home.
+// A server needs their votes on every tick (R13), so its packet count would otherwise grow with the pods.
 const maxTwoPodMembersPerPod = 8
 
-// getHomeLoad returns the number of cells of kind that c is in, or MaxCellCount if it should stay out of them.
-func (c *candidate) getHomeLoad(kind homeKind) int {
-	if kind != twoPodHome || c.homeCellCounts[kind] > 0 {
-		return c.homeCellCounts[kind]
+// computeHomeLoad returns the number of cells like c that member is in, or MaxCellCount if it should stay out of them.
+func (c *cellState) computeHomeLoad(member *candidate) int {
+	if c.kind != twoPodHome || member.homeCellCounts[c.kind] > 0 {
+		return member.homeCellCounts[c.kind]
 	}
 	memberCount := 0
-	for _, other := range c.podState.candidates {
-		memberCount += countIf(other.homeCellCounts[kind] > 0)
+	for _, other := range member.podState.candidates {
+		memberCount += countIf(other.homeCellCounts[c.kind] > 0)
 	}
-	return countIf(memberCount >= maxTwoPodMembersPerPod) * MaxCellCount
+	return countIf(memberCount >= maxTwoPodMembersPerPod*c.homeCellCount) * MaxCellCount
 }
 
 // penaltyPerCell outweighs every result of computeMixPenalty.
@@ -156,7 +156,7 @@ const penaltyPerCell = 1 << 16
 
 func (c *cellState) computeLoadPenalty(added *candidate) int {
 	if c.isInHome(added) {
-		return added.getHomeLoad(c.kind) * penaltyPerCell
+		return c.computeHomeLoad(added) * penaltyPerCell
 	}
 	return c.computeWitnessPenalty(added)
 }
@@ -228,7 +228,7 @@ func (c *cellState) relieveMembers(minCellCount int) bool {
 		var best *candidate
 		cellCountLimit := member.homeCellCounts[c.kind] - 1
 		for _, other := range c.pods[countIf(member.pod != c.pods[0].index)].candidates {
-			if other.getHomeLoad(c.kind) >= cellCountLimit {
+			if c.computeHomeLoad(other) >= cellCountLimit {
 				continue
 			}
 			if otherCost, isAllowed := c.computeCost(other, member); isAllowed && otherCost <= currentCost {

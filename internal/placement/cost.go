@@ -51,6 +51,9 @@ type podState struct {
 
 // cellState is a cell whose members are being chosen.
 type cellState struct {
+	// homeCellCount is the number of cells in the home of this one.
+	homeCellCount int
+
 	id   CellID
 	kind homeKind
 	// pods are the pods that serve the home. They are equal if one pod serves it.
