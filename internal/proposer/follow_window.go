@@ -15,10 +15,12 @@ const (
 	maxVolumesPerFollowSlot   = 256
 	maxConfirmSlotsPerAdvance = 32
 	// minSlowStreak answers in a row that were queued for maxQueueDelay halve the window, down to the full
-	// one divided by maxFollowWindowDivisor. Timeouts do not, because dead holders cause them too.
+	// one divided by maxFollowWindowDivisor, or to maxCongestedWindow if that is less.
+	// Timeouts do not, because dead holders cause them too.
 	minSlowStreak          = 3
 	maxQueueDelay          = 100 * time.Millisecond
 	maxFollowWindowDivisor = 16
+	maxCongestedWindow     = 8
 	// congestionDuration is how long such answers count as a sign of overload.
 	congestionDuration = time.Second
 	growthDelay        = 250 * time.Millisecond
@@ -40,10 +42,10 @@ type followWindow struct {
 	// slowStreak counts the slow answers in a row. slowAt is when it was last at least minSlowStreak, or 0.
 	slowStreak int
 	slowAt     clock.Instant
-	// recoveryEnd is when the relays have had a full round after a stall of this process. If others are slow
+	// A stall of this process ended at resumedAt, and by recoveryEnd the relays have had a round. If others are slow
 	// too, the stall was not its own, and confirms is suspended until then: that round will replace them.
-	recoveryEnd clock.Instant
-	isSuspended bool
+	resumedAt, recoveryEnd clock.Instant
+	isSuspended            bool
 	// answeredUntil is the latest send time that a holder's answer has echoed.
 	answeredUntil clock.Instant
 }
@@ -109,24 +111,28 @@ func (e *Engine) deferConfirmation(now clock.Instant, l *lookup, holder *peer) b
 	return true
 }
 
+// computeFullFollowWindow gives more weight to the volumes that are only watched: they are in the few lookup
+// clients, and each needs its holder located first.
+func (e *Engine) computeFullFollowWindow() int {
+	return min(minFollowWindow+e.volumes.Len()/64+max(0, e.volumes.Len()-e.claimCount)/8, maxFollowWindow)
+}
+
 // startQueuedFollows fills the windows, and returns when it must be called again.
 func (e *Engine) startQueuedFollows(now clock.Instant) clock.Instant {
 	w := &e.followWindow
 	if e.lookupQueue.hasBacklog() {
 		return now
 	}
-	// The volumes that are only watched count more: they are in the few lookup clients, and each needs its
-	// holder located first.
-	full := min(minFollowWindow+e.volumes.Len()/64+max(0, e.volumes.Len()-e.claimCount)/8, maxFollowWindow)
-	window := full / max(w.divisor, 1)
+	full, divisor := e.computeFullFollowWindow(), max(w.divisor, 1)
 	if e.uplink.isNarrow(now) && e.claimCount > 0 {
-		window = full // The uplink paces the questions, and the prepares of an unregistered standby cost far more.
+		divisor = 1 // The uplink paces the questions, and the prepares of an unregistered standby cost far more.
 	}
 	next := w.recoveryEnd
 	if w.isSuspended = w.isSuspended && now < w.recoveryEnd; !w.isSuspended {
-		next = w.confirms.startQueued(e, now, window, maxConfirmSlotsPerAdvance)
+		next = w.confirms.startQueued(e, now, max(full/divisor, 1), maxConfirmSlotsPerAdvance)
 	}
-	return min(next, w.locates.startQueued(e, now, window, advanceBudget))
+	// A smaller window of locates would only put fewer of them into each datagram.
+	return min(next, w.locates.startQueued(e, now, full/min(divisor, maxFollowWindowDivisor), advanceBudget))
 }
 
 // startQueued waits until a quarter of window is free, so that the questions share datagrams instead of
@@ -147,7 +153,7 @@ func (q *followQueue) startQueued(e *Engine, now clock.Instant, window, budget i
 func (w *followWindow) observeTimeout(now, dueAt clock.Instant, interval time.Duration) {
 	if isStalled := now.Sub(dueAt) > wire.ComputeQuietPeriod(interval); isStalled && now >= w.recoveryEnd {
 		w.recoveryEnd = now.Add(interval + wire.ComputeMaxRoundDuration(interval))
-		w.divisor, w.adjustedAt, w.slowAt = maxFollowWindowDivisor, now, now
+		w.divisor, w.adjustedAt, w.slowAt, w.resumedAt, w.slowStreak = maxFollowWindowDivisor, now, now, now, 0
 	}
 }
 
@@ -156,9 +162,12 @@ func (w *followWindow) isOverloaded(now clock.Instant) bool {
 	return w.slowAt != 0 && now.Sub(w.slowAt) < congestionDuration
 }
 
-// isHolderLate reports whether a question that is unanswered since askedAt should give up its slot: it has
-// been overtaken, or nobody answers, so its holder may be dead.
-func (e *Engine) isHolderLate(now, askedAt clock.Instant) bool {
+// isAnswerLate reports whether a question that is unanswered since askedAt should give up its slot: it has
+// been overtaken, or nobody answers, so its holder may be dead. While no acceptor answers, locates keep theirs.
+func (e *Engine) isAnswerLate(now, askedAt clock.Instant, hasHolder bool) bool {
+	if !hasHolder {
+		return e.acceptorRepliedAt > askedAt
+	}
 	return e.followWindow.answeredUntil >= askedAt || now.Sub(askedAt) >= e.computeConfirmationTimeout()/4
 }
 
@@ -166,6 +175,9 @@ func (e *Engine) isHolderLate(now, askedAt clock.Instant) bool {
 // doubles only after growthDelay without a slow answer.
 func (e *Engine) adjustFollowWindow(now clock.Instant, latency time.Duration) {
 	w := &e.followWindow
+	if now.Add(-latency) < w.resumedAt {
+		return // The answer has waited for this process.
+	}
 	if w.slowStreak++; !e.isCongested(latency) {
 		w.slowStreak = 0
 	}
@@ -177,7 +189,7 @@ func (e *Engine) adjustFollowWindow(now clock.Instant, latency time.Duration) {
 	switch {
 	case !isAfterAdjustment:
 	case isSlow:
-		w.divisor, w.adjustedAt = min(max(2*w.divisor, 2), maxFollowWindowDivisor), now
+		w.divisor, w.adjustedAt = min(max(2*w.divisor, 2), max(maxFollowWindowDivisor, e.computeFullFollowWindow()/maxCongestedWindow)), now
 	case now.Sub(w.slowAt) >= growthDelay:
 		w.divisor, w.adjustedAt = w.divisor/2, now
 	}

@@ -185,7 +185,7 @@ func (e *Engine) observeLookupReply(now clock.Instant, entryCount int) {
 	}
 	p.lookupAnsweredUntil = e.message.SentAt
 	e.lookupLatency.observe(latency)
-	if p.acceptor == nil || e.lookupQueue.hasBacklog() {
+	if p.acceptor == nil || (e.lookupQueue.hasBacklog() && e.isCongested(latency)) {
 		e.adjustFollowWindow(now, latency)
 	}
 }

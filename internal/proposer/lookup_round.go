@@ -99,15 +99,17 @@ func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
 		}
 	}
 	isHolderDown := hasCandidate && !hasResponsiveCandidate
+	// While all holders are slow, a late answer is no sign of a change, and asking the cell would add to the load.
+	isSuspect := l.retryCount > 0 && !e.followWindow.isOverloaded(now)
 	// A silent holder must not hold up the confirmations of other volumes.
-	isLate := l.retryCount > 0 && !e.followWindow.isOverloaded(now) && (!hasCandidate || e.isHolderLate(now, l.waiters[0].startedAt))
+	isLate := isSuspect && e.isAnswerLate(now, l.waiters[0].startedAt, hasCandidate)
 	if l.follower != nil && l.follower.followTicket.isInFlight && (isHolderDown || isLate) {
 		l.follower.followTicket.finish()
 	}
 	switch {
-	case (!hasCandidate && l.retryCount > 0) || (l.retryCount == askAllRetry && !isLeftToStandby && !isHolderDown):
+	case (!hasCandidate && l.retryCount > 0) || (l.retryCount == askAllRetry && isSuspect && !isLeftToStandby && !isHolderDown):
 		e.askAllMembers(now, l)
-	case !hasCandidate || (!isLeftToStandby && (l.retryCount > 0 || isHolderDown)):
+	case !hasCandidate || (!isLeftToStandby && (isSuspect || isHolderDown)):
 		e.askOneMember(now, l)
 	}
 	e.scheduleLookupRetry(now, l, isHolderDown)

@@ -152,3 +152,38 @@ func TestConfirmationsOfNewWatchesShareDatagrams(t *testing.T) {
 		t.Errorf("the last watch names %q after %d datagrams, expected a holder and at most %d", last.GetLastHolder(), len(direct.Packets), volumeCount/2)
 	}
 }
+
+func TestAnswersFromBeforeStallDoNotSuspendConfirmations(t *testing.T) {
+	const holderCount = 300
+	bed, vm := newWatchedFleet(t, holderCount)
+	bed.Block(testbed.MatchKind(wire.KindReport))
+	delayed := bed.Block(testbed.MatchKind(wire.KindHeld))
+	for index := range 10 {
+		vm.StartLookup(testbed.MakeVolume(index), 0)
+	}
+	bed.RunFor(time.Millisecond)
+	vm.Host().Pause(false)
+	bed.RunFor(5 * time.Second)
+	direct := bed.Capture(testbed.MatchFrom(vm), testbed.MatchKind(wire.KindConfirm))
+	vm.Host().Resume()
+	bed.RunFor(testbed.Delay / 2)
+	delayed.Remove()
+	delayed.Deliver()
+	if bed.RunFor(time.Second); len(direct.Packets) < holderCount {
+		t.Errorf("%d questions in the first second, expected %d", len(direct.Packets), holderCount)
+	}
+}
+
+func TestLookupLeavesCellAloneWhileAllHoldersAreSlow(t *testing.T) {
+	bed, vm := newWatchedFleet(t, 10)
+	delayPackets(bed, testbed.MatchKind(wire.KindHeld), 250*time.Millisecond, false)
+	for index := range 4 {
+		vm.StartLookup(testbed.MakeVolume(index), 0)
+	}
+	bed.RunFor(260 * time.Millisecond)
+	locates := bed.Capture(testbed.MatchKind(wire.KindLocate))
+	answers := vm.StartLookup(testbed.MakeVolume(9), 500*time.Millisecond)
+	if bed.RunFor(300 * time.Millisecond); answers.GetLastHolder() != "server-9" || len(locates.Packets) > 0 {
+		t.Errorf("the lookup names %q after %d locates, expected server-9 and none", answers.GetLastHolder(), len(locates.Packets))
+	}
+}
