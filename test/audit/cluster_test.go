@@ -242,11 +242,13 @@ func (c *cluster) repeatLookupCommand(ctx context.Context) {
 	}
 }
 
-// setFirewall replaces all packet filter rules of the namespace.
-func (c *cluster) setFirewall(rules ...string) {
+// setFirewall replaces the packet filter rules of the current round.
+func (c *cluster) setFirewall(rules ...string) { c.replaceFilterTable("round", rules...) }
+
+func (c *cluster) replaceFilterTable(name string, rules ...string) {
 	command := exec.Command("nft", "-f", "-")
-	command.Stdin = strings.NewReader("flush ruleset\ntable ip audit {\nchain input {\ntype filter hook input priority 0;\n" +
-		strings.Join(rules, "\n") + "\n}\n}\n")
+	command.Stdin = strings.NewReader(fmt.Sprintf("table ip %[1]s\ndelete table ip %[1]s\ntable ip %[1]s {\n", name) +
+		"chain input {\ntype filter hook input priority 0;\n" + strings.Join(rules, "\n") + "\n}\n}\n")
 	testenv.RunCommand(c.t, time.Minute, command)
 }
 

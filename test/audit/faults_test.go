@@ -30,8 +30,8 @@ func (c *cluster) killProcess(n *node, process *testenv.Process) {
 	// A new term grows by more than grantLimit between two polls. The server is cut off first, so that its record
 	// has the last deadline of each term. To the other nodes that is the instant of the crash.
 	if n.spec.Role == roleGoClient && c.Lease > grantLimit {
-		c.setFirewall(formatDropRule([]*node{n}, nil), formatDropRule(nil, []*node{n}))
-		defer c.setFirewall()
+		c.replaceFilterTable("crash", formatDropRule([]*node{n}, nil), formatDropRule(nil, []*node{n}))
+		defer c.replaceFilterTable("crash")
 		time.Sleep(10 * pollInterval)
 	}
 	select {
