@@ -2,11 +2,17 @@ package cli
 
 import (
 	"errors"
+	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/acceptornode"
 )
+
+// acceptorGCPercent applies unless GOGC is set. Records hold no pointers, so a collection is cheap, and
+// under churn the default would double the resident memory.
+const acceptorGCPercent = 30
 
 func (a *application) newAcceptorCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -33,6 +39,9 @@ func (a *application) runAcceptor(command *cobra.Command, _ []string) error {
 	nodeConfig, err := acceptornode.LoadConfig(settings)
 	if err != nil {
 		return newUsageError("%w", err)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(acceptorGCPercent)
 	}
 	logger, flush := a.newLogger(command)
 	defer flush()
