@@ -27,6 +27,7 @@ process per system. Its current figures are in `docs/performance.md`.
   not recover. The harness now adds 60,000 a second, and the proposer limits its direct confirmations.
 - Standbys were first drawn from all servers, not from the holder's pod. With that draw the baseline's
   takeover p99 was 4.1-4.5 s instead of 0.67 s, and it lost 3,000 leases.
+- Running two cases at a time understated Redlock: 52,000-54,000 acquisitions per core-second beside etcd, 73,000 alone (one run).
 - Thousands of clients on 127.0.0.1 leave no three consecutive ports free. Each now has its own address.
 
 ## Gains
@@ -36,7 +37,8 @@ process per system. Its current figures are in `docs/performance.md`.
 | Group renewal and the cheaper event loop, together | Cores to hold 2 million leases | 4.85-5.28 | 0.33-0.43 |
 | Prefetching a datagram's records on the acceptor | `BenchmarkAcquire`, us | 15.2-16.5 | 12.9-13.8 |
 
-`journal/transport.md` and `journal/clock.md` have the event loop's and the clock's own gains.
+`journal/transport.md` and `journal/clock.md` have the event loop's and the clock's own gains, and `journal/acquisition.md` those since
+the misses below.
 
 ## Misses
 

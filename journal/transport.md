@@ -120,11 +120,29 @@ One `rack-failure.yaml --full-scale` run collapsed while the host withheld CPU. 
 it. Followers fall back to direct confirmation, which is a million datagrams a second, and the machine carries 780,000. The
 first attempt lost 5,186 leases. After the fixes in [lookups.md](lookups.md) it lost 38, but the load had still not fallen 17 s later.
 
-## Segmentation offload: not adopted
+## Segmentation offload
 
 With `UDP_SEGMENT`, an echo of 64 full datagrams took 622-675 us of CPU instead of 1,154-1,347. It needs
 datagrams of one size to one peer, so the format would need padding, and the loop a fallback for devices
-that refuse it. Only bulk acquisition sends such runs, and its profile puts the gain at about 7%.
+that refuse it. Only bulk acquisition sends such runs, so only that class uses it
+([acquisition.md](acquisition.md)). `UDP_GRO` would need 64 KiB per received message for an estimated 1%, and was not built.
+
+## Sending lookups in the background
+
+A client that asks 3,960 holders spent half of its one loop in `sendmmsg`, and at 60,000 lookups a second its latency followed a random walk
+between 2 and 28 ms. A full batch of the lookup class now goes to a goroutine. Client and cluster on the same 8 CPUs of a busy machine, two or three runs each:
+
+| Batches in the background | Peak lookups a second | p50 at 60,000, ms | p99, ms | Cores at 60,000 |
+| --- | --- | --- | --- | --- |
+| None | 69,000-72,000 | 4.6 | 18-22 | 3.9 |
+| 3; half of the batches were still sent inline | 76,000-81,000 | 1.1-1.2 | 5.0-7.7 | 4.4-4.6 |
+| 64 (chosen) | 110,000-113,000 | 1.2 | 4.8-5.7 | 4.5 |
+
+On an idle machine, from `476e1fd` to `15b03cc`, which also holds leases more cheaply: p99 3.9-8.5 to 2.5-3.0 ms, and 20,600-26,100 to
+28,000-34,300 lookups per core-second (three alternating runs).
+
+The remaining tail recurs every 100 ms, when the 132 servers of a slot tick on the CPUs that the comparison's lookups share. The remaining cost has
+no peak: two thirds is at the holder, which wakes with cold caches for almost every lookup, and no function outside the kernel exceeds 2.5%.
 
 ## Overload
 
