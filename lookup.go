@@ -66,6 +66,10 @@ func (c *Client) LookupBatch(ctx context.Context, ids []VolumeID) ([]Holder, err
 			return nil, err
 		}
 		hasRunOut = batch.convertAnswers(holders, c.peekClock())
+		// The answers of the last pass must outlast its wait for a holder that has failed meanwhile.
+		if lease := c.maps.getMap().Timing.LeaseDuration; lease < 2*proposer.DefaultLookupTimeout {
+			batch.timeout = lease / 3
+		}
 	}
 	return holders, nil
 }
@@ -73,6 +77,7 @@ func (c *Client) LookupBatch(ctx context.Context, ids []VolumeID) ([]Holder, err
 type lookupBatch struct {
 	refs         []placement.VolumeRef
 	entries      []lookupBatchEntry
+	timeout      time.Duration // 0 means the default.
 	pendingCount int
 	done         chan struct{}
 }
@@ -91,7 +96,7 @@ func (b *lookupBatch) start(engine *proposer.Engine, now Instant) {
 		if entry := &b.entries[index]; entry.batch == nil || entry.answer.Holder != "" {
 			entry.batch = b
 			b.pendingCount++
-			engine.Lookup(now, ref, 0, entry)
+			engine.Lookup(now, ref, b.timeout, entry)
 		}
 	}
 	b.countAnswer()

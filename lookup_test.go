@@ -77,6 +77,27 @@ func TestLookupBatchAnswersEachID(t *testing.T) {
 	}
 }
 
+// Two holders fail, one before each pass. A try can also fail on a busy machine, so the test repeats it.
+func TestLookupBatchNamesHealthyHolderOfShortLease(t *testing.T) {
+	t.Parallel()
+	f := &fixture{Cluster: voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3), voleasetest.WithLeaseDuration(time.Second)), t: t, ctx: t.Context()}
+	reader := f.NewReadOnlyClient()
+	f.waitUntil("a batch names the healthy holder", func() bool {
+		holders, ids := []*volease.Client{f.NewClient("a"), f.NewClient("b"), f.NewClient("c")}, f.generateIDs(3)
+		for index, holder := range holders {
+			f.id = ids[index]
+			f.acquire(holder)
+		}
+		_, err := reader.LookupBatch(f.ctx, ids)
+		f.requireError("LookupBatch", err, nil)
+		f.requireError("Close", holders[1].Close(), nil)
+		defer time.AfterFunc(f.LeaseDuration()*3/4, func() { _ = holders[2].Close() }).Stop()
+		actual, err := reader.LookupBatch(f.ctx, ids)
+		f.requireError("LookupBatch", err, nil)
+		return actual[0].Server == "a"
+	})
+}
+
 // waitForHolders reads watcher until each of ids has been observed with server.
 func (f *fixture) waitForHolders(watcher *volease.Watcher, server string, ids ...volease.VolumeID) {
 	f.t.Helper()
