@@ -1,6 +1,8 @@
 package proposer
 
 import (
+	"slices"
+
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -24,6 +26,7 @@ func (e *Engine) selectFirstMember(now clock.Instant, c *cell) *peer {
 }
 
 // askOneMember asks a member that is likely to answer for a candidate. Each retry moves on to the next member.
+// If their congestion windows are full, l waits for room, so that the replies clock the locates.
 func (e *Engine) askOneMember(now clock.Instant, l *lookup) {
 	members, fast := l.cell.members, l.cell.selectFastMembers(now)
 	if l.follower != nil && e.claimCount > 0 {
@@ -33,6 +36,12 @@ func (e *Engine) askOneMember(now clock.Instant, l *lookup) {
 		member := (l.firstMember + l.retryCount + offset) % len(members)
 		if p := members[member]; fast.Has(member) && !p.isUnresponsive(now) && e.admitsLookup(now, p) {
 			e.sendLookupRequest(now, l, p, &wire.Entry{Kind: wire.KindLocate})
+			return
+		}
+	}
+	for offset := range members {
+		if p := members[(int(l.handle)+l.retryCount+offset)%len(members)]; p.defersLookups(now) {
+			e.queueLookup(l, p)
 			return
 		}
 	}
@@ -84,11 +93,15 @@ func (e *Engine) confirmLocated(now clock.Instant, l *lookup, p *peer, member in
 	if isDeferred {
 		e.hints.store(l.key, p) // If the lookup times out, the next need not ask the cell.
 	}
-	if (l.follower == nil || isDeferred) && l.node.list == nil {
+	if (l.follower == nil || isDeferred) && !l.isQueuedForCandidate() {
 		e.queueLookup(l, p)
 	} else {
 		e.sendConfirm(now, l, p)
 	}
+}
+
+func (l *lookup) isQueuedForCandidate() bool {
+	return slices.ContainsFunc(l.candidates, func(c candidate) bool { return l.node.list == &c.peer.queuedLookups })
 }
 
 // computeSuccessorInstant returns when a standby should have replaced a holder whose records last until recordExpiry.

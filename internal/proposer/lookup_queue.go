@@ -70,12 +70,13 @@ func (q *lookupQueue) updateBacklog(now clock.Instant) {
 
 func (q *lookupQueue) hasBacklog() bool { return q.backlogSince != 0 }
 
-// queueLookup suspends the retransmissions of l until p's next turn.
+// queueLookup suspends the retransmissions of l until p's next turn or setLookupRetry.
 func (e *Engine) queueLookup(l *lookup, p *peer) {
 	p.queuedLookups.push(&l.node, l)
 	if p.readyNode.list == nil && !p.windowTimer.isSet() {
 		e.lookupQueue.readyPeers.push(&p.readyNode, p)
 	}
+	l.retryAt = clock.Never
 	e.timers.set(&l.timer, l.timeoutAt)
 }
 

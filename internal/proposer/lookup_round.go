@@ -59,6 +59,10 @@ func (e *Engine) resumeLookup(now clock.Instant, l *lookup, p *peer) {
 		e.transmitLookup(now, l)
 		return
 	}
+	if p.acceptor != nil {
+		e.sendLookupRequest(now, l, p, &wire.Entry{Kind: wire.KindLocate})
+		return
+	}
 	e.sendConfirm(now, l, p)
 	e.scheduleLookupRetry(now, l, p.isUnresponsive(now))
 }
@@ -175,8 +179,6 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 	switch {
 	case len(l.waiters) == 0:
 		e.freeLookup(l)
-	case l.node.list != nil:
-		e.timers.set(&l.timer, l.timeoutAt)
 	case now < l.retryAt:
 		e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
 	case !l.hasOpenCandidate() && l.cell.quorum.HasMajority(l.located):
@@ -185,6 +187,7 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 		// The answer may be among the waiting datagrams.
 		e.setLookupRetry(now, l, e.computeRetryInstant(now, maxBacklogDeferral))
 	default:
+		l.node.unlink()
 		l.retryCount++
 		if l.hasOpenCandidate() {
 			// A silent candidate can keep the round open for as long as calls overlap. Meanwhile the

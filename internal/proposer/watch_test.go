@@ -161,3 +161,30 @@ func TestReportOlderThanWatchDoesNotDelayNextAnswer(t *testing.T) {
 	reports.Deliver()
 	bed.RunUntilTrue("the watch has its second answer", shortWatchTiming.RenewInterval*3/2-time.Second, func() bool { return len(answers.All) > 0 })
 }
+
+// All lookups of a dead holder's volumes are retransmitted at the same instant, and exceed the congestion windows.
+func TestWatchesFindSuccessorsOfDeadHolderInOneLookup(t *testing.T) {
+	bed := testbed.New(t, 5, placement.Timing{})
+	dead, successor, vm := bed.AddServer("dead"), bed.AddServer("successor"), bed.AddReader("vm")
+	watches := make([]*testbed.Answers, 1500)
+	for index := range watches {
+		dead.Acquire(testbed.MakeVolume(index))
+		watches[index] = vm.Watch(testbed.MakeVolume(index))
+	}
+	bed.RunFor(5 * time.Second)
+	dead.Stop()
+	bed.RunFor(25 * time.Second)
+	watches[0].All = nil
+	bed.RunUntilTrue("a lookup times out", 4*time.Second, func() bool { return len(watches[0].All) > 0 })
+	bed.RunFor(time.Second)
+	for index, watch := range watches {
+		successor.Acquire(testbed.MakeVolume(index))
+		watch.All = nil
+	}
+	bed.RunFor(3 * time.Second)
+	for index, watch := range watches {
+		if len(watch.All) == 0 || watch.All[0].Holder != "successor" || watch.All[0].AskedAt.Sub(watches[0].All[0].AskedAt).Abs() > 50*time.Millisecond {
+			t.Fatalf("watch %d has the answers %v, expected successor within 50 ms of %v", index, watch.All, watches[0].All)
+		}
+	}
+}
