@@ -15,6 +15,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -133,7 +134,7 @@ func (l *launcher) prepare() (err error) {
 	if l.log, err = openNodeLog(filepath.Join(l.config.OutputDirectory, NodeLogName)); err != nil {
 		return err
 	}
-	nicenessSteps := computeNicenessSteps(l.countLocalHosts(history.RoleServer), l.countLocalHosts(history.RoleVM))
+	nicenessSteps := computeNicenessSteps(l.countLocalHosts(history.RoleServer), l.countLocalHosts(history.RoleVM), runtime.NumCPU())
 	l.spawner, err = newSpawner(l.config.NodeArguments, nicenessSteps, l.log.input, l.stateFile)
 	return err
 }
