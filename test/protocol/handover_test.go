@@ -210,16 +210,20 @@ func TestFailedAttemptIsAnnouncedOnlyWhileVolumeIsFree(t *testing.T) {
 
 // A rise in delay looks like a queue, so the standby paces its other datagrams.
 func TestHandoverIsNotPacedAfterRiseInDelay(t *testing.T) {
-	c := newCell(t)
-	holder := c.holdSteadily()
-	standby := c.addStandby(c.b, 0)
-	c.delayLinks(c.b, 45*time.Millisecond)
-	for index := range 20 {
-		c.RunFor(150 * time.Millisecond)
-		c.b.Acquire(testbed.MakeVolume(1 + index))
+	for acquisitionCount := range 21 {
+		t.Run(fmt.Sprint(acquisitionCount), func(t *testing.T) {
+			c := newCell(t)
+			holder := c.holdSteadily()
+			standby := c.addStandby(c.b, 0)
+			c.delayLinks(c.b, 45*time.Millisecond)
+			for index := range acquisitionCount {
+				c.RunFor(150 * time.Millisecond)
+				c.b.Acquire(testbed.MakeVolume(1 + index))
+			}
+			holder.Release()
+			c.RunUntilTrue("b holds after the notice and two round trips", 230*time.Millisecond, standby.IsHeld)
+		})
 	}
-	holder.Release()
-	c.RunUntilTrue("b holds after the notice and two round trips", 230*time.Millisecond, standby.IsHeld)
 }
 
 func TestOnlyOneStandbyGoesFirst(t *testing.T) {
