@@ -37,7 +37,7 @@ This took five tries, because nodes that stand for separate machines compete for
 | Each acceptor in its own session, which autogroup scheduling weighs like all servers together | The small fleet passed. At full scale, a collapse starved the launcher, which shared the user's session: load 8,000 for ten minutes, and SIGINT had no effect. |
 | Also the whole run in its own session, with servers at niceness +5 and VMs at +5, then +15 | SIGINT always ends the run. The full-scale rack failure lost 330 and 326 first grants. Single servers stalled for up to 2 s, probably behind an acceptor that had almost all the weight on its CPU. |
 | One session; acceptors +0, servers +10, VMs +15 | No lease lost in the same scenario. But the acceptors starved again in the small fleet: draining a rack had a median handover of 1,602 ms, against 218 ms with the previous try. |
-| One session; servers and VMs at +19 in a large fleet | Chosen. The same drain has a median of 138 ms. It does not rely on autogroup scheduling. A small fleet gets a smaller step, so that other work does not starve it. |
+| One session; servers and VMs at +19 in a large fleet | Chosen; the VMs were [raised later](#unknown-lookups-in-a-mass-takeover). The same drain has a median of 138 ms. It does not rely on autogroup scheduling. A small fleet gets a smaller step, so that other work does not starve it. |
 
 Wrong guesses:
 
@@ -55,3 +55,46 @@ Wrong guesses:
 | Each lookup of a dead holder retried on its own timer, one entry per datagram | Retries share a grid | `rack-failure.yaml`: unknown share 20% to 30%, then 11% |
 | A saturated VM client sent up to 2,048 requests for every 64 datagrams that it read, so replies timed out, also after the storm | Waiting datagrams go first, for up to 20 ms | `retry-storm.yaml`: unknown share 60%, then 1.6%; normal load within 4 s of the storm's end, where it had not recovered after 16 s |
 | A fresh acceptance completed a majority of aged ones, so a first grant had 0.2 s left | Aged acceptances are asked for again | `rolling-restart.yaml` had lost 21 leases that way |
+
+## Unknown lookups in a mass takeover
+
+The simulator gives 0.0004% unknown for a rolling restart, and real processes gave over 0.1%. The checker was made to print
+each unknown answer that it counts, and later the engine to add the state of its lookup. Figures are single runs on a VM with 32
+vCPUs that ran nothing else. Its host withheld 1 to 300 vCPU-seconds per run, which moves the share more than most changes do.
+"Short restart" is `rolling-restart.yaml` cut to one rack and the fleet's restart (45 s), so its share is about 2.5 times the file's.
+
+| Scenario | Share at `e64e665` | Unknown answers |
+| --- | --- | --- |
+| Short restart | 0.41%, 1.26% | 98% or more at the 8 VM processes, in the 2 s in which 120,000 takeovers saturate the machine |
+| `mass-expiry-8-candidates.yaml` | 1.5%, 1.9% | Servers' watches in the second of the takeover, mostly of terms that it did not touch |
+| `retry-storm.yaml` | 0.026%, 0.058% | Calls inside the surge, during the takeover |
+
+| Change | Gain |
+| --- | --- |
+| **Harness, not product.** A VM process stands for 600 VMs and has 20,000 watches, but had the CPU weight of one server. Together they now weigh as much as the servers (niceness +3). | Short restart on a very noisy host: 2.6% and 3.9% at +10, 0.57% and 1.1% at +3. On a quiet one, with the first congestion windows and the recovery from a stall: 0.13% and 0.14%. |
+| That applies only with 4 CPUs per VM process. | At full scale, 100 raised VM processes starved the servers after a stall, and 256 to 1,965 leases were lost. |
+| A locate that finds every congestion window full waits for room. It was dropped, and the lookups of a dead holder retry together, so the windows opened once per 160 ms. | In the unit test, 1,500 watches find their successor within 50 ms of each other instead of 160 ms or more. With 96 servers on 5 CPUs, 0.99% to 0.75%, which is within the noise. |
+
+With these and the other changes of that day to relays, attempts and the transport, the whole `rolling-restart.yaml` gave 0.012% and
+0.050%, and `mass-expiry-8-candidates.yaml` 0.059% and 0.40%.
+
+Tried and not kept:
+
+| Option | Result |
+| --- | --- |
+| One lookup datagram per 7 acquisition datagrams instead of 63 | 96 servers on 5 CPUs: 1.35% against 0.75%. |
+| No congestion windows | The same setup: 0.42% against 0.75%. They take an acceptor's CPU queue for a link's, but narrow links need them. |
+| A follow window of at least 16 slots under overload | 8 candidates: 0.025% and 0.073%, against 0.059% and 0.40%. Most remaining unknown answers do wait in a reduced window. But a server of the full fleet has only about 31 slots, so this would nearly remove the control that ends a collapse, and it was not run there. |
+
+What is left with 8 candidates: 290,000 standbys register with 240 new holders within a second, about 330,000 request datagrams
+in the simulator. A server has only 5 such volumes per holder, so a grid of 100 ms would save about a fifth.
+
+## Watch gaps in the audit
+
+`test/audit` failed at times because a watch was silent for 2.52 to 2.68 s at a 1.2 s interval. My first guess, from reading, was
+that a watch waits for its server's own attempt before its overdue timer starts. That was a bug (`33c508d`), but the next run failed
+again. The record showed the cause: the watch had begun during a relay's round, so the report was no answer for it (R9), yet it
+restarted the subscription's timeout. Such a term is now confirmed directly (`3d50945`).
+
+The audit's limit on unknown watch answers fails when workloads share too few CPUs. With four copies of its two hardest rounds on 5 CPUs,
+`e64e665` had 2,070 of 241,000, and the code after both fixes 1,048 and 1,066.
