@@ -56,3 +56,7 @@ The specification leaves some things open. These are the choices:
   0.5 ms, so a fast first grant would have been excused for ever. The test is now for a withdrawal.
 - Random schedules showed that a third candidate that dies in mid-proposal blocks a handover for one first grant,
   by R1. The exception for it was silent at first; the report now counts each use.
+- That exception covered any third candidate that was not partitioned from the whole cell. One that cannot exchange packets with a
+  majority gets no promises, so it now excuses one first grant or nothing. Whether it really proposed is still unknown to the checker.
+- Merged "unknown" observations were taken to be evenly spaced. Under a flapping partition that placed answers from two outages in the healthy
+  second between them: 0.40% instead of 0.001%. They now merge only while they are evenly spaced.

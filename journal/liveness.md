@@ -59,12 +59,69 @@ The changes within a row were not measured one by one. Each has a scripted trace
 | `9ab5ac6` with the shorter pacing | 0 to 373,819 | 1, fixed |
 | `977d447` | 330,000 to 999,999 | 2, fixed |
 | `f8e23e3` | 0 to 999,999 | 0 |
-| `108d16f` | 94,346 fresh ones from 30,000,000 | 1, open |
+| `108d16f` | 94,346 fresh ones from 30,000,000 | 1, fixed below |
 
-The last three fixes came from the million's own seeds, so its clean run overstates how rare failures are. The open one,
+The last three fixes came from the million's own seeds, so its clean run overstates how rare failures are. That one,
 seed 30037122, loses a 0.5 s lease that is 1.5 s old. Under a flapping partition the holder's records lapsed on two members,
 a rival proposed there, and was cut off before it could release. Its first grant is as long as the whole lease, so it outlasted
-the holder's time left. Only a shorter first grant or an eviction (below) would remove that.
+the holder's time left.
+
+## One rule for a new term
+
+Of 13 leases lost at 239 ms and 10% loss, 12 had been granted with 0.5 to 0.9 s left. Six rules tried to make a first grant long enough:
+outlasting known records, extending it once, aged, congested and old-sample acceptances, and renewing an aged grant. Now a win that
+is contested or short of time is renewed before it is granted. A lease below 2 s starts with half its duration, which fixes seed 30037122.
+
+Failures are too rare to compare rules, so a patched build counted near misses on harder schedules (6 to 13 steps, 6 or 12 volumes,
+more candidates). A grant is *exposed* if a rival's record outlasts it. Rows after the third change one thing in it.
+
+| Variant | 39 ms, 10% loss, 1,500: exposed | handovers over 0.7 s | 239 ms, 10% loss, 1,000: exposed | grants after 5 s | Result |
+| --- | --- | --- | --- | --- | --- |
+| Before | 306 | 15 | 736 | 449 | |
+| Extend a contested win | 133 | 26 | 317 | 803 | Kept |
+| and a refused propose goes on, and few proposes are not stretched | 132 | 16 | 296 | 427 | Kept |
+| A rejection is no sign of a rival | 304 | 6 | 656 | 307 | No: P7 before P5 |
+| A propose after a rejection leads by 256 | 132 | 10 | 290 | 304 | Kept |
+| Retransmit a propose to all members | 120 | 16 | 292 | 382 | No |
+| No repeated propose | 22 | 54 | 8 | 1,270 | Now only up to 120 ms |
+| No duel delay | 131 | 16 | 288 | 427 | Deleted |
+| No wait for a newly seen rival | 122 | 17 | 360 | 459 | Rule kept |
+| A new counter for an unanswered prepare | 133 | 13 | 319 | 406 | Rule kept |
+| No check for outdated promises | 134 | 13 | 292 | 392 | Deleted, then restored |
+| No random counter step | 126 | 21 | 292 | 427 | Deleted, then restored |
+
+- The counts were wrong about the last two rules. Within 70,000 schedules a rival proposed on promises from before a short term, and two
+  candidates tied twice in a row.
+- The repeated propose causes nearly all exposure, because it bypasses the promises. Plain Paxos with a backoff of two to six round trips
+  has almost none, but failed P4 or P5 in 16 of these 2,500 schedules.
+- The extension was first another propose. A rival's prepare could reject it, so it became a renewal.
+- Never stretching retransmissions doubled the requests on slow links.
+- The cost is one more round trip. The median takeover lag of `slow-links.yaml` rose from 1.27 to 1.78 s, and handovers over 0.7 s at the limits
+  from 25 to 37 in 3,000 schedules. `rack-failure.yaml` is unchanged. Granting an old handover at once and skipping the first standby's
+  first backoff regained a quarter, which did not justify two more rules.
+
+Further causes, from fresh seeds:
+
+| Promise | Cause | Change |
+| --- | --- | --- |
+| P7 | One slow member stretched a rival's phases to 1.5 s and its first grant to a whole 0.5 s lease. | Both are bounded by the lease. |
+| P5 | A standby resumed after a long pause, and waited 1.6 s for a holder that had died meanwhile. | It asks the cell at once. |
+| P5 | A releaser's notices and release were lost as it stopped. Its successor released within 0.2 s, and nobody knew the third standby. | Open. The notice would have to carry the standbys. |
+| P7 | Eight candidates with 0.5 s leases fill a 1 Mbit/s link that also duplicates. | Open. |
+| P6 | A lookup client's clock stopped, and a report from that time reached it later (seed 40119351). Its watch dated the answer too late. | Open. The clock is outside the model, but the scenario schema excuses only replicas and cells. |
+
+## Large scenarios
+
+Sixteen scenarios of 160,000 volumes, with nearly every kind of event, had no violation. Three exceeded 0.1% "unknown":
+
+| Scenario | Share | Cause | Change | Share after |
+| --- | --- | --- | --- | --- |
+| A flapping rack | 0.40% | The checker's interpolation ([checker.md](checker.md)) | | 0.001% |
+| A rack fails at 10% loss and 0 to 49 ms | 0.38% | Watches filled the window of the calls | They no longer count in it | 0.107% |
+| | | A watch had few transmissions in its timeout | As many as a call, unless overloaded | 0.094% |
+| A rolling restart on that network | 0.16% | The same | | 0.13% |
+
+Not pacing lookups at all raised the second to 4.5%.
 
 ## Changes to the design's rules
 
@@ -72,7 +129,7 @@ the holder's time left. Only a shorter first grant or an eviction (below) would 
   proposed, so no release or acceptance can apply to it.
 - **R6, a proposer that gives up releases.** A repeated propose sends no release for the preempted ballot. The release of
   the higher one covers it.
-- **R7, `D = 1 s + 3 rtt`.** A first grant may be longer, within the same bound.
+- **R7, `D = 1 s + 3 rtt`.** A lease below 2 s starts with half its duration, and a renewal may precede the grant.
 - **`rtt` includes late replies.** It still does, unless a later request has been answered.
 
 ## Considered and not built

@@ -38,6 +38,12 @@ relayed confirmations carry none, so it kept position 0 after a better rank had 
 release made the acceptors notify all other standbys. The holder now retracts the term whenever its first standby changes.
 With half the volumes, that alone took the busiest second from 3.2 to 0.5 million datagrams and the lag's p99 from 288 to 201 ms.
 
+## Rank order
+
+Up to 5% of an audit's takeovers after an expiry went to a later rank. A waiting standby polls the cell on its ticks, and ticks and
+expiries share the pod's 100 ms slots. A poll that fell into the first standby's turn found the cell free, and went on to win. With a first
+standby 30 ms away, that took 13 of 30 volumes in `TestTakeoversAfterExpiryFollowRank`. No standby polls near an expiry now, and it takes none.
+
 ## Standbys that suspect every holder
 
 A full-scale rack failure on one machine once collapsed: confirmations fell behind, and all standbys polled all members with
