@@ -97,7 +97,7 @@ func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
 			continue
 		}
 		hasCandidate, hasResponsiveCandidate = true, hasResponsiveCandidate || !c.peer.isUnresponsive(now)
-		if !isLeftToStandby || (len(l.follower.watches) > 0 && (l.sentAt == 0 || !l.cell.hasReliableMajority(now, allMembers))) ||
+		if !isLeftToStandby || (len(l.follower.watches) > 0 && (l.sentAt == 0 || !l.cell.hasUnimpairedPaths(now))) ||
 			l.retryCount == 0 || c.peer.unansweredCount < maxStandbyTransmissions {
 			e.sendConfirm(now, l, c.peer)
 		}
@@ -155,7 +155,13 @@ func (e *Engine) computeLookupRetryInterval(now clock.Instant, l *lookup, isHold
 func (l *lookup) followsMissingVouch(now clock.Instant) bool {
 	v := l.follower
 	return v != nil && len(l.waiters) == 1 && v.state == stateFollowing && v.relayedBy != nil && v.relayedBy.terms[v.relayedIndex].isUnconfirmed &&
-		l.waiters[0].timeoutAt.Sub(now) > silentHolderRetryInterval && l.cell.hasReliableMajority(now, allMembers)
+		l.waiters[0].timeoutAt.Sub(now) > silentHolderRetryInterval && l.cell.hasUnimpairedPaths(now)
+}
+
+// hasUnimpairedPaths reports whether a majority answers quickly and without loss. A holder's silence is then
+// not due to the network as a whole, and retransmissions are unlikely to help.
+func (c *cell) hasUnimpairedPaths(now clock.Instant) bool {
+	return c.hasReliableMajority(now, allMembers) && c.getUnpacedRoundTrip(now) <= maxExtraDelay
 }
 
 func (e *Engine) sendConfirm(now clock.Instant, l *lookup, p *peer) {
