@@ -230,3 +230,52 @@ machine with two cores of its own.
 Two more changes to the lease code followed that check, and the audit was run again on `1a14953` at a load average of about 40. Seed 301
 passed. Seed 302 broke none of P1 to P7, but failed the watch interval: 4 watches of one agent were silent for 2.52 s while nodes flapped. The
 test allows 2.5 s and the manual 2.8 s. The cause was not traced, and the limit was left as it is.
+
+## Third check
+
+By a checker that wrote none of the product, of the changes since `e64e665`.
+
+### What the test missed
+
+It had no gRPC client, no old node, and no fault between two acceptors, which now forward each other's rounds. `-all` adds two
+workloads, each with 6 acceptors in 3 pods and 1,500 volumes. Half of their agents' clients use gRPC. They are optional because each
+needs more than one idle CPU.
+
+| Workload | Rounds |
+| --- | --- |
+| `relays`, 4 s leases | Acceptors cannot reach each other, or lose 35% of those datagrams; they restart in pairs; relays and VM clients pause for up to three rounds; a drain with 8% loss; an isolated pod. |
+| `mixed-versions`, 10 s leases | Half of the acceptors and agents run `-old-commit`, by default the release. Acceptors and agents restart into the other version; a majority restarts; one-way cuts; an isolated pod; a crash in a bulk acquisition. |
+
+A build whose forwarder drops the retractions gave 25 stale answers in `relays`. `mixed-versions` passed against the release and against `e64e665`.
+`one-pod` also ran with leases of 1 s and 10 s. The README's and the agent's commands worked with leases of 0.5, 1 and 10 s, and 300 contended
+`volease run` commands had no overlap and rising tokens.
+
+Reading the diffs found no hole in P1, P2, P3 or P6. The least obvious step is that a report marks unused slots as vouched. A term
+in such a slot was either retracted with the slot, or confirmed directly after the round began, with the same time left.
+
+### Findings
+
+| Finding | Outcome |
+| --- | --- |
+| 12 of 88 takeovers after an expiry were out of rank (`relays`, seed 770101). A later standby's poll met the expiry, for all terms of one holder. | Fixed in `662d2dd`; then 0 of 137. |
+| 29 of 80 were out of rank, and many took 0.5 to 0.9 s (`mixed-versions`, seed 770102). | Not traced. After `662d2dd`: 3 of 124, within 0.4 s. |
+| 29 of 415 handovers were out of rank, all in a drain (`one-pod`, seed 770101, `a8e0bb6`). | Not traced, because the record was not kept. The CPUs were shared, and ranks are 20 ms apart. |
+| A VM client that was paused for 2.2 s then reported 122 healthy holders as "unknown". It took the replies in its own socket buffer for overload. | Fixed in `f5228ac`, with a trace. |
+| With 1 s leases, a holder that failed during the second pass of `LookupBatch` made all 105 answers "unknown": they ran out during the wait for it. | Fixed in `48fb369`: 158 unknown lookups of 400,460 before, and 0 after. |
+| Random seed 40119351 fails `lookup_not_stale`. A watcher's clock stops for 16 s, and a report is delayed until that clock has run for 2 s more. `AskedAt` is computed on it, and is then later than the round. | Not fixed. P6 assumes that every clock runs, and `guarantees.md` now names this case. The checker still counts it. An `AskedAt` that needs no clock would be one interval older for everybody. |
+
+Two errors were the test's own. A killed server's term could grow to 10 s after its last poll, so P4 counted from an outdated deadline.
+Such a server is now cut off 200 ms before the kill, and the check is unchanged. And a drained agent withdraws a standby before its
+client hears of that; such a claim now counts as a candidate only until the drain starts.
+
+### Review of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| VM processes get more CPU weight (`4b1d199`, `c44db7b`). Unknown watch answers are merged only while evenly spaced (`ae31bdf`). | No check changes. Both lower the measured unknown share without a change to the product, so shares from before and after are not comparable. |
+| `unknown_lookup_share_outside_surges` | An addition; the full share is still reported. |
+| The exception for a third candidate (`0982d6c`) | Stricter, except for a rival that only two overlapping partitions together cut off. |
+| Traces inject their fault after the grant (`7f04abe`, `7783238`). | As strict. A renewal can now precede the grant, so the old fault prevented the term that they test. |
+| The store's model raises a promise with the floor; the table's bounds follow its new layout. | Right. A higher promise only refuses more. |
+| The congested member's test counts refills too; the unpaced handover has 21 cases; the supervisor's test closes every descriptor. | Stricter. |
+| `662d2dd` deleted two mutants whose rules remained. | Rejected. "Contested grant is renewed" was restored. |
