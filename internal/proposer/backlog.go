@@ -63,6 +63,13 @@ func (c *cell) isBacklogged(now, sentAt clock.Instant, answered paxoslease.Membe
 	return hopeful != answered && c.quorum.HasMajority(hopeful)
 }
 
+// isSaturated reports whether attempts wait for their window while a majority is behind long queues.
+func (c *cell) isSaturated(now clock.Instant) bool {
+	return c.attempts.hasBacklog && c.quorum.HasMajority(c.findMembers(func(p *peer) bool {
+		return p.acceptor.pacer.latestRoundTrip > p.acceptor.pacer.shortestRoundTrip+maxUrgentRoundTrip && !p.isUnresponsive(now)
+	}))
+}
+
 // mayBeQueued reports whether the answers to an attempt whose phase has timed out are still worth waiting for.
 // On a narrow link a queue can grow faster than rtt follows, and a new attempt would add a release to it.
 func (e *Engine) mayBeQueued(now clock.Instant, v *volume) bool {

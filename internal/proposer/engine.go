@@ -73,6 +73,7 @@ type Engine struct {
 	vacancy, suspicion streak
 	replies            replyStream
 	uplink             uplink
+	overflow           overflowBackoff
 	// peakDelay is the maximum over all acceptors.
 	peakDelay peakDelay
 
@@ -209,8 +210,9 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 		return
 	}
 	e.replies.observeReply(now, message.SentAt, e.sender.acceptor.answeredUntil)
+	e.overflow.observeReply(now, message.SentAt, e.sender, e.durations.RenewInterval)
 	e.sender.observeReply(now, &message.Header)
-	e.sender.acceptor.pacer.observeReply(now, message.Class, message.SentAt, &e.uplink)
+	e.sender.acceptor.pacer.observeReply(now, message.Class, message.SentAt, &e.uplink, e.overflow.isQueueFull())
 	e.peakDelay.observe(now, e.sender.acceptor.pacer.peakDelay.get(now))
 	e.ticks.observeReply(now, &message.Header)
 	e.acceptorRepliedAt, e.counter = now, max(e.counter, message.HighestCounter)
@@ -271,6 +273,7 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 		e.timers.stop(next)
 		next.task.run(e, now)
 	}
+	e.attempts.pausedUntil = e.overflow.pausedUntil
 	schedulers, budget := [...]*scheduler{&e.renewals, &e.releaseScheduler, &e.attempts}, advanceBudget
 	for _, s := range schedulers {
 		budget = s.startQueued(e, now, budget)

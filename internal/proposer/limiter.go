@@ -45,6 +45,7 @@ type scheduler struct {
 	// No operation starts while the queue of uplink, if that is set, exceeds maxUplinkQueue.
 	uplink         *uplink
 	maxUplinkQueue time.Duration
+	pausedUntil    clock.Instant
 	// probing holds the limiters until endProbe; it is nil afterwards, and for the classes that do not probe.
 	probing []*limiter
 }
@@ -135,7 +136,7 @@ func (s *scheduler) findStartInstant() clock.Instant {
 	if s.uplink == nil {
 		return 0
 	}
-	return s.uplink.idleAt.Add(-s.maxUplinkQueue)
+	return max(s.uplink.idleAt.Add(-s.maxUplinkQueue), s.pausedUntil)
 }
 
 // findWakeInstant returns when startQueued must be called again.

@@ -135,7 +135,7 @@ func (p *peer) countOpenLookupDatagrams() int {
 // admitsLookup reports whether a lookup entry may be sent to p now. It keeps the offered load
 // bounded however often callers retry.
 func (e *Engine) admitsLookup(now clock.Instant, p *peer) bool {
-	if now < p.pausedUntil[lookupClass] {
+	if now < p.pausedUntil[lookupClass] || (p.acceptor != nil && now < e.overflow.pausedUntil) {
 		return false
 	}
 	if hasRoom := p.lookupWindow.hasRoom(now); !p.isUnresponsive(now) {

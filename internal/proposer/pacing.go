@@ -29,7 +29,10 @@ const (
 // Retransmissions and the releases of failed attempts would otherwise keep it full.
 // After an idle interval two batches are sent at once, so the phases of a single attempt are not delayed.
 type pacer struct {
-	shortestRoundTrip time.Duration
+	// leastRoundTrip is the minimum of all round trips, and shortestRoundTrip of those since the path became longer.
+	leastRoundTrip, shortestRoundTrip time.Duration
+	// previousRatio belongs to overflowBackoff.
+	previousRatio int
 	// steadyCount counts the latest round trips that were close to steadyRoundTrip.
 	steadyRoundTrip time.Duration
 	steadyCount     int
@@ -73,7 +76,7 @@ func (c *pacedClass) observeFinish(now clock.Instant, batch *wire.Batch, link *u
 	}
 }
 
-func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt clock.Instant, link *uplink) {
+func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt clock.Instant, link *uplink, isQueueFull bool) {
 	c := &p.classes[class]
 	if c.timedFinishedAt == 0 || sentAt < c.timedSentAt {
 		return
@@ -92,7 +95,10 @@ func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt cl
 	if p.steadyCount++; (roundTrip - p.steadyRoundTrip).Abs() > maxSteadyDeviation {
 		p.steadyRoundTrip, p.steadyCount = roundTrip, 1
 	}
-	if p.shortestRoundTrip == 0 || p.steadyCount == minSteadyCount || roundTrip < p.shortestRoundTrip {
+	p.leastRoundTrip = min(cmp.Or(p.leastRoundTrip, roundTrip), roundTrip)
+	if isQueueFull {
+		p.shortestRoundTrip = p.leastRoundTrip // A full queue has a steady delay too.
+	} else if p.shortestRoundTrip == 0 || (p.steadyCount >= minSteadyCount && roundTrip > minQueueDelay) || roundTrip < p.shortestRoundTrip {
 		p.shortestRoundTrip = roundTrip
 	}
 	if roundTrip <= maxWideRoundTrip {
@@ -109,6 +115,9 @@ func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt cl
 	}
 	// The excess over maxBatchInterval keeps the interval there until the next sample.
 	until := now.Add(intervalDecayDivisor * min(intervalPerQueueDelay*(roundTrip-p.shortestRoundTrip), maxBatchInterval*3/2))
+	if isQueueFull {
+		until = now.Add(intervalDecayDivisor*maxBatchInterval + timedBatchTimeout) // Samples are rare now.
+	}
 	for paced := range p.classes {
 		// An acceptor serves lookups last, so their delay tells nothing about the other classes.
 		if class != lookupClass || transport.Class(paced) == lookupClass {
@@ -146,6 +155,7 @@ func (e *Engine) findFinishInstant(now clock.Instant, open openBatch) clock.Inst
 	if open.peer.acceptor == nil {
 		return at
 	}
+	at = max(at, e.overflow.nextBatchAt)
 	c := &open.peer.acceptor.pacer.classes[open.class]
 	if c.getInterval(now, e.durations.RenewInterval) == 0 {
 		return at

@@ -149,6 +149,9 @@ func (e *Engine) finishBatches(now clock.Instant) clock.Instant {
 		}
 		e.uplink.observeDatagram(now, batch.EstimateOpenSize())
 		if state := open.peer.acceptor; state != nil {
+			if e.overflow.isQueueFull() {
+				e.overflow.nextBatchAt = now.Add(overflowBatchGap)
+			}
 			state.pacer.classes[open.class].observeFinish(now, batch, &e.uplink, e.durations.RenewInterval)
 		}
 		open.peer.batches[open.class] = nil

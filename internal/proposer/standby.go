@@ -165,6 +165,7 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 		v.contention.forgetBlockers()
 		if isTerm {
 			v.cell.attempts.markUrgent()
+			e.overflow.pausedUntil = min(e.overflow.pausedUntil, now)
 		}
 		e.waitForTurn(now, v)
 		if isTerm && e.uplink.expediteHandover(now) && v.state == stateQueued {

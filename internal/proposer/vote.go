@@ -30,7 +30,7 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 	}
 	members &^= e.findCongestedMembers(now, v.cell, age, v.findLastingRefusals(now))
 	for member, p := range v.cell.members {
-		isPaused := request.Kind == wire.KindPrepare && now < p.pausedUntil[class]
+		isPaused := request.Kind == wire.KindPrepare && now < max(p.pausedUntil[class], e.overflow.pausedUntil)
 		if !members.Has(member) || now < p.acceptor.votesFrom || isPaused {
 			continue
 		}
