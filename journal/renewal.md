@@ -80,6 +80,10 @@ The acceptors' profile had a second cause: the sweep was 43% of their CPU. A rec
 above its ballot, which took an extension for the whole term, 88,000 of them on one acceptor. That kept the sweep at its fast
 rate. One bit in the slot now says that the promise is the floor.
 
+Under load the attempts' window is small, so most young groups had fewer than 64 terms, and all of those were dissolved at their
+first tick. A small group now lasts as many renewals as it has terms, which bounds the cost at twice the best choice. With 500,000
+volumes on 2 CPUs, acquisitions per core-second rose from 53,900 and 54,800 to 78,100 and 80,100; holding did not change.
+
 ## Memory
 
 A record is 32 bytes in a table sorted by hash, so misses stop early at a load of 78% to 90%. The first version measured

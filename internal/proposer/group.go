@@ -14,7 +14,7 @@ const (
 	// maxGroupSize bounds the renewals that one mismatch causes.
 	maxGroupSize = 512
 	// A group that no longer takes members is dissolved below minGroupSize, so that churn does not
-	// leave many small ones.
+	// leave many small ones. That costs one entry per term, so it waits until the group's own entries have cost as much.
 	minGroupSize = maxGroupSize / 8
 	// maxMemberLag is how far below the lease duration a joining member may push the group's D (R7).
 	maxMemberLag = time.Second
@@ -38,6 +38,7 @@ type group struct {
 	// takesProposes is set while attempts may name the group, and reservedCount counts the undecided ones.
 	takesProposes bool
 	reservedCount int
+	renewalCount  int
 
 	round  round
 	timer  timer
@@ -174,7 +175,7 @@ func (t *groupTimeout) run(e *Engine, now clock.Instant) {
 }
 
 func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors paxoslease.MemberSet, class transport.Class) {
-	isFragment := !g.isYoung && g.cell.openGroup != g && len(g.members) < minGroupSize
+	isFragment := !g.isYoung && g.cell.openGroup != g && len(g.members) < min(minGroupSize, g.renewalCount)
 	if len(g.members) == 0 || g.hasExpired(now) || isFragment || e.keepAlive.hasLapsed(now, e.config.KeepAliveTimeout) {
 		e.dissolveGroup(now, g)
 		return
@@ -259,6 +260,7 @@ func (e *Engine) handleGroupAccept(now clock.Instant, g *group, member int, hold
 		return
 	}
 	e.counters.Renewals += uint64(len(g.members))
+	g.renewalCount++
 	next, timeLeft, mismatched := g.round.nextTick, g.Deadline.Sub(now), g.round.rejected
 	g.isYoung = g.isYoung && g.round.duration < e.durations.Lease
 	g.round = round{}

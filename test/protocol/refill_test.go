@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -53,4 +54,24 @@ func TestRefillDoesNotExtendInvalidatedTerm(t *testing.T) {
 	if len(renewals.Packets) != 1 || len(invalid.Packets) != 0 {
 		t.Errorf("%d refills, %d of them with the invalid term; expected 1 and 0", len(renewals.Packets), len(invalid.Packets))
 	}
+}
+
+func TestSmallGroupIsMergedOnceItsRenewalsHaveCostAsMuch(t *testing.T) {
+	const termCount = 10
+	c := newCell(t)
+	var claims []*testbed.Claim
+	for index := range 513 {
+		claims = append(claims, c.a.Hold(testbed.MakeVolume(index)))
+		c.RunFor(time.Millisecond)
+	}
+	for _, claim := range claims[termCount:512] {
+		claim.Release()
+	}
+	for expected := range uint64(2) {
+		c.RunFor((termCount - 2) * renewInterval)
+		if count := c.a.GetStatus().Counters.GroupsDissolved; count != expected {
+			t.Fatalf("%d groups were dissolved at %s, expected %d", count, c.Now(), expected)
+		}
+	}
+	c.requireGroupRenewal(claims[:termCount]...)
 }
