@@ -119,9 +119,11 @@ Sixteen scenarios of 160,000 volumes, with nearly every kind of event, had no vi
 | A flapping rack | 0.40% | The checker's interpolation ([checker.md](checker.md)) | | 0.001% |
 | A rack fails at 10% loss and 0 to 49 ms | 0.38% | Watches filled the window of the calls | They no longer count in it | 0.107% |
 | | | A watch had few transmissions in its timeout | As many as a call, unless overloaded | 0.094% |
-| A rolling restart on that network | 0.16% | The same | | 0.13% |
+| A rolling restart on that network | 0.16% | The same, and a watch stopped asking a silent holder before it had noticed the loss | It stops only while round trips are under 20 ms | 0.043%, and 0.052% above |
 
-Not pacing lookups at all raised the second to 4.5%.
+Not pacing lookups at all raised the second to 4.5%. Two later scenarios at 10% loss still miss. With a constant 49 ms each way it is
+0.63% (3.6% before): a call that must locate its holder has time for only two retransmissions in 500 ms. When both replicas of
+40,000 volumes ask at once it is 0.61% (1.24%), nearly all from watches that wait over 1 s.
 
 ## Changes to the design's rules
 

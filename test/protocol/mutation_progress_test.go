@@ -34,6 +34,8 @@ func TestRemovingContentionRuleFailsTrace(t *testing.T) {
 		detectByTrace("renewal at a record's expiry", "TestHolderRenewsAsSoonAsRivalsRecordExpires", leaseLost, disable("proposer/attempt", "v.state == stateHolding && freeAt > now")),
 		detectByTrace("late notice prepares", "TestStandbyPreparesAfterAcceptorsNotice", "proposed",
 			replace("proposer/standby", "entry.Position; !e.message.FromAcceptor", "entry.Position; true")),
+		detectByTrace("only a majority extends", "TestMinorityDoesNotProlongItsRecords", "expected 1",
+			replace("proposer/first_grant", "e.evaluateAttempt(now, v)", "v.round = round{startedAt: now}; e.transmitAttempt(now, v)")),
 		detectByTrace("sample names the term", "TestSampleTellsNewTermOfSameHolderApart", timeout, force("proposer/sampling", "entry.Ballot.Counter == v.registeredToken")),
 		detectByTrace("rival finishes first", "TestCandidateLetsRivalFinishItsPropose", "proposed", replace("proposer/attempt", "v.findRivalsDeadline(now);", "now;")),
 		detectByTrace("age of a busy reply", "TestDelayedBusyRepliesDoNotPostponeTakeover", timeout,
