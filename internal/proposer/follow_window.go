@@ -157,6 +157,21 @@ func (w *followWindow) observeTimeout(now, dueAt clock.Instant, interval time.Du
 	}
 }
 
+// pollCellUnlessRecovering handles a standby whose confirmation is overdue. If that happens after a stall and
+// holders are slow, it waits up to a third of the lease for a vouch, or a whole fleet would ask its cells.
+func (e *Engine) pollCellUnlessRecovering(now clock.Instant, v *volume) {
+	w := &e.followWindow
+	at := w.resumedAt.Add(e.durations.Lease / 3)
+	if !w.isSuspended {
+		at = min(at, w.slowAt.Add(congestionDuration))
+	}
+	if v.relayedBy != nil && w.resumedAt != 0 && v.timer.at > w.resumedAt && now < at {
+		e.timers.set(&v.timer, at)
+	} else {
+		e.queueAttempt(now, v)
+	}
+}
+
 // isOverloaded reports whether a holder that has not answered yet is more likely slow than dead.
 func (w *followWindow) isOverloaded(now clock.Instant) bool {
 	return w.slowAt != 0 && now.Sub(w.slowAt) < congestionDuration

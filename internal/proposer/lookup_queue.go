@@ -15,6 +15,10 @@ const (
 	minLookupWindow    = 256
 	maxLookupWindow    = 2048
 	maxWindowsPerCycle = 4
+	// While queues delay the holders' answers beyond maxUsefulLatency, most calls time out and are repeated.
+	// Only a much smaller window lets the holders catch up.
+	maxUsefulLatency     = 250 * time.Millisecond
+	overloadLookupWindow = 32
 	// maxLookupsPerTurn bounds the lookups that one peer's queue transmits before the next peer's does.
 	maxLookupsPerTurn = 8192
 
@@ -101,6 +105,9 @@ func (e *Engine) transmitQueuedLookups(now clock.Instant) clock.Instant {
 		q.periodStart, q.periodEnd = now, now.Add(max(minLookupRetryInterval, e.lookupLatency.getTimeout()))
 	}
 	window := min(max(len(e.servers)/maxWindowsPerCycle, minLookupWindow), maxLookupWindow)
+	if e.lookupLatency.mean > maxUsefulLatency && e.followWindow.isOverloaded(now) {
+		window = overloadLookupWindow
+	}
 	for budget := advanceBudget; q.readyPeers.first != nil; {
 		if q.currentCount+q.previousCount >= window {
 			return q.periodEnd

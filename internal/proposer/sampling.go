@@ -25,7 +25,8 @@ func (e *Engine) trySample(now clock.Instant, v *volume) bool {
 	if v.registeredToken == 0 || v.holder == nil || v.contention != nil || !e.isLeaseLong() {
 		return false
 	}
-	if e.suspicion.add(now, e.durations.Lease) < minSuspicionCount || v.failureCount >= maxSampleTries {
+	suspectsOverload := e.suspicion.add(now, e.durations.Lease) >= minSuspicionCount || e.followWindow.isOverloaded(now)
+	if !suspectsOverload || v.failureCount >= maxSampleTries {
 		return false
 	}
 	members := e.selectBareMajority(now, v.cell) & v.cell.getAllMembers()

@@ -187,3 +187,22 @@ func TestLookupLeavesCellAloneWhileAllHoldersAreSlow(t *testing.T) {
 		t.Errorf("the lookup names %q after %d locates, expected server-9 and none", answers.GetLastHolder(), len(locates.Packets))
 	}
 }
+
+func TestStalledStandbyLeavesCellAloneWhileHoldersAreSlow(t *testing.T) {
+	bed := testbed.New(t, 5, placement.Timing{})
+	standby := bed.AddServer("standby")
+	for index := range 100 {
+		standby.Acquire(bed.AddServer(fmt.Sprint("server-", index)).Hold(testbed.MakeVolume(index)).Volume)
+	}
+	bed.RunFor(10 * time.Second)
+	delayPackets(bed, testbed.MatchKind(wire.KindHeldRelayed), 150*time.Millisecond, false)
+	bed.Block(testbed.MatchKind(wire.KindReport)).WaitForMatch(4 * time.Second)
+	standby.Host().Pause(false)
+	bed.RunFor(3500 * time.Millisecond)
+	prepares := bed.Capture(testbed.MatchKind(wire.KindPrepare))
+	standby.Host().Resume()
+	if bed.RunFor(3 * time.Second); len(prepares.Packets) > 0 {
+		t.Errorf("%d prepares within a round of the pause, expected none", len(prepares.Packets))
+	}
+	prepares.WaitForMatch(400 * time.Millisecond)
+}

@@ -165,7 +165,9 @@ func (t *volumeTimeout) run(e *Engine, now clock.Instant) {
 	switch v.state {
 	case stateUnclaimed:
 		e.freeVolumeIfUnused(now, v)
-	case stateQueued, stateWaiting, stateFollowing:
+	case stateFollowing:
+		e.pollCellUnlessRecovering(now, v)
+	case stateQueued, stateWaiting:
 		e.queueAttempt(now, v)
 	case stateAttempting:
 		e.handleAttemptTimeout(now, v)
