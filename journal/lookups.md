@@ -92,10 +92,6 @@ The guess was that they are most of the full fleet's 113,000 datagrams a second.
 | A holder's queued volumes share one slot of the follow window | The flat table had lost the order by holder, so each fallback took one datagram per term. Servers' datagrams a second in `mass-expiry-8-candidates`: 442,000 to 133,000 (281,000 before all this work and that on prepares). |
 | A subscription outlives the retraction of all its terms, and a report that overflows | One round of direct confirmations instead of three. A new subscription began with the previous round's log, which retracted everything again. |
 
-Not built: one relay that forwards the other pods' reports. At the fleet's churn a report is about 800 bytes, so they would not
-share datagrams without a filter per subscriber, and unless all rounds are synchronized the answers are 3 s older. Sending the
-report on the follower's tick has the same cost in age.
-
 Left: a holder retracts a term when its first standby changes. With 8 candidates that hits about 30% of the new terms after a
 takeover, overflows the report, and costs one more round of direct confirmations. A message to the displaced standby would do.
 
@@ -112,15 +108,68 @@ fixed and has a test, but their gains were not measured apart:
 A term that only misses a vouch now stays subscribed, so one good round empties the queues. A single slow answer
 is no longer the signal, because a late duplicate of a lost answer looks the same.
 
-**The fleet still does not recover on one machine.** With these fixes it stayed at 730,000 to 840,000 datagrams a second. A follower
-that was stalled and finds its holders slow was then made to wait for the relays' next round. The run is no longer aborted,
-but it stays at 30 cores and 600,000 to 790,000 datagrams a second, with 67% unknown and 38 leases lost (one run, noisy host).
-With 640 servers on 6 busy cores, every holder vouches again from the second round, yet direct confirmations go on for at least 13 s, so
-they are either not cancelled or queued again. Two suspects are not confirmed:
+With these fixes the fleet still stayed at 600,000 to 840,000 datagrams a second, with 67% unknown and 38 leases lost.
 
-- `Watcher.Next` asks directly for every answer that it collects more than 200 ms late. A starved run showed up to 23,000 of these a
-  second, but it never left its warm-up. Waiting for the next report would do for a relayed term.
-- A standby that has begun to sample the cell, a third of the lease after the missed vouch, is no longer served by a report.
+### Measuring instead of reading
+
+A throwaway build counted the reason for every direct confirmation in shared memory, per second. 560 servers with 280,000 volumes on 4 cores
+collapse like the full fleet. Both earlier suspects were real but secondary: `Watcher.Next` asked again for 5,000 to 49,000 answers a second, and
+sampling standbys ignored reports. The cause was that **every report overflowed, for four rounds in a row**. A holder that had renewed in
+some cells retracted up to 128 terms of the others. The overflow then ended the subscription, although a comment said otherwise, and the next
+subscription began with the same log.
+
+A second failure was behind it. At a fault the harness has its VM processes watch every affected volume, here 21,000 each, and these clients
+collapsed by themselves. One run per row, each on top of the rows above; the machine was shared, so small differences mean nothing:
+
+| Change | Result |
+| --- | --- |
+| None | No recovery in 26 s; 4 leases lost in one of two runs |
+| A holder renews before it retracts; a subscription survives an overflow; a vouch ends sampling; time inside `Next` does not age an answer (not measured apart) | Servers are back on the relay after 1.5 to 4.5 s. VMs send 300,000 locates a second for 20,000 answers, for good |
+| A locate keeps its slot under overload; no watch starts during a receive backlog; a located watch is queued by holder | Recovery after 7.5 s |
+| A stalled follower starts with its smallest window | Servers' lookup datagrams in the first 1.5 s: 40,000 to 21,000 |
+| A client's own backlog counts as congestion. It had inflated the acceptors' round trips, and so the threshold | Locates for 280,000 watches: 1.07 to 0.55 million |
+| Two pods, and a harness that for a while gave the VM processes the CPU weight of all servers | 7,376 leases lost: renewals took over 2 s |
+| At most 8 holders in flight under congestion; locates keep their slots while no acceptor answers | 1,819 lost |
+| No locate for a holder that is merely slow; locates keep a larger window, because a small one only emptied their datagrams | 110 lost |
+| Standbys ask the cell 7 s after the last report (made for P5; other commits came with it) | 31,597 lost |
+| That poll waits while holders are slow; 32 datagrams of calls while answers take 250 ms | 28,399 lost, with the pause inside a round. No gain shown |
+| The harness's equal weights again; sampling from the first volume under overload | None lost; recovery after 9 s, or 5 s without the new watches |
+
+So the fleet still collapses if lookup clients get half of a saturated machine: the servers then have little more CPU than they need at rest.
+
+`steady.yaml --full-scale` with a 3.5 s pause of all hosts, on 32 cores of which 17 to 20 are busy before it, three runs each:
+
+| Commit | Leases lost | Load is normal after | Late handovers |
+| --- | --- | --- | --- |
+| `2a99b0f`, with the VM processes' high weight | 256, 696, 1,965 | 14 s, 15 s, over 16 s | 137 to 208 |
+| `0ba8cfd` before its last rebase | 0 | 8, 8 and 11 s | 2 to 4 |
+| The same without the harness's 2 million new watches | 0 | 4.5 s | 2 to 6 |
+
+The late handovers all began within 0.7 s of the end of the pause, while every process works off its socket buffers.
+
+## Reports from many pods
+
+A server got one report from each pod in which it follows a holder: 5 in the fleet, 32 at 50 pods, each with all of that pod's retractions.
+
+| Option | Verdict |
+| --- | --- |
+| Ask directly where only one or two holders are followed | Two datagrams in place of one. Not built |
+| The subscriber names its slots | Halves the log of its own pod at best, and saves no datagram. Not built |
+| The holder names a retraction's followers, in a Bloom filter of 3 bytes | Built. A sole follower's retraction reaches 1 in 512 of the others, so an overflow needs 1,300 of the subscriber's own terms. 4 bytes would not fit 128 retractions into a vouch |
+| The server's relay forwards the other pods' latest rounds with its own | Answers up to 3 s older. Rejected earlier for that |
+| The same, with all relays in phase and a report held for at most 250 ms | Built. A forwarded round is about 25 bytes, since it lists the silent slots. Out of phase it costs datagrams, not age |
+
+Simulator, 24 s without faults, pods of 40 servers and 20 acceptors, per node at 5 and at 50 pods. The filter and forwarding are one commit, because
+unfiltered reports cannot share a datagram. The last row is described in [placement.md](placement.md).
+
+| Change | Acceptor packets a second | KiB a second | Millicores | Server packets a second | KiB a second | Millicores |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 34.5, 59.7 | 3.6, 7.0 | 2.4, 3.0 | 24.0, 29.5 | 2.4, 3.5 | 1.6, 2.1 |
+| Forwarding | 32.0, 40.6 | 3.3, 4.9 | 2.4, 2.9 | 23.6, 26.9 | 2.4, 3.3 | 1.5, 1.5 |
+| Two-pod cells on 8 acceptors per pod | 32.0, 37.6 | 3.3, 4.6 | 2.4, 2.7 | 23.6, 25.4 | 2.4, 3.1 | 1.5, 1.5 |
+
+With 4,000 servers (`large-fleet.yaml --seed 27`), the acceptors send 14.2 instead of 19.2 MiB a second, and the busiest node 325 instead of 1,333 KiB.
+The full fleet on one machine sends 70,000 instead of 77,000 datagrams a second, on 4.06 and 4.13 cores; that commit had other savings too.
 
 ## Misses
 

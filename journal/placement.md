@@ -72,9 +72,18 @@ secondaries in other pods. Renewal at a majority is included; its gain and that 
 | Acceptor | Answers to locates | 6.5 | 6.5 |
 | Acceptor | Relay reports | 1.5 | 10.8 |
 
-So the load is **still not flat**, and what grows now is the reports: one per pod in which a server follows a holder. A relay that
-subscribed to the other relays for its own pod would be flat. It was not built, because unsynchronized rounds make answers
-3 s older. Putting all of a pod's two-pod cells on 8 of its acceptors would save about 4 more renewals per tick (estimated), and was left.
+The reports are now forwarded by each server's own relay; see [lookups.md](lookups.md).
+
+## Two-pod cells on few acceptors
+
+A server cannot skip its own pod's members of a two-pod cell on any tick. At 5 pods those are 8 acceptors, and from 11 pods on they were all 20.
+Keeping them at 8 takes a server at 50 pods from 26.9 to 25.4 datagrams a second, and an acceptor from 40.6 to 37.6. Each of the 8 has the records
+that it has at 5 pods.
+
+What still grows is the witnesses: 6 more at 50 pods are 2 datagrams a second per server, and 80 per acceptor at 40 servers each. That is
+5% and 6% of the fleet's load (computed), and it follows the square root of the pod count. Four witnesses per pod would make the mean flat, but give each 6,700 renewals
+a second instead of 2,700. Bytes grow further, by one group renewal for each pod with which a server shares a volume. That is bounded by its
+volumes in other pods, 50 here.
 
 ## Balance and mix
 
