@@ -106,6 +106,7 @@ Further causes, from fresh seeds:
 | --- | --- | --- |
 | P7 | One slow member stretched a rival's phases to 1.5 s and its first grant to a whole 0.5 s lease. | Both are bounded by the lease. |
 | P5 | A standby resumed after a long pause, and waited 1.6 s for a holder that had died meanwhile. | It asks the cell at once. |
+| P5 | Two healthy members were left out as congested, in favour of one whose replies were too late to be timed. | Its latest round trip counts too. |
 | P5 | A releaser's notices and release were lost as it stopped. Its successor released within 0.2 s, and nobody knew the third standby. | Open. The notice would have to carry the standbys. |
 | P7 | Eight candidates with 0.5 s leases fill a 1 Mbit/s link that also duplicates. | Open. |
 | P6 | A lookup client's clock stopped, and a report from that time reached it later (seed 40119351). Its watch dated the answer too late. | Open. The clock is outside the model, but the scenario schema excuses only replicas and cells. |

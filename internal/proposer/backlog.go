@@ -130,7 +130,8 @@ func (e *Engine) findCongestedMembers(now clock.Instant, c *cell, age time.Durat
 	}
 	var delays paxoslease.MemberInstants
 	for member, p := range c.members {
-		delays[member] = now.Add(p.estimateQueueDelay(now))
+		// A member whose replies come too late to be timed has no peak delay. Its round trip includes the pacing.
+		delays[member] = now.Add(max(p.estimateQueueDelay(now), p.acceptor.getLatestRoundTrip()-maxBatchInterval))
 		if refused.Has(member) || p.isUnresponsive(now) || now < p.acceptor.votesFrom {
 			delays[member] = now.Add(maxRoundTrip)
 		}
