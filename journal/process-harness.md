@@ -65,7 +65,7 @@ vCPUs that ran nothing else. Its host withheld 1 to 300 vCPU-seconds per run, wh
 
 | Scenario | Share at `e64e665` | Unknown answers |
 | --- | --- | --- |
-| Short restart | 0.41%, 1.26% | 98% or more at the 8 VM processes, in the 2 s in which 120,000 takeovers saturate the machine |
+| Short restart | 0.41%, 1.26% | 98% or more at the 8 VM processes, mostly in the 2 s in which 120,000 takeovers saturate the machine |
 | `mass-expiry-8-candidates.yaml` | 1.5%, 1.9% | Servers' watches in the second of the takeover, mostly of terms that it did not touch |
 | `retry-storm.yaml` | 0.026%, 0.058% | Calls inside the surge, during the takeover |
 
@@ -76,7 +76,18 @@ vCPUs that ran nothing else. Its host withheld 1 to 300 vCPU-seconds per run, wh
 | A locate that finds every congestion window full waits for room. It was dropped, and the lookups of a dead holder retry together, so the windows opened once per 160 ms. | In the unit test, 1,500 watches find their successor within 50 ms of each other instead of 160 ms or more. With 96 servers on 5 CPUs, 0.99% to 0.75%, which is within the noise. |
 
 With these and the other changes of that day to relays, attempts and the transport, the whole `rolling-restart.yaml` gave 0.012% and
-0.050%, and `mass-expiry-8-candidates.yaml` 0.059% and 0.40%.
+0.050%, and `mass-expiry-8-candidates.yaml` 0.059% and 0.40%. That build also had the diagnostic output. The runs on `c3eb7de`:
+
+| vCPU-seconds withheld | Scenario | Unknown | Result |
+| --- | --- | --- | --- |
+| 7 in three runs | `steady`, `rack-failure`, 8 candidates | 0, 0, 0.10% | Passed |
+| 965 in two runs | `retry-storm` | 8.3%; 0.012% outside the surge | **Failed**: 48 leases lost, 91 late grants, 3 late handovers |
+| | 8 candidates | 0.30% | Passed |
+| 1,491 in two runs | `rolling-restart` | Not captured | **Failed**: 34 leases lost, 3 late grants, 14 late handovers |
+| | 8 candidates | 12.6% | **Failed**: 170 leases lost, 1 late grant, 6 late handovers |
+
+The withheld CPU is the likely cause, but the failed runs were not repeated, and the raised VM weight may have added to the servers'
+starvation. Just before them, with 34 vCPU-seconds withheld, `e64e665` passed `rolling-restart` with 0.14% unknown.
 
 Tried and not kept:
 
