@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `23044ea`, the first on which `volease-bench run scenarios/rack-failure.yaml` passed in
+`baseline` is commit `23044ea`, the first on which `volease-bench run scenarios/rack-failure.yaml` passed in
 process mode. It renews every volume separately, has each secondary poll each holder, and sleeps in a blocking `ppoll`.
 
 ## Figures
@@ -21,7 +21,7 @@ Builds and tests of other work shared the machine, which was 16% to 22% idle dur
 | Packets: acceptors, servers | 33,500, 138,800 per second |
 
 The pass is marginal. The other run of the same proposer, transport and harness code lost 18 healthy leases. The ones inspected were first grants,
-which last 1 s, with less than 0.1 s left when the server saw them. Rerun the tag beside any commit that is
+which last 1 s, with less than 0.1 s left when the server saw them. Rerun it beside any commit that is
 compared with it, on an idle machine.
 
 ## The runs before it
@@ -31,7 +31,7 @@ compared with it, on an idle machine.
 | First run | Collapse. The 160,000 first acquisitions stalled at 20,000 for 35 s. 56,190 late grants, 29,262 leases lost. Servers used 15 cores and sent 300,000 packets/s; each acceptor got 0.15 core. |
 | Acceptors get a scheduling group of their own (later replaced, see `process-harness.md`) | Acquisition takes under 1 s. 84 and 208 leases lost in two runs; unknown share 20% and 30%. |
 | Lookup retries aligned to a grid, so that they share datagrams | 18 and 0 leases lost; unknown share 11% both times. |
-| Not in the tag: the event loop parks in the runtime's poller, and clocks use the vDSO | 0 lost, lag p99 457 ms, unknown share 0.5%, 7.8 cores (one run). |
+| Not in `baseline`: the event loop parks in the runtime's poller, and clocks use the vDSO | 0 lost, lag p99 457 ms, unknown share 0.5%, 7.8 cores (one run). |
 
 The collapse fed itself. When a cell's attempt window had shrunk to one, each cell's probe ran on its own timer, so a
 datagram carried one entry, and the packet rate rose as the useful work fell.
