@@ -16,6 +16,9 @@ const (
 	overflowBatchGap = 2 * time.Millisecond
 	// overflowProbeDuration is the least time between two pauses.
 	overflowProbeDuration = 300 * time.Millisecond
+	// The overflow has ended once minUnqueuedCount acceptors in a row answer without a queue. Fewer may be on
+	// this side of the narrow link.
+	minUnqueuedCount = 3
 )
 
 // overflowBackoff pauses prepares and locates while the queues to most acceptors overflow. The smallest windows
@@ -25,6 +28,9 @@ type overflowBackoff struct {
 	// each counts no more than the acceptor's previous one, so the end of an outage does not raise it.
 	ratio       float64
 	pausedUntil clock.Instant
+	// queuedAt is the arrival of the last reply that met a queue, and unqueuedCount counts the acceptors that have answered since.
+	queuedAt      clock.Instant
+	unqueuedCount int
 	// nextBatchAt spaces the batches for acceptors, because a full queue takes only the first datagram of a burst.
 	nextBatchAt clock.Instant
 }
@@ -38,7 +44,12 @@ func (b *overflowBackoff) observeReply(now, sentAt clock.Instant, p *peer, renew
 	}
 	pacer, ratio := &p.acceptor.pacer, 1
 	if now.Sub(sentAt) > 2*pacer.leastRoundTrip+minCongestedDelay {
-		ratio = min(p.unansweredCount, maxOverflowRatio)
+		ratio, b.queuedAt, b.unqueuedCount = min(p.unansweredCount, maxOverflowRatio), now, 0
+	} else if p.acceptor.repliedAt <= b.queuedAt {
+		b.unqueuedCount++
+	}
+	if b.unqueuedCount >= minUnqueuedCount || now.Sub(b.queuedAt) > 2*renewInterval {
+		b.ratio = min(b.ratio, 1)
 	}
 	ratio, pacer.previousRatio = min(ratio, pacer.previousRatio), ratio
 	if b.ratio += (float64(ratio) - b.ratio) / 20; b.ratio <= minOverflowRatio {

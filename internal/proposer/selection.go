@@ -107,7 +107,8 @@ func (c *cell) requireMajority(now clock.Instant, members paxoslease.MemberSet) 
 // selectRenewalMembers returns the members that have yet to accept a renewal. A stalled round goes to
 // all, because only the members that answer can tell of a map in which they are a majority.
 func (e *Engine) selectRenewalMembers(now clock.Instant, c *cell, r *round) paxoslease.MemberSet {
-	if now.Sub(r.startedAt) >= e.durations.RenewInterval {
+	absent := c.findMembers(func(p *peer) bool { return now < p.acceptor.votesFrom || p.isUnresponsive(now) })
+	if now.Sub(r.startedAt) >= e.durations.RenewInterval || (now.Sub(r.startedAt) >= unresponsiveAfter && c.quorum.IsBlockedBy(absent&^r.voted)) {
 		return e.selectUsefulMembers(now, c, allMembers)
 	}
 	return ^r.voted
