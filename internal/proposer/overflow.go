@@ -14,6 +14,8 @@ const (
 	maxOverflowRatio = 6
 	// overflowBatchGap is the time that a small datagram takes at 1 Mbit/s.
 	overflowBatchGap = 2 * time.Millisecond
+	// maxOverflowPause leaves time for a handover (P5) if the overflow ends just as the pause begins.
+	maxOverflowPause = 600 * time.Millisecond
 	// overflowProbeDuration is the least time between two pauses.
 	overflowProbeDuration = 300 * time.Millisecond
 	// The overflow has ended once minUnqueuedCount acceptors in a row answer without a queue. Fewer may be on
@@ -55,6 +57,6 @@ func (b *overflowBackoff) observeReply(now, sentAt clock.Instant, p *peer, renew
 	if b.ratio += (float64(ratio) - b.ratio) / 20; b.ratio <= minOverflowRatio {
 		b.pausedUntil = min(b.pausedUntil, now)
 	} else if now.Sub(b.pausedUntil) >= overflowProbeDuration {
-		b.pausedUntil = now.Add(time.Duration(min(b.ratio-minOverflowRatio+0.25, 1) * float64(renewInterval)))
+		b.pausedUntil = now.Add(min(maxOverflowPause, renewInterval))
 	}
 }
