@@ -169,3 +169,22 @@ and the acceptors must still notify it.
 | A paused candidate, or one that is cut off within the second | Counted as one that keeps proposing | Not so |
 | An undelivered release | The 5 s start at its deadline; not counted | Also when the releaser can deliver it; counted |
 | An acceptor that C4 holds back | Until it has caught up; not counted | At most 3.5 s after a failed exchange; counted |
+
+## A million fresh schedules after the work on narrow links
+
+At `1891647`, 14 of the million from seed 70000000 failed P4, P5 or P7. Ten had two causes:
+
+- The pause for overflowing queues outlasted its fault. Its average fell by a twentieth per reply, and a paused standby gets
+  few replies. It now ends once three acceptors answer without a queue, and lasts 600 ms instead of up to 3 s. With all hosts at 5, 2.5 and
+  1 Mbit/s during a takeover, the shorter pause took late grants from 0, 3,488 and 17,490 to 0, 4,486 and 17,689, and lost leases
+  at 1 Mbit/s from 1,448 to 736.
+- A renewal whose missing members were all in their restart wait asked nobody, and so missed the map in which its voters were a majority.
+
+Four late handovers remain. The first three fail on `e64e665` too.
+
+| Seed | What happens |
+| --- | --- |
+| 70360686 | Two servers release within 14 ms, neither knowing of the other. Both yield, and the later one's faster clock ends its yield first. |
+| 70447251 | A holder releases 0.9 s after its grant. The standbys have not registered, and the one acceptor that knows them sends notices in vain. |
+| 70570058 | A second release after 60 ms, during a partition; not traced further. |
+| 70769237 | Three standbys contend in a changing cell with a member that delays by up to 12 s; not traced further. |
