@@ -279,3 +279,14 @@ client hears of that; such a claim now counts as a candidate only until the drai
 | The store's model raises a promise with the floor; the table's bounds follow its new layout. | Right. A higher promise only refuses more. |
 | The congested member's test counts refills too; the unpaced handover has 21 cases; the supervisor's test closes every descriptor. | Stricter. |
 | `662d2dd` deleted two mutants whose rules remained. | Rejected. "Contested grant is renewed" was restored. |
+
+## The check of `1891647`
+
+Someone who wrote none of the changes ran all five workloads on seeds 880301 to 880304. No run broke P1 to P7. Seeds 880303 and
+880304 were clean. This summary is from the logs, by one of the authors; the two later fixes (`7bc3ad5`, `4d7b3a6`) were not part of it.
+
+| Seed and workload | Failed check |
+| --- | --- |
+| 880301, `relays` | Rank order: 24 of 410 releases, 23 of them at one instant. Not traced. |
+| 880301 and 880302, `mixed-versions` | Rank order: 7 of 66 and 11 of 68 expiries. An earlier run showed the same when the crashed holder ran the old release. |
+| 880302, `four-pods` | Token order, on 2 volumes: 926 followed 22,278. The terms began 128 s apart, and 4 of the 8 acceptors restarted in between. That fits the documented limit, but the check excuses only a simultaneous restart. The cells' members were not verified. |

@@ -188,3 +188,6 @@ Four late handovers remain. The first three fail on `e64e665` too.
 | 70447251 | A holder releases 0.9 s after its grant. The standbys have not registered, and the one acceptor that knows them sends notices in vain. |
 | 70570058 | A second release after 60 ms, during a partition; not traced further. |
 | 70769237 | Three standbys contend in a changing cell with a member that delays by up to 12 s; not traced further. |
+
+The million from seed 0, which had passed at `f8e23e3` after three fixes made for it, has 4 failures on `eac10a4`. In seed 219319 a rival's prepare
+preempts a propose, and two members on a dead link make the cell look too slow for the immediate repeat. Using the majority's round trip there is the likely fix.
