@@ -109,3 +109,14 @@ restarted the subscription's timeout. Such a term is now confirmed directly (`3d
 
 The audit's limit on unknown watch answers fails when workloads share too few CPUs. With four copies of its two hardest rounds on 5 CPUs,
 `e64e665` had 2,070 of 241,000, and the code after both fixes 1,048 and 1,066.
+
+## Figures that got worse between `f4ac300` and `eac10a4`
+
+These were not measured alternately, and their cause is not traced. The congestion windows of lookups are a suspect, since they take a CPU's queue for a link's.
+
+| Run | Before | After |
+| --- | --- | --- |
+| `rack-failure --full-scale`, processes: lag p99 | 238-257 ms | 245-331 ms |
+| The same: unknown | 0.004-0.006% | 0.03-0.22% |
+| 8 candidates, processes: unknown | 0.06-0.15%; 1.5-1.9% at `e64e665` | 0.10-2.6% |
+| `rolling-restart --full-scale`, simulator: unknown | 0.004% | 0.057% |
