@@ -289,4 +289,7 @@ Someone who wrote none of the changes ran all five workloads on seeds 880301 to 
 | --- | --- |
 | 880301, `relays` | Rank order: 24 of 410 releases, 23 of them at one instant. Not traced. |
 | 880301 and 880302, `mixed-versions` | Rank order: 7 of 66 and 11 of 68 expiries. An earlier run showed the same when the crashed holder ran the old release. |
-| 880302, `four-pods` | Token order, on 2 volumes: 926 followed 22,278. The terms began 128 s apart, and 4 of the 8 acceptors restarted in between. That fits the documented limit, but the check excuses only a simultaneous restart. The cells' members were not verified. |
+| 880302, `four-pods` | Token order, on 2 volumes: 926 followed 22,278. The terms began 128 s apart, and three of their cell's five members restarted in between. That is the documented limit, but the check excuses only a simultaneous restart. |
+
+Two findings of earlier runs are not traced: 1 of 1,064 transfers went to another standby (seed 770111), and 29 of 415 handovers in a
+drain were out of rank (`one-pod`, seed 770101). Delay and replay were not part of this check.
