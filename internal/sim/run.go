@@ -98,6 +98,9 @@ func (s *simulation) runScenario(ctx context.Context) error {
 	}
 	for _, h := range s.hosts {
 		h.resetUsage()
+		if rate := s.options.AcceptorDatagramRate; rate > 0 && h.acceptorNode != nil {
+			h.acceptorNode.LimitDatagramRate(rate)
+		}
 		if h.vms != nil {
 			h.vms.startLookups()
 		}

@@ -57,6 +57,8 @@ type Options struct {
 	// IsSequential keeps the run on one core, for callers that make several runs at once. It does not
 	// change the history.
 	IsSequential bool
+	// AcceptorDatagramRate, if positive, limits the datagrams per second that each acceptor sends and receives from time 0.
+	AcceptorDatagramRate int
 }
 
 // simulation is the fleet of one run. Only world context changes it.

@@ -14,14 +14,14 @@ import (
 	"github.com/jinhae-cloud/volease/internal/scenario"
 )
 
-func generateLayout(t *testing.T, parsed *scenario.Scenario, err error) *scenario.Fleet {
-	t.Helper()
+func generateLayout(tb testing.TB, parsed *scenario.Scenario, err error) *scenario.Fleet {
+	tb.Helper()
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	layout, err := scenario.GenerateFleet(parsed)
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	return layout
 }
@@ -38,15 +38,15 @@ func loadLayout(t *testing.T, name string) *scenario.Fleet {
 	return generateLayout(t, parsed, err)
 }
 
-func recordHistory(t *testing.T, layout *scenario.Fleet, options Options) *history.History {
-	t.Helper()
-	recorders, err := Run(t.Context(), layout, options)
+func recordHistory(tb testing.TB, layout *scenario.Fleet, options Options) *history.History {
+	tb.Helper()
+	recorders, err := Run(tb.Context(), layout, options)
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	recorded, err := history.Merge(recorders...)
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	return recorded
 }

@@ -105,6 +105,9 @@ func (n *Node) handleArrival(now time.Duration, arrival *packet) {
 	host := n.host
 	if host.endpoint != nil && !arrival.isPastInboundLimits {
 		delay, isAdmitted := host.endpoint.Receive(now, netfault.Packet{Peer: arrival.fromHost, Flow: arrival.flow, Size: len(arrival.payload)})
+		if isAdmitted && delay == 0 {
+			delay, isAdmitted = n.enqueueDatagram(now)
+		}
 		if !isAdmitted {
 			host.shard.freePacket(arrival)
 			return

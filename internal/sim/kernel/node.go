@@ -15,6 +15,9 @@ import (
 // sequenceBits is the part of an event's order that holds its origin's sequence number.
 const sequenceBits = 40
 
+// maxDatagramQueueDelay is the length of the queue of LimitDatagramRate.
+const maxDatagramQueueDelay = time.Second
+
 // CostModel gives the CPU time of a node's work. A node handles nothing else while it is busy,
 // and its datagrams leave when the work before them is done.
 type CostModel struct {
@@ -62,6 +65,8 @@ type Node struct {
 	wakeAt, busyUntil time.Duration
 	// cost is the CPU time of the current iteration so far.
 	cost time.Duration
+	// With LimitDatagramRate, each datagram occupies a FIFO queue for datagramTime. That is empty from queueIdleAt.
+	datagramTime, queueIdleAt time.Duration
 }
 
 // AddNode adds a stopped node with an unused IPv4 base address.
@@ -121,6 +126,21 @@ func (n *Node) ScheduleAction(delay time.Duration, action func()) {
 // AddCost charges CPU time for work that the cost model does not see. It is for node context.
 func (n *Node) AddCost(cost time.Duration) { n.cost += cost }
 
+// LimitDatagramRate makes the datagrams that the node sends and receives share one FIFO queue ahead of its
+// sockets, as a user-space tunnel does. It is for world context.
+func (n *Node) LimitDatagramRate(datagramsPerSecond int) {
+	n.datagramTime = time.Second / time.Duration(datagramsPerSecond)
+}
+
+// enqueueDatagram returns the delay of a received datagram under LimitDatagramRate, or false if it is dropped.
+func (n *Node) enqueueDatagram(now time.Duration) (time.Duration, bool) {
+	if n.queueIdleAt-now > maxDatagramQueueDelay {
+		return 0, false
+	}
+	n.queueIdleAt = max(n.queueIdleAt, now) + n.datagramTime
+	return n.queueIdleAt - now, true
+}
+
 func (n *Node) takeOrder() uint64 {
 	n.sequence++
 	return n.index<<sequenceBits | n.sequence
@@ -147,6 +167,7 @@ func (n *Node) Send(class transport.Class, to netip.AddrPort, payload []byte) {
 		return
 	}
 	now := n.host.GetTime()
+	n.queueIdleAt = max(n.queueIdleAt, now) + n.datagramTime // It delays the received datagrams.
 	departure := n.host.getFinishTime(now, n.cost)
 	flow := (n.index<<24|uint64(destination.nodeIndex))<<2 | uint64(class)
 	if n.host.endpoint == nil {
