@@ -235,7 +235,9 @@ func (e *Engine) evaluateAttempt(now clock.Instant, v *volume) {
 
 // findUnavailableMembers returns the members that seem to be down, or are in their restart wait.
 func (c *cell) findUnavailableMembers(now clock.Instant) paxoslease.MemberSet {
-	return c.findMembers(func(p *peer) bool { return p.isSilent(now.Add(-p.acceptor.roundTrip)) || now < p.acceptor.votesFrom })
+	return c.findMembers(func(p *peer) bool {
+		return p.isSilent(now.Add(-p.acceptor.roundTrips.Minimum)) || now < p.acceptor.votesFrom
+	})
 }
 
 func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {

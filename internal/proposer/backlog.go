@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/flowcontrol"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 )
 
@@ -34,7 +35,7 @@ type replyStream struct {
 // observeReply records the reply to a request from sentAt. Its sender has answered those up to answeredUntil.
 func (s *replyStream) observeReply(now, sentAt, answeredUntil clock.Instant) {
 	// An acceptor on this host does not use the link, and a replayed reply tells nothing about its queue.
-	if roundTrip := now.Sub(sentAt); roundTrip <= maxWideRoundTrip || roundTrip > timedBatchTimeout || sentAt < answeredUntil {
+	if roundTrip := now.Sub(sentAt); roundTrip <= flowcontrol.MaxWideRoundTrip || roundTrip > timedBatchTimeout || sentAt < answeredUntil {
 		return
 	}
 	if s.length++; now.Sub(s.arrivedAt) > maxBacklogSilence {
@@ -75,7 +76,7 @@ func (c *cell) isSaturated(now clock.Instant) bool {
 func (e *Engine) mayBeQueued(now clock.Instant, v *volume) bool {
 	age := now.Sub(v.round.startedAt)
 	return age < min(phaseTimeout+2*maxRoundTrip, e.durations.Lease/2) && (v.cell.isBacklogged(now, v.round.sentAt, v.round.voted) ||
-		(e.uplink.isNarrow(now) && age < phaseTimeout+4*v.cell.estimateRoundTrip(now)))
+		(e.uplink.IsNarrow(now) && age < phaseTimeout+4*v.cell.estimateRoundTrip(now)))
 }
 
 // peakDelay is the maximum of an acceptor's queueing delays, each of which decays exponentially.
@@ -118,7 +119,7 @@ func (e *Engine) selectWideMembers(now clock.Instant, c *cell) paxoslease.Member
 
 // sharesNarrowUplink reports whether the acceptor p is on this host, and that has a narrow link.
 func (e *Engine) sharesNarrowUplink(now clock.Instant, p *peer) bool {
-	return e.uplink.isNarrow(now) && p.acceptor.roundTrip <= maxWideRoundTrip/4 && p.acceptor.pacer.latestRoundTrip <= maxWideRoundTrip/4
+	return e.uplink.IsNarrow(now) && p.acceptor.roundTrips.Minimum <= flowcontrol.MaxWideRoundTrip/4 && p.acceptor.pacer.latestRoundTrip <= flowcontrol.MaxWideRoundTrip/4
 }
 
 // findCongestedMembers returns the members that an operation of the given age leaves out, in retransmissions

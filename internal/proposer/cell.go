@@ -62,7 +62,7 @@ func (c *cell) getAllMembers() paxoslease.MemberSet { return c.quorum.Members | 
 func (c *cell) getRoundTrip() time.Duration {
 	var roundTrip time.Duration
 	for _, member := range c.members {
-		roundTrip = max(roundTrip, member.acceptor.roundTrip)
+		roundTrip = max(roundTrip, member.acceptor.roundTrips.Minimum)
 	}
 	return roundTrip
 }
@@ -78,7 +78,7 @@ func (c *cell) getMajorityRoundTrip(now clock.Instant) time.Duration {
 func (c *cell) findMajorityDelay(now clock.Instant, getDelay func(*acceptorState) time.Duration) time.Duration {
 	var answersAt paxoslease.MemberInstants
 	for member, p := range c.members {
-		if answersAt[member] = now.Add(getDelay(p.acceptor)); p.acceptor.roundTripCount == 0 || p.isUnresponsive(now) {
+		if answersAt[member] = now.Add(getDelay(p.acceptor)); p.acceptor.roundTrips.IsEmpty() || p.isUnresponsive(now) {
 			answersAt[member] = clock.Never
 		}
 	}

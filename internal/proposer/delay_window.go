@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/flowcontrol"
 )
 
 const (
@@ -11,8 +12,6 @@ const (
 	// totalInitialDelayWindow take about 60 ms at 1 Mbit/s.
 	totalInitialDelayWindow = 64
 	totalMinDelayWindow     = 16
-	// A round trip of at most maxWideRoundTrip rules out a narrow link.
-	maxWideRoundTrip = time.Millisecond
 	// targetVoteQueueDelay exceeds targetQueueDelay, so that lookups yield first.
 	targetVoteQueueDelay = 60 * time.Millisecond
 	// A delay window starts over once it has not been adjusted for delayWindowLifetime.
@@ -40,7 +39,7 @@ func (w *delayWindow) adjust(now clock.Instant, roundTrip time.Duration, cellCou
 	answeredCount, urgentCount := float64(w.answeredCount), float64(w.urgentCount)
 	w.answeredCount, w.urgentCount = 0, 0
 	switch {
-	case roundTrip <= maxWideRoundTrip:
+	case roundTrip <= flowcontrol.MaxWideRoundTrip:
 		w.size = 0
 	case w.size == 0 || now >= w.expiresAt:
 		*w = delayWindow{size: max(2, totalInitialDelayWindow/float64(cellCount)), expiresAt: now.Add(delayWindowLifetime + 2*min(roundTrip, maxRoundTrip))}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/flowcontrol"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -72,8 +73,10 @@ type Engine struct {
 	// vacancy counts the prepares that met no other ballot, and suspicion the polls for holders that had been confirming.
 	vacancy, suspicion streak
 	replies            replyStream
-	uplink             uplink
+	uplink             flowcontrol.Link
 	overflow           overflowBackoff
+	// handoverAt is the time of the latest handover to this server. Acquisitions do not wait until expeditedUntil.
+	handoverAt, expeditedUntil clock.Instant
 	// peakDelay is the maximum over all acceptors.
 	peakDelay peakDelay
 
@@ -123,9 +126,9 @@ func New(config Config, now clock.Instant) *Engine {
 	}
 	e.lookups, e.firstMembers = slab.NewKeyed(config.Seed, func(l *lookup) placement.VolumeKey { return l.key }), map[*cell]int{}
 	e.subscriptions, e.voucher.joinTimer.task = map[uint64]*subscription{}, joinTimeout{}
-	e.renewals = scheduler{uplink: &e.uplink, maxUplinkQueue: 4 * maxUplinkQueue}
-	e.releaseScheduler = scheduler{uplink: &e.uplink, maxUplinkQueue: 2 * maxUplinkQueue}
-	e.attempts = scheduler{uplink: &e.uplink, maxUplinkQueue: 3 * maxUplinkQueue / 2}
+	e.renewals = scheduler{uplink: &e.uplink, maxUplinkQueue: 4 * flowcontrol.MaxLinkQueue}
+	e.releaseScheduler = scheduler{uplink: &e.uplink, maxUplinkQueue: 2 * flowcontrol.MaxLinkQueue}
+	e.attempts = scheduler{uplink: &e.uplink, maxUplinkQueue: 3 * flowcontrol.MaxLinkQueue / 2}
 	e.adoptMap(config.Map)
 	e.tickPhase = clock.Instant(e.random.Int64N(int64(e.durations.RenewInterval)))
 	e.ticks.start(e.roundDown(now, e.durations.RenewInterval))
@@ -182,7 +185,7 @@ func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram)
 	reply := e.endpoint.BeginReply(datagram, &message.Header)
 	defer func() {
 		// Replies do not wait. A quarter of their bytes is not counted, so that they cannot starve the requests.
-		e.uplink.observeDatagram(now, reply.EstimateSize()*3/4)
+		e.uplink.ObserveDatagram(now, reply.EstimateSize()*3/4)
 		reply.Finish()
 	}()
 	for message.Next() {

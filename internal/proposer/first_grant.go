@@ -12,7 +12,7 @@ import (
 
 // computeFirstGrant returns D for a propose. On a narrow link a burst can delay the renewal by the whole queue.
 func (e *Engine) computeFirstGrant(now clock.Instant, c *cell) time.Duration {
-	if (e.uplink.isNarrow(now) || e.overflow.isQueueFull() || c.isSaturated(now)) && e.isLeaseLong() {
+	if (e.uplink.IsNarrow(now) || e.overflow.isQueueFull() || c.isSaturated(now)) && e.isLeaseLong() {
 		return e.durations.ComputeRenewal(0)
 	}
 	return e.durations.ComputeFirstGrant(c.estimateRoundTrip(now))

@@ -177,7 +177,7 @@ func (e *Engine) reportOverdueLookup(now clock.Instant, v *volume) {
 }
 
 func (e *Engine) beginFollowLookup(now clock.Instant, v *volume) {
-	timeout := e.computeConfirmationTimeout() + 2*max(v.cell.getRoundTrip(), e.lookupLatency.getTimeout())
+	timeout := e.computeConfirmationTimeout() + 2*max(v.cell.getRoundTrip(), e.lookupLatency.GetTimeout())
 	l := e.findOrAddLookup(v.key, v.cell)
 	l.follower = v
 	e.addWaiter(l, waiter{startedAt: now, timeoutAt: now.Add(timeout)})

@@ -124,7 +124,7 @@ func (e *Engine) startQueuedFollows(now clock.Instant) clock.Instant {
 		return now
 	}
 	full, divisor := e.computeFullFollowWindow(), max(w.divisor, 1)
-	if e.uplink.isNarrow(now) && e.claimCount > 0 {
+	if e.uplink.IsNarrow(now) && e.claimCount > 0 {
 		divisor = 1 // The uplink paces the questions, and the prepares of an unregistered standby cost far more.
 	}
 	next := w.recoveryEnd
@@ -218,7 +218,7 @@ func (e *Engine) isCongested(latency time.Duration) bool {
 	}
 	var roundTrip time.Duration
 	for _, p := range e.acceptors {
-		roundTrip = max(roundTrip, p.acceptor.roundTrip)
+		roundTrip = max(roundTrip, p.acceptor.roundTrips.Minimum)
 	}
 	return latency > min(maxQueueDelay+2*roundTrip, maxRoundTrip)
 }

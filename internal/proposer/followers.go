@@ -165,7 +165,7 @@ func (e *Engine) notifyFollowers(now clock.Instant, v *volume, flags wire.Flags)
 	}
 	notice := wire.Entry{Kind: wire.KindNotice, Key: v.key, Ballot: paxoslease.Ballot{Counter: v.term.Counter, Owner: e.config.Incarnation}}
 	// A drain through a narrow link notifies only the standbys. The watchers learn of it within an interval.
-	isDeferred := e.uplink.isNarrow(now) && v.cell.releases.queuedCount > 0
+	isDeferred := e.uplink.IsNarrow(now) && v.cell.releases.queuedCount > 0
 	for index, f := range v.followers {
 		class := lookupClass
 		notice.Flags, notice.Position = 0, 0

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/flowcontrol"
 )
 
 // Until the first answers, which decide how the other attempts are made, the cells share
@@ -43,7 +44,7 @@ type scheduler struct {
 	window int
 	ready  []*limiter
 	// No operation starts while the queue of uplink, if that is set, exceeds maxUplinkQueue.
-	uplink         *uplink
+	uplink         *flowcontrol.Link
 	maxUplinkQueue time.Duration
 	pausedUntil    clock.Instant
 	// probing holds the limiters until endProbe; it is nil afterwards, and for the classes that do not probe.
@@ -136,7 +137,7 @@ func (s *scheduler) findStartInstant() clock.Instant {
 	if s.uplink == nil {
 		return 0
 	}
-	return max(s.uplink.idleAt.Add(-s.maxUplinkQueue), s.pausedUntil)
+	return max(s.uplink.IdleAt.Add(-s.maxUplinkQueue), s.pausedUntil)
 }
 
 // findWakeInstant returns when startQueued must be called again.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/flowcontrol"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/slab"
@@ -61,7 +62,7 @@ type lookupState struct {
 	// nonce is the last nonce sent; it only increases.
 	nonce         uint64
 	hints         hintCache
-	lookupLatency latencyEstimator
+	lookupLatency flowcontrol.Latency
 	// firstMembers counts, per cell, how often lookups have moved on to another first member.
 	firstMembers map[*cell]int
 }
@@ -117,7 +118,7 @@ func (e *Engine) Lookup(now clock.Instant, ref placement.VolumeRef, timeout time
 		return
 	}
 	if timeout <= 0 {
-		timeout = DefaultLookupTimeout + 2*e.lookupLatency.mean
+		timeout = DefaultLookupTimeout + 2*e.lookupLatency.Mean
 	}
 	e.pendingLookupCount++
 	e.addWaiter(e.findOrAddLookup(ref.Key, c), waiter{listener: listener, startedAt: now, timeoutAt: now.Add(timeout)})

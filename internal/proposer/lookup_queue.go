@@ -102,10 +102,10 @@ func (e *Engine) transmitQueuedLookups(now clock.Instant) clock.Instant {
 	q := &e.lookupQueue
 	if now >= q.periodEnd {
 		q.currentCount, q.previousCount = 0, q.currentCount
-		q.periodStart, q.periodEnd = now, now.Add(max(minLookupRetryInterval, e.lookupLatency.getTimeout()))
+		q.periodStart, q.periodEnd = now, now.Add(max(minLookupRetryInterval, e.lookupLatency.GetTimeout()))
 	}
 	window := min(max(len(e.servers)/maxWindowsPerCycle, minLookupWindow), maxLookupWindow)
-	if e.lookupLatency.mean > maxUsefulLatency && e.followWindow.isOverloaded(now) {
+	if e.lookupLatency.Mean > maxUsefulLatency && e.followWindow.isOverloaded(now) {
 		window = overloadLookupWindow
 	}
 	for budget := advanceBudget; q.readyPeers.first != nil; {
@@ -192,7 +192,7 @@ func (e *Engine) observeLookupReply(now clock.Instant, entryCount int) {
 		return
 	}
 	p.lookupAnsweredUntil = e.message.SentAt
-	e.lookupLatency.observe(latency)
+	e.lookupLatency.Observe(latency)
 	if p.acceptor == nil || (e.lookupQueue.hasBacklog() && e.isCongested(latency)) {
 		e.adjustFollowWindow(now, latency)
 	}

@@ -140,9 +140,9 @@ func (e *Engine) computeLookupRetryInterval(now clock.Instant, l *lookup, isHold
 		interval = silentHolderRetryInterval
 	}
 	// The timeout must still allow several tries, unless all answers are that slow. Only calls get them under overload.
-	limit := e.lookupLatency.getTimeout()
+	limit := e.lookupLatency.GetTimeout()
 	if first := &l.waiters[0]; first.listener != nil || (l.retryCount > 0 && !e.followWindow.isOverloaded(l.sentAt)) {
-		limit = min(limit, max(first.timeoutAt.Sub(first.startedAt)/8, e.lookupLatency.mean))
+		limit = min(limit, max(first.timeoutAt.Sub(first.startedAt)/8, e.lookupLatency.Mean))
 	}
 	for interval < limit {
 		interval *= 2
@@ -189,7 +189,7 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 		e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
 	case !l.hasOpenCandidate() && l.cell.quorum.HasMajority(l.located):
 		e.denyLookup(now, l)
-	case e.lookupQueue.hasBacklog() || e.replies.isDraining(now, l.sentAt) || e.uplink.isBusy(now):
+	case e.lookupQueue.hasBacklog() || e.replies.isDraining(now, l.sentAt) || e.uplink.IsBusy(now):
 		// The answer may be among the waiting datagrams.
 		e.setLookupRetry(now, l, e.computeRetryInstant(now, maxBacklogDeferral))
 	default:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/flowcontrol"
 	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -22,6 +23,8 @@ const (
 	maxSteadyDeviation = time.Millisecond
 	// A timed batch without a reply for timedBatchTimeout is taken as lost.
 	timedBatchTimeout = 2 * time.Second
+	// Votes and releases wait only long enough to share datagrams.
+	maxVoteUplinkWait = 80 * time.Millisecond
 )
 
 // pacer spaces the batches for one acceptor while datagrams queue on their way to it. The more servers
@@ -56,7 +59,7 @@ type pacedClass struct {
 	dueAt clock.Instant
 	// One batch at a time is timed from when it was finished, because its send time includes the pacing.
 	timedFinishedAt, timedSentAt clock.Instant
-	// timedOffset is uplink.sentByteCount after that batch, or 0 if it had several datagrams.
+	// timedOffset is uplink.SentByteCount after that batch, or 0 if it had several datagrams.
 	timedOffset      int
 	timedUplinkDelay time.Duration
 }
@@ -65,18 +68,18 @@ func (c *pacedClass) getInterval(now clock.Instant, renewInterval time.Duration)
 	return min(max(0, c.pacedUntil.Sub(now))/intervalDecayDivisor, maxBatchInterval, renewInterval/10)
 }
 
-func (c *pacedClass) observeFinish(now clock.Instant, batch *wire.Batch, link *uplink, renewInterval time.Duration) {
+func (c *pacedClass) observeFinish(now clock.Instant, batch *wire.Batch, link *flowcontrol.Link, renewInterval time.Duration) {
 	interval := c.getInterval(now, renewInterval)
 	c.scheduledAt, c.dueAt = min(max(now, c.scheduledAt.Add(interval)), now.Add(interval)), 0
 	if c.timedFinishedAt == 0 || now.Sub(c.timedFinishedAt) > timedBatchTimeout {
-		c.timedFinishedAt, c.timedSentAt, c.timedUplinkDelay = now, batch.Header.SentAt, link.getQueueDelay(now)
-		if c.timedOffset = link.sentByteCount; batch.DatagramCount > 1 {
+		c.timedFinishedAt, c.timedSentAt, c.timedUplinkDelay = now, batch.Header.SentAt, link.GetQueueDelay(now)
+		if c.timedOffset = link.SentByteCount; batch.DatagramCount > 1 {
 			c.timedOffset = 0
 		}
 	}
 }
 
-func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt clock.Instant, link *uplink, isQueueFull bool) {
+func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt clock.Instant, link *flowcontrol.Link, isQueueFull bool) {
 	c := &p.classes[class]
 	if c.timedFinishedAt == 0 || sentAt < c.timedSentAt {
 		return
@@ -86,7 +89,7 @@ func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt cl
 		return
 	}
 	if c.timedOffset != 0 {
-		link.observeReply(now, now.Add(-roundTrip), c.timedOffset)
+		link.ObserveReply(now, now.Add(-roundTrip), c.timedOffset)
 	}
 	if class != lookupClass {
 		p.latestRoundTrip = roundTrip
@@ -101,7 +104,7 @@ func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt cl
 	} else if p.shortestRoundTrip == 0 || (p.steadyCount >= minSteadyCount && roundTrip > minQueueDelay) || roundTrip < p.shortestRoundTrip {
 		p.shortestRoundTrip = roundTrip
 	}
-	if roundTrip <= maxWideRoundTrip {
+	if roundTrip <= flowcontrol.MaxWideRoundTrip {
 		p.peakDelay = peakDelay{}
 	} else if class != lookupClass {
 		p.peakDelay.observe(now, roundTrip-p.shortestRoundTrip)
@@ -143,15 +146,25 @@ func (p *pacer) limitDelay(now clock.Instant, class transport.Class, deadline cl
 	c.dueAt = min(cmp.Or(c.dueAt, clock.Never), now.Add(deadline.Sub(now)/8))
 }
 
+// expediteHandover reports whether a handover that begins now may overtake the work that waits for a
+// narrow link. Those of a drain may not, because they must share datagrams.
+func (e *Engine) expediteHandover(now clock.Instant) bool {
+	if e.expeditedUntil = 0; e.uplink.IsNarrow(now) && now.Sub(e.handoverAt) > attemptRetransmitInterval {
+		e.expeditedUntil = now.Add(yieldDuration / 2)
+	}
+	e.handoverAt = now
+	return e.expeditedUntil != 0
+}
+
 // findFinishInstant returns when the open batch is to be sent.
 func (e *Engine) findFinishInstant(now clock.Instant, open openBatch) clock.Instant {
-	maxWait := maxUplinkWait
+	maxWait := flowcontrol.MaxLinkWait
 	if open.peer.acceptor != nil && open.class != lookupClass {
-		if maxWait = maxVoteUplinkWait; open.class == acquisitionClass && now < e.uplink.expeditedUntil {
+		if maxWait = maxVoteUplinkWait; open.class == acquisitionClass && now < e.expeditedUntil {
 			maxWait = 0
 		}
 	}
-	at := min(e.uplink.findSendInstant(), open.peer.batches[open.class].Header.SentAt.Add(min(maxWait, e.durations.Lease/10)))
+	at := min(e.uplink.FindSendInstant(), open.peer.batches[open.class].Header.SentAt.Add(min(maxWait, e.durations.Lease/10)))
 	if open.peer.acceptor == nil {
 		return at
 	}

@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/flowcontrol"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 const (
-	roundTripSampleCount = 9
-	maxRoundTrip         = 600 * time.Millisecond
+	maxRoundTrip = flowcontrol.MaxRoundTrip
 	// A peer that has left at least minUnansweredCount transmissions unanswered for unresponsiveAfter is only probed.
 	minUnansweredCount = 3
 	unresponsiveAfter  = 400 * time.Millisecond
@@ -45,11 +45,8 @@ type peer struct {
 type acceptorState struct {
 	sample paxoslease.Sample
 	// votesFrom is no later than the end of the acceptor's restart wait.
-	votesFrom      clock.Instant
-	roundTrips     [roundTripSampleCount]time.Duration
-	roundTripCount int
-	// roundTrip is the minimum of roundTrips.
-	roundTrip time.Duration
+	votesFrom  clock.Instant
+	roundTrips flowcontrol.RoundTrips
 	// repliedAt is when the last reply arrived, and answeredUntil the latest send time that a reply echoed.
 	repliedAt, answeredUntil clock.Instant
 	// lossyUntil is when the acceptor is relied on again, after it missed or refused a request.
@@ -59,17 +56,9 @@ type acceptorState struct {
 	pacer     pacer
 }
 
-func (a *acceptorState) addRoundTrip(roundTrip time.Duration) {
-	a.roundTrips[a.roundTripCount%roundTripSampleCount] = min(roundTrip, maxRoundTrip)
-	a.roundTripCount++
-	a.roundTrip = slices.Min(a.roundTrips[:min(a.roundTripCount, roundTripSampleCount)])
-}
+func (a *acceptorState) getMinRoundTrip() time.Duration { return a.roundTrips.Minimum }
 
-func (a *acceptorState) getMinRoundTrip() time.Duration { return a.roundTrip }
-
-func (a *acceptorState) getLatestRoundTrip() time.Duration {
-	return a.roundTrips[max(a.roundTripCount-1, 0)%roundTripSampleCount]
-}
+func (a *acceptorState) getLatestRoundTrip() time.Duration { return a.roundTrips.Latest }
 
 // observeReply updates what is known of p from the header of a reply.
 func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
@@ -85,7 +74,7 @@ func (p *peer) observeReply(now clock.Instant, header *wire.Header) {
 	}
 	// A reply that later ones have overtaken tells of a delay that is over, and not of a queue.
 	if header.SentAt >= p.acceptor.answeredUntil {
-		p.acceptor.addRoundTrip(now.Sub(header.SentAt))
+		p.acceptor.roundTrips.Observe(now.Sub(header.SentAt))
 		p.acceptor.repliedAt, p.acceptor.answeredUntil = now, header.SentAt
 	}
 	p.acceptor.sample.Observe(header.Stamp, header.SentAt, now)
@@ -131,7 +120,7 @@ func (e *Engine) send(now clock.Instant, p *peer, class transport.Class, entry *
 	batch := p.batches[class]
 	datagramCount := max(batch.DatagramCount, 1)
 	if batch.Append(entry); batch.DatagramCount > datagramCount {
-		e.uplink.observeDatagram(now, transport.MaxDatagramSize)
+		e.uplink.ObserveDatagram(now, transport.MaxDatagramSize)
 	}
 }
 
@@ -147,7 +136,7 @@ func (e *Engine) finishBatches(now clock.Instant) clock.Instant {
 		if open.class == transport.ClassLookup {
 			open.peer.lookupDatagrams += batch.DatagramCount
 		}
-		e.uplink.observeDatagram(now, batch.EstimateOpenSize())
+		e.uplink.ObserveDatagram(now, batch.EstimateOpenSize())
 		if state := open.peer.acceptor; state != nil {
 			if e.overflow.isQueueFull() {
 				e.overflow.nextBatchAt = now.Add(overflowBatchGap)

@@ -67,7 +67,7 @@ func (e *Engine) scheduleRefill(now clock.Instant, g *group, members paxoslease.
 	}
 	if g.refill.pending |= members; g.refill.pending != 0 && !g.refill.timer.isSet() {
 		at := max(now.Add(-maxGroupSize*refillTimePerTerm), e.nextRefillAt) // Small groups share datagrams.
-		e.nextRefillAt = at.Add(time.Duration(len(g.members)) * max(refillTimePerTerm, e.uplink.getByteTime(now)*refillBytesPerTerm))
+		e.nextRefillAt = at.Add(time.Duration(len(g.members)) * max(refillTimePerTerm, e.uplink.GetByteTime(now)*refillBytesPerTerm))
 		e.timers.set(&g.refill.timer, at)
 	}
 }

@@ -79,7 +79,7 @@ func (t *releaseStart) run(e *Engine, now clock.Instant) {
 		interval = maxReleaseRetransmitInterval
 	}
 	// The notices go first, because each standby's request carries the release along.
-	isDeferred := e.uplink.isBusy(now) && (isComplete || r.cell.releases.queuedCount > 0 && now.Sub(r.startedAt) < yieldDuration)
+	isDeferred := e.uplink.IsBusy(now) && (isComplete || r.cell.releases.queuedCount > 0 && now.Sub(r.startedAt) < yieldDuration)
 	isDeferred = isDeferred || (now < e.overflow.pausedUntil && (isComplete || r.claim == nil))
 	if !isDeferred && !r.cell.isBacklogged(now, r.sentAt, r.acknowledged) {
 		members, fast := ^r.acknowledged, e.selectWideMembers(now, r.cell)&^e.findCongestedMembers(now, r.cell, 0, 0)

@@ -52,13 +52,13 @@ func (c *cell) observeLoss(now clock.Instant, members paxoslease.MemberSet) {
 // the renewals of a server on the same host. Retransmissions and ticks still reach those members.
 func (c *cell) selectFastMembers(now clock.Instant) paxoslease.MemberSet {
 	fast := c.findMembers(func(p *peer) bool {
-		return p.acceptor.roundTrip <= maxExtraRoundTrip && p.getCurrentDelay(now) <= maxExtraDelay
+		return p.acceptor.roundTrips.Minimum <= maxExtraRoundTrip && p.getCurrentDelay(now) <= maxExtraDelay
 	})
 	if fast != c.getAllMembers() {
 		roundTripLimit := 2*c.findMajorityDelay(now, (*acceptorState).getMinRoundTrip) + maxExtraRoundTrip
 		delayLimit := 2*c.findMajorityDelay(now, (*acceptorState).getLatestRoundTrip) + maxExtraDelay
 		fast = c.findMembers(func(p *peer) bool {
-			return p.acceptor.roundTrip <= roundTripLimit && p.getCurrentDelay(now) <= delayLimit
+			return p.acceptor.roundTrips.Minimum <= roundTripLimit && p.getCurrentDelay(now) <= delayLimit
 		})
 	}
 	return c.requireMajority(now, fast)

@@ -131,7 +131,7 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 	}
 	// The release may not have reached the acceptors yet, so the prepare carries it along.
 	relayTo := v.cell.getAllMembers()
-	if e.uplink.isBusy(now) && entry.Flags&wire.FlagDeferred == 0 {
+	if e.uplink.IsBusy(now) && entry.Flags&wire.FlagDeferred == 0 {
 		relayTo = 0 // That would more than double the bytes, and a member that needs it will say so.
 	}
 	if v.claim != nil && !v.getContention().addTombstone(entry.Ballot, relayTo) && !hasEndedYield {
@@ -168,7 +168,7 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 			e.overflow.pausedUntil = min(e.overflow.pausedUntil, now)
 		}
 		e.waitForTurn(now, v)
-		if isTerm && e.uplink.expediteHandover(now) && v.state == stateQueued {
+		if isTerm && e.expediteHandover(now) && v.state == stateQueued {
 			v.ticket.finish()
 			(*attemptStart)(v).run(e, now)
 		}

@@ -87,7 +87,7 @@ func (e *Engine) subscribe(now clock.Instant, s *subscription, receiver *peer) {
 func (e *Engine) expectReport(now clock.Instant, s *subscription) {
 	// The jitter spreads the direct confirmations of all followers if the relay has failed.
 	interval := e.durations.RenewInterval
-	roundDuration := min(wire.ComputeMaxRoundDuration(interval), 2*wire.ComputeQuietPeriod(interval)+max(s.reportAge, 2*e.lookupLatency.getTimeout()))
+	roundDuration := min(wire.ComputeMaxRoundDuration(interval), 2*wire.ComputeQuietPeriod(interval)+max(s.reportAge, 2*e.lookupLatency.GetTimeout()))
 	timeout := interval + roundDuration + interval/60 + time.Duration(e.random.Int64N(int64(interval/8)))
 	e.timers.set(&s.timer, now.Add(timeout))
 }

@@ -98,7 +98,7 @@ func (joinTimeout) run(e *Engine, now clock.Instant) {
 	}
 	e.send(now, p, class, &wire.Entry{Kind: wire.KindJoinRelay, Value: w.generation})
 	w.joinCount++
-	e.timers.set(&w.joinTimer, now.Add(min(e.durations.RenewInterval/50<<min(index, 4), e.durations.RenewInterval)+2*p.acceptor.roundTrip))
+	e.timers.set(&w.joinTimer, now.Add(min(e.durations.RenewInterval/50<<min(index, 4), e.durations.RenewInterval)+2*p.acceptor.roundTrips.Minimum))
 }
 
 // acceptsRelay reports whether a challenge from acceptor makes it the holder's relay. An earlier one in the

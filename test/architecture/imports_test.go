@@ -151,7 +151,7 @@ func forbidUses(t *testing.T, isForbidden func(use string) bool, directories ...
 
 func TestStateMachinesArePure(t *testing.T) {
 	forbidUses(t, isImpure, "internal/paxoslease", "internal/placement", "internal/reconfig",
-		"internal/wire", "internal/acceptor", "internal/proposer", "internal/mapfetch")
+		"internal/wire", "internal/acceptor", "internal/proposer", "internal/mapfetch", "internal/flowcontrol")
 }
 
 // P8. The pure packages are covered by TestStateMachinesArePure.
