@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/netip"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -78,6 +79,8 @@ type simulation struct {
 	catalogs []*lookupload.Catalog // by pod
 	surges   []director.Command
 	volumes  []placement.VolumeRef
+	// tracedIDs maps a volume's index to its ID, if Options.Trace is set.
+	tracedIDs sync.Map
 	// holders is indexed by volume. Nodes update it atomically.
 	holders []int32
 	// origin is the reference time of time 0, once isStarted is set.
@@ -190,6 +193,9 @@ func (s *simulation) declareVolume(recorder *history.Recorder, index int32, volu
 	}
 	s.volumes[index], s.holders[index] = reference, director.NoHost
 	recorder.RecordVolume(history.VolumeIndex(index), int32(reference.Cell), id.String())
+	if s.options.Trace != nil {
+		s.tracedIDs.Store(int(index), id)
+	}
 	return nil
 }
 

@@ -175,7 +175,7 @@ func TestCPULimitStarvesRenewals(t *testing.T) {
 func TestTraceNamesNodesAndVolumes(t *testing.T) {
 	var trace strings.Builder
 	recordHistory(t, parseLayout(t, tinyScenario+"events: [{at: 1, do: handover, volumes: all}]"), Options{Trace: &trace})
-	for _, expected := range []string{"> acceptor-4 ", "> vm-5 ", " volume=19\n"} {
+	for _, expected := range []string{"> acceptor-4 ", "> vm-5 ", " is volume=19\n", "contacts=1 volume=19\n"} {
 		if !strings.Contains(trace.String(), expected) {
 			t.Errorf("the trace does not contain %q", expected)
 		}

@@ -33,6 +33,8 @@ func (t *tracer) traceMessage(message kernel.Message) bool {
 	s := t.sim
 	for index := len(t.volumes); index < len(s.volumes); index++ {
 		t.volumes[s.volumes[index].Key] = index
+		id, _ := s.tracedIDs.Load(index)
+		fmt.Fprintf(s.options.Trace, "# %v is volume=%d\n", id, index)
 	}
 	sentAt := s.findHost(message.From).machine.GetTime() - s.origin
 	prefix := fmt.Sprintf("%.6f %s > %s", sentAt.Seconds(), t.nameNode(message.From), t.nameNode(message.To))
