@@ -171,6 +171,10 @@ func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, ent
 		e.relay.handleJoin(now, wire.Contact{Node: wire.GetNodeID(e.request.Sender), Address: datagram.From}, entry)
 		return true
 	}
+	if entry.Kind == wire.KindClockSample {
+		e.relay.followers.observeClock(now, &e.request.Header, e.request.SentAt)
+		return true
+	}
 	if datagram.Class == transport.ClassLookup {
 		return e.handleLookupEntry(now, datagram.From, entry)
 	}

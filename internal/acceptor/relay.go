@@ -127,6 +127,7 @@ func (r *relay) challenge(now clock.Instant, index uint32) {
 
 // handleVouch counts a holder's answer. The round number proves that it follows the round's start.
 func (r *relay) handleVouch(now clock.Instant, header *wire.Header, entry *wire.Entry) {
+	r.followers.observeClock(now, header, header.Stamp.Clock)
 	ref := entry.Relay
 	if r.phase == relayIdle || ref.Incarnation != r.feed.ref.Incarnation || ref.Round != r.round || int(ref.Slot) >= len(r.slots) {
 		return
@@ -157,7 +158,7 @@ func (r *relay) retractSlot(index uint32) {
 
 // handleSubscribe registers a subscriber for the rounds that start from now on.
 func (r *relay) handleSubscribe(now clock.Instant, header *wire.Header, address netip.AddrPort, entry *wire.Entry) {
-	key := subscriberKey{node: wire.GetNodeID(header.Sender), readerID: header.ReaderID}
+	key := makeSubscriberKey(header)
 	isOwn := entry.Relay.Incarnation == r.feed.ref.Incarnation
 	switch {
 	case r.interval == 0:
@@ -171,6 +172,7 @@ func (r *relay) handleSubscribe(now clock.Instant, header *wire.Header, address 
 			r.followers.add(now, key, address, forwarded, entry)
 		}
 	}
+	r.followers.observeClock(now, header, header.SentAt)
 }
 
 // advance runs the round and sends reports, and returns when it must be called again.

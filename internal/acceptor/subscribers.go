@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -32,10 +33,16 @@ type subscriberKey struct {
 	isRelay     bool
 }
 
+func makeSubscriberKey(header *wire.Header) subscriberKey {
+	return subscriberKey{node: wire.GetNodeID(header.Sender), readerID: header.ReaderID}
+}
+
 type subscriber struct {
 	subscriberKey
 	address       netip.AddrPort
 	subscriptions []subscription
+	// The subscriber's latest message was sent at sentAt on its clock, and arrived at arrivedAt.
+	sentAt, arrivedAt clock.Instant
 }
 
 type subscription struct {
@@ -74,6 +81,22 @@ func (t *subscriberTable) add(now clock.Instant, key subscriberKey, address neti
 		s.subscriptions = append(s.subscriptions, subscription{feed: f, latest: request})
 		t.subscriptionCount++
 	}
+}
+
+// observeClock records that a message arrived which the subscriber sent at sentAt on its clock.
+func (t *subscriberTable) observeClock(now clock.Instant, header *wire.Header, sentAt clock.Instant) {
+	if index, found := t.indexes[makeSubscriberKey(header)]; found && sentAt > t.subscribers[index].sentAt {
+		t.subscribers[index].sentAt, t.subscribers[index].arrivedAt = sentAt, now
+	}
+}
+
+// computeClockBound returns a reading that the subscriber's clock had reached at the given instant. It only
+// counts backwards from the latest message, so it holds even if that clock has stopped at any time.
+func (s *subscriber) computeClockBound(at clock.Instant) clock.Instant {
+	if s.arrivedAt <= at {
+		return s.sentAt
+	}
+	return max(0, s.sentAt.Add(-paxoslease.MultiplyByDrift(s.arrivedAt.Sub(at))))
 }
 
 // findDueRequest returns the subscribe that the feed's latest round answers, or nil. R11 needs a round
@@ -121,10 +144,13 @@ func (r *relay) sendReports(now clock.Instant, s *subscriber) int {
 	if s.readerID != 0 {
 		header.Class = transport.ClassLookup
 	}
+	header.Stamp.Clock = s.sentAt
 	batch := r.endpoint.BeginRequest(s.address, header)
 	for index := range s.subscriptions {
 		if request := s.subscriptions[index].findDueRequest(); request != nil {
-			r.appendReport(batch, s, s.subscriptions[index].feed, request)
+			f := s.subscriptions[index].feed
+			batch.Header.Stamp.Clock = min(batch.Header.Stamp.Clock, s.computeClockBound(f.startedAt))
+			r.appendReport(batch, s, f, request)
 		}
 	}
 	defer batch.Finish()

@@ -13,8 +13,10 @@ type relayedTerm struct {
 	soleWatch *Watch
 	holder    string
 	token     uint64
-	hash      wire.KeyHash
-	slot      uint16
+	// askedAt is that of the direct confirmation.
+	askedAt clock.Instant
+	hash    wire.KeyHash
+	slot    uint16
 	// isUnconfirmed is set if the term has been queued for direct confirmation since its holder's last vouch.
 	isUnconfirmed bool
 }
@@ -43,7 +45,7 @@ func (v *volume) stopRelaying() {
 	v.relayedBy = nil
 }
 
-func (e *Engine) applyReport(now clock.Instant, s *subscription, report wire.Report, answer Answer) {
+func (e *Engine) applyReport(now clock.Instant, s *subscription, report wire.Report, answer Answer, roundStart clock.Instant) {
 	e.retractions.Load(report)
 	for index := len(s.terms) - 1; index >= 0; index-- {
 		switch term := &s.terms[index]; {
@@ -52,14 +54,15 @@ func (e *Engine) applyReport(now clock.Instant, s *subscription, report wire.Rep
 		case !report.HasVouched(uint32(term.slot)):
 			e.handleMissingVouch(now, term)
 		default:
-			e.applyVouch(now, term, answer)
+			// The term was held after term.askedAt too, which matters for a watch that is newer than the last clock sample.
+			askedAt := max(answer.AskedAt, min(roundStart, term.askedAt))
+			e.applyVouch(now, term, Answer{Holder: term.holder, Token: term.token, AskedAt: askedAt, ValidUntil: answer.ValidUntil})
 		}
 	}
 }
 
 func (e *Engine) applyVouch(now clock.Instant, term *relayedTerm, answer Answer) {
 	e.counters.RelayedConfirmations++
-	answer.Holder, answer.Token = term.holder, term.token
 	if term.isUnconfirmed {
 		term.isUnconfirmed = false
 		e.cancelDirectConfirmation(term.volume, answer)

@@ -33,6 +33,7 @@ type subscription struct {
 	forwardedAt clock.Instant
 	parts       wire.ReportAssembler
 	timer       timer
+	sampler     clockSampler
 }
 
 // cannotMissRetraction reports whether every retraction of a term that was announced under ref, in
@@ -63,7 +64,7 @@ func (e *Engine) relayTerm(now clock.Instant, v *volume, result *lookupResult) {
 		return
 	}
 	v.relayedBy, v.relayedIndex = s, len(s.terms)
-	s.terms = append(s.terms, relayedTerm{volume: v, holder: result.Holder, token: result.Token, hash: wire.HashKey(&v.key), slot: uint16(ref.Slot)})
+	s.terms = append(s.terms, relayedTerm{volume: v, holder: result.Holder, token: result.Token, askedAt: result.AskedAt, hash: wire.HashKey(&v.key), slot: uint16(ref.Slot)})
 	v.updateRelayedWatch()
 }
 
@@ -115,6 +116,7 @@ func (t *subscriptionTimeout) run(e *Engine, now clock.Instant) {
 func (e *Engine) endSubscription(now clock.Instant, s *subscription) {
 	e.retractAllTerms(now, s)
 	e.timers.stop(&s.timer)
+	e.timers.stop(&s.sampler.timer)
 	delete(e.subscriptions, s.ref.Incarnation)
 }
 
@@ -139,16 +141,18 @@ func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.
 		e.endSubscription(now, s)
 		return
 	}
-	// The round started after the subscribe had waited for Value on the relay's clock, so every
-	// holder vouched after askedAt, and its time left counts from then (R9).
+	// The round started after the subscribe had waited for Value on the relay's clock. That is after roundStart
+	// unless this clock has stopped since, and in any case after the header's stamp. So every holder vouched
+	// after askedAt, and its time left counts from then (R9).
 	subscribedAt, waited := clock.Instant(entry.Counter), time.Duration(min(entry.Value, uint64(time.Hour)))
-	askedAt := paxoslease.ComputeSupport(subscribedAt, waited)
+	roundStart := paxoslease.ComputeSupport(subscribedAt, waited)
+	askedAt := min(roundStart, max(subscribedAt, e.message.Stamp.Clock))
 	answer := Answer{AskedAt: askedAt, ValidUntil: paxoslease.ComputeSupport(askedAt, entry.Duration)}
 	// A standing subscription's log begins after the last report that was sent, which may have been lost.
 	report, isStanding := s.parts.Report, entry.Handle != 0
 	hasGap := isStanding && entry.Relay.Round-s.ref.Round >= uint64(entry.Handle)
 	switch {
-	case !report.IsWellFormed() || hasGap || askedAt > now:
+	case !report.IsWellFormed() || hasGap || roundStart > now:
 		// A subscription without terms needs no earlier log, so it can continue.
 		e.counters.RelayFailures++
 		e.retractAllTerms(now, s)
@@ -159,10 +163,11 @@ func (e *Engine) completeReport(now clock.Instant, s *subscription, entry *wire.
 	default:
 		s.confirmedAt = now
 	}
-	e.applyReport(now, s, report, answer)
+	e.applyReport(now, s, report, answer, roundStart)
 	s.ref.Round, s.reportedAt, s.reportAge = entry.Relay.Round+1, now, now.Sub(subscribedAt)-waited
 	s.isOverdue = false
 	e.resubscribeIfDue(now, s, waited, isStanding)
+	e.scheduleClockSamples(now, &s.sampler, min(roundStart, now))
 	e.expectReport(now, s)
 }
 

@@ -18,8 +18,8 @@ const joinTriesPerRelay = 3
 // I have not retracted is held now, with at least the challenge's time left.
 type voucher struct {
 	// relay is the slot from the latest challenge; its Acceptor is 0 before the first.
-	relay        wire.RelayRef
-	challengedAt clock.Instant
+	relay                   wire.RelayRef
+	challengedAt, vouchedAt clock.Instant
 	// relayClass is the class of that challenge. A relay accepts joins in it too.
 	relayClass transport.Class
 	// isForwarding tells that the relay forwards the rounds of other relays.
@@ -113,6 +113,12 @@ func (e *Engine) acceptsRelay(acceptor wire.NodeID) bool {
 	return index >= 0 && index < slices.Index(relays, placement.MemberID(w.relay.Acceptor))
 }
 
+// isVouchingTo reports whether this holder has vouched in the latest round of the acceptor p.
+func (e *Engine) isVouchingTo(now clock.Instant, p *peer) bool {
+	w := &e.voucher
+	return w.relay.Acceptor == p.contact.Node && w.vouchedAt == w.challengedAt && e.isWithinLastRound(now, w.vouchedAt)
+}
+
 // retractShortTerms retracts the terms that are invalid or have less than minTimeLeft, and reports whether
 // the holder can vouch for the rest. It retracts no valid term if many lack a renewal, or if one is about to
 // get it, as after a stall: their followers could not return to the relay without asking directly.
@@ -174,5 +180,6 @@ func (e *Engine) handleChallenge(now clock.Instant, challenge *wire.Entry, reply
 			answer.Data = w.retractions[generation%wire.MaxRetractions].AppendTo(answer.Data, answer.Flags)
 		}
 	}
+	reply.Header.Stamp.Clock, w.vouchedAt = now, now
 	reply.Append(&answer)
 }

@@ -45,7 +45,8 @@ type Header struct {
 	// echoes it, so that each answer counts from the transmission that caused it (R2).
 	SentAt     clock.Instant
 	MapVersion uint64
-	// Stamp is set in datagrams to and from acceptors (R8).
+	// Stamp is the replier's clock: a reading in a reply, and a lower bound in a request. That is a bound for
+	// the send time (R8), or in a report for the start of its rounds (R11).
 	Stamp paxoslease.Stamp
 	// HighestCounter is the highest counter that the replying acceptor has seen.
 	HighestCounter uint64

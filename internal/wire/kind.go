@@ -52,6 +52,7 @@ const (
 	KindProposeInGroup // a propose that attaches the record to the group Value (R14)
 
 	KindForwardedReport // a KindReport from the follower's own relay, on a round of another (R11)
+	KindClockSample     // follower to relay; only the header's send time matters (R11)
 
 	kindCount
 )

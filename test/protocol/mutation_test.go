@@ -137,6 +137,7 @@ func TestRemovingAcquisitionOrReleaseRuleFailsTrace(t *testing.T) {
 
 func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 	t.Parallel()
+	ignoreClockSample := replace("proposer/subscription", "max(subscribedAt, e.message.Stamp.Clock)", "now")
 	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("R9 holder confirms", "TestLookupThroughCutOffAcceptorAfterHandover", staleAnswer,
 			replace("proposer/followers", "} else if v.isHeld(now) {", "} else {"),
@@ -153,7 +154,9 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 		detectByTrace("R11 holder must vouch", "TestSilentHolderIsNotConfirmed", timeout, disable("proposer/relayed_term", "!report.HasVouched(uint32(term.slot))")),
 		detectByTrace("R11 vouch of this round", "TestReplayedRelayTrafficGivesNoStaleAnswer", staleAnswer, disable("acceptor/relay", "ref.Round != r.round")),
 		detectByTrace("R11 time of the subscribe", "TestDelayedRelayTrafficGivesNoStaleAnswer", staleAnswer,
-			replace("proposer/subscription", "paxoslease.ComputeSupport(subscribedAt, waited)", "now")),
+			replace("proposer/subscription", "min(roundStart, max(subscribedAt, e.message.Stamp.Clock))", "now")),
+		detectByTrace("R11 clock sample", "TestStoppedClockOfWatcherGivesNoStaleAnswer", staleAnswer, ignoreClockSample),
+		detectByTrace("R11 clock sample during the round", "TestClockSampleDuringRoundGivesNoStaleAnswer", staleAnswer, force("acceptor/subscribers", "s.arrivedAt <= at")),
 		detectByTrace("R11 report is new", "TestDuplicatedRelayTrafficGivesOneAnswerPerRound", anyFailure,
 			disable("proposer/subscription", "entry.Counter < uint64(s.startedAt) || entry.Relay.Round < s.ref.Round")),
 		detectByTrace("R11 no lost report", "TestReportAfterLostReportIsNotApplied", staleAnswer, disable("proposer/subscription", "entry.Relay.Round-s.ref.Round >= uint64(entry.Handle)")),
@@ -166,7 +169,7 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 		detectByTrace("R11 every follower", "TestRetractionGoesOnlyToFollowersOfTerm", staleAnswer, replace("proposer/vouch", ".audience |=", ".audience =")),
 		detectByTrace("R11 no lost upstream report", "TestRoundAfterLostUpstreamReportIsNotForwarded", staleAnswer, disable("acceptor/feed", "firstRound < f.oldestRound")),
 		detectByTrace("R11 time of the upstream subscribe", "TestDelayedForwardingGivesNoStaleAnswer", staleAnswer,
-			replace("acceptor/forwarding", "paxoslease.ComputeSupport(subscribedAt, waited)", "now")),
+			replace("acceptor/forwarding", "paxoslease.ComputeSupport(subscribedAt, waited)", "now"), ignoreClockSample),
 		detectByTrace("R11 every part", "TestIncompleteReportIsNotApplied", staleAnswer, disable("wire/relay", "int(entry.Position) != a.partCount")),
 		detectByTrace("R11 no missed retraction", "TestConfirmationOvertakenByRetractionIsNotRelayed", staleAnswer,
 			disable("proposer/subscription", "!s.cannotMissRetraction(ref, result.AskedAt)")),
