@@ -87,7 +87,7 @@ func (s *mapSource) suggestRefresh(isInformed bool) {
 func (s *mapSource) followAnnouncement(acceptor netip.AddrPort) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.policy.ObserveAnnouncement(s.client.Now()) {
+	if s.policy.ObserveAnnouncement(s.client.Now(), acceptor) {
 		s.announcers <- acceptor // The channel has room for all admitted fetches.
 	}
 }
@@ -104,7 +104,7 @@ func (s *mapSource) fetchFromAnnouncers(ctx context.Context) {
 				s.update(ctx, []string{acceptor.String()})
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
-				s.policy.FinishDirectFetch()
+				s.policy.FinishDirectFetch(acceptor)
 			})
 		}
 	}

@@ -40,20 +40,39 @@ func TestSilentCellCausesFewerSearchesWhileOtherAcceptorsAnswer(t *testing.T) {
 	}
 }
 
+func makeAddress(index int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, 1}), uint16(index))
+}
+
 func TestDirectFetchesAreLimitedButDoNotWaitForSearch(t *testing.T) {
 	var policy Policy
 	policy.RequestSearch()
-	var startTimes []time.Duration
-	for elapsed := time.Duration(0); elapsed < time.Second; elapsed += time.Millisecond {
-		if elapsed == 750*time.Millisecond {
-			policy.FinishDirectFetch()
+	const finishTime = 2750 * time.Millisecond
+	var startTimes, expected []time.Duration
+	for elapsed := time.Duration(0); elapsed < 3*time.Second; elapsed += time.Millisecond {
+		if elapsed == finishTime {
+			policy.FinishDirectFetch(makeAddress(0))
 		}
-		if policy.ObserveAnnouncement(clock.Instant(elapsed)) {
+		if policy.ObserveAnnouncement(clock.Instant(elapsed), makeAddress(len(startTimes))) {
 			startTimes = append(startTimes, elapsed)
 		}
 	}
-	if expected := []time.Duration{0, MinInterval, 2 * MinInterval, 3 * MinInterval, 750 * time.Millisecond}; !slices.Equal(startTimes, expected) {
+	for index := range MaxDirectFetchCount {
+		expected = append(expected, time.Duration(index)*MinInterval)
+	}
+	if expected = append(expected, finishTime); !slices.Equal(startTimes, expected) {
 		t.Errorf("direct fetches start at %v, expected %v", startTimes, expected)
+	}
+}
+
+func TestAcceptorGetsOneDirectFetchAtATime(t *testing.T) {
+	var policy Policy
+	policy.ObserveAnnouncement(0, makeAddress(0))
+	if policy.ObserveAnnouncement(clock.Instant(time.Second), makeAddress(0)) {
+		t.Error("a second fetch from the acceptor started before the first had finished")
+	}
+	if policy.FinishDirectFetch(makeAddress(0)); !policy.ObserveAnnouncement(clock.Instant(time.Second), makeAddress(0)) {
+		t.Error("no fetch from the acceptor started after the first had finished")
 	}
 }
 

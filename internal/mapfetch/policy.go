@@ -3,6 +3,8 @@
 package mapfetch
 
 import (
+	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -19,7 +21,7 @@ const (
 	silentCellInterval         = 5 * time.Second
 	informedSilentCellInterval = time.Minute
 	// MaxDirectFetchCount bounds the concurrent direct fetches.
-	MaxDirectFetchCount = 4
+	MaxDirectFetchCount = 16
 )
 
 // Policy admits two kinds of fetch. A search tries the result of ListAddresses, and one runs at a
@@ -33,7 +35,8 @@ type Policy struct {
 	hasSilentCell bool
 	silentCellAt  clock.Instant
 
-	directFetchCount  int
+	// directFetches holds the acceptors that are being asked.
+	directFetches     []netip.AddrPort
 	nextDirectFetchAt clock.Instant
 }
 
@@ -70,15 +73,18 @@ func (p *Policy) FinishSearch() bool {
 }
 
 // ObserveAnnouncement reports whether the caller must start a direct fetch from an acceptor that
-// has just announced a newer map.
-func (p *Policy) ObserveAnnouncement(now clock.Instant) bool {
-	if now < p.nextDirectFetchAt || p.directFetchCount >= MaxDirectFetchCount {
+// has just announced a newer map. Each acceptor gets one fetch at a time, so one that can send but
+// not receive does not delay the fetch from another.
+func (p *Policy) ObserveAnnouncement(now clock.Instant, acceptor netip.AddrPort) bool {
+	if now < p.nextDirectFetchAt || len(p.directFetches) >= MaxDirectFetchCount || slices.Contains(p.directFetches, acceptor) {
 		return false
 	}
 	p.nextDirectFetchAt = now.Add(MinInterval)
-	p.directFetchCount++
+	p.directFetches = append(p.directFetches, acceptor)
 	return true
 }
 
-// FinishDirectFetch is called at the end of a direct fetch.
-func (p *Policy) FinishDirectFetch() { p.directFetchCount-- }
+// FinishDirectFetch is called at the end of the direct fetch from acceptor.
+func (p *Policy) FinishDirectFetch(acceptor netip.AddrPort) {
+	p.directFetches = slices.DeleteFunc(p.directFetches, func(other netip.AddrPort) bool { return other == acceptor })
+}

@@ -87,8 +87,8 @@ func (f *mapFetcher) observeSilentCell(isInformed bool) {
 
 // followAnnouncement implements proposer.Config.OnNewerMap.
 func (f *mapFetcher) followAnnouncement(acceptor netip.AddrPort) {
-	if f.policy.ObserveAnnouncement(f.host.machine.Now()) {
-		f.node.ScheduleAction(0, func() { f.fetchMap([]string{acceptor.String()}, f.policy.FinishDirectFetch) })
+	if f.policy.ObserveAnnouncement(f.host.machine.Now(), acceptor) {
+		f.node.ScheduleAction(0, func() { f.fetchMap([]string{acceptor.String()}, func() { f.policy.FinishDirectFetch(acceptor) }) })
 	}
 }
 

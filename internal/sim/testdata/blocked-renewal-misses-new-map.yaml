@@ -1,5 +1,6 @@
 schema: 1
 name: blocked-renewal-misses-new-map
+summary: A renewal whose missing members are in their restart wait must still learn of a new map.
 seed: 70148120
 start: warm
 duration_s: 67.545
