@@ -13,11 +13,9 @@ import (
 
 const (
 	// maxWaitLists bounds the volumes with waiting standbys. Past it a standby still polls.
-	maxWaitLists = 1 << 20
-	// namedNoticeDelay leaves time for the holder's own notice, which makes ours unnecessary.
-	namedNoticeDelay = 50 * time.Millisecond
-	noticeInterval   = 150 * time.Millisecond
-	noticeCount      = 5
+	maxWaitLists   = 1 << 20
+	noticeInterval = 150 * time.Millisecond
+	noticeCount    = 5
 	// releaserLifetime outlasts the time for which a server that released a lease leaves it to the others.
 	releaserLifetime = time.Second
 )
@@ -132,6 +130,12 @@ func (n *notifier) findPredecessor(now clock.Instant, key placement.VolumeKey, n
 	}
 	previous := list.releaser
 	return previous.contact, now < previous.expiry && previous.counter < next.counter && previous.contact.Node != next.contact.Node
+}
+
+// isSuperseded reports whether a term of key above counter has recently been released.
+func (n *notifier) isSuperseded(now clock.Instant, key placement.VolumeKey, counter uint64) bool {
+	list := n.lists[key]
+	return list != nil && now < list.releaser.expiry && counter < list.releaser.counter
 }
 
 // recordReleaser remembers next, unless its release is a repeated or a late one.

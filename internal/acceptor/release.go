@@ -30,6 +30,9 @@ func (e *Engine) handleRelease(now clock.Instant, from netip.AddrPort, entry *wi
 		answer.Flags = wire.FlagContended
 	}
 	e.reply.Append(&answer)
+	if e.notifier.isSuperseded(now, entry.Key, ballot.Counter) {
+		return // A late retransmission must not replace the notices of a later release.
+	}
 	if entry.Flags&wire.FlagTransfer != 0 && len(standbys) > 0 {
 		e.notifier.positionWaiters(entry.Key, wire.ComputePosition(len(standbys), entry.Flags))
 	}
@@ -46,7 +49,7 @@ func (e *Engine) handleRelease(now clock.Instant, from netip.AddrPort, entry *wi
 	}
 	// A proposer that does not set FlagTerm yet lists contacts only for a term.
 	if entry.Flags&wire.FlagTerm != 0 || len(standbys) > 0 {
-		e.notifier.announce(entry.Key, ballot, wire.FlagTerm, now.Add(namedNoticeDelay))
+		e.notifier.announce(entry.Key, ballot, wire.FlagTerm, now.Add(wire.NoticeRepeatDelay))
 	}
 }
 
@@ -59,6 +62,11 @@ func (e *Engine) releaseBallot(now clock.Instant, key *placement.VolumeKey, ball
 		return false, false
 	}
 	isContended = e.record.slot != nil && e.record.slot.state&stateContended != 0
+	// A server that has just released may be yielding, and then sends no request.
+	recentExpiry := now.Add(paxoslease.MultiplyByDrift(e.config.MaxLeaseDuration) - releaserLifetime)
+	isContended = isContended || slices.ContainsFunc(e.record.Tombstones, func(t paxoslease.Tombstone) bool {
+		return t.Ballot.Owner != ballot.Owner && t.Expiry > recentExpiry
+	})
 	wasReleased = slices.ContainsFunc(e.record.Tombstones, func(t paxoslease.Tombstone) bool { return t.Ballot == ballot })
 	wasLive := e.record.IsLive(now)
 	e.record.Release(ballot, e.config.MaxLeaseDuration, now)

@@ -11,6 +11,7 @@ import (
 
 const (
 	attemptRetransmitInterval = 100 * time.Millisecond
+	urgentRetransmitInterval  = 25 * time.Millisecond
 	// phaseTimeout, plus two round trips, bounds each phase of an attempt.
 	phaseTimeout = 300 * time.Millisecond
 	// maxUrgentRoundTrip is a little above the longest round trip for which P5 is promised.
@@ -93,7 +94,7 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 	answered, isFirst := v.round.voted|v.round.rejected, v.round.sentAt == 0
 	interval, maxPause := attemptRetransmitInterval, phaseTimeout+2*maxRoundTrip
 	if v.isUrgent(now) {
-		interval, maxPause = minRetransmitInterval, 0
+		interval, maxPause = urgentRetransmitInterval, 0
 	} else if v.cell.attempts.inFlightCount >= minBulkSize || v.term.Phase == paxoslease.PhasePreparing {
 		interval = v.cell.stretchInterval(now, interval)
 	}
@@ -112,18 +113,26 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 	} else {
 		interval = attemptRetransmitInterval
 	}
-	e.timers.set(&v.timer, min(e.computeRetryInstant(now, interval), e.computePhaseDeadline(v), v.findFreeInstant()))
+	e.timers.set(&v.timer, min(e.computeRetryInstant(now, interval), e.computePhaseDeadline(now, v), v.findFreeInstant()))
 }
 
-// isUrgent reports whether the attempt follows a term's release. It is then not paced, and is retransmitted
+// isUrgent reports whether the attempt follows a release. It is then not paced, and is retransmitted
 // often enough to make P5 likely under loss.
 func (v *volume) isUrgent(now clock.Instant) bool {
 	return v.followsRelease(now) && v.cell.affordsUrgency(now, &v.cell.attempts)
 }
 
+// estimateRoundTrip returns the round trip that the attempt allows for. A handover cannot wait for a slow minority.
+func (v *volume) estimateRoundTrip(now clock.Instant) time.Duration {
+	if v.isUrgent(now) {
+		return v.cell.getUnpacedRoundTrip(now)
+	}
+	return v.cell.estimateRoundTrip(now)
+}
+
 func (v *volume) followsRelease(now clock.Instant) bool {
 	c := v.contention
-	return c != nil && c.termReleasedAt != 0 && now.Sub(c.termReleasedAt) < yieldDuration
+	return c != nil && c.releaseSeenAt != 0 && now.Sub(c.releaseSeenAt) < yieldDuration
 }
 
 // affordsUrgency reports whether few of the operations of l are in flight, and they meet no long queue.
@@ -133,8 +142,9 @@ func (c *cell) affordsUrgency(now clock.Instant, l *limiter) bool {
 
 // computePhaseDeadline returns when the current phase gives up. One that is long for the lease could span a whole
 // term of a rival, and keep prolonging records that its holder needs.
-func (e *Engine) computePhaseDeadline(v *volume) clock.Instant {
-	deadline := v.round.startedAt.Add(min(phaseTimeout+2*v.cell.getRoundTrip(), e.durations.Lease/2))
+func (e *Engine) computePhaseDeadline(now clock.Instant, v *volume) clock.Instant {
+	roundTrip := min(v.cell.getRoundTrip(), v.estimateRoundTrip(now))
+	deadline := v.round.startedAt.Add(min(phaseTimeout+2*roundTrip, e.durations.Lease/2))
 	if v.term.Phase == paxoslease.PhaseHolding {
 		return min(deadline, v.term.Deadline)
 	}
@@ -175,7 +185,7 @@ func (v *volume) findRivalsDeadline(now clock.Instant) clock.Instant {
 	if v.contention == nil {
 		return 0
 	}
-	return min(v.contention.findLastExpiry(), v.contention.blockerSeenAt.Add(attemptRetransmitInterval+2*v.cell.estimateRoundTrip(now)))
+	return min(v.contention.findLastExpiry(), v.contention.blockerSeenAt.Add(attemptRetransmitInterval+2*v.estimateRoundTrip(now)))
 }
 
 // hasOutdatedPromises reports whether a rival may have won since the first promises: a higher ballot has
@@ -249,9 +259,9 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 	// A propose has acceptances to lose, so it goes on for as long as the members that are up can complete it.
 	mayComplete := v.term.Phase >= paxoslease.PhaseProposing && !v.cell.quorum.IsBlockedBy(refused|v.cell.findUnavailableMembers(now)&^v.round.voted)
 	switch {
-	case now >= e.computePhaseDeadline(v) && !hasAnswers && e.mayBeQueued(now, v):
+	case now >= e.computePhaseDeadline(now, v) && !hasAnswers && e.mayBeQueued(now, v):
 		e.timers.set(&v.timer, e.computeRetryInstant(now, attemptRetransmitInterval))
-	case now >= e.computePhaseDeadline(v) && !hasAnswers:
+	case now >= e.computePhaseDeadline(now, v) && !hasAnswers:
 		e.counters.AttemptTimeouts++
 		v.isPrepareUnanswered = v.term.Phase == paxoslease.PhasePreparing && refused|v.getBusyMembers() == 0
 		v.cell.observeLoss(now, ^v.round.voted)
@@ -260,7 +270,7 @@ func (e *Engine) handleAttemptTimeout(now clock.Instant, v *volume) {
 		e.endAttempt(now, v)
 		// The cell is down or overloaded, so the probes of all volumes should share datagrams.
 		e.waitUntil(v, e.roundDown(now.Add(e.drawBackoff(now, v)+attemptRetransmitInterval/2), attemptRetransmitInterval))
-	case now >= e.computePhaseDeadline(v) || (hasAnswers && refused != 0 && (!mayComplete || v.mayRepeatPropose(now))):
+	case now >= e.computePhaseDeadline(now, v) || (hasAnswers && refused != 0 && (!mayComplete || v.mayRepeatPropose(now))):
 		// The silent members may be down, and only a new ballot can win the others.
 		e.retryAttempt(now, v)
 	default:

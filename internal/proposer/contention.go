@@ -24,8 +24,8 @@ type contention struct {
 	blockerSeenAt clock.Instant
 	// takeoverAt is when a majority becomes free, if a release or a prepare just before has shown it, or 0.
 	takeoverAt clock.Instant
-	// termReleasedAt is when the last notice of a term's release arrived, or 0.
-	termReleasedAt clock.Instant
+	// releaseSeenAt is when a notice or a new tombstone last told of a release that may have ended a term, or 0.
+	releaseSeenAt clock.Instant
 }
 
 // blocker is a ballot that members have accepted.

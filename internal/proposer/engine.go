@@ -196,6 +196,8 @@ func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram)
 			e.handleWithdraw(now, entry)
 		case entry.Kind == wire.KindNotice && !isFromReader:
 			e.handleNotice(now, entry)
+		case entry.Kind == wire.KindStandbys && !isFromReader:
+			e.handleStandbys(now, entry)
 		case entry.Kind == wire.KindChallenge && message.FromAcceptor:
 			e.handleChallenge(now, entry, reply)
 		case (entry.Kind == wire.KindReport || entry.Kind == wire.KindForwardedReport) && message.FromAcceptor:

@@ -31,6 +31,8 @@ type follower struct {
 	isSilent bool
 	// isFirst marks the standby that was first after the last sort.
 	isFirst bool
+	// acceptsStandbys is copied from the header of its request.
+	acceptsStandbys bool
 }
 
 func (f *follower) isStandby() bool { return f.order != orderWatcher }
@@ -50,6 +52,14 @@ func (v *volume) findFollower(p *peer) int {
 	return slices.IndexFunc(v.followers, func(f follower) bool {
 		return f.peer.contact.Node == p.contact.Node && f.peer.readerID == p.readerID
 	})
+}
+
+// countStandbys returns how many followers are standbys. They precede the watchers.
+func (v *volume) countStandbys() int {
+	if index := slices.IndexFunc(v.followers, func(f follower) bool { return !f.isStandby() }); index >= 0 {
+		return index
+	}
+	return len(v.followers)
 }
 
 // handleConfirm tells the sender whether this process holds the lease at this instant (R9).
@@ -98,7 +108,7 @@ func (e *Engine) addFollower(now clock.Instant, v *volume, order int) int {
 			f.order = orderReplaced
 		}
 	}
-	v.followers = append(v.followers, follower{peer: sender, order: order, seenAt: now, sentAt: e.message.SentAt})
+	v.followers = append(v.followers, follower{peer: sender, order: order, seenAt: now, sentAt: e.message.SentAt, acceptsStandbys: e.message.AcceptsStandbys})
 	e.sortFollowers(now, v)
 	return v.findFollower(sender)
 }
@@ -159,9 +169,10 @@ func (e *Engine) handleWithdraw(now clock.Instant, request *wire.Entry) {
 // notifyFollowers tells the followers that the term has been released, and returns the standbys,
 // which the acceptors will notify again.
 func (e *Engine) notifyFollowers(now clock.Instant, v *volume, flags wire.Flags) []wire.Contact {
-	var standbys []wire.Contact
-	if flags&wire.FlagTransfer == 0 {
-		e.demoteUnresponsiveStandbys(now, v)
+	e.addInheritedStandbys(now, v)
+	standbys := make([]wire.Contact, v.countStandbys())
+	for index := range standbys {
+		standbys[index] = v.followers[index].peer.contact
 	}
 	notice := wire.Entry{Kind: wire.KindNotice, Key: v.key, Ballot: paxoslease.Ballot{Counter: v.term.Counter, Owner: e.config.Incarnation}}
 	// A drain through a narrow link notifies only the standbys. The watchers learn of it within an interval.
@@ -171,13 +182,15 @@ func (e *Engine) notifyFollowers(now clock.Instant, v *volume, flags wire.Flags)
 		notice.Flags, notice.Position = 0, 0
 		if f.isStandby() {
 			class, notice.Flags, notice.Position = acquisitionClass, wire.FlagPositioned, wire.ComputePosition(index, flags)
-			standbys = append(standbys, f.peer.contact)
 		}
 		if isDeferred {
 			notice.Flags |= wire.FlagDeferred
 		}
 		if f.isStandby() || !isDeferred {
 			e.send(now, f.peer, class, &notice)
+		}
+		if f.isStandby() && !isDeferred {
+			e.sendOtherStandbys(now, v, f, standbys)
 		}
 	}
 	if len(standbys) > 0 {

@@ -214,6 +214,10 @@ func (e *Engine) releaseTerm(now clock.Instant, v *volume, flags wire.Flags) {
 	if reason == EndReleased {
 		v.yieldUntil, v.isReleaseUncontended = now.Add(yieldDuration), false
 	}
+	// If the term expired, the fault is probably this server's own.
+	if reason == EndReleased && flags&wire.FlagTransfer == 0 {
+		e.demoteUnresponsiveStandbys(now, v)
+	}
 	r := &release{claim: claim}
 	// The standbys of an expired term have missed its confirmations, and are asking the cell by themselves.
 	if standbys := e.notifyFollowers(now, v, flags); reason == EndReleased {

@@ -111,7 +111,7 @@ func (e *Engine) sendRequest(now clock.Instant, p *peer, class transport.Class, 
 func (e *Engine) send(now clock.Instant, p *peer, class transport.Class, entry *wire.Entry) {
 	if p.batches[class] == nil {
 		header := wire.Header{Class: class, ReaderID: p.readerID, Receiver: p.contact.Node, SentAt: now, MapVersion: e.clusterMap.Version}
-		if p.acceptor != nil {
+		if header.AcceptsStandbys = true; p.acceptor != nil {
 			header.Stamp = p.acceptor.sample.Estimate(now)
 		}
 		p.batches[class], p.lastUsedAt = e.endpoint.BeginRequest(p.contact.Address, header), now

@@ -17,6 +17,9 @@ const (
 	// yieldDuration is how long a server that released a contended lease leaves it to the others, unless
 	// it learns of a later term. It is below the second of P5, in case that news is lost.
 	yieldDuration = 900 * time.Millisecond
+	// After an uncontended release no acceptor reports a later term. The yield is shorter by more than
+	// drift can make up, so that it ends before that of a successor that has released too.
+	uncontendedYieldReduction = 100 * time.Millisecond
 )
 
 // release sends one ballot's release until every member has acknowledged it, or every record must
@@ -136,8 +139,8 @@ func (e *Engine) completeRelease(now clock.Instant, r *release) {
 	}
 	r.claim = nil
 	if v := e.volumes.Find(r.key); v != nil && !r.isContended && v.term.Counter == r.counter && now < v.yieldUntil {
-		v.isReleaseUncontended = true
-		if v.endNeedlessYield() && v.state == stateWaiting {
+		v.isReleaseUncontended, v.yieldUntil = true, v.yieldUntil.Add(-uncontendedYieldReduction)
+		if v.endNeedlessYield(); v.state == stateWaiting {
 			e.waitForTurn(now, v)
 		}
 	}

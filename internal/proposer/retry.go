@@ -39,7 +39,7 @@ func (e *Engine) retryAttempt(now clock.Instant, v *volume) {
 // repeated once without a new prepare (R12). That may split the vote, so it is done only where P5 may apply.
 func (v *volume) mayRepeatPropose(now clock.Instant) bool {
 	return v.term.Phase == paxoslease.PhaseProposing && !v.round.isRepeated && v.reservedGroup == nil && v.getBusyMembers() == 0 &&
-		v.cell.quorum.HasMajority(v.round.voted|v.round.rejected) && v.cell.estimateRoundTrip(now) <= maxUrgentRoundTrip
+		v.cell.quorum.HasMajority(v.round.voted|v.round.rejected) && v.cell.getUnpacedRoundTrip(now) <= maxUrgentRoundTrip
 }
 
 // outbidPrepares gives the propose a counter above those of the prepares that are under way. Otherwise

@@ -44,6 +44,12 @@ func (v *volume) computeTurnDelay(now clock.Instant) time.Duration {
 	return min(time.Duration(v.position)*turn, maxTurnDelay)
 }
 
+// computeTurnAfterDenial returns when to attempt after the expected holder has answered that it does not hold.
+// If it has released, the acceptors' notice arrives first, and tells this standby its turn.
+func (v *volume) computeTurnAfterDenial(now clock.Instant) clock.Instant {
+	return now.Add(wire.NoticeRepeatDelay + turnDuration + v.computeTurnDelay(now))
+}
+
 // waitForTurn queues an attempt after the candidates that rank higher have had theirs.
 func (e *Engine) waitForTurn(now clock.Instant, v *volume) {
 	if delay := v.computeTurnDelay(now); delay > 0 {
@@ -127,7 +133,7 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 	isTerm := !e.message.FromAcceptor || entry.Flags&wire.FlagTerm != 0
 	hasEndedYield := isTerm && v.endYield(now, entry.Ballot.Counter)
 	if isTerm && v.claim != nil {
-		v.getContention().termReleasedAt = now
+		v.getContention().releaseSeenAt = now
 	}
 	// The release may not have reached the acceptors yet, so the prepare carries it along.
 	relayTo := v.cell.getAllMembers()
@@ -158,7 +164,7 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 		// The notice shows that the network delivers now, so the silent members are asked again too.
 		e.resendVoteRequests(now, v, ^(v.round.voted | v.round.rejected | v.getBusyMembers()))
 	case stateWaiting, stateFollowing:
-		// An acceptor also announces the end of each failed attempt, so its notice does not end a duel.
+		// An acceptor also announces the end of each failed attempt, so its notice does not reset the backoff.
 		if !e.message.FromAcceptor {
 			v.failureCount, v.wasRejected = 0, false
 		}
@@ -167,7 +173,12 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 			v.cell.attempts.markUrgent()
 			e.overflow.pausedUntil = min(e.overflow.pausedUntil, now)
 		}
-		e.waitForTurn(now, v)
+		if v.position > 0 && !e.message.FromAcceptor {
+			// An earlier candidate whose notice was lost gets that of the acceptors first.
+			e.waitUntil(v, now.Add(wire.NoticeRepeatDelay+v.computeTurnDelay(now)))
+		} else {
+			e.waitForTurn(now, v)
+		}
 		if isTerm && e.expediteHandover(now) && v.state == stateQueued {
 			v.ticket.finish()
 			(*attemptStart)(v).run(e, now)
@@ -182,7 +193,7 @@ func (e *Engine) updateStandby(now clock.Instant, v *volume, result *lookupResul
 	case result.isRegistered && (v.state == stateWaiting || v.state == stateFollowing || v.state == stateQueued):
 		v.ticket.finish()
 		v.state, v.position, v.contention, v.registeredToken = stateFollowing, result.position, nil, result.Token
-		v.failureCount, v.wasRejected, v.hasLostHolder, v.yieldUntil = 0, false, false, 0
+		v.failureCount, v.wasRejected, v.hasLostHolder, v.yieldUntil, v.inheritance = 0, false, false, 0, nil
 		if v.relayedBy != nil {
 			e.timers.stop(&v.timer)
 		} else {
@@ -190,10 +201,13 @@ func (e *Engine) updateStandby(now clock.Instant, v *volume, result *lookupResul
 			e.timers.set(&v.timer, result.ValidUntil)
 		}
 	case result.Holder != "":
+	case v.state == stateFollowing && result.isDenied:
+		v.hasLostHolder = true
+		e.waitUntil(v, v.computeTurnAfterDenial(now))
 	case v.state == stateFollowing:
 		v.hasLostHolder = true
 		e.queueAttempt(now, v)
 	case v.state == stateWaiting && result.isDenied && !v.round.isRegistered:
-		e.timers.setNoLaterThan(&v.timer, now.Add(v.computeTurnDelay(now)+e.drawBackoff(now, v)))
+		e.timers.setNoLaterThan(&v.timer, v.computeTurnAfterDenial(now).Add(e.drawBackoff(now, v)))
 	}
 }

@@ -88,7 +88,9 @@ func (t *probeTransmission) run(e *Engine, now clock.Instant) {
 		for index, f := range v.followers {
 			v.followers[index].isSilent = f.isSilent || p.selects(f)
 		}
-		e.sortFollowers(now, v)
+		if e.sortFollowers(now, v); p.sentAt != 0 {
+			e.voucher.retract(v) // A standby that was only cut off then confirms directly, which ends its silence.
+		}
 		e.finishProbe(now, p, ErrNoStandby)
 		return
 	}

@@ -68,6 +68,8 @@ type volume struct {
 
 	// followers are the servers and lookup clients to notify when the held term ends.
 	followers []follower
+	// inheritance is nil unless the previous holder had other standbys.
+	inheritance *inheritance
 	// announcementPosition is the held term's index in voucher.announced plus one, or 0.
 	announcementPosition int
 	// reservedGroup is the young group that the attempt's proposes name, or nil.

@@ -28,7 +28,9 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 	if v.state == stateAttempting {
 		age += time.Duration(v.failureCount) * phaseTimeout
 	}
-	members &^= e.findCongestedMembers(now, v.cell, age, v.findLastingRefusals(now))
+	if !isUrgent || v.round.sendCount <= 2 {
+		members &^= e.findCongestedMembers(now, v.cell, age, v.findLastingRefusals(now))
+	}
 	for member, p := range v.cell.members {
 		isPaused := request.Kind == wire.KindPrepare && now < max(p.pausedUntil[class], e.overflow.pausedUntil)
 		if !members.Has(member) || now < p.acceptor.votesFrom || isPaused {
@@ -100,7 +102,9 @@ func (e *Engine) handleVoteReply(now clock.Instant, entry *wire.Entry) {
 	case wire.KindBusy:
 		e.handleBusy(now, v, member, entry)
 	case wire.KindTombstone:
-		v.getContention().addTombstone(entry.Ballot, 0)
+		if v.getContention().addTombstone(entry.Ballot, 0) {
+			v.contention.releaseSeenAt = now
+		}
 		e.relayReleases(now, v)
 	case wire.KindReject:
 		v.round.rejected.Add(member)

@@ -14,7 +14,7 @@ var kindNames = [kindCount]string{
 	KindRenewGroup: "renew_group", KindGroupAccept: "group_accept", KindGroupRefuse: "group_refuse",
 	KindHeldRelayed: "held_relayed", KindJoinRelay: "join_relay", KindChallenge: "challenge", KindVouch: "vouch",
 	KindSubscribe: "subscribe", KindReport: "report", KindProposeInGroup: "propose_in_group", KindForwardedReport: "forwarded_report",
-	KindClockSample: "clock_sample",
+	KindClockSample: "clock_sample", KindStandbys: "standbys",
 }
 
 // String describes a decoded entry for a packet trace: its kind and the non-zero fields that the

@@ -21,6 +21,7 @@ const (
 	headerClassMask    = 0b0011
 	headerReplyFlag    = 0b0100
 	headerAcceptorFlag = 0b1000
+	headerStandbysFlag = 0b1_0000
 	maxInstant         = 1 << 62
 )
 
@@ -36,7 +37,9 @@ type Header struct {
 	Class        transport.Class
 	IsReply      bool
 	FromAcceptor bool
-	KeyID        uint32
+	// AcceptsStandbys tells that the sender decodes KindStandbys.
+	AcceptsStandbys bool
+	KeyID           uint32
 	// ReaderID is non-zero if one end has a read-only credential, whose key then signs the datagram.
 	ReaderID uint64
 	Sender   paxoslease.Owner
@@ -78,6 +81,9 @@ func (h *Header) appendTo(buffer []byte, identity *Identity) []byte {
 	if identity.IsAcceptor {
 		flags |= headerAcceptorFlag
 	}
+	if h.AcceptsStandbys {
+		flags |= headerStandbysFlag
+	}
 	buffer = append(buffer, FormatVersion, flags)
 	buffer = binary.AppendUvarint(buffer, uint64(h.KeyID))
 	buffer = binary.AppendUvarint(buffer, h.ReaderID)
@@ -97,6 +103,7 @@ func (h *Header) decode(d *decoder) {
 	h.Class = transport.Class(flags & headerClassMask)
 	h.IsReply = flags&headerReplyFlag != 0
 	h.FromAcceptor = flags&headerAcceptorFlag != 0
+	h.AcceptsStandbys = flags&headerStandbysFlag != 0
 	h.KeyID = uint32(d.readVarint(math.MaxUint32))
 	h.ReaderID = d.readVarint(math.MaxUint64)
 	h.Sender = paxoslease.Owner(d.readBytes(16))

@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // Kind is the type of an Entry. Every reply echoes its request's Handle and Counter.
 type Kind uint8
 
@@ -54,6 +56,8 @@ const (
 	KindForwardedReport // a KindReport from the follower's own relay, on a round of another (R11)
 	KindClockSample     // follower to relay; only the header's send time matters (R11)
 
+	KindStandbys // follows a holder's KindNotice; Contacts lists the other standbys
+
 	kindCount
 )
 
@@ -91,6 +95,9 @@ const (
 	RefusalTableFull
 	RefusalMismatch // R10: the acceptor has other records in the group
 )
+
+// NoticeRepeatDelay is how long after a release the acceptors repeat the holder's notice, unless a standby has acted on it.
+const NoticeRepeatDelay = 50 * time.Millisecond
 
 // TransferPositionOffset is added to the positions of the standbys behind a chosen successor.
 const TransferPositionOffset = 128
@@ -143,6 +150,7 @@ var fieldsByKind = [kindCount]fieldSet{
 	KindNotHeld:      fieldHandle,
 	KindNotice:       fieldKey | fieldPosition | fieldBallot,
 	KindWithdraw:     fieldKey,
+	KindStandbys:     fieldKey | fieldContacts,
 	KindHeldRelayed:  fieldHandle | fieldDuration | fieldValue | fieldPosition | fieldRelay,
 	KindJoinRelay:    fieldValue,
 	KindChallenge:    fieldDuration | fieldValue | fieldRelay,

@@ -156,7 +156,7 @@ func TestRandomEntriesRoundTrip(t *testing.T) {
 			Class: transport.Class(drawUint(t, transport.ClassCount-1)), IsReply: rapid.Bool().Draw(t, "isReply"),
 			Receiver: NodeID(drawUint(t, math.MaxUint64)), SentAt: clock.Instant(drawUint(t, maxInstant)), MapVersion: drawUint(t, math.MaxUint64),
 			Stamp:          paxoslease.Stamp{Incarnation: drawUint(t, math.MaxUint64), Clock: clock.Instant(drawUint(t, maxInstant))},
-			HighestCounter: drawUint(t, paxoslease.MaxCounter), RetryAfter: drawDuration(t),
+			HighestCounter: drawUint(t, paxoslease.MaxCounter), RetryAfter: drawDuration(t), AcceptsStandbys: rapid.Bool().Draw(t, "acceptsStandbys"),
 		}
 		requireRoundTrip(t, sender, testKeys, header, rapid.SliceOfN(rapid.Custom(drawEntry), 1, 100).Draw(t, "entries"))
 	})

@@ -27,7 +27,7 @@ func TestRemovingContentionRuleFailsTrace(t *testing.T) {
 			disable("proposer/retry", "!v.round.isRepeated"), disable("proposer/attempt", "v.wasRejected")),
 		detectByTrace("random counter step", "TestRejectedCandidatesChooseDifferentCounters", "expected two", force("proposer/retry", "!v.wasRejected")),
 		detectByTrace("turn covers an attempt", "TestSecondStandbyLeavesFirstItsRoundTrips", "prepares", replace("proposer/standby", "3*v.cell.estimateRoundTrip(now)", "0")),
-		detectByTrace("urgent handover", "TestHandoverRetransmitsOftenEnoughForLoss", "transmissions", disable("proposer/attempt", "c.termReleasedAt != 0")),
+		detectByTrace("urgent handover", "TestHandoverRetransmitsOftenEnoughForLoss", "transmissions", disable("proposer/attempt", "c.releaseSeenAt != 0")),
 		detectByTrace("handover is not paced", "TestHandoverIsNotPacedAfterRiseInDelay", timeout, replace("proposer/vote", "isUrgent := v.isUrgent(now)", "isUrgent := false")),
 		detectByTrace("retransmissions allow for the round trip", "TestRenewalOnSlowLinkSurvivesNineLossesInLastSecond", leaseLost,
 			replace("proposer/holding", "deadline.Sub(now)-c.getRoundTrip()", "deadline.Sub(now)")),
@@ -46,6 +46,7 @@ func TestRemovingContentionRuleFailsTrace(t *testing.T) {
 		detectByTrace("overtaken replies", "TestReplayedRepliesDoNot(Slow|Postpone)Retransmission", anyFailure, force("proposer/peer", "header.SentAt >= p.acceptor.answeredUntil")),
 		detectByTrace("registration outlasts a late prepare", "TestDelayedPrepareDoesNotUnregisterStandby", timeout, force("acceptor/notifier", "w.counter <= counter")),
 		detectByTrace("only a term ends a yield", "TestFailedAttemptDoesNotEndYield", timeout, force("proposer/standby", "entry.Flags&wire.FlagTerm != 0")),
+		detectByTrace("standbys are inherited", "TestSuccessorNotifiesStandbyThatOnlyItsPredecessorKnew", timeout, force("proposer/inheritance", "inherited == nil")),
 		detectByTrace("probe ignores earlier answers", "TestTransferToCrashedStandbyKeepsLease", "Transfer", disable("proposer/transfer", "e.message.SentAt < p.sentAt")),
 	})
 }

@@ -1,0 +1,93 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// rankedCell has the holder a, the standby b with rank 0, and the standby third with rank 1.
+type rankedCell struct {
+	*cell
+	third                 *testbed.Server
+	holder, first, second *testbed.Claim
+}
+
+func newRankedCell(t *testing.T) *rankedCell {
+	t.Helper()
+	c := &rankedCell{cell: newCell(t)}
+	c.third, c.holder, c.first = c.AddServer("third"), c.holdSteadily(), c.b.Acquire(volume)
+	c.second = c.third.Acquire(volume, func(claim *proposer.Claim) { claim.Rank = 1 })
+	c.RunFor(leaseDuration)
+	return c
+}
+
+func (c *rankedCell) transferTo(server string) {
+	c.a.Submit(func(now clock.Instant) {
+		c.a.Engine.Transfer(now, &c.holder.Claim, server, func(clock.Instant, error) {})
+	})
+}
+
+func (c *rankedCell) requireFirstWins() {
+	c.t.Helper()
+	c.RunUntilTrue("a standby holds", 2*leaseDuration, func() bool { return c.first.IsHeld() || c.second.IsHeld() })
+	if c.second.IsHeld() {
+		c.t.Fatalf("rank 1 won %s after the term's end, expected rank 0", c.second.GrantedAt-c.holder.EndedAt)
+	}
+}
+
+func TestRankSurvivesLostNotice(t *testing.T) {
+	c := newRankedCell(t)
+	c.Block(from(c.a), to(c.b), withKind(wire.KindNotice))
+	c.holder.Release()
+	c.requireFirstWins()
+}
+
+func TestRankReturnsAfterFailedProbe(t *testing.T) {
+	c := newRankedCell(t)
+	cut := c.Block(from(c.a), to(c.b))
+	c.transferTo("b")
+	c.RunFor(400 * time.Millisecond)
+	cut.Remove()
+	c.RunFor(time.Minute)
+	c.holder.Release()
+	c.requireFirstWins()
+}
+
+func TestHasStandbyReturnsAfterFailedProbe(t *testing.T) {
+	c := newCell(t)
+	holder, _ := c.holdSteadily(), c.b.Acquire(volume)
+	c.RunFor(leaseDuration)
+	cut := c.Block(from(c.a), to(c.b))
+	c.a.Submit(func(now clock.Instant) { c.a.Engine.ConfirmStandby(now, &holder.Claim, func(clock.Instant, error) {}) })
+	c.RunFor(400 * time.Millisecond)
+	cut.Remove()
+	if c.RunFor(time.Minute); !holder.HasStandby() {
+		t.Fatal("HasStandby is false 1 minute after the standby became reachable again")
+	}
+}
+
+func TestRankSurvivesHolderThatCannotReceive(t *testing.T) {
+	c := newRankedCell(t)
+	other := testbed.MakeVolume(1)
+	c.b.Hold(other)
+	c.a.Lookup(other)
+	c.Block(to(c.a))
+	for range 5 {
+		c.a.Lookup(other)
+	}
+	c.requireFirstWins()
+}
+
+func TestTransferSurvivesDenialWithoutNotice(t *testing.T) {
+	c := newRankedCell(t)
+	c.Block(from(c.a), withKind(wire.KindNotice))
+	c.transferTo("b")
+	c.RunFor(5 * time.Millisecond)
+	c.third.Watch(volume) // Any direct confirmation has this effect.
+	c.requireFirstWins()
+}
