@@ -191,3 +191,36 @@ Four late handovers remain. The first three fail on `e64e665` too.
 
 The million from seed 0, which had passed at `f8e23e3` after three fixes made for it, has 4 failures on `eac10a4`. In seed 219319 a rival's prepare
 preempts a propose, and two members on a dead link make the cell look too slow for the immediate repeat. Using the majority's round trip there is the likely fix.
+
+## Quick successions and slow minorities
+
+At four failures per million, a failure cost 3,000 core-seconds to find. A patched generator (4 to 10 steps, 3 to 12 volumes, more candidates,
+and 0.8 or 4 handovers a second in 80% of the schedules) found 13 in 120,000, at a tenth of that cost. Those that were traced had the causes of the
+eight known seeds, and one more.
+
+| Cause | Seeds | Change |
+| --- | --- | --- |
+| A partitioned releaser reaches only its successor, which releases again before the other standbys have noticed. | 70447251, 70570058 | A `standbys` entry follows each notice, and the successor notifies them too. A header bit keeps it from older servers. |
+| A retransmitted old release replaced the acceptors' notices of a later one. | Patched generator only | The acceptor only acknowledges it. |
+| Two releasers yield to each other, and no acceptor knows of either. | 70360686 | Another owner's fresh tombstone makes a release contended, and an uncontended yield is 100 ms shorter. |
+| A minority with seconds of delay made a handover's phases 1.5 s long, and ruled out the repeated propose. | 219319, 70769237 | A handover uses the majority's round trip. |
+| Two members were left out as congested after their fault had ended, and the third one had become slow. | 955196 | A handover's retransmissions go to all. |
+| Replayed replies from two acceptors that could not receive took all four direct map fetches for 5 s. | 669905 | One fetch per acceptor, and 16 in all. |
+
+Seed 172521, a split vote after an expiry on an 8 kbit/s link, passes too, but no change was aimed at it.
+
+Failing schedules of 12,000 from the patched generator, with 10% loss and 39 ms on every link. Counts within about 6 of each other are noise.
+
+| Variant | Failures | Result |
+| --- | --- | --- |
+| Before (20 of 2,500) | about 96 | |
+| The changes above | 42 | Kept |
+| and every contended propose leads by 256 | 38 | No: it also inflates every token |
+| and a rejected candidate waits for a rival whose acceptance it saw | 52 | No |
+| or a random counter step after any tombstone | 43 | No |
+| or of two split proposes, only the lower gives up | 31; with the next row's rule 21 against 20 | No |
+| A new tombstone makes the attempt urgent, without the lead | 20 | Kept: a standby that finds a release by polling had retransmitted slowly |
+| and urgent retransmissions every 25 ms instead of 50 | 6; alone 41 against 38 | Kept |
+
+The independent check found four ways to lose the rank order; `test/protocol/rank_test.go` has their traces. One was worse than a wrong order: after
+one unanswered probe, a sole standby stayed marked as silent for the rest of the term, so `volease drain` kept that lease.
