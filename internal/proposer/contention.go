@@ -2,6 +2,7 @@ package proposer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
@@ -22,6 +23,8 @@ type contention struct {
 	blockerContact wire.Contact
 	// blockerSeenAt is when the owner of blockerContact was first reported.
 	blockerSeenAt clock.Instant
+	// prepareLead is how much earlier than usual the prepare before the expiry may be sent.
+	prepareLead time.Duration
 	// takeoverAt is when a majority becomes free, if a release or a prepare just before has shown it, or 0.
 	takeoverAt clock.Instant
 	// releaseSeenAt is when a notice or a new tombstone last told of a release that may have ended a term, or 0.

@@ -105,10 +105,14 @@ func (e *Engine) Unwatch(now clock.Instant, watch *Watch) {
 func (v *volume) isStandby() bool { return v.claim != nil && !v.claim.Try && v.state != stateHolding }
 
 // findsSuccessorByPrepare reports whether a standby whose holder is silent can leave the cell to its
-// attempts. Once the records have expired its watches cannot, or they would miss the next holder.
-func (v *volume) findsSuccessorByPrepare(now clock.Instant) bool {
+// attempts. Once the records have expired its watches cannot, or they would miss the next holder. From the third
+// position on, that applies only to a lookup that began after the expiry: those of one tick share datagrams.
+func (v *volume) findsSuccessorByPrepare(now, lookupStart clock.Instant) bool {
 	if !v.isStandby() || now < v.yieldUntil {
 		return false
+	}
+	if v.position > 1 {
+		now = lookupStart
 	}
 	freeAt := v.findFreeInstant()
 	return len(v.watches) == 0 || v.state == stateFollowing || (freeAt != clock.Never && now < freeAt)
@@ -235,11 +239,11 @@ func (e *Engine) followHolder(now clock.Instant, v *volume, result *lookupResult
 		return
 	}
 	next := e.findNextTick(now)
-	// A young term is asked again before it could end. One that is about to end is left to expire.
-	if timeLeft := result.ValidUntil.Sub(now); timeLeft > minFollowedTimeLeft {
-		next = min(next, now.Add(timeLeft/2))
-	} else {
+	// A term that is about to end is left to expire. The first standby asks again before a young one could end.
+	if timeLeft := result.ValidUntil.Sub(now); timeLeft <= minFollowedTimeLeft {
 		next = min(next, result.ValidUntil.Add(minFollowDelay))
+	} else if result.isRegistered && result.position == 0 {
+		next = min(next, now.Add(timeLeft/2))
 	}
 	e.timers.setNoLaterThan(&v.followTimer, next)
 }

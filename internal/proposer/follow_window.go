@@ -24,6 +24,9 @@ const (
 	// congestionDuration is how long such answers count as a sign of overload.
 	congestionDuration = time.Second
 	growthDelay        = 250 * time.Millisecond
+	// minFastStreak answers in a row within maxFastLatency rule out overload.
+	minFastStreak  = 8
+	maxFastLatency = maxQueueDelay / 10
 	// locatedWatchGrid collects the first confirmations of many new watches.
 	locatedWatchGrid = 40 * time.Millisecond
 )
@@ -42,6 +45,9 @@ type followWindow struct {
 	// slowStreak counts the slow answers in a row. slowAt is when it was last at least minSlowStreak, or 0.
 	slowStreak int
 	slowAt     clock.Instant
+	// fastStreak counts the fast answers in a row. Questions from before unloadedUntil met no general overload.
+	fastStreak    int
+	unloadedUntil clock.Instant
 	// A stall of this process ended at resumedAt, and by recoveryEnd the relays have had a round. If others are slow
 	// too, the stall was not its own, and confirms is suspended until then: that round will replace them.
 	resumedAt, recoveryEnd clock.Instant
@@ -71,13 +77,16 @@ func (w *followWindow) enqueue(v *volume) {
 }
 
 // followStart is the task of volume.followTicket. The ticket is in flight until the lookup has an answer
-// or its holder seems dead. The holder's other queued volumes share its slot and its datagrams.
+// or its holder seems dead or distant. The holder's other queued volumes share its slot and its datagrams.
 type followStart volume
 
 func (t *followStart) run(e *Engine, now clock.Instant) {
 	v, w := (*volume)(t), &e.followWindow
 	holder := v.holder
 	e.beginFollowLookup(now, v)
+	if holder != nil && holder.hasSlowPath && now >= w.recoveryEnd {
+		v.followTicket.finish()
+	}
 	queued := w.queuedByHolder[holder]
 	for count := 0; len(queued) > 0 && count < maxVolumesPerFollowSlot; count++ {
 		if !holder.isUnresponsive(now) && !e.admitsLookup(now, holder) {
@@ -184,6 +193,15 @@ func (e *Engine) isAnswerLate(now, askedAt clock.Instant, hasHolder bool) bool {
 		return e.acceptorRepliedAt > askedAt
 	}
 	return e.followWindow.answeredUntil >= askedAt || now.Sub(askedAt) >= e.computeConfirmationTimeout()/4
+}
+
+// countFastAnswer updates fastStreak for a holder's answer.
+func (w *followWindow) countFastAnswer(now clock.Instant, latency time.Duration) {
+	if w.fastStreak++; latency > maxFastLatency {
+		w.fastStreak = 0
+	} else if w.fastStreak >= minFastStreak && now >= w.recoveryEnd {
+		w.unloadedUntil = now.Add(confirmationTimeout + maxQueueDelay)
+	}
 }
 
 // adjustFollowWindow accounts for a holder's answer. The window changes at most once per round trip, and

@@ -97,6 +97,9 @@ func (e *Engine) confirmLocated(now clock.Instant, l *lookup, p *peer, member in
 		e.queueLookup(l, p)
 	} else {
 		e.sendConfirm(now, l, p)
+		if l.retryCount == 0 && l.node.list == nil && e.hasLongPaths(now) {
+			e.scheduleLookupRetry(now, l, false)
+		}
 	}
 }
 

@@ -58,6 +58,8 @@ type lookupPeer struct {
 	lookupWindowEnd clock.Instant
 	// lookupAnsweredUntil is the latest send time that a reply of the lookup class has echoed.
 	lookupAnsweredUntil clock.Instant
+	// hasSlowPath is set if that reply was slow although other holders answered quickly.
+	hasSlowPath bool
 }
 
 // updateBacklog notes whether more datagrams are waiting. A client that is short of CPU then reads them
@@ -192,6 +194,17 @@ func (e *Engine) observeLookupReply(now clock.Instant, entryCount int) {
 		return
 	}
 	p.lookupAnsweredUntil = e.message.SentAt
+	if p.acceptor == nil {
+		e.followWindow.countFastAnswer(now, latency)
+		// A few holders behind a slow path must not delay the lookups at the others.
+		unloadedUntil := e.followWindow.unloadedUntil
+		if p.hasSlowPath {
+			unloadedUntil = unloadedUntil.Add(e.durations.RenewInterval) // The others are asked only once per interval.
+		}
+		if p.hasSlowPath = latency > maxQueueDelay && e.message.SentAt < unloadedUntil; p.hasSlowPath {
+			return
+		}
+	}
 	e.lookupLatency.Observe(latency)
 	if p.acceptor == nil || (e.lookupQueue.hasBacklog() && e.isCongested(latency)) {
 		e.adjustFollowWindow(now, latency)

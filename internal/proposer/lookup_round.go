@@ -18,8 +18,11 @@ const (
 	// A standby without watches asks a holder that has left maxStandbyTransmissions unanswered once per lookup.
 	maxStandbyTransmissions = 3
 	// askAllRetry is the retry that asks every member, in case those asked so far missed a new holder.
-	askAllRetry   = 3
-	maxCandidates = paxoslease.MaxMembers + 1
+	askAllRetry = 3
+	// On long paths, up to maxOverlappingRetries follow each other after overlappingRetryInterval.
+	overlappingRetryInterval = 2 * minLookupRetryInterval
+	maxOverlappingRetries    = 6
+	maxCandidates            = paxoslease.MaxMembers + 1
 )
 
 // candidate is a server that may hold the lease.
@@ -90,7 +93,7 @@ func (e *Engine) addHintedCandidate(now clock.Instant, l *lookup) *peer {
 
 // transmitLookup asks every open candidate, and the cell if the candidates may not be enough.
 func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
-	isLeftToStandby := l.follower != nil && len(l.waiters) == 1 && l.follower.findsSuccessorByPrepare(now)
+	isLeftToStandby := l.follower != nil && len(l.waiters) == 1 && l.follower.findsSuccessorByPrepare(now, l.waiters[0].startedAt)
 	hasCandidate, hasResponsiveCandidate := false, false
 	for _, c := range l.candidates {
 		if c.hasDenied {
@@ -120,7 +123,21 @@ func (e *Engine) transmitLookup(now clock.Instant, l *lookup) {
 }
 
 func (e *Engine) scheduleLookupRetry(now clock.Instant, l *lookup, isHolderDown bool) {
-	e.setLookupRetry(now, l, e.computeRetryInstant(now, e.computeLookupRetryInterval(now, l, isHolderDown)))
+	switch {
+	case isHolderDown || l.retryCount > maxOverlappingRetries || !e.hasLongPaths(now):
+		e.setLookupRetry(now, l, e.computeRetryInstant(now, e.computeLookupRetryInterval(now, l, isHolderDown)))
+	case l.retryCount == 0:
+		e.setLookupRetry(now, l, e.computeRetryInstant(now.Add(e.lookupLatency.GetTimeout()), minLookupRetryInterval))
+	default:
+		// The timeout has room for only a few round trips, so after a loss the retransmissions overlap.
+		e.setLookupRetry(now, l, e.computeRetryInstant(now, overlappingRetryInterval))
+	}
+}
+
+// hasLongPaths reports whether answers take several retry intervals, and not because of queues.
+func (e *Engine) hasLongPaths(now clock.Instant) bool {
+	base := e.lookupQueue.baseLatency.getLatest(now)
+	return base > overlappingRetryInterval && base <= maxUrgentRoundTrip && e.lookupLatency.GetTimeout() <= 2*base
 }
 
 // setLookupRetry schedules the next transmission for at, or for when a silent candidate can have a successor.

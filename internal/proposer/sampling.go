@@ -20,6 +20,10 @@ const (
 	maxSampleTries = 3
 )
 
+func (e *Engine) suspectsManyHolders(now clock.Instant) bool {
+	return e.suspicion.getCount(now) >= minSuspicionCount
+}
+
 // trySample asks one member in place of an attempt, and reports whether it did.
 func (e *Engine) trySample(now clock.Instant, v *volume) bool {
 	if v.registeredToken == 0 || v.holder == nil || v.contention != nil || !e.isLeaseLong() {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/flowcontrol"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -24,8 +25,11 @@ const (
 	imminentExpiry = 20 * time.Millisecond
 	// Beyond nearExpiry clock drift matters, so a standby wakes early and asks again.
 	nearExpiry = 500 * time.Millisecond
-	// earlyPrepareGrid batches these early prepares across holders.
+	// earlyPrepareGrid batches these early prepares across holders. massPrepareGrid replaces it in a mass
+	// takeover, where datagrams delay the grants more than the 2% of it that drift can. A narrow link cannot
+	// carry its bursts.
 	earlyPrepareGrid = 200 * time.Millisecond
+	massPrepareGrid  = 4 * earlyPrepareGrid
 	// takeoverGrid batches the proposes for the holders that renewed in the same tick slot.
 	takeoverGrid    = 4 * time.Millisecond
 	expiryAllowance = 50 * time.Microsecond
@@ -66,12 +70,22 @@ func (e *Engine) computeTakeoverInstant(now clock.Instant, v *volume, freeAt clo
 		delay := max(v.computeTurnDelay(now), min(time.Duration(v.position)*expiryTurnDuration, maxTurnDelay))
 		return e.computeRetryInstant(freeAt.Add(delay-expiryTurnDuration/2), expiryTurnDuration)
 	}
-	if timeLeft := freeAt.Sub(now); timeLeft > nearExpiry {
-		return e.roundDown(now.Add(paxoslease.DivideByDrift(timeLeft)-2*imminentExpiry-min(v.cell.getRoundTrip(), maxUrgentRoundTrip)), earlyPrepareGrid)
+	if timeLeft := freeAt.Sub(now); timeLeft > nearExpiry+v.contention.prepareLead {
+		grid := earlyPrepareGrid
+		if e.suspectsManyHolders(now) && v.cell.findMembers((*peer).mayHaveNarrowPath) == 0 {
+			grid = massPrepareGrid
+		}
+		v.contention.prepareLead = grid - earlyPrepareGrid
+		return e.roundDown(now.Add(paxoslease.DivideByDrift(timeLeft)-2*imminentExpiry-min(v.cell.getRoundTrip(), maxUrgentRoundTrip)), grid)
 	}
 	// While a majority is busy, rejections come from the polls of other standbys, which will wait for their turn.
 	v.contention.takeoverAt, v.wasRejected = freeAt, false
 	return e.roundDown(freeAt.Add(takeoverGrid), takeoverGrid)
+}
+
+// mayHaveNarrowPath reports whether the acceptor's latest round trip is possible at 1 Mbit/s.
+func (p *peer) mayHaveNarrowPath() bool {
+	return p.acceptor.roundTrips.Latest > 2*flowcontrol.MaxWideRoundTrip
 }
 
 // isPreparedForTakeover reports whether the attempt may skip its prepare (R12): it is the first
@@ -198,7 +212,12 @@ func (e *Engine) updateStandby(now clock.Instant, v *volume, result *lookupResul
 			e.timers.stop(&v.timer)
 		} else {
 			// The records outlast ValidUntil, so this is early enough even if no further answer comes.
-			e.timers.set(&v.timer, result.ValidUntil)
+			// A later standby waits for the confirmation on its next tick.
+			pollAt := result.ValidUntil
+			if v.position > 0 {
+				pollAt = max(pollAt, e.findNextTick(now).Add(e.computeConfirmationTimeout()))
+			}
+			e.timers.set(&v.timer, pollAt)
 		}
 	case result.Holder != "":
 	case v.state == stateFollowing && result.isDenied:

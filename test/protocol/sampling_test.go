@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -101,5 +103,44 @@ func TestVouchEndsSampling(t *testing.T) {
 	samples := c.Capture(from(c.b), withEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindPrepare && entry.Flags == 0 }))
 	if c.RunFor(leaseDuration); len(samples.Packets) > 0 {
 		t.Errorf("%d datagrams with samples after the vouch, expected none", len(samples.Packets))
+	}
+}
+
+// The 30 holders' leases expire in the course of one renewal interval.
+func TestMassTakeoverBatchesPreparesBeforeExpiry(t *testing.T) {
+	c := newCellOfFive(t)
+	var holders []*testbed.Server
+	for index := range 30 {
+		holders = append(holders, c.AddServer(fmt.Sprint("holder-", index)))
+		holders[index].Hold(testbed.MakeVolume(index))
+	}
+	standbys := acquireRange(c.b, 0, len(holders))
+	c.RunFor(leaseDuration)
+	for _, holder := range holders {
+		holder.Stop()
+	}
+	c.RunUntilTrue("the first takeover", leaseDuration+time.Second, func() bool { return slices.ContainsFunc(standbys, (*testbed.Claim).IsHeld) })
+	prepares := c.Capture(from(c.b), to(c.Acceptors[0]), withKind(wire.KindPrepare))
+	c.RunFor(renewInterval + time.Second)
+	if c.requireHeld(standbys...); len(prepares.Packets) > 6 {
+		t.Errorf("%d datagrams with prepares for one member, expected at most 6", len(prepares.Packets))
+	}
+}
+
+func TestOnlyFirstStandbyConfirmsYoungTermBeforeItsTick(t *testing.T) {
+	c := newCellOfFive(t)
+	growth := c.Block(withKind(wire.KindRenew))
+	holder := c.a.Hold(volume)
+	second, vm := c.AddServer("second"), c.AddReader("vm")
+	c.b.Acquire(volume)
+	c.RunFor(10 * time.Millisecond)
+	second.Acquire(volume)
+	vm.Watch(volume)
+	c.RunFor(10 * time.Millisecond)
+	growth.Remove()
+	requests := c.Capture(withKind(wire.KindConfirm, wire.KindPrepare))
+	c.RunFor(holder.GetReferenceDeadline() - c.Now())
+	if len(requests.Packets) != 1 || !from(c.b)(requests.Packets[0]) {
+		t.Errorf("%d requests during the first grant, expected 1 from b", len(requests.Packets))
 	}
 }
