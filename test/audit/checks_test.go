@@ -200,14 +200,23 @@ func (h *history) checkLostLeases(r *result) {
 	}
 }
 
-func (h *history) canForgetToken(during interval) bool {
-	return during.intersects(interval{h.MajorityKilledAt, h.MajorityKilledAt})
+// canForgetToken reports whether a majority of the cell may lack the token of term at the instant at. That needs
+// a majority of resets since the request, and one since the last renewal, which a majority accepted.
+func (h *history) canForgetToken(term *claim, at instant) bool {
+	resetMembers, followsLastRenewal := map[string]bool{}, false
+	for _, reset := range h.Resets[h.Cells[term.volume]] {
+		if term.requestedAt <= reset.At && reset.At <= at {
+			resetMembers[reset.Member] = true
+			followsLastRenewal = followsLastRenewal || reset.At >= term.lastValidAt-h.Lease
+		}
+	}
+	return len(resetMembers) > maxMinorityCount && followsLastRenewal
 }
 
-// checkTokenOrder exempts only the successor of a term that a restarted majority has forgotten.
+// checkTokenOrder exempts only the successor of a term that a majority of its cell may have forgotten.
 func (h *history) checkTokenOrder(r *result) {
 	h.visitTerms(func(term, next *claim) {
-		if next.grantedBy != never && !h.canForgetToken(interval{term.requestedAt, next.grantedBy}) {
+		if next.grantedBy != never && !h.canForgetToken(term, next.grantedBy) {
 			r.expect(next.token > term.token, term.volume, next.grantedBy, "token %d follows token %d", next.token, term.token)
 		}
 	})
@@ -263,11 +272,12 @@ func (h *history) canHaveHeld(c *claim, e nodeEvent) bool {
 // fitsTokenOrder reports whether the token of an unrecorded term is above those of the terms that began
 // before the answer's call, and below those of the terms that began after its return.
 func (h *history) fitsTokenOrder(e nodeEvent) bool {
+	unrecorded := &claim{volume: e.Volume, requestedAt: e.Start - h.Lease, lastValidAt: e.Start}
 	return !slices.ContainsFunc(h.terms[e.Volume], func(term *claim) bool {
 		if term.grantedBy < e.Start {
-			return term.token >= e.Token && !h.canForgetToken(interval{term.requestedAt, e.End})
+			return term.token >= e.Token && !h.canForgetToken(term, e.End)
 		}
-		return e.End < term.grantedBy && term.token <= e.Token && !h.canForgetToken(interval{e.Start - h.Lease, term.grantedBy})
+		return e.End < term.grantedBy && term.token <= e.Token && !h.canForgetToken(unrecorded, term.grantedBy)
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
@@ -75,7 +76,9 @@ func startCluster(t *testing.T, directory string, seed uint64, w workload) *clus
 	t.Helper()
 	c := &cluster{
 		t: t, directory: directory, binary: testenv.BuildBinary(t, "cmd/volease"), random: rand.New(rand.NewPCG(seed, 0)),
-		workload: w, manifest: manifest{Lease: w.lease, Renew: w.lease * 3 / 10, DrainedAt: map[string][]instant{}},
+		workload: w, manifest: manifest{
+			Lease: w.lease, Renew: w.lease * 3 / 10, DrainedAt: map[string][]instant{}, Cells: map[int]int{}, Resets: map[int][]memberReset{},
+		},
 	}
 	if w.hasOldNodes {
 		c.oldBinary = testenv.BuildCommit(t, *oldCommit)
@@ -104,6 +107,28 @@ func startCluster(t *testing.T, directory string, seed uint64, w workload) *clus
 	return c
 }
 
+// loadMap returns the newest cluster map.
+func (c *cluster) loadMap() *placement.Map {
+	config, err := volease.LoadConfig(c.getPath("cluster/lookup.yaml"))
+	exitOnError(err)
+	key, err := placement.ParsePublicKey(config.ClusterPublicKey)
+	exitOnError(err)
+	clusterMap, err := placement.LoadMap(c.getPath("cluster/map.store"), key)
+	exitOnError(err)
+	return clusterMap
+}
+
+// recordResets records the members of the cells in clusterMap for which isReset is true.
+func (c *cluster) recordResets(clusterMap *placement.Map, isReset func(cell int, member placement.Acceptor) bool) {
+	for index, cell := range clusterMap.Cells {
+		for _, acceptor := range clusterMap.Acceptors {
+			if cell.HasMember(acceptor.ID) && isReset(index, acceptor) {
+				c.Resets[index] = append(c.Resets[index], memberReset{acceptor.Name, readClock()})
+			}
+		}
+	}
+}
+
 // pickCandidates returns the servers that compete for a volume. The first two determine its cell.
 func (c *cluster) pickCandidates(volume int) []*node {
 	holders := slices.Concat(c.servers, c.agents)
@@ -124,6 +149,7 @@ func (c *cluster) assignVolumes() {
 	exitOnError(err)
 	defer client.Close()
 	var ids []string
+	clusterMap := c.loadMap()
 	candidates := make([][]string, c.volumeCount+c.bulkVolumeCount)
 	holders := slices.Concat(c.servers, c.agents)
 	for volume := range candidates {
@@ -134,7 +160,9 @@ func (c *cluster) assignVolumes() {
 		}
 		id, err := client.GenerateVolumeID(fmt.Sprint("vol-", volume), locations[:min(2, len(locations))])
 		exitOnError(err)
-		ids = append(ids, id.String())
+		reference, err := clusterMap.Resolve(id)
+		exitOnError(err)
+		ids, c.Cells[volume] = append(ids, id.String()), int(reference.Cell)
 		for _, n := range slices.Concat(holders, c.vms) {
 			if c.random.IntN(25) == 0 || slices.Contains(c.vms, n) && volume < c.volumeCount && c.random.IntN(2) == 0 {
 				n.spec.Watched = append(n.spec.Watched, volume)

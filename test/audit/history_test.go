@@ -16,6 +16,8 @@ import (
 
 const (
 	manifestFile = "manifest.json"
+	// maxMinorityCount is the largest minority of a cell, which has five members in every workload.
+	maxMinorityCount = 2
 
 	faultStopped   = "stopped"   // Dead, paused, or in its restart wait.
 	faultCutOff    = "cut off"   // It may not reach its cells.
@@ -33,6 +35,12 @@ type fault struct {
 	interval
 }
 
+// memberReset is a restart or a replacement of a cell's member. Either loses its records.
+type memberReset struct {
+	Member string
+	At     instant
+}
+
 // manifest is what the test process knows about a run.
 type manifest struct {
 	Lease, Renew     time.Duration
@@ -41,6 +49,8 @@ type manifest struct {
 	Faults           []fault
 	// DrainedAt holds the start of each `volease drain`, by agent.
 	DrainedAt map[string][]instant
+	Cells     map[int]int           // By volume.
+	Resets    map[int][]memberReset // By cell.
 }
 
 // claim is one request for a lease, and its term if the client saw a grant.
@@ -120,9 +130,9 @@ func buildHistory(m manifest, processes map[string][]event) *history {
 				faulty[f.Node] = true
 			}
 		}
-		if last := len(h.outages) - 1; len(faulty) > 2 && last >= 0 && h.outages[last].End == at {
+		if last := len(h.outages) - 1; len(faulty) > maxMinorityCount && last >= 0 && h.outages[last].End == at {
 			h.outages[last].End += time.Millisecond
-		} else if len(faulty) > 2 {
+		} else if len(faulty) > maxMinorityCount {
 			h.outages = append(h.outages, interval{at, at + time.Millisecond})
 		}
 	}
