@@ -22,8 +22,8 @@ const (
 	windowDecayInterval = 500 * time.Millisecond
 	// recentMinimumPeriod is how long a sample counts in a recentMinimum, at least.
 	recentMinimumPeriod = 500 * time.Millisecond
-	// reorderingDuration is how long after an overtaken reply a peer's delays are put down to jitter.
-	reorderingDuration = 2 * time.Second
+	// ignoredDelayDuration is how long a peer's delays do not shrink its window, once they prove not to be a link's.
+	ignoredDelayDuration = 2 * time.Second
 )
 
 // recentMinimum is the least sample of the current and the previous period that had one.
@@ -61,10 +61,10 @@ type congestionWindow struct {
 	// isFull is set from when the window fills until half of it is free, so that entries share datagrams.
 	isFull bool
 	// sentAt is the send time of the last entry, and activeAt the time of the last entry or reply.
-	sentAt, activeAt clock.Instant
-	decayAt          clock.Instant
-	reorderingUntil  clock.Instant
-	shortestLatency  time.Duration
+	sentAt, activeAt  clock.Instant
+	decayAt           clock.Instant
+	ignoresDelayUntil clock.Instant
+	shortestLatency   time.Duration
 	// queuedLatency is the latency of the last reply if it met a queue, or 0.
 	queuedLatency time.Duration
 }
@@ -107,7 +107,7 @@ func (w *congestionWindow) observeEntry(now, sentAt clock.Instant) {
 func (w *congestionWindow) observeReply(now, sentAt clock.Instant, entryCount int, baseLatency time.Duration) {
 	latency := now.Sub(sentAt)
 	w.shortestLatency = min(cmp.Or(w.shortestLatency, latency), latency)
-	if latency <= max(w.shortestLatency, baseLatency)*3/2+targetQueueDelay || now < w.reorderingUntil {
+	if latency <= max(w.shortestLatency, baseLatency)*3/2+targetQueueDelay || now < w.ignoresDelayUntil {
 		w.size, w.queuedLatency = max(w.size, min(w.size+2*entryCount, w.growthLimit)), 0
 	} else {
 		w.size, w.queuedLatency = max(w.size-(entryCount+1)/2, minCongestionWindow), min(latency, maxRoundTrip)

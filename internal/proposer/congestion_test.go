@@ -37,3 +37,19 @@ func TestCongestionWindowFollowsBandwidthAndIgnoresDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueForPeersCPUDoesNotShrinkCongestionWindow(t *testing.T) {
+	for _, retryAfter := range []time.Duration{0, 100 * time.Millisecond} {
+		e, now := &Engine{sender: &peer{acceptor: &acceptorState{}}}, clock.Instant(time.Hour)
+		w := &e.sender.lookupWindow
+		for _, latency := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
+			w.observeEntry(now, now)
+			e.message.SentAt, now = now, now.Add(latency)
+			e.observeLookupReply(now, 1)
+			e.message.RetryAfter = retryAfter
+		}
+		if hasShrunk := w.size < initialCongestionWindow; hasShrunk != (retryAfter == 0) {
+			t.Errorf("RetryAfter %s: the window has %d entries, expected fewer than %d only without RetryAfter", retryAfter, w.size, initialCongestionWindow)
+		}
+	}
+}

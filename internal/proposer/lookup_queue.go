@@ -177,8 +177,9 @@ func (e *Engine) sendLookupRequest(now clock.Instant, l *lookup, p *peer, reques
 // observeLookupReply accounts for the datagram in progress, a reply of the lookup class with entryCount answers.
 func (e *Engine) observeLookupReply(now clock.Instant, entryCount int) {
 	p, latency := e.sender, now.Sub(e.message.SentAt)
-	if e.message.SentAt < p.lookupAnsweredUntil {
-		p.lookupWindow.reorderingUntil = now.Add(reorderingDuration)
+	// Jitter reorders replies, and a queue for the peer's CPU sets RetryAfter. That queue has classes, unlike a link's.
+	if e.message.SentAt < p.lookupAnsweredUntil || e.message.RetryAfter > 0 {
+		p.lookupWindow.ignoresDelayUntil = now.Add(ignoredDelayDuration)
 	}
 	p.lookupWindow.observeReply(now, e.message.SentAt, entryCount, e.lookupQueue.baseLatency.observe(now, latency))
 	if p.windowTimer.isSet() && !p.defersLookups(now) {
