@@ -96,8 +96,15 @@ func (s *simulation) runScenario(ctx context.Context) error {
 	if s.options.Trace != nil {
 		s.world.Intercept = newTracer(s).traceMessage
 	}
+	runQueue := &kernel.RunQueue{Cores: s.options.SharedCores}
 	for _, h := range s.hosts {
 		h.resetUsage()
+		if runQueue.Cores > 0 {
+			h.clientNode.JoinRunQueue(runQueue, false)
+			if h.acceptorNode != nil {
+				h.acceptorNode.JoinRunQueue(runQueue, true)
+			}
+		}
 		if rate := s.options.AcceptorDatagramRate; rate > 0 && h.acceptorNode != nil {
 			h.acceptorNode.LimitDatagramRate(rate)
 		}

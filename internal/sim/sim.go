@@ -60,6 +60,8 @@ type Options struct {
 	IsSequential bool
 	// AcceptorDatagramRate, if positive, limits the datagrams per second that each acceptor sends and receives from time 0.
 	AcceptorDatagramRate int
+	// SharedCores, if positive, makes all nodes share that many cores from time 0, with priority for the acceptors.
+	SharedCores float64
 }
 
 // simulation is the fleet of one run. Only world context changes it.
@@ -124,7 +126,7 @@ func newSimulation(layout *scenario.Fleet, options Options) (*simulation, error)
 	shards, shardCount, lookahead := assignShards(layout, options.Trace == nil)
 	s.world = kernel.NewWorld(kernel.Config{
 		Start: time.Second, Network: s.network, Seed: s.scenario.Seed, Cost: costModel,
-		ShardCount: shardCount, Lookahead: lookahead, IsSequential: options.IsSequential,
+		ShardCount: shardCount, Lookahead: lookahead, IsSequential: options.IsSequential || options.SharedCores > 0,
 	})
 	for range shardCount {
 		s.recorders = append(s.recorders, history.NewMemoryRecorder())

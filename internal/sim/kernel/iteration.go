@@ -95,7 +95,7 @@ func (n *Node) handleWake(now time.Duration) {
 		return
 	}
 	n.wakeAt = never
-	if n.getDueTime() <= now {
+	if n.getDueTime() <= now && n.acquireCore(now) {
 		n.runIteration(now, nil)
 	}
 	n.scheduleWake()
@@ -121,7 +121,7 @@ func (n *Node) handleArrival(now time.Duration, arrival *packet) {
 	switch {
 	case n.handler == nil:
 		host.shard.freePacket(arrival)
-	case !host.isPaused && now >= n.busyUntil && !n.hasQueuedWork():
+	case !host.isPaused && now >= n.busyUntil && !n.hasQueuedWork() && n.acquireCore(now):
 		n.runIteration(now, arrival)
 	case !n.sockets[arrival.class].push(arrival):
 		n.stats.SocketDrops++
@@ -148,6 +148,7 @@ func (n *Node) runIteration(now time.Duration, only *packet) {
 	}
 	n.timer = n.handler.Advance(local)
 	n.stats.CPU += n.cost
+	n.chargeRunQueue(now, n.timer <= local)
 	n.busyUntil = n.host.consumeCPU(now, n.cost)
 	if n.timer <= local {
 		n.busyUntil = max(n.busyUntil, now+minDelay)

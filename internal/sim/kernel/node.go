@@ -49,6 +49,7 @@ func (s Stats) Subtract(earlier Stats) Stats {
 // Node is an address on a host and the process that is bound to it, if any. It drives its
 // handler as transport.Loop does, and implements transport.Sender for node context.
 type Node struct {
+	runQueueMember
 	host     *Host
 	address  netip.AddrPort
 	index    uint64
