@@ -3,6 +3,8 @@ package flowcontrol
 import (
 	"slices"
 	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
 )
 
 const (
@@ -12,6 +14,13 @@ const (
 	MaxWideRoundTrip = time.Millisecond
 
 	roundTripSampleCount = 9
+	// Round trips up to twice the base plus minQueueDelay show no queue.
+	minQueueDelay = 10 * time.Millisecond
+	// After minSteadyCount round trips within maxSteadyDeviation, the path has become longer: a queue would vary.
+	minSteadyCount     = 3
+	maxSteadyDeviation = time.Millisecond
+	// peakHalfLife lets a peak outlast the pauses between the bursts of a mass takeover.
+	peakHalfLife = 2 * time.Second
 )
 
 // RoundTrips holds the latest round trips of one peer.
@@ -32,6 +41,49 @@ func (r *RoundTrips) Observe(roundTrip time.Duration) {
 
 // IsEmpty reports whether Observe has not been called.
 func (r *RoundTrips) IsEmpty() bool { return r.sampleCount == 0 }
+
+// BaseRoundTrip is the round trip of a path without its queues. The pacers of one path share it.
+type BaseRoundTrip struct {
+	base time.Duration
+	// steadyCount counts the latest round trips that were close to steady.
+	steady      time.Duration
+	steadyCount int
+}
+
+func (b *BaseRoundTrip) observe(roundTrip time.Duration) {
+	if b.steadyCount++; (roundTrip - b.steady).Abs() > maxSteadyDeviation {
+		b.steady, b.steadyCount = roundTrip, 1
+	}
+	if b.base == 0 || roundTrip < b.base || (b.steadyCount >= minSteadyCount && roundTrip > minQueueDelay) {
+		b.base = roundTrip
+	}
+}
+
+// computeQueueDelay returns the part of roundTrip that is due to a queue, or 0 if that is insignificant.
+func (b *BaseRoundTrip) computeQueueDelay(roundTrip time.Duration) time.Duration {
+	if b.base == 0 || roundTrip <= 2*b.base+minQueueDelay {
+		return 0
+	}
+	return roundTrip - b.base
+}
+
+// PeakDelay is the maximum of past delays, each of which decays exponentially.
+type PeakDelay struct {
+	delay time.Duration
+	at    clock.Instant
+}
+
+// Get returns the maximum at now.
+func (p *PeakDelay) Get(now clock.Instant) time.Duration {
+	return p.delay >> (max(0, now.Sub(p.at)) / peakHalfLife)
+}
+
+// Observe adds delay, which counts up to MaxRoundTrip.
+func (p *PeakDelay) Observe(now clock.Instant, delay time.Duration) {
+	if delay = min(delay, MaxRoundTrip); delay >= p.Get(now) {
+		*p = PeakDelay{delay, now}
+	}
+}
 
 // Latency predicts how long an answer takes under the present load, as TCP does for its
 // retransmission timeout (RFC 6298). The minimum round trip cannot do that: retransmissions paced by

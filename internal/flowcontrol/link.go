@@ -17,10 +17,8 @@ const (
 	maxOrderScore   = 32
 	// estimateLifetime outlasts a mass takeover, during which trains are rare.
 	estimateLifetime = 30 * time.Second
-	// MaxLinkQueue is the queue on the link above which batches wait, for at most MaxLinkWait.
+	// MaxLinkQueue is the queue on the link above which batches wait, for at most MaxWait.
 	MaxLinkQueue = 10 * time.Millisecond
-	// MaxLinkWait bounds the queue.
-	MaxLinkWait = time.Second
 )
 
 // Link keeps the queue of a narrow link in this process, where classes have priority and entries share
@@ -68,7 +66,7 @@ func (l *Link) GetByteTime(now clock.Instant) time.Duration {
 // ObserveDatagram records that byteCount bytes have been sent.
 func (l *Link) ObserveDatagram(now clock.Instant, byteCount int) {
 	if l.SentByteCount += byteCount; l.IsNarrow(now) {
-		l.IdleAt = min(max(l.IdleAt, now).Add(time.Duration(byteCount)*l.byteTime), now.Add(MaxLinkWait))
+		l.IdleAt = min(max(l.IdleAt, now).Add(time.Duration(byteCount)*l.byteTime), now.Add(MaxWait))
 	}
 }
 

@@ -54,6 +54,10 @@ type attemptStart volume
 
 func (t *attemptStart) run(e *Engine, now clock.Instant) {
 	v := (*volume)(t)
+	if !e.admitAttempt(now, v) {
+		e.waitUntil(v, e.computeRetryInstant(now, phaseTimeout))
+		return
+	}
 	if e.trySample(now, v) {
 		return
 	}
@@ -88,6 +92,7 @@ func (e *Engine) allocateCounter(v *volume, step uint64) uint64 {
 // transmitAttempt sends the current phase's request to the members that may still vote for it.
 func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 	v.round.resent = 0
+	busy := v.getBusyMembers()
 	if v.contention != nil {
 		v.contention.forgetExpiredBlockers(now)
 	}
@@ -97,6 +102,9 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 		interval, maxPause = urgentRetransmitInterval, 0
 	} else if v.cell.attempts.inFlightCount >= minBulkSize || v.term.Phase == paxoslease.PhasePreparing {
 		interval = v.cell.stretchInterval(now, interval)
+	}
+	if busy != v.getBusyMembers() {
+		maxPause = 0 // A member whose record has expired has answered already.
 	}
 	if v.round.beginTransmission(now, v.cell, answered, maxPause) {
 		// A retransmission that only waits for records to expire does not need the slow members either.
@@ -137,14 +145,14 @@ func (v *volume) followsRelease(now clock.Instant) bool {
 
 // affordsUrgency reports whether few of the operations of l are in flight, and they meet no long queue.
 func (c *cell) affordsUrgency(now clock.Instant, l *limiter) bool {
-	return l.inFlightCount < minBulkSize && c.getUnpacedRoundTrip(now) <= maxUrgentRoundTrip
+	return l.inFlightCount < minBulkSize && c.getUnpacedRoundTrip(now) <= maxUrgentRoundTrip && !c.uplink.IsBusy(now) && !c.replies.isDraining(now, now)
 }
 
 // computePhaseDeadline returns when the current phase gives up. One that is long for the lease could span a whole
 // term of a rival, and keep prolonging records that its holder needs.
 func (e *Engine) computePhaseDeadline(now clock.Instant, v *volume) clock.Instant {
 	roundTrip := min(v.cell.getRoundTrip(), v.estimateRoundTrip(now))
-	deadline := v.round.startedAt.Add(min(phaseTimeout+2*roundTrip, e.durations.Lease/2))
+	deadline := v.round.startedAt.Add(min(phaseTimeout+2*roundTrip+3*v.cell.getPacingInterval(now), e.durations.Lease/2))
 	if v.term.Phase == paxoslease.PhaseHolding {
 		return min(deadline, v.term.Deadline)
 	}

@@ -18,10 +18,8 @@ const (
 
 	// A member is congested if its peak delay exceeds twice a majority's by minCongestedDelay.
 	minCongestedDelay = 40 * time.Millisecond
-	// The delay of a queue that overflows counts overflowFactor times.
-	overflowFactor = 6
-	// peakDelayHalfLife lets a peak outlast the pauses between the bursts of a mass takeover.
-	peakDelayHalfLife = 2 * time.Second
+	// A queue counts peakDelayFactor times in that peak, because it is short only while most servers avoid it.
+	peakDelayFactor = 6
 )
 
 // replyStream describes the latest replies from all peers. They arrive back to back and in the order of
@@ -35,7 +33,7 @@ type replyStream struct {
 // observeReply records the reply to a request from sentAt. Its sender has answered those up to answeredUntil.
 func (s *replyStream) observeReply(now, sentAt, answeredUntil clock.Instant) {
 	// An acceptor on this host does not use the link, and a replayed reply tells nothing about its queue.
-	if roundTrip := now.Sub(sentAt); roundTrip <= flowcontrol.MaxWideRoundTrip || roundTrip > timedBatchTimeout || sentAt < answeredUntil {
+	if roundTrip := now.Sub(sentAt); roundTrip <= flowcontrol.MaxWideRoundTrip || roundTrip > 2*flowcontrol.MaxWait || sentAt < answeredUntil {
 		return
 	}
 	if s.length++; now.Sub(s.arrivedAt) > maxBacklogSilence {
@@ -54,21 +52,17 @@ func (s *replyStream) isDraining(now, sentAt clock.Instant) bool {
 // to enough members for a majority with those that have answered: older requests are being answered.
 // A retransmission would only lengthen those queues.
 func (c *cell) isBacklogged(now, sentAt clock.Instant, answered paxoslease.MemberSet) bool {
-	isDraining := c.replies.isDraining(now, sentAt)
+	isDraining := c.replies.isDraining(now, sentAt) || c.uplink.IsBusy(now)
 	hopeful := answered | c.findMembers(func(p *peer) bool {
+		if c.burst.isActive(now) && now.Sub(sentAt) < p.getPacingInterval(now)*3/2 && p.acceptor.answeredUntil <= sentAt {
+			return true
+		}
 		if isDraining {
 			return p.acceptor.answeredUntil <= sentAt && !p.isUnresponsive(now)
 		}
 		return p.acceptor.answeredUntil < sentAt && now.Sub(p.acceptor.repliedAt) < maxBacklogSilence
 	})
 	return hopeful != answered && c.quorum.HasMajority(hopeful)
-}
-
-// isSaturated reports whether attempts wait for their window while a majority is behind long queues.
-func (c *cell) isSaturated(now clock.Instant) bool {
-	return c.attempts.hasBacklog && c.quorum.HasMajority(c.findMembers(func(p *peer) bool {
-		return p.acceptor.pacer.latestRoundTrip > p.acceptor.pacer.shortestRoundTrip+maxUrgentRoundTrip && !p.isUnresponsive(now)
-	}))
 }
 
 // mayBeQueued reports whether the answers to an attempt whose phase has timed out are still worth waiting for.
@@ -79,64 +73,30 @@ func (e *Engine) mayBeQueued(now clock.Instant, v *volume) bool {
 		(e.uplink.IsNarrow(now) && age < phaseTimeout+4*v.cell.estimateRoundTrip(now)))
 }
 
-// peakDelay is the maximum of an acceptor's queueing delays, each of which decays exponentially.
-type peakDelay struct {
-	delay time.Duration
-	at    clock.Instant
-}
-
-func (p *peakDelay) get(now clock.Instant) time.Duration {
-	return p.delay >> (max(0, now.Sub(p.at)) / peakDelayHalfLife)
-}
-
-func (p *peakDelay) observe(now clock.Instant, delay time.Duration) {
-	if delay = min(delay, maxRoundTrip); delay >= p.get(now) {
-		*p = peakDelay{delay, now}
-	}
-}
-
-// estimateQueueDelay returns the acceptor's peak delay, or more if it also misses requests: a short queue
-// shows its overload as loss.
-func (p *peer) estimateQueueDelay(now clock.Instant) time.Duration {
-	delay := p.acceptor.pacer.peakDelay.get(now)
-	if !p.isReliable(now) {
-		return min(overflowFactor*delay, maxRoundTrip)
-	}
-	return delay
-}
-
 // selectWideMembers returns the members for the first transmissions of a handover. A drain floods a narrow
 // link before any reply can tell of it, so the latest round trip must be enough to leave a member out.
 func (e *Engine) selectWideMembers(now clock.Instant, c *cell) paxoslease.MemberSet {
 	if !e.isLeaseLong() {
 		return allMembers
 	}
-	roundTrip := c.findMajorityDelay(now, func(a *acceptorState) time.Duration { return a.pacer.remoteRoundTrips.getLatest(now) })
+	roundTrip := c.findMajorityDelay(now, func(a *acceptorState) time.Duration { return a.remoteRoundTrips.getLatest(now) })
 	limit := min(roundTrip, maxRoundTrip) + c.getMajorityRoundTrip(now) + maxExtraRoundTrip
-	wide := c.findMembers(func(p *peer) bool { return p.acceptor.pacer.remoteRoundTrips.getLatest(now) <= limit })
+	wide := c.findMembers(func(p *peer) bool { return p.acceptor.remoteRoundTrips.getLatest(now) <= limit })
 	return c.requireMajority(now, wide&c.selectFastMembers(now))
-}
-
-// sharesNarrowUplink reports whether the acceptor p is on this host, and that has a narrow link.
-func (e *Engine) sharesNarrowUplink(now clock.Instant, p *peer) bool {
-	return e.uplink.IsNarrow(now) && p.acceptor.roundTrips.Minimum <= flowcontrol.MaxWideRoundTrip/4 && p.acceptor.pacer.latestRoundTrip <= flowcontrol.MaxWideRoundTrip/4
 }
 
 // findCongestedMembers returns the members that an operation of the given age leaves out, in retransmissions
 // too. They are behind queues that are longer than that age, and the others, without those that have refused,
 // are a majority. The link of such a member also carries the renewals of the server on its host.
 func (e *Engine) findCongestedMembers(now clock.Instant, c *cell, age time.Duration, refused paxoslease.MemberSet) paxoslease.MemberSet {
-	if overflowFactor*e.peakDelay.get(now) <= max(minCongestedDelay, age) || !e.isLeaseLong() {
+	findSlowerMembers := func(limit time.Duration) paxoslease.MemberSet {
+		return c.findMembers(func(p *peer) bool { return p.getPeakDelay(now) > max(limit, age) })
+	}
+	if findSlowerMembers(minCongestedDelay) == 0 || !e.isLeaseLong() {
 		return 0
 	}
-	var delays paxoslease.MemberInstants
-	for member, p := range c.members {
-		// A member whose replies come too late to be timed has no peak delay. Its round trip includes the pacing.
-		delays[member] = now.Add(max(p.estimateQueueDelay(now), p.acceptor.getLatestRoundTrip()-maxBatchInterval))
-		if refused.Has(member) || p.isUnresponsive(now) || now < p.acceptor.votesFrom {
-			delays[member] = now.Add(maxRoundTrip)
-		}
-	}
-	limit := max(2*c.quorum.FindEarliest(&delays).Sub(now)+minCongestedDelay, age)
-	return c.findMembers(func(p *peer) bool { return p.estimateQueueDelay(now) > limit })
+	majority, _ := c.findQueueDelays(now, refused|c.findUnavailableMembers(now), (*peer).getPeakDelay)
+	return findSlowerMembers(2*majority + minCongestedDelay)
 }
+
+func (p *peer) getPeakDelay(now clock.Instant) time.Duration { return p.acceptor.peakDelay.Get(now) }

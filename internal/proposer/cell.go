@@ -29,7 +29,7 @@ type cell struct {
 	renewals limiter
 	attempts limiter
 	releases limiter
-	replies  *replyStream
+	*flowState
 	// openGroup is the group that terms join, or nil.
 	openGroup *group
 	// youngGroup is the latest group that proposes have named, or nil.
@@ -87,7 +87,7 @@ func (c *cell) findMajorityDelay(now clock.Instant, getDelay func(*acceptorState
 
 // getUnpacedRoundTrip returns the latest round trip of the fastest majority, without the delay of pacing.
 func (c *cell) getUnpacedRoundTrip(now clock.Instant) time.Duration {
-	return c.findMajorityDelay(now, func(a *acceptorState) time.Duration { return a.pacer.latestRoundTrip })
+	return c.findMajorityDelay(now, func(a *acceptorState) time.Duration { return a.unpacedRoundTrip })
 }
 
 // findEarliestSendTime returns the earliest send time that a request in class would carry now: a
@@ -136,7 +136,7 @@ func (e *Engine) findCell(id placement.CellID) *cell {
 	if c != nil || int(id) >= len(e.clusterMap.Cells) {
 		return c
 	}
-	c = &cell{id: id, renewals: limiter{scheduler: &e.renewals}, replies: &e.replies}
+	c = &cell{id: id, renewals: limiter{scheduler: &e.renewals}, flowState: &e.flowState}
 	c.releases, c.attempts = limiter{scheduler: &e.releaseScheduler, cell: c}, limiter{scheduler: &e.attempts, cell: c}
 	if len(e.cells) == 0 || e.attempts.probing != nil {
 		e.attempts.probing = append(e.attempts.probing, &c.attempts)

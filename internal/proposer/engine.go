@@ -72,13 +72,7 @@ type Engine struct {
 	rotation         rotation
 	// vacancy counts the prepares that met no other ballot, and suspicion the polls for holders that had been confirming.
 	vacancy, suspicion streak
-	replies            replyStream
-	uplink             flowcontrol.Link
-	overflow           overflowBackoff
-	// handoverAt is the time of the latest handover to this server. Acquisitions do not wait until expeditedUntil.
-	handoverAt, expeditedUntil clock.Instant
-	// peakDelay is the maximum over all acceptors.
-	peakDelay peakDelay
+	flowState
 
 	volumes      slab.Keyed[placement.VolumeKey, volume]
 	releases     slab.Handles[release]
@@ -215,10 +209,8 @@ func (e *Engine) receiveAcceptorReplies(now clock.Instant) {
 		return
 	}
 	e.replies.observeReply(now, message.SentAt, e.sender.acceptor.answeredUntil)
-	e.overflow.observeReply(now, message.SentAt, e.sender, e.durations.RenewInterval)
 	e.sender.observeReply(now, &message.Header)
-	e.sender.acceptor.pacer.observeReply(now, message.Class, message.SentAt, &e.uplink, e.overflow.isQueueFull())
-	e.peakDelay.observe(now, e.sender.acceptor.pacer.peakDelay.get(now))
+	e.observePacedReply(now, e.sender.acceptor)
 	e.ticks.observeReply(now, &message.Header)
 	e.acceptorRepliedAt, e.counter = now, max(e.counter, message.HighestCounter)
 	if message.MapVersion > e.clusterMap.Version && e.config.OnNewerMap != nil {
@@ -278,7 +270,6 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 		e.timers.stop(next)
 		next.task.run(e, now)
 	}
-	e.attempts.pausedUntil = e.overflow.pausedUntil
 	schedulers, budget := [...]*scheduler{&e.renewals, &e.releaseScheduler, &e.attempts}, advanceBudget
 	for _, s := range schedulers {
 		budget = s.startQueued(e, now, budget)

@@ -10,9 +10,9 @@ import (
 // A propose asks for little time, so that the records of a ballot that loses block nobody for long (R7).
 // A ballot that wins is granted to its claim at once if its first renewal is safe, and otherwise after that renewal.
 
-// computeFirstGrant returns D for a propose. On a narrow link a burst can delay the renewal by the whole queue.
+// computeFirstGrant returns D for a propose. Behind a queue a longer one leaves time for the renewal, and saves a step of R7.
 func (e *Engine) computeFirstGrant(now clock.Instant, c *cell) time.Duration {
-	if (e.uplink.IsNarrow(now) || e.overflow.isQueueFull() || c.isSaturated(now)) && e.isLeaseLong() {
+	if (e.uplink.IsNarrow(now) || c.getPacingInterval(now) > minCongestedDelay) && e.isLeaseLong() {
 		return e.durations.ComputeRenewal(0)
 	}
 	return e.durations.ComputeFirstGrant(c.estimateRoundTrip(now))
@@ -47,7 +47,8 @@ func (e *Engine) handleAttemptAccept(now clock.Instant, v *volume, member int, h
 		e.evaluateAttempt(now, v)
 	case !v.term.IsHeld(now):
 		e.retryAttempt(now, v)
-	case hadWon || e.isFirstRenewalSafe(now, v, roundTrip):
+	// A renewal that has used up half of its D is repeated, or the term could expire before the next.
+	case hadWon && v.term.Deadline.Sub(now) >= v.round.duration/2, !hadWon && e.isFirstRenewalSafe(now, v, roundTrip):
 		e.grant(now, v)
 	default:
 		e.endReservation(now, v)

@@ -198,7 +198,7 @@ func (e *Engine) transmitGroupRenewal(now clock.Instant, g *group, acceptors pax
 		if acceptors.Has(member) && now >= p.acceptor.votesFrom {
 			request.Duration = durations[member]
 			e.sendRequest(now, p, class, &request)
-			p.acceptor.pacer.limitDelay(now, class, deadline)
+			e.limitRenewalWait(now, p, class, deadline, g.round.sendCount)
 		}
 	}
 	e.timers.setNoLaterThan(&g.timer, e.computeRetransmitInstant(now, g.cell, deadline))

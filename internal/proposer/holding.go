@@ -115,7 +115,7 @@ func (e *Engine) growTerm(now clock.Instant, v *volume) {
 		return
 	}
 	// After failed attempts the vote may have been split, and the term is lost if a member fails while it waits.
-	mayWait := v.group == nil && v.failureCount == 0 && (now < e.tricklingUntil || e.uplink.IsBusy(now))
+	mayWait := v.group == nil && v.failureCount == 0 && (now < e.tricklingUntil || e.uplink.IsBusy(now) || v.cell.getPacingInterval(now) > 0)
 	if grid := chooseRenewalGrid(maxGrowthGrid, timeLeft); mayWait && 8*grid <= timeLeft && v.cell.findMajorityDelay(now, (*acceptorState).getLatestRoundTrip) <= timeLeft/8 {
 		e.timers.set(&v.timer, e.roundDown(now.Add(grid), grid))
 		return

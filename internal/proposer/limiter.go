@@ -34,7 +34,7 @@ type limiter struct {
 	isScheduled bool
 	// cell is nil unless delayWindow applies.
 	cell        *cell
-	delayWindow delayWindow
+	delayWindow flowcontrol.Window
 	// hasBacklog is set if operations were left in the queue when the last ones were started.
 	hasBacklog bool
 }
@@ -46,7 +46,6 @@ type scheduler struct {
 	// No operation starts while the queue of uplink, if that is set, exceeds maxUplinkQueue.
 	uplink         *flowcontrol.Link
 	maxUplinkQueue time.Duration
-	pausedUntil    clock.Instant
 	// probing holds the limiters until endProbe; it is nil afterwards, and for the classes that do not probe.
 	probing []*limiter
 }
@@ -107,7 +106,7 @@ func (s *scheduler) endProbe() {
 
 // growWindow records an answer from a majority.
 func (l *limiter) growWindow() {
-	l.delayWindow.answeredCount++
+	l.delayWindow.AnsweredCount++
 	if l.window != 0 {
 		if l.window += 4; l.window >= l.scheduler.window {
 			l.window = 0
@@ -118,14 +117,14 @@ func (l *limiter) growWindow() {
 }
 
 func (l *limiter) canStart() bool {
-	return l.queue.first != nil && l.inFlightCount < l.getWindow() && (l.delayWindow.size == 0 || l.inFlightCount < int(l.delayWindow.size))
+	return l.queue.first != nil && l.inFlightCount < l.getWindow() && l.delayWindow.HasRoom(l.inFlightCount)
 }
 
 // markUrgent records that a handover is about to queue an operation.
-func (l *limiter) markUrgent() { l.delayWindow.urgentCount++ }
+func (l *limiter) markUrgent() { l.delayWindow.UrgentCount++ }
 
 func (l *limiter) schedule() {
-	mayGrow := l.cell != nil && l.queue.first != nil && l.delayWindow.answeredCount+l.delayWindow.urgentCount > 0
+	mayGrow := l.cell != nil && l.queue.first != nil && l.delayWindow.AnsweredCount+l.delayWindow.UrgentCount > 0
 	if !l.isScheduled && (mayGrow || l.canStart()) {
 		l.isScheduled = true
 		l.scheduler.ready = append(l.scheduler.ready, l)
@@ -137,7 +136,7 @@ func (s *scheduler) findStartInstant() clock.Instant {
 	if s.uplink == nil {
 		return 0
 	}
-	return max(s.uplink.IdleAt.Add(-s.maxUplinkQueue), s.pausedUntil)
+	return s.uplink.IdleAt.Add(-s.maxUplinkQueue)
 }
 
 // findWakeInstant returns when startQueued must be called again.
@@ -154,7 +153,7 @@ func (s *scheduler) startQueued(e *Engine, now clock.Instant, budget int) int {
 	for ; index < len(s.ready) && budget > 0 && now >= s.findStartInstant(); index++ {
 		l := s.ready[index]
 		if l.cell != nil {
-			l.delayWindow.adjust(now, l.cell.getUnpacedRoundTrip(now), len(e.cells), l.hasBacklog)
+			l.delayWindow.Adjust(now, l.cell.getUnpacedRoundTrip(now), len(e.cells), maxCellWindow, l.hasBacklog)
 		}
 		for ; budget > 0 && l.canStart() && now >= s.findStartInstant(); budget-- {
 			t := l.queue.first.value

@@ -144,7 +144,7 @@ func (p *peer) countOpenLookupDatagrams() int {
 // admitsLookup reports whether a lookup entry may be sent to p now. It keeps the offered load
 // bounded however often callers retry.
 func (e *Engine) admitsLookup(now clock.Instant, p *peer) bool {
-	if now < p.pausedUntil[lookupClass] || (p.acceptor != nil && now < e.overflow.pausedUntil) {
+	if now < p.pausedUntil[lookupClass] || (p.acceptor != nil && isOverloadInterval(p.acceptor.pacers[lookupClass].GetInterval(now))) {
 		return false
 	}
 	if hasRoom := p.lookupWindow.hasRoom(now); !p.isUnresponsive(now) {

@@ -206,7 +206,7 @@ func (t *lookupTimeout) run(e *Engine, now clock.Instant) {
 		e.timers.set(&l.timer, min(l.retryAt, l.timeoutAt))
 	case !l.hasOpenCandidate() && l.cell.quorum.HasMajority(l.located):
 		e.denyLookup(now, l)
-	case e.lookupQueue.hasBacklog() || e.replies.isDraining(now, l.sentAt) || e.uplink.IsBusy(now):
+	case e.lookupQueue.hasBacklog() || e.replies.isDraining(now, l.sentAt) || e.uplink.IsBusy(now) || isOverloadInterval(l.cell.getPacingInterval(now)):
 		// The answer may be among the waiting datagrams.
 		e.setLookupRetry(now, l, e.computeRetryInstant(now, maxBacklogDeferral))
 	default:

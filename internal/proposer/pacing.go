@@ -1,177 +1,148 @@
 package proposer
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/flowcontrol"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/transport"
-	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 const (
-	// Round trips up to twice the shortest plus minQueueDelay show no queue.
-	minQueueDelay = 10 * time.Millisecond
-	// The interval between batches is intervalPerQueueDelay times the queue's delay, and at most
-	// maxBatchInterval or a tenth of the renewal interval. It then falls by 1 ms every intervalDecayDivisor ms.
-	intervalPerQueueDelay = 2
-	maxBatchInterval      = 300 * time.Millisecond
-	intervalDecayDivisor  = 4
-	// After minSteadyCount round trips within maxSteadyDeviation, the path has become longer: a queue would vary.
-	minSteadyCount     = 3
-	maxSteadyDeviation = time.Millisecond
-	// A timed batch without a reply for timedBatchTimeout is taken as lost.
-	timedBatchTimeout = 2 * time.Second
-	// Votes and releases wait only long enough to share datagrams.
-	maxVoteUplinkWait = 80 * time.Millisecond
+	// Votes and releases wait for a narrow link only long enough to share datagrams.
+	maxVoteLinkWait = 80 * time.Millisecond
+	// A server is in a burst once it has attempted minBurstSize volumes within a renewal interval.
+	minBurstSize = 16
 )
 
-// pacer spaces the batches for one acceptor while datagrams queue on their way to it. The more servers
-// ask, the more entries then share a datagram, and the queue stays short enough for attempts to finish.
-// Retransmissions and the releases of failed attempts would otherwise keep it full.
-// After an idle interval two batches are sent at once, so the phases of a single attempt are not delayed.
-type pacer struct {
-	// leastRoundTrip is the minimum of all round trips, and shortestRoundTrip of those since the path became longer.
-	leastRoundTrip, shortestRoundTrip time.Duration
-	// previousRatio belongs to overflowBackoff.
-	previousRatio int
-	// steadyCount counts the latest round trips that were close to steadyRoundTrip.
-	steadyRoundTrip time.Duration
-	steadyCount     int
-	// latestRoundTrip is that of the last timed vote or release, without the pacing.
-	latestRoundTrip time.Duration
-	// remoteRoundTrips has the part of each that this host's own link does not explain.
-	remoteRoundTrips recentMinimum
-	peakDelay        peakDelay
-	// lateReleaseCount counts the complete releases that were sent in the period until lateReleasePeriodEnd.
-	lateReleaseCount     int
-	lateReleasePeriodEnd clock.Instant
-	classes              [transport.ClassCount]pacedClass
+// flowState is the flow control that an engine's cells share (docs/timing.md).
+type flowState struct {
+	uplink   flowcontrol.Link
+	lossRate flowcontrol.LossRate
+	replies  replyStream
+	burst    burst
+	// nextProbeAt is when an overloaded cell may get the next attempt.
+	nextProbeAt clock.Instant
 }
 
-type pacedClass struct {
-	// pacedUntil is when the interval between batches has fallen to 0.
-	pacedUntil clock.Instant
-	// scheduledAt is when the next batch may be sent.
-	scheduledAt clock.Instant
-	// dueAt bounds the wait of the open batch, or is 0.
-	dueAt clock.Instant
-	// One batch at a time is timed from when it was finished, because its send time includes the pacing.
-	timedFinishedAt, timedSentAt clock.Instant
-	// timedOffset is uplink.SentByteCount after that batch, or 0 if it had several datagrams.
-	timedOffset      int
-	timedUplinkDelay time.Duration
+// burst tells whether this server has enough work to be a cause of congestion. Otherwise delay and loss are
+// more likely due to a fault, and yielding would only make its few operations late.
+type burst struct {
+	// handles has the volumes that were attempted in the period until periodEnd.
+	handles          []uint32
+	periodEnd, until clock.Instant
 }
 
-func (c *pacedClass) getInterval(now clock.Instant, renewInterval time.Duration) time.Duration {
-	return min(max(0, c.pacedUntil.Sub(now))/intervalDecayDivisor, maxBatchInterval, renewInterval/10)
+func (b *burst) observeAttempt(now clock.Instant, handle uint32, period time.Duration) {
+	if now >= b.periodEnd {
+		b.handles, b.periodEnd = b.handles[:0], now.Add(period)
+	}
+	if len(b.handles) == minBurstSize {
+		b.until = b.periodEnd.Add(period)
+	} else if !slices.Contains(b.handles, handle) {
+		b.handles = append(b.handles, handle)
+	}
 }
 
-func (c *pacedClass) observeFinish(now clock.Instant, batch *wire.Batch, link *flowcontrol.Link, renewInterval time.Duration) {
-	interval := c.getInterval(now, renewInterval)
-	c.scheduledAt, c.dueAt = min(max(now, c.scheduledAt.Add(interval)), now.Add(interval)), 0
-	if c.timedFinishedAt == 0 || now.Sub(c.timedFinishedAt) > timedBatchTimeout {
-		c.timedFinishedAt, c.timedSentAt, c.timedUplinkDelay = now, batch.Header.SentAt, link.GetQueueDelay(now)
-		if c.timedOffset = link.SentByteCount; batch.DatagramCount > 1 {
-			c.timedOffset = 0
+func (b *burst) isActive(now clock.Instant) bool { return now < b.until }
+
+// observePacedReply passes the datagram in progress, a reply from a, to its pacer.
+func (e *Engine) observePacedReply(now clock.Instant, a *acceptorState) {
+	class, maxInterval := e.message.Class, min(3*flowcontrol.MaxWait, e.durations.RenewInterval)/2
+	if !e.isLeaseLong() || (class != lookupClass && !e.burst.isActive(now)) {
+		maxInterval /= 5
+	}
+	timed, isTimed := a.pacers[class].ObserveReply(now, e.message.SentAt, &a.baseRoundTrip, &e.lossRate, maxInterval)
+	if isTimed && timed.LinkOffset != 0 {
+		e.uplink.ObserveReply(now, timed.SentAt, timed.LinkOffset)
+	}
+	// An acceptor serves lookups last, so their delay tells nothing about the other classes.
+	if class == lookupClass {
+		return
+	}
+	a.peakDelay.Observe(now, peakDelayFactor*a.pacers[class].QueueDelay)
+	for other := range a.pacers {
+		a.pacers[other].RaiseInterval(now, a.pacers[class].GetInterval(now))
+	}
+	if isTimed {
+		a.unpacedRoundTrip = now.Sub(timed.SentAt)
+		a.remoteRoundTrips.observe(now, max(1, a.unpacedRoundTrip-timed.LinkDelay))
+	}
+}
+
+// getPacingInterval returns the time between the batches of votes for the acceptor p. It is 0 without a queue.
+func (p *peer) getPacingInterval(now clock.Instant) time.Duration {
+	return p.acceptor.pacers[acquisitionClass].GetInterval(now)
+}
+
+// getPacingInterval returns that of the fastest majority during a burst, and otherwise 0.
+func (c *cell) getPacingInterval(now clock.Instant) time.Duration {
+	if !c.burst.isActive(now) {
+		return 0
+	}
+	majority, longest := c.findQueueDelays(now, 0, (*peer).getPacingInterval)
+	return min(majority, longest)
+}
+
+// findQueueDelays returns the least delay that a majority without the excluded members stays within, and the
+// longest of all members. A silent member counts only if a queue explains its silence.
+func (c *cell) findQueueDelays(now clock.Instant, excluded paxoslease.MemberSet, getDelay func(*peer, clock.Instant) time.Duration) (majority, longest time.Duration) {
+	var answersAt paxoslease.MemberInstants
+	for member, p := range c.members {
+		delay := getDelay(p, now)
+		if longest = max(longest, delay); excluded.Has(member) || (delay == 0 && !p.isVoting(now)) {
+			delay = flowcontrol.MaxWait
 		}
+		answersAt[member] = now.Add(delay)
 	}
+	return c.quorum.FindEarliest(&answersAt).Sub(now), longest
 }
 
-func (p *pacer) observeReply(now clock.Instant, class transport.Class, sentAt clock.Instant, link *flowcontrol.Link, isQueueFull bool) {
-	c := &p.classes[class]
-	if c.timedFinishedAt == 0 || sentAt < c.timedSentAt {
-		return
+// isOverloadInterval reports whether only loss in a queue, or a very long one, explains a pacing interval.
+func isOverloadInterval(interval time.Duration) bool { return interval > maxRoundTrip }
+
+// admitAttempt reports whether an attempt may start. The smallest windows of a few hundred servers still
+// exceed a narrow link, which would drop renewals with the rest (P7). Overloaded cells therefore get only
+// handovers, and together one probe per renewal interval.
+func (e *Engine) admitAttempt(now clock.Instant, v *volume) bool {
+	switch e.burst.observeAttempt(now, v.handle, e.durations.RenewInterval); {
+	case !isOverloadInterval(v.cell.getPacingInterval(now)) || v.followsRelease(now):
+	case now < e.nextProbeAt:
+		return false
+	default:
+		e.nextProbeAt = now.Add(e.durations.RenewInterval)
 	}
-	roundTrip := now.Sub(c.timedFinishedAt)
-	if c.timedFinishedAt = 0; sentAt > c.timedSentAt {
-		return
-	}
-	if c.timedOffset != 0 {
-		link.ObserveReply(now, now.Add(-roundTrip), c.timedOffset)
-	}
-	if class != lookupClass {
-		p.latestRoundTrip = roundTrip
-		p.remoteRoundTrips.observe(now, max(1, roundTrip-c.timedUplinkDelay))
-	}
-	if p.steadyCount++; (roundTrip - p.steadyRoundTrip).Abs() > maxSteadyDeviation {
-		p.steadyRoundTrip, p.steadyCount = roundTrip, 1
-	}
-	p.leastRoundTrip = min(cmp.Or(p.leastRoundTrip, roundTrip), roundTrip)
-	if isQueueFull {
-		p.shortestRoundTrip = p.leastRoundTrip // A full queue has a steady delay too.
-	} else if p.shortestRoundTrip == 0 || (p.steadyCount >= minSteadyCount && roundTrip > minQueueDelay) || roundTrip < p.shortestRoundTrip {
-		p.shortestRoundTrip = roundTrip
-	}
-	if roundTrip <= flowcontrol.MaxWideRoundTrip {
-		p.peakDelay = peakDelay{}
-	} else if class != lookupClass {
-		p.peakDelay.observe(now, roundTrip-p.shortestRoundTrip)
-	}
-	// No queue at all: the long round trip may have come from a pause or a partition that has ended.
-	if roundTrip <= 2*p.shortestRoundTrip {
-		c.pacedUntil = min(c.pacedUntil, now.Add(c.pacedUntil.Sub(now)/4))
-	}
-	if roundTrip <= 2*p.shortestRoundTrip+minQueueDelay {
-		return
-	}
-	// The excess over maxBatchInterval keeps the interval there until the next sample.
-	until := now.Add(intervalDecayDivisor * min(intervalPerQueueDelay*(roundTrip-p.shortestRoundTrip), maxBatchInterval*3/2))
-	if isQueueFull {
-		until = now.Add(intervalDecayDivisor*maxBatchInterval + timedBatchTimeout) // Samples are rare now.
-	}
-	for paced := range p.classes {
-		// An acceptor serves lookups last, so their delay tells nothing about the other classes.
-		if class != lookupClass || transport.Class(paced) == lookupClass {
-			p.classes[paced].pacedUntil = max(p.classes[paced].pacedUntil, until)
-		}
-	}
+	return true
 }
 
-// admitLateRelease reports whether a slow acceptor may be sent a release that a majority has already. One
-// datagram of them per period leaves its link usable while a whole rack is drained.
-func (p *pacer) admitLateRelease(now clock.Instant) bool {
-	if now >= p.lateReleasePeriodEnd {
-		p.lateReleaseCount, p.lateReleasePeriodEnd = 0, now.Add(maxReleaseRetransmitInterval)
+// limitRenewalWait lets the open batch wait for at most an eighth of the time until deadline. Under heavy loss
+// that halves with each of the renewal's retryCount unanswered transmissions.
+func (e *Engine) limitRenewalWait(now clock.Instant, p *peer, class transport.Class, deadline clock.Instant, retryCount uint8) {
+	if !e.lossRate.IsHeavy() {
+		retryCount = 0
 	}
-	p.lateReleaseCount++
-	return p.lateReleaseCount <= initialCongestionWindow
+	p.acceptor.pacers[class].LimitWait(now.Add(deadline.Sub(now) / 8 >> retryCount))
 }
 
-// limitDelay lets the open batch wait for at most an eighth of the time until deadline, which leaves a
-// young term as many tries as without pacing.
-func (p *pacer) limitDelay(now clock.Instant, class transport.Class, deadline clock.Instant) {
-	c := &p.classes[class]
-	c.dueAt = min(cmp.Or(c.dueAt, clock.Never), now.Add(deadline.Sub(now)/8))
-}
-
-// expediteHandover reports whether a handover that begins now may overtake the work that waits for a
-// narrow link. Those of a drain may not, because they must share datagrams.
-func (e *Engine) expediteHandover(now clock.Instant) bool {
-	if e.expeditedUntil = 0; e.uplink.IsNarrow(now) && now.Sub(e.handoverAt) > attemptRetransmitInterval {
-		e.expeditedUntil = now.Add(yieldDuration / 2)
+// drawJitter returns a delay that separates paced batches, because a full queue takes only the first datagram of a burst.
+func (e *Engine) drawJitter(now clock.Instant, p *peer) time.Duration {
+	if p.acceptor == nil || !e.burst.isActive(now) || p.getPacingInterval(now) == 0 {
+		return 0
 	}
-	e.handoverAt = now
-	return e.expeditedUntil != 0
+	return time.Duration(e.random.Int64N(int64(p.getPacingInterval(now)))) / 32
 }
 
 // findFinishInstant returns when the open batch is to be sent.
-func (e *Engine) findFinishInstant(now clock.Instant, open openBatch) clock.Instant {
-	maxWait := flowcontrol.MaxLinkWait
-	if open.peer.acceptor != nil && open.class != lookupClass {
-		if maxWait = maxVoteUplinkWait; open.class == acquisitionClass && now < e.expeditedUntil {
-			maxWait = 0
-		}
-	}
-	at := min(e.uplink.FindSendInstant(), open.peer.batches[open.class].Header.SentAt.Add(min(maxWait, e.durations.Lease/10)))
-	if open.peer.acceptor == nil {
+func (e *Engine) findFinishInstant(open openBatch) clock.Instant {
+	openedAt, a := open.peer.batches[open.class].Header.SentAt, open.peer.acceptor
+	at := min(e.uplink.FindSendInstant(), openedAt.Add(min(flowcontrol.MaxWait, e.durations.Lease/10)))
+	if a == nil {
 		return at
 	}
-	at = max(at, e.overflow.nextBatchAt)
-	c := &open.peer.acceptor.pacer.classes[open.class]
-	if c.getInterval(now, e.durations.RenewInterval) == 0 {
-		return at
+	if open.class != lookupClass {
+		at = min(at, openedAt.Add(maxVoteLinkWait))
 	}
-	return max(at, min(c.scheduledAt, cmp.Or(c.dueAt, clock.Never), c.pacedUntil))
+	return max(at, openedAt, a.pacers[open.class].FindSendInstant()).Add(open.jitter)
 }

@@ -53,7 +53,14 @@ type acceptorState struct {
 	lossyUntil clock.Instant
 	// isSkipped is set if the first transmissions of this tick's group renewals leave the acceptor out.
 	isSkipped bool
-	pacer     pacer
+
+	pacers        [transport.ClassCount]flowcontrol.Pacer
+	baseRoundTrip flowcontrol.BaseRoundTrip
+	peakDelay     flowcontrol.PeakDelay
+	// unpacedRoundTrip is that of the last timed vote or release.
+	unpacedRoundTrip time.Duration
+	// remoteRoundTrips has the part of each that this host's own link does not explain.
+	remoteRoundTrips recentMinimum
 }
 
 func (a *acceptorState) getMinRoundTrip() time.Duration { return a.roundTrips.Minimum }
@@ -91,8 +98,9 @@ func (p *peer) isUnresponsive(now clock.Instant) bool {
 
 // openBatch names a batch that Advance must finish.
 type openBatch struct {
-	peer  *peer
-	class transport.Class
+	peer   *peer
+	class  transport.Class
+	jitter time.Duration
 }
 
 // sendRequest batches an entry that expects a reply.
@@ -115,7 +123,7 @@ func (e *Engine) send(now clock.Instant, p *peer, class transport.Class, entry *
 			header.Stamp = p.acceptor.sample.Estimate(now)
 		}
 		p.batches[class], p.lastUsedAt = e.endpoint.BeginRequest(p.contact.Address, header), now
-		e.openBatches = append(e.openBatches, openBatch{p, class})
+		e.openBatches = append(e.openBatches, openBatch{p, class, e.drawJitter(now, p)})
 	}
 	batch := p.batches[class]
 	datagramCount := max(batch.DatagramCount, 1)
@@ -128,7 +136,7 @@ func (e *Engine) send(now clock.Instant, p *peer, class transport.Class, entry *
 func (e *Engine) finishBatches(now clock.Instant) clock.Instant {
 	next := clock.Never
 	e.openBatches = slices.DeleteFunc(e.openBatches, func(open openBatch) bool {
-		if at := e.findFinishInstant(now, open); at > now {
+		if at := e.findFinishInstant(open); at > now {
 			next = min(next, at)
 			return false
 		}
@@ -138,10 +146,11 @@ func (e *Engine) finishBatches(now clock.Instant) clock.Instant {
 		}
 		e.uplink.ObserveDatagram(now, batch.EstimateOpenSize())
 		if state := open.peer.acceptor; state != nil {
-			if e.overflow.isQueueFull() {
-				e.overflow.nextBatchAt = now.Add(overflowBatchGap)
+			sent := flowcontrol.Transmission{OpenedAt: batch.Header.SentAt, SentAt: now, LinkDelay: e.uplink.GetQueueDelay(now)}
+			if batch.DatagramCount == 1 {
+				sent.LinkOffset = e.uplink.SentByteCount
 			}
-			state.pacer.classes[open.class].observeFinish(now, batch, &e.uplink, e.durations.RenewInterval)
+			state.pacers[open.class].ObserveBatch(sent)
 		}
 		open.peer.batches[open.class] = nil
 		batch.Finish()

@@ -104,7 +104,7 @@ func (e *Engine) confirmDirectly(now clock.Instant, v *volume) {
 	if v.state == stateFollowing {
 		// However long the confirmation takes, the standby asks the cell in time for P4. After a long pause of
 		// its own it does so at once, because a new holder may release without knowing of it (P5).
-		mayHaveExpiredAt := v.relayedBy.confirmedAt.Add(e.durations.Lease - e.durations.RenewInterval)
+		mayHaveExpiredAt := max(v.relayedBy.confirmedAt, v.relayedBy.terms[v.relayedIndex].askedAt).Add(e.durations.Lease - e.durations.RenewInterval)
 		e.timers.setNoLaterThan(&v.timer, min(now.Add(e.durations.Lease/3), max(now, mayHaveExpiredAt)))
 	}
 }

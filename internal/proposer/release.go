@@ -83,21 +83,20 @@ func (t *releaseStart) run(e *Engine, now clock.Instant) {
 	}
 	// The notices go first, because each standby's request carries the release along.
 	isDeferred := e.uplink.IsBusy(now) && (isComplete || r.cell.releases.queuedCount > 0 && now.Sub(r.startedAt) < yieldDuration)
-	isDeferred = isDeferred || (now < e.overflow.pausedUntil && (isComplete || r.claim == nil))
 	if !isDeferred && !r.cell.isBacklogged(now, r.sentAt, r.acknowledged) {
-		members, fast := ^r.acknowledged, e.selectWideMembers(now, r.cell)&^e.findCongestedMembers(now, r.cell, 0, 0)
+		members, fast := ^r.acknowledged, e.selectWideMembers(now, r.cell)
 		if r.sentAt == 0 && r.cell.quorum.HasMajority(fast) {
 			members = fast
 		}
 		r.sentAt, r.sendCount = now, r.sendCount+1
 		class, isUrgent := selectRenewalClass(r.sendCount), !isComplete && len(r.contacts) > 0 && r.cell.affordsUrgency(now, &r.cell.releases)
 		for member, p := range r.cell.members {
-			if members.Has(member) && (!isComplete || fast.Has(member) || p.acceptor.pacer.admitLateRelease(now)) {
-				if request.Contacts = r.contacts; isComplete || e.sharesNarrowUplink(now, p) {
+			if members.Has(member) {
+				if request.Contacts = r.contacts; isComplete {
 					request.Contacts = nil
 				}
 				if e.sendRequest(now, p, class, &request); isUrgent {
-					p.acceptor.pacer.limitDelay(now, class, now)
+					p.acceptor.pacers[class].LimitWait(now)
 				}
 			}
 		}

@@ -41,7 +41,7 @@ func (e *Engine) trySample(now clock.Instant, v *volume) bool {
 	v.term, v.round = paxoslease.Term{Counter: e.allocateCounter(v, 1)}, round{isSample: true}
 	request := wire.Entry{Kind: wire.KindPrepare, Key: v.key, Handle: v.handle, Counter: v.term.Counter, Cell: v.cell.id, Epoch: v.cell.epoch}
 	e.sendRequest(now, v.cell.members[bits.TrailingZeros16(uint16(members))], acquisitionClass, &request)
-	e.waitUntil(v, e.computeRetryInstant(now, sampleTimeout))
+	e.waitUntil(v, e.computeRetryInstant(now.Add(2*v.cell.getPacingInterval(now)), sampleTimeout))
 	return true
 }
 

@@ -185,17 +185,12 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 		v.contention.forgetBlockers()
 		if isTerm {
 			v.cell.attempts.markUrgent()
-			e.overflow.pausedUntil = min(e.overflow.pausedUntil, now)
 		}
 		if v.position > 0 && !e.message.FromAcceptor {
 			// An earlier candidate whose notice was lost gets that of the acceptors first.
 			e.waitUntil(v, now.Add(wire.NoticeRepeatDelay+v.computeTurnDelay(now)))
 		} else {
 			e.waitForTurn(now, v)
-		}
-		if isTerm && e.expediteHandover(now) && v.state == stateQueued {
-			v.ticket.finish()
-			(*attemptStart)(v).run(e, now)
 		}
 	default:
 	}

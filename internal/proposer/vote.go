@@ -28,11 +28,11 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 	if v.state == stateAttempting {
 		age += time.Duration(v.failureCount) * phaseTimeout
 	}
-	if !isUrgent || v.round.sendCount <= 2 {
+	if e.burst.isActive(now) && (!isUrgent || v.round.sendCount <= 2) {
 		members &^= e.findCongestedMembers(now, v.cell, age, v.findLastingRefusals(now))
 	}
 	for member, p := range v.cell.members {
-		isPaused := request.Kind == wire.KindPrepare && now < max(p.pausedUntil[class], e.overflow.pausedUntil)
+		isPaused := request.Kind == wire.KindPrepare && now < p.pausedUntil[class]
 		if !members.Has(member) || now < p.acceptor.votesFrom || isPaused {
 			continue
 		}
@@ -43,9 +43,9 @@ func (e *Engine) sendVoteRequests(now clock.Instant, v *volume, members paxoslea
 			}
 		}
 		if e.sendRequest(now, p, class, &request); isUrgent {
-			p.acceptor.pacer.limitDelay(now, class, now)
-		} else if class == renewalClass {
-			p.acceptor.pacer.limitDelay(now, class, v.term.Deadline)
+			p.acceptor.pacers[class].LimitWait(now)
+		} else if request.Kind == wire.KindRenew {
+			e.limitRenewalWait(now, p, class, v.term.Deadline, max(v.round.sendCount, 1)-1)
 		}
 	}
 }

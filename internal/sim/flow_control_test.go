@@ -75,6 +75,8 @@ var flowCases = []flowCase{
 	{"small-lossy-takeover", fleetOf64, 21, "from: all, to: all, loss: 0.1, delay_ms: 45", powerOffRack(0), 0},
 	{"small-lossy-drain", fleetOf64, 13, "from: all, to: all, loss: 0.1, delay_ms: [5, 45]", drainHosts("a/p0/r4"), 0},
 	{"small-jitter-takeover", fleetOf64, 22, "from: all, to: all, delay_ms: [150, 240]", powerOffRack(0), 0},
+	{"small-slow-takeover", fleetOf64, 22, "from: all, to: all, loss: 0.1, delay_ms: [200, 240]", powerOffRack(0), 0},
+	{"lossy-takeover", fleetOf320, 21, "from: all, to: all, loss: 0.1, delay_ms: [5, 45]", powerOffRack(4), 0},
 	{"small-wide-takeover", fleetOf64, 18, "", powerOffRack(0), 0},
 }
 

@@ -111,7 +111,7 @@ func TestRemovingAcquisitionOrReleaseRuleFailsTrace(t *testing.T) {
 		detectByTrace("R4 old ballots are ignored", "TestAcceptancesOfGivenUpBallotAreIgnored", "a reported a win",
 			disable("proposer/vote", "v.term.Counter != entry.Counter")),
 		detectByTrace("R4 attempts give up", "TestProposerThatStopsReceivingDoesNotBlockRival", timeout,
-			replace("proposer/attempt", "min(phaseTimeout+2*roundTrip, e.durations.Lease/2)", "time.Hour + roundTrip")),
+			replace("proposer/attempt", "min(phaseTimeout+2*roundTrip+3*v.cell.getPacingInterval(now), e.durations.Lease/2)", "time.Hour + roundTrip")),
 		detectByTrace("R5 renewal ignores promise", "TestHolderSurvivesRollingRestartWhileRivalPrepares", anyFailure,
 			replace("paxoslease/record", "!isRenewal && !r.allowsBallot(ballot)", "!r.allowsBallot(ballot)")),
 		detectByTrace("R6 term ends first", "TestLostReleaseIsRetransmittedUntilMajorityAcknowledges", "IsHeld() = true", replace("proposer/holding", "claim.Invalidate()", "")),
