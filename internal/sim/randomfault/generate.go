@@ -67,8 +67,18 @@ type timing struct{ lease, renew float64 }
 
 var timings = []timing{{10, 3}, {10, 3}, {10, 3}, {10, 1}, {20, 2.5}, {3, 1}, {1, 0.3}, {0.5, 0.15}}
 
+// Options makes schedules harder than the default ones.
+type Options struct {
+	// Unless Background is empty, it holds the keys of a link fault on all links for the whole run, such as
+	// "loss: 0.1", and the timing is the default one.
+	Background string
+	// IsDense selects more steps, candidates and handovers.
+	IsDense bool
+}
+
 // generator draws one schedule.
 type generator struct {
+	Options
 	random      *rand.Rand
 	shape       shape
 	timing      timing
@@ -83,13 +93,11 @@ type generator struct {
 	hasMapChange bool
 }
 
-// Generate returns the schedule of seed: up to 8 steps on at most 14 servers, and then time to recover.
-// Unless background is empty, it holds the keys of a link fault on all links for the whole run, such as
-// "loss: 0.1", and the timing is the default one.
-func Generate(seed uint64, background string) Schedule {
-	g := &generator{random: scenario.NewRandom(seed, "random schedule", 0)}
+// Generate returns the schedule of seed: up to 10 steps on at most 14 servers, and then time to recover.
+func Generate(seed uint64, options Options) Schedule {
+	g := &generator{Options: options, random: scenario.NewRandom(seed, "random schedule", 0)}
 	g.shape, g.timing = pick(g, shapes...), pick(g, timings...)
-	if background != "" {
+	if g.Background != "" {
 		g.timing = timings[0]
 	}
 	g.volumeCount = g.drawVolumeCount()
@@ -101,10 +109,14 @@ func Generate(seed uint64, background string) Schedule {
 		g.step.Events = []string{fmt.Sprintf("{at: 0, do: boot, hosts: all, spread: %g}", pick(g, 0, 1, g.timing.lease))}
 		schedule.Steps = append(schedule.Steps, g.step)
 	}
-	if background != "" {
-		schedule.Steps = append(schedule.Steps, Step{Events: []string{"{at: 0, do: link, from: all, to: all, " + background + "}"}})
+	if g.Background != "" {
+		schedule.Steps = append(schedule.Steps, Step{Events: []string{"{at: 0, do: link, from: all, to: all, " + g.Background + "}"}})
 	}
-	for range 1 + g.random.IntN(8) {
+	stepCount := 1 + g.random.IntN(8)
+	if g.IsDense {
+		stepCount = 4 + g.random.IntN(7)
+	}
+	for range stepCount {
 		schedule.Steps = append(schedule.Steps, g.drawStep())
 	}
 	schedule.Header = fmt.Sprintf("schema: 1\nname: random-%d\nseed: %d\nstart: %s\nduration_s: %.3f\ntiming: {lease_s: %g, renew_s: %g}\n",
@@ -114,6 +126,8 @@ func Generate(seed uint64, background string) Schedule {
 
 func (g *generator) drawVolumeCount() int {
 	switch draw := g.random.Float64(); {
+	case g.IsDense:
+		return pick(g, 3, 6, 12)
 	case draw < 0.005:
 		return 600 // enough for full datagrams, limiter queues and overflowing retraction logs
 	case draw < 0.025:
@@ -134,6 +148,9 @@ func (g *generator) getDuration() float64 {
 
 func (g *generator) drawFleet() string {
 	candidateCount := min(pick(g, 2, 2, 2, 3, 4, 8), g.shape.maxCandidates)
+	if g.IsDense {
+		candidateCount = min(pick(g, 2, 3, 4, 8), g.shape.maxCandidates)
+	}
 	return fmt.Sprintf(`topology:
   zones: %s
   vms: 1
@@ -149,7 +166,9 @@ func (g *generator) drawWorkload() []string {
 	workload := []string{fmt.Sprintf(
 		"lookups: {replica_poll_s: %g, vm_per_s: %g, hot: {keys: 1, share: 0.5}, missing_share: 0.02, timeout_ms: %d, retry: {after_ms: 100, backoff: 2, limit: 1}}",
 		pick(g, 3.0, 3, 3, 0), pick(g, 0.5, 2), pick(g, 100, 500, 3000))}
-	if g.drawChance(0.3) {
+	if g.IsDense && g.drawChance(0.8) {
+		workload = append(workload, fmt.Sprintf("churn: {handover_per_s: %g}", pick(g, 0.8, 4)))
+	} else if g.drawChance(0.3) {
 		rate := pick(g, 0.1, 0.5)
 		workload = append(workload, fmt.Sprintf("churn: {create_per_s: %g, delete_per_s: %g, handover_per_s: %g}", rate/2, rate/2, rate))
 	}

@@ -116,8 +116,7 @@ func Reduce(failure Failure) Failure {
 // Range selects the schedules of Count seeds from FirstSeed.
 type Range struct {
 	FirstSeed, Count uint64
-	// Background is passed to Generate.
-	Background string
+	Options
 }
 
 // Search judges the schedules of seeds, on all cores, until ctx ends. It calls report after each
@@ -132,7 +131,7 @@ func Search(ctx context.Context, seeds Range, report func(totals Totals, failure
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := next.Add(1) - 1; offset < seeds.Count && ctx.Err() == nil; offset = next.Add(1) - 1 {
-				result, failure := JudgeSchedule(Generate(seeds.FirstSeed+offset, seeds.Background))
+				result, failure := JudgeSchedule(Generate(seeds.FirstSeed+offset, seeds.Options))
 				if failure != nil {
 					*failure = Reduce(*failure)
 				}

@@ -13,8 +13,8 @@ func TestFixedSampleKeepsEveryPromise(t *testing.T) {
 		count = 50
 	}
 	requireSamplePasses(t, Range{Count: count})
-	for _, background := range []string{"loss: 0.1", "delay_ms: 239"} {
-		requireSamplePasses(t, Range{Count: count / 10, Background: background})
+	for _, options := range []Options{{Background: "loss: 0.1"}, {Background: "delay_ms: 239"}, {IsDense: true}} {
+		requireSamplePasses(t, Range{Count: count / 10, Options: options})
 	}
 }
 
@@ -33,7 +33,7 @@ func requireSamplePasses(t *testing.T, seeds Range) {
 func TestSchedulesUseEveryAction(t *testing.T) {
 	actions := map[scenario.Action]bool{}
 	for seed := range uint64(300) {
-		parsed, err := scenario.Parse([]byte(Generate(seed, "").FormatScenario()), scenario.Options{})
+		parsed, err := scenario.Parse([]byte(Generate(seed, Options{}).FormatScenario()), scenario.Options{})
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
