@@ -16,6 +16,8 @@ const (
 	maxWaitLists   = 1 << 20
 	noticeInterval = 150 * time.Millisecond
 	noticeCount    = 5
+	// A request whose stamp is older than maxAnswerAge does not show that its sender is attempting now.
+	maxAnswerAge = 500 * time.Millisecond
 	// releaserLifetime outlasts the time for which a server that released a lease leaves it to the others.
 	releaserLifetime = time.Second
 )

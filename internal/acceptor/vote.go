@@ -15,7 +15,7 @@ const maxReportedTombstones = 4
 func (e *Engine) handlePrepare(now clock.Instant, from netip.AddrPort, entry *wire.Entry) {
 	e.counters.Prepares++
 	contact := wire.Contact{Node: wire.GetNodeID(e.request.Sender), Address: from}
-	e.notifier.removeWaiter(&entry.Key, contact.Node, entry.Counter)
+	e.endNotices(now, entry)
 	if !e.loadRecordForVote(now, entry) {
 		return
 	}
@@ -33,7 +33,7 @@ func (e *Engine) handlePropose(now clock.Instant, entry *wire.Entry) {
 		e.counters.Renewals++
 	} else {
 		e.counters.Proposes++
-		e.notifier.removeWaiter(&entry.Key, wire.GetNodeID(e.request.Sender), entry.Counter)
+		e.endNotices(now, entry)
 	}
 	if !e.loadRecordForVote(now, entry) {
 		return
@@ -51,6 +51,13 @@ func (e *Engine) handlePropose(now clock.Instant, entry *wire.Entry) {
 		e.observeMargin(now, entry, previousExpiry)
 	}
 	e.finishVote(now, entry, verdict)
+}
+
+// endNotices takes the request as its sender's answer to the notices, unless it may be a replay.
+func (e *Engine) endNotices(now clock.Instant, entry *wire.Entry) {
+	if _, isRecent := e.gate.ComputeExpiry(e.request.Stamp, maxAnswerAge, now); isRecent {
+		e.notifier.removeWaiter(&entry.Key, wire.GetNodeID(e.request.Sender), entry.Counter)
+	}
 }
 
 // handleRenewGroup renews all records of a group, or none (R10).

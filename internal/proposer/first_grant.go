@@ -47,12 +47,12 @@ func (e *Engine) handleAttemptAccept(now clock.Instant, v *volume, member int, h
 		e.evaluateAttempt(now, v)
 	case !v.term.IsHeld(now):
 		e.retryAttempt(now, v)
-	// A renewal that has used up half of its D is repeated, or the term could expire before the next.
-	case hadWon && v.term.Deadline.Sub(now) >= v.round.duration/2, !hadWon && e.isFirstRenewalSafe(now, v, roundTrip):
+	// A renewal that has used up half of its D is repeated once, or the term could expire before the next.
+	case hadWon && (v.round.isRepeated || v.term.Deadline.Sub(now) >= v.round.duration/2), !hadWon && e.isFirstRenewalSafe(now, v, roundTrip):
 		e.grant(now, v)
 	default:
 		e.endReservation(now, v)
-		v.round = round{startedAt: v.cell.findEarliestSendTime(now, renewalClass)}
+		v.round = round{startedAt: v.cell.findEarliestSendTime(now, renewalClass), isRepeated: hadWon}
 		e.transmitAttempt(now, v)
 	}
 }

@@ -156,13 +156,18 @@ func (v *volume) endNeedlessYield() bool {
 	return isNeedless
 }
 
-// endYield ends a yield if the released term with token is later than this server's, and reports whether it did.
-func (v *volume) endYield(now clock.Instant, token uint64) bool {
-	if now >= v.yieldUntil || token <= v.term.Counter {
-		return false
+// updateYield applies the release of another server's term with token, and reports whether that has ended a yield.
+func (v *volume) updateYield(now clock.Instant, token uint64) bool {
+	switch {
+	case now >= v.yieldUntil:
+	case token > v.term.Counter:
+		v.yieldUntil = 0
+		return true
+	case v.isReleaseUncontended:
+		// The predecessor's release was delayed, and its yield must end first.
+		v.isReleaseUncontended, v.yieldUntil = false, v.yieldUntil.Add(uncontendedYieldReduction)
 	}
-	v.yieldUntil = 0
-	return true
+	return false
 }
 
 func (e *Engine) freeRelease(r *release) {

@@ -145,7 +145,7 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 	e.counter = max(e.counter, entry.Ballot.Counter)
 	// An acceptor also announces ballots that never won.
 	isTerm := !e.message.FromAcceptor || entry.Flags&wire.FlagTerm != 0
-	hasEndedYield := isTerm && v.endYield(now, entry.Ballot.Counter)
+	hasEndedYield := isTerm && v.updateYield(now, entry.Ballot.Counter)
 	if isTerm && v.claim != nil {
 		v.getContention().releaseSeenAt = now
 	}

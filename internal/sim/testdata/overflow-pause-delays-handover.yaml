@@ -1,5 +1,6 @@
 schema: 1
 name: overflow-pause-delays-handover
+summary: A standby that has backed off from overflowing queues gets a release just after the fault has ended.
 seed: 70211900
 start: warm
 duration_s: 56.087

@@ -1,5 +1,6 @@
 schema: 1
 name: overflow-pause-outlasts-fault
+summary: A standby that has backed off from overflowing queues gets too few replies to notice the recovery.
 seed: 70048878
 start: warm
 duration_s: 68.500
