@@ -241,16 +241,19 @@ func (e *Engine) sweep(now clock.Instant) time.Duration {
 func (e *Engine) sendNotices(now clock.Instant) clock.Instant {
 	due, next := e.notifier.collectDue(now, e.hasLiveRecord)
 	for len(due) > 0 {
-		contact := due[0].contact
+		contact, count := due[0].contact, 1
+		for count < len(due) && due[count].contact == contact {
+			count++
+		}
 		batch := e.endpoint.BeginRequest(contact.Address, wire.Header{
 			Class: transport.ClassAcquisition, Receiver: contact.Node, SentAt: now, MapVersion: e.mapVersion,
 		})
-		for ; len(due) > 0 && due[0].contact == contact; due = due[1:] {
-			n := &due[0]
+		for _, n := range thinBulkNotices(due[:count], e.config.Incarnation) {
 			batch.Append(&wire.Entry{Kind: wire.KindNotice, Flags: n.flags | n.list.releasedFlags, Position: n.position, Key: n.list.key, Ballot: n.list.released})
 			e.counters.Notices++
 		}
 		batch.Finish()
+		due = due[count:]
 	}
 	return next
 }

@@ -16,6 +16,9 @@ const (
 	maxWaitLists   = 1 << 20
 	noticeInterval = 150 * time.Millisecond
 	noticeCount    = 5
+	// A standby with minBulkNoticeCount due notices is taking over a drain, and the repeats of five members would
+	// crowd their votes out of a narrow link. It gets only one of each member's notices before the last.
+	minBulkNoticeCount = 16
 	// A request whose stamp is older than maxAnswerAge does not show that its sender is attempting now.
 	maxAnswerAge = 500 * time.Millisecond
 	// releaserLifetime outlasts the time for which a server that released a lease leaves it to the others.
@@ -191,6 +194,17 @@ func (n *notifier) collectDue(now clock.Instant, hasLiveRecord func(clock.Instan
 	})
 	slices.SortStableFunc(due, func(a, b notice) int { return cmp.Compare(a.contact.Node, b.contact.Node) })
 	return due, next
+}
+
+// thinBulkNotices reduces the due notices of one standby. Members with different seeds keep different ones.
+func thinBulkNotices(notices []notice, seed uint64) []notice {
+	if len(notices) < minBulkNoticeCount {
+		return notices
+	}
+	return slices.DeleteFunc(notices, func(n notice) bool {
+		keptIndex := 1 + int(n.list.key[seed%uint64(len(n.list.key))])%(noticeCount-1)
+		return n.list.noticesLeft != 0 && n.list.noticesLeft != keptIndex
+	})
 }
 
 // sweep frees the lists whose registrations have expired.

@@ -22,7 +22,7 @@ const (
 // isAcquiringInBulk also requires that a term outlives its first grant by far, and that the cell answers
 // promptly and without loss, because the group's first renewal comes later than a single term's.
 func (e *Engine) isAcquiringInBulk(now clock.Instant, c *cell) bool {
-	return c.attempts.inFlightCount+c.attempts.queuedCount >= minBulkSize && e.durations.ComputeRenewal(e.durations.ComputeFirstGrant(0)) < e.durations.Lease &&
+	return c.attempts.getPendingCount() >= minBulkSize && e.durations.ComputeRenewal(e.durations.ComputeFirstGrant(0)) < e.durations.Lease &&
 		c.quorum.HasMajority(c.findReliableMembers(now)) && c.isPrompt(now)
 }
 

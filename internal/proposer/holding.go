@@ -114,6 +114,11 @@ func (e *Engine) growTerm(now clock.Instant, v *volume) {
 		e.timers.set(&v.timer, now.Add(timeLeft/4))
 		return
 	}
+	// The rest of a drain needs a narrow link first (P5).
+	if v.group == nil && timeLeft > 3*yieldDuration && e.uplink.IsNarrow(now) && v.followsRelease(now) && v.cell.attempts.getPendingCount() > 0 {
+		e.timers.set(&v.timer, e.computeRetryInstant(now.Add(yieldDuration-renewalRetransmitInterval), renewalRetransmitInterval))
+		return
+	}
 	// After failed attempts the vote may have been split, and the term is lost if a member fails while it waits.
 	mayWait := v.group == nil && v.failureCount == 0 && (now < e.tricklingUntil || e.uplink.IsBusy(now) || v.cell.getPacingInterval(now) > 0)
 	if grid := chooseRenewalGrid(maxGrowthGrid, timeLeft); mayWait && 8*grid <= timeLeft && v.cell.findMajorityDelay(now, (*acceptorState).getLatestRoundTrip) <= timeLeft/8 {

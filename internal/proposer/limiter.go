@@ -116,6 +116,8 @@ func (l *limiter) growWindow() {
 	l.schedule()
 }
 
+func (l *limiter) getPendingCount() int { return l.inFlightCount + l.queuedCount }
+
 func (l *limiter) canStart() bool {
 	return l.queue.first != nil && l.inFlightCount < l.getWindow() && l.delayWindow.HasRoom(l.inFlightCount)
 }
