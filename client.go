@@ -175,6 +175,9 @@ func (c *Client) Name() string { return c.config.Name }
 // CLOCK_BOOTTIME and CLOCK_MONOTONIC_RAW.
 func (c *Client) Now() Instant { return c.clock.Now() }
 
+// LeaseDuration returns the lease duration in the client's current map. An operator can change it.
+func (c *Client) LeaseDuration() time.Duration { return c.maps.getMap().Timing.LeaseDuration }
+
 // KeepAlive proves that the application is alive; see Config.KeepAliveTimeout.
 func (c *Client) KeepAlive() { c.engine.KeepAlive(c.peekClock()) }
 

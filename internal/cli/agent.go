@@ -63,8 +63,6 @@ func (a *application) runAgent(command *cobra.Command, options agentOptions) err
 	options.isLookupOnly = options.isLookupOnly || keys.IsReadOnly()
 	if options.isLookupOnly {
 		node.Name = cmp.Or(node.Name, lookupClientName)
-	} else if node, err = a.loadNode(command, "name"); err != nil {
-		return err
 	}
 	listeners, err := openAgentListeners(options)
 	for _, listener := range listeners {

@@ -97,7 +97,7 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 	if err := supervisor.CheckKernelSupport(); err != nil {
 		return err
 	}
-	node, err := a.loadNode(command, "name", "cluster-public-key", "keyring-file")
+	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 	result, err := supervisor.Run(supervisor.Config{
 		Path: path, Arguments: arguments, Environment: buildCommandEnvironment(lease),
 		StopTimeout: options.stopTimeout, IsSeccompDisabled: options.isSeccompDisabled, Signals: signals,
-		GuardArguments: []string{guardCommandName, guardCommandName},
+		GuardArguments: []string{guardCommandName, guardCommandName}, GetLeaseDuration: client.LeaseDuration,
 	}, lease)
 	switch {
 	case err != nil:

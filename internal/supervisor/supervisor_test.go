@@ -48,6 +48,8 @@ func runWrapper(mode string, arguments []string) int {
 		lease = expiringLease(time.Now().Add(testLeaseDuration))
 	}
 	result, err := Run(Config{
+		GetLeaseDuration: func() time.Duration { return testLeaseDuration },
+
 		Path: arguments[0], Arguments: arguments, Environment: os.Environ(),
 		IsSeccompDisabled: mode == "no-seccomp", StopTimeout: time.Second, Signals: SubscribeToSignals(), GuardArguments: []string{"guard"},
 	}, lease)

@@ -39,6 +39,8 @@ type Config struct {
 	Signals <-chan os.Signal
 	// GuardArguments is the argv with which the current executable calls RunGuard.
 	GuardArguments []string
+	// GetLeaseDuration returns the cluster's current lease duration.
+	GetLeaseDuration func() time.Duration
 }
 
 // Run runs the command while lease is held. The command inherits the standard streams.
@@ -103,7 +105,7 @@ func superviseGuard(config Config, lease Lease, socket *os.File) (resultMessage,
 	// A write fails only if the guard has exited, which the read reports.
 	send := func(update updateMessage) { _ = encoder.Encode(update) }
 	var plan schedule
-	next := plan.computeDeadlines(hostclock.Now(), lease)
+	next := plan.computeDeadlines(hostclock.Now(), lease, config.GetLeaseDuration())
 	err := encoder.Encode(startMessage{
 		Version: protocolVersion, Path: config.Path, Arguments: config.Arguments,
 		StopTimeout: config.StopTimeout, IsSeccompDisabled: config.IsSeccompDisabled, Deadlines: next,
@@ -122,7 +124,7 @@ func superviseGuard(config Config, lease Lease, socket *os.File) (resultMessage,
 		case <-time.After(max(minUpdateInterval, min(interval, timeLeft/3))):
 		}
 		now := hostclock.Now()
-		next = plan.computeDeadlines(now, lease)
+		next = plan.computeDeadlines(now, lease, config.GetLeaseDuration())
 		if next.Kill.GetTimeLeft(now) <= -plan.getMargin()/2 {
 			return resultMessage{}, errGuardOverdue
 		}
@@ -132,7 +134,7 @@ func superviseGuard(config Config, lease Lease, socket *os.File) (resultMessage,
 
 // schedule derives the guard's deadlines from the lease's deadline.
 type schedule struct {
-	// maxTimeLeft approximates the lease duration.
+	// maxTimeLeft approximates the duration of the term's renewals, which grows to the lease duration.
 	maxTimeLeft time.Duration
 }
 
@@ -142,9 +144,9 @@ func (s *schedule) getMargin() time.Duration {
 }
 
 // computeDeadlines reads the lease after now was read, so a pause in between is conservative.
-func (s *schedule) computeDeadlines(now hostclock.Time, lease Lease) deadlines {
+func (s *schedule) computeDeadlines(now hostclock.Time, lease Lease, leaseDuration time.Duration) deadlines {
 	timeLeft := lease.TimeLeft()
-	s.maxTimeLeft = max(s.maxTimeLeft, timeLeft)
+	s.maxTimeLeft = min(max(s.maxTimeLeft, timeLeft), leaseDuration)
 	return deadlines{
 		Terminate: now.Add(timeLeft - 2*s.getMargin()),
 		Kill:      now.Add(timeLeft - s.getMargin()),
