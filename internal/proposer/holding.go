@@ -202,7 +202,7 @@ func (e *Engine) transmitRenewal(now clock.Instant, v *volume) {
 	e.timers.set(&v.timer, e.computeRetransmitInstant(now, v.cell, v.term.Deadline))
 }
 
-// releaseTerm ends the held term locally, and only then releases its ballot (R6).
+// releaseTerm ends the held term locally, and only then releases its ballot (R6), unless it was abandoned.
 func (e *Engine) releaseTerm(now clock.Instant, v *volume, flags wire.Flags) {
 	e.leaveGroup(v)
 	e.voucher.retract(v)
@@ -223,15 +223,22 @@ func (e *Engine) releaseTerm(now clock.Instant, v *volume, flags wire.Flags) {
 	if reason == EndReleased && flags&wire.FlagTransfer == 0 {
 		e.demoteUnresponsiveStandbys(now, v)
 	}
-	r := &release{claim: claim}
-	// The standbys of an expired term have missed its confirmations, and are asking the cell by themselves.
-	if standbys := e.notifyFollowers(now, v, flags); reason == EndReleased {
-		r.contacts, r.flags = standbys, flags|wire.FlagTerm
+	isSilent := reason == EndExpired && claim.isAbandoned
+	switch {
+	case isSilent:
+		v.followers = nil
+	case reason == EndExpired:
+		// Its standbys have missed its confirmations, and are asking the cell by themselves.
+		e.notifyFollowers(now, v, flags)
+		e.beginRelease(now, v, &release{claim: claim})
+	default:
+		e.beginRelease(now, v, &release{claim: claim, contacts: e.notifyFollowers(now, v, flags), flags: flags | wire.FlagTerm})
 	}
-	e.beginRelease(now, v, r)
 	if len(v.watches) > 0 {
 		v.followDelay = 0
 		e.scheduleFollowRetry(now, v)
 	}
-	e.endClaim(now, claim, reason)
+	if e.endClaim(now, claim, reason); isSilent {
+		claim.Listener.OnReleaseComplete(now, claim)
+	}
 }

@@ -96,6 +96,17 @@ func TestGroupDoesNotKeepDroppedTermAlive(t *testing.T) {
 	}
 }
 
+func TestAbandonedTermExpiresWithoutRelease(t *testing.T) {
+	c := newCell(t)
+	holder, standby := c.a.Hold(volume), c.b.Acquire(volume)
+	c.RunFor(2 * renewInterval)
+	releases := c.Capture(from(c.a), withKind(wire.KindRelease, wire.KindNotice))
+	holder.Abandon()
+	if c.requireTakeover(holder, standby); len(releases.Packets) > 0 {
+		t.Errorf("the holder sent %d releases and notices, expected 0", len(releases.Packets))
+	}
+}
+
 func TestGroupDoesNotKeepHungVolumeAlive(t *testing.T) {
 	c := newCell(t)
 	members := c.holdGroup()
