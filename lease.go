@@ -3,6 +3,7 @@ package volease
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -137,13 +138,15 @@ func (l *Lease) probeStandby(ctx context.Context, begin func(now Instant, onDone
 	}
 }
 
+var errClaimRefused = fmt.Errorf("%w: the minimum token is more than 2^48 above the highest token seen, or there are too many volumes or calls for this one", ErrLimit)
+
 var errorsByEndReason = [...]error{
 	proposer.EndReleased:      ErrReleased,
 	proposer.EndExpired:       ErrExpired,
 	proposer.EndCancelled:     ErrCancelled,
 	proposer.EndHeldElsewhere: ErrHeld,
 	proposer.EndUnavailable:   ErrUnavailable,
-	proposer.EndRefused:       ErrLimit,
+	proposer.EndRefused:       errClaimRefused,
 	proposer.EndStopped:       ErrClosed,
 }
 

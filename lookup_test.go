@@ -3,6 +3,7 @@ package volease_test
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -53,6 +54,13 @@ func TestLookupOfDeadHolderEndsWithContextOrTimeout(t *testing.T) {
 	f.requireError("Lookup", err, context.Canceled)
 	_, err = lookUpAsync(f.b, f.id, time.Millisecond)
 	f.requireError("LookupAsync", err, volease.ErrUnknown)
+}
+
+func TestLookupAsyncAcceptsLongestTimeout(t *testing.T) {
+	f := newParallelFixture(t)
+	f.acquire(f.a)
+	_, err := lookUpAsync(f.b, f.id, math.MaxInt64)
+	f.requireError("LookupAsync", err, nil)
 }
 
 func TestLookupBatchAnswersEachID(t *testing.T) {

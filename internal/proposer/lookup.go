@@ -17,6 +17,8 @@ const (
 	MaxPendingLookups = 1 << 18
 	// DefaultLookupTimeout applies, with twice the mean latency of answers added, to a lookup without a timeout.
 	DefaultLookupTimeout = time.Second
+	// maxLookupTimeout keeps the deadline from overflowing.
+	maxLookupTimeout = time.Hour
 	// maxIdleLookups bounds the lookups that are kept for reuse.
 	maxIdleLookups = 1024
 )
@@ -121,7 +123,7 @@ func (e *Engine) Lookup(now clock.Instant, ref placement.VolumeRef, timeout time
 		timeout = DefaultLookupTimeout + 2*e.lookupLatency.Mean
 	}
 	e.pendingLookupCount++
-	e.addWaiter(e.findOrAddLookup(ref.Key, c), waiter{listener: listener, startedAt: now, timeoutAt: now.Add(timeout)})
+	e.addWaiter(e.findOrAddLookup(ref.Key, c), waiter{listener: listener, startedAt: now, timeoutAt: now.Add(min(timeout, maxLookupTimeout))})
 }
 
 func (e *Engine) answerLocally(now clock.Instant, v *volume) Answer {
