@@ -58,7 +58,12 @@ func ParseTopology(fileName string, data []byte) (Topology, error) {
 	if err != nil {
 		return Topology{}, err
 	}
-	if err := cmp.Or(yamlfile.CheckSchema(file.Schema, TopologySchema), file.Validate()); err != nil {
+	// In PlanMap, an omitted lease_duration keeps the current one, which may be below the default.
+	checked := file.Topology
+	if timing := &checked.Timing; timing.LeaseDuration == 0 && timing.MaxLeaseDuration >= MinLeaseDuration {
+		timing.LeaseDuration = min(DefaultLeaseDuration, timing.MaxLeaseDuration)
+	}
+	if err := cmp.Or(yamlfile.CheckSchema(file.Schema, TopologySchema), checked.Validate()); err != nil {
 		return Topology{}, document.LocateError(err)
 	}
 	return file.Topology, nil

@@ -73,6 +73,23 @@ func TestTopologyErrorsNameTheLineAndTheCause(t *testing.T) {
 	}
 }
 
+func TestPlanKeepsOmittedLeaseDurationBelowDefault(t *testing.T) {
+	text := strings.Replace(readSampleTopology(t), "max_lease_duration: 10s", "max_lease_duration: 6s", 1)
+	topology, err := ParseTopology("topology.yaml", []byte(strings.Replace(text, "  lease_duration: 6s\n", "", 1)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	initial := topology
+	initial.Timing.LeaseDuration = 6 * time.Second
+	current, _, err := BuildMap(initial, ClusterID{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if target, _, err := PlanMap(current, topology); err != nil || target.Timing != current.Timing {
+		t.Errorf("PlanMap = %+v, %v; expected the timing %+v", target, err, current.Timing)
+	}
+}
+
 func TestTimingBounds(t *testing.T) {
 	const second, millisecond = time.Second, time.Millisecond
 	for timing, isValid := range map[Timing]bool{
