@@ -100,9 +100,14 @@ func runScenario(path string, options runOptions, output, progress io.Writer) er
 }
 
 func runProcesses(ctx context.Context, layout *scenario.Fleet, outputDirectory string, progress io.Writer) error {
+	getAddress, reservation, err := launcher.ReserveLoopbackAddresses(layout.Scenario.Seed)
+	if err != nil {
+		return err
+	}
+	defer reservation.Close()
 	return launcher.Run(ctx, launcher.Config{
 		Layout: layout, OutputDirectory: outputDirectory, Progress: progress,
-		NodeArguments: []string{programName, nodeCommandName}, GetAddress: launcher.DrawLoopbackAddresses(),
+		NodeArguments: []string{programName, nodeCommandName}, GetAddress: getAddress,
 	})
 }
 

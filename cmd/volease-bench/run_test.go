@@ -65,6 +65,14 @@ func TestColdStartGrantsEveryLease(t *testing.T) {
 	}
 }
 
+func TestReleaseEventGrantsNoLeaseToStandby(t *testing.T) {
+	t.Parallel()
+	run := newBenchRun(t, "duration_s: 3\nevents: [{at: 1, do: release, volumes: all}]\n")
+	if report := run.finish(run.start(), exitPromisesHeld); report.Checked.Terms["released"] != 300 || report.Checked.Terms["running"] != 0 {
+		t.Errorf("the terms ended as %v, expected 300 releases and nothing else", report.Checked.Terms)
+	}
+}
+
 // A clock that stops during a pause is outside the model, and the harness must catch the result.
 func TestStoppedClockIsReportedAsViolation(t *testing.T) {
 	t.Parallel()

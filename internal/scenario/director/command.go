@@ -124,6 +124,9 @@ type Command struct {
 	// Host is NoHost in commands for the whole fleet.
 	Host int32
 
+	// IsOrderedLast asks that the earlier commands for other hosts take effect first.
+	IsOrderedLast bool
+
 	Replicas     []Replica
 	WipesDisk    bool
 	IsPowerCycle bool

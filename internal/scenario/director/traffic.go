@@ -188,6 +188,7 @@ func (d *Director) releaseVolumes(event occurrence, volumes []int32) {
 	for _, key := range holders {
 		d.setReplicaState(key.volume, key.host, ReplicaIdle)
 	}
+	d.sendPendingReplicas(true)
 	d.scheduleAfter(event.drawDuration(), func() { d.acquireVolumes(event, volumes) })
 }
 

@@ -111,12 +111,14 @@ func (d *Director) queueReplica(volume, host int32) {
 }
 
 // flushReplicas sends the queued changes, with one command per server.
-func (d *Director) flushReplicas() {
+func (d *Director) flushReplicas() { d.sendPendingReplicas(false) }
+
+func (d *Director) sendPendingReplicas(isOrderedLast bool) {
 	if len(d.volumes.pending) == 0 {
 		return
 	}
 	for _, host := range slices.Sorted(maps.Keys(d.volumes.pending)) {
-		d.execute(Command{Kind: SetReplicas, Host: host, Replicas: d.volumes.pending[host]})
+		d.execute(Command{Kind: SetReplicas, Host: host, Replicas: d.volumes.pending[host], IsOrderedLast: isOrderedLast})
 	}
 	d.volumes.pending = map[int32][]Replica{}
 }

@@ -1,7 +1,9 @@
 package launcher
 
 import (
-	"math/rand/v2"
+	"fmt"
+	"io"
+	"net"
 	"net/netip"
 
 	"github.com/jinhae-cloud/volease/internal/history"
@@ -15,15 +17,25 @@ const PortsPerHost = 2 * transport.ClassCount
 // addressesPerSubnet leaves out the last octets 0 and 255.
 const addressesPerSubnet = 254
 
-// DrawLoopbackAddresses gives each host an address of its own in 127.0.0.0/8. The block and
-// the port are random, so that concurrent runs do not collide, and the port is below the
-// kernel's ephemeral range.
-func DrawLoopbackAddresses() func(scenario.HostIndex) netip.AddrPort {
-	block, port := 1+rand.N[int32](250), 10000+rand.N[uint16](20000)
-	return func(host scenario.HostIndex) netip.AddrPort {
-		subnet := host / addressesPerSubnet
-		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(block + subnet/256), byte(subnet), byte(1 + host%addressesPerSubnet)}), port)
+// maxReservationAttempts is far above the number of concurrent runs on one machine.
+const maxReservationAttempts = 100
+
+// ReserveLoopbackAddresses gives each host an address of its own in 127.0.0.0/8, with a port below the
+// kernel's ephemeral range. Cells depend on addresses, so these follow from seed, unless a concurrent run
+// has reserved them. The caller closes reservation after the run.
+func ReserveLoopbackAddresses(seed uint64) (getAddress func(scenario.HostIndex) netip.AddrPort, reservation io.Closer, err error) {
+	random := scenario.NewRandom(seed, "loopback addresses", 0)
+	for range maxReservationAttempts {
+		block, port := 1+random.Int32N(250), uint16(10000+random.IntN(20000))
+		if reservation, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, byte(block), 0, 255), Port: int(port)}); err != nil {
+			continue
+		}
+		return func(host scenario.HostIndex) netip.AddrPort {
+			subnet := host / addressesPerSubnet
+			return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(block + subnet/256), byte(subnet), byte(1 + host%addressesPerSubnet)}), port)
+		}, reservation, nil
 	}
+	return nil, nil, fmt.Errorf("reserve loopback addresses: %w", err)
 }
 
 // getAddress returns the base address of one process.

@@ -1,12 +1,17 @@
 package launcher
 
 import (
+	"time"
+
 	"github.com/jinhae-cloud/volease/internal/history"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/scenario"
 	"github.com/jinhae-cloud/volease/internal/scenario/director"
 	"github.com/jinhae-cloud/volease/internal/scenario/sharedstate"
 )
+
+// commandDeliveryTime is the time that a running process is given to apply a command.
+const commandDeliveryTime = 50 * time.Millisecond
 
 // Execute implements director.Fleet.
 func (l *launcher) Execute(command director.Command) {
@@ -31,6 +36,10 @@ func (l *launcher) Execute(command director.Command) {
 		l.operator.changeMembers(command.Hosts, command.Kind == director.AddHosts)
 	default:
 		if h := l.hosts[command.Host]; h != nil {
+			if command.IsOrderedLast {
+				startAt := time.Now().Add(commandDeliveryTime)
+				h.queue.addTask(func() { time.Sleep(time.Until(startAt)) })
+			}
 			h.queue.addTask(func() { h.execute(command) })
 		}
 	}
