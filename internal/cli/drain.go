@@ -38,13 +38,13 @@ A lease without a standby stays held; it is listed, and the exit code is 1.`,
 			client := agent.NewUnixClient(socketPath)
 			if isResume {
 				if _, err := client.Resume(ctx, &voleasev1.ResumeRequest{}); err != nil {
-					return fmt.Errorf("agent at %s: %w", socketPath, err)
+					return newAgentError(socketPath, err)
 				}
 				return nil
 			}
 			response, err := client.Drain(ctx, &voleasev1.DrainRequest{})
 			if err != nil {
-				return fmt.Errorf("agent at %s: %w", socketPath, err)
+				return newAgentError(socketPath, err)
 			}
 			return a.printDrainResult(command, response)
 		},
@@ -53,6 +53,11 @@ A lease without a standby stays held; it is listed, and the exit code is 1.`,
 	command.Flags().BoolVar(&isResume, "resume", false, "end the drain, so that the agent accepts acquisitions again")
 	markFlagExplicit(command, "resume")
 	return command
+}
+
+// newAgentError reports a failure, also if the socket does not exist: the agent is then not running.
+func newAgentError(socketPath string, cause error) error {
+	return &exitError{code: exitFailure, err: fmt.Errorf("agent at %s: %w", socketPath, cause)}
 }
 
 func (a *application) printDrainResult(command *cobra.Command, response *voleasev1.DrainResponse) error {

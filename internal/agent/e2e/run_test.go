@@ -46,9 +46,10 @@ var wrapperFaults = []wrapperFault{
 
 func TestRun(t *testing.T) {
 	tests := map[string]func(*testing.T, *cluster){
-		"environment and exit code": testEnvironmentAndExitCode,
-		"no command is started":     testCommandIsNotStarted,
-		"qemu-nbd":                  testQemuFailover,
+		"environment and exit code":  testEnvironmentAndExitCode,
+		"no command is started":      testCommandIsNotStarted,
+		"name defaults to host name": testNameDefaultsToHostName,
+		"qemu-nbd":                   testQemuFailover,
 	}
 	terminated := wrapperFault{
 		"terminated",
@@ -64,6 +65,17 @@ func TestRun(t *testing.T) {
 func (c *cluster) startWrapper(t testing.TB, name, volume string, arguments ...string) *testenv.Process {
 	t.Helper()
 	return testenv.StartProcess(t, exec.Command(c.binary, append([]string{"run", volume, "-c", c.configFile, "--name", name}, arguments...)...))
+}
+
+func testNameDefaultsToHostName(t *testing.T, c *cluster) {
+	hostName, err := os.Hostname()
+	if err != nil {
+		t.Fatal(err)
+	}
+	volume := c.createVolume(t)
+	wrapper := testenv.StartProcess(t, exec.Command(c.binary, "run", volume, "-c", c.configFile, "--", c.binary, "lookup", volume, "-c", c.configFile))
+	expectExitCode(t, wrapper, 0)
+	expectSubstrings(t, wrapper.GetOutput(), hostName)
 }
 
 func testEnvironmentAndExitCode(t *testing.T, c *cluster) {
