@@ -80,6 +80,8 @@ func (e *Engine) handleConfirm(now clock.Instant, request *wire.Entry, reply *wi
 		if request.Flags&wire.FlagFollow != 0 && e.announce(now, v) {
 			answer.Kind, answer.Relay = wire.KindHeldRelayed, e.voucher.relay
 		}
+	} else if request.Counter == probeCounter && request.Flags&wire.FlagStandby != 0 && v.state == stateFollowing && v.holder == e.findSender(now) {
+		v.position = max(v.position, 1)
 	}
 	reply.Append(&answer)
 }
@@ -109,7 +111,10 @@ func (e *Engine) addFollower(now clock.Instant, v *volume, order int) int {
 		}
 	}
 	v.followers = append(v.followers, follower{peer: sender, order: order, seenAt: now, sentAt: e.message.SentAt, acceptsStandbys: e.message.AcceptsStandbys})
-	e.sortFollowers(now, v)
+	if e.sortFollowers(now, v); v.followers[0].peer == sender && len(v.followers) > 1 && v.followers[1].isLiveStandby() {
+		// The retraction takes up to a renewal interval, so a probe with FlagStandby tells the displaced standby at once.
+		e.send(now, v.followers[1].peer, acquisitionClass, &wire.Entry{Kind: wire.KindConfirm, Flags: wire.FlagStandby, Key: v.key, Handle: v.handle, Counter: probeCounter})
+	}
 	return v.findFollower(sender)
 }
 

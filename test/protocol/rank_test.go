@@ -47,6 +47,23 @@ func TestRankSurvivesLostNotice(t *testing.T) {
 	c.requireFirstWins()
 }
 
+func TestRankAppliesToStandbyThatJoinedJustBeforeCrash(t *testing.T) {
+	c := &rankedCell{cell: newCell(t)}
+	c.third, c.holder = c.AddServer("third"), c.holdSteadily()
+	c.second = c.third.Acquire(volume, func(claim *proposer.Claim) { claim.Rank = 1 })
+	c.RunFor(leaseDuration)
+	c.first = c.b.Acquire(volume)
+	c.RunFor(50 * time.Millisecond)
+	c.a.Stop()
+	// Rank 0 would lose a tie.
+	delayed := c.Block(from(c.b), withKind(wire.KindPropose))
+	delayed.WaitForMatch(2 * leaseDuration)
+	c.RunFor(20 * time.Millisecond)
+	delayed.Remove()
+	delayed.Deliver()
+	c.requireFirstWins()
+}
+
 func TestRankReturnsAfterFailedProbe(t *testing.T) {
 	c := newRankedCell(t)
 	cut := c.Block(from(c.a), to(c.b))
