@@ -103,8 +103,9 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 	} else if v.cell.attempts.inFlightCount >= minBulkSize || v.term.Phase == paxoslease.PhasePreparing {
 		interval = v.cell.stretchInterval(now, interval)
 	}
-	if busy != v.getBusyMembers() {
-		maxPause = 0 // A member whose record has expired has answered already.
+	// A member whose record has expired has answered already, and a few attempts cause no backlog.
+	if busy != v.getBusyMembers() || !e.burst.isActive(now) {
+		maxPause = 0
 	}
 	if v.round.beginTransmission(now, v.cell, answered, maxPause) {
 		// A retransmission that only waits for records to expire does not need the slow members either.
