@@ -52,7 +52,7 @@ type waitList struct {
 // server's term, without being registered with that server or here.
 type releaser struct {
 	contact wire.Contact
-	counter uint64
+	ballot  paxoslease.Ballot
 	expiry  clock.Instant
 }
 
@@ -134,18 +134,21 @@ func (n *notifier) findPredecessor(now clock.Instant, key placement.VolumeKey, n
 		return wire.Contact{}, false
 	}
 	previous := list.releaser
-	return previous.contact, now < previous.expiry && previous.counter < next.counter && previous.contact.Node != next.contact.Node
+	return previous.contact, now < previous.expiry && previous.ballot.Counter < next.ballot.Counter && previous.contact.Node != next.contact.Node
 }
 
-// isSuperseded reports whether a term of key above counter has recently been released.
-func (n *notifier) isSuperseded(now clock.Instant, key placement.VolumeKey, counter uint64) bool {
+// findLaterRelease returns the ballot of a recently released term of key that is above counter.
+func (n *notifier) findLaterRelease(now clock.Instant, key placement.VolumeKey, counter uint64) (paxoslease.Ballot, bool) {
 	list := n.lists[key]
-	return list != nil && now < list.releaser.expiry && counter < list.releaser.counter
+	if list == nil {
+		return paxoslease.Ballot{}, false
+	}
+	return list.releaser.ballot, now < list.releaser.expiry && counter < list.releaser.ballot.Counter
 }
 
 // recordReleaser remembers next, unless its release is a repeated or a late one.
 func (n *notifier) recordReleaser(now clock.Instant, key placement.VolumeKey, next releaser) {
-	if list := n.findOrAddList(key); list != nil && (list.releaser.counter < next.counter || list.releaser.expiry <= now) {
+	if list := n.findOrAddList(key); list != nil && (list.releaser.ballot.Counter < next.ballot.Counter || list.releaser.expiry <= now) {
 		list.releaser, list.expiry = next, max(list.expiry, next.expiry)
 	}
 }

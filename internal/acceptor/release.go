@@ -15,8 +15,8 @@ func (e *Engine) handleRelease(now clock.Instant, from netip.AddrPort, entry *wi
 	ballot := paxoslease.Ballot{Counter: entry.Counter, Owner: e.request.Sender}
 	isContended, wasReleased := e.releaseBallot(now, &entry.Key, ballot)
 	standbys := entry.Contacts
+	sender := releaser{wire.Contact{Node: wire.GetNodeID(ballot.Owner), Address: from}, ballot, now.Add(releaserLifetime)}
 	if entry.Flags&wire.FlagTerm != 0 {
-		sender := releaser{wire.Contact{Node: wire.GetNodeID(ballot.Owner), Address: from}, ballot.Counter, now.Add(releaserLifetime)}
 		predecessor, isRecent := e.notifier.findPredecessor(now, entry.Key, sender)
 		if isRecent && !slices.ContainsFunc(standbys, func(c wire.Contact) bool { return c.Node == predecessor.Node }) {
 			standbys = append(slices.Clip(standbys), predecessor)
@@ -30,8 +30,13 @@ func (e *Engine) handleRelease(now clock.Instant, from netip.AddrPort, entry *wi
 		answer.Flags = wire.FlagContended
 	}
 	e.reply.Append(&answer)
-	if e.notifier.isSuperseded(now, entry.Key, ballot.Counter) {
-		return // A late retransmission must not replace the notices of a later release.
+	// A delayed release must not replace the notices of a later one, and its sender may still be yielding.
+	if later, isSuperseded := e.notifier.findLaterRelease(now, entry.Key, ballot.Counter); isSuperseded {
+		if entry.Flags&wire.FlagTerm != 0 && later.Owner != ballot.Owner && !e.notifier.hasWaiters(entry.Key) {
+			e.notifier.addWaiter(entry.Key, waiter{contact: sender.contact, counter: later.Counter}, now)
+			e.notifier.announce(entry.Key, later, wire.FlagTerm, now.Add(wire.NoticeRepeatDelay))
+		}
+		return
 	}
 	if entry.Flags&wire.FlagTransfer != 0 && len(standbys) > 0 {
 		e.notifier.positionWaiters(entry.Key, wire.ComputePosition(len(standbys), entry.Flags))
