@@ -104,11 +104,11 @@ func (c *cell) findQueueDelays(now clock.Instant, excluded paxoslease.MemberSet,
 func isOverloadInterval(interval time.Duration) bool { return interval > maxRoundTrip }
 
 // admitAttempt reports whether an attempt may start. The smallest windows of a few hundred servers still
-// exceed a narrow link, which would drop renewals with the rest (P7). Overloaded cells therefore get only
-// handovers, and together one probe per renewal interval.
+// exceed a narrow link, which would drop renewals with the rest (P7). Under heavy loss, overloaded cells
+// therefore get only handovers, and together one probe per renewal interval.
 func (e *Engine) admitAttempt(now clock.Instant, v *volume) bool {
 	switch e.burst.observeAttempt(now, v.handle, e.durations.RenewInterval); {
-	case !isOverloadInterval(v.cell.getPacingInterval(now)) || v.followsRelease(now):
+	case !e.lossRate.IsHeavy() || !isOverloadInterval(v.cell.getPacingInterval(now)) || v.followsRelease(now):
 	case now < e.nextProbeAt:
 		return false
 	default:
