@@ -21,15 +21,14 @@ func newTestPath() *testPath {
 	return path
 }
 
-// exchangeBatch sends lostCount batches that get no reply and one that does, and returns the interval.
-func (p *testPath) exchangeBatch(lostCount int, roundTrip time.Duration) time.Duration {
+// exchangeBatch sends lostCount batches that get no reply and one that does.
+func (p *testPath) exchangeBatch(lostCount int, roundTrip time.Duration) {
 	for range lostCount + 1 {
 		p.now = max(p.now.Add(time.Millisecond), p.FindSendInstant())
 		p.ObserveBatch(Transmission{OpenedAt: p.now, SentAt: p.now})
 	}
 	p.now = p.now.Add(roundTrip)
 	p.ObserveReply(p.now, p.now.Add(-roundTrip), &p.base, &p.loss, MaxWait)
-	return p.GetInterval(p.now)
 }
 
 func TestIntervalAfterRoundTrips(t *testing.T) {

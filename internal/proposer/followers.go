@@ -67,9 +67,10 @@ func (e *Engine) handleConfirm(now clock.Instant, request *wire.Entry, reply *wi
 	e.counters.Confirmations++
 	answer := wire.Entry{Kind: wire.KindNotHeld, Handle: request.Handle, Counter: request.Counter}
 	v := e.volumes.Find(request.Key)
-	if v == nil || v.claim == nil {
+	switch {
+	case v == nil || v.claim == nil:
 		answer.Flags = wire.FlagUnclaimed
-	} else if v.isHeld(now) {
+	case v.isHeld(now):
 		answer.Kind, answer.Value, answer.Duration = wire.KindHeld, v.term.Counter, v.claim.Deadline().Sub(now)
 		if request.Flags&wire.FlagStandby != 0 {
 			answer.Flags = wire.FlagStandby
@@ -80,7 +81,7 @@ func (e *Engine) handleConfirm(now clock.Instant, request *wire.Entry, reply *wi
 		if request.Flags&wire.FlagFollow != 0 && e.announce(now, v) {
 			answer.Kind, answer.Relay = wire.KindHeldRelayed, e.voucher.relay
 		}
-	} else if request.Counter == probeCounter && request.Flags&wire.FlagStandby != 0 && v.state == stateFollowing && v.holder == e.findSender(now) {
+	case request.Counter == probeCounter && request.Flags&wire.FlagStandby != 0 && v.state == stateFollowing && v.holder == e.findSender(now):
 		v.position = max(v.position, 1)
 	}
 	reply.Append(&answer)

@@ -230,6 +230,7 @@ func TestOnlyOneStandbyGoesFirst(t *testing.T) {
 	c := newCell(t)
 	holder := c.holdSteadily()
 	c.addStandby(c.b, 2)
+	c.Block(from(c.a), withKind(wire.KindConfirm)) // The probe for the displaced standby is lost.
 	successor := c.addStandby(c.AddServer("c"), 1)
 	proposals := c.Capture(from(c.b), withKind(wire.KindPropose))
 	c.a.Stop()

@@ -140,7 +140,7 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 	ignoreClockSample := replace("proposer/subscription", "max(subscribedAt, e.message.Stamp.Clock)", "now")
 	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("R9 holder confirms", "TestLookupThroughCutOffAcceptorAfterHandover", staleAnswer,
-			replace("proposer/followers", "} else if v.isHeld(now) {", "} else {"),
+			replace("proposer/followers", "case v.isHeld(now):", "case true:"),
 			replace("proposer/followers", "v.claim.Deadline().Sub(now)", "e.durations.Lease")),
 		detectByTrace("R9 drift", "TestConfirmationDelayedPastDeadlineGivesUnknown", "expected unknown",
 			replace("proposer/lookup_round", "paxoslease.ComputeSupport(e.message.SentAt, entry.Duration)", "e.message.SentAt.Add(entry.Duration)")),

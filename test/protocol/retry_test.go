@@ -176,17 +176,21 @@ func TestDelayedBusyRepliesDoNotPostponeTakeover(t *testing.T) {
 }
 
 func TestDelayedPrepareDoesNotUnregisterStandby(t *testing.T) {
-	c := newCell(t)
-	holder := c.holdSteadily()
-	c.Block(involving(c.a), involving(c.b))
-	first := c.Capture(from(c.b), withKind(wire.KindPrepare))
-	standby := c.b.Acquire(volume)
-	c.RunFor(time.Millisecond)
-	first.Remove()
-	c.RunFor(time.Second)
-	first.Deliver()
-	holder.Release()
-	c.RunUntilTrue("b holds", 100*time.Millisecond, standby.IsHeld)
+	// Only the longer delay shows in the prepare's stamp.
+	for _, delay := range []time.Duration{450 * time.Millisecond, time.Second} {
+		c := newCell(t)
+		holder := c.holdSteadily()
+		c.b.Hold(testbed.MakeVolume(1)) // This gives b a clock sample.
+		c.Block(involving(c.a), involving(c.b))
+		first := c.Capture(from(c.b), withKind(wire.KindPrepare))
+		standby := c.b.Acquire(volume)
+		c.RunFor(time.Millisecond)
+		first.Remove()
+		c.RunFor(delay)
+		first.Deliver()
+		holder.Release()
+		c.RunUntilTrue("b holds", 100*time.Millisecond, standby.IsHeld)
+	}
 }
 
 func TestReplayedRepliesDoNotSlowRetransmission(t *testing.T) {

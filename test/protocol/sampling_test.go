@@ -127,11 +127,14 @@ func TestMassTakeoverBatchesPreparesBeforeExpiry(t *testing.T) {
 	}
 }
 
-func TestOnlyFirstStandbyConfirmsYoungTermBeforeItsTick(t *testing.T) {
+func TestOnlyFirstStandbyConfirmsYoungTermDuringBurst(t *testing.T) {
 	c := newCellOfFive(t)
 	growth := c.Block(withKind(wire.KindRenew))
 	holder := c.a.Hold(volume)
 	second, vm := c.AddServer("second"), c.AddReader("vm")
+	for index := range 20 {
+		second.Acquire(testbed.MakeVolume(100 + index))
+	}
 	c.b.Acquire(volume)
 	c.RunFor(10 * time.Millisecond)
 	second.Acquire(volume)
