@@ -293,3 +293,49 @@ Someone who wrote none of the changes ran all five workloads on seeds 880301 to 
 
 Two findings of earlier runs are not traced: 1 of 1,064 transfers went to another standby (seed 770111), and 29 of 415 handovers in a
 drain were out of rank (`one-pod`, seed 770101). Delay and replay were not part of this check.
+
+## The check of `bb35741`
+
+By a model that wrote none of the product, of the changes since `35751a5`. **The check is not clean: P5 and P7 have regressed.** No run broke
+P1 to P4 or P6, and reading the diff found no hole in P1, P2, P3 or P6, no unbounded growth and no hang.
+
+Each run was made once, on real processes and 18 CPUs of a shared machine, at load averages of 23 to 55.
+
+| Run | Terms | Answers | Result |
+| --- | --- | --- | --- |
+| All five workloads, seeds 991401 to 991403 | 196,411 | 7,988,899 | Passed. None of 37,124 handovers was late or excused. |
+| Three new scenarios: 60 servers, 8,000 to 20,000 volumes, 1% drift, delay and replay, with crashes, partitions or map changes | 79,110 | 4,269,946 | Passed. Counted apart: 31 late grants on slow links, 22 behind an undelivered release. |
+| `make demo` | 23,921 | 236,181 | Passed. |
+
+13 of 4,938 contests were out of rank, within the allowance. The three in `mixed-versions` followed a holder on the old release.
+The audit has no delay, so split votes are rare in it, and it showed none of the findings.
+
+Ten earlier defects are fixed on real processes: a shortened lease under `volease run`, the default name, cells from the seed, the `release` and `abandon` events,
+the rank of a new standby, the minimum token's error, `map plan` with only `max_lease_duration`, the largest `LookupAsync` timeout, and the exit code of `drain`.
+Every agent method worked over gRPC, and the TLS listener refused clients with no certificate or one from another authority.
+
+### Findings
+
+| Finding | Evidence | Cause |
+| --- | --- | --- |
+| P5: a second standby in a burst misses a release. It registers in a term's last 1.4 s, the term expires, and the first standby wins and releases 100 ms later. | Go API, no network fault: 18 of 40 handovers were late, up to 2.2 s, if that standby had just asked for 20 other volumes. Without those, or with the client of `35751a5`, 0 of 40. | `updateStandby` postpones its poll until after its next tick, so neither the successor nor the acceptors know of it. `f2e5a96` fixed that only outside a burst. Without the postponement, a trace goes from 15 late of 48 to 0. |
+| P5 and P7: hosts crash in a contended mass acquisition. 10 servers, 5 acceptors, 400 volumes, 4 candidates, 10 to 30 ms of delay; `release` at 1 s, `acquire` at 4 s, `kill` of two hosts at 4.3 s, `handover` at 6.2 s. | 4 of 12 seeds failed on real processes, with 7 late handovers and 3 lost leases. Simulated counts are below. | Three cases were traced. In two, a crashed rival's 3.5 s first grant blocked two members and a third was dead. In the other, two standbys competed for the three usable members. The first two resemble known limits; why they became more frequent is not established. |
+| A delayed probe for a displaced standby registers a standby that does not exist. | A trace: `HasStandby` is true with no other claim, and the next handover takes 72 ms instead of 1 ms. | If its receiver holds the lease by then, `handleConfirm` takes it for a registration with rank 0. |
+| `cluster init` refuses a topology with only `max_lease_duration: 2s` without naming the file and line. | It named both before `e82fccb`. | The refusal now follows `ParseTopology`. |
+
+Violations in 600 simulated runs of the second finding (seeds 101 to 200, kills at 4.14, 4.18, 4.22, 4.26, 4.3 and 4.4 s):
+
+| | `35751a5` | `2547111` | `040ddcb` | `2984b99` | `f2d0f1a` | `bb35741` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Late handovers | 12 | 2 | 35 | 83 | 90 | 103 |
+| Lost leases | 2 | 32 | 33 | 6 | 17 | 17 |
+
+Without the postponed poll, `bb35741` gives 87 and 17. Without the longer first grant under pacing, it gives 81 and 49.
+
+### Review of changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `bb35741`: the traces of one first standby and of a delayed prepare | Stricter. Each old trace passes its rule's mutant, and each new one fails it. |
+| `bb35741`: the trace of young terms needs a burst | Not as strict, and it still asserts the cause of the first finding. Dropping the case without a burst is right: that behaviour made 15 of 48 handovers late. But `later-standby-misses-expiry.yaml` does not show it. Without the burst condition, the regression schedules, `test/protocol` and `internal/proposer` still pass. |
+| `bb35741`: the pacer's helper and the R9 mutant. `2984b99`, `2547111` | As strict. They add cases, or adapt mutants to changed code. The four affected mutants are detected. |
