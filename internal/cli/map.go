@@ -75,7 +75,7 @@ func loadTopology(settings config.Node, arguments []string) (placement.Topology,
 	if path == "" {
 		return placement.Topology{}, newUsageError("no topology: name a file, or set topology_file")
 	}
-	return placement.LoadTopology(path)
+	return placement.LoadTopologyChange(path)
 }
 
 func (a *application) newMapAbortCommand() *cobra.Command {

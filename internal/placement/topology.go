@@ -43,27 +43,33 @@ type topologyFile struct {
 }
 
 // LoadTopology reads and validates the topology file at path.
-func LoadTopology(path string) (Topology, error) {
+func LoadTopology(path string) (Topology, error) { return loadTopology(path, Topology.Validate) }
+
+// LoadTopologyChange is LoadTopology for an existing cluster.
+func LoadTopologyChange(path string) (Topology, error) {
+	return loadTopology(path, Topology.validateChange)
+}
+
+func loadTopology(path string, validate func(Topology) error) (Topology, error) {
 	data, err := yamlfile.ReadFile(path)
 	if err != nil {
 		return Topology{}, err
 	}
-	return ParseTopology(path, data)
+	return parseTopology(path, data, validate)
 }
 
 // ParseTopology decodes and validates a topology file. fileName is used in errors only.
 func ParseTopology(fileName string, data []byte) (Topology, error) {
+	return parseTopology(fileName, data, Topology.Validate)
+}
+
+func parseTopology(fileName string, data []byte, validate func(Topology) error) (Topology, error) {
 	var file topologyFile
 	document, err := yamlfile.Unmarshal(fileName, data, &file)
 	if err != nil {
 		return Topology{}, err
 	}
-	// In PlanMap, an omitted lease_duration keeps the current one, which may be below the default.
-	checked := file.Topology
-	if timing := &checked.Timing; timing.LeaseDuration == 0 && timing.MaxLeaseDuration >= MinLeaseDuration {
-		timing.LeaseDuration = min(DefaultLeaseDuration, timing.MaxLeaseDuration)
-	}
-	if err := cmp.Or(yamlfile.CheckSchema(file.Schema, TopologySchema), checked.Validate()); err != nil {
+	if err := cmp.Or(yamlfile.CheckSchema(file.Schema, TopologySchema), validate(file.Topology)); err != nil {
 		return Topology{}, document.LocateError(err)
 	}
 	return file.Topology, nil
@@ -89,6 +95,14 @@ func (t Topology) Validate() error {
 			len(t.Acceptors), max(smallCellSize, t.CellSize), MaxAcceptorCount/2)
 	}
 	return cmp.Or(t.Timing.ApplyDefaults().Validate(), t.validateAcceptors(), t.validatePods())
+}
+
+// validateChange allows for an omitted lease_duration that PlanMap replaces by a current one below the default.
+func (t Topology) validateChange() error {
+	if t.Timing.LeaseDuration == 0 && t.Timing.MaxLeaseDuration >= MinLeaseDuration {
+		t.Timing.LeaseDuration = min(DefaultLeaseDuration, t.Timing.MaxLeaseDuration)
+	}
+	return t.Validate()
 }
 
 // listAcceptors returns the acceptors with ID and Host filled in.

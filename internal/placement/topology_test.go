@@ -75,7 +75,11 @@ func TestTopologyErrorsNameTheLineAndTheCause(t *testing.T) {
 
 func TestPlanKeepsOmittedLeaseDurationBelowDefault(t *testing.T) {
 	text := strings.Replace(readSampleTopology(t), "max_lease_duration: 10s", "max_lease_duration: 6s", 1)
-	topology, err := ParseTopology("topology.yaml", []byte(strings.Replace(text, "  lease_duration: 6s\n", "", 1)))
+	data := []byte(strings.Replace(text, "  lease_duration: 6s\n", "", 1))
+	if _, err := ParseTopology("topology.yaml", data); err == nil || !strings.HasPrefix(err.Error(), "topology.yaml:") {
+		t.Errorf("the error for a new cluster is %v, expected one that names the file", err)
+	}
+	topology, err := parseTopology("topology.yaml", data, Topology.validateChange)
 	if err != nil {
 		t.Fatal(err)
 	}
