@@ -72,7 +72,7 @@ func (e *Engine) handleConfirm(now clock.Instant, request *wire.Entry, reply *wi
 		answer.Flags = wire.FlagUnclaimed
 	case v.isHeld(now):
 		answer.Kind, answer.Value, answer.Duration = wire.KindHeld, v.term.Counter, v.claim.Deadline().Sub(now)
-		if request.Flags&wire.FlagStandby != 0 {
+		if request.Flags&wire.FlagStandby != 0 && request.Counter != probeCounter {
 			answer.Flags = wire.FlagStandby
 			answer.Position = uint8(e.addFollower(now, v, int(min(request.Value, math.MaxUint8))))
 		} else if request.Flags&wire.FlagFollow != 0 {

@@ -108,3 +108,18 @@ func TestTransferSurvivesDenialWithoutNotice(t *testing.T) {
 	c.third.Watch(volume) // Any direct confirmation has this effect.
 	c.requireFirstWins()
 }
+
+func TestDelayedDisplacementProbeRegistersNoStandby(t *testing.T) {
+	c := newCell(t)
+	holder, displaced := c.holdSteadily(), c.addStandby(c.b, 2)
+	probe := c.Block(from(c.a), to(c.b), withKind(wire.KindConfirm))
+	c.addStandby(c.AddServer("c"), 1).Release()
+	probe.Remove()
+	c.RunFor(time.Second)
+	holder.Release()
+	c.RunUntilTrue("b holds", time.Second, displaced.IsHeld)
+	probe.Deliver()
+	if c.RunFor(time.Second); len(probe.Packets) == 0 || displaced.HasStandby() {
+		t.Errorf("HasStandby() = %t after %d probes, expected false after at least one", displaced.HasStandby(), len(probe.Packets))
+	}
+}
