@@ -201,19 +201,13 @@ func (e *Engine) updateStandby(now clock.Instant, v *volume, result *lookupResul
 	switch {
 	case result.isRegistered && (v.state == stateWaiting || v.state == stateFollowing || v.state == stateQueued):
 		v.ticket.finish()
-		isNewTerm := v.registeredToken != result.Token
 		v.state, v.position, v.contention, v.registeredToken = stateFollowing, result.position, nil, result.Token
 		v.failureCount, v.wasRejected, v.hasLostHolder, v.yieldUntil, v.inheritance = 0, false, false, 0, nil
 		if v.relayedBy != nil {
 			e.timers.stop(&v.timer)
 		} else {
 			// The records outlast ValidUntil, so this is early enough even if no further answer comes.
-			// In a mass takeover, a later standby leaves a young term until its next tick.
-			pollAt := result.ValidUntil
-			if v.position > 0 && isNewTerm && e.burst.isActive(now) {
-				pollAt = max(pollAt, e.findNextTick(now).Add(e.computeConfirmationTimeout()))
-			}
-			e.timers.set(&v.timer, pollAt)
+			e.timers.set(&v.timer, result.ValidUntil)
 		}
 	case result.Holder != "":
 	case v.state == stateFollowing && result.isDenied:

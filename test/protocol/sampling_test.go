@@ -127,17 +127,13 @@ func TestMassTakeoverBatchesPreparesBeforeExpiry(t *testing.T) {
 	}
 }
 
-func TestOnlyFirstStandbyConfirmsYoungTermDuringBurst(t *testing.T) {
+func TestWatchDoesNotConfirmYoungTermBeforeItsTick(t *testing.T) {
 	c := newCellOfFive(t)
 	growth := c.Block(withKind(wire.KindRenew))
 	holder := c.a.Hold(volume)
-	second, vm := c.AddServer("second"), c.AddReader("vm")
-	for index := range 20 {
-		second.Acquire(testbed.MakeVolume(100 + index))
-	}
+	vm := c.AddReader("vm")
 	c.b.Acquire(volume)
 	c.RunFor(10 * time.Millisecond)
-	second.Acquire(volume)
 	vm.Watch(volume)
 	c.RunFor(10 * time.Millisecond)
 	growth.Remove()

@@ -29,3 +29,25 @@ func TestStandbysAreNotSentToServerThatCannotDecodeThem(t *testing.T) {
 		t.Errorf("the standby got %d notices and %d lists of standbys, expected a notice and no list", len(notices.Packets), len(lists.Packets))
 	}
 }
+
+// The second standby is busy with other volumes, and its tick may come after the successor's release.
+func TestLaterStandbyFindsSuccessorOfUnrenewedTerm(t *testing.T) {
+	for step := range 12 {
+		c := newCellOfFive(t)
+		second := c.AddServer("second")
+		c.RunFor(time.Duration(step) * renewInterval / 12)
+		c.Block(from(c.a), withKind(wire.KindRenew))
+		c.a.Hold(volume)
+		first := c.b.Acquire(volume)
+		c.RunFor(10 * time.Millisecond)
+		for index := range 20 {
+			second.Acquire(testbed.MakeVolume(100 + index))
+		}
+		later := second.Acquire(volume)
+		c.RunFor(20 * time.Millisecond)
+		c.a.Stop()
+		c.RunUntilTrue("b holds", 2*leaseDuration, first.IsHeld)
+		first.Release()
+		c.RunUntilTrue("second holds", time.Second, later.IsHeld)
+	}
+}
