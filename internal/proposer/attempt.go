@@ -113,7 +113,7 @@ func (e *Engine) transmitAttempt(now clock.Instant, v *volume) {
 		if v.round.skipped = 0; (isFirst || (hasAnswers && !v.isUrgent(now))) && v.reservedGroup == nil && e.isLeaseLong() {
 			v.round.skipped = ^v.cell.selectFastMembers(now)
 		}
-		if isFirst && (v.followsRelease(now) || v.round.isRegistered) {
+		if isFirst && ((v.followsRelease(now) && v.hasRecentNotice(now)) || v.round.isRegistered) {
 			if v.round.skipped = ^e.selectWideMembers(now, v.cell); v.reservedGroup != nil {
 				v.round.skipped = ^v.reservedGroup.selectJoinMembers(now, ^v.round.skipped)
 			}
@@ -142,6 +142,10 @@ func (v *volume) estimateRoundTrip(now clock.Instant) time.Duration {
 func (v *volume) followsRelease(now clock.Instant) bool {
 	c := v.contention
 	return c != nil && c.releaseSeenAt != 0 && now.Sub(c.releaseSeenAt) < yieldDuration
+}
+
+func (v *volume) hasRecentNotice(now clock.Instant) bool {
+	return now.Sub(v.noticedAt) <= yieldDuration
 }
 
 // affordsUrgency reports whether few of the operations of l are in flight, and they meet no long queue.

@@ -10,12 +10,18 @@ import (
 // A propose asks for little time, so that the records of a ballot that loses block nobody for long (R7).
 // A ballot that wins is granted to its claim at once if its first renewal is safe, and otherwise after that renewal.
 
-// computeFirstGrant returns D for a propose. Behind a queue a longer one leaves time for the renewal, and saves a step of R7.
+// maxLocalRoundTrip exceeds the round trips inside a region.
+const maxLocalRoundTrip = 5 * time.Millisecond
+
+// computeFirstGrant returns D for a propose. Behind a queue the longest leaves time for the renewal, and saves a
+// step of R7. But a loser's would outlast a rival's shorter one, so a short queue counts only in a mass takeover.
 func (e *Engine) computeFirstGrant(now clock.Instant, c *cell) time.Duration {
-	if (e.uplink.IsNarrow(now) || c.getPacingInterval(now) > minCongestedDelay) && e.isLeaseLong() {
+	interval := c.getPacingInterval(now)
+	isQueued := interval > 2*maxUrgentRoundTrip || (interval > minCongestedDelay && e.suspectsManyHolders(now))
+	if (isQueued || e.uplink.IsNarrow(now)) && e.isLeaseLong() {
 		return e.durations.ComputeRenewal(0)
 	}
-	return e.durations.ComputeFirstGrant(c.estimateRoundTrip(now))
+	return e.durations.ComputeFirstGrant(c.estimateRoundTrip(now) + interval)
 }
 
 // estimateRoundTrip returns rtt, or the latest round trip of a majority if a sudden queue has made that longer.
@@ -60,6 +66,10 @@ func (e *Engine) handleAttemptAccept(now clock.Instant, v *volume, member int, h
 // isFirstRenewalSafe reports whether a ballot that has just won has the time for many transmissions, and can
 // replace a member that fails meanwhile. A rival's record on the other members would prevent that (R1).
 func (e *Engine) isFirstRenewalSafe(now clock.Instant, v *volume, roundTrip time.Duration) bool {
+	// A release that was not announced gave no turns, and on a long path a rival's propose can go unnoticed.
+	if v.contention != nil && v.contention.releaseSeenAt != 0 && !v.hasRecentNotice(now) && roundTrip > maxLocalRoundTrip {
+		return false
+	}
 	latestStart := v.term.Deadline.Add(-3*roundTrip - e.durations.ComputeFirstGrant(0)/2)
 	return !v.wasRejected && now <= latestStart && (v.contention == nil || v.contention.findLastExpiry() <= latestStart)
 }

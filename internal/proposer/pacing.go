@@ -15,6 +15,8 @@ const (
 	maxVoteLinkWait = 80 * time.Millisecond
 	// A server is in a burst once it has attempted minBurstSize volumes within a renewal interval.
 	minBurstSize = 16
+	// A round trip up to maxJitterRoundTrip starts the pacing of votes only with another sign of a queue.
+	maxJitterRoundTrip = 80 * time.Millisecond
 )
 
 // flowState is the flow control that an engine's cells share (docs/timing.md).
@@ -53,6 +55,11 @@ func (e *Engine) observePacedReply(now clock.Instant, a *acceptorState) {
 	class, maxInterval := e.message.Class, min(3*flowcontrol.MaxWait, e.durations.RenewInterval)/2
 	if !e.isLeaseLong() || (class != lookupClass && !e.burst.isActive(now)) {
 		maxInterval /= 5
+	}
+	// Jitter looks like a short queue, and pacing would then make handovers late (P5).
+	mayBeJitter := now.Sub(e.message.SentAt) <= maxJitterRoundTrip && !e.uplink.IsNarrow(now) && !e.lossRate.IsHeavy()
+	if mayBeJitter && class != lookupClass && !e.suspectsManyHolders(now) {
+		maxInterval = 0
 	}
 	timed, isTimed := a.pacers[class].ObserveReply(now, e.message.SentAt, &a.baseRoundTrip, &e.lossRate, maxInterval)
 	if isTimed && timed.LinkOffset != 0 {
