@@ -294,6 +294,13 @@ Someone who wrote none of the changes ran all five workloads on seeds 880301 to 
 Two findings of earlier runs are not traced: 1 of 1,064 transfers went to another standby (seed 770111), and 29 of 415 handovers in a
 drain were out of rank (`one-pod`, seed 770101). Delay and replay were not part of this check.
 
+## The check of the manual at `ab45c4b`
+
+A model that wrote none of the product followed the user documents on real processes, with about 85 scenario files in both modes and 1,240 random combinations of
+events. It found no overlap or stale answer, and the ten defects that the next section lists. The worst stopped 14 of 14 healthy commands under `volease run` when
+`lease_duration` went from 10 s to 2 or 3 s. It accepted two changed tests after trying mutants: the trace of skipped rounds (`31aa1dd`) and the check of token order (`3a1d3ba`).
+Not changed: a new client refuses a minimum token above 2^48 even if the cluster issued it, and an explicit `0` in a topology means the default.
+
 ## The check of `bb35741`
 
 By a model that wrote none of the product, of the changes since `35751a5`. **The check is not clean: P5 and P7 have regressed.** No run broke

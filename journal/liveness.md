@@ -224,3 +224,41 @@ Failing schedules of 12,000 from the patched generator, with 10% loss and 39 ms 
 
 The independent check found four ways to lose the rank order; `test/protocol/rank_test.go` has their traces. One was worse than a wrong order: after
 one unanswered probe, a sole standby stayed marked as silent for the rest of the term, so `volease drain` kept that lease.
+
+## The million from seed 0
+
+The patched generator became `random --dense`. Each row is a whole run of the million, and the first three led to fixes, so that range is not fresh.
+
+| Code | Failures | Cause and change |
+| --- | --- | --- |
+| `ab45c4b` | 2 | 904225: a predecessor's delayed release now restores the full yield. 706079 (P7 with a 0.5 s lease) passed after `2984b99`, and was not traced. |
+| `f2d0f1a` | 1 | 19537: one slow member's replies suppressed all retransmissions. That now applies only in a burst. |
+| `0d5bd1f` | 8 | Seven followed `abandon`, whose release at the deadline had hidden that later standbys postponed their poll. 914372: late answers from starved CPUs counted as overload for seconds, which now needs heavy loss too. Probing every 300 or 500 ms did not help. |
+| `34c9e21` | 0 | |
+
+Five of 300,000 dense schedules failed. Three are fixed: a renewal before the grant was repeated without limit (100042978), a replayed prepare ended an acceptor's
+notices (100062226), and a release that its successor's had overtaken got no notice (101100222). In 101024180 a cut-off holder's records outlast its term, and
+in 101072238 the standby reaches a majority of a joint cell's next members only.
+
+Tolerating a sixteenth of the round trip, instead of 1 ms, before a path counts as longer gained nothing: 12 against 13 failures of 24,000 at 10% loss and 39 ms.
+
+## Jitter and contention
+
+The [independent check](independent-check.md) found a scenario that the generator rarely draws: two crashes while four candidates acquire 400 volumes, after the
+delay has become 10 to 30 ms. The pacer's base stays at the old round trip, because it follows only a steady one. So proposes left for different members
+100 ms apart, and paced losers asked for 3.5 s while unpaced winners had 1.1 s. Late handovers and lost leases in its 600 runs:
+
+| Change | Result | |
+| --- | --- | --- |
+| None | 87, 17 | |
+| F: no long first grant below an interval of 240 ms | 46, 53 | Kept, except in a mass takeover, where it raised the lag p99 of `rate-14000` from 666 to 847 ms |
+| F, and N: without a notice, an attempt asks the slower members too | 76, 16 | Kept |
+| F, and S: such a win is renewed before it is granted | 40, 3 | Kept |
+| F, N and S | 14, 7 | |
+| No pacing below a round trip of 65 ms | 9, 25 | Kept with 80 ms, but only without another sign of a queue: `small-all-1M-short` lost leases otherwise |
+| F, and no bulk acquisition while paced | 45, 124 | No |
+| F, and short terms grow at once | 48, 53 | No |
+| The base follows the round trips outside a burst | 85, 17 | No |
+
+On seeds 201 to 400 (1,200 runs), `35751a5` has 22 and 62, the code before these changes 155 and 45, and `db67e1d` 19 and 9. So the scenario still fails
+in about one run of 50.

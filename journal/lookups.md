@@ -183,3 +183,24 @@ The full fleet on one machine sends 70,000 instead of 77,000 datagrams a second,
 - **Freeze with 1 s leases** was neither a cached dead holder nor the spacing of retries. For 400 ms, takeover datagrams of one to three
   entries saturated the acceptors, which answered 16,000 of 91,000 locates; the 40,000 confirmations then took about 100 ms.
   A 20 ms grid for proposes gained nothing measurable. Coarser tick slots did (see [transport.md](transport.md)).
+
+## A watcher whose clock stops
+
+Seed 40119351 stopped a watcher's clock and delayed a report, so `AskedAt`, computed on that clock, was later than the round. Dating every answer by the
+subscribe would make it up to eight intervals older. The watcher instead sends a clock sample before each round, which the report returns (`9b9dd7c`). A holder's
+vouch carries it for free, and other clients pay one datagram per relay and interval.
+
+## Fewer questions in a mass takeover
+
+`040ddcb` and `df153f9` let watches and later standbys confirm a young term on their tick, put early prepares on a coarser grid, ignore a few slow holders, and keep
+the lookup window open while a peer reports a queue for its CPU. Their gains were not recorded separately. Three alternating runs on real processes, which
+also include `2984b99`:
+
+| Lag p99; unknown lookups | `35751a5` | `bb35741` |
+| --- | --- | --- |
+| `rack-failure` | 211-214 ms; 0 | 211-223 ms; 0.0001% |
+| 8 candidates | 485-845 ms; 0.01-0.56% | 295-567 ms; 0.0002-0.08% |
+| `rolling-restart` | 0.016-0.16% | 0.008-0.036% |
+| Full fleet, rack failure | 242-308 ms; 0.002-0.10% | 263-271 ms; 0.01-0.09% |
+
+One part, which let later standbys postpone their poll of the cell too, made handovers late and was removed afterwards.

@@ -86,12 +86,44 @@ causes that: an earlier build had 306 ms with it and 217 without. Starting it on
 - Exempting the server on an acceptor's host from pacing and the delay window gained nothing, and lost 9 leases.
 - A minimum delay window of 40 operations instead of 16 gained nothing.
 
+## One pacing interval
+
+The overflow pause, a saturation test and the pacer each had an estimator, and they caused most of the new random failures. `2984b99` derives
+all reactions from the pacer's interval, and deletes the pause, the expedited handover and the limit on late releases. Its parts were not recorded
+separately. `BenchmarkFlowControl` with seed 11, which it was not tuned on, gave these lost leases, late grants and late handovers:
+
+| Case | `ab45c4b` | `2984b99` |
+| --- | --- | --- |
+| `all-1M-steady` | 0, 4, 29 | 0, 0, 0 |
+| `all-1M-takeover` | 2,499, 18,742, 107 | 0, 14,453, 92 |
+| `all-5M-takeover` | 0, 389, 25 | 0, 0, 0 |
+| `quarter-takeover` | 0, 1,724, 5 | 0, 5, 3 |
+| `small-all-1M-long` | 1,089, 6,376, 46 | 0, 1,387, 29 |
+| `drain-from-1M`, `drain-to-1M`: late handovers | 1,083, 363 | 247, 148 |
+| `rate-14000`, `rate-7000`: lag p99 | 1,300, 1,251 ms | 666, 637 ms |
+| `small-lossy-takeover`, `small-lossy-drain`: handover p99 | 407, 253 ms | **1,974, 456 ms** |
+
+It also took jitter for a queue; [liveness.md](liveness.md#jitter-and-contention) has that.
+
+## Drains
+
+`narrow-drain.yaml` passed with its own seed by luck: 66 of 72 seeds failed. The counts are late handovers.
+
+| Change, alone | 30 seeds | Result |
+| --- | --- | --- |
+| None (`2984b99`) | 700 | |
+| In a drain, an acceptor sends one of its first four notices, and the last | 449 | Kept. Without the last: 391, but one loss would then matter |
+| New terms grow after the drain | 609 | Kept; 257 with the previous row |
+| A narrow link limits the pacing interval to 80 ms | 443 | No: `small-all-1M-long` lost up to 1,800 leases |
+| No tombstones in answers to renewals; to promised proposes; to bulk proposes | 653; 692; 694 | No |
+| No bulk acquisition; no relayed release; bare majorities | 732; 789; 891 | No |
+
+With 72 seeds the total went from 2,632 (`ab45c4b`) to 1,435 (`2984b99`), 596 with both changes, and 479 at `db67e1d`.
+
 ## Open
 
-- A cell that needs a narrow member, because one is dead and two are narrow, still collapses in a takeover: that is the row
-  with a quarter of the hosts. Sending that member only every eighth retransmission cut its load from 390 to 280 kB/s and gained no
-  grant, so it was dropped. The pause of `overflow.go` would have to act per cell.
-- Row 11 had no late handover at `cabbe25`, with a third of the packets. The later change that tips it into overload is not identified.
-  Half of its lookups are unknown either way.
-- A server cannot tell the acceptor on its host that their link is narrow, so that acceptor's notices and replies are not paced.
-- Acceptors that are limited in datagrams per second were not measured again.
+- The remaining late handovers that were traced go to a server whose host also runs an acceptor. That acceptor receives about 2,000 releases in
+  the same second, and a server cannot tell it that their link is narrow.
+- A cell that needs a narrow member, because one is dead and two are narrow, still collapses in a takeover: `quarter-takeover` with seed 13 has
+  about 7,700 late grants, and loses up to 21 leases.
+- With all hosts at 1 Mbit/s, half of the lookups are unknown.

@@ -120,3 +120,9 @@ These were not measured alternately, and their cause is not traced. The congesti
 | The same: unknown | 0.004-0.006% | 0.03-0.22% |
 | 8 candidates, processes: unknown | 0.06-0.15%; 1.5-1.9% at `e64e665` | 0.10-2.6% |
 | `rolling-restart --full-scale`, simulator: unknown | 0.004% | 0.057% |
+
+## Comparing changes on a saturated machine
+
+The full fleet's lag p99 seemed to have risen since `e64e665`, but that commit was no better when it was run again. The takeover saturates 32 cores,
+and the result follows how much CPU the host withholds. `BenchmarkSharedCores` therefore simulates nodes that wait for a few shared cores, which is deterministic.
+One cause of the tail is that a server takes its own scheduling delay for a queue on the link. Subtracting the lateness of its timers is not built.
