@@ -346,3 +346,34 @@ Without the postponed poll, `bb35741` gives 87 and 17. Without the longer first 
 | `bb35741`: the traces of one first standby and of a delayed prepare | Stricter. Each old trace passes its rule's mutant, and each new one fails it. |
 | `bb35741`: the trace of young terms needs a burst | Not as strict, and it still asserts the cause of the first finding. Dropping the case without a burst is right: that behaviour made 15 of 48 handovers late. But `later-standby-misses-expiry.yaml` does not show it. Without the burst condition, the regression schedules, `test/protocol` and `internal/proposer` still pass. |
 | `bb35741`: the pacer's helper and the R9 mutant. `2984b99`, `2547111` | As strict. They add cases, or adapt mutants to changed code. The four affected mutants are detected. |
+
+## The check of `db67e1d`
+
+By a model that wrote none of the product. **The check is not clean.** The four findings above are fixed as reported, but P5 still fails in two ways.
+No run broke P1, P2, P3 or P6, and the diff since `bb35741` changes no rule that they rest on.
+
+| Run | Result |
+| --- | --- |
+| All five workloads, seeds 773101 to 773103: 195,485 terms, 7,912,971 answers, 35,582 handovers | No promise was broken; one late handover was excused. 773102 failed the check of transfer targets. |
+| The three scenarios with delay and replay, and a new one with four candidates and 15 to 45 ms of delay, on real processes | One passed. The others had 24, 1 and 536 late handovers, and the last a late grant. Builds and simulations shared their CPUs, at load averages above 100. |
+| Those three in the simulator with the same seeds, and on real processes with new seeds and less load | 0, 1 and 1 late handovers, and 0, 1 and 2. So starved CPUs probably caused most of the above, but not all. |
+| The later standby in a burst | 0 of 39 handovers were late on real acceptors, and 0 of 192 in traces. |
+| The delayed probe; `cluster init` | No standby is registered. The error names the file and line. |
+| Crashes in a contended acquisition | 12 of 12 seeds passed on real processes. 1,200 simulated runs (seeds 7001 to 7200) had 11 late handovers and 19 lost leases; `35751a5` had 33 and 30. The three lost leases that were traced are the documented split vote. |
+
+| Finding | Evidence | Cause |
+| --- | --- | --- |
+| P5 and P4: replayed notices keep a later standby from its turn when the first is down. Also at `35751a5`. | A trace that replays the notices of 12 earlier terms, one every 10 ms, has no grant in 10 s. The scenario with replay and map changes fails 5 of 10 simulated seeds, and none if a notice cannot postpone a waiting standby's timer. | `handleNotice` restarts the turn for any ballot that is not among the 8 remembered ones. |
+| P5: running standbys preempt each other after a release. No known limit says so. | All five traced late handovers of the contended acquisition. With 25 to 50 ms of delay and the crashes at 4.45 s, 274 of 450 runs fail, with 864 late handovers, 2 lost leases and 4 late grants. `35751a5` fails 262, with 619, 17 and 8. | An attempt outlasts its turn, and the next standby's prepare rejects its propose while a member is down or blocked. Why late handovers have become 40% more frequent is not established. |
+| The audit expects a transfer's target to win even if it has stopped waiting. | In 773102 the target's drain began 21 ms before the transfer, and ended its claim before the next grant. | `checkTransferTarget` does not look at the target's claim. |
+
+Each of the four new tests fails without its fix, but three kinds of mutant survive:
+
+| Test | Verdict |
+| --- | --- |
+| The changed trace in `sampling_test.go` | Right, but not as strict: it passes if every standby confirms a young term early. The old trace, run for nine tenths of the first grant, passes now and detects that. |
+| `crash-in-contended-acquisition.yaml` | Detects the removal of only one of the four rules, that of asking the slower members. `test/protocol` and `internal/proposer` detect none. |
+| The topology test | Calls `ParseTopology`, but `cluster init` calls `LoadTopology`, whose validation can be reverted without failing it. |
+
+`docs/timing.md` differs from the code in five statements: a standby of a confirming holder does poll the cell at the end of a young term; a renewal before the grant does not outlast
+every rival's first grant; the pacing interval is less than twice an excess above 300 ms; first grants grow with any interval; and a release that a majority has is repeated only once a second.
