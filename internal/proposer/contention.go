@@ -146,6 +146,10 @@ func (c *contention) addTombstone(ballot paxoslease.Ballot, relayTo paxoslease.M
 	return true
 }
 
+func (c *contention) hasLaterTombstone(ballot paxoslease.Ballot) bool {
+	return slices.ContainsFunc(c.tombstones, func(t tombstone) bool { return t.ballot.Counter > ballot.Counter })
+}
+
 // matchTombstones marks for relay each tombstone that covers a blocker, and returns the members
 // that will be free once they receive it.
 func (c *contention) matchTombstones() paxoslease.MemberSet {

@@ -186,13 +186,24 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 		if isTerm {
 			v.cell.attempts.markUrgent()
 		}
-		if v.position > 0 && !e.message.FromAcceptor {
-			// An earlier candidate whose notice was lost gets that of the acceptors first.
-			e.waitUntil(v, now.Add(wire.NoticeRepeatDelay+v.computeTurnDelay(now)))
-		} else {
-			e.waitForTurn(now, v)
-		}
+		e.waitForTurnAfterNotice(now, v, entry.Ballot)
 	default:
+	}
+}
+
+func (e *Engine) waitForTurnAfterNotice(now clock.Instant, v *volume, released paxoslease.Ballot) {
+	turnAt := now.Add(v.computeTurnDelay(now))
+	if !e.message.FromAcceptor {
+		// An earlier candidate whose notice was lost gets that of the acceptors first.
+		turnAt = turnAt.Add(wire.NoticeRepeatDelay)
+	}
+	switch {
+	case v.position == 0:
+		e.queueAttempt(now, v)
+	case v.state == stateWaiting && v.contention.hasLaterTombstone(released):
+		e.timers.setNoLaterThan(&v.timer, turnAt) // Replayed notices must not postpone the turn.
+	default:
+		e.waitUntil(v, turnAt)
 	}
 }
 

@@ -123,3 +123,26 @@ func TestDelayedDisplacementProbeRegistersNoStandby(t *testing.T) {
 		t.Errorf("HasStandby() = %t after %d probes, expected false after at least one", displaced.HasStandby(), len(probe.Packets))
 	}
 }
+
+// There are more old notices than the standby remembers tombstones.
+func TestReplayedNoticesDoNotPostponeTurn(t *testing.T) {
+	c := newCell(t)
+	second := c.AddServer("second")
+	notices := c.Capture(from(c.a), to(second), withKind(wire.KindNotice))
+	for range 12 {
+		holder, first, standby := c.holdSteadily(), c.addStandby(c.b, 0), c.addStandby(second, 1)
+		holder.Release()
+		c.RunUntilTrue("b holds", time.Second, first.IsHeld)
+		standby.Release()
+		first.Release()
+		c.RunFor(2 * time.Second)
+	}
+	notices.Remove()
+	holder, _, later := c.holdSteadily(), c.addStandby(c.b, 0), c.addStandby(second, 1)
+	c.b.Stop()
+	holder.Release()
+	for index := range 100 {
+		c.Deliver(notices.Packets[index%len(notices.Packets)].Message, time.Duration(1+index)*10*time.Millisecond)
+	}
+	c.RunUntilTrue("second holds", time.Second, later.IsHeld)
+}
