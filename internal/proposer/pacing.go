@@ -15,8 +15,8 @@ const (
 	maxVoteLinkWait = 80 * time.Millisecond
 	// A server is in a burst once it has attempted minBurstSize volumes within a renewal interval.
 	minBurstSize = 16
-	// A round trip up to maxJitterRoundTrip starts the pacing of votes only with another sign of a queue.
-	maxJitterRoundTrip = 80 * time.Millisecond
+	// A round trip below maxJitterRoundTrip, for which P5 is promised, starts the pacing of votes only with another sign of a queue.
+	maxJitterRoundTrip = 100 * time.Millisecond
 )
 
 // flowState is the flow control that an engine's cells share (docs/timing.md).
@@ -57,7 +57,7 @@ func (e *Engine) observePacedReply(now clock.Instant, a *acceptorState) {
 		maxInterval /= 5
 	}
 	// Jitter looks like a short queue, and pacing would then make handovers late (P5).
-	mayBeJitter := now.Sub(e.message.SentAt) <= maxJitterRoundTrip && !e.uplink.IsNarrow(now) && !e.lossRate.IsHeavy()
+	mayBeJitter := now.Sub(e.message.SentAt) < maxJitterRoundTrip && !e.uplink.IsNarrow(now) && !e.lossRate.IsHeavy()
 	if mayBeJitter && class != lookupClass && !e.suspectsManyHolders(now) {
 		maxInterval = 0
 	}
