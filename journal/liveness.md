@@ -234,7 +234,7 @@ The patched generator became `random --dense`. Each row is a whole run of the mi
 | `ab45c4b` | 2 | 904225: a predecessor's delayed release now restores the full yield. 706079 (P7 with a 0.5 s lease) passed after `2984b99`, and was not traced. |
 | `f2d0f1a` | 1 | 19537: one slow member's replies suppressed all retransmissions. That now applies only in a burst. |
 | `0d5bd1f` | 8 | Seven followed `abandon`, whose release at the deadline had hidden that later standbys postponed their poll. 914372: late answers from starved CPUs counted as overload for seconds, which now needs heavy loss too. Probing every 300 or 500 ms did not help. |
-| `34c9e21` | 0 | |
+| `34c9e21`, `db67e1d` | 0 | |
 
 Five of 300,000 dense schedules failed. Three are fixed: a renewal before the grant was repeated without limit (100042978), a replayed prepare ended an acceptor's
 notices (100062226), and a release that its successor's had overtaken got no notice (101100222). In 101024180 a cut-off holder's records outlast its term, and
@@ -255,10 +255,25 @@ delay has become 10 to 30 ms. The pacer's base stays at the old round trip, beca
 | F, and N: without a notice, an attempt asks the slower members too | 76, 16 | Kept |
 | F, and S: such a win is renewed before it is granted | 40, 3 | Kept |
 | F, N and S | 14, 7 | |
-| No pacing below a round trip of 65 ms | 9, 25 | Kept with 80 ms, but only without another sign of a queue: `small-all-1M-short` lost leases otherwise |
+| No pacing below a round trip of 65 ms | 9, 25 | Kept, but only without another sign of a queue: `small-all-1M-short` lost leases otherwise |
 | F, and no bulk acquisition while paced | 45, 124 | No |
 | F, and short terms grow at once | 48, 53 | No |
 | The base follows the round trips outside a burst | 85, 17 | No |
 
 On seeds 201 to 400 (1,200 runs), `35751a5` has 22 and 62, the code before these changes 155 and 45, and `db67e1d` 19 and 9. So the scenario still fails
 in about one run of 50.
+
+That commit took up to 80 ms for jitter, and the next check used 25 to 50 ms of delay. The bound is now the 100 ms of "can talk" (`d4f5913`). Late handovers in 300 runs
+of that scenario, with one change at a time:
+
+| Change | Result | |
+| --- | --- | --- |
+| None | 492 | |
+| 100 ms instead of 80 | 83 | Kept |
+| A notice without a position resets a stale one to 1 | 254 | No: with the previous row it gains nothing (71 against 72 in 400 other runs) |
+| Turns of at most 900 ms less seven round trips | 449 | No |
+| No renewal before a grant that is already late | 468 | No |
+| Acceptors do not thin their notices | 562 | No |
+
+Of those 400 other runs, 67 still have a late handover and 4 a late grant; `35751a5` has 219 and 11. Later standbys preempt each other, and one with the last turn
+has only 0.5 s for four round trips. That is not fixed.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -75,11 +76,14 @@ func TestTopologyErrorsNameTheLineAndTheCause(t *testing.T) {
 
 func TestPlanKeepsOmittedLeaseDurationBelowDefault(t *testing.T) {
 	text := strings.Replace(readSampleTopology(t), "max_lease_duration: 10s", "max_lease_duration: 6s", 1)
-	data := []byte(strings.Replace(text, "  lease_duration: 6s\n", "", 1))
-	if _, err := ParseTopology("topology.yaml", data); err == nil || !strings.HasPrefix(err.Error(), "topology.yaml:") {
+	path := filepath.Join(t.TempDir(), "topology.yaml")
+	if err := os.WriteFile(path, []byte(strings.Replace(text, "  lease_duration: 6s\n", "", 1)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := LoadTopology(path); err == nil || !strings.HasPrefix(err.Error(), path+":") {
 		t.Errorf("the error for a new cluster is %v, expected one that names the file", err)
 	}
-	topology, err := parseTopology("topology.yaml", data, Topology.validateChange)
+	topology, err := LoadTopologyChange(path)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -22,3 +22,18 @@ func TestRegressionSchedules(t *testing.T) {
 		})
 	}
 }
+
+// Each seed fails without the rule that it names.
+func TestRulesForContentionUnderJitter(t *testing.T) {
+	for seed, rule := range map[uint64]string{
+		7:   "jitter starts no pacing",
+		16:  "a win after an unannounced release is renewed before its grant",
+		21:  "an attempt without a notice asks the slower members too",
+		137: "a short queue gives no long first grant",
+	} {
+		parsed, err := scenario.Load(filepath.Join("testdata", "crash-in-contended-acquisition.yaml"), scenario.Options{Seed: &seed})
+		for _, violation := range judgeLayout(t, generateLayout(t, parsed, err)).Violations {
+			t.Errorf("%s (seed %d):\n%v", rule, seed, violation)
+		}
+	}
+}

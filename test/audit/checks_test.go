@@ -230,11 +230,17 @@ func (h *history) checkMinToken(r *result) {
 	})
 }
 
-// checkTransferTarget expects the target to win against every standby that had time to register with the holder.
+// checkTransferTarget expects the target to win against every standby that had time to register with the holder,
+// unless its own drain withdraws it meanwhile.
 func (h *history) checkTransferTarget(r *result) {
 	h.visitTerms(func(term, next *claim) {
 		window := interval{term.releasedAt - releaseLimit, term.releasedAt + transferDelay}
 		if term.target == "" || term.releasedAt >= term.deadline || next.grantedBy >= window.End || !h.canTalk(term.node, term.target, window) {
+			return
+		}
+		if slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool {
+			return c.node == term.target && c.withdrawnFrom <= next.grantedBy && c.endedBy >= term.releasedAt
+		}) {
 			return
 		}
 		isRegistered := !isCommand(next.node) && max(term.grantedBy, next.requestedAt) <= window.Start && h.canTalk(term.node, next.node, window)

@@ -127,18 +127,20 @@ func TestMassTakeoverBatchesPreparesBeforeExpiry(t *testing.T) {
 	}
 }
 
-func TestWatchDoesNotConfirmYoungTermBeforeItsTick(t *testing.T) {
+func TestOnlyFirstStandbyConfirmsYoungTermBeforeItsTick(t *testing.T) {
 	c := newCellOfFive(t)
 	growth := c.Block(withKind(wire.KindRenew))
 	holder := c.a.Hold(volume)
-	vm := c.AddReader("vm")
+	second, vm := c.AddServer("second"), c.AddReader("vm")
 	c.b.Acquire(volume)
 	c.RunFor(10 * time.Millisecond)
+	second.Acquire(volume)
 	vm.Watch(volume)
 	c.RunFor(10 * time.Millisecond)
 	growth.Remove()
 	requests := c.Capture(withKind(wire.KindConfirm, wire.KindPrepare))
-	c.RunFor(holder.GetReferenceDeadline() - c.Now())
+	// At the end of the first grant, every standby that knows of no renewal asks the cell.
+	c.RunFor((holder.GetReferenceDeadline() - c.Now()) * 9 / 10)
 	if len(requests.Packets) != 1 || !from(c.b)(requests.Packets[0]) {
 		t.Errorf("%d requests during the first grant, expected 1 from b", len(requests.Packets))
 	}
