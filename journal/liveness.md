@@ -227,14 +227,14 @@ one unanswered probe, a sole standby stayed marked as silent for the rest of the
 
 ## The million from seed 0
 
-The patched generator became `random --dense`. Each row is a whole run of the million, and the first three led to fixes, so that range is not fresh.
+The patched generator became `random --dense`. Each commit had a whole run of the million, and the first three led to fixes, so that range is not fresh.
 
 | Code | Failures | Cause and change |
 | --- | --- | --- |
 | `ab45c4b` | 2 | 904225: a predecessor's delayed release now restores the full yield. 706079 (P7 with a 0.5 s lease) passed after `2984b99`, and was not traced. |
 | `f2d0f1a` | 1 | 19537: one slow member's replies suppressed all retransmissions. That now applies only in a burst. |
 | `0d5bd1f` | 8 | Seven followed `abandon`, whose release at the deadline had hidden that later standbys postponed their poll. 914372: late answers from starved CPUs counted as overload for seconds, which now needs heavy loss too. Probing every 300 or 500 ms did not help. |
-| `34c9e21`, `db67e1d` | 0 | |
+| `34c9e21`, `db67e1d`, `d4f5913` | 0 | |
 
 Five of 300,000 dense schedules failed. Three are fixed: a renewal before the grant was repeated without limit (100042978), a replayed prepare ended an acceptor's
 notices (100062226), and a release that its successor's had overtaken got no notice (101100222). In 101024180 a cut-off holder's records outlast its term, and

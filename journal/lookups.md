@@ -203,4 +203,5 @@ also include `2984b99`:
 | `rolling-restart` | 0.016-0.16% | 0.008-0.036% |
 | Full fleet, rack failure | 242-308 ms; 0.002-0.10% | 263-271 ms; 0.01-0.09% |
 
-One part, which let later standbys postpone their poll of the cell too, made handovers late and was removed afterwards.
+One part, which let later standbys postpone their poll of the cell too, made handovers late and was removed afterwards. The gain with 8 candidates went with it: `db67e1d` has
+610-1,056 ms and 0.12-0.67%, alternating with 631-854 ms and 0.12-0.38% for `35751a5`.

@@ -126,4 +126,5 @@ With 72 seeds the total went from 2,632 (`ab45c4b`) to 1,435 (`2984b99`), 596 wi
   the same second, and a server cannot tell it that their link is narrow.
 - A cell that needs a narrow member, because one is dead and two are narrow, still collapses in a takeover: `quarter-takeover` with seed 13 has
   about 7,700 late grants, and loses up to 21 leases.
+- `drain-from-1M` with seed 21 loses 21 leases (`d4f5913`); that is not traced.
 - With all hosts at 1 Mbit/s, half of the lookups are unknown.
