@@ -377,3 +377,13 @@ Each of the four new tests fails without its fix, but three kinds of mutant surv
 
 `docs/timing.md` differs from the code in five statements: a standby of a confirming holder does poll the cell at the end of a young term; a renewal before the grant does not outlast
 every rival's first grant; the pacing interval is less than twice an excess above 300 ms; first grants grow with any interval; and a release that a majority has is repeated only once a second.
+
+## The check of `f6535a1`
+
+By another model, as summarized by an author. **The check is not clean**, although no run broke a promise. All five workloads ran on seeds 640217 and 918443, with
+132,866 terms and 5,395,784 answers. The replayed notices no longer fail five simulated seeds. It accepted the changed check of transfer targets and the restored trace of young terms.
+
+| Finding | Outcome |
+| --- | --- |
+| In `mixed-versions` with seed 918443, a later rank won 18 of 225 contests after an expiry. | Not traced. Earlier cases in that workload followed a holder on the old release. |
+| The fix for replayed notices took a real one for a replay if the standby remembered a failed attempt with a higher counter. A transfer's target lost up to 18 of 600 traces. | Fixed afterwards as the checker proposed and tested: a notice that frees a known record always restarts the turn. |

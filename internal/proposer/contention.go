@@ -146,8 +146,10 @@ func (c *contention) addTombstone(ballot paxoslease.Ballot, relayTo paxoslease.M
 	return true
 }
 
-func (c *contention) hasLaterTombstone(ballot paxoslease.Ballot) bool {
-	return slices.ContainsFunc(c.tombstones, func(t tombstone) bool { return t.ballot.Counter > ballot.Counter })
+// isOutdated reports whether the release of ballot frees no known record, and a later one is known.
+func (c *contention) isOutdated(ballot paxoslease.Ballot) bool {
+	isBlocker := slices.ContainsFunc(c.blockers, func(b blocker) bool { return ballot.Covers(b.ballot) })
+	return !isBlocker && slices.ContainsFunc(c.tombstones, func(t tombstone) bool { return t.ballot.Counter > ballot.Counter })
 }
 
 // matchTombstones marks for relay each tombstone that covers a blocker, and returns the members

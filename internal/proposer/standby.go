@@ -182,16 +182,17 @@ func (e *Engine) handleNotice(now clock.Instant, entry *wire.Entry) {
 		if !e.message.FromAcceptor {
 			v.failureCount, v.wasRejected = 0, false
 		}
+		isOutdated := v.contention.isOutdated(entry.Ballot)
 		v.contention.forgetBlockers()
 		if isTerm {
 			v.cell.attempts.markUrgent()
 		}
-		e.waitForTurnAfterNotice(now, v, entry.Ballot)
+		e.waitForTurnAfterNotice(now, v, isOutdated)
 	default:
 	}
 }
 
-func (e *Engine) waitForTurnAfterNotice(now clock.Instant, v *volume, released paxoslease.Ballot) {
+func (e *Engine) waitForTurnAfterNotice(now clock.Instant, v *volume, isOutdated bool) {
 	turnAt := now.Add(v.computeTurnDelay(now))
 	if !e.message.FromAcceptor {
 		// An earlier candidate whose notice was lost gets that of the acceptors first.
@@ -200,7 +201,7 @@ func (e *Engine) waitForTurnAfterNotice(now clock.Instant, v *volume, released p
 	switch {
 	case v.position == 0:
 		e.queueAttempt(now, v)
-	case v.state == stateWaiting && v.contention.hasLaterTombstone(released):
+	case v.state == stateWaiting && isOutdated:
 		e.timers.setNoLaterThan(&v.timer, turnAt) // Replayed notices must not postpone the turn.
 	default:
 		e.waitUntil(v, turnAt)

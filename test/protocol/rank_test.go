@@ -146,3 +146,22 @@ func TestReplayedNoticesDoNotPostponeTurn(t *testing.T) {
 	}
 	c.RunUntilTrue("second holds", time.Second, later.IsHeld)
 }
+
+// The other standby is known only to the acceptors, and remembers a failed attempt above the holder's ballot.
+func TestTransferNoticeIsNotTakenForReplay(t *testing.T) {
+	for offset := time.Second; offset < 7*time.Second; offset += 40 * time.Millisecond {
+		c := newCell(t)
+		c.Block(from(c.a), to(c.Acceptors[2]))
+		holder := c.holdSteadily()
+		target, hidden, rival := c.addStandby(c.b, 0), c.AddServer("c"), c.AddPeer("rival")
+		c.Block(from(hidden), to(c.a))
+		rival.Ask(c.Acceptors[2], wire.Entry{Kind: wire.KindPropose, Key: volume.Key, Counter: holder.Token() + 5, Duration: time.Second})
+		hidden.Acquire(volume, withRank(1))
+		c.RunFor(100 * time.Millisecond)
+		rival.Ask(c.Acceptors[2], wire.Entry{Kind: wire.KindRelease, Key: volume.Key, Counter: holder.Token() + 5})
+		c.RunFor(offset)
+		c.delayLinks(c.b, 45*time.Millisecond)
+		c.requireTransfer(holder, "b", nil)
+		c.RunUntilTrue("the target holds", time.Second, target.IsHeld)
+	}
+}
