@@ -208,21 +208,23 @@ func TestFailedAttemptIsAnnouncedOnlyWhileVolumeIsFree(t *testing.T) {
 	}
 }
 
-// A rise in delay looks like a queue, so the standby paces its other datagrams.
+// A rise in delay to 50 ms looks like a queue, so the standby paces its other datagrams.
 func TestHandoverIsNotPacedAfterRiseInDelay(t *testing.T) {
-	for acquisitionCount := range 21 {
-		t.Run(fmt.Sprint(acquisitionCount), func(t *testing.T) {
-			c := newCell(t)
-			holder := c.holdSteadily()
-			standby := c.addStandby(c.b, 0)
-			c.delayLinks(c.b, 45*time.Millisecond)
-			for index := range acquisitionCount {
-				c.RunFor(150 * time.Millisecond)
-				c.b.Acquire(testbed.MakeVolume(1 + index))
-			}
-			holder.Release()
-			c.RunUntilTrue("b holds after the notice and two round trips", 230*time.Millisecond, standby.IsHeld)
-		})
+	for _, delay := range []time.Duration{45 * time.Millisecond, 50 * time.Millisecond} {
+		for acquisitionCount := range 21 {
+			t.Run(fmt.Sprint(delay, acquisitionCount), func(t *testing.T) {
+				c := newCell(t)
+				holder := c.holdSteadily()
+				standby := c.addStandby(c.b, 0)
+				c.delayLinks(c.b, delay)
+				for index := range acquisitionCount {
+					c.RunFor(150 * time.Millisecond)
+					c.b.Acquire(testbed.MakeVolume(1 + index))
+				}
+				holder.Release()
+				c.RunUntilTrue("b holds after the notice and two round trips", 5*delay+5*time.Millisecond, standby.IsHeld)
+			})
+		}
 	}
 }
 
