@@ -62,6 +62,9 @@ linters:
       tb: {name: false}
   exclusions:
     rules:
+      # The function is the body of a subtest.
+      - linters: [thelper]
+        source: 'testbed\.RunSeeds\('
       # A Close error matters only after a write, and such calls are checked without defer.
       - linters: [errcheck]
         source: '^\s*defer .*\.Close\(\)'

@@ -2,6 +2,7 @@ package volease
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -20,8 +21,8 @@ func WithRank(rank int) AcquireOption {
 }
 
 // WithMinToken makes the lease's token exceed token. Pass the highest token that the volume's
-// replicas have stored, and tokens keep rising even after the whole cell restarts. A value more than
-// 2^48 above any token in use is refused with ErrLimit.
+// replicas have stored, and tokens keep rising whatever the acceptors' wall clocks show. A value above
+// 9,000,000,000,000,000 that the volume has not reached is refused with ErrLimit.
 func WithMinToken(token uint64) AcquireOption {
 	return AcquireOption{func(claim *proposer.Claim) { claim.MinToken = token }}
 }
@@ -67,10 +68,18 @@ func (c *Client) acquire(ctx context.Context, id VolumeID, isTry bool, options [
 	}
 	if err := c.waitFor(ctx, decided); err != nil {
 		// The caller has not seen the lease, so a grant that races with this is released too.
-		_ = c.submit(transport.ClassAcquisition, func(now Instant) { c.engine.Release(now, &lease.claim) }) // Close ends the claim.
+		if lease.joint != nil {
+			lease.claim.Invalidate() // No later lookup may name its guard.
+		}
+		_ = c.submit(transport.ClassAcquisition, func(now Instant) { // Close ends the claim.
+			c.engine.Release(now, &lease.claim)
+			lease.cancelGuard(now)
+		})
 		return nil, err
 	}
 	switch {
+	case errors.Is(lease.Err(), ErrUnavailable):
+		return nil, c.addCause(ctx, lease.Err())
 	case lease.Token() == 0:
 		return nil, lease.Err()
 	case lease.IsValid():
@@ -96,9 +105,12 @@ func (c *Client) newLease(ctx context.Context, id VolumeID, isTry bool, options 
 	for _, option := range options {
 		option.apply(&lease.claim)
 	}
-	return lease, nil
+	return lease, lease.addGuard(ctx)
 }
 
 func (l *Lease) start() error {
+	if l.joint != nil {
+		return l.client.submit(transport.ClassAcquisition, func(Instant) { go l.joint.run() })
+	}
 	return l.client.submit(transport.ClassAcquisition, func(now Instant) { l.client.engine.Acquire(now, &l.claim) })
 }

@@ -6,12 +6,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/clientengine"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/logging"
+	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/proposer"
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
@@ -28,9 +32,14 @@ type Client struct {
 	peekClock func() Instant
 	loop      *transport.Loop
 	// engine is used on the loop goroutine only, apart from KeepAlive.
-	engine *proposer.Engine
+	engine *clientengine.Engine
 	keys   atomic.Pointer[keyring.Keyring]
 	maps   *mapSource
+	// keyError and hasFailedCall belong to KeyError and isFirstUnansweredCall.
+	keyError      atomic.Pointer[error]
+	hasFailedCall atomic.Bool
+	// logHandler keeps a blocked Config.Logger from delaying the client's goroutines.
+	logHandler *logging.Handler
 
 	stop       context.CancelFunc
 	stopped    <-chan struct{}
@@ -46,6 +55,8 @@ func Open(config Config) (*Client, error) {
 	if err := c.open(); err != nil {
 		return nil, fmt.Errorf("volease: %w", err)
 	}
+	c.logHandler = logging.NewHandler(c.config.Logger.Handler())
+	c.config.Logger = slog.New(c.logHandler)
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop, c.stopped = stop, ctx.Done()
 	c.goroutines.Go(func() {
@@ -71,6 +82,10 @@ func (c *Client) open() error {
 	if err != nil {
 		return err
 	}
+	c.config.Name, err = c.config.chooseName(keys)
+	if err != nil {
+		return err
+	}
 	c.keys.Store(keys)
 	if c.maps, err = newMapSource(c); err != nil {
 		return err
@@ -79,12 +94,24 @@ func (c *Client) open() error {
 	if err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}
+	if err := c.config.checkAddresses(address, c.maps.getMap()); err != nil {
+		return err
+	}
 	c.chooseClock()
 	if c.loop, err = transport.Listen(transport.Config{Address: address, Clock: c.clock, Filter: c.config.Harness.Filter}); err != nil {
 		return err
 	}
-	c.engine = proposer.New(c.buildEngineConfig(), c.Now())
+	c.setDelayTolerance(c.maps.getMap().Timing)
+	c.engine = clientengine.New(c.buildEngineConfig(), c.Now())
+	err = c.claimSoleWriterFile()
+	if err != nil {
+		return errors.Join(err, c.loop.Close())
+	}
 	return nil
+}
+
+func (c *Client) setDelayTolerance(timing placement.Timing) {
+	c.loop.SetDelayTolerance(timing.LeaseDuration - timing.RenewInterval)
 }
 
 func (c *Client) chooseClock() {
@@ -96,12 +123,14 @@ func (c *Client) chooseClock() {
 	c.clock, c.peekClock = holderClock, holderClock.Peek
 }
 
-func (c *Client) buildEngineConfig() proposer.Config {
-	config := proposer.Config{
+func (c *Client) buildEngineConfig() clientengine.Config {
+	config := clientengine.Config{
 		Name: c.config.Name, Location: c.config.Location, Map: c.maps.getMap(), Keyring: c.keys.Load(), Sender: c.loop,
-		KeepAliveTimeout: c.config.KeepAliveTimeout,
-		OnNewerMap:       c.maps.followAnnouncement,
-		OnSilentCell:     c.maps.suggestRefresh,
+		AdvertisedAddress: c.config.chooseAdvertisedAddress(),
+		ServiceAddress:    c.config.ServiceAddress,
+		KeepAliveTimeout:  c.config.KeepAliveTimeout,
+		OnNewerMap:        c.maps.followAnnouncement,
+		OnSilentCell:      c.maps.suggestRefresh,
 	}
 	_, _ = rand.Read(config.Incarnation[:]) // crypto/rand.Read never returns an error.
 	config.Seed = binary.LittleEndian.Uint64(config.Incarnation[8:])
@@ -165,6 +194,7 @@ func (c *Client) Close() error {
 	closeError := c.loop.Close()
 	c.stop()
 	c.goroutines.Wait()
+	c.logHandler.Close()
 	return errors.Join(closeError, c.loopError)
 }
 
@@ -183,7 +213,7 @@ func (c *Client) KeepAlive() { c.engine.KeepAlive(c.peekClock()) }
 
 // Stats is a snapshot of a client's state and counters.
 type Stats struct {
-	proposer.Status
+	clientengine.Status
 	Transport transport.Stats
 }
 
@@ -191,7 +221,7 @@ type Stats struct {
 // has only the transport's counters.
 func (c *Client) Stats() Stats {
 	stats, done := Stats{Transport: c.loop.Stats()}, make(chan struct{})
-	var status proposer.Status
+	var status clientengine.Status
 	err := c.submit(transport.ClassRenewal, func(now Instant) {
 		status = c.engine.GetStatus(now)
 		close(done)

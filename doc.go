@@ -12,7 +12,7 @@
 // # Caller's duties
 //
 //   - Generate a volume's ID once and store it with the volume. Two IDs are two leases.
-//   - Ask for a lease only on replicas whose data is up to date.
+//   - Ask for a lease only on replicas whose data is up to date, or use package replica, which ensures that.
 //   - Stop acting as primary before calling Release or Transfer.
 //   - A process can pause between IsValid and the write. Send Lease.Token with each write, and
 //     have replicas refuse tokens below the highest that they have stored.

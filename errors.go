@@ -18,6 +18,11 @@ var (
 	ErrCancelled = errors.New("volease: the request was cancelled")
 	// ErrReadOnly means that the client's credential permits only lookups.
 	ErrReadOnly = errors.New("volease: a read-only credential cannot acquire leases")
+	// ErrKeyRejected means that the acceptors do not have the client's key; see Client.KeyError. An error that
+	// matches it also matches ErrUnknown or ErrUnavailable if it is from a lookup or TryAcquire.
+	ErrKeyRejected = errors.New("volease: the acceptors reject the key")
+	// ErrDenied means that an operator has excluded this server. An error that matches it also matches ErrKeyRejected.
+	ErrDenied = errors.New("volease: the server is on the deny list")
 	// ErrLimit means that a call exceeds one of the client's limits; see docs/go-api.md.
 	ErrLimit = errors.New("volease: a limit of the client is exceeded")
 	// ErrClosed means that the Client, LeaseSet or Watcher has been closed.

@@ -1,6 +1,7 @@
 package volease
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ type Lease struct {
 	// Either decided is closed at the grant or the earlier end, or set receives the events.
 	decided chan struct{}
 	set     *LeaseSet
+	// joint is nil unless id is a joint ID.
+	joint *jointLease
 
 	endReason       atomic.Uint32
 	ended           signal
@@ -32,23 +35,31 @@ func (l *Lease) VolumeID() VolumeID { return l.id }
 // IsValid reports whether this process may act as primary now. It reads the clock on every call, so
 // it is right after a pause and needs no network or other goroutine. It takes no lock and does not
 // allocate. Call it before acknowledging every write.
-func (l *Lease) IsValid() bool { return l.claim.IsValid(l.client.peekClock()) }
+func (l *Lease) IsValid() bool {
+	return l.claim.IsValid(l.client.peekClock()) && (l.joint == nil || l.getGuard().IsValid())
+}
 
 // Deadline returns the instant, on the clock of Client.Now, at which the lease ends unless it is
 // renewed. It never decreases.
-func (l *Lease) Deadline() Instant { return l.claim.Deadline() }
+func (l *Lease) Deadline() Instant {
+	if guard := l.getGuard(); guard != nil {
+		return min(l.claim.Deadline(), guard.Deadline())
+	}
+	return l.claim.Deadline()
+}
 
 // TimeLeft returns the time until the deadline, or 0 if the lease has ended.
 func (l *Lease) TimeLeft() time.Duration {
 	now := l.client.peekClock()
-	if !l.claim.IsValid(now) {
+	if !l.IsValid() {
 		return 0
 	}
-	return l.claim.Deadline().Sub(now)
+	return l.Deadline().Sub(now)
 }
 
 // Token returns the fencing token. It is constant during the term, and above the previous term's
-// while a majority of the cell remembers that one; WithMinToken removes that condition.
+// if its cell remembers that one or the acceptors' wall clocks agree within a restart wait;
+// WithMinToken removes these conditions.
 func (l *Lease) Token() uint64 { return l.claim.Token() }
 
 // Done returns a channel that is closed soon after the lease ends. It is a notification and may be
@@ -58,9 +69,11 @@ func (l *Lease) Done() <-chan struct{} { return l.ended.getChannel() }
 // Err returns nil until Done is closed, and then ErrReleased, ErrExpired or ErrClosed.
 func (l *Lease) Err() error { return errorsByEndReason[l.endReason.Load()] }
 
-// HasStandby reports whether another server has told this one that it waits for the lease. It
-// does not notice by itself that the server has crashed; ConfirmStandby does.
-func (l *Lease) HasStandby() bool { return l.claim.HasStandby() }
+// HasStandby reports whether the cell has told this server that another waits for the lease. It can
+// stay true after that server has crashed; ConfirmStandby asks the server.
+func (l *Lease) HasStandby() bool {
+	return l.claim.HasStandby() || (l.joint != nil && l.getGuard().HasStandby())
+}
 
 // KeepAlive proves that the volume's worker is alive; see WithKeepAliveTimeout.
 func (l *Lease) KeepAlive() { l.claim.KeepAlive(l.client.peekClock()) }
@@ -70,6 +83,10 @@ func (l *Lease) KeepAlive() { l.claim.KeepAlive(l.client.peekClock()) }
 func (l *Lease) Abandon() {
 	_ = l.client.submit(transport.ClassRenewal, func(now Instant) { l.client.engine.Abandon(now, &l.claim) }) // Close stops renewal too.
 }
+
+// MarkFailed declares that the primary has failed. After the release, monitoring then reports the volume as
+// without a primary until a server acquires it, as after an expiry. It does not end the lease.
+func (l *Lease) MarkFailed() { l.claim.MarkFailed() }
 
 // StartRelease is Release without waiting for the cell.
 func (l *Lease) StartRelease() {
@@ -88,17 +105,16 @@ func (l *Lease) Release(ctx context.Context) error {
 
 // Transfer is Release in favour of the standby named server, or of the first standby if server is
 // empty. It first asks that standby whether it still waits. If server is not a standby, or does not
-// answer within 300 ms plus a round trip, Transfer returns ErrNoStandby and the lease stays held. If
-// the standby then does not take the lease within 300 ms, another standby may, and a candidate that
-// has not reached this holder yet may at once. After an error from ctx, IsValid tells whether the
-// lease was given up.
+// answer within 300 ms plus four round trips, Transfer returns ErrNoStandby and the lease stays held. If
+// the standby then does not take the lease within 400 ms, another standby may. After an error from
+// ctx, IsValid tells whether the lease was given up.
 func (l *Lease) Transfer(ctx context.Context, server string) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	// The outcome must be settled before this call returns.
-	err := l.probeStandby(context.WithoutCancel(ctx), func(now Instant, onDone func(Instant, error)) {
-		l.client.engine.Transfer(now, &l.claim, server, onDone)
+	err := l.probeStandby(context.WithoutCancel(ctx), func(now Instant, claim *proposer.Claim, onDone func(Instant, error)) {
+		l.client.engine.Transfer(now, claim, server, onDone)
 	})
 	if err != nil {
 		return err
@@ -107,13 +123,13 @@ func (l *Lease) Transfer(ctx context.Context, server string) error {
 }
 
 // ConfirmStandby returns nil if another server confirms that it waits for the lease, and ErrNoStandby
-// if none does within 300 ms plus a round trip. It updates HasStandby.
+// if none does within 300 ms plus four round trips. It updates HasStandby.
 func (l *Lease) ConfirmStandby(ctx context.Context) error {
-	return l.probeStandby(ctx, func(now Instant, onDone func(Instant, error)) { l.client.engine.ConfirmStandby(now, &l.claim, onDone) })
+	return l.probeStandby(ctx, l.client.engine.ConfirmStandby)
 }
 
 // probeStandby runs begin on the event loop, and waits for its outcome.
-func (l *Lease) probeStandby(ctx context.Context, begin func(now Instant, onDone func(Instant, error))) error {
+func (l *Lease) probeStandby(ctx context.Context, begin func(now Instant, claim *proposer.Claim, onDone func(Instant, error))) error {
 	var result error
 	done := make(chan struct{})
 	onDone := func(now Instant, err error) {
@@ -122,13 +138,15 @@ func (l *Lease) probeStandby(ctx context.Context, begin func(now Instant, onDone
 		}
 		close(done)
 	}
-	err := l.client.submit(transport.ClassRenewal, func(now Instant) { begin(now, onDone) })
+	err := l.client.submit(transport.ClassRenewal, func(now Instant) { begin(now, &l.claim, onDone) })
 	if err == nil {
 		err = l.client.waitFor(ctx, done)
 	}
 	switch {
 	case err != nil:
 		return err
+	case errors.Is(result, proposer.ErrNoStandby) && l.joint != nil:
+		return l.getGuard().probeStandby(ctx, begin) // A standby with the same joint ID waits for the guard.
 	case errors.Is(result, proposer.ErrNoStandby):
 		return ErrNoStandby
 	case result != nil:
@@ -138,7 +156,7 @@ func (l *Lease) probeStandby(ctx context.Context, begin func(now Instant, onDone
 	}
 }
 
-var errClaimRefused = fmt.Errorf("%w: the minimum token is more than 2^48 above the highest token seen, or there are too many volumes or calls for this one", ErrLimit)
+var errClaimRefused = fmt.Errorf("%w: the minimum token exceeds 9,000,000,000,000,000, or there are too many volumes or calls for this one", ErrLimit)
 
 var errorsByEndReason = [...]error{
 	proposer.EndReleased:      ErrReleased,
@@ -147,6 +165,7 @@ var errorsByEndReason = [...]error{
 	proposer.EndHeldElsewhere: ErrHeld,
 	proposer.EndUnavailable:   ErrUnavailable,
 	proposer.EndRefused:       errClaimRefused,
+	proposer.EndStale:         ErrStale,
 	proposer.EndStopped:       ErrClosed,
 }
 
@@ -155,6 +174,9 @@ type leaseListener Lease
 
 func (l *leaseListener) OnGranted(Instant, *proposer.Claim) {
 	l.client.loop.EnablePreemption()
+	if l.joint != nil {
+		l.joint.granted.fire()
+	}
 	if l.set != nil {
 		l.set.addEvent((*Lease)(l), nil)
 	} else {
@@ -163,6 +185,12 @@ func (l *leaseListener) OnGranted(Instant, *proposer.Claim) {
 }
 
 func (l *leaseListener) OnEnded(_ Instant, claim *proposer.Claim, reason proposer.EndReason) {
+	if l.joint != nil {
+		if l.joint.isYielding {
+			return
+		}
+		reason = cmp.Or(l.joint.guardEndReason, reason)
+	}
 	lease, wasGranted := (*Lease)(l), claim.Token() != 0
 	l.endReason.Store(uint32(reason))
 	if onEnded := l.client.config.Harness.OnEnded; onEnded != nil && wasGranted {
@@ -176,4 +204,10 @@ func (l *leaseListener) OnEnded(_ Instant, claim *proposer.Claim, reason propose
 	}
 }
 
-func (l *leaseListener) OnReleaseComplete(Instant, *proposer.Claim) { l.releaseComplete.fire() }
+func (l *leaseListener) OnReleaseComplete(Instant, *proposer.Claim) {
+	if l.joint != nil {
+		l.joint.releaseComplete.fire()
+	} else {
+		l.releaseComplete.fire()
+	}
+}

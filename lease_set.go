@@ -89,17 +89,21 @@ func (s *LeaseSet) add(id VolumeID, isTry bool, options []AcquireOption) error {
 func (s *LeaseSet) Cancel(id VolumeID) {
 	s.mutex.Lock()
 	lease := s.waiting.Find(placement.GetVolumeKey(id))
-	if lease != nil {
+	isFound := lease != nil && lease.id == id // A joint ID has the key of one of its parts.
+	if isFound {
 		s.waiting.Remove(lease)
 	}
 	s.mutex.Unlock()
-	if lease != nil {
+	if isFound {
 		lease.cancel()
 	}
 }
 
 func (l *Lease) cancel() {
-	_ = l.client.submit(transport.ClassAcquisition, func(now Instant) { l.client.engine.Cancel(now, &l.claim) }) // Close ends the claim.
+	_ = l.client.submit(transport.ClassAcquisition, func(now Instant) { // Close ends the claim.
+		l.client.engine.Cancel(now, &l.claim)
+		l.cancelGuard(now)
+	})
 }
 
 // addEvent runs on the event loop.

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -75,7 +78,10 @@ func TestStandbysWinByRankAndMinToken(t *testing.T) {
 	f.startAcquire(f.ctx, f.NewClient("c"), volease.WithRank(1000))
 	f.waitUntil("c is a standby", lease.HasStandby)
 	waitForGrant := f.startAcquire(f.ctx, f.b, volease.WithRank(-1), volease.WithMinToken(1000))
-	f.waitUntil("a has confirmed to b", func() bool { return f.b.Stats().Counters.RelayedConfirmations > 0 })
+	f.waitUntil("b waits", func() bool { return f.b.Stats().WaitingCount > 0 })
+	// Prepares leave in order, so this grant shows that a majority has registered b.
+	_, err := f.b.Acquire(f.ctx, f.GenerateVolumeID("vol-2"))
+	f.requireError("Acquire of another volume", err, nil)
 	lease.StartRelease()
 	next, err := waitForGrant()
 	if f.requireError("Acquire", err, nil); next.Token() <= 1000 || lease.IsValid() {
@@ -197,6 +203,34 @@ func TestLeaseEndsWhileEverythingElseBlocks(t *testing.T) {
 	if f.acquire(f.b); lease.IsValid() || lease.Err() != nil {
 		t.Errorf("after b won, IsValid() = %t and Err() = %v, expected false and, from the blocked loop, nil", lease.IsValid(), lease.Err())
 	}
+}
+
+// notifyingWriter reports each write before it passes it on.
+type notifyingWriter struct {
+	io.Writer
+	hasWritten *atomic.Bool
+}
+
+func (w notifyingWriter) Write(data []byte) (int, error) {
+	w.hasWritten.Store(true)
+	return w.Writer.Write(data)
+}
+
+func TestBlockedLoggerDoesNotBlockClose(t *testing.T) {
+	f := newParallelFixture(t)
+	keyringFile := filepath.Join(t.TempDir(), "keyring.yaml")
+	var hasWritten, isClosed atomic.Bool
+	client := f.openClient("c", func(config *volease.Config) {
+		keys, err := os.ReadFile(config.KeyringFile)
+		f.requireError("ReadFile", err, nil)
+		f.requireError("WriteFile", os.WriteFile(keyringFile, keys, 0o600), nil)
+		config.KeyringFile = keyringFile
+		config.Logger = slog.New(slog.NewTextHandler(notifyingWriter{blockingWriter(t.Context().Done()), &hasWritten}, nil))
+	})
+	f.requireError("WriteFile", os.WriteFile(keyringFile, []byte("malformed"), 0o600), nil)
+	f.waitUntil("the client logs the malformed keyring", hasWritten.Load)
+	go func() { isClosed.Store(client.Close() == nil) }()
+	f.waitUntil("Close has returned", isClosed.Load)
 }
 
 func TestContendingClientsNeverOverlap(t *testing.T) {

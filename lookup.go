@@ -6,26 +6,36 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/clientengine"
+	"github.com/jinhae-cloud/volease/internal/lookup"
 	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/proposer"
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
 
 // MaxLookupBatch bounds the IDs in one call to LookupBatch.
 const MaxLookupBatch = 1 << 16
 
+const (
+	// maxAnswerWait is how long an answer may wait for others before it is confirmed again.
+	maxAnswerWait = 100 * time.Millisecond
+	// answerWaitPerID extends maxAnswerWait by the time that a large batch needs without a slow holder.
+	answerWaitPerID = 10 * time.Microsecond
+)
+
 // Holder is a server that held a volume's lease at an instant during a lookup.
 type Holder struct {
 	Server string
 	Token  uint64
+	// ServiceAddress is the server's Config.ServiceAddress.
+	ServiceAddress string
 }
 
 // convertAnswer returns the zero Holder if the answer is "unknown" or has run out by now.
-func convertAnswer(answer proposer.Answer, now Instant) Holder {
+func convertAnswer(answer lookup.Answer, now Instant) Holder {
 	if now >= answer.ValidUntil {
 		return Holder{}
 	}
-	return Holder{Server: answer.Holder, Token: answer.Token}
+	return Holder{Server: answer.Holder, Token: answer.Token, ServiceAddress: answer.ServiceAddress}
 }
 
 // Lookup returns the holder of id's lease, as confirmed by that server during the call. It returns
@@ -46,7 +56,7 @@ func (c *Client) Lookup(ctx context.Context, id VolumeID) (Holder, error) {
 }
 
 // LookupBatch looks up all ids at once. The result has one Holder per ID; its Server is empty for
-// "unknown".
+// "unknown". Answers that have waited for a slow holder are confirmed again.
 func (c *Client) LookupBatch(ctx context.Context, ids []VolumeID) ([]Holder, error) {
 	if len(ids) > MaxLookupBatch {
 		return nil, fmt.Errorf("%w: %d IDs in one batch; the maximum is %d", ErrLimit, len(ids), MaxLookupBatch)
@@ -55,72 +65,122 @@ func (c *Client) LookupBatch(ctx context.Context, ids []VolumeID) ([]Holder, err
 	if err != nil || len(refs) == 0 {
 		return nil, err
 	}
-	batch, holders := &lookupBatch{refs: refs, entries: make([]lookupBatchEntry, len(refs))}, make([]Holder, len(refs))
-	// Answers can run out while the batch waits for a silent holder. Those who answered are then asked again.
-	for passCount, hasRunOut := 0, true; passCount < 2 && hasRunOut; passCount++ {
-		batch.done = make(chan struct{})
-		if err := c.submit(transport.ClassLookup, func(now Instant) { batch.start(c.engine, now) }); err != nil {
-			return nil, err
-		}
-		if err := c.waitFor(ctx, batch.done); err != nil {
-			return nil, err
-		}
-		hasRunOut = batch.convertAnswers(holders, c.peekClock())
-		// The answers of the last pass must outlast its wait for a holder that has failed meanwhile.
-		if lease := c.maps.getMap().Timing.LeaseDuration; lease < 2*proposer.DefaultLookupTimeout {
-			batch.timeout = lease / 3
-		}
+	batch := &lookupBatch{engine: c.engine, refs: refs, entries: make([]lookupBatchEntry, len(refs))}
+	batch.maxWait = maxAnswerWait + time.Duration(len(refs))*answerWaitPerID
+	err = c.runLookupPass(ctx, batch, nil)
+	if err == nil && batch.hasOutdatedAnswer(c.peekClock()) {
+		// This pass can meet another slow holder, so it keeps its answers current while it waits.
+		err = c.runLookupPass(ctx, batch, time.Tick(batch.maxWait/2))
 	}
-	return holders, nil
+	if err != nil {
+		return nil, err
+	}
+	now := c.peekClock()
+	holders := make([]Holder, len(refs))
+	for index := range holders {
+		holders[index] = convertAnswer(batch.entries[index].answer, now)
+	}
+	return c.checkHolders(ctx, holders)
 }
 
+func (c *Client) runLookupPass(ctx context.Context, batch *lookupBatch, refreshTicks <-chan time.Time) error {
+	batch.done = make(chan struct{})
+	err := c.submit(transport.ClassLookup, batch.startPass)
+	for err == nil {
+		select {
+		case <-batch.done:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.stopped:
+			return ErrClosed
+		case <-refreshTicks:
+			err = c.submit(transport.ClassLookup, batch.refreshAnswers)
+		}
+	}
+	return err
+}
+
+// lookupBatch is modified only on the event loop, and only during a pass.
 type lookupBatch struct {
-	refs         []placement.VolumeRef
-	entries      []lookupBatchEntry
-	timeout      time.Duration // 0 means the default.
-	pendingCount int
+	engine  *clientengine.Engine
+	refs    []placement.VolumeRef
+	entries []lookupBatchEntry
+	maxWait time.Duration
+	// awaitedCount is 0 between passes.
+	awaitedCount int
+	finishedAt   Instant
 	done         chan struct{}
 }
 
 type lookupBatchEntry struct {
 	// batch is nil before the first pass.
-	batch  *lookupBatch
-	answer proposer.Answer
+	batch      *lookupBatch
+	answer     lookup.Answer
+	receivedAt Instant
+	isPending  bool
+	// isAwaited distinguishes a lookup of startPass from one of refreshAnswers.
+	isAwaited bool
 }
 
-// start looks up every entry, except those that an earlier pass found unknown.
-func (b *lookupBatch) start(engine *proposer.Engine, now Instant) {
+// startPass looks up every entry that has no answer or an outdated one.
+func (b *lookupBatch) startPass(now Instant) {
 	// The extra count keeps the batch open while the engine answers at once.
-	b.pendingCount = 1
+	b.awaitedCount = 1
 	for index, ref := range b.refs {
-		if entry := &b.entries[index]; entry.batch == nil || entry.answer.Holder != "" {
-			entry.batch = b
-			b.pendingCount++
-			engine.Lookup(now, ref, b.timeout, entry)
+		if entry := &b.entries[index]; entry.batch == nil || entry.isOutdated(now) {
+			*entry = lookupBatchEntry{batch: b, isPending: true, isAwaited: true}
+			b.awaitedCount++
+			b.engine.Lookup(now, ref, 0, entry)
 		}
 	}
-	b.countAnswer()
+	b.countAnswer(now)
 }
 
-func (b *lookupBatch) countAnswer() {
-	if b.pendingCount--; b.pendingCount == 0 {
+// refreshAnswers looks up outdated entries without extending the pass.
+func (b *lookupBatch) refreshAnswers(now Instant) {
+	if b.awaitedCount == 0 {
+		return
+	}
+	for index, ref := range b.refs {
+		if entry := &b.entries[index]; !entry.isPending && entry.isOutdated(now) {
+			entry.isPending = true
+			b.engine.Lookup(now, ref, 0, entry)
+		}
+	}
+}
+
+func (b *lookupBatch) countAnswer(now Instant) {
+	b.awaitedCount--
+	if b.awaitedCount == 0 {
+		b.finishedAt = now
 		close(b.done)
 	}
 }
 
-// convertAnswers fills holders, and reports whether an answer has run out.
-func (b *lookupBatch) convertAnswers(holders []Holder, now Instant) (hasRunOut bool) {
-	for index := range holders {
-		answer := b.entries[index].answer
-		holders[index] = convertAnswer(answer, now)
-		hasRunOut = hasRunOut || holders[index].Server != answer.Holder
+// hasOutdatedAnswer counts no wait after the pass: a process that is short of CPU would only add to its load.
+func (b *lookupBatch) hasOutdatedAnswer(now Instant) bool {
+	for index := range b.entries {
+		if entry := &b.entries[index]; entry.isOutdated(b.finishedAt) || hasRunOut(entry.answer, now) {
+			return true
+		}
 	}
-	return hasRunOut
+	return false
 }
 
-func (e *lookupBatchEntry) OnAnswer(_ Instant, answer proposer.Answer) {
-	e.answer = answer
-	e.batch.countAnswer()
+func (e *lookupBatchEntry) isOutdated(now Instant) bool {
+	return hasRunOut(e.answer, now) || (e.answer.Holder != "" && now.Sub(e.receivedAt) > e.batch.maxWait)
+}
+
+func (e *lookupBatchEntry) OnAnswer(now Instant, answer lookup.Answer) {
+	if e.batch.awaitedCount == 0 {
+		return // The caller may be reading the entries.
+	}
+	wasAwaited := e.isAwaited
+	*e = lookupBatchEntry{batch: e.batch, answer: answer, receivedAt: now}
+	if wasAwaited {
+		e.batch.countAnswer(now)
+	}
 }
 
 // LookupAsync starts a Lookup that gives up after timeout, or after the default if it is 0, and
@@ -129,7 +189,7 @@ func (e *lookupBatchEntry) OnAnswer(_ Instant, answer proposer.Answer) {
 func (c *Client) LookupAsync(id VolumeID, timeout time.Duration, onResult func(Holder, error)) {
 	ref, err := c.maps.getMap().Resolve(id)
 	if err == nil {
-		err = c.loop.Submit(transport.ClassLookup, func(now Instant) { c.engine.Lookup(now, ref, timeout, resultFunc(onResult)) })
+		err = c.loop.Submit(transport.ClassLookup, func(now Instant) { c.engine.Lookup(now, ref, timeout, asyncLookup{c, onResult}) })
 	}
 	switch {
 	case err == nil:
@@ -144,12 +204,15 @@ func (c *Client) LookupAsync(id VolumeID, timeout time.Duration, onResult func(H
 	onResult(Holder{}, err)
 }
 
-type resultFunc func(Holder, error)
+type asyncLookup struct {
+	client   *Client
+	onResult func(Holder, error)
+}
 
-func (f resultFunc) OnAnswer(now Instant, answer proposer.Answer) {
+func (l asyncLookup) OnAnswer(now Instant, answer lookup.Answer) {
 	if holder := convertAnswer(answer, now); holder.Server != "" {
-		f(holder, nil)
+		l.onResult(holder, nil)
 	} else {
-		f(Holder{}, ErrUnknown)
+		l.onResult(Holder{}, l.client.addKnownCause(ErrUnknown))
 	}
 }

@@ -2,7 +2,6 @@ package volease
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -20,7 +19,7 @@ import (
 // mapSource keeps a client's cluster map current, with the fetches that mapfetch.Policy admits.
 type mapSource struct {
 	client    *Client
-	publicKey ed25519.PublicKey
+	publicKey placement.ClusterPublicKey
 	current   atomic.Pointer[placement.Map]
 	// searches and announcers carry the admitted fetches to their goroutines.
 	searches   notifier
@@ -28,6 +27,8 @@ type mapSource struct {
 
 	mutex  sync.Mutex
 	policy mapfetch.Policy
+	// hasSilentCell is set if a silent cell has caused the next search.
+	hasSilentCell bool
 	// nextSearchDone is closed when a search that has not begun yet has ended.
 	nextSearchDone chan struct{}
 }
@@ -74,16 +75,17 @@ func (s *mapSource) refresh(ctx context.Context) {
 	_ = s.client.waitFor(ctx, s.requestRefresh()) // Either way the caller goes on with the current map.
 }
 
-// suggestRefresh implements proposer.Config.OnSilentCell.
+// suggestRefresh implements clientengine.Config.OnSilentCell.
 func (s *mapSource) suggestRefresh(isInformed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.policy.ObserveSilentCell(s.client.Now(), isInformed) {
+		s.hasSilentCell = true
 		s.searches.notify()
 	}
 }
 
-// followAnnouncement implements proposer.Config.OnNewerMap.
+// followAnnouncement implements clientengine.Config.OnNewerMap.
 func (s *mapSource) followAnnouncement(acceptor netip.AddrPort) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -101,10 +103,10 @@ func (s *mapSource) fetchFromAnnouncers(ctx context.Context) {
 			return
 		case acceptor := <-s.announcers:
 			fetches.Go(func() {
-				s.update(ctx, []string{acceptor.String()})
+				err := s.update(ctx, []string{acceptor.String()}) // The next announcement causes a retry.
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
-				s.policy.FinishDirectFetch(acceptor)
+				s.policy.FinishDirectFetch(acceptor, err == nil)
 			})
 		}
 	}
@@ -113,16 +115,29 @@ func (s *mapSource) fetchFromAnnouncers(ctx context.Context) {
 // run carries out the searches.
 func (s *mapSource) run(ctx context.Context) {
 	for {
+		var recheck <-chan time.Time
+		if s.client.KeyError() != nil {
+			recheck = time.After(recheckInterval)
+		}
 		select {
 		case <-ctx.Done():
 			return
+		case <-recheck:
+			s.requestRefresh()
+			continue
 		case <-s.searches:
 		}
 		s.mutex.Lock()
 		done := s.nextSearchDone
 		s.nextSearchDone = make(chan struct{})
+		hasSilentCell := s.hasSilentCell
+		s.hasSilentCell = false
 		s.mutex.Unlock()
-		s.update(ctx, s.listAddresses())
+		err := s.update(ctx, s.listAddresses())
+		s.client.updateKeyError(err)
+		if hasSilentCell && errors.Is(err, control.ErrNoNewerMap) {
+			s.client.config.Logger.Warn("acceptors answer on TCP, but a cell does not answer on UDP; run `volease status` on this host")
+		}
 		close(done)
 		select {
 		case <-ctx.Done():
@@ -137,20 +152,22 @@ func (s *mapSource) run(ctx context.Context) {
 	}
 }
 
-func (s *mapSource) update(ctx context.Context, addresses []string) {
+// update adopts a newer map from addresses, and returns the error of the fetch.
+func (s *mapSource) update(ctx context.Context, addresses []string) error {
 	c := s.client
 	clusterMap, err := s.fetch(ctx, addresses)
 	if err != nil {
 		if ctx.Err() == nil && !errors.Is(err, control.ErrNoNewerMap) {
 			c.config.Logger.Warn("cannot fetch the cluster map", "error", err)
 		}
-		return
+		return err
 	}
 	// The engine must know a cell before any call can resolve an ID to it.
 	adopted := make(chan struct{})
 	err = c.submit(transport.ClassRenewal, func(now Instant) {
 		if clusterMap.Version > s.getMap().Version {
 			c.engine.SetMap(now, clusterMap)
+			c.setDelayTolerance(clusterMap.Timing)
 			s.current.Store(clusterMap)
 		}
 		close(adopted)
@@ -158,6 +175,7 @@ func (s *mapSource) update(ctx context.Context, addresses []string) {
 	if err == nil && c.waitFor(ctx, adopted) == nil {
 		c.config.Logger.Info("adopted a new cluster map", "version", clusterMap.Version)
 	}
+	return nil
 }
 
 func (s *mapSource) listAddresses() []string {

@@ -1,6 +1,7 @@
 package volease
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -8,7 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/clientengine"
+	"github.com/jinhae-cloud/volease/internal/lookup"
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
 
@@ -23,6 +25,8 @@ type Observation struct {
 	// between AskedAt and the return of Next.
 	Holder  Holder
 	AskedAt Instant
+	// Err is nil if Holder names a server, and otherwise the error that Lookup would return.
+	Err error
 }
 
 // Watcher reports the primary of each of its volumes every renewal interval and on each change.
@@ -45,28 +49,31 @@ type Watcher struct {
 
 	// Next reuses these.
 	spareAnswers []pendingAnswer
-	observations []Observation
+	report       watchReport
 }
 
 type watchEntry struct {
-	watch     proposer.Watch
+	watch     lookup.Watch
 	watcher   *Watcher
 	id        VolumeID
 	isRemoved atomic.Bool
 	// answerIndex is the entry's index in Watcher.answers plus one, while generation is current.
 	answerIndex uint32
 	generation  uint32
+	// reportIndex is the entry's index in watchReport.answers plus one, or 0.
+	reportIndex uint32
 }
 
 type pendingAnswer struct {
 	entry      *watchEntry
-	answer     proposer.Answer
+	answer     lookup.Answer
 	receivedAt Instant
 }
 
 // Watch returns a Watcher of ids. It is closed when ctx ends.
 func (c *Client) Watch(ctx context.Context, ids []VolumeID) (*Watcher, error) {
 	w := &Watcher{client: c, hasAnswers: make(notifier, 1), entries: make(map[VolumeID]*watchEntry, len(ids))}
+	w.report.awaited = map[*watchEntry]struct{}{}
 	if err := w.add(ctx, ids); err != nil {
 		return nil, err
 	}
@@ -74,6 +81,26 @@ func (c *Client) Watch(ctx context.Context, ids []VolumeID) (*Watcher, error) {
 	defer w.changeMutex.Unlock()
 	w.stopAfter = context.AfterFunc(ctx, w.Close)
 	return w, nil
+}
+
+// WaitForHolder waits until a server confirms that it holds the lease of id with a token above token, or
+// ctx ends. Pass the token of a holder that has failed, or 0 for any holder.
+func (c *Client) WaitForHolder(ctx context.Context, id VolumeID, token uint64) (Holder, error) {
+	watcher, err := c.Watch(ctx, []VolumeID{id})
+	if err != nil {
+		return Holder{}, err
+	}
+	defer watcher.Close()
+	for {
+		observations, err := watcher.Next(ctx)
+		if err != nil {
+			// The end of ctx also closes watcher, so Next can report either.
+			return Holder{}, c.addKnownCause(cmp.Or(ctx.Err(), err))
+		}
+		if holder := observations[0].Holder; holder.Token > token {
+			return holder, nil
+		}
+	}
 }
 
 // Add watches ids too. If one of them is invalid, it adds none.
@@ -93,11 +120,11 @@ func (w *Watcher) add(ctx context.Context, ids []VolumeID) error {
 	for index, id := range ids {
 		if w.entries[id] == nil {
 			entry := &watchEntry{watcher: w, id: id}
-			entry.watch = proposer.Watch{Volume: refs[index], Listener: entry}
+			entry.watch = lookup.Watch{Volume: refs[index], Listener: entry}
 			w.entries[id], added = entry, append(added, entry)
 		}
 	}
-	return w.submitForEach(added, func(engine *proposer.Engine, now Instant, watch *proposer.Watch) {
+	return w.submitForEach(added, func(engine *clientengine.Engine, now Instant, watch *lookup.Watch) {
 		if !engine.Watch(now, watch) {
 			w.isOverLimit.Store(true)
 			w.hasAnswers.notify()
@@ -106,7 +133,7 @@ func (w *Watcher) add(ctx context.Context, ids []VolumeID) error {
 }
 
 // submitForEach applies operation to entries on the event loop, in steps that do not delay renewals.
-func (w *Watcher) submitForEach(entries []*watchEntry, operation func(*proposer.Engine, Instant, *proposer.Watch)) error {
+func (w *Watcher) submitForEach(entries []*watchEntry, operation func(*clientengine.Engine, Instant, *lookup.Watch)) error {
 	const stepSize = 256
 	for len(entries) > 0 {
 		step := entries[:min(stepSize, len(entries))]
@@ -139,7 +166,7 @@ func (w *Watcher) remove(ids []VolumeID) {
 			removed = append(removed, entry)
 		}
 	}
-	_ = w.submitForEach(removed, (*proposer.Engine).Unwatch) // A closed client watches nothing.
+	_ = w.submitForEach(removed, (*clientengine.Engine).Unwatch) // A closed client watches nothing.
 }
 
 // Close stops the Watcher.
@@ -153,7 +180,7 @@ func (w *Watcher) Close() {
 }
 
 // OnAnswer runs on the event loop. A newer answer replaces one that Next has not taken.
-func (e *watchEntry) OnAnswer(now Instant, answer proposer.Answer) {
+func (e *watchEntry) OnAnswer(now Instant, answer lookup.Answer) {
 	w := e.watcher
 	w.answerMutex.Lock()
 	defer w.answerMutex.Unlock()
@@ -168,7 +195,8 @@ func (e *watchEntry) OnAnswer(now Instant, answer proposer.Answer) {
 }
 
 // Next waits for observations and returns them, at most one per volume. Nothing accumulates for a
-// slow caller: answers that were not collected in time are dropped and asked for again. The result
+// slow caller: answers that were not collected in time are asked for again, and Next waits for them,
+// so it reports every volume that is due. If ctx ends first, it returns those that it has. The result
 // is valid until the next call, and only one goroutine may call Next at a time. The error is that
 // of ctx, ErrClosed, or ErrLimit if the client could not watch one of the volumes.
 func (w *Watcher) Next(ctx context.Context) ([]Observation, error) {
@@ -177,38 +205,47 @@ func (w *Watcher) Next(ctx context.Context) ([]Observation, error) {
 		if w.isClosed.Load() {
 			return nil, ErrClosed
 		}
-		if w.isOverLimit.Swap(false) {
+		if len(w.report.answers) == 0 && w.isOverLimit.Swap(false) {
 			return nil, ErrLimit
 		}
-		if w.collectObservations(calledAt); len(w.observations) > 0 {
-			return w.observations, nil
+		w.collectAnswers(calledAt)
+		if len(w.report.awaited) == 0 || ctx.Err() != nil {
+			observations := w.takeObservations()
+			if len(observations) > 0 {
+				return observations, nil
+			}
+			if err := ctx.Err(); err != nil {
+				return nil, err
+			}
 		}
-		if err := w.client.waitFor(ctx, w.hasAnswers); err != nil {
-			return nil, err
+		var progressTimeout <-chan time.Time
+		if len(w.report.awaited) > 0 {
+			progressTimeout = time.After(maxAnswerWait / 2)
+		}
+		select {
+		case <-w.hasAnswers:
+		case <-progressTimeout:
+		case <-ctx.Done():
+		case <-w.client.stopped:
+			w.takeObservations() // They would be outdated at the next call.
+			return nil, ErrClosed
 		}
 	}
 }
 
-func (w *Watcher) collectObservations(calledAt Instant) {
+func (w *Watcher) takeObservations() []Observation {
+	return w.report.takeObservations(w.client.peekClock(), w.client.addKnownCause(ErrUnknown))
+}
+
+func (w *Watcher) collectAnswers(calledAt Instant) {
 	w.answerMutex.Lock()
 	answers := w.answers
 	w.answers, w.spareAnswers = w.spareAnswers[:0], answers
 	w.generation++
 	w.answerMutex.Unlock()
 
-	var outdated []*watchEntry
-	w.observations = w.observations[:0]
 	now := w.client.peekClock()
-	for index := range answers {
-		pending := &answers[index]
-		holder := convertAnswer(pending.answer, now)
-		switch {
-		case pending.entry.isRemoved.Load():
-		case calledAt.Sub(pending.receivedAt) > maxObservationAge || holder.Server != pending.answer.Holder:
-			outdated = append(outdated, pending.entry)
-		default:
-			w.observations = append(w.observations, Observation{pending.entry.id, holder, pending.answer.AskedAt})
-		}
-	}
-	_ = w.submitForEach(outdated, (*proposer.Engine).Refresh) // Next reports a closed client.
+	outdated := w.report.addAnswers(answers, calledAt, now)
+	outdated = append(outdated, w.report.checkProgress(now)...)
+	_ = w.submitForEach(outdated, (*clientengine.Engine).Refresh) // Next reports a closed client.
 }

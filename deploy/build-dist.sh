@@ -40,6 +40,8 @@ stage_data_files() {
 	install -Dm644 -t "$prefix/share/doc/volease" README.md CHANGELOG.md
 	install -Dm644 -t "$prefix/share/doc/volease/docs" docs/*.md
 	install -Dm644 LICENSE "$prefix/share/doc/volease/copyright"
+	install -Dm644 -t "$prefix/share/man/man1" deploy/man/*.1
+	gzip -9n "$prefix"/share/man/man1/*.1
 
 	"$native_binary" completion bash | install -Dm644 /dev/stdin "$prefix/share/bash-completion/completions/volease"
 	"$native_binary" completion zsh | install -Dm644 /dev/stdin "$prefix/share/zsh/vendor-completions/_volease"
@@ -58,6 +60,11 @@ build_artifacts() {
 	tar --create --gzip --file "$output_directory/$archive_name.tar.gz" --directory "$root" \
 		--sort=name --owner=0 --group=0 --numeric-owner --mtime="@$SOURCE_DATE_EPOCH" \
 		--transform "s/^usr/$archive_name/" usr
+
+	# Debian Policy 12.5 and 12.7 prescribe the form of these two files.
+	install -m644 -t "$root/usr/share/doc/volease" deploy/debian/copyright
+	sed -e "s/@VERSION@/$debian_version/" -e "s/@DATE@/$(date -uR -d "@$SOURCE_DATE_EPOCH")/" deploy/debian/changelog |
+		gzip -9n >"$root/usr/share/doc/volease/changelog.gz"
 
 	local installed_size
 	installed_size=$(du -sk --apparent-size "$root" | cut -f1)

@@ -111,3 +111,29 @@ The independent check produced two primaries through the API. A `Transfer` timed
 The repeated check found a second way. While a `Transfer` probed a dead standby, a waiting `KeepAlive` answered `STATE_STOPPING`,
 the client's control loop called `Release`, and the `Transfer` then returned a deadline. `KeepAlive` now answers `STATE_HELD`
 without a deadline during a `Transfer`.
+
+## Time namespaces, again
+
+Comparing `timens_offsets` was wrong: the file describes the namespace of a process's children. A shifted client that had
+unshared another namespace got a deadline 100 s away on a 3 s lease. Only `/proc/PID/ns/time` names the process's own, and Linux
+hides it from other users. Giving the unit `CAP_SYS_PTRACE` was rejected, since `validForMs` needs no privilege. The check now runs
+on every request, because a namespace can change after `connect`.
+
+## Buffered observations
+
+A client that was stopped for 20 s read a former holder with `ageMs: 26`.
+
+| Option | Outcome |
+| --- | --- |
+| A timestamp on the host's clocks | Rejected on paper. Clients of other users, namespaces or hosts would get none. |
+| An acknowledgement per message | Rejected on paper. curl cannot send one. |
+| The time since the request, less 2% for drift | Rejected on paper. After an hour, fresh answers would look 72 s old. |
+| The time since the request | Chosen. It is exact on one host, and a remote client renews its call. |
+
+## Overload by other clients
+
+| Load | Before | Decision |
+| --- | --- | --- |
+| 1,000 waiting calls on one connection | 187 leases ended at Go's default of 250 streams | The limit exceeds the number of leases. |
+| 8,192 leaked connections | New connections waited, and a lease was lost | Evict at the limit. An idle timeout was rejected on paper: it misses a fast leak and leaked watches. |
+| 64 requests of 17 MB | 4.5 GiB | Count values before decoding, and bound the bytes of running requests. A smaller size limit would refuse valid batches of long IDs. |

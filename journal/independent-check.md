@@ -387,3 +387,35 @@ By another model, as summarized by an author. **The check is not clean**, althou
 | --- | --- |
 | In `mixed-versions` with seed 918443, a later rank won 18 of 225 contests after an expiry. | Not traced. Earlier cases in that workload followed a holder on the old release. |
 | The fix for replayed notices took a real one for a replay if the standby remembered a failed attempt with a higher counter. A transfer's target lost up to 18 of 600 traces. | Fixed afterwards as the checker proposed and tested: a notice that frees a known record always restarts the turn. |
+
+## The check of `ab996c1` and `2d95069`
+
+By a model that wrote none of the product, of the changes since `f3ecdee`. **The check is not clean: 3 of 11 runs failed.** None had a wrong answer, a lost lease
+or a late grant, and reading the diff found no hole in P1, P2, P6, P9 or token order. Each run was made once, on 6 shared CPUs at load averages of 5 to 107.
+A packet filter added the loss for the whole run, so the rounds with their own 8% had 12.6%, which is more than the promises assume.
+
+| Commit | Added loss | Passed | Failed |
+| --- | --- | --- | --- |
+| `ab996c1` | None | All five workloads, seed 552101 (`relays`: 552105) | |
+| `ab996c1` | 5% | `relays` 552102, `unreliable-clients` 552106 | Unknown share: `four-pods` 552103, `one-pod` 552104 |
+| `2d95069` | None | `four-pods` 552108 | P5: `one-pod` 552109, with 10 s leases |
+
+The audit has no generations, process exits, server credentials, moves or guard faults. `test/replicas` passed with seed 552107. On a running cluster, so did the commands of `replicas.md`, all three
+ways to report an exit, a restart behind the agent, the deny list and its errors, an interrupted and a competing move, and a stopped and a killed `volease run`. P8, drift and replay were not checked.
+
+| Finding | Evidence | Cause |
+| --- | --- | --- |
+| Watches report "unknown" long after a holder has returned with its lease. | For up to 7.8 s after a pause in 552103, at load averages of 5 to 17, and 5.5 and 6.6 s after two of three real 6 s partitions. In traces with a 4 s partition, 8 s on average, and at most 2.5 s before `ab996c1`. | `finishPass` waits until an interval after the record's expiry, and a member does not push a renewal. |
+| P5: a handover takes up to 2 s, 1.6 s after the standby's links have lost a delay of 600 ms. | 6 of 3,000 traces with 5% or 10% loss; 0 just before `7c698c3`, and 1 at `f3ecdee`. | That commit removed the empty probe and repeats to late peers. It is now a known limit. |
+| P5: 3 of 8,015 handovers were late in 552109. | The one that we read took 1.31 s. Two acceptors had just failed, and the last holder but one had crashed. | Probably that holder's record, on a member that had resumed one lease duration before the grant. That is a known limit. |
+| 0.11% of the watch answers in 552104 were "unknown"; the limit is 0.1%. | Those that we read were corrected within 0.2 s. | Some were the first answer of a stream that began as a partition ended. Loss or CPU starvation may explain the others. |
+
+| Changed test | Verdict |
+| --- | --- |
+| The test and mutant of the empty probe (`7c698c3`) | Not as strict. The new test supplies the timely answer that the probe used to obtain, and so hides the second finding. |
+| `TestFullAgentRestarts` counts from the exit, has two of its four cases (`e34b15d`), and runs alone (`c5a8d6c`). | Not as strict, and changed after failures. P4 counts from each release, which precedes the exit, and SIGTERM with a standby is no longer tested. |
+| A crashed standby counts from its packet filter (`5064665`). | Right: it could answer until then. |
+| The tests of the window and of repeats in a backlog | They admit N4's new overdraft. The second still fixes the exact count, and now also requires no repeat. |
+| Late answers return no credit; the mutants of S4 and R12; the tests of exits, keys, map fetches and replicas | As strict or stricter. The mutants are detected. |
+
+Afterwards, `ab996c1` and the change of `TestFullAgentRestarts` in `e34b15d` were reverted. The check was not repeated on fresh seeds.

@@ -205,3 +205,116 @@ also include `2984b99`:
 
 One part, which let later standbys postpone their poll of the cell too, made handovers late and was removed afterwards. The gain with 8 candidates went with it: `db67e1d` has
 610-1,056 ms and 0.12-0.67%, alternating with 631-854 ms and 0.12-0.38% for `35751a5`.
+
+## The second engine
+
+Everything above describes `27295ca`. There, lookups had their own windows and retransmissions, and takeover depended on them. The rewrite
+puts them on the channel layer. All figures are from the simulator, one seed each, while the lease layer was still changing.
+
+| Option for the relay | Verdict |
+| --- | --- |
+| Holders send heartbeats from a timer: 2 datagrams per interval | Not built. If the clocks of watcher and relay stop together, a delayed heartbeat looks fresh. Only a request proves the order. |
+| Everyone polls: 4 datagrams for a holder | Not built. More wake-ups than the old 3.25 datagrams. |
+| The relay asks, the heartbeat carries the fetches, and other clients poll | Chosen: 3 and 2 datagrams. A position in a log replaces the subscriber table, standing subscribes, clock sample messages and report reassembly. |
+
+The code did not shrink: about 3,200 lines against 3,300. It now includes the holder's side and the waits at the cell.
+
+The window took the most tries. `overload-lookups` offers ten times the capacity from 100 clients; in `slow-minority` one rack answers after 400 ms. Each row builds on those above, unless it says otherwise.
+
+| Window | Overload: leases lost, lookups answered | Slow minority: unknown calls |
+| --- | --- | --- |
+| At least 32 slots for readers, and a base round trip from any idle moment | 48,104; 15,282 | |
+| At least 2 slots, a multiplicative decrease, and a base that is kept for 15 s | 0; 10,600 | |
+| Confirmations before locates, which had starved them; 1 slot | 0; 125,766 | |
+| A pause at the minimum, and growth of 1/32 per answer after queueing | 0; 104,341 | 48% |
+| A peer that stays slow without loss is no signal, but a loss after queueing is | 0; 106,320. A later run lost 2,033 | 22% |
+| Instead, full growth and a pause only after loss | 231; 49,505 | 2.2% |
+| Growth of 1/8, and no repeats for a second after queueing | 0 in three seeds; 102,000 to 122,000 | 7.2% |
+| Probes and repeats at 6 a second instead of 24, with a longer queue in the file | 0; 96,678 against 40,529 | 9.9% |
+
+One window cannot tell a slow rack from a congested one, so this is a trade-off, decided for the leases.
+
+Wrong guesses:
+
+- That a push arrives after the grant. Under 5% loss the candidate often still denies, and no second push follows. Asking it again took the
+  unknown calls of a short retry storm from 5.9% to about 0.01%; other changes came with it.
+- That every member learns of a new holder at once. With acquisitions through one majority, a query must wait at a preferred member.
+
+Misses: at exactly the nominal capacity, `overload-lookups` answers only about 1,500 of 5,000 lookups a second, fewer than the 4,200 at ten
+times, when datagrams are full. Rounds then fail too, and watchers add their own queries. A holder whose renewals are late invalidates up
+to 88 terms, where the old one skipped the round.
+
+## Credit in place of the adaptive window
+
+With that window, `overload-handovers` lost 8,960 established leases, and none with the lookup layer silenced: the watchers' reaction to handovers took
+the capacity. Jitter also paused it. Credit per answer replaces the pause, the usual round trip, the early release of slots and the refunds. Simulator, each
+file's own seed. Rows build on each other, and the lease layer changed between them, so only compare within a row.
+
+| Change | Gain |
+| --- | --- |
+| Credit, a threshold of 100 ms, and yielding to a lease backlog (not measured apart) | `overload-handovers`: 8,960 lost to 0. Unknown in `handovers-duplicated-reordered`: 6.5% to 0. But `overload-lookups` lost 185. |
+| A timely answer halves the refill time instead of resetting it | `overload-lookups`: 185 lost to 0; 669 to 3,156 answers a second. A client's own rack always answers in time. |
+| Yielding outlasts a backlog by 20 times its duration | `flapping-rack-fail-back`: 1,663 late handovers to 0 |
+| A watch asks the cell once per dead holder; a busy peer's late answer stops the refill (not measured apart) | `narrow-takeover`: 134 late grants to 0, but 4 leases lost |
+| Answers count after their timeout, and the lease window shrinks behind a queue | `overload-handovers` with 48 pushes per acceptor: 8,982 lost. With a minimum of 6 slots 645, and with 2 none. |
+| The loss timeout follows the round trip over all peers | The same with 3 slots: 28 lost to 0. With 6 slots it was worse. |
+| A call does not wait for a datagram older than 10 ms | Unknown at 10% loss and 98 ms: 0.32% to 0.15% |
+| Pushes wait for the end of a burst | `takeover-8-candidates`: median lag 323 to 294 ms, against 259 without lookups |
+| No repeats during a mass change | `flapping-rack-fail-back`: 2,416 late handovers to 0. `narrow-takeover`: 83 late grants to 0. |
+| No empty probes under load | `overload-handovers`: 9,000 lost to 0 |
+| No early release of slots during a mass change | The same: 6,037 to 13,735 handovers |
+
+The last three undo, under load, rules that were added for the liveness of single volumes. Anything that bypasses the window needs a run of `overload-handovers`.
+
+What failed:
+
+- Shrinking the acceptor's window on acknowledgements had no effect. In the collapse every push times out first.
+- Standbys that ask after a mass takeover instead of waiting at the cell (`0492fce`). Their questions met the later takeovers, and 1.7% of lookups were unknown against 0.3%.
+
+A client whose peers are mostly 100 ms further away than its nearest one still counts as congested, and sends about 6 datagrams a second.
+## Answers that wait for others
+
+With one slow holder, 4% of a batch's answers named a server that had been replaced 0.4 s before the return. A slow consumer of
+5,000 watches got about 64 volumes from two calls in three, because `Next` returned with the first refreshed answers.
+
+Repeating passes until all answers are fresh was rejected on paper: with three different round trips it never ends. A batch has at
+most two passes, and the second refreshes its answers without waiting for those lookups. `Next` waits for all refreshed volumes,
+and refreshes the finished ones only while no answer arrives.
+
+## "Unknown" without a question
+
+The audit's `four-pods` failed with 60 of 52,284 watch answers unknown, and no unknown lookup. Its histories put these answers in two places: the
+seconds after a pod's isolation ends, and after an acceptor dies during a bulk acquisition. The timer that reports "unknown" and the query's passes
+had the same period but any phase, because calls and a record's expiry restart a pass. So a watch reported "unknown", asked 900 ms ago, although
+its last request was up to 3 s old. Passes now begin one watch timeout before the answer is due.
+
+Reading the code showed a second cause: a watch without a candidate asked all members only in its first pass, even if no majority had answered.
+After a partition it could rely on one member without a record indefinitely.
+
+## Credit for requests that can succeed
+
+After all nodes had restarted, VM clients stayed mostly "unknown" for 10 s with idle CPUs. Their traces showed 12 datagrams a second, all to dead
+holders: the sweep of idle peers had forgotten their timeouts, and without answers the refill time never shortened. Simulator; rows build on
+each other, and the lease layer changed meanwhile. "Restart" is the last event of `rolling-restart` at a quarter of the volumes, on shared cores.
+
+| Change | Gain |
+| --- | --- |
+| The sweep keeps timeouts; silence shortens the refill time; "unknown" waits while the node yields (not measured apart) | Restart: 6.7% unknown to 1.25% |
+| A vacant volume's watch asks one member, also during the restart wait | Restart: 554,000 datagrams to 537,000 |
+| "Unknown" also waits for requests to responsive peers | Restart: 0.97% to 0.05% |
+| A silent holder is asked again only after a renewal of its record | `rack-failure` without calls: 650,000 datagrams to 563,000. It costs `heavy-loss` 0.16% unknown instead of 0.07%, all just after the 50% loss |
+| A call is repeated after its usual round trip, not 40 ms later | 10% loss at 98 ms: 0.072% to 0.027% |
+| No confirmation in a call's last round trip, and a hint from each locate | `overload-lookups`, one seed: 3,479 answers a second to 5,909 and 5,153, each by itself |
+| A late answer returns no credit | The same, four seeds: about 5,000 to 8,800, and 0.87 to 0.93 of the peak. Eight fresh seeds at the end: 0.88 to 0.95 |
+| No penalty for 10 ms of delay while yielding, no reserved credit, no skipped hedge | Slow rack: 0.053% to 0.014%. The penalty had starved the calls of a busy server in the audit |
+| No yielding for late acceptors alone; no suspects while answers are slow; holders in order of volume key | Slow rack, other seeds: 0.043% to 0.029%, 0.016% and 0.011%. One seed in 34 still exceeds 0.1% |
+
+What failed:
+
+- A threshold of 20 or 50 ms gave about the same throughput as no credit for late answers. It was dropped on paper: a path that becomes 100 ms longer must keep working.
+- A separate account for late peers and probes gained nothing under overload, and left 8.5% unknown with a slow rack.
+- Two units for a very quick answer helped under loss, but raised the restart from 0.08% to 0.16%.
+- Asking holders in the order of their last confirmation was worse than any mixed order: 0.077% with a slow rack.
+
+Rules that stay, because their removal was worse: the postponed pushes (`narrow-takeover`, lag p99 1.7 to 2.5 s), the repeats on long paths (0.017% to 0.042%, removed
+together with two others), and the preference for members that are not starting (restart, 0.08% to 0.27%, removed together with a drain's notifications).

@@ -37,6 +37,26 @@ can then kill the command at every wait by counting calls.
 - **Prepare also needs a voting majority of the new set.** Checking only joining members misses a cell that shrinks from
   five to three onto members that are down.
 
+## The deadlock of joining members
+
+The per-cell rule above froze cells. Three joining members that crashed after `prepare` returned with a map that did not list
+them. Each needed three others with the new configuration, and only two existed. `map apply` had published regardless,
+because the barrier asks only old members. The simulator hid it: it excused an acceptor for as long as a peer's stored map was old.
+
+| Option | Result |
+| --- | --- |
+| Check the new members again before publishing | Chosen, as `confirm`. Alone it leaves a frozen joint cell once the command has timed out. |
+| Let every stored map count in every cell | Unsafe: three wiped members that stored an old version through other cells look exactly like the three that crashed. |
+| Store a map only after a push | Reimaging hosts in turn would cost leases while the push service is down. |
+| Mark a directory that was filled by peers, and restrict only those | Chosen. It costs one empty file, although the design allowed only the map. `prepare` pushes to every joining member, so none is marked. |
+
+The mark is on the rare case, so directories of the last release count as pushed. That is wrong only for one that was wiped,
+caught up with an outdated map and is still outdated when it is upgraded; it then counts as the one restored directory.
+
+Peers alone can never recover a wiped majority, so `map push --follow` does. It stops pushing if the store's version falls. The simulator
+now excuses an acceptor only while a majority of one of its cells is unreachable, or wiped and within 3.5 s of a push. Without that last
+case 1 of 30,000 random schedules failed: two of three members were wiped under 1 s leases, which is shorter than the push delay.
+
 ## What the tests found
 
 The first random schedules passed, and were weak. Removing a rule and counting the failing schedules out of 400:

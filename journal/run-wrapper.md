@@ -64,3 +64,23 @@ wrapper takes the longest time left that it has seen as the lease duration, so a
 
 The first version gave writes to the guard a 5 ms timeout, so that a stopped guard could not block the wrapper.
 On a busy machine that could drop a signal. The SIGCONT timer makes the timeout unnecessary, and it was removed.
+
+## A command of another user
+
+We assumed that root can signal every process. In a container with only `CAP_SETUID` and `CAP_SETGID`, a command that used `su`
+kept writing after the takeover, and the EPERM from `kill` was discarded.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse to start with `CAP_SETUID` but no `CAP_KILL` | Rejected on paper. It breaks commands that never change their user. |
+| Let the guard assume the target's user ID for each `kill` | Rejected on paper. It races with further changes, and lets that user signal the guard. |
+| Drop `CAP_SETUID` and set `no_new_privs` in the thread that starts the command | Chosen. `su` fails at once, and the wrapper logs why. |
+
+The check for `/proc/PID/task/PID/children` also passed with the `/proc` of another PID namespace, where it named an unrelated
+process. It now goes through `/proc/self`.
+
+## Health
+
+A suspended command kept its lease indefinitely. The guard reads the main process's state, which needs no configuration. Counting
+any suspended descendant was rejected on paper, because job control is legitimate. The user's check runs as a child of the wrapper:
+as the guard's child it would count as a descendant of the command and delay the release.

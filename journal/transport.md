@@ -29,7 +29,7 @@ runtime timer. Runtime timers are also rounded to a millisecond. The timerfd cos
 system call.
 
 Leaving the monitor asleep has a price: it is what preempts goroutines, and what polls the network in a
-busy process. So the loop wakes it on purpose after 1 ms without sleep, and after a grant,
+busy process. So the loop wakes it on purpose after 10 ms without sleep, and after a grant,
 which starts application code. An application that later spins on all processors
 with no system call delays the loop until the next runtime timer, at most the 5 s keyring poll.
 

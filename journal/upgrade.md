@@ -26,3 +26,22 @@ yet. On a busy server that would stop the rollout. The runbook repeats the drain
 One run reported two holders, for a single poll and on a volume that had just been transferred. The test's daemon had applied a
 `KeepAlive` response that the transfer overtook, which the manual tells clients to ignore. Transfers now exclude running polls, so
 any `STATE_HELD` after a transfer still fails the test. A build with another datagram version fails it too.
+
+## From wire format 1
+
+`27295ca` and its successor drop each other's datagrams. A cell's majority must therefore restart, and then casts no vote for 10.1 s.
+
+| Option | Freeze with 10 s leases |
+| --- | --- |
+| Roll the acceptors, then the servers | As long as the rollout. |
+| Stop the servers, and restart everything | At least the restart wait, 10.1 s. |
+| Restart all acceptors, and all servers 6 s later | Chosen: 4.20 to 4.25 s for 300 volumes on 14 local processes. Every holder has 6.8 s left, so it stops by a release. |
+| The same, but let the leases expire first | 0.3 to 3.3 s on paper, but only if all servers restart within 0.3 s, and every application sees a lost lease. |
+
+Safety needs no code for old nodes. To each version the other's acceptors are down, and an upgrade is a restart with its wait.
+Tokens rise because a new acceptor's floor is its wall clock in microseconds, above anything that the release issues.
+`TestMixedWireFormatsAreSafe` runs three fixed orders and a random one. A downgrade makes tokens fall, so the audit's
+`mixed-versions` now only upgrades, one acceptor per round, and judges only safety.
+
+One run reported two holders, both on the release, for a single poll 2 ms after a handover. It was the race described above, this time
+with `Release`. The test's daemon now ignores a lease from when it releases it.

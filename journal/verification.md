@@ -68,3 +68,31 @@ paths instead of states. A core visits about 35,000 to 60,000 states a second.
 So the committed models restrict the rival where two attempts are explored, and the group models check that a majority would keep
 *any* rival out. The model with equal counters cannot detect a shortened expiry, because the promise rejects the rival first; that
 mutant runs against the model with a restart.
+
+## The tests that the second engine removed
+
+A non-author compared the test functions and the rule mutants of `27295ca` with those of the second engine by name, and read the
+changed limits and assertions of the engine's remaining tests. Each of the 34 fault traces of the design still has a test.
+
+| Finding | Verdict |
+| --- | --- |
+| Tests of sampling, skipped members, digests, notices, pacing, the follow window and format 1 are gone. | They pinned deleted mechanisms. Their assertions on lag and on renewal with any majority remain under new names. |
+| The authors' list omitted `internal/flowcontrol`, the acceptor's tests of bulk notices and shared replies, and about ten renames. | The same. The exhaustive searches were replaced by those of the new model, which this check did not compare. |
+| `TestLaterStandbysWatchIsNotUnknownAfterTakeover` was deleted with its mechanism. | It asserts visible behaviour. Restored, and it passes. |
+| `TestTakeoverOutlastsRecordOfCrashedHolder` now crashes a member 1 ms after the grant. It used to drop every renewal to that member. | **A regression.** The original trace loses the term on 8 of 8 seeds: a waiter does not know of the longer record, so its first grant is too short. Not fixed; it is among the known limits. |
+| Releases are lost for a time instead of for ever, 2 rounds are lost in the last second instead of 9, and several limits rose. | Weaker than before, but within P5, P7 and the documented interval of a watch. |
+
+The audit found one more: with a renewal interval of 1.2 s, a watch was silent for 2.7 s, against its limit of 2.5 s. The timeout of a
+watch now shrinks with the interval.
+The remaining gaps, up to 3.1 s, all spanned the reopening of an agent's stream, which the audit does every 4 s and no promise covers. Its clients now
+also keep one stream open, and each stream is judged by itself against the unchanged limit.
+
+One run of `one-pod`, at a load average of 118 on 32 cores, had 0.73% unknown lookups against a limit of 0.1%. Three runs on a less busy machine had at most
+0.016%. The cause was not traced.
+
+## A repeated change lost leases
+
+`TestCommandKilledAtEveryStepWithEtcd` lost 1 to 8 new terms in every run. The first guess was a slow map fetch on a busy machine, but their holders had the map within 70 ms.
+All three joining members had refused those terms: they kept the previous holder's record from the aborted change, and were no members when it released.
+An acceptor cannot drop its records when it leaves, because it may already have voted in a later configuration. The releaser now keeps its releases for
+`max_lease_duration` after a change, and sends them again with the next map. The records still block if it stops in that time.

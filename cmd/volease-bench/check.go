@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhae-cloud/volease/internal/report"
+	"github.com/jinhae-cloud/volease/internal/bench/report"
 )
 
 func newCheckCommand() *cobra.Command {

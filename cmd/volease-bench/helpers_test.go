@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/checker"
+	"github.com/jinhae-cloud/volease/internal/bench/checker"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 

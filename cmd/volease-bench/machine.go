@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhae-cloud/volease/internal/history/packed"
-	"github.com/jinhae-cloud/volease/internal/scenario"
-	"github.com/jinhae-cloud/volease/internal/scenario/multimachine"
+	"github.com/jinhae-cloud/volease/internal/bench/history/packed"
+	"github.com/jinhae-cloud/volease/internal/bench/scenario"
+	"github.com/jinhae-cloud/volease/internal/bench/scenario/multimachine"
 )
 
 type machineOptions struct {

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/jinhae-cloud/volease/internal/history"
-	"github.com/jinhae-cloud/volease/internal/report"
-	"github.com/jinhae-cloud/volease/internal/scenario/launcher"
+	"github.com/jinhae-cloud/volease/internal/bench/history"
+	"github.com/jinhae-cloud/volease/internal/bench/report"
+	"github.com/jinhae-cloud/volease/internal/bench/scenario/launcher"
 )
 
 // lockFileName marks a directory as the output of a run, and is locked while the run lasts.

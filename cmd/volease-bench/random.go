@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhae-cloud/volease/internal/sim/randomfault"
+	"github.com/jinhae-cloud/volease/internal/bench/sim/randomfault"
 )
 
 const (
@@ -47,6 +47,7 @@ It reduces each failing schedule and writes it as a scenario file, which "run --
 	flags.Uint64Var(&options.seeds.Count, "count", 1000, "number of schedules, with consecutive seeds")
 	flags.StringVar(&options.seeds.Background, "background", "", "`keys` of a link fault on all links throughout, such as \"loss: 0.1, delay_ms: 39\"")
 	flags.BoolVar(&options.seeds.IsDense, "dense", false, "draw more faults, candidates and handovers per schedule")
+	flags.BoolVar(&options.seeds.HasGenerations, "generations", false, "give each volume two copies with generations")
 	flags.Uint64Var(&options.maxFailures, "max-failures", 20, "stop after this many failing schedules")
 	flags.StringVar(&options.outputDirectory, "out", filepath.Join("out", "random"), "`directory` for the failing schedules")
 	return command
@@ -74,6 +75,7 @@ func searchSchedules(ctx context.Context, options searchOptions, output, progres
 		totals.TermCount, totals.TakeoverCount, totals.HandoverCount, totals.LookupCount)
 	fmt.Fprintf(output, "late grants that are no violation: %d behind a faulty third candidate, %d behind an undelivered release, %d behind a catch-up, %d on slow links\n",
 		totals.FaultyRivalCount, totals.LostReleaseCount, totals.CatchUpCount, totals.SlowLinkCount)
+	fmt.Fprintf(output, "tokens out of order after wall clocks differed by more than a restart wait: %d\n", totals.UnorderedTokenCount)
 	if ctx.Err() == nil && totals.FailureCount > 0 {
 		return errViolation
 	}

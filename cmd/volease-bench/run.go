@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhae-cloud/volease/internal/history"
-	"github.com/jinhae-cloud/volease/internal/report"
-	"github.com/jinhae-cloud/volease/internal/scenario"
-	"github.com/jinhae-cloud/volease/internal/scenario/launcher"
-	"github.com/jinhae-cloud/volease/internal/sim"
+	"github.com/jinhae-cloud/volease/internal/bench/history"
+	"github.com/jinhae-cloud/volease/internal/bench/report"
+	"github.com/jinhae-cloud/volease/internal/bench/scenario"
+	"github.com/jinhae-cloud/volease/internal/bench/scenario/launcher"
+	"github.com/jinhae-cloud/volease/internal/bench/sim"
 )
 
 // runMode carries out a scenario and leaves its history in outputDirectory.

@@ -8,8 +8,8 @@ import (
 	"os"
 	"runtime"
 
-	"github.com/jinhae-cloud/volease/internal/scenario"
-	"github.com/jinhae-cloud/volease/internal/sim"
+	"github.com/jinhae-cloud/volease/internal/bench/scenario"
+	"github.com/jinhae-cloud/volease/internal/bench/sim"
 )
 
 // runSimulation is the runMode of the simulator.

@@ -34,8 +34,8 @@ func readProcesses(t *testing.T, directory string) []processEntry {
 	if err == nil {
 		err = json.Unmarshal(data, &entries)
 	}
-	if err != nil || len(entries) != 5 || entries[0].Role != "acceptor" {
-		t.Fatalf("processes.json has %+v (error %v), expected 5 acceptors", entries, err)
+	if err != nil || len(entries) != 6 || entries[4].Role != "acceptor" || entries[5].Role != "map-push" {
+		t.Fatalf("processes.json has %+v (error %v), expected 5 acceptors and map-push", entries, err)
 	}
 	return entries
 }
@@ -103,6 +103,17 @@ func TestDevNodeRestartsOnlyThroughItsArgv(t *testing.T) {
 	}
 	testenv.StartProcess(t, exec.Command(entry.Argv[0], entry.Argv[1:]...))
 	getStatus("--wait", "50s")
+}
+
+func TestDevServesStatusPage(t *testing.T) {
+	t.Parallel()
+	dev := startDev(t, t.TempDir(), "--lease-duration", "500ms")
+	dev.WaitForOutput("status page: http://127.", processTimeout)
+	_, rest, _ := strings.Cut(dev.GetOutput(), "status page: ")
+	curl := exec.Command(testenv.RequireProgram(t, "curl"), "--silent", "--fail", "--noproxy", "*", strings.Fields(rest)[0])
+	if page := testenv.RunCommand(t, processTimeout, curl); !strings.Contains(page, "acceptor-4") {
+		t.Errorf("the status page lacks acceptor-4:\n%s", page)
+	}
 }
 
 func TestDevDirectoryIsExclusiveAndReusable(t *testing.T) {

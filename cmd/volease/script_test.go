@@ -37,6 +37,7 @@ func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: filepath.Join("testdata", "script"),
 		Setup: func(env *testscript.Env) error {
+			env.Setenv("BINARY", binary)
 			env.Values[binary] = &scriptState{t: env.T().(testing.TB), binary: binary, processes: map[string]*testenv.Process{}}
 			return nil
 		},

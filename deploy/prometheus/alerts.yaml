@@ -14,6 +14,21 @@ groups:
         annotations:
           summary: "Cells without a voting majority: {{ $value }}"
 
+      # What a majority of each cell reports. A minority may be cut off, or learn of a new term late.
+      - record: job_state:volease:leases
+        expr: |
+          sum by (job, state) (min by (job, cell, state) (
+            topk by (job, cell, state) (3, volease_acceptor_cell_leases{size="5"})
+            or topk by (job, cell, state) (2, volease_acceptor_cell_leases{size="3"})
+          ))
+
+      - alert: VoleaseVolumesWithoutPrimary
+        expr: sum by (job) (job_state:volease:leases{state="vacant"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Volumes that lost their primary and have no new one: {{ $value }}"
+
       - alert: VoleaseCellAtRisk
         expr: |
           count by (job) (count by (job, cell) (
@@ -81,3 +96,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has not stored the newest map"
+
+      - alert: VoleaseAcceptorMapStoreFailed
+        expr: volease_acceptor_map_store_failed > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its state directory"
+
+      - alert: VoleaseAcceptorUDPUnreachable
+        expr: volease_acceptor_udp_unreachable_peers > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "An acceptor answers {{ $labels.instance }} on TCP but not on UDP"

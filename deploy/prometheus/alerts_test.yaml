@@ -24,6 +24,26 @@ tests:
           - exp_labels: {job: volease, severity: critical}
             exp_annotations: {summary: "Cells without a voting majority: 1"}
 
+  - name: a minority of two cells reports vacant volumes, and after 10 minutes a majority
+    interval: 1m
+    input_series:
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="a", cell="0", size="5", state="vacant"}', values: 900x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="b", cell="0", size="5", state="vacant"}', values: 700x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="c", cell="0", size="5", state="vacant"}', values: 0x9 500x10}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="d", cell="0", size="5", state="vacant"}', values: 0x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="e", cell="0", size="5", state="vacant"}', values: 0x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="a", cell="1", size="3", state="vacant"}', values: 9x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="b", cell="1", size="3", state="vacant"}', values: 0x9 2x10}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="c", cell="1", size="3", state="vacant"}', values: 0x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="c", cell="1", size="3", state="renewed"}', values: 40x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: VoleaseVolumesWithoutPrimary}
+      - eval_time: 12m
+        alertname: VoleaseVolumesWithoutPrimary
+        exp_alerts:
+          - exp_labels: {job: volease, severity: critical}
+            exp_annotations: {summary: "Volumes that lost their primary and have no new one: 502"}
+
   - name: a joint cell of three needs a majority of both sets
     interval: 1m
     input_series:
@@ -63,6 +83,10 @@ tests:
       - {series: 'volease_rejected_datagrams_total{job="volease", instance="good", reason="misaddressed"}', values: 0+5x20}
       - {series: 'volease_acceptor_stored_map_version{job="volease", instance="bad"}', values: 4x20}
       - {series: 'volease_acceptor_stored_map_version{job="volease", instance="good"}', values: 5x20}
+      - {series: 'volease_acceptor_map_store_failed{job="volease", instance="bad"}', values: 1x20}
+      - {series: 'volease_acceptor_map_store_failed{job="volease", instance="good"}', values: 0x19 1}
+      - {series: 'volease_acceptor_udp_unreachable_peers{job="volease", instance="bad"}', values: 1x20}
+      - {series: 'volease_acceptor_udp_unreachable_peers{job="volease", instance="good"}', values: 0x19 1}
       - {series: 'volease_map_version{job="volease", instance="good"}', values: 5x20}
     alert_rule_test:
       - eval_time: 20m
@@ -105,3 +129,13 @@ tests:
         exp_alerts:
           - exp_labels: *warning
             exp_annotations: {summary: bad has not stored the newest map}
+      - eval_time: 20m
+        alertname: VoleaseAcceptorMapStoreFailed
+        exp_alerts:
+          - exp_labels: *warning
+            exp_annotations: {summary: bad cannot write to its state directory}
+      - eval_time: 20m
+        alertname: VoleaseAcceptorUDPUnreachable
+        exp_alerts:
+          - exp_labels: *warning
+            exp_annotations: {summary: An acceptor answers bad on TCP but not on UDP}

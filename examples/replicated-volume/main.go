@@ -1,78 +1,106 @@
-// Command replicated-volume is one of two replicas of a block volume. The replica that holds
-// the lease is the primary, and the other one waits as a standby.
-//
-//	replicated-volume -config server.yaml -volume $ID -name a -data a -listen 127.0.0.1:8001 -peer 127.0.0.1:8002
-//	replicated-volume -config server.yaml -volume $ID -name b -data b -listen 127.0.0.1:8002 -peer 127.0.0.1:8001
-//	curl -X PUT -d hello 127.0.0.1:8001/blocks/0
-//	curl 127.0.0.1:8001/blocks/0
-//
-// A write is acknowledged only when both replicas have stored it, so either can take over and
-// a single replica serves only reads. Dropping and resynchronizing a replica, like
-// authentication, is the storage layer's job and is left out.
+// Command replicated-volume is a block volume with two copies, built on package replica. A VM host attaches
+// it over NBD. docs/replicas.md is its guide.
 package main
 
 import (
 	"context"
 	"errors"
-	"flag"
-	"log"
-	"net"
-	"net/http"
+	"fmt"
+	"os"
 	"os/signal"
 	"syscall"
-	"time"
+
+	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/replica"
 )
 
+// options holds the flags that all commands share.
+type options struct {
+	configFile string
+	volume     volease.VolumeID
+}
+
+// openClient takes the fields that describe this process from own, and the others from the configuration file.
+func (o *options) openClient(own volease.Config) (*volease.Client, error) {
+	config, err := volease.LoadConfig(o.configFile)
+	if err != nil {
+		return nil, err
+	}
+	config.Name = own.Name
+	config.ServiceAddress = own.ServiceAddress
+	config.Listen = own.Listen
+	config.SoleWriterFile = own.SoleWriterFile
+	return volease.Open(config)
+}
+
 func main() {
-	if err := runReplica(); err != nil && !errors.Is(err, context.Canceled) {
-		log.Fatal(err)
+	var shared options
+	root := &cobra.Command{Use: "replicated-volume", Short: "A block volume with two copies", SilenceUsage: true, SilenceErrors: true}
+	root.PersistentFlags().StringVar(&shared.configFile, "config", "", "volease configuration file")
+	root.PersistentFlags().TextVar(&shared.volume, "volume", shared.volume, "volume ID")
+	cobra.CheckErr(errors.Join(root.MarkPersistentFlagRequired("config"), root.MarkPersistentFlagRequired("volume")))
+	root.AddCommand(newCreateCommand(&shared), newServeCommand(&shared), newPromoteCommand(&shared), newConnectCommand(&shared))
+
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil && !errors.Is(err, context.Canceled) {
+		fmt.Fprintln(os.Stderr, "replicated-volume:", err)
+		os.Exit(1)
 	}
 }
 
-func runReplica() error {
-	var volume volease.VolumeID
-	flag.TextVar(&volume, "volume", volume, "volume ID")
-	configFile := flag.String("config", "", "volease configuration file")
-	name := flag.String("name", "", "this server's name")
-	dataDirectory := flag.String("data", "", "directory for blocks and the fencing token")
-	listenAddress := flag.String("listen", "", "HTTP address of this replica")
-	peerAddress := flag.String("peer", "", "HTTP address of the other replica")
-	flag.Parse()
+// newServerCommand returns a command that opens the copy in its argument for s, and calls run.
+func newServerCommand(shared *options, s *server, name, summary string, run func(context.Context) error) *cobra.Command {
+	return &cobra.Command{
+		Use: name + " DIRECTORY", Short: summary, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return s.openAndRun(command.Context(), shared, arguments[0], run)
+		},
+	}
+}
 
-	config, err := volease.LoadConfig(*configFile)
-	if err != nil {
-		return err
-	}
-	config.Name = *name
-	client, err := volease.Open(config)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	store, err := openStore(*dataDirectory)
-	if err != nil {
-		return err
-	}
-	listener, err := net.Listen("tcp", *listenAddress)
-	if err != nil {
-		return err
-	}
-	r := &replica{name: *name, store: store, peerURL: "http://" + *peerAddress}
-	server := &http.Server{Handler: r.buildHandler(), ReadTimeout: 10 * time.Second}
-	defer server.Close()
+func newCreateCommand(shared *options) *cobra.Command {
+	var s server
+	var sizeMiB uint32
+	command := newServerCommand(shared, &s, "create", "Create one copy of a new volume", func(context.Context) error {
+		return s.createVolume(int64(sizeMiB) << 20)
+	})
+	command.Flags().Uint32Var(&sizeMiB, "size-mib", 64, "size of the volume")
+	return command
+}
 
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	defer stop()
-	go func() {
-		log.Print(server.Serve(listener))
-		stop()
-	}()
-	for ctx.Err() == nil {
-		if err := r.serveTerm(ctx, client, volume); err != nil {
-			return err
+func newServeCommand(shared *options) *cobra.Command {
+	var s server
+	command := newServerCommand(shared, &s, "serve", "Run one copy; an empty directory is filled from the other", s.serve)
+	command.Flags().StringVar(&s.name, "name", "", "this server's name (default: the host name)")
+	command.Flags().TextVar(&s.address, "listen", s.address, "IP:PORT of this copy")
+	command.Flags().StringVar(&s.peer.address, "peer", "", "HOST:PORT of the other copy")
+	command.Flags().DurationVar(&s.peer.timeout, "peer-timeout", replica.DefaultPeerTimeout, "how long a write waits for the other copy")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("listen"), command.MarkFlagRequired("peer")))
+	return command
+}
+
+func newPromoteCommand(shared *options) *cobra.Command {
+	var s server
+	var isConfirmed bool
+	command := newServerCommand(shared, &s, "promote", "Make a stopped copy the sole copy, without proof", func(ctx context.Context) error {
+		if !isConfirmed {
+			return errors.New("acknowledged writes may be lost; pass --other-copy-is-lost if it is off and will be wiped before it runs again")
 		}
+		return s.promoteCopy(ctx)
+	})
+	command.Flags().BoolVar(&isConfirmed, "other-copy-is-lost", false, "state that the other copy is off and will be wiped")
+	return command
+}
+
+func newConnectCommand(shared *options) *cobra.Command {
+	return &cobra.Command{
+		Use: "connect SOCKET", Short: "Export the volume over NBD on a Unix socket, and follow its primary", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runConnector(command.Context(), shared, arguments[0])
+		},
 	}
-	return nil
 }

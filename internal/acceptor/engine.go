@@ -1,14 +1,16 @@
 package acceptor
 
 import (
-	"net/netip"
-	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/channel"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/lookup"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/slab"
+	"github.com/jinhae-cloud/volease/internal/timing"
 	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -16,12 +18,9 @@ import (
 const (
 	// MaxRecords bounds the volumes of one acceptor. At the limit it refuses new volumes.
 	MaxRecords = 1 << 25
-	// The table is swept in steps of shardsPerSweep shards, one step per sweepInterval. After a step that
-	// passed over more than quietSweepRatio live records per other record, the next waits quietSweepInterval.
-	sweepInterval      = time.Second
-	shardsPerSweep     = 4
-	quietSweepRatio    = 256
-	quietSweepInterval = 8 * time.Second
+	// windowSlotCount is the number of pushes in flight (N4).
+	windowSlotCount = 48
+	pushClass       = transport.ClassRenewal
 )
 
 // Config describes one acceptor incarnation.
@@ -31,67 +30,90 @@ type Config struct {
 	MaxLeaseDuration time.Duration
 	Keyring          *keyring.Keyring
 	Sender           transport.Sender
-	// OnNewerMap, if set, is called for each datagram from a peer with a newer map. It must not block.
+	// OnNewerMap, if set, is called for each datagram from a peer with a newer map, before its entries are
+	// handled. It must not block.
 	OnNewerMap func(version uint64)
-}
-
-type cellState struct {
-	epoch   uint64
-	canVote bool
+	// ExpiryRetention is how long the census reports a lease that has expired. With 0 it reports none.
+	ExpiryRetention time.Duration
 }
 
 // Engine is an acceptor.
 type Engine struct {
 	config   Config
-	gate     paxoslease.Gate
 	endpoint *wire.Endpoint
+	channel  *channel.Channel
+	sessions *sessionTable
+	voter    voter
 	store    store
-	notifier notifier
-	relay    relay
+	waiters  waiterTable
+	promiser promiser
+	standbys standbyReporter
+	checker  standbyChecker
+	sweeper  sweeper
+	lookups  *lookup.Server
 	margin   marginWindow
 	counters Counters
 
-	mapVersion     uint64
-	leaseDuration  time.Duration
-	cells          []cellState
-	highestCounter uint64
-
-	nextSweepAt    clock.Instant
-	nextSweepShard int
-	openReplies    openReplies
+	generations   generationTable
+	mapVersion    uint64
+	leaseDuration time.Duration
 
 	// The datagram in progress.
-	request       wire.Message
-	requestKeys   []placement.VolumeKey
-	senderIndex   uint32
-	relayedBallot paxoslease.Ballot
-	reply         *wire.Batch
-	record        cursor
+	request     wire.Message
+	requestKeys []placement.VolumeKey
+	sender      *session
+	reply       *wire.Batch
+	record      cursor
 }
 
 // New returns an acceptor whose restart wait begins at now. It does not vote before Configure.
 func New(config Config, now clock.Instant) *Engine {
-	e := &Engine{
-		config:   config,
-		gate:     paxoslease.Gate{Incarnation: config.Incarnation, MaxLeaseDuration: config.MaxLeaseDuration, StartedAt: now},
-		endpoint: wire.NewEndpoint(wire.NewAcceptorIdentity(config.ID), config.Keyring, config.Sender),
-		store:    newStore(config.Incarnation),
-	}
-	e.relay = newRelay(e.endpoint, config)
+	e := &Engine{config: config, endpoint: wire.NewEndpoint(wire.NewAcceptorIdentity(config.ID), config.Keyring, config.Sender)}
+	e.channel = channel.New(channel.Config{
+		Endpoint: e.endpoint, SlotCount: windowSlotCount,
+		CompleteHeader: func(now clock.Instant, peer *channel.Peer, header *wire.Header) {
+			e.completeHeader(now, peer.Context.(*session), header)
+		},
+	})
+	e.sessions = newSessionTable(config, e.channel)
+	e.voter.gate = paxoslease.Gate{Incarnation: config.Incarnation, MaxLeaseDuration: config.MaxLeaseDuration, StartedAt: now}
+	e.store = store{table: table{seed: config.Incarnation}, sessions: e.sessions}
+	e.store.expiryLog.retention = config.ExpiryRetention
+	e.waiters = waiterTable{sessions: e.sessions}
+	e.promiser = promiser{store: &e.store, sessions: e.sessions, waiters: &e.waiters, voter: &e.voter}
+	e.promiser.handoverLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.promiser.encodePush)
+	e.checker = standbyChecker{table: &e.store.table, waiters: &e.waiters}
+	e.checker.pingLane = e.channel.AddLane(channel.PriorityHigh, pushClass, encodePing)
+	e.checker.answerLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.checker.encodeAnswer)
+	e.promiser.lane = e.channel.AddLane(channel.PriorityNormal, pushClass, e.promiser.encodePush)
+	e.standbys = standbyReporter{store: &e.store, waiters: &e.waiters}
+	e.standbys.lane = e.channel.AddLane(channel.PriorityLow, pushClass, e.standbys.encodePush)
+	e.sweeper = sweeper{promiser: &e.promiser, standbys: &e.standbys}
+	e.lookups = lookup.NewServer(lookup.ServerConfig{
+		Endpoint: e.endpoint, ID: config.ID, Incarnation: config.Incarnation, FindAcceptance: e.findAcceptance,
+		Prefetch: func(keys []placement.VolumeKey) { e.store.table.prefetch(keys) },
+	})
 	return e
 }
 
 // Configure sets the cluster map. The acceptor votes in the cells that it is a member of and
 // for which canVote returns true during this call (C4). Records survive a change of map (C2).
 func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.CellID) bool) {
-	e.mapVersion, e.leaseDuration = clusterMap.Version, clusterMap.Timing.LeaseDuration
-	e.relay.configure(clusterMap)
-	e.cells = make([]cellState, len(clusterMap.Cells))
-	for id, cell := range clusterMap.Cells {
-		isMember := slices.Contains(cell.Members, e.config.ID) || slices.Contains(cell.NextMembers, e.config.ID)
-		e.cells[id] = cellState{epoch: cell.Epoch, canVote: isMember && canVote(placement.CellID(id))}
+	e.mapVersion = clusterMap.Version
+	e.leaseDuration = clusterMap.Timing.LeaseDuration
+	e.sessions.heartbeatTimeout = clusterMap.Timing.RenewInterval + timing.MaxRoundTrip
+	e.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
+	e.endpoint.SetDeniedServers(clusterMap.DeniedServers)
+	e.lookups.Configure(clusterMap)
+	e.generations.configure(e.config.ID, clusterMap)
+	if e.voter.configure(e.config.ID, clusterMap, canVote) {
+		e.sweeper.sweepAllAt(e.voter.gate.StartedAt.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration)))
 	}
 }
+
+// RaiseFloor makes every later new acceptance require a counter above floor, also in existing records.
+// Renewals are exempt (R5). It may be called from Config.OnNewerMap.
+func (e *Engine) RaiseFloor(floor uint64) { e.store.raiseFloor(floor) }
 
 // SetKeyring replaces the keys.
 func (e *Engine) SetKeyring(keys *keyring.Keyring) { e.endpoint.SetKeyring(keys) }
@@ -102,158 +124,127 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	if !e.endpoint.Open(datagram, request) {
 		return
 	}
-	if request.FromAcceptor {
-		e.receiveFromRelay(now, datagram.From)
-		return
-	}
-	isFromReader := e.endpoint.IsFromReader(&request.Header)
-	if request.MapVersion > e.mapVersion && !isFromReader && e.config.OnNewerMap != nil {
+	if request.MapVersion > e.mapVersion && !e.endpoint.IsFromReader(&request.Header) && e.config.OnNewerMap != nil {
 		e.config.OnNewerMap(request.MapVersion)
 	}
-	if request.Class != transport.ClassLookup && !request.IsReply {
-		e.senderIndex = e.store.owners.acquire(request.Sender)
-		e.store.owners.updateContact(e.senderIndex, request.Name, datagram.From, request.SentAt)
-		defer e.store.owners.release(e.senderIndex)
-	}
-	e.relayedBallot = paxoslease.Ballot{}
-	e.reply = e.openReplies.take(e.endpoint, datagram, &request.Header)
-	e.reply.Header.MapVersion = e.mapVersion
-	e.reply.Header.Stamp = paxoslease.Stamp{Incarnation: e.config.Incarnation, Clock: now}
-	e.reply.Header.HighestCounter = e.highestCounter
-	e.prefetchRecords()
-	for request.Next() {
-		if !e.handleEntry(now, datagram, &request.Entry) {
-			e.endpoint.Counters.DroppedForbidden++
-			break
-		}
+	switch {
+	case request.Layer == wire.LayerLookup:
+		e.lookups.Receive(now, datagram, request)
+	case request.FromAcceptor || request.IsReply:
+		e.endpoint.Counters.DroppedForbidden++
+	case isExitReport(request):
+		e.receiveExitReport(now, datagram)
+	default:
+		e.receiveRequests(now, datagram)
 	}
 	if request.IsMalformed() {
 		e.endpoint.Counters.DroppedMalformed++
 	}
-	e.openReplies.finish(datagram, e.reply)
 }
 
-// receiveFromRelay handles the datagram in progress, which another acceptor sent.
-func (e *Engine) receiveFromRelay(now clock.Instant, from netip.AddrPort) {
-	for request := &e.request; request.Next(); {
-		switch request.Entry.Kind {
-		case wire.KindSubscribe:
-			e.relay.handleSubscribe(now, &request.Header, from, &request.Entry)
-		case wire.KindReport:
-			e.relay.handleUpstreamReport(now, &request.Entry)
-		default:
+func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram) {
+	request := &e.request
+	e.sender = e.sessions.observeRequest(now, datagram.From, &request.Header)
+	if e.sender == nil {
+		return
+	}
+	// The reply to a request for another session names this one, and the server then sends its state again.
+	isInSession := request.Session == e.sender.id
+	if isInSession {
+		e.channel.ObserveAck(now, e.sender.peer, request.Ack)
+		e.checker.observeAck(e.sender, request.Ack)
+	}
+	e.store.expireGroups(now, e.prefetchWaiters, e.promiser.reviewByID)
+	e.requestKeys = request.AppendKeys(e.requestKeys[:0])
+	e.prefetchWaiters(e.store.table.prefetch(e.requestKeys))
+	e.reply = e.endpoint.BeginReply(datagram, &request.Header)
+	e.completeHeader(now, e.sender, &e.reply.Header)
+	for request.Next() {
+		if (isInSession || request.Entry.Kind == wire.KindRelease) && !e.handleRequest(now, &request.Entry) {
 			e.endpoint.Counters.DroppedForbidden++
-			return
+			break
 		}
 	}
-	if e.request.IsMalformed() {
-		e.endpoint.Counters.DroppedMalformed++
+	e.reply.Finish()
+}
+
+// prefetchWaiters starts loading the first waiter and the vacancy of each record, whose slot should be in the cache.
+func (e *Engine) prefetchWaiters(ids []recordID) {
+	for _, id := range ids {
+		if first := e.store.table.getSlot(id).firstWaiter; first != 0 {
+			slab.Prefetch(e.waiters.get(first))
+		}
+		e.promiser.vacancies.prefetch(id)
 	}
 }
 
-// prefetchRecords loads the records that the datagram in progress names into the CPU's cache.
-func (e *Engine) prefetchRecords() {
-	e.requestKeys = e.request.AppendKeys(e.requestKeys[:0])
-	e.store.table.prefetch(e.requestKeys)
+func (e *Engine) completeHeader(now clock.Instant, receiver *session, header *wire.Header) {
+	header.Session = receiver.id
+	header.MapVersion = e.mapVersion
+	header.Stamp = paxoslease.Stamp{Incarnation: e.config.Incarnation, Clock: now}
+	header.IsRecovering = e.voter.gate.ComputeWaitLeft(now.Add(-e.sessions.heartbeatTimeout)) > 0
+	header.HighestCounter = e.store.highestCounter
 }
 
-// handleEntry reports whether the entry is permitted in the datagram's class. A read-only
-// credential is confined to the lookup class, which changes no record.
-func (e *Engine) handleEntry(now clock.Instant, datagram transport.Datagram, entry *wire.Entry) bool {
-	// The only replies that an acceptor gets answer its relay's challenges.
-	if e.request.IsReply {
-		if entry.Kind == wire.KindVouch {
-			e.relay.handleVouch(now, &e.request.Header, entry)
-		}
-		return entry.Kind == wire.KindVouch
-	}
-	if entry.Kind == wire.KindJoinRelay && e.request.ReaderID == 0 {
-		e.relay.handleJoin(now, wire.Contact{Node: wire.GetNodeID(e.request.Sender), Address: datagram.From}, entry)
+// handleRequest reports whether a server may send the entry.
+func (e *Engine) handleRequest(now clock.Instant, request *wire.Entry) bool {
+	if e.refuseIfStale(request) {
 		return true
 	}
-	if entry.Kind == wire.KindClockSample {
-		e.relay.followers.observeClock(now, &e.request.Header, e.request.SentAt)
-		return true
-	}
-	if datagram.Class == transport.ClassLookup {
-		return e.handleLookupEntry(now, datagram.From, entry)
-	}
-	switch entry.Kind {
+	switch request.Kind {
+	case wire.KindHeartbeat:
+		e.sender.peer.SetBaseRoundTrip(request.Duration)
+		e.standbys.report(e.sender)
 	case wire.KindPrepare:
-		e.handlePrepare(now, datagram.From, entry)
-	case wire.KindPropose, wire.KindProposeInGroup, wire.KindRenew:
-		e.handlePropose(now, entry)
+		e.counters.Prepares++
+		if request.Flags.Has(wire.FlagTry) {
+			e.handleTry(now, request)
+		} else {
+			e.handlePrepare(now, request)
+		}
+	case wire.KindPropose:
+		e.counters.Proposes++
+		e.handlePropose(now, request)
+	case wire.KindRenew:
+		e.counters.Renewals++
+		e.handlePropose(now, request)
 	case wire.KindRenewGroup:
-		e.handleRenewGroup(now, entry)
+		e.counters.GroupRenewals++
+		e.handleRenewGroup(now, request)
 	case wire.KindRelease:
-		e.handleRelease(now, datagram.From, entry)
-	case wire.KindRelayRelease:
-		e.releaseBallot(now, &entry.Key, entry.Ballot)
-		e.relayedBallot = entry.Ballot
+		e.counters.Releases++
+		e.handleRelease(now, request, paxoslease.Ballot{Counter: request.Counter, Owner: e.sender.owner})
+		e.reply.Append(&wire.Entry{Kind: wire.KindReleased, Handle: request.Handle, Counter: request.Counter})
+	case wire.KindReleaseGroup:
+		e.handleReleaseGroup(now, request.Group)
+	case wire.KindForwardRelease:
+		e.handleForwardedRelease(now, request)
+	case wire.KindCheckStandby:
+		e.handleCheckStandby(now, request)
 	default:
 		return false
 	}
 	return true
 }
 
-func (e *Engine) handleLookupEntry(now clock.Instant, from netip.AddrPort, entry *wire.Entry) bool {
-	switch entry.Kind {
-	case wire.KindLocate:
-		e.handleLocate(now, entry)
-	case wire.KindSubscribe:
-		e.relay.handleSubscribe(now, &e.request.Header, from, entry)
-	default:
-		return false
+// findAcceptance implements lookup.ServerConfig.FindAcceptance.
+func (e *Engine) findAcceptance(now clock.Instant, key *placement.VolumeKey) (lookup.Acceptance, bool) {
+	var c cursor
+	e.store.load(key, &c)
+	if !c.IsLive(now) {
+		return lookup.Acceptance{}, false
 	}
-	return true
+	owner := e.store.getSession(c.slot)
+	return lookup.Acceptance{Ballot: c.Accepted, Address: owner.address, ServerID: owner.serverID, TimeLeft: c.Expiry.Sub(now)}, true
 }
 
 // Advance implements transport.Handler.
 func (e *Engine) Advance(now clock.Instant) clock.Instant {
-	e.openReplies.finishAll()
-	next := min(e.sendNotices(now), e.relay.advance(now))
-	if e.store.table.count == 0 && e.notifier.lists == nil {
-		return next
-	}
-	if e.nextSweepAt <= now {
-		e.nextSweepAt = now.Add(e.sweep(now))
-	}
-	return min(next, e.nextSweepAt)
-}
-
-// sweep runs one step, and returns the delay before the next.
-func (e *Engine) sweep(now clock.Instant) time.Duration {
-	liveCount, otherCount := 0, 0
-	for range shardsPerSweep {
-		live, other := e.store.sweep(e.nextSweepShard, now)
-		liveCount, otherCount = liveCount+live, otherCount+other
-		e.nextSweepShard = (e.nextSweepShard + 1) % shardCount
-	}
-	if e.nextSweepShard == 0 {
-		e.notifier.sweep(now)
-	}
-	if liveCount > quietSweepRatio*(otherCount+1) {
-		return quietSweepInterval
-	}
-	return sweepInterval
-}
-
-func (e *Engine) sendNotices(now clock.Instant) clock.Instant {
-	due, next := e.notifier.collectDue(now, e.hasLiveRecord)
-	for len(due) > 0 {
-		contact, count := due[0].contact, 1
-		for count < len(due) && due[count].contact == contact {
-			count++
-		}
-		batch := e.endpoint.BeginRequest(contact.Address, wire.Header{
-			Class: transport.ClassAcquisition, Receiver: contact.Node, SentAt: now, MapVersion: e.mapVersion,
-		})
-		for _, n := range thinBulkNotices(due[:count], e.config.Incarnation) {
-			batch.Append(&wire.Entry{Kind: wire.KindNotice, Flags: n.flags | n.list.releasedFlags, Position: n.position, Key: n.list.key, Ballot: n.list.released})
-			e.counters.Notices++
-		}
-		batch.Finish()
-		due = due[count:]
-	}
-	return next
+	e.store.expireGroups(now, e.prefetchWaiters, e.promiser.reviewByID)
+	e.sessions.timeouts.RunDue(now, e.sessions.end)
+	e.promiser.timers.RunDue(now, e.promiser.reviewByID)
+	next := min(e.sweeper.advance(now), e.channel.Advance(now))
+	next = min(next, e.lookups.Advance(now, e.channel.HasBacklog(now)))
+	next = min(next, e.store.expiryLog.advance(now))
+	return min(next, e.store.findNextExpiry(), e.sessions.timeouts.FindNext(), e.promiser.timers.FindNext())
 }

@@ -1,60 +1,60 @@
 package acceptor
 
 import (
+	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/slab"
+	"github.com/jinhae-cloud/volease/internal/timer"
 )
 
-// groupKey names a group: its owner's index, and an ID that the owner never reuses.
-type groupKey struct {
-	owner uint32
-	id    uint32
-}
-
-// group is a set of one owner's records that are renewed together (R10). It exists while a record
-// is attached to it.
+// group is one instance of a set of a server's records that are renewed together (R10). It exists until it expires.
 type group struct {
 	paxoslease.GroupRecord
-	key         groupKey
-	recordCount uint32
+	groupOrigin
+	id      paxoslease.GroupID
+	index   uint32
+	session *session
+	records []recordID
+	// hasFullDuration tells that the last renewal asked for the whole lease duration.
+	hasFullDuration bool
+	expiryTimer     timer.Timer[*group]
 }
 
 // groupTable holds the groups, so that a slot needs only an index.
 type groupTable struct {
-	slab.Slab[group]
-	indexes map[groupKey]uint32
-	// recent is the index that was found last. It saves map lookups for the entries of a datagram.
-	recent uint32
+	all          slab.Handles[group]
+	lastInstance uint64
+	expiries     timer.Heap[*group]
 }
 
-// find returns the group with key, or nil.
-func (t *groupTable) find(key groupKey) *group {
-	if int(t.recent) >= len(t.Values) || t.Values[t.recent].key != key {
-		index, found := t.indexes[key]
-		if !found {
-			return nil
-		}
-		t.recent = index
+// renew extends the instance of id in owner until expiry. It returns nil if none is live.
+func (t *groupTable) renew(now clock.Instant, owner *session, id paxoslease.GroupID, expiry clock.Instant) *group {
+	g := owner.groups[id]
+	if g == nil || !g.Renew(expiry, now) {
+		return nil
 	}
-	return &t.Values[t.recent]
+	t.expiries.Set(&g.expiryTimer, g.Expiry)
+	return g
 }
 
-// attach adds a record to the group with key, creating it if necessary, and returns its index.
-func (t *groupTable) attach(key groupKey, digest paxoslease.Digest) uint32 {
-	if t.find(key) == nil {
-		t.recent = t.Add(group{key: key})
-		t.indexes[key] = t.recent
+// add returns a new instance of id in owner.
+func (t *groupTable) add(owner *session, id paxoslease.GroupID, expiry clock.Instant) *group {
+	t.lastInstance++
+	g := &group{GroupRecord: paxoslease.GroupRecord{Instance: t.lastInstance, Expiry: expiry}, id: id, session: owner}
+	g.index = t.all.Add(g)
+	g.expiryTimer.Value = g
+	t.expiries.Set(&g.expiryTimer, expiry)
+	if owner.groups == nil {
+		owner.groups = map[paxoslease.GroupID]*group{}
 	}
-	t.Values[t.recent].Digest += digest
-	t.Values[t.recent].recordCount++
-	return t.recent
+	owner.groups[id] = g
+	return g
 }
 
-func (t *groupTable) detach(index uint32, digest paxoslease.Digest) {
-	entry := &t.Values[index]
-	entry.Digest -= digest
-	if entry.recordCount--; entry.recordCount == 0 {
-		delete(t.indexes, entry.key)
-		t.Remove(index)
+// remove frees an expired group without records.
+func (t *groupTable) remove(g *group) {
+	if g.session.groups[g.id] == g {
+		delete(g.session.groups, g.id)
 	}
+	t.all.Remove(g.index)
 }

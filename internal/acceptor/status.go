@@ -22,8 +22,7 @@ type Counters struct {
 	BusyReplies     uint64
 	Rejections      uint64
 	Refusals        uint64
-	Notices         uint64
-	WaitersDropped  uint64
+	ExpiriesDropped uint64 // expired leases that the census omits at a limit
 }
 
 // Status is a snapshot of an acceptor.
@@ -31,8 +30,10 @@ type Status struct {
 	RestartWaitLeft time.Duration
 	RecordCount     int
 	OwnerCount      int
-	// MinRenewalMargin is the least time that a record had left when a renewal for the full lease
-	// duration arrived, over the last 10 to 20 s. It is 0 if there was no such renewal.
+	// HighestCounter is at least the floor and every counter seen that satisfies paxoslease.IsSharedCounter.
+	HighestCounter uint64
+	// MinRenewalMargin is the least time that a group with the full lease duration had left when its
+	// renewal arrived, over the last 10 to 20 s. It is 0 if there was no such renewal.
 	MinRenewalMargin time.Duration
 	Counters         Counters
 }
@@ -41,10 +42,13 @@ type Status struct {
 func (e *Engine) GetStatus(now clock.Instant) Status {
 	counters := e.counters
 	counters.Counters = e.endpoint.Counters
+	counters.Locates = e.lookups.GetLocateCount()
+	counters.ExpiriesDropped = e.store.expiryLog.droppedCount
 	return Status{
-		RestartWaitLeft:  e.gate.ComputeWaitLeft(now),
+		RestartWaitLeft:  e.voter.gate.ComputeWaitLeft(now),
 		RecordCount:      e.store.table.count,
-		OwnerCount:       len(e.store.owners.indexes) - 1,
+		OwnerCount:       len(e.sessions.open),
+		HighestCounter:   e.store.highestCounter,
 		MinRenewalMargin: e.margin.getMinimum(now),
 		Counters:         counters,
 	}
@@ -60,17 +64,29 @@ type RecordView struct {
 	Token           uint64
 	TimeLeft        time.Duration
 	TombstoneCount  int
+	WaiterCount     int
+	// IsOverdue is set if the holder has missed a heartbeat.
+	IsOverdue bool
+	// ExpiredHolder is the server whose lease expired VacantFor ago, if no acceptance has followed.
+	ExpiredHolder string
+	VacantFor     time.Duration
 }
 
 // Inspect returns the record of key.
 func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView {
 	var record cursor
 	e.store.load(&key, &record)
-	view := RecordView{Exists: record.slot != nil, PromisedCounter: record.Promised.Counter}
+	view := RecordView{Exists: record.slot != nil, PromisedCounter: record.Promised.Counter, WaiterCount: len(e.waiters.list(record.slot))}
 	if record.IsLive(now) {
-		holder := e.store.getOwner(record.slot)
-		view.Holder, view.HolderAddress = holder.name, holder.address
-		view.Token, view.TimeLeft = record.Accepted.Counter, record.Expiry.Sub(now)
+		holder := e.store.getSession(record.slot)
+		view.Holder = holder.name
+		view.HolderAddress = holder.address
+		view.Token = record.Accepted.Counter
+		view.TimeLeft = record.Expiry.Sub(now)
+		view.IsOverdue = !e.sessions.isHeard(now, holder)
+	} else if batch := e.store.expiryLog.findBatch(key); batch != nil {
+		view.ExpiredHolder = batch.source.server
+		view.VacantFor = now.Sub(batch.expiredAt)
 	}
 	for _, tombstone := range record.Tombstones {
 		if now < tombstone.Expiry {

@@ -1,27 +1,30 @@
 package acceptor
 
 import (
-	"time"
+	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/slab"
+	"github.com/jinhae-cloud/volease/internal/timing"
 )
 
-// A slot's state is an owner index and these flags. The owner and the slot's counter are the
-// accepted ballot or, without stateAccepted, the promised one; expiry is then the last use.
+// A slot's state is a session's index and these flags. That session's owner and the slot's counter are the
+// last accepted ballot. Without stateAccepted that is not live, and expiry is when it ended.
 const (
-	stateAccepted  = 1 << 31
-	stateExtended  = 1 << 30 // the store has an extension for the key
-	stateContended = 1 << 29 // another owner asked while the accepted ballot was live
-	stateGrouped   = 1 << 28 // the index is that of a group, which names the owner
-	stateAtFloor   = 1 << 27 // a renewal below the floor created the record, so the floor is its promise
-	stateIndexMask = 1<<27 - 1
+	stateUsed      = 1 << 31
+	stateAccepted  = 1 << 30
+	stateExtended  = 1 << 29 // the store has an extension for the record
+	stateGrouped   = 1 << 28 // the index is that of a group, which names the session
+	stateVacancy   = 1 << 27 // the promiser has a vacancy for the record
+	stateOverhang  = 1 << 26 // the last acceptance expired before it had the full duration, so its holder may have been unable to receive
+	stateIndexMask = 1<<26 - 1
 )
 
-// idleRetention is how long a record without an acceptance or a tombstone is kept. It exceeds
-// the longest attempt, so that a promise outlasts its propose.
-const idleRetention = 4 * time.Second
+// idleSweepCount is for how many sweep intervals a record is kept after its acceptance has ended. Its
+// counter then raises the floor, and must by now be below those of the proposes in flight.
+const idleSweepCount = 4
 
 // extension holds what does not fit a slot. A record needs one only around a change of holder.
 type extension struct {
@@ -32,25 +35,42 @@ type extension struct {
 // store keeps the records of all volumes in compact form.
 type store struct {
 	table      table
-	owners     ownerTable
+	sessions   *sessionTable
 	groups     groupTable
-	extensions map[placement.VolumeKey]extension
-	// floor is the highest promise of any freed record. It stands in for a missing record's.
+	extensions sparseArray[extension]
+	expiryLog  expiryLog
+	// floor is a lower bound for the promise of every record, also of a missing one.
 	floor uint64
+	// highestCounter is at least floor, and every counter seen that may apply to all volumes.
+	highestCounter uint64
 }
 
-// cursor is one unpacked record. It is valid until another record is saved.
+// cursor is one unpacked record.
 type cursor struct {
 	paxoslease.Record
 	key placement.VolumeKey
 	// slot is nil if the volume has no record.
 	slot *slot
-	// groupID, if set before save, attaches an accepted record to that group of its owner.
-	groupID uint32
+	id   recordID
 }
 
-func newStore(seed uint64) store {
-	return store{table: table{seed: seed}, owners: newOwnerTable(), groups: groupTable{indexes: map[groupKey]uint32{}}}
+func (s *store) raiseFloor(floor uint64) {
+	s.floor = max(s.floor, floor)
+	s.highestCounter = max(s.highestCounter, floor)
+}
+
+func (s *store) observeCounter(counter uint64) {
+	if paxoslease.IsSharedCounter(counter, s.highestCounter) {
+		s.highestCounter = max(s.highestCounter, counter)
+	}
+}
+
+// getUnsharedCounter returns the promised counter of c if highestCounter does not cover it, and otherwise 0.
+func (s *store) getUnsharedCounter(c *cursor) uint64 {
+	if c.Promised.Counter <= s.highestCounter {
+		return 0
+	}
+	return c.Promised.Counter
 }
 
 // getGroup returns the group to which a slot is attached, or nil.
@@ -58,20 +78,19 @@ func (s *store) getGroup(stored *slot) *group {
 	if stored.state&stateGrouped == 0 {
 		return nil
 	}
-	return &s.groups.Values[stored.state&stateIndexMask]
+	return s.groups.all.Values[stored.state&stateIndexMask]
 }
 
-func (s *store) getOwnerIndex(stored *slot) uint32 {
+// getSession returns the session of a slot's last accepted ballot.
+func (s *store) getSession(stored *slot) *session {
 	if g := s.getGroup(stored); g != nil {
-		return g.key.owner
+		return g.session
 	}
-	return stored.state & stateIndexMask
+	return s.sessions.all.Values[stored.state&stateIndexMask]
 }
-
-func (s *store) getOwner(stored *slot) *owner { return &s.owners.Values[s.getOwnerIndex(stored)] }
 
 func (s *store) getBallot(stored *slot) paxoslease.Ballot {
-	return paxoslease.Ballot{Counter: stored.counter, Owner: s.getOwner(stored).id}
+	return paxoslease.Ballot{Counter: stored.counter, Owner: s.getSession(stored).owner}
 }
 
 // getExpiry returns the later of a slot's own expiry and its group's.
@@ -84,129 +103,166 @@ func (s *store) getExpiry(stored *slot) clock.Instant {
 
 // load unpacks the record of key into c.
 func (s *store) load(key *placement.VolumeKey, c *cursor) {
-	c.key, c.slot, c.groupID = *key, s.table.find(key), 0
-	if c.slot == nil {
-		c.Record = paxoslease.Record{Promised: paxoslease.Ballot{Counter: s.floor}}
+	stored, id := s.table.find(key)
+	if stored == nil {
+		*c = cursor{key: *key, Record: paxoslease.Record{Promised: paxoslease.Ballot{Counter: s.floor}}}
 		return
 	}
-	s.unpack(c)
+	s.unpack(stored, id, c)
 }
 
-func (s *store) unpack(c *cursor) {
-	c.Record = paxoslease.Record{Promised: s.getBallot(c.slot)}
-	if c.slot.state&stateAccepted != 0 {
-		c.Accepted, c.Expiry = c.Promised, s.getExpiry(c.slot)
+// loadByID unpacks the record with id into c, and reports whether it exists.
+func (s *store) loadByID(id recordID, c *cursor) bool {
+	stored := s.table.get(id)
+	if stored != nil {
+		s.unpack(stored, id, c)
 	}
-	if c.slot.state&stateExtended != 0 {
-		stored := s.extensions[c.key]
-		c.Promised, c.Tombstones = stored.promised, stored.tombstones
+	return stored != nil
+}
+
+func (s *store) unpack(stored *slot, id recordID, c *cursor) {
+	*c = cursor{key: stored.key, slot: stored, id: id, Record: paxoslease.Record{Promised: s.getBallot(stored)}}
+	if stored.state&stateAccepted != 0 {
+		c.Accepted = c.Promised
+		c.Expiry = s.getExpiry(stored)
 	}
-	if c.slot.state&stateAtFloor != 0 || c.hasFloorAsPromise() {
+	if stored.state&stateExtended != 0 {
+		extended := s.extensions.get(id)
+		c.Promised = extended.promised
+		c.Tombstones = extended.tombstones
+	}
+	if c.Promised.Counter <= s.floor {
 		c.Promised = paxoslease.Ballot{Counter: s.floor}
 	}
 }
 
-func (c *cursor) hasFloorAsPromise() bool { return c.Promised.Owner == paxoslease.Owner{} }
-
-// save packs c back into the table.
-func (s *store) save(c *cursor, now clock.Instant) {
-	ballot, expiry, flags := c.Promised, now, uint32(0)
-	if c.IsLive(now) {
-		ballot, expiry, flags = c.Accepted, c.Expiry, stateAccepted
+// reserve gives c a slot if it has none, and reports whether there was room.
+func (s *store) reserve(now clock.Instant, c *cursor) bool {
+	if c.slot == nil && s.table.hasRoom(&c.key) {
+		s.sessions.nobody.referenceCount++
+		c.slot, c.id = s.table.insert(slot{key: c.key, state: stateUsed | s.sessions.nobody.index, expiry: now})
 	}
-	switch {
-	case c.slot == nil:
-		c.slot = s.table.insert(&c.key)
-		c.slot.state = s.owners.acquire(ballot.Owner)
-	case s.getBallot(c.slot) != ballot || flags == 0:
-		// R10: a released, expired or replaced acceptance leaves its group.
-		ownerIndex := s.owners.acquire(ballot.Owner)
-		s.releaseOwner(c.slot)
-		c.slot.state = c.slot.state&stateExtended | ownerIndex
-	}
-	c.slot.counter, c.slot.expiry = ballot.Counter, expiry
-	c.slot.state = c.slot.state&^(stateExtended|stateAtFloor) | flags | s.saveExtension(c, ballot)
-	if c.groupID != 0 {
-		s.attach(c.slot, c.groupID)
-	}
+	return c.slot != nil
 }
 
-// attach moves an accepted slot to a group of its owner, unless the request was delayed.
-func (s *store) attach(stored *slot, groupID uint32) {
-	// Group IDs increase, so a delayed renewal cannot move a record back to an earlier group.
-	if current := s.getGroup(stored); current != nil && current.key.id >= groupID {
-		return
+// saveAcceptance stores the ballot that c has accepted from owner until expiry. It attaches the record to
+// the group groupID and renews that, unless the request was delayed. It returns the record's group (R10).
+func (s *store) saveAcceptance(now clock.Instant, c *cursor, owner *session, groupID paxoslease.GroupID, expiry clock.Instant) *group {
+	current := s.getGroup(c.slot)
+	target := current
+	if current == nil || now >= current.Expiry || s.getBallot(c.slot) != c.Accepted || current.id.MayMoveTo(groupID) {
+		target = s.groups.renew(now, owner, groupID, expiry)
 	}
-	// R8: nor can it give the record an expiry that the group has reached without it.
-	key := groupKey{s.getOwnerIndex(stored), groupID}
-	if target := s.groups.find(key); target != nil && target.Expiry > stored.expiry {
-		return
+	if target == nil {
+		target = s.groups.add(owner, groupID, expiry)
 	}
-	s.detach(stored)
-	stored.state = stored.state&^stateIndexMask | stateGrouped | s.groups.attach(key, stored.computeDigest())
+	if target != current {
+		s.detach(c.slot)
+		s.attach(c, target)
+	}
+	c.slot.counter = c.Accepted.Counter
+	c.slot.expiry = c.Expiry
+	c.slot.state = c.slot.state&^stateOverhang | stateAccepted
+	s.saveExtension(c)
+	return target
 }
 
-func (s *slot) computeDigest() paxoslease.Digest {
-	return paxoslease.ComputeDigest((*[12]byte)(&s.key), s.counter)
+// saveRelease stores c after a release.
+func (s *store) saveRelease(now clock.Instant, c *cursor) {
+	if !c.IsLive(now) {
+		s.detach(c.slot)
+		c.slot.state &^= stateAccepted
+		c.slot.expiry = now
+	}
+	s.saveExtension(c)
 }
 
-// detach takes a slot out of its group, if it has one.
+func (s *store) attach(c *cursor, g *group) {
+	g.session.referenceCount++
+	s.sessions.dropReference(s.getSession(c.slot))
+	c.slot.state = c.slot.state&^stateIndexMask | stateGrouped | g.index
+	c.slot.groupPosition = uint32(len(g.records))
+	g.records = append(g.records, c.id)
+}
+
+// detach takes a slot out of its group, if it has one. It keeps the group's expiry (R1).
 func (s *store) detach(stored *slot) {
-	if stored.state&stateGrouped != 0 {
-		ownerIndex := s.getOwnerIndex(stored)
-		s.groups.detach(stored.state&stateIndexMask, stored.computeDigest())
-		stored.state = stored.state&^(stateGrouped|stateIndexMask) | ownerIndex
+	g := s.getGroup(stored)
+	if g == nil {
+		return
+	}
+	last := g.records[len(g.records)-1]
+	s.table.get(last).groupPosition = stored.groupPosition
+	g.records[stored.groupPosition] = last
+	g.records = g.records[:len(g.records)-1]
+	stored.expiry = max(stored.expiry, g.Expiry)
+	stored.state = stored.state&^(stateGrouped|stateIndexMask) | g.session.index
+}
+
+// findNextExpiry returns when expireGroups must be called. The groups of one tick slot are handled together.
+func (s *store) findNextExpiry() clock.Instant {
+	next := s.groups.expiries.FindNext()
+	if next == clock.Never {
+		return next
+	}
+	return next.Add(timing.ExpiryDelay)
+}
+
+// expireGroups removes the groups that have expired. It passes the records of a group to prefetch, and then each
+// to onDetached.
+func (s *store) expireGroups(now clock.Instant, prefetch func([]recordID), onDetached func(clock.Instant, recordID)) {
+	if now < s.findNextExpiry() {
+		return
+	}
+	for {
+		g, isDue := s.groups.expiries.PopDue(now)
+		if !isDue {
+			return
+		}
+		for _, id := range g.records {
+			slab.Prefetch(s.table.getSlot(id))
+		}
+		prefetch(g.records)
+		for _, id := range slices.Backward(g.records) {
+			s.detach(s.table.get(id))
+			if !g.hasFullDuration {
+				s.table.get(id).state |= stateOverhang
+			}
+			s.expiryLog.add(now, g, s.table.get(id).key)
+			onDetached(now, id)
+		}
+		s.groups.remove(g)
 	}
 }
 
-func (s *store) releaseOwner(stored *slot) {
-	s.detach(stored)
-	s.owners.release(stored.state & stateIndexMask)
+// saveExtension stores or removes the extension of c.
+func (s *store) saveExtension(c *cursor) {
+	hasOwnPromise := c.Promised.Counter > s.floor && c.Promised != s.getBallot(c.slot)
+	switch {
+	case hasOwnPromise || len(c.Tombstones) > 0:
+		if c.slot.state&stateExtended == 0 {
+			s.extensions.add(c.id)
+		}
+		*s.extensions.get(c.id) = extension{c.Promised, c.Tombstones}
+		c.slot.state |= stateExtended
+	case c.slot.state&stateExtended != 0:
+		s.extensions.remove(c.id)
+		c.slot.state &^= stateExtended
+	}
 }
 
-// saveExtension stores or removes the extension of c, whose slot holds slotBallot, and returns
-// the slot's new stateExtended and stateAtFloor flags.
-func (s *store) saveExtension(c *cursor, slotBallot paxoslease.Ballot) uint32 {
-	if (c.Promised != slotBallot && !c.hasFloorAsPromise()) || len(c.Tombstones) > 0 {
-		if s.extensions == nil {
-			s.extensions = map[placement.VolumeKey]extension{}
-		}
-		s.extensions[c.key] = extension{c.Promised, c.Tombstones}
-		return stateExtended
+// freeIfIdle drops the expired tombstones of c. If nothing else is left, it returns true, and the caller
+// must free the slot.
+func (s *store) freeIfIdle(now clock.Instant, c *cursor) bool {
+	c.DropExpiredTombstones(now)
+	isInUse := len(c.Tombstones) > 0 || c.slot.firstWaiter != 0 || c.slot.state&(stateGrouped|stateVacancy) != 0
+	isIdle := !isInUse && s.getUnsharedCounter(c) == 0 && now.Sub(c.slot.expiry) >= idleSweepCount*timing.SweepInterval
+	if isIdle {
+		s.raiseFloor(c.Promised.Counter)
 	}
-	if c.slot.state&stateExtended != 0 {
-		delete(s.extensions, c.key)
+	s.saveExtension(c)
+	if isIdle {
+		s.sessions.dropReference(s.getSession(c.slot))
 	}
-	if c.Promised != slotBallot {
-		return stateAtFloor
-	}
-	return 0
-}
-
-// sweep frees the idle records and expired tombstones of one shard. It returns the number of live
-// records without an extension, and that of the others.
-func (s *store) sweep(shardIndex int, now clock.Instant) (liveCount, otherCount int) {
-	var c cursor
-	s.table.sweep(shardIndex, func(stored *slot) bool {
-		if stored.state&stateExtended == 0 && (now < stored.expiry || now < s.getExpiry(stored)) {
-			liveCount++
-			return true
-		}
-		otherCount++
-		c.key, c.slot = stored.key, stored
-		s.unpack(&c)
-		c.DropExpiredTombstones(now)
-		if len(c.Tombstones) > 0 || now < max(c.Expiry, stored.expiry).Add(idleRetention) {
-			stored.state = stored.state&^(stateExtended|stateAtFloor) | s.saveExtension(&c, s.getBallot(stored))
-			return true
-		}
-		s.floor = max(s.floor, c.Promised.Counter)
-		delete(s.extensions, stored.key)
-		s.releaseOwner(stored)
-		return false
-	})
-	if shardIndex == shardCount-1 {
-		s.extensions = compactMap(s.extensions)
-	}
-	return liveCount, otherCount
+	return isIdle
 }

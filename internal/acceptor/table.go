@@ -14,8 +14,8 @@ import (
 const (
 	// shardCount bounds the pause of one index rebuild or sweep to a fraction of the table.
 	shardCount = 32
-	// chunkSize is the number of slots per allocation.
-	chunkSize = 128
+	// chunkSize is the number of slots per allocation. They fill one of the allocator's size classes exactly.
+	chunkSize = 256
 	// An index is resized to resizedLoadPercent when its load reaches maxLoadPercent or falls below a third.
 	resizedLoadPercent = 50
 	maxLoadPercent     = 88
@@ -24,12 +24,18 @@ const (
 	maxShardSize = 1 << 24
 )
 
-// slot is a record in 32 bytes without pointers. store defines the fields' meaning.
+// recordID is a slot's shard times maxShardSize, plus its index there. It is constant until the slot is freed.
+type recordID uint32
+
+// slot is a record in 40 bytes without pointers. store defines the fields' meaning.
 type slot struct {
-	key     placement.VolumeKey
-	state   uint32
-	counter uint64
-	expiry  clock.Instant
+	key placement.VolumeKey
+	// state is 0 in a free slot.
+	state         uint32
+	counter       uint64
+	expiry        clock.Instant
+	firstWaiter   waiterID
+	groupPosition uint32
 }
 
 // bucket is one cache line of a shard's index. It is filled from position 0.
@@ -62,12 +68,10 @@ func (b *bucket) getSlotIndex(matches uint16) uint32 {
 // table is a hash table with dense slots, so growth rebuilds only an index of 4 bytes per position.
 // Inserting a key reads one cache line and appends a slot.
 type table struct {
-	seed            uint64
-	count           int
-	shards          [shardCount]shard
-	prefetchTargets []prefetchTarget
-	// prefetchedBits keeps the compiler from removing the loads of prefetch.
-	prefetchedBits uint32
+	seed          uint64
+	count         int
+	shards        [shardCount]shard
+	prefetchedIDs []recordID
 }
 
 type shard struct {
@@ -75,7 +79,9 @@ type shard struct {
 	buckets []bucket
 	// The elements of chunks are slices, because the nil check of a pointer would load another cache line.
 	chunks [][]slot
-	count  uint32
+	// count is the number of slots, including the free ones.
+	count       uint32
+	freeIndexes []uint32
 }
 
 func (t *table) hashKey(key *placement.VolumeKey) uint64 {
@@ -95,89 +101,122 @@ func (s *shard) findHome(hash uint64) int {
 	return int(home)
 }
 
+func (s *shard) findNext(bucketIndex int) int {
+	if bucketIndex+1 == len(s.buckets) {
+		return 0
+	}
+	return bucketIndex + 1
+}
+
 // hasRoom reports whether key may be inserted.
 func (t *table) hasRoom(key *placement.VolumeKey) bool {
 	return t.count < maxShardSize || (t.count < MaxRecords && t.shards[t.hashKey(key)%shardCount].count < maxShardSize)
 }
 
-// find returns the slot of key, or nil. The pointer is valid until the next sweep.
-func (t *table) find(key *placement.VolumeKey) *slot {
+// get returns the slot with id, or nil if it is free.
+func (t *table) get(id recordID) *slot {
+	s := &t.shards[id/maxShardSize]
+	if index := uint32(id % maxShardSize); index < s.count && s.getSlot(index).state != 0 {
+		return s.getSlot(index)
+	}
+	return nil
+}
+
+// getSlot returns the slot with id, which may be free but must be in a chunk.
+func (t *table) getSlot(id recordID) *slot {
+	return t.shards[id/maxShardSize].getSlot(uint32(id % maxShardSize))
+}
+
+func makeRecordID(shardIndex uint64, slotIndex uint32) recordID {
+	return recordID(shardIndex*maxShardSize) + recordID(slotIndex)
+}
+
+// find returns the slot of key, or nil.
+func (t *table) find(key *placement.VolumeKey) (*slot, recordID) {
 	hash := t.hashKey(key)
 	s := &t.shards[hash%shardCount]
 	if s.count == 0 {
-		return nil
+		return nil, 0
 	}
-	for index := s.findHome(hash); ; index = (index + 1) % len(s.buckets) {
+	for index := s.findHome(hash); ; index = s.findNext(index) {
 		b := &s.buckets[index]
 		for matches := b.matchTag(computeTag(hash)); matches != 0; matches &= matches - 1 {
-			if candidate := s.getSlot(b.getSlotIndex(matches)); candidate.key == *key {
-				return candidate
+			slotIndex := b.getSlotIndex(matches)
+			if candidate := s.getSlot(slotIndex); candidate.key == *key {
+				return candidate, makeRecordID(hash%shardCount, slotIndex)
 			}
 		}
 		if !b.isFull() {
-			return nil
+			return nil, 0
 		}
 	}
 }
 
-// prefetch loads the home buckets of keys into the CPU's cache, and then the slots that probably hold or
-// will hold keys. The loads of one loop do not depend on each other, so their cache misses overlap; those
-// of consecutive calls of find do not.
-func (t *table) prefetch(keys []placement.VolumeKey) {
-	targets := t.prefetchTargets[:0]
+// prefetch loads the buckets of keys into the CPU's cache, and then the slots that probably hold or will hold
+// keys. It returns the IDs of those, which are valid until the next call.
+func (t *table) prefetch(keys []placement.VolumeKey) []recordID {
 	for index := range keys {
 		hash := t.hashKey(&keys[index])
 		if s := &t.shards[hash%shardCount]; s.count > 0 {
-			targets = append(targets, prefetchTarget{hash: hash, bucket: &s.buckets[s.findHome(hash)]})
+			home := s.findHome(hash)
+			slab.Prefetch(&s.buckets[home])
+			slab.Prefetch(&s.buckets[s.findNext(home)])
 		}
 	}
-	var loadedBits uint32
-	for _, target := range targets {
-		loadedBits |= uint32(target.bucket.tags[0])
-	}
-	for index, target := range targets {
-		s := &t.shards[target.hash%shardCount]
-		slotIndex := min(s.count+1, uint32(len(s.chunks))*chunkSize-1)
-		if matches := target.bucket.matchTag(computeTag(target.hash)); matches != 0 {
-			slotIndex = target.bucket.getSlotIndex(matches)
+	t.prefetchedIDs = t.prefetchedIDs[:0]
+	for index := range keys {
+		hash := t.hashKey(&keys[index])
+		if s := &t.shards[hash%shardCount]; s.count > 0 {
+			slotIndex := s.guessSlotIndex(hash)
+			slab.Prefetch(s.getSlot(slotIndex))
+			t.prefetchedIDs = append(t.prefetchedIDs, makeRecordID(hash%shardCount, slotIndex))
 		}
-		targets[index].slot = s.getSlot(slotIndex)
 	}
-	for _, target := range targets {
-		loadedBits |= target.slot.state
-	}
-	clear(targets)
-	t.prefetchTargets, t.prefetchedBits = targets, loadedBits
+	return t.prefetchedIDs
 }
 
-type prefetchTarget struct {
-	hash   uint64
-	bucket *bucket
-	slot   *slot
+// guessSlotIndex returns the first slot with the tag of hash in two buckets, or else one that is about to be used.
+func (s *shard) guessSlotIndex(hash uint64) uint32 {
+	home := s.findHome(hash)
+	for _, index := range [...]int{home, s.findNext(home)} {
+		if matches := s.buckets[index].matchTag(computeTag(hash)); matches != 0 {
+			return s.buckets[index].getSlotIndex(matches)
+		}
+	}
+	return min(s.count+1, uint32(len(s.chunks))*chunkSize-1)
 }
 
-// insert adds a slot for key, which must be absent and have room.
-func (t *table) insert(key *placement.VolumeKey) *slot {
-	hash := t.hashKey(key)
+// insert adds a slot, whose key must be absent and have room, and whose state must not be 0.
+func (t *table) insert(inserted slot) (*slot, recordID) {
+	hash := t.hashKey(&inserted.key)
 	s := &t.shards[hash%shardCount]
 	if s.needsResize() {
 		t.rebuildIndex(s)
 	}
+	index := s.allocateSlot()
+	*s.getSlot(index) = inserted
+	s.addToIndex(hash, index)
+	t.count++
+	return s.getSlot(index), makeRecordID(hash%shardCount, index)
+}
+
+func (s *shard) allocateSlot() uint32 {
+	if len(s.freeIndexes) > 0 {
+		index := s.freeIndexes[0]
+		s.freeIndexes = s.freeIndexes[1:]
+		return index
+	}
 	if s.count%chunkSize == 0 {
 		s.chunks = append(s.chunks, make([]slot, chunkSize))
 	}
-	inserted := s.getSlot(s.count)
-	*inserted = slot{key: *key}
-	s.addToIndex(hash, s.count)
 	s.count++
-	t.count++
-	return inserted
+	return s.count - 1
 }
 
 func (s *shard) addToIndex(hash uint64, slotIndex uint32) {
 	index := s.findHome(hash)
 	for s.buckets[index].isFull() {
-		index = (index + 1) % len(s.buckets)
+		index = s.findNext(index)
 	}
 	b := &s.buckets[index]
 	position := bits.TrailingZeros16(b.matchTag(0))
@@ -192,26 +231,36 @@ func (t *table) rebuildIndex(s *shard) {
 	// A new page that is read before it is written takes two page faults.
 	clear(s.buckets)
 	for index := range s.count {
-		s.addToIndex(t.hashKey(&s.getSlot(index).key), index)
+		if stored := s.getSlot(index); stored.state != 0 {
+			s.addToIndex(t.hashKey(&stored.key), index)
+		}
 	}
 }
 
-// sweep removes the slots of one shard for which keep returns false. keep may modify the slot, apart from
-// its key, and must not use the table.
-func (t *table) sweep(shardIndex int, keep func(*slot) bool) {
+// sweep frees the slots of one shard for which keep returns false. keep must not insert a slot.
+func (t *table) sweep(shardIndex int, keep func(*slot, recordID) bool) {
 	s := &t.shards[shardIndex]
-	previousCount := s.count
-	for index := uint32(0); index < s.count; {
-		if current := s.getSlot(index); keep(current) {
-			index++
-		} else {
-			s.count--
-			*current = *s.getSlot(s.count)
+	previousCount := t.count
+	for index := range s.count {
+		if stored := s.getSlot(index); stored.state != 0 && !keep(stored, makeRecordID(uint64(shardIndex), index)) {
+			*stored = slot{}
+			s.freeIndexes = append(s.freeIndexes, index)
+			t.count--
 		}
 	}
-	if s.count < previousCount {
-		t.count -= int(previousCount - s.count)
-		s.chunks = slices.Delete(s.chunks, int(s.count+chunkSize-1)/chunkSize, len(s.chunks))
+	if t.count < previousCount {
+		s.trimFreeSlots()
 		t.rebuildIndex(s)
 	}
+}
+
+// trimFreeSlots returns the memory of the free slots at the end. The lowest of the others are used first.
+func (s *shard) trimFreeSlots() {
+	for s.count > 0 && s.getSlot(s.count-1).state == 0 {
+		s.count--
+	}
+	slices.Sort(s.freeIndexes)
+	remainingCount, _ := slices.BinarySearch(s.freeIndexes, s.count)
+	s.freeIndexes = append([]uint32(nil), s.freeIndexes[:remainingCount]...)
+	s.chunks = slices.Delete(s.chunks, int(s.count+chunkSize-1)/chunkSize, len(s.chunks))
 }

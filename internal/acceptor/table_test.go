@@ -34,22 +34,26 @@ func TestTableBehavesAsMap(t *testing.T) {
 				first := rapid.IntRange(0, len(keys)-1).Draw(t, "first")
 				for index, key := range keys[first : first+rapid.IntRange(1, len(keys)-first).Draw(t, "count")] {
 					if _, found := expected[key]; !found {
-						stored := actual.insert(&key)
-						stored.state, stored.counter, expected[key] = 1, uint64(index), uint64(index)
+						actual.insert(slot{key: key, state: 1, counter: uint64(index)})
+						expected[key] = uint64(index)
 					}
 				}
 			},
 			"sweep": func(t *rapid.T) {
 				mask, visitCount, count := rapid.Uint16().Draw(t, "mask"), 0, len(expected)
-				actual.sweep(0, func(stored *slot) bool {
+				// Slots do not move, so only those after the last kept one are returned.
+				keptCount := 0
+				actual.sweep(0, func(stored *slot, id recordID) bool {
 					visitCount++
 					isKept := mask&(1<<(stored.counter%16)) != 0
-					if !isKept {
+					if isKept {
+						keptCount = int(id) + 1
+					} else {
 						delete(expected, stored.key)
 					}
 					return isKept
 				})
-				s, keptCount := &actual.shards[0], len(expected)
+				s := &actual.shards[0]
 				if visitCount != count || len(s.buckets) > 3*keptCount/bucketSize+2 || len(s.chunks)*chunkSize >= keptCount+chunkSize {
 					t.Fatalf("the sweep visited %d of %d slots, and left %d buckets and %d chunks for %d", visitCount, count, len(s.buckets), len(s.chunks), keptCount)
 				}
@@ -57,7 +61,7 @@ func TestTableBehavesAsMap(t *testing.T) {
 			"": func(t *rapid.T) {
 				for _, key := range keys {
 					counter, found := expected[key]
-					if stored := actual.find(&key); (stored != nil) != found || (found && stored.counter != counter) {
+					if stored, id := actual.find(&key); (stored != nil) != found || (found && (stored.counter != counter || actual.get(id) != stored)) {
 						t.Fatalf("find(%x) = %+v, expected found = %t and counter %d", key, stored, found, counter)
 					}
 				}

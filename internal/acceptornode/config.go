@@ -1,7 +1,6 @@
 package acceptornode
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -24,7 +23,7 @@ type Config struct {
 	Address netip.AddrPort
 	// StateDirectory is created if it is missing.
 	StateDirectory string
-	PublicKey      ed25519.PublicKey
+	PublicKey      placement.ClusterPublicKey
 	Keyring        *keyring.Keyring
 
 	// The remaining fields are optional.
@@ -73,10 +72,10 @@ func (c Config) validate() error {
 	switch {
 	case !c.Address.IsValid() || c.Address.Addr().IsUnspecified():
 		return fmt.Errorf("listen is %v, expected the acceptor's own IP address and port as the topology lists them", c.Address)
-	case c.StateDirectory == "" || c.Keyring == nil || len(c.PublicKey) != ed25519.PublicKeySize:
+	case c.StateDirectory == "" || c.Keyring == nil || len(c.PublicKey) == 0:
 		return errors.New("an acceptor needs a state directory, a keyring and the cluster's public key")
-	case c.Keyring.IsReadOnly():
-		return fmt.Errorf("an acceptor needs a member's keyring: %w", keyring.ErrReadOnly)
+	case !c.Keyring.IsMember():
+		return fmt.Errorf("an acceptor needs a member's keyring: %w", keyring.ErrNotMember)
 	}
 	return placement.ValidateNodeName(c.Name)
 }

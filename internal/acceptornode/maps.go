@@ -27,14 +27,16 @@ type mapView struct {
 	current       control.SignedMap
 	storedVersion uint64
 	storedHash    string
-	isPushed      bool
-	cellCount     int
-	votingCells   []placement.CellID
-	pendingPeers  []placement.MemberID
+	// storeError is the failure of the last attempt to store a map, or empty.
+	storeError   string
+	isPushed     bool
+	cellCount    int
+	votingCells  []placement.CellID
+	pendingPeers []placement.MemberID
 }
 
-func (s *mapState) initialize(self placement.MemberID, stored control.SignedMap) {
-	s.catchUp = reconfig.NewCatchUp(self, stored.Map)
+func (s *mapState) initialize(self placement.MemberID, stored control.SignedMap, isProvisional bool) {
+	s.catchUp = reconfig.NewCatchUp(self, stored.Map, isProvisional)
 	view := &mapView{}
 	if stored.Map != nil {
 		view.setStored(stored.Map)
@@ -96,7 +98,10 @@ func (n *Node) updateMaps(offered control.SignedMap, event func(*reconfig.CatchU
 	case n.catchUpWake <- struct{}{}:
 	default:
 	}
-	return n.storeMap()
+	if err := n.storeMap(); err != nil || !catchUp.IsPushed() {
+		return err
+	}
+	return n.directory.clearProvisional()
 }
 
 func (n *Node) configureEngine(previous, next *mapView) error {
@@ -119,13 +124,23 @@ func (n *Node) storeMap() error {
 		return nil
 	}
 	view := *n.maps.getView()
-	if err := n.directory.storeMap(view.current.Document); err != nil {
-		return fmt.Errorf("store map version %d: %w", m.Version, err)
+	if err := n.directory.storeMap(view.current.Document, n.maps.catchUp.IsProvisional()); err != nil {
+		err = fmt.Errorf("store map version %d: %w", m.Version, err)
+		view.storeError = err.Error()
+		n.maps.view.Store(&view)
+		return err
 	}
+	view.storeError = ""
 	n.maps.catchUp.MarkStored(m)
 	view.setStored(m)
 	n.maps.view.Store(&view)
 	return nil
+}
+
+func (n *Node) retryStoreMap() {
+	if n.maps.getView().storeError != "" {
+		n.logMapError(n.updateMaps(control.SignedMap{}, func(*reconfig.CatchUp) error { return nil }))
+	}
 }
 
 func getVersion(m *placement.Map) uint64 {

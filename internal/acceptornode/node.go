@@ -58,6 +58,8 @@ type Node struct {
 	hintWake chan struct{}
 	// catchUpWake is signalled after every change of maps.
 	catchUpWake chan struct{}
+	// censusSlot is full during GetCensus.
+	censusSlot chan struct{}
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -74,9 +76,13 @@ func Start(config Config) (*Node, error) {
 	if config.Platform.Clock == nil {
 		config.Platform.Clock = clock.NewAcceptorClock()
 	}
+	if config.Platform.ReadWallClock == nil {
+		config.Platform.ReadWallClock = time.Now
+	}
 	n := &Node{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		incarnation: max(1, rand.Uint64()), hintWake: make(chan struct{}, 1), catchUpWake: make(chan struct{}, 1),
+		censusSlot: make(chan struct{}, 1),
 	}
 	n.keyring.Store(config.Keyring)
 	var err error
@@ -93,7 +99,7 @@ func Start(config Config) (*Node, error) {
 	n.id = placement.ComputeMemberID(config.Name, n.Address())
 	// C5: from here on, no earlier process with this identity can still vote.
 	n.voter = voter{node: n, startedAt: config.Platform.Clock.Now()}
-	n.maps.initialize(n.id, stored)
+	n.maps.initialize(n.id, stored, n.directory.isProvisional())
 	n.handler = control.NewHandler(backend{n}, config.PublicKey)
 	n.server = n.handler.NewServer(n.logger)
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
@@ -138,13 +144,18 @@ func (n *Node) Address() netip.AddrPort { return n.loop.Address() }
 // GetMap returns the newest map that the acceptor knows, or nil.
 func (n *Node) GetMap() *placement.Map { return n.maps.getView().current.Map }
 
-// Survey asks every acceptor of the cluster for its status.
+// Survey asks every acceptor of the cluster for its status and its census.
 func (n *Node) Survey(ctx context.Context) (control.Survey, error) {
 	m := n.GetMap()
 	if m == nil {
 		return control.Survey{}, errNoMap
 	}
-	return n.newClient().SurveyCluster(ctx, m)
+	return n.newClient().SurveyFleet(ctx, m)
+}
+
+// GetRecord asks member for its record of volume.
+func (n *Node) GetRecord(ctx context.Context, member placement.Acceptor, volume placement.VolumeID) (control.Record, error) {
+	return n.newClient().GetRecord(ctx, member, volume)
 }
 
 // newClient returns a client with the acceptor's current credentials.
@@ -193,8 +204,8 @@ func (n *Node) runOnLoop(ctx context.Context, task func(now clock.Instant)) erro
 
 func (n *Node) watchKeyring() {
 	keyring.WatchFile(n.ctx, n.config.KeyringFile, func(keys *keyring.Keyring) {
-		if keys.ClusterID != n.config.Keyring.ClusterID || keys.IsReadOnly() {
-			n.logger.Error("keyring not reloaded: it is read-only or belongs to another cluster", "path", n.config.KeyringFile)
+		if keys.ClusterID != n.config.Keyring.ClusterID || !keys.IsMember() {
+			n.logger.Error("keyring not reloaded: it is not a member's or belongs to another cluster", "path", n.config.KeyringFile)
 			return
 		}
 		// The status reports the keyring, so the engine gets it in the same task.

@@ -58,7 +58,7 @@ type testCluster struct {
 // startCluster starts the nodes without pushing a map.
 func startCluster(t *testing.T) *testCluster {
 	t.Helper()
-	publicKey, signingKey, err := ed25519.GenerateKey(nil)
+	_, signingKey, err := ed25519.GenerateKey(nil)
 	requireNoError(t, err)
 	keys := keyring.Generate(placement.ClusterID{1})
 	c := &testCluster{t: t, operator: operator.Operator{
@@ -75,7 +75,7 @@ func startCluster(t *testing.T) *testCluster {
 	requireNoError(t, err)
 	for _, entry := range topology.Acceptors {
 		config := Config{
-			Name: entry.Name, Address: entry.Address, StateDirectory: t.TempDir(), PublicKey: publicKey, Keyring: keys,
+			Name: entry.Name, Address: entry.Address, StateDirectory: t.TempDir(), PublicKey: placement.DerivePublicKey(signingKey), Keyring: keys,
 			Seeds: seeds, Platform: platform.Platform{Clock: &c.clock},
 		}
 		c.configs, c.nodes = append(c.configs, config), append(c.nodes, startNode(t, config))
@@ -214,6 +214,14 @@ func TestWipedNodeNeedsMajorityOfOthers(t *testing.T) {
 	}
 	c.restartNode(3)
 	waitForCatchUp(t, node, 1)
+	node = c.restartNode(0)
+	if !node.directory.isProvisional() {
+		t.Fatal("a map from peers is not marked as provisional")
+	}
+	_, err := c.operator.Push(t.Context())
+	if err != nil || node.directory.isProvisional() {
+		t.Fatalf("the directory is provisional after Push returned %v", err)
+	}
 }
 
 func TestNodeWithOldMapFetchesNewerOne(t *testing.T) {

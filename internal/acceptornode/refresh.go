@@ -74,6 +74,7 @@ func (n *Node) runMapRefresh() {
 			}
 		case <-time.After(refreshInterval/2 + rand.N(refreshInterval)):
 			_ = n.fetchMap(n.listFetchAddresses(0, 1)) // usually there is no newer map
+			n.retryStoreMap()
 		}
 	}
 }

@@ -50,8 +50,13 @@ func (d stateDirectory) loadMap(settings Config) (control.SignedMap, error) {
 	return stored, d.file.Sync()
 }
 
-func (d stateDirectory) storeMap(document []byte) error {
-	return atomicfile.Write(d.getMapPath(), document, 0o644)
+func (d stateDirectory) storeMap(document []byte, isProvisional bool) error {
+	if isProvisional {
+		if err := d.markProvisional(); err != nil {
+			return err
+		}
+	}
+	return atomicfile.WriteOwned(d.getMapPath(), document, 0o644)
 }
 
 func (d stateDirectory) getMapPath() string { return filepath.Join(d.file.Name(), MapFileName) }

@@ -3,12 +3,15 @@ package acceptornode
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/acceptor"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // Status is a node's state and counters.
@@ -26,8 +29,9 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	// The view is read first: the engine is never behind it.
 	view := n.maps.getView()
 	var engine acceptor.Status
-	var refillLeft time.Duration
+	var refillLeft, uptime time.Duration
 	err := n.runOnLoop(ctx, func(now clock.Instant) {
+		uptime = now.Sub(n.voter.startedAt)
 		if n.voter.engine != nil {
 			engine = n.voter.engine.GetStatus(now)
 			refillLeft = max(engine.RestartWaitLeft, n.voter.refilledAt.Sub(now))
@@ -39,11 +43,11 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	keys := n.keyring.Load()
 	status := control.Status{
 		ID: n.id, Name: n.config.Name, Address: n.Address(), Incarnation: n.incarnation,
-		MapVersion: getVersion(view.current.Map), StoredVersion: view.storedVersion, StoredHash: view.storedHash,
+		MapVersion: getVersion(view.current.Map), StoredVersion: view.storedVersion, StoredHash: view.storedHash, StoreError: view.storeError,
 		IsPushed: view.isPushed, CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
-		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft,
+		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime,
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
-		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion,
+		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion,
 	}
 	for _, key := range keys.Keys {
 		status.KeyIDs = append(status.KeyIDs, key.ID)
@@ -77,4 +81,28 @@ func (n *Node) CheckReady(ctx context.Context) error {
 		return err
 	}
 	return errors.New(status.Describe())
+}
+
+// CountUDPUnreachablePeers probes two acceptors, and returns how many answer on TCP but not on UDP. They are at
+// fixed offsets in the map, so that every acceptor is probed by a near and a distant one.
+func (n *Node) CountUDPUnreachablePeers(ctx context.Context) int {
+	m := n.GetMap()
+	if m == nil {
+		return 0
+	}
+	index := slices.IndexFunc(m.Acceptors, func(member placement.Acceptor) bool { return member.ID == n.id })
+	if index < 0 {
+		return 0
+	}
+	acceptorCount := len(m.Acceptors)
+	results := control.CallEach([]int{1, acceptorCount/2 + 1}, func(offset int) (control.Status, error) {
+		return n.newClient().ProbeStatus(ctx, m.Acceptors[(index+offset)%acceptorCount])
+	})
+	unreachableCount := 0
+	for _, result := range results {
+		if result.Value.State == control.StateUDPUnreachable {
+			unreachableCount++
+		}
+	}
+	return unreachableCount
 }

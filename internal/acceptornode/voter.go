@@ -6,8 +6,10 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/acceptor"
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/tokenfloor"
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
 
@@ -22,6 +24,8 @@ type voter struct {
 	node      *Node
 	startedAt clock.Instant
 	engine    *acceptor.Engine
+	// keeper drives engine, and is created with it.
+	keeper *tokenfloor.Keeper
 	// votingCells is in ascending order.
 	votingCells []placement.CellID
 	refilledAt  clock.Instant
@@ -30,7 +34,7 @@ type voter struct {
 // Receive implements transport.Handler.
 func (v *voter) Receive(now clock.Instant, datagram transport.Datagram) {
 	if v.engine != nil {
-		v.engine.Receive(now, datagram)
+		v.keeper.Receive(now, datagram)
 	}
 }
 
@@ -39,7 +43,7 @@ func (v *voter) Advance(now clock.Instant) clock.Instant {
 	if v.engine == nil {
 		return clock.Never
 	}
-	return v.engine.Advance(now)
+	return v.keeper.Advance(now)
 }
 
 // configure makes the engine enforce m and vote in votingCells.
@@ -48,15 +52,24 @@ func (v *voter) configure(now clock.Instant, m *placement.Map, votingCells []pla
 		v.engine = acceptor.New(acceptor.Config{
 			ID: v.node.id, Incarnation: v.node.incarnation, MaxLeaseDuration: m.Timing.MaxLeaseDuration,
 			Keyring: v.node.keyring.Load(), Sender: v.node.loop,
-			OnNewerMap: func(version uint64) { v.node.requestMap(mapHint{version: version}) },
+			OnNewerMap: v.observeNewerMap, ExpiryRetention: control.ExpiryRetention,
 		}, v.startedAt)
+		v.keeper = tokenfloor.NewKeeper(tokenfloor.Config{
+			ID: v.node.id, Engine: v.engine, StartedAt: v.startedAt,
+			ReadWallClock: v.node.readWallClock, AskPeer: v.node.requestFloorReport,
+		})
 	}
 	if slices.ContainsFunc(votingCells, func(cell placement.CellID) bool { return !v.isVotingCell(cell) }) {
 		refillTime := v.engine.GetStatus(now).RestartWaitLeft + m.Timing.RenewInterval + refillSlack
 		v.refilledAt = max(v.refilledAt, now.Add(refillTime))
 	}
 	v.votingCells = votingCells
-	v.engine.Configure(m, v.isVotingCell)
+	v.keeper.Configure(now, m, votingCells)
+}
+
+func (v *voter) observeNewerMap(version uint64) {
+	v.keeper.ObserveNewerMap(v.node.config.Platform.Clock.Now(), version)
+	v.node.requestMap(mapHint{version: version})
 }
 
 func (v *voter) isVotingCell(cell placement.CellID) bool {

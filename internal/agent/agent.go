@@ -27,6 +27,7 @@ type Agent struct {
 	config      Config
 	leases      *volease.LeaseSet
 	table       *table
+	processes   processWatcher
 	lookupQuota *semaphore.Weighted
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
@@ -36,6 +37,7 @@ type Agent struct {
 func New(config Config) *Agent {
 	a := &Agent{config: config, leases: config.Client.NewLeaseSet(), lookupQuota: semaphore.NewWeighted(maxLookupCount)}
 	a.table = newTable(a, hostclock.Now)
+	a.processes = processWatcher{onExit: a.table.recordExit, running: map[processKey]*process{}}
 	var ctx context.Context
 	ctx, a.cancel = context.WithCancel(context.Background())
 	a.goroutines.Go(func() { a.processEvents(ctx) })
@@ -52,6 +54,7 @@ func (a *Agent) Close() {
 	ending, _ := a.table.startDrain(true)
 	a.config.Logger.Info("shutting down", "lease_count", len(ending))
 	_ = waitForReleases(context.Background(), ending) // It fails only if the context ends.
+	a.processes.close()
 	a.cancel()
 	a.goroutines.Wait()
 	a.leases.Close()
@@ -62,7 +65,11 @@ func (a *Agent) startAcquisition(request acquisition) error {
 	if request.isStandby {
 		add = a.leases.Add
 	}
-	err := add(request.volume, volease.WithRank(int(request.rank)), volease.WithMinToken(request.minToken))
+	options := []volease.AcquireOption{volease.WithRank(int(request.rank)), volease.WithMinToken(request.minToken)}
+	if request.replica != nil {
+		options = append(options, a.table.buildReplicaOption(request))
+	}
+	err := add(request.volume, options...)
 	if err != nil {
 		a.config.Logger.Warn("acquisition refused", "volume", request.volume, "error", err)
 	}
@@ -77,13 +84,15 @@ func (a *Agent) processEvents(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		for _, event := range events {
+		outcomes := make([]outcome, len(events))
+		for i, event := range events {
 			if event.Err == nil {
-				a.table.recordGrant(event.ID, event.Lease)
+				outcomes[i] = outcome{volume: event.ID, lease: event.Lease}
 			} else {
-				a.table.recordEnd(event.ID, a.classifyEnd(event))
+				outcomes[i] = outcome{volume: event.ID, reason: a.classifyEnd(event)}
 			}
 		}
+		a.table.recordOutcomes(outcomes)
 	}
 }
 
@@ -95,6 +104,8 @@ func (a *Agent) classifyEnd(event volease.LeaseEvent) voleasev1.Reason {
 		return voleasev1.Reason_REASON_HELD_ELSEWHERE
 	case errors.Is(event.Err, volease.ErrUnavailable):
 		return voleasev1.Reason_REASON_UNAVAILABLE
+	case errors.Is(event.Err, volease.ErrStale):
+		return voleasev1.Reason_REASON_STALE
 	case errors.Is(event.Err, volease.ErrExpired):
 		a.config.Logger.Warn("lease expired", "volume", event.ID)
 		return voleasev1.Reason_REASON_EXPIRED

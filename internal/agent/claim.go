@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 	"github.com/jinhae-cloud/volease/internal/hostclock"
 )
@@ -14,6 +15,8 @@ type heldLease interface {
 	TimeLeft() time.Duration
 	HasStandby() bool
 	ConfirmStandby(ctx context.Context) error
+	PublishGeneration(ctx context.Context, generation volease.Generation) error
+	MarkFailed()
 	StartRelease()
 	Release(ctx context.Context) error
 	Transfer(ctx context.Context, server string) error
@@ -33,6 +36,13 @@ type caller struct {
 	// isWaiting reports a KeepAlive with wait, which the client repeats at once.
 	isWaiting  bool
 	connection *connection
+}
+
+// subscription is a KeepAlive call that waits.
+type subscription struct {
+	wakeup chan struct{}
+	// coalescesGrants means that the response is already scheduled for earlier grants.
+	coalescesGrants bool
 }
 
 // claim is one acquisition by one client, from Acquire until its end. The table's mutex
@@ -59,8 +69,8 @@ type claim struct {
 	resumption    resumption
 
 	hasUnreportedChange bool
-	// wakeup belongs to the latest KeepAlive call that waits for a change.
-	wakeup chan<- struct{}
+	// subscription belongs to the latest KeepAlive call that waits for a change.
+	subscription *subscription
 	// decided is closed on the grant or the end of the acquisition, whichever comes first.
 	decided chan struct{}
 	// finished is closed when the volume can be claimed again.
@@ -75,10 +85,17 @@ func (c *claim) hasEnded() bool { return c.endReason != voleasev1.Reason_REASON_
 
 func (c *claim) notifyChange() {
 	c.hasUnreportedChange = true
+	if c.subscription == nil || (c.subscription.coalescesGrants && c.hasUnreportedGrant()) {
+		return
+	}
 	select {
-	case c.wakeup <- struct{}{}:
+	case c.subscription.wakeup <- struct{}{}:
 	default:
 	}
+}
+
+func (c *claim) hasUnreportedGrant() bool {
+	return c.lease != nil && !c.isGrantReported && !c.hasEnded()
 }
 
 func (c *claim) recordKeepAlive(now rawTime) {
@@ -109,6 +126,7 @@ func (c *claim) fillResponse(response *voleasev1.Lease, now hostclock.Time, from
 		response.State, response.Reason = voleasev1.State_STATE_ENDED, c.endReason
 	case c.lease == nil:
 		response.State = voleasev1.State_STATE_STANDBY
+		response.PeerQuestion = c.replica.getQuestion()
 	case c.isStopping:
 		response.State, response.Reason = voleasev1.State_STATE_STOPPING, voleasev1.Reason_REASON_DRAINING
 	case c.transferCount > 0:

@@ -9,6 +9,8 @@
 //   - A standby whose client is gone is suspended: it stops competing, a lease that was never
 //     reported to it is released, and the next request that names it resumes it.
 //   - A lease ID is random and covers one acquisition, so no other client inherits a lease.
+//   - With sole_writer, the exit of the client's process confirms its stop, and its restarted
+//     process may take the lease over under a new ID.
 //
 // The caller owns the volease.Client, does not acquire leases on it directly, and closes it
 // after Agent.Close.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"encoding/json"
 	"strconv"
 
@@ -28,6 +29,10 @@ func (jsonCodec) Marshal(message any) ([]byte, error) {
 }
 
 func (jsonCodec) Unmarshal(data []byte, message any) error {
+	// Commas separate all elements, and a volume ID contains none.
+	if bytes.Count(data, []byte{','}) > maxElementCount {
+		return errTooManyElements
+	}
 	return protojson.Unmarshal(data, message.(proto.Message))
 }
 
@@ -46,6 +51,10 @@ func encodeLeases(leases []*voleasev1.Lease) []byte {
 		// Clock readings are not negative.
 		data = appendUint64(data, `"deadlineBoottimeNs":`, uint64(lease.DeadlineBoottimeNs))
 		data = appendUint64(data, `"deadlineMonotonicRawNs":`, uint64(lease.DeadlineMonotonicRawNs))
+		data = appendUint64(data, `"peerQuestion":`, lease.PeerQuestion)
+		if lease.GenerationPublished {
+			data = append(data, `"generationPublished":true,`...)
+		}
 		data = appendTerminator(data, "},")
 	}
 	return appendTerminator(data, "]}")
@@ -56,16 +65,22 @@ func encodeHolders(holders []*voleasev1.Holder) []byte {
 	data := append(make([]byte, 0, typicalHolderSize*len(holders)), `{"holders":[`...)
 	for _, holder := range holders {
 		data = append(data, '{')
-		if holder.Server != "" {
-			server, _ := json.Marshal(holder.Server) // Encoding a string cannot fail.
-			data = append(append(append(data, `"server":`...), server...), ',')
-		}
+		data = appendString(data, `"server":`, holder.Server)
+		data = appendString(data, `"serviceAddress":`, holder.ServiceAddress)
 		data = appendTerminator(appendUint64(data, `"token":`, holder.Token), "},")
 	}
 	return appendTerminator(data, "]}")
 }
 
-// appendUint64 and appendEnum omit a zero value, and end a field with a comma.
+// appendString, appendUint64 and appendEnum omit a zero value, and end a field with a comma.
+func appendString(data []byte, key, value string) []byte {
+	if value == "" {
+		return data
+	}
+	encoded, _ := json.Marshal(value) // Encoding a string cannot fail.
+	return append(append(append(data, key...), encoded...), ',')
+}
+
 func appendUint64(data []byte, key string, value uint64) []byte {
 	if value == 0 {
 		return data

@@ -32,6 +32,8 @@ func fillMessage(t *rapid.T, message protoreflect.Message) {
 			value = field.Enum().Values().Get(rapid.IntRange(0, field.Enum().Values().Len()-1).Draw(t, label)).Number()
 		case protoreflect.StringKind:
 			value = rapid.String().Draw(t, label)
+		case protoreflect.BoolKind:
+			value = rapid.Bool().Draw(t, label)
 		case protoreflect.Uint32Kind:
 			value = rapid.Uint32().Draw(t, label)
 		case protoreflect.Int64Kind:

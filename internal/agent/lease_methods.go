@@ -2,19 +2,20 @@ package agent
 
 import (
 	"context"
-	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/hostclock"
 )
 
 // describeCaller must be called before a method can block.
 func (a *Agent) describeCaller(ctx context.Context) caller {
-	_, sharesClocks := ctx.Value(http.LocalAddrContextKey).(sameClockAddress)
-	return caller{receivedAt: a.table.readRawTime(), sharesClocks: sharesClocks, connection: ctx.Value(connectionKey{}).(*connection)}
+	sender := getPeer(ctx)
+	// A client can change its time namespace after it has connected, so each request is checked.
+	return caller{receivedAt: a.table.readRawTime(), sharesClocks: hostclock.IsSharedWith(sender.pid), connection: sender.connection}
 }
 
 // Acquire implements voleasev1.AgentServiceHandler.
@@ -24,6 +25,10 @@ func (a *Agent) Acquire(ctx context.Context, request *voleasev1.AcquireRequest) 
 		return nil, err
 	}
 	acquisitions, err := a.parseAcquireRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	err = a.bindToWriter(ctx, request, acquisitions)
 	if err != nil {
 		return nil, err
 	}

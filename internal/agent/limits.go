@@ -7,12 +7,25 @@ const (
 	maxBatchSize = 20_000
 	// maxMessageBytes admits maxBatchSize volume IDs of the maximum length.
 	maxMessageBytes = 20 << 20
-	maxHeaderBytes  = 16 << 10
+	// maxLeaseIDMessageBytes admits maxBatchSize lease IDs in indented JSON.
+	maxLeaseIDMessageBytes = 2 << 20
+	// maxElementCount bounds the values in all fields of a request. It is checked before decoding,
+	// which can take 50 times the request's size.
+	maxElementCount = 8 * maxBatchSize
+	// maxRunningRequestBytes is the size of a requestQuota. The first quotaExemptBytes of a request
+	// do not count, so small requests are never refused.
+	maxRunningRequestBytes = 32 << 20
+	quotaExemptBytes       = 16 << 10
+	maxHeaderBytes         = 16 << 10
 	// maxLeaseCount includes standbys, and ended leases that no client was told about yet.
 	maxLeaseCount = 200_000
 	// maxLookupCount bounds the volumes in all running Lookup and Watch calls.
 	maxLookupCount     = 500_000
 	maxConnectionCount = 8192
+	// reservedDescriptorCount is the part of RLIMIT_NOFILE that API connections leave unused.
+	reservedDescriptorCount = 256
+	// maxStreamCount admits one waiting KeepAlive per lease, and other calls, on one HTTP/2 connection.
+	maxStreamCount = maxLeaseCount + 50_000
 	// maxConcurrentProbes bounds the goroutines of one Transfer or Drain call. A dead standby takes
 	// 300 ms per lease, so this asks maxBatchSize of them within releaseTimeout.
 	maxConcurrentProbes = 4096
@@ -25,6 +38,11 @@ const (
 	maxKeepAliveTimeout = 10 * time.Second
 	// minKeepAliveDelay bounds the request rate of a waiting client near a deadline.
 	minKeepAliveDelay = 5 * time.Millisecond
+	// If grants arrive faster than a client's KeepAlive calls, the response waits for further ones, because each
+	// costs the CPU time of its whole batch. The wait is the lesser of grantDelayPerStandby for each standby left
+	// in the call, and grantDelayPerClaim for each claim in the table: at most 400 ms.
+	grantDelayPerStandby = 50 * time.Microsecond
+	grantDelayPerClaim   = 2 * time.Microsecond
 	// reconnectTimeout is the time in which a client can replace a cancelled request or a
 	// closed connection without a suspension of its standbys.
 	reconnectTimeout = 100 * time.Millisecond
@@ -38,6 +56,11 @@ const (
 	releaseTimeout = 2 * time.Second
 	// flushTimeout bounds the wait for running requests at the end of a shutdown.
 	flushTimeout = 200 * time.Millisecond
+	// minEvictionAge is the time in which a client can send its first or next request before the
+	// connection limit closes its connection.
+	minEvictionAge = 100 * time.Millisecond
+	// bodyTimeout bounds reading a request's body beyond quotaExemptBytes.
+	bodyTimeout = 30 * time.Second
 	// ioTimeout bounds reading a request's header, and writing one Watch message.
 	ioTimeout = 5 * time.Second
 )

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -13,7 +12,6 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
 )
 
@@ -37,7 +35,7 @@ func ListenUnix(path string, groupID int) (net.Listener, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return netutil.LimitListener(&unixListener{Listener: listener, lock: lock}, maxConnectionCount), nil
+	return &unixListener{Listener: listener, lock: lock}, nil
 }
 
 func prepareSocketDirectory(directory string) error {
@@ -99,22 +97,6 @@ type unixListener struct {
 	lock *os.File
 }
 
-func (l *unixListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err == nil && hasSameClocks(connection.(*net.UnixConn)) {
-		connection = sameClockConnection{connection}
-	}
-	return connection, err
-}
-
-// sameClockConnection marks a connection through its address, which wrappers pass on.
-type (
-	sameClockConnection struct{ net.Conn }
-	sameClockAddress    struct{ net.Addr }
-)
-
-func (c sameClockConnection) LocalAddr() net.Addr { return sameClockAddress{c.Conn.LocalAddr()} }
-
 func (l *unixListener) Close() error {
 	defer l.lock.Close()
 	return l.Listener.Close()
@@ -146,7 +128,7 @@ func ListenTLS(address string, files TLSFiles) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tls.NewListener(netutil.LimitListener(listener, maxConnectionCount), &tls.Config{
+	return tls.NewListener(listener, &tls.Config{
 		Certificates: []tls.Certificate{certificate},
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		ClientCAs:    authorities,
@@ -155,24 +137,16 @@ func ListenTLS(address string, files TLSFiles) (net.Listener, error) {
 	}), nil
 }
 
-// hasSameClocks reports whether the peer of connection is known to read the same clock values
-// as this process. A time namespace shifts both CLOCK_BOOTTIME and CLOCK_MONOTONIC_RAW.
-func hasSameClocks(connection *net.UnixConn) bool {
-	ownOffsets, err := os.ReadFile("/proc/self/timens_offsets")
-	if err != nil {
-		_, procError := os.Stat("/proc/self")
-		return procError == nil && errors.Is(err, fs.ErrNotExist) // The kernel has no time namespaces.
+// getPeerPID returns 0 unless connection is a Unix socket whose peer is visible in this PID namespace.
+func getPeerPID(connection net.Conn) (pid int) {
+	local, isUnix := connection.(*net.UnixConn)
+	if !isUnix {
+		return 0
 	}
-	peerOffsets, err := os.ReadFile(fmt.Sprintf("/proc/%d/timens_offsets", getPeerPID(connection)))
-	return err == nil && bytes.Equal(peerOffsets, ownOffsets)
-}
-
-// getPeerPID returns 0 if the peer is not visible in this PID namespace.
-func getPeerPID(connection *net.UnixConn) (pid int32) {
-	if socket, err := connection.SyscallConn(); err == nil {
+	if socket, err := local.SyscallConn(); err == nil {
 		_ = socket.Control(func(descriptor uintptr) {
 			if credentials, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
-				pid = credentials.Pid
+				pid = int(credentials.Pid)
 			}
 		})
 	}

@@ -12,6 +12,8 @@ import (
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 )
 
+var errTooManyElements = fmt.Errorf("the request has more than %d elements, expected at most %d per field", maxElementCount, maxBatchSize)
+
 func newArgumentError(format string, arguments ...any) error {
 	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(format, arguments...))
 }
@@ -73,7 +75,7 @@ func (a *Agent) parseAcquireRequest(request *voleasev1.AcquireRequest) ([]acquis
 	for i, minToken := range request.MinTokens {
 		acquisitions[i].minToken = minToken
 	}
-	return acquisitions, nil
+	return acquisitions, parseReplicas(request, acquisitions)
 }
 
 func (a *Agent) resolveLeaseIDs(ids []uint64, from caller) ([]*claim, error) {

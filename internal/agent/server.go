@@ -8,7 +8,7 @@ import (
 	"mime"
 	"net"
 	"net/http"
-	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -18,27 +18,24 @@ import (
 // responseControllerKey is the context key of a Watch call's *http.ResponseController.
 type responseControllerKey struct{}
 
-// connectionKey is the context key of a request's *connection.
-type connectionKey struct{}
+// leaseIDProcedures are the methods whose requests name lease IDs. They have a requestQuota of their
+// own, so that large requests of other methods cannot cost a lease.
+var leaseIDProcedures = []string{
+	voleasev1.AgentServiceKeepAliveProcedure, voleasev1.AgentServiceReleaseProcedure, voleasev1.AgentServiceTransferProcedure,
+	voleasev1.AgentServiceAnswerPeerQuestionProcedure, voleasev1.AgentServicePublishGenerationProcedure,
+}
 
 // Serve runs the API on the listeners until ctx ends or a listener fails. It then calls
 // Close, and closes the listeners afterwards, so that clients can confirm their stop.
 func (a *Agent) Serve(ctx context.Context, listeners []net.Listener) (err error) {
 	requestContext, cancelRequests := context.WithCancel(context.Background())
-	server := &http.Server{
-		Handler:           a.buildHandler(),
-		Protocols:         &http.Protocols{},
-		ReadHeaderTimeout: ioTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(serverLogHandler{a.config.Logger.Handler()}, slog.LevelWarn),
-		BaseContext:       func(net.Listener) context.Context { return requestContext },
-	}
-	a.trackConnections(server)
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
+	defer cancelRequests()
+	handler := a.buildHandler()
 	failures := make(chan error, len(listeners))
+	var servers []*http.Server
 	for _, listener := range listeners {
+		server := a.newServer(requestContext, handler, computeConnectionLimit(len(listeners)))
+		servers = append(servers, server)
 		go func() { failures <- server.Serve(listener) }()
 	}
 	select {
@@ -48,29 +45,13 @@ func (a *Agent) Serve(ctx context.Context, listeners []net.Listener) (err error)
 	a.Close()
 
 	// The last Release calls get their responses. Watch calls never end by themselves.
-	flushContext, cancel := context.WithTimeout(context.Background(), flushTimeout)
-	defer cancel()
-	_ = server.Shutdown(flushContext)
-	cancelRequests()
-	return errors.Join(err, server.Close())
-}
-
-// trackConnections gives each request its connection, and tells the table when one closes.
-func (a *Agent) trackConnections(server *http.Server) {
-	var connections sync.Map // From net.Conn to *connection.
-	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
-		opened := &connection{openedAt: a.table.readRawTime()}
-		connections.Store(socket, opened)
-		return context.WithValue(ctx, connectionKey{}, opened)
+	flushTimer := time.AfterFunc(flushTimeout, cancelRequests)
+	defer flushTimer.Stop()
+	for _, server := range servers {
+		_ = server.Shutdown(requestContext)
+		err = errors.Join(err, server.Close())
 	}
-	server.ConnState = func(socket net.Conn, state http.ConnState) {
-		if state != http.StateClosed {
-			return
-		}
-		if closed, isKnown := connections.LoadAndDelete(socket); isKnown {
-			a.table.recordClose(closed.(*connection))
-		}
-	}
+	return err
 }
 
 // serverLogHandler moves the text of net/http's log lines into an attribute, because the
@@ -85,25 +66,45 @@ func (h serverLogHandler) Handle(ctx context.Context, record slog.Record) error 
 
 func (a *Agent) buildHandler() http.Handler {
 	mux := http.NewServeMux()
-	path, service := voleasev1.NewAgentServiceHandler(a,
-		connect.WithReadMaxBytes(maxMessageBytes),
+	volumeQuota := newRequestQuota()
+	path, service := a.buildService(volumeQuota, maxMessageBytes)
+	mux.Handle(path, volumeQuota.limitBodies(service))
+	mux.Handle("POST "+voleasev1.AgentServiceWatchProcedure, volumeQuota.limitBodies(a.buildWatchHandler(service)))
+
+	leaseQuota := newRequestQuota()
+	_, leaseService := a.buildService(leaseQuota, maxLeaseIDMessageBytes)
+	for _, procedure := range leaseIDProcedures {
+		mux.Handle(procedure, leaseQuota.limitBodies(leaseService))
+	}
+	handleReflection(mux)
+	return mux
+}
+
+func (a *Agent) buildService(quota requestQuota, maxRequestBytes int) (path string, service http.Handler) {
+	return voleasev1.NewAgentServiceHandler(a,
+		connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithCodec(protoCodec{}),
 		connect.WithCodec(jsonCodec{"json"}),
 		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+		quota.limitDecompression(),
 		// Compressing a response takes longer than sending it over a local socket.
 		connect.WithCompressMinBytes(maxMessageBytes),
 	)
-	mux.Handle(path, service)
-	mux.HandleFunc("POST "+voleasev1.AgentServiceWatchProcedure, func(response http.ResponseWriter, request *http.Request) {
+}
+
+func (a *Agent) buildWatchHandler(service http.Handler) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
 		controller := http.NewResponseController(response)
 		request = request.WithContext(context.WithValue(request.Context(), responseControllerKey{}, controller))
 		if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != "application/json" {
 			service.ServeHTTP(response, request)
-		} else if err := a.serveWatchAsJSONLines(response, request); err != nil {
+			return
+		}
+		err := a.serveWatchAsJSONLines(response, request)
+		if err != nil {
 			_ = connect.NewErrorWriter().Write(response, request, err) // The client may be gone.
 		}
-	})
-	handleReflection(mux)
-	return mux
+	}
 }
 
 // serveWatchAsJSONLines serves Watch to plain HTTP clients, which cannot read Connect's binary

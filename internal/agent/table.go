@@ -21,6 +21,11 @@ type acquisition struct {
 	rank      uint8
 	minToken  uint64
 	timeout   time.Duration
+	// replica is nil unless the volume uses generations.
+	replica *replicaRequest
+	// writer is nil unless the client has set sole_writer.
+	writer         *process
+	restartTimeout time.Duration
 }
 
 // acquirer starts and cancels acquisitions without blocking. Each started acquisition leads
@@ -76,6 +81,11 @@ func (t *table) addClaims(acquisitions []acquisition, from caller) ([]*claim, er
 	claims := make([]*claim, len(acquisitions))
 	from.connection.callCount++
 	for i, request := range acquisitions {
+		claims[i] = t.adoptClaim(request, now)
+		if claims[i] != nil {
+			claims[i].recordCall(from)
+			continue
+		}
 		c := newClaim(t.generateID(), request, now+request.timeout)
 		if reason := t.startClaim(c); reason != voleasev1.Reason_REASON_UNSPECIFIED {
 			c = newEndedClaim(0, reason)
@@ -93,6 +103,8 @@ func (t *table) startClaim(c *claim) voleasev1.Reason {
 	switch {
 	case t.isDraining || t.isShuttingDown:
 		return voleasev1.Reason_REASON_DRAINING
+	case c.hasWriterExited():
+		return voleasev1.Reason_REASON_RELEASED
 	case t.byVolume[c.volume] != nil:
 		return voleasev1.Reason_REASON_ALREADY_CLAIMED
 	case t.acquirer.startAcquisition(c.acquisition) != nil:
@@ -149,12 +161,25 @@ func (t *table) findClaims(ids []uint64, from caller) []*claim {
 func (t *table) subscribe(claims []*claim) (time.Duration, <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	now, delay, wakeup := t.readRawTime(), maxKeepAliveTimeout, make(chan struct{}, 1)
+	now := t.readRawTime()
+	delay := maxKeepAliveTimeout
+	s := &subscription{wakeup: make(chan struct{}, 1)}
+	standbyCount := 0
 	for _, c := range claims {
-		c.wakeup = wakeup
-		delay = min(delay, c.getKeepAliveDelay(now))
+		c.subscription = s
+		if c.lease == nil {
+			standbyCount++
+		}
+		if c.hasUnreportedGrant() {
+			s.coalescesGrants = true
+		} else {
+			delay = min(delay, c.getKeepAliveDelay(now))
+		}
 	}
-	return delay, wakeup
+	if s.coalescesGrants {
+		delay = min(delay, time.Duration(standbyCount)*grantDelayPerStandby, time.Duration(len(t.byID))*grantDelayPerClaim)
+	}
+	return delay, s.wakeup
 }
 
 // buildResponse is the only source of deadlines.
@@ -191,6 +216,9 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 	case c.isSuspended:
 		close(c.finished)
 	case c.lease != nil:
+		if reason == voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT {
+			c.lease.MarkFailed()
+		}
 		c.lease.StartRelease()
 	default:
 		t.acquirer.cancelAcquisition(c.volume)
@@ -203,9 +231,28 @@ func (t *table) markEnded(c *claim, reason voleasev1.Reason) {
 	c.notifyChange()
 }
 
-func (t *table) recordGrant(volume placement.VolumeID, lease heldLease) {
+// outcome is a grant, or the end of an acquisition if lease is nil.
+type outcome struct {
+	volume placement.VolumeID
+	lease  heldLease
+	reason voleasev1.Reason
+}
+
+// recordOutcomes locks the table once. Each outcome wakes a KeepAlive, whose response and next request
+// hold the lock for a time proportional to their batch.
+func (t *table) recordOutcomes(outcomes []outcome) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for _, o := range outcomes {
+		if o.lease != nil {
+			t.recordGrant(o.volume, o.lease)
+		} else {
+			t.recordEnd(o.volume, o.reason)
+		}
+	}
+}
+
+func (t *table) recordGrant(volume placement.VolumeID, lease heldLease) {
 	c := t.byVolume[volume]
 	c.lease, c.grantedAt = lease, t.readRawTime()
 	close(c.decided)
@@ -216,8 +263,6 @@ func (t *table) recordGrant(volume placement.VolumeID, lease heldLease) {
 }
 
 func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	c := t.byVolume[volume]
 	delete(t.byVolume, volume)
 	if !c.hasEnded() {

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 	"github.com/jinhae-cloud/volease/internal/hostclock"
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -22,6 +23,7 @@ type fixture struct {
 	hasStandby     bool
 	isCancelled    bool
 	isReleased     bool
+	hasFailed      bool
 	startCount     int
 	connection     *connection
 	onStartRelease func()
@@ -39,10 +41,15 @@ func (f *fixture) cancelAcquisition(placement.VolumeID)   { f.isCancelled = true
 func (f *fixture) Token() uint64                          { return 7 }
 func (f *fixture) TimeLeft() time.Duration                { return f.leaseDeadline.GetTimeLeft(f.now) }
 func (f *fixture) HasStandby() bool                       { return f.hasStandby }
+func (f *fixture) MarkFailed()                            { f.hasFailed = !f.isReleased }
 func (f *fixture) StartRelease()                          { f.isReleased = true; f.onStartRelease() }
 func (f *fixture) ConfirmStandby(context.Context) error   { return errors.ErrUnsupported }
 func (f *fixture) Release(context.Context) error          { return errors.ErrUnsupported }
 func (f *fixture) Transfer(context.Context, string) error { return errors.ErrUnsupported }
+
+func (f *fixture) PublishGeneration(context.Context, volease.Generation) error {
+	return errors.ErrUnsupported
+}
 
 func (f *fixture) describeCaller() caller {
 	return caller{receivedAt: getRawTime(f.now), sharesClocks: true, connection: f.connection}
@@ -88,6 +95,17 @@ const (
 	noReason      = voleasev1.Reason_REASON_UNSPECIFIED
 	reasonDrain   = voleasev1.Reason_REASON_DRAINING
 )
+
+func TestOnlyKeepAliveTimeoutIsReportedAsFailure(t *testing.T) {
+	released := newFixture()
+	released.releaseClaims(released.addHeldClaim(time.Second))
+	timedOut := newFixture()
+	timedOut.addHeldClaim(time.Second)
+	timedOut.advanceClock(time.Second)
+	if released.hasFailed || !timedOut.hasFailed {
+		t.Errorf("hasFailed = %t after a release and %t after a timeout, expected false and true", released.hasFailed, timedOut.hasFailed)
+	}
+}
 
 // Whatever the order of events, the table neither releases a lease nor lets it expire while a
 // local client, or a remote one with a slow clock, has a deadline that has not passed.
@@ -197,6 +215,30 @@ func TestDrainKeepsLeaseWithoutStandby(t *testing.T) {
 	f.endDrain()
 	expectState(t, f.sendKeepAlive(claims), stateStopping, reasonDrain)
 	expectState(t, f.buildResponse(f.addClaim(time.Second), caller{}).Leases[0], stateEnded, reasonDrain)
+}
+
+func TestKeepAliveCoalescesOnlyGrantsThatFollowUnreportedOne(t *testing.T) {
+	f := newFixture()
+	claims := append(f.addClaim(time.Second), newClaim(1, acquisition{timeout: time.Second}, never))
+	_, wakeup := f.subscribe(claims)
+	f.recordGrant(f.volume, f)
+	if len(wakeup) != 1 {
+		t.Error("the first grant did not wake the waiting KeepAlive")
+	}
+	delay, wakeup := f.subscribe(claims)
+	claims[1].lease = f
+	claims[1].notifyChange()
+	if delay != grantDelayPerClaim || len(wakeup) != 0 {
+		t.Errorf("delay = %v with %d wakeups after the second grant, expected %v and 0", delay, len(wakeup), grantDelayPerClaim)
+	}
+	delay, wakeup = f.subscribe(claims)
+	if delay != 0 {
+		t.Errorf("delay = %v without a standby, expected 0", delay)
+	}
+	f.recordEnd(f.volume, voleasev1.Reason_REASON_EXPIRED)
+	if len(wakeup) != 1 {
+		t.Error("the expiry did not wake the waiting KeepAlive")
+	}
 }
 
 func TestGrantAfterWithdrawalIsReleased(t *testing.T) {

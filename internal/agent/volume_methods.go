@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/hostclock"
 )
 
 // GenerateVolumeID implements voleasev1.AgentServiceHandler.
@@ -40,13 +42,18 @@ func (a *Agent) Lookup(ctx context.Context, request *voleasev1.LookupRequest) (*
 	}
 	defer a.lookupQuota.Release(int64(len(volumes)))
 	holders, err := a.config.Client.LookupBatch(ctx, volumes)
+	if errors.Is(err, volease.ErrKeyRejected) {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
 	if err != nil {
 		return nil, err
 	}
 	storage := make([]voleasev1.Holder, len(holders))
 	response := &voleasev1.LookupResponse{Holders: make([]*voleasev1.Holder, len(holders))}
 	for i, holder := range holders {
-		storage[i].Server, storage[i].Token = holder.Server, holder.Token
+		storage[i].Server = holder.Server
+		storage[i].Token = holder.Token
+		storage[i].ServiceAddress = holder.ServiceAddress
 		response.Holders[i] = &storage[i]
 	}
 	return response, nil
@@ -59,11 +66,13 @@ func (a *Agent) Watch(ctx context.Context, request *voleasev1.WatchRequest, stre
 
 // streamObservations disconnects a client that stops reading, instead of queueing for it.
 func (a *Agent) streamObservations(ctx context.Context, request *voleasev1.WatchRequest, send func(*voleasev1.WatchResponse) error) error {
+	receivedAt := hostclock.Now()
 	volumes, err := a.admitLookups(request.VolumeIds)
 	if err != nil {
 		return err
 	}
 	defer a.lookupQuota.Release(int64(len(volumes)))
+	ctx.Value(reservationKey{}).(*reservation).release() // From here on, lookupQuota bounds the call.
 	watcher, err := a.config.Client.Watch(ctx, volumes)
 	if err != nil {
 		return err
@@ -77,22 +86,27 @@ func (a *Agent) streamObservations(ctx context.Context, request *voleasev1.Watch
 		}
 		// An error in setting a deadline means that the connection is closed, which send reports.
 		_ = controller.SetWriteDeadline(time.Now().Add(ioTimeout))
-		if err := send(a.buildWatchResponse(observations)); err != nil {
+		if err := send(a.buildWatchResponse(observations, receivedAt)); err != nil {
 			return err
 		}
 		_ = controller.SetWriteDeadline(time.Time{})
 	}
 }
 
-func (a *Agent) buildWatchResponse(observations []volease.Observation) *voleasev1.WatchResponse {
+func (a *Agent) buildWatchResponse(observations []volease.Observation, receivedAt hostclock.Time) *voleasev1.WatchResponse {
+	// A pause between these two readings makes the observations appear older.
+	callDuration := time.Duration(hostclock.Now().Boottime - receivedAt.Boottime)
 	now := a.config.Client.Now()
 	response := &voleasev1.WatchResponse{Observations: make([]*voleasev1.Observation, len(observations))}
 	for i, observation := range observations {
+		age := now.Sub(observation.AskedAt)
 		response.Observations[i] = &voleasev1.Observation{
-			VolumeId: observation.ID.String(),
-			Server:   observation.Holder.Server,
-			Token:    observation.Holder.Token,
-			AgeMs:    uint32(now.Sub(observation.AskedAt).Milliseconds() + 1),
+			VolumeId:       observation.ID.String(),
+			Server:         observation.Holder.Server,
+			Token:          observation.Holder.Token,
+			AgeMs:          uint32(age.Milliseconds() + 1),
+			AskedAfterMs:   uint64(max(0, callDuration-age).Milliseconds()),
+			ServiceAddress: observation.Holder.ServiceAddress,
 		}
 	}
 	return response

@@ -5,6 +5,7 @@ package atomicfile
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,6 +16,28 @@ import (
 // An existing file keeps its permissions and its owner, so that a service can still read a
 // file that root has replaced. A symbolic link is followed.
 func Write(path string, data []byte, mode fs.FileMode) error {
+	return WriteStream(path, mode, newContentWriter(data))
+}
+
+// WriteStream is Write with the content that writeContent produces. If that fails, path is unchanged.
+func WriteStream(path string, mode fs.FileMode, writeContent func(io.Writer) error) error {
+	return replaceFile(path, writeContent, func(file *os.File) error { return copyAttributes(file, path, mode) })
+}
+
+// WriteOwned is Write for a file that only this process's user needs: that user always becomes its owner,
+// and mode its permissions. It needs no privilege, whoever owns an existing file.
+func WriteOwned(path string, data []byte, mode fs.FileMode) error {
+	return replaceFile(path, newContentWriter(data), func(file *os.File) error { return file.Chmod(mode) })
+}
+
+func newContentWriter(data []byte) func(io.Writer) error {
+	return func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	}
+}
+
+func replaceFile(path string, writeContent func(io.Writer) error, setAttributes func(*os.File) error) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
@@ -23,8 +46,8 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	err = errors.Join(err, setAttributes(file, path, mode), file.Sync(), file.Close())
+	err = writeContent(file)
+	err = errors.Join(err, setAttributes(file), file.Sync(), file.Close())
 	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}
@@ -34,12 +57,19 @@ func Write(path string, data []byte, mode fs.FileMode) error {
 	return SyncDirectory(directory)
 }
 
-func setAttributes(file *os.File, replacedPath string, mode fs.FileMode) error {
+func copyAttributes(file *os.File, replacedPath string, mode fs.FileMode) error {
 	replaced, err := os.Stat(replacedPath)
 	if err != nil {
 		return file.Chmod(mode)
 	}
-	if owner, ok := replaced.Sys().(*syscall.Stat_t); ok {
+	created, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	owner := replaced.Sys().(*syscall.Stat_t)
+	creator := created.Sys().(*syscall.Stat_t)
+	// A system call filter may deny even a chown that changes nothing.
+	if owner.Uid != creator.Uid || owner.Gid != creator.Gid {
 		if err := file.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
 			return err
 		}

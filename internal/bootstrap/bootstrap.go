@@ -115,7 +115,7 @@ func listFiles(options Options, m *placement.Map, signingKey ed25519.PrivateKey,
 		return nil, err
 	}
 	common := config.Node{
-		ClusterPublicKey: placement.FormatPublicKey(signingKey.Public().(ed25519.PublicKey)),
+		ClusterPublicKey: placement.DerivePublicKey(signingKey).String(),
 		KeyringFile:      KeyringFile,
 		Acceptors:        selectSeeds(m.Acceptors),
 	}

@@ -2,7 +2,6 @@ package bootstrap
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -75,7 +74,7 @@ func (c *Cluster) WaitForState(ctx context.Context, acceptors []placement.Accept
 	if err != nil {
 		return err
 	}
-	client := control.Client{Keyring: keys, PublicKey: c.Operator.SigningKey.Public().(ed25519.PublicKey)}
+	client := control.Client{Keyring: keys, PublicKey: placement.DerivePublicKey(c.Operator.SigningKey)}
 	for _, acceptor := range acceptors {
 		for {
 			status, err := client.GetStatus(ctx, acceptor)

@@ -2,17 +2,11 @@ package cli
 
 import (
 	"errors"
-	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/acceptornode"
 )
-
-// acceptorGCPercent applies unless GOGC is set. Records hold no pointers, so a collection is cheap, and
-// under churn the default would double the resident memory.
-const acceptorGCPercent = 30
 
 func (a *application) newAcceptorCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -32,6 +26,7 @@ for "volease map push". Run "volease ok-to-stop" before stopping it.`,
 }
 
 func (a *application) runAcceptor(command *cobra.Command, _ []string) error {
+	finishStartup := a.prepareDaemon()
 	settings, err := a.loadNode(command, "name", "listen", "state-directory", "cluster-public-key", "keyring-file")
 	if err != nil {
 		return err
@@ -40,9 +35,7 @@ func (a *application) runAcceptor(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return newUsageError("%w", err)
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(acceptorGCPercent)
-	}
+	acceptornode.LimitGarbage()
 	logger, flush := a.newLogger(command)
 	defer flush()
 	nodeConfig.Logger, nodeConfig.BuildVersion = logger, getBuildVersion()
@@ -54,6 +47,7 @@ func (a *application) runAcceptor(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return errors.Join(err, node.Close())
 	}
+	finishStartup()
 	select {
 	case <-command.Context().Done():
 	case <-node.Done():

@@ -38,7 +38,7 @@ confirmed or its last deadline has passed, and exits within 13 s.`,
 		RunE:    func(command *cobra.Command, _ []string) error { return a.runAgent(command, options) },
 	}
 	addClusterFlags(command)
-	addNodeFlags(command, "name", "location", "listen", "metrics-listen")
+	addNodeFlags(command, "name", "location", "listen", "advertised-address", "service-address", "metrics-listen")
 	flags := command.Flags()
 	flags.StringVar(&options.socketPath, "socket", defaultAgentSocket, "`path` of the API's Unix socket; empty for none")
 	flags.StringVar(&options.socketGroup, "socket-group", "", "`group` that may use the socket, besides the agent's user")
@@ -52,6 +52,7 @@ confirmed or its last deadline has passed, and exits within 13 s.`,
 }
 
 func (a *application) runAgent(command *cobra.Command, options agentOptions) error {
+	finishStartup := a.prepareDaemon()
 	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
 		return err
@@ -62,7 +63,7 @@ func (a *application) runAgent(command *cobra.Command, options agentOptions) err
 	}
 	options.isLookupOnly = options.isLookupOnly || keys.IsReadOnly()
 	if options.isLookupOnly {
-		node.Name = cmp.Or(node.Name, lookupClientName)
+		node.Name = cmp.Or(node.Name, keys.ServerName, lookupClientName)
 	}
 	listeners, err := openAgentListeners(options)
 	for _, listener := range listeners {
@@ -84,6 +85,7 @@ func (a *application) runAgent(command *cobra.Command, options agentOptions) err
 		return err
 	}
 	defer monitor.Close()
+	finishStartup()
 	for _, listener := range listeners {
 		logger.Info("agent is listening", "address", listener.Addr().String(), "lookup_only", options.isLookupOnly)
 	}

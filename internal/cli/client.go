@@ -8,9 +8,10 @@ import (
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/config"
+	"github.com/jinhae-cloud/volease/internal/keyring"
 )
 
-// lookupClientName is the name of every client that only looks up. No other node shows it.
+// lookupClientName is the name of every client that only looks up, unless its credential has one. No other node shows it.
 const lookupClientName = "volease-cli"
 
 var errNoMapSource = newUsageError("neither acceptors nor map_file is set; put one in the file named by --config, or use --acceptors")
@@ -22,8 +23,8 @@ func (a *application) openClient(command *cobra.Command, node config.Node) (clie
 	}
 	logger, flushLogger := a.newLogger(command)
 	client, err = volease.Open(volease.Config{
-		Name: node.Name, Location: node.Location, Listen: node.Listen, ClusterPublicKey: node.ClusterPublicKey,
-		KeyringFile: node.KeyringFile, MapFile: node.MapFile, Acceptors: node.Acceptors, Logger: logger,
+		Name: node.Name, Location: node.Location, Listen: node.Listen, AdvertisedAddress: node.AdvertisedAddress, ClusterPublicKey: node.ClusterPublicKey,
+		KeyringFile: node.KeyringFile, MapFile: node.MapFile, Acceptors: node.Acceptors, ServiceAddress: node.ServiceAddress, Logger: logger,
 	})
 	if err != nil {
 		flushLogger()
@@ -41,6 +42,11 @@ func (a *application) openClient(command *cobra.Command, node config.Node) (clie
 // a running server.
 func (a *application) openLookupClient(command *cobra.Command, node config.Node) (client *volease.Client, closeClient func(), err error) {
 	node.Name = lookupClientName
+	keys, err := keyring.Load(node.KeyringFile)
+	if err == nil && keys.ServerName != "" { // volease.Open reports the error.
+		node.Name = keys.ServerName
+	}
+	node.AdvertisedAddress = ""
 	if address, err := netip.ParseAddrPort(node.Listen); err == nil {
 		node.Listen = netip.AddrPortFrom(address.Addr(), 0).String()
 	}

@@ -56,6 +56,9 @@ func (a *application) runClusterInit(command *cobra.Command, topologyFile string
 	if etcd := options.Etcd; len(etcd.Endpoints) == 0 && etcd.Prefix+etcd.CAFile+etcd.CertFile+etcd.KeyFile != "" {
 		return newUsageError("the --etcd-* flags need --etcd-endpoints")
 	}
+	if err := options.Etcd.ValidateEndpoints(); err != nil {
+		return newUsageError("--etcd-endpoints: %w", err)
+	}
 	workingDirectory, err := os.Getwd()
 	if err != nil {
 		return err
@@ -90,7 +93,8 @@ func (a *application) runClusterInit(command *cobra.Command, topologyFile string
 		fmt.Fprintf(table, "cluster\t%v\nacceptors\t%d\nhomes\t%d\ncells\t%d\n\n", m.ClusterID, len(m.Acceptors), len(m.Homes), len(m.Cells))
 		fmt.Fprintf(table, "Copy from %s\tto\n", options.Directory)
 		fmt.Fprintf(table, "%s, %s\teach acceptor\n", bootstrap.FormatAcceptorFile("NAME"), bootstrap.KeyringFile)
-		fmt.Fprintf(table, "%s, %s, %s\teach storage server\n", bootstrap.ServerFile, bootstrap.KeyringFile, bootstrap.MapFile)
+		fmt.Fprintf(table, "%s, %s\teach storage server, with its credential from \"volease key server\" as %s\n",
+			bootstrap.ServerFile, bootstrap.MapFile, bootstrap.KeyringFile)
 		fmt.Fprintf(table, "%s, %s, %s\teach lookup client\n\n", bootstrap.LookupFile, bootstrap.ReaderFile, bootstrap.MapFile)
 		fmt.Fprintf(table, "Start each acceptor with: volease acceptor --config %s\n", bootstrap.FormatAcceptorFile("NAME"))
 		fmt.Fprintf(table, "Then activate the cluster: volease map push --config %s\n", filepath.Join(options.Directory, bootstrap.AdminFile))

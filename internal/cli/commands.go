@@ -10,7 +10,8 @@ func (a *application) listCommands() []*cobra.Command {
 		a.newAgentCommand(),
 		a.newDrainCommand(),
 		a.newRunCommand(),
-		newGuardCommand(),
+		a.newReleaseExitedCommand(),
+		a.newGuardCommand(),
 
 		// Volumes.
 		a.newVolumeCommand(),
@@ -27,6 +28,7 @@ func (a *application) listCommands() []*cobra.Command {
 		a.newDevCommand(),
 		a.newClusterCommand(),
 		a.newKeyCommand(),
+		a.newSigningKeyCommand(),
 		a.newVersionCommand(),
 	}
 }

@@ -17,8 +17,9 @@ func (a *application) newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev --dir DIR",
 		Short: "Run a local cluster in the foreground",
-		Long: `Starts one process per acceptor on loopback addresses, and prints a line that starts with
-"ready" once leases can be won. Acceptors that exit are not restarted.
+		Long: `Starts one process per acceptor on loopback addresses, and one for "map push --follow". Prints a
+line that starts with "ready" once leases can be won, and the URL of the status page. Processes
+that exit are not restarted.
 
 DIR/server.yaml is a configuration for any number of local commands. DIR/processes.json lists
 each node's name, role, pid and argv; running argv restarts that node. A DIR that already holds
@@ -48,10 +49,13 @@ func (a *application) runDev(command *cobra.Command, options devcluster.Options)
 			len(cluster.Map.Acceptors), cluster.Map.Timing.MaxLeaseDuration/100*101)
 	}
 	options.OnExit = func(err error) { fmt.Fprintln(command.ErrOrStderr(), err) }
-	options.OnReady = func(cluster *bootstrap.Cluster) {
+	options.OnReady = func(cluster *bootstrap.Cluster, statusPageURL string) {
 		serverFile := cluster.GetPath(bootstrap.ServerFile)
-		result := map[string]any{"ready": true, "config": serverFile, "processes": cluster.GetPath(devcluster.ProcessesFile)}
-		if err := a.printResult(command, result, func(table io.Writer) { fmt.Fprintln(table, "ready: use --config", serverFile) }); err != nil {
+		result := map[string]any{"ready": true, "config": serverFile, "processes": cluster.GetPath(devcluster.ProcessesFile), "status_page": statusPageURL}
+		writeLines := func(table io.Writer) {
+			fmt.Fprintf(table, "ready: use --config %s\nstatus page: %s\n", serverFile, statusPageURL)
+		}
+		if err := a.printResult(command, result, writeLines); err != nil {
 			options.OnExit(err)
 		}
 	}

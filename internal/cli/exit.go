@@ -23,7 +23,7 @@ const (
 // inputErrors have the exit code exitUsage, like errors in a YAML file.
 var inputErrors = []error{
 	fs.ErrNotExist, placement.ErrBadSignature, placement.ErrInvalidVolumeID, placement.ErrOtherCluster, placement.ErrUnknownHome,
-	keyring.ErrReadOnly, volease.ErrReadOnly,
+	keyring.ErrNotMember, volease.ErrReadOnly,
 }
 
 // exitError selects an exit code. If err is nil, Main prints no message.

@@ -13,17 +13,14 @@ import (
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/config"
 	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/diagnosis"
 	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
 
-// The values of explainResult.Diagnosis.
 const (
-	diagnosisHeld         = "held"
-	diagnosisNoMajority   = "no_majority"
-	diagnosisHolderSilent = "holder_silent"
-	diagnosisContended    = "contended"
-	diagnosisFree         = "free"
+	recordPollInterval = 50 * time.Millisecond
+	// renewalSlack covers the retransmissions of a renewal.
+	renewalSlack = 500 * time.Millisecond
 )
 
 type explainResult struct {
@@ -33,16 +30,9 @@ type explainResult struct {
 	Home       string           `json:"home"`
 	// The holder is the result of a lookup; the members' records are only hints (R9).
 	holderResult
-	Diagnosis   string         `json:"diagnosis"`
-	Explanation string         `json:"explanation"`
-	Members     []memberRecord `json:"members"`
-}
-
-type memberRecord struct {
-	// Role is "member", or in a joint cell also "leaving" or "joining".
-	Role   string         `json:"role"`
-	Status acceptorStatus `json:"status"`
-	Record control.Record `json:"record"`
+	Diagnosis   string             `json:"diagnosis"`
+	Explanation string             `json:"explanation"`
+	Members     []diagnosis.Member `json:"members"`
 }
 
 func (a *application) newExplainCommand() *cobra.Command {
@@ -66,7 +56,7 @@ func (a *application) runExplain(command *cobra.Command, arguments []string) err
 	if err != nil {
 		return err
 	}
-	survey, err := view.surveyCluster(command.Context())
+	survey, err := view.client.SurveyCluster(command.Context(), view.m)
 	if err != nil {
 		return err
 	}
@@ -79,11 +69,26 @@ func (a *application) runExplain(command *cobra.Command, arguments []string) err
 	if err != nil {
 		return err
 	}
+	readRecords := func() []diagnosis.Member {
+		return diagnosis.CollectRecords(command.Context(), view.client, survey, m.Cells[volume.Cell], id)
+	}
+	var renewed control.Record
+	if holder.Server == "" {
+		renewed = waitForRenewal(command.Context(), m.Timing.RenewInterval+renewalSlack, readRecords)
+	}
+	if renewed.Holder != "" {
+		// That server may have won or resumed since the first lookup.
+		holder, err = a.confirmHolder(command, view.settings, survey, id)
+		if err != nil {
+			return err
+		}
+	}
 	result := explainResult{
 		Name: id.Name(), MapVersion: m.Version, Cell: volume.Cell, Home: m.GetHome(volume.Cell).String(),
-		holderResult: newHolderResult(holder), Members: collectRecords(command.Context(), view.client, survey, m.Cells[volume.Cell], id),
+		holderResult: newHolderResult(holder), Members: readRecords(),
 	}
-	result.Diagnosis, result.Explanation = diagnoseVolume(m.Cells[volume.Cell], result.Members, holder)
+	held := control.Record{Holder: holder.Server, Token: holder.Token}
+	result.Diagnosis, result.Explanation = diagnosis.DiagnoseVolume(m.Cells[volume.Cell], result.Members, held, renewed)
 	if err := a.printResult(command, result, result.writeTable); err != nil || result.Holder != nil {
 		return err
 	}
@@ -104,71 +109,23 @@ func (a *application) confirmHolder(command *cobra.Command, settings config.Node
 	return a.lookUpHolder(command, settings, id, defaultLookupTimeout)
 }
 
-// collectRecords asks the members of cell that answered the survey for their records.
-func collectRecords(ctx context.Context, client control.Client, survey control.Survey, cell placement.Cell, id placement.VolumeID) []memberRecord {
-	var indexes []int
-	for index, acceptor := range survey.Map.Acceptors {
-		if cell.HasMember(acceptor.ID) {
-			indexes = append(indexes, index)
+// waitForRenewal returns a record whose expiry advances within timeout, or the zero Record. It returns at once if
+// no record is live.
+func waitForRenewal(ctx context.Context, timeout time.Duration, readRecords func() []diagnosis.Member) control.Record {
+	isLive := func(member diagnosis.Member) bool { return member.Record.Holder != "" }
+	previous := readRecords()
+	for start := time.Now(); slices.ContainsFunc(previous, isLive) && time.Since(start) < timeout && ctx.Err() == nil; {
+		time.Sleep(recordPollInterval)
+		current := readRecords()
+		for index, member := range current {
+			earlier := previous[index].Record
+			if member.Record.Holder == earlier.Holder && member.Record.Token == earlier.Token && member.Record.TimeLeft > earlier.TimeLeft {
+				return member.Record
+			}
 		}
+		previous = current
 	}
-	records := control.CallEach(indexes, func(index int) (control.Record, error) {
-		if status := survey.Statuses[index]; status.Err != nil || status.Value.MapVersion < cell.Epoch {
-			return control.Record{}, status.Err
-		}
-		return client.GetRecord(ctx, survey.Map.Acceptors[index], id)
-	})
-	members := make([]memberRecord, len(indexes))
-	for position, index := range indexes {
-		acceptor, status := survey.Map.Acceptors[index], survey.Statuses[index]
-		status.Err = records[position].Err
-		members[position] = memberRecord{Role: "member", Status: newAcceptorStatus(acceptor, status), Record: records[position].Value}
-		if !slices.Contains(cell.Members, acceptor.ID) {
-			members[position].Role = "joining"
-		} else if cell.IsJoint() && !slices.Contains(cell.NextMembers, acceptor.ID) {
-			members[position].Role = "leaving"
-		}
-	}
-	return members
-}
-
-// diagnoseVolume explains the state of a volume. holder is zero if the lookup gave "unknown".
-func diagnoseVolume(cell placement.Cell, members []memberRecord, holder volease.Holder) (diagnosis, explanation string) {
-	records := map[placement.MemberID]control.Record{}
-	var longest control.Record
-	var absentNames []string
-	for _, member := range members {
-		records[member.Status.ID] = member.Record
-		if !member.Record.CanVote {
-			absentNames = append(absentNames, member.Status.Name)
-		} else if member.Record.TimeLeft > longest.TimeLeft {
-			longest = member.Record
-		}
-	}
-	hasVotingMajority := reconfig.HasQuorum(cell, func(member placement.MemberID) bool { return records[member].CanVote })
-	hasFreeMajority := reconfig.HasQuorum(cell, func(member placement.MemberID) bool {
-		return records[member].CanVote && records[member].Holder == ""
-	})
-	hasOneOwner := !slices.ContainsFunc(members, func(member memberRecord) bool {
-		return member.Record.Holder != "" && member.Record.Holder != longest.Holder
-	})
-	timeLeft := longest.TimeLeft.Round(time.Millisecond)
-	switch {
-	case holder.Server != "" && hasVotingMajority:
-		return diagnosisHeld, fmt.Sprintf("%s holds the lease with token %d.", holder.Server, holder.Token)
-	case holder.Server != "":
-		return diagnosisHeld, fmt.Sprintf("%s holds the lease with token %d, but may be unable to renew it: %s do not vote or cannot be reached from here.",
-			holder.Server, holder.Token, joinLimited(absentNames))
-	case !hasVotingMajority:
-		return diagnosisNoMajority, fmt.Sprintf("No server can win: the cell has no voting majority, because %s do not vote or cannot be reached from here.",
-			joinLimited(absentNames))
-	case hasFreeMajority:
-		return diagnosisFree, "The lease is free, and a majority would grant it: no server asks for it, or those that do cannot reach the cell or use an unknown key."
-	case hasOneOwner:
-		return diagnosisHolderSilent, fmt.Sprintf("%s at %v has live records but does not confirm: it has crashed, is paused or cannot be reached from here. "+
-			"Unless it renews them, another server can win within %v.", longest.Holder, longest.HolderAddress, timeLeft)
-	}
-	return diagnosisContended, fmt.Sprintf("Several servers have live records and none confirms. Unless one wins, the records expire within %v.", timeLeft)
+	return control.Record{}
 }
 
 func (r explainResult) writeTable(table io.Writer) {
@@ -178,6 +135,6 @@ func (r explainResult) writeTable(table io.Writer) {
 		record := member.Record
 		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%s\t%d\t%s\t%d\t%d\t%s\n", member.Status.Name, member.Status.Location, member.Role, record.CanVote,
 			cmp.Or(record.Holder, "-"), record.Token, formatPositiveDuration(record.TimeLeft), record.PromisedCounter, record.TombstoneCount,
-			member.Status.describeState())
+			member.Status.Describe())
 	}
 }

@@ -16,11 +16,11 @@ import (
 func (a *application) newKeyCommand() *cobra.Command {
 	group := &cobra.Command{
 		Use:   "key",
-		Short: "Rotate keys and issue read-only credentials",
+		Short: "Rotate keys, issue credentials and exclude servers",
 		Long: fmt.Sprintf(`These commands edit the keyring file. Running nodes reload their copy within %v.
 
 To rotate, run "key add", "key use NEW_ID" and "key remove OLD_ID". After each step, copy the
-keyring to every node, issue the read-only credentials again, and wait for the reload.`, keyring.PollInterval),
+keyring to the nodes that have it, issue the credentials again, and wait for the reload.`, keyring.PollInterval),
 	}
 	group.AddCommand(
 		&cobra.Command{Use: "list", Short: "List the keys, without their secrets", Args: cobra.NoArgs, RunE: a.runKeyList},
@@ -28,7 +28,9 @@ keyring to every node, issue the read-only credentials again, and wait for the r
 		a.newKeyEditCommand("use KEY_ID", "Send with a key that every node already accepts", (*keyring.Keyring).UseKey),
 		a.newKeyEditCommand("remove KEY_ID", "Stop accepting a key that no node sends with", (*keyring.Keyring).RemoveKey),
 		a.newKeyReaderCommand(),
+		a.newKeyServerCommand(),
 	)
+	group.AddCommand(a.newDenyListCommands()...)
 	for _, command := range group.Commands() {
 		addNodeFlags(command, "keyring-file")
 	}
@@ -85,36 +87,51 @@ func (a *application) editKeyring(command *cobra.Command, edit func(*keyring.Key
 	if err := keys.Save(path); err != nil {
 		return err
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "Updated %s. Copy it to every node, issue the read-only credentials again, and wait %v before the next step.\n",
+	fmt.Fprintf(command.ErrOrStderr(), "Updated %s. Copy it to every node that has it, issue the credentials again, and wait %v before the next step.\n",
 		path, 2*keyring.PollInterval)
 	return a.printKeyring(command, keys)
 }
 
 func (a *application) newKeyReaderCommand() *cobra.Command {
-	var outputFile string
-	command := &cobra.Command{
+	return a.completeCredentialCommand(&cobra.Command{
 		Use:   "reader NAME --out FILE",
 		Short: "Write a read-only credential, which can only look up and watch",
 		Long: `Writes the credential for NAME, such as a VM host's name. Use FILE as that client's keyring_file.
 The same NAME gives the same identity, so running this again updates a credential during a rotation.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			path, keys, err := a.loadKeyringFile(command)
-			if err != nil {
-				return err
-			}
-			reader, err := keys.DeriveReader(keyring.ComputeReaderID(arguments[0]))
-			if err != nil {
-				return newUsageError("%s: %w", path, err)
-			}
-			if err := checkCredentialTarget(outputFile); err != nil {
-				return err
-			}
-			if err := reader.Save(outputFile); err != nil {
-				return err
-			}
-			return a.printKeyring(command, reader)
-		},
+	}, func(keys *keyring.Keyring, name string) (*keyring.Keyring, error) {
+		return keys.DeriveReader(keyring.ComputeReaderID(name))
+	})
+}
+
+func (a *application) newKeyServerCommand() *cobra.Command {
+	return a.completeCredentialCommand(&cobra.Command{
+		Use:   "server NAME --out FILE",
+		Short: "Write a server credential, which holds leases only as NAME",
+		Long: `Writes the credential of the storage server NAME. Use FILE as that server's keyring_file, in place of
+the members' keyring. Run this again to update it during a rotation. "key deny NAME" excludes it.`,
+	}, (*keyring.Keyring).DeriveServer)
+}
+
+func (a *application) completeCredentialCommand(command *cobra.Command, derive func(*keyring.Keyring, string) (*keyring.Keyring, error)) *cobra.Command {
+	var outputFile string
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		path, keys, err := a.loadKeyringFile(command)
+		if err != nil {
+			return err
+		}
+		credential, err := derive(keys, arguments[0])
+		if err != nil {
+			return newUsageError("%s: %w", path, err)
+		}
+		if err := checkCredentialTarget(outputFile); err != nil {
+			return err
+		}
+		err = credential.Save(outputFile)
+		if err != nil {
+			return err
+		}
+		return a.printKeyring(command, credential)
 	}
 	command.Flags().StringVar(&outputFile, "out", "", "credential `file` to write")
 	cobra.CheckErr(command.MarkFlagRequired("out"))
@@ -126,8 +143,8 @@ func checkCredentialTarget(path string) error {
 	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode().IsRegular() && info.Size() == 0 {
 		return nil
 	}
-	if existing, err := keyring.Load(path); err != nil || !existing.IsReadOnly() {
-		return newUsageError("--out %s exists and is not a read-only credential", path)
+	if existing, err := keyring.Load(path); err != nil || existing.IsMember() {
+		return newUsageError("--out %s exists and is not a read-only credential or a server credential", path)
 	}
 	return nil
 }
@@ -136,9 +153,10 @@ func (a *application) printKeyring(command *cobra.Command, keys *keyring.Keyring
 	result := struct {
 		ClusterID    string   `json:"cluster_id"`
 		IsReadOnly   bool     `json:"read_only"`
+		ServerName   string   `json:"server_name,omitempty"`
 		PrimaryKeyID uint32   `json:"primary_key_id"`
 		KeyIDs       []uint32 `json:"key_ids"`
-	}{ClusterID: keys.ClusterID.String(), IsReadOnly: keys.IsReadOnly(), PrimaryKeyID: keys.PrimaryID}
+	}{ClusterID: keys.ClusterID.String(), IsReadOnly: keys.IsReadOnly(), ServerName: keys.ServerName, PrimaryKeyID: keys.PrimaryID}
 	for _, key := range keys.Keys {
 		result.KeyIDs = append(result.KeyIDs, key.ID)
 	}
@@ -146,6 +164,8 @@ func (a *application) printKeyring(command *cobra.Command, keys *keyring.Keyring
 		access := "member"
 		if keys.IsReadOnly() {
 			access = "read-only"
+		} else if !keys.IsMember() {
+			access = "server " + keys.ServerName
 		}
 		fmt.Fprintln(table, "KEY\tSTATE\tACCESS")
 		for _, id := range result.KeyIDs {

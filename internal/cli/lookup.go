@@ -24,15 +24,16 @@ const (
 
 // holderResult is {"holder": null} if the holder is unknown.
 type holderResult struct {
-	Holder *string `json:"holder"`
-	Token  uint64  `json:"token,omitempty"`
+	Holder         *string `json:"holder"`
+	Token          uint64  `json:"token,omitempty"`
+	ServiceAddress string  `json:"service_address,omitempty"`
 }
 
 func newHolderResult(holder volease.Holder) holderResult {
 	if holder.Server == "" {
 		return holderResult{}
 	}
-	return holderResult{Holder: &holder.Server, Token: holder.Token}
+	return holderResult{Holder: &holder.Server, Token: holder.Token, ServiceAddress: holder.ServiceAddress}
 }
 
 func (a *application) newLookupCommand() *cobra.Command {
@@ -41,14 +42,19 @@ func (a *application) newLookupCommand() *cobra.Command {
 		Use:   "lookup ID",
 		Short: "Print the server that holds a volume's lease",
 		Long: `Prints the holder and its fencing token, as confirmed by the holder during the call.
-If no server confirms, the holder is unknown and the exit code is 3.`,
+If no server confirms, the holder is unknown and the exit code is 3.
+The ID "-" reads IDs from standard input, and prints one line for each as it arrives.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if arguments[0] == "-" {
+				return a.runLookupStream(command)
+			}
 			return a.runLookup(command, arguments[0], timeout)
 		},
 	}
-	command.Flags().DurationVar(&timeout, "timeout", defaultLookupTimeout, "upper bound on the `time` to wait; a lookup itself gives up after about 1s")
+	command.Flags().DurationVar(&timeout, "timeout", defaultLookupTimeout, "upper bound on the `time` to wait for a single ID; a lookup itself gives up after about 1s")
 	addClusterFlags(command)
+	addNodeFlags(command, "location")
 	return command
 }
 
@@ -74,6 +80,10 @@ func (a *application) runLookup(command *cobra.Command, idText string, timeout t
 		_, err = fmt.Fprintln(command.OutOrStdout(), formatHolderJSON(holder))
 	case holder.Server == "":
 		_, err = fmt.Fprintln(command.OutOrStdout(), "unknown")
+	case holder.ServiceAddress != "":
+		err = a.printResult(command, nil, func(table io.Writer) {
+			fmt.Fprintf(table, "HOLDER\tTOKEN\tSERVICE ADDRESS\n%s\t%d\t%s\n", holder.Server, holder.Token, holder.ServiceAddress)
+		})
 	default:
 		err = a.printResult(command, nil, func(table io.Writer) { fmt.Fprintf(table, "HOLDER\tTOKEN\n%s\t%d\n", holder.Server, holder.Token) })
 	}
@@ -89,7 +99,11 @@ func formatHolderJSON(holder volease.Holder) string {
 		return `{"holder": null}`
 	}
 	name, _ := json.Marshal(holder.Server) // a string always encodes
-	return fmt.Sprintf(`{"holder": %s, "token": %d}`, name, holder.Token)
+	if holder.ServiceAddress == "" {
+		return fmt.Sprintf(`{"holder": %s, "token": %d}`, name, holder.Token)
+	}
+	address, _ := json.Marshal(holder.ServiceAddress)
+	return fmt.Sprintf(`{"holder": %s, "token": %d, "service_address": %s}`, name, holder.Token, address)
 }
 
 // lookUpHolder returns the zero Holder if no server confirms within timeout.
@@ -102,6 +116,9 @@ func (a *application) lookUpHolder(command *cobra.Command, node config.Node, id 
 	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
 	holder, err := client.Lookup(ctx, id)
+	if errors.Is(err, volease.ErrKeyRejected) {
+		return volease.Holder{}, err
+	}
 	if errors.Is(err, volease.ErrUnknown) || errors.Is(err, context.DeadlineExceeded) {
 		return volease.Holder{}, nil
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -51,11 +50,13 @@ func (a *application) openMapSession(command *cobra.Command) (*mapSession, error
 	}
 	session := &mapSession{settings: settings, progress: newProgressPrinter(command.ErrOrStderr())}
 	session.OnProgress, session.OnAcceptorError = session.progress.printProgress, session.progress.recordError
+	session.KeyringFile = settings.KeyringFile
+	session.SigningKeyFile = settings.SigningKeyFile
 	if session.Keyring, err = keyring.Load(settings.KeyringFile); err != nil {
 		return nil, err
 	}
-	if session.Keyring.IsReadOnly() {
-		return nil, newUsageError("%s: %w", settings.KeyringFile, keyring.ErrReadOnly)
+	if !session.Keyring.IsMember() {
+		return nil, newUsageError("%s: %w", settings.KeyringFile, keyring.ErrNotMember)
 	}
 	if session.SigningKey, err = keyring.LoadSigningKey(settings.SigningKeyFile); err != nil {
 		return nil, newUsageError("%w", err)
@@ -103,16 +104,27 @@ func (a *application) newMapAbortCommand() *cobra.Command {
 
 func (a *application) newMapPushCommand() *cobra.Command {
 	var wait time.Duration
+	var isFollowing bool
 	command := &cobra.Command{
 		Use:   "push",
 		Short: "Give the stored map to every acceptor",
 		Long: `Gives the newest map in the map store to every acceptor. A new cluster needs this once, and so
 does a cell in which too many state directories were wiped. It is always safe. The exit code is 1
-if an acceptor has not confirmed the map.`,
+if an acceptor has not confirmed the map.
+
+With --follow it pushes every second until it is interrupted, so that wiped acceptors vote again
+without an operator. Leases do not depend on that process.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return a.runMapPush(command, wait) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			if isFollowing {
+				return a.runContinuousPush(command)
+			}
+			return a.runMapPush(command, wait)
+		},
 	}
 	command.Flags().DurationVar(&wait, "wait", 0, "keep pushing for up to this `duration` until every acceptor has confirmed")
+	command.Flags().BoolVar(&isFollowing, "follow", false, "keep running, and push to every acceptor that restarts")
+	command.MarkFlagsMutuallyExclusive("wait", "follow")
 	return command
 }
 
@@ -183,7 +195,7 @@ func (s *mapSession) checkExportTarget(path string) error {
 	if store, err := os.Stat(s.settings.MapStore.File); err == nil && os.SameFile(store, target) {
 		return newUsageError("%s is the map store", path)
 	}
-	if _, err := placement.LoadMap(path, s.SigningKey.Public().(ed25519.PublicKey)); err != nil {
+	if _, err := placement.LoadMap(path, placement.DerivePublicKey(s.SigningKey)); err != nil {
 		return newUsageError("%s exists and is not a map of this cluster", path)
 	}
 	return nil

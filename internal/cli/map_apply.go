@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
@@ -143,7 +144,7 @@ func (p *progressPrinter) printProgress(progress reconfig.Progress) {
 	p.last = progress
 	text := fmt.Sprintf("%s: ", progress.Step)
 	switch progress.Step {
-	case reconfig.StepPrepare:
+	case reconfig.StepPrepare, reconfig.StepConfirm:
 		text += fmt.Sprintf("%d cells wait for %d new or remaining members", progress.CellCount, len(progress.Blockers))
 	case reconfig.StepJoint:
 		text += fmt.Sprintf("committed version %d, in which %d cells need both member sets", progress.Version, progress.CellCount)
@@ -159,7 +160,7 @@ func (p *progressPrinter) printProgress(progress reconfig.Progress) {
 	}
 	p.lastText = text
 	fmt.Fprintln(p.output, text)
-	for _, blocker := range progress.Blockers[:min(len(progress.Blockers), maxListedCount)] {
+	for _, blocker := range progress.Blockers[:min(len(progress.Blockers), control.MaxListedCount)] {
 		fmt.Fprintf(p.output, "  %s\n", p.describeBlocker(blocker))
 	}
 }
@@ -181,10 +182,13 @@ func (p *progressPrinter) explainInterruption(err error) error {
 	switch p.last.Step {
 	case reconfig.StepPrepare:
 		return fmt.Errorf("stopped while waiting for %s: %w; start them, or correct their names and addresses in the topology, and apply again",
-			joinLimited(names), err)
+			control.JoinLimited(names), err)
 	case reconfig.StepBarrier:
 		return fmt.Errorf("stopped while waiting for %s: %w; apply again when they are back, or with --off if they are off for good, or run \"volease map abort\"",
-			joinLimited(names), err)
+			control.JoinLimited(names), err)
+	case reconfig.StepConfirm:
+		return fmt.Errorf("stopped while waiting for %s: %w; their cells have no majority until they are back or you run \"volease map abort\"",
+			control.JoinLimited(names), err)
 	default:
 		return fmt.Errorf("stopped: %w; apply again to resume, or run \"volease map abort\"", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -15,6 +16,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/statuspage"
 )
 
+const startupKeyCheckTimeout = 200 * time.Millisecond
+
 func startAcceptorMonitoring(listen, name string, logger *slog.Logger, node *acceptornode.Node) (*monitoring.Server, error) {
 	return monitoring.Start(monitoring.Config{
 		Listen: listen,
@@ -25,11 +28,15 @@ func startAcceptorMonitoring(listen, name string, logger *slog.Logger, node *acc
 		},
 		CheckReady: node.CheckReady,
 		Collectors: []prometheus.Collector{metrics.NewBuildCollector(getBuildVersion()), metrics.NewAcceptorCollector(node)},
-		StatusPage: statuspage.NewHandler(name, node.Survey),
+		StatusPage: statuspage.NewHandler(name, node),
 	})
 }
 
 func startAgentMonitoring(listen string, logger *slog.Logger, service *agent.Agent, client *volease.Client) (*monitoring.Server, error) {
+	// A check that takes longer continues in the background.
+	ctx, cancel := context.WithTimeout(context.Background(), startupKeyCheckTimeout)
+	defer cancel()
+	_ = client.CheckKey(ctx) // The client logs the error, and CheckReady reports it.
 	probe := metrics.NewAgentProbe(func() metrics.AgentSnapshot {
 		return metrics.AgentSnapshot{Agent: service.GetStats(), Client: client.Stats()}
 	})
@@ -45,7 +52,7 @@ func startAgentMonitoring(listen string, logger *slog.Logger, service *agent.Age
 			if err == nil && snapshot.Agent.IsDraining {
 				return errors.New("draining: the agent acquires no leases")
 			}
-			return err
+			return errors.Join(err, client.KeyError())
 		},
 		Collectors: []prometheus.Collector{metrics.NewBuildCollector(getBuildVersion()), metrics.NewAgentCollector(probe)},
 	})

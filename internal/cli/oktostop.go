@@ -17,7 +17,7 @@ type okToStopResult struct {
 	Stopping    []string           `json:"stopping"`
 	CellsAtRisk []placement.CellID `json:"cells_at_risk"`
 	// NotReady lists the other members of those cells that are not ready.
-	NotReady []acceptorStatus `json:"not_ready"`
+	NotReady []control.MemberStatus `json:"not_ready"`
 }
 
 func (a *application) newOKToStopCommand() *cobra.Command {
@@ -27,7 +27,8 @@ func (a *application) newOKToStopCommand() *cobra.Command {
 		Short: "Check whether stopping these acceptors risks a lease",
 		Long: `Exits with 0 if each cell of these acceptors keeps a majority of ready members without them, and
 otherwise with 1. An acceptor is ready once its restart wait is over and the holders have renewed
-with it. NODE is an acceptor's name, address or host, or a rack, pod or zone.
+with it, if it answers this host on all its UDP ports. Each holder must keep a majority among the
+members that get its renewals. NODE is an acceptor's name, address or host, or a rack, pod or zone.
 
 The answer reserves nothing: let one operator or script stop acceptors at a time.`,
 		Example: "  volease ok-to-stop --wait 2m zone-a/pod-1/rack-3 && ssh HOST systemctl restart volease-acceptor",
@@ -45,6 +46,9 @@ func (a *application) runOKToStop(command *cobra.Command, selectors []string, wa
 	view, err := a.openClusterView(command)
 	if err != nil {
 		return err
+	}
+	if view.client.Keyring.IsReadOnly() {
+		return newUsageError("keyring_file %s is a read-only credential, which cannot probe the acceptors' renewal ports", view.settings.KeyringFile)
 	}
 	var result okToStopResult
 	var unmatched []string
@@ -71,11 +75,11 @@ func assessStop(survey control.Survey, stopping []placement.MemberID) okToStopRe
 	cells := survey.ComputeHealth().ListCellsAtRisk(stopping)
 	result := okToStopResult{
 		OK: len(cells) == 0, Stopping: listMemberNames(m, stopping),
-		CellsAtRisk: append([]placement.CellID{}, cells...), NotReady: []acceptorStatus{},
+		CellsAtRisk: append([]placement.CellID{}, cells...), NotReady: []control.MemberStatus{},
 	}
 	for index, acceptor := range m.Acceptors {
-		status := newAcceptorStatus(acceptor, survey.Statuses[index])
-		if (status.State != control.StateReady || status.MapVersion < m.Version) && !slices.Contains(stopping, acceptor.ID) &&
+		status := control.NewMemberStatus(acceptor, survey.Statuses[index])
+		if (!status.IsHealthy() || status.MapVersion < m.Version) && !slices.Contains(stopping, acceptor.ID) &&
 			slices.ContainsFunc(cells, func(cell placement.CellID) bool { return m.Cells[cell].HasMember(acceptor.ID) }) {
 			result.NotReady = append(result.NotReady, status)
 		}
@@ -85,16 +89,16 @@ func assessStop(survey control.Survey, stopping []placement.MemberID) okToStopRe
 
 func (r okToStopResult) writeTable(table io.Writer) {
 	if r.OK {
-		fmt.Fprintf(table, "ok to stop %s\n", joinLimited(r.Stopping))
+		fmt.Fprintf(table, "ok to stop %s\n", control.JoinLimited(r.Stopping))
 		return
 	}
-	fmt.Fprintf(table, "not ok to stop %s: %d cells would have no ready majority\n", joinLimited(r.Stopping), len(r.CellsAtRisk))
+	fmt.Fprintf(table, "not ok to stop %s: %d cells would have no ready majority\n", control.JoinLimited(r.Stopping), len(r.CellsAtRisk))
 	if len(r.NotReady) == 0 {
 		fmt.Fprintln(table, "All other members of these cells are ready; stop fewer acceptors at a time.")
 		return
 	}
 	fmt.Fprintln(table, "\nNAME\tLOCATION\tMAP\tSTATE")
 	for _, acceptor := range r.NotReady {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", acceptor.Name, acceptor.Location, acceptor.MapVersion, acceptor.describeState())
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", acceptor.Name, acceptor.Location, acceptor.MapVersion, acceptor.Describe())
 	}
 }

@@ -30,6 +30,8 @@ type application struct {
 	logLevel   slog.Level
 	// hasStarted distinguishes a command's own errors from errors in its arguments.
 	hasStarted bool
+	// isDaemon is set by prepareDaemon.
+	isDaemon bool
 }
 
 // Main runs the command in os.Args and returns the process's exit code.
@@ -39,7 +41,9 @@ func Main() int {
 	context.AfterFunc(ctx, stop) // a second signal has its default effect
 
 	app := &application{}
-	command, err := app.newRootCommand().ExecuteContextC(ctx)
+	root := app.newRootCommand()
+	root.SetErr(duplicateStandardError())
+	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
 	}
@@ -49,7 +53,7 @@ func Main() int {
 	}
 	if exit, ok := errors.AsType[*exitError](err); !ok || exit.err != nil {
 		// Errors of package volease already start with its name.
-		fmt.Fprintf(os.Stderr, "volease: %s\n", strings.TrimPrefix(err.Error(), "volease: "))
+		app.printExitMessage(root, "volease: "+strings.TrimPrefix(err.Error(), "volease: "))
 	}
 	return selectExitCode(err)
 }

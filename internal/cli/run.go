@@ -24,6 +24,7 @@ const (
 	// volease leaves the guard running.
 	guardCommandName  = "lease-guard"
 	runReleaseTimeout = 2 * time.Second
+	minHealthTimeout  = time.Second
 )
 
 type runOptions struct {
@@ -32,6 +33,19 @@ type runOptions struct {
 	rank              uint8
 	minToken          uint64
 	stopTimeout       time.Duration
+	healthCheck       string
+	healthTimeout     time.Duration
+}
+
+func (o runOptions) validate() error {
+	if o.stopTimeout < 0 {
+		return newUsageError("--stop-timeout is %v, expected at least 0s", o.stopTimeout)
+	}
+	isHealthIgnored := o.healthTimeout == 0 && o.healthCheck == ""
+	if o.healthTimeout < minHealthTimeout && !isHealthIgnored {
+		return newUsageError("--health-timeout is %v, expected at least %v, or 0s without --health-check", o.healthTimeout, minHealthTimeout)
+	}
+	return nil
 }
 
 func (a *application) newRunCommand() *cobra.Command {
@@ -43,7 +57,8 @@ func (a *application) newRunCommand() *cobra.Command {
 VOLEASE_TOKEN set. The command and all its descendants are gone before the lease ends.
 
 SIGTERM and SIGINT stop the command and then release the lease. The exit code is the
-command's, or 4 if the lease was lost, or 3 if --try found it held elsewhere.`,
+command's, or 4 if the lease was lost or the command was unhealthy, or 3 if --try found the
+lease held elsewhere.`,
 		Example: "  volease run $ID --config server.yaml --name server-1 -- qemu-nbd --persistent -f raw disk.img",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.ArgsLenAtDash() != 1 || len(arguments) < 2 {
@@ -56,32 +71,37 @@ command's, or 4 if the lease was lost, or 3 if --try found it held elsewhere.`,
 		},
 	}
 	addClusterFlags(command)
-	addNodeFlags(command, "name", "location", "listen")
+	addNodeFlags(command, "name", "location", "listen", "advertised-address", "service-address")
 	flags := command.Flags()
 	flags.BoolVar(&options.isTry, "try", false, "exit with code 3 instead of waiting if the lease is held elsewhere")
 	flags.Uint8Var(&options.rank, "rank", 0, "`preference` among standbys; a lower rank goes first")
 	flags.Uint64Var(&options.minToken, "min-token", 0, "fencing `token` that the lease's token must exceed")
 	flags.DurationVar(&options.stopTimeout, "stop-timeout", 10*time.Second, "`time` from SIGTERM or SIGINT to SIGKILL")
+	flags.StringVar(&options.healthCheck, "health-check", "", "shell `command`, run about every second, that exits with 0 while COMMAND is healthy")
+	flags.DurationVar(&options.healthTimeout, "health-timeout", 10*time.Second, "`time` for which COMMAND may be stopped by a signal or fail --health-check; 0 for no limit")
 	flags.BoolVar(&options.isSeccompDisabled, "no-seccomp", false, "install no seccomp filter, for a command that needs a seccomp listener of its own")
 	return command
 }
 
-func newGuardCommand() *cobra.Command {
+func (a *application) newGuardCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    guardCommandName + " DESCRIPTOR",
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			descriptor, err := strconv.Atoi(arguments[0])
 			if err != nil {
 				return newUsageError("DESCRIPTOR: %w", err)
 			}
-			return supervisor.RunGuard(descriptor)
+			logger, flush := a.newLogger(command)
+			defer flush()
+			return supervisor.RunGuard(descriptor, logger)
 		},
 	}
 }
 
 func (a *application) runUnderLease(command *cobra.Command, volumeText string, arguments []string, options runOptions) error {
+	finishStartup := a.prepareDaemon()
 	signals := supervisor.SubscribeToSignals()
 	volume, err := volease.ParseVolumeID(volumeText)
 	if err != nil {
@@ -91,8 +111,9 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 	if err != nil {
 		return newUsageError("%w", err)
 	}
-	if options.stopTimeout < 0 {
-		return newUsageError("--stop-timeout is %v, expected at least 0s", options.stopTimeout)
+	err = options.validate()
+	if err != nil {
+		return err
 	}
 	if err := supervisor.CheckKernelSupport(); err != nil {
 		return err
@@ -106,9 +127,12 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 		return err
 	}
 	defer closeClient()
+	finishStartup()
 
 	logger.Info("waiting for the lease", "volume", volume)
+	stopReaper := supervisor.StartReaper()
 	lease, err := acquireUntilSignal(client, volume, options, signals)
+	stopReaper()
 	if lease != nil {
 		defer releaseLease(lease, logger)
 	}
@@ -119,6 +143,7 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 	result, err := supervisor.Run(supervisor.Config{
 		Path: path, Arguments: arguments, Environment: buildCommandEnvironment(lease),
 		StopTimeout: options.stopTimeout, IsSeccompDisabled: options.isSeccompDisabled, Signals: signals,
+		HealthCheck: options.healthCheck, HealthTimeout: options.healthTimeout, Logger: logger,
 		GuardArguments: []string{guardCommandName, guardCommandName}, GetLeaseDuration: client.LeaseDuration,
 	}, lease)
 	switch {
@@ -126,6 +151,8 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 		return err
 	case result.LeaseLost:
 		return &exitError{code: exitLeaseLost, err: fmt.Errorf("lost the lease of %s; the command was stopped", volume)}
+	case result.IsUnhealthy:
+		return &exitError{code: exitLeaseLost, err: fmt.Errorf("released the lease of %s: the command was suspended or failed --health-check for --health-timeout %v", volume, options.healthTimeout)}
 	case result.ExitCode != 0:
 		return &exitError{code: result.ExitCode}
 	}
@@ -155,7 +182,7 @@ func acquireUntilSignal(client *volease.Client, volume volease.VolumeID, options
 			}
 			return lease, err
 		case received := <-signals:
-			if slices.Contains([]os.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGHUP}, received) {
+			if slices.Contains([]os.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGQUIT}, received) {
 				cancel()
 				<-returned
 				return lease, &exitError{code: supervisor.GetSignalExitCode(received.(syscall.Signal))}

@@ -23,6 +23,8 @@ var nodeSettings = map[string]nodeSetting{
 	"name":               {"`name` of this node", func(n *config.Node) *string { return &n.Name }},
 	"location":           {"`location` of this node, as [zone/][pod/]rack", func(n *config.Node) *string { return &n.Location }},
 	"listen":             {"base `address` of this node, as IP:PORT", func(n *config.Node) *string { return &n.Listen }},
+	"advertised-address": {"base `address` at which lookups reach this server through NAT, as IP:PORT", func(n *config.Node) *string { return &n.AdvertisedAddress }},
+	"service-address":    {"`address` of this server's own service, which lookups return", func(n *config.Node) *string { return &n.ServiceAddress }},
 	"cluster-public-key": {"public `key` that verifies maps", func(n *config.Node) *string { return &n.ClusterPublicKey }},
 	"keyring-file":       {"keyring or read-only credential `file`", func(n *config.Node) *string { return &n.KeyringFile }},
 	"map-file":           {"signed map `file` to start with", func(n *config.Node) *string { return &n.MapFile }},

@@ -21,8 +21,7 @@ const (
 	healthUnavailable = "unavailable"
 )
 
-// stateUnreachable is the state of an acceptor that did not answer.
-const stateUnreachable control.State = "unreachable"
+const defaultServerRowCount = 20
 
 type statusResult struct {
 	ClusterID  placement.ClusterID `json:"cluster_id"`
@@ -32,41 +31,42 @@ type statusResult struct {
 	Health          string `json:"health"`
 	ReadyCount      int    `json:"ready_acceptor_count"`
 	CellCount       int    `json:"cell_count"`
-	// DegradedCellCount counts the cells that have a majority and a member that is not ready.
-	DegradedCellCount int                `json:"degraded_cell_count"`
-	JointCellCount    int                `json:"joint_cell_count"`
-	UnavailableCells  []placement.CellID `json:"cells_without_majority"`
-	Acceptors         []acceptorStatus   `json:"acceptors"`
-}
-
-type acceptorStatus struct {
-	control.Status
-	Location string `json:"location"`
-	Error    string `json:"error,omitempty"`
+	// DegradedCellCount counts the cells that have a majority and a member that is not healthy.
+	DegradedCellCount int `json:"degraded_cell_count"`
+	// AtRiskCellCount counts the cells in which one more failure would cost the majority.
+	AtRiskCellCount  int                    `json:"at_risk_cell_count"`
+	JointCellCount   int                    `json:"joint_cell_count"`
+	UnavailableCells []placement.CellID     `json:"cells_without_majority"`
+	Acceptors        []control.MemberStatus `json:"acceptors"`
+	control.Fleet
 }
 
 func (a *application) newStatusCommand() *cobra.Command {
 	var wait time.Duration
+	var listsAllServers bool
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the health of the acceptors and cells",
-		Long: `Asks every acceptor for its state. The cluster is "ok" if every cell member is ready, "degraded"
-if every cell still has a voting majority, and otherwise "unavailable", with exit code 1.`,
+		Short: "Show the health of the acceptors, cells and servers",
+		Long: `Asks every acceptor for its state and its servers, and probes its UDP ports. The cluster is
+"unavailable", with exit code 1, if a cell has no voting majority. It is "degraded" if a cell member
+is not healthy, a holder has stopped renewing, or a volume's lease expired within the last hour and
+no server has taken it. Otherwise it is "ok". A read-only credential can probe only the lookup port.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return a.runStatus(command, wait) },
+		RunE: func(command *cobra.Command, _ []string) error { return a.runStatus(command, wait, listsAllServers) },
 	}
 	addClusterFlags(command)
-	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this `duration` for the health \"ok\", and otherwise exit with 1")
+	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this `duration` until every cell member is healthy, and otherwise exit with 1")
+	command.Flags().BoolVar(&listsAllServers, "all-servers", false, fmt.Sprintf("list every server instead of the first %d", defaultServerRowCount))
 	return command
 }
 
-func (a *application) runStatus(command *cobra.Command, wait time.Duration) error {
+func (a *application) runStatus(command *cobra.Command, wait time.Duration, listsAllServers bool) error {
 	view, err := a.openClusterView(command)
 	if err != nil {
 		return err
 	}
 	survey, err := view.pollCluster(command.Context(), wait, func(survey control.Survey) bool {
-		return summarizeSurvey(survey).Health == healthOK
+		return summarizeSurvey(survey).hasHealthyCells()
 	})
 	if err != nil {
 		return err
@@ -75,10 +75,15 @@ func (a *application) runStatus(command *cobra.Command, wait time.Duration) erro
 	if committed := view.committed; committed != nil && committed.Version > result.MapVersion {
 		result.UnpushedVersion, result.JointCellCount = committed.Version, len(reconfig.ListJointCells(committed))
 	}
-	if err := a.printResult(command, result, result.writeTable); err != nil {
+	writeTables := func(table io.Writer) {
+		result.writeSummary(table)
+		result.writeAcceptors(table)
+		result.writeServers(table, listsAllServers)
+	}
+	if err := a.printResult(command, result, writeTables); err != nil {
 		return err
 	}
-	if result.Health == healthUnavailable || wait > 0 && result.Health != healthOK {
+	if result.Health == healthUnavailable || wait > 0 && !result.hasHealthyCells() {
 		return &exitError{code: exitFailure}
 	}
 	return nil
@@ -88,10 +93,10 @@ func summarizeSurvey(survey control.Survey) statusResult {
 	m := survey.Map
 	result := statusResult{
 		ClusterID: m.ClusterID, MapVersion: m.Version, Health: healthOK, CellCount: len(m.Cells),
-		JointCellCount: len(reconfig.ListJointCells(m)), UnavailableCells: []placement.CellID{},
+		JointCellCount: len(reconfig.ListJointCells(m)), UnavailableCells: []placement.CellID{}, Fleet: survey.Fleet,
 	}
 	for index, acceptor := range m.Acceptors {
-		status := newAcceptorStatus(acceptor, survey.Statuses[index])
+		status := control.NewMemberStatus(acceptor, survey.Statuses[index])
 		if status.State == control.StateReady {
 			result.ReadyCount++
 		}
@@ -99,7 +104,11 @@ func summarizeSurvey(survey control.Survey) statusResult {
 	}
 	health := survey.ComputeHealth()
 	for cell := range placement.CellID(len(m.Cells)) {
-		if health.CountSpareMembers(cell) < 0 {
+		spareCount := health.CountSpareMembers(cell)
+		if spareCount == 0 {
+			result.AtRiskCellCount++
+		}
+		if spareCount < 0 {
 			result.UnavailableCells = append(result.UnavailableCells, cell)
 		} else if health.IsDegraded(cell) {
 			result.DegradedCellCount++
@@ -107,50 +116,64 @@ func summarizeSurvey(survey control.Survey) statusResult {
 	}
 	if len(result.UnavailableCells) > 0 {
 		result.Health = healthUnavailable
-	} else if result.DegradedCellCount > 0 {
+	} else if result.DegradedCellCount > 0 || result.VacantCount > 0 || result.OverdueCount > 0 {
 		result.Health = healthDegraded
 	}
 	return result
 }
 
-func newAcceptorStatus(acceptor placement.Acceptor, answer control.Result[control.Status]) acceptorStatus {
-	if answer.Err != nil {
-		return acceptorStatus{
-			Status:   control.Status{ID: acceptor.ID, Name: acceptor.Name, Address: acceptor.Address, State: stateUnreachable},
-			Location: acceptor.Location, Error: answer.Err.Error(),
-		}
-	}
-	return acceptorStatus{Status: answer.Value, Location: acceptor.Location}
+func (r statusResult) hasHealthyCells() bool {
+	return len(r.UnavailableCells) == 0 && r.DegradedCellCount == 0
 }
 
-// describeState returns the state, and the cause if the acceptor did not answer.
-func (s acceptorStatus) describeState() string {
-	if s.Error != "" {
-		return fmt.Sprintf("%s: %s", s.State, s.Error)
-	}
-	return s.Describe()
-}
-
-func (r statusResult) writeTable(table io.Writer) {
+func (r statusResult) writeSummary(table io.Writer) {
 	fmt.Fprintf(table, "Cluster %v, map version %d: %s\n", r.ClusterID, r.MapVersion, r.Health)
 	fmt.Fprintf(table, "Acceptors: %d of %d ready\n", r.ReadyCount, len(r.Acceptors))
 	fmt.Fprintf(table, "Cells: %d, of which %d degraded and %d without a majority\n", r.CellCount, r.DegradedCellCount, len(r.UnavailableCells))
+	fmt.Fprintf(table, "Servers: %d, of which %d stopped renewing\n", len(r.Servers), r.SilentServerCount)
+	fmt.Fprintf(table, "Leases: %d, of which %d overdue\n", r.LeaseCount, r.OverdueCount)
+	fmt.Fprintf(table, "Volumes that lost their primary and have no new one: %d\n", r.VacantCount)
+	if r.AtRiskCellCount > 0 {
+		fmt.Fprintf(table, "One more failure would lose the majority in %d of %d cells.\n", r.AtRiskCellCount, r.CellCount)
+	}
 	if r.UnpushedVersion > 0 {
 		fmt.Fprintf(table, "The map store has version %d, which no acceptor has received; \"volease map push\" distributes it.\n", r.UnpushedVersion)
 	}
 	if r.JointCellCount > 0 {
 		fmt.Fprintf(table, "A change of %d cells is in progress; \"volease map apply\" resumes it and \"volease map abort\" reverts it.\n", r.JointCellCount)
 	}
-	fmt.Fprintln(table, "\nNAME\tLOCATION\tADDRESS\tMAP\tCELLS\tRECORDS\tMARGIN\tKEYS\tBUILD\tSTATE")
+}
+
+func (r statusResult) writeAcceptors(table io.Writer) {
+	fmt.Fprintln(table, "\nNAME\tLOCATION\tADDRESS\tMAP\tCELLS\tRECORDS\tMARGIN\tKEYS\tBUILD\tUPTIME\tSTATE")
 	for _, acceptor := range r.Acceptors {
 		fmt.Fprintf(table, "%s\t%s\t%v\t", acceptor.Name, acceptor.Location, acceptor.Address)
 		if acceptor.Error != "" {
-			fmt.Fprint(table, "-\t-\t-\t-\t-\t-\t")
+			fmt.Fprint(table, "-\t-\t-\t-\t-\t-\t-\t")
 		} else {
-			fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s\t%s\t", acceptor.MapVersion, acceptor.CellCount, acceptor.RecordCount,
-				formatPositiveDuration(acceptor.MinRenewalMargin), formatKeyIDs(acceptor.Status), acceptor.BuildVersion)
+			fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s\t%s\t%s\t", acceptor.MapVersion, acceptor.CellCount, acceptor.RecordCount,
+				formatPositiveDuration(acceptor.MinRenewalMargin), formatKeyIDs(acceptor.Status), acceptor.BuildVersion,
+				formatPositiveDuration(acceptor.Uptime.Round(time.Second)))
 		}
-		fmt.Fprintln(table, acceptor.describeState())
+		fmt.Fprintln(table, acceptor.Describe())
+	}
+}
+
+func (r statusResult) writeServers(table io.Writer, listsAll bool) {
+	servers := r.Servers
+	if len(servers) == 0 {
+		return
+	}
+	if !listsAll {
+		servers = servers[:min(len(servers), defaultServerRowCount)]
+	}
+	fmt.Fprintln(table, "\nSERVER\tLEASES\tOVERDUE\tEXPIRED\tNO PRIMARY\tLAST HEARD\tSTATE")
+	for _, server := range servers {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%v ago\t%s\n", server.Name, server.LeaseCount, server.OverdueCount, server.ExpiredCount,
+			server.VacantCount, server.SilentFor.Round(time.Second), server.Describe())
+	}
+	if omittedCount := len(r.Servers) - len(servers); omittedCount > 0 {
+		fmt.Fprintf(table, "%d more, none of them worse; --all-servers lists them.\n", omittedCount)
 	}
 }
 

@@ -18,9 +18,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
-// maxListedCount limits the items that a message or a table cell names.
-const maxListedCount = 8
-
 const (
 	surveyPollInterval = 500 * time.Millisecond
 	// optionalStoreTimeout is short, because the commands that only read work without the store.
@@ -107,9 +104,10 @@ func listSampleAddresses(m *placement.Map) []string {
 	return addresses
 }
 
-// surveyCluster asks all acceptors for their status and keeps the newest map.
+// surveyCluster asks all acceptors for their status and census, and keeps the newest map.
 func (v *clusterView) surveyCluster(ctx context.Context) (control.Survey, error) {
-	survey, err := v.client.SurveyCluster(ctx, v.m)
+	v.client.Keyring = keyring.Reload(v.settings.KeyringFile, v.client.Keyring)
+	survey, err := v.client.SurveyFleet(ctx, v.m)
 	if err == nil {
 		v.m = survey.Map
 	}
@@ -159,12 +157,4 @@ func listMemberNames(m *placement.Map, members []placement.MemberID) []string {
 	}
 	slices.Sort(names)
 	return names
-}
-
-// joinLimited joins at most maxListedCount items, and counts the rest.
-func joinLimited(items []string) string {
-	if len(items) <= maxListedCount {
-		return strings.Join(items, ", ")
-	}
-	return fmt.Sprintf("%s and %d more", strings.Join(items[:maxListedCount], ", "), len(items)-maxListedCount)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,7 @@ The ID "-" reads IDs from standard input, one per line; blank lines and # commen
 	}
 	command.Flags().BoolVar(&isChangesOnly, "changes", false, "print a volume only at the start and when its holder or token changes")
 	addClusterFlags(command)
+	addNodeFlags(command, "location")
 	return command
 }
 
@@ -66,7 +68,7 @@ func (a *application) runWatch(command *cobra.Command, arguments []string, isCha
 		for _, observation := range observations {
 			if previous, exists := printed[observation.ID]; !isChangesOnly || !exists || previous != observation.Holder {
 				printed[observation.ID] = observation.Holder
-				if err := a.writeObservation(output, observation); err != nil {
+				if err := a.writeObservation(output, client, observation); err != nil {
 					return err
 				}
 			}
@@ -77,18 +79,25 @@ func (a *application) runWatch(command *cobra.Command, arguments []string, isCha
 	}
 }
 
-func (a *application) writeObservation(output io.Writer, observation volease.Observation) error {
+func (a *application) writeObservation(output io.Writer, client *volease.Client, observation volease.Observation) error {
 	if a.isJSON {
+		// A line can wait in a pipe, so its reader needs a time on a clock of its own.
+		askedAt := time.Now().UTC().Add(observation.AskedAt.Sub(client.Now()))
 		return json.NewEncoder(output).Encode(struct {
 			Volume volease.VolumeID `json:"volume"`
 			holderResult
-		}{observation.ID, newHolderResult(observation.Holder)})
+			AskedAt time.Time `json:"asked_at"`
+		}{observation.ID, newHolderResult(observation.Holder), askedAt})
 	}
 	server, token := observation.Holder.Server, strconv.FormatUint(observation.Holder.Token, 10)
 	if server == "" {
 		server, token = "unknown", "-"
 	}
-	_, err := fmt.Fprintf(output, "%s  %s  %s\n", observation.ID, server, token)
+	columns := []string{observation.ID.String(), server, token}
+	if address := observation.Holder.ServiceAddress; address != "" {
+		columns = append(columns, address)
+	}
+	_, err := fmt.Fprintln(output, strings.Join(columns, "  "))
 	return err
 }
 
@@ -118,6 +127,18 @@ func parseVolumeIDs(arguments []string, input io.Reader) ([]volease.VolumeID, er
 
 func readVolumeIDs(input io.Reader) ([]volease.VolumeID, error) {
 	var ids []volease.VolumeID
+	err := scanVolumeIDs(input, func(id volease.VolumeID) error {
+		if len(ids) >= maxWatchedCount {
+			return fmt.Errorf("the list exceeds the limit of %d IDs", maxWatchedCount)
+		}
+		ids = append(ids, id)
+		return nil
+	})
+	return ids, err
+}
+
+// scanVolumeIDs calls onID for each line of input that is not blank or a comment.
+func scanVolumeIDs(input io.Reader, onID func(volease.VolumeID) error) error {
 	scanner := bufio.NewScanner(input)
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
@@ -126,16 +147,15 @@ func readVolumeIDs(input io.Reader) ([]volease.VolumeID, error) {
 			continue
 		}
 		id, err := volease.ParseVolumeID(text)
+		if err == nil {
+			err = onID(id)
+		}
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
-		if len(ids) == maxWatchedCount {
-			return nil, fmt.Errorf("line %d: the list exceeds the limit of %d IDs", lineNumber, maxWatchedCount)
-		}
-		ids = append(ids, id)
 	}
 	if err := scanner.Err(); err != nil {
-		return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		return fmt.Errorf("line %d: %w", lineNumber, err)
 	}
-	return ids, nil
+	return nil
 }

@@ -12,9 +12,11 @@ import (
 	"net/netip"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 	"github.com/jinhae-cloud/volease/internal/yamlfile"
 )
 
@@ -32,6 +34,10 @@ type Node struct {
 	Location string `yaml:"location,omitempty"`
 	// Listen is the base address IP:PORT. Port 0 selects free ports.
 	Listen string `yaml:"listen,omitempty"`
+	// AdvertisedAddress is the base address IP:PORT at which lookups reach a storage server.
+	AdvertisedAddress string `yaml:"advertised_address,omitempty"`
+	// ServiceAddress is where a storage server serves its own clients. Lookups return it.
+	ServiceAddress string `yaml:"service_address,omitempty"`
 	// ClusterPublicKey verifies maps; see placement.ParsePublicKey.
 	ClusterPublicKey string `yaml:"cluster_public_key,omitempty"`
 	KeyringFile      string `yaml:"keyring_file,omitempty"`
@@ -122,6 +128,8 @@ func (n Node) Validate() error {
 		{"name", n.Name, ValidateName},
 		{"location", n.Location, placement.ValidateLocation},
 		{"listen", n.Listen, validateBaseAddress},
+		{"advertised_address", n.AdvertisedAddress, validateAdvertisedAddress},
+		{"service_address", n.ServiceAddress, validateServiceAddress},
 		{"cluster_public_key", n.ClusterPublicKey, validatePublicKey},
 		{"metrics_listen", n.MetricsListen, validateHostPort},
 	} {
@@ -143,6 +151,22 @@ func (n Node) Validate() error {
 	if n.MapStore.File != "" && len(n.MapStore.Etcd.Endpoints) > 0 {
 		return yamlfile.FieldErrorf("map_store", "file and etcd are both set; a cluster has one map store")
 	}
+	if err := n.MapStore.Etcd.ValidateEndpoints(); err != nil {
+		return yamlfile.FieldErrorf("map_store.etcd.endpoints", "%w", err)
+	}
+	return nil
+}
+
+// HasTLSFiles reports whether a CA, certificate or key file is set.
+func (e Etcd) HasTLSFiles() bool { return e.CAFile != "" || e.CertFile != "" || e.KeyFile != "" }
+
+// ValidateEndpoints refuses an endpoint for which the etcd client would ignore the TLS files.
+func (e Etcd) ValidateEndpoints() error {
+	for _, endpoint := range e.Endpoints {
+		if e.HasTLSFiles() && strings.HasPrefix(strings.ToLower(endpoint), "http://") {
+			return fmt.Errorf("%.80q does not use TLS, but TLS files are set; use https://, or remove the CA, certificate and key settings", endpoint)
+		}
+	}
 	return nil
 }
 
@@ -152,6 +176,23 @@ func ValidateName(name string) error { return placement.ValidateNodeName(name) }
 func validateBaseAddress(address string) error {
 	if _, err := netip.ParseAddrPort(address); err != nil {
 		return fmt.Errorf("%.80q is not IP:PORT, such as 10.0.0.5:7400, 0.0.0.0:0 or [fd00::5]:7400", address)
+	}
+	return nil
+}
+
+func validateAdvertisedAddress(text string) error {
+	const maxBasePort = 65533
+	address, err := netip.ParseAddrPort(text)
+	if err != nil || address.Port() == 0 || address.Port() > maxBasePort || address.Addr().Zone() != "" || address.Addr().IsMulticast() {
+		return fmt.Errorf("%.80q is not IP:PORT with a unicast IP, no zone and a port from 1 to %d", text, maxBasePort)
+	}
+	return nil
+}
+
+func validateServiceAddress(text string) error {
+	isInvalid := func(character rune) bool { return character <= ' ' || character > '~' }
+	if len(text) > wire.MaxServiceAddressLength || strings.ContainsFunc(text, isInvalid) {
+		return fmt.Errorf("%.80q is not 1 to %d bytes of printable ASCII without spaces", text, wire.MaxServiceAddressLength)
 	}
 	return nil
 }

@@ -65,6 +65,7 @@ func TestLoadErrorsNameTheLineAndTheCause(t *testing.T) {
 		{"Z2ik", "", `:5: cluster_public_key: public key`},
 		{"keyring_file", "keyring", `:6: unknown key "keyring"`},
 		{".example:7400", ".example", `:10: acceptors[1]: "acceptor-2.example" is not HOST:PORT`},
+		{"https://", "http://", `:17: map_store.etcd.endpoints: "http://10.0.0.9:2379" does not use TLS`},
 		{"  etcd:", "  file: map.store\n  etcd:", `:15: map_store: file and etcd are both set`},
 	} {
 		path := filepath.Join(t.TempDir(), "node.yaml")

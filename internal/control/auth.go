@@ -24,11 +24,12 @@ var ErrUnauthenticated = errors.New("authentication failed")
 
 // requestAuth is the content of requestAuthHeader, in big-endian order and base64.
 type requestAuth struct {
-	KeyID    uint32
-	ReaderID uint64
-	Nonce    [16]byte
-	BodyHash [sha256.Size]byte
-	MAC      [sha256.Size]byte
+	KeyID uint32
+	// CredentialID is a reader ID or a server ID, or 0 for a member.
+	CredentialID uint64
+	Nonce        [16]byte
+	BodyHash     [sha256.Size]byte
+	MAC          [sha256.Size]byte
 }
 
 // exchange is the state that authenticates one request and its response.
@@ -44,7 +45,7 @@ func signRequest(request *http.Request, body []byte, keys *keyring.Keyring) (exc
 		return exchange{}, fmt.Errorf("keyring lacks its primary key %d", keys.PrimaryID)
 	}
 	signed := exchange{
-		auth:   requestAuth{KeyID: keys.PrimaryID, ReaderID: keys.ReaderID, BodyHash: sha256.Sum256(body)},
+		auth:   requestAuth{KeyID: keys.PrimaryID, CredentialID: keys.GetCredentialID(), BodyHash: sha256.Sum256(body)},
 		secret: key.Secret,
 	}
 	rand.Read(signed.auth.Nonce[:])
@@ -72,20 +73,24 @@ func verifyRequest(request *http.Request, keys *keyring.Keyring) (exchange, erro
 	if !found {
 		return exchange{}, ErrUnauthenticated
 	}
-	received.secret = key.Secret
-	if received.auth.ReaderID != 0 {
-		received.secret = keyring.DeriveReaderSecret(key.Secret, received.auth.ReaderID)
+	secrets := [][32]byte{key.Secret}
+	if id := received.auth.CredentialID; id != 0 {
+		// Both kinds of credential may only read, so the request does not tell them apart.
+		secrets = [][32]byte{keyring.DeriveReaderSecret(key.Secret, id), keyring.DeriveServerSecret(key.Secret, id)}
 	}
-	expected := received.computeRequestMAC(request, keys.ClusterID)
-	if !hmac.Equal(expected[:], received.auth.MAC[:]) {
-		return exchange{}, ErrUnauthenticated
+	for _, secret := range secrets {
+		received.secret = secret
+		expected := received.computeRequestMAC(request, keys.ClusterID)
+		if hmac.Equal(expected[:], received.auth.MAC[:]) {
+			return received, nil
+		}
 	}
-	return received, nil
+	return exchange{}, ErrUnauthenticated
 }
 
 func (e exchange) computeRequestMAC(request *http.Request, cluster placement.ClusterID) [sha256.Size]byte {
 	return e.computeMAC(fmt.Appendf(nil, "volease control request 1\n%x\n%d\n%d\n%x\n%x\n%s\n%s",
-		cluster[:], e.auth.KeyID, e.auth.ReaderID, e.auth.Nonce, e.auth.BodyHash, request.Method, request.URL.RequestURI()))
+		cluster[:], e.auth.KeyID, e.auth.CredentialID, e.auth.Nonce, e.auth.BodyHash, request.Method, request.URL.RequestURI()))
 }
 
 // computeResponseAuth returns the value of responseAuthHeader for a response.

@@ -39,7 +39,7 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 type Client struct {
 	Keyring *keyring.Keyring
 	// PublicKey verifies fetched maps.
-	PublicKey ed25519.PublicKey
+	PublicKey placement.ClusterPublicKey
 	// DialContext is optional.
 	DialContext DialFunc
 }
@@ -108,6 +108,13 @@ func (c Client) CompareVersions(ctx context.Context, peer placement.Acceptor, ow
 		return Versions{}, fmt.Errorf("acceptor at %s is not %q", peer.Address, peer.Name)
 	}
 	return versions, nil
+}
+
+// GetFloorReport returns peer's highest counter and wall clock.
+func (c Client) GetFloorReport(ctx context.Context, peer placement.Acceptor) (FloorReport, error) {
+	var report FloorReport
+	err := c.sendMessage(ctx, call{method: http.MethodGet, address: peer.Address.String(), path: floorPath}, &report)
+	return report, err
 }
 
 // PushMap gives document to one incarnation of member and returns once it is stored. The caller

@@ -42,10 +42,10 @@ func newTestCluster(t *testing.T) *testCluster {
 	requireNoError(t, err)
 	second, err := first.DeriveNext(func(*placement.Map) {})
 	requireNoError(t, err)
-	publicKey, signingKey, err := ed25519.GenerateKey(nil)
+	_, signingKey, err := ed25519.GenerateKey(nil)
 	requireNoError(t, err)
 	return &testCluster{
-		signingKey: signingKey, client: Client{Keyring: keyring.Generate(first.ClusterID), PublicKey: publicKey},
+		signingKey: signingKey, client: Client{Keyring: keyring.Generate(first.ClusterID), PublicKey: placement.DerivePublicKey(signingKey)},
 		versions: [3]SignedMap{{}, {first, placement.SignMap(first, signingKey)}, {second, placement.SignMap(second, signingKey)}},
 	}
 }
@@ -57,15 +57,19 @@ type fakeBackend struct {
 	pushCount atomic.Int32
 }
 
-func (b *fakeBackend) GetKeyring() *keyring.Keyring              { return b.keys }
-func (b *fakeBackend) GetIdentity() (placement.MemberID, uint64) { return b.member.ID, testIncarnation }
-func (b *fakeBackend) GetSignedMap() SignedMap                   { return b.signedMap }
-func (b *fakeBackend) CompareVersions(Versions) Versions         { return Versions{ID: b.member.ID} }
-func (b *fakeBackend) AcceptPush(SignedMap) error                { b.pushCount.Add(1); return nil }
+func (b *fakeBackend) GetKeyring() *keyring.Keyring                        { return b.keys }
+func (b *fakeBackend) GetIdentity() (placement.MemberID, uint64)           { return b.member.ID, testIncarnation }
+func (b *fakeBackend) GetSignedMap() SignedMap                             { return b.signedMap }
+func (b *fakeBackend) CompareVersions(Versions) Versions                   { return Versions{ID: b.member.ID} }
+func (b *fakeBackend) GetFloorReport(context.Context) (FloorReport, error) { return FloorReport{}, nil }
+
+func (b *fakeBackend) AcceptPush(SignedMap) error { b.pushCount.Add(1); return nil }
 
 func (b *fakeBackend) GetControlStatus(context.Context) (Status, error) {
 	return Status{ID: b.member.ID, Name: b.member.Name}, nil
 }
+
+func (b *fakeBackend) GetCensus(context.Context) (Census, error) { return Census{}, nil }
 
 func (b *fakeBackend) GetRecord(_ context.Context, volume placement.VolumeID) (Record, error) {
 	return Record{Holder: volume.Name()}, nil

@@ -5,7 +5,7 @@
 // Guarantees:
 //   - Every request and every response is authenticated with a key of the cluster's
 //     keyring. A response is bound to the random nonce of its request, so it was produced
-//     after the request was sent. Nothing reads the wall clock. Traffic is not encrypted.
+//     after the request was sent. Authentication uses no clock. Traffic is not encrypted.
 //   - A read-only credential can fetch maps and read state, and nothing else.
 //   - A push carries the operator's signature over the acceptor's identity, its
 //     incarnation and the map, so no other node can forge one and a replay has no effect

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"sync"
@@ -23,7 +22,7 @@ const (
 type FetchOptions struct {
 	// Addresses are acceptors' host:port pairs, in the order in which to try them.
 	Addresses []string
-	PublicKey ed25519.PublicKey
+	PublicKey placement.ClusterPublicKey
 	Keyring   *keyring.Keyring
 	// NewerThan is the version that the caller has, or 0.
 	NewerThan uint64

@@ -10,12 +10,13 @@ import (
 type Health struct {
 	m *placement.Map
 	// statuses holds the acceptors that answered.
-	statuses map[placement.MemberID]Status
+	statuses      map[placement.MemberID]Status
+	unreachedSets map[placement.CellID][][]placement.MemberID
 }
 
 // ComputeHealth indexes the survey for questions about cells.
 func (s Survey) ComputeHealth() Health {
-	health := Health{m: s.Map, statuses: make(map[placement.MemberID]Status, len(s.Statuses))}
+	health := Health{m: s.Map, statuses: make(map[placement.MemberID]Status, len(s.Statuses)), unreachedSets: s.unreachedSets}
 	for _, status := range s.Statuses {
 		if status.Err == nil {
 			health.statuses[status.Value.ID] = status.Value
@@ -30,11 +31,11 @@ func (h Health) CountSpareMembers(cell placement.CellID) int {
 	return h.countSpare(cell, func(status Status) bool { return status.State == StateReady || status.State == StateRefilling })
 }
 
-// IsDegraded reports whether some member of cell is not ready.
+// IsDegraded reports whether some member of cell is not healthy.
 func (h Health) IsDegraded(id placement.CellID) bool {
 	cell := h.m.Cells[id]
 	return slices.ContainsFunc(slices.Concat(cell.Members, cell.NextMembers), func(member placement.MemberID) bool {
-		return h.statuses[member].State != StateReady
+		return !h.statuses[member].IsHealthy()
 	})
 }
 
@@ -56,9 +57,19 @@ func (h Health) ListCellsAtRisk(stopping []placement.MemberID) []placement.CellI
 	return cells
 }
 
-// countSpare returns the smallest excess over a majority in the member sets of a cell, among
-// the members that satisfy counts and know the cell's configuration.
+// countSpare is countSpareAmong for the holder that reaches the fewest members.
 func (h Health) countSpare(id placement.CellID, counts func(Status) bool) int {
+	spareCount := h.countSpareAmong(id, counts)
+	for _, unreached := range h.unreachedSets[id] {
+		isReached := func(status Status) bool { return counts(status) && !slices.Contains(unreached, status.ID) }
+		spareCount = min(spareCount, h.countSpareAmong(id, isReached))
+	}
+	return spareCount
+}
+
+// countSpareAmong returns the smallest excess over a majority in the member sets of a cell, among
+// the members that satisfy counts and know the cell's configuration.
+func (h Health) countSpareAmong(id placement.CellID, counts func(Status) bool) int {
 	cell := h.m.Cells[id]
 	spareCount := placement.MaxCellSize
 	for _, members := range [][]placement.MemberID{cell.Members, cell.NextMembers} {

@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -14,6 +15,7 @@ const (
 	statusPath  = "/v1/status"
 	recordPath  = "/v1/record"
 	comparePath = "/v1/compare"
+	floorPath   = "/v1/floor"
 	pushPath    = "/v1/push"
 )
 
@@ -45,6 +47,9 @@ const (
 	StateReady State = "ready"
 )
 
+// StateUDPUnreachable replaces the state that an acceptor reports, if it does not answer the surveyor on UDP.
+const StateUDPUnreachable State = "udp-unreachable"
+
 // Status is an acceptor's report on itself.
 type Status struct {
 	ID          placement.MemberID `json:"id,string"`
@@ -58,11 +63,15 @@ type Status struct {
 	StoredVersion uint64 `json:"stored_version"`
 	// StoredHash is the hash of the stored map, in hexadecimal.
 	StoredHash string `json:"stored_hash"`
+	// StoreError is the failure of its last attempt to store a map.
+	StoreError string `json:"store_error,omitempty"`
 	// IsPushed reports whether this incarnation has received a push.
 	IsPushed        bool `json:"pushed"`
 	CellCount       int  `json:"cell_count"`
 	VotingCellCount int  `json:"voting_cell_count"`
 
+	// Uptime is 0 for a build that does not report it.
+	Uptime          time.Duration `json:"uptime_ns"`
 	RestartWaitLeft time.Duration `json:"restart_wait_left_ns"`
 	// RefillLeft includes RestartWaitLeft.
 	RefillLeft       time.Duration `json:"refill_left_ns"`
@@ -73,10 +82,32 @@ type Status struct {
 	PrimaryKeyID uint32   `json:"primary_key_id"`
 	KeyIDs       []uint32 `json:"key_ids"`
 	BuildVersion string   `json:"build_version"`
+	// WireFormat is the version of its datagrams, or 0 for a build that answers no UDP probe.
+	WireFormat int `json:"wire_format"`
+	// UnreachablePorts is set by the surveyor, together with StateUDPUnreachable.
+	UnreachablePorts []uint16 `json:"unreachable_udp_ports,omitempty"`
+	// CutOffServers is set by the surveyor. These servers renew leases in its cells, but not with it.
+	CutOffServers []string `json:"cut_off_servers,omitempty"`
 }
 
-// Describe returns the state together with what the acceptor is waiting for.
+// IsHealthy reports whether the acceptor is ready and has no failure that needs an operator.
+func (s Status) IsHealthy() bool {
+	return s.State == StateReady && s.StoreError == "" && len(s.CutOffServers) == 0
+}
+
+// Describe returns the state, what the acceptor is waiting for, StoreError and CutOffServers.
 func (s Status) Describe() string {
+	description := s.describeState()
+	if s.StoreError != "" {
+		description += ", but cannot " + strings.ReplaceAll(s.StoreError, "\n", "; ")
+	}
+	if len(s.CutOffServers) > 0 {
+		description += ", but gets no renewals from " + JoinLimited(s.CutOffServers) + "; check the firewalls"
+	}
+	return description
+}
+
+func (s Status) describeState() string {
 	const precision = 100 * time.Millisecond
 	switch s.State {
 	case StateNoMap:
@@ -89,6 +120,8 @@ func (s Status) Describe() string {
 		return fmt.Sprintf("restart-wait: votes in %v", s.RestartWaitLeft.Round(precision))
 	case StateRefilling:
 		return fmt.Sprintf("refilling: ready in %v", s.RefillLeft.Round(precision))
+	case StateUDPUnreachable:
+		return fmt.Sprintf("udp-unreachable: answers on TCP, but not on UDP ports %v; check the firewalls", s.UnreachablePorts)
 	default:
 		return string(s.State)
 	}
@@ -105,6 +138,11 @@ type Record struct {
 	Token           uint64         `json:"token"`
 	TimeLeft        time.Duration  `json:"time_left_ns"`
 	TombstoneCount  int            `json:"tombstone_count"`
+	// IsOverdue is set if Holder has missed a heartbeat.
+	IsOverdue bool `json:"overdue"`
+	// ExpiredHolder is the server whose lease expired VacantFor ago, if the volume has had no holder since.
+	ExpiredHolder string        `json:"expired_holder,omitempty"`
+	VacantFor     time.Duration `json:"vacant_for_ns,omitempty"`
 }
 
 // Versions is what two acceptors exchange to compare maps (C4).
@@ -112,4 +150,11 @@ type Versions struct {
 	ID            placement.MemberID `json:"id,string"`
 	MapVersion    uint64             `json:"map_version"`
 	StoredVersion uint64             `json:"stored_version"`
+}
+
+// FloorReport is what an acceptor contributes to a peer's floor of fencing tokens.
+type FloorReport struct {
+	HighestCounter uint64 `json:"highest_counter"`
+	// WallClock is in microseconds since 1970.
+	WallClock int64 `json:"wall_clock_us"`
 }

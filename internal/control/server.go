@@ -27,8 +27,10 @@ type Backend interface {
 	GetSignedMap() SignedMap
 	GetControlStatus(ctx context.Context) (Status, error)
 	GetRecord(ctx context.Context, volume placement.VolumeID) (Record, error)
+	GetCensus(ctx context.Context) (Census, error)
 	// CompareVersions notes a peer's versions and returns the acceptor's own.
 	CompareVersions(peer Versions) Versions
+	GetFloorReport(ctx context.Context) (FloorReport, error)
 	// AcceptPush returns once m, or a newer map, is enforced and stored.
 	AcceptPush(m SignedMap) error
 }
@@ -36,12 +38,12 @@ type Backend interface {
 // Handler serves the control API.
 type Handler struct {
 	backend       Backend
-	publicKey     ed25519.PublicKey
+	publicKey     placement.ClusterPublicKey
 	rejectedCount atomic.Uint64
 }
 
 // NewHandler returns a Handler that verifies pushes with publicKey.
-func NewHandler(backend Backend, publicKey ed25519.PublicKey) *Handler {
+func NewHandler(backend Backend, publicKey placement.ClusterPublicKey) *Handler {
 	return &Handler{backend: backend, publicKey: publicKey}
 }
 
@@ -72,7 +74,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	statusCode := http.StatusOK
-	response, err := h.dispatch(request, received.auth.ReaderID != 0, body)
+	response, err := h.dispatch(request, received.auth.CredentialID != 0, body)
 	if err != nil {
 		statusCode, response = http.StatusBadRequest, []byte(err.Error())
 	}
@@ -89,7 +91,7 @@ func (h *Handler) readRequest(writer http.ResponseWriter, request *http.Request)
 		return exchange{}, nil, err
 	}
 	var maxBodySize int64 = maxMessageSize
-	if request.URL.Path == pushPath && received.auth.ReaderID == 0 {
+	if request.URL.Path == pushPath && received.auth.CredentialID == 0 {
 		maxBodySize = ed25519.SignatureSize + placement.MaxMapSize
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBodySize))
@@ -115,6 +117,10 @@ func (h *Handler) dispatch(request *http.Request, isReader bool, body []byte) ([
 			return nil, err
 		}
 		return encodeResult(h.backend.GetRecord(ctx, volume))
+	case "GET " + censusPath:
+		return encodeResult(h.backend.GetCensus(ctx))
+	case "GET " + floorPath:
+		return encodeResult(h.backend.GetFloorReport(ctx))
 	case "POST " + comparePath:
 		var peer Versions
 		if err := json.Unmarshal(body, &peer); err != nil {
@@ -147,7 +153,7 @@ func (h *Handler) servePush(body []byte) error {
 	signature, document := body[:ed25519.SignatureSize], body[ed25519.SignatureSize:]
 	id, incarnation := h.backend.GetIdentity()
 	// C4: a push that was prepared for an earlier incarnation may carry a superseded map.
-	if !ed25519.Verify(h.publicKey, encodePushStatement(id, incarnation, document), signature) {
+	if !h.publicKey.Verify(encodePushStatement(id, incarnation, document), signature) {
 		return errors.New("push is not signed by the operator for this incarnation of this acceptor")
 	}
 	m, err := placement.VerifyMap(document, h.publicKey)

@@ -39,14 +39,18 @@ type Survey struct {
 	Map *placement.Map
 	// Statuses has one result for each element of Map.Acceptors.
 	Statuses []Result[Status]
+	// Fleet is zero before AddCensuses.
+	Fleet Fleet
+	// unreachedSets has, for each cell, the distinct sets of members that one of its holders does not reach.
+	unreachedSets map[placement.CellID][][]placement.MemberID
 }
 
-// SurveyCluster asks every acceptor of m for its status. If one of them has a newer map,
+// SurveyCluster asks every acceptor of m for its status, with ProbeStatus. If one has a newer map,
 // it fetches that map and starts over, so that the survey covers the current members.
 func (c Client) SurveyCluster(ctx context.Context, m *placement.Map) (Survey, error) {
 	for {
 		statuses := CallEach(m.Acceptors, func(member placement.Acceptor) (Status, error) {
-			return c.GetStatus(ctx, member)
+			return c.ProbeStatus(ctx, member)
 		})
 		if err := ctx.Err(); err != nil {
 			return Survey{}, err

@@ -1,4 +1,5 @@
-// Package devcluster runs a cluster on one machine, with one child process per acceptor.
+// Package devcluster runs a cluster on one machine, with one child process per acceptor and one
+// that pushes the map.
 //
 // No child outlives the calling process, however that ends: the kernel kills the children
 // when their parent dies. A child that exits after the cluster is ready is reported and not
@@ -21,6 +22,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/loopback"
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
@@ -48,8 +50,10 @@ type Options struct {
 	// the directory's existing cluster.
 	AcceptorCount int
 	Timing        placement.Timing
-	// OnStarted runs when the children exist, and OnReady when leases can be won.
-	OnStarted, OnReady func(*bootstrap.Cluster)
+	// OnStarted runs when the children exist.
+	OnStarted func(*bootstrap.Cluster)
+	// OnReady runs when leases can be won. statusPageURL is that of the first acceptor.
+	OnReady func(cluster *bootstrap.Cluster, statusPageURL string)
 	// OnExit runs for each child that exits while the cluster is ready.
 	OnExit func(error)
 }
@@ -66,7 +70,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer cluster.Close()
-	err = runAcceptors(ctx, cluster, options)
+	err = runProcesses(ctx, cluster, options)
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -111,7 +115,7 @@ func isConflicting[T comparable](requested, existing T) bool {
 	return requested != zero && requested != existing
 }
 
-func runAcceptors(ctx context.Context, cluster *bootstrap.Cluster, options Options) error {
+func runProcesses(ctx context.Context, cluster *bootstrap.Cluster, options Options) error {
 	// The parent-death signal follows the thread that started the child, not the process.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -120,15 +124,31 @@ func runAcceptors(ctx context.Context, cluster *bootstrap.Cluster, options Optio
 	ctx, stopChildren := context.WithCancel(ctx)
 	defer stopChildren()
 
-	exits := make(chan error, len(cluster.Map.Acceptors))
+	exits := make(chan error, len(cluster.Map.Acceptors)+1)
 	var processes []*process
-	for _, acceptor := range cluster.Map.Acceptors {
-		child, err := startAcceptor(ctx, options.Executable, cluster, acceptor.Name)
+	startChild := func(name, role string, arguments ...string) error {
+		child, err := startProcess(ctx, options.Executable, cluster, name, role, arguments...)
 		if err != nil {
 			return err
 		}
 		children.Go(func() { exits <- child.waitForExit() })
 		processes = append(processes, child)
+		return nil
+	}
+	var monitoringAddresses []string
+	for _, acceptor := range cluster.Map.Acceptors {
+		address, err := loopback.FindFreeAddress()
+		if err != nil {
+			return err
+		}
+		monitoringAddresses = append(monitoringAddresses, address.String())
+		configFile := cluster.GetPath(bootstrap.FormatAcceptorFile(acceptor.Name))
+		if err := startChild(acceptor.Name, "acceptor", "acceptor", "--config", configFile, "--metrics-listen", address.String()); err != nil {
+			return err
+		}
+	}
+	if err := startChild("map-push", "map-push", "map", "push", "--follow", "--config", cluster.GetPath(bootstrap.AdminFile)); err != nil {
+		return err
 	}
 	listing, err := json.MarshalIndent(processes, "", "  ")
 	if err != nil {
@@ -151,7 +171,7 @@ func runAcceptors(ctx context.Context, cluster *bootstrap.Cluster, options Optio
 	if err != nil {
 		return err
 	}
-	options.OnReady(cluster)
+	options.OnReady(cluster, "http://"+monitoringAddresses[0]+"/")
 	for {
 		select {
 		case <-ctx.Done():

@@ -28,17 +28,17 @@ type process struct {
 	logFile string
 }
 
-// startAcceptor starts a child that is stopped when ctx ends.
-func startAcceptor(ctx context.Context, executable string, cluster *bootstrap.Cluster, name string) (*process, error) {
+// startProcess starts a child that is stopped when ctx ends.
+func startProcess(ctx context.Context, executable string, cluster *bootstrap.Cluster, name, role string, arguments ...string) (*process, error) {
 	logFile := cluster.GetPath(name + ".log")
 	log, err := os.OpenFile(logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
-	command := exec.CommandContext(ctx, executable, "acceptor", "--config", cluster.GetPath(bootstrap.FormatAcceptorFile(name)))
+	command := exec.CommandContext(ctx, executable, arguments...)
 	command.Stdout, command.Stderr = log, log
-	// The user's variables would override the configuration of every acceptor.
+	// The user's variables would override the configuration of every child.
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "VOLEASE_") })
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	command.Cancel = func() error {
@@ -48,7 +48,7 @@ func startAcceptor(ctx context.Context, executable string, cluster *bootstrap.Cl
 	if err := command.Start(); err != nil {
 		return nil, err
 	}
-	return &process{Name: name, Role: "acceptor", PID: command.Process.Pid, Argv: command.Args, command: command, logFile: logFile}, nil
+	return &process{Name: name, Role: role, PID: command.Process.Pid, Argv: command.Args, command: command, logFile: logFile}, nil
 }
 
 // waitForExit reaps the child and returns an error that describes its exit, also a clean one.

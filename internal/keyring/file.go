@@ -15,11 +15,12 @@ const Schema = 1
 const secretFileMode = 0o600
 
 type keyringFile struct {
-	Schema    int                 `yaml:"schema"`
-	ClusterID placement.ClusterID `yaml:"cluster_id"`
-	ReaderID  uint64              `yaml:"reader_id,omitempty"`
-	PrimaryID uint32              `yaml:"primary_key_id"`
-	Keys      []keyEntry          `yaml:"keys"`
+	Schema     int                 `yaml:"schema"`
+	ClusterID  placement.ClusterID `yaml:"cluster_id"`
+	ReaderID   uint64              `yaml:"reader_id,omitempty"`
+	ServerName string              `yaml:"server_name,omitempty"`
+	PrimaryID  uint32              `yaml:"primary_key_id"`
+	Keys       []keyEntry          `yaml:"keys"`
 }
 
 type keyEntry struct {
@@ -49,6 +50,16 @@ func (f *keyringFile) convertToKeyring() (*Keyring, error) {
 		return nil, yamlfile.FieldErrorf("keys", "found %d keys, the limit is %d", len(f.Keys), MaxKeyCount)
 	}
 	keyring := &Keyring{ClusterID: f.ClusterID, PrimaryID: f.PrimaryID, ReaderID: f.ReaderID}
+	if f.ServerName != "" {
+		if err := placement.ValidateNodeName(f.ServerName); err != nil {
+			return nil, yamlfile.FieldErrorf("server_name", "%w", err)
+		}
+		if f.ReaderID != 0 {
+			return nil, yamlfile.FieldErrorf("server_name", "a credential cannot also have a reader_id")
+		}
+		keyring.ServerName = f.ServerName
+		keyring.ServerID = ComputeServerID(f.ServerName)
+	}
 	for i, entry := range f.Keys {
 		if _, exists := keyring.FindKey(entry.ID); exists || entry.ID == 0 {
 			return nil, yamlfile.FieldErrorf(fmt.Sprintf("keys[%d].id", i), "%d is not a unique positive integer", entry.ID)
@@ -69,7 +80,7 @@ func (f *keyringFile) convertToKeyring() (*Keyring, error) {
 
 // Save atomically replaces the file at path. Only its owner can read a new file.
 func (k *Keyring) Save(path string) error {
-	file := keyringFile{Schema: Schema, ClusterID: k.ClusterID, ReaderID: k.ReaderID, PrimaryID: k.PrimaryID}
+	file := keyringFile{Schema: Schema, ClusterID: k.ClusterID, ReaderID: k.ReaderID, ServerName: k.ServerName, PrimaryID: k.PrimaryID}
 	for _, key := range k.Keys {
 		file.Keys = append(file.Keys, keyEntry{ID: key.ID, Secret: base64.StdEncoding.EncodeToString(key.Secret[:])})
 	}

@@ -8,6 +8,9 @@
 // A read-only credential holds secrets derived one way from the member secrets and a reader
 // ID. Members can compute them; a reader can compute neither a member's secret nor another
 // reader's. The receiver of a datagram must restrict a reader to lookups.
+//
+// A server credential is derived likewise from a server's name. The receiver of a datagram must
+// restrict it to that server's own leases.
 package keyring
 
 import (
@@ -26,8 +29,8 @@ import (
 // MaxKeyCount bounds the keys in one keyring.
 const MaxKeyCount = 8
 
-// ErrReadOnly means that an operation needs a member's keyring.
-var ErrReadOnly = errors.New("the keyring is a read-only credential")
+// ErrNotMember means that an operation needs a member's keyring.
+var ErrNotMember = errors.New("the keyring is a read-only credential or a server credential")
 
 // Key is one shared secret. ID is never 0.
 type Key struct {
@@ -43,6 +46,9 @@ type Keyring struct {
 	PrimaryID uint32
 	// ReaderID is non-zero in a read-only credential, whose secrets are derived.
 	ReaderID uint64
+	// ServerName and ServerID, which is ComputeServerID(ServerName), are set in a server credential.
+	ServerName string
+	ServerID   uint64
 }
 
 // Generate returns a member's keyring with one random key.
@@ -69,15 +75,20 @@ func (k *Keyring) FindKey(id uint32) (Key, bool) {
 	return Key{}, false
 }
 
-// AddKey returns k with a new random key, and that key's ID. The primary key is unchanged.
-func (k *Keyring) AddKey() (*Keyring, uint32, error) {
+func (k *Keyring) findHighestID() uint32 {
 	highestID := uint32(0)
 	for _, key := range k.Keys {
 		highestID = max(highestID, key.ID)
 	}
+	return highestID
+}
+
+// AddKey returns k with a new random key, and that key's ID. The primary key is unchanged.
+func (k *Keyring) AddKey() (*Keyring, uint32, error) {
+	highestID := k.findHighestID()
 	switch {
-	case k.IsReadOnly():
-		return nil, 0, ErrReadOnly
+	case !k.IsMember():
+		return nil, 0, ErrNotMember
 	case len(k.Keys) >= MaxKeyCount:
 		return nil, 0, fmt.Errorf("the keyring has the maximum of %d keys; remove one first", MaxKeyCount)
 	case highestID == math.MaxUint32:
@@ -98,13 +109,17 @@ func (k *Keyring) UseKey(id uint32) (*Keyring, error) {
 	return &next, nil
 }
 
-// RemoveKey returns k without the key id, which must not be the primary key.
+// RemoveKey returns k without the key id, which must not be the primary key. The key with the
+// highest ID stays too, because it is the only record of the IDs that have been issued.
 func (k *Keyring) RemoveKey(id uint32) (*Keyring, error) {
 	if _, found := k.FindKey(id); !found {
 		return nil, fmt.Errorf("the keyring has no key %d", id)
 	}
 	if id == k.PrimaryID {
 		return nil, fmt.Errorf("key %d is the primary key; use another key first", id)
+	}
+	if id == k.findHighestID() {
+		return nil, fmt.Errorf("key %d has the highest ID, which the next key would reuse with another secret; add a key first", id)
 	}
 	next := *k
 	next.Keys = slices.DeleteFunc(slices.Clone(k.Keys), func(key Key) bool { return key.ID == id })
@@ -113,8 +128,8 @@ func (k *Keyring) RemoveKey(id uint32) (*Keyring, error) {
 
 // DeriveReader returns the read-only credential of the non-zero readerID.
 func (k *Keyring) DeriveReader(readerID uint64) (*Keyring, error) {
-	if k.IsReadOnly() {
-		return nil, ErrReadOnly
+	if !k.IsMember() {
+		return nil, ErrNotMember
 	}
 	if readerID == 0 {
 		return nil, errors.New("reader ID 0 is reserved for members")
@@ -134,8 +149,12 @@ func ComputeReaderID(name string) uint64 {
 
 // DeriveReaderSecret returns the secret that readerID uses instead of the member secret.
 func DeriveReaderSecret(secret [32]byte, readerID uint64) [32]byte {
-	// The MAC key differs from secret, so no datagram's tag can equal a reader's secret.
-	mac := hmac.New(sha256.New, append([]byte("volease reader secret v1"), secret[:]...))
-	mac.Write(binary.BigEndian.AppendUint64(nil, readerID))
+	return deriveSecret("volease reader secret v1", secret, readerID)
+}
+
+func deriveSecret(context string, secret [32]byte, id uint64) [32]byte {
+	// The MAC key differs from secret, so no datagram's tag can equal a derived secret.
+	mac := hmac.New(sha256.New, append([]byte(context), secret[:]...))
+	mac.Write(binary.BigEndian.AppendUint64(nil, id))
 	return [32]byte(mac.Sum(nil))
 }

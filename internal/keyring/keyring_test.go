@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -147,8 +148,10 @@ func TestWatchFileReportsEachChangeAndErrorOnce(t *testing.T) {
 			{"new primary key", func() error { return rotated.Save(path) }, rotated},
 			{"truncated file", func() error { return os.Truncate(path, 60) }, nil},
 			{"missing file", func() error { return os.Remove(path) }, nil},
+			{"FIFO", func() error { return syscall.Mkfifo(path, 0o600) }, nil},
 			{"other cluster", func() error { return keyring.Generate(placement.ClusterID{9}).Save(path) }, nil},
 			{"read-only credential", func() error { return must(initial.DeriveReader(7)).Save(path) }, nil},
+			{"reused key ID", func() error { return keyring.Generate(initial.ClusterID).Save(path) }, nil},
 			{"repaired file", func() error { return initial.Save(path) }, initial},
 		} {
 			requireNoError(t, step.edit())

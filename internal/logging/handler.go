@@ -31,7 +31,8 @@ type Handler struct {
 
 // sink is the state that a Handler shares with the handlers derived from it.
 type sink struct {
-	queue        chan queuedRecord
+	// queue holds pointers, because a channel allocates its whole capacity and a record takes 300 bytes.
+	queue        chan *queuedRecord
 	flushed      chan struct{}
 	droppedCount atomic.Uint64
 
@@ -48,7 +49,7 @@ type queuedRecord struct {
 
 // NewHandler starts the goroutine that writes records to next. Close stops it.
 func NewHandler(next slog.Handler) *Handler {
-	shared := &sink{queue: make(chan queuedRecord, queueCapacity), flushed: make(chan struct{})}
+	shared := &sink{queue: make(chan *queuedRecord, queueCapacity), flushed: make(chan struct{})}
 	go shared.writeRecords()
 	return &Handler{next: next, sink: shared}
 }
@@ -84,7 +85,7 @@ func (h *Handler) Handle(_ context.Context, record slog.Record) error {
 		bucket.suppressedCount = 0
 	}
 	// The send cannot block: all senders hold the mutex, and the queue has room.
-	s.queue <- queuedRecord{handler: h.next, record: record}
+	s.queue <- &queuedRecord{handler: h.next, record: record}
 	return nil
 }
 

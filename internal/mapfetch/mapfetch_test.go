@@ -51,7 +51,7 @@ func TestDirectFetchesAreLimitedButDoNotWaitForSearch(t *testing.T) {
 	var startTimes, expected []time.Duration
 	for elapsed := time.Duration(0); elapsed < 3*time.Second; elapsed += time.Millisecond {
 		if elapsed == finishTime {
-			policy.FinishDirectFetch(makeAddress(0))
+			policy.FinishDirectFetch(makeAddress(0), false)
 		}
 		if policy.ObserveAnnouncement(clock.Instant(elapsed), makeAddress(len(startTimes))) {
 			startTimes = append(startTimes, elapsed)
@@ -71,7 +71,7 @@ func TestAcceptorGetsOneDirectFetchAtATime(t *testing.T) {
 	if policy.ObserveAnnouncement(clock.Instant(time.Second), makeAddress(0)) {
 		t.Error("a second fetch from the acceptor started before the first had finished")
 	}
-	if policy.FinishDirectFetch(makeAddress(0)); !policy.ObserveAnnouncement(clock.Instant(time.Second), makeAddress(0)) {
+	if policy.FinishDirectFetch(makeAddress(0), false); !policy.ObserveAnnouncement(clock.Instant(time.Second), makeAddress(0)) {
 		t.Error("no fetch from the acceptor started after the first had finished")
 	}
 }
@@ -102,5 +102,16 @@ func TestSearchAsksOwnPodFirstAndSeedsLast(t *testing.T) {
 	}
 	if addresses := ListAddresses(nil, "p3/r0", []string{seed}, random); !slices.Equal(addresses, []string{seed}) {
 		t.Errorf("without a map, addresses = %v, expected only %s", addresses, seed)
+	}
+}
+
+func TestAnnouncementAfterSuccessfulFetchIsFollowedAtOnce(t *testing.T) {
+	for _, hasNewerMap := range []bool{false, true} {
+		var policy Policy
+		policy.ObserveAnnouncement(0, makeAddress(0))
+		policy.FinishDirectFetch(makeAddress(0), hasNewerMap)
+		if isStarted := policy.ObserveAnnouncement(clock.Instant(MinInterval/2), makeAddress(0)); isStarted != hasNewerMap {
+			t.Errorf("ObserveAnnouncement within MinInterval returned %t after a fetch with hasNewerMap %t", isStarted, hasNewerMap)
+		}
 	}
 }

@@ -84,7 +84,11 @@ func (p *Policy) ObserveAnnouncement(now clock.Instant, acceptor netip.AddrPort)
 	return true
 }
 
-// FinishDirectFetch is called at the end of the direct fetch from acceptor.
-func (p *Policy) FinishDirectFetch(acceptor netip.AddrPort) {
+// FinishDirectFetch is called at the end of the direct fetch from acceptor. After a success the next one may start
+// at once: the maps of one change follow each other within MinInterval, and an announcement is not repeated.
+func (p *Policy) FinishDirectFetch(acceptor netip.AddrPort, hasNewerMap bool) {
+	if hasNewerMap {
+		p.nextDirectFetchAt = 0
+	}
 	p.directFetches = slices.DeleteFunc(p.directFetches, func(other netip.AddrPort) bool { return other == acceptor })
 }

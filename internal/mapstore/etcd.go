@@ -34,7 +34,7 @@ type Etcd struct {
 // OpenEtcd returns the store that settings name. It connects at the first operation.
 func OpenEtcd(settings config.Etcd) (*Etcd, error) {
 	clientConfig := clientv3.Config{Endpoints: settings.Endpoints, MaxCallSendMsgSize: maxEtcdMessageSize, Logger: zap.NewNop()}
-	if settings.CAFile != "" || settings.CertFile != "" || settings.KeyFile != "" {
+	if settings.HasTLSFiles() {
 		var err error
 		files := transport.TLSInfo{TrustedCAFile: settings.CAFile, CertFile: settings.CertFile, KeyFile: settings.KeyFile}
 		if clientConfig.TLS, err = files.ClientConfig(); err != nil {

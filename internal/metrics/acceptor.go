@@ -24,13 +24,22 @@ func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 		if err != nil {
 			return err
 		}
+		census, err := node.GetCensus(ctx)
+		if err != nil {
+			return err
+		}
 		w.writeMapVersion(status.MapVersion)
 		w.writeAcceptorState(status.Status)
 		w.writeAcceptorCounters(status)
+		w.writeGauge("acceptor_udp_unreachable_peers", "Acceptors, of two that were probed, that answer on TCP but not on UDP.",
+			float64(node.CountUDPUnreachablePeers(ctx)))
 		w.writeTraffic(status.Transport, status.Engine.Counters.Counters)
 		if m := node.GetMap(); m != nil {
 			w.writeGauge("acceptor_renew_interval_seconds", "The renewal interval in the map.", m.Timing.RenewInterval.Seconds())
 			w.writeCells(m, status.Status)
+			if status.State == control.StateReady {
+				w.writeCensus(m, status.ID, census)
+			}
 		}
 		return nil
 	})
@@ -42,9 +51,10 @@ func (w sampleWriter) writeAcceptorState(status control.Status) {
 	}
 	w.writeGauge("acceptor_restart_wait_seconds", "Time left of the restart wait.", status.RestartWaitLeft.Seconds())
 	w.writeGauge("acceptor_records", "Volumes with a record.", float64(status.RecordCount))
-	w.writeGauge("acceptor_owners", "Server processes that the records name.", float64(status.OwnerCount))
+	w.writeGauge("acceptor_owners", "Server processes with a session.", float64(status.OwnerCount))
 	w.writeGauge("acceptor_primary_key_id", "ID of the key that authenticates outgoing messages.", float64(status.PrimaryKeyID))
 	w.writeGauge("acceptor_stored_map_version", "Version of the map in the state directory, or 0.", float64(status.StoredVersion))
+	w.writeGauge("acceptor_map_store_failed", "1 if the last attempt to store a map failed.", encodeBool(status.StoreError != ""))
 	if status.MinRenewalMargin > 0 {
 		w.writeGauge("acceptor_renewal_margin_seconds", "Least time that a record had left when it was renewed, over the last 10 to 20 s.",
 			status.MinRenewalMargin.Seconds())
@@ -67,6 +77,7 @@ func (w sampleWriter) writeAcceptorCounters(status acceptornode.Status) {
 		"group_mismatch": counters.GroupMismatches,
 		"refused":        counters.Refusals,
 	})
+	w.writeCounter("acceptor_untracked_expirations_total", "Expired leases that are not counted as vacant, because of a size limit.", counters.ExpiriesDropped)
 	w.writeCounter("acceptor_unauthenticated_control_requests_total", "HTTP requests that failed authentication.", status.RejectedRequestCount)
 }
 

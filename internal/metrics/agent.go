@@ -74,7 +74,7 @@ func (w sampleWriter) writeAgentCounters(snapshot AgentSnapshot) {
 	counters := snapshot.Client.Counters
 	w.writeCounter("agent_attempts_total", "Attempts to acquire a lease.", counters.Attempts)
 	w.writeCounter("agent_grants_total", "Leases won.", counters.Grants)
-	w.writeCounter("agent_renewal_retransmissions_total", "Retransmissions of renewals.", counters.RenewalRetransmissions)
+	w.writeCounter("agent_renewal_retransmissions_total", "Lease datagrams that timed out or were repeated.", counters.RenewalRetransmissions)
 	w.writeCounter("agent_expirations_total", "Leases that ended at their deadline.", counters.Expirations)
 	w.writeCounter("agent_keep_alive_timeouts_total", "Volumes given up because a client sent no keep-alive.", snapshot.Agent.KeepAliveTimeoutCount)
 	w.writeCounter("agent_relay_failures_total", "Relayed confirmation reports that were missing or unusable.", counters.RelayFailures)

@@ -1,7 +1,7 @@
 // Package metrics exports the state of an acceptor or an agent to Prometheus.
 //
 // Values are read from one snapshot per scrape, so the lease path has no metrics code. No label
-// names a volume or a peer. A scrape fails if the event loop does not deliver the snapshot.
+// names a volume. A scrape fails if the event loop does not deliver the snapshot.
 // docs/monitoring.md lists the metrics.
 package metrics
 

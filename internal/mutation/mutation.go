@@ -20,6 +20,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
@@ -65,6 +66,25 @@ func Run(t *testing.T, mutants []Mutant) {
 			}
 		})
 	}
+}
+
+// BuildBinary builds the main package at packagePath with edits applied, and returns the binary's path.
+func BuildBinary(t *testing.T, packagePath string, edits []Edit) string {
+	t.Helper()
+	if len(edits) == 0 {
+		return testenv.BuildBinary(t, packagePath)
+	}
+	runner := &runner{root: testenv.FindModuleRoot(t)}
+	directory := t.TempDir()
+	overlay, err := runner.writeOverlay(edits, directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(directory, filepath.Base(packagePath))
+	command := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", path, "./"+packagePath)
+	command.Dir = runner.root
+	testenv.RunCommand(t, 10*time.Minute, command)
+	return path
 }
 
 type runner struct {

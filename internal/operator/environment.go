@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/mapstore"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
@@ -25,8 +25,17 @@ type environment struct {
 }
 
 func (o Operator) newEnvironment(ctx context.Context) *environment {
-	publicKey := o.SigningKey.Public().(ed25519.PublicKey)
+	publicKey := placement.DerivePublicKey(o.SigningKey)
 	return &environment{Operator: o, ctx: ctx, client: control.Client{Keyring: o.Keyring, PublicKey: publicKey, DialContext: o.DialContext}}
+}
+
+// reloadSigningKey keeps the present key if SigningKeyFile is unset or cannot be read.
+func (e *environment) reloadSigningKey() {
+	key, err := keyring.LoadSigningKey(e.SigningKeyFile)
+	if err == nil {
+		e.SigningKey = key
+		e.client.PublicKey = placement.DerivePublicKey(key)
+	}
 }
 
 func (e *environment) LoadMap() (*placement.Map, error) {
@@ -40,6 +49,10 @@ func (e *environment) LoadMap() (*placement.Map, error) {
 	}
 	if m.ClusterID != e.Keyring.ClusterID {
 		return nil, fmt.Errorf("the map store belongs to cluster %v, the keyring to cluster %v", m.ClusterID, e.Keyring.ClusterID)
+	}
+	// C1: wiped acceptors could not tell that the store was restored from a backup.
+	if e.head.Map != nil && m.Version < e.head.Map.Version {
+		return nil, fmt.Errorf("%w: the map store went back from version %d to %d", reconfig.ErrForkedChain, e.head.Map.Version, m.Version)
 	}
 	e.head = control.SignedMap{Map: m, Document: document}
 	return m, nil
@@ -62,6 +75,9 @@ func (e *environment) CommitMap(next *placement.Map) error {
 }
 
 func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placement.MemberID]reconfig.Report, error) {
+	if e.KeyringFile != "" {
+		e.client.Keyring = keyring.Reload(e.KeyringFile, e.client.Keyring)
+	}
 	results := control.CallEach(acceptors, func(acceptor placement.Acceptor) (reconfig.Report, error) {
 		status, err := e.client.GetStatus(e.ctx, acceptor)
 		if err != nil {
@@ -96,10 +112,14 @@ func convertStatus(status control.Status) (reconfig.Report, error) {
 	return report, nil
 }
 
-func (e *environment) PushMap(_ *placement.Map, targets []reconfig.PushTarget) error {
-	results := control.CallEach(targets, func(target reconfig.PushTarget) (struct{}, error) {
+func (e *environment) pushHead(targets []reconfig.PushTarget) []control.Result[struct{}] {
+	return control.CallEach(targets, func(target reconfig.PushTarget) (struct{}, error) {
 		return struct{}{}, e.client.PushMap(e.ctx, target.Acceptor, target.Incarnation, e.head.Document, e.SigningKey)
 	})
+}
+
+func (e *environment) PushMap(_ *placement.Map, targets []reconfig.PushTarget) error {
+	results := e.pushHead(targets)
 	if err := context.Cause(e.ctx); err != nil {
 		return err
 	}

@@ -25,6 +25,10 @@ type Operator struct {
 	Store      mapstore.Store
 	SigningKey ed25519.PrivateKey
 	Keyring    *keyring.Keyring
+	// KeyringFile is optional. Keyring is reloaded from it before each pass over the acceptors.
+	KeyringFile string
+	// SigningKeyFile is optional. PushContinuously reloads SigningKey from it before each pass.
+	SigningKeyFile string
 	// DialContext is optional.
 	DialContext control.DialFunc
 	// OnProgress is optional.
@@ -67,6 +71,22 @@ func (o Operator) PushToAll(ctx context.Context) (reconfig.Result, error) {
 	}
 }
 
+// PushContinuously repeats Push until ctx ends, so that acceptors with empty state directories vote
+// again by themselves (C4). It never changes the map. onPass receives the outcome of each pass.
+func (o Operator) PushContinuously(ctx context.Context, onPass func(reconfig.Result, error)) {
+	environment := o.newEnvironment(ctx)
+	for {
+		environment.reloadSigningKey()
+		result, err := reconfig.Push(environment)
+		if ctx.Err() == nil && !errors.Is(err, reconfig.ErrConflict) {
+			onPass(result, err)
+		}
+		if environment.Sleep(reconfig.PushInterval) != nil {
+			return
+		}
+	}
+}
+
 // Push runs reconfig.Push.
 func (o Operator) Push(ctx context.Context) (reconfig.Result, error) {
 	return reconfig.Push(o.newEnvironment(ctx))
@@ -80,6 +100,11 @@ func (o Operator) Apply(ctx context.Context, request reconfig.Request) (reconfig
 // Abort runs reconfig.Abort.
 func (o Operator) Abort(ctx context.Context) (reconfig.Result, error) {
 	return reconfig.Abort(o.newEnvironment(ctx))
+}
+
+// SetServersDenied runs reconfig.SetServersDenied.
+func (o Operator) SetServersDenied(ctx context.Context, names []string, isDenied bool) (reconfig.Result, error) {
+	return reconfig.SetServersDenied(o.newEnvironment(ctx), names, isDenied)
 }
 
 // LoadMap returns the newest map in the store.

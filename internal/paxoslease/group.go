@@ -1,74 +1,75 @@
 package paxoslease
 
 import (
-	"encoding/binary"
-	"math/bits"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 )
 
-// Digest summarizes a set of one owner's terms. It does not depend on their order.
-type Digest uint64
+// GroupID is an owner's name for a set of its ballots in one cell that are renewed together (R10). A ballot
+// only ever moves to a group with a higher ID.
+type GroupID uint64
 
-// ComputeDigest returns the digest of the set that has only the term with counter on the volume
-// with key. A set's digest is the sum of its elements' digests.
-func ComputeDigest(key *[12]byte, counter uint64) Digest {
-	state := mixBits(binary.LittleEndian.Uint64(key[:]))
-	state = mixBits(state ^ uint64(binary.LittleEndian.Uint32(key[8:])))
-	return Digest(mixBits(state ^ counter))
-}
+// MayMoveTo reports whether an acceptor moves a record of group g to target. A delayed request must not
+// take a record out of the group in which its holder counts on it.
+func (g GroupID) MayMoveTo(target GroupID) bool { return target >= g }
 
-func mixBits(value uint64) uint64 {
-	value = (value + 0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>31) * 0x94d049bb133111eb
-	return bits.RotateLeft64(value^value>>29, 17)
-}
-
-// GroupRecord is an acceptor's side of a group (R10): the digest of the records that are attached
-// to it, and an expiry that applies to them all. A record must be detached whenever its acceptance
-// is released or replaced, and must then keep the group's expiry if it is still live.
+// GroupRecord is one instance of a group at an acceptor. A record that is attached to it is live at least
+// until Expiry. It leaves only by a release, a higher ballot of its owner or a move, and in the last two
+// cases keeps the expiry. An instance that has expired is never renewed: its records may have been replaced.
 type GroupRecord struct {
-	Digest Digest
-	Expiry clock.Instant
+	// Instance is higher than that of every earlier GroupRecord of the acceptor's incarnation.
+	Instance uint64
+	Expiry   clock.Instant
 }
 
-// Renew extends the group if the holder renews exactly the attached records. It then has the effect
-// of one renewal (R5) of each. A term that the holder has dropped changes the digest, so the group
-// cannot keep its record alive.
-func (g *GroupRecord) Renew(digest Digest, expiry clock.Instant) bool {
-	if digest != g.Digest {
+// Renew has the effect of one renewal (R5) of each attached record. It returns false if the instance has expired.
+func (g *GroupRecord) Renew(expiry, now clock.Instant) bool {
+	if now >= g.Expiry {
 		return false
 	}
 	g.Expiry = max(g.Expiry, expiry)
 	return true
 }
 
-// Group is a holder's side of a group (R10): terms in one cell that are renewed together.
-type Group struct {
-	Support
-	Digest Digest
-	// horizon is the latest deadline that the requests sent so far could support.
-	horizon clock.Instant
+// GroupSupport is an owner's knowledge of a group's instances. The owner also keeps, for each ballot, the
+// members that have reported it attached to the instance that is named here.
+type GroupSupport struct {
+	instances [MaxMembers]uint64
+	until     MemberInstants
 }
 
-// Membership records when a term joined a Group.
-type Membership struct{ horizon clock.Instant }
+// GetInstance returns member's instance, or 0 if none is known.
+func (s *GroupSupport) GetInstance(member int) uint64 { return s.instances[member] }
 
-// Join adds the term with the given digest. Every later request of the group covers it.
-func (g *Group) Join(digest Digest) Membership {
-	g.Digest += digest
-	return Membership{g.horizon}
+// SetInstance discards member's support. The caller must remove member from the attachments of all ballots.
+// It must be called with 0 when the member's incarnation changes.
+func (s *GroupSupport) SetInstance(member int, instance uint64) {
+	s.instances[member] = instance
+	s.until[member] = 0
 }
 
-// Leave removes the term with the given digest. It must not use the group's deadline afterwards.
-func (g *Group) Leave(digest Digest) { g.Digest -= digest }
-
-// RecordRequest must be called for each request, at or after its send time.
-func (g *Group) RecordRequest(now clock.Instant, duration time.Duration) {
-	g.horizon = max(g.horizon, ComputeSupport(now, duration))
+// Add counts member's acceptance of a request sent at sentAt, with hold = min(D, h) (R2). It returns
+// false, and counts nothing, if the acceptance is for another instance.
+func (s *GroupSupport) Add(member int, instance uint64, sentAt clock.Instant, hold time.Duration) bool {
+	if instance != s.instances[member] {
+		return false
+	}
+	s.until[member] = max(s.until[member], ComputeSupport(sentAt, hold))
+	return true
 }
 
-// Covers reports whether the group's deadline applies to a member. It does once it is beyond what
-// the requests from before the member joined could support.
-func (g *Group) Covers(membership Membership) bool { return g.Deadline > membership.horizon }
+// GetUntil returns the end of member's support.
+func (s *GroupSupport) GetUntil(member int) clock.Instant { return s.until[member] }
+
+// ComputeDeadline returns the latest instant that a majority supports for a ballot that is attached at
+// the given members, or 0 (R2).
+func (s *GroupSupport) ComputeDeadline(quorum Quorum, attached MemberSet) clock.Instant {
+	until := s.until
+	for member := range until {
+		if !attached.Has(member) {
+			until[member] = 0
+		}
+	}
+	return quorum.FindLatest(&until)
+}

@@ -1,57 +1,171 @@
 package paxoslease
 
-import (
-	"slices"
+import "fmt"
 
-	"github.com/jinhae-cloud/volease/internal/clock"
+type eventKind uint8
+
+const (
+	eventTick eventKind = iota
+	eventRestart
+	eventEndSession
+	eventSwitchSession
+	eventRegister
+	eventPropose
+	eventGrant
+	eventMove
+	eventRelease
+	eventRequest
+	eventReply
 )
+
+type requestKind uint8
+
+const (
+	requestPropose requestKind = iota
+	requestRenew
+	requestRenewGroup
+	requestRelease
+)
+
+// delivery is what the network does with a request's reply.
+type delivery uint8
+
+const (
+	deliveryLost delivery = iota
+	deliveryImmediate
+	deliveryDelayed
+)
+
+// event is one transition. Each kind uses only some of the fields.
+type event struct {
+	kind                       eventKind
+	acceptor, owner, candidate uint8
+	session, group, counter    uint8
+	request                    requestKind
+	age                        uint8
+	hasLowStamp                bool
+	delivery                   delivery
+	// slot is an index into state.delayedReplies.
+	slot uint8
+}
+
+func (e event) getBallot() Ballot { return Ballot{uint64(e.counter), Owner{e.owner}} }
+
+func (e event) String() string {
+	return []string{
+		eventTick:          "one tick passes",
+		eventRestart:       fmt.Sprintf("acceptor %d restarts", e.acceptor),
+		eventEndSession:    fmt.Sprintf("acceptor %d ends its sessions", e.acceptor),
+		eventSwitchSession: fmt.Sprintf("owner %d switches to session %d of acceptor %d", e.owner, e.session, e.acceptor),
+		eventRegister:      fmt.Sprintf("candidate %d registers with ticket %d", e.candidate, e.counter),
+		eventPropose:       fmt.Sprintf("candidate %d proposes counter %d in group %d", e.candidate, e.counter, e.group),
+		eventGrant:         fmt.Sprintf("the other members grant the attempt of candidate %d", e.candidate),
+		eventMove:          fmt.Sprintf("candidate %d moves to group %d", e.candidate, e.group),
+		eventRelease:       fmt.Sprintf("candidate %d releases", e.candidate),
+		eventRequest:       fmt.Sprintf("acceptor %d receives %s", e.acceptor, e.formatRequest()),
+		eventReply:         fmt.Sprintf("the reply in slot %d arrives", e.slot),
+	}[e.kind]
+}
+
+func (e event) formatRequest() string {
+	outcome := []string{"lost", "delivered", fmt.Sprintf("delayed in slot %d", e.slot)}[e.delivery]
+	details := fmt.Sprintf("group %d, age %d, low stamp %t; the reply is %s", e.group, e.age, e.hasLowStamp, outcome)
+	return []string{
+		requestPropose:    fmt.Sprintf("propose(%d) of candidate %d, %s", e.counter, e.candidate, details),
+		requestRenew:      fmt.Sprintf("renew(%d) of candidate %d, %s", e.counter, e.candidate, details),
+		requestRenewGroup: fmt.Sprintf("a group renewal of owner %d, %s", e.owner, details),
+		requestRelease:    fmt.Sprintf("release(%d) of candidate %d", e.counter, e.candidate),
+	}[e.request]
+}
 
 // appendEvents appends every event that is possible in s.
 func (m *model) appendEvents(events []event, s *state) []event {
 	events = append(events, event{kind: eventTick})
-	if s.listMembers() != 0 {
-		events = append(events, event{kind: eventSendGroup})
+	for slot := range m.delayedReplyCount {
+		if s.delayedReplies[slot].isAcceptance() {
+			events = append(events, event{kind: eventReply, slot: slot})
+		}
 	}
 	for index := range m.candidates {
 		events = m.appendCandidateEvents(events, s, uint8(index))
 	}
-	for acceptor := range uint8(acceptorCount) {
-		if s.restartsLeft > 0 {
+	for acceptor := range m.countAcceptors() {
+		if s.restartCount < m.restartCount {
 			events = append(events, event{kind: eventRestart, acceptor: acceptor})
 		}
-		if s.acceptors[acceptor].groupVote != (vote{}) {
-			events = append(events, event{kind: eventGroupVote, acceptor: acceptor})
+		if s.sessionEndCount < m.sessionEndCount {
+			events = append(events, event{kind: eventEndSession, acceptor: acceptor})
 		}
-		for members, ages := range s.groupSent {
-			events = m.appendCopies(events, event{kind: eventGroupRequest, acceptor: acceptor, members: candidateSet(members)}, ages)
+		for owner := range uint8(maxOwners) {
+			events = m.appendSessionEvents(events, s, owner, acceptor)
+		}
+		for index := range m.candidates {
+			events = m.appendRequests(events, s, uint8(index), acceptor)
 		}
 	}
 	return events
 }
 
 func (m *model) appendCandidateEvents(events []event, s *state, index uint8) []event {
-	c, bounds := &s.candidates[index], &m.candidates[index]
-	switch {
-	case c.term.Phase == PhaseIdle && c.term.Counter < bounds.lastCounter && bounds.skipsPrepare:
-		events = append(events, event{kind: eventTakeover, candidate: index})
-	case c.term.Phase == PhaseIdle && c.term.Counter < bounds.lastCounter:
-		events = append(events, event{kind: eventBegin, candidate: index})
-	case c.term.Phase == PhaseIdle || bounds.neverEnds || bounds.isBrief:
-	case c.isMember:
-		events = append(events, event{kind: eventEnd, candidate: index}, event{kind: eventLeave, candidate: index})
-	default:
-		events = append(events, event{kind: eventEnd, candidate: index})
-	}
-	if bounds.mayGroup && !c.isMember && s.joinsLeft > 0 && s.isHeld(int(index)) {
-		events = append(events, event{kind: eventJoin, candidate: index})
-	}
-	for acceptor := range uint8(acceptorCount) {
-		if s.acceptors[acceptor].votes[index] != (vote{}) && !c.isSettled {
-			events = append(events, event{kind: eventVote, acceptor: acceptor, candidate: index})
+	c := &s.candidates[index]
+	bounds := &m.candidates[index]
+	for counter := max(c.usedCounter+1, bounds.firstCounter); counter <= bounds.lastCounter; counter++ {
+		if bounds.usesTickets {
+			events = append(events, event{kind: eventRegister, candidate: index, counter: counter})
 		}
-		for counter := range max(c.term.Counter, bounds.releasedCounter) + 1 {
-			for kind, ages := range c.sent[counter] {
-				request := event{kind: eventRequest, acceptor: acceptor, candidate: index, request: requestKind(kind), counter: uint8(counter)}
+		for group := bounds.firstGroup; c.phase == phaseWaiting && group <= bounds.lastGroup; group++ {
+			events = append(events, event{kind: eventPropose, candidate: index, counter: counter, group: group})
+		}
+	}
+	if c.usedCounter != 0 && !bounds.neverReleases {
+		events = append(events, event{kind: eventRelease, candidate: index})
+	}
+	if c.phase == phaseProposing && m.isSingleMember {
+		events = append(events, event{kind: eventGrant, candidate: index})
+	}
+	for group := c.group + 1; c.phase == phaseHolding && group <= bounds.lastGroup; group++ {
+		events = append(events, event{kind: eventMove, candidate: index, group: group})
+	}
+	return events
+}
+
+func (m *model) appendSessionEvents(events []event, s *state, owner, acceptor uint8) []event {
+	for session := range s.acceptors[acceptor].session + 1 {
+		if session != s.owners[owner].sessions[acceptor] {
+			events = append(events, event{kind: eventSwitchSession, owner: owner, acceptor: acceptor, session: session})
+		}
+	}
+	for group := range uint8(maxGroups) {
+		if m.isRenewed(owner, group) {
+			request := event{kind: eventRequest, request: requestRenewGroup, owner: owner, acceptor: acceptor, group: group}
+			events = m.appendCopies(events, request, allAges)
+		}
+	}
+	return events
+}
+
+// isRenewed reports whether the owner renews the group. It then does so in every tick, even while it is empty.
+func (m *model) isRenewed(owner, group uint8) bool {
+	for _, bounds := range m.candidates {
+		if bounds.owner == owner && !bounds.neverRenews && bounds.firstGroup <= group && group <= bounds.lastGroup {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *model) appendRequests(events []event, s *state, index, acceptor uint8) []event {
+	c := &s.candidates[index]
+	for counter := range uint8(maxModelCounter + 1) {
+		request := event{kind: eventRequest, acceptor: acceptor, owner: m.candidates[index].owner, candidate: index, counter: counter}
+		if c.isReleaseSent[counter] {
+			request.request = requestRelease
+			events = append(events, request)
+		}
+		for group := range uint8(maxGroups) {
+			for kind, ages := range c.sent[counter][group] {
+				request.request = requestKind(kind)
+				request.group = group
 				events = m.appendCopies(events, request, ages)
 			}
 		}
@@ -59,103 +173,36 @@ func (m *model) appendCandidateEvents(events []event, s *state, index uint8) []e
 	return events
 }
 
-// appendCopies appends the delivery of each copy of a request.
+// appendCopies appends the arrival of each copy of a request, with each stamp.
 func (m *model) appendCopies(events []event, request event, ages ageSet) []event {
-	hasStamp := request.kind == eventGroupRequest || (request.request != requestPrepare && request.request != requestRelease)
-	for ; ages != 0; ages, request.age = ages>>1, request.age+1 {
-		if ages&1 == 0 {
+	for age := range uint8(maxAge + 1) {
+		if ages&(1<<age) == 0 {
 			continue
 		}
-		if events = append(events, request); m.hasLowStamps && hasStamp {
-			events = append(events, request)
-			events[len(events)-1].hasLowStamp = true
+		request.age = age
+		request.hasLowStamp = false
+		events = m.appendDeliveries(events, request)
+		if m.hasLowStamps {
+			request.hasLowStamp = true
+			events = m.appendDeliveries(events, request)
 		}
 	}
 	return events
 }
 
-// fingerprint is a 64-bit hash. Among 10^8 states, two collide with a probability of 0.03%.
-type fingerprint uint64
-
-func (f *fingerprint) add(values ...uint64) {
-	for _, value := range values {
-		*f = fingerprint(mixBits(uint64(*f) ^ value))
+// appendDeliveries appends a request with each delivery of its reply.
+func (m *model) appendDeliveries(events []event, request event) []event {
+	// The age only affects the reply, so one age is enough for a lost reply.
+	if request.age == maxAge {
+		request.delivery = deliveryLost
+		events = append(events, request)
 	}
-}
-
-func encodeTimeLeft(instant, now clock.Instant) uint64 { return uint64(max(0, instant.Sub(now))) }
-
-func encodeBallot(ballot Ballot) uint64 { return ballot.Counter<<8 | uint64(ballot.Owner[0]) }
-
-func encodeFlag(flag bool) uint64 {
-	if flag {
-		return 1
+	request.delivery = deliveryImmediate
+	events = append(events, request)
+	request.delivery = deliveryDelayed
+	for slot := range m.delayedReplyCount {
+		request.slot = slot
+		events = append(events, request)
 	}
-	return 0
-}
-
-// computeFingerprint identifies the states that have the same future: it ignores the order of the
-// acceptors and what has expired, and takes instants relative to now. So the search needs no bound on time.
-func (m *model) computeFingerprint(s *state) fingerprint {
-	var result fingerprint
-	now := s.readProposerClock(0)
-	result.add(uint64(s.restartsLeft<<8|s.joinsLeft), encodeTimeLeft(s.group.Deadline, now), encodeTimeLeft(s.group.horizon, now))
-	result.add(s.lastTokens[:]...)
-	for _, ages := range s.groupSent {
-		result = result*257 + fingerprint(ages)
-	}
-	for index := range m.candidates {
-		c := &s.candidates[index]
-		result.add(c.term.Counter<<8 | uint64(c.term.Phase)<<2 | encodeFlag(c.isMember)<<1 | encodeFlag(c.isSettled))
-		if c.term.Phase != PhaseIdle && !c.isSettled {
-			result.add(encodeTimeLeft(c.term.Deadline, now), encodeTimeLeft(c.membership.horizon, now))
-		}
-		for counter := range c.term.Counter + 1 {
-			var sent uint64
-			for _, ages := range c.sent[counter] {
-				sent = sent<<8 | uint64(ages)
-			}
-			result.add(sent)
-		}
-	}
-	var acceptors [acceptorCount]uint64
-	for acceptor := range acceptors {
-		acceptors[acceptor] = uint64(m.computeAcceptorFingerprint(s, acceptor))
-	}
-	slices.Sort(acceptors[:])
-	result.add(acceptors[:]...)
-	return result
-}
-
-// computeAcceptorFingerprint covers an acceptor, its votes in flight and what the proposers have counted of it.
-func (m *model) computeAcceptorFingerprint(s *state, acceptor int) fingerprint {
-	var result fingerprint
-	a, now, proposerNow := &s.acceptors[acceptor], s.readAcceptorClock(), s.readProposerClock(0)
-	result.add(uint64(a.gate.ComputeWaitLeft(now))<<8|uint64(a.attached), encodeTimeLeft(a.group.Expiry, now))
-	for index := range a.records {
-		record := &a.records[index]
-		if result.add(encodeBallot(record.Promised)); record.IsLive(now) {
-			result.add(encodeBallot(record.Accepted), encodeTimeLeft(record.Expiry, now))
-		}
-		for _, tombstone := range record.Tombstones {
-			if tombstone.Expiry > now {
-				result += fingerprint(mixBits(encodeTimeLeft(tombstone.Expiry, now)<<16 | encodeBallot(tombstone.Ballot)))
-			}
-		}
-	}
-	// An acceptance matters only if it supports more than has been counted.
-	addSupport := func(support *Support, v vote) {
-		counted := max(support.until[acceptor], support.Deadline, proposerNow)
-		result.add(encodeTimeLeft(counted, proposerNow), encodeTimeLeft(ComputeSupport(v.sentAt, v.hold), counted))
-	}
-	addSupport(&s.group.Support, a.groupVote)
-	for index := range m.candidates {
-		switch c := &s.candidates[index]; {
-		case c.term.Phase == PhasePreparing:
-			result.add(encodeFlag(c.term.Promised.Has(acceptor))<<1 | encodeFlag(a.votes[index].isPromise))
-		case c.term.Phase != PhaseIdle && !c.isSettled:
-			addSupport(&c.term.Support, a.votes[index])
-		}
-	}
-	return result
+	return events
 }

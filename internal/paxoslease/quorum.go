@@ -16,6 +16,9 @@ type MemberSet uint16
 // Add inserts member.
 func (s *MemberSet) Add(member int) { *s |= 1 << member }
 
+// Remove deletes member.
+func (s *MemberSet) Remove(member int) { *s &^= 1 << member }
+
 // Has reports whether member is in the set.
 func (s MemberSet) Has(member int) bool { return s&(1<<member) != 0 }
 

@@ -11,15 +11,14 @@ import (
 // delayed propose then only blocks the volume until its own expires_at (R8).
 const MaxTombstones = 16
 
-// Verdict is an acceptor's answer to a prepare or a propose.
+// Verdict is an acceptor's answer to a propose.
 type Verdict uint8
 
-// The verdicts. Only VerdictPromised and VerdictAccepted are votes.
+// The verdicts.
 const (
-	VerdictPromised Verdict = iota + 1
-	VerdictAccepted
-	VerdictBusy     // another owner's acceptance is live
-	VerdictRejected // the ballot is too low, or released
+	VerdictAccepted Verdict = iota + 1
+	VerdictBusy             // another owner's acceptance is live
+	VerdictRejected         // the ballot is too low, or released
 )
 
 // Tombstone blocks one owner's ballots up to a released one.
@@ -42,18 +41,6 @@ type Record struct {
 // IsLive reports whether the record holds an unexpired acceptance.
 func (r *Record) IsLive(now clock.Instant) bool { return now < r.Expiry }
 
-// Prepare runs the first phase (R4).
-func (r *Record) Prepare(ballot Ballot, now clock.Instant) Verdict {
-	if r.IsLive(now) && r.Accepted.Owner != ballot.Owner {
-		return VerdictBusy
-	}
-	if r.isReleased(ballot, now) || !r.allowsBallot(ballot) {
-		return VerdictRejected
-	}
-	r.Promised = ballot
-	return VerdictPromised
-}
-
 // Propose runs the second phase (R4), or a renewal (R5). expiry comes from Gate.ComputeExpiry.
 func (r *Record) Propose(ballot Ballot, isRenewal bool, expiry, now clock.Instant) Verdict {
 	if r.IsLive(now) {
@@ -66,7 +53,7 @@ func (r *Record) Propose(ballot Ballot, isRenewal bool, expiry, now clock.Instan
 			return VerdictRejected
 		}
 	}
-	if r.isReleased(ballot, now) {
+	if r.IsReleased(ballot, now) {
 		return VerdictRejected
 	}
 	// R5: a renewal ignores the promise.
@@ -75,7 +62,8 @@ func (r *Record) Propose(ballot Ballot, isRenewal bool, expiry, now clock.Instan
 	}
 	r.Accepted = ballot
 	r.Expiry = max(r.Expiry, expiry) // R1: the expiry never moves earlier.
-	if ballot.Counter > r.Promised.Counter {
+	// With an equal counter too, or the other owner could still win with the same token.
+	if ballot.Counter >= r.Promised.Counter {
 		r.Promised = ballot
 	}
 	return VerdictAccepted
@@ -87,7 +75,7 @@ func (r *Record) Release(ballot Ballot, maxLeaseDuration time.Duration, now cloc
 		r.Accepted, r.Expiry = Ballot{}, 0
 	}
 	r.DropExpiredTombstones(now)
-	if r.isReleased(ballot, now) {
+	if r.IsReleased(ballot, now) {
 		return
 	}
 	r.Tombstones = slices.DeleteFunc(r.Tombstones, func(t Tombstone) bool { return ballot.Covers(t.Ballot) })
@@ -107,7 +95,8 @@ func (r *Record) allowsBallot(ballot Ballot) bool {
 	return ballot.Counter > r.Promised.Counter || ballot == r.Promised
 }
 
-func (r *Record) isReleased(ballot Ballot, now clock.Instant) bool {
+// IsReleased reports whether a tombstone blocks ballot.
+func (r *Record) IsReleased(ballot Ballot, now clock.Instant) bool {
 	for _, tombstone := range r.Tombstones {
 		if now < tombstone.Expiry && tombstone.Ballot.Covers(ballot) {
 			return true

@@ -4,28 +4,61 @@ package paxoslease
 
 import "testing"
 
-func TestLongSearchOfSecondAttemptWithRestart(t *testing.T) {
-	runSearch(t, &model{leaseTicks: 2, restartCount: 1, candidates: []candidate{
-		{owner: 1, firstCounter: 1, lastCounter: 2},
-		{owner: 2, firstCounter: 2, lastCounter: 2, isBrief: true},
+func TestLongSearchOfCellWithThreeRestarts(t *testing.T) {
+	runSearch(t, &model{restartCount: 3, candidates: []candidate{
+		{firstCounter: 1, lastCounter: 1, neverReleases: true, neverRenews: true},
+		newCompetitor(2),
 	}})
 }
 
-func TestLongSearchOfTakeoverWithRestartOfWholeCell(t *testing.T) {
-	runSearch(t, &model{leaseTicks: 2, restartCount: 3, hasLowStamps: true, candidates: []candidate{
-		{owner: 1, firstCounter: 1, lastCounter: 1},
-		{owner: 2, firstCounter: 2, lastCounter: 2, skipsPrepare: true},
+func TestLongSearchOfCellWithDelayedReply(t *testing.T) {
+	runSearch(t, &model{delayedReplyCount: 1, checksTokenOrder: true, candidates: []candidate{
+		{firstCounter: 2, lastCounter: 2, neverReleases: true},
+		newCompetitor(1),
 	}})
 }
 
-func TestLongSearchOfGroupWithRejoinAndRestart(t *testing.T) {
-	m := newGroupModel(2, 1)
-	m.hasLowStamps = true
-	runSearch(t, m)
+func TestLongSearchOfCellWithReleaseAndRestart(t *testing.T) {
+	runSearch(t, &model{restartCount: 1, checksTokenOrder: true, candidates: []candidate{
+		{firstCounter: 2, lastCounter: 2},
+		newCompetitor(1),
+	}})
 }
 
-func TestLongSearchOfGroupWithRival(t *testing.T) {
-	m := newGroupModel(1, 0, candidate{owner: 2, firstCounter: 2, lastCounter: 2, skipsPrepare: true, isBrief: true})
-	m.candidates[0].neverEnds = true
-	runSearch(t, m)
+func TestLongSearchOfCellWithEqualCountersAndTwoRestarts(t *testing.T) {
+	runSearch(t, &model{restartCount: 2, checksTokenOrder: true, candidates: []candidate{
+		{firstCounter: 1, lastCounter: 1, neverReleases: true},
+		newCompetitor(1),
+	}})
+}
+
+func TestLongSearchOfMemberWithTwoWaitersAndTwoCounters(t *testing.T) {
+	runSearch(t, &model{isSingleMember: true, candidates: []candidate{
+		{firstCounter: 1, lastCounter: 1, usesTickets: true},
+		{owner: 1, firstCounter: 1, lastCounter: 2, usesTickets: true},
+	}})
+}
+
+func TestLongSearchOfMemberWithThreeSessions(t *testing.T) {
+	runSearch(t, &model{
+		isSingleMember: true, restartCount: 1, sessionEndCount: 1, delayedReplyCount: 1, hasLowStamps: true,
+		candidates: listGroupedCandidates(),
+	})
+}
+
+func TestLongSearchOfMemberWithTwoDelayedReplies(t *testing.T) {
+	runSearch(t, &model{isSingleMember: true, delayedReplyCount: 2, hasLowStamps: true, candidates: listGroupedCandidates()})
+}
+
+func TestLongSearchOfMemberWithTwoBallotsAndMoves(t *testing.T) {
+	runSearch(t, &model{isSingleMember: true, hasLowStamps: true, candidates: []candidate{
+		{firstCounter: 1, lastCounter: 2, lastGroup: 1, usesTickets: true},
+	}})
+}
+
+func TestLongSearchOfMemberWithMoveAndSessionEnd(t *testing.T) {
+	runSearch(t, &model{isSingleMember: true, sessionEndCount: 1, hasLowStamps: true, candidates: []candidate{
+		{firstCounter: 1, lastCounter: 1, lastGroup: 1},
+		{volume: 1, firstCounter: 1, lastCounter: 1, firstGroup: 1, lastGroup: 1, neverReleases: true},
+	}})
 }

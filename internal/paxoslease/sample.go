@@ -28,15 +28,28 @@ func (s *Sample) Observe(stamp Stamp, sentAt, now clock.Instant) {
 		if !isLatest {
 			return
 		}
-		s.stamp, s.receivedAt = stamp, now
+		s.replace(stamp, now)
 	}
 	s.latestSentAt = max(s.latestSentAt, sentAt)
 	// The acceptor cannot read a value below the lower bound for the request's send time,
 	// unless the local clock jumped. Keeping that sample would weaken R8 for good.
 	isDisproved := isLatest && sentAt >= s.receivedAt && s.Estimate(sentAt).Clock > stamp.Clock
-	if isDisproved || stamp.Clock > s.Estimate(now).Clock {
-		s.stamp, s.receivedAt = stamp, now
+	if isDisproved {
+		s.replace(stamp, now)
 	}
+	s.Improve(stamp, now)
+}
+
+// Improve takes a stamp that was received at now, if it gives a later estimate for the current incarnation.
+func (s *Sample) Improve(stamp Stamp, now clock.Instant) {
+	if stamp.Incarnation == s.stamp.Incarnation && stamp.Clock > s.Estimate(now).Clock {
+		s.replace(stamp, now)
+	}
+}
+
+func (s *Sample) replace(stamp Stamp, now clock.Instant) {
+	s.stamp = stamp
+	s.receivedAt = now
 }
 
 // Estimate returns the stamp for a request sent at now.
@@ -44,9 +57,10 @@ func (s *Sample) Estimate(now clock.Instant) Stamp {
 	return Stamp{s.stamp.Incarnation, s.stamp.Clock.Add(DivideByDrift(now.Sub(s.receivedAt)))}
 }
 
-// ComputeAllowance returns how far the stamp for now is behind the acceptor's clock if both clocks have
-// the same rate. The acceptor holds a request for that much less than its duration.
-func (s *Sample) ComputeAllowance(now clock.Instant) time.Duration {
-	age := now.Sub(s.receivedAt)
-	return age - DivideByDrift(age)
+// EstimateWithMinAge is Estimate with the allowance for drift of a sample that is at least minAge old.
+func (s *Sample) EstimateWithMinAge(now clock.Instant, minAge time.Duration) Stamp {
+	stamp := s.Estimate(now)
+	missingAge := max(0, minAge-now.Sub(s.receivedAt))
+	stamp.Clock = max(0, stamp.Clock.Add(DivideByDrift(missingAge)-missingAge))
+	return stamp
 }

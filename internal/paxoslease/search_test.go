@@ -19,7 +19,7 @@ type path struct {
 func (p *path) replay(m *model, s *state) {
 	if p != nil {
 		p.parent.replay(m, s)
-		m.apply(s, p.last)
+		m.applyEvent(s, p.last)
 	}
 }
 
@@ -35,16 +35,13 @@ func (p *path) String() string {
 // search is a parallel breadth-first search, so a violation comes with a shortest trace.
 type search struct {
 	model   *model
-	initial state
 	visited [1024]struct {
 		sync.Mutex
 		fingerprints map[fingerprint]struct{}
 	}
 	stateCount, transitionCount atomic.Int64
-	// holderCounts counts the states in which each candidate holds, and settledCount those in which
-	// the first one holds through the group.
+	// holderCounts counts the states in which each candidate holds.
 	holderCounts [maxCandidates]atomic.Int64
-	settledCount atomic.Int64
 	failure      atomic.Pointer[string]
 }
 
@@ -66,7 +63,7 @@ func (s *search) expand(paths []*path) (successors []*path) {
 	var events []event
 	var current, next state
 	for _, p := range paths {
-		current = s.initial
+		current = state{}
 		p.replay(s.model, &current)
 		s.count(&current)
 		events = s.model.appendEvents(events[:0], &current)
@@ -74,7 +71,8 @@ func (s *search) expand(paths []*path) (successors []*path) {
 		own := s.model.computeFingerprint(&current)
 		for _, e := range events {
 			next = current
-			if s.model.apply(&next, e); next.violation != "" {
+			s.model.applyEvent(&next, e)
+			if next.violation != "" {
 				failure := fmt.Sprintf("%s, after:\n%s", next.violation, &path{p, e})
 				s.failure.Store(&failure)
 				return nil
@@ -94,16 +92,17 @@ func (s *search) count(current *state) {
 			s.holderCounts[index].Add(1)
 		}
 	}
-	if current.isHeld(0) && current.candidates[0].isSettled {
-		s.settledCount.Add(1)
-	}
 }
 
 // runSearch visits every reachable state of m.
 func runSearch(t *testing.T, m *model) {
 	t.Helper()
-	s := &search{model: m, initial: m.buildInitialState()}
-	s.markVisited(m.computeFingerprint(&s.initial))
+	// The race detector, which runs with -short, makes a search ten times slower and would find nothing.
+	if testing.Short() {
+		t.Skip("the exhaustive search is too slow for -short")
+	}
+	s := &search{model: m}
+	s.markVisited(m.computeFingerprint(&state{}))
 	depth := 0
 	for frontier := []*path{nil}; len(frontier) > 0; depth++ {
 		chunks := slices.Collect(slices.Chunk(frontier, len(frontier)/(4*runtime.GOMAXPROCS(0))+1))
@@ -122,8 +121,5 @@ func runSearch(t *testing.T, m *model) {
 		if s.holderCounts[index].Load() == 0 {
 			t.Errorf("candidate %d holds in no state, so the search proves nothing", index)
 		}
-	}
-	if m.candidates[0].mayGroup && s.settledCount.Load() == 0 {
-		t.Error("the group renews candidate 0 in no state, so the search proves nothing")
 	}
 }

@@ -4,11 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
-)
-
-const (
-	firstGrantBase = time.Second
-	extensionSlack = 500 * time.Millisecond
+	"github.com/jinhae-cloud/volease/internal/timing"
 )
 
 // DivideByDrift returns duration/k, rounded down, with k = 1.01/0.99: the time that is
@@ -36,13 +32,19 @@ type Durations struct {
 	RenewInterval time.Duration
 }
 
-// ComputeFirstGrant returns D for a propose that is not a renewal. It is at most what a running holder has
-// left, so the records of a rival that fails expire while that holder can still use their members.
-func (d Durations) ComputeFirstGrant(roundTrip time.Duration) time.Duration {
-	return min(min(firstGrantBase, d.Lease/2)+3*roundTrip, d.Lease-d.RenewInterval, d.ComputeRenewal(0))
+// ComputeFirstGrant returns D for a propose that is not a renewal (S7). It is at most what a running holder has
+// left, so the records of a proposer that fails expire while that holder can still use their members.
+func (d Durations) ComputeFirstGrant(roundTrip time.Duration, isContested bool) time.Duration {
+	// This outlasts the records that a failed holder's last heartbeat has left on a minority.
+	longest := min(d.Lease-d.RenewInterval, d.ComputeRenewal(0))
+	if !isContested {
+		return longest
+	}
+	// A long path needs two round trips to win, and a change of the cell then takes four.
+	return min(longest, max(min(timing.UrgentTimeLeft, d.Lease)/2+3*roundTrip, 7*roundTrip))
 }
 
 // ComputeRenewal returns D for the renewal of a term that has timeLeft.
 func (d Durations) ComputeRenewal(timeLeft time.Duration) time.Duration {
-	return min(d.Lease, timeLeft+d.RenewInterval+extensionSlack)
+	return min(d.Lease, timeLeft+d.RenewInterval+timing.ExtensionSlack)
 }

@@ -22,27 +22,34 @@ func TestDriftArithmeticRoundsToTheSafeSide(t *testing.T) {
 	})
 }
 
-// The search has one member set. This covers joint cells, and a change of members in mid-term.
+// The search has one member set. This covers joint cells.
 func TestDeadlineIsLatestInstantThatEachMemberSetSupports(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		quorum := Quorum{Members: 0b11111, NextMembers: rapid.SampledFrom([]MemberSet{0, 0b111, 0b1100111, 0b1111100000}).Draw(t, "next")}
-		var support Support
+		var support GroupSupport
 		var until MemberInstants
-		var expected clock.Instant
 		for range 40 {
-			member, sentAt := rapid.IntRange(-1, MaxMembers-1).Draw(t, "member"), clock.Instant(rapid.IntRange(1, 20).Draw(t, "sentAt"))
-			if member < 0 {
-				support.ForgetMembers()
-				until = MemberInstants{}
-				continue
+			member := rapid.IntRange(0, MaxMembers-1).Draw(t, "member")
+			sentAt := clock.Instant(rapid.IntRange(1, 20).Draw(t, "sentAt"))
+			if rapid.Bool().Draw(t, "isNewInstance") {
+				support.SetInstance(member, support.GetInstance(member)+1)
+				until[member] = 0
 			}
-			support.Add(quorum, member, sentAt, 0)
+			support.Add(member, support.GetInstance(member), sentAt, 0)
 			until[member] = max(until[member], sentAt)
-			for instant := expected; hasMajorityAt(&until, quorum.Members, instant) && hasMajorityAt(&until, quorum.NextMembers, instant); instant++ {
-				expected = instant
+
+			attached := ^MemberSet(0)
+			counted := until
+			for _, detached := range rapid.SliceOfN(rapid.IntRange(0, MaxMembers-1), 0, 3).Draw(t, "detached") {
+				attached.Remove(detached)
+				counted[detached] = 0
 			}
-			if support.Deadline != expected {
-				t.Fatalf("deadline = %d with support %v, expected %d", support.Deadline, until, expected)
+			var expected clock.Instant
+			for hasMajorityAt(&counted, quorum.Members, expected+1) && hasMajorityAt(&counted, quorum.NextMembers, expected+1) {
+				expected++
+			}
+			if deadline := support.ComputeDeadline(quorum, attached); deadline != expected {
+				t.Fatalf("deadline = %d with support %v, expected %d", deadline, counted, expected)
 			}
 		}
 	})

@@ -136,7 +136,7 @@ func (a *assigner) selectCandidate(cell *cellState, skipped *candidate, costLimi
 }
 
 // maxTwoPodMembersPerPod bounds a pod's acceptors that are in its two-pod cells, per cell of a two-pod home.
-// A server needs their votes on every tick (R13), so its packet count would otherwise grow with the pods.
+// A server sends each a heartbeat on every tick, so its packet count would otherwise grow with the pods.
 const maxTwoPodMembersPerPod = 8
 
 // computeHomeLoad returns the number of cells like c that member is in, or MaxCellCount if it should stay out of them.

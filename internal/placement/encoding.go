@@ -8,8 +8,18 @@ import (
 	"time"
 )
 
-// MapFormatVersion is the version of the map encoding.
-const MapFormatVersion = 1
+// MapFormatVersion is the newest version of the map encoding, which appends the deny list.
+const MapFormatVersion = 2
+
+// baseMapFormatVersion encodes every map without a deny list, so that a stored map keeps its hash.
+const baseMapFormatVersion = 1
+
+func (m *Map) selectFormatVersion() byte {
+	if len(m.DeniedServers) == 0 {
+		return baseMapFormatVersion
+	}
+	return MapFormatVersion
+}
 
 // mapMagic starts every encoded map. The format version follows it. Integers are unsigned
 // varints, strings have a length prefix, and pods and members are indexes into their lists.
@@ -20,7 +30,7 @@ func (m *Map) ComputeHash() [sha256.Size]byte { return sha256.Sum256(m.encode())
 
 func (m *Map) encode() []byte {
 	var e encoder
-	e.data = append([]byte(mapMagic), MapFormatVersion)
+	e.data = append([]byte(mapMagic), m.selectFormatVersion())
 	e.data = append(append(e.data, m.ClusterID[:]...), m.PreviousHash[:]...)
 	e.writeUint(m.Version)
 	for _, duration := range []time.Duration{m.Timing.LeaseDuration, m.Timing.RenewInterval, m.Timing.MaxLeaseDuration} {
@@ -58,6 +68,12 @@ func (m *Map) encode() []byte {
 			}
 		}
 	}
+	if len(m.DeniedServers) > 0 {
+		e.writeInt(len(m.DeniedServers))
+	}
+	for _, name := range m.DeniedServers {
+		e.writeString(name)
+	}
 	return e.data
 }
 
@@ -77,8 +93,8 @@ func checkMapHeader(data []byte) error {
 	if len(data) <= len(mapMagic) || string(data[:len(mapMagic)]) != mapMagic {
 		return errors.New("data is not a cluster map")
 	}
-	if version := data[len(mapMagic)]; version != MapFormatVersion {
-		return fmt.Errorf("map format version %d is not supported; this build reads version %d", version, MapFormatVersion)
+	if version := data[len(mapMagic)]; version < baseMapFormatVersion || version > MapFormatVersion {
+		return fmt.Errorf("map format version %d is not supported; this build reads versions up to %d", version, MapFormatVersion)
 	}
 	return nil
 }
@@ -106,7 +122,11 @@ func decodeMap(data []byte) (*Map, error) {
 	m.Cells = readList(d, MaxCellCount, func() Cell {
 		return Cell{Epoch: d.readUint(), Members: readList(d, MaxCellSize, readMember), NextMembers: readList(d, MaxCellSize, readMember)}
 	})
-	if d.hasFailed || len(d.data) > 0 {
+	formatVersion := data[len(mapMagic)]
+	if formatVersion > baseMapFormatVersion {
+		m.DeniedServers = readList(d, MaxDeniedServerCount, d.readString)
+	}
+	if d.hasFailed || len(d.data) > 0 || formatVersion != m.selectFormatVersion() {
 		return nil, errors.New("map encoding is malformed")
 	}
 	if err := m.seal(); err != nil {

@@ -15,7 +15,7 @@ import (
 var (
 	testClusterID  = ClusterID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16}
 	testSigningKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	testPublicKey  = testSigningKey.Public().(ed25519.PublicKey)
+	testPublicKey  = DerivePublicKey(testSigningKey)
 	compareOptions = cmp.Options{cmpopts.IgnoreUnexported(Map{}), cmpopts.EquateComparable(netip.AddrPort{}), cmpopts.EquateEmpty()}
 )
 

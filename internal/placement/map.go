@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 )
 
 // Size limits of a map.
@@ -113,15 +114,20 @@ type Map struct {
 	Pods      []Pod
 	Homes     []Home
 	Cells     []Cell
+	// DeniedServers has the names of the excluded servers, in ascending order.
+	DeniedServers []string
 
 	index mapIndex
 }
 
 // mapIndex holds the lookup tables that Map.seal derives from the exported fields.
 type mapIndex struct {
-	acceptors   map[MemberID]int
-	servingPods map[string]string
-	homes       map[[2]string]int
+	acceptors           map[MemberID]int
+	servingPods         map[string]string
+	getPreferredMembers func() [][]MemberID
+	homes               map[[2]string]int
+	// rackPairTables is parallel to Map.Homes. An element is nil until its first use.
+	rackPairTables []atomic.Pointer[rackPairTable]
 	// isCellMember is parallel to Map.Acceptors.
 	isCellMember []bool
 }
@@ -182,14 +188,15 @@ func (m *Map) GetHome(cell CellID) *Home {
 // and checks the result with ValidateSuccessor.
 func (m *Map) DeriveNext(edit func(next *Map)) (*Map, error) {
 	next := &Map{
-		ClusterID:    m.ClusterID,
-		Version:      m.Version + 1,
-		PreviousHash: m.ComputeHash(),
-		Timing:       m.Timing,
-		Acceptors:    slices.Clone(m.Acceptors),
-		Pods:         slices.Clone(m.Pods),
-		Homes:        slices.Clone(m.Homes),
-		Cells:        slices.Clone(m.Cells),
+		ClusterID:     m.ClusterID,
+		Version:       m.Version + 1,
+		PreviousHash:  m.ComputeHash(),
+		Timing:        m.Timing,
+		Acceptors:     slices.Clone(m.Acceptors),
+		Pods:          slices.Clone(m.Pods),
+		Homes:         slices.Clone(m.Homes),
+		Cells:         slices.Clone(m.Cells),
+		DeniedServers: slices.Clone(m.DeniedServers),
 	}
 	for i := range next.Homes {
 		next.Homes[i].Pods = slices.Clone(next.Homes[i].Pods)

@@ -47,15 +47,15 @@ func TestVerifyMapRefusesEveryAlteration(t *testing.T) {
 			}
 		}
 	}
-	otherKey := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)).Public().(ed25519.PublicKey)
-	for _, key := range []ed25519.PublicKey{otherKey, nil} {
+	otherKey := DerivePublicKey(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)))
+	for _, key := range []ClusterPublicKey{otherKey, nil} {
 		if _, err := VerifyMap(document, key); !errors.Is(err, ErrBadSignature) {
 			t.Errorf("key %x: error is %v, expected ErrBadSignature", key, err)
 		}
 	}
-	document[len(mapMagic)]++
-	if _, err := VerifyMap(document, testPublicKey); err == nil || !strings.Contains(err.Error(), "format version 2") {
-		t.Errorf("error is %v, expected one that names format version 2", err)
+	document[len(mapMagic)] = 3
+	if _, err := VerifyMap(document, testPublicKey); err == nil || !strings.Contains(err.Error(), "format version 3") {
+		t.Errorf("error is %v, expected one that names format version 3", err)
 	}
 }
 
@@ -118,9 +118,23 @@ func TestListNearbyAcceptors(t *testing.T) {
 	}
 }
 
+func TestEveryListedPublicKeyVerifies(t *testing.T) {
+	m := mustBuildMap(t, newEvenTopology(1, 2))
+	newKey := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
+	trusted, err := ParsePublicKey(testPublicKey.String() + ", " + DerivePublicKey(newKey).String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, key := range []ed25519.PrivateKey{testSigningKey, newKey} {
+		if _, err := VerifyMap(SignMap(m, key), trusted); err != nil {
+			t.Errorf("key %d: %v", index, err)
+		}
+	}
+}
+
 func TestPublicKeyText(t *testing.T) {
-	text := FormatPublicKey(testPublicKey)
-	if key, err := ParsePublicKey(text); err != nil || !key.Equal(testPublicKey) {
+	text := testPublicKey.String()
+	if key, err := ParsePublicKey(text); err != nil || key.String() != text {
 		t.Errorf("ParsePublicKey(%q) = %x, %v", text, key, err)
 	}
 	for _, invalid := range []string{"", text[:len(text)-2], strings.TrimPrefix(text, publicKeyPrefix)} {

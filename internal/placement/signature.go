@@ -2,18 +2,14 @@ package placement
 
 import (
 	"crypto/ed25519"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strings"
 )
 
 // MaxMapSize bounds a signed map, in bytes. A map at every other limit is smaller.
 const MaxMapSize = 16 << 20
-
-const publicKeyPrefix = "ed25519:"
 
 // ErrBadSignature means that a map is damaged or was signed with another key.
 var ErrBadSignature = errors.New("map signature does not match cluster_public_key")
@@ -26,7 +22,7 @@ func SignMap(m *Map, key ed25519.PrivateKey) []byte {
 }
 
 // VerifyMap checks the signature of a document from SignMap and decodes it.
-func VerifyMap(document []byte, key ed25519.PublicKey) (*Map, error) {
+func VerifyMap(document []byte, key ClusterPublicKey) (*Map, error) {
 	if len(document) > MaxMapSize {
 		return nil, fmt.Errorf("map exceeds the limit of %d bytes", MaxMapSize)
 	}
@@ -34,14 +30,14 @@ func VerifyMap(document []byte, key ed25519.PublicKey) (*Map, error) {
 		return nil, err
 	}
 	bodySize := len(document) - ed25519.SignatureSize
-	if bodySize <= len(mapMagic) || len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, document[:bodySize], document[bodySize:]) {
+	if bodySize <= len(mapMagic) || !key.Verify(document[:bodySize], document[bodySize:]) {
 		return nil, ErrBadSignature
 	}
 	return decodeMap(document[:bodySize])
 }
 
 // LoadMap reads and verifies the signed map at path.
-func LoadMap(path string, key ed25519.PublicKey) (*Map, error) {
+func LoadMap(path string, key ClusterPublicKey) (*Map, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -56,19 +52,4 @@ func LoadMap(path string, key ed25519.PublicKey) (*Map, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return m, nil
-}
-
-// FormatPublicKey returns the text of key for the setting cluster_public_key.
-func FormatPublicKey(key ed25519.PublicKey) string {
-	return publicKeyPrefix + base64.RawURLEncoding.EncodeToString(key)
-}
-
-// ParsePublicKey is the inverse of FormatPublicKey.
-func ParsePublicKey(text string) (ed25519.PublicKey, error) {
-	encoded, hasPrefix := strings.CutPrefix(text, publicKeyPrefix)
-	key, err := base64.RawURLEncoding.DecodeString(encoded)
-	if !hasPrefix || err != nil || len(key) != ed25519.PublicKeySize {
-		return nil, fmt.Errorf("public key %.80q is not %q followed by %d bytes in base64url", text, publicKeyPrefix, ed25519.PublicKeySize)
-	}
-	return key, nil
 }

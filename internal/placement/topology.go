@@ -58,18 +58,14 @@ func loadTopology(path string, validate func(Topology) error) (Topology, error) 
 	return parseTopology(path, data, validate)
 }
 
-// ParseTopology decodes and validates a topology file. fileName is used in errors only.
-func ParseTopology(fileName string, data []byte) (Topology, error) {
-	return parseTopology(fileName, data, Topology.Validate)
-}
-
+// parseTopology decodes and validates a topology file. fileName is used in errors only.
 func parseTopology(fileName string, data []byte, validate func(Topology) error) (Topology, error) {
 	var file topologyFile
 	document, err := yamlfile.Unmarshal(fileName, data, &file)
 	if err != nil {
 		return Topology{}, err
 	}
-	if err := cmp.Or(yamlfile.CheckSchema(file.Schema, TopologySchema), validate(file.Topology)); err != nil {
+	if err := cmp.Or(yamlfile.CheckSchema(file.Schema, TopologySchema), document.RejectZeroValues(&file), validate(file.Topology)); err != nil {
 		return Topology{}, document.LocateError(err)
 	}
 	return file.Topology, nil

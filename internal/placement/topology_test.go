@@ -21,7 +21,7 @@ func readSampleTopology(t testing.TB) string {
 
 func TestTopologyAsEditorsSaveIt(t *testing.T) {
 	clean := readSampleTopology(t)
-	expected, err := ParseTopology("topology.yaml", []byte(clean))
+	expected, err := parseTopology("topology.yaml", []byte(clean), Topology.Validate)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -35,7 +35,7 @@ func TestTopologyAsEditorsSaveIt(t *testing.T) {
 		"comments and blank lines": "# fleet\n---\n" + strings.ReplaceAll(clean, "\n", " # note\n\n"),
 		"encoded again":            string(encoded),
 	} {
-		actual, err := ParseTopology("topology.yaml", []byte(text))
+		actual, err := parseTopology("topology.yaml", []byte(text), Topology.Validate)
 		if diff := cmp.Diff(expected, actual, compareOptions); err != nil || diff != "" {
 			t.Errorf("%s: error %v, difference:\n%s", name, err, diff)
 		}
@@ -51,6 +51,13 @@ func TestTopologyErrorsNameTheLineAndTheCause(t *testing.T) {
 		{"1500ms", "2500ms", `:4: timing.renew_interval: 2.5s exceeds a third`},
 		{"cells_per_pod: 2", "cell_size: 4", `:6: cell_size: 4 is neither 3 nor 5`},
 		{"cells_per_pod: 2", "cells_per_pod: -1", `:6: cells_per_pod: -1 is outside`},
+		{"cells_per_pod: 2", "cells_per_pod: 0", `:6: cells_per_pod: value is 0 or empty`},
+		{"cells_per_pod: 2", "cells_per_pod_pair: 0x0", `:6: cells_per_pod_pair: value is 0 or empty`},
+		{"cells_per_pod: 2", "cell_size:", `:6: cell_size: value is 0 or empty`},
+		{"6s", "0s", `:3: timing.lease_duration: value is 0 or empty`},
+		{"1500ms", "null", `:4: timing.renew_interval: value is 0 or empty`},
+		{"  a/p2: a/p0\n", "", `:7: served_by: value is 0 or empty`},
+		{"storage-17", `""`, `:20: acceptors[7].host: value is 0 or empty`},
 		{"a/p2: a/p0", "a/p1: a/p0", `:8: served_by.a/p1: pod "a/p1" has acceptors of its own`},
 		{"a/p2: a/p0", "a/p2: a/p7", `:8: served_by.a/p2: "a/p7" is not a pod with acceptors`},
 		{"name: a2", "name: a1", `:11: acceptors[1].name: "a1" is also the name of acceptors[0]`},
@@ -67,10 +74,17 @@ func TestTopologyErrorsNameTheLineAndTheCause(t *testing.T) {
 		{"a/p1/r3", "a/p1/", `:19: acceptors[7].location: "a/p1/" does not have the form`},
 		{"host:", "hostname:", `:20: acceptors[7]: unknown key "hostname"; the valid keys are address, host, location, name`},
 	} {
-		_, err := ParseTopology("topology.yaml", []byte(strings.Replace(readSampleTopology(t), test.old, test.replacement, 1)))
+		_, err := parseTopology("topology.yaml", []byte(strings.Replace(readSampleTopology(t), test.old, test.replacement, 1)), Topology.Validate)
 		if err == nil || !strings.HasPrefix(err.Error(), "topology.yaml"+test.expected) {
 			t.Errorf("error is %v\nexpected topology.yaml%s", err, test.expected)
 		}
+	}
+}
+
+func TestTopologyAcceptsDigitZeroAsName(t *testing.T) {
+	topology, err := parseTopology("topology.yaml", []byte(strings.Replace(readSampleTopology(t), "name: a1", "name: 0", 1)), Topology.Validate)
+	if err != nil || topology.Acceptors[0].Name != "0" {
+		t.Errorf("ParseTopology = %+v, %v; expected an acceptor with the name 0", topology, err)
 	}
 }
 
@@ -122,7 +136,7 @@ func TestTimingBounds(t *testing.T) {
 func FuzzParseTopology(f *testing.F) {
 	f.Add([]byte(readSampleTopology(f)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		topology, err := ParseTopology("topology.yaml", data)
+		topology, err := parseTopology("topology.yaml", data, Topology.Validate)
 		if err != nil {
 			if !strings.HasPrefix(err.Error(), "topology.yaml:") {
 				t.Fatalf("error %q does not name the file", err)

@@ -6,6 +6,8 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"sync"
+	"sync/atomic"
 )
 
 // seal checks that m is consistent and builds its index.
@@ -20,7 +22,7 @@ func (m *Map) seal() error {
 	case len(m.Cells) == 0 || len(m.Cells) > MaxCellCount:
 		return fmt.Errorf("map has %d cells, expected 1 to %d", len(m.Cells), MaxCellCount)
 	}
-	for _, step := range []func() error{m.Timing.Validate, m.indexAcceptors, m.indexPods, m.indexHomes, m.indexCells} {
+	for _, step := range []func() error{m.Timing.Validate, m.indexAcceptors, m.indexPods, m.indexHomes, m.indexCells, m.validateDeniedServers} {
 		if err := step(); err != nil {
 			return fmt.Errorf("map version %d: %w", m.Version, err)
 		}
@@ -97,6 +99,7 @@ func (m *Map) indexPods() error {
 
 func (m *Map) indexHomes() error {
 	m.index.homes = make(map[[2]string]int, len(m.Homes))
+	m.index.rackPairTables = make([]atomic.Pointer[rackPairTable], len(m.Homes))
 	cellCount := 0
 	for label, home := range m.Homes {
 		if len(home.Pods) != 1 && (len(home.Pods) != 2 || home.Pods[0] >= home.Pods[1]) {
@@ -127,6 +130,7 @@ func (m *Map) indexHomes() error {
 func makeHomeKey(a, b string) [2]string { return [2]string{min(a, b), max(a, b)} }
 
 func (m *Map) indexCells() error {
+	m.index.getPreferredMembers = sync.OnceValue(m.buildPreferredMembers)
 	m.index.isCellMember = make([]bool, len(m.Acceptors))
 	for id := range m.Cells {
 		cell := &m.Cells[id]

@@ -9,12 +9,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strings"
 	"unicode/utf8"
 )
 
-// VolumeIDVersion is the version of the volume ID format.
-const VolumeIDVersion = 1
+// VolumeIDVersion is the newest version of the volume ID format. Only joint IDs have version 2.
+const VolumeIDVersion = 2
 
 // MaxVolumeNameLength is the limit on a volume's name, in bytes.
 const MaxVolumeNameLength = 255
@@ -31,7 +32,7 @@ const (
 	suffixSize     = 20
 	suffixLength   = suffixSize * 8 / 5
 
-	// MaxVolumeIDLength is the length of the longest volume ID, in bytes.
+	// MaxVolumeIDLength is the length of the longest ID that is not joint, in bytes.
 	MaxVolumeIDLength = len(volumeIDPrefix) + 3*MaxVolumeNameLength + 1 + suffixLength
 )
 
@@ -56,7 +57,7 @@ type VolumeRef struct {
 	Cell CellID
 }
 
-// VolumeID identifies a volume for its whole life. IDs are comparable. The text of an ID
+// VolumeID identifies a volume until a Move. IDs are comparable. The text of an ID
 // consists of ASCII letters, digits, ".", "-" and "_", so it needs no quoting in a shell or
 // a URL. The zero value is not a valid ID.
 type VolumeID struct {
@@ -81,7 +82,8 @@ func (id VolumeID) Name() string {
 	if id.IsZero() {
 		return ""
 	}
-	return string(unescapeName(nil, id.text[len(volumeIDPrefix):len(id.text)-suffixLength-1]))
+	escaped, _, _ := strings.Cut(id.text[len(volumeIDPrefix):], ".")
+	return string(unescapeName(nil, escaped))
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -100,6 +102,9 @@ func (id *VolumeID) UnmarshalText(text []byte) (err error) {
 // ErrInvalidVolumeID.
 func ParseVolumeID(text string) (VolumeID, error) {
 	text = strings.TrimSpace(text)
+	if isJointID(text) {
+		return parseJointID(text)
+	}
 	newError := func(cause string) error { return fmt.Errorf("%w %.100q: %s", ErrInvalidVolumeID, text, cause) }
 	if !strings.HasPrefix(text, volumeIDPrefix) {
 		return VolumeID{}, newError(`an ID starts with "` + volumeIDPrefix + `"; pass the generated ID, not the volume's name`)
@@ -113,16 +118,16 @@ func ParseVolumeID(text string) (VolumeID, error) {
 	name := unescapeName(make([]byte, 0, 64), text[len(volumeIDPrefix):separatorIndex])
 	// Comparing with a fresh encoding verifies the checksum and refuses every second
 	// spelling, which would be a second lease key for the same volume.
-	canonical := appendVolumeID(make([]byte, 0, 128), name, suffix)
+	canonical := appendSuffix(appendHead(make([]byte, 0, 128), name), crc32.Checksum(name, checksumTable), &suffix)
 	if err != nil || string(canonical) != text || len(name) > MaxVolumeNameLength || !utf8.Valid(name) {
 		return VolumeID{}, newError("the checksum does not match")
 	}
-	return newVolumeID(canonical, suffix), nil
+	return newVolumeID(canonical, suffix, sha256.Sum256(canonical)), nil
 }
 
 // GenerateVolumeID returns a new ID whose home is the pod or the two pods of
-// replicaLocations. If they span more pods, the home is the first two. random is normally
-// crypto/rand.Reader.
+// replicaLocations. If they span more pods, the home is the first two. Volumes whose
+// replicas are in the same two racks get the same cell. random is normally crypto/rand.Reader.
 func (m *Map) GenerateVolumeID(name string, replicaLocations []string, random io.Reader) (VolumeID, error) {
 	if len(name) == 0 || len(name) > MaxVolumeNameLength {
 		return VolumeID{}, fmt.Errorf("volume name has %d bytes, expected 1 to %d", len(name), MaxVolumeNameLength)
@@ -140,7 +145,23 @@ func (m *Map) GenerateVolumeID(name string, replicaLocations []string, random io
 	if _, err := io.ReadFull(random, suffix[randomOffset:checksumOffset]); err != nil {
 		return VolumeID{}, fmt.Errorf("read the random part of a volume ID: %w", err)
 	}
-	return newVolumeID(appendVolumeID(make([]byte, 0, 128), []byte(name), suffix), suffix), nil
+	return searchVolumeID([]byte(name), suffix, &m.Homes[label], m.selectCells(label, replicaLocations)), nil
+}
+
+// searchVolumeID increments the random part of suffix until the ID hashes to one of cells. If there
+// are none, it returns the first ID.
+func searchVolumeID(name []byte, suffix [suffixSize]byte, home *Home, cells []CellID) VolumeID {
+	head := appendHead(make([]byte, 0, len(volumeIDPrefix)+3*len(name)+1+suffixLength), name)
+	nameChecksum := crc32.Checksum(name, checksumTable)
+	counter := suffix[checksumOffset-4 : checksumOffset]
+	for {
+		text := appendSuffix(head, nameChecksum, &suffix)
+		digest := sha256.Sum256(text)
+		if len(cells) == 0 || slices.Contains(cells, home.selectCell(getCellHash(digest))) {
+			return newVolumeID(text, suffix, digest)
+		}
+		binary.BigEndian.PutUint32(counter, binary.BigEndian.Uint32(counter)+1)
+	}
 }
 
 func (m *Map) selectHome(replicaLocations []string) (label int, err error) {
@@ -181,26 +202,31 @@ func (m *Map) Resolve(id VolumeID) (VolumeRef, error) {
 	case int(id.homeLabel) >= len(m.Homes):
 		return VolumeRef{}, fmt.Errorf("%w: map version %d lacks home %d of volume %s", ErrUnknownHome, m.Version, id.homeLabel, id.text)
 	}
-	home := &m.Homes[id.homeLabel]
-	return VolumeRef{Key: id.key, Cell: home.FirstCell + CellID(id.cellHash%uint32(home.CellCount))}, nil
+	return VolumeRef{Key: id.key, Cell: m.Homes[id.homeLabel].selectCell(id.cellHash)}, nil
 }
 
-func newVolumeID(text []byte, suffix [suffixSize]byte) VolumeID {
-	digest := sha256.Sum256(text)
+func (h *Home) selectCell(cellHash uint32) CellID {
+	return h.FirstCell + CellID(cellHash%uint32(h.CellCount))
+}
+
+// getCellHash returns bits that are not in the key, so the keys of one cell stay uniform in hash tables.
+func getCellHash(digest [sha256.Size]byte) uint32 {
+	return binary.BigEndian.Uint32(digest[len(VolumeKey{}):])
+}
+
+// newVolumeID takes the SHA-256 digest of text.
+func newVolumeID(text []byte, suffix [suffixSize]byte, digest [sha256.Size]byte) VolumeID {
 	return VolumeID{
-		text: string(text),
-		key:  VolumeKey(digest[:]),
-		// These bits are not in the key, so the keys of one cell stay uniform in hash tables.
-		cellHash:   binary.BigEndian.Uint32(digest[len(VolumeKey{}):]),
+		text:       string(text),
+		key:        VolumeKey(digest[:]),
+		cellHash:   getCellHash(digest),
 		clusterTag: [homeOffset]byte(suffix[:]),
 		homeLabel:  binary.BigEndian.Uint16(suffix[homeOffset:]),
 	}
 }
 
-// appendVolumeID appends the text of an ID, with the checksum in suffix recomputed.
-func appendVolumeID(text, name []byte, suffix [suffixSize]byte) []byte {
-	checksum := crc32.Update(crc32.Checksum(name, checksumTable), checksumTable, suffix[:checksumOffset])
-	binary.BigEndian.PutUint32(suffix[checksumOffset:], checksum)
+// appendHead appends the text of an ID up to its suffix.
+func appendHead(text, name []byte) []byte {
 	text = append(text, volumeIDPrefix...)
 	for i, c := range name {
 		if c == '-' || '0' <= c && c <= '9' || 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' {
@@ -209,7 +235,13 @@ func appendVolumeID(text, name []byte, suffix [suffixSize]byte) []byte {
 			text = hex.AppendEncode(append(text, '_'), name[i:i+1])
 		}
 	}
-	return suffixEncoding.AppendEncode(append(text, '.'), suffix[:])
+	return append(text, '.')
+}
+
+// appendSuffix recomputes the checksum in suffix, and appends the text of suffix to head.
+func appendSuffix(head []byte, nameChecksum uint32, suffix *[suffixSize]byte) []byte {
+	binary.BigEndian.PutUint32(suffix[checksumOffset:], crc32.Update(nameChecksum, checksumTable, suffix[:checksumOffset]))
+	return suffixEncoding.AppendEncode(head, suffix[:])
 }
 
 // unescapeName appends escaped to name, with each "_" and two hexadecimal digits replaced

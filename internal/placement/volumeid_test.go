@@ -148,9 +148,10 @@ func BenchmarkVolumeID(b *testing.B) {
 	name, locations := fmt.Sprintf("vol-%017x", 12345), []string{"a/p0/r0", "a/p3/r1"}
 	id := mustGenerateID(b, m, name, locations...)
 	for operation, run := range map[string]func() error{
-		"Generate": func() error { _, err := m.GenerateVolumeID(name, locations, random); return err },
-		"Parse":    func() error { _, err := ParseVolumeID(id.String()); return err },
-		"Resolve":  func() error { _, err := m.Resolve(id); return err },
+		"Generate":            func() error { _, err := m.GenerateVolumeID(name, locations, random); return err },
+		"GenerateForRackPair": func() error { _, err := m.GenerateVolumeID(name, []string{"a/p0/r0", "a/p0/r1"}, random); return err },
+		"Parse":               func() error { _, err := ParseVolumeID(id.String()); return err },
+		"Resolve":             func() error { _, err := m.Resolve(id); return err },
 	} {
 		b.Run(operation, func(b *testing.B) {
 			b.ReportAllocs()

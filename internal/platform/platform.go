@@ -6,6 +6,7 @@ package platform
 import (
 	"context"
 	"net"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/transport"
@@ -16,6 +17,8 @@ type Platform struct {
 	// Clock replaces the clock of the node's role. A clock whose rate differs from the
 	// system's should implement transport.SleepScaler.
 	Clock clock.Clock
+	// ReadWallClock replaces time.Now for an acceptor's floor of fencing tokens.
+	ReadWallClock func() time.Time
 	// Filter intercepts every datagram.
 	Filter transport.Filter
 	// DialContext opens the node's outgoing TCP connections.

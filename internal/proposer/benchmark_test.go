@@ -6,10 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/clientengine"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/sim/testbed"
 )
 
 type grantCounter int
@@ -29,7 +30,7 @@ func BenchmarkAcquire(b *testing.B) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	for first := 0; first < b.N; first += volumesPerServer {
-		server := bed.AddServer(fmt.Sprint("server-", first), func(config *proposer.Config) { config.OnDeadline = nil })
+		server := bed.AddServer(fmt.Sprint("server-", first), func(config *clientengine.Config) { config.OnDeadline = nil })
 		servers = append(servers, server)
 		server.Submit(func(now clock.Instant) {
 			for index := first; index < min(first+volumesPerServer, b.N); index++ {

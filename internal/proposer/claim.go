@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/session"
 )
 
 // EndReason tells why a Claim ended.
@@ -19,7 +20,8 @@ const (
 	EndHeldElsewhere           // Try only
 	EndUnavailable             // Try only: no majority voted in time
 	EndRefused                 // a read-only credential, an unknown cell, or a limit
-	EndStopped                 // Engine.Stop, whether granted or not
+	EndStale                   // the volume has a higher generation (G3, G4)
+	EndStopped                 // Proposer.Stop, whether granted or not
 )
 
 // ClaimListener receives the events of a Claim.
@@ -33,33 +35,38 @@ type ClaimListener interface {
 }
 
 // Claim is one request for a volume's lease and then, once granted, its term. The caller sets the
-// exported fields before Engine.Acquire. The methods are safe for concurrent use.
+// exported fields before Proposer.Acquire. The methods are safe for concurrent use.
 type Claim struct {
 	Volume placement.VolumeRef
-	// Try ends the claim, instead of waiting as a standby, if the lease cannot be won now.
-	Try bool
-	// Rank orders candidates: a lower rank goes first.
-	Rank uint8
 	// MinToken is a token that the term's token must exceed.
 	MinToken uint64
 	// KeepAliveTimeout, if positive, suspends renewal whenever KeepAlive has not been called for
 	// that long. The grant counts as a call.
 	KeepAliveTimeout time.Duration
 	Listener         ClaimListener
+	// Guarded, if set, is a claim without which lookups must not name this one.
+	Guarded *Claim
+	// Replica is nil unless the volume uses generations.
+	Replica *Replica
+	// Try ends the claim, instead of waiting as a standby, if the lease cannot be won now.
+	Try bool
+	// Rank orders candidates: a lower rank goes first.
+	Rank uint8
 
-	token    atomic.Uint64
-	deadline atomic.Int64
-	// shared is set while the term is settled in a group, whose deadline then applies.
-	shared     atomic.Pointer[sharedDeadline]
-	isInvalid  atomic.Bool
+	isAbandoned bool
+	// isRecheckDue is set while a failed standby check waits to be repeated.
+	isRecheckDue bool
+
+	token      atomic.Uint64
+	deadline   session.Deadline
 	hasStandby atomic.Bool
+	hasFailed  atomic.Bool
 	keepAlive  keepAlive
 
 	// volume is nil before Acquire and after the end.
 	volume *volume
 	// next is the claim that waits behind this one for the same volume.
-	next        *Claim
-	isAbandoned bool
+	next *Claim
 	// tryUntil is when a Try claim gives up.
 	tryUntil clock.Instant
 }
@@ -68,56 +75,19 @@ type Claim struct {
 func (c *Claim) Token() uint64 { return c.token.Load() }
 
 // Deadline returns the last deadline that the term was given, or 0 before the grant.
-func (c *Claim) Deadline() clock.Instant {
-	if shared := c.shared.Load(); shared != nil {
-		// If the term left the group meanwhile, the value may be from a renewal that excluded it.
-		if deadline := shared.deadline.Load(); c.shared.Load() == shared {
-			return clock.Instant(deadline)
-		}
-	}
-	return clock.Instant(c.deadline.Load())
-}
-
-// sharedDeadline is the part of a group that claims read from any goroutine.
-type sharedDeadline struct {
-	deadline atomic.Int64
-	// hasInvalidClaim tells the group to check its members before its next renewal.
-	hasInvalidClaim atomic.Bool
-}
-
-func (c *Claim) shareDeadline(shared *sharedDeadline) {
-	if c.shared.Store(shared); c.isInvalid.Load() {
-		shared.hasInvalidClaim.Store(true)
-	}
-}
-
-func (c *Claim) unshareDeadline(deadline clock.Instant) {
-	c.deadline.Store(int64(deadline))
-	c.shared.Store(nil)
-}
+func (c *Claim) Deadline() clock.Instant { return c.deadline.Get() }
 
 // IsValid reports whether the holder may act as primary at now. Once it has returned false for a
-// granted claim it always does, even if an extension was being stored at that moment (R2).
-func (c *Claim) IsValid(now clock.Instant) bool {
-	deadline := c.Deadline()
-	if now >= deadline {
-		if deadline != 0 {
-			c.Invalidate()
-		}
-		return false
-	}
-	return !c.isInvalid.Load()
-}
+// granted claim it always does (R2).
+func (c *Claim) IsValid(now clock.Instant) bool { return c.deadline.IsValid(now) }
 
-// Invalidate makes IsValid false at once, ahead of Engine.Release.
-func (c *Claim) Invalidate() {
-	c.isInvalid.Store(true)
-	if shared := c.shared.Load(); shared != nil {
-		shared.hasInvalidClaim.Store(true)
-	}
-}
+// Invalidate makes IsValid false at once, ahead of Proposer.Release.
+func (c *Claim) Invalidate() { c.deadline.Invalidate() }
 
-// HasStandby reports whether another server has told this holder that it waits for the lease.
+// MarkFailed makes the acceptors' monitoring count the term's release as an expiry.
+func (c *Claim) MarkFailed() { c.hasFailed.Store(true) }
+
+// HasStandby reports whether the cell knows another server that waits for the lease.
 func (c *Claim) HasStandby() bool { return c.hasStandby.Load() }
 
 // KeepAlive records that the volume's worker was alive at now.

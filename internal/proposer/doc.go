@@ -1,9 +1,7 @@
-// Package proposer is a storage server's engine: it acquires, renews and releases leases,
-// waits as a standby, answers for the leases it holds, and looks up holders. With a read-only
-// credential it is a lookup client. It has no I/O, goroutines or clock of its own; an event
-// loop or the simulator drives it through transport.Handler, from one goroutine.
+// Package proposer acquires, holds and releases a server's leases. Each volume is idle, waiting, proposing
+// or holding, and each transition is one function. Package session renews the terms, and package channel
+// decides when a request leaves; the proposer reads no congestion state. It has no I/O, goroutines or clock.
 //
-// Caller's duties: use a new random incarnation for each Engine, pass the holder clock as now,
-// call Advance after every batch of other calls, and check Claim.IsValid before acting as
-// primary. Listeners run inside the engine's methods; they must not block or call the engine.
+// Caller's duties: use one goroutine, a new random owner for each Proposer, and a clock that keeps running
+// during suspend. Listeners must not block, or call the Proposer.
 package proposer

@@ -1,177 +1,161 @@
 package proposer
 
 import (
-	"time"
-
+	"github.com/jinhae-cloud/volease/internal/channel"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
-	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/session"
+	"github.com/jinhae-cloud/volease/internal/timer"
+	"github.com/jinhae-cloud/volease/internal/timing"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
-const (
-	// A release is retransmitted after a quarter of its age, within these bounds. Once it is
-	// complete, the remaining members get it at the upper bound.
-	minReleaseRetransmitInterval = 100 * time.Millisecond
-	maxReleaseRetransmitInterval = time.Second
-	// yieldDuration is how long a server that released a contended lease leaves it to the others, unless
-	// it learns of a later term. It is below the second of P5, in case that news is lost.
-	yieldDuration = 900 * time.Millisecond
-	// After an uncontended release no acceptor reports a later term. The yield is shorter by more than
-	// drift can make up, so that it ends before that of a successor that has released too.
-	uncontendedYieldReduction = 100 * time.Millisecond
-)
-
-// release sends one ballot's release until every member has acknowledged it, or every record must
-// have expired (R6). It is separate from the volume, which may start a new attempt meanwhile.
+// release is a volume's latest release. It covers the earlier ones, and withdraws the prepares before it.
 type release struct {
-	key     placement.VolumeKey
-	handle  uint32
-	counter uint64
-	cell    *cell
-	// claim is nil if the ballot never won, or after OnReleaseComplete.
-	claim    *Claim
-	contacts []wire.Contact
-	flags    wire.Flags
-
+	releasedBallot
 	acknowledged paxoslease.MemberSet
-	isContended  bool
-	sendCount    uint8
-	startedAt    clock.Instant
-	sentAt       clock.Instant
-	timer        timer
-	ticket       ticket
+	isWithdrawal bool
+	// claims wait for OnReleaseComplete.
+	claims []*Claim
+	// groups holds the groups whose renewals extend the records of those terms.
+	groups  []*session.Group
+	beganAt clock.Instant
+	// expiry is when every record must have expired.
+	expiry clock.Instant
+	timer  timer.Timer[*volume]
 }
 
-// beginRelease starts r for the ballot of v, whose Term must have ended.
-func (e *Engine) beginRelease(now clock.Instant, v *volume, r *release) {
-	e.counters.Releases++
-	r.key, r.counter, r.cell, r.startedAt = v.key, v.term.Counter, v.cell, now
-	r.isContended = len(r.contacts) > 0
-	r.handle, r.timer.task = e.releases.Add(r), (*releaseTimeout)(r)
-	if r.isContended {
-		r.cell.releases.markUrgent()
+// releaser sends each release until every member has acknowledged it (R6).
+type releaser struct {
+	volumes  *volumeTable
+	sessions *session.Table
+	// The active members get a release before those in reserve (R12).
+	lane, reserveLane *channel.Lane
+	// withdrawalLane has the releases that only withdraw a prepare.
+	withdrawalLane *channel.Lane
+	timers         timer.Heap[*volume]
+	// onFinished is called when a volume no longer has a release.
+	onFinished   func(*volume)
+	releaseCount uint64
+}
+
+// begin releases the counter of v, whose term, if it had one, must have ended. claim may be nil.
+func (r *releaser) begin(now clock.Instant, v *volume, released releasedBallot, claim *Claim) {
+	r.releaseCount++
+	if v.release == nil {
+		v.release = &release{beganAt: now}
+		v.release.timer.Value = v
 	}
-	r.timer.task.run(e, now)
+	released.ballot.Counter = v.counter
+	v.release.releasedBallot = released
+	v.release.isWithdrawal = v.state == stateWaiting && len(v.release.claims) == 0
+	v.release.expiry = now.Add(paxoslease.MultiplyByDrift(r.sessions.Map().Timing.MaxLeaseDuration))
+	r.timers.SetNoLaterThan(&v.release.timer, v.release.expiry)
+	if claim != nil {
+		v.release.claims = append(v.release.claims, claim)
+	}
+	if claim != nil && v.ballot.IsGrouped() {
+		v.release.groups = append(v.release.groups, v.ballot.Group())
+		durations := r.sessions.Durations()
+		r.timers.SetNoLaterThan(&v.release.timer, now.Add(durations.RenewInterval))
+		// R7: before then, steps would extend the records of a short term far beyond its deadline.
+		if durations.ComputeRenewal(claim.Deadline().Sub(now)) < durations.Lease {
+			r.timers.SetNoLaterThan(&v.release.timer, v.cell.computeReviewTime(now))
+		}
+	}
+	r.send(v, v.cell.AllMembers())
 }
 
-// releaseTimeout is the task of release.timer.
-type releaseTimeout release
-
-func (t *releaseTimeout) run(e *Engine, now clock.Instant) {
-	r := (*release)(t)
-	expiry := r.startedAt.Add(paxoslease.MultiplyByDrift(e.clusterMap.Timing.MaxLeaseDuration))
-	if now >= expiry {
-		e.completeRelease(now, r)
-		e.freeRelease(r)
+// send makes members get the release of v, if it has one.
+func (r *releaser) send(v *volume, members paxoslease.MemberSet) {
+	if v.release == nil {
 		return
 	}
-	r.cell.releases.enqueue(&r.ticket, (*releaseStart)(r))
-	e.timers.set(&r.timer, expiry)
+	v.release.acknowledged &^= members
+	if v.release.isWithdrawal {
+		v.cell.Mark(r.withdrawalLane, members, v.getHandle())
+		return
+	}
+	v.cell.Mark(r.lane, members&v.cell.Active, v.getHandle())
+	v.cell.Mark(r.reserveLane, members&^v.cell.Active, v.getHandle())
 }
 
-// releaseStart is the task of a release's ticket in the cell's release limiter.
-type releaseStart release
-
-func (t *releaseStart) run(e *Engine, now clock.Instant) {
-	r := (*release)(t)
-	request := wire.Entry{Kind: wire.KindRelease, Flags: r.flags, Key: r.key, Handle: r.handle, Counter: r.counter}
-	interval := min(max(now.Sub(r.startedAt)/4, minReleaseRetransmitInterval), maxReleaseRetransmitInterval)
-	isComplete := r.cell.quorum.HasMajority(r.acknowledged)
-	if isComplete {
-		interval = maxReleaseRetransmitInterval
+// encode implements channel.Encoder for a volume's handle.
+func (r *releaser) encode(_ clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
+	v := r.volumes.FindByHandle(handle)
+	if v == nil || v.release == nil {
+		return
 	}
-	// The notices go first, because each standby's request carries the release along.
-	isDeferred := e.uplink.IsBusy(now) && (isComplete || r.cell.releases.queuedCount > 0 && now.Sub(r.startedAt) < yieldDuration)
-	if !isDeferred && !r.cell.isBacklogged(now, r.sentAt, r.acknowledged) {
-		members, fast := ^r.acknowledged, e.selectWideMembers(now, r.cell)
-		if r.sentAt == 0 && r.cell.quorum.HasMajority(fast) {
-			members = fast
-		}
-		r.sentAt, r.sendCount = now, r.sendCount+1
-		class, isUrgent := selectRenewalClass(r.sendCount), !isComplete && len(r.contacts) > 0 && r.cell.affordsUrgency(now, &r.cell.releases)
-		for member, p := range r.cell.members {
-			if members.Has(member) {
-				if request.Contacts = r.contacts; isComplete {
-					request.Contacts = nil
-				}
-				if e.sendRequest(now, p, class, &request); isUrgent {
-					p.acceptor.pacers[class].LimitWait(now)
-				}
+	if member := v.cell.FindMember(session.FromPeer(peer)); member >= 0 && !v.release.acknowledged.Has(member) {
+		batch.Append(&wire.Entry{
+			Kind: wire.KindRelease, Flags: v.release.flags, Key: v.key, Handle: handle, Counter: v.release.ballot.Counter, Value: uint64(v.release.target),
+		})
+	}
+}
+
+// acknowledge records that members need not get the release of v.
+func (r *releaser) acknowledge(now clock.Instant, v *volume, members paxoslease.MemberSet) {
+	v.release.acknowledged |= members
+	if v.cell.Quorum.HasMajority(v.release.acknowledged) {
+		v.release.complete(now)
+	}
+	// A former member may have the record, and needs the release if it joins the cell again.
+	if v.release.acknowledged == v.cell.AllMembers() && now >= v.cell.FormerRecordsExpiry {
+		r.finish(v)
+	}
+}
+
+func (r *release) complete(now clock.Instant) {
+	for _, claim := range r.claims {
+		claim.Listener.OnReleaseComplete(now, claim)
+	}
+	r.claims = nil
+}
+
+// retireReleasedGroups lets the records expire at a member that gets renewals, but not the release (R7). Once a
+// majority has the release, a silent member is no reason to move terms.
+func (v *volume) retireReleasedGroups() {
+	for member, s := range v.cell.Members {
+		mayBeRenewed := len(v.release.claims) > 0 || s.Peer.HasAnsweredSince(v.release.beganAt)
+		if !v.release.acknowledged.Has(member) && mayBeRenewed {
+			for _, g := range v.release.groups {
+				g.Retire()
 			}
 		}
 	}
-	// Only a prompt retransmission holds a slot; otherwise a dead member would delay renewals.
-	if interval > renewalRetransmitInterval {
-		r.ticket.finish()
-	}
-	e.timers.setNoLaterThan(&r.timer, e.computeRetryInstant(now.Add(interval-minReleaseRetransmitInterval), minReleaseRetransmitInterval))
+	v.release.groups = nil
 }
 
-func (e *Engine) handleReleased(now clock.Instant, entry *wire.Entry) {
-	r := e.releases.Find(entry.Handle)
-	if r == nil || r.counter != entry.Counter {
+func (r *releaser) handleTimer(now clock.Instant, v *volume) {
+	// A release that only waits in a queue is no reason to move terms, which would then depend on that queue.
+	if len(v.release.claims) > 0 && now < v.release.expiry && r.sessions.IsLoaded(now) {
+		r.timers.Set(&v.release.timer, now.Add(timing.MaxRoundTrip))
 		return
 	}
-	member := r.cell.findMember(e.sender)
-	if member < 0 {
+	// Until expiry, the other candidates can forward a release that a majority has (S6).
+	if len(v.release.claims) > 0 || now >= v.release.expiry {
+		v.retireReleasedGroups()
+	}
+	if now < v.release.expiry {
+		r.timers.Set(&v.release.timer, v.release.expiry)
 		return
 	}
-	r.acknowledged.Add(member)
-	r.isContended = r.isContended || entry.Flags&wire.FlagContended != 0
-	if r.cell.quorum.HasMajority(r.acknowledged) {
-		if r.ticket.isInFlight {
-			r.cell.releases.growWindow()
-			r.ticket.finish()
-		}
-		e.completeRelease(now, r)
-	}
-	if r.acknowledged == r.cell.getAllMembers() {
-		e.freeRelease(r)
-	}
-}
-
-func (e *Engine) completeRelease(now clock.Instant, r *release) {
-	claim := r.claim
-	if claim == nil {
+	v.release.complete(now)
+	if giveUpAt := v.release.expiry.Add(timing.SessionTimeout); now < giveUpAt {
+		r.timers.Set(&v.release.timer, giveUpAt)
 		return
 	}
-	r.claim = nil
-	if v := e.volumes.Find(r.key); v != nil && !r.isContended && v.term.Counter == r.counter && now < v.yieldUntil {
-		v.isReleaseUncontended, v.yieldUntil = true, v.yieldUntil.Add(-uncontendedYieldReduction)
-		if v.endNeedlessYield(); v.state == stateWaiting {
-			e.waitForTurn(now, v)
+	// Such a member may still have the waiter, or the record in a group.
+	for member, s := range v.cell.Members {
+		if !v.release.acknowledged.Has(member) {
+			s.End()
 		}
 	}
-	claim.Listener.OnReleaseComplete(now, claim)
+	r.finish(v)
 }
 
-// endNeedlessYield ends the yield of a rank 0 claim if no other server is known to want the lease,
-// and reports whether it did. Any other rank implies a candidate that may not have registered yet.
-func (v *volume) endNeedlessYield() bool {
-	isNeedless := v.isReleaseUncontended && v.claim != nil && v.claim.Rank == 0
-	if isNeedless {
-		v.yieldUntil = 0
-	}
-	return isNeedless
-}
-
-// updateYield applies the release of another server's term with token, and reports whether that has ended a yield.
-func (v *volume) updateYield(now clock.Instant, token uint64) bool {
-	switch {
-	case now >= v.yieldUntil:
-	case token > v.term.Counter:
-		v.yieldUntil = 0
-		return true
-	case v.isReleaseUncontended:
-		// The predecessor's release was delayed, and its yield must end first.
-		v.isReleaseUncontended, v.yieldUntil = false, v.yieldUntil.Add(uncontendedYieldReduction)
-	}
-	return false
-}
-
-func (e *Engine) freeRelease(r *release) {
-	r.ticket.finish()
-	e.timers.stop(&r.timer)
-	e.releases.Remove(r.handle)
+func (r *releaser) finish(v *volume) {
+	r.timers.Stop(&v.release.timer)
+	v.release = nil
+	r.onFinished(v)
 }

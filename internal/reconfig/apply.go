@@ -39,7 +39,7 @@ func Apply(environment Environment, request Request) (Result, error) {
 	}
 	p := &procedure{environment: environment, request: request, head: start}
 	if len(ListJointCells(start)) > 0 {
-		if err := p.passBarrier(); err != nil {
+		if err := p.completeJointStep(); err != nil {
 			return Result{}, err
 		}
 		if err := p.commit(DeriveFinished(p.head)); err != nil {
@@ -104,7 +104,8 @@ func (p *procedure) applyPlan() error {
 	if err := p.checkLostMajorities(movedCells); err != nil {
 		return err
 	}
-	if err := p.prepareMembers(target, movedCells); err != nil {
+	// C2: until the new members can vote, a joint cell could not renew.
+	if err := p.waitForMembers(StepPrepare, target, slices.Concat(movedCells, ListNewCells(p.head, target))); err != nil {
 		return err
 	}
 	if len(movedCells) > 0 {
@@ -112,17 +113,28 @@ func (p *procedure) applyPlan() error {
 			return err
 		}
 		p.environment.ReportProgress(Progress{Step: StepJoint, Version: p.head.Version, CellCount: len(movedCells)})
-		if err := p.passBarrier(); err != nil {
+		if err := p.completeJointStep(); err != nil {
 			return err
 		}
 	}
 	return p.commit(deriveTarget(p.head, target))
 }
 
-// prepareMembers waits until every joining member, and a majority of each new member set,
-// has stored the current map and can vote (C2). Until then a joint cell could not renew.
-func (p *procedure) prepareMembers(target *placement.Map, movedCells []placement.CellID) error {
-	cells := slices.Concat(movedCells, ListNewCells(p.head, target))
+// completeJointStep returns once the new member set of every joint cell may stand alone and can vote.
+func (p *procedure) completeJointStep() error {
+	if err := p.passBarrier(); err != nil {
+		return err
+	}
+	finished, err := DeriveFinished(p.head)
+	if err != nil {
+		return err
+	}
+	return p.waitForMembers(StepConfirm, finished, ListJointCells(p.head))
+}
+
+// waitForMembers waits until a majority of each of target's cells, and every member that the cell
+// does not have yet, has stored the current map and can vote.
+func (p *procedure) waitForMembers(step Step, target *placement.Map, cells []placement.CellID) error {
 	for {
 		reports, err := p.syncAcceptors(mergeAcceptors(target, p.head))
 		if err != nil {
@@ -138,7 +150,7 @@ func (p *procedure) prepareMembers(target *placement.Map, movedCells []placement
 		if pendingCount == 0 {
 			return nil
 		}
-		p.environment.ReportProgress(Progress{Step: StepPrepare, Version: p.head.Version, CellCount: pendingCount, Blockers: reasons.list(target)})
+		p.environment.ReportProgress(Progress{Step: step, Version: p.head.Version, CellCount: pendingCount, Blockers: reasons.list(target)})
 		if err := p.environment.Sleep(pollInterval); err != nil {
 			return err
 		}

@@ -19,11 +19,14 @@ var ErrForkedChain = errors.New("map versions are not from one chain")
 //  2. Configure the acceptor engine with GetMap and CanVote.
 //  3. Write GetMapToStore durably, then call MarkStored. Step 2 comes first because C3 takes
 //     a stored map as proof that the acceptor refuses earlier configurations.
+//     If IsProvisional, mark the directory durably before the write; otherwise unmark it afterwards.
 type CatchUp struct {
 	self     placement.MemberID
 	current  *placement.Map
 	stored   *placement.Map
 	isPushed bool
+	// startedProvisional is set if the state directory was empty or provisional at the start.
+	startedProvisional bool
 	// cells are the cells of current that self belongs to.
 	cells []placement.CellID
 	// storedCells are the cells that self belongs to in stored.
@@ -35,9 +38,10 @@ type CatchUp struct {
 }
 
 // NewCatchUp starts the catch-up of member self. stored is the map in its state directory,
-// or nil.
-func NewCatchUp(self placement.MemberID, stored *placement.Map) *CatchUp {
+// or nil, and isProvisional is that directory's mark.
+func NewCatchUp(self placement.MemberID, stored *placement.Map, isProvisional bool) *CatchUp {
 	c := &CatchUp{self: self, caughtUp: map[placement.CellID]bool{}, reports: map[placement.MemberID]uint64{}}
+	c.startedProvisional = isProvisional || stored == nil
 	if stored != nil {
 		c.MarkStored(stored)
 		c.adoptMap(stored)
@@ -53,6 +57,10 @@ func (c *CatchUp) GetStoredMap() *placement.Map { return c.stored }
 
 // IsPushed reports whether this incarnation has received a push.
 func (c *CatchUp) IsPushed() bool { return c.isPushed }
+
+// IsProvisional reports whether the state directory has had no push since it was last empty. Its map
+// may then be older than one that an earlier incarnation reported as stored.
+func (c *CatchUp) IsProvisional() bool { return c.startedProvisional && !c.isPushed }
 
 // ObserveMap takes a verified map from any source and ignores one that is not newer.
 func (c *CatchUp) ObserveMap(m *placement.Map) error {
@@ -125,14 +133,14 @@ func (c *CatchUp) ListPendingPeers() []placement.MemberID {
 }
 
 // GetMapToStore returns the map that the driver must now write, or nil. A stored map makes
-// the acceptor count in each of its cells, so it is withheld while it names a cell in which
-// the acceptor has neither caught up nor been a stored member.
+// the acceptor count in each of its cells, so a provisional directory gets none that names a cell
+// in which the acceptor has neither caught up nor been a stored member.
 func (c *CatchUp) GetMapToStore() *placement.Map {
 	if c.current == c.stored || (c.stored == nil && len(c.cells) == 0 && !c.isPushed) {
 		return nil
 	}
 	for _, cell := range c.cells {
-		if !c.CanVote(cell) && !c.storedCells[cell] {
+		if c.IsProvisional() && !c.CanVote(cell) && !c.storedCells[cell] {
 			return nil
 		}
 	}
@@ -146,6 +154,7 @@ func (c *CatchUp) MarkStored(m *placement.Map) {
 	for _, cell := range listCellsOf(m, c.self) {
 		c.storedCells[cell] = true
 	}
+	c.updateCaughtUp()
 }
 
 func (c *CatchUp) adoptMap(m *placement.Map) {

@@ -54,7 +54,7 @@ func TestCatchUpRule(t *testing.T) {
 		{"a retired member", 'E', 1, 3, map[rune]uint64{'A': 3, 'B': 3, 'C': 3}, false, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			catchUp := reconfig.NewCatchUp(makeAcceptor(test.self).ID, chain[test.storedVersion])
+			catchUp := reconfig.NewCatchUp(makeAcceptor(test.self).ID, chain[test.storedVersion], true)
 			requireNoError(t, catchUp.ObserveMap(chain[test.knownVersion]))
 			for name, version := range test.reports {
 				catchUp.ObserveReport(makeAcceptor(name).ID, version)
@@ -70,9 +70,25 @@ func TestCatchUpRule(t *testing.T) {
 	}
 }
 
+func TestPushedDirectoryCountsInCellThatItJoinedLater(t *testing.T) {
+	chain := makeChain(t)
+	catchUp := reconfig.NewCatchUp(makeAcceptor('F').ID, chain[1], false)
+	requireNoError(t, catchUp.ObserveMap(chain[3]))
+	for _, peer := range listMembers("AB") {
+		catchUp.ObserveReport(peer, 3)
+	}
+	if catchUp.GetMapToStore() != chain[3] {
+		t.Fatal("version 3 is withheld")
+	}
+	catchUp.MarkStored(chain[3])
+	if !catchUp.CanVote(0) {
+		t.Fatal("the acceptor does not vote after comparing versions with a majority that includes it")
+	}
+}
+
 func TestVoteContinuesThroughLaterVersions(t *testing.T) {
 	chain := makeChain(t)
-	compared, pushed := reconfig.NewCatchUp(makeAcceptor('A').ID, chain[1]), reconfig.NewCatchUp(makeAcceptor('F').ID, nil)
+	compared, pushed := reconfig.NewCatchUp(makeAcceptor('A').ID, chain[1], false), reconfig.NewCatchUp(makeAcceptor('F').ID, nil, false)
 	for _, peer := range listMembers("BC") {
 		compared.ObserveReport(peer, 1)
 	}
@@ -95,7 +111,7 @@ func TestForkedMapIsRejected(t *testing.T) {
 	fork, err := chain[1].DeriveNext(func(*placement.Map) {})
 	requireNoError(t, err)
 	for _, stored := range chain[2:] {
-		catchUp := reconfig.NewCatchUp(makeAcceptor('A').ID, stored)
+		catchUp := reconfig.NewCatchUp(makeAcceptor('A').ID, stored, false)
 		requireError(t, catchUp.ObservePush(fork), reconfig.ErrForkedChain)
 		if catchUp.CanVote(0) {
 			t.Fatal("a rejected push gave the acceptor a vote")

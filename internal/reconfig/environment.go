@@ -57,6 +57,7 @@ const (
 	StepJoint   Step = "joint"   // the joint version is committed
 	StepBarrier Step = "barrier" // C3: waiting for the old members to store it
 	StepWait    Step = "wait"    // C3: waiting for leases of the old configuration to expire
+	StepConfirm Step = "confirm" // waiting for a voting majority of each new member set
 	StepPublish Step = "publish" // the last version is committed and is being pushed
 )
 

@@ -41,8 +41,10 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 			"next.Cells[id].NextMembers = slices.Clone", "next.Cells[id].Members = slices.Clone", oldMapTrace, twoHolders),
 		makeMutant("C2 new members are ready", "reconfig/apply.go",
 			"if pendingCount == 0 {", "if true {", "TestMistypedAddresses", lostHealthyLease),
-		makeMutant("C2 refusal of a superseded configuration", "acceptor/vote.go",
-			"entry.Epoch < cell.epoch", "false", "TestRemainingMembersRefuseOldConfiguration", "superseded configuration"),
+		makeMutant("C2 new members can vote alone", "reconfig/apply.go",
+			"finished, ListJointCells(p.head))", "finished, nil)", "TestCrashOfJoiningMajority", "expected step"),
+		makeMutant("C2 refusal of a superseded configuration", "acceptor/voter.go",
+			"epoch < state.epoch", "false", "TestRemainingMembersRefuseOldConfiguration", "superseded configuration"),
 
 		makeMutant("C3 wait", "reconfig/barrier.go",
 			"return p.environment.Sleep(restartWait)", "return nil", oldMapTrace, twoHolders),

@@ -3,9 +3,13 @@ package reconfig
 import (
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
+
+// PushInterval is the pause between two runs of Push in a long-running command.
+const PushInterval = time.Second
 
 // Result is the state in which a procedure left the cluster.
 type Result struct {

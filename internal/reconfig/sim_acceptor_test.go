@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/acceptor"
+	"github.com/jinhae-cloud/volease/internal/bench/sim/kernel"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
-	"github.com/jinhae-cloud/volease/internal/sim/kernel"
 )
 
 const (
@@ -23,7 +23,8 @@ type simAcceptor struct {
 	cluster *cluster
 	node    *kernel.Node
 	// disk is the map in the state directory. A write that is in flight at a crash is lost.
-	disk *placement.Map
+	disk          *placement.Map
+	isProvisional bool
 
 	incarnation uint64
 	engine      *acceptor.Engine
@@ -46,7 +47,7 @@ func (c *cluster) startAcceptors(topology placement.Topology) {
 // restartWith starts a new incarnation whose state directory holds disk. nil is a wiped one.
 func (a *simAcceptor) restartWith(disk *placement.Map) {
 	a.incarnation++
-	a.disk, a.catchUp, a.isWriting = disk, reconfig.NewCatchUp(a.ID, disk), false
+	a.disk, a.catchUp, a.isWriting = disk, reconfig.NewCatchUp(a.ID, disk, a.isProvisional), false
 	a.engine = acceptor.New(acceptor.Config{
 		ID: a.ID, Incarnation: a.incarnation, MaxLeaseDuration: a.cluster.chain[0].Timing.MaxLeaseDuration,
 		Keyring: a.cluster.keys, Sender: a.node,
@@ -77,6 +78,9 @@ func (a *simAcceptor) applyCatchUp() {
 	a.engine.Configure(a.catchUp.GetMap(), a.catchUp.CanVote)
 	a.node.Submit(func(clock.Instant) {})
 	a.cluster.checkRetiredSets()
+	if a.catchUp.IsProvisional() || a.catchUp.GetMapToStore() == nil {
+		a.isProvisional = a.catchUp.IsProvisional()
+	}
 	if m := a.catchUp.GetMapToStore(); m != nil && !a.isWriting {
 		a.isWriting = true
 		a.cluster.runAfter(a.cluster.drawDuration(maxDiskDelay), a.guard(func() {

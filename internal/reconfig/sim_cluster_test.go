@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/bench/sim/kernel"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
-	"github.com/jinhae-cloud/volease/internal/sim/kernel"
 )
 
 const (

@@ -6,10 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/bench/sim/kernel"
+	"github.com/jinhae-cloud/volease/internal/clientengine"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/sim/kernel"
 )
 
 // server is a storage server that wants one volume of every cell that it knows.
@@ -17,7 +18,7 @@ type server struct {
 	cluster *cluster
 	name    string
 	node    *kernel.Node
-	engine  *proposer.Engine
+	engine  *clientengine.Engine
 	m       *placement.Map
 	// isMapFrozen keeps the server on its map, as a broken TCP path would.
 	isMapFrozen bool
@@ -34,7 +35,7 @@ func (c *cluster) startServer(m *placement.Map) *server {
 		cluster: c, name: fmt.Sprint("server-", index), m: m,
 		node: c.addNode(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, 0, index}), 7400)),
 	}
-	s.engine = proposer.New(proposer.Config{
+	s.engine = clientengine.New(clientengine.Config{
 		Name: s.name, Location: m.Acceptors[0].Location, Incarnation: [16]byte{index}, Map: m, Keyring: c.keys,
 		Sender: s.node, Seed: c.random.Uint64(), OnDeadline: s.recordDeadline,
 		OnNewerMap: func(netip.AddrPort) { s.node.ScheduleAction(0, s.fetchMap) },

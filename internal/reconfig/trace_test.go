@@ -315,3 +315,30 @@ func TestRemainingMembersRefuseOldConfiguration(t *testing.T) {
 		t.Fatal("the server still renews with the superseded configuration")
 	}
 }
+
+// F, G and H crash between the prepare step and the joint version, and return with their disks.
+func TestCrashOfJoiningMajorityDelaysPublication(t *testing.T) {
+	c := newCluster(t, 1, makeCell("ABCDE"))
+	c.startHolder()
+	change := c.startChange("ABFGH", reconfig.Request{})
+	joining := c.selectAcceptors("FGH")
+	change.beforeQuery = func() {
+		if len(c.chain) > 1 {
+			for _, a := range joining {
+				a.node.Stop()
+			}
+		}
+	}
+	c.world.RunFor(3 * settleTime)
+	change.requireBlocked(reconfig.StepConfirm, "FGH")
+	change.isKilled = true
+	requireError(t, change.waitForExit(), errKilled)
+
+	for _, a := range joining {
+		a.restartWith(c.chain[0])
+	}
+	c.world.RunFor(settleTime)
+	c.requireEveryVolumeHeld()
+	requireNoError(t, c.startChange("ABFGH", reconfig.Request{}).waitForExit())
+	c.requireMembers("ABFGH")
+}

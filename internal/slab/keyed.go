@@ -32,10 +32,13 @@ func NewKeyed[K ~[12]byte, T any](seed uint64, getKey func(*T) K) Keyed[K, T] {
 }
 
 // Len returns the number of objects.
-func (t *Keyed[K, T]) Len() int { return len(t.handles.Values) - len(t.handles.freeIndexes) }
+func (t *Keyed[K, T]) Len() int { return t.handles.Len() }
 
 // All iterates in handle order.
 func (t *Keyed[K, T]) All(yield func(*T) bool) { t.handles.All(yield) }
+
+// CountHandles returns a number above every handle in use.
+func (t *Keyed[K, T]) CountHandles() int { return len(t.handles.Values) }
 
 // FindByHandle returns the object with handle, or nil.
 func (t *Keyed[K, T]) FindByHandle(handle uint32) *T { return t.handles.Find(handle) }

@@ -20,6 +20,9 @@ func (s *Slab[T]) Add(value T) uint32 {
 	return index
 }
 
+// Len returns the number of values.
+func (s *Slab[T]) Len() int { return len(s.Values) - len(s.freeIndexes) }
+
 // Remove frees index, which must be in use.
 func (s *Slab[T]) Remove(index uint32) {
 	var zero T

@@ -1,8 +1,8 @@
-// Package statuspage serves a read-only HTML view of a cluster: its racks, its cells, restart
-// waits and renewal margins.
+// Package statuspage serves a read-only HTML view of a cluster: its servers, racks and cells, and
+// the records of one volume.
 //
 // The page has no scripts and no external assets, and all names are escaped. However often it
-// is requested, one survey runs at a time and its result is reused for two seconds.
+// is requested, one survey or search runs at a time, and a survey is reused for at least two seconds.
 package statuspage
 
 import (
@@ -11,16 +11,20 @@ import (
 	_ "embed"
 	"html/template"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/diagnosis"
 	"github.com/jinhae-cloud/volease/internal/webstyle"
 )
 
 const (
 	cacheDuration = 2 * time.Second
-	surveyTimeout = 30 * time.Second
+	// cacheDurationPerServer keeps the surveys of a large fleet at about a tenth of a core.
+	cacheDurationPerServer = 2 * time.Millisecond
+	surveyTimeout          = 30 * time.Second
 )
 
 //go:embed page.html
@@ -29,14 +33,33 @@ var templateSource string
 // getTemplate parses on first use, so that other commands of the binary start faster.
 var getTemplate = sync.OnceValue(func() *template.Template { return webstyle.MustParse(templateSource) })
 
+// Source is the acceptor that serves the page.
+type Source interface {
+	Survey(context.Context) (control.Survey, error)
+	diagnosis.RecordSource
+}
+
 // Handler serves the page.
 type Handler struct {
-	acceptorName  string
-	surveyCluster func(context.Context) (control.Survey, error)
+	acceptorName string
+	source       Source
 
-	mutex      sync.Mutex
-	response   response
-	validUntil time.Time
+	snapshotMutex sync.Mutex
+	snapshot      *snapshot
+	searchMutex   sync.Mutex
+}
+
+// snapshot is the outcome of one survey.
+type snapshot struct {
+	survey     control.Survey
+	err        error
+	surveyedAt time.Time
+	// getOverview renders the cluster's view once.
+	getOverview func() (response, error)
+}
+
+func (s *snapshot) isFresh() bool {
+	return time.Since(s.surveyedAt) < cacheDuration+time.Duration(len(s.survey.Fleet.Servers))*cacheDurationPerServer
 }
 
 type response struct {
@@ -44,45 +67,74 @@ type response struct {
 	body       []byte
 }
 
-// NewHandler returns the page of the acceptor acceptorName, which calls surveyCluster for data.
-func NewHandler(acceptorName string, surveyCluster func(context.Context) (control.Survey, error)) *Handler {
-	return &Handler{acceptorName: acceptorName, surveyCluster: surveyCluster}
+// NewHandler returns the page of the acceptor acceptorName.
+func NewHandler(acceptorName string, source Source) *Handler {
+	return &Handler{acceptorName: acceptorName, source: source}
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	current, err := h.getResponse(request.Context())
+	current, err := h.getResponse(request)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
 	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
-	writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
+	writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; form-action 'self'")
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.WriteHeader(current.statusCode)
 	_, _ = writer.Write(current.body) // An error means that the client has disconnected.
 }
 
-func (h *Handler) getResponse(ctx context.Context) (response, error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if time.Now().Before(h.validUntil) {
-		return h.response, nil
+func (h *Handler) getResponse(request *http.Request) (response, error) {
+	current := h.getSnapshot(request.Context())
+	query := request.URL.Query()
+	if current.err != nil || !query.Has("volume") {
+		return current.getOverview()
+	}
+	search := &searchView{Query: strings.TrimSpace(query.Get("volume"))}
+	data := page{AcceptorName: h.acceptorName, SurveyedAt: time.Now().UTC(), Search: search}
+	if search.Query == "" {
+		return renderPage(http.StatusOK, data)
+	}
+	h.searchMutex.Lock()
+	defer h.searchMutex.Unlock()
+	var err error
+	search.Volume, err = buildVolumeView(request.Context(), h.source, current.survey, search.Query)
+	if err != nil {
+		data.Error = err.Error()
+		return renderPage(http.StatusBadRequest, data)
+	}
+	return renderPage(http.StatusOK, data)
+}
+
+func (h *Handler) getSnapshot(ctx context.Context) *snapshot {
+	h.snapshotMutex.Lock()
+	defer h.snapshotMutex.Unlock()
+	if h.snapshot != nil && h.snapshot.isFresh() {
+		return h.snapshot
 	}
 	// Other requests share the result, so one client's disconnection does not cancel the survey.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), surveyTimeout)
 	defer cancel()
-	data := page{AcceptorName: h.acceptorName}
-	statusCode := http.StatusOK
-	if survey, err := h.surveyCluster(ctx); err != nil {
-		data.Error, statusCode = err.Error(), http.StatusServiceUnavailable
-	} else {
-		data.Cluster = buildClusterView(survey)
+	survey, err := h.source.Survey(ctx)
+	next := &snapshot{survey: survey, err: err, surveyedAt: time.Now()}
+	next.getOverview = sync.OnceValues(func() (response, error) { return h.renderOverview(next) })
+	h.snapshot = next
+	return next
+}
+
+func (h *Handler) renderOverview(current *snapshot) (response, error) {
+	data := page{AcceptorName: h.acceptorName, SurveyedAt: current.surveyedAt.UTC()}
+	if current.err != nil {
+		data.Error = current.err.Error()
+		return renderPage(http.StatusServiceUnavailable, data)
 	}
-	data.SurveyedAt = time.Now().UTC()
+	data.Cluster = buildClusterView(current.survey)
+	return renderPage(http.StatusOK, data)
+}
+
+func renderPage(statusCode int, data page) (response, error) {
 	var body bytes.Buffer
-	if err := getTemplate().Execute(&body, data); err != nil {
-		return response{}, err
-	}
-	h.response, h.validUntil = response{statusCode, body.Bytes()}, time.Now().Add(cacheDuration)
-	return h.response, nil
+	err := getTemplate().Execute(&body, data)
+	return response{statusCode, body.Bytes()}, err
 }

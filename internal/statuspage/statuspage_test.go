@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +23,15 @@ import (
 )
 
 const markup = `"><img\src=x><img>`
+
+// surveySource is a Source whose acceptors have no records.
+type surveySource func() (control.Survey, error)
+
+func (s surveySource) Survey(context.Context) (control.Survey, error) { return s() }
+
+func (surveySource) GetRecord(context.Context, placement.Acceptor, placement.VolumeID) (control.Record, error) {
+	return control.Record{CanVote: true}, nil
+}
 
 // buildSurvey returns ready acceptors, two per rack, in 12 pods of 11 racks.
 func buildSurvey(t *testing.T) control.Survey {
@@ -64,8 +74,8 @@ func TestVerdictFollowsWorstCondition(t *testing.T) {
 	for failedLocation, expected := range map[string]severity{"west": severityOK, "east/p0/r0": severityWarning, "east/p0/": severityError} {
 		survey := buildSurvey(t)
 		editStatuses(survey, failedLocation, makeUnreachable)
-		if view := buildClusterView(survey); view.Severity != expected {
-			t.Errorf("with %s unreachable, the verdict is %v (%s), expected %v", failedLocation, view.Severity, view.Verdict, expected)
+		if verdict := buildClusterView(survey).Verdicts[0]; verdict.Severity != expected {
+			t.Errorf("with %s unreachable, the verdict is %v (%s), expected %v", failedLocation, verdict.Severity, verdict.Text, expected)
 		}
 	}
 }
@@ -73,8 +83,8 @@ func TestVerdictFollowsWorstCondition(t *testing.T) {
 func TestLowRenewalMarginIsWarning(t *testing.T) {
 	survey := buildSurvey(t)
 	survey.Statuses[0].Value.MinRenewalMargin = survey.Map.Timing.RenewInterval - 1
-	if view := buildClusterView(survey); view.Severity != severityWarning {
-		t.Errorf("the verdict is %v (%s), expected a warning", view.Severity, view.Verdict)
+	if verdict := buildClusterView(survey).Verdicts[0]; verdict.Severity != severityWarning {
+		t.Errorf("the verdict is %v (%s), expected a warning", verdict.Severity, verdict.Text)
 	}
 }
 
@@ -85,7 +95,9 @@ func TestLargeClusterInBrowser(t *testing.T) {
 		status.Value.State, status.Value.RestartWaitLeft, status.Value.MinRenewalMargin = control.StateRestartWait, 7*time.Second, 0
 	})
 	editStatuses(survey, "east/p5/r7", func(status *control.Result[control.Status]) { status.Value.MinRenewalMargin = 800 * time.Millisecond })
-	server := httptest.NewServer(NewHandler(markup, func(context.Context) (control.Survey, error) { return survey, nil }))
+	survey.Fleet.Servers = []control.Server{{Name: markup, SilentFor: 90 * time.Second, FleetCounts: control.FleetCounts{LeaseCount: 1200}}}
+	survey.Statuses[100].Value.Uptime = 50 * time.Hour
+	server := httptest.NewServer(NewHandler(markup, surveySource(func() (control.Survey, error) { return survey, nil })))
 	defer server.Close()
 
 	page := testenv.RenderPage(t, server.URL)
@@ -107,6 +119,8 @@ func TestLargeClusterInBrowser(t *testing.T) {
 	}
 	for selector, expected := range map[string]string{
 		".figure.warning": "2 in restart wait, up to 7.00 s left",
+		".server":         markup + " 1,200 0 0 0 1 min 30 s ago",
+		".uptime":         survey.Map.Acceptors[100].Name + " 2 d 2 h",
 		".unready":        markup + " east/p0/r0 127.1.0.0:7400 unreachable: connection refused",
 		".home":           fmt.Sprintf("east/p0 %d cells, %[1]d without a majority", failedCellCount),
 	} {
@@ -122,13 +136,22 @@ func TestLargeClusterInBrowser(t *testing.T) {
 	}
 }
 
+func TestSearchRefusesInvalidVolumeID(t *testing.T) {
+	handler := NewHandler("a", surveySource(func() (control.Survey, error) { return buildSurvey(t), nil }))
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/?volume="+url.QueryEscape(markup), nil))
+	if body := response.Body.String(); response.Code != http.StatusBadRequest || strings.Contains(body, "<img") {
+		t.Errorf("status = %d, expected 400 with the query escaped:\n%s", response.Code, body)
+	}
+}
+
 func TestRequestsShareOneSurvey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		surveyCount := 0
-		handler := NewHandler("a", func(context.Context) (control.Survey, error) {
+		handler := NewHandler("a", surveySource(func() (control.Survey, error) {
 			surveyCount++
 			return control.Survey{}, errors.New("no map")
-		})
+		}))
 		for expected := 1; expected <= 2; expected++ {
 			var requests sync.WaitGroup
 			for range 50 {

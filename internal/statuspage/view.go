@@ -17,6 +17,7 @@ const (
 	maxAcceptorRows = 50
 	maxHomeRows     = 60
 	maxCellRows     = 12
+	maxServerRows   = 20
 )
 
 // severity orders conditions from good to bad. Its text is a class of the stylesheet.
@@ -30,18 +31,19 @@ const (
 
 func (s severity) String() string { return [...]string{"ok", "warning", "error"}[s] }
 
-// page is the template's data. It has either Error or Cluster.
+// page is the template's data. Error takes the place of Cluster or of Search.Volume.
 type page struct {
 	AcceptorName string
 	SurveyedAt   time.Time
 	Error        string
 	Cluster      *clusterView
+	Search       *searchView
 }
 
 type clusterView struct {
-	Map      *placement.Map
-	Severity severity
-	Verdict  string
+	Map *placement.Map
+	// Verdicts has the worst first.
+	Verdicts []verdict
 
 	ReadyCount       int
 	RestartWaitCount int
@@ -51,12 +53,24 @@ type clusterView struct {
 	MinMargin margin
 	Pods      []podView
 	Unready   table[*acceptorView]
+	// Acceptors has the latest starts first.
+	Acceptors []*acceptorView
+
+	Fleet   control.Fleet
+	Servers table[control.Server]
 
 	// CellCounts is indexed by severity: all members ready, degraded, no majority.
 	CellCounts [severityError + 1]int
-	JointCount int
-	Homes      table[homeView]
-	Cells      table[cellView]
+	// AtRiskCount counts the cells in which one more failure would cost the majority.
+	AtRiskCount int
+	JointCount  int
+	Homes       table[homeView]
+	Cells       table[cellView]
+}
+
+type verdict struct {
+	Severity severity
+	Text     string
 }
 
 type table[Row any] struct {
@@ -66,6 +80,10 @@ type table[Row any] struct {
 
 func newTable[Row any](rows []Row, limit int, compare func(a, b Row) int) table[Row] {
 	slices.SortStableFunc(rows, compare)
+	return truncateTable(rows, limit)
+}
+
+func truncateTable[Row any](rows []Row, limit int) table[Row] {
 	return table[Row]{rows[:min(len(rows), limit)], max(0, len(rows)-limit)}
 }
 
@@ -85,6 +103,7 @@ type acceptorView struct {
 	placement.Acceptor
 	Severity    severity
 	Description string
+	Uptime      time.Duration
 }
 
 // margin is the time that a record had left when it was renewed. The zero value is "none".
@@ -120,25 +139,43 @@ type cellView struct {
 }
 
 func buildClusterView(survey control.Survey) *clusterView {
-	view := &clusterView{Map: survey.Map}
+	view := &clusterView{Map: survey.Map, Fleet: survey.Fleet, Servers: truncateTable(survey.Fleet.Servers, maxServerRows)}
 	acceptors := view.addAcceptors(survey)
 	view.addCells(survey.ComputeHealth(), acceptors)
-
-	cellCount := webstyle.FormatCount(len(survey.Map.Cells))
-	switch unreadyCount := len(survey.Map.Acceptors) - view.ReadyCount; {
-	case view.CellCounts[severityError] > 0:
-		view.Severity = severityError
-		view.Verdict = fmt.Sprintf("No voting majority is reachable from here in %s of %s cells",
-			webstyle.FormatCount(view.CellCounts[severityError]), cellCount)
-	case unreadyCount > 0:
-		view.Severity = severityWarning
-		view.Verdict = fmt.Sprintf("Every cell has a voting majority; acceptors not ready: %d", unreadyCount)
-	case view.MinMargin.Severity != severityOK:
-		view.Severity, view.Verdict = severityWarning, "Every acceptor is ready, but renewals arrive late"
-	default:
-		view.Verdict = "Every acceptor is ready"
-	}
+	view.addVerdicts()
 	return view
+}
+
+func (v *clusterView) addVerdicts() {
+	addVerdict := func(level severity, format string, counts ...int) {
+		arguments := make([]any, len(counts))
+		for index, count := range counts {
+			arguments[index] = webstyle.FormatCount(count)
+		}
+		v.Verdicts = append(v.Verdicts, verdict{level, fmt.Sprintf(format, arguments...)})
+	}
+	failedCellCount := v.CellCounts[severityError]
+	if failedCellCount > 0 {
+		addVerdict(severityError, "No voting majority is reachable from here in %s of %s cells", failedCellCount, len(v.Map.Cells))
+	}
+	if v.Fleet.VacantCount > 0 {
+		addVerdict(severityError, "%s of %s volumes lost their primary and have no new one", v.Fleet.VacantCount, v.Fleet.VacantCount+v.Fleet.LeaseCount)
+	}
+	if v.Fleet.OverdueCount > 0 {
+		addVerdict(severityWarning, "The holders of %s of %s leases have stopped renewing", v.Fleet.OverdueCount, v.Fleet.LeaseCount)
+	}
+	if v.AtRiskCount > 0 {
+		addVerdict(severityWarning, "One more failure would lose the majority in %s of %s cells", v.AtRiskCount, len(v.Map.Cells))
+	}
+	switch unreadyCount := len(v.Map.Acceptors) - v.ReadyCount; {
+	case failedCellCount > 0:
+	case unreadyCount > 0:
+		addVerdict(severityWarning, "Every cell has a voting majority; acceptors not ready: %s", unreadyCount)
+	case v.MinMargin.Severity != severityOK:
+		addVerdict(severityWarning, "Every acceptor is ready, but renewals arrive late")
+	case len(v.Verdicts) == 0:
+		addVerdict(severityOK, "Every acceptor is ready, and every holder renews")
+	}
 }
 
 func (v *clusterView) addAcceptors(survey control.Survey) map[placement.MemberID]*acceptorView {
@@ -149,6 +186,7 @@ func (v *clusterView) addAcceptors(survey control.Survey) map[placement.MemberID
 		status := survey.Statuses[index].Value
 		acceptor := newAcceptorView(member, survey.Statuses[index])
 		acceptors[member.ID] = acceptor
+		v.Acceptors = append(v.Acceptors, acceptor)
 		if acceptor.Severity == severityOK {
 			v.ReadyCount++
 		} else {
@@ -169,19 +207,23 @@ func (v *clusterView) addAcceptors(survey control.Survey) map[placement.MemberID
 		v.MinMargin.include(status.MinRenewalMargin, v.Map.Timing)
 	}
 	v.Unready = newTable(unready, maxAcceptorRows, func(a, b *acceptorView) int { return cmp.Compare(b.Severity, a.Severity) })
+	slices.SortStableFunc(v.Acceptors, func(a, b *acceptorView) int { return cmp.Compare(a.Uptime/time.Minute, b.Uptime/time.Minute) })
 	v.Pods = groupRacksByPod(racks)
 	return acceptors
 }
 
-func newAcceptorView(member placement.Acceptor, status control.Result[control.Status]) *acceptorView {
+func newAcceptorView(member placement.Acceptor, answer control.Result[control.Status]) *acceptorView {
+	status := control.NewMemberStatus(member, answer)
+	view := &acceptorView{Acceptor: member, Description: status.Describe(), Uptime: status.Uptime}
 	switch {
-	case status.Err != nil:
-		return &acceptorView{member, severityError, "unreachable: " + status.Err.Error()}
-	case status.Value.State != control.StateReady:
-		return &acceptorView{member, severityWarning, status.Value.Describe()}
+	case status.State == control.StateUnreachable || status.State == control.StateUDPUnreachable:
+		view.Severity = severityError
+	case !status.IsHealthy():
+		view.Severity = severityWarning
 	default:
-		return &acceptorView{member, severityOK, "ready, records: " + webstyle.FormatCount(status.Value.RecordCount)}
+		view.Description = "ready, records: " + webstyle.FormatCount(status.RecordCount)
 	}
+	return view
 }
 
 func groupRacksByPod(racks map[string]*rackView) []podView {
@@ -224,6 +266,9 @@ func (v *clusterView) addCells(health control.Health, acceptors map[placement.Me
 			}
 			row.CellCounts[level]++
 			v.CellCounts[level]++
+			if spareCount == 0 {
+				v.AtRiskCount++
+			}
 			if cell.IsJoint() {
 				v.JointCount++
 			}

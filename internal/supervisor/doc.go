@@ -11,6 +11,7 @@
 //     lease is not renewed, if either process is killed, or if one or both are stopped.
 //   - If both are killed at once, the kernel kills the command's process group and, where a
 //     seccomp filter can report them to the guard, all groups that descendants have created.
+//   - No descendant can change to a user that the two processes cannot signal.
 //   - Run returns only after the command and all its descendants have exited.
 //
 // The caller of Run must have no other child processes, because Run may kill them, and must

@@ -4,6 +4,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"os"
 	"os/signal"
@@ -17,25 +18,28 @@ import (
 )
 
 // orphanTimeout is the time from SIGTERM to SIGKILL when the command leaves descendants
-// behind or the wrapper exits.
+// behind or is unhealthy, or the wrapper exits.
 const orphanTimeout = time.Second
 
 type guard struct {
-	stopTimeout time.Duration
-	deadlines   deadlines
-	timer       *resumeTimer
+	stopTimeout   time.Duration
+	healthTimeout time.Duration
+	deadlines     deadlines
+	timer         *resumeTimer
 	// commandPID is also the command's process group. It is 0 once the command is reaped.
 	commandPID int
 	// stopDeadline is the time of SIGKILL after a request to stop.
 	stopDeadline hostclock.Time
+	// suspendedAt is when the command was first seen stopped by a signal. It is zero while the command runs.
+	suspendedAt  time.Time
 	isTerminated bool
 	result       Result
 }
 
 // RunGuard is the main function of the guard process. descriptor is the socket to the
 // wrapper, whose number Run appends to Config.GuardArguments.
-func RunGuard(descriptor int) error {
-	// The parent-death signal, no_new_privs and the seccomp filter belong to the thread that starts the command.
+func RunGuard(descriptor int, logger *slog.Logger) error {
+	// The parent-death signal, the privileges and the seccomp filter belong to the thread that starts the command.
 	runtime.LockOSThread()
 	// A service manager may signal every process of the unit. Only the wrapper forwards.
 	SubscribeToSignals()
@@ -53,16 +57,17 @@ func RunGuard(descriptor int) error {
 	}
 
 	g := &guard{
-		stopTimeout:  start.StopTimeout,
-		deadlines:    start.Deadlines,
-		stopDeadline: hostclock.Time{Boottime: math.MaxInt64, MonotonicRaw: math.MaxInt64},
+		stopTimeout:   start.StopTimeout,
+		healthTimeout: start.HealthTimeout,
+		deadlines:     start.Deadlines,
+		stopDeadline:  hostclock.Time{Boottime: math.MaxInt64, MonotonicRaw: math.MaxInt64},
 	}
 	var message resultMessage
 	if err := g.runCommand(start, receiveUpdates(decoder)); err != nil {
 		message.Error = err.Error()
 	}
 	g.signalProcessGroup(unix.SIGKILL)
-	killDescendants(g.recordExit)
+	killDescendants(g.recordExit, logger)
 	message.Result = g.result
 	if err := gob.NewEncoder(socket).Encode(message); !errors.Is(err, unix.EPIPE) {
 		return err
@@ -97,6 +102,7 @@ func (g *guard) runCommand(start startMessage, updates <-chan updateMessage) err
 		return err
 	}
 	for reapChildren(g.recordExit) {
+		g.checkSuspension()
 		timeLeft := g.enforceDeadlines(hostclock.Now())
 		if timeLeft <= 0 {
 			return nil
@@ -125,11 +131,9 @@ func (g *guard) prepareProcess() (err error) {
 	if err := becomeSubreaper(); err != nil {
 		return err
 	}
-	if os.Geteuid() != 0 {
-		// A set-user-ID descendant could change to a user that this process cannot signal.
-		if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-			return os.NewSyscallError("prctl(PR_SET_NO_NEW_PRIVS)", err)
-		}
+	err = restrictPrivileges()
+	if err != nil {
+		return err
 	}
 	g.timer, err = createResumeTimer()
 	return err
@@ -182,7 +186,33 @@ func (g *guard) enforceDeadlines(now hostclock.Time) time.Duration {
 	return min(timeLeft, g.stopDeadline.GetTimeLeft(now))
 }
 
+// checkSuspension runs on each SIGCHLD, which reports a stop or a continuation, and on each update.
+func (g *guard) checkSuspension() {
+	switch {
+	case g.healthTimeout == 0 || !isSuspended(g.commandPID):
+		g.suspendedAt = time.Time{}
+	case g.suspendedAt.IsZero():
+		g.suspendedAt = time.Now()
+	case time.Since(g.suspendedAt) > g.healthTimeout:
+		g.stopUnhealthyCommand()
+	}
+}
+
+// stopUnhealthyCommand leaves a command that is already stopping the rest of its stop timeout.
+func (g *guard) stopUnhealthyCommand() {
+	if !g.isKillScheduled() {
+		g.result.IsUnhealthy = true
+		g.terminateDescendants()
+		g.scheduleKill(orphanTimeout)
+	}
+}
+
+func (g *guard) isKillScheduled() bool { return g.stopDeadline.Boottime != math.MaxInt64 }
+
 func (g *guard) applyUpdate(update updateMessage) {
+	if update.IsUnhealthy {
+		g.stopUnhealthyCommand()
+	}
 	switch update.Signal {
 	case 0:
 		// A command that received SIGTERM for a lost lease must not outlive that deadline.
@@ -208,7 +238,7 @@ func (g *guard) signalProcessGroup(signal syscall.Signal) {
 func (g *guard) terminateDescendants() {
 	if !g.isTerminated {
 		g.isTerminated = true
-		signalDescendants(unix.SIGTERM)
+		_ = signalDescendants(unix.SIGTERM) // killDescendants reports a process that cannot be signalled.
 	}
 }
 
@@ -224,12 +254,9 @@ func (g *guard) recordExit(pid int, status unix.WaitStatus) {
 		return
 	}
 	g.commandPID = 0
-	g.result.ExitCode = status.ExitStatus()
-	if status.Signaled() {
-		g.result.ExitCode = GetSignalExitCode(status.Signal())
-	}
+	g.result.ExitCode = getExitCode(status)
 	// After a request to stop, descendants keep the rest of the stop timeout.
-	if g.stopDeadline.Boottime == math.MaxInt64 {
+	if !g.isKillScheduled() {
 		g.scheduleKill(orphanTimeout)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/jinhae-cloud/volease/internal/hostclock"
 )
 
@@ -18,6 +20,7 @@ type startMessage struct {
 	Path              string
 	Arguments         []string
 	StopTimeout       time.Duration
+	HealthTimeout     time.Duration
 	IsSeccompDisabled bool
 	Deadlines         deadlines
 }
@@ -26,6 +29,8 @@ type startMessage struct {
 type updateMessage struct {
 	Signal    syscall.Signal
 	Deadlines deadlines
+	// IsUnhealthy reports that no health check has succeeded for Config.HealthTimeout.
+	IsUnhealthy bool
 }
 
 type resultMessage struct {
@@ -46,10 +51,19 @@ type Result struct {
 	// LeaseLost reports that the command was stopped, or not started, because the lease was
 	// about to expire.
 	LeaseLost bool
+	// IsUnhealthy reports that the command was stopped because Config.HealthTimeout passed.
+	IsUnhealthy bool
 }
 
 // GetSignalExitCode returns the exit code by which shells report a fatal signal.
 func GetSignalExitCode(fatal syscall.Signal) int { return 128 + int(fatal) }
+
+func getExitCode(status unix.WaitStatus) int {
+	if status.Signaled() {
+		return GetSignalExitCode(status.Signal())
+	}
+	return status.ExitStatus()
+}
 
 // SubscribeToSignals returns a channel with the signals that are forwarded to the command.
 // An ignored SIGHUP, as under nohup, stays ignored and is inherited by the command.

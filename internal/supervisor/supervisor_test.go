@@ -3,6 +3,7 @@ package supervisor
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,7 +33,7 @@ func TestMain(m *testing.M) {
 	switch os.Args[0] {
 	case "guard":
 		descriptor, _ := strconv.Atoi(os.Args[1])
-		if err := RunGuard(descriptor); err != nil {
+		if err := RunGuard(descriptor, slog.Default()); err != nil {
 			panic(err)
 		}
 	case "wrapper":
@@ -49,6 +50,7 @@ func runWrapper(mode string, arguments []string) int {
 	}
 	result, err := Run(Config{
 		GetLeaseDuration: func() time.Duration { return testLeaseDuration },
+		Logger:           slog.Default(),
 
 		Path: arguments[0], Arguments: arguments, Environment: os.Environ(),
 		IsSeccompDisabled: mode == "no-seccomp", StopTimeout: time.Second, Signals: SubscribeToSignals(), GuardArguments: []string{"guard"},

@@ -4,7 +4,9 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
+	"os/signal"
 	"strconv"
 	"syscall"
 	"time"
@@ -33,6 +35,11 @@ type Config struct {
 	Environment []string
 	// StopTimeout is the time from a forwarded SIGTERM or SIGINT to SIGKILL.
 	StopTimeout time.Duration
+	// HealthCheck is a shell command that exits with 0 while the command is healthy. It may be empty.
+	HealthCheck string
+	// HealthTimeout is how long the command may be stopped by a signal, or have no successful
+	// HealthCheck. Without a HealthCheck, 0 means no limit.
+	HealthTimeout time.Duration
 	// IsSeccompDisabled omits the filter that reports new process groups to the guard.
 	IsSeccompDisabled bool
 	// Signals are forwarded to the command.
@@ -41,12 +48,21 @@ type Config struct {
 	GuardArguments []string
 	// GetLeaseDuration returns the cluster's current lease duration.
 	GetLeaseDuration func() time.Duration
+	// Logger must not block.
+	Logger *slog.Logger
 }
 
 // Run runs the command while lease is held. The command inherits the standard streams.
 func Run(config Config, lease Lease) (Result, error) {
 	if err := becomeSubreaper(); err != nil {
 		return Result{}, err
+	}
+	sets, err := readCapabilities()
+	if err != nil {
+		return Result{}, err
+	}
+	if sets.mustDropSetUID() {
+		config.Logger.Warn("the command runs without CAP_SETUID, because stopping another user's process requires CAP_KILL")
 	}
 	socket, guardPID, err := startGuard(config)
 	if err != nil {
@@ -56,7 +72,7 @@ func Run(config Config, lease Lease) (Result, error) {
 
 	message, err := superviseGuard(config, lease, socket)
 	if err != nil {
-		killDescendants(func(int, unix.WaitStatus) {})
+		killDescendants(ignoreExit, config.Logger)
 		if errors.Is(err, errGuardOverdue) {
 			return Result{LeaseLost: true}, nil
 		}
@@ -108,11 +124,16 @@ func superviseGuard(config Config, lease Lease, socket *os.File) (resultMessage,
 	next := plan.computeDeadlines(hostclock.Now(), lease, config.GetLeaseDuration())
 	err := encoder.Encode(startMessage{
 		Version: protocolVersion, Path: config.Path, Arguments: config.Arguments,
-		StopTimeout: config.StopTimeout, IsSeccompDisabled: config.IsSeccompDisabled, Deadlines: next,
+		StopTimeout: config.StopTimeout, HealthTimeout: config.HealthTimeout, IsSeccompDisabled: config.IsSeccompDisabled, Deadlines: next,
 	})
 	if err != nil {
 		return resultMessage{}, err
 	}
+	childExits := make(chan os.Signal, 1)
+	signal.Notify(childExits, unix.SIGCHLD)
+	defer signal.Stop(childExits)
+	health := newHealthChecker(config)
+	defer health.killCheck()
 	// The first grant is short and is extended within a few round trips, so updates start early.
 	for interval := minUpdateInterval; ; interval = min(2*interval, maxUpdateInterval) {
 		timeLeft := next.Terminate.GetTimeLeft(hostclock.Now())
@@ -121,14 +142,17 @@ func superviseGuard(config Config, lease Lease, socket *os.File) (resultMessage,
 			return message, err
 		case forwarded := <-config.Signals:
 			send(updateMessage{Signal: forwarded.(syscall.Signal)})
+		case <-childExits:
 		case <-time.After(max(minUpdateInterval, min(interval, timeLeft/3))):
 		}
+		reapChildren(health.recordExit) // As PID 1, this process also inherits orphans.
 		now := hostclock.Now()
 		next = plan.computeDeadlines(now, lease, config.GetLeaseDuration())
 		if next.Kill.GetTimeLeft(now) <= -plan.getMargin()/2 {
 			return resultMessage{}, errGuardOverdue
 		}
-		send(updateMessage{Deadlines: next})
+		send(updateMessage{Deadlines: next, IsUnhealthy: health.hasTimedOut()})
+		health.startCheckIfDue()
 	}
 }
 

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// ReleaseCommit is the latest release. Its nodes must interoperate with this build's.
-const ReleaseCommit = "4b947d8d7fed12c69be43bbd314bd68352883e32"
+// ReleaseCommit is the latest release, from which the upgrade is tested.
+const ReleaseCommit = "27295ca1db3a4383ebc7edc6a5bcd49a64c4a8b0"
 
 // BuildCommit builds cmd/volease from commit, and returns its path. It skips the test if the Git history lacks commit.
 func BuildCommit(t testing.TB, commit string) string {

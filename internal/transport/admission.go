@@ -60,12 +60,6 @@ func (a *Admission) Dequeue(now clock.Instant) (Datagram, bool) {
 	return a.dequeueUpTo(now, ClassLookup)
 }
 
-// Dispatch passes at most MaxBatchSize datagrams to handler, and returns their number. The
-// caller then calls handler.Advance, and repeats both while Len is not zero.
-func (a *Admission) Dispatch(now clock.Instant, handler Handler) int {
-	return a.dispatchUpTo(now, handler, ClassLookup)
-}
-
 // Len returns the number of queued datagrams of all classes.
 func (a *Admission) Len() int {
 	return a.queues[ClassRenewal].length + a.queues[ClassAcquisition].length + a.queues[ClassLookup].length
@@ -88,6 +82,7 @@ func (a *Admission) ShouldRead(class Class) bool {
 // Stats returns the drop counters of class.
 func (a *Admission) Stats(class Class) AdmissionStats { return a.stats[class] }
 
+// dispatchUpTo passes at most MaxBatchSize datagrams to handler, and returns their number.
 func (a *Admission) dispatchUpTo(now clock.Instant, handler Handler, lastClass Class) int {
 	for count := range MaxBatchSize {
 		datagram, isFound := a.dequeueUpTo(now, lastClass)
@@ -107,9 +102,9 @@ func (a *Admission) dequeueUpTo(now clock.Instant, lastClass Class) (Datagram, b
 	for _, class := range order {
 		for queue := &a.queues[class]; class <= lastClass && queue.length > 0; {
 			from, payload, arrivedAt := queue.pop()
-			if delay := now.Sub(arrivedAt); class == ClassRenewal || delay <= MaxQueueDelay {
+			if class == ClassRenewal || now.Sub(arrivedAt) <= MaxQueueDelay {
 				a.updateStreak(class)
-				return Datagram{Class: class, From: from, Payload: payload, QueueDelay: delay}, true
+				return Datagram{Class: class, From: from, Payload: payload}, true
 			}
 			a.stats[class].StaleDrops++
 		}

@@ -42,6 +42,22 @@ func TestAdmissionOrdersByClassThenRoundRobin(t *testing.T) {
 	}
 }
 
+func TestAdmissionServesAnyNumberOfSendersRoundRobin(t *testing.T) {
+	var admission Admission
+	for _, senderCount := range []int{maxScannedSenderCount, maxScannedSenderCount + 1, 2, 4 * maxScannedSenderCount} {
+		for sender := range uint16(senderCount) {
+			admission.Enqueue(1, makeDatagram(ClassLookup, sender, "first"))
+			admission.Enqueue(1, makeDatagram(ClassLookup, sender, "second"))
+		}
+		for sender := range uint16(senderCount) {
+			admission.Enqueue(1, makeDatagram(ClassLookup, sender, "third"))
+		}
+		if actual := dequeueAll(&admission, 1); len(actual) != 3*senderCount || !slices.IsSorted(actual) {
+			t.Errorf("%d senders: order = %q, expected three rounds", senderCount, actual)
+		}
+	}
+}
+
 func TestAdmissionServesOneLookupPerBatchOfAcquisitions(t *testing.T) {
 	const batchCount = 3
 	var admission Admission
@@ -108,8 +124,8 @@ func TestAdmissionDropsOnlyFromSendersThatFlood(t *testing.T) {
 				handledQuietCount++
 			}
 		}}
-		if count := admission.Dispatch(1, handler); count != MaxBatchSize {
-			t.Fatalf("Dispatch() = %d, expected %d", count, MaxBatchSize)
+		if count := admission.dispatchUpTo(1, handler, ClassLookup); count != MaxBatchSize {
+			t.Fatalf("dispatchUpTo() = %d, expected %d", count, MaxBatchSize)
 		}
 	}
 	if handledQuietCount != quietSenderCount*roundCount {

@@ -9,7 +9,9 @@
 //   - At most MaxBatchSize datagrams and maxTasksPerIteration tasks of each class are
 //     handled between two calls of Handler.Advance, so load cannot postpone a timer.
 //   - The loop has no periodic tick: it sleeps until a datagram, a task or a deadline.
+//     Only while CPU-bound goroutines starve it do workers poll for it, one at a time.
 //   - Only Config.BatchWindow lets a sleeping loop leave a datagram unread.
+//   - A reply leaves from the local address at which its request arrived.
 //   - Every dropped datagram is counted in Stats.
 //
 // The caller authenticates datagrams, tolerates their loss, duplication and reordering, and

@@ -6,11 +6,15 @@ import (
 	"github.com/jinhae-cloud/volease/internal/clock"
 )
 
+// maxScannedSenderCount is the number of senders up to which a fairQueue needs no map.
+const maxScannedSenderCount = 16
+
 // fairQueue holds one FIFO queue per sender and serves the senders round-robin. Every
 // operation takes constant time. Entries and sender queues are reused, so it does not
 // allocate once it has reached its peak length.
 type fairQueue struct {
-	length  int
+	length, senderCount int
+	// senders is empty, or has every sender with datagrams.
 	senders map[netip.AddrPort]*senderQueue
 	// first and last are the ends of the round-robin list of senders with datagrams.
 	first, last *senderQueue
@@ -43,7 +47,7 @@ func (q *fairQueue) push(from netip.AddrPort, payload []byte, arrivedAt clock.In
 	q.freeEntries = entry.next
 	*entry = queueEntry{payload: append(entry.payload[:0], payload...), arrivedAt: arrivedAt}
 
-	sender := q.senders[from]
+	sender := q.findSender(from)
 	if sender == nil {
 		sender = q.addSender(from)
 		sender.oldest = entry
@@ -66,6 +70,7 @@ func (q *fairQueue) pop() (from netip.AddrPort, payload []byte, arrivedAt clock.
 	if sender.length > 0 {
 		q.appendSender(sender)
 	} else {
+		q.senderCount--
 		delete(q.senders, sender.address)
 		sender.next, q.freeSenders = q.freeSenders, sender
 	}
@@ -75,7 +80,7 @@ func (q *fairQueue) pop() (from netip.AddrPort, payload []byte, arrivedAt clock.
 // evictFor drops one datagram of the longest sender queue in favour of a new datagram of
 // the sender from. It never empties a sender queue, and reports whether it dropped one.
 func (q *fairQueue) evictFor(from netip.AddrPort) bool {
-	if sender := q.senders[from]; sender != nil && sender.length >= q.longest.length {
+	if sender := q.findSender(from); sender != nil && sender.length >= q.longest.length {
 		q.longest = sender
 	}
 	if q.longest.length < 2 {
@@ -102,11 +107,34 @@ func (q *fairQueue) addSender(address netip.AddrPort) *senderQueue {
 	}
 	q.freeSenders = sender.next
 	*sender = senderQueue{address: address}
+	q.appendSender(sender)
+	q.senderCount++
+	if len(q.senders) > 0 {
+		q.senders[address] = sender
+	} else if q.senderCount > maxScannedSenderCount {
+		q.indexSenders()
+	}
+	return sender
+}
+
+func (q *fairQueue) indexSenders() {
 	if q.senders == nil {
 		q.senders = make(map[netip.AddrPort]*senderQueue)
 	}
-	q.senders[address] = sender
-	q.appendSender(sender)
+	for sender := q.first; sender != nil; sender = sender.next {
+		q.senders[sender.address] = sender
+	}
+}
+
+// findSender returns the queue of address, or nil if that has no datagrams.
+func (q *fairQueue) findSender(address netip.AddrPort) *senderQueue {
+	if len(q.senders) > 0 {
+		return q.senders[address]
+	}
+	sender := q.first
+	for sender != nil && sender.address != address {
+		sender = sender.next
+	}
 	return sender
 }
 

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"net/netip"
-	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 )
@@ -29,8 +28,6 @@ type Datagram struct {
 	From netip.AddrPort
 	// Payload is valid only until Handler.Receive returns.
 	Payload []byte
-	// QueueDelay is the time that the datagram spent in the admission queue.
-	QueueDelay time.Duration
 }
 
 // Sender transmits datagrams without blocking and without a delivery guarantee.

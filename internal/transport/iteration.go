@@ -36,6 +36,7 @@ func (l *Loop) iterate(handler Handler, ready readiness) (request sleepRequest, 
 // compute for long. The runtime preempts no goroutine of a process that has only run the loop. It also
 // arms the watchdog, which preempts the garbage collector.
 func (l *Loop) EnablePreemption() {
+	l.poller.detector.hasActivity = true
 	if !l.needsPreemption {
 		l.needsPreemption = true
 		l.watchdog.arm()
@@ -44,12 +45,16 @@ func (l *Loop) EnablePreemption() {
 
 // runIteration does a bounded amount of work, and returns the time until the next timer.
 func (l *Loop) runIteration(handler Handler, ready readiness) time.Duration {
+	if l.hasWildcardAddress {
+		l.sources.evictEntries(l.clock.Now())
+	}
 	lastClass := l.readSockets(ready)
 	if l.admission.Len() > 0 {
 		l.admission.dispatchUpTo(l.clock.Now(), handler, lastClass)
 	}
 	for class := range Class(ClassCount) {
 		if queue := &l.tasks[class]; !queue.isEmpty() {
+			l.poller.detector.hasActivity = true
 			queue.runTasks(l.clock, maxTasksPerIteration)
 		}
 	}
@@ -93,6 +98,9 @@ func (l *Loop) readSocket(class Class) bool {
 			stats.ReceivedDatagrams++
 			stats.ReceivedBytes += uint64(len(datagram.Payload))
 			l.moderation.observeDatagram(now, &datagram)
+			if isValid && l.hasWildcardAddress {
+				l.sources.storeSource(class, datagram.From, l.incoming.controls[index].decodeLocalAddress())
+			}
 			switch {
 			case !isValid:
 				stats.InvalidDrops++

@@ -25,8 +25,8 @@ type Config struct {
 	BatchWindow time.Duration
 }
 
-// Loop is the event loop of one node. Send is for the loop goroutine, which is the one
-// that calls Run; all other methods are safe for concurrent use.
+// Loop is the event loop of one node. Send is for the loop goroutine, which is whichever one is running
+// a Handler method or a task; all other methods are safe for concurrent use.
 type Loop struct {
 	address  netip.AddrPort
 	clock    clock.Clock
@@ -34,10 +34,13 @@ type Loop struct {
 	sockets  []socket
 	poller   *poller
 	watchdog *watchdog
+	// hasWildcardAddress is set if the sockets receive on all local addresses. Only then is sources used.
+	hasWildcardAddress bool
 
 	// Only the loop goroutine uses these fields.
 	admission Admission
 	incoming  *receiveBatch
+	sources   sourceTable
 	outgoing  [ClassCount]*sendBatch
 	// outgoingPayloads holds the payloads of outgoing, without gaps.
 	outgoingPayloads []byte
@@ -73,6 +76,7 @@ func Listen(config Config) (*Loop, error) {
 		return nil, fmt.Errorf("listen on %s: %w", config.Address, err)
 	}
 	l := &Loop{address: address, clock: config.Clock, filter: config.Filter, sockets: sockets, incoming: newReceiveBatch()}
+	l.hasWildcardAddress = address.Addr().IsUnspecified()
 	l.moderation.window = config.BatchWindow
 	if l.poller, err = newPoller(sockets); err != nil {
 		return nil, errors.Join(fmt.Errorf("listen on %s: %w", config.Address, err), closeSockets(sockets))
@@ -92,6 +96,12 @@ func Listen(config Config) (*Loop, error) {
 
 // Address returns the bound base address.
 func (l *Loop) Address() netip.AddrPort { return l.address }
+
+// SetDelayTolerance states the longest delay of a timer that does no harm to an otherwise idle Handler. A short
+// one makes each sleep cost more; see starvationDetector. The default is unlimited.
+func (l *Loop) SetDelayTolerance(tolerance time.Duration) {
+	l.poller.detector.isAlwaysEnabled.Store(tolerance < maxUncheckedDelay)
+}
 
 // Submit queues task for the loop goroutine, without blocking. Tasks of one class run in
 // submission order, with an instant read after their submission, and are followed by

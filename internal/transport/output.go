@@ -1,6 +1,9 @@
 package transport
 
-import "net/netip"
+import (
+	"math"
+	"net/netip"
+)
 
 // outputBufferSize has room for a window of 512 proposes to each member of a cell.
 const outputBufferSize = 48 * MaxDatagramSize
@@ -15,7 +18,7 @@ func (l *Loop) Send(class Class, to netip.AddrPort, payload []byte) {
 }
 
 func (l *Loop) transmit(class Class, to netip.AddrPort, payload []byte) {
-	if len(payload) > MaxDatagramSize || !to.IsValid() || to.Port() > maxBasePort {
+	if len(payload) > MaxDatagramSize || !to.IsValid() || to.Port() > math.MaxUint16-uint16(class) {
 		l.stats.Classes[class].SendDrops++
 		return
 	}
@@ -24,7 +27,11 @@ func (l *Loop) transmit(class Class, to netip.AddrPort, payload []byte) {
 	}
 	batch, start := l.outgoing[class], len(l.outgoingPayloads)
 	l.outgoingPayloads = append(l.outgoingPayloads, payload...)
-	batch.add(to.Addr(), to.Port()+uint16(class), l.address.Addr().Is6(), l.outgoingPayloads[start:])
+	var source netip.Addr
+	if l.hasWildcardAddress {
+		source = l.sources.findSource(class, to)
+	}
+	batch.add(source, to.Addr(), to.Port()+uint16(class), l.address.Addr().Is6(), l.outgoingPayloads[start:])
 	if batch.count < messageBatchSize {
 		return
 	}

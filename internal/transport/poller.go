@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -27,6 +28,13 @@ const timerSlackDivisor = 4000
 
 // yieldInterval is how long a loop runs without sleeping before it yields to the runtime.
 const yieldInterval = time.Millisecond
+
+// yieldsBeforeMonitor takes at least the 10 ms after which the runtime's monitor thread polls the network for a
+// busy process. A single yield often means only that the kernel has run another process.
+const yieldsBeforeMonitor = 10
+
+// workerTimeSlice is half the time after which the runtime may preempt a goroutine.
+const workerTimeSlice = 5 * time.Millisecond
 
 // timerEventID identifies the timer in epoll events; a socket's ID is its class.
 const timerEventID = ClassCount
@@ -68,8 +76,16 @@ type poller struct {
 	isInterrupted atomic.Bool
 	// yieldedAt is a reading of systemClock, or 0 if the goroutine has parked since the last iteration.
 	yieldedAt atomic.Int64
+	detector  *starvationDetector
+	workers   pollingWorkers
+	// These fields belong to the goroutine that calls run. yieldCount counts its yields since it last parked.
+	isThreadLocked bool
+	yieldCount     int
 
-	// Only the loop goroutine uses these fields. Times are readings of systemClock.
+	// mutex is held during each iteration, and guards the fields below. Times are readings of systemClock.
+	mutex         sync.Mutex
+	iterate       func(readiness) (request sleepRequest, isClosed bool)
+	isClosed      bool
 	timerDeadline time.Duration
 	events        [ClassCount + 1]unix.EpollEvent
 	// ready is set from a socket's event until the socket is armed for the next one.
@@ -87,6 +103,7 @@ func newPoller(sockets []socket) (*poller, error) {
 		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), unix.Close(epoll))
 	}
 	p := &poller{epoll: epoll, timer: timer, sockets: sockets, systemClock: clock.NewAcceptorClock(), timerDeadline: noTimeout}
+	p.detector = newStarvationDetector(p.checkStarvation)
 
 	// os.NewFile registers a descriptor with the runtime only if it is non-blocking.
 	err = errors.Join(unix.SetNonblock(epoll, true), p.setEvents(unix.EPOLL_CTL_ADD, timer, timerEventID, unix.EPOLLIN|unix.EPOLLET))
@@ -107,13 +124,14 @@ func newPoller(sockets []socket) (*poller, error) {
 // run calls iterate with the sockets to read, until it reports that the loop has closed. A sleep
 // may end early.
 func (p *poller) run(iterate func(readiness) (request sleepRequest, isClosed bool)) error {
-	defer p.yieldedAt.Store(0)
+	p.iterate = iterate
+	defer p.stopIterations()
 	var isClosed bool
 	var iterationError error
 	// Read forgets earlier events when it begins, but not between two calls of its callback. Iterating
 	// in the callback therefore saves a poll before each sleep.
 	runUntilIdle := func(uintptr) bool {
-		isClosed, iterationError = p.runUntilIdle(iterate)
+		isClosed, iterationError = p.runUntilIdle()
 		return isClosed || iterationError != nil
 	}
 	for {
@@ -127,24 +145,112 @@ func (p *poller) run(iterate func(readiness) (request sleepRequest, isClosed boo
 	}
 }
 
-// runUntilIdle calls iterate until it asks for a sleep, and then prepares the wake-up.
-func (p *poller) runUntilIdle(iterate func(readiness) (sleepRequest, bool)) (isClosed bool, err error) {
+// runUntilIdle runs iterations until one asks for a sleep.
+func (p *poller) runUntilIdle() (isClosed bool, err error) {
 	for {
 		p.yieldIfDue()
-		if err := p.pollEvents(); err != nil {
-			return false, err
+		isStarved := p.isStarved()
+		p.lockIterations()
+		if isStarved {
+			p.workers.startPolling(p.runTimeSlice)
 		}
-		request, isClosed := iterate(p.ready)
-		if isClosed {
-			return true, nil
+		isIdle, err := p.runIteration()
+		isClosed = p.isClosed
+		p.mutex.Unlock()
+		p.setThreadLock(p.workers.isPolling.Load())
+		if isIdle && !p.isInterrupted.Load() {
+			p.yieldedAt.Store(0)
 		}
-		if request.timeout > 0 {
-			if !p.isInterrupted.Load() {
-				p.yieldedAt.Store(0)
-			}
-			return false, errors.Join(p.setTimer(request.timeout), p.armSockets(request.ignoresSocket))
+		if isIdle || err != nil {
+			return isClosed, err
 		}
 	}
+}
+
+// runIteration calls iterate once, and prepares the wake-up if it asks for a sleep. The caller holds mutex.
+func (p *poller) runIteration() (isIdle bool, err error) {
+	if p.isClosed {
+		return true, nil
+	}
+	if err := p.pollEvents(); err != nil {
+		return false, err
+	}
+	request, isClosed := p.iterate(p.ready)
+	if isClosed {
+		p.isClosed = true
+		return true, nil
+	}
+	p.detector.expectIteration(p.systemClock.Now(), request.timeout)
+	if request.timeout <= 0 {
+		return false, nil
+	}
+	return true, errors.Join(p.setTimer(request.timeout), p.armSockets(request.ignoresSocket))
+}
+
+// runTimeSlice runs iterations on a polling worker. It leaves remaining work, and errors, to the loop goroutine.
+func (p *poller) runTimeSlice() {
+	deadline := p.systemClock.Now().Add(workerTimeSlice)
+	for p.mutex.TryLock() {
+		isIdle, err := p.runIteration()
+		p.mutex.Unlock()
+		if isIdle && err == nil {
+			return
+		}
+		if err != nil || p.systemClock.Now() >= deadline {
+			p.interrupt()
+			return
+		}
+	}
+}
+
+// lockIterations acquires mutex. Lock could hand it to this goroutine while it waits in a run queue.
+func (p *poller) lockIterations() {
+	for !p.mutex.TryLock() {
+		time.Sleep(yieldInterval)
+	}
+}
+
+// setThreadLock gives the loop goroutine time slices of its own; see pollingWorkers.startPolling.
+func (p *poller) setThreadLock(isLocked bool) {
+	if isLocked == p.isThreadLocked {
+		return
+	}
+	p.isThreadLocked = isLocked
+	if isLocked {
+		runtime.LockOSThread()
+	} else {
+		runtime.UnlockOSThread()
+	}
+}
+
+func (p *poller) isStarved() bool {
+	return p.detector.isOverdue(p.systemClock.Now()) && p.workers.canStart() && isSchedulerSaturated()
+}
+
+// checkStarvation is the function of the detector's timers.
+func (p *poller) checkStarvation() {
+	isStarved := p.isStarved()
+	if !p.mutex.TryLock() {
+		return
+	}
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		return
+	}
+	p.detector.scheduleCheck(p.systemClock.Now())
+	if isStarved {
+		p.workers.startPolling(p.runTimeSlice)
+	}
+}
+
+// stopIterations leaves the loop's state to the calling loop goroutine alone.
+func (p *poller) stopIterations() {
+	p.lockIterations()
+	p.isClosed = true
+	p.detector.stopTimers()
+	p.mutex.Unlock()
+	p.setThreadLock(false)
+	p.yieldedAt.Store(0)
 }
 
 // yieldIfDue lets other goroutines run if the loop has not parked for yieldInterval.
@@ -153,8 +259,13 @@ func (p *poller) yieldIfDue() {
 		if runTime < yieldInterval {
 			return
 		}
-		wakeRuntimeMonitor()
+		p.yieldCount++
+		if p.yieldCount == yieldsBeforeMonitor {
+			wakeRuntimeMonitor()
+		}
 		runtime.Gosched()
+	} else {
+		p.yieldCount = 0
 	}
 	p.yieldedAt.Store(int64(p.systemClock.Now()))
 }
@@ -175,7 +286,10 @@ func (p *poller) interrupt() {
 	}
 }
 
-func (p *poller) close() error { return errors.Join(p.file.Close(), unix.Close(p.timer)) }
+func (p *poller) close() error {
+	p.workers.stopPolling()
+	return errors.Join(p.file.Close(), unix.Close(p.timer))
+}
 
 // pollEvents updates ready without blocking.
 func (p *poller) pollEvents() error {

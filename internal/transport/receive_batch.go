@@ -22,6 +22,7 @@ type receiveBatch struct {
 	headers   [messageBatchSize]messageHeader
 	vectors   [messageBatchSize]unix.Iovec
 	addresses [messageBatchSize]socketAddress
+	controls  [messageBatchSize]packetInfoControl
 	payloads  [][MaxDatagramSize]byte
 }
 
@@ -35,6 +36,9 @@ func newReceiveBatch() *receiveBatch {
 		header.Namelen = unix.SizeofSockaddrInet6
 		header.Iov = &batch.vectors[index]
 		header.SetIovlen(1)
+		// The kernel overwrites the length, but with the same value for every datagram of a Loop.
+		header.Control = (*byte)(unsafe.Pointer(&batch.controls[index]))
+		header.SetControllen(int(unsafe.Sizeof(batch.controls[index])))
 	}
 	return batch
 }

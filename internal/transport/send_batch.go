@@ -27,15 +27,21 @@ type sendBatch struct {
 
 type outgoingMessage struct {
 	address      socketAddress
+	source       netip.Addr
 	segmentCount int32
 	segments     [maxSegmentCount]unix.Iovec
-	control      segmentSizeControl
+	// controls is aligned memory for a source address and the smaller control message of UDP_SEGMENT.
+	controls [2]packetInfoControl
 }
 
-// segmentSizeControl is the control message of UDP_SEGMENT.
-type segmentSizeControl struct {
-	unix.Cmsghdr
-	size uint16
+// appendControl adds a control message to header, whose buffer must have room for it.
+func appendControl[Data any](header *messageHeader, level, kind int32, data Data) {
+	size := int(unsafe.Sizeof(data))
+	control := (*unix.Cmsghdr)(unsafe.Add(unsafe.Pointer(header.Control), header.Controllen))
+	*control = unix.Cmsghdr{Level: level, Type: kind}
+	control.SetLen(unix.CmsgLen(size))
+	*(*Data)(unsafe.Add(unsafe.Pointer(control), unix.CmsgLen(0))) = data
+	header.SetControllen(int(header.Controllen) + unix.CmsgSpace(size))
 }
 
 func (m *outgoingMessage) canAppend(segment unix.Iovec) bool {
@@ -44,8 +50,9 @@ func (m *outgoingMessage) canAppend(segment unix.Iovec) bool {
 		segment.Len > 0 && segment.Len <= size
 }
 
-// add appends payload, which must stay unchanged until send, to a batch that is not full.
-func (b *sendBatch) add(host netip.Addr, port uint16, isIPv6Socket bool, payload []byte) {
+// add appends payload, which must stay unchanged until send, to a batch that is not full. If source is
+// the zero Addr, the kernel selects the source address.
+func (b *sendBatch) add(source, host netip.Addr, port uint16, isIPv6Socket bool, payload []byte) {
 	message, header := &b.messages[b.count], &b.headers[b.count]
 	addressSize := message.address.encode(host, port, isIPv6Socket)
 	segment := unix.Iovec{Base: unsafe.SliceData(payload)}
@@ -55,6 +62,11 @@ func (b *sendBatch) add(host netip.Addr, port uint16, isIPv6Socket bool, payload
 	}
 	message.segments[0], message.segmentCount = segment, 1
 	header.Msghdr = unix.Msghdr{Name: &message.address[0], Namelen: addressSize, Iov: &message.segments[0], Iovlen: 1}
+	header.Control = (*byte)(unsafe.Pointer(&message.controls))
+	message.source = source
+	if source.IsValid() {
+		header.appendSourceControl(source)
+	}
 	b.count++
 }
 
@@ -71,10 +83,9 @@ func (b *sendBatch) appendSegment(address *socketAddress, segment unix.Iovec) bo
 	message.segments[message.segmentCount] = segment
 	message.segmentCount++
 	header.Iovlen++
-	message.control = segmentSizeControl{unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}, uint16(message.segments[0].Len)}
-	message.control.SetLen(unix.CmsgLen(int(unsafe.Sizeof(message.control.size))))
-	header.Control = (*byte)(unsafe.Pointer(&message.control))
-	header.SetControllen(int(unsafe.Sizeof(message.control)))
+	if message.segmentCount == 2 {
+		appendControl(header, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(message.segments[0].Len))
+	}
 	return true
 }
 
@@ -85,8 +96,8 @@ func (b *sendBatch) send(destination socket, stats *ClassStats) {
 		count := sendMessages(destination, rest, stats)
 		switch {
 		case count > 0:
-		case rest[0].Iovlen > 1:
-			sendSegmentsSeparately(destination, &rest[0], stats)
+		case rest[0].Controllen > 0:
+			sendSegmentsSeparately(destination, &rest[0], b.messages[b.count-len(rest)].source, stats)
 		default:
 			stats.SendDrops++
 		}
@@ -112,11 +123,21 @@ func sendMessages(destination socket, headers []messageHeader, stats *ClassStats
 func (h *messageHeader) getSegments() []unix.Iovec { return unsafe.Slice(h.Iov, h.Iovlen) }
 
 // sendSegmentsSeparately serves the routes on which the kernel refuses UDP_SEGMENT, such as those with
-// IPsec or with an MTU below the segment size.
-func sendSegmentsSeparately(destination socket, header *messageHeader, stats *ClassStats) {
+// IPsec or with an MTU below the segment size. If it refuses source too, the host has lost that address, and
+// the datagram leaves from another.
+func sendSegmentsSeparately(destination socket, header *messageHeader, source netip.Addr, stats *ClassStats) {
 	segments := header.getSegments()
 	for index := range segments {
-		single := []messageHeader{{Msghdr: unix.Msghdr{Name: header.Name, Namelen: header.Namelen, Iov: &segments[index], Iovlen: 1}}}
+		single := []messageHeader{{Msghdr: unix.Msghdr{
+			Name: header.Name, Namelen: header.Namelen, Iov: &segments[index], Iovlen: 1, Control: header.Control,
+		}}}
+		if source.IsValid() {
+			single[0].appendSourceControl(source)
+			if sendMessages(destination, single, stats) > 0 {
+				continue
+			}
+			single[0].SetControllen(0)
+		}
 		if sendMessages(destination, single, stats) == 0 {
 			stats.SendDrops++
 		}

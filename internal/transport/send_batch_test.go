@@ -14,7 +14,7 @@ func TestSendBatchJoinsRunsOfOneSizeForOnePeer(t *testing.T) {
 	batch := sendBatch{usesSegmentation: true}
 	for _, size := range []int{1000, 1000, 1000, 1100, 1100, 950, 950, 100, 100, 100} {
 		for port := range uint16(2) {
-			batch.add(netip.IPv6Loopback(), port, true, make([]byte, size))
+			batch.add(netip.Addr{}, netip.IPv6Loopback(), port, true, make([]byte, size))
 		}
 	}
 	var segmentCounts []int

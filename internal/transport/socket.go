@@ -79,6 +79,9 @@ func bindSocket(host netip.Addr, port uint16) (socket, uint16, error) {
 
 func (s socket) configureAndBind(host netip.Addr, port uint16) (uint16, error) {
 	err := errors.Join(s.setBufferSize(unix.SO_RCVBUFFORCE, unix.SO_RCVBUF), s.setBufferSize(unix.SO_SNDBUFFORCE, unix.SO_SNDBUF))
+	if host.IsUnspecified() {
+		err = errors.Join(err, s.enablePacketInfo(host))
+	}
 	var address unix.Sockaddr
 	if host.Is4() {
 		address = &unix.SockaddrInet4{Addr: host.As4(), Port: int(port)}
@@ -101,6 +104,14 @@ func (s socket) configureAndBind(host netip.Addr, port uint16) (uint16, error) {
 		port = uint16(bound.Port)
 	}
 	return port, os.NewSyscallError("getsockname", err)
+}
+
+// enablePacketInfo makes the kernel report the local address of each received datagram.
+func (s socket) enablePacketInfo(host netip.Addr) error {
+	if host.Is4() {
+		return unix.SetsockoptInt(int(s), unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	}
+	return unix.SetsockoptInt(int(s), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
 }
 
 func (s socket) setBufferSize(privilegedOption, cappedOption int) error {

@@ -13,12 +13,13 @@ import (
 //go:embed style.css
 var stylesheet string
 
-// MustParse parses a page template, which may call stylesheet, formatCount and formatDuration.
+// MustParse parses a page template, which may call stylesheet, formatCount, formatDuration and formatAge.
 func MustParse(source string) *template.Template {
 	return template.Must(template.New("page").Funcs(template.FuncMap{
 		"stylesheet":     func() template.CSS { return template.CSS(stylesheet) },
 		"formatCount":    func(count any) string { return groupDigits(fmt.Sprint(count)) },
 		"formatDuration": FormatDuration,
+		"formatAge":      formatAge,
 	}).Parse(source))
 }
 
@@ -30,6 +31,21 @@ func groupDigits(digits string) string {
 		digits = digits[:index] + "," + digits[index:]
 	}
 	return digits
+}
+
+// formatAge returns age in its two largest units.
+func formatAge(age time.Duration) string {
+	const day = 24 * time.Hour
+	switch {
+	case age >= day:
+		return fmt.Sprintf("%d d %d h", age/day, age%day/time.Hour)
+	case age >= time.Hour:
+		return fmt.Sprintf("%d h %d min", age/time.Hour, age%time.Hour/time.Minute)
+	case age >= time.Minute:
+		return fmt.Sprintf("%d min %d s", age/time.Minute, age%time.Minute/time.Second)
+	default:
+		return fmt.Sprintf("%d s", age/time.Second)
+	}
 }
 
 // FormatDuration returns duration in seconds or milliseconds, with about three digits.

@@ -7,70 +7,93 @@ import (
 )
 
 const (
-	// maxHeaderSize is the encoded size of a header whose every field is at its limit.
-	maxHeaderSize = 2 + 5 + 10 + 16 + 8 + 9 + 10 + 10 + 9 + 9 + 5 + 1
+	// maxHeaderSize is the encoded size of a header whose every field is at its limit, apart from the name,
+	// the acknowledgement, the two addresses and the server ID.
+	maxHeaderSize  = 1 + 2 + 5 + 10 + 16 + 8 + 1 + 9 + 10 + 10 + 10 + 10 + 9 + 9 + 1
+	maxAckSize     = 10 + 10 + 9
+	maxAddressSize = 1 + 16 + 2
+	serverIDSize   = 8
 	// headerRoom is reserved in front of a batch's entries, so that the header can be written last.
-	headerRoom = maxHeaderSize + MaxNameLength
+	headerRoom = maxHeaderSize + maxAckSize + maxAddressSize + serverIDSize + MaxNameLength + 1 + MaxServiceAddressLength
 )
 
 // Batch collects entries for one receiver and class, and sends a datagram whenever one is full.
 type Batch struct {
-	// Header may be changed until Finish; each datagram carries its value at that time.
-	Header Header
-	// DatagramCount is the number of datagrams that the batch has begun.
-	DatagramCount int
-	endpoint      *Endpoint
-	address       netip.AddrPort
-	buffer        []byte
-	previous      deltaState
-	// hasRepeat is set if the current datagram has a repeatTag, so its receiver knows paddingTag too.
-	hasRepeat bool
+	// Header may be changed until Finish, apart from Ack. Each datagram carries its value at that time.
+	Header   Header
+	endpoint *Endpoint
+	address  netip.AddrPort
+	buffer   []byte
+	// capacity is the room for entries in one datagram.
+	capacity int
+	// previous holds the values against which the next entry is encoded.
+	previous Entry
+	// isBounded is set if the batch is a single datagram.
+	isBounded bool
+}
+
+func (b *Batch) reset() {
+	identity := &b.endpoint.identity
+	b.buffer = b.buffer[:headerRoom]
+	b.previous = Entry{}
+	b.capacity = transport.MaxDatagramSize - maxHeaderSize - len(identity.Name) - tagSize
+	if b.Header.Ack.Packet != 0 {
+		b.capacity -= maxAckSize
+	}
+	if b.Header.ServerID != 0 {
+		b.capacity -= serverIDSize
+	}
+	if identity.AdvertisedAddress.IsValid() {
+		b.capacity -= maxAddressSize
+	}
+	if b.Header.carriesServiceAddress(identity) {
+		b.capacity -= 1 + len(identity.ServiceAddress)
+	}
 }
 
 // Append adds entry to the batch.
 func (b *Batch) Append(entry *Entry) {
-	if len(b.buffer) == 0 {
-		b.buffer = append(b.buffer, zeroBytes[:headerRoom]...)
-		b.previous, b.hasRepeat = deltaState{}, false
-		b.DatagramCount++
-	}
-	size := len(b.buffer)
+	size := b.Len()
 	b.buffer = entry.appendTo(b.buffer, &b.previous)
-	fullSize := headerRoom + transport.MaxDatagramSize - maxHeaderSize - len(b.endpoint.identity.Name) - tagSize
-	if len(b.buffer) <= fullSize {
-		b.hasRepeat = b.hasRepeat || b.buffer[size] == repeatTag
+	if b.Len() <= b.capacity || b.isBounded {
 		return
 	}
-	if size == headerRoom {
+	if size == 0 {
 		panic("wire: one entry exceeds MaxDatagramSize")
 	}
-	if b.buffer = b.buffer[:size]; b.hasRepeat && size < fullSize {
-		// Datagrams of one size can pass through the kernel together.
-		b.buffer = append(append(b.buffer, paddingTag), make([]byte, fullSize-size-1)...)
-	}
+	b.Truncate(size)
+	b.Header.IsPartial = true
 	b.sendDatagram()
+	b.Header.IsPartial = false
+	b.Header.Part++
+	b.reset()
 	b.Append(entry)
 }
 
-// EstimateOpenSize returns about how many bytes the datagram in progress will take, with its IP and UDP headers.
-func (b *Batch) EstimateOpenSize() int {
-	const typicalOverhead = 108
-	return len(b.buffer) - headerRoom + typicalOverhead
+// LimitToOneDatagram keeps Append from sending, and returns the room for entries in bytes. The caller
+// must Truncate the batch to at most that.
+func (b *Batch) LimitToOneDatagram() int {
+	b.isBounded = true
+	return b.capacity
 }
 
-// EstimateSize is EstimateOpenSize for all datagrams of the batch.
-func (b *Batch) EstimateSize() int {
-	if b.DatagramCount == 0 {
-		return 0
-	}
-	return (b.DatagramCount-1)*transport.MaxDatagramSize + b.EstimateOpenSize()
-}
+// Len returns the size of the entries of the datagram in progress, in bytes.
+func (b *Batch) Len() int { return len(b.buffer) - headerRoom }
 
-// Finish sends the remaining entries, if any. The batch must not be used afterwards.
+// Truncate removes the entries that were appended since Len returned size. No Append may follow.
+func (b *Batch) Truncate(size int) { b.buffer = b.buffer[:headerRoom+size] }
+
+// Finish sends the remaining entries. Without any it sends a datagram only if the header has a packet
+// number or an Ack. The batch must not be used afterwards.
 func (b *Batch) Finish() {
-	if len(b.buffer) > 0 {
+	if b.Len() > 0 || b.Header.Packet != 0 || b.Header.Ack.Packet != 0 {
 		b.sendDatagram()
 	}
+	b.Discard()
+}
+
+// Discard ends the batch without sending the datagram in progress.
+func (b *Batch) Discard() {
 	if workspace := b.endpoint.workspace; len(workspace.idleBatches) < maxIdleBatches {
 		workspace.idleBatches = append(workspace.idleBatches, b)
 	}
@@ -81,11 +104,10 @@ func (b *Batch) sendDatagram() {
 	header := b.Header.appendTo(b.buffer[:0], &endpoint.identity)
 	start := headerRoom - len(header)
 	copy(b.buffer[start:], header)
-	// The tag is nil only if the key was removed while the batch was open.
-	if tag := endpoint.computeTag(&b.Header, b.buffer[start:]); tag != nil {
+	// The tag is nil only if the key was removed while the batch was open, or a ticket is missing.
+	if tag := endpoint.computeTag(b.Header.getKeyName(), b.buffer[start:]); tag != nil {
 		b.buffer = append(b.buffer, tag...)
 		endpoint.sender.Send(b.Header.Class, b.address, b.buffer[start:])
 		endpoint.Counters.DatagramsSent++
 	}
-	b.buffer = b.buffer[:0]
 }

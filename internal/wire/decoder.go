@@ -81,3 +81,10 @@ func appendAddress(buffer []byte, address netip.AddrPort) []byte {
 	}
 	return binary.LittleEndian.AppendUint16(buffer, address.Port())
 }
+
+func appendVarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}

@@ -1,22 +1,16 @@
 package wire
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"net/netip"
-	"time"
 
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
 
-const (
-	// overloadQueueDelay is the admission queue delay above which replies carry RetryAfter.
-	overloadQueueDelay = 50 * time.Millisecond
-	// MaxRetryAfter bounds the pause that a reply can ask for.
-	MaxRetryAfter = 100 * time.Millisecond
-	// maxIdleBatches bounds the buffers that a Workspace keeps for reuse.
-	maxIdleBatches = 64
-)
+// maxIdleBatches bounds the buffers that a Workspace keeps for reuse.
+const maxIdleBatches = 64
 
 // Counters counts an Endpoint's traffic.
 type Counters struct {
@@ -25,7 +19,7 @@ type Counters struct {
 	DroppedMalformed       uint64
 	DroppedUnauthenticated uint64 // an unknown key or a wrong tag
 	DroppedMisaddressed    uint64 // for another node, an earlier incarnation or another class
-	DroppedForbidden       uint64 // an operation that the sender's role does not permit
+	DroppedForbidden       uint64 // an operation that the sender's role does not permit, or a denied server
 }
 
 // Workspace holds an Endpoint's keyed hash states and idle buffers. Endpoints that never run
@@ -33,6 +27,9 @@ type Counters struct {
 type Workspace struct {
 	authenticator authenticator
 	idleBatches   []*Batch
+	// content and entryData are buffers for the input and the result of a ticket or a release proof.
+	content   [64]byte
+	entryData [ticketSize]byte
 }
 
 // Endpoint opens received datagrams and builds outgoing ones for one node.
@@ -42,6 +39,8 @@ type Endpoint struct {
 	keys      *keyring.Keyring
 	sender    transport.Sender
 	workspace *Workspace
+	tickets   map[keyName]pairSecret
+	denied    denyList
 }
 
 // WorkspaceProvider is a transport.Sender that supplies the Workspace of its Endpoints.
@@ -63,18 +62,18 @@ func NewEndpoint(identity Identity, keys *keyring.Keyring, sender transport.Send
 
 // SetKeyring replaces the keys.
 func (e *Endpoint) SetKeyring(keys *keyring.Keyring) {
-	e.keys, e.workspace.authenticator = keys, authenticator{}
-}
-
-func (e *Endpoint) computeTag(header *Header, content []byte) []byte {
-	return e.workspace.authenticator.computeTag(keyName{e.keys, header.KeyID, header.ReaderID}, content)
+	e.keys = keys
+	e.workspace.authenticator = authenticator{}
+	e.dropTicketsOfRemovedKeys()
 }
 
 // IsReadOnly reports whether this node has a read-only credential.
 func (e *Endpoint) IsReadOnly() bool { return e.keys.ReaderID != 0 }
 
-// IsFromReader reports whether the sender of an opened datagram has a read-only credential.
-func (e *Endpoint) IsFromReader(header *Header) bool { return header.ReaderID != 0 && !e.IsReadOnly() }
+// IsFromReader reports whether the sender of an opened datagram has used a read-only credential or a ticket.
+func (e *Endpoint) IsFromReader(header *Header) bool {
+	return header.ReaderID != 0 && header.ReaderID != e.keys.GetCredentialID()
+}
 
 // Open authenticates datagram and decodes its header into message. It counts the datagram as
 // dropped if it returns false.
@@ -90,11 +89,14 @@ func (e *Endpoint) Open(datagram transport.Datagram, message *Message) bool {
 		return false
 	}
 	content, tag := payload[:len(payload)-tagSize], payload[len(payload)-tagSize:]
-	if !hmac.Equal(tag, e.computeTag(&message.Header, content)) {
+	if !hmac.Equal(tag, e.computeTag(message.getKeyName(), content)) {
 		e.Counters.DroppedUnauthenticated++
 		return false
 	}
-	if e.IsFromReader(&message.Header) && (message.Class != transport.ClassLookup || message.IsReply || message.FromAcceptor) {
+	if message.ServerID == e.keys.ServerID {
+		message.ServerID = 0
+	}
+	if !e.isPermitted(&message.Header) || e.isDenied(&message.Header) {
 		e.Counters.DroppedForbidden++
 		return false
 	}
@@ -109,17 +111,18 @@ func (e *Endpoint) BeginRequest(address netip.AddrPort, header Header) *Batch {
 	if keys.ReaderID != 0 {
 		header.ReaderID = keys.ReaderID
 	}
+	if header.ServerID != 0 && !keys.IsMember() {
+		header.ReaderID = keys.GetCredentialID()
+		header.KeyID = e.selectTicketKey(header.getKeyName())
+	}
 	return e.beginBatch(address, &header)
 }
 
 // BeginReply returns an empty batch for the answers to request, which arrived in datagram.
 func (e *Endpoint) BeginReply(datagram transport.Datagram, request *Header) *Batch {
 	header := Header{
-		Class: request.Class, IsReply: true, KeyID: request.KeyID, ReaderID: request.ReaderID,
-		Receiver: GetNodeID(request.Sender), SentAt: request.SentAt,
-	}
-	if request.Class != transport.ClassRenewal && datagram.QueueDelay > overloadQueueDelay {
-		header.RetryAfter = min(datagram.QueueDelay, MaxRetryAfter)
+		Class: request.Class, Layer: request.Layer, IsReply: true, KeyID: request.KeyID, ReaderID: request.ReaderID,
+		ServerID: request.ServerID, Receiver: GetNodeID(request.Sender), SentAt: request.SentAt, Packet: request.Packet,
 	}
 	return e.beginBatch(datagram.From, &header)
 }
@@ -129,8 +132,13 @@ func (e *Endpoint) beginBatch(address netip.AddrPort, header *Header) *Batch {
 	if last := len(e.workspace.idleBatches) - 1; last >= 0 {
 		batch, e.workspace.idleBatches = e.workspace.idleBatches[last], e.workspace.idleBatches[:last]
 	} else {
-		batch = &Batch{buffer: make([]byte, 0, headerRoom+transport.MaxDatagramSize)}
+		batch = &Batch{buffer: make([]byte, 0, headerRoom+2*transport.MaxDatagramSize)}
 	}
-	batch.Header, batch.endpoint, batch.address, batch.DatagramCount = *header, e, address, 0
+	batch.Header = *header
+	batch.Header.ServerID = cmp.Or(header.ServerID, e.keys.ServerID)
+	batch.endpoint = e
+	batch.address = address
+	batch.isBounded = false
+	batch.reset()
 	return batch
 }

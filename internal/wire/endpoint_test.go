@@ -100,10 +100,8 @@ func FuzzDecodeDatagram(f *testing.F) {
 			t.Fatalf("entries (-decoded +decoded again):\n%s", cmp.Diff(entries, decoded, entryOptions))
 		}
 		for _, entry := range entries {
-			if report := Report(entry.Data); report.IsWellFormed() {
-				for retraction := range report.Retractions {
-					report.HasVouched(retraction.Slot)
-				}
+			for invalidation := range entry.Invalidations {
+				SlotSet(entry.Data).Has(invalidation.Slot)
 			}
 		}
 	})

@@ -10,39 +10,30 @@ import (
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
-// MaxContacts bounds Entry.Contacts.
-const MaxContacts = 16
+// changesFlag in an entry's first byte tells that a fieldSet follows, with the sticky fields that change.
+const changesFlag = 0x80
 
-const (
-	kindBits = 6
-	kindMask = 1<<kindBits - 1
-	// repeatTag starts an entry that differs from the previous one only in Key, in Handle, and by a Counter
-	// that is 1 higher.
-	repeatTag = kindMask
-	// paddingTag ends the entries of a datagram.
-	paddingTag = kindMask - 1
-)
-
-// Contact is what is needed to send to a proposer.
+// Contact is what is needed to send to a server.
 type Contact struct {
 	Node    NodeID
 	Address netip.AddrPort
+	// ServerID is as in Header.
+	ServerID uint64
 }
 
-// Entry is one operation or answer. Only the fields that its Kind uses are encoded, and the
+// Entry is one operation or answer. Only Flags and the fields that its Kind uses are encoded, and the
 // others are unspecified after decoding.
 type Entry struct {
 	Kind     Kind
 	Flags    Flags
 	Position uint8
-	// AllowsRepeat tells that the other node knows repeatTag. Decoding sets it for an entry with that tag,
-	// and a KindAccept is encoded with the tag only if it is set.
-	AllowsRepeat bool
-	Key          placement.VolumeKey
+	Key      placement.VolumeKey
 	// Handle is the requester's index for the operation. Replies carry it in place of Key.
 	Handle uint32
 	Cell   placement.CellID
-	// Counter is the sender's ballot counter, or a lookup's nonce. It tells a reused Handle apart.
+	// Group is the owner's ID for a group (R10).
+	Group paxoslease.GroupID
+	// Counter is the sender's ballot counter, or a nonce. It tells a reused Handle apart.
 	Counter uint64
 	Epoch   uint64
 	// Duration is rounded down to a microsecond.
@@ -50,119 +41,87 @@ type Entry struct {
 	Value    uint64
 	Ballot   paxoslease.Ballot
 	Address  netip.AddrPort
-	Contacts []Contact
-	Digest   paxoslease.Digest
 	Relay    RelayRef
+	// Generation is the sender's, or none (G2, G3).
+	Generation paxoslease.Generation
 	// Data aliases the payload after decoding.
 	Data []byte
 }
 
-// deltaState holds the previous entry's values, against which the next one's are encoded.
-type deltaState struct {
-	handle  uint64
-	counter uint64
-	repeatedFields
-}
+// fieldSet is a set of Entry fields.
+type fieldSet uint32
 
-// repeatedFields are those that an entry with repeatTag takes from the previous entry.
-type repeatedFields struct {
-	kind     Kind
-	flags    Flags
-	cell     placement.CellID
-	epoch    uint64
-	duration time.Duration
-	value    uint64
-}
+// A sticky field is encoded only if it differs from its last value in the datagram, or at first from zero.
+// The set of changes is a varint, so further sticky fields cost nothing in the entries that lack them.
+const (
+	fieldFlags fieldSet = 1 << iota
+	fieldCell           // Cell and Epoch
+	fieldGroup
+	fieldDuration
+	fieldValue
+	fieldPosition
+	fieldOwner // Ballot.Owner
+	fieldAddress
+	fieldRelay
+	fieldGeneration
 
-func (e *Entry) getRepeatedFields() repeatedFields {
-	return repeatedFields{e.Kind, e.Flags, e.Cell, e.Epoch, e.Duration, e.Value}
-}
+	stickyFields = 1<<iota - 1
+)
 
-func (e *Entry) canRepeat(previous *deltaState) bool {
-	return (e.Kind == KindProposeInGroup || (e.Kind == KindAccept && e.AllowsRepeat)) &&
-		e.Counter == previous.counter+1 && e.getRepeatedFields() == previous.repeatedFields
-}
+// These fields are encoded in every entry whose kind has them.
+const (
+	fieldKey fieldSet = 1 << (24 + iota)
+	fieldHandle
+	fieldCounter
+	fieldBallotCounter
+	fieldData
 
-func (e *Entry) appendRepeat(buffer []byte, previous *deltaState) []byte {
-	buffer = append(buffer, repeatTag)
-	if e.Kind == KindProposeInGroup {
-		buffer = append(buffer, e.Key[:]...)
+	fieldRequest = fieldHandle | fieldCounter
+	fieldBallot  = fieldOwner | fieldBallotCounter
+)
+
+// update copies value to previous if fields has field, and returns field if that changed it.
+func update[T comparable](fields, field fieldSet, previous *T, value T) fieldSet {
+	if fields&field == 0 || *previous == value {
+		return 0
 	}
-	buffer = binary.AppendVarint(buffer, int64(uint64(e.Handle)-previous.handle))
-	previous.handle, previous.counter = uint64(e.Handle), e.Counter
-	return buffer
+	*previous = value
+	return field
 }
 
-func (e *Entry) decodeRepeat(d *decoder, previous *deltaState) {
-	if (previous.kind != KindProposeInGroup && previous.kind != KindAccept) || previous.counter == paxoslease.MaxCounter {
-		d.fail()
-		return
+func (e *Entry) appendTo(buffer []byte, previous *Entry) []byte {
+	fields := layouts[e.Kind].fields | fieldFlags
+	changes := update(fields, fieldFlags, &previous.Flags, e.Flags) |
+		update(fields, fieldCell, &previous.Cell, e.Cell) |
+		update(fields, fieldCell, &previous.Epoch, e.Epoch) |
+		update(fields, fieldGroup, &previous.Group, e.Group) |
+		update(fields, fieldDuration, &previous.Duration, e.Duration) |
+		update(fields, fieldValue, &previous.Value, e.Value) |
+		update(fields, fieldPosition, &previous.Position, e.Position) |
+		update(fields, fieldOwner, &previous.Ballot.Owner, e.Ballot.Owner) |
+		update(fields, fieldAddress, &previous.Address, e.Address) |
+		update(fields, fieldRelay, &previous.Relay, e.Relay) |
+		update(fields, fieldGeneration, &previous.Generation, e.Generation)
+	if changes == 0 {
+		buffer = append(buffer, byte(e.Kind))
+	} else {
+		buffer = append(buffer, byte(e.Kind)|changesFlag)
+		buffer = e.appendChanges(buffer, changes)
 	}
-	if previous.kind == KindProposeInGroup {
-		e.Key = placement.VolumeKey(d.readBytes(len(e.Key)))
-	}
-	previous.handle = d.readDelta(previous.handle, math.MaxUint32)
-	previous.counter++
-	e.Kind, e.Flags, e.Handle, e.Counter = previous.kind, previous.flags, uint32(previous.handle), previous.counter
-	e.Cell, e.Epoch, e.Duration, e.Value = previous.cell, previous.epoch, previous.duration, previous.value
-}
-
-func (e *Entry) appendTo(buffer []byte, previous *deltaState) []byte {
-	if e.canRepeat(previous) {
-		return e.appendRepeat(buffer, previous)
-	}
-	previous.repeatedFields = e.getRepeatedFields()
-	fields := fieldsByKind[e.Kind]
-	buffer = append(buffer, byte(e.Kind)|byte(e.Flags)<<kindBits)
 	if fields&fieldKey != 0 {
 		buffer = append(buffer, e.Key[:]...)
 	}
 	if fields&fieldHandle != 0 {
-		buffer = binary.AppendVarint(buffer, int64(uint64(e.Handle)-previous.handle))
-		buffer = binary.AppendVarint(buffer, int64(e.Counter-previous.counter))
-		previous.handle, previous.counter = uint64(e.Handle), e.Counter
+		buffer = binary.AppendVarint(buffer, int64(e.Handle)-int64(previous.Handle))
+		previous.Handle = e.Handle
 	}
-	if fields&fieldCell != 0 {
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(e.Cell)), e.Epoch)
+	if fields&fieldCounter != 0 {
+		buffer = binary.AppendVarint(buffer, int64(e.Counter-previous.Counter))
+		previous.Counter = e.Counter
 	}
-	if fields&fieldDuration != 0 {
-		buffer = appendDuration(buffer, e.Duration)
-	}
-	if fields&fieldValue != 0 {
-		buffer = binary.AppendUvarint(buffer, e.Value)
-	}
-	if fields&fieldPosition != 0 {
-		buffer = append(buffer, e.Position)
-	}
-	if fields >= fieldBallot {
-		buffer = e.appendRareFields(buffer, fields)
-	}
-	return buffer
-}
-
-// appendRareFields encodes the fields that bulk acquisitions and renewals do not use.
-func (e *Entry) appendRareFields(buffer []byte, fields fieldSet) []byte {
-	if fields&fieldBallot != 0 {
-		buffer = append(binary.AppendUvarint(buffer, e.Ballot.Counter), e.Ballot.Owner[:]...)
-	}
-	if fields&fieldAddress != 0 {
-		buffer = appendAddress(buffer, e.Address)
-	}
-	if fields&fieldContacts != 0 {
-		buffer = append(buffer, byte(len(e.Contacts)))
-		for _, contact := range e.Contacts {
-			buffer = appendAddress(binary.LittleEndian.AppendUint64(buffer, uint64(contact.Node)), contact.Address)
-		}
-	}
-	if fields&fieldDigest != 0 {
-		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.Digest))
-	}
-	if fields&fieldRelay != 0 {
-		buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, uint64(e.Relay.Acceptor)), e.Relay.Incarnation)
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(e.Relay.Slot)), e.Relay.Round)
-	}
-	if fields&fieldRound != 0 {
-		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, e.Relay.Incarnation), e.Relay.Round)
+	if fields&fieldBallotCounter != 0 {
+		buffer = binary.AppendVarint(buffer, int64(e.Ballot.Counter-previous.Ballot.Counter))
+		previous.Ballot.Counter = e.Ballot.Counter
 	}
 	if fields&fieldData != 0 {
 		buffer = append(binary.AppendUvarint(buffer, uint64(len(e.Data))), e.Data...)
@@ -170,69 +129,103 @@ func (e *Entry) appendRareFields(buffer []byte, fields fieldSet) []byte {
 	return buffer
 }
 
-func (e *Entry) decode(d *decoder, previous *deltaState) {
-	tag := d.readByte()
-	if e.AllowsRepeat = tag == repeatTag; e.AllowsRepeat {
-		e.decodeRepeat(d, previous)
-		return
+func (e *Entry) appendChanges(buffer []byte, changes fieldSet) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(changes))
+	if changes&fieldFlags != 0 {
+		buffer = append(buffer, byte(e.Flags))
 	}
-	e.Kind, e.Flags = Kind(tag&kindMask), Flags(tag>>kindBits)
-	if e.Kind == 0 || e.Kind >= kindCount {
+	if changes&fieldCell != 0 {
+		buffer = appendVarints(buffer, uint64(e.Cell), e.Epoch)
+	}
+	if changes&fieldGroup != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(e.Group))
+	}
+	if changes&fieldDuration != 0 {
+		buffer = appendDuration(buffer, e.Duration)
+	}
+	if changes&fieldValue != 0 {
+		buffer = binary.AppendUvarint(buffer, e.Value)
+	}
+	if changes&fieldPosition != 0 {
+		buffer = append(buffer, e.Position)
+	}
+	if changes&fieldOwner != 0 {
+		buffer = append(buffer, e.Ballot.Owner[:]...)
+	}
+	if changes&fieldAddress != 0 {
+		buffer = appendAddress(buffer, e.Address)
+	}
+	if changes&fieldRelay != 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.Relay.Acceptor))
+		buffer = binary.LittleEndian.AppendUint64(buffer, e.Relay.Incarnation)
+		buffer = appendVarints(buffer, uint64(e.Relay.Slot), e.Relay.Round)
+	}
+	if changes&fieldGeneration != 0 {
+		buffer = appendGeneration(buffer, e.Generation)
+	}
+	return buffer
+}
+
+// decode replaces e, which is the previous entry of the datagram, by the next.
+func (e *Entry) decode(d *decoder) {
+	tag := d.readByte()
+	e.Kind = Kind(tag &^ changesFlag)
+	if layouts[e.Kind].name == "" {
 		d.fail()
 		return
 	}
-	fields := fieldsByKind[e.Kind]
+	if tag&changesFlag != 0 {
+		e.decodeChanges(d)
+	}
+	fields := layouts[e.Kind].fields
 	if fields&fieldKey != 0 {
 		e.Key = placement.VolumeKey(d.readBytes(len(e.Key)))
 	}
 	if fields&fieldHandle != 0 {
-		previous.handle = d.readDelta(previous.handle, math.MaxUint32)
-		previous.counter = d.readDelta(previous.counter, paxoslease.MaxCounter)
-		e.Handle, e.Counter = uint32(previous.handle), previous.counter
+		e.Handle = uint32(d.readDelta(uint64(e.Handle), math.MaxUint32))
 	}
-	if fields&fieldCell != 0 {
-		e.Cell = placement.CellID(d.readVarint(math.MaxUint32))
-		e.Epoch = d.readVarint(math.MaxUint64)
+	if fields&fieldCounter != 0 {
+		e.Counter = d.readDelta(e.Counter, paxoslease.MaxCounter)
 	}
-	if fields&fieldDuration != 0 {
-		e.Duration = d.readDuration()
-	}
-	if fields&fieldValue != 0 {
-		e.Value = d.readVarint(math.MaxUint64)
-	}
-	if fields&fieldPosition != 0 {
-		e.Position = d.readByte()
-	}
-	if fields >= fieldBallot {
-		e.decodeRareFields(d, fields)
-	}
-	previous.repeatedFields = e.getRepeatedFields()
-}
-
-func (e *Entry) decodeRareFields(d *decoder, fields fieldSet) {
-	if fields&fieldBallot != 0 {
-		e.Ballot.Counter = d.readVarint(paxoslease.MaxCounter)
-		e.Ballot.Owner = paxoslease.Owner(d.readBytes(16))
-	}
-	if fields&fieldAddress != 0 {
-		e.Address = d.readAddress()
-	}
-	if fields&fieldContacts != 0 {
-		e.Contacts = e.Contacts[:0]
-		for range d.readVarint(MaxContacts) {
-			e.Contacts = append(e.Contacts, Contact{NodeID(d.readFixed64()), d.readAddress()})
-		}
-	}
-	if fields&fieldDigest != 0 {
-		e.Digest = paxoslease.Digest(d.readFixed64())
-	}
-	if fields&fieldRelay != 0 {
-		e.Relay = RelayRef{NodeID(d.readFixed64()), d.readFixed64(), uint32(d.readVarint(MaxRelaySlots - 1)), d.readVarint(maxInstant)}
-	}
-	if fields&fieldRound != 0 {
-		e.Relay = RelayRef{Incarnation: d.readFixed64(), Round: d.readVarint(maxInstant)}
+	if fields&fieldBallotCounter != 0 {
+		e.Ballot.Counter = d.readDelta(e.Ballot.Counter, paxoslease.MaxCounter)
 	}
 	if fields&fieldData != 0 {
 		e.Data = d.readBytes(int(d.readVarint(MaxDataSize)))
+	}
+}
+
+func (e *Entry) decodeChanges(d *decoder) {
+	changes := fieldSet(d.readVarint(stickyFields))
+	if changes&fieldFlags != 0 {
+		e.Flags = Flags(d.readByte())
+	}
+	if changes&fieldCell != 0 {
+		e.Cell = placement.CellID(d.readVarint(math.MaxUint32))
+		e.Epoch = d.readVarint(math.MaxUint64)
+	}
+	if changes&fieldGroup != 0 {
+		e.Group = paxoslease.GroupID(d.readVarint(math.MaxUint64))
+	}
+	if changes&fieldDuration != 0 {
+		e.Duration = d.readDuration()
+	}
+	if changes&fieldValue != 0 {
+		e.Value = d.readVarint(math.MaxUint64)
+	}
+	if changes&fieldPosition != 0 {
+		e.Position = d.readByte()
+	}
+	if changes&fieldOwner != 0 {
+		e.Ballot.Owner = paxoslease.Owner(d.readBytes(len(e.Ballot.Owner)))
+	}
+	if changes&fieldAddress != 0 {
+		e.Address = d.readAddress()
+	}
+	if changes&fieldRelay != 0 {
+		e.Relay = RelayRef{NodeID(d.readFixed64()), d.readFixed64(), uint32(d.readVarint(MaxRelaySlots - 1)), d.readVarint(maxInstant)}
+	}
+	if changes&fieldGeneration != 0 {
+		e.Generation = d.readGeneration()
 	}
 }

@@ -23,7 +23,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
 
-var shouldUpdateGolden = flag.Bool("update", false, "rewrite testdata/datagrams_v1.txt")
+var shouldUpdateGolden = flag.Bool("update", false, "rewrite testdata/datagrams_v2.txt")
 
 var (
 	testKeys     = &keyring.Keyring{ClusterID: placement.ClusterID{1}, Keys: []keyring.Key{{ID: 1, Secret: [32]byte{2}}}, PrimaryID: 1}
@@ -31,9 +31,9 @@ var (
 	testReceiver = NewAcceptorIdentity(5)
 	testHeader   = Header{
 		Class: transport.ClassAcquisition, Receiver: 5, SentAt: 1_000_000_006, MapVersion: 7,
-		Stamp: paxoslease.Stamp{Incarnation: 8, Clock: 9_000_000_000}, HighestCounter: 10, RetryAfter: 11 * time.Millisecond,
+		Stamp: paxoslease.Stamp{Incarnation: 8, Clock: 9_000_000_000}, HighestCounter: 10, Session: 11,
 	}
-	entryOptions = cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{}), cmpopts.IgnoreFields(Entry{}, "AllowsRepeat")}
+	entryOptions = cmp.Options{cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.AddrPort{})}
 )
 
 type datagramList []transport.Datagram
@@ -53,8 +53,8 @@ func encodeEntries(sender Identity, keys *keyring.Keyring, header Header, entrie
 }
 
 func readEntries(message *Message) (entries []Entry) {
-	for message.Entry = (Entry{}); message.Next(); message.Entry = (Entry{}) {
-		entries = append(entries, message.Entry)
+	for message.Next() {
+		entries = append(entries, selectFields(message.Entry.Kind, message.Entry))
 	}
 	return entries
 }
@@ -63,21 +63,21 @@ func readEntries(message *Message) (entries []Entry) {
 func selectFields(kind Kind, all Entry) Entry {
 	entry := Entry{Kind: kind, Flags: all.Flags}
 	for field, assign := range map[fieldSet]func(){
-		fieldKey:      func() { entry.Key = all.Key },
-		fieldHandle:   func() { entry.Handle, entry.Counter = all.Handle, all.Counter },
-		fieldCell:     func() { entry.Cell, entry.Epoch = all.Cell, all.Epoch },
-		fieldDuration: func() { entry.Duration = all.Duration },
-		fieldValue:    func() { entry.Value = all.Value },
-		fieldPosition: func() { entry.Position = all.Position },
-		fieldBallot:   func() { entry.Ballot = all.Ballot },
-		fieldAddress:  func() { entry.Address = all.Address },
-		fieldContacts: func() { entry.Contacts = all.Contacts },
-		fieldRound:    func() { entry.Relay = RelayRef{Incarnation: all.Relay.Incarnation, Round: all.Relay.Round} },
-		fieldDigest:   func() { entry.Digest = all.Digest },
-		fieldRelay:    func() { entry.Relay = all.Relay },
-		fieldData:     func() { entry.Data = all.Data },
+		fieldKey:        func() { entry.Key = all.Key },
+		fieldHandle:     func() { entry.Handle = all.Handle },
+		fieldCounter:    func() { entry.Counter = all.Counter },
+		fieldGroup:      func() { entry.Group = all.Group },
+		fieldCell:       func() { entry.Cell, entry.Epoch = all.Cell, all.Epoch },
+		fieldDuration:   func() { entry.Duration = all.Duration },
+		fieldValue:      func() { entry.Value = all.Value },
+		fieldPosition:   func() { entry.Position = all.Position },
+		fieldBallot:     func() { entry.Ballot = all.Ballot },
+		fieldAddress:    func() { entry.Address = all.Address },
+		fieldRelay:      func() { entry.Relay = all.Relay },
+		fieldGeneration: func() { entry.Generation = all.Generation },
+		fieldData:       func() { entry.Data = all.Data },
 	} {
-		if fieldsByKind[kind]&field != 0 {
+		if layouts[kind].fields&field != 0 {
 			assign()
 		}
 	}
@@ -85,7 +85,7 @@ func selectFields(kind Kind, all Entry) Entry {
 }
 
 func listEveryKind(all Entry) (entries []Entry) {
-	for kind := Kind(1); kind < kindCount; kind++ {
+	for _, kind := range listKinds() {
 		entries = append(entries, selectFields(kind, all))
 	}
 	return entries
@@ -94,7 +94,8 @@ func listEveryKind(all Entry) (entries []Entry) {
 var sampleEntries = listEveryKind(Entry{
 	Flags: 1, Position: 2, Key: placement.VolumeKey{3, 11: 4}, Handle: 5, Cell: 6, Counter: 700, Epoch: 8, Duration: 9 * time.Second, Value: 10,
 	Ballot: paxoslease.Ballot{Counter: 11, Owner: paxoslease.Owner{12, 15: 13}}, Address: netip.MustParseAddrPort("192.0.2.14:15"),
-	Contacts: []Contact{{16, netip.MustParseAddrPort("[2001:db8::17]:18")}}, Digest: 19, Relay: RelayRef{20, 21, 22, 23}, Data: []byte{24, 25},
+	Group: 19, Relay: RelayRef{20, 21, 22, 23}, Data: []byte{24, 25},
+	Generation: paxoslease.Generation{Token: 26, Sequence: 27, IsSet: true},
 })
 
 // requireRoundTrip checks that entries arrive unchanged and in order, each datagram under header.
@@ -105,7 +106,11 @@ func requireRoundTrip(t rapid.TB, sender Identity, keys *keyring.Keyring, header
 	expected.Sender, expected.Name, expected.FromAcceptor = sender.Sender, []byte(sender.Name), sender.IsAcceptor
 	expected.KeyID, expected.ReaderID = keys.PrimaryID, keys.ReaderID
 	var decoded []Entry
-	for _, datagram := range encodeEntries(sender, keys, header, entries...) {
+	expected.AdvertisedAddress = sender.AdvertisedAddress
+	datagrams := encodeEntries(sender, keys, header, entries...)
+	for part, datagram := range datagrams {
+		expected.Part = uint8(part)
+		expected.IsPartial = part < len(datagrams)-1
 		var message Message
 		if !receiver.Open(datagram, &message) {
 			t.Fatalf("a datagram of %d bytes was dropped: %+v", len(datagram.Payload), receiver.Counters)
@@ -136,27 +141,39 @@ func drawDuration(t *rapid.T) time.Duration {
 	return time.Duration(drawUint(t, uint64(maxDuration/time.Microsecond))) * time.Microsecond
 }
 
+func drawGeneration(t *rapid.T) paxoslease.Generation {
+	if !rapid.Bool().Draw(t, "has generation") {
+		return paxoslease.Generation{}
+	}
+	return paxoslease.Generation{Token: drawUint(t, paxoslease.MaxCounter), Sequence: drawUint(t, math.MaxUint64), IsSet: true}
+}
+
 func drawEntry(t *rapid.T) Entry {
-	drawContact := func(t *rapid.T) Contact { return Contact{NodeID(drawUint(t, math.MaxUint64)), drawAddress(t)} }
-	return selectFields(Kind(1+drawUint(t, uint64(kindCount-2))), Entry{
-		Flags: Flags(drawUint(t, 3)), Position: uint8(drawUint(t, math.MaxUint8)), Key: placement.VolumeKey(drawBytes(t, 12, 12)),
+	return selectFields(rapid.SampledFrom(listKinds()).Draw(t, "kind"), Entry{
+		Flags: Flags(drawUint(t, math.MaxUint8)), Position: uint8(drawUint(t, math.MaxUint8)), Key: placement.VolumeKey(drawBytes(t, 12, 12)),
 		Handle: uint32(drawUint(t, math.MaxUint32)), Cell: placement.CellID(drawUint(t, math.MaxUint32)), Counter: drawUint(t, paxoslease.MaxCounter),
 		Epoch: drawUint(t, math.MaxUint64), Duration: drawDuration(t), Value: drawUint(t, math.MaxUint64),
-		Ballot:  paxoslease.Ballot{Counter: drawUint(t, paxoslease.MaxCounter), Owner: paxoslease.Owner(drawBytes(t, 16, 16))},
-		Address: drawAddress(t), Contacts: rapid.SliceOfN(rapid.Custom(drawContact), 0, MaxContacts).Draw(t, "contacts"),
-		Digest: paxoslease.Digest(drawUint(t, math.MaxUint64)), Data: drawBytes(t, 0, MaxDataSize),
+		Ballot:     paxoslease.Ballot{Counter: drawUint(t, paxoslease.MaxCounter), Owner: paxoslease.Owner(drawBytes(t, 16, 16))},
+		Address:    drawAddress(t),
+		Generation: drawGeneration(t),
+		Group:      paxoslease.GroupID(drawUint(t, math.MaxUint64)), Data: drawBytes(t, 0, MaxDataSize),
 		Relay: RelayRef{NodeID(drawUint(t, math.MaxUint64)), drawUint(t, math.MaxUint64), uint32(drawUint(t, MaxRelaySlots-1)), drawUint(t, maxInstant)},
 	})
 }
 
 func TestRandomEntriesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		sender := Identity{paxoslease.Owner(drawBytes(t, 16, 16)), rapid.Bool().Draw(t, "isAcceptor"), string(drawBytes(t, 0, MaxNameLength))}
+		sender := Identity{paxoslease.Owner(drawBytes(t, 16, 16)), rapid.Bool().Draw(t, "isAcceptor"), string(drawBytes(t, 0, MaxNameLength)), drawAddress(t), strings.Repeat("s", MaxServiceAddressLength)}
 		header := Header{
 			Class: transport.Class(drawUint(t, transport.ClassCount-1)), IsReply: rapid.Bool().Draw(t, "isReply"),
 			Receiver: NodeID(drawUint(t, math.MaxUint64)), SentAt: clock.Instant(drawUint(t, maxInstant)), MapVersion: drawUint(t, math.MaxUint64),
 			Stamp:          paxoslease.Stamp{Incarnation: drawUint(t, math.MaxUint64), Clock: clock.Instant(drawUint(t, maxInstant))},
-			HighestCounter: drawUint(t, paxoslease.MaxCounter), RetryAfter: drawDuration(t), AcceptsStandbys: rapid.Bool().Draw(t, "acceptsStandbys"),
+			HighestCounter: drawUint(t, paxoslease.MaxCounter), Packet: drawUint(t, math.MaxUint64), Session: drawUint(t, math.MaxUint64),
+			Layer: Layer(drawUint(t, 1)), HasBacklog: rapid.Bool().Draw(t, "hasBacklog"), EndsSession: rapid.Bool().Draw(t, "endsSession"),
+			Ack: Ack{1 + drawUint(t, math.MaxUint64-1), drawUint(t, math.MaxUint64), clock.Instant(drawUint(t, maxInstant))},
+		}
+		if header.IsReply && header.Class == transport.ClassLookup {
+			header.ServiceAddress = []byte(sender.ServiceAddress)
 		}
 		requireRoundTrip(t, sender, testKeys, header, rapid.SliceOfN(rapid.Custom(drawEntry), 1, 100).Draw(t, "entries"))
 	})
@@ -168,7 +185,6 @@ func listRun(first Entry, count int) (entries []Entry) {
 		entry := first
 		entry.Key[1], entry.Handle, entry.Counter = byte(offset), first.Handle^uint32(offset), first.Counter+uint64(offset)
 		entry = selectFields(first.Kind, entry)
-		entry.AllowsRepeat = first.AllowsRepeat
 		entries = append(entries, entry)
 	}
 	return entries
@@ -177,9 +193,9 @@ func listRun(first Entry, count int) (entries []Entry) {
 func TestRunsOfEntriesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var entries []Entry
-		first := Entry{Kind: KindProposeInGroup, AllowsRepeat: true}
+		first := Entry{Kind: KindPropose}
 		changes := []func(){
-			func() { first.Kind = KindProposeInGroup }, func() { first.Kind = KindAccept }, func() { first.Kind = KindRenew },
+			func() { first.Kind = KindPropose }, func() { first.Kind = KindAccept }, func() { first.Kind = KindRenew },
 			func() { first.Flags ^= 1 }, func() { first.Cell++ }, func() { first.Epoch++ }, func() { first.Value++ },
 			func() { first.Duration += time.Microsecond }, func() { first.Counter++ }, func() { first.Handle ^= math.MaxUint32 },
 		}
@@ -192,71 +208,40 @@ func TestRunsOfEntriesRoundTrip(t *testing.T) {
 	})
 }
 
-func TestFullDatagramsOfARunHaveOneSize(t *testing.T) {
-	entries := listRun(sampleEntries[KindProposeInGroup-1], 400)
-	entries[100].Cell++
-	datagrams := encodeEntries(testSender, testKeys, testHeader, entries...)
-	for index, datagram := range datagrams[:len(datagrams)-1] {
-		if size, expected := len(datagram.Payload), len(datagrams[0].Payload); size != expected {
-			t.Errorf("datagram %d has %d bytes, expected %d", index, size, expected)
-		}
-	}
-	requireRoundTrip(t, testSender, testKeys, testHeader, entries)
-}
-
-func TestRepeatWithoutRepeatableEntryIsMalformed(t *testing.T) {
-	for _, previous := range []deltaState{
-		{},
-		{repeatedFields: repeatedFields{kind: KindRelease}},
-		{counter: paxoslease.MaxCounter, repeatedFields: repeatedFields{kind: KindAccept}},
-	} {
-		message := Message{decoder: decoder{rest: []byte{0: repeatTag, 13: 0}}, previous: previous}
-		if message.Next() || !message.IsMalformed() {
-			t.Errorf("a repeat after %+v was decoded as %q", previous, &message.Entry)
-		}
-	}
-}
-
-// Every field is at its limit, except that only a server's datagrams carry a name and only an
-// acceptor's carry a full report part.
 func TestLargestEntriesFitUnderLargestHeader(t *testing.T) {
 	address := netip.MustParseAddrPort("[2001:db8::1]:65535")
 	largest := Entry{
 		Flags: 3, Position: math.MaxUint8, Handle: math.MaxUint32, Cell: math.MaxUint32, Counter: paxoslease.MaxCounter, Epoch: math.MaxUint64,
 		Duration: maxDuration, Value: math.MaxUint64, Ballot: paxoslease.Ballot{Counter: paxoslease.MaxCounter}, Address: address,
-		Contacts: slices.Repeat([]Contact{{Address: address}}, MaxContacts), Relay: RelayRef{Slot: MaxRelaySlots - 1, Round: maxInstant},
+		Group: math.MaxUint64, Relay: RelayRef{Slot: MaxRelaySlots - 1, Round: maxInstant},
 	}
 	keys := &keyring.Keyring{Keys: []keyring.Key{{ID: math.MaxUint32}}, PrimaryID: math.MaxUint32, ReaderID: math.MaxUint64}
 	header := Header{
 		SentAt: maxInstant, MapVersion: math.MaxUint64, Stamp: paxoslease.Stamp{Incarnation: math.MaxUint64, Clock: maxInstant},
-		HighestCounter: paxoslease.MaxCounter, RetryAfter: maxDuration, KeyID: keys.PrimaryID, ReaderID: keys.ReaderID,
+		HighestCounter: paxoslease.MaxCounter, Packet: math.MaxUint64, Session: math.MaxUint64, EndsSession: true, KeyID: keys.PrimaryID, ReaderID: keys.ReaderID,
 	}
-	if size := len(header.appendTo(nil, &Identity{})); size != maxHeaderSize {
+	if size := len(header.appendTo(nil, &Identity{})); size > maxHeaderSize {
 		t.Errorf("the largest header has %d bytes, but maxHeaderSize is %d", size, maxHeaderSize)
 	}
 	largest.Data = make([]byte, MaxDataSize)
 	requireRoundTrip(t, NewAcceptorIdentity(1), keys, header, listEveryKind(largest))
-	largest.Data = make([]byte, (4+audienceSize)*MaxRetractions)
-	requireRoundTrip(t, Identity{Name: strings.Repeat("n", MaxNameLength)}, keys, header, listEveryKind(largest))
+	header.Ack = Ack{Packet: math.MaxUint64, SentAt: maxInstant}
+	requireRoundTrip(t, Identity{Name: strings.Repeat("n", MaxNameLength), AdvertisedAddress: address}, keys, header, listEveryKind(largest))
 }
 
 // A change to an existing line of the file breaks running clusters, and needs a new FormatVersion.
 func TestDatagramsMatchGoldenFile(t *testing.T) {
-	const path = "testdata/datagrams_v1.txt"
+	const path = "testdata/datagrams_v2.txt"
 	var actual strings.Builder
 	for _, entry := range sampleEntries {
 		fmt.Fprintf(&actual, "%s\n%x\n", &entry, encodeEntries(testSender, testKeys, testHeader, entry)[0].Payload)
 	}
-	for _, datagram := range encodeEntries(testSender, testKeys, testHeader, sampleEntries[:KindReport]...) {
-		fmt.Fprintf(&actual, "one batch of the kinds up to report\n%s\n", hex.EncodeToString(datagram.Payload))
+	for _, datagram := range encodeEntries(testSender, testKeys, testHeader, sampleEntries...) {
+		fmt.Fprintf(&actual, "one batch of all kinds\n%s\n", hex.EncodeToString(datagram.Payload))
 	}
-	for _, kind := range []Kind{KindProposeInGroup, KindAccept} {
-		for _, allowsRepeat := range []bool{false, true} {
-			first := sampleEntries[kind-1]
-			first.AllowsRepeat = allowsRepeat
-			payload := encodeEntries(testSender, testKeys, testHeader, listRun(first, 3)...)[0].Payload
-			fmt.Fprintf(&actual, "a run of %s with AllowsRepeat=%t\n%x\n", kindNames[kind], allowsRepeat, payload)
-		}
+	for _, kind := range []Kind{KindPropose, KindAccept} {
+		payload := encodeEntries(testSender, testKeys, testHeader, listRun(sampleEntries[kind-1], 3)...)[0].Payload
+		fmt.Fprintf(&actual, "a run of %s\n%x\n", layouts[kind].name, payload)
 	}
 	if *shouldUpdateGolden {
 		if err := os.WriteFile(path, []byte(actual.String()), 0o600); err != nil {
@@ -281,27 +266,84 @@ func TestContainsVote(t *testing.T) {
 	}
 }
 
-func TestReportRoundTrips(t *testing.T) {
+func listKinds() (kinds []Kind) {
+	for kind, described := range layouts {
+		if described.name != "" {
+			kinds = append(kinds, Kind(kind))
+		}
+	}
+	return kinds
+}
+
+func TestContainsVoteFindsPromiseInReplyToPrepare(t *testing.T) {
+	if !ContainsVote(encodeEntries(testSender, testKeys, testHeader, Entry{Kind: KindPrepared, Flags: FlagPromised})[0].Payload) {
+		t.Error("ContainsVote = false for KindPrepared with FlagPromised")
+	}
+}
+
+// The file has datagrams of format 1 for testReceiver, with valid tags under testKeys.
+func TestFormat1DatagramsAreDropped(t *testing.T) {
+	content, err := os.ReadFile("testdata/datagrams_v1.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	receiver := NewEndpoint(testReceiver, testKeys, nil)
+	for lines := range slices.Chunk(strings.Split(strings.TrimSpace(string(content)), "\n"), 2) {
+		payload, err := hex.DecodeString(lines[1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		if receiver.Open(transport.Datagram{Class: testHeader.Class, Payload: payload}, &Message{}) {
+			t.Errorf("Open accepted %q in format 1", lines[0])
+		}
+	}
+	if c := receiver.Counters; c.DroppedMalformed == 0 || c.DroppedMalformed != c.DatagramsReceived {
+		t.Errorf("counters = %+v, expected every datagram in DroppedMalformed", c)
+	}
+}
+
+func TestOtherFormatVersionsAreMalformed(t *testing.T) {
+	payload := encodeEntries(testSender, testKeys, testHeader, sampleEntries[0])[0].Payload
+	for version := range 256 {
+		payload[0] = byte(version)
+		if isParsed := new(Message).Parse(payload); isParsed != (version == FormatVersion) {
+			t.Errorf("Parse = %t for version %d", isParsed, version)
+		}
+	}
+}
+
+func TestAppendKeysDoesNotConsumeEntries(t *testing.T) {
+	expected := listRun(sampleEntries[KindPropose-1], 3)
+	var message Message
+	message.Parse(encodeEntries(testSender, testKeys, testHeader, expected...)[0].Payload)
+	message.Next()
+	if keys := message.AppendKeys(nil); !slices.Equal(keys, []placement.VolumeKey{expected[1].Key, expected[2].Key}) {
+		t.Errorf("keys = %x, expected those of the last two entries", keys)
+	}
+	if difference := cmp.Diff(expected[1:], readEntries(&message), entryOptions); difference != "" {
+		t.Errorf("entries (-expected +actual):\n%s", difference)
+	}
+}
+
+func TestInvalidationsAndSlotSetsRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		vouched := rapid.SliceOfN(rapid.Bool(), 0, MaxRelaySlots).Draw(t, "vouched")
-		retractions := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Retraction {
-			return Retraction{uint32(drawUint(t, MaxRelaySlots-1)), rapid.Bool().Draw(t, "isAll"), KeyHash(drawUint(t, math.MaxUint32))}
-		})).Draw(t, "retractions")
-		report := NewReport(len(vouched))
-		for _, retraction := range retractions {
-			report = retraction.AppendTo(report)
+		expected := rapid.SliceOf(rapid.Custom(func(t *rapid.T) Invalidation {
+			return Invalidation{uint32(drawUint(t, MaxRelaySlots-1)), KeyHash(drawUint(t, math.MaxUint32)), Audience(drawUint(t, uint64(Everyone)))}
+		})).Draw(t, "invalidations")
+		var entry Entry
+		var slots SlotSet
+		var isAdded [MaxRelaySlots]bool
+		for _, invalidation := range expected {
+			entry.Data = invalidation.AppendTo(entry.Data)
+			slots.Add(invalidation.Slot)
+			isAdded[invalidation.Slot] = true
 		}
-		for slot, hasVouched := range vouched {
-			if hasVouched {
-				report.SetVouched(slot)
-			}
+		if actual := slices.Collect(entry.Invalidations); !slices.Equal(actual, expected) {
+			t.Fatalf("invalidations = %v, expected %v", actual, expected)
 		}
-		if !report.IsWellFormed() || report[:len(report)-1].IsWellFormed() || !slices.Equal(slices.Collect(report.Retractions), retractions) {
-			t.Fatalf("report %x does not hold %v", report, retractions)
-		}
-		for slot := range len(vouched) + 64 {
-			if expected := slot < len(vouched) && vouched[slot]; report.HasVouched(uint32(slot)) != expected {
-				t.Fatalf("HasVouched(%d) = %t", slot, !expected)
+		for slot := range uint32(MaxRelaySlots) {
+			if slots.Has(slot) != isAdded[slot] {
+				t.Fatalf("Has(%d) = %t", slot, slots.Has(slot))
 			}
 		}
 	})

@@ -26,10 +26,18 @@ var (
 
 var leadingZeroPattern = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
 
+var errZeroValue = errors.New("value is 0 or empty; set a value, or omit the key if it has a default")
+
+// typeChecker compares a document with the type that it is decoded into.
+type typeChecker struct {
+	// rejectsZero makes null, and a scalar that decodes to its type's zero value, an error.
+	rejectsZero bool
+}
+
 // checkNode reports the first value under node that does not fit targetType. Package yaml
 // alone truncates fractions, skips empty list items, ignores unknown keys in Node.Decode
 // and omits the line from the errors of UnmarshalText.
-func checkNode(node *yaml.Node, targetType reflect.Type, keyPath string) error {
+func (c typeChecker) checkNode(node *yaml.Node, targetType reflect.Type, keyPath string) error {
 	node = resolveAlias(node)
 	for targetType.Kind() == reflect.Pointer {
 		targetType = targetType.Elem()
@@ -37,17 +45,19 @@ func checkNode(node *yaml.Node, targetType reflect.Type, keyPath string) error {
 	kind, pointerType := targetType.Kind(), reflect.PointerTo(targetType)
 	var err error
 	switch {
+	case isNull(node) && c.rejectsZero:
+		err = errZeroValue
 	case isNull(node) || targetType == nodeType || kind == reflect.Interface:
 	case pointerType.Implements(yamlUnmarshalerType):
 		err = node.Decode(reflect.New(targetType).Interface())
 	case pointerType.Implements(textUnmarshalerType):
-		err = checkScalar(node, targetType)
+		err = c.checkScalar(node, targetType)
 	case kind == reflect.Struct || kind == reflect.Map:
-		err = checkMapping(node, targetType, keyPath)
+		err = c.checkMapping(node, targetType, keyPath)
 	case kind == reflect.Slice || kind == reflect.Array:
-		err = checkSequence(node, targetType, keyPath)
+		err = c.checkSequence(node, targetType, keyPath)
 	default:
-		err = checkScalar(node, targetType)
+		err = c.checkScalar(node, targetType)
 	}
 	if err == nil {
 		return nil
@@ -62,7 +72,7 @@ func checkNode(node *yaml.Node, targetType reflect.Type, keyPath string) error {
 	return located
 }
 
-func checkScalar(node *yaml.Node, targetType reflect.Type) error {
+func (c typeChecker) checkScalar(node *yaml.Node, targetType reflect.Type) error {
 	if node.Kind != yaml.ScalarNode {
 		return newMismatchError(node, describeType(targetType))
 	}
@@ -81,10 +91,13 @@ func checkScalar(node *yaml.Node, targetType reflect.Type) error {
 			return newMismatchError(node, describeType(targetType))
 		}
 	}
+	if err == nil && c.rejectsZero && target.Elem().IsZero() {
+		return errZeroValue
+	}
 	return err
 }
 
-func checkSequence(node *yaml.Node, targetType reflect.Type, keyPath string) error {
+func (c typeChecker) checkSequence(node *yaml.Node, targetType reflect.Type, keyPath string) error {
 	if node.Kind != yaml.SequenceNode {
 		return newMismatchError(node, "a list")
 	}
@@ -92,14 +105,14 @@ func checkSequence(node *yaml.Node, targetType reflect.Type, keyPath string) err
 		if isNull(resolveAlias(item)) {
 			return NodeErrorf(item, "list item %d is empty", i)
 		}
-		if err := checkNode(item, targetType.Elem(), fmt.Sprintf("%s[%d]", keyPath, i)); err != nil {
+		if err := c.checkNode(item, targetType.Elem(), fmt.Sprintf("%s[%d]", keyPath, i)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func checkMapping(node *yaml.Node, targetType reflect.Type, keyPath string) error {
+func (c typeChecker) checkMapping(node *yaml.Node, targetType reflect.Type, keyPath string) error {
 	if node.Kind != yaml.MappingNode {
 		return newMismatchError(node, "a mapping of keys to values")
 	}
@@ -120,7 +133,7 @@ func checkMapping(node *yaml.Node, targetType reflect.Type, keyPath string) erro
 			knownKeys := strings.Join(slices.Sorted(maps.Keys(fieldTypes)), ", ")
 			return NodeErrorf(key, "unknown key %.80q; the valid keys are %s", key.Value, knownKeys)
 		}
-		if err := checkNode(value, valueType, valuePath); err != nil {
+		if err := c.checkNode(value, valueType, valuePath); err != nil {
 			return err
 		}
 	}

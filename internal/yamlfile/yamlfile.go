@@ -109,10 +109,16 @@ func (d *Document) Decode(target any) error {
 	return d.LocateError(DecodeNode(d.Root, target))
 }
 
+// RejectZeroValues returns an error for the first value that is null, 0 or an empty string. It is
+// for a target whose zero fields mean that the key was omitted.
+func (d *Document) RejectZeroValues(target any) error {
+	return d.LocateError(typeChecker{rejectsZero: true}.checkNode(d.Root, reflect.TypeOf(target), ""))
+}
+
 // DecodeNode is the strict form of node.Decode, for use in UnmarshalYAML methods. node
 // must belong to a Document.
 func DecodeNode(node *yaml.Node, target any) error {
-	if err := checkNode(node, reflect.TypeOf(target), ""); err != nil {
+	if err := (typeChecker{}).checkNode(node, reflect.TypeOf(target), ""); err != nil {
 		return err
 	}
 	return node.Decode(target)

@@ -67,7 +67,7 @@ func TestProductionCodeLinksNoFaultInjection(t *testing.T) {
 	for _, directory := range []string{".", "cmd/volease"} {
 		for _, dependency := range loadPackage(t, directory).Deps {
 			name, isInternal := strings.CutPrefix(dependency, module+"/internal/")
-			if isInternal && isWithin(name, "scenario", "sim", "history", "checker", "testenv") {
+			if isInternal && isWithin(name, "bench", "testenv") {
 				t.Errorf("./%s depends on %s", directory, dependency)
 			}
 		}
@@ -75,8 +75,8 @@ func TestProductionCodeLinksNoFaultInjection(t *testing.T) {
 }
 
 func TestCheckerImportsNoProtocolCode(t *testing.T) {
-	for _, dependency := range loadPackage(t, "internal/checker").Deps {
-		if isWithin(dependency, module) && !isWithin(dependency, module+"/internal/checker", module+"/internal/history") {
+	for _, dependency := range loadPackage(t, "internal/bench/checker").Deps {
+		if isWithin(dependency, module) && !isWithin(dependency, module+"/internal/bench/checker", module+"/internal/bench/history") {
 			t.Errorf("the checker depends on %s", dependency)
 		}
 	}
@@ -150,8 +150,32 @@ func forbidUses(t *testing.T, isForbidden func(use string) bool, directories ...
 }
 
 func TestStateMachinesArePure(t *testing.T) {
-	forbidUses(t, isImpure, "internal/paxoslease", "internal/placement", "internal/reconfig",
-		"internal/wire", "internal/acceptor", "internal/proposer", "internal/mapfetch", "internal/flowcontrol")
+	forbidUses(t, isImpure, "internal/paxoslease", "internal/placement", "internal/reconfig", "internal/tokenfloor",
+		"internal/wire", "internal/acceptor", "internal/proposer", "internal/mapfetch", "internal/channel", "internal/session",
+		"internal/lookup", "internal/clientengine", "internal/timer", "internal/timing")
+}
+
+func TestEngineLayersDependOnlyOnLowerLayers(t *testing.T) {
+	for layer, forbidden := range map[string][]string{
+		"channel":  {"session", "proposer", "acceptor", "lookup"},
+		"session":  {"proposer", "acceptor", "lookup"},
+		"lookup":   {"session", "proposer", "acceptor"},
+		"proposer": {"lookup", "acceptor"},
+		"acceptor": {"session", "proposer"},
+	} {
+		for _, dependency := range loadPackage(t, "internal/"+layer).Deps {
+			if isWithin(strings.TrimPrefix(dependency, module+"/internal/"), forbidden...) {
+				t.Errorf("package %s depends on %s", layer, dependency)
+			}
+		}
+	}
+}
+
+// Package wire depends on these packages, so only direct uses can be forbidden.
+func TestChannelUsesNoProtocolState(t *testing.T) {
+	forbidUses(t, func(use string) bool {
+		return strings.HasPrefix(use, "paxoslease.") || strings.HasPrefix(use, "placement.")
+	}, "internal/channel")
 }
 
 // P8. The pure packages are covered by TestStateMachinesArePure.

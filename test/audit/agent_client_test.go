@@ -69,8 +69,9 @@ func newAgentClient(spec clientSpec, output *recorder) *agentClient {
 
 func runAgentClient(spec clientSpec, output *recorder) {
 	c := newAgentClient(spec, output)
-	go c.observeVolumes("Lookup", kindLookup)
-	go c.observeVolumes("Watch", kindWatch)
+	go c.observeVolumes("Lookup", kindLookup, observationTimeout)
+	go c.observeVolumes("Watch", kindWatch, observationTimeout)
+	go c.observeVolumes("Watch", kindWatch, time.Hour) // The interval of reports is promised only within one stream.
 	random := rand.New(rand.NewPCG(spec.Seed, 0))
 	for {
 		c.acquireMissingLeases()
@@ -199,11 +200,11 @@ func (c *agentClient) handOverLease(volume int, target string) {
 }
 
 // observeVolumes repeats a Lookup or Watch call. A client cannot tell when the agent sent a message,
-// so an observation counts from the start of its call, and a stream is replaced after 4 s.
-func (c *agentClient) observeVolumes(method, kind string) {
+// so an observation counts from the start of its call, and a stream is replaced after timeout.
+func (c *agentClient) observeVolumes(method, kind string, timeout time.Duration) {
 	ids := c.listVolumeIDs(c.spec.Watched)
 	for range time.Tick(100 * time.Millisecond) {
-		ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		start := readClock()
 		c.call(ctx, method, map[string]any{"volumeIds": ids}, func(response agentResponse) {
 			end := readClock()
@@ -217,5 +218,11 @@ func (c *agentClient) observeVolumes(method, kind string) {
 			c.record(events...)
 		})
 		cancel()
+		if kind == kindWatch {
+			c.record(event{Kind: kindWatchEnd, Start: start, End: min(readClock(), start+timeout)})
+		}
 	}
 }
+
+// observationTimeout ends a stream, because P6 is judged from its start.
+const observationTimeout = 4 * time.Second

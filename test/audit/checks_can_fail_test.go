@@ -112,33 +112,6 @@ func TestEveryCheckCanFail(t *testing.T) {
 	}
 }
 
-// s1 asks at 1 s and holds token 5 until 20 s, with 4 s leases. s2 gets token 4 at 30 s.
-func TestLowerTokenNeedsResetOfMajority(t *testing.T) {
-	const s = time.Second
-	processes := map[string][]event{
-		"s1.0": {{Kind: kindRequest, Start: s}, {Kind: kindHeld, Token: 5, Start: 20 * s, End: 20 * s, Deadline: 21 * s}},
-		"s2.0": {{Kind: kindRequest, Start: s}, {Kind: kindHeld, Token: 4, Start: 30 * s, End: 30 * s, Deadline: 31 * s}},
-	}
-	for _, testCase := range []struct {
-		name      string
-		resets    map[int][]memberReset
-		isAllowed bool
-	}{
-		{"majority at once", map[int][]memberReset{0: {{"a1", 19 * s}, {"a2", 19 * s}, {"a3", 19 * s}}}, true},
-		{"majority in turn", map[int][]memberReset{0: {{"a1", 22 * s}, {"a2", 25 * s}, {"a3", 28 * s}}}, true},
-		{"minority, one member twice", map[int][]memberReset{0: {{"a1", 22 * s}, {"a2", 25 * s}, {"a1", 28 * s}}}, false},
-		{"majority of another cell", map[int][]memberReset{1: {{"a1", 22 * s}, {"a2", 25 * s}, {"a3", 28 * s}}}, false},
-		{"one member before the request", map[int][]memberReset{0: {{"a1", s / 2}, {"a2", 25 * s}, {"a3", 28 * s}}}, false},
-		{"one member after the next grant", map[int][]memberReset{0: {{"a1", 22 * s}, {"a2", 25 * s}, {"a3", 31 * s}}}, false},
-		{"majority before the last renewal", map[int][]memberReset{0: {{"a1", 2 * s}, {"a2", 8 * s}, {"a3", 15 * s}}}, false},
-	} {
-		r := &result{history: buildHistory(manifest{Lease: 4 * s, Resets: testCase.resets}, processes)}
-		if r.history.checkTokenOrder(r); (len(r.violations) == 0) != testCase.isAllowed {
-			t.Errorf("%s: %d violations, expected isAllowed = %t", testCase.name, len(r.violations), testCase.isAllowed)
-		}
-	}
-}
-
 // The agent g2 wins token 6 after the release, while its client is absent, and later token 8.
 func TestAnswersAboutUnreportedTerm(t *testing.T) {
 	s := newSample()
@@ -157,5 +130,20 @@ func TestAnswersAboutUnreportedTerm(t *testing.T) {
 	answer := nodeEvent{event: event{Server: "g2", Token: 6, Start: 150 * ms, End: 151 * ms}}
 	if buildHistory(s.manifest, map[string][]event{"s1.0": s.first}).fitsTokenOrder(answer) {
 		t.Error("token 6 fits before another server's term with token 5")
+	}
+}
+
+func TestSilentStreamIsDetectedBesideReportingStream(t *testing.T) {
+	for streamEnd, expectedCount := range map[instant]int{5000 * ms: 0, 8000 * ms: 1} {
+		s := newSample()
+		events := []event{{Kind: kindWatch, Start: 4000 * ms, End: 4001 * ms}, {Kind: kindWatchEnd, Start: 4000 * ms, End: streamEnd}}
+		for at := 200 * ms; at < s.End; at += s.Renew {
+			events = append(events, event{Kind: kindWatch, Start: 100 * ms, End: at})
+		}
+		r := &result{history: buildHistory(s.manifest, map[string][]event{"g1.0": events})}
+		r.history.checkWatchInterval(r)
+		if len(r.violations) != expectedCount {
+			t.Errorf("stream end %s: %d violations, expected %d", streamEnd, len(r.violations), expectedCount)
+		}
 	}
 }

@@ -5,6 +5,7 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -200,23 +201,9 @@ func (h *history) checkLostLeases(r *result) {
 	}
 }
 
-// canForgetToken reports whether a majority of the cell may lack the token of term at the instant at. That needs
-// a majority of resets since the request, and one since the last renewal, which a majority accepted.
-func (h *history) canForgetToken(term *claim, at instant) bool {
-	resetMembers, followsLastRenewal := map[string]bool{}, false
-	for _, reset := range h.Resets[h.Cells[term.volume]] {
-		if term.requestedAt <= reset.At && reset.At <= at {
-			resetMembers[reset.Member] = true
-			followsLastRenewal = followsLastRenewal || reset.At >= term.lastValidAt-h.Lease
-		}
-	}
-	return len(resetMembers) > maxMinorityCount && followsLastRenewal
-}
-
-// checkTokenOrder exempts only the successor of a term that a majority of its cell may have forgotten.
 func (h *history) checkTokenOrder(r *result) {
 	h.visitTerms(func(term, next *claim) {
-		if next.grantedBy != never && !h.canForgetToken(term, next.grantedBy) {
+		if next.grantedBy != never {
 			r.expect(next.token > term.token, term.volume, next.grantedBy, "token %d follows token %d", next.token, term.token)
 		}
 	})
@@ -278,12 +265,11 @@ func (h *history) canHaveHeld(c *claim, e nodeEvent) bool {
 // fitsTokenOrder reports whether the token of an unrecorded term is above those of the terms that began
 // before the answer's call, and below those of the terms that began after its return.
 func (h *history) fitsTokenOrder(e nodeEvent) bool {
-	unrecorded := &claim{volume: e.Volume, requestedAt: e.Start - h.Lease, lastValidAt: e.Start}
 	return !slices.ContainsFunc(h.terms[e.Volume], func(term *claim) bool {
 		if term.grantedBy < e.Start {
-			return term.token >= e.Token && !h.canForgetToken(term, e.End)
+			return term.token >= e.Token
 		}
-		return e.End < term.grantedBy && term.token <= e.Token && !h.canForgetToken(unrecorded, term.grantedBy)
+		return e.End < term.grantedBy && term.token <= e.Token
 	})
 }
 
@@ -309,6 +295,8 @@ func (h *history) checkWatchInterval(r *result) {
 	type key struct {
 		node   string
 		volume int
+		// streamStart selects one stream of an agent's client, or is 0 for all of the node's reports.
+		streamStart instant
 	}
 	limit := h.Renew*3/2 + max(700*time.Millisecond, h.Renew/3)
 	var longestGap time.Duration
@@ -321,15 +309,25 @@ func (h *history) checkWatchInterval(r *result) {
 	}
 	slices.SortFunc(h.events[kindWatch], func(a, b nodeEvent) int { return cmp.Compare(a.End, b.End) })
 	for _, e := range h.events[kindWatch] {
-		k := key{e.node, e.Volume}
+		k := key{node: e.node, volume: e.Volume}
 		checkGap(k, e.End)
 		previous[k] = e.End
+		if isAgent(e.node) {
+			k.streamStart = e.Start
+			previous[k] = max(previous[k], e.Start)
+			checkGap(k, e.End)
+			previous[k] = e.End
+		}
 		if !isAgent(e.node) && !h.hasFault(e.node, interval{e.Start, e.End}, faultStopped) { // An old AskedAt would make P6 vacuous.
 			r.expect(e.End-e.Start <= limit, e.Volume, e.End, "the watch of %s reported an answer that was %s old", e.node, e.End-e.Start)
 		}
 	}
+	streamEnds := map[key]instant{}
+	for _, e := range h.events[kindWatchEnd] {
+		streamEnds[key{node: e.node, streamStart: e.Start}] = min(e.End, h.End)
+	}
 	for k := range previous {
-		checkGap(k, h.End)
+		checkGap(k, cmp.Or(streamEnds[key{node: k.node, streamStart: k.streamStart}], h.End))
 	}
 	r.note = fmt.Sprintf("(longest gap %s, renewal interval %s)", longestGap, h.Renew)
 }
@@ -369,8 +367,26 @@ func (h *history) checkUnknownShare(r *result) {
 			r.expect(len(unknown[name]) <= count/100, example.Volume, example.Start, "%d of %d %s answers of %s were unknown", len(unknown[name]), count, kind, name)
 		}
 		r.expect(unknownCount <= totalCount/1000, 0, h.Start, "%d of all %d %s answers were unknown", unknownCount, totalCount, kind)
-		r.note += fmt.Sprintf("(%s: %d of %d) ", kind, unknownCount, totalCount)
+		r.note += fmt.Sprintf("(%s: %d of %d%s) ", kind, unknownCount, totalCount, h.describeUnknownAnswers(unknown))
 	}
+}
+
+// describeUnknownAnswers lists the largest groups of answers that share a client, a holder and a second of the run.
+func (h *history) describeUnknownAnswers(answersByNode map[string][]nodeEvent) string {
+	const maxGroupCount = 8
+	counts := map[string]int{}
+	for name, answers := range answersByNode {
+		for _, e := range answers {
+			holder := h.findCoveringTerm(e.Volume, interval{e.Start, e.End}).node
+			counts[fmt.Sprintf("of %s about %s at %d s", name, holder, (e.End-h.Start)/time.Second)]++
+		}
+	}
+	groups := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
+	var text strings.Builder
+	for _, group := range groups[:min(len(groups), maxGroupCount)] {
+		fmt.Fprintf(&text, "; %d %s", counts[group], group)
+	}
+	return text.String()
 }
 
 func (h *history) checkContract(r *result) {

@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -17,7 +18,6 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
@@ -47,7 +47,7 @@ func (c *cluster) addNodes(prefix string, count int) (nodes []*node) {
 	for range count {
 		c.nodeCount++
 		n := &node{name: fmt.Sprint(prefix, c.nodeCount), ip: fmt.Sprint("127.0.1.", c.nodeCount), pod: c.nodeCount % c.podCount}
-		n.isOld, n.spec.UsesGRPC = c.hasOldNodes && c.nodeCount%2 == 0, c.hasGRPCClients && len(nodes) < count/2
+		n.spec.UsesGRPC = c.hasGRPCClients && len(nodes) < count/2
 		n.spec.Location = fmt.Sprintf("p%d/r%d", n.pod, c.nodeCount)
 		nodes = append(nodes, n)
 	}
@@ -57,7 +57,7 @@ func (c *cluster) addNodes(prefix string, count int) (nodes []*node) {
 func (c *cluster) getPath(name string) string { return filepath.Join(c.directory, name) }
 
 func (c *cluster) runAdminCommand(arguments ...string) {
-	command := exec.Command(c.binary, arguments...)
+	command := exec.Command(cmp.Or(c.oldBinary, c.binary), arguments...)
 	command.Env = append(os.Environ(), "VOLEASE_CONFIG="+c.getPath("cluster/admin.yaml"))
 	if output, err := command.CombinedOutput(); err != nil {
 		c.t.Errorf("volease %v: %v\n%s", arguments, err, output)
@@ -77,17 +77,20 @@ func startCluster(t *testing.T, directory string, seed uint64, w workload) *clus
 	c := &cluster{
 		t: t, directory: directory, binary: testenv.BuildBinary(t, "cmd/volease"), random: rand.New(rand.NewPCG(seed, 0)),
 		workload: w, manifest: manifest{
-			Lease: w.lease, Renew: w.lease * 3 / 10, DrainedAt: map[string][]instant{}, Cells: map[int]int{}, Resets: map[int][]memberReset{},
+			Lease: w.lease, Renew: w.lease * 3 / 10, DrainedAt: map[string][]instant{}, CutOffAt: map[string][]instant{},
 		},
-	}
-	if w.hasOldNodes {
-		c.oldBinary = testenv.BuildCommit(t, *oldCommit)
 	}
 	testenv.RunCommand(t, time.Minute, exec.Command("ip", "link", "set", "lo", "up"))
 	c.acceptors, c.spareAcceptors = c.addNodes("a", w.acceptorCount), c.addNodes("a", 2)
 	c.servers, c.agents, c.vms, c.runs = c.addNodes("s", w.serverCount), c.addNodes("g", w.agentCount), c.addNodes("v", 2), c.addNodes("r", w.commandCount)
 	if w.bulkVolumeCount > 0 {
 		c.bulkServers = c.addNodes("s", 2)
+	}
+	if w.hasOldNodes {
+		c.oldBinary = testenv.BuildCommit(t, *oldCommit)
+		for _, n := range slices.Concat(c.acceptors, c.agents[1:]) {
+			n.isOld = true
+		}
 	}
 	c.writeTopology()
 	c.runAdminCommand("cluster", "init", c.getPath("topology.yaml"), "--dir", c.getPath("cluster"))
@@ -105,28 +108,6 @@ func startCluster(t *testing.T, directory string, seed uint64, w workload) *clus
 		c.startClient(n)
 	}
 	return c
-}
-
-// loadMap returns the newest cluster map.
-func (c *cluster) loadMap() *placement.Map {
-	config, err := volease.LoadConfig(c.getPath("cluster/lookup.yaml"))
-	exitOnError(err)
-	key, err := placement.ParsePublicKey(config.ClusterPublicKey)
-	exitOnError(err)
-	clusterMap, err := placement.LoadMap(c.getPath("cluster/map.store"), key)
-	exitOnError(err)
-	return clusterMap
-}
-
-// recordResets records the members of the cells in clusterMap for which isReset is true.
-func (c *cluster) recordResets(clusterMap *placement.Map, isReset func(cell int, member placement.Acceptor) bool) {
-	for index, cell := range clusterMap.Cells {
-		for _, acceptor := range clusterMap.Acceptors {
-			if cell.HasMember(acceptor.ID) && isReset(index, acceptor) {
-				c.Resets[index] = append(c.Resets[index], memberReset{acceptor.Name, readClock()})
-			}
-		}
-	}
 }
 
 // pickCandidates returns the servers that compete for a volume. The first two determine its cell.
@@ -149,7 +130,6 @@ func (c *cluster) assignVolumes() {
 	exitOnError(err)
 	defer client.Close()
 	var ids []string
-	clusterMap := c.loadMap()
 	candidates := make([][]string, c.volumeCount+c.bulkVolumeCount)
 	holders := slices.Concat(c.servers, c.agents)
 	for volume := range candidates {
@@ -160,9 +140,7 @@ func (c *cluster) assignVolumes() {
 		}
 		id, err := client.GenerateVolumeID(fmt.Sprint("vol-", volume), locations[:min(2, len(locations))])
 		exitOnError(err)
-		reference, err := clusterMap.Resolve(id)
-		exitOnError(err)
-		ids, c.Cells[volume] = append(ids, id.String()), int(reference.Cell)
+		ids = append(ids, id.String())
 		for _, n := range slices.Concat(holders, c.vms) {
 			if c.random.IntN(25) == 0 || slices.Contains(c.vms, n) && volume < c.volumeCount && c.random.IntN(2) == 0 {
 				n.spec.Watched = append(n.spec.Watched, volume)

@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
@@ -33,6 +32,7 @@ func (c *cluster) killProcess(n *node, process *testenv.Process) {
 	if n.spec.Role == roleGoClient && c.Lease > grantLimit {
 		c.replaceFilterTable("crash", formatDropRule([]*node{n}, nil), formatDropRule(nil, []*node{n}))
 		defer c.replaceFilterTable("crash")
+		c.CutOffAt[n.name] = append(c.CutOffAt[n.name], readClock())
 		time.Sleep(10 * pollInterval)
 	}
 	select {
@@ -50,7 +50,6 @@ func (c *cluster) killNode(n *node) undoFunc {
 	start, recovery := c.startClient, time.Duration(0)
 	if n.spec.Role == "" {
 		start, recovery = c.startAcceptor, c.getAcceptorRecovery()
-		defer c.recordResets(c.loadMap(), func(_ int, member placement.Acceptor) bool { return member.Name == n.name })
 	}
 	unmark := c.markFault(faultStopped, recovery, n)
 	c.killProcess(n, n.process)
@@ -166,10 +165,7 @@ func (c *cluster) changeMap() {
 		c.startAcceptor(n)
 	}
 	resume := c.pauseNode(c.pickNodes(c.servers, 1)[0])
-	oldMap := c.loadMap()
 	c.runAdminCommand("map", "apply", c.getPath("topology.yaml"))
-	newMap := c.loadMap()
-	c.recordResets(oldMap, func(cell int, member placement.Acceptor) bool { return !newMap.Cells[cell].HasMember(member.ID) })
 	for _, n := range shuffled[:2] {
 		c.killProcess(n, n.process)
 	}

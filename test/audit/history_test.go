@@ -35,12 +35,6 @@ type fault struct {
 	interval
 }
 
-// memberReset is a restart or a replacement of a cell's member. Either loses its records.
-type memberReset struct {
-	Member string
-	At     instant
-}
-
 // manifest is what the test process knows about a run.
 type manifest struct {
 	Lease, Renew     time.Duration
@@ -49,8 +43,8 @@ type manifest struct {
 	Faults           []fault
 	// DrainedAt holds the start of each `volease drain`, by agent.
 	DrainedAt map[string][]instant
-	Cells     map[int]int           // By volume.
-	Resets    map[int][]memberReset // By cell.
+	// CutOffAt holds, by node, the instants by which the packet filter of a crash was in effect.
+	CutOffAt map[string][]instant
 }
 
 // claim is one request for a lease, and its term if the client saw a grant.
@@ -180,6 +174,16 @@ func (h *history) hasFault(name string, during interval, kinds ...string) bool {
 	return slices.ContainsFunc(h.Faults, func(f fault) bool {
 		return f.Node == name && slices.Contains(kinds, f.Kind) && f.intersects(during)
 	})
+}
+
+// findEffectiveStart returns when f took effect. A crash is recorded before `nft` has installed its filter.
+func (h *history) findEffectiveStart(f fault) instant {
+	for _, at := range h.CutOffAt[f.Node] {
+		if f.intersects(interval{at, at}) {
+			return at
+		}
+	}
+	return f.Start
 }
 
 // hasQuorum reports whether the node ran and reached a voting majority of every cell throughout.

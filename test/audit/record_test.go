@@ -39,6 +39,7 @@ const (
 	kindEnded    = "ended"    // The request was over by End. Start is the last passed validity check.
 	kindLookup   = "lookup"   // A lookup named Server, or nobody.
 	kindWatch    = "watch"    // A watch named Server, or nobody.
+	kindWatchEnd = "watchEnd" // The agent stream that began at Start was over by End.
 	kindConfirm  = "confirm"  // The standby Server, or any, confirmed that it waits, unless Detail is reasonNoStandby.
 	kindContract = "contract" // A call broke the API contract in Detail.
 

@@ -22,7 +22,6 @@ func (c *cluster) loseAcceptorDatagrams() { undoAfter(3*c.Lease, c.dropAcceptorD
 // restartAcceptorsInTurn restarts two at a time, each pair as soon as the previous one votes.
 func (c *cluster) restartAcceptorsInTurn() {
 	for index, n := range c.pickNodes(c.acceptors, len(c.acceptors)) {
-		c.switchVersion(n)
 		if c.killNode(n)(); index%2 == 1 {
 			time.Sleep(c.getAcceptorRecovery() + c.pickDuration(c.Renew))
 		}
@@ -38,23 +37,11 @@ func (c *cluster) pauseRelaysAndFollowers() {
 	}
 }
 
-// drainAgentWithLoss retracts all terms of one holder in a round whose datagrams may be lost.
+// drainAgentWithLoss invalidates all terms of one holder in a round whose datagrams may be lost.
 func (c *cluster) drainAgentWithLoss() {
 	c.setFirewall(lossRule)
 	time.Sleep(c.Renew)
 	c.drainAgent(c.pickNodes(c.agents, 1)[0])
 	time.Sleep(c.Lease)
 	c.setFirewall()
-}
-
-// switchVersion makes the node's next process the other version, if the workload has two.
-func (c *cluster) switchVersion(n *node) { n.isOld = c.hasOldNodes && !n.isOld }
-
-// switchAgentVersions restarts two agents and their clients without a drain.
-func (c *cluster) switchAgentVersions() {
-	for _, n := range c.pickNodes(c.agents, 2) {
-		c.switchVersion(n)
-		undoAfter(0, c.killAgent(n), c.killNode(n))
-	}
-	time.Sleep(c.getRoundDuration())
 }

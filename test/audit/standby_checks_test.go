@@ -26,7 +26,8 @@ func (h *history) checkStandbyAnswers(r *result) {
 		isStopped := func(c *claim) bool {
 			return slices.ContainsFunc(h.Faults, func(f fault) bool {
 				// The client of an agent can be stopped while the agent answers.
-				return f.Node == c.node && !isAgent(c.node) && f.Kind == faultStopped && f.Start+pollInterval <= e.Start && e.End <= f.End-releaseLimit
+				return f.Node == c.node && !isAgent(c.node) && f.Kind == faultStopped &&
+					h.findEffectiveStart(f)+pollInterval <= e.Start && e.End <= f.End-releaseLimit
 			})
 		}
 		canAnswer :=

@@ -20,7 +20,8 @@ type workload struct {
 	// The first contendedCount volumes have every server and agent as a candidate, and the first
 	// commandCount also a `volease run`. The bulk volumes are in addition to volumeCount.
 	volumeCount, contendedCount, commandCount, bulkVolumeCount int
-	// With hasOldNodes, half of the acceptors and agents run -old-commit. With hasGRPCClients, half of the agents' clients use gRPC.
+	// With hasOldNodes, the acceptors and all agents but one start as -old-commit.
+	// With hasGRPCClients, half of the agents' clients use gRPC.
 	hasOldNodes, hasGRPCClients, expectsLapsedRecords bool
 	// isOptional is set if the workload needs -all.
 	isOptional bool
@@ -63,12 +64,16 @@ func listWorkloads() []workload {
 		},
 		inapplicableChecks: []string{"P3 restart wait"},
 	}, {
-		name: "mixed-versions", lease: defaultLeaseDuration, podCount: 3, acceptorCount: 6, serverCount: 3, agentCount: 4, agentRole: roleAgentClient,
-		volumeCount: 1500, bulkVolumeCount: 3000, quietDuration: 5 * time.Second, hasOldNodes: true, hasGRPCClients: true, isOptional: true,
-		rounds: []round{
-			{"upgrade and downgrade acceptors", (*cluster).restartAcceptorsInTurn}, {"upgrade and downgrade agents", (*cluster).switchAgentVersions},
-			{"restart a majority", (*cluster).restartMajority}, {"cut one direction, with loss", (*cluster).cutOneDirectionWithLoss},
-			{"isolate a pod", (*cluster).isolatePod}, {"crash in a bulk acquisition", (*cluster).crashInBulkAcquisition},
+		// The versions drop each other's datagrams, so only the safety promises apply.
+		name: "mixed-versions", lease: defaultLeaseDuration, podCount: 3, acceptorCount: 6, serverCount: 2, agentCount: 5, agentRole: roleAgentClient,
+		volumeCount: 1500, quietDuration: 5 * time.Second, hasOldNodes: true, hasGRPCClients: true, isOptional: true,
+		rounds: prependAcceptorUpgrade([]round{
+			{"upgrade an agent", (*cluster).upgradeAgent}, {"crash an agent and a client", (*cluster).crashAgentAndClient},
+			{"cut one direction, with loss", (*cluster).cutOneDirectionWithLoss}, {"isolate a pod", (*cluster).isolatePod},
+			{"pause agents", (*cluster).pauseAgents},
+		}),
+		inapplicableChecks: []string{
+			"P3 restart wait", "P4 grant", "P5 release", "P7 lost lease", "transfer target", "standby answer", "rank order", "unknown share",
 		},
 	}, {
 		// These clients are absent most of the time, so only the safety promises apply.

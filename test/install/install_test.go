@@ -51,11 +51,26 @@ func TestDistribution(t *testing.T) {
 			checkStaticBinary(t, filepath.Join(prefix, "bin/volease-bench"), machine)
 		})
 	}
+	t.Run("lintian", func(t *testing.T) {
+		runProgram(t, dist, "lintian", "--fail-on", "error,warning", "--suppress-tags", "statically-linked-binary",
+			findOneFile(t, dist, "*_amd64.deb"), findOneFile(t, dist, "*_arm64.deb"))
+	})
 	t.Run("Debian package", func(t *testing.T) {
 		root := installPackage(t, findOneFile(t, dist, "*_"+runtime.GOARCH+".deb"))
 		checkInstalledFiles(t, root)
 		runMainJob(t, filepath.Join(root, "usr/bin"), filepath.Join(root, "usr/share/volease/scenarios"))
+		checkRemovalDisablesUnit(t, root)
 	})
+}
+
+func checkRemovalDisablesUnit(t *testing.T, root string) {
+	t.Helper()
+	runProgram(t, root, "systemctl", "--root", root, "enable", "volease-acceptor.service")
+	link := findOneFile(t, root, "etc/systemd/system/*.wants/volease-acceptor.service")
+	runProgram(t, root, "dpkg", "--root", root, "--log", os.DevNull, "--force-script-chrootless", "--remove", "volease")
+	if _, err := os.Lstat(link); err == nil {
+		t.Errorf("%s exists after the package was removed", link)
+	}
 }
 
 func checkStaticBinary(t *testing.T, path string, expected elf.Machine) {

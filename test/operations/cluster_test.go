@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,4 +70,62 @@ func (d daemon) waitForResponse(t *testing.T, path string, statusCode int, subst
 		return err == nil && response.StatusCode == statusCode && strings.Contains(string(body), substring)
 	})
 	return string(body)
+}
+
+// startCluster returns when all five acceptors are ready.
+func startCluster(t *testing.T) (*bootstrap.Cluster, []daemon) {
+	t.Helper()
+	cluster := createCluster(t)
+	acceptors := startAcceptors(t, cluster)
+	activateCluster(t, cluster)
+	return cluster, acceptors
+}
+
+func activateCluster(t *testing.T, cluster *bootstrap.Cluster) {
+	t.Helper()
+	requireNoError(t, cluster.Activate(t.Context()))
+	requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status", "--wait", "50s"), 0)
+}
+
+func startVolease(t *testing.T, cluster *bootstrap.Cluster, configFile string, arguments ...string) *testenv.Process {
+	t.Helper()
+	arguments = append([]string{"--config", cluster.GetPath(configFile)}, arguments...)
+	return testenv.StartProcess(t, exec.Command(testenv.BuildBinary(t, "cmd/volease"), arguments...))
+}
+
+// requireResult waits for process, checks its exit code and its output, and returns the output.
+func requireResult(t *testing.T, process *testenv.Process, expectedCode int, substrings ...string) string {
+	t.Helper()
+	code := process.WaitForExit(testTimeout)
+	output := process.GetOutput()
+	if code != expectedCode {
+		t.Fatalf("exit code = %d, expected %d; output:\n%s", code, expectedCode, output)
+	}
+	for _, substring := range substrings {
+		if !strings.Contains(output, substring) {
+			t.Fatalf("the output lacks %q:\n%s", substring, output)
+		}
+	}
+	return output
+}
+
+// startHolder returns the ID of a new volume once the server name holds its lease.
+func startHolder(t *testing.T, cluster *bootstrap.Cluster, name string, flags ...string) string {
+	t.Helper()
+	volume := strings.TrimSpace(requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "volume", "create", "vol-1", "--replica", "a/p0/r0"), 0))
+	arguments := slices.Concat([]string{"run", volume, "--name", name}, flags, []string{"--", "sh", "-c", "echo primary-$((0+1)); exec sleep 300"})
+	startVolease(t, cluster, bootstrap.ServerFile, arguments...).WaitForOutput("primary-1", testTimeout)
+	return volume
+}
+
+func createSocketPath(t *testing.T) string {
+	t.Helper()
+	return filepath.Join(testenv.CreateShortDirectory(t), "agent.sock")
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -72,6 +72,7 @@ func TestMetricsOfRunningCluster(t *testing.T) {
 	}
 	callAgent("Acquire", fmt.Sprintf(`{"volumeIds": [%q], "standby": true}`, created.VolumeID))
 	agent.waitForResponse(t, "/readyz", http.StatusOK, "ok")
+	acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="server-1",state="renewed"} 1`)
 	scrapes := []string{
 		agent.waitForResponse(t, "/metrics", http.StatusOK, `volease_agent_volumes{state="held"} 1`),
 		acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, "volease_acceptor_renewal_margin_seconds"),

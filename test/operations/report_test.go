@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/checker"
+	"github.com/jinhae-cloud/volease/internal/bench/checker"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 	"github.com/jinhae-cloud/volease/internal/webstyle"
 )
@@ -34,9 +34,9 @@ func TestReportOfRackFailureInBrowser(t *testing.T) {
 	page := testenv.RenderPage(t, "file://"+filepath.Join(directory, "report.html"))
 	for selector, expected := range map[string]string{
 		".verdict.ok":  "Every expected promise held",
-		".fault-label": "power_off rack-0",
+		".fault-label": "Power loss: rack-0",
 		".figure":      webstyle.FormatCount(int(slices.Max(report.VolumesWithoutPrimary.Counts))) + " most volumes without a primary",
-		".check":       "no_overlap 0 0 0",
+		".result":      "Held (faults: 1)",
 	} {
 		if texts := page.FindTexts(selector); !slices.Contains(texts, expected) {
 			t.Errorf("%s = %q, expected to contain %q", selector, texts, expected)

@@ -35,7 +35,7 @@ func listDirective(unit, name string) []string {
 func TestUnitsAreValidAndHardened(t *testing.T) {
 	analyze := testenv.RequireProgram(t, "systemd-analyze")
 	t.Parallel()
-	for _, role := range []string{"acceptor", "agent"} {
+	for _, role := range []string{"acceptor", "agent", "map-push"} {
 		path := filepath.Join(t.TempDir(), "volease-"+role+".service")
 		unit := strings.Replace(readUnit(t, role), "ExecStart=volease", "ExecStart="+testenv.BuildBinary(t, "cmd/volease"), 1)
 		if err := os.WriteFile(path, []byte(unit), 0o644); err != nil {
@@ -65,6 +65,8 @@ func TestUnitsRunTheirDaemons(t *testing.T) {
 	if err := cluster.Activate(t.Context()); err != nil {
 		t.Fatal(err)
 	}
+	// Replacing a stored map takes other system calls than storing the first.
+	requireResult(t, startMapChange(t, cluster), 0)
 	agent := startUnit(t, "agent", "--config", cluster.GetPath(bootstrap.ServerFile), "--name", "server-1",
 		"--socket", filepath.Join(t.TempDir(), "s"), "--socket-group", strconv.Itoa(os.Getgid()))
 

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/clientengine"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -22,34 +22,41 @@ func countDrops(counters wire.Counters) uint64 {
 }
 
 func TestCorruptDatagramsAreCountedAndCostNoLease(t *testing.T) {
-	c := newRelayedCell(t)
-	standby, random := c.b.Acquire(volume), rand.New(rand.NewPCG(1, 0))
-	var injectedCount uint64
-	injection := c.Capture(func(packet testbed.Packet) bool {
-		flipped, noise := slices.Clone(packet.Payload), make([]byte, random.IntN(2*transport.MaxDatagramSize))
-		flipped[random.IntN(len(flipped))] ^= 1 << random.IntN(8)
-		for index := range noise {
-			noise[index] = byte(random.Uint32())
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		vm := c.AddReader("vm")
+		answers := vm.Watch(volume)
+		standby, random := c.b.Acquire(volume), rand.New(rand.NewPCG(1, 0))
+		var injectedCount uint64
+		injection := c.Capture(func(packet testbed.Packet) bool {
+			flipped, noise := slices.Clone(packet.Payload), make([]byte, random.IntN(2*transport.MaxDatagramSize))
+			flipped[random.IntN(len(flipped))] ^= 1 << random.IntN(8)
+			for index := range noise {
+				noise[index] = byte(random.Uint32())
+			}
+			for _, packet.Payload = range [][]byte{flipped, noise, packet.Payload[:random.IntN(len(packet.Payload))]} {
+				c.Deliver(packet.Message, 0)
+				injectedCount++
+			}
+			return false
+		})
+		c.RunFor(8 * renewInterval)
+		if name := answers.GetLastHolder(); name != "a" {
+			c.t.Errorf("the watch names %q, expected a", name)
 		}
-		for _, packet.Payload = range [][]byte{flipped, noise, packet.Payload[:random.IntN(len(packet.Payload))]} {
-			c.Deliver(packet.Message, 0)
-			injectedCount++
+		injection.Remove()
+		c.RunFor(time.Millisecond)
+		var dropCount uint64
+		for _, acceptor := range c.Acceptors {
+			dropCount += countDrops(acceptor.GetStatus().Counters.Counters)
 		}
-		return false
+		for _, server := range []*testbed.Server{c.a, c.b, vm} {
+			dropCount += countDrops(server.GetStatus().Counters.Counters)
+		}
+		if c.requireHeld(holder); dropCount != injectedCount || standby.Token() != 0 {
+			c.t.Errorf("%d of %d corrupt datagrams were counted; the standby has token %d", dropCount, injectedCount, standby.Token())
+		}
 	})
-	c.requireRelayed("a")
-	injection.Remove()
-	c.RunFor(time.Millisecond)
-	var dropCount uint64
-	for _, acceptor := range c.Acceptors {
-		dropCount += countDrops(acceptor.GetStatus().Counters.Counters)
-	}
-	for _, server := range []*testbed.Server{c.a, c.b, c.vm} {
-		dropCount += countDrops(server.GetStatus().Counters.Counters)
-	}
-	if c.requireHeld(c.holder); dropCount != injectedCount || standby.Token() != 0 {
-		t.Errorf("%d of %d corrupt datagrams were counted; the standby has token %d", dropCount, injectedCount, standby.Token())
-	}
 }
 
 // fuzzInput turns bytes into choices. When it is exhausted every choice is 0.
@@ -72,8 +79,11 @@ func (in *fuzzInput) readValue(current, limit uint64) uint64 {
 // alterEntry changes one field of entry, within what the decoder accepts.
 func (in *fuzzInput) alterEntry(entry *wire.Entry, owners []paxoslease.Owner) {
 	alterations := []func(){
-		func() { entry.Kind = wire.Kind(1 + in.readChoice(int(wire.KindReport))) },
-		func() { entry.Flags, entry.Position = wire.Flags(in.readChoice(4)), uint8(in.readChoice(256)) },
+		func() { entry.Kind = wire.Kind(1 + in.readChoice(int(wire.KindNoStandby))) },
+		func() {
+			entry.Kind = wire.KindLocate + wire.Kind(in.readChoice(int(wire.KindReport-wire.KindLocate+1)))
+		},
+		func() { entry.Flags, entry.Position = wire.Flags(in.readChoice(16)), uint8(in.readChoice(256)) },
 		func() { entry.Key = testbed.MakeVolume(in.readChoice(4)).Key },
 		func() { entry.Handle = uint32(in.readValue(uint64(entry.Handle), math.MaxUint32)) },
 		func() { entry.Counter = in.readValue(entry.Counter, paxoslease.MaxCounter) },
@@ -83,7 +93,7 @@ func (in *fuzzInput) alterEntry(entry *wire.Entry, owners []paxoslease.Owner) {
 		func() { entry.Value = in.readValue(entry.Value, math.MaxUint64) },
 		func() { entry.Ballot.Counter = in.readValue(entry.Ballot.Counter, paxoslease.MaxCounter) },
 		func() { entry.Ballot.Owner = owners[in.readChoice(len(owners))] },
-		func() { entry.Contacts = make([]wire.Contact, in.readChoice(wire.MaxContacts+1)) },
+		func() { entry.Group = paxoslease.GroupID(in.readValue(uint64(entry.Group), math.MaxUint64)) },
 		func() { entry.Address = netip.AddrPort{} },
 		func() { entry.Relay.Slot = uint32(in.readValue(uint64(entry.Relay.Slot), wire.MaxRelaySlots-1)) },
 		func() { entry.Relay.Round = in.readValue(entry.Relay.Round, 1<<62) },
@@ -95,7 +105,7 @@ func (in *fuzzInput) alterEntry(entry *wire.Entry, owners []paxoslease.Owner) {
 }
 
 func (in *fuzzInput) alterHeader(header *wire.Header) {
-	switch in.readChoice(12) {
+	switch in.readChoice(20) {
 	case 1:
 		header.IsReply = !header.IsReply
 	case 2:
@@ -107,9 +117,19 @@ func (in *fuzzInput) alterHeader(header *wire.Header) {
 	case 5:
 		header.Stamp.Incarnation = in.readValue(header.Stamp.Incarnation, math.MaxUint64)
 	case 6:
-		header.RetryAfter = time.Hour
+		header.Session = in.readValue(header.Session, math.MaxUint64)
 	case 7:
 		header.HighestCounter = in.readValue(header.HighestCounter, paxoslease.MaxCounter)
+	case 8:
+		header.Packet = in.readValue(header.Packet, math.MaxUint64)
+	case 9:
+		header.Ack.Packet = in.readValue(header.Ack.Packet, math.MaxUint64)
+	case 10:
+		header.EndsSession = true
+	case 11:
+		header.Part = uint8(in.readChoice(256))
+	case 12:
+		header.Layer ^= 1
 	}
 }
 
@@ -160,7 +180,7 @@ func FuzzEngines(f *testing.F) {
 		}
 		bed.RunFor(2 * leaseDuration)
 		for index, server := range servers {
-			if status := server.GetStatus(); status != (proposer.Status{MapVersion: 1, WatchCount: status.WatchCount, Counters: status.Counters}) {
+			if status := server.GetStatus(); status != (clientengine.Status{MapVersion: 1, WatchCount: status.WatchCount, Counters: status.Counters}) {
 				t.Errorf("server %d has status %+v after every claim has ended", index, status)
 			}
 		}

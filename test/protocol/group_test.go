@@ -1,19 +1,19 @@
 package protocol
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/clientengine"
 	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
-// isJoin selects the renewals of volume that attach it to a group.
+// isJoin selects the requests for volume that attach it to a group.
 var isJoin = withEntry(func(entry wire.Entry) bool {
-	return entry.Kind == wire.KindRenew && entry.Key == volume.Key && entry.Value != 0
+	return (entry.Kind == wire.KindPropose || entry.Kind == wire.KindRenew) && entry.Key == volume.Key
 })
 
 // holdGroup lets a hold three volumes other than volume, and runs until just after their group's renewal.
@@ -38,232 +38,312 @@ func (c *cell) requireGroupRenewal(claims ...*testbed.Claim) {
 }
 
 func TestGroupRenewalProtectsEveryMember(t *testing.T) {
-	c := newCell(t)
-	members := c.holdGroup()
-	c.requireGroupRenewal(members...)
-	for _, member := range members {
-		c.requireProtected(member)
-	}
+	runOnCells(t, func(c *cell) {
+		members := c.holdGroup()
+		c.requireGroupRenewal(members...)
+		for _, member := range members {
+			c.requireProtected(member)
+		}
+	})
 }
 
+// Acceptor 2 renews the group but lacks the record of volume, and a then loses acceptor 0.
 func TestLostJoinDoesNotExtendTerm(t *testing.T) {
-	c := newCell(t)
-	c.holdGroup()
-	c.RunFor(renewInterval - 50*time.Millisecond)
-	joins := c.Block(isJoin)
-	holder := c.a.Acquire(volume)
-	joins.WaitForMatch(time.Second)
-	c.StripKind(wire.KindRenew)
-	c.Block(from(c.a), matchAfterFirst(withKind(wire.KindRenewGroup)))
-	c.requireTakeover(holder, c.b.Acquire(volume))
+	runOnCells(t, func(c *cell) {
+		other := c.a.Hold(testbed.MakeVolume(1))
+		c.StripEntries(func(packet testbed.Packet, entry wire.Entry) bool {
+			return from(c.a)(packet) && to(c.Acceptors[2])(packet) && entry.Kind.HasKey() && entry.Key == volume.Key
+		})
+		holder := c.holdSteadily()
+		c.Block(from(c.a), to(c.Acceptors[0]))
+		c.requireTakeover(holder, c.b.Acquire(volume))
+		c.requireHeld(other)
+	})
 }
 
 func TestJoinLostAtOneAcceptorIsRepaired(t *testing.T) {
-	c := newCell(t)
-	members := c.holdGroup()
-	lost := c.Block(to(c.Acceptors[0]), isJoin)
-	holder := c.a.Hold(volume)
-	c.RunFor(time.Second)
-	lost.Remove()
-	c.requireGroupRenewal(append(members, holder)...)
-	c.Acceptors[1].Stop()
-	c.requireProtected(holder)
+	runOnCells(t, func(c *cell) {
+		members := c.holdGroup()
+		lost := c.Block(to(c.Acceptors[0]), isJoin)
+		holder := c.a.Hold(volume)
+		c.RunFor(time.Second)
+		lost.Remove()
+		c.requireGroupRenewal(append(members, holder)...)
+		c.Acceptors[1].Stop()
+		c.requireProtected(holder)
+	})
 }
 
-// TestGroupDoesNotKeepDroppedTermAlive blocks every release, so that only the digest tells the
-// acceptors that a term has left.
+// TestGroupDoesNotKeepDroppedTermAlive loses every release for one renewal interval.
 func TestGroupDoesNotKeepDroppedTermAlive(t *testing.T) {
-	drops := map[string]func(*testbed.Claim){
-		"released":    (*testbed.Claim).Release,
-		"abandoned":   (*testbed.Claim).Abandon,
-		"invalidated": func(claim *testbed.Claim) { claim.Invalidate() },
-	}
-	for name, drop := range drops {
-		t.Run(name, func(t *testing.T) {
-			c := newCell(t)
-			holder, members := c.a.Hold(volume), c.holdGroup()
-			c.Block(from(c.a), withKind(wire.KindRelease, wire.KindNotice))
-			deadline := holder.Deadline()
-			drop(holder)
-			c.RunFor(2 * renewInterval)
-			if holder.Deadline() != deadline {
-				t.Fatalf("the dropped term was extended by %s", holder.Deadline().Sub(deadline))
-			}
-			c.RunUntil(holder.GetReferenceDeadline())
-			c.requireTakeover(holder, c.b.Acquire(volume))
-			c.requireGroupRenewal(members...)
-		})
-	}
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		drops := map[string]func(*testbed.Claim){
+			"released":    (*testbed.Claim).Release,
+			"abandoned":   (*testbed.Claim).Abandon,
+			"invalidated": func(claim *testbed.Claim) { claim.Invalidate() },
+		}
+		for name, drop := range drops {
+			t.Run(name, func(t *testing.T) {
+				c := newCell(t)
+				holder, members := c.a.Hold(volume), c.holdGroup()
+				c.Schedule(c.Now()+renewInterval, c.Block(from(c.a), withKind(wire.KindRelease)).Remove)
+				deadline := holder.Deadline()
+				drop(holder)
+				c.RunFor(2 * renewInterval)
+				if holder.Deadline() != deadline {
+					t.Fatalf("the dropped term was extended by %s", holder.Deadline().Sub(deadline))
+				}
+				c.RunUntil(holder.GetReferenceDeadline())
+				c.requireTakeover(holder, c.b.Acquire(volume))
+				c.requireGroupRenewal(members...)
+			})
+		}
+	})
 }
 
 func TestAbandonedTermExpiresWithoutRelease(t *testing.T) {
-	c := newCell(t)
-	holder, standby := c.a.Hold(volume), c.b.Acquire(volume)
-	c.RunFor(2 * renewInterval)
-	releases := c.Capture(from(c.a), withKind(wire.KindRelease, wire.KindNotice))
-	holder.Abandon()
-	if c.requireTakeover(holder, standby); len(releases.Packets) > 0 {
-		t.Errorf("the holder sent %d releases and notices, expected 0", len(releases.Packets))
-	}
+	runOnCells(t, func(c *cell) {
+		holder, standby := c.a.Hold(volume), c.b.Acquire(volume)
+		c.RunFor(2 * renewInterval)
+		releases := c.Capture(from(c.a), withKind(wire.KindRelease))
+		holder.Abandon()
+		if c.requireTakeover(holder, standby); len(releases.Packets) > 0 {
+			c.t.Errorf("the holder sent %d releases and promises, expected 0", len(releases.Packets))
+		}
+	})
 }
 
 func TestGroupDoesNotKeepHungVolumeAlive(t *testing.T) {
-	c := newCell(t)
-	members := c.holdGroup()
-	hung := c.a.Hold(volume, func(claim *proposer.Claim) { claim.KeepAliveTimeout = leaseDuration })
-	c.Block(from(c.a), withKind(wire.KindRelease, wire.KindNotice))
-	c.RunFor(leaseDuration)
-	c.requireTakeover(hung, c.b.Acquire(volume))
-	c.requireHeld(members...)
+	runOnCells(t, func(c *cell) {
+		members := c.holdGroup()
+		hung := c.a.Hold(volume, func(claim *proposer.Claim) { claim.KeepAliveTimeout = leaseDuration })
+		c.StripKind(wire.KindRelease)
+		c.RunFor(leaseDuration)
+		c.requireTakeover(hung, c.b.Acquire(volume))
+		c.requireHeld(members...)
+	})
 }
 
 func TestGroupStopsWithHungServer(t *testing.T) {
-	c := newCell(t)
-	holder := c.AddServer("hung", func(config *proposer.Config) { config.KeepAliveTimeout = leaseDuration }).Hold(volume)
-	c.RunFor(leaseDuration)
-	c.requireTakeover(holder, c.b.Acquire(volume))
+	runOnCells(t, func(c *cell) {
+		holder := c.AddServer("hung", func(config *clientengine.Config) { config.KeepAliveTimeout = leaseDuration }).Hold(volume)
+		c.RunFor(leaseDuration)
+		c.requireTakeover(holder, c.b.Acquire(volume))
+	})
 }
 
 // The server releases a grouped term, the release is lost, and its next attempt is accepted but never
 // hears of that. The record now has the new ballot, which the group must not renew.
 func TestGroupDoesNotKeepHalfWonVolumeAlive(t *testing.T) {
-	c := newCell(t)
-	holder, members := c.a.Hold(volume), c.holdGroup()
-	c.Block(from(c.a), withKind(wire.KindRelease))
-	holder.Release()
-	acceptances := c.Block(to(c.a), withKind(wire.KindAccept), func(p testbed.Packet) bool { return p.Class == transport.ClassAcquisition })
-	halfWon := c.a.Acquire(volume)
-	acceptances.WaitForMatch(2 * time.Second)
-	halfWon.Release()
-	c.requireTakeover(holder, c.b.Acquire(volume))
-	c.requireHeld(members...)
+	runOnCells(t, func(c *cell) {
+		holder, members := c.a.Hold(volume), c.holdGroup()
+		c.Schedule(c.Now()+renewInterval, c.Block(from(c.a), withKind(wire.KindRelease)).Remove)
+		holder.Release()
+		acceptances := c.Block(to(c.a), withEntry(func(entry wire.Entry) bool {
+			return entry.Kind == wire.KindAccept && entry.Counter > members[len(members)-1].Token()
+		}))
+		halfWon := c.a.Acquire(volume)
+		acceptances.WaitForMatch(renewInterval + time.Second)
+		halfWon.Release()
+		c.requireTakeover(holder, c.b.Acquire(volume))
+		c.requireHeld(members...)
+	})
 }
 
 func TestAcknowledgedReleaseLeavesGroupIntact(t *testing.T) {
-	c := newCell(t)
-	holder, members := c.a.Hold(volume), c.holdGroup()
-	holder.Release()
-	c.RunFor(time.Millisecond)
-	successor := c.b.Hold(volume)
-	c.requireGroupRenewal(append(members, successor)...)
-	if count := c.a.GetStatus().Counters.GroupsDissolved; count != 0 {
-		t.Errorf("%d groups were dissolved", count)
-	}
+	runOnCells(t, func(c *cell) {
+		holder, members := c.a.Hold(volume), c.holdGroup()
+		c.requireGroupRenewal(members...)
+		individual := c.Capture(from(c.a), withKind(wire.KindRenew))
+		holder.Release()
+		c.RunFor(time.Millisecond)
+		successor := c.b.Hold(volume)
+		c.requireGroupRenewal(append(members, successor)...)
+		if count := len(individual.Packets); count != 0 {
+			c.t.Errorf("the release caused %d individual renewals, expected 0", count)
+		}
+	})
 }
 
+// Each abandoned term moves volume to a further group. The request for an earlier one then arrives again.
 func TestReorderedJoinDoesNotMoveRecordBack(t *testing.T) {
-	c := newCell(t)
-	joins := c.Capture(isJoin)
-	holder, other := c.a.Hold(volume), c.a.Hold(testbed.MakeVolume(1))
-	c.waitForRenewal(holder)
-	c.RunFor(10 * time.Millisecond)
-	joins.Remove()
-	// The mismatch moves volume to a second group, while its first join has not expired yet.
-	other.Abandon()
-	c.RunUntilTrue("the group is dissolved", leaseDuration, func() bool { return c.a.GetStatus().Counters.GroupsDissolved == 1 })
-	c.RunFor(10 * time.Millisecond)
-	joins.Deliver()
-	c.requireGroupRenewal(holder)
-	if count := c.a.GetStatus().Counters.GroupsDissolved; count != 1 {
-		t.Errorf("%d groups were dissolved, expected 1", count)
-	}
+	runOnCells(t, func(c *cell) {
+		holder := c.a.Hold(volume)
+		members := c.holdGroup()
+		joins := c.Capture(isJoin)
+		members[0].Abandon()
+		joins.WaitForMatch(leaseDuration)
+		joins.Remove()
+		c.RunFor(10 * time.Millisecond)
+		members[1].Abandon()
+		c.Capture(isJoin).WaitForMatch(leaseDuration)
+		c.RunFor(10 * time.Millisecond)
+		joins.Deliver()
+		c.b.Acquire(volume)
+		c.RunFor(2 * leaseDuration)
+		c.requireGroupRenewal(holder)
+	})
 }
 
 // A join that arrives late must not give its record the expiry that the group has reached since (R8).
 func TestDelayedJoinCannotPinLease(t *testing.T) {
-	c := newCell(t)
-	members := c.holdGroup()
-	delayed := c.Block(isJoin)
-	holder := c.a.Acquire(volume)
-	delayed.WaitForMatch(time.Second)
-	holder.Abandon()
-	c.waitForRenewal(members[0])
-	c.waitForRenewal(members[0])
-	c.a.Stop()
-	delayed.Deliver()
-	c.requireTakeover(holder, c.b.Acquire(volume))
+	runOnCells(t, func(c *cell) {
+		members := c.holdGroup()
+		delayed := c.Block(from(c.a), isJoin, withKind(wire.KindRenew))
+		holder := c.a.Acquire(volume)
+		delayed.WaitForMatch(leaseDuration)
+		holder.Abandon()
+		c.waitForRenewal(members[0])
+		c.waitForRenewal(members[0])
+		c.a.Stop()
+		delayed.Deliver()
+		c.requireTakeover(holder, c.b.Acquire(volume))
+	})
 }
 
 func TestRestartedAcceptorIsRefilledWithWholeGroup(t *testing.T) {
-	c := newCell(t)
-	members := c.holdGroup()
-	for _, acceptor := range c.Acceptors {
-		acceptor.Restart()
-		c.RunFor(c.GetRestartWait() + renewInterval + time.Second)
-		for _, member := range members {
-			if record := acceptor.Inspect(member.Volume); record.Token != member.Token() {
-				t.Fatalf("the record is %+v, expected token %d", record, member.Token())
+	runOnCells(t, func(c *cell) {
+		members := c.holdGroup()
+		for _, acceptor := range c.Acceptors {
+			acceptor.Restart()
+			c.RunFor(c.GetRestartWait() + renewInterval + time.Second)
+			for _, member := range members {
+				if record := acceptor.Inspect(member.Volume); record.Token != member.Token() {
+					c.t.Fatalf("the record is %+v, expected token %d", record, member.Token())
+				}
 			}
 		}
-	}
-	c.requireGroupRenewal(members...)
+		c.requireGroupRenewal(members...)
+	})
 }
 
-// A term joins while the replies to a group renewal are under way, and its own join is lost. Those
-// replies are about the group without it.
-func TestRenewalFromBeforeJoinDoesNotCoverTerm(t *testing.T) {
-	c := newCell(t)
-	c.holdGroup()
-	replies := c.Block(to(c.a), withKind(wire.KindGroupAccept))
-	replies.WaitForMatch(leaseDuration)
-	joins := c.Block(isJoin)
-	holder := c.a.Acquire(volume)
-	joins.WaitForMatch(100 * time.Millisecond)
-	c.Block(from(c.a))
-	replies.Deliver()
-	c.requireTakeover(holder, c.b.Acquire(volume))
+// A term moves to a group whose renewals are accepted, but its own requests are lost.
+func TestGroupRenewalDoesNotCoverUnattachedTerm(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		members := c.holdGroup()
+		c.StripEntries(func(_ testbed.Packet, entry wire.Entry) bool {
+			return entry.Kind == wire.KindRenew && entry.Key == volume.Key
+		})
+		holder := c.a.Hold(volume)
+		c.requireTakeover(holder, c.b.Acquire(volume))
+		c.requireHeld(members...)
+	})
 }
 
 // The acceptor's record expired and went to a rival. The old group must not count as accepted there.
 func TestReplacedRecordLeavesGroup(t *testing.T) {
-	c := newCell(t)
-	owner, rival, acceptor := c.AddPeer("owner"), c.AddPeer("rival"), c.Acceptors[0]
-	renewal := wire.Entry{Kind: wire.KindRenewGroup, Counter: 7, Duration: time.Second, Digest: paxoslease.ComputeDigest((*[12]byte)(&volume.Key), 1)}
-	c.askAll(owner, wire.Entry{Kind: wire.KindRenew, Key: volume.Key, Counter: 1, Value: 7, Duration: time.Second}, wire.KindAccept)
-	c.askAll(owner, renewal, wire.KindGroupAccept)
-	c.askAll(rival, renewal, wire.KindGroupRefuse)
-	c.RunFor(time.Second)
-	c.askAll(rival, wire.Entry{Kind: wire.KindPropose, Key: volume.Key, Counter: 2, Duration: time.Second}, wire.KindAccept)
-	c.askAll(owner, renewal, wire.KindGroupRefuse)
-	if record := acceptor.Inspect(volume); record.Holder != "rival" {
-		t.Errorf("the record names %q", record.Holder)
-	}
+	runOnCells(t, func(c *cell) {
+		owner, rival, acceptor := c.AddPeer("owner"), c.AddPeer("rival"), c.Acceptors[0]
+		renewal := wire.Entry{Kind: wire.KindRenewGroup, Group: 7, Duration: time.Second}
+		c.askAll(owner, wire.Entry{Kind: wire.KindRenew, Key: volume.Key, Counter: 1, Group: 7, Duration: time.Second}, wire.KindAccept)
+		c.askAll(owner, renewal, wire.KindGroupAccept)
+		c.askAll(rival, renewal, wire.KindGroupRefuse)
+		c.RunFor(time.Second)
+		c.askAll(rival, wire.Entry{Kind: wire.KindPropose, Key: volume.Key, Counter: 2, Duration: time.Second}, wire.KindAccept)
+		c.askAll(owner, renewal, wire.KindGroupRefuse)
+		if record := acceptor.Inspect(volume); record.Holder != "rival" {
+			c.t.Errorf("the record names %q", record.Holder)
+		}
+	})
 }
 
 func TestGroupAcceptanceReportsTimeLeft(t *testing.T) {
-	c := newCell(t)
-	owner, acceptor := c.AddPeer("owner"), c.Acceptors[0]
-	c.askAll(owner, wire.Entry{Kind: wire.KindRenew, Key: volume.Key, Counter: 1, Value: 7, Duration: time.Second}, wire.KindAccept)
-	header := acceptor.BuildHeader(transport.ClassRenewal)
-	header.Stamp.Clock = header.Stamp.Clock.Add(-4 * time.Second)
-	replies := owner.Exchange(acceptor.Address(), header, wire.Entry{
-		Kind: wire.KindRenewGroup, Counter: 7, Epoch: c.Map.Cells[0].Epoch, Duration: leaseDuration, Digest: paxoslease.ComputeDigest((*[12]byte)(&volume.Key), 1),
+	runOnCells(t, func(c *cell) {
+		owner, acceptor := c.AddPeer("owner"), c.Acceptors[0]
+		c.askAll(owner, wire.Entry{Kind: wire.KindRenew, Key: volume.Key, Counter: 1, Group: 7, Duration: time.Second}, wire.KindAccept)
+		header := owner.OpenSession(acceptor)
+		header.Stamp.Clock = header.Stamp.Clock.Add(-4 * time.Second)
+		replies := owner.Exchange(acceptor.Address(), header, wire.Entry{
+			Kind: wire.KindRenewGroup, Group: 7, Epoch: c.Map.Cells[0].Epoch, Duration: leaseDuration,
+		})
+		if expected := 6*time.Second - testbed.Delay; len(replies) != 1 || replies[0].Kind != wire.KindGroupAccept || replies[0].Duration != expected {
+			c.t.Errorf("replies = %+v, expected an acceptance for %s", replies, expected)
+		}
 	})
-	if expected := 6*time.Second - testbed.Delay; len(replies) != 1 || replies[0].Kind != wire.KindGroupAccept || replies[0].Duration != expected {
-		t.Errorf("replies = %+v, expected an acceptance for %s", replies, expected)
-	}
 }
 
 func TestGroupExpiresAsWhole(t *testing.T) {
-	c := newCell(t)
-	members := c.holdGroup()
-	cut := c.Block(involving(c.a))
-	c.RunUntil(members[0].GetReferenceDeadline())
-	cut.Remove()
-	c.RunFor(time.Second)
-	for index, member := range members {
-		if member.EndReason != proposer.EndExpired || member.EndedAt != member.GetReferenceDeadline() || !member.IsReleaseComplete {
-			t.Errorf("member %d ended at %s with reason %d; its deadline was %s", index, member.EndedAt, member.EndReason, member.GetReferenceDeadline())
+	runOnCells(t, func(c *cell) {
+		members := c.holdGroup()
+		cut := c.Block(involving(c.a))
+		c.RunUntil(members[0].GetReferenceDeadline())
+		cut.Remove()
+		c.RunFor(time.Second)
+		for index, member := range members {
+			if member.EndReason != proposer.EndExpired || member.EndedAt != member.GetReferenceDeadline() || !member.IsReleaseComplete {
+				c.t.Errorf("member %d ended at %s with reason %d; its deadline was %s", index, member.EndedAt, member.EndReason, member.GetReferenceDeadline())
+			}
 		}
-	}
-	c.requireGroupRenewal(acquireRange(c.a, 1, 3)...)
+		c.requireGroupRenewal(acquireRange(c.a, 1, 3)...)
+	})
 }
 
 func TestGroupRecoversFromCutShorterThanLease(t *testing.T) {
-	c := newCell(t)
-	members := c.holdGroup()
-	cut := c.Block(involving(c.a))
-	c.RunUntil(members[0].GetReferenceDeadline() - 100*time.Millisecond)
-	cut.Remove()
-	c.requireGroupRenewal(members...)
+	runOnCells(t, func(c *cell) {
+		members := c.holdGroup()
+		cut := c.Block(involving(c.a))
+		c.RunUntil(members[0].GetReferenceDeadline() - 100*time.Millisecond)
+		cut.Remove()
+		c.requireGroupRenewal(members...)
+	})
+}
+
+func TestRenewalContinuesWithAnyMajority(t *testing.T) {
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		for first := range 5 {
+			for second := range first {
+				c := newCellOfFive(t)
+				holder := c.holdSteadily()
+				c.waitForRenewal(holder)
+				c.Acceptors[first].Stop()
+				c.Acceptors[second].Stop()
+				for range 200 {
+					if c.RunFor(renewInterval / 10); holder.GetReferenceDeadline()-c.Now() < 6*time.Second {
+						t.Fatalf("with acceptors %d and %d stopped, the holder has %s left, expected at least 6s", first, second, holder.GetReferenceDeadline()-c.Now())
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestRecordsOfOneTickExpireTogether(t *testing.T) {
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		c := newCellOfFive(t)
+		c.waitForRenewal(c.holdSteadily())
+		var timesLeft []time.Duration
+		for _, acceptor := range c.Acceptors {
+			timesLeft = append(timesLeft, acceptor.Inspect(volume).TimeLeft)
+		}
+		if slices.Sort(timesLeft); timesLeft[4]-timesLeft[2] > time.Millisecond {
+			t.Errorf("the records have %v left, expected the last three within 1ms", timesLeft)
+		}
+	})
+}
+
+func TestShortRenewalDoesNotShortenGroup(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		owner := c.AddPeer("owner")
+		c.askAll(owner, wire.Entry{Kind: wire.KindPropose, Key: volume.Key, Counter: 1, Duration: time.Second}, wire.KindAccept)
+		for _, duration := range []time.Duration{leaseDuration, time.Second} {
+			c.askAll(owner, wire.Entry{Kind: wire.KindRenewGroup, Duration: duration}, wire.KindGroupAccept)
+		}
+		c.RunFor(leaseDuration - time.Second)
+		if c.b.Try(volume).IsHeld() {
+			c.t.Fatal("b won before the longer renewal expired")
+		}
+	})
+}
+
+// The renewals of a arrive, and its releases do not.
+func TestGroupDoesNotKeepReleasedTermAlive(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.a.Hold(volume)
+		members := c.holdGroup()
+		c.requireGroupRenewal(members...)
+		c.StripKind(wire.KindRelease)
+		holder.Release()
+		c.requireTakeover(holder, c.b.Acquire(volume))
+		c.requireHeld(members...)
+	})
 }

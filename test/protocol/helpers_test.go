@@ -1,13 +1,15 @@
 package protocol
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/timing"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -27,6 +29,11 @@ var (
 	withKind, withEntry = testbed.MatchKind, testbed.MatchEntry
 )
 
+// isPromise selects pushed promises, and those in the reply to a prepare.
+var isPromise = withEntry(func(entry wire.Entry) bool {
+	return entry.Kind == wire.KindPromise || (entry.Kind == wire.KindPrepared && entry.Flags.Has(wire.FlagPromised))
+})
+
 // cell is three acceptors and the servers a and b.
 type cell struct {
 	*testbed.Testbed
@@ -37,19 +44,14 @@ type cell struct {
 func newCell(t *testing.T) *cell {
 	t.Helper()
 	bed := testbed.New(t, 3, placement.Timing{})
+	bed.RunFor(renewInterval + timing.MaxRoundTrip) // The members then no longer report IsRecovering.
 	return &cell{Testbed: bed, t: t, a: bed.AddServer("a"), b: bed.AddServer("b")}
 }
 
-// runInBothRenewalModes runs test with group renewal, and without. A term whose group's requests are
-// all lost renews by itself.
-func runInBothRenewalModes(t *testing.T, test func(*cell)) {
+// runOnCells runs test on a new cell for each seed.
+func runOnCells(t *testing.T, test func(*cell)) {
 	t.Helper()
-	t.Run("group", func(t *testing.T) { test(newCell(t)) })
-	t.Run("individual", func(t *testing.T) {
-		c := newCell(t)
-		c.StripKind(wire.KindRenewGroup)
-		test(c)
-	})
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) { test(newCell(t)) })
 }
 
 // holdSteadily lets a acquire volume, and runs until the term has its full duration.
@@ -141,4 +143,25 @@ func (c *cell) delayLinks(node testbed.Addressable, delay time.Duration) {
 		}
 		return isDelayed
 	})
+}
+
+func newCellOfFive(t *testing.T) *cell {
+	t.Helper()
+	bed := testbed.New(t, 5, placement.Timing{})
+	return &cell{Testbed: bed, t: t, a: bed.AddServer("a"), b: bed.AddServer("b")}
+}
+
+func newCellWithTiming(t *testing.T, timing placement.Timing) *cell {
+	t.Helper()
+	bed := testbed.New(t, 3, timing)
+	return &cell{Testbed: bed, t: t, a: bed.AddServer("a"), b: bed.AddServer("b")}
+}
+
+func countEntries(rule *testbed.Rule, kind wire.Kind) int {
+	count := 0
+	for _, packet := range rule.Packets {
+		_, entries := packet.Decode()
+		count += len(slices.DeleteFunc(entries, func(entry wire.Entry) bool { return entry.Kind != kind }))
+	}
+	return count
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/sim/testbed"
 )
 
 func acquireRange(server *testbed.Server, first, count int) []*testbed.Claim {
@@ -73,4 +73,24 @@ func TestMassExpiryWithEightCandidates(t *testing.T) {
 		}
 	}
 	c.requireHeld(bystanders...)
+}
+
+// The lag may grow in proportion to the leases, by P4's bound for every 500,000.
+func TestOneServerTakesOverManyLeases(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	holders := acquireRange(c.a, 0, largeTakeoverVolumeCount)
+	c.RunFor(leaseDuration)
+	standbys := acquireRange(c.b, 0, largeTakeoverVolumeCount)
+	c.RunFor(leaseDuration)
+	c.requireHeld(holders...)
+	c.a.Stop()
+	c.RunFor(3 * leaseDuration)
+	c.requireHeld(standbys...)
+	maxLag := 250*time.Millisecond + (grantTimeout-250*time.Millisecond)*largeTakeoverVolumeCount/500_000
+	for index, standby := range standbys {
+		if lag := standby.GrantedAt - holders[index].GetReferenceDeadline(); lag > maxLag {
+			t.Fatalf("volume %d has a takeover lag of %s, expected at most %s", index, lag, maxLag)
+		}
+	}
 }

@@ -3,6 +3,8 @@
 package protocol
 
 const (
-	massExpiryVolumeCount  = 40_000
-	randomNetworkSeedCount = 3000
+	seedCount                = 100
+	largeTakeoverVolumeCount = 500_000
+	massExpiryVolumeCount    = 40_000
+	randomNetworkSeedCount   = 3000
 )

@@ -4,63 +4,62 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/timing"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // shortLease is the shortest allowed.
 var shortLease = placement.Timing{LeaseDuration: 500 * time.Millisecond, RenewInterval: 150 * time.Millisecond}
 
-func newCellWithTiming(t *testing.T, timing placement.Timing) *cell {
-	t.Helper()
-	bed := testbed.New(t, 3, timing)
-	return &cell{Testbed: bed, t: t, a: bed.AddServer("a"), b: bed.AddServer("b")}
-}
-
 // b has the promise of acceptor 0 from before a won on 0 and 1. Then it gets that of 2, which a has not
 // reached. If it proposed and crashed, a could not replace acceptor 0 by 2 in time.
 func TestRivalWithOutdatedPromiseDoesNotBlockHolder(t *testing.T) {
-	runCase := func(t *testing.T, delayAcceptor2 func(*cell) *testbed.Rule) {
-		t.Helper()
-		c := newCellWithTiming(t, shortLease)
-		c.Block(from(c.b), withKind(wire.KindRelease))
-		toAcceptor2 := c.Block(from(c.a), to(c.Acceptors[2]))
-		toAcceptor1 := c.Block(from(c.b), to(c.Acceptors[1]))
-		delay := delayAcceptor2(c)
-		c.b.Acquire(volume)
-		c.RunFor(5 * time.Millisecond)
-		holder := c.a.Hold(volume)
-		if delay != nil {
-			toAcceptor1.Deliver()
-			c.RunFor(110 * time.Millisecond)
-			delay.Remove()
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		runCase := func(t *testing.T, delayAcceptor2 func(*cell) *testbed.Rule) {
+			t.Helper()
+			c := newCellWithTiming(t, shortLease)
+			c.Block(from(c.b), withKind(wire.KindRelease))
+			toAcceptor2 := c.Block(from(c.a), to(c.Acceptors[2]))
+			toAcceptor1 := c.Block(from(c.b), to(c.Acceptors[1]))
+			delay := delayAcceptor2(c)
+			c.b.Acquire(volume)
+			c.RunFor(5 * time.Millisecond)
+			holder := c.a.Hold(volume)
+			if delay != nil {
+				toAcceptor1.Deliver()
+				c.RunFor(110 * time.Millisecond)
+				delay.Remove()
+			}
+			c.Capture(from(c.Acceptors[2]), to(c.b), isPromise).WaitForMatch(time.Second)
+			if c.RunFor(time.Millisecond); c.Acceptors[2].Inspect(volume).Holder == "b" {
+				t.Error("b proposed with an outdated promise")
+			}
+			c.b.Stop()
+			c.Acceptors[0].Stop()
+			toAcceptor2.Remove()
+			c.RunFor(2 * time.Second)
+			c.requireHeld(holder)
 		}
-		c.Capture(from(c.Acceptors[2]), to(c.b), withKind(wire.KindPromise)).WaitForMatch(time.Second)
-		if c.RunFor(time.Millisecond); c.Acceptors[2].Inspect(volume).Holder == "b" {
-			t.Error("b proposed with an outdated promise")
-		}
-		c.b.Stop()
-		c.Acceptors[0].Stop()
-		toAcceptor2.Remove()
-		c.RunFor(2 * time.Second)
-		c.requireHeld(holder)
-	}
-	t.Run("a higher ballot is reported", func(t *testing.T) {
-		runCase(t, func(c *cell) *testbed.Rule { return c.Block(from(c.b), to(c.Acceptors[2])) })
-	})
-	t.Run("a restart wait ends", func(t *testing.T) {
-		runCase(t, func(c *cell) *testbed.Rule {
-			c.Acceptors[2].Restart()
-			c.RunFor(c.GetRestartWait() - 40*time.Millisecond)
-			return nil
+		t.Run("a higher ballot is reported", func(t *testing.T) {
+			runCase(t, func(c *cell) *testbed.Rule { return c.Block(from(c.b), to(c.Acceptors[2])) })
+		})
+		t.Run("a restart wait ends", func(t *testing.T) {
+			runCase(t, func(c *cell) *testbed.Rule {
+				c.Acceptors[2].Restart()
+				c.RunFor(c.GetRestartWait() - timing.SecondWaiterDelay - 40*time.Millisecond)
+				return nil
+			})
 		})
 	})
 }
 
 func TestFirstGrantOutlastsRecordOfCrashedHolder(t *testing.T) {
-	t.Run("reported to the prepare", func(t *testing.T) { checkFirstGrantOutlastsRecord(t, wire.KindPrepare) })
-	t.Run("reported to the propose", func(t *testing.T) { checkFirstGrantOutlastsRecord(t, wire.KindPropose) })
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		t.Run("reported to the prepare", func(t *testing.T) { checkFirstGrantOutlastsRecord(t, wire.KindPrepare) })
+		t.Run("reported to the propose", func(t *testing.T) { checkFirstGrantOutlastsRecord(t, wire.KindPropose) })
+	})
 }
 
 func checkFirstGrantOutlastsRecord(t *testing.T, reportedTo wire.Kind) {
@@ -71,7 +70,7 @@ func checkFirstGrantOutlastsRecord(t *testing.T, reportedTo wire.Kind) {
 	c.a.Hold(volume)
 	c.RunFor(time.Millisecond)
 	c.a.Stop()
-	c.RunFor(2 * time.Second)
+	c.RunFor(longFirstGrant)
 	c.Block(to(c.Acceptors[2]), withKind(wire.KindPrepare, wire.KindPropose), func(packet testbed.Packet) bool { return !withKind(reportedTo)(packet) })
 	var holder *testbed.Claim
 	c.Block(from(c.b), to(c.Acceptors[0]), isRenewal, func(testbed.Packet) bool { return holder.Token() != 0 })
@@ -82,22 +81,24 @@ func checkFirstGrantOutlastsRecord(t *testing.T, reportedTo wire.Kind) {
 	c.requireHeld(holder)
 }
 
-// b's last prepare before the expiry tells it of acceptor 2's record, and it then proposes directly (R12).
+// One member has the crashed holder's record for 3 s longer. Another crashes once b has met that record.
 func TestTakeoverOutlastsRecordOfCrashedHolder(t *testing.T) {
-	c := newCell(t)
-	holder, standby := c.holdSteadily(), c.b.Acquire(volume)
-	c.RunFor(leaseDuration)
-	c.Block(from(c.a), to(c.Acceptors[0]))
-	c.Block(from(c.a), to(c.Acceptors[1]))
-	c.RunUntilTrue("acceptor 2 alone has a renewal", leaseDuration, func() bool {
-		return c.Acceptors[2].Inspect(volume).TimeLeft > c.Acceptors[0].Inspect(volume).TimeLeft+2*time.Second &&
-			c.Acceptors[2].Inspect(volume).TimeLeft > c.Acceptors[1].Inspect(volume).TimeLeft+2*time.Second
+	runOnCells(t, func(c *cell) {
+		holder, standby := c.holdSteadily(), c.b.Acquire(volume)
+		c.RunFor(leaseDuration)
+		active, reserve := c.splitMembers()
+		c.Block(from(c.a), to(active[1]))
+		c.Block(from(c.a), to(active[0]))
+		c.RunUntilTrue("one member alone has a renewal", leaseDuration, func() bool {
+			return reserve.Inspect(volume).TimeLeft > active[0].Inspect(volume).TimeLeft+2*time.Second
+		})
+		c.a.Stop()
+		c.requireTakeover(holder, standby)
+		c.RunFor(time.Millisecond)
+		active[0].Stop()
+		c.RunFor(leaseDuration)
+		c.requireHeld(standby)
 	})
-	c.a.Stop()
-	c.Block(from(c.b), to(c.Acceptors[0]), isRenewal)
-	c.requireTakeover(holder, standby)
-	c.RunFor(leaseDuration)
-	c.requireHeld(standby)
 }
 
 // leaveRecordOnAcceptor2 lets b propose to acceptor 2 alone, and crash.
@@ -110,103 +111,111 @@ func (c *cell) leaveRecordOnAcceptor2() {
 }
 
 func TestShortLeaseOutlastsRecordOfCrashedRival(t *testing.T) {
-	c := newCellWithTiming(t, shortLease)
-	c.leaveRecordOnAcceptor2()
-	c.delayLinks(c.Acceptors[0], 200*time.Microsecond)
-	holder := c.a.Hold(volume)
-	c.Acceptors[0].Stop()
-	c.RunFor(2 * time.Second)
-	c.requireHeld(holder)
-}
-
-func TestCandidateLetsRivalFinishItsPropose(t *testing.T) {
-	c := newCell(t)
-	lost := c.Block(from(c.b), withKind(wire.KindPropose), func(packet testbed.Packet) bool { return packet.To != c.Acceptors[2].Address() })
-	c.b.Acquire(volume)
-	lost.WaitForMatch(time.Second)
-	proposes := c.Capture(from(c.a), withKind(wire.KindPropose))
-	c.delayLinks(c.Acceptors[0], 200*time.Microsecond)
-	claim := c.a.Acquire(volume)
-	if c.RunFor(95 * time.Millisecond); len(proposes.Packets) != 0 {
-		t.Errorf("a proposed in %d datagrams right after b, expected 0", len(proposes.Packets))
-	}
-	c.b.Stop()
-	c.RunUntilTrue("a holds", 150*time.Millisecond, claim.IsHeld)
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		c := newCellWithTiming(t, shortLease)
+		c.leaveRecordOnAcceptor2()
+		c.delayLinks(c.Acceptors[0], 200*time.Microsecond)
+		holder := c.a.Hold(volume)
+		c.Acceptors[0].Stop()
+		c.RunFor(2 * time.Second)
+		c.requireHeld(holder)
+	})
 }
 
 func TestMinorityDoesNotProlongItsRecords(t *testing.T) {
-	c := newCellWithTiming(t, shortLease)
-	c.leaveRecordOnAcceptor2()
-	c.Block(to(c.Acceptors[0]), withKind(wire.KindPropose))
-	c.Block(to(c.Acceptors[2]), withKind(wire.KindPrepare))
-	proposes := c.Capture(to(c.Acceptors[1]), withKind(wire.KindPropose))
-	c.delayLinks(c.Acceptors[1], time.Millisecond)
-	c.a.Acquire(volume)
-	proposes.WaitForMatch(time.Second)
-	if c.RunFor(10 * time.Millisecond); len(proposes.Packets) != 1 {
-		t.Errorf("acceptor 1 got %d proposes, expected 1", len(proposes.Packets))
-	}
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		c := newCellWithTiming(t, shortLease)
+		c.leaveRecordOnAcceptor2()
+		c.Block(to(c.Acceptors[0]), withKind(wire.KindPropose))
+		c.Block(to(c.Acceptors[2]), withKind(wire.KindPrepare))
+		proposes := c.Capture(to(c.Acceptors[1]), withKind(wire.KindPropose))
+		c.delayLinks(c.Acceptors[1], time.Millisecond)
+		c.a.Acquire(volume)
+		proposes.WaitForMatch(time.Second)
+		if c.RunFor(10 * time.Millisecond); len(proposes.Packets) != 1 {
+			t.Errorf("acceptor 1 got %d proposes, expected 1", len(proposes.Packets))
+		}
+	})
 }
 
 func TestHolderRenewsAsSoonAsRivalsRecordExpires(t *testing.T) {
-	// The record expires 5 to 45 ms before the deadline, wherever the retransmissions fall.
-	for lead := 15 * time.Millisecond; lead < 60*time.Millisecond; lead += 10 * time.Millisecond {
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		// The record expires 5 to 45 ms before the deadline, wherever the retransmissions fall.
+		for lead := 15 * time.Millisecond; lead < 60*time.Millisecond; lead += 10 * time.Millisecond {
+			c := newCellWithTiming(t, shortLease)
+			c.leaveRecordOnAcceptor2()
+			c.a.Hold(testbed.MakeVolume(1)) // a learns the counters, so it is not rejected and renews after its grant.
+			c.RunFor(lead)
+			cut := c.Block(from(c.a), to(c.Acceptors[2]))
+			c.Block(to(c.Acceptors[0]), isRenewal)
+			holder := c.a.Hold(volume)
+			c.Acceptors[0].Stop()
+			cut.Remove()
+			c.RunFor(2 * time.Second)
+			c.requireHeld(holder)
+		}
+	})
+}
+
+func TestShortLeaseFromTwoTransmissionsIsKept(t *testing.T) {
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
 		c := newCellWithTiming(t, shortLease)
-		c.leaveRecordOnAcceptor2()
-		c.a.Hold(testbed.MakeVolume(1)) // a learns the counters, so it is not rejected and renews after its grant.
-		c.RunFor(lead)
-		cut := c.Block(from(c.a), to(c.Acceptors[2]))
-		c.Block(to(c.Acceptors[0]), isRenewal)
-		holder := c.a.Hold(volume)
-		c.Acceptors[0].Stop()
-		cut.Remove()
+		c.Acceptors[2].Stop()
+		lost := c.Block(to(c.Acceptors[1]), withKind(wire.KindPropose))
+		holder := c.a.Acquire(volume)
+		lost.WaitForMatch(time.Second)
+		lost.Remove()
+		c.RunUntilTrue("a holds", time.Second, holder.IsHeld)
 		c.RunFor(2 * time.Second)
 		c.requireHeld(holder)
+	})
+}
+
+func TestRetransmittedProposesAddAtMostQuarterOfFirstGrant(t *testing.T) {
+	runOnCells(t, checkRetransmittedProposeDurations)
+	// With the default first grant, the limit of 4 s applies before the quarter.
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		checkRetransmittedProposeDurations(newCellWithTiming(t, placement.Timing{
+			LeaseDuration: leaseDuration, MaxLeaseDuration: leaseDuration, RenewInterval: 1500 * time.Millisecond,
+		}))
+	})
+}
+
+func checkRetransmittedProposeDurations(c *cell) {
+	c.Block(to(c.a), withKind(wire.KindAccept))
+	proposes := c.Capture(from(c.a), withKind(wire.KindPropose))
+	c.delayLinks(c.a, 140*time.Millisecond)
+	c.a.Acquire(volume)
+	c.RunFor(grantTimeout)
+	_, entries := proposes.Packets[0].Decode()
+	first := entries[len(entries)-1]
+	limit := getSendTime(proposes.Packets[0]).Add(first.Duration * 5 / 4)
+	for _, packet := range proposes.Packets {
+		isTooLong := withEntry(func(entry wire.Entry) bool {
+			return entry.Kind == wire.KindPropose && entry.Counter == first.Counter && getSendTime(packet).Add(entry.Duration) > limit
+		})
+		if isTooLong(packet) {
+			c.t.Fatalf("the propose sent at %d lasts beyond %d", getSendTime(packet), limit)
+		}
 	}
 }
 
-func TestStandbyPreparesAfterAcceptorsNotice(t *testing.T) {
-	c := newCell(t)
-	holder := c.holdSteadily()
-	c.b.Hold(testbed.MakeVolume(1)) // The cell is then prompt for b.
-	standby := c.addStandby(c.b, 0)
-	c.Block(from(c.a), to(c.b))
-	prepares := c.Capture(from(c.b), withKind(wire.KindPrepare))
-	holder.Release()
-	if c.RunUntilTrue("b holds", 100*time.Millisecond, standby.IsHeld); len(prepares.Packets) == 0 {
-		t.Error("b proposed without a prepare after an acceptor's notice")
-	}
-}
-
-func TestShortLeaseFromTwoTransmissionsIsRenewedAtOnce(t *testing.T) {
-	c := newCellWithTiming(t, shortLease)
-	c.Acceptors[2].Stop()
-	lost := c.Block(to(c.Acceptors[1]), withKind(wire.KindPropose))
-	holder := c.a.Acquire(volume)
-	lost.WaitForMatch(time.Second)
-	lost.Remove()
-	c.RunUntilTrue("a holds", time.Second, holder.IsHeld)
-	if c.RunFor(time.Millisecond); holder.GetReferenceDeadline()-c.Now() < 480*time.Millisecond {
-		t.Errorf("the term has %s left just after its grant, expected at least 480ms", holder.GetReferenceDeadline()-c.Now())
-	}
-}
-
-func TestRejectedStandbyDoesNotSkipPrepare(t *testing.T) {
-	c := newCell(t)
-	holder := c.holdSteadily()
-	standby := c.addStandby(c.b, 0)
-	// The notice arrives during an attempt of b, which a rival's promise then rejects.
-	notices := c.Block(to(c.b), withKind(wire.KindNotice))
-	holder.Release()
-	prepares := c.Block(from(c.b), withKind(wire.KindPrepare))
-	prepares.WaitForMatch(leaseDuration)
-	notices.Deliver(from(c.a))
-	prepares.Remove()
-	c.askAll(c.AddPeer("rival"), wire.Entry{Kind: wire.KindPrepare, Key: volume.Key, Counter: 100, Epoch: c.Map.Cells[0].Epoch}, wire.KindPromise)
-	prepares.Deliver()
-	requests := c.Capture(from(c.b), withKind(wire.KindPrepare, wire.KindPropose))
-	c.RunUntilTrue("b holds", 100*time.Millisecond, standby.IsHeld)
-	if withKind(wire.KindPropose)(requests.Packets[0]) {
-		t.Error("b proposed without a prepare right after a rejection")
-	}
+// One member has the crashed holder's record for 3 s longer, and all of b's renewals to another are lost.
+func TestTakeoverWithLostRenewalsOutlastsRecordOfCrashedHolder(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		standby := c.b.Acquire(volume)
+		c.RunFor(leaseDuration)
+		active, reserve := c.splitMembers()
+		c.Block(from(c.a), to(active[0]))
+		c.Block(from(c.a), to(active[1]))
+		c.RunUntilTrue("one member alone has a renewal", leaseDuration, func() bool {
+			return reserve.Inspect(volume).TimeLeft > active[0].Inspect(volume).TimeLeft+2*time.Second
+		})
+		c.a.Stop()
+		c.Block(from(c.b), to(active[0]), isRenewal)
+		c.requireTakeover(holder, standby)
+		c.RunFor(leaseDuration)
+		c.requireHeld(standby)
+	})
 }

@@ -3,6 +3,8 @@
 package protocol
 
 const (
-	massExpiryVolumeCount  = 2_000
-	randomNetworkSeedCount = 40
+	seedCount                = 8
+	largeTakeoverVolumeCount = 10_000
+	massExpiryVolumeCount    = 2_000
+	randomNetworkSeedCount   = 40
 )

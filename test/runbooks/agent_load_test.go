@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
@@ -27,6 +28,10 @@ type term struct {
 	leaseID, token uint64
 	deadline       hostclock.Time
 	isStopped      bool
+	// lastHeldAt is the last time at which the agent reported the term as held.
+	lastHeldAt time.Time
+	// freeze is the time from lastHeldAt of the previous term until this one was first reported.
+	freeze time.Duration
 }
 
 func (t term) isValid() bool { return !t.isStopped && t.deadline.GetTimeLeft(hostclock.Now()) > 0 }
@@ -40,6 +45,8 @@ type agentLoad struct {
 	agents map[string]voleasev1.AgentServiceClient
 	// random selects the targets of transfers.
 	random *rand.Rand
+	// allowsExpiry is set while holders may lack a majority.
+	allowsExpiry atomic.Bool
 
 	// transferMutex keeps a transfer from overtaking a KeepAlive response, whose deadline the
 	// daemon would then have to ignore.
@@ -47,10 +54,13 @@ type agentLoad struct {
 
 	mutex sync.Mutex
 	terms []term
+	// releasedLeaseIDs are ignored in KeepAlive responses, which their Release may have overtaken.
+	releasedLeaseIDs map[uint64]bool
 }
 
 func (f *fleet) startAgentLoad(servers []string, vmHost string, racks ...string) *agentLoad {
 	l := &agentLoad{fleet: f, agents: map[string]voleasev1.AgentServiceClient{}, terms: make([]term, agentVolumeCount)}
+	l.releasedLeaseIDs = map[uint64]bool{}
 	l.random = rand.New(rand.NewPCG(1, 0))
 	for _, host := range append(slices.Clone(servers), vmHost) {
 		f.startService(host)
@@ -108,15 +118,24 @@ func (l *agentLoad) recordState(server string, index int, lease *voleasev1.Lease
 	current := &l.terms[index]
 	deadline := hostclock.Time{Boottime: lease.DeadlineBoottimeNs, MonotonicRaw: lease.DeadlineMonotonicRawNs}
 	switch isHeld := lease.State == voleasev1.State_STATE_HELD; {
-	case lease.Reason == voleasev1.Reason_REASON_EXPIRED:
+	case l.releasedLeaseIDs[lease.LeaseId]:
+	case lease.Reason == voleasev1.Reason_REASON_EXPIRED && !l.allowsExpiry.Load():
 		l.t.Errorf("%s lost the lease of volume %d", server, index)
 	case lease.LeaseId == current.leaseID:
-		current.deadline, current.isStopped = deadline, current.isStopped || !isHeld
+		current.deadline = deadline
+		if isHeld {
+			current.lastHeldAt = time.Now()
+		} else {
+			current.isStopped = true
+		}
 	case isHeld:
 		if current.isValid() || lease.Token <= current.token {
 			l.t.Errorf("%s won volume %d with token %d after %+v, whose validity is %v", server, index, lease.Token, *current, current.isValid())
 		}
-		*current = term{server: server, leaseID: lease.LeaseId, token: lease.Token, deadline: deadline}
+		*current = term{
+			server: server, leaseID: lease.LeaseId, token: lease.Token, deadline: deadline,
+			lastHeldAt: time.Now(), freeze: time.Since(current.lastHeldAt),
+		}
 	}
 }
 

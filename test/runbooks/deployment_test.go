@@ -3,6 +3,7 @@ package runbooks
 import (
 	"encoding/json"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/testenv"
@@ -18,6 +19,7 @@ func TestDeployAndReplaceDeadAcceptor(t *testing.T) {
 	f.runVolease(0, "ok to stop p0r0, p0r1", "ok-to-stop", "p0r0", "p0/r1")
 	f.runVolease(2, `"p0/r"`, "ok-to-stop", "p0/r")
 
+	f.controlService("disable", adminHost) // No lease depends on the continuous push.
 	f.controlService("restart", "p0r0")
 	f.requireRefilled()
 
@@ -49,4 +51,12 @@ func (f *fleet) requireRefilled() {
 			f.t.Fatalf("acceptor %d is ready with %d records, expected at least %d", index, count, getVolumeCount()-handoverVolumeCount)
 		}
 	}
+}
+
+func TestContinuousPushIgnoresHangup(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.processes[adminHost].WaitForOutput("every acceptor has the map", commandTimeout)
+	f.processes[adminHost].Signal(syscall.SIGHUP)
+	f.controlService("disable", adminHost)
 }

@@ -171,6 +171,7 @@ func TestWipedAndRestoredStateDirectories(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{5})
 	l := f.startLoad("p0/r0")
+	f.controlService("disable", adminHost)
 	backup, err := os.ReadFile(f.getStoredMapPath("p0r3"))
 	requireNoError(t, err)
 	f.killAcceptors("p0r4")

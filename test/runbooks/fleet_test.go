@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,7 +18,10 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
-const commandTimeout = 3 * time.Minute
+const (
+	commandTimeout = 3 * time.Minute
+	adminHost      = "admin"
+)
 
 var testTiming = placement.Timing{LeaseDuration: 3 * time.Second, RenewInterval: 500 * time.Millisecond}
 
@@ -30,10 +34,15 @@ scp() {
   mkdir -p "$directory"
   cp "${@:1:$#-1}" "$directory/${target##*/}"
 }
-ssh() { remote_host=$1; VOLEASE_SOCKET=$socket_directory/$1.sock eval "$2"; }
+ssh() { remote_host=$1; VOLEASE_SOCKET=$socket_directory/$1.sock eval "${2//\/etc\/volease/hosts/$1}"; }
 chown() { :; }
+ln() { :; }
 dpkg() { systemctl install; }
-systemctl() { echo "$1 $remote_host" >&3; read -r _ <&4; }
+systemctl() {
+  if [[ $* == *volease-map-push ]]; then remote_host=admin; fi
+  echo "$1 $remote_host" >&3
+  read -r _ <&4
+}
 `
 
 // fleet is an admin host's directory and the processes that its runbooks start.
@@ -48,6 +57,8 @@ type fleet struct {
 	socketDirectory string
 	topology        placement.Topology
 	processes       map[string]*testenv.Process
+	// serviceMutex guards upgradedHosts and processes while a block controls several services at once.
+	serviceMutex sync.Mutex
 }
 
 // deployFleet runs the first deployment of a new fleet.
@@ -105,8 +116,14 @@ func (f *fleet) getSocketPath(host string) string {
 	return filepath.Join(f.socketDirectory, host+".sock")
 }
 
-// startService starts the agent of a server or VM host, or else the host's acceptor.
+// startService starts the admin host's continuous push, the agent of a server or VM host, or else the host's acceptor.
 func (f *fleet) startService(host string) {
+	f.serviceMutex.Lock()
+	defer f.serviceMutex.Unlock()
+	if host == adminHost {
+		f.processes[host] = f.startVolease("map", "push", "--follow")
+		return
+	}
 	binary := f.initialBinary
 	if f.upgradedHosts[host] {
 		binary = f.binary
@@ -133,17 +150,19 @@ func (f *fleet) getStoredMapPath(name string) string {
 
 // controlService does what dpkg or systemctl would do for the service on host.
 func (f *fleet) controlService(verb, host string) {
+	f.serviceMutex.Lock()
+	process := f.processes[host]
 	if verb == "install" {
 		f.upgradedHosts[host] = true
-		return
 	}
-	if verb != "enable" {
-		f.processes[host].Signal(os.Interrupt)
-		if code := f.processes[host].WaitForExit(commandTimeout); code != 0 {
-			f.t.Fatalf("the service on %s exited with code %d after SIGINT", host, code)
+	f.serviceMutex.Unlock()
+	if verb == "restart" || verb == "disable" {
+		process.Signal(os.Interrupt)
+		if code := process.WaitForExit(commandTimeout); code != 0 {
+			f.t.Errorf("the service on %s exited with code %d after SIGINT", host, code)
 		}
 	}
-	if verb != "disable" {
+	if verb == "restart" || verb == "enable" {
 		f.startService(host)
 	}
 }
@@ -199,11 +218,15 @@ func (f *fleet) tryBlock(section string, index int, variables ...string) (exitCo
 	shell := testenv.StartProcess(f.t, command)
 	requireNoError(f.t, shellRequests.Close())
 	requireNoError(f.t, requests.SetReadDeadline(time.Now().Add(commandTimeout)))
+	var handlers sync.WaitGroup
 	for scanner := bufio.NewScanner(requests); scanner.Scan(); {
 		verb, host, _ := strings.Cut(scanner.Text(), " ")
-		f.controlService(verb, host)
-		fmt.Fprintln(answers)
+		handlers.Go(func() {
+			defer fmt.Fprintln(answers)
+			f.controlService(verb, host)
+		})
 	}
+	handlers.Wait()
 	exitCode = shell.WaitForExit(time.Second)
 	f.t.Logf("%s, block %d:\n%s", section, index, shell.GetOutput())
 	return exitCode, shell.GetOutput()

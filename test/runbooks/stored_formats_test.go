@@ -13,7 +13,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
-// storedClusterLock is bound while a test uses the fixed addresses of the stored, signed map.
+// storedClusterLock is bound while a test uses the fixed addresses of the stored, signed maps.
 const storedClusterLock = "127.203.77.1:17399"
 
 func lockStoredAddresses(t *testing.T) {
@@ -36,8 +36,18 @@ func (f *fleet) readFile(elements ...string) string {
 func TestStoredFilesOfRelease(t *testing.T) {
 	t.Parallel()
 	lockStoredAddresses(t)
+	for _, commit := range []string{"4b947d8", "27295ca"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			checkStoredFiles(t, commit)
+		})
+	}
+}
+
+func checkStoredFiles(t *testing.T, commit string) {
+	t.Helper()
 	f := &fleet{t: t, directory: t.TempDir(), binary: testenv.BuildBinary(t, "cmd/volease")}
-	requireNoError(t, os.CopyFS(f.directory, os.DirFS(filepath.Join("testdata", "4b947d8"))))
+	requireNoError(t, os.CopyFS(f.directory, os.DirFS(filepath.Join("testdata", commit))))
 	for _, secret := range []string{"keyring.yaml", "reader.yaml", "signing.key"} {
 		requireNoError(t, os.Chmod(f.getPath("cluster", secret), 0o600))
 	}

@@ -5,11 +5,15 @@ package runbooks
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
@@ -23,58 +27,123 @@ const (
 
 var upgradeServers = []string{"s1", "s2", "s3"}
 
-// upgradeStep runs one block of the upgrade runbook on some hosts.
-type upgradeStep struct {
-	blockIndex int
-	variable   string
+// startRelease deploys two pods with the last release, puts them under load, and upgrades the admin host.
+func startRelease(t *testing.T, release string, timing placement.Timing) *agentLoad {
+	t.Helper()
+	f := newFleet(t, release, []int{5, 5})
+	f.topology.Timing = timing
+	f.saveTopology()
+	f.runBlock("First deployment", 0, "servers=")
+	f.copyMemberFiles(upgradeServers...) // The release has no server credentials.
+	f.binary = testenv.BuildBinary(t, "cmd/volease")
+	l := f.startAgentLoad(upgradeServers, "v1", "p0/r0", "p1/r0")
+	l.waitUntilAllHeld(commandTimeout) // The release's speed is not under test.
+	time.Sleep(timing.LeaseDuration)   // The terms reach their full duration.
+	return l
 }
 
 func TestUpgradeFromRelease(t *testing.T) {
+	t.Parallel()
+	const (
+		section = "Upgrade from wire format 1"
+		// The runbook stops the holders 4.1 s before the restart wait ends, and P4 applies from then.
+		freezeLimit = 4100*time.Millisecond + grantLimit
+	)
+	defaultTiming := placement.Timing{LeaseDuration: 10 * time.Second, RenewInterval: 3 * time.Second}
+	l := startRelease(t, testenv.BuildCommit(t, testenv.ReleaseCommit), defaultTiming)
+	l.runBlock(section, 0, "servers=s1 s2 s3")
+	oldTerms := l.listTerms()
+	l.runBlock(section, 1, "servers=s1 s2 s3")
+	l.waitUntilAllHeld(grantLimit)
+	var freezes []time.Duration
+	for index, newTerm := range l.listTerms() {
+		if newTerm.token <= oldTerms[index].token {
+			t.Fatalf("volume %d has token %d after the upgrade, and had %d before", index, newTerm.token, oldTerms[index].token)
+		}
+		freezes = append(freezes, newTerm.freeze)
+	}
+	t.Logf("the volumes had no holder for %v to %v", slices.Min(freezes), slices.Max(freezes))
+	if slices.Max(freezes) > freezeLimit {
+		t.Errorf("the longest freeze exceeds %v", freezeLimit)
+	}
+	l.checkService()
+}
+
+// The load fails the test if terms overlap or a token falls.
+func TestMixedWireFormatsAreSafe(t *testing.T) {
+	t.Parallel()
 	release := testenv.BuildCommit(t, testenv.ReleaseCommit)
-	// The first acceptors are a minority of each pod.
-	acceptorSteps := []upgradeStep{{0, "acceptors=p0r0 p1r0 p0r1 p1r1"}, {0, "acceptors=p0r2 p1r2"}, {0, "acceptors=p0r3 p0r4 p1r3 p1r4"}}
-	serverSteps := []upgradeStep{{1, "servers=s1"}, {1, "servers=s2 s3"}, {2, "vm_hosts=v1"}}
-	for name, steps := range map[string][]upgradeStep{
-		"acceptors first": slices.Concat(acceptorSteps, serverSteps),
-		"servers first":   slices.Concat(serverSteps, acceptorSteps),
+	const (
+		minorities = "p0r0 p1r0 p0r1 p1r1"
+		majorities = "p0r2 p1r2 p0r3 p1r3 p0r4 p1r4"
+	)
+	shuffled := strings.Fields(minorities + " " + majorities + " s1 s2 s3 v1")
+	rand.Shuffle(len(shuffled), reflect.Swapper(shuffled))
+	// Each step lists the hosts that are upgraded together.
+	for name, steps := range map[string][]string{
+		"acceptors first":           {minorities, majorities, "s1", "s2 s3 v1"},
+		"servers first":             {"v1 s1", "s2 s3", minorities, majorities},
+		"new standby, old minority": {"s1", majorities, "s2", minorities, "s3 v1"},
+		"random order":              shuffled,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFleet(t, release, []int{5, 5})
-			f.runBlock("First deployment", 0, "servers=s1 s2 s3")
-			f.binary = testenv.BuildBinary(t, "cmd/volease") // The admin host is upgraded first.
-			l := f.startAgentLoad(upgradeServers, "v1", "p0/r0", "p1/r0")
-			l.waitUntilAllHeld(grantLimit)
-			l.checkService(release)
-			for _, step := range steps {
-				f.runBlock("Upgrade", step.blockIndex, step.variable)
-				l.checkService(release)
-				if step.variable == "servers=s1" {
-					l.checkTakeover("s1") // By the release.
-					l.checkTakeover("s2") // By both versions.
+			t.Logf("steps: %q", steps)
+			l := startRelease(t, release, testTiming)
+			l.allowsExpiry.Store(true)
+			for _, hosts := range steps {
+				for host := range strings.FieldsSeq(hosts) {
+					l.controlService("install", host)
+					l.controlService("restart", host)
 				}
+				l.releaseRandomLeases(testTiming.LeaseDuration + time.Second) // This outlasts the restart wait.
 			}
+			l.waitUntilAllHeld(grantLimit)
+			l.allowsExpiry.Store(false)
+			l.checkService()
 		})
 	}
 }
 
+func TestRollingUpgrade(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{5, 5}, "servers=s1 s2 s3")
+	l := f.startAgentLoad(upgradeServers, "v1", "p0/r0", "p1/r0")
+	l.waitUntilAllHeld(grantLimit)
+	for blockIndex := range 3 {
+		f.runBlock("Upgrade", blockIndex, "servers=s1 s2 s3")
+		l.checkService()
+	}
+	l.checkTakeover("s1")
+}
+
+// releaseRandomLeases causes new grants for the given duration, wherever a server has a majority.
+func (l *agentLoad) releaseRandomLeases(duration time.Duration) {
+	l.t.Helper()
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(daemonInterval) {
+		index := l.random.IntN(len(l.volumes))
+		l.mutex.Lock()
+		released := l.terms[index]
+		l.terms[index].isStopped = true
+		l.releasedLeaseIDs[released.leaseID] = true
+		l.mutex.Unlock()
+		_, err := l.agents[released.server].Release(l.t.Context(), &voleasev1.ReleaseRequest{LeaseIds: []uint64{released.leaseID}})
+		requireNoError(l.t, err)
+	}
+}
+
 // checkService requires that leases are kept, reported and handed over between all servers.
-func (l *agentLoad) checkService(release string) {
+func (l *agentLoad) checkService() {
 	l.t.Helper()
 	l.waitUntilAllHeld(handoverLimit)
 	terms := l.listTerms()
-	time.Sleep(testTiming.LeaseDuration) // Every lease needs renewals by the current nodes.
+	time.Sleep(l.topology.Timing.LeaseDuration) // Every lease needs renewals by the current nodes.
 	for host := range l.agents {
 		l.checkLookup(host, terms)
 		l.checkWatch(host, terms)
 	}
-	for _, binary := range []string{release, l.binary} {
-		output := testenv.RunCommand(l.t, commandTimeout, l.newCommand(binary, "lookup", l.volumes[0], "--json"))
-		if expected := fmt.Sprintf("{\"holder\": %q, \"token\": %d}\n", terms[0].server, terms[0].token); output != expected {
-			l.t.Errorf("%s lookup printed %q, expected %q", binary, output, expected)
-		}
-		testenv.RunCommand(l.t, commandTimeout, l.newCommand(binary, "status"))
-	}
+	l.runVolease(0, fmt.Sprintf("{\"holder\": %q, \"token\": %d}\n", terms[0].server, terms[0].token), "lookup", l.volumes[0], "--json")
+	l.runVolease(0, "", "status")
 	for index := range movingVolumeCount {
 		terms[index].server = upgradeServers[(slices.Index(upgradeServers, terms[index].server)+1+l.random.IntN(2))%len(upgradeServers)]
 		l.transferLease(index, terms[index].server)
@@ -101,7 +170,7 @@ func (l *agentLoad) checkLookup(host string, terms []term) {
 // checkWatch requires three correct reports per volume, because only later ones are relayed.
 func (l *agentLoad) checkWatch(host string, terms []term) {
 	l.t.Helper()
-	ctx, cancel := context.WithTimeout(l.t.Context(), grantLimit)
+	ctx, cancel := context.WithTimeout(l.t.Context(), 3*l.topology.Timing.RenewInterval+3*time.Second)
 	defer cancel()
 	stream, err := l.agents[host].Watch(ctx, &voleasev1.WatchRequest{VolumeIds: l.volumes})
 	requireNoError(l.t, err)

@@ -43,6 +43,14 @@ const (
 	AgentServiceReleaseProcedure = "/volease.v1.AgentService/Release"
 	// AgentServiceTransferProcedure is the fully-qualified name of the AgentService's Transfer RPC.
 	AgentServiceTransferProcedure = "/volease.v1.AgentService/Transfer"
+	// AgentServiceAnswerPeerQuestionProcedure is the fully-qualified name of the AgentService's
+	// AnswerPeerQuestion RPC.
+	AgentServiceAnswerPeerQuestionProcedure = "/volease.v1.AgentService/AnswerPeerQuestion"
+	// AgentServicePublishGenerationProcedure is the fully-qualified name of the AgentService's
+	// PublishGeneration RPC.
+	AgentServicePublishGenerationProcedure = "/volease.v1.AgentService/PublishGeneration"
+	// AgentServiceListLeasesProcedure is the fully-qualified name of the AgentService's ListLeases RPC.
+	AgentServiceListLeasesProcedure = "/volease.v1.AgentService/ListLeases"
 	// AgentServiceLookupProcedure is the fully-qualified name of the AgentService's Lookup RPC.
 	AgentServiceLookupProcedure = "/volease.v1.AgentService/Lookup"
 	// AgentServiceWatchProcedure is the fully-qualified name of the AgentService's Watch RPC.
@@ -68,6 +76,14 @@ type AgentServiceClient interface {
 	// lease without that standby stays held, with REASON_NO_STANDBY and a new deadline.
 	// Use that deadline only if no Release and no later Transfer was sent for the lease.
 	Transfer(context.Context, *TransferRequest) (*LeaseResponse, error)
+	// AnswerPeerQuestion passes on the other replica's generation; see Lease.peer_question.
+	AnswerPeerQuestion(context.Context, *AnswerPeerQuestionRequest) (*LeaseResponse, error)
+	// PublishGeneration returns when a majority of each lease's cell has accepted a new
+	// generation that the client has stored, or the lease has ended.
+	PublishGeneration(context.Context, *PublishGenerationRequest) (*LeaseResponse, error)
+	// ListLeases lists the leases and standbys of all clients of this agent, by volume ID. It is
+	// no keep-alive, and gives no lease ID or deadline.
+	ListLeases(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error)
 	// Lookup returns the current holder of each volume, or none if it is unknown.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Watch streams the holder of each volume, every renewal interval and on change.
@@ -120,6 +136,24 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("Transfer")),
 			connect.WithClientOptions(opts...),
 		),
+		answerPeerQuestion: connect.NewClient[AnswerPeerQuestionRequest, LeaseResponse](
+			httpClient,
+			baseURL+AgentServiceAnswerPeerQuestionProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("AnswerPeerQuestion")),
+			connect.WithClientOptions(opts...),
+		),
+		publishGeneration: connect.NewClient[PublishGenerationRequest, LeaseResponse](
+			httpClient,
+			baseURL+AgentServicePublishGenerationProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("PublishGeneration")),
+			connect.WithClientOptions(opts...),
+		),
+		listLeases: connect.NewClient[ListLeasesRequest, ListLeasesResponse](
+			httpClient,
+			baseURL+AgentServiceListLeasesProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ListLeases")),
+			connect.WithClientOptions(opts...),
+		),
 		lookup: connect.NewClient[LookupRequest, LookupResponse](
 			httpClient,
 			baseURL+AgentServiceLookupProcedure,
@@ -149,15 +183,18 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // agentServiceClient implements AgentServiceClient.
 type agentServiceClient struct {
-	generateVolumeID *connect.Client[GenerateVolumeIDRequest, GenerateVolumeIDResponse]
-	acquire          *connect.Client[AcquireRequest, LeaseResponse]
-	keepAlive        *connect.Client[KeepAliveRequest, LeaseResponse]
-	release          *connect.Client[ReleaseRequest, LeaseResponse]
-	transfer         *connect.Client[TransferRequest, LeaseResponse]
-	lookup           *connect.Client[LookupRequest, LookupResponse]
-	watch            *connect.Client[WatchRequest, WatchResponse]
-	drain            *connect.Client[DrainRequest, DrainResponse]
-	resume           *connect.Client[ResumeRequest, ResumeResponse]
+	generateVolumeID   *connect.Client[GenerateVolumeIDRequest, GenerateVolumeIDResponse]
+	acquire            *connect.Client[AcquireRequest, LeaseResponse]
+	keepAlive          *connect.Client[KeepAliveRequest, LeaseResponse]
+	release            *connect.Client[ReleaseRequest, LeaseResponse]
+	transfer           *connect.Client[TransferRequest, LeaseResponse]
+	answerPeerQuestion *connect.Client[AnswerPeerQuestionRequest, LeaseResponse]
+	publishGeneration  *connect.Client[PublishGenerationRequest, LeaseResponse]
+	listLeases         *connect.Client[ListLeasesRequest, ListLeasesResponse]
+	lookup             *connect.Client[LookupRequest, LookupResponse]
+	watch              *connect.Client[WatchRequest, WatchResponse]
+	drain              *connect.Client[DrainRequest, DrainResponse]
+	resume             *connect.Client[ResumeRequest, ResumeResponse]
 }
 
 // GenerateVolumeID calls volease.v1.AgentService.GenerateVolumeID.
@@ -199,6 +236,33 @@ func (c *agentServiceClient) Release(ctx context.Context, req *ReleaseRequest) (
 // Transfer calls volease.v1.AgentService.Transfer.
 func (c *agentServiceClient) Transfer(ctx context.Context, req *TransferRequest) (*LeaseResponse, error) {
 	response, err := c.transfer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AnswerPeerQuestion calls volease.v1.AgentService.AnswerPeerQuestion.
+func (c *agentServiceClient) AnswerPeerQuestion(ctx context.Context, req *AnswerPeerQuestionRequest) (*LeaseResponse, error) {
+	response, err := c.answerPeerQuestion.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PublishGeneration calls volease.v1.AgentService.PublishGeneration.
+func (c *agentServiceClient) PublishGeneration(ctx context.Context, req *PublishGenerationRequest) (*LeaseResponse, error) {
+	response, err := c.publishGeneration.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListLeases calls volease.v1.AgentService.ListLeases.
+func (c *agentServiceClient) ListLeases(ctx context.Context, req *ListLeasesRequest) (*ListLeasesResponse, error) {
+	response, err := c.listLeases.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -252,6 +316,14 @@ type AgentServiceHandler interface {
 	// lease without that standby stays held, with REASON_NO_STANDBY and a new deadline.
 	// Use that deadline only if no Release and no later Transfer was sent for the lease.
 	Transfer(context.Context, *TransferRequest) (*LeaseResponse, error)
+	// AnswerPeerQuestion passes on the other replica's generation; see Lease.peer_question.
+	AnswerPeerQuestion(context.Context, *AnswerPeerQuestionRequest) (*LeaseResponse, error)
+	// PublishGeneration returns when a majority of each lease's cell has accepted a new
+	// generation that the client has stored, or the lease has ended.
+	PublishGeneration(context.Context, *PublishGenerationRequest) (*LeaseResponse, error)
+	// ListLeases lists the leases and standbys of all clients of this agent, by volume ID. It is
+	// no keep-alive, and gives no lease ID or deadline.
+	ListLeases(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error)
 	// Lookup returns the current holder of each volume, or none if it is unknown.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// Watch streams the holder of each volume, every renewal interval and on change.
@@ -300,6 +372,24 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("Transfer")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceAnswerPeerQuestionHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceAnswerPeerQuestionProcedure,
+		svc.AnswerPeerQuestion,
+		connect.WithSchema(agentServiceMethods.ByName("AnswerPeerQuestion")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServicePublishGenerationHandler := connect.NewUnaryHandlerSimple(
+		AgentServicePublishGenerationProcedure,
+		svc.PublishGeneration,
+		connect.WithSchema(agentServiceMethods.ByName("PublishGeneration")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceListLeasesHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceListLeasesProcedure,
+		svc.ListLeases,
+		connect.WithSchema(agentServiceMethods.ByName("ListLeases")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceLookupHandler := connect.NewUnaryHandlerSimple(
 		AgentServiceLookupProcedure,
 		svc.Lookup,
@@ -336,6 +426,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceReleaseHandler.ServeHTTP(w, r)
 		case AgentServiceTransferProcedure:
 			agentServiceTransferHandler.ServeHTTP(w, r)
+		case AgentServiceAnswerPeerQuestionProcedure:
+			agentServiceAnswerPeerQuestionHandler.ServeHTTP(w, r)
+		case AgentServicePublishGenerationProcedure:
+			agentServicePublishGenerationHandler.ServeHTTP(w, r)
+		case AgentServiceListLeasesProcedure:
+			agentServiceListLeasesHandler.ServeHTTP(w, r)
 		case AgentServiceLookupProcedure:
 			agentServiceLookupHandler.ServeHTTP(w, r)
 		case AgentServiceWatchProcedure:
@@ -371,6 +467,18 @@ func (UnimplementedAgentServiceHandler) Release(context.Context, *ReleaseRequest
 
 func (UnimplementedAgentServiceHandler) Transfer(context.Context, *TransferRequest) (*LeaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("volease.v1.AgentService.Transfer is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) AnswerPeerQuestion(context.Context, *AnswerPeerQuestionRequest) (*LeaseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("volease.v1.AgentService.AnswerPeerQuestion is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) PublishGeneration(context.Context, *PublishGenerationRequest) (*LeaseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("volease.v1.AgentService.PublishGeneration is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ListLeases(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("volease.v1.AgentService.ListLeases is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {

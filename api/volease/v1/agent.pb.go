@@ -106,6 +106,8 @@ const (
 	// The acquisition was refused, for example for an excessive minimum token. The agent's
 	// log has the cause.
 	Reason_REASON_REFUSED Reason = 10
+	// The other replica has a higher generation. Acquire again after resynchronization.
+	Reason_REASON_STALE Reason = 15
 )
 
 // Enum value maps for Reason.
@@ -122,6 +124,7 @@ var (
 		8:  "REASON_UNKNOWN_LEASE",
 		9:  "REASON_NO_STANDBY",
 		10: "REASON_REFUSED",
+		15: "REASON_STALE",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":        0,
@@ -135,6 +138,7 @@ var (
 		"REASON_UNKNOWN_LEASE":      8,
 		"REASON_NO_STANDBY":         9,
 		"REASON_REFUSED":            10,
+		"REASON_STALE":              15,
 	}
 )
 
@@ -276,8 +280,17 @@ type AcquireRequest struct {
 	// The agent releases a lease this long after the last request that named it.
 	// 1000 to 10000; 0 means 10000.
 	KeepAliveTimeoutMs uint32 `protobuf:"varint,5,opt,name=keep_alive_timeout_ms,json=keepAliveTimeoutMs,proto3" json:"keep_alive_timeout_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Nothing acts under these leases once the process that opened this connection has exited.
+	// The agent then releases them at once. It requires the Unix socket.
+	SoleWriter bool `protobuf:"varint,6,opt,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"`
+	// With sole_writer: keep a held lease for this long after the exit, 0 to 10000. An Acquire
+	// that also sets this field takes the lease over, with its token, which may equal min_tokens.
+	RestartTimeoutMs uint32 `protobuf:"varint,7,opt,name=restart_timeout_ms,json=restartTimeoutMs,proto3" json:"restart_timeout_ms,omitempty"`
+	// The client's copy of each volume: empty, or one value per volume. The lease is then
+	// granted only if the copy lacks no acknowledged write. It requires standby.
+	Replicas      []*Replica `protobuf:"bytes,15,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireRequest) Reset() {
@@ -345,6 +358,258 @@ func (x *AcquireRequest) GetKeepAliveTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *AcquireRequest) GetSoleWriter() bool {
+	if x != nil {
+		return x.SoleWriter
+	}
+	return false
+}
+
+func (x *AcquireRequest) GetRestartTimeoutMs() uint32 {
+	if x != nil {
+		return x.RestartTimeoutMs
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetReplicas() []*Replica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+// Generation orders the two copies of a volume. Both begin with (0, 0).
+type Generation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The token of the lease that created the generation.
+	Token         uint64 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Generation) Reset() {
+	*x = Generation{}
+	mi := &file_volease_v1_agent_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Generation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Generation) ProtoMessage() {}
+
+func (x *Generation) ProtoReflect() protoreflect.Message {
+	mi := &file_volease_v1_agent_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
+func (*Generation) Descriptor() ([]byte, []int) {
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Generation) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Generation) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// Replica is what a copy has stored durably.
+type Replica struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation *Generation            `protobuf:"bytes,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	SoleCopy   bool                   `protobuf:"varint,2,opt,name=sole_copy,json=soleCopy,proto3" json:"sole_copy,omitempty"`
+	// Grant the lease without proof, after one restart wait. Acknowledged writes may be lost.
+	// Only an operator may decide this, when the other copy is off and will be wiped.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replica) Reset() {
+	*x = Replica{}
+	mi := &file_volease_v1_agent_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replica) ProtoMessage() {}
+
+func (x *Replica) ProtoReflect() protoreflect.Message {
+	mi := &file_volease_v1_agent_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replica.ProtoReflect.Descriptor instead.
+func (*Replica) Descriptor() ([]byte, []int) {
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Replica) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+func (x *Replica) GetSoleCopy() bool {
+	if x != nil {
+		return x.SoleCopy
+	}
+	return false
+}
+
+func (x *Replica) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type AnswerPeerQuestionRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	LeaseIds []uint64               `protobuf:"fixed64,1,rep,packed,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty"`
+	// One Lease.peer_question and one answer per lease. An outdated question is ignored.
+	PeerQuestions []uint64      `protobuf:"fixed64,2,rep,packed,name=peer_questions,json=peerQuestions,proto3" json:"peer_questions,omitempty"`
+	Generations   []*Generation `protobuf:"bytes,3,rep,name=generations,proto3" json:"generations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnswerPeerQuestionRequest) Reset() {
+	*x = AnswerPeerQuestionRequest{}
+	mi := &file_volease_v1_agent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnswerPeerQuestionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnswerPeerQuestionRequest) ProtoMessage() {}
+
+func (x *AnswerPeerQuestionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_volease_v1_agent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnswerPeerQuestionRequest.ProtoReflect.Descriptor instead.
+func (*AnswerPeerQuestionRequest) Descriptor() ([]byte, []int) {
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AnswerPeerQuestionRequest) GetLeaseIds() []uint64 {
+	if x != nil {
+		return x.LeaseIds
+	}
+	return nil
+}
+
+func (x *AnswerPeerQuestionRequest) GetPeerQuestions() []uint64 {
+	if x != nil {
+		return x.PeerQuestions
+	}
+	return nil
+}
+
+func (x *AnswerPeerQuestionRequest) GetGenerations() []*Generation {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+type PublishGenerationRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	LeaseIds []uint64               `protobuf:"fixed64,1,rep,packed,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty"`
+	// One value per lease: its token, and the previous sequence number plus 1.
+	Generations   []*Generation `protobuf:"bytes,2,rep,name=generations,proto3" json:"generations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishGenerationRequest) Reset() {
+	*x = PublishGenerationRequest{}
+	mi := &file_volease_v1_agent_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishGenerationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishGenerationRequest) ProtoMessage() {}
+
+func (x *PublishGenerationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_volease_v1_agent_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishGenerationRequest.ProtoReflect.Descriptor instead.
+func (*PublishGenerationRequest) Descriptor() ([]byte, []int) {
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PublishGenerationRequest) GetLeaseIds() []uint64 {
+	if x != nil {
+		return x.LeaseIds
+	}
+	return nil
+}
+
+func (x *PublishGenerationRequest) GetGenerations() []*Generation {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
 type KeepAliveRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	LeaseIds []uint64               `protobuf:"fixed64,1,rep,packed,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty"`
@@ -357,7 +622,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[3]
+	mi := &file_volease_v1_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +634,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[3]
+	mi := &file_volease_v1_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +647,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{3}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeepAliveRequest) GetLeaseIds() []uint64 {
@@ -408,7 +673,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[4]
+	mi := &file_volease_v1_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +685,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[4]
+	mi := &file_volease_v1_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +698,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{4}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReleaseRequest) GetLeaseIds() []uint64 {
@@ -454,7 +719,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[5]
+	mi := &file_volease_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +731,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[5]
+	mi := &file_volease_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +744,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{5}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransferRequest) GetLeaseIds() []uint64 {
@@ -505,7 +770,7 @@ type LeaseResponse struct {
 
 func (x *LeaseResponse) Reset() {
 	*x = LeaseResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[6]
+	mi := &file_volease_v1_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +782,7 @@ func (x *LeaseResponse) String() string {
 func (*LeaseResponse) ProtoMessage() {}
 
 func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[6]
+	mi := &file_volease_v1_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +795,7 @@ func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseResponse.ProtoReflect.Descriptor instead.
 func (*LeaseResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{6}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaseResponse) GetLeases() []*Lease {
@@ -557,13 +822,18 @@ type Lease struct {
 	// value. Set in STATE_HELD, only for clients that share the agent's clocks.
 	DeadlineBoottimeNs     int64 `protobuf:"varint,6,opt,name=deadline_boottime_ns,json=deadlineBoottimeNs,proto3" json:"deadline_boottime_ns,omitempty"`
 	DeadlineMonotonicRawNs int64 `protobuf:"varint,7,opt,name=deadline_monotonic_raw_ns,json=deadlineMonotonicRawNs,proto3" json:"deadline_monotonic_raw_ns,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// If it is not 0, the grant needs the other replica's generation. Ask that replica after
+	// receiving this value, and call AnswerPeerQuestion. Set in STATE_STANDBY.
+	PeerQuestion uint64 `protobuf:"fixed64,14,opt,name=peer_question,json=peerQuestion,proto3" json:"peer_question,omitempty"`
+	// PublishGeneration has succeeded, so the client may set its sole-copy flag.
+	GenerationPublished bool `protobuf:"varint,15,opt,name=generation_published,json=generationPublished,proto3" json:"generation_published,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_volease_v1_agent_proto_msgTypes[7]
+	mi := &file_volease_v1_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +845,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[7]
+	mi := &file_volease_v1_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +858,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{7}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lease) GetLeaseId() uint64 {
@@ -640,6 +910,197 @@ func (x *Lease) GetDeadlineMonotonicRawNs() int64 {
 	return 0
 }
 
+func (x *Lease) GetPeerQuestion() uint64 {
+	if x != nil {
+		return x.PeerQuestion
+	}
+	return 0
+}
+
+func (x *Lease) GetGenerationPublished() bool {
+	if x != nil {
+		return x.GenerationPublished
+	}
+	return false
+}
+
+type ListLeasesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 20000; 0 means 20000.
+	PageSize uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// Empty, or next_page_token of the previous response.
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLeasesRequest) Reset() {
+	*x = ListLeasesRequest{}
+	mi := &file_volease_v1_agent_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLeasesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLeasesRequest) ProtoMessage() {}
+
+func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_volease_v1_agent_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
+func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListLeasesRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListLeasesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListLeasesResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Leases []*ListedLease         `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLeasesResponse) Reset() {
+	*x = ListLeasesResponse{}
+	mi := &file_volease_v1_agent_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLeasesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLeasesResponse) ProtoMessage() {}
+
+func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_volease_v1_agent_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
+func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListLeasesResponse) GetLeases() []*ListedLease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *ListLeasesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type ListedLease struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId string                 `protobuf:"bytes,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	// STATE_STANDBY, STATE_HELD or STATE_STOPPING.
+	State State `protobuf:"varint,2,opt,name=state,proto3,enum=volease.v1.State" json:"state,omitempty"`
+	// The fencing token, and whether another server waits. Not set in STATE_STANDBY.
+	Token         uint64 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	HasStandby    bool   `protobuf:"varint,4,opt,name=has_standby,json=hasStandby,proto3" json:"has_standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedLease) Reset() {
+	*x = ListedLease{}
+	mi := &file_volease_v1_agent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedLease) ProtoMessage() {}
+
+func (x *ListedLease) ProtoReflect() protoreflect.Message {
+	mi := &file_volease_v1_agent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedLease.ProtoReflect.Descriptor instead.
+func (*ListedLease) Descriptor() ([]byte, []int) {
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListedLease) GetVolumeId() string {
+	if x != nil {
+		return x.VolumeId
+	}
+	return ""
+}
+
+func (x *ListedLease) GetState() State {
+	if x != nil {
+		return x.State
+	}
+	return State_STATE_UNSPECIFIED
+}
+
+func (x *ListedLease) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *ListedLease) GetHasStandby() bool {
+	if x != nil {
+		return x.HasStandby
+	}
+	return false
+}
+
 type LookupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VolumeIds     []string               `protobuf:"bytes,1,rep,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
@@ -649,7 +1110,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[8]
+	mi := &file_volease_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +1122,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[8]
+	mi := &file_volease_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +1135,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{8}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LookupRequest) GetVolumeIds() []string {
@@ -693,7 +1154,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[9]
+	mi := &file_volease_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +1166,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[9]
+	mi := &file_volease_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +1179,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{9}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupResponse) GetHolders() []*Holder {
@@ -731,15 +1192,17 @@ func (x *LookupResponse) GetHolders() []*Holder {
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The server that held the lease at an instant during the lookup. Empty if unknown.
-	Server        string `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
-	Token         uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Server string `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	Token  uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	// The server's service_address setting.
+	ServiceAddress string `protobuf:"bytes,3,opt,name=service_address,json=serviceAddress,proto3" json:"service_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_volease_v1_agent_proto_msgTypes[10]
+	mi := &file_volease_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +1214,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[10]
+	mi := &file_volease_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +1227,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{10}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Holder) GetServer() string {
@@ -781,6 +1244,13 @@ func (x *Holder) GetToken() uint64 {
 	return 0
 }
 
+func (x *Holder) GetServiceAddress() string {
+	if x != nil {
+		return x.ServiceAddress
+	}
+	return ""
+}
+
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VolumeIds     []string               `protobuf:"bytes,1,rep,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
@@ -790,7 +1260,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[11]
+	mi := &file_volease_v1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +1272,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[11]
+	mi := &file_volease_v1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1285,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{11}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchRequest) GetVolumeIds() []string {
@@ -834,7 +1304,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[12]
+	mi := &file_volease_v1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +1316,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[12]
+	mi := &file_volease_v1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +1329,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{12}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchResponse) GetObservations() []*Observation {
@@ -876,15 +1346,20 @@ type Observation struct {
 	Server string `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
 	Token  uint64 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	// The server held the lease at an instant at most this long before the agent sent the
-	// response.
-	AgeMs         uint32 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// response. It excludes the time that the response waited for the client.
+	AgeMs uint32 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The server held the lease at an instant at least this long after the client sent its
+	// request, on CLOCK_BOOTTIME. The time since then, minus this value, bounds the age.
+	AskedAfterMs uint64 `protobuf:"varint,5,opt,name=asked_after_ms,json=askedAfterMs,proto3" json:"asked_after_ms,omitempty"`
+	// The server's service_address setting.
+	ServiceAddress string `protobuf:"bytes,6,opt,name=service_address,json=serviceAddress,proto3" json:"service_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_volease_v1_agent_proto_msgTypes[13]
+	mi := &file_volease_v1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1371,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[13]
+	mi := &file_volease_v1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1384,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Observation) GetVolumeId() string {
@@ -940,6 +1415,20 @@ func (x *Observation) GetAgeMs() uint32 {
 	return 0
 }
 
+func (x *Observation) GetAskedAfterMs() uint64 {
+	if x != nil {
+		return x.AskedAfterMs
+	}
+	return 0
+}
+
+func (x *Observation) GetServiceAddress() string {
+	if x != nil {
+		return x.ServiceAddress
+	}
+	return ""
+}
+
 type DrainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -948,7 +1437,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[14]
+	mi := &file_volease_v1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1449,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[14]
+	mi := &file_volease_v1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1462,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 type DrainResponse struct {
@@ -988,7 +1477,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[15]
+	mi := &file_volease_v1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1489,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[15]
+	mi := &file_volease_v1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1502,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DrainResponse) GetReleasedCount() uint32 {
@@ -1038,7 +1527,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[16]
+	mi := &file_volease_v1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1539,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[16]
+	mi := &file_volease_v1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1552,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 type ResumeResponse struct {
@@ -1074,7 +1563,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[17]
+	mi := &file_volease_v1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1575,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[17]
+	mi := &file_volease_v1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1588,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 var File_volease_v1_agent_proto protoreflect.FileDescriptor
@@ -1112,7 +1601,7 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x11replica_locations\x18\x02 \x03(\tR\x10replicaLocations\"7\n" +
 	"\x18GenerateVolumeIDResponse\x12\x1b\n" +
-	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\"\xaf\x01\n" +
+	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\"\xaf\x02\n" +
 	"\x0eAcquireRequest\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x01 \x03(\tR\tvolumeIds\x12\x18\n" +
@@ -1120,7 +1609,28 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\x12\x1d\n" +
 	"\n" +
 	"min_tokens\x18\x04 \x03(\x04R\tminTokens\x121\n" +
-	"\x15keep_alive_timeout_ms\x18\x05 \x01(\rR\x12keepAliveTimeoutMs\"C\n" +
+	"\x15keep_alive_timeout_ms\x18\x05 \x01(\rR\x12keepAliveTimeoutMs\x12\x1f\n" +
+	"\vsole_writer\x18\x06 \x01(\bR\n" +
+	"soleWriter\x12,\n" +
+	"\x12restart_timeout_ms\x18\a \x01(\rR\x10restartTimeoutMs\x12/\n" +
+	"\breplicas\x18\x0f \x03(\v2\x13.volease.v1.ReplicaR\breplicas\">\n" +
+	"\n" +
+	"Generation\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"t\n" +
+	"\aReplica\x126\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\v2\x16.volease.v1.GenerationR\n" +
+	"generation\x12\x1b\n" +
+	"\tsole_copy\x18\x02 \x01(\bR\bsoleCopy\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"\x99\x01\n" +
+	"\x19AnswerPeerQuestionRequest\x12\x1b\n" +
+	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\x12%\n" +
+	"\x0epeer_questions\x18\x02 \x03(\x06R\rpeerQuestions\x128\n" +
+	"\vgenerations\x18\x03 \x03(\v2\x16.volease.v1.GenerationR\vgenerations\"q\n" +
+	"\x18PublishGenerationRequest\x12\x1b\n" +
+	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\x128\n" +
+	"\vgenerations\x18\x02 \x03(\v2\x16.volease.v1.GenerationR\vgenerations\"C\n" +
 	"\x10KeepAliveRequest\x12\x1b\n" +
 	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"-\n" +
@@ -1130,7 +1640,7 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\":\n" +
 	"\rLeaseResponse\x12)\n" +
-	"\x06leases\x18\x01 \x03(\v2\x11.volease.v1.LeaseR\x06leases\"\x9c\x02\n" +
+	"\x06leases\x18\x01 \x03(\v2\x11.volease.v1.LeaseR\x06leases\"\xf4\x02\n" +
 	"\x05Lease\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x06R\aleaseId\x12'\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x11.volease.v1.StateR\x05state\x12*\n" +
@@ -1139,25 +1649,43 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\fvalid_for_ms\x18\x05 \x01(\rR\n" +
 	"validForMs\x120\n" +
 	"\x14deadline_boottime_ns\x18\x06 \x01(\x03R\x12deadlineBoottimeNs\x129\n" +
-	"\x19deadline_monotonic_raw_ns\x18\a \x01(\x03R\x16deadlineMonotonicRawNs\".\n" +
+	"\x19deadline_monotonic_raw_ns\x18\a \x01(\x03R\x16deadlineMonotonicRawNs\x12#\n" +
+	"\rpeer_question\x18\x0e \x01(\x06R\fpeerQuestion\x121\n" +
+	"\x14generation_published\x18\x0f \x01(\bR\x13generationPublished\"O\n" +
+	"\x11ListLeasesRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"m\n" +
+	"\x12ListLeasesResponse\x12/\n" +
+	"\x06leases\x18\x01 \x03(\v2\x17.volease.v1.ListedLeaseR\x06leases\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x8a\x01\n" +
+	"\vListedLease\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\x12'\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x11.volease.v1.StateR\x05state\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x1f\n" +
+	"\vhas_standby\x18\x04 \x01(\bR\n" +
+	"hasStandby\".\n" +
 	"\rLookupRequest\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x01 \x03(\tR\tvolumeIds\">\n" +
 	"\x0eLookupResponse\x12,\n" +
-	"\aholders\x18\x01 \x03(\v2\x12.volease.v1.HolderR\aholders\"6\n" +
+	"\aholders\x18\x01 \x03(\v2\x12.volease.v1.HolderR\aholders\"_\n" +
 	"\x06Holder\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"-\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12'\n" +
+	"\x0fservice_address\x18\x03 \x01(\tR\x0eserviceAddress\"-\n" +
 	"\fWatchRequest\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x01 \x03(\tR\tvolumeIds\"L\n" +
 	"\rWatchResponse\x12;\n" +
-	"\fobservations\x18\x01 \x03(\v2\x17.volease.v1.ObservationR\fobservations\"o\n" +
+	"\fobservations\x18\x01 \x03(\v2\x17.volease.v1.ObservationR\fobservations\"\xbe\x01\n" +
 	"\vObservation\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\"\x0e\n" +
+	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12$\n" +
+	"\x0easked_after_ms\x18\x05 \x01(\x04R\faskedAfterMs\x12'\n" +
+	"\x0fservice_address\x18\x06 \x01(\tR\x0eserviceAddress\"\x0e\n" +
 	"\fDrainRequest\"^\n" +
 	"\rDrainResponse\x12%\n" +
 	"\x0ereleased_count\x18\x01 \x01(\rR\rreleasedCount\x12&\n" +
@@ -1170,7 +1698,7 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"STATE_HELD\x10\x02\x12\x12\n" +
 	"\x0eSTATE_STOPPING\x10\x03\x12\x0f\n" +
-	"\vSTATE_ENDED\x10\x04*\x91\x02\n" +
+	"\vSTATE_ENDED\x10\x04*\xa3\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_RELEASED\x10\x01\x12\x12\n" +
@@ -1183,13 +1711,18 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\x14REASON_UNKNOWN_LEASE\x10\b\x12\x15\n" +
 	"\x11REASON_NO_STANDBY\x10\t\x12\x12\n" +
 	"\x0eREASON_REFUSED\x10\n" +
-	"2\xfb\x04\n" +
+	"\x12\x10\n" +
+	"\fREASON_STALE\x10\x0f2\xf6\x06\n" +
 	"\fAgentService\x12]\n" +
 	"\x10GenerateVolumeID\x12#.volease.v1.GenerateVolumeIDRequest\x1a$.volease.v1.GenerateVolumeIDResponse\x12@\n" +
 	"\aAcquire\x12\x1a.volease.v1.AcquireRequest\x1a\x19.volease.v1.LeaseResponse\x12D\n" +
 	"\tKeepAlive\x12\x1c.volease.v1.KeepAliveRequest\x1a\x19.volease.v1.LeaseResponse\x12@\n" +
 	"\aRelease\x12\x1a.volease.v1.ReleaseRequest\x1a\x19.volease.v1.LeaseResponse\x12B\n" +
-	"\bTransfer\x12\x1b.volease.v1.TransferRequest\x1a\x19.volease.v1.LeaseResponse\x12?\n" +
+	"\bTransfer\x12\x1b.volease.v1.TransferRequest\x1a\x19.volease.v1.LeaseResponse\x12V\n" +
+	"\x12AnswerPeerQuestion\x12%.volease.v1.AnswerPeerQuestionRequest\x1a\x19.volease.v1.LeaseResponse\x12T\n" +
+	"\x11PublishGeneration\x12$.volease.v1.PublishGenerationRequest\x1a\x19.volease.v1.LeaseResponse\x12K\n" +
+	"\n" +
+	"ListLeases\x12\x1d.volease.v1.ListLeasesRequest\x1a\x1e.volease.v1.ListLeasesResponse\x12?\n" +
 	"\x06Lookup\x12\x19.volease.v1.LookupRequest\x1a\x1a.volease.v1.LookupResponse\x12>\n" +
 	"\x05Watch\x12\x18.volease.v1.WatchRequest\x1a\x19.volease.v1.WatchResponse0\x01\x12<\n" +
 	"\x05Drain\x12\x18.volease.v1.DrainRequest\x1a\x19.volease.v1.DrainResponse\x12?\n" +
@@ -1208,58 +1741,77 @@ func file_volease_v1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_volease_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_volease_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_volease_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_volease_v1_agent_proto_goTypes = []any{
-	(State)(0),                       // 0: volease.v1.State
-	(Reason)(0),                      // 1: volease.v1.Reason
-	(*GenerateVolumeIDRequest)(nil),  // 2: volease.v1.GenerateVolumeIDRequest
-	(*GenerateVolumeIDResponse)(nil), // 3: volease.v1.GenerateVolumeIDResponse
-	(*AcquireRequest)(nil),           // 4: volease.v1.AcquireRequest
-	(*KeepAliveRequest)(nil),         // 5: volease.v1.KeepAliveRequest
-	(*ReleaseRequest)(nil),           // 6: volease.v1.ReleaseRequest
-	(*TransferRequest)(nil),          // 7: volease.v1.TransferRequest
-	(*LeaseResponse)(nil),            // 8: volease.v1.LeaseResponse
-	(*Lease)(nil),                    // 9: volease.v1.Lease
-	(*LookupRequest)(nil),            // 10: volease.v1.LookupRequest
-	(*LookupResponse)(nil),           // 11: volease.v1.LookupResponse
-	(*Holder)(nil),                   // 12: volease.v1.Holder
-	(*WatchRequest)(nil),             // 13: volease.v1.WatchRequest
-	(*WatchResponse)(nil),            // 14: volease.v1.WatchResponse
-	(*Observation)(nil),              // 15: volease.v1.Observation
-	(*DrainRequest)(nil),             // 16: volease.v1.DrainRequest
-	(*DrainResponse)(nil),            // 17: volease.v1.DrainResponse
-	(*ResumeRequest)(nil),            // 18: volease.v1.ResumeRequest
-	(*ResumeResponse)(nil),           // 19: volease.v1.ResumeResponse
+	(State)(0),                        // 0: volease.v1.State
+	(Reason)(0),                       // 1: volease.v1.Reason
+	(*GenerateVolumeIDRequest)(nil),   // 2: volease.v1.GenerateVolumeIDRequest
+	(*GenerateVolumeIDResponse)(nil),  // 3: volease.v1.GenerateVolumeIDResponse
+	(*AcquireRequest)(nil),            // 4: volease.v1.AcquireRequest
+	(*Generation)(nil),                // 5: volease.v1.Generation
+	(*Replica)(nil),                   // 6: volease.v1.Replica
+	(*AnswerPeerQuestionRequest)(nil), // 7: volease.v1.AnswerPeerQuestionRequest
+	(*PublishGenerationRequest)(nil),  // 8: volease.v1.PublishGenerationRequest
+	(*KeepAliveRequest)(nil),          // 9: volease.v1.KeepAliveRequest
+	(*ReleaseRequest)(nil),            // 10: volease.v1.ReleaseRequest
+	(*TransferRequest)(nil),           // 11: volease.v1.TransferRequest
+	(*LeaseResponse)(nil),             // 12: volease.v1.LeaseResponse
+	(*Lease)(nil),                     // 13: volease.v1.Lease
+	(*ListLeasesRequest)(nil),         // 14: volease.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),        // 15: volease.v1.ListLeasesResponse
+	(*ListedLease)(nil),               // 16: volease.v1.ListedLease
+	(*LookupRequest)(nil),             // 17: volease.v1.LookupRequest
+	(*LookupResponse)(nil),            // 18: volease.v1.LookupResponse
+	(*Holder)(nil),                    // 19: volease.v1.Holder
+	(*WatchRequest)(nil),              // 20: volease.v1.WatchRequest
+	(*WatchResponse)(nil),             // 21: volease.v1.WatchResponse
+	(*Observation)(nil),               // 22: volease.v1.Observation
+	(*DrainRequest)(nil),              // 23: volease.v1.DrainRequest
+	(*DrainResponse)(nil),             // 24: volease.v1.DrainResponse
+	(*ResumeRequest)(nil),             // 25: volease.v1.ResumeRequest
+	(*ResumeResponse)(nil),            // 26: volease.v1.ResumeResponse
 }
 var file_volease_v1_agent_proto_depIdxs = []int32{
-	9,  // 0: volease.v1.LeaseResponse.leases:type_name -> volease.v1.Lease
-	0,  // 1: volease.v1.Lease.state:type_name -> volease.v1.State
-	1,  // 2: volease.v1.Lease.reason:type_name -> volease.v1.Reason
-	12, // 3: volease.v1.LookupResponse.holders:type_name -> volease.v1.Holder
-	15, // 4: volease.v1.WatchResponse.observations:type_name -> volease.v1.Observation
-	2,  // 5: volease.v1.AgentService.GenerateVolumeID:input_type -> volease.v1.GenerateVolumeIDRequest
-	4,  // 6: volease.v1.AgentService.Acquire:input_type -> volease.v1.AcquireRequest
-	5,  // 7: volease.v1.AgentService.KeepAlive:input_type -> volease.v1.KeepAliveRequest
-	6,  // 8: volease.v1.AgentService.Release:input_type -> volease.v1.ReleaseRequest
-	7,  // 9: volease.v1.AgentService.Transfer:input_type -> volease.v1.TransferRequest
-	10, // 10: volease.v1.AgentService.Lookup:input_type -> volease.v1.LookupRequest
-	13, // 11: volease.v1.AgentService.Watch:input_type -> volease.v1.WatchRequest
-	16, // 12: volease.v1.AgentService.Drain:input_type -> volease.v1.DrainRequest
-	18, // 13: volease.v1.AgentService.Resume:input_type -> volease.v1.ResumeRequest
-	3,  // 14: volease.v1.AgentService.GenerateVolumeID:output_type -> volease.v1.GenerateVolumeIDResponse
-	8,  // 15: volease.v1.AgentService.Acquire:output_type -> volease.v1.LeaseResponse
-	8,  // 16: volease.v1.AgentService.KeepAlive:output_type -> volease.v1.LeaseResponse
-	8,  // 17: volease.v1.AgentService.Release:output_type -> volease.v1.LeaseResponse
-	8,  // 18: volease.v1.AgentService.Transfer:output_type -> volease.v1.LeaseResponse
-	11, // 19: volease.v1.AgentService.Lookup:output_type -> volease.v1.LookupResponse
-	14, // 20: volease.v1.AgentService.Watch:output_type -> volease.v1.WatchResponse
-	17, // 21: volease.v1.AgentService.Drain:output_type -> volease.v1.DrainResponse
-	19, // 22: volease.v1.AgentService.Resume:output_type -> volease.v1.ResumeResponse
-	14, // [14:23] is the sub-list for method output_type
-	5,  // [5:14] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	6,  // 0: volease.v1.AcquireRequest.replicas:type_name -> volease.v1.Replica
+	5,  // 1: volease.v1.Replica.generation:type_name -> volease.v1.Generation
+	5,  // 2: volease.v1.AnswerPeerQuestionRequest.generations:type_name -> volease.v1.Generation
+	5,  // 3: volease.v1.PublishGenerationRequest.generations:type_name -> volease.v1.Generation
+	13, // 4: volease.v1.LeaseResponse.leases:type_name -> volease.v1.Lease
+	0,  // 5: volease.v1.Lease.state:type_name -> volease.v1.State
+	1,  // 6: volease.v1.Lease.reason:type_name -> volease.v1.Reason
+	16, // 7: volease.v1.ListLeasesResponse.leases:type_name -> volease.v1.ListedLease
+	0,  // 8: volease.v1.ListedLease.state:type_name -> volease.v1.State
+	19, // 9: volease.v1.LookupResponse.holders:type_name -> volease.v1.Holder
+	22, // 10: volease.v1.WatchResponse.observations:type_name -> volease.v1.Observation
+	2,  // 11: volease.v1.AgentService.GenerateVolumeID:input_type -> volease.v1.GenerateVolumeIDRequest
+	4,  // 12: volease.v1.AgentService.Acquire:input_type -> volease.v1.AcquireRequest
+	9,  // 13: volease.v1.AgentService.KeepAlive:input_type -> volease.v1.KeepAliveRequest
+	10, // 14: volease.v1.AgentService.Release:input_type -> volease.v1.ReleaseRequest
+	11, // 15: volease.v1.AgentService.Transfer:input_type -> volease.v1.TransferRequest
+	7,  // 16: volease.v1.AgentService.AnswerPeerQuestion:input_type -> volease.v1.AnswerPeerQuestionRequest
+	8,  // 17: volease.v1.AgentService.PublishGeneration:input_type -> volease.v1.PublishGenerationRequest
+	14, // 18: volease.v1.AgentService.ListLeases:input_type -> volease.v1.ListLeasesRequest
+	17, // 19: volease.v1.AgentService.Lookup:input_type -> volease.v1.LookupRequest
+	20, // 20: volease.v1.AgentService.Watch:input_type -> volease.v1.WatchRequest
+	23, // 21: volease.v1.AgentService.Drain:input_type -> volease.v1.DrainRequest
+	25, // 22: volease.v1.AgentService.Resume:input_type -> volease.v1.ResumeRequest
+	3,  // 23: volease.v1.AgentService.GenerateVolumeID:output_type -> volease.v1.GenerateVolumeIDResponse
+	12, // 24: volease.v1.AgentService.Acquire:output_type -> volease.v1.LeaseResponse
+	12, // 25: volease.v1.AgentService.KeepAlive:output_type -> volease.v1.LeaseResponse
+	12, // 26: volease.v1.AgentService.Release:output_type -> volease.v1.LeaseResponse
+	12, // 27: volease.v1.AgentService.Transfer:output_type -> volease.v1.LeaseResponse
+	12, // 28: volease.v1.AgentService.AnswerPeerQuestion:output_type -> volease.v1.LeaseResponse
+	12, // 29: volease.v1.AgentService.PublishGeneration:output_type -> volease.v1.LeaseResponse
+	15, // 30: volease.v1.AgentService.ListLeases:output_type -> volease.v1.ListLeasesResponse
+	18, // 31: volease.v1.AgentService.Lookup:output_type -> volease.v1.LookupResponse
+	21, // 32: volease.v1.AgentService.Watch:output_type -> volease.v1.WatchResponse
+	24, // 33: volease.v1.AgentService.Drain:output_type -> volease.v1.DrainResponse
+	26, // 34: volease.v1.AgentService.Resume:output_type -> volease.v1.ResumeResponse
+	23, // [23:35] is the sub-list for method output_type
+	11, // [11:23] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_volease_v1_agent_proto_init() }
@@ -1273,7 +1825,7 @@ func file_volease_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volease_v1_agent_proto_rawDesc), len(file_volease_v1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

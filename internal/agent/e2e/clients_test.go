@@ -3,13 +3,13 @@ package e2e
 
 import (
 	"fmt"
-	"io"
-	"net/http"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -20,13 +20,12 @@ import (
 
 func TestClients(t *testing.T) {
 	runSubtests(t, map[string]func(*testing.T, *cluster){
-		"curl":               func(t *testing.T, c *cluster) { testCommandLineClient(t, c, buildCurlCommand) },
-		"grpcurl":            func(t *testing.T, c *cluster) { testCommandLineClient(t, c, buildGrpcurlCommand) },
-		"JSON errors":        testJSONErrors,
-		"time namespace":     testTimeNamespace,
-		"C example":          testCExample,
-		"Go example":         testGoExample,
-		"Go example fencing": testGoExampleFencing,
+		"curl":           func(t *testing.T, c *cluster) { testCommandLineClient(t, c, buildCurlCommand) },
+		"grpcurl":        func(t *testing.T, c *cluster) { testCommandLineClient(t, c, buildGrpcurlCommand) },
+		"JSON errors":    testJSONErrors,
+		"time namespace": testTimeNamespace,
+		"buffered Watch": testWatchAgeIncludesBufferedTime,
+		"C example":      testCExample,
 	})
 }
 
@@ -94,11 +93,45 @@ func testTimeNamespace(t *testing.T, c *cluster) {
 	if output, err := exec.Command(arguments[0], append(arguments[1:], "true")...).CombinedOutput(); err != nil {
 		t.Skipf("time namespaces are unavailable: %s", output)
 	}
-	curl := buildCurlCommand(t, c.startAgent(t, "a").socket, "Acquire", fmt.Sprintf(`{"volumeIds": [%q]}`, c.createVolume(t)))
-	output := testenv.RunCommand(t, testTimeout, exec.Command(arguments[0], append(arguments[1:], curl.Args...)...))
-	if !strings.Contains(output, "validForMs") || strings.Contains(output, "deadline") {
-		t.Errorf("response = %s, expected a duration and no host deadline", output)
+	library := filepath.Join(t.TempDir(), "unshare_time.so")
+	testenv.RunCommand(t, testTimeout, exec.Command(testenv.RequireProgram(t, "cc"), "-shared", "-fPIC", "-o", library, "testdata/unshare_time.c"))
+	a := c.startAgent(t, "a")
+	for _, preloaded := range []string{"", library} {
+		curl := buildCurlCommand(t, a.socket, "Acquire", fmt.Sprintf(`{"volumeIds": [%q]}`, c.createVolume(t)))
+		command := exec.Command(arguments[0], slices.Concat(arguments[1:], []string{"env", "LD_PRELOAD=" + preloaded}, curl.Args)...)
+		output := testenv.RunCommand(t, testTimeout, command)
+		if !strings.Contains(output, "validForMs") || strings.Contains(output, "deadline") {
+			t.Errorf("response with LD_PRELOAD=%s is %s, expected a duration and no host deadline", preloaded, output)
+		}
 	}
+}
+
+// The client reads nothing while the volume changes hands, so old messages wait in its buffers.
+func testWatchAgeIncludesBufferedTime(t *testing.T, c *cluster) {
+	a := c.startAgent(t, "a")
+	volume := c.createVolume(t)
+	previous := c.startStandby(t, "previous", volume)()
+	sentAt := time.Now()
+	stream, err := a.Watch(newContext(t), &voleasev1.WatchRequest{VolumeIds: []string{volume}})
+	requireNoError(t, err)
+	time.Sleep(leaseDuration)
+	requireNoError(t, previous.lease.Release(newContext(t)))
+	c.startStandby(t, "current", volume)()
+	handedOverAt := time.Now()
+	outdatedCount := 0
+	for stream.Receive() {
+		observation := stream.Msg().Observations[0]
+		isFresh := sentAt.Add(time.Duration(observation.AskedAfterMs) * time.Millisecond).After(handedOverAt)
+		switch {
+		case observation.Server == "previous" && isFresh:
+			t.Fatalf("observation {%v} appears newer than the handover at %v", observation, handedOverAt.Sub(sentAt))
+		case observation.Server == "previous":
+			outdatedCount++
+		case observation.Server == "current" && isFresh && outdatedCount > 0:
+			return
+		}
+	}
+	t.Fatalf("Watch ended with error %v after %d outdated observations", stream.Err(), outdatedCount)
 }
 
 func testCExample(t *testing.T, c *cluster) {
@@ -133,105 +166,4 @@ func testCExample(t *testing.T, c *cluster) {
 	expectExitCode(t, primary, 0)
 	expectSubstrings(t, primary.GetOutput(), "released")
 	expectExitCode(t, a.Process, 0)
-}
-
-// replicaProcess is a running examples/replicated-volume.
-type replicaProcess struct {
-	*testenv.Process
-	url     string
-	restart func()
-}
-
-// startReplicas returns the primary and the secondary.
-func (c *cluster) startReplicas(t *testing.T) (primary, secondary *replicaProcess) {
-	t.Helper()
-	binary, volume := testenv.BuildBinary(t, "examples/replicated-volume"), c.createVolume(t)
-	startReplica := func(name, address, peer string) *replicaProcess {
-		directory, replica := t.TempDir(), &replicaProcess{url: "http://" + address}
-		replica.restart = func() {
-			replica.Process = testenv.StartProcess(t, exec.Command(binary, "-config", c.configFile, "-volume", volume,
-				"-name", name, "-data", directory, "-listen", address, "-peer", peer))
-			testenv.WaitUntil(t, testTimeout, name+" is listening", func() bool {
-				status, _ := replica.sendRequest(t, http.MethodGet, "/", "")
-				return status != 0
-			})
-		}
-		replica.restart()
-		return replica
-	}
-	first, second := testenv.FindFreeAddress(t).String(), testenv.FindFreeAddress(t).String()
-	primary = startReplica("a", first, second)
-	primary.WaitForOutput("primary with token", testTimeout)
-	return primary, startReplica("b", second, first)
-}
-
-// sendRequest returns the status 0 if there is no response.
-func (r *replicaProcess) sendRequest(t *testing.T, method, path, body string) (status int, responseBody string) {
-	t.Helper()
-	request, err := http.NewRequestWithContext(newContext(t), method, r.url+path, strings.NewReader(body))
-	requireNoError(t, err)
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	if err != nil {
-		return 0, ""
-	}
-	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
-	return response.StatusCode, string(data)
-}
-
-func (r *replicaProcess) expectWriteStatus(t *testing.T, data string, expected int) {
-	t.Helper()
-	if status, body := r.sendRequest(t, http.MethodPut, "/blocks/0", data); status != expected {
-		t.Fatalf("write of %q returned %d %q, expected %d", data, status, body, expected)
-	}
-}
-
-func (r *replicaProcess) expectBlock(t *testing.T, expected string) {
-	t.Helper()
-	if status, body := r.sendRequest(t, http.MethodGet, "/blocks/0", ""); status != http.StatusOK || body != expected {
-		t.Fatalf("read returned %d %q, expected %q", status, body, expected)
-	}
-}
-
-func testGoExample(t *testing.T, c *cluster) {
-	a, b := c.startReplicas(t)
-	a.expectWriteStatus(t, "first", http.StatusOK)
-	b.expectWriteStatus(t, "refused", http.StatusServiceUnavailable)
-	a.Kill()
-	b.WaitForOutput("primary with token", testTimeout)
-	b.expectBlock(t, "first")
-	a.restart()
-	b.expectWriteStatus(t, "second", http.StatusOK)
-	b.Signal(syscall.SIGTERM)
-	expectExitCode(t, b.Process, 0)
-	a.WaitForOutput("primary with token", testTimeout)
-	a.expectBlock(t, "second")
-}
-
-// The primary is stopped with SIGSTOP and resumes after the takeover. Its write in flight,
-// which the test sends for it, is refused, also by a replica that has restarted since.
-func testGoExampleFencing(t *testing.T, c *cluster) {
-	a, b := c.startReplicas(t)
-	a.expectWriteStatus(t, "acknowledged", http.StatusOK)
-	_, token, _ := strings.Cut(a.GetOutput(), "primary with token ")
-	delayedWrite := "/replica/0?server=a&token=" + strings.Fields(token)[0]
-	if status, _ := b.sendRequest(t, http.MethodPost, delayedWrite, "acknowledged"); status != http.StatusOK {
-		t.Fatalf("a write with the current token returned %d", status)
-	}
-	a.Signal(syscall.SIGSTOP)
-	b.WaitForOutput("primary with token", testTimeout)
-	cutNetwork(t, a.Process)
-	a.Signal(syscall.SIGCONT)
-	if status, _ := a.sendRequest(t, http.MethodGet, "/blocks/0", ""); status != http.StatusServiceUnavailable {
-		t.Errorf("a read on the old primary returned %d", status)
-	}
-	a.expectWriteStatus(t, "stale", http.StatusServiceUnavailable)
-	b.Kill()
-	b.restart()
-	if status, _ := b.sendRequest(t, http.MethodPost, delayedWrite, "stale"); status != http.StatusConflict {
-		t.Errorf("a write with the old token returned %d, expected %d", status, http.StatusConflict)
-	}
-	b.WaitForOutput("primary with token", testTimeout)
-	b.expectBlock(t, "acknowledged")
 }

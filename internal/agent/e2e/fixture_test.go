@@ -57,7 +57,11 @@ func startCluster(t testing.TB, leaseDuration time.Duration) *cluster {
 func runSubtests(t *testing.T, tests map[string]func(*testing.T, *cluster)) {
 	t.Helper()
 	t.Parallel()
-	c := startCluster(t, leaseDuration)
+	startCluster(t, leaseDuration).runInParallel(t, tests)
+}
+
+func (c *cluster) runInParallel(t *testing.T, tests map[string]func(*testing.T, *cluster)) {
+	t.Helper()
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

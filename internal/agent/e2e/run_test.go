@@ -3,7 +3,6 @@ package e2e
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -153,10 +152,7 @@ func formatBlockCommand(verb string, block int) string {
 
 func (s *nbdServer) getURL() string { return "nbd+unix:///?socket=" + s.socket }
 
-func (s *nbdServer) isListening() bool {
-	connection, err := net.Dial("unix", s.socket)
-	return err == nil && connection.Close() == nil
-}
+func (s *nbdServer) isListening() bool { return canConnect("unix", s.socket) }
 
 func (s *nbdServer) listWrites() []nbdWrite {
 	s.mutex.Lock()

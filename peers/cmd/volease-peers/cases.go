@@ -46,6 +46,8 @@ var benchmarkCases = []benchmarkCase{
 	{"volease", voleasesystem.Options{}.Start, makeFleet(4000, 500), "acquire,hold,lookup,hot,handover,takeover"},
 	{"etcd", etcdsystem.LeasePerServer.Start, makeFleet(4000, 500), "acquire,hold,lookup,handover,takeover"},
 	{"etcd-connection-per-server", etcdsystem.ConnectionPerServer.Start, makeFleet(4000, 500), "acquire,hold"},
+	{"volease-process-per-server", voleasesystem.StartFleet, makeFleet(4000, 500), "acquire,hold,standby"},
+	{"etcd-process-per-server", etcdsystem.StartFleet, makeFleet(4000, 500), "acquire,hold,standby"},
 	// Neither a lease per volume nor Redlock can renew 2 million leases every 3 s.
 	{"etcd-lease-per-volume", etcdsystem.LeasePerVolume.Start, makeFleet(200, 500), "acquire,hold,takeover"},
 	{"redlock", redlocksystem.Start, makeFleet(1000, 500), "acquire,hold"},
@@ -55,7 +57,7 @@ var benchmarkCases = []benchmarkCase{
 	{"etcd-2s", etcdsystem.LeasePerServer.Start, makeShortLeaseFleet(2 * time.Second), "acquire,hold,freeze"},
 	{"etcd-1s", etcdsystem.LeasePerServer.Start, makeShortLeaseFleet(time.Second), "acquire,hold,freeze"},
 
-	{"volease-standbys", voleasesystem.Options{}.Start, makeFleet(4000, 500), "acquire,standby,takeover"},
+	{"volease-standbys", voleasesystem.Options{}.Start, makeFleet(4000, 500), "acquire,standby,lookup,takeover"},
 	{"volease-one-client", voleasesystem.Options{SharesOneClient: true}.Start, makeFleet(4000, 500), "acquire,hold"},
 	{"volease-churn", voleasesystem.Options{}.Start, makeChurnFleet(), "acquire,churn"},
 	{"volease-400x500", voleasesystem.Options{}.Start, makeFleet(400, 500), "acquire,hold"},

@@ -23,14 +23,17 @@ const (
 )
 
 // flooder is a transport.Handler that retries prepares and lookups of held volumes at one
-// acceptor of the benchmark's own cluster, at a fixed rate. It ignores every reply's advice.
+// acceptor of the benchmark's own cluster, at a fixed rate. It has no window.
 // Its datagrams are signed in advance, so that a few cores can overload an acceptor.
 type flooder struct {
 	loop     *transport.Loop
 	endpoint *wire.Endpoint
 	target   netip.AddrPort
-	requests []transport.Datagram
-	reply    wire.Message
+	// requests holds the operations, signed under header.
+	header     wire.Header
+	operations [requestsPerFlooder][]wire.Entry
+	requests   []transport.Datagram
+	reply      wire.Message
 
 	// Only the loop goroutine uses these fields.
 	datagramsPerSecond float64
@@ -48,28 +51,44 @@ func (f *flooder) Send(class transport.Class, _ netip.AddrPort, payload []byte) 
 // newFlooder returns a flooder whose datagrams alternate between the two classes, and hold
 // operationCount operations each.
 func newFlooder(clusterMap *placement.Map, keys *keyring.Keyring, target placement.Acceptor, operationCount int, drawVolume func() placement.VolumeID) (*flooder, error) {
-	f := &flooder{target: target.Address}
+	f := &flooder{target: target.Address, header: wire.Header{Class: transport.ClassAcquisition, Receiver: wire.NodeID(target.ID), MapVersion: clusterMap.Version, Packet: 1}}
 	identity := wire.Identity{Name: "flooder"}
 	_, _ = rand.Read(identity.Sender[:]) // It never fails.
 	f.endpoint = wire.NewEndpoint(identity, keys, f)
-	for index := range requestsPerFlooder {
-		class, kind := transport.ClassAcquisition, wire.KindPrepare
-		if index%2 == 1 {
-			class, kind = transport.ClassLookup, wire.KindLocate
-		}
-		batch := f.endpoint.BeginRequest(target.Address, wire.Header{Class: class, Receiver: wire.NodeID(target.ID), MapVersion: clusterMap.Version})
+	for index := range f.operations {
 		for handle := range uint32(operationCount) {
 			volume, err := clusterMap.Resolve(drawVolume())
 			if err != nil {
 				return nil, err
 			}
-			batch.Append(&wire.Entry{Kind: kind, Key: volume.Key, Cell: volume.Cell, Epoch: clusterMap.Cells[volume.Cell].Epoch, Handle: handle, Counter: 1})
+			entry := wire.Entry{Kind: wire.KindLocate, Key: volume.Key, Cell: volume.Cell, Epoch: clusterMap.Cells[volume.Cell].Epoch, Handle: handle, Counter: 1}
+			if index%2 == 0 {
+				entry.Kind = wire.KindPrepare
+				entry.Flags = wire.FlagTry
+			}
+			f.operations[index] = append(f.operations[index], entry)
 		}
-		batch.Finish()
 	}
+	f.signRequests()
 	var err error
 	f.loop, err = transport.Listen(transport.Config{Address: netip.MustParseAddrPort("127.0.0.1:0"), Clock: clock.NewAcceptorClock()})
 	return f, err
+}
+
+func (f *flooder) signRequests() {
+	f.requests = nil
+	for _, entries := range f.operations {
+		header := f.header
+		if entries[0].Kind == wire.KindLocate {
+			header.Class = transport.ClassLookup
+			header.Layer = wire.LayerLookup
+		}
+		batch := f.endpoint.BeginRequest(f.target, header)
+		for index := range entries {
+			batch.Append(&entries[index])
+		}
+		batch.Finish()
+	}
 }
 
 func (f *flooder) setRate(datagramsPerSecond float64) error {
@@ -78,14 +97,18 @@ func (f *flooder) setRate(datagramsPerSecond float64) error {
 	})
 }
 
-// Receive counts the answers that name the holder, which is what each request must get.
+// Receive counts the answers that report a holder, which is what each request must get.
 func (f *flooder) Receive(_ clock.Instant, datagram transport.Datagram) {
 	if !f.endpoint.Open(datagram, &f.reply) {
 		return
 	}
+	if f.reply.Layer == wire.LayerLease && f.reply.Session != f.header.Session {
+		f.header.Session = f.reply.Session
+		f.signRequests()
+	}
 	count := int64(0)
 	for f.reply.Next() {
-		if kind := f.reply.Entry.Kind; kind == wire.KindBusy || kind == wire.KindLocated {
+		if entry := &f.reply.Entry; (entry.Kind == wire.KindPrepared && entry.Flags.Has(wire.FlagBusy)) || entry.Kind == wire.KindLocated {
 			count++
 		}
 	}

@@ -69,7 +69,7 @@ func (s *storm) stopFlooders() {
 
 // measure prints the results, and returns an error for each requirement that is missed.
 func (s *storm) measure(ctx context.Context) error {
-	memoryBefore, err := process.GetResidentBytes(s.system.ListProcessIDs()...)
+	memoryBefore, err := process.ReadMemory(s.system.ListProcessIDs()...)
 	if err != nil {
 		return err
 	}
@@ -89,20 +89,20 @@ func (s *storm) measure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	memoryAfter, err := process.GetResidentBytes(s.system.ListProcessIDs()...)
+	memoryAfter, err := process.ReadMemory(s.system.ListProcessIDs()...)
 	lostCount, overlapCount := s.system.Ledger.CountLostLeases(), s.system.Ledger.GetOverlapCount()
 	offeredFactor, throughputShare := overload.offered/capacity, overload.answered/capacity
 
 	slices.Sort(latencies)
 	fmt.Printf("capacity_per_s %.0f\noffered_factor %.1f\nthroughput_share %.2f\n", capacity, offeredFactor, throughputShare)
 	fmt.Printf("acquisition_p50_ms %d\nacquisition_max_ms %d\n", latencies[len(latencies)/2].Milliseconds(), slices.Max(latencies).Milliseconds())
-	fmt.Printf("memory_growth_mib %d\nrecovery_ms %d\n", (memoryAfter-memoryBefore)>>20, recoveryTime.Milliseconds())
+	fmt.Printf("memory_growth_mib %d\nrecovery_ms %d\n", (memoryAfter.ResidentBytes-memoryBefore.ResidentBytes)>>20, recoveryTime.Milliseconds())
 	fmt.Printf("healthy_leases_lost %d\noverlaps %d\n", lostCount, overlapCount)
 	return errors.Join(err,
 		require(offeredFactor >= minOfferedShare*s.overloadFactor, "the senders did not reach --factor; give them more --senders and cores"),
 		require(lostCount == 0 && overlapCount == 0, "leases were lost or overlapped"),
 		require(throughputShare >= minThroughputShare, "the throughput fell below 80% of the capacity"),
-		require(memoryAfter-memoryBefore <= maxMemoryGrowth, "the acceptors' memory grew beyond their queue limits"),
+		require(memoryAfter.ResidentBytes-memoryBefore.ResidentBytes <= maxMemoryGrowth, "the acceptors' memory grew beyond their queue limits"),
 		require(recoveryTime <= maxRecoveryTime, "the latency was not normal within 5 s"))
 }
 

@@ -117,8 +117,12 @@ func (s *System) Acquire(server int, volumes []int) {
 	}
 }
 
-// AddStandby implements workload.FailoverSystem.
-func (s *System) AddStandby(server, volume int) { s.standbys[volume].Store(int32(server + 1)) }
+// AddStandbys implements workload.StandbySystem.
+func (s *System) AddStandbys(server int, volumes []int) {
+	for _, volume := range volumes {
+		s.standbys[volume].Store(int32(server + 1))
+	}
+}
 
 // StopServer implements workload.FailoverSystem.
 func (s *System) StopServer(server int) { s.isStopped[server].Store(true) }
@@ -167,13 +171,18 @@ func (s *System) serveAcquisitions() error {
 				isWaiting = false
 			}
 		}
-		if err := s.createKeys(batch); err != nil {
+		leases, err := s.createKeys(batch)
+		if err != nil {
 			return err
+		}
+		for index, item := range batch {
+			s.Ledger.RecordGrant(item.volume, item.server, leases[index])
 		}
 	}
 }
 
-func (s *System) createKeys(batch []acquisition) error {
+// createKeys returns the lease of each new key.
+func (s *System) createKeys(batch []acquisition) ([]*lease, error) {
 	request := &etcdserverpb.TxnRequest{}
 	leases := make([]*lease, len(batch))
 	for index, item := range batch {
@@ -181,7 +190,7 @@ func (s *System) createKeys(batch []acquisition) error {
 		if !s.pattern.isPerVolume {
 			leases[index] = s.leases[item.server].Load()
 		} else if leases[index], err = s.grantLease(item.volume, item.server); err != nil {
-			return err
+			return nil, err
 		}
 		put := &etcdserverpb.PutRequest{
 			Key: encodeKey(item.volume), Value: binary.BigEndian.AppendUint32(nil, uint32(item.server)), Lease: leases[index].id,
@@ -189,13 +198,7 @@ func (s *System) createKeys(batch []acquisition) error {
 		// An absent key compares as having lease 0, and every existing key has a lease.
 		appendIfLeaseIs(request, put.Key, 0, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: put}})
 	}
-	if err := s.commit(request); err != nil {
-		return err
-	}
-	for index, item := range batch {
-		s.Ledger.RecordGrant(item.volume, item.server, leases[index])
-	}
-	return nil
+	return leases, s.commit(request)
 }
 
 // appendIfLeaseIs adds a nested transaction, so that each key has its own condition.
@@ -227,12 +230,7 @@ func (s *System) watchDeletions() error {
 	if err != nil {
 		return err
 	}
-	err = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
-		CreateRequest: &etcdserverpb.WatchCreateRequest{
-			Key: encodeKey(0), RangeEnd: encodeKey(s.CountAllVolumes()),
-			Filters: []etcdserverpb.WatchCreateRequest_FilterType{etcdserverpb.WatchCreateRequest_NOPUT},
-		},
-	}})
+	err = stream.Send(buildDeletionWatch(encodeKey(0), encodeKey(s.CountAllVolumes())))
 	for err == nil {
 		var response *etcdserverpb.WatchResponse
 		response, err = stream.Recv()
@@ -244,6 +242,16 @@ func (s *System) watchDeletions() error {
 		}
 	}
 	return err
+}
+
+// buildDeletionWatch returns the request to watch key or, unless rangeEnd is nil, the keys from there to rangeEnd.
+func buildDeletionWatch(key, rangeEnd []byte) *etcdserverpb.WatchRequest {
+	return &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
+		CreateRequest: &etcdserverpb.WatchCreateRequest{
+			Key: key, RangeEnd: rangeEnd,
+			Filters: []etcdserverpb.WatchCreateRequest_FilterType{etcdserverpb.WatchCreateRequest_NOPUT},
+		},
+	}}
 }
 
 // serveLookups runs until the process exits, so that every callback is called.

@@ -37,7 +37,11 @@ func (g *Group) Start(environment []string, arguments ...string) error {
 	if _, err := exec.LookPath(arguments[0]); err != nil {
 		return err
 	}
-	command := NewCommand(g.CPUList, arguments...)
+	return g.StartCommand(environment, NewCommand(g.CPUList, arguments...))
+}
+
+// StartCommand is Start for a result of NewCommand.
+func (g *Group) StartCommand(environment []string, command *exec.Cmd) error {
 	command.Env = append(os.Environ(), environment...)
 	if err := command.Start(); err != nil {
 		return err
@@ -59,7 +63,9 @@ func (g *Group) ListProcessIDs() []int {
 func (g *Group) Kill() {
 	for _, command := range g.commands {
 		_ = command.Process.Kill() // It fails only if the process has already exited.
-		_ = command.Wait()         // The error is the signal just sent.
+	}
+	for _, command := range g.commands {
+		_ = command.Wait() // The error is the signal just sent.
 	}
 	g.commands = nil
 }
@@ -80,19 +86,27 @@ func GetCPUTime(processIDs ...int) (time.Duration, error) {
 	return total, nil
 }
 
-// GetResidentBytes returns the sum of the resident set sizes of the processes.
-func GetResidentBytes(processIDs ...int) (int, error) {
-	total := 0
+// Memory is the sum of the resident set sizes of some processes.
+type Memory struct {
+	ResidentBytes int
+	// AnonymousBytes excludes mapped files, such as the executable that all server processes share.
+	AnonymousBytes int
+}
+
+// ReadMemory returns the memory of the processes.
+func ReadMemory(processIDs ...int) (Memory, error) {
+	var total Memory
 	for _, id := range processIDs {
 		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", id))
 		if err != nil {
-			return 0, err
+			return Memory{}, err
 		}
-		var virtualPages, residentPages int
-		if _, err := fmt.Sscan(string(text), &virtualPages, &residentPages); err != nil {
-			return 0, fmt.Errorf("parse statm of process %d: %w", id, err)
+		var virtualPages, residentPages, filePages int
+		if _, err := fmt.Sscan(string(text), &virtualPages, &residentPages, &filePages); err != nil {
+			return Memory{}, fmt.Errorf("parse statm of process %d: %w", id, err)
 		}
-		total += residentPages * os.Getpagesize()
+		total.ResidentBytes += residentPages * os.Getpagesize()
+		total.AnonymousBytes += (residentPages - filePages) * os.Getpagesize()
 	}
 	return total, nil
 }

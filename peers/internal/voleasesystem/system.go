@@ -25,12 +25,16 @@ import (
 const (
 	lookupTimeout = 500 * time.Millisecond
 	startTimeout  = time.Minute
+	// serversPerRack is that of the reference fleet. A server's rack selects its tick slots.
+	serversPerRack = 80
 )
 
 // Options selects the shape of the clients.
 type Options struct {
 	// SharesOneClient makes all servers use one client, so there can be no failover.
 	SharesOneClient bool
+	// hasNoServers leaves the servers to other processes.
+	hasNoServers bool
 }
 
 // System implements workload.FailoverSystem.
@@ -83,7 +87,7 @@ func (o Options) StartSystem(ctx context.Context, environment workload.Environme
 }
 
 func (s *System) openClients(options Options) (err error) {
-	if s.lookupClient, err = s.openClient(bootstrap.LookupFile, "vm-host"); err != nil {
+	if s.lookupClient, err = openClient(s.Cluster.GetPath(bootstrap.LookupFile), "vm-host", 0); err != nil {
 		return err
 	}
 	s.VolumeIDs = make([]volease.VolumeID, s.CountAllVolumes())
@@ -94,13 +98,16 @@ func (s *System) openClients(options Options) (err error) {
 		}
 		return err
 	})
+	if options.hasNoServers {
+		return err
+	}
 	for index := 0; index < s.ServerCount && err == nil; index++ {
 		if index > 0 && options.SharesOneClient {
 			s.servers = append(s.servers, s.servers[0])
 			continue
 		}
 		var client *volease.Client
-		if client, err = s.openClient(bootstrap.ServerFile, strconv.Itoa(index)); err == nil {
+		if client, err = openServerClient(s.GetEndpoint(), index); err == nil {
 			s.servers = append(s.servers, &server{index: index, client: client, leaseSet: client.NewLeaseSet()})
 			go s.servers[index].recordGrants(s.Environment)
 		}
@@ -108,8 +115,12 @@ func (s *System) openClients(options Options) (err error) {
 	return err
 }
 
-func (s *System) openClient(configFile, name string) (*volease.Client, error) {
-	config, err := volease.LoadConfig(s.Cluster.GetPath(configFile))
+func openServerClient(configPath string, index int) (*volease.Client, error) {
+	return openClient(configPath, strconv.Itoa(index), index/serversPerRack)
+}
+
+func openClient(configPath, name string, rack int) (*volease.Client, error) {
+	config, err := volease.LoadConfig(configPath)
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +130,7 @@ func (s *System) openClient(configFile, name string) (*volease.Client, error) {
 		return nil, err
 	}
 	config.Name, config.Listen, config.Logger = name, address.String(), slog.New(slog.DiscardHandler)
+	config.Location = fmt.Sprintf("%s/r%d", placement.GetPod(config.Location), rack)
 	client, err := volease.Open(config)
 	if err != nil {
 		return nil, fmt.Errorf("open client %s: %w", name, err)
@@ -127,16 +139,14 @@ func (s *System) openClient(configFile, name string) (*volease.Client, error) {
 }
 
 // Acquire implements workload.System.
-func (s *System) Acquire(server int, volumes []int) {
-	for _, volume := range volumes {
-		s.AddStandby(server, volume)
-	}
-}
+func (s *System) Acquire(server int, volumes []int) { s.AddStandbys(server, volumes) }
 
-// AddStandby implements workload.FailoverSystem.
-func (s *System) AddStandby(server, volume int) {
-	if err := s.servers[server].leaseSet.Add(s.VolumeIDs[volume]); err != nil {
-		s.Fail(err)
+// AddStandbys implements workload.StandbySystem.
+func (s *System) AddStandbys(server int, volumes []int) {
+	for _, volume := range volumes {
+		if err := s.servers[server].leaseSet.Add(s.VolumeIDs[volume]); err != nil {
+			s.Fail(err)
+		}
 	}
 }
 

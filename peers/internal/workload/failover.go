@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	drainServerCount = 5
 	// handoverInterval lets all processes go to sleep between two handovers.
 	handoverInterval = 2 * time.Millisecond
-	// A new volease standby costs about 60 us, and all servers share the client's cores.
+	// All servers share the client's cores.
 	standbysPerSecond = 60_000
 	// A standby is in its holder's pod of serversPerPod, as in the reference fleet.
 	serversPerPod       = 800
@@ -30,15 +31,21 @@ func (r *Run) addStandbys(ctx context.Context, volumes []int) error {
 	if r.ServerCount < r.FailingServerCount+handoverServerCount+drainServerCount {
 		return fmt.Errorf("%d servers are too few for failover", r.ServerCount)
 	}
-	start, addedCount := time.Now(), 0
+	volumesByStandby := map[int][]int{}
 	for _, volume := range volumes {
-		if r.hasStandby[volume] {
-			continue
+		if !r.hasStandby[volume] {
+			r.hasStandby[volume] = true
+			standby := r.drawStandby(volume / r.VolumesPerServer)
+			volumesByStandby[standby] = append(volumesByStandby[standby], volume)
 		}
-		r.hasStandby[volume] = true
-		r.failover.AddStandby(r.drawStandby(volume/r.VolumesPerServer), volume)
-		if addedCount++; addedCount%1000 == 0 {
-			time.Sleep(time.Duration(addedCount)*time.Second/standbysPerSecond - time.Since(start))
+	}
+	start := time.Now()
+	addedCount := 0
+	for standby, added := range volumesByStandby {
+		r.standbys.AddStandbys(standby, added)
+		addedCount += len(added)
+		if err := Sleep(ctx, time.Duration(addedCount)*time.Second/standbysPerSecond-time.Since(start)); err != nil {
+			return err
 		}
 	}
 	if addedCount == 0 {
@@ -94,10 +101,19 @@ func (r *Run) measureReleases(ctx context.Context, name string, volumes []int, b
 func (r *Run) measureTakeover(ctx context.Context) error {
 	lags := make([]time.Duration, r.FailingServerCount*r.VolumesPerServer)
 	_, err := r.stopServersAndWait(ctx, func(grant ledger.Grant) { lags[grant.Volume] = grant.Gap })
-	if err == nil {
-		r.reportPercentiles("takeover_lag", lags)
+	if err != nil {
+		return err
 	}
-	return err
+	// A server that stops with a renewal in flight leaves records that outlast its deadline by a renewal interval.
+	lateServerCount := 0
+	for serverLags := range slices.Chunk(lags, r.VolumesPerServer) {
+		if slices.Min(serverLags) > r.RenewInterval {
+			lateServerCount++
+		}
+	}
+	r.Report("takeover_late_servers", float64(lateServerCount))
+	r.reportPercentiles("takeover_lag", lags)
+	return nil
 }
 
 // measureFreeze measures the time from the fault until a lookup names the new holder. Each

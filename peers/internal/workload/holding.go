@@ -17,7 +17,11 @@ const (
 
 // measureAcquisition gives every server its volumes. The cost includes the renewals of the
 // leases already granted, and the memory includes the garbage that loading leaves.
-func (r *Run) measureAcquisition(ctx context.Context) error {
+func (r *Run) measureAcquisition(ctx context.Context) (err error) {
+	r.initialUsage, err = r.readUsage()
+	if err != nil {
+		return err
+	}
 	used, err := r.measureUsage(func() error {
 		return RunParallel(r.ServerCount, max(1, acquisitionsInFlight/r.VolumesPerServer), func(server int) error {
 			return r.acquireAndWait(ctx, server, listRange(server*r.VolumesPerServer, r.VolumesPerServer))
@@ -33,10 +37,23 @@ func (r *Run) measureAcquisition(ctx context.Context) error {
 	r.Report("acquire_client_us", used.clientCPU.Seconds()*1e6/count)
 
 	// A new volease lease needs a few renewals to reach its full duration.
-	settling, err := r.measureUsage(func() error { return Sleep(ctx, r.RenewInterval) })
-	r.Report("cluster_bytes_per_lease", float64(used.clusterBytes+settling.clusterBytes)/count)
-	r.Report("client_bytes_per_lease", float64(used.clientBytes+settling.clientBytes)/count)
-	return err
+	if err := Sleep(ctx, r.RenewInterval); err != nil {
+		return err
+	}
+	return r.reportMemory("bytes_per_lease")
+}
+
+// reportMemory reports the growth of memory since before the first acquisition, per held volume.
+func (r *Run) reportMemory(suffix string) error {
+	used, err := r.measureUsageSince(r.initialUsage)
+	if err != nil {
+		return err
+	}
+	count := float64(r.CountHeldVolumes())
+	r.Report("cluster_"+suffix, float64(used.clusterBytes)/count)
+	r.Report("client_"+suffix, float64(used.clientBytes)/count)
+	r.Report("total_"+suffix, float64(used.clusterBytes+used.clientBytes)/count)
+	return nil
 }
 
 func (r *Run) acquireAndWait(ctx context.Context, server int, volumes []int) error {
@@ -60,16 +77,18 @@ func (r *Run) measureHolding(ctx context.Context) error {
 	return nil
 }
 
-// measureStandbys gives every volume a standby, and measures the CPU of that steady state.
+// measureStandbys gives every volume a standby, and measures the CPU and the memory of that steady state.
 func (r *Run) measureStandbys(ctx context.Context) error {
 	if err := r.addStandbys(ctx, listRange(0, r.CountHeldVolumes())); err != nil {
 		return err
 	}
 	used, err := r.measureUsage(func() error { return Sleep(ctx, r.Duration) })
-	if err == nil {
-		r.Report("hold_with_standbys_cores", used.getCoreSeconds()/used.elapsed.Seconds())
+	if err != nil {
+		return err
 	}
-	return err
+	r.Report("hold_with_standbys_cores", used.getCoreSeconds()/used.elapsed.Seconds())
+	r.Report("hold_with_standbys_client_cores", used.clientCPU.Seconds()/used.elapsed.Seconds())
+	return r.reportMemory("with_standby_bytes_per_lease")
 }
 
 // measureChurn acquires and releases ChurnVolumeCount new volumes at a fixed rate, and

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"strconv"
 	"strings"
@@ -35,6 +36,15 @@ func (r *Run) startProfiles(phase string) (stop func() error, err error) {
 		pprof.StopCPUProfile()
 		err := perf.Process.Signal(os.Interrupt)
 		_ = perf.Wait() // perf ends by raising the signal again.
-		return errors.Join(err, file.Close())
+		return errors.Join(err, file.Close(), r.writeHeapProfile(phase))
 	}, nil
+}
+
+func (r *Run) writeHeapProfile(phase string) error {
+	file, err := os.Create(filepath.Join(r.ProfileDirectory, phase+"-client-heap.pprof"))
+	if err != nil {
+		return err
+	}
+	runtime.GC() // The profile is that of the last collection.
+	return errors.Join(pprof.WriteHeapProfile(file), file.Close())
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/jinhae-cloud/volease/peers/internal/ledger"
 	"github.com/jinhae-cloud/volease/peers/internal/process"
 )
 
@@ -26,12 +27,14 @@ type Run struct {
 	// ProfileDirectory, if set, receives the CPU profiles of each phase.
 	ProfileDirectory string
 
+	standbys   StandbySystem
 	failover   FailoverSystem
 	hasStandby []bool
+	// initialUsage is the usage before the first acquisition.
+	initialUsage usage
 }
 
-// phases maps each phase name to its implementation. All but acquire and hold need a
-// FailoverSystem.
+// phases maps each phase name to its implementation.
 var phases = map[string]func(*Run, context.Context) error{
 	"acquire":  (*Run).measureAcquisition,
 	"hold":     (*Run).measureHolding,
@@ -47,14 +50,15 @@ var phases = map[string]func(*Run, context.Context) error{
 // RunPhases runs the named phases in order. The first one must be acquire. It fails if two
 // terms overlapped; lost leases are a result, not a failure.
 func (r *Run) RunPhases(ctx context.Context, names []string) error {
+	r.standbys, _ = r.System.(StandbySystem)
 	r.failover, _ = r.System.(FailoverSystem)
 	r.hasStandby = make([]bool, r.CountHeldVolumes())
 	for index, name := range names {
 		if phases[name] == nil || (index == 0) != (name == "acquire") {
 			return fmt.Errorf("phase %d is %q; expected acquire, followed by other known phases", index+1, name)
 		}
-		if r.failover == nil && name != "acquire" && name != "hold" {
-			return fmt.Errorf("phase %q needs standbys and lookups, which this system lacks", name)
+		if !r.supportsPhase(name) {
+			return fmt.Errorf("phase %q needs standbys or lookups, which this case lacks", name)
 		}
 	}
 	var err error
@@ -71,6 +75,17 @@ func (r *Run) RunPhases(ctx context.Context, names []string) error {
 		err = errors.Join(err, fmt.Errorf("%d terms overlapped", overlapCount))
 	}
 	return err
+}
+
+func (r *Run) supportsPhase(name string) bool {
+	switch name {
+	case "acquire", "hold":
+		return true
+	case "standby":
+		return r.standbys != nil
+	default:
+		return r.failover != nil
+	}
 }
 
 func (r *Run) runPhase(ctx context.Context, name string) (err error) {
@@ -90,7 +105,7 @@ func (r *Run) runPhase(ctx context.Context, name string) (err error) {
 	return context.Cause(ctx)
 }
 
-// usage is the time and memory that the cluster and the client process have used.
+// usage is the time and memory that the cluster and the clients have used.
 type usage struct {
 	elapsed, clusterCPU, clientCPU time.Duration
 	clusterBytes, clientBytes      int
@@ -98,14 +113,22 @@ type usage struct {
 
 func (u usage) getCoreSeconds() float64 { return (u.clusterCPU + u.clientCPU).Seconds() }
 
+// readUsage sets elapsed to a reading of the reference clock.
 func (r *Run) readUsage() (usage, error) {
-	var current usage
-	var errs [4]error
 	cluster := r.System.ListProcessIDs()
+	clients := []int{os.Getpid()}
+	if lister, hasProcesses := r.System.(ClientLister); hasProcesses {
+		clients = lister.ListClientProcessIDs()
+	}
+	current := usage{elapsed: ledger.Now()}
+	var clusterMemory, clientMemory process.Memory
+	var errs [4]error
 	current.clusterCPU, errs[0] = process.GetCPUTime(cluster...)
-	current.clientCPU, errs[1] = process.GetCPUTime(os.Getpid())
-	current.clusterBytes, errs[2] = process.GetResidentBytes(cluster...)
-	current.clientBytes, errs[3] = process.GetResidentBytes(os.Getpid())
+	current.clientCPU, errs[1] = process.GetCPUTime(clients...)
+	clusterMemory, errs[2] = process.ReadMemory(cluster...)
+	clientMemory, errs[3] = process.ReadMemory(clients...)
+	current.clusterBytes = clusterMemory.ResidentBytes // etcd maps its database.
+	current.clientBytes = clientMemory.AnonymousBytes
 	return current, errors.Join(errs[:]...)
 }
 
@@ -115,14 +138,16 @@ func (r *Run) measureUsage(work func() error) (usage, error) {
 	if err != nil {
 		return usage{}, err
 	}
-	start := time.Now()
 	if err := work(); err != nil {
 		return usage{}, err
 	}
-	elapsed := time.Since(start)
+	return r.measureUsageSince(before)
+}
+
+func (r *Run) measureUsageSince(before usage) (usage, error) {
 	after, err := r.readUsage()
 	return usage{
-		elapsed: elapsed, clusterCPU: after.clusterCPU - before.clusterCPU, clientCPU: after.clientCPU - before.clientCPU,
+		elapsed: after.elapsed - before.elapsed, clusterCPU: after.clusterCPU - before.clusterCPU, clientCPU: after.clientCPU - before.clientCPU,
 		clusterBytes: after.clusterBytes - before.clusterBytes, clientBytes: after.clientBytes - before.clientBytes,
 	}, err
 }

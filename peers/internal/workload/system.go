@@ -1,6 +1,6 @@
 // Package workload applies the same load to every lease service, and measures it. A run is
-// a sequence of phases on one cluster. All storage servers are simulated in the calling
-// process, and CPU figures are the sum of that process and the cluster's processes.
+// a sequence of phases on one cluster. The storage servers are simulated in the calling process,
+// unless the system is a ClientLister. CPU figures are the sum of the clients and the cluster.
 //
 // Volumes and servers are indexes. Volume v starts on server v / VolumesPerServer.
 package workload
@@ -58,11 +58,21 @@ type System interface {
 	Close()
 }
 
-// FailoverSystem is a System that also has standbys and lookups.
-type FailoverSystem interface {
+// ClientLister is a System whose servers are processes of their own.
+type ClientLister interface {
+	ListClientProcessIDs() []int
+}
+
+// StandbySystem is a System that also has standbys.
+type StandbySystem interface {
 	System
-	// AddStandby makes server acquire volume when the current term ends.
-	AddStandby(server, volume int)
+	// AddStandbys makes server wait for the end of the current terms of volumes.
+	AddStandbys(server int, volumes []int)
+}
+
+// FailoverSystem is a StandbySystem with lookups, whose standbys acquire a volume when its term ends.
+type FailoverSystem interface {
+	StandbySystem
 	// Release starts to release volumes, and records that in the ledger.
 	Release(volumes []int)
 	// StopServer ends all activity of server without releasing anything.

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+
+	"github.com/jinhae-cloud/volease/replica"
+)
+
+// extentSize is the unit of resynchronization.
+const extentSize = 256 << 10
+
+// addPrimaryMethods adds the methods that the connector calls.
+func (s *server) addPrimaryMethods(mux *http.ServeMux) {
+	addMethod(mux, "read", func(_ context.Context, argument message, result *message) error {
+		term, volumeSize, err := s.checkRequest(argument.Token, argument.Offset, argument.Size)
+		if err != nil {
+			return err
+		}
+		result.Size = volumeSize
+		result.Data = make([]byte, argument.Size)
+		return term.Read(func() error {
+			_, err := s.data.ReadAt(result.Data, argument.Offset)
+			return err
+		})
+	})
+	addMethod(mux, "write", func(ctx context.Context, argument message, _ *message) error {
+		term, _, err := s.checkRequest(argument.Token, argument.Offset, int64(len(argument.Data)))
+		if err != nil {
+			return err
+		}
+		s.writeMutex.Lock()
+		defer s.writeMutex.Unlock()
+		writeLocal := func() error { return s.writeData(argument.Data, argument.Offset) }
+		return term.Write(ctx, writeLocal, func(ctx context.Context, session replica.Session) error {
+			return s.peer.mirrorWrite(ctx, session, argument.Data, argument.Offset)
+		})
+	})
+}
+
+// checkRequest returns the term with token, and the volume's size. A request for an earlier term has been
+// repeated since, and could overwrite later writes.
+func (s *server) checkRequest(token uint64, offset, size int64) (*replica.Term, int64, error) {
+	term := s.term.Load()
+	if term == nil || term.Lease().Token() != token {
+		return nil, 0, replica.ErrNotPrimary
+	}
+	volumeSize, err := s.getSize()
+	if err == nil && (offset < 0 || size < 0 || size > min(maxDataSize, volumeSize-offset)) {
+		err = fmt.Errorf("%w: %d bytes at offset %d of a volume of %d bytes", errInvalidRequest, size, offset, volumeSize)
+	}
+	return term, volumeSize, err
+}
+
+// resynchronizePeer copies the extents whose checksums differ. A real store would keep a bitmap of dirty extents.
+func (s *server) resynchronizePeer(ctx context.Context, session replica.Session) error {
+	size, err := s.getSize()
+	if err != nil {
+		return err
+	}
+	_, err = s.peer.call(ctx, "set-size", message{Session: session, Size: size})
+	buffer := make([]byte, extentSize)
+	for offset := int64(0); offset < size && err == nil; offset += extentSize {
+		err = s.resynchronizeExtent(ctx, session, buffer[:min(extentSize, size-offset)], offset)
+	}
+	return err
+}
+
+func (s *server) resynchronizeExtent(ctx context.Context, session replica.Session, buffer []byte, offset int64) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if _, err := s.data.ReadAt(buffer, offset); err != nil {
+		return err
+	}
+	checksum := sha256.Sum256(buffer)
+	other, err := s.peer.call(ctx, "get-checksum", message{Offset: offset, Size: int64(len(buffer))})
+	if err != nil || bytes.Equal(other.Data, checksum[:]) {
+		return err
+	}
+	return s.peer.mirrorWrite(ctx, session, buffer, offset)
+}

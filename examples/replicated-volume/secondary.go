@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/replica"
+)
+
+// addSecondaryMethods adds the methods that the other copy calls.
+func (s *server) addSecondaryMethods(mux *http.ServeMux) {
+	addMethod(mux, "get-generation", func(ctx context.Context, _ message, result *message) (err error) {
+		result.Generation, err = s.local.GetGeneration(ctx)
+		return err
+	})
+	addMethod(mux, "open-session", func(ctx context.Context, argument message, result *message) (err error) {
+		result.Session, err = s.local.OpenSession(ctx, argument.Token)
+		return err
+	})
+	addMethod(mux, "adopt-generation", func(ctx context.Context, argument message, _ *message) error {
+		return s.local.AdoptGeneration(ctx, argument.Session, argument.Generation)
+	})
+	addMethod(mux, "mirror-write", func(_ context.Context, argument message, _ *message) error {
+		return s.local.ApplyWrite(argument.Session, func() error { return s.writeData(argument.Data, argument.Offset) })
+	})
+	addMethod(mux, "set-size", func(_ context.Context, argument message, _ *message) error {
+		return s.local.ApplyWrite(argument.Session, func() error { return s.setSize(argument.Size) })
+	})
+	addMethod(mux, "get-checksum", func(_ context.Context, argument message, result *message) error {
+		hash := sha256.New()
+		_, err := io.Copy(hash, io.NewSectionReader(s.data, argument.Offset, argument.Size))
+		result.Data = hash.Sum(nil)
+		return err
+	})
+}
+
+// peerClient calls those methods. It implements replica.Peer.
+type peerClient struct {
+	address   string
+	timeout   time.Duration
+	transport *http.Transport
+}
+
+func (p *peerClient) call(ctx context.Context, method string, argument message) (message, error) {
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	return callMethod(ctx, p.transport, p.address, method, argument)
+}
+
+func (p *peerClient) GetGeneration(ctx context.Context) (volease.Generation, error) {
+	result, err := p.call(ctx, "get-generation", message{})
+	return result.Generation, err
+}
+
+func (p *peerClient) OpenSession(ctx context.Context, token uint64) (replica.Session, error) {
+	result, err := p.call(ctx, "open-session", message{Token: token})
+	return result.Session, err
+}
+
+func (p *peerClient) AdoptGeneration(ctx context.Context, session replica.Session, generation volease.Generation) error {
+	_, err := p.call(ctx, "adopt-generation", message{Session: session, Generation: generation})
+	return err
+}
+
+func (p *peerClient) mirrorWrite(ctx context.Context, session replica.Session, data []byte, offset int64) error {
+	_, err := p.call(ctx, "mirror-write", message{Session: session, Data: data, Offset: offset})
+	return err
+}

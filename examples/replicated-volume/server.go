@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/replica"
+)
+
+// server is one copy of the volume.
+type server struct {
+	name    string
+	address netip.AddrPort
+	peer    peerClient
+
+	local *replica.Copy
+	data  *os.File
+	// term is the latest term, or nil.
+	term atomic.Pointer[replica.Term]
+	// writeMutex gives both copies the same order of writes. A real store would lock ranges.
+	writeMutex sync.Mutex
+}
+
+func (s *server) openAndRun(ctx context.Context, shared *options, directory string, run func(context.Context) error) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	// This process is the sole writer: its disk writes are synchronous, and the other copy fences those in transit.
+	config := volease.Config{Name: s.name, SoleWriterFile: filepath.Join(directory, "volease.owner")}
+	var dialer net.Dialer
+	if s.address.IsValid() {
+		anyPort := netip.AddrPortFrom(s.address.Addr(), 0)
+		config.ServiceAddress = s.address.String()
+		config.Listen = anyPort.String()
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(anyPort)
+	}
+	s.peer.transport = &http.Transport{DialContext: dialer.DialContext}
+	client, err := shared.openClient(config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	s.local, err = replica.Open(replica.Config{
+		Client: client, Volume: shared.volume, Directory: directory, Logger: slog.Default(),
+		Peer: &s.peer, PeerTimeout: s.peer.timeout, Resynchronize: s.resynchronizePeer,
+	})
+	if err != nil {
+		return err
+	}
+	defer s.local.Close()
+	s.data, err = os.OpenFile(filepath.Join(directory, "data"), os.O_RDWR|os.O_CREATE|syscall.O_DSYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer s.data.Close()
+	return run(ctx)
+}
+
+func (s *server) createVolume(size int64) error {
+	currentSize, err := s.getSize()
+	if err != nil {
+		return err
+	}
+	if currentSize != 0 {
+		return fmt.Errorf("%s already has %d bytes", s.data.Name(), currentSize)
+	}
+	if err := s.setSize(size); err != nil {
+		return err
+	}
+	return s.local.Initialize()
+}
+
+func (s *server) promoteCopy(ctx context.Context) error {
+	size, err := s.getSize()
+	if err != nil {
+		return err
+	}
+	if size == 0 {
+		return fmt.Errorf("%s is empty, so it is not a copy of the volume", s.data.Name())
+	}
+	return s.local.Promote(ctx)
+}
+
+func (s *server) getSize() (int64, error) {
+	info, err := s.data.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (s *server) setSize(size int64) error { return errors.Join(s.data.Truncate(size), s.data.Sync()) }
+
+// writeData is durable when it returns.
+func (s *server) writeData(data []byte, offset int64) error {
+	_, err := s.data.WriteAt(data, offset)
+	return err
+}
+
+func (s *server) serve(ctx context.Context) error {
+	listener, err := net.Listen("tcp", s.address.String())
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	s.addPrimaryMethods(mux)
+	s.addSecondaryMethods(mux)
+	return serveWhileRunning(ctx, listener, mux, func(ctx context.Context) error {
+		return s.local.Run(ctx, func(ctx context.Context, term *replica.Term) error {
+			s.term.Store(term)
+			<-ctx.Done()
+			return nil
+		})
+	})
+}

@@ -1,0 +1,121 @@
+package volease
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+// Errors about generations.
+var (
+	// ErrStale means that the other replica has a higher generation, so this one may lack acknowledged writes.
+	// Acquire again after it has been resynchronized.
+	ErrStale = errors.New("volease: the volume has a higher generation than this replica")
+	// ErrInvalidGeneration means that Lease.PublishGeneration got a generation that is not from Generation.Next
+	// with the lease's token, or that the lease was acquired without WithReplica.
+	ErrInvalidGeneration = proposer.ErrInvalidGeneration
+)
+
+// Generation orders the two copies of a volume. Both begin with the zero value. Package replica takes all
+// the steps that docs/replicas.md requires; the calls here are for stores that cannot use it.
+type Generation struct {
+	// Token is that of the term that created the generation.
+	Token    uint64 `json:"token"`
+	Sequence uint64 `json:"sequence"`
+}
+
+// Next returns the generation to which the holder with token advances from g.
+func (g Generation) Next(token uint64) Generation {
+	next := g.convert().ComputeNext(token)
+	return Generation{Token: next.Token, Sequence: next.Sequence}
+}
+
+// String returns "token.sequence".
+func (g Generation) String() string { return fmt.Sprintf("%d.%d", g.Token, g.Sequence) }
+
+func (g Generation) convert() paxoslease.Generation {
+	return paxoslease.Generation{Token: g.Token, Sequence: g.Sequence, IsSet: true}
+}
+
+// Replica describes the copy for which a lease is requested.
+type Replica struct {
+	// Generation and IsSoleCopy are the values that the copy has stored durably.
+	Generation Generation
+	IsSoleCopy bool
+	// AskPeer returns the other replica's stored generation, read after the call began, at a time when no
+	// term of that replica can write any more. It is called on a goroutine of its own if the cell knows no
+	// generation, as for a new volume, and again for each further attempt. It must return when ctx ends.
+	AskPeer func(ctx context.Context) (Generation, error)
+	// IsForced grants the lease without proof, after one restart wait. Acknowledged writes may be lost. Only
+	// an operator may decide this, when the other copy is off and will be wiped. The holder must advance first.
+	IsForced bool
+}
+
+// WithReplica grants the lease only if the copy lacks no acknowledged write. The request ends with ErrStale, or
+// waits, otherwise. Cancel and repeat it whenever the stored generation changes.
+func WithReplica(replica Replica) AcquireOption {
+	return AcquireOption{func(claim *proposer.Claim) {
+		candidate := paxoslease.Candidate{Generation: replica.Generation.convert(), IsSoleCopy: replica.IsSoleCopy, IsForced: replica.IsForced}
+		claim.Replica = &proposer.Replica{Candidate: candidate}
+		if replica.AskPeer != nil {
+			lease := (*Lease)(claim.Listener.(*leaseListener))
+			claim.Replica.AskPeer = func(_ Instant, question proposer.PeerQuestion) { go lease.askPeer(question, replica.AskPeer) }
+		}
+	}}
+}
+
+// withoutGenerationCheck is for a holder that has no copy, and releases at once.
+func withoutGenerationCheck() AcquireOption {
+	return AcquireOption{func(claim *proposer.Claim) { claim.Replica = proposer.NewGuardReplica() }}
+}
+
+func (l *Lease) askPeer(question proposer.PeerQuestion, ask func(context.Context) (Generation, error)) {
+	ctx, cancel := context.WithTimeout(context.Background(), question.Deadline.Sub(l.client.Now()))
+	defer cancel()
+	generation, err := ask(ctx)
+	if err != nil {
+		l.client.config.Logger.Debug("the other replica did not report its generation", "volume", l.id, "error", err)
+		return
+	}
+	_ = l.client.submit(transport.ClassAcquisition, func(now Instant) { // Close ends the claim.
+		l.client.engine.ObservePeerGeneration(now, &l.claim, question, generation.convert())
+	})
+}
+
+// PublishGeneration returns nil once a majority of the cell has accepted generation, which this replica must
+// have stored durably. From then on the other replica cannot win, and this one may set its sole-copy flag.
+func (l *Lease) PublishGeneration(ctx context.Context, generation Generation) error {
+	err := l.publishToCell(ctx, generation)
+	if guard := l.getGuard(); guard != nil && err == nil {
+		return guard.publishToCell(ctx, generation) // G6
+	}
+	return err
+}
+
+func (l *Lease) publishToCell(ctx context.Context, generation Generation) error {
+	var result error
+	done := make(chan struct{})
+	err := l.client.submit(transport.ClassRenewal, func(now Instant) {
+		l.client.engine.PublishGeneration(now, &l.claim, generation.convert(), func(_ Instant, err error) {
+			result = err
+			close(done)
+		})
+	})
+	if err == nil {
+		err = l.client.waitFor(ctx, done)
+	}
+	if err != nil {
+		return err
+	}
+	if !errors.Is(result, proposer.ErrNotHeld) {
+		return result
+	}
+	if err := l.client.waitFor(ctx, l.Done()); err != nil {
+		return err
+	}
+	return l.Err()
+}

@@ -1,0 +1,93 @@
+package acceptor
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// censusPageSize bounds the entries of each table that one call of AppendCensusPage reads.
+const censusPageSize = 1024
+
+// MaxCensusPageRows bounds the rows of one page.
+const MaxCensusPageRows = 3 * censusPageSize
+
+// CensusRow describes one session, group or batch of expired leases. A server's rows add up.
+type CensusRow struct {
+	Server string
+	// SilentFor is the time since the session's last request. IsHeard is set unless it has missed a heartbeat.
+	SilentFor time.Duration
+	IsHeard   bool
+	Cell      placement.CellID
+	// RenewedCount and OverdueCount are the live records of a session that is heard, and of one that is not.
+	RenewedCount, OverdueCount int
+	// SettledCount is RenewedCount for a group that is old enough to have reached every member with a heartbeat.
+	SettledCount int
+	// ExpiredCount is the number of leases that expired, and VacantCount that of those without a later acceptance.
+	ExpiredCount, VacantCount int
+}
+
+// AppendCensusPage appends the rows of the page pageIndex, and reports whether further pages exist. The engine
+// may run between pages, so a record that changes its group meanwhile can be missed or counted twice.
+func (e *Engine) AppendCensusPage(now clock.Instant, pageIndex int, rows []CensusRow) ([]CensusRow, bool) {
+	sessions := e.sessions.all.Values
+	for _, s := range selectPage(sessions, pageIndex) {
+		if s != nil && s != e.sessions.nobody {
+			rows = append(rows, CensusRow{Server: s.name, SilentFor: now.Sub(s.heardAt), IsHeard: e.sessions.isHeard(now, s)})
+		}
+	}
+	groups := e.store.groups.all.Values
+	for _, g := range selectPage(groups, pageIndex) {
+		if g != nil && len(g.records) > 0 {
+			rows = append(rows, e.buildGroupRow(now, g))
+		}
+	}
+	batches := e.store.expiryLog.batches.Values
+	for _, batch := range selectPage(batches, pageIndex) {
+		if batch != nil {
+			rows = append(rows, CensusRow{
+				Server: batch.source.server, SilentFor: now.Sub(batch.heardAt), Cell: batch.source.cell,
+				ExpiredCount: batch.expiredCount, VacantCount: batch.vacantCount,
+			})
+		}
+	}
+	return rows, (pageIndex+1)*censusPageSize < max(len(sessions), len(groups), len(batches))
+}
+
+func selectPage[T any](values []T, pageIndex int) []T {
+	start := min(pageIndex*censusPageSize, len(values))
+	return values[start:min(start+censusPageSize, len(values))]
+}
+
+func (e *Engine) buildGroupRow(now clock.Instant, g *group) CensusRow {
+	row := CensusRow{Server: g.session.name, SilentFor: now.Sub(g.session.heardAt), IsHeard: e.sessions.isHeard(now, g.session), Cell: g.cell}
+	if !row.IsHeard {
+		row.OverdueCount = len(g.records)
+		return row
+	}
+	row.RenewedCount = len(g.records)
+	if now.Sub(g.createdAt) >= e.sessions.heartbeatTimeout {
+		row.SettledCount = len(g.records)
+	}
+	return row
+}
+
+// isHeard reports whether s has missed no heartbeat.
+func (t *sessionTable) isHeard(now clock.Instant, s *session) bool {
+	return now.Sub(s.heardAt) < t.heartbeatTimeout
+}
+
+// groupOrigin is what only the census needs to know about a group.
+type groupOrigin struct {
+	cell      placement.CellID
+	createdAt clock.Instant
+}
+
+// logAcceptance must follow each acceptance of key, whose record is now in g.
+func (s *store) logAcceptance(now clock.Instant, g *group, cell placement.CellID, key placement.VolumeKey) {
+	if g.createdAt == 0 {
+		g.groupOrigin = groupOrigin{cell, now}
+	}
+	s.expiryLog.clearVacancy(key)
+}

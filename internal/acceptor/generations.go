@@ -1,0 +1,139 @@
+package acceptor
+
+import (
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	// maxIdleGenerations is by how many the generations may outnumber the records before some are freed.
+	maxIdleGenerations = 1 << 20
+	// evictionProbeCount is the number of generations that each insertion then tries to free.
+	evictionProbeCount = 16
+)
+
+type storedGeneration struct {
+	paxoslease.GenerationRecord
+	// keepUntil is when every delayed renewal with a lower generation has expired (R8).
+	keepUntil clock.Instant
+}
+
+// generationTable holds the generations of the volumes that use them (G2). They outlive the records.
+type generationTable struct {
+	byKey map[placement.VolumeKey]storedGeneration
+	// epochs is indexed by cell, and describes clusterMap.
+	epochs     []paxoslease.EpochRange
+	clusterMap *placement.Map
+}
+
+func (t *generationTable) configure(id placement.MemberID, next *placement.Map) {
+	for index, cell := range next.Cells {
+		if index == len(t.epochs) {
+			t.epochs = append(t.epochs, paxoslease.EpochRange{First: cell.Epoch, Last: cell.Epoch})
+		} else if cell.Epoch != t.epochs[index].Last {
+			previousMembers := t.clusterMap.Cells[index].Members
+			t.epochs[index].Extend(paxoslease.CellChange{
+				Epoch:         cell.Epoch,
+				IsConsecutive: cell.Epoch == t.clusterMap.Version+1,
+				WasMember:     slices.Contains(previousMembers, id),
+				IsSmaller:     len(cell.Members) < len(previousMembers),
+			})
+		}
+	}
+	t.clusterMap = next
+}
+
+// evictIdle frees some generations of volumes without a record, if they outnumber the records by more than maxIdleCount.
+func (t *generationTable) evictIdle(now clock.Instant, records *table, maxIdleCount int) {
+	probeCount := 0
+	for key, stored := range t.byKey {
+		if len(t.byKey) <= records.count+maxIdleCount || probeCount == evictionProbeCount {
+			return
+		}
+		probeCount++
+		if record, _ := records.find(&key); record == nil && now >= stored.keepUntil {
+			delete(t.byKey, key)
+		}
+	}
+}
+
+// refuseIfStale refuses a prepare or a propose whose generation is too low, and reports whether it did (G3).
+func (e *Engine) refuseIfStale(request *wire.Entry) bool {
+	isCandidate := request.Kind == wire.KindPrepare || request.Kind == wire.KindPropose
+	if !isCandidate || !e.generations.byKey[request.Key].Refuses(request.Generation, request.Flags.Has(wire.FlagForced)) {
+		return false
+	}
+	e.refuse(request, wire.RefusalStaleGeneration)
+	return true
+}
+
+// describeHighestGeneration tells a forced prepare which token it must exceed (G5).
+func (e *Engine) describeHighestGeneration(request, answer *wire.Entry) {
+	if request.Flags.Has(wire.FlagForced) {
+		answer.Generation = e.generations.byKey[request.Key].Highest
+	}
+}
+
+// acceptGeneration applies G2 to a request that the loaded record has accepted, and completes answer.
+func (e *Engine) acceptGeneration(now clock.Instant, request, answer *wire.Entry) {
+	if !request.Generation.IsSet {
+		return
+	}
+	t := &e.generations
+	stored := t.byKey[request.Key]
+	isGuard := request.Flags.Has(wire.FlagGuard)
+	knownEpoch := request.Epoch
+	if isGuard {
+		knownEpoch = 0 // G6: epochs begin at 1.
+	}
+	if stored.ObserveAcceptance(request.Generation, knownEpoch, request.Kind == wire.KindRenew) {
+		if t.byKey == nil {
+			t.byKey = map[placement.VolumeKey]storedGeneration{}
+		}
+		stored.keepUntil = now.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration))
+		t.byKey[request.Key] = stored
+		t.evictIdle(now, &e.store.table, maxIdleGenerations)
+		e.waiters.removeStale(e.record.slot, stored.GenerationRecord)
+	}
+	answer.Generation = stored.GetKnown(t.epochs[request.Cell], request.Epoch)
+	if isGuard {
+		answer.Generation = stored.Highest
+	}
+	answer.Cell = request.Cell
+	answer.Epoch = request.Epoch
+}
+
+// waiterKey identifies a waiter by its record and its session's index.
+type waiterKey struct {
+	record  recordID
+	session uint32
+}
+
+// setCandidate stores what request states about the replica of the waiter with id.
+func (t *waiterTable) setCandidate(id waiterID, request *wire.Entry) {
+	w := t.get(id)
+	t.forgetCandidate(w)
+	if !request.Generation.IsSet && !request.Flags.Has(wire.FlagForced) {
+		return
+	}
+	if t.candidates == nil {
+		t.candidates = map[waiterKey]paxoslease.Candidate{}
+	}
+	t.candidates[waiterKey{w.record, w.session}] = paxoslease.Candidate{Generation: request.Generation, IsForced: request.Flags.Has(wire.FlagForced)}
+}
+
+func (t *waiterTable) forgetCandidate(w *waiter) {
+	delete(t.candidates, waiterKey{w.record, w.session})
+}
+
+// removeStale removes the waiters whose prepares known refuses, so that they delay nobody and are no standbys (G3).
+func (t *waiterTable) removeStale(stored *slot, known paxoslease.GenerationRecord) {
+	t.removeIf(stored, func(w *waiter) bool {
+		candidate := t.candidates[waiterKey{w.record, w.session}]
+		return w.kind != waiterBlocked && known.Refuses(candidate.Generation, candidate.IsForced)
+	})
+}

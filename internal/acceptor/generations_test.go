@@ -1,0 +1,46 @@
+package acceptor
+
+import (
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+func TestEvictionKeepsGenerationsInUse(t *testing.T) {
+	var records table
+	records.insert(slot{key: makeKey(0), state: stateUsed})
+	generations := generationTable{byKey: map[placement.VolumeKey]storedGeneration{makeKey(0): {}, makeKey(1): {keepUntil: 11}, makeKey(2): {keepUntil: 10}}}
+	generations.evictIdle(10, &records, 2)
+	if len(generations.byKey) != 3 {
+		t.Fatalf("%d generations remain without memory pressure, expected 3", len(generations.byKey))
+	}
+	generations.evictIdle(10, &records, 0)
+	if _, isKept := generations.byKey[makeKey(2)]; isKept || len(generations.byKey) != 2 {
+		t.Fatalf("generations are %v, expected the one with a record and the recent one", generations.byKey)
+	}
+}
+
+func TestCellChangesMakeGenerationsUnknown(t *testing.T) {
+	type members = []placement.MemberID
+	var generations generationTable
+	for _, step := range []struct {
+		name                          string
+		version, epoch, expectedFirst uint64
+		members, nextMembers          members
+	}{
+		{"outside", 1, 1, 1, members{2, 3, 4}, nil},
+		{"joining", 2, 2, 2, members{2, 3, 4}, members{1, 2, 3, 4, 5}},
+		{"joined", 3, 3, 3, members{1, 2, 3, 4, 5}, nil},
+		{"other cells change", 6, 3, 3, members{1, 2, 3, 4, 5}, nil},
+		{"shrinking", 7, 7, 3, members{1, 2, 3, 4, 5}, members{1, 2, 3}},
+		{"shrunk", 8, 8, 8, members{1, 2, 3}, nil},
+		{"replacing", 9, 9, 8, members{1, 2, 3}, members{1, 2, 4}},
+		{"replaced", 10, 10, 8, members{1, 2, 4}, nil},
+		{"skipped", 12, 12, 12, members{1, 2, 5}, nil},
+	} {
+		generations.configure(1, &placement.Map{Version: step.version, Cells: []placement.Cell{{Epoch: step.epoch, Members: step.members, NextMembers: step.nextMembers}}})
+		if epochs := generations.epochs[0]; epochs.First != step.expectedFirst || epochs.Last != step.epoch {
+			t.Fatalf("%s: epochs are %+v, expected %d to %d", step.name, epochs, step.expectedFirst, step.epoch)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package acceptor
+
+import (
+	"github.com/jinhae-cloud/volease/internal/channel"
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/timing"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	// maxCheckedStandbys bounds the standbys that one KindCheckStandby has asked.
+	maxCheckedStandbys = 4
+	// maxStandbyQuestions bounds the questions that are kept. Further checks time out.
+	maxStandbyQuestions = 1 << 20
+)
+
+// standbyQuestion is a holder's question whether one standby still runs.
+type standbyQuestion struct {
+	holder, standby *session
+	record          recordID
+	// handle and nonce are those of the holder's request.
+	handle  uint32
+	nonce   uint64
+	askedAt clock.Instant
+}
+
+// standbyChecker asks standbys on behalf of holders (S8). One datagram serves all holders that wait for the
+// same server, where asking directly would cost a drain or a fail-back one for each pair of servers.
+type standbyChecker struct {
+	table                *table
+	waiters              *waiterTable
+	pingLane, answerLane *channel.Lane
+	// questions is in order of arrival. firstID is the ID of the first, and the others follow.
+	questions []standbyQuestion
+	firstID   uint32
+}
+
+func (c *standbyChecker) find(id uint32) *standbyQuestion {
+	if index := id - c.firstID; int(index) < len(c.questions) {
+		return &c.questions[index]
+	}
+	return nil
+}
+
+func (c *standbyChecker) ask(question standbyQuestion) {
+	for len(c.questions) > 0 && question.askedAt.Sub(c.questions[0].askedAt) > timing.MaxBacklogWait {
+		c.questions = c.questions[1:]
+		c.firstID++
+	}
+	if len(c.questions) < maxStandbyQuestions {
+		question.standby.questionIDs = append(question.standby.questionIDs, c.firstID+uint32(len(c.questions)))
+		c.questions = append(c.questions, question)
+		c.pingLane.Mark(question.standby.peer, 0)
+	}
+}
+
+// observeAck answers the questions that preceded a push which standby has acknowledged.
+func (c *standbyChecker) observeAck(standby *session, ack wire.Ack) {
+	for len(standby.questionIDs) > 0 {
+		id := standby.questionIDs[0]
+		question := c.find(id)
+		if question != nil && question.askedAt > ack.SentAt {
+			return
+		}
+		if question != nil && question.holder.isOpen() {
+			c.answerLane.Mark(question.holder.peer, id)
+		}
+		standby.questionIDs = standby.questionIDs[1:]
+	}
+	standby.questionIDs = nil
+}
+
+func encodePing(_ clock.Instant, _ *channel.Peer, _ uint32, batch *wire.Batch) {
+	batch.Append(&wire.Entry{Kind: wire.KindPing})
+}
+
+// encodeAnswer implements channel.Encoder for a question's ID.
+func (c *standbyChecker) encodeAnswer(_ clock.Instant, _ *channel.Peer, id uint32, batch *wire.Batch) {
+	question := c.find(id)
+	if question == nil {
+		return
+	}
+	answer := wire.Entry{Kind: wire.KindNoStandby, Handle: question.handle, Counter: question.nonce, Value: uint64(question.standby.getNode())}
+	// A withdrawal may have arrived before the acknowledgement, or with it.
+	if stored := c.table.get(question.record); stored != nil && question.standby.isOpen() && c.waiters.find(stored, question.standby) != 0 {
+		answer.Kind = wire.KindStandby
+	}
+	batch.Append(&answer)
+}
+
+// handleCheckStandby asks the first live standby of a holder's volume, or the first few.
+func (e *Engine) handleCheckStandby(now clock.Instant, request *wire.Entry) {
+	maxCount := 1
+	if request.Flags.Has(wire.FlagAll) {
+		maxCount = maxCheckedStandbys
+	}
+	e.store.load(&request.Key, &e.record)
+	askedCount := 0
+	for _, candidate := range e.promiser.sortWaiters(now, &e.record, &vacancy{}) {
+		s := e.waiters.getSession(candidate.id)
+		isSelected := len(request.Data) == 0 || string(request.Data) == s.name
+		if isSelected && s != e.sender && candidate.tier != tierSilent && askedCount < maxCount {
+			askedCount++
+			e.checker.ask(standbyQuestion{holder: e.sender, standby: s, record: e.record.id, handle: request.Handle, nonce: request.Counter, askedAt: now})
+		}
+	}
+	if askedCount == 0 {
+		e.reply.Append(&wire.Entry{Kind: wire.KindNoStandby, Handle: request.Handle, Counter: request.Counter})
+	}
+}

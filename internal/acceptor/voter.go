@@ -1,0 +1,79 @@
+package acceptor
+
+import (
+	"math"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+type cellState struct {
+	epoch   uint64
+	canVote bool
+	// hasLeft is set if the acceptor was a member under an earlier map, and is none now.
+	isMember, hasLeft bool
+}
+
+// voter decides whether the acceptor may vote (R3, R8, C2, C4).
+type voter struct {
+	gate  paxoslease.Gate
+	cells []cellState
+}
+
+// configure reports whether the acceptor has left a cell, or may vote in a further one.
+func (v *voter) configure(id placement.MemberID, clusterMap *placement.Map, canVote func(placement.CellID) bool) bool {
+	hasChanged := false
+	cells := make([]cellState, len(clusterMap.Cells))
+	for index := range cells {
+		previous := v.getCell(placement.CellID(index))
+		next := cellState{epoch: clusterMap.Cells[index].Epoch, isMember: clusterMap.Cells[index].HasMember(id)}
+		next.canVote = next.isMember && canVote(placement.CellID(index))
+		next.hasLeft = !next.isMember && (previous.isMember || previous.hasLeft)
+		hasChanged = hasChanged || next.hasLeft != previous.hasLeft || next.canVote != previous.canVote
+		cells[index] = next
+	}
+	v.cells = cells
+	return hasChanged
+}
+
+func (v *voter) getCell(id placement.CellID) cellState {
+	if int(id) >= len(v.cells) {
+		return cellState{}
+	}
+	return v.cells[id]
+}
+
+func (v *voter) mayVote(now clock.Instant, cell placement.CellID) bool {
+	return v.findRefusal(now, cell, math.MaxUint64) == 0
+}
+
+// findRefusal returns why the acceptor casts no vote for the given configuration of cell, or 0.
+func (v *voter) findRefusal(now clock.Instant, cell placement.CellID, epoch uint64) wire.Refusal {
+	switch state := v.getCell(cell); {
+	case epoch < state.epoch:
+		return wire.RefusalSuperseded // C2
+	case v.gate.ComputeWaitLeft(now) > 0:
+		return wire.RefusalRestartWait // R3
+	case !state.canVote:
+		return wire.RefusalNotVoting // C4
+	default:
+		return 0
+	}
+}
+
+// computeExpiry returns until when to hold request, or why not.
+func (v *voter) computeExpiry(now clock.Instant, stamp paxoslease.Stamp, request *wire.Entry) (clock.Instant, wire.Refusal) {
+	if refusal := v.findRefusal(now, request.Cell, request.Epoch); refusal != 0 {
+		return 0, refusal
+	}
+	if !v.gate.AllowsDuration(request.Duration) {
+		return 0, wire.RefusalDuration // R3
+	}
+	expiry, isCurrent := v.gate.ComputeExpiry(stamp, request.Duration, now)
+	if !isCurrent {
+		return 0, wire.RefusalStaleStamp // R8
+	}
+	return expiry, 0
+}

@@ -1,0 +1,73 @@
+package acceptornode
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/jinhae-cloud/volease/internal/acceptor"
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/control"
+)
+
+// GetCensus returns the servers that the acceptor knows, with their leases. The event loop only copies one page
+// of rows per task, and concurrent calls take turns, so that it never has more than one such task.
+func (n *Node) GetCensus(ctx context.Context) (control.Census, error) {
+	select {
+	case n.censusSlot <- struct{}{}:
+		defer func() { <-n.censusSlot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	census := control.Census{}
+	rows := make([]acceptor.CensusRow, 0, acceptor.MaxCensusPageRows)
+	hasNextPage := true
+	for pageIndex := 0; hasNextPage; pageIndex++ {
+		hasNextPage = false
+		err := n.runOnLoop(ctx, func(now clock.Instant) {
+			if n.voter.engine != nil {
+				rows, hasNextPage = n.voter.engine.AppendCensusPage(now, pageIndex, rows[:0])
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range rows {
+			addCensusRow(census, row)
+		}
+	}
+	// A server that has released everything stops its heartbeats.
+	maps.DeleteFunc(census, func(_ string, server control.ServerCensus) bool { return !server.IsHeard && len(server.Cells) == 0 })
+	return census, nil
+}
+
+func addCensusRow(census control.Census, row acceptor.CensusRow) {
+	name := strings.Map(replaceUnprintable, row.Server)
+	server, isKnown := census[name]
+	if !isKnown || row.SilentFor < server.SilentFor {
+		server.SilentFor = row.SilentFor
+	}
+	server.IsHeard = server.IsHeard || row.IsHeard
+	counts := control.LeaseCounts{
+		Renewed: row.RenewedCount, Overdue: row.OverdueCount, Settled: row.SettledCount, Expired: row.ExpiredCount, Vacant: row.VacantCount,
+	}
+	index := slices.IndexFunc(server.Cells, func(entry control.CellCensus) bool { return entry.Cell == row.Cell })
+	if index >= 0 {
+		server.Cells[index].Add(counts)
+	} else if counts != (control.LeaseCounts{}) {
+		server.Cells = append(server.Cells, control.CellCensus{Cell: row.Cell, LeaseCounts: counts})
+	}
+	census[name] = server
+}
+
+// replaceUnprintable keeps a name from a datagram usable in a terminal and as a metric label.
+func replaceUnprintable(character rune) rune {
+	if unicode.IsPrint(character) {
+		return character
+	}
+	return unicode.ReplacementChar
+}
+
+func (b backend) GetCensus(ctx context.Context) (control.Census, error) { return b.node.GetCensus(ctx) }

@@ -1,0 +1,30 @@
+package acceptornode
+
+import (
+	"context"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/tokenfloor"
+)
+
+// requestFloorReport implements tokenfloor.Config.AskPeer.
+func (n *Node) requestFloorReport(peer placement.Acceptor) {
+	n.goroutines.Go(func() {
+		report, err := n.newClient().GetFloorReport(n.ctx, peer)
+		if err == nil {
+			err = n.runOnLoop(n.ctx, func(now clock.Instant) { n.voter.keeper.ObserveReport(now, peer.ID, tokenfloor.Report(report)) })
+		}
+		if err != nil {
+			n.logger.Debug("no floor report", "peer", peer.Name, "error", err)
+		}
+	})
+}
+
+func (n *Node) readWallClock() int64 { return n.config.Platform.ReadWallClock().UnixMicro() }
+
+func (b backend) GetFloorReport(ctx context.Context) (control.FloorReport, error) {
+	status, err := b.node.GetStatus(ctx)
+	return control.FloorReport{HighestCounter: status.Engine.HighestCounter, WallClock: b.node.readWallClock()}, err
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/jinhae-cloud/volease/internal/supervisor"
+)
+
+// blockedIOTimeout is how long a blocked read or write may delay a daemon's exit.
+const blockedIOTimeout = time.Second
+
+// prepareDaemon is the first call of a command that runs as a service. SIGHUP then does not end the
+// process, and a blocked standard error does not keep it from exiting. Until finishStartup is called,
+// SIGINT and SIGTERM end it even if it is blocked in reading a file, so it must hold no lease yet.
+func (a *application) prepareDaemon() (finishStartup func()) {
+	a.isDaemon = true
+	// Child processes would inherit the effect of signal.Ignore, and must inherit that of nohup.
+	if !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
+	stopRequests := make(chan os.Signal, 1)
+	signal.Notify(stopRequests, syscall.SIGINT, syscall.SIGTERM)
+	started := make(chan struct{})
+	go func() {
+		defer signal.Stop(stopRequests)
+		select {
+		case <-started:
+		case received := <-stopRequests:
+			exitCode := supervisor.GetSignalExitCode(received.(syscall.Signal))
+			exitTimer := time.AfterFunc(blockedIOTimeout, func() { os.Exit(exitCode) })
+			<-started
+			exitTimer.Stop()
+		}
+	}()
+	return func() { close(started) }
+}
+
+// duplicateStandardError returns standard error under another descriptor. If its reader has exited,
+// a write then fails with EPIPE, whereas on descriptor 2 the Go runtime ends the process.
+func duplicateStandardError() *os.File {
+	descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, unix.Stderr+1)
+	if err != nil {
+		return os.Stderr
+	}
+	return os.NewFile(uintptr(descriptor), os.Stderr.Name())
+}
+
+// printExitMessage writes message to standard error. A daemon waits at most blockedIOTimeout.
+func (a *application) printExitMessage(command *cobra.Command, message string) {
+	var timeout <-chan time.Time
+	if a.isDaemon {
+		timeout = time.After(blockedIOTimeout)
+	}
+	printed := make(chan struct{})
+	go func() {
+		defer close(printed)
+		command.PrintErrln(message)
+	}()
+	select {
+	case <-printed:
+	case <-timeout:
+	}
+}

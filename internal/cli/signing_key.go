@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+func (a *application) newSigningKeyCommand() *cobra.Command {
+	group := &cobra.Command{
+		Use:   "signing-key",
+		Short: "Replace the key that signs maps",
+		Long: `Run "signing-key create", restart every node with cluster_public_key set to OLD,NEW, run
+"signing-key use", and then remove OLD. The old private key is not needed.`,
+	}
+	create := &cobra.Command{Use: "create FILE", Short: "Write a new signing key and print its public key", Args: cobra.ExactArgs(1), RunE: a.runSigningKeyCreate}
+	use := &cobra.Command{
+		Use:   "use",
+		Short: "Sign the map with the key in signing_key_file",
+		Long: `Commits an unchanged version of the map under the key in signing_key_file, if every acceptor that
+answers trusts that key. The exit code is 1 if an acceptor has not stored the result. It is safe to repeat.`,
+		Args: cobra.NoArgs,
+		RunE: a.runSigningKeyUse,
+	}
+	addNodeFlags(use, "cluster-public-key", "keyring-file", "signing-key-file")
+	group.AddCommand(create, use)
+	return group
+}
+
+func (a *application) runSigningKeyCreate(command *cobra.Command, arguments []string) error {
+	path := arguments[0]
+	if _, err := os.Lstat(path); err == nil {
+		return newUsageError("%s exists; a signing key never replaces a file", path)
+	}
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return err
+	}
+	if err := keyring.SaveSigningKey(path, key); err != nil {
+		return err
+	}
+	publicKey := placement.DerivePublicKey(key).String()
+	return a.printResult(command, map[string]string{"public_key": publicKey}, func(table io.Writer) { fmt.Fprintln(table, publicKey) })
+}
+
+func (a *application) runSigningKeyUse(command *cobra.Command, _ []string) error {
+	session, err := a.openMapSession(command)
+	if err != nil {
+		return err
+	}
+	defer session.Store.Close()
+	trusted, err := placement.ParsePublicKey(session.settings.ClusterPublicKey)
+	if err != nil {
+		return newUsageError("cluster_public_key: %w", err)
+	}
+	result, err := session.ReplaceSigningKey(command.Context(), trusted)
+	if err != nil {
+		return explainMapError(err)
+	}
+	if len(result.Lagging) > 0 {
+		return &exitError{code: exitFailure, err: a.printMapResult(command, session, result, "The map is signed, but the push is incomplete")}
+	}
+	return a.printMapResult(command, session, result, "The map is signed")
+}

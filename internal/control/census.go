@@ -1,0 +1,96 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	censusPath = "/v1/census"
+	// maxCensusSize admits about a million pairs of a server and a cell at one acceptor.
+	maxCensusSize = 64 << 20
+)
+
+// ExpiryRetention is how long an acceptor reports a lease that has expired.
+const ExpiryRetention = time.Hour
+
+// LeaseCounts counts leases by their state.
+type LeaseCounts struct {
+	// Renewed and Overdue are live leases whose holder sends its heartbeats, or has missed one.
+	Renewed int `json:"renewed,omitempty"`
+	Overdue int `json:"overdue,omitempty"`
+	// Settled is the part of Renewed whose groups have had the time to reach every member.
+	Settled int `json:"settled,omitempty"`
+	// Expired counts the leases that ended without a deliberate release within ExpiryRetention, and Vacant
+	// those of them whose volume has had no holder since.
+	Expired int `json:"expired,omitempty"`
+	Vacant  int `json:"vacant,omitempty"`
+}
+
+// Add adds other to c.
+func (c *LeaseCounts) Add(other LeaseCounts) {
+	c.Renewed += other.Renewed
+	c.Overdue += other.Overdue
+	c.Settled += other.Settled
+	c.Expired += other.Expired
+	c.Vacant += other.Vacant
+}
+
+// Census is one acceptor's view of the servers, by name.
+type Census map[string]ServerCensus
+
+// ServerCensus covers all processes with one name.
+type ServerCensus struct {
+	// SilentFor is the time since the latest request. IsHeard is set if some process has missed no heartbeat.
+	SilentFor time.Duration `json:"silent_for_ns"`
+	IsHeard   bool          `json:"heard"`
+	Cells     []CellCensus  `json:"cells,omitempty"`
+}
+
+// CellCensus counts one server's leases in one cell.
+type CellCensus struct {
+	Cell placement.CellID `json:"cell"`
+	LeaseCounts
+}
+
+// SurveyFleet is SurveyCluster followed by Survey.AddCensuses.
+func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, error) {
+	survey, err := c.SurveyCluster(ctx, m)
+	if err != nil {
+		return Survey{}, err
+	}
+	responses := CallEach(survey.Statuses, func(status Result[Status]) ([]byte, error) {
+		// Only a ready acceptor has every holder's records. The builds of wire format 1 have no census.
+		if status.Err != nil || status.Value.State != StateReady || status.Value.WireFormat != wire.FormatVersion {
+			return nil, nil
+		}
+		return c.send(ctx, call{
+			method: http.MethodGet, address: status.Value.Address.String(), path: censusPath, timeout: documentTimeout, maxResponseSize: maxCensusSize,
+		})
+	})
+	// One goroutine decodes all responses: in an acceptor, hundreds would compete with the event loop.
+	censuses := make([]Result[Census], len(responses))
+	for index, response := range responses {
+		censuses[index] = decodeCensus(response)
+	}
+	survey.AddCensuses(censuses)
+	return survey, ctx.Err()
+}
+
+func decodeCensus(response Result[[]byte]) Result[Census] {
+	if response.Value == nil {
+		return Result[Census]{Err: response.Err}
+	}
+	var census Census
+	err := json.Unmarshal(response.Value, &census)
+	if err != nil {
+		return Result[Census]{Err: fmt.Errorf("decode the census: %w", err)}
+	}
+	return Result[Census]{Value: census}
+}

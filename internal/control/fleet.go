@@ -1,0 +1,201 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// Fleet is the state of the servers, as a majority of each cell reports it.
+type Fleet struct {
+	// Servers has the worst first, and then those with the most leases.
+	Servers           []Server `json:"servers"`
+	SilentServerCount int      `json:"silent_server_count"`
+	FleetCounts
+}
+
+// FleetCounts has the sums of LeaseCounts over all cells.
+type FleetCounts struct {
+	// LeaseCount includes OverdueCount.
+	LeaseCount   int `json:"lease_count"`
+	OverdueCount int `json:"overdue_lease_count"`
+	ExpiredCount int `json:"expired_lease_count"`
+	VacantCount  int `json:"volumes_without_primary"`
+}
+
+func (c *FleetCounts) add(counts LeaseCounts) {
+	c.LeaseCount += counts.Renewed + counts.Overdue
+	c.OverdueCount += counts.Overdue
+	c.ExpiredCount += counts.Expired
+	c.VacantCount += counts.Vacant
+}
+
+// Server covers all processes with one name that hold leases, wait for them, or have recently lost some.
+type Server struct {
+	Name string `json:"name"`
+	// IsSilent is set if the server stopped renewing while it held leases, and has not returned.
+	IsSilent  bool          `json:"silent"`
+	SilentFor time.Duration `json:"silent_for_ns"`
+	FleetCounts
+}
+
+// Describe returns the server's state in words.
+func (s Server) Describe() string {
+	if s.IsSilent {
+		return "stopped renewing"
+	}
+	return "active"
+}
+
+func compareServers(a, b Server) int {
+	countSilent := func(server Server) int {
+		if server.IsSilent {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(b.VacantCount-a.VacantCount, countSilent(b)-countSilent(a), b.LeaseCount-a.LeaseCount, cmp.Compare(a.Name, b.Name))
+}
+
+// memberCensus is what the acceptor with an index in the map reports about one server.
+type memberCensus struct {
+	index int
+	ServerCensus
+}
+
+func (c ServerCensus) getCounts(cell placement.CellID) LeaseCounts {
+	for _, entry := range c.Cells {
+		if entry.Cell == cell {
+			return entry.LeaseCounts
+		}
+	}
+	return LeaseCounts{}
+}
+
+// fleetBuilder merges the censuses of one survey.
+type fleetBuilder struct {
+	survey   *Survey
+	censuses []Result[Census]
+	// indexes has the index in the map of each acceptor with a census.
+	indexes map[placement.MemberID]int
+}
+
+// AddCensuses sets Fleet, and notes which acceptors the holders do not reach. censuses has one result for each
+// element of Map.Acceptors, which is zero if that acceptor was not asked. An error makes it unreachable.
+func (s *Survey) AddCensuses(censuses []Result[Census]) {
+	builder := fleetBuilder{s, censuses, map[placement.MemberID]int{}}
+	reportsByServer := map[string][]ServerCensus{}
+	for index, census := range censuses {
+		if census.Err != nil {
+			s.Statuses[index] = Result[Status]{Err: census.Err}
+			continue
+		}
+		if census.Value != nil {
+			builder.indexes[s.Map.Acceptors[index].ID] = index
+		}
+		for name, report := range census.Value {
+			reportsByServer[name] = append(reportsByServer[name], report)
+		}
+	}
+	s.Fleet = Fleet{Servers: []Server{}}
+	s.unreachedSets = map[placement.CellID][][]placement.MemberID{}
+	for _, name := range slices.Sorted(maps.Keys(reportsByServer)) {
+		builder.addServer(name, reportsByServer[name])
+	}
+	slices.SortFunc(s.Fleet.Servers, compareServers)
+}
+
+func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
+	fleet := &b.survey.Fleet
+	server := Server{Name: name, SilentFor: reports[0].SilentFor}
+	isHeard := false
+	cells := map[placement.CellID]bool{}
+	for _, report := range reports {
+		server.SilentFor = min(server.SilentFor, report.SilentFor)
+		isHeard = isHeard || report.IsHeard
+		for _, entry := range report.Cells {
+			cells[entry.Cell] = true
+		}
+	}
+	for cell := range cells {
+		if int(cell) >= len(b.survey.Map.Cells) {
+			continue // The acceptor has received a newer map during the survey.
+		}
+		counts := b.computeMajorityCounts(name, cell)
+		b.noteUnreachedMembers(name, cell, counts)
+		server.add(counts)
+		fleet.add(counts)
+	}
+	server.IsSilent = server.OverdueCount > 0 || (!isHeard && server.ExpiredCount > 0)
+	if server.IsSilent {
+		fleet.SilentServerCount++
+	}
+	if server.IsSilent || isHeard {
+		fleet.Servers = append(fleet.Servers, server)
+	}
+}
+
+// listReports returns what each of members that has a census reports about server.
+func (b fleetBuilder) listReports(server string, members []placement.MemberID) []memberCensus {
+	reports := make([]memberCensus, 0, len(members))
+	for _, member := range members {
+		if index, found := b.indexes[member]; found {
+			reports = append(reports, memberCensus{index, b.censuses[index].Value[server]})
+		}
+	}
+	return reports
+}
+
+// computeMajorityCounts returns the highest counts that a majority of cell reaches or, if fewer members have a
+// census, that all of those reach. A minority may be cut off, or learn of a new term only with the next heartbeat.
+func (b fleetBuilder) computeMajorityCounts(server string, cell placement.CellID) LeaseCounts {
+	members := b.survey.Map.Cells[cell].Members
+	reported := make([]LeaseCounts, 0, placement.MaxCellSize)
+	for _, report := range b.listReports(server, members) {
+		reported = append(reported, report.getCounts(cell))
+	}
+	if len(reported) == 0 {
+		return LeaseCounts{}
+	}
+	selectCount := func(getCount func(LeaseCounts) int) int {
+		slices.SortFunc(reported, func(a, b LeaseCounts) int { return getCount(b) - getCount(a) })
+		return getCount(reported[min(len(members)/2, len(reported)-1)])
+	}
+	held := selectCount(func(c LeaseCounts) int { return c.Renewed + c.Overdue })
+	renewed := selectCount(func(c LeaseCounts) int { return c.Renewed })
+	return LeaseCounts{
+		Renewed: renewed,
+		Overdue: held - renewed,
+		Settled: selectCount(func(c LeaseCounts) int { return c.Settled }),
+		Expired: selectCount(func(c LeaseCounts) int { return c.Expired }),
+		Vacant:  selectCount(func(c LeaseCounts) int { return c.Vacant }),
+	}
+}
+
+// noteUnreachedMembers finds the members of cell on which server cannot rely, although it renews with a majority.
+// A member that hears the server and has none of its leases is behind a firewall that blocks one port or direction.
+func (b fleetBuilder) noteUnreachedMembers(server string, id placement.CellID, majority LeaseCounts) {
+	if majority.Renewed == 0 {
+		return
+	}
+	cell := b.survey.Map.Cells[id]
+	var unreached []placement.MemberID
+	for _, report := range b.listReports(server, slices.Concat(cell.Members, cell.NextMembers)) {
+		if report.IsHeard && (majority.Settled == 0 || report.getCounts(id).Renewed > 0) {
+			continue
+		}
+		status := &b.survey.Statuses[report.index].Value
+		unreached = append(unreached, status.ID)
+		// The servers are added in order, so a duplicate would be last.
+		if count := len(status.CutOffServers); count == 0 || status.CutOffServers[count-1] != server {
+			status.CutOffServers = append(status.CutOffServers, server)
+		}
+	}
+	sets := b.survey.unreachedSets[id]
+	if len(unreached) > 0 && !slices.ContainsFunc(sets, func(set []placement.MemberID) bool { return slices.Equal(set, unreached) }) {
+		b.survey.unreachedSets[id] = append(sets, unreached)
+	}
+}

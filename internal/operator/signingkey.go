@@ -1,0 +1,70 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+)
+
+// ReplaceSigningKey commits an unchanged version under o.SigningKey, unless that key has signed the
+// newest one, and pushes it. trusted verifies the stored map, so the previous private key is not needed.
+func (o Operator) ReplaceSigningKey(ctx context.Context, trusted placement.ClusterPublicKey) (reconfig.Result, error) {
+	e := o.newEnvironment(ctx)
+	e.client.PublicKey = trusted
+	if err := e.checkSigningKeyIsTrusted(); err != nil {
+		return reconfig.Result{}, err
+	}
+	_, err := placement.VerifyMap(e.head.Document, placement.DerivePublicKey(o.SigningKey))
+	needsCommit := err != nil
+	if needsCommit {
+		next, err := e.head.Map.DeriveNext(func(*placement.Map) {})
+		if err != nil {
+			return reconfig.Result{}, err
+		}
+		if err := e.CommitMap(next); err != nil {
+			return reconfig.Result{}, err
+		}
+	}
+	result, err := reconfig.Push(e)
+	result.IsChanged = needsCommit
+	return result, err
+}
+
+// checkSigningKeyIsTrusted pushes the stored map to every acceptor that answers. An acceptor
+// refuses the push unless its cluster_public_key verifies the signing key.
+func (e *environment) checkSigningKeyIsTrusted() error {
+	head, err := e.LoadMap()
+	if err != nil {
+		return err
+	}
+	if _, err := placement.VerifyMap(placement.SignMap(head, e.SigningKey), e.client.PublicKey); err != nil {
+		return fmt.Errorf("%w; add %s to that setting on every node first", err, placement.DerivePublicKey(e.SigningKey))
+	}
+	reports, err := e.QueryAcceptors(head.Acceptors)
+	if err != nil {
+		return err
+	}
+	var targets []reconfig.PushTarget
+	for _, acceptor := range head.Acceptors {
+		if report, found := reports[acceptor.ID]; found {
+			targets = append(targets, reconfig.PushTarget{Acceptor: acceptor, Incarnation: report.Incarnation})
+		}
+	}
+	if len(targets) == 0 {
+		return errors.New("no acceptor answers, so none is known to trust the signing key")
+	}
+	// C4: the store is read after the incarnations are known.
+	if _, err := e.LoadMap(); err != nil {
+		return err
+	}
+	for index, result := range e.pushHead(targets) {
+		if result.Err != nil {
+			return fmt.Errorf("acceptor %q did not accept the signing key; restart it with %s in cluster_public_key: %w",
+				targets[index].Acceptor.Name, placement.DerivePublicKey(e.SigningKey), result.Err)
+		}
+	}
+	return nil
+}

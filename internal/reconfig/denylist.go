@@ -1,0 +1,35 @@
+package reconfig
+
+import (
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// SetServersDenied adds the servers called names to the deny list, or removes them, and pushes the map. It
+// changes no cell, so it needs no barrier and works while a change is in progress.
+func SetServersDenied(environment Environment, names []string, isDenied bool) (Result, error) {
+	start, err := environment.LoadMap()
+	if err != nil {
+		return Result{}, err
+	}
+	denied := editDenyList(start.DeniedServers, names, isDenied)
+	p := &procedure{environment: environment, head: start}
+	if !slices.Equal(denied, start.DeniedServers) {
+		err = p.commit(start.DeriveNext(func(next *placement.Map) { next.DeniedServers = denied }))
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	return publishMap(environment, start, p.head)
+}
+
+func editDenyList(current, names []string, isDenied bool) []string {
+	isAllowed := map[string]bool{}
+	for _, name := range names {
+		isAllowed[name] = !isDenied
+	}
+	denied := slices.DeleteFunc(slices.Concat(current, names), func(name string) bool { return isAllowed[name] })
+	slices.Sort(denied)
+	return slices.Compact(denied)
+}

@@ -1,0 +1,36 @@
+package session
+
+import (
+	"github.com/jinhae-cloud/volease/internal/channel"
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/timing"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// minGroupReleaseSize is the number of releases from which a group's is worth a datagram of its own.
+const minGroupReleaseSize = 4
+
+// groupReleaser sends the releases of whole groups. They only save time: each term is also released by itself.
+type groupReleaser struct {
+	lane *channel.Lane
+	// ids is indexed by handle. Its elements are of no use after expiry.
+	ids    []paxoslease.GroupID
+	expiry clock.Instant
+}
+
+func (r *groupReleaser) begin(now clock.Instant, g *Group) {
+	if now >= r.expiry {
+		r.ids = nil
+		r.expiry = now.Add(timing.MaxBacklogWait)
+	}
+	g.cell.Mark(r.lane, g.cell.AllMembers(), uint32(len(r.ids)))
+	r.ids = append(r.ids, g.id)
+}
+
+// encode implements channel.Encoder.
+func (r *groupReleaser) encode(_ clock.Instant, _ *channel.Peer, handle uint32, batch *wire.Batch) {
+	if int(handle) < len(r.ids) {
+		batch.Append(&wire.Entry{Kind: wire.KindReleaseGroup, Group: r.ids[handle]})
+	}
+}

@@ -1,0 +1,61 @@
+package session
+
+import (
+	"github.com/jinhae-cloud/volease/internal/channel"
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// condition orders the members of a cell by their use for acquisitions.
+type condition uint8
+
+const (
+	conditionGood    condition = iota
+	conditionDistant           // relative to the other members
+	conditionRecovering
+	conditionSilent
+)
+
+// Session is a server's state for one acceptor.
+type Session struct {
+	Peer *channel.Peer
+	// id is the acceptor's name for the session, or 0 before its first reply. While it stays the same, the
+	// acceptor has every waiter that it has acknowledged.
+	id uint64
+	// repliedSentAt is the latest send time that a reply has echoed.
+	repliedSentAt clock.Instant
+	// latestClock is the highest reading of the acceptor's clock in the session's datagrams.
+	latestClock clock.Instant
+	isOvertaken bool
+	isEnding    bool
+	condition   condition
+	sample      paxoslease.Sample
+}
+
+// FromPeer returns the session whose Peer is peer.
+func FromPeer(peer *channel.Peer) *Session { return peer.Context.(*Session) }
+
+// IsEstablished reports whether the acceptor handles requests other than releases.
+func (s *Session) IsEstablished() bool { return s.id != 0 }
+
+// IsOvertaken reports whether a datagram that the acceptor sent after the one in progress may have arrived before it.
+func (s *Session) IsOvertaken() bool { return s.isOvertaken }
+
+// End makes the acceptor drop the session's waiters and groups with the next request that reaches it. It is
+// for state that the server can no longer withdraw one volume at a time.
+func (s *Session) End() { s.isEnding = true }
+
+// observeReply reports whether header begins a new session.
+func (s *Session) observeReply(now clock.Instant, header *wire.Header) bool {
+	s.sample.Observe(header.Stamp, header.SentAt, now)
+	isNew := header.Session != s.id && header.SentAt >= s.repliedSentAt
+	s.repliedSentAt = max(s.repliedSentAt, header.SentAt)
+	if isNew {
+		s.id = header.Session
+		s.latestClock = 0
+		s.isEnding = false
+		s.Peer.ForgetPushes()
+	}
+	return isNew
+}

@@ -1,0 +1,27 @@
+package timing
+
+import "time"
+
+// Lookups. docs/lookups.md has the same table.
+const (
+	// HedgeDelay, plus two round trips, is how long a query waits before it asks further members. It leaves
+	// the time for one early repeat, and doubles each time.
+	HedgeDelay = 50 * time.Millisecond
+	// WatchTimeout is how long a watch waits before it reports "unknown". It fits the second that the API
+	// allows beyond 1.5 renewal intervals, with time to schedule the caller.
+	WatchTimeout = 800 * time.Millisecond
+	// DrainDelay postpones the reaction to many ended terms until their handovers have had the second of P5.
+	DrainDelay = time.Second
+	// PushInterval without many acceptances ends a burst, whose pushes then share datagrams. A single one leaves at once.
+	PushInterval = 50 * time.Millisecond
+	// RoundTimeout is how long a relay's round waits after the latest heartbeat. It exceeds MinLossTimeout,
+	// and is at most a third of the renewal interval.
+	RoundTimeout = 250 * time.Millisecond
+	// MaxQueueDelay, beyond 1.5 base round trips, makes an answer late. It exceeds jitter, and is less than a full queue.
+	MaxQueueDelay = MinLossTimeout / 2
+	// BasePeriod is how long the shortest round trip of a lookup channel is kept, three times over. A longer
+	// path is learned, and a shorter overload is not (N4).
+	BasePeriod = 5 * time.Second
+	// ReportSpacing spreads a relay's reports, so that they do not overflow the queue of its rack.
+	ReportSpacing = 50 * time.Microsecond
+)

@@ -1,0 +1,34 @@
+package volease
+
+import (
+	"context"
+
+	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+// ListLeases returns the leases that the client holds, from Acquire and from every LeaseSet, in no particular
+// order. It uses no network. A lease that is valid throughout the call is listed once; one that begins or ends
+// meanwhile may be listed, so check IsValid as always. The error is that of ctx, or ErrClosed.
+func (c *Client) ListLeases(ctx context.Context) ([]*Lease, error) {
+	var leases []*Lease
+	var claims []*proposer.Claim
+	hasNextPage := true
+	for pageIndex := 0; hasNextPage; pageIndex++ {
+		done := make(chan struct{})
+		err := c.submit(transport.ClassAcquisition, func(now Instant) {
+			claims, hasNextPage = c.engine.AppendHeldClaims(now, pageIndex, claims[:0])
+			close(done)
+		})
+		if err == nil {
+			err = c.waitFor(ctx, done)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, claim := range claims {
+			leases = append(leases, (*Lease)(claim.Listener.(*leaseListener)))
+		}
+	}
+	return leases, nil
+}

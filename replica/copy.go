@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/jinhae-cloud/volease"
+)
+
+// DefaultPeerTimeout is the default of Config.PeerTimeout.
+const DefaultPeerTimeout = time.Second
+
+// Config describes one copy of a volume.
+type Config struct {
+	Client *volease.Client
+	Volume volease.VolumeID
+	// Directory holds the fence and the generation. It must exist, on the disk that has the data.
+	Directory string
+	Peer      Peer
+	// Resynchronize makes the other copy's data equal to this one's, through its ApplyWrite with session.
+	// Writes go on meanwhile, and are mirrored. It must return when ctx ends or the other copy stops answering.
+	Resynchronize func(ctx context.Context, session Session) error
+	// PeerTimeout is how long a write waits for the other copy before this one continues alone.
+	PeerTimeout time.Duration
+	// Options are passed to each Acquire.
+	Options []volease.AcquireOption
+	// Logger receives the changes of role. Nil discards them.
+	Logger *slog.Logger
+}
+
+// Copy is one of the two copies of a volume. Its methods are safe for concurrent use, but only one call of
+// Run or Promote may be in progress.
+type Copy struct {
+	config Config
+	lock   *os.File
+	fence  *Fence
+	state  stateFile
+
+	sessionMutex sync.RWMutex
+	sessionID    string
+}
+
+// Open locks and loads config.Directory. If that is empty, the copy has no generation, and cannot become
+// primary before Initialize or its resynchronization.
+func Open(config Config) (*Copy, error) {
+	if config.Client == nil || config.Peer == nil || config.Resynchronize == nil || config.PeerTimeout < 0 {
+		return nil, errors.New("replica: Client, Peer and Resynchronize are required, and PeerTimeout must not be negative")
+	}
+	config.PeerTimeout = cmp.Or(config.PeerTimeout, DefaultPeerTimeout)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	lock, err := os.Open(config.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("replica: %w", err)
+	}
+	c := &Copy{config: config, lock: lock}
+	if err := c.loadDirectory(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return c, nil
+}
+
+func (c *Copy) loadDirectory() error {
+	err := syscall.Flock(int(c.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if err != nil {
+		return fmt.Errorf("replica: lock %s, which another process may be using: %w", c.config.Directory, err)
+	}
+	c.fence, err = OpenFence(filepath.Join(c.config.Directory, "fence.json"))
+	if err != nil {
+		return err
+	}
+	c.state.path = filepath.Join(c.config.Directory, "generation.json")
+	c.state.current, err = loadValue[state](c.state.path)
+	return err
+}
+
+// Close unlocks the directory. No call may be in progress.
+func (c *Copy) Close() error { return c.lock.Close() }
+
+// Initialize stores the first generation. Call it on both copies when the volume is created, and never for
+// a replacement disk.
+func (c *Copy) Initialize() error {
+	_, err := c.state.update(func(s *state) error {
+		if s.HasGeneration {
+			return fmt.Errorf("replica: %s already has generation %s", c.config.Directory, s.Generation)
+		}
+		s.HasGeneration = true
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/jinhae-cloud/volease"
+)
+
+// mirror is the primary's end of a Session.
+type mirror struct {
+	session Session
+	timeout time.Duration
+	// ctx ends with the first failed call, after which the other copy may lack a write.
+	ctx  context.Context
+	fail context.CancelCauseFunc
+}
+
+func (m *mirror) call(send func(context.Context, Session) error) error {
+	if err := context.Cause(m.ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, m.timeout)
+	defer cancel()
+	err := send(ctx, m.session)
+	if err != nil {
+		m.fail(err)
+	}
+	return err
+}
+
+// maintainMirror runs one session after another until ctx ends.
+func (t *Term) maintainMirror(ctx context.Context) {
+	for ctx.Err() == nil {
+		session, err := t.openSession(ctx)
+		if err == nil {
+			err = t.runSession(ctx, session)
+			t.owner.config.Logger.Info("the session with the other copy has ended", "reason", err)
+		} else {
+			t.owner.config.Logger.Debug("no session with the other copy", "error", err)
+		}
+		sleep(ctx, t.owner.getRetryInterval())
+	}
+}
+
+func (t *Term) openSession(ctx context.Context) (Session, error) {
+	peer := t.owner.config.Peer
+	callContext, cancel := context.WithTimeout(ctx, t.owner.config.PeerTimeout)
+	defer cancel()
+	session, err := peer.OpenSession(callContext, t.lease.Token())
+	if err != nil {
+		return session, err
+	}
+	own, err := t.owner.GetGeneration(ctx)
+	if err != nil {
+		return session, err
+	}
+	other, err := peer.GetGeneration(callContext)
+	if err == nil && other == own {
+		return session, nil
+	}
+	return session, t.becomeSoleCopy(ctx) // G1
+}
+
+// runSession keeps the order of G1: mirror every write, finish copying, clear the flag, send the generation.
+func (t *Term) runSession(ctx context.Context, session Session) error {
+	m := &mirror{session: session, timeout: t.owner.config.PeerTimeout}
+	m.ctx, m.fail = context.WithCancelCause(ctx)
+	defer m.fail(nil)
+	t.mutex.Lock()
+	t.mirror = m
+	t.mutex.Unlock()
+	if err := t.owner.config.Resynchronize(m.ctx, session); err != nil {
+		return err
+	}
+	// Without the flag, this copy may need the other's answer (G4). An empty one would have none until the last step.
+	if err := t.sendGeneration(m, volease.Generation{}); err != nil {
+		return err
+	}
+	stored, err := t.clearSoleCopy(m)
+	if err != nil {
+		return err
+	}
+	t.owner.config.Logger.Info("the other copy is resynchronized", "generation", stored.Generation)
+	// The repetition detects a replaced disk while there are no writes.
+	for err == nil {
+		err = t.sendGeneration(m, stored.Generation)
+		sleep(m.ctx, t.owner.config.Client.LeaseDuration())
+	}
+	return err
+}
+
+func (t *Term) sendGeneration(m *mirror, generation volease.Generation) error {
+	return m.call(func(ctx context.Context, session Session) error {
+		return t.owner.config.Peer.AdoptGeneration(ctx, session, generation)
+	})
+}
+
+// clearSoleCopy fails if a write has missed the other copy since m began.
+func (t *Term) clearSoleCopy(m *mirror) (state, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := context.Cause(m.ctx); err != nil {
+		return state{}, err
+	}
+	return t.updateState(func(s *state) { s.IsSoleCopy = false })
+}

@@ -1,0 +1,110 @@
+//go:build !race
+
+// With the race detector, the runtime sends a random half of all woken goroutines to the end of the run
+// queue, so no goroutine has a bounded delay.
+
+package volease_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/voleasetest"
+)
+
+const (
+	childConfigVariable = "SATURATION_TEST_CONFIG"
+	childVolumeVariable = "SATURATION_TEST_VOLUME"
+)
+
+// The client runs in a child process, so that its load does not delay the acceptors or other tests.
+func TestLeaseIsWonAndKeptAmongCPUBoundGoroutines(t *testing.T) {
+	for _, testCase := range []saturationCase{
+		{leaseDuration: time.Second, processorCount: 1, goroutinesPerProcessor: 64, isLoadedFirst: true},
+		{leaseDuration: time.Second, processorCount: 2, goroutinesPerProcessor: 32},
+		{leaseDuration: time.Second, processorCount: 2, goroutinesPerProcessor: 64, idleDuration: 4 * time.Second},
+		{leaseDuration: 10 * time.Second, processorCount: 2, goroutinesPerProcessor: 64, isLoadedFirst: true},
+	} {
+		name := fmt.Sprintf("%v_%dx%d_%t", testCase.leaseDuration, testCase.processorCount, testCase.goroutinesPerProcessor, testCase.isLoadedFirst)
+		t.Run(name, func(t *testing.T) {
+			if os.Getenv(childConfigVariable) != "" {
+				testCase.holdLease(t)
+				return
+			}
+			if testing.Short() && testCase.leaseDuration > time.Second {
+				t.Skip("the acceptors' restart wait exceeds the lease duration")
+			}
+			t.Parallel()
+			cluster := voleasetest.NewCluster(t, voleasetest.WithLeaseDuration(testCase.leaseDuration))
+			command := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+			command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", testCase.processorCount),
+				childConfigVariable+"="+cluster.ConfigFile(), childVolumeVariable+"="+cluster.GenerateVolumeID("vol-1").String())
+			testenv.RunCommand(t, 4*waitTimeout, command)
+		})
+	}
+}
+
+type saturationCase struct {
+	leaseDuration          time.Duration
+	processorCount         int
+	goroutinesPerProcessor int
+	// isLoadedFirst starts the load before Acquire. Otherwise it starts idleDuration after the grant.
+	isLoadedFirst bool
+	idleDuration  time.Duration
+}
+
+func (c saturationCase) holdLease(t *testing.T) {
+	t.Helper()
+	const holdDuration = 5 * time.Second
+	f := &fixture{t: t}
+	config, err := volease.LoadConfig(os.Getenv(childConfigVariable))
+	f.requireError("LoadConfig", err, nil)
+	id, err := volease.ParseVolumeID(os.Getenv(childVolumeVariable))
+	f.requireError("ParseVolumeID", err, nil)
+	client, err := volease.Open(config)
+	f.requireError("Open", err, nil)
+	defer client.Close()
+	if c.isLoadedFirst {
+		c.startLoad(t)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	lease, err := client.Acquire(ctx, id)
+	f.requireError("Acquire", err, nil)
+	if !c.isLoadedFirst {
+		time.Sleep(c.idleDuration)
+		c.startLoad(t)
+	}
+	select {
+	case <-lease.Done():
+	case <-time.After(holdDuration):
+	}
+	if !lease.IsValid() {
+		t.Errorf("the lease ended within %v: %v", holdDuration, lease.Err())
+	}
+}
+
+func (c saturationCase) startLoad(t *testing.T) {
+	t.Helper()
+	var isStopped atomic.Bool
+	var goroutines sync.WaitGroup
+	for range c.goroutinesPerProcessor * runtime.GOMAXPROCS(0) {
+		goroutines.Go(func() {
+			for !isStopped.Load() { //nolint:revive // The empty loop is the load.
+			}
+		})
+	}
+	t.Cleanup(func() {
+		isStopped.Store(true)
+		goroutines.Wait()
+	})
+}

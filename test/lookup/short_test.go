@@ -1,0 +1,5 @@
+//go:build !long
+
+package lookup
+
+const watchingClientCount = 2000

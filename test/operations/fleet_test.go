@@ -1,0 +1,119 @@
+package operations
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+func openServer(t *testing.T, cluster *bootstrap.Cluster, name string) *volease.Client {
+	t.Helper()
+	config, err := volease.LoadConfig(cluster.GetPath(bootstrap.ServerFile))
+	requireNoError(t, err)
+	config.Name = name
+	client, err := volease.Open(config)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func acquireLease(t *testing.T, client *volease.Client, id volease.VolumeID) *volease.Lease {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	lease, err := client.Acquire(ctx, id)
+	requireNoError(t, err)
+	return lease
+}
+
+func acquireNewVolumes(t *testing.T, client *volease.Client, volumeCount int) []*volease.Lease {
+	t.Helper()
+	leases := make([]*volease.Lease, volumeCount)
+	for index := range leases {
+		id, err := client.GenerateVolumeID(fmt.Sprint("vol-", index), []string{"a/p0/r0"})
+		requireNoError(t, err)
+		leases[index] = acquireLease(t, client, id)
+	}
+	return leases
+}
+
+func waitForFleet(t *testing.T, cluster *bootstrap.Cluster, expectedHealth string, expected control.FleetCounts) {
+	t.Helper()
+	testenv.WaitUntil(t, testTimeout, fmt.Sprintf("the status is %s with %+v", expectedHealth, expected), func() bool {
+		var status struct {
+			Health string
+			control.FleetCounts
+		}
+		output := requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "status", "--json"), 0)
+		requireNoError(t, json.Unmarshal([]byte(output), &status))
+		return status.Health == expectedHealth && status.FleetCounts == expected
+	})
+}
+
+func TestVolumesWithoutPrimaryAreReportedUntilTaken(t *testing.T) {
+	t.Parallel()
+	cluster, acceptors := startCluster(t)
+	survivor := openServer(t, cluster, "survivor")
+	crashed := openServer(t, cluster, "crashed")
+	held := acquireNewVolumes(t, survivor, 3)
+	requireNoError(t, held[2].Release(t.Context()))
+	lost := acquireNewVolumes(t, crashed, 500)
+	waitForFleet(t, cluster, "ok", control.FleetCounts{LeaseCount: 502})
+	// Two members of each cell get a new term only with the next heartbeat.
+	for _, acceptor := range acceptors {
+		acceptor.waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="crashed",state="renewed"} 500`)
+	}
+
+	requireNoError(t, crashed.Close())
+	for _, acceptor := range acceptors {
+		acceptor.waitForResponse(t, "/metrics", http.StatusOK, "volease_acceptor_records 2\n") // The report outlasts the records.
+		acceptor.waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="crashed",state="vacant"} 500`)
+	}
+	waitForFleet(t, cluster, "degraded", control.FleetCounts{LeaseCount: 2, ExpiredCount: 500, VacantCount: 500})
+	requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status", "--wait", "50s"), 0, ": degraded", "have no new one: 500", "of which 1 stopped renewing")
+	acceptors[0].waitForResponse(t, "/", http.StatusOK, "500 of 502 volumes lost their primary")
+	const cause = "no primary since the lease of crashed expired"
+	requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "explain", lost[0].VolumeID().String()), 3, cause)
+	acceptors[0].waitForResponse(t, "/?volume="+lost[0].VolumeID().String(), http.StatusOK, cause)
+	acceptors[0].waitForResponse(t, "/?volume=+"+held[0].VolumeID().String(), http.StatusOK, "survivor holds the lease")
+
+	for _, lease := range lost {
+		acquireLease(t, survivor, lease.VolumeID())
+	}
+	waitForFleet(t, cluster, "ok", control.FleetCounts{LeaseCount: 502, ExpiredCount: 500})
+	held[0].Abandon()
+	waitForFleet(t, cluster, "degraded", control.FleetCounts{LeaseCount: 501, ExpiredCount: 501, VacantCount: 1})
+	held[1].MarkFailed()
+	requireNoError(t, held[1].Release(t.Context()))
+	waitForFleet(t, cluster, "degraded", control.FleetCounts{LeaseCount: 500, ExpiredCount: 502, VacantCount: 2})
+}
+
+func TestStopIsRefusedWhileHolderDoesNotReachMembers(t *testing.T) {
+	runInNamespace(t, func() {
+		cluster, acceptors := startCluster(t)
+		startHolder(t, cluster, "server-1", "--listen", "127.0.0.9:0")
+		for _, ruleFormat := range []string{"ip saddr 127.0.0.9 ip daddr %v meta l4proto udp drop", "ip saddr %v ip daddr 127.0.0.9 meta l4proto udp drop"} {
+			var rules []string
+			for _, member := range cluster.Map.Acceptors[3:] {
+				rules = append(rules, fmt.Sprintf(ruleFormat, member.Address.Addr()))
+			}
+			setFirewall(t, "filter hook input", rules...)
+			acceptors[0].waitForResponse(t, "/", http.StatusOK, "One more failure would lose the majority")
+			const cause = "gets no renewals from server-1"
+			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "acceptor-0"), 1, "not ok to stop", cause)
+			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "acceptor-4"), 0)
+			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status"), 0, ": degraded", cause, "have no new one: 0")
+
+			setFirewall(t, "filter hook input")
+			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "acceptor-0", "--wait", "50s"), 0)
+			acceptors[0].waitForResponse(t, "/", http.StatusOK, "Every acceptor is ready")
+		}
+	})
+}

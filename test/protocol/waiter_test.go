@@ -1,0 +1,194 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/clientengine"
+	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/timing"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+func (c *cell) requireWaiterCount(expected int) {
+	c.t.Helper()
+	for index, acceptor := range c.Acceptors {
+		if count := acceptor.Inspect(volume).WaiterCount; count != expected {
+			c.t.Fatalf("acceptor %d has %d waiters, expected %d", index, count, expected)
+		}
+	}
+}
+
+// S1.
+func TestStandbyRegistersOnceThroughChangesOfHolder(t *testing.T) {
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		c := newRankedCell(t)
+		requests := c.Capture(from(c.third), withEntry(func(entry wire.Entry) bool { return entry.Kind.HasKey() }))
+		c.requireWaiterCount(2)
+		c.holder.Release()
+		c.RunFor(time.Minute)
+		c.requireWaiterCount(1)
+		if len(requests.Packets) != 0 {
+			t.Errorf("the standby sent %d requests for its volume, expected 0", len(requests.Packets))
+		}
+		c.second.Release()
+		c.RunFor(time.Millisecond)
+		c.requireWaiterCount(0)
+	})
+}
+
+// S1. The replays outlast the tombstone of the withdrawal.
+func TestDelayedPrepareDoesNotUndoWithdrawal(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		c.holdSteadily()
+		prepares := c.Capture(from(c.b), withKind(wire.KindPrepare))
+		standby := c.b.Acquire(volume)
+		prepares.WaitForMatch(time.Second)
+		standby.Release()
+		for range 20 {
+			c.RunFor(time.Second)
+			prepares.Deliver()
+			c.requireWaiterCount(0)
+		}
+	})
+}
+
+// S2.
+func TestExpiryPushesOnePromisePerMemberToFirstWaiter(t *testing.T) {
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		c := newRankedCell(t)
+		promises := c.Capture(isPromise)
+		c.a.Stop()
+		c.requireTakeover(c.holder, c.first)
+		c.RunFor(leaseDuration)
+		if lag := c.first.GrantedAt - c.holder.GetReferenceDeadline(); len(promises.Packets) != len(c.Acceptors) || lag > 205*time.Millisecond {
+			t.Errorf("%d promises and a lag of %s, expected %d and at most 205ms", len(promises.Packets), lag, len(c.Acceptors))
+		}
+	})
+}
+
+// S2.
+func TestAcceptanceRevokesPromise(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		c.Block(from(c.b), to(c.Acceptors[1]))
+		cut := c.Block(from(c.b), to(c.Acceptors[2]))
+		c.b.Acquire(volume)
+		c.Capture(to(c.b), isPromise).WaitForMatch(time.Second)
+		c.AddPeer("other").Ask(c.Acceptors[0], wire.Entry{Kind: wire.KindPropose, Key: volume.Key, Counter: 9, Duration: leaseDuration})
+		proposes := c.Capture(from(c.b), withKind(wire.KindPropose))
+		cut.Remove()
+		c.Capture(from(c.Acceptors[2]), isPromise).WaitForMatch(time.Second)
+		c.RunFor(time.Second)
+		if len(proposes.Packets) != 0 {
+			c.t.Error("b proposed with a revoked promise")
+		}
+	})
+}
+
+// S4.
+func TestPromisesAccumulateBehindCrashedWaiters(t *testing.T) {
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		for crashedCount, expected := range []time.Duration{0, timing.SecondWaiterDelay, timing.OtherWaitersDelay, timing.OtherWaitersDelay + timing.RepeatInterval} {
+			c := newCell(t)
+			holder := c.holdSteadily()
+			standby := c.addStandby(c.b, 1)
+			for range crashedCount {
+				crashed := c.AddServer("crashed")
+				crashed.Acquire(volume)
+				c.RunFor(10 * time.Millisecond)
+				crashed.Stop()
+			}
+			holder.Release()
+			if delay := c.RunUntilTrue("b holds", time.Second, standby.IsHeld); delay < expected || delay > expected+promptHandover {
+				t.Errorf("the handover behind %d crashed waiters took %s, expected %s", crashedCount, delay, expected)
+			}
+		}
+	})
+}
+
+// S5.
+func TestSplitVoteIsResolvedWithinOneSecond(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		c.Acceptors[2].Stop()
+		proposes := c.Block(withKind(wire.KindPropose))
+		first := c.a.StartTry(volume)
+		second := c.b.StartTry(volume)
+		c.RunFor(2 * time.Millisecond)
+		proposes.Deliver(from(c.a), to(c.Acceptors[0]))
+		proposes.Deliver(from(c.b), to(c.Acceptors[1]))
+		proposes.Remove()
+		c.RunUntilTrue("a or b holds", time.Second, func() bool { return first.IsHeld() || second.IsHeld() })
+	})
+}
+
+// S5.
+func TestProposerGivesUpWhenMajorityIsSilent(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		c.Block(to(c.a), matchAfterFirst(isPromise))
+		c.a.Acquire(volume)
+		c.Capture(from(c.a), withKind(wire.KindRelease)).WaitForMatch(6 * timing.MinLossTimeout)
+	})
+}
+
+const longFirstGrant = 3500 * time.Millisecond
+
+// S7.
+func TestFirstGrantIsShortOnlyWithFurtherCandidate(t *testing.T) {
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		c := newRankedCell(t)
+		requireFirstGrant := func(holder *testbed.Claim, expected time.Duration) {
+			proposes := c.Capture(withKind(wire.KindPropose))
+			holder.Release()
+			c.RunFor(time.Second)
+			_, entries := proposes.Packets[0].Decode()
+			if duration := entries[len(entries)-1].Duration; duration != expected {
+				t.Errorf("the first grant is %s, expected %s", duration, expected)
+			}
+		}
+		requireFirstGrant(c.holder, time.Second+3*2*testbed.Delay)
+		requireFirstGrant(c.first, longFirstGrant)
+	})
+}
+
+// S8.
+func TestHasStandbyFollowsWaiters(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		hasNoStandby := func() bool { return !holder.HasStandby() }
+		standby := c.b.Acquire(volume)
+		c.RunUntilTrue("a has a standby", time.Second, holder.HasStandby)
+		standby.Release()
+		c.RunUntilTrue("the withdrawal is reported", time.Second, hasNoStandby)
+		c.b.Acquire(volume)
+		c.RunUntilTrue("a has a standby again", time.Second, holder.HasStandby)
+		c.b.Stop()
+		c.RunUntilTrue("the end of the session is reported", time.Minute, hasNoStandby)
+	})
+}
+
+// S8.
+func TestTryIsAnsweredAtOnceWithoutRegistering(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		c.holdSteadily()
+		try := c.b.StartTry(volume)
+		c.RunUntilTrue("the try ends", time.Millisecond, func() bool { return try.EndReason == proposer.EndHeldElsewhere })
+		c.requireWaiterCount(0)
+	})
+}
+
+// S8.
+func TestSuspendedServerWithdrawsAndRegistersAgain(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		c.holdSteadily()
+		server := c.AddServer("monitored", func(config *clientengine.Config) { config.KeepAliveTimeout = time.Second })
+		server.Acquire(volume)
+		for range 2 {
+			c.RunFor(500 * time.Millisecond)
+			c.requireWaiterCount(1)
+			c.RunFor(time.Second)
+			c.requireWaiterCount(0)
+			server.Engine.KeepAlive(server.Host().Now())
+		}
+	})
+}

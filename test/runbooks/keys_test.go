@@ -1,0 +1,61 @@
+package runbooks
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/config"
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+func TestKeyRotationKeepsEachCredentialsIdentity(t *testing.T) {
+	t.Parallel()
+	const hosts = "vm_hosts=v1 v2"
+	f := deployFleet(t, []int{3}, hosts)
+	f.runVolease(0, "read-only", "key", "reader", "lookup", "--out", "hosts/v2/reader.yaml")
+	f.runBlock("Key rotation", 0, hosts)
+	for host, name := range map[string]string{"v1": "v1", "v2": "lookup"} {
+		credential, err := keyring.Load(f.getPath("hosts", host, "reader.yaml"))
+		requireNoError(t, err)
+		if credential.ReaderID != keyring.ComputeReaderID(name) {
+			t.Errorf("%s has reader ID %d, expected that of %q", host, credential.ReaderID, name)
+		}
+		f.runVolease(0, "ready", "status", "--config", f.getPath("hosts", host, "lookup.yaml"))
+	}
+}
+
+func TestReplaceLostSigningKey(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3}, "servers=s1 s2 s3", "vm_hosts=v1 v2")
+	// The load's clients on s1, s2 and v1 never learn the new key. The agents on s3 and v2 do.
+	l := f.startLoad("p0/r0")
+	f.startService("s3")
+	f.startService("v2")
+	requireNoError(t, os.Rename(f.getPath("cluster", "signing.key"), f.getPath("old.key")))
+	oldKey := f.loadPublicKey()
+
+	otherKey := strings.TrimSpace(testenv.RunCommand(t, commandTimeout, f.newCommand(f.binary, "signing-key", "create", "other.key")))
+	f.runVolease(2, "never replaces a file", "signing-key", "create", "other.key")
+	f.runVolease(2, "add "+otherKey, "signing-key", "use", "--signing-key-file", "other.key")
+	f.runVolease(1, "did not accept the signing key", "signing-key", "use", "--signing-key-file", "other.key", "--cluster-public-key", oldKey+","+otherKey)
+
+	f.runBlock("Signing key replacement", 0, "servers=s3", "vm_hosts=v2")
+	f.runVolease(0, `"version":2,"changed":false`, "signing-key", "use", "--json")
+	f.runVolease(1, "did not accept the signing key", "signing-key", "use", "--signing-key-file", "old.key", "--cluster-public-key", oldKey+","+f.loadPublicKey())
+	l.requireNoLeaseLost()
+
+	f.topology.Timing.RenewInterval = 400 * time.Millisecond
+	f.saveTopology()
+	f.runVolease(0, "Version 3 is stored on 3 of 3", "map", "apply")
+	f.processes[adminHost].WaitForOutput("map_version=3", commandTimeout)
+	f.runVolease(0, "map version 3", "status", "--config", f.getPath("hosts", "s3", "server.yaml"))
+}
+
+func (f *fleet) loadPublicKey() string {
+	admin, err := config.Load(f.getPath("cluster", "admin.yaml"))
+	requireNoError(f.t, err)
+	return admin.ClusterPublicKey
+}
