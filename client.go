@@ -48,7 +48,7 @@ type Client struct {
 	loopError error
 }
 
-// Open starts a client. It contacts no acceptor if config.MapFile is set. Every client is a new
+// Open starts a client. It contacts no acceptor if config.MapFile is usable. Every client is a new
 // owner: it inherits no lease from an earlier one with the same name.
 func Open(config Config) (*Client, error) {
 	c := &Client{config: config}
@@ -66,6 +66,8 @@ func Open(config Config) (*Client, error) {
 	})
 	c.goroutines.Go(func() { c.maps.run(ctx) })
 	c.goroutines.Go(func() { c.maps.fetchFromAnnouncers(ctx) })
+	c.goroutines.Go(func() { c.maps.checkVersions(ctx) })
+	go c.maps.followFiles(ctx)
 	c.goroutines.Go(func() {
 		keyring.WatchFile(ctx, c.config.KeyringFile, c.setKeyring, func(err error) {
 			c.config.Logger.Warn("keyring file is unusable; keeping the current keys", "error", err)

@@ -37,10 +37,12 @@ type Config struct {
 	// KeyringFile holds the members' keyring, a server credential or a read-only credential. Changes to its
 	// keys take effect within 5 s.
 	KeyringFile string
-	// MapFile is a cluster map to start with. It may be out of date.
+	// MapFile is a cluster map to start with. It may be out of date. A newer map in it takes effect within 2 s.
 	MapFile string
 	// Acceptors lists HOST:PORT of acceptors from which to fetch the map. It or MapFile is required.
 	Acceptors []string
+	// File, if set, is the configuration file. Acceptors that are added to it take effect within 2 s. LoadConfig sets it.
+	File string
 	// KeepAliveTimeout, if positive, suspends all renewals and acquisitions whenever
 	// Client.KeepAlive has not been called for that long, so that a hung server loses its leases.
 	KeepAliveTimeout time.Duration
@@ -74,7 +76,7 @@ func LoadConfig(path string) (Config, error) {
 	return Config{
 		Name: node.Name, Location: node.Location, Listen: node.Listen, ClusterPublicKey: node.ClusterPublicKey,
 		KeyringFile: node.KeyringFile, MapFile: node.MapFile, Acceptors: node.Acceptors, AdvertisedAddress: node.AdvertisedAddress,
-		ServiceAddress: node.ServiceAddress,
+		ServiceAddress: node.ServiceAddress, File: path,
 	}, nil
 }
 

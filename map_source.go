@@ -16,6 +16,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
 
+var errFetchSuperseded = errors.New("the map changed during the fetch")
+
 // mapSource keeps a client's cluster map current, with the fetches that mapfetch.Policy admits.
 type mapSource struct {
 	client    *Client
@@ -24,6 +26,10 @@ type mapSource struct {
 	// searches and announcers carry the admitted fetches to their goroutines.
 	searches   notifier
 	announcers chan netip.AddrPort
+	downloads  control.DownloadQueue
+	// seeds is Config.Acceptors, with those of a changed Config.File.
+	seeds               atomic.Pointer[[]string]
+	mapFile, configFile polledFile
 
 	mutex  sync.Mutex
 	policy mapfetch.Policy
@@ -31,6 +37,9 @@ type mapSource struct {
 	hasSilentCell bool
 	// nextSearchDone is closed when a search that has not begun yet has ended.
 	nextSearchDone chan struct{}
+	// versionContext ends when the next map is adopted.
+	versionContext context.Context
+	endVersion     context.CancelFunc
 }
 
 func newMapSource(client *Client) (*mapSource, error) {
@@ -41,21 +50,36 @@ func newMapSource(client *Client) (*mapSource, error) {
 	s := &mapSource{
 		client: client, publicKey: publicKey, searches: make(notifier, 1), nextSearchDone: make(chan struct{}),
 		announcers: make(chan netip.AddrPort, mapfetch.MaxDirectFetchCount),
+		mapFile:    polledFile{path: client.config.MapFile}, configFile: polledFile{path: client.config.File},
 	}
-	var clusterMap *placement.Map
-	if client.config.MapFile != "" {
-		clusterMap, err = placement.LoadMap(client.config.MapFile, publicKey)
-	} else {
-		clusterMap, err = s.fetch(context.Background(), s.listAddresses())
-	}
+	s.versionContext, s.endVersion = context.WithCancel(context.Background())
+	s.seeds.Store(&client.config.Acceptors)
+	s.mapFile.checkForChange()
+	s.configFile.checkForChange()
+	clusterMap, err := s.loadFirstMap()
 	if err != nil {
 		return nil, err
 	}
-	if clusterMap.ClusterID != client.keys.Load().ClusterID {
-		return nil, fmt.Errorf("keyring_file %s belongs to another cluster than the map", client.config.KeyringFile)
-	}
 	s.current.Store(clusterMap)
 	return s, nil
+}
+
+// loadFirstMap reads map_file, and asks the acceptors if that is missing or unusable.
+func (s *mapSource) loadFirstMap() (*placement.Map, error) {
+	config := &s.client.config
+	if config.MapFile == "" {
+		return s.fetch(context.Background(), s.listAddresses())
+	}
+	clusterMap, fileError := s.loadMapFile()
+	if fileError == nil || len(config.Acceptors) == 0 {
+		return clusterMap, fileError
+	}
+	clusterMap, err := s.fetch(context.Background(), s.listAddresses())
+	if err != nil {
+		return nil, fmt.Errorf("%w; %w", fileError, err)
+	}
+	s.mapFile.info = nil // The first poll logs the error.
+	return clusterMap, nil
 }
 
 func (s *mapSource) getMap() *placement.Map { return s.current.Load() }
@@ -133,7 +157,10 @@ func (s *mapSource) run(ctx context.Context) {
 		hasSilentCell := s.hasSilentCell
 		s.hasSilentCell = false
 		s.mutex.Unlock()
-		err := s.update(ctx, s.listAddresses())
+		err := errFetchSuperseded
+		for errors.Is(err, errFetchSuperseded) {
+			err = s.update(ctx, s.listAddresses())
+		}
 		s.client.updateKeyError(err)
 		if hasSilentCell && errors.Is(err, control.ErrNoNewerMap) {
 			s.client.config.Logger.Warn("acceptors answer on TCP, but a cell does not answer on UDP; run `volease status` on this host")
@@ -154,40 +181,63 @@ func (s *mapSource) run(ctx context.Context) {
 
 // update adopts a newer map from addresses, and returns the error of the fetch.
 func (s *mapSource) update(ctx context.Context, addresses []string) error {
-	c := s.client
-	clusterMap, err := s.fetch(ctx, addresses)
-	if err != nil {
-		if ctx.Err() == nil && !errors.Is(err, control.ErrNoNewerMap) {
-			c.config.Logger.Warn("cannot fetch the cluster map", "error", err)
-		}
-		return err
+	s.mutex.Lock()
+	versionContext := s.versionContext
+	s.mutex.Unlock()
+	// After another fetch has succeeded, this one would probably download the same map.
+	fetchContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(versionContext, cancel)()
+	clusterMap, err := s.fetch(fetchContext, addresses)
+	switch {
+	case err == nil:
+		s.adoptMap(ctx, clusterMap)
+	case versionContext.Err() != nil:
+		return errFetchSuperseded
+	case ctx.Err() == nil && !errors.Is(err, control.ErrNoNewerMap):
+		s.client.config.Logger.Warn("cannot fetch the cluster map", "error", err)
 	}
+	return err
+}
+
+// adoptMap replaces the current map if clusterMap is newer.
+func (s *mapSource) adoptMap(ctx context.Context, clusterMap *placement.Map) {
+	c := s.client
 	// The engine must know a cell before any call can resolve an ID to it.
 	adopted := make(chan struct{})
-	err = c.submit(transport.ClassRenewal, func(now Instant) {
+	err := c.submit(transport.ClassRenewal, func(now Instant) {
 		if clusterMap.Version > s.getMap().Version {
 			c.engine.SetMap(now, clusterMap)
 			c.setDelayTolerance(clusterMap.Timing)
 			s.current.Store(clusterMap)
+			s.beginVersion()
+			c.config.Logger.Info("adopted a new cluster map", "version", clusterMap.Version)
 		}
 		close(adopted)
 	})
-	if err == nil && c.waitFor(ctx, adopted) == nil {
-		c.config.Logger.Info("adopted a new cluster map", "version", clusterMap.Version)
+	if err == nil {
+		_ = c.waitFor(ctx, adopted) // It fails only after Close.
 	}
-	return nil
+}
+
+func (s *mapSource) beginVersion() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.endVersion()
+	s.versionContext, s.endVersion = context.WithCancel(context.Background())
 }
 
 func (s *mapSource) listAddresses() []string {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // It only spreads load.
-	return mapfetch.ListAddresses(s.getMap(), s.client.config.Location, s.client.config.Acceptors, random)
+	return mapfetch.ListAddresses(s.getMap(), s.client.config.Location, *s.seeds.Load(), random)
 }
 
 func (s *mapSource) fetch(ctx context.Context, addresses []string) (*placement.Map, error) {
-	ctx, cancel := context.WithTimeout(ctx, mapfetch.Timeout)
-	defer cancel()
 	c := s.client
-	options := control.FetchOptions{Addresses: addresses, PublicKey: s.publicKey, Keyring: c.keys.Load(), DialContext: c.config.Harness.DialContext}
+	options := control.FetchOptions{
+		Addresses: addresses, PublicKey: s.publicKey, Keyring: c.keys.Load(), DialContext: c.config.Harness.DialContext,
+		Downloads: &s.downloads, IdleTimeout: mapfetch.Timeout,
+	}
 	if current := s.getMap(); current != nil {
 		options.NewerThan = current.Version
 	}

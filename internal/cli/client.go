@@ -25,6 +25,7 @@ func (a *application) openClient(command *cobra.Command, node config.Node) (clie
 	client, err = volease.Open(volease.Config{
 		Name: node.Name, Location: node.Location, Listen: node.Listen, AdvertisedAddress: node.AdvertisedAddress, ClusterPublicKey: node.ClusterPublicKey,
 		KeyringFile: node.KeyringFile, MapFile: node.MapFile, Acceptors: node.Acceptors, ServiceAddress: node.ServiceAddress, Logger: logger,
+		File: a.configFile,
 	})
 	if err != nil {
 		flushLogger()

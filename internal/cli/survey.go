@@ -48,8 +48,10 @@ func (a *application) openClusterView(command *cobra.Command) (*clusterView, err
 		return nil, err
 	}
 	if settings.MapFile != "" {
-		if view.m, err = placement.LoadMap(settings.MapFile, view.client.PublicKey); err != nil {
+		if view.m, err = placement.LoadMap(settings.MapFile, view.client.PublicKey); err != nil && len(settings.Acceptors) == 0 {
 			return nil, newUsageError("%w", err)
+		} else if err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "warning: map_file not read:", err)
 		}
 	}
 	if view.committed, err = view.loadCommittedMap(command.Context()); err != nil {

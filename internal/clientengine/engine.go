@@ -53,6 +53,8 @@ type Engine struct {
 	endpoint   *wire.Endpoint
 	mapVersion uint64
 	message    wire.Message
+	// answeredRequestAt is the latest send time that an acceptor has echoed.
+	answeredRequestAt clock.Instant
 }
 
 // New returns an engine without claims or watches.
@@ -103,12 +105,19 @@ func (e *Engine) SetMap(now clock.Instant, clusterMap *placement.Map) {
 	}
 }
 
+// GetAnsweredRequestTime returns the send time of the latest request that an acceptor has answered, or 0.
+func (e *Engine) GetAnsweredRequestTime() clock.Instant { return e.answeredRequestAt }
+
 // Receive implements transport.Handler.
 func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	message := &e.message
-	switch {
-	case !e.endpoint.Open(datagram, message):
+	if !e.endpoint.Open(datagram, message) {
 		return
+	}
+	if message.FromAcceptor && message.IsReply && message.SentAt <= now {
+		e.answeredRequestAt = max(e.answeredRequestAt, message.SentAt)
+	}
+	switch {
 	case message.IsReply && message.SentAt > now:
 		e.endpoint.Counters.DroppedMalformed++
 	case message.Layer == wire.LayerLookup:

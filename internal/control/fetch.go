@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,20 +29,46 @@ type FetchOptions struct {
 	NewerThan uint64
 	// DialContext is optional.
 	DialContext DialFunc
+	// Downloads, if set, is shared with the caller's concurrent fetches.
+	Downloads *DownloadQueue
+	// IdleTimeout, if positive, ends the fetch after that time, unless a download has received data within it.
+	IdleTimeout time.Duration
 }
 
 // FetchMap returns the first verified map above options.NewerThan that an address offers.
 // It moves on to the next address at once after a failure and after 100 ms of silence, and
-// asks each address once. If any acceptor answered but none had such a map, the error is
+// asks each address once. The downloads take turns. If any acceptor answered but none had such a map, the error is
 // ErrNoNewerMap.
 func FetchMap(ctx context.Context, options FetchOptions) (*placement.Map, error) {
 	client := Client{Keyring: options.Keyring, PublicKey: options.PublicKey, DialContext: options.DialContext}
-	signed, err := client.FetchSignedMap(ctx, options.Addresses, options.NewerThan)
+	downloads := cmp.Or(options.Downloads, &DownloadQueue{})
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if options.IdleTimeout > 0 {
+		go cancelWhenIdle(ctx, cancel, downloads, options.IdleTimeout)
+	}
+	signed, err := client.fetchInTurns(ctx, options.Addresses, options.NewerThan, downloads)
 	return signed.Map, err
+}
+
+func cancelWhenIdle(ctx context.Context, cancel context.CancelCauseFunc, downloads *DownloadQueue, timeout time.Duration) {
+	for timeLeft := timeout; timeLeft > 0; timeLeft = timeout - downloads.getIdleTime() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(timeLeft):
+		}
+	}
+	cancel(context.DeadlineExceeded)
 }
 
 // FetchSignedMap is FetchMap for callers that also need the document.
 func (c Client) FetchSignedMap(ctx context.Context, addresses []string, newerThan uint64) (SignedMap, error) {
+	return c.fetchInTurns(ctx, addresses, newerThan, &DownloadQueue{})
+}
+
+func (c Client) fetchInTurns(ctx context.Context, addresses []string, newerThan uint64, downloads *DownloadQueue) (SignedMap, error) {
+	c.DialContext = downloads.wrapDial(c.dial)
 	if len(addresses) == 0 {
 		return SignedMap{}, errors.New("fetch map: no acceptor address is configured")
 	}
@@ -70,7 +97,7 @@ func (c Client) FetchSignedMap(ctx context.Context, addresses []string, newerTha
 		select {
 		case <-stagger:
 		case <-ctx.Done():
-			return SignedMap{}, fmt.Errorf("fetch map: %w", ctx.Err())
+			return SignedMap{}, fmt.Errorf("fetch map: %w", context.Cause(ctx))
 		case received := <-results:
 			if received.err == nil {
 				return received.m, nil

@@ -1,12 +1,14 @@
 package lookup
 
 import (
+	"math"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/channel"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/timing"
+	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -46,12 +48,21 @@ func NewClient(config ClientConfig, now clock.Instant) *Client {
 	return c
 }
 
-// SetMap replaces the map. A running query uses it from its next pass.
+// SetMap replaces the map.
 func (c *Client) SetMap(now clock.Instant, clusterMap *placement.Map) {
 	c.config.Map = clusterMap
 	c.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
 	c.peers.setMap(clusterMap)
 	c.link.setMap(now, clusterMap)
+	c.resolver.restartUnlocatedQueries(now)
+}
+
+// RequestMapVersion sends acceptor one empty request. Its reply causes OnNewerMap, like any other.
+func (c *Client) RequestMapVersion(now clock.Instant, acceptor placement.MemberID) {
+	peer := c.peers.getAcceptor(acceptor)
+	// No request of the channel has this packet number.
+	header := wire.Header{Class: transport.ClassLookup, Layer: wire.LayerLookup, Receiver: peer.Node, SentAt: now, Packet: math.MaxUint64}
+	c.config.Endpoint.BeginRequest(peer.Address, header).Finish()
 }
 
 // Lookup finds the holder of a volume, and calls listener exactly once. timeout 0 means the default.

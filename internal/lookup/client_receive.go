@@ -75,6 +75,7 @@ func (c *Client) receiveAcceptorReply(now clock.Instant, message *wire.Message) 
 	}
 	c.channel.ObserveReply(now, acceptor, &message.Header)
 	c.resolver.acceptorRepliedAt = now
+	c.resolver.announcedVersion = max(c.resolver.announcedVersion, message.MapVersion)
 	if message.MapVersion > c.config.Map.Version && c.config.OnNewerMap != nil {
 		c.config.OnNewerMap(acceptor.Address)
 	}

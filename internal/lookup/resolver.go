@@ -40,6 +40,8 @@ type resolver struct {
 	nonce uint64
 	// acceptorRepliedAt is the time of the latest reply from any acceptor.
 	acceptorRepliedAt clock.Instant
+	// announcedVersion is that of the newest map that an acceptor has.
+	announcedVersion uint64
 }
 
 func newResolver(config *ClientConfig, status *Status, peers *peerTable) *resolver {
@@ -201,9 +203,23 @@ func (r *resolver) expireCalls(now clock.Instant, q *query) {
 }
 
 func (r *resolver) reportSilentCell(now clock.Instant, q *query) {
-	if r.config.OnSilentCell != nil && q.cell != nil && q.cell.findResponsiveMembers() == 0 {
+	if r.config.OnSilentCell == nil || q.cell == nil {
+		return
+	}
+	// A new client's map may be of any age, and its first call has no time for a second timeout.
+	isUnconfirmed := r.acceptorRepliedAt == 0 && !slices.ContainsFunc(q.cell.members, func(peer *channel.Peer) bool { return !peer.HasTimedOut() })
+	if isUnconfirmed || q.cell.findResponsiveMembers() == 0 {
 		isInformed := r.acceptorRepliedAt != 0 && now.Sub(r.acceptorRepliedAt) < r.peers.getRenewInterval()+DefaultTimeout
 		r.config.OnSilentCell(isInformed)
+	}
+}
+
+// restartUnlocatedQueries follows a change of the map, whose cells may have other members.
+func (r *resolver) restartUnlocatedQueries(now clock.Instant) {
+	for q := range r.queries.All {
+		if q.cell != nil && !q.hasNamedCandidate() {
+			r.beginPass(now, q, 0, false)
+		}
 	}
 }
 

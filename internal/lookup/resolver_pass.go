@@ -105,6 +105,8 @@ func (r *resolver) continuePass(now clock.Instant, q *query, isLate bool) {
 		if len(q.calls) > 0 || !q.isWaiting || isLate {
 			r.askMembers(q, q.cell.getAllMembers())
 		}
+	case r.announcedVersion > r.config.Map.Version:
+		// These acceptors may have left the cell. The next map restarts the query.
 	case !q.hasOpenCandidate() && q.cell.quorum.HasMajority(q.answered):
 		r.finishVacant(now, q)
 	}

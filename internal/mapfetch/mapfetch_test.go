@@ -76,7 +76,7 @@ func TestAcceptorGetsOneDirectFetchAtATime(t *testing.T) {
 	}
 }
 
-func TestSearchAsksOwnPodFirstAndSeedsLast(t *testing.T) {
+func TestSearchAsksOwnPodAndUnknownSeedFirst(t *testing.T) {
 	var topology placement.Topology
 	for index := range 100 {
 		pod, rack := byte(index/10), byte(index%10)
@@ -95,9 +95,9 @@ func TestSearchAsksOwnPodFirstAndSeedsLast(t *testing.T) {
 		addresses := ListAddresses(current, "p3/r0", []string{seed}, random)
 		isRemote := func(address string) bool { return !strings.HasPrefix(address, "10.0.3.") }
 		distinctCount := len(slices.Compact(slices.Sorted(slices.Values(addresses))))
-		if slices.ContainsFunc(addresses[:maxNearbyCount], isRemote) || addresses[len(addresses)-1] != seed ||
+		if isRemote(addresses[0]) || addresses[1] != seed || slices.ContainsFunc(addresses[2:maxNearbyCount+1], isRemote) ||
 			distinctCount != len(addresses) || len(addresses) <= maxSampleCount || len(addresses) > maxNearbyCount+maxSampleCount+1 {
-			t.Fatalf("addresses = %v, expected 4 in 10.0.3.0/24, then 12 to 16 others, then %s", addresses, seed)
+			t.Fatalf("addresses = %v, expected 1 in 10.0.3.0/24, %s, 3 more in it, then 12 to 16 others", addresses, seed)
 		}
 	}
 	if addresses := ListAddresses(nil, "p3/r0", []string{seed}, random); !slices.Equal(addresses, []string{seed}) {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Timeout bounds one fetch.
+	// Timeout ends a fetch that receives no data.
 	Timeout = 5 * time.Second
 	// MinInterval separates fetches, however often they are requested.
 	MinInterval = 100 * time.Millisecond
