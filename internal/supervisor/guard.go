@@ -24,6 +24,7 @@ const orphanTimeout = time.Second
 type guard struct {
 	stopTimeout   time.Duration
 	healthTimeout time.Duration
+	shared        *sharedDeadlines
 	deadlines     deadlines
 	timer         *resumeTimer
 	// commandPID is also the command's process group. It is 0 once the command is reaped.
@@ -31,9 +32,11 @@ type guard struct {
 	// stopDeadline is the time of SIGKILL after a request to stop.
 	stopDeadline hostclock.Time
 	// suspendedAt is when the command was first seen stopped by a signal. It is zero while the command runs.
-	suspendedAt  time.Time
-	isTerminated bool
-	result       Result
+	suspendedAt time.Time
+	// isLeaseEnding is set once deadlines.Terminate has passed.
+	isLeaseEnding bool
+	isTerminated  bool
+	result        Result
 }
 
 // RunGuard is the main function of the guard process. descriptor is the socket to the
@@ -56,10 +59,14 @@ func RunGuard(descriptor int, logger *slog.Logger) error {
 		return fmt.Errorf("start message has version %d, expected %d", start.Version, protocolVersion)
 	}
 
+	shared, err := mapSharedDeadlines(start.DeadlinesDescriptor)
+	if err != nil {
+		return err
+	}
 	g := &guard{
 		stopTimeout:   start.StopTimeout,
 		healthTimeout: start.HealthTimeout,
-		deadlines:     start.Deadlines,
+		shared:        shared,
 		stopDeadline:  hostclock.Time{Boottime: math.MaxInt64, MonotonicRaw: math.MaxInt64},
 	}
 	var message resultMessage
@@ -153,7 +160,8 @@ func (g *guard) startCommand(start startMessage) (err error) {
 			go filter.answerCalls(killer)
 		}
 	}
-	timeLeft := g.deadlines.Terminate.GetTimeLeft(hostclock.Now())
+	now := hostclock.Now()
+	timeLeft := g.shared.load().Terminate.GetTimeLeft(now)
 	if timeLeft <= 0 {
 		g.result.LeaseLost = true
 		return nil
@@ -175,12 +183,17 @@ func (g *guard) startCommand(start startMessage) (err error) {
 // enforceDeadlines sends SIGTERM if it is due, and returns the time until the next deadline.
 // A result that is not positive means that SIGKILL is due.
 func (g *guard) enforceDeadlines(now hostclock.Time) time.Duration {
+	// A command that received SIGTERM for a lost lease must not outlive that deadline.
+	if !g.isLeaseEnding {
+		g.deadlines = g.shared.load()
+	}
 	timeLeft := g.deadlines.Terminate.GetTimeLeft(now)
 	if timeLeft <= 0 {
-		g.result.LeaseLost = true
+		g.isLeaseEnding = true
+		g.result.LeaseLost = g.result.LeaseLost || g.commandPID != 0
 		timeLeft = g.deadlines.Kill.GetTimeLeft(now)
 	}
-	if timeLeft > 0 && (g.result.LeaseLost || g.commandPID == 0) {
+	if timeLeft > 0 && (g.isLeaseEnding || g.commandPID == 0) {
 		g.terminateDescendants()
 	}
 	return min(timeLeft, g.stopDeadline.GetTimeLeft(now))
@@ -215,10 +228,6 @@ func (g *guard) applyUpdate(update updateMessage) {
 	}
 	switch update.Signal {
 	case 0:
-		// A command that received SIGTERM for a lost lease must not outlive that deadline.
-		if !g.result.LeaseLost {
-			g.deadlines = update.Deadlines
-		}
 	case unix.SIGTERM, unix.SIGINT:
 		g.signalProcessGroup(update.Signal)
 		g.scheduleKill(g.stopTimeout)

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/jinhae-cloud/volease/internal/hostclock"
 )
 
 // The wrapper sends one startMessage and then updateMessages; the guard sends one
@@ -22,13 +20,13 @@ type startMessage struct {
 	StopTimeout       time.Duration
 	HealthTimeout     time.Duration
 	IsSeccompDisabled bool
-	Deadlines         deadlines
+	// DeadlinesDescriptor is the inherited descriptor of the sharedDeadlines.
+	DeadlinesDescriptor int
 }
 
-// updateMessage carries a signal for the command, or new deadlines if Signal is 0.
+// updateMessage carries a signal for the command, or announces new sharedDeadlines if Signal is 0.
 type updateMessage struct {
-	Signal    syscall.Signal
-	Deadlines deadlines
+	Signal syscall.Signal
 	// IsUnhealthy reports that no health check has succeeded for Config.HealthTimeout.
 	IsUnhealthy bool
 }
@@ -36,12 +34,6 @@ type updateMessage struct {
 type resultMessage struct {
 	Result Result
 	Error  string
-}
-
-// deadlines are the times at which the guard sends SIGTERM and SIGKILL.
-type deadlines struct {
-	Terminate hostclock.Time
-	Kill      hostclock.Time
 }
 
 // Result describes how the command ended.

@@ -32,6 +32,7 @@ const (
 func TestMain(m *testing.M) {
 	switch os.Args[0] {
 	case "guard":
+		waitForGuardStart()
 		descriptor, _ := strconv.Atoi(os.Args[1])
 		if err := RunGuard(descriptor, slog.Default()); err != nil {
 			panic(err)

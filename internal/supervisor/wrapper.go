@@ -64,16 +64,40 @@ func Run(config Config, lease Lease) (Result, error) {
 	if sets.mustDropSetUID() {
 		config.Logger.Warn("the command runs without CAP_SETUID, because stopping another user's process requires CAP_KILL")
 	}
+	shared, sharedDescriptor, err := createSharedDeadlines()
+	if err != nil {
+		return Result{}, err
+	}
 	socket, guardPID, err := startGuard(config)
+	_ = unix.Close(sharedDescriptor) // The guard has inherited it.
 	if err != nil {
 		return Result{}, fmt.Errorf("start the guard process: %w", err)
 	}
 	defer socket.Close()
 
-	message, err := superviseGuard(config, lease, socket)
-	if err != nil {
+	var message resultMessage
+	reported := make(chan struct{})
+	go func() {
+		defer close(reported)
+		err = gob.NewDecoder(socket).Decode(&message)
+	}()
+	w := wrapper{config: config, lease: lease, shared: shared}
+	w.publishDeadlines()
+	updates := make(chan updateMessage, 1)
+	defer close(updates)
+	go sendMessages(socket, startMessage{
+		Version: protocolVersion, Path: config.Path, Arguments: config.Arguments, DeadlinesDescriptor: sharedDescriptor,
+		StopTimeout: config.StopTimeout, HealthTimeout: config.HealthTimeout, IsSeccompDisabled: config.IsSeccompDisabled,
+	}, updates, config.Signals)
+	hasReported := w.superviseGuard(updates, reported)
+	isLeaseEnding := w.publishDeadlines().Terminate.GetTimeLeft(hostclock.Now()) <= 0
+	if !hasReported || err != nil {
 		killDescendants(ignoreExit, config.Logger)
-		if errors.Is(err, errGuardOverdue) {
+	}
+	// A guard that was not overdue has left its result in the socket.
+	<-reported
+	if err != nil {
+		if isLeaseEnding {
 			return Result{LeaseLost: true}, nil
 		}
 		return Result{}, fmt.Errorf("guard process %d failed, and the command was killed: %w", guardPID, err)
@@ -109,50 +133,61 @@ func startGuard(config Config) (socket *os.File, pid int, err error) {
 	return socket, pid, nil
 }
 
-var errGuardOverdue = errors.New("the guard process did not report before the lease's deadline")
-
-// superviseGuard sends deadlines and signals until the guard reports its result.
-func superviseGuard(config Config, lease Lease, socket *os.File) (resultMessage, error) {
-	var message resultMessage
-	received := make(chan error, 1)
-	go func() { received <- gob.NewDecoder(socket).Decode(&message) }()
-
+// sendMessages is the only writer of socket, so that a guard that does not read blocks nothing else.
+// It returns when updates is closed or the guard has exited, which the reader of socket reports.
+func sendMessages(socket *os.File, start startMessage, updates <-chan updateMessage, signals <-chan os.Signal) {
 	encoder := gob.NewEncoder(socket)
-	// A write fails only if the guard has exited, which the read reports.
-	send := func(update updateMessage) { _ = encoder.Encode(update) }
-	var plan schedule
-	next := plan.computeDeadlines(hostclock.Now(), lease, config.GetLeaseDuration())
-	err := encoder.Encode(startMessage{
-		Version: protocolVersion, Path: config.Path, Arguments: config.Arguments,
-		StopTimeout: config.StopTimeout, HealthTimeout: config.HealthTimeout, IsSeccompDisabled: config.IsSeccompDisabled, Deadlines: next,
-	})
-	if err != nil {
-		return resultMessage{}, err
+	for err := encoder.Encode(start); err == nil; {
+		select {
+		case forwarded := <-signals:
+			err = encoder.Encode(updateMessage{Signal: forwarded.(syscall.Signal)})
+		case update, isOpen := <-updates:
+			if !isOpen {
+				return
+			}
+			err = encoder.Encode(update)
+		}
 	}
+}
+
+type wrapper struct {
+	config Config
+	lease  Lease
+	shared *sharedDeadlines
+	plan   schedule
+}
+
+func (w *wrapper) publishDeadlines() deadlines {
+	next := w.plan.computeDeadlines(hostclock.Now(), w.lease, w.config.GetLeaseDuration())
+	w.shared.store(next)
+	return next
+}
+
+// superviseGuard publishes deadlines until reported is closed or the guard is overdue.
+func (w *wrapper) superviseGuard(updates chan<- updateMessage, reported <-chan struct{}) (hasReported bool) {
 	childExits := make(chan os.Signal, 1)
 	signal.Notify(childExits, unix.SIGCHLD)
 	defer signal.Stop(childExits)
-	health := newHealthChecker(config)
+	health := newHealthChecker(w.config)
 	defer health.killCheck()
 	// The first grant is short and is extended within a few round trips, so updates start early.
 	for interval := minUpdateInterval; ; interval = min(2*interval, maxUpdateInterval) {
-		timeLeft := next.Terminate.GetTimeLeft(hostclock.Now())
-		select {
-		case err := <-received:
-			return message, err
-		case forwarded := <-config.Signals:
-			send(updateMessage{Signal: forwarded.(syscall.Signal)})
-		case <-childExits:
-		case <-time.After(max(minUpdateInterval, min(interval, timeLeft/3))):
-		}
 		reapChildren(health.recordExit) // As PID 1, this process also inherits orphans.
-		now := hostclock.Now()
-		next = plan.computeDeadlines(now, lease, config.GetLeaseDuration())
-		if next.Kill.GetTimeLeft(now) <= -plan.getMargin()/2 {
-			return resultMessage{}, errGuardOverdue
+		next, now := w.publishDeadlines(), hostclock.Now()
+		if next.Kill.GetTimeLeft(now) <= -w.plan.getMargin()/2 {
+			return false
 		}
-		send(updateMessage{Deadlines: next, IsUnhealthy: health.hasTimedOut()})
+		select {
+		case updates <- updateMessage{IsUnhealthy: health.hasTimedOut()}:
+		default: // The guard has not read the previous update.
+		}
 		health.startCheckIfDue()
+		select {
+		case <-reported:
+			return true
+		case <-childExits:
+		case <-time.After(max(minUpdateInterval, min(interval, next.Terminate.GetTimeLeft(now)/3))):
+		}
 	}
 }
 

@@ -1,0 +1,65 @@
+package supervisor
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/hostclock"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+const slowGuardVariable = "TEST_SLOW_GUARD"
+
+// waitForGuardStart delays the guard until its standard input ends, if slowGuardVariable is set.
+func waitForGuardStart() {
+	if os.Getenv(slowGuardVariable) != "" {
+		fmt.Println("guard is waiting")
+		_, _ = io.Copy(io.Discard, os.Stdin)
+	}
+}
+
+// waitForLeaseDuration returns when every deadline that was published before the call has passed.
+func waitForLeaseDuration(t *testing.T) {
+	t.Helper()
+	deadline := hostclock.Now().Add(testLeaseDuration + time.Millisecond)
+	testenv.WaitUntil(t, testTimeout, "the deadline has passed", func() bool { return deadline.GetTimeLeft(hostclock.Now()) <= 0 })
+}
+
+func TestSlowGuardUsesLatestDeadline(t *testing.T) {
+	t.Parallel()
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	command := buildWrapperCommand("renewed", "/bin/sh", "-c", "exit 7")
+	command.Stdin, command.Env = reader, append(os.Environ(), slowGuardVariable+"=1")
+	wrapper := testenv.StartProcess(t, command)
+	wrapper.WaitForOutput("guard is waiting", testTimeout)
+	waitForLeaseDuration(t)
+	if err := writer.Close(); err != nil {
+		t.Fatal(err)
+	}
+	expectExitCode(t, wrapper, 7)
+}
+
+func TestExitCodeSurvivesStoppedWrapper(t *testing.T) {
+	t.Parallel()
+	// The command stops the wrapper, which is the parent of the guard.
+	const script = `read -r _ _ _ wrapper _ </proc/$PPID/stat; kill -STOP $wrapper; echo stopped; exit 7`
+	var wrappers []*testenv.Process
+	for range 6 { // A resumed wrapper sees the result and the expiry in either order.
+		wrapper := testenv.StartProcess(t, buildWrapperCommand("expiring", "/bin/sh", "-c", script))
+		wrapper.WaitForOutput("stopped", testTimeout)
+		wrappers = append(wrappers, wrapper)
+	}
+	waitForLeaseDuration(t)
+	for _, wrapper := range wrappers {
+		wrapper.Signal(syscall.SIGCONT)
+		expectExitCode(t, wrapper, 7)
+	}
+}

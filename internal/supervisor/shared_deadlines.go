@@ -1,0 +1,71 @@
+package supervisor
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/jinhae-cloud/volease/internal/hostclock"
+)
+
+// deadlines are the times at which the guard sends SIGTERM and SIGKILL.
+type deadlines struct {
+	Terminate hostclock.Time
+	Kill      hostclock.Time
+}
+
+// sharedDeadlines is memory that the wrapper writes and the guard reads. Unlike a queue, it never
+// blocks the writer and never gives a delayed reader a superseded value. It needs no lock, because
+// each field is a valid deadline on its own clock.
+type sharedDeadlines struct {
+	terminate, kill sharedTime
+}
+
+type sharedTime struct {
+	boottime, monotonicRaw atomic.Int64
+}
+
+const sharedDeadlinesSize = int(unsafe.Sizeof(sharedDeadlines{}))
+
+// createSharedDeadlines also returns a descriptor of the memory, which child processes inherit.
+func createSharedDeadlines() (*sharedDeadlines, int, error) {
+	descriptor, err := unix.MemfdCreate("lease-deadlines", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, 0, os.NewSyscallError("memfd_create", err)
+	}
+	err = unix.Ftruncate(descriptor, int64(sharedDeadlinesSize))
+	if err != nil {
+		return nil, 0, errors.Join(os.NewSyscallError("ftruncate", err), unix.Close(descriptor))
+	}
+	inherited, duplicateError := duplicateForChild(descriptor)
+	shared, err := mapSharedDeadlines(descriptor)
+	return shared, inherited, errors.Join(duplicateError, err)
+}
+
+// mapSharedDeadlines closes descriptor. The mapping lasts until the process exits.
+func mapSharedDeadlines(descriptor int) (*sharedDeadlines, error) {
+	address, err := unix.MmapPtr(descriptor, 0, nil, uintptr(sharedDeadlinesSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return (*sharedDeadlines)(address), errors.Join(os.NewSyscallError("mmap", err), unix.Close(descriptor))
+}
+
+func (s *sharedDeadlines) store(next deadlines) {
+	s.kill.store(next.Kill)
+	s.terminate.store(next.Terminate)
+}
+
+// load reads in the opposite order to store, so Kill is never older than Terminate.
+func (s *sharedDeadlines) load() deadlines {
+	return deadlines{Terminate: s.terminate.load(), Kill: s.kill.load()}
+}
+
+func (s *sharedTime) store(value hostclock.Time) {
+	s.boottime.Store(value.Boottime)
+	s.monotonicRaw.Store(value.MonotonicRaw)
+}
+
+func (s *sharedTime) load() hostclock.Time {
+	return hostclock.Time{Boottime: s.boottime.Load(), MonotonicRaw: s.monotonicRaw.Load()}
+}
