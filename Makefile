@@ -4,39 +4,57 @@ TEST_FLAGS ?=
 
 # Directories with a go.mod, apart from the root.
 NESTED_MODULES = $(patsubst %/go.mod,%,$(wildcard */go.mod))
+# Tests with real deadlines never run beside a simulation, a search or a build: each test target first builds, then runs
+# the CPU-bound packages, and then the others, one per 8 CPUs.
+CPU_BOUND_PACKAGES = $(addprefix ./internal/,acceptor bench/checker bench/history/... bench/htmlreport bench/sim/... channel mutation \
+	paxoslease placement proposer reconfig volumeimport wire) $(addprefix ./test/,architecture lookup protocol)
+REAL_TIME_PACKAGES = $(filter-out $(shell go list $(CPU_BOUND_PACKAGES)),$(shell go list ./...))
+REAL_TIME_JOB_COUNT = $(shell echo $$((($$(nproc) + 7) / 8)))
 # The packages that the build tag "long" changes, directly or through internal/mutation.
-LONG_PACKAGES = $(sort $(dir $(shell grep -rlE --include='*.go' $(addprefix --exclude-dir=,$(NESTED_MODULES)) '^//go:build .*long|internal/mutation"' .)))
-# Those of them whose tests use no real deadlines.
-CPU_BOUND_PACKAGES = $(addprefix ./,internal/mutation/ internal/paxoslease/ internal/reconfig/ internal/bench/sim/ test/protocol/)
-# The one whose long test needs both real deadlines and several idle cores.
-EXCLUSIVE_PACKAGE = ./internal/agent/e2e/
+LONG_PACKAGES = $(shell go list -tags long $(sort $(dir $(shell \
+	grep -rlE --include='*.go' $(addprefix --exclude-dir=,$(NESTED_MODULES)) '^//go:build .*long|internal/mutation"' .))))
+LONG_CPU_BOUND_PACKAGES = $(filter $(shell go list $(CPU_BOUND_PACKAGES)),$(LONG_PACKAGES))
+LONG_FLAGS = -tags long -timeout 60m $(TEST_FLAGS)
+RACE_FLAGS = -race -short $(TEST_FLAGS)
+# The programs that tests start. testenv.BuildBinary finds them up to date.
+TEST_PROGRAMS = ./cmd/... ./examples/replicated-volume
 SHELL_SCRIPTS = $(shell git grep -lE '^\#!/(usr/)?bin/(env )?(ba)?sh' -- ':!*.md' ':!*.go' ':!*.txtar')
 C_SOURCES = $(shell git ls-files '*.c' '*.h')
 
-.PHONY: build test demo test-race test-long test-long-cpu-bound test-long-real-time test-modules lint check dist clean
+# Property-based tests draw the same cases in every run. RAPID_SEED=0 draws new ones.
+export RAPID_SEED ?= 1
+
+.PHONY: build test demo test-race test-long test-modules lint check dist clean
+.PHONY: test-cpu-bound test-race-cpu-bound test-long-cpu-bound
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
-test:
-	go test $(TEST_FLAGS) ./...
+test: test-cpu-bound
+	go test -p $(REAL_TIME_JOB_COUNT) $(TEST_FLAGS) $(REAL_TIME_PACKAGES)
+
+test-cpu-bound:
+	go build -buildvcs=false -o bin/test/ $(TEST_PROGRAMS)
+	go test $(TEST_FLAGS) -run '^$$' $(REAL_TIME_PACKAGES)
+	go test $(TEST_FLAGS) $(CPU_BOUND_PACKAGES)
 
 demo: build
 	bin/volease-bench run scenarios/demo.yaml
 
-test-race:
-	go test -race -short $(TEST_FLAGS) ./...
+test-race: test-race-cpu-bound
+	go test -p $(REAL_TIME_JOB_COUNT) $(RACE_FLAGS) $(REAL_TIME_PACKAGES)
 
-test-long:
-	$(MAKE) --jobs=2 --no-print-directory test-long-cpu-bound test-long-real-time
-	go test -tags long -run FullAgent $(TEST_FLAGS) $(EXCLUSIVE_PACKAGE)
+test-race-cpu-bound:
+	go build -buildvcs=false -race -o bin/test-race/ $(TEST_PROGRAMS)
+	go test $(RACE_FLAGS) -run '^$$' $(REAL_TIME_PACKAGES)
+	go test $(RACE_FLAGS) $(CPU_BOUND_PACKAGES)
 
-# Tests with real deadlines run one package at a time, and have priority over the CPU-bound ones.
+# Each of these packages puts several CPUs under load, so they run one at a time.
+test-long: test-long-cpu-bound
+	go test -p 1 $(LONG_FLAGS) $(filter-out $(LONG_CPU_BOUND_PACKAGES),$(LONG_PACKAGES))
+
 test-long-cpu-bound:
-	nice -n 19 go test -tags long -timeout 60m $(TEST_FLAGS) $(CPU_BOUND_PACKAGES)
-
-test-long-real-time:
-	go test -tags long -p 1 -timeout 60m $(TEST_FLAGS) $(filter-out $(CPU_BOUND_PACKAGES) $(EXCLUSIVE_PACKAGE),$(LONG_PACKAGES))
+	go test $(LONG_FLAGS) $(LONG_CPU_BOUND_PACKAGES)
 
 lint:
 	for module in . $(NESTED_MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done
@@ -46,7 +64,10 @@ lint:
 test-modules:
 	for module in $(NESTED_MODULES); do go -C $$module test $(TEST_FLAGS) ./... || exit 1; done
 
-check: lint test test-race test-long test-modules
+# The CPU-bound stages share the machine. The second command then finds their results in the test cache.
+check:
+	$(MAKE) --no-print-directory --jobs=4 --output-sync lint test-cpu-bound test-race-cpu-bound test-long-cpu-bound
+	$(MAKE) --no-print-directory --jobs=1 test test-race test-long test-modules
 
 dist:
 	rm -rf dist
