@@ -2,7 +2,7 @@
 
 - **Found by:** a review of the release `27295ca` on real processes (a model).
 - **How it showed:** Of three candidates that each held for 1 s, released and asked again, two alternated.
-- **Cause:** The holder kept the order of its standbys, and a new holder did not inherit it.
+- **Cause:** Not traced: the first engine, whose standbys polled, was replaced.
 - **Fix:** Acceptors keep the waiters through changes of holder, by rank and then by arrival (S3).
 - **Test:** `test/protocol`: `TestCandidatesOfEqualRankTakeTurns`.
 - **Cost:** 32 bytes per waiter at each acceptor.

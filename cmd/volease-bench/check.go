@@ -1,10 +1,12 @@
 package main
 
 import (
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/bench/checker"
 	"github.com/jinhae-cloud/volease/internal/bench/report"
 )
 
@@ -19,11 +21,19 @@ func newCheckCommand() *cobra.Command {
 	}
 }
 
-// checkDirectory prints the verdict, and returns errViolation if a promise was broken.
+// checkDirectory prints the verdict, and returns it as an error unless it is a pass.
 func checkDirectory(directory string, output io.Writer) error {
-	result, err := report.CheckDirectory(directory, output)
-	if err == nil && result.HasViolation() {
+	return convertVerdict(report.CheckDirectory(directory, output))
+}
+
+func convertVerdict(result *checker.Result, err error) error {
+	switch {
+	case err != nil:
+		return err
+	case result.HasViolation():
 		return errViolation
+	case len(result.Report.MissingEvidence) > 0:
+		return fmt.Errorf("the run cannot be judged: %s", result.Report.MissingEvidence[0])
 	}
-	return err
+	return nil
 }

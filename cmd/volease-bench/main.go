@@ -60,7 +60,7 @@ func newRootCommand() *cobra.Command {
 		Long: `volease-bench runs a scenario file against the production code, records what the public API
 told its callers, and checks that history against the promises.
 
-Exit codes: 0 every promise held, 1 a violation, 2 the run could not be made or judged.`,
+Exit codes: 0 every exercised promise held, 1 a violation, 2 the run could not be made or judged.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

@@ -116,9 +116,5 @@ func writeReport(directory string, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	result, err := report.Write(directory, recorded, output)
-	if err == nil && result.HasViolation() {
-		return errViolation
-	}
-	return err
+	return convertVerdict(report.Write(directory, recorded, output))
 }

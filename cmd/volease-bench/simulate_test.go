@@ -67,3 +67,21 @@ func TestRandomJudgesTheSeedRange(t *testing.T) {
 		t.Errorf("the result is %v with output %q, expected 20 passing schedules", err, output)
 	}
 }
+
+func TestRunThatProvesNothingIsNotJudged(t *testing.T) {
+	for expected, text := range map[string]string{
+		"no server held any lease": "start: cold\n",
+		`the set "target" of the power_off at 1 s is empty`: "host_sets: {target: {in: a/p0/r0, except: a/p0/r0}}\n" +
+			"events: [{at: 1, do: power_off, hosts: target}]\n",
+		`the set "none" of the handover at 1 s is empty`: "volume_sets: {none: {held_in: a/p0/r0, held_outside: a/p0/r0}}\n" +
+			"events: [{at: 1, do: handover, volumes: none, to: other_replica}]\n",
+	} {
+		directory := t.TempDir()
+		for _, arguments := range [][]string{{"run", writeSimulatedScenario(t, "duration_s: 3\n"+text), "--mode", "sim", "--out", directory}, {"check", directory}} {
+			output, err := executeCommand(arguments...)
+			if err == nil || errors.Is(err, errViolation) || !strings.Contains(output, "NOT JUDGED: "+expected) || strings.Contains(output, "PASS") {
+				t.Errorf("%s returned %v, expected a run that is not judged because %s:\n%s", arguments[0], err, expected, output)
+			}
+		}
+	}
+}

@@ -33,7 +33,7 @@ func TestReportOfRackFailureInBrowser(t *testing.T) {
 
 	page := testenv.RenderPage(t, "file://"+filepath.Join(directory, "report.html"))
 	for selector, expected := range map[string]string{
-		".verdict.ok":  "Every expected promise held",
+		".verdict.ok":  "Every exercised promise held",
 		".fault-label": "Power loss: rack-0",
 		".figure":      webstyle.FormatCount(int(slices.Max(report.VolumesWithoutPrimary.Counts))) + " most volumes without a primary",
 		".result":      "Held (faults: 1)",

@@ -38,7 +38,8 @@ type hostAvailability struct {
 	acceptorActive intervalSet
 	voting         intervalSet
 	paused         intervalSet
-	isOutOfModel   bool
+	// outOfModel is when a fault outside the model, or what it has left behind, can break a promise.
+	outOfModel []interval
 
 	mutex   sync.Mutex
 	quorums map[quorumKey]*intervalSet
@@ -88,7 +89,7 @@ func (a *availability) addFaults(h *history.History) {
 			a.firstDelayAt = min(a.firstDelayAt, fault.Start)
 		}
 		if fault.OutOfModel {
-			a.markOutOfModel(fault)
+			a.markOutOfModel(fault, h.Manifest.MaxLeaseDuration)
 		}
 	}
 	for index := range a.hosts {
@@ -147,7 +148,12 @@ func findWaitEnd(h *history.History, acceptor history.Process, wait time.Duratio
 	return end
 }
 
-func (a *availability) markOutOfModel(fault *history.Fault) {
+// markOutOfModel extends fault by the time in which its last timer runs out and the next grant is due.
+func (a *availability) markOutOfModel(fault *history.Fault, maxLeaseDuration time.Duration) {
+	period := interval{fault.Start, fault.End}
+	if fault.End != history.Never {
+		period.end = fault.End.Add(time.Duration(float64(maxLeaseDuration)*clockRatio) + grantLimit)
+	}
 	a.hasOutOfModel = true
 	hosts := fault.Hosts
 	if len(hosts) == 0 {
@@ -156,17 +162,21 @@ func (a *availability) markOutOfModel(fault *history.Fault) {
 		hosts = slices.Concat(fault.From, fault.To, slices.Concat(sides[:max(len(sides)-1, 0)]...))
 	}
 	for _, host := range hosts {
-		a.hosts[host].isOutOfModel = true
+		a.hosts[host].outOfModel = append(a.hosts[host].outOfModel, period)
 	}
 	if len(hosts) == 0 && fault.FromAll && fault.ToAll {
 		for index := range a.hosts {
-			a.hosts[index].isOutOfModel = true
+			a.hosts[index].outOfModel = append(a.hosts[index].outOfModel, period)
 		}
 	}
 }
 
-func (a *availability) isCellOutOfModel(cell int32) bool {
-	isOutOfModel := func(host history.HostID) bool { return a.hosts[host].isOutOfModel }
+func (a *availability) isHostOutOfModel(host history.HostID, at history.Time) bool {
+	return slices.ContainsFunc(a.hosts[host].outOfModel, func(period interval) bool { return period.start <= at && at <= period.end })
+}
+
+func (a *availability) isCellOutOfModel(cell int32, at history.Time) bool {
+	isOutOfModel := func(host history.HostID) bool { return a.isHostOutOfModel(host, at) }
 	return slices.ContainsFunc(a.cells[cell], func(change history.CellChange) bool {
 		return slices.ContainsFunc(change.Members, isOutOfModel) || slices.ContainsFunc(change.NextMembers, isOutOfModel)
 	})

@@ -108,9 +108,9 @@ func newRun(h *history.History) (*run, error) {
 	for _, machine := range h.Machines {
 		r.maxClockError = max(r.maxClockError, 2*machine.ClockError)
 	}
-	r.isAlwaysChecked[TokenOrder] = true
-	r.isAlwaysChecked[NoStaleGrant] = true
-	r.isAlwaysChecked[HealthyLeasesLost] = true
+	for id := range checkCount {
+		r.isAlwaysChecked[id] = id != GrantIn5s && id != ReleaseAtOnce
+	}
 	for _, name := range h.Manifest.Always {
 		var id CheckID
 		if err := id.UnmarshalText([]byte(name)); err != nil {

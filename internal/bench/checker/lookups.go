@@ -63,6 +63,7 @@ func (w *worker) checkNamedHolder(lookup *history.Lookup, terms []history.Term, 
 	if lookup.Observer == history.NoHost {
 		return
 	}
+	w.counters[counterNamedAnswers] += int64(lookup.Count)
 	if clockError > 0 && findTerm(terms, lookup, lookup.Return, lookup.LastCall, -clockError) < 0 {
 		w.counters[counterLookupsInsideErrorBound]++
 	}

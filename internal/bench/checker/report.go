@@ -49,6 +49,9 @@ type Report struct {
 	ViolationExamples []Violation        `json:"violation_examples"`
 	Checkpoints       []CheckpointReport `json:"checkpoints"`
 
+	// MissingEvidence says why the run is no pass even without a violation.
+	MissingEvidence []string `json:"missing_evidence"`
+
 	// These hold the earliest findings of each check in OutOfModel and in Unchecked.
 	OutOfModelExamples []Violation `json:"out_of_model_examples"`
 	UncheckedExamples  []Violation `json:"unchecked_examples"`
@@ -115,6 +118,8 @@ type Coverage struct {
 	// LookupsSpanningTerms counts merged answers of which only the first and the last
 	// could be judged.
 	LookupsSpanningTerms int64 `json:"lookups_spanning_terms"`
+	// Cases is the number of cases of each check. A check with none was not exercised.
+	Cases map[string]int64 `json:"cases"`
 }
 
 // MachineReport describes a run across machines.

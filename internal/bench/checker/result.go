@@ -49,7 +49,8 @@ func (r *run) buildResult(t *tally) *Result {
 		FreezesUnobserved:      t.counters[counterFreezesUnobserved],
 		VolumesNeverRecovered:  t.counters[counterNeverRecovered],
 		NeverRecoveredExamples: r.listLabels(t.neverRecovered),
-		Checked:                buildCoverage(t, allShare.total),
+		Checked:                r.buildCoverage(t, allShare.total),
+		MissingEvidence:        r.listMissingEvidence(t),
 		Machines:               r.buildMachineReport(t),
 		Figures:                map[string]float64{},
 		FaultMarks:             r.buildFaultMarks(),
@@ -107,7 +108,7 @@ func (r *run) buildCheckpointReports(t *tally) []CheckpointReport {
 	return reports
 }
 
-func buildCoverage(t *tally, answerableCount int64) Coverage {
+func (r *run) buildCoverage(t *tally, answerableCount int64) Coverage {
 	terms := map[string]int64{}
 	for reason := range history.EndReason(history.EndReasonCount) {
 		terms[reason.String()] = t.counters[counterTermsByReason+int(reason)]
@@ -115,6 +116,7 @@ func buildCoverage(t *tally, answerableCount int64) Coverage {
 	return Coverage{
 		terms, t.counters[counterTermsWithWriteCheck], t.counters[counterFirstVotes], t.counters[counterLookupCalls],
 		t.counters[counterWatchObservations], t.counters[counterLookupsFromFile], answerableCount, t.counters[counterLookupsSpanningTerms],
+		r.countCases(t),
 	}
 }
 

@@ -58,7 +58,7 @@ func (w *worker) checkRestartWaits() {
 					w.getHostName(process.Host), formatTime(process.Start), wait, minWait)
 			}
 			period := interval{process.FirstVote, process.FirstVote}
-			w.addFinding(finding{RestartWait, history.NoVolume, period, describe}, w.availability.hosts[process.Host].isOutOfModel)
+			w.addFinding(finding{RestartWait, history.NoVolume, period, describe}, w.availability.isHostOutOfModel(process.Host, process.FirstVote))
 		}
 	}
 }

@@ -176,7 +176,7 @@ func TestOutOfModelViolationsAreOnlyReported(t *testing.T) {
 		f := newFixture()
 		f.addCrash()
 		f.addTerm(serverB, 19, 70)
-		f.addFault(1, 2, history.Fault{Kind: "clock_rate", OutOfModel: true, Hosts: []history.HostID{host}})
+		f.addFault(11, 12, history.Fault{Kind: "clock_rate", OutOfModel: true, Hosts: []history.HostID{host}})
 		result := f.judge(t)
 		if count := result.Report.OutOfModel["no_overlap"]; count != expectedCount || result.HasViolation() != (expectedCount == 0) {
 			t.Errorf("host %d: out-of-model count %d, violations %v; expected count %d", host, count, result.Violations, expectedCount)

@@ -11,6 +11,7 @@ const (
 	counterLookupCalls = iota
 	counterWatchObservations
 	counterLookupsFromFile
+	counterNamedAnswers
 	counterLookupsSpanningTerms
 	counterLookupsInsideErrorBound
 	counterPairsInsideErrorBound

@@ -21,7 +21,7 @@ func (w *worker) checkTokenOrder() {
 			continue
 		}
 		next := w.newVolumeFinding(TokenOrder, w.volume.index, interval{later.Start, later.Start}, "%s follows %s", later, earlier)
-		w.addFinding(next, w.isVolumeOutOfModel(w.volume.index) || !w.isTokenOrderPromised(earlier, later))
+		w.addFinding(next, w.isVolumeOutOfModel(w.volume.index, later.Start) || !w.isTokenOrderPromised(earlier, later))
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // CheckID identifies a check.
 type CheckID uint8
 
-// The checks. TokenOrder, NoStaleGrant and HealthyLeasesLost are always on; a scenario selects the others.
+// The checks. A scenario can deselect only GrantIn5s and ReleaseAtOnce.
 const (
 	NoOverlap CheckID = iota
 	StopsFirst
@@ -155,7 +155,7 @@ func (w *worker) addFinding(next finding, isOutOfModel bool) {
 
 // addVolumeFinding reports a finding about a volume.
 func (w *worker) addVolumeFinding(check CheckID, volume history.VolumeIndex, period interval, format string, arguments ...any) {
-	w.addFinding(w.newVolumeFinding(check, volume, period, format, arguments...), w.isVolumeOutOfModel(volume))
+	w.addFinding(w.newVolumeFinding(check, volume, period, format, arguments...), w.isVolumeOutOfModel(volume, period.end))
 }
 
 // newVolumeFinding returns a finding whose arguments are formatted later.

@@ -111,12 +111,13 @@ func (v *volumeState) hasWithdrawn(host history.HostID, window interval) bool {
 	})
 }
 
-func (r *run) isVolumeOutOfModel(volume history.VolumeIndex) bool {
+// isVolumeOutOfModel reports whether a fault outside the model can explain a finding that ends at the given time.
+func (r *run) isVolumeOutOfModel(volume history.VolumeIndex, at history.Time) bool {
 	a := r.availability
 	if !a.hasOutOfModel || volume == history.NoVolume {
 		return false
 	}
-	return a.isCellOutOfModel(r.history.Volumes[volume].Cell) ||
-		slices.ContainsFunc(r.terms.get(volume), func(term history.Term) bool { return a.hosts[term.Host].isOutOfModel }) ||
-		slices.ContainsFunc(r.candidacies.get(volume), func(change history.CandidacyChange) bool { return a.hosts[change.Host].isOutOfModel })
+	return a.isCellOutOfModel(r.history.Volumes[volume].Cell, at) ||
+		slices.ContainsFunc(r.terms.get(volume), func(term history.Term) bool { return a.isHostOutOfModel(term.Host, at) }) ||
+		slices.ContainsFunc(r.candidacies.get(volume), func(change history.CandidacyChange) bool { return a.isHostOutOfModel(change.Host, at) })
 }

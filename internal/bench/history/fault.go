@@ -22,6 +22,9 @@ const (
 // FaultLookupSurge marks the overload that unknown_lookup_share_outside_surges leaves out.
 const FaultLookupSurge FaultKind = "lookup_surge"
 
+// FaultEmptySet marks the instant at which a set that an event or a checkpoint names turned out to have no member.
+const FaultEmptySet FaultKind = "empty_set"
+
 // Impairment is the effect of a link fault on the flows that it selects. Zero values
 // mean no effect.
 type Impairment struct {

@@ -16,35 +16,34 @@ import (
 // eventKind describes one history.FaultKind.
 type eventKind struct {
 	title, effect string
-	// isOutage is set if the event can make an acceptor unreachable.
-	isOutage bool
 }
 
 var eventKinds = map[string]eventKind{
-	"boot":            {"Boot", "Hosts that were off start.", false},
-	"kill":            {"Crash", "The processes are killed and lose their memory.", true},
-	"power_off":       {"Power loss", "The hosts stop without warning and answer nothing.", true},
-	"pause":           {"Pause", "The processes are suspended while their packets queue.", true},
-	"cpu_limit":       {"CPU limit", "The processes get limited CPU time.", true},
-	"rolling_restart": {"Rolling restart", "The hosts restart one batch at a time.", true},
-	"partition":       {"Network partition", "No packet passes between the sides.", true},
-	"link":            {"Impaired links", "The network degrades the traffic of these hosts.", true},
-	"hold":            {"Stalled links", "Packets are buffered and delivered at the end.", true},
-	"replay":          {"Packet replay", "Each packet is delivered a second time, later.", false},
-	"clock_rate":      {"Clock drift", "The hosts' clocks run too fast or too slow.", false},
-	"wall_step":       {"Wall clock step", "The hosts' time of day jumps.", false},
-	"add_rack":        {"New rack", "A rack starts, and its acceptors join the map.", false},
-	"retire":          {"Retirement", "Replicas and cells move away, and the hosts stop.", false},
-	"catch_up":        {"Acceptor catch-up", "Restarted acceptors cannot confirm their map, so they do not vote.", true},
-	"lookup_surge":    {"Lookup surge", "VMs send a multiple of their usual lookups.", false},
-	"handover":        {"Handover", "Holders release their leases to another replica.", false},
-	"drain":           {"Drain", "The hosts hand over all their leases.", false},
-	"release":         {"Release", "Holders release their leases, and no replica requests them.", false},
-	"acquire":         {"Acquisition", "Replicas request the leases again.", false},
-	"abandon":         {"Abandoned leases", "Holders stop renewing without a release.", false},
-	"remirror":        {"Replica move", "The replica without the lease moves to another server.", false},
-	"create":          {"New volumes", "Volumes are created, and their replicas request the leases.", false},
-	"recreate":        {"Recreated volumes", "Volumes are deleted and created again on other servers.", false},
+	"boot":            {"Boot", "Hosts that were off start."},
+	"kill":            {"Crash", "The processes are killed and lose their memory."},
+	"power_off":       {"Power loss", "The hosts stop without warning and answer nothing."},
+	"pause":           {"Pause", "The processes are suspended while their packets queue."},
+	"cpu_limit":       {"CPU limit", "The processes get limited CPU time."},
+	"rolling_restart": {"Rolling restart", "The hosts restart one batch at a time."},
+	"partition":       {"Network partition", "No packet passes between the sides."},
+	"link":            {"Impaired links", "The network degrades the traffic of these hosts."},
+	"hold":            {"Stalled links", "Packets are buffered and delivered at the end."},
+	"replay":          {"Packet replay", "Each packet is delivered a second time, later."},
+	"clock_rate":      {"Clock drift", "The hosts' clocks run too fast or too slow."},
+	"wall_step":       {"Wall clock step", "The hosts' time of day jumps."},
+	"add_rack":        {"New rack", "A rack starts, and its acceptors join the map."},
+	"retire":          {"Retirement", "Replicas and cells move away, and the hosts stop."},
+	"catch_up":        {"Acceptor catch-up", "Restarted acceptors cannot confirm their map, so they do not vote."},
+	"empty_set":       {"Empty set", "The scenario names a set that has no member, so it does not do what it describes."},
+	"lookup_surge":    {"Lookup surge", "VMs send a multiple of their usual lookups."},
+	"handover":        {"Handover", "Holders release their leases to another replica."},
+	"drain":           {"Drain", "The hosts hand over all their leases."},
+	"release":         {"Release", "Holders release their leases, and no replica requests them."},
+	"acquire":         {"Acquisition", "Replicas request the leases again."},
+	"abandon":         {"Abandoned leases", "Holders stop renewing without a release."},
+	"remirror":        {"Replica move", "The replica without the lease moves to another server."},
+	"create":          {"New volumes", "Volumes are created, and their replicas request the leases."},
+	"recreate":        {"Recreated volumes", "Volumes are deleted and created again on other servers."},
 }
 
 // formatTitle returns, for example, "Power loss: rack-0" for the label "power_off rack-0".

@@ -30,11 +30,9 @@ type page struct {
 	Detail        *plot
 	Events        []*eventRow
 	Checks        []checkRow
-	OtherFindings []findingRow
+	OtherFindings []checker.Caveat
 	// HasReportedFindings is set if the run has findings that do not fail it.
 	HasReportedFindings bool
-	// UnjudgedVolumeCount counts the volumes whose lookups a packed history omits.
-	UnjudgedVolumeCount int
 	Timings             []timingRow
 	ResourceRows        []resourceRow
 }
@@ -56,13 +54,12 @@ type resourceRow struct {
 func Write(output io.Writer, report *checker.Report, h *history.History) error {
 	run := timeRange{0, max(report.DurationS*1000, 1)}
 	data := page{
-		Report:              report,
-		UnknownLookups:      fmt.Sprintf("%.3f%%", 100*report.UnknownLookupShare),
-		Overview:            buildPlot(report, run),
-		Events:              listEvents(report.FaultMarks, h.Faults),
-		Checks:              listChecks(report, h),
-		OtherFindings:       listOtherFindings(report),
-		UnjudgedVolumeCount: len(h.ForecastLookups.UnjudgedVolumes),
+		Report:         report,
+		UnknownLookups: fmt.Sprintf("%.3f%%", 100*report.UnknownLookupShare),
+		Overview:       buildPlot(report, run),
+		Events:         listEvents(report.FaultMarks, h.Faults),
+		Checks:         listChecks(report),
+		OtherFindings:  report.ListCaveats(),
 		Timings: []timingRow{
 			newTimingRow("Takeover lag", "previous holder's deadline to the next grant", report.TakeoverLagMs),
 			newTimingRow("Freeze", "fault until a VM's lookup names the new holder", report.FreezeMs),

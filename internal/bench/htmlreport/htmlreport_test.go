@@ -71,7 +71,7 @@ func TestViolationReportInBrowser(t *testing.T) {
 
 func TestEmptyReportHasNoInvalidNumber(t *testing.T) {
 	page := string(renderReport(t, &checker.Report{}, &history.History{}))
-	if !strings.Contains(page, "Every expected promise held") || strings.Contains(page, "NaN") || strings.Contains(page, "Inf") {
+	if !strings.Contains(page, "Every exercised promise held") || strings.Contains(page, "NaN") || strings.Contains(page, "Inf") {
 		t.Errorf("page of an empty report:\n%s", page)
 	}
 }
@@ -99,10 +99,9 @@ func TestReportedFindingsChangeTheVerdict(t *testing.T) {
 	}
 }
 
-func TestUnjudgedLookupsPreventAVerdict(t *testing.T) {
-	var h history.History
-	h.ForecastLookups.UnjudgedVolumes = []history.VolumeIndex{1, 2}
-	if page := string(renderReport(t, &checker.Report{}, &h)); !strings.Contains(page, "No verdict: the lookups of 2 volumes") {
+func TestMissingEvidencePreventsAVerdict(t *testing.T) {
+	page := string(renderReport(t, &checker.Report{MissingEvidence: []string{"no term"}}, &history.History{}))
+	if !strings.Contains(page, "Not judged: no term") || strings.Contains(page, "promise held") {
 		t.Errorf("the page has a verdict:\n%s", page)
 	}
 }
@@ -113,7 +112,7 @@ func TestEmptyRunExercisesNoCheck(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	rows := listChecks(&result.Report, &h)
+	rows := listChecks(&result.Report)
 	for _, row := range rows {
 		if row.Meaning == "" {
 			t.Errorf("check %s has no description", row.Name)

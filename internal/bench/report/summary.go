@@ -10,7 +10,6 @@ import (
 	"text/tabwriter"
 
 	"github.com/jinhae-cloud/volease/internal/bench/checker"
-	"github.com/jinhae-cloud/volease/internal/bench/history"
 )
 
 // printedViolationCount limits the violations of one check that are printed.
@@ -24,7 +23,7 @@ func countTerms(report *checker.Report) (count int64) {
 }
 
 // printSummary prints the main figures, the path of the page in directory, the first violations and the verdict.
-func printSummary(output io.Writer, result *checker.Result, h *history.History, directory string) {
+func printSummary(output io.Writer, result *checker.Result, directory string) {
 	report := &result.Report
 	fmt.Fprintf(output, "%s (%s mode, seed %d): %d volumes, %d processes, %.1f s\n",
 		report.Scenario, report.Mode, report.Seed, report.VolumeCount, report.ProcessCount, report.DurationS)
@@ -36,13 +35,6 @@ func printSummary(output io.Writer, result *checker.Result, h *history.History, 
 	_ = table.Flush() // a summary that cannot be printed does not change the verdict
 	printNotes(output, report)
 	fmt.Fprintf(output, "\nreport: %s\n", filepath.Join(directory, HTMLFileName))
-	if volumes := h.ForecastLookups.UnjudgedVolumes; len(volumes) > 0 {
-		fmt.Fprintf(output, "\nNOT JUDGED: %s for %d volumes, such as %s, whose first terms differ from what the scenario predicts\n",
-			checker.LookupNotStale, len(volumes), h.GetVolumeLabel(volumes[0]))
-		if !result.HasViolation() {
-			return
-		}
-	}
 	printVerdict(output, result)
 }
 
@@ -91,21 +83,8 @@ func printNotes(output io.Writer, report *checker.Report) {
 		fmt.Fprintf(output, "the same outside lookup surges: %.4f%%\n", *share*100)
 	}
 	if report.VolumesNeverRecovered > 0 {
-		fmt.Fprintf(output, "volumes without a primary at the end: %d, such as %s\n", report.VolumesNeverRecovered,
+		fmt.Fprintf(output, "examples of volumes without a primary at the end: %s\n",
 			strings.Join(report.NeverRecoveredExamples[:min(len(report.NeverRecoveredExamples), 3)], ", "))
-	}
-	if report.FreezesUnobserved > 0 {
-		fmt.Fprintf(output, "takeovers that no VM observed, so missing from freeze: %d\n", report.FreezesUnobserved)
-	}
-	if report.SlowLinkLateGrants > 0 {
-		fmt.Fprintf(output, "grants later than 5 s on slow links: %d\n", report.SlowLinkLateGrants)
-	}
-	if report.ExcusedByRival > 0 {
-		fmt.Fprintf(output, "handovers later than 1 s behind a faulty third candidate: %d\n", report.ExcusedByRival)
-	}
-	if report.ExcusedByLostRelease+report.ExcusedByCatchUp > 0 {
-		fmt.Fprintf(output, "grants later than 5 s behind an undelivered release: %d; behind an acceptor's catch-up: %d\n",
-			report.ExcusedByLostRelease, report.ExcusedByCatchUp)
 	}
 	for _, checkpoint := range report.Checkpoints {
 		fmt.Fprintf(output, "checkpoint %s on %s, %g to %g s: %d violations, %d of %d volumes held\n", checkpoint.Promise,
@@ -125,11 +104,43 @@ func printNotes(output io.Writer, report *checker.Report) {
 }
 
 func printVerdict(output io.Writer, result *checker.Result) {
-	if !result.HasViolation() {
-		fmt.Fprintln(output, "\nPASS: every promise held")
+	fmt.Fprintln(output)
+	printQualifications(output, &result.Report)
+	for _, reason := range result.Report.MissingEvidence {
+		fmt.Fprintln(output, "NOT JUDGED:", reason)
+	}
+	switch {
+	case result.HasViolation():
+		printViolations(output, result)
+	case len(result.Report.MissingEvidence) == 0:
+		printPass(output, &result.Report)
+	}
+}
+
+// printQualifications prints all that a verdict does not cover.
+func printQualifications(output io.Writer, report *checker.Report) {
+	for _, caveat := range report.ListCaveats() {
+		fmt.Fprintf(output, "%s: %d\n", caveat.Description, caveat.Count)
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(report.Checked.Cases)), func(name string) bool { return report.Checked.Cases[name] > 0 })
+	if len(names) > 0 {
+		fmt.Fprintln(output, "Not exercised:", strings.Join(names, ", "))
+	}
+}
+
+func printPass(output io.Writer, report *checker.Report) {
+	count := report.SlowLinkLateGrants + report.ExcusedByRival + report.ExcusedByLostRelease + report.ExcusedByCatchUp
+	for name := range report.OutOfModel {
+		count += report.OutOfModel[name] + report.Unchecked[name]
+	}
+	if count == 0 {
+		fmt.Fprintln(output, "PASS: every exercised promise held")
 		return
 	}
-	fmt.Fprintln(output)
+	fmt.Fprintf(output, "PASS, except for %d findings above that are exempted, outside the fault model or not expected to hold\n", count)
+}
+
+func printViolations(output io.Writer, result *checker.Result) {
 	printedCounts := map[checker.CheckID]int{}
 	for _, violation := range result.Violations {
 		if printedCounts[violation.Check]++; printedCounts[violation.Check] <= printedViolationCount {

@@ -77,6 +77,9 @@ func checkScenarioFiles(t *testing.T, expectations map[string]expectation) {
 				t.Error(violation)
 			}
 			report := &result.Report
+			for _, reason := range report.MissingEvidence {
+				t.Error(reason)
+			}
 			if report.VolumesNeverRecovered != 0 || report.Figures["unfinished_map_changes"] != 0 {
 				t.Errorf("%d volumes never recovered, figures %v", report.VolumesNeverRecovered, report.Figures)
 			}

@@ -136,6 +136,9 @@ func (d *Director) recordCheckpoint(checkpoint scenario.Checkpoint) {
 	}
 	if !record.AllVolumes {
 		record.Volumes = convertIndexes[history.VolumeIndex](d.listVolumes(checkpoint.Volumes))
+		if len(record.Volumes) == 0 {
+			d.recordEmptySet(checkpoint.Volumes, "checkpoint")
+		}
 	}
 	d.recorder.RecordCheckpoint(record)
 }

@@ -1,25 +1,35 @@
 package director
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
+	"github.com/jinhae-cloud/volease/internal/bench/history"
 	"github.com/jinhae-cloud/volease/internal/bench/scenario"
 )
 
 // Lists of hosts and volumes in this file are sorted and have no duplicates.
 
-// fixSets fixes every set that event names.
+// fixSets fixes every set that event names, and records the empty ones.
 func (d *Director) fixSets(event *scenario.Event) {
-	if event.Volumes != "" && event.Volumes != scenario.SetAll {
-		d.getVolumeSet(event.Volumes)
+	if event.Volumes != "" && event.Volumes != scenario.SetAll && len(d.getVolumeSet(event.Volumes)) == 0 {
+		d.recordEmptySet(event.Volumes, string(event.Do))
 	}
 	for _, name := range slices.Concat(event.Hosts, event.From, event.To, slices.Concat(event.Sides.Sets...)) {
-		if _, isDefined := d.scenario.HostSets[name]; isDefined {
-			d.getHostSet(name)
+		if _, isDefined := d.scenario.HostSets[name]; isDefined && len(d.getHostSet(name)) == 0 {
+			d.recordEmptySet(name, string(event.Do))
 		}
 	}
+}
+
+func (d *Director) recordEmptySet(name, user string) {
+	now := d.origin.Add(max(d.now, time.Nanosecond)) // The recorder reads an end of 0 as absent.
+	d.recorder.BeginFault(history.Fault{
+		Kind: history.FaultEmptySet, Start: now, End: now, Label: fmt.Sprintf("the set %q of the %s at %g s is empty", name, user, d.now.Seconds()),
+	})
 }
 
 // listHosts returns the union of the named host sets, in a new slice.
