@@ -124,8 +124,13 @@ func (l *Lease) Transfer(ctx context.Context, server string) error {
 
 // ConfirmStandby returns nil if another server confirms that it waits for the lease, and ErrNoStandby
 // if none does within 300 ms plus four round trips. It updates HasStandby.
-func (l *Lease) ConfirmStandby(ctx context.Context) error {
-	return l.probeStandby(ctx, l.client.engine.ConfirmStandby)
+func (l *Lease) ConfirmStandby(ctx context.Context) error { return l.ConfirmTransfer(ctx, "") }
+
+// ConfirmTransfer is ConfirmStandby for the standby that Transfer would select for server.
+func (l *Lease) ConfirmTransfer(ctx context.Context, server string) error {
+	return l.probeStandby(ctx, func(now Instant, claim *proposer.Claim, onDone func(Instant, error)) {
+		l.client.engine.ConfirmStandby(now, claim, server, onDone)
+	})
 }
 
 // probeStandby runs begin on the event loop, and waits for its outcome.

@@ -2,9 +2,9 @@
  * The deadline check for clients of "volease agent". Header only, for C11 and C++11 on
  * Linux with GCC or Clang. See docs/agent.md.
  *
- * One thread talks to the agent and calls volease_lease_extend_*() and volease_lease_stop().
- * Any number of threads may call volease_lease_is_valid(). Use one volease_lease per lease ID,
- * initialized to zero.
+ * One thread talks to the agent and calls volease_lease_extend_*(), volease_lease_stop() and
+ * volease_lease_resume(). Any number of threads may call volease_lease_is_valid(). Use one
+ * volease_lease per lease ID, initialized to zero.
  *
  * With -std=c11 instead of -std=gnu11, define _POSIX_C_SOURCE as 200809L or higher.
  */
@@ -44,7 +44,7 @@ static inline volease_time volease_get_time(void)
 }
 
 /* Applies deadline_boottime_ns and deadline_monotonic_raw_ns of a lease in STATE_HELD. It has
- * no effect if they are 0, or after volease_lease_stop(). */
+ * no effect if they are 0, and does not undo volease_lease_stop(). */
 static inline void volease_lease_extend_until(volease_lease *lease, volease_time deadline)
 {
 	/* Between the two stores, a reader sees a deadline between the old and the new one. */
@@ -68,6 +68,13 @@ static inline void volease_lease_extend_by(volease_lease *lease, volease_time se
 static inline void volease_lease_stop(volease_lease *lease)
 {
 	__atomic_store_n(&lease->is_stopped, true, __ATOMIC_SEQ_CST);
+}
+
+/* Undoes volease_lease_stop(). Call it only if the latest Transfer that was sent for the lease
+ * answered REASON_NO_STANDBY, and no Release was sent. */
+static inline void volease_lease_resume(volease_lease *lease)
+{
+	__atomic_store_n(&lease->is_stopped, false, __ATOMIC_SEQ_CST);
 }
 
 /* Reports whether this process may act as primary now. It takes no lock and needs no agent. */

@@ -78,6 +78,13 @@ func (a *Agent) startAcquisition(request acquisition) error {
 
 func (a *Agent) cancelAcquisition(volume volease.VolumeID) { a.leases.Cancel(volume) }
 
+func (a *Agent) startHandover(lease heldLease, server string) {
+	go func() {
+		_ = lease.Transfer(context.Background(), server) // The client has stopped for good, so any standby is better than none.
+		lease.StartRelease()
+	}()
+}
+
 func (a *Agent) processEvents(ctx context.Context) {
 	for {
 		events, err := a.leases.Next(ctx)

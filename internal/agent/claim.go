@@ -14,7 +14,7 @@ type heldLease interface {
 	Token() uint64
 	TimeLeft() time.Duration
 	HasStandby() bool
-	ConfirmStandby(ctx context.Context) error
+	ConfirmTransfer(ctx context.Context, server string) error
 	PublishGeneration(ctx context.Context, generation volease.Generation) error
 	MarkFailed()
 	StartRelease()
@@ -63,10 +63,17 @@ type claim struct {
 	grantedAt       rawTime
 	isGrantReported bool
 	// endReason is REASON_UNSPECIFIED until the claim ends.
-	endReason     voleasev1.Reason
-	isStopping    bool
-	transferCount int // running Transfer calls
-	resumption    resumption
+	endReason voleasev1.Reason
+	// stopReason is REASON_UNSPECIFIED until the client is asked to stop.
+	stopReason voleasev1.Reason
+	// successor is the standby that gets the lease after the stop, or empty for any.
+	successor string
+	// version counts the Transfer responses after which the client may have resumed.
+	version uint64
+	// transferCount is the number of running Transfer calls that may release the lease at any time.
+	transferCount int
+	// blockedCallCount is the number of running calls that suspend the keep-alive timeout.
+	blockedCallCount int
 
 	hasUnreportedChange bool
 	// subscription belongs to the latest KeepAlive call that waits for a change.
@@ -82,6 +89,8 @@ func newClaim(id uint64, request acquisition, expiresAt rawTime) *claim {
 }
 
 func (c *claim) hasEnded() bool { return c.endReason != voleasev1.Reason_REASON_UNSPECIFIED }
+
+func (c *claim) isStopping() bool { return c.stopReason != voleasev1.Reason_REASON_UNSPECIFIED }
 
 func (c *claim) notifyChange() {
 	c.hasUnreportedChange = true
@@ -99,7 +108,7 @@ func (c *claim) hasUnreportedGrant() bool {
 }
 
 func (c *claim) recordKeepAlive(now rawTime) {
-	if !c.hasEnded() && !c.isStopping {
+	if !c.hasEnded() && !c.isStopping() && !c.hasWriterExited() {
 		c.expiresAt = max(c.expiresAt, now+c.timeout)
 	}
 }
@@ -110,7 +119,7 @@ func (c *claim) getKeepAliveDelay(now rawTime) time.Duration {
 	switch {
 	case c.hasUnreportedChange || c.hasEnded():
 		return 0
-	case c.lease == nil || c.isStopping:
+	case c.lease == nil || c.isStopping():
 		return c.timeout / 3
 	}
 	return max(minKeepAliveDelay, (c.clientStoppedAt-now)/3)
@@ -120,15 +129,15 @@ func (c *claim) getKeepAliveDelay(now rawTime) time.Duration {
 // now must have been read before the call.
 func (c *claim) fillResponse(response *voleasev1.Lease, now hostclock.Time, from caller) {
 	c.hasUnreportedChange, c.isGrantReported = false, c.lease != nil
-	response.LeaseId = c.id
+	response.LeaseId, response.Version = c.id, c.version
 	switch {
 	case c.hasEnded():
 		response.State, response.Reason = voleasev1.State_STATE_ENDED, c.endReason
 	case c.lease == nil:
 		response.State = voleasev1.State_STATE_STANDBY
 		response.PeerQuestion = c.replica.getQuestion()
-	case c.isStopping:
-		response.State, response.Reason = voleasev1.State_STATE_STOPPING, voleasev1.Reason_REASON_DRAINING
+	case c.isStopping():
+		response.State, response.Reason = voleasev1.State_STATE_STOPPING, c.stopReason
 	case c.transferCount > 0:
 		// STATE_STOPPING would make the client release a lease that the Transfer may still keep.
 		response.State, response.Token = voleasev1.State_STATE_HELD, c.lease.Token()

@@ -69,7 +69,7 @@ func (e *endpoint) addPeer(ctx context.Context, socket net.Conn) context.Context
 	if secured, isTLS := socket.(*tls.Conn); isTLS {
 		transport = secured.NetConn() // Closing a tls.Conn can block on a write.
 	}
-	added := &peer{socket: socket, pid: getPeerPID(socket), connection: &connection{openedAt: e.table.readRawTime()}}
+	added := &peer{socket: socket, pid: getPeerPID(socket), connection: &connection{}}
 	added.usage = e.limiter.admitConnection(ctx, transport)
 	e.peers.Store(socket, added)
 	return context.WithValue(ctx, peerKey{}, added)

@@ -51,6 +51,7 @@ func encodeLeases(leases []*voleasev1.Lease) []byte {
 		// Clock readings are not negative.
 		data = appendUint64(data, `"deadlineBoottimeNs":`, uint64(lease.DeadlineBoottimeNs))
 		data = appendUint64(data, `"deadlineMonotonicRawNs":`, uint64(lease.DeadlineMonotonicRawNs))
+		data = appendUint64(data, `"version":`, lease.Version)
 		data = appendUint64(data, `"peerQuestion":`, lease.PeerQuestion)
 		if lease.GenerationPublished {
 			data = append(data, `"generationPublished":true,`...)

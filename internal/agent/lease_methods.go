@@ -37,12 +37,14 @@ func (a *Agent) Acquire(ctx context.Context, request *voleasev1.AcquireRequest) 
 		return nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	if !request.Standby {
+		resumeTimeouts := a.table.suspendTimeouts(claims)
 		for _, c := range claims {
 			_ = waitForClose(ctx, c.decided) // It fails only if ctx ends.
 		}
+		resumeTimeouts()
 	}
 	if err := ctx.Err(); err != nil {
-		a.table.releaseClaims(claims) // The client never learned their IDs.
+		a.table.abandonClaims(claims, acquisitions[0].writer)
 		return nil, err
 	}
 	return a.table.buildResponse(claims, from), nil
@@ -79,8 +81,7 @@ func (a *Agent) Release(ctx context.Context, request *voleasev1.ReleaseRequest) 
 	if err != nil {
 		return nil, err
 	}
-	a.table.releaseClaims(claims)
-	if err := waitForReleases(ctx, claims); err != nil {
+	if err := waitForReleases(ctx, a.table.releaseClaims(request.LeaseIds)); err != nil {
 		return nil, err
 	}
 	return a.table.buildResponse(claims, from), nil
@@ -117,7 +118,7 @@ func (a *Agent) confirmStandbys(ctx context.Context) {
 	group.SetLimit(maxConcurrentProbes)
 	for _, lease := range a.table.listLeases() {
 		if ctx.Err() == nil && lease.HasStandby() {
-			group.Go(func() error { return lease.ConfirmStandby(ctx) })
+			group.Go(func() error { return lease.ConfirmTransfer(ctx, "") })
 		}
 	}
 	_ = group.Wait() // HasStandby has the outcomes.

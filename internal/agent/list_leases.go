@@ -57,7 +57,7 @@ func (t *table) describeClaims(claims []*claim) []*voleasev1.ListedLease {
 			listed.Token = c.lease.Token()
 			listed.HasStandby = c.lease.HasStandby()
 		}
-		if c.isStopping {
+		if c.isStopping() {
 			listed.State = voleasev1.State_STATE_STOPPING
 		}
 		leases = append(leases, listed)

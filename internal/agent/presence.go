@@ -12,7 +12,6 @@ const never rawTime = math.MaxInt64
 type connection struct {
 	// callCount is the number of requests for leases that it has carried.
 	callCount int
-	openedAt  rawTime
 	closedAt  rawTime // 0 while it is open
 }
 

@@ -42,7 +42,7 @@ func (t *table) recordExit(exited *process) {
 	for _, c := range t.byID {
 		switch {
 		case c.writer != exited || c.hasEnded():
-		case c.restartTimeout > 0 && c.isGrantReported && !c.isStopping && c.transferCount == 0:
+		case c.restartTimeout > 0 && c.isGrantReported && !c.isStopping() && c.transferCount == 0:
 			orphans = append(orphans, c)
 		default:
 			t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
@@ -52,7 +52,7 @@ func (t *table) recordExit(exited *process) {
 	for _, c := range orphans {
 		// No request can name the new ID before adoptClaim, so nothing extends the timeout.
 		delete(t.byID, c.id)
-		c.id = t.generateID()
+		c.id, c.version = t.generateID(), 0
 		t.byID[c.id] = c
 		c.clientStoppedAt = now
 		c.expiresAt = now + c.restartTimeout

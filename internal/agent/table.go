@@ -33,6 +33,8 @@ type acquisition struct {
 type acquirer interface {
 	startAcquisition(acquisition) error
 	cancelAcquisition(placement.VolumeID)
+	// startHandover releases lease, in favour of the standby named server if that confirms.
+	startHandover(lease heldLease, server string)
 }
 
 // table holds the claims of all clients, and decides when a lease is released. It has no
@@ -44,6 +46,8 @@ type table struct {
 	sweepRequests chan struct{}
 
 	mutex sync.Mutex
+	// transferEnded is signalled when the transferCount of a claim falls.
+	transferEnded sync.Cond
 	// byID keeps an ended claim until its client is told, or for one more keep-alive timeout.
 	byID map[uint64]*claim
 	// byVolume keeps a claim until recordEnd. It has no suspended claims.
@@ -54,10 +58,12 @@ type table struct {
 }
 
 func newTable(acquirer acquirer, readClock func() hostclock.Time) *table {
-	return &table{
+	t := &table{
 		acquirer: acquirer, readClock: readClock, sweepRequests: make(chan struct{}, 1),
 		byID: map[uint64]*claim{}, byVolume: map[placement.VolumeID]*claim{},
 	}
+	t.transferEnded.L = &t.mutex
+	return t
 }
 
 func (t *table) readRawTime() rawTime { return getRawTime(t.readClock()) }
@@ -200,12 +206,57 @@ func (t *table) buildResponse(claims []*claim, from caller) *voleasev1.LeaseResp
 	return response
 }
 
-// releaseClaims ends claims whose client has stopped or never received a deadline.
-func (t *table) releaseClaims(claims []*claim) {
+// suspendTimeouts keeps claims from timing out while their client waits for a call whose duration the agent
+// bounds. The returned function counts as a keep-alive.
+func (t *table) suspendTimeouts(claims []*claim) (resumeTimeouts func()) {
+	addCount := func(count int) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		now := t.readRawTime()
+		for _, c := range claims {
+			c.blockedCallCount += count
+			c.recordKeepAlive(now)
+		}
+	}
+	addCount(1)
+	return func() { addCount(-1) }
+}
+
+// releaseClaims ends the claims that still have the given IDs, and returns them. Their client has stopped for good,
+// so no order of requests matters. A claim with a new ID may belong to another process; see recordExit.
+func (t *table) releaseClaims(ids []uint64) (released []*claim) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, id := range ids {
+		if c := t.byID[id]; c != nil {
+			t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
+			released = append(released, c)
+		}
+	}
+	return released
+}
+
+// abandonClaims ends and forgets the claims of a cancelled Acquire, whose IDs no client has learned.
+func (t *table) abandonClaims(claims []*claim, writer *process) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, c := range claims {
-		t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
+		if c.writer == writer { // Otherwise another process has adopted it.
+			t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
+			delete(t.byID, c.id)
+		}
+	}
+}
+
+// stopClaim gives c no further deadline, and ends it when its client calls Release or the last one has passed.
+func (t *table) stopClaim(c *claim, reason voleasev1.Reason) {
+	switch {
+	case c.hasEnded() || c.isStopping():
+	case c.clientStoppedAt <= t.readRawTime():
+		t.releaseClaim(c, reason)
+	default:
+		c.stopReason, c.expiresAt = reason, c.clientStoppedAt
+		c.notifyChange()
 	}
 }
 
@@ -215,6 +266,8 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 		return
 	case c.isSuspended:
 		close(c.finished)
+	case c.successor != "":
+		t.acquirer.startHandover(c.lease, c.successor)
 	case c.lease != nil:
 		if reason == voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT {
 			c.lease.MarkFailed()
@@ -300,8 +353,9 @@ func (t *table) sweep() sweepResult {
 			result.suspendedCount++
 		case c.hasEnded():
 			delete(t.byID, id)
-		case c.isStopping:
-			t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
+		case c.isStopping():
+			t.releaseClaim(c, c.stopReason)
+		case c.blockedCallCount > 0:
 		default:
 			t.releaseClaim(c, voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT)
 			result.timeoutCount++
@@ -329,24 +383,17 @@ func (t *table) startDrain(isShutdown bool) (ending []*claim, kept []placement.V
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isDraining, t.isShuttingDown = true, t.isShuttingDown || isShutdown
-	now := t.readRawTime()
 	for _, c := range t.byID {
 		if c.isSuspended {
 			t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
 		}
 	}
 	for volume, c := range t.byVolume {
-		switch {
-		case c.hasEnded() || c.isStopping:
-		case c.lease != nil && !isShutdown && !c.lease.HasStandby():
+		if c.lease != nil && !c.hasEnded() && !c.isStopping() && !isShutdown && !c.lease.HasStandby() {
 			kept = append(kept, volume)
 			continue
-		case c.clientStoppedAt <= now:
-			t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
-		default:
-			c.isStopping, c.expiresAt = true, c.clientStoppedAt
-			c.notifyChange()
 		}
+		t.stopClaim(c, voleasev1.Reason_REASON_DRAINING)
 		ending = append(ending, c)
 	}
 	return ending, kept
@@ -377,7 +424,7 @@ func (t *table) getStats() Stats {
 		case c.hasEnded():
 		case c.lease == nil:
 			stats.StandbyCount++
-		case c.isStopping:
+		case c.isStopping():
 			stats.StoppingCount++
 		default:
 			stats.HeldCount++

@@ -25,6 +25,7 @@ type fixture struct {
 	isReleased     bool
 	hasFailed      bool
 	startCount     int
+	successor      string
 	connection     *connection
 	onStartRelease func()
 }
@@ -43,9 +44,15 @@ func (f *fixture) TimeLeft() time.Duration                { return f.leaseDeadli
 func (f *fixture) HasStandby() bool                       { return f.hasStandby }
 func (f *fixture) MarkFailed()                            { f.hasFailed = !f.isReleased }
 func (f *fixture) StartRelease()                          { f.isReleased = true; f.onStartRelease() }
-func (f *fixture) ConfirmStandby(context.Context) error   { return errors.ErrUnsupported }
 func (f *fixture) Release(context.Context) error          { return errors.ErrUnsupported }
 func (f *fixture) Transfer(context.Context, string) error { return errors.ErrUnsupported }
+
+func (f *fixture) ConfirmTransfer(context.Context, string) error { return errors.ErrUnsupported }
+
+func (f *fixture) startHandover(lease heldLease, server string) {
+	f.successor = server
+	lease.StartRelease()
+}
 
 func (f *fixture) PublishGeneration(context.Context, volease.Generation) error {
 	return errors.ErrUnsupported
@@ -98,7 +105,7 @@ const (
 
 func TestOnlyKeepAliveTimeoutIsReportedAsFailure(t *testing.T) {
 	released := newFixture()
-	released.releaseClaims(released.addHeldClaim(time.Second))
+	released.releaseClaims([]uint64{released.addHeldClaim(time.Second)[0].id})
 	timedOut := newFixture()
 	timedOut.addHeldClaim(time.Second)
 	timedOut.advanceClock(time.Second)
@@ -243,7 +250,7 @@ func TestKeepAliveCoalescesOnlyGrantsThatFollowUnreportedOne(t *testing.T) {
 
 func TestGrantAfterWithdrawalIsReleased(t *testing.T) {
 	f := newFixture()
-	f.releaseClaims(f.addClaim(time.Second))
+	f.releaseClaims([]uint64{f.addClaim(time.Second)[0].id})
 	f.recordGrant(f.volume, f)
 	if !f.isCancelled || !f.isReleased {
 		t.Errorf("isCancelled = %v, isReleased = %v, expected both", f.isCancelled, f.isReleased)
@@ -253,11 +260,11 @@ func TestGrantAfterWithdrawalIsReleased(t *testing.T) {
 func TestNoDeadlineDuringTransfer(t *testing.T) {
 	f := newFixture()
 	claims := f.addHeldClaim(time.Second)
-	f.beginTransfers(t.Context(), claims, f.describeCaller())
+	f.beginTransfers(claims, &voleasev1.TransferRequest{LeaseIds: []uint64{claims[0].id}})
 	if lease := f.sendKeepAlive(claims); lease.State != stateHeld || lease.ValidForMs != 0 || lease.DeadlineBoottimeNs != 0 {
 		t.Errorf("lease = {%v}, expected STATE_HELD without a deadline", lease)
 	}
-	f.endTransfers(claims, f.describeCaller())
+	f.endTransfer(claims[0])
 	expectState(t, f.sendKeepAlive(claims), stateHeld, noReason)
 }
 

@@ -2,40 +2,34 @@ package agent
 
 import (
 	"context"
-	"errors"
-	"slices"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 	"github.com/jinhae-cloud/volease/internal/config"
 )
 
-// resumption describes the last Transfer that kept the lease, after which the client may write again.
-type resumption struct {
-	at rawTime
-	// connection is nil if no Transfer has kept the lease.
-	connection *connection
-}
+// transferMode is what a Transfer may do to one claim. A client stops before it sends Transfer, and resumes only
+// after the response to its latest one. Each such response raises the claim's version. So a request that names the
+// current version proves that the client is still stopped, whatever the order of arrival.
+type transferMode uint8
 
-// mayHaveOvertaken reports whether a Transfer may have been sent before the resumption, as one is that timed
-// out and was retried. It would then not prove that the client has stopped. Requests are ordered only
-// within a connection, where a cancellation also precedes the retry, and behind a connection's opening.
-func (r resumption) mayHaveOvertaken(ctx context.Context, from caller) bool {
-	if r.connection == nil {
-		return false
-	}
-	return from.receivedAt < r.at || ctx.Err() != nil || (from.connection != r.connection && from.connection.openedAt < r.at)
-}
+const (
+	// transferNothing applies to a claim that holds no lease.
+	transferNothing transferMode = iota
+	// transferAtOnce applies if the request names the current version. One without versions names 0.
+	transferAtOnce
+	// transferAfterStop applies to any other request without versions, which may predate a resumption.
+	transferAfterStop
+	// transferRefused applies if the request names another version.
+	transferRefused
+)
 
-// refuseOvertaken also closes the request's connection, so that the retry has a new one.
-func refuseOvertaken(ctx context.Context) error {
-	if call, found := connect.CallInfoForHandlerContext(ctx); found {
-		call.ResponseHeader().Set("Connection", "close")
-	}
-	return connect.NewError(connect.CodeAborted, errors.New("this Transfer may predate one that kept the lease with REASON_NO_STANDBY; send it again"))
+// transfer is one entry of a Transfer request.
+type transfer struct {
+	claim *claim
+	lease heldLease
+	mode  transferMode
 }
 
 // Transfer implements voleasev1.AgentServiceHandler.
@@ -46,23 +40,44 @@ func (a *Agent) Transfer(ctx context.Context, request *voleasev1.TransferRequest
 			return nil, newArgumentError("server: %w", err)
 		}
 	}
+	if count := len(request.Versions); count != 0 && count != len(request.LeaseIds) {
+		return nil, newArgumentError("versions has %d elements, expected 0 or %d", count, len(request.LeaseIds))
+	}
 	claims, err := a.resolveLeaseIDs(request.LeaseIds, from)
 	if err != nil {
 		return nil, err
 	}
-	leases, isCurrent := a.table.beginTransfers(ctx, claims, from)
-	if !isCurrent {
-		a.table.recordCancellation(claims)
-		return nil, refuseOvertaken(ctx)
+	return a.table.transferClaims(ctx, claims, request, from)
+}
+
+func (t *table) transferClaims(ctx context.Context, claims []*claim, request *voleasev1.TransferRequest, from caller) (*voleasev1.LeaseResponse, error) {
+	resumeTimeouts := t.suspendTimeouts(claims)
+	transfers := t.beginTransfers(claims, request)
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentProbes)
+	for _, entry := range transfers {
+		group.Go(func() error {
+			t.runTransfer(ctx, entry, request.Server)
+			return nil
+		})
 	}
-	a.transferClaims(ctx, claims, leases, request.Server)
-	a.table.endTransfers(claims, from)
-	response := a.table.buildResponse(claims, from)
-	for _, lease := range response.Leases {
+	_ = group.Wait() // No function returns an error.
+	err := ctx.Err()
+	if err == nil {
+		t.raiseVersions(transfers)
+	}
+	resumeTimeouts()
+	if err != nil {
+		t.recordCancellation(claims)
+		return nil, err
+	}
+	response := t.buildResponse(claims, from)
+	for i, lease := range response.Leases {
 		switch {
 		case lease.State != voleasev1.State_STATE_HELD:
-		case lease.ValidForMs == 0:
-			lease.State = voleasev1.State_STATE_STOPPING // Another Transfer is running, and may release the lease.
+		case transfers[i].mode == transferRefused:
+			lease.Reason = voleasev1.Reason_REASON_OUTDATED_VERSION
+			lease.ValidForMs, lease.DeadlineBoottimeNs, lease.DeadlineMonotonicRawNs = 0, 0, 0
 		default:
 			lease.Reason = voleasev1.Reason_REASON_NO_STANDBY
 		}
@@ -70,52 +85,75 @@ func (a *Agent) Transfer(ctx context.Context, request *voleasev1.TransferRequest
 	return response, nil
 }
 
-// transferClaims returns when the outcome of each transfer is in the table.
-func (a *Agent) transferClaims(ctx context.Context, claims []*claim, leases []heldLease, server string) {
-	// A transfer whose client disconnects must still reach its outcome before endTransfers.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
-	defer cancel()
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentProbes)
-	for i, lease := range leases {
-		if lease == nil {
+func (t *table) beginTransfers(claims []*claim, request *voleasev1.TransferRequest) []transfer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	transfers := make([]transfer, len(claims))
+	hasVersions := len(request.Versions) > 0
+	for i, c := range claims {
+		transfers[i] = transfer{claim: c, lease: c.lease}
+		switch {
+		case c.id != request.LeaseIds[i], hasVersions && request.Versions[i] != c.version:
+			transfers[i].mode = transferRefused
+		case c.lease == nil || c.hasEnded():
+		case hasVersions || c.version == 0:
+			transfers[i].mode = transferAtOnce
+			c.transferCount++
+		default:
+			transfers[i].mode = transferAfterStop
+		}
+	}
+	return transfers
+}
+
+// runTransfer returns when the outcome of entry is in the table. The library bounds the wait for the standby.
+func (t *table) runTransfer(ctx context.Context, entry transfer, server string) {
+	switch entry.mode {
+	case transferAtOnce:
+		ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+		defer cancel()
+		_ = entry.lease.Transfer(ctx, server) // After any error, only the lease's validity tells the outcome.
+		if isReleased := t.endTransfer(entry.claim); isReleased {
+			<-entry.claim.finished
+		}
+	case transferAfterStop:
+		if entry.lease.ConfirmTransfer(ctx, server) == nil {
+			t.stopForTransfer(entry.claim, server)
+		}
+	case transferNothing, transferRefused:
+	}
+}
+
+func (t *table) endTransfer(c *claim) (isReleased bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if c.lease.TimeLeft() <= 0 {
+		t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
+	}
+	c.transferCount--
+	t.transferEnded.Broadcast()
+	return c.hasEnded()
+}
+
+func (t *table) stopForTransfer(c *claim, server string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	c.successor = server
+	t.stopClaim(c, voleasev1.Reason_REASON_RELEASED)
+}
+
+// raiseVersions permits a response after which the client resumes. It waits for the outcome of each
+// Transfer that began under an earlier version.
+func (t *table) raiseVersions(transfers []transfer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, entry := range transfers {
+		if entry.mode == transferRefused {
 			continue
 		}
-		group.Go(func() error {
-			if err := lease.Transfer(ctx, server); !errors.Is(err, volease.ErrNoStandby) {
-				// The client has stopped, so a transfer of unknown outcome becomes a release.
-				a.table.releaseClaims(claims[i : i+1])
-				<-claims[i].finished
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // No function returns an error.
-}
-
-// beginTransfers returns the lease of each claim that is held, and nil for the others. These claims get no
-// deadline until endTransfers. It returns false, and changes nothing, if the request may be outdated.
-func (t *table) beginTransfers(ctx context.Context, claims []*claim, from caller) ([]heldLease, bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if slices.ContainsFunc(claims, func(c *claim) bool { return !c.hasEnded() && c.resumption.mayHaveOvertaken(ctx, from) }) {
-		return nil, false
-	}
-	leases := make([]heldLease, len(claims))
-	for i, c := range claims {
-		c.transferCount++
-		if !c.hasEnded() {
-			leases[i] = c.lease
+		entry.claim.version++
+		for entry.claim.transferCount > 0 {
+			t.transferEnded.Wait()
 		}
-	}
-	return leases, true
-}
-
-func (t *table) endTransfers(claims []*claim, from caller) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, c := range claims {
-		c.transferCount--
-		c.resumption = resumption{t.readRawTime(), from.connection}
 	}
 }

@@ -148,9 +148,10 @@ func (p *Proposer) Transfer(now clock.Instant, claim *Claim, server string, onDo
 	}})
 }
 
-// ConfirmStandby calls onDone once, with nil if a standby has confirmed that it waits for claim's lease.
-func (p *Proposer) ConfirmStandby(now clock.Instant, claim *Claim, onDone func(clock.Instant, error)) {
-	p.standbys.begin(now, &standbyCheck{claim: claim, onDone: func(now clock.Instant, _ wire.NodeID, err error) { onDone(now, err) }})
+// ConfirmStandby calls onDone once, with nil if the standby named server, or any if server is empty, has confirmed
+// that it waits for claim's lease.
+func (p *Proposer) ConfirmStandby(now clock.Instant, claim *Claim, server string, onDone func(clock.Instant, error)) {
+	p.standbys.begin(now, &standbyCheck{claim: claim, server: server, onDone: func(now clock.Instant, _ wire.NodeID, err error) { onDone(now, err) }})
 }
 
 // SetMap adopts a newer map. In a changed cell, terms keep their deadlines and need the new quorum to

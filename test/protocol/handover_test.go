@@ -56,7 +56,7 @@ func (c *cell) requireTransfer(holder *testbed.Claim, server string, expected er
 func (c *cell) requireConfirmation(holder *testbed.Claim, expected error) {
 	c.t.Helper()
 	err := c.runProbe(func(now clock.Instant, onDone func(clock.Instant, error)) {
-		c.a.Engine.ConfirmStandby(now, &holder.Claim, onDone)
+		c.a.Engine.ConfirmStandby(now, &holder.Claim, "", onDone)
 	})
 	if !errors.Is(err, expected) || holder.HasStandby() != (expected == nil) {
 		c.t.Fatalf("ConfirmStandby() = %v with HasStandby() = %t, expected %v", err, holder.HasStandby(), expected)

@@ -88,7 +88,9 @@ func TestHasStandbyReturnsAfterFailedProbe(t *testing.T) {
 		holder, _ := c.holdSteadily(), c.b.Acquire(volume)
 		c.RunFor(leaseDuration)
 		cut := c.Block(from(c.a), to(c.b))
-		c.a.Submit(func(now clock.Instant) { c.a.Engine.ConfirmStandby(now, &holder.Claim, func(clock.Instant, error) {}) })
+		c.a.Submit(func(now clock.Instant) {
+			c.a.Engine.ConfirmStandby(now, &holder.Claim, "", func(clock.Instant, error) {})
+		})
 		c.RunFor(400 * time.Millisecond)
 		cut.Remove()
 		if c.RunFor(time.Minute); !holder.HasStandby() {

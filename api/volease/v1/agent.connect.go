@@ -70,11 +70,12 @@ type AgentServiceClient interface {
 	// KeepAlive proves that the client still serves these leases, and returns new deadlines.
 	KeepAlive(context.Context, *KeepAliveRequest) (*LeaseResponse, error)
 	// Release confirms that the client has stopped, and releases the leases. It also
-	// withdraws standbys.
+	// withdraws standbys. The client never uses a lease ID after sending Release for it.
 	Release(context.Context, *ReleaseRequest) (*LeaseResponse, error)
 	// Transfer confirms that the client has stopped, and hands each lease to a standby. A
 	// lease without that standby stays held, with REASON_NO_STANDBY and a new deadline.
 	// Use that deadline only if no Release and no later Transfer was sent for the lease.
+	// See TransferRequest.versions for a further Transfer.
 	Transfer(context.Context, *TransferRequest) (*LeaseResponse, error)
 	// AnswerPeerQuestion passes on the other replica's generation; see Lease.peer_question.
 	AnswerPeerQuestion(context.Context, *AnswerPeerQuestionRequest) (*LeaseResponse, error)
@@ -310,11 +311,12 @@ type AgentServiceHandler interface {
 	// KeepAlive proves that the client still serves these leases, and returns new deadlines.
 	KeepAlive(context.Context, *KeepAliveRequest) (*LeaseResponse, error)
 	// Release confirms that the client has stopped, and releases the leases. It also
-	// withdraws standbys.
+	// withdraws standbys. The client never uses a lease ID after sending Release for it.
 	Release(context.Context, *ReleaseRequest) (*LeaseResponse, error)
 	// Transfer confirms that the client has stopped, and hands each lease to a standby. A
 	// lease without that standby stays held, with REASON_NO_STANDBY and a new deadline.
 	// Use that deadline only if no Release and no later Transfer was sent for the lease.
+	// See TransferRequest.versions for a further Transfer.
 	Transfer(context.Context, *TransferRequest) (*LeaseResponse, error)
 	// AnswerPeerQuestion passes on the other replica's generation; see Lease.peer_question.
 	AnswerPeerQuestion(context.Context, *AnswerPeerQuestionRequest) (*LeaseResponse, error)

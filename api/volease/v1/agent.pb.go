@@ -106,6 +106,9 @@ const (
 	// The acquisition was refused, for example for an excessive minimum token. The agent's
 	// log has the cause.
 	Reason_REASON_REFUSED Reason = 10
+	// Transfer named another version, and had no effect. Stay stopped, and send it again with
+	// the version of this response.
+	Reason_REASON_OUTDATED_VERSION Reason = 11
 	// The other replica has a higher generation. Acquire again after resynchronization.
 	Reason_REASON_STALE Reason = 15
 )
@@ -124,6 +127,7 @@ var (
 		8:  "REASON_UNKNOWN_LEASE",
 		9:  "REASON_NO_STANDBY",
 		10: "REASON_REFUSED",
+		11: "REASON_OUTDATED_VERSION",
 		15: "REASON_STALE",
 	}
 	Reason_value = map[string]int32{
@@ -138,6 +142,7 @@ var (
 		"REASON_UNKNOWN_LEASE":      8,
 		"REASON_NO_STANDBY":         9,
 		"REASON_REFUSED":            10,
+		"REASON_OUTDATED_VERSION":   11,
 		"REASON_STALE":              15,
 	}
 )
@@ -712,7 +717,12 @@ type TransferRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	LeaseIds []uint64               `protobuf:"fixed64,1,rep,packed,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty"`
 	// The standby's server name. Empty selects the best standby.
-	Server        string `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	Server string `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	// The highest Lease.version that the client has received: empty, or one value per lease.
+	// Another value than the current one has no effect, and gets REASON_OUTDATED_VERSION.
+	// If it is empty, a lease whose version is not 0 enters STATE_STOPPING, and goes to the
+	// standby after Release or its last deadline.
+	Versions      []uint64 `protobuf:"varint,3,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +769,13 @@ func (x *TransferRequest) GetServer() string {
 		return x.Server
 	}
 	return ""
+}
+
+func (x *TransferRequest) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 type LeaseResponse struct {
@@ -822,6 +839,8 @@ type Lease struct {
 	// value. Set in STATE_HELD, only for clients that share the agent's clocks.
 	DeadlineBoottimeNs     int64 `protobuf:"varint,6,opt,name=deadline_boottime_ns,json=deadlineBoottimeNs,proto3" json:"deadline_boottime_ns,omitempty"`
 	DeadlineMonotonicRawNs int64 `protobuf:"varint,7,opt,name=deadline_monotonic_raw_ns,json=deadlineMonotonicRawNs,proto3" json:"deadline_monotonic_raw_ns,omitempty"`
+	// It begins at 0, and rises with each Transfer after which the client may use the lease.
+	Version uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// If it is not 0, the grant needs the other replica's generation. Ask that replica after
 	// receiving this value, and call AnswerPeerQuestion. Set in STATE_STANDBY.
 	PeerQuestion uint64 `protobuf:"fixed64,14,opt,name=peer_question,json=peerQuestion,proto3" json:"peer_question,omitempty"`
@@ -910,6 +929,13 @@ func (x *Lease) GetDeadlineMonotonicRawNs() int64 {
 	return 0
 }
 
+func (x *Lease) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 func (x *Lease) GetPeerQuestion() uint64 {
 	if x != nil {
 		return x.PeerQuestion
@@ -926,7 +952,7 @@ func (x *Lease) GetGenerationPublished() bool {
 
 type ListLeasesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 20000; 0 means 20000.
+	// At most 20000; 0 means 20000. A page also ends where it would exceed 4 MiB.
 	PageSize uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Empty, or next_page_token of the previous response.
 	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
@@ -1469,8 +1495,11 @@ type DrainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of leases that were released to standbys.
 	ReleasedCount uint32 `protobuf:"varint,1,opt,name=released_count,json=releasedCount,proto3" json:"released_count,omitempty"`
-	// The volumes that have no standby. Their leases stay held.
+	// The volumes that have no standby. Their leases stay held. The list is cut off where the
+	// response would exceed 4 MiB; ListLeases has all of them.
 	KeptVolumeIds []string `protobuf:"bytes,2,rep,name=kept_volume_ids,json=keptVolumeIds,proto3" json:"kept_volume_ids,omitempty"`
+	// The number of those volumes.
+	KeptCount     uint32 `protobuf:"varint,3,opt,name=kept_count,json=keptCount,proto3" json:"kept_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1517,6 +1546,13 @@ func (x *DrainResponse) GetKeptVolumeIds() []string {
 		return x.KeptVolumeIds
 	}
 	return nil
+}
+
+func (x *DrainResponse) GetKeptCount() uint32 {
+	if x != nil {
+		return x.KeptCount
+	}
+	return 0
 }
 
 type ResumeRequest struct {
@@ -1635,12 +1671,13 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"-\n" +
 	"\x0eReleaseRequest\x12\x1b\n" +
-	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\"F\n" +
+	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\"b\n" +
 	"\x0fTransferRequest\x12\x1b\n" +
 	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\x12\x16\n" +
-	"\x06server\x18\x02 \x01(\tR\x06server\":\n" +
+	"\x06server\x18\x02 \x01(\tR\x06server\x12\x1a\n" +
+	"\bversions\x18\x03 \x03(\x04R\bversions\":\n" +
 	"\rLeaseResponse\x12)\n" +
-	"\x06leases\x18\x01 \x03(\v2\x11.volease.v1.LeaseR\x06leases\"\xf4\x02\n" +
+	"\x06leases\x18\x01 \x03(\v2\x11.volease.v1.LeaseR\x06leases\"\x8e\x03\n" +
 	"\x05Lease\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x06R\aleaseId\x12'\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x11.volease.v1.StateR\x05state\x12*\n" +
@@ -1649,7 +1686,8 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\fvalid_for_ms\x18\x05 \x01(\rR\n" +
 	"validForMs\x120\n" +
 	"\x14deadline_boottime_ns\x18\x06 \x01(\x03R\x12deadlineBoottimeNs\x129\n" +
-	"\x19deadline_monotonic_raw_ns\x18\a \x01(\x03R\x16deadlineMonotonicRawNs\x12#\n" +
+	"\x19deadline_monotonic_raw_ns\x18\a \x01(\x03R\x16deadlineMonotonicRawNs\x12\x18\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12#\n" +
 	"\rpeer_question\x18\x0e \x01(\x06R\fpeerQuestion\x121\n" +
 	"\x14generation_published\x18\x0f \x01(\bR\x13generationPublished\"O\n" +
 	"\x11ListLeasesRequest\x12\x1b\n" +
@@ -1686,10 +1724,12 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12$\n" +
 	"\x0easked_after_ms\x18\x05 \x01(\x04R\faskedAfterMs\x12'\n" +
 	"\x0fservice_address\x18\x06 \x01(\tR\x0eserviceAddress\"\x0e\n" +
-	"\fDrainRequest\"^\n" +
+	"\fDrainRequest\"}\n" +
 	"\rDrainResponse\x12%\n" +
 	"\x0ereleased_count\x18\x01 \x01(\rR\rreleasedCount\x12&\n" +
-	"\x0fkept_volume_ids\x18\x02 \x03(\tR\rkeptVolumeIds\"\x0f\n" +
+	"\x0fkept_volume_ids\x18\x02 \x03(\tR\rkeptVolumeIds\x12\x1d\n" +
+	"\n" +
+	"kept_count\x18\x03 \x01(\rR\tkeptCount\"\x0f\n" +
 	"\rResumeRequest\"\x10\n" +
 	"\x0eResumeResponse*f\n" +
 	"\x05State\x12\x15\n" +
@@ -1698,7 +1738,7 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"STATE_HELD\x10\x02\x12\x12\n" +
 	"\x0eSTATE_STOPPING\x10\x03\x12\x0f\n" +
-	"\vSTATE_ENDED\x10\x04*\xa3\x02\n" +
+	"\vSTATE_ENDED\x10\x04*\xc0\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_RELEASED\x10\x01\x12\x12\n" +
@@ -1711,7 +1751,8 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\x14REASON_UNKNOWN_LEASE\x10\b\x12\x15\n" +
 	"\x11REASON_NO_STANDBY\x10\t\x12\x12\n" +
 	"\x0eREASON_REFUSED\x10\n" +
-	"\x12\x10\n" +
+	"\x12\x1b\n" +
+	"\x17REASON_OUTDATED_VERSION\x10\v\x12\x10\n" +
 	"\fREASON_STALE\x10\x0f2\xf6\x06\n" +
 	"\fAgentService\x12]\n" +
 	"\x10GenerateVolumeID\x12#.volease.v1.GenerateVolumeIDRequest\x1a$.volease.v1.GenerateVolumeIDResponse\x12@\n" +

@@ -8,10 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
-	"github.com/jinhae-cloud/volease/internal/agent"
 	"github.com/jinhae-cloud/volease/internal/hostclock"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
@@ -19,8 +16,6 @@ import (
 func TestAgent(t *testing.T) {
 	runSubtests(t, map[string]func(*testing.T, *cluster){
 		"batch":                        testBatch,
-		"transfer":                     testTransfer,
-		"overtaken transfer":           testOvertakenTransfer,
 		"watch":                        testWatch,
 		"paused agent":                 testPausedAgent,
 		"cut-off agent":                testCutOffAgent,
@@ -87,42 +82,6 @@ func testBatch(t *testing.T, c *cluster) {
 	}
 	// A released volume can be claimed again as soon as Release returns.
 	a.holdLeases(t, &voleasev1.AcquireRequest{VolumeIds: volumes[100:]})
-}
-
-func testTransfer(t *testing.T, c *cluster) {
-	a, b, volume := c.startAgent(t, "a"), c.startAgent(t, "b"), c.createVolume(t)
-	lease := a.holdLease(t, volume)
-	expectLease(t, b.acquireLease(t, volume, false), stateEnded, voleasev1.Reason_REASON_HELD_ELSEWHERE)
-	transferLease := func(server string) *voleasev1.Lease {
-		response, err := a.Transfer(newContext(t), &voleasev1.TransferRequest{LeaseIds: []uint64{lease.LeaseId}, Server: server})
-		requireNoError(t, err)
-		return response.Leases[0]
-	}
-	standby := b.acquireLease(t, volume, true)
-	expectLease(t, transferLease("c"), stateHeld, voleasev1.Reason_REASON_NO_STANDBY)
-	testenv.WaitUntil(t, testTimeout, "the transfer to b succeeds", func() bool { return transferLease("b").State == stateEnded })
-	_, granted := b.keepAliveWhile(t, standby, stateStandby)
-	expectLease(t, granted, stateHeld, 0)
-}
-
-// A Transfer is delayed on one connection, while its retry on another keeps the lease.
-func testOvertakenTransfer(t *testing.T, c *cluster) {
-	a, volume := c.startAgent(t, "a"), c.createVolume(t)
-	lease := a.holdLease(t, volume)
-	request := &voleasev1.TransferRequest{LeaseIds: []uint64{lease.LeaseId}}
-	retried, err := agent.NewUnixClient(a.socket).Transfer(newContext(t), request)
-	requireNoError(t, err)
-	expectLease(t, retried.Leases[0], stateHeld, voleasev1.Reason_REASON_NO_STANDBY)
-	c.startStandby(t, "b", volume)
-	if response, err := a.Transfer(newContext(t), request); connect.CodeOf(err) != connect.CodeAborted {
-		t.Fatalf("the delayed Transfer returned %v and error %v, expected code aborted", response, err)
-	}
-	expectLease(t, a.sendKeepAlive(t, lease), stateHeld, 0)
-	testenv.WaitUntil(t, testTimeout, "a repeated Transfer succeeds", func() bool {
-		response, err := a.Transfer(newContext(t), request)
-		requireNoError(t, err)
-		return response.Leases[0].State == stateEnded
-	})
 }
 
 func testWatch(t *testing.T, c *cluster) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -194,6 +195,18 @@ func (a *agentProcess) holdLease(t testing.TB, volume string) *voleasev1.Lease {
 	lease = a.sendKeepAlive(t, lease)
 	expectLease(t, lease, stateHeld, 0)
 	return lease
+}
+
+// waitForStandbys keeps ids alive until count of the agent's leases have a standby.
+func (a *agentProcess) waitForStandbys(t testing.TB, count int, ids ...uint64) {
+	t.Helper()
+	testenv.WaitUntil(t, testTimeout, "the holder knows of its standbys", func() bool {
+		_, err := a.KeepAlive(newContext(t), &voleasev1.KeepAliveRequest{LeaseIds: ids})
+		requireNoError(t, err)
+		listed, err := a.ListLeases(newContext(t), &voleasev1.ListLeasesRequest{})
+		requireNoError(t, err)
+		return len(slices.DeleteFunc(listed.Leases, func(lease *voleasev1.ListedLease) bool { return !lease.HasStandby })) == count
+	})
 }
 
 func expectLease(t testing.TB, lease *voleasev1.Lease, state voleasev1.State, reason voleasev1.Reason) {

@@ -1,0 +1,206 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/jinhae-cloud/volease"
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+)
+
+const reasonNoStandby = voleasev1.Reason_REASON_NO_STANDBY
+
+// transferableLease is a lease whose only standby is named "standby".
+type transferableLease struct {
+	*fixture
+	// onCheck runs while the standby is asked. Its error is that of the call.
+	onCheck func() error
+}
+
+func (l *transferableLease) TimeLeft() time.Duration {
+	if l.isReleased {
+		return 0
+	}
+	return l.fixture.TimeLeft()
+}
+
+func (l *transferableLease) ConfirmTransfer(_ context.Context, server string) error {
+	if err := l.onCheck(); err != nil || server != "absent" {
+		return err
+	}
+	return volease.ErrNoStandby
+}
+
+func (l *transferableLease) Transfer(ctx context.Context, server string) error {
+	err := l.ConfirmTransfer(ctx, server)
+	if err == nil && !l.isReleased {
+		l.StartRelease()
+		l.recordOutcomes([]outcome{{volume: l.volume, reason: reasonReleased}})
+	}
+	return err
+}
+
+// newTransferableLease returns a lease whose client has a deadline.
+func newTransferableLease() (*transferableLease, []*claim) {
+	l := &transferableLease{fixture: newFixture(), onCheck: func() error { return nil }}
+	claims := l.addClaim(5 * time.Second)
+	l.renewLease()
+	l.recordGrant(l.volume, l)
+	l.buildResponse(claims, l.describeCaller())
+	return l, claims
+}
+
+func (l *transferableLease) sendTransfer(claims []*claim, server string, versions ...uint64) *voleasev1.Lease {
+	request := &voleasev1.TransferRequest{LeaseIds: []uint64{claims[0].id}, Server: server, Versions: versions}
+	response, _ := l.transferClaims(context.Background(), claims, request, l.describeCaller()) // It fails only if the context ends.
+	return response.Leases[0]
+}
+
+func TestFirstTransferWithoutVersionReleasesAtOnce(t *testing.T) {
+	l, claims := newTransferableLease()
+	expectState(t, l.sendTransfer(claims, "standby"), stateEnded, reasonReleased)
+}
+
+func TestTransferRequiresCurrentVersion(t *testing.T) {
+	l, claims := newTransferableLease()
+	kept := l.sendTransfer(claims, "absent", 0)
+	expectState(t, kept, stateHeld, reasonNoStandby)
+	refused := l.sendTransfer(claims, "standby", 0)
+	if refused.Reason != voleasev1.Reason_REASON_OUTDATED_VERSION || refused.ValidForMs != 0 || refused.Version != kept.Version {
+		t.Fatalf("lease = {%v}, expected REASON_OUTDATED_VERSION with version %d and no deadline", refused, kept.Version)
+	}
+	expectState(t, l.sendKeepAlive(claims), stateHeld, noReason)
+	expectState(t, l.sendTransfer(claims, "standby", kept.Version), stateEnded, reasonReleased)
+}
+
+func TestLaterTransferWithoutVersionWaitsForStop(t *testing.T) {
+	for name, stop := range map[string]func(*transferableLease, []*claim){
+		"Release":       func(l *transferableLease, claims []*claim) { l.releaseClaims([]uint64{claims[0].id}) },
+		"last deadline": func(l *transferableLease, _ []*claim) { l.advanceClock(1) },
+	} {
+		l, claims := newTransferableLease()
+		expectState(t, l.sendTransfer(claims, "absent"), stateHeld, reasonNoStandby)
+		expectState(t, l.sendTransfer(claims, "absent"), stateHeld, reasonNoStandby)
+		expectState(t, l.sendTransfer(claims, "standby"), stateStopping, reasonReleased)
+		l.advanceClock(5*time.Second - 1)
+		expectState(t, l.sendKeepAlive(claims), stateStopping, reasonReleased)
+		stop(l, claims)
+		if !l.isReleased || l.successor != "standby" {
+			t.Errorf("isReleased = %t with successor %q after the %s, expected a handover to standby", l.isReleased, l.successor, name)
+		}
+	}
+}
+
+func TestNoStandbyResponseWaitsForRunningTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, claims := newTransferableLease()
+		confirmed := make(chan struct{})
+		l.onCheck = func() error { <-confirmed; return nil }
+		go l.sendTransfer(claims, "standby")
+		synctest.Wait()
+		l.onCheck = func() error { return nil }
+		responses := make(chan *voleasev1.Lease, 1)
+		go func() { responses <- l.sendTransfer(claims, "absent") }()
+		synctest.Wait()
+		close(confirmed)
+		expectState(t, <-responses, stateEnded, reasonReleased)
+	})
+}
+
+func TestTransferOfUnknownOutcomeKeepsLease(t *testing.T) {
+	l, claims := newTransferableLease()
+	l.onCheck = func() error { return context.DeadlineExceeded }
+	expectState(t, l.sendTransfer(claims, "standby"), stateHeld, reasonNoStandby)
+}
+
+func TestKeepAliveTimeoutExcludesTransfer(t *testing.T) {
+	l, claims := newTransferableLease()
+	l.onCheck = func() error { l.advanceClock(6 * time.Second); return nil }
+	expectState(t, l.sendTransfer(claims, "absent"), stateHeld, reasonNoStandby)
+	l.advanceClock(5 * time.Second)
+	expectState(t, l.sendKeepAlive(claims), stateEnded, voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT)
+}
+
+// A request of an exited process has found its claim, and continues after the restarted process has adopted it.
+func TestRequestOfExitedWriterDoesNotReleaseAdoptedLease(t *testing.T) {
+	l, claims := newTransferableLease()
+	exited, oldIDs := &process{}, []uint64{claims[0].id}
+	claims[0].writer, claims[0].restartTimeout = exited, time.Second
+	l.recordExit(exited)
+	adopted, _ := l.addClaims([]acquisition{{volume: l.volume, timeout: time.Second, writer: &process{}, restartTimeout: time.Second}}, l.describeCaller())
+	expectState(t, l.buildResponse(adopted, l.describeCaller()).Leases[0], stateHeld, noReason)
+
+	l.releaseClaims(oldIDs)
+	l.abandonClaims(claims, exited)
+	_, _ = l.transferClaims(t.Context(), claims, &voleasev1.TransferRequest{LeaseIds: oldIDs}, l.describeCaller())
+	expectState(t, l.sendKeepAlive(adopted), stateHeld, noReason)
+}
+
+// The client follows docs/agent.md. Its requests, their standby checks and their responses are delayed in any order.
+func TestNoTransferReleasesLeaseInUse(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rapid.SyncTest(t, func(t *rapid.T) {
+			l, claims := newTransferableLease()
+			var steps []func()
+			var sentCount int
+			var version uint64
+			var deadline rawTime
+			l.onStartRelease = func() {
+				if timeLeft := deadline - getRawTime(l.now); timeLeft > 0 {
+					t.Errorf("the lease was released %v before the client's deadline", timeLeft)
+				}
+			}
+			l.onCheck = func() error {
+				answered := make(chan struct{})
+				steps = append(steps, func() { close(answered) })
+				<-answered
+				return nil
+			}
+			// Several calls can return after one step, so each has its own slot.
+			responses := map[int]chan *voleasev1.Lease{}
+			runStep := func(index int) {
+				step := steps[index]
+				steps = slices.Delete(steps, index, index+1)
+				step()
+				synctest.Wait()
+			}
+			defer func() {
+				for len(steps) > 0 {
+					runStep(0)
+				}
+			}()
+			t.Repeat(map[string]func(*rapid.T){
+				"send": func(t *rapid.T) {
+					deadline, sentCount = 0, sentCount+1
+					server := rapid.SampledFrom([]string{"absent", "absent", "standby"}).Draw(t, "server")
+					versions := []uint64{version}[:rapid.IntRange(0, 1).Draw(t, "versionCount")]
+					response := make(chan *voleasev1.Lease, 1)
+					responses[sentCount] = response
+					steps = append(steps, func() { go func() { response <- l.sendTransfer(claims, server, versions...) }() })
+				},
+				"step": func(t *rapid.T) {
+					for count := rapid.IntRange(1, 3).Draw(t, "count"); count > 0 && len(steps) > 0; count-- {
+						runStep(len(steps) - 1 - rapid.IntRange(0, len(steps)-1).Draw(t, "age"))
+					}
+				},
+				"receive": func(t *rapid.T) {
+					if len(responses[sentCount]) == 0 {
+						return
+					}
+					if lease := <-responses[sentCount]; lease.Reason == reasonNoStandby {
+						deadline = rawTime(lease.DeadlineMonotonicRawNs)
+						if l.isReleased && deadline > 0 {
+							t.Fatalf("the client resumes with {%v} after the release", lease)
+						}
+					}
+				},
+				"keep-alive": func(*rapid.T) { version = max(version, l.sendKeepAlive(claims).Version) },
+			})
+		})
+	})
+}
