@@ -12,10 +12,11 @@
 // # Caller's duties
 //
 //   - Generate a volume's ID once and store it with the volume. Two IDs are two leases.
-//   - Ask for a lease only on replicas whose data is up to date, or use package replica, which ensures that.
+//   - If each server has its own copy of the data, use package replica or WithReplica. A plain
+//     Acquire also makes a copy primary that has missed writes.
 //   - Stop acting as primary before calling Release or Transfer.
-//   - A process can pause between IsValid and the write. Send Lease.Token with each write, and
-//     have replicas refuse tokens below the highest that they have stored.
+//   - A process can pause between IsValid and the write, and a write can arrive late. Fence writes
+//     by Lease.Token and, within a term, by session, as replica.Fence does.
 //
 // All methods are safe for concurrent use unless their documentation says otherwise. Concurrent
 // calls are batched into shared datagrams.

@@ -13,7 +13,8 @@ import (
 	"github.com/jinhae-cloud/volease/voleasetest"
 )
 
-// A storage server waits for a volume's lease, and checks it before it acknowledges each write.
+// A server waits for the lease of a volume on shared storage, and checks it before it acknowledges each write.
+// A volume with two copies needs package replica.
 func Example() {
 	ctx := context.Background()
 	cluster, stop := startExampleCluster()
@@ -96,9 +97,11 @@ func ExampleLeaseSet() {
 		for _, event := range events {
 			if event.Err == nil {
 				held[event.ID] = event.Lease
-			} else {
-				delete(held, event.ID)
-				exitOnError(set.Add(event.ID)) // Compete again.
+				continue
+			}
+			delete(held, event.ID)
+			if errors.Is(event.Err, volease.ErrExpired) { // A cancelled or released volume stays withdrawn.
+				exitOnError(set.Add(event.ID))
 			}
 		}
 	}

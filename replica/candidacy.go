@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +13,7 @@ import (
 
 // Run competes for the lease until ctx ends or an error occurs, and returns the cause. It calls serve for each
 // term, with a context that ends with the term or with ctx. When serve returns, Run releases the lease and,
-// unless serve has failed during the term, competes again.
+// unless serve or a write to this copy has failed during the term, competes again.
 func (c *Copy) Run(ctx context.Context, serve func(context.Context, *Term) error) error {
 	for ctx.Err() == nil {
 		lease, err := c.acquireLease(ctx)
@@ -60,7 +61,7 @@ func (c *Copy) acquireAs(ctx context.Context, replica volease.Replica) (*volease
 	if err != nil {
 		return nil, err
 	}
-	if err := c.fence.Admit(lease.Token(), func() error { return nil }); err != nil {
+	if _, err := c.fence.OpenSession(lease.Token()); err != nil {
 		lease.StartRelease()
 		return nil, err
 	}
@@ -102,6 +103,9 @@ func (c *Copy) runTerm(ctx context.Context, lease *volease.Lease, serve func(con
 	term.release()
 	goroutines.Wait()
 	c.config.Logger.Info("no longer primary", "reason", lease.Err())
+	if writeError := term.localWriteError.Load(); writeError != nil {
+		return fmt.Errorf("replica: a write to this copy has failed: %w", *writeError)
+	}
 	return err
 }
 

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync"
 	"syscall"
 	"time"
 
@@ -43,9 +42,6 @@ type Copy struct {
 	lock   *os.File
 	fence  *Fence
 	state  stateFile
-
-	sessionMutex sync.RWMutex
-	sessionID    string
 }
 
 // Open locks and loads config.Directory. If that is empty, the copy has no generation, and cannot become

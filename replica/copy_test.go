@@ -66,7 +66,15 @@ func (c *testCopy) buildWrite(value int64) func() error {
 func (c *testCopy) writeValue(term *Term, value int64) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	return term.Write(c.t.Context(), c.buildWrite(value), func(_ context.Context, session Session) error { return c.other.applyValue(session, value) })
+	session, err := term.OpenSession()
+	if err != nil {
+		return err
+	}
+	return term.Write(c.t.Context(), session, c.buildWrite(value), c.buildPeerWrite(value))
+}
+
+func (c *testCopy) buildPeerWrite(value int64) func(context.Context, Session) error {
+	return func(_ context.Context, session Session) error { return c.other.applyValue(session, value) }
 }
 
 func (c *testCopy) copyValue(_ context.Context, session Session) error {
@@ -142,7 +150,7 @@ func TestStaleCopyWinsOnlyAfterResynchronization(t *testing.T) {
 	requireError(t, a.writeValue(first, 1), nil)
 	stop()
 	requireError(t, a.writeValue(first, 2), ErrNotPrimary)
-	requireError(t, first.Read(doNothing), ErrNotPrimary)
+	requireError(t, first.Read(t.Context(), doNothing), ErrNotPrimary)
 	_, err := first.updateState(func(s *state) { s.Generation.Sequence++ })
 	requireError(t, err, ErrNotPrimary)
 	_, err = b.acquireAs(t.Context(), volease.Replica{})
@@ -224,12 +232,16 @@ func TestPromoteRestoredCopy(t *testing.T) {
 func TestRemovingStepFailsTest(t *testing.T) {
 	var mutants []mutation.Mutant
 	for _, m := range []struct{ name, file, old, replacement, test string }{
-		{"a write does not advance", "term.go", "err = t.becomeSoleCopy(ctx)", "", "StaleCopyWins"},
+		{"a write does not advance", "term.go", "if !t.mirror.hasEqualData()", "if false", "StaleCopyWins"},
+		{"a read does not advance", "term.go", "RUnlock()\n\treturn t.commitLocalData(ctx)", "RUnlock()\nreturn t.checkLease()", "ReadOfInterruptedWrite"},
+		{"an open session counts as equal data", "mirror.go", " && m.isResynchronized", "", "ReadOfInterruptedWrite"},
+		{"a read overtakes a write", "term.go", "t.writes.waitForWrites(ctx)", "error(nil)", "ReadWaitsFor"},
+		{"a failed local write keeps the lease", "term.go", "&err)\n\t\tt.lease.StartRelease()", "&err)", "FailedLocalWrite"},
 		{"an advance is not published", "term.go", "t.lease.PublishGeneration(ctx, stored.Generation)", "ctx.Err()", "StaleCopyWins"},
 		{"an ended term changes the state", "term.go", "change(s)\n\t\treturn t.checkLease()", "change(s)\nreturn nil", "StaleCopyWins"},
 		{"a failed write leaves the session open", "mirror.go", "m.fail(err)", "", "WriteLostDuring"},
 		{"an empty copy gets no first generation", "mirror.go", "t.sendGeneration(m, volease.Generation{})", "ctx.Err()", "RecoveryAfter"},
-		{"sessions do not end", "secondary.go", " || session.ID != c.sessionID", "", "SessionEnds"},
+		{"sessions do not end", "fence.go", " || session != f.current", "", "SessionEnds"},
 	} {
 		mutants = append(mutants, mutation.Mutant{
 			Name: m.name, Edits: []mutation.Edit{{File: "replica/" + m.file, Old: m.old, New: m.replacement}}, Package: "replica", Tests: "^Test" + m.test,

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -9,11 +10,21 @@ import (
 // ErrFenced means that a later term or session has replaced the caller's.
 var ErrFenced = errors.New("replica: the request is fenced")
 
-// Fence keeps the writes of an earlier term away from a resource, also across restarts. A Copy has its own.
+// Session is one unbroken stream of writes to a Fence. It ends with the next session, or with the process
+// that has the Fence. Tokens order terms only, so a writer opens a new session after each write whose outcome
+// it does not know: that write can then no longer arrive late and replace a newer one.
+type Session struct {
+	Token uint64 `json:"token"`
+	ID    string `json:"id"`
+}
+
+// Fence keeps the writes of an earlier term or session away from a resource, also across restarts. A Copy has its own.
 type Fence struct {
-	path  string
+	path string
+	// mutex is held for reading during each write.
 	mutex sync.RWMutex
-	token uint64
+	// current has the stored token. Its ID is empty before the first session.
+	current Session
 }
 
 // OpenFence loads the fence in the file at path, which need not exist. Only one Fence may use a file.
@@ -22,41 +33,39 @@ func OpenFence(path string) (*Fence, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Fence{path: path, token: token}, nil
+	return &Fence{path: path, current: Session{Token: token}}, nil
 }
 
-// Token returns the highest token that has been admitted, for volease.WithMinToken.
+// Token returns the highest token of any session, for volease.WithMinToken.
 func (f *Fence) Token() uint64 {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
-	return f.token
+	return f.current.Token
 }
 
-// Admit runs write, or returns ErrFenced if a higher token has been admitted. Writes with one token run
-// concurrently. A higher token waits for them, and is stored before its first write.
-func (f *Fence) Admit(token uint64, write func() error) error {
-	if token > f.Token() {
-		if err := f.raiseToken(token); err != nil {
-			return err
-		}
-	}
-	f.mutex.RLock()
-	defer f.mutex.RUnlock()
-	if token < f.token {
-		return fmt.Errorf("%w: token %d is below %d", ErrFenced, token, f.token)
-	}
-	return write()
-}
-
-func (f *Fence) raiseToken(token uint64) error {
+// OpenSession waits for the writes in progress, stores token, and begins a session that replaces every earlier one.
+// It returns ErrFenced if a session has had a higher token.
+func (f *Fence) OpenSession(token uint64) (Session, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if token <= f.token {
-		return nil
+	if token < f.current.Token {
+		return Session{}, fmt.Errorf("%w: token %d is below %d", ErrFenced, token, f.current.Token)
 	}
-	if err := storeValue(f.path, token); err != nil {
-		return err
+	if token > f.current.Token {
+		if err := storeValue(f.path, token); err != nil {
+			return Session{}, err
+		}
 	}
-	f.token = token
-	return nil
+	f.current = Session{Token: token, ID: rand.Text()}
+	return f.current, nil
+}
+
+// Admit runs write, or returns ErrFenced if session has ended. The writes of one session run concurrently.
+func (f *Fence) Admit(session Session, write func() error) error {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	if session.ID == "" || session != f.current {
+		return fmt.Errorf("%w: session %q of token %d has ended", ErrFenced, session.ID, session.Token)
+	}
+	return write()
 }

@@ -21,20 +21,29 @@ func TestFenceRefusesLowerTokenAfterRestart(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "fence")
 	fence, err := OpenFence(path)
 	requireError(t, err, nil)
-	requireError(t, fence.Admit(7, func() error {
-		restarted, err := OpenFence(path)
-		requireError(t, err, nil)
-		requireError(t, restarted.Admit(6, doNothing), ErrFenced)
-		return restarted.Admit(7, doNothing)
-	}), nil)
-	requireError(t, fence.Admit(6, doNothing), ErrFenced)
+	session, err := fence.OpenSession(7)
+	requireError(t, err, nil)
+	_, err = fence.OpenSession(6)
+	requireError(t, err, ErrFenced)
+	requireError(t, fence.Admit(session, doNothing), nil)
+
+	restarted, err := OpenFence(path)
+	requireError(t, err, nil)
+	requireError(t, restarted.Admit(session, doNothing), ErrFenced)
+	requireError(t, restarted.Admit(Session{Token: 7}, doNothing), ErrFenced)
+	_, err = restarted.OpenSession(6)
+	requireError(t, err, ErrFenced)
+	_, err = restarted.OpenSession(7)
+	requireError(t, err, nil)
 }
 
 func TestFenceAdmitsNoTokenThatItCannotStore(t *testing.T) {
 	fence, err := OpenFence(filepath.Join(t.TempDir(), "missing", "fence"))
 	requireError(t, err, nil)
 	for range 2 {
-		requireError(t, fence.Admit(1, doNothing), os.ErrNotExist)
+		session, err := fence.OpenSession(1)
+		requireError(t, err, os.ErrNotExist)
+		requireError(t, fence.Admit(session, doNothing), ErrFenced)
 	}
 }
 

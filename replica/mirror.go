@@ -14,7 +14,12 @@ type mirror struct {
 	// ctx ends with the first failed call, after which the other copy may lack a write.
 	ctx  context.Context
 	fail context.CancelCauseFunc
+	// isResynchronized is guarded by Term.mutex.
+	isResynchronized bool
 }
+
+// hasEqualData reports whether the other copy has every finished write, and no other. m may be nil.
+func (m *mirror) hasEqualData() bool { return m != nil && m.isResynchronized && m.ctx.Err() == nil }
 
 func (m *mirror) call(send func(context.Context, Session) error) error {
 	if err := context.Cause(m.ctx); err != nil {
@@ -103,5 +108,6 @@ func (t *Term) clearSoleCopy(m *mirror) (state, error) {
 	if err := context.Cause(m.ctx); err != nil {
 		return state{}, err
 	}
+	m.isResynchronized = true
 	return t.updateState(func(s *state) { s.IsSoleCopy = false })
 }

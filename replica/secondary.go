@@ -2,9 +2,7 @@ package replica
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 
 	"github.com/jinhae-cloud/volease"
 )
@@ -19,13 +17,6 @@ type Peer interface {
 	AdoptGeneration(ctx context.Context, session Session, generation volease.Generation) error
 }
 
-// Session is one unbroken stream of writes from a primary to the other copy. It ends with the next session,
-// a higher token or that copy's process, so a delayed write cannot undo a later resynchronization.
-type Session struct {
-	Token uint64 `json:"token"`
-	ID    string `json:"id"`
-}
-
 // GetGeneration returns the stored generation, or ErrNoGeneration. A term that has ended cannot change it afterwards (G4).
 func (c *Copy) GetGeneration(context.Context) (volease.Generation, error) {
 	stored, err := c.state.get()
@@ -37,26 +28,12 @@ func (c *Copy) GetGeneration(context.Context) (volease.Generation, error) {
 
 // OpenSession begins a session with the primary that has token, after the writes of earlier ones have finished.
 func (c *Copy) OpenSession(_ context.Context, token uint64) (Session, error) {
-	session := Session{Token: token, ID: rand.Text()}
-	err := c.fence.Admit(token, func() error {
-		c.sessionMutex.Lock()
-		defer c.sessionMutex.Unlock()
-		c.sessionID = session.ID
-		return nil
-	})
-	return session, err
+	return c.fence.OpenSession(token)
 }
 
 // ApplyWrite runs write for the primary, or returns ErrFenced if session has ended.
 func (c *Copy) ApplyWrite(session Session, write func() error) error {
-	return c.fence.Admit(session.Token, func() error {
-		c.sessionMutex.RLock()
-		defer c.sessionMutex.RUnlock()
-		if session.ID == "" || session.ID != c.sessionID {
-			return fmt.Errorf("%w: session %q has ended", ErrFenced, session.ID)
-		}
-		return write()
-	})
+	return c.fence.Admit(session, write)
 }
 
 // AdoptGeneration stores the primary's generation, after its resynchronization of this copy in session (G1).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jinhae-cloud/volease"
 )
@@ -15,9 +16,12 @@ var ErrNotPrimary = errors.New("replica: the term has ended")
 type Term struct {
 	owner *Copy
 	lease *volease.Lease
-	// mutex is held for reading during each write. It guards mirror, which is nil before the first session.
+	// mutex is held for reading during each write and each commit. It guards mirror, which is nil before the first session.
 	mutex  sync.RWMutex
 	mirror *mirror
+	writes pendingWrites
+	// localWriteError is the first failure of a write to this copy.
+	localWriteError atomic.Pointer[error]
 	// advanceMutex lets concurrent writes share one advance.
 	advanceMutex sync.Mutex
 }
@@ -25,31 +29,71 @@ type Term struct {
 // Lease returns the term's lease.
 func (t *Term) Lease() *volease.Lease { return t.lease }
 
-// Read runs read. If it returns nil, the result may be sent to the client.
-func (t *Term) Read(read func() error) error {
+// OpenSession begins a session for the volume's client, after the writes of earlier ones have finished. The client
+// needs one before its first request, and a new one after each write whose outcome it does not know.
+func (t *Term) OpenSession() (Session, error) {
+	if err := t.checkLease(); err != nil {
+		return Session{}, err
+	}
+	return t.owner.fence.OpenSession(t.lease.Token())
+}
+
+// Read runs read, and waits for the writes that it may have seen. If it returns nil, the result may be sent to
+// the client: no later primary has older data.
+func (t *Term) Read(ctx context.Context, read func() error) error {
 	if err := read(); err != nil {
 		return err
 	}
-	return t.checkLease()
+	if err := t.writes.waitForWrites(ctx); err != nil {
+		return err
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.commitLocalData(ctx)
 }
 
 // Write runs writeLocal, and writePeer if the other copy has a session. writePeer must pass the write to that
-// copy's ApplyWrite. If that copy does not get the write, this one first becomes the sole copy. If Write
-// returns nil, the write may be acknowledged.
-func (t *Term) Write(ctx context.Context, writeLocal func() error, writePeer func(context.Context, Session) error) error {
+// copy's ApplyWrite. session is the client's; if it has ended, the error is ErrFenced. If Write returns nil,
+// the write may be acknowledged. An error from writeLocal ends the term, and Copy.Run returns it.
+func (t *Term) Write(ctx context.Context, session Session, writeLocal func() error, writePeer func(context.Context, Session) error) error {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if err := t.checkLease(); err != nil {
-		return err
-	}
-	isMirrored := make(chan bool, 1)
-	go func() { isMirrored <- t.mirror != nil && t.mirror.call(writePeer) == nil }()
-	err := t.owner.fence.Admit(t.lease.Token(), writeLocal)
-	if !<-isMirrored && err == nil {
-		err = t.becomeSoleCopy(ctx)
-	}
+	err := t.owner.fence.Admit(session, func() error {
+		if err := t.checkLease(); err != nil {
+			return err
+		}
+		defer t.writes.addWrite()()
+		return t.writeCopies(writeLocal, writePeer)
+	})
 	if err != nil {
 		return err
+	}
+	return t.commitLocalData(ctx)
+}
+
+// writeCopies ends the term if writeLocal fails, so that the other copy can take over.
+func (t *Term) writeCopies(writeLocal func() error, writePeer func(context.Context, Session) error) error {
+	var peerCall sync.WaitGroup
+	if t.mirror != nil {
+		peerCall.Go(func() { _ = t.mirror.call(writePeer) }) // call records the failure.
+	}
+	err := writeLocal()
+	if err != nil {
+		t.localWriteError.CompareAndSwap(nil, &err)
+		t.lease.StartRelease()
+	}
+	peerCall.Wait()
+	return err
+}
+
+// commitLocalData ensures that every later primary has this copy's data: either the other copy is known to have it,
+// or this one becomes the sole copy (G1). A new term does not know, because a crash may have left a write on one
+// copy only. The caller holds t.mutex for reading.
+func (t *Term) commitLocalData(ctx context.Context) error {
+	if !t.mirror.hasEqualData() {
+		if err := t.becomeSoleCopy(ctx); err != nil {
+			return err
+		}
 	}
 	return t.checkLease()
 }

@@ -17,8 +17,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/replica"
 )
 
 // retryInterval separates the attempts of a request while the primary stays the same.
@@ -47,6 +49,17 @@ type connector struct {
 	routeMutex sync.Mutex
 	// size is set by the HEAD request with which nbdkit begins each connection.
 	size atomic.Int64
+	// writeSemaphore admits one write at a time, in order of arrival, so that a repeated write cannot follow a
+	// newer one. A real store would order ranges. It guards session.
+	writeSemaphore *semaphore.Weighted
+	// session is the zero value unless the outcome of each of its writes is known.
+	session replica.Session
+}
+
+func newConnector(client *volease.Client, volume volease.VolumeID) *connector {
+	c := &connector{client: client, volume: volume, transport: http.Transport{MaxIdleConnsPerHost: 16}, writeSemaphore: semaphore.NewWeighted(1)}
+	c.route.Store(newRoute(volease.Holder{}))
+	return c
 }
 
 func runConnector(ctx context.Context, shared *options, nbdSocket string) error {
@@ -65,8 +78,7 @@ func runConnector(ctx context.Context, shared *options, nbdSocket string) error 
 	if err != nil {
 		return err
 	}
-	c := &connector{client: client, volume: shared.volume, transport: http.Transport{MaxIdleConnsPerHost: 16}}
-	c.route.Store(newRoute(volease.Holder{}))
+	c := newConnector(client, shared.volume)
 	return serveWhileRunning(ctx, listener, c, func(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return c.followPrimary(ctx) })
@@ -114,15 +126,13 @@ func (c *connector) updateRoute(holder volease.Holder) {
 	}
 }
 
-// callPrimary abandons an attempt only when its term has ended, so that it cannot take effect after its repetition.
-func (c *connector) callPrimary(ctx context.Context, method string, argument message) (message, error) {
+// repeatAttempt calls attempt with the current primary until it succeeds or is invalid.
+func (c *connector) repeatAttempt(ctx context.Context, attempt func(*route) error) error {
 	for ctx.Err() == nil {
 		current := c.route.Load()
-		argument.Token = current.Token
 		if current.Token != 0 {
-			result, err := callMethod(current.ctx, &c.transport, current.ServiceAddress, method, argument)
-			if err == nil || errors.Is(err, errInvalidRequest) {
-				return result, err
+			if err := attempt(current); err == nil || errors.Is(err, errInvalidRequest) {
+				return err
 			}
 			c.lookUpPrimary(current.ctx)
 		}
@@ -131,7 +141,44 @@ func (c *connector) callPrimary(ctx context.Context, method string, argument mes
 		case <-time.After(retryInterval):
 		}
 	}
-	return message{}, ctx.Err()
+	return ctx.Err()
+}
+
+// repeatInOrder is repeatAttempt after the earlier writes.
+func (c *connector) repeatInOrder(ctx context.Context, attempt func(*route) error) error {
+	if err := c.writeSemaphore.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.writeSemaphore.Release(1)
+	return c.repeatAttempt(ctx, attempt)
+}
+
+func (c *connector) callPrimary(primary *route, method string, argument message) (message, error) {
+	argument.Token = primary.Token
+	return callMethod(primary.ctx, &c.transport, primary.ServiceAddress, method, argument)
+}
+
+// openSession fences every write that is still in transit, also those of an earlier connector.
+func (c *connector) openSession(primary *route) error {
+	result, err := c.callPrimary(primary, "attach", message{})
+	c.session = result.Session
+	if err == nil {
+		c.size.Store(result.Size)
+	}
+	return err
+}
+
+func (c *connector) sendWrite(primary *route, offset int64, data []byte) error {
+	if c.session.Token != primary.Token {
+		if err := c.openSession(primary); err != nil {
+			return err
+		}
+	}
+	_, err := c.callPrimary(primary, "write", message{Session: c.session, Offset: offset, Data: data})
+	if err != nil {
+		c.session = replica.Session{}
+	}
+	return err
 }
 
 func (c *connector) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -150,11 +197,10 @@ func (c *connector) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 }
 
 func (c *connector) serveSize(writer http.ResponseWriter, request *http.Request) error {
-	result, err := c.callPrimary(request.Context(), "read", message{})
+	err := c.repeatInOrder(request.Context(), c.openSession)
 	if err == nil {
-		c.size.Store(result.Size)
 		writer.Header().Set("Accept-Ranges", "bytes")
-		writer.Header().Set("Content-Length", strconv.FormatInt(result.Size, 10))
+		writer.Header().Set("Content-Length", strconv.FormatInt(c.size.Load(), 10))
 	}
 	return err
 }
@@ -165,7 +211,11 @@ func (c *connector) serveRead(writer http.ResponseWriter, request *http.Request)
 		return fmt.Errorf("%w: Range header: %w", errInvalidRequest, err)
 	}
 	last = min(last, c.size.Load()-1)
-	result, err := c.callPrimary(request.Context(), "read", message{Offset: first, Size: last - first + 1})
+	var result message
+	err := c.repeatAttempt(request.Context(), func(primary *route) (err error) {
+		result, err = c.callPrimary(primary, "read", message{Offset: first, Size: last - first + 1})
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -182,8 +232,8 @@ func (c *connector) serveWrite(writer http.ResponseWriter, request *http.Request
 		return fmt.Errorf("%w: Content-Range header: %w", errInvalidRequest, err)
 	}
 	data, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxDataSize))
-	if err == nil {
-		_, err = c.callPrimary(request.Context(), "write", message{Offset: offset, Data: data})
+	if err != nil {
+		return err
 	}
-	return err
+	return c.repeatInOrder(request.Context(), func(primary *route) error { return c.sendWrite(primary, offset, data) })
 }

@@ -15,14 +15,23 @@ const extentSize = 256 << 10
 
 // addPrimaryMethods adds the methods that the connector calls.
 func (s *server) addPrimaryMethods(mux *http.ServeMux) {
-	addMethod(mux, "read", func(_ context.Context, argument message, result *message) error {
+	addMethod(mux, "attach", func(_ context.Context, argument message, result *message) error {
+		term, volumeSize, err := s.checkRequest(argument.Token, 0, 0)
+		if err != nil {
+			return err
+		}
+		result.Size = volumeSize
+		result.Session, err = term.OpenSession()
+		return err
+	})
+	addMethod(mux, "read", func(ctx context.Context, argument message, result *message) error {
 		term, volumeSize, err := s.checkRequest(argument.Token, argument.Offset, argument.Size)
 		if err != nil {
 			return err
 		}
 		result.Size = volumeSize
 		result.Data = make([]byte, argument.Size)
-		return term.Read(func() error {
+		return term.Read(ctx, func() error {
 			_, err := s.data.ReadAt(result.Data, argument.Offset)
 			return err
 		})
@@ -35,14 +44,13 @@ func (s *server) addPrimaryMethods(mux *http.ServeMux) {
 		s.writeMutex.Lock()
 		defer s.writeMutex.Unlock()
 		writeLocal := func() error { return s.writeData(argument.Data, argument.Offset) }
-		return term.Write(ctx, writeLocal, func(ctx context.Context, session replica.Session) error {
+		return term.Write(ctx, argument.Session, writeLocal, func(ctx context.Context, session replica.Session) error {
 			return s.peer.mirrorWrite(ctx, session, argument.Data, argument.Offset)
 		})
 	})
 }
 
-// checkRequest returns the term with token, and the volume's size. A request for an earlier term has been
-// repeated since, and could overwrite later writes.
+// checkRequest returns the term with token, and the volume's size.
 func (s *server) checkRequest(token uint64, offset, size int64) (*replica.Term, int64, error) {
 	term := s.term.Load()
 	if term == nil || term.Lease().Token() != token {

@@ -64,6 +64,10 @@ func (s *server) openAndRun(ctx context.Context, shared *options, directory stri
 		return err
 	}
 	defer s.data.Close()
+	// A write that a crash interrupted may be readable without being durable.
+	if err := s.data.Sync(); err != nil {
+		return err
+	}
 	return run(ctx)
 }
 
@@ -108,7 +112,22 @@ func (s *server) writeData(data []byte, offset int64) error {
 	return err
 }
 
+// checkDataFile refuses a copy that has lost its data but kept its generation. As primary it would truncate the other copy.
+func (s *server) checkDataFile(ctx context.Context) error {
+	size, err := s.getSize()
+	if err != nil || size > 0 {
+		return err
+	}
+	if _, err := s.local.GetGeneration(ctx); !errors.Is(err, replica.ErrNoGeneration) {
+		return fmt.Errorf("%s is empty, but the copy has a generation; empty its directory to resynchronize it", s.data.Name())
+	}
+	return nil
+}
+
 func (s *server) serve(ctx context.Context) error {
+	if err := s.checkDataFile(ctx); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", s.address.String())
 	if err != nil {
 		return err

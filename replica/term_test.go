@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"context"
+	"syscall"
+	"testing"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+// startResynchronizedTerm returns a term of c in which both copies have equal data, and a client's session.
+func (c *testCopy) startResynchronizedTerm() (*Term, Session) {
+	c.t.Helper()
+	c.startRunning()
+	term := c.waitForTerm()
+	testenv.WaitUntil(c.t, testTimeout, "the other copy is resynchronized", func() bool {
+		term.mutex.RLock()
+		defer term.mutex.RUnlock()
+		return term.mirror.hasEqualData()
+	})
+	session, err := term.OpenSession()
+	requireError(c.t, err, nil)
+	return term, session
+}
+
+func TestReadOfInterruptedWriteMakesOtherCopyStale(t *testing.T) {
+	_, a, b := createCopies(t)
+	a.value.Store(1) // A crash has left this write on one copy.
+	isCopying := make(chan struct{})
+	a.config.Resynchronize = func(ctx context.Context, _ Session) error {
+		close(isCopying)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	stop := a.startRunning()
+	term := a.waitForTerm()
+	<-isCopying
+	requireError(t, term.Read(t.Context(), doNothing), nil)
+	stop()
+	_, err := b.acquireAs(t.Context(), volease.Replica{})
+	requireError(t, err, volease.ErrStale)
+}
+
+func TestReadWaitsForUnmirroredWrite(t *testing.T) {
+	_, a, _ := createCopies(t)
+	term, session := a.startResynchronizedTerm()
+	readContext, cancelRead := context.WithCancel(t.Context())
+	var readError error
+	requireError(t, term.Write(t.Context(), session, a.buildWrite(1), func(ctx context.Context, session Session) error {
+		cancelRead()
+		readError = term.Read(readContext, doNothing)
+		return a.buildPeerWrite(1)(ctx, session)
+	}), nil)
+	requireError(t, readError, context.Canceled)
+	requireError(t, term.Read(readContext, doNothing), nil)
+	if stored := a.getState(); stored.Generation != (volease.Generation{}) {
+		t.Errorf("the generation is %s, expected no advance while both copies work", stored.Generation)
+	}
+}
+
+func TestFailedLocalWriteYieldsToOtherCopy(t *testing.T) {
+	_, a, b := createCopies(t)
+	err := a.Run(t.Context(), func(ctx context.Context, term *Term) error {
+		session, err := term.OpenSession()
+		requireError(t, err, nil)
+		requireError(t, term.Write(ctx, session, func() error { return syscall.ENOSPC }, a.buildPeerWrite(1)), syscall.ENOSPC)
+		requireError(t, term.Read(ctx, doNothing), ErrNotPrimary)
+		return nil
+	})
+	requireError(t, err, syscall.ENOSPC)
+	b.startRunning()
+	b.waitForTerm()
+}
+
+func TestWriteOfEndedClientSessionReachesNoCopy(t *testing.T) {
+	_, a, b := createCopies(t)
+	term, first := a.startResynchronizedTerm()
+	requireError(t, a.writeValue(term, 2), nil)
+	requireError(t, term.Write(t.Context(), first, a.buildWrite(1), a.buildPeerWrite(1)), ErrFenced)
+	if a.value.Load() != 2 || b.value.Load() != 2 {
+		t.Errorf("the values are %d and %d, expected 2", a.value.Load(), b.value.Load())
+	}
+}

@@ -1,0 +1,116 @@
+package snippets
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/replica"
+	"github.com/jinhae-cloud/volease/voleasetest"
+)
+
+func runReplicaSnippet(ctx context.Context, client *volease.Client, id volease.VolumeID, directory string, peer replica.Peer,
+	copyToPeer func(context.Context, replica.Session) error, serveRequests func(context.Context, *replica.Term) error,
+) error {
+	local, err := replica.Open(replica.Config{
+		Client:        client,     // from volease.Open, once per process
+		Volume:        id,         // generated once, and stored with both copies
+		Directory:     directory,  // on this copy's disk; call local.Initialize when the volume is created
+		Peer:          peer,       // your transport to the other copy
+		Resynchronize: copyToPeer, // your data path
+	})
+	if err != nil {
+		return err
+	}
+	defer local.Close()
+	// Waits as a standby, and renews the lease. A copy that lacks an acknowledged write gets no term.
+	return local.Run(ctx, func(ctx context.Context, term *replica.Term) error {
+		return serveRequests(ctx, term) // acknowledges each one only after term.Read or term.Write
+	})
+}
+
+func runOpenSnippet(configFile string, useClient func(*volease.Client) error) error {
+	config, err := volease.LoadConfig(configFile) // server.yaml, from `volease cluster init` or `volease dev`
+	if err != nil {
+		return err
+	}
+	config.Name = "server-1"
+	config.Location = "a/p0/r1"
+	client, err := volease.Open(config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return useClient(client)
+}
+
+func runHoldingSnippet(ctx context.Context, client *volease.Client, storedText string, getStoredToken func() uint64,
+	serveUntil func(context.Context, <-chan struct{}, *volease.Lease),
+) error {
+	id, err := volease.ParseVolumeID(storedText) // from client.GenerateVolumeID(name, locations), called once
+	if err != nil {
+		return err
+	}
+	for {
+		lease, err := client.Acquire(ctx, id, volease.WithMinToken(getStoredToken()))
+		if err != nil {
+			return err
+		}
+		serveUntil(ctx, lease.Done(), lease) // checks lease.IsValid() before acknowledging each read and write
+		lease.StartRelease()
+	}
+}
+
+func runLeaseSetSnippet(ctx context.Context, client leaseSetSource, ids []volease.VolumeID,
+	startServing func(volease.VolumeID, *volease.Lease), stopServing func(volease.VolumeID),
+) error {
+	set := client.NewLeaseSet()
+	defer set.Close()
+	for _, id := range ids {
+		if err := set.Add(id); err != nil {
+			return err
+		}
+	}
+	for {
+		events, err := set.Next(ctx)
+		if err != nil {
+			return err
+		}
+		for _, event := range events {
+			if event.Err == nil {
+				startServing(event.ID, event.Lease) // releases the lease instead if the volume has been withdrawn
+				continue
+			}
+			stopServing(event.ID)
+			if errors.Is(event.Err, volease.ErrExpired) { // a cancelled or released volume stays withdrawn
+				if err := set.Add(event.ID); err != nil {
+					return err
+				}
+			}
+		}
+	}
+}
+
+func runTestingSnippet(t *testing.T) (*volease.Client, *volease.Client, volease.VolumeID) {
+	t.Helper()
+	cluster := voleasetest.NewCluster(t)
+	primary, standby := cluster.NewClient("server-1"), cluster.NewClient("server-2")
+	id := cluster.GenerateVolumeID("vol-1")
+	return primary, standby, id
+}
+
+func runMoveSnippet(ctx context.Context, client *volease.Client, id volease.VolumeID, newLocations []string,
+	replicasAndVMHosts []*offerReceiver,
+) (volease.VolumeID, error) {
+	newID, err := client.MoveVolume(ctx, id, newLocations, // such as a/p1/r1 and a/p1/r4
+		func(ctx context.Context, offered volease.VolumeID) error {
+			for _, host := range replicasAndVMHosts { // always in this order
+				if err := host.OfferVolumeID(ctx, offered); err != nil { // your own RPC
+					return err
+				}
+			}
+			return nil
+		})
+	return newID, err
+}
