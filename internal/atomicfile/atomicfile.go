@@ -1,9 +1,10 @@
 // Package atomicfile replaces files so that a reader, also after a power loss, sees either
 // the complete old content or the complete new content. Callers serialize concurrent writes
-// to one path if the order matters.
+// to one path with LockDirectory if the order matters.
 package atomicfile
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -28,6 +29,16 @@ func WriteStream(path string, mode fs.FileMode, writeContent func(io.Writer) err
 // and mode its permissions. It needs no privilege, whoever owns an existing file.
 func WriteOwned(path string, data []byte, mode fs.FileMode) error {
 	return replaceFile(path, newContentWriter(data), func(file *os.File) error { return file.Chmod(mode) })
+}
+
+// Create has writeFile write a temporary file, and gives that the name path. It never replaces a file, also not one
+// that appears meanwhile: the error then matches fs.ErrExist. The name is durable after SyncDirectory.
+func Create(path string, writeFile func(temporaryPath string) error) error {
+	temporaryPath := filepath.Join(filepath.Dir(path), "."+rand.Text())
+	if err := writeFile(temporaryPath); err != nil {
+		return err
+	}
+	return errors.Join(os.Link(temporaryPath, path), os.Remove(temporaryPath))
 }
 
 func newContentWriter(data []byte) func(io.Writer) error {

@@ -1,9 +1,9 @@
 // Package bootstrap creates a cluster directory: the keys, version 1 of the map in the map
 // store, and a configuration file for each kind of node.
 //
-// Creation never replaces a file or a stored map, and removes its files if it fails. Paths
-// inside the configuration files are relative, so a node needs only copies of its
-// configuration file and of the files that it names, in one directory.
+// Creation never replaces a file or a stored map, and removes its files only if its map
+// is certainly not in the store. Paths inside the configuration files are relative, so a node
+// needs only copies of its configuration file and of the files that it names, in one directory.
 //
 // The caller starts the acceptors and then calls [Cluster.Activate]; no acceptor votes before
 // that push (C4).
@@ -94,18 +94,15 @@ func CreateCluster(ctx context.Context, options Options) (*Cluster, error) {
 	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
 		return nil, err
 	}
-	createdPaths, err := writeFiles(options.Directory, writers)
-	if err == nil {
-		storeSettings = config.Node{MapStore: storeSettings}.ResolvePaths(options.Directory).MapStore
-		err = commitFirstMap(ctx, storeSettings, placement.SignMap(m, signingKey))
-	}
+	store, err := mapstore.Open(config.Node{MapStore: storeSettings}.ResolvePaths(options.Directory).MapStore)
 	if err != nil {
-		for _, path := range createdPaths {
-			err = errors.Join(err, os.Remove(path))
-		}
 		return nil, err
 	}
-	return OpenCluster(ctx, options.Directory)
+	defer store.Close()
+	if err := commitCluster(ctx, store, options.Directory, writers, placement.SignMap(m, signingKey)); err != nil {
+		return nil, err
+	}
+	return OpenCluster(context.WithoutCancel(ctx), options.Directory)
 }
 
 func listFiles(options Options, m *placement.Map, signingKey ed25519.PrivateKey, store config.MapStore) (map[string]fileWriter, error) {
@@ -190,33 +187,14 @@ func selectSeeds(acceptors []placement.Acceptor) []string {
 func writeFiles(directory string, writers map[string]fileWriter) (createdPaths []string, err error) {
 	for _, name := range slices.Sorted(maps.Keys(writers)) {
 		path := filepath.Join(directory, name)
-		// A hard link fails if path exists, so two concurrent creations cannot mix their keys.
-		temporaryPath := filepath.Join(directory, "."+rand.Text())
-		if err := writers[name](temporaryPath); err != nil {
-			return createdPaths, err
-		}
-		err := os.Link(temporaryPath, path)
-		if err == nil {
-			createdPaths = append(createdPaths, path)
-		} else if errors.Is(err, fs.ErrExist) {
+		err := atomicfile.Create(path, writers[name])
+		if errors.Is(err, fs.ErrExist) {
 			err = fmt.Errorf("%w: %s would be replaced", ErrExists, path)
 		}
-		if err := errors.Join(err, os.Remove(temporaryPath)); err != nil {
+		if err != nil {
 			return createdPaths, err
 		}
+		createdPaths = append(createdPaths, path)
 	}
 	return createdPaths, atomicfile.SyncDirectory(directory)
-}
-
-func commitFirstMap(ctx context.Context, settings config.MapStore, document []byte) error {
-	store, err := mapstore.Open(settings)
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-	err = store.Swap(ctx, nil, document)
-	if errors.Is(err, mapstore.ErrConflict) {
-		return fmt.Errorf("%w: the map store is not empty", ErrExists)
-	}
-	return err
 }

@@ -6,10 +6,12 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 )
 
@@ -77,7 +79,17 @@ func (a *application) newKeyEditCommand(use, short string, edit func(*keyring.Ke
 }
 
 func (a *application) editKeyring(command *cobra.Command, edit func(*keyring.Keyring) (*keyring.Keyring, error)) error {
-	path, keys, err := a.loadKeyringFile(command)
+	node, err := a.loadNode(command, "keyring-file")
+	if err != nil {
+		return err
+	}
+	path := node.KeyringFile
+	lock, err := atomicfile.LockDirectory(command.Context(), path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	keys, err := keyring.Load(path)
 	if err != nil {
 		return err
 	}
@@ -116,6 +128,12 @@ func (a *application) completeCredentialCommand(command *cobra.Command, derive f
 	var outputFile string
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		// The lock comes first, so that a credential from before a rotation cannot replace a newer one.
+		lock, err := atomicfile.LockDirectory(command.Context(), outputFile)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 		path, keys, err := a.loadKeyringFile(command)
 		if err != nil {
 			return err
@@ -124,11 +142,7 @@ func (a *application) completeCredentialCommand(command *cobra.Command, derive f
 		if err != nil {
 			return newUsageError("%s: %w", path, err)
 		}
-		if err := checkCredentialTarget(outputFile); err != nil {
-			return err
-		}
-		err = credential.Save(outputFile)
-		if err != nil {
+		if err := saveCredential(credential, outputFile); err != nil {
 			return err
 		}
 		return a.printKeyring(command, credential)
@@ -138,15 +152,22 @@ func (a *application) completeCredentialCommand(command *cobra.Command, derive f
 	return command
 }
 
-// checkCredentialTarget prevents a credential from replacing a member's keyring or an unrelated file.
-func checkCredentialTarget(path string) error {
-	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode().IsRegular() && info.Size() == 0 {
-		return nil
+// saveCredential replaces only an empty file, or a credential that the same cluster's keyring can issue again.
+func saveCredential(credential *keyring.Keyring, path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(atomicfile.Create(path, credential.Save), atomicfile.SyncDirectory(filepath.Dir(path)))
 	}
-	if existing, err := keyring.Load(path); err != nil || existing.IsMember() {
+	if err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		return credential.Save(path)
+	}
+	switch existing, err := keyring.Load(path); {
+	case err != nil || existing.IsMember():
 		return newUsageError("--out %s exists and is not a read-only credential or a server credential", path)
+	case existing.ClusterID != credential.ClusterID:
+		return newUsageError("--out %s is a credential of cluster %v, but the keyring is of cluster %v", path, existing.ClusterID, credential.ClusterID)
 	}
-	return nil
+	return credential.Save(path)
 }
 
 func (a *application) printKeyring(command *cobra.Command, keys *keyring.Keyring) error {

@@ -2,12 +2,15 @@ package cli
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
-	"os"
+	"io/fs"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
@@ -35,14 +38,18 @@ answers trusts that key. The exit code is 1 if an acceptor has not stored the re
 
 func (a *application) runSigningKeyCreate(command *cobra.Command, arguments []string) error {
 	path := arguments[0]
-	if _, err := os.Lstat(path); err == nil {
-		return newUsageError("%s exists; a signing key never replaces a file", path)
-	}
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return err
 	}
-	if err := keyring.SaveSigningKey(path, key); err != nil {
+	err = atomicfile.Create(path, func(temporaryPath string) error { return keyring.SaveSigningKey(temporaryPath, key) })
+	if errors.Is(err, fs.ErrExist) {
+		return newUsageError("%s exists; a signing key never replaces a file", path)
+	}
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.SyncDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	publicKey := placement.DerivePublicKey(key).String()

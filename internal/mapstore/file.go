@@ -8,18 +8,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/placement"
-)
-
-const (
-	lockRetryInterval = 10 * time.Millisecond
-	lockTimeout       = 30 * time.Second
 )
 
 // File is a Store in one local file, whose content is the signed map itself. Each operation
@@ -77,29 +68,9 @@ func (f *File) readDocument() ([]byte, error) {
 
 // lockDirectory returns the locked directory; closing it releases the lock.
 func (f *File) lockDirectory(ctx context.Context) (*os.File, error) {
-	path := f.path
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target // every name of the file must lead to the same lock
-	}
-	directory, err := os.Open(filepath.Dir(path))
+	directory, err := atomicfile.LockDirectory(ctx, f.path)
 	if err != nil {
 		return nil, fmt.Errorf("open map store: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
-	defer cancel()
-	for {
-		err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-		if err == nil {
-			return directory, nil
-		}
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			select {
-			case <-time.After(lockRetryInterval):
-				continue
-			case <-ctx.Done():
-				err = fmt.Errorf("another process holds the lock: %w", ctx.Err())
-			}
-		}
-		return nil, errors.Join(fmt.Errorf("lock map store directory %s: %w", directory.Name(), err), directory.Close())
-	}
+	return directory, nil
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// ClusterDirectoryName is the subdirectory of the output with keys, maps and state directories.
 	ClusterDirectoryName = "cluster"
+	// InitialMapName is the first file in that directory, and marks it as a run's.
+	InitialMapName = "initial.map"
 	// NodeLogName is the file in the output directory with the standard error of all nodes.
 	NodeLogName = "nodes.log"
 	// maxNodeLogBytes bounds that file; later output is discarded.
@@ -32,7 +34,7 @@ func (f clusterFiles) getPath(format string, arguments ...any) string {
 }
 
 func (f clusterFiles) getMemberKeyringPath() string { return f.getPath("keyring.yaml") }
-func (f clusterFiles) getInitialMapPath() string    { return f.getPath("initial.map") }
+func (f clusterFiles) getInitialMapPath() string    { return f.getPath(InitialMapName) }
 func (f clusterFiles) getMapStorePath() string      { return f.getPath("map-store") }
 
 func (f clusterFiles) getReaderKeyringPath(host int32) string {
@@ -48,6 +50,9 @@ func (l *launcher) writeClusterFiles() error {
 	if err := os.MkdirAll(string(l.files), 0o750); err != nil {
 		return err
 	}
+	if err := os.WriteFile(l.files.getInitialMapPath(), placement.SignMap(l.cluster.InitialMap, l.cluster.SigningKey), 0o600); err != nil {
+		return err
+	}
 	for index, host := range l.layout.Hosts {
 		if host.Role != scenario.RoleVM || l.hosts[index] == nil {
 			continue
@@ -60,9 +65,7 @@ func (l *launcher) writeClusterFiles() error {
 			return err
 		}
 	}
-	return errors.Join(
-		l.cluster.Keyring.Save(l.files.getMemberKeyringPath()),
-		os.WriteFile(l.files.getInitialMapPath(), placement.SignMap(l.cluster.InitialMap, l.cluster.SigningKey), 0o600))
+	return l.cluster.Keyring.Save(l.files.getMemberKeyringPath())
 }
 
 // nodeLog copies the output of the nodes from a pipe to a file, so that they write no file themselves.
