@@ -3,6 +3,7 @@ package volease
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
 
-// AcquireOption changes how a lease is acquired or kept.
+// AcquireOption changes how a lease is acquired or kept. The zero value changes nothing.
 type AcquireOption struct{ apply func(*proposer.Claim) }
 
 // WithRank orders the candidates for a volume: when the lease is free, a lower rank goes first. The
@@ -28,7 +29,8 @@ func WithMinToken(token uint64) AcquireOption {
 }
 
 // WithKeepAliveTimeout suspends the lease's renewal whenever Lease.KeepAlive has not been called for
-// timeout, so that the volume moves if its worker hangs on an otherwise healthy server.
+// timeout, so that the volume moves if its worker hangs on an otherwise healthy server. 0 disables
+// the check, and a negative timeout is an error.
 func WithKeepAliveTimeout(timeout time.Duration) AcquireOption {
 	return AcquireOption{func(claim *proposer.Claim) { claim.KeepAliveTimeout = timeout }}
 }
@@ -103,7 +105,12 @@ func (c *Client) newLease(ctx context.Context, id VolumeID, isTry bool, options 
 	lease := &Lease{client: c, id: id}
 	lease.claim.Volume, lease.claim.Try, lease.claim.Listener = ref, isTry, (*leaseListener)(lease)
 	for _, option := range options {
-		option.apply(&lease.claim)
+		if option.apply != nil {
+			option.apply(&lease.claim)
+		}
+	}
+	if timeout := lease.claim.KeepAliveTimeout; timeout < 0 {
+		return nil, fmt.Errorf("volease: WithKeepAliveTimeout: timeout %s is negative", timeout)
 	}
 	return lease, lease.addGuard(ctx)
 }

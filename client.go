@@ -41,7 +41,7 @@ type Client struct {
 	// logHandler keeps a blocked Config.Logger from delaying the client's goroutines.
 	logHandler *logging.Handler
 
-	stop       context.CancelFunc
+	// stopped is closed after the engine has ended all claims and lookups.
 	stopped    <-chan struct{}
 	goroutines sync.WaitGroup
 	// loopError is set before goroutines is done.
@@ -58,7 +58,7 @@ func Open(config Config) (*Client, error) {
 	c.logHandler = logging.NewHandler(c.config.Logger.Handler())
 	c.config.Logger = slog.New(c.logHandler)
 	ctx, stop := context.WithCancel(context.Background())
-	c.stop, c.stopped = stop, ctx.Done()
+	c.stopped = ctx.Done()
 	c.goroutines.Go(func() {
 		c.loopError = c.loop.Run(c.engine)
 		c.engine.Stop(c.Now())
@@ -170,6 +170,25 @@ func (c *Client) submit(class transport.Class, task func(now Instant)) error {
 	}
 }
 
+// runOnLoop is submit, and waits until task has run. After an error it may still run.
+func (c *Client) runOnLoop(ctx context.Context, class transport.Class, task func(now Instant)) error {
+	done := make(chan struct{})
+	err := c.submit(class, func(now Instant) {
+		task(now)
+		c.wakeCaller(done)
+	})
+	if err != nil {
+		return err
+	}
+	return c.waitFor(ctx, done)
+}
+
+// wakeCaller closes done on the event loop. The goroutine that waits for it may then compute for long.
+func (c *Client) wakeCaller(done chan struct{}) {
+	c.loop.EnablePreemption()
+	close(done)
+}
+
 // waitFor returns nil once done is closed, or the error for the end of ctx or of the client.
 func (c *Client) waitFor(ctx context.Context, done <-chan struct{}) error {
 	var err error
@@ -193,8 +212,9 @@ func (c *Client) waitFor(ctx context.Context, done <-chan struct{}) error {
 // application knows that it has stopped writing; they move when they expire. Release them first for
 // a prompt handover.
 func (c *Client) Close() error {
+	// A loop that has not started yet would drop its queued tasks, and so their callbacks.
+	_ = c.runOnLoop(context.Background(), transport.ClassRenewal, func(Instant) {}) // It fails only after Close.
 	closeError := c.loop.Close()
-	c.stop()
 	c.goroutines.Wait()
 	c.logHandler.Close()
 	return errors.Join(closeError, c.loopError)
@@ -222,13 +242,9 @@ type Stats struct {
 // Stats returns a snapshot, after one round trip through the event loop. After Close the snapshot
 // has only the transport's counters.
 func (c *Client) Stats() Stats {
-	stats, done := Stats{Transport: c.loop.Stats()}, make(chan struct{})
+	stats := Stats{Transport: c.loop.Stats()}
 	var status clientengine.Status
-	err := c.submit(transport.ClassRenewal, func(now Instant) {
-		status = c.engine.GetStatus(now)
-		close(done)
-	})
-	if err == nil && c.waitFor(context.Background(), done) == nil {
+	if c.runOnLoop(context.Background(), transport.ClassRenewal, func(now Instant) { status = c.engine.GetStatus(now) }) == nil {
 		stats.Status = status
 	}
 	return stats

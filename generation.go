@@ -102,7 +102,7 @@ func (l *Lease) publishToCell(ctx context.Context, generation Generation) error 
 	err := l.client.submit(transport.ClassRenewal, func(now Instant) {
 		l.client.engine.PublishGeneration(now, &l.claim, generation.convert(), func(_ Instant, err error) {
 			result = err
-			close(done)
+			l.client.wakeCaller(done)
 		})
 	})
 	if err == nil {

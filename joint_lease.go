@@ -117,12 +117,7 @@ func (j *jointLease) attempt(timeout time.Duration) {
 // runOnLoop waits for task. If the client is closed first, it ends the lease and returns false.
 func (j *jointLease) runOnLoop(task func(now Instant)) bool {
 	c := j.lease.client
-	done := make(chan struct{})
-	err := c.submit(transport.ClassAcquisition, func(now Instant) {
-		task(now)
-		close(done)
-	})
-	if err == nil && c.waitFor(context.Background(), done) == nil {
+	if c.runOnLoop(context.Background(), transport.ClassAcquisition, task) == nil {
 		return true
 	}
 	c.goroutines.Wait() // The engine ends the claims that it has.

@@ -141,7 +141,7 @@ func (l *Lease) probeStandby(ctx context.Context, begin func(now Instant, claim 
 		if result = err; errors.Is(err, proposer.ErrNotHeld) {
 			l.client.engine.Release(now, &l.claim) // The deadline may have passed before its timer ran.
 		}
-		close(done)
+		l.client.wakeCaller(done)
 	}
 	err := l.client.submit(transport.ClassRenewal, func(now Instant) { begin(now, &l.claim, onDone) })
 	if err == nil {
@@ -190,6 +190,9 @@ func (l *leaseListener) OnGranted(Instant, *proposer.Claim) {
 }
 
 func (l *leaseListener) OnEnded(_ Instant, claim *proposer.Claim, reason proposer.EndReason) {
+	if reason != proposer.EndStopped { // That call is not from the event loop.
+		l.client.loop.EnablePreemption()
+	}
 	if l.joint != nil {
 		if l.joint.isYielding {
 			return
@@ -210,6 +213,7 @@ func (l *leaseListener) OnEnded(_ Instant, claim *proposer.Claim, reason propose
 }
 
 func (l *leaseListener) OnReleaseComplete(Instant, *proposer.Claim) {
+	l.client.loop.EnablePreemption()
 	if l.joint != nil {
 		l.joint.releaseComplete.fire()
 	} else {

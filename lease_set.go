@@ -36,9 +36,11 @@ type LeaseSet struct {
 
 	mutex sync.Mutex
 	// waiting holds the requests that are neither granted, ended nor cancelled.
-	waiting  slab.Keyed[placement.VolumeKey, Lease]
-	events   []LeaseEvent
-	isClosed bool
+	waiting slab.Keyed[placement.VolumeKey, Lease]
+	events  []LeaseEvent
+	// openCount counts the requests without a final event.
+	openCount int
+	isClosed  bool
 }
 
 // NewLeaseSet returns an empty set.
@@ -73,13 +75,18 @@ func (s *LeaseSet) add(id VolumeID, isTry bool, options []AcquireOption) error {
 		err = fmt.Errorf("%w: %s", ErrAlreadyAdded, id)
 	default:
 		s.waiting.Add(lease)
+		s.openCount++
 	}
 	s.mutex.Unlock()
 	if err != nil {
 		return err
 	}
 	if err = lease.start(); err != nil {
-		s.Cancel(id)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.waiting.Remove(lease)
+		s.openCount--
+		s.hasEvents.notify()
 	}
 	return err
 }
@@ -115,6 +122,9 @@ func (s *LeaseSet) addEvent(lease *Lease, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.waiting.Remove(lease)
+	if err != nil {
+		s.openCount--
+	}
 	if !s.isClosed {
 		if len(s.events) == cap(s.events) {
 			s.events = slices.Grow(s.events, min(s.waiting.Len()+1, maxReservedEvents))
@@ -127,11 +137,12 @@ func (s *LeaseSet) addEvent(lease *Lease, err error) {
 }
 
 // Next waits for events and returns all that are pending, in order. A granted lease may have ended
-// since, so check IsValid as always. The error is that of ctx, or ErrClosed.
+// since, so check IsValid as always. The error is that of ctx, or ErrClosed. After Client.Close, all final
+// events come first.
 func (s *LeaseSet) Next(ctx context.Context) ([]LeaseEvent, error) {
-	for err := error(nil); ; err = s.client.waitFor(ctx, s.hasEvents) {
+	for stopped := s.client.stopped; ; {
 		s.mutex.Lock()
-		events, isClosed := slices.Clip(s.events), s.isClosed
+		events, isClosed := slices.Clip(s.events), s.isClosed || (stopped == nil && s.openCount == 0)
 		if s.events = s.events[len(events):]; cap(s.events) == 0 || len(events) > maxReservedEvents {
 			s.events = nil
 		}
@@ -142,8 +153,14 @@ func (s *LeaseSet) Next(ctx context.Context) ([]LeaseEvent, error) {
 		case isClosed:
 			s.hasEvents.notify()
 			return nil, ErrClosed
-		case err != nil:
-			return nil, err
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		}
+		select {
+		case <-s.hasEvents:
+		case <-ctx.Done():
+		case <-stopped:
+			stopped = nil // A request for a joint ID can end later.
 		}
 	}
 }

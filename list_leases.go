@@ -15,14 +15,9 @@ func (c *Client) ListLeases(ctx context.Context) ([]*Lease, error) {
 	var claims []*proposer.Claim
 	hasNextPage := true
 	for pageIndex := 0; hasNextPage; pageIndex++ {
-		done := make(chan struct{})
-		err := c.submit(transport.ClassAcquisition, func(now Instant) {
+		err := c.runOnLoop(ctx, transport.ClassAcquisition, func(now Instant) {
 			claims, hasNextPage = c.engine.AppendHeldClaims(now, pageIndex, claims[:0])
-			close(done)
 		})
-		if err == nil {
-			err = c.waitFor(ctx, done)
-		}
 		if err != nil {
 			return nil, err
 		}

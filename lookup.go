@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/clientengine"
 	"github.com/jinhae-cloud/volease/internal/lookup"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/transport"
@@ -65,7 +64,7 @@ func (c *Client) LookupBatch(ctx context.Context, ids []VolumeID) ([]Holder, err
 	if err != nil || len(refs) == 0 {
 		return nil, err
 	}
-	batch := &lookupBatch{engine: c.engine, refs: refs, entries: make([]lookupBatchEntry, len(refs))}
+	batch := &lookupBatch{client: c, refs: refs, entries: make([]lookupBatchEntry, len(refs))}
 	batch.maxWait = maxAnswerWait + time.Duration(len(refs))*answerWaitPerID
 	err = c.runLookupPass(ctx, batch, nil)
 	if err == nil && batch.hasOutdatedAnswer(c.peekClock()) {
@@ -103,7 +102,7 @@ func (c *Client) runLookupPass(ctx context.Context, batch *lookupBatch, refreshT
 
 // lookupBatch is modified only on the event loop, and only during a pass.
 type lookupBatch struct {
-	engine  *clientengine.Engine
+	client  *Client
 	refs    []placement.VolumeRef
 	entries []lookupBatchEntry
 	maxWait time.Duration
@@ -131,7 +130,7 @@ func (b *lookupBatch) startPass(now Instant) {
 		if entry := &b.entries[index]; entry.batch == nil || entry.isOutdated(now) {
 			*entry = lookupBatchEntry{batch: b, isPending: true, isAwaited: true}
 			b.awaitedCount++
-			b.engine.Lookup(now, ref, 0, entry)
+			b.client.engine.Lookup(now, ref, 0, entry)
 		}
 	}
 	b.countAnswer(now)
@@ -145,7 +144,7 @@ func (b *lookupBatch) refreshAnswers(now Instant) {
 	for index, ref := range b.refs {
 		if entry := &b.entries[index]; !entry.isPending && entry.isOutdated(now) {
 			entry.isPending = true
-			b.engine.Lookup(now, ref, 0, entry)
+			b.client.engine.Lookup(now, ref, 0, entry)
 		}
 	}
 }
@@ -154,7 +153,7 @@ func (b *lookupBatch) countAnswer(now Instant) {
 	b.awaitedCount--
 	if b.awaitedCount == 0 {
 		b.finishedAt = now
-		close(b.done)
+		b.client.wakeCaller(b.done)
 	}
 }
 
@@ -210,6 +209,7 @@ type asyncLookup struct {
 }
 
 func (l asyncLookup) OnAnswer(now Instant, answer lookup.Answer) {
+	l.client.loop.EnablePreemption()
 	if holder := convertAnswer(answer, now); holder.Server != "" {
 		l.onResult(holder, nil)
 	} else {

@@ -204,8 +204,7 @@ func (s *mapSource) update(ctx context.Context, addresses []string) error {
 func (s *mapSource) adoptMap(ctx context.Context, clusterMap *placement.Map) {
 	c := s.client
 	// The engine must know a cell before any call can resolve an ID to it.
-	adopted := make(chan struct{})
-	err := c.submit(transport.ClassRenewal, func(now Instant) {
+	_ = c.runOnLoop(ctx, transport.ClassRenewal, func(now Instant) { // It fails only after Close.
 		if clusterMap.Version > s.getMap().Version {
 			c.engine.SetMap(now, clusterMap)
 			c.setDelayTolerance(clusterMap.Timing)
@@ -213,11 +212,7 @@ func (s *mapSource) adoptMap(ctx context.Context, clusterMap *placement.Map) {
 			s.beginVersion()
 			c.config.Logger.Info("adopted a new cluster map", "version", clusterMap.Version)
 		}
-		close(adopted)
 	})
-	if err == nil {
-		_ = c.waitFor(ctx, adopted) // It fails only after Close.
-	}
 }
 
 func (s *mapSource) beginVersion() {

@@ -118,7 +118,7 @@ func (w *Watcher) add(ctx context.Context, ids []VolumeID) error {
 	}
 	var added []*watchEntry
 	for index, id := range ids {
-		if w.entries[id] == nil {
+		if existing := w.entries[id]; existing == nil || existing.isRemoved.Load() {
 			entry := &watchEntry{watcher: w, id: id}
 			entry.watch = lookup.Watch{Volume: refs[index], Listener: entry}
 			w.entries[id], added = entry, append(added, entry)
@@ -126,6 +126,8 @@ func (w *Watcher) add(ctx context.Context, ids []VolumeID) error {
 	}
 	return w.submitForEach(added, func(engine *clientengine.Engine, now Instant, watch *lookup.Watch) {
 		if !engine.Watch(now, watch) {
+			watch.Listener.(*watchEntry).isRemoved.Store(true)
+			w.client.loop.EnablePreemption()
 			w.isOverLimit.Store(true)
 			w.hasAnswers.notify()
 		}
@@ -190,6 +192,7 @@ func (e *watchEntry) OnAnswer(now Instant, answer lookup.Answer) {
 	}
 	w.answers = append(w.answers, pendingAnswer{e, answer, now})
 	if e.answerIndex, e.generation = uint32(len(w.answers)), w.generation; e.answerIndex == 1 {
+		w.client.loop.EnablePreemption()
 		w.hasAnswers.notify()
 	}
 }
@@ -198,7 +201,7 @@ func (e *watchEntry) OnAnswer(now Instant, answer lookup.Answer) {
 // slow caller: answers that were not collected in time are asked for again, and Next waits for them,
 // so it reports every volume that is due. If ctx ends first, it returns those that it has. The result
 // is valid until the next call, and only one goroutine may call Next at a time. The error is that
-// of ctx, ErrClosed, or ErrLimit if the client could not watch one of the volumes.
+// of ctx, ErrClosed, or ErrLimit if the client could not watch one of the volumes; Add can retry it.
 func (w *Watcher) Next(ctx context.Context) ([]Observation, error) {
 	calledAt := w.client.peekClock()
 	for {
@@ -210,7 +213,7 @@ func (w *Watcher) Next(ctx context.Context) ([]Observation, error) {
 		}
 		w.collectAnswers(calledAt)
 		if len(w.report.awaited) == 0 || ctx.Err() != nil {
-			observations := w.takeObservations()
+			observations := w.takeObservations(ctx)
 			if len(observations) > 0 {
 				return observations, nil
 			}
@@ -227,14 +230,18 @@ func (w *Watcher) Next(ctx context.Context) ([]Observation, error) {
 		case <-progressTimeout:
 		case <-ctx.Done():
 		case <-w.client.stopped:
-			w.takeObservations() // They would be outdated at the next call.
+			w.takeObservations(ctx) // They would be outdated at the next call.
 			return nil, ErrClosed
 		}
 	}
 }
 
-func (w *Watcher) takeObservations() []Observation {
-	return w.report.takeObservations(w.client.peekClock(), w.client.addKnownCause(ErrUnknown))
+func (w *Watcher) takeObservations(ctx context.Context) []Observation {
+	if len(w.report.answers) == 0 {
+		return nil
+	}
+	unknownError := w.client.addCause(ctx, ErrUnknown)
+	return w.report.takeObservations(w.client.peekClock(), unknownError)
 }
 
 func (w *Watcher) collectAnswers(calledAt Instant) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -63,6 +64,10 @@ func (a *application) runWatch(command *cobra.Command, arguments []string, isCha
 		}
 		if err != nil {
 			return err
+		}
+		// A key that is rejected later is logged, and the watch waits for a new keyring.
+		if len(printed) == 0 && errors.Is(observations[0].Err, volease.ErrKeyRejected) {
+			return observations[0].Err
 		}
 		output := bufio.NewWriter(command.OutOrStdout())
 		for _, observation := range observations {

@@ -84,6 +84,11 @@ func (c *Claim) IsValid(now clock.Instant) bool { return c.deadline.IsValid(now)
 // Invalidate makes IsValid false at once, ahead of Proposer.Release.
 func (c *Claim) Invalidate() { c.deadline.Invalidate() }
 
+// isEnding reports whether the claim, or the one that it guards, only waits for its Release or its deadline.
+func (c *Claim) isEnding() bool {
+	return c.deadline.IsInvalidated() || (c.Guarded != nil && c.Guarded.deadline.IsInvalidated())
+}
+
 // MarkFailed makes the acceptors' monitoring count the term's release as an expiry.
 func (c *Claim) MarkFailed() { c.hasFailed.Store(true) }
 

@@ -37,11 +37,13 @@ func (p *Proposer) Acquire(now clock.Instant, claim *Claim) {
 	}
 	link := &v.claim
 	claimCount := 0
+	hasRival := false
 	for ; *link != nil; link = &(*link).next {
 		claimCount++
+		hasRival = hasRival || !(*link).isEnding()
 	}
 	switch {
-	case claimCount > 0 && claim.Try:
+	case hasRival && claim.Try:
 		claim.Listener.OnEnded(now, claim, EndHeldElsewhere)
 	case claimCount >= MaxClaimsPerVolume:
 		claim.Listener.OnEnded(now, claim, EndRefused)

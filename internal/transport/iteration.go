@@ -26,6 +26,7 @@ func (l *Loop) iterate(handler Handler, ready readiness) (request sleepRequest, 
 	}
 	if l.needsPreemption {
 		l.needsPreemption = false
+		l.stats.MonitorWakeups++
 		wakeRuntimeMonitor()
 	}
 	l.publishStats()

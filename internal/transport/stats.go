@@ -8,6 +8,8 @@ type Stats struct {
 	Iterations uint64
 	// Sleeps counts the iterations after which the loop had no work left.
 	Sleeps uint64
+	// MonitorWakeups counts the iterations with a call of EnablePreemption.
+	MonitorWakeups uint64
 }
 
 // ClassStats holds the counters of one socket. Byte counts are UDP payload sizes. Datagrams
