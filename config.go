@@ -30,7 +30,7 @@ type Config struct {
 	// differ from Listen. The IP 0.0.0.0 or :: means the source IP that the acceptors see, which is the default.
 	AdvertisedAddress string
 	// ServiceAddress, if set, is where the application serves its own clients, such as "10.0.0.5:10809" or a URL:
-	// at most 255 bytes of printable ASCII without spaces. Lookups and watches return it unchanged.
+	// at most 128 bytes of printable ASCII without spaces. Lookups and watches return it unchanged.
 	ServiceAddress string
 	// ClusterPublicKey verifies cluster maps.
 	ClusterPublicKey string

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/slab"
@@ -106,11 +107,35 @@ func (s *LeaseSet) Cancel(id VolumeID) {
 	}
 }
 
-func (l *Lease) cancel() {
-	_ = l.client.submit(transport.ClassAcquisition, func(now Instant) { // Close ends the claim.
-		l.client.engine.Cancel(now, &l.claim)
-		l.cancelGuard(now)
+// CancelAfterHandover is Cancel for a server that is being drained. The request confirms no further Transfer or
+// ConfirmStandby. If it has confirmed one, on which the holder may rely, it is cancelled only timeout after that.
+func (s *LeaseSet) CancelAfterHandover(id VolumeID, timeout time.Duration) {
+	s.mutex.Lock()
+	lease := s.waiting.Find(placement.GetVolumeKey(id))
+	s.mutex.Unlock()
+	if lease == nil || lease.id != id {
+		return
+	}
+	_ = s.client.submit(transport.ClassAcquisition, func(now Instant) { // Close ends the claim.
+		confirmedAt := s.client.engine.StopConfirming(&lease.claim)
+		if guard := lease.getGuard(); guard != nil {
+			confirmedAt = max(confirmedAt, s.client.engine.StopConfirming(&guard.claim))
+		}
+		if timeLeft := confirmedAt.Add(timeout).Sub(now); confirmedAt != 0 && timeLeft > 0 {
+			time.AfterFunc(timeLeft, lease.cancel)
+		} else {
+			lease.cancelOnLoop(now)
+		}
 	})
+}
+
+func (l *Lease) cancel() {
+	_ = l.client.submit(transport.ClassAcquisition, l.cancelOnLoop) // Close ends the claim.
+}
+
+func (l *Lease) cancelOnLoop(now Instant) {
+	l.client.engine.Cancel(now, &l.claim)
+	l.cancelGuard(now)
 }
 
 // addEvent runs on the event loop.

@@ -10,7 +10,7 @@ import (
 
 func TestLookupsAndWatchesReturnServiceAddress(t *testing.T) {
 	f := newParallelFixture(t)
-	address := "nbd://" + strings.Repeat("x", 249)
+	address := "nbd://" + strings.Repeat("x", 122)
 	server := f.openClient("c", func(config *volease.Config) { config.ServiceAddress = address })
 	ids := f.generateIDs(300)
 	for _, id := range ids {
@@ -42,7 +42,7 @@ func TestLookupsAndWatchesReturnServiceAddress(t *testing.T) {
 
 func TestOpenRejectsInvalidServiceAddress(t *testing.T) {
 	f := newParallelFixture(t)
-	for _, address := range []string{"host 1", "host\x1b[0m", strings.Repeat("x", 256)} {
+	for _, address := range []string{"host 1", "host\x1b[0m", strings.Repeat("x", 129)} {
 		config := f.NewConfig("c")
 		config.ServiceAddress = address
 		_, err := volease.Open(config)

@@ -20,7 +20,7 @@ order. `AnswerPeerQuestion` and `PublishGeneration` name their question and toke
 check the lease ID or the process under the lock that releases.
 
 **Tests.** `TestNoTransferReleasesLeaseInUse` (any order of requests, checks and responses), the other tests of
-`internal/agent/transfer_test.go`, and `TestTransfer` on real processes. The latter replaces two subtests of `TestAgent` that expected `aborted`
+`internal/agent/transfer_test.go`, and `TestHandover` on real processes. The latter replaces two subtests of `TestAgent` that expected `aborted`
 and an immediate release by a repeated request.
 
 **Cost** (by reasoning). For a client that sends no versions, a `Transfer` after a `REASON_NO_STANDBY` of the same lease ID takes a

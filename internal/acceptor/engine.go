@@ -83,7 +83,7 @@ func New(config Config, now clock.Instant) *Engine {
 	e.promiser = promiser{store: &e.store, sessions: e.sessions, waiters: &e.waiters, voter: &e.voter}
 	e.promiser.handoverLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.promiser.encodePush)
 	e.checker = standbyChecker{table: &e.store.table, waiters: &e.waiters}
-	e.checker.pingLane = e.channel.AddLane(channel.PriorityHigh, pushClass, encodePing)
+	e.checker.pingLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.checker.encodePing)
 	e.checker.answerLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.checker.encodeAnswer)
 	e.promiser.lane = e.channel.AddLane(channel.PriorityNormal, pushClass, e.promiser.encodePush)
 	e.standbys = standbyReporter{store: &e.store, waiters: &e.waiters}
@@ -152,7 +152,6 @@ func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram)
 	isInSession := request.Session == e.sender.id
 	if isInSession {
 		e.channel.ObserveAck(now, e.sender.peer, request.Ack)
-		e.checker.observeAck(e.sender, request.Ack)
 	}
 	e.store.expireGroups(now, e.prefetchWaiters, e.promiser.reviewByID)
 	e.requestKeys = request.AppendKeys(e.requestKeys[:0])
@@ -221,6 +220,8 @@ func (e *Engine) handleRequest(now clock.Instant, request *wire.Entry) bool {
 		e.handleForwardedRelease(now, request)
 	case wire.KindCheckStandby:
 		e.handleCheckStandby(now, request)
+	case wire.KindCanAcquire:
+		e.checker.handleConfirmation(e.sender, request.Handle)
 	default:
 		return false
 	}

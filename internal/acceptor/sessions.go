@@ -37,8 +37,6 @@ type session struct {
 	heardAt      clock.Instant
 	// backloggedAt is when the server last reported requests in its send queue.
 	backloggedAt clock.Instant
-	// questionIDs names the standby checks that wait for this server.
-	questionIDs []uint32
 	// unreportedRecords holds the records whose standbys have changed (S8).
 	unreportedRecords []recordID
 	// referenceCount counts the records and waiters, and one more while the session is open.

@@ -14,7 +14,7 @@ const (
 	maxStandbyQuestions = 1 << 20
 )
 
-// standbyQuestion is a holder's question whether one standby still runs.
+// standbyQuestion is a holder's question whether one standby can acquire.
 type standbyQuestion struct {
 	holder, standby *session
 	record          recordID
@@ -48,30 +48,36 @@ func (c *standbyChecker) ask(question standbyQuestion) {
 		c.firstID++
 	}
 	if len(c.questions) < maxStandbyQuestions {
-		question.standby.questionIDs = append(question.standby.questionIDs, c.firstID+uint32(len(c.questions)))
+		c.pingLane.Mark(question.standby.peer, c.firstID+uint32(len(c.questions)))
 		c.questions = append(c.questions, question)
-		c.pingLane.Mark(question.standby.peer, 0)
 	}
 }
 
-// observeAck answers the questions that preceded a push which standby has acknowledged.
-func (c *standbyChecker) observeAck(standby *session, ack wire.Ack) {
-	for len(standby.questionIDs) > 0 {
-		id := standby.questionIDs[0]
-		question := c.find(id)
-		if question != nil && question.askedAt > ack.SentAt {
-			return
-		}
-		if question != nil && question.holder.isOpen() {
-			c.answerLane.Mark(question.holder.peer, id)
-		}
-		standby.questionIDs = standby.questionIDs[1:]
+// findWaiter returns the standby's waiter, or 0.
+func (c *standbyChecker) findWaiter(question *standbyQuestion) waiterID {
+	stored := c.table.get(question.record)
+	if stored == nil || !question.standby.isOpen() {
+		return 0
 	}
-	standby.questionIDs = nil
+	return c.waiters.find(stored, question.standby)
 }
 
-func encodePing(_ clock.Instant, _ *channel.Peer, _ uint32, batch *wire.Batch) {
-	batch.Append(&wire.Entry{Kind: wire.KindPing})
+// encodePing implements channel.Encoder for a question's ID.
+func (c *standbyChecker) encodePing(_ clock.Instant, _ *channel.Peer, id uint32, batch *wire.Batch) {
+	question := c.find(id)
+	if question == nil {
+		return
+	}
+	if waiterID := c.findWaiter(question); waiterID != 0 {
+		w := c.waiters.get(waiterID)
+		batch.Append(&wire.Entry{Kind: wire.KindPing, Handle: w.handle, Counter: w.counter, Value: uint64(id)})
+	}
+}
+
+func (c *standbyChecker) handleConfirmation(standby *session, id uint32) {
+	if question := c.find(id); question != nil && question.standby == standby && question.holder.isOpen() {
+		c.answerLane.Mark(question.holder.peer, id)
+	}
 }
 
 // encodeAnswer implements channel.Encoder for a question's ID.
@@ -81,8 +87,8 @@ func (c *standbyChecker) encodeAnswer(_ clock.Instant, _ *channel.Peer, id uint3
 		return
 	}
 	answer := wire.Entry{Kind: wire.KindNoStandby, Handle: question.handle, Counter: question.nonce, Value: uint64(question.standby.getNode())}
-	// A withdrawal may have arrived before the acknowledgement, or with it.
-	if stored := c.table.get(question.record); stored != nil && question.standby.isOpen() && c.waiters.find(stored, question.standby) != 0 {
+	// A withdrawal may have arrived since the confirmation.
+	if c.findWaiter(question) != 0 {
 		answer.Kind = wire.KindStandby
 	}
 	batch.Append(&answer)

@@ -51,7 +51,7 @@ func (a *Agent) GetStats() Stats { return a.table.getStats() }
 // Close asks all clients to stop, and releases each lease when its client has confirmed or its
 // last deadline has passed. The API must stay available until Close returns.
 func (a *Agent) Close() {
-	ending, _ := a.table.startDrain(true)
+	ending := a.table.beginShutdown()
 	a.config.Logger.Info("shutting down", "lease_count", len(ending))
 	_ = waitForReleases(context.Background(), ending) // It fails only if the context ends.
 	a.processes.close()
@@ -77,6 +77,10 @@ func (a *Agent) startAcquisition(request acquisition) error {
 }
 
 func (a *Agent) cancelAcquisition(volume volease.VolumeID) { a.leases.Cancel(volume) }
+
+func (a *Agent) withdrawAcquisition(volume volease.VolumeID) {
+	a.leases.CancelAfterHandover(volume, maxHandoverDuration)
+}
 
 func (a *Agent) startHandover(lease heldLease, server string) {
 	go func() {

@@ -53,6 +53,8 @@ type claim struct {
 	presence
 	// isSuspended reports a standby without an acquisition, because its client seems gone.
 	isSuspended bool
+	// isWithdrawing reports that a drain has withdrawn the acquisition.
+	isWithdrawing bool
 	// expiresAt is when the table ends the claim or, if it has ended, forgets it.
 	expiresAt rawTime
 	// clientStoppedAt is a time by which every deadline given to the client has passed.

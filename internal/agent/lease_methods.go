@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 	"github.com/jinhae-cloud/volease/internal/hostclock"
@@ -85,51 +84,4 @@ func (a *Agent) Release(ctx context.Context, request *voleasev1.ReleaseRequest) 
 		return nil, err
 	}
 	return a.table.buildResponse(claims, from), nil
-}
-
-// Drain implements voleasev1.AgentServiceHandler.
-func (a *Agent) Drain(ctx context.Context, _ *voleasev1.DrainRequest) (*voleasev1.DrainResponse, error) {
-	if err := a.checkLeasesEnabled(); err != nil {
-		return nil, err
-	}
-	a.confirmStandbys(ctx)
-	ending, kept := a.table.startDrain(false)
-	a.config.Logger.Info("draining", "ending_count", len(ending), "kept_count", len(kept))
-	if err := waitForReleases(ctx, ending); err != nil {
-		return nil, err
-	}
-	response := &voleasev1.DrainResponse{}
-	for _, c := range ending {
-		if c.lease != nil {
-			response.ReleasedCount++
-		}
-	}
-	for _, volume := range kept {
-		response.KeptVolumeIds = append(response.KeptVolumeIds, volume.String())
-	}
-	return response, nil
-}
-
-// confirmStandbys updates HasStandby, so that a drain keeps a lease whose standbys have died.
-func (a *Agent) confirmStandbys(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
-	defer cancel()
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentProbes)
-	for _, lease := range a.table.listLeases() {
-		if ctx.Err() == nil && lease.HasStandby() {
-			group.Go(func() error { return lease.ConfirmTransfer(ctx, "") })
-		}
-	}
-	_ = group.Wait() // HasStandby has the outcomes.
-}
-
-// Resume implements voleasev1.AgentServiceHandler.
-func (a *Agent) Resume(context.Context, *voleasev1.ResumeRequest) (*voleasev1.ResumeResponse, error) {
-	if err := a.checkLeasesEnabled(); err != nil {
-		return nil, err
-	}
-	a.table.endDrain()
-	a.config.Logger.Info("accepting acquisitions")
-	return &voleasev1.ResumeResponse{}, nil
 }

@@ -9,6 +9,8 @@ const (
 	maxMessageBytes = 20 << 20
 	// maxLeaseIDMessageBytes admits maxBatchSize lease IDs in indented JSON.
 	maxLeaseIDMessageBytes = 2 << 20
+	// maxResponseBytes is below the 4 MiB that gRPC clients accept by default.
+	maxResponseBytes = 4_000_000
 	// maxElementCount bounds the values in all fields of a request. It is checked before decoding,
 	// which can take 50 times the request's size.
 	maxElementCount = 8 * maxBatchSize
@@ -27,7 +29,7 @@ const (
 	// maxStreamCount admits one waiting KeepAlive per lease, and other calls, on one HTTP/2 connection.
 	maxStreamCount = maxLeaseCount + 50_000
 	// maxConcurrentProbes bounds the goroutines of one Transfer or Drain call. A dead standby takes
-	// 300 ms per lease, so this asks maxBatchSize of them within releaseTimeout.
+	// 300 ms per lease, so this asks maxBatchSize of them within 2 s.
 	maxConcurrentProbes = 4096
 )
 
@@ -51,9 +53,11 @@ const (
 	unreportedGrantTimeout = 500 * time.Millisecond
 	// minSweepInterval bounds the CPU time spent on scanning for timeouts.
 	minSweepInterval = 100 * time.Millisecond
-	// releaseTimeout bounds the wait for a cell's acknowledgement of a release or a transfer,
-	// and for the standbys' confirmations before a drain.
+	// releaseTimeout bounds the wait for a cell's acknowledgement of a release or a transfer.
 	releaseTimeout = 2 * time.Second
+	// maxHandoverDuration is the time from a standby's confirmation to its grant in a drain: the
+	// other confirmations of the batch, the last deadline of the holder's client, and the release.
+	maxHandoverDuration = 3*time.Second + maxKeepAliveTimeout + releaseTimeout
 	// flushTimeout bounds the wait for running requests at the end of a shutdown.
 	flushTimeout = 200 * time.Millisecond
 	// minEvictionAge is the time in which a client can send its first or next request before the

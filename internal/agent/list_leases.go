@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 )
 
@@ -21,8 +23,12 @@ func (a *Agent) ListLeases(_ context.Context, request *voleasev1.ListLeasesReque
 func (t *table) listPage(pageToken string, pageSize int) *voleasev1.ListLeasesResponse {
 	claims := slices.DeleteFunc(t.listClaims(), func(c *claim) bool { return c.volume.String() <= pageToken })
 	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.volume.String(), b.volume.String()) })
-	response := &voleasev1.ListLeasesResponse{Leases: t.describeClaims(claims[:min(len(claims), pageSize)])}
-	if len(claims) > pageSize {
+	leases := t.describeClaims(claims[:min(len(claims), pageSize)])
+	count := countFittingElements(leases, func(lease *voleasev1.ListedLease) int { return proto.Size(lease) })
+	response := &voleasev1.ListLeasesResponse{Leases: leases[:count]}
+	if count < len(leases) {
+		response.NextPageToken = leases[count-1].VolumeId
+	} else if len(claims) > pageSize {
 		response.NextPageToken = claims[pageSize-1].volume.String()
 	}
 	return response

@@ -33,6 +33,8 @@ type acquisition struct {
 type acquirer interface {
 	startAcquisition(acquisition) error
 	cancelAcquisition(placement.VolumeID)
+	// withdrawAcquisition lets a standby that has confirmed a handover win before it is cancelled.
+	withdrawAcquisition(placement.VolumeID)
 	// startHandover releases lease, in favour of the standby named server if that confirms.
 	startHandover(lease heldLease, server string)
 }
@@ -318,6 +320,9 @@ func (t *table) recordGrant(volume placement.VolumeID, lease heldLease) {
 func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
 	c := t.byVolume[volume]
 	delete(t.byVolume, volume)
+	if c.isWithdrawing && c.lease == nil {
+		reason = voleasev1.Reason_REASON_DRAINING
+	}
 	if !c.hasEnded() {
 		t.markEnded(c, reason)
 	}
@@ -363,46 +368,6 @@ func (t *table) sweep() sweepResult {
 	}
 	t.timeoutCount += uint64(result.timeoutCount)
 	return result
-}
-
-func (t *table) listLeases() (leases []heldLease) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, c := range t.byVolume {
-		if c.lease != nil && !c.hasEnded() {
-			leases = append(leases, c.lease)
-		}
-	}
-	return leases
-}
-
-// startDrain refuses further acquisitions, withdraws standbys and asks clients to stop. It
-// returns the claims that will end, and the volumes that stay held for lack of a standby. A
-// shutdown keeps none, and cannot be undone.
-func (t *table) startDrain(isShutdown bool) (ending []*claim, kept []placement.VolumeID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.isDraining, t.isShuttingDown = true, t.isShuttingDown || isShutdown
-	for _, c := range t.byID {
-		if c.isSuspended {
-			t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
-		}
-	}
-	for volume, c := range t.byVolume {
-		if c.lease != nil && !c.hasEnded() && !c.isStopping() && !isShutdown && !c.lease.HasStandby() {
-			kept = append(kept, volume)
-			continue
-		}
-		t.stopClaim(c, voleasev1.Reason_REASON_DRAINING)
-		ending = append(ending, c)
-	}
-	return ending, kept
-}
-
-func (t *table) endDrain() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.isDraining = false
 }
 
 // Stats is a snapshot of an agent's claims.

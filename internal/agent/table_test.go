@@ -47,7 +47,23 @@ func (f *fixture) StartRelease()                          { f.isReleased = true;
 func (f *fixture) Release(context.Context) error          { return errors.ErrUnsupported }
 func (f *fixture) Transfer(context.Context, string) error { return errors.ErrUnsupported }
 
-func (f *fixture) ConfirmTransfer(context.Context, string) error { return errors.ErrUnsupported }
+func (f *fixture) withdrawAcquisition(placement.VolumeID) {}
+
+func (f *fixture) ConfirmTransfer(context.Context, string) error {
+	if !f.hasStandby {
+		return volease.ErrNoStandby
+	}
+	return nil
+}
+
+// startDrain returns the claims that will end.
+func (f *fixture) startDrain(isShutdown bool) []*claim {
+	if isShutdown {
+		return f.beginShutdown()
+	}
+	held, _ := f.beginDrain()
+	return f.stopConfirmedClaims(context.Background(), held)
+}
 
 func (f *fixture) startHandover(lease heldLease, server string) {
 	f.successor = server
@@ -119,6 +135,7 @@ func TestOnlyKeepAliveTimeoutIsReportedAsFailure(t *testing.T) {
 func TestNoReleaseBeforeClientDeadline(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture()
+		f.hasStandby = rapid.Bool().Draw(t, "hasStandby")
 		var localDeadlines []hostclock.Time
 		var remoteDeadline rawTime
 		checkClientHasStopped := func() {
@@ -214,7 +231,7 @@ func TestKeepAliveDoesNotPostponeDrain(t *testing.T) {
 func TestDrainKeepsLeaseWithoutStandby(t *testing.T) {
 	f := newFixture()
 	claims := f.addHeldClaim(time.Second)
-	if ending, kept := f.startDrain(false); len(ending) != 0 || len(kept) != 1 {
+	if ending, kept := f.startDrain(false), f.listKeptVolumes(); len(ending) != 0 || len(kept) != 1 {
 		t.Fatalf("startDrain returned %d ending and %d kept claims, expected 0 and 1", len(ending), len(kept))
 	}
 	expectState(t, f.sendKeepAlive(claims), stateHeld, noReason)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
@@ -81,18 +82,27 @@ func (a *Agent) streamObservations(ctx context.Context, request *voleasev1.Watch
 	controller := ctx.Value(responseControllerKey{}).(*http.ResponseController)
 	for {
 		observations, err := watcher.Next(ctx)
+		if errors.Is(err, volease.ErrLimit) {
+			return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("a volume has too many Watch calls: %w", err))
+		}
 		if err != nil {
 			return err
 		}
-		// An error in setting a deadline means that the connection is closed, which send reports.
-		_ = controller.SetWriteDeadline(time.Now().Add(ioTimeout))
-		if err := send(a.buildWatchResponse(observations, receivedAt)); err != nil {
-			return err
+		for len(observations) > 0 {
+			// Each message gets its own ages, because the previous one may have waited for the client.
+			response := a.buildWatchResponse(observations, receivedAt)
+			observations = observations[len(response.Observations):]
+			// An error in setting a deadline means that the connection is closed, which send reports.
+			_ = controller.SetWriteDeadline(time.Now().Add(ioTimeout))
+			if err := send(response); err != nil {
+				return err
+			}
 		}
 		_ = controller.SetWriteDeadline(time.Time{})
 	}
 }
 
+// buildWatchResponse encodes as many leading observations as fit in one message.
 func (a *Agent) buildWatchResponse(observations []volease.Observation, receivedAt hostclock.Time) *voleasev1.WatchResponse {
 	// A pause between these two readings makes the observations appear older.
 	callDuration := time.Duration(hostclock.Now().Boottime - receivedAt.Boottime)
@@ -108,6 +118,11 @@ func (a *Agent) buildWatchResponse(observations []volease.Observation, receivedA
 			AskedAfterMs:   uint64(max(0, callDuration-age).Milliseconds()),
 			ServiceAddress: observation.Holder.ServiceAddress,
 		}
+		if errors.Is(observation.Err, volease.ErrKeyRejected) {
+			response.Observations[i].Error = observation.Err.Error()
+		}
 	}
+	count := countFittingElements(response.Observations, func(observation *voleasev1.Observation) int { return proto.Size(observation) })
+	response.Observations = response.Observations[:count]
 	return response
 }

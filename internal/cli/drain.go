@@ -13,8 +13,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/agent"
 )
 
-// drainTimeout exceeds the longest client deadline plus the wait for acknowledgements.
-const drainTimeout = 20 * time.Second
+// drainTimeout exceeds the standby checks of a full agent, a handover to it, and the longest client deadline.
+const drainTimeout = time.Minute
 
 type drainResult struct {
 	ReleasedCount uint32   `json:"released_count"`
@@ -43,6 +43,9 @@ A lease without a standby stays held; it is listed, and the exit code is 1.`,
 				return nil
 			}
 			response, err := client.Drain(ctx, &voleasev1.DrainRequest{})
+			if err == nil && int(response.KeptCount) > len(response.KeptVolumeIds) {
+				err = completeKeptVolumes(ctx, client, response)
+			}
 			if err != nil {
 				return newAgentError(socketPath, err)
 			}
@@ -53,6 +56,25 @@ A lease without a standby stays held; it is listed, and the exit code is 1.`,
 	command.Flags().BoolVar(&isResume, "resume", false, "end the drain, so that the agent accepts acquisitions again")
 	markFlagExplicit(command, "resume")
 	return command
+}
+
+// completeKeptVolumes replaces the list of a response that was too small for it.
+func completeKeptVolumes(ctx context.Context, client voleasev1.AgentServiceClient, response *voleasev1.DrainResponse) error {
+	response.KeptVolumeIds = nil
+	for request := (&voleasev1.ListLeasesRequest{}); ; {
+		page, err := client.ListLeases(ctx, request)
+		if err != nil {
+			return err
+		}
+		for _, lease := range page.Leases {
+			if lease.State != voleasev1.State_STATE_STANDBY {
+				response.KeptVolumeIds = append(response.KeptVolumeIds, lease.VolumeId)
+			}
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			return nil
+		}
+	}
 }
 
 // newAgentError reports a failure, also if the socket does not exist: the agent is then not running.

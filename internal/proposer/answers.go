@@ -33,11 +33,7 @@ func (p *Proposer) receiveFromAcceptor(now clock.Instant, message *wire.Message)
 		case wire.KindStandby, wire.KindNoStandby:
 			p.standbys.handleAnswer(now, sender, entry)
 		case wire.KindPing:
-			// S8: an acknowledgement would confirm waiters that no longer wait. The acceptor repeats the push.
-			if !p.releaser.withdrawalLane.IsIdle(sender.Peer) {
-				sender.Peer.ForgetPushes()
-			}
-			p.sessions.SendHeartbeat(sender)
+			p.confirmer.handlePing(now, sender, entry)
 		case wire.KindStandbyState, wire.KindTombstone:
 			v = p.volumes.Find(entry.Key)
 		default:

@@ -56,6 +56,9 @@ type Claim struct {
 	isAbandoned bool
 	// isRecheckDue is set while a failed standby check waits to be repeated.
 	isRecheckDue bool
+	// isWithdrawing and confirmedAt describe the claim as a standby; see Proposer.StopConfirming.
+	isWithdrawing bool
+	confirmedAt   clock.Instant
 
 	token      atomic.Uint64
 	deadline   session.Deadline

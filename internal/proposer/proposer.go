@@ -62,6 +62,7 @@ type Proposer struct {
 	requester requester
 	releaser  releaser
 	standbys  standbyChecker
+	confirmer confirmer
 
 	volumes  volumeTable
 	cells    map[placement.CellID]*cell
@@ -99,9 +100,11 @@ func New(config Config, now clock.Instant) *Proposer {
 	p.requester = requester{volumes: &p.volumes, renewer: p.renewer, releaser: &p.releaser, counters: &p.counters}
 	p.releaser = releaser{volumes: &p.volumes, sessions: p.sessions, onFinished: p.freeVolumeIfUnused}
 	p.standbys = standbyChecker{sessions: p.sessions}
+	p.confirmer = confirmer{volumes: &p.volumes, sessions: p.sessions}
 
 	p.requester.lanes[stateHolding] = p.requester.addLane(p.channel, stateHolding, channel.PriorityHigh, transport.ClassRenewal)
 	p.releaser.lane = p.channel.AddLane(channel.PriorityHigh, transport.ClassRenewal, p.releaser.encode)
+	p.confirmer.lane = p.channel.AddLane(channel.PriorityHigh, transport.ClassRenewal, encodeConfirmation)
 	p.requester.lanes[stateProposing] = p.requester.addLane(p.channel, stateProposing, channel.PriorityNormal, transport.ClassAcquisition)
 	p.standbys.lane = p.channel.AddLane(channel.PriorityNormal, transport.ClassAcquisition, p.standbys.encode)
 	p.releaser.reserveLane = p.channel.AddLane(channel.PriorityLow, transport.ClassAcquisition, p.releaser.encode)
@@ -232,6 +235,7 @@ func (p *Proposer) Advance(now clock.Instant) clock.Instant {
 	p.standbys.timers.RunDue(now, p.standbys.handleTimer)
 	next = min(next, p.renewer.Advance(now))
 	p.startQueuedAttempts(now)
+	p.confirmer.advance(now)
 	next = min(next, p.channel.Advance(now))
 	return min(next, p.timers.FindNext(), p.releaser.timers.FindNext(), p.standbys.timers.FindNext())
 }

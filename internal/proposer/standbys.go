@@ -21,7 +21,7 @@ var (
 	ErrNotHeld   = errors.New("the lease is not held")
 )
 
-// standbyCheck has the cell ask a held term's standby whether it still runs (S8). An acceptor would
+// standbyCheck has the cell ask a held term's standby whether it can acquire (S8). An acceptor would
 // notice only after a missed heartbeat that one has exited.
 type standbyCheck struct {
 	claim  *Claim

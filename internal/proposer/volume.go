@@ -148,6 +148,8 @@ type cell struct {
 	attemptCount int
 	// ready holds the volumes that had a majority of promises while the cell had maxAttemptsPerCell.
 	ready []*volume
+	// pings is in order of arrival.
+	pings []ping
 }
 
 // computeReviewTime returns when the members that have not answered by then count as late.

@@ -17,8 +17,8 @@ const FormatVersion = 2
 // MaxNameLength bounds a server name, in bytes.
 const MaxNameLength = 63
 
-// MaxServiceAddressLength bounds a service address, in bytes.
-const MaxServiceAddressLength = 255
+// MaxServiceAddressLength bounds a service address, in bytes. The agent's largest Lookup response then fits in gRPC's default 4 MiB.
+const MaxServiceAddressLength = 128
 
 const maxInstant = 1 << 62
 

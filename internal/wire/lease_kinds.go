@@ -12,7 +12,7 @@ const (
 	KindRelease                        // also withdraws a waiter; Value is the NodeID of a transfer's target, or 0
 	KindReleaseGroup                   // releases every term that is attached to Group; it has no reply
 	KindForwardRelease                 // another owner's release (R6), with its tombstone's Data as proof; it has no reply
-	KindCheckStandby                   // has the standby named Data, or any, asked whether it runs (S8)
+	KindCheckStandby                   // has the standby named Data, or any, asked whether it can acquire (S8)
 
 	// From an acceptor to a server. The first six are pushed.
 
@@ -20,7 +20,7 @@ const (
 	KindRevoke       // it no longer is
 	KindTombstone    // Ballot was released on Key. A handle could name another volume by the time it arrives (R6)
 	KindStandbyState // tells the holder of Key whether it has a standby (S8)
-	KindPing         // asks a standby for a heartbeat
+	KindPing         // asks the waiter Handle, whose prepare had Counter, for a KindCanAcquire; Value is the question's ID
 	KindStandby      // the standby with the NodeID Value has answered
 	KindPrepared     // acknowledges a prepare; with FlagPromised it is also a KindPromise
 	KindAccept       // the record is attached to the instance Value of Group; Duration is min(D, h); Generation is known in Epoch
@@ -32,6 +32,9 @@ const (
 	KindReleased
 	KindNoStandby
 )
+
+// KindCanAcquire is a standby's answer to the KindPing with the question's ID Handle (S8). It has no reply.
+const KindCanAcquire Kind = 62
 
 // KindOwnerExited tells an acceptor, outside any session, that the process of Ballot.Owner has exited (R13).
 const KindOwnerExited Kind = 63
@@ -96,7 +99,8 @@ var leaseLayouts = map[Kind]layout{
 	KindGroupAccept:    {"group_accept", fieldHandle | fieldGroup | fieldDuration | fieldValue},
 	KindGroupRefuse:    {"group_refuse", fieldHandle | fieldGroup | fieldPosition | fieldValue},
 	KindReleased:       {"released", fieldRequest},
-	KindPing:           {"ping", 0},
+	KindPing:           {"ping", fieldRequest | fieldValue},
+	KindCanAcquire:     {"can_acquire", fieldHandle},
 	KindStandby:        {"standby", fieldRequest | fieldValue},
 	KindNoStandby:      {"no_standby", fieldRequest},
 }

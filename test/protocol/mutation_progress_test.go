@@ -70,7 +70,10 @@ func TestRemovingWaiterRuleFailsTrace(t *testing.T) {
 		detectByTrace("S8 standby report", "TestHasStandbyFollowsWaiters", timeout,
 			disable("proposer/volume", "hasStandby != v.claim.HasStandby()")),
 		detectByTrace("S8 standby confirms", "TestTransferToStandbyWhoseWithdrawalWasLostKeepsLease", "Transfer",
-			disable("proposer/answers", "!p.releaser.withdrawalLane.IsIdle(sender.Peer)")),
+			replace("acceptor/standby_checks", "c.questions = append(c.questions, question)",
+				"c.questions = append(c.questions, question); c.handleConfirmation(question.standby, c.firstID+uint32(len(c.questions))-1)")),
+		detectByTrace("S8 standby reaches a majority", "TestStandbyWithoutMajorityDoesNotConfirm", "Transfer",
+			disable("proposer/confirmations", "!pinged.Quorum.HasMajority(pinged.findReachableMembers(asked))")),
 		detectByTrace("S8 try does not register", "TestTryIsAnsweredAtOnceWithoutRegistering", timeout,
 			disable("acceptor/engine", "request.Flags.Has(wire.FlagTry)")),
 	})

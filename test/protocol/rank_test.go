@@ -226,7 +226,7 @@ func TestTransferWaitsForLatePrepareOfTarget(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		active, _ := c.splitMembers()
 		holder, other, late := c.holdSteadily(), c.addStandby(c.b, 0), c.AddServer("late")
-		lost := c.Block(from(late), func(p testbed.Packet) bool { return !to(active[0])(p) })
+		lost := c.Block(from(late), withKind(wire.KindPrepare), func(p testbed.Packet) bool { return !to(active[0])(p) })
 		target := late.Acquire(volume)
 		c.RunFor(10 * time.Millisecond)
 		c.requireTransfer(holder, "late", nil)

@@ -1379,8 +1379,10 @@ type Observation struct {
 	AskedAfterMs uint64 `protobuf:"varint,5,opt,name=asked_after_ms,json=askedAfterMs,proto3" json:"asked_after_ms,omitempty"`
 	// The server's service_address setting.
 	ServiceAddress string `protobuf:"bytes,6,opt,name=service_address,json=serviceAddress,proto3" json:"service_address,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why the server is unknown, if the agent knows a cause, such as a rejected key.
+	Error         string `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Observation) Reset() {
@@ -1451,6 +1453,13 @@ func (x *Observation) GetAskedAfterMs() uint64 {
 func (x *Observation) GetServiceAddress() string {
 	if x != nil {
 		return x.ServiceAddress
+	}
+	return ""
+}
+
+func (x *Observation) GetError() string {
+	if x != nil {
+		return x.Error
 	}
 	return ""
 }
@@ -1716,14 +1725,15 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"volume_ids\x18\x01 \x03(\tR\tvolumeIds\"L\n" +
 	"\rWatchResponse\x12;\n" +
-	"\fobservations\x18\x01 \x03(\v2\x17.volease.v1.ObservationR\fobservations\"\xbe\x01\n" +
+	"\fobservations\x18\x01 \x03(\v2\x17.volease.v1.ObservationR\fobservations\"\xd4\x01\n" +
 	"\vObservation\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12$\n" +
 	"\x0easked_after_ms\x18\x05 \x01(\x04R\faskedAfterMs\x12'\n" +
-	"\x0fservice_address\x18\x06 \x01(\tR\x0eserviceAddress\"\x0e\n" +
+	"\x0fservice_address\x18\x06 \x01(\tR\x0eserviceAddress\x12\x14\n" +
+	"\x05error\x18\a \x01(\tR\x05error\"\x0e\n" +
 	"\fDrainRequest\"}\n" +
 	"\rDrainResponse\x12%\n" +
 	"\x0ereleased_count\x18\x01 \x01(\rR\rreleasedCount\x12&\n" +

@@ -197,15 +197,26 @@ func (a *agentProcess) holdLease(t testing.TB, volume string) *voleasev1.Lease {
 	return lease
 }
 
-// waitForStandbys keeps ids alive until count of the agent's leases have a standby.
-func (a *agentProcess) waitForStandbys(t testing.TB, count int, ids ...uint64) {
+// keepAliveInBackground names ids in waiting calls until the test ends or a call fails.
+func (a *agentProcess) keepAliveInBackground(t testing.TB, ids []uint64) {
+	t.Helper()
+	client := agent.NewUnixClient(a.socket)
+	go func() {
+		for err := error(nil); err == nil; {
+			_, err = client.KeepAlive(t.Context(), &voleasev1.KeepAliveRequest{LeaseIds: ids, Wait: true})
+		}
+	}()
+}
+
+// waitForStandbys keeps ids alive until as many of the agent's leases have a standby.
+func (a *agentProcess) waitForStandbys(t testing.TB, ids ...uint64) {
 	t.Helper()
 	testenv.WaitUntil(t, testTimeout, "the holder knows of its standbys", func() bool {
 		_, err := a.KeepAlive(newContext(t), &voleasev1.KeepAliveRequest{LeaseIds: ids})
 		requireNoError(t, err)
 		listed, err := a.ListLeases(newContext(t), &voleasev1.ListLeasesRequest{})
 		requireNoError(t, err)
-		return len(slices.DeleteFunc(listed.Leases, func(lease *voleasev1.ListedLease) bool { return !lease.HasStandby })) == count
+		return len(slices.DeleteFunc(listed.Leases, func(lease *voleasev1.ListedLease) bool { return !lease.HasStandby })) == len(ids)
 	})
 }
 

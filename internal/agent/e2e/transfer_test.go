@@ -15,13 +15,17 @@ const (
 	reasonReleased  = voleasev1.Reason_REASON_RELEASED
 )
 
-func TestTransfer(t *testing.T) {
+func TestHandover(t *testing.T) {
 	t.Parallel()
 	startCluster(t, defaultLeaseDuration).runInParallel(t, map[string]func(*testing.T, *cluster){
 		"first":                    testFirstTransfer,
 		"delayed, with version":    testDelayedTransferWithVersion,
 		"delayed, without version": testDelayedTransferWithoutVersion,
 		"Release after stop":       testReleaseCompletesTransfer,
+		"overlapping drains":       testOverlappingDrains,
+		"cancelled drain":          testCancelledDrain,
+		"drain withdraws":          testDrainWithdrawsStandby,
+		"default receive limit":    testDefaultReceiveLimit,
 	})
 }
 
@@ -48,7 +52,7 @@ func testFirstTransfer(t *testing.T, c *cluster) {
 	lease := a.holdLease(t, volume)
 	expectLease(t, b.acquireLease(t, volume, false), stateEnded, voleasev1.Reason_REASON_HELD_ELSEWHERE)
 	standby := b.acquireLease(t, volume, true)
-	a.waitForStandbys(t, 1, lease.LeaseId)
+	a.waitForStandbys(t, lease.LeaseId)
 	expectLease(t, a.transferLease(t, lease, "b"), stateEnded, reasonReleased)
 	_, granted := b.keepAliveWhile(t, standby, stateStandby)
 	expectLease(t, granted, stateHeld, 0)
@@ -61,7 +65,7 @@ func testDelayedTransferWithVersion(t *testing.T, c *cluster) {
 	kept := a.transferLease(t, lease, "", lease.Version)
 	expectLease(t, kept, stateHeld, reasonNoStandby)
 	waitForGrant := c.startStandby(t, "b", volume)
-	a.waitForStandbys(t, 1, lease.LeaseId)
+	a.waitForStandbys(t, lease.LeaseId)
 	expectLease(t, a.transferLease(t, lease, "", lease.Version), stateHeld, voleasev1.Reason_REASON_OUTDATED_VERSION)
 	expectLease(t, a.sendKeepAlive(t, lease), stateHeld, 0)
 	expectLease(t, a.transferLease(t, lease, "", kept.Version), stateEnded, reasonReleased)
@@ -83,7 +87,7 @@ func testReleaseCompletesTransfer(t *testing.T, c *cluster) {
 	a, volume := c.startAgent(t, "a"), c.createVolume(t)
 	lease := a.holdLease(t, volume)
 	c.startStandby(t, "earlier", volume)
-	a.waitForStandbys(t, 1, lease.LeaseId)
+	a.waitForStandbys(t, lease.LeaseId)
 	lease = a.transferLease(t, lease, "target")
 	expectLease(t, lease, stateHeld, reasonNoStandby)
 	waitForGrant := c.startStandby(t, "target", volume)

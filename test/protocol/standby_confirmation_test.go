@@ -1,0 +1,61 @@
+package protocol
+
+import (
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/proposer"
+)
+
+// The standby reaches the member that the holder asks first, and too few of the others.
+func TestStandbyWithoutMajorityDoesNotConfirm(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		c.addStandby(c.b, 0)
+		for _, acceptor := range c.Acceptors[len(c.Acceptors)/2:] {
+			c.Block(from(c.b), to(acceptor))
+		}
+		c.RunFor(leaseDuration / 50)
+		c.requireTransfer(holder, "b", proposer.ErrNoStandby)
+		c.requireConfirmation(holder, proposer.ErrNoStandby)
+	})
+}
+
+func TestTransferSkipsStandbyWithoutMajority(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		c.addStandby(c.b, 0)
+		successor := c.addStandby(c.AddServer("c"), 1)
+		for _, acceptor := range c.Acceptors[len(c.Acceptors)/2:] {
+			c.Block(from(c.b), to(acceptor))
+		}
+		c.RunFor(leaseDuration / 50)
+		c.requireTransfer(holder, "", nil)
+		c.RunUntilTrue("c holds", promptHandover, successor.IsHeld)
+	})
+}
+
+func TestStandbyWithExcessiveMinTokenDoesNotConfirm(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		c.b.Acquire(volume, func(claim *proposer.Claim) { claim.MinToken = proposer.MaxMinToken + 1 })
+		c.RunFor(leaseDuration)
+		c.requireTransfer(holder, "b", proposer.ErrNoStandby)
+	})
+}
+
+func TestWithdrawingStandbyReportsConfirmationAndGivesNoFurtherOne(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		standby := c.addStandby(c.b, 0)
+		c.requireConfirmation(holder, nil)
+		var confirmedAt clock.Instant
+		c.b.Submit(func(clock.Instant) { confirmedAt = c.b.Engine.StopConfirming(&standby.Claim) })
+		c.requireConfirmation(holder, proposer.ErrNoStandby)
+		if confirmedAt == 0 {
+			c.t.Error("StopConfirming() = 0, expected the time of the confirmation")
+		}
+		holder.Release()
+		c.RunUntilTrue("b holds", promptHandover, standby.IsHeld)
+	})
+}
