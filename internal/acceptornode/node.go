@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/keyring"
@@ -24,8 +22,6 @@ import (
 )
 
 const (
-	// maxConnectionCount limits the control API. Further connections wait in the kernel.
-	maxConnectionCount = 512
 	// maxBindAttempts limits the search for a port that is free for both UDP and TCP.
 	maxBindAttempts = 20
 	// batchWindow is about as long as the burst of renewals that one tick of a pod sends. It adds
@@ -109,7 +105,7 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.listener.Close(), n.Close())
 	}
 	n.logger.Info("acceptor started", "name", config.Name, "address", n.Address(), "stored_version", getVersion(stored.Map))
-	n.goroutines.Go(func() { n.cancel(n.server.Serve(netutil.LimitListener(n.listener, maxConnectionCount))) })
+	n.goroutines.Go(func() { n.cancel(control.Serve(n.server, n.listener)) })
 	n.goroutines.Go(n.runCatchUp)
 	n.goroutines.Go(n.runMapRefresh)
 	if config.KeyringFile != "" {

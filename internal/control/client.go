@@ -123,8 +123,9 @@ func (c Client) PushMap(ctx context.Context, member placement.Acceptor, incarnat
 	signature := ed25519.Sign(key, encodePushStatement(member.ID, incarnation, document))
 	_, err := c.send(ctx, call{
 		method: http.MethodPost, address: member.Address.String(), path: pushPath,
-		body:    append(signature, document...),
-		timeout: documentTimeout, maxResponseSize: maxMessageSize,
+		noncePrefix: encodePushTarget(member.ID, incarnation),
+		body:        append(signature, document...),
+		timeout:     documentTimeout, maxResponseSize: maxMessageSize,
 	})
 	return err
 }
@@ -133,7 +134,7 @@ func (c Client) PushMap(ctx context.Context, member placement.Acceptor, incarnat
 type call struct {
 	method, address, path string
 	query                 url.Values
-	body                  []byte
+	body, noncePrefix     []byte
 	timeout               time.Duration
 	maxResponseSize       int64
 }
@@ -160,7 +161,7 @@ func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("acceptor address %q: %w", spec.address, err)
 	}
-	signed, err := signRequest(request, spec.body, c.Keyring)
+	signed, err := signRequest(request, spec.body, spec.noncePrefix, c.Keyring)
 	if err != nil {
 		return nil, err
 	}

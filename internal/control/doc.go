@@ -11,7 +11,8 @@
 //     incarnation and the map, so no other node can forge one and a replay has no effect
 //     on a later incarnation (C4).
 //   - Header, body and concurrency limits are fixed. The server reads a body only after
-//     it has authenticated the headers.
+//     it has authenticated the headers, and refuses a recent nonce. Connections that have
+//     not authenticated cannot keep others out.
 //
 // The format version is the first path segment. Within one version, clients ignore unknown
 // response fields, so that a cluster can be upgraded one node at a time.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -9,14 +10,27 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/jinhae-cloud/volease/internal/connlimit"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
+
+const (
+	// maxConnectionCount limits both the connections that have authenticated and the others.
+	maxConnectionCount = 512
+	// maxConcurrentPushes limits the map documents that are being received.
+	maxConcurrentPushes = 4
+)
+
+var errWrongPushTarget = errors.New("push is not signed by the operator for this incarnation of this acceptor")
 
 // Backend is the acceptor behind a Handler. Its methods are called concurrently.
 type Backend interface {
@@ -40,11 +54,14 @@ type Handler struct {
 	backend       Backend
 	publicKey     placement.ClusterPublicKey
 	rejectedCount atomic.Uint64
+	// pushNonces is separate, so that requests that were recorded elsewhere cannot displace its entries.
+	nonces, pushNonces nonceSet
+	pushSlots          *semaphore.Weighted
 }
 
 // NewHandler returns a Handler that verifies pushes with publicKey.
 func NewHandler(backend Backend, publicKey placement.ClusterPublicKey) *Handler {
-	return &Handler{backend: backend, publicKey: publicKey}
+	return &Handler{backend: backend, publicKey: publicKey, pushSlots: semaphore.NewWeighted(maxConcurrentPushes)}
 }
 
 // NewServer returns an HTTP server for h with the API's size and time limits.
@@ -61,22 +78,31 @@ func (h *Handler) NewServer(logger *slog.Logger) *http.Server {
 	return server
 }
 
-// GetRejectedCount returns the number of requests that failed authentication.
+// Serve runs a server from NewServer on listener, with the API's connection limits.
+func Serve(server *http.Server, listener net.Listener) error {
+	return connlimit.Serve(server, listener, maxConnectionCount)
+}
+
+// GetRejectedCount returns the number of requests that failed authentication or were replayed.
 func (h *Handler) GetRejectedCount() uint64 { return h.rejectedCount.Load() }
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header()["Date"] = nil // net/http would fill it from the wall clock
-	received, body, err := h.readRequest(writer, request)
-	if err != nil {
+	var response []byte
+	received, err := verifyRequest(request, h.backend.GetKeyring())
+	if err == nil {
+		response, err = h.serveRequest(request, received.auth)
+	}
+	statusCode := http.StatusOK
+	switch {
+	case errors.Is(err, ErrUnauthenticated):
 		h.rejectedCount.Add(1)
 		http.Error(writer, ErrUnauthenticated.Error(), http.StatusUnauthorized)
 		return
-	}
-	statusCode := http.StatusOK
-	response, err := h.dispatch(request, received.auth.CredentialID != 0, body)
-	if err != nil {
-		statusCode, response = http.StatusBadRequest, []byte(err.Error())
+	case err != nil:
+		statusCode = http.StatusBadRequest
+		response = []byte(err.Error())
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("Content-Length", strconv.Itoa(len(response)))
@@ -85,26 +111,49 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	_, _ = writer.Write(response) // the client sees a truncated response and retries
 }
 
-func (h *Handler) readRequest(writer http.ResponseWriter, request *http.Request) (exchange, []byte, error) {
-	received, err := verifyRequest(request, h.backend.GetKeyring())
-	if err != nil {
-		return exchange{}, nil, err
-	}
-	var maxBodySize int64 = maxMessageSize
-	if request.URL.Path == pushPath && received.auth.CredentialID == 0 {
-		maxBodySize = ed25519.SignatureSize + placement.MaxMapSize
-	}
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBodySize))
-	if err != nil || sha256.Sum256(body) != received.auth.BodyHash {
-		return exchange{}, nil, ErrUnauthenticated
-	}
-	return received, body, nil
-}
-
-func (h *Handler) dispatch(request *http.Request, isReader bool, body []byte) ([]byte, error) {
-	if isReader && request.Method != http.MethodGet {
+// serveRequest handles a request with an authentic header, which anybody may have recorded. It protects the connection
+// from eviction only if the header is new, and for a small request only once its body is complete.
+func (h *Handler) serveRequest(request *http.Request, auth requestAuth) ([]byte, error) {
+	if auth.CredentialID != 0 && request.Method != http.MethodGet {
 		return nil, errors.New("the credential is read-only")
 	}
+	if request.Method == http.MethodPost && request.URL.Path == pushPath {
+		return nil, h.servePush(request, auth)
+	}
+	if !h.nonces.addNonce(auth.Nonce) {
+		return nil, ErrUnauthenticated
+	}
+	body, err := readBody(request, auth, maxMessageSize)
+	if err != nil {
+		return nil, err
+	}
+	connlimit.TryProtect(request.Context())
+	response, err := h.dispatch(request, body)
+	if len(response) > maxMessageSize {
+		err = protectConnection(request.Context())
+	}
+	return response, err
+}
+
+// protectConnection waits no longer than the caller waits for the response's header.
+func protectConnection(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*messageTimeout)
+	defer cancel()
+	if err := connlimit.Protect(ctx); err != nil {
+		return fmt.Errorf("all %d connections are in use: %w", maxConnectionCount, err)
+	}
+	return nil
+}
+
+func readBody(request *http.Request, auth requestAuth, maxSize int64) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(request.Body, maxSize))
+	if err != nil || sha256.Sum256(body) != auth.BodyHash {
+		return nil, ErrUnauthenticated
+	}
+	return body, nil
+}
+
+func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 	ctx := request.Context()
 	switch request.Method + " " + request.URL.Path {
 	case "GET " + mapPath:
@@ -127,8 +176,6 @@ func (h *Handler) dispatch(request *http.Request, isReader bool, body []byte) ([
 			return nil, fmt.Errorf("decode versions: %w", err)
 		}
 		return json.Marshal(h.backend.CompareVersions(peer))
-	case "POST " + pushPath:
-		return nil, h.servePush(body)
 	}
 	return nil, fmt.Errorf("unknown endpoint %s %q", request.Method, request.URL.Path)
 }
@@ -145,8 +192,28 @@ func (h *Handler) serveMap(query url.Values) ([]byte, error) {
 	return nil, nil
 }
 
-// servePush handles a body that is the push signature followed by a map document.
-func (h *Handler) servePush(body []byte) error {
+// servePush reads a body only for the first use of a header that was signed for this incarnation.
+func (h *Handler) servePush(request *http.Request, auth requestAuth) error {
+	if !bytes.HasPrefix(auth.Nonce[:], encodePushTarget(h.backend.GetIdentity())) {
+		return errWrongPushTarget
+	}
+	if !h.pushNonces.addNonce(auth.Nonce) {
+		return ErrUnauthenticated
+	}
+	connlimit.TryProtect(request.Context())
+	if err := h.pushSlots.Acquire(request.Context(), 1); err != nil {
+		return err
+	}
+	defer h.pushSlots.Release(1)
+	body, err := readBody(request, auth, ed25519.SignatureSize+placement.MaxMapSize)
+	if err != nil {
+		return err
+	}
+	return h.acceptPush(body)
+}
+
+// acceptPush handles a body that is the push signature followed by a map document.
+func (h *Handler) acceptPush(body []byte) error {
 	if len(body) < ed25519.SignatureSize {
 		return fmt.Errorf("push of %d bytes has no signature", len(body))
 	}
@@ -154,7 +221,7 @@ func (h *Handler) servePush(body []byte) error {
 	id, incarnation := h.backend.GetIdentity()
 	// C4: a push that was prepared for an earlier incarnation may carry a superseded map.
 	if !h.publicKey.Verify(encodePushStatement(id, incarnation, document), signature) {
-		return errors.New("push is not signed by the operator for this incarnation of this acceptor")
+		return errWrongPushTarget
 	}
 	m, err := placement.VerifyMap(document, h.publicKey)
 	if err != nil {

@@ -14,7 +14,6 @@
 package keyring
 
 import (
-	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -154,7 +153,6 @@ func DeriveReaderSecret(secret [32]byte, readerID uint64) [32]byte {
 
 func deriveSecret(context string, secret [32]byte, id uint64) [32]byte {
 	// The MAC key differs from secret, so no datagram's tag can equal a derived secret.
-	mac := hmac.New(sha256.New, append([]byte(context), secret[:]...))
-	mac.Write(binary.BigEndian.AppendUint64(nil, id))
-	return [32]byte(mac.Sum(nil))
+	key := append(append(make([]byte, 0, sha256.BlockSize), context...), secret[:]...)
+	return ComputeMAC(key, binary.BigEndian.AppendUint64(make([]byte, 0, 8), id))
 }

@@ -18,7 +18,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+
+	"github.com/jinhae-cloud/volease/internal/connlimit"
 )
 
 const (
@@ -27,8 +30,11 @@ const (
 	readTimeout  = 10 * time.Second
 	// writeTimeout leaves the status page time to survey a cluster with many dead acceptors.
 	writeTimeout       = 40 * time.Second
-	maxConnectionCount = 64
-	maxHeaderBytes     = 16 << 10
+	minConnectionCount = 64
+	maxConnectionCount = 512
+	// maxRunningRequestCount applies to /metrics and to the status page, each.
+	maxRunningRequestCount = 32
+	maxHeaderBytes         = 16 << 10
 )
 
 // Config describes one daemon.
@@ -96,9 +102,9 @@ func (s *Server) startHTTP(config Config) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /livez", newCheckHandler(config.CheckLive))
 	mux.Handle("GET /readyz", newCheckHandler(config.CheckReady))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorLog: errorLog}))
+	mux.Handle("GET /metrics", limitConcurrency(promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorLog: errorLog})))
 	if config.StatusPage != nil {
-		mux.Handle("GET /{$}", config.StatusPage)
+		mux.Handle("GET /{$}", limitConcurrency(config.StatusPage))
 	}
 	s.httpServer = &http.Server{
 		Handler:        mux,
@@ -108,12 +114,32 @@ func (s *Server) startHTTP(config Config) error {
 		ErrorLog:       errorLog,
 	}
 	s.goroutines.Go(func() {
-		err := s.httpServer.Serve(netutil.LimitListener(listener, maxConnectionCount))
+		err := connlimit.Serve(s.httpServer, listener, computeConnectionLimit())
 		if !errors.Is(err, http.ErrServerClosed) {
 			config.Logger.Error("monitoring endpoints stopped", "error", err)
 		}
 	})
 	return nil
+}
+
+// computeConnectionLimit leaves nearly all file descriptors to the daemon's own work.
+func computeConnectionLimit() int {
+	var descriptors unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // It fails only for invalid arguments.
+	return int(min(maxConnectionCount, max(minConnectionCount, descriptors.Cur/128)))
+}
+
+// limitConcurrency keeps the requests of evicted connections from accumulating in handler.
+func limitConcurrency(handler http.Handler) http.HandlerFunc {
+	slots := semaphore.NewWeighted(maxRunningRequestCount)
+	return func(response http.ResponseWriter, request *http.Request) {
+		if err := slots.Acquire(request.Context(), 1); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		defer slots.Release(1)
+		handler.ServeHTTP(response, request)
+	}
 }
 
 func runCheck(ctx context.Context, check func(context.Context) error) error {

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"cmp"
-	"crypto/hmac"
 	"net/netip"
 
 	"github.com/jinhae-cloud/volease/internal/keyring"
@@ -89,7 +88,7 @@ func (e *Endpoint) Open(datagram transport.Datagram, message *Message) bool {
 		return false
 	}
 	content, tag := payload[:len(payload)-tagSize], payload[len(payload)-tagSize:]
-	if !hmac.Equal(tag, e.computeTag(message.getKeyName(), content)) {
+	if !e.verifyTag(message.getKeyName(), content, tag) {
 		e.Counters.DroppedUnauthenticated++
 		return false
 	}
