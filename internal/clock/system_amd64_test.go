@@ -8,12 +8,14 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func requireVDSO(t *testing.T) {
 	t.Helper()
 	if findVDSOImage() == nil {
-		t.Skip("the kernel provides no vDSO")
+		testenv.SkipUnlessCI(t, "the kernel provides no vDSO")
 	}
 	if vdsoClockGettime == 0 {
 		t.Fatal("clock_gettime was not found in the vDSO")

@@ -18,14 +18,19 @@ import (
 func RequireProgram(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
-	if err == nil {
-		return path
+	if err != nil {
+		SkipUnlessCI(t, "program %q is missing; .ci/install must install it: %v", name, err)
 	}
+	return path
+}
+
+// SkipUnlessCI skips a test that the host cannot run. With CI=true it fails the test, because CI must run every test.
+func SkipUnlessCI(t testing.TB, format string, arguments ...any) {
+	t.Helper()
 	if os.Getenv("CI") == "true" {
-		t.Fatalf("program %q is required when CI=true; install it in .ci/install: %v", name, err)
+		t.Fatalf("CI=true forbids a skip: "+format, arguments...)
 	}
-	t.Skipf("program %q is not on PATH", name)
-	return ""
+	t.Skipf(format, arguments...)
 }
 
 // FindModuleRoot returns the absolute path of the directory that contains go.mod.

@@ -16,7 +16,7 @@ func BuildCommit(t testing.TB, commit string) string {
 	directory := t.TempDir()
 	archive, binary := filepath.Join(directory, "source.tar"), filepath.Join(directory, "volease")
 	if output, err := exec.Command("git", "-C", FindModuleRoot(t), "archive", "-o", archive, commit).CombinedOutput(); err != nil {
-		t.Skipf("the mixed-version run needs commit %s of the Git history: %v: %s", commit, err, output)
+		SkipUnlessCI(t, "the mixed-version run needs commit %s of the Git history: %v: %s", commit, err, output)
 	}
 	RunCommand(t, time.Minute, exec.Command(RequireProgram(t, "tar"), "-xf", archive, "-C", directory))
 	RunCommand(t, 10*time.Minute, exec.Command("go", "-C", directory, "build", "-buildvcs=false", "-o", binary, "./cmd/volease"))

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 const testTimeout = 20 * time.Second
@@ -47,7 +48,7 @@ func listenOn(t testing.TB, host string, config Config) *Loop {
 	}
 	loop, err := Listen(config)
 	if config.Address.Addr().Is6() && (errors.Is(err, unix.EAFNOSUPPORT) || errors.Is(err, unix.EADDRNOTAVAIL)) {
-		t.Skipf("IPv6 is not available: %v", err)
+		testenv.SkipUnlessCI(t, "IPv6 is not available: %v", err)
 	}
 	if err != nil {
 		t.Fatal(err)

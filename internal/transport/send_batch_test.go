@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func TestSendBatchJoinsRunsOfOneSizeForOnePeer(t *testing.T) {
@@ -36,7 +38,7 @@ func TestSegmentedDatagramsArriveUnchangedAndInOrder(t *testing.T) {
 		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
 			sender := listenOn(t, testCase.host, Config{})
 			if err := unix.SetsockoptInt(int(sender.sockets[ClassAcquisition]), unix.SOL_SOCKET, unix.SO_NO_CHECK, testCase.noCheck); err != nil {
-				t.Skipf("SO_NO_CHECK is not available: %v", err)
+				testenv.SkipUnlessCI(t, "SO_NO_CHECK is not available: %v", err)
 			}
 			startRecorder(t, sender)
 			receivers := []*Loop{listenOn(t, testCase.host, Config{}), listenOn(t, testCase.host, Config{})}

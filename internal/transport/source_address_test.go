@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 // A connected socket drops datagrams from any other address, as a stateful firewall does. The replies
@@ -69,7 +70,7 @@ func TestHighestPortReceivesReplies(t *testing.T) {
 	address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.3"), math.MaxUint16)
 	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
 	if err != nil {
-		t.Skipf("cannot bind %v: %v", address, err)
+		testenv.SkipUnlessCI(t, "cannot bind %v: %v", address, err)
 	}
 	defer connection.Close()
 	loop := listenOn(t, "127.0.0.1", Config{})

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"io"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -75,13 +76,9 @@ func runAgentClient(spec clientSpec, output *recorder) {
 	random := rand.New(rand.NewPCG(spec.Seed, 0))
 	for {
 		c.acquireMissingLeases()
-		var claimed []int
-		for volume := range c.leaseIDs {
-			claimed = append(claimed, volume)
-		}
-		c.callWithLeases("KeepAlive", claimed, map[string]any{"wait": true})
-		for volume, isHeld := range c.isHeld {
-			if isHeld && random.IntN(handoverOdds) == 0 {
+		c.callWithLeases("KeepAlive", slices.Sorted(maps.Keys(c.leaseIDs)), map[string]any{"wait": true})
+		for _, volume := range spec.Claimed {
+			if c.isHeld[volume] && random.IntN(handoverOdds) == 0 {
 				c.handOverLease(volume, spec.Candidates[volume][random.IntN(len(spec.Candidates[volume]))])
 			}
 		}
@@ -206,6 +203,9 @@ func (c *agentClient) observeVolumes(method, kind string, timeout time.Duration)
 	for range time.Tick(100 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		start := readClock()
+		if kind == kindWatch {
+			c.recordWatchStart(c.spec.Watched, start)
+		}
 		c.call(ctx, method, map[string]any{"volumeIds": ids}, func(response agentResponse) {
 			end := readClock()
 			var events []event

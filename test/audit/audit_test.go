@@ -21,11 +21,10 @@ import (
 )
 
 var (
-	seed             = flag.Uint64("seed", 1, "selects the candidates, the order of the faults and their targets")
-	leaseDuration    = flag.Duration("lease", 4*time.Second, "the lease duration of the workload one-pod")
-	includesOptional = flag.Bool("all", false, "also runs the workloads relays and mixed-versions, which need 3 more idle CPUs")
-	oldCommit        = flag.String("old-commit", testenv.ReleaseCommit, "the version of the old nodes in the workload mixed-versions")
-	recordDirectory  = flag.String("record-directory", "", "keeps the record and the logs; an existing record is judged again")
+	seed            = flag.Uint64("seed", 1, "selects the candidates, the order of the faults and their targets")
+	leaseDuration   = flag.Duration("lease", 4*time.Second, "the lease duration of the workload one-pod")
+	oldCommit       = flag.String("old-commit", testenv.ReleaseCommit, "the version of the old nodes in the workload mixed-versions")
+	recordDirectory = flag.String("record-directory", "", "keeps the record and the logs; an existing record is judged again")
 )
 
 const (
@@ -44,9 +43,6 @@ func TestMain(m *testing.M) {
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, w := range listWorkloads() {
-		if w.isOptional && !*includesOptional {
-			continue
-		}
 		t.Run(w.name, func(t *testing.T) {
 			if runtime.NumCPU() >= minParallelCPUCount {
 				t.Parallel()
@@ -94,7 +90,7 @@ func runInNamespace(t *testing.T, w workload) {
 		testenv.BuildCommit(t, *oldCommit)
 	}
 	command := exec.Command(testenv.RequireProgram(t, "unshare"), "--map-root-user", "--net", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$",
-		fmt.Sprint("-seed=", *seed), fmt.Sprint("-lease=", *leaseDuration), "-all", "-old-commit="+*oldCommit, "-record-directory="+*recordDirectory)
+		fmt.Sprint("-seed=", *seed), fmt.Sprint("-lease=", *leaseDuration), "-old-commit="+*oldCommit, "-record-directory="+*recordDirectory)
 	command.Env = append(os.Environ(), namespaceVariable+"=1")
 	// A session of its own is a scheduling group of its own, which other load on the machine delays less.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
@@ -112,9 +108,10 @@ func recordRun(t *testing.T, directory string, w workload) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
+	wrappers := openRecorder(c.getPath("wrappers.0.jsonl"))
 	for _, n := range c.runs {
 		environment := c.writeSpec(n)
-		background.Go(func() { c.repeatRunCommand(ctx, n, environment) })
+		background.Go(func() { c.repeatRunCommand(ctx, n, environment, wrappers) })
 	}
 	background.Go(func() { c.repeatLookupCommand(ctx) })
 	background.Go(func() { logSchedulingDelays(ctx, t, c.Start) })

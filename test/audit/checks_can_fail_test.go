@@ -68,6 +68,27 @@ func TestEveryCheckCanFail(t *testing.T) {
 		{"P5 release", func(s *sample) { s.second[1].End = 3001 * ms }},
 		{"P6 stale answer", func(s *sample) { s.observer[0].Server, s.observer[0].Token = "s1", 5 }},
 		{"P6 stale answer", func(s *sample) { s.observer[2].Token = 5 }},
+		{"P4 grant", func(s *sample) { // The standby hangs.
+			s.second, s.KilledAt = s.second[:1], map[string]instant{"s2.0": s.End}
+		}},
+		{"P5 release", func(s *sample) { // The releaser wins again.
+			s.first = append(s.first, event{Kind: kindRequest, Start: 2002 * ms}, s.second[1])
+			s.second, s.KilledAt = s.second[:1], map[string]instant{"s2.0": s.End}
+		}},
+		{"P5 release", func(s *sample) { // A third candidate's fault does not excuse 4.9 s.
+			s.observer = append(s.observer, event{Kind: kindRequest, Start: 100 * ms})
+			s.Faults, s.second[1].End, s.second[1].Deadline = []fault{{"v1", faultStopped, interval{2005 * ms, s.End}}}, 6900*ms, 9000*ms
+		}},
+		{"P6 stale answer", func(s *sample) { // No such wrapper ran.
+			s.observer[0].Server, s.observer[0].Token, s.second[1].Token, s.second[2].Token = "r1", 6, 7, 7
+			s.observer, s.Faults = s.observer[:1], []fault{{"r1", faultCutOff, interval{2008 * ms, s.End}}}
+		}},
+		{"P7 lost lease", func(s *sample) {
+			s.observer = append(s.observer, event{Kind: kindWrapper, Server: "r1", Start: 100 * ms, End: 8000 * ms, Detail: reasonExpired})
+		}},
+		{"watch interval", func(s *sample) { // The volume is never reported.
+			s.observer = append(s.observer, event{Kind: kindWatchStart, Volume: 1, Start: 100 * ms})
+		}},
 		{"P7 lost lease", func(s *sample) {
 			s.second = append(s.second[:2], event{Kind: kindEnded, Token: 6, End: 6000 * ms, Detail: reasonExpired})
 		}},

@@ -16,6 +16,8 @@ const (
 	grantLimit    = 5 * time.Second
 	releaseLimit  = time.Second
 	transferDelay = 300 * time.Millisecond
+	// interruptedReleaseLimit is a contested first grant (S7) and releaseLimit, from the fault of a third candidate.
+	interruptedReleaseLimit = 2300 * time.Millisecond
 	// renewalLimit is the time with a quorum in which a holder must succeed in renewing.
 	renewalLimit = time.Second
 	// lookupLimit is the documented 2.2 s, with time to schedule the caller.
@@ -151,33 +153,42 @@ func (h *history) findLatestEnd(term *claim) instant {
 	return term.deadline
 }
 
-// isInterrupted reports whether a claim on the volume was open while its node lost its quorum.
-// docs/guarantees.md lists this as a limit of P5 and P7.
-func (h *history) isInterrupted(volume int, during interval) bool {
-	return slices.ContainsFunc(h.Faults, func(f fault) bool {
-		return f.Kind != faultSeparated && during.intersects(interval{f.Start, f.Start}) && slices.ContainsFunc(h.claims[volume], func(c *claim) bool {
+// findHandoverDeadline returns by when another server must hold the released term's volume. A third candidate that
+// loses its quorum may have proposed, and then blocks the volume for a first grant.
+func (h *history) findHandoverDeadline(term *claim) instant {
+	deadline := term.releasedAt + releaseLimit
+	for _, f := range h.Faults {
+		isNear := f.Kind != faultSeparated && f.Node != term.node && (f.Start-term.releasedAt).Abs() <= releaseLimit
+		if isNear && slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool {
 			return c.node == f.Node && c.requestedAt <= f.Start && f.Start <= min(c.endedBy, c.processEnd+time.Second)
-		})
-	})
+		}) {
+			deadline = max(deadline, h.findEffectiveStart(f)+interruptedReleaseLimit)
+		}
+	}
+	return deadline
 }
 
 func (h *history) checkReleaseDelay(r *result) {
 	var delays []time.Duration
 	excusedCount := 0
 	h.visitTerms(func(term, next *claim) {
+		hasStandby := func(during interval) bool {
+			return slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool {
+				return c.node != term.node && h.isCandidate(c, interval{during.Start, min(during.End, next.grantedBy)}) && h.hasQuorum(c.node, during)
+			})
+		}
 		window := interval{term.releasedAt, term.releasedAt + releaseLimit}
-		if term.releasedAt >= term.deadline || !h.hasQuorum(term.node, window) || !slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool {
-			return c.node != term.node && h.isCandidate(c, interval{window.Start, min(window.End, next.grantedBy)}) && h.hasQuorum(c.node, window)
-		}) {
+		if term.releasedAt >= term.deadline || !h.hasQuorum(term.node, window) || !hasStandby(window) {
 			return
 		}
-		isPrompt := next.grantedBy <= window.End
-		if !isPrompt && h.isInterrupted(term.volume, interval{window.Start - releaseLimit, window.End}) {
+		// A request is recorded before it is sent, so the releaser may win against one that is still under way.
+		isPrompt := next.grantedBy <= window.End && (next.node != term.node || !hasStandby(interval{window.Start - releaseLimit, window.End}))
+		if deadline := h.findHandoverDeadline(term); !isPrompt && deadline > window.End && (next.grantedBy <= deadline || !hasStandby(interval{window.Start, deadline})) {
 			excusedCount++
 			return
 		}
 		delays = append(delays, next.grantedBy-term.releasedAt)
-		r.expect(isPrompt, term.volume, term.releasedAt, "no grant within 1 s after the release by %s", term.node)
+		r.expect(isPrompt, term.volume, term.releasedAt, "no grant to another server within 1 s after the release by %s", term.node)
 	})
 	if slices.Sort(delays); len(delays) > 0 {
 		r.note = fmt.Sprintf("(median %s, p99 %s; late: %d with an interrupted rival)",
@@ -198,6 +209,11 @@ func (h *history) checkLostLeases(r *result) {
 			isLost := c.hasExpired && c.releasedAt > end && h.hasQuorum(c.node, interval{end - renewalLimit, end})
 			r.expect(!isLost, volume, end, "the lease of %s expired although it had a quorum", c.node)
 		}
+	}
+	// A wrapper stops its command ahead of the deadline, so any outage in the last lease duration explains that.
+	for _, e := range h.events[kindWrapper] {
+		isLost := e.Detail == reasonExpired && h.hasQuorum(e.Server, interval{e.End - h.Lease - renewalLimit, e.End})
+		r.expect(!isLost, e.Volume, e.End, "the wrapper %s lost its lease although it had a quorum", e.Server)
 	}
 }
 
@@ -262,6 +278,15 @@ func (h *history) canHaveHeld(c *claim, e nodeEvent) bool {
 	return canMissGrant && e.Start <= c.processEnd+2*h.Lease && h.fitsTokenOrder(e)
 }
 
+// canWrapperHaveHeld reports whether an answer can name a term that `volease run` lost before its command recorded anything.
+func (h *history) canWrapperHaveHeld(e nodeEvent) bool {
+	isRunning := slices.ContainsFunc(h.events[kindWrapper], func(wrapper nodeEvent) bool {
+		return wrapper.Server == e.Server && wrapper.Volume == e.Volume && (interval{wrapper.Start, wrapper.End}).intersects(interval{e.Start, e.End})
+	})
+	return isRunning && !h.hasQuorum(e.Server, interval{e.Start - h.Lease, e.End + h.Lease}) && h.fitsTokenOrder(e) &&
+		!slices.ContainsFunc(h.claims[e.Volume], func(c *claim) bool { return c.token == e.Token })
+}
+
 // fitsTokenOrder reports whether the token of an unrecorded term is above those of the terms that began
 // before the answer's call, and below those of the terms that began after its return.
 func (h *history) fitsTokenOrder(e nodeEvent) bool {
@@ -282,9 +307,7 @@ func (h *history) checkAnswers(r *result) {
 		if term := h.findCoveringTerm(e.Volume, interval{e.Start, e.End}); term != nil {
 			isPossible = term.node == e.Server && term.token == e.Token
 		} else {
-			// `volease run` can lose a term before its command has recorded anything.
-			isPossible = slices.ContainsFunc(h.claims[e.Volume], func(c *claim) bool { return h.canHaveHeld(c, e) }) ||
-				isCommand(e.Server) && !slices.ContainsFunc(h.claims[e.Volume], func(c *claim) bool { return c.token == e.Token })
+			isPossible = slices.ContainsFunc(h.claims[e.Volume], func(c *claim) bool { return h.canHaveHeld(c, e) }) || h.canWrapperHaveHeld(e)
 		}
 		r.expect(isPossible, e.Volume, e.Start, "a %s of %s that returned at %s s named %s with token %d", e.Kind, e.node, h.formatInstant(e.End), e.Server, e.Token)
 	}
@@ -306,6 +329,13 @@ func (h *history) checkWatchInterval(r *result) {
 			longestGap = max(longestGap, end-gap.Start)
 			r.expect(end-gap.Start <= limit, k.volume, gap.Start, "the watch of %s was silent for %s", k.node, end-gap.Start)
 		}
+	}
+	for _, e := range h.events[kindWatchStart] {
+		k := key{node: e.node, volume: e.Volume}
+		if isAgent(e.node) {
+			k.streamStart = e.Start
+		}
+		previous[k] = min(cmp.Or(previous[k], e.Start), e.Start)
 	}
 	slices.SortFunc(h.events[kindWatch], func(a, b nodeEvent) int { return cmp.Compare(a.End, b.End) })
 	for _, e := range h.events[kindWatch] {

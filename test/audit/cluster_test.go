@@ -21,6 +21,9 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
+// exitLeaseLost is the exit code of a `volease run` that has stopped its command.
+const exitLeaseLost = 4
+
 // node is one host, with an address of its own.
 type node struct {
 	name, ip string
@@ -78,6 +81,7 @@ func startCluster(t *testing.T, directory string, seed uint64, w workload) *clus
 		t: t, directory: directory, binary: testenv.BuildBinary(t, "cmd/volease"), random: rand.New(rand.NewPCG(seed, 0)),
 		workload: w, manifest: manifest{
 			Lease: w.lease, Renew: w.lease * 3 / 10, DrainedAt: map[string][]instant{}, CutOffAt: map[string][]instant{},
+			KilledAt: map[string]instant{},
 		},
 	}
 	testenv.RunCommand(t, time.Minute, exec.Command("ip", "link", "set", "lo", "up"))
@@ -216,13 +220,19 @@ func (c *cluster) startClient(n *node) {
 }
 
 // repeatRunCommand keeps one `volease run` going until ctx ends, as a service manager would.
-func (c *cluster) repeatRunCommand(ctx context.Context, n *node, environment []string) {
+func (c *cluster) repeatRunCommand(ctx context.Context, n *node, environment []string, wrappers *recorder) {
 	for ctx.Err() == nil {
 		command := exec.CommandContext(ctx, c.binary, "run", n.spec.VolumeIDs[n.spec.Claimed[0]], "--config", n.spec.ConfigFile,
 			"--name", n.name, "--listen", n.spec.Listen, "--", os.Args[0])
 		command.Env, command.SysProcAttr = environment, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		wrapper := event{Kind: kindWrapper, Volume: n.spec.Claimed[0], Server: n.name, Start: readClock()}
 		output, err := command.CombinedOutput()
-		if code := command.ProcessState.ExitCode(); ctx.Err() == nil && code != 0 && code != 4 {
+		code := command.ProcessState.ExitCode()
+		if wrapper.End = readClock(); code == exitLeaseLost {
+			wrapper.Detail = reasonExpired
+		}
+		wrappers.record(wrapper)
+		if ctx.Err() == nil && code != 0 && code != exitLeaseLost {
 			c.t.Errorf("volease run: %v\n%s", err, output)
 			return
 		}

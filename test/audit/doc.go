@@ -3,5 +3,5 @@
 // private network namespace, injects faults with signals and nftables, records what each client
 // sends and gets back on CLOCK_BOOTTIME, and judges that record.
 //
-//	go test -tags long ./test/audit -v [-all] [-run /WORKLOAD] [-seed N] [-lease 10s] [-record-directory DIR]
+//	go test -tags long ./test/audit -v [-run /WORKLOAD] [-seed N] [-lease 10s] [-record-directory DIR]
 package audit

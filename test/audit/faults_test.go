@@ -4,6 +4,7 @@ package audit
 
 import (
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -27,6 +28,9 @@ func (c *cluster) markFault(kind string, recovery time.Duration, nodes ...*node)
 }
 
 func (c *cluster) killProcess(n *node, process *testenv.Process) {
+	if n.spec.Role != "" && process == n.process {
+		c.KilledAt[filepath.Base(n.spec.RecordFile)] = readClock()
+	}
 	// A new term grows by more than grantLimit between two polls. The server is cut off first, so that its record
 	// has the last deadline of each term. To the other nodes that is the instant of the crash.
 	if n.spec.Role == roleGoClient && c.Lease > grantLimit {

@@ -5,6 +5,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -176,7 +177,8 @@ func (c *goClient) pollLeases() {
 		lease := <-c.kept
 		lease.isReleasing, lease.deadline = false, 0
 	}
-	for volume, lease := range c.leases {
+	for _, volume := range slices.Sorted(maps.Keys(c.leases)) {
+		lease := c.leases[volume]
 		c.checkLease(volume, lease)
 		if lease.invalidAt == 0 && !lease.isReleasing && c.random.IntN(handoverOdds) == 0 {
 			c.handOverLease(volume, lease)
@@ -226,6 +228,7 @@ func (c *goClient) watchVolumes() {
 	for _, volume := range c.spec.Watched {
 		ids = append(ids, c.ids[volume])
 	}
+	c.recordWatchStart(c.spec.Watched, readClock())
 	watcher, err := c.Watch(context.Background(), ids)
 	exitOnError(err)
 	for {

@@ -45,6 +45,8 @@ type manifest struct {
 	DrainedAt map[string][]instant
 	// CutOffAt holds, by node, the instants by which the packet filter of a crash was in effect.
 	CutOffAt map[string][]instant
+	// KilledAt holds, by record file, until when a client ran. One that hangs records nothing, but still counts.
+	KilledAt map[string]instant
 }
 
 // claim is one request for a lease, and its term if the client saw a grant.
@@ -111,7 +113,7 @@ func buildHistory(m manifest, processes map[string][]event) *history {
 	h := &history{manifest: m, claims: map[int][]*claim{}, terms: map[int][]*claim{}, events: map[string][]nodeEvent{}}
 	for key, events := range processes {
 		name, _, _ := strings.Cut(key, ".")
-		h.addProcess(name, events)
+		h.addProcess(name, events, m.KilledAt[key])
 	}
 	for volume, claims := range h.claims {
 		h.terms[volume] = slices.DeleteFunc(slices.Clone(claims), func(c *claim) bool { return c.grantedBy == never })
@@ -133,8 +135,7 @@ func buildHistory(m manifest, processes map[string][]event) *history {
 	return h
 }
 
-func (h *history) addProcess(name string, events []event) {
-	var processEnd instant
+func (h *history) addProcess(name string, events []event, processEnd instant) {
 	for _, e := range events {
 		processEnd = max(processEnd, e.Start, e.End)
 	}

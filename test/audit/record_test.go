@@ -33,15 +33,17 @@ func exitOnError(err error) {
 // The kinds of event. Start is read before the call that an event describes, and End after it, so
 // that a pause of the recording process only widens the interval.
 const (
-	kindRequest  = "request"  // The client asks for the volume, with the minimum token Token.
-	kindHeld     = "held"     // The lease was valid in [Start, End], and promised until Deadline.
-	kindRelease  = "release"  // The client stopped at Start, and will release or transfer to Server.
-	kindEnded    = "ended"    // The request was over by End. Start is the last passed validity check.
-	kindLookup   = "lookup"   // A lookup named Server, or nobody.
-	kindWatch    = "watch"    // A watch named Server, or nobody.
-	kindWatchEnd = "watchEnd" // The agent stream that began at Start was over by End.
-	kindConfirm  = "confirm"  // The standby Server, or any, confirmed that it waits, unless Detail is reasonNoStandby.
-	kindContract = "contract" // A call broke the API contract in Detail.
+	kindRequest    = "request"    // The client asks for the volume, with the minimum token Token.
+	kindHeld       = "held"       // The lease was valid in [Start, End], and promised until Deadline.
+	kindRelease    = "release"    // The client stopped at Start, and will release or transfer to Server.
+	kindEnded      = "ended"      // The request was over by End. Start is the last passed validity check.
+	kindLookup     = "lookup"     // A lookup named Server, or nobody.
+	kindWatch      = "watch"      // A watch named Server, or nobody.
+	kindWatchStart = "watchStart" // The client began to watch the volume at Start.
+	kindWrapper    = "wrapper"    // The `volease run` named Server ran in [Start, End]. Detail is reasonExpired after exit code 4.
+	kindWatchEnd   = "watchEnd"   // The agent stream that began at Start was over by End.
+	kindConfirm    = "confirm"    // The standby Server, or any, confirmed that it waits, unless Detail is reasonNoStandby.
+	kindContract   = "contract"   // A call broke the API contract in Detail.
 
 	reasonExpired   = "expired"
 	reasonDraining  = "REASON_DRAINING"
@@ -85,6 +87,14 @@ func (r *recorder) record(events ...event) {
 	defer r.mutex.Unlock()
 	_, err := r.file.Write(buffer.Bytes())
 	exitOnError(err)
+}
+
+func (r *recorder) recordWatchStart(volumes []int, start instant) {
+	var events []event
+	for _, volume := range volumes {
+		events = append(events, event{Kind: kindWatchStart, Volume: volume, Start: start})
+	}
+	r.record(events...)
 }
 
 // clientSpec is the input of one client process.

@@ -5,6 +5,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -74,8 +75,8 @@ func (c *unreliableClient) runWorker(volumes []int, isOwner bool, random *rand.R
 func (c *unreliableClient) listClaims(isSelected func(*agentClaim) bool) (claims []*agentClaim) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, claim := range c.claims {
-		if isSelected(claim) {
+	for _, volume := range slices.Sorted(maps.Keys(c.claims)) {
+		if claim := c.claims[volume]; isSelected(claim) {
 			claims = append(claims, claim)
 		}
 	}

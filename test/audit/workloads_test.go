@@ -23,8 +23,6 @@ type workload struct {
 	// With hasOldNodes, the acceptors and all agents but one start as -old-commit.
 	// With hasGRPCClients, half of the agents' clients use gRPC.
 	hasOldNodes, hasGRPCClients, expectsLapsedRecords bool
-	// isOptional is set if the workload needs -all.
-	isOptional bool
 	// quietDuration is the time without faults before each round.
 	quietDuration      time.Duration
 	rounds             []round
@@ -56,7 +54,7 @@ func listWorkloads() []workload {
 	}, {
 		// Most watched terms are confirmed by the relay of another pod, in a round every 1.2 s.
 		name: "relays", lease: 4 * time.Second, podCount: 3, acceptorCount: 6, serverCount: 6, agentCount: 2, agentRole: roleAgentClient,
-		volumeCount: 1500, quietDuration: 4 * time.Second, hasGRPCClients: true, isOptional: true,
+		volumeCount: 1500, quietDuration: 4 * time.Second, hasGRPCClients: true,
 		rounds: []round{
 			{"separate the acceptors", (*cluster).separateAcceptors}, {"lose datagrams between acceptors", (*cluster).loseAcceptorDatagrams},
 			{"restart acceptors in turn", (*cluster).restartAcceptorsInTurn}, {"pause relays and followers", (*cluster).pauseRelaysAndFollowers},
@@ -66,7 +64,7 @@ func listWorkloads() []workload {
 	}, {
 		// The versions drop each other's datagrams, so only the safety promises apply.
 		name: "mixed-versions", lease: defaultLeaseDuration, podCount: 3, acceptorCount: 6, serverCount: 2, agentCount: 5, agentRole: roleAgentClient,
-		volumeCount: 1500, quietDuration: 5 * time.Second, hasOldNodes: true, hasGRPCClients: true, isOptional: true,
+		volumeCount: 1500, quietDuration: 5 * time.Second, hasOldNodes: true, hasGRPCClients: true,
 		rounds: prependAcceptorUpgrade([]round{
 			{"upgrade an agent", (*cluster).upgradeAgent}, {"crash an agent and a client", (*cluster).crashAgentAndClient},
 			{"cut one direction, with loss", (*cluster).cutOneDirectionWithLoss}, {"isolate a pod", (*cluster).isolatePod},

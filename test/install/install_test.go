@@ -90,7 +90,7 @@ func installPackage(t *testing.T, path string) string {
 	t.Helper()
 	testenv.RequireProgram(t, "systemd-sysusers")
 	if os.Geteuid() != 0 {
-		t.Skip("dpkg needs root")
+		testenv.SkipUnlessCI(t, "dpkg needs root")
 	}
 	root := t.TempDir()
 	if err := os.MkdirAll(filepath.Join(root, "var/lib/dpkg"), 0o755); err != nil {

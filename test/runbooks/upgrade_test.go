@@ -78,7 +78,7 @@ func TestMixedWireFormatsAreSafe(t *testing.T) {
 		majorities = "p0r2 p1r2 p0r3 p1r3 p0r4 p1r4"
 	)
 	shuffled := strings.Fields(minorities + " " + majorities + " s1 s2 s3 v1")
-	rand.Shuffle(len(shuffled), reflect.Swapper(shuffled))
+	rand.New(rand.NewPCG(1, 0)).Shuffle(len(shuffled), reflect.Swapper(shuffled))
 	// Each step lists the hosts that are upgraded together.
 	for name, steps := range map[string][]string{
 		"acceptors first":           {minorities, majorities, "s1", "s2 s3 v1"},
