@@ -46,6 +46,20 @@ groups:
         annotations:
           summary: "Leases of {{ $labels.instance }} expired"
 
+      # A holder that crashes cannot report its own expirations, and a Go client exports no metrics.
+      - record: instance_cell:volease:recent_expirations
+        expr: volease_acceptor_cell_leases{state="expired"} - min_over_time(volease_acceptor_cell_leases{state="expired"}[5m])
+
+      - alert: VoleaseHolderFailed
+        expr: |
+          sum by (job) (min by (job, cell) (
+            topk by (job, cell) (3, instance_cell:volease:recent_expirations{size="5"})
+            or topk by (job, cell) (2, instance_cell:volease:recent_expirations{size="3"})
+          )) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Leases that ended without a release in the last 5 minutes: {{ $value }}"
+
       - alert: VoleaseClientKeepAliveTimeout
         expr: increase(volease_agent_keep_alive_timeouts_total[5m]) > 0
         labels: {severity: warning}
@@ -59,16 +73,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, or its event loop does not respond"
 
+      - alert: VoleaseNodeRestarting
+        expr: changes(process_start_time_seconds{job=~"volease.*"}[10m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted at least 3 times in 10 minutes"
+
       - alert: VoleaseAcceptorNotReady
-        # The sum keeps one alert while the acceptor changes state.
-        expr: sum by (job, instance) (volease_acceptor_state{state!="ready"}) > 0
+        # The sum keeps one alert while the acceptor changes state, and the range while it misses scrapes.
+        expr: sum by (job, instance) (last_over_time(volease_acceptor_state{state!="ready"}[2m])) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has not been ready for 10 minutes"
 
       - alert: VoleaseRenewalMarginLow
-        expr: volease_acceptor_renewal_margin_seconds < volease_acceptor_renew_interval_seconds
+        # The range keeps the alert between two outages, and during one.
+        expr: min_over_time(volease_acceptor_renewal_margin_seconds[1m]) < volease_acceptor_renew_interval_seconds
         for: 2m
         labels: {severity: warning}
         annotations:

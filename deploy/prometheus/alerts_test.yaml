@@ -139,3 +139,36 @@ tests:
         exp_alerts:
           - exp_labels: *warning
             exp_annotations: {summary: An acceptor answers bad on TCP but not on UDP}
+
+  - name: a minority reports expirations, and after 10 minutes a majority, one of which misses a scrape later
+    interval: 1m
+    input_series:
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="a", cell="0", size="3", state="expired"}', values: 0x3 9x5 11x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="b", cell="0", size="3", state="expired"}', values: 0x9 2x9 stale 2x9}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="c", cell="0", size="3", state="expired"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: VoleaseHolderFailed}
+      - eval_time: 11m
+        alertname: VoleaseHolderFailed
+        exp_alerts:
+          - exp_labels: {job: volease, severity: warning}
+            exp_annotations: {summary: "Leases that ended without a release in the last 5 minutes: 2"}
+      - {eval_time: 22m, alertname: VoleaseHolderFailed}
+
+  - name: node "bad" crashes in its restart wait and misses every third scrape, and node "good" restarts once
+    interval: 1m
+    input_series:
+      - {series: 'volease_acceptor_state{job="volease", instance="bad", state="restart-wait"}', values: 1 1 stale 1 1 stale 1 1 stale 1 1 stale 1}
+      - {series: 'process_start_time_seconds{job="volease", instance="bad"}', values: 0 60 stale 180 240 stale 360 420 stale 540 600 stale 720}
+      - {series: 'process_start_time_seconds{job="volease", instance="good"}', values: 0x5 360x6}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: VoleaseAcceptorNotReady
+        exp_alerts:
+          - exp_labels: *warning
+            exp_annotations: {summary: bad has not been ready for 10 minutes}
+      - eval_time: 12m
+        alertname: VoleaseNodeRestarting
+        exp_alerts:
+          - exp_labels: *warning
+            exp_annotations: {summary: bad has restarted at least 3 times in 10 minutes}

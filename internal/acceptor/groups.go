@@ -15,7 +15,7 @@ type group struct {
 	index   uint32
 	session *session
 	records []recordID
-	// hasFullDuration tells that the last renewal asked for the whole lease duration.
+	// hasFullDuration tells that a renewal has asked for the whole lease duration.
 	hasFullDuration bool
 	expiryTimer     timer.Timer[*group]
 }

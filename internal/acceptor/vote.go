@@ -72,7 +72,7 @@ func (e *Engine) handleRenewGroup(now clock.Instant, request *wire.Entry) {
 		e.refuse(request, refusal)
 		return
 	}
-	// A term that is still ramping (R7) has little time left by design.
+	// A new term has little time left by design (R7). One that ramps again has been late.
 	if g := e.sender.groups[request.Group]; g != nil && g.hasFullDuration {
 		e.margin.observe(now, g.Expiry.Sub(now))
 	}
@@ -82,7 +82,7 @@ func (e *Engine) handleRenewGroup(now clock.Instant, request *wire.Entry) {
 		e.refuse(request, wire.RefusalUnknownGroup)
 		return
 	}
-	g.hasFullDuration = request.Duration >= e.leaseDuration
+	g.hasFullDuration = g.hasFullDuration || request.Duration >= e.leaseDuration
 	answer := wire.Entry{Kind: wire.KindGroupAccept, Handle: request.Handle}
 	describeGroup(now, g, request, &answer)
 	e.reply.Append(&answer)

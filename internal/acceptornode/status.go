@@ -53,6 +53,9 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		status.KeyIDs = append(status.KeyIDs, key.ID)
 	}
 	status.State = classifyState(view, status)
+	if status.State == control.StateCatchingUp {
+		status.CaughtUpCells = control.NewCellBitmap(view.votingCells)
+	}
 	return Status{Status: status, Engine: engine, Transport: n.loop.Stats(), RejectedRequestCount: n.handler.GetRejectedCount()}, nil
 }
 

@@ -60,6 +60,9 @@ func (a *application) runExplain(command *cobra.Command, arguments []string) err
 	if err != nil {
 		return err
 	}
+	if err := view.checkKey(survey); err != nil {
+		return err
+	}
 	m := survey.Map
 	volume, err := m.Resolve(id)
 	if err != nil {

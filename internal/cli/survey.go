@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/mapstore"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
 
 const (
@@ -120,8 +122,11 @@ func (v *clusterView) surveyCluster(ctx context.Context) (control.Survey, error)
 func (v *clusterView) pollCluster(ctx context.Context, wait time.Duration, isDone func(control.Survey) bool) (control.Survey, error) {
 	for start := time.Now(); ; {
 		survey, err := v.surveyCluster(ctx)
-		if err != nil || isDone(survey) || time.Since(start) >= wait {
+		if err != nil {
 			return survey, err
+		}
+		if isDone(survey) || time.Since(start) >= wait {
+			return survey, v.checkKey(survey)
 		}
 		select {
 		case <-time.After(surveyPollInterval):
@@ -129,6 +134,23 @@ func (v *clusterView) pollCluster(ctx context.Context, wait time.Duration, isDon
 			return survey, ctx.Err()
 		}
 	}
+}
+
+// checkKey returns an error if a majority of some cell rejects this host's key. The survey then says nothing about that cell.
+func (v *clusterView) checkKey(survey control.Survey) error {
+	var rejecting []placement.MemberID
+	for index, status := range survey.Statuses {
+		if errors.Is(status.Err, control.ErrUnauthenticated) {
+			rejecting = append(rejecting, survey.Map.Acceptors[index].ID)
+		}
+	}
+	for _, cell := range survey.Map.Cells {
+		if !reconfig.HasQuorum(cell, func(member placement.MemberID) bool { return !slices.Contains(rejecting, member) }) {
+			return fmt.Errorf("the state of the cluster is unknown, because %s reject the key in keyring_file %s; compare it with their keyrings",
+				control.JoinLimited(listMemberNames(survey.Map, rejecting)), v.settings.KeyringFile)
+		}
+	}
+	return nil
 }
 
 // selectAcceptors returns the acceptors that selectors match, and the selectors that match

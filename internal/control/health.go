@@ -26,9 +26,9 @@ func (s Survey) ComputeHealth() Health {
 }
 
 // CountSpareMembers returns how many more voting members cell can lose. It is negative if the
-// cell has no voting majority. An acceptor that is catching up in any cell is not counted.
+// cell has no voting majority.
 func (h Health) CountSpareMembers(cell placement.CellID) int {
-	return h.countSpare(cell, func(status Status) bool { return status.State == StateReady || status.State == StateRefilling })
+	return h.countSpare(cell, func(status Status) bool { return status.VotesIn(cell) })
 }
 
 // IsDegraded reports whether some member of cell is not healthy.

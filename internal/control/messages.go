@@ -69,6 +69,8 @@ type Status struct {
 	IsPushed        bool `json:"pushed"`
 	CellCount       int  `json:"cell_count"`
 	VotingCellCount int  `json:"voting_cell_count"`
+	// CaughtUpCells is set only in StateCatchingUp. It has the cells that VotingCellCount counts.
+	CaughtUpCells CellBitmap `json:"caught_up_cells,omitempty"`
 
 	// Uptime is 0 for a build that does not report it.
 	Uptime          time.Duration `json:"uptime_ns"`

@@ -84,11 +84,10 @@ func (w sampleWriter) writeAcceptorCounters(status acceptornode.Status) {
 // writeCells writes one sample per member set that includes the acceptor. Their sum over all
 // acceptors shows whether that set has a voting majority.
 func (w sampleWriter) writeCells(m *placement.Map, status control.Status) {
-	isVoting := encodeBool(status.State == control.StateReady || status.State == control.StateRefilling)
 	for index, cell := range m.Cells {
 		for set, members := range map[string][]placement.MemberID{"current": cell.Members, "next": cell.NextMembers} {
 			if slices.Contains(members, status.ID) {
-				w.writeGauge("acceptor_cell_voting", "1 if the acceptor votes, for each member set that includes it.", isVoting,
+				w.writeGauge("acceptor_cell_voting", "1 if the acceptor votes, for each member set that includes it.", encodeBool(status.VotesIn(placement.CellID(index))),
 					"cell", strconv.Itoa(index), "set", set, "size", strconv.Itoa(len(members)))
 			}
 		}

@@ -1,6 +1,7 @@
 package testenv
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -87,23 +88,32 @@ func buildPackage(root, packagePath string) (string, error) {
 		directory, raceFlag = "test-race", "-race"
 	}
 	path := filepath.Join(root, "bin", directory, filepath.Base(packagePath))
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return "", err
-	}
-	lock, err := os.Create(path + ".lock")
+	lock, err := lockBinary(path)
 	if err != nil {
 		return "", err
 	}
 	defer lock.Close()
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
-		return "", fmt.Errorf("lock %s: %w", lock.Name(), err)
-	}
 	command := exec.Command("go", "build", "-buildvcs=false", raceFlag, "-o", path, "./"+packagePath)
 	command.Dir = root
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build ./%s: %w\n%s", packagePath, err, output)
 	}
 	return path, nil
+}
+
+// lockBinary creates the directory of path, and keeps other processes from building path until the result is closed.
+func lockBinary(path string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	lock, err := os.Create(path + ".lock")
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", lock.Name(), err), lock.Close())
+	}
+	return lock, nil
 }
 
 // trackSourceFiles lists every source directory. The go command records the directories that

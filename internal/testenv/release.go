@@ -1,8 +1,10 @@
 package testenv
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -10,14 +12,27 @@ import (
 // ReleaseCommit is the latest release, from which the upgrade is tested.
 const ReleaseCommit = "27295ca1db3a4383ebc7edc6a5bcd49a64c4a8b0"
 
-// BuildCommit builds cmd/volease from commit, and returns its path. It skips the test if the Git history lacks commit.
+// BuildCommit builds cmd/volease from commit, and returns its path. Test processes share the result in bin/test, so only the
+// first call needs CPU time. The test is skipped if the Git history lacks commit.
 func BuildCommit(t testing.TB, commit string) string {
 	t.Helper()
-	directory := t.TempDir()
-	archive, binary := filepath.Join(directory, "source.tar"), filepath.Join(directory, "volease")
-	if output, err := exec.Command("git", "-C", FindModuleRoot(t), "archive", "-o", archive, commit).CombinedOutput(); err != nil {
-		SkipUnlessCI(t, "the mixed-version run needs commit %s of the Git history: %v: %s", commit, err, output)
+	root := FindModuleRoot(t)
+	hash, err := exec.Command("git", "-C", root, "rev-parse", "--verify", commit+"^{commit}").Output()
+	if err != nil {
+		SkipUnlessCI(t, "the mixed-version run needs commit %s of the Git history: %v", commit, err)
 	}
+	binary := filepath.Join(root, "bin", "test", strings.TrimSpace(string(hash)), "volease")
+	lock, err := lockBinary(binary)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer lock.Close()
+	if _, err := os.Stat(binary); err == nil {
+		return binary
+	}
+	directory := t.TempDir()
+	archive := filepath.Join(directory, "source.tar")
+	RunCommand(t, time.Minute, exec.Command("git", "-C", root, "archive", "-o", archive, commit))
 	RunCommand(t, time.Minute, exec.Command(RequireProgram(t, "tar"), "-xf", archive, "-C", directory))
 	RunCommand(t, 10*time.Minute, exec.Command("go", "-C", directory, "build", "-buildvcs=false", "-o", binary, "./cmd/volease"))
 	return binary

@@ -42,13 +42,16 @@ func TestMain(m *testing.M) {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	// No build runs beside a workload, and modules can be downloaded only outside the namespace.
+	testenv.BuildBinary(t, "cmd/volease")
+	testenv.BuildCommit(t, *oldCommit)
 	for _, w := range listWorkloads() {
 		t.Run(w.name, func(t *testing.T) {
 			if runtime.NumCPU() >= minParallelCPUCount {
 				t.Parallel()
 			}
 			if os.Getenv(namespaceVariable) == "" {
-				runInNamespace(t, w)
+				runInNamespace(t)
 			} else {
 				judgeWorkload(t, w)
 			}
@@ -81,14 +84,10 @@ func judgeWorkload(t *testing.T, w workload) {
 }
 
 // runInNamespace repeats the test in new user and network namespaces, whose only interface is loopback.
-func runInNamespace(t *testing.T, w workload) {
+func runInNamespace(t *testing.T) {
 	t.Helper()
 	testenv.RequireProgram(t, "ip")
 	testenv.RequireProgram(t, "nft")
-	testenv.BuildBinary(t, "cmd/volease") // Modules can be downloaded only outside the namespace.
-	if w.hasOldNodes {
-		testenv.BuildCommit(t, *oldCommit)
-	}
 	command := exec.Command(testenv.RequireProgram(t, "unshare"), "--map-root-user", "--net", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$",
 		fmt.Sprint("-seed=", *seed), fmt.Sprint("-lease=", *leaseDuration), "-old-commit="+*oldCommit, "-record-directory="+*recordDirectory)
 	command.Env = append(os.Environ(), namespaceVariable+"=1")

@@ -36,7 +36,7 @@ func TestReportOfRackFailureInBrowser(t *testing.T) {
 		".verdict.ok":  "Every exercised promise held",
 		".fault-label": "Power loss: rack-0",
 		".figure":      webstyle.FormatCount(int(slices.Max(report.VolumesWithoutPrimary.Counts))) + " most volumes without a primary",
-		".result":      "Held (faults: 1)",
+		".result":      "Held (grants: " + webstyle.FormatCount(int(report.TakeoverLagMs.Count)) + ")",
 	} {
 		if texts := page.FindTexts(selector); !slices.Contains(texts, expected) {
 			t.Errorf("%s = %q, expected to contain %q", selector, texts, expected)

@@ -43,6 +43,7 @@ func startRelease(t *testing.T, release string, timing placement.Timing) *agentL
 }
 
 func TestUpgradeFromRelease(t *testing.T) {
+	release := testenv.BuildCommit(t, testenv.ReleaseCommit) // The parallel tests wait for it.
 	t.Parallel()
 	const (
 		section = "Upgrade from wire format 1"
@@ -50,7 +51,7 @@ func TestUpgradeFromRelease(t *testing.T) {
 		freezeLimit = 4100*time.Millisecond + grantLimit
 	)
 	defaultTiming := placement.Timing{LeaseDuration: 10 * time.Second, RenewInterval: 3 * time.Second}
-	l := startRelease(t, testenv.BuildCommit(t, testenv.ReleaseCommit), defaultTiming)
+	l := startRelease(t, release, defaultTiming)
 	l.runBlock(section, 0, "servers=s1 s2 s3")
 	oldTerms := l.listTerms()
 	l.runBlock(section, 1, "servers=s1 s2 s3")
