@@ -48,6 +48,73 @@ func (s *sample) listFailedChecks() (names []string) {
 	return names
 }
 
+// badHistories has changes of the sample, and the check that each must fail.
+var badHistories = []struct {
+	check   string
+	corrupt func(*sample)
+}{
+	{"P1 overlap", func(s *sample) { s.second[1].End = 1999 * ms }},
+	{"P1 overlap", func(s *sample) { s.first = s.first[:2] }}, // A crashed holder counts until its deadline.
+	{"P2 stops first", func(s *sample) { s.first[3].Start = 2012 * ms }},
+	{"P3 restart wait", func(s *sample) { s.MajorityKilledAt = 7000 * ms }},
+	{"P4 grant", func(s *sample) { s.second[1].End = 7100 * ms }},
+	{"P5 release", func(s *sample) { s.second[1].End = 3001 * ms }},
+	{"P6 stale answer", func(s *sample) { s.observer[0].Server, s.observer[0].Token = "s1", 5 }},
+	{"P6 stale answer", func(s *sample) { s.observer[2].Token = 5 }},
+	{"P4 grant", func(s *sample) { // The standby hangs.
+		s.second, s.KilledAt = s.second[:1], map[string]instant{"s2.0": s.End}
+	}},
+	{"P5 release", func(s *sample) { // The releaser wins again.
+		s.first = append(s.first, event{Kind: kindRequest, Start: 2002 * ms}, s.second[1])
+		s.second, s.KilledAt = s.second[:1], map[string]instant{"s2.0": s.End}
+	}},
+	{"P5 release", func(s *sample) { // A third candidate's fault does not excuse 4.9 s.
+		s.observer = append(s.observer, event{Kind: kindRequest, Start: 100 * ms})
+		s.Faults, s.second[1].End, s.second[1].Deadline = []fault{{"v1", faultStopped, interval{2005 * ms, s.End}}}, 6900*ms, 9000*ms
+	}},
+	{"P6 stale answer", func(s *sample) { // No such wrapper ran.
+		s.observer[0].Server, s.observer[0].Token, s.second[1].Token, s.second[2].Token = "r1", 6, 7, 7
+		s.observer, s.Faults = s.observer[:1], []fault{{"r1", faultCutOff, interval{2008 * ms, s.End}}}
+	}},
+	{"P7 lost lease", func(s *sample) {
+		s.observer = append(s.observer, event{Kind: kindWrapper, Server: "r1", Start: 100 * ms, End: 8000 * ms, Detail: reasonExpired})
+	}},
+	{"watch interval", func(s *sample) { // The volume is never reported.
+		s.observer = append(s.observer, event{Kind: kindWatchStart, Volume: 1, Start: 100 * ms})
+	}},
+	{"P7 lost lease", func(s *sample) {
+		s.second = append(s.second[:2], event{Kind: kindEnded, Token: 6, End: 6000 * ms, Detail: reasonExpired})
+	}},
+	{"token order", func(s *sample) { s.first[1].Token, s.first[3].Token = 6, 6 }},
+	{"minimum token", func(s *sample) { s.first[0].Token = 5 }},
+	{"transfer target", func(s *sample) { s.first[2].Server = "s3" }},
+	{"watch interval", func(s *sample) { s.observer[2].Start, s.observer[2].End = 5000*ms, 5001*ms }},
+	{"watch interval", func(s *sample) { s.observer[3].Start = 5000 * ms }},
+	{"standby answer", func(s *sample) {
+		s.first = append(s.first, event{Kind: kindConfirm, Server: "s2", Start: 500 * ms, End: 501 * ms})
+		s.Faults = []fault{{"s2", faultStopped, interval{400 * ms, 1600 * ms}}}
+	}},
+	{"standby answer", func(s *sample) {
+		s.Renew = 300 * ms
+		s.first = append(s.first, event{Kind: kindConfirm, Start: 1600 * ms, End: 1900 * ms, Detail: reasonNoStandby})
+	}},
+	{"rank order", func(s *sample) {
+		s.Renew, s.first[2].Server, s.second[0].Rank = 300*ms, "", 1
+		s.observer = append(s.observer, event{Kind: kindRequest, Start: 100 * ms})
+		for _, events := range []*[]event{&s.first, &s.second, &s.observer} {
+			for _, e := range *events {
+				for e.Volume = 1; e.Volume <= inversionAllowance; e.Volume++ {
+					*events = append(*events, e)
+				}
+			}
+		}
+	}},
+	{"watch interval", func(s *sample) { s.End = 11_000 * ms }},
+	{"lookup timeout", func(s *sample) { s.observer[1].End = 5600 * ms }},
+	{"unknown share", func(s *sample) { s.observer[1].Server = "" }},
+	{"API contract", func(s *sample) { s.second = append(s.second, event{Kind: kindContract}) }},
+}
+
 func TestEveryCheckCanFail(t *testing.T) {
 	if failed := newSample().listFailedChecks(); failed != nil {
 		t.Fatalf("the correct sample fails %v", failed)
@@ -56,71 +123,7 @@ func TestEveryCheckCanFail(t *testing.T) {
 	for _, r := range buildHistory(manifest{}, nil).judge() {
 		untested[r.name] = true
 	}
-	for index, testCase := range []struct {
-		check   string
-		corrupt func(*sample)
-	}{
-		{"P1 overlap", func(s *sample) { s.second[1].End = 1999 * ms }},
-		{"P1 overlap", func(s *sample) { s.first = s.first[:2] }}, // A crashed holder counts until its deadline.
-		{"P2 stops first", func(s *sample) { s.first[3].Start = 2012 * ms }},
-		{"P3 restart wait", func(s *sample) { s.MajorityKilledAt = 7000 * ms }},
-		{"P4 grant", func(s *sample) { s.second[1].End = 7100 * ms }},
-		{"P5 release", func(s *sample) { s.second[1].End = 3001 * ms }},
-		{"P6 stale answer", func(s *sample) { s.observer[0].Server, s.observer[0].Token = "s1", 5 }},
-		{"P6 stale answer", func(s *sample) { s.observer[2].Token = 5 }},
-		{"P4 grant", func(s *sample) { // The standby hangs.
-			s.second, s.KilledAt = s.second[:1], map[string]instant{"s2.0": s.End}
-		}},
-		{"P5 release", func(s *sample) { // The releaser wins again.
-			s.first = append(s.first, event{Kind: kindRequest, Start: 2002 * ms}, s.second[1])
-			s.second, s.KilledAt = s.second[:1], map[string]instant{"s2.0": s.End}
-		}},
-		{"P5 release", func(s *sample) { // A third candidate's fault does not excuse 4.9 s.
-			s.observer = append(s.observer, event{Kind: kindRequest, Start: 100 * ms})
-			s.Faults, s.second[1].End, s.second[1].Deadline = []fault{{"v1", faultStopped, interval{2005 * ms, s.End}}}, 6900*ms, 9000*ms
-		}},
-		{"P6 stale answer", func(s *sample) { // No such wrapper ran.
-			s.observer[0].Server, s.observer[0].Token, s.second[1].Token, s.second[2].Token = "r1", 6, 7, 7
-			s.observer, s.Faults = s.observer[:1], []fault{{"r1", faultCutOff, interval{2008 * ms, s.End}}}
-		}},
-		{"P7 lost lease", func(s *sample) {
-			s.observer = append(s.observer, event{Kind: kindWrapper, Server: "r1", Start: 100 * ms, End: 8000 * ms, Detail: reasonExpired})
-		}},
-		{"watch interval", func(s *sample) { // The volume is never reported.
-			s.observer = append(s.observer, event{Kind: kindWatchStart, Volume: 1, Start: 100 * ms})
-		}},
-		{"P7 lost lease", func(s *sample) {
-			s.second = append(s.second[:2], event{Kind: kindEnded, Token: 6, End: 6000 * ms, Detail: reasonExpired})
-		}},
-		{"token order", func(s *sample) { s.first[1].Token, s.first[3].Token = 6, 6 }},
-		{"minimum token", func(s *sample) { s.first[0].Token = 5 }},
-		{"transfer target", func(s *sample) { s.first[2].Server = "s3" }},
-		{"watch interval", func(s *sample) { s.observer[2].Start, s.observer[2].End = 5000*ms, 5001*ms }},
-		{"watch interval", func(s *sample) { s.observer[3].Start = 5000 * ms }},
-		{"standby answer", func(s *sample) {
-			s.first = append(s.first, event{Kind: kindConfirm, Server: "s2", Start: 500 * ms, End: 501 * ms})
-			s.Faults = []fault{{"s2", faultStopped, interval{400 * ms, 1600 * ms}}}
-		}},
-		{"standby answer", func(s *sample) {
-			s.Renew = 300 * ms
-			s.first = append(s.first, event{Kind: kindConfirm, Start: 1600 * ms, End: 1900 * ms, Detail: reasonNoStandby})
-		}},
-		{"rank order", func(s *sample) {
-			s.Renew, s.first[2].Server, s.second[0].Rank = 300*ms, "", 1
-			s.observer = append(s.observer, event{Kind: kindRequest, Start: 100 * ms})
-			for _, events := range []*[]event{&s.first, &s.second, &s.observer} {
-				for _, e := range *events {
-					for e.Volume = 1; e.Volume <= inversionAllowance; e.Volume++ {
-						*events = append(*events, e)
-					}
-				}
-			}
-		}},
-		{"watch interval", func(s *sample) { s.End = 11_000 * ms }},
-		{"lookup timeout", func(s *sample) { s.observer[1].End = 5600 * ms }},
-		{"unknown share", func(s *sample) { s.observer[1].Server = "" }},
-		{"API contract", func(s *sample) { s.second = append(s.second, event{Kind: kindContract}) }},
-	} {
+	for index, testCase := range badHistories {
 		s := newSample()
 		testCase.corrupt(s)
 		if failed := s.listFailedChecks(); !slices.Contains(failed, testCase.check) {

@@ -159,10 +159,15 @@ func (h *history) findHandoverDeadline(term *claim) instant {
 	deadline := term.releasedAt + releaseLimit
 	for _, f := range h.Faults {
 		isNear := f.Kind != faultSeparated && f.Node != term.node && (f.Start-term.releasedAt).Abs() <= releaseLimit
-		if isNear && slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool {
-			return c.node == f.Node && c.requestedAt <= f.Start && f.Start <= min(c.endedBy, c.processEnd+time.Second)
-		}) {
-			deadline = max(deadline, h.findEffectiveStart(f)+interruptedReleaseLimit)
+		for _, c := range h.claims[term.volume] {
+			if !isNear || c.node != f.Node || f.Start < c.requestedAt || f.Start > min(c.endedBy, c.processEnd+time.Second) {
+				continue
+			}
+			limit := interruptedReleaseLimit
+			if isAgent(c.node) && c.token == 0 && c.endedBy == never {
+				limit = keepAliveTimeout + releaseLimit // The agent may have won, and told a client that died before it recorded that.
+			}
+			deadline = max(deadline, h.findEffectiveStart(f)+limit)
 		}
 	}
 	return deadline
