@@ -20,6 +20,7 @@ func TestOpenNamesWhatIsWrongWithConfig(t *testing.T) {
 		"KeepAliveTimeout":      func(c *volease.Config) { c.KeepAliveTimeout = -1 },
 		"name":                  func(c *volease.Config) { c.Name = strings.Repeat("n", 64) },
 		"listen":                func(c *volease.Config) { c.Listen = "127.0.0.1" },
+		"number of levels":      func(c *volease.Config) { c.Location = "p0/r1" },
 		missing:                 func(c *volease.Config) { c.KeyringFile = missing },
 	}
 	for expected, change := range cases {

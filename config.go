@@ -149,6 +149,9 @@ func (c *Config) chooseAdvertisedAddress() netip.AddrPort {
 
 // checkAddresses returns an error if listen or AdvertisedAddress cannot work with the acceptors of clusterMap.
 func (c *Config) checkAddresses(listen netip.AddrPort, clusterMap *placement.Map) error {
+	if err := clusterMap.CheckNodeLocation(c.Location); err != nil {
+		return fmt.Errorf("location: %w", err)
+	}
 	if c.AdvertisedAddress != "" && listen.Port() == 0 {
 		return errors.New("advertised_address requires listen with a port other than 0")
 	}

@@ -83,7 +83,7 @@ func (f *replacementFixture) replaceAcceptors() (addresses []string) {
 		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{Name: fmt.Sprint("new-", index), Address: address, Location: fmt.Sprint("a/p0/r", index)})
 		addresses = append(addresses, address.String())
 	}
-	_, err := bootstrap.AddAcceptorFiles(f.files.Directory, f.loadSettings(bootstrap.ServerFile).ClusterPublicKey, topology)
+	_, err := bootstrap.AddAcceptorFiles(f.t.Context(), f.files.Directory, f.loadSettings(bootstrap.ServerFile).ClusterPublicKey, topology)
 	f.requireError("AddAcceptorFiles", err, nil)
 	nodes := f.startAcceptors(topology.Acceptors)
 	f.t.Cleanup(func() { f.stopNodes(nodes) })

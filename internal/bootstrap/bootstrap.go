@@ -151,7 +151,7 @@ func newAcceptorSettings(common config.Node, acceptor placement.Acceptor) config
 
 // AddAcceptorFiles writes a configuration file for each acceptor of topology that has none in
 // directory, and returns their paths.
-func AddAcceptorFiles(directory, clusterPublicKey string, topology placement.Topology) ([]string, error) {
+func AddAcceptorFiles(ctx context.Context, directory, clusterPublicKey string, topology placement.Topology) ([]string, error) {
 	common := config.Node{ClusterPublicKey: clusterPublicKey, KeyringFile: KeyringFile, Acceptors: selectSeeds(topology.Acceptors)}
 	writers := map[string]fileWriter{}
 	for _, acceptor := range topology.Acceptors {
@@ -165,7 +165,7 @@ func AddAcceptorFiles(directory, clusterPublicKey string, topology placement.Top
 			return nil, fmt.Errorf("%s has the listen address %s, but the topology has %s; correct or remove the file", name, existing.Listen, settings.Listen)
 		}
 	}
-	return writeFiles(directory, writers)
+	return writeFiles(ctx, directory, writers)
 }
 
 // selectSeeds returns addresses at even intervals through the acceptors in location order,
@@ -184,8 +184,11 @@ func selectSeeds(acceptors []placement.Acceptor) []string {
 }
 
 // writeFiles returns the paths of the files that it created, also after an error.
-func writeFiles(directory string, writers map[string]fileWriter) (createdPaths []string, err error) {
+func writeFiles(ctx context.Context, directory string, writers map[string]fileWriter) (createdPaths []string, err error) {
 	for _, name := range slices.Sorted(maps.Keys(writers)) {
+		if err := ctx.Err(); err != nil {
+			return createdPaths, err
+		}
 		path := filepath.Join(directory, name)
 		err := atomicfile.Create(path, writers[name])
 		if errors.Is(err, fs.ErrExist) {

@@ -21,7 +21,7 @@ func commitCluster(ctx context.Context, store mapstore.Store, directory string, 
 	case !errors.Is(err, mapstore.ErrEmpty):
 		return err
 	}
-	createdPaths, err := writeFiles(directory, writers)
+	createdPaths, err := writeFiles(ctx, directory, writers)
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return errors.Join(err, removeFiles(createdPaths))
 	}

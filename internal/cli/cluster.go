@@ -36,6 +36,7 @@ The map store is a file in DIR unless --etcd-endpoints is set.`,
   volease cluster init topology.yaml --dir cluster`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			exitIfBlocked(command.Context(), exitFailure)
 			return a.runClusterInit(command, arguments[0], options)
 		},
 	}
@@ -95,7 +96,8 @@ func (a *application) runClusterInit(command *cobra.Command, topologyFile string
 		fmt.Fprintf(table, "%s, %s\teach acceptor\n", bootstrap.FormatAcceptorFile("NAME"), bootstrap.KeyringFile)
 		fmt.Fprintf(table, "%s, %s\teach storage server, with its credential from \"volease key server\" as %s\n",
 			bootstrap.ServerFile, bootstrap.MapFile, bootstrap.KeyringFile)
-		fmt.Fprintf(table, "%s, %s, %s\teach lookup client\n\n", bootstrap.LookupFile, bootstrap.ReaderFile, bootstrap.MapFile)
+		fmt.Fprintf(table, "%s, %s\teach lookup client, with its credential from \"volease key reader\" as %s\n\n",
+			bootstrap.LookupFile, bootstrap.MapFile, bootstrap.ReaderFile)
 		fmt.Fprintf(table, "Start each acceptor with: volease acceptor --config %s\n", bootstrap.FormatAcceptorFile("NAME"))
 		fmt.Fprintf(table, "Then activate the cluster: volease map push --config %s\n", filepath.Join(options.Directory, bootstrap.AdminFile))
 	})

@@ -26,7 +26,7 @@ func (a *application) newClusterAddConfigsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			paths, err := bootstrap.AddAcceptorFiles(filepath.Dir(a.configFile), settings.ClusterPublicKey, topology)
+			paths, err := bootstrap.AddAcceptorFiles(command.Context(), filepath.Dir(a.configFile), settings.ClusterPublicKey, topology)
 			if err != nil {
 				return err
 			}

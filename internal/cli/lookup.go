@@ -46,6 +46,7 @@ If no server confirms, the holder is unknown and the exit code is 3.
 The ID "-" reads IDs from standard input, and prints one line for each as it arrives.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			exitIfBlocked(command.Context(), exitFailure)
 			if arguments[0] == "-" {
 				return a.runLookupStream(command)
 			}

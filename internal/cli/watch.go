@@ -27,6 +27,7 @@ func (a *application) newWatchCommand() *cobra.Command {
 The ID "-" reads IDs from standard input, one per line; blank lines and # comments are ignored.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			exitIfBlocked(command.Context(), exitSuccess)
 			return a.runWatch(command, arguments, isChangesOnly)
 		},
 	}

@@ -151,6 +151,9 @@ func (n Node) Validate() error {
 	if n.MapStore.File != "" && len(n.MapStore.Etcd.Endpoints) > 0 {
 		return yamlfile.FieldErrorf("map_store", "file and etcd are both set; a cluster has one map store")
 	}
+	if etcd := n.MapStore.Etcd; len(etcd.Endpoints) == 0 && (etcd.Prefix != "" || etcd.HasTLSFiles()) {
+		return yamlfile.FieldErrorf("map_store.etcd", "endpoints is missing, so the other keys would have no effect")
+	}
 	if err := n.MapStore.Etcd.ValidateEndpoints(); err != nil {
 		return yamlfile.FieldErrorf("map_store.etcd.endpoints", "%w", err)
 	}
@@ -174,10 +177,11 @@ func (e Etcd) ValidateEndpoints() error {
 func ValidateName(name string) error { return placement.ValidateNodeName(name) }
 
 func validateBaseAddress(address string) error {
-	if _, err := netip.ParseAddrPort(address); err != nil {
+	parsed, err := netip.ParseAddrPort(address)
+	if err != nil {
 		return fmt.Errorf("%.80q is not IP:PORT, such as 10.0.0.5:7400, 0.0.0.0:0 or [fd00::5]:7400", address)
 	}
-	return nil
+	return placement.RejectLinkLocal(parsed.Addr())
 }
 
 func validateAdvertisedAddress(text string) error {
@@ -186,7 +190,7 @@ func validateAdvertisedAddress(text string) error {
 	if err != nil || address.Port() == 0 || address.Port() > maxBasePort || address.Addr().Zone() != "" || address.Addr().IsMulticast() {
 		return fmt.Errorf("%.80q is not IP:PORT with a unicast IP, no zone and a port from 1 to %d", text, maxBasePort)
 	}
-	return nil
+	return placement.RejectLinkLocal(address.Addr())
 }
 
 func validateServiceAddress(text string) error {

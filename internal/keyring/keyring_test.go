@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -152,6 +153,12 @@ func TestWatchFileReportsEachChangeAndErrorOnce(t *testing.T) {
 			{"other cluster", func() error { return keyring.Generate(placement.ClusterID{9}).Save(path) }, nil},
 			{"read-only credential", func() error { return must(initial.DeriveReader(7)).Save(path) }, nil},
 			{"reused key ID", func() error { return keyring.Generate(initial.ClusterID).Save(path) }, nil},
+			{"reused ID of an accepted key", func() error {
+				reused := *rotated
+				reused.Keys = slices.Clone(rotated.Keys)
+				reused.Keys[1].Secret[0]++
+				return reused.Save(path)
+			}, nil},
 			{"repaired file", func() error { return initial.Save(path) }, initial},
 		} {
 			requireNoError(t, step.edit())

@@ -103,10 +103,11 @@ func (w *fileWatcher) loadIfChanged() (*Keyring, error) {
 		return nil, fmt.Errorf("%s: server_name %q differs from the running value %q; that change needs a restart",
 			w.path, keyring.ServerName, w.running.ServerName)
 	}
-	// The other nodes would drop every datagram under the new secret.
-	primary, _ := w.running.FindKey(w.running.PrimaryID)
-	if key, found := keyring.FindKey(primary.ID); found && key != primary {
-		return nil, fmt.Errorf("%s: key ID %d is in use with another secret; a new secret needs a new ID", w.path, primary.ID)
+	// This node and those with the earlier secret would drop each other's datagrams.
+	for _, running := range w.running.Keys {
+		if key, found := keyring.FindKey(running.ID); found && key != running {
+			return nil, fmt.Errorf("%s: key ID %d is in use with another secret; a new secret needs a new ID", w.path, running.ID)
+		}
 	}
 	w.running = keyring
 	w.loaded = info

@@ -55,3 +55,17 @@ func GetPod(location string) string {
 
 // GetZone returns the zone of location: "a" for "a/p0/r3", and "" if it has no zone level.
 func GetZone(location string) string { return GetPod(GetPod(location)) }
+
+// CheckNodeLocation refuses a location that can never select a pod of m, because it has another number of levels than the
+// acceptors'. It accepts an empty location, a pod that m does not have yet, and anything if m has no pod level.
+func (m *Map) CheckNodeLocation(location string) error {
+	if _, isServed := m.findServingPod(location); isServed || location == "" {
+		return nil
+	}
+	for _, acceptor := range m.Acceptors {
+		if levelCount := strings.Count(acceptor.Location, "/"); levelCount == 0 || levelCount == strings.Count(location, "/") {
+			return nil
+		}
+	}
+	return fmt.Errorf("%q has another number of levels than the acceptors' locations, such as %q", location, m.Acceptors[0].Location)
+}

@@ -123,6 +123,9 @@ func (t Topology) validateAcceptors() error {
 		if field, err := validateAcceptor(&acceptor); err != nil {
 			return newError(field, "%w", err)
 		}
+		if err := RejectLinkLocal(acceptor.Address.Addr()); err != nil {
+			return newError("address", "%w", err)
+		}
 		if strings.Contains(acceptor.Name, "/") || strings.IndexAny(acceptor.Name, ".-") == 0 {
 			return newError("name", "%q is used as a file name, so it cannot contain \"/\" or start with \".\" or \"-\"", acceptor.Name)
 		}
@@ -143,6 +146,14 @@ func (t Topology) validateAcceptors() error {
 			}
 			nameByPort[port] = acceptor.Name
 		}
+	}
+	return nil
+}
+
+// RejectLinkLocal refuses an IPv6 link-local address. It works only with a zone, which neither maps nor datagrams carry.
+func RejectLinkLocal(ip netip.Addr) error {
+	if !ip.Unmap().Is4() && ip.IsLinkLocalUnicast() {
+		return fmt.Errorf("%v is link-local; use an address that other nodes reach without a zone", ip)
 	}
 	return nil
 }

@@ -70,6 +70,7 @@ func TestTopologyErrorsNameTheLineAndTheCause(t *testing.T) {
 		{"10.0.1.2:7400", "0.0.0.0:7400", `:11: acceptors[1].address: 0.0.0.0 is not a plain unicast`},
 		{"10.0.1.2:7400", "10.0.1.2:65534", `:11: acceptors[1].address: port 65534 is outside 1 to 65533`},
 		{"10.0.1.2:7400", "[fd00::2]:7400", `:11: acceptors[1].address: [fd00::2]:7400 and 10.0.1.1:7400 have different IP versions`},
+		{"10.0.1.2:7400", "[fe80::2]:7400", `:11: acceptors[1].address: fe80::2 is link-local`},
 		{"a/p1/r3", "p1/r3", `:19: acceptors[7].location: "p1/r3" and "a/p0/r1" have different numbers of levels`},
 		{"a/p1/r3", "a/p1/", `:19: acceptors[7].location: "a/p1/" does not have the form`},
 		{"host:", "hostname:", `:20: acceptors[7]: unknown key "hostname"; the valid keys are address, host, location, name`},

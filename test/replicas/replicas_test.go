@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	seed          = flag.Uint64("seed", uint64(time.Now().UnixNano()), "seed of the faults and the writes")
+	seed          = flag.Uint64("seed", 1, "seed of the faults and the writes")
 	faultCount    = flag.Int("faults", len(faultKinds), "number of faults")
 	leaseDuration = flag.Duration("lease", time.Second, "lease duration")
 	faultDelay    = flag.Duration("delay", 0, "least time before each fault; a new term is short, and so is the freeze after its failure")

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/voleasetest"
+)
+
+const interruptTimeout = 20 * time.Second
+
+func TestClusterInitEndsOnSIGTERMWhileBlocked(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	topologyFile := filepath.Join(directory, "topology.yaml")
+	if err := syscall.Mkfifo(topologyFile, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	process := testenv.StartProcess(t, exec.Command(testenv.BuildBinary(t, "cmd/volease"), "cluster", "init", topologyFile, "--dir", directory))
+	writer, err := os.OpenFile(topologyFile, os.O_WRONLY, 0) // This returns once the command has opened the file.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	process.Signal(syscall.SIGTERM)
+	if code := process.WaitForExit(interruptTimeout); code != 1 {
+		t.Errorf("the exit code is %d, expected 1", code)
+	}
+}
+
+func TestStreamingCommandsEndOnSIGTERMWithFullPipe(t *testing.T) {
+	t.Parallel()
+	cluster := voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3))
+	var ids strings.Builder
+	for range 4000 { // Their lines exceed every default size of a pipe.
+		ids.WriteString(cluster.GenerateVolumeID(strings.Repeat("v", 255)).String() + "\n")
+	}
+	for name, expectedCode := range map[string]int{"watch": 0, "lookup": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			reader, writer, err := os.Pipe()
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer reader.Close()
+			command := exec.Command(testenv.BuildBinary(t, "cmd/volease"), name, "-", "--config", cluster.ReadOnlyConfigFile())
+			command.Stdin = strings.NewReader(ids.String())
+			command.Stdout = writer
+			command.Stderr = writer
+			process := testenv.StartProcess(t, command)
+			closeError := writer.Close()
+			if _, err := io.ReadFull(reader, make([]byte, 1)); errors.Join(closeError, err) != nil {
+				t.Fatal(closeError, err)
+			}
+			process.Signal(syscall.SIGTERM)
+			if code := process.WaitForExit(interruptTimeout); code != expectedCode {
+				t.Errorf("the exit code is %d, expected %d", code, expectedCode)
+			}
+		})
+	}
+}
