@@ -70,13 +70,7 @@ func (c *Client) acquire(ctx context.Context, id VolumeID, isTry bool, options [
 	}
 	if err := c.waitFor(ctx, decided); err != nil {
 		// The caller has not seen the lease, so a grant that races with this is released too.
-		if lease.joint != nil {
-			lease.claim.Invalidate() // No later lookup may name its guard.
-		}
-		_ = c.submit(transport.ClassAcquisition, func(now Instant) { // Close ends the claim.
-			c.engine.Release(now, &lease.claim)
-			lease.cancelGuard(now)
-		})
+		_ = c.submit(transport.ClassAcquisition, func(now Instant) { c.engine.Release(now, &lease.claim) }) // Close ends the claim.
 		return nil, err
 	}
 	switch {
@@ -112,12 +106,9 @@ func (c *Client) newLease(ctx context.Context, id VolumeID, isTry bool, options 
 	if timeout := lease.claim.KeepAliveTimeout; timeout < 0 {
 		return nil, fmt.Errorf("volease: WithKeepAliveTimeout: timeout %s is negative", timeout)
 	}
-	return lease, lease.addGuard(ctx)
+	return lease, nil
 }
 
 func (l *Lease) start() error {
-	if l.joint != nil {
-		return l.client.submit(transport.ClassAcquisition, func(Instant) { go l.joint.run() })
-	}
 	return l.client.submit(transport.ClassAcquisition, func(now Instant) { l.client.engine.Acquire(now, &l.claim) })
 }

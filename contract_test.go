@@ -14,8 +14,7 @@ import (
 
 func TestLeaseSetReturnsAllFinalEventsAtClose(t *testing.T) {
 	f := newParallelFixture(t)
-	// The requests for a joint ID end on goroutines of their own.
-	ids := append(f.generateIDs(500), f.listMoveSteps()[1])
+	ids := f.generateIDs(500)
 	for range 20 {
 		client := f.NewClient("c")
 		set := client.NewLeaseSet()
@@ -83,7 +82,7 @@ func TestAcquireChecksItsOptions(t *testing.T) {
 func TestTryAcquireAfterStartReleaseIsNotHeldElsewhere(t *testing.T) {
 	f := newParallelFixture(t)
 	var callers sync.WaitGroup
-	for _, id := range append(f.generateIDs(16), f.listMoveSteps()[1]) {
+	for _, id := range f.generateIDs(16) {
 		callers.Go(func() {
 			for range 50 {
 				lease, err := f.a.TryAcquire(f.ctx, id)

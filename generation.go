@@ -68,11 +68,6 @@ func WithReplica(replica Replica) AcquireOption {
 	}}
 }
 
-// withoutGenerationCheck is for a holder that has no copy, and releases at once.
-func withoutGenerationCheck() AcquireOption {
-	return AcquireOption{func(claim *proposer.Claim) { claim.Replica = proposer.NewGuardReplica() }}
-}
-
 func (l *Lease) askPeer(question proposer.PeerQuestion, ask func(context.Context) (Generation, error)) {
 	ctx, cancel := context.WithTimeout(context.Background(), question.Deadline.Sub(l.client.Now()))
 	defer cancel()
@@ -89,14 +84,6 @@ func (l *Lease) askPeer(question proposer.PeerQuestion, ask func(context.Context
 // PublishGeneration returns nil once a majority of the cell has accepted generation, which this replica must
 // have stored durably. From then on the other replica cannot win, and this one may set its sole-copy flag.
 func (l *Lease) PublishGeneration(ctx context.Context, generation Generation) error {
-	err := l.publishToCell(ctx, generation)
-	if guard := l.getGuard(); guard != nil && err == nil {
-		return guard.publishToCell(ctx, generation) // G6
-	}
-	return err
-}
-
-func (l *Lease) publishToCell(ctx context.Context, generation Generation) error {
 	var result error
 	done := make(chan struct{})
 	err := l.client.submit(transport.ClassRenewal, func(now Instant) {

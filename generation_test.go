@@ -20,37 +20,15 @@ func (f *fixture) advanceAsSoleCopy(previous volease.Generation) volease.Generat
 	return next
 }
 
-func TestAdvanceExcludesStaleReplicaAtNeighbouringStepsOfMove(t *testing.T) {
+func TestAdvanceExcludesStaleReplica(t *testing.T) {
 	f := newParallelFixture(t)
-	steps := f.listMoveSteps()
 	var current volease.Generation
-	for _, step := range []int{0, 1, 0, 1, 2, 1, 2, 3, 2, 3} {
+	for range 3 {
 		stale := current
-		f.id = steps[step]
 		current = f.advanceAsSoleCopy(stale)
 		askPeer := func(context.Context) (volease.Generation, error) { return volease.Generation{}, errors.ErrUnsupported }
-		// The stale replica may be one step behind, or go on through all steps while the other is down.
-		for other := max(0, step-1); other < len(steps); other++ {
-			ctx, cancel := context.WithTimeout(f.ctx, f.LeaseDuration()/4)
-			_, err := f.b.Acquire(ctx, steps[other], volease.WithReplica(volease.Replica{Generation: stale, AskPeer: askPeer}))
-			cancel()
-			if !errors.Is(err, volease.ErrStale) && !errors.Is(err, context.DeadlineExceeded) {
-				t.Fatalf("after an advance at step %d, Acquire of a stale replica at step %d returned %v", step, other, err)
-			}
-		}
+		_, err := f.b.Acquire(f.ctx, f.id, volease.WithReplica(volease.Replica{Generation: stale, AskPeer: askPeer}))
+		f.requireError("Acquire", err, volease.ErrStale)
 	}
 	f.acquire(f.b, volease.WithReplica(volease.Replica{Generation: current}))
-}
-
-func TestMoveOfVolumeWithGenerationsFinishes(t *testing.T) {
-	f := newParallelFixture(t)
-	current := f.advanceAsSoleCopy(volease.Generation{})
-	f.id = f.listMoveSteps()[1]
-	current = f.advanceAsSoleCopy(current)
-	_, err := f.b.MoveVolume(f.ctx, f.id, nil, func(_ context.Context, offered volease.VolumeID) error {
-		f.id = offered
-		current = f.advanceAsSoleCopy(current)
-		return nil
-	})
-	f.requireError("MoveVolume", err, nil)
 }

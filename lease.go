@@ -1,7 +1,6 @@
 package volease
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,8 +20,6 @@ type Lease struct {
 	// Either decided is closed at the grant or the earlier end, or set receives the events.
 	decided chan struct{}
 	set     *LeaseSet
-	// joint is nil unless id is a joint ID.
-	joint *jointLease
 
 	endReason       atomic.Uint32
 	ended           signal
@@ -36,15 +33,12 @@ func (l *Lease) VolumeID() VolumeID { return l.id }
 // it is right after a pause and needs no network or other goroutine. It takes no lock and does not
 // allocate. Call it before acknowledging every write.
 func (l *Lease) IsValid() bool {
-	return l.claim.IsValid(l.client.peekClock()) && (l.joint == nil || l.getGuard().IsValid())
+	return l.claim.IsValid(l.client.peekClock())
 }
 
 // Deadline returns the instant, on the clock of Client.Now, at which the lease ends unless it is
 // renewed. It never decreases.
 func (l *Lease) Deadline() Instant {
-	if guard := l.getGuard(); guard != nil {
-		return min(l.claim.Deadline(), guard.Deadline())
-	}
 	return l.claim.Deadline()
 }
 
@@ -72,7 +66,7 @@ func (l *Lease) Err() error { return errorsByEndReason[l.endReason.Load()] }
 // HasStandby reports whether the cell has told this server that another waits for the lease. It can
 // stay true after that server has crashed; ConfirmStandby asks the server.
 func (l *Lease) HasStandby() bool {
-	return l.claim.HasStandby() || (l.joint != nil && l.getGuard().HasStandby())
+	return l.claim.HasStandby()
 }
 
 // KeepAlive proves that the volume's worker is alive; see WithKeepAliveTimeout.
@@ -150,8 +144,6 @@ func (l *Lease) probeStandby(ctx context.Context, begin func(now Instant, claim 
 	switch {
 	case err != nil:
 		return err
-	case errors.Is(result, proposer.ErrNoStandby) && l.joint != nil:
-		return l.getGuard().probeStandby(ctx, begin) // A standby with the same joint ID waits for the guard.
 	case errors.Is(result, proposer.ErrNoStandby):
 		return ErrNoStandby
 	case result != nil:
@@ -179,9 +171,6 @@ type leaseListener Lease
 
 func (l *leaseListener) OnGranted(Instant, *proposer.Claim) {
 	l.client.loop.EnablePreemption()
-	if l.joint != nil {
-		l.joint.granted.fire()
-	}
 	if l.set != nil {
 		l.set.addEvent((*Lease)(l), nil)
 	} else {
@@ -192,12 +181,6 @@ func (l *leaseListener) OnGranted(Instant, *proposer.Claim) {
 func (l *leaseListener) OnEnded(_ Instant, claim *proposer.Claim, reason proposer.EndReason) {
 	if reason != proposer.EndStopped { // That call is not from the event loop.
 		l.client.loop.EnablePreemption()
-	}
-	if l.joint != nil {
-		if l.joint.isYielding {
-			return
-		}
-		reason = cmp.Or(l.joint.guardEndReason, reason)
 	}
 	lease, wasGranted := (*Lease)(l), claim.Token() != 0
 	l.endReason.Store(uint32(reason))
@@ -214,9 +197,5 @@ func (l *leaseListener) OnEnded(_ Instant, claim *proposer.Claim, reason propose
 
 func (l *leaseListener) OnReleaseComplete(Instant, *proposer.Claim) {
 	l.client.loop.EnablePreemption()
-	if l.joint != nil {
-		l.joint.releaseComplete.fire()
-	} else {
-		l.releaseComplete.fire()
-	}
+	l.releaseComplete.fire()
 }

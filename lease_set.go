@@ -97,12 +97,11 @@ func (s *LeaseSet) add(id VolumeID, isTry bool, options []AcquireOption) error {
 func (s *LeaseSet) Cancel(id VolumeID) {
 	s.mutex.Lock()
 	lease := s.waiting.Find(placement.GetVolumeKey(id))
-	isFound := lease != nil && lease.id == id // A joint ID has the key of one of its parts.
-	if isFound {
+	if lease != nil {
 		s.waiting.Remove(lease)
 	}
 	s.mutex.Unlock()
-	if isFound {
+	if lease != nil {
 		lease.cancel()
 	}
 }
@@ -113,14 +112,11 @@ func (s *LeaseSet) CancelAfterHandover(id VolumeID, timeout time.Duration) {
 	s.mutex.Lock()
 	lease := s.waiting.Find(placement.GetVolumeKey(id))
 	s.mutex.Unlock()
-	if lease == nil || lease.id != id {
+	if lease == nil {
 		return
 	}
 	_ = s.client.submit(transport.ClassAcquisition, func(now Instant) { // Close ends the claim.
 		confirmedAt := s.client.engine.StopConfirming(&lease.claim)
-		if guard := lease.getGuard(); guard != nil {
-			confirmedAt = max(confirmedAt, s.client.engine.StopConfirming(&guard.claim))
-		}
 		if timeLeft := confirmedAt.Add(timeout).Sub(now); confirmedAt != 0 && timeLeft > 0 {
 			time.AfterFunc(timeLeft, lease.cancel)
 		} else {
@@ -135,7 +131,6 @@ func (l *Lease) cancel() {
 
 func (l *Lease) cancelOnLoop(now Instant) {
 	l.client.engine.Cancel(now, &l.claim)
-	l.cancelGuard(now)
 }
 
 // addEvent runs on the event loop.
@@ -185,7 +180,7 @@ func (s *LeaseSet) Next(ctx context.Context) ([]LeaseEvent, error) {
 		case <-s.hasEvents:
 		case <-ctx.Done():
 		case <-stopped:
-			stopped = nil // A request for a joint ID can end later.
+			stopped = nil
 		}
 	}
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // VolumeID is the key of one volume's lease. It holds the volume's name, its home, a random part
-// and a checksum, and stays valid wherever the replicas move; Client.MoveVolume changes the home. It is
-// comparable; String and MarshalText return the form to store.
+// and a checksum, and stays valid wherever the replicas move. It is comparable; String and
+// MarshalText return the form to store.
 type VolumeID = placement.VolumeID
 
 // ParseVolumeID parses the result of VolumeID.String. A volume's bare name is not an ID.

@@ -85,12 +85,7 @@ func (e *Engine) acceptGeneration(now clock.Instant, request, answer *wire.Entry
 	}
 	t := &e.generations
 	stored := t.byKey[request.Key]
-	isGuard := request.Flags.Has(wire.FlagGuard)
-	knownEpoch := request.Epoch
-	if isGuard {
-		knownEpoch = 0 // G6: epochs begin at 1.
-	}
-	if stored.ObserveAcceptance(request.Generation, knownEpoch, request.Kind == wire.KindRenew) {
+	if stored.ObserveAcceptance(request.Generation, request.Epoch, request.Kind == wire.KindRenew) {
 		if t.byKey == nil {
 			t.byKey = map[placement.VolumeKey]storedGeneration{}
 		}
@@ -100,9 +95,6 @@ func (e *Engine) acceptGeneration(now clock.Instant, request, answer *wire.Entry
 		e.waiters.removeStale(e.record.slot, stored.GenerationRecord)
 	}
 	answer.Generation = stored.GetKnown(t.epochs[request.Cell], request.Epoch)
-	if isGuard {
-		answer.Generation = stored.Highest
-	}
 	answer.Cell = request.Cell
 	answer.Epoch = request.Epoch
 }

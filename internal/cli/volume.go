@@ -24,8 +24,8 @@ cluster keeps no list of volumes, and a second call gives a different ID and so 
 	command.Flags().StringArrayVar(&replicaLocations, "replica", nil, "`location` of a replica (default: the configuration's location)")
 	addClusterFlags(command)
 	addNodeFlags(command, "location")
-	group := &cobra.Command{Use: "volume", Short: "Generate and move volume IDs"}
-	group.AddCommand(command, a.newVolumeImportCommand(), a.newVolumeMoveCommand(), a.newVolumeAdvanceCommand())
+	group := &cobra.Command{Use: "volume", Short: "Generate volume IDs"}
+	group.AddCommand(command, a.newVolumeImportCommand())
 	return group
 }
 

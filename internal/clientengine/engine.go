@@ -81,14 +81,10 @@ func New(config Config, now clock.Instant) *Engine {
 }
 
 func (e *Engine) findTerm(key placement.VolumeKey) lookup.Term {
-	switch claim := e.FindHeldClaim(key); {
-	case claim == nil:
-		return nil
-	case claim.Guarded != nil:
-		return guardTerm{claim}
-	default:
+	if claim := e.FindHeldClaim(key); claim != nil {
 		return claim
 	}
+	return nil
 }
 
 // SetKeyring replaces the keys.

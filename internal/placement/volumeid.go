@@ -14,8 +14,8 @@ import (
 	"unicode/utf8"
 )
 
-// VolumeIDVersion is the newest version of the volume ID format. Only joint IDs have version 2.
-const VolumeIDVersion = 2
+// VolumeIDVersion is the version of the volume ID format.
+const VolumeIDVersion = 1
 
 // MaxVolumeNameLength is the limit on a volume's name, in bytes.
 const MaxVolumeNameLength = 255
@@ -32,7 +32,7 @@ const (
 	suffixSize     = 20
 	suffixLength   = suffixSize * 8 / 5
 
-	// MaxVolumeIDLength is the length of the longest ID that is not joint, in bytes.
+	// MaxVolumeIDLength is the length of the longest volume ID, in bytes.
 	MaxVolumeIDLength = len(volumeIDPrefix) + 3*MaxVolumeNameLength + 1 + suffixLength
 )
 
@@ -57,7 +57,7 @@ type VolumeRef struct {
 	Cell CellID
 }
 
-// VolumeID identifies a volume until a Move. IDs are comparable. The text of an ID
+// VolumeID identifies a volume for its whole life. IDs are comparable. The text of an ID
 // consists of ASCII letters, digits, ".", "-" and "_", so it needs no quoting in a shell or
 // a URL. The zero value is not a valid ID.
 type VolumeID struct {
@@ -102,9 +102,6 @@ func (id *VolumeID) UnmarshalText(text []byte) (err error) {
 // ErrInvalidVolumeID.
 func ParseVolumeID(text string) (VolumeID, error) {
 	text = strings.TrimSpace(text)
-	if isJointID(text) {
-		return parseJointID(text)
-	}
 	newError := func(cause string) error { return fmt.Errorf("%w %.100q: %s", ErrInvalidVolumeID, text, cause) }
 	if !strings.HasPrefix(text, volumeIDPrefix) {
 		return VolumeID{}, newError(`an ID starts with "` + volumeIDPrefix + `"; pass the generated ID, not the volume's name`)

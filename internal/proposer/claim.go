@@ -44,8 +44,6 @@ type Claim struct {
 	// that long. The grant counts as a call.
 	KeepAliveTimeout time.Duration
 	Listener         ClaimListener
-	// Guarded, if set, is a claim without which lookups must not name this one.
-	Guarded *Claim
 	// Replica is nil unless the volume uses generations.
 	Replica *Replica
 	// Try ends the claim, instead of waiting as a standby, if the lease cannot be won now.
@@ -86,11 +84,6 @@ func (c *Claim) IsValid(now clock.Instant) bool { return c.deadline.IsValid(now)
 
 // Invalidate makes IsValid false at once, ahead of Proposer.Release.
 func (c *Claim) Invalidate() { c.deadline.Invalidate() }
-
-// isEnding reports whether the claim, or the one that it guards, only waits for its Release or its deadline.
-func (c *Claim) isEnding() bool {
-	return c.deadline.IsInvalidated() || (c.Guarded != nil && c.Guarded.deadline.IsInvalidated())
-}
 
 // MarkFailed makes the acceptors' monitoring count the term's release as an expiry.
 func (c *Claim) MarkFailed() { c.hasFailed.Store(true) }

@@ -40,7 +40,7 @@ func (p *Proposer) Acquire(now clock.Instant, claim *Claim) {
 	hasRival := false
 	for ; *link != nil; link = &(*link).next {
 		claimCount++
-		hasRival = hasRival || !(*link).isEnding()
+		hasRival = hasRival || !(*link).deadline.IsInvalidated()
 	}
 	switch {
 	case hasRival && claim.Try:

@@ -18,7 +18,6 @@ type Replica struct {
 	// asks the other replica for its generation and, outside this call, passes it to Proposer.ObservePeerGeneration (G4).
 	AskPeer func(now clock.Instant, question PeerQuestion)
 
-	isGuard bool
 	// knowing holds the members that have accepted the attempt while knowing a generation, and current those at
 	// which that is no lower than the replica's.
 	knowing, current paxoslease.MemberSet
@@ -31,10 +30,6 @@ type Replica struct {
 	forceAt  clock.Instant
 	surveyed paxoslease.MemberSet
 }
-
-// NewGuardReplica returns the Replica for a lease of a moving volume that does not by itself permit writes. It
-// needs no proof, and only passes the holder's advances to its cell (G6).
-func NewGuardReplica() *Replica { return &Replica{isGuard: true} }
 
 // PeerQuestion identifies the attempt for which Replica.AskPeer was called.
 type PeerQuestion struct {
@@ -77,10 +72,9 @@ func (v *volume) stateGeneration(request *wire.Entry) {
 		return
 	}
 	request.Generation = r.Generation
-	request.Flags |= wire.FlagForced.If(r.IsForced || r.isGuard)
+	request.Flags |= wire.FlagForced.If(r.IsForced)
 	if v.state == stateHolding {
 		request.Kind = wire.KindRenew
-		request.Flags |= wire.FlagGuard.If(r.isGuard)
 	}
 }
 
@@ -134,7 +128,7 @@ func (r *Replica) finishPublication(now clock.Instant, err error) {
 func (p *Proposer) PublishGeneration(now clock.Instant, claim *Claim, generation paxoslease.Generation, onDone func(clock.Instant, error)) {
 	r := claim.Replica
 	switch {
-	case r == nil || (generation.Token != claim.Token() && !r.isGuard) || r.Generation.Exceeds(generation):
+	case r == nil || generation.Token != claim.Token() || r.Generation.Exceeds(generation):
 		onDone(now, ErrInvalidGeneration)
 	case !claim.IsValid(now):
 		onDone(now, ErrNotHeld)
@@ -160,7 +154,7 @@ func (p *Proposer) grantIfEligible(now clock.Instant, v *volume) {
 		r.peerAnswer = paxoslease.Generation{}
 	}
 	switch {
-	case r.isGuard || r.MayReportGrant(now < v.ballot.ComputeSupport(r.knowing), r.peerAnswer):
+	case r.MayReportGrant(now < v.ballot.ComputeSupport(r.knowing), r.peerAnswer):
 		p.becomeHolding(now, v)
 		p.sendGeneration(now, v, v.accepted)
 	case r.question.Counter != v.counter:

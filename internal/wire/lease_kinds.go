@@ -43,8 +43,7 @@ const KindOwnerExited Kind = 63
 const (
 	FlagTry       Flags = 1  // KindPrepare: answer without registering
 	FlagDemoted   Flags = 2  // KindPrepare: the sender's last attempt failed (S3)
-	FlagForced    Flags = 4  // KindPrepare, KindPropose: no generation refuses it (G5, G6)
-	FlagGuard     Flags = 8  // KindRenew: the generation refuses lower ones, but does not become known (G6)
+	FlagForced    Flags = 4  // KindPrepare, KindPropose: no generation refuses it (G5)
 	FlagBlocked   Flags = 16 // KindPropose, KindRenew: another member has a record in the way, so report the tombstones (S6)
 	FlagTerm      Flags = 1  // KindRelease, KindForwardRelease, KindTombstone: the holder gave up a running term
 	FlagExpired   Flags = 2  // KindRelease: the term passed its deadline or, with FlagTerm, its application failed

@@ -215,12 +215,6 @@ func TestRemovingGenerationRuleFailsTrace(t *testing.T) {
 			Package: "test/protocol", Tests: "^Test" + m.test + "$",
 		})
 	}
-	for name, edit := range map[string]mutation.Edit{
-		"G6 the other home is not told": {File: "generation.go", Old: "guard != nil && err == nil", New: "false"},
-		"G6 the other home knows":       {File: "internal/acceptor/generations.go", Old: "knownEpoch = 0", New: ""},
-	} {
-		mutants = append(mutants, mutation.Mutant{Name: name, Edits: []mutation.Edit{edit}, Package: ".", Tests: "^TestAdvanceExcludes", ExpectedOutput: "stale replica"})
-	}
 	mutation.Run(t, append(mutants, mutation.Mutant{
 		Name:    "G3 no refusal, in random schedules",
 		Edits:   []mutation.Edit{{File: "internal/paxoslease/generation.go", Old: "!isForced && r.Highest.Exceeds(candidate)", New: "false"}},

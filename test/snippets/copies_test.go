@@ -99,18 +99,3 @@ func runTestingSnippet(t *testing.T) (*volease.Client, *volease.Client, volease.
 	id := cluster.GenerateVolumeID("vol-1")
 	return primary, standby, id
 }
-
-func runMoveSnippet(ctx context.Context, client *volease.Client, id volease.VolumeID, newLocations []string,
-	replicasAndVMHosts []*offerReceiver,
-) (volease.VolumeID, error) {
-	newID, err := client.MoveVolume(ctx, id, newLocations, // such as a/p1/r1 and a/p1/r4
-		func(ctx context.Context, offered volease.VolumeID) error {
-			for _, host := range replicasAndVMHosts { // always in this order
-				if err := host.OfferVolumeID(ctx, offered); err != nil { // your own RPC
-					return err
-				}
-			}
-			return nil
-		})
-	return newID, err
-}

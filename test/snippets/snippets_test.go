@@ -152,24 +152,12 @@ func TestLeaseSetSnippetRepeatsOnlyExpiredLeases(t *testing.T) {
 	}
 }
 
-// offerReceiver is a replica or VM host that holds no lease.
-type offerReceiver struct{ stored volease.VolumeID }
-
-func (r *offerReceiver) OfferVolumeID(_ context.Context, offered volease.VolumeID) (err error) {
-	r.stored, err = volease.AdvanceVolumeID(r.stored, offered)
-	return err
-}
-
-func TestTestingAndMoveSnippetsRun(t *testing.T) {
+func TestTestingSnippetRuns(t *testing.T) {
 	t.Parallel()
 	primary, standby, id := runTestingSnippet(t)
 	lease, err := primary.Acquire(t.Context(), id)
 	requireError(t, err, nil)
 	requireError(t, lease.Release(t.Context()), nil)
-	host := &offerReceiver{stored: id}
-	newID, err := runMoveSnippet(t.Context(), standby, id, []string{"a/p0/r1", "a/p0/r4"}, []*offerReceiver{host})
+	_, err = standby.Acquire(t.Context(), id)
 	requireError(t, err, nil)
-	if host.stored != newID {
-		t.Errorf("the host has stored %s, expected %s", host.stored, newID)
-	}
 }
