@@ -64,7 +64,7 @@ func (s *mapSource) reloadMapFile(ctx context.Context) {
 		s.client.config.Logger.Warn("map_file is unusable; keeping the current map", "error", err)
 		return
 	}
-	s.adoptMap(ctx, clusterMap)
+	_ = s.adoptMap(ctx, clusterMap) // It logs its error.
 }
 
 func (s *mapSource) reloadSeeds() {

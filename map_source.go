@@ -191,7 +191,7 @@ func (s *mapSource) update(ctx context.Context, addresses []string) error {
 	clusterMap, err := s.fetch(fetchContext, addresses)
 	switch {
 	case err == nil:
-		s.adoptMap(ctx, clusterMap)
+		return s.adoptMap(ctx, clusterMap)
 	case versionContext.Err() != nil:
 		return errFetchSuperseded
 	case ctx.Err() == nil && !errors.Is(err, control.ErrNoNewerMap):
@@ -200,9 +200,13 @@ func (s *mapSource) update(ctx context.Context, addresses []string) error {
 	return err
 }
 
-// adoptMap replaces the current map if clusterMap is newer.
-func (s *mapSource) adoptMap(ctx context.Context, clusterMap *placement.Map) {
+// adoptMap replaces the current map if clusterMap is newer. It logs and returns the error for a map of another chain (C1).
+func (s *mapSource) adoptMap(ctx context.Context, clusterMap *placement.Map) error {
 	c := s.client
+	if err := placement.CheckSameChain(s.getMap(), clusterMap); err != nil {
+		c.config.Logger.Error("cluster map refused; keeping the current map", "error", err)
+		return err
+	}
 	// The engine must know a cell before any call can resolve an ID to it.
 	_ = c.runOnLoop(ctx, transport.ClassRenewal, func(now Instant) { // It fails only after Close.
 		if clusterMap.Version > s.getMap().Version {
@@ -213,6 +217,7 @@ func (s *mapSource) adoptMap(ctx context.Context, clusterMap *placement.Map) {
 			c.config.Logger.Info("adopted a new cluster map", "version", clusterMap.Version)
 		}
 	})
+	return nil
 }
 
 func (s *mapSource) beginVersion() {

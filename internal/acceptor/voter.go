@@ -1,8 +1,6 @@
 package acceptor
 
 import (
-	"math"
-
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -46,7 +44,7 @@ func (v *voter) getCell(id placement.CellID) cellState {
 }
 
 func (v *voter) mayVote(now clock.Instant, cell placement.CellID) bool {
-	return v.findRefusal(now, cell, math.MaxUint64) == 0
+	return v.findRefusal(now, cell, v.getCell(cell).epoch) == 0
 }
 
 // findRefusal returns why the acceptor casts no vote for the given configuration of cell, or 0.
@@ -56,6 +54,8 @@ func (v *voter) findRefusal(now clock.Instant, cell placement.CellID, epoch uint
 		return wire.RefusalSuperseded // C2
 	case v.gate.ComputeWaitLeft(now) > 0:
 		return wire.RefusalRestartWait // R3
+	case epoch > state.epoch:
+		return wire.RefusalNotVoting // C1: only the sender may have that version.
 	case !state.canVote:
 		return wire.RefusalNotVoting // C4
 	default:

@@ -52,8 +52,10 @@ func (b backend) GetRecord(ctx context.Context, id placement.VolumeID) (control.
 }
 
 func (b backend) CompareVersions(peer control.Versions) control.Versions {
-	b.node.requestMap(mapHint{version: peer.MapVersion, peer: peer.ID})
-	return b.node.getVersions()
+	b.node.requestMap(mapHint{version: peer.MapVersion, address: peer.Address})
+	own := b.node.getVersions()
+	own.IsForked = b.node.contradictsPeer(peer)
+	return own
 }
 
 func (b backend) AcceptPush(m control.SignedMap) error {

@@ -90,15 +90,17 @@ func selectNextPeer(pending []placement.MemberID, schedules map[placement.Member
 // compareVersions asks one peer, and returns the longest pause before it is asked again.
 func (n *Node) compareVersions(peer placement.Acceptor) time.Duration {
 	versions, err := n.newClient().CompareVersions(n.ctx, peer, n.getVersions())
-	if err != nil {
-		n.logger.Debug("versions not compared", "peer", peer.Name, "error", err)
+	isForked := versions.IsForked || n.contradictsPeer(versions)
+	n.recordFork(peer, isForked)
+	if err != nil || isForked {
+		n.logger.Debug("versions not compared", "peer", peer.Name, "forked", isForked, "error", err)
 		return maxUnreachableBackoff
 	}
 	n.logMapError(n.updateMaps(control.SignedMap{}, func(catchUp *reconfig.CatchUp) error {
 		catchUp.ObserveReport(peer.ID, versions.StoredVersion)
 		return nil
 	}))
-	n.requestMap(mapHint{version: versions.MapVersion, peer: peer.ID})
+	n.requestMap(mapHint{version: versions.MapVersion, address: peer.Address})
 	if versions.StoredVersion == 0 {
 		return maxEmptyBackoff
 	}
@@ -107,7 +109,7 @@ func (n *Node) compareVersions(peer placement.Acceptor) time.Duration {
 
 func (n *Node) getVersions() control.Versions {
 	view := n.maps.getView()
-	return control.Versions{ID: n.id, MapVersion: getVersion(view.current.Map), StoredVersion: view.storedVersion}
+	return control.Versions{ID: n.id, Address: n.Address(), MapVersion: getVersion(view.current.Map), MapHash: view.currentHash, StoredVersion: view.storedVersion}
 }
 
 func (n *Node) logMapError(err error) {

@@ -25,6 +25,7 @@ type mapState struct {
 type mapView struct {
 	// current is the map that the engine enforces.
 	current       control.SignedMap
+	currentHash   string
 	storedVersion uint64
 	storedHash    string
 	// storeError is the failure of the last attempt to store a map, or empty.
@@ -47,8 +48,12 @@ func (s *mapState) initialize(self placement.MemberID, stored control.SignedMap,
 func (s *mapState) getView() *mapView { return s.view.Load() }
 
 func (v *mapView) setStored(m *placement.Map) {
+	v.storedVersion, v.storedHash = m.Version, formatHash(m)
+}
+
+func formatHash(m *placement.Map) string {
 	hash := m.ComputeHash()
-	v.storedVersion, v.storedHash = m.Version, hex.EncodeToString(hash[:])
+	return hex.EncodeToString(hash[:])
 }
 
 func (n *Node) observeInitialMaps(stored control.SignedMap) error {
@@ -81,8 +86,8 @@ func (n *Node) updateMaps(offered control.SignedMap, event func(*reconfig.CatchU
 	}
 	previous := n.maps.getView()
 	view := *previous
-	if catchUp.GetMap() == offered.Map {
-		view.current = offered
+	if offered.Map != nil && catchUp.GetMap() == offered.Map {
+		view.current, view.currentHash = offered, formatHash(offered.Map)
 	}
 	view.isPushed, view.pendingPeers = catchUp.IsPushed(), catchUp.ListPendingPeers()
 	view.cellCount, view.votingCells = catchUp.CountCells(), catchUp.ListVotingCells()

@@ -54,6 +54,8 @@ type Node struct {
 	hintWake chan struct{}
 	// catchUpWake is signalled after every change of maps.
 	catchUpWake chan struct{}
+	// forkedPeers maps the ID of each acceptor in control.Status.ForkedPeers to its name.
+	forkedPeers sync.Map
 	// censusSlot is full during GetCensus.
 	censusSlot chan struct{}
 
@@ -108,6 +110,7 @@ func Start(config Config) (*Node, error) {
 	n.goroutines.Go(func() { n.cancel(control.Serve(n.server, n.listener)) })
 	n.goroutines.Go(n.runCatchUp)
 	n.goroutines.Go(n.runMapRefresh)
+	n.goroutines.Go(n.runAnnouncements)
 	if config.KeyringFile != "" {
 		n.goroutines.Go(n.watchKeyring)
 	}

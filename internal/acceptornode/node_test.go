@@ -192,9 +192,10 @@ func TestRestartWaitsAgainAndWritesNothing(t *testing.T) {
 	}
 }
 
-func TestStoredMapNeedsMajorityIncludingItself(t *testing.T) {
+func TestProvisionalMapNeedsMajorityIncludingItself(t *testing.T) {
 	c := startActiveCluster(t)
 	c.stopNodes(2, 3, 4)
+	requireNoError(t, c.nodes[0].directory.markProvisional())
 	node := c.restartNode(0)
 	waitForPendingPeers(t, node, 3)
 	requireState(t, node, control.StateCatchingUp)

@@ -3,11 +3,11 @@ package acceptornode
 import (
 	"errors"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/control"
-	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
 const (
@@ -23,10 +23,10 @@ const (
 	maxFetchAddresses = 16
 )
 
-// mapHint says that a map version exists. peer has it, unless peer is 0.
+// mapHint says that a map version exists. The acceptor at address has it, if address is valid.
 type mapHint struct {
 	version uint64
-	peer    placement.MemberID
+	address netip.AddrPort
 }
 
 // requestMap asks for a fetch if hint names a newer map. It does not block.
@@ -39,7 +39,7 @@ func (n *Node) requestMap(hint mapHint) {
 		if pending != nil && pending.version >= hint.version {
 			return
 		}
-		if n.pendingHint.CompareAndSwap(pending, &mapHint{version: hint.version, peer: hint.peer}) {
+		if n.pendingHint.CompareAndSwap(pending, &mapHint{version: hint.version, address: hint.address}) {
 			break
 		}
 	}
@@ -51,8 +51,12 @@ func (n *Node) requestMap(hint mapHint) {
 
 // runMapRefresh fetches the first map from the seeds, and later ones from peers.
 func (n *Node) runMapRefresh() {
+	if n.GetMap() != nil {
+		// The state directory may be older than its peers' maps. The restart wait leaves the time to learn that.
+		_ = n.fetchMap(n.listFetchAddresses(netip.AddrPort{}, maxFetchAddresses))
+	}
 	for addressCount := maxFetchAddresses; n.GetMap() == nil; {
-		err := n.fetchMap(n.listFetchAddresses(0, addressCount))
+		err := n.fetchMap(n.listFetchAddresses(netip.AddrPort{}, addressCount))
 		if err == nil {
 			break
 		}
@@ -73,7 +77,7 @@ func (n *Node) runMapRefresh() {
 				n.followHint(*hint)
 			}
 		case <-time.After(refreshInterval/2 + rand.N(refreshInterval)):
-			_ = n.fetchMap(n.listFetchAddresses(0, 1)) // usually there is no newer map
+			_ = n.fetchMap(n.listFetchAddresses(netip.AddrPort{}, 1)) // usually there is no newer map
 			n.retryStoreMap()
 		}
 	}
@@ -81,7 +85,7 @@ func (n *Node) runMapRefresh() {
 
 func (n *Node) followHint(hint mapHint) {
 	for attempt := 0; attempt < hintAttemptCount && hint.version > getVersion(n.GetMap()); attempt++ {
-		if n.fetchMap(n.listFetchAddresses(hint.peer, maxFetchAddresses)) != nil && !n.sleep(hintRetryInterval) {
+		if n.fetchMap(n.listFetchAddresses(hint.address, maxFetchAddresses)) != nil && !n.sleep(hintRetryInterval) {
 			return
 		}
 	}
@@ -111,23 +115,17 @@ func (n *Node) sleep(duration time.Duration) bool {
 
 // listFetchAddresses returns up to limit addresses: preferred, then a random sample of the
 // members of the acceptor's own cells alternating with one of all acceptors and seeds.
-func (n *Node) listFetchAddresses(preferred placement.MemberID, limit int) []string {
+func (n *Node) listFetchAddresses(preferred netip.AddrPort, limit int) []string {
 	var addresses, peers []string
 	others := slices.Clone(n.config.Seeds)
+	if preferred.IsValid() {
+		addresses = append(addresses, preferred.String())
+	}
 	if m := n.GetMap(); m != nil {
-		isPeer := map[placement.MemberID]bool{}
-		for _, cell := range m.Cells {
-			if cell.HasMember(n.id) {
-				for _, member := range slices.Concat(cell.Members, cell.NextMembers) {
-					isPeer[member] = true
-				}
-			}
-		}
+		isPeer := n.findPeers(m)
 		for _, member := range m.Acceptors {
 			switch address := member.Address.String(); {
-			case member.ID == n.id:
-			case member.ID == preferred:
-				addresses = append(addresses, address)
+			case member.ID == n.id || member.Address == preferred:
 			case isPeer[member.ID]:
 				peers = append(peers, address)
 			default:

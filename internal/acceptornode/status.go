@@ -44,6 +44,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	status := control.Status{
 		ID: n.id, Name: n.config.Name, Address: n.Address(), Incarnation: n.incarnation,
 		MapVersion: getVersion(view.current.Map), StoredVersion: view.storedVersion, StoredHash: view.storedHash, StoreError: view.storeError,
+		MapHash: view.currentHash, ForkedPeers: n.listForkedPeers(),
 		IsPushed: view.isPushed, CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
 		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime,
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,

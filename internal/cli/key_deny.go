@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
 
 func (a *application) newDenyListCommands() []*cobra.Command {
@@ -44,9 +46,11 @@ func (a *application) runDenyListEdit(command *cobra.Command, names []string, is
 		return err
 	}
 	defer session.Store.Close()
-	result, err := session.SetServersDenied(command.Context(), names, isDenied)
+	result, err := session.runProcedure(command.Context(), shortProcedureTimeout, func(ctx context.Context) (reconfig.Result, error) {
+		return session.SetServersDenied(ctx, names, isDenied)
+	})
 	if err != nil {
-		return explainMapError(err)
+		return err
 	}
 	if len(result.Lagging) > 0 {
 		return &exitError{code: exitFailure, err: a.printMapResult(command, session, result, "The deny list is committed, but the push is incomplete")}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/config"
+	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/mapstore"
 	"github.com/jinhae-cloud/volease/internal/operator"
@@ -52,6 +54,8 @@ func (a *application) openMapSession(command *cobra.Command) (*mapSession, error
 	session.OnProgress, session.OnAcceptorError = session.progress.printProgress, session.progress.recordError
 	session.KeyringFile = settings.KeyringFile
 	session.SigningKeyFile = settings.SigningKeyFile
+	session.MapFile, session.Seeds, session.ChecksLeasePaths = settings.MapFile, settings.Acceptors, true
+	session.IsStoreCurrent, _ = command.Flags().GetBool(storeIsCurrentFlag) // Most commands lack the flag.
 	if session.Keyring, err = keyring.Load(settings.KeyringFile); err != nil {
 		return nil, err
 	}
@@ -79,27 +83,26 @@ func loadTopology(settings config.Node, arguments []string) (placement.Topology,
 	return placement.LoadTopologyChange(path)
 }
 
-func (a *application) newMapAbortCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "abort",
-		Short: "Return the cells of an unfinished change to their old members",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			session, err := a.openMapSession(command)
-			if err != nil {
-				return err
-			}
-			defer session.Store.Close()
-			result, err := session.Abort(command.Context())
-			if err != nil {
-				return explainMapError(err)
-			}
-			if result.IsChanged {
-				return a.printMapResult(command, session, result, "The change is aborted")
-			}
-			return a.printMapResult(command, session, result, "No change is in progress")
-		},
+// storeIsCurrentFlag sets operator.Operator.IsStoreCurrent.
+const storeIsCurrentFlag = "store-is-current"
+
+func addStoreIsCurrentFlag(command *cobra.Command) {
+	command.Flags().Bool(storeIsCurrentFlag, false, "state that the map store has the cluster's newest version, if too few acceptors can confirm that")
+	markFlagExplicit(command, storeIsCurrentFlag)
+}
+
+// shortProcedureTimeout limits the commands that commit a version and move no cell.
+const shortProcedureTimeout = time.Minute
+
+// runProcedure runs procedure for at most timeout, and adds the operator's next step to its error.
+func (s *mapSession) runProcedure(ctx context.Context, timeout time.Duration, procedure func(context.Context) (reconfig.Result, error)) (reconfig.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	result, err := procedure(ctx)
+	if err != nil && ctx.Err() != nil {
+		return result, s.progress.explainInterruption(err)
 	}
+	return result, explainMapError(err)
 }
 
 func (a *application) newMapPushCommand() *cobra.Command {
@@ -109,8 +112,8 @@ func (a *application) newMapPushCommand() *cobra.Command {
 		Use:   "push",
 		Short: "Give the stored map to every acceptor",
 		Long: `Gives the newest map in the map store to every acceptor. A new cluster needs this once, and so
-does a cell in which too many state directories were wiped. It is always safe. The exit code is 1
-if an acceptor has not confirmed the map.
+does a cell in which too many state directories were wiped. It does not start an interrupted
+change whose new members cannot vote. The exit code is 1 if an acceptor has not confirmed the map.
 
 With --follow it pushes every second until it is interrupted, so that wiped acceptors vote again
 without an operator. Leases do not depend on that process.`,
@@ -124,7 +127,9 @@ without an operator. Leases do not depend on that process.`,
 	}
 	command.Flags().DurationVar(&wait, "wait", 0, "keep pushing for up to this `duration` until every acceptor has confirmed")
 	command.Flags().BoolVar(&isFollowing, "follow", false, "keep running, and push to every acceptor that restarts")
+	addStoreIsCurrentFlag(command)
 	command.MarkFlagsMutuallyExclusive("wait", "follow")
+	command.MarkFlagsMutuallyExclusive(storeIsCurrentFlag, "follow")
 	return command
 }
 
@@ -159,6 +164,7 @@ func (a *application) newMapExportCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "export FILE",
 		Short: "Write the newest signed map to a file, for the map_file setting",
+		Long:  "Writes the newest map in the map store. It fails unless a majority of each cell that last changed has stored that map.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			session, err := a.openMapSession(command)
@@ -166,14 +172,14 @@ func (a *application) newMapExportCommand() *cobra.Command {
 				return err
 			}
 			defer session.Store.Close()
-			m, err := session.LoadMap(command.Context())
-			if err != nil {
-				return err
-			}
 			if err := session.checkExportTarget(arguments[0]); err != nil {
 				return err
 			}
-			if err := atomicfile.Write(arguments[0], placement.SignMap(m, session.SigningKey), 0o644); err != nil {
+			m, err := session.LoadPublished(command.Context())
+			if err != nil {
+				return explainMapError(err)
+			}
+			if err := atomicfile.WriteShared(arguments[0], placement.SignMap(m, session.SigningKey), 0o644); err != nil {
 				return err
 			}
 			return a.printResult(command, map[string]uint64{"version": m.Version}, func(table io.Writer) {
@@ -213,7 +219,7 @@ type mapResult struct {
 func (a *application) printMapResult(command *cobra.Command, session *mapSession, result reconfig.Result, summary string) error {
 	output := mapResult{
 		Version: result.Map.Version, IsChanged: result.IsChanged, AcceptorCount: len(result.Map.Acceptors),
-		JointCellCount: len(reconfig.ListJointCells(result.Map)), Lagging: []string{}, Retired: listAcceptorNames(result.Retired),
+		JointCellCount: len(reconfig.ListJointCells(result.Map)), Lagging: []string{}, Retired: listRetiredSelectors(result.Retired, result.Map),
 	}
 	for _, blocker := range result.Lagging {
 		output.Lagging = append(output.Lagging, blocker.Acceptor.Name)
@@ -230,6 +236,17 @@ func (a *application) printMapResult(command *cobra.Command, session *mapSession
 	})
 }
 
+// listRetiredSelectors returns the name of each retired acceptor, or its address if an acceptor of m has the same name.
+func listRetiredSelectors(retired []placement.Acceptor, m *placement.Map) []string {
+	selectors, currentNames := listAcceptorNames(retired), listAcceptorNames(m.Acceptors)
+	for index, acceptor := range retired {
+		if slices.Contains(currentNames, acceptor.Name) {
+			selectors[index] = acceptor.Address.String()
+		}
+	}
+	return selectors
+}
+
 func listAcceptorNames(acceptors []placement.Acceptor) []string {
 	names := make([]string, len(acceptors))
 	for index, acceptor := range acceptors {
@@ -240,7 +257,17 @@ func listAcceptorNames(acceptors []placement.Acceptor) []string {
 
 // explainMapError adds the operator's next step to err.
 func explainMapError(err error) error {
+	if stranded, found := errors.AsType[*reconfig.StrandedError](err); found {
+		return fmt.Errorf("%w: %s; keep the old members running, check the firewalls and keys between those servers and the new members, and apply again",
+			err, control.JoinLimited(stranded.Servers))
+	}
 	switch {
+	case errors.Is(err, placement.ErrForkedChain):
+		return fmt.Errorf("%w; follow \"Restoring the map store\" in operations.md", err)
+	case errors.Is(err, operator.ErrUnverifiedStore):
+		return fmt.Errorf("%w. If the cluster has changed since, going on gives volumes two primaries; follow \"Restoring the map store\" in operations.md", err)
+	case errors.Is(err, reconfig.ErrUnpublished):
+		return fmt.Errorf("%w; run \"volease map push\" first", err)
 	case errors.Is(err, reconfig.ErrConflict):
 		return fmt.Errorf("%w; this command has stopped. \"volease map plan\" shows the current state", err)
 	case errors.Is(err, reconfig.ErrLostMajority):

@@ -2,8 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -34,6 +34,7 @@ func (a *application) newMapApplyCommand() *cobra.Command {
 		Use:   "apply [TOPOLOGY]",
 		Short: "Move the cluster to a topology without losing a lease",
 		Long: `Finishes any change in progress, then moves the cells to the topology (default: topology_file).
+It refuses a topology that would revert the change in progress.
 New acceptors must be running. Retired acceptors should keep running until the command ends.
 
 A change needs a majority plus one of each moving cell's old members. If dead acceptors prevent
@@ -50,6 +51,7 @@ directories will be wiped before they run again; if it is false, a volume can ge
 	flags.BoolVar(&options.isForced, "force", false, "also replace the members of cells whose majority is named by --off")
 	flags.BoolVar(&options.isResume, "resume", false, "only finish the change in progress, without reading a topology")
 	flags.DurationVar(&options.timeout, "timeout", defaultApplyTimeout, "`duration` to wait for acceptors, in addition to the restart waits")
+	addStoreIsCurrentFlag(command)
 	markFlagExplicit(command, "off")
 	markFlagExplicit(command, "force")
 	return command
@@ -70,9 +72,9 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 	}
 	defer session.Store.Close()
 	request := reconfig.Request{Force: options.isForced}
+	var topology placement.Topology
 	if !options.isResume {
-		topology, err := loadTopology(session.settings, arguments)
-		if err != nil {
+		if topology, err = loadTopology(session.settings, arguments); err != nil {
 			return err
 		}
 		request.Plan = func(current *placement.Map) (*placement.Map, error) { return planTarget(command, current, topology) }
@@ -82,7 +84,12 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 		return err
 	}
 	var unmatched []string
-	request.Off, unmatched = selectOffAcceptors(head, options.off)
+	request.Off, unmatched = selectOffAcceptors(head, topology, options.off)
+	if !options.isResume {
+		if err := session.checkTopologyKeepsChange(command.Context(), head, topology, request.Off); err != nil {
+			return err
+		}
+	}
 	for _, selector := range unmatched {
 		// Not an error: the same command line must work after the change has removed them.
 		fmt.Fprintf(command.ErrOrStderr(), "warning: --off %q matches no acceptor of map version %d\n", selector, head.Version)
@@ -91,27 +98,58 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 		fmt.Fprintf(command.ErrOrStderr(), "resuming the change of %d cells in version %d\n", count, head.Version)
 	}
 
-	ctx, cancel := context.WithTimeout(command.Context(), options.timeout+maxRestartWaitsPerApply*head.Timing.MaxLeaseDuration)
-	defer cancel()
-	result, err := session.Apply(ctx, request)
+	timeout := options.timeout + maxRestartWaitsPerApply*head.Timing.MaxLeaseDuration
+	result, err := session.runProcedure(command.Context(), timeout, func(ctx context.Context) (reconfig.Result, error) { return session.Apply(ctx, request) })
 	switch {
-	case err != nil && ctx.Err() != nil:
-		return session.progress.explainInterruption(err)
 	case err != nil:
-		return explainMapError(err)
+		return err
+	case result.Map.History.IsChangeAborted && options.isResume && len(result.Retired) > 0:
+		return fmt.Errorf("there is no change to finish, because version %d aborted it; keep its old members running", result.Map.History.ChangeVersion)
 	case result.IsChanged:
 		return a.printMapResult(command, session, result, "The change is complete")
 	}
 	return a.printMapResult(command, session, result, "Nothing to change")
 }
 
-// selectOffAcceptors leaves out the acceptors that are joining, because a replacement may have
-// the name or the location of the acceptor that it replaces.
-func selectOffAcceptors(m *placement.Map, selectors []string) (members []placement.MemberID, unmatched []string) {
+// selectOffAcceptors leaves out the joining acceptors unless topology has dropped them, because a replacement may
+// have the name or the location of the acceptor that it replaces. topology is zero for --resume.
+func selectOffAcceptors(m *placement.Map, topology placement.Topology, selectors []string) (members []placement.MemberID, unmatched []string) {
 	members, unmatched = selectAcceptors(m, selectors)
 	return slices.DeleteFunc(members, func(member placement.MemberID) bool {
-		return !slices.ContainsFunc(m.Cells, func(cell placement.Cell) bool { return slices.Contains(cell.Members, member) })
+		isOldMember := slices.ContainsFunc(m.Cells, func(cell placement.Cell) bool { return slices.Contains(cell.Members, member) })
+		return !isOldMember && (len(topology.Acceptors) == 0 || isInTopology(topology, member))
 	}), unmatched
+}
+
+func isInTopology(topology placement.Topology, member placement.MemberID) bool {
+	return slices.ContainsFunc(topology.Acceptors, func(entry placement.Acceptor) bool {
+		return placement.ComputeMemberID(entry.Name, entry.Address) == member
+	})
+}
+
+// checkTopologyKeepsChange refuses a topology that predates an unfinished change, as that of another admin host may.
+func (s *mapSession) checkTopologyKeepsChange(ctx context.Context, head *placement.Map, topology placement.Topology, off []placement.MemberID) error {
+	joining, leaving, err := reconfig.ListChangingAcceptors(head)
+	if err != nil {
+		return err
+	}
+	isOff := func(acceptor placement.Acceptor) bool { return slices.Contains(off, acceptor.ID) }
+	if slices.ContainsFunc(joining, isOff) {
+		return nil // The operator knows of the change, and has given up its target.
+	}
+	reverted := slices.Concat(
+		slices.DeleteFunc(joining, func(acceptor placement.Acceptor) bool { return isInTopology(topology, acceptor.ID) }),
+		slices.DeleteFunc(leaving, func(acceptor placement.Acceptor) bool { return !isInTopology(topology, acceptor.ID) }))
+	if len(reverted) == 0 {
+		return nil
+	}
+	if len(reconfig.ListJointCells(head)) == 0 {
+		if _, err := s.LoadPublished(ctx); len(off) > 0 || !errors.Is(err, reconfig.ErrUnpublished) {
+			return nil // The change has ended, and Apply reports any other error.
+		}
+	}
+	return newUsageError("the topology would revert the unfinished change of version %d for %s; use the topology of that change, or end it first with \"volease map apply --resume\"",
+		head.Version, control.JoinLimited(listAcceptorNames(reverted)))
 }
 
 func planTarget(command *cobra.Command, current *placement.Map, topology placement.Topology) (*placement.Map, error) {
@@ -121,75 +159,4 @@ func planTarget(command *cobra.Command, current *placement.Map, topology placeme
 	}
 	printWarnings(command, warnings)
 	return target, nil
-}
-
-// progressPrinter prints each distinct step of a procedure once.
-type progressPrinter struct {
-	output   io.Writer
-	last     reconfig.Progress
-	lastText string
-	// causes holds the latest error of each acceptor that a call failed for.
-	causes map[placement.MemberID]error
-}
-
-func newProgressPrinter(output io.Writer) *progressPrinter {
-	return &progressPrinter{output: output, causes: map[placement.MemberID]error{}}
-}
-
-func (p *progressPrinter) recordError(acceptor placement.Acceptor, err error) {
-	p.causes[acceptor.ID] = err
-}
-
-func (p *progressPrinter) printProgress(progress reconfig.Progress) {
-	p.last = progress
-	text := fmt.Sprintf("%s: ", progress.Step)
-	switch progress.Step {
-	case reconfig.StepPrepare, reconfig.StepConfirm:
-		text += fmt.Sprintf("%d cells wait for %d new or remaining members", progress.CellCount, len(progress.Blockers))
-	case reconfig.StepJoint:
-		text += fmt.Sprintf("committed version %d, in which %d cells need both member sets", progress.Version, progress.CellCount)
-	case reconfig.StepBarrier:
-		text += fmt.Sprintf("%d cells wait for %d old members to store version %d", progress.CellCount, len(progress.Blockers), progress.Version)
-	case reconfig.StepWait:
-		text += fmt.Sprintf("the old members have stored version %d; waiting %v for older leases to expire", progress.Version, progress.Duration)
-	case reconfig.StepPublish:
-		text += fmt.Sprintf("pushing version %d", progress.Version)
-	}
-	if text == p.lastText {
-		return
-	}
-	p.lastText = text
-	fmt.Fprintln(p.output, text)
-	for _, blocker := range progress.Blockers[:min(len(progress.Blockers), control.MaxListedCount)] {
-		fmt.Fprintf(p.output, "  %s\n", p.describeBlocker(blocker))
-	}
-}
-
-func (p *progressPrinter) describeBlocker(blocker reconfig.Blocker) string {
-	text := fmt.Sprintf("%s at %v: %s", blocker.Acceptor.Name, blocker.Acceptor.Address, blocker.Reason)
-	if cause := p.causes[blocker.Acceptor.ID]; cause != nil && (blocker.Reason == reconfig.ReasonUnreachable || blocker.Reason == reconfig.ReasonNotStored) {
-		text += fmt.Sprintf(" (%v)", cause)
-	}
-	return text
-}
-
-// explainInterruption describes the state that a timeout or a signal left behind.
-func (p *progressPrinter) explainInterruption(err error) error {
-	names := make([]string, len(p.last.Blockers))
-	for index, blocker := range p.last.Blockers {
-		names[index] = blocker.Acceptor.Name
-	}
-	switch p.last.Step {
-	case reconfig.StepPrepare:
-		return fmt.Errorf("stopped while waiting for %s: %w; start them, or correct their names and addresses in the topology, and apply again",
-			control.JoinLimited(names), err)
-	case reconfig.StepBarrier:
-		return fmt.Errorf("stopped while waiting for %s: %w; apply again when they are back, or with --off if they are off for good, or run \"volease map abort\"",
-			control.JoinLimited(names), err)
-	case reconfig.StepConfirm:
-		return fmt.Errorf("stopped while waiting for %s: %w; their cells have no majority until they are back or you run \"volease map abort\"",
-			control.JoinLimited(names), err)
-	default:
-		return fmt.Errorf("stopped: %w; apply again to resume, or run \"volease map abort\"", err)
-	}
 }

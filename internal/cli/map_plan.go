@@ -82,7 +82,7 @@ func comparePlan(current, target *placement.Map) planResult {
 	result := planResult{
 		HasChanges: !reconfig.IsTargetReached(current, target), CellCount: len(current.Cells), MovedCellCount: len(cells),
 		Added:        listAcceptorNames(reconfig.ListAbsentAcceptors(target.Acceptors, current)),
-		Retired:      listAcceptorNames(reconfig.ListAbsentAcceptors(current.Acceptors, target)),
+		Retired:      listRetiredSelectors(reconfig.ListAbsentAcceptors(current.Acceptors, target), target),
 		OtherChanges: describeOtherChanges(current, target),
 		Cells:        []plannedCell{}, Warnings: target.ListWarnings(),
 	}

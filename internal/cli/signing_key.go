@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
 
 func (a *application) newSigningKeyCommand() *cobra.Command {
@@ -66,9 +68,11 @@ func (a *application) runSigningKeyUse(command *cobra.Command, _ []string) error
 	if err != nil {
 		return newUsageError("cluster_public_key: %w", err)
 	}
-	result, err := session.ReplaceSigningKey(command.Context(), trusted)
+	result, err := session.runProcedure(command.Context(), shortProcedureTimeout, func(ctx context.Context) (reconfig.Result, error) {
+		return session.ReplaceSigningKey(ctx, trusted)
+	})
 	if err != nil {
-		return explainMapError(err)
+		return err
 	}
 	if len(result.Lagging) > 0 {
 		return &exitError{code: exitFailure, err: a.printMapResult(command, session, result, "The map is signed, but the push is incomplete")}

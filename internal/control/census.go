@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -70,9 +71,7 @@ func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, erro
 		if status.Err != nil || status.Value.State != StateReady || status.Value.WireFormat != wire.FormatVersion {
 			return nil, nil
 		}
-		return c.send(ctx, call{
-			method: http.MethodGet, address: status.Value.Address.String(), path: censusPath, timeout: documentTimeout, maxResponseSize: maxCensusSize,
-		})
+		return c.requestCensus(ctx, status.Value.Address)
 	})
 	// One goroutine decodes all responses: in an acceptor, hundreds would compete with the event loop.
 	censuses := make([]Result[Census], len(responses))
@@ -81,6 +80,17 @@ func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, erro
 	}
 	survey.AddCensuses(censuses)
 	return survey, ctx.Err()
+}
+
+// GetCensus returns the census of member.
+func (c Client) GetCensus(ctx context.Context, member placement.Acceptor) (Census, error) {
+	body, err := c.requestCensus(ctx, member.Address)
+	result := decodeCensus(Result[[]byte]{body, err})
+	return result.Value, result.Err
+}
+
+func (c Client) requestCensus(ctx context.Context, address netip.AddrPort) ([]byte, error) {
+	return c.send(ctx, call{method: http.MethodGet, address: address.String(), path: censusPath, timeout: documentTimeout, maxResponseSize: maxCensusSize})
 }
 
 func decodeCensus(response Result[[]byte]) Result[Census] {

@@ -59,6 +59,10 @@ type Status struct {
 	State       State              `json:"state"`
 	// MapVersion is the version that the acceptor enforces, or 0.
 	MapVersion uint64 `json:"map_version"`
+	// MapHash is the hash of that map, in hexadecimal.
+	MapHash string `json:"map_hash,omitempty"`
+	// ForkedPeers are the acceptors whose map, in the last comparison, was from another chain (C1).
+	ForkedPeers []string `json:"forked_peers,omitempty"`
 	// StoredVersion is the version in its state directory, or 0. It is at most MapVersion.
 	StoredVersion uint64 `json:"stored_version"`
 	// StoredHash is the hash of the stored map, in hexadecimal.
@@ -94,10 +98,10 @@ type Status struct {
 
 // IsHealthy reports whether the acceptor is ready and has no failure that needs an operator.
 func (s Status) IsHealthy() bool {
-	return s.State == StateReady && s.StoreError == "" && len(s.CutOffServers) == 0
+	return s.State == StateReady && s.StoreError == "" && len(s.CutOffServers) == 0 && len(s.ForkedPeers) == 0
 }
 
-// Describe returns the state, what the acceptor is waiting for, StoreError and CutOffServers.
+// Describe returns the state, what the acceptor is waiting for, StoreError, CutOffServers and ForkedPeers.
 func (s Status) Describe() string {
 	description := s.describeState()
 	if s.StoreError != "" {
@@ -105,6 +109,9 @@ func (s Status) Describe() string {
 	}
 	if len(s.CutOffServers) > 0 {
 		description += ", but gets no renewals from " + JoinLimited(s.CutOffServers) + "; check the firewalls"
+	}
+	if len(s.ForkedPeers) > 0 {
+		description += ", but its map is not from one chain with that of " + JoinLimited(s.ForkedPeers) + "; volumes can have two primaries"
 	}
 	return description
 }
@@ -152,6 +159,11 @@ type Versions struct {
 	ID            placement.MemberID `json:"id,string"`
 	MapVersion    uint64             `json:"map_version"`
 	StoredVersion uint64             `json:"stored_version"`
+	MapHash       string             `json:"map_hash,omitempty"`
+	// Address is where the sender serves its map.
+	Address netip.AddrPort `json:"address,omitzero"`
+	// IsForked is set in an answer if the map of the request is not in the chain of the answering acceptor.
+	IsForked bool `json:"forked,omitempty"`
 }
 
 // FloorReport is what an acceptor contributes to a peer's floor of fencing tokens.

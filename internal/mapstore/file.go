@@ -48,7 +48,12 @@ func (f *File) Swap(ctx context.Context, previous, next []byte) error {
 	if !bytes.Equal(current, previous) {
 		return ErrConflict
 	}
-	return atomicfile.Write(f.path, next, 0o644)
+	err = atomicfile.WriteShared(f.path, next, 0o644)
+	// The first version may be copied to the admin host before any acceptor runs.
+	if err != nil || previous == nil {
+		return err
+	}
+	return f.writeIdentity()
 }
 
 // Close implements Store.

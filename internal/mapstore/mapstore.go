@@ -26,6 +26,10 @@ type Store interface {
 	// Swap stores next if the store holds previous, or is empty and previous is nil.
 	// Otherwise it returns ErrConflict. After any other error the outcome is unknown.
 	Swap(ctx context.Context, previous, next []byte) error
+	// GetOrigin tells whether the store was copied or restored since the last commit or MarkOriginal.
+	GetOrigin(ctx context.Context) (Origin, error)
+	// MarkOriginal records that the acceptors have confirmed the store's content.
+	MarkOriginal(ctx context.Context) error
 	Close() error
 }
 

@@ -1,10 +1,12 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -21,12 +23,20 @@ type environment struct {
 	ctx    context.Context
 	client control.Client
 	// head is the version that was last loaded or committed.
-	head control.SignedMap
+	head         control.SignedMap
+	hasCommitted bool
+	// storedVersions has the stored version in each acceptor's last answer.
+	storedVersions map[placement.MemberID]uint64
+	// probesUDP makes QueryAcceptors probe the UDP ports. hasUDPPath is set once some acceptor has passed that.
+	probesUDP, hasUDPPath bool
 }
 
 func (o Operator) newEnvironment(ctx context.Context) *environment {
 	publicKey := placement.DerivePublicKey(o.SigningKey)
-	return &environment{Operator: o, ctx: ctx, client: control.Client{Keyring: o.Keyring, PublicKey: publicKey, DialContext: o.DialContext}}
+	return &environment{
+		Operator: o, ctx: ctx, storedVersions: map[placement.MemberID]uint64{},
+		client: control.Client{Keyring: o.Keyring, PublicKey: publicKey, DialContext: o.DialContext},
+	}
 }
 
 // reloadSigningKey keeps the present key if SigningKeyFile is unset or cannot be read.
@@ -38,28 +48,45 @@ func (e *environment) reloadSigningKey() {
 	}
 }
 
-func (e *environment) LoadMap() (*placement.Map, error) {
+func (e *environment) readStore() (control.SignedMap, error) {
 	document, err := e.Store.Load(e.ctx)
 	if err != nil {
-		return nil, err
+		return control.SignedMap{}, err
 	}
 	m, err := placement.VerifyMap(document, e.client.PublicKey)
 	if err != nil {
-		return nil, fmt.Errorf("verify the map store's map with the signing key: %w", err)
+		return control.SignedMap{}, fmt.Errorf("verify the map store's map with the signing key: %w", err)
 	}
 	if m.ClusterID != e.Keyring.ClusterID {
-		return nil, fmt.Errorf("the map store belongs to cluster %v, the keyring to cluster %v", m.ClusterID, e.Keyring.ClusterID)
+		return control.SignedMap{}, fmt.Errorf("the map store belongs to cluster %v, the keyring to cluster %v", m.ClusterID, e.Keyring.ClusterID)
 	}
+	return control.SignedMap{Map: m, Document: document}, nil
+}
+
+func (e *environment) LoadMap() (*placement.Map, error) {
+	stored, err := e.readStore()
+	if err != nil {
+		return nil, err
+	}
+	m := stored.Map
 	// C1: wiped acceptors could not tell that the store was restored from a backup.
 	if e.head.Map != nil && m.Version < e.head.Map.Version {
-		return nil, fmt.Errorf("%w: the map store went back from version %d to %d", reconfig.ErrForkedChain, e.head.Map.Version, m.Version)
+		return nil, fmt.Errorf("%w: the map store went back from version %d to %d", placement.ErrForkedChain, e.head.Map.Version, m.Version)
 	}
-	e.head = control.SignedMap{Map: m, Document: document}
+	if e.head.Map != nil {
+		if err := placement.CheckSameChain(e.head.Map, m); err != nil {
+			return nil, fmt.Errorf("the map store was replaced: %w", err)
+		}
+	}
+	e.head = stored
 	return m, nil
 }
 
 func (e *environment) CommitMap(next *placement.Map) error {
 	if err := placement.ValidateSuccessor(e.head.Map, next); err != nil {
+		return err
+	}
+	if err := e.checkStoreIsCurrent(true); err != nil {
 		return err
 	}
 	document := placement.SignMap(next, e.SigningKey)
@@ -70,7 +97,7 @@ func (e *environment) CommitMap(next *placement.Map) error {
 	if err != nil {
 		return fmt.Errorf("commit version %d: %w", next.Version, err)
 	}
-	e.head = control.SignedMap{Map: next, Document: document}
+	e.head, e.hasCommitted = control.SignedMap{Map: next, Document: document}, true
 	return nil
 }
 
@@ -78,37 +105,48 @@ func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placem
 	if e.KeyringFile != "" {
 		e.client.Keyring = keyring.Reload(e.KeyringFile, e.client.Keyring)
 	}
-	results := control.CallEach(acceptors, func(acceptor placement.Acceptor) (reconfig.Report, error) {
-		status, err := e.client.GetStatus(e.ctx, acceptor)
-		if err != nil {
-			return reconfig.Report{}, err
-		}
-		return convertStatus(status)
-	})
+	getStatus := e.client.GetStatus
+	if e.probesUDP {
+		getStatus = e.client.ProbeStatus
+	}
+	results := control.CallEach(acceptors, func(acceptor placement.Acceptor) (control.Status, error) { return getStatus(e.ctx, acceptor) })
 	if err := context.Cause(e.ctx); err != nil {
 		return nil, err
 	}
+	e.hasUDPPath = e.hasUDPPath || slices.ContainsFunc(results, func(result control.Result[control.Status]) bool {
+		return result.Value.MapVersion > 0 && result.Value.State != control.StateUDPUnreachable
+	})
 	reports := make(map[placement.MemberID]reconfig.Report, len(acceptors))
 	for index, result := range results {
-		if result.Err != nil {
-			e.reportAcceptorError(acceptors[index], result.Err)
-			continue
+		acceptor := acceptors[index]
+		report, err := e.convertStatus(result.Value)
+		e.storedVersions[acceptor.ID] = report.StoredVersion
+		if err = cmp.Or(result.Err, err); err != nil {
+			e.reportAcceptorError(acceptor, err)
 		}
-		reports[acceptors[index].ID] = result.Value
+		if report.RefusesKey = errors.Is(err, control.ErrUnauthenticated); err == nil || report.RefusesKey {
+			reports[acceptor.ID] = report
+		}
 	}
 	return reports, nil
 }
 
-func convertStatus(status control.Status) (reconfig.Report, error) {
+func (e *environment) convertStatus(status control.Status) (reconfig.Report, error) {
 	report := reconfig.Report{
 		Incarnation: status.Incarnation, StoredVersion: status.StoredVersion,
-		IsPushed: status.IsPushed, RestartWaitLeft: status.RestartWaitLeft,
+		IsPushed: status.IsPushed, RestartWaitLeft: status.RestartWaitLeft, PrimaryKeyID: status.PrimaryKeyID, KeyIDs: status.KeyIDs,
+		// A probe says nothing about the servers' path if this host reaches no acceptor on UDP.
+		IsUDPUnreachable: e.hasUDPPath && status.State == control.StateUDPUnreachable,
 	}
-	hash, err := hex.DecodeString(status.StoredHash)
-	if err != nil {
-		return reconfig.Report{}, fmt.Errorf("decode stored_hash: %w", err)
+	storedHash, storedErr := hex.DecodeString(status.StoredHash)
+	mapHash, mapErr := hex.DecodeString(status.MapHash)
+	if err := errors.Join(storedErr, mapErr); err != nil {
+		return reconfig.Report{}, fmt.Errorf("decode stored_hash and map_hash: %w", err)
 	}
-	copy(report.StoredHash[:], hash)
+	copy(report.StoredHash[:], storedHash)
+	if copy(report.MapHash[:], mapHash) > 0 {
+		report.MapVersion = status.MapVersion
+	}
 	return report, nil
 }
 
@@ -119,6 +157,9 @@ func (e *environment) pushHead(targets []reconfig.PushTarget) []control.Result[s
 }
 
 func (e *environment) PushMap(_ *placement.Map, targets []reconfig.PushTarget) error {
+	if err := e.checkStoreIsCurrent(false); err != nil {
+		return err
+	}
 	results := e.pushHead(targets)
 	if err := context.Cause(e.ctx); err != nil {
 		return err

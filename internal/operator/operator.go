@@ -29,6 +29,13 @@ type Operator struct {
 	KeyringFile string
 	// SigningKeyFile is optional. PushContinuously reloads SigningKey from it before each pass.
 	SigningKeyFile string
+	// MapFile and Seeds are optional. A version from either that the store lacks stops a commit (C1).
+	MapFile string
+	Seeds   []string
+	// IsStoreCurrent is the operator's statement that no other store has a later version (C1).
+	IsStoreCurrent bool
+	// ChecksLeasePaths makes Apply probe the acceptors' UDP ports, and abort a change whose new members a holder does not reach (C2).
+	ChecksLeasePaths bool
 	// DialContext is optional.
 	DialContext control.DialFunc
 	// OnProgress is optional.
@@ -53,7 +60,7 @@ func (o Operator) PushToAll(ctx context.Context) (reconfig.Result, error) {
 	environment := o.newEnvironment(ctx)
 	var last reconfig.Result
 	for {
-		result, err := reconfig.Push(environment)
+		result, err := environment.push()
 		if err == nil {
 			if last = result; len(result.Lagging) == 0 {
 				return result, nil
@@ -77,7 +84,7 @@ func (o Operator) PushContinuously(ctx context.Context, onPass func(reconfig.Res
 	environment := o.newEnvironment(ctx)
 	for {
 		environment.reloadSigningKey()
-		result, err := reconfig.Push(environment)
+		result, err := environment.push()
 		if ctx.Err() == nil && !errors.Is(err, reconfig.ErrConflict) {
 			onPass(result, err)
 		}
@@ -89,12 +96,16 @@ func (o Operator) PushContinuously(ctx context.Context, onPass func(reconfig.Res
 
 // Push runs reconfig.Push.
 func (o Operator) Push(ctx context.Context) (reconfig.Result, error) {
-	return reconfig.Push(o.newEnvironment(ctx))
+	return o.newEnvironment(ctx).push()
 }
 
 // Apply runs reconfig.Apply. It waits for acceptors until ctx ends.
 func (o Operator) Apply(ctx context.Context, request reconfig.Request) (reconfig.Result, error) {
-	return reconfig.Apply(o.newEnvironment(ctx), request)
+	e := o.newEnvironment(ctx)
+	if o.ChecksLeasePaths {
+		e.probesUDP, request.ListStrandedServers = true, e.listStrandedServers
+	}
+	return reconfig.Apply(e, request)
 }
 
 // Abort runs reconfig.Abort.
@@ -105,6 +116,11 @@ func (o Operator) Abort(ctx context.Context) (reconfig.Result, error) {
 // SetServersDenied runs reconfig.SetServersDenied.
 func (o Operator) SetServersDenied(ctx context.Context, names []string, isDenied bool) (reconfig.Result, error) {
 	return reconfig.SetServersDenied(o.newEnvironment(ctx), names, isDenied)
+}
+
+// LoadPublished runs reconfig.LoadPublished.
+func (o Operator) LoadPublished(ctx context.Context) (*placement.Map, error) {
+	return reconfig.LoadPublished(o.newEnvironment(ctx))
 }
 
 // LoadMap returns the newest map in the store.

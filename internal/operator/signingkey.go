@@ -18,19 +18,10 @@ func (o Operator) ReplaceSigningKey(ctx context.Context, trusted placement.Clust
 		return reconfig.Result{}, err
 	}
 	_, err := placement.VerifyMap(e.head.Document, placement.DerivePublicKey(o.SigningKey))
-	needsCommit := err != nil
-	if needsCommit {
-		next, err := e.head.Map.DeriveNext(func(*placement.Map) {})
-		if err != nil {
-			return reconfig.Result{}, err
-		}
-		if err := e.CommitMap(next); err != nil {
-			return reconfig.Result{}, err
-		}
+	if err != nil {
+		return reconfig.Recommit(e)
 	}
-	result, err := reconfig.Push(e)
-	result.IsChanged = needsCommit
-	return result, err
+	return e.push()
 }
 
 // checkSigningKeyIsTrusted pushes the stored map to every acceptor that answers. An acceptor
@@ -43,21 +34,20 @@ func (e *environment) checkSigningKeyIsTrusted() error {
 	if _, err := placement.VerifyMap(placement.SignMap(head, e.SigningKey), e.client.PublicKey); err != nil {
 		return fmt.Errorf("%w; add %s to that setting on every node first", err, placement.DerivePublicKey(e.SigningKey))
 	}
-	reports, err := e.QueryAcceptors(head.Acceptors)
+	reports, _, err := reconfig.QueryChain(e, head, head.Acceptors)
 	if err != nil {
 		return err
 	}
 	var targets []reconfig.PushTarget
 	for _, acceptor := range head.Acceptors {
-		if report, found := reports[acceptor.ID]; found {
+		if report, found := reports[acceptor.ID]; found && !report.RefusesKey {
 			targets = append(targets, reconfig.PushTarget{Acceptor: acceptor, Incarnation: report.Incarnation})
 		}
 	}
 	if len(targets) == 0 {
 		return errors.New("no acceptor answers, so none is known to trust the signing key")
 	}
-	// C4: the store is read after the incarnations are known.
-	if _, err := e.LoadMap(); err != nil {
+	if err := e.checkStoreIsCurrent(false); err != nil {
 		return err
 	}
 	for index, result := range e.pushHead(targets) {

@@ -6,12 +6,13 @@ import (
 	"testing"
 )
 
-func TestOnlyADenyListNeedsMapFormatVersion2(t *testing.T) {
+func TestDenyListNeedsMapFormatVersion2(t *testing.T) {
 	m, err := LoadMap(goldenMapFile, testPublicKey)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for index, denied := range [][]string{{"s1", "s2"}, nil} {
+	first := m
+	for _, denied := range [][]string{{"s1", "s2"}, nil} {
 		next, err := m.DeriveNext(func(next *Map) { next.DeniedServers = denied })
 		if err != nil {
 			t.Fatal(err)
@@ -22,15 +23,15 @@ func TestOnlyADenyListNeedsMapFormatVersion2(t *testing.T) {
 			t.Fatal(err)
 		}
 		formatVersion := int(document[len(mapMagic)])
-		if !slices.Equal(m.DeniedServers, denied) || formatVersion != 2-index {
+		if !slices.Equal(m.DeniedServers, denied) || formatVersion != 2 {
 			t.Errorf("deny list %q was decoded as %q from format %d", denied, m.DeniedServers, formatVersion)
 		}
 	}
-	body := append(m.encode(), 0)
+	body := append(first.encode(), 0, 0, 0, 0, 0)
 	body[len(mapMagic)] = 2
 	_, err = VerifyMap(append(body, ed25519.Sign(testSigningKey, body)...), testPublicKey)
 	if err == nil {
-		t.Error("format 2 with an empty deny list is accepted, so one map has two hashes")
+		t.Error("format 2 with an empty deny list and history is accepted, so one map has two hashes")
 	}
 	for _, denied := range [][]string{{"s2", "s1"}, {"s1", "s1"}, {""}} {
 		_, err := m.DeriveNext(func(next *Map) { next.DeniedServers = denied })

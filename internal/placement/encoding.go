@@ -8,14 +8,14 @@ import (
 	"time"
 )
 
-// MapFormatVersion is the newest version of the map encoding, which appends the deny list.
+// MapFormatVersion is the newest version of the map encoding, which appends the deny list and the History.
 const MapFormatVersion = 2
 
-// baseMapFormatVersion encodes every map without a deny list, so that a stored map keeps its hash.
+// baseMapFormatVersion encodes every map without either, so that a stored map keeps its hash.
 const baseMapFormatVersion = 1
 
 func (m *Map) selectFormatVersion() byte {
-	if len(m.DeniedServers) == 0 {
+	if len(m.DeniedServers) == 0 && m.History.isZero() {
 		return baseMapFormatVersion
 	}
 	return MapFormatVersion
@@ -38,10 +38,7 @@ func (m *Map) encode() []byte {
 	}
 	e.writeInt(len(m.Acceptors))
 	for _, acceptor := range m.Acceptors {
-		address, _ := acceptor.Address.MarshalBinary() // never fails
-		for _, field := range []string{acceptor.Name, string(address), acceptor.Location, acceptor.Host} {
-			e.writeString(field)
-		}
+		e.writeAcceptor(acceptor)
 	}
 	podIndexes := make(map[string]int, len(m.Pods))
 	e.writeInt(len(m.Pods))
@@ -68,12 +65,14 @@ func (m *Map) encode() []byte {
 			}
 		}
 	}
-	if len(m.DeniedServers) > 0 {
-		e.writeInt(len(m.DeniedServers))
+	if m.selectFormatVersion() == baseMapFormatVersion {
+		return e.data
 	}
+	e.writeInt(len(m.DeniedServers))
 	for _, name := range m.DeniedServers {
 		e.writeString(name)
 	}
+	e.writeHistory(m.History)
 	return e.data
 }
 
@@ -86,6 +85,13 @@ func (e *encoder) writeInt(value int) { e.writeUint(uint64(value)) }
 func (e *encoder) writeString(value string) {
 	e.writeInt(len(value))
 	e.data = append(e.data, value...)
+}
+
+func (e *encoder) writeAcceptor(acceptor Acceptor) {
+	address, _ := acceptor.Address.MarshalBinary() // never fails
+	for _, field := range []string{acceptor.Name, string(address), acceptor.Location, acceptor.Host} {
+		e.writeString(field)
+	}
 }
 
 // checkMapHeader distinguishes other files and other format versions from damaged maps.
@@ -125,6 +131,7 @@ func decodeMap(data []byte) (*Map, error) {
 	formatVersion := data[len(mapMagic)]
 	if formatVersion > baseMapFormatVersion {
 		m.DeniedServers = readList(d, MaxDeniedServerCount, d.readString)
+		m.History = d.readHistory()
 	}
 	if d.hasFailed || len(d.data) > 0 || formatVersion != m.selectFormatVersion() {
 		return nil, errors.New("map encoding is malformed")

@@ -116,6 +116,7 @@ type Map struct {
 	Cells     []Cell
 	// DeniedServers has the names of the excluded servers, in ascending order.
 	DeniedServers []string
+	History       History
 
 	index mapIndex
 }
@@ -184,8 +185,8 @@ func (m *Map) GetHome(cell CellID) *Home {
 }
 
 // DeriveNext returns the next version of m. edit receives a deep copy that already has the
-// new Version and PreviousHash. DeriveNext then sets the Epoch of every new or changed cell
-// and checks the result with ValidateSuccessor.
+// new Version and PreviousHash. DeriveNext then sets the Epoch of every new or changed cell,
+// extends the History, and checks the result with ValidateSuccessor.
 func (m *Map) DeriveNext(edit func(next *Map)) (*Map, error) {
 	next := &Map{
 		ClusterID:     m.ClusterID,
@@ -197,6 +198,7 @@ func (m *Map) DeriveNext(edit func(next *Map)) (*Map, error) {
 		Homes:         slices.Clone(m.Homes),
 		Cells:         slices.Clone(m.Cells),
 		DeniedServers: slices.Clone(m.DeniedServers),
+		History:       History{ChangeVersion: m.History.ChangeVersion, IsChangeAborted: m.History.IsChangeAborted},
 	}
 	for i := range next.Homes {
 		next.Homes[i].Pods = slices.Clone(next.Homes[i].Pods)
@@ -206,6 +208,7 @@ func (m *Map) DeriveNext(edit func(next *Map)) (*Map, error) {
 		cell.Members, cell.NextMembers = slices.Clone(cell.Members), slices.Clone(cell.NextMembers)
 	}
 	edit(next)
+	next.extendHistory(m)
 	for i := range next.Cells {
 		if i >= len(m.Cells) || !haveEqualMembers(&m.Cells[i], &next.Cells[i]) {
 			next.Cells[i].Epoch = next.Version

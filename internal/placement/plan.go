@@ -51,6 +51,9 @@ func PlanMap(current *Map, topology Topology) (*Map, []Warning, error) {
 	if err := topology.Validate(); err != nil {
 		return nil, nil, err
 	}
+	if err := checkAddressFamilies(current, topology); err != nil {
+		return nil, nil, err
+	}
 	var applyErr error
 	target, err := current.DeriveNext(func(next *Map) {
 		next.Timing = timing.ApplyDefaults()
@@ -60,6 +63,22 @@ func PlanMap(current *Map, topology Topology) (*Map, []Warning, error) {
 		return nil, nil, err
 	}
 	return target, target.ListWarnings(), nil
+}
+
+// checkAddressFamilies refuses an IP version that current does not use, because a running client has bound its
+// sockets for the addresses of the map that it started with.
+func checkAddressFamilies(current *Map, topology Topology) error {
+	isUsed := map[int]bool{}
+	for _, acceptor := range current.Acceptors {
+		isUsed[acceptor.Address.Addr().BitLen()] = true
+	}
+	for _, acceptor := range topology.Acceptors {
+		if !isUsed[acceptor.Address.Addr().BitLen()] {
+			return fmt.Errorf("acceptor %q has the address %v, but no acceptor of map version %d has that IP version, so running servers could not reach it",
+				acceptor.Name, acceptor.Address, current.Version)
+		}
+	}
+	return nil
 }
 
 // applyTopology edits the unsealed map m to fit the valid topology.

@@ -1,16 +1,13 @@
 package reconfig
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
-
-// pollInterval is the pause between two attempts of a step that is waiting for acceptors.
-const pollInterval = 500 * time.Millisecond
 
 // Errors about the operator's statement in Request.Off.
 var (
@@ -28,21 +25,20 @@ type Request struct {
 	Off []placement.MemberID
 	// Force permits the change of a cell whose majority is in Off (C6).
 	Force bool
+	// ListStrandedServers is optional. It returns the servers that hold leases in a cell of joint and have not
+	// renewed any with a majority of its new members. acceptors are those that answer.
+	ListStrandedServers func(joint *placement.Map, acceptors []placement.Acceptor) []string
 }
 
 // Apply finishes the change that is in progress, if any, and then moves the cluster to the
 // target of request.Plan. It waits for acceptors until the environment returns an error.
 func Apply(environment Environment, request Request) (Result, error) {
-	start, err := environment.LoadMap()
+	p, err := startProcedure(environment, request)
 	if err != nil {
 		return Result{}, err
 	}
-	p := &procedure{environment: environment, request: request, head: start}
-	if len(ListJointCells(start)) > 0 {
-		if err := p.completeJointStep(); err != nil {
-			return Result{}, err
-		}
-		if err := p.commit(DeriveFinished(p.head)); err != nil {
+	if len(ListJointCells(p.head)) > 0 {
+		if err := p.endResumedChange(); err != nil {
 			return Result{}, err
 		}
 	}
@@ -51,43 +47,36 @@ func Apply(environment Environment, request Request) (Result, error) {
 			return Result{}, err
 		}
 	}
-	return publishMap(environment, start, p.head)
+	return p.publishChange()
 }
 
 // Abort returns every joint cell to its old members. It needs no barrier, because every
 // lease of the joint configuration has a majority of the old members as well.
 func Abort(environment Environment) (Result, error) {
-	start, err := environment.LoadMap()
+	p, err := startProcedure(environment, Request{})
 	if err != nil {
 		return Result{}, err
 	}
-	p := &procedure{environment: environment, head: start}
-	if len(ListJointCells(start)) > 0 {
-		if err := p.commit(deriveAborted(start)); err != nil {
+	if len(ListJointCells(p.head)) > 0 {
+		if err := p.commit(deriveAborted(p.head)); err != nil {
 			return Result{}, err
 		}
 	}
-	return publishMap(environment, start, p.head)
+	return p.publishChange()
 }
 
-// procedure is one run of Apply or Abort.
-type procedure struct {
-	environment Environment
-	request     Request
-	// head is the version that this run last loaded or committed.
-	head *placement.Map
-}
-
-// commit takes the result of a derive function.
-func (p *procedure) commit(next *placement.Map, deriveErr error) error {
-	if deriveErr != nil {
-		return deriveErr
+// endResumedChange finishes the change in progress, or aborts it if a new member set has lost its majority.
+func (p *procedure) endResumedChange() error {
+	if slices.ContainsFunc(p.head.Cells, func(cell placement.Cell) bool { return hasMajority(cell.NextMembers, p.isOff) }) {
+		return p.commit(deriveAborted(p.head))
 	}
-	if err := p.environment.CommitMap(next); err != nil {
+	if err := p.checkLostMajorities(ListJointCells(p.head)); err != nil {
 		return err
 	}
-	p.head = next
-	return nil
+	if err := p.completeJointStep(); err != nil {
+		return err
+	}
+	return p.commit(DeriveFinished(p.head))
 }
 
 func (p *procedure) applyPlan() error {
@@ -122,6 +111,14 @@ func (p *procedure) applyPlan() error {
 
 // completeJointStep returns once the new member set of every joint cell may stand alone and can vote.
 func (p *procedure) completeJointStep() error {
+	// C2: this pass is the first push of the joint version, which is withheld until the new members can vote.
+	err := p.waitForStep(StepConfirm, p.head, nil, func() (int, blockerSet) { return p.reports.findUnusableSets(p.head) })
+	if err != nil {
+		return err
+	}
+	if err := p.abortIfServersAreStranded(); err != nil {
+		return err
+	}
 	if err := p.passBarrier(); err != nil {
 		return err
 	}
@@ -135,39 +132,26 @@ func (p *procedure) completeJointStep() error {
 // waitForMembers waits until a majority of each of target's cells, and every member that the cell
 // does not have yet, has stored the current map and can vote.
 func (p *procedure) waitForMembers(step Step, target *placement.Map, cells []placement.CellID) error {
-	for {
-		reports, err := p.syncAcceptors(mergeAcceptors(target, p.head))
-		if err != nil {
-			return err
+	return p.waitForStep(step, target, p.head.Acceptors, func() (int, blockerSet) {
+		checkUsable := p.reports.makeUsabilityCheck(p.head)
+		checkVoting := func(member placement.MemberID) Reason {
+			return cmp.Or(p.reports.checkStored(member, p.head), checkUsable(member))
 		}
 		reasons := blockerSet{}
 		pendingCount := 0
 		for _, id := range cells {
-			if !p.checkPrepared(id, target.Cells[id].Members, reports, reasons) {
+			if !p.checkPrepared(id, target.Cells[id].Members, checkVoting, reasons) {
 				pendingCount++
 			}
 		}
-		if pendingCount == 0 {
-			return nil
-		}
-		p.environment.ReportProgress(Progress{Step: step, Version: p.head.Version, CellCount: pendingCount, Blockers: reasons.list(target)})
-		if err := p.environment.Sleep(pollInterval); err != nil {
-			return err
-		}
-	}
+		return pendingCount, reasons
+	})
 }
 
 // checkPrepared reports whether cell id can move to members, and otherwise adds the members
 // that prevent it to reasons.
-func (p *procedure) checkPrepared(id placement.CellID, members []placement.MemberID, reports reportSet, reasons blockerSet) bool {
-	checkVoting := func(member placement.MemberID) Reason {
-		reason := reports.checkStored(member, p.head)
-		if reason == "" && reports[member].RestartWaitLeft > 0 {
-			return ReasonRestartWait
-		}
-		return reason
-	}
-	hasVotingMajority := hasMajority(members, func(member placement.MemberID) bool { return checkVoting(member) == "" })
+func (p *procedure) checkPrepared(id placement.CellID, members []placement.MemberID, checkVoting memberCheck, reasons blockerSet) bool {
+	hasVotingMajority := hasMajority(members, checkVoting.passes)
 	isPrepared := true
 	for _, member := range members {
 		isJoining := int(id) >= len(p.head.Cells) || !p.head.Cells[id].HasMember(member)
@@ -176,36 +160,4 @@ func (p *procedure) checkPrepared(id placement.CellID, members []placement.Membe
 		}
 	}
 	return isPrepared
-}
-
-// syncAcceptors also checks the operator's statement against the answers.
-func (p *procedure) syncAcceptors(acceptors []placement.Acceptor) (reportSet, error) {
-	reports, err := syncAcceptors(p.environment, p.head, acceptors)
-	if err != nil {
-		return nil, err
-	}
-	for _, acceptor := range reports.selectAnswering(acceptors) {
-		if p.isOff(acceptor.ID) {
-			return nil, fmt.Errorf("%w: %q answers at %v", ErrNotOff, acceptor.Name, acceptor.Address)
-		}
-	}
-	return reports, nil
-}
-
-func (p *procedure) isOff(member placement.MemberID) bool {
-	return slices.Contains(p.request.Off, member)
-}
-
-// blockerSet collects the acceptors that delay a step.
-type blockerSet map[placement.MemberID]Reason
-
-// list returns the blockers in the order of m.Acceptors.
-func (s blockerSet) list(m *placement.Map) []Blocker {
-	var blockers []Blocker
-	for _, acceptor := range m.Acceptors {
-		if reason, found := s[acceptor.ID]; found {
-			blockers = append(blockers, Blocker{acceptor, reason})
-		}
-	}
-	return blockers
 }

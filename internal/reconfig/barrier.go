@@ -12,9 +12,6 @@ import (
 func (p *procedure) passBarrier() error {
 	pending := ListJointCells(p.head)
 	cellCount := len(pending)
-	if err := p.checkLostMajorities(pending); err != nil {
-		return err
-	}
 	for {
 		reasons, err := p.runTwoPasses()
 		if err != nil {

@@ -1,15 +1,10 @@
 package reconfig
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
-
-// ErrForkedChain means that two signed maps cannot both belong to one chain (C1).
-var ErrForkedChain = errors.New("map versions are not from one chain")
 
 // CatchUp decides in which cells one incarnation of an acceptor may vote, and which map it
 // may store (C4). Its driver repeats these steps:
@@ -68,7 +63,7 @@ func (c *CatchUp) ObserveMap(m *placement.Map) error {
 		return nil
 	}
 	if c.current != nil {
-		if err := checkSameChain(c.current, m); err != nil {
+		if err := placement.CheckSameChain(c.current, m); err != nil {
 			return err
 		}
 		if m.Version <= c.current.Version {
@@ -99,10 +94,11 @@ func (c *CatchUp) ObserveReport(peer placement.MemberID, storedVersion uint64) {
 	c.updateCaughtUp()
 }
 
-// CanVote reports whether C4 lets the acceptor vote in cell.
+// CanVote reports whether C4 lets the acceptor vote in cell. A directory that is not provisional has every
+// version that it ever reported as stored, unless it was restored, for which C3 allows.
 func (c *CatchUp) CanVote(cell placement.CellID) bool {
 	_, isMember := slices.BinarySearch(c.cells, cell)
-	return isMember && (c.isPushed || c.caughtUp[cell])
+	return isMember && (!c.IsProvisional() || c.caughtUp[cell])
 }
 
 // CountCells returns the number of cells that the acceptor belongs to.
@@ -183,21 +179,4 @@ func (c *CatchUp) updateCaughtUp() {
 func (c *CatchUp) hasUsableReport(peer placement.MemberID, cell placement.Cell) bool {
 	version, found := c.reports[peer]
 	return found && version >= cell.Epoch && version <= c.current.Version
-}
-
-// checkSameChain returns ErrForkedChain if the hashes of a and b contradict each other.
-// Versions that are more than one apart cannot be compared.
-func checkSameChain(a, b *placement.Map) error {
-	if a.Version > b.Version {
-		a, b = b, a
-	}
-	switch {
-	case a.ClusterID != b.ClusterID:
-		return fmt.Errorf("%w: they belong to different clusters", ErrForkedChain)
-	case a.Version == b.Version && a.ComputeHash() != b.ComputeHash():
-		return fmt.Errorf("%w: two different maps have version %d", ErrForkedChain, a.Version)
-	case a.Version+1 == b.Version && a.ComputeHash() != b.PreviousHash:
-		return fmt.Errorf("%w: version %d does not follow this version %d", ErrForkedChain, b.Version, a.Version)
-	}
-	return nil
 }

@@ -88,7 +88,7 @@ func TestPushedDirectoryCountsInCellThatItJoinedLater(t *testing.T) {
 
 func TestVoteContinuesThroughLaterVersions(t *testing.T) {
 	chain := makeChain(t)
-	compared, pushed := reconfig.NewCatchUp(makeAcceptor('A').ID, chain[1], false), reconfig.NewCatchUp(makeAcceptor('F').ID, nil, false)
+	compared, pushed := reconfig.NewCatchUp(makeAcceptor('A').ID, chain[1], true), reconfig.NewCatchUp(makeAcceptor('F').ID, nil, false)
 	for _, peer := range listMembers("BC") {
 		compared.ObserveReport(peer, 1)
 	}
@@ -111,8 +111,8 @@ func TestForkedMapIsRejected(t *testing.T) {
 	fork, err := chain[1].DeriveNext(func(*placement.Map) {})
 	requireNoError(t, err)
 	for _, stored := range chain[2:] {
-		catchUp := reconfig.NewCatchUp(makeAcceptor('A').ID, stored, false)
-		requireError(t, catchUp.ObservePush(fork), reconfig.ErrForkedChain)
+		catchUp := reconfig.NewCatchUp(makeAcceptor('A').ID, stored, true)
+		requireError(t, catchUp.ObservePush(fork), placement.ErrForkedChain)
 		if catchUp.CanVote(0) {
 			t.Fatal("a rejected push gave the acceptor a vote")
 		}

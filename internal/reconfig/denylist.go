@@ -9,19 +9,16 @@ import (
 // SetServersDenied adds the servers called names to the deny list, or removes them, and pushes the map. It
 // changes no cell, so it needs no barrier and works while a change is in progress.
 func SetServersDenied(environment Environment, names []string, isDenied bool) (Result, error) {
-	start, err := environment.LoadMap()
+	p, err := startProcedure(environment, Request{})
 	if err != nil {
 		return Result{}, err
 	}
-	denied := editDenyList(start.DeniedServers, names, isDenied)
-	p := &procedure{environment: environment, head: start}
-	if !slices.Equal(denied, start.DeniedServers) {
-		err = p.commit(start.DeriveNext(func(next *placement.Map) { next.DeniedServers = denied }))
+	if denied := editDenyList(p.head.DeniedServers, names, isDenied); !slices.Equal(denied, p.head.DeniedServers) {
+		if err := p.commit(p.head.DeriveNext(func(next *placement.Map) { next.DeniedServers = denied })); err != nil {
+			return Result{}, err
+		}
 	}
-	if err != nil {
-		return Result{}, err
-	}
-	return publishMap(environment, start, p.head)
+	return p.publishMap(p.head.Version)
 }
 
 func editDenyList(current, names []string, isDenied bool) []string {

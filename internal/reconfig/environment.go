@@ -37,9 +37,19 @@ type Report struct {
 	// StoredVersion and StoredHash describe CatchUp.GetStoredMap, and are zero without one.
 	StoredVersion uint64
 	StoredHash    [32]byte
+	// MapVersion and MapHash describe CatchUp.GetMap, and may be zero.
+	MapVersion uint64
+	MapHash    [32]byte
 	// IsPushed is CatchUp.IsPushed.
 	IsPushed        bool
 	RestartWaitLeft time.Duration
+	// IsUDPUnreachable is set if a port that leases use does not answer.
+	IsUDPUnreachable bool
+	// PrimaryKeyID and KeyIDs describe the acceptor's keyring.
+	PrimaryKeyID uint32
+	KeyIDs       []uint32
+	// RefusesKey is set, instead of all other fields, if the acceptor runs and does not accept the operator's key.
+	RefusesKey bool
 }
 
 // PushTarget is one incarnation of an acceptor.
@@ -54,11 +64,12 @@ type Step string
 // The steps of a change, in order.
 const (
 	StepPrepare Step = "prepare" // C2: waiting for the new members
+	StepVerify  Step = "verify"  // C1: waiting for current members to answer with a version of the store's chain
 	StepJoint   Step = "joint"   // the joint version is committed
 	StepBarrier Step = "barrier" // C3: waiting for the old members to store it
 	StepWait    Step = "wait"    // C3: waiting for leases of the old configuration to expire
 	StepConfirm Step = "confirm" // waiting for a voting majority of each new member set
-	StepPublish Step = "publish" // the last version is committed and is being pushed
+	StepPublish Step = "publish" // the last version is committed; waiting for a majority of each changed cell to store it
 )
 
 // Progress describes what the procedure is doing.
@@ -89,4 +100,8 @@ const (
 	ReasonNotStored   Reason = "has not stored the map"
 	ReasonRestartWait Reason = "in its restart wait"
 	ReasonRestarted   Reason = "restarted between the two passes"
+	ReasonRefusesKey  Reason = "does not accept the key of this host"
+	ReasonNoUDP       Reason = "answers on TCP, but not on all its UDP ports"
+	ReasonLacksKey    Reason = "lacks a key that current members send with"
+	ReasonWithheld    Reason = "gets no push while too few new members can vote; start them, or abort the change"
 )

@@ -21,28 +21,38 @@ func withPackage(name string, mutant mutation.Mutant) mutation.Mutant {
 
 func TestRemovingAnyRuleFailsATest(t *testing.T) {
 	const (
-		oldMapTrace      = "TestHolderWithOldMapStops"
-		secondProcess    = "TestSecondProcessWithSameName"
-		twoHolders       = "two holders"
-		revivedMajority  = "superseded majority"
-		lostHealthyLease = "healthy leases"
+		oldMapTrace     = "TestHolderWithOldMapStops"
+		secondProcess   = "TestSecondProcessWithSameName"
+		twoHolders      = "two holders"
+		revivedMajority = "superseded majority"
 	)
 	mutation.Run(t, []mutation.Mutant{
 		withPackage("mapstore", makeMutant("C1 compare-and-swap in the file", "mapstore/file.go",
 			"!bytes.Equal(current, previous)", "false && bytes.Equal(current, previous)", "TestFileStore$", "Swap(")),
-		withPackage("mapstore", makeMutant("C1 lock of the file", "mapstore/file.go",
+		withPackage("mapstore", makeMutant("C1 lock of the file", "atomicfile/lock.go",
 			"unix.LOCK_EX|", "unix.LOCK_SH|", "TestFileStoreSharesLock", "while the store was locked")),
-		makeMutant("C1 hash chain", "reconfig/catchup.go",
-			"a.ComputeHash() != b.PreviousHash", "false", "TestForkedMapIsRejected", "not from one chain"),
+		makeMutant("C1 hash chain", "placement/history.go",
+			"hash != m.PreviousHash", "false", "TestForkedMapIsRejected", "not from one chain"),
 		makeMutant("C1 store behind the cluster", "reconfig/push.go",
-			"report.StoredVersion > head.Version ||", "", "TestRestoredStoreIsRefused", "behind the cluster"),
+			"version > head.Version ||", "", "TestRestoredStoreIsRefused", "behind the cluster"),
 
+		makeMutant("C1 earlier hashes", "placement/history.go",
+			"hash != m.History.EarlierHashes[distance-2]", "false", "TestStoreThatOvertookTheCluster", "not from one chain"),
+		makeMutant("C1 members answer before a commit", "reconfig/procedure.go",
+			"pendingCount > 0 || p.reports == nil", "pendingCount < 0", "TestNothingIsCommittedWithoutAnswers", "committed"),
+		makeMutant("C1 no export before the acceptors hold a version", "reconfig/push.go",
+			"pendingCount > 0 && head.Version > 1", "pendingCount < 0", "TestFinalVersionNeedsConfirmation", "not confirmed"),
+		makeMutant("C1 no vote in an unknown configuration", "acceptor/voter.go",
+			"epoch > state.epoch", "false", "TestVersionThatOnlyAServerHas", twoHolders),
+
+		makeMutant("C2 joint version is withheld", "reconfig/push.go",
+			"err != nil || reports.isWithheld(head)", "err != nil", "TestPushWithholdsJointVersion", "healthy leases"),
 		makeMutant("C2 joint step", "reconfig/versions.go",
 			"next.Cells[id].NextMembers = slices.Clone", "next.Cells[id].Members = slices.Clone", oldMapTrace, twoHolders),
 		makeMutant("C2 new members are ready", "reconfig/apply.go",
-			"if pendingCount == 0 {", "if true {", "TestMistypedAddresses", lostHealthyLease),
+			"reasons[member], isPrepared = reason, false", "reasons[member] = reason", "TestMistypedAddresses", "expected step"),
 		makeMutant("C2 new members can vote alone", "reconfig/apply.go",
-			"finished, ListJointCells(p.head))", "finished, nil)", "TestCrashOfJoiningMajority", "expected step"),
+			"finished, ListJointCells(p.head))", "finished, nil)", "TestCrashOfJoiningMajorityDuringWait", "expected step"),
 		makeMutant("C2 refusal of a superseded configuration", "acceptor/voter.go",
 			"epoch < state.epoch", "false", "TestRemainingMembersRefuseOldConfiguration", "superseded configuration"),
 
@@ -54,7 +64,7 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 			"report.Incarnation != first[acceptor.ID].Incarnation", "report.Incarnation == 0", "TestBarrierDoesNotCount", "expected step"),
 
 		makeMutant("C4 comparison before voting", "reconfig/catchup.go",
-			"(c.isPushed || c.caughtUp[cell])", "true", "TestReimagedMember", revivedMajority),
+			"(!c.IsProvisional() || c.caughtUp[cell])", "true", "TestReimagedMember", revivedMajority),
 		makeMutant("C4 wiped member counts only others", "reconfig/catchup.go",
 			"return c.storedCells[id]", "return true", "TestReimagedMember", revivedMajority),
 		makeMutant("C4 no stored map before catching up", "reconfig/catchup.go",

@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -11,13 +12,16 @@ import (
 // PushInterval is the pause between two runs of Push in a long-running command.
 const PushInterval = time.Second
 
+// ErrUnpublished means that too few acceptors have confirmed the newest version in the store.
+var ErrUnpublished = errors.New("the acceptors have not confirmed the newest map")
+
 // Result is the state in which a procedure left the cluster.
 type Result struct {
 	// Map is the newest version in the store.
 	Map *placement.Map
 	// IsChanged reports whether the procedure committed a version.
 	IsChanged bool
-	// Retired lists the acceptors that the procedure removed from the map.
+	// Retired lists the acceptors that the procedure, or else the last change, removed from the map.
 	Retired []placement.Acceptor
 	// Lagging lists the acceptors of Map that have not confirmed a push of it. They fetch it
 	// from their peers when they return.
@@ -31,78 +35,73 @@ func Push(environment Environment) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return publishMap(environment, head, head)
-}
-
-// publishMap pushes head to its own acceptors and to those of previous, which then refuse
-// the configurations that they have left.
-func publishMap(environment Environment, previous, head *placement.Map) (Result, error) {
 	environment.ReportProgress(Progress{Step: StepPublish, Version: head.Version})
-	reports, err := syncAcceptors(environment, head, mergeAcceptors(head, previous))
+	reports, err := syncAcceptors(environment, head, head.Acceptors)
 	if err != nil {
 		return Result{}, err
 	}
-	result := Result{Map: head, IsChanged: head.Version != previous.Version, Retired: ListAbsentAcceptors(previous.Acceptors, head)}
-	for _, acceptor := range head.Acceptors {
-		if reason := reports.checkStored(acceptor.ID, head); reason != "" {
-			result.Lagging = append(result.Lagging, Blocker{acceptor, reason})
-		}
-	}
-	return result, nil
+	return Result{Map: head, Lagging: reports.listLagging(head)}, nil
 }
 
-// reportSet is the result of one pass over acceptors.
-type reportSet map[placement.MemberID]Report
-
-// checkStored returns why member has not confirmed a push of head, or "".
-func (r reportSet) checkStored(member placement.MemberID, head *placement.Map) Reason {
-	switch report, found := r[member]; {
-	case !found:
-		return ReasonUnreachable
-	case !report.IsPushed || report.StoredVersion < head.Version:
-		return ReasonNotStored
-	}
-	return ""
-}
-
-// selectAnswering returns the acceptors that are in r.
-func (r reportSet) selectAnswering(acceptors []placement.Acceptor) []placement.Acceptor {
-	var answering []placement.Acceptor
-	for _, acceptor := range acceptors {
-		if _, found := r[acceptor.ID]; found {
-			answering = append(answering, acceptor)
-		}
-	}
-	return answering
-}
-
-// syncAcceptors pushes head to the acceptors that need it, and returns their reports. It
-// fails with ErrConflict if head is no longer the newest version.
-func syncAcceptors(environment Environment, head *placement.Map, acceptors []placement.Acceptor) (reportSet, error) {
-	answers, err := environment.QueryAcceptors(acceptors)
+// LoadPublished returns the newest map in the store if the acceptors hold it, and otherwise an error that
+// wraps ErrUnpublished. A version that exists only in the store and in clients would be lost with the store (C1).
+func LoadPublished(environment Environment) (*placement.Map, error) {
+	head, err := environment.LoadMap()
 	if err != nil {
 		return nil, err
 	}
-	reports := reportSet(answers)
+	reports, _, err := QueryChain(environment, head, head.Acceptors)
+	if err != nil {
+		return nil, err
+	}
+	pendingCount, _ := findMissingMajorities(head, listCellsChangedSince(head, findLastChangeVersion(head)), nil, func(member placement.MemberID) Reason {
+		return reportSet(reports).checkStoredVersion(member, head.Version)
+	})
+	// Version 1 has no alternative.
+	if pendingCount > 0 && head.Version > 1 {
+		return nil, fmt.Errorf("%w: %d cells have no majority that answers with version %d", ErrUnpublished, pendingCount, head.Version)
+	}
+	return head, nil
+}
+
+// QueryChain returns the reports of acceptors, and the result of a later LoadMap. It fails with ErrConflict
+// if head is no longer the newest version, and if an acceptor has a version that is not in the chain of head.
+func QueryChain(environment Environment, head *placement.Map, acceptors []placement.Acceptor) (map[placement.MemberID]Report, *placement.Map, error) {
+	reports, err := environment.QueryAcceptors(acceptors)
+	if err != nil {
+		return nil, nil, err
+	}
 	// C4: the store is read after the incarnations are known.
 	loaded, err := environment.LoadMap()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if loaded.Version != head.Version {
-		return nil, fmt.Errorf("%w: the store has version %d, expected %d", ErrConflict, loaded.Version, head.Version)
+		return nil, nil, fmt.Errorf("%w: the store has version %d, expected %d", ErrConflict, loaded.Version, head.Version)
+	}
+	for _, acceptor := range acceptors {
+		report := reports[acceptor.ID]
+		version := max(report.StoredVersion, report.MapVersion)
+		if version > head.Version || head.Contradicts(report.StoredVersion, report.StoredHash) || head.Contradicts(report.MapVersion, report.MapHash) {
+			return nil, nil, fmt.Errorf("%w: acceptor %q has a version %d that the map store, at version %d, never committed; "+
+				"the store is not the cluster's own or was restored from a backup", placement.ErrForkedChain, acceptor.Name, version, head.Version)
+		}
+	}
+	return reports, loaded, nil
+}
+
+// syncAcceptors is QueryChain followed by a push of head to the acceptors that need it.
+func syncAcceptors(environment Environment, head *placement.Map, acceptors []placement.Acceptor) (reportSet, error) {
+	answers, loaded, err := QueryChain(environment, head, acceptors)
+	reports := reportSet(answers)
+	if err != nil || reports.isWithheld(head) {
+		return reports, err
 	}
 	var targets []PushTarget
 	var pushed []placement.Acceptor
-	hash := head.ComputeHash()
-	for _, acceptor := range reports.selectAnswering(acceptors) {
-		report := reports[acceptor.ID]
-		if report.StoredVersion > head.Version || (report.StoredVersion == head.Version && report.StoredHash != hash) {
-			return nil, fmt.Errorf("%w: acceptor %q has a version %d that the map store, at version %d, never committed; "+
-				"the store is not the cluster's own or was restored from a backup", ErrForkedChain, acceptor.Name, report.StoredVersion, head.Version)
-		}
-		if reports.checkStored(acceptor.ID, head) != "" {
-			targets, pushed = append(targets, PushTarget{acceptor, report.Incarnation}), append(pushed, acceptor)
+	for _, acceptor := range acceptors {
+		if reports.checkStored(acceptor.ID, head) == ReasonNotStored {
+			targets, pushed = append(targets, PushTarget{acceptor, reports[acceptor.ID].Incarnation}), append(pushed, acceptor)
 		}
 	}
 	if len(targets) == 0 {

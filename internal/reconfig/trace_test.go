@@ -246,7 +246,7 @@ func TestRestoredStoreIsRefused(t *testing.T) {
 	c := newCluster(t, 1, makeCell("ABCDE"))
 	requireNoError(t, c.startChange("ABCDF", reconfig.Request{}).waitForExit())
 	c.chain = c.chain[:1]
-	requireError(t, c.startChange("ABCDG", reconfig.Request{}).waitForExit(), reconfig.ErrForkedChain)
+	requireError(t, c.startChange("ABCDG", reconfig.Request{}).waitForExit(), placement.ErrForkedChain)
 	if len(c.chain) != 1 {
 		t.Fatalf("the command committed version %d to a store that is behind the cluster", len(c.chain))
 	}

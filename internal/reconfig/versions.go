@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -35,6 +36,43 @@ func ListNewCells(current, target *placement.Map) []placement.CellID {
 		cells = append(cells, placement.CellID(index))
 	}
 	return cells
+}
+
+// listCellsChangedSince returns the cells of m that version, or a later one, has changed or added.
+func listCellsChangedSince(m *placement.Map, version uint64) []placement.CellID {
+	var cells []placement.CellID
+	for index, cell := range m.Cells {
+		if cell.Epoch >= version {
+			cells = append(cells, placement.CellID(index))
+		}
+	}
+	return cells
+}
+
+// findLastChangeVersion returns the newest version that changed a cell of m or ended a change.
+func findLastChangeVersion(m *placement.Map) uint64 {
+	version := m.History.ChangeVersion
+	for _, cell := range m.Cells {
+		version = max(version, cell.Epoch)
+	}
+	return version
+}
+
+// ListChangingAcceptors returns the acceptors that the change in progress adds and removes. Without joint cells,
+// leaving has those that the last change removed, unless it was aborted.
+func ListChangingAcceptors(head *placement.Map) (joining, leaving []placement.Acceptor, err error) {
+	if len(ListJointCells(head)) == 0 {
+		if !head.History.IsChangeAborted {
+			leaving = head.ListRetiredSince(head.History.ChangeVersion)
+		}
+		return nil, leaving, nil
+	}
+	finished, finishErr := DeriveFinished(head)
+	aborted, abortErr := deriveAborted(head)
+	if err := cmp.Or(finishErr, abortErr); err != nil {
+		return nil, nil, err
+	}
+	return ListAbsentAcceptors(head.Acceptors, aborted), ListAbsentAcceptors(head.Acceptors, finished), nil
 }
 
 // IsTargetReached reports whether applying target to current, which has no joint cell,
@@ -81,9 +119,10 @@ func deriveAborted(head *placement.Map) (*placement.Map, error) {
 	return head.DeriveNext(func(next *placement.Map) { selectMemberSets(next, false) })
 }
 
-// selectMemberSets keeps one member set of each joint cell, and removes the acceptors that
+// selectMemberSets ends a change: it keeps one member set of each joint cell, and removes the acceptors that
 // this leaves in no cell.
 func selectMemberSets(m *placement.Map, keepsNextMembers bool) {
+	m.History.ChangeVersion, m.History.IsChangeAborted = m.Version, !keepsNextMembers
 	isUnused := map[placement.MemberID]bool{}
 	for _, id := range ListJointCells(m) {
 		cell := &m.Cells[id]
@@ -111,9 +150,9 @@ func ListAbsentAcceptors(acceptors []placement.Acceptor, m *placement.Map) []pla
 	})
 }
 
-// mergeAcceptors returns the acceptors of a, followed by those that only b has.
-func mergeAcceptors(a, b *placement.Map) []placement.Acceptor {
-	return slices.Concat(a.Acceptors, ListAbsentAcceptors(b.Acceptors, a))
+// mergeAcceptors returns the acceptors of m, followed by those that only others has.
+func mergeAcceptors(m *placement.Map, others []placement.Acceptor) []placement.Acceptor {
+	return slices.Concat(m.Acceptors, ListAbsentAcceptors(others, m))
 }
 
 // haveSameMembers compares two lists without duplicates, ignoring their order.

@@ -34,7 +34,11 @@ scp() {
   mkdir -p "$directory"
   cp "${@:1:$#-1}" "$directory/${target##*/}"
 }
-ssh() { remote_host=$1; VOLEASE_SOCKET=$socket_directory/$1.sock eval "${2//\/etc\/volease/hosts/$1}"; }
+ssh() {
+  local script=${2//\/var\/lib\/volease/hosts/$1/state}
+  remote_host=$1
+  VOLEASE_SOCKET=$socket_directory/$1.sock eval "${script//\/etc\/volease/hosts/$1}"
+}
 chown() { :; }
 ln() { :; }
 dpkg() { systemctl install; }

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+)
+
+// progressPrinter prints each distinct step of a procedure once.
+type progressPrinter struct {
+	output   io.Writer
+	last     reconfig.Progress
+	lastText string
+	// causes holds the latest error of each acceptor that a call failed for.
+	causes map[placement.MemberID]error
+}
+
+func newProgressPrinter(output io.Writer) *progressPrinter {
+	return &progressPrinter{output: output, causes: map[placement.MemberID]error{}}
+}
+
+func (p *progressPrinter) recordError(acceptor placement.Acceptor, err error) {
+	p.causes[acceptor.ID] = err
+}
+
+func (p *progressPrinter) printProgress(progress reconfig.Progress) {
+	p.last = progress
+	text := fmt.Sprintf("%s: ", progress.Step)
+	switch progress.Step {
+	case reconfig.StepPrepare, reconfig.StepConfirm:
+		text += fmt.Sprintf("%d cells wait for %d new or remaining members", progress.CellCount, len(progress.Blockers))
+	case reconfig.StepVerify:
+		text += fmt.Sprintf("%d cells wait for %d current members to answer", progress.CellCount, len(progress.Blockers))
+	case reconfig.StepJoint:
+		text += fmt.Sprintf("committed version %d, in which %d cells need both member sets", progress.Version, progress.CellCount)
+	case reconfig.StepBarrier:
+		text += fmt.Sprintf("%d cells wait for %d old members to store version %d", progress.CellCount, len(progress.Blockers), progress.Version)
+	case reconfig.StepWait:
+		text += fmt.Sprintf("the old members have stored version %d; waiting %v for older leases to expire", progress.Version, progress.Duration)
+	case reconfig.StepPublish:
+		text += fmt.Sprintf("pushing version %d", progress.Version)
+		if progress.CellCount > 0 {
+			text += fmt.Sprintf("; %d cells wait for %d members", progress.CellCount, len(progress.Blockers))
+		}
+	}
+	if text == p.lastText {
+		return
+	}
+	p.lastText = text
+	fmt.Fprintln(p.output, text)
+	for _, blocker := range progress.Blockers[:min(len(progress.Blockers), control.MaxListedCount)] {
+		fmt.Fprintf(p.output, "  %s\n", p.describeBlocker(blocker))
+	}
+}
+
+func (p *progressPrinter) describeBlocker(blocker reconfig.Blocker) string {
+	text := fmt.Sprintf("%s at %v: %s", blocker.Acceptor.Name, blocker.Acceptor.Address, blocker.Reason)
+	if cause := p.causes[blocker.Acceptor.ID]; cause != nil && (blocker.Reason == reconfig.ReasonUnreachable || blocker.Reason == reconfig.ReasonNotStored) {
+		text += fmt.Sprintf(" (%v)", cause)
+	}
+	return text
+}
+
+// explainInterruption describes the state that a timeout or a signal left behind.
+func (p *progressPrinter) explainInterruption(err error) error {
+	names := make([]string, len(p.last.Blockers))
+	for index, blocker := range p.last.Blockers {
+		names[index] = blocker.Acceptor.Name
+	}
+	switch p.last.Step {
+	case reconfig.StepPrepare:
+		return fmt.Errorf("stopped while waiting for %s: %w; start them, or correct their names, addresses, keys and firewalls, and apply again",
+			control.JoinLimited(names), err)
+	case reconfig.StepVerify:
+		return fmt.Errorf("stopped while waiting for %s: %w; run the command again when they answer, or \"volease map apply\" with --off if they are off for good",
+			control.JoinLimited(names), err)
+	case reconfig.StepPublish:
+		return fmt.Errorf("stopped: %w; version %d is committed and cannot be aborted, but the acceptors have not confirmed it; "+
+			"stop no acceptor, and run the command again", err, p.last.Version)
+	case reconfig.StepBarrier:
+		return fmt.Errorf("stopped while waiting for %s: %w; apply again when they are back, or with --off if they are off for good, or run \"volease map abort\"",
+			control.JoinLimited(names), err)
+	case reconfig.StepConfirm:
+		return fmt.Errorf("stopped while waiting for %s: %w; apply again when they can vote, or run \"volease map abort\"; until then their cells may grant nothing",
+			control.JoinLimited(names), err)
+	default:
+		return fmt.Errorf("stopped: %w; stop no acceptor, and run the command again or run \"volease map abort\"", err)
+	}
+}

@@ -1,0 +1,94 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/mapstore"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+)
+
+// ErrUnverifiedStore means that the map store may have missed versions, and that too few acceptors can tell (C1).
+var ErrUnverifiedStore = errors.New("too few acceptors answer with a stored map to show that the map store is current")
+
+// checkStoreIsCurrent runs before each push and commit. No acceptor that answered contradicts the
+// store by then, but a store that has gone back may list only acceptors that are retired, off or wiped.
+func (e *environment) checkStoreIsCurrent(isCommit bool) error {
+	head := e.head.Map
+	hasMap := func(member placement.MemberID) bool { return e.storedVersions[member] > 0 }
+	isVerified := slices.ContainsFunc(head.Cells, func(cell placement.Cell) bool {
+		return reconfig.HasQuorum(placement.Cell{Members: cell.Members}, hasMap)
+	})
+	if isVerified && !isCommit {
+		return nil
+	}
+	if err := e.compareWithMapFile(); err != nil || isVerified || e.hasCommitted {
+		return err
+	}
+	origin, err := e.Store.GetOrigin(e.ctx)
+	if err != nil || origin == mapstore.OriginOriginal {
+		return err
+	}
+	if err := e.compareWithSeeds(); err != nil || e.IsStoreCurrent {
+		return err
+	}
+	if origin == mapstore.OriginCopy {
+		return fmt.Errorf("%w, and the store, at version %d, was copied or restored", ErrUnverifiedStore, head.Version)
+	}
+	if isCommit && !slices.ContainsFunc(head.Cells, func(cell placement.Cell) bool { return slices.ContainsFunc(cell.Members, hasMap) }) {
+		return fmt.Errorf("%w: no member of version %d does", ErrUnverifiedStore, head.Version)
+	}
+	return nil
+}
+
+// compareWithMapFile ignores a file that cannot be read, or that an earlier signing key has signed.
+func (e *environment) compareWithMapFile() error {
+	exported, err := placement.LoadMap(e.MapFile, e.client.PublicKey)
+	if err == nil {
+		return e.checkIsAncestor(exported, "map_file "+e.MapFile)
+	}
+	return nil
+}
+
+func (e *environment) compareWithSeeds() error {
+	fetched, err := e.client.FetchSignedMap(e.ctx, e.Seeds, e.head.Map.Version-1)
+	if err == nil {
+		return e.checkIsAncestor(fetched.Map, "an address in the setting acceptors")
+	}
+	return nil
+}
+
+// checkIsAncestor requires that m, which was obtained from source, is in the store's chain.
+func (e *environment) checkIsAncestor(m *placement.Map, source string) error {
+	// The store is read after m, and e.head stays the version that the procedure expects.
+	stored, err := e.readStore()
+	if err == nil && (m.Version > stored.Map.Version || placement.CheckSameChain(m, stored.Map) != nil) {
+		return fmt.Errorf("%w: %s has a version %d that the map store, at version %d, never committed",
+			placement.ErrForkedChain, source, m.Version, stored.Map.Version)
+	}
+	return err
+}
+
+// markConfirmedStore marks the store as original if a majority of every cell has its version. If that fails,
+// as in a read-only directory, checkStoreIsCurrent is only stricter.
+func (e *environment) markConfirmedStore() {
+	head := e.head.Map
+	hasHead := func(member placement.MemberID) bool { return e.storedVersions[member] == head.Version }
+	if slices.ContainsFunc(head.Cells, func(cell placement.Cell) bool { return !reconfig.HasQuorum(cell, hasHead) }) {
+		return
+	}
+	if origin, err := e.Store.GetOrigin(e.ctx); err == nil && origin != mapstore.OriginOriginal {
+		_ = e.Store.MarkOriginal(e.ctx)
+	}
+}
+
+// push is reconfig.Push followed by markConfirmedStore.
+func (e *environment) push() (reconfig.Result, error) {
+	result, err := reconfig.Push(e)
+	if err == nil {
+		e.markConfirmedStore()
+	}
+	return result, err
+}

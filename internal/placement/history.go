@@ -1,0 +1,131 @@
+package placement
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Limits of a History. Beyond them, the oldest entries are dropped.
+const (
+	MaxEarlierHashCount = 1024
+	MaxRetiredCount     = 1024
+)
+
+// ErrForkedChain means that two signed maps cannot both belong to one chain (C1).
+var ErrForkedChain = errors.New("map versions are not from one chain")
+
+// History is what a map records about its predecessors. It is zero in a map of format 1.
+type History struct {
+	// EarlierHashes are the hashes of the versions before the preceding one, newest first.
+	EarlierHashes [][sha256.Size]byte
+	// Retired lists the acceptors that have left the map, oldest first.
+	Retired []RetiredAcceptor
+	// ChangeVersion is the version that ended the last change of the topology, or 0.
+	ChangeVersion uint64
+	// IsChangeAborted reports whether that version returned the cells to their old members.
+	IsChangeAborted bool
+}
+
+// RetiredAcceptor is an acceptor that Version removed from the map.
+type RetiredAcceptor struct {
+	Acceptor
+	Version uint64
+}
+
+func (h History) isZero() bool {
+	return len(h.EarlierHashes) == 0 && len(h.Retired) == 0 && h.ChangeVersion == 0
+}
+
+// ListRetiredSince returns the acceptors that version, or a later one, removed.
+func (m *Map) ListRetiredSince(version uint64) []Acceptor {
+	var acceptors []Acceptor
+	for _, retired := range m.History.Retired {
+		if retired.Version >= version {
+			acceptors = append(acceptors, retired.Acceptor)
+		}
+	}
+	return acceptors
+}
+
+// Contradicts reports whether m records another hash than hash for version. It records none for
+// version 0, for later versions, and for those before its History.
+func (m *Map) Contradicts(version uint64, hash [sha256.Size]byte) bool {
+	if version == 0 || version > m.Version {
+		return false
+	}
+	switch distance := m.Version - version; {
+	case distance == 0:
+		return hash != m.ComputeHash()
+	case distance == 1:
+		return hash != m.PreviousHash
+	case distance-2 < uint64(len(m.History.EarlierHashes)):
+		return hash != m.History.EarlierHashes[distance-2]
+	}
+	return false
+}
+
+// CheckSameChain returns ErrForkedChain if the newer of a and b does not descend from the other (C1).
+func CheckSameChain(a, b *Map) error {
+	if a.Version > b.Version {
+		a, b = b, a
+	}
+	if a.ClusterID != b.ClusterID {
+		return fmt.Errorf("%w: they belong to different clusters", ErrForkedChain)
+	}
+	if b.Contradicts(a.Version, a.ComputeHash()) {
+		return fmt.Errorf("%w: version %d has another version %d in its chain", ErrForkedChain, b.Version, a.Version)
+	}
+	return nil
+}
+
+// extendHistory adds previous, and the acceptors that only previous has, to the History of its unsealed successor m.
+func (m *Map) extendHistory(previous *Map) {
+	if previous.Version > 1 {
+		hashes := slices.Concat([][sha256.Size]byte{previous.PreviousHash}, previous.History.EarlierHashes)
+		m.History.EarlierHashes = hashes[:min(len(hashes), MaxEarlierHashCount)]
+	}
+	isListed := make(map[MemberID]bool, len(m.Acceptors))
+	for _, acceptor := range m.Acceptors {
+		isListed[acceptor.ID] = true
+	}
+	candidates := slices.Clone(previous.History.Retired)
+	for _, acceptor := range previous.Acceptors {
+		candidates = append(candidates, RetiredAcceptor{acceptor, m.Version})
+	}
+	m.History.Retired = nil
+	for _, candidate := range candidates {
+		if !isListed[candidate.ID] {
+			m.History.Retired = append(m.History.Retired, candidate)
+		}
+	}
+	m.History.Retired = m.History.Retired[max(0, len(m.History.Retired)-MaxRetiredCount):]
+}
+
+func (e *encoder) writeHistory(history History) {
+	e.writeInt(len(history.EarlierHashes))
+	for _, hash := range history.EarlierHashes {
+		e.data = append(e.data, hash[:]...)
+	}
+	e.writeInt(len(history.Retired))
+	for _, retired := range history.Retired {
+		e.writeAcceptor(retired.Acceptor)
+		e.writeUint(retired.Version)
+	}
+	e.writeUint(history.ChangeVersion)
+	e.writeInt(countIf(history.IsChangeAborted))
+}
+
+func (d *decoder) readHistory() History {
+	readHash := func() (hash [sha256.Size]byte) {
+		copy(hash[:], d.readBytes(len(hash)))
+		return hash
+	}
+	return History{
+		EarlierHashes:   readList(d, MaxEarlierHashCount, readHash),
+		Retired:         readList(d, MaxRetiredCount, func() RetiredAcceptor { return RetiredAcceptor{d.readAcceptor(), d.readUint()} }),
+		ChangeVersion:   d.readUint(),
+		IsChangeAborted: d.readInt(1) == 1,
+	}
+}

@@ -1,0 +1,126 @@
+package reconfig
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// pollInterval is the pause between two attempts of a step that is waiting for acceptors.
+const pollInterval = 500 * time.Millisecond
+
+// procedure is one run of a command that may commit versions.
+type procedure struct {
+	environment Environment
+	request     Request
+	// start is the version that the run loaded first, and head the one that it last loaded or committed.
+	start, head *placement.Map
+	// reports is the result of the last pass over the acceptors, or nil.
+	reports reportSet
+}
+
+func startProcedure(environment Environment, request Request) (*procedure, error) {
+	start, err := environment.LoadMap()
+	return &procedure{environment: environment, request: request, start: start, head: start}, err
+}
+
+// Recommit commits and publishes a version with the content of the newest one.
+func Recommit(environment Environment) (Result, error) {
+	p, err := startProcedure(environment, Request{})
+	if err != nil {
+		return Result{}, err
+	}
+	if err := p.commit(p.head.DeriveNext(func(*placement.Map) {})); err != nil {
+		return Result{}, err
+	}
+	return p.publishMap(p.head.Version)
+}
+
+// commit takes the result of a derive function. It first waits until the members that next relies on
+// have answered with no version outside the store's chain, because the store may have gone back (C1).
+func (p *procedure) commit(next *placement.Map, deriveErr error) error {
+	if deriveErr != nil {
+		return deriveErr
+	}
+	findUnverified := func() (int, blockerSet) {
+		return findMissingMajorities(next, listCellsChangedSince(next, next.Version), p.request.Off, func(member placement.MemberID) Reason {
+			return p.reports.checkStoredVersion(member, 0)
+		})
+	}
+	if pendingCount, _ := findUnverified(); pendingCount > 0 || p.reports == nil {
+		if err := p.waitForStep(StepVerify, next, p.head.Acceptors, findUnverified); err != nil {
+			return err
+		}
+	}
+	if err := p.environment.CommitMap(next); err != nil {
+		return err
+	}
+	p.head = next
+	return nil
+}
+
+// publishChange is publishMap for the versions of this run or, if it has committed none, for the last change.
+func (p *procedure) publishChange() (Result, error) {
+	return p.publishMap(min(p.start.Version+1, findLastChangeVersion(p.head)))
+}
+
+// publishMap returns once head is stored by a majority of each cell that has changed since firstVersion. It also
+// pushes head to the acceptors that have left since then, which refuse their former configurations afterwards.
+func (p *procedure) publishMap(firstVersion uint64) (Result, error) {
+	p.environment.ReportProgress(Progress{Step: StepPublish, Version: p.head.Version})
+	retired := ListAbsentAcceptors(p.start.Acceptors, p.head)
+	if p.head == p.start {
+		retired = p.head.ListRetiredSince(firstVersion)
+	}
+	err := p.waitForStep(StepPublish, p.head, retired, func() (int, blockerSet) {
+		if p.reports.isWithheld(p.head) {
+			return p.reports.findUnusableSets(p.head)
+		}
+		return findMissingMajorities(p.head, listCellsChangedSince(p.head, firstVersion), nil, func(member placement.MemberID) Reason {
+			return cmp.Or(p.reports.checkStored(member, p.head), p.reports.checkUDP(member))
+		})
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	return Result{Map: p.head, IsChanged: p.head != p.start, Retired: retired, Lagging: p.reports.listLagging(p.head)}, nil
+}
+
+// waitForStep repeats a pass over the acceptors of m and others until findPending counts no cell.
+func (p *procedure) waitForStep(step Step, m *placement.Map, others []placement.Acceptor, findPending func() (int, blockerSet)) error {
+	for {
+		if _, err := p.syncAcceptors(mergeAcceptors(m, others)); err != nil {
+			return err
+		}
+		pendingCount, reasons := findPending()
+		if pendingCount == 0 {
+			return nil
+		}
+		p.environment.ReportProgress(Progress{Step: step, Version: p.head.Version, CellCount: pendingCount, Blockers: reasons.list(m)})
+		if err := p.environment.Sleep(pollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// syncAcceptors also checks the operator's statement against the answers.
+func (p *procedure) syncAcceptors(acceptors []placement.Acceptor) (reportSet, error) {
+	reports, err := syncAcceptors(p.environment, p.head, acceptors)
+	if err != nil {
+		return nil, err
+	}
+	for _, acceptor := range reports.selectAnswering(acceptors) {
+		if p.isOff(acceptor.ID) {
+			return nil, fmt.Errorf("%w: %q answers at %v", ErrNotOff, acceptor.Name, acceptor.Address)
+		}
+	}
+	p.reports = reports
+	return reports, nil
+}
+
+func (p *procedure) isOff(member placement.MemberID) bool {
+	return slices.Contains(p.request.Off, member)
+}

@@ -1,0 +1,172 @@
+package reconfig
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// reportSet is the result of one pass over acceptors.
+type reportSet map[placement.MemberID]Report
+
+// memberCheck returns why a member does not count, or "".
+type memberCheck func(placement.MemberID) Reason
+
+func (check memberCheck) passes(member placement.MemberID) bool { return check(member) == "" }
+
+// checkStoredVersion returns why member is not known to have stored version or a later one, or "".
+func (r reportSet) checkStoredVersion(member placement.MemberID, version uint64) Reason {
+	switch report, found := r[member]; {
+	case !found:
+		return ReasonUnreachable
+	case report.RefusesKey:
+		return ReasonRefusesKey
+	case report.StoredVersion < version:
+		return ReasonNotStored
+	}
+	return ""
+}
+
+// checkStored returns why member has not confirmed a push of head, or "".
+func (r reportSet) checkStored(member placement.MemberID, head *placement.Map) Reason {
+	reason := r.checkStoredVersion(member, head.Version)
+	if reason == "" && !r[member].IsPushed {
+		return ReasonNotStored
+	}
+	return reason
+}
+
+func (r reportSet) checkUDP(member placement.MemberID) Reason {
+	if r[member].IsUDPUnreachable {
+		return ReasonNoUDP
+	}
+	return ""
+}
+
+// makeUsabilityCheck returns the check that the servers of head could get a member's vote after a push (C2).
+func (r reportSet) makeUsabilityCheck(head *placement.Map) memberCheck {
+	// Servers send with the primary key of the current members.
+	var keyIDs []uint32
+	for _, cell := range head.Cells {
+		for _, member := range cell.Members {
+			if report := r[member]; len(report.KeyIDs) > 0 && !slices.Contains(keyIDs, report.PrimaryKeyID) {
+				keyIDs = append(keyIDs, report.PrimaryKeyID)
+			}
+		}
+	}
+	return func(member placement.MemberID) Reason {
+		report := r[member]
+		if reason := cmp.Or(r.checkStoredVersion(member, 0), r.checkUDP(member)); reason != "" {
+			return reason
+		}
+		if slices.ContainsFunc(keyIDs, func(id uint32) bool { return !slices.Contains(report.KeyIDs, id) }) {
+			return ReasonLacksKey
+		}
+		if report.RestartWaitLeft > 0 {
+			return ReasonRestartWait
+		}
+		return ""
+	}
+}
+
+// findUnusableSets counts the joint cells of head whose new members have no usable majority.
+func (r reportSet) findUnusableSets(head *placement.Map) (int, blockerSet) {
+	cellCount, reasons := 0, blockerSet{}
+	checkUsable := r.makeUsabilityCheck(head)
+	for _, id := range ListJointCells(head) {
+		if members := head.Cells[id].NextMembers; !hasMajority(members, checkUsable.passes) {
+			cellCount++
+			reasons.addFailing(members, checkUsable)
+		}
+	}
+	return cellCount, reasons
+}
+
+// isWithheld reports whether a push of head would stop cells that still work in their old configuration (C2).
+func (r reportSet) isWithheld(head *placement.Map) bool {
+	if cellCount, _ := r.findUnusableSets(head); cellCount == 0 {
+		return false
+	}
+	jointVersion := findLastChangeVersion(head)
+	for _, report := range r {
+		if max(report.MapVersion, report.StoredVersion) >= jointVersion {
+			return false
+		}
+	}
+	return true
+}
+
+// listLagging returns the acceptors of head that have not confirmed a push of it.
+func (r reportSet) listLagging(head *placement.Map) []Blocker {
+	var lagging []Blocker
+	isWithheld := r.isWithheld(head)
+	for _, acceptor := range head.Acceptors {
+		reason := r.checkStored(acceptor.ID, head)
+		if reason == ReasonNotStored && isWithheld {
+			reason = ReasonWithheld
+		}
+		if reason != "" {
+			lagging = append(lagging, Blocker{acceptor, reason})
+		}
+	}
+	return lagging
+}
+
+// selectAnswering returns the acceptors that are in r.
+func (r reportSet) selectAnswering(acceptors []placement.Acceptor) []placement.Acceptor {
+	var answering []placement.Acceptor
+	for _, acceptor := range acceptors {
+		if _, found := r[acceptor.ID]; found {
+			answering = append(answering, acceptor)
+		}
+	}
+	return answering
+}
+
+// findMissingMajorities counts those of cells in which check passes neither for a majority of Members nor for all
+// that are not off. If cells is empty, any one cell of m suffices.
+func findMissingMajorities(m *placement.Map, cells []placement.CellID, off []placement.MemberID, check memberCheck) (int, blockerSet) {
+	checkUnlessOff := func(member placement.MemberID) Reason {
+		if slices.Contains(off, member) {
+			return ""
+		}
+		return check(member)
+	}
+	isSatisfied := func(cell placement.Cell) bool {
+		return hasMajority(cell.Members, check.passes) || countMembers(cell.Members, memberCheck(checkUnlessOff).passes) == len(cell.Members)
+	}
+	if len(cells) == 0 && !slices.ContainsFunc(m.Cells, isSatisfied) {
+		cells = listCellsChangedSince(m, 0)
+	}
+	cellCount, reasons := 0, blockerSet{}
+	for _, id := range cells {
+		if !isSatisfied(m.Cells[id]) {
+			cellCount++
+			reasons.addFailing(m.Cells[id].Members, checkUnlessOff)
+		}
+	}
+	return cellCount, reasons
+}
+
+// blockerSet collects the acceptors that delay a step.
+type blockerSet map[placement.MemberID]Reason
+
+func (s blockerSet) addFailing(members []placement.MemberID, check memberCheck) {
+	for _, member := range members {
+		if reason := check(member); reason != "" {
+			s[member] = reason
+		}
+	}
+}
+
+// list returns the blockers in the order of m.Acceptors.
+func (s blockerSet) list(m *placement.Map) []Blocker {
+	var blockers []Blocker
+	for _, acceptor := range m.Acceptors {
+		if reason, found := s[acceptor.ID]; found {
+			blockers = append(blockers, Blocker{acceptor, reason})
+		}
+	}
+	return blockers
+}

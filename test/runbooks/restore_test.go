@@ -1,0 +1,67 @@
+package runbooks
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+const restoreSection = "Restoring the map store"
+
+// restoreStore follows the runbook. storeBlock is the index of the block for the kind of store.
+func (f *fleet) restoreStore(storeBlock int, variables ...string) {
+	f.t.Helper()
+	acceptor := f.topology.Acceptors[0]
+	for _, index := range []int{0, 1, storeBlock, 4} {
+		f.runBlock(restoreSection, index, append(variables, "running="+acceptor.Address.String(), "newest="+acceptor.Name)...)
+	}
+}
+
+func (f *fleet) writeFile(content string, elements ...string) {
+	requireNoError(f.t, os.WriteFile(f.getPath(elements...), []byte(content), 0o600))
+}
+
+// replaceAllAcceptors replaces the three acceptors of a fleet, and stops them.
+func (f *fleet) replaceAllAcceptors() {
+	f.prepareChange("p0r3 p0r4 p0r5", "p0r0 p0r1 p0r2")
+	f.finishChange("p0r0 p0r1 p0r2")
+}
+
+// The backup predates the replacement of all acceptors, so none that it lists can contradict it.
+func TestRestoredFileStoreStartsNoSecondChain(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	backup := map[string]string{}
+	for _, name := range []string{"map.store", "map.store.origin", "cluster.map"} {
+		backup[name] = f.readFile("cluster", name)
+	}
+	f.replaceAllAcceptors()
+	forced := []string{"map", "apply", "--off", "p0r0,p0r1,p0r2", "--force", "restored.yaml"}
+	current := f.topology
+	f.topology.Acceptors = nil
+	f.addAcceptors("p0r6", "p0r7", "p0r8")
+	f.runBlock(changeSection, 1, "new_acceptors=p0r6 p0r7 p0r8")
+	f.writeFile(f.readFile("topology.yaml"), "restored.yaml")
+	f.topology = current
+	f.saveTopology()
+
+	f.writeFile(backup["map.store"], "cluster", "map.store")
+	f.runVolease(1, "has a version 3 that the map store, at version 1, never committed", forced...)
+	for name, content := range backup {
+		f.writeFile(content, "cluster", name)
+	}
+	f.runVolease(1, "was copied or restored", forced...)
+	requireNoError(t, os.Remove(f.getPath("cluster", "map.store.origin")))
+	f.runVolease(1, "no member of version 1 does", forced...)
+	f.runVolease(1, "never committed", append(forced, "--store-is-current", "--config", f.writeConfigWithCurrentSeeds())...)
+
+	f.restoreStore(2)
+	f.finishChange("")
+	f.runVolease(0, "map version 3: ok", "status", "--wait", "1m")
+}
+
+func (f *fleet) writeConfigWithCurrentSeeds() string {
+	settings := strings.Replace(f.readFile("cluster", "admin.yaml"), "acceptors:\n", "acceptors:\n  - "+f.topology.Acceptors[0].Address.String()+"\n", 1)
+	f.writeFile(settings, "cluster", "seeds.yaml")
+	return f.getPath("cluster", "seeds.yaml")
+}
