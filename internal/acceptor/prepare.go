@@ -86,7 +86,7 @@ func (e *Engine) handleTry(now clock.Instant, request *wire.Entry) {
 	c := &e.record
 	e.store.load(&request.Key, c)
 	answer := wire.Entry{Kind: wire.KindPrepared, Flags: wire.FlagBusy, Handle: request.Handle, Counter: request.Counter}
-	if isFree := !c.IsLive(now) || c.Accepted.Owner == e.sender.owner; isFree && !e.promiser.isOffered(now, c) {
+	if isFree := !c.IsLive(now) || c.Accepted.Owner == e.sender.owner; isFree && !e.promiser.isOffered(now, c) && !e.promiser.mustYield(now, c, e.sender) {
 		answer.Flags = wire.FlagPromised
 		answer.Value = e.store.getUnsharedCounter(c)
 		e.promiser.appendTombstones(now, c, e.sender, e.reply)

@@ -297,3 +297,15 @@ func (p *promiser) isOffered(now clock.Instant, c *cursor) bool {
 	v := p.findVacancy(c)
 	return v != nil && v.offeredAt != 0 && now.Sub(v.offeredAt) < timing.SecondWaiterDelay
 }
+
+// mustYield reports whether s had the last term of c, which has only just ended, and another server waits (S3).
+func (p *promiser) mustYield(now clock.Instant, c *cursor, s *session) bool {
+	lastHolder, endedAt := c.Accepted.Owner, c.Expiry
+	if v := p.findVacancy(c); v != nil && v.freeAt != 0 {
+		lastHolder, endedAt = v.lastTerm.Owner, v.freeAt
+	}
+	return lastHolder == s.owner && now.Sub(endedAt) < timing.MaxBacklogWait && slices.ContainsFunc(p.waiters.list(c.slot), func(id waiterID) bool {
+		other := p.waiters.getSession(id)
+		return other != s && p.sessions.isLive(now, other)
+	})
+}
