@@ -30,13 +30,17 @@ func ComputeSupport(sentAt clock.Instant, timeLeft time.Duration) clock.Instant 
 type Durations struct {
 	Lease         time.Duration
 	RenewInterval time.Duration
+	// DefaultInterval is the default RenewInterval for Lease. A shorter one does not shorten the extensions, of
+	// which a long path takes two round trips.
+	DefaultInterval time.Duration
 }
 
 // ComputeFirstGrant returns D for a propose that is not a renewal (S7). It is at most what a running holder has
-// left, so the records of a proposer that fails expire while that holder can still use their members.
+// left, so the records of a proposer that fails expire while that holder can still use their members. The
+// exception is a path on which that would not be grantable: two round trips must take less than half of it.
 func (d Durations) ComputeFirstGrant(roundTrip time.Duration, isContested bool) time.Duration {
 	// This outlasts the records that a failed holder's last heartbeat has left on a minority.
-	longest := min(d.Lease-d.RenewInterval, d.ComputeRenewal(0))
+	longest := min(max(d.Lease-d.RenewInterval, 5*roundTrip), d.ComputeRenewal(0))
 	if !isContested {
 		return longest
 	}
@@ -46,5 +50,5 @@ func (d Durations) ComputeFirstGrant(roundTrip time.Duration, isContested bool) 
 
 // ComputeRenewal returns D for the renewal of a term that has timeLeft.
 func (d Durations) ComputeRenewal(timeLeft time.Duration) time.Duration {
-	return min(d.Lease, timeLeft+d.RenewInterval+timing.ExtensionSlack)
+	return min(d.Lease, timeLeft+max(d.RenewInterval, d.DefaultInterval)+timing.ExtensionSlack)
 }

@@ -48,6 +48,8 @@ type Renewer struct {
 	releases                         groupReleaser
 	// renewedAt is the time of the last tick or step.
 	renewedAt clock.Instant
+	// mergedUntil is the end of the time that the merges so far have used. See mergeTimePerTerm.
+	mergedUntil clock.Instant
 	// changed holds the groups whose timers Advance must set.
 	changed         []*Group
 	steps, expiries timer.Heap[*Group]

@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/channel"
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -13,6 +14,9 @@ import (
 // maxMergedSize bounds the groups that are merged into a collector. That costs one entry per term, so it
 // waits until the group's own renewals have cost as much.
 const maxMergedSize = maxGroupSize / 4
+
+// mergeTimePerTerm paces merges to about a quarter of 1 Mbit/s. A term that moves is not renewed until its entries arrive.
+const mergeTimePerTerm = 3 * time.Millisecond
 
 // ExpireDue passes the terms that have reached their deadline to CheckTerm, so that no later acceptance extends them (R2).
 func (r *Renewer) ExpireDue(now clock.Instant) {
@@ -102,7 +106,11 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 		r.checkTerms(now, g)
 	}
 	isSmall := g.round.isSettled && g.termCount <= min(g.round.count, maxMergedSize)
-	shouldMerge := isSmall && g != g.cell.collector && g.cell.groupCount > 1 && !r.table.IsLoaded(now)
+	shouldMerge := isSmall && g != g.cell.collector && g.cell.groupCount > 1 && !r.table.IsLoaded(now) &&
+		r.mergedUntil < now.Add(r.table.Durations().RenewInterval)
+	if shouldMerge {
+		r.mergedUntil = max(r.mergedUntil, now).Add(time.Duration(g.termCount) * mergeTimePerTerm)
+	}
 	// R7: the records of an undecided attempt must not gain the expiry of a renewal.
 	if !shouldMerge && !g.hasAttempt() && !g.hasOrphan {
 		return

@@ -47,7 +47,7 @@ type Table struct {
 	isActiveOutdated bool
 	// announcedVersion is that of the newest map that an acceptor has.
 	announcedVersion uint64
-	// heardAt is when an acceptor last replied, or 0.
+	// heardAt is the send time of the latest request that an acceptor has answered, or 0.
 	heardAt clock.Instant
 }
 
@@ -84,7 +84,9 @@ func (t *Table) Map() *placement.Map { return t.clusterMap }
 
 // Durations returns the lease settings of the current map.
 func (t *Table) Durations() paxoslease.Durations {
-	return paxoslease.Durations{Lease: t.clusterMap.Timing.LeaseDuration, RenewInterval: t.clusterMap.Timing.RenewInterval}
+	settings := t.clusterMap.Timing
+	defaults := placement.Timing{LeaseDuration: settings.LeaseDuration}.ApplyDefaults()
+	return paxoslease.Durations{Lease: settings.LeaseDuration, RenewInterval: settings.RenewInterval, DefaultInterval: defaults.RenewInterval}
 }
 
 // AddCell returns a new Cell for id, which must be in the map.
@@ -195,7 +197,7 @@ func (t *Table) Observe(now clock.Instant, header *wire.Header) *Session {
 		t.config.OnNewerMap(s.Peer.Address)
 	}
 	if header.IsReply {
-		t.heardAt = now
+		t.heardAt = max(t.heardAt, header.SentAt)
 		t.config.Channel.ObserveReply(now, s.Peer, header)
 		t.ticks.observeReply(now, header)
 		if s.observeReply(now, header) {

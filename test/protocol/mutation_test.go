@@ -71,7 +71,7 @@ func TestRemovingRecordOrTimerRuleFailsTrace(t *testing.T) {
 		detectByTrace("R7 first grant", "TestDeafHolderAndDeadProposerDelayTakeoverAtMostFiveSeconds", "late takeover",
 			replace("session/renewer", "request.Duration = b.computeProposeDuration(now)", "request.Duration = r.table.Durations().Lease")),
 		detectByTrace("R7 renewal", "TestDeafHolderAndDeadProposerDelayTakeoverAtMostFiveSeconds", "late takeover",
-			replace("paxoslease/timing", "min(d.Lease, timeLeft+d.RenewInterval+timing.ExtensionSlack)", "d.Lease")),
+			replace("paxoslease/timing", "min(d.Lease, timeLeft+max(d.RenewInterval, d.DefaultInterval)+timing.ExtensionSlack)", "d.Lease")),
 		detectByTrace("R8 expiry", "TestReplayedRenewalsCannotPinLease", "pinned",
 			replace("paxoslease/gate", "min(now, stamp.Clock)", "now")),
 		detectByTrace("R8 incarnation", "TestStampOfOtherIncarnationIsRefused", anyFailure,
