@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -30,8 +31,10 @@ type Peer struct {
 	roundTrip  roundTripEstimator
 	// answeredSentAt is the latest send time that the peer has echoed.
 	answeredSentAt clock.Instant
-	timeoutCount   int
-	timedOutAt     clock.Instant
+	// requestSentAt is the latest send time that ObserveSource has had, on the peer's clock.
+	requestSentAt clock.Instant
+	timeoutCount  int
+	timedOutAt    clock.Instant
 	// isLate is set by the limiter if the latest answer was late.
 	isLate bool
 	// wasLate tells that the peer was already known to be late when that request left.
@@ -83,6 +86,17 @@ func (r *replyParts) add(header *wire.Header) bool {
 		r.expected = 2<<header.Part - 1
 	}
 	return r.received == r.expected
+}
+
+// ObserveSource takes the source of a request for the peer's address, unless the request may be a replay. It
+// reports whether it did.
+func (p *Peer) ObserveSource(source netip.AddrPort, sentAt clock.Instant) bool {
+	if sentAt <= p.requestSentAt {
+		return false
+	}
+	p.requestSentAt = sentAt
+	p.Address = source
+	return true
 }
 
 // IsResponsive reports whether the peer has answered since its last timeouts.

@@ -23,6 +23,7 @@ type Client struct {
 	peers         *peerTable
 	resolver      *resolver
 	watches       *watchTable
+	admission     watchAdmission
 	subscriptions *subscriptionSet
 	link          *relayLink
 	registry      *registry
@@ -42,6 +43,7 @@ func NewClient(config ClientConfig, now clock.Instant) *Client {
 	c.watches = newWatchTable(&c.config, c.peers, c.resolver)
 	c.subscriptions = &subscriptionSet{counters: &c.status.Counters, watches: c.watches, link: c.link}
 	c.resolver.watches = c.watches
+	c.admission.watches = c.watches
 	c.watches.subscriptions = c.subscriptions
 	c.link.subscriptions = c.subscriptions
 	c.SetMap(now, config.Map)
@@ -84,12 +86,16 @@ func (c *Client) Lookup(now clock.Instant, ref placement.VolumeRef, timeout time
 
 // Watch starts watch. If a limit is exceeded it returns false, and the listener is not called.
 func (c *Client) Watch(now clock.Instant, watch *Watch) bool {
-	isAdded := c.watches.add(now, watch)
-	if isAdded {
-		// A server that drains usually starts to watch what it has released.
-		c.watches.refresh(now, watch.Volume.Key, c.notifier.findDrainEnd(now))
+	v := c.watches.add(now, watch)
+	// A server that drains usually starts to watch what it has released.
+	switch queryAt := c.notifier.findDrainEnd(now); {
+	case v == nil:
+	case v.state == watchNew && queryAt == now:
+		c.admission.requestAnswer(now, v)
+	default:
+		c.watches.refresh(now, watch.Volume.Key, queryAt)
 	}
-	return isAdded
+	return v != nil
 }
 
 // Unwatch stops watch.
@@ -97,7 +103,9 @@ func (c *Client) Unwatch(_ clock.Instant, watch *Watch) { c.watches.remove(watch
 
 // Refresh asks for a new answer for watch ahead of the next interval.
 func (c *Client) Refresh(now clock.Instant, watch *Watch) {
-	c.watches.refresh(now, watch.Volume.Key, now)
+	if v := c.watches.volumes.Find(watch.Volume.Key); v != nil {
+		c.admission.requestAnswer(now, v)
+	}
 }
 
 // OnTermGranted must be called once FindTerm returns a new term for key.
@@ -134,6 +142,7 @@ func (c *Client) Advance(now clock.Instant, hasLeaseBacklog bool) clock.Instant 
 	c.channel.ObserveLeaseBacklog(now, hasLeaseBacklog)
 	c.peers.sweep(now)
 	next := min(c.subscriptions.advance(now), c.link.advance(now), c.notifier.advance(now, c.channel.IsYielding(now)))
+	next = min(next, c.admission.advance(now))
 	c.watches.timers.RunDue(now, c.watches.handleTimer)
 	c.resolver.timers.RunDue(now, c.resolver.handleTimer)
 	return min(next, c.channel.Advance(now), c.watches.timers.FindNext(), c.resolver.timers.FindNext())

@@ -38,7 +38,7 @@ func (c *Client) receiveRequest(now clock.Instant, datagram transport.Datagram, 
 	for entry := &message.Entry; message.Next(); {
 		switch {
 		case entry.Kind == wire.KindConfirm:
-			c.answerConfirm(now, watcher{getClientID(&message.Header), datagram.From}, entry, reply)
+			c.answerConfirm(now, registration{watcher{getClientID(&message.Header), datagram.From}, message.SentAt}, entry, reply)
 		case entry.Kind == wire.KindAskHeartbeat && message.FromAcceptor:
 			c.link.answerHeartbeatRequest(now, entry, reply)
 		case entry.Kind == wire.KindEnded && !c.config.Endpoint.IsFromReader(&message.Header):
@@ -51,7 +51,7 @@ func (c *Client) receiveRequest(now clock.Instant, datagram transport.Datagram, 
 }
 
 // answerConfirm tells sender whether this process holds the lease at this instant (R9).
-func (c *Client) answerConfirm(now clock.Instant, sender watcher, request *wire.Entry, reply *wire.Batch) {
+func (c *Client) answerConfirm(now clock.Instant, sender registration, request *wire.Entry, reply *wire.Batch) {
 	c.status.Counters.Confirmations++
 	answer := wire.Entry{Kind: wire.KindNotHeld, Handle: request.Handle, Counter: request.Counter}
 	if term := c.config.FindTerm(request.Key); term != nil && term.IsValid(now) {
@@ -74,7 +74,7 @@ func (c *Client) receiveAcceptorReply(now clock.Instant, message *wire.Message) 
 		return
 	}
 	c.channel.ObserveReply(now, acceptor, &message.Header)
-	c.resolver.acceptorRepliedAt = now
+	c.resolver.acceptorRepliedAt = max(c.resolver.acceptorRepliedAt, message.SentAt)
 	c.resolver.announcedVersion = max(c.resolver.announcedVersion, message.MapVersion)
 	if message.MapVersion > c.config.Map.Version && c.config.OnNewerMap != nil {
 		c.config.OnNewerMap(acceptor.Address)

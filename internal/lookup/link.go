@@ -172,6 +172,10 @@ func (l *relayLink) answerHeartbeatRequest(now clock.Instant, request *wire.Entr
 		l.abandoned = wire.RelayRef{}
 	}
 	isOwnRelay := request.Relay.Acceptor == l.getRelay()
+	isSameRelay := request.Relay.IsSameRelay(l.lastAsked)
+	if isOwnRelay && isSameRelay && request.Relay.Round < l.lastAsked.Round {
+		return // That round is over.
+	}
 	if isOwnRelay {
 		l.isJoined = l.registry.isNeeded(request.Value)
 	}
@@ -180,11 +184,13 @@ func (l *relayLink) answerHeartbeatRequest(now clock.Instant, request *wire.Entr
 		reply.Append(&heartbeat)
 		return
 	}
-	l.lastAsked = request.Relay
-	// A poll during a slow round would only slow it further.
-	interval := l.peers.getRenewInterval()
-	l.isPolling = false
-	l.dueAt = now.Add(relay.ComputeMaxRoundDuration(interval) + relay.ComputeRoundTimeout(interval))
+	// A poll during a slow round would only slow it further. A replay must not hide the relay's failure.
+	if request.Relay.IsSameRelay(l.slot) && (!isSameRelay || request.Relay.Round > l.lastAsked.Round) {
+		interval := l.peers.getRenewInterval()
+		l.lastAsked = request.Relay
+		l.isPolling = false
+		l.dueAt = now.Add(relay.ComputeMaxRoundDuration(interval) + relay.ComputeRoundTimeout(interval))
+	}
 	l.registry.completeHeartbeat(now, request, &heartbeat)
 	reply.Header.Stamp.Clock = now
 	reply.Append(&heartbeat)

@@ -15,6 +15,8 @@ const (
 	// maxNotifiedNodes and maxNotificationsPerNode bound one burst of notifications.
 	maxNotifiedNodes        = 16
 	maxNotificationsPerNode = 64
+	// maxNotifiedTerms bounds the work of selecting those nodes, however many watchers have registered.
+	maxNotifiedTerms = maxNotifiedNodes * maxNotificationsPerNode
 )
 
 // notifier tells watchers that a term has ended. This only saves them the wait for the next report, so it sends
@@ -35,7 +37,7 @@ func (n *notifier) add(now clock.Instant, registered *registeredTerm) {
 		n.endedCount = 0
 	}
 	n.endedCount++
-	if registered != nil {
+	if registered != nil && len(n.ended) < maxNotifiedTerms {
 		n.ended = append(n.ended, registered)
 	}
 }
@@ -67,7 +69,8 @@ func (n *notifier) flush(now clock.Instant) {
 	var watchers []watcher
 	terms := map[watcher][]*registeredTerm{}
 	for _, ended := range n.ended {
-		for _, w := range ended.watchers {
+		for _, registered := range ended.watchers {
+			w := registered.watcher
 			if terms[w] == nil {
 				watchers = append(watchers, w)
 			}

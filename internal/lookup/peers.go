@@ -18,7 +18,8 @@ const peerSweepIntervalCount = 10
 
 // remoteServer is another process that may hold leases. Hints and watches keep it after its peer is removed.
 type remoteServer struct {
-	contact wire.Contact
+	contact      wire.Contact
+	contactNonce uint64
 	// name and serviceAddress are empty until the server has answered.
 	name, serviceAddress string
 	peer                 *channel.Peer
@@ -138,14 +139,18 @@ func (t *peerTable) addMembers(c *cell, ids []placement.MemberID) (added paxosle
 	return added
 }
 
-// getServer returns the server at contact, with a peer.
-func (t *peerTable) getServer(contact wire.Contact) *remoteServer {
+// getServer returns the server at contact, with a peer. nonce is that of the reply with contact, or 0 for a push.
+// Only the latest replies change a known address, because the others may be replays.
+func (t *peerTable) getServer(contact wire.Contact, nonce uint64) *remoteServer {
 	server := t.servers[getServerKey(contact)]
 	if server == nil {
-		return t.connect(&remoteServer{contact: contact})
+		return t.connect(&remoteServer{contact: contact, contactNonce: nonce})
 	}
-	server.contact = contact
-	server.peer.Contact = contact
+	if nonce != 0 && nonce >= server.contactNonce {
+		server.contact = contact
+		server.contactNonce = nonce
+		server.peer.Contact = contact
+	}
 	return server
 }
 

@@ -27,7 +27,13 @@ type registeredTerm struct {
 	audience wire.Audience
 	term     Term
 	token    uint64
-	watchers []watcher
+	watchers []registration
+}
+
+type registration struct {
+	watcher
+	// sentAt is the send time of the watcher's latest question. An earlier one may be a replay.
+	sentAt clock.Instant
 }
 
 type watcher struct {
@@ -44,15 +50,19 @@ func (r *registry) isNeeded(loggedGeneration uint64) bool {
 	return r.terms.Len() > 0 || loggedGeneration != r.generation
 }
 
-func (r *registry) register(key placement.VolumeKey, term Term, added watcher) {
+func (r *registry) register(key placement.VolumeKey, term Term, added registration) {
 	registered := r.terms.Find(key)
 	if registered == nil {
 		registered = &registeredTerm{key: key, term: term, token: term.Token()}
 		r.terms.Add(registered)
 	}
 	registered.audience |= wire.ComputeAudience(added.node)
-	registered.watchers = slices.DeleteFunc(registered.watchers, func(w watcher) bool { return w.clientID == added.clientID })
-	if len(registered.watchers) == maxNotifiedWatchers {
+	switch index := slices.IndexFunc(registered.watchers, func(w registration) bool { return w.clientID == added.clientID }); {
+	case index >= 0 && added.sentAt <= registered.watchers[index].sentAt:
+		return
+	case index >= 0:
+		registered.watchers = slices.Delete(registered.watchers, index, index+1)
+	case len(registered.watchers) == maxNotifiedWatchers:
 		registered.watchers = slices.Delete(registered.watchers, 0, 1)
 	}
 	registered.watchers = append(registered.watchers, added)

@@ -38,7 +38,7 @@ type resolver struct {
 	hints       hintCache
 	// nonce goes into every request. It rises whenever later requests must be told from earlier ones.
 	nonce uint64
-	// acceptorRepliedAt is the time of the latest reply from any acceptor.
+	// acceptorRepliedAt is the send time of the latest request that any acceptor has answered.
 	acceptorRepliedAt clock.Instant
 	// announcedVersion is that of the newest map that an acceptor has.
 	announcedVersion uint64

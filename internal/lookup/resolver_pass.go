@@ -260,7 +260,11 @@ func (r *resolver) addCandidate(now clock.Instant, q *query, acceptance *wire.En
 	if node == r.config.Node {
 		return
 	}
-	server := r.peers.getServer(wire.Contact{Node: node, Address: acceptance.Address, ServerID: r.config.Endpoint.StoreTicket(acceptance.Data)})
+	var nonce uint64
+	if acceptance.Kind == wire.KindLocated {
+		nonce = acceptance.Counter
+	}
+	server := r.peers.getServer(wire.Contact{Node: node, Address: acceptance.Address, ServerID: r.config.Endpoint.StoreTicket(acceptance.Data)}, nonce)
 	if len(q.calls) > 0 {
 		r.hints.store(q.ref.Key, server)
 	}

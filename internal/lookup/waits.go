@@ -18,7 +18,11 @@ import (
 const (
 	maxWaits          = 1 << 20
 	maxWaitsPerVolume = 1024
+	maxWaitingClients = 1 << 17
 )
+
+// maxPushesPerStep bounds the time for which queueing pushes keeps the event loop from the leases.
+const maxPushesPerStep = 4096
 
 // maxPromptPushes is the number of acceptances per timing.PushInterval above which they are a burst.
 const maxPromptPushes = 2
@@ -46,6 +50,8 @@ type waitTable struct {
 	accepted                          []*awaitedVolume
 	postponedCount                    int
 	reviewAt, postponedSince, sweepAt clock.Instant
+	// due holds the volumes whose pushes are no longer postponed, and have not been queued.
+	due []*awaitedVolume
 }
 
 type awaitedVolume struct {
@@ -83,21 +89,21 @@ func (v *awaitedVolume) findWait(peer *channel.Peer) int {
 // lasts for lifetime after the current record's expiry at vacantAt.
 func (t *waitTable) add(vacantAt clock.Instant, key *placement.VolumeKey, from netip.AddrPort, header *wire.Header) bool {
 	v := t.volumes.Find(*key)
-	if t.waitCount == maxWaits || (v != nil && len(v.waits) == maxWaitsPerVolume) {
+	id := getClientID(header)
+	client := t.clients[id]
+	if t.waitCount == maxWaits || (client == nil && len(t.clients) == maxWaitingClients) || (v != nil && len(v.waits) == maxWaitsPerVolume) {
 		return false
 	}
 	if v == nil {
 		v = &awaitedVolume{key: *key}
 		v.handle = t.volumes.Add(v)
 	}
-	id := getClientID(header)
-	client := t.clients[id]
 	if client == nil {
-		client = &waitingClient{peer: t.channel.NewPeer(wire.Contact{Node: id.node, ServerID: id.serverID})}
+		client = &waitingClient{peer: t.channel.NewPeer(wire.Contact{Node: id.node, Address: from, ServerID: id.serverID})}
 		client.peer.ReaderID = id.readerID
 		t.clients[id] = client
 	}
-	client.peer.Address = from
+	client.peer.ObserveSource(from, header.SentAt)
 	if index := v.findWait(client.peer); index >= 0 {
 		v.waits[index].expiresAt = vacantAt.Add(t.lifetime)
 		return true
@@ -146,8 +152,12 @@ func (t *waitTable) advance(now clock.Instant) clock.Instant {
 	if len(t.accepted) > 0 && now >= t.reviewAt {
 		t.reviewAccepted(now)
 	}
+	t.queueDuePushes()
 	if now >= t.sweepAt {
 		t.sweep(now)
+	}
+	if len(t.due) > 0 {
+		return now.Add(timing.LocalRoundTrip)
 	}
 	if len(t.accepted) > 0 {
 		return t.reviewAt
@@ -165,13 +175,21 @@ func (t *waitTable) reviewAccepted(now clock.Instant) {
 		t.postponedCount = len(t.accepted)
 		return
 	}
-	for _, v := range t.accepted {
-		for _, w := range v.waits {
-			t.lane.Mark(w.client.peer, v.handle)
-		}
-	}
+	t.due = append(t.due, t.accepted...)
 	t.accepted = nil
 	t.postponedCount = 0
+}
+
+func (t *waitTable) queueDuePushes() {
+	for pushCount := 0; len(t.due) > 0 && pushCount < maxPushesPerStep; t.due = t.due[1:] {
+		for _, w := range t.due[0].waits {
+			t.lane.Mark(w.client.peer, t.due[0].handle)
+			pushCount++
+		}
+	}
+	if len(t.due) == 0 {
+		t.due = nil
+	}
 }
 
 func (t *waitTable) sweep(now clock.Instant) {

@@ -16,7 +16,8 @@ import (
 type watchState uint8
 
 const (
-	watchScheduled watchState = iota // the timer starts a query, or reads this process's own term
+	watchNew       watchState = iota // watchAdmission starts the first query
+	watchScheduled                   // the timer starts a query, or reads this process's own term
 	watchQuerying                    // a query runs, and the timer reports "unknown"
 	watchRelayed                     // the next report of its subscription
 )
@@ -28,12 +29,16 @@ type watchedVolume struct {
 	// holder and token are those of the last confirmation, unless the volume has been found vacant.
 	holder *remoteServer
 	token  uint64
+	// endedToken is that of the latest notification that began a query. Its replays begin none.
+	endedToken uint64
 	// subscription is set while reports can confirm the term, which may be in any state.
 	subscription *subscription
 	termIndex    int32
 	state        watchState
 	// isUnknown tells that all watches have had "unknown" as their last answer.
 	isUnknown bool
+	// isQueued is set while the volume waits in watchAdmission.
+	isQueued bool
 	// nonce is the first that was sent since the current query began.
 	nonce uint64
 	// askAt is the AskedAt of the next "unknown". A pass of the query begins then.
@@ -75,24 +80,24 @@ func (t *watchTable) findHolder(key placement.VolumeKey) *remoteServer {
 	return nil
 }
 
-// add reports whether there is room for watch. refresh must follow.
-func (t *watchTable) add(now clock.Instant, watch *Watch) bool {
+// add returns the volume of watch, or nil if there is no room. The caller must get it an answer.
+func (t *watchTable) add(now clock.Instant, watch *Watch) *watchedVolume {
 	v := t.volumes.Find(watch.Volume.Key)
 	if v == nil {
 		if t.volumes.Len() == MaxWatchedVolumes || !t.peers.hasCell(watch.Volume.Cell) {
-			return false
+			return nil
 		}
 		v = &watchedVolume{ref: watch.Volume, answeredAt: now}
 		v.timer.Value = v
 		t.volumes.Add(v)
 	}
 	if len(v.watches) == MaxWatchesPerVolume {
-		return false
+		return nil
 	}
 	watch.nonce = t.resolver.drawNonce()
 	v.watches = append(v.watches, watch)
 	t.watchCount++
-	return true
+	return v
 }
 
 func (t *watchTable) remove(watch *Watch) {
@@ -230,12 +235,16 @@ func (t *watchTable) handleVacant(now clock.Instant, v *watchedVolume) {
 // handleEnded takes a holder's notification as a hint. During a query, it may have overtaken the confirmation.
 func (t *watchTable) handleEnded(now clock.Instant, sender serverKey, notification *wire.Entry) {
 	v := t.volumes.Find(notification.Key)
+	if v == nil || notification.Value <= v.endedToken {
+		return
+	}
 	switch {
-	case v == nil:
 	case v.holder != nil && getServerKey(v.holder.contact) == sender && v.token == notification.Value:
 		v.unsubscribe()
+		v.endedToken = notification.Value
 		t.beginQuery(now, v, candidateEnded)
 	case v.state == watchQuerying && notification.Value > v.token:
+		v.endedToken = notification.Value
 		t.beginQuery(now, v, candidateOpen)
 	}
 }

@@ -19,7 +19,7 @@ func (r *Relay) AnswerPoll(now clock.Instant, from netip.AddrPort, message *wire
 	}
 	var joined *slot
 	if message.Entry.Flags.Has(wire.FlagSlot) && message.ReaderID == 0 {
-		joined = r.collector.join(wire.Contact{Node: wire.GetNodeID(message.Sender), Address: from, ServerID: message.ServerID}, message.Entry.Value)
+		joined = r.collector.join(wire.Contact{Node: wire.GetNodeID(message.Sender), Address: from, ServerID: message.ServerID}, message.SentAt, message.Entry.Value)
 	}
 	r.pollCount++
 	reply.Header.Stamp.Clock = now

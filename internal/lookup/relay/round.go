@@ -64,7 +64,7 @@ func (c *collector) describeSlot(s *slot) wire.RelayRef {
 }
 
 // join includes a holder in the next rounds. It returns nil if there is no room, or another credential has its NodeID.
-func (c *collector) join(contact wire.Contact, generation uint64) *slot {
+func (c *collector) join(contact wire.Contact, sentAt clock.Instant, generation uint64) *slot {
 	s := c.byNode[contact.Node]
 	if s == nil {
 		if len(c.byNode) == wire.MaxRelaySlots {
@@ -77,9 +77,10 @@ func (c *collector) join(contact wire.Contact, generation uint64) *slot {
 	if s.peer.ServerID != contact.ServerID {
 		return nil
 	}
-	s.peer.Contact = contact
-	s.lastRound = c.getOpenRound() + maxMissedRounds
-	c.channel.ObserveAlive(s.peer)
+	if s.peer.ObserveSource(contact.Address, sentAt) {
+		s.lastRound = c.getOpenRound() + maxMissedRounds
+		c.channel.ObserveAlive(s.peer)
+	}
 	return s
 }
 
