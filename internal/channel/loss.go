@@ -17,11 +17,23 @@ func (c *Channel) ObserveReply(now clock.Instant, peer *Peer, header *wire.Heade
 		if f.packet == header.Packet && f.reply.add(header) {
 			received.priority = f.priority
 			beginsPeriod = f.priority == PriorityHeartbeat && f.wasIdle
+			if f.priority == PriorityHeartbeat && peer.BaseRoundTrip() == 0 {
+				peer.SetBaseRoundTrip(c.estimateFirstBase(received.roundTrip, f.wasIdle))
+			}
 			c.acknowledge(now, peer, index, header.SentAt)
 			break
 		}
 	}
 	c.observeAnswer(now, peer, received, beginsPeriod)
+}
+
+// estimateFirstBase serves a node that may never be idle. Its sample can include its own queue, unlike the
+// shortest round trip to any peer.
+func (c *Channel) estimateFirstBase(roundTrip time.Duration, wasIdle bool) time.Duration {
+	if wasIdle {
+		return roundTrip
+	}
+	return min(roundTrip, c.roundTrip.getBase())
 }
 
 // ObserveAck takes the acknowledgement of pushes in the header of a request, if it has one.

@@ -48,6 +48,16 @@ func (d Durations) ComputeFirstGrant(roundTrip time.Duration, isContested bool) 
 	return min(longest, max(min(timing.UrgentTimeLeft, d.Lease)/2+3*roundTrip, 7*roundTrip))
 }
 
+// LimitStepDelay shortens the delay of a step so that the term gains time. Each renewal loses the drift margin,
+// which for a long lease takes most or all of the slack.
+func (d Durations) LimitStepDelay(delay time.Duration) time.Duration {
+	driftMargin := d.Lease - DivideByDrift(d.Lease)
+	if driftMargin <= timing.ExtensionSlack/2 {
+		return delay
+	}
+	return min(delay, max(max(d.RenewInterval, d.DefaultInterval)-driftMargin, timing.ExtensionSlack/2))
+}
+
 // ComputeRenewal returns D for the renewal of a term that has timeLeft.
 func (d Durations) ComputeRenewal(timeLeft time.Duration) time.Duration {
 	return min(d.Lease, timeLeft+max(d.RenewInterval, d.DefaultInterval)+timing.ExtensionSlack)

@@ -18,6 +18,8 @@ type Replica struct {
 	// asks the other replica for its generation and, outside this call, passes it to Proposer.ObservePeerGeneration (G4).
 	AskPeer func(now clock.Instant, question PeerQuestion)
 
+	// hasAskedPeer is set from the first question.
+	hasAskedPeer bool
 	// knowing holds the members that have accepted the attempt while knowing a generation, and current those at
 	// which that is no lower than the replica's.
 	knowing, current paxoslease.MemberSet
@@ -160,6 +162,10 @@ func (p *Proposer) grantIfEligible(now clock.Instant, v *volume) {
 	case r.question.Counter != v.counter:
 		r.question = PeerQuestion{Counter: v.counter, Deadline: v.ballot.SupportedUntil()}
 		v.giveUpAt = r.question.Deadline
+		if !r.hasAskedPeer {
+			r.hasAskedPeer = true
+			p.freeAttemptSlot(v)
+		}
 		p.requester.useReserves(v)
 		if r.AskPeer != nil {
 			r.AskPeer(now, r.question)

@@ -69,8 +69,8 @@ type Proposer struct {
 	counters counterSource
 	// timers holds the volumes' handles.
 	timers timer.Heap[uint32]
-	// readyCells holds the cells that have fallen below maxAttemptsPerCell since the last Advance.
-	readyCells []*cell
+	// readyQueues holds the queues that have had a slot freed since the last Advance.
+	readyQueues []*attemptQueue
 
 	keepAlive             keepAlive
 	isSuspended           bool
@@ -192,7 +192,7 @@ func (p *Proposer) resynchronize(now clock.Instant, selectMembers func(*session.
 		v.promised &^= members
 		v.accepted &^= members
 		v.standbyKnownTo &^= members
-		p.releaser.send(v, members)
+		p.releaser.resend(now, v, members)
 		// A term is sent once the member answers its group's renewal as a voter.
 		if v.state == stateWaiting || v.state == stateProposing {
 			p.requester.send(v, members)

@@ -22,7 +22,9 @@ type release struct {
 	beganAt clock.Instant
 	// expiry is when every record must have expired.
 	expiry clock.Instant
-	timer  timer.Timer[*volume]
+	// resentAt is when members last had to acknowledge the release again.
+	resentAt clock.Instant
+	timer    timer.Timer[*volume]
 }
 
 // releaser sends each release until every member has acknowledged it (R6).
@@ -78,6 +80,15 @@ func (r *releaser) send(v *volume, members paxoslease.MemberSet) {
 	}
 	v.cell.Mark(r.lane, members&v.cell.Active, v.getHandle())
 	v.cell.Mark(r.reserveLane, members&^v.cell.Active, v.getHandle())
+}
+
+// resend is send after a change of the cell or of a session. members get the full time to acknowledge again,
+// because the end of their sessions would drop the groups of healthy terms, and cause the next resend.
+func (r *releaser) resend(now clock.Instant, v *volume, members paxoslease.MemberSet) {
+	if v.release != nil {
+		v.release.resentAt = now
+		r.send(v, members)
+	}
 }
 
 // encode implements channel.Encoder for a volume's handle.
@@ -141,7 +152,7 @@ func (r *releaser) handleTimer(now clock.Instant, v *volume) {
 		return
 	}
 	v.release.complete(now)
-	if giveUpAt := v.release.expiry.Add(timing.SessionTimeout); now < giveUpAt {
+	if giveUpAt := max(v.release.expiry, v.release.resentAt).Add(timing.SessionTimeout); now < giveUpAt {
 		r.timers.Set(&v.release.timer, giveUpAt)
 		return
 	}

@@ -7,10 +7,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
-// maxAttemptsPerCell keeps the proposes of one attempt close together in the members' send queues, however
-// many volumes are free at once.
-const maxAttemptsPerCell = 512
-
 // becomeWaiting sends each member a prepare (S1).
 func (p *Proposer) becomeWaiting(now clock.Instant, v *volume, isDemoted bool) {
 	v.beginState(stateWaiting, 0)
@@ -32,9 +28,8 @@ func (p *Proposer) proposeIfPromised(now clock.Instant, v *volume) {
 	case now < v.findEarliestProposeTime():
 		p.timers.Set(&v.timer, now.Add(timing.ReviewInterval))
 	case v.awaitsSurvey():
-	case v.cell.attemptCount >= maxAttemptsPerCell:
-		v.isQueued = true
-		v.cell.ready = append(v.cell.ready, v)
+	case v.selectAttemptQueue().isFull():
+		v.selectAttemptQueue().add(v)
 	case v.claim.MinToken > max(MaxMinToken, p.counters.getHighest(v)) || p.counters.getHighest(v) >= paxoslease.MaxCounter:
 		p.failClaim(now, v, EndRefused)
 	default:
@@ -48,7 +43,7 @@ func (p *Proposer) becomeProposing(now clock.Instant, v *volume) {
 	v.beginState(stateProposing, p.counters.draw(v))
 	v.giveUpAt = clock.Never
 	v.partialSince = now
-	v.cell.attemptCount++
+	v.takeAttemptSlot()
 	v.ballot.IsMonitored = v.claim.KeepAliveTimeout > 0
 	p.renewer.BeginAttempt(now, &v.ballot, v.cell.Cell, v.isContested)
 	p.requester.send(v, v.getActiveMembers()|v.promised)
@@ -67,32 +62,11 @@ func (p *Proposer) raiseBallot(now clock.Instant, v *volume) {
 	p.requester.send(v, v.cell.AllMembers())
 }
 
-// finishAttempt lets the cell's next volume propose.
-func (p *Proposer) finishAttempt(c *cell) {
-	if c.attemptCount == maxAttemptsPerCell {
-		p.readyCells = append(p.readyCells, c)
-	}
-	c.attemptCount--
-}
-
-func (p *Proposer) startQueuedAttempts(now clock.Instant) {
-	for _, c := range p.readyCells {
-		for len(c.ready) > 0 && c.attemptCount < maxAttemptsPerCell {
-			v := c.ready[0]
-			c.ready[0] = nil
-			c.ready = c.ready[1:]
-			v.isQueued = false
-			p.proposeIfPromised(now, v)
-		}
-	}
-	p.readyCells = p.readyCells[:0]
-}
-
 // becomeHolding grants the lease of an attempt that has won.
 func (p *Proposer) becomeHolding(now clock.Instant, v *volume) {
 	p.statistics.Grants++
 	p.heldCount++
-	p.finishAttempt(v.cell)
+	p.freeAttemptSlot(v)
 	p.timers.Stop(&v.timer)
 	v.state = stateHolding
 	v.claim.KeepAlive(now)
@@ -117,7 +91,7 @@ func (p *Proposer) handleBlockedTerm(now clock.Instant, v *volume) {
 // withdraw makes a volume that does not hold idle. The release ends its prepare and its ballot (R6).
 func (p *Proposer) withdraw(now clock.Instant, v *volume) {
 	if v.state == stateProposing {
-		p.finishAttempt(v.cell)
+		p.freeAttemptSlot(v)
 	}
 	if v.state == stateProposing || (v.counter != 0 && !v.claim.Try) {
 		p.releaser.begin(now, v, releasedBallot{}, nil)
@@ -140,6 +114,7 @@ func (p *Proposer) becomeIdle(v *volume) {
 	p.renewer.Leave(&v.ballot)
 	p.timers.Stop(&v.timer)
 	v.beginState(stateIdle, 0)
+	v.isQueued = false // The next claim may belong to another queue.
 }
 
 // endTerm ends the held term locally, and only then releases its ballot (R6). target is the standby that is

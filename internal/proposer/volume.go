@@ -35,8 +35,10 @@ type volume struct {
 	state state
 	// needsReserves is set once the active members have not been enough (R12).
 	needsReserves bool
-	// isQueued is set while the volume is in cell.ready.
+	// isQueued is set while the volume is in attemptQueue.ready.
 	isQueued bool
+	// attemptQueue is the one in which the attempt has a slot, or nil.
+	attemptQueue *attemptQueue
 
 	cell   *cell
 	claim  *Claim
@@ -145,9 +147,7 @@ func (v *volume) publishStandby() {
 // cell is a session.Cell with its attempts.
 type cell struct {
 	*session.Cell
-	attemptCount int
-	// ready holds the volumes that had a majority of promises while the cell had maxAttemptsPerCell.
-	ready []*volume
+	attempts, repeatedQuestions attemptQueue
 	// pings is in order of arrival.
 	pings []ping
 }

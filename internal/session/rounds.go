@@ -154,7 +154,7 @@ func (r *Renewer) schedule(now clock.Instant, g *Group) {
 	wasSettled := g.round.isSettled
 	g.round.isSettled = g.isSettled(r.table.Durations())
 	if !g.round.isSettled {
-		r.steps.Set(&g.stepTimer, g.computeStepTime(r.renewedAt))
+		r.steps.Set(&g.stepTimer, g.computeStepTime(r.renewedAt, r.table.Durations()))
 		return
 	}
 	r.steps.Stop(&g.stepTimer)
@@ -180,7 +180,7 @@ func (g *Group) findExpiringMembers(instant clock.Instant) paxoslease.MemberSet 
 }
 
 // computeStepTime returns when to renew a group that is not settled.
-func (g *Group) computeStepTime(renewedAt clock.Instant) clock.Instant {
+func (g *Group) computeStepTime(renewedAt clock.Instant, durations paxoslease.Durations) clock.Instant {
 	if g.round.isHastened {
 		return g.round.startedAt
 	}
@@ -190,6 +190,7 @@ func (g *Group) computeStepTime(renewedAt clock.Instant) clock.Instant {
 	spareTime := timeLeft - 3*roundTrip
 	// A step soon after the server's last one, at renewedAt, waits for up to half of the time.
 	delay := max(spareTime/4, min(renewedAt.Sub(g.round.startedAt)+timing.UrgentTimeLeft/4, spareTime/2))
+	delay = durations.LimitStepDelay(delay)
 	if g.round.count > 0 {
 		// The next round waits for the answers to this one, unless the deadline is near.
 		delay = max(delay, min(roundTrip, timeLeft/8)+timing.RepeatInterval)
