@@ -48,11 +48,12 @@ type Engine struct {
 	*proposer.Proposer
 	*lookup.Client
 	// Owner is the incarnation, bound to the credential.
-	Owner      [16]byte
-	exits      exitReporter
-	endpoint   *wire.Endpoint
-	mapVersion uint64
-	message    wire.Message
+	Owner        [16]byte
+	exits        exitReporter
+	endpoint     *wire.Endpoint
+	mapVersion   uint64
+	primaryKeyID uint32
+	message      wire.Message
 	// answeredRequestAt is the latest send time that an acceptor has echoed.
 	answeredRequestAt clock.Instant
 }
@@ -64,6 +65,7 @@ func New(config Config, now clock.Instant) *Engine {
 	e := &Engine{endpoint: wire.NewEndpoint(identity, config.Keyring, config.Sender), mapVersion: config.Map.Version}
 	e.endpoint.SetDeniedServers(config.Map.DeniedServers)
 	e.Owner = config.Incarnation
+	e.primaryKeyID = config.Keyring.PrimaryID
 	e.exits = exitReporter{endpoint: e.endpoint, location: config.Location, clusterMap: config.Map, onNewerMap: config.OnNewerMap}
 	e.Client = lookup.NewClient(lookup.ClientConfig{
 		Endpoint: e.endpoint, Node: wire.GetNodeID(config.Incarnation), Name: config.Name, Location: config.Location, Map: config.Map,
@@ -88,7 +90,13 @@ func (e *Engine) findTerm(key placement.VolumeKey) lookup.Term {
 }
 
 // SetKeyring replaces the keys.
-func (e *Engine) SetKeyring(keys *keyring.Keyring) { e.endpoint.SetKeyring(keys) }
+func (e *Engine) SetKeyring(keys *keyring.Keyring) {
+	e.endpoint.SetKeyring(keys)
+	if keys.PrimaryID != e.primaryKeyID && !keys.IsMember() {
+		e.RenewTickets()
+	}
+	e.primaryKeyID = keys.PrimaryID
+}
 
 // SetMap adopts clusterMap if it is newer than the current one.
 func (e *Engine) SetMap(now clock.Instant, clusterMap *placement.Map) {

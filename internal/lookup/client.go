@@ -28,6 +28,7 @@ type Client struct {
 	link          *relayLink
 	registry      *registry
 	notifier      notifier
+	ticketLane    *channel.Lane
 }
 
 // NewClient returns a Client without calls or watches.
@@ -44,6 +45,7 @@ func NewClient(config ClientConfig, now clock.Instant) *Client {
 	c.subscriptions = &subscriptionSet{counters: &c.status.Counters, watches: c.watches, link: c.link}
 	c.resolver.watches = c.watches
 	c.admission.watches = c.watches
+	c.ticketLane = c.addTicketLane()
 	c.watches.subscriptions = c.subscriptions
 	c.link.subscriptions = c.subscriptions
 	c.SetMap(now, config.Map)

@@ -221,6 +221,7 @@ func (r *resolver) encodeConfirm(now clock.Instant, peer *channel.Peer, handle u
 func (r *resolver) handleLocateReply(now clock.Instant, acceptor *channel.Peer, reply *wire.Entry) {
 	q := r.findQuery(reply)
 	if q == nil {
+		r.config.Endpoint.StoreTicket(reply.Data) // See Client.RenewTickets.
 		return
 	}
 	if reply.Kind == wire.KindLocated {

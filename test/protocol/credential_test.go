@@ -180,6 +180,29 @@ func TestTicketsFollowAKeyRotation(t *testing.T) {
 	}
 }
 
+func TestWatchIsNotifiedAfterAKeyRotation(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		c.useServerCredentials()
+		holder := c.holdSteadily()
+		standby := c.AddServer("standby")
+		standby.Acquire(volume)
+		reader := c.AddReader("r")
+		watch := reader.Watch(volume)
+		c.RunFor(leaseDuration)
+		added, id, _ := c.Keyring.AddKey()
+		used, _ := added.UseKey(id)
+		for _, keys := range []*keyring.Keyring{added, used} {
+			for roleIndex := range 3 {
+				c.distributeKeys(keys, reader, roleIndex)
+			}
+			standby.Engine.SetKeyring(keys)
+			c.RunFor(leaseDuration)
+		}
+		holder.Release()
+		c.RunUntilTrue("the watch names the standby", 100*time.Millisecond, func() bool { return watch.GetLastHolder() == "standby" })
+	})
+}
+
 // distributeKeys updates the acceptors, a or reader, for roleIndex 0, 1 or 2.
 func (c *cell) distributeKeys(keys *keyring.Keyring, reader *testbed.Server, roleIndex int) {
 	switch roleIndex {
