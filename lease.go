@@ -179,9 +179,7 @@ func (l *leaseListener) OnGranted(Instant, *proposer.Claim) {
 }
 
 func (l *leaseListener) OnEnded(_ Instant, claim *proposer.Claim, reason proposer.EndReason) {
-	if reason != proposer.EndStopped { // That call is not from the event loop.
-		l.client.loop.EnablePreemption()
-	}
+	l.client.loop.EnablePreemption()
 	lease, wasGranted := (*Lease)(l), claim.Token() != 0
 	l.endReason.Store(uint32(reason))
 	if onEnded := l.client.config.Harness.OnEnded; onEnded != nil && wasGranted {

@@ -37,11 +37,9 @@ type LeaseSet struct {
 
 	mutex sync.Mutex
 	// waiting holds the requests that are neither granted, ended nor cancelled.
-	waiting slab.Keyed[placement.VolumeKey, Lease]
-	events  []LeaseEvent
-	// openCount counts the requests without a final event.
-	openCount int
-	isClosed  bool
+	waiting  slab.Keyed[placement.VolumeKey, Lease]
+	events   []LeaseEvent
+	isClosed bool
 }
 
 // NewLeaseSet returns an empty set.
@@ -76,18 +74,13 @@ func (s *LeaseSet) add(id VolumeID, isTry bool, options []AcquireOption) error {
 		err = fmt.Errorf("%w: %s", ErrAlreadyAdded, id)
 	default:
 		s.waiting.Add(lease)
-		s.openCount++
 	}
 	s.mutex.Unlock()
 	if err != nil {
 		return err
 	}
 	if err = lease.start(); err != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.waiting.Remove(lease)
-		s.openCount--
-		s.hasEvents.notify()
+		s.Cancel(id)
 	}
 	return err
 }
@@ -142,9 +135,6 @@ func (s *LeaseSet) addEvent(lease *Lease, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.waiting.Remove(lease)
-	if err != nil {
-		s.openCount--
-	}
 	if !s.isClosed {
 		if len(s.events) == cap(s.events) {
 			s.events = slices.Grow(s.events, min(s.waiting.Len()+1, maxReservedEvents))
@@ -160,9 +150,9 @@ func (s *LeaseSet) addEvent(lease *Lease, err error) {
 // since, so check IsValid as always. The error is that of ctx, or ErrClosed. After Client.Close, all final
 // events come first.
 func (s *LeaseSet) Next(ctx context.Context) ([]LeaseEvent, error) {
-	for stopped := s.client.stopped; ; {
+	for err := error(nil); ; err = s.client.waitFor(ctx, s.hasEvents) {
 		s.mutex.Lock()
-		events, isClosed := slices.Clip(s.events), s.isClosed || (stopped == nil && s.openCount == 0)
+		events, isClosed := slices.Clip(s.events), s.isClosed
 		if s.events = s.events[len(events):]; cap(s.events) == 0 || len(events) > maxReservedEvents {
 			s.events = nil
 		}
@@ -173,14 +163,8 @@ func (s *LeaseSet) Next(ctx context.Context) ([]LeaseEvent, error) {
 		case isClosed:
 			s.hasEvents.notify()
 			return nil, ErrClosed
-		case ctx.Err() != nil:
-			return nil, ctx.Err()
-		}
-		select {
-		case <-s.hasEvents:
-		case <-ctx.Done():
-		case <-stopped:
-			stopped = nil
+		case err != nil:
+			return nil, err
 		}
 	}
 }
