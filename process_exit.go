@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"net/netip"
 
+	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/ownerfile"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // ErrOwnerRunning means that the process that uses Config.SoleWriterFile, or a child that it has forked, has not exited.
@@ -47,8 +50,8 @@ func ReleaseExited(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if client.keys.Load().IsReadOnly() {
-		return errors.Join(ErrReadOnly, client.Close())
+	if err := checkExitCredential(client.keys.Load(), exited); err != nil {
+		return errors.Join(err, client.Close())
 	}
 	acknowledged := make(chan struct{})
 	err = client.submit(transport.ClassRenewal, func(now Instant) {
@@ -61,6 +64,17 @@ func ReleaseExited(ctx context.Context, config Config) error {
 		err = fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return errors.Join(err, client.Close())
+}
+
+// checkExitCredential returns an error if the acceptors would ignore the report of the last of exited.
+func checkExitCredential(keys *keyring.Keyring, exited []paxoslease.Owner) error {
+	if keys.IsReadOnly() {
+		return ErrReadOnly
+	}
+	if last := exited[len(exited)-1]; wire.BindOwner(last, keys) != last {
+		return fmt.Errorf("volease: the exited process did not use the credential of %q in keyring_file", keys.ServerName)
+	}
+	return nil
 }
 
 // copyForExitReport leaves the file and the ports free for a daemon that restarts meanwhile.
