@@ -15,9 +15,9 @@ type group struct {
 	index   uint32
 	session *session
 	records []recordID
-	// hasFullDuration tells that a renewal has asked for the whole lease duration.
-	hasFullDuration bool
-	expiryTimer     timer.Timer[*group]
+	// hasFullDuration tells that the last renewal asked for the whole lease duration, and hadFullDuration that any did.
+	hasFullDuration, hadFullDuration bool
+	expiryTimer                      timer.Timer[*group]
 }
 
 // groupTable holds the groups, so that a slot needs only an index.

@@ -73,7 +73,7 @@ func (e *Engine) handleRenewGroup(now clock.Instant, request *wire.Entry) {
 		return
 	}
 	// A new term has little time left by design (R7). One that ramps again has been late.
-	if g := e.sender.groups[request.Group]; g != nil && g.hasFullDuration {
+	if g := e.sender.groups[request.Group]; g != nil && g.hadFullDuration {
 		e.margin.observe(now, g.Expiry.Sub(now))
 	}
 	g := e.store.groups.renew(now, e.sender, request.Group, expiry)
@@ -82,7 +82,8 @@ func (e *Engine) handleRenewGroup(now clock.Instant, request *wire.Entry) {
 		e.refuse(request, wire.RefusalUnknownGroup)
 		return
 	}
-	g.hasFullDuration = g.hasFullDuration || request.Duration >= e.leaseDuration
+	g.hasFullDuration = request.Duration >= e.leaseDuration
+	g.hadFullDuration = g.hadFullDuration || g.hasFullDuration
 	answer := wire.Entry{Kind: wire.KindGroupAccept, Handle: request.Handle}
 	describeGroup(now, g, request, &answer)
 	e.reply.Append(&answer)
