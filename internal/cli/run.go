@@ -30,6 +30,7 @@ const (
 type runOptions struct {
 	isTry             bool
 	isSeccompDisabled bool
+	isPtraceDisabled  bool
 	rank              uint8
 	minToken          uint64
 	stopTimeout       time.Duration
@@ -59,7 +60,7 @@ VOLEASE_TOKEN set. The command and all its descendants are gone before the lease
 SIGTERM and SIGINT stop the command and then release the lease. The exit code is the
 command's, or 4 if the lease was lost or the command was unhealthy, or 3 if --try found the
 lease held elsewhere.`,
-		Example: "  volease run $ID --config server.yaml --name server-1 -- qemu-nbd --persistent -f raw disk.img",
+		Example: "  volease run $ID --config server.yaml -- qemu-nbd --persistent --shared=0 -f raw /shared/disk.img",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.ArgsLenAtDash() != 1 || len(arguments) < 2 {
 				return errors.New("expected one volume ID, then --, then the command")
@@ -80,6 +81,7 @@ lease held elsewhere.`,
 	flags.StringVar(&options.healthCheck, "health-check", "", "shell `command`, run about every second, that exits with 0 while COMMAND is healthy")
 	flags.DurationVar(&options.healthTimeout, "health-timeout", 10*time.Second, "`time` for which COMMAND may be stopped by a signal or fail --health-check; 0 for no limit")
 	flags.BoolVar(&options.isSeccompDisabled, "no-seccomp", false, "install no seccomp filter, for a command that needs a seccomp listener of its own")
+	flags.BoolVar(&options.isPtraceDisabled, "no-ptrace", false, "never trace the command, for one that needs ptrace itself")
 	return command
 }
 
@@ -142,7 +144,7 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 	logger.Info("starting the command", "volume", volume, "token", lease.Token())
 	result, err := supervisor.Run(supervisor.Config{
 		Path: path, Arguments: arguments, Environment: buildCommandEnvironment(lease),
-		StopTimeout: options.stopTimeout, IsSeccompDisabled: options.isSeccompDisabled, Signals: signals,
+		StopTimeout: options.stopTimeout, IsSeccompDisabled: options.isSeccompDisabled, IsPtraceDisabled: options.isPtraceDisabled, Signals: signals,
 		HealthCheck: options.healthCheck, HealthTimeout: options.healthTimeout, Logger: logger,
 		GuardArguments: []string{guardCommandName, guardCommandName}, GetLeaseDuration: client.LeaseDuration,
 	}, lease)

@@ -2,11 +2,12 @@ package supervisor
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"runtime"
 	"strconv"
-	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -55,13 +56,18 @@ func buildFilterProgram(abis []groupCalls) (program []unix.SockFilter) {
 	return append(program, unix.SockFilter{Code: returnValue, K: unix.SECCOMP_RET_ALLOW})
 }
 
-// installGroupFilter applies the filter to the calling thread and its later children. It returns
-// nil where docs/run.md says that the filter is unavailable.
-func installGroupFilter() *groupFilter {
+// installGroupFilter applies the filter to the calling thread and its later children.
+func installGroupFilter() (*groupFilter, error) {
 	abis := groupCallsByArchitecture[runtime.GOARCH]
-	// An inherited filter may kill this process for the call of seccomp.
-	if mode, err := unix.PrctlRetInt(unix.PR_GET_SECCOMP, 0, 0, 0, 0); abis == nil || err != nil || mode != unix.SECCOMP_MODE_DISABLED {
-		return nil
+	if abis == nil {
+		return nil, fmt.Errorf("no seccomp filter for the architecture %s", runtime.GOARCH)
+	}
+	sets, err := readCapabilities()
+	if err == nil && !sets.hasCapability(unix.CAP_SYS_ADMIN) {
+		err = forbidNewPrivileges() // seccomp requires one of the two.
+	}
+	if err != nil {
+		return nil, err
 	}
 	instructions := buildFilterProgram(abis)
 	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: &instructions[0]}
@@ -69,9 +75,9 @@ func installGroupFilter() *groupFilter {
 	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV | unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
 	descriptor, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
 	if errno != 0 {
-		return nil
+		return nil, os.NewSyscallError("seccomp", errno)
 	}
-	return &groupFilter{descriptor: int(descriptor)}
+	return &groupFilter{descriptor: int(descriptor)}, nil
 }
 
 // notification and notificationResponse are struct seccomp_notif and struct seccomp_notif_resp.
@@ -100,7 +106,7 @@ func (f *groupFilter) answerCalls(killer *groupKiller) {
 			panic(os.NewSyscallError("ioctl(SECCOMP_IOCTL_NOTIF_RECV)", errno))
 		}
 		response := notificationResponse{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
-		if pid := findProcessID(int(call.threadID)); killer.addGroups(append(listChildren(pid), pid)...) != nil {
+		if addCallerGroups(killer, int(call.threadID)) != nil {
 			response = notificationResponse{id: call.id, negatedErrno: -int32(unix.EPERM)}
 		}
 		// Any other failure means that the caller was killed.
@@ -115,11 +121,16 @@ func (f *groupFilter) sendControl(request uintptr, argument unsafe.Pointer) unix
 	return errno
 }
 
-// findProcessID assumes a main thread if /proc hides the thread.
-func findProcessID(threadID int) int {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
-	_, value, _ := strings.Cut(string(status), "\nTgid:\t")
-	value, _, _ = strings.Cut(value, "\n")
-	pid, _ := strconv.Atoi(value)
-	return cmp.Or(pid, threadID)
+// addCallerGroups assumes a main thread if /proc hides the thread.
+func addCallerGroups(killer *groupKiller, threadID int) error {
+	value, statusError := readStatusField(threadID, "Tgid")
+	pid, err := strconv.Atoi(value)
+	if err != nil {
+		pid = threadID
+	}
+	children, err := listChildren(pid)
+	if err = cmp.Or(statusError, err); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return killer.addGroups(createRepeatingKillPipe, append(children, pid)...)
 }

@@ -3,47 +3,36 @@ package supervisor
 import (
 	"errors"
 	"os"
+	"slices"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
-
-// killPipe makes the kernel send SIGKILL to a process group when this process exits. This
-// process holds both ends. Closing either raises the other's I/O signal, which F_SETSIG changes
-// to SIGKILL.
-type killPipe [2]int
-
-// arm works before the group exists, if a process has the ID processGroup.
-func (p killPipe) arm(processGroup int) (err error) {
-	for _, end := range p {
-		_, ownerError := unix.FcntlInt(uintptr(end), unix.F_SETOWN, -processGroup)
-		_, signalError := unix.FcntlInt(uintptr(end), unix.F_SETSIG, int(unix.SIGKILL))
-		_, flagError := unix.FcntlInt(uintptr(end), unix.F_SETFL, unix.O_ASYNC)
-		err = errors.Join(err, ownerError, signalError, flagError)
-	}
-	return os.NewSyscallError("fcntl", err)
-}
 
 // groupKiller holds a killPipe for each process group of the descendants. It is safe for
 // concurrent use.
 type groupKiller struct {
 	mutex sync.Mutex
 	pipes map[int]killPipe
+	// order has the keys of pipes in the order of insertion.
+	order []int
 }
 
 // addGroups covers the groups that these processes lead or will create. An ID whose process and
 // group are both gone is ignored.
-func (k *groupKiller) addGroups(pids ...int) error {
+func (k *groupKiller) addGroups(createPipe func(processGroup int) (killPipe, error), pids ...int) error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.removeEndedGroups()
 	for _, pid := range pids {
 		pipe, exists := k.pipes[pid]
 		if !exists {
-			if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
-				return os.NewSyscallError("pipe2", err)
+			var err error
+			if pipe, err = createPipe(pid); err != nil {
+				return err
 			}
-			k.pipes[pid] = pipe
+			k.pipes[pid], k.order = pipe, append(k.order, pid)
 		}
 		// An existing pipe may belong to an earlier process with this ID.
 		if err := pipe.arm(pid); err != nil && !errors.Is(err, unix.ESRCH) {
@@ -53,12 +42,42 @@ func (k *groupKiller) addGroups(pids ...int) error {
 	return nil
 }
 
-func (k *groupKiller) removeEndedGroups() {
-	for pid, pipe := range k.pipes {
-		if errors.Is(unix.Kill(pid, 0), unix.ESRCH) && errors.Is(unix.Kill(-pid, 0), unix.ESRCH) {
-			// The pipe refers to the ended group itself, so a later group with its ID gets no signal.
-			_, _ = unix.Close(pipe[0]), unix.Close(pipe[1])
-			delete(k.pipes, pid)
+// signalGroups returns the groups that it has signalled. They exclude the group of this process.
+// It starts with the oldest, so that the command cannot react to the death of a descendant.
+func (k *groupKiller) signalGroups(signal syscall.Signal) map[int]bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	groups, ownGroup := map[int]bool{}, os.Getpid()
+	for _, group := range k.order {
+		if group != ownGroup && k.pipes[group].hasGroup() && !errors.Is(unix.Kill(-group, signal), unix.ESRCH) {
+			groups[group] = true
 		}
 	}
+	return groups
+}
+
+// hasMembers reports whether a process that has not exited may be in one of the groups. An orphan in
+// another PID namespace becomes a child of that namespace's init process, which may never reap it.
+func (k *groupKiller) hasMembers() bool {
+	groups := k.signalGroups(0)
+	if len(groups) == 0 {
+		return false
+	}
+	pids, err := listIDs("/proc")
+	return err != nil || slices.ContainsFunc(pids, func(pid int) bool {
+		group, err := unix.Getpgid(pid)
+		return err == nil && groups[group] && !hasExited(pid)
+	})
+}
+
+func (k *groupKiller) removeEndedGroups() {
+	k.order = slices.DeleteFunc(k.order, func(pid int) bool {
+		hasEnded := errors.Is(unix.Kill(pid, 0), unix.ESRCH) && errors.Is(unix.Kill(-pid, 0), unix.ESRCH)
+		if hasEnded {
+			// The pipe refers to the ended group itself, so a later group with its ID gets no signal.
+			k.pipes[pid].close()
+			delete(k.pipes, pid)
+		}
+		return hasEnded
+	})
 }

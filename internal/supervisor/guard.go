@@ -1,14 +1,12 @@
 package supervisor
 
 import (
-	"encoding/gob"
+	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 	"os"
 	"os/signal"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -26,9 +24,17 @@ type guard struct {
 	healthTimeout time.Duration
 	shared        *sharedDeadlines
 	deadlines     deadlines
-	timer         *resumeTimer
+	// resumeTimer sends SIGCONT at the next deadline. killTimer kills this process, and thereby
+	// everything in containment, if it fails to act at deadlines.Kill.
+	resumeTimer, killTimer *signalTimer
+	containment            *containment
+	terminations           terminationRelay
 	// commandPID is also the command's process group. It is 0 once the command is reaped.
 	commandPID int
+	// executed delivers the result of the command's execve. It is nil afterwards.
+	executed chan error
+	// pendingSignals wait for the end of execve, before which they would not reach the command.
+	pendingSignals []syscall.Signal
 	// stopDeadline is the time of SIGKILL after a request to stop.
 	stopDeadline hostclock.Time
 	// suspendedAt is when the command was first seen stopped by a signal. It is zero while the command runs.
@@ -39,26 +45,8 @@ type guard struct {
 	result        Result
 }
 
-// RunGuard is the main function of the guard process. descriptor is the socket to the
-// wrapper, whose number Run appends to Config.GuardArguments.
-func RunGuard(descriptor int, logger *slog.Logger) error {
-	// The parent-death signal, the privileges and the seccomp filter belong to the thread that starts the command.
-	runtime.LockOSThread()
-	// A service manager may signal every process of the unit. Only the wrapper forwards.
-	SubscribeToSignals()
-
-	unix.CloseOnExec(descriptor)
-	socket := os.NewFile(uintptr(descriptor), "wrapper socket")
-	defer socket.Close()
-	decoder := gob.NewDecoder(socket)
-	var start startMessage
-	if err := decoder.Decode(&start); err != nil {
-		return fmt.Errorf("read the start message from descriptor %d: %w", descriptor, err)
-	}
-	if start.Version != protocolVersion {
-		return fmt.Errorf("start message has version %d, expected %d", start.Version, protocolVersion)
-	}
-
+// guardCommand runs the command, and sends the result when all descendants have exited.
+func guardCommand(wrapper channel, start startMessage, logger *slog.Logger) error {
 	shared, err := mapSharedDeadlines(start.DeadlinesDescriptor)
 	if err != nil {
 		return err
@@ -67,55 +55,52 @@ func RunGuard(descriptor int, logger *slog.Logger) error {
 		stopTimeout:   start.StopTimeout,
 		healthTimeout: start.HealthTimeout,
 		shared:        shared,
+		terminations:  startTerminationRelay(),
+		containment:   newContainment(),
 		stopDeadline:  hostclock.Time{Boottime: math.MaxInt64, MonotonicRaw: math.MaxInt64},
 	}
 	var message resultMessage
-	if err := g.runCommand(start, receiveUpdates(decoder)); err != nil {
+	if err := g.runCommand(start, receiveUpdates(wrapper), logger); err != nil {
 		message.Error = err.Error()
 	}
-	g.signalProcessGroup(unix.SIGKILL)
-	killDescendants(g.recordExit, logger)
+	g.killDescendants(logger)
+	if g.executed != nil && message.Error == "" {
+		if err := <-g.executed; err != nil {
+			message.Error = err.Error()
+		}
+	}
 	message.Result = g.result
-	if err := gob.NewEncoder(socket).Encode(message); !errors.Is(err, unix.EPIPE) {
+	if err := wrapper.Encode(message); !errors.Is(err, unix.EPIPE) {
 		return err
 	}
 	return nil
 }
 
-// receiveUpdates returns a channel that is closed when the wrapper has exited.
-func receiveUpdates(decoder *gob.Decoder) <-chan updateMessage {
-	updates := make(chan updateMessage)
-	go func() {
-		defer close(updates)
-		for {
-			var update updateMessage
-			if decoder.Decode(&update) != nil {
-				return
-			}
-			updates <- update
-		}
-	}()
-	return updates
-}
-
 // runCommand returns when no descendants remain or SIGKILL is due.
-func (g *guard) runCommand(start startMessage, updates <-chan updateMessage) error {
+func (g *guard) runCommand(start startMessage, updates <-chan updateMessage, logger *slog.Logger) error {
 	wakeups := make(chan os.Signal, 1)
 	signal.Notify(wakeups, unix.SIGCHLD, unix.SIGCONT)
 	if err := g.prepareProcess(); err != nil {
 		return err
 	}
-	if err := g.startCommand(start); err != nil {
+	if err := g.startCommand(start, logger); err != nil || g.isLeaseEnding {
 		return err
 	}
-	for reapChildren(g.recordExit) {
+	for {
+		hasChildren := g.containment.reapProcesses(g.recordExit)
+		if !hasChildren && !g.containment.killer.hasMembers() {
+			return nil
+		}
 		g.checkSuspension()
-		timeLeft := g.enforceDeadlines(hostclock.Now())
+		now := hostclock.Now()
+		timeLeft := g.enforceDeadlines(now)
 		if timeLeft <= 0 {
 			return nil
 		}
-		delay := hostclock.DeductSlew(timeLeft)
-		if err := g.timer.arm(delay); err != nil {
+		if !hasChildren { // The exit of another process's child raises no signal.
+			timeLeft = min(timeLeft, orphanTimeout/10)
+		}
+		if err := g.armTimers(now, timeLeft); err != nil {
 			return err
 		}
 		select {
@@ -127,57 +112,95 @@ func (g *guard) runCommand(start startMessage, updates <-chan updateMessage) err
 				g.terminateDescendants()
 				g.scheduleKill(orphanTimeout)
 			}
+		case err := <-g.executed:
+			g.executed = nil
+			if err != nil {
+				return err
+			}
+			for _, pending := range g.pendingSignals {
+				g.forwardSignal(pending)
+			}
+		case <-g.terminations.due:
+			g.forwardSignal(unix.SIGTERM)
 		case <-wakeups:
-		case <-time.After(delay): // SIGSTOP discards a pending SIGCONT of the resume timer.
+		case <-time.After(hostclock.DeductSlew(timeLeft)): // SIGSTOP discards a pending SIGCONT of the resume timer.
 		}
 	}
-	return nil
 }
 
 func (g *guard) prepareProcess() (err error) {
-	if err := becomeSubreaper(); err != nil {
+	if err := cmp.Or(becomeSubreaper(), restrictPrivileges()); err != nil {
 		return err
 	}
-	err = restrictPrivileges()
-	if err != nil {
+	if g.resumeTimer, err = createSignalTimer(unix.SIGCONT); err != nil {
 		return err
 	}
-	g.timer, err = createResumeTimer()
+	g.killTimer, err = createSignalTimer(unix.SIGKILL)
 	return err
 }
 
-func (g *guard) startCommand(start startMessage) (err error) {
-	// A descendant can join the guard's own group.
-	killer := &groupKiller{pipes: map[int]killPipe{}}
-	if err := killer.addGroups(os.Getpid()); err != nil {
+// armTimers leaves the guard a quarter of the time from SIGTERM to SIGKILL to act on deadlines.Kill.
+func (g *guard) armTimers(now hostclock.Time, timeLeft time.Duration) error {
+	margin := g.deadlines.Kill.GetTimeLeft(g.deadlines.Terminate)
+	return cmp.Or(g.killTimer.arm(now, g.deadlines.Kill.GetTimeLeft(now)+margin/4), g.resumeTimer.arm(now, timeLeft))
+}
+
+// startCommand lets the command execute only after it is contained and the timers are armed.
+func (g *guard) startCommand(start startMessage, logger *slog.Logger) error {
+	selected, canRaisePriority, outputs, err := selectMechanism(start)
+	if err != nil {
 		return err
 	}
-	attributes := &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL}
-	if !start.IsSeccompDisabled {
-		if filter := installGroupFilter(); filter != nil {
-			marker := exemptionMarker << 32
-			attributes.Pgid = int(marker)
-			go filter.answerCalls(killer)
-		}
+	if selected == mechanismNone {
+		logger.Warn("neither seccomp nor ptrace is usable: if the guard fails, the kernel kills only the command's process group", "trials", outputs)
+	}
+	start.Role, start.Mechanism = roleCommand, selected
+	child, pid, err := g.containment.startProcess(start, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL})
+	if err != nil {
+		return err
+	}
+	if canRaisePriority {
+		raisePriority()
 	}
 	now := hostclock.Now()
-	timeLeft := g.shared.load().Terminate.GetTimeLeft(now)
+	g.commandPID, g.deadlines = pid, g.shared.load()
+	timeLeft := g.deadlines.Terminate.GetTimeLeft(now)
 	if timeLeft <= 0 {
-		g.result.LeaseLost = true
+		g.isLeaseEnding, g.result.LeaseLost = true, true
 		return nil
 	}
-	if err := g.timer.arm(hostclock.DeductSlew(timeLeft)); err != nil {
+	if err := g.armTimers(now, timeLeft); err != nil {
 		return err
 	}
-	g.commandPID, err = syscall.ForkExec(start.Path, start.Arguments, &syscall.ProcAttr{
-		Env:   os.Environ(),
-		Files: []uintptr{0, 1, 2},
-		Sys:   attributes,
-	})
-	if err != nil {
-		return fmt.Errorf("execute %s: %w", start.Path, err)
+	g.shared.isCommandStarted.Store(true)
+	executed := make(chan error, 1)
+	g.executed = executed
+	go func() {
+		defer close(executed)
+		defer child.Close()
+		// A successful execve closes the socket, and so does an exit, which recordExit reports.
+		var failure string
+		if child.Encode(true) == nil && child.Decode(&failure) == nil {
+			executed <- errors.New(failure)
+		}
+	}()
+	return nil
+}
+
+// killDescendants returns when all descendants have exited.
+func (g *guard) killDescendants(logger *slog.Logger) {
+	g.containment.killKnownProcesses()
+	// The exit of this process would kill nothing more, and would end the search for other descendants.
+	if g.killTimer != nil {
+		_ = g.killTimer.disarm() // If the timer fires, the wrapper continues the search.
 	}
-	return killer.addGroups(g.commandPID)
+	killUntilGone(logger, func() (bool, error) {
+		if !g.containment.reapProcesses(g.recordExit) && !g.containment.killer.hasMembers() {
+			return true, nil
+		}
+		g.containment.killKnownProcesses()
+		return false, killChildren()
+	})
 }
 
 // enforceDeadlines sends SIGTERM if it is due, and returns the time until the next deadline.
@@ -202,7 +225,7 @@ func (g *guard) enforceDeadlines(now hostclock.Time) time.Duration {
 // checkSuspension runs on each SIGCHLD, which reports a stop or a continuation, and on each update.
 func (g *guard) checkSuspension() {
 	switch {
-	case g.healthTimeout == 0 || !isSuspended(g.commandPID):
+	case g.healthTimeout == 0 || !g.containment.isProcessSuspended(g.commandPID):
 		g.suspendedAt = time.Time{}
 	case g.suspendedAt.IsZero():
 		g.suspendedAt = time.Now()
@@ -226,28 +249,34 @@ func (g *guard) applyUpdate(update updateMessage) {
 	if update.IsUnhealthy {
 		g.stopUnhealthyCommand()
 	}
-	switch update.Signal {
-	case 0:
-	case unix.SIGTERM, unix.SIGINT:
-		g.signalProcessGroup(update.Signal)
+	if isStopSignal(update.Signal) {
 		g.scheduleKill(g.stopTimeout)
-	default:
-		if g.commandPID != 0 {
-			_ = unix.Kill(g.commandPID, update.Signal) // The unreaped child exists.
-		}
+	}
+	if update.Signal == unix.SIGTERM {
+		g.terminations.scheduleSignal(g.stopTimeout)
+	} else if update.Signal != 0 {
+		g.forwardSignal(update.Signal)
 	}
 }
 
-func (g *guard) signalProcessGroup(signal syscall.Signal) {
-	if g.commandPID != 0 {
+func isStopSignal(signal syscall.Signal) bool { return signal == unix.SIGTERM || signal == unix.SIGINT }
+
+func (g *guard) forwardSignal(signal syscall.Signal) {
+	switch {
+	case g.executed != nil:
+		g.pendingSignals = append(g.pendingSignals, signal)
+	case g.commandPID == 0:
+	case isStopSignal(signal):
 		_ = unix.Kill(-g.commandPID, signal) // ESRCH means that the command changed its group.
+	default:
+		_ = unix.Kill(g.commandPID, signal) // The unreaped child exists.
 	}
 }
 
 func (g *guard) terminateDescendants() {
 	if !g.isTerminated {
 		g.isTerminated = true
-		_ = signalDescendants(unix.SIGTERM) // killDescendants reports a process that cannot be signalled.
+		g.containment.terminateProcesses()
 	}
 }
 
@@ -268,4 +297,20 @@ func (g *guard) recordExit(pid int, status unix.WaitStatus) {
 	if !g.isKillScheduled() {
 		g.scheduleKill(orphanTimeout)
 	}
+}
+
+// receiveUpdates returns a channel that is closed when the wrapper has exited.
+func receiveUpdates(wrapper channel) <-chan updateMessage {
+	updates := make(chan updateMessage)
+	go func() {
+		defer close(updates)
+		for {
+			var update updateMessage
+			if wrapper.Decode(&update) != nil {
+				return
+			}
+			updates <- update
+		}
+	}()
+	return updates
 }

@@ -20,9 +20,12 @@ type healthChecker struct {
 }
 
 func newHealthChecker(config Config) *healthChecker {
-	now := time.Now()
-	return &healthChecker{config: config, startedAt: now, succeededAt: now}
+	checker := &healthChecker{config: config}
+	checker.restartTimeout()
+	return checker
 }
+
+func (h *healthChecker) restartTimeout() { h.startedAt, h.succeededAt = time.Now(), time.Now() }
 
 func (h *healthChecker) hasTimedOut() bool {
 	return h.config.HealthCheck != "" && time.Since(h.succeededAt) > h.config.HealthTimeout

@@ -13,13 +13,27 @@ import (
 // resultMessage. All are gob-encoded on a socket pair.
 const protocolVersion = 1
 
+// role selects what a process that calls RunGuard does.
+type role int
+
+const (
+	roleGuard role = iota
+	roleCommand
+	roleTrialGuard
+	roleTrialCommand
+)
+
 type startMessage struct {
-	Version           int
-	Path              string
-	Arguments         []string
-	StopTimeout       time.Duration
-	HealthTimeout     time.Duration
-	IsSeccompDisabled bool
+	Version        int
+	Role           role
+	GuardArguments []string
+	Path           string
+	Arguments      []string
+	StopTimeout    time.Duration
+	HealthTimeout  time.Duration
+	// Candidates are in the order of preference. The guard sets Mechanism for its children.
+	Candidates []mechanism
+	Mechanism  mechanism
 	// DeadlinesDescriptor is the inherited descriptor of the sharedDeadlines.
 	DeadlinesDescriptor int
 }

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,7 +16,25 @@ func readCapabilities() (capabilities, error) {
 	return sets, os.NewSyscallError("capget", err)
 }
 
-func (c capabilities) canSignalAllUsers() bool { return c[0].Effective&(1<<unix.CAP_KILL) != 0 }
+// hasCapability requires a capability below 32.
+func (c capabilities) hasCapability(capability int) bool { return c[0].Effective&(1<<capability) != 0 }
+
+func (c capabilities) canSignalAllUsers() bool { return c.hasCapability(unix.CAP_KILL) }
+
+// canEvadeKillPipe reports whether a descendant could change to a user for whom the kernel discards the
+// signal of a killPipe. The kernel ignores CAP_KILL there, and exempts only the host's root, who owns /proc.
+func (c capabilities) canEvadeKillPipe() bool {
+	var procfs unix.Stat_t
+	isHostRoot := os.Geteuid() == 0 && unix.Stat("/proc", &procfs) == nil && procfs.Uid == 0
+	userMap, _ := os.ReadFile("/proc/self/uid_map") // A kernel without user namespaces has all users.
+	fields := strings.Fields(string(userMap))
+	hasOneUser := len(fields) == 3 && fields[2] == "1"
+	return !isHostRoot && !hasOneUser && c.canSignalAllUsers() && c.hasCapability(unix.CAP_SETUID)
+}
+
+func forbidNewPrivileges() error {
+	return os.NewSyscallError("prctl(PR_SET_NO_NEW_PRIVS)", unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+}
 
 // mustDropSetUID reports whether a child could change to a user that this thread cannot signal.
 func (c capabilities) mustDropSetUID() bool {
@@ -32,9 +51,9 @@ func restrictPrivileges() error {
 		return nil
 	}
 	// This disables set-user-ID programs, and keeps root from regaining CAP_SETUID in execve.
-	err = unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
+	err = forbidNewPrivileges()
 	if err != nil {
-		return os.NewSyscallError("prctl(PR_SET_NO_NEW_PRIVS)", err)
+		return err
 	}
 	if !sets.mustDropSetUID() {
 		return nil

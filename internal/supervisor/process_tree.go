@@ -1,14 +1,14 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,63 +33,125 @@ func CheckKernelSupport() error {
 	return nil
 }
 
-// isSuspended reports whether a signal such as SIGSTOP has stopped the process pid.
+// ignoreExited returns nil for the errors which mean that a process or thread has exited.
+func ignoreExited(err error) error {
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH) {
+		return nil
+	}
+	return err
+}
+
+// readStatusField returns the value of field in /proc/THREAD/status, or "" if the thread has exited.
+func readStatusField(threadID int, field string) (string, error) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
+	_, value, _ := strings.Cut(string(status), "\n"+field+":\t")
+	value, _, _ = strings.Cut(value, "\n")
+	return value, ignoreExited(err)
+}
+
+// isSuspended reports whether a signal such as SIGSTOP has stopped the untraced process pid.
 func isSuspended(pid int) bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // A process that has exited is not stopped.
-	return strings.Contains(string(status), "\nState:\tT")
+	state, _ := readStatusField(pid, "State") // An unknown state is no reason to stop a command.
+	return strings.HasPrefix(state, "T")
+}
+
+// hasExited reports whether all threads of the process pid are known to have exited. It may be unreaped.
+func hasExited(pid int) bool {
+	threadIDs, err := listThreads(pid)
+	return err == nil && !slices.ContainsFunc(threadIDs, func(threadID int) bool {
+		state, err := readStatusField(threadID, "State")
+		return err != nil || state != "" && state[0] != 'Z' && state[0] != 'X'
+	})
 }
 
 func becomeSubreaper() error {
 	return os.NewSyscallError("prctl(PR_SET_CHILD_SUBREAPER)", unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
 }
 
-// listChildren omits children that are created or reparented during the call.
-func listChildren(pid int) []int {
-	var children []int
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid)) // The pattern is valid.
-	for _, path := range paths {
-		content, _ := os.ReadFile(path) // A thread that has exited has no children.
+// listIDs returns the numeric names in a directory of /proc.
+func listIDs(directory string) (ids []int, err error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if id, err := strconv.Atoi(entry.Name()); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids, ignoreExited(err)
+}
+
+func listThreads(pid int) ([]int, error) { return listIDs(fmt.Sprintf("/proc/%d/task", pid)) }
+
+// listChildren omits children that are created or reparented during the call. With an error, it
+// returns those that it has found.
+func listChildren(pid int) (children []int, err error) {
+	threadIDs, err := listThreads(pid)
+	for _, threadID := range threadIDs {
+		content, readError := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/children", pid, threadID))
+		if ignoreExited(readError) != nil {
+			err = readError
+		}
 		for field := range strings.FieldsSeq(string(content)) {
 			if child, err := strconv.Atoi(field); err == nil {
 				children = append(children, child)
 			}
 		}
 	}
-	return children
+	return children, err
 }
 
-// signalDescendants signals each process before its children, so that a parent cannot react
-// to the death of a child by starting another. It continues after an error, and returns the last one.
-func signalDescendants(signal syscall.Signal) (lastError error) {
-	for pending := listChildren(os.Getpid()); len(pending) > 0; pending = pending[1:] {
-		pending = append(pending, listChildren(pending[0])...)
-		err := unix.Kill(pending[0], signal)
-		if err != nil && !errors.Is(err, unix.ESRCH) { // ESRCH means that the process has exited.
-			lastError = fmt.Errorf("kill(%d, %s): %w", pending[0], unix.SignalName(signal), err)
+// walkProcesses calls visit for roots and their descendants, and for each process before it lists
+// the children. It continues after an error, and returns the last one.
+func walkProcesses(roots []int, visit func(pid int) error) (lastError error) {
+	var children []int
+	for _, pid := range roots {
+		if err := visit(pid); err != nil {
+			lastError = err
 		}
 	}
-	return lastError
+	for _, pid := range roots {
+		found, err := listChildren(pid)
+		children, lastError = append(children, found...), cmp.Or(err, lastError)
+	}
+	if len(children) == 0 {
+		return lastError
+	}
+	return cmp.Or(walkProcesses(children, visit), lastError)
 }
 
-// reapChildren calls onExit for every child that has exited, and reports whether children
-// remain. A subreaper without children has no descendants.
-func reapChildren(onExit func(pid int, status unix.WaitStatus)) (hasChildren bool) {
-	for {
+func killProcess(pid int) error {
+	if err := ignoreExited(unix.Kill(pid, unix.SIGKILL)); err != nil {
+		return fmt.Errorf("kill(%d, SIGKILL): %w", pid, err)
+	}
+	return nil
+}
+
+// maxReportCount bounds one call of reapChildren, because traced threads can report without end.
+const maxReportCount = 1024
+
+// reapChildren calls onReport for each child that has exited and each traced thread that has exited or
+// stopped, and reports whether any of them remain. If it leaves reports unread, it raises SIGCHLD.
+func reapChildren(onReport func(pid int, status unix.WaitStatus)) (hasChildren bool) {
+	for range maxReportCount {
 		var status unix.WaitStatus
 		pid, err := unix.Wait4(-1, &status, unix.WNOHANG|unix.WALL, nil)
 		if pid <= 0 {
 			return !errors.Is(err, unix.ECHILD)
 		}
-		onExit(pid, status)
+		onReport(pid, status)
 	}
+	_ = unix.Kill(os.Getpid(), unix.SIGCHLD) // A process may signal itself.
+	return true
 }
 
-// killDescendants returns when the calling subreaper has no descendants. It has no timeout: a
-// process in uninterruptible sleep may still complete a write, so its lease must stay unreleased.
-func killDescendants(onExit func(pid int, status unix.WaitStatus), logger *slog.Logger) {
+// killUntilGone repeats killOnce until it finds no process left. It has no timeout: a process in
+// uninterruptible sleep may still complete a write, so its lease must stay unreleased.
+func killUntilGone(logger *slog.Logger, killOnce func() (isGone bool, err error)) {
 	hasLogged := false
-	for interval := 100 * time.Microsecond; reapChildren(onExit); interval = min(2*interval, maxKillInterval) {
-		err := signalDescendants(unix.SIGKILL)
+	for interval := 100 * time.Microsecond; ; interval = min(2*interval, maxKillInterval) {
+		isGone, err := killOnce()
+		if isGone && err == nil {
+			return
+		}
 		if err != nil && !hasLogged {
 			hasLogged = true
 			logger.Error("cannot kill a descendant of the command, which may outlive the lease", "error", err)

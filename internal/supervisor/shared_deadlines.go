@@ -22,6 +22,8 @@ type deadlines struct {
 // each field is a valid deadline on its own clock.
 type sharedDeadlines struct {
 	terminate, kill sharedTime
+	// isCommandStarted is the only field that the guard writes.
+	isCommandStarted atomic.Bool
 }
 
 type sharedTime struct {

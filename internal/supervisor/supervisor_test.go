@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -14,15 +15,15 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 const (
 	testTimeout       = 30 * time.Second
 	testLeaseDuration = 3 * time.Second
+	slowStopTimeout   = 6 * time.Second
 	exitLeaseLost     = 4
+	partitionSignal   = syscall.SIGALRM
 	// daemonScript starts a grandchild that is orphaned, has its own session and ignores
 	// SIGTERM, and prints its PID and that of the guard.
 	daemonScript = `trap '' TERM; (setsid sh -c 'echo "pids $$ $0."; exec sleep 20' $PPID &); sleep 20`
@@ -38,6 +39,7 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 	case "wrapper":
+		installInheritedFilter()
 		os.Exit(runWrapper(os.Args[1], os.Args[2:]))
 	default:
 		m.Run()
@@ -47,14 +49,21 @@ func TestMain(m *testing.M) {
 func runWrapper(mode string, arguments []string) int {
 	var lease Lease = renewedLease{}
 	if mode == "expiring" {
-		lease = expiringLease(time.Now().Add(testLeaseDuration))
+		partitions := make(chan os.Signal, 1)
+		signal.Notify(partitions, partitionSignal)
+		lease = &expiringLease{deadline: time.Now().Add(testLeaseDuration), partitions: partitions}
+	}
+	stopTimeout := time.Second
+	if mode == "slow-stop" {
+		stopTimeout = slowStopTimeout
 	}
 	result, err := Run(Config{
 		GetLeaseDuration: func() time.Duration { return testLeaseDuration },
 		Logger:           slog.Default(),
 
 		Path: arguments[0], Arguments: arguments, Environment: os.Environ(),
-		IsSeccompDisabled: mode == "no-seccomp", StopTimeout: time.Second, Signals: SubscribeToSignals(), GuardArguments: []string{"guard"},
+		IsSeccompDisabled: mode == "no-seccomp" || mode == "group-only", IsPtraceDisabled: mode == "no-ptrace" || mode == "group-only",
+		StopTimeout: stopTimeout, Signals: SubscribeToSignals(), GuardArguments: []string{"guard"},
 	}, lease)
 	switch {
 	case err != nil:
@@ -70,9 +79,18 @@ type renewedLease struct{}
 
 func (renewedLease) TimeLeft() time.Duration { return testLeaseDuration }
 
-type expiringLease time.Time
+// expiringLease is renewed by each read, until it has expired or the wrapper has received partitionSignal.
+type expiringLease struct {
+	deadline   time.Time
+	partitions chan os.Signal
+}
 
-func (l expiringLease) TimeLeft() time.Duration { return max(0, time.Until(time.Time(l))) }
+func (l *expiringLease) TimeLeft() time.Duration {
+	if now := time.Now(); len(l.partitions) == 0 && now.Before(l.deadline) {
+		l.deadline = now.Add(testLeaseDuration)
+	}
+	return max(0, time.Until(l.deadline))
+}
 
 // buildWrapperCommand returns a wrapper that runs without privileges.
 func buildWrapperCommand(mode string, arguments ...string) *exec.Cmd {
@@ -93,7 +111,8 @@ func startScript(t *testing.T, mode, script string) *testenv.Process {
 func readPIDs(t *testing.T, wrapper *testenv.Process) (descendantPID, guardPID int) {
 	t.Helper()
 	wrapper.WaitForOutput(".\n", testTimeout)
-	if _, err := fmt.Sscanf(wrapper.GetOutput(), "pids %d %d.", &descendantPID, &guardPID); err != nil {
+	_, report, _ := strings.Cut(wrapper.GetOutput(), "pids ")
+	if _, err := fmt.Sscanf(report, "%d %d.", &descendantPID, &guardPID); err != nil {
 		t.Fatal(err)
 	}
 	if !isRunning(descendantPID) {
@@ -150,28 +169,29 @@ func TestDescendantsExitBeforeDeadline(t *testing.T) {
 // requireGroupFilter skips the test where the guard cannot install its seccomp filter.
 func requireGroupFilter(t *testing.T) {
 	t.Helper()
-	isAvailable := make(chan bool)
+	result := make(chan error)
 	go func() {
 		runtime.LockOSThread() // The thread and its filter end with this goroutine.
-		isAvailable <- unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == nil && installGroupFilter() != nil
+		_, err := installGroupFilter()
+		result <- err
 	}()
-	if !<-isAvailable {
-		t.Skip("the seccomp filter needs Linux 5.19 and no inherited filter")
+	if err := <-result; err != nil {
+		testenv.SkipUnlessCI(t, "the seccomp filter needs Linux 5.19 and no inherited listener: %v", err)
 	}
 }
 
 func TestDescendantsExitWhenGuardAndWrapperAreKilled(t *testing.T) {
-	const report = `sh -c 'sleep 0.2; echo "pids $$ $0."; exec sleep 20' $PPID`
+	const report = `sh -c 'echo "pids $$ $0."; exec sleep 20' $PPID`
 	for name, testCase := range map[string]struct{ mode, script string }{
-		"same group, without the filter": {"no-seccomp", report + " & wait"},
-		"closed descriptors":             {"no-seccomp", `for path in /proc/$$/fd/*; do descriptor=${path##*/}; ((descriptor <= 2)) || exec {descriptor}>&-; done; ` + report + " & wait"},
+		"same group, without the filter": {"group-only", report + " & wait"},
+		"closed descriptors":             {"group-only", `for path in /proc/$$/fd/*; do descriptor=${path##*/}; ((descriptor <= 2)) || exec {descriptor}>&-; done; ` + report + " & wait"},
 		"new session":                    {"renewed", "(setsid " + report + " &); sleep 20"},
 		"session without its leader":     {"renewed", `setsid sh -c '"$@" &' - ` + report + "; sleep 20"},
 		"job control":                    {"renewed", "set -m; " + report + " & wait"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if testCase.mode != "no-seccomp" {
+			if testCase.mode != "group-only" {
 				requireGroupFilter(t)
 			}
 			wrapper := testenv.StartProcess(t, buildWrapperCommand(testCase.mode, testenv.RequireProgram(t, "bash"), "-c", "trap '' TERM HUP; "+testCase.script))
@@ -198,6 +218,7 @@ func TestFilterCanBeDisabled(t *testing.T) {
 func TestExpiryTerminatesAndThenKills(t *testing.T) {
 	wrapper := startScript(t, "expiring", `trap 'echo terminated' TERM; echo "pids $$ $PPID."; while :; do sleep 20; done`)
 	commandPID, _ := readPIDs(t, wrapper)
+	wrapper.Signal(partitionSignal)
 	testenv.WaitUntil(t, testLeaseDuration, "the command has exited", func() bool { return !isRunning(commandPID) })
 	expectExitCode(t, wrapper, exitLeaseLost)
 	wrapper.WaitForOutput("terminated", testTimeout)

@@ -1,13 +1,12 @@
 package supervisor
 
 import (
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
-	"strconv"
+	"slices"
 	"syscall"
 	"time"
 
@@ -42,6 +41,8 @@ type Config struct {
 	HealthTimeout time.Duration
 	// IsSeccompDisabled omits the filter that reports new process groups to the guard.
 	IsSeccompDisabled bool
+	// IsPtraceDisabled forbids tracing the command where the filter is unavailable or insufficient.
+	IsPtraceDisabled bool
 	// Signals are forwarded to the command.
 	Signals <-chan os.Signal
 	// GuardArguments is the argv with which the current executable calls RunGuard.
@@ -68,31 +69,35 @@ func Run(config Config, lease Lease) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	socket, guardPID, err := startGuard(config)
+	w := wrapper{config: config, lease: lease, shared: shared, unrelatedSessions: listUnrelatedSessions(0)}
+	w.guard, w.guardPID, err = startChild(config.GuardArguments, &syscall.ProcAttr{
+		Env: config.Environment, Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Setsid: true},
+	})
 	_ = unix.Close(sharedDescriptor) // The guard has inherited it.
 	if err != nil {
 		return Result{}, fmt.Errorf("start the guard process: %w", err)
 	}
-	defer socket.Close()
+	defer w.guard.Close()
 
 	var message resultMessage
 	reported := make(chan struct{})
 	go func() {
 		defer close(reported)
-		err = gob.NewDecoder(socket).Decode(&message)
+		err = w.guard.Decode(&message)
 	}()
-	w := wrapper{config: config, lease: lease, shared: shared}
 	w.publishDeadlines()
 	updates := make(chan updateMessage, 1)
 	defer close(updates)
-	go sendMessages(socket, startMessage{
+	go sendMessages(w.guard, startMessage{
 		Version: protocolVersion, Path: config.Path, Arguments: config.Arguments, DeadlinesDescriptor: sharedDescriptor,
-		StopTimeout: config.StopTimeout, HealthTimeout: config.HealthTimeout, IsSeccompDisabled: config.IsSeccompDisabled,
+		StopTimeout: config.StopTimeout, HealthTimeout: config.HealthTimeout, GuardArguments: config.GuardArguments, Candidates: listCandidates(config, sets),
 	}, updates, config.Signals)
 	hasReported := w.superviseGuard(updates, reported)
 	isLeaseEnding := w.publishDeadlines().Terminate.GetTimeLeft(hostclock.Now()) <= 0
 	if !hasReported || err != nil {
-		killDescendants(ignoreExit, config.Logger)
+		w.killCommand()
+	} else {
+		_, _ = unix.Wait4(w.guardPID, nil, 0, nil) // The message already has the result.
 	}
 	// A guard that was not overdue has left its result in the socket.
 	<-reported
@@ -100,61 +105,53 @@ func Run(config Config, lease Lease) (Result, error) {
 		if isLeaseEnding {
 			return Result{LeaseLost: true}, nil
 		}
-		return Result{}, fmt.Errorf("guard process %d failed, and the command was killed: %w", guardPID, err)
+		return Result{}, fmt.Errorf("guard process %d failed, and the command was killed: %w", w.guardPID, err)
 	}
-	_, _ = unix.Wait4(guardPID, nil, 0, nil) // The message already has the result.
 	if message.Error != "" {
 		return Result{}, errors.New(message.Error)
 	}
 	return message.Result, nil
 }
 
-func startGuard(config Config) (socket *os.File, pid int, err error) {
-	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
-	if err != nil {
-		return nil, 0, os.NewSyscallError("socketpair", err)
+// listCandidates prefers the filter, which unlike tracing leaves signals, forks and debuggers alone.
+func listCandidates(config Config, sets capabilities) (candidates []mechanism) {
+	if !config.IsSeccompDisabled {
+		candidates = append(candidates, mechanismFilter)
 	}
-	defer os.NewFile(uintptr(ends[1]), "wrapper socket").Close()
-	socket = os.NewFile(uintptr(ends[0]), "guard socket")
-	inherited, err := duplicateForChild(ends[1])
-	if err != nil {
-		return nil, 0, errors.Join(err, socket.Close())
+	if !config.IsPtraceDisabled {
+		candidates = append(candidates, mechanismTracer)
 	}
-	defer os.NewFile(uintptr(inherited), "wrapper socket").Close()
-	// /proc/self/exe is this version of the program, even after an upgrade replaced the file.
-	pid, err = syscall.ForkExec("/proc/self/exe", append(config.GuardArguments, strconv.Itoa(inherited)), &syscall.ProcAttr{
-		Env:   config.Environment,
-		Files: []uintptr{0, 1, 2},
-		Sys:   &syscall.SysProcAttr{Setsid: true},
-	})
-	if err != nil {
-		return nil, 0, errors.Join(err, socket.Close())
+	if sets.canEvadeKillPipe() {
+		slices.Reverse(candidates)
 	}
-	return socket, pid, nil
+	return candidates
 }
 
-// sendMessages is the only writer of socket, so that a guard that does not read blocks nothing else.
-// It returns when updates is closed or the guard has exited, which the reader of socket reports.
-func sendMessages(socket *os.File, start startMessage, updates <-chan updateMessage, signals <-chan os.Signal) {
-	encoder := gob.NewEncoder(socket)
-	for err := encoder.Encode(start); err == nil; {
+// sendMessages is the only writer of guard, so that a guard that does not read blocks nothing else.
+// It returns when updates is closed or the guard has exited, which the reader of guard reports.
+func sendMessages(guard channel, start startMessage, updates <-chan updateMessage, signals <-chan os.Signal) {
+	for err := guard.Encode(start); err == nil; {
 		select {
 		case forwarded := <-signals:
-			err = encoder.Encode(updateMessage{Signal: forwarded.(syscall.Signal)})
+			err = guard.Encode(updateMessage{Signal: forwarded.(syscall.Signal)})
 		case update, isOpen := <-updates:
 			if !isOpen {
 				return
 			}
-			err = encoder.Encode(update)
+			err = guard.Encode(update)
 		}
 	}
 }
 
 type wrapper struct {
-	config Config
-	lease  Lease
-	shared *sharedDeadlines
-	plan   schedule
+	config   Config
+	lease    Lease
+	shared   *sharedDeadlines
+	plan     schedule
+	guard    channel
+	guardPID int
+	// unrelatedSessions have processes that this process inherited, and none of the command.
+	unrelatedSessions map[int]bool
 }
 
 func (w *wrapper) publishDeadlines() deadlines {
@@ -177,11 +174,15 @@ func (w *wrapper) superviseGuard(updates chan<- updateMessage, reported <-chan s
 		if next.Kill.GetTimeLeft(now) <= -w.plan.getMargin()/2 {
 			return false
 		}
+		if !w.shared.isCommandStarted.Load() {
+			health.restartTimeout()
+		}
 		select {
 		case updates <- updateMessage{IsUnhealthy: health.hasTimedOut()}:
 		default: // The guard has not read the previous update.
 		}
 		health.startCheckIfDue()
+		w.updateUnrelatedSessions()
 		select {
 		case <-reported:
 			return true

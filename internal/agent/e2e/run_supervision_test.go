@@ -33,7 +33,7 @@ func (c *cluster) startWrapperUnder(t *testing.T, launcher []string, volume stri
 	program := testenv.RequireProgram(t, launcher[0])
 	output, err := exec.Command(program, slices.Concat(launcher[1:], []string{"true"})...).CombinedOutput()
 	if err != nil {
-		t.Skipf("%v is unavailable: %s", launcher, output)
+		testenv.SkipUnlessCI(t, "%v is unavailable: %s", launcher, output)
 	}
 	arguments := slices.Concat(launcher[1:], []string{c.binary, "run", volume, "-c", c.configFile, "--name", "a", "--"}, command)
 	return testenv.StartProcess(t, exec.Command(program, arguments...))
@@ -41,7 +41,7 @@ func (c *cluster) startWrapperUnder(t *testing.T, launcher []string, volume stri
 
 func testChangeOfUserRequiresCapKill(t *testing.T, c *cluster) {
 	if os.Geteuid() != 0 {
-		t.Skip("changing the user requires root")
+		testenv.SkipUnlessCI(t, "changing the user requires root")
 	}
 	command := []string{"sh", "-c", "setpriv --reuid=65534 true || exit 42"}
 	wrapper := c.startWrapperUnder(t, []string{"setpriv", "--bounding-set=-all,+setuid,+setgid,+kill"}, c.createVolume(t), command...)
@@ -66,7 +66,7 @@ func testForeignProcfsIsRefused(t *testing.T, c *cluster) {
 func testWrapperReapsOrphans(t *testing.T, c *cluster) {
 	volume := c.createVolume(t)
 	holder := c.startStandby(t, "holder", volume)()
-	const script = `sleep 0.5 & first=$!; sleep 60 & export SECOND=$!
+	const script = `until grep -q volease /proc/1/comm; do sleep 0.01; done & first=$!; sleep 60 & export SECOND=$!
 		(while test -e /proc/$first; do sleep 0.05; done; echo reaped) & exec "$@"`
 	launcher := []string{"unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child", "sh", "-c", script, "sh"}
 	wrapper := c.startWrapperUnder(t, launcher, volume, "sh", "-c", `kill $SECOND; while test -e /proc/$SECOND; do sleep 0.05; done`)

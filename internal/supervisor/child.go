@@ -1,0 +1,108 @@
+package supervisor
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// channel is one end of the socket between a process and a child that runs the same executable.
+type channel struct {
+	*os.File
+	*gob.Encoder
+	*gob.Decoder
+}
+
+func openChannel(descriptor int) channel {
+	socket := os.NewFile(uintptr(descriptor), "supervisor socket")
+	return channel{socket, gob.NewEncoder(socket), gob.NewDecoder(socket)}
+}
+
+// isConnected reports whether the other end is known to be open.
+func (c channel) isConnected() (isConnected bool) {
+	connection, err := c.SyscallConn()
+	return err == nil && connection.Control(func(descriptor uintptr) {
+		eventCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor)}}, 0) // POLLHUP needs no request.
+		isConnected = eventCount == 0 && err == nil
+	}) == nil && isConnected
+}
+
+// startChild starts a process that calls RunGuard and then waits for a startMessage.
+func startChild(guardArguments []string, attributes *syscall.ProcAttr) (child channel, pid int, err error) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return channel{}, 0, os.NewSyscallError("socketpair", err)
+	}
+	defer openChannel(ends[1]).Close()
+	child = openChannel(ends[0])
+	inherited, err := duplicateForChild(ends[1])
+	if err != nil {
+		return channel{}, 0, errors.Join(err, child.Close())
+	}
+	defer openChannel(inherited).Close()
+	// /proc/self/exe is this version of the program, even after an upgrade replaced the file.
+	pid, err = syscall.ForkExec("/proc/self/exe", append(guardArguments, strconv.Itoa(inherited)), attributes)
+	if err != nil {
+		return channel{}, 0, errors.Join(err, child.Close())
+	}
+	return child, pid, nil
+}
+
+// RunGuard is the main function of the guard process and of its auxiliary processes. descriptor is
+// the socket to the parent, whose number is appended to Config.GuardArguments.
+func RunGuard(descriptor int, logger *slog.Logger) error {
+	// The parent-death signal, the privileges, the seccomp filter and tracing belong to one thread.
+	runtime.LockOSThread()
+	// A service manager may signal every process of the unit. Only the wrapper forwards.
+	SubscribeToSignals()
+
+	unix.CloseOnExec(descriptor)
+	parent := openChannel(descriptor)
+	defer parent.Close()
+	var start startMessage
+	if err := parent.Decode(&start); err != nil {
+		return fmt.Errorf("read the start message from descriptor %d: %w", descriptor, err)
+	}
+	if start.Version != protocolVersion {
+		return fmt.Errorf("start message has version %d, expected %d", start.Version, protocolVersion)
+	}
+	switch start.Role {
+	case roleCommand:
+		return executeCommand(parent, start)
+	case roleTrialGuard:
+		return runTrialGuard(start)
+	case roleTrialCommand:
+		return runTrialCommand(parent)
+	default:
+		return guardCommand(parent, start, logger)
+	}
+}
+
+// waitForContainment returns when the parent has ensured that its exit kills the calling thread.
+func waitForContainment(parent channel) error {
+	if err := parent.Encode(unix.Gettid()); err != nil {
+		return err
+	}
+	return parent.Decode(new(bool))
+}
+
+// executeCommand replaces this process with the command, or sends the reason for the failure.
+// A direct ForkExec would block the guard for as long as execve does.
+func executeCommand(parent channel, start startMessage) error {
+	// execve keeps the parent-death signal of only the calling thread.
+	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl(PR_SET_PDEATHSIG)", err)
+	}
+	if err := waitForContainment(parent); err != nil {
+		return err
+	}
+	err := syscall.Exec(start.Path, start.Arguments, os.Environ())
+	return parent.Encode(fmt.Sprintf("execute %s: %v", start.Path, err))
+}

@@ -1,0 +1,52 @@
+package supervisor
+
+import (
+	"cmp"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// listUnrelatedSessions returns the sessions of this process and of its children other than guardPID.
+// While the guard lives, it adopts all orphans of the command. The guard leads a new session, and no
+// process can join an existing one, so no descendant of the command is ever in these.
+func listUnrelatedSessions(guardPID int) map[int]bool {
+	sessions := map[int]bool{}
+	children, _ := listChildren(os.Getpid()) // The processes of an omitted session are killed with the command.
+	for _, pid := range append(children, os.Getpid()) {
+		if session, err := unix.Getsid(pid); err == nil && pid != guardPID {
+			sessions[session] = true
+		}
+	}
+	return sessions
+}
+
+func (w *wrapper) updateUnrelatedSessions() {
+	sessions := listUnrelatedSessions(w.guardPID)
+	// An exiting guard closes its socket before the kernel gives its children to this process.
+	if w.guard.isConnected() {
+		w.unrelatedSessions = sessions
+	}
+}
+
+// killCommand kills a guard that has failed and its descendants, and returns when they have exited.
+func (w *wrapper) killCommand() {
+	if w.guard.isConnected() {
+		_ = killProcess(w.guardPID) // Its exit kills what it contains, without a walk of /proc. The walk reports an error.
+	}
+	killUntilGone(w.config.Logger, func() (bool, error) {
+		reapChildren(ignoreExit)
+		// A debugger can keep the guard from being reaped.
+		isGuardGone := hasExited(w.guardPID)
+		children, err := listChildren(os.Getpid())
+		children = slices.DeleteFunc(children, func(pid int) bool {
+			if pid == w.guardPID {
+				return isGuardGone
+			}
+			session, err := unix.Getsid(pid)
+			return err == nil && w.unrelatedSessions[session]
+		})
+		return len(children) == 0, cmp.Or(walkProcesses(children, killProcess), err)
+	})
+}
