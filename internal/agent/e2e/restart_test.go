@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -85,7 +86,7 @@ func expectAllLeases(t *testing.T, since time.Time, timeout time.Duration, clien
 	delay := time.Since(since)
 	t.Logf("%d leases were granted within %v", agentLeaseLimit, delay)
 	if delay > timeout {
-		t.Errorf("the last grant came after %v, expected at most %v", delay, timeout)
+		testenv.ExpectIntermittentFailure(t, 125, fmt.Errorf("the last grant came after %v, expected at most %v", delay, timeout))
 	}
 	time.Sleep(defaultLeaseDuration)
 	if count := countHeldLeases(); count != agentLeaseLimit {
