@@ -1,6 +1,6 @@
 # Bug 90: a late write replaced a newer one, and reads went back
 
-**Found by** an independent tester (a model), in the released example. A second tester repeated the first half on its successor: a stopped connector's kernel
+**Found by** an independent tester (a model), in the released example. A second tester repeated both halves on its successor. There, a stopped connector's kernel
 retransmitted a write after a partition.
 
 **Cause.** Tokens order terms, not the writes of one term. The successor had sessions between the copies, but not between the VM host and the primary, nor in
@@ -19,4 +19,4 @@ Making reads wait for the resynchronization instead would have frozen a large vo
 `TestReadDoesNotGoBackAfterInterruptedWrite`. `replica/term_test.go` has a test for each step, and `TestRemovingStepFailsTest` removes each.
 
 **Cost,** by reasoning. The first request of a term usually advances the generation: two synchronous file writes and a round trip to the cell. The other copy is then stale
-until it is resynchronized. A takeover has one more round trip, for the session. A read can wait for one write, so for up to `PeerTimeout` when the other copy fails.
+until it is resynchronized, and so is one that is down while the primary only serves reads. A takeover has one more round trip, for the session. A read can wait for one write, so for up to `PeerTimeout` when the other copy fails.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jinhae-cloud/volease"
 )
@@ -41,7 +42,7 @@ func (t *Term) OpenSession() (Session, error) {
 // Read runs read, and waits for the writes that it may have seen. If it returns nil, the result may be sent to
 // the client: no later primary has older data.
 func (t *Term) Read(ctx context.Context, read func() error) error {
-	if err := read(); err != nil {
+	if err := t.accessDisk(read); err != nil {
 		return err
 	}
 	if err := t.writes.waitForWrites(ctx); err != nil {
@@ -77,13 +78,19 @@ func (t *Term) writeCopies(writeLocal func() error, writePeer func(context.Conte
 	if t.mirror != nil {
 		peerCall.Go(func() { _ = t.mirror.call(writePeer) }) // call records the failure.
 	}
-	err := writeLocal()
+	err := t.accessDisk(writeLocal)
 	if err != nil {
 		t.localWriteError.CompareAndSwap(nil, &err)
 		t.lease.StartRelease()
 	}
 	peerCall.Wait()
 	return err
+}
+
+// accessDisk ends the term if access takes a lease duration, so that a hung disk does not keep the volume.
+func (t *Term) accessDisk(access func() error) error {
+	defer time.AfterFunc(t.owner.config.Client.LeaseDuration(), t.lease.StartRelease).Stop()
+	return access()
 }
 
 // commitLocalData ensures that every later primary has this copy's data: either the other copy is known to have it,

@@ -73,6 +73,16 @@ func TestFailedLocalWriteYieldsToOtherCopy(t *testing.T) {
 	b.waitForTerm()
 }
 
+func TestHungLocalWriteYieldsToOtherCopy(t *testing.T) {
+	_, a, b := createCopies(t)
+	term, session := a.startResynchronizedTerm()
+	b.startRunning()
+	requireError(t, term.Write(t.Context(), session, func() error {
+		b.waitForTerm()
+		return nil
+	}, a.buildPeerWrite(1)), ErrNotPrimary)
+}
+
 func TestWriteOfEndedClientSessionReachesNoCopy(t *testing.T) {
 	_, a, b := createCopies(t)
 	term, first := a.startResynchronizedTerm()

@@ -94,8 +94,8 @@ func (a *application) runClusterInit(command *cobra.Command, topologyFile string
 		fmt.Fprintf(table, "cluster\t%v\nacceptors\t%d\nhomes\t%d\ncells\t%d\n\n", m.ClusterID, len(m.Acceptors), len(m.Homes), len(m.Cells))
 		fmt.Fprintf(table, "Copy from %s\tto\n", options.Directory)
 		fmt.Fprintf(table, "%s, %s\teach acceptor\n", bootstrap.FormatAcceptorFile("NAME"), bootstrap.KeyringFile)
-		fmt.Fprintf(table, "%s, %s\teach storage server, with its credential from \"volease key server\" as %s\n",
-			bootstrap.ServerFile, bootstrap.MapFile, bootstrap.KeyringFile)
+		fmt.Fprintf(table, "%s, %s\teach storage server, with its credential from \"volease key server\" as keyring_file\n",
+			bootstrap.ServerFile, bootstrap.MapFile)
 		fmt.Fprintf(table, "%s, %s\teach lookup client, with its credential from \"volease key reader\" as %s\n\n",
 			bootstrap.LookupFile, bootstrap.MapFile, bootstrap.ReaderFile)
 		fmt.Fprintf(table, "Start each acceptor with: volease acceptor --config %s\n", bootstrap.FormatAcceptorFile("NAME"))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/config"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
@@ -86,18 +87,20 @@ func TestReplaceMemberKeyringByServerCredential(t *testing.T) {
 	f.runBlock("Key rotation", 0, "servers=s1 s2 s3")
 	l.requireNoLeaseLost()
 	for host, expectedName := range map[string]string{"s1": "", "s2": "s2", "s3": "s3"} {
-		keys, err := keyring.Load(f.getPath("hosts", host, "keyring.yaml"))
+		settings, err := config.Load(f.getPath("hosts", host, "server.yaml"))
+		requireNoError(t, err)
+		keys, err := keyring.Load(settings.KeyringFile)
 		requireNoError(t, err)
 		if keys.ServerName != expectedName || keys.PrimaryID != 2 {
 			t.Errorf("%s has server name %q and primary key %d, expected %q and 2", host, keys.ServerName, keys.PrimaryID, expectedName)
 		}
 	}
 
-	const config, credential = "--config=hosts/s3/server.yaml", "--keyring-file=hosts/s3/keyring.yaml"
+	const configFlag, credential = "--config=hosts/s3/server.yaml", "--keyring-file=hosts/s3/credential.yaml"
 	id := l.volumes[len(l.volumes)-1].String()
-	f.runVolease(0, "ready", "status", config)
-	f.runVolease(0, `"holder": "s`, "lookup", id, "--json", config)
-	f.runVolease(1, `is the credential of "s3"`, "run", id, config, "--name", "s1", "--", "true")
+	f.runVolease(0, "ready", "status", configFlag)
+	f.runVolease(0, `"holder": "s`, "lookup", id, "--json", configFlag)
+	f.runVolease(1, `is the credential of "s3"`, "run", id, configFlag, "--name", "s1", "--", "true")
 	f.runVolease(2, "server credential", "key", "server", "s1", "--out", "other.yaml", credential)
 	f.runVolease(2, "server credential", "key", "deny", "s1", credential)
 	f.runVolease(2, "exists and is not", "key", "server", "s1", "--out", "cluster/keyring.yaml")
@@ -107,6 +110,7 @@ func TestReplaceMemberKeyringByServerCredential(t *testing.T) {
 func (f *fleet) copyMemberFiles(hosts ...string) {
 	for _, host := range hosts {
 		requireNoError(f.t, os.MkdirAll(f.getPath("hosts", host), 0o700))
+		requireNoError(f.t, os.RemoveAll(f.getPath("hosts", host, "credential.yaml")))
 		testenv.RunCommand(f.t, commandTimeout, f.newCommand("cp", "cluster/server.yaml", "cluster/keyring.yaml", "cluster/cluster.map", "hosts/"+host))
 	}
 }

@@ -13,10 +13,19 @@ import (
 
 func TestKeyRotationKeepsEachCredentialsIdentity(t *testing.T) {
 	t.Parallel()
-	const hosts = "vm_hosts=v1 v2"
-	f := deployFleet(t, []int{3}, hosts)
+	hosts := []string{"vm_hosts=v1 v2", "servers=s1 p0r0"} // p0r0 also runs an acceptor.
+	f := deployFleet(t, []int{3}, hosts...)
 	f.runVolease(0, "read-only", "key", "reader", "lookup", "--out", "hosts/v2/reader.yaml")
-	f.runBlock("Key rotation", 0, hosts)
+	f.runBlock("Key rotation", 0, hosts...)
+	for file, expectedName := range map[string]string{"acceptor.yaml": "", "server.yaml": "p0r0"} {
+		settings, err := config.Load(f.getPath("hosts", "p0r0", file))
+		requireNoError(t, err)
+		keys, err := keyring.Load(settings.KeyringFile)
+		requireNoError(t, err)
+		if keys.ServerName != expectedName || keys.PrimaryID != 2 {
+			t.Errorf("%s of p0r0 has server name %q and primary key %d, expected %q and 2", file, keys.ServerName, keys.PrimaryID, expectedName)
+		}
+	}
 	for host, name := range map[string]string{"v1": "v1", "v2": "lookup"} {
 		credential, err := keyring.Load(f.getPath("hosts", host, "reader.yaml"))
 		requireNoError(t, err)

@@ -1,0 +1,12 @@
+# Bug 132: the runbooks replaced an acceptor's keyring with a server's credential
+
+**Found by** an independent tester (a model), on hosts that run both an acceptor and a storage server.
+
+**Cause.** Both files were copied to `/etc/volease/keyring.yaml`. The acceptor then could not restart, and a rotation cut one of the two off.
+The rotation also took a failed `ssh` for a server without a credential, and sent it the members' keyring.
+
+**Fix.** A server's credential is `credential.yaml`, and a failed `ssh` stops the rotation.
+
+**Test.** `TestKeyRotationKeepsEachCredentialsIdentity` has such a host.
+
+**Cost.** None. No release had server credentials.
