@@ -29,6 +29,9 @@ type Agent struct {
 	table       *table
 	processes   processWatcher
 	lookupQuota *semaphore.Weighted
+	// acquireTurn admits one Acquire at a time to the table. Unlike at the table's mutex, a cancelled call
+	// leaves the queue, and a KeepAlive does not wait behind it.
+	acquireTurn *semaphore.Weighted
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
 }
@@ -36,6 +39,7 @@ type Agent struct {
 // New starts an agent. Close stops it.
 func New(config Config) *Agent {
 	a := &Agent{config: config, leases: config.Client.NewLeaseSet(), lookupQuota: semaphore.NewWeighted(maxLookupCount)}
+	a.acquireTurn = semaphore.NewWeighted(1)
 	a.table = newTable(a, hostclock.Now)
 	a.processes = processWatcher{onExit: a.table.recordExit, running: map[processKey]*process{}}
 	var ctx context.Context
@@ -130,6 +134,9 @@ func (a *Agent) runSweeps(ctx context.Context) {
 		result := a.table.sweep()
 		if result.timeoutCount > 0 {
 			a.config.Logger.Warn("released leases after keep-alive timeout", "lease_count", result.timeoutCount)
+		}
+		if result.stalledCount > 0 {
+			a.config.Logger.Warn("released leases because the agent stalled", "lease_count", result.stalledCount)
 		}
 		if result.suspendedCount > 0 {
 			a.config.Logger.Info("suspended the standbys of an absent client", "standby_count", result.suspendedCount)

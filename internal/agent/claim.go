@@ -38,13 +38,6 @@ type caller struct {
 	connection *connection
 }
 
-// subscription is a KeepAlive call that waits.
-type subscription struct {
-	wakeup chan struct{}
-	// coalescesGrants means that the response is already scheduled for earlier grants.
-	coalescesGrants bool
-}
-
 // claim is one acquisition by one client, from Acquire until its end. The table's mutex
 // protects all fields that change.
 type claim struct {
@@ -60,6 +53,8 @@ type claim struct {
 	// clientStoppedAt is a time by which every deadline given to the client has passed.
 	// Unless the claim has ended, it is not after expiresAt.
 	clientStoppedAt rawTime
+	// previousStoppedAt is clientStoppedAt before the latest deadline, which the client may not have received.
+	previousStoppedAt rawTime
 
 	lease           heldLease // nil before the grant
 	grantedAt       rawTime
@@ -78,8 +73,10 @@ type claim struct {
 	blockedCallCount int
 
 	hasUnreportedChange bool
-	// subscription belongs to the latest KeepAlive call that waits for a change.
-	subscription *subscription
+	// changeReportedAt is when a response first reported the latest change, or 0.
+	changeReportedAt rawTime
+	// subscriptions holds the KeepAlive calls that wait for a change.
+	subscriptions map[*subscription]struct{}
 	// decided is closed on the grant or the end of the acquisition, whichever comes first.
 	decided chan struct{}
 	// finished is closed when the volume can be claimed again.
@@ -94,42 +91,18 @@ func (c *claim) hasEnded() bool { return c.endReason != voleasev1.Reason_REASON_
 
 func (c *claim) isStopping() bool { return c.stopReason != voleasev1.Reason_REASON_UNSPECIFIED }
 
-func (c *claim) notifyChange() {
-	c.hasUnreportedChange = true
-	if c.subscription == nil || (c.subscription.coalescesGrants && c.hasUnreportedGrant()) {
-		return
-	}
-	select {
-	case c.subscription.wakeup <- struct{}{}:
-	default:
-	}
-}
-
-func (c *claim) hasUnreportedGrant() bool {
-	return c.lease != nil && !c.isGrantReported && !c.hasEnded()
-}
-
 func (c *claim) recordKeepAlive(now rawTime) {
 	if !c.hasEnded() && !c.isStopping() && !c.hasWriterExited() {
 		c.expiresAt = max(c.expiresAt, now+c.timeout)
 	}
 }
 
-// getKeepAliveDelay returns how long a response may be delayed, so that the client has time
-// for another request before its deadline.
-func (c *claim) getKeepAliveDelay(now rawTime) time.Duration {
-	switch {
-	case c.hasUnreportedChange || c.hasEnded():
-		return 0
-	case c.lease == nil || c.isStopping():
-		return c.timeout / 3
-	}
-	return max(minKeepAliveDelay, (c.clientStoppedAt-now)/3)
-}
-
 // fillResponse writes the claim's state to response, with a new deadline if the lease is held.
 // now must have been read before the call.
 func (c *claim) fillResponse(response *voleasev1.Lease, now hostclock.Time, from caller) {
+	if c.hasUnreportedChange {
+		c.changeReportedAt = getRawTime(now)
+	}
 	c.hasUnreportedChange, c.isGrantReported = false, c.lease != nil
 	response.LeaseId, response.Version = c.id, c.version
 	switch {
@@ -159,6 +132,7 @@ func (c *claim) fillDeadline(response *voleasev1.Lease, now hostclock.Time, from
 	if timeLeft <= 0 {
 		return // The agent was paused during this request. Zero is a deadline that has passed.
 	}
+	c.previousStoppedAt = c.clientStoppedAt
 	c.clientStoppedAt = max(c.clientStoppedAt, getRawTime(now)+timeLeft)
 	// An expired lease is released at once (R6), so the client's deadline has to precede the
 	// lease's deadline on every clock.

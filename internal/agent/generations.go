@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
@@ -11,12 +10,14 @@ import (
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 )
 
-// replicaRequest is a client's copy of a volume. The table's mutex protects question and answers.
+// replicaRequest is a client's copy of a volume. The table's mutex protects all fields but Replica.
 type replicaRequest struct {
 	volease.Replica
 	// question is 0 unless answers waits for the other replica's generation.
 	question uint64
 	answers  chan volease.Generation
+	// latest is the highest generation that Acquire or PublishGeneration has named.
+	latest volease.Generation
 }
 
 // getQuestion returns the open question of r, which may be nil, or 0.
@@ -25,6 +26,11 @@ func (r *replicaRequest) getQuestion() uint64 {
 		return 0
 	}
 	return r.question
+}
+
+// canAdvanceTo reports whether r, which may be nil, is not ahead of next. No earlier generation has a higher token than next.
+func (r *replicaRequest) canAdvanceTo(next volease.Generation) bool {
+	return r != nil && (r.latest.Token < next.Token || r.latest.Sequence <= next.Sequence)
 }
 
 func convertGeneration(generation *voleasev1.Generation) volease.Generation {
@@ -42,6 +48,7 @@ func parseReplicas(request *voleasev1.AcquireRequest, acquisitions []acquisition
 	for i, replica := range request.Replicas {
 		acquisitions[i].replica = &replicaRequest{
 			Replica: volease.Replica{Generation: convertGeneration(replica.Generation), IsSoleCopy: replica.SoleCopy, IsForced: replica.Force},
+			latest:  convertGeneration(replica.Generation),
 		}
 	}
 	return nil
@@ -108,7 +115,11 @@ func (a *Agent) PublishGeneration(ctx context.Context, request *voleasev1.Publis
 	if err != nil {
 		return nil, err
 	}
-	isPublished, err := a.publishGenerations(ctx, claims, request.Generations)
+	var isPublished []bool
+	leases, err := a.table.beginPublications(claims, request.Generations)
+	if err == nil {
+		isPublished, err = publishGenerations(ctx, leases, request.Generations)
+	}
 	if err != nil {
 		a.table.recordCancellation(claims)
 		return nil, err
@@ -120,21 +131,38 @@ func (a *Agent) PublishGeneration(ctx context.Context, request *voleasev1.Publis
 	return response, nil
 }
 
-func (a *Agent) publishGenerations(ctx context.Context, claims []*claim, generations []*voleasev1.Generation) ([]bool, error) {
-	isPublished := make([]bool, len(claims))
+// beginPublications returns the lease of each claim that has been granted, and nil for the others. It refuses
+// the whole request if the library would refuse one generation.
+func (t *table) beginPublications(claims []*claim, generations []*voleasev1.Generation) ([]heldLease, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	leases := make([]heldLease, len(claims))
+	for i, c := range claims {
+		if leases[i] = c.lease; c.lease == nil {
+			continue
+		}
+		if generation := convertGeneration(generations[i]); generation.Token != c.lease.Token() || !c.replica.canAdvanceTo(generation) {
+			return nil, newArgumentError("generations[%d]: %w", i, volease.ErrInvalidGeneration)
+		}
+	}
+	for i, c := range claims {
+		if c.lease != nil {
+			c.replica.latest = convertGeneration(generations[i])
+		}
+	}
+	return leases, nil
+}
+
+func publishGenerations(ctx context.Context, leases []heldLease, generations []*voleasev1.Generation) ([]bool, error) {
+	isPublished := make([]bool, len(leases))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentProbes)
-	for i, c := range claims {
-		lease := a.table.getLease(c)
+	for i, lease := range leases {
 		if lease == nil {
 			continue
 		}
 		group.Go(func() error {
-			err := lease.PublishGeneration(ctx, convertGeneration(generations[i]))
-			isPublished[i] = err == nil
-			if errors.Is(err, volease.ErrInvalidGeneration) {
-				return newArgumentError("generations[%d]: %w", i, err)
-			}
+			isPublished[i] = lease.PublishGeneration(ctx, convertGeneration(generations[i])) == nil
 			return ctx.Err() // The response reports the end of a lease.
 		})
 	}

@@ -31,11 +31,20 @@ func (a *Agent) Acquire(ctx context.Context, request *voleasev1.AcquireRequest) 
 	if err != nil {
 		return nil, err
 	}
+	return a.runAcquisitions(ctx, acquisitions, from)
+}
+
+// runAcquisitions takes the entries of one request, which differ only in what concerns their volumes.
+func (a *Agent) runAcquisitions(ctx context.Context, acquisitions []acquisition, from caller) (*voleasev1.LeaseResponse, error) {
+	if err := a.acquireTurn.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
 	claims, err := a.table.addClaims(acquisitions, from)
+	a.acquireTurn.Release(1)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
-	if !request.Standby {
+	if !acquisitions[0].isStandby {
 		resumeTimeouts := a.table.suspendTimeouts(claims)
 		for _, c := range claims {
 			_ = waitForClose(ctx, c.decided) // It fails only if ctx ends.
@@ -43,6 +52,8 @@ func (a *Agent) Acquire(ctx context.Context, request *voleasev1.AcquireRequest) 
 		resumeTimeouts()
 	}
 	if err := ctx.Err(); err != nil {
+		_ = a.acquireTurn.Acquire(context.WithoutCancel(ctx), 1) // It fails only if the context ends.
+		defer a.acquireTurn.Release(1)
 		a.table.abandonClaims(claims, acquisitions[0].writer)
 		return nil, err
 	}
@@ -59,12 +70,13 @@ func (a *Agent) KeepAlive(ctx context.Context, request *voleasev1.KeepAliveReque
 		return nil, err
 	}
 	if request.Wait {
-		delay, wakeup := a.table.subscribe(claims)
+		delay, subscribed := a.table.subscribe(claims)
 		select {
-		case <-wakeup:
+		case <-subscribed.wakeup:
 		case <-time.After(delay):
 		case <-ctx.Done():
 		}
+		a.table.unsubscribe(claims, subscribed)
 	}
 	if err := ctx.Err(); err != nil {
 		a.table.recordCancellation(claims)

@@ -40,6 +40,8 @@ const (
 	maxKeepAliveTimeout = 10 * time.Second
 	// minKeepAliveDelay bounds the request rate of a waiting client near a deadline.
 	minKeepAliveDelay = 5 * time.Millisecond
+	// minRepeatDelay is the time after which a waiting KeepAlive first repeats a change.
+	minRepeatDelay = 200 * time.Millisecond
 	// If grants arrive faster than a client's KeepAlive calls, the response waits for further ones, because each
 	// costs the CPU time of its whole batch. The wait is the lesser of grantDelayPerStandby for each standby left
 	// in the call, and grantDelayPerClaim for each claim in the table: at most 400 ms.
@@ -53,6 +55,8 @@ const (
 	unreportedGrantTimeout = 500 * time.Millisecond
 	// minSweepInterval bounds the CPU time spent on scanning for timeouts.
 	minSweepInterval = 100 * time.Millisecond
+	// minStallDuration is the least delay of a sweep that counts as a stall of the agent.
+	minStallDuration = minKeepAliveTimeout / 3
 	// releaseTimeout bounds the wait for a cell's acknowledgement of a release or a transfer.
 	releaseTimeout = 2 * time.Second
 	// maxHandoverDuration is the time from a standby's confirmation to its grant in a drain: the

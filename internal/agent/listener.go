@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"net"
 	"os"
-	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +23,7 @@ func ListenUnix(path string, groupID int) (net.Listener, error) {
 	if path[0] == '@' {
 		path = "./" + path // An abstract socket has no permissions.
 	}
-	if err := prepareSocketDirectory(filepath.Dir(path)); err != nil {
+	if err := prepareSocketDirectory(path); err != nil {
 		return nil, err
 	}
 	lock, err := lockSocketPath(path)
@@ -36,20 +35,6 @@ func ListenUnix(path string, groupID int) (net.Listener, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return &unixListener{Listener: listener, lock: lock}, nil
-}
-
-func prepareSocketDirectory(directory string) error {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return err
-	}
-	info, err := os.Stat(directory)
-	if err != nil {
-		return err
-	}
-	if info.Mode()&0o002 != 0 && info.Mode()&fs.ModeSticky == 0 {
-		return fmt.Errorf("socket directory %s has mode %#o, so any user could replace the socket", directory, info.Mode().Perm())
-	}
-	return nil
 }
 
 func lockSocketPath(path string) (*os.File, error) {

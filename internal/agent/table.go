@@ -57,6 +57,8 @@ type table struct {
 	isDraining     bool
 	isShuttingDown bool
 	timeoutCount   uint64
+	sweepDueAt     rawTime
+	lastStall      stall
 }
 
 func newTable(acquirer acquirer, readClock func() hostclock.Time) *table {
@@ -65,6 +67,7 @@ func newTable(acquirer acquirer, readClock func() hostclock.Time) *table {
 		byID: map[uint64]*claim{}, byVolume: map[placement.VolumeID]*claim{},
 	}
 	t.transferEnded.L = &t.mutex
+	t.sweepDueAt = t.readRawTime()
 	return t
 }
 
@@ -162,32 +165,6 @@ func (t *table) findClaims(ids []uint64, from caller) []*claim {
 		claims[i] = c
 	}
 	return claims
-}
-
-// subscribe returns the delay until a KeepAlive response is due, and a channel that receives
-// a value if one of the claims changes earlier.
-func (t *table) subscribe(claims []*claim) (time.Duration, <-chan struct{}) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now := t.readRawTime()
-	delay := maxKeepAliveTimeout
-	s := &subscription{wakeup: make(chan struct{}, 1)}
-	standbyCount := 0
-	for _, c := range claims {
-		c.subscription = s
-		if c.lease == nil {
-			standbyCount++
-		}
-		if c.hasUnreportedGrant() {
-			s.coalescesGrants = true
-		} else {
-			delay = min(delay, c.getKeepAliveDelay(now))
-		}
-	}
-	if s.coalescesGrants {
-		delay = min(delay, time.Duration(standbyCount)*grantDelayPerStandby, time.Duration(len(t.byID))*grantDelayPerClaim)
-	}
-	return delay, s.wakeup
 }
 
 // buildResponse is the only source of deadlines.
@@ -335,47 +312,12 @@ func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
 	}
 }
 
-// sweepResult counts the claims that a sweep changed.
-type sweepResult struct {
-	timeoutCount, suspendedCount int
-	// delay is the time until the next sweep is due.
-	delay time.Duration
-}
-
-// sweep releases the leases of clients that sent no keep-alive or did not confirm a stop, and
-// suspends the standbys of clients that are gone.
-func (t *table) sweep() sweepResult {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	// No later grant or claim is due within unreportedGrantTimeout.
-	now, result := t.readRawTime(), sweepResult{delay: unreportedGrantTimeout}
-	for id, c := range t.byID {
-		switch dueAt := min(c.expiresAt, c.getSuspensionTime()); {
-		case dueAt > now:
-			result.delay = min(result.delay, dueAt-now)
-		case c.expiresAt > now:
-			t.suspendClaim(c)
-			result.suspendedCount++
-		case c.hasEnded():
-			delete(t.byID, id)
-		case c.isStopping():
-			t.releaseClaim(c, c.stopReason)
-		case c.blockedCallCount > 0:
-		default:
-			t.releaseClaim(c, voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT)
-			result.timeoutCount++
-		}
-	}
-	t.timeoutCount += uint64(result.timeoutCount)
-	return result
-}
-
 // Stats is a snapshot of an agent's claims.
 type Stats struct {
 	HeldCount     int
 	StoppingCount int
 	StandbyCount  int
-	// KeepAliveTimeoutCount is the number of claims that ever ended by keep-alive timeout.
+	// KeepAliveTimeoutCount is the number of claims that ever ended by keep-alive timeout, unless the agent had stalled.
 	KeepAliveTimeoutCount uint64
 	IsDraining            bool
 }

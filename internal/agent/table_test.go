@@ -95,6 +95,7 @@ func (f *fixture) renewLease() { f.leaseDeadline = f.now.Add(10 * time.Second) }
 func (f *fixture) advanceClock(duration time.Duration) {
 	f.now = f.now.Add(duration)
 	f.renewLease()
+	f.sweepDueAt = getRawTime(f.now) // The agent has not stalled.
 	f.sweep()
 }
 
@@ -215,9 +216,9 @@ func TestKeepAliveDoesNotPostponeDrain(t *testing.T) {
 	f.hasStandby = true
 	claims := f.addHeldClaim(10 * time.Second)
 	f.sendKeepAlive(claims)
-	_, wakeup := f.subscribe(claims)
+	_, subscribed := f.subscribe(claims)
 	f.startDrain(false)
-	if len(wakeup) != 1 {
+	if len(subscribed.wakeup) != 1 {
 		t.Error("the drain did not wake the waiting KeepAlive")
 	}
 	for range 9 {
@@ -244,23 +245,23 @@ func TestDrainKeepsLeaseWithoutStandby(t *testing.T) {
 func TestKeepAliveCoalescesOnlyGrantsThatFollowUnreportedOne(t *testing.T) {
 	f := newFixture()
 	claims := append(f.addClaim(time.Second), newClaim(1, acquisition{timeout: time.Second}, never))
-	_, wakeup := f.subscribe(claims)
+	_, subscribed := f.subscribe(claims)
 	f.recordGrant(f.volume, f)
-	if len(wakeup) != 1 {
+	if len(subscribed.wakeup) != 1 {
 		t.Error("the first grant did not wake the waiting KeepAlive")
 	}
-	delay, wakeup := f.subscribe(claims)
+	delay, subscribed := f.subscribe(claims)
 	claims[1].lease = f
 	claims[1].notifyChange()
-	if delay != grantDelayPerClaim || len(wakeup) != 0 {
-		t.Errorf("delay = %v with %d wakeups after the second grant, expected %v and 0", delay, len(wakeup), grantDelayPerClaim)
+	if delay != grantDelayPerClaim || len(subscribed.wakeup) != 0 {
+		t.Errorf("delay = %v with %d wakeups after the second grant, expected %v and 0", delay, len(subscribed.wakeup), grantDelayPerClaim)
 	}
-	delay, wakeup = f.subscribe(claims)
+	delay, subscribed = f.subscribe(claims)
 	if delay != 0 {
 		t.Errorf("delay = %v without a standby, expected 0", delay)
 	}
 	f.recordEnd(f.volume, voleasev1.Reason_REASON_EXPIRED)
-	if len(wakeup) != 1 {
+	if len(subscribed.wakeup) != 1 {
 		t.Error("the expiry did not wake the waiting KeepAlive")
 	}
 }

@@ -23,7 +23,6 @@ func TestAgent(t *testing.T) {
 		"restarted agent":              testRestartedAgent,
 		"restarted client":             testRestartedClient,
 		"SIGTERM with a silent client": testShutdownWaitsForDeadline,
-		"SIGTERM with a confirmation":  testShutdownWaitsForConfirmation,
 		"one volume's worker hangs":    testHungWorker,
 		"drain":                        testDrain,
 		"drain with a dead standby":    testDrainWithDeadStandby,
@@ -107,7 +106,7 @@ func testWatch(t *testing.T, c *cluster) {
 func testPausedAgent(t *testing.T, c *cluster) {
 	a, volume := c.startAgent(t, "a"), c.createVolume(t)
 	lease := a.holdLease(t, volume)
-	a.Signal(syscall.SIGSTOP)
+	pauseProcess(t, a.Process)
 	expectSuccession(t, lease, c.startStandby(t, "b", volume)())
 	a.Signal(syscall.SIGCONT)
 	expectLease(t, a.sendKeepAlive(t, lease), stateEnded, voleasev1.Reason_REASON_EXPIRED)
@@ -165,6 +164,7 @@ func testShutdownWaitsForConfirmation(t *testing.T, c *cluster) {
 	a, volume := c.startAgent(t, "a"), c.createVolume(t)
 	lease := a.holdLease(t, volume)
 	waitForGrant := c.startStandby(t, "b", volume)
+	a.waitForStandbys(t, lease.LeaseId)
 	lease = a.sendKeepAlive(t, lease)
 	a.Signal(syscall.SIGTERM)
 	last, next := a.keepAliveWhile(t, lease, stateHeld)
@@ -204,10 +204,10 @@ func testDrain(t *testing.T, c *cluster) {
 	a, volumes := c.startAgent(t, "a"), c.createVolumes(t, 3)
 	kept, lease := a.holdLease(t, volumes[0]), a.holdLease(t, volumes[1])
 	waitForGrant := c.startStandby(t, "b", volumes[1])
-	for start := time.Now(); time.Since(start) < leaseDuration; { // The holder learns of the standby.
-		lease = a.sendKeepAlive(t, lease)
-	}
-	drain := testenv.StartProcess(t, exec.Command(c.binary, "drain", "--socket", a.socket, "--json"))
+	a.keepAliveInBackground(t, []uint64{kept.LeaseId})
+	a.waitForStandbys(t, lease.LeaseId)
+	lease = a.sendKeepAlive(t, lease)
+	drain := c.startDrain(t, a)
 	last, next := a.keepAliveWhile(t, lease, stateHeld)
 	expectLease(t, next, stateStopping, voleasev1.Reason_REASON_DRAINING)
 	expectLease(t, a.sendKeepAlive(t, kept), stateHeld, 0)
@@ -225,7 +225,7 @@ func testDrainWithDeadStandby(t *testing.T, c *cluster) {
 	ids := a.holdLeases(t, &voleasev1.AcquireRequest{VolumeIds: volumes})
 	_, err := b.Acquire(newContext(t), &voleasev1.AcquireRequest{VolumeIds: volumes, Standby: true})
 	requireNoError(t, err)
-	time.Sleep(leaseDuration) // The holder learns of the standby.
+	a.waitForStandbys(t, ids...)
 	b.Kill()
 	drained, err := a.Drain(newContext(t), &voleasev1.DrainRequest{})
 	requireNoError(t, err)

@@ -91,7 +91,7 @@ func testJSONErrors(t *testing.T, c *cluster) {
 func testTimeNamespace(t *testing.T, c *cluster) {
 	arguments := []string{testenv.RequireProgram(t, "unshare"), "--map-root-user", "--time", "--fork", "--boottime=1000", "--monotonic=1000"}
 	if output, err := exec.Command(arguments[0], append(arguments[1:], "true")...).CombinedOutput(); err != nil {
-		t.Skipf("time namespaces are unavailable: %s", output)
+		testenv.SkipUnlessCI(t, "time namespaces are unavailable: %s", output)
 	}
 	library := filepath.Join(t.TempDir(), "unshare_time.so")
 	testenv.RunCommand(t, testTimeout, exec.Command(testenv.RequireProgram(t, "cc"), "-shared", "-fPIC", "-o", library, "testdata/unshare_time.c"))
@@ -114,7 +114,17 @@ func testWatchAgeIncludesBufferedTime(t *testing.T, c *cluster) {
 	sentAt := time.Now()
 	stream, err := a.Watch(newContext(t), &voleasev1.WatchRequest{VolumeIds: []string{volume}})
 	requireNoError(t, err)
-	time.Sleep(leaseDuration)
+	// A later call gets the same reports. After two of them, one waits in the buffers of the first call.
+	later, err := a.Watch(newContext(t), &voleasev1.WatchRequest{VolumeIds: []string{volume}})
+	requireNoError(t, err)
+	for reportCount := 0; reportCount < 2; {
+		if !later.Receive() {
+			t.Fatalf("Watch ended with error %v", later.Err())
+		}
+		if later.Msg().Observations[0].Server == "previous" {
+			reportCount++
+		}
+	}
 	requireNoError(t, previous.lease.Release(newContext(t)))
 	c.startStandby(t, "current", volume)()
 	handedOverAt := time.Now()
@@ -145,7 +155,7 @@ func testCExample(t *testing.T, c *cluster) {
 	secondary.WaitForOutput("holder=agent-a", testTimeout)
 
 	// With its agent paused, the daemon has only its own deadline.
-	a.Signal(syscall.SIGSTOP)
+	pauseProcess(t, a.Process)
 	secondary.WaitForOutput("acknowledged", testTimeout)
 	writeCount := strings.Count(primary.GetOutput(), "acknowledged")
 	expectExitCode(t, primary, exitLeaseLost)
@@ -155,7 +165,7 @@ func testCExample(t *testing.T, c *cluster) {
 
 	// A paused daemon fails its first check after a takeover, although its agent is gone.
 	a.Signal(syscall.SIGCONT)
-	secondary.Signal(syscall.SIGSTOP)
+	pauseProcess(t, secondary)
 	b.Kill()
 	primary = testenv.StartProcess(t, exec.Command(binary, a.socket, volume))
 	primary.WaitForOutput("acknowledged", testTimeout)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -57,7 +56,7 @@ func testCancelledDrain(t *testing.T, c *cluster) {
 	lease := a.holdLease(t, volume)
 	b.acquireLease(t, volume, true)
 	a.waitForStandbys(t, lease.LeaseId)
-	b.Signal(syscall.SIGSTOP)
+	pauseProcess(t, b.Process)
 	ctx, cancel := context.WithCancel(t.Context())
 	go a.Drain(ctx, &voleasev1.DrainRequest{}) //nolint:errcheck // The agent's log has the outcome.
 	a.WaitForOutput("draining", testTimeout)

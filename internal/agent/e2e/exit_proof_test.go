@@ -52,7 +52,6 @@ func testForkedChildDelaysRelease(t *testing.T, c *cluster) {
 	var childPID int
 	_, err := fmt.Sscanf(f.daemon.GetOutput(), "forked %d", &childPID)
 	requireNoError(t, err)
-	time.Sleep(defaultLeaseDuration / 2) // The lease then outlasts the 2 s until the child's exit, and minExpiryDelay.
 
 	f.daemon.Signal(syscall.SIGKILL)
 	<-f.daemon.Exited()
@@ -87,7 +86,7 @@ func requirePIDNamespaces(t *testing.T) {
 	t.Helper()
 	err := addPIDNamespace(exec.Command("true")).Run()
 	if err != nil {
-		t.Skip("cannot create a PID namespace:", err)
+		testenv.SkipUnlessCI(t, "cannot create a PID namespace: %v", err)
 	}
 }
 
@@ -148,7 +147,7 @@ func testAgentIgnoresAcquireOfExitedClient(t *testing.T, c *cluster) {
 	f.startServers(t, newDaemonCommand(f.volumes, "agent", a.socket, "{"+fields+"}"))
 	f.daemon.Kill()
 
-	a.Signal(syscall.SIGSTOP)
+	pauseProcess(t, a.Process)
 	reader, writer, err := os.Pipe()
 	requireNoError(t, err)
 	defer reader.Close()

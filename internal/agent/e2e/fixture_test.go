@@ -190,10 +190,16 @@ func (a *agentProcess) keepAliveWhile(t testing.TB, lease *voleasev1.Lease, stat
 // holdLease acquires a lease, and waits until it has been extended beyond its first grant.
 func (a *agentProcess) holdLease(t testing.TB, volume string) *voleasev1.Lease {
 	t.Helper()
-	lease := a.acquireLease(t, volume, false)
-	expectLease(t, lease, stateHeld, 0)
-	lease = a.sendKeepAlive(t, lease)
-	expectLease(t, lease, stateHeld, 0)
+	const minExtensionMs = 100
+	request := &voleasev1.KeepAliveRequest{LeaseIds: a.holdLeases(t, &voleasev1.AcquireRequest{VolumeIds: []string{volume}})}
+	var previous, lease *voleasev1.Lease
+	testenv.WaitUntil(t, testTimeout, "the lease is extended", func() bool {
+		response, err := a.KeepAlive(newContext(t), request)
+		requireNoError(t, err)
+		previous, lease = lease, response.Leases[0]
+		expectLease(t, lease, stateHeld, 0)
+		return previous != nil && lease.ValidForMs > previous.ValidForMs+minExtensionMs
+	})
 	return lease
 }
 
@@ -259,6 +265,13 @@ func expectSubstrings(t testing.TB, text string, substrings ...string) {
 			t.Fatalf("%q does not contain %q", text, substring)
 		}
 	}
+}
+
+// pauseProcess returns when all threads have stopped. Under load, they can run on after SIGSTOP has been sent.
+func pauseProcess(t testing.TB, process *testenv.Process) {
+	t.Helper()
+	process.Signal(syscall.SIGSTOP)
+	requireNoError(t, unix.Waitid(unix.P_PID, process.PID(), &unix.Siginfo{}, unix.WSTOPPED|unix.WNOWAIT, nil))
 }
 
 func signalProcessGroup(t testing.TB, process *testenv.Process, signal syscall.Signal) {

@@ -52,8 +52,12 @@ func TestGenerations(t *testing.T) {
 	outdated := a.waitForQuestion(t, lease, 0)
 	unanswered := a.waitForQuestion(t, lease, outdated)
 	answerQuestion(outdated)
-	answerQuestion(a.waitForQuestion(t, lease, unanswered))
-	lease = a.waitForDecision(t, lease)
+	a.waitForQuestion(t, lease, unanswered)
+	testenv.WaitUntil(t, testTimeout, "a question is answered before its attempt ends", func() bool {
+		lease = a.sendKeepAlive(t, lease)
+		answerQuestion(lease.PeerQuestion)
+		return lease.State != stateStandby
+	})
 	expectLease(t, lease, stateHeld, 0)
 
 	next := &voleasev1.Generation{Token: lease.Token + 1, Sequence: 1}

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/google/go-cmp/cmp"
@@ -13,7 +12,7 @@ import (
 
 func TestListLeasesPagesThroughLeasesAndStandbys(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 2*time.Second)
+	c := startCluster(t, leaseDuration)
 	a := c.startContest(t)
 	a.acquireLease(t, a.volume, true)
 	heldVolume := c.createVolume(t)

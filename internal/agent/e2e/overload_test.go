@@ -38,7 +38,8 @@ func testManyWaitingCalls(t *testing.T, c *cluster) {
 	t.Helper()
 	const standbyCount = 1000
 	volumes := c.createVolumes(t, standbyCount)
-	c.startAgent(t, "holder").holdLeases(t, &voleasev1.AcquireRequest{VolumeIds: volumes})
+	holder := c.startAgent(t, "holder")
+	holder.keepAliveInBackground(t, holder.holdLeases(t, &voleasev1.AcquireRequest{VolumeIds: volumes}))
 	a := c.startAgent(t, "a")
 	standbys, err := a.Acquire(newContext(t), &voleasev1.AcquireRequest{VolumeIds: volumes, Standby: true})
 	requireNoError(t, err)
@@ -112,6 +113,7 @@ func testOversizedRequests(t *testing.T, c *cluster) {
 	const requestCount, requestBytes, maxMemoryMiB = 64, 17_000_000, 1024
 	a := c.startAgent(t, "a")
 	lease := a.holdLease(t, c.createVolume(t))
+	a.keepAliveInBackground(t, []uint64{lease.LeaseId})
 	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("unix", a.socket)
 	}}

@@ -22,7 +22,7 @@ import (
 // daemonVariable holds the arguments of TestSoleWriterDaemon, one per line.
 const daemonVariable = "VOLEASE_TEST_DAEMON"
 
-// TestSoleWriterDaemon is the child process of newDaemonCommand. It runs until it is killed.
+// TestSoleWriterDaemon is the child process of newDaemonCommand. It runs until it is killed, and does nothing as a test.
 func TestSoleWriterDaemon(t *testing.T) {
 	arguments := strings.Split(os.Getenv(daemonVariable), "\n")
 	switch arguments[0] {
@@ -36,8 +36,6 @@ func TestSoleWriterDaemon(t *testing.T) {
 		sendAcquire(t, arguments[1], arguments[2])
 	case "agent":
 		runAgentDaemon(t, arguments[1], arguments[2], arguments[3:])
-	default:
-		t.Skip("runs only as a child process")
 	}
 }
 
@@ -56,6 +54,8 @@ func runLibraryDaemon(t *testing.T, client *volease.Client, volumes []string) {
 	t.Helper()
 	waitForGrants(t, addVolumes(t, client, volumes), len(volumes))
 	fmt.Println("holding")
+	testenv.WaitUntil(t, testTimeout, "the leases are steady", func() bool { return client.Stats().MinTimeLeft > steadyTimeLeft })
+	fmt.Println("steady")
 	select {}
 }
 
@@ -73,6 +73,11 @@ func runAgentDaemon(t *testing.T, socket, requestJSON string, volumes []string) 
 		keepAlive.LeaseIds = append(keepAlive.LeaseIds, lease.LeaseId)
 	}
 	fmt.Println("holding", response.Leases[0].Token)
+	for slices.ContainsFunc(response.Leases, func(lease *voleasev1.Lease) bool { return int64(lease.ValidForMs) <= steadyTimeLeft.Milliseconds() }) {
+		response, err = client.KeepAlive(t.Context(), keepAlive)
+		requireNoError(t, err)
+	}
+	fmt.Println("steady")
 	for {
 		_, err := client.KeepAlive(t.Context(), keepAlive)
 		requireNoError(t, err)
@@ -137,11 +142,11 @@ func (f *exitFixture) startHolderAndStandby(t testing.TB, command *exec.Cmd) {
 	f.leases = addVolumes(t, f.standby, f.volumes)
 }
 
-// startServers returns when the daemon's leases have more than minExpiryDelay left (R7).
+// startServers returns when the daemon's leases have more than steadyTimeLeft (R7).
 func (f *exitFixture) startServers(t testing.TB, command *exec.Cmd) {
 	t.Helper()
 	f.startHolderAndStandby(t, command)
-	time.Sleep(2 * time.Second)
+	f.daemon.WaitForOutput("steady", testTimeout)
 }
 
 func (f *exitFixture) startReleaseCommand(t testing.TB, path string) *testenv.Process {
@@ -156,7 +161,9 @@ func (f *exitFixture) newReleaseCommand(path string) *exec.Cmd {
 const (
 	defaultLeaseDuration = 10 * time.Second
 	// minExpiryDelay tells a release from an expiry.
-	minExpiryDelay      = 2500 * time.Millisecond
+	minExpiryDelay = 2500 * time.Millisecond
+	// steadyTimeLeft exceeds minExpiryDelay by the time that a test spends between an exit and its proof.
+	steadyTimeLeft      = 6 * time.Second
 	failoverVolumeCount = 500
 )
 
@@ -214,7 +221,7 @@ func TestPausedDaemonAndCopiedFileProveNoExit(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(f.path+".copy", content, 0o600))
 	expectExitCode(t, f.startReleaseCommand(t, f.path+".copy"), 0)
-	f.daemon.Signal(syscall.SIGSTOP)
+	pauseProcess(t, f.daemon)
 	expectOwnerRunning(t, f.newReleaseCommand(f.path), f.newSoleWriterCommand(t, "restart"))
 	f.daemon.Signal(syscall.SIGCONT)
 	f.expectNoTakeover(t)
@@ -233,7 +240,7 @@ func TestDaemonRestartsBehindAgentAndKeepsToken(t *testing.T) {
 	f := startCluster(t, defaultLeaseDuration).newExitFixture(t, 3)
 	arguments := []string{"agent", f.startAgent(t, "daemon").socket, `{"soleWriter": true, "restartTimeoutMs": 3000}`}
 	f.startServers(t, newDaemonCommand(f.volumes, arguments...))
-	f.daemon.Signal(syscall.SIGSTOP)
+	pauseProcess(t, f.daemon)
 	premature := startDaemon(t, f.volumes, arguments...)
 	expectExitCode(t, premature, 1)
 	expectSubstrings(t, premature.GetOutput(), "REASON_ALREADY_CLAIMED")

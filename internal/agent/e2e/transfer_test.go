@@ -15,6 +15,7 @@ const (
 	reasonReleased  = voleasev1.Reason_REASON_RELEASED
 )
 
+// These subtests act before a deadline, which the default lease duration puts seconds away.
 func TestHandover(t *testing.T) {
 	t.Parallel()
 	startCluster(t, defaultLeaseDuration).runInParallel(t, map[string]func(*testing.T, *cluster){
@@ -22,6 +23,7 @@ func TestHandover(t *testing.T) {
 		"delayed, with version":    testDelayedTransferWithVersion,
 		"delayed, without version": testDelayedTransferWithoutVersion,
 		"Release after stop":       testReleaseCompletesTransfer,
+		"confirmed SIGTERM":        testShutdownWaitsForConfirmation,
 		"overlapping drains":       testOverlappingDrains,
 		"cancelled drain":          testCancelledDrain,
 		"drain withdraws":          testDrainWithdrawsStandby,
