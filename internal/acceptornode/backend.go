@@ -18,6 +18,8 @@ func (b backend) GetKeyring() *keyring.Keyring { return b.node.keyring.Load() }
 
 func (b backend) GetIdentity() (placement.MemberID, uint64) { return b.node.id, b.node.incarnation }
 
+func (b backend) NewClient() control.Client { return b.node.newClient() }
+
 func (b backend) GetSignedMap() control.SignedMap { return b.node.maps.getView().current }
 
 func (b backend) GetControlStatus(ctx context.Context) (control.Status, error) {

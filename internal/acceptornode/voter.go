@@ -68,7 +68,6 @@ func (v *voter) configure(now clock.Instant, m *placement.Map, votingCells []pla
 }
 
 func (v *voter) observeNewerMap(version uint64) {
-	v.keeper.ObserveNewerMap(v.node.config.Platform.Clock.Now(), version)
 	v.node.requestMap(mapHint{version: version})
 }
 

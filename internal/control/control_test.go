@@ -63,6 +63,8 @@ func (b *fakeBackend) GetSignedMap() SignedMap                             { ret
 func (b *fakeBackend) CompareVersions(Versions) Versions                   { return Versions{ID: b.member.ID} }
 func (b *fakeBackend) GetFloorReport(context.Context) (FloorReport, error) { return FloorReport{}, nil }
 
+func (b *fakeBackend) NewClient() Client { return Client{Keyring: b.GetKeyring()} }
+
 func (b *fakeBackend) AcceptPush(SignedMap) error { b.pushCount.Add(1); return nil }
 
 func (b *fakeBackend) GetControlStatus(context.Context) (Status, error) {

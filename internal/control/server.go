@@ -45,6 +45,8 @@ type Backend interface {
 	// CompareVersions notes a peer's versions and returns the acceptor's own.
 	CompareVersions(peer Versions) Versions
 	GetFloorReport(ctx context.Context) (FloorReport, error)
+	// NewClient returns a client with the acceptor's credentials.
+	NewClient() Client
 	// AcceptPush returns once m, or a newer map, is enforced and stored.
 	AcceptPush(m SignedMap) error
 }
@@ -170,6 +172,8 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 		return encodeResult(h.backend.GetCensus(ctx))
 	case "GET " + floorPath:
 		return encodeResult(h.backend.GetFloorReport(ctx))
+	case "POST " + reachPath:
+		return encodeResult(h.serveReach(ctx, body))
 	case "POST " + comparePath:
 		var peer Versions
 		if err := json.Unmarshal(body, &peer); err != nil {

@@ -25,6 +25,8 @@ type environment struct {
 	// head is the version that was last loaded or committed.
 	head         control.SignedMap
 	hasCommitted bool
+	// off is reconfig.Request.Off, if it is to be checked before each commit.
+	off []placement.MemberID
 	// storedVersions has the stored version in each acceptor's last answer.
 	storedVersions map[placement.MemberID]uint64
 	// probesUDP makes QueryAcceptors probe the UDP ports. hasUDPPath is set once some acceptor has passed that.
@@ -87,6 +89,9 @@ func (e *environment) CommitMap(next *placement.Map) error {
 		return err
 	}
 	if err := e.checkStoreIsCurrent(true); err != nil {
+		return err
+	}
+	if err := e.checkOffStatement(next); err != nil {
 		return err
 	}
 	document := placement.SignMap(next, e.SigningKey)

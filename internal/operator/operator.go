@@ -34,7 +34,8 @@ type Operator struct {
 	Seeds   []string
 	// IsStoreCurrent is the operator's statement that no other store has a later version (C1).
 	IsStoreCurrent bool
-	// ChecksLeasePaths makes Apply probe the acceptors' UDP ports, and abort a change whose new members a holder does not reach (C2).
+	// ChecksLeasePaths makes Apply probe the acceptors' UDP ports, abort a change whose new members a
+	// holder does not reach (C2), and ask acceptors whether they reach those that are declared off (C3).
 	ChecksLeasePaths bool
 	// DialContext is optional.
 	DialContext control.DialFunc
@@ -103,7 +104,7 @@ func (o Operator) Push(ctx context.Context) (reconfig.Result, error) {
 func (o Operator) Apply(ctx context.Context, request reconfig.Request) (reconfig.Result, error) {
 	e := o.newEnvironment(ctx)
 	if o.ChecksLeasePaths {
-		e.probesUDP, request.ListStrandedServers = true, e.listStrandedServers
+		e.probesUDP, e.off, request.ListStrandedServers = true, request.Off, e.listStrandedServers
 	}
 	return reconfig.Apply(e, request)
 }

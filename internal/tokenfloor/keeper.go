@@ -47,8 +47,6 @@ type Keeper struct {
 	survey survey
 	// updateAt is when update has work to do.
 	updateAt clock.Instant
-	// announcedVersion is the highest version passed to ObserveNewerMap.
-	announcedVersion uint64
 }
 
 // NewKeeper returns a Keeper whose engine does not vote before Configure.
@@ -87,18 +85,6 @@ func (k *Keeper) Configure(now clock.Instant, m *placement.Map, votingCells []pl
 	}
 	k.configureEngine()
 	k.updateAt = now
-}
-
-// ObserveNewerMap takes the version of a request that the engine is about to handle. The engine votes
-// in a configuration that it does not know yet, and a joint cell may have ended in that version.
-func (k *Keeper) ObserveNewerMap(now clock.Instant, version uint64) {
-	if version <= k.announcedVersion {
-		return
-	}
-	k.announcedVersion = version
-	if slices.ContainsFunc(k.cells, func(cell cellState) bool { return k.isOpen[cell.id] && k.clusterMap.Cells[cell.id].IsJoint() }) {
-		k.raiseFloor(now)
-	}
 }
 
 // ObserveReport takes the answer to Config.AskPeer.

@@ -139,22 +139,17 @@ func TestLateCatchUpWaitsBrieflyAndTakesOverdueCounter(t *testing.T) {
 }
 
 func TestFloorRisesAfterJointStepWithoutPause(t *testing.T) {
-	for _, endJointStep := range []func(*fixture){
-		func(f *fixture) { f.changeCell(nil) },
-		func(f *fixture) { f.keeper.ObserveNewerMap(f.now, f.clusterMap.Version+1) },
-	} {
-		f := newFixture(t, 0)
-		f.runFor(restartWait)
-		firstFloor := f.readWallClock()
-		f.changeCell(f.clusterMap.Cells[0].Members[:3])
-		f.runFor(time.Minute)
-		f.asked = nil
-		f.runFor(restartWait / 2)
-		f.answerRequest(wallOrigin+year, 0)
-		f.requireState(true, firstFloor)
-		endJointStep(f)
-		f.requireState(true, wallOrigin+year)
-	}
+	f := newFixture(t, 0)
+	f.runFor(restartWait)
+	firstFloor := f.readWallClock()
+	f.changeCell(f.clusterMap.Cells[0].Members[:3])
+	f.runFor(time.Minute)
+	f.asked = nil
+	f.runFor(restartWait / 2)
+	f.answerRequest(wallOrigin+year, 0)
+	f.requireState(true, firstFloor)
+	f.changeCell(nil)
+	f.requireState(true, wallOrigin+year)
 }
 
 func TestMissedJointStepAsksPeersFirst(t *testing.T) {

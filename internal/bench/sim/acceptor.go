@@ -92,7 +92,6 @@ func (p *acceptorProcess) Send(class transport.Class, to netip.AddrPort, payload
 
 // observeNewerMap implements acceptor.Config.OnNewerMap.
 func (p *acceptorProcess) observeNewerMap(version uint64) {
-	p.keeper.ObserveNewerMap(p.host.machine.Now(), version)
 	p.fetcher.requestSearch(version)
 }
 

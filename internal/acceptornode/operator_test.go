@@ -1,0 +1,138 @@
+package acceptornode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/mapstore"
+	"github.com/jinhae-cloud/volease/internal/operator"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+func requireErrorIs(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error is %v, expected %v", err, expected)
+	}
+}
+
+// retireLastTwo applies a topology without the last two nodes, which it declares off. It stops after the first commit.
+func (c *testCluster) retireLastTwo(procedures operator.Operator) error {
+	c.clock.advance(2 * restartWait)
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	procedures.ChecksLeasePaths = true
+	procedures.OnProgress = func(progress reconfig.Progress) {
+		if progress.Step == reconfig.StepJoint {
+			cancel()
+		}
+	}
+	_, err := procedures.Apply(ctx, reconfig.Request{
+		Off: []placement.MemberID{c.first.Acceptors[3].ID, c.first.Acceptors[4].ID},
+		Plan: func(current *placement.Map) (*placement.Map, error) {
+			target, _, err := placement.PlanMap(current, placement.Topology{Acceptors: c.first.Acceptors[:3]})
+			return target, err
+		},
+	})
+	return err
+}
+
+func TestOffStatementIsRefusedIfPeersReachTheAcceptor(t *testing.T) {
+	c := startActiveCluster(t)
+	c.stopNodes(3)
+	c.operator.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == c.configs[4].Address.String() {
+			return nil, errors.New("only the operator is cut off")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	requireErrorIs(t, c.retireLastTwo(c.operator), reconfig.ErrNotOff)
+	c.stopNodes(4)
+	requireErrorIs(t, c.retireLastTwo(c.operator), context.Canceled)
+}
+
+func TestOffStatementIsRefusedIfTheAcceptorHasAnotherKey(t *testing.T) {
+	c := startActiveCluster(t)
+	c.stopNodes(3)
+	c.configs[4].Keyring = keyring.Generate(c.first.ClusterID)
+	c.restartNode(4)
+	requireErrorIs(t, c.retireLastTwo(c.operator), reconfig.ErrNotOff)
+}
+
+func TestProcedureReloadsKeyring(t *testing.T) {
+	c := startActiveCluster(t)
+	c.operator.KeyringFile = filepath.Join(t.TempDir(), "keyring.yaml")
+	current := c.operator.Keyring
+	c.operator.Keyring = &keyring.Keyring{ClusterID: c.first.ClusterID, Keys: []keyring.Key{{ID: 7}}, PrimaryID: 7}
+	c.operator.OnProgress = func(progress reconfig.Progress) {
+		if progress.Step == reconfig.StepVerify {
+			requireNoError(t, current.Save(c.operator.KeyringFile))
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	_, err := c.operator.SetServersDenied(ctx, []string{"s1"}, true)
+	requireNoError(t, err)
+}
+
+// copyStore returns an operator whose store has the present content of the cluster's, and its origin file.
+func (c *testCluster) copyStore() operator.Operator {
+	document, err := c.operator.Store.Load(c.t.Context())
+	requireNoError(c.t, err)
+	directory, copyDirectory := c.t.TempDir(), filepath.Join(c.t.TempDir(), "copy")
+	original := mapstore.NewFile(filepath.Join(directory, "map.store"))
+	requireNoError(c.t, errors.Join(original.Swap(c.t.Context(), nil, document), original.MarkOriginal(c.t.Context())))
+	requireNoError(c.t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	copied := c.operator
+	copied.Store = mapstore.NewFile(filepath.Join(copyDirectory, "map.store"))
+	return copied
+}
+
+func (c *testCluster) wipeAllNodes() {
+	c.stopNodes(0, 1, 2, 3, 4)
+	for index := range c.nodes {
+		c.configs[index].StateDirectory = c.t.TempDir()
+		c.restartNode(index)
+	}
+}
+
+func TestCopiedStoreNeedsMembersOrStatement(t *testing.T) {
+	c := startActiveCluster(t)
+	stale, confirmed := c.copyStore(), c.copyStore()
+	_, err := confirmed.PushToAll(t.Context())
+	requireNoError(t, err)
+	c.wipeAllNodes()
+	_, err = stale.Push(t.Context())
+	requireErrorIs(t, err, operator.ErrUnverifiedStore)
+	stale.IsStoreCurrent = true
+	for _, procedures := range []operator.Operator{stale, confirmed, c.operator} {
+		c.wipeAllNodes()
+		_, err = procedures.PushToAll(t.Context())
+		requireNoError(t, err)
+	}
+}
+
+// The store goes back without a trace, as with a disk image, and every node that knew version 2 is wiped.
+func TestStoreThatWentBackWithoutEvidenceIsRefused(t *testing.T) {
+	c := startActiveCluster(t)
+	image := c.copyStore()
+	requireNoError(t, image.Store.MarkOriginal(t.Context()))
+	_, err := c.operator.SetServersDenied(t.Context(), []string{"s1"}, true)
+	requireNoError(t, err)
+	c.wipeAllNodes()
+	_, err = image.PushToAll(t.Context())
+	var failure error
+	if err == nil && slices.ContainsFunc(c.nodes, func(node *Node) bool { return getStatus(t, node).VotingCellCount > 0 }) {
+		failure = fmt.Errorf("acceptors vote with version %d after version 2 was in force", c.nodes[0].GetMap().Version)
+	}
+	testenv.ExpectFailure(t, 65, failure)
+}

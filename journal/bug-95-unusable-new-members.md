@@ -1,0 +1,14 @@
+# Bug 95: a change completed onto acceptors that servers could not use
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** The new members had UDP blocked, IPv6 addresses, or an outdated keyring. Every lease was lost.
+- **Cause:** `prepare` checked only TCP from the admin host, and a resumed change skipped it.
+- **Fix:** New members must answer on their UDP ports and have the key that current members send with, also on a resume. A plan
+  refuses a new IP version. Only a server can test its own path, so after the joint push the command reads the censuses, and aborts within
+  half a lease if a holder renews with the old set only.
+- **Test:** `test/operations`: `TestChangeWaitsForUDPPortsOfJoiningMembers`, `TestChangeIsAbortedIfHolderDoesNotReachJoiningMembers`. `test/runbooks`:
+  `TestJoiningMembersNeedTheKeyInUse`. `internal/reconfig`: `TestChangeIsAbortedBeforeStrandedHolderLosesLeases`. `internal/placement`: `TestPlanRefusesAnotherIPVersion`.
+- **Cost:** A change takes up to one renewal interval longer. A cluster cannot change its IP version.
+
+The abort needs the command to be running, and comes too late for leases below about 2 s. It does not see a server that holds no lease.
+Closing both gaps needs a map version in which servers probe acceptors that do not vote yet, which is a new step of the protocol.
