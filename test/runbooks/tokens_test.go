@@ -2,10 +2,12 @@ package runbooks
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func (f *fleet) createVolume() volease.VolumeID {
@@ -70,4 +72,19 @@ func TestPeersPassOnTokensAheadOfTheClocks(t *testing.T) {
 	f.runBlock("Rack loss", 0, "lost=p0r0,p0r1")
 	f.finishChange("p0r2 p0r3 p0r4")
 	f.requireTokenAbove(token, id, 0)
+}
+
+func TestTokenNearTheLimitSurvivesReplacementOfTheCell(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{5})
+	id := f.createVolume()
+	previous := f.acquireToken(id, 5e15)
+	f.prepareChange("p0r5 p0r6 p0r7 p0r8 p0r9", "p0r0 p0r1 p0r2 p0r3 p0r4")
+	f.runVolease(0, "", "map", "apply")
+	var err error
+	if token := f.acquireToken(id, 0); token <= previous {
+		err = fmt.Errorf("token %d follows token %d", token, previous)
+	}
+	testenv.ExpectFailure(t, 135, err)
+	f.requireTokenAbove(previous, id, previous)
 }

@@ -1,0 +1,91 @@
+# Promises added or changed since the second release
+
+An independent tester (a model) listed what the documents at `6d26e1c` add to or change in those at `27295ca`. The list comes
+from reading only. Times assume the default 10 s lease, renewed every 3 s. Pages are in `docs/`, except README.md and
+CHANGELOG.md. P, R, S, G and N numbers are the documents' own. The move of a volume (25 and 51) was [removed afterwards](bug-78-volume-depends-on-old-pod.md).
+
+## Leases and tokens
+
+| # | Promise | Source |
+| --- | --- | --- |
+| 1 | The rebuilt engine keeps P1 to P7: one holder, which stops first; a grant within 5 s; a handover within 1 s; no stale lookup; no healthy lease lost. A release that reaches no majority counts from the term's deadline. | guarantees.md |
+| 2 | A token is constant, below 2^53 and above the previous term's, by default, also across restarts and cell changes. Order fails only if the voters and their reachable peers all forgot it, and a wall clock or minimum token once led their clocks by more than a restart wait. | guarantees.md, Fencing tokens |
+| 3 | Every minimum token up to 9e15 is honoured, and a higher one gives `ErrLimit`. Other volumes' tokens stay below that. | guarantees.md; go-api.md, Limits |
+| 4 | The lease path reads the wall clock only for token floors. A silent peer delays votes by at most 200 ms. | guarantees.md, P8; protocol.md, Token floors |
+| 5 | A failed holder's volume is held again after 7 to 10.3 s: 200 ms after its deadline, or 3.2 s if it failed between a heartbeat and the replies. After a majority restarts, 10.1 s. | README.md; timing.md, What to expect |
+| 6 | A release hands over in two round trips; after 400 ms if the first standby has failed, and 600 ms if the second has too. A lone releaser wins again at once, or after 900 ms with a rank above 0. | timing.md, What to expect |
+| 7 | Lower ranks go first, and equal ranks in order of arrival. A standby registers once; a volume has at most 256. | go-api.md; timing.md, S1 to S4; CHANGELOG.md |
+| 8 | A new term starts with 3.5 s, or about 1 s if contested, and is reported with at least half of that left. No record outlives its term by more than about 3.7 s. | timing.md, S5 and S7; protocol.md, R7 |
+| 9 | Renewals go first, so a mass takeover, a drain or a lookup surge does not crowd them out. | CHANGELOG.md; timing.md, N4 |
+| 10 | `Transfer` and `ConfirmStandby` ask the standby through an acceptor; with `ErrNoStandby` the lease stays held. `HasStandby` lags by at most a renewal interval in a burst. | go-api.md; CHANGELOG.md |
+| 11 | A client wins and keeps leases in a process with many CPU-bound goroutines. A blocked `Config.Logger` stalls nothing. | go-api.md; CHANGELOG.md |
+| 12 | `ListLeases` returns every held lease without the network. `MarkFailed` makes monitoring report the released volume. | go-api.md |
+
+## Lookups and watches
+
+| # | Promise | Source |
+| --- | --- | --- |
+| 13 | An answer names a server only if it confirmed its term after the question began, also through a relay or its mirror, and if either clock stops. | lookups.md |
+| 14 | A watch reports each volume once per interval, and postpones an answer by at most 1.5 intervals and 550 ms. A node leaves a silent relay after 750 ms. | lookups.md |
+| 15 | `LookupBatch` confirms again answers that waited 100 ms plus 10 µs per ID. `Watcher.Next` gives a slow consumer every due volume, confirmed again. | go-api.md |
+| 16 | `WaitForHolder` returns a holder with a token above the given one. Lookups and watches return the holder's `service_address` unchanged. | go-api.md; configuration.md |
+| 17 | `asked_at` and `askedAfterMs` bound the age of an observation that waited in a buffer. `lookup -` answers any number of IDs in order. | cli.md; agent.md |
+| 18 | A rejected key gives `ErrKeyRejected` or exit code 1 instead of "unknown"; `Acquire` and watches wait for a new keyring. | go-api.md; CHANGELOG.md |
+| 19 | Lookups work behind the listed firewall rules and NAT (`advertised_address`). Replies leave from the address asked. A `listen` address of the wrong IP version is an error. | network.md; CHANGELOG.md |
+
+## Generations, process exits and moves
+
+| # | Promise | Source |
+| --- | --- | --- |
+| 20 | P9: with generations, a copy that lacks an acknowledged write is never granted the lease without an override. P4 and P5 apply to the newest copy if a majority knows a generation, the other copy answers, or it is the sole copy. | guarantees.md; protocol.md, G1 to G6 |
+| 21 | A cell that knows a generation refuses candidates that state none. A stale copy gets `ErrStale` or `REASON_STALE`. | replicas.md |
+| 22 | Package `replica` and `examples/replicated-volume` lose no acknowledged write under kills, pauses, partitions and lost or restored disks, and keep writing with one copy. | replicas.md |
+| 23 | A sole writer's leases are released within tens of milliseconds of a proof of its exit. A running or paused process, a copy of the file and an earlier boot release nothing. | process-exit.md; README.md |
+| 24 | The agent releases a `soleWriter`'s leases at its exit, or keeps them for `restartTimeoutMs` (up to 10 s) for its restart, with the same tokens. | process-exit.md |
+| 25 | A moving volume never has two primaries and its tokens rise, if the move reaches every replica that can run. An interrupted move keeps a primary and can be repeated; a competing one gets `ErrMoveConflict`. | moving-volumes.md |
+| 26 | `volume import` never gives a name in its file a second ID, and replaces the file atomically under a lock. | cli.md |
+
+## Agent and `volease run`
+
+| # | Promise | Source |
+| --- | --- | --- |
+| 27 | Absolute deadlines go only to clients that are provably in the agent's time namespace. | agent.md |
+| 28 | Waiting calls, leaked connections and oversized requests cost no lease. Sizes are checked before decoding. | agent.md, Limits; CHANGELOG.md |
+| 29 | `Acquire` accepts a volume whose old standby is suspended. `ListLeases` pages through all clients' leases. `KeepAlive` collects grants for at most 400 ms. | agent.md; CHANGELOG.md |
+| 30 | `volease run` ends a command that is suspended or fails `--health-check` for `--health-timeout`, releases, and exits with 4. | run.md, Health |
+| 31 | Without `CAP_KILL` the command cannot change its user. The wrapper refuses a foreign `/proc` or time namespace, and reaps orphans as PID 1. | run.md, Limits; CHANGELOG.md |
+| 32 | SIGHUP, a closed or blocked standard error and a blocked keyring read neither kill a daemon nor keep it from exiting. | CHANGELOG.md; monitoring.md |
+
+## Keys and operations
+
+| # | Promise | Source |
+| --- | --- | --- |
+| 33 | A server credential cannot use another name, act as an acceptor, release another's lease, answer for another server or change the map. | credentials.md |
+| 34 | After `key deny`, a server acquires, renews and looks up nothing, and its leases move within one lease duration. | credentials.md; operations.md |
+| 35 | Key rotation keeps per-host credentials, and running commands follow it within 5 s. A key ID is never reused. | operations.md; configuration.md |
+| 36 | The signing key, also a lost one, can be replaced without losing a lease. | operations.md |
+| 37 | The upgrade from wire format 1 keeps all files and freezes volumes for about 4 s. No order of restarts gives two holders or a lower token. A downgrade makes tokens fall. | CHANGELOG.md; operations.md |
+| 38 | `map apply` publishes only while the new members can vote. Joining members that crashed catch up by themselves. | CHANGELOG.md; reconfiguration.md |
+| 39 | `map push --follow` recovers wiped acceptors within seconds. Stopping it costs no lease. | operations.md |
+| 40 | `ok-to-stop` probes UDP, and refuses if a holder does not reach the remaining members. | cli.md; monitoring.md |
+| 41 | `status`, the status page, metrics and alerts show overdue leases, volumes without a primary, blocked UDP ports and maps that cannot be stored. `explain` reports `holder_unreachable`. An acquisition causes no warning. | monitoring.md; operations.md |
+| 42 | An acceptor that cannot store its map keeps voting and retries within 45 s. The systemd units allow storing it, and keep `/run/volease`. | monitoring.md; CHANGELOG.md |
+| 43 | `0` or empty values in a topology, and TLS files with an `http://` endpoint, are errors. | configuration.md |
+
+## Scale and test tools
+
+| # | Promise | Source |
+| --- | --- | --- |
+| 44 | With 4,000 servers and 2 million volumes on 1,000 machines, takeover lag p99 is about 0.3 s for a rack and 3.2 s for a pod, and no healthy lease is lost. | README.md; performance.md |
+| 45 | New volumes with replicas in the same two racks share a cell. The promises are the same for all IDs. | configuration.md |
+| 46 | `volease-bench` always checks `token_order` and `no_stale_grant`, compares lookups by token, and shows every finding in `report.html`. | checker.md; CHANGELOG.md |
+
+## New limits
+
+| # | Limit | Source |
+| --- | --- | --- |
+| 47 | If heartbeats alone exceed the acceptors' capacity, leases are lost fleet-wide until the load falls. The full fleet lost 1 s leases on small machines. | guarantees.md; README.md |
+| 48 | On links of a few Mbit/s, a burst can miss P4 or P5 and lose new terms, and lookups can fill an acceptor's link. | guarantees.md |
+| 49 | Coinciding faults can break P4, P5 or P7. A new term can be lost if a member fails or its cell changes before its first renewal. | guarantees.md |
+| 50 | Watches learn of a drain a second late, and of an exited holder's successor up to a renewal interval late. | CHANGELOG.md; process-exit.md |
+| 51 | A replica that a move left out becomes a second primary if it returns with the old ID. | moving-volumes.md |
