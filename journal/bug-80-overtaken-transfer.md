@@ -15,9 +15,7 @@ versions names 0, so the first `Transfer` of a released client stays prompt. A l
 the lease goes to the named standby after `Release` or the last deadline. The error `aborted` is gone.
 
 **The other methods.** `Release` is final for its lease ID, and `Drain` waits for `Release` or the last deadline, so neither depends on
-order. `AnswerPeerQuestion` and `PublishGeneration` name their question and token. One related fault existed: a running `Release`,
-`Transfer` or cancelled `Acquire` of an exited `sole_writer` process could end the lease after its successor had adopted it. They now
-check the lease ID or the process under the lock that releases.
+order. `AnswerPeerQuestion` and `PublishGeneration` name their question and token.
 
 **Tests.** `TestNoTransferReleasesLeaseInUse` (any order of requests, checks and responses), the other tests of
 `internal/agent/transfer_test.go`, and `TestHandover` on real processes. The latter replaces two subtests of `TestAgent` that expected `aborted`

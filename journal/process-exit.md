@@ -26,7 +26,7 @@ One entry names the owner, and the acceptor releases the records of its groups. 
 path (P8), so the entry goes to every acceptor, nearest first. It opens no session, which would cost the client one resynchronization per
 acceptor. The acceptor drops the owner's later datagrams, or a delayed propose would block a volume for a first grant.
 
-A restart behind the agent is refused for volumes with generations: the kept lease would skip the check of what the replica has stored.
+Keeping a lease for a daemon that restarts behind the agent was built and [removed](bug-136-restart-keeps-token.md).
 
 ## Numbers
 

@@ -92,7 +92,7 @@ func (c *claim) hasEnded() bool { return c.endReason != voleasev1.Reason_REASON_
 func (c *claim) isStopping() bool { return c.stopReason != voleasev1.Reason_REASON_UNSPECIFIED }
 
 func (c *claim) recordKeepAlive(now rawTime) {
-	if !c.hasEnded() && !c.isStopping() && !c.hasWriterExited() {
+	if !c.hasEnded() && !c.isStopping() {
 		c.expiresAt = max(c.expiresAt, now+c.timeout)
 	}
 }

@@ -54,7 +54,7 @@ func (a *Agent) runAcquisitions(ctx context.Context, acquisitions []acquisition,
 	if err := ctx.Err(); err != nil {
 		_ = a.acquireTurn.Acquire(context.WithoutCancel(ctx), 1) // It fails only if the context ends.
 		defer a.acquireTurn.Release(1)
-		a.table.abandonClaims(claims, acquisitions[0].writer)
+		a.table.abandonClaims(claims)
 		return nil, err
 	}
 	return a.table.buildResponse(claims, from), nil
@@ -92,7 +92,8 @@ func (a *Agent) Release(ctx context.Context, request *voleasev1.ReleaseRequest) 
 	if err != nil {
 		return nil, err
 	}
-	if err := waitForReleases(ctx, a.table.releaseClaims(request.LeaseIds)); err != nil {
+	a.table.releaseClaims(claims)
+	if err := waitForReleases(ctx, claims); err != nil {
 		return nil, err
 	}
 	return a.table.buildResponse(claims, from), nil

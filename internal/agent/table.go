@@ -24,8 +24,7 @@ type acquisition struct {
 	// replica is nil unless the volume uses generations.
 	replica *replicaRequest
 	// writer is nil unless the client has set sole_writer.
-	writer         *process
-	restartTimeout time.Duration
+	writer *process
 }
 
 // acquirer starts and cancels acquisitions without blocking. Each started acquisition leads
@@ -92,11 +91,6 @@ func (t *table) addClaims(acquisitions []acquisition, from caller) ([]*claim, er
 	claims := make([]*claim, len(acquisitions))
 	from.connection.callCount++
 	for i, request := range acquisitions {
-		claims[i] = t.adoptClaim(request, now)
-		if claims[i] != nil {
-			claims[i].recordCall(from)
-			continue
-		}
 		c := newClaim(t.generateID(), request, now+request.timeout)
 		if reason := t.startClaim(c); reason != voleasev1.Reason_REASON_UNSPECIFIED {
 			c = newEndedClaim(0, reason)
@@ -201,29 +195,22 @@ func (t *table) suspendTimeouts(claims []*claim) (resumeTimeouts func()) {
 	return func() { addCount(-1) }
 }
 
-// releaseClaims ends the claims that still have the given IDs, and returns them. Their client has stopped for good,
-// so no order of requests matters. A claim with a new ID may belong to another process; see recordExit.
-func (t *table) releaseClaims(ids []uint64) (released []*claim) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, id := range ids {
-		if c := t.byID[id]; c != nil {
-			t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
-			released = append(released, c)
-		}
-	}
-	return released
-}
-
-// abandonClaims ends and forgets the claims of a cancelled Acquire, whose IDs no client has learned.
-func (t *table) abandonClaims(claims []*claim, writer *process) {
+// releaseClaims ends claims whose client has stopped for good, so no order of requests matters.
+func (t *table) releaseClaims(claims []*claim) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, c := range claims {
-		if c.writer == writer { // Otherwise another process has adopted it.
-			t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
-			delete(t.byID, c.id)
-		}
+		t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
+	}
+}
+
+// abandonClaims ends and forgets the claims of a cancelled Acquire, whose IDs no client has learned.
+func (t *table) abandonClaims(claims []*claim) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, c := range claims {
+		t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
+		delete(t.byID, c.id)
 	}
 }
 

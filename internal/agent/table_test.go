@@ -122,7 +122,7 @@ const (
 
 func TestOnlyKeepAliveTimeoutIsReportedAsFailure(t *testing.T) {
 	released := newFixture()
-	released.releaseClaims([]uint64{released.addHeldClaim(time.Second)[0].id})
+	released.releaseClaims(released.addHeldClaim(time.Second))
 	timedOut := newFixture()
 	timedOut.addHeldClaim(time.Second)
 	timedOut.advanceClock(time.Second)
@@ -268,7 +268,7 @@ func TestKeepAliveCoalescesOnlyGrantsThatFollowUnreportedOne(t *testing.T) {
 
 func TestGrantAfterWithdrawalIsReleased(t *testing.T) {
 	f := newFixture()
-	f.releaseClaims([]uint64{f.addClaim(time.Second)[0].id})
+	f.releaseClaims(f.addClaim(time.Second))
 	f.recordGrant(f.volume, f)
 	if !f.isCancelled || !f.isReleased {
 		t.Errorf("isCancelled = %v, isReleased = %v, expected both", f.isCancelled, f.isReleased)

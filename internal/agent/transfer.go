@@ -93,7 +93,7 @@ func (t *table) beginTransfers(claims []*claim, request *voleasev1.TransferReque
 	for i, c := range claims {
 		transfers[i] = transfer{claim: c, lease: c.lease}
 		switch {
-		case c.id != request.LeaseIds[i], hasVersions && request.Versions[i] != c.version:
+		case hasVersions && request.Versions[i] != c.version:
 			transfers[i].mode = transferRefused
 		case c.lease == nil || c.hasEnded():
 		case hasVersions || c.version == 0:

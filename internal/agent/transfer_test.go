@@ -80,7 +80,7 @@ func TestTransferRequiresCurrentVersion(t *testing.T) {
 
 func TestLaterTransferWithoutVersionWaitsForStop(t *testing.T) {
 	for name, stop := range map[string]func(*transferableLease, []*claim){
-		"Release":       func(l *transferableLease, claims []*claim) { l.releaseClaims([]uint64{claims[0].id}) },
+		"Release":       func(l *transferableLease, claims []*claim) { l.releaseClaims(claims) },
 		"last deadline": func(l *transferableLease, _ []*claim) { l.advanceClock(1) },
 	} {
 		l, claims := newTransferableLease()
@@ -124,21 +124,6 @@ func TestKeepAliveTimeoutExcludesTransfer(t *testing.T) {
 	expectState(t, l.sendTransfer(claims, "absent"), stateHeld, reasonNoStandby)
 	l.advanceClock(5 * time.Second)
 	expectState(t, l.sendKeepAlive(claims), stateEnded, voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT)
-}
-
-// A request of an exited process has found its claim, and continues after the restarted process has adopted it.
-func TestRequestOfExitedWriterDoesNotReleaseAdoptedLease(t *testing.T) {
-	l, claims := newTransferableLease()
-	exited, oldIDs := &process{}, []uint64{claims[0].id}
-	claims[0].writer, claims[0].restartTimeout = exited, time.Second
-	l.recordExit(exited)
-	adopted, _ := l.addClaims([]acquisition{{volume: l.volume, timeout: time.Second, writer: &process{}, restartTimeout: time.Second}}, l.describeCaller())
-	expectState(t, l.buildResponse(adopted, l.describeCaller()).Leases[0], stateHeld, noReason)
-
-	l.releaseClaims(oldIDs)
-	l.abandonClaims(claims, exited)
-	_, _ = l.transferClaims(t.Context(), claims, &voleasev1.TransferRequest{LeaseIds: oldIDs}, l.describeCaller())
-	expectState(t, l.sendKeepAlive(adopted), stateHeld, noReason)
 }
 
 // The client follows docs/agent.md. Its requests, their standby checks and their responses are delayed in any order.

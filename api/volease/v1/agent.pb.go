@@ -288,9 +288,6 @@ type AcquireRequest struct {
 	// Nothing acts under these leases once the process that opened this connection has exited.
 	// The agent then releases them at once. It requires the Unix socket.
 	SoleWriter bool `protobuf:"varint,6,opt,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"`
-	// With sole_writer: keep a held lease for this long after the exit, 0 to 10000. An Acquire
-	// that also sets this field takes the lease over, with its token, which may equal min_tokens.
-	RestartTimeoutMs uint32 `protobuf:"varint,7,opt,name=restart_timeout_ms,json=restartTimeoutMs,proto3" json:"restart_timeout_ms,omitempty"`
 	// The client's copy of each volume: empty, or one value per volume. The lease is then
 	// granted only if the copy lacks no acknowledged write. It requires standby.
 	Replicas      []*Replica `protobuf:"bytes,15,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -368,13 +365,6 @@ func (x *AcquireRequest) GetSoleWriter() bool {
 		return x.SoleWriter
 	}
 	return false
-}
-
-func (x *AcquireRequest) GetRestartTimeoutMs() uint32 {
-	if x != nil {
-		return x.RestartTimeoutMs
-	}
-	return 0
 }
 
 func (x *AcquireRequest) GetReplicas() []*Replica {
@@ -1646,7 +1636,7 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x11replica_locations\x18\x02 \x03(\tR\x10replicaLocations\"7\n" +
 	"\x18GenerateVolumeIDResponse\x12\x1b\n" +
-	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\"\xaf\x02\n" +
+	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\"\x81\x02\n" +
 	"\x0eAcquireRequest\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x01 \x03(\tR\tvolumeIds\x12\x18\n" +
@@ -1656,8 +1646,7 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"min_tokens\x18\x04 \x03(\x04R\tminTokens\x121\n" +
 	"\x15keep_alive_timeout_ms\x18\x05 \x01(\rR\x12keepAliveTimeoutMs\x12\x1f\n" +
 	"\vsole_writer\x18\x06 \x01(\bR\n" +
-	"soleWriter\x12,\n" +
-	"\x12restart_timeout_ms\x18\a \x01(\rR\x10restartTimeoutMs\x12/\n" +
+	"soleWriter\x12/\n" +
 	"\breplicas\x18\x0f \x03(\v2\x13.volease.v1.ReplicaR\breplicas\">\n" +
 	"\n" +
 	"Generation\x12\x14\n" +

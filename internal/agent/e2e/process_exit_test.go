@@ -235,23 +235,29 @@ func TestAgentKeepsLeasesOfExitedClientWithoutSoleWriter(t *testing.T) {
 	f.expectNoTakeover(t)
 }
 
-func TestDaemonRestartsBehindAgentAndKeepsToken(t *testing.T) {
+func TestRestartedDaemonGetsHigherToken(t *testing.T) {
 	t.Parallel()
-	f := startCluster(t, defaultLeaseDuration).newExitFixture(t, 3)
-	arguments := []string{"agent", f.startAgent(t, "daemon").socket, `{"soleWriter": true, "restartTimeoutMs": 3000}`}
-	f.startServers(t, newDaemonCommand(f.volumes, arguments...))
-	pauseProcess(t, f.daemon)
-	premature := startDaemon(t, f.volumes, arguments...)
-	expectExitCode(t, premature, 1)
-	expectSubstrings(t, premature.GetOutput(), "REASON_ALREADY_CLAIMED")
+	c := startCluster(t, leaseDuration)
+	a, volume := c.startAgent(t, "daemon"), c.createVolume(t)
+	daemon := startDaemon(t, []string{volume}, "agent", a.socket, `{"soleWriter": true}`)
+	daemon.WaitForOutput("holding", testTimeout)
+	var token uint64
+	_, err := fmt.Sscanf(daemon.GetOutput(), "holding %d", &token)
+	requireNoError(t, err)
+	pauseProcess(t, daemon)
+	expectLease(t, a.acquireLease(t, volume, true), stateEnded, voleasev1.Reason_REASON_ALREADY_CLAIMED)
 
-	f.daemon.Kill()
-	restarted := startDaemon(t, f.volumes, arguments...)
-	restarted.WaitForOutput(f.daemon.GetOutput(), testTimeout)
-	time.Sleep(3 * time.Second)
-	f.expectNoTakeover(t)
-	restarted.Kill()
-	waitForGrants(t, f.leases, len(f.volumes))
+	daemon.Kill()
+	var lease *voleasev1.Lease
+	testenv.WaitUntil(t, testTimeout, "the volume can be claimed", func() bool {
+		response, err := a.Acquire(newContext(t), &voleasev1.AcquireRequest{VolumeIds: []string{volume}, SoleWriter: true})
+		requireNoError(t, err)
+		lease = response.Leases[0]
+		return lease.State == stateHeld
+	})
+	if lease.Token <= token {
+		t.Errorf("token = %d after the restart, expected more than %d", lease.Token, token)
+	}
 }
 
 func expectOwnerRunning(t *testing.T, commands ...*exec.Cmd) {
