@@ -1,8 +1,6 @@
 package main
 
 import (
-	"errors"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/jinhae-cloud/volease/internal/testenv"
 	"github.com/jinhae-cloud/volease/voleasetest"
@@ -56,10 +56,11 @@ func TestStreamingCommandsEndOnSIGTERMWithFullPipe(t *testing.T) {
 			command.Stdout = writer
 			command.Stderr = writer
 			process := testenv.StartProcess(t, command)
-			closeError := writer.Close()
-			if _, err := io.ReadFull(reader, make([]byte, 1)); errors.Join(closeError, err) != nil {
-				t.Fatal(closeError, err)
-			}
+			defer writer.Close()
+			testenv.WaitUntil(t, interruptTimeout, "the command has begun a long write", func() bool {
+				byteCount, err := unix.IoctlGetInt(int(reader.Fd()), unix.TIOCINQ)
+				return err == nil && byteCount >= 4096
+			})
 			process.Signal(syscall.SIGTERM)
 			if code := process.WaitForExit(interruptTimeout); code != expectedCode {
 				t.Errorf("the exit code is %d, expected %d", code, expectedCode)

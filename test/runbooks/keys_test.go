@@ -16,7 +16,8 @@ func TestKeyRotationKeepsEachCredentialsIdentity(t *testing.T) {
 	hosts := []string{"vm_hosts=v1 v2", "servers=s1 p0r0"} // p0r0 also runs an acceptor.
 	f := deployFleet(t, []int{3}, hosts...)
 	f.runVolease(0, "read-only", "key", "reader", "lookup", "--out", "hosts/v2/reader.yaml")
-	f.runBlock("Key rotation", 0, hosts...)
+	f.runBlock("Key rotation", 0, append(hosts, f.addOtherAdminHost())...)
+	f.requireCurrentOnOtherAdminHost("keyring.yaml")
 	for file, expectedName := range map[string]string{"acceptor.yaml": "", "server.yaml": "p0r0"} {
 		settings, err := config.Load(f.getPath("hosts", "p0r0", file))
 		requireNoError(t, err)
@@ -36,6 +37,38 @@ func TestKeyRotationKeepsEachCredentialsIdentity(t *testing.T) {
 	}
 }
 
+func TestKeyRotationStopsAtServerWithUnknownKeys(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, testenv.BuildBinary(t, "cmd/volease"), []int{3})
+	testenv.RunCommand(t, commandTimeout, f.newCommand(f.binary, "cluster", "init", "topology.yaml", "--dir", "cluster"))
+	requireNoError(t, os.MkdirAll(f.getPath("hosts", "unreadable", "credential.yaml"), 0o700))
+	for _, host := range []string{"reimaged", "unreadable"} {
+		code, output := f.tryBlock("Key rotation", 0, "servers="+host, "vm_hosts=")
+		keys, err := keyring.Load(f.getPath("cluster", "keyring.yaml"))
+		requireNoError(t, err)
+		if _, err := os.Stat(f.getPath("hosts", host, "keyring.yaml")); err == nil || code == 0 || len(keys.Keys) != 1 {
+			t.Errorf("%s: exit code %d, %d keys, and Stat of the members' keyring returned %v:\n%s", host, code, len(keys.Keys), err, output)
+		}
+	}
+}
+
+// addOtherAdminHost copies the cluster directory, and returns the variable that lists the host.
+func (f *fleet) addOtherAdminHost() string {
+	directory := f.getPath("hosts", "admin2")
+	requireNoError(f.t, os.CopyFS(directory, os.DirFS(f.getPath("cluster"))))
+	requireNoError(f.t, os.Symlink(".", f.getPath("hosts", "admin2", "cluster"))) // The local scp ignores the target's directory.
+	return "other_admin_hosts=admin2"
+}
+
+func (f *fleet) requireCurrentOnOtherAdminHost(names ...string) {
+	f.t.Helper()
+	for _, name := range names {
+		if f.readFile("hosts", "admin2", name) != f.readFile("cluster", name) {
+			f.t.Errorf("the other admin host has an outdated %s", name)
+		}
+	}
+}
+
 func TestReplaceLostSigningKey(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{3}, "servers=s1 s2 s3", "vm_hosts=v1 v2")
@@ -43,6 +76,7 @@ func TestReplaceLostSigningKey(t *testing.T) {
 	l := f.startLoad("p0/r0")
 	f.startService("s3")
 	f.startService("v2")
+	otherAdminHosts := f.addOtherAdminHost()
 	requireNoError(t, os.Rename(f.getPath("cluster", "signing.key"), f.getPath("old.key")))
 	oldKey := f.loadPublicKey()
 
@@ -51,7 +85,8 @@ func TestReplaceLostSigningKey(t *testing.T) {
 	f.runVolease(2, "add "+otherKey, "signing-key", "use", "--signing-key-file", "other.key")
 	f.runVolease(1, "did not accept the signing key", "signing-key", "use", "--signing-key-file", "other.key", "--cluster-public-key", oldKey+","+otherKey)
 
-	f.runBlock("Signing key replacement", 0, "servers=s3", "vm_hosts=v2")
+	f.runBlock("Signing key replacement", 0, "servers=s3", "vm_hosts=v2", otherAdminHosts)
+	f.requireCurrentOnOtherAdminHost("signing.key", "admin.yaml", "cluster.map")
 	f.runVolease(0, `"version":2,"changed":false`, "signing-key", "use", "--json")
 	f.runVolease(1, "did not accept the signing key", "signing-key", "use", "--signing-key-file", "old.key", "--cluster-public-key", oldKey+","+f.loadPublicKey())
 	l.requireNoLeaseLost()
