@@ -11,4 +11,5 @@ The agent's listeners already evicted idle connections.
 **Tests.** `TestTruncatedRequestsKeepNoCallerOut`, `TestIdleAndWaitingConnectionsDoNotDelayLivez`, and those of `internal/connlimit`.
 
 **Cost,** by reasoning. At the limit, at most 5,120 connections a second are admitted by eviction, so a full kernel backlog of 4,096 delays a caller by 0.8 s.
+When more than 1,024 callers download a large map from one acceptor, the rest are closed and try another, where they used to wait.
 A flood beyond that backlog is a matter for the firewall.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -27,15 +28,15 @@ func (c *testCopy) startResynchronizedTerm() (*Term, Session) {
 func TestReadOfInterruptedWriteMakesOtherCopyStale(t *testing.T) {
 	_, a, b := createCopies(t)
 	a.value.Store(1) // A crash has left this write on one copy.
-	isCopying := make(chan struct{})
+	var isCopying atomic.Bool
 	a.config.Resynchronize = func(ctx context.Context, _ Session) error {
-		close(isCopying)
+		isCopying.Store(true)
 		<-ctx.Done()
 		return ctx.Err()
 	}
 	stop := a.startRunning()
 	term := a.waitForTerm()
-	<-isCopying
+	testenv.WaitUntil(t, testTimeout, "the resynchronization has begun", isCopying.Load)
 	requireError(t, term.Read(t.Context(), doNothing), nil)
 	stop()
 	_, err := b.acquireAs(t.Context(), volease.Replica{})
