@@ -297,33 +297,53 @@ func TestRepeatingKillPipeSignalsAfterItsDescriptorsClose(t *testing.T) {
 	expectExitCode(t, process, -1)
 }
 
+// procfs stands for a file system whose close can block.
+func TestGuardKeepsNoRemoteFileOpen(t *testing.T) {
+	t.Parallel()
+	file, err := os.Open("/proc/version")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	command := buildWrapperCommand("renewed", "/bin/sh", "-c", `grep -q Linux && ! ls -l /proc/$PPID/fd | grep /proc/version`)
+	command.Stdin, command.ExtraFiles = file, []*os.File{file}
+	expectExitCode(t, testenv.StartProcess(t, command), 0)
+}
+
 func TestGuardRunsBeforeRealTimeCommand(t *testing.T) {
 	t.Parallel()
 	requireRoot(t)
-	chrt := testenv.RequireProgram(t, "chrt")
-	var guardPriority uint32 // A cgroup can deny real-time priorities even to root.
+	chrt, setpriv := testenv.RequireProgram(t, "chrt"), testenv.RequireProgram(t, "setpriv")
+	launchers := map[string][2]uint32{"": {0, 0}} // The values are the priorities of the guard and the command.
+	// A cgroup can deny real-time priorities even to root.
 	if exec.Command(chrt, "--rr", "99", "true").Run() == nil {
-		guardPriority = maxRealTimePriority
+		launchers = map[string][2]uint32{"": {maxRealTimePriority, 0}, chrt + " --rr 50 " + setpriv + " --bounding-set=-sys_nice prlimit --rtprio=0": {50, 49}}
 	}
-	command := buildWrapperCommand("renewed", "/bin/sh", "-c", daemonScript)
-	command.SysProcAttr = nil
-	descendantPID, guardPID := readPIDs(t, testenv.StartProcess(t, command))
-	for pid, expected := range map[int]uint32{guardPID: guardPriority, descendantPID: 0} {
-		if attributes, err := unix.SchedGetAttr(pid, 0); err != nil || attributes.Priority != expected {
-			t.Errorf("sched_getattr(%d) = %+v, %v, expected the priority %d", pid, attributes, err, expected)
+	for launcher, expected := range launchers {
+		descendantPID, guardPID := readPIDs(t, startWrapperFromShell(t, "exec "+launcher+` bash -c 'exec -a wrapper "$@"' - "$@"`))
+		for index, pid := range []int{guardPID, descendantPID} {
+			if attributes, err := unix.SchedGetAttr(pid, 0); err != nil || attributes.Priority != expected[index] {
+				t.Errorf("launcher %q: sched_getattr(%d) = %+v, %v, expected the priority %d", launcher, pid, attributes, err, expected[index])
+			}
 		}
 	}
 }
 
-func TestFailureOfGuardSparesInheritedChildren(t *testing.T) {
-	t.Parallel()
+// startWrapperFromShell runs script with the command line of a wrapper of daemonScript as its arguments.
+func startWrapperFromShell(t *testing.T, script string) *testenv.Process {
+	t.Helper()
 	executable, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)
 	}
+	return testenv.StartProcess(t, exec.Command(testenv.RequireProgram(t, "bash"), "-c", script, "bash", executable, "renewed", "/bin/sh", "-c", daemonScript))
+}
+
+func TestFailureOfGuardSparesInheritedChildren(t *testing.T) {
+	t.Parallel()
 	const script = `sleep 60 >&- 2>&- & first=$!; setsid sleep 60 >&- 2>&- & echo "inherited $first $!;"
 		until test "$(cut -d' ' -f6 /proc/$!/stat)" = $!; do :; done; exec -a wrapper "$@"`
-	wrapper := testenv.StartProcess(t, exec.Command(testenv.RequireProgram(t, "bash"), "-c", script, "bash", executable, "renewed", "/bin/sh", "-c", daemonScript))
+	wrapper := startWrapperFromShell(t, script)
 	descendantPID, guardPID := readPIDs(t, wrapper)
 	var inherited [2]int
 	if _, err := fmt.Sscanf(wrapper.GetOutput(), "inherited %d %d;", &inherited[0], &inherited[1]); err != nil {
@@ -340,16 +360,15 @@ func TestFailureOfGuardSparesInheritedChildren(t *testing.T) {
 	}
 }
 
-// SIGTERM reaches only the guard and the wrapper here, so the command reports when the guard sends its own.
 func TestBroadcastTerminationIsNotRepeatedAtOnce(t *testing.T) {
 	t.Parallel()
-	wrapper := testenv.StartProcess(t, buildWrapperCommand("slow-stop", "/bin/sh", "-c", `echo "pids $$ $PPID."; exec sleep 60`))
-	_, guardPID := readPIDs(t, wrapper)
+	const stopTimeout = time.Second
+	relay := terminationRelay{broadcasts: make(chan struct{}, 1), due: make(chan struct{})}
+	relay.broadcasts <- struct{}{}
 	start := time.Now()
-	sendSignal(t, guardPID, syscall.SIGTERM)
-	wrapper.Signal(syscall.SIGTERM)
-	expectExitCode(t, wrapper, GetSignalExitCode(syscall.SIGTERM))
-	if elapsed := time.Since(start); elapsed < slowStopTimeout/2 {
-		t.Errorf("the command received SIGTERM after %v, expected at least %v", elapsed, slowStopTimeout/2)
+	relay.scheduleSignal(stopTimeout)
+	<-relay.due
+	if elapsed := time.Since(start); elapsed < stopTimeout/2 {
+		t.Errorf("SIGTERM was due after %v, expected at least %v", elapsed, stopTimeout/2)
 	}
 }

@@ -159,8 +159,11 @@ func (g *guard) startCommand(start startMessage, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	if err := detachRemoteFiles(); err != nil {
+		return err
+	}
 	if canRaisePriority {
-		raisePriority()
+		raisePriority(pid)
 	}
 	now := hostclock.Now()
 	g.commandPID, g.deadlines = pid, g.shared.load()

@@ -13,32 +13,45 @@ const (
 	minTimeSlice = 100 * time.Microsecond
 )
 
-// raisePriority gives all threads of this process the first place on a busy CPU that its privileges allow.
-// Even a killed process must be scheduled before the kernel acts on its exit. Later children would inherit the priority.
-func raisePriority() {
-	isRaised := map[int]bool{}
-	for hasNewThreads := true; hasNewThreads; {
-		hasNewThreads = false
-		threadIDs, _ := listThreads(os.Getpid()) // The deadline is also enforced at the inherited priority.
-		for _, threadID := range threadIDs {
-			if !isRaised[threadID] {
-				isRaised[threadID], hasNewThreads = true, true
-				raiseThreadPriority(threadID)
-			}
-		}
+// raisePriority gives all threads of this process the highest priority that its privileges allow, because
+// even a killed process must be scheduled before the kernel acts on its exit. Later children would inherit it.
+// A real-time priority that does not exceed the inherited one gives no preemption, so childPID is then lowered by 1.
+func raisePriority(childPID int) {
+	inherited, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return
 	}
-}
-
-func raiseThreadPriority(threadID int) {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_RTPRIO, &limit) // The kernel refuses the priority 0.
-	for _, priority := range []uint64{maxRealTimePriority, min(limit.Cur, maxRealTimePriority)} {
-		if unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: uint32(priority)}, 0) == nil {
+	for _, priority := range []uint32{maxRealTimePriority, uint32(min(limit.Cur, maxRealTimePriority))} {
+		if priority > inherited.Priority && setScheduling(os.Getpid(), &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: priority}) {
 			return
 		}
 	}
-	if attributes, err := unix.SchedGetAttr(threadID, 0); err == nil {
-		attributes.Runtime = uint64(minTimeSlice)
-		_ = unix.SchedSetAttr(threadID, attributes, 0) // No lower request remains.
+	if inherited.Priority > 1 {
+		inherited.Priority--
+		setScheduling(childPID, inherited)
+		return
 	}
+	inherited.Runtime = uint64(minTimeSlice)
+	setScheduling(os.Getpid(), inherited)
+}
+
+// setScheduling applies attributes to all threads of the process pid, and reports whether the kernel accepted them.
+func setScheduling(pid int, attributes *unix.SchedAttr) bool {
+	isVisited := map[int]bool{}
+	for hasNewThreads := true; hasNewThreads; {
+		hasNewThreads = false
+		threadIDs, err := listThreads(pid)
+		for _, threadID := range threadIDs {
+			if err == nil && !isVisited[threadID] {
+				isVisited[threadID], hasNewThreads = true, true
+				err = ignoreExited(unix.SchedSetAttr(threadID, attributes, 0))
+			}
+		}
+		if err != nil {
+			return false
+		}
+	}
+	return true
 }

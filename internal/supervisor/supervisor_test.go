@@ -21,7 +21,6 @@ import (
 const (
 	testTimeout       = 30 * time.Second
 	testLeaseDuration = 3 * time.Second
-	slowStopTimeout   = 6 * time.Second
 	exitLeaseLost     = 4
 	partitionSignal   = syscall.SIGALRM
 	// daemonScript starts a grandchild that is orphaned, has its own session and ignores
@@ -53,17 +52,13 @@ func runWrapper(mode string, arguments []string) int {
 		signal.Notify(partitions, partitionSignal)
 		lease = &expiringLease{deadline: time.Now().Add(testLeaseDuration), partitions: partitions}
 	}
-	stopTimeout := time.Second
-	if mode == "slow-stop" {
-		stopTimeout = slowStopTimeout
-	}
 	result, err := Run(Config{
 		GetLeaseDuration: func() time.Duration { return testLeaseDuration },
 		Logger:           slog.Default(),
 
 		Path: arguments[0], Arguments: arguments, Environment: os.Environ(),
 		IsSeccompDisabled: mode == "no-seccomp" || mode == "group-only", IsPtraceDisabled: mode == "no-ptrace" || mode == "group-only",
-		StopTimeout: stopTimeout, Signals: SubscribeToSignals(), GuardArguments: []string{"guard"},
+		StopTimeout: time.Second, Signals: SubscribeToSignals(), GuardArguments: []string{"guard"},
 	}, lease)
 	switch {
 	case err != nil:

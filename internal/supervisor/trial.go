@@ -85,7 +85,7 @@ func runTrialGuard(start startMessage) error {
 	wakeups := make(chan os.Signal, 1)
 	signal.Notify(wakeups, unix.SIGCHLD)
 	contained := newContainment()
-	child, _, err := contained.startProcess(start, &syscall.SysProcAttr{})
+	child, pid, err := contained.startProcess(start, &syscall.SysProcAttr{})
 	if err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func runTrialGuard(start startMessage) error {
 		}
 	}
 	fmt.Fprint(os.Stdout, stepContained)
-	raisePriority()
+	raisePriority(pid)
 	fmt.Fprint(os.Stdout, stepPriorityRaised)
 	if err := timer.arm(hostclock.Now(), 0); err != nil {
 		return err
