@@ -1,5 +1,7 @@
 # Stopping a wrapped command
 
+[Bug 64](bug-64-run-descendant-survives.md) and [bug 81](bug-81-run-slow-process-walk.md) later reversed two decisions below: a timer now kills a late guard, and `ptrace` is the second mechanism.
+
 ## Problem
 
 A command and all its descendants must be gone before the deadline. The wrapper itself may be killed or stopped,
