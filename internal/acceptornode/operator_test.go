@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/mapstore"
 	"github.com/jinhae-cloud/volease/internal/operator"
@@ -118,6 +119,25 @@ func TestCopiedStoreNeedsMembersOrStatement(t *testing.T) {
 		c.wipeAllNodes()
 		_, err = procedures.PushToAll(t.Context())
 		requireNoError(t, err)
+	}
+}
+
+func TestContinuousPushRefusesRestoredStore(t *testing.T) {
+	c := startActiveCluster(t)
+	unmarked := c.operator
+	unmarked.Store = mapstore.NewFile(filepath.Join(t.TempDir(), "map.store"))
+	requireNoError(t, unmarked.Store.Swap(t.Context(), nil, placement.SignMap(c.first, c.operator.SigningKey)))
+	c.wipeAllNodes()
+	for _, procedures := range []operator.Operator{c.copyStore(), unmarked} {
+		ctx, cancel := context.WithCancel(t.Context())
+		var passErr error
+		procedures.PushContinuously(ctx, func(_ reconfig.Result, err error) {
+			passErr = err
+			cancel()
+		})
+		cancel()
+		requireErrorIs(t, passErr, operator.ErrUnverifiedStore)
+		requireState(t, c.nodes[0], control.StateNoMap)
 	}
 }
 

@@ -25,6 +25,8 @@ type environment struct {
 	// head is the version that was last loaded or committed.
 	head         control.SignedMap
 	hasCommitted bool
+	// isUnattended is set if no operator has asked for this push.
+	isUnattended bool
 	// off is reconfig.Request.Off, if it is to be checked before each commit.
 	off []placement.MemberID
 	// storedVersions has the stored version in each acceptor's last answer.

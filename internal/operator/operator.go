@@ -83,6 +83,7 @@ func (o Operator) PushToAll(ctx context.Context) (reconfig.Result, error) {
 // again by themselves (C4). It never changes the map. onPass receives the outcome of each pass.
 func (o Operator) PushContinuously(ctx context.Context, onPass func(reconfig.Result, error)) {
 	environment := o.newEnvironment(ctx)
+	environment.isUnattended = true
 	for {
 		environment.reloadSigningKey()
 		result, err := environment.push()

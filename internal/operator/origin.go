@@ -37,7 +37,7 @@ func (e *environment) checkStoreIsCurrent(isCommit bool) error {
 	if origin == mapstore.OriginCopy {
 		return fmt.Errorf("%w, and the store, at version %d, was copied or restored", ErrUnverifiedStore, head.Version)
 	}
-	if isCommit && !slices.ContainsFunc(head.Cells, func(cell placement.Cell) bool { return slices.ContainsFunc(cell.Members, hasMap) }) {
+	if (isCommit || e.isUnattended) && !slices.ContainsFunc(head.Cells, func(cell placement.Cell) bool { return slices.ContainsFunc(cell.Members, hasMap) }) {
 		return fmt.Errorf("%w: no member of version %d does", ErrUnverifiedStore, head.Version)
 	}
 	return nil
