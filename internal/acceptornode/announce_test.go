@@ -74,12 +74,11 @@ func TestForkedPeerIsReportedAndNotFollowed(t *testing.T) {
 	_, err = c.operator.PushToAll(t.Context())
 	requireNoError(t, err)
 	c.restartWithMap(4, fork)
-	c.nodes[0].compareVersions(c.first.Acceptors[4])
-	c.nodes[4].compareVersions(c.first.Acceptors[0])
-	for index, peer := range map[int]string{0: "a4", 4: "a0"} {
-		if status := getStatus(t, c.nodes[index]); !slices.Contains(status.ForkedPeers, peer) {
-			t.Errorf("node %d reports the forked peers %q, expected %s among them", index, status.ForkedPeers, peer)
-		}
+	for index, peer := range map[int]placement.Acceptor{0: c.first.Acceptors[4], 4: c.first.Acceptors[0]} {
+		testenv.WaitUntil(t, waitTimeout, "a comparison has shown the fork of "+peer.Name, func() bool {
+			c.nodes[index].compareVersions(peer)
+			return slices.Contains(getStatus(t, c.nodes[index]).ForkedPeers, peer.Name)
+		})
 	}
 	if err := c.nodes[0].fetchMap([]string{c.configs[4].Address.String()}); !errors.Is(err, placement.ErrForkedChain) {
 		t.Errorf("the fetch of the fork returned %v, expected ErrForkedChain", err)

@@ -91,7 +91,7 @@ func (c *testCluster) copyStore() operator.Operator {
 	requireNoError(c.t, err)
 	directory, copyDirectory := c.t.TempDir(), filepath.Join(c.t.TempDir(), "copy")
 	original := mapstore.NewFile(filepath.Join(directory, "map.store"))
-	requireNoError(c.t, errors.Join(original.Swap(c.t.Context(), nil, document), original.MarkOriginal(c.t.Context())))
+	requireNoError(c.t, errors.Join(original.Swap(c.t.Context(), nil, document), original.MarkOriginal(c.t.Context(), document)))
 	requireNoError(c.t, os.CopyFS(copyDirectory, os.DirFS(directory)))
 	copied := c.operator
 	copied.Store = mapstore.NewFile(filepath.Join(copyDirectory, "map.store"))
@@ -145,7 +145,7 @@ func TestContinuousPushRefusesRestoredStore(t *testing.T) {
 func TestStoreThatWentBackWithoutEvidenceIsRefused(t *testing.T) {
 	c := startActiveCluster(t)
 	image := c.copyStore()
-	requireNoError(t, image.Store.MarkOriginal(t.Context()))
+	requireNoError(t, image.Store.MarkOriginal(t.Context(), placement.SignMap(c.first, c.operator.SigningKey)))
 	_, err := c.operator.SetServersDenied(t.Context(), []string{"s1"}, true)
 	requireNoError(t, err)
 	c.wipeAllNodes()

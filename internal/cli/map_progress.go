@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -27,6 +28,7 @@ func (p *progressPrinter) recordError(acceptor placement.Acceptor, err error) {
 }
 
 func (p *progressPrinter) printProgress(progress reconfig.Progress) {
+	hasSameBlockers := slices.Equal(p.last.Blockers, progress.Blockers)
 	p.last = progress
 	text := fmt.Sprintf("%s: ", progress.Step)
 	switch progress.Step {
@@ -46,7 +48,7 @@ func (p *progressPrinter) printProgress(progress reconfig.Progress) {
 			text += fmt.Sprintf("; %d cells wait for %d members", progress.CellCount, len(progress.Blockers))
 		}
 	}
-	if text == p.lastText {
+	if text == p.lastText && hasSameBlockers {
 		return
 	}
 	p.lastText = text

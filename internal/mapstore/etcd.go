@@ -128,7 +128,8 @@ func isTransient(err error) bool {
 	if etcdError, found := errors.AsType[rpctypes.EtcdError](err); found {
 		code = etcdError.Code()
 	}
-	return code == codes.Unavailable || code == codes.DeadlineExceeded || errors.Is(err, context.DeadlineExceeded)
+	// An expired context has the code Unknown, whether the client or the member notices it first.
+	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Unknown
 }
 
 // Close implements Store.

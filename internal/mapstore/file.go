@@ -53,7 +53,7 @@ func (f *File) Swap(ctx context.Context, previous, next []byte) error {
 	if err != nil || previous == nil {
 		return err
 	}
-	return f.writeIdentity()
+	return f.writeIdentity(next)
 }
 
 // Close implements Store.

@@ -28,8 +28,8 @@ type Store interface {
 	Swap(ctx context.Context, previous, next []byte) error
 	// GetOrigin tells whether the store was copied or restored since the last commit or MarkOriginal.
 	GetOrigin(ctx context.Context) (Origin, error)
-	// MarkOriginal records that the acceptors have confirmed the store's content.
-	MarkOriginal(ctx context.Context) error
+	// MarkOriginal records that the acceptors have confirmed a document. The mark holds while the store has that one.
+	MarkOriginal(ctx context.Context, confirmed []byte) error
 	Close() error
 }
 

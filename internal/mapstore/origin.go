@@ -49,7 +49,11 @@ func (f *File) GetOrigin(ctx context.Context) (Origin, error) {
 	if err != nil {
 		return OriginUnknown, err
 	}
-	identity, err := f.computeIdentity()
+	document, err := f.readDocument()
+	if err != nil {
+		return OriginUnknown, err
+	}
+	identity, err := f.computeIdentity(document)
 	if err != nil || !bytes.Equal(identity, recorded) {
 		return OriginCopy, err
 	}
@@ -57,17 +61,17 @@ func (f *File) GetOrigin(ctx context.Context) (Origin, error) {
 }
 
 // MarkOriginal implements Store.
-func (f *File) MarkOriginal(ctx context.Context) error {
+func (f *File) MarkOriginal(ctx context.Context, confirmed []byte) error {
 	directory, err := f.lockDirectory(ctx)
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	return f.writeIdentity()
+	return f.writeIdentity(confirmed)
 }
 
-func (f *File) writeIdentity() error {
-	identity, err := f.computeIdentity()
+func (f *File) writeIdentity(document []byte) error {
+	identity, err := f.computeIdentity(document)
 	if err != nil {
 		return err
 	}
@@ -75,17 +79,16 @@ func (f *File) writeIdentity() error {
 }
 
 // computeIdentity describes the file by what no copy preserves, its inode and birth time, and by its content.
-func (f *File) computeIdentity() ([]byte, error) {
+func (f *File) computeIdentity(document []byte) ([]byte, error) {
 	var attributes unix.Statx_t
 	if err := unix.Statx(unix.AT_FDCWD, f.path, 0, unix.STATX_INO|unix.STATX_BTIME, &attributes); err != nil {
 		return nil, fmt.Errorf("statx %s: %w", f.path, err)
 	}
-	document, err := f.readDocument()
-	return fmt.Appendf(nil, "1 %d %d.%09d %x\n", attributes.Ino, attributes.Btime.Sec, attributes.Btime.Nsec, sha256.Sum256(document)), err
+	return fmt.Appendf(nil, "1 %d %d.%09d %x\n", attributes.Ino, attributes.Btime.Sec, attributes.Btime.Nsec, sha256.Sum256(document)), nil
 }
 
 // GetOrigin implements Store. A restored snapshot can have the IDs of the original etcd cluster.
 func (*Etcd) GetOrigin(context.Context) (Origin, error) { return OriginUnknown, nil }
 
 // MarkOriginal implements Store.
-func (*Etcd) MarkOriginal(context.Context) error { return nil }
+func (*Etcd) MarkOriginal(context.Context, []byte) error { return nil }

@@ -40,7 +40,9 @@ func TestFileStoreNoticesCopyAndRestore(t *testing.T) {
 	requireOrigin(NewFile(filepath.Join(backup, "map.store")), OriginCopy)
 	requireNoErrors(t, os.WriteFile(path, []byte("1"), 0o600))
 	requireOrigin(store, OriginCopy)
-	requireNoErrors(t, store.MarkOriginal(t.Context()))
+	requireNoErrors(t, store.MarkOriginal(t.Context(), []byte("2")))
+	requireOrigin(store, OriginCopy)
+	requireNoErrors(t, store.MarkOriginal(t.Context(), []byte("1")))
 	requireOrigin(store, OriginOriginal)
 }
 
@@ -50,7 +52,7 @@ func TestSecondAccountCommitsToFileStore(t *testing.T) {
 	}
 	directory := testenv.CreateShortDirectory(t)
 	store := NewFile(filepath.Join(directory, "map.store"))
-	requireNoErrors(t, os.Chmod(directory, 0o777), store.Swap(t.Context(), nil, []byte("1")), store.MarkOriginal(t.Context()))
+	requireNoErrors(t, os.Chmod(directory, 0o777), store.Swap(t.Context(), nil, []byte("1")), store.MarkOriginal(t.Context(), []byte("1")))
 	result := make(chan error)
 	go func() {
 		runtime.LockOSThread() // The thread ends with the goroutine, and has no CAP_CHOWN until then.

@@ -80,7 +80,7 @@ func (e *environment) markConfirmedStore() {
 		return
 	}
 	if origin, err := e.Store.GetOrigin(e.ctx); err == nil && origin != mapstore.OriginOriginal {
-		_ = e.Store.MarkOriginal(e.ctx)
+		_ = e.Store.MarkOriginal(e.ctx, e.head.Document)
 	}
 }
 

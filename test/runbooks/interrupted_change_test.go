@@ -112,6 +112,7 @@ func TestEtcdSnapshotIsRestoredByRunbook(t *testing.T) {
 	snapshot, dataDirectory := f.getPath("snapshot.db"), filepath.Join(t.TempDir(), "etcd")
 	testenv.RunCommand(t, commandTimeout, exec.Command(etcdctl, "--endpoints", etcd.Endpoint, "snapshot", "save", snapshot))
 	f.replaceAllAcceptors()
+	f.processes[adminHost].WaitForOutput("map_version=3", commandTimeout)
 
 	etcd.Kill()
 	peerURL := "http://" + testenv.FindFreeAddress(t).String()
