@@ -14,12 +14,13 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/bootstrap"
 	"github.com/jinhae-cloud/volease/internal/config"
+	"github.com/jinhae-cloud/volease/internal/diagnosis"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
-// The acceptors of p0 restart while p1 and p2 are down. They catch up only in the cells that lie within p0.
+// Two acceptors of p0 are wiped while p1 and p2 are down. They catch up in the cells that lie within p0, which then depend on them.
 func TestStatusCountsVotesPerCell(t *testing.T) {
 	runInNamespace(t, func() {
 		directory := t.TempDir()
@@ -45,17 +46,26 @@ func TestStatusCountsVotesPerCell(t *testing.T) {
 		}
 		requireResult(t, start("map", "push", "--wait", "50s"), 0)
 		requireResult(t, start("status", "--wait", "50s"), 0)
-		for _, acceptor := range acceptors {
+		for _, acceptor := range slices.Concat(acceptors[:2], acceptors[5:]) {
 			acceptor.Kill()
 		}
-		for index := range 5 {
+		for index := range 2 {
+			requireNoError(t, os.RemoveAll(filepath.Join(directory, fmt.Sprint("a", index))))
 			startAcceptor(index)
 		}
 		volume := strings.TrimSpace(requireResult(t, start("volume", "create", "vol-1", "--replica", "z/p0/r0"), 0))
+		var explanation struct {
+			Cell    placement.CellID
+			Members []diagnosis.Member
+		}
+		testenv.WaitUntil(t, testTimeout, "all members of the cell vote", func() bool {
+			requireNoError(t, json.Unmarshal([]byte(requireResult(t, start("explain", volume, "--json"), 3)), &explanation))
+			return !slices.ContainsFunc(explanation.Members, func(member diagnosis.Member) bool { return !member.Record.CanVote })
+		})
+		acceptors[3].Kill()
+		acceptors[4].Kill()
 		requireResult(t, start("run", volume, "--config", bootstrap.ServerFile, "--", "true"), 0)
 
-		var explanation struct{ Cell placement.CellID }
-		requireNoError(t, json.Unmarshal([]byte(requireResult(t, start("explain", volume, "--json"), 3)), &explanation))
 		var status struct {
 			CellsWithoutMajority []placement.CellID `json:"cells_without_majority"`
 		}
