@@ -48,14 +48,13 @@ func (d Durations) ComputeFirstGrant(roundTrip time.Duration, isContested bool) 
 	return min(longest, max(min(timing.UrgentTimeLeft, d.Lease)/2+3*roundTrip, 7*roundTrip))
 }
 
-// LimitStepDelay shortens the delay of a step so that the term gains time. Each renewal loses the drift margin,
-// which for a long lease takes most or all of the slack.
+// LimitStepDelay shortens the delay between the steps of a long lease. Each renewal loses the drift margin, which
+// then takes most or all of the slack, so its terms gain time only from renewals that follow each other closely.
 func (d Durations) LimitStepDelay(delay time.Duration) time.Duration {
-	driftMargin := d.Lease - DivideByDrift(d.Lease)
-	if driftMargin <= timing.ExtensionSlack/2 {
+	if driftMargin := d.Lease - DivideByDrift(d.Lease); driftMargin <= timing.ExtensionSlack/2 {
 		return delay
 	}
-	return min(delay, max(max(d.RenewInterval, d.DefaultInterval)-driftMargin, timing.ExtensionSlack/2))
+	return min(delay, timing.ExtensionSlack/2)
 }
 
 // ComputeRenewal returns D for the renewal of a term that has timeLeft.

@@ -190,10 +190,9 @@ func (g *Group) computeStepTime(renewedAt clock.Instant, durations paxoslease.Du
 	spareTime := timeLeft - 3*roundTrip
 	// A step soon after the server's last one, at renewedAt, waits for up to half of the time.
 	delay := max(spareTime/4, min(renewedAt.Sub(g.round.startedAt)+timing.UrgentTimeLeft/4, spareTime/2))
-	delay = durations.LimitStepDelay(delay)
 	if g.round.count > 0 {
 		// The next round waits for the answers to this one, unless the deadline is near.
-		delay = max(delay, min(roundTrip, timeLeft/8)+timing.RepeatInterval)
+		delay = max(durations.LimitStepDelay(delay), min(roundTrip, timeLeft/8)+timing.RepeatInterval)
 	}
 	return g.round.startedAt.Add(delay)
 }

@@ -191,7 +191,8 @@ func TestWatchIsNotifiedAfterAKeyRotation(t *testing.T) {
 		c.RunFor(leaseDuration)
 		added, id, _ := c.Keyring.AddKey()
 		used, _ := added.UseKey(id)
-		for _, keys := range []*keyring.Keyring{added, used} {
+		removed, _ := used.RemoveKey(1)
+		for _, keys := range []*keyring.Keyring{added, used, removed} {
 			for roleIndex := range 3 {
 				c.distributeKeys(keys, reader, roleIndex)
 			}
