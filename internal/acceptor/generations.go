@@ -92,7 +92,7 @@ func (e *Engine) acceptGeneration(now clock.Instant, request, answer *wire.Entry
 		stored.keepUntil = now.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration))
 		t.byKey[request.Key] = stored
 		t.evictIdle(now, &e.store.table, maxIdleGenerations)
-		e.waiters.removeStale(e.record.slot, stored.GenerationRecord)
+		e.refuseStaleWaiters(stored.GenerationRecord)
 	}
 	answer.Generation = stored.GetKnown(t.epochs[request.Cell], request.Epoch)
 	answer.Cell = request.Cell
@@ -122,10 +122,17 @@ func (t *waiterTable) forgetCandidate(w *waiter) {
 	delete(t.candidates, waiterKey{w.record, w.session})
 }
 
-// removeStale removes the waiters whose prepares known refuses, so that they delay nobody and are no standbys (G3).
-func (t *waiterTable) removeStale(stored *slot, known paxoslease.GenerationRecord) {
-	t.removeIf(stored, func(w *waiter) bool {
+// refuseStaleWaiters tells the waiters of the loaded record whose prepares known refuses. They then delay nobody
+// and are no standbys (G3).
+func (e *Engine) refuseStaleWaiters(known paxoslease.GenerationRecord) {
+	t := &e.waiters
+	for _, id := range t.list(e.record.slot) {
+		w := t.get(id)
 		candidate := t.candidates[waiterKey{w.record, w.session}]
-		return w.kind != waiterBlocked && known.Refuses(candidate.Generation, candidate.IsForced)
-	})
+		if w.kind != waiterBlocked && known.Refuses(candidate.Generation, candidate.IsForced) {
+			w.kind = waiterStale
+			w.offer = offerNone
+			e.promiser.lane.Mark(t.getSession(id).peer, uint32(id))
+		}
+	}
 }

@@ -50,7 +50,7 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 	if c.IsReleased(ballot, now) {
 		return true
 	}
-	if id := e.waiters.find(c.slot, e.sender); id != 0 && e.waiters.get(id).counter >= request.Counter {
+	if id := e.waiters.find(c.slot, e.sender); id != 0 && e.waiters.get(id).counter >= request.Counter && e.waiters.get(id).kind != waiterStale {
 		return true
 	}
 	added := waiter{counter: request.Counter, handle: request.Handle, cell: request.Cell, rank: request.Position, flags: request.Flags & wire.FlagReserve}

@@ -254,6 +254,9 @@ func (p *promiser) encodePush(now clock.Instant, peer *channel.Peer, handle uint
 	}
 	w := p.waiters.get(id)
 	push := wire.Entry{Kind: wire.KindRevoke, Handle: w.handle}
+	if w.kind == waiterStale {
+		push = wire.Entry{Kind: wire.KindRefuse, Handle: w.handle, Counter: w.counter, Position: uint8(wire.RefusalStaleGeneration)}
+	}
 	if w.offer != offerNone {
 		var c cursor
 		p.store.loadByID(w.record, &c)

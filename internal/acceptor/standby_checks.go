@@ -59,7 +59,10 @@ func (c *standbyChecker) findWaiter(question *standbyQuestion) waiterID {
 	if stored == nil || !question.standby.isOpen() {
 		return 0
 	}
-	return c.waiters.find(stored, question.standby)
+	if id := c.waiters.find(stored, question.standby); id != 0 && c.waiters.get(id).kind != waiterStale {
+		return id
+	}
+	return 0
 }
 
 // encodePing implements channel.Encoder for a question's ID.

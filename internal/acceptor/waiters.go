@@ -44,6 +44,7 @@ const (
 	waiterStandby waiterKind = iota
 	waiterDemoted            // its last attempt failed
 	waiterBlocked            // it proposes or holds, and another owner's record is in its way here
+	waiterStale              // its generation is too low; it only waits for its withdrawal
 )
 
 type offerState uint8
@@ -78,14 +79,14 @@ func (t *waiterTable) getSession(id waiterID) *session {
 	return t.sessions.all.Values[t.get(id).session]
 }
 
-// list returns the waiters of open sessions. The result is valid until the next call.
+// list returns the waiters of open sessions that are not stale. The result is valid until the next call.
 func (t *waiterTable) list(stored *slot) []waiterID {
 	t.listed = t.listed[:0]
 	if stored == nil {
 		return nil
 	}
 	for id := stored.firstWaiter; id != 0; id = t.get(id).next {
-		if t.getSession(id).isOpen() {
+		if t.getSession(id).isOpen() && t.get(id).kind != waiterStale {
 			t.listed = append(t.listed, id)
 		}
 	}

@@ -232,16 +232,17 @@ func TestLoadDoesNotRaiseBaseRoundTrip(t *testing.T) {
 
 // N4.
 func TestCreditGrowsOnlyWithTimelyAnswers(t *testing.T) {
+	const lateRoundTrip = timing.MinLookupBase*3/2 + timing.MaxQueueDelay + time.Millisecond
 	n := newTestNode(t, 2000, wire.LayerLookup)
 	n.markHandles(PriorityLow, 1, n.peers...)
 	inFlight := n.requireSent(0, testSlotCount)
 	n.now = n.now.Add(time.Microsecond)
 	n.answerRequests(inFlight...)
 	inFlight = n.requireSent(0, testSlotCount*3/2)
-	n.now = n.now.Add(timing.MaxQueueDelay + time.Millisecond)
+	n.now = n.now.Add(lateRoundTrip)
 	n.answerRequests(inFlight...)
 	inFlight = n.requireSent(0, testSlotCount)
-	n.now = n.now.Add(timing.MaxQueueDelay + time.Millisecond)
+	n.now = n.now.Add(lateRoundTrip)
 	n.answerRequests(inFlight...)
 	if count := len(n.runFor(timing.MaxQueueDelay)); count > 1 {
 		t.Errorf("%d late answers were followed by %d datagrams, expected at most 1", len(inFlight), count)

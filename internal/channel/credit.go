@@ -142,7 +142,7 @@ func (l *creditLimiter) observeAnswer(now clock.Instant, peer *Peer, received an
 	account := l.getAccount(received.priority)
 	account.update(now)
 	account.unansweredCount = 0
-	peer.isLate = received.computeQueueDelay(l.channel.roundTrip.getBase()) > timing.MaxQueueDelay
+	peer.isLate = received.computeQueueDelay(max(l.channel.roundTrip.getBase(), timing.MinLookupBase)) > timing.MaxQueueDelay
 	if peer.isLate {
 		account.lateCount = min(account.lateCount+2, maxLateCount)
 	} else {

@@ -51,11 +51,14 @@ func (n *notifier) findDrainEnd(now clock.Instant) clock.Instant {
 }
 
 func (n *notifier) advance(now clock.Instant, isYielding bool) clock.Instant {
-	if isYielding {
+	if isYielding && n.endedCount > maxPromptTerms {
 		n.ended = nil
 	}
 	if len(n.ended) == 0 {
 		return clock.Never
+	}
+	if isYielding {
+		return now.Add(timing.SlotRoundTrip) // Even one release can fill the window for a moment.
 	}
 	if sendAt := n.findDrainEnd(now); sendAt > now {
 		return sendAt

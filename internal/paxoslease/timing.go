@@ -54,7 +54,7 @@ func (d Durations) LimitStepDelay(delay time.Duration) time.Duration {
 	if driftMargin := d.Lease - DivideByDrift(d.Lease); driftMargin <= timing.ExtensionSlack/2 {
 		return delay
 	}
-	return min(delay, timing.ExtensionSlack/2)
+	return min(delay, max(d.RenewInterval/4, timing.ExtensionSlack/2))
 }
 
 // ComputeRenewal returns D for the renewal of a term that has timeLeft.

@@ -246,6 +246,8 @@ func (p *Proposer) handleDenial(now clock.Instant, a answer) {
 func (p *Proposer) handleRefusal(now clock.Instant, a answer) {
 	v := a.volume
 	switch {
+	case v.state == stateWaiting && wire.Refusal(a.Position) == wire.RefusalStaleGeneration: // It may be a push.
+		p.handleStaleRefusal(now, a)
 	case v.answered.Has(a.member):
 	case wire.Refusal(a.Position) == wire.RefusalStaleStamp:
 		p.requester.send(v, 1<<a.member)

@@ -161,42 +161,53 @@ func (p *Proposer) ConfirmStandby(now clock.Instant, claim *Claim, server string
 // advance them (R2), and promises no longer count (S2).
 func (p *Proposer) SetMap(now clock.Instant, clusterMap *placement.Map) {
 	p.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
+	p.renewer.CheckAllTerms(now)
 	changed := p.sessions.SetMap(now, clusterMap)
-	p.resynchronize(now, func(c *session.Cell) paxoslease.MemberSet {
-		if changed[c] {
-			return allIndexes
+	p.renewer.AdoptConfigurations(now, changed)
+	for v := range p.volumes.All {
+		if !changed[v.cell.Cell] {
+			continue
 		}
-		return 0
-	})
+		accepted, standbyKnownTo := v.accepted, v.standbyKnownTo
+		p.resynchronize(now, v, allIndexes)
+		if v.state != stateHolding {
+			continue
+		}
+		v.accepted = v.cell.ConvertFormerSet(accepted)
+		v.standbyKnownTo = v.cell.ConvertFormerSet(standbyKnownTo)
+		if v.claim.Replica != nil {
+			v.cell.Mark(p.requester.deferredLane, v.ballot.Attached(), v.getHandle()) // G2: they may no longer know the generation.
+		}
+	}
 }
 
 func (p *Proposer) resynchronizeSession(now clock.Instant, s *session.Session) {
-	p.resynchronize(now, func(c *session.Cell) paxoslease.MemberSet {
+	selectMembers := func(c *session.Cell) paxoslease.MemberSet {
 		if member := c.FindMember(s); member >= 0 {
 			return 1 << member
 		}
 		return 0
-	})
-}
-
-// resynchronize sends the members that selectMembers returns the state of every volume again.
-func (p *Proposer) resynchronize(now clock.Instant, selectMembers func(*session.Cell) paxoslease.MemberSet) {
+	}
+	p.renewer.CheckAllTerms(now)
 	p.renewer.ResetMembers(now, selectMembers)
 	for v := range p.volumes.All {
-		members := selectMembers(v.cell.Cell)
-		if members == 0 {
-			continue
+		if members := selectMembers(v.cell.Cell); members != 0 {
+			p.resynchronize(now, v, members)
 		}
-		v.forgetAnswers(members)
-		v.forgetGenerations(members)
-		v.promised &^= members
-		v.accepted &^= members
-		v.standbyKnownTo &^= members
-		p.releaser.resend(now, v, members)
-		// A term is sent once the member answers its group's renewal as a voter.
-		if v.state == stateWaiting || v.state == stateProposing {
-			p.requester.send(v, members)
-		}
+	}
+}
+
+// resynchronize sends members the state of v again.
+func (p *Proposer) resynchronize(now clock.Instant, v *volume, members paxoslease.MemberSet) {
+	v.forgetAnswers(members)
+	v.forgetGenerations(members)
+	v.promised &^= members
+	v.accepted &^= members
+	v.standbyKnownTo &^= members
+	p.releaser.resend(now, v, members)
+	// A term is sent once the member answers its group's renewal as a voter.
+	if v.state == stateWaiting || v.state == stateProposing {
+		p.requester.send(v, members)
 	}
 }
 

@@ -22,6 +22,9 @@ type Cell struct {
 	Active paxoslease.MemberSet
 	// FormerRecordsExpiry is when the records of earlier configurations must have expired, or 0.
 	FormerRecordsExpiry clock.Instant
+	// formerMembers is Members in the previous configuration, or nil if the server may have skipped one.
+	formerMembers []*Session
+
 	// useCount counts the volumes for which the members get heartbeats.
 	useCount int
 
@@ -36,6 +39,17 @@ type Cell struct {
 
 // FindMember returns the index of s in the cell, or -1.
 func (c *Cell) FindMember(s *Session) int { return slices.Index(c.Members, s) }
+
+// ConvertFormerSet returns the current indexes of the members in a set of the previous configuration.
+func (c *Cell) ConvertFormerSet(former paxoslease.MemberSet) paxoslease.MemberSet {
+	var current paxoslease.MemberSet
+	for formerIndex, s := range c.formerMembers {
+		if member := c.FindMember(s); member >= 0 && former.Has(formerIndex) {
+			current.Add(member)
+		}
+	}
+	return current
+}
 
 // AllMembers returns the indexes of all members.
 func (c *Cell) AllMembers() paxoslease.MemberSet { return c.Quorum.Members | c.Quorum.NextMembers }

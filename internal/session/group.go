@@ -192,6 +192,26 @@ func (g *Group) forgetMembers(members paxoslease.MemberSet) {
 	g.dropEmptyCoverages()
 }
 
+// adoptConfiguration keeps the terms attached at the members that stay in the cell. Only later answers advance a
+// deadline (R2), and an attempt must be accepted anew, because the token floors may have risen.
+func (g *Group) adoptConfiguration() {
+	former := g.support
+	g.support = paxoslease.GroupSupport{}
+	for formerIndex, s := range g.cell.formerMembers {
+		if member := g.cell.FindMember(s); member >= 0 {
+			g.support.SetInstance(member, former.GetInstance(formerIndex))
+		}
+	}
+	g.coverages = nil
+	for _, b := range g.ballots {
+		var attached paxoslease.MemberSet
+		if b.deadline != nil {
+			attached = g.cell.ConvertFormerSet(b.Attached())
+		}
+		g.setAttached(b, attached)
+	}
+}
+
 // addAcceptance counts an acceptance of a request sent at sentAt, and reports whether it is for the current instance.
 func (g *Group) addAcceptance(member int, sentAt clock.Instant, answer *wire.Entry) bool {
 	if answer.Value > g.support.GetInstance(member) {

@@ -289,3 +289,15 @@ func (r *Renewer) ResetMembers(now clock.Instant, selectMembers func(*Cell) paxo
 		r.sendRound(now, g, r.stepLane, members)
 	}
 }
+
+// AdoptConfigurations follows Table.SetMap. It renews the groups of the changed cells, which attaches their terms at
+// the new members.
+func (r *Renewer) AdoptConfigurations(now clock.Instant, changed map[*Cell]bool) {
+	for g := range r.groups.All {
+		if changed[g.cell] {
+			g.adoptConfiguration()
+			g.round.answered = 0
+			r.sendRound(now, g, r.stepLane, g.cell.AllMembers())
+		}
+	}
+}

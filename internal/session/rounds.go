@@ -39,6 +39,15 @@ func (r *Renewer) ExpireDue(now clock.Instant) {
 	}
 }
 
+// CheckAllTerms must precede ResetMembers and Table.SetMap, whose renewals must skip the same terms as a tick's.
+func (r *Renewer) CheckAllTerms(now clock.Instant) {
+	for g := range r.groups.All {
+		if g.needsCheck() {
+			r.checkTerms(now, g)
+		}
+	}
+}
+
 func (r *Renewer) checkTerms(now clock.Instant, g *Group) {
 	for _, b := range slices.Backward(g.ballots) {
 		if b.deadline != nil {

@@ -139,6 +139,7 @@ func (t *Table) findOrAddSession(id placement.MemberID) *Session {
 // SetMap adopts a newer map, and returns the cells whose configuration it changes. Their member indexes
 // have a new meaning.
 func (t *Table) SetMap(now clock.Instant, clusterMap *placement.Map) map[*Cell]bool {
+	previousVersion := t.clusterMap.Version
 	t.clusterMap = clusterMap
 	t.ticks.adoptMap(now, clusterMap, t.config.Location)
 	if t.announcedVersion > clusterMap.Version {
@@ -154,6 +155,10 @@ func (t *Table) SetMap(now clock.Instant, clusterMap *placement.Map) map[*Cell]b
 	changed := map[*Cell]bool{}
 	for _, c := range t.cells {
 		if c.Epoch != clusterMap.Cells[c.ID].Epoch {
+			c.formerMembers = nil
+			if clusterMap.Cells[c.ID].Epoch == previousVersion+1 {
+				c.formerMembers = c.Members
+			}
 			t.configureCell(c)
 			c.FormerRecordsExpiry = now.Add(paxoslease.MultiplyByDrift(clusterMap.Timing.MaxLeaseDuration))
 			changed[c] = true

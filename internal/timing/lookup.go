@@ -19,6 +19,9 @@ const (
 	RoundTimeout = 250 * time.Millisecond
 	// MaxQueueDelay, beyond 1.5 base round trips, makes an answer late. It exceeds jitter, and is less than a full queue.
 	MaxQueueDelay = MinLossTimeout / 2
+	// MinLookupBase is the least base round trip of a lookup channel. A client beside an acceptor then does not
+	// take a holder at the promised round trip of 100 ms for a queue.
+	MinLookupBase = 20 * time.Millisecond
 	// BasePeriod is how long the shortest round trip of a lookup channel is kept, three times over. A longer
 	// path is learned, and a shorter overload is not (N4).
 	BasePeriod = 5 * time.Second

@@ -55,7 +55,7 @@ func TestLongLeaseReachesItsDuration(t *testing.T) {
 		t.Run(fmt.Sprint(duration), func(t *testing.T) {
 			c := newCellWithTiming(t, placement.Timing{LeaseDuration: duration})
 			holder := c.a.Hold(volume)
-			c.RunFor(duration / 2)
+			c.RunFor(duration * 2 / 3)
 			for range 100 {
 				c.RunFor(100 * time.Millisecond)
 				if timeLeft, expected := holder.GetReferenceDeadline()-c.Now(), duration*9/10-renewInterval; timeLeft < expected {

@@ -88,6 +88,11 @@ func TestStaleReplicaIsRefused(t *testing.T) {
 		registered := acquireAsReplica(c.b, newCopy)
 		c.RunUntilTrue("the holder has a standby", time.Second, holder.HasStandby)
 		c.Block(from(c.a), to(c.Acceptors[2]))
+		// The replica misses the pushes that would end its claim.
+		c.StripEntries(func(packet testbed.Packet, entry wire.Entry) bool {
+			header, _ := packet.Decode()
+			return entry.Kind == wire.KindRefuse && !header.IsReply
+		})
 		c.advanceGeneration(holder)
 		if holder.HasStandby() {
 			c.t.Fatal("the stale replica counts as a standby")
@@ -97,6 +102,16 @@ func TestStaleReplicaIsRefused(t *testing.T) {
 		c.requireNoGrant(registered.Claim)
 		c.RestartCell()
 		c.requireNoGrant(registered.Claim)
+	})
+}
+
+func TestStandbyThatBecomesStaleIsTold(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdNewVolume()
+		standby := acquireAsReplica(c.b, newCopy)
+		c.RunUntilTrue("the holder has a standby", time.Second, holder.HasStandby)
+		c.advanceGeneration(holder)
+		c.RunUntilTrue("the claim ends as stale", time.Second, func() bool { return standby.EndReason == proposer.EndStale })
 	})
 }
 

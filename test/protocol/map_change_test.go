@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,9 @@ import (
 	"github.com/jinhae-cloud/volease/internal/clientengine"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/proposer"
 	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // changeCellOnLongPath replaces two of three members under a holder at the longest promised delay. It returns an
@@ -53,5 +56,80 @@ func TestChangeOfCellOnLongPathKeepsLease(t *testing.T) {
 			}
 		}
 		testenv.ExpectFailure(t, 106, changeCellOnLongPath(t, placement.MinLeaseDuration))
+	})
+}
+
+// changeMembers gives a and the acceptors a map with these member sets.
+func (c *cell) changeMembers(members, nextMembers []placement.MemberID) {
+	c.configureAcceptors(func(next *placement.Map) { next.Cells[0].Members, next.Cells[0].NextMembers = members, nextMembers })
+	c.a.Submit(func(now clock.Instant) { c.a.Engine.SetMap(now, c.Map) })
+}
+
+func TestChangeOfCellSendsTermsOnlyToNewMembers(t *testing.T) {
+	const termCount = 500
+	c := newCellOfFive(t)
+	members := c.Map.Cells[0].Members
+	c.changeMembers(members[:3], members[2:])
+	c.changeMembers(members[:3], nil)
+	claims := acquireVolumes(c.a, 0, termCount)
+	c.b = c.AddServer("standby")
+	c.b.Acquire(volume)
+	c.RunFor(2 * leaseDuration)
+	renewals := c.Capture(from(c.a), withKind(wire.KindRenew))
+	c.changeMembers(members[:3], members[2:])
+	c.RunFor(leaseDuration)
+	c.changeMembers(members[2:], nil)
+	c.RunFor(leaseDuration)
+	c.requireHeld(claims...)
+	if count := countEntries(renewals, wire.KindRenew); count != 2*termCount || !claims[0].HasStandby() {
+		t.Errorf("%d single renewals and HasStandby() = %t, expected %d and true", count, claims[0].HasStandby(), 2*termCount)
+	}
+	c.b = c.AddServer("rival")
+	c.requireProtected(claims[1])
+}
+
+// Each term is attached at the same former members, but only the early one at a majority of the new set.
+func TestTermThatNewMembersLackIsNotRenewed(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		c = newCellOfFive(c.t)
+		members := c.Map.Cells[0].Members
+		c.changeMembers(members[:3], members[2:])
+		c.changeMembers(members[:3], nil)
+		claims := acquireVolumes(c.a, 0, 2)
+		c.RunFor(2 * leaseDuration)
+		c.StripEntries(func(_ testbed.Packet, entry wire.Entry) bool {
+			return entry.Kind == wire.KindRenew && entry.Key == claims[1].Volume.Key
+		})
+		deadline := claims[1].Deadline()
+		c.changeMembers(members[:3], members[2:])
+		c.RunFor(renewInterval)
+		c.changeMembers(members[2:], nil)
+		c.RunFor(leaseDuration)
+		c.requireHeld(claims[0])
+		if claims[1].Deadline() != deadline {
+			c.t.Errorf("the deadline moved by %s without a majority of the new members", claims[1].Deadline().Sub(deadline))
+		}
+	})
+}
+
+func TestChangeOfCellDoesNotRenewHungTerm(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.a.Hold(volume, func(claim *proposer.Claim) { claim.KeepAliveTimeout = time.Second })
+		for range 200 {
+			holder.KeepAlive(c.a.Host().Now())
+			c.RunFor(100 * time.Millisecond)
+		}
+		c.RunUntilTrue("the lease is renewed", renewInterval, func() bool {
+			holder.KeepAlive(c.a.Host().Now())
+			return holder.GetReferenceDeadline()-c.Now() > leaseDuration*97/100
+		})
+		c.RunFor(2 * time.Second)
+		deadline := holder.Deadline()
+		members := c.Map.Cells[0].Members
+		c.changeMembers(members, slices.Clone(members))
+		c.RunFor(renewInterval)
+		if holder.Deadline() != deadline {
+			c.t.Errorf("the deadline moved by %s after the keep-alive had lapsed", holder.Deadline().Sub(deadline))
+		}
 	})
 }

@@ -175,9 +175,7 @@ func TestRetransmittedProposesAddAtMostQuarterOfFirstGrant(t *testing.T) {
 	runOnCells(t, checkRetransmittedProposeDurations)
 	// With the default first grant, the limit of 4 s applies before the quarter.
 	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
-		checkRetransmittedProposeDurations(newCellWithTiming(t, placement.Timing{
-			LeaseDuration: leaseDuration, MaxLeaseDuration: leaseDuration, RenewInterval: 1500 * time.Millisecond,
-		}))
+		checkRetransmittedProposeDurations(newCellWithTiming(t, placement.Timing{LeaseDuration: 5 * time.Second, RenewInterval: 1500 * time.Millisecond}))
 	})
 }
 
