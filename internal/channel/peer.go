@@ -111,6 +111,9 @@ func (p *Peer) HasTimedOut() bool { return p.timeoutCount > 0 }
 // IsIdle reports whether nothing is pending for the peer or in flight to it.
 func (p *Peer) IsIdle() bool { return len(p.flights) == 0 && !p.hasPending() }
 
+// HasRequestInFlight reports whether a datagram to the peer is neither acknowledged nor lost.
+func (p *Peer) HasRequestInFlight() bool { return len(p.flights) > 0 }
+
 // IsWaitingForWindow reports whether the peer's silence is only due to this node's own queue.
 func (p *Peer) IsWaitingForWindow() bool {
 	return p.timeoutCount == 0 && len(p.flights) == 0 && p.hasPending()

@@ -19,6 +19,8 @@ type ping struct {
 	handle     uint32
 	counter    uint64
 	receivedAt clock.Instant
+	// requested holds the members that have been sent a heartbeat for it.
+	requested paxoslease.MemberSet
 }
 
 // confirmer is the standby's side of a standby check (S8). It confirms only a claim that could win now, and is
@@ -44,10 +46,10 @@ func (c *confirmer) findCandidate(now clock.Instant, asked ping) *volume {
 	return nil
 }
 
-// findReachableMembers returns the members that have answered a request from shortly before asked, or a later one.
+// findReachableMembers returns the members that have answered shortly before asked, or later.
 func (c *cell) findReachableMembers(asked ping) (members paxoslease.MemberSet) {
 	for member, s := range c.Members {
-		if s.IsEstablished() && s.Peer.HasAnsweredSince(asked.receivedAt.Add(-timing.ReviewInterval)) {
+		if s.IsEstablished() && s.Peer.HasAnsweredSince(asked.receivedAt.Add(-timing.ReviewInterval-s.Peer.RoundTrip())) {
 			members.Add(member)
 		}
 	}
@@ -64,15 +66,29 @@ func (c *confirmer) handlePing(now clock.Instant, sender *session.Session, entry
 		c.pingedCells = append(c.pingedCells, v.cell)
 	}
 	v.cell.pings = append(v.cell.pings, asked)
-	if !v.cell.Quorum.HasMajority(v.cell.findReachableMembers(asked)) {
-		for _, s := range v.cell.Members {
+}
+
+// requestAnswers sends heartbeats for the first ping of pinged, and returns when it must be called again. A mass
+// transfer has no room for those to the reserves, or to a member whose answer is on its way, unless they are needed.
+func (c *confirmer) requestAnswers(now clock.Instant, pinged *cell) clock.Instant {
+	asked := &pinged.pings[0]
+	lateAt := asked.receivedAt.Add(timing.ReviewInterval + pinged.ComputeRoundTrip())
+	excluded := pinged.findReachableMembers(*asked) | asked.requested
+	for member, s := range pinged.Members {
+		if !excluded.Has(member) && (now >= lateAt || (pinged.Active.Has(member) && !s.Peer.HasRequestInFlight())) {
+			asked.requested.Add(member)
 			c.sessions.SendHeartbeat(s)
 		}
 	}
+	if now >= lateAt {
+		return clock.Never
+	}
+	return lateAt
 }
 
-// advance answers the pings of the cells in which a majority is reachable.
-func (c *confirmer) advance(now clock.Instant) {
+// advance answers the pings of the cells in which a majority is reachable. It returns when it must be called again.
+func (c *confirmer) advance(now clock.Instant) clock.Instant {
+	next := clock.Never
 	c.pingedCells = slices.DeleteFunc(c.pingedCells, func(pinged *cell) bool {
 		for ; len(pinged.pings) > 0; pinged.pings = pinged.pings[1:] {
 			asked := pinged.pings[0]
@@ -80,6 +96,7 @@ func (c *confirmer) advance(now clock.Instant) {
 				continue
 			}
 			if !pinged.Quorum.HasMajority(pinged.findReachableMembers(asked)) {
+				next = min(next, c.requestAnswers(now, pinged))
 				return false
 			}
 			if v := c.findCandidate(now, asked); v != nil {
@@ -90,6 +107,7 @@ func (c *confirmer) advance(now clock.Instant) {
 		pinged.pings = nil
 		return true
 	})
+	return next
 }
 
 // encodeConfirmation implements channel.Encoder for a question's ID.

@@ -246,7 +246,7 @@ func (p *Proposer) Advance(now clock.Instant) clock.Instant {
 	p.standbys.timers.RunDue(now, p.standbys.handleTimer)
 	next = min(next, p.renewer.Advance(now))
 	p.startQueuedAttempts(now)
-	p.confirmer.advance(now)
+	next = min(next, p.confirmer.advance(now))
 	next = min(next, p.channel.Advance(now))
 	return min(next, p.timers.FindNext(), p.releaser.timers.FindNext(), p.standbys.timers.FindNext())
 }

@@ -59,3 +59,17 @@ func TestWithdrawingStandbyReportsConfirmationAndGivesNoFurtherOne(t *testing.T)
 		c.RunUntilTrue("b holds", promptHandover, standby.IsHeld)
 	})
 }
+
+func TestStandbyConfirmsWhenAnyTwoOfFiveMembersHaveJustFailed(t *testing.T) {
+	for first := range 5 {
+		for second := range first {
+			c := newCellOfFive(t)
+			holder := c.holdSteadily()
+			c.addStandby(c.b, 0)
+			c.Acceptors[first].Stop()
+			c.Acceptors[second].Stop()
+			c.RunFor(leaseDuration / 50)
+			c.requireConfirmation(holder, nil)
+		}
+	}
+}
