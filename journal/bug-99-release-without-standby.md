@@ -14,7 +14,7 @@ the other server's stop. A lease that it wins meanwhile is handed on, or is list
 standby's event loop, so one of them comes first.
 
 **Tests.** `TestTransferOfUnknownOutcomeKeepsLease`, `TestKeepAliveTimeoutExcludesTransfer`, and the subtests "overlapping drains",
-"cancelled drain" and "drain withdraws" of `TestHandover`.
+"cancelled drain" and "drain withdraws" of `TestHandover`. The audit no longer expects a confirmation from a standby whose drain has begun.
 
 **Cost** (by reasoning). A drain asks for every lease, also if no standby is reported. With dead standbys it takes 300 ms per 4,096 leases.
 It takes up to 15 s longer if a holder has had one of the server's standbys confirm, and then does not hand over.
