@@ -1,6 +1,6 @@
 # Bug 38: `volease run` started a command that it could not kill
 
-**Found by** a fault test of the release.
+**Found** in the release; the finder was not recorded.
 
 **Symptom.** As root with only `CAP_SETUID` and `CAP_SETGID`, a command that used `su` outlived a partition: two primaries.
 

@@ -1,6 +1,6 @@
 # Bug 47, `volease run`: a log reader could kill or hang the wrapper
 
-**Found by** a fault test of the release.
+**Found** in the release; the finder was not recorded.
 
 **Symptom.** The wrapper died when the reader of standard error exited, and never exited when it stopped reading. SIGHUP ended a standby.
 

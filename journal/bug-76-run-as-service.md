@@ -1,6 +1,6 @@
 # Bug 76, `volease run`: zombies as PID 1, and SIGTERM twice under systemd
 
-**Found by** a review of the release.
+**Found** in the release; the finder was not recorded.
 
 **Symptom.** As PID 1, the wrapper left zombies. With systemd's default `KillMode`, the command got SIGTERM from systemd and from the guard.
 
@@ -9,6 +9,6 @@
 **Fix.** The wrapper reaps all children, also as a standby. A guard that receives SIGTERM itself takes it that the command did too, and holds the forwarded one back for half of the stop timeout.
 It does not drop it, because `kill $(pidof volease)` reaches wrapper and guard but not the command. A command that needs longer still gets two; `KillMode=mixed` prevents that.
 
-**Tests.** `TestRunSupervision`, "orphans of PID 1", and `TestBroadcastTerminationIsNotRepeatedAtOnce`.
+**Tests.** `TestRunSupervision`, "orphans of PID 1", and `TestBroadcastTerminationIsNotRepeatedAtOnce`. `TestSlowCommandReceivesOneBroadcastTermination` marks the open part.
 
 **Cost.** SIGTERM reaches the command 50 ms later. It serves meanwhile.

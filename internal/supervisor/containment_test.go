@@ -372,3 +372,17 @@ func TestBroadcastTerminationIsNotRepeatedAtOnce(t *testing.T) {
 		t.Errorf("SIGTERM was due after %v, expected at least %v", elapsed, stopTimeout/2)
 	}
 }
+
+func TestSlowCommandReceivesOneBroadcastTermination(t *testing.T) {
+	wrapper := startScript(t, "renewed", `trap 'echo got TERM' TERM; echo "pids $$ $PPID."; while :; do sleep 0.01; done`)
+	commandPID, guardPID := readPIDs(t, wrapper)
+	for _, pid := range []int{commandPID, guardPID, wrapper.PID()} {
+		sendSignal(t, pid, syscall.SIGTERM)
+	}
+	expectExitCode(t, wrapper, GetSignalExitCode(syscall.SIGKILL))
+	var repetition error
+	if count := strings.Count(wrapper.GetOutput(), "got TERM"); count > 1 {
+		repetition = fmt.Errorf("the command received SIGTERM %d times, expected once", count)
+	}
+	testenv.ExpectIntermittentFailure(t, 76, repetition) // A starved shell merges two signals.
+}
