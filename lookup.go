@@ -38,7 +38,7 @@ func convertAnswer(answer lookup.Answer, now Instant) Holder {
 }
 
 // Lookup returns the holder of id's lease, as confirmed by that server during the call. It returns
-// ErrUnknown if nobody holds it, or if nobody confirms within about 1 s or before ctx ends; in the
+// ErrUnknown if nobody holds it, or if nobody confirms within about 1 s (2.2 s after slow answers) or before ctx ends; in the
 // last case the error also matches that of ctx.
 func (c *Client) Lookup(ctx context.Context, id VolumeID) (Holder, error) {
 	holders, err := c.LookupBatch(ctx, []VolumeID{id})

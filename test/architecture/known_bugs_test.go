@@ -1,0 +1,61 @@
+package architecture
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+var (
+	markPattern       = regexp.MustCompile(`testenv\.Expect(?:Intermittent)?Failure\([\w.]+, (\d+),`)
+	knownIssuePattern = regexp.MustCompile(`\]\(journal/bug-(\d+)-[\w-]+\.md\)`)
+)
+
+// findRows returns the sorted, distinct matches of the only group of pattern.
+func findRows(pattern *regexp.Regexp, text string) []string {
+	var rows []string
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		rows = append(rows, match[1])
+	}
+	slices.Sort(rows)
+	return slices.Compact(rows)
+}
+
+func readFile(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+func TestKnownIssuesAreTheMarkedBugs(t *testing.T) {
+	root := testenv.FindModuleRoot(t)
+	var testSource strings.Builder
+	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(path, "_test.go") {
+			testSource.WriteString(readFile(t, path))
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, section, hasSection := strings.Cut(readFile(t, filepath.Join(root, "README.md")), "\n## Known issues\n")
+	if !hasSection {
+		t.Fatal(`README.md has no section "Known issues"`)
+	}
+	section, _, _ = strings.Cut(section, "\n## ")
+	if difference := cmp.Diff(findRows(knownIssuePattern, section), findRows(markPattern, testSource.String())); difference != "" {
+		t.Errorf("the known issues of README.md (-) differ from the bugs that tests mark (+):\n%s", difference)
+	}
+}
