@@ -36,8 +36,8 @@ type application struct {
 
 // Main runs the command in os.Args and returns the process's exit code.
 func Main() int {
+	// Only a signal may end ctx: exitIfBlocked would otherwise replace the exit code of a slow exit.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal has its default effect
 
 	app := &application{}
