@@ -13,7 +13,7 @@ import (
 
 // Run competes for the lease until ctx ends or an error occurs, and returns the cause. It calls serve for each
 // term, with a context that ends with the term or with ctx. When serve returns, Run releases the lease and,
-// unless serve or a write to this copy has failed during the term, competes again.
+// unless serve or this copy's disk has failed during the term, competes again.
 func (c *Copy) Run(ctx context.Context, serve func(context.Context, *Term) error) error {
 	for ctx.Err() == nil {
 		lease, err := c.acquireLease(ctx)
@@ -61,8 +61,13 @@ func (c *Copy) acquireAs(ctx context.Context, replica volease.Replica) (*volease
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.fence.OpenSession(lease.Token()); err != nil {
-		lease.StartRelease()
+	term := &Term{owner: c, lease: lease}
+	err = term.accessDisk(func() error {
+		_, err := c.fence.OpenSession(lease.Token())
+		return err
+	})
+	if err != nil {
+		term.yield()
 		return nil, err
 	}
 	return lease, nil
@@ -85,6 +90,7 @@ func (c *Copy) askPeer(ctx context.Context) (volease.Generation, error) {
 func (c *Copy) runTerm(ctx context.Context, lease *volease.Lease, serve func(context.Context, *Term) error) error {
 	c.config.Logger.Info("became primary", "token", lease.Token())
 	term := &Term{owner: c, lease: lease}
+	c.term.Store(term)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The mirror outlasts ctx, or the last writes before a shutdown would make the other copy stale.
@@ -103,8 +109,8 @@ func (c *Copy) runTerm(ctx context.Context, lease *volease.Lease, serve func(con
 	term.release()
 	goroutines.Wait()
 	c.config.Logger.Info("no longer primary", "reason", lease.Err())
-	if writeError := term.localWriteError.Load(); writeError != nil {
-		return fmt.Errorf("replica: a write to this copy has failed: %w", *writeError)
+	if diskError := term.diskError.Load(); diskError != nil {
+		return fmt.Errorf("replica: the disk of this copy has failed: %w", *diskError)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,6 +27,7 @@ type Config struct {
 	Peer      Peer
 	// Resynchronize makes the other copy's data equal to this one's, through its ApplyWrite with session.
 	// Writes go on meanwhile, and are mirrored. It must return when ctx ends or the other copy stops answering.
+	// It reads through ReadLocal, and must compare what the disks hold: a page cache can keep a write that failed.
 	Resynchronize func(ctx context.Context, session Session) error
 	// PeerTimeout is how long a write waits for the other copy before this one continues alone.
 	PeerTimeout time.Duration
@@ -42,6 +44,8 @@ type Copy struct {
 	lock   *os.File
 	fence  *Fence
 	state  stateFile
+	// term is the latest term of Run.
+	term atomic.Pointer[Term]
 }
 
 // Open locks and loads config.Directory. If that is empty, the copy has no generation, and cannot become

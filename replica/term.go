@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jinhae-cloud/volease"
 )
@@ -21,8 +20,8 @@ type Term struct {
 	mutex  sync.RWMutex
 	mirror *mirror
 	writes pendingWrites
-	// localWriteError is the first failure of a write to this copy.
-	localWriteError atomic.Pointer[error]
+	// diskError is the failure of this copy's disk that ended the term.
+	diskError atomic.Pointer[error]
 	// advanceMutex lets concurrent writes share one advance.
 	advanceMutex sync.Mutex
 }
@@ -40,9 +39,10 @@ func (t *Term) OpenSession() (Session, error) {
 }
 
 // Read runs read, and waits for the writes that it may have seen. If it returns nil, the result may be sent to
-// the client: no later primary has older data.
+// the client: no later primary has older data. read must fail only if the disk does. That ends the term, as in Write,
+// unless this is the sole copy.
 func (t *Term) Read(ctx context.Context, read func() error) error {
-	if err := t.accessDisk(read); err != nil {
+	if err := t.readDisk(read); err != nil {
 		return err
 	}
 	if err := t.writes.waitForWrites(ctx); err != nil {
@@ -80,17 +80,10 @@ func (t *Term) writeCopies(writeLocal func() error, writePeer func(context.Conte
 	}
 	err := t.accessDisk(writeLocal)
 	if err != nil {
-		t.localWriteError.CompareAndSwap(nil, &err)
-		t.lease.StartRelease()
+		t.fail(err)
 	}
 	peerCall.Wait()
 	return err
-}
-
-// accessDisk ends the term if access takes a lease duration, so that a hung disk does not keep the volume.
-func (t *Term) accessDisk(access func() error) error {
-	defer time.AfterFunc(t.owner.config.Client.LeaseDuration(), t.lease.StartRelease).Stop()
-	return access()
 }
 
 // commitLocalData ensures that every later primary has this copy's data: either the other copy is known to have it,
@@ -114,10 +107,18 @@ func (t *Term) checkLease() error {
 
 // updateState checks the lease under the state's lock, so that no change follows an answer to the next holder (G4).
 func (t *Term) updateState(change func(*state)) (state, error) {
-	return t.owner.state.update(func(s *state) error {
-		change(s)
-		return t.checkLease()
+	var stored state
+	err := t.accessDisk(func() (err error) {
+		stored, err = t.owner.state.update(func(s *state) error {
+			change(s)
+			return t.checkLease()
+		})
+		return err
 	})
+	if err != nil && !errors.Is(err, ErrNotPrimary) {
+		t.fail(err)
+	}
+	return stored, err
 }
 
 func (t *Term) becomeSoleCopy(ctx context.Context) error {

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -87,16 +86,6 @@ func runConnector(ctx context.Context, shared *options, nbdSocket string) error 
 	})
 }
 
-func runNBDServer(ctx context.Context, nbdSocket, httpSocket string) error {
-	command := exec.CommandContext(ctx, "nbdkit", "--exit-with-parent", "--unix", nbdSocket, "curl", "url=http://localhost/", "unix-socket-path="+httpSocket, "proxy=")
-	command.Stderr = os.Stderr
-	err := command.Run()
-	if ctx.Err() != nil {
-		return errors.Join(ctx.Err(), os.Remove(nbdSocket))
-	}
-	return errors.Join(errors.New("nbdkit has stopped"), err)
-}
-
 func (c *connector) followPrimary(ctx context.Context) error {
 	for {
 		holder, err := c.client.WaitForHolder(ctx, c.volume, c.route.Load().Token)
@@ -168,11 +157,15 @@ func (c *connector) openSession(primary *route) error {
 	return err
 }
 
-func (c *connector) sendWrite(primary *route, offset int64, data []byte) error {
+// sendWrite sends nothing once ctx has ended: a session that opened late may have replaced that of the VM's next host.
+func (c *connector) sendWrite(ctx context.Context, primary *route, offset int64, data []byte) error {
 	if c.session.Token != primary.Token {
 		if err := c.openSession(primary); err != nil {
 			return err
 		}
+	}
+	if err := ctx.Err(); err != nil {
+		return err
 	}
 	_, err := c.callPrimary(primary, "write", message{Session: c.session, Offset: offset, Data: data})
 	if err != nil {
@@ -235,5 +228,5 @@ func (c *connector) serveWrite(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	return c.repeatInOrder(request.Context(), func(primary *route) error { return c.sendWrite(primary, offset, data) })
+	return c.repeatInOrder(request.Context(), func(primary *route) error { return c.sendWrite(request.Context(), primary, offset, data) })
 }

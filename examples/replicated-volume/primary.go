@@ -31,10 +31,7 @@ func (s *server) addPrimaryMethods(mux *http.ServeMux) {
 		}
 		result.Size = volumeSize
 		result.Data = make([]byte, argument.Size)
-		return term.Read(ctx, func() error {
-			_, err := s.data.ReadAt(result.Data, argument.Offset)
-			return err
-		})
+		return term.Read(ctx, func() error { return s.readData(result.Data, argument.Offset) })
 	})
 	addMethod(mux, "write", func(ctx context.Context, argument message, _ *message) error {
 		term, _, err := s.checkRequest(argument.Token, argument.Offset, int64(len(argument.Data)))
@@ -80,7 +77,7 @@ func (s *server) resynchronizePeer(ctx context.Context, session replica.Session)
 func (s *server) resynchronizeExtent(ctx context.Context, session replica.Session, buffer []byte, offset int64) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if _, err := s.data.ReadAt(buffer, offset); err != nil {
+	if err := s.local.ReadLocal(func() error { return s.readData(buffer, offset) }); err != nil {
 		return err
 	}
 	checksum := sha256.Sum256(buffer)

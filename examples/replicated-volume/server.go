@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/replica"
 )
@@ -64,8 +66,8 @@ func (s *server) openAndRun(ctx context.Context, shared *options, directory stri
 		return err
 	}
 	defer s.data.Close()
-	// A write that a crash interrupted may be readable without being durable.
-	if err := s.data.Sync(); err != nil {
+	// A write that a crash interrupted, or that failed, may be readable without being durable.
+	if err := errors.Join(s.data.Sync(), s.dropPageCache()); err != nil {
 		return err
 	}
 	return run(ctx)
@@ -108,7 +110,20 @@ func (s *server) setSize(size int64) error { return errors.Join(s.data.Truncate(
 
 // writeData is durable when it returns.
 func (s *server) writeData(data []byte, offset int64) error {
-	_, err := s.data.WriteAt(data, offset)
+	if _, err := s.data.WriteAt(data, offset); err != nil {
+		return errors.Join(err, s.dropPageCache())
+	}
+	return nil
+}
+
+// dropPageCache makes later reads see the disk. Linux keeps the data of a failed write in clean pages, which a
+// resynchronization would take for stored.
+func (s *server) dropPageCache() error {
+	return unix.Fadvise(int(s.data.Fd()), 0, 0, unix.FADV_DONTNEED)
+}
+
+func (s *server) readData(buffer []byte, offset int64) error {
+	_, err := s.data.ReadAt(buffer, offset)
 	return err
 }
 

@@ -192,7 +192,7 @@ func TestNewConnectorFencesWriteOfEarlierOne(t *testing.T) {
 	v.startCopy(1)
 	crashed := v.startConnector()
 	v.delayedMethod.Store("write")
-	if crashed.sendWrite(crashed.route.Load(), 0, []byte("old")) == nil {
+	if crashed.sendWrite(t.Context(), crashed.route.Load(), 0, []byte("old")) == nil {
 		t.Fatal("the delayed write was acknowledged")
 	}
 	c := v.startConnector()
@@ -210,7 +210,7 @@ func TestReadDoesNotGoBackAfterInterruptedWrite(t *testing.T) {
 	primary := c.route.Load()
 	primaryIndex := slices.Index(v.addresses[:], primary.ServiceAddress)
 	v.droppedMethod.Store("mirror-write")
-	go func() { _ = c.sendWrite(primary, 0, []byte("new")) }() // The crash interrupts it.
+	go func() { _ = c.sendWrite(t.Context(), primary, 0, []byte("new")) }() // The crash interrupts it.
 	testenv.WaitUntil(t, testTimeout, "the primary has the write", func() bool { return bytes.HasPrefix(v.readFile(primaryIndex, "data"), []byte("new")) })
 	copies[1-primaryIndex].Kill()
 	copies[primaryIndex].Kill()

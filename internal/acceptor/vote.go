@@ -128,14 +128,14 @@ func (e *Engine) handleForwardedRelease(now clock.Instant, request *wire.Entry) 
 // handleReleaseGroup releases the records of a group whose terms have all been released.
 func (e *Engine) handleReleaseGroup(now clock.Instant, id paxoslease.GroupID) {
 	if g := e.sender.groups[id]; g != nil {
-		e.releaseRecords(now, g)
+		e.releaseRecords(now, g, wire.FlagTerm)
 	}
 }
 
-func (e *Engine) releaseRecords(now clock.Instant, g *group) {
+func (e *Engine) releaseRecords(now clock.Instant, g *group, flags wire.Flags) {
 	for _, record := range slices.Backward(g.records) {
 		stored := e.store.table.get(record)
-		e.handleRelease(now, &wire.Entry{Key: stored.key, Flags: wire.FlagTerm}, e.store.getBallot(stored))
+		e.handleRelease(now, &wire.Entry{Key: stored.key, Flags: flags}, e.store.getBallot(stored))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/acceptor"
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/mutation"
@@ -136,5 +137,21 @@ func TestRemovingExitRuleFailsTrace(t *testing.T) {
 		detectByTrace("R13 release", "TestDelayedRenewalOfExitedOwnerRestoresNoRecord", timeout, force("acceptor/exits", "s == nil")),
 		detectByTrace("R13 own owners only", "TestServerCredentialCannotReportExitOfAnotherServer", overlap,
 			disable("acceptor/exits", "!request.MayActFor(request.Entry.Ballot.Owner)")),
+	})
+}
+
+func TestReportedExitCountsAsExpiry(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		c.stopAndReportExit(c.a, c.holdSteadily())
+		reportCount := 0
+		for _, member := range c.Acceptors {
+			rows, _ := member.Engine.AppendCensusPage(member.Host().Now(), 0, nil)
+			if slices.ContainsFunc(rows, func(row acceptor.CensusRow) bool { return row.VacantCount == 1 }) {
+				reportCount++
+			}
+		}
+		if reportCount < 2 {
+			c.t.Errorf("%d acceptors report the volume as without a primary, expected a majority", reportCount)
+		}
 	})
 }

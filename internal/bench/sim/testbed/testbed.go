@@ -102,7 +102,7 @@ func (a *Acceptor) Restart() {
 	b := a.testbed
 	a.incarnation = b.random.Uint64()
 	a.Engine = acceptor.New(acceptor.Config{
-		ID: a.id, Incarnation: a.incarnation, MaxLeaseDuration: b.Map.Timing.MaxLeaseDuration, Keyring: b.Keyring, Sender: a.Node,
+		ID: a.id, Incarnation: a.incarnation, ExpiryRetention: time.Hour, MaxLeaseDuration: b.Map.Timing.MaxLeaseDuration, Keyring: b.Keyring, Sender: a.Node,
 	}, a.Host().Now())
 	a.Engine.Configure(b.Map, func(placement.CellID) bool { return true })
 	a.Start(a.Engine)

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+func TestFailedStateWriteEndsRun(t *testing.T) {
+	_, a, b := createCopies(t)
+	b.isUnreachable.Store(true)
+	a.state.path = filepath.Join(t.TempDir(), "missing", "generation.json")
+	err := a.Run(t.Context(), func(_ context.Context, term *Term) error {
+		requireError(t, a.writeValue(term, 1), fs.ErrNotExist)
+		if term.Lease().IsValid() {
+			return errors.New("the term continues")
+		}
+		return nil
+	})
+	requireError(t, err, fs.ErrNotExist)
+	b.startRunning()
+	b.waitForTerm()
+}
+
+func TestFailedReadYieldsOnlyToCurrentCopy(t *testing.T) {
+	_, a, b := createCopies(t)
+	failRead := func() error { return syscall.EIO }
+	b.isUnreachable.Store(true)
+	err := a.Run(t.Context(), func(ctx context.Context, term *Term) error {
+		requireError(t, a.writeValue(term, 1), nil)
+		requireError(t, term.Read(ctx, failRead), syscall.EIO)
+		requireError(t, term.Read(ctx, doNothing), nil)
+		b.isUnreachable.Store(false)
+		testenv.WaitUntil(t, testTimeout, "the states are equal", func() bool { return a.getState() == b.getState() })
+		requireError(t, term.Read(ctx, failRead), syscall.EIO)
+		requireError(t, term.Read(ctx, doNothing), ErrNotPrimary)
+		return nil
+	})
+	requireError(t, err, syscall.EIO)
+	b.startRunning()
+	b.waitForTerm()
+}
+
+func TestHungFenceYieldsToOtherCopy(t *testing.T) {
+	_, a, b := createCopies(t)
+	session, err := a.OpenSession(t.Context(), 1)
+	requireError(t, err, nil)
+	// A write that hangs keeps the next term from opening its session.
+	requireError(t, a.ApplyWrite(session, func() error {
+		a.startRunning()
+		_, err := b.config.Client.WaitForHolder(t.Context(), b.config.Volume, 0)
+		requireError(t, err, nil)
+		b.startRunning()
+		b.waitForTerm()
+		return nil
+	}), nil)
+}
+
+func TestHungResynchronizationYieldsToOtherCopy(t *testing.T) {
+	_, a, b := createCopies(t)
+	repaired := make(chan struct{})
+	defer close(repaired)
+	a.config.Resynchronize = func(context.Context, Session) error {
+		return a.ReadLocal(func() error {
+			<-repaired
+			return nil
+		})
+	}
+	a.startRunning()
+	lease := a.waitForTerm().Lease()
+	b.startRunning()
+	b.waitForTerm()
+	testenv.WaitUntil(t, testTimeout, "the first lease is released", func() bool { return errors.Is(lease.Err(), volease.ErrReleased) })
+}
