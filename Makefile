@@ -8,12 +8,12 @@ NESTED_MODULES = $(patsubst %/go.mod,%,$(wildcard */go.mod))
 # the CPU-bound packages, and then the others, one per 8 CPUs.
 CPU_BOUND_PACKAGES = $(addprefix ./internal/,acceptor bench/checker bench/history/... bench/htmlreport bench/sim/... channel mutation \
 	paxoslease placement proposer reconfig volumeimport wire) $(addprefix ./test/,architecture lookup protocol)
-REAL_TIME_PACKAGES = $(filter-out $(shell go list $(CPU_BOUND_PACKAGES)),$(shell go list ./...))
+REAL_TIME_PACKAGES = $(filter-out $(shell go list -e $(CPU_BOUND_PACKAGES)),$(shell go list -e ./...))
 REAL_TIME_JOB_COUNT = $(shell echo $$((($$(nproc) + 7) / 8)))
 # The packages that the build tag "long" changes, directly or through internal/mutation.
-LONG_PACKAGES = $(shell go list -tags long $(sort $(dir $(shell \
+LONG_PACKAGES = $(shell go list -e -tags long $(sort $(dir $(shell \
 	grep -rlE --include='*.go' $(addprefix --exclude-dir=,$(NESTED_MODULES)) '^//go:build .*long|internal/mutation"' .))))
-LONG_CPU_BOUND_PACKAGES = $(filter $(shell go list $(CPU_BOUND_PACKAGES)),$(LONG_PACKAGES))
+LONG_CPU_BOUND_PACKAGES = $(filter $(shell go list -e $(CPU_BOUND_PACKAGES)),$(LONG_PACKAGES))
 LONG_FLAGS = -tags long -timeout 60m $(TEST_FLAGS)
 RACE_FLAGS = -race -short $(TEST_FLAGS)
 # The programs that tests start. testenv.BuildBinary finds them up to date.

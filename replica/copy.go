@@ -72,6 +72,9 @@ func (c *Copy) loadDirectory() error {
 	if err != nil {
 		return fmt.Errorf("replica: lock %s, which another process may be using: %w", c.config.Directory, err)
 	}
+	if err := c.checkVolume(); err != nil {
+		return err
+	}
 	c.fence, err = OpenFence(filepath.Join(c.config.Directory, "fence.json"))
 	if err != nil {
 		return err
@@ -79,6 +82,19 @@ func (c *Copy) loadDirectory() error {
 	c.state.path = filepath.Join(c.config.Directory, "generation.json")
 	c.state.current, err = loadValue[state](c.state.path)
 	return err
+}
+
+// checkVolume binds a new directory to the volume, and refuses that of another.
+func (c *Copy) checkVolume() error {
+	path, expected := filepath.Join(c.config.Directory, "volume.json"), c.config.Volume.String()
+	switch stored, err := loadValue[string](path); {
+	case err != nil || stored == expected:
+		return err
+	case stored == "":
+		return storeValue(path, expected)
+	default:
+		return fmt.Errorf("replica: %s is a copy of %s, not of %s", c.config.Directory, stored, expected)
+	}
 }
 
 // Close unlocks the directory. No call may be in progress.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -77,4 +78,17 @@ func TestHungResynchronizationYieldsToOtherCopy(t *testing.T) {
 	b.startRunning()
 	b.waitForTerm()
 	testenv.WaitUntil(t, testTimeout, "the first lease is released", func() bool { return errors.Is(lease.Err(), volease.ErrReleased) })
+}
+
+func TestDirectoryOfAnotherVolumeIsRefused(t *testing.T) {
+	cluster, a, _ := createCopies(t)
+	config := a.config
+	config.Directory = t.TempDir()
+	first, err := Open(config)
+	requireError(t, err, nil)
+	requireError(t, first.Close(), nil)
+	config.Volume = cluster.GenerateVolumeID("other")
+	if _, err := Open(config); err == nil || !strings.Contains(err.Error(), a.config.Volume.String()) {
+		t.Errorf("Open returned %v, expected an error that names the directory's volume", err)
+	}
 }

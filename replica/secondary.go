@@ -10,7 +10,8 @@ import (
 // ErrNoGeneration means that a copy is empty or restored, and has not been resynchronized.
 var ErrNoGeneration = errors.New("replica: the copy has no generation")
 
-// Peer carries calls to the methods of the same names of the other Copy. It must not cache their results.
+// Peer carries calls to the methods of the same names of the other Copy. It must not cache their results, and
+// every call, also for data, must name the volume, so that the receiver can refuse those of another.
 type Peer interface {
 	GetGeneration(ctx context.Context) (volease.Generation, error)
 	OpenSession(ctx context.Context, token uint64) (Session, error)

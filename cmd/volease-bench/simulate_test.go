@@ -70,7 +70,8 @@ func TestRandomJudgesTheSeedRange(t *testing.T) {
 
 func TestRunThatProvesNothingIsNotJudged(t *testing.T) {
 	for expected, text := range map[string]string{
-		"no server held any lease": "start: cold\n",
+		"no server held any lease":                               "start: cold\n",
+		`the set "second side" of the partition at 1 s is empty`: "events: [{at: 1, do: partition, sides: each_zone}]\n",
 		`the set "target" of the power_off at 1 s is empty`: "host_sets: {target: {in: a/p0/r0, except: a/p0/r0}}\n" +
 			"events: [{at: 1, do: power_off, hosts: target}]\n",
 		`the set "none" of the handover at 1 s is empty`: "volume_sets: {none: {held_in: a/p0/r0, held_outside: a/p0/r0}}\n" +

@@ -143,7 +143,7 @@ func (c *connector) repeatInOrder(ctx context.Context, attempt func(*route) erro
 }
 
 func (c *connector) callPrimary(primary *route, method string, argument message) (message, error) {
-	argument.Token = primary.Token
+	argument.Volume, argument.Token = c.volume.String(), primary.Token
 	return callMethod(primary.ctx, &c.transport, primary.ServiceAddress, method, argument)
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"unsafe"
 
@@ -80,5 +81,19 @@ func TestFailedWriteLeavesNothingInThePageCache(t *testing.T) {
 	}
 	if !isCached() || s.writeData([]byte{1}, -1) == nil || isCached() {
 		t.Error("expected a cached page, then a failed write, and then no cached page")
+	}
+}
+
+func TestCopyRefusesCallsForAnotherVolume(t *testing.T) {
+	v := createTestVolume(t)
+	v.startCopy(0)
+	peer := &peerClient{volume: v.volume, address: v.addresses[0], timeout: testTimeout, transport: &http.Transport{DisableKeepAlives: true}}
+	testenv.WaitUntil(t, testTimeout, "the copy answers", func() bool {
+		_, err := peer.GetGeneration(t.Context())
+		return err == nil
+	})
+	peer.volume = v.cluster.GenerateVolumeID("other")
+	if _, err := peer.OpenSession(t.Context(), 1<<52); err == nil || !strings.Contains(err.Error(), v.volume.String()) {
+		t.Errorf("OpenSession for another volume returned %v, expected an error that names the copy's volume", err)
 	}
 }

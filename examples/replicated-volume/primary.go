@@ -15,7 +15,7 @@ const extentSize = 256 << 10
 
 // addPrimaryMethods adds the methods that the connector calls.
 func (s *server) addPrimaryMethods(mux *http.ServeMux) {
-	addMethod(mux, "attach", func(_ context.Context, argument message, result *message) error {
+	s.addMethod(mux, "attach", func(_ context.Context, argument message, result *message) error {
 		term, volumeSize, err := s.checkRequest(argument.Token, 0, 0)
 		if err != nil {
 			return err
@@ -24,7 +24,7 @@ func (s *server) addPrimaryMethods(mux *http.ServeMux) {
 		result.Session, err = term.OpenSession()
 		return err
 	})
-	addMethod(mux, "read", func(ctx context.Context, argument message, result *message) error {
+	s.addMethod(mux, "read", func(ctx context.Context, argument message, result *message) error {
 		term, volumeSize, err := s.checkRequest(argument.Token, argument.Offset, argument.Size)
 		if err != nil {
 			return err
@@ -33,7 +33,7 @@ func (s *server) addPrimaryMethods(mux *http.ServeMux) {
 		result.Data = make([]byte, argument.Size)
 		return term.Read(ctx, func() error { return s.readData(result.Data, argument.Offset) })
 	})
-	addMethod(mux, "write", func(ctx context.Context, argument message, _ *message) error {
+	s.addMethod(mux, "write", func(ctx context.Context, argument message, _ *message) error {
 		term, _, err := s.checkRequest(argument.Token, argument.Offset, int64(len(argument.Data)))
 		if err != nil {
 			return err

@@ -26,6 +26,8 @@ var errInvalidRequest = errors.New("invalid request")
 
 // message is the argument and the result of every method. Each uses a few of the fields.
 type message struct {
+	// Volume keeps a wrong or reused address from reaching the copy of another volume.
+	Volume string
 	// Token names the term for which the connector means a request.
 	Token        uint64
 	Session      replica.Session
@@ -62,11 +64,15 @@ func callMethod(ctx context.Context, transport *http.Transport, address, method 
 	return result, err
 }
 
-func addMethod(mux *http.ServeMux, method string, handle func(ctx context.Context, argument message, result *message) error) {
+func (s *server) addMethod(mux *http.ServeMux, method string, handle func(ctx context.Context, argument message, result *message) error) {
 	mux.HandleFunc("POST /"+method, func(writer http.ResponseWriter, request *http.Request) {
 		var argument, result message
 		if err := gob.NewDecoder(http.MaxBytesReader(writer, request.Body, maxMessageSize)).Decode(&argument); err != nil {
 			writeError(writer, err)
+			return
+		}
+		if volume := s.peer.volume.String(); argument.Volume != volume {
+			writeError(writer, fmt.Errorf("this is a copy of %s, not of %s", volume, argument.Volume))
 			return
 		}
 		if err := handle(request.Context(), argument, &result); err != nil {

@@ -13,24 +13,24 @@ import (
 
 // addSecondaryMethods adds the methods that the other copy calls.
 func (s *server) addSecondaryMethods(mux *http.ServeMux) {
-	addMethod(mux, "get-generation", func(ctx context.Context, _ message, result *message) (err error) {
+	s.addMethod(mux, "get-generation", func(ctx context.Context, _ message, result *message) (err error) {
 		result.Generation, err = s.local.GetGeneration(ctx)
 		return err
 	})
-	addMethod(mux, "open-session", func(ctx context.Context, argument message, result *message) (err error) {
+	s.addMethod(mux, "open-session", func(ctx context.Context, argument message, result *message) (err error) {
 		result.Session, err = s.local.OpenSession(ctx, argument.Token)
 		return err
 	})
-	addMethod(mux, "adopt-generation", func(ctx context.Context, argument message, _ *message) error {
+	s.addMethod(mux, "adopt-generation", func(ctx context.Context, argument message, _ *message) error {
 		return s.local.AdoptGeneration(ctx, argument.Session, argument.Generation)
 	})
-	addMethod(mux, "mirror-write", func(_ context.Context, argument message, _ *message) error {
+	s.addMethod(mux, "mirror-write", func(_ context.Context, argument message, _ *message) error {
 		return s.local.ApplyWrite(argument.Session, func() error { return s.writeData(argument.Data, argument.Offset) })
 	})
-	addMethod(mux, "set-size", func(_ context.Context, argument message, _ *message) error {
+	s.addMethod(mux, "set-size", func(_ context.Context, argument message, _ *message) error {
 		return s.local.ApplyWrite(argument.Session, func() error { return s.setSize(argument.Size) })
 	})
-	addMethod(mux, "get-checksum", func(_ context.Context, argument message, result *message) error {
+	s.addMethod(mux, "get-checksum", func(_ context.Context, argument message, result *message) error {
 		hash := sha256.New()
 		_, err := io.Copy(hash, io.NewSectionReader(s.data, argument.Offset, argument.Size))
 		result.Data = hash.Sum(nil)
@@ -40,6 +40,7 @@ func (s *server) addSecondaryMethods(mux *http.ServeMux) {
 
 // peerClient calls those methods. It implements replica.Peer.
 type peerClient struct {
+	volume    volease.VolumeID
 	address   string
 	timeout   time.Duration
 	transport *http.Transport
@@ -48,6 +49,7 @@ type peerClient struct {
 func (p *peerClient) call(ctx context.Context, method string, argument message) (message, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
+	argument.Volume = p.volume.String()
 	return callMethod(ctx, p.transport, p.address, method, argument)
 }
 

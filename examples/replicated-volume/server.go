@@ -47,6 +47,7 @@ func (s *server) openAndRun(ctx context.Context, shared *options, directory stri
 		config.Listen = anyPort.String()
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(anyPort)
 	}
+	s.peer.volume = shared.volume
 	s.peer.transport = &http.Transport{DialContext: dialer.DialContext}
 	client, err := shared.openClient(config)
 	if err != nil {

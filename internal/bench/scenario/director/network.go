@@ -42,6 +42,7 @@ func (d *Director) addRule(rule netfault.Rule, fault history.Fault, duration tim
 func (d *Director) runPartition(event occurrence) {
 	sides := d.listPartitionSides(event.Sides)
 	if len(sides) < 2 {
+		d.recordEmptySet("second side", string(event.Do))
 		return
 	}
 	// The hosts outside the largest side are the ones that the fault affects.
