@@ -5,4 +5,11 @@
 - **Cause:** The base round trip of the new members was unknown (bug 128). Each step of the change also sent every term to every member again, within the time that the term had left.
 - **Fix:** Terms stay attached at the members that remain. Their support starts from nothing, and attempts are still accepted anew. Replacing five members takes 5 entries per term instead of 15, and the last step none.
 - **Tests:** `TestChangeOfCellSendsTermsOnlyToNewMembers`, `TestTermThatNewMembersLackIsNotRenewed`.
-- **Cost:** None. A bound remains, because a new member must get each term: about 17 bytes, within the lease duration less one interval.
+- **Cost:** None.
+
+## Still open: very large holders
+
+Each new member must get every term within the time that it has left, 7 s by default. With all five members replaced, 10,000 terms at
+45 ms each way and 40,000 at 10 ms now lose none. Of 80,000 at 2 ms, 20,261 expired in one run on four busy cores, instead of 61,141.
+By arithmetic, 1 Mbit/s carries about 10,000 terms of 17 bytes to five members in that time. Removing the bound needs a step in which the
+new members get the terms before their votes count. `TestChangeOfCellKeepsManyLeasesOnNarrowLink` marks it.

@@ -133,3 +133,24 @@ func TestChangeOfCellDoesNotRenewHungTerm(t *testing.T) {
 		}
 	})
 }
+
+// The new members need more datagrams than the link carries in a lease duration.
+func TestChangeOfCellKeepsManyLeasesOnNarrowLink(t *testing.T) {
+	t.Parallel()
+	c := newCellOfFive(t)
+	members := c.Map.Cells[0].Members
+	c.changeMembers(members[:3], members[2:])
+	c.changeMembers(members[:3], nil)
+	claims := acquireVolumes(c.a, 0, 80_000)
+	c.RunFor(2 * leaseDuration)
+	c.limitBandwidth(c.a)
+	c.RunFor(leaseDuration)
+	c.requireHeld(claims...)
+	c.changeMembers(members[:3], members[2:])
+	c.RunFor(leaseDuration)
+	var err error
+	if count := c.a.GetStatus().Counters.Expirations; count > 0 {
+		err = fmt.Errorf("%d of %d terms expired", count, len(claims))
+	}
+	testenv.ExpectFailure(t, 137, err)
+}
