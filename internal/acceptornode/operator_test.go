@@ -128,7 +128,7 @@ func TestContinuousPushRefusesRestoredStore(t *testing.T) {
 	unmarked.Store = mapstore.NewFile(filepath.Join(t.TempDir(), "map.store"))
 	requireNoError(t, unmarked.Store.Swap(t.Context(), nil, placement.SignMap(c.first, c.operator.SigningKey)))
 	c.wipeAllNodes()
-	for _, procedures := range []operator.Operator{c.copyStore(), unmarked} {
+	for _, procedures := range []operator.Operator{c.copyStore(), unmarked, c.operator} {
 		ctx, cancel := context.WithCancel(t.Context())
 		var passErr error
 		procedures.PushContinuously(ctx, func(_ reconfig.Result, err error) {
@@ -139,6 +139,24 @@ func TestContinuousPushRefusesRestoredStore(t *testing.T) {
 		requireErrorIs(t, passErr, operator.ErrUnverifiedStore)
 		requireState(t, c.nodes[0], control.StateNoMap)
 	}
+}
+
+func TestSigningKeyIsNotReplacedDuringChange(t *testing.T) {
+	c := startActiveCluster(t)
+	c.stopNodes(3, 4)
+	requireErrorIs(t, c.retireLastTwo(c.operator), context.Canceled)
+	_, err := c.operator.ReplaceSigningKey(t.Context(), c.configs[0].PublicKey)
+	if version := c.nodes[0].GetMap().Version; err == nil || version != 1 {
+		t.Fatalf("ReplaceSigningKey returned %v, and version %d is in force; expected an error and version 1", err, version)
+	}
+}
+
+func TestNodeWithoutMapOrSeedsFollowsAnnouncement(t *testing.T) {
+	c := startActiveCluster(t)
+	c.configs[0].Seeds, c.configs[0].StateDirectory = nil, t.TempDir()
+	node := c.restartNode(0)
+	c.nodes[1].compareVersions(c.first.Acceptors[0])
+	waitForCatchUp(t, node, 1)
 }
 
 // The store goes back without a trace, as with a disk image, and every node that knew version 2 is wiped.

@@ -64,8 +64,12 @@ func (n *Node) runMapRefresh() {
 		if addressCount = maxFetchAddresses; errors.Is(err, control.ErrNoNewerMap) {
 			addressCount = 1
 		}
-		if !n.sleep(bootstrapInterval/2 + rand.N(bootstrapInterval)) {
+		select {
+		case <-n.ctx.Done():
 			return
+		case <-n.hintWake:
+			n.followPendingHint()
+		case <-time.After(bootstrapInterval/2 + rand.N(bootstrapInterval)):
 		}
 	}
 	for {
@@ -73,9 +77,7 @@ func (n *Node) runMapRefresh() {
 		case <-n.ctx.Done():
 			return
 		case <-n.hintWake:
-			if hint := n.pendingHint.Swap(nil); hint != nil {
-				n.followHint(*hint)
-			}
+			n.followPendingHint()
 		case <-time.After(refreshInterval/2 + rand.N(refreshInterval)):
 			_ = n.fetchMap(n.listFetchAddresses(netip.AddrPort{}, 1)) // usually there is no newer map
 			n.retryStoreMap()
@@ -83,8 +85,9 @@ func (n *Node) runMapRefresh() {
 	}
 }
 
-func (n *Node) followHint(hint mapHint) {
-	for attempt := 0; attempt < hintAttemptCount && hint.version > getVersion(n.GetMap()); attempt++ {
+func (n *Node) followPendingHint() {
+	hint := n.pendingHint.Swap(nil)
+	for attempt := 0; hint != nil && attempt < hintAttemptCount && hint.version > getVersion(n.GetMap()); attempt++ {
 		if n.fetchMap(n.listFetchAddresses(hint.address, maxFetchAddresses)) != nil && !n.sleep(hintRetryInterval) {
 			return
 		}

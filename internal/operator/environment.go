@@ -27,6 +27,10 @@ type environment struct {
 	hasCommitted bool
 	// isUnattended is set if no operator has asked for this push.
 	isUnattended bool
+	// hasSeenStoredMap is set once an acceptor has answered with a stored map.
+	hasSeenStoredMap bool
+	// skipsNextProbe is set while a UDP timeout would delay the abort for stranded servers.
+	skipsNextProbe bool
 	// off is reconfig.Request.Off, if it is to be checked before each commit.
 	off []placement.MemberID
 	// storedVersions has the stored version in each acceptor's last answer.
@@ -113,14 +117,15 @@ func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placem
 		e.client.Keyring = keyring.Reload(e.KeyringFile, e.client.Keyring)
 	}
 	getStatus := e.client.GetStatus
-	if e.probesUDP {
+	isProbing := e.probesUDP && !e.skipsNextProbe
+	if e.skipsNextProbe = false; isProbing {
 		getStatus = e.client.ProbeStatus
 	}
 	results := control.CallEach(acceptors, func(acceptor placement.Acceptor) (control.Status, error) { return getStatus(e.ctx, acceptor) })
 	if err := context.Cause(e.ctx); err != nil {
 		return nil, err
 	}
-	e.hasUDPPath = e.hasUDPPath || slices.ContainsFunc(results, func(result control.Result[control.Status]) bool {
+	e.hasUDPPath = e.hasUDPPath || isProbing && slices.ContainsFunc(results, func(result control.Result[control.Status]) bool {
 		return result.Value.MapVersion > 0 && result.Value.State != control.StateUDPUnreachable
 	})
 	reports := make(map[placement.MemberID]reconfig.Report, len(acceptors))
@@ -128,6 +133,7 @@ func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placem
 		acceptor := acceptors[index]
 		report, err := e.convertStatus(result.Value)
 		e.storedVersions[acceptor.ID] = report.StoredVersion
+		e.hasSeenStoredMap = e.hasSeenStoredMap || report.StoredVersion > 0
 		if err = cmp.Or(result.Err, err); err != nil {
 			e.reportAcceptorError(acceptor, err)
 		}
@@ -167,6 +173,7 @@ func (e *environment) PushMap(_ *placement.Map, targets []reconfig.PushTarget) e
 	if err := e.checkStoreIsCurrent(false); err != nil {
 		return err
 	}
+	e.skipsNextProbe = len(reconfig.ListJointCells(e.head.Map)) > 0
 	results := e.pushHead(targets)
 	if err := context.Cause(e.ctx); err != nil {
 		return err

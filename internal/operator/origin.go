@@ -27,11 +27,12 @@ func (e *environment) checkStoreIsCurrent(isCommit bool) error {
 	if err := e.compareWithMapFile(); err != nil || isVerified || e.hasCommitted {
 		return err
 	}
-	origin, err := e.Store.GetOrigin(e.ctx)
-	if err != nil || origin == mapstore.OriginOriginal {
+	if err := e.compareWithSeeds(); err != nil || e.IsStoreCurrent {
 		return err
 	}
-	if err := e.compareWithSeeds(); err != nil || e.IsStoreCurrent {
+	origin, err := e.Store.GetOrigin(e.ctx)
+	// While the service was not running, the store may have been rebuilt on another host.
+	if err != nil || (origin == mapstore.OriginOriginal && (!e.isUnattended || e.hasSeenStoredMap)) {
 		return err
 	}
 	if origin == mapstore.OriginCopy {

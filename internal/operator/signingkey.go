@@ -34,6 +34,10 @@ func (e *environment) checkSigningKeyIsTrusted() error {
 	if _, err := placement.VerifyMap(placement.SignMap(head, e.SigningKey), e.client.PublicKey); err != nil {
 		return fmt.Errorf("%w; add %s to that setting on every node first", err, placement.DerivePublicKey(e.SigningKey))
 	}
+	// C2: the push below would not withhold a joint version.
+	if len(reconfig.ListJointCells(head)) > 0 {
+		return fmt.Errorf("version %d has an unfinished change; finish or abort it first", head.Version)
+	}
 	reports, _, err := reconfig.QueryChain(e, head, head.Acceptors)
 	if err != nil {
 		return err

@@ -42,22 +42,38 @@ func (e *environment) listStrandedServers(joint *placement.Map, acceptors []plac
 			}
 		}
 	}
+	e.skipsNextProbe = len(stranded) > 0
 	return slices.Sorted(maps.Keys(stranded))
 }
 
-// listHolders returns the servers that renew leases of the cell id with a majority of members.
+// listHolders returns the servers that renew leases of the cell id with a majority of members. If all leases
+// of the cell have expired, it returns their former holders that still send requests.
 func listHolders(censuses map[placement.MemberID]control.Census, id placement.CellID, members []placement.MemberID) []string {
 	var holders []string
 	memberCounts := map[string]int{}
 	for _, member := range members {
-		for server, census := range censuses[member] {
-			if !slices.ContainsFunc(census.Cells, func(counts control.CellCensus) bool { return counts.Cell == id && counts.Renewed > 0 }) {
-				continue
-			}
+		for _, server := range listHoldersAtMember(censuses[member], id) {
 			if memberCounts[server]++; memberCounts[server] == len(members)/2+1 {
 				holders = append(holders, server)
 			}
 		}
+	}
+	return holders
+}
+
+func listHoldersAtMember(census control.Census, id placement.CellID) []string {
+	var holders, formerHolders []string
+	for server, report := range census {
+		for _, counts := range report.Cells {
+			if counts.Cell == id && counts.Renewed > 0 {
+				holders = append(holders, server)
+			} else if counts.Cell == id && counts.Vacant > 0 && report.IsHeard {
+				formerHolders = append(formerHolders, server)
+			}
+		}
+	}
+	if len(holders) == 0 {
+		return formerHolders
 	}
 	return holders
 }
