@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -16,8 +17,12 @@ type mechanism int
 
 const (
 	mechanismNone mechanism = iota
+	// mechanismFilter adds each process group to the killPipe.
 	mechanismFilter
+	// mechanismTracer traces all descendants.
 	mechanismTracer
+	// mechanismFilterAndTracer also traces each thread that creates or joins one of the evasiveNamespaces.
+	mechanismFilterAndTracer
 )
 
 // containment holds the command and its descendants, and makes the exit of this process kill them.
@@ -25,27 +30,37 @@ const (
 type containment struct {
 	killer groupKiller
 	tracer tracer
+	// namespaceCalls delivers the calls for traceCaller.
+	namespaceCalls chan namespaceCall
 }
 
 func newContainment() *containment {
-	return &containment{killer: groupKiller{pipes: map[int]killPipe{}}, tracer: tracer{isSuspended: map[int]bool{}}}
+	return &containment{
+		killer:         groupKiller{readers: map[int]pipeReader{}},
+		tracer:         tracer{threads: map[int]threadState{}},
+		namespaceCalls: make(chan namespaceCall),
+	}
 }
 
 // startProcess starts a child with start.Role and contains it by start.Mechanism. The child proceeds
 // when it receives a further message. A pid other than 0 is valid even with an error.
 func (c *containment) startProcess(start startMessage, attributes *syscall.SysProcAttr) (child channel, pid int, err error) {
-	// A descendant can join the guard's own group.
-	if err = c.killer.addGroups(createKillPipe, os.Getpid()); err != nil {
+	if c.killer.pipe, err = createKillPipe(); err != nil {
 		return channel{}, 0, err
 	}
-	if start.Mechanism == mechanismFilter {
+	// A descendant can join the guard's own group.
+	if err = c.killer.addGroups(os.Getpid()); err != nil {
+		return channel{}, 0, err
+	}
+	if start.Mechanism == mechanismFilter || start.Mechanism == mechanismFilterAndTracer {
 		filter, err := installGroupFilter()
 		if err != nil {
 			return channel{}, 0, err
 		}
 		marker := exemptionMarker << 32
 		attributes.Pgid = int(marker)
-		go filter.answerCalls(&c.killer)
+		c.tracer.isSelective = start.Mechanism == mechanismFilterAndTracer
+		go filter.answerCalls(&c.killer, c.namespaceCalls)
 	}
 	child, pid, err = startChild(start.GuardArguments, &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: attributes})
 	if err != nil {
@@ -56,7 +71,7 @@ func (c *containment) startProcess(start startMessage, attributes *syscall.SysPr
 		return child, pid, fmt.Errorf("start process %d: %w", pid, err)
 	}
 	if attributes.Setpgid {
-		err = c.killer.addGroups(createRepeatingKillPipe, pid)
+		err = c.killer.addGroups(pid)
 	}
 	if start.Mechanism == mechanismTracer && err == nil {
 		err = c.tracer.attach(threadID)
@@ -64,11 +79,20 @@ func (c *containment) startProcess(start startMessage, attributes *syscall.SysPr
 	return child, pid, err
 }
 
+// traceCaller lets call proceed even after an error, because a refusal would break the command.
+func (c *containment) traceCaller(call namespaceCall) error {
+	defer close(call.done)
+	if !c.tracer.isSelective {
+		return errors.New("ptrace is disabled or unusable")
+	}
+	return ignoreExited(c.tracer.attach(call.threadID))
+}
+
 // reapProcesses resumes traced threads, calls onExit for each exit, and reports whether children or traced threads remain.
 func (c *containment) reapProcesses(onExit func(pid int, status unix.WaitStatus)) bool {
 	return reapChildren(func(pid int, status unix.WaitStatus) {
 		if status.Exited() || status.Signaled() {
-			delete(c.tracer.isSuspended, pid)
+			delete(c.tracer.threads, pid)
 			onExit(pid, status)
 		} else {
 			c.tracer.resumeThread(pid, status)
@@ -77,7 +101,7 @@ func (c *containment) reapProcesses(onExit func(pid int, status unix.WaitStatus)
 }
 
 func (c *containment) isProcessSuspended(pid int) bool {
-	return c.tracer.isSuspended[pid] || isSuspended(pid)
+	return c.tracer.threads[pid] == threadSuspended || isSuspended(pid)
 }
 
 // terminateProcesses sends one SIGTERM to each process. It does not wait for the walk of /proc, which

@@ -285,18 +285,6 @@ func TestBlockedExecutionIsStopped(t *testing.T) {
 	}
 }
 
-// The sockets are not armed here, so only the second signal can kill the group.
-func TestRepeatingKillPipeSignalsAfterItsDescriptorsClose(t *testing.T) {
-	t.Parallel()
-	process := testenv.StartProcess(t, exec.Command("sleep", "60"))
-	pipe, err := createRepeatingKillPipe(process.PID())
-	if err != nil {
-		t.Fatal(err)
-	}
-	pipe.close()
-	expectExitCode(t, process, -1)
-}
-
 // procfs stands for a file system whose close can block.
 func TestGuardKeepsNoRemoteFileOpen(t *testing.T) {
 	t.Parallel()

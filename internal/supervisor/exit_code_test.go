@@ -30,16 +30,7 @@ func waitForLeaseDuration(t *testing.T) {
 }
 
 func TestSlowGuardUsesLatestDeadline(t *testing.T) {
-	t.Parallel()
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer reader.Close()
-	command := buildWrapperCommand("renewed", "/bin/sh", "-c", "exit 7")
-	command.Stdin, command.Env = reader, append(os.Environ(), slowGuardVariable+"=1")
-	wrapper := testenv.StartProcess(t, command)
-	wrapper.WaitForOutput("guard is waiting", testTimeout)
+	wrapper, writer := startSlowGuard(t)
 	waitForLeaseDuration(t)
 	if err := writer.Close(); err != nil {
 		t.Fatal(err)

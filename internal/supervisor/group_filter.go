@@ -1,20 +1,17 @@
 package supervisor
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"runtime"
-	"strconv"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// groupFilter is the listener of a seccomp filter. The filter holds each descendant's call of
-// setsid or setpgid until the guard has answered, so no process group is unknown to the guard.
+// groupFilter is the listener of a seccomp filter. Until the guard has answered, the filter holds each call by
+// which a descendant could evade the killPipe: one that creates a process group or enters one of the evasiveNamespaces.
 type groupFilter struct {
 	descriptor int
 }
@@ -24,41 +21,56 @@ type groupFilter struct {
 // that answers until that child has called execve.
 const exemptionMarker uint64 = 0x766c6731
 
-// groupCalls are the numbers of setpgid and setsid in one system call ABI.
-type groupCalls struct {
-	architecture, setpgid, setsid uint32
+// callNumbers are the numbers of the filtered calls in one system call ABI.
+type callNumbers struct {
+	architecture, setpgid, setsid, clone, unshare, setns uint32
 }
 
-const x32Bit = 0x40000000
+const (
+	// clone3Number is the same in all ABIs.
+	clone3Number = 435
+	// x32Bit is the only difference between the numbers of the x32 ABI and of x86-64.
+	x32Bit = 0x40000000
+)
 
-// groupCallsByArchitecture has every ABI that a process on these little-endian kernels can use.
-var groupCallsByArchitecture = map[string][]groupCalls{
-	"amd64": {{unix.AUDIT_ARCH_X86_64, 109, 112}, {unix.AUDIT_ARCH_X86_64, x32Bit | 109, x32Bit | 112}, {unix.AUDIT_ARCH_I386, 57, 66}},
-	"arm64": {{unix.AUDIT_ARCH_AARCH64, 154, 157}, {unix.AUDIT_ARCH_ARM, 57, 66}},
+// callNumbersByArchitecture has every ABI that a process on these little-endian kernels can use.
+var callNumbersByArchitecture = map[string][]callNumbers{
+	"amd64": {{unix.AUDIT_ARCH_X86_64, 109, 112, 56, 272, 308}, {unix.AUDIT_ARCH_I386, 57, 66, 120, 310, 346}},
+	"arm64": {{unix.AUDIT_ARCH_AARCH64, 154, 157, 220, 97, 268}, {unix.AUDIT_ARCH_ARM, 57, 66, 120, 337, 375}},
 }
 
-func buildFilterProgram(abis []groupCalls) (program []unix.SockFilter) {
+func buildFilterProgram(abis []callNumbers) (program []unix.SockFilter) {
 	// Offsets in struct seccomp_data.
-	const numberOffset, architectureOffset, markerOffset = 0, 4, 28
-	const load, jumpIfEqual, returnValue = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, unix.BPF_RET | unix.BPF_K
+	const numberOffset, architectureOffset, firstArgumentOffset, secondArgumentOffset, markerOffset = 0, 4, 16, 24, 28
+	const load, jumpIfEqual, jumpIfSet = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_JMP | unix.BPF_JSET
+	notify := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_USER_NOTIF}
+	allow := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}
 	for _, abi := range abis {
-		program = append(program, []unix.SockFilter{ // A jump skips Jt or Jf instructions.
-			{Code: load, K: architectureOffset},
-			{Code: jumpIfEqual, K: abi.architecture, Jf: 6},
-			{Code: load, K: numberOffset},
-			{Code: jumpIfEqual, K: abi.setsid, Jt: 3},
-			{Code: jumpIfEqual, K: abi.setpgid, Jf: 3},
-			{Code: load, K: markerOffset},
-			{Code: jumpIfEqual, K: uint32(exemptionMarker), Jt: 1},
-			{Code: returnValue, K: unix.SECCOMP_RET_USER_NOTIF},
-		}...)
+		// addRule runs body for one call. A jump skips Jt or Jf instructions, and the end of body allows the call.
+		addRule := func(number uint32, body ...unix.SockFilter) {
+			program = slices.Concat(program, []unix.SockFilter{
+				{Code: load, K: architectureOffset},
+				{Code: jumpIfEqual, K: abi.architecture, Jf: uint8(len(body) + 4)},
+				{Code: load, K: numberOffset},
+				{Code: unix.BPF_ALU | unix.BPF_AND, K: ^uint32(x32Bit)},
+				{Code: jumpIfEqual, K: number, Jf: uint8(len(body) + 1)},
+			}, body, []unix.SockFilter{allow})
+		}
+		skipOtherNamespaces := unix.SockFilter{Code: jumpIfSet, K: evasiveNamespaces, Jf: 1}
+		addRule(abi.setsid, notify)
+		addRule(abi.setpgid, unix.SockFilter{Code: load, K: markerOffset}, unix.SockFilter{Code: jumpIfEqual, K: uint32(exemptionMarker), Jt: 1}, notify)
+		addRule(abi.clone, unix.SockFilter{Code: load, K: firstArgumentOffset}, skipOtherNamespaces, notify)
+		addRule(abi.unshare, unix.SockFilter{Code: load, K: firstArgumentOffset}, skipOtherNamespaces, notify)
+		// The type 0 accepts any namespace.
+		addRule(abi.setns, unix.SockFilter{Code: load, K: secondArgumentOffset}, unix.SockFilter{Code: jumpIfEqual, K: 0, Jt: 1}, skipOtherNamespaces, notify)
+		addRule(clone3Number, notify) // Its flags are in memory, which a filter cannot read.
 	}
-	return append(program, unix.SockFilter{Code: returnValue, K: unix.SECCOMP_RET_ALLOW})
+	return append(program, allow)
 }
 
 // installGroupFilter applies the filter to the calling thread and its later children.
 func installGroupFilter() (*groupFilter, error) {
-	abis := groupCallsByArchitecture[runtime.GOARCH]
+	abis := callNumbersByArchitecture[runtime.GOARCH]
 	if abis == nil {
 		return nil, fmt.Errorf("no seccomp filter for the architecture %s", runtime.GOARCH)
 	}
@@ -78,59 +90,4 @@ func installGroupFilter() (*groupFilter, error) {
 		return nil, os.NewSyscallError("seccomp", errno)
 	}
 	return &groupFilter{descriptor: int(descriptor)}, nil
-}
-
-// notification and notificationResponse are struct seccomp_notif and struct seccomp_notif_resp.
-type (
-	notification struct {
-		id       uint64
-		threadID uint32
-		_        [68]byte
-	}
-	notificationResponse struct {
-		id           uint64
-		_            int64
-		negatedErrno int32
-		flags        uint32
-	}
-)
-
-// answerCalls runs until the process exits. It ignores the arguments of a call, which may refer
-// to another PID namespace: only the caller or one of its children can become a group's leader.
-func (f *groupFilter) answerCalls(killer *groupKiller) {
-	for {
-		var call notification
-		if errno := f.sendControl(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)); errno == unix.EINTR || errno == unix.ENOENT {
-			continue // ENOENT means that a signal has interrupted the caller.
-		} else if errno != 0 {
-			panic(os.NewSyscallError("ioctl(SECCOMP_IOCTL_NOTIF_RECV)", errno))
-		}
-		response := notificationResponse{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
-		if addCallerGroups(killer, int(call.threadID)) != nil {
-			response = notificationResponse{id: call.id, negatedErrno: -int32(unix.EPERM)}
-		}
-		// Any other failure means that the caller was killed.
-		for errno := unix.EINTR; errno == unix.EINTR; {
-			errno = f.sendControl(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response))
-		}
-	}
-}
-
-func (f *groupFilter) sendControl(request uintptr, argument unsafe.Pointer) unix.Errno {
-	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(f.descriptor), request, uintptr(argument))
-	return errno
-}
-
-// addCallerGroups assumes a main thread if /proc hides the thread.
-func addCallerGroups(killer *groupKiller, threadID int) error {
-	value, statusError := readStatusField(threadID, "Tgid")
-	pid, err := strconv.Atoi(value)
-	if err != nil {
-		pid = threadID
-	}
-	children, err := listChildren(pid)
-	if err = cmp.Or(statusError, err); err != nil && !errors.Is(err, fs.ErrPermission) {
-		return err
-	}
-	return killer.addGroups(createRepeatingKillPipe, append(children, pid)...)
 }

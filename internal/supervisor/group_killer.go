@@ -10,32 +10,33 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// groupKiller holds a killPipe for each process group of the descendants. It is safe for
+// groupKiller holds a pipeReader for each process group of the descendants. It is safe for
 // concurrent use.
 type groupKiller struct {
-	mutex sync.Mutex
-	pipes map[int]killPipe
-	// order has the keys of pipes in the order of insertion.
+	mutex   sync.Mutex
+	pipe    *killPipe
+	readers map[int]pipeReader
+	// order has the keys of readers in the order of insertion.
 	order []int
 }
 
 // addGroups covers the groups that these processes lead or will create. An ID whose process and
 // group are both gone is ignored.
-func (k *groupKiller) addGroups(createPipe func(processGroup int) (killPipe, error), pids ...int) error {
+func (k *groupKiller) addGroups(pids ...int) error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.removeEndedGroups()
 	for _, pid := range pids {
-		pipe, exists := k.pipes[pid]
+		reader, exists := k.readers[pid]
 		if !exists {
 			var err error
-			if pipe, err = createPipe(pid); err != nil {
+			if reader, err = k.pipe.openReader(); err != nil {
 				return err
 			}
-			k.pipes[pid], k.order = pipe, append(k.order, pid)
+			k.readers[pid], k.order = reader, append(k.order, pid)
 		}
-		// An existing pipe may belong to an earlier process with this ID.
-		if err := pipe.arm(pid); err != nil && !errors.Is(err, unix.ESRCH) {
+		// An existing reader may belong to an earlier process with this ID.
+		if err := reader.arm(pid); err != nil && !errors.Is(err, unix.ESRCH) {
 			return err
 		}
 	}
@@ -49,7 +50,7 @@ func (k *groupKiller) signalGroups(signal syscall.Signal) map[int]bool {
 	defer k.mutex.Unlock()
 	groups, ownGroup := map[int]bool{}, os.Getpid()
 	for _, group := range k.order {
-		if group != ownGroup && k.pipes[group].hasGroup() && !errors.Is(unix.Kill(-group, signal), unix.ESRCH) {
+		if group != ownGroup && k.readers[group].hasGroup() && !errors.Is(unix.Kill(-group, signal), unix.ESRCH) {
 			groups[group] = true
 		}
 	}
@@ -59,6 +60,9 @@ func (k *groupKiller) signalGroups(signal syscall.Signal) map[int]bool {
 // hasMembers reports whether a process that has not exited may be in one of the groups. An orphan in
 // another PID namespace becomes a child of that namespace's init process, which may never reap it.
 func (k *groupKiller) hasMembers() bool {
+	k.mutex.Lock()
+	k.removeEndedGroups() // The exit of this process takes time quadratic in the number of readers.
+	k.mutex.Unlock()
 	groups := k.signalGroups(0)
 	if len(groups) == 0 {
 		return false
@@ -74,9 +78,8 @@ func (k *groupKiller) removeEndedGroups() {
 	k.order = slices.DeleteFunc(k.order, func(pid int) bool {
 		hasEnded := errors.Is(unix.Kill(pid, 0), unix.ESRCH) && errors.Is(unix.Kill(-pid, 0), unix.ESRCH)
 		if hasEnded {
-			// The pipe refers to the ended group itself, so a later group with its ID gets no signal.
-			k.pipes[pid].close()
-			delete(k.pipes, pid)
+			k.readers[pid].close()
+			delete(k.readers, pid)
 		}
 		return hasEnded
 	})

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"os/signal"
+	"sync"
 	"syscall"
 	"time"
 
@@ -86,6 +87,7 @@ func (g *guard) runCommand(start startMessage, updates <-chan updateMessage, log
 	if err := g.startCommand(start, logger); err != nil || g.isLeaseEnding {
 		return err
 	}
+	var namespaceWarning sync.Once
 	for {
 		hasChildren := g.containment.reapProcesses(g.recordExit)
 		if !hasChildren && !g.containment.killer.hasMembers() {
@@ -119,6 +121,12 @@ func (g *guard) runCommand(start startMessage, updates <-chan updateMessage, log
 			}
 			for _, pending := range g.pendingSignals {
 				g.forwardSignal(pending)
+			}
+		case call := <-g.containment.namespaceCalls:
+			if err := g.containment.traceCaller(call); err != nil {
+				namespaceWarning.Do(func() {
+					logger.Warn("cannot trace a descendant that enters a PID or user namespace: it may survive if the guard fails", "thread_id", call.threadID, "error", err)
+				})
 			}
 		case <-g.terminations.due:
 			g.forwardSignal(unix.SIGTERM)

@@ -22,14 +22,18 @@ func (c capabilities) hasCapability(capability int) bool { return c[0].Effective
 func (c capabilities) canSignalAllUsers() bool { return c.hasCapability(unix.CAP_KILL) }
 
 // canEvadeKillPipe reports whether a descendant could change to a user for whom the kernel discards the
-// signal of a killPipe. The kernel ignores CAP_KILL there, and exempts only the host's root, who owns /proc.
+// signal of a killPipe. The kernel ignores CAP_KILL there, and exempts only the host's root.
 func (c capabilities) canEvadeKillPipe() bool {
-	var procfs unix.Stat_t
-	isHostRoot := os.Geteuid() == 0 && unix.Stat("/proc", &procfs) == nil && procfs.Uid == 0
 	userMap, _ := os.ReadFile("/proc/self/uid_map") // A kernel without user namespaces has all users.
 	fields := strings.Fields(string(userMap))
 	hasOneUser := len(fields) == 3 && fields[2] == "1"
-	return !isHostRoot && !hasOneUser && c.canSignalAllUsers() && c.hasCapability(unix.CAP_SETUID)
+	return !isHostRoot() && !hasOneUser && c.canSignalAllUsers() && c.hasCapability(unix.CAP_SETUID)
+}
+
+// isHostRoot recognizes the host's root as the owner of /proc.
+func isHostRoot() bool {
+	var procfs unix.Stat_t
+	return os.Geteuid() == 0 && unix.Stat("/proc", &procfs) == nil && procfs.Uid == 0
 }
 
 func forbidNewPrivileges() error {

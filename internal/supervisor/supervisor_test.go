@@ -40,6 +40,8 @@ func TestMain(m *testing.M) {
 	case "wrapper":
 		installInheritedFilter()
 		os.Exit(runWrapper(os.Args[1], os.Args[2:]))
+	case launcherName:
+		runLauncher(os.Args[1], os.Args[2:])
 	default:
 		m.Run()
 	}

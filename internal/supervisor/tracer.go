@@ -1,27 +1,49 @@
 package supervisor
 
 import (
+	"errors"
+	"maps"
 	"os"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 )
 
-// tracer traces every thread of every descendant with PTRACE_O_EXITKILL, so the kernel kills them
+// tracer traces threads and their descendants with PTRACE_O_EXITKILL, so the kernel kills them
 // when the tracing thread exits, whatever their process group, user or PID namespace. All methods
 // must run on that thread.
 type tracer struct {
-	// isSuspended has an entry for each traced thread. It is true during a stop by a signal such as SIGSTOP.
-	isSuspended map[int]bool
+	// threads has an entry for each traced thread.
+	threads map[int]threadState
+	// isSelective is set under mechanismFilterAndTracer.
+	isSelective bool
 	isKilling   bool
 }
 
-// attach also traces all later descendants of the thread.
+type threadState int
+
+const (
+	threadRunning threadState = iota
+	// threadSuspended lasts for a stop by a signal such as SIGSTOP.
+	threadSuspended
+	// threadCrashed lasts while the thread repeats an instruction that has caused a fatal fault.
+	threadCrashed
+)
+
+const (
+	// processOptions trace all threads of one process, because any of them can call execve.
+	processOptions    = unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXEC
+	descendantOptions = processOptions | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK
+)
+
+// attach also traces all later descendants of the thread. It accepts a thread that it already traces.
 func (t *tracer) attach(threadID int) error {
-	const options = unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXEC
-	if errno := sendTraceRequest(unix.PTRACE_SEIZE, threadID, options); errno != 0 {
-		return os.NewSyscallError("ptrace(PTRACE_SEIZE)", errno)
+	if errno := sendTraceRequest(unix.PTRACE_SEIZE, threadID, descendantOptions); errno != 0 {
+		if tracerID, _ := readStatusField(threadID, "TracerPid"); tracerID != strconv.Itoa(unix.Gettid()) {
+			return os.NewSyscallError("ptrace(PTRACE_SEIZE)", errno)
+		}
 	}
-	t.isSuspended[threadID] = false
+	t.threads[threadID] = threadRunning
 	return nil
 }
 
@@ -32,26 +54,77 @@ func sendTraceRequest(request uintptr, threadID int, data uintptr) unix.Errno {
 
 // resumeThread lets a thread that has reported status do what it would do without a tracer.
 func (t *tracer) resumeThread(threadID int, status unix.WaitStatus) {
-	var request, signal uintptr = unix.PTRACE_CONT, 0
-	switch event := int(status >> 16); {
+	hasCrashed := t.threads[threadID] == threadCrashed
+	t.threads[threadID] = threadRunning
+	switch event, signal := int(status>>16), unix.Signal(status>>8&0xff); {
+	case t.isKilling:
+	case event == 0 && isDiscardedFault(threadID, signal):
+		t.resumeCrashedThread(threadID, signal, hasCrashed)
+	case hasCrashed:
+		_ = killProcess(threadID) // A process that cannot be signalled stays in its stop.
 	case event == 0:
-		signal = uintptr(status >> 8)
-	case event == unix.PTRACE_EVENT_STOP && unix.Signal(status>>8&0xff) != unix.SIGTRAP:
-		request = unix.PTRACE_LISTEN
+		continueThread(unix.PTRACE_CONT, threadID, signal)
+	case event == unix.PTRACE_EVENT_STOP && signal != unix.SIGTRAP:
+		t.threads[threadID] = threadSuspended
+		continueThread(unix.PTRACE_LISTEN, threadID, 0)
 	case event == unix.PTRACE_EVENT_EXEC:
-		// A thread that calls execve takes the ID of its process, and its own ID ends without a report.
-		if previousID, err := unix.PtraceGetEventMsg(threadID); err == nil {
-			delete(t.isSuspended, int(previousID))
-		}
-	}
-	t.isSuspended[threadID] = request == unix.PTRACE_LISTEN
-	if !t.isKilling {
-		_ = sendTraceRequest(request, threadID, signal) // The only error is ESRCH: the thread was killed.
+		t.resumeNewProgram(threadID)
+	default:
+		continueThread(unix.PTRACE_CONT, threadID, 0)
 	}
 }
 
+func continueThread(request uintptr, threadID int, signal unix.Signal) {
+	_ = sendTraceRequest(request, threadID, uintptr(signal)) // The only error is ESRCH: the thread was killed.
+}
+
+func (t *tracer) detach(threadID int) {
+	delete(t.threads, threadID)
+	continueThread(unix.PTRACE_DETACH, threadID, 0)
+}
+
+// resumeNewProgram stops tracing what the exit of this process kills anyway, so that debuggers can attach to it.
+func (t *tracer) resumeNewProgram(pid int) {
+	// A thread that calls execve takes the ID of its process, and its own ID ends without a report.
+	if previousID, err := unix.PtraceGetEventMsg(pid); err == nil && int(previousID) != pid {
+		delete(t.threads, int(previousID))
+	}
+	if t.isSelective && isKillPipeSufficient(pid) {
+		t.detach(pid)
+		return
+	}
+	if isNamespaceInit(pid) { // Its exit kills all its descendants.
+		_ = sendTraceRequest(unix.PTRACE_SETOPTIONS, pid, processOptions) // After a failure, they are traced.
+	}
+	continueThread(unix.PTRACE_CONT, pid, 0)
+}
+
+// resumeCrashedThread ends the process of a thread for which isDiscardedFault is true. If a single step
+// shows that the fault repeats, the thread is detached, and gets the usual exit status and core dump.
+func (t *tracer) resumeCrashedThread(threadID int, signal unix.Signal, isRepeated bool) {
+	switch {
+	case signal == unix.SIGTRAP || signal == unix.SIGSYS: // The thread is past the instruction.
+	case isRepeated:
+		t.detach(threadID)
+		return
+	case sendTraceRequest(unix.PTRACE_SINGLESTEP, threadID, 0) == 0:
+		t.threads[threadID] = threadCrashed
+		return
+	}
+	_ = killProcess(threadID) // A process that cannot be signalled stays in its stop.
+}
+
+// removeEndedThreads removes each main thread that an untraced thread's execve has ended without a report.
+func (t *tracer) removeEndedThreads() {
+	maps.DeleteFunc(t.threads, func(threadID int, _ threadState) bool {
+		const options = unix.WEXITED | unix.WNOHANG | unix.WNOWAIT | unix.WALL
+		return errors.Is(unix.Waitid(unix.P_PID, threadID, new(unix.Siginfo), options, nil), unix.ECHILD)
+	})
+}
+
 func (t *tracer) listProcesses() (pids []int) {
-	for threadID := range t.isSuspended {
+	t.removeEndedThreads()
+	for threadID := range t.threads {
 		if unix.Tgkill(threadID, threadID, 0) == nil {
 			pids = append(pids, threadID)
 		}
@@ -62,7 +135,8 @@ func (t *tracer) listProcesses() (pids []int) {
 // killThreads also keeps new threads from running. A later call kills them.
 func (t *tracer) killThreads() {
 	t.isKilling = true
-	for threadID := range t.isSuspended {
+	t.removeEndedThreads()
+	for threadID := range t.threads {
 		_ = unix.Kill(threadID, unix.SIGKILL) // killChildren reports a process that cannot be signalled.
 	}
 }

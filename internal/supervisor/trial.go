@@ -31,18 +31,26 @@ const (
 )
 
 // selectMechanism returns the first of start.Candidates whose trial succeeds, or mechanismNone and the trials' output.
+// It combines the filter with the tracer if that succeeds too.
 func selectMechanism(start startMessage) (selected mechanism, canRaisePriority bool, outputs string, err error) {
 	for _, start.Mechanism = range start.Candidates {
 		output, err := runTrial(start)
 		if err != nil {
 			return mechanismNone, false, "", fmt.Errorf("test the containment of the command: %w", err)
 		}
-		if strings.Contains(output, stepContained) && !strings.Contains(output, stepSurvived) {
-			return start.Mechanism, strings.Contains(output, stepPriorityRaised), "", nil
+		if !strings.Contains(output, stepContained) || strings.Contains(output, stepSurvived) {
+			outputs += output
+			continue
 		}
-		outputs += output
+		if selected == mechanismFilter {
+			return mechanismFilterAndTracer, canRaisePriority, "", nil
+		}
+		selected, canRaisePriority = start.Mechanism, strings.Contains(output, stepPriorityRaised)
+		if selected == mechanismTracer {
+			break
+		}
 	}
-	return mechanismNone, false, outputs, nil
+	return selected, canRaisePriority, outputs, nil
 }
 
 // runTrial returns the output of the trial's processes when they have exited. The caller must have no other children.

@@ -167,6 +167,7 @@ func (w *wrapper) superviseGuard(updates chan<- updateMessage, reported <-chan s
 	defer signal.Stop(childExits)
 	health := newHealthChecker(w.config)
 	defer health.killCheck()
+	startDeadline := time.Now().Add(2*trialTimeout + w.config.GetLeaseDuration())
 	// The first grant is short and is extended within a few round trips, so updates start early.
 	for interval := minUpdateInterval; ; interval = min(2*interval, maxUpdateInterval) {
 		reapChildren(health.recordExit) // As PID 1, this process also inherits orphans.
@@ -174,7 +175,14 @@ func (w *wrapper) superviseGuard(updates chan<- updateMessage, reported <-chan s
 		if next.Kill.GetTimeLeft(now) <= -w.plan.getMargin()/2 {
 			return false
 		}
-		if !w.shared.isCommandStarted.Load() {
+		if !w.shared.isCommandStarted.Load() { // The guard has no timers yet.
+			if time.Now().After(startDeadline) {
+				w.config.Logger.Error("the guard did not start the command before its timeout", "guard_pid", w.guardPID)
+				return false
+			}
+			if w.guard.isConnected() {
+				_ = unix.Kill(w.guardPID, unix.SIGCONT) // The timeout covers a failure.
+			}
 			health.restartTimeout()
 		}
 		select {
