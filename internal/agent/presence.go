@@ -81,7 +81,8 @@ func (t *table) recordClose(closed *connection) {
 // acquisition, so a suspended claim with the same ID replaces it.
 func (t *table) suspendClaim(c *claim) {
 	replacement := newClaim(c.id, c.acquisition, c.expiresAt)
-	replacement.isSuspended = true
+	// A delayed Transfer may name any version that the ID has had.
+	replacement.isSuspended, replacement.version = true, c.version
 	t.byID[c.id] = replacement
 	t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
 }

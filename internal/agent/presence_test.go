@@ -31,19 +31,23 @@ func (f *fixture) reconnect() {
 	f.connection = &connection{}
 }
 
+// cancelWait cancels a waiting KeepAlive, and lets reconnectTimeout pass.
+func (f *fixture) cancelWait(claims []*claim) {
+	f.recordCancellation(f.beginWait(claims))
+	f.advanceClock(reconnectTimeout)
+}
+
 // suspendStandby returns when the withdrawal has been requested, but has not finished.
 func (f *fixture) suspendStandby() []*claim {
 	claims := f.addStandby()
-	f.recordCancellation(f.beginWait(claims))
-	f.advanceClock(reconnectTimeout)
+	f.cancelWait(claims)
 	return claims
 }
 
 func TestEvidenceForSuspension(t *testing.T) {
 	answerWait := func(f *fixture, claims []*claim) { f.buildResponse(f.beginWait(claims), f.describeCaller()) }
 	suspendAndResume := func(f *fixture, claims []*claim) {
-		f.recordCancellation(f.beginWait(claims))
-		f.advanceClock(reconnectTimeout)
+		f.cancelWait(claims)
 		f.recordEnd(f.volume, reasonReleased)
 		f.sendKeepAlive(claims)
 	}

@@ -55,8 +55,33 @@ func newTransferableLease() (*transferableLease, []*claim) {
 	return l, claims
 }
 
+// newTransferableStandby returns a lease that has not been granted.
+func newTransferableStandby() (*transferableLease, []*claim) {
+	l := &transferableLease{fixture: newFixture(), onCheck: func() error { return nil }}
+	return l, l.addStandby()
+}
+
+// grantLease has no effect unless an acquisition is running.
+func (l *transferableLease) grantLease() {
+	if c := l.byVolume[l.volume]; c != nil && c.lease == nil {
+		l.renewLease()
+		l.recordGrant(l.volume, l)
+	}
+}
+
+// finishRelease completes a release or a cancellation that the table has started.
+func (l *transferableLease) finishRelease() {
+	if c := l.byVolume[l.volume]; c != nil && c.hasEnded() {
+		if replacement := l.byID[c.id]; replacement != nil && replacement.isSuspended {
+			l.isReleased = false // The next grant is another lease.
+		}
+		l.recordOutcomes([]outcome{{volume: l.volume, reason: reasonReleased}})
+	}
+}
+
 func (l *transferableLease) sendTransfer(claims []*claim, server string, versions ...uint64) *voleasev1.Lease {
 	request := &voleasev1.TransferRequest{LeaseIds: []uint64{claims[0].id}, Server: server, Versions: versions}
+	claims = l.findClaims(request.LeaseIds, l.describeCaller())
 	response, _ := l.transferClaims(context.Background(), claims, request, l.describeCaller()) // It fails only if the context ends.
 	return response.Leases[0]
 }
@@ -76,6 +101,20 @@ func TestTransferRequiresCurrentVersion(t *testing.T) {
 	}
 	expectState(t, l.sendKeepAlive(claims), stateHeld, noReason)
 	expectState(t, l.sendTransfer(claims, "standby", kept.Version), stateEnded, reasonReleased)
+}
+
+// A Transfer with delayedVersion is sent before the suspension, and arrives after the client has resumed.
+func TestSuspensionKeepsVersion(t *testing.T) {
+	l, claims := newTransferableStandby()
+	delayedVersion := l.sendTransfer(claims, "standby", 0).Version
+	l.cancelWait(claims)
+	l.finishRelease()
+	version := l.sendKeepAlive(claims).Version
+	l.grantLease()
+	expectState(t, l.sendTransfer(claims, "absent", version), stateHeld, reasonNoStandby)
+	if lease := l.sendTransfer(claims, "standby", delayedVersion); l.startCount != 2 || lease.Reason != voleasev1.Reason_REASON_OUTDATED_VERSION {
+		t.Errorf("lease = {%v} after %d acquisitions, expected REASON_OUTDATED_VERSION after 2", lease, l.startCount)
+	}
 }
 
 func TestLaterTransferWithoutVersionWaitsForStop(t *testing.T) {
@@ -128,9 +167,23 @@ func TestKeepAliveTimeoutExcludesTransfer(t *testing.T) {
 
 // The client follows docs/agent.md. Its requests, their standby checks and their responses are delayed in any order.
 func TestNoTransferReleasesLeaseInUse(t *testing.T) {
+	t.Run("holder", func(t *testing.T) { checkDelayedTransfers(t, newTransferableLease) })
+	t.Run("standby with suspensions", func(t *testing.T) { checkDelayedTransfers(t, newTransferableStandby) })
+}
+
+// updateVersion returns the highest version received. Only that of an ended lease may be below previous.
+func updateVersion(t *rapid.T, previous uint64, lease *voleasev1.Lease) uint64 {
+	if lease.State != stateEnded && lease.Version < previous {
+		t.Fatalf("version = %d, expected at least %d", lease.Version, previous)
+	}
+	return max(previous, lease.Version)
+}
+
+func checkDelayedTransfers(t *testing.T, createLease func() (*transferableLease, []*claim)) {
+	t.Helper()
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
-			l, claims := newTransferableLease()
+			l, claims := createLease()
 			var steps []func()
 			var sentCount int
 			var version uint64
@@ -153,13 +206,15 @@ func TestNoTransferReleasesLeaseInUse(t *testing.T) {
 				steps = slices.Delete(steps, index, index+1)
 				step()
 				synctest.Wait()
+				l.finishRelease()
+				synctest.Wait()
 			}
 			defer func() {
 				for len(steps) > 0 {
 					runStep(0)
 				}
 			}()
-			t.Repeat(map[string]func(*rapid.T){
+			actions := map[string]func(*rapid.T){
 				"send": func(t *rapid.T) {
 					deadline, sentCount = 0, sentCount+1
 					server := rapid.SampledFrom([]string{"absent", "absent", "standby"}).Draw(t, "server")
@@ -184,8 +239,13 @@ func TestNoTransferReleasesLeaseInUse(t *testing.T) {
 						}
 					}
 				},
-				"keep-alive": func(*rapid.T) { version = max(version, l.sendKeepAlive(claims).Version) },
-			})
+				"keep-alive": func(t *rapid.T) { version = updateVersion(t, version, l.sendKeepAlive(claims)) },
+			}
+			if claims[0].isStandby {
+				actions["grant"] = func(*rapid.T) { l.grantLease() }
+				actions["cancel a wait"] = func(*rapid.T) { l.cancelWait(claims); l.finishRelease(); synctest.Wait() }
+			}
+			t.Repeat(actions)
 		})
 	})
 }
