@@ -71,13 +71,10 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 			"!c.CanVote(cell) && !c.storedCells[cell]", "false && c.storedCells[cell]", "TestReimagedMember", revivedMajority),
 		makeMutant("C4 push reads the store last", "reconfig/push.go",
 			"loaded, err := environment.LoadMap()", "loaded, err := head, error(nil)", "TestPushReadsStore", revivedMajority),
-		{
-			Name: "C4 push names the incarnation", Package: "internal/control", Tests: "TestPushIsBound", ExpectedOutput: "this incarnation",
-			Edits: []mutation.Edit{
-				{File: "internal/control/auth.go", Old: "uint64(member), incarnation,", New: "uint64(member), 0,"},
-				{File: "internal/control/auth.go", Old: "uint64(member)^incarnation", New: "uint64(member)"},
-			},
-		},
+		withPackage("control", makeMutant("C4 push signature names the incarnation", "control/auth.go",
+			"uint64(member), incarnation,", "uint64(member), 0,", "TestPushSignatureNames", "this incarnation")),
+		withPackage("control", makeMutant("C4 push nonce names the incarnation", "control/auth.go",
+			"uint64(member)^incarnation", "uint64(member)", "TestPushNonceNames", "this incarnation")),
 
 		withPackage("acceptornode", makeMutant("C5 lock of the state directory", "acceptornode/statedir.go",
 			"unix.LOCK_EX|", "unix.LOCK_SH|", secondProcess, "a second process started")),
