@@ -142,6 +142,8 @@ func TestRemovingExitRuleFailsTrace(t *testing.T) {
 
 func TestReportedExitCountsAsExpiry(t *testing.T) {
 	runOnCells(t, func(c *cell) {
+		c.ExpiryRetention = time.Hour
+		c.RestartCell()
 		c.stopAndReportExit(c.a, c.holdSteadily())
 		reportCount := 0
 		for _, member := range c.Acceptors {
