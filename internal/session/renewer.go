@@ -167,6 +167,10 @@ func (r *Renewer) BeginTerm(now clock.Instant, b *Ballot, deadline *Deadline) {
 		g.round.isHastened = true
 	}
 	g.countTerm(b)
+	// A contested first grant is short only so that a failed attempt blocks nobody for long.
+	if g.isContested && !g.hasAttempt() && !r.table.IsLoaded(now) {
+		g.round.isHastened = true
+	}
 	r.observeTerm(g)
 }
 

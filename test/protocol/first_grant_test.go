@@ -1,0 +1,63 @@
+package protocol
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+const stallDuration = 2 * time.Second
+
+// checkStall pauses b, and returns an error if that ends its term.
+func (c *cell) checkStall(holder *testbed.Claim) error {
+	c.b.Host().Pause(false)
+	c.RunFor(stallDuration)
+	c.b.Host().Resume()
+	if c.RunFor(leaseDuration); !holder.IsHeld() {
+		return fmt.Errorf("a stall of %s ended the term with token %d", stallDuration, holder.Token())
+	}
+	return nil
+}
+
+// S7.
+func TestNewTermSurvivesStall(t *testing.T) {
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		c := newRankedCell(t)
+		c.requireHandover(c.holder, c.first)
+		c.RunFor(time.Millisecond)
+		if err := c.checkStall(c.first); err != nil {
+			t.Error("contested:", err)
+		}
+		alone := c.b.Hold(testbed.MakeVolume(1))
+		if err := c.checkStall(alone); err != nil {
+			t.Error("uncontested:", err)
+		}
+	})
+}
+
+func TestContestedTermSurvivesStallInItsFirstRoundTrip(t *testing.T) {
+	c := newRankedCell(t)
+	c.delayLinks(c.b, 5*time.Millisecond)
+	c.requireHandover(c.holder, c.first)
+	testenv.ExpectFailure(t, 59, c.checkStall(c.first))
+}
+
+// A rival has left an uncontested record on acceptor 2 and crashed. The contested term of a does not learn that before
+// its grant, and loses acceptor 0 shortly after it.
+func TestContestedTermSurvivesSplitVote(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		c.leaveRecordOnAcceptor2()
+		unreachable := c.Block(from(c.a), to(c.Acceptors[2]))
+		holder := c.a.Acquire(volume)
+		c.AddServer("third").Acquire(volume, withRank(1))
+		c.RunUntilTrue("a holds", time.Second, holder.IsHeld)
+		c.RunFor(time.Millisecond)
+		c.Acceptors[0].Stop()
+		unreachable.Remove()
+		c.RunFor(leaseDuration)
+		c.requireHeld(holder)
+	})
+}
