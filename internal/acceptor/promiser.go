@@ -76,6 +76,10 @@ func (p *promiser) endTerm(c *cursor, ballot paxoslease.Ballot, target wire.Node
 	v.lastTerm = ballot
 	v.target = target
 	v.yieldUntil = yieldUntil
+	v.releaser = ""
+	if owner := p.sessions.open[ballot.Owner]; owner != nil {
+		v.releaser = owner.name
+	}
 	mayEndAttempt := c.slot.state&stateOverhang != 0
 	for _, id := range p.waiters.list(c.slot) {
 		w := p.waiters.get(id)

@@ -32,9 +32,9 @@ type session struct {
 	// groups holds the instances that can be renewed.
 	groups map[paxoslease.GroupID]*group
 	// latestSentAt is the latest send time of a request. An earlier one may be a replay.
-	latestSentAt clock.Instant
-	latestPacket uint64
-	heardAt      clock.Instant
+	latestSentAt      clock.Instant
+	latestPacket      uint64
+	openedAt, heardAt clock.Instant
 	// backloggedAt is when the server last reported requests in its send queue.
 	backloggedAt clock.Instant
 	// unreportedRecords holds the records whose standbys have changed (S8).
@@ -85,7 +85,7 @@ func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, he
 		if t.all.Len() >= maxSessions {
 			return nil
 		}
-		s = t.begin(from, header)
+		s = t.begin(now, from, header)
 	}
 	s.latestPacket = max(s.latestPacket, header.Packet)
 	if header.SentAt <= s.latestSentAt {
@@ -120,9 +120,10 @@ func (s *session) setAddress(source, advertised netip.AddrPort) {
 	}
 }
 
-func (t *sessionTable) begin(from netip.AddrPort, header *wire.Header) *session {
+func (t *sessionTable) begin(now clock.Instant, from netip.AddrPort, header *wire.Header) *session {
 	t.lastID++
 	s := &session{id: t.lastID, owner: header.Sender, name: string(header.Name), serverID: header.ServerID, latestSentAt: -1, referenceCount: 1}
+	s.openedAt = now
 	s.index = t.all.Add(s)
 	s.timeout.Value = s
 	s.peer = t.channel.NewPeer(wire.Contact{Node: s.getNode(), ServerID: s.serverID})

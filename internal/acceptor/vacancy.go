@@ -22,6 +22,8 @@ type vacancy struct {
 	target wire.NodeID
 	// yieldUntil is 0 unless the holder released that term.
 	yieldUntil clock.Instant
+	// releaser is the name of the server that released that term, unless its exit did.
+	releaser string
 	// freeAt is 0 unless the record is free and has waiters. offeredAt is when the first promise left, or 0.
 	freeAt, offeredAt clock.Instant
 	first             waiterID
@@ -69,7 +71,7 @@ func (v *vacancy) computeOrder(now clock.Instant, id waiterID, w *waiter, s *ses
 		ordered.counter = paxoslease.MaxCounter - w.counter // The lower ballots give up (S5).
 	case w.kind == waiterDemoted:
 		ordered.tier = tierDemoted
-	case s.owner == v.lastTerm.Owner && now < v.yieldUntil:
+	case now < v.yieldUntil && v.isReleaser(s):
 		ordered.tier = tierYielding
 	case s.owner == v.lastTerm.Owner:
 		ordered.tier = tierLastHolder
@@ -80,6 +82,11 @@ func (v *vacancy) computeOrder(now clock.Instant, id waiterID, w *waiter, s *ses
 		ordered.rank = w.rank
 	}
 	return ordered
+}
+
+// isReleaser also recognizes a process that has replaced the last holder since its release.
+func (v *vacancy) isReleaser(s *session) bool {
+	return s.owner == v.lastTerm.Owner || (s.name == v.releaser && s.openedAt >= v.yieldUntil.Add(-timing.YieldDuration))
 }
 
 // computePromiseTime returns when the waiter with turn, counted from 0, gets its promise, if the first one has had
