@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,6 +104,9 @@ func (c *Client) open() error {
 	if c.loop, err = transport.Listen(transport.Config{Address: address, Clock: c.clock, Filter: c.config.Harness.Filter}); err != nil {
 		return err
 	}
+	if err := c.loop.CheckReceiveBuffers(transport.MinClientBufferSize); err != nil {
+		c.config.Logger.Warn("the kernel may drop the answers to renewals", "error", err)
+	}
 	c.setDelayTolerance(c.maps.getMap().Timing)
 	c.engine = clientengine.New(c.buildEngineConfig(), c.Now())
 	err = c.claimSoleWriterFile()
@@ -133,6 +137,10 @@ func (c *Client) buildEngineConfig() clientengine.Config {
 		KeepAliveTimeout:  c.config.KeepAliveTimeout,
 		OnNewerMap:        c.maps.followAnnouncement,
 		OnSilentCell:      c.maps.suggestRefresh,
+		OnSizeLimit: func(peer netip.AddrPort) {
+			c.config.Logger.Warn("the path drops full-size datagrams, so smaller ones are used; raise its MTU to 1280 or allow IP fragments",
+				"peer", peer, "payload_bytes", transport.MaxDatagramSize)
+		},
 	}
 	_, _ = rand.Read(config.Incarnation[:]) // crypto/rand.Read never returns an error.
 	config.Seed = binary.LittleEndian.Uint64(config.Incarnation[8:])

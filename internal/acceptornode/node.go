@@ -94,6 +94,9 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.directory.unlock())
 	}
+	if err := n.loop.CheckReceiveBuffers(transport.MinAcceptorBufferSize); err != nil {
+		n.logger.Warn("the kernel may drop bursts of renewals", "error", err)
+	}
 	n.id = placement.ComputeMemberID(config.Name, n.Address())
 	// C5: from here on, no earlier process with this identity can still vote.
 	n.voter = voter{node: n, startedAt: config.Platform.Clock.Now()}

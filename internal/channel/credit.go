@@ -99,6 +99,10 @@ func (l *creditLimiter) getMinPendingCount(now clock.Instant, peer *Peer, priori
 	if priority < PriorityLow && l.account.lateCount == 0 && now.Sub(latest.sentAt) > timing.SlotRoundTrip {
 		return 1
 	}
+	// A narrow link shows only once its queue has drained, so a burst to one peer starts with one slot and grows with the answers.
+	if len(peer.flights)*computeCost(l.channel.roundTrip.getBase()) >= (1+peer.timelyAnswerCount/2)*slotSize {
+		return math.MaxInt
+	}
 	return fullItemCount
 }
 
@@ -143,6 +147,10 @@ func (l *creditLimiter) observeAnswer(now clock.Instant, peer *Peer, received an
 	account.update(now)
 	account.unansweredCount = 0
 	peer.isLate = received.computeQueueDelay(max(l.channel.roundTrip.getBase(), timing.MinLookupBase)) > timing.MaxQueueDelay
+	peer.timelyAnswerCount++
+	if peer.isLate || peer.IsIdle() {
+		peer.timelyAnswerCount = 0
+	}
 	if peer.isLate {
 		account.lateCount = min(account.lateCount+2, maxLateCount)
 	} else {

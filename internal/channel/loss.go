@@ -13,6 +13,7 @@ import (
 func (c *Channel) ObserveReply(now clock.Instant, peer *Peer, header *wire.Header) {
 	received := answer{roundTrip: now.Sub(header.SentAt), priority: PriorityLow}
 	beginsPeriod := false
+	peer.pathSize.observeAck(wire.Ack{Packet: header.Packet})
 	for index, f := range peer.flights {
 		if f.packet == header.Packet && f.reply.add(header) {
 			received.priority = f.priority
@@ -41,6 +42,7 @@ func (c *Channel) ObserveAck(now clock.Instant, peer *Peer, ack wire.Ack) {
 	if ack.Packet == 0 {
 		return
 	}
+	peer.pathSize.observeAck(ack)
 	for index, f := range slices.Backward(peer.flights) {
 		if ack.Covers(f.packet) {
 			c.acknowledge(now, peer, index, ack.SentAt)
@@ -93,7 +95,11 @@ func (c *Channel) declareAllLost(peer *Peer) {
 }
 
 func (c *Channel) acknowledge(now clock.Instant, peer *Peer, index int, sentAt clock.Instant) {
-	if f := peer.flights[index]; f.repeatCount > 0 && peer.RoundTrip() > 0 {
+	f := peer.flights[index]
+	if f.isLarge {
+		peer.pathSize = pathSize{}
+	}
+	if f.repeatCount > 0 && peer.RoundTrip() > 0 {
 		c.limiter.observeRepeatOutcome(now, f, sentAt == f.sentAt)
 	}
 	c.removeFlight(peer, index)
@@ -124,6 +130,7 @@ func (c *Channel) observeAnswer(now clock.Instant, peer *Peer, received answer, 
 			c.declareLost(peer, 0)
 		}
 		c.ObserveAlive(peer)
+		peer.reviewPathSize()
 	}
 	c.scheduleTimer(peer)
 }
@@ -175,6 +182,9 @@ func (c *Channel) sendAcks(now clock.Instant) {
 // countTimeout counts the datagrams that were in flight together as one timeout.
 func (c *Channel) countTimeout(now clock.Instant, peer *Peer, f *flight) {
 	c.Counters.Timeouts++
+	if !f.isLarge {
+		peer.pathSize.largeLossCount = 0 // The size does not explain this loss.
+	}
 	c.limiter.observeTimeout(now, peer)
 	if f.sentAt >= peer.timedOutAt && f.sentAt > peer.answeredSentAt {
 		peer.timedOutAt = now
@@ -183,6 +193,9 @@ func (c *Channel) countTimeout(now clock.Instant, peer *Peer, f *flight) {
 }
 
 func (c *Channel) declareLost(peer *Peer, index int) {
+	if peer.flights[index].isLarge {
+		peer.pathSize.largeLossCount++
+	}
 	for _, lost := range peer.flights[index].items {
 		peer.pending[lost.lane].add(lost.handle)
 	}

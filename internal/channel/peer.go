@@ -29,6 +29,7 @@ type Peer struct {
 	isQueued   [queueCount]bool
 	lastPacket uint64
 	roundTrip  roundTripEstimator
+	pathSize   pathSize
 	// answeredSentAt is the latest send time that the peer has echoed.
 	answeredSentAt clock.Instant
 	// requestSentAt is the latest send time that ObserveSource has had, on the peer's clock.
@@ -39,6 +40,8 @@ type Peer struct {
 	isLate bool
 	// wasLate tells that the peer was already known to be late when that request left.
 	wasLate bool
+	// timelyAnswerCount counts the answers since the peer was last late or idle. Only the lookup layer uses it.
+	timelyAnswerCount int
 	// isProbeHastened is set from HastenProbe until the next datagram.
 	isProbeHastened bool
 
@@ -61,6 +64,8 @@ type flight struct {
 	repeatCount                 int
 	// wasIdle tells that the node had only heartbeats to send.
 	wasIdle bool
+	// isLarge tells that the datagram may exceed wire.SmallDatagramSize.
+	isLarge bool
 	reply   replyParts
 }
 

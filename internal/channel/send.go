@@ -80,6 +80,7 @@ func (c *Channel) transmit(now clock.Instant, peer *Peer, lane *Lane, maxSize in
 	if (peer.IsResponsive() || peer.isProbeHastened) && batch.Len() <= maxRepeatedSize {
 		f.repeatAt = now.Add(peer.roundTrip.computeExpected() + timing.RepeatInterval)
 	}
+	f.isLarge = !batch.Header.IsSizeLimited && batch.IsLarge()
 	peer.isProbeHastened = false
 	c.sentCount++
 	c.limiter.observeSent(now, peer, f)
@@ -90,6 +91,7 @@ func (c *Channel) transmit(now clock.Instant, peer *Peer, lane *Lane, maxSize in
 		batch.Header.HasBacklog = batch.Header.HasBacklog || c.HasBacklog(now)
 	}
 	c.finishBatch(peer, batch)
+	c.probePathSize(now, peer, f.class)
 	return true
 }
 
@@ -160,6 +162,7 @@ func getAlternateClass(class transport.Class) transport.Class {
 func (c *Channel) beginBatch(now clock.Instant, peer *Peer, class transport.Class, packet uint64) *wire.Batch {
 	header := wire.Header{Class: class, Layer: c.config.Layer, ReaderID: peer.ReaderID, Receiver: peer.Node, SentAt: now, Packet: packet}
 	header.ServerID = peer.ServerID
+	header.IsSizeLimited = peer.pathSize.isLimited
 	if peer.ackAt != 0 {
 		header.Ack = peer.received
 	}

@@ -39,6 +39,8 @@ type Config struct {
 	// OnSilentCell, if set, is called while no member of a cell in use answers. They may all have been
 	// replaced in a newer map. isInformed tells that other acceptors answer.
 	OnSilentCell func(isInformed bool)
+	// OnSizeLimit is wire.Endpoint.OnSizeLimit.
+	OnSizeLimit func(peer netip.AddrPort)
 	// OnDeadline, if set, is called with every deadline of a claim before the claim shows it.
 	OnDeadline func(claim *proposer.Claim, deadline clock.Instant)
 }
@@ -64,6 +66,7 @@ func New(config Config, now clock.Instant) *Engine {
 	identity := wire.Identity{Sender: config.Incarnation, Name: config.Name, AdvertisedAddress: config.AdvertisedAddress, ServiceAddress: config.ServiceAddress}
 	e := &Engine{endpoint: wire.NewEndpoint(identity, config.Keyring, config.Sender), mapVersion: config.Map.Version}
 	e.endpoint.SetDeniedServers(config.Map.DeniedServers)
+	e.endpoint.OnSizeLimit = config.OnSizeLimit
 	e.Owner = config.Incarnation
 	e.primaryKeyID = config.Keyring.PrimaryID
 	e.exits = exitReporter{endpoint: e.endpoint, location: config.Location, clusterMap: config.Map, onNewerMap: config.OnNewerMap}

@@ -6,9 +6,12 @@ import (
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
 
+// SmallDatagramSize is the UDP payload of an IPv4 packet of 576 bytes, which every path carries.
+const SmallDatagramSize = 548
+
 const (
 	// maxHeaderSize is the encoded size of a header whose every field is at its limit, apart from the name,
-	// the acknowledgement, the two addresses and the server ID.
+	// the acknowledgement, the two addresses and the server ID. The flags of N8 add one byte to a request.
 	maxHeaderSize  = 1 + 2 + 5 + 10 + 16 + 8 + 1 + 9 + 10 + 10 + 10 + 10 + 9 + 9 + 1
 	maxAckSize     = 10 + 10 + 9
 	maxAddressSize = 1 + 16 + 2
@@ -24,8 +27,8 @@ type Batch struct {
 	endpoint *Endpoint
 	address  netip.AddrPort
 	buffer   []byte
-	// capacity is the room for entries in one datagram.
-	capacity int
+	// overhead bounds the size of the header and the tag.
+	overhead int
 	// previous holds the values against which the next entry is encoded.
 	previous Entry
 	// isBounded is set if the batch is a single datagram.
@@ -36,26 +39,40 @@ func (b *Batch) reset() {
 	identity := &b.endpoint.identity
 	b.buffer = b.buffer[:headerRoom]
 	b.previous = Entry{}
-	b.capacity = transport.MaxDatagramSize - maxHeaderSize - len(identity.Name) - tagSize
+	b.overhead = maxHeaderSize + len(identity.Name) + tagSize
 	if b.Header.Ack.Packet != 0 {
-		b.capacity -= maxAckSize
+		b.overhead += maxAckSize
+	}
+	if b.Header.IsSizeLimited && !b.Header.IsReply {
+		b.overhead++
 	}
 	if b.Header.ServerID != 0 {
-		b.capacity -= serverIDSize
+		b.overhead += serverIDSize
 	}
 	if identity.AdvertisedAddress.IsValid() {
-		b.capacity -= maxAddressSize
+		b.overhead += maxAddressSize
 	}
 	if b.Header.carriesServiceAddress(identity) {
-		b.capacity -= 1 + len(identity.ServiceAddress)
+		b.overhead += 1 + len(identity.ServiceAddress)
 	}
 }
 
-// Append adds entry to the batch.
+// getCapacity returns the room for entries in one datagram.
+func (b *Batch) getCapacity() int {
+	if b.Header.IsSizeLimited {
+		return SmallDatagramSize - b.overhead
+	}
+	return transport.MaxDatagramSize - b.overhead
+}
+
+// IsLarge reports whether the datagram in progress may exceed SmallDatagramSize.
+func (b *Batch) IsLarge() bool { return b.overhead+b.Len() > SmallDatagramSize }
+
+// Append adds entry to the batch. An entry that exceeds a limited datagram gets a larger one of its own.
 func (b *Batch) Append(entry *Entry) {
 	size := b.Len()
 	b.buffer = entry.appendTo(b.buffer, &b.previous)
-	if b.Len() <= b.capacity || b.isBounded {
+	if b.Len() <= b.getCapacity() || b.isBounded || (size == 0 && b.overhead+b.Len() <= transport.MaxDatagramSize) {
 		return
 	}
 	if size == 0 {
@@ -74,7 +91,7 @@ func (b *Batch) Append(entry *Entry) {
 // must Truncate the batch to at most that.
 func (b *Batch) LimitToOneDatagram() int {
 	b.isBounded = true
-	return b.capacity
+	return b.getCapacity()
 }
 
 // Len returns the size of the entries of the datagram in progress, in bytes.
@@ -104,6 +121,9 @@ func (b *Batch) sendDatagram() {
 	header := b.Header.appendTo(b.buffer[:0], &endpoint.identity)
 	start := headerRoom - len(header)
 	copy(b.buffer[start:], header)
+	if b.Header.IsPadded {
+		b.buffer = append(b.buffer[:headerRoom], make([]byte, transport.MaxDatagramSize-len(header)-tagSize)...)
+	}
 	// The tag is nil only if the key was removed while the batch was open, or a ticket is missing.
 	if tag := endpoint.computeTag(b.Header.getKeyName(), b.buffer[start:]); tag != nil {
 		b.buffer = append(b.buffer, tag...)

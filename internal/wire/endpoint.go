@@ -33,7 +33,10 @@ type Workspace struct {
 
 // Endpoint opens received datagrams and builds outgoing ones for one node.
 type Endpoint struct {
-	Counters  Counters
+	Counters Counters
+	// OnSizeLimit, if set, is called once a path is known to drop large datagrams (N8). It must not block.
+	OnSizeLimit func(peer netip.AddrPort)
+
 	identity  Identity
 	keys      *keyring.Keyring
 	sender    transport.Sender
@@ -122,6 +125,8 @@ func (e *Endpoint) BeginReply(datagram transport.Datagram, request *Header) *Bat
 	header := Header{
 		Class: request.Class, Layer: request.Layer, IsReply: true, KeyID: request.KeyID, ReaderID: request.ReaderID,
 		ServerID: request.ServerID, Receiver: GetNodeID(request.Sender), SentAt: request.SentAt, Packet: request.Packet,
+		// The sender of a probe may have missed the earlier replies because of their size.
+		IsSizeLimited: request.IsSizeLimited || request.IsProbe, IsPadded: request.IsPadded,
 	}
 	return e.beginBatch(datagram.From, &header)
 }

@@ -38,6 +38,8 @@ const (
 	headerServerFlag
 	headerProbeFlag
 	headerServiceAddressFlag
+	headerSizeLimitedFlag
+	headerPaddedFlag
 )
 
 // NodeID names a datagram's receiver: an acceptor's member ID, or the first half of a
@@ -81,6 +83,10 @@ type Header struct {
 	HasBacklog bool
 	// IsProbe tells that the sender has not been hearing the receiver (N5).
 	IsProbe bool
+	// IsSizeLimited limits the datagram and those of its reply to SmallDatagramSize (N8).
+	IsSizeLimited bool
+	// IsPadded tells that the datagram has transport.MaxDatagramSize and no entries. So has its reply (N8).
+	IsPadded bool
 	// EndsSession asks the acceptor to replace Session by a new one.
 	EndsSession bool
 	// IsRecovering tells that the acceptor has restarted, and the holders may not have renewed their records there yet.
@@ -160,6 +166,8 @@ func (h *Header) appendTo(buffer []byte, identity *Identity) []byte {
 		encodeFlag(h.IsRecovering, headerRecoveringFlag) |
 		encodeFlag(h.carriesServiceAddress(identity), headerServiceAddressFlag) |
 		encodeFlag(h.IsProbe, headerProbeFlag) |
+		encodeFlag(h.IsSizeLimited && !h.IsReply, headerSizeLimitedFlag) |
+		encodeFlag(h.IsPadded, headerPaddedFlag) |
 		encodeFlag(h.ServerID != 0, headerServerFlag) |
 		encodeFlag(h.EndsSession, headerEndsSessionFlag) |
 		encodeFlag(identity.AdvertisedAddress.IsValid(), headerAddressFlag)
@@ -190,14 +198,16 @@ func (h *Header) decode(d *decoder) {
 	version := d.readByte()
 	flags := d.readVarint(math.MaxUint64)
 	*h = Header{
-		Class:        transport.Class(flags & headerClassMask),
-		IsReply:      flags&headerReplyFlag != 0,
-		FromAcceptor: flags&headerAcceptorFlag != 0,
-		HasBacklog:   flags&headerBacklogFlag != 0,
-		IsPartial:    flags&headerPartialFlag != 0,
-		IsRecovering: flags&headerRecoveringFlag != 0,
-		IsProbe:      flags&headerProbeFlag != 0,
-		EndsSession:  flags&headerEndsSessionFlag != 0,
+		Class:         transport.Class(flags & headerClassMask),
+		IsReply:       flags&headerReplyFlag != 0,
+		FromAcceptor:  flags&headerAcceptorFlag != 0,
+		HasBacklog:    flags&headerBacklogFlag != 0,
+		IsPartial:     flags&headerPartialFlag != 0,
+		IsRecovering:  flags&headerRecoveringFlag != 0,
+		IsProbe:       flags&headerProbeFlag != 0,
+		IsSizeLimited: flags&headerSizeLimitedFlag != 0,
+		IsPadded:      flags&headerPaddedFlag != 0,
+		EndsSession:   flags&headerEndsSessionFlag != 0,
 	}
 	if flags&headerLookupLayerFlag != 0 {
 		h.Layer = LayerLookup
@@ -229,6 +239,9 @@ func (h *Header) decode(d *decoder) {
 		h.ServiceAddress = d.readBytes(int(d.readByte()))
 	}
 	h.Name = d.readBytes(int(d.readByte()))
+	if h.IsPadded {
+		d.rest = nil
+	}
 	if version != FormatVersion || len(h.Name) > MaxNameLength {
 		d.fail()
 	}

@@ -1,0 +1,26 @@
+# Bug 57: bursts on narrow links cost leases
+
+- **Found by:** a review of the release `27295ca` on real processes (a model).
+- **How it showed:** A re-election of all leases, a pause of all servers or bulk work on links of a few Mbit/s broke P4, P5 and P7. The second engine
+  cured most of that. But with a majority of a cell on links of 1 Mbit/s, new watches still cost 18,408 leases (`narrow-lookups --seed 5015`).
+- **Cause:** A lookup client's credit grows with the answers of all its peers, and it learned that one is slow only from that one's first late answer.
+  By then 8 clients had sent an acceptor 254 kB of locates, whose replies are twice as large. Both of its 2 s queues were full, and the
+  probes of 320 servers (100 kB/s of the link's 125) kept them so.
+- **Fix:** A burst to one peer starts with one slot, and grows with that peer's own timely answers (N7).
+- **Tests:** `TestLookupsLeaveRoomForLeasesOfMajorityOnNarrowLinks`, `TestBulkAcquisitionOnNarrowLinkConverges`, and the scenarios `fleet-reelection*` and `pauses`.
+- **Cost:** By reasoning, a bulk lookup of 5,000 volumes at one peer takes about six more round trips. It was not measured on real processes.
+
+| Simulated | Before | After |
+| --- | --- | --- |
+| `narrow-lookups --seed 5015`: lost leases, late grants, late handovers | 18,408, 16,822, 11 | 0, 0, 2 |
+| The first test's scenario, seeds 1 to 10: failed runs, lost leases | 9, 7 | 0, 0 |
+
+A first slot of one datagram on every path made 20,000 calls a second miss their timeout at 50 ms. Slots now have the cost of N4.
+
+## Still open: work that a link cannot carry in time
+
+`TestBulkAcquisitionOnNarrowLinkConverges` marks it. A prepare and a propose take about 31 bytes at each of three members. For 20,000 volumes that is
+1.9 MB, or 7.4 s at 2 Mbit/s, so no schedule meets the 5 s of P4. The test's link counts the replies too, and the last grant takes 16 s. No lease is lost.
+In a drain an acceptor needs 31 bytes per handover, so 1 Mbit/s carries 4,000 in the second of P5, without any headers.
+
+The probes of many servers can still keep a queue full once other traffic has filled it. 320 servers that probe every 400 ms send 136 kB/s.
