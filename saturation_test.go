@@ -33,8 +33,12 @@ func TestLeaseIsWonAndKeptAmongCPUBoundGoroutines(t *testing.T) {
 		{leaseDuration: time.Second, processorCount: 2, goroutinesPerProcessor: 32},
 		{leaseDuration: time.Second, processorCount: 2, goroutinesPerProcessor: 64, idleDuration: 4 * time.Second},
 		{leaseDuration: 10 * time.Second, processorCount: 2, goroutinesPerProcessor: 64, isLoadedFirst: true},
+		{leaseDuration: time.Second, processorCount: 2, goroutinesPerProcessor: 64, isAllocating: true},
 	} {
 		name := fmt.Sprintf("%v_%dx%d_%t", testCase.leaseDuration, testCase.processorCount, testCase.goroutinesPerProcessor, testCase.isLoadedFirst)
+		if testCase.isAllocating {
+			name += "_allocating"
+		}
 		t.Run(name, func(t *testing.T) {
 			if os.Getenv(childConfigVariable) != "" {
 				testCase.holdLease(t)
@@ -43,12 +47,14 @@ func TestLeaseIsWonAndKeptAmongCPUBoundGoroutines(t *testing.T) {
 			if testing.Short() && testCase.leaseDuration > time.Second {
 				t.Skip("the acceptors' restart wait exceeds the lease duration")
 			}
-			t.Parallel()
+			if !testCase.isAllocating { // Its load would add to that of the others.
+				t.Parallel()
+			}
 			cluster := voleasetest.NewCluster(t, voleasetest.WithLeaseDuration(testCase.leaseDuration))
-			command := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+			command := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
 			command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", testCase.processorCount),
 				childConfigVariable+"="+cluster.ConfigFile(), childVolumeVariable+"="+cluster.GenerateVolumeID("vol-1").String())
-			testenv.RunCommand(t, 4*waitTimeout, command)
+			t.Log(testenv.RunCommand(t, 4*waitTimeout, command))
 		})
 	}
 }
@@ -60,6 +66,8 @@ type saturationCase struct {
 	// isLoadedFirst starts the load before Acquire. Otherwise it starts idleDuration after the grant.
 	isLoadedFirst bool
 	idleDuration  time.Duration
+	// isAllocating makes the load keep the garbage collector running.
+	isAllocating bool
 }
 
 func (c saturationCase) holdLease(t *testing.T) {
@@ -88,8 +96,14 @@ func (c saturationCase) holdLease(t *testing.T) {
 	case <-lease.Done():
 	case <-time.After(holdDuration):
 	}
+	var loss error
 	if !lease.IsValid() {
-		t.Errorf("the lease ended within %v: %v", holdDuration, lease.Err())
+		loss = fmt.Errorf("the lease ended within %v: %w", holdDuration, lease.Err())
+	}
+	if c.isAllocating {
+		testenv.ExpectIntermittentFailure(t, 53, loss)
+	} else if loss != nil {
+		t.Error(loss)
 	}
 }
 
@@ -99,7 +113,11 @@ func (c saturationCase) startLoad(t *testing.T) {
 	var goroutines sync.WaitGroup
 	for range c.goroutinesPerProcessor * runtime.GOMAXPROCS(0) {
 		goroutines.Go(func() {
-			for !isStopped.Load() { //nolint:revive // The empty loop is the load.
+			var latest atomic.Pointer[[256]*byte]
+			for !isStopped.Load() {
+				if c.isAllocating {
+					latest.Store(new([256]*byte))
+				}
 			}
 		})
 	}

@@ -1,0 +1,16 @@
+# Bug 61: rare random schedules break P4, P5 or P7
+
+- **Found by:** `volease-bench random`.
+- **How it showed:** In the release, seeds 539950, 70570058 and 70769237 failed and had not been traced. All three pass now, though a seed does not give the same
+  run in another engine. [liveness.md](liveness.md) traces the last two.
+- **Cause and fix:** [contention.md](contention.md) has the classes that were corrected, and those that remain.
+- **Tests:** `TestRegressionSchedules` has a schedule per corrected cause.
+
+## Still open
+
+`TestOpenSchedulesBreakOnlyProgress` marks it, with the schedules in `internal/bench/sim/testdata/open`.
+
+| Dense seed | Trace |
+| --- | --- |
+| 800001054 | A transfer waits 378 ms for a target that has just been cut off. After the plain release that follows, waiters that have just failed precede the standby. The handover takes 1.024 s. |
+| 800001724 | One member of the old cell is wiped repeatedly during a change, and another refuses to vote in the joint cell (C4), though the checker counts it. |

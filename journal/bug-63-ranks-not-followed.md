@@ -1,0 +1,14 @@
+# Bug 63: ranks and transfer targets were not followed
+
+- **Found by:** a review of the release `27295ca` on real processes (a model).
+- **How it showed:** A worse rank won 104 of 8,139 contests, and a transfer could go to another standby than its target.
+- **Cause:** Each standby waited for its own turn, of 100 ms after an expiry, and none knew whether a better one was on its way.
+- **Fix:** In the second engine the acceptors order the waiters, and the first has 400 ms (S3, S4).
+- **Test:** `TestRanksAndTransferTargetsAreFollowed`. With 5 to 50 ms each way and 0, 1 or 10% loss, none of 4,500 single contests had the wrong winner. Nor had
+  any of 54,000 that were decided 300 at a time, with up to 1% loss.
+- **Cost:** A first standby that has just crashed delays the second by 400 ms.
+
+## Still open: a mass change under heavy loss
+
+`TestRanksAreFollowedInMassChangeUnderHeavyLoss` marks it. With 10% loss, 419 of 27,000 such contests had the wrong winner, in 10 of 90 runs. A node repeats
+nothing early in a mass change (N6), so two losses in a row outlast the first waiter's turn. A member cannot tell that from a crash, after which P5 needs the second waiter in time.
