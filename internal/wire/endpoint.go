@@ -126,7 +126,8 @@ func (e *Endpoint) BeginReply(datagram transport.Datagram, request *Header) *Bat
 		Class: request.Class, Layer: request.Layer, IsReply: true, KeyID: request.KeyID, ReaderID: request.ReaderID,
 		ServerID: request.ServerID, Receiver: GetNodeID(request.Sender), SentAt: request.SentAt, Packet: request.Packet,
 		// The sender of a probe may have missed the earlier replies because of their size.
-		IsSizeLimited: request.IsSizeLimited || request.IsProbe, IsPadded: request.IsPadded,
+		IsSizeLimited: request.IsSizeLimited || request.IsProbe,
+		IsPadded:      request.IsPadded && len(datagram.Payload) == transport.MaxDatagramSize,
 	}
 	return e.beginBatch(datagram.From, &header)
 }
