@@ -12,10 +12,18 @@
 
 | Simulated | Before | After |
 | --- | --- | --- |
-| `narrow-lookups --seed 5015`: lost leases, late grants, late handovers | 18,408, 16,822, 11 | 0, 0, 2 |
+| `narrow-lookups --seed 5015`: lost leases, late grants, late handovers | 18,408, 16,822, 11 | 0, 0, 1 |
+| Seeds 901, 902 and 903: lost leases | 40, 73, 0 | 40, 0, 0 |
 | The first test's scenario, seeds 1 to 10: failed runs, lost leases | 9, 7 | 0, 0 |
 
+On real processes that scenario had one late handover before and none after, in one run each.
 A first slot of one datagram on every path made 20,000 calls a second miss their timeout at 50 ms. Slots now have the cost of N4.
+
+## Still open: a relay on a narrow link
+
+`TestServerBesideRelayOnNarrowLinkKeepsLeases` marks it, with seed 901. A round of 320 holders is about 36 kB each way, and the reports are more. Once the
+queue delays it, the relay asks three times (115 kB in a second), and the holders poll (138 kB in two). With 25 to 45 kB/s of lease heartbeats that exceeds
+the link's 125, and the server on that host lost 40 leases. This was traced, and no change was tried.
 
 ## Still open: work that a link cannot carry in time
 

@@ -8,5 +8,7 @@
 - **Tests:** `TestLeasesAreKeptOnPathThatDropsLargeDatagrams`, `TestSizeLimitIsReportedAndEndsWithItsCause`, `TestSmallReceiveBufferIsReported`.
 - **Cost:** Two header flags. A limited path needs about 2.5 times the datagrams for bulk work, and carries a padded one each minute.
 
-The same scenario now loses no lease at 1,000 and 576 bytes, with five seeds each. Each pair of nodes needs 600 ms to find the limit, so up to a third of that drain's
+On real processes with an MTU of 1,000 bytes and no reassembly, 12 servers had won only 2,863 of 6,000 leases after 75 s. They now win all, and keep every promise through a drain and a rack's failure.
+
+The simulated scenario now loses no lease at 1,000 and 576 bytes, with five seeds each. Each pair of nodes needs 600 ms to find the limit, so up to a third of that drain's
 handovers were late, and 3 to 6% of the lookups unknown. Such a path is outside "can talk". One large entry of a relay still exceeds the limit.
