@@ -9,6 +9,9 @@ import (
 )
 
 func TestBulkAcquisitionOnNarrowLinkConverges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("checks 20,000 claims in every simulated millisecond")
+	}
 	t.Parallel()
 	c := newCell(t)
 	c.limitBandwidth(c.a)

@@ -84,6 +84,7 @@ func TestRanksAndTransferTargetsAreFollowed(t *testing.T) {
 }
 
 func TestRanksAreFollowedInMassChangeUnderHeavyLoss(t *testing.T) {
+	t.Parallel()
 	var failures []error
 	for seed := range 20 {
 		for name, ending := range termEndings {
