@@ -22,22 +22,29 @@ import (
 // inheritedFilterVariable lists system call numbers. The wrapper installs a filter that kills their callers.
 const inheritedFilterVariable = "TEST_FATAL_CALLS"
 
+// filterActionVariable, if set, is another action for that filter.
+const filterActionVariable = "TEST_FILTER_ACTION"
+
 func installInheritedFilter() {
 	numbers, isSet := os.LookupEnv(inheritedFilterVariable)
 	if !isSet {
 		return
+	}
+	action, err := strconv.ParseUint(os.Getenv(filterActionVariable), 10, 32)
+	if err != nil {
+		action = unix.SECCOMP_RET_KILL_PROCESS
 	}
 	instructions := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}}
 	for field := range strings.FieldsSeq(strings.Trim(numbers, "[]")) {
 		number, _ := strconv.Atoi(field)
 		instructions = append(instructions,
 			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(number), Jf: 1},
-			unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_KILL_PROCESS})
+			unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: uint32(action)})
 	}
 	instructions = append(instructions, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW})
 	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: &instructions[0]}
 	runtime.LockOSThread()
-	err := forbidNewPrivileges()
+	err = forbidNewPrivileges()
 	_, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_TSYNC, uintptr(unsafe.Pointer(&program)))
 	if err != nil || errno != 0 {
 		panic(fmt.Sprint("install the inherited filter: ", err, errno))

@@ -161,6 +161,8 @@ func (g *guard) startCommand(start startMessage, logger *slog.Logger) error {
 	}
 	if selected == mechanismNone {
 		logger.Warn("neither seccomp nor ptrace is usable: if the guard fails, the kernel kills only the command's process group", "trials", outputs)
+	} else if selected == mechanismFilter && start.Candidates[0] == mechanismTracer {
+		logger.Warn("ptrace is unusable: if the guard fails, a descendant of another user may survive", "trials", outputs)
 	}
 	start.Role, start.Mechanism = roleCommand, selected
 	child, pid, err := g.containment.startProcess(start, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL})

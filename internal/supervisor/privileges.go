@@ -1,7 +1,9 @@
 package supervisor
 
 import (
+	"fmt"
 	"os"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -10,10 +12,22 @@ import (
 // capabilities are the capability sets of one thread. Index 0 has CAP_KILL and CAP_SETUID.
 type capabilities [2]unix.CapUserData
 
+// readCapabilities avoids capget, which an inherited seccomp filter may deny.
 func readCapabilities() (capabilities, error) {
-	var sets capabilities
-	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
-	return sets, os.NewSyscallError("capget", err)
+	var masks [3]uint64
+	for index, field := range []string{"CapEff", "CapPrm", "CapInh"} {
+		value, err := readStatusField(unix.Gettid(), field)
+		if err == nil {
+			masks[index], err = strconv.ParseUint(value, 16, 64)
+		}
+		if err != nil {
+			return capabilities{}, fmt.Errorf("read %s of this thread: %w", field, err)
+		}
+	}
+	return capabilities{
+		{Effective: uint32(masks[0]), Permitted: uint32(masks[1]), Inheritable: uint32(masks[2])},
+		{Effective: uint32(masks[0] >> 32), Permitted: uint32(masks[1] >> 32), Inheritable: uint32(masks[2] >> 32)},
+	}, nil
 }
 
 // hasCapability requires a capability below 32.

@@ -58,10 +58,12 @@ func isSuspended(pid int) bool {
 // hasExited reports whether all threads of the process pid are known to have exited. It may be unreaped.
 func hasExited(pid int) bool {
 	threadIDs, err := listThreads(pid)
-	return err == nil && !slices.ContainsFunc(threadIDs, func(threadID int) bool {
-		state, err := readStatusField(threadID, "State")
-		return err != nil || state != "" && state[0] != 'Z' && state[0] != 'X'
-	})
+	return err == nil && !slices.ContainsFunc(threadIDs, func(threadID int) bool { return !hasThreadExited(threadID) })
+}
+
+func hasThreadExited(threadID int) bool {
+	state, err := readStatusField(threadID, "State")
+	return err == nil && (state == "" || state[0] == 'Z' || state[0] == 'X')
 }
 
 func becomeSubreaper() error {

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"sync/atomic"
 	"unsafe"
@@ -35,12 +36,15 @@ const sharedDeadlinesSize = int(unsafe.Sizeof(sharedDeadlines{}))
 // createSharedDeadlines also returns a descriptor of the memory, which child processes inherit.
 func createSharedDeadlines() (*sharedDeadlines, int, error) {
 	descriptor, err := unix.MemfdCreate("lease-deadlines", unix.MFD_CLOEXEC)
-	if err != nil {
-		return nil, 0, os.NewSyscallError("memfd_create", err)
+	if err != nil { // An inherited seccomp filter may deny the call.
+		descriptor, err = unix.Open("/dev/shm", unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
 	}
-	err = unix.Ftruncate(descriptor, int64(sharedDeadlinesSize))
 	if err != nil {
-		return nil, 0, errors.Join(os.NewSyscallError("ftruncate", err), unix.Close(descriptor))
+		return nil, 0, fmt.Errorf("memfd_create failed, and so did the creation of a file in /dev/shm: %w", err)
+	}
+	// Unlike ftruncate, write allocates the page, so a full file system causes no SIGBUS.
+	if _, err = unix.Write(descriptor, make([]byte, sharedDeadlinesSize)); err != nil {
+		return nil, 0, errors.Join(os.NewSyscallError("write", err), unix.Close(descriptor))
 	}
 	inherited, duplicateError := duplicateForChild(descriptor)
 	shared, err := mapSharedDeadlines(descriptor)

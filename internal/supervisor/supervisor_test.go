@@ -33,6 +33,7 @@ func TestMain(m *testing.M) {
 	switch os.Args[0] {
 	case "guard":
 		waitForGuardStart()
+		pauseTrialCommand()
 		descriptor, _ := strconv.Atoi(os.Args[1])
 		if err := RunGuard(descriptor, slog.Default()); err != nil {
 			panic(err)

@@ -24,8 +24,7 @@ const (
 	stepPriorityRaised = "[priority raised]"
 	stepSurvived       = "[survived]"
 
-	// trialTimeout ends a trial guard of which a seccomp filter has killed one thread.
-	trialTimeout = 5 * time.Second
+	threadCheckInterval = 10 * time.Millisecond
 	// survivalTimeout is how long the trial command waits for SIGKILL after the exit of its guard.
 	survivalTimeout = time.Second
 )
@@ -86,9 +85,10 @@ func runTrialGuard(start startMessage) error {
 		return err
 	}
 	// Death by SIGSYS must leave no core file.
-	if err := cmp.Or(timer.arm(hostclock.Now(), trialTimeout), unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)); err != nil {
+	if err := unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0); err != nil {
 		return err
 	}
+	go exitWithThread(unix.Gettid())
 	start.Role = roleTrialCommand
 	wakeups := make(chan os.Signal, 1)
 	signal.Notify(wakeups, unix.SIGCHLD)
@@ -119,6 +119,15 @@ func runTrialGuard(start startMessage) error {
 	}
 	time.Sleep(survivalTimeout)
 	return errors.New(stepSurvived + " the timer did not kill the guard")
+}
+
+// exitWithThread ends this process when a seccomp filter has killed only threadID. A timeout instead
+// would make a pause look like a denial, and so select a weaker mechanism.
+func exitWithThread(threadID int) {
+	for !hasThreadExited(threadID) {
+		time.Sleep(threadCheckInterval)
+	}
+	os.Exit(1)
 }
 
 func runTrialCommand(parent channel) error {

@@ -18,6 +18,8 @@ import (
 const (
 	minUpdateInterval = 5 * time.Millisecond
 	maxUpdateInterval = 500 * time.Millisecond
+	// startTimeout plus the lease duration is how long the guard may take to start the command.
+	startTimeout = 10 * time.Second
 )
 
 // Lease is the part of a volease.Lease that Run uses.
@@ -167,7 +169,7 @@ func (w *wrapper) superviseGuard(updates chan<- updateMessage, reported <-chan s
 	defer signal.Stop(childExits)
 	health := newHealthChecker(w.config)
 	defer health.killCheck()
-	startDeadline := time.Now().Add(2*trialTimeout + w.config.GetLeaseDuration())
+	startDeadline := time.Now().Add(startTimeout + w.config.GetLeaseDuration())
 	// The first grant is short and is extended within a few round trips, so updates start early.
 	for interval := minUpdateInterval; ; interval = min(2*interval, maxUpdateInterval) {
 		reapChildren(health.recordExit) // As PID 1, this process also inherits orphans.
