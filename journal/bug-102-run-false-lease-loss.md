@@ -13,4 +13,4 @@ own conclusion. A command that has exited before the SIGTERM deadline keeps its 
 
 **Tests.** `TestSlowGuardUsesLatestDeadline` and `TestExitCodeSurvivesStoppedWrapper` in `internal/supervisor`. `TestRun` is unchanged.
 
-**Cost.** One shared page, and `memfd_create` must be permitted.
+**Cost.** One shared page, from `memfd_create` or `/dev/shm`.

@@ -15,8 +15,9 @@ A cgroup kills nothing unless a live process asks for it. A PID namespace change
 
 **Still open** where both `seccomp` and `ptrace` are denied or disabled: we know of no other unprivileged way to make the kernel kill a process that has left its group. The guard logs a warning, and
 still handles a partition and the death of one process. Refusing would stop every command on such a host, including those that create no group.
+The same holds for a descendant that [enters a PID or user namespace](bug-147-run-namespace-evades-kill-pipe.md) and cannot be traced.
 
-**Tests.** `TestKernelKillsDaemonWhenGuardIsKilled` and `TestRepeatingKillPipeSignalsAfterItsDescriptorsClose`. `TestCommandRunsWithoutSeccompAndPtrace` marks the open part.
+**Tests.** `TestKernelKillsDaemonWhenGuardIsKilled` and `TestKillPipeKeepsWriterAboveReaders`. `TestCommandRunsWithoutSeccompAndPtrace` and `TestInitOfPIDNamespaceWithoutPtrace` mark the open parts.
 
 **Cost.** `volease run -- true` takes 98 ms instead of 45 ms (medians of 15 alternating runs on a busy machine), and each takeover pays the difference. Root without `CAP_SYS_ADMIN` now gets `no_new_privs`.
 A traced command cannot be debugged, and is slower (medians of three alternating runs in Python):

@@ -1,4 +1,4 @@
-# Bug 76, `volease run`: zombies as PID 1, and SIGTERM twice under systemd
+# Bug 76: zombies as PID 1, SIGTERM twice under systemd, and a lowered `rmem_max`
 
 **Found** in the release; the finder was not recorded.
 
@@ -12,3 +12,6 @@ It does not drop it, because `kill $(pidof volease)` reaches wrapper and guard b
 **Tests.** `TestRunSupervision`, "orphans of PID 1", and `TestBroadcastTerminationIsNotRepeatedAtOnce`. `TestSlowCommandReceivesOneBroadcastTermination` marks the open part.
 
 **Cost.** SIGTERM reaches the command 50 ms later. It serves meanwhile.
+
+**The package.** `postinst` applied the package's `net.core.rmem_max` even where the host's was larger. It now applies the value only to a lower limit, at no cost.
+The test is `TestInstallationKeepsLargerSocketBufferLimit` in `test/operations`.

@@ -11,4 +11,4 @@ the search repeats. Process groups leave 8 descriptors free.
 
 **Test.** `TestGuardWithoutDescriptorsKillsDescendants`.
 
-**Cost.** `setsid` fails with `EPERM` four groups earlier.
+**Cost.** Those 8 descriptors are not available for process groups.

@@ -248,7 +248,7 @@ func TestOrphanInOtherPIDNamespaceExitsBeforeWrapper(t *testing.T) {
 func TestGuardWithoutDescriptorsKillsDescendants(t *testing.T) {
 	t.Parallel()
 	requireGroupFilter(t)
-	for _, limit := range []uint64{80, 81} { // A pipe takes two descriptors, so one limit leaves none.
+	for _, limit := range []uint64{80, 81} {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
 			t.Parallel()
 			script := fmt.Sprintf(`trap '' TERM; %s --pid $PPID --nofile=%d; first=$(setsid sh -c 'echo $$; exec sleep 60 >&-' &)
