@@ -40,11 +40,7 @@ func (c *cluster) startContest(t *testing.T) contest {
 }
 
 func (c contest) waitForRegistration(t *testing.T, isRegistered bool) {
-	timeout := handoverLimit
-	if isRegistered { // A registration only prepares the test.
-		timeout = testTimeout
-	}
-	testenv.WaitUntil(t, timeout, fmt.Sprint("HasStandby is ", isRegistered), func() bool { return c.lease.HasStandby() == isRegistered })
+	testenv.WaitUntil(t, handoverLimit, fmt.Sprint("HasStandby is ", isRegistered), func() bool { return c.lease.HasStandby() == isRegistered })
 }
 
 // repeatWithCurl sends requests on one connection: one at once, and then at the given rate.

@@ -16,6 +16,9 @@ import (
 func TestAgent(t *testing.T) {
 	runSubtests(t, map[string]func(*testing.T, *cluster){
 		"batch":                        testBatch,
+		"transfer":                     testFirstTransfer,
+		"late transfer with version":   testDelayedTransferWithVersion,
+		"late transfer, no version":    testDelayedTransferWithoutVersion,
 		"watch":                        testWatch,
 		"paused agent":                 testPausedAgent,
 		"cut-off agent":                testCutOffAgent,
@@ -23,6 +26,7 @@ func TestAgent(t *testing.T) {
 		"restarted agent":              testRestartedAgent,
 		"restarted client":             testRestartedClient,
 		"SIGTERM with a silent client": testShutdownWaitsForDeadline,
+		"SIGTERM with a confirmation":  testShutdownWaitsForConfirmation,
 		"one volume's worker hangs":    testHungWorker,
 		"drain":                        testDrain,
 		"drain with a dead standby":    testDrainWithDeadStandby,

@@ -187,11 +187,13 @@ func (a *agentProcess) keepAliveWhile(t testing.TB, lease *voleasev1.Lease, stat
 	return last, next
 }
 
-// holdLease acquires a lease, and waits until it has been extended beyond its first grant.
+// holdLease acquires a lease in one attempt, and waits until it has been extended beyond its first grant.
 func (a *agentProcess) holdLease(t testing.TB, volume string) *voleasev1.Lease {
 	t.Helper()
 	const minExtensionMs = 100
-	request := &voleasev1.KeepAliveRequest{LeaseIds: a.holdLeases(t, &voleasev1.AcquireRequest{VolumeIds: []string{volume}})}
+	granted := a.acquireLease(t, volume, false)
+	expectLease(t, granted, stateHeld, 0)
+	request := &voleasev1.KeepAliveRequest{LeaseIds: []uint64{granted.LeaseId}}
 	var previous, lease *voleasev1.Lease
 	testenv.WaitUntil(t, testTimeout, "the lease is extended", func() bool {
 		response, err := a.KeepAlive(newContext(t), request)

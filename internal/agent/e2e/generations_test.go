@@ -52,12 +52,8 @@ func TestGenerations(t *testing.T) {
 	outdated := a.waitForQuestion(t, lease, 0)
 	unanswered := a.waitForQuestion(t, lease, outdated)
 	answerQuestion(outdated)
-	a.waitForQuestion(t, lease, unanswered)
-	testenv.WaitUntil(t, testTimeout, "a question is answered before its attempt ends", func() bool {
-		lease = a.sendKeepAlive(t, lease)
-		answerQuestion(lease.PeerQuestion)
-		return lease.State != stateStandby
-	})
+	answerQuestion(a.waitForQuestion(t, lease, unanswered))
+	lease = a.waitForDecision(t, lease)
 	expectLease(t, lease, stateHeld, 0)
 
 	next := &voleasev1.Generation{Token: lease.Token + 1, Sequence: 1}

@@ -113,7 +113,6 @@ func testOversizedRequests(t *testing.T, c *cluster) {
 	const requestCount, requestBytes, maxMemoryMiB = 64, 17_000_000, 1024
 	a := c.startAgent(t, "a")
 	lease := a.holdLease(t, c.createVolume(t))
-	a.keepAliveInBackground(t, []uint64{lease.LeaseId})
 	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("unix", a.socket)
 	}}

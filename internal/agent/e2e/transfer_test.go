@@ -19,15 +19,11 @@ const (
 func TestHandover(t *testing.T) {
 	t.Parallel()
 	startCluster(t, defaultLeaseDuration).runInParallel(t, map[string]func(*testing.T, *cluster){
-		"first":                    testFirstTransfer,
-		"delayed, with version":    testDelayedTransferWithVersion,
-		"delayed, without version": testDelayedTransferWithoutVersion,
-		"Release after stop":       testReleaseCompletesTransfer,
-		"confirmed SIGTERM":        testShutdownWaitsForConfirmation,
-		"overlapping drains":       testOverlappingDrains,
-		"cancelled drain":          testCancelledDrain,
-		"drain withdraws":          testDrainWithdrawsStandby,
-		"default receive limit":    testDefaultReceiveLimit,
+		"Release after stop":    testReleaseCompletesTransfer,
+		"overlapping drains":    testOverlappingDrains,
+		"cancelled drain":       testCancelledDrain,
+		"drain withdraws":       testDrainWithdrawsStandby,
+		"default receive limit": testDefaultReceiveLimit,
 	})
 }
 
