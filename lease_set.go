@@ -27,6 +27,8 @@ type LeaseEvent struct {
 	Lease *Lease
 	// Err is nil for a grant. Otherwise this is the request's last event, and Err is the reason.
 	Err error
+	// ConfirmedAt is when the request last confirmed a handover, or 0. Only the last event has it.
+	ConfirmedAt Instant
 }
 
 // LeaseSet acquires many leases without a goroutine for each. Every successful Add yields at most
@@ -131,6 +133,9 @@ func (s *LeaseSet) addEvent(lease *Lease, err error) {
 	event := LeaseEvent{ID: lease.id, Err: err}
 	if lease.Token() != 0 {
 		event.Lease = lease
+	}
+	if err != nil {
+		event.ConfirmedAt = s.client.engine.StopConfirming(&lease.claim)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -106,6 +106,9 @@ func (a *Agent) processEvents(ctx context.Context) {
 			} else {
 				outcomes[i] = outcome{volume: event.ID, reason: a.classifyEnd(event)}
 			}
+			if event.ConfirmedAt != 0 {
+				outcomes[i].handoverTimeLeft = event.ConfirmedAt.Add(maxHandoverDuration).Sub(a.config.Client.Now())
+			}
 		}
 		a.table.recordOutcomes(outcomes)
 	}

@@ -46,8 +46,12 @@ type claim struct {
 	presence
 	// isSuspended reports a standby without an acquisition, because its client seems gone.
 	isSuspended bool
-	// isWithdrawing reports that a drain has withdrawn the acquisition.
+	// isWithdrawing reports that a drain has begun since Acquire.
 	isWithdrawing bool
+	// hasPendingWithdrawal reports that the drain waits for handoverEndsAt before it withdraws the standby.
+	hasPendingWithdrawal bool
+	// handoverEndsAt is until when a holder may rely on a confirmation from before a suspension, or 0.
+	handoverEndsAt rawTime
 	// expiresAt is when the table ends the claim or, if it has ended, forgets it.
 	expiresAt rawTime
 	// clientStoppedAt is a time by which every deadline given to the client has passed.

@@ -50,24 +50,38 @@ func (t *table) beginDrain() (held, withdrawn []*claim) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isDraining = true
-	t.endSuspendedClaims()
+	for _, c := range t.byID {
+		if c.isSuspended {
+			withdrawn = append(withdrawn, c)
+		}
+	}
 	for _, c := range t.byVolume {
 		if c.lease != nil {
+			c.isWithdrawing = true
 			held = append(held, c)
-			continue
+		} else {
+			withdrawn = append(withdrawn, c)
 		}
-		c.isWithdrawing = true
-		t.acquirer.withdrawAcquisition(c.volume)
-		withdrawn = append(withdrawn, c)
+	}
+	for _, c := range withdrawn {
+		c.isWithdrawing, c.hasPendingWithdrawal = true, true
+		t.withdrawIfDue(c)
 	}
 	return held, withdrawn
 }
 
-func (t *table) endSuspendedClaims() {
-	for _, c := range t.byID {
-		if c.isSuspended {
-			t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
-		}
+// withdrawIfDue performs a pending withdrawal once handoverEndsAt has passed. The acquirer knows only the
+// confirmations of the current acquisition.
+func (t *table) withdrawIfDue(c *claim) {
+	if !c.hasPendingWithdrawal || c.handoverEndsAt > t.readRawTime() {
+		return
+	}
+	c.hasPendingWithdrawal = false
+	switch {
+	case c.isSuspended:
+		t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
+	case !c.hasEnded() && c.lease == nil:
+		t.acquirer.withdrawAcquisition(c.volume)
 	}
 }
 
@@ -125,7 +139,11 @@ func (t *table) beginShutdown() (ending []*claim) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isShuttingDown = true
-	t.endSuspendedClaims()
+	for _, c := range t.byID {
+		if c.isSuspended {
+			t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
+		}
+	}
 	for _, c := range t.byVolume {
 		t.stopClaim(c, voleasev1.Reason_REASON_DRAINING)
 		ending = append(ending, c)

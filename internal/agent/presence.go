@@ -35,7 +35,8 @@ func (p *presence) recordCall(from caller) {
 
 // getSuspensionTime returns when the claim is suspended unless a request names it before.
 func (c *claim) getSuspensionTime() rawTime {
-	if !c.isStandby || c.isSuspended || c.isGrantReported || c.hasEnded() || c.runningCallCount > 0 {
+	// A drain waits for the outcome of this acquisition, on which another server's drain may rely.
+	if !c.isStandby || c.isSuspended || c.isWithdrawing || c.isGrantReported || c.hasEnded() || c.runningCallCount > 0 {
 		return never
 	}
 	at, last := never, c.lastCaller
@@ -83,6 +84,7 @@ func (t *table) suspendClaim(c *claim) {
 	replacement := newClaim(c.id, c.acquisition, c.expiresAt)
 	// A delayed Transfer may name any version that the ID has had.
 	replacement.isSuspended, replacement.version = true, c.version
+	replacement.handoverEndsAt = never // It is unknown until recordEnd.
 	t.byID[c.id] = replacement
 	t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
 }

@@ -37,6 +37,7 @@ func (t *table) sweep() sweepResult {
 		t.lastStall = stall{endedAt: now, duration: delay}
 	}
 	for id, c := range t.byID {
+		t.withdrawIfDue(c)
 		switch dueAt := min(c.expiresAt, c.getSuspensionTime()); {
 		case dueAt > now:
 			result.delay = min(result.delay, dueAt-now)

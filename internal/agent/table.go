@@ -106,7 +106,7 @@ func (t *table) addClaims(acquisitions []acquisition, from caller) ([]*claim, er
 // startClaim starts the acquisition of c, or returns the reason why it cannot.
 func (t *table) startClaim(c *claim) voleasev1.Reason {
 	switch {
-	case t.isDraining || t.isShuttingDown:
+	case t.isDraining && !c.isWithdrawing, t.isShuttingDown:
 		return voleasev1.Reason_REASON_DRAINING
 	case c.hasWriterExited():
 		return voleasev1.Reason_REASON_RELEASED
@@ -231,6 +231,7 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 	case c.hasEnded():
 		return
 	case c.isSuspended:
+		close(c.decided)
 		close(c.finished)
 	case c.successor != "":
 		t.acquirer.startHandover(c.lease, c.successor)
@@ -255,6 +256,8 @@ type outcome struct {
 	volume placement.VolumeID
 	lease  heldLease
 	reason voleasev1.Reason
+	// handoverTimeLeft is how long a holder may still rely on a confirmation of the ended acquisition.
+	handoverTimeLeft time.Duration
 }
 
 // recordOutcomes locks the table once. Each outcome wakes a KeepAlive, whose response and next request
@@ -263,6 +266,9 @@ func (t *table) recordOutcomes(outcomes []outcome) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, o := range outcomes {
+		if o.handoverTimeLeft > 0 {
+			t.byVolume[o.volume].handoverEndsAt = t.readRawTime() + o.handoverTimeLeft
+		}
 		if o.lease != nil {
 			t.recordGrant(o.volume, o.lease)
 		} else {
@@ -295,6 +301,8 @@ func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
 	}
 	close(c.finished)
 	if replacement := t.byID[c.id]; replacement != nil {
+		replacement.handoverEndsAt = c.handoverEndsAt
+		t.withdrawIfDue(replacement)
 		t.resumeClaim(replacement)
 	}
 }

@@ -22,6 +22,7 @@ type fixture struct {
 	leaseDeadline  hostclock.Time
 	hasStandby     bool
 	isCancelled    bool
+	isWithdrawn    bool
 	isReleased     bool
 	hasFailed      bool
 	startCount     int
@@ -47,7 +48,7 @@ func (f *fixture) StartRelease()                          { f.isReleased = true;
 func (f *fixture) Release(context.Context) error          { return errors.ErrUnsupported }
 func (f *fixture) Transfer(context.Context, string) error { return errors.ErrUnsupported }
 
-func (f *fixture) withdrawAcquisition(placement.VolumeID) {}
+func (f *fixture) withdrawAcquisition(placement.VolumeID) { f.isWithdrawn = true }
 
 func (f *fixture) ConfirmTransfer(context.Context, string) error {
 	if !f.hasStandby {

@@ -20,23 +20,8 @@ func (c *cluster) startDrain(t *testing.T, a *agentProcess) *testenv.Process {
 
 // b is drained after it has confirmed, while the client of a is still stopping.
 func testOverlappingDrains(t *testing.T, c *cluster) {
-	a, b, volume := c.startAgent(t, "a"), c.startAgent(t, "b"), c.createVolume(t)
-	lease := a.holdLease(t, volume)
-	standby := b.acquireLease(t, volume, true)
-	a.waitForStandbys(t, lease.LeaseId)
-	first := c.startDrain(t, a)
-	_, next := a.keepAliveWhile(t, lease, stateHeld)
-	expectLease(t, next, stateStopping, voleasev1.Reason_REASON_DRAINING)
-	second := c.startDrain(t, b)
-	b.WaitForOutput("draining", testTimeout)
-	_, err := a.Release(newContext(t), &voleasev1.ReleaseRequest{LeaseIds: []uint64{lease.LeaseId}})
-	requireNoError(t, err)
-
-	_, granted := b.keepAliveWhile(t, standby, stateStandby)
-	expectLease(t, granted, stateHeld, 0)
-	expectExitCode(t, first, 0)
-	expectExitCode(t, second, 1)
-	expectSubstrings(t, second.GetOutput(), volume)
+	h := c.startHandover(t)
+	h.expectSuccessorHolds(t, h.drainSuccessor(t))
 }
 
 func testDrainWithdrawsStandby(t *testing.T, c *cluster) {

@@ -1,0 +1,77 @@
+package agent
+
+import (
+	"testing"
+	"time"
+)
+
+const testHandoverTimeLeft = 2 * time.Second
+
+// endConfirmedAcquisition ends an acquisition that has confirmed a handover.
+func (f *fixture) endConfirmedAcquisition() {
+	f.recordOutcomes([]outcome{{volume: f.volume, reason: reasonReleased, handoverTimeLeft: testHandoverTimeLeft}})
+}
+
+func TestDrainSuspendsNoStandby(t *testing.T) {
+	for _, isGranted := range []bool{false, true} {
+		f := newFixture()
+		claims := f.addStandby()
+		if isGranted {
+			f.recordGrant(f.volume, f)
+		}
+		f.startDrain(false)
+		f.cancelWait(claims)
+		if f.isCancelled || f.isReleased {
+			t.Errorf("isCancelled = %t and isReleased = %t with isGranted = %t, expected neither", f.isCancelled, f.isReleased, isGranted)
+		}
+	}
+}
+
+func TestDrainWaitsForHandoverConfirmedBeforeSuspension(t *testing.T) {
+	const drain, end, resume, suspend = 'd', 'e', 'r', 's'
+	for _, order := range []string{"der", "dre", "edr", "erd", "rde", "red", "ersdr"} {
+		t.Run(order, func(t *testing.T) {
+			f := newFixture()
+			claims := f.suspendStandby()
+			for _, step := range order {
+				switch step {
+				case drain:
+					f.startDrain(false)
+				case end:
+					f.endConfirmedAcquisition()
+				case resume:
+					f.sendKeepAlive(claims)
+				case suspend: // The second acquisition has confirmed nothing.
+					f.cancelWait(claims)
+					f.recordEnd(f.volume, reasonReleased)
+				}
+			}
+			f.advanceClock(testHandoverTimeLeft - 2*reconnectTimeout)
+			expectState(t, f.sendKeepAlive(claims), stateStandby, noReason)
+			if f.byVolume[f.volume] == nil || f.isWithdrawn {
+				t.Fatalf("isWithdrawn = %t during the handover, expected a running acquisition", f.isWithdrawn)
+			}
+			if f.advanceClock(2 * reconnectTimeout); !f.isWithdrawn {
+				t.Error("isWithdrawn = false after the handover, expected true")
+			}
+		})
+	}
+}
+
+func TestDrainEndsSuspendedStandby(t *testing.T) {
+	for _, handoverTimeLeft := range []time.Duration{0, testHandoverTimeLeft} {
+		f := newFixture()
+		claims := f.suspendStandby()
+		_, withdrawn := f.beginDrain()
+		f.recordOutcomes([]outcome{{volume: f.volume, reason: reasonReleased, handoverTimeLeft: handoverTimeLeft}})
+		f.advanceClock(handoverTimeLeft)
+		expectState(t, f.sendKeepAlive(claims), stateEnded, reasonDrain)
+		for _, c := range withdrawn {
+			select {
+			case <-c.decided:
+			default:
+				t.Errorf("the drain still waits after handoverTimeLeft = %v", handoverTimeLeft)
+			}
+		}
+	}
+}
