@@ -15,7 +15,7 @@
 
 Take a majority of a retired member set, or a store, that returns to an earlier state bit for bit, and that reaches no node with a later
 version. Everything that these nodes can observe is also a run in which the later versions were never committed and the other nodes have
-failed. P4 requires a grant in that run, so no rule can refuse in this one. The same holds for acceptors that are declared off and are
+failed. P4 requires a grant in that run, so no rule can refuse in this one. The same holds for a command on a store that was rebuilt elsewhere, and for acceptors that are declared off and are
 cut off from all others. Only a witness that never goes back could tell the runs apart, and the service has none by design.
 
 Acceptors that see a fork report it and keep voting. If they stopped, one stray process could freeze a cluster.

@@ -7,7 +7,7 @@
 - **Fix:** Maps record 1,025 ancestors. Every commit waits for the members that it relies on, and compares their versions, in force and
   stored, with the chain. Where no member is left, an answer cannot be required: losing all acceptors must stay repairable. So the file
   store records its inode, birth time and hash, and a copy, or a store that cannot tell, then needs `--store-is-current`. `map_file` and
-  the seeds count as evidence too. `map push --follow` is held to the same rule as a commit, and trusts even an original store only after it has seen a stored map: a tester's lost admin host returned and revived wiped acceptors. The runbook restores the store from the acceptors, never from a backup.
+  the seeds count as evidence too. The runbook restores the store from the acceptors, never from a backup.
 - **Test:** `internal/reconfig`: `TestNothingIsCommittedWithoutAnswers`, `TestStoreThatOvertookTheClusterIsRefused`. `test/runbooks`:
   `TestRestoredFileStoreStartsNoSecondChain`, `TestEtcdSnapshotIsRestoredByRunbook`. `internal/acceptornode`: `TestCopiedStoreNeedsMembersOrStatement`.
 - **Cost:** Map format 2, which the release cannot read: 32 bytes per version, up to 32 KiB, and up to 1,024 retired acceptors. `map abort` and

@@ -64,6 +64,15 @@ func (n *Node) listAssignedRetired(m *placement.Map) []placement.Acceptor {
 	return assigned
 }
 
+// recordAnnouncement takes no lock for a version that is in force, because updates hold it during a file write.
+func (n *Node) recordAnnouncement(version uint64) {
+	if version > getVersion(n.GetMap()) {
+		n.maps.mutex.Lock()
+		defer n.maps.mutex.Unlock()
+		n.maps.announcedVersion = max(n.maps.announcedVersion, version)
+	}
+}
+
 // contradictsPeer reports whether the map of peer is known not to be in the chain of the acceptor's own (C1).
 func (n *Node) contradictsPeer(peer control.Versions) bool {
 	m := n.GetMap()

@@ -54,6 +54,7 @@ func (b backend) GetRecord(ctx context.Context, id placement.VolumeID) (control.
 }
 
 func (b backend) CompareVersions(peer control.Versions) control.Versions {
+	b.node.recordAnnouncement(peer.MapVersion)
 	b.node.requestMap(mapHint{version: peer.MapVersion, address: peer.Address})
 	own := b.node.getVersions()
 	own.IsForked = b.node.contradictsPeer(peer)
@@ -64,7 +65,13 @@ func (b backend) AcceptPush(m control.SignedMap) error {
 	if expected := b.GetKeyring().ClusterID; m.Map.ClusterID != expected {
 		return fmt.Errorf("the pushed map belongs to cluster %v, expected %v", m.Map.ClusterID, expected)
 	}
-	err := b.node.updateMaps(m, func(catchUp *reconfig.CatchUp) error { return catchUp.ObservePush(m.Map) })
+	err := b.node.updateMaps(m, func(catchUp *reconfig.CatchUp) error {
+		// C4: the fetch of the announced version may still be running, or may have failed.
+		if announced := b.node.maps.announcedVersion; catchUp.IsProvisional() && announced > m.Map.Version {
+			return fmt.Errorf("the pushed map has version %d, but another acceptor has announced version %d", m.Map.Version, announced)
+		}
+		return catchUp.ObservePush(m.Map)
+	})
 	b.node.logMapError(err)
 	return err
 }

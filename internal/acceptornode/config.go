@@ -32,8 +32,10 @@ type Config struct {
 	KeyringFile string
 	// Seeds and SeedMap tell an acceptor without a stored map where its peers are. Neither
 	// counts as a stored map (C4). Without them it waits for a push.
-	Seeds        []string
-	SeedMap      control.SignedMap
+	Seeds   []string
+	SeedMap control.SignedMap
+	// SeedMapError is why LoadConfig could not use map_file. Start logs it, or fails without Seeds and a stored map.
+	SeedMapError error
 	BuildVersion string
 	Logger       *slog.Logger
 	Platform     platform.Platform
@@ -61,9 +63,7 @@ func LoadConfig(settings config.Node) (Config, error) {
 		return Config{}, err
 	}
 	if settings.MapFile != "" {
-		if loaded.SeedMap, err = loadSignedMap(settings.MapFile, loaded); err != nil {
-			return Config{}, err
-		}
+		loaded.SeedMap, loaded.SeedMapError = loadSignedMap(settings.MapFile, loaded)
 	}
 	return loaded, loaded.validate()
 }

@@ -19,6 +19,8 @@ type mapState struct {
 	mutex   sync.Mutex
 	catchUp *reconfig.CatchUp
 	view    atomic.Pointer[mapView]
+	// announcedVersion is the highest version that another acceptor has announced to this incarnation. mutex guards it.
+	announcedVersion uint64
 }
 
 // mapView is an immutable summary of mapState.
@@ -54,6 +56,16 @@ func (v *mapView) setStored(m *placement.Map) {
 func formatHash(m *placement.Map) string {
 	hash := m.ComputeHash()
 	return hex.EncodeToString(hash[:])
+}
+
+// checkSeedMap fails if map_file is unusable and the acceptor has no other source of a map.
+func (n *Node) checkSeedMap(stored control.SignedMap) error {
+	err := n.config.SeedMapError
+	if err != nil && (stored.Map != nil || len(n.config.Seeds) > 0) {
+		n.logger.Warn("map_file is unusable; starting without it", "error", err)
+		return nil
+	}
+	return err
 }
 
 func (n *Node) observeInitialMaps(stored control.SignedMap) error {

@@ -89,6 +89,9 @@ func Start(config Config) (*Node, error) {
 	}
 	stored, err := n.directory.loadMap(config)
 	if err == nil {
+		err = n.checkSeedMap(stored)
+	}
+	if err == nil {
 		err = n.bindAddress()
 	}
 	if err != nil {

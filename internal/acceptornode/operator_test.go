@@ -130,21 +130,20 @@ func TestContinuousPushRefusesRestoredStore(t *testing.T) {
 	c.wipeAllNodes()
 	for _, procedures := range []operator.Operator{c.copyStore(), unmarked, c.operator} {
 		ctx, cancel := context.WithCancel(t.Context())
-		var passErr error
-		procedures.PushContinuously(ctx, func(_ reconfig.Result, err error) {
-			passErr = err
+		procedures.PushContinuously(ctx, func(result reconfig.Result, err error) {
+			if err != nil || len(result.Lagging) != len(c.nodes) || result.Lagging[0].Reason != reconfig.ReasonUnconfirmed {
+				t.Errorf("the pass returned %v and the lagging acceptors %v, expected all with ReasonUnconfirmed", err, result.Lagging)
+			}
 			cancel()
 		})
 		cancel()
-		requireErrorIs(t, passErr, operator.ErrUnverifiedStore)
 		requireState(t, c.nodes[0], control.StateNoMap)
 	}
 }
 
 func TestSigningKeyIsNotReplacedDuringChange(t *testing.T) {
 	c := startActiveCluster(t)
-	c.stopNodes(3, 4)
-	requireErrorIs(t, c.retireLastTwo(c.operator), context.Canceled)
+	c.commitUnstartedChange()
 	_, err := c.operator.ReplaceSigningKey(t.Context(), c.configs[0].PublicKey)
 	if version := c.nodes[0].GetMap().Version; err == nil || version != 1 {
 		t.Fatalf("ReplaceSigningKey returned %v, and version %d is in force; expected an error and version 1", err, version)

@@ -116,7 +116,8 @@ does a cell in which too many state directories were wiped. It does not start an
 change whose new members cannot vote. The exit code is 1 if an acceptor has not confirmed the map.
 
 With --follow it pushes every second until it is interrupted, so that wiped acceptors vote again
-without an operator. Leases do not depend on that process.`,
+without an operator, if two of a cell's five members (one of three) still have the map. It starts
+no change. Leases do not depend on that process.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if isFollowing {

@@ -75,6 +75,8 @@ func (f *File) writeIdentity(document []byte) error {
 	if err != nil {
 		return err
 	}
+	// A backup made of hard links shares both inodes, and would keep a matching record. Only its owner can empty it.
+	_ = os.Truncate(f.getOriginPath(), 0)
 	return atomicfile.WriteOwned(f.getOriginPath(), identity, 0o644)
 }
 

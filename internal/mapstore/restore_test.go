@@ -46,6 +46,19 @@ func TestFileStoreNoticesCopyAndRestore(t *testing.T) {
 	requireOrigin(store, OriginOriginal)
 }
 
+func TestFileStoreNoticesBackupOfHardLinks(t *testing.T) {
+	directory, backup := t.TempDir(), t.TempDir()
+	store := NewFile(filepath.Join(directory, "map.store"))
+	requireNoErrors(t, store.Swap(t.Context(), nil, []byte("1")), store.MarkOriginal(t.Context(), []byte("1")))
+	for _, name := range []string{"map.store", "map.store.origin"} {
+		requireNoErrors(t, os.Link(filepath.Join(directory, name), filepath.Join(backup, name)))
+	}
+	requireNoErrors(t, store.Swap(t.Context(), []byte("1"), []byte("2")))
+	if origin, err := NewFile(filepath.Join(backup, "map.store")).GetOrigin(t.Context()); err != nil || origin != OriginCopy {
+		t.Fatalf("GetOrigin of the backup returned %d, %v, expected OriginCopy", origin, err)
+	}
+}
+
 func TestSecondAccountCommitsToFileStore(t *testing.T) {
 	if os.Geteuid() != 0 {
 		testenv.SkipUnlessCI(t, "only root can act as a second account")

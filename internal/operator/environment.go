@@ -25,17 +25,13 @@ type environment struct {
 	// head is the version that was last loaded or committed.
 	head         control.SignedMap
 	hasCommitted bool
-	// isUnattended is set if no operator has asked for this push.
-	isUnattended bool
-	// hasSeenStoredMap is set once an acceptor has answered with a stored map.
-	hasSeenStoredMap bool
 	// skipsNextProbe is set while a UDP timeout would delay the abort for stranded servers.
 	skipsNextProbe bool
 	// off is reconfig.Request.Off, if it is to be checked before each commit.
 	off []placement.MemberID
 	// storedVersions has the stored version in each acceptor's last answer.
 	storedVersions map[placement.MemberID]uint64
-	// probesUDP makes QueryAcceptors probe the UDP ports. hasUDPPath is set once some acceptor has passed that.
+	// probesUDP makes QueryAcceptors probe the UDP ports even without a joint cell. hasUDPPath is set once some acceptor has passed a probe.
 	probesUDP, hasUDPPath bool
 }
 
@@ -117,7 +113,7 @@ func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placem
 		e.client.Keyring = keyring.Reload(e.KeyringFile, e.client.Keyring)
 	}
 	getStatus := e.client.GetStatus
-	isProbing := e.probesUDP && !e.skipsNextProbe
+	isProbing := e.ChecksLeasePaths && (e.probesUDP || len(reconfig.ListJointCells(e.head.Map)) > 0) && !e.skipsNextProbe
 	if e.skipsNextProbe = false; isProbing {
 		getStatus = e.client.ProbeStatus
 	}
@@ -133,7 +129,6 @@ func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placem
 		acceptor := acceptors[index]
 		report, err := e.convertStatus(result.Value)
 		e.storedVersions[acceptor.ID] = report.StoredVersion
-		e.hasSeenStoredMap = e.hasSeenStoredMap || report.StoredVersion > 0
 		if err = cmp.Or(result.Err, err); err != nil {
 			e.reportAcceptorError(acceptor, err)
 		}

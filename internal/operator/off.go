@@ -16,6 +16,10 @@ const maxRelayCount = 16
 // checkOffStatement asks some acceptors of next whether they reach one that is declared off,
 // because this host may be the only one that is cut off from it (C3, C6).
 func (e *environment) checkOffStatement(next *placement.Map) error {
+	// An abort is safe without the statement, and stranded holders' leases run out meanwhile.
+	if next.History.IsChangeAborted && next.History.ChangeVersion == next.Version {
+		return nil
+	}
 	relays := slices.DeleteFunc(slices.Clone(next.Acceptors), func(acceptor placement.Acceptor) bool { return e.storedVersions[acceptor.ID] == 0 })
 	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
 	relays = relays[:min(len(relays), maxRelayCount)]

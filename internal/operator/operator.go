@@ -34,7 +34,7 @@ type Operator struct {
 	Seeds   []string
 	// IsStoreCurrent is the operator's statement that no other store has a later version (C1).
 	IsStoreCurrent bool
-	// ChecksLeasePaths makes Apply probe the acceptors' UDP ports, abort a change whose new members a
+	// ChecksLeasePaths makes the procedures probe the acceptors' UDP ports, abort a change whose new members a
 	// holder does not reach (C2), and ask acceptors whether they reach those that are declared off (C3).
 	ChecksLeasePaths bool
 	// DialContext is optional.
@@ -61,7 +61,7 @@ func (o Operator) PushToAll(ctx context.Context) (reconfig.Result, error) {
 	environment := o.newEnvironment(ctx)
 	var last reconfig.Result
 	for {
-		result, err := environment.push()
+		result, err := environment.push(reconfig.Push)
 		if err == nil {
 			if last = result; len(result.Lagging) == 0 {
 				return result, nil
@@ -79,14 +79,14 @@ func (o Operator) PushToAll(ctx context.Context) (reconfig.Result, error) {
 	}
 }
 
-// PushContinuously repeats Push until ctx ends, so that acceptors with empty state directories vote
+// PushContinuously repeats reconfig.PushUnattended until ctx ends, so that acceptors with empty state directories vote
 // again by themselves (C4). It never changes the map. onPass receives the outcome of each pass.
 func (o Operator) PushContinuously(ctx context.Context, onPass func(reconfig.Result, error)) {
+	o.ChecksLeasePaths = false // It starts no change.
 	environment := o.newEnvironment(ctx)
-	environment.isUnattended = true
 	for {
 		environment.reloadSigningKey()
-		result, err := environment.push()
+		result, err := environment.push(reconfig.PushUnattended)
 		if ctx.Err() == nil && !errors.Is(err, reconfig.ErrConflict) {
 			onPass(result, err)
 		}
@@ -98,14 +98,14 @@ func (o Operator) PushContinuously(ctx context.Context, onPass func(reconfig.Res
 
 // Push runs reconfig.Push.
 func (o Operator) Push(ctx context.Context) (reconfig.Result, error) {
-	return o.newEnvironment(ctx).push()
+	return o.newEnvironment(ctx).push(reconfig.Push)
 }
 
 // Apply runs reconfig.Apply. It waits for acceptors until ctx ends.
 func (o Operator) Apply(ctx context.Context, request reconfig.Request) (reconfig.Result, error) {
 	e := o.newEnvironment(ctx)
 	if o.ChecksLeasePaths {
-		e.probesUDP, e.off, request.ListStrandedServers = true, request.Off, e.listStrandedServers
+		e.probesUDP, e.off = true, request.Off
 	}
 	return reconfig.Apply(e, request)
 }

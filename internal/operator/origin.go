@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/mapstore"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
@@ -31,14 +32,13 @@ func (e *environment) checkStoreIsCurrent(isCommit bool) error {
 		return err
 	}
 	origin, err := e.Store.GetOrigin(e.ctx)
-	// While the service was not running, the store may have been rebuilt on another host.
-	if err != nil || (origin == mapstore.OriginOriginal && (!e.isUnattended || e.hasSeenStoredMap)) {
+	if err != nil || origin == mapstore.OriginOriginal {
 		return err
 	}
 	if origin == mapstore.OriginCopy {
 		return fmt.Errorf("%w, and the store, at version %d, was copied or restored", ErrUnverifiedStore, head.Version)
 	}
-	if (isCommit || e.isUnattended) && !slices.ContainsFunc(head.Cells, func(cell placement.Cell) bool { return slices.ContainsFunc(cell.Members, hasMap) }) {
+	if isCommit && !slices.ContainsFunc(head.Cells, func(cell placement.Cell) bool { return slices.ContainsFunc(cell.Members, hasMap) }) {
 		return fmt.Errorf("%w: no member of version %d does", ErrUnverifiedStore, head.Version)
 	}
 	return nil
@@ -53,10 +53,15 @@ func (e *environment) compareWithMapFile() error {
 	return nil
 }
 
+// compareWithSeeds asks every seed, because the first to answer may be a retired acceptor with the store's version.
 func (e *environment) compareWithSeeds() error {
-	fetched, err := e.client.FetchSignedMap(e.ctx, e.Seeds, e.head.Map.Version-1)
-	if err == nil {
-		return e.checkIsAncestor(fetched.Map, "an address in the setting acceptors")
+	for index, result := range control.CallEach(e.Seeds, func(seed string) (control.SignedMap, error) { return e.client.GetMap(e.ctx, seed, 0) }) {
+		if result.Err != nil {
+			continue
+		}
+		if err := e.checkIsAncestor(result.Value.Map, e.Seeds[index]+" in the setting acceptors"); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -85,9 +90,9 @@ func (e *environment) markConfirmedStore() {
 	}
 }
 
-// push is reconfig.Push followed by markConfirmedStore.
-func (e *environment) push() (reconfig.Result, error) {
-	result, err := reconfig.Push(e)
+// push runs procedure, and then markConfirmedStore.
+func (e *environment) push(procedure func(reconfig.Environment) (reconfig.Result, error)) (reconfig.Result, error) {
+	result, err := procedure(e)
 	if err == nil {
 		e.markConfirmedStore()
 	}

@@ -21,7 +21,7 @@ func (o Operator) ReplaceSigningKey(ctx context.Context, trusted placement.Clust
 	if err != nil {
 		return reconfig.Recommit(e)
 	}
-	return e.push()
+	return e.push(reconfig.Push)
 }
 
 // checkSigningKeyIsTrusted pushes the stored map to every acceptor that answers. An acceptor
@@ -34,13 +34,13 @@ func (e *environment) checkSigningKeyIsTrusted() error {
 	if _, err := placement.VerifyMap(placement.SignMap(head, e.SigningKey), e.client.PublicKey); err != nil {
 		return fmt.Errorf("%w; add %s to that setting on every node first", err, placement.DerivePublicKey(e.SigningKey))
 	}
-	// C2: the push below would not withhold a joint version.
-	if len(reconfig.ListJointCells(head)) > 0 {
-		return fmt.Errorf("version %d has an unfinished change; finish or abort it first", head.Version)
-	}
 	reports, _, err := reconfig.QueryChain(e, head, head.Acceptors)
 	if err != nil {
 		return err
+	}
+	// C2: the push below has none of the checks that the start of a change needs.
+	if reconfig.IsChangeUnstarted(head, reports) {
+		return fmt.Errorf("version %d has a change that no acceptor has received; finish or abort it first", head.Version)
 	}
 	var targets []reconfig.PushTarget
 	for _, acceptor := range head.Acceptors {

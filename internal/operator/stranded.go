@@ -2,10 +2,10 @@ package operator
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
@@ -14,8 +14,15 @@ import (
 // censusTimeout is short, because the holders' leases run out meanwhile.
 const censusTimeout = time.Second
 
-// listStrandedServers implements reconfig.Request.ListStrandedServers with the censuses of the joint cells' members.
-func (e *environment) listStrandedServers(joint *placement.Map, acceptors []placement.Acceptor) []string {
+var _ reconfig.HolderMonitor = (*environment)(nil)
+
+func (*environment) GetTime() clock.Instant { return clock.NewAcceptorClock().Now() }
+
+// FindStrandedServers reads the censuses of the joint cells' members.
+func (e *environment) FindStrandedServers(joint *placement.Map, acceptors []placement.Acceptor) map[string]reconfig.LeaseEvidence {
+	if !e.ChecksLeasePaths {
+		return nil
+	}
 	cells := reconfig.ListJointCells(joint)
 	members := slices.DeleteFunc(slices.Clone(acceptors), func(acceptor placement.Acceptor) bool {
 		return !slices.ContainsFunc(cells, func(id placement.CellID) bool { return joint.Cells[id].HasMember(acceptor.ID) })
@@ -28,52 +35,58 @@ func (e *environment) listStrandedServers(joint *placement.Map, acceptors []plac
 			censuses[members[index].ID] = result.Value
 		}
 	}
-	stranded := map[string]bool{}
+	stranded := map[string]reconfig.LeaseEvidence{}
 	for _, id := range cells {
 		cell := joint.Cells[id]
-		for _, server := range listHolders(censuses, id, cell.Members) {
+		for server, evidence := range findCellUsers(censuses, id, cell.Members) {
 			// A member without a census is no evidence against the server.
 			mayBeReached := func(member placement.MemberID) bool {
 				census, found := censuses[member]
 				return !found || slices.ContainsFunc(census[server].Cells, func(counts control.CellCensus) bool { return counts.Renewed > 0 })
 			}
 			if !reconfig.HasQuorum(placement.Cell{Members: cell.NextMembers}, mayBeReached) {
-				stranded[server] = true
+				stranded[server] = max(stranded[server], evidence)
 			}
 		}
 	}
 	e.skipsNextProbe = len(stranded) > 0
-	return slices.Sorted(maps.Keys(stranded))
+	return stranded
 }
 
-// listHolders returns the servers that renew leases of the cell id with a majority of members. If all leases
-// of the cell have expired, it returns their former holders that still send requests.
-func listHolders(censuses map[placement.MemberID]control.Census, id placement.CellID, members []placement.MemberID) []string {
-	var holders []string
-	memberCounts := map[string]int{}
+// findCellUsers returns, for each server, the strongest evidence of its use of the cell id that a majority of members has.
+func findCellUsers(censuses map[placement.MemberID]control.Census, id placement.CellID, members []placement.MemberID) map[string]reconfig.LeaseEvidence {
+	evidenceLists := map[string][]reconfig.LeaseEvidence{}
 	for _, member := range members {
-		for _, server := range listHoldersAtMember(censuses[member], id) {
-			if memberCounts[server]++; memberCounts[server] == len(members)/2+1 {
-				holders = append(holders, server)
+		for server, report := range censuses[member] {
+			if evidence := findLeaseEvidence(report, id); evidence > 0 {
+				evidenceLists[server] = append(evidenceLists[server], evidence)
 			}
 		}
 	}
-	return holders
+	users := map[string]reconfig.LeaseEvidence{}
+	for server, list := range evidenceLists {
+		if index := len(list) - (len(members)/2 + 1); index >= 0 {
+			slices.Sort(list)
+			users[server] = list[index]
+		}
+	}
+	return users
 }
 
-func listHoldersAtMember(census control.Census, id placement.CellID) []string {
-	var holders, formerHolders []string
-	for server, report := range census {
-		for _, counts := range report.Cells {
-			if counts.Cell == id && counts.Renewed > 0 {
-				holders = append(holders, server)
-			} else if counts.Cell == id && counts.Vacant > 0 && report.IsHeard {
-				formerHolders = append(formerHolders, server)
-			}
+// findLeaseEvidence returns 0 if report shows no use of the cell id.
+func findLeaseEvidence(report control.ServerCensus, id placement.CellID) reconfig.LeaseEvidence {
+	for _, counts := range report.Cells {
+		switch {
+		case counts.Cell != id:
+		case !report.IsHeard:
+			return reconfig.IsSilent
+		case counts.Renewed > 0:
+			return reconfig.HasLeases
+		case counts.Vacant > 0:
+			return reconfig.HasVacantVolumes
+		case counts.Expired+counts.Overdue > 0:
+			return reconfig.HasExpiredLeases
 		}
 	}
-	if len(holders) == 0 {
-		return formerHolders
-	}
-	return holders
+	return 0
 }

@@ -1,20 +1,31 @@
 package operator
 
 import (
-	"slices"
+	"maps"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
 
-func TestFormerHoldersCountOnlyInFrozenCell(t *testing.T) {
-	vacant := []control.CellCensus{{LeaseCounts: control.LeaseCounts{Vacant: 1}}}
-	census := control.Census{"stranded": {IsHeard: true, Cells: vacant}, "crashed": {Cells: vacant}}
-	if holders := listHoldersAtMember(census, 0); !slices.Equal(holders, []string{"stranded"}) {
-		t.Errorf("the holders of a frozen cell are %q, expected the one that is heard", holders)
+func TestFormerHoldersAreFoundBesideCurrentOnes(t *testing.T) {
+	makeReport := func(isHeard bool, cell placement.CellID, counts control.LeaseCounts) control.ServerCensus {
+		return control.ServerCensus{IsHeard: isHeard, Cells: []control.CellCensus{{Cell: cell, LeaseCounts: counts}}}
 	}
-	census["renewing"] = control.ServerCensus{IsHeard: true, Cells: []control.CellCensus{{LeaseCounts: control.LeaseCounts{Renewed: 1}}}}
-	if holders := listHoldersAtMember(census, 0); !slices.Equal(holders, []string{"renewing"}) {
-		t.Errorf("the holders of a working cell are %q, expected the one that renews", holders)
+	renewed, vacant := control.LeaseCounts{Renewed: 1}, control.LeaseCounts{Expired: 1, Vacant: 1}
+	first := control.Census{
+		"renewing": makeReport(true, 0, renewed), "vacant": makeReport(true, 0, vacant), "replaced": makeReport(true, 0, control.LeaseCounts{Expired: 1}),
+		"crashed": makeReport(false, 0, vacant), "other cell": makeReport(true, 1, renewed), "expiring": makeReport(true, 0, renewed),
+	}
+	second := maps.Clone(first)
+	second["expiring"], second["minority"] = makeReport(true, 0, vacant), makeReport(true, 0, renewed)
+	users := findCellUsers(map[placement.MemberID]control.Census{1: first, 2: second}, 0, []placement.MemberID{1, 2, 3})
+	expected := map[string]reconfig.LeaseEvidence{
+		"renewing": reconfig.HasLeases, "vacant": reconfig.HasVacantVolumes, "expiring": reconfig.HasVacantVolumes, "replaced": reconfig.HasExpiredLeases,
+		"crashed": reconfig.IsSilent,
+	}
+	if !maps.Equal(users, expected) {
+		t.Errorf("findCellUsers returned %v, expected %v", users, expected)
 	}
 }

@@ -25,9 +25,6 @@ type Request struct {
 	Off []placement.MemberID
 	// Force permits the change of a cell whose majority is in Off (C6).
 	Force bool
-	// ListStrandedServers is optional. It returns the servers that hold leases in a cell of joint and have not
-	// renewed any with a majority of its new members. acceptors are those that answer.
-	ListStrandedServers func(joint *placement.Map, acceptors []placement.Acceptor) []string
 }
 
 // Apply finishes the change that is in progress, if any, and then moves the cluster to the
@@ -57,6 +54,7 @@ func Abort(environment Environment) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	p.startsNoChange = true
 	if len(ListJointCells(p.head)) > 0 {
 		if err := p.commit(deriveAborted(p.head)); err != nil {
 			return Result{}, err
@@ -111,13 +109,16 @@ func (p *procedure) applyPlan() error {
 
 // completeJointStep returns once the new member set of every joint cell may stand alone and can vote.
 func (p *procedure) completeJointStep() error {
-	// C2: this pass is the first push of the joint version, which is withheld until the new members can vote.
+	// C2: the joint version is withheld until the new members can vote.
 	err := p.waitForStep(StepConfirm, p.head, nil, func() (int, blockerSet) { return p.reports.findUnusableSets(p.head) })
 	if err != nil {
 		return err
 	}
-	if err := p.abortIfServersAreStranded(); err != nil {
-		return err
+	// An interrupted command has pushed the joint version, and leases may have expired since.
+	if p.startedVersion != p.head.Version {
+		if err := p.abortIfServersAreStranded(p.listSuspects(HasVacantVolumes)); err != nil {
+			return err
+		}
 	}
 	if err := p.passBarrier(); err != nil {
 		return err

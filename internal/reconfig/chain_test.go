@@ -1,7 +1,6 @@
 package reconfig_test
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"testing"
@@ -131,9 +130,7 @@ func TestFinalVersionNeedsConfirmation(t *testing.T) {
 func TestPushWithholdsJointVersionWhileNewMembersAreDown(t *testing.T) {
 	c := newCluster(t, 1, makeCell("ABCDE"))
 	holder := c.startHolder()
-	change := c.startChange("ABFGH", reconfig.Request{})
-	change.beforeQuery = func() { change.isKilled = len(c.chain) > 1 }
-	requireError(t, change.waitForExit(), errKilled)
+	c.commitUnstartedChange("ABFGH")
 	c.stopAcceptors("FGH")
 	result := c.runToSuccess(reconfig.Push)
 	resumed := c.startChange("ABFGH", reconfig.Request{})
@@ -178,19 +175,8 @@ func TestLostJoiningMembersAreReplaced(t *testing.T) {
 func TestChangeIsAbortedBeforeStrandedHolderLosesLeases(t *testing.T) {
 	for seed := range uint64(16) {
 		c := newCluster(t, seed, makeCell("ABCDE"))
-		holder := c.startHolder()
-		c.isBlocked = func(from, to netip.AddrPort) bool {
-			return from == holder.node.Address() && to.Compare(makeAcceptor('F').Address) >= 0
-		}
-		c.world.RunFor(c.drawDuration(placement.DefaultRenewInterval))
-		err := c.startChange("ABFGH", reconfig.Request{
-			ListStrandedServers: func(*placement.Map, []placement.Acceptor) []string { return []string{holder.name} },
-		}).waitForExit()
-		if _, found := errors.AsType[*reconfig.StrandedError](err); !found {
-			t.Fatalf("seed %d: the change returned %v, expected a StrandedError", seed, err)
-		}
-		c.requireMembers("ABCDE")
-		c.world.RunFor(settleTime)
+		holder := c.startStrandedHolder()
+		c.startChange("ABFGH", reconfig.Request{}).requireStrandedAbort()
 		holder.requireUninterrupted()
 	}
 }

@@ -104,4 +104,6 @@ const (
 	ReasonNoUDP       Reason = "answers on TCP, but not on all its UDP ports"
 	ReasonLacksKey    Reason = "lacks a key that current members send with"
 	ReasonWithheld    Reason = "gets no push while too few new members can vote; start them, or abort the change"
+	ReasonUnstarted   Reason = "gets no automatic push of a change that no acceptor has; resume or abort the change"
+	ReasonUnconfirmed Reason = "gets no automatic push while too few members of one of its cells have stored the map"
 )

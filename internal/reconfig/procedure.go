@@ -2,7 +2,6 @@ package reconfig
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -20,6 +19,10 @@ type procedure struct {
 	start, head *placement.Map
 	// reports is the result of the last pass over the acceptors, or nil.
 	reports reportSet
+	// startsNoChange withholds a joint version that no acceptor has. isUnattended is set by PushUnattended.
+	startsNoChange, isUnattended bool
+	// startedVersion is the joint version that this run gave to its first acceptor, or 0.
+	startedVersion uint64
 }
 
 func startProcedure(environment Environment, request Request) (*procedure, error) {
@@ -86,7 +89,7 @@ func (p *procedure) publishMap(firstVersion uint64) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{Map: p.head, IsChanged: p.head != p.start, Retired: retired, Lagging: p.reports.listLagging(p.head)}, nil
+	return Result{Map: p.head, IsChanged: p.head != p.start, Retired: retired, Lagging: p.listLagging()}, nil
 }
 
 // waitForStep repeats a pass over the acceptors of m and others until findPending counts no cell.
@@ -104,21 +107,6 @@ func (p *procedure) waitForStep(step Step, m *placement.Map, others []placement.
 			return err
 		}
 	}
-}
-
-// syncAcceptors also checks the operator's statement against the answers.
-func (p *procedure) syncAcceptors(acceptors []placement.Acceptor) (reportSet, error) {
-	reports, err := syncAcceptors(p.environment, p.head, acceptors)
-	if err != nil {
-		return nil, err
-	}
-	for _, acceptor := range reports.selectAnswering(acceptors) {
-		if p.isOff(acceptor.ID) {
-			return nil, fmt.Errorf("%w: %q answers at %v", ErrNotOff, acceptor.Name, acceptor.Address)
-		}
-	}
-	p.reports = reports
-	return reports, nil
 }
 
 func (p *procedure) isOff(member placement.MemberID) bool {

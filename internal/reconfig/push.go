@@ -3,7 +3,6 @@ package reconfig
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -31,16 +30,30 @@ type Result struct {
 // Push gives the newest map in the store to each of its acceptors that answers (C4). It is
 // how a new cluster starts, and how a cell with too few stored maps recovers.
 func Push(environment Environment) (Result, error) {
-	head, err := environment.LoadMap()
+	p, err := startProcedure(environment, Request{})
 	if err != nil {
 		return Result{}, err
 	}
-	environment.ReportProgress(Progress{Step: StepPublish, Version: head.Version})
-	reports, err := syncAcceptors(environment, head, head.Acceptors)
+	return p.pushOnce()
+}
+
+// PushUnattended is Push for a process that nobody watches. It is safe even if another store has
+// superseded this one, because it pushes only configurations that their members confirm (C4).
+func PushUnattended(environment Environment) (Result, error) {
+	p, err := startProcedure(environment, Request{})
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{Map: head, Lagging: reports.listLagging(head)}, nil
+	p.startsNoChange, p.isUnattended = true, true
+	return p.pushOnce()
+}
+
+func (p *procedure) pushOnce() (Result, error) {
+	p.environment.ReportProgress(Progress{Step: StepPublish, Version: p.head.Version})
+	if _, err := p.syncAcceptors(p.head.Acceptors); err != nil {
+		return Result{}, err
+	}
+	return Result{Map: p.head, Lagging: p.listLagging()}, nil
 }
 
 // LoadPublished returns the newest map in the store if the acceptors hold it, and otherwise an error that
@@ -88,29 +101,4 @@ func QueryChain(environment Environment, head *placement.Map, acceptors []placem
 		}
 	}
 	return reports, loaded, nil
-}
-
-// syncAcceptors is QueryChain followed by a push of head to the acceptors that need it.
-func syncAcceptors(environment Environment, head *placement.Map, acceptors []placement.Acceptor) (reportSet, error) {
-	answers, loaded, err := QueryChain(environment, head, acceptors)
-	reports := reportSet(answers)
-	if err != nil || reports.isWithheld(head) {
-		return reports, err
-	}
-	var targets []PushTarget
-	var pushed []placement.Acceptor
-	for _, acceptor := range acceptors {
-		if reports.checkStored(acceptor.ID, head) == ReasonNotStored {
-			targets, pushed = append(targets, PushTarget{acceptor, reports[acceptor.ID].Incarnation}), append(pushed, acceptor)
-		}
-	}
-	if len(targets) == 0 {
-		return reports, nil
-	}
-	if err := environment.PushMap(loaded, targets); err != nil {
-		return nil, err
-	}
-	updated, err := environment.QueryAcceptors(pushed)
-	maps.Copy(reports, updated)
-	return reports, err
 }

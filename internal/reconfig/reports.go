@@ -85,32 +85,29 @@ func (r reportSet) findUnusableSets(head *placement.Map) (int, blockerSet) {
 
 // isWithheld reports whether a push of head would stop cells that still work in their old configuration (C2).
 func (r reportSet) isWithheld(head *placement.Map) bool {
-	if cellCount, _ := r.findUnusableSets(head); cellCount == 0 {
-		return false
-	}
+	cellCount, _ := r.findUnusableSets(head)
+	return cellCount > 0 && IsChangeUnstarted(head, r)
+}
+
+// IsChangeUnstarted reports whether head has joint cells that no acceptor in reports knows of.
+func IsChangeUnstarted(head *placement.Map, reports map[placement.MemberID]Report) bool {
 	jointVersion := findLastChangeVersion(head)
-	for _, report := range r {
+	for _, report := range reports {
 		if max(report.MapVersion, report.StoredVersion) >= jointVersion {
 			return false
 		}
 	}
-	return true
+	return len(ListJointCells(head)) > 0
 }
 
-// listLagging returns the acceptors of head that have not confirmed a push of it.
-func (r reportSet) listLagging(head *placement.Map) []Blocker {
-	var lagging []Blocker
-	isWithheld := r.isWithheld(head)
-	for _, acceptor := range head.Acceptors {
-		reason := r.checkStored(acceptor.ID, head)
-		if reason == ReasonNotStored && isWithheld {
-			reason = ReasonWithheld
-		}
-		if reason != "" {
-			lagging = append(lagging, Blocker{acceptor, reason})
-		}
+// isConfirmed reports whether so many members of each set of cell have stored its configuration, and nothing
+// later, that no barrier can have retired that set: a barrier misses at most a minority less one (C3).
+func (r reportSet) isConfirmed(cell placement.Cell) bool {
+	isSetConfirmed := func(members []placement.MemberID) bool {
+		storedCount := countMembers(members, func(member placement.MemberID) bool { return r[member].StoredVersion >= cell.Epoch })
+		return storedCount >= max(1, len(members)-getMajoritySize(members))
 	}
-	return lagging
+	return isSetConfirmed(cell.Members) && (!cell.IsJoint() || isSetConfirmed(cell.NextMembers))
 }
 
 // selectAnswering returns the acceptors that are in r.

@@ -43,6 +43,11 @@ type cluster struct {
 	isBlocked   func(from, to netip.AddrPort) bool
 	lossRate    float64
 	retiredSets []retiredSet
+	// expiryEvidence is what FindStrandedServers reports once strandedServer has no lease.
+	expiryEvidence reconfig.LeaseEvidence
+	// strandedServer, if set, is the result of FindStrandedServers, which takes censusDelay.
+	strandedServer *server
+	censusDelay    time.Duration
 }
 
 // retiredSet is the old member set of a cell whose change has finished.

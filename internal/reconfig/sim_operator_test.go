@@ -6,6 +6,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
@@ -154,5 +155,18 @@ func (o *command) PushMap(m *placement.Map, targets []reconfig.PushTarget) error
 	}
 	return o.wait(2 * (maxDelay + maxDiskDelay))
 }
+
+func (o *command) FindStrandedServers(*placement.Map, []placement.Acceptor) map[string]reconfig.LeaseEvidence {
+	stranded := o.cluster.strandedServer
+	if stranded == nil || o.wait(o.cluster.censusDelay) != nil {
+		return nil
+	}
+	if stranded.isHolding(0) {
+		return map[string]reconfig.LeaseEvidence{stranded.name: reconfig.HasLeases}
+	}
+	return map[string]reconfig.LeaseEvidence{stranded.name: o.cluster.expiryEvidence}
+}
+
+func (o *command) GetTime() clock.Instant { return clock.Instant(o.cluster.world.Now()) }
 
 func (o *command) ReportProgress(progress reconfig.Progress) { o.progress = progress }

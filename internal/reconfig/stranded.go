@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
 const (
@@ -13,32 +16,75 @@ const (
 	minAdoptionTime = time.Second
 )
 
-// StrandedError means that Apply has aborted the change, because Servers did not reach the new members.
+// LeaseEvidence is what shows that a server uses a cell. Higher values are stronger evidence.
+type LeaseEvidence int
+
+// The values of LeaseEvidence. All but the first apply only to a server that still sends requests.
+const (
+	IsSilent LeaseEvidence = iota + 1 // its leases are overdue or have expired
+	HasExpiredLeases
+	HasVacantVolumes // some of its expired leases have had no holder since
+	HasLeases
+)
+
+// HolderMonitor is an optional part of an Environment.
+type HolderMonitor interface {
+	// FindStrandedServers returns the servers that use the old members of a cell of joint, and renew
+	// no lease with a majority of its new members. acceptors are those that answer.
+	FindStrandedServers(joint *placement.Map, acceptors []placement.Acceptor) map[string]LeaseEvidence
+	// GetTime reads a monotonic clock.
+	GetTime() clock.Instant
+}
+
+// StrandedError means that a procedure has aborted the change, because Servers did not reach the new members.
 type StrandedError struct{ Servers []string }
 
 func (e *StrandedError) Error() string {
 	return fmt.Sprintf("the change is aborted, because %d servers that hold leases did not renew them with the new members", len(e.Servers))
 }
 
-// abortIfServersAreStranded waits until the holders use the new members. Only they can test that path, and only
-// in the joint configuration. The timeout leaves them one renewal with the old members before their leases end (C2).
-func (p *procedure) abortIfServersAreStranded() error {
-	if p.request.ListStrandedServers == nil {
-		return nil
+// suspectList has the servers that had not used the new members at listedAt.
+type suspectList struct {
+	servers  []string
+	listedAt clock.Instant
+}
+
+func (p *procedure) listSuspects(minEvidence LeaseEvidence) suspectList {
+	var suspects suspectList
+	if monitor, found := p.environment.(HolderMonitor); found {
+		for server, evidence := range monitor.FindStrandedServers(p.head, p.reports.selectAnswering(p.head.Acceptors)) {
+			if evidence >= minEvidence && !slices.Contains(p.head.DeniedServers, server) {
+				suspects.servers = append(suspects.servers, server)
+			}
+		}
+		slices.Sort(suspects.servers)
+		suspects.listedAt = monitor.GetTime()
 	}
+	return suspects
+}
+
+// abortIfServersAreStranded waits until suspects use the new members. Only they can test that path, and only
+// in the joint configuration. The timeout leaves them one renewal with the old members before their leases end (C2).
+func (p *procedure) abortIfServersAreStranded(suspects suspectList) error {
 	timeout := max(p.head.Timing.LeaseDuration/2, p.head.Timing.RenewInterval+minAdoptionTime)
-	answering := p.reports.selectAnswering(p.head.Acceptors)
-	servers := p.request.ListStrandedServers(p.head, answering)
-	for pollCount := 0; len(servers) > 0 && pollCount < strandedPollCount; pollCount++ {
-		if err := p.environment.Sleep(timeout / strandedPollCount); err != nil {
+	// The expiry of its leases does not clear a suspect. Silence does, as a crash, unless it may follow from that expiry.
+	servers, minEvidence := suspects.servers, HasExpiredLeases
+	if p.head.Timing.LeaseDuration-p.head.Timing.RenewInterval < timeout {
+		minEvidence = IsSilent
+	}
+	for isLastPoll := false; len(servers) > 0 && !isLastPoll; {
+		remaining := timeout - p.environment.(HolderMonitor).GetTime().Sub(suspects.listedAt)
+		isLastPoll = remaining <= timeout/strandedPollCount
+		if err := p.environment.Sleep(max(0, min(remaining, timeout/strandedPollCount))); err != nil {
 			return err
 		}
-		latest := p.request.ListStrandedServers(p.head, answering)
+		latest := p.listSuspects(minEvidence).servers
 		servers = slices.DeleteFunc(servers, func(server string) bool { return !slices.Contains(latest, server) })
 	}
 	if len(servers) == 0 {
 		return nil
 	}
+	answering := p.reports.selectAnswering(p.head.Acceptors)
 	if err := p.commit(deriveAborted(p.head)); err != nil {
 		return err
 	}

@@ -100,7 +100,7 @@ func (p *acceptorProcess) observeMap(m *placement.Map) {
 	p.applyCatchUp()
 }
 
-// receivePush models `map push --follow` for a wiped acceptor. The others get no push, so that their
+// receivePush models a repeated `map push` for a wiped acceptor. The others get no push, so that their
 // catch-up is tested without it.
 func (p *acceptorProcess) receivePush() {
 	s := p.host.sim

@@ -1,0 +1,138 @@
+package acceptornode
+
+import (
+	"context"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/config"
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+// dropFilter drops every datagram, and calls onIncoming for each that arrives.
+type dropFilter struct{ onIncoming func() }
+
+func (*dropFilter) Attach(transport.Link)                                  {}
+func (*dropFilter) FilterOutgoing(transport.Class, netip.AddrPort, []byte) {}
+func (*dropFilter) ReleaseDue() (time.Duration, bool)                      { return 0, false }
+
+func (f *dropFilter) FilterIncoming(transport.Class, netip.AddrPort, []byte) { f.onIncoming() }
+
+// commitUnstartedChange commits a joint version whose new members are the first three nodes.
+func (c *testCluster) commitUnstartedChange() {
+	c.stopNodes(3, 4)
+	requireErrorIs(c.t, c.retireLastTwo(c.operator), context.Canceled)
+}
+
+func (c *testCluster) restartWithoutUDP(onIncoming func(), indexes ...int) {
+	for _, index := range indexes {
+		c.configs[index].Platform.Filter = &dropFilter{onIncoming}
+		c.restartNode(index)
+	}
+	c.clock.advance(2 * restartWait)
+}
+
+func TestPushWithholdsJointVersionFromMembersWithoutUDP(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.commitUnstartedChange()
+	c.restartWithoutUDP(func() {}, 0, 1)
+	c.operator.ChecksLeasePaths = true
+	result, err := c.operator.Push(t.Context())
+	if version := c.nodes[2].GetMap().Version; err != nil || version != 1 {
+		t.Fatalf("Push returned %+v, %v, and version %d is in force; expected version 1", result.Lagging, err, version)
+	}
+}
+
+// A probe's timeout after the push would use up the time that stranded holders have left.
+func TestUDPPortsAreProbedOnlyBeforeJointPush(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.commitUnstartedChange()
+	var probedVersion atomic.Uint64
+	peer := c.nodes[1]
+	c.restartWithoutUDP(func() { probedVersion.Store(peer.GetMap().Version) }, 0)
+	c.operator.ChecksLeasePaths = true
+	_, err := c.operator.Push(t.Context())
+	if version := peer.GetMap().Version; err != nil || version != 2 || probedVersion.Load() != 1 {
+		t.Fatalf("Push returned %v; version %d is in force, and %d was at the last probe; expected 2 and 1", err, version, probedVersion.Load())
+	}
+}
+
+func TestSigningKeyIsReplacedDuringStartedChange(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.commitUnstartedChange()
+	_, err := c.operator.Push(t.Context())
+	requireNoError(t, err)
+	_, err = c.operator.ReplaceSigningKey(t.Context(), c.configs[0].PublicKey)
+	requireNoError(t, err)
+}
+
+// The first seed is a retired acceptor that has the former store's version.
+func TestFormerOriginalStoreIsComparedWithEverySeed(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	former := c.copyStore()
+	requireNoError(t, former.Store.MarkOriginal(t.Context(), placement.SignMap(c.first, former.SigningKey)))
+	var seedMaps []control.SignedMap
+	for range 2 {
+		seedMaps = append(seedMaps, c.nodes[0].maps.getView().current)
+		_, err := c.operator.SetServersDenied(t.Context(), []string{"s1"}, true)
+		requireNoError(t, err)
+	}
+	for _, seedMap := range seedMaps {
+		seed := c.configs[0]
+		seed.Address, seed.StateDirectory, seed.Seeds, seed.SeedMap = netip.AddrPortFrom(seed.Address.Addr(), 0), t.TempDir(), nil, seedMap
+		former.Seeds = append(former.Seeds, startNode(t, seed).Address().String())
+	}
+	c.wipeAllNodes()
+	_, err := former.Push(t.Context())
+	requireErrorIs(t, err, placement.ErrForkedChain)
+}
+
+// The announcer does not serve its map, so only the version is known.
+func TestNodeWithoutMapRefusesPushBelowAnnouncedVersion(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	requireNoError(t, c.operator.Store.Swap(t.Context(), nil, placement.SignMap(c.first, c.operator.SigningKey)))
+	backend{c.nodes[0]}.CompareVersions(control.Versions{MapVersion: 2})
+	result, err := c.operator.Push(t.Context())
+	if err != nil || len(result.Lagging) != 1 || result.Lagging[0].Reason != reconfig.ReasonNotStored {
+		t.Fatalf("Push returned %+v, %v, expected one acceptor that refused it", result.Lagging, err)
+	}
+	c.commitNextVersion()
+	_, err = c.operator.PushToAll(t.Context())
+	requireNoError(t, err)
+}
+
+func TestNodeStartsWithTruncatedMapFile(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.stopNodes(0)
+	first, directory := c.configs[0], t.TempDir()
+	settings := config.Node{
+		Name: first.Name, Listen: first.Address.String(), ClusterPublicKey: first.PublicKey.String(),
+		KeyringFile: filepath.Join(directory, "keyring.yaml"), MapFile: filepath.Join(directory, "cluster.map"),
+	}
+	requireNoError(t, first.Keyring.Save(settings.KeyringFile))
+	requireNoError(t, os.WriteFile(settings.MapFile, placement.SignMap(c.first, c.operator.SigningKey)[:100], 0o600))
+	loadConfig := func(stateDirectory string, seeds []string) Config {
+		settings.StateDirectory, settings.Acceptors = stateDirectory, seeds
+		loaded, err := LoadConfig(settings)
+		requireNoError(t, err)
+		return loaded
+	}
+	_, err := Start(loadConfig(t.TempDir(), nil))
+	requireErrorIs(t, err, placement.ErrBadSignature)
+	for _, c.configs[0] = range []Config{loadConfig(first.StateDirectory, nil), loadConfig(t.TempDir(), first.Seeds)} {
+		waitForCatchUp(t, c.restartNode(0), 1)
+	}
+}

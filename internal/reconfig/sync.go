@@ -1,0 +1,92 @@
+package reconfig
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// syncAcceptors is QueryChain followed by a push of head to the acceptors that need it. Every procedure
+// pushes only here, so that each passes the same checks.
+func (p *procedure) syncAcceptors(acceptors []placement.Acceptor) (reportSet, error) {
+	reports, loaded, err := QueryChain(p.environment, p.head, acceptors)
+	if err != nil {
+		return nil, err
+	}
+	p.reports = reports
+	for _, acceptor := range p.reports.selectAnswering(acceptors) {
+		if p.isOff(acceptor.ID) {
+			return nil, fmt.Errorf("%w: %q answers at %v", ErrNotOff, acceptor.Name, acceptor.Address)
+		}
+	}
+	checkPushed := p.makePushCheck()
+	targets := slices.DeleteFunc(slices.Clone(acceptors), func(acceptor placement.Acceptor) bool { return checkPushed(acceptor.ID) != ReasonNotStored })
+	if len(targets) == 0 {
+		return reports, nil
+	}
+	if !IsChangeUnstarted(p.head, reports) {
+		return reports, p.pushMap(loaded, targets)
+	}
+	// C2: the holders are listed first, because short leases can expire during a slow push.
+	suspects := p.listSuspects(HasLeases)
+	if err := p.pushMap(loaded, targets); err != nil || IsChangeUnstarted(p.head, reports) {
+		return reports, err
+	}
+	p.startedVersion = p.head.Version
+	return reports, p.abortIfServersAreStranded(suspects)
+}
+
+// pushMap pushes loaded to acceptors, and updates their reports.
+func (p *procedure) pushMap(loaded *placement.Map, acceptors []placement.Acceptor) error {
+	targets := make([]PushTarget, len(acceptors))
+	for index, acceptor := range acceptors {
+		targets[index] = PushTarget{acceptor, p.reports[acceptor.ID].Incarnation}
+	}
+	if err := p.environment.PushMap(loaded, targets); err != nil {
+		return err
+	}
+	updated, err := p.environment.QueryAcceptors(acceptors)
+	maps.Copy(p.reports, updated)
+	return err
+}
+
+// makePushCheck returns the check that a member has confirmed a push of head. Its result is
+// ReasonNotStored exactly for the members that need a push and may get one.
+func (p *procedure) makePushCheck() memberCheck {
+	var globalReason Reason
+	if p.reports.isWithheld(p.head) {
+		globalReason = ReasonWithheld
+	} else if p.startsNoChange && IsChangeUnstarted(p.head, p.reports) {
+		globalReason = ReasonUnstarted
+	}
+	isUnconfirmed := map[placement.MemberID]bool{}
+	for _, cell := range p.head.Cells {
+		if p.isUnattended && !p.reports.isConfirmed(cell) {
+			for _, member := range slices.Concat(cell.Members, cell.NextMembers) {
+				isUnconfirmed[member] = true
+			}
+		}
+	}
+	return func(member placement.MemberID) Reason {
+		switch reason := p.reports.checkStored(member, p.head); {
+		case reason != ReasonNotStored:
+			return reason
+		case globalReason != "":
+			return globalReason
+		case isUnconfirmed[member]:
+			return ReasonUnconfirmed
+		}
+		return ReasonNotStored
+	}
+}
+
+// listLagging returns the acceptors of head that have not confirmed a push of it.
+func (p *procedure) listLagging() []Blocker {
+	reasons, checkPushed := blockerSet{}, p.makePushCheck()
+	for _, acceptor := range p.head.Acceptors {
+		reasons.addFailing([]placement.MemberID{acceptor.ID}, checkPushed)
+	}
+	return reasons.list(p.head)
+}
