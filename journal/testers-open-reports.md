@@ -1,0 +1,47 @@
+# Reports of an independent tester (a model) at `eb34a8e`
+
+## After a plain `map apply`, a two-copy volume can lose its failover (CONFIRMED; regression of bug 137's fix, 3802c4f)
+
+**Promise:** G2 ("holders send one to each member that is unknown or behind"), and so P4 and promise 22. **Severity: high** (frozen until the dead copy returns or an override; no fault but the primary's death; `status` is ok beforehand). Never released.
+
+**Steps.** 20 holders with 10 `WithReplica` volumes each, and one standby. `map apply` replaces three members. More than a lease later the holders are killed. At 0d2edd3:
+2 s leases, joiners 45 ms away: **40 of 200 volumes never get a holder**. 10 s leases, only the admin host 100 ms from the joiners: 20 of 200. Without delay: 0. At 3802c4f^ with 45 ms: 0.
+
+**Cause.** The last step of a change makes the generation unknown at all joined members (and a shrink at all members). `Proposer.SetMap` sends one renewal
+to the attached members. A member that does not have that map version yet answers `RefusalNotVoting`. `handleRefusal` then sets `answered` and relies on
+"a term is sent again when the member answers its group's renewal as a voter". But `Renewer.repair` sends only *unattached* terms, and these now stay attached.
+So the generation is never sent again in that term, and the standby has no knowing majority.
+
+**Fix idea.** When a member refuses a held term that has a Replica, detach it there; or keep no attachments for such terms.
+
+
+**It is a race,** so one pass does not clear it. With 45 ms and three joiners it showed in 3 of 4 runs (0d2edd3, eb34a8e), and with five in 1 of 3; with one joiner in 0 of 1.
+At 3802c4f^: 0 of 4. Without delay: 0 of 2.
+
+## Bug 98 remains: `Transfer` succeeds for a standby that cannot acquire
+
+**Promise:** row 98's right result (the lease is kept), promise 10, S8. **Severity: medium** (frozen volumes after a drain; needs a fault at the standby).
+
+At 0d2edd3, s1 transfers 50 leases to s2 and competes no more, as in a drain. All 50 calls return nil.
+- `TRIGGER=no-tcp`: s2's TCP is blocked, and `map apply` has replaced one member. **50 of 50 have no holder** until the run ends 15 s later. By reading, that lasts until s2 can fetch the map.
+- `TRIGGER=restart`: s2 is cut off from a4 and a5, and a1 restarts after `ok-to-stop`. 50 of 50 have no holder, for up to 9.1 s.
+
+**Cause.** `confirmations.go: findReachableMembers` counts any reply, also from a member that refuses this server's epoch or is in its restart wait.
+
+**Fix idea.** Do not confirm while `announcedVersion` exceeds the own map's version; do not count members that are in their restart wait.
+
+Each trigger showed in 2 of 2 runs (0d2edd3, eb34a8e). In both controls (2c33995) the longest gap was 2 ms.
+
+## Two small finds (both low), at 2c33995 and eb34a8e
+
+Build with `t7/build.sh . BIN`, and run `SETTINGS t7/run_scenario.sh BIN OUTPUT small-faults SEED 110`.
+
+**1. `LookupBatch` returns a holder that was replaced 0.5 to 0.7 s earlier** (promise 15, row 41; P6 holds). 26 answers in four runs with faults; none in the runs without.
+Cause, by reading: in the second pass, `refreshAnswers` keeps an entry's old answer while its new lookup is pending. If the new holder is unreachable, the pass ends and the old one is returned.
+Fix idea: return "unknown" for an entry that is pending and outdated at the end.
+Settings: `LEASE_MS=2000 FAULTS=ns HANDOVER_RATE=80 VOLUME_COUNT=800 DELAY_MS=1`, seed 32 (16 cases; check `batch_answer_is_current`).
+
+**2. A releaser wins again if it releases at the `publish` of a map change** (P5, row 60's "fixed" case), with no fault and 20 ms each way. 5 of 15,346 handovers in two runs, each within 70 ms of the end of
+a map command; 0 of 7,660 without map changes. One was a successful `Transfer`. Abandoned or hung volumes also returned to their holder (4 cases, bug 100; none without map changes). No volume froze.
+Cause not traced; probably the standby's attempt names the superseded epoch and is withdrawn, which leaves the releaser as the only waiter.
+Settings: `ACCEPTOR_COUNT=6 LEASE_MS=4000 FAULTS=M DELAY_MS=20 HANDOVER_RATE=80 VOLUME_COUNT=1000`, seeds 31 and 41; the control has `FAULTS=`.
