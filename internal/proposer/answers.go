@@ -259,6 +259,7 @@ func (p *Proposer) handleRefusal(now clock.Instant, a answer) {
 		// A term is sent again when the member answers its group's renewal as a voter.
 		v.answered.Add(a.member)
 		v.refused.Add(a.member)
+		p.renewer.ObserveRefusal(&v.ballot, a.member)
 		p.requester.useReserves(v)
 	}
 }

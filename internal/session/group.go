@@ -78,6 +78,8 @@ type Group struct {
 	// hasOrphan is set once an attempt has failed, or a term has left without a release. A renewal would extend its records.
 	hasOrphan bool
 	isChanged bool
+	// refusedAt holds the members that have refused a request for a term that is attached there.
+	refusedAt paxoslease.MemberSet
 	round     round
 
 	stepTimer, expiryTimer timer.Timer[*Group]
@@ -203,6 +205,7 @@ func (g *Group) adoptConfiguration() {
 		}
 	}
 	g.coverages = nil
+	g.refusedAt = 0
 	for _, b := range g.ballots {
 		var attached paxoslease.MemberSet
 		if b.deadline != nil {

@@ -22,7 +22,7 @@ type RenewerConfig struct {
 	// CheckTerm is called for a term that may have expired or been invalidated, and before each renewal of
 	// one that IsMonitored. It must call Leave or Suspend unless the term is to be renewed.
 	CheckTerm func(now clock.Instant, handle uint32)
-	// OnUnattached is called for a term that a voting member lacks. The caller sends it a request of its own (R5).
+	// OnUnattached is called for a term that a voting member lacks or has refused. The caller sends it a request of its own (R5).
 	OnUnattached func(handle uint32, member int)
 	// OnDeadline, if set, is called with every deadline of a term before its Deadline shows it.
 	OnDeadline func(handle uint32, deadline clock.Instant)
@@ -272,6 +272,14 @@ func (r *Renewer) ObserveAccept(b *Ballot, member int, sentAt clock.Instant, ans
 		g.setAttached(b, attached)
 	}
 	r.markChanged(g)
+}
+
+// ObserveRefusal handles a member that has cast no vote on the request for b. A term gets RenewerConfig.OnUnattached
+// when the member next accepts its group's renewal, even if it is attached there: the request may have carried its generation (G2).
+func (r *Renewer) ObserveRefusal(b *Ballot, member int) {
+	if b.deadline != nil && b.Attached().Has(member) {
+		b.group.refusedAt.Add(member)
+	}
 }
 
 // Outlast renews the group of a new term at once if another owner's record, which ends at blockedUntil, leaves

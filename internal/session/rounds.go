@@ -259,14 +259,16 @@ func (r *Renewer) HandleReply(s *Session, sentAt clock.Instant, answer *wire.Ent
 	}
 }
 
-// repair reports the terms that a voting member lacks.
+// repair reports the terms that a voting member lacks, or whose requests it may have refused.
 func (r *Renewer) repair(g *Group, member int) {
-	if !g.isIncompleteAt(1 << member) {
+	hasRefused := g.refusedAt.Has(member)
+	if !hasRefused && !g.isIncompleteAt(1<<member) {
 		return
 	}
+	g.refusedAt.Remove(member)
 	r.Counters.GroupsRepaired++
 	for _, b := range g.ballots {
-		if b.deadline != nil && !b.Attached().Has(member) {
+		if b.deadline != nil && (hasRefused || !b.Attached().Has(member)) {
 			r.config.OnUnattached(b.Handle, member)
 		}
 	}

@@ -1,0 +1,56 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// changeMembersAtServersFirst gives a and b a map with these member sets, and the acceptors only after acceptorDelay.
+func (c *cell) changeMembersAtServersFirst(members, nextMembers []placement.MemberID, acceptorDelay time.Duration) {
+	c.t.Helper()
+	setMembers := func(next *placement.Map) { next.Cells[0].Members, next.Cells[0].NextMembers = members, nextMembers }
+	next, err := c.Map.DeriveNext(setMembers)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	for _, server := range []*testbed.Server{c.a, c.b} {
+		server.Submit(func(now clock.Instant) { server.Engine.SetMap(now, next) })
+	}
+	c.RunFor(acceptorDelay)
+	c.configureAcceptors(setMembers)
+}
+
+// The members refuse the renewal that carries the generation, because they lack the map that it names (G2).
+func TestHolderRestoresGenerationAtMembersThatAdoptMapLate(t *testing.T) {
+	const acceptorDelay = 200 * time.Millisecond
+	for name, test := range map[string]struct{ firstCount, finalStart int }{
+		"replacement": {firstCount: 3, finalStart: 2},
+		"shrink":      {firstCount: 5, finalStart: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+				c := newCellOfFive(t)
+				members := c.Map.Cells[0].Members
+				first, final := members[:test.firstCount], members[test.finalStart:]
+				if len(first) < len(members) {
+					c.changeMembers(members, first)
+					c.changeMembers(first, nil)
+				}
+				c.b = c.AddServer("standby")
+				holder := c.holdNewVolume()
+				standby := acquireAsReplica(c.b, newCopy)
+				c.changeMembersAtServersFirst(first, final, acceptorDelay)
+				c.RunFor(leaseDuration)
+				c.changeMembersAtServersFirst(final, nil, acceptorDelay)
+				c.RunFor(renewInterval + time.Second)
+				c.requireHeld(holder.Claim)
+				c.a.Stop()
+				c.requireTakeover(holder.Claim, standby.Claim)
+			})
+		})
+	}
+}
