@@ -43,7 +43,7 @@ therefore itself invalid, whatever the limit. The question is only which volumes
 | 2^48 above the highest counter seen, as released | One volume's minimum lifted all others above what a new client accepts. |
 | An absolute limit, and more only if the cell has reached it | The same after a restart of everything, because floors spread the high counter. |
 | A limit that rises with the wall clock | Complete, but a call would then fail because of a clock. |
-| An absolute limit of 9e15, and counters far above 2^52 raise no floor | Chosen. Lifting another volume to the limit takes 4e9 calls that each add 2^20. |
+| An absolute limit of 9e15, and counters far above 2^52 raise only their own volume's floor | Chosen. Lifting another volume to the limit takes 4e9 calls that each add 2^20. |
 
 A fixed threshold for floors was the first idea. A minimum just below it lifts every volume across it, so the threshold follows the floor.
 

@@ -1,6 +1,7 @@
 package acceptor
 
 import (
+	"maps"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/channel"
@@ -114,6 +115,18 @@ func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.Cel
 // RaiseFloor makes every later new acceptance require a counter above floor, also in existing records.
 // Renewals are exempt (R5). It may be called from Config.OnNewerMap.
 func (e *Engine) RaiseFloor(floor uint64) { e.store.raiseFloor(floor) }
+
+// RaiseVolumeFloors is RaiseFloor for single volumes. floors is a result of a peer's CopyVolumeFloors.
+func (e *Engine) RaiseVolumeFloors(floors map[placement.VolumeKey]uint64) {
+	for key, floor := range floors {
+		e.store.raiseVolumeFloor(key, floor)
+	}
+}
+
+// CopyVolumeFloors returns the highest counter of each volume that Status.HighestCounter does not cover.
+func (e *Engine) CopyVolumeFloors() map[placement.VolumeKey]uint64 {
+	return maps.Clone(e.store.volumeFloors)
+}
 
 // SetKeyring replaces the keys.
 func (e *Engine) SetKeyring(keys *keyring.Keyring) { e.endpoint.SetKeyring(keys) }

@@ -43,6 +43,9 @@ type store struct {
 	floor uint64
 	// highestCounter is at least floor, and every counter seen that may apply to all volumes.
 	highestCounter uint64
+	// volumeFloors holds the highest counter of each volume that highestCounter does not cover: one that was accepted
+	// here, or that a peer has reported.
+	volumeFloors map[placement.VolumeKey]uint64
 }
 
 // cursor is one unpacked record.
@@ -57,6 +60,26 @@ type cursor struct {
 func (s *store) raiseFloor(floor uint64) {
 	s.floor = max(s.floor, floor)
 	s.highestCounter = max(s.highestCounter, floor)
+}
+
+func (s *store) raiseVolumeFloor(key placement.VolumeKey, floor uint64) {
+	if floor <= s.highestCounter || floor <= s.volumeFloors[key] {
+		return
+	}
+	if s.volumeFloors == nil {
+		s.volumeFloors = map[placement.VolumeKey]uint64{}
+	}
+	s.volumeFloors[key] = floor
+}
+
+// applyFloors raises the promise of c. The ballot that has set its volume's floor stays allowed, because its propose may be repeated.
+func (s *store) applyFloors(c *cursor) {
+	if c.Promised.Counter <= s.floor {
+		c.Promised = paxoslease.Ballot{Counter: s.floor}
+	}
+	if floor := s.volumeFloors[c.key]; c.Promised.Counter < floor {
+		c.Promised = paxoslease.Ballot{Counter: floor}
+	}
 }
 
 func (s *store) observeCounter(counter uint64) {
@@ -105,7 +128,8 @@ func (s *store) getExpiry(stored *slot) clock.Instant {
 func (s *store) load(key *placement.VolumeKey, c *cursor) {
 	stored, id := s.table.find(key)
 	if stored == nil {
-		*c = cursor{key: *key, Record: paxoslease.Record{Promised: paxoslease.Ballot{Counter: s.floor}}}
+		*c = cursor{key: *key}
+		s.applyFloors(c)
 		return
 	}
 	s.unpack(stored, id, c)
@@ -131,9 +155,7 @@ func (s *store) unpack(stored *slot, id recordID, c *cursor) {
 		c.Promised = extended.promised
 		c.Tombstones = extended.tombstones
 	}
-	if c.Promised.Counter <= s.floor {
-		c.Promised = paxoslease.Ballot{Counter: s.floor}
-	}
+	s.applyFloors(c)
 }
 
 // reserve gives c a slot if it has none, and reports whether there was room.
@@ -160,6 +182,7 @@ func (s *store) saveAcceptance(now clock.Instant, c *cursor, owner *session, gro
 		s.detach(c.slot)
 		s.attach(c, target)
 	}
+	s.raiseVolumeFloor(c.key, c.Accepted.Counter)
 	c.slot.counter = c.Accepted.Counter
 	c.slot.expiry = c.Expiry
 	c.slot.state = c.slot.state&^stateOverhang | stateAccepted

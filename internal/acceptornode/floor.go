@@ -25,6 +25,16 @@ func (n *Node) requestFloorReport(peer placement.Acceptor) {
 func (n *Node) readWallClock() int64 { return n.config.Platform.ReadWallClock().UnixMicro() }
 
 func (b backend) GetFloorReport(ctx context.Context) (control.FloorReport, error) {
-	status, err := b.node.GetStatus(ctx)
-	return control.FloorReport{HighestCounter: status.Engine.HighestCounter, WallClock: b.node.readWallClock()}, err
+	var report control.FloorReport
+	err := b.node.runOnLoop(ctx, func(now clock.Instant) {
+		if engine := b.node.voter.engine; engine != nil {
+			report.HighestCounter = engine.GetStatus(now).HighestCounter
+			report.VolumeFloors = engine.CopyVolumeFloors()
+		}
+	})
+	if err != nil {
+		return control.FloorReport{}, err
+	}
+	report.WallClock = b.node.readWallClock()
+	return report, nil
 }

@@ -25,6 +25,8 @@ const (
 	messageTimeout = 2500 * time.Millisecond
 	// documentTimeout limits an exchange that transfers a map document.
 	documentTimeout = 30 * time.Second
+	// maxFloorReportSize admits the floors of 3 million volumes.
+	maxFloorReportSize = 128 << 20
 	// maxHeaderSize limits the headers of requests and responses.
 	maxHeaderSize = 4 << 10
 )
@@ -110,10 +112,11 @@ func (c Client) CompareVersions(ctx context.Context, peer placement.Acceptor, ow
 	return versions, nil
 }
 
-// GetFloorReport returns peer's highest counter and wall clock.
+// GetFloorReport returns peer's highest counters and wall clock.
 func (c Client) GetFloorReport(ctx context.Context, peer placement.Acceptor) (FloorReport, error) {
 	var report FloorReport
-	err := c.sendMessage(ctx, call{method: http.MethodGet, address: peer.Address.String(), path: floorPath}, &report)
+	request := call{method: http.MethodGet, address: peer.Address.String(), path: floorPath, timeout: documentTimeout, maxResponseSize: maxFloorReportSize}
+	err := c.requestJSON(ctx, request, &report)
 	return report, err
 }
 
@@ -142,6 +145,10 @@ type call struct {
 // sendMessage performs a call whose response is a small JSON value.
 func (c Client) sendMessage(ctx context.Context, request call, result any) error {
 	request.timeout, request.maxResponseSize = messageTimeout, maxMessageSize
+	return c.requestJSON(ctx, request, result)
+}
+
+func (c Client) requestJSON(ctx context.Context, request call, result any) error {
 	body, err := c.send(ctx, request)
 	if err != nil {
 		return err

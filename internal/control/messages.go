@@ -169,6 +169,8 @@ type Versions struct {
 // FloorReport is what an acceptor contributes to a peer's floor of fencing tokens.
 type FloorReport struct {
 	HighestCounter uint64 `json:"highest_counter"`
+	// VolumeFloors holds the highest counter of each volume that HighestCounter does not cover.
+	VolumeFloors map[placement.VolumeKey]uint64 `json:"volume_floors,omitempty"`
 	// WallClock is in microseconds since 1970.
 	WallClock int64 `json:"wall_clock_us"`
 }

@@ -51,6 +51,18 @@ var (
 // VolumeKey is the lease key of a volume: the first 96 bits of the SHA-256 of its ID's text.
 type VolumeKey [12]byte
 
+// MarshalText implements encoding.TextMarshaler.
+func (k VolumeKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *VolumeKey) UnmarshalText(text []byte) error {
+	if expected := hex.EncodedLen(len(k)); len(text) != expected {
+		return fmt.Errorf("volume key has %d digits, expected %d", len(text), expected)
+	}
+	_, err := hex.Decode(k[:], text)
+	return err
+}
+
 // VolumeRef is a resolved volume ID.
 type VolumeRef struct {
 	Key  VolumeKey

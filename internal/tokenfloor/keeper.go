@@ -15,6 +15,7 @@ type Engine interface {
 	transport.Handler
 	Configure(m *placement.Map, canVote func(placement.CellID) bool)
 	RaiseFloor(floor uint64)
+	RaiseVolumeFloors(floors map[placement.VolumeKey]uint64)
 }
 
 // Config describes one acceptor incarnation.
@@ -89,6 +90,7 @@ func (k *Keeper) Configure(now clock.Instant, m *placement.Map, votingCells []pl
 
 // ObserveReport takes the answer to Config.AskPeer.
 func (k *Keeper) ObserveReport(now clock.Instant, peer placement.MemberID, report Report) {
+	k.config.Engine.RaiseVolumeFloors(report.VolumeFloors)
 	isOverdue := k.survey.addReport(now, peer, report)
 	if isOverdue {
 		k.config.Engine.RaiseFloor(report.HighestCounter)

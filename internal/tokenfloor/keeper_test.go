@@ -35,6 +35,7 @@ func (*fixture) Receive(clock.Instant, transport.Datagram) {}
 func (*fixture) Advance(clock.Instant) clock.Instant       { return clock.Never }
 func (f *fixture) RaiseFloor(floor uint64)                 { f.floor = max(f.floor, floor) }
 
+func (*fixture) RaiseVolumeFloors(map[placement.VolumeKey]uint64) {}
 func (f *fixture) Configure(_ *placement.Map, canVote func(placement.CellID) bool) {
 	f.isVoting = canVote(0)
 }
@@ -71,7 +72,7 @@ func (f *fixture) runFor(duration time.Duration) {
 
 // answerRequest answers the oldest request with a wall clock that is off by offset microseconds.
 func (f *fixture) answerRequest(counter uint64, offset int64) {
-	f.keeper.ObserveReport(f.now, f.asked[0], Report{counter, f.readWallClock() + offset})
+	f.keeper.ObserveReport(f.now, f.asked[0], Report{HighestCounter: counter, WallClock: f.readWallClock() + offset})
 	f.asked = f.asked[1:]
 }
 

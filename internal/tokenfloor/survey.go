@@ -12,6 +12,8 @@ import (
 // Report is a peer's answer.
 type Report struct {
 	HighestCounter uint64
+	// VolumeFloors holds the highest counter of each volume that HighestCounter does not cover.
+	VolumeFloors map[placement.VolumeKey]uint64
 	// WallClock is in microseconds since 1970.
 	WallClock int64
 }

@@ -2,12 +2,11 @@ package runbooks
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func (f *fleet) createVolume() volease.VolumeID {
@@ -81,10 +80,21 @@ func TestTokenNearTheLimitSurvivesReplacementOfTheCell(t *testing.T) {
 	previous := f.acquireToken(id, 5e15)
 	f.prepareChange("p0r5 p0r6 p0r7 p0r8 p0r9", "p0r0 p0r1 p0r2 p0r3 p0r4")
 	f.runVolease(0, "", "map", "apply")
-	var err error
-	if token := f.acquireToken(id, 0); token <= previous {
-		err = fmt.Errorf("token %d follows token %d", token, previous)
-	}
-	testenv.ExpectFailure(t, 135, err)
+	previous = f.requireTokenAbove(previous, id, 0)
 	f.requireTokenAbove(previous, id, previous)
+	if other := f.acquireToken(f.createVolume(), 0); other > paxoslease.MaxClockCounter {
+		t.Errorf("another volume has token %d, expected at most %d", other, uint64(paxoslease.MaxClockCounter))
+	}
+}
+
+func TestTokenNearTheLimitSurvivesRollingRestart(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{5})
+	id := f.createVolume()
+	previous := f.acquireToken(id, 5e15)
+	for _, names := range [][]string{{"p0r0", "p0r1"}, {"p0r2", "p0r3"}, {"p0r4"}} {
+		f.restartAcceptors(names...)
+		f.runVolease(0, ": ok", "status", "--wait", "1m")
+	}
+	f.requireTokenAbove(previous, id, 0)
 }

@@ -22,7 +22,11 @@ func (p *acceptorProcess) requestFloorReport(member placement.Acceptor) {
 		if peer == nil || !p.isRunning() {
 			return
 		}
-		report := tokenfloor.Report{HighestCounter: peer.engine.GetStatus(peer.host.machine.Now()).HighestCounter, WallClock: peer.host.readWallClock()}
+		report := tokenfloor.Report{
+			HighestCounter: peer.engine.GetStatus(peer.host.machine.Now()).HighestCounter,
+			VolumeFloors:   peer.engine.CopyVolumeFloors(),
+			WallClock:      peer.host.readWallClock(),
+		}
 		p.host.acceptorNode.Submit(func(now clock.Instant) { p.keeper.ObserveReport(now, member.ID, report) })
 	})
 }
