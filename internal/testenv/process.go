@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"strings"
 	"sync"
@@ -34,11 +35,22 @@ type Process struct {
 	isGroupEmpty atomic.Bool
 }
 
+// catchIgnoredSignals gives children the default action for the signals that nohup or a shell's & ignores for the
+// test process. An ignored signal stays ignored in a child, and a caught one does not.
+var catchIgnoredSignals = sync.OnceFunc(func() {
+	for _, inherited := range []os.Signal{syscall.SIGHUP, syscall.SIGINT} {
+		if signal.Ignored(inherited) {
+			signal.Notify(make(chan os.Signal, 1), inherited)
+		}
+	}
+})
+
 // StartProcess starts command in its own process group. The group is killed when the test
 // ends, and the kernel kills the child if the test process dies first. A nil Stdout or Stderr
 // is captured for GetOutput, and logged if the test fails.
 func StartProcess(t testing.TB, command *exec.Cmd) *Process {
 	t.Helper()
+	catchIgnoredSignals()
 	process := &Process{t: t, command: command, exited: make(chan struct{})}
 	if command.Stdout == nil {
 		command.Stdout = &process.output
