@@ -10,4 +10,4 @@
   Root package: `TestClientRefusesNewerMapOfAnotherChain`.
 - **Cost:** By reasoning: a member that has missed a push does not vote until its fetch ends. An export needs running acceptors, except of version 1.
 
-Datagrams carry versions and no hashes. Hashes are compared wherever a map is adopted, and between acceptors.
+Hashes are compared wherever a map is adopted, between acceptors, and [in requests](bug-163-reused-version-number.md).

@@ -15,7 +15,7 @@ func (e *Engine) handlePrepare(now clock.Instant, request *wire.Entry) {
 	switch {
 	case !isCurrent:
 		e.refuse(request, wire.RefusalStaleStamp)
-	case e.voter.findRefusal(now, request.Cell, request.Epoch) == wire.RefusalSuperseded:
+	case e.voter.findRefusal(now, request) == wire.RefusalSuperseded:
 		e.refuse(request, wire.RefusalSuperseded)
 	case !e.store.reserve(now, c) || !e.registerWaiter(now, request):
 		e.refuse(request, wire.RefusalTableFull)
@@ -79,7 +79,7 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 
 // handleTry answers a prepare that does not register (S8).
 func (e *Engine) handleTry(now clock.Instant, request *wire.Entry) {
-	if refusal := e.voter.findRefusal(now, request.Cell, request.Epoch); refusal != 0 {
+	if refusal := e.voter.findRefusal(now, request); refusal != 0 {
 		e.refuse(request, refusal)
 		return
 	}

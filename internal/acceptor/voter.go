@@ -8,8 +8,9 @@ import (
 )
 
 type cellState struct {
-	epoch   uint64
-	canVote bool
+	epoch      uint64
+	memberHash uint32
+	canVote    bool
 	// hasLeft is set if the acceptor was a member under an earlier map, and is none now.
 	isMember, hasLeft bool
 }
@@ -26,7 +27,8 @@ func (v *voter) configure(id placement.MemberID, clusterMap *placement.Map, canV
 	cells := make([]cellState, len(clusterMap.Cells))
 	for index := range cells {
 		previous := v.getCell(placement.CellID(index))
-		next := cellState{epoch: clusterMap.Cells[index].Epoch, isMember: clusterMap.Cells[index].HasMember(id)}
+		cell := &clusterMap.Cells[index]
+		next := cellState{epoch: cell.Epoch, memberHash: cell.ComputeMemberHash(), isMember: cell.HasMember(id)}
 		next.canVote = next.isMember && canVote(placement.CellID(index))
 		next.hasLeft = !next.isMember && (previous.isMember || previous.hasLeft)
 		hasChanged = hasChanged || next.hasLeft != previous.hasLeft || next.canVote != previous.canVote
@@ -44,14 +46,16 @@ func (v *voter) getCell(id placement.CellID) cellState {
 }
 
 func (v *voter) mayVote(now clock.Instant, cell placement.CellID) bool {
-	return v.findRefusal(now, cell, v.getCell(cell).epoch) == 0
+	return v.getCell(cell).canVote && v.gate.ComputeWaitLeft(now) <= 0
 }
 
-// findRefusal returns why the acceptor casts no vote for the given configuration of cell, or 0.
-func (v *voter) findRefusal(now clock.Instant, cell placement.CellID, epoch uint64) wire.Refusal {
-	switch state := v.getCell(cell); {
+// findRefusal returns why the acceptor casts no vote in the configuration that request names, or 0.
+func (v *voter) findRefusal(now clock.Instant, request *wire.Entry) wire.Refusal {
+	switch state, epoch := v.getCell(request.Cell), request.Epoch; {
 	case epoch < state.epoch:
 		return wire.RefusalSuperseded // C2
+	case epoch == state.epoch && request.MemberHash != state.memberHash:
+		return wire.RefusalSuperseded // C1: the sender has a version that the map store has lost.
 	case v.gate.ComputeWaitLeft(now) > 0:
 		return wire.RefusalRestartWait // R3
 	case epoch > state.epoch:
@@ -65,7 +69,7 @@ func (v *voter) findRefusal(now clock.Instant, cell placement.CellID, epoch uint
 
 // computeExpiry returns until when to hold request, or why not.
 func (v *voter) computeExpiry(now clock.Instant, stamp paxoslease.Stamp, request *wire.Entry) (clock.Instant, wire.Refusal) {
-	if refusal := v.findRefusal(now, request.Cell, request.Epoch); refusal != 0 {
+	if refusal := v.findRefusal(now, request); refusal != 0 {
 		return 0, refusal
 	}
 	if !v.gate.AllowsDuration(request.Duration) {

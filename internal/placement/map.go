@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"hash/crc32"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -79,6 +80,20 @@ func (c *Cell) IsJoint() bool { return len(c.NextMembers) > 0 }
 // HasMember reports whether id is in either member set.
 func (c *Cell) HasMember(id MemberID) bool {
 	return slices.Contains(c.Members, id) || slices.Contains(c.NextMembers, id)
+}
+
+// ComputeMemberHash tells apart the configurations that have one Epoch in two chains (C1). It is 0
+// for epoch 1, because version 1 has no alternative.
+func (c *Cell) ComputeMemberHash() uint32 {
+	if c.Epoch <= 1 {
+		return 0
+	}
+	data := make([]byte, 0, 8*(2*MaxCellSize+1))
+	// No member has the ID 0, so it separates the sets.
+	for _, member := range slices.Concat(c.Members, []MemberID{0}, c.NextMembers) {
+		data = binary.BigEndian.AppendUint64(data, uint64(member))
+	}
+	return crc32.Checksum(data, checksumTable)
 }
 
 // Pod is a pod in which volumes can be created.

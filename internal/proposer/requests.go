@@ -67,7 +67,7 @@ func (r *requester) appendRequest(now clock.Instant, v *volume, receiver *sessio
 			})
 		}
 	}
-	request := wire.Entry{Kind: wire.KindPrepare, Key: v.key, Handle: v.getHandle(), Cell: v.cell.ID, Epoch: v.cell.Epoch}
+	request := wire.Entry{Kind: wire.KindPrepare, Key: v.key, Handle: v.getHandle(), Cell: v.cell.ID, Epoch: v.cell.Epoch, MemberHash: v.cell.MemberHash}
 	if v.state == stateWaiting {
 		r.completePrepare(v, member, &request)
 	} else {

@@ -44,6 +44,8 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 			"pendingCount > 0 && head.Version > 1", "pendingCount < 0", "TestFinalVersionNeedsConfirmation", "not confirmed"),
 		makeMutant("C1 no vote in an unknown configuration", "acceptor/voter.go",
 			"epoch > state.epoch", "false", "TestVersionThatOnlyAServerHas", twoHolders),
+		makeMutant("C1 requests name the members", "acceptor/voter.go",
+			"request.MemberHash != state.memberHash", "false", "TestLostVersionWithReusedNumber", twoHolders),
 
 		makeMutant("C2 joint version is withheld", "reconfig/sync.go",
 			"if p.reports.isWithheld(p.head)", "if false", "TestPushWithholdsJointVersion", "healthy leases"),

@@ -15,6 +15,8 @@ import (
 type Cell struct {
 	ID    placement.CellID
 	Epoch uint64
+	// MemberHash accompanies Epoch in requests (C1).
+	MemberHash uint32
 	// Members is in the order of preference.
 	Members []*Session
 	Quorum  paxoslease.Quorum

@@ -227,7 +227,7 @@ func (r *Renewer) encodeRenewal(now clock.Instant, peer *channel.Peer, handle ui
 	}
 	if member := g.cell.FindMember(FromPeer(peer)); member >= 0 && !g.round.answered.Has(member) {
 		batch.Append(&wire.Entry{
-			Kind: wire.KindRenewGroup, Handle: handle, Cell: g.cell.ID, Epoch: g.cell.Epoch, Group: g.id,
+			Kind: wire.KindRenewGroup, Handle: handle, Cell: g.cell.ID, Epoch: g.cell.Epoch, MemberHash: g.cell.MemberHash, Group: g.id,
 			Duration: g.computeDuration(now, r.table.Durations()), Value: g.support.GetInstance(member),
 		})
 	}

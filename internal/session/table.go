@@ -105,7 +105,7 @@ func (t *Table) AddUses(c *Cell, count int) {
 
 func (t *Table) configureCell(c *Cell) {
 	configuration := &t.clusterMap.Cells[c.ID]
-	c.Epoch = configuration.Epoch
+	c.Epoch, c.MemberHash = configuration.Epoch, configuration.ComputeMemberHash()
 	c.Members = nil
 	c.Quorum.Members = t.addMembers(c, t.clusterMap.ListPreferredMembers(c.ID))
 	c.Quorum.NextMembers = t.addMembers(c, configuration.NextMembers)

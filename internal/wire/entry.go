@@ -36,6 +36,8 @@ type Entry struct {
 	// Counter is the sender's ballot counter, or a nonce. It tells a reused Handle apart.
 	Counter uint64
 	Epoch   uint64
+	// MemberHash is placement.Cell.ComputeMemberHash of the configuration that Epoch names (C1).
+	MemberHash uint32
 	// Duration is rounded down to a microsecond.
 	Duration time.Duration
 	Value    uint64
@@ -64,6 +66,7 @@ const (
 	fieldAddress
 	fieldRelay
 	fieldGeneration
+	fieldMemberHash
 
 	stickyFields = 1<<iota - 1
 )
@@ -94,6 +97,7 @@ func (e *Entry) appendTo(buffer []byte, previous *Entry) []byte {
 	changes := update(fields, fieldFlags, &previous.Flags, e.Flags) |
 		update(fields, fieldCell, &previous.Cell, e.Cell) |
 		update(fields, fieldCell, &previous.Epoch, e.Epoch) |
+		update(fields, fieldMemberHash, &previous.MemberHash, e.MemberHash) |
 		update(fields, fieldGroup, &previous.Group, e.Group) |
 		update(fields, fieldDuration, &previous.Duration, e.Duration) |
 		update(fields, fieldValue, &previous.Value, e.Value) |
@@ -163,6 +167,9 @@ func (e *Entry) appendChanges(buffer []byte, changes fieldSet) []byte {
 	if changes&fieldGeneration != 0 {
 		buffer = appendGeneration(buffer, e.Generation)
 	}
+	if changes&fieldMemberHash != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(e.MemberHash))
+	}
 	return buffer
 }
 
@@ -227,5 +234,8 @@ func (e *Entry) decodeChanges(d *decoder) {
 	}
 	if changes&fieldGeneration != 0 {
 		e.Generation = d.readGeneration()
+	}
+	if changes&fieldMemberHash != 0 {
+		e.MemberHash = uint32(d.readVarint(math.MaxUint32))
 	}
 }

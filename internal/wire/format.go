@@ -19,6 +19,7 @@ func (e *Entry) String() string {
 	write(fieldHandle, true, " handle=%d", e.Handle)
 	write(fieldCounter, true, " counter=%d", e.Counter)
 	write(fieldCell, e.Epoch != 0, " cell=%d epoch=%d", e.Cell, e.Epoch)
+	write(fieldMemberHash, e.MemberHash != 0, " member_hash=%08x", e.MemberHash)
 	write(fieldGroup, true, " group=%d", e.Group)
 	write(fieldDuration, e.Duration != 0, " duration=%v", e.Duration)
 	write(fieldValue, e.Value != 0, " value=%d", e.Value)

@@ -73,14 +73,14 @@ const (
 	RefusalStaleGeneration // G3
 )
 
-const voteRequestFields = fieldKey | fieldRequest | fieldCell | fieldGroup | fieldDuration | fieldGeneration
+const voteRequestFields = fieldKey | fieldRequest | fieldCell | fieldMemberHash | fieldGroup | fieldDuration | fieldGeneration
 
 var leaseLayouts = map[Kind]layout{
 	KindHeartbeat:      {"heartbeat", fieldDuration},
-	KindPrepare:        {"prepare", fieldKey | fieldRequest | fieldCell | fieldPosition | fieldGeneration},
+	KindPrepare:        {"prepare", fieldKey | fieldRequest | fieldCell | fieldMemberHash | fieldPosition | fieldGeneration},
 	KindPropose:        {"propose", voteRequestFields},
 	KindRenew:          {"renew", voteRequestFields},
-	KindRenewGroup:     {"renew_group", fieldHandle | fieldCell | fieldGroup | fieldDuration | fieldValue},
+	KindRenewGroup:     {"renew_group", fieldHandle | fieldCell | fieldMemberHash | fieldGroup | fieldDuration | fieldValue},
 	KindRelease:        {"release", fieldKey | fieldRequest | fieldValue},
 	KindOwnerExited:    {"owner_exited", fieldBallot},
 	KindReleaseGroup:   {"release_group", fieldGroup},

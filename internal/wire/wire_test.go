@@ -68,6 +68,7 @@ func selectFields(kind Kind, all Entry) Entry {
 		fieldCounter:    func() { entry.Counter = all.Counter },
 		fieldGroup:      func() { entry.Group = all.Group },
 		fieldCell:       func() { entry.Cell, entry.Epoch = all.Cell, all.Epoch },
+		fieldMemberHash: func() { entry.MemberHash = all.MemberHash },
 		fieldDuration:   func() { entry.Duration = all.Duration },
 		fieldValue:      func() { entry.Value = all.Value },
 		fieldPosition:   func() { entry.Position = all.Position },
@@ -156,6 +157,7 @@ func drawEntry(t *rapid.T) Entry {
 		Ballot:     paxoslease.Ballot{Counter: drawUint(t, paxoslease.MaxCounter), Owner: paxoslease.Owner(drawBytes(t, 16, 16))},
 		Address:    drawAddress(t),
 		Generation: drawGeneration(t),
+		MemberHash: uint32(drawUint(t, math.MaxUint32)),
 		Group:      paxoslease.GroupID(drawUint(t, math.MaxUint64)), Data: drawBytes(t, 0, MaxDataSize),
 		Relay: RelayRef{NodeID(drawUint(t, math.MaxUint64)), drawUint(t, math.MaxUint64), uint32(drawUint(t, MaxRelaySlots-1)), drawUint(t, maxInstant)},
 	})
@@ -213,7 +215,7 @@ func TestLargestEntriesFitUnderLargestHeader(t *testing.T) {
 	largest := Entry{
 		Flags: 3, Position: math.MaxUint8, Handle: math.MaxUint32, Cell: math.MaxUint32, Counter: paxoslease.MaxCounter, Epoch: math.MaxUint64,
 		Duration: maxDuration, Value: math.MaxUint64, Ballot: paxoslease.Ballot{Counter: paxoslease.MaxCounter}, Address: address,
-		Group: math.MaxUint64, Relay: RelayRef{Slot: MaxRelaySlots - 1, Round: maxInstant},
+		Group: math.MaxUint64, Relay: RelayRef{Slot: MaxRelaySlots - 1, Round: maxInstant}, MemberHash: math.MaxUint32,
 	}
 	keys := &keyring.Keyring{Keys: []keyring.Key{{ID: math.MaxUint32}}, PrimaryID: math.MaxUint32, ReaderID: math.MaxUint64}
 	header := Header{
