@@ -12,4 +12,12 @@
 - **Cost:** `map abort` exits with 1 after a completed change, unless the topology has acceptors that the map never had. While a joint version is withheld,
   wiped acceptors get no push.
 
-Once the acceptors hold a change's last version, an older topology looks like a deliberate rollback and is applied. The runbook's loop then stops nothing.
+## An older topology after the change
+
+Once the acceptors held a change's last version, a second host's older topology was applied as a rollback, with exit code 0. A script that
+then stopped the acceptors that it had meant to retire ended 50 of 50 leases on real processes.
+
+The file cannot tell an outdated topology from a deliberate rollback, but the host can: the runbook ends each change with an export to `map_file`.
+With etcd, `map apply` now refuses a topology that lists an acceptor which was retired after that version. A file store has one admin host and one
+topology, and is not checked. Nor is a command with `--off`, because the export may then be impossible. The cost is one `map export` before a
+rollback from another host. `TestOutdatedTopologyRevertsNoCompletedChange` in `test/runbooks` shows it.

@@ -2,14 +2,12 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
@@ -34,7 +32,8 @@ func (a *application) newMapApplyCommand() *cobra.Command {
 		Use:   "apply [TOPOLOGY]",
 		Short: "Move the cluster to a topology without losing a lease",
 		Long: `Finishes any change in progress, then moves the cells to the topology (default: topology_file).
-It refuses a topology that would revert the change in progress.
+It refuses a topology that would revert the change in progress. With etcd, it also refuses one that
+lists an acceptor that was retired after this host's map_file was exported.
 New acceptors must be running. Retired acceptors should keep running until the command ends.
 
 A change needs a majority plus one of each moving cell's old members. If dead acceptors prevent
@@ -89,6 +88,9 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 		if err := session.checkTopologyKeepsChange(command.Context(), head, topology, request.Off); err != nil {
 			return err
 		}
+		if err := session.checkReturningAcceptors(head, topology, request.Off); err != nil {
+			return err
+		}
 	}
 	for _, selector := range unmatched {
 		// Not an error: the same command line must work after the change has removed them.
@@ -125,31 +127,6 @@ func isInTopology(topology placement.Topology, member placement.MemberID) bool {
 	return slices.ContainsFunc(topology.Acceptors, func(entry placement.Acceptor) bool {
 		return placement.ComputeMemberID(entry.Name, entry.Address) == member
 	})
-}
-
-// checkTopologyKeepsChange refuses a topology that predates an unfinished change, as that of another admin host may.
-func (s *mapSession) checkTopologyKeepsChange(ctx context.Context, head *placement.Map, topology placement.Topology, off []placement.MemberID) error {
-	joining, leaving, err := reconfig.ListChangingAcceptors(head)
-	if err != nil {
-		return err
-	}
-	isOff := func(acceptor placement.Acceptor) bool { return slices.Contains(off, acceptor.ID) }
-	if slices.ContainsFunc(joining, isOff) {
-		return nil // The operator knows of the change, and has given up its target.
-	}
-	reverted := slices.Concat(
-		slices.DeleteFunc(joining, func(acceptor placement.Acceptor) bool { return isInTopology(topology, acceptor.ID) }),
-		slices.DeleteFunc(leaving, func(acceptor placement.Acceptor) bool { return !isInTopology(topology, acceptor.ID) }))
-	if len(reverted) == 0 {
-		return nil
-	}
-	if len(reconfig.ListJointCells(head)) == 0 {
-		if _, err := s.LoadPublished(ctx); len(off) > 0 || !errors.Is(err, reconfig.ErrUnpublished) {
-			return nil // The change has ended, and Apply reports any other error.
-		}
-	}
-	return newUsageError("the topology would revert the unfinished change of version %d for %s; use the topology of that change, or end it first with \"volease map apply --resume\"",
-		head.Version, control.JoinLimited(listAcceptorNames(reverted)))
 }
 
 func planTarget(command *cobra.Command, current *placement.Map, topology placement.Topology) (*placement.Map, error) {

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+)
+
+// checkTopologyKeepsChange refuses a topology that predates an unfinished change, as that of another admin host may.
+func (s *mapSession) checkTopologyKeepsChange(ctx context.Context, head *placement.Map, topology placement.Topology, off []placement.MemberID) error {
+	joining, leaving, err := reconfig.ListChangingAcceptors(head)
+	if err != nil {
+		return err
+	}
+	isOff := func(acceptor placement.Acceptor) bool { return slices.Contains(off, acceptor.ID) }
+	if slices.ContainsFunc(joining, isOff) {
+		return nil // The operator knows of the change, and has given up its target.
+	}
+	reverted := slices.Concat(
+		slices.DeleteFunc(joining, func(acceptor placement.Acceptor) bool { return isInTopology(topology, acceptor.ID) }),
+		slices.DeleteFunc(leaving, func(acceptor placement.Acceptor) bool { return !isInTopology(topology, acceptor.ID) }))
+	if len(reverted) == 0 {
+		return nil
+	}
+	if len(reconfig.ListJointCells(head)) == 0 {
+		if _, err := s.LoadPublished(ctx); len(off) > 0 || !errors.Is(err, reconfig.ErrUnpublished) {
+			return nil // The change has ended, and Apply reports any other error.
+		}
+	}
+	return newUsageError("the topology would revert the unfinished change of version %d for %s; use the topology of that change, or end it first with \"volease map apply --resume\"",
+		head.Version, control.JoinLimited(listAcceptorNames(reverted)))
+}
+
+// checkReturningAcceptors refuses a topology with an acceptor whose retirement this host may have missed. Only etcd
+// has several admin hosts. Each change ends with an export, so the version in map_file is one that this host has seen.
+func (s *mapSession) checkReturningAcceptors(head *placement.Map, topology placement.Topology, off []placement.MemberID) error {
+	// An export needs the members that off declares lost.
+	if len(s.settings.MapStore.Etcd.Endpoints) == 0 || len(off) > 0 {
+		return nil
+	}
+	var exportedVersion uint64
+	if exported, err := placement.LoadMap(s.MapFile, placement.DerivePublicKey(s.SigningKey)); err == nil {
+		exportedVersion = exported.Version
+	}
+	var names []string
+	for _, retired := range head.History.Retired {
+		isFromAbortedChange := head.History.IsChangeAborted && retired.Version == head.History.ChangeVersion
+		if retired.Version > exportedVersion && !isFromAbortedChange && isInTopology(topology, retired.ID) {
+			names = append(names, retired.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return newUsageError("the topology may be outdated: it lists %s, which were retired after the last export to map_file %q; "+
+		"use the topology of that change, or, to add them again, first run \"volease map export\" with that file", control.JoinLimited(names), s.MapFile)
+}

@@ -1,0 +1,24 @@
+package runbooks
+
+import (
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+// Until the export, the admin directory has the map_file of a host that has missed the change.
+func TestOutdatedTopologyRevertsNoCompletedChange(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3}, "VOLEASE_ETCD_ENDPOINTS="+testenv.StartEtcd(t).Endpoint)
+	f.writeFile(f.readFile("topology.yaml"), "outdated.yaml")
+	f.prepareChange("p0r3", "p0r0")
+	f.commitJointVersion()
+	f.runVolease(0, "The change is aborted", "map", "abort")
+	f.runVolease(0, "safe to stop: p0r0\n", "map", "apply")
+
+	f.runVolease(2, "the topology may be outdated: it lists p0r0,", "map", "apply", "outdated.yaml")
+	f.runVolease(0, "Nothing to change. Version 5", "map", "apply")
+
+	f.runBlock(changeSection, 3)
+	f.runVolease(0, "safe to stop: p0r3\n", "map", "apply", "outdated.yaml")
+}
