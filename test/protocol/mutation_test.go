@@ -134,6 +134,6 @@ func TestRemovingGroupRuleFailsTrace(t *testing.T) {
 		detectByTrace("R10 server keep-alive", "TestGroupStopsWithHungServer", timeout,
 			force("proposer/transitions", "p.config.KeepAliveTimeout <= 0")),
 		detectByTrace("R10 repair", "TestRestartedAcceptorIsRefilledWithWholeGroup", anyFailure,
-			force("session/rounds", "!g.isIncompleteAt(1 << member)")),
+			force("session/rounds", "!g.isIncompleteAt(1<<member)")),
 	})
 }
