@@ -22,6 +22,9 @@ const MaxServiceAddressLength = 128
 
 const maxInstant = 1 << 62
 
+// ConvertToInstant returns the clock reading in an entry's value, limited like those of a header.
+func ConvertToInstant(value uint64) clock.Instant { return clock.Instant(min(value, maxInstant)) }
+
 // The header's flags are a varint, so that further ones fit. Unknown flags are ignored.
 const (
 	headerClassMask = 0b11

@@ -44,7 +44,7 @@ func (c *RemoteClock) FindRoundStart(message *wire.Message) clock.Instant {
 	if !c.relay.IsSameRelay(wire.RelayRef{Acceptor: wire.GetNodeID(message.Sender), Incarnation: message.Stamp.Incarnation}) {
 		return 0
 	}
-	startedAt := clock.Instant(min(message.Entry.Value, paxoslease.MaxCounter))
+	startedAt := wire.ConvertToInstant(message.Entry.Value)
 	var forwards, backwards clock.Instant
 	for _, sample := range c.samples {
 		switch {
