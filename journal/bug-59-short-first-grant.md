@@ -15,8 +15,8 @@
 crashes unreported would block the volume for 4.5 s, which is [bug 60](bug-60-late-handovers.md) made worse. In a mass change a renewal at the grant would
 move every term out of its cohort, whose other attempts are undecided (R7).
 
-Five tests of the Go API, and the runbooks' load, still use a tenth of their volumes under `-short`, which runs with the race detector. At full load the five passed twice on two busy cores. That is too few
-runs to rule out a rare loss. The runbooks were not tried.
+Five tests of the Go API, and the runbooks' load, still use a tenth of their volumes under `-short`, which runs with the race detector. At full load on two cores that other work shared, the five passed twice,
+and later `TestSlowConsumerGetsEveryVolumeInEachCall` got "unknown" for most volumes. All of them also run at full load without the race detector. The runbooks were not tried.
 
 With 200 to 240 ms each way and 10% loss, a takeover of 8,000 leases lost 25 new terms (`BenchmarkImpairedLinks/small-slow-takeover`, seed 77). A server with a
 backlog sends a member one step per loss timeout, so a first grant has room for only two. That was traced, and no change was tried.

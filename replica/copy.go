@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/logging"
 )
 
 // DefaultPeerTimeout is the default of Config.PeerTimeout.
@@ -33,17 +34,19 @@ type Config struct {
 	PeerTimeout time.Duration
 	// Options are passed to each Acquire.
 	Options []volease.AcquireOption
-	// Logger receives the changes of role. Nil discards them.
+	// Logger receives the changes of role. Nil discards them. It is called from a separate goroutine, and loses
+	// events while it blocks.
 	Logger *slog.Logger
 }
 
 // Copy is one of the two copies of a volume. Its methods are safe for concurrent use, but only one call of
 // Run or Promote may be in progress.
 type Copy struct {
-	config Config
-	lock   *os.File
-	fence  *Fence
-	state  stateFile
+	config     Config
+	lock       *os.File
+	logHandler *logging.Handler
+	fence      *Fence
+	state      stateFile
 	// term is the latest term of Run.
 	term atomic.Pointer[Term]
 }
@@ -64,6 +67,8 @@ func Open(config Config) (*Copy, error) {
 	if err := c.loadDirectory(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
+	c.logHandler = logging.NewHandler(config.Logger.Handler())
+	c.config.Logger = slog.New(c.logHandler)
 	return c, nil
 }
 
@@ -98,7 +103,10 @@ func (c *Copy) checkVolume() error {
 }
 
 // Close unlocks the directory. No call may be in progress.
-func (c *Copy) Close() error { return c.lock.Close() }
+func (c *Copy) Close() error {
+	c.logHandler.Close()
+	return c.lock.Close()
+}
 
 // Initialize stores the first generation. Call it on both copies when the volume is created, and never for
 // a replacement disk.

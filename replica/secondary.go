@@ -11,7 +11,8 @@ import (
 var ErrNoGeneration = errors.New("replica: the copy has no generation")
 
 // Peer carries calls to the methods of the same names of the other Copy. It must not cache their results, and
-// every call, also for data, must name the volume, so that the receiver can refuse those of another.
+// every call, also for data, must name the volume and the calling process. The receiver refuses the calls for another
+// volume, and its own.
 type Peer interface {
 	GetGeneration(ctx context.Context) (volease.Generation, error)
 	OpenSession(ctx context.Context, token uint64) (Session, error)

@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -67,23 +64,11 @@ func runConnector(ctx context.Context, shared *options, nbdSocket string) error 
 		return err
 	}
 	defer client.Close()
-	directory, err := os.MkdirTemp("", "connector")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.RemoveAll(directory) }() // It holds only a socket.
-	httpSocket := filepath.Join(directory, "http.sock")
-	listener, err := net.Listen("unix", httpSocket)
-	if err != nil {
-		return err
-	}
 	c := newConnector(client, shared.volume)
-	return serveWhileRunning(ctx, listener, c, func(ctx context.Context) error {
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return c.followPrimary(ctx) })
-		group.Go(func() error { return runNBDServer(ctx, nbdSocket, httpSocket) })
-		return group.Wait()
-	})
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.followPrimary(ctx) })
+	group.Go(func() error { return runNBDServer(ctx, nbdSocket, c) })
+	return group.Wait()
 }
 
 func (c *connector) followPrimary(ctx context.Context) error {
@@ -110,8 +95,8 @@ func (c *connector) updateRoute(holder volease.Holder) {
 	c.routeMutex.Lock()
 	defer c.routeMutex.Unlock()
 	if holder.Token > c.route.Load().Token {
-		slog.Info("following a new primary", "server", holder.Server, "token", holder.Token)
 		c.route.Swap(newRoute(holder)).cancel()
+		go slog.Info("following a new primary", "server", holder.Server, "token", holder.Token) // The log may block.
 	}
 }
 
@@ -157,14 +142,14 @@ func (c *connector) openSession(primary *route) error {
 	return err
 }
 
-// sendWrite sends nothing once ctx has ended: a session that opened late may have replaced that of the VM's next host.
+// sendWrite sends nothing once its client has ended: a session that opened late may have replaced that of the VM's next host.
 func (c *connector) sendWrite(ctx context.Context, primary *route, offset int64, data []byte) error {
 	if c.session.Token != primary.Token {
 		if err := c.openSession(primary); err != nil {
 			return err
 		}
 	}
-	if err := ctx.Err(); err != nil {
+	if err := checkClient(ctx); err != nil {
 		return err
 	}
 	_, err := c.callPrimary(primary, "write", message{Session: c.session, Offset: offset, Data: data})

@@ -1,13 +1,14 @@
 package main
 
 import (
+	"context"
 	"errors"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"unsafe"
 
@@ -16,47 +17,62 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
-func TestWriteOfDeadVMIsNotRepeated(t *testing.T) {
+// killVMDuringWrite kills a VM whose write has reached the connector old, and waits for the connector's write semaphore,
+// which the caller may release. wrapContext replaces the context of that request. The result waits until old has given it up.
+func (v *testVolume) killVMDuringWrite(old *connector, wrapContext func(context.Context) context.Context) (waitForEnd func()) {
+	t := v.t
 	qemuIO := testenv.RequireProgram(t, "qemu-io")
 	testenv.RequireProgram(t, "nbdkit")
+	nbdSocket := filepath.Join(testenv.CreateShortDirectory(t), "nbd")
+	var hasStarted, hasEnded atomic.Bool
+	serveRequest := func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			_ = old.writeSemaphore.Acquire(t.Context(), 1) // It is free.
+			hasStarted.Store(true)
+			defer hasEnded.Store(true)
+		}
+		old.ServeHTTP(writer, request.WithContext(wrapContext(request.Context())))
+	}
+	go func() { _ = runNBDServer(t.Context(), nbdSocket, http.HandlerFunc(serveRequest)) }() // It ends with the test.
+	testenv.WaitUntil(t, testTimeout, "the NBD socket exists", func() bool { return unix.Access(nbdSocket, unix.F_OK) == nil })
+	vm := testenv.StartProcess(t, exec.Command(qemuIO, "-f", "raw", "-c", "write -P 2 0 512", "nbd+unix:///?socket="+nbdSocket))
+	testenv.WaitUntil(t, testTimeout, "the write has started", hasStarted.Load)
+	vm.Kill()
+	return func() { testenv.WaitUntil(t, testTimeout, "the connector has given up the write", hasEnded.Load) }
+}
+
+// The old host is cut off from the moment that its write arrives.
+func TestWriteOfDeadVMIsNotRepeated(t *testing.T) {
 	v := createTestVolume(t)
-	directory := testenv.CreateShortDirectory(t)
-	nbdSocket, httpSocket := filepath.Join(directory, "nbd"), filepath.Join(directory, "http")
+	v.startCopy(0)
+	v.startCopy(1)
+	waitForEnd := v.killVMDuringWrite(v.startConnector(), func(ctx context.Context) context.Context { return ctx })
+	waitForEnd()
+	v.requireValue(v.startConnector(), "\x00\x00\x00")
+}
+
+// A connector that resumes after a pause can go on with a write before the request's context has ended.
+func TestWriteOfDeadVMIsNotSentBeforeItsCancellation(t *testing.T) {
+	v := createTestVolume(t)
 	v.startCopy(0)
 	v.startCopy(1)
 	old := v.startConnector()
-	// The old host is cut off from the moment that its write arrives.
-	writeStarted, writeEnded := make(chan struct{}), make(chan struct{})
-	listener, err := net.Listen("unix", httpSocket)
-	requireNoError(t, err)
-	defer listener.Close()
-	go func() {
-		_ = http.Serve(listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { // It ends with the listener.
-			if request.Method == http.MethodPut {
-				_ = old.writeSemaphore.Acquire(t.Context(), 1) // It is free.
-				close(writeStarted)
-				defer close(writeEnded)
-			}
-			old.ServeHTTP(writer, request)
-		}))
-	}()
-	go func() { _ = runNBDServer(t.Context(), nbdSocket, httpSocket) }() // It ends with the test.
-	testenv.WaitUntil(t, testTimeout, "the NBD socket exists", func() bool { return unix.Access(nbdSocket, unix.F_OK) == nil })
-	isClosed := func(channel chan struct{}) func() bool {
-		return func() bool {
-			select {
-			case <-channel:
-				return true
-			default:
-				return false
-			}
-		}
+	waitForEnd := v.killVMDuringWrite(old, context.WithoutCancel)
+	successor := v.startConnector()
+	v.sendRequest(successor, http.MethodPut, "new")
+	old.writeSemaphore.Release(1)
+	waitForEnd()
+	v.requireValue(successor, "new")
+}
+
+func TestCopyDoesNotConfirmItself(t *testing.T) {
+	v := createTestVolume(t)
+	command := v.buildCommand("serve", v.directories[0], "--name", "copy-0", "--listen", v.addresses[0], "--peer", v.startProxy(v.addresses[0]))
+	process := testenv.StartProcess(t, command)
+	process.WaitForOutput("--peer is the address of this copy itself", testTimeout)
+	if strings.Contains(process.GetOutput(), "became primary") {
+		t.Error("the copy became primary without an answer from the other copy")
 	}
-	vm := testenv.StartProcess(t, exec.Command(qemuIO, "-f", "raw", "-c", "write -P 2 0 512", "nbd+unix:///?socket="+nbdSocket))
-	testenv.WaitUntil(t, testTimeout, "the write has started", isClosed(writeStarted))
-	vm.Kill()
-	testenv.WaitUntil(t, testTimeout, "the connector has given up the write", isClosed(writeEnded))
-	v.requireValue(v.startConnector(), "\x00\x00\x00")
 }
 
 // After a failed write, Linux keeps the new data in the page cache, marked as clean.

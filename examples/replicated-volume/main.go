@@ -43,6 +43,7 @@ func main() {
 	cobra.CheckErr(errors.Join(root.MarkPersistentFlagRequired("config"), root.MarkPersistentFlagRequired("volume")))
 	root.AddCommand(newCreateCommand(&shared), newServeCommand(&shared), newPromoteCommand(&shared), newConnectCommand(&shared))
 
+	signal.Ignore(syscall.SIGPIPE) // A closed standard error would otherwise end the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

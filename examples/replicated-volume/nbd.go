@@ -3,17 +3,24 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// runNBDServer serves each connection to nbdSocket with an nbdkit of its own.
-func runNBDServer(ctx context.Context, nbdSocket, httpSocket string) error {
+// clientSocketKey is the context key for the syscall.RawConn of the NBD client that has caused a request.
+type clientSocketKey struct{}
+
+// runNBDServer serves each connection to nbdSocket with an nbdkit of its own, which sends its requests to handler.
+func runNBDServer(ctx context.Context, nbdSocket string, handler http.Handler) error {
 	if _, err := exec.LookPath("nbdkit"); err != nil {
 		return err
 	}
@@ -35,17 +42,39 @@ func runNBDServer(ctx context.Context, nbdSocket, httpSocket string) error {
 			return errors.Join(ctx.Err(), err)
 		}
 		connections.Go(func() {
-			if err := serveNBDConnection(ctx, connection, httpSocket); err != nil {
-				slog.Warn("nbdkit has failed", "error", err)
+			if err := serveNBDConnection(ctx, connection, handler); err != nil && !errors.Is(err, context.Canceled) {
+				go slog.Warn("nbdkit has failed", "error", err) // The log may block.
 			}
 		})
 	}
 }
 
-// serveNBDConnection kills nbdkit when the client has closed connection. It would otherwise finish the writes of a VM
-// that has died, possibly after those of its successor.
-func serveNBDConnection(ctx context.Context, connection *net.UnixConn, httpSocket string) error {
+func serveNBDConnection(ctx context.Context, connection *net.UnixConn, handler http.Handler) error {
 	defer connection.Close()
+	clientSocket, err := connection.SyscallConn()
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "connector")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(directory) }() // It holds only a socket.
+	httpSocket := filepath.Join(directory, "http.sock")
+	listener, err := net.Listen("unix", httpSocket)
+	if err != nil {
+		return err
+	}
+	serveRequest := func(writer http.ResponseWriter, request *http.Request) {
+		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), clientSocketKey{}, clientSocket)))
+	}
+	return serveWhileRunning(ctx, listener, http.HandlerFunc(serveRequest), func(ctx context.Context) error {
+		return runNbdkit(ctx, connection, httpSocket)
+	})
+}
+
+// runNbdkit kills nbdkit when the client has closed connection. It would otherwise wait for the requests of a VM that has died.
+func runNbdkit(ctx context.Context, connection *net.UnixConn, httpSocket string) error {
 	file, err := connection.File()
 	if err != nil {
 		return err
@@ -53,21 +82,38 @@ func serveNBDConnection(ctx context.Context, connection *net.UnixConn, httpSocke
 	defer file.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	descriptor := int(file.Fd())
+	descriptor := file.Fd()
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	watcher.Go(func() {
 		defer cancel()
-		for { // Without events, Poll waits for a hangup.
-			if _, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor)}}, -1); !errors.Is(err, unix.EINTR) {
-				return
-			}
-		}
+		pollForHangup(descriptor, -1)
 	})
 	command := exec.CommandContext(ctx, "nbdkit", "--exit-with-parent", "--single", "curl", "url=http://localhost/", "unix-socket-path="+httpSocket, "proxy=")
 	command.Stdin, command.Stdout, command.Stderr = file, file, os.Stderr
 	if err = command.Run(); ctx.Err() != nil {
 		err = nil
 	}
-	return errors.Join(err, unix.Shutdown(descriptor, unix.SHUT_RDWR)) // This ends the watcher.
+	return errors.Join(err, unix.Shutdown(int(descriptor), unix.SHUT_RDWR)) // This ends the watcher.
+}
+
+// pollForHangup reports whether the socket's peer has closed it within timeoutMs, or the poll has failed.
+func pollForHangup(descriptor uintptr, timeoutMs int) bool {
+	for { // Without events, Poll waits for a hangup.
+		if readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor)}}, timeoutMs); !errors.Is(err, unix.EINTR) {
+			return readyCount != 0 || err != nil
+		}
+	}
+}
+
+// checkClient returns an error if the request with ctx has ended, or its NBD client has. It asks the kernel, because
+// ctx ends only some time after the hangup.
+func checkClient(ctx context.Context) error {
+	if clientSocket, found := ctx.Value(clientSocketKey{}).(syscall.RawConn); found {
+		var hasHungUp bool
+		if err := clientSocket.Control(func(descriptor uintptr) { hasHungUp = pollForHangup(descriptor, 0) }); err != nil || hasHungUp {
+			return fmt.Errorf("%w: the NBD client has closed its connection", errInvalidRequest)
+		}
+	}
+	return ctx.Err()
 }

@@ -28,6 +28,8 @@ var errInvalidRequest = errors.New("invalid request")
 type message struct {
 	// Volume keeps a wrong or reused address from reaching the copy of another volume.
 	Volume string
+	// Caller is the peerClient.callerID of a copy. It keeps a wrong --peer from letting a copy confirm itself.
+	Caller string
 	// Token names the term for which the connector means a request.
 	Token        uint64
 	Session      replica.Session
@@ -73,6 +75,10 @@ func (s *server) addMethod(mux *http.ServeMux, method string, handle func(ctx co
 		}
 		if volume := s.peer.volume.String(); argument.Volume != volume {
 			writeError(writer, fmt.Errorf("this is a copy of %s, not of %s", volume, argument.Volume))
+			return
+		}
+		if argument.Caller == s.peer.callerID {
+			writeError(writer, errors.New("--peer is the address of this copy itself"))
 			return
 		}
 		if err := handle(request.Context(), argument, &result); err != nil {

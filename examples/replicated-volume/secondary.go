@@ -40,7 +40,9 @@ func (s *server) addSecondaryMethods(mux *http.ServeMux) {
 
 // peerClient calls those methods. It implements replica.Peer.
 type peerClient struct {
-	volume    volease.VolumeID
+	volume volease.VolumeID
+	// callerID is random, and not empty.
+	callerID  string
 	address   string
 	timeout   time.Duration
 	transport *http.Transport
@@ -49,7 +51,7 @@ type peerClient struct {
 func (p *peerClient) call(ctx context.Context, method string, argument message) (message, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
-	argument.Volume = p.volume.String()
+	argument.Volume, argument.Caller = p.volume.String(), p.callerID
 	return callMethod(ctx, p.transport, p.address, method, argument)
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -47,7 +48,7 @@ func (s *server) openAndRun(ctx context.Context, shared *options, directory stri
 		config.Listen = anyPort.String()
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(anyPort)
 	}
-	s.peer.volume = shared.volume
+	s.peer.volume, s.peer.callerID = shared.volume, rand.Text()
 	s.peer.transport = &http.Transport{DialContext: dialer.DialContext}
 	client, err := shared.openClient(config)
 	if err != nil {
