@@ -99,10 +99,16 @@ func (s *mapSession) runProcedure(ctx context.Context, timeout time.Duration, pr
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	result, err := procedure(ctx)
-	if err != nil && ctx.Err() != nil {
+	if isInterruption(ctx, err) {
 		return result, s.progress.explainInterruption(err)
 	}
 	return result, explainMapError(err)
+}
+
+// isInterruption reports whether the end of ctx is the cause of err. An abort for stranded servers can follow that end.
+func isInterruption(ctx context.Context, err error) bool {
+	_, isAborted := errors.AsType[*reconfig.StrandedError](err)
+	return err != nil && ctx.Err() != nil && !isAborted
 }
 
 func (a *application) newMapPushCommand() *cobra.Command {
@@ -148,7 +154,7 @@ func (a *application) runMapPush(command *cobra.Command, wait time.Duration) err
 		ctx, cancel := context.WithTimeout(command.Context(), wait)
 		defer cancel()
 		last, err := session.PushToAll(ctx)
-		if err != nil && ctx.Err() == nil {
+		if err != nil && !isInterruption(ctx, err) {
 			return explainMapError(err)
 		}
 		if last.Map != nil {

@@ -31,6 +31,8 @@ type environment struct {
 	off []placement.MemberID
 	// storedVersions has the stored version in each acceptor's last answer.
 	storedVersions map[placement.MemberID]uint64
+	// lastCensuses has the last census that each acceptor has returned.
+	lastCensuses map[placement.MemberID]control.Census
 	// probesUDP makes QueryAcceptors probe the UDP ports even without a joint cell. hasUDPPath is set once some acceptor has passed a probe.
 	probesUDP, hasUDPPath bool
 }
@@ -38,7 +40,7 @@ type environment struct {
 func (o Operator) newEnvironment(ctx context.Context) *environment {
 	publicKey := placement.DerivePublicKey(o.SigningKey)
 	return &environment{
-		Operator: o, ctx: ctx, storedVersions: map[placement.MemberID]uint64{},
+		Operator: o, ctx: ctx, storedVersions: map[placement.MemberID]uint64{}, lastCensuses: map[placement.MemberID]control.Census{},
 		client: control.Client{Keyring: o.Keyring, PublicKey: publicKey, DialContext: o.DialContext},
 	}
 }

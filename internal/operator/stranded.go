@@ -18,7 +18,24 @@ var _ reconfig.HolderMonitor = (*environment)(nil)
 
 func (*environment) GetTime() clock.Instant { return clock.NewAcceptorClock().Now() }
 
-// FindStrandedServers reads the censuses of the joint cells' members.
+// DelayInterruption replaces e.ctx, until restore is called, by a context that ends delay after it.
+func (e *environment) DelayInterruption(delay time.Duration) (restore func(), err error) {
+	parent := e.ctx
+	if err := context.Cause(parent); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(parent))
+	stop := context.AfterFunc(parent, func() { time.AfterFunc(delay, func() { cancel(context.Cause(parent)) }) })
+	e.ctx = ctx
+	return func() {
+		stop()
+		cancel(nil)
+		e.ctx = parent
+	}, nil
+}
+
+// FindStrandedServers reads the censuses of the joint cells' members. One that does not answer counts with its last
+// census, so that a failed call neither clears a server nor makes it a suspect.
 func (e *environment) FindStrandedServers(joint *placement.Map, acceptors []placement.Acceptor) map[string]reconfig.LeaseEvidence {
 	if !e.ChecksLeasePaths {
 		return nil
@@ -29,27 +46,30 @@ func (e *environment) FindStrandedServers(joint *placement.Map, acceptors []plac
 	})
 	ctx, cancel := context.WithTimeout(e.ctx, censusTimeout)
 	defer cancel()
-	censuses := map[placement.MemberID]control.Census{}
 	for index, result := range control.CallEach(members, func(member placement.Acceptor) (control.Census, error) { return e.client.GetCensus(ctx, member) }) {
 		if result.Err == nil {
-			censuses[members[index].ID] = result.Value
+			e.lastCensuses[members[index].ID] = result.Value
 		}
 	}
+	stranded := findStrandedUsers(joint, e.lastCensuses)
+	e.skipsNextProbe = len(stranded) > 0
+	return stranded
+}
+
+// findStrandedUsers returns the users of a joint cell for which censuses show no renewals with a majority of its new members.
+func findStrandedUsers(joint *placement.Map, censuses map[placement.MemberID]control.Census) map[string]reconfig.LeaseEvidence {
 	stranded := map[string]reconfig.LeaseEvidence{}
-	for _, id := range cells {
+	for _, id := range reconfig.ListJointCells(joint) {
 		cell := joint.Cells[id]
 		for server, evidence := range findCellUsers(censuses, id, cell.Members) {
-			// A member without a census is no evidence against the server.
-			mayBeReached := func(member placement.MemberID) bool {
-				census, found := censuses[member]
-				return !found || slices.ContainsFunc(census[server].Cells, func(counts control.CellCensus) bool { return counts.Renewed > 0 })
+			isReached := func(member placement.MemberID) bool {
+				return slices.ContainsFunc(censuses[member][server].Cells, func(counts control.CellCensus) bool { return counts.Renewed > 0 })
 			}
-			if !reconfig.HasQuorum(placement.Cell{Members: cell.NextMembers}, mayBeReached) {
+			if !reconfig.HasQuorum(placement.Cell{Members: cell.NextMembers}, isReached) {
 				stranded[server] = max(stranded[server], evidence)
 			}
 		}
 	}
-	e.skipsNextProbe = len(stranded) > 0
 	return stranded
 }
 

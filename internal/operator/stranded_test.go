@@ -29,3 +29,17 @@ func TestFormerHoldersAreFoundBesideCurrentOnes(t *testing.T) {
 		t.Errorf("findCellUsers returned %v, expected %v", users, expected)
 	}
 }
+
+func TestMissingCensusClearsNoServer(t *testing.T) {
+	renewing := control.Census{"s1": {IsHeard: true, Cells: []control.CellCensus{{LeaseCounts: control.LeaseCounts{Renewed: 1}}}}}
+	joint := &placement.Map{Cells: []placement.Cell{{Members: []placement.MemberID{1, 2, 3}, NextMembers: []placement.MemberID{2, 3, 4}}}}
+	// Member 3 has returned no census, and no member answers the calls below.
+	e := &environment{Operator: Operator{ChecksLeasePaths: true}, ctx: t.Context(), lastCensuses: map[placement.MemberID]control.Census{1: renewing, 2: renewing, 4: {}}}
+	if stranded := e.FindStrandedServers(joint, nil); stranded["s1"] != reconfig.HasLeases {
+		t.Errorf("FindStrandedServers returned %v while s1 reaches one new member of three, expected s1", stranded)
+	}
+	e.lastCensuses[4] = renewing
+	if stranded := e.FindStrandedServers(joint, nil); len(stranded) > 0 {
+		t.Errorf("FindStrandedServers returned %v while s1 reaches two new members of three, expected none", stranded)
+	}
+}

@@ -127,7 +127,10 @@ func (p *procedure) completeJointStep() error {
 	if err != nil {
 		return err
 	}
-	return p.waitForMembers(StepConfirm, finished, ListJointCells(p.head))
+	if err := p.waitForMembers(StepConfirm, finished, ListJointCells(p.head)); err != nil {
+		return err
+	}
+	return p.abortIfVolumesAreFrozen()
 }
 
 // waitForMembers waits until a majority of each of target's cells, and every member that the cell

@@ -23,6 +23,8 @@ type procedure struct {
 	startsNoChange, isUnattended bool
 	// startedVersion is the joint version that this run gave to its first acceptor, or 0.
 	startedVersion uint64
+	// initialEvidence is the result of FindStrandedServers before that push.
+	initialEvidence map[string]LeaseEvidence
 }
 
 func startProcedure(environment Environment, request Request) (*procedure, error) {

@@ -168,3 +168,23 @@ func TestUnattendedPushRecoversWipedCell(t *testing.T) {
 	}
 	testenv.ExpectFailure(t, 44, failure)
 }
+
+// The command has passed its first check of the holders when the path to the joining members fails.
+func TestChangeIsNotCompletedWhileVolumesAreFrozen(t *testing.T) {
+	c := newCluster(t, 1, makeCell("ABCDE"))
+	holder := c.startStrandedHolder()
+	isBlocked := c.isBlocked
+	c.strandedServer, c.isBlocked, c.expiryEvidence = nil, nil, reconfig.HasVacantVolumes
+	change := c.startChange("ABFGH", reconfig.Request{})
+	change.waitForBarrier()
+	c.strandedServer, c.isBlocked = holder, isBlocked
+	change.requireStrandedAbort()
+}
+
+func TestVolumeThatWasVacantBeforeChangeCausesNoAbort(t *testing.T) {
+	c := newCluster(t, 1, makeCell("ABCDE"))
+	c.strandedServer, c.expiryEvidence = c.startHolder(), reconfig.HasVacantVolumes
+	c.isolateAddresses(c.strandedServer.node.Address())
+	c.world.RunFor(settleTime)
+	requireNoError(t, c.startChange("ABFGH", reconfig.Request{}).waitForExit())
+}

@@ -169,4 +169,7 @@ func (o *command) FindStrandedServers(*placement.Map, []placement.Acceptor) map[
 
 func (o *command) GetTime() clock.Instant { return clock.Instant(o.cluster.world.Now()) }
 
+// DelayInterruption does nothing, because isKilled models SIGKILL.
+func (*command) DelayInterruption(time.Duration) (func(), error) { return func() {}, nil }
+
 func (o *command) ReportProgress(progress reconfig.Progress) { o.progress = progress }

@@ -14,6 +14,8 @@ const (
 	strandedPollCount = 5
 	// minAdoptionTime is the least time that a holder gets, after its next renewal, to fetch the joint map and use it.
 	minAdoptionTime = time.Second
+	// abortTimeout, in addition to a lease, is how long an interrupted command may take to push an abort.
+	abortTimeout = 5 * time.Second
 )
 
 // LeaseEvidence is what shows that a server uses a cell. Higher values are stronger evidence.
@@ -29,11 +31,14 @@ const (
 
 // HolderMonitor is an optional part of an Environment.
 type HolderMonitor interface {
-	// FindStrandedServers returns the servers that use the old members of a cell of joint, and renew
-	// no lease with a majority of its new members. acceptors are those that answer.
+	// FindStrandedServers returns the servers that use the old members of a cell of joint, and are not known
+	// to renew a lease with a majority of its new members. acceptors are those that answer.
 	FindStrandedServers(joint *placement.Map, acceptors []placement.Acceptor) map[string]LeaseEvidence
 	// GetTime reads a monotonic clock.
 	GetTime() clock.Instant
+	// DelayInterruption makes a timeout or a signal take effect only after delay, or once restore is called.
+	// It fails if one has already occurred.
+	DelayInterruption(delay time.Duration) (restore func(), err error)
 }
 
 // StrandedError means that a procedure has aborted the change, because Servers did not reach the new members.
@@ -47,12 +52,15 @@ func (e *StrandedError) Error() string {
 type suspectList struct {
 	servers  []string
 	listedAt clock.Instant
+	// evidence also covers the servers whose evidence is too weak for servers.
+	evidence map[string]LeaseEvidence
 }
 
 func (p *procedure) listSuspects(minEvidence LeaseEvidence) suspectList {
 	var suspects suspectList
 	if monitor, found := p.environment.(HolderMonitor); found {
-		for server, evidence := range monitor.FindStrandedServers(p.head, p.reports.selectAnswering(p.head.Acceptors)) {
+		suspects.evidence = monitor.FindStrandedServers(p.head, p.reports.selectAnswering(p.head.Acceptors))
+		for server, evidence := range suspects.evidence {
 			if evidence >= minEvidence && !slices.Contains(p.head.DeniedServers, server) {
 				suspects.servers = append(suspects.servers, server)
 			}
@@ -61,6 +69,36 @@ func (p *procedure) listSuspects(minEvidence LeaseEvidence) suspectList {
 		suspects.listedAt = monitor.GetTime()
 	}
 	return suspects
+}
+
+// startChange gives the joint version loaded to its first acceptors, and watches the holders (C2). An interruption
+// waits for the result, because stranded holders would lose their leases without the abort.
+func (p *procedure) startChange(loaded *placement.Map, acceptors []placement.Acceptor) error {
+	// The holders are listed first, because short leases can expire during a slow push.
+	suspects := p.listSuspects(HasLeases)
+	if len(suspects.servers) > 0 {
+		restore, err := p.environment.(HolderMonitor).DelayInterruption(p.head.Timing.LeaseDuration + abortTimeout)
+		if err != nil {
+			return err
+		}
+		defer restore()
+	}
+	if err := p.pushMap(loaded, acceptors); err != nil || IsChangeUnstarted(p.head, p.reports) {
+		return err
+	}
+	p.startedVersion, p.initialEvidence = p.head.Version, suspects.evidence
+	return p.abortIfServersAreStranded(suspects)
+}
+
+// abortIfVolumesAreFrozen finds the servers that startChange has missed, or that have lost their path to the new
+// members since. It ignores volumes that were vacant before the change.
+func (p *procedure) abortIfVolumesAreFrozen() error {
+	suspects := p.listSuspects(HasVacantVolumes)
+	suspects.servers = slices.DeleteFunc(suspects.servers, func(server string) bool {
+		initial, found := p.initialEvidence[server]
+		return found && initial < HasLeases && suspects.evidence[server] < HasLeases
+	})
+	return p.abortIfServersAreStranded(suspects)
 }
 
 // abortIfServersAreStranded waits until suspects use the new members. Only they can test that path, and only

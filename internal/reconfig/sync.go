@@ -29,13 +29,7 @@ func (p *procedure) syncAcceptors(acceptors []placement.Acceptor) (reportSet, er
 	if !IsChangeUnstarted(p.head, reports) {
 		return reports, p.pushMap(loaded, targets)
 	}
-	// C2: the holders are listed first, because short leases can expire during a slow push.
-	suspects := p.listSuspects(HasLeases)
-	if err := p.pushMap(loaded, targets); err != nil || IsChangeUnstarted(p.head, reports) {
-		return reports, err
-	}
-	p.startedVersion = p.head.Version
-	return reports, p.abortIfServersAreStranded(suspects)
+	return reports, p.startChange(loaded, targets)
 }
 
 // pushMap pushes loaded to acceptors, and updates their reports.

@@ -53,13 +53,22 @@ func TestChangeWaitsForUDPPortsOfJoiningMembers(t *testing.T) {
 	})
 }
 
-// The admin host reaches every acceptor.
 func TestChangeIsAbortedIfHolderDoesNotReachJoiningMembers(t *testing.T) {
+	runChangeWithStrandedHolder(t, false)
+}
+
+func TestInterruptedChangeIsAbortedForStrandedHolder(t *testing.T) {
+	runChangeWithStrandedHolder(t, true)
+}
+
+// runChangeWithStrandedHolder requires an abort that keeps the lease. The admin host reaches every acceptor.
+func runChangeWithStrandedHolder(t *testing.T, isInterrupted bool) {
+	t.Helper()
 	runInNamespace(t, func() {
 		cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 5, placement.Timing{RenewInterval: time.Second})
 		requireNoError(t, err)
 		defer cluster.Close()
-		startAcceptors(t, cluster)
+		acceptors := startAcceptors(t, cluster)
 		joining := startReplacements(t, cluster)
 		activateCluster(t, cluster)
 		settings, err := volease.LoadConfig(cluster.GetPath(bootstrap.ServerFile))
@@ -72,7 +81,12 @@ func TestChangeIsAbortedIfHolderDoesNotReachJoiningMembers(t *testing.T) {
 		testenv.WaitUntil(t, testTimeout, "the term has its full duration", func() bool { return lease.Deadline().Sub(server.Now()) > 9*time.Second })
 
 		dropTraffic(t, "ip saddr %v ip daddr 127.0.0.9 meta l4proto udp", joining)
-		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "apply"), 1, "the change is aborted", "server-1")
+		apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
+		if isInterrupted {
+			acceptors[0].WaitForOutput("map_version=2", testTimeout)
+			apply.Signal(os.Interrupt)
+		}
+		requireResult(t, apply, 1, "the change is aborted", "server-1")
 		deadline := lease.Deadline()
 		testenv.WaitUntil(t, testTimeout, "the lease is renewed or ends", func() bool { return lease.Err() != nil || lease.Deadline() > deadline })
 		requireNoError(t, lease.Err())
