@@ -140,7 +140,15 @@ func (p *Proposer) PublishGeneration(now clock.Instant, claim *Claim, generation
 			r.current = 0
 		}
 		r.onPublished = append(r.onPublished, onDone)
-		p.sendGeneration(now, claim.volume, allIndexes)
+		p.continuePublication(now, claim.volume)
+	}
+}
+
+// continuePublication sends the generation of v to the members that lack it, if a callback waits for that.
+func (p *Proposer) continuePublication(now clock.Instant, v *volume) {
+	if v.state == stateHolding && v.claim.Replica != nil && len(v.claim.Replica.onPublished) > 0 {
+		p.renewer.CheckGroup(now, &v.ballot)
+		p.sendGeneration(now, v, allIndexes)
 	}
 }
 

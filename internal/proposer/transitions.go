@@ -203,7 +203,7 @@ func (p *Proposer) handleTimer(now clock.Instant, handle uint32) {
 		p.reviewAttempt(now, v)
 	default:
 		p.checkTerm(now, v)
-		p.sendGeneration(now, v, allIndexes)
+		p.continuePublication(now, v)
 	}
 }
 

@@ -48,6 +48,19 @@ func (r *Renewer) CheckAllTerms(now clock.Instant) {
 	}
 }
 
+// CheckGroup must precede a renewal of b between two rounds, because that renews its whole group (R10). It moves b
+// to a new group if another term must not be renewed.
+func (r *Renewer) CheckGroup(now clock.Instant, b *Ballot) {
+	g := b.group
+	if g != nil && g.needsCheck() {
+		r.checkTerms(now, g)
+	}
+	if g != nil && g == b.group && g.hasOrphan {
+		r.Leave(b)
+		r.collect(now, b, g.cell, false)
+	}
+}
+
 func (r *Renewer) checkTerms(now clock.Instant, g *Group) {
 	for _, b := range slices.Backward(g.ballots) {
 		if b.deadline != nil {
