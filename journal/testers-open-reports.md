@@ -18,20 +18,6 @@ So the generation is never sent again in that term, and the standby has no knowi
 **It is a race,** so one pass does not clear it. With 45 ms and three joiners it showed in 3 of 4 runs (0d2edd3, eb34a8e), and with five in 1 of 3; with one joiner in 0 of 1.
 At 3802c4f^: 0 of 4. Without delay: 0 of 2.
 
-## Bug 98 remains: `Transfer` succeeds for a standby that cannot acquire
-
-**Promise:** row 98's right result (the lease is kept), promise 10, S8. **Severity: medium** (frozen volumes after a drain; needs a fault at the standby).
-
-At 0d2edd3, s1 transfers 50 leases to s2 and competes no more, as in a drain. All 50 calls return nil.
-- `TRIGGER=no-tcp`: s2's TCP is blocked, and `map apply` has replaced one member. **50 of 50 have no holder** until the run ends 15 s later. By reading, that lasts until s2 can fetch the map.
-- `TRIGGER=restart`: s2 is cut off from a4 and a5, and a1 restarts after `ok-to-stop`. 50 of 50 have no holder, for up to 9.1 s.
-
-**Cause.** `confirmations.go: findReachableMembers` counts any reply, also from a member that refuses this server's epoch or is in its restart wait.
-
-**Fix idea.** Do not confirm while `announcedVersion` exceeds the own map's version; do not count members that are in their restart wait.
-
-Each trigger showed in 2 of 2 runs (0d2edd3, eb34a8e). In both controls (2c33995) the longest gap was 2 ms.
-
 ## Two small finds (both low), at 2c33995 and eb34a8e
 
 Build with `t7/build.sh . BIN`, and run `SETTINGS t7/run_scenario.sh BIN OUTPUT small-faults SEED 110`.

@@ -86,6 +86,7 @@ func New(config Config, now clock.Instant) *Engine {
 	e.checker = standbyChecker{table: &e.store.table, waiters: &e.waiters}
 	e.checker.pingLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.checker.encodePing)
 	e.checker.answerLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.checker.encodeAnswer)
+	e.checker.pingLane.IsExpiring, e.checker.answerLane.IsExpiring = e.checker.isWide, e.checker.isWide
 	e.promiser.lane = e.channel.AddLane(channel.PriorityNormal, pushClass, e.promiser.encodePush)
 	e.standbys = standbyReporter{store: &e.store, waiters: &e.waiters}
 	e.standbys.lane = e.channel.AddLane(channel.PriorityLow, pushClass, e.standbys.encodePush)
@@ -195,6 +196,7 @@ func (e *Engine) completeHeader(now clock.Instant, receiver *session, header *wi
 	header.MapVersion = e.mapVersion
 	header.Stamp = paxoslease.Stamp{Incarnation: e.config.Incarnation, Clock: now}
 	header.IsRecovering = e.voter.gate.ComputeWaitLeft(now.Add(-e.sessions.heartbeatTimeout)) > 0
+	header.IsAbstaining = e.voter.isCatchingUp || e.voter.gate.ComputeWaitLeft(now) > 0
 	header.HighestCounter = e.store.highestCounter
 }
 
@@ -233,6 +235,8 @@ func (e *Engine) handleRequest(now clock.Instant, request *wire.Entry) bool {
 		e.handleForwardedRelease(now, request)
 	case wire.KindCheckStandby:
 		e.handleCheckStandby(now, request)
+	case wire.KindCheckVote:
+		e.handleCheckVote(now, request)
 	case wire.KindCanAcquire:
 		e.checker.handleConfirmation(e.sender, request.Handle)
 	default:

@@ -22,6 +22,8 @@ type standbyQuestion struct {
 	handle  uint32
 	nonce   uint64
 	askedAt clock.Instant
+	// isWide tells that the request had wire.FlagAll, so its first member was late.
+	isWide bool
 }
 
 // standbyChecker asks standbys on behalf of holders (S8). One datagram serves all holders that wait for the
@@ -40,6 +42,12 @@ func (c *standbyChecker) find(id uint32) *standbyQuestion {
 		return &c.questions[index]
 	}
 	return nil
+}
+
+// isWide implements channel.Lane.IsExpiring for a question's ID.
+func (c *standbyChecker) isWide(id uint32) bool {
+	question := c.find(id)
+	return question != nil && question.isWide
 }
 
 func (c *standbyChecker) ask(question standbyQuestion) {
@@ -99,8 +107,8 @@ func (c *standbyChecker) encodeAnswer(_ clock.Instant, _ *channel.Peer, id uint3
 
 // handleCheckStandby asks the first live standby of a holder's volume, or the first few.
 func (e *Engine) handleCheckStandby(now clock.Instant, request *wire.Entry) {
-	maxCount := 1
-	if request.Flags.Has(wire.FlagAll) {
+	maxCount, isWide := 1, request.Flags.Has(wire.FlagAll)
+	if isWide {
 		maxCount = maxCheckedStandbys
 	}
 	e.store.load(&request.Key, &e.record)
@@ -110,10 +118,19 @@ func (e *Engine) handleCheckStandby(now clock.Instant, request *wire.Entry) {
 		isSelected := len(request.Data) == 0 || string(request.Data) == s.name
 		if isSelected && s != e.sender && candidate.tier != tierSilent && askedCount < maxCount {
 			askedCount++
-			e.checker.ask(standbyQuestion{holder: e.sender, standby: s, record: e.record.id, handle: request.Handle, nonce: request.Counter, askedAt: now})
+			e.checker.ask(standbyQuestion{
+				holder: e.sender, standby: s, record: e.record.id, handle: request.Handle, nonce: request.Counter, askedAt: now, isWide: isWide,
+			})
 		}
 	}
 	if askedCount == 0 {
 		e.reply.Append(&wire.Entry{Kind: wire.KindNoStandby, Handle: request.Handle, Counter: request.Counter})
+	}
+}
+
+// handleCheckVote tells a standby that its propose in the configuration of request would get a vote.
+func (e *Engine) handleCheckVote(now clock.Instant, request *wire.Entry) {
+	if e.voter.findRefusal(now, request) == 0 {
+		e.reply.Append(&wire.Entry{Kind: wire.KindCanVote, Cell: request.Cell, Epoch: request.Epoch})
 	}
 }

@@ -1,6 +1,8 @@
 package acceptor
 
 import (
+	"slices"
+
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -19,6 +21,8 @@ type cellState struct {
 type voter struct {
 	gate  paxoslease.Gate
 	cells []cellState
+	// isCatchingUp is set if canVote is false for a cell of which the acceptor is a member.
+	isCatchingUp bool
 }
 
 // configure reports whether the acceptor has left a cell, or may vote in a further one.
@@ -35,6 +39,7 @@ func (v *voter) configure(id placement.MemberID, clusterMap *placement.Map, canV
 		cells[index] = next
 	}
 	v.cells = cells
+	v.isCatchingUp = slices.ContainsFunc(cells, func(cell cellState) bool { return cell.isMember && !cell.canVote })
 	return hasChanged
 }
 

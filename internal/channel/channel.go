@@ -109,6 +109,9 @@ type Lane struct {
 	// IsOptional, if set, reports whether handle can wait for the caller's next Mark. It is then not repeated early,
 	// and an unresponsive peer gets it only once (N5, N6).
 	IsOptional func(now clock.Instant, peer *Peer, handle uint32) bool
+	// IsExpiring, if set, reports whether handle would miss its deadline after a loss timeout. It is then repeated
+	// early also during a mass change (N6).
+	IsExpiring func(handle uint32) bool
 
 	channel  *Channel
 	index    uint32
@@ -212,6 +215,14 @@ func (c *Channel) isOptional(now clock.Instant, peer *Peer, f *flight) bool {
 	return !slices.ContainsFunc(f.items, func(sent item) bool {
 		isOptional := c.lanes[sent.lane].IsOptional
 		return isOptional == nil || !isOptional(now, peer, sent.handle)
+	})
+}
+
+// isExpiring reports whether any handle of f is.
+func (c *Channel) isExpiring(f *flight) bool {
+	return slices.ContainsFunc(f.items, func(sent item) bool {
+		isExpiring := c.lanes[sent.lane].IsExpiring
+		return isExpiring != nil && isExpiring(sent.handle)
 	})
 }
 

@@ -121,8 +121,8 @@ func (c *Channel) fillBatch(now clock.Instant, peer *Peer, f *flight, batch *wir
 func (c *Channel) repeat(now clock.Instant, peer *Peer, f *flight) {
 	const maxRepeatCount = 4
 	f.repeatAt = clock.Never
-	// A step must not wait for a timeout because of a load that has already been sent.
-	isLoaded := c.IsLoaded(now) && (f.priority != PriorityUrgent || c.HasBacklog(now))
+	// A step or an expiring handle must not wait for a timeout because of a load that has already been sent.
+	isLoaded := c.IsLoaded(now) && ((f.priority != PriorityUrgent && !c.isExpiring(f)) || c.HasBacklog(now))
 	if isLoaded || c.isOptional(now, peer, f) || !c.limiter.admitRepeat(now, peer, f) {
 		return
 	}

@@ -34,6 +34,8 @@ func (p *Proposer) receiveFromAcceptor(now clock.Instant, message *wire.Message)
 			p.standbys.handleAnswer(now, sender, entry)
 		case wire.KindPing:
 			p.confirmer.handlePing(now, sender, entry)
+		case wire.KindCanVote:
+			p.confirmer.handleVote(sender, message.SentAt, entry)
 		case wire.KindStandbyState, wire.KindTombstone:
 			v = p.volumes.Find(entry.Key)
 		default:

@@ -6,6 +6,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/channel"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/session"
 	"github.com/jinhae-cloud/volease/internal/timing"
 	"github.com/jinhae-cloud/volease/internal/wire"
@@ -23,12 +24,22 @@ type ping struct {
 	requested paxoslease.MemberSet
 }
 
+// voteChecks is the state of the KindCheckVote requests for one configuration of a cell.
+type voteChecks struct {
+	epoch uint64
+	// sentAt holds, per member, the send time of the latest request that got a KindCanVote.
+	sentAt      paxoslease.MemberInstants
+	nextCheckAt clock.Instant
+}
+
 // confirmer is the standby's side of a standby check (S8). It confirms only a claim that could win now, and is
 // otherwise silent, because the member may be waiting for further standbys.
 type confirmer struct {
 	volumes  *volumeTable
 	sessions *session.Table
-	lane     *channel.Lane
+	cells    map[placement.CellID]*cell
+	// lane carries the confirmations, and voteLane the KindCheckVote entries.
+	lane, voteLane *channel.Lane
 	// pingedCells holds the cells that have pings.
 	pingedCells []*cell
 }
@@ -46,14 +57,35 @@ func (c *confirmer) findCandidate(now clock.Instant, asked ping) *volume {
 	return nil
 }
 
-// findReachableMembers returns the members that have answered shortly before asked, or later.
-func (c *cell) findReachableMembers(asked ping) (members paxoslease.MemberSet) {
-	for member, s := range c.Members {
-		if s.IsEstablished() && s.Peer.HasAnsweredSince(asked.receivedAt.Add(-timing.ReviewInterval-s.Peer.RoundTrip())) {
+// findVotingMembers returns the members of pinged that have shown, shortly before asked or later, that they receive
+// this server's requests and vote in its configuration.
+func (c *confirmer) findVotingMembers(pinged *cell, asked ping) (members paxoslease.MemberSet) {
+	for member, s := range pinged.Members {
+		since := asked.receivedAt.Add(-timing.ReviewInterval - s.Peer.RoundTrip())
+		hasVoted := pinged.votes.epoch == pinged.Epoch && pinged.votes.sentAt[member] >= max(since, 1)
+		if hasVoted || (s.VotesInAllCells(c.sessions.Map().Version) && s.Peer.HasAnsweredSince(since)) {
 			members.Add(member)
 		}
 	}
 	return members
+}
+
+// encodeVoteCheck implements channel.Encoder for a cell's ID.
+func (c *confirmer) encodeVoteCheck(_ clock.Instant, _ *channel.Peer, cellID uint32, batch *wire.Batch) {
+	if pinged := c.cells[placement.CellID(cellID)]; len(pinged.pings) > 0 {
+		batch.Append(&wire.Entry{Kind: wire.KindCheckVote, Cell: pinged.ID, Epoch: pinged.Epoch, MemberHash: pinged.MemberHash})
+	}
+}
+
+// handleVote handles a KindCanVote, whose request left at sentAt.
+func (c *confirmer) handleVote(sender *session.Session, sentAt clock.Instant, entry *wire.Entry) {
+	pinged := c.cells[entry.Cell]
+	if pinged == nil || pinged.Epoch != entry.Epoch || pinged.votes.epoch != entry.Epoch {
+		return
+	}
+	if member := pinged.FindMember(sender); member >= 0 {
+		pinged.votes.sentAt[member] = max(pinged.votes.sentAt[member], sentAt)
+	}
 }
 
 func (c *confirmer) handlePing(now clock.Instant, sender *session.Session, entry *wire.Entry) {
@@ -68,25 +100,38 @@ func (c *confirmer) handlePing(now clock.Instant, sender *session.Session, entry
 	v.cell.pings = append(v.cell.pings, asked)
 }
 
-// requestAnswers sends heartbeats for the first ping of pinged, and returns when it must be called again. A mass
-// transfer has no room for those to the reserves, or to a member whose answer is on its way, unless they are needed.
+// requestAnswers asks the members that the first ping of pinged lacks, and returns when it must be called again. A mass
+// transfer has room only for heartbeats to the active members that have no answer on its way. If those cannot give a
+// majority, or are late, all members get a KindCheckVote. Unlike a heartbeat, that is repeated early after a loss (N6).
 func (c *confirmer) requestAnswers(now clock.Instant, pinged *cell) clock.Instant {
 	asked := &pinged.pings[0]
-	lateAt := asked.receivedAt.Add(timing.ReviewInterval + pinged.ComputeRoundTrip())
-	excluded := pinged.findReachableMembers(*asked) | asked.requested
+	reviewInterval := timing.ReviewInterval + pinged.ComputeRoundTrip()
+	voting := c.findVotingMembers(pinged, *asked)
+	lateAt := asked.receivedAt.Add(reviewInterval)
 	for member, s := range pinged.Members {
-		if !excluded.Has(member) && (now >= lateAt || (pinged.Active.Has(member) && !s.Peer.HasRequestInFlight())) {
+		switch {
+		case now >= lateAt || !pinged.Active.Has(member) || voting.Has(member):
+		case !s.VotesInAllCells(c.sessions.Map().Version):
+			lateAt = now
+		case !asked.requested.Has(member) && !s.Peer.HasRequestInFlight():
 			asked.requested.Add(member)
 			c.sessions.SendHeartbeat(s)
 		}
 	}
-	if now >= lateAt {
-		return clock.Never
+	if now < lateAt {
+		return lateAt
 	}
-	return lateAt
+	if pinged.votes.epoch != pinged.Epoch {
+		pinged.votes = voteChecks{epoch: pinged.Epoch}
+	}
+	if now >= pinged.votes.nextCheckAt {
+		pinged.votes.nextCheckAt = now.Add(reviewInterval)
+		pinged.Mark(c.voteLane, ^voting&^pinged.FindSilentMembers(), uint32(pinged.ID))
+	}
+	return pinged.votes.nextCheckAt
 }
 
-// advance answers the pings of the cells in which a majority is reachable. It returns when it must be called again.
+// advance answers the pings of the cells in which a majority would vote. It returns when it must be called again.
 func (c *confirmer) advance(now clock.Instant) clock.Instant {
 	next := clock.Never
 	c.pingedCells = slices.DeleteFunc(c.pingedCells, func(pinged *cell) bool {
@@ -95,7 +140,7 @@ func (c *confirmer) advance(now clock.Instant) clock.Instant {
 			if now.Sub(asked.receivedAt) > timing.MaxBacklogWait {
 				continue
 			}
-			if !pinged.Quorum.HasMajority(pinged.findReachableMembers(asked)) {
+			if !pinged.Quorum.HasMajority(c.findVotingMembers(pinged, asked)) {
 				next = min(next, c.requestAnswers(now, pinged))
 				return false
 			}

@@ -100,8 +100,9 @@ func New(config Config, now clock.Instant) *Proposer {
 	p.requester = requester{volumes: &p.volumes, renewer: p.renewer, releaser: &p.releaser, counters: &p.counters}
 	p.releaser = releaser{volumes: &p.volumes, sessions: p.sessions, onFinished: p.freeVolumeIfUnused}
 	p.standbys = standbyChecker{sessions: p.sessions}
-	p.confirmer = confirmer{volumes: &p.volumes, sessions: p.sessions}
+	p.confirmer = confirmer{volumes: &p.volumes, sessions: p.sessions, cells: p.cells}
 
+	p.confirmer.voteLane = p.channel.AddLane(channel.PriorityUrgent, transport.ClassRenewal, p.confirmer.encodeVoteCheck)
 	p.requester.lanes[stateHolding] = p.requester.addLane(p.channel, stateHolding, channel.PriorityHigh, transport.ClassRenewal)
 	p.releaser.lane = p.channel.AddLane(channel.PriorityHigh, transport.ClassRenewal, p.releaser.encode)
 	p.confirmer.lane = p.channel.AddLane(channel.PriorityHigh, transport.ClassRenewal, encodeConfirmation)
@@ -111,6 +112,8 @@ func New(config Config, now clock.Instant) *Proposer {
 	p.releaser.withdrawalLane = p.channel.AddLane(channel.PriorityLow, transport.ClassAcquisition, p.releaser.encode)
 	p.requester.lanes[stateWaiting] = p.requester.addLane(p.channel, stateWaiting, channel.PriorityLow, transport.ClassAcquisition)
 	p.requester.deferredLane = p.requester.addLane(p.channel, stateProposing, channel.PriorityDeferred, transport.ClassAcquisition)
+	p.standbys.lane.IsExpiring = p.standbys.isWide
+	p.confirmer.lane.IsExpiring = func(uint32) bool { return true }
 	p.KeepAlive(now)
 	return p
 }

@@ -96,6 +96,12 @@ func (s *standbyChecker) widen(c *standbyCheck) {
 	}
 }
 
+// isWide implements channel.Lane.IsExpiring for a check's handle. The first member has used a third of its timeout.
+func (s *standbyChecker) isWide(handle uint32) bool {
+	c := s.checks.Find(handle)
+	return c != nil && c.isWide
+}
+
 // encode implements channel.Encoder for a check's handle.
 func (s *standbyChecker) encode(now clock.Instant, _ *channel.Peer, handle uint32, batch *wire.Batch) {
 	c := s.checks.Find(handle)

@@ -150,6 +150,7 @@ type cell struct {
 	attempts, repeatedQuestions attemptQueue
 	// pings is in order of arrival.
 	pings []ping
+	votes voteChecks
 }
 
 // computeReviewTime returns when the members that have not answered by then count as late.

@@ -25,6 +25,8 @@ type Session struct {
 	id uint64
 	// repliedSentAt is the latest send time that a reply has echoed.
 	repliedSentAt clock.Instant
+	// votingVersion is the MapVersion of that reply, or 0 if it had IsAbstaining.
+	votingVersion uint64
 	// latestClock is the highest reading of the acceptor's clock in the session's datagrams.
 	latestClock clock.Instant
 	isOvertaken bool
@@ -39,6 +41,9 @@ func FromPeer(peer *channel.Peer) *Session { return peer.Context.(*Session) }
 // IsEstablished reports whether the acceptor handles requests other than releases.
 func (s *Session) IsEstablished() bool { return s.id != 0 }
 
+// VotesInAllCells reports whether the acceptor, at its latest reply, had the map with mapVersion and voted in all its cells.
+func (s *Session) VotesInAllCells(mapVersion uint64) bool { return s.votingVersion == mapVersion }
+
 // IsOvertaken reports whether a datagram that the acceptor sent after the one in progress may have arrived before it.
 func (s *Session) IsOvertaken() bool { return s.isOvertaken }
 
@@ -51,6 +56,12 @@ func (s *Session) observeReply(now clock.Instant, header *wire.Header) bool {
 	s.sample.Observe(header.Stamp, header.SentAt, now)
 	isNew := header.Session != s.id && header.SentAt >= s.repliedSentAt
 	s.repliedSentAt = max(s.repliedSentAt, header.SentAt)
+	if header.SentAt == s.repliedSentAt {
+		s.votingVersion = header.MapVersion
+		if header.IsAbstaining {
+			s.votingVersion = 0
+		}
+	}
 	if isNew {
 		s.id = header.Session
 		s.latestClock = 0

@@ -43,6 +43,7 @@ const (
 	headerServiceAddressFlag
 	headerSizeLimitedFlag
 	headerPaddedFlag
+	headerAbstainingFlag
 )
 
 // NodeID names a datagram's receiver: an acceptor's member ID, or the first half of a
@@ -94,6 +95,8 @@ type Header struct {
 	EndsSession bool
 	// IsRecovering tells that the acceptor has restarted, and the holders may not have renewed their records there yet.
 	IsRecovering bool
+	// IsAbstaining tells that the acceptor casts no vote in at least one of its cells in MapVersion (R3, C4).
+	IsAbstaining bool
 	// IsPartial is set in all datagrams of a batch but the last. Part is the index among them.
 	IsPartial bool
 	Part      uint8
@@ -167,6 +170,7 @@ func (h *Header) appendTo(buffer []byte, identity *Identity) []byte {
 		encodeFlag(h.HasBacklog, headerBacklogFlag) |
 		encodeFlag(h.IsPartial, headerPartialFlag) |
 		encodeFlag(h.IsRecovering, headerRecoveringFlag) |
+		encodeFlag(h.IsAbstaining, headerAbstainingFlag) |
 		encodeFlag(h.carriesServiceAddress(identity), headerServiceAddressFlag) |
 		encodeFlag(h.IsProbe, headerProbeFlag) |
 		encodeFlag(h.IsSizeLimited && !h.IsReply, headerSizeLimitedFlag) |
@@ -207,6 +211,7 @@ func (h *Header) decode(d *decoder) {
 		HasBacklog:    flags&headerBacklogFlag != 0,
 		IsPartial:     flags&headerPartialFlag != 0,
 		IsRecovering:  flags&headerRecoveringFlag != 0,
+		IsAbstaining:  flags&headerAbstainingFlag != 0,
 		IsProbe:       flags&headerProbeFlag != 0,
 		IsSizeLimited: flags&headerSizeLimitedFlag != 0,
 		IsPadded:      flags&headerPaddedFlag != 0,

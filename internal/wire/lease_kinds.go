@@ -33,6 +33,13 @@ const (
 	KindNoStandby
 )
 
+// KindCheckVote asks whether the acceptor votes in the configuration Epoch of Cell (S8). If it does, it replies with
+// a KindCanVote that echoes both.
+const (
+	KindCheckVote Kind = 60
+	KindCanVote   Kind = 61
+)
+
 // KindCanAcquire is a standby's answer to the KindPing with the question's ID Handle (S8). It has no reply.
 const KindCanAcquire Kind = 62
 
@@ -100,6 +107,8 @@ var leaseLayouts = map[Kind]layout{
 	KindReleased:       {"released", fieldRequest},
 	KindPing:           {"ping", fieldRequest | fieldValue},
 	KindCanAcquire:     {"can_acquire", fieldHandle},
+	KindCheckVote:      {"check_vote", fieldCell | fieldMemberHash},
+	KindCanVote:        {"can_vote", fieldCell},
 	KindStandby:        {"standby", fieldRequest | fieldValue},
 	KindNoStandby:      {"no_standby", fieldRequest},
 }

@@ -73,7 +73,7 @@ func TestRemovingWaiterRuleFailsTrace(t *testing.T) {
 			replace("acceptor/standby_checks", "c.questions = append(c.questions, question)",
 				"c.questions = append(c.questions, question); c.handleConfirmation(question.standby, c.firstID+uint32(len(c.questions))-1)")),
 		detectByTrace("S8 standby reaches a majority", "TestStandbyWithoutMajorityDoesNotConfirm", "Transfer",
-			disable("proposer/confirmations", "!pinged.Quorum.HasMajority(pinged.findReachableMembers(asked))")),
+			disable("proposer/confirmations", "!pinged.Quorum.HasMajority(c.findVotingMembers(pinged, asked))")),
 		detectByTrace("S8 try does not register", "TestTryIsAnsweredAtOnceWithoutRegistering", timeout,
 			disable("acceptor/engine", "request.Flags.Has(wire.FlagTry)")),
 	})
