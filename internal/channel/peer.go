@@ -42,6 +42,8 @@ type Peer struct {
 	wasLate bool
 	// timelyAnswerCount counts the answers since the peer was last late or idle. Only the lookup layer uses it.
 	timelyAnswerCount int
+	// extraProbeTokenCount is what the latest unanswered probe cost beyond one token.
+	extraProbeTokenCount int
 	// isProbeHastened is set from HastenProbe until the next datagram.
 	isProbeHastened bool
 

@@ -135,7 +135,9 @@ func (l *windowLimiter) observeSent(now clock.Instant, peer *Peer, f *flight) {
 	}
 	if !peer.IsResponsive() {
 		// Probes slow down as much as the window does.
-		l.probeBudget.spend(now, max(1, int(peer.RoundTrip()/l.channel.minLossTimeout))*max(l.getMaxSize(), l.window.size)/l.window.size)
+		tokenCount := max(1, int(peer.RoundTrip()/l.channel.minLossTimeout)) * max(l.getMaxSize(), l.window.size) / l.window.size
+		l.probeBudget.spend(now, tokenCount)
+		peer.extraProbeTokenCount = tokenCount - 1
 		return
 	}
 	if f.priority > PriorityUrgent {
@@ -152,7 +154,10 @@ func (l *windowLimiter) observeAnswer(now clock.Instant, peer *Peer, received an
 	peer.isLate = received.computeQueueDelay(peer.BaseRoundTrip()) > timing.MaxQueueDelay
 	if peer.isLate {
 		l.observeLateAnswer(now, peer)
+	} else {
+		l.probeBudget.refund(peer.extraProbeTokenCount) // The queue for which the probe was charged is gone.
 	}
+	peer.extraProbeTokenCount = 0
 	switch w := &l.window; {
 	case peer.isLate && w.size > lateSlotCount*slotSize:
 		l.shrinkWindow(lateSlotCount)

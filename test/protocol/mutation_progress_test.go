@@ -117,7 +117,7 @@ func TestRemovingChannelRuleFailsTest(t *testing.T) {
 		detectByChannelTest("N4 window", "TestWindowAdmitsHeartbeatsAndThenPeersByPriority", anyFailure,
 			replace("channel/window", "|| w.used < w.size", "|| w != nil")),
 		detectByChannelTest("N5 probe budget", "TestSilentPeersShareOneProbeBudgetOutsideWindow", "probes",
-			replace("channel/window", "l.probeBudget.spend(now, max(1,", "l.probeBudget.spend(now, min(0,")),
+			replace("channel/window", "l.probeBudget.spend(now, tokenCount)", "l.probeBudget.spend(now, 0)")),
 		detectByChannelTest("N6 repeat budget", "TestRepeatsShareOneBudget", "repeats",
 			force("channel/window", "l.repeatBudget.take(now)")),
 		detectByChannelTest("N6 early repeat", "TestIdleNodeRepeatsSmallRequest", anyFailure,
