@@ -37,8 +37,12 @@ type application struct {
 // Main runs the command in os.Args and returns the process's exit code.
 func Main() int {
 	// Only a signal may end ctx: exitIfBlocked would otherwise replace the exit code of a slow exit.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // a second signal has its default effect
+	ctx := context.Background()
+	if os.Args[0] != guardCommandName { // The guard's auxiliary processes avoid the two threads of a subscription.
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+		context.AfterFunc(ctx, stop) // a second signal has its default effect
+	}
 
 	app := &application{}
 	root := app.newRootCommand()

@@ -117,10 +117,13 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 	if err != nil {
 		return err
 	}
-	if err := supervisor.CheckKernelSupport(); err != nil {
+	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	if err != nil {
 		return err
 	}
-	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	host, err := supervisor.PrepareHost(supervisor.HostOptions{
+		GuardArguments: []string{guardCommandName, guardCommandName}, IsSeccompDisabled: options.isSeccompDisabled, IsPtraceDisabled: options.isPtraceDisabled,
+	})
 	if err != nil {
 		return err
 	}
@@ -142,11 +145,10 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 		return err
 	}
 	logger.Info("starting the command", "volume", volume, "token", lease.Token())
-	result, err := supervisor.Run(supervisor.Config{
+	result, err := supervisor.Run(host, supervisor.Config{
 		Path: path, Arguments: arguments, Environment: buildCommandEnvironment(lease),
-		StopTimeout: options.stopTimeout, IsSeccompDisabled: options.isSeccompDisabled, IsPtraceDisabled: options.isPtraceDisabled, Signals: signals,
+		StopTimeout: options.stopTimeout, Signals: signals, GetLeaseDuration: client.LeaseDuration,
 		HealthCheck: options.healthCheck, HealthTimeout: options.healthTimeout, Logger: logger,
-		GuardArguments: []string{guardCommandName, guardCommandName}, GetLeaseDuration: client.LeaseDuration,
 	}, lease)
 	switch {
 	case err != nil:

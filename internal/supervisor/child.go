@@ -29,8 +29,8 @@ func openChannel(descriptor int) channel {
 func (c channel) isConnected() (isConnected bool) {
 	connection, err := c.SyscallConn()
 	return err == nil && connection.Control(func(descriptor uintptr) {
-		eventCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor)}}, 0) // POLLHUP needs no request.
-		isConnected = eventCount == 0 && err == nil
+		_, err := unix.Write(int(descriptor), nil) // Unlike poll, this needs no further system call from an inherited filter.
+		isConnected = err == nil
 	}) == nil && isConnected
 }
 
@@ -55,14 +55,17 @@ func startChild(guardArguments []string, attributes *syscall.ProcAttr) (child ch
 	return child, pid, nil
 }
 
+// buildAuxiliaryEnvironment returns the environment of the short-lived processes. Each of their
+// threads counts against pids.max. The Go runtime uses the first of two equal names.
+func buildAuxiliaryEnvironment() []string {
+	return append([]string{"GOMAXPROCS=1", "GOGC=off"}, os.Environ()...)
+}
+
 // RunGuard is the main function of the guard process and of its auxiliary processes. descriptor is
-// the socket to the parent, whose number is appended to Config.GuardArguments.
+// the socket to the parent, whose number is appended to HostOptions.GuardArguments.
 func RunGuard(descriptor int, logger *slog.Logger) error {
 	// The parent-death signal, the privileges, the seccomp filter and tracing belong to one thread.
 	runtime.LockOSThread()
-	// A service manager may signal every process of the unit. Only the wrapper forwards.
-	SubscribeToSignals()
-
 	unix.CloseOnExec(descriptor)
 	parent := openChannel(descriptor)
 	defer parent.Close()
@@ -77,7 +80,9 @@ func RunGuard(descriptor int, logger *slog.Logger) error {
 	case roleCommand:
 		return executeCommand(parent, start)
 	case roleTrialGuard:
-		return runTrialGuard(start)
+		return runTrialRole(func() error { return runTrialGuard(parent, start) })
+	case roleTrialMemory:
+		return runTrialRole(runTrialMemory)
 	case roleTrialCommand:
 		return runTrialCommand(parent)
 	default:
@@ -103,6 +108,6 @@ func executeCommand(parent channel, start startMessage) error {
 	if err := waitForContainment(parent); err != nil {
 		return err
 	}
-	err := syscall.Exec(start.Path, start.Arguments, os.Environ())
+	err := syscall.Exec(start.Path, start.Arguments, start.Environment)
 	return parent.Encode(fmt.Sprintf("execute %s: %v", start.Path, err))
 }

@@ -62,13 +62,13 @@ func (c *containment) startProcess(start startMessage, attributes *syscall.SysPr
 		c.tracer.isSelective = start.Mechanism == mechanismFilterAndTracer
 		go filter.answerCalls(&c.killer, c.namespaceCalls)
 	}
-	child, pid, err = startChild(start.GuardArguments, &syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}, Sys: attributes})
+	child, pid, err = startChild(start.GuardArguments, &syscall.ProcAttr{Env: buildAuxiliaryEnvironment(), Files: []uintptr{0, 1, 2}, Sys: attributes})
 	if err != nil {
 		return channel{}, 0, err
 	}
 	var threadID int
 	if err = cmp.Or(child.Encode(start), child.Decode(&threadID)); err != nil {
-		return child, pid, fmt.Errorf("start process %d: %w", pid, err)
+		return child, pid, fmt.Errorf("start process %d: %w; %s", pid, err, resourceAdvice)
 	}
 	if attributes.Setpgid {
 		err = c.killer.addGroups(pid)
@@ -111,7 +111,7 @@ func (c *containment) terminateProcesses() {
 	isVisited := map[int]bool{}
 	terminateOnce := func(pids []int) {
 		for _, pid := range pids {
-			if group, err := unix.Getpgid(pid); err == nil && !groups[group] && !isVisited[pid] {
+			if group, err := getProcessGroup(pid); err == nil && !groups[group] && !isVisited[pid] {
 				isVisited[pid] = true
 				_ = unix.Kill(pid, unix.SIGTERM) // killChildren reports a process that cannot be signalled.
 			}

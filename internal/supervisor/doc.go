@@ -8,7 +8,7 @@
 // Safety does not depend on either process executing an instruction. A kernel timer kills a guard
 // that is late, and the guard's exit makes the kernel kill what the guard contains: process groups,
 // which a seccomp filter reports, and traced threads. A thread is traced wherever the signal to its
-// group could fail: in another PID or user namespace, or without the filter. Trials test both at each start.
+// group could fail: in another PID or user namespace, or without the filter. PrepareHost tests both.
 //
 // Guarantees, without privileges:
 //   - The command and all its descendants receive SIGKILL before the lease's deadline if the

@@ -69,7 +69,7 @@ func (k *groupKiller) hasMembers() bool {
 	}
 	pids, err := listIDs("/proc")
 	return err != nil || slices.ContainsFunc(pids, func(pid int) bool {
-		group, err := unix.Getpgid(pid)
+		group, err := getProcessGroup(pid)
 		return err == nil && groups[group] && !hasExited(pid)
 	})
 }

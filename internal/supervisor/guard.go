@@ -48,6 +48,8 @@ type guard struct {
 
 // guardCommand runs the command, and sends the result when all descendants have exited.
 func guardCommand(wrapper channel, start startMessage, logger *slog.Logger) error {
+	// A service manager may signal every process of the unit. Only the wrapper forwards.
+	SubscribeToSignals()
 	shared, err := mapSharedDeadlines(start.DeadlinesDescriptor)
 	if err != nil {
 		return err
@@ -84,7 +86,7 @@ func (g *guard) runCommand(start startMessage, updates <-chan updateMessage, log
 	if err := g.prepareProcess(); err != nil {
 		return err
 	}
-	if err := g.startCommand(start, logger); err != nil || g.isLeaseEnding {
+	if err := g.startCommand(start); err != nil || g.isLeaseEnding {
 		return err
 	}
 	var namespaceWarning sync.Once
@@ -154,17 +156,8 @@ func (g *guard) armTimers(now hostclock.Time, timeLeft time.Duration) error {
 }
 
 // startCommand lets the command execute only after it is contained and the timers are armed.
-func (g *guard) startCommand(start startMessage, logger *slog.Logger) error {
-	selected, canRaisePriority, outputs, err := selectMechanism(start)
-	if err != nil {
-		return err
-	}
-	if selected == mechanismNone {
-		logger.Warn("neither seccomp nor ptrace is usable: if the guard fails, the kernel kills only the command's process group", "trials", outputs)
-	} else if selected == mechanismFilter && start.Candidates[0] == mechanismTracer {
-		logger.Warn("ptrace is unusable: if the guard fails, a descendant of another user may survive", "trials", outputs)
-	}
-	start.Role, start.Mechanism = roleCommand, selected
+func (g *guard) startCommand(start startMessage) error {
+	start.Role = roleCommand
 	child, pid, err := g.containment.startProcess(start, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL})
 	if err != nil {
 		return err
@@ -172,7 +165,7 @@ func (g *guard) startCommand(start startMessage, logger *slog.Logger) error {
 	if err := detachRemoteFiles(); err != nil {
 		return err
 	}
-	if canRaisePriority {
+	if start.CanRaisePriority {
 		raisePriority(pid)
 	}
 	now := hostclock.Now()

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"os"
 	"slices"
-
-	"golang.org/x/sys/unix"
 )
 
 // listUnrelatedSessions returns the sessions of this process and of its children other than guardPID.
@@ -15,7 +13,7 @@ func listUnrelatedSessions(guardPID int) map[int]bool {
 	sessions := map[int]bool{}
 	children, _ := listChildren(os.Getpid()) // The processes of an omitted session are killed with the command.
 	for _, pid := range append(children, os.Getpid()) {
-		if session, err := unix.Getsid(pid); err == nil && pid != guardPID {
+		if session, err := getSession(pid); err == nil && pid != guardPID {
 			sessions[session] = true
 		}
 	}
@@ -36,7 +34,7 @@ func (w *wrapper) killCommand() {
 		_ = killProcess(w.guardPID) // Its exit kills what it contains, without a walk of /proc. The walk reports an error.
 	}
 	killUntilGone(w.config.Logger, func() (bool, error) {
-		reapChildren(ignoreExit)
+		reapChildren(w.recordExit)
 		// A debugger can keep the guard from being reaped.
 		isGuardGone := hasExited(w.guardPID)
 		children, err := listChildren(os.Getpid())
@@ -44,7 +42,7 @@ func (w *wrapper) killCommand() {
 			if pid == w.guardPID {
 				return isGuardGone
 			}
-			session, err := unix.Getsid(pid)
+			session, err := getSession(pid)
 			return err == nil && w.unrelatedSessions[session]
 		})
 		return len(children) == 0, cmp.Or(walkProcesses(children, killProcess), err)

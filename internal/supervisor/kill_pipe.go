@@ -40,7 +40,7 @@ func (p *killPipe) openReader() (pipeReader, error) {
 		return 0, os.NewSyscallError("open", err)
 	}
 	var limit unix.Rlimit
-	if err = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err == nil && uint64(reader)+reservedDescriptorCount >= limit.Cur {
+	if err = unix.Prlimit(0, unix.RLIMIT_NOFILE, nil, &limit); err == nil && uint64(reader)+reservedDescriptorCount >= limit.Cur {
 		err = unix.EMFILE
 	}
 	if err == nil {

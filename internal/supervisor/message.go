@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -21,19 +22,20 @@ const (
 	roleCommand
 	roleTrialGuard
 	roleTrialCommand
+	roleTrialMemory
 )
 
 type startMessage struct {
-	Version        int
-	Role           role
-	GuardArguments []string
-	Path           string
-	Arguments      []string
-	StopTimeout    time.Duration
-	HealthTimeout  time.Duration
-	// Candidates are in the order of preference. The guard sets Mechanism for its children.
-	Candidates []mechanism
-	Mechanism  mechanism
+	Version          int
+	Role             role
+	GuardArguments   []string
+	Path             string
+	Arguments        []string
+	Environment      []string
+	StopTimeout      time.Duration
+	HealthTimeout    time.Duration
+	Mechanism        mechanism
+	CanRaisePriority bool
 	// DeadlinesDescriptor is the inherited descriptor of the sharedDeadlines.
 	DeadlinesDescriptor int
 }
@@ -69,6 +71,13 @@ func getExitCode(status unix.WaitStatus) int {
 		return GetSignalExitCode(status.Signal())
 	}
 	return status.ExitStatus()
+}
+
+func describeStatus(status unix.WaitStatus) string {
+	if status.Signaled() {
+		return unix.SignalName(status.Signal())
+	}
+	return fmt.Sprintf("exit code %d", status.ExitStatus())
 }
 
 // SubscribeToSignals returns a channel with the signals that are forwarded to the command.

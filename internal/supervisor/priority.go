@@ -22,7 +22,7 @@ func raisePriority(childPID int) {
 		return
 	}
 	var limit unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_RTPRIO, &limit) // The kernel refuses the priority 0.
+	_ = unix.Prlimit(0, unix.RLIMIT_RTPRIO, nil, &limit) // The kernel refuses the priority 0.
 	for _, priority := range []uint32{maxRealTimePriority, uint32(min(limit.Cur, maxRealTimePriority))} {
 		if priority > inherited.Priority && setScheduling(os.Getpid(), &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: priority}) {
 			return

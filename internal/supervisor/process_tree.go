@@ -20,9 +20,9 @@ import (
 // that were forked during the previous pass.
 const maxKillInterval = 10 * time.Millisecond
 
-// CheckKernelSupport returns an error if a guard could not find the command's descendants, or would
+// checkKernelSupport returns an error if a guard could not find the command's descendants, or would
 // misread the wrapper's deadlines.
-func CheckKernelSupport() error {
+func checkKernelSupport() error {
 	// The path does not exist in the /proc of another PID namespace.
 	if _, err := os.Stat(fmt.Sprintf("/proc/self/task/%d/children", os.Getpid())); err != nil {
 		return fmt.Errorf("listing child processes requires the /proc of this PID namespace, and CONFIG_PROC_CHILDREN: %w", err)
@@ -47,6 +47,23 @@ func readStatusField(threadID int, field string) (string, error) {
 	_, value, _ := strings.Cut(string(status), "\n"+field+":\t")
 	value, _, _ = strings.Cut(value, "\n")
 	return value, ignoreExited(err)
+}
+
+func getSession(pid int) (int, error) { return readIdentifier(pid, "NSsid", unix.Getsid) }
+
+func getProcessGroup(pid int) (int, error) { return readIdentifier(pid, "NSpgid", unix.Getpgid) }
+
+// readIdentifier returns the first ID in field, which is that of this PID namespace. An inherited seccomp
+// filter may kill the caller of systemCall, so it is used only if the status of a live process is unreadable.
+func readIdentifier(pid int, field string, systemCall func(pid int) (int, error)) (int, error) {
+	value, _ := readStatusField(pid, field)
+	if first, _, _ := strings.Cut(value, "\t"); first != "" {
+		return strconv.Atoi(first)
+	}
+	if err := unix.Kill(pid, 0); errors.Is(err, unix.ESRCH) {
+		return 0, err
+	}
+	return systemCall(pid)
 }
 
 // isSuspended reports whether a signal such as SIGSTOP has stopped the untraced process pid.

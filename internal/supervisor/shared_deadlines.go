@@ -34,13 +34,10 @@ type sharedTime struct {
 const sharedDeadlinesSize = int(unsafe.Sizeof(sharedDeadlines{}))
 
 // createSharedDeadlines also returns a descriptor of the memory, which child processes inherit.
-func createSharedDeadlines() (*sharedDeadlines, int, error) {
-	descriptor, err := unix.MemfdCreate("lease-deadlines", unix.MFD_CLOEXEC)
-	if err != nil { // An inherited seccomp filter may deny the call.
-		descriptor, err = unix.Open("/dev/shm", unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
-	}
+func createSharedDeadlines(guardArguments []string) (*sharedDeadlines, int, error) {
+	descriptor, err := openSharedFile(guardArguments)
 	if err != nil {
-		return nil, 0, fmt.Errorf("memfd_create failed, and so did the creation of a file in /dev/shm: %w", err)
+		return nil, 0, err
 	}
 	// Unlike ftruncate, write allocates the page, so a full file system causes no SIGBUS.
 	if _, err = unix.Write(descriptor, make([]byte, sharedDeadlinesSize)); err != nil {
@@ -49,6 +46,38 @@ func createSharedDeadlines() (*sharedDeadlines, int, error) {
 	inherited, duplicateError := duplicateForChild(descriptor)
 	shared, err := mapSharedDeadlines(descriptor)
 	return shared, inherited, errors.Join(duplicateError, err)
+}
+
+// openSharedFile returns an unnamed file in memory. A file on a disk could block the guard's exit.
+func openSharedFile(guardArguments []string) (descriptor int, err error) {
+	isCallAllowed := true
+	if mode, _ := readStatusField(os.Getpid(), "Seccomp"); mode != "0" { // The filter may kill the caller.
+		if _, isCallAllowed, err = runTrial(startMessage{Role: roleTrialMemory, GuardArguments: guardArguments}); err != nil {
+			return 0, err
+		}
+	}
+	if isCallAllowed {
+		if descriptor, err = createMemoryFile(); err == nil {
+			return descriptor, nil
+		}
+	}
+	directories := []string{"/dev/shm", "/run", os.TempDir()}
+	for _, directory := range directories {
+		if descriptor, err = unix.Open(directory, unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600); err != nil {
+			continue
+		}
+		var fileSystem unix.Statfs_t
+		if unix.Fstatfs(descriptor, &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC {
+			return descriptor, nil
+		}
+		_ = unix.Close(descriptor) // The file is empty.
+	}
+	return 0, fmt.Errorf("memfd_create is denied, and none of %q is a writable tmpfs", directories)
+}
+
+func createMemoryFile() (int, error) {
+	descriptor, err := unix.MemfdCreate("lease-deadlines", unix.MFD_CLOEXEC)
+	return descriptor, os.NewSyscallError("memfd_create", err)
 }
 
 // mapSharedDeadlines closes descriptor. The mapping lasts until the process exits.

@@ -39,6 +39,7 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 	case "wrapper":
+		restrictWrapperResources()
 		installInheritedFilter()
 		os.Exit(runWrapper(os.Args[1], os.Args[2:]))
 	case launcherName:
@@ -49,19 +50,27 @@ func TestMain(m *testing.M) {
 }
 
 func runWrapper(mode string, arguments []string) int {
+	signals := SubscribeToSignals()
+	host, err := PrepareHost(HostOptions{
+		GuardArguments:    []string{"guard"},
+		IsSeccompDisabled: mode == "no-seccomp" || mode == "group-only", IsPtraceDisabled: mode == "no-ptrace" || mode == "group-only",
+	})
+	if err != nil {
+		fmt.Println(err)
+		return 1
+	}
 	var lease Lease = renewedLease{}
 	if mode == "expiring" {
 		partitions := make(chan os.Signal, 1)
 		signal.Notify(partitions, partitionSignal)
 		lease = &expiringLease{deadline: time.Now().Add(testLeaseDuration), partitions: partitions}
 	}
-	result, err := Run(Config{
+	result, err := Run(host, Config{
 		GetLeaseDuration: func() time.Duration { return testLeaseDuration },
 		Logger:           slog.Default(),
 
 		Path: arguments[0], Arguments: arguments, Environment: os.Environ(),
-		IsSeccompDisabled: mode == "no-seccomp" || mode == "group-only", IsPtraceDisabled: mode == "no-ptrace" || mode == "group-only",
-		StopTimeout: time.Second, Signals: SubscribeToSignals(), GuardArguments: []string{"guard"},
+		StopTimeout: time.Second, Signals: signals,
 	}, lease)
 	switch {
 	case err != nil:

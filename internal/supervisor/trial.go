@@ -7,7 +7,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"strings"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,7 +20,8 @@ import (
 // session, and is then killed by its own timer. It runs in separate processes, because an inherited
 // seccomp filter may kill the caller of seccomp, ptrace or sched_setattr. They report these steps on standard output.
 const (
-	stepContained      = "[contained]"
+	stepPassed         = "[passed]"
+	stepDenied         = "[denied]"
 	stepPriorityRaised = "[priority raised]"
 	stepSurvived       = "[survived]"
 
@@ -29,77 +30,49 @@ const (
 	survivalTimeout = time.Second
 )
 
-// selectMechanism returns the first of start.Candidates whose trial succeeds, or mechanismNone and the trials' output.
-// It combines the filter with the tracer if that succeeds too.
-func selectMechanism(start startMessage) (selected mechanism, canRaisePriority bool, outputs string, err error) {
-	for _, start.Mechanism = range start.Candidates {
-		output, err := runTrial(start)
-		if err != nil {
-			return mechanismNone, false, "", fmt.Errorf("test the containment of the command: %w", err)
-		}
-		if !strings.Contains(output, stepContained) || strings.Contains(output, stepSurvived) {
-			outputs += output
-			continue
-		}
-		if selected == mechanismFilter {
-			return mechanismFilterAndTracer, canRaisePriority, "", nil
-		}
-		selected, canRaisePriority = start.Mechanism, strings.Contains(output, stepPriorityRaised)
-		if selected == mechanismTracer {
-			break
-		}
-	}
-	return selected, canRaisePriority, outputs, nil
-}
-
-// runTrial returns the output of the trial's processes when they have exited. The caller must have no other children.
-func runTrial(start startMessage) (string, error) {
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		return "", err
-	}
-	defer reader.Close()
-	start.Role = roleTrialGuard
-	child, _, err := startChild(start.GuardArguments, &syscall.ProcAttr{
-		Env: os.Environ(), Files: []uintptr{writer.Fd(), writer.Fd(), writer.Fd()},
-		Sys: &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGKILL},
-	})
-	if err = errors.Join(err, writer.Close()); err != nil {
-		return "", err
-	}
-	defer child.Close()
-	if err := child.Encode(start); err != nil {
-		return "", err
-	}
-	output, err := io.ReadAll(reader)
-	for {
-		if _, waitError := unix.Wait4(-1, nil, unix.WALL, nil); errors.Is(waitError, unix.ECHILD) {
-			return string(output), err
-		}
-	}
-}
-
-func runTrialGuard(start startMessage) error {
-	timer, err := createSignalTimer(unix.SIGKILL)
-	if err != nil {
-		return err
-	}
+// runTrialRole calls trial, and reports its error as a denial unless a resource or a process has failed.
+func runTrialRole(trial func() error) error {
 	// Death by SIGSYS must leave no core file.
 	if err := unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0); err != nil {
-		return err
+		return os.NewSyscallError("prctl(PR_SET_DUMPABLE)", err)
 	}
 	go exitWithThread(unix.Gettid())
+	err := trial()
+	if err != nil && !slices.ContainsFunc(resourceErrors, func(target error) bool { return errors.Is(err, target) }) {
+		fmt.Fprint(os.Stdout, stepDenied)
+	}
+	return err
+}
+
+var resourceErrors = []error{unix.EAGAIN, unix.ENOMEM, unix.EMFILE, unix.ENFILE, unix.ECONNRESET, unix.EPIPE, unix.ESRCH, io.EOF}
+
+func runTrialMemory() error {
+	if _, err := createMemoryFile(); err != nil {
+		return err
+	}
+	fmt.Fprint(os.Stdout, stepPassed)
+	return nil
+}
+
+func runTrialGuard(wrapper channel, start startMessage) error {
+	timer, err := createSignalTimer(unix.SIGKILL)
+	if err = cmp.Or(err, restrictPrivileges()); err != nil {
+		return err
+	}
 	start.Role = roleTrialCommand
 	wakeups := make(chan os.Signal, 1)
 	signal.Notify(wakeups, unix.SIGCHLD)
 	contained := newContainment()
 	child, pid, err := contained.startProcess(start, &syscall.SysProcAttr{})
+	if err != nil && pid != 0 && hasThreadExited(pid) { // ptrace reports EPERM for a process that has crashed.
+		return errors.Join(err, unix.ESRCH)
+	}
 	if err != nil {
 		return err
 	}
 	defer child.Close()
 	escaped := make(chan error, 1)
-	go func() { escaped <- cmp.Or(child.Encode(true), child.Decode(new(bool))) }()
+	go func() { escaped <- cmp.Or(wrapper.Encode(pid), child.Encode(true), child.Decode(new(bool))) }()
 	for hasEscaped := false; !hasEscaped; {
 		select {
 		case <-wakeups:
@@ -111,7 +84,7 @@ func runTrialGuard(start startMessage) error {
 			hasEscaped = true
 		}
 	}
-	fmt.Fprint(os.Stdout, stepContained)
+	fmt.Fprint(os.Stdout, stepPassed)
 	raisePriority(pid)
 	fmt.Fprint(os.Stdout, stepPriorityRaised)
 	if err := timer.arm(hostclock.Now(), 0); err != nil {
@@ -127,6 +100,7 @@ func exitWithThread(threadID int) {
 	for !hasThreadExited(threadID) {
 		time.Sleep(threadCheckInterval)
 	}
+	fmt.Fprint(os.Stdout, stepDenied)
 	os.Exit(1)
 }
 
@@ -135,6 +109,9 @@ func runTrialCommand(parent channel) error {
 		return err
 	}
 	if _, err := unix.Setsid(); err != nil {
+		if !errors.Is(err, unix.ENOSYS) { // ENOSYS means that the guard, which is the filter's listener, has crashed.
+			fmt.Fprint(os.Stdout, stepDenied)
+		}
 		return os.NewSyscallError("setsid", err)
 	}
 	if err := parent.Encode(true); err != nil {

@@ -1,12 +1,12 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
-	"slices"
 	"syscall"
 	"time"
 
@@ -41,14 +41,8 @@ type Config struct {
 	// HealthTimeout is how long the command may be stopped by a signal, or have no successful
 	// HealthCheck. Without a HealthCheck, 0 means no limit.
 	HealthTimeout time.Duration
-	// IsSeccompDisabled omits the filter that reports new process groups to the guard.
-	IsSeccompDisabled bool
-	// IsPtraceDisabled forbids tracing the command where the filter is unavailable or insufficient.
-	IsPtraceDisabled bool
 	// Signals are forwarded to the command.
 	Signals <-chan os.Signal
-	// GuardArguments is the argv with which the current executable calls RunGuard.
-	GuardArguments []string
 	// GetLeaseDuration returns the cluster's current lease duration.
 	GetLeaseDuration func() time.Duration
 	// Logger must not block.
@@ -56,26 +50,14 @@ type Config struct {
 }
 
 // Run runs the command while lease is held. The command inherits the standard streams.
-func Run(config Config, lease Lease) (Result, error) {
-	if err := becomeSubreaper(); err != nil {
-		return Result{}, err
-	}
-	sets, err := readCapabilities()
-	if err != nil {
-		return Result{}, err
-	}
-	if sets.mustDropSetUID() {
-		config.Logger.Warn("the command runs without CAP_SETUID, because stopping another user's process requires CAP_KILL")
-	}
-	shared, sharedDescriptor, err := createSharedDeadlines()
-	if err != nil {
-		return Result{}, err
-	}
-	w := wrapper{config: config, lease: lease, shared: shared, unrelatedSessions: listUnrelatedSessions(0)}
-	w.guard, w.guardPID, err = startChild(config.GuardArguments, &syscall.ProcAttr{
+func Run(host *Host, config Config, lease Lease) (Result, error) {
+	var err error
+	host.logRestrictions(config.Logger)
+	w := wrapper{config: config, lease: lease, shared: host.shared, unrelatedSessions: listUnrelatedSessions(0)}
+	w.guard, w.guardPID, err = startChild(host.guardArguments, &syscall.ProcAttr{
 		Env: config.Environment, Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Setsid: true},
 	})
-	_ = unix.Close(sharedDescriptor) // The guard has inherited it.
+	_ = unix.Close(host.sharedDescriptor) // The guard has inherited it.
 	if err != nil {
 		return Result{}, fmt.Errorf("start the guard process: %w", err)
 	}
@@ -91,8 +73,9 @@ func Run(config Config, lease Lease) (Result, error) {
 	updates := make(chan updateMessage, 1)
 	defer close(updates)
 	go sendMessages(w.guard, startMessage{
-		Version: protocolVersion, Path: config.Path, Arguments: config.Arguments, DeadlinesDescriptor: sharedDescriptor,
-		StopTimeout: config.StopTimeout, HealthTimeout: config.HealthTimeout, GuardArguments: config.GuardArguments, Candidates: listCandidates(config, sets),
+		Version: protocolVersion, Path: config.Path, Arguments: config.Arguments, Environment: config.Environment,
+		StopTimeout: config.StopTimeout, HealthTimeout: config.HealthTimeout, GuardArguments: host.guardArguments,
+		DeadlinesDescriptor: host.sharedDescriptor, Mechanism: host.selection.mechanism, CanRaisePriority: host.selection.canRaisePriority,
 	}, updates, config.Signals)
 	hasReported := w.superviseGuard(updates, reported)
 	isLeaseEnding := w.publishDeadlines().Terminate.GetTimeLeft(hostclock.Now()) <= 0
@@ -107,26 +90,12 @@ func Run(config Config, lease Lease) (Result, error) {
 		if isLeaseEnding {
 			return Result{LeaseLost: true}, nil
 		}
-		return Result{}, fmt.Errorf("guard process %d failed, and the command was killed: %w", w.guardPID, err)
+		return Result{}, fmt.Errorf("guard process %d failed, and the command was killed: %s: %w", w.guardPID, cmp.Or(w.guardStatus, "status unknown"), err)
 	}
 	if message.Error != "" {
 		return Result{}, errors.New(message.Error)
 	}
 	return message.Result, nil
-}
-
-// listCandidates prefers the filter, which unlike tracing leaves signals, forks and debuggers alone.
-func listCandidates(config Config, sets capabilities) (candidates []mechanism) {
-	if !config.IsSeccompDisabled {
-		candidates = append(candidates, mechanismFilter)
-	}
-	if !config.IsPtraceDisabled {
-		candidates = append(candidates, mechanismTracer)
-	}
-	if sets.canEvadeKillPipe() {
-		slices.Reverse(candidates)
-	}
-	return candidates
 }
 
 // sendMessages is the only writer of guard, so that a guard that does not read blocks nothing else.
@@ -152,8 +121,16 @@ type wrapper struct {
 	plan     schedule
 	guard    channel
 	guardPID int
+	// guardStatus describes the exit of the guard. It is empty until the guard is reaped.
+	guardStatus string
 	// unrelatedSessions have processes that this process inherited, and none of the command.
 	unrelatedSessions map[int]bool
+}
+
+func (w *wrapper) recordExit(pid int, status unix.WaitStatus) {
+	if pid == w.guardPID {
+		w.guardStatus = describeStatus(status)
+	}
 }
 
 func (w *wrapper) publishDeadlines() deadlines {
@@ -172,7 +149,10 @@ func (w *wrapper) superviseGuard(updates chan<- updateMessage, reported <-chan s
 	startDeadline := time.Now().Add(startTimeout + w.config.GetLeaseDuration())
 	// The first grant is short and is extended within a few round trips, so updates start early.
 	for interval := minUpdateInterval; ; interval = min(2*interval, maxUpdateInterval) {
-		reapChildren(health.recordExit) // As PID 1, this process also inherits orphans.
+		reapChildren(func(pid int, status unix.WaitStatus) { // As PID 1, this process also inherits orphans.
+			w.recordExit(pid, status)
+			health.recordExit(pid, status)
+		})
 		next, now := w.publishDeadlines(), hostclock.Now()
 		if next.Kill.GetTimeLeft(now) <= -w.plan.getMargin()/2 {
 			return false
