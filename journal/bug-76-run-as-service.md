@@ -6,12 +6,14 @@
 
 **Cause.** The wrapper reaped only the guard, and every SIGTERM was forwarded at once.
 
-**Fix.** The wrapper reaps all children, also as a standby. A guard that receives SIGTERM itself takes it that the command did too, and holds the forwarded one back for half of the stop timeout.
-It does not drop it, because `kill $(pidof volease)` reaches wrapper and guard but not the command. A command that needs longer still gets two; `KillMode=mixed` prevents that.
+**Fix.** The wrapper reaps all children, also as a standby. A guard that receives SIGTERM together with SIGCONT forwards nothing: systemd sends that pair to every process of a unit.
 
-**Tests.** `TestRunSupervision`, "orphans of PID 1", and `TestBroadcastTerminationIsNotRepeatedAtOnce`. `TestSlowCommandReceivesOneBroadcastTermination` marks the open part.
+**Still open** for a SIGTERM without SIGCONT. Linux does not show whether an untraced process has handled a signal, and `kill $(pidof volease)` reaches wrapper and guard but not the command.
+The guard therefore holds the forwarded one back for half of the stop timeout, and a command that needs longer gets two. So does one whose guard is signalled over 50 ms after the wrapper.
 
-**Cost.** SIGTERM reaches the command 50 ms later. It serves meanwhile.
+**Tests.** `TestRunSupervision`, "orphans of PID 1", `TestGuardForwardsNoTerminationAfterBroadcastOfSystemd` and `TestBroadcastTerminationIsNotRepeatedAtOnce`. `TestSlowCommandReceivesOneBroadcastTermination` marks the open part.
+
+**Cost.** SIGTERM reaches the command 50 ms later. It serves meanwhile. SIGTERM and SIGCONT to only wrapper and guard end the command with SIGKILL at the stop timeout.
 
 **The package.** `postinst` applied the package's `net.core.rmem_max` even where the host's was larger. It now applies the value only to a lower limit, at no cost.
 The test is `TestInstallationKeepsLargerSocketBufferLimit` in `test/operations`.

@@ -80,12 +80,16 @@ func (c *containment) startProcess(start startMessage, attributes *syscall.SysPr
 }
 
 // traceCaller lets call proceed even after an error, because a refusal would break the command.
-func (c *containment) traceCaller(call namespaceCall) error {
+func (c *containment) traceCaller(call namespaceCall, wrapperPID int) error {
 	defer close(call.done)
-	if !c.tracer.isSelective {
-		return errors.New("ptrace is disabled or unusable")
+	err := errors.New("ptrace is disabled or unusable")
+	if c.tracer.isSelective {
+		err = ignoreExited(c.tracer.attach(call.threadID))
 	}
-	return ignoreExited(c.tracer.attach(call.threadID))
+	if err == nil {
+		return nil
+	}
+	return errors.Join(err, c.killer.resumeAtExit(wrapperPID))
 }
 
 // reapProcesses resumes traced threads, calls onExit for each exit, and reports whether children or traced threads remain.

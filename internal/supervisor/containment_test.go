@@ -190,15 +190,8 @@ func TestCommandRunsWithoutSeccompAndPtrace(t *testing.T) {
 	wrapper.WaitForOutput("neither seccomp nor ptrace", testTimeout)
 	stopProcess(t, wrapper.PID())
 	sendSignal(t, guardPID, syscall.SIGKILL)
-	waitForLeaseDuration(t)
-	var survival error
-	if isRunning(descendantPID) {
-		survival = fmt.Errorf("descendant %d has outlived the lease", descendantPID)
-	}
-	testenv.ExpectFailure(t, 64, survival)
-	wrapper.Signal(syscall.SIGCONT)
-	expectExitCode(t, wrapper, 1)
 	waitForProcessExit(t, descendantPID)
+	expectExitCode(t, wrapper, 1)
 }
 
 func TestKernelKillsOtherUserInUserNamespace(t *testing.T) {

@@ -13,7 +13,7 @@
 // Guarantees, without privileges:
 //   - The command and all its descendants receive SIGKILL before the lease's deadline if the
 //     lease is not renewed, or if one or both processes are killed, stopped or blocked. With neither
-//     mechanism, the kernel kills only the command's process group, and the rest needs one process.
+//     mechanism, the kernel kills only the groups that a periodic scan has found, and resumes the wrapper for the rest.
 //   - No descendant can change to a user that the two processes cannot signal.
 //   - Run returns only after the command and all its descendants have exited.
 //

@@ -121,13 +121,11 @@ func (g *guard) runCommand(start startMessage, updates <-chan updateMessage, log
 			if err != nil {
 				return err
 			}
-			for _, pending := range g.pendingSignals {
-				g.forwardSignal(pending)
-			}
+			g.finishStart(start.Mechanism)
 		case call := <-g.containment.namespaceCalls:
-			if err := g.containment.traceCaller(call); err != nil {
+			if err := g.containment.traceCaller(call, start.WrapperPID); err != nil {
 				namespaceWarning.Do(func() {
-					logger.Warn("cannot trace a descendant that enters a PID or user namespace: it may survive if the guard fails", "thread_id", call.threadID, "error", err)
+					logger.Warn("cannot trace a descendant that enters a PID or user namespace: it may survive if both the guard and the wrapper are killed", "thread_id", call.threadID, "error", err)
 				})
 			}
 		case <-g.terminations.due:
@@ -162,6 +160,11 @@ func (g *guard) startCommand(start startMessage) error {
 	if err != nil {
 		return err
 	}
+	if start.IsContainmentPartial {
+		if err := g.containment.killer.resumeAtExit(start.WrapperPID); err != nil {
+			return err
+		}
+	}
 	if err := detachRemoteFiles(); err != nil {
 		return err
 	}
@@ -191,6 +194,17 @@ func (g *guard) startCommand(start startMessage) error {
 		}
 	}()
 	return nil
+}
+
+// finishStart follows the command's execve.
+func (g *guard) finishStart(selected mechanism) {
+	g.terminations.watchContinuations()
+	if selected == mechanismNone {
+		go scanGroups(&g.containment.killer)
+	}
+	for _, pending := range g.pendingSignals {
+		g.forwardSignal(pending)
+	}
 }
 
 // killDescendants returns when all descendants have exited.

@@ -20,7 +20,6 @@ type HostOptions struct {
 type Host struct {
 	guardArguments   []string
 	capabilities     capabilities
-	candidates       []mechanism
 	selection        selection
 	shared           *sharedDeadlines
 	sharedDescriptor int
@@ -39,8 +38,8 @@ func PrepareHost(options HostOptions) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	host := &Host{guardArguments: options.GuardArguments, capabilities: sets, candidates: listCandidates(options, sets)}
-	if host.selection, err = selectMechanism(options.GuardArguments, host.candidates); err != nil {
+	host := &Host{guardArguments: options.GuardArguments, capabilities: sets}
+	if host.selection, err = selectMechanism(options.GuardArguments, listCandidates(options, sets)); err != nil {
 		return nil, fmt.Errorf("test the containment of the command: %w", err)
 	}
 	if host.shared, host.sharedDescriptor, err = createSharedDeadlines(options.GuardArguments); err != nil {
@@ -63,13 +62,17 @@ func listCandidates(options HostOptions, sets capabilities) (candidates []mechan
 	return candidates
 }
 
+func (h *Host) isContainmentPartial() bool {
+	return h.selection.mechanism == mechanismNone || h.selection.mechanism == mechanismFilter && h.capabilities.canEvadeKillPipe()
+}
+
 func (h *Host) logRestrictions(logger *slog.Logger) {
 	if h.capabilities.mustDropSetUID() {
 		logger.Warn("the command runs without CAP_SETUID, because stopping another user's process requires CAP_KILL")
 	}
 	if h.selection.mechanism == mechanismNone {
-		logger.Warn("neither seccomp nor ptrace is usable: if the guard fails, the kernel kills only the command's process group", "trials", h.selection.denials)
-	} else if h.selection.mechanism == mechanismFilter && h.candidates[0] == mechanismTracer {
-		logger.Warn("ptrace is unusable: if the guard fails, a descendant of another user may survive", "trials", h.selection.denials)
+		logger.Warn("neither seccomp nor ptrace is usable: a new process group may survive if both the guard and the wrapper are killed", "trials", h.selection.denials)
+	} else if h.isContainmentPartial() {
+		logger.Warn("ptrace is unusable: a descendant of another user may survive if both the guard and the wrapper are killed", "trials", h.selection.denials)
 	}
 }

@@ -70,9 +70,12 @@ func moveDescriptorAbove(descriptor *int, lowerBound int) error {
 type pipeReader int
 
 // arm works before the group exists, if a process has the ID processGroup.
-func (r pipeReader) arm(processGroup int) error {
-	_, ownerError := unix.FcntlInt(uintptr(r), unix.F_SETOWN, -processGroup)
-	_, signalError := unix.FcntlInt(uintptr(r), unix.F_SETSIG, int(unix.SIGKILL))
+func (r pipeReader) arm(processGroup int) error { return r.setSignal(-processGroup, unix.SIGKILL) }
+
+// setSignal takes a PID or a negated process group ID as owner.
+func (r pipeReader) setSignal(owner int, signal unix.Signal) error {
+	_, ownerError := unix.FcntlInt(uintptr(r), unix.F_SETOWN, owner)
+	_, signalError := unix.FcntlInt(uintptr(r), unix.F_SETSIG, int(signal))
 	_, flagError := unix.FcntlInt(uintptr(r), unix.F_SETFL, unix.O_ASYNC)
 	return os.NewSyscallError("fcntl", errors.Join(ownerError, signalError, flagError))
 }

@@ -36,6 +36,9 @@ type startMessage struct {
 	HealthTimeout    time.Duration
 	Mechanism        mechanism
 	CanRaisePriority bool
+	// IsContainmentPartial reports that a descendant can evade Mechanism without the guard's knowledge.
+	IsContainmentPartial bool
+	WrapperPID           int
 	// DeadlinesDescriptor is the inherited descriptor of the sharedDeadlines.
 	DeadlinesDescriptor int
 }

@@ -107,16 +107,8 @@ func TestInitOfPIDNamespaceWithoutPtrace(t *testing.T) {
 	requireNamespaces(t)
 	wrapper := startRootWrapper(t, "no-ptrace", "unshare", "--pid", "--fork", "sh", "-c", hostPIDScript)
 	wrapper.WaitForOutput("cannot trace a descendant", testTimeout)
-	descendantPID := killGuardAlone(t, wrapper)
-	waitForLeaseDuration(t)
-	var survival error
-	if isRunning(descendantPID) {
-		survival = fmt.Errorf("init process %d has outlived the lease", descendantPID)
-	}
-	testenv.ExpectFailure(t, 64, survival)
-	wrapper.Signal(syscall.SIGCONT)
+	waitForProcessExit(t, killGuardAlone(t, wrapper))
 	expectExitCode(t, wrapper, 1)
-	waitForProcessExit(t, descendantPID)
 }
 
 func TestOnlyEvasiveProcessesAreTraced(t *testing.T) {

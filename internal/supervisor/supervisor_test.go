@@ -117,13 +117,19 @@ func startScript(t *testing.T, mode, script string) *testenv.Process {
 
 func readPIDs(t *testing.T, wrapper *testenv.Process) (descendantPID, guardPID int) {
 	t.Helper()
+	descendantPID, guardPID = parsePIDs(t, wrapper)
+	if !isRunning(descendantPID) {
+		t.Fatalf("descendant %d is not running", descendantPID)
+	}
+	return descendantPID, guardPID
+}
+
+func parsePIDs(t *testing.T, wrapper *testenv.Process) (descendantPID, guardPID int) {
+	t.Helper()
 	wrapper.WaitForOutput(".\n", testTimeout)
 	_, report, _ := strings.Cut(wrapper.GetOutput(), "pids ")
 	if _, err := fmt.Sscanf(report, "%d %d.", &descendantPID, &guardPID); err != nil {
 		t.Fatal(err)
-	}
-	if !isRunning(descendantPID) {
-		t.Fatalf("descendant %d is not running", descendantPID)
 	}
 	return descendantPID, guardPID
 }
