@@ -10,7 +10,8 @@ output_directory=$(realpath -m "${1:?$usage}")
 architectures=("${@:2}")
 cd "$(dirname "$0")/.."
 
-SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct)}
+# In a source archive, each file has the time of the commit.
+SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct 2>/dev/null || stat -c %Y go.mod)}
 export SOURCE_DATE_EPOCH
 
 staging_directory=$(mktemp -d)
@@ -23,7 +24,11 @@ build_binaries() {
 
 build_binaries "$staging_directory/native"
 native_binary=$staging_directory/native/volease
-version=$("$native_binary" version | awk '$1 == "volease" { print substr($2, 2) }')
+version=$("$native_binary" version | awk '$1 == "volease" && $2 ~ /^v/ { print substr($2, 2) }')
+if [[ -z $version ]]; then
+	version=0.0.0-devel
+	echo "build-dist.sh: the toolchain found no Git checkout, so the version is $version" >&2
+fi
 # In a Debian version, "~" marks a pre-release and "-" starts the package revision.
 debian_version=${version//-/\~}
 
