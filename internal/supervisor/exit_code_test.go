@@ -40,8 +40,10 @@ func TestSlowGuardUsesLatestDeadline(t *testing.T) {
 
 func TestExitCodeSurvivesStoppedWrapper(t *testing.T) {
 	t.Parallel()
-	// The command stops the wrapper, which is the parent of the guard.
-	const script = `read -r _ _ _ wrapper _ </proc/$PPID/stat; kill -STOP $wrapper; echo stopped; exit 7`
+	// The command stops the wrapper, which is the parent of the guard. Until one thread of the wrapper
+	// has taken the signal, the others run, and could exit.
+	const script = `read -r _ _ _ wrapper _ </proc/$PPID/stat; kill -STOP $wrapper
+		until read -r _ _ state _ </proc/$wrapper/stat; test "$state" = T; do :; done; echo stopped; exit 7`
 	var wrappers []*testenv.Process
 	for range 6 { // A resumed wrapper sees the result and the expiry in either order.
 		wrapper := testenv.StartProcess(t, buildWrapperCommand("expiring", "/bin/sh", "-c", script))

@@ -210,7 +210,7 @@ func TestDescendantsExitWhenGuardAndWrapperAreKilled(t *testing.T) {
 			wrapper := testenv.StartProcess(t, buildWrapperCommand(testCase.mode, testenv.RequireProgram(t, "bash"), "-c", "trap '' TERM HUP; "+testCase.script))
 			descendantPID, guardPID := readPIDs(t, wrapper)
 			// A stopped wrapper cannot react to the death of the guard.
-			wrapper.Signal(syscall.SIGSTOP)
+			stopProcess(t, wrapper.PID())
 			sendSignal(t, guardPID, syscall.SIGKILL)
 			wrapper.Signal(syscall.SIGKILL)
 			testenv.WaitUntil(t, testLeaseDuration, "the descendant has exited", func() bool { return !isRunning(descendantPID) })
