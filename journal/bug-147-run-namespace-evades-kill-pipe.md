@@ -7,7 +7,7 @@
 **Cause.** The kernel discards a pipe's SIGKILL for the init process of a PID namespace, and for another user. The guard chose between pipe and tracing once, from its own privileges.
 
 **Fix.** A descendant is traced whenever the pipe may not reach it. The filter holds each `clone`, `clone3`, `unshare` and `setns` that enters a PID or user namespace until the guard
-traces the caller. Tracing ends at an `execve` after which the pipe suffices, and does not follow the children of an init process, which die with it. Tracing every command would be simpler,
+traces the caller. Tracing ends at an `execve` after which the pipe suffices. Tracing every command would be simpler,
 but would break debuggers and LeakSanitizer in all of them.
 
 **Still open**, as part of [bug 64](bug-64-run-descendant-survives.md), if the caller cannot be traced. The guard logs a warning and allows the call, which worked in the release.

@@ -30,11 +30,9 @@ const (
 	threadCrashed
 )
 
-const (
-	// processOptions trace all threads of one process, because any of them can call execve.
-	processOptions    = unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXEC
-	descendantOptions = processOptions | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK
-)
+// descendantOptions also apply to the init process of a PID namespace: the kernel kills its descendants
+// only at the end of its exit, which can block.
+const descendantOptions = unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK
 
 // attach also traces all later descendants of the thread. It accepts a thread that it already traces.
 func (t *tracer) attach(threadID int) error {
@@ -92,9 +90,6 @@ func (t *tracer) resumeNewProgram(pid int) {
 	if t.isSelective && isKillPipeSufficient(pid) {
 		t.detach(pid)
 		return
-	}
-	if isNamespaceInit(pid) { // Its exit kills all its descendants.
-		_ = sendTraceRequest(unix.PTRACE_SETOPTIONS, pid, processOptions) // After a failure, they are traced.
 	}
 	continueThread(unix.PTRACE_CONT, pid, 0)
 }
