@@ -124,8 +124,8 @@ func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
 		if int(cell) >= len(b.survey.Map.Cells) {
 			continue // The acceptor has received a newer map during the survey.
 		}
-		counts := b.computeMajorityCounts(name, cell)
-		b.noteUnreachedMembers(name, cell, counts)
+		counts := b.computeMajorityCounts(name, cell, false)
+		b.noteUnreachedMembers(name, cell, b.computeMajorityCounts(name, cell, true))
 		server.add(counts)
 		fleet.add(counts)
 	}
@@ -151,7 +151,8 @@ func (b fleetBuilder) listReports(server string, members []placement.MemberID) [
 
 // computeMajorityCounts returns the highest counts that a majority of cell reaches or, if fewer members have a
 // census, that all of those reach. A minority may be cut off, or learn of a new term only with the next heartbeat.
-func (b fleetBuilder) computeMajorityCounts(server string, cell placement.CellID) LeaseCounts {
+// With isUpperBound, the members without a census count towards that majority.
+func (b fleetBuilder) computeMajorityCounts(server string, cell placement.CellID, isUpperBound bool) LeaseCounts {
 	members := b.survey.Map.Cells[cell].Members
 	reported := make([]LeaseCounts, 0, placement.MaxCellSize)
 	for _, report := range b.listReports(server, members) {
@@ -160,9 +161,13 @@ func (b fleetBuilder) computeMajorityCounts(server string, cell placement.CellID
 	if len(reported) == 0 {
 		return LeaseCounts{}
 	}
+	rank := min(len(members)/2, len(reported)-1)
+	if isUpperBound {
+		rank = max(0, len(members)/2-(len(members)-len(reported)))
+	}
 	selectCount := func(getCount func(LeaseCounts) int) int {
 		slices.SortFunc(reported, func(a, b LeaseCounts) int { return getCount(b) - getCount(a) })
-		return getCount(reported[min(len(members)/2, len(reported)-1)])
+		return getCount(reported[rank])
 	}
 	held := selectCount(func(c LeaseCounts) int { return c.Renewed + c.Overdue })
 	renewed := selectCount(func(c LeaseCounts) int { return c.Renewed })
@@ -175,7 +180,7 @@ func (b fleetBuilder) computeMajorityCounts(server string, cell placement.CellID
 	}
 }
 
-// noteUnreachedMembers finds the members of cell on which server cannot rely, although it renews with a majority.
+// noteUnreachedMembers finds the members of cell on which server cannot rely, although it may renew with a majority.
 // A member that hears the server and has none of its leases is behind a firewall that blocks one port or direction.
 func (b fleetBuilder) noteUnreachedMembers(server string, id placement.CellID, majority LeaseCounts) {
 	if majority.Renewed == 0 {

@@ -68,6 +68,7 @@ func TestStopNeedsMajorityForEveryHolder(t *testing.T) {
 		"one holder misses two members":    {[]Result[Census]{both, both, both, onlyB, onlyB}, []placement.MemberID{1, 2, 3}},
 		"two holders miss one member each": {[]Result[Census]{both, both, both, onlyA, onlyB}, nil},
 		"two members get only heartbeats":  {[]Result[Census]{onlyA, onlyA, onlyA, heardOnly, heardOnly}, []placement.MemberID{1, 2, 3}},
+		"a needed member has no census":    {[]Result[Census]{{}, both, both, onlyB, onlyB}, []placement.MemberID{1, 2, 3}},
 		"new terms precede the heartbeat":  {[]Result[Census]{recent, recent, recent, heardOnly, heardOnly}, nil},
 	} {
 		survey := buildFleetSurvey(test.censuses...)

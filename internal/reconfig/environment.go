@@ -22,7 +22,7 @@ type Environment interface {
 	// QueryAcceptors returns the reports that acceptors produced during the call. It leaves
 	// out those that do not answer in time.
 	QueryAcceptors(acceptors []placement.Acceptor) (map[placement.MemberID]Report, error)
-	// PushMap sends m, the result of the last LoadMap, to targets and waits until each has
+	// PushMap sends m, from the last LoadMap or CommitMap, to targets and waits until each has
 	// answered or timed out. An acceptor ignores a push for another incarnation.
 	PushMap(m *placement.Map, targets []PushTarget) error
 	// Sleep returns after at least duration on a clock whose rate is within 1%.

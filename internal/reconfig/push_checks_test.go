@@ -188,3 +188,27 @@ func TestVolumeThatWasVacantBeforeChangeCausesNoAbort(t *testing.T) {
 	c.world.RunFor(settleTime)
 	requireNoError(t, c.startChange("ABFGH", reconfig.Request{}).waitForExit())
 }
+
+// Each seed has another phase of the holder's renewals.
+func TestStrandedAbortSurvivesEventsDuringCheck(t *testing.T) {
+	for name, startEvent := range map[string]func(*cluster){
+		"silent member": func(c *cluster) {
+			c.stopAcceptors("C")
+			c.censusDelay = time.Second
+		},
+		"concurrent commit": func(c *cluster) { c.startCommand(denyServer) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(16) {
+				c := newCluster(t, seed, makeCell("ABCDE"))
+				holder := c.startStrandedHolder()
+				change := c.startChange("ABFGH", reconfig.Request{})
+				c.runUntil("the joint version is in force", func() bool { return c.acceptors[0].catchUp.GetMap().Version == 2 })
+				c.world.RunFor(2 * time.Second)
+				startEvent(c)
+				change.requireStrandedAbort()
+				holder.requireUninterrupted()
+			}
+		})
+	}
+}

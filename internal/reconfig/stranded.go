@@ -1,6 +1,8 @@
 package reconfig
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -123,15 +125,30 @@ func (p *procedure) abortIfServersAreStranded(suspects suspectList) error {
 		return nil
 	}
 	answering := p.reports.selectAnswering(p.head.Acceptors)
-	if err := p.commit(deriveAborted(p.head)); err != nil {
+	if err := p.commitAbort(); err != nil {
 		return err
 	}
-	// A pass over the acceptors that do not answer would delay the push by a timeout.
-	if _, err := p.syncAcceptors(answering); err != nil {
+	// Any silent acceptor would delay a pass by a timeout. C4 needs none, because the commit has followed the last one.
+	if err := p.pushMap(p.head, answering); err != nil {
 		return err
 	}
 	if _, err := p.publishChange(); err != nil {
 		return err
 	}
 	return &StrandedError{servers}
+}
+
+// commitAbort aborts the change in progress, also if another command has since committed versions that leave it unfinished.
+func (p *procedure) commitAbort() error {
+	for {
+		commitErr := p.commit(deriveAborted(p.head))
+		if !errors.Is(commitErr, ErrConflict) {
+			return commitErr
+		}
+		latest, err := p.environment.LoadMap()
+		if err != nil || latest.Version == p.head.Version || findLastChangeVersion(latest) != findLastChangeVersion(p.head) {
+			return cmp.Or(err, commitErr)
+		}
+		p.head = latest
+	}
 }

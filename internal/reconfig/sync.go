@@ -9,7 +9,7 @@ import (
 )
 
 // syncAcceptors is QueryChain followed by a push of head to the acceptors that need it. Every procedure
-// pushes only here, so that each passes the same checks.
+// pushes only from here, so that each passes the same checks. The abort for stranded servers has passed them before its commit.
 func (p *procedure) syncAcceptors(acceptors []placement.Acceptor) (reportSet, error) {
 	reports, loaded, err := QueryChain(p.environment, p.head, acceptors)
 	if err != nil {
