@@ -4,7 +4,12 @@
 
 **Cause.** An ID has 80 random bits, and the service stores no list of volumes.
 
-**Why it is open.** Refusing a name needs a durable registry, which is a feature. Deriving the ID from the name would join two volumes that share a name, and would
-still give two IDs for different replica locations. `volease volume import` keeps such a registry in a file, and gives a listed name its earlier ID.
+**Why it is open.** Refusing a name needs a durable registry, which is a feature. `volease volume import` keeps such a registry in a file, and gives a listed name its earlier ID.
+Deriving the ID from the name was considered twice and rejected, by reasoning:
+
+- The release documents that every call returns a different ID. A program may therefore use one name for several volumes, which would then share a lease.
+- A volume that is deleted and created again would get its predecessor's lease and generation. A former holder that still runs would keep the new
+  volume frozen and be named by its lookups, and the new copies would be refused as stale.
+- The ID contains the home, and the replica location defaults to the caller's. Calls on two replicas in different pods would still give two IDs.
 
 **Tests.** `TestRepeatedVolumeCreateGivesOneID` is marked as expected to fail. The script `volume_import` covers the import.

@@ -10,5 +10,5 @@
   `TestJoiningMembersNeedTheKeyInUse`. `internal/reconfig`: `TestChangeIsAbortedBeforeStrandedHolderLosesLeases`. `internal/placement`: `TestPlanRefusesAnotherIPVersion`.
 - **Cost:** A change takes up to one renewal interval longer. A cluster cannot change its IP version.
 
-Expected to fail: `TestStrandedHolderKeepsShortLease`. The abort needs the command to be running (it outlasts a timeout or a first signal: [bug 165](bug-165-holder-check-failed-open.md)), and comes after leases below 3 s have expired; their former holders still cause it. It does not see a server that holds no lease.
+Expected to fail: `TestStrandedHolderKeepsShortLease`. The abort needs the command to be running (it outlasts a timeout or a first signal: [bug 165](bug-165-holder-check-failed-open.md)), and comes after leases below 3 s have expired; their former holders still cause it. In simulation, a 3 s lease with a 1 s interval expired with 2 of 24 seeds; none did with 0.9 s, or from 3.3 s on. An earlier abort would also hit healthy holders that are still fetching the map. It does not see a server that holds no lease.
 Closing both gaps needs a map version in which servers probe acceptors that do not vote yet, which is a new step of the protocol.

@@ -56,6 +56,12 @@ func (e *environment) compareWithMapFile() error {
 // compareWithSeeds asks every seed, because the first to answer may be a retired acceptor with the store's version.
 func (e *environment) compareWithSeeds() error {
 	for index, result := range control.CallEach(e.Seeds, func(seed string) (control.SignedMap, error) { return e.client.GetMap(e.ctx, seed, 0) }) {
+		// A host that has missed a key's replacement may have missed versions too. A listed acceptor is reported as a blocker.
+		hasOtherKeys := errors.Is(result.Err, control.ErrUnauthenticated) || errors.Is(result.Err, placement.ErrBadSignature)
+		isListed := slices.ContainsFunc(e.head.Map.Acceptors, func(acceptor placement.Acceptor) bool { return acceptor.Address.String() == e.Seeds[index] })
+		if hasOtherKeys && !isListed && !e.IsStoreCurrent {
+			return fmt.Errorf("%w, and %s in the setting acceptors has other keys than this host (%w)", ErrUnverifiedStore, e.Seeds[index], result.Err)
+		}
 		if result.Err != nil {
 			continue
 		}
