@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -53,6 +54,26 @@ func startChild(guardArguments []string, attributes *syscall.ProcAttr) (child ch
 		return channel{}, 0, errors.Join(err, child.Close())
 	}
 	return child, pid, nil
+}
+
+// startWithTimeout abandons start after timeout. ForkExec returns only after execve, which flushes the
+// files that it closes, and so blocks if standard error is on a stalled file system.
+func startWithTimeout[T any](timeout time.Duration, start func() (T, error)) (started T, err error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	outcomes := make(chan outcome, 1)
+	go func() {
+		value, err := start()
+		outcomes <- outcome{value, err}
+	}()
+	select {
+	case result := <-outcomes:
+		return result.value, result.err
+	case <-time.After(timeout):
+		return started, fmt.Errorf("fork and execve did not return within %v", timeout)
+	}
 }
 
 // buildAuxiliaryEnvironment returns the environment of the short-lived processes. Each of their

@@ -46,6 +46,12 @@ func TestGuardBlockedBeforeStartTimesOut(t *testing.T) {
 	wrapper.WaitForOutput("the guard did not start the command", testTimeout)
 }
 
+func TestBlockedForkOfGuardTimesOut(t *testing.T) {
+	wrapper := startScript(t, "blocked-fork", "exit 7")
+	expectExitCode(t, wrapper, 1)
+	wrapper.WaitForOutput("start the guard process: fork and execve did not return", testTimeout)
+}
+
 func TestCommandStartsUnderInheritedFilter(t *testing.T) {
 	t.Parallel()
 	for call, action := range map[int]uint32{

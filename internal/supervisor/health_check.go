@@ -38,10 +38,12 @@ func (h *healthChecker) startCheckIfDue() {
 	h.startedAt = time.Now()
 	// Standard input and output belong to the command.
 	arguments := []string{"sh", "-c", "exec </dev/null >/dev/null; " + h.config.HealthCheck}
-	pid, err := syscall.ForkExec("/bin/sh", arguments, &syscall.ProcAttr{
-		Env:   h.config.Environment,
-		Files: []uintptr{0, 1, 2},
-		Sys:   &syscall.SysProcAttr{Setpgid: true},
+	pid, err := startWithTimeout(h.config.HealthTimeout, func() (int, error) {
+		return syscall.ForkExec("/bin/sh", arguments, &syscall.ProcAttr{
+			Env:   h.config.Environment,
+			Files: []uintptr{0, 1, 2},
+			Sys:   &syscall.SysProcAttr{Setpgid: true},
+		})
 	})
 	if err != nil {
 		h.config.Logger.Warn("cannot execute /bin/sh for the health check", "error", err)

@@ -59,6 +59,9 @@ func runWrapper(mode string, arguments []string) int {
 		fmt.Println(err)
 		return 1
 	}
+	if mode == "blocked-fork" {
+		syscall.ForkLock.RLock()
+	}
 	var lease Lease = renewedLease{}
 	if mode == "expiring" {
 		partitions := make(chan os.Signal, 1)

@@ -51,11 +51,14 @@ type Config struct {
 
 // Run runs the command while lease is held. The command inherits the standard streams.
 func Run(host *Host, config Config, lease Lease) (Result, error) {
-	var err error
 	host.logRestrictions(config.Logger)
-	w := wrapper{config: config, lease: lease, shared: host.shared, unrelatedSessions: listUnrelatedSessions(0)}
-	w.guard, w.guardPID, err = startChild(host.guardArguments, &syscall.ProcAttr{
-		Env: config.Environment, Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Setsid: true},
+	// An abandoned guard receives no startMessage, and so starts no command.
+	w, err := startWithTimeout(startTimeout+config.GetLeaseDuration(), func() (w *wrapper, err error) {
+		w = &wrapper{config: config, lease: lease, shared: host.shared, unrelatedSessions: listUnrelatedSessions(0)}
+		w.guard, w.guardPID, err = startChild(host.guardArguments, &syscall.ProcAttr{
+			Env: config.Environment, Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Setsid: true},
+		})
+		return w, err
 	})
 	_ = unix.Close(host.sharedDescriptor) // The guard has inherited it.
 	if err != nil {
