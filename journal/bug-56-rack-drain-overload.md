@@ -14,4 +14,4 @@ In two runs of `f38fa43` its CPUs waited 48 and 97 s in all for the host; in tho
 | `rolling-restart` | 8 | All fail; 0 to 5 leases lost | Passes |
 | `retry-storm` | 8 | Passes; 3.0 to 6.1% unknown | Passes; **5.1 to 18.6% unknown** |
 
-The runs took 23% more CPU time. The late handovers are not traced, and have no marked test yet.
+The runs took 23% more CPU time. `TestDrainOnSaturatedCoresHandsOverInTime` marks the late handovers.
