@@ -49,8 +49,9 @@ func newContentWriter(data []byte) func(io.Writer) error {
 }
 
 func replaceFile(path string, writeContent func(io.Writer) error, setAttributes func(*os.File) error) error {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
+	path, err := ResolveSymlinks(path)
+	if err != nil {
+		return err
 	}
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")

@@ -19,8 +19,9 @@ const (
 // LockDirectory takes an exclusive flock on the directory of the file at path, which serializes the programs that read
 // and replace that file. The file cannot carry the lock, because it is replaced. Closing the result releases the lock.
 func LockDirectory(ctx context.Context, path string) (*os.File, error) {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target // every name of the file must lead to the same lock
+	path, err := ResolveSymlinks(path) // every name of the file must lead to the same lock
+	if err != nil {
+		return nil, err
 	}
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {

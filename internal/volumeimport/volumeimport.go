@@ -18,8 +18,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -77,8 +77,9 @@ func Run(ctx context.Context, options Options) (Counts, error) {
 
 // lockIDFile locks a second file, because an import replaces the ID file.
 func lockIDFile(path string) (*os.File, error) {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
+	path, err := atomicfile.ResolveSymlinks(path)
+	if err != nil {
+		return nil, err
 	}
 	lock, err := os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
@@ -105,8 +106,9 @@ type importer struct {
 }
 
 // computeDigest normalizes name, because two exports of one inventory may encode an accent differently.
+// It trims name like a field of the list, because the name inside an ID may have surrounding whitespace.
 func (i *importer) computeDigest(name string) nameDigest {
-	digest := sha256.Sum256(slices.Concat(i.Map.ClusterID[:], []byte(norm.NFC.String(name))))
+	digest := sha256.Sum256(slices.Concat(i.Map.ClusterID[:], []byte(norm.NFC.String(strings.TrimSpace(name)))))
 	return nameDigest(digest[:])
 }
 
@@ -186,5 +188,9 @@ func (i *importer) writeID(source record, id placement.VolumeID) error {
 	if len(i.listLines) > MaxVolumeCount {
 		return source.newError("%s would exceed the limit of %d volumes", i.IDFile, MaxVolumeCount)
 	}
-	return i.output.Write([]string{id.String(), id.Name()})
+	name := id.Name()
+	if strings.ContainsFunc(name, isControlCharacter) {
+		name = strconv.Quote(name) // readRecords rejects control characters.
+	}
+	return i.output.Write([]string{id.String(), name})
 }
