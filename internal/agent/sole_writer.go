@@ -24,15 +24,19 @@ func (a *Agent) bindToWriter(ctx context.Context, request *voleasev1.AcquireRequ
 	return nil
 }
 
-// recordExit ends the claims of exited.
+// recordExit ends the claims of exited. Monitoring counts the leases that it has not released as expired.
 func (t *table) recordExit(exited *process) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	exited.hasExited = true
 	for _, c := range t.byID {
-		if c.writer == exited {
-			t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
+		if c.writer != exited || c.hasEnded() {
+			continue
 		}
+		if c.lease != nil {
+			c.lease.MarkFailed()
+		}
+		t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
 	}
 }
 
