@@ -82,12 +82,14 @@ func (t *sessionTable) isHeard(now clock.Instant, s *session) bool {
 type groupOrigin struct {
 	cell      placement.CellID
 	createdAt clock.Instant
+	// expiryAtLeave is the expiry that the group had when the acceptor left cell, or 0.
+	expiryAtLeave clock.Instant
 }
 
 // logAcceptance must follow each acceptance of key, whose record is now in g.
 func (s *store) logAcceptance(now clock.Instant, g *group, cell placement.CellID, key placement.VolumeKey) {
 	if g.createdAt == 0 {
-		g.groupOrigin = groupOrigin{cell, now}
+		g.groupOrigin = groupOrigin{cell: cell, createdAt: now}
 	}
 	s.expiryLog.clearVacancy(key)
 }

@@ -109,6 +109,7 @@ func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.Cel
 	e.lookups.Configure(clusterMap)
 	e.generations.configure(e.config.ID, clusterMap)
 	if e.voter.configure(e.config.ID, clusterMap, canVote) {
+		e.store.discardLeftCells(&e.voter)
 		e.sweeper.sweepAllAt(e.voter.gate.StartedAt.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration)))
 	}
 }

@@ -51,7 +51,7 @@ type expiryLog struct {
 
 // add logs that the lease of key, whose record is in g, has expired.
 func (l *expiryLog) add(now clock.Instant, g *group, key placement.VolumeKey) {
-	if l.retention == 0 {
+	if l.retention == 0 || g.isFromEarlierMembership() {
 		return
 	}
 	if l.keyCount >= maxLoggedKeys || l.batches.Len() >= maxExpiryBatches {
@@ -142,4 +142,24 @@ func (s *store) logRelease(now clock.Instant, c *cursor, ballot paxoslease.Ballo
 	case flags.Has(wire.FlagTerm) && !flags.Has(wire.FlagExpired) && ballot.Counter >= c.slot.counter:
 		s.expiryLog.clearVacancy(c.key)
 	}
+}
+
+// discardLeftCells drops the log of each cell that the acceptor has left, and keeps the cell's remaining records out
+// of it. The acceptor sees no further release or acceptance there, so its counts would be wrong if it joined again.
+func (s *store) discardLeftCells(v *voter) {
+	for _, g := range s.groups.all.Values {
+		if g != nil && v.getCell(g.cell).hasLeft {
+			g.expiryAtLeave = g.Expiry
+		}
+	}
+	for _, batch := range s.expiryLog.batches.Values {
+		if batch != nil && v.getCell(batch.source.cell).hasLeft {
+			s.expiryLog.removals.Set(&batch.removalTimer, batch.expiredAt) // advance bounds the work per call.
+		}
+	}
+}
+
+// isFromEarlierMembership reports whether g has had no renewal since the acceptor left its cell.
+func (g *group) isFromEarlierMembership() bool {
+	return g.expiryAtLeave != 0 && g.expiryAtLeave == g.Expiry
 }

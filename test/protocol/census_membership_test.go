@@ -1,0 +1,117 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// newMonitoredCell returns a cell of five whose acceptors log expirations, and its members.
+func newMonitoredCell(t *testing.T) (*cell, []placement.MemberID) {
+	t.Helper()
+	c := newCellOfFive(t)
+	c.ExpiryRetention = time.Hour
+	c.RestartCell()
+	return c, c.Map.Cells[0].Members
+}
+
+// replaceMembers passes through the joint configuration.
+func (c *cell) replaceMembers(members []placement.MemberID) {
+	c.changeMembers(c.Map.Cells[0].Members, members)
+	c.RunFor(time.Second)
+	c.changeMembers(members, nil)
+	c.RunFor(time.Second)
+}
+
+func countExpirations(member *testbed.Acceptor) (expiredCount, vacantCount int) {
+	rows, _ := member.Engine.AppendCensusPage(member.Host().Now(), 0, nil)
+	for _, row := range rows {
+		expiredCount += row.ExpiredCount
+		vacantCount += row.VacantCount
+	}
+	return expiredCount, vacantCount
+}
+
+func TestReturningMemberCountsOnlyLaterExpirations(t *testing.T) {
+	t.Parallel()
+	for _, absence := range []time.Duration{0, 2 * leaseDuration} {
+		c, members := newMonitoredCell(t)
+		claims := acquireVolumes(c.a, 0, 4)
+		c.RunFor(2 * leaseDuration)
+		c.replaceMembers(members[:3])
+		claims[0].Release()
+		c.RunFor(absence + 100*time.Millisecond)
+		c.replaceMembers(members)
+		c.RunFor(2 * leaseDuration)
+		c.requireHeld(claims[1:]...)
+		requireCounts := func(expected int) {
+			t.Helper()
+			for index, member := range c.Acceptors {
+				if expiredCount, vacantCount := countExpirations(member); expiredCount != expected || vacantCount != expected {
+					t.Errorf("absence %v: acceptor %d counts %d expired and %d vacant, expected %d", absence, index, expiredCount, vacantCount, expected)
+				}
+			}
+		}
+		requireCounts(0)
+		c.a.Stop()
+		c.RunFor(2 * leaseDuration)
+		requireCounts(3)
+	}
+}
+
+func TestReturningMemberOmitsVolumeThatWasAcquiredAndReleased(t *testing.T) {
+	t.Parallel()
+	c, members := newMonitoredCell(t)
+	acquireVolumes(c.b, 0, 1)
+	c.RunFor(leaseDuration)
+	c.b.Stop()
+	c.RunFor(2 * leaseDuration)
+	c.replaceMembers(members[:3])
+	claims := acquireVolumes(c.a, 0, 1)
+	c.waitForAllGrants(claims, leaseDuration)
+	claims[0].Release()
+	c.RunFor(time.Second)
+	c.replaceMembers(members)
+	for index, member := range c.Acceptors {
+		if _, vacantCount := countExpirations(member); vacantCount != 0 {
+			t.Errorf("acceptor %d counts %d vacant volumes, expected 0", index, vacantCount)
+		}
+	}
+}
+
+func TestNewMembersCountEarlierVacancy(t *testing.T) {
+	t.Parallel()
+	c, members := newMonitoredCell(t)
+	c.replaceMembers(members[:3])
+	acquireVolumes(c.a, 0, 1)
+	c.RunFor(leaseDuration)
+	c.a.Stop()
+	c.RunFor(2 * leaseDuration)
+	countReports := func() (reportCount int) {
+		for _, member := range c.Acceptors {
+			isMember := func(id placement.MemberID) bool { return wire.NewAcceptorIdentity(id) == member.GetIdentity() }
+			if _, vacantCount := countExpirations(member); vacantCount == 1 && slices.ContainsFunc(c.Map.Cells[0].Members, isMember) {
+				reportCount++
+			}
+		}
+		return reportCount
+	}
+	if reportCount := countReports(); reportCount != 3 {
+		t.Fatalf("%d acceptors report the vacancy before the change, expected 3", reportCount)
+	}
+	c.configureAcceptors(func(next *placement.Map) { next.Cells[0].NextMembers = members[2:] })
+	c.RunFor(leaseDuration)
+	c.configureAcceptors(func(next *placement.Map) { next.Cells[0].Members, next.Cells[0].NextMembers = members[2:], nil })
+	c.RunFor(leaseDuration)
+	var err error
+	if reportCount := countReports(); reportCount < 2 {
+		err = fmt.Errorf("%d of 3 members report the vacancy, expected a majority", reportCount)
+	}
+	testenv.ExpectFailure(t, 183, err)
+}
