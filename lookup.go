@@ -55,7 +55,7 @@ func (c *Client) Lookup(ctx context.Context, id VolumeID) (Holder, error) {
 }
 
 // LookupBatch looks up all ids at once. The result has one Holder per ID; its Server is empty for
-// "unknown". Answers that have waited for a slow holder are confirmed again.
+// "unknown". Answers that have waited for a slow holder are confirmed again, and are "unknown" if that fails.
 func (c *Client) LookupBatch(ctx context.Context, ids []VolumeID) ([]Holder, error) {
 	if len(ids) > MaxLookupBatch {
 		return nil, fmt.Errorf("%w: %d IDs in one batch; the maximum is %d", ErrLimit, len(ids), MaxLookupBatch)
@@ -77,7 +77,9 @@ func (c *Client) LookupBatch(ctx context.Context, ids []VolumeID) ([]Holder, err
 	now := c.peekClock()
 	holders := make([]Holder, len(refs))
 	for index := range holders {
-		holders[index] = convertAnswer(batch.entries[index].answer, now)
+		if entry := &batch.entries[index]; !entry.isRefreshOverdue() {
+			holders[index] = convertAnswer(entry.answer, now)
+		}
 	}
 	return c.checkHolders(ctx, holders)
 }
@@ -117,7 +119,10 @@ type lookupBatchEntry struct {
 	batch      *lookupBatch
 	answer     lookup.Answer
 	receivedAt Instant
-	isPending  bool
+	// askedAt is the start of the latest lookup, and latency the duration of the one that gave answer.
+	askedAt   Instant
+	latency   time.Duration
+	isPending bool
 	// isAwaited distinguishes a lookup of startPass from one of refreshAnswers.
 	isAwaited bool
 }
@@ -128,7 +133,7 @@ func (b *lookupBatch) startPass(now Instant) {
 	b.awaitedCount = 1
 	for index, ref := range b.refs {
 		if entry := &b.entries[index]; entry.batch == nil || entry.isOutdated(now) {
-			*entry = lookupBatchEntry{batch: b, isPending: true, isAwaited: true}
+			*entry = lookupBatchEntry{batch: b, askedAt: now, isPending: true, isAwaited: true}
 			b.awaitedCount++
 			b.client.engine.Lookup(now, ref, 0, entry)
 		}
@@ -143,7 +148,7 @@ func (b *lookupBatch) refreshAnswers(now Instant) {
 	}
 	for index, ref := range b.refs {
 		if entry := &b.entries[index]; !entry.isPending && entry.isOutdated(now) {
-			entry.isPending = true
+			entry.askedAt, entry.isPending = now, true
 			b.client.engine.Lookup(now, ref, 0, entry)
 		}
 	}
@@ -171,12 +176,17 @@ func (e *lookupBatchEntry) isOutdated(now Instant) bool {
 	return hasRunOut(e.answer, now) || (e.answer.Holder != "" && now.Sub(e.receivedAt) > e.batch.maxWait)
 }
 
+// isRefreshOverdue reports whether the pass ended long after the holder should have confirmed the answer again.
+func (e *lookupBatchEntry) isRefreshOverdue() bool {
+	return e.isPending && e.batch.finishedAt.Sub(e.askedAt) > e.latency+2*e.batch.maxWait
+}
+
 func (e *lookupBatchEntry) OnAnswer(now Instant, answer lookup.Answer) {
 	if e.batch.awaitedCount == 0 {
 		return // The caller may be reading the entries.
 	}
 	wasAwaited := e.isAwaited
-	*e = lookupBatchEntry{batch: e.batch, answer: answer, receivedAt: now}
+	*e = lookupBatchEntry{batch: e.batch, answer: answer, receivedAt: now, latency: now.Sub(e.askedAt)}
 	if wasAwaited {
 		e.batch.countAnswer(now)
 	}

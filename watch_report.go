@@ -1,16 +1,13 @@
 package volease
 
-import (
-	"maps"
-
-	"github.com/jinhae-cloud/volease/internal/lookup"
-)
+import "github.com/jinhae-cloud/volease/internal/lookup"
 
 // watchReport assembles the result of one call of Watcher.Next. Only that call uses it.
 type watchReport struct {
 	answers []pendingAnswer
-	// awaited has the entries whose outdated answer has not been replaced yet.
-	awaited map[*watchEntry]struct{}
+	// awaited has the entries whose outdated answer has not been replaced yet. The value is true if that answer
+	// ran out although the caller was not slow, so that the report is due.
+	awaited map[*watchEntry]bool
 	// progressAt is when awaited last changed, or when answers was last refreshed.
 	progressAt   Instant
 	observations []Observation
@@ -32,7 +29,7 @@ func (r *watchReport) addAnswers(answers []pendingAnswer, calledAt, now Instant)
 		case entry.reportIndex != 0:
 			r.answers[entry.reportIndex-1] = pending
 		case hasWaited, !isAwaited && hasRunOut(pending.answer, now):
-			r.awaited[entry] = struct{}{}
+			r.awaited[entry] = !hasWaited
 			r.progressAt = now
 			outdated = append(outdated, entry)
 		default:
@@ -40,21 +37,33 @@ func (r *watchReport) addAnswers(answers []pendingAnswer, calledAt, now Instant)
 				delete(r.awaited, entry)
 				r.progressAt = now
 			}
-			r.answers = append(r.answers, pending)
-			entry.reportIndex = uint32(len(r.answers))
+			r.appendAnswer(pending)
 		}
 	}
 	return outdated
 }
 
+func (r *watchReport) appendAnswer(pending pendingAnswer) {
+	r.answers = append(r.answers, pending)
+	pending.entry.reportIndex = uint32(len(r.answers))
+}
+
 // checkProgress returns the entries to refresh because their answers wait for a silent holder. It
-// returns none while awaited answers arrive, because more lookups would only delay those.
+// returns none while awaited answers arrive, because more lookups would only delay those. A due entry becomes
+// "unknown", because the engine counts its discarded answer as a report, and may give no other for two intervals.
 func (r *watchReport) checkProgress(now Instant) (outdated []*watchEntry) {
 	if len(r.awaited) == 0 || now.Sub(r.progressAt) < maxAnswerWait {
 		return nil
 	}
+	for entry, isDue := range r.awaited {
+		if isDue {
+			r.appendAnswer(pendingAnswer{entry, lookup.Answer{AskedAt: r.progressAt}, now})
+		}
+		if isDue || entry.isRemoved.Load() {
+			delete(r.awaited, entry)
+		}
+	}
 	r.progressAt = now
-	maps.DeleteFunc(r.awaited, func(entry *watchEntry, _ struct{}) bool { return entry.isRemoved.Load() })
 	for _, pending := range r.answers {
 		if pending.answer.Holder != "" {
 			outdated = append(outdated, pending.entry)

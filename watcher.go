@@ -73,7 +73,7 @@ type pendingAnswer struct {
 // Watch returns a Watcher of ids. It is closed when ctx ends.
 func (c *Client) Watch(ctx context.Context, ids []VolumeID) (*Watcher, error) {
 	w := &Watcher{client: c, hasAnswers: make(notifier, 1), entries: make(map[VolumeID]*watchEntry, len(ids))}
-	w.report.awaited = map[*watchEntry]struct{}{}
+	w.report.awaited = map[*watchEntry]bool{}
 	if err := w.add(ctx, ids); err != nil {
 		return nil, err
 	}

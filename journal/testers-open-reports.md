@@ -17,17 +17,3 @@ So the generation is never sent again in that term, and the standby has no knowi
 
 **It is a race,** so one pass does not clear it. With 45 ms and three joiners it showed in 3 of 4 runs (0d2edd3, eb34a8e), and with five in 1 of 3; with one joiner in 0 of 1.
 At 3802c4f^: 0 of 4. Without delay: 0 of 2.
-
-## Two small finds (both low), at 2c33995 and eb34a8e
-
-Build with `t7/build.sh . BIN`, and run `SETTINGS t7/run_scenario.sh BIN OUTPUT small-faults SEED 110`.
-
-**1. `LookupBatch` returns a holder that was replaced 0.5 to 0.7 s earlier** (promise 15, row 41; P6 holds). 26 answers in four runs with faults; none in the runs without.
-Cause, by reading: in the second pass, `refreshAnswers` keeps an entry's old answer while its new lookup is pending. If the new holder is unreachable, the pass ends and the old one is returned.
-Fix idea: return "unknown" for an entry that is pending and outdated at the end.
-Settings: `LEASE_MS=2000 FAULTS=ns HANDOVER_RATE=80 VOLUME_COUNT=800 DELAY_MS=1`, seed 32 (16 cases; check `batch_answer_is_current`).
-
-**2. A releaser wins again if it releases at the `publish` of a map change** (P5, row 60's "fixed" case), with no fault and 20 ms each way. 5 of 15,346 handovers in two runs, each within 70 ms of the end of
-a map command; 0 of 7,660 without map changes. One was a successful `Transfer`. Abandoned or hung volumes also returned to their holder (4 cases, bug 100; none without map changes). No volume froze.
-Cause not traced; probably the standby's attempt names the superseded epoch and is withdrawn, which leaves the releaser as the only waiter.
-Settings: `ACCEPTOR_COUNT=6 LEASE_MS=4000 FAULTS=M DELAY_MS=20 HANDOVER_RATE=80 VOLUME_COUNT=1000`, seeds 31 and 41; the control has `FAULTS=`.

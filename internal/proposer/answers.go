@@ -257,6 +257,11 @@ func (p *Proposer) handleRefusal(now clock.Instant, a answer) {
 		p.handleStaleRefusal(now, a)
 	case v.state == stateWaiting:
 		p.timers.SetNoLaterThan(&v.timer, p.sessions.FindNextTick())
+	case v.state == stateProposing && !v.claim.Try && wire.Refusal(a.Position) == wire.RefusalSuperseded:
+		// S5: SetMap repeats the propose. Giving up would withdraw the waiter, which this epoch cannot register again.
+		v.answered.Add(a.member)
+		v.giveUpAt = min(v.giveUpAt, now.Add(timing.YieldDuration))
+		p.requester.useReserves(v)
 	default:
 		// A term is sent again when the member answers its group's renewal as a voter.
 		v.answered.Add(a.member)
