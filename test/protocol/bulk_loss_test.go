@@ -1,0 +1,64 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+// maxPromisedLossShare is the largest share of lost datagrams with which nodes can talk.
+const maxPromisedLossShare = 0.1
+
+// checkGrantDelay runs for duration, and returns an error unless all claims were granted within timeout of start.
+func (c *cell) checkGrantDelay(claims []*testbed.Claim, start, timeout, duration time.Duration) error {
+	c.t.Helper()
+	c.RunFor(duration)
+	c.requireHeld(claims...)
+	last := slices.MaxFunc(claims, func(a, b *testbed.Claim) int { return int(a.GrantedAt - b.GrantedAt) })
+	if delay := last.GrantedAt - start; delay > timeout {
+		return fmt.Errorf("the last of %d grants took %s, expected at most %s", len(claims), delay, timeout)
+	}
+	return nil
+}
+
+// addContendedVolumes lets a hold volumeCount volumes with b as the standby, and then impairs all links.
+func (c *cell) addContendedVolumes(volumeCount int, lossShare float64, delay time.Duration) (holders, standbys []*testbed.Claim) {
+	holders = acquireVolumes(c.a, 0, volumeCount)
+	c.RunFor(leaseDuration)
+	standbys = acquireVolumes(c.b, 0, volumeCount)
+	c.RunFor(leaseDuration)
+	c.impairLinks(lossShare, delay, delay)
+	c.RunFor(2 * leaseDuration)
+	c.requireHeld(holders...)
+	return holders, standbys
+}
+
+func TestMassTakeoverUnderLossIsTimely(t *testing.T) {
+	t.Parallel()
+	c := newCellOfFive(t)
+	holders, standbys := c.addContendedVolumes(20_000, maxPromisedLossShare, 5*time.Millisecond)
+	c.a.Stop()
+	testenv.ExpectFailure(t, 189, c.checkGrantDelay(standbys, holders[0].GetReferenceDeadline(), grantTimeout, 4*leaseDuration))
+}
+
+func TestDrainUnderLossIsTimely(t *testing.T) {
+	t.Parallel()
+	c := newCellOfFive(t)
+	holders, standbys := c.addContendedVolumes(5000, maxPromisedLossShare, 5*time.Millisecond)
+	for _, holder := range holders {
+		holder.Release()
+	}
+	testenv.ExpectFailure(t, 189, c.checkGrantDelay(standbys, c.Now(), handoverTimeout, leaseDuration))
+}
+
+func TestBulkAcquisitionOnLongPathIsTimely(t *testing.T) {
+	t.Parallel()
+	c := newCellOfFive(t)
+	c.impairLinks(0, 50*time.Millisecond, 50*time.Millisecond)
+	c.RunFor(2 * leaseDuration)
+	testenv.ExpectFailure(t, 189, c.checkGrantDelay(acquireVolumes(c.a, 0, 30_000), c.Now(), grantTimeout, 2*leaseDuration))
+}
