@@ -113,6 +113,7 @@ func (p *Proposer) handleTombstone(a answer) {
 func (p *Proposer) handlePrepared(now clock.Instant, a answer) {
 	v := a.volume
 	p.observeSurvey(a)
+	v.claim.busyMembers.Remove(a.member)
 	if a.Flags.Has(wire.FlagReserve) != v.getActiveMembers().Has(a.member) {
 		v.answered.Add(a.member)
 		v.activeAt.Add(a.member)
@@ -125,6 +126,7 @@ func (p *Proposer) handlePrepared(now clock.Instant, a answer) {
 		p.handlePromise(now, a)
 	case a.Flags.Has(wire.FlagBusy):
 		v.blocked.Add(a.member)
+		v.claim.busyMembers.Add(a.member)
 		if v.cell.Quorum.IsBlockedBy(v.blocked) {
 			p.failClaim(now, v, EndHeldElsewhere)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/session"
 )
@@ -52,6 +53,9 @@ type Claim struct {
 	Rank uint8
 
 	isAbandoned bool
+	// busyMembers holds the members whose last answer to a prepare reported another owner. Unlike volume.blocked, it
+	// outlasts the repetition of the prepare.
+	busyMembers paxoslease.MemberSet
 	// isRecheckDue is set while a failed standby check waits to be repeated.
 	isRecheckDue bool
 	// isWithdrawing and confirmedAt describe the claim as a standby; see Proposer.StopConfirming.

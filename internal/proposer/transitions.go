@@ -103,11 +103,20 @@ func (p *Proposer) withdraw(now clock.Instant, v *volume) {
 func (p *Proposer) giveUp(now clock.Instant, v *volume) {
 	p.statistics.AttemptTimeouts++
 	if v.claim.Try && now >= v.claim.tryUntil {
-		p.failClaim(now, v, EndUnavailable)
+		p.failTry(now, v)
 		return
 	}
 	p.withdraw(now, v)
 	p.becomeWaiting(now, v, true)
+}
+
+// failTry ends a Try claim that is undecided at its timeout.
+func (p *Proposer) failTry(now clock.Instant, v *volume) {
+	if v.blocked != 0 || v.claim.busyMembers != 0 {
+		p.failClaim(now, v, EndHeldElsewhere)
+	} else {
+		p.failClaim(now, v, EndUnavailable)
+	}
 }
 
 func (p *Proposer) becomeIdle(v *volume) {
@@ -216,11 +225,8 @@ func (p *Proposer) reviewWait(now clock.Instant, v *volume) {
 	case !v.claim.Try:
 	case now < v.claim.tryUntil:
 		p.timers.Set(&v.timer, min(v.claim.tryUntil, v.cell.computeReviewTime(now)))
-	case v.blocked != 0:
-		p.failClaim(now, v, EndHeldElsewhere)
-		return
 	default:
-		p.failClaim(now, v, EndUnavailable)
+		p.failTry(now, v)
 		return
 	}
 	if v.cell.Quorum.HasMajority(v.promised) {

@@ -47,3 +47,17 @@ func TestTryInJointCellWithoutNewMajorityFindsHolder(t *testing.T) {
 		t.Errorf("the try has token %d and end reason %d, expected EndHeldElsewhere", try.Token(), try.EndReason)
 	}
 }
+
+// The rival reaches one member with the holder's record and one without, so its try is undecided until its timeout.
+func TestTryBesideOtherPartitionReportsHolder(t *testing.T) {
+	for delay := 5 * time.Millisecond; delay <= 50*time.Millisecond; delay += time.Millisecond {
+		c := newCell(t)
+		c.Block(from(c.a), to(c.Acceptors[2]))
+		c.Block(from(c.b), to(c.Acceptors[0]))
+		c.delayLinks(c.b, delay)
+		c.holdSteadily()
+		if try := c.b.Try(volume); try.EndReason != proposer.EndHeldElsewhere {
+			t.Errorf("with a delay of %s the try has end reason %d, expected EndHeldElsewhere", delay, try.EndReason)
+		}
+	}
+}
