@@ -4,5 +4,5 @@
 - **How it showed:** It exited with 0 and released nothing. It was never released.
 - **Cause:** Acceptors drop such an entry and still reply.
 - **Fix:** `ReleaseExited` compares the last owner with its credential first.
-- **Test:** `TestExitReportNeedsCredentialOfLastOwner`.
+- **Tests:** `TestExitReportNeedsCredentialOfLastOwner`, `TestReleaseExitedRefusesCredentialOfAnotherServer`.
 - **Cost:** None.

@@ -7,7 +7,7 @@ An independent checker (a model) read the changes to existing test and build fil
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `TestKillPipeKeepsWriterAboveReaders`, for `TestRepeatingKillPipeSignalsAfterItsDescriptorsClose` | The old test saw the second signal kill a process. The new one only compares descriptor numbers. | Breaks the rule. In a run with `/dev/null` in place of the spare reader, so that its close sends no signal, every existing test of `internal/supervisor` passed. A test that closes the writer, arms a reader and then closes the spare reader failed there, and passes on the real code. The new test does detect a wrong order. |
+| `TestKillPipeKeepsWriterAboveReaders`, for `TestRepeatingKillPipeSignalsAfterItsDescriptorsClose` | The old test saw the second signal kill a process. The new one only compares descriptor numbers. | Breaks the rule. In a run with `/dev/null` in place of the spare reader, so that its close sends no signal, every existing test of `internal/supervisor` passed. A test that closes the writer, arms a reader and then closes the spare reader failed there, and passes on the real code. It was added as `TestKillPipeSignalsAgainWhenSpareReaderCloses`. The new test does detect a wrong order. |
 
 ## Changed with a rule of the product
 
@@ -59,4 +59,4 @@ Each part of a fix was reverted alone in a copy of `b4a9528`, with one run each.
 | 116 | The removal of a refused volume | `TestWatcherAddRetriesVolumeAfterLimit` | Fails. |
 | 116 | The zero option; the negative timeout | `TestAcquireChecksItsOptions` | Fails for each. |
 | 133 | The comparison in `checkExitCredential` | `TestExitReportNeedsCredentialOfLastOwner` | Fails. |
-| 133 | The call of `checkExitCredential` in `ReleaseExited`, which restores the bug | The same | **Passes.** It calls only the helper, and no test expects that error from `ReleaseExited` or `release-exited`. A test through `release-exited` now covers it. |
+| 133 | The call of `checkExitCredential` in `ReleaseExited`, which restores the bug | The same | **Passes.** It calls only the helper, and no test expects that error from `ReleaseExited` or `release-exited`. `TestReleaseExitedRefusesCredentialOfAnotherServer` was added for it. |
