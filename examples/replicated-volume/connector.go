@@ -188,7 +188,7 @@ func (c *connector) serveRead(writer http.ResponseWriter, request *http.Request)
 	if _, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last); err != nil {
 		return fmt.Errorf("%w: Range header: %w", errInvalidRequest, err)
 	}
-	last = min(last, c.size.Load()-1)
+	last = min(last, first+maxDataSize-1, c.size.Load()-1) // nbdkit asks for one byte more than it needs.
 	var result message
 	err := c.repeatAttempt(request.Context(), func(primary *route) (err error) {
 		result, err = c.callPrimary(primary, "read", message{Offset: first, Size: last - first + 1})

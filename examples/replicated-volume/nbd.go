@@ -24,6 +24,7 @@ func runNBDServer(ctx context.Context, nbdSocket string, handler http.Handler) e
 	if _, err := exec.LookPath("nbdkit"); err != nil {
 		return err
 	}
+	removeStaleSocket(nbdSocket)
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: nbdSocket})
 	if err != nil {
 		return err
@@ -46,6 +47,18 @@ func runNBDServer(ctx context.Context, nbdSocket string, handler http.Handler) e
 				go slog.Warn("nbdkit has failed", "error", err) // The log may block.
 			}
 		})
+	}
+}
+
+// removeStaleSocket removes the socket that a killed connector has left at path. Listening reports what else is in the way.
+func removeStaleSocket(path string) {
+	if info, err := os.Lstat(path); err != nil || info.Mode().Type() != os.ModeSocket {
+		return
+	}
+	if connection, err := net.Dial("unix", path); err == nil {
+		_ = connection.Close() // Nothing was sent.
+	} else if errors.Is(err, syscall.ECONNREFUSED) {
+		_ = os.Remove(path) // Listening reports a failure.
 	}
 }
 

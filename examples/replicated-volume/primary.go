@@ -31,7 +31,15 @@ func (s *server) addPrimaryMethods(mux *http.ServeMux) {
 		}
 		result.Size = volumeSize
 		result.Data = make([]byte, argument.Size)
-		return term.Read(ctx, func() error { return s.readData(result.Data, argument.Offset) })
+		var diskError error
+		err = term.Read(ctx, func() error {
+			diskError = s.readData(result.Data, argument.Offset)
+			return diskError
+		})
+		if diskError != nil && term.Lease().IsValid() { // The term of a sole copy goes on, so a repetition would fail too.
+			return fmt.Errorf("%w: the sole copy cannot read offset %d: %w", errInvalidRequest, argument.Offset, diskError)
+		}
+		return err
 	})
 	s.addMethod(mux, "write", func(ctx context.Context, argument message, _ *message) error {
 		term, _, err := s.checkRequest(argument.Token, argument.Offset, int64(len(argument.Data)))
@@ -53,20 +61,17 @@ func (s *server) checkRequest(token uint64, offset, size int64) (*replica.Term, 
 	if term == nil || term.Lease().Token() != token {
 		return nil, 0, replica.ErrNotPrimary
 	}
-	volumeSize, err := s.getSize()
-	if err == nil && (offset < 0 || size < 0 || size > min(maxDataSize, volumeSize-offset)) {
-		err = fmt.Errorf("%w: %d bytes at offset %d of a volume of %d bytes", errInvalidRequest, size, offset, volumeSize)
+	volumeSize := s.size.Load()
+	if offset < 0 || size < 0 || size > min(maxDataSize, volumeSize-offset) {
+		return nil, 0, fmt.Errorf("%w: %d bytes at offset %d of a volume of %d bytes", errInvalidRequest, size, offset, volumeSize)
 	}
-	return term, volumeSize, err
+	return term, volumeSize, nil
 }
 
 // resynchronizePeer copies the extents whose checksums differ. A real store would keep a bitmap of dirty extents.
 func (s *server) resynchronizePeer(ctx context.Context, session replica.Session) error {
-	size, err := s.getSize()
-	if err != nil {
-		return err
-	}
-	_, err = s.peer.call(ctx, "set-size", message{Session: session, Size: size})
+	size := s.size.Load()
+	_, err := s.peer.call(ctx, "set-size", message{Session: session, Size: size})
 	buffer := make([]byte, extentSize)
 	for offset := int64(0); offset < size && err == nil; offset += extentSize {
 		err = s.resynchronizeExtent(ctx, session, buffer[:min(extentSize, size-offset)], offset)

@@ -32,9 +32,11 @@ func (s *server) addSecondaryMethods(mux *http.ServeMux) {
 	})
 	s.addMethod(mux, "get-checksum", func(_ context.Context, argument message, result *message) error {
 		hash := sha256.New()
-		_, err := io.Copy(hash, io.NewSectionReader(s.data, argument.Offset, argument.Size))
-		result.Data = hash.Sum(nil)
-		return err
+		// An unreadable extent has no checksum, so the primary overwrites it, which usually repairs it.
+		if _, err := io.Copy(hash, io.NewSectionReader(s.data, argument.Offset, argument.Size)); err == nil {
+			result.Data = hash.Sum(nil)
+		}
+		return nil
 	})
 }
 

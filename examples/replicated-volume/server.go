@@ -29,6 +29,8 @@ type server struct {
 
 	local *replica.Copy
 	data  *os.File
+	// size is that of data. A term must not ask the file system for it, which could hang without a timeout.
+	size atomic.Int64
 	// term is the latest term, or nil.
 	term atomic.Pointer[replica.Term]
 	// writeMutex gives both copies the same order of writes. A real store would lock ranges.
@@ -72,15 +74,16 @@ func (s *server) openAndRun(ctx context.Context, shared *options, directory stri
 	if err := errors.Join(s.data.Sync(), s.dropPageCache()); err != nil {
 		return err
 	}
+	info, err := s.data.Stat()
+	if err != nil {
+		return err
+	}
+	s.size.Store(info.Size())
 	return run(ctx)
 }
 
 func (s *server) createVolume(size int64) error {
-	currentSize, err := s.getSize()
-	if err != nil {
-		return err
-	}
-	if currentSize != 0 {
+	if currentSize := s.size.Load(); currentSize != 0 {
 		return fmt.Errorf("%s already has %d bytes", s.data.Name(), currentSize)
 	}
 	if err := s.setSize(size); err != nil {
@@ -90,25 +93,19 @@ func (s *server) createVolume(size int64) error {
 }
 
 func (s *server) promoteCopy(ctx context.Context) error {
-	size, err := s.getSize()
-	if err != nil {
-		return err
-	}
-	if size == 0 {
+	if s.size.Load() == 0 {
 		return fmt.Errorf("%s is empty, so it is not a copy of the volume", s.data.Name())
 	}
 	return s.local.Promote(ctx)
 }
 
-func (s *server) getSize() (int64, error) {
-	info, err := s.data.Stat()
-	if err != nil {
-		return 0, err
+func (s *server) setSize(size int64) error {
+	if err := s.data.Truncate(size); err != nil {
+		return err
 	}
-	return info.Size(), nil
+	s.size.Store(size)
+	return s.data.Sync()
 }
-
-func (s *server) setSize(size int64) error { return errors.Join(s.data.Truncate(size), s.data.Sync()) }
 
 // writeData is durable when it returns.
 func (s *server) writeData(data []byte, offset int64) error {
@@ -131,9 +128,8 @@ func (s *server) readData(buffer []byte, offset int64) error {
 
 // checkDataFile refuses a copy that has lost its data but kept its generation. As primary it would truncate the other copy.
 func (s *server) checkDataFile(ctx context.Context) error {
-	size, err := s.getSize()
-	if err != nil || size > 0 {
-		return err
+	if s.size.Load() > 0 {
+		return nil
 	}
 	if _, err := s.local.GetGeneration(ctx); !errors.Is(err, replica.ErrNoGeneration) {
 		return fmt.Errorf("%s is empty, but the copy has a generation; empty its directory to resynchronize it", s.data.Name())
