@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -31,7 +32,7 @@ func TestStandbyWithOutdatedMapOfUnchangedCellConfirms(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		holder := c.holdSteadily()
 		standby := c.addStandby(c.b, 0)
-		c.configureAcceptors(func(edited *placement.Map) { edited.Timing.RenewInterval /= 2 })
+		c.configureAcceptors(func(edited *placement.Map) { edited.Timing.LeaseDuration -= time.Second })
 		c.RunFor(renewInterval)
 		c.requireTransfer(holder, "b", nil)
 		c.RunUntilTrue("b holds", promptHandover, standby.IsHeld)
