@@ -243,7 +243,7 @@ func (r *resolver) handleHeld(now clock.Instant, holder *remoteServer, message *
 		Holder: holder.name, ServiceAddress: holder.serviceAddress, Token: reply.Value,
 		AskedAt: message.SentAt, ValidUntil: paxoslease.ComputeSupport(message.SentAt, reply.Duration),
 	}
-	if now >= answer.ValidUntil {
+	if now >= answer.ValidUntil || (q.watched != nil && r.watches.isOutdated(now, answer)) {
 		r.askCandidate(q, holder)
 		return
 	}

@@ -167,6 +167,11 @@ func (t *watchTable) computeTimeout() time.Duration {
 	return min(timing.WatchTimeout, max(t.peers.getRenewInterval()/3, 2*timing.RoundTimeout+timing.HedgeDelay))
 }
 
+// isOutdated reports whether the watches were due a newer answer than this one, such as that of a holder which has been paused.
+func (t *watchTable) isOutdated(now clock.Instant, answer Answer) bool {
+	return now.Sub(answer.AskedAt) > t.peers.getRenewInterval()+t.computeTimeout()
+}
+
 func (t *watchTable) becomeRelayed(v *watchedVolume) {
 	v.state = watchRelayed
 	v.isUnknown = false
