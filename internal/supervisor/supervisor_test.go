@@ -212,10 +212,16 @@ func TestDescendantsExitWhenGuardAndWrapperAreKilled(t *testing.T) {
 			}
 			wrapper := testenv.StartProcess(t, buildWrapperCommand(testCase.mode, testenv.RequireProgram(t, "bash"), "-c", "trap '' TERM HUP; "+testCase.script))
 			descendantPID, guardPID := readPIDs(t, wrapper)
-			// A stopped wrapper cannot react to the death of the guard.
-			stopProcess(t, wrapper.PID())
-			sendSignal(t, guardPID, syscall.SIGKILL)
-			wrapper.Signal(syscall.SIGKILL)
+			if testCase.mode == "group-only" {
+				// In this mode the guard's exit resumes a stopped wrapper, so the wrapper is killed first.
+				stopProcess(t, guardPID)
+				killGuardAndWrapper(t, wrapper)
+			} else {
+				// A stopped wrapper cannot react to the death of the guard.
+				stopProcess(t, wrapper.PID())
+				sendSignal(t, guardPID, syscall.SIGKILL)
+				wrapper.Signal(syscall.SIGKILL)
+			}
 			testenv.WaitUntil(t, testLeaseDuration, "the descendant has exited", func() bool { return !isRunning(descendantPID) })
 		})
 	}
