@@ -3,6 +3,7 @@
 An independent tester (a model) listed what the documents at `6d26e1c` add to or change in those at `27295ca`. The list comes
 from reading only. Times assume the default 10 s lease, renewed every 3 s. Pages are in `docs/`, except README.md and
 CHANGELOG.md. P, R, S, G and N numbers are the documents' own. The move of a volume (25 and 51) was [removed afterwards](bug-78-volume-depends-on-old-pod.md).
+The [last section](#added-after-6d26e1c) has the later ones.
 
 ## Leases and tokens
 
@@ -89,3 +90,34 @@ CHANGELOG.md. P, R, S, G and N numbers are the documents' own. The move of a vol
 | 49 | Coinciding faults can break P4, P5 or P7. A new term can be lost if a member fails or its cell changes before its first renewal. | guarantees.md |
 | 50 | Watches learn of a drain a second late, and of an exited holder's successor up to a renewal interval late. | CHANGELOG.md; process-exit.md |
 | 51 | A replica that a move left out becomes a second primary if it returns with the old ID. | moving-volumes.md |
+
+## Added after `6d26e1c`
+
+An independent reviewer (a model) listed these from the documents at `22837ef`, by reading only. The README's known issues have the open exceptions.
+
+| # | Promise | Source |
+| --- | --- | --- |
+| 52 | A running client follows the map, also when idle. It uses a newer `map_file` or added `acceptors` within 2 s. A download fails only after 5 s without data, and an unusable `map_file` prevents no start. | go-api.md; configuration.md |
+| 53 | A standby confirms only if it would propose, and a majority would vote in its configuration. | timing.md, S8 |
+| 54 | After an expiry, a standby goes before the last holder. A releaser yields also after a restart, and for 900 ms to a standby that waits for a map. | go-api.md; timing.md, S3 and S5 |
+| 55 | Leases are kept on a path with an MTU of at least 576 bytes, and the client logs the cause. | network.md; timing.md, N8 |
+| 56 | Tokens rise also after a minimum token near the limit. | protocol.md, Token floors |
+| 57 | A batch's answer that is not confirmed again becomes "unknown". `Close` delivers all final events, and `Watcher.Add` can be repeated after `ErrLimit`. | go-api.md; CHANGELOG.md |
+| 58 | A replay after its original redirects no answer. Callers without a key cannot block a port or exhaust memory, and readers cannot delay handovers. | lookups.md; reconfiguration.md; CHANGELOG.md |
+| 59 | Under the fencing rules, a read returns the last acknowledged write or a later one, and never goes back. A holder whose clocks stop loses no write. | replicas.md, Fencing |
+| 60 | A volume fails over to a current copy at once if the primary's disk fails, and after one lease duration if it hangs. Reads of a sole copy's unreadable block fail. | replicas.md |
+| 61 | A late `Transfer` releases no lease that the agent's client uses again, in any order of arrival. A lease's version never falls. | agent.md, Repeated transfers |
+| 62 | When two servers are drained together, each volume stays on one of them. Interrupting `volease drain` does not end the drain. | agent.md |
+| 63 | The agent repeats changes after a lost response, keeps responses within 4 MiB, exits within 13 s of SIGTERM, and refuses a socket path that any user could replace. | agent.md |
+| 64 | An `Acquire` that arrives after its sole writer's exit gets no lease. A release on exit counts as an expiry in monitoring. | process-exit.md; monitoring.md |
+| 65 | The kernel kills the command of `volease run` and its descendants before the deadline if the guard is blocked or killed, also in PID and user namespaces, given `seccomp` or `ptrace` as listed. | run.md |
+| 66 | `volease run` releases the lease if its command has not started after 10 s plus the lease duration. It does not repeat systemd's SIGTERM, and exits with 4 only if it stopped the command. | run.md |
+| 67 | A change is aborted if a holder does not reach the new members, also after a timeout or a first signal. No command puts a joint version in force while a new set has no voting majority. | reconfiguration.md |
+| 68 | Map commands report and export only what acceptors have confirmed. `--off` is refused for an acceptor that answers. | reconfiguration.md; operations.md |
+| 69 | A lost, copied or restored store starts no second chain while a node with a later version is reachable. A lost version gets no vote under its reused number. | reconfiguration.md |
+| 70 | An acceptor with its state directory needs no peer to vote. Promise 39 needs two of five members, or one of three, with a stored map. | reconfiguration.md, C4 |
+| 71 | No command destroys a key, and commands that edit a keyring can run concurrently. | configuration.md; CHANGELOG.md |
+| 72 | In `volume import`, names that differ only in surrounding whitespace or Unicode normalization are one volume. | cli.md |
+| 73 | Crashed holders and crash loops raise alerts. With a rejected key, `status`, `explain` and `ok-to-stop` exit with 1 and give no verdict. | monitoring.md |
+| 74 | A rollback works until the first change of the map, once server credentials and new configuration keys are undone. | operations.md |
+| 75 | `volease-bench` always applies its safety checks, and exits with 2 for a run that proves nothing. | checker.md |
