@@ -45,7 +45,7 @@ func (e *Engine) AppendCensusPage(now clock.Instant, pageIndex int, rows []Censu
 	}
 	batches := e.store.expiryLog.batches.Values
 	for _, batch := range selectPage(batches, pageIndex) {
-		if batch != nil {
+		if batch != nil && !batch.isFromEarlierMembership {
 			rows = append(rows, CensusRow{
 				Server: batch.source.server, SilentFor: now.Sub(batch.heardAt), Cell: batch.source.cell,
 				ExpiredCount: batch.expiredCount, VacantCount: batch.vacantCount,

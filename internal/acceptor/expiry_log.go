@@ -29,6 +29,8 @@ type expiryBatch struct {
 	expiredCount, vacantCount int
 	keys                      []placement.VolumeKey
 	removalTimer              timer.Timer[*expiryBatch]
+	// isFromEarlierMembership is set once the acceptor has left the cell. The batch is then exported, but not counted.
+	isFromEarlierMembership bool
 }
 
 type expirySource struct {
@@ -47,13 +49,20 @@ type expiryLog struct {
 	removals     timer.Heap[*expiryBatch]
 	keyCount     int
 	droppedCount uint64
+	// released has the volumes that were deliberately released during an import, and is otherwise nil.
+	released map[placement.VolumeKey]bool
 }
 
 // add logs that the lease of key, whose record is in g, has expired.
 func (l *expiryLog) add(now clock.Instant, g *group, key placement.VolumeKey) {
-	if l.retention == 0 || g.isFromEarlierMembership() {
-		return
+	if l.retention != 0 && !g.isFromEarlierMembership() {
+		// The acceptance that put the record into g has removed any earlier entry of key.
+		l.addKey(expirySource{g.session.name, g.cell}, g.session.heardAt, now, key)
 	}
+}
+
+// addKey logs key, which must not be vacant.
+func (l *expiryLog) addKey(source expirySource, heardAt, expiredAt clock.Instant, key placement.VolumeKey) {
 	if l.keyCount >= maxLoggedKeys || l.batches.Len() >= maxExpiryBatches {
 		l.droppedCount++
 		return
@@ -61,28 +70,26 @@ func (l *expiryLog) add(now clock.Instant, g *group, key placement.VolumeKey) {
 	if l.vacant == nil {
 		l.vacant = map[placement.VolumeKey]uint32{}
 	}
-	batch := l.findOrAddBatch(now, g)
+	batch := l.findOrAddBatch(source, heardAt, expiredAt)
 	batch.keys = append(batch.keys, key)
 	batch.expiredCount++
 	batch.vacantCount++
 	l.keyCount++
-	// The acceptance that put the record into g has removed any earlier entry of key.
 	l.vacant[key] = batch.index
 }
 
-func (l *expiryLog) findOrAddBatch(now clock.Instant, g *group) *expiryBatch {
-	source := expirySource{g.session.name, g.cell}
+func (l *expiryLog) findOrAddBatch(source expirySource, heardAt, expiredAt clock.Instant) *expiryBatch {
 	batch := l.latest[source]
-	if batch != nil && len(batch.keys) < maxExpiryBatchSize && now.Sub(batch.expiredAt) < expiryBatchInterval {
+	if batch != nil && !batch.isFromEarlierMembership && len(batch.keys) < maxExpiryBatchSize && expiredAt.Sub(batch.expiredAt).Abs() < expiryBatchInterval {
 		return batch
 	}
 	if l.latest == nil {
 		l.latest = map[expirySource]*expiryBatch{}
 	}
-	batch = &expiryBatch{source: source, heardAt: g.session.heardAt, expiredAt: now}
+	batch = &expiryBatch{source: source, heardAt: heardAt, expiredAt: expiredAt}
 	batch.index = l.batches.Add(batch)
 	batch.removalTimer.Value = batch
-	l.removals.Set(&batch.removalTimer, now.Add(l.retention))
+	l.removals.Set(&batch.removalTimer, expiredAt.Add(l.retention))
 	l.latest[source] = batch
 	return batch
 }
@@ -141,11 +148,14 @@ func (s *store) logRelease(now clock.Instant, c *cursor, ballot paxoslease.Ballo
 		s.expiryLog.add(now, g, c.key)
 	case flags.Has(wire.FlagTerm) && !flags.Has(wire.FlagExpired) && ballot.Counter >= c.slot.counter:
 		s.expiryLog.clearVacancy(c.key)
+		if released := s.expiryLog.released; released != nil && len(released) < maxLoggedKeys {
+			released[c.key] = true
+		}
 	}
 }
 
-// discardLeftCells drops the log of each cell that the acceptor has left, and keeps the cell's remaining records out
-// of it. The acceptor sees no further release or acceptance there, so its counts would be wrong if it joined again.
+// discardLeftCells stops counting and logging in each cell that the acceptor has left, because it sees no further
+// release or acceptance there. The cell's batches remain for the new members to copy, until the acceptor joins again.
 func (s *store) discardLeftCells(v *voter) {
 	for _, g := range s.groups.all.Values {
 		if g != nil && v.getCell(g.cell).hasLeft {
@@ -153,7 +163,11 @@ func (s *store) discardLeftCells(v *voter) {
 		}
 	}
 	for _, batch := range s.expiryLog.batches.Values {
-		if batch != nil && v.getCell(batch.source.cell).hasLeft {
+		switch {
+		case batch == nil:
+		case v.getCell(batch.source.cell).hasLeft:
+			batch.isFromEarlierMembership = true
+		case batch.isFromEarlierMembership:
 			s.expiryLog.removals.Set(&batch.removalTimer, batch.expiredAt) // advance bounds the work per call.
 		}
 	}

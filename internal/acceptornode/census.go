@@ -15,12 +15,11 @@ import (
 // GetCensus returns the servers that the acceptor knows, with their leases. The event loop only copies one page
 // of rows per task, and concurrent calls take turns, so that it never has more than one such task.
 func (n *Node) GetCensus(ctx context.Context) (control.Census, error) {
-	select {
-	case n.censusSlot <- struct{}{}:
-		defer func() { <-n.censusSlot }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	release, err := n.acquireCensusSlot(ctx)
+	if err != nil {
+		return nil, err
 	}
+	defer release()
 	census := control.Census{}
 	rows := make([]acceptor.CensusRow, 0, acceptor.MaxCensusPageRows)
 	hasNextPage := true
@@ -41,6 +40,15 @@ func (n *Node) GetCensus(ctx context.Context) (control.Census, error) {
 	// A server that has released everything stops its heartbeats.
 	maps.DeleteFunc(census, func(_ string, server control.ServerCensus) bool { return !server.IsHeard && len(server.Cells) == 0 })
 	return census, nil
+}
+
+func (n *Node) acquireCensusSlot(ctx context.Context) (release func(), err error) {
+	select {
+	case n.censusSlot <- struct{}{}:
+		return func() { <-n.censusSlot }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 func addCensusRow(census control.Census, row acceptor.CensusRow) {

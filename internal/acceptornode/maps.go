@@ -111,9 +111,11 @@ func (n *Node) updateMaps(offered control.SignedMap, event func(*reconfig.CatchU
 		}
 	}
 	n.maps.view.Store(&view)
-	select {
-	case n.catchUpWake <- struct{}{}:
-	default:
+	for _, wake := range []chan struct{}{n.catchUpWake, n.copyWake} {
+		select {
+		case wake <- struct{}{}:
+		default:
+		}
 	}
 	if err := n.storeMap(); err != nil || !catchUp.IsPushed() {
 		return err

@@ -52,11 +52,11 @@ type Node struct {
 	pendingHint atomic.Pointer[mapHint]
 	// hintWake is signalled after every store of a hint in pendingHint.
 	hintWake chan struct{}
-	// catchUpWake is signalled after every change of maps.
-	catchUpWake chan struct{}
+	// catchUpWake and copyWake are signalled after every change of maps.
+	catchUpWake, copyWake chan struct{}
 	// forkedPeers maps the ID of each acceptor in control.Status.ForkedPeers to its name.
 	forkedPeers sync.Map
-	// censusSlot is full during GetCensus.
+	// censusSlot is full during GetCensus and GetVacancies.
 	censusSlot chan struct{}
 
 	ctx        context.Context
@@ -80,7 +80,7 @@ func Start(config Config) (*Node, error) {
 	n := &Node{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		incarnation: max(1, rand.Uint64()), hintWake: make(chan struct{}, 1), catchUpWake: make(chan struct{}, 1),
-		censusSlot: make(chan struct{}, 1),
+		copyWake: make(chan struct{}, 1), censusSlot: make(chan struct{}, 1),
 	}
 	n.keyring.Store(config.Keyring)
 	var err error
@@ -115,6 +115,7 @@ func Start(config Config) (*Node, error) {
 	n.logger.Info("acceptor started", "name", config.Name, "address", n.Address(), "stored_version", getVersion(stored.Map))
 	n.goroutines.Go(func() { n.cancel(control.Serve(n.server, n.listener)) })
 	n.goroutines.Go(n.runCatchUp)
+	n.goroutines.Go(n.runExpiryCopies)
 	n.goroutines.Go(n.runMapRefresh)
 	n.goroutines.Go(n.runAnnouncements)
 	if config.KeyringFile != "" {

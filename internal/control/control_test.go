@@ -57,10 +57,14 @@ type fakeBackend struct {
 	pushCount atomic.Int32
 }
 
-func (b *fakeBackend) GetKeyring() *keyring.Keyring                        { return b.keys }
-func (b *fakeBackend) GetIdentity() (placement.MemberID, uint64)           { return b.member.ID, testIncarnation }
-func (b *fakeBackend) GetSignedMap() SignedMap                             { return b.signedMap }
-func (b *fakeBackend) CompareVersions(Versions) Versions                   { return Versions{ID: b.member.ID} }
+func (b *fakeBackend) GetKeyring() *keyring.Keyring              { return b.keys }
+func (b *fakeBackend) GetIdentity() (placement.MemberID, uint64) { return b.member.ID, testIncarnation }
+func (b *fakeBackend) GetSignedMap() SignedMap                   { return b.signedMap }
+func (b *fakeBackend) CompareVersions(Versions) Versions         { return Versions{ID: b.member.ID} }
+func (b *fakeBackend) GetVacancies(context.Context, VacancyQuery) (VacancyPage, error) {
+	return VacancyPage{}, nil
+}
+
 func (b *fakeBackend) GetFloorReport(context.Context) (FloorReport, error) { return FloorReport{}, nil }
 
 func (b *fakeBackend) NewClient() Client { return Client{Keyring: b.GetKeyring()} }

@@ -42,6 +42,7 @@ type Backend interface {
 	GetControlStatus(ctx context.Context) (Status, error)
 	GetRecord(ctx context.Context, volume placement.VolumeID) (Record, error)
 	GetCensus(ctx context.Context) (Census, error)
+	GetVacancies(ctx context.Context, query VacancyQuery) (VacancyPage, error)
 	// CompareVersions notes a peer's versions and returns the acceptor's own.
 	CompareVersions(peer Versions) Versions
 	GetFloorReport(ctx context.Context) (FloorReport, error)
@@ -172,6 +173,8 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 		return encodeResult(h.backend.GetCensus(ctx))
 	case "GET " + floorPath:
 		return encodeResult(h.backend.GetFloorReport(ctx))
+	case "POST " + vacanciesPath:
+		return encodeResult(h.serveVacancies(ctx, body))
 	case "POST " + reachPath:
 		return encodeResult(h.serveReach(ctx, body))
 	case "POST " + comparePath:

@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/bootstrap"
 	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
@@ -93,6 +96,68 @@ func TestVolumesWithoutPrimaryAreReportedUntilTaken(t *testing.T) {
 	held[1].MarkFailed()
 	requireNoError(t, held[1].Release(t.Context()))
 	waitForFleet(t, cluster, "degraded", control.FleetCounts{LeaseCount: 500, ExpiredCount: 502, VacantCount: 2})
+}
+
+// openRecordedHolder returns once all acceptors have the records of the 50 leases of holder.
+func openRecordedHolder(t *testing.T, cluster *bootstrap.Cluster, acceptors []daemon) (holder *volease.Client, leases []*volease.Lease) {
+	t.Helper()
+	holder = openServer(t, cluster, "crashed")
+	leases = acquireNewVolumes(t, holder, 50)
+	for _, acceptor := range acceptors {
+		acceptor.waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="crashed",state="renewed"} 50`)
+	}
+	return holder, leases
+}
+
+func TestVolumesWithoutPrimaryAreReportedAfterReplacement(t *testing.T) {
+	t.Parallel()
+	for name, expiresBeforeChange := range map[string]bool{"expiry before the change": true, "expiry during the change": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// With this timing, "map apply" can tell a crashed holder from a stranded one.
+			timing := placement.Timing{LeaseDuration: 4 * time.Second, RenewInterval: 500 * time.Millisecond}
+			cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 5, timing)
+			requireNoError(t, err)
+			t.Cleanup(func() { _ = cluster.Close() })
+			acceptors := startAcceptors(t, cluster)
+			startReplacements(t, cluster)
+			activateCluster(t, cluster)
+			holder, leases := openRecordedHolder(t, cluster, acceptors)
+			requireNoError(t, holder.Close())
+			expected := control.FleetCounts{ExpiredCount: 50, VacantCount: 50}
+			if expiresBeforeChange {
+				waitForFleet(t, cluster, "degraded", expected)
+			}
+			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "apply"), 0, "The change is complete")
+			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status", "--wait", "50s"), 0)
+			waitForFleet(t, cluster, "degraded", expected)
+			survivor := openServer(t, cluster, "survivor")
+			for _, lease := range leases {
+				acquireLease(t, survivor, lease.VolumeID())
+			}
+			waitForFleet(t, cluster, "ok", control.FleetCounts{LeaseCount: 50, ExpiredCount: 50})
+		})
+	}
+}
+
+func TestVolumesWithoutPrimaryAreReportedAfterRollingRestart(t *testing.T) {
+	t.Parallel()
+	cluster, acceptors := startCluster(t)
+	holder, _ := openRecordedHolder(t, cluster, acceptors)
+	requireNoError(t, holder.Close())
+	expected := control.FleetCounts{ExpiredCount: 50, VacantCount: 50}
+	waitForFleet(t, cluster, "degraded", expected)
+	for _, indexes := range [][]int{{0, 1}, {2, 3}, {4}} {
+		for _, index := range indexes {
+			acceptors[index].Signal(os.Kill)
+			acceptors[index].WaitForExit(testTimeout)
+			acceptors[index] = startDaemon(t, "acceptor", "--config", cluster.GetPath(bootstrap.FormatAcceptorFile(cluster.Map.Acceptors[index].Name)))
+		}
+		for _, index := range indexes {
+			acceptors[index].waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="crashed",state="vacant"} 50`)
+		}
+	}
+	waitForFleet(t, cluster, "degraded", expected)
 }
 
 func TestStopIsRefusedWhileHolderDoesNotReachMembers(t *testing.T) {

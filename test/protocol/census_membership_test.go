@@ -1,14 +1,14 @@
 package protocol
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/acceptor"
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/testenv"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -36,6 +36,58 @@ func countExpirations(member *testbed.Acceptor) (expiredCount, vacantCount int) 
 		vacantCount += row.VacantCount
 	}
 	return expiredCount, vacantCount
+}
+
+func (c *cell) findMember(id placement.MemberID) *testbed.Acceptor {
+	return c.Acceptors[slices.IndexFunc(c.Acceptors, func(member *testbed.Acceptor) bool { return member.GetIdentity() == wire.NewAcceptorIdentity(id) })]
+}
+
+// startExpiryCopy exports the logs of sources, as a node does. finishCopy imports them into target.
+func (c *cell) startExpiryCopy(target placement.MemberID, sources []placement.MemberID) (finishCopy func()) {
+	importer := c.findMember(target)
+	importer.Engine.BeginVacancyImport()
+	tally := acceptor.NewVacancyTally(map[placement.CellID][]placement.MemberID{0: sources})
+	for _, id := range sources {
+		source := c.findMember(id)
+		batches, _ := source.Engine.ExportVacancies(source.Host().Now(), []placement.CellID{0}, 0)
+		for _, batch := range batches {
+			tally.AddBatch(id, batch)
+		}
+		tally.MarkComplete(id)
+	}
+	return func() {
+		for _, batch := range tally.SelectBatches() {
+			importer.Engine.ImportVacancies(importer.Host().Now(), batch)
+		}
+		importer.Engine.EndVacancyImport()
+	}
+}
+
+func TestExpiryCopyOmitsVolumesAcquiredSinceExport(t *testing.T) {
+	t.Parallel()
+	c, members := newMonitoredCell(t)
+	c.replaceMembers(members[:3])
+	c.b.Submit(func(now clock.Instant) { c.b.Engine.SetMap(now, c.Map) })
+	acquireVolumes(c.b, 0, 3)
+	c.RunFor(leaseDuration)
+	c.b.Stop()
+	c.RunFor(2 * leaseDuration)
+	c.replaceMembers(members)
+	requireOneVacancy := func() {
+		t.Helper()
+		if _, vacantCount := countExpirations(c.findMember(members[4])); vacantCount != 1 {
+			t.Fatalf("the new member counts %d vacant volumes, expected 1", vacantCount)
+		}
+	}
+	finishCopy := c.startExpiryCopy(members[4], members[:3])
+	claims := acquireVolumes(c.a, 0, 2)
+	c.RunFor(leaseDuration)
+	claims[0].Release()
+	c.RunFor(2 * leaseDuration)
+	finishCopy()
+	requireOneVacancy()
+	c.startExpiryCopy(members[4], members[:3])()
+	requireOneVacancy()
 }
 
 func TestReturningMemberCountsOnlyLaterExpirations(t *testing.T) {
@@ -109,9 +161,10 @@ func TestNewMembersCountEarlierVacancy(t *testing.T) {
 	c.RunFor(leaseDuration)
 	c.configureAcceptors(func(next *placement.Map) { next.Cells[0].Members, next.Cells[0].NextMembers = members[2:], nil })
 	c.RunFor(leaseDuration)
-	var err error
-	if reportCount := countReports(); reportCount < 2 {
-		err = fmt.Errorf("%d of 3 members report the vacancy, expected a majority", reportCount)
+	for _, joined := range members[3:] {
+		c.startExpiryCopy(joined, members[:3])()
 	}
-	testenv.ExpectFailure(t, 183, err)
+	if reportCount := countReports(); reportCount < 2 {
+		t.Errorf("%d of 3 members report the vacancy, expected a majority", reportCount)
+	}
 }

@@ -1,0 +1,72 @@
+package acceptor
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+// VacancyTally selects, from the exports of peers, the volumes that an acceptor imports. No single peer's log is
+// right: one that was cut off has missed acceptances and releases.
+type VacancyTally struct {
+	sources map[placement.CellID][]placement.MemberID
+	// reporters has one bit for each element of the sources of a volume's cell.
+	reporters map[placement.VolumeKey]uint8
+	// batches has each key of reporters once, as its first reporter described it.
+	batches    []VacantBatch
+	isComplete map[placement.MemberID]bool
+}
+
+// NewVacancyTally returns an empty tally. sources has the peers that are asked about each cell.
+func NewVacancyTally(sources map[placement.CellID][]placement.MemberID) *VacancyTally {
+	return &VacancyTally{sources: sources, reporters: map[placement.VolumeKey]uint8{}, isComplete: map[placement.MemberID]bool{}}
+}
+
+// AddBatch counts a batch that peer has exported.
+func (t *VacancyTally) AddBatch(peer placement.MemberID, batch VacantBatch) {
+	peerIndex := slices.Index(t.sources[batch.Cell], peer)
+	if peerIndex < 0 {
+		return
+	}
+	var newKeys []placement.VolumeKey
+	for _, key := range batch.Keys {
+		if t.reporters[key] == 0 {
+			if len(t.reporters) >= maxLoggedKeys {
+				continue
+			}
+			newKeys = append(newKeys, key)
+		}
+		t.reporters[key] |= 1 << peerIndex
+	}
+	if batch.Keys = newKeys; len(newKeys) > 0 {
+		t.batches = append(t.batches, batch)
+	}
+}
+
+// MarkComplete notes that all batches of peer have been added.
+func (t *VacancyTally) MarkComplete(peer placement.MemberID) { t.isComplete[peer] = true }
+
+// CountCompleteSources returns the number of sources of cell that are complete.
+func (t *VacancyTally) CountCompleteSources(cell placement.CellID) (count int) {
+	for _, peer := range t.sources[cell] {
+		if t.isComplete[peer] {
+			count++
+		}
+	}
+	return count
+}
+
+// SelectBatches returns the volumes whose reporters number at least half of the complete sources. That is a majority
+// of a cell's members, if a restarted acceptor counts as a reporter: its lost log may have been part of that majority.
+func (t *VacancyTally) SelectBatches() []VacantBatch {
+	for index := range t.batches {
+		batch := &t.batches[index]
+		sourceCount := t.CountCompleteSources(batch.Cell)
+		batch.Keys = slices.DeleteFunc(batch.Keys, func(key placement.VolumeKey) bool {
+			return sourceCount == 0 || 2*bits.OnesCount8(t.reporters[key]) < sourceCount
+		})
+	}
+	t.batches = slices.DeleteFunc(t.batches, func(batch VacantBatch) bool { return len(batch.Keys) == 0 })
+	return t.batches
+}

@@ -1,0 +1,206 @@
+package acceptornode
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhae-cloud/volease/internal/acceptor"
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+const (
+	// exportsPerPage is the number of tasks of the event loop that fill one response, with about 440 KB of keys.
+	exportsPerPage         = 16
+	maxConcurrentDownloads = 8
+	// copyRetryInterval applies to a cell of which no source has answered.
+	copyRetryInterval = 5 * time.Second
+)
+
+// copyPlan names the peers whose expiry logs one copy reads.
+type copyPlan struct {
+	sources map[placement.CellID][]placement.MemberID
+	peers   map[placement.MemberID]placement.Acceptor
+	// cellsByPeer has the cells in ascending order.
+	cellsByPeer map[placement.MemberID][]placement.CellID
+}
+
+// copyProgress has an entry for each cell whose log has been copied. While the acceptor is joining the cell, the value
+// is the joint map, and otherwise nil. A second copy from that map's old members follows the change, because leases
+// that only they knew can expire until then.
+type copyProgress map[placement.CellID]*placement.Map
+
+// planCopy returns the copy that is due under view, and removes the cells that self has left.
+func (p copyProgress) planCopy(self placement.MemberID, view *mapView) copyPlan {
+	plan := copyPlan{map[placement.CellID][]placement.MemberID{}, map[placement.MemberID]placement.Acceptor{}, map[placement.MemberID][]placement.CellID{}}
+	for cell := range p {
+		if _, isVoting := slices.BinarySearch(view.votingCells, cell); !isVoting {
+			delete(p, cell)
+		}
+	}
+	for _, cell := range view.votingCells {
+		sourceMap, isCopied := p[cell]
+		if !isCopied {
+			sourceMap = view.current.Map
+		} else if sourceMap == nil || isJoining(self, view.current.Map, cell) {
+			continue
+		}
+		plan.sources[cell] = slices.DeleteFunc(slices.Clone(sourceMap.Cells[cell].Members), func(id placement.MemberID) bool { return id == self })
+		for _, id := range plan.sources[cell] {
+			peer, _ := sourceMap.FindAcceptor(id)
+			plan.peers[id], plan.cellsByPeer[id] = *peer, append(plan.cellsByPeer[id], cell)
+		}
+		if len(plan.sources) == control.MaxVacancyQueryCells {
+			break
+		}
+	}
+	return plan
+}
+
+// recordCopy notes the outcome of plan, which was made under m, and reports whether every cell was copied.
+func (p copyProgress) recordCopy(self placement.MemberID, m *placement.Map, plan copyPlan, tally *acceptor.VacancyTally) bool {
+	isComplete := true
+	for cell, sources := range plan.sources {
+		switch {
+		case len(sources) > 0 && tally.CountCompleteSources(cell) == 0:
+			delete(p, cell) // The retry asks the current members.
+			isComplete = false
+		case isJoining(self, m, cell):
+			p[cell] = m
+		default:
+			p[cell] = nil
+		}
+	}
+	return isComplete
+}
+
+func isJoining(member placement.MemberID, m *placement.Map, cell placement.CellID) bool {
+	return !slices.Contains(m.Cells[cell].Members, member)
+}
+
+// runExpiryCopies copies the peers' expiry logs after a restart and for each cell that the acceptor joins, so that a
+// majority keeps reporting the volumes without a primary. Neither a vote nor the readiness waits for it.
+// It returns only when the node stops.
+func (n *Node) runExpiryCopies() {
+	progress := copyProgress{}
+	for n.ctx.Err() == nil {
+		view := n.maps.getView()
+		plan := progress.planCopy(n.id, view)
+		if len(plan.sources) == 0 {
+			n.waitForMapChange(nil)
+			continue
+		}
+		// After the restart wait, the leases that only the earlier incarnation knew have expired at the peers.
+		var waitLeft time.Duration
+		if n.runOnLoop(n.ctx, func(now clock.Instant) { waitLeft = n.voter.engine.GetStatus(now).RestartWaitLeft }) != nil {
+			return
+		}
+		if waitLeft > 0 {
+			n.waitForMapChange(time.After(waitLeft))
+			continue
+		}
+		tally, err := n.copyExpiryLogs(plan)
+		if err != nil {
+			return
+		}
+		if !progress.recordCopy(n.id, view.current.Map, plan, tally) {
+			n.waitForMapChange(time.After(copyRetryInterval))
+		}
+	}
+}
+
+func (n *Node) waitForMapChange(timeout <-chan time.Time) {
+	select {
+	case <-n.ctx.Done():
+	case <-n.copyWake:
+	case <-timeout:
+	}
+}
+
+// copyExpiryLogs gives the event loop one batch per task. It fails only if the node stops.
+func (n *Node) copyExpiryLogs(plan copyPlan) (*acceptor.VacancyTally, error) {
+	if err := n.runOnLoop(n.ctx, func(clock.Instant) { n.voter.engine.BeginVacancyImport() }); err != nil {
+		return nil, err
+	}
+	tally := n.downloadExpiryLogs(plan)
+	volumeCount := 0
+	for _, batch := range tally.SelectBatches() {
+		if err := n.runOnLoop(n.ctx, func(now clock.Instant) { n.voter.engine.ImportVacancies(now, batch) }); err != nil {
+			return nil, err
+		}
+		volumeCount += len(batch.Keys)
+	}
+	if volumeCount > 0 {
+		n.logger.Info("copied the volumes without a primary from peers", "volume_count", volumeCount)
+	}
+	return tally, n.runOnLoop(n.ctx, func(clock.Instant) { n.voter.engine.EndVacancyImport() })
+}
+
+func (n *Node) downloadExpiryLogs(plan copyPlan) *acceptor.VacancyTally {
+	tally := acceptor.NewVacancyTally(plan.sources)
+	var tallyMutex sync.Mutex
+	addPage := func(peer placement.MemberID, page control.VacancyPage) {
+		tallyMutex.Lock()
+		defer tallyMutex.Unlock()
+		for _, batch := range page.Batches {
+			tally.AddBatch(peer, acceptor.VacantBatch(batch))
+		}
+		if page.NextIndex == 0 {
+			tally.MarkComplete(peer)
+		}
+	}
+	var downloads errgroup.Group
+	downloads.SetLimit(maxConcurrentDownloads)
+	for id, peer := range plan.peers {
+		downloads.Go(func() error {
+			for query := (control.VacancyQuery{Cells: plan.cellsByPeer[id]}); ; {
+				page, err := n.newClient().GetVacancies(n.ctx, peer, query)
+				if err != nil {
+					return err
+				}
+				if addPage(id, page); page.NextIndex <= query.StartIndex {
+					return nil
+				}
+				query.StartIndex = page.NextIndex
+			}
+		})
+	}
+	if err := downloads.Wait(); err != nil {
+		n.logger.Debug("expiry log of a peer not copied", "error", err)
+	}
+	return tally
+}
+
+func (b backend) GetVacancies(ctx context.Context, query control.VacancyQuery) (control.VacancyPage, error) {
+	n := b.node
+	release, err := n.acquireCensusSlot(ctx)
+	if err != nil {
+		return control.VacancyPage{}, err
+	}
+	defer release()
+	if n.GetMap() == nil {
+		return control.VacancyPage{}, errNoMap
+	}
+	page := control.VacancyPage{NextIndex: query.StartIndex}
+	for range exportsPerPage {
+		var batches []acceptor.VacantBatch
+		err := n.runOnLoop(ctx, func(now clock.Instant) {
+			batches, page.NextIndex = n.voter.engine.ExportVacancies(now, query.Cells, page.NextIndex)
+		})
+		if err != nil {
+			return control.VacancyPage{}, err
+		}
+		for _, batch := range batches {
+			page.Batches = append(page.Batches, control.VacantBatch(batch))
+		}
+		if page.NextIndex == 0 {
+			break
+		}
+	}
+	return page, nil
+}

@@ -1,0 +1,76 @@
+package acceptornode
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/acceptor"
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+// addVacancies logs volumeCount volumes of server as expired half a retention ago. Their keys depend on the first byte of server.
+func addVacancies(t *testing.T, nodes []*Node, server string, volumeCount int) {
+	t.Helper()
+	batch := acceptor.VacantBatch{Server: server, VacantFor: control.ExpiryRetention / 2, Keys: make([]placement.VolumeKey, volumeCount)}
+	for index := range batch.Keys {
+		binary.LittleEndian.PutUint64(batch.Keys[index][:], uint64(index)<<8|uint64(server[0]))
+	}
+	for _, node := range nodes {
+		requireNoError(t, node.runOnLoop(t.Context(), func(now clock.Instant) { node.voter.engine.ImportVacancies(now, batch) }))
+	}
+}
+
+func countVacancies(t *testing.T, node *Node, server string) (vacantCount int) {
+	t.Helper()
+	census, err := node.GetCensus(t.Context())
+	requireNoError(t, err)
+	for _, cell := range census[server].Cells {
+		vacantCount += cell.Vacant
+	}
+	return vacantCount
+}
+
+func TestExpiryCopyReadsAllPagesOmitsMinorityAndKeepsRetention(t *testing.T) {
+	const volumeCount = 40_000
+	c := startActiveCluster(t)
+	addVacancies(t, c.nodes[1:3], "crashed", volumeCount)
+	addVacancies(t, c.nodes[3:4], "partitioned", 1)
+	node := c.nodes[0]
+	waitForCatchUp(t, node, 1)
+	// The node starts no copy of its own during the restart wait.
+	_, err := node.copyExpiryLogs(copyProgress{}.planCopy(node.id, node.maps.getView()))
+	requireNoError(t, err)
+	for server, expected := range map[string]int{"crashed": volumeCount, "partitioned": 0} {
+		if vacantCount := countVacancies(t, node, server); vacantCount != expected {
+			t.Errorf("server %s has %d vacant volumes, expected %d", server, vacantCount, expected)
+		}
+	}
+	c.clock.advance(control.ExpiryRetention / 2)
+	testenv.WaitUntil(t, waitTimeout, "the retention has ended", func() bool { return countVacancies(t, node, "crashed") == 0 })
+}
+
+func TestExpiryCopyIsRepeatedUntilSourceAnswers(t *testing.T) {
+	c := startActiveCluster(t)
+	node := c.nodes[0]
+	waitForCatchUp(t, node, 1)
+	progress := copyProgress{}
+	runCopy := func() (pendingCellCount int) {
+		view := node.maps.getView()
+		plan := progress.planCopy(node.id, view)
+		tally, err := node.copyExpiryLogs(plan)
+		requireNoError(t, err)
+		progress.recordCopy(node.id, view.current.Map, plan, tally)
+		return len(progress.planCopy(node.id, view).sources)
+	}
+	c.stopNodes(1, 2, 3, 4)
+	if count := runCopy(); count != 1 {
+		t.Fatalf("%d cells are pending without an answer, expected 1", count)
+	}
+	c.restartNode(1)
+	if count := runCopy(); count != 0 {
+		t.Fatalf("%d cells are pending after an answer, expected 0", count)
+	}
+}

@@ -1,0 +1,62 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+const (
+	vacanciesPath = "/v1/vacancies"
+	// MaxVacancyQueryCells keeps a VacancyQuery below maxMessageSize.
+	MaxVacancyQueryCells = 4096
+	maxVacancyPageSize   = 8 << 20
+)
+
+// VacancyQuery asks for one page of the volumes whose leases have expired, and that have had no holder since.
+type VacancyQuery struct {
+	// Cells is in ascending order.
+	Cells      []placement.CellID `json:"cells"`
+	StartIndex uint32             `json:"start_index"`
+}
+
+// VacancyPage answers a VacancyQuery. NextIndex is the StartIndex of the next page, or 0 after the last one.
+type VacancyPage struct {
+	Batches   []VacantBatch `json:"batches,omitempty"`
+	NextIndex uint32        `json:"next_index,omitempty"`
+}
+
+// VacantBatch is the encoding of acceptor.VacantBatch.
+type VacantBatch struct {
+	Server    string                `json:"server"`
+	Cell      placement.CellID      `json:"cell"`
+	SilentFor time.Duration         `json:"silent_for_ns"`
+	VacantFor time.Duration         `json:"vacant_for_ns"`
+	Keys      []placement.VolumeKey `json:"keys"`
+}
+
+// GetVacancies returns one page of the expiry log of peer.
+func (c Client) GetVacancies(ctx context.Context, peer placement.Acceptor, query VacancyQuery) (VacancyPage, error) {
+	body, err := json.Marshal(query)
+	if err != nil {
+		return VacancyPage{}, fmt.Errorf("encode the vacancy query: %w", err)
+	}
+	var page VacancyPage
+	err = c.requestJSON(ctx, call{
+		method: http.MethodPost, address: peer.Address.String(), path: vacanciesPath, body: body,
+		timeout: documentTimeout, maxResponseSize: maxVacancyPageSize,
+	}, &page)
+	return page, err
+}
+
+func (h *Handler) serveVacancies(ctx context.Context, body []byte) (VacancyPage, error) {
+	var query VacancyQuery
+	if err := json.Unmarshal(body, &query); err != nil {
+		return VacancyPage{}, fmt.Errorf("decode the vacancy query: %w", err)
+	}
+	return h.backend.GetVacancies(ctx, query)
+}
