@@ -17,10 +17,14 @@ type healthChecker struct {
 	pid         int
 	startedAt   time.Time
 	succeededAt time.Time
+	// starts delivers the argument of recordStart.
+	starts chan int
+	// earlyExitCodes has, by PID, the children reaped during a start. It is nil unless a start is in progress.
+	earlyExitCodes map[int]int
 }
 
 func newHealthChecker(config Config) *healthChecker {
-	checker := &healthChecker{config: config}
+	checker := &healthChecker{config: config, starts: make(chan int, 1)}
 	checker.restartTimeout()
 	return checker
 }
@@ -31,40 +35,64 @@ func (h *healthChecker) hasTimedOut() bool {
 	return h.config.HealthCheck != "" && time.Since(h.succeededAt) > h.config.HealthTimeout
 }
 
+func (h *healthChecker) isStarting() bool { return h.earlyExitCodes != nil }
+
+// startCheckIfDue does not wait for ForkExec, which blocks if standard error is on a stalled file system.
 func (h *healthChecker) startCheckIfDue() {
-	if h.config.HealthCheck == "" || h.pid != 0 || time.Since(h.startedAt) < min(maxCheckInterval, h.config.HealthTimeout/4) {
+	if h.config.HealthCheck == "" || h.isStarting() || h.pid != 0 || time.Since(h.startedAt) < min(maxCheckInterval, h.config.HealthTimeout/4) {
 		return
 	}
-	h.startedAt = time.Now()
+	h.startedAt, h.earlyExitCodes = time.Now(), map[int]int{}
 	// Standard input and output belong to the command.
 	arguments := []string{"sh", "-c", "exec </dev/null >/dev/null; " + h.config.HealthCheck}
-	pid, err := startWithTimeout(h.config.HealthTimeout, func() (int, error) {
-		return syscall.ForkExec("/bin/sh", arguments, &syscall.ProcAttr{
+	go func() {
+		pid, err := syscall.ForkExec("/bin/sh", arguments, &syscall.ProcAttr{
 			Env:   h.config.Environment,
 			Files: []uintptr{0, 1, 2},
 			Sys:   &syscall.SysProcAttr{Setpgid: true},
 		})
-	})
-	if err != nil {
-		h.config.Logger.Warn("cannot execute /bin/sh for the health check", "error", err)
-		return
+		if err != nil {
+			h.config.Logger.Warn("cannot execute /bin/sh for the health check", "error", err)
+		}
+		h.starts <- pid
+	}()
+}
+
+// recordStart ends a start. pid is 0 if ForkExec has failed.
+func (h *healthChecker) recordStart(pid int) {
+	code, isReaped := h.earlyExitCodes[pid]
+	h.pid, h.earlyExitCodes = pid, nil
+	if isReaped {
+		h.finishCheck(code)
 	}
-	h.pid = pid
 }
 
 func (h *healthChecker) recordExit(pid int, status unix.WaitStatus) {
-	if pid != h.pid {
-		return
+	if h.isStarting() {
+		h.earlyExitCodes[pid] = getExitCode(status)
+	} else if pid == h.pid {
+		h.finishCheck(getExitCode(status))
 	}
+}
+
+func (h *healthChecker) finishCheck(exitCode int) {
 	h.pid = 0
-	if code := getExitCode(status); code != 0 {
-		h.config.Logger.Warn("the health check failed", "exit_code", code)
+	if exitCode != 0 {
+		h.config.Logger.Warn("the health check failed", "exit_code", exitCode)
 		return
 	}
 	h.succeededAt = time.Now()
 }
 
+// killCheck waits at most cleanupTimeout for a start that is in progress.
 func (h *healthChecker) killCheck() {
+	if h.isStarting() {
+		select {
+		case pid := <-h.starts:
+			h.recordStart(pid)
+		case <-time.After(cleanupTimeout):
+		}
+	}
 	if h.pid != 0 {
 		_ = unix.Kill(-h.pid, unix.SIGKILL) // A check that survives does not act as primary.
 	}

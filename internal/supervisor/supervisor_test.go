@@ -68,13 +68,17 @@ func runWrapper(mode string, arguments []string) int {
 		signal.Notify(partitions, partitionSignal)
 		lease = &expiringLease{deadline: time.Now().Add(testLeaseDuration), partitions: partitions}
 	}
-	result, err := Run(host, Config{
+	config := Config{
 		GetLeaseDuration: func() time.Duration { return testLeaseDuration },
 		Logger:           slog.Default(),
 
 		Path: arguments[0], Arguments: arguments, Environment: os.Environ(),
 		StopTimeout: time.Second, Signals: signals,
-	}, lease)
+	}
+	if mode == "blocked-check" {
+		config.HealthCheck, config.HealthTimeout, lease = "true", testTimeout/2, &forkBlockingLease{}
+	}
+	result, err := Run(host, config, lease)
 	switch {
 	case err != nil:
 		fmt.Println(err)

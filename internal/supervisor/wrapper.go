@@ -20,6 +20,8 @@ const (
 	maxUpdateInterval = 500 * time.Millisecond
 	// startTimeout plus the lease duration is how long the guard may take to start the command.
 	startTimeout = 10 * time.Second
+	// cleanupTimeout bounds each wait for a process that cannot act as primary, because the lease is renewed meanwhile.
+	cleanupTimeout = time.Second
 )
 
 // Lease is the part of a volease.Lease that Run uses.
@@ -65,6 +67,8 @@ func Run(host *Host, config Config, lease Lease) (Result, error) {
 		return Result{}, fmt.Errorf("start the guard process: %w", err)
 	}
 	defer w.guard.Close()
+	w.health = newHealthChecker(config)
+	defer w.health.killCheck()
 
 	var message resultMessage
 	reported := make(chan struct{})
@@ -123,6 +127,7 @@ type wrapper struct {
 	lease    Lease
 	shared   *sharedDeadlines
 	plan     schedule
+	health   *healthChecker
 	guard    channel
 	guardPID int
 	// guardStatus describes the exit of the guard. It is empty until the guard is reaped.
@@ -135,6 +140,7 @@ func (w *wrapper) recordExit(pid int, status unix.WaitStatus) {
 	if pid == w.guardPID {
 		w.guardStatus = describeStatus(status)
 	}
+	w.health.recordExit(pid, status)
 }
 
 func (w *wrapper) publishDeadlines() deadlines {
@@ -143,20 +149,15 @@ func (w *wrapper) publishDeadlines() deadlines {
 	return next
 }
 
-// superviseGuard publishes deadlines until reported is closed or the guard is overdue.
+// superviseGuard publishes deadlines until reported is closed or the guard is overdue. No call in its loop may block.
 func (w *wrapper) superviseGuard(updates chan<- updateMessage, reported <-chan struct{}) (hasReported bool) {
 	childExits := make(chan os.Signal, 1)
 	signal.Notify(childExits, unix.SIGCHLD)
 	defer signal.Stop(childExits)
-	health := newHealthChecker(w.config)
-	defer health.killCheck()
 	startDeadline := time.Now().Add(startTimeout + w.config.GetLeaseDuration())
 	// The first grant is short and is extended within a few round trips, so updates start early.
 	for interval := minUpdateInterval; ; interval = min(2*interval, maxUpdateInterval) {
-		reapChildren(func(pid int, status unix.WaitStatus) { // As PID 1, this process also inherits orphans.
-			w.recordExit(pid, status)
-			health.recordExit(pid, status)
-		})
+		reapChildren(w.recordExit) // As PID 1, this process also inherits orphans.
 		next, now := w.publishDeadlines(), hostclock.Now()
 		if next.Kill.GetTimeLeft(now) <= -w.plan.getMargin()/2 {
 			return false
@@ -169,17 +170,19 @@ func (w *wrapper) superviseGuard(updates chan<- updateMessage, reported <-chan s
 			if w.guard.isConnected() {
 				_ = unix.Kill(w.guardPID, unix.SIGCONT) // The timeout covers a failure.
 			}
-			health.restartTimeout()
+			w.health.restartTimeout()
 		}
 		select {
-		case updates <- updateMessage{IsUnhealthy: health.hasTimedOut()}:
+		case updates <- updateMessage{IsUnhealthy: w.health.hasTimedOut()}:
 		default: // The guard has not read the previous update.
 		}
-		health.startCheckIfDue()
+		w.health.startCheckIfDue()
 		w.updateUnrelatedSessions()
 		select {
 		case <-reported:
 			return true
+		case pid := <-w.health.starts:
+			w.health.recordStart(pid)
 		case <-childExits:
 		case <-time.After(max(minUpdateInterval, min(interval, next.Terminate.GetTimeLeft(now)/3))):
 		}

@@ -1,0 +1,13 @@
+# Bug 200: with `--health-check`, a short stall of the log killed a healthy command
+
+**Found by** an independent tester (a model).
+
+**Symptom.** Standard error was on a FUSE file system that stalled for 9 s. With a 10 s lease and `--health-timeout 60s`, the command was stopped after 6 s, and the wrapper reported a lost lease.
+
+**Cause.** The loop that publishes the guard's deadlines waited for the check's `ForkExec`, whose `execve` flushes a copy of standard error.
+
+**Fix.** A goroutine starts the check, and the loop receives its PID. An exit that is reaped before that is kept until the PID is known.
+
+**Test.** `TestCommandOutlivesBlockedStartOfHealthCheck` and `TestCheckReapedBeforeForkExecReturnsIsCounted`. The fault was also run on real processes.
+
+**Cost.** A blocked start delays the release by at most 1 s. No check finishes during the stall, so one that exceeds `--health-timeout` still stops the command.
