@@ -15,7 +15,7 @@
 //     lease is not renewed, or if one or both processes are killed, stopped or blocked. With neither
 //     mechanism, the kernel kills only the groups that a periodic scan has found, and resumes the wrapper for the rest.
 //   - No descendant can change to a user that the two processes cannot signal.
-//   - Run returns only after the command and all its descendants have exited.
+//   - Run returns only after the command and all its descendants have exited, or when it can no longer start.
 //
 // Run reaps all children of its caller, which must not release the lease before Run returns.
 package supervisor

@@ -181,7 +181,9 @@ func (g *guard) startCommand(start startMessage) error {
 	if err := g.armTimers(now, timeLeft); err != nil {
 		return err
 	}
-	g.shared.isCommandStarted.Store(true)
+	if !g.shared.commitStart() {
+		return errors.New("the wrapper has cancelled the start of the command")
+	}
 	executed := make(chan error, 1)
 	g.executed = executed
 	go func() {

@@ -2,8 +2,10 @@ package supervisor
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"slices"
+	"time"
 )
 
 // listUnrelatedSessions returns the sessions of this process and of its children other than guardPID.
@@ -33,18 +35,36 @@ func (w *wrapper) killCommand() {
 	if w.guard.isConnected() {
 		_ = killProcess(w.guardPID) // Its exit kills what it contains, without a walk of /proc. The walk reports an error.
 	}
-	killUntilGone(w.config.Logger, func() (bool, error) {
-		reapChildren(w.recordExit)
-		// A debugger can keep the guard from being reaped.
-		isGuardGone := hasExited(w.guardPID)
-		children, err := listChildren(os.Getpid())
-		children = slices.DeleteFunc(children, func(pid int) bool {
-			if pid == w.guardPID {
-				return isGuardGone
-			}
-			session, err := getSession(pid)
-			return err == nil && w.unrelatedSessions[session]
-		})
-		return len(children) == 0, cmp.Or(walkProcesses(children, killProcess), err)
+	killUntilGone(w.config.Logger, w.killDescendantsOnce)
+}
+
+func (w *wrapper) killDescendantsOnce() (isGone bool, err error) {
+	reapChildren(w.recordExit)
+	// A debugger can keep the guard from being reaped.
+	isGuardGone := hasExited(w.guardPID)
+	children, err := listChildren(os.Getpid())
+	children = slices.DeleteFunc(children, func(pid int) bool {
+		if pid == w.guardPID {
+			return isGuardGone
+		}
+		session, err := getSession(pid)
+		return err == nil && w.unrelatedSessions[session]
 	})
+	return len(children) == 0, cmp.Or(walkProcesses(children, killProcess), err)
+}
+
+// reapGuard waits at most cleanupTimeout for the exit of the guard.
+func (w *wrapper) reapGuard() {
+	deadline := time.Now().Add(cleanupTimeout)
+	for reapChildren(w.recordExit) && w.guardStatus == "" && time.Now().Before(deadline) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// reportGuardFailure returns the result of Run for a guard that has sent no resultMessage.
+func (w *wrapper) reportGuardFailure(isLeaseEnding bool, failure error) (Result, error) {
+	if isLeaseEnding {
+		return Result{LeaseLost: true}, nil
+	}
+	return Result{}, fmt.Errorf("guard process %d (%s) %w", w.guardPID, cmp.Or(w.guardStatus, "status unknown"), failure)
 }

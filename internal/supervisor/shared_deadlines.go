@@ -23,9 +23,27 @@ type deadlines struct {
 // each field is a valid deadline on its own clock.
 type sharedDeadlines struct {
 	terminate, kill sharedTime
-	// isCommandStarted is the only field that the guard writes.
-	isCommandStarted atomic.Bool
+	// startState is the only field that the guard writes. It changes once, from startPending.
+	startState atomic.Uint32
 }
+
+const (
+	startPending = iota
+	startCommitted
+	startCancelled
+)
+
+// commitStart reports whether the guard may let the command execute.
+func (s *sharedDeadlines) commitStart() bool {
+	return s.startState.CompareAndSwap(startPending, startCommitted)
+}
+
+// cancelStart reports whether it has preceded commitStart, in which case the command never executes.
+func (s *sharedDeadlines) cancelStart() bool {
+	return s.startState.CompareAndSwap(startPending, startCancelled)
+}
+
+func (s *sharedDeadlines) isCommandStarted() bool { return s.startState.Load() == startCommitted }
 
 type sharedTime struct {
 	boottime, monotonicRaw atomic.Int64

@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -87,18 +86,21 @@ func Run(host *Host, config Config, lease Lease) (Result, error) {
 	}, updates, config.Signals)
 	hasReported := w.superviseGuard(updates, reported)
 	isLeaseEnding := w.publishDeadlines().Terminate.GetTimeLeft(hostclock.Now()) <= 0
-	if !hasReported || err != nil {
+	switch {
+	case hasReported && err == nil:
+		w.reapGuard()
+	case w.shared.cancelStart():
+		// No process can act as primary, so one that cannot exit must not delay the release.
+		_, killError := w.killDescendantsOnce()
+		w.reapGuard()
+		return w.reportGuardFailure(isLeaseEnding, errors.Join(errors.New("failed before the start of the command"), killError))
+	default:
 		w.killCommand()
-	} else {
-		_, _ = unix.Wait4(w.guardPID, nil, 0, nil) // The message already has the result.
 	}
 	// A guard that was not overdue has left its result in the socket.
 	<-reported
 	if err != nil {
-		if isLeaseEnding {
-			return Result{LeaseLost: true}, nil
-		}
-		return Result{}, fmt.Errorf("guard process %d failed, and the command was killed: %s: %w", w.guardPID, cmp.Or(w.guardStatus, "status unknown"), err)
+		return w.reportGuardFailure(isLeaseEnding, fmt.Errorf("failed, and the command was killed: %w", err))
 	}
 	if message.Error != "" {
 		return Result{}, errors.New(message.Error)
@@ -162,7 +164,7 @@ func (w *wrapper) superviseGuard(updates chan<- updateMessage, reported <-chan s
 		if next.Kill.GetTimeLeft(now) <= -w.plan.getMargin()/2 {
 			return false
 		}
-		if !w.shared.isCommandStarted.Load() { // The guard has no timers yet.
+		if !w.shared.isCommandStarted() { // The guard has no timers yet.
 			if time.Now().After(startDeadline) {
 				w.config.Logger.Error("the guard did not start the command before its timeout", "guard_pid", w.guardPID)
 				return false
