@@ -257,7 +257,8 @@ func TestGuardWithoutDescriptorsKillsDescendants(t *testing.T) {
 
 func TestBlockedExecutionIsStopped(t *testing.T) {
 	t.Parallel()
-	for fault, exitCode := range map[syscall.Signal]int{partitionSignal: exitLeaseLost, syscall.SIGTERM: GetSignalExitCode(syscall.SIGKILL)} {
+	const noSignal = 0 // The start times out.
+	for fault, exitCode := range map[syscall.Signal]int{noSignal: 1, partitionSignal: exitLeaseLost, syscall.SIGTERM: GetSignalExitCode(syscall.SIGKILL)} {
 		t.Run(fault.String(), func(t *testing.T) {
 			t.Parallel()
 			path := filepath.Join(t.TempDir(), "command")

@@ -200,6 +200,7 @@ func (g *guard) startCommand(start startMessage) error {
 
 // finishStart follows the command's execve.
 func (g *guard) finishStart(selected mechanism) {
+	g.shared.isStartFinished.Store(true)
 	g.terminations.watchContinuations()
 	if selected == mechanismNone {
 		go scanGroups(&g.containment.killer)

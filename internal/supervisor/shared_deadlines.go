@@ -23,8 +23,10 @@ type deadlines struct {
 // each field is a valid deadline on its own clock.
 type sharedDeadlines struct {
 	terminate, kill sharedTime
-	// startState is the only field that the guard writes. It changes once, from startPending.
+	// startState changes once, from startPending. Either process can change it.
 	startState atomic.Uint32
+	// isStartFinished is set by the guard after the command's execve.
+	isStartFinished atomic.Bool
 }
 
 const (

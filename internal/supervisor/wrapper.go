@@ -164,11 +164,11 @@ func (w *wrapper) superviseGuard(updates chan<- updateMessage, reported <-chan s
 		if next.Kill.GetTimeLeft(now) <= -w.plan.getMargin()/2 {
 			return false
 		}
+		if !w.shared.isStartFinished.Load() && time.Now().After(startDeadline) {
+			w.config.Logger.Error("the guard did not start the command before its timeout", "guard_pid", w.guardPID)
+			return false
+		}
 		if !w.shared.isCommandStarted() { // The guard has no timers yet.
-			if time.Now().After(startDeadline) {
-				w.config.Logger.Error("the guard did not start the command before its timeout", "guard_pid", w.guardPID)
-				return false
-			}
 			if w.guard.isConnected() {
 				_ = unix.Kill(w.guardPID, unix.SIGCONT) // The timeout covers a failure.
 			}
