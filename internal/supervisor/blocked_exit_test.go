@@ -1,10 +1,13 @@
 package supervisor
 
 import (
+	"errors"
 	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 // blockProcessExit stops the exit of pid before it closes its files, even after SIGKILL, until the test ends.
@@ -41,4 +44,19 @@ func TestStartIsEitherCommittedOrCancelled(t *testing.T) {
 	if !cancelled.cancelStart() || cancelled.commitStart() || cancelled.isCommandStarted() {
 		t.Error("expected cancelStart to succeed, and a later commitStart to fail")
 	}
+}
+
+func TestUnhealthyCommandThatCannotExit(t *testing.T) {
+	wrapper := startScript(t, "health-timeout", `sh -c 'echo "pids $$ $PPID."; kill -STOP $$' & wait`)
+	requireGroupFilter(t) // Otherwise the guard traces the command.
+	descendantPID, commandPID := readPIDs(t, wrapper)
+	blockProcessExit(t, descendantPID)
+	sendSignal(t, commandPID, unix.SIGSTOP)
+	wrapper.WaitForOutput("a killed process has not exited", testTimeout)
+	waitForLeaseDuration(t)
+	var err error
+	if isRunning(wrapper.PID()) {
+		err = errors.New("the wrapper holds the lease for one lease duration after SIGKILL")
+	}
+	testenv.ExpectFailure(t, 201, err)
 }

@@ -165,6 +165,10 @@ func reapChildren(onReport func(pid int, status unix.WaitStatus)) (hasChildren b
 // killUntilGone repeats killOnce until it finds no process left. It has no timeout: a process in
 // uninterruptible sleep may still complete a write, so its lease must stay unreleased.
 func killUntilGone(logger *slog.Logger, killOnce func() (isGone bool, err error)) {
+	warning := time.AfterFunc(time.Second, func() {
+		logger.Warn("a killed process has not exited and may still complete a write, so the lease is not released")
+	})
+	defer warning.Stop()
 	hasLogged := false
 	for interval := 100 * time.Microsecond; ; interval = min(2*interval, maxKillInterval) {
 		isGone, err := killOnce()

@@ -78,6 +78,9 @@ func runWrapper(mode string, arguments []string) int {
 	if mode == "blocked-check" {
 		config.HealthCheck, config.HealthTimeout, lease = "true", testTimeout/2, &forkBlockingLease{}
 	}
+	if mode == "health-timeout" {
+		config.HealthTimeout = time.Second
+	}
 	result, err := Run(host, config, lease)
 	switch {
 	case err != nil:
