@@ -42,6 +42,31 @@ func isSameNamespace(firstPath, secondPath string) bool {
 	return cmp.Or(firstError, secondError) == nil && first == second
 }
 
+// signalInfo is at least as large as siginfo_t, whose sender unix.Siginfo omits.
+type signalInfo struct {
+	_, _, code int32
+	_          [0]uintptr
+	// senderPID is 0 for a sender outside the receiver's PID namespace.
+	senderPID int32
+	_         [112]byte
+}
+
+// readSignalInfo describes the signal for which the traced thread has stopped.
+func readSignalInfo(threadID int) (info signalInfo, errno unix.Errno) {
+	_, _, errno = unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO, uintptr(threadID), 0, uintptr(unsafe.Pointer(&info)), 0, 0)
+	return info, errno
+}
+
+// isIgnoredStop reports whether signal is a SIGSTOP for an init process from its own PID namespace.
+// The kernel ignores it only without a tracer.
+func isIgnoredStop(threadID int, signal unix.Signal) bool {
+	if signal != unix.SIGSTOP {
+		return false
+	}
+	info, errno := readSignalInfo(threadID)
+	return errno == 0 && info.code <= 0 && info.senderPID != 0 && isNamespaceInit(threadID)
+}
+
 var faultSignals = []unix.Signal{unix.SIGSEGV, unix.SIGBUS, unix.SIGILL, unix.SIGFPE, unix.SIGTRAP, unix.SIGSYS}
 
 // isDiscardedFault reports whether signal, for which the traced thread has stopped, is a fault that is fatal
@@ -50,9 +75,7 @@ func isDiscardedFault(threadID int, signal unix.Signal) bool {
 	if !slices.Contains(faultSignals, signal) {
 		return false
 	}
-	var info unix.Siginfo
-	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO, uintptr(threadID), 0, uintptr(unsafe.Pointer(&info)), 0, 0)
-	if errno != 0 || info.Code <= 0 || !isNamespaceInit(threadID) { // Only the kernel uses positive codes.
+	if info, errno := readSignalInfo(threadID); errno != 0 || info.code <= 0 || !isNamespaceInit(threadID) { // Only the kernel uses positive codes.
 		return false
 	}
 	value, _ := readStatusField(threadID, "SigCgt")

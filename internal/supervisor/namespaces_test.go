@@ -131,3 +131,15 @@ func TestFaultOfTracedInitIsFatal(t *testing.T) {
 		expectExitCode(t, wrapper, GetSignalExitCode(syscall.SIGSEGV))
 	}
 }
+
+func TestTracedInitIsStoppedOnlyFromOutside(t *testing.T) {
+	requireNamespaces(t)
+	for _, mode := range []string{"renewed", "no-seccomp"} {
+		// With job control, wait returns when the init process stops.
+		wrapper := startRootWrapper(t, mode, "unshare", "--pid", testenv.RequireProgram(t, "bash"), "-c", `set -m; "$@" & wait $!; code=$?; kill -KILL $!; exit $code`,
+			"-", "sh", "-c", "kill -STOP 1; "+hostPIDScript)
+		initPID, _ := readPIDs(t, wrapper)
+		sendSignal(t, initPID, syscall.SIGSTOP)
+		expectExitCode(t, wrapper, GetSignalExitCode(syscall.SIGSTOP))
+	}
+}

@@ -60,7 +60,7 @@ func (t *tracer) resumeThread(threadID int, status unix.WaitStatus) {
 		t.resumeCrashedThread(threadID, signal, hasCrashed)
 	case hasCrashed:
 		_ = killProcess(threadID) // A process that cannot be signalled stays in its stop.
-	case event == 0:
+	case event == 0 && !isIgnoredStop(threadID, signal):
 		continueThread(unix.PTRACE_CONT, threadID, signal)
 	case event == unix.PTRACE_EVENT_STOP && signal != unix.SIGTRAP:
 		t.threads[threadID] = threadSuspended
