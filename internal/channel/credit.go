@@ -163,6 +163,8 @@ func (l *creditLimiter) observeRepeatOutcome(clock.Instant, *flight, bool) {}
 
 func (l *creditLimiter) advance(clock.Instant) clock.Instant { return clock.Never }
 
+func (l *creditLimiter) observeDelivery(clock.Instant, *Peer, *flight) {}
+
 func (l *creditLimiter) observeTimeout(clock.Instant, *Peer) {}
 
 func (l *creditLimiter) release(*flight) {}

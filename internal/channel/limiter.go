@@ -21,6 +21,8 @@ type limiter interface {
 	admitRepeat(now clock.Instant, peer *Peer, f *flight) bool
 	observeSent(now clock.Instant, peer *Peer, f *flight)
 	observeAnswer(now clock.Instant, peer *Peer, received answer)
+	// observeDelivery is called when f is acknowledged, before its release.
+	observeDelivery(now clock.Instant, peer *Peer, f *flight)
 	observeTimeout(now clock.Instant, peer *Peer)
 	// observeRepeatOutcome is called when a repeated datagram is answered. isSpurious tells that its first transmission was.
 	observeRepeatOutcome(now clock.Instant, f *flight, isSpurious bool)

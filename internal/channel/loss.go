@@ -102,8 +102,27 @@ func (c *Channel) acknowledge(now clock.Instant, peer *Peer, index int, sentAt c
 	if f.repeatCount > 0 && peer.RoundTrip() > 0 {
 		c.limiter.observeRepeatOutcome(now, f, sentAt == f.sentAt)
 	}
+	peer.observeJitter(now.Sub(f.sentAt), f.isOvertaken && f.repeatCount == 0)
+	c.limiter.observeDelivery(now, peer, f)
+	c.shortenOvertakenTimeout(now, peer, index)
 	c.removeFlight(peer, index)
 	c.enqueuePending(peer)
+}
+
+// shortenOvertakenTimeout replaces the early repeats in a mass change (N6). A datagram that left before the answered one at
+// index, in the same class, is in no queue, so it is lost once the variation of the round trip cannot explain its delay.
+// An answer shortens only one timeout, so that a link which drops its excess gets at most twice what it delivers.
+func (c *Channel) shortenOvertakenTimeout(now clock.Instant, peer *Peer, index int) {
+	if !c.IsLoaded(now) || peer.isLate {
+		return
+	}
+	for _, f := range peer.flights[:index] {
+		if f.class == peer.flights[index].class && !f.isOvertaken {
+			f.isOvertaken = true
+			f.timeoutAt = min(f.timeoutAt, f.sentAt.Add(peer.roundTrip.computeUpperBound()+peer.jitter/2))
+			return
+		}
+	}
 }
 
 func (c *Channel) observeRoundTrip(now clock.Instant, roundTrip time.Duration) {

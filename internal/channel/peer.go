@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/timer"
+	"github.com/jinhae-cloud/volease/internal/timing"
 	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -30,6 +31,8 @@ type Peer struct {
 	lastPacket uint64
 	roundTrip  roundTripEstimator
 	pathSize   pathSize
+	// jitter is the recent maximum of the delay by which the path has reordered datagrams in a mass change.
+	jitter time.Duration
 	// answeredSentAt is the latest send time that the peer has echoed.
 	answeredSentAt clock.Instant
 	// requestSentAt is the latest send time that ObserveSource has had, on the peer's clock.
@@ -68,7 +71,11 @@ type flight struct {
 	wasIdle bool
 	// isLarge tells that the datagram may exceed wire.SmallDatagramSize.
 	isLarge bool
-	reply   replyParts
+	// isBulk tells that the datagram is part of a mass change.
+	isBulk bool
+	// isOvertaken tells that the answer to a later datagram has shortened timeoutAt.
+	isOvertaken bool
+	reply       replyParts
 }
 
 type item struct {
@@ -142,6 +149,23 @@ func (p *Peer) SetBaseRoundTrip(base time.Duration) { p.roundTrip.setBase(base) 
 func (p *Peer) ForgetPushes() {
 	p.received = wire.Ack{}
 	p.ackAt = 0
+}
+
+func (p *Peer) hasLongPath() bool { return p.BaseRoundTrip() >= timing.LocalRoundTrip }
+
+// isLongPathUnqueued reports whether the path is long, and its length and jitter explain roundTrip.
+func (p *Peer) isLongPathUnqueued(roundTrip time.Duration) bool {
+	return p.hasLongPath() && answer{roundTrip: roundTrip - p.jitter}.computeQueueDelay(p.BaseRoundTrip()) < timing.LocalRoundTrip
+}
+
+// observeJitter takes the round trip of a delivered datagram. A queue keeps the order, so it does not explain what an
+// overtaken datagram took longer than the later one.
+func (p *Peer) observeJitter(roundTrip time.Duration, isOvertaken bool) {
+	const decayDivisor = 64
+	p.jitter -= p.jitter / decayDivisor
+	if isOvertaken {
+		p.jitter = max(p.jitter, min(roundTrip-p.RoundTrip(), timing.MaxQueueDelay))
+	}
 }
 
 // isRepeatedlyLate ignores the late answers that follow a single pause.

@@ -81,6 +81,7 @@ func (c *Channel) transmit(now clock.Instant, peer *Peer, lane *Lane, maxSize in
 		f.repeatAt = now.Add(peer.roundTrip.computeExpected() + timing.RepeatInterval)
 	}
 	f.isLarge = !batch.Header.IsSizeLimited && batch.IsLarge()
+	f.isBulk = f.priority != PriorityHeartbeat && len(f.items) >= bulkItemCount
 	peer.isProbeHastened = false
 	c.sentCount++
 	c.limiter.observeSent(now, peer, f)

@@ -16,8 +16,11 @@ const (
 	lateSlotCount = 3
 	// minSlotCount is its size behind a queue that overflows.
 	minSlotCount = 2
-	// localSizeFactor, times Config.SlotCount, bounds a window whose answers take less than timing.LocalRoundTrip.
+	// localSizeFactor, times Config.SlotCount, bounds a window whose answers have queued for less than timing.LocalRoundTrip.
 	localSizeFactor = 8
+	// On a long path such a window gains growthDatagramCount per answer and loses twice that per timeout. It thus grows
+	// while fewer than a third of the exchanges fail.
+	growthDatagramCount = 2
 	// tokensPerSlot, times Config.SlotCount, is the rate of probes per second, and that of early repeats.
 	tokensPerSlot = 4
 	// stallTimeout without a departure makes a full window stalled.
@@ -97,10 +100,13 @@ func (l *windowLimiter) shrinkWindow(slotCount int) {
 	l.window.size = max(min(l.window.size*8/9, l.getMaxSize()), slotCount*slotSize)
 }
 
-// observeTimeout takes a loss amid late answers for the overflow of a queue.
+// observeTimeout takes a loss amid late answers for the overflow of a queue. A link that drops its excess without
+// a queue shows only in the share of losses.
 func (l *windowLimiter) observeTimeout(now clock.Instant, peer *Peer) {
 	if l.latePeer != nil && now.Sub(l.lateAt) < timing.MaxRoundTrip && peer.IsResponsive() {
 		l.window.size = max(l.window.size/2, minSlotCount*slotSize)
+	} else if peer.hasLongPath() && l.window.size > l.getMaxSize() {
+		l.window.size = max(l.window.size-2*growthDatagramCount*computeCost(peer.BaseRoundTrip()), l.getMaxSize())
 	}
 }
 
@@ -126,7 +132,7 @@ func (l *windowLimiter) admitRepeat(now clock.Instant, peer *Peer, f *flight) bo
 }
 
 func (l *windowLimiter) observeSent(now clock.Instant, peer *Peer, f *flight) {
-	if f.priority != PriorityHeartbeat && len(f.items) >= bulkItemCount {
+	if f.isBulk {
 		l.channel.observeLoad(now)
 	}
 	f.wasIdle = l.window.used == 0
@@ -148,7 +154,8 @@ func (l *windowLimiter) observeSent(now clock.Instant, peer *Peer, f *flight) {
 }
 
 // observeAnswer moves the window to lateSlotCount while most answers are late.
-// It exceeds Config.SlotCount only while there is next to no queue, because a wake-up per datagram then costs more.
+// It exceeds Config.SlotCount only while there is next to no queue, because a wake-up per datagram then costs more,
+// and lost datagrams or a long path would otherwise bound bulk work.
 func (l *windowLimiter) observeAnswer(now clock.Instant, peer *Peer, received answer) {
 	l.answeredAt = now
 	peer.isLate = received.computeQueueDelay(peer.BaseRoundTrip()) > timing.MaxQueueDelay
@@ -167,8 +174,17 @@ func (l *windowLimiter) observeAnswer(now clock.Instant, peer *Peer, received an
 		w.size = min(w.size+w.size/4, localSizeFactor*l.getMaxSize())
 	case w.size <= l.getMaxSize():
 		w.size = min(w.size+w.size/8, l.getMaxSize())
-	case received.roundTrip >= timing.LocalRoundTrip:
+	case received.roundTrip >= timing.LocalRoundTrip && !peer.isLongPathUnqueued(received.roundTrip):
 		w.size = max(w.size/2, l.getMaxSize())
+	}
+}
+
+// observeDelivery lets bulk work that uses the window enlarge it on a long path without a queue.
+func (l *windowLimiter) observeDelivery(now clock.Instant, peer *Peer, f *flight) {
+	w := &l.window
+	isBulkBound := f.isBulk && w.size >= l.getMaxSize() && 3*w.used >= w.size
+	if isBulkBound && peer.isLongPathUnqueued(now.Sub(f.sentAt)) {
+		w.size = min(w.size+growthDatagramCount*f.cost, localSizeFactor*l.getMaxSize())
 	}
 }
 

@@ -42,7 +42,9 @@ func TestMassTakeoverUnderLossIsTimely(t *testing.T) {
 	c := newCellOfFive(t)
 	holders, standbys := c.addContendedVolumes(20_000, maxPromisedLossShare, 5*time.Millisecond)
 	c.a.Stop()
-	testenv.ExpectFailure(t, 189, c.checkGrantDelay(standbys, holders[0].GetReferenceDeadline(), grantTimeout, 4*leaseDuration))
+	if err := c.checkGrantDelay(standbys, holders[0].GetReferenceDeadline(), grantTimeout, 4*leaseDuration); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestDrainUnderLossIsTimely(t *testing.T) {
@@ -52,7 +54,9 @@ func TestDrainUnderLossIsTimely(t *testing.T) {
 	for _, holder := range holders {
 		holder.Release()
 	}
-	testenv.ExpectFailure(t, 189, c.checkGrantDelay(standbys, c.Now(), handoverTimeout, leaseDuration))
+	if err := c.checkGrantDelay(standbys, c.Now(), handoverTimeout, leaseDuration); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestBulkAcquisitionOnLongPathIsTimely(t *testing.T) {
@@ -61,4 +65,45 @@ func TestBulkAcquisitionOnLongPathIsTimely(t *testing.T) {
 	c.impairLinks(0, 50*time.Millisecond, 50*time.Millisecond)
 	c.RunFor(2 * leaseDuration)
 	testenv.ExpectFailure(t, 189, c.checkGrantDelay(acquireVolumes(c.a, 0, 30_000), c.Now(), grantTimeout, 2*leaseDuration))
+}
+
+// Jitter that reorders no datagrams counts as a queue (N4).
+func TestMassTakeoverUnderLossAndJitterIsTimely(t *testing.T) {
+	t.Parallel()
+	c := newCellOfFive(t)
+	holders := acquireVolumes(c.a, 0, 20_000)
+	c.RunFor(leaseDuration)
+	standbys := acquireVolumes(c.b, 0, len(holders))
+	c.RunFor(leaseDuration)
+	c.impairLinks(maxPromisedLossShare, 5*time.Millisecond, 45*time.Millisecond)
+	c.RunFor(2 * leaseDuration)
+	c.a.Stop()
+	testenv.ExpectFailure(t, 189, c.checkGrantDelay(standbys, holders[0].GetReferenceDeadline(), grantTimeout, 4*leaseDuration))
+}
+
+func TestChangeOfCellUnderLossKeepsManyLeases(t *testing.T) {
+	t.Parallel()
+	c := newCellOfFive(t)
+	members := c.Map.Cells[0].Members
+	c.changeMembers(members[:3], members[2:])
+	c.changeMembers(members[:3], nil)
+	claims := acquireVolumes(c.a, 0, 120_000)
+	c.RunFor(2 * leaseDuration)
+	c.impairLinks(maxPromisedLossShare, 5*time.Millisecond, 5*time.Millisecond)
+	c.RunFor(2 * leaseDuration)
+	c.changeMembers(members[:3], members[2:])
+	c.RunFor(2 * leaseDuration)
+	if count := c.a.GetStatus().Counters.Expirations; count > 0 {
+		t.Errorf("%d of %d terms expired", count, len(claims))
+	}
+}
+
+// Only three heartbeats of an idle server raise the base round trip. Until then the delay counts as a queue (N4).
+func TestBulkAcquisitionAfterDelayIncreaseIsTimely(t *testing.T) {
+	t.Parallel()
+	c := newCellOfFive(t)
+	acquireVolumes(c.a, 0, 1)
+	c.RunFor(2 * leaseDuration)
+	c.impairLinks(maxPromisedLossShare, 20*time.Millisecond, 20*time.Millisecond)
+	testenv.ExpectFailure(t, 189, c.checkGrantDelay(acquireVolumes(c.a, 1, 10_000), c.Now(), grantTimeout, 6*leaseDuration))
 }
