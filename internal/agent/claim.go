@@ -69,6 +69,8 @@ type claim struct {
 	stopReason voleasev1.Reason
 	// successor is the standby that gets the lease after the stop, or empty for any.
 	successor string
+	// isHandingOver reports that the client has stopped, and the transfer to successor has begun.
+	isHandingOver bool
 	// version counts the Transfer responses after which the client may have resumed. It never falls for an ID.
 	version uint64
 	// transferCount is the number of running Transfer calls that may release the lease at any time.

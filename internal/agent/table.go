@@ -233,8 +233,9 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 	case c.isSuspended:
 		close(c.decided)
 		close(c.finished)
-	case c.successor != "":
-		t.acquirer.startHandover(c.lease, c.successor)
+	case c.successor != "" && c.lease.TimeLeft() > 0:
+		t.beginHandover(c, reason)
+		return
 	case c.lease != nil:
 		if reason == voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT {
 			c.lease.MarkFailed()
@@ -244,6 +245,15 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 		t.acquirer.cancelAcquisition(c.volume)
 	}
 	t.markEnded(c, reason)
+}
+
+// beginHandover leaves c stopping until recordEnd, because its lease is valid while the successor is asked.
+func (t *table) beginHandover(c *claim, reason voleasev1.Reason) {
+	if !c.isHandingOver {
+		c.isHandingOver, c.stopReason = true, reason
+		c.notifyChange()
+		t.acquirer.startHandover(c.lease, c.successor)
+	}
 }
 
 func (t *table) markEnded(c *claim, reason voleasev1.Reason) {
@@ -292,6 +302,8 @@ func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
 	delete(t.byVolume, volume)
 	if c.isWithdrawing && c.lease == nil {
 		reason = voleasev1.Reason_REASON_DRAINING
+	} else if c.isHandingOver {
+		reason = c.stopReason
 	}
 	if !c.hasEnded() {
 		t.markEnded(c, reason)

@@ -1,0 +1,8 @@
+# Bug 203: a lookup named a lease that the agent had reported as ended
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** Under 5% loss, a lookup that began after `STATE_ENDED` named the lease. It also shows if the successor is paused between a `Transfer` that answers `STATE_STOPPING` and the `Release`.
+- **Cause:** The agent ended the claim when its handover began, but the lease stays valid while the successor is asked.
+- **Fix:** The claim stays in `STATE_STOPPING` until the lease has ended.
+- **Test:** `internal/agent`: `TestClaimDoesNotEndBeforeItsHandover`.
+- **Cost:** `KeepAlive` reports the end later by the duration of the standby check. `Release` already waited for it.
