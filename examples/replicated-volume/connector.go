@@ -22,6 +22,9 @@ import (
 // retryInterval separates the attempts of a request while the primary stays the same.
 const retryInterval = 20 * time.Millisecond
 
+// sectorSize is the smallest unit in which a disk can be unreadable.
+const sectorSize = 512
+
 // route is a primary, with a context that ends when the next one is known.
 type route struct {
 	volease.Holder
@@ -188,7 +191,11 @@ func (c *connector) serveRead(writer http.ResponseWriter, request *http.Request)
 	if _, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last); err != nil {
 		return fmt.Errorf("%w: Range header: %w", errInvalidRequest, err)
 	}
-	last = min(last, first+maxDataSize-1, c.size.Load()-1) // nbdkit asks for one byte more than it needs.
+	// nbdkit asks for one byte more than it needs. That byte must not exceed a limit or touch another sector.
+	if last > first && last%sectorSize == 0 {
+		last--
+	}
+	last = min(last, first+maxDataSize-1, c.size.Load()-1)
 	var result message
 	err := c.repeatAttempt(request.Context(), func(primary *route) (err error) {
 		result, err = c.callPrimary(primary, "read", message{Offset: first, Size: last - first + 1})

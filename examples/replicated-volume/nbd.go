@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -103,7 +104,11 @@ func runNbdkit(ctx context.Context, connection *net.UnixConn, httpSocket string)
 		pollForHangup(descriptor, -1)
 	})
 	command := exec.CommandContext(ctx, "nbdkit", "--exit-with-parent", "--single", "curl", "url=http://localhost/", "unix-socket-path="+httpSocket, "proxy=")
-	command.Stdin, command.Stdout, command.Stderr = file, file, os.Stderr
+	// The wrapper makes exec relay the replies. nbdkit would otherwise answer EIO after the connector was killed.
+	command.Stdin, command.Stdout, command.Stderr = file, struct{ io.Writer }{file}, getNbdkitLog()
+	command.Cancel = func() error { // The shutdown ends a relay to a client that does not read.
+		return errors.Join(command.Process.Kill(), unix.Shutdown(int(descriptor), unix.SHUT_RDWR))
+	}
 	if err = command.Run(); ctx.Err() != nil {
 		err = nil
 	}
