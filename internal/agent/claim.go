@@ -63,6 +63,8 @@ type claim struct {
 	lease           heldLease // nil before the grant
 	grantedAt       rawTime
 	isGrantReported bool
+	// hasClientFailed reports that the claim has ended because its client exited or was absent.
+	hasClientFailed bool
 	// endReason is REASON_UNSPECIFIED until the claim ends.
 	endReason voleasev1.Reason
 	// stopReason is REASON_UNSPECIFIED until the client is asked to stop.
@@ -96,6 +98,14 @@ func newClaim(id uint64, request acquisition, expiresAt rawTime) *claim {
 func (c *claim) hasEnded() bool { return c.endReason != voleasev1.Reason_REASON_UNSPECIFIED }
 
 func (c *claim) isStopping() bool { return c.stopReason != voleasev1.Reason_REASON_UNSPECIFIED }
+
+// releaseLease marks even an unreported lease of a failed client, because its grant made monitoring count a primary.
+func (c *claim) releaseLease() {
+	if c.hasClientFailed {
+		c.lease.MarkFailed()
+	}
+	c.lease.StartRelease()
+}
 
 func (c *claim) recordKeepAlive(now rawTime) {
 	if !c.hasEnded() && !c.isStopping() {

@@ -86,7 +86,7 @@ func (t *table) suspendClaim(c *claim) {
 	replacement.isSuspended, replacement.version = true, c.version
 	replacement.handoverEndsAt = never // It is unknown until recordEnd.
 	t.byID[c.id] = replacement
-	t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
+	t.releaseFailedClaim(c, voleasev1.Reason_REASON_RELEASED)
 }
 
 // resumeClaim starts the acquisition of a suspended claim whose client has returned. If the

@@ -33,10 +33,7 @@ func (t *table) recordExit(exited *process) {
 		if c.writer != exited || c.isHandingOver || c.hasEnded() {
 			continue
 		}
-		if c.lease != nil {
-			c.lease.MarkFailed()
-		}
-		t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
+		t.releaseFailedClaim(c, voleasev1.Reason_REASON_RELEASED)
 	}
 }
 

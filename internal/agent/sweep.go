@@ -55,7 +55,7 @@ func (t *table) sweep() sweepResult {
 			} else {
 				result.timeoutCount++
 			}
-			t.releaseClaim(c, voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT)
+			t.releaseFailedClaim(c, voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT)
 		}
 	}
 	t.timeoutCount += uint64(result.timeoutCount)

@@ -237,14 +237,17 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 		t.beginHandover(c, reason)
 		return
 	case c.lease != nil:
-		if reason == voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT {
-			c.lease.MarkFailed()
-		}
-		c.lease.StartRelease()
+		c.releaseLease()
 	default:
 		t.acquirer.cancelAcquisition(c.volume)
 	}
 	t.markEnded(c, reason)
+}
+
+// releaseFailedClaim is releaseClaim for a client that has exited or is absent.
+func (t *table) releaseFailedClaim(c *claim, reason voleasev1.Reason) {
+	c.hasClientFailed = true
+	t.releaseClaim(c, reason)
 }
 
 // beginHandover leaves c stopping until recordEnd, because its lease is valid while the successor is asked.
@@ -292,7 +295,7 @@ func (t *table) recordGrant(volume placement.VolumeID, lease heldLease) {
 	c.lease, c.grantedAt = lease, t.readRawTime()
 	close(c.decided)
 	if c.hasEnded() { // The cancellation came too late.
-		lease.StartRelease()
+		c.releaseLease()
 	}
 	c.notifyChange()
 }
