@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/lookup"
@@ -77,7 +78,7 @@ func (c *Client) LookupBatch(ctx context.Context, ids []VolumeID) ([]Holder, err
 	now := c.peekClock()
 	holders := make([]Holder, len(refs))
 	for index := range holders {
-		if entry := &batch.entries[index]; !entry.isRefreshOverdue() {
+		if entry := &batch.entries[index]; !entry.isRefreshOverdue(batch.finishedAt) {
 			holders[index] = convertAnswer(entry.answer, now)
 		}
 	}
@@ -108,8 +109,10 @@ type lookupBatch struct {
 	refs    []placement.VolumeRef
 	entries []lookupBatchEntry
 	maxWait time.Duration
-	// awaitedCount is 0 between passes.
+	// isRunning is false between passes.
+	isRunning    bool
 	awaitedCount int
+	startedAt    Instant
 	finishedAt   Instant
 	done         chan struct{}
 }
@@ -131,6 +134,7 @@ type lookupBatchEntry struct {
 func (b *lookupBatch) startPass(now Instant) {
 	// The extra count keeps the batch open while the engine answers at once.
 	b.awaitedCount = 1
+	b.isRunning, b.startedAt = true, now
 	for index, ref := range b.refs {
 		if entry := &b.entries[index]; entry.batch == nil || entry.isOutdated(now) {
 			*entry = lookupBatchEntry{batch: b, askedAt: now, isPending: true, isAwaited: true}
@@ -141,9 +145,10 @@ func (b *lookupBatch) startPass(now Instant) {
 	b.countAnswer(now)
 }
 
-// refreshAnswers looks up outdated entries without extending the pass.
+// refreshAnswers looks up outdated entries. The pass waits for those lookups only while they are overdue.
 func (b *lookupBatch) refreshAnswers(now Instant) {
-	if b.awaitedCount == 0 {
+	b.finishPassIfComplete(now)
+	if !b.isRunning {
 		return
 	}
 	for index, ref := range b.refs {
@@ -156,10 +161,21 @@ func (b *lookupBatch) refreshAnswers(now Instant) {
 
 func (b *lookupBatch) countAnswer(now Instant) {
 	b.awaitedCount--
-	if b.awaitedCount == 0 {
-		b.finishedAt = now
-		b.client.wakeCaller(b.done)
+	b.finishPassIfComplete(now)
+}
+
+// finishPassIfComplete waits for overdue refreshes until the pass has lasted a lookup's timeout: one lost datagram
+// makes a healthy holder overdue.
+func (b *lookupBatch) finishPassIfComplete(now Instant) {
+	if !b.isRunning || b.awaitedCount > 0 {
+		return
 	}
+	isOverdue := func(entry lookupBatchEntry) bool { return entry.isRefreshOverdue(now) }
+	if now.Sub(b.startedAt) < lookup.DefaultTimeout && slices.ContainsFunc(b.entries, isOverdue) {
+		return
+	}
+	b.isRunning, b.finishedAt = false, now
+	b.client.wakeCaller(b.done)
 }
 
 // hasOutdatedAnswer counts no wait after the pass: a process that is short of CPU would only add to its load.
@@ -176,13 +192,13 @@ func (e *lookupBatchEntry) isOutdated(now Instant) bool {
 	return hasRunOut(e.answer, now) || (e.answer.Holder != "" && now.Sub(e.receivedAt) > e.batch.maxWait)
 }
 
-// isRefreshOverdue reports whether the pass ended long after the holder should have confirmed the answer again.
-func (e *lookupBatchEntry) isRefreshOverdue() bool {
-	return e.isPending && e.batch.finishedAt.Sub(e.askedAt) > e.latency+2*e.batch.maxWait
+// isRefreshOverdue reports whether now is long after the holder should have confirmed the answer again.
+func (e *lookupBatchEntry) isRefreshOverdue(now Instant) bool {
+	return e.isPending && now.Sub(e.askedAt) > e.latency+2*e.batch.maxWait
 }
 
 func (e *lookupBatchEntry) OnAnswer(now Instant, answer lookup.Answer) {
-	if e.batch.awaitedCount == 0 {
+	if !e.batch.isRunning {
 		return // The caller may be reading the entries.
 	}
 	wasAwaited := e.isAwaited
