@@ -77,7 +77,8 @@ func (c *Channel) transmit(now clock.Instant, peer *Peer, lane *Lane, maxSize in
 		c.idleFlights = append(c.idleFlights, f)
 		return false
 	}
-	if (peer.IsResponsive() || peer.isProbeHastened) && batch.Len() <= maxRepeatedSize {
+	isRepeatable := batch.Len() <= maxRepeatedSize || (c.config.Layer == wire.LayerLookup && c.isExpiring(f))
+	if (peer.IsResponsive() || peer.isProbeHastened) && isRepeatable {
 		f.repeatAt = now.Add(peer.roundTrip.computeExpected() + timing.RepeatInterval)
 	}
 	f.isLarge = !batch.Header.IsSizeLimited && batch.IsLarge()

@@ -48,6 +48,7 @@ func newResolver(config *ClientConfig, status *Status, peers *peerTable) *resolv
 	r := &resolver{config: config, status: status, peers: peers}
 	r.queries = slab.NewKeyed(config.Seed, func(q *query) placement.VolumeKey { return q.ref.Key })
 	r.callLane = peers.channel.AddLane(channel.PriorityHigh, transport.ClassLookup, r.encodeConfirm)
+	r.callLane.IsExpiring = r.isHedged
 	r.callLocateLane = peers.channel.AddLane(channel.PriorityNormal, transport.ClassLookup, r.encodeLocate)
 	r.watchLocateLane = peers.channel.AddLane(channel.PriorityLow, transport.ClassLookup, r.encodeLocate)
 	r.knownHolderLane = peers.channel.AddLane(channel.PriorityLow, transport.ClassLookup, r.encodeConfirm)

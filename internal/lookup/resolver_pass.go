@@ -87,6 +87,12 @@ func (r *resolver) hedge(now clock.Instant, q *query) {
 	}
 }
 
+// isHedged implements channel.Lane.IsExpiring for a call, whose timeout has room for only three loss timeouts.
+func (r *resolver) isHedged(handle uint32) bool {
+	q := r.queries.FindByHandle(handle)
+	return q != nil && q.hedgeCount > 0
+}
+
 // continuePass asks further members if the open requests may not be enough, or finds the volume vacant.
 func (r *resolver) continuePass(now clock.Instant, q *query, isLate bool) {
 	switch {
