@@ -15,6 +15,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/mapstore"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // environment is the reconfig.Environment of one procedure.
@@ -33,6 +34,10 @@ type environment struct {
 	storedVersions map[placement.MemberID]uint64
 	// lastCensuses has the last census that each acceptor has returned.
 	lastCensuses map[placement.MemberID]control.Census
+	// censusLatency is the median duration of the successful calls of the last SurveyServers.
+	censusLatency time.Duration
+	// lacksCensus is set for the acceptors whose last status had wire format 1. Those builds have no census.
+	lacksCensus map[placement.MemberID]bool
 	// probesUDP makes QueryAcceptors probe the UDP ports even without a joint cell. hasUDPPath is set once some acceptor has passed a probe.
 	probesUDP, hasUDPPath bool
 }
@@ -41,7 +46,8 @@ func (o Operator) newEnvironment(ctx context.Context) *environment {
 	publicKey := placement.DerivePublicKey(o.SigningKey)
 	return &environment{
 		Operator: o, ctx: ctx, storedVersions: map[placement.MemberID]uint64{}, lastCensuses: map[placement.MemberID]control.Census{},
-		client: control.Client{Keyring: o.Keyring, PublicKey: publicKey, DialContext: o.DialContext},
+		lacksCensus: map[placement.MemberID]bool{},
+		client:      control.Client{Keyring: o.Keyring, PublicKey: publicKey, DialContext: o.DialContext},
 	}
 }
 
@@ -131,6 +137,7 @@ func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placem
 		acceptor := acceptors[index]
 		report, err := e.convertStatus(result.Value)
 		e.storedVersions[acceptor.ID] = report.StoredVersion
+		e.lacksCensus[acceptor.ID] = result.Err == nil && result.Value.WireFormat != wire.FormatVersion
 		if err = cmp.Or(result.Err, err); err != nil {
 			e.reportAcceptorError(acceptor, err)
 		}

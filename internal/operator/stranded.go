@@ -11,7 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
 
-// censusTimeout is short, because the holders' leases run out meanwhile.
+// censusTimeout is what a poll may take in addition to censusLatency. It is short, because the holders' leases run out meanwhile.
 const censusTimeout = time.Second
 
 var _ reconfig.HolderMonitor = (*environment)(nil)
@@ -34,23 +34,59 @@ func (e *environment) DelayInterruption(delay time.Duration) (restore func(), er
 	}, nil
 }
 
-// FindStrandedServers reads the censuses of the joint cells' members. One that does not answer counts with its last
-// census, so that a failed call neither clears a server nor makes it a suspect.
-func (e *environment) FindStrandedServers(joint *placement.Map, acceptors []placement.Acceptor) map[string]reconfig.LeaseEvidence {
+// SurveyServers replaces all censuses. Its calls have the client's own timeouts.
+func (e *environment) SurveyServers(joint *placement.Map, acceptors []placement.Acceptor) (servers map[string]reconfig.LeaseEvidence, missing []placement.MemberID) {
 	if !e.ChecksLeasePaths {
-		return nil
+		return nil, nil
 	}
+	clear(e.lastCensuses)
+	if latencies := e.readCensuses(e.ctx, joint, acceptors); len(latencies) > 0 {
+		slices.Sort(latencies)
+		e.censusLatency = latencies[(len(latencies)-1)/2]
+	}
+	for _, acceptor := range joint.Acceptors {
+		if _, found := e.lastCensuses[acceptor.ID]; !found && !e.lacksCensus[acceptor.ID] {
+			missing = append(missing, acceptor.ID)
+		}
+	}
+	return e.evaluateCensuses(joint), missing
+}
+
+// FindStrandedServers counts a member that does not answer with its last census, so that a failed call neither
+// clears a server nor makes it a suspect.
+func (e *environment) FindStrandedServers(joint *placement.Map, acceptors []placement.Acceptor) map[string]reconfig.LeaseEvidence {
+	ctx, cancel := context.WithTimeout(e.ctx, e.censusLatency+censusTimeout)
+	defer cancel()
+	e.readCensuses(ctx, joint, acceptors)
+	return e.evaluateCensuses(joint)
+}
+
+// readCensuses updates lastCensuses for the joint cells' members among acceptors, and returns the duration of each successful call.
+func (e *environment) readCensuses(ctx context.Context, joint *placement.Map, acceptors []placement.Acceptor) []time.Duration {
 	cells := reconfig.ListJointCells(joint)
 	members := slices.DeleteFunc(slices.Clone(acceptors), func(acceptor placement.Acceptor) bool {
 		return !slices.ContainsFunc(cells, func(id placement.CellID) bool { return joint.Cells[id].HasMember(acceptor.ID) })
 	})
-	ctx, cancel := context.WithTimeout(e.ctx, censusTimeout)
-	defer cancel()
-	for index, result := range control.CallEach(members, func(member placement.Acceptor) (control.Census, error) { return e.client.GetCensus(ctx, member) }) {
+	type response struct {
+		census  control.Census
+		latency time.Duration
+	}
+	startedAt := e.GetTime()
+	results := control.CallEach(members, func(member placement.Acceptor) (response, error) {
+		census, err := e.client.GetCensus(ctx, member)
+		return response{census, e.GetTime().Sub(startedAt)}, err
+	})
+	var latencies []time.Duration
+	for index, result := range results {
 		if result.Err == nil {
-			e.lastCensuses[members[index].ID] = result.Value
+			e.lastCensuses[members[index].ID] = result.Value.census
+			latencies = append(latencies, result.Value.latency)
 		}
 	}
+	return latencies
+}
+
+func (e *environment) evaluateCensuses(joint *placement.Map) map[string]reconfig.LeaseEvidence {
 	stranded := findStrandedUsers(joint, e.lastCensuses)
 	e.skipsNextProbe = len(stranded) > 0
 	return stranded

@@ -43,3 +43,14 @@ func TestMissingCensusClearsNoServer(t *testing.T) {
 		t.Errorf("FindStrandedServers returned %v while s1 reaches two new members of three, expected none", stranded)
 	}
 }
+
+func TestSurveyUsesNoEarlierCensus(t *testing.T) {
+	joint := &placement.Map{Acceptors: []placement.Acceptor{{ID: 1}, {ID: 2}}}
+	e := &environment{
+		Operator: Operator{ChecksLeasePaths: true}, ctx: t.Context(),
+		lastCensuses: map[placement.MemberID]control.Census{1: {}}, lacksCensus: map[placement.MemberID]bool{2: true},
+	}
+	if _, missing := e.SurveyServers(joint, nil); len(missing) != 1 || missing[0] != 1 {
+		t.Errorf("SurveyServers returned the missing members %v, expected [1]", missing)
+	}
+}

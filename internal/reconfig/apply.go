@@ -109,14 +109,18 @@ func (p *procedure) applyPlan() error {
 
 // completeJointStep returns once the new member set of every joint cell may stand alone and can vote.
 func (p *procedure) completeJointStep() error {
-	// C2: the joint version is withheld until the new members can vote.
-	err := p.waitForStep(StepConfirm, p.head, nil, func() (int, blockerSet) { return p.reports.findUnusableSets(p.head) })
+	// C2: the joint version is withheld until the new members can vote and the holders are known.
+	err := p.waitForStep(StepConfirm, p.head, nil, p.findWithheldCells)
 	if err != nil {
 		return err
 	}
 	// An interrupted command has pushed the joint version, and leases may have expired since.
 	if p.startedVersion != p.head.Version {
-		if err := p.abortIfServersAreStranded(p.listSuspects(HasVacantVolumes)); err != nil {
+		suspects, err := p.waitForSuspects()
+		if err != nil {
+			return err
+		}
+		if err := p.abortIfServersAreStranded(suspects); err != nil {
 			return err
 		}
 	}

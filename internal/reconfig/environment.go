@@ -106,4 +106,7 @@ const (
 	ReasonWithheld    Reason = "gets no push while too few new members can vote; start them, or abort the change"
 	ReasonUnstarted   Reason = "gets no automatic push of a change that no acceptor has; resume or abort the change"
 	ReasonUnconfirmed Reason = "gets no automatic push while too few members of one of its cells have stored the map"
+
+	ReasonNoCensus       Reason = "answers, but has not returned its census of the holders"
+	ReasonUnknownHolders Reason = "gets no push of a change while too few old members return their census of the holders"
 )

@@ -48,7 +48,7 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 			"request.MemberHash != state.memberHash", "false", "TestLostVersionWithReusedNumber", twoHolders),
 
 		makeMutant("C2 joint version is withheld", "reconfig/sync.go",
-			"if p.reports.isWithheld(p.head)", "if false", "TestPushWithholdsJointVersion", "healthy leases"),
+			"case p.reports.isWithheld(p.head)", "case false", "TestPushWithholdsJointVersion", "healthy leases"),
 		makeMutant("C2 joint step", "reconfig/versions.go",
 			"next.Cells[id].NextMembers = slices.Clone", "next.Cells[id].Members = slices.Clone", oldMapTrace, twoHolders),
 		makeMutant("C2 new members are ready", "reconfig/apply.go",

@@ -23,8 +23,10 @@ type procedure struct {
 	startsNoChange, isUnattended bool
 	// startedVersion is the joint version that this run gave to its first acceptor, or 0.
 	startedVersion uint64
-	// initialEvidence is the result of FindStrandedServers before that push.
+	// initialEvidence is the result of SurveyServers before that push.
 	initialEvidence map[string]LeaseEvidence
+	// censusBlockers are the old members whose census the last pass needed and did not get.
+	censusBlockers blockerSet
 }
 
 func startProcedure(environment Environment, request Request) (*procedure, error) {
@@ -81,8 +83,8 @@ func (p *procedure) publishMap(firstVersion uint64) (Result, error) {
 		retired = p.head.ListRetiredSince(firstVersion)
 	}
 	err := p.waitForStep(StepPublish, p.head, retired, func() (int, blockerSet) {
-		if p.reports.isWithheld(p.head) {
-			return p.reports.findUnusableSets(p.head)
+		if p.reports.isWithheld(p.head) || len(p.censusBlockers) > 0 {
+			return p.findWithheldCells()
 		}
 		return findMissingMajorities(p.head, listCellsChangedSince(p.head, firstVersion), nil, func(member placement.MemberID) Reason {
 			return cmp.Or(p.reports.checkStored(member, p.head), p.reports.checkUDP(member))

@@ -212,3 +212,35 @@ func TestStrandedAbortSurvivesEventsDuringCheck(t *testing.T) {
 		})
 	}
 }
+
+func TestJointVersionIsWithheldWithoutCensuses(t *testing.T) {
+	c := newCluster(t, 1, makeCell("ABCDE"))
+	holder := c.startStrandedHolder()
+	c.isCensusFailing = true
+	change := c.startChange("ABFGH", reconfig.Request{})
+	change.waitForCensusBlocker()
+	if lagging := c.runToSuccess(reconfig.Push).Lagging; len(lagging) != 8 || lagging[0].Reason != reconfig.ReasonUnknownHolders {
+		t.Fatalf("lagging acceptors are %v, expected all eight with ReasonUnknownHolders", lagging)
+	}
+	c.world.RunFor(settleTime)
+	c.isCensusFailing = false
+	change.requireStrandedAbort()
+	holder.requireUninterrupted()
+}
+
+func TestChangeIsNotCompletedWithoutCensuses(t *testing.T) {
+	c := newCluster(t, 1, makeCell("ABCDE"))
+	change := c.startChange("ABFGH", reconfig.Request{})
+	change.waitForBarrier()
+	c.isCensusFailing = true
+	change.waitForCensusBlocker()
+	c.isCensusFailing = false
+	requireNoError(t, change.waitForExit())
+}
+
+func (o *command) waitForCensusBlocker() {
+	o.cluster.t.Helper()
+	o.cluster.runUntil("the command waits for a census", func() bool {
+		return len(o.progress.Blockers) > 0 && o.progress.Blockers[0].Reason == reconfig.ReasonNoCensus
+	})
+}

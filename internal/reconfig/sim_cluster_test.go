@@ -43,6 +43,8 @@ type cluster struct {
 	isBlocked   func(from, to netip.AddrPort) bool
 	lossRate    float64
 	retiredSets []retiredSet
+	// isCensusFailing makes every census call fail.
+	isCensusFailing bool
 	// expiryEvidence is what FindStrandedServers reports once strandedServer has no lease.
 	expiryEvidence reconfig.LeaseEvidence
 	// strandedServer, if set, is the result of FindStrandedServers, which takes censusDelay.

@@ -156,6 +156,16 @@ func (o *command) PushMap(m *placement.Map, targets []reconfig.PushTarget) error
 	return o.wait(2 * (maxDelay + maxDiskDelay))
 }
 
+func (o *command) SurveyServers(joint *placement.Map, acceptors []placement.Acceptor) (servers map[string]reconfig.LeaseEvidence, missing []placement.MemberID) {
+	if !o.cluster.isCensusFailing {
+		return o.FindStrandedServers(joint, acceptors), nil
+	}
+	for _, acceptor := range joint.Acceptors {
+		missing = append(missing, acceptor.ID)
+	}
+	return nil, missing
+}
+
 func (o *command) FindStrandedServers(*placement.Map, []placement.Acceptor) map[string]reconfig.LeaseEvidence {
 	stranded := o.cluster.strandedServer
 	if stranded == nil || o.wait(o.cluster.censusDelay) != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,8 +34,10 @@ const (
 
 // HolderMonitor is an optional part of an Environment.
 type HolderMonitor interface {
-	// FindStrandedServers returns the servers that use the old members of a cell of joint, and are not known
-	// to renew a lease with a majority of its new members. acceptors are those that answer.
+	// SurveyServers returns the servers that use the old members of a cell of joint, and are not known to reach a majority
+	// of its new members, from new censuses only. acceptors are those that answer, and missing those without a census.
+	SurveyServers(joint *placement.Map, acceptors []placement.Acceptor) (servers map[string]LeaseEvidence, missing []placement.MemberID)
+	// FindStrandedServers updates the result of SurveyServers with the censuses that arrive within a short timeout.
 	FindStrandedServers(joint *placement.Map, acceptors []placement.Acceptor) map[string]LeaseEvidence
 	// GetTime reads a monotonic clock.
 	GetTime() clock.Instant
@@ -58,26 +61,74 @@ type suspectList struct {
 	evidence map[string]LeaseEvidence
 }
 
-func (p *procedure) listSuspects(minEvidence LeaseEvidence) suspectList {
+// selectSuspects returns the sorted names of the servers that have minEvidence and are not denied.
+func (p *procedure) selectSuspects(evidence map[string]LeaseEvidence, minEvidence LeaseEvidence) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(evidence)), func(server string) bool {
+		return evidence[server] < minEvidence || slices.Contains(p.head.DeniedServers, server)
+	})
+}
+
+// listSuspects returns blockers instead of suspects unless, in each joint cell, a majority of the old members, or all
+// that are not in exempt, have returned a census. Fewer censuses would show no holder.
+func (p *procedure) listSuspects(minEvidence LeaseEvidence, exempt []placement.MemberID) (suspectList, blockerSet) {
+	monitor, found := p.environment.(HolderMonitor)
+	if !found {
+		return suspectList{}, nil
+	}
+	evidence, missing := monitor.SurveyServers(p.head, p.reports.selectAnswering(p.head.Acceptors))
+	_, blockers := findMissingMajorities(p.head, ListJointCells(p.head), exempt, func(member placement.MemberID) Reason {
+		if slices.Contains(missing, member) {
+			return cmp.Or(p.reports.checkStoredVersion(member, 0), ReasonNoCensus)
+		}
+		return ""
+	})
+	if len(blockers) > 0 {
+		return suspectList{}, blockers
+	}
+	return suspectList{p.selectSuspects(evidence, minEvidence), monitor.GetTime(), evidence}, nil
+}
+
+// waitForSuspects lists the suspects of a change that is in force, while its new members are usable. It does not wait
+// for old members that are down, because a cell without their majority stays frozen until the change is complete.
+func (p *procedure) waitForSuspects() (suspectList, error) {
 	var suspects suspectList
-	if monitor, found := p.environment.(HolderMonitor); found {
-		suspects.evidence = monitor.FindStrandedServers(p.head, p.reports.selectAnswering(p.head.Acceptors))
-		for server, evidence := range suspects.evidence {
-			if evidence >= minEvidence && !slices.Contains(p.head.DeniedServers, server) {
-				suspects.servers = append(suspects.servers, server)
+	findPending := func() (int, blockerSet) {
+		if cellCount, reasons := p.reports.findUnusableSets(p.head); cellCount > 0 {
+			return cellCount, reasons
+		}
+		var exempt []placement.MemberID
+		for _, acceptor := range p.head.Acceptors {
+			if p.reports.checkStoredVersion(acceptor.ID, 0) != "" {
+				exempt = append(exempt, acceptor.ID)
 			}
 		}
-		slices.Sort(suspects.servers)
-		suspects.listedAt = monitor.GetTime()
+		suspects, p.censusBlockers = p.listSuspects(HasVacantVolumes, exempt)
+		return p.findCellsWithoutCensus()
 	}
-	return suspects
+	if pendingCount, _ := findPending(); pendingCount == 0 {
+		return suspects, nil
+	}
+	err := p.waitForStep(StepConfirm, p.head, nil, findPending)
+	return suspects, err
+}
+
+// findCellsWithoutCensus counts the joint cells that have an old member in p.censusBlockers.
+func (p *procedure) findCellsWithoutCensus() (int, blockerSet) {
+	cells := slices.DeleteFunc(ListJointCells(p.head), func(id placement.CellID) bool {
+		return !slices.ContainsFunc(p.head.Cells[id].Members, func(member placement.MemberID) bool { return p.censusBlockers[member] != "" })
+	})
+	return len(cells), p.censusBlockers
 }
 
 // startChange gives the joint version loaded to its first acceptors, and watches the holders (C2). An interruption
-// waits for the result, because stranded holders would lose their leases without the abort.
+// waits for the result, because stranded holders would lose their leases without the abort. It pushes nothing
+// while the holders are unknown.
 func (p *procedure) startChange(loaded *placement.Map, acceptors []placement.Acceptor) error {
 	// The holders are listed first, because short leases can expire during a slow push.
-	suspects := p.listSuspects(HasLeases)
+	suspects, blockers := p.listSuspects(HasLeases, p.request.Off)
+	if p.censusBlockers = blockers; len(blockers) > 0 {
+		return nil
+	}
 	if len(suspects.servers) > 0 {
 		restore, err := p.environment.(HolderMonitor).DelayInterruption(p.head.Timing.LeaseDuration + abortTimeout)
 		if err != nil {
@@ -95,7 +146,10 @@ func (p *procedure) startChange(loaded *placement.Map, acceptors []placement.Acc
 // abortIfVolumesAreFrozen finds the servers that startChange has missed, or that have lost their path to the new
 // members since. It ignores volumes that were vacant before the change.
 func (p *procedure) abortIfVolumesAreFrozen() error {
-	suspects := p.listSuspects(HasVacantVolumes)
+	suspects, err := p.waitForSuspects()
+	if err != nil {
+		return err
+	}
 	suspects.servers = slices.DeleteFunc(suspects.servers, func(server string) bool {
 		initial, found := p.initialEvidence[server]
 		return found && initial < HasLeases && suspects.evidence[server] < HasLeases
@@ -118,7 +172,8 @@ func (p *procedure) abortIfServersAreStranded(suspects suspectList) error {
 		if err := p.environment.Sleep(max(0, min(remaining, timeout/strandedPollCount))); err != nil {
 			return err
 		}
-		latest := p.listSuspects(minEvidence).servers
+		evidence := p.environment.(HolderMonitor).FindStrandedServers(p.head, p.reports.selectAnswering(p.head.Acceptors))
+		latest := p.selectSuspects(evidence, minEvidence)
 		servers = slices.DeleteFunc(servers, func(server string) bool { return !slices.Contains(latest, server) })
 	}
 	if len(servers) == 0 {

@@ -15,7 +15,7 @@ func (p *procedure) syncAcceptors(acceptors []placement.Acceptor) (reportSet, er
 	if err != nil {
 		return nil, err
 	}
-	p.reports = reports
+	p.reports, p.censusBlockers = reports, nil
 	for _, acceptor := range p.reports.selectAnswering(acceptors) {
 		if p.isOff(acceptor.ID) {
 			return nil, fmt.Errorf("%w: %q answers at %v", ErrNotOff, acceptor.Name, acceptor.Address)
@@ -30,6 +30,14 @@ func (p *procedure) syncAcceptors(acceptors []placement.Acceptor) (reportSet, er
 		return reports, p.pushMap(loaded, targets)
 	}
 	return reports, p.startChange(loaded, targets)
+}
+
+// findWithheldCells counts the cells that prevent the first push of a joint version.
+func (p *procedure) findWithheldCells() (int, blockerSet) {
+	if len(p.censusBlockers) > 0 {
+		return p.findCellsWithoutCensus()
+	}
+	return p.reports.findUnusableSets(p.head)
 }
 
 // pushMap pushes loaded to acceptors, and updates their reports.
@@ -50,10 +58,13 @@ func (p *procedure) pushMap(loaded *placement.Map, acceptors []placement.Accepto
 // ReasonNotStored exactly for the members that need a push and may get one.
 func (p *procedure) makePushCheck() memberCheck {
 	var globalReason Reason
-	if p.reports.isWithheld(p.head) {
+	switch {
+	case p.reports.isWithheld(p.head):
 		globalReason = ReasonWithheld
-	} else if p.startsNoChange && IsChangeUnstarted(p.head, p.reports) {
+	case p.startsNoChange && IsChangeUnstarted(p.head, p.reports):
 		globalReason = ReasonUnstarted
+	case len(p.censusBlockers) > 0:
+		globalReason = ReasonUnknownHolders
 	}
 	isUnconfirmed := map[placement.MemberID]bool{}
 	for _, cell := range p.head.Cells {
