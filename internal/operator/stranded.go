@@ -92,14 +92,18 @@ func (e *environment) evaluateCensuses(joint *placement.Map) map[string]reconfig
 	return stranded
 }
 
-// findStrandedUsers returns the users of a joint cell for which censuses show no renewals with a majority of its new members.
+// findStrandedUsers returns the users of a joint cell for which censuses show no path to a majority of its new members.
+// A holder must renew with them. A server without leases can only be heard. That does not count at a joining member,
+// which also hears the first requests of a server that gets no replies.
 func findStrandedUsers(joint *placement.Map, censuses map[placement.MemberID]control.Census) map[string]reconfig.LeaseEvidence {
 	stranded := map[string]reconfig.LeaseEvidence{}
 	for _, id := range reconfig.ListJointCells(joint) {
 		cell := joint.Cells[id]
 		for server, evidence := range findCellUsers(censuses, id, cell.Members) {
 			isReached := func(member placement.MemberID) bool {
-				return slices.ContainsFunc(censuses[member][server].Cells, func(counts control.CellCensus) bool { return counts.Renewed > 0 })
+				report := censuses[member][server]
+				return evidence < reconfig.HasLeases && report.IsHeard && slices.Contains(cell.Members, member) ||
+					slices.ContainsFunc(report.Cells, func(counts control.CellCensus) bool { return counts.Renewed > 0 })
 			}
 			if !reconfig.HasQuorum(placement.Cell{Members: cell.NextMembers}, isReached) {
 				stranded[server] = max(stranded[server], evidence)

@@ -1,12 +1,14 @@
 package operator
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func TestFormerHoldersAreFoundBesideCurrentOnes(t *testing.T) {
@@ -53,4 +55,28 @@ func TestSurveyUsesNoEarlierCensus(t *testing.T) {
 	if _, missing := e.SurveyServers(joint, nil); len(missing) != 1 || missing[0] != 1 {
 		t.Errorf("SurveyServers returned the missing members %v, expected [1]", missing)
 	}
+}
+
+// findStrandedAfterCrash changes members 1 to 3 to nextMembers. The holder on s1 has crashed and left counts, and all members hear another process of s1.
+func findStrandedAfterCrash(counts control.LeaseCounts, nextMembers ...placement.MemberID) map[string]reconfig.LeaseEvidence {
+	joint := &placement.Map{Cells: []placement.Cell{{Members: []placement.MemberID{1, 2, 3}, NextMembers: nextMembers}}}
+	old := control.Census{"s1": {IsHeard: true, Cells: []control.CellCensus{{LeaseCounts: counts}}}}
+	joining := control.Census{"s1": {IsHeard: true}}
+	return findStrandedUsers(joint, map[placement.MemberID]control.Census{1: old, 2: old, 3: old, 4: joining, 5: joining})
+}
+
+func TestServerWithoutLeasesIsClearedByHeartbeats(t *testing.T) {
+	for _, counts := range []control.LeaseCounts{{Overdue: 1}, {Expired: 1}, {Expired: 1, Vacant: 1}} {
+		if stranded := findStrandedAfterCrash(counts, 2, 3, 4); len(stranded) > 0 {
+			t.Errorf("with the counts %+v, the stranded servers are %v, expected none", counts, stranded)
+		}
+	}
+}
+
+func TestCrashDoesNotAbortChangeOfMostMembers(t *testing.T) {
+	var failure error
+	if stranded := findStrandedAfterCrash(control.LeaseCounts{Expired: 1, Vacant: 1}, 3, 4, 5); stranded["s1"] > reconfig.IsSilent {
+		failure = fmt.Errorf("the stranded servers are %v, expected none", stranded)
+	}
+	testenv.ExpectFailure(t, 197, failure)
 }

@@ -244,3 +244,22 @@ func (o *command) waitForCensusBlocker() {
 		return len(o.progress.Blockers) > 0 && o.progress.Blockers[0].Reason == reconfig.ReasonNoCensus
 	})
 }
+
+// The first abort leaves the term with less than its full duration. Each seed has another phase of the renewals.
+func TestStrandedHolderKeepsLeaseAcrossRepeatedChange(t *testing.T) {
+	var failure error
+	for seed := range uint64(8) {
+		c := newCluster(t, seed, makeCell("ABCDE"))
+		holder := c.startStrandedHolder()
+		c.expiryEvidence = reconfig.HasVacantVolumes
+		if err := c.startChange("ABFGH", reconfig.Request{}).waitForExit(); err == nil {
+			t.Fatal("the first change completed, expected a StrandedError")
+		}
+		c.world.RunFor(time.Second)
+		c.startChange("ABFGH", reconfig.Request{}).requireStrandedAbort()
+		if holder.lostCount > 0 {
+			failure = fmt.Errorf("seed %d: the holder lost %d leases, expected 0", seed, holder.lostCount)
+		}
+	}
+	testenv.ExpectFailure(t, 196, failure)
+}
