@@ -167,6 +167,7 @@ func (p *Proposer) SetMap(now clock.Instant, clusterMap *placement.Map) {
 	p.renewer.CheckAllTerms(now)
 	changed := p.sessions.SetMap(now, clusterMap)
 	p.renewer.AdoptConfigurations(now, changed)
+	p.standbys.adoptConfigurations(changed)
 	for v := range p.volumes.All {
 		if !changed[v.cell.Cell] {
 			continue

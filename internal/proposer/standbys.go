@@ -47,6 +47,10 @@ func (c *standbyCheck) isHeld(now clock.Instant) bool {
 	return c.claim.volume != nil && c.volume.claim == c.claim && c.volume.isHeld(now)
 }
 
+// isDenied reports whether a majority of each member set knows no such standby. One set of a joint cell proves
+// nothing, because a standby registers at the joining members only after it has fetched the map.
+func (c *standbyCheck) isDenied() bool { return c.volume.cell.Quorum.HasMajority(c.deniedBy) }
+
 func (c *standbyCheck) computeTimeout() clock.Instant {
 	if c.sentAt == 0 {
 		return c.startedAt.Add(timing.MaxBacklogWait)
@@ -84,15 +88,34 @@ func (s *standbyChecker) begin(now clock.Instant, c *standbyCheck) {
 	c.handle = s.checks.Add(c)
 	c.startedAt = now
 	c.timer.Value = c
-	active := c.volume.cell.Active
-	c.volume.cell.Mark(s.lane, active&-active, c.handle)
+	s.sendRequests(c)
 	s.timers.Set(&c.timer, c.volume.cell.computeReviewTime(now))
+}
+
+// sendRequests asks the first active member or, if c is wide, all members that have not denied.
+func (s *standbyChecker) sendRequests(c *standbyCheck) {
+	cell := c.volume.cell
+	members := cell.Active & -cell.Active
+	if c.isWide {
+		members = ^c.deniedBy
+	}
+	cell.Mark(s.lane, members, c.handle)
+}
+
+// adoptConfigurations repeats the running checks of the changed cells, whose members have new indexes. The timeouts stay.
+func (s *standbyChecker) adoptConfigurations(changed map[*session.Cell]bool) {
+	for _, c := range s.checks.Values {
+		if c != nil && changed[c.volume.cell.Cell] {
+			c.deniedBy = 0
+			s.sendRequests(c)
+		}
+	}
 }
 
 func (s *standbyChecker) widen(c *standbyCheck) {
 	if !c.isWide {
 		c.isWide = true
-		c.volume.cell.Mark(s.lane, ^c.deniedBy, c.handle)
+		s.sendRequests(c)
 	}
 }
 
@@ -128,7 +151,7 @@ func (s *standbyChecker) handleAnswer(now clock.Instant, sender *session.Session
 		c.deniedBy.Add(member)
 	}
 	s.widen(c)
-	if c.volume.cell.Quorum.IsBlockedBy(c.deniedBy) {
+	if c.isDenied() {
 		s.finish(now, c, 0, ErrNoStandby)
 	}
 }
