@@ -20,6 +20,9 @@ type storedGeneration struct {
 	paxoslease.GenerationRecord
 	// keepUntil is when every delayed renewal with a lower generation has expired (R8).
 	keepUntil clock.Instant
+	// token and cell are those of the last renewal with a generation.
+	token uint64
+	cell  placement.CellID
 }
 
 // generationTable holds the generations of the volumes that use them (G2). They outlive the records.
@@ -28,9 +31,12 @@ type generationTable struct {
 	// epochs is indexed by cell, and describes clusterMap.
 	epochs     []paxoslease.EpochRange
 	clusterMap *placement.Map
+	// forgottenKeys holds the volumes whose generation a cell change has made unknown. awaitsGenerations removes them.
+	forgottenKeys []placement.VolumeKey
 }
 
 func (t *generationTable) configure(id placement.MemberID, next *placement.Map) {
+	hasForgotten := false
 	for index, cell := range next.Cells {
 		if index == len(t.epochs) {
 			t.epochs = append(t.epochs, paxoslease.EpochRange{First: cell.Epoch, Last: cell.Epoch})
@@ -42,9 +48,41 @@ func (t *generationTable) configure(id placement.MemberID, next *placement.Map) 
 				WasMember:     slices.Contains(previousMembers, id),
 				IsSmaller:     len(cell.Members) < len(previousMembers),
 			})
+			hasForgotten = hasForgotten || t.epochs[index].First == cell.Epoch && cell.HasMember(id)
 		}
 	}
 	t.clusterMap = next
+	if !hasForgotten {
+		return
+	}
+	t.forgottenKeys = nil
+	for key, stored := range t.byKey {
+		if t.isForgotten(stored) && next.Cells[stored.cell].HasMember(id) {
+			t.forgottenKeys = append(t.forgottenKeys, key)
+		}
+	}
+}
+
+// isForgotten reports whether stored has a generation that is unknown in the current configuration of its cell.
+func (t *generationTable) isForgotten(stored storedGeneration) bool {
+	epochs := t.epochs[stored.cell]
+	return stored.GetKnown(epochs, epochs.Last) != stored.Highest
+}
+
+// awaitsGenerations reports whether a term with a live record has yet to restore a generation that a cell change has made unknown (G2).
+func (e *Engine) awaitsGenerations(now clock.Instant) bool {
+	t := &e.generations
+	var record cursor
+	for ; len(t.forgottenKeys) > 0; t.forgottenKeys = t.forgottenKeys[1:] {
+		key := &t.forgottenKeys[0]
+		if stored := t.byKey[*key]; t.isForgotten(stored) {
+			if e.store.load(key, &record); record.IsLive(now) && record.Accepted.Counter == stored.token {
+				return true
+			}
+		}
+	}
+	t.forgottenKeys = nil
+	return false
 }
 
 // evictIdle frees some generations of volumes without a record, if they outnumber the records by more than maxIdleCount.
@@ -90,6 +128,7 @@ func (e *Engine) acceptGeneration(now clock.Instant, request, answer *wire.Entry
 			t.byKey = map[placement.VolumeKey]storedGeneration{}
 		}
 		stored.keepUntil = now.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration))
+		stored.token, stored.cell = request.Counter, request.Cell
 		t.byKey[request.Key] = stored
 		t.evictIdle(now, &e.store.table, maxIdleGenerations)
 		e.refuseStaleWaiters(stored.GenerationRecord)

@@ -35,7 +35,9 @@ type Status struct {
 	// MinRenewalMargin is the least time that a group with the full lease duration had left when its
 	// renewal arrived, over the last 10 to 20 s. It is 0 if there was no such renewal.
 	MinRenewalMargin time.Duration
-	Counters         Counters
+	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
+	AwaitsGenerations bool
+	Counters          Counters
 }
 
 // GetStatus returns a snapshot of the acceptor.
@@ -45,12 +47,13 @@ func (e *Engine) GetStatus(now clock.Instant) Status {
 	counters.Locates = e.lookups.GetLocateCount()
 	counters.ExpiriesDropped = e.store.expiryLog.droppedCount
 	return Status{
-		RestartWaitLeft:  e.voter.gate.ComputeWaitLeft(now),
-		RecordCount:      e.store.table.count,
-		OwnerCount:       len(e.sessions.open),
-		HighestCounter:   e.store.highestCounter,
-		MinRenewalMargin: e.margin.getMinimum(now),
-		Counters:         counters,
+		RestartWaitLeft:   e.voter.gate.ComputeWaitLeft(now),
+		RecordCount:       e.store.table.count,
+		OwnerCount:        len(e.sessions.open),
+		HighestCounter:    e.store.highestCounter,
+		MinRenewalMargin:  e.margin.getMinimum(now),
+		AwaitsGenerations: e.awaitsGenerations(now),
+		Counters:          counters,
 	}
 }
 

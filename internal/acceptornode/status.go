@@ -46,7 +46,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		MapVersion: getVersion(view.current.Map), StoredVersion: view.storedVersion, StoredHash: view.storedHash, StoreError: view.storeError,
 		MapHash: view.currentHash, ForkedPeers: n.listForkedPeers(),
 		IsPushed: view.isPushed, CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
-		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime,
+		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime, AwaitsGenerations: engine.AwaitsGenerations,
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
 		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion,
 	}

@@ -84,6 +84,8 @@ type Status struct {
 	RecordCount      int           `json:"record_count"`
 	OwnerCount       int           `json:"owner_count"`
 	MinRenewalMargin time.Duration `json:"min_renewal_margin_ns"`
+	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
+	AwaitsGenerations bool `json:"awaits_generations,omitempty"`
 
 	PrimaryKeyID uint32   `json:"primary_key_id"`
 	KeyIDs       []uint32 `json:"key_ids"`

@@ -150,7 +150,7 @@ func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placem
 
 func (e *environment) convertStatus(status control.Status) (reconfig.Report, error) {
 	report := reconfig.Report{
-		Incarnation: status.Incarnation, StoredVersion: status.StoredVersion,
+		Incarnation: status.Incarnation, StoredVersion: status.StoredVersion, AwaitsGenerations: status.AwaitsGenerations,
 		IsPushed: status.IsPushed, RestartWaitLeft: status.RestartWaitLeft, PrimaryKeyID: status.PrimaryKeyID, KeyIDs: status.KeyIDs,
 		// A probe says nothing about the servers' path if this host reaches no acceptor on UDP.
 		IsUDPUnreachable: e.hasUDPPath && status.State == control.StateUDPUnreachable,

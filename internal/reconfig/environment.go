@@ -43,6 +43,8 @@ type Report struct {
 	// IsPushed is CatchUp.IsPushed.
 	IsPushed        bool
 	RestartWaitLeft time.Duration
+	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
+	AwaitsGenerations bool
 	// IsUDPUnreachable is set if a port that leases use does not answer.
 	IsUDPUnreachable bool
 	// PrimaryKeyID and KeyIDs describe the acceptor's keyring.
@@ -103,6 +105,7 @@ const (
 	ReasonRefusesKey  Reason = "does not accept the key of this host"
 	ReasonNoUDP       Reason = "answers on TCP, but not on all its UDP ports"
 	ReasonLacksKey    Reason = "lacks a key that current members send with"
+	ReasonGenerations Reason = "waits for holders to send their generations again"
 	ReasonWithheld    Reason = "gets no push while too few new members can vote; start them, or abort the change"
 	ReasonUnstarted   Reason = "gets no automatic push of a change that no acceptor has; resume or abort the change"
 	ReasonUnconfirmed Reason = "gets no automatic push while too few members of one of its cells have stored the map"

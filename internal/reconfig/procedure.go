@@ -74,8 +74,9 @@ func (p *procedure) publishChange() (Result, error) {
 	return p.publishMap(min(p.start.Version+1, findLastChangeVersion(p.head)))
 }
 
-// publishMap returns once head is stored by a majority of each cell that has changed since firstVersion. It also
-// pushes head to the acceptors that have left since then, which refuse their former configurations afterwards.
+// publishMap returns once head is stored by a majority of each cell that has changed since firstVersion, and no
+// member of those awaits a generation. It also pushes head to the acceptors that have left since then, which refuse their
+// former configurations afterwards.
 func (p *procedure) publishMap(firstVersion uint64) (Result, error) {
 	p.environment.ReportProgress(Progress{Step: StepPublish, Version: p.head.Version})
 	retired := ListAbsentAcceptors(p.start.Acceptors, p.head)
@@ -86,9 +87,14 @@ func (p *procedure) publishMap(firstVersion uint64) (Result, error) {
 		if p.reports.isWithheld(p.head) || len(p.censusBlockers) > 0 {
 			return p.findWithheldCells()
 		}
-		return findMissingMajorities(p.head, listCellsChangedSince(p.head, firstVersion), nil, func(member placement.MemberID) Reason {
+		cells := listCellsChangedSince(p.head, firstVersion)
+		pendingCount, reasons := findMissingMajorities(p.head, cells, nil, func(member placement.MemberID) Reason {
 			return cmp.Or(p.reports.checkStored(member, p.head), p.reports.checkUDP(member))
 		})
+		if pendingCount > 0 {
+			return pendingCount, reasons
+		}
+		return p.reports.findAwaitedGenerations(p.head, cells)
 	})
 	if err != nil {
 		return Result{}, err

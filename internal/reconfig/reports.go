@@ -83,6 +83,24 @@ func (r reportSet) findUnusableSets(head *placement.Map) (int, blockerSet) {
 	return cellCount, reasons
 }
 
+// findAwaitedGenerations counts those of cells in which any member awaits a generation (G2). A majority would not
+// suffice, because a member that has no record of a term awaits nothing.
+func (r reportSet) findAwaitedGenerations(head *placement.Map, cells []placement.CellID) (int, blockerSet) {
+	cellCount, reasons := 0, blockerSet{}
+	for _, id := range cells {
+		isPending := false
+		for _, member := range head.Cells[id].Members {
+			if r[member].AwaitsGenerations {
+				reasons[member], isPending = ReasonGenerations, true
+			}
+		}
+		if isPending {
+			cellCount++
+		}
+	}
+	return cellCount, reasons
+}
+
 // isWithheld reports whether a push of head would stop cells that still work in their old configuration (C2).
 func (r reportSet) isWithheld(head *placement.Map) bool {
 	cellCount, _ := r.findUnusableSets(head)

@@ -31,6 +31,8 @@ type simAcceptor struct {
 	catchUp     *reconfig.CatchUp
 	isWriting   bool
 	nextFetchAt time.Duration
+	// awaitsGenerations is reported as it is, because the simulated servers have no generations.
+	awaitsGenerations bool
 }
 
 // startAcceptors starts the acceptors of topology that do not exist yet.
@@ -120,6 +122,7 @@ func (a *simAcceptor) fetchMap() {
 func (a *simAcceptor) makeReport() reconfig.Report {
 	report := reconfig.Report{
 		Incarnation: a.incarnation, IsPushed: a.catchUp.IsPushed(), RestartWaitLeft: a.engine.GetStatus(a.node.Host().Now()).RestartWaitLeft,
+		AwaitsGenerations: a.awaitsGenerations,
 	}
 	if stored := a.catchUp.GetStoredMap(); stored != nil {
 		report.StoredVersion, report.StoredHash = stored.Version, stored.ComputeHash()

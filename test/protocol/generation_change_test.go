@@ -1,12 +1,15 @@
 package protocol
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 // changeMembersAtServersFirst gives a and b a map with these member sets, and the acceptors only after acceptorDelay.
@@ -53,4 +56,55 @@ func TestHolderRestoresGenerationAtMembersThatAdoptMapLate(t *testing.T) {
 			})
 		})
 	}
+}
+
+// replaceMajorityAtAcceptors replaces two of three members. It returns before the holder has the final map.
+func replaceMajorityAtAcceptors(t *testing.T) (c *cell, holder, standby *replicaClaim) {
+	t.Helper()
+	c, members := newShrunkenCell(t)
+	holder = c.holdNewVolume()
+	standby = acquireAsReplica(c.b, newCopy)
+	c.changeMembersAtServersFirst(members[:3], members[2:], 0)
+	c.RunFor(leaseDuration)
+	c.configureAcceptors(func(next *placement.Map) { next.Cells[0].Members, next.Cells[0].NextMembers = members[2:], nil })
+	c.adoptMap(c.b)
+	if c.awaitsNoGeneration() {
+		t.Fatal("AwaitsGenerations = false at all members, expected true at the joining ones")
+	}
+	return c, holder, standby
+}
+
+func (c *cell) awaitsNoGeneration() bool {
+	return !slices.ContainsFunc(c.Acceptors, func(member *testbed.Acceptor) bool { return member.GetStatus().AwaitsGenerations })
+}
+
+func TestVolumeFailsOverOnceNoMemberAwaitsGenerations(t *testing.T) {
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		c, holder, standby := replaceMajorityAtAcceptors(t)
+		c.adoptMap(c.a)
+		c.RunUntilTrue("no member awaits a generation", renewInterval+time.Second, c.awaitsNoGeneration)
+		c.a.Stop()
+		c.requireTakeover(holder.Claim, standby.Claim)
+	})
+}
+
+// The standby's attempts create live records too, and restore no generation.
+func TestMembersAwaitGenerationOnlyUntilTermExpires(t *testing.T) {
+	c, _, _ := replaceMajorityAtAcceptors(t)
+	c.a.Stop()
+	c.RunFor(leaseDuration + time.Second)
+	if !c.awaitsNoGeneration() {
+		t.Fatal("AwaitsGenerations = true after the term has expired, expected false")
+	}
+}
+
+func TestVolumeFailsOverIfHolderCrashesBeforeItAdoptsFinalMap(t *testing.T) {
+	c, _, standby := replaceMajorityAtAcceptors(t)
+	c.a.Stop()
+	c.RunFor(3 * leaseDuration)
+	var err error
+	if !standby.IsHeld() {
+		err = errors.New("IsHeld() = false three lease durations after the crash, expected true")
+	}
+	testenv.ExpectFailure(t, 194, err)
 }

@@ -216,7 +216,10 @@ func (p *acceptorProcess) endBlockage() {
 }
 
 func (p *acceptorProcess) buildReport() reconfig.Report {
-	report := reconfig.Report{Incarnation: p.incarnation, IsPushed: p.catchUp.IsPushed(), RestartWaitLeft: p.getRestartWaitLeft()}
+	status := p.engine.GetStatus(p.host.machine.Now())
+	report := reconfig.Report{
+		Incarnation: p.incarnation, IsPushed: p.catchUp.IsPushed(), RestartWaitLeft: status.RestartWaitLeft, AwaitsGenerations: status.AwaitsGenerations,
+	}
 	if stored := p.catchUp.GetStoredMap(); stored != nil {
 		report.StoredVersion, report.StoredHash = stored.Version, p.host.sim.operator.hashes[stored.Version]
 	}
