@@ -26,3 +26,4 @@ An independent reviewer (a model) read the changes to existing test and build fi
 | `runWrapper`, `readPIDs` and `TestMain` of `internal/supervisor` | The same modes and checks, through `PrepareHost` and `parsePIDs`. |
 | `TestStopNeedsMajorityForEveryHolder`, the other changed test files | Only added cases and tests. |
 | `deploy/build-dist.sh` | Only defaults for the version and the date outside a Git checkout. |
+| `TestNewMembersCountEarlierVacancy` (changed later, in `3b7597e`) | Stricter: the mark of bug 183 became an assertion, with the same workload, timing and majority. The test runs the copy itself; `TestVolumesWithoutPrimaryAreReportedAfterReplacement` checks that a node starts it. |
