@@ -45,7 +45,7 @@ func readRecords(ctx context.Context, fileName string, input io.Reader, visit fu
 		if strings.Trim(line, ", \t") == "" || line[0] == '#' {
 			continue
 		}
-		lineReader.Reset(strings.NewReader(line))
+		lineReader.Reset(strings.NewReader(movePaddingIntoQuotes(line)))
 		var err error
 		current.fields, err = parseFields(lineReader)
 		if err != nil {
@@ -64,6 +64,20 @@ func readRecords(ctx context.Context, fileName string, input io.Reader, visit fu
 
 // isControlCharacter includes the byte order mark that concatenating two files leaves in a name.
 func isControlCharacter(r rune) bool { return r < ' ' && r != '\t' || r == '\ufeff' }
+
+// movePaddingIntoQuotes moves whitespace between a closing quote and a comma, which encoding/csv rejects,
+// into the field, where parseFields trims it. The column numbers of errors remain valid.
+func movePaddingIntoQuotes(line string) string {
+	segments := strings.Split(line, `"`)
+	// The segments with an even index are outside quotes.
+	for index := 2; index < len(segments); index += 2 {
+		if padding, _, hasComma := strings.Cut(segments[index], ","); hasComma && strings.TrimSpace(padding) == "" {
+			segments[index-1] += padding
+			segments[index] = segments[index][len(padding):]
+		}
+	}
+	return strings.Join(segments, `"`)
+}
 
 func parseFields(line *bufio.Reader) ([]string, error) {
 	parser := csv.NewReader(line)
