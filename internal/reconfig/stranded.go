@@ -93,9 +93,6 @@ func (p *procedure) listSuspects(minEvidence LeaseEvidence, exempt []placement.M
 func (p *procedure) waitForSuspects() (suspectList, error) {
 	var suspects suspectList
 	findPending := func() (int, blockerSet) {
-		if cellCount, reasons := p.reports.findUnusableSets(p.head); cellCount > 0 {
-			return cellCount, reasons
-		}
 		var exempt []placement.MemberID
 		for _, acceptor := range p.head.Acceptors {
 			if p.reports.checkStoredVersion(acceptor.ID, 0) != "" {
@@ -108,7 +105,13 @@ func (p *procedure) waitForSuspects() (suspectList, error) {
 	if pendingCount, _ := findPending(); pendingCount == 0 {
 		return suspects, nil
 	}
-	err := p.waitForStep(StepConfirm, p.head, nil, findPending)
+	// The caller's check of the new members becomes outdated during a wait.
+	err := p.waitForStep(StepConfirm, p.head, nil, func() (int, blockerSet) {
+		if cellCount, reasons := p.reports.findUnusableSets(p.head); cellCount > 0 {
+			return cellCount, reasons
+		}
+		return findPending()
+	})
 	return suspects, err
 }
 
