@@ -48,3 +48,17 @@ func TestSeedWithOtherKeysStopsUnconfirmedStore(t *testing.T) {
 		})
 	}
 }
+
+func TestListedAcceptorWithOtherKeysStopsUnconfirmedStore(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.configs[4].Keyring = &keyring.Keyring{ClusterID: c.first.ClusterID, Keys: []keyring.Key{{ID: 2}}, PrimaryID: 2}
+	c.wipeAllNodes()
+	for _, c.operator.Seeds = range [][]string{nil, {c.nodes[4].Address().String()}} {
+		_, err := c.operator.Push(t.Context())
+		requireErrorIs(t, err, operator.ErrUnverifiedStore)
+	}
+	c.operator.IsStoreCurrent = true
+	_, err := c.operator.Push(t.Context())
+	requireNoError(t, err)
+}

@@ -53,19 +53,28 @@ func (e *environment) compareWithMapFile() error {
 	return nil
 }
 
-// compareWithSeeds asks every seed, because the first to answer may be a retired acceptor with the store's version.
+// compareWithSeeds asks every seed, because the first to answer may be a retired acceptor with the store's version. It also
+// asks the map's acceptors, because a host that has missed a key's replacement may have missed versions too.
 func (e *environment) compareWithSeeds() error {
-	for index, result := range control.CallEach(e.Seeds, func(seed string) (control.SignedMap, error) { return e.client.GetMap(e.ctx, seed, 0) }) {
-		// A host that has missed a key's replacement may have missed versions too. A listed acceptor is reported as a blocker.
+	addresses := slices.Clone(e.Seeds)
+	for _, acceptor := range e.head.Map.Acceptors {
+		if address := acceptor.Address.String(); e.storedVersions[acceptor.ID] == 0 && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	for index, result := range control.CallEach(addresses, func(address string) (control.SignedMap, error) { return e.client.GetMap(e.ctx, address, 0) }) {
+		source := addresses[index]
+		if index < len(e.Seeds) {
+			source += " in the setting acceptors"
+		}
 		hasOtherKeys := errors.Is(result.Err, control.ErrUnauthenticated) || errors.Is(result.Err, placement.ErrBadSignature)
-		isListed := slices.ContainsFunc(e.head.Map.Acceptors, func(acceptor placement.Acceptor) bool { return acceptor.Address.String() == e.Seeds[index] })
-		if hasOtherKeys && !isListed && !e.IsStoreCurrent {
-			return fmt.Errorf("%w, and %s in the setting acceptors has other keys than this host (%w)", ErrUnverifiedStore, e.Seeds[index], result.Err)
+		if hasOtherKeys && !e.IsStoreCurrent {
+			return fmt.Errorf("%w, and %s has other keys than this host (%w)", ErrUnverifiedStore, source, result.Err)
 		}
 		if result.Err != nil {
 			continue
 		}
-		if err := e.checkIsAncestor(result.Value.Map, e.Seeds[index]+" in the setting acceptors"); err != nil {
+		if err := e.checkIsAncestor(result.Value.Map, source); err != nil {
 			return err
 		}
 	}
