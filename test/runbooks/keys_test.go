@@ -52,6 +52,20 @@ func TestKeyRotationStopsAtServerWithUnknownKeys(t *testing.T) {
 	}
 }
 
+// A rollback leaves s1 with the members' keyring in use, and with its former credential. s2 has an unused keyring.
+func TestKeyRotationUpdatesKeyringBesideUnusedCredential(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3}, "servers=s1 s2")
+	testenv.RunCommand(t, commandTimeout, f.newCommand("cp", "cluster/server.yaml", "cluster/keyring.yaml", "hosts/s1"))
+	testenv.RunCommand(t, commandTimeout, f.newCommand("cp", "cluster/keyring.yaml", "hosts/s2"))
+	f.runBlock("Key rotation", 0, "servers=s1 s2")
+	f.runVolease(0, "ready", "status", "--config=hosts/s1/server.yaml")
+	f.runVolease(0, "ready", "status", "--config=hosts/s1/server.yaml", "--keyring-file=hosts/s1/credential.yaml")
+	if f.readFile("hosts", "s2", "keyring.yaml") == f.readFile("cluster", "keyring.yaml") {
+		t.Error("s2 got the members' new key, expected only its credential")
+	}
+}
+
 // addOtherAdminHost copies the cluster directory, and returns the variable that lists the host.
 func (f *fleet) addOtherAdminHost() string {
 	directory := f.getPath("hosts", "admin2")
