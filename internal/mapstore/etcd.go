@@ -33,13 +33,15 @@ const (
 
 // Etcd is a Store in the etcd key PREFIX/map.
 type Etcd struct {
-	client *clientv3.Client
-	mapKey string
+	endpoints []string
+	// clients has one client per endpoint. A shared client would send requests to a hung member in turn.
+	clients []*clientv3.Client
+	mapKey  string
 }
 
 // OpenEtcd returns the store that settings name. It connects at the first operation.
 func OpenEtcd(settings config.Etcd) (*Etcd, error) {
-	clientConfig := clientv3.Config{Endpoints: settings.Endpoints, MaxCallSendMsgSize: maxEtcdMessageSize, Logger: zap.NewNop()}
+	clientConfig := clientv3.Config{MaxCallSendMsgSize: maxEtcdMessageSize, Logger: zap.NewNop()}
 	if settings.HasTLSFiles() {
 		var err error
 		files := transport.TLSInfo{TrustedCAFile: settings.CAFile, CertFile: settings.CertFile, KeyFile: settings.KeyFile}
@@ -47,64 +49,105 @@ func OpenEtcd(settings config.Etcd) (*Etcd, error) {
 			return nil, fmt.Errorf("map_store.etcd: %w", err)
 		}
 	}
-	client, err := clientv3.New(clientConfig)
-	if err != nil {
-		return nil, fmt.Errorf("map_store.etcd: %w", err)
-	}
 	prefix := strings.TrimSuffix(cmp.Or(settings.Prefix, defaultEtcdPrefix), "/")
-	return &Etcd{client: client, mapKey: prefix + "/map"}, nil
+	store := &Etcd{endpoints: settings.Endpoints, mapKey: prefix + "/map"}
+	for _, endpoint := range settings.Endpoints {
+		clientConfig.Endpoints = []string{endpoint}
+		client, err := clientv3.New(clientConfig)
+		if err != nil {
+			_ = store.Close()
+			return nil, fmt.Errorf("map_store.etcd: %w", err)
+		}
+		store.clients = append(store.clients, client)
+	}
+	return store, nil
 }
 
 // Load implements Store.
 func (e *Etcd) Load(ctx context.Context) ([]byte, error) {
-	document, _, err := e.readDocument(ctx)
-	return document, err
+	read, err := e.readDocument(ctx)
+	if err == nil && read.revision == 0 {
+		return nil, fmt.Errorf("%w: etcd has no key %s", ErrEmpty, e.mapKey)
+	}
+	return read.document, err
 }
 
-// readDocument also returns the key's modification revision. etcd reads are linearizable by default.
-func (e *Etcd) readDocument(ctx context.Context) ([]byte, int64, error) {
-	response, err := retryRequest(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) { return e.client.Get(ctx, e.mapKey) })
-	if err != nil {
-		return nil, 0, fmt.Errorf("read %s from etcd at %v: %w", e.mapKey, e.client.Endpoints(), err)
+type etcdRead struct {
+	document []byte
+	revision int64            // The key's modification revision, or 0 if the key does not exist.
+	client   *clientv3.Client // The client of the member that answered.
+}
+
+// readDocument asks every member and returns the first answer. etcd reads are linearizable by default.
+func (e *Etcd) readDocument(ctx context.Context) (etcdRead, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reads, failures := make(chan etcdRead, len(e.clients)), make(chan error, len(e.clients))
+	for _, client := range e.clients {
+		go func() {
+			response, err := retryRequest(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) { return client.Get(ctx, e.mapKey) })
+			switch {
+			case err != nil:
+				failures <- err
+			case len(response.Kvs) == 0:
+				reads <- etcdRead{client: client}
+			default:
+				reads <- etcdRead{document: response.Kvs[0].Value, revision: response.Kvs[0].ModRevision, client: client}
+			}
+		}()
 	}
-	if len(response.Kvs) == 0 {
-		return nil, 0, fmt.Errorf("%w: etcd has no key %s", ErrEmpty, e.mapKey)
+	var firstError error
+	for range e.clients {
+		select {
+		case read := <-reads:
+			return read, nil
+		case err := <-failures:
+			firstError = cmp.Or(firstError, err)
+		}
 	}
-	return response.Kvs[0].Value, response.Kvs[0].ModRevision, nil
+	return etcdRead{}, fmt.Errorf("read %s from etcd at %v: %w", e.mapKey, e.endpoints, firstError)
 }
 
 // Swap implements Store. It compares revisions, so that the request need not carry previous.
+// Each attempt to write goes to a member that has just answered a read.
 func (e *Etcd) Swap(ctx context.Context, previous, next []byte) error {
-	current, revision, err := e.readDocument(ctx)
-	if err != nil && !errors.Is(err, ErrEmpty) {
+	read, err := e.readDocument(ctx)
+	if err != nil {
 		return err
 	}
-	if !bytes.Equal(current, previous) {
+	if !bytes.Equal(read.document, previous) {
 		return ErrConflict
 	}
 	attemptCount := 0
 	response, err := retryRequest(ctx, func(ctx context.Context) (*clientv3.TxnResponse, error) {
 		attemptCount++
-		return e.client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(e.mapKey), "=", revision)).
+		client := read.client
+		if attemptCount > 1 {
+			latest, err := e.readDocument(ctx)
+			if err != nil {
+				return nil, err
+			}
+			client = latest.client
+		}
+		return client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(e.mapKey), "=", read.revision)).
 			Then(clientv3.OpPut(e.mapKey, string(next))).Commit()
 	})
 	if err != nil {
-		return fmt.Errorf("write %d bytes to %s in etcd at %v: %w", len(next), e.mapKey, e.client.Endpoints(), err)
+		return fmt.Errorf("write %d bytes to %s in etcd at %v: %w", len(next), e.mapKey, e.endpoints, err)
 	}
 	if response.Succeeded {
 		return nil
 	}
 	if attemptCount > 1 {
 		// An attempt without an answer may have been applied.
-		if current, err = e.Load(ctx); err != nil || bytes.Equal(current, next) {
+		if current, err := e.Load(ctx); err != nil || bytes.Equal(current, next) {
 			return err
 		}
 	}
 	return ErrConflict
 }
 
-// retryRequest repeats send while it reaches a member that is silent or has no quorum. The client
-// sends each request to the next endpoint.
+// retryRequest repeats send while it reaches a member that is silent or has no quorum.
 func retryRequest[Response any](ctx context.Context, send func(context.Context) (Response, error)) (Response, error) {
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), etcdTimeout)
 	defer cancel()
@@ -133,4 +176,10 @@ func isTransient(err error) bool {
 }
 
 // Close implements Store.
-func (e *Etcd) Close() error { return e.client.Close() }
+func (e *Etcd) Close() error {
+	var err error
+	for _, client := range e.clients {
+		err = errors.Join(err, client.Close())
+	}
+	return err
+}

@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/jinhae-cloud/volease/internal/config"
 	"github.com/jinhae-cloud/volease/internal/testenv"
@@ -41,6 +44,31 @@ func TestEtcdStoreReportsOutage(t *testing.T) {
 	defer cancel()
 	if _, err := store.Load(ctx); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("Load returned %v, expected a timeout", err)
+	}
+}
+
+func TestEtcdStoreDoesNotWaitForHungMember(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	hungMember := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		<-stream.Context().Done()
+		return stream.Context().Err()
+	}))
+	go func() { _ = hungMember.Serve(listener) }()
+	defer hungMember.Stop()
+	endpoints := []string{"http://" + listener.Addr().String(), testenv.StartEtcd(t).Endpoint}
+	store := openStore(t, config.MapStore{Etcd: config.Etcd{Endpoints: endpoints}})
+	var previous []byte
+	for version := range byte(5) {
+		ctx, cancel := context.WithTimeout(t.Context(), etcdAttemptTimeout)
+		err := store.Swap(ctx, previous, []byte{version})
+		cancel()
+		if err != nil {
+			t.Fatalf("Swap to version %d returned %v, expected success within %v", version, err, etcdAttemptTimeout)
+		}
+		previous = []byte{version}
 	}
 }
 

@@ -81,8 +81,8 @@ func TestEtcdStoreAcceptsMapThatAnOperatorPut(t *testing.T) {
 	store, err := OpenEtcd(config.Etcd{Endpoints: []string{testenv.StartEtcd(t).Endpoint}})
 	requireNoErrors(t, err)
 	defer store.Close()
-	_, mapErr := store.client.Put(t.Context(), "/volease/map", "restored")
-	_, digestErr := store.client.Put(t.Context(), "/volease/sha256", "digest\n")
+	_, mapErr := store.clients[0].Put(t.Context(), "/volease/map", "restored")
+	_, digestErr := store.clients[0].Put(t.Context(), "/volease/sha256", "digest\n")
 	requireNoErrors(t, mapErr, digestErr, store.Swap(t.Context(), []byte("restored"), []byte("next")))
 }
 
@@ -104,7 +104,7 @@ func TestEtcdStoreSkipsMemberWithoutQuorum(t *testing.T) {
 	requireNoErrors(t, err)
 	defer isolated.Close()
 	requireNoErrors(t, isolated.Swap(t.Context(), nil, []byte("isolated")))
-	_, err = isolated.client.MemberAdd(t.Context(), []string{"http://" + testenv.FindFreeAddress(t).String()})
+	_, err = isolated.clients[0].MemberAdd(t.Context(), []string{"http://" + testenv.FindFreeAddress(t).String()})
 	requireNoErrors(t, err)
 
 	store := openStore(t, config.MapStore{Etcd: config.Etcd{Endpoints: []string{"http://" + address, healthy.Endpoint}}})
