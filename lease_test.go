@@ -54,9 +54,9 @@ func TestTryAcquireReportsWhyItFailed(t *testing.T) {
 	f.requireError("TryAcquire with the highest minimum token", err, volease.ErrLimit)
 	f.StopAcceptor(0)
 	f.StopAcceptor(1)
+	f.requireEnd(lease, volease.ErrExpired) // Until then the remaining acceptor reports the holder, and ErrHeld is right.
 	_, err = f.b.TryAcquire(f.ctx, f.id)
 	f.requireError("TryAcquire without a majority", err, volease.ErrUnavailable)
-	f.requireEnd(lease, volease.ErrExpired)
 	f.requireError("Release of an expired lease", lease.Release(f.ctx), nil)
 }
 
