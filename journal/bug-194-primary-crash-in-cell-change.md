@@ -1,24 +1,44 @@
 # Bug 194: no failover if a primary with generations crashes during `map apply`
 
-Open for a crash during the command. Fixed for a crash after it.
-
 - **Found by:** an independent tester (a model).
 - **How it showed:** `map apply` replaced three of five members, or shrank the cell to three. The holder was killed during the command or at its exit. The standby got 0 of 100 volumes, in 8 of 8 runs.
-- **Cause:** Joining members, and all members of a smaller cell, forget generations at the final version (G2). Only the holder restores them, after it has fetched that version. The command did not wait for that.
-- **Fix:** An acceptor reports `awaits_generations` while the term that set a forgotten generation still has a live record. `publish` waits until no member of a changed cell reports that.
-  The term's group is refused in the former configuration, so its holder either adopts the map and sends the generation, or the record expires. Acceptors without the field report nothing.
-- **Safety:** The report only reads the acceptor's state, and only delays the command after its last commit. What is known, refused and granted (G2 to G4) is unchanged, so every execution was possible before, and P9 holds as it did.
-- **Tests:** `TestVolumeFailsOverOnceNoMemberAwaitsGenerations`, `TestMembersAwaitGenerationOnlyUntilTermExpires`, `TestApplyWaitsWhileAnyMemberAwaitsGenerations`. With the kill at the command's exit, the tester's script gives 100 of 100 in 4 of 4 runs.
-- **Cost:** By reasoning, and only with generations: the command takes about one renew interval longer, or up to a lease if a holder has crashed. A stored generation takes up to 16 more bytes, and an acceptor scans them once per map that makes it forget.
+- **Cause:** Joining members, and all members of a smaller cell, forget generations at the final version (G2). Only the holder restored them, after it had fetched that version.
+- **Fix:** G6. After the barrier's wait, `map apply` copies the generations that a majority of the old members knows to the new members, and renewals from then on count in the final version. No holder is needed.
+  An earlier fix remains for members that miss the copy: `publish` waits while one reports `awaits_generations`.
+- **Tests:** `TestVolumeFailsOverIfHolderCrashesDuringApply` (four changes, a crash in each second), `TestVolumeFailsOverAfterKilledApplyIsResumed` (every kill point, with `--off`), `TestVolumeThatStartsAfterExportFailsOver`,
+  `TestCopyKeepsStaleCopyFromWinning`, `TestRestartedMemberRefusesImport`, `TestPublicationCountsOnlyMembersThatSupportTheTerm`, and the search `TestGenerationSearchWithCopy`, with 12 mutants.
 
-## What remains
+## Safety
 
-A holder that crashes from about one lease before the final version until it has restored its generations leaves its volumes to G4 or G5: still 0 of 100 in the tester's script.
-`TestVolumeFailsOverIfHolderCrashesBeforeItAdoptsFinalMap` is marked as expected to fail. No write is lost.
+A member that knows a generation must have every completed advance that counted it. An import keeps that:
+
+| The advance | Why the importing incarnation has it |
+| --- | --- |
+| Completed before the exports | It had a majority of the old set, which meets every knowing majority of the exports. The barrier's wait excludes later advances of the old set alone, and the first import precedes the final version. |
+| Completes later, and counts this incarnation | It accepted the renewal, an import never lowers a generation, and none is freed during the copy. |
+| Completes later, and counts an earlier incarnation | Impossible now. A holder counts only members that still support its term, which ends before their restart wait does. It used to count acceptances of any age; that was safe only because a restarted member learned from holders alone. |
+
+The search has one cell change, one advance and one restart, with each export and import as a step. It has no time: that support and delayed renewals end with the waits (R3, R8) is assumed there.
+
+## Real processes
+
+`replicated-volume` with 4 s leases; three of five members replaced, all five replaced, and five shrunk to three. The primary was killed at the command's start, at `joint`, during `wait` and at `publish`.
+
+| Runs | Before | After |
+| --- | --- | --- |
+| The secondary serves the last write | 2 of 12: the two early kills of the shrinking cell | 12 of 12, 3.0 to 7.3 s after the kill |
+| A secondary that has missed a write serves | 0 of 6 | 0 of 6 |
+
+## Cost
+
+The step adds 2% of `max_lease_duration` and three or four calls to each member, and one more per 1,771 volumes. Without a crash, the command took 5.2, 5.2 and 4.7 s before, and 4.8, 5.4 and 4.2 s after (one run per change).
+An export scans the acceptor's generations in one task of its event loop: 0.4 ms for 10,000 and 75 to 100 ms for a million. The command holds all exports in memory.
+If the holder crashes before it has renewed with a majority of new members, the failover waits for the step `copy`, or for an abort.
+
+## Options that were not built
 
 | Option | Assessment |
 | --- | --- |
-| Members keep what they knew in the joint configuration | A stale copy wins: a later holder with the old map can advance without them. The search finds that for the mutants "a joining member keeps knowing" and "a smaller cell keeps knowing". |
-| Delay the final version until a crashed holder's volumes have failed over | Shortens the interval, and does not remove it. Not built. |
-| A member keeps a generation if the term that set it in the joint configuration is still live there at the final version | That renewal is later than the barrier, which suggests that no other term lies in between. But a group renewal also extends the record of an ended term whose release is delayed. Unproven, and the search has no time. Not built. |
-| A second joint version after the barrier, whose renewals count in the final one | No advance in the old configuration can follow those, so this should remove the interval. It changes the map format and C2. Not built. |
+| Members keep what they knew in the joint configuration | A stale copy wins: a later holder with the old map can advance without them. |
+| `map apply` replaces one minority at a time | Does not cover a smaller cell, and each step must wait for the failovers of the one before. |
+| A second joint version after the barrier | Changes the map format, and does not help a holder that crashed before the first. |

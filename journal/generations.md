@@ -19,7 +19,7 @@ removed: `qemu-io` reads old data after the first such fault.
 - **A cell change keeps the value and marks it unknown.** Deleting it would let a delayed renewal from before an advance set the old one.
 - **A joining member forgets again when the change finishes.** It can learn a generation in the joint configuration, and then miss an advance by a holder with the old
   map. The search of cell changes confirms that. An acceptance echoes its configuration for the same reason.
-  `map apply` waits until the holders have sent them again; one that crashes earlier leaves its volumes frozen ([bug 194](bug-194-primary-crash-in-cell-change.md)).
+  `map apply` therefore copies them from the old members after the barrier ([bug 194](bug-194-primary-crash-in-cell-change.md)).
 - **Side tables, not larger records.** With generations off, `rack-failure` (seed 101) has the same lags, packet rates and byte rates as without this code.
 
 | Simulated takeover lag p99, seeds 101 to 103 | Off | On |
@@ -36,5 +36,5 @@ With generations, acceptors sent 17% more datagrams over that `rack-failure` run
   because its liveness property assumed that both copies have a generation.
 - **A false stale grant** in the first search: two terms had one token. The model's delayed renewal did not raise the promise, as the real one does. P9 depends on that.
 - **Moves.** A replica with the next ID of a move consults the other home, so an advance must reach both. Ordinary renewals there would be wrong too: the new home would
-  then know a generation while a holder with the old ID can still advance without it. G6 raises the value and leaves it unknown. It has scripted tests, but is not in the search.
+  then know a generation while a holder with the old ID can still advance without it. A rule for moves raises the value and leaves it unknown. It has scripted tests, but is not in the search.
 - The search with three tokens had not ended after 167 s. With the members sorted it takes 143 s and 9.1 million states.

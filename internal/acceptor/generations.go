@@ -33,6 +33,8 @@ type generationTable struct {
 	clusterMap *placement.Map
 	// forgottenKeys holds the volumes whose generation a cell change has made unknown. awaitsGenerations removes them.
 	forgottenKeys []placement.VolumeKey
+	// importVersion is the map version of the last ImportGenerations, or 0.
+	importVersion uint64
 }
 
 func (t *generationTable) configure(id placement.MemberID, next *placement.Map) {
@@ -87,6 +89,9 @@ func (e *Engine) awaitsGenerations(now clock.Instant) bool {
 
 // evictIdle frees some generations of volumes without a record, if they outnumber the records by more than maxIdleCount.
 func (t *generationTable) evictIdle(now clock.Instant, records *table, maxIdleCount int) {
+	if t.isImporting() {
+		return // G6: an import could set a lower generation than the freed one.
+	}
 	probeCount := 0
 	for key, stored := range t.byKey {
 		if len(t.byKey) <= records.count+maxIdleCount || probeCount == evictionProbeCount {
@@ -123,19 +128,25 @@ func (e *Engine) acceptGeneration(now clock.Instant, request, answer *wire.Entry
 	}
 	t := &e.generations
 	stored := t.byKey[request.Key]
-	if stored.ObserveAcceptance(request.Generation, request.Epoch, request.Kind == wire.KindRenew) {
-		if t.byKey == nil {
-			t.byKey = map[placement.VolumeKey]storedGeneration{}
-		}
-		stored.keepUntil = now.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration))
+	if stored.ObserveAcceptance(request.Generation, t.getRenewalEpoch(request), request.Kind == wire.KindRenew) {
 		stored.token, stored.cell = request.Counter, request.Cell
-		t.byKey[request.Key] = stored
-		t.evictIdle(now, &e.store.table, maxIdleGenerations)
-		e.refuseStaleWaiters(stored.GenerationRecord)
+		e.saveGeneration(now, request.Key, stored)
 	}
 	answer.Generation = stored.GetKnown(t.epochs[request.Cell], request.Epoch)
 	answer.Cell = request.Cell
 	answer.Epoch = request.Epoch
+}
+
+// saveGeneration stores the generation of the loaded record's volume.
+func (e *Engine) saveGeneration(now clock.Instant, key placement.VolumeKey, stored storedGeneration) {
+	t := &e.generations
+	if t.byKey == nil {
+		t.byKey = map[placement.VolumeKey]storedGeneration{}
+	}
+	stored.keepUntil = now.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration))
+	t.byKey[key] = stored
+	t.evictIdle(now, &e.store.table, maxIdleGenerations)
+	e.refuseStaleWaiters(stored.GenerationRecord)
 }
 
 // waiterKey identifies a waiter by its record and its session's index.

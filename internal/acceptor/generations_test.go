@@ -14,6 +14,11 @@ func TestEvictionKeepsGenerationsInUse(t *testing.T) {
 	if len(generations.byKey) != 3 {
 		t.Fatalf("%d generations remain without memory pressure, expected 3", len(generations.byKey))
 	}
+	generations.clusterMap, generations.importVersion = &placement.Map{Version: 2}, 2
+	if generations.evictIdle(10, &records, 0); len(generations.byKey) != 3 {
+		t.Fatalf("%d generations remain during an import, expected 3", len(generations.byKey))
+	}
+	generations.clusterMap.Version++
 	generations.evictIdle(10, &records, 0)
 	if _, isKept := generations.byKey[makeKey(2)]; isKept || len(generations.byKey) != 2 {
 		t.Fatalf("generations are %v, expected the one with a record and the recent one", generations.byKey)

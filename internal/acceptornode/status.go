@@ -48,7 +48,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		IsPushed: view.isPushed, CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
 		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime, AwaitsGenerations: engine.AwaitsGenerations,
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
-		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion,
+		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion, CanCopyGenerations: true,
 	}
 	for _, key := range keys.Keys {
 		status.KeyIDs = append(status.KeyIDs, key.ID)

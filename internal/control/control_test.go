@@ -18,6 +18,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 const testIncarnation = 7
@@ -51,10 +52,11 @@ func newTestCluster(t *testing.T) *testCluster {
 }
 
 type fakeBackend struct {
-	keys      *keyring.Keyring
-	member    placement.Acceptor
-	signedMap SignedMap
-	pushCount atomic.Int32
+	keys        *keyring.Keyring
+	member      placement.Acceptor
+	signedMap   SignedMap
+	pushCount   atomic.Int32
+	generations []wire.VolumeGeneration
 }
 
 func (b *fakeBackend) GetKeyring() *keyring.Keyring              { return b.keys }
@@ -63,6 +65,15 @@ func (b *fakeBackend) GetSignedMap() SignedMap                   { return b.sign
 func (b *fakeBackend) CompareVersions(Versions) Versions         { return Versions{ID: b.member.ID} }
 func (b *fakeBackend) GetVacancies(context.Context, VacancyQuery) (VacancyPage, error) {
 	return VacancyPage{}, nil
+}
+
+func (b *fakeBackend) ExportGenerations(context.Context, uint64) ([]wire.VolumeGeneration, error) {
+	return b.generations, nil
+}
+
+func (b *fakeBackend) ImportGenerations(_ context.Context, _, _ uint64, generations []wire.VolumeGeneration) error {
+	b.generations = append(b.generations, generations...)
+	return nil
 }
 
 func (b *fakeBackend) GetFloorReport(context.Context) (FloorReport, error) { return FloorReport{}, nil }

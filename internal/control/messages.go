@@ -86,6 +86,8 @@ type Status struct {
 	MinRenewalMargin time.Duration `json:"min_renewal_margin_ns"`
 	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
 	AwaitsGenerations bool `json:"awaits_generations,omitempty"`
+	// CanCopyGenerations is false for a build without G6.
+	CanCopyGenerations bool `json:"can_copy_generations,omitempty"`
 
 	PrimaryKeyID uint32   `json:"primary_key_id"`
 	KeyIDs       []uint32 `json:"key_ids"`

@@ -21,6 +21,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/connlimit"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 const (
@@ -43,6 +44,8 @@ type Backend interface {
 	GetRecord(ctx context.Context, volume placement.VolumeID) (Record, error)
 	GetCensus(ctx context.Context) (Census, error)
 	GetVacancies(ctx context.Context, query VacancyQuery) (VacancyPage, error)
+	ExportGenerations(ctx context.Context, version uint64) ([]wire.VolumeGeneration, error)
+	ImportGenerations(ctx context.Context, incarnation, version uint64, generations []wire.VolumeGeneration) error
 	// CompareVersions notes a peer's versions and returns the acceptor's own.
 	CompareVersions(peer Versions) Versions
 	GetFloorReport(ctx context.Context) (FloorReport, error)
@@ -175,6 +178,10 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 		return encodeResult(h.backend.GetFloorReport(ctx))
 	case "POST " + vacanciesPath:
 		return encodeResult(h.serveVacancies(ctx, body))
+	case "GET " + generationsPath:
+		return h.serveGenerationExport(ctx, request.URL.Query())
+	case "POST " + generationsPath:
+		return nil, h.serveGenerationImport(ctx, request.URL.Query(), body)
 	case "POST " + reachPath:
 		return encodeResult(h.serveReach(ctx, body))
 	case "POST " + comparePath:
@@ -189,14 +196,22 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 
 // serveMap returns the map document, or nothing if the client's map is as new.
 func (h *Handler) serveMap(query url.Values) ([]byte, error) {
-	newerThan, err := strconv.ParseUint(query.Get("newer_than"), 10, 64)
+	newerThan, err := parseUintParameter(query, "newer_than")
 	if err != nil {
-		return nil, fmt.Errorf("parameter newer_than: %w", err)
+		return nil, err
 	}
 	if m := h.backend.GetSignedMap(); m.Map != nil && m.Map.Version > newerThan {
 		return m.Document, nil
 	}
 	return nil, nil
+}
+
+func parseUintParameter(query url.Values, name string) (uint64, error) {
+	value, err := strconv.ParseUint(query.Get(name), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("parameter %s: %w", name, err)
+	}
+	return value, nil
 }
 
 // servePush reads a body only for the first use of a header that was signed for this incarnation.

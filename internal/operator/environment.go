@@ -152,6 +152,7 @@ func (e *environment) convertStatus(status control.Status) (reconfig.Report, err
 	report := reconfig.Report{
 		Incarnation: status.Incarnation, StoredVersion: status.StoredVersion, AwaitsGenerations: status.AwaitsGenerations,
 		IsPushed: status.IsPushed, RestartWaitLeft: status.RestartWaitLeft, PrimaryKeyID: status.PrimaryKeyID, KeyIDs: status.KeyIDs,
+		CanCopyGenerations: status.CanCopyGenerations,
 		// A probe says nothing about the servers' path if this host reaches no acceptor on UDP.
 		IsUDPUnreachable: e.hasUDPPath && status.State == control.StateUDPUnreachable,
 	}

@@ -1,6 +1,9 @@
 package paxoslease
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // Generation orders the copies of a volume. The zero value is no generation, which is below (0, 0).
 type Generation struct {
@@ -15,7 +18,12 @@ func (g Generation) Exceeds(other Generation) bool {
 	if !g.IsSet || !other.IsSet {
 		return g.IsSet
 	}
-	return cmp.Or(cmp.Compare(g.Token, other.Token), cmp.Compare(g.Sequence, other.Sequence)) > 0
+	return compareGenerations(g, other) > 0
+}
+
+// compareGenerations orders two generations that are set.
+func compareGenerations(g, other Generation) int {
+	return cmp.Or(cmp.Compare(g.Token, other.Token), cmp.Compare(g.Sequence, other.Sequence))
 }
 
 // ComputeNext returns the generation to which the term with token advances from g (G1).
@@ -80,6 +88,17 @@ func (e *EpochRange) Extend(change CellChange) {
 	if !change.IsConsecutive || !change.WasMember || change.IsSmaller {
 		e.First = change.Epoch
 	}
+}
+
+// SelectCopiedGeneration returns the lowest generation that no member of some majority exceeds, or none (G6). known has
+// one generation for each of the memberCount old members that knows one, and is reordered.
+func SelectCopiedGeneration(known []Generation, memberCount int) Generation {
+	index := memberCount / 2
+	if index >= len(known) {
+		return Generation{}
+	}
+	slices.SortFunc(known, compareGenerations)
+	return known[index]
 }
 
 // Candidate is what a replica has stored when it asks for the lease.

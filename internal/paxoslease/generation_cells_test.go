@@ -18,6 +18,8 @@ type chainMember struct {
 	record packedRecord
 	// epoch is the index of the member's configuration. With firstEpoch it is a paxoslease.EpochRange.
 	firstEpoch, epoch uint8
+	// Only copyModel sets these.
+	isImporting, refusesDelayedRenewals bool
 }
 
 func (c chainMember) getEpochs() paxoslease.EpochRange {
@@ -42,16 +44,20 @@ func TestGenerationSearchWithCellChanges(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var initial chainModel
-			for index, members := range sets {
-				initial.configurations[2*index].Members = members
-				if index > 0 {
-					initial.configurations[2*index-1] = paxoslease.Quorum{Members: sets[index-1], NextMembers: members}
-				}
-			}
-			searchAllStates(t, initial.renewAt(sets[0], firstGeneration, 0))
+			searchAllStates(t, newChainModel(sets...))
 		})
 	}
+}
+
+func newChainModel(sets ...paxoslease.MemberSet) chainModel {
+	var initial chainModel
+	for index, members := range sets {
+		initial.configurations[2*index].Members = members
+		if index > 0 {
+			initial.configurations[2*index-1] = paxoslease.Quorum{Members: sets[index-1], NextMembers: members}
+		}
+	}
+	return initial.renewAt(sets[0], firstGeneration, 0)
 }
 
 // findVoters returns the members that vote on a request for epoch (C2).
@@ -66,8 +72,10 @@ func (m chainModel) findVoters(epoch uint8) paxoslease.MemberSet {
 }
 
 func (m chainModel) renewAt(members paxoslease.MemberSet, generation packedGeneration, epoch uint8) chainModel {
-	for index := range m.members {
-		if members.Has(index) {
+	for index, member := range m.members {
+		if members.Has(index) && member.isImporting {
+			m.members[index].record.observeAcceptance(generation, member.epoch+1, true) // G6
+		} else if members.Has(index) {
 			m.members[index].record.observeAcceptance(generation, epoch, true)
 		}
 	}
@@ -105,7 +113,7 @@ func (m chainModel) visitSuccessors(visit func(string, chainModel)) {
 			if epoch > member.epoch {
 				visit("adopt", m.adoptConfiguration(index, epoch))
 			}
-			if epoch <= m.publishedBeforeAdvance && voters.Has(index) {
+			if epoch <= m.publishedBeforeAdvance && voters.Has(index) && !member.refusesDelayedRenewals {
 				visit("renew", m.renewAt(1<<index, firstGeneration, epoch))
 			}
 		}
@@ -149,5 +157,6 @@ func (m chainModel) adoptConfiguration(index int, epoch uint8) chainModel {
 	})
 	member.firstEpoch = uint8(epochs.First)
 	member.epoch = uint8(epochs.Last)
+	member.isImporting = false
 	return m
 }

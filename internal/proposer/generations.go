@@ -106,7 +106,8 @@ func (p *Proposer) sendGeneration(now clock.Instant, v *volume, members paxoslea
 	}
 	r := v.claim.Replica
 	p.requester.send(v, members&^r.current)
-	if v.cell.Quorum.HasMajority(r.current) {
+	// G1: a member that no longer supports the term may have restarted, and imported a lower generation (G6).
+	if now < v.ballot.ComputeSupport(r.current) {
 		r.finishPublication(now, nil)
 	} else if len(r.onPublished) > 0 {
 		p.timers.SetNoLaterThan(&v.timer, v.cell.computeReviewTime(now))

@@ -134,6 +134,9 @@ func (p *procedure) completeJointStep() error {
 	if err := p.waitForMembers(StepConfirm, finished, ListJointCells(p.head)); err != nil {
 		return err
 	}
+	if err := p.copyGenerations(); err != nil {
+		return err
+	}
 	return p.abortIfVolumesAreFrozen()
 }
 

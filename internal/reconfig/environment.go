@@ -25,6 +25,11 @@ type Environment interface {
 	// PushMap sends m, from the last LoadMap or CommitMap, to targets and waits until each has
 	// answered or timed out. An acceptor ignores a push for another incarnation.
 	PushMap(m *placement.Map, targets []PushTarget) error
+	// ExportGenerations calls acceptor.Engine.ExportGenerations at sources. It leaves out those that fail.
+	ExportGenerations(version uint64, sources []placement.Acceptor) (GenerationsByMember, error)
+	// ImportGenerations calls acceptor.Engine.ImportGenerations at each target, also without an entry in imports.
+	// It returns the targets at which that has succeeded.
+	ImportGenerations(version uint64, targets []PushTarget, imports GenerationsByMember) ([]PushTarget, error)
 	// Sleep returns after at least duration on a clock whose rate is within 1%.
 	Sleep(duration time.Duration) error
 	// ReportProgress is called whenever the procedure starts a step or has to wait.
@@ -45,6 +50,8 @@ type Report struct {
 	RestartWaitLeft time.Duration
 	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
 	AwaitsGenerations bool
+	// CanCopyGenerations is false for a build without G6.
+	CanCopyGenerations bool
 	// IsUDPUnreachable is set if a port that leases use does not answer.
 	IsUDPUnreachable bool
 	// PrimaryKeyID and KeyIDs describe the acceptor's keyring.
@@ -71,6 +78,7 @@ const (
 	StepBarrier Step = "barrier" // C3: waiting for the old members to store it
 	StepWait    Step = "wait"    // C3: waiting for leases of the old configuration to expire
 	StepConfirm Step = "confirm" // waiting for a voting majority of each new member set
+	StepCopy    Step = "copy"    // G6: copying generations from the old members to the new ones
 	StepPublish Step = "publish" // the last version is committed; waiting for a majority of each changed cell to store it
 )
 
@@ -106,6 +114,7 @@ const (
 	ReasonNoUDP       Reason = "answers on TCP, but not on all its UDP ports"
 	ReasonLacksKey    Reason = "lacks a key that current members send with"
 	ReasonGenerations Reason = "waits for holders to send their generations again"
+	ReasonCopyFailed  Reason = "answers, but has failed to export or import generations"
 	ReasonWithheld    Reason = "gets no push while too few new members can vote; start them, or abort the change"
 	ReasonUnstarted   Reason = "gets no automatic push of a change that no acceptor has; resume or abort the change"
 	ReasonUnconfirmed Reason = "gets no automatic push while too few members of one of its cells have stored the map"

@@ -142,23 +142,14 @@ func (r reportSet) selectAnswering(acceptors []placement.Acceptor) []placement.A
 // findMissingMajorities counts those of cells in which check passes neither for a majority of Members nor for all
 // that are not off. If cells is empty, any one cell of m suffices.
 func findMissingMajorities(m *placement.Map, cells []placement.CellID, off []placement.MemberID, check memberCheck) (int, blockerSet) {
-	checkUnlessOff := func(member placement.MemberID) Reason {
-		if slices.Contains(off, member) {
-			return ""
-		}
-		return check(member)
-	}
-	isSatisfied := func(cell placement.Cell) bool {
-		return hasMajority(cell.Members, check.passes) || countMembers(cell.Members, memberCheck(checkUnlessOff).passes) == len(cell.Members)
-	}
+	isSatisfied := func(cell placement.Cell) bool { return blockerSet{}.checkMajority(cell.Members, off, check) }
 	if len(cells) == 0 && !slices.ContainsFunc(m.Cells, isSatisfied) {
 		cells = listCellsChangedSince(m, 0)
 	}
 	cellCount, reasons := 0, blockerSet{}
 	for _, id := range cells {
-		if !isSatisfied(m.Cells[id]) {
+		if !reasons.checkMajority(m.Cells[id].Members, off, check) {
 			cellCount++
-			reasons.addFailing(m.Cells[id].Members, checkUnlessOff)
 		}
 	}
 	return cellCount, reasons
@@ -173,6 +164,21 @@ func (s blockerSet) addFailing(members []placement.MemberID, check memberCheck) 
 			s[member] = reason
 		}
 	}
+}
+
+// checkMajority reports whether check passes for a majority of members or for all that are not off, and otherwise adds the others to s.
+func (s blockerSet) checkMajority(members, off []placement.MemberID, check memberCheck) bool {
+	var checkUnlessOff memberCheck = func(member placement.MemberID) Reason {
+		if slices.Contains(off, member) {
+			return ""
+		}
+		return check(member)
+	}
+	if hasMajority(members, check.passes) || countMembers(members, checkUnlessOff.passes) == len(members) {
+		return true
+	}
+	s.addFailing(members, checkUnlessOff)
+	return false
 }
 
 // list returns the blockers in the order of m.Acceptors.

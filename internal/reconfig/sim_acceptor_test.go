@@ -31,8 +31,10 @@ type simAcceptor struct {
 	catchUp     *reconfig.CatchUp
 	isWriting   bool
 	nextFetchAt time.Duration
-	// awaitsGenerations is reported as it is, because the simulated servers have no generations.
+	// awaitsGenerations is reported instead of the engine's value.
 	awaitsGenerations bool
+	// isCopyFailing makes exports and imports of generations fail. isOldBuild is the inverse of Report.CanCopyGenerations.
+	isCopyFailing, isOldBuild bool
 }
 
 // startAcceptors starts the acceptors of topology that do not exist yet.
@@ -122,7 +124,7 @@ func (a *simAcceptor) fetchMap() {
 func (a *simAcceptor) makeReport() reconfig.Report {
 	report := reconfig.Report{
 		Incarnation: a.incarnation, IsPushed: a.catchUp.IsPushed(), RestartWaitLeft: a.engine.GetStatus(a.node.Host().Now()).RestartWaitLeft,
-		AwaitsGenerations: a.awaitsGenerations,
+		AwaitsGenerations: a.awaitsGenerations, CanCopyGenerations: !a.isOldBuild,
 	}
 	if stored := a.catchUp.GetStoredMap(); stored != nil {
 		report.StoredVersion, report.StoredHash = stored.Version, stored.ComputeHash()

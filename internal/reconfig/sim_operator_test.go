@@ -4,6 +4,7 @@ import (
 	"errors"
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -29,6 +30,8 @@ type command struct {
 	isKilled              bool
 	// beforeQuery, if set, runs before each QueryAcceptors.
 	beforeQuery func()
+	// afterExport, if set, runs at the end of each ExportGenerations.
+	afterExport func()
 
 	progress reconfig.Progress
 	isDone   bool
@@ -154,6 +157,39 @@ func (o *command) PushMap(m *placement.Map, targets []reconfig.PushTarget) error
 		})
 	}
 	return o.wait(2 * (maxDelay + maxDiskDelay))
+}
+
+func (o *command) ExportGenerations(version uint64, sources []placement.Acceptor) (reconfig.GenerationsByMember, error) {
+	exports := reconfig.GenerationsByMember{}
+	for _, source := range sources {
+		o.cluster.callAcceptor(operatorAddress, source.ID, func(a *simAcceptor) func() {
+			exported, err := a.engine.ExportGenerations(version)
+			if err != nil || a.isCopyFailing {
+				return nil
+			}
+			return func() { exports[source.ID] = exported }
+		})
+	}
+	err := o.wait(3 * maxDelay)
+	if err == nil && o.afterExport != nil {
+		o.afterExport()
+	}
+	return maps.Clone(exports), err
+}
+
+func (o *command) ImportGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) ([]reconfig.PushTarget, error) {
+	var confirmed []reconfig.PushTarget
+	for _, target := range targets {
+		o.cluster.callAcceptor(operatorAddress, target.Acceptor.ID, func(a *simAcceptor) func() {
+			if a.isCopyFailing || a.engine.ImportGenerations(a.node.Host().Now(), target.Incarnation, version, imports[a.ID]) != nil {
+				return nil
+			}
+			a.node.Submit(func(clock.Instant) {})
+			return func() { confirmed = append(confirmed, target) }
+		})
+	}
+	err := o.wait(3 * maxDelay)
+	return slices.Clone(confirmed), err
 }
 
 func (o *command) SurveyServers(joint *placement.Map, acceptors []placement.Acceptor) (servers map[string]reconfig.LeaseEvidence, missing []placement.MemberID) {

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/bench/sim/kernel"
 	"github.com/jinhae-cloud/volease/internal/clientengine"
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/proposer"
 )
@@ -26,13 +27,19 @@ type server struct {
 	// deadlines holds, by cell, the reference time of the last deadline that the server was given.
 	deadlines []time.Duration
 	lostCount int
+	// candidate, if set, makes the claims use generations. claim is the latest one.
+	candidate *paxoslease.Candidate
+	claim     *proposer.Claim
 }
 
 // startServer starts a server with the map m.
-func (c *cluster) startServer(m *placement.Map) *server {
+func (c *cluster) startServer(m *placement.Map) *server { return c.startReplica(m, nil) }
+
+// startReplica is startServer for a server whose claims state candidate, which may be nil.
+func (c *cluster) startReplica(m *placement.Map, candidate *paxoslease.Candidate) *server {
 	index := byte(len(c.servers) + 1)
 	s := &server{
-		cluster: c, name: fmt.Sprint("server-", index), m: m,
+		cluster: c, name: fmt.Sprint("server-", index), m: m, candidate: candidate,
 		node: c.addNode(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, 0, index}), 7400)),
 	}
 	s.engine = clientengine.New(clientengine.Config{
@@ -63,7 +70,11 @@ func (s *server) claimNewCells(now clock.Instant) {
 }
 
 func (s *server) claimCell(now clock.Instant, cell placement.CellID) {
-	s.engine.Acquire(now, &proposer.Claim{Volume: placement.VolumeRef{Key: placement.VolumeKey{1, byte(cell)}, Cell: cell}, Listener: s})
+	s.claim = &proposer.Claim{Volume: placement.VolumeRef{Key: placement.VolumeKey{1, byte(cell)}, Cell: cell}, Listener: s}
+	if s.candidate != nil {
+		s.claim.Replica = &proposer.Replica{Candidate: *s.candidate}
+	}
+	s.engine.Acquire(now, s.claim)
 }
 
 func (s *server) fetchMap() {

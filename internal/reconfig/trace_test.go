@@ -183,7 +183,7 @@ func TestJointDeadlineNeedsBothMajorities(t *testing.T) {
 // One operator aborts at each moment around the other's final commit.
 func TestAbortAndFinishHaveOneWinner(t *testing.T) {
 	winners := map[string]bool{}
-	for offset := -150 * time.Millisecond; offset < 150*time.Millisecond; offset += 10 * time.Millisecond {
+	for offset := -150 * time.Millisecond; offset < 550*time.Millisecond; offset += 10 * time.Millisecond {
 		c := newCluster(t, uint64(offset), makeCell("ABCDE"))
 		holder := c.startHolder()
 		change := c.startChange("ABFGH", reconfig.Request{})

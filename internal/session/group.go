@@ -49,8 +49,11 @@ func (b *Ballot) Attached() paxoslease.MemberSet {
 // SupportedUntil returns the latest instant that a majority supports for a grouped ballot, or 0 (R2).
 func (b *Ballot) SupportedUntil() clock.Instant { return clock.Instant(b.coverage.deadline.Load()) }
 
-// ComputeSupport is SupportedUntil with only the given members.
+// ComputeSupport is SupportedUntil with only the given members. It is 0 for a ballot without a group, such as an abandoned term.
 func (b *Ballot) ComputeSupport(members paxoslease.MemberSet) clock.Instant {
+	if b.group == nil {
+		return 0
+	}
 	return b.group.support.ComputeDeadline(b.group.cell.Quorum, b.Attached()&members)
 }
 

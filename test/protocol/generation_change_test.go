@@ -9,7 +9,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // changeMembersAtServersFirst gives a and b a map with these member sets, and the acceptors only after acceptorDelay.
@@ -59,15 +60,23 @@ func TestHolderRestoresGenerationAtMembersThatAdoptMapLate(t *testing.T) {
 }
 
 // replaceMajorityAtAcceptors replaces two of three members. It returns before the holder has the final map.
-func replaceMajorityAtAcceptors(t *testing.T) (c *cell, holder, standby *replicaClaim) {
+func replaceMajorityAtAcceptors(t *testing.T, afterWait func(*cell)) (c *cell, holder, standby *replicaClaim) {
 	t.Helper()
 	c, members := newShrunkenCell(t)
 	holder = c.holdNewVolume()
 	standby = acquireAsReplica(c.b, newCopy)
 	c.changeMembersAtServersFirst(members[:3], members[2:], 0)
 	c.RunFor(leaseDuration)
+	afterWait(c)
 	c.configureAcceptors(func(next *placement.Map) { next.Cells[0].Members, next.Cells[0].NextMembers = members[2:], nil })
 	c.adoptMap(c.b)
+	return c, holder, standby
+}
+
+// replaceMajorityWithoutCopy is replaceMajorityAtAcceptors for members that have missed the import (G6).
+func replaceMajorityWithoutCopy(t *testing.T) (c *cell, holder, standby *replicaClaim) {
+	t.Helper()
+	c, holder, standby = replaceMajorityAtAcceptors(t, func(*cell) {})
 	if c.awaitsNoGeneration() {
 		t.Fatal("AwaitsGenerations = false at all members, expected true at the joining ones")
 	}
@@ -80,7 +89,7 @@ func (c *cell) awaitsNoGeneration() bool {
 
 func TestVolumeFailsOverOnceNoMemberAwaitsGenerations(t *testing.T) {
 	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
-		c, holder, standby := replaceMajorityAtAcceptors(t)
+		c, holder, standby := replaceMajorityWithoutCopy(t)
 		c.adoptMap(c.a)
 		c.RunUntilTrue("no member awaits a generation", renewInterval+time.Second, c.awaitsNoGeneration)
 		c.a.Stop()
@@ -90,7 +99,7 @@ func TestVolumeFailsOverOnceNoMemberAwaitsGenerations(t *testing.T) {
 
 // The standby's attempts create live records too, and restore no generation.
 func TestMembersAwaitGenerationOnlyUntilTermExpires(t *testing.T) {
-	c, _, _ := replaceMajorityAtAcceptors(t)
+	c, _, _ := replaceMajorityWithoutCopy(t)
 	c.a.Stop()
 	c.RunFor(leaseDuration + time.Second)
 	if !c.awaitsNoGeneration() {
@@ -98,13 +107,52 @@ func TestMembersAwaitGenerationOnlyUntilTermExpires(t *testing.T) {
 	}
 }
 
-func TestVolumeFailsOverIfHolderCrashesBeforeItAdoptsFinalMap(t *testing.T) {
-	c, _, standby := replaceMajorityAtAcceptors(t)
-	c.a.Stop()
-	c.RunFor(3 * leaseDuration)
-	var err error
-	if !standby.IsHeld() {
-		err = errors.New("IsHeld() = false three lease durations after the crash, expected true")
+// copyGenerations takes the step of `map apply` that follows the barrier's wait (G6).
+func (c *cell) copyGenerations() {
+	c.t.Helper()
+	importGenerations := func(imports reconfig.GenerationsByMember) {
+		for _, member := range c.Acceptors {
+			if err := member.Engine.ImportGenerations(member.Host().Now(), member.GetIncarnation(), c.Map.Version, imports[member.GetID()]); err != nil {
+				c.t.Fatal(err)
+			}
+		}
 	}
-	testenv.ExpectFailure(t, 194, err)
+	importGenerations(nil)
+	exports := reconfig.GenerationsByMember{}
+	for _, member := range c.Acceptors {
+		exported, err := member.Engine.ExportGenerations(c.Map.Version)
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		exports[member.GetID()] = exported
+	}
+	importGenerations(reconfig.MergeGenerations(c.Map, exports))
+}
+
+func TestVolumeFailsOverIfHolderCrashesBeforeItAdoptsFinalMap(t *testing.T) {
+	c, holder, standby := replaceMajorityAtAcceptors(t, (*cell).copyGenerations)
+	c.a.Stop()
+	c.requireTakeover(holder.Claim, standby.Claim)
+}
+
+// A member that has accepted the generation, and restarted since, could import a lower one (G6).
+func TestPublicationCountsOnlyMembersThatSupportTheTerm(t *testing.T) {
+	c := newCell(t)
+	holder := c.holdNewVolume()
+	isDropping := true
+	c.StripEntries(func(packet testbed.Packet, entry wire.Entry) bool {
+		return entry.Kind == wire.KindRenew && (packet.To == c.Acceptors[2].Address() || isDropping && packet.To == c.Acceptors[1].Address())
+	})
+	result := holder.publishNext()
+	c.RunFor(time.Second)
+	c.Acceptors[0].Stop()
+	c.RunFor(c.GetRestartWait())
+	isDropping = false
+	c.RunFor(leaseDuration)
+	c.requireHeld(holder.Claim)
+	if !errors.Is(*result, errPublicationPending) {
+		t.Fatalf("the publication has ended with %v, expected it to wait for a second running member", *result)
+	}
+	c.Acceptors[0].Restart()
+	c.RunUntilTrue("a majority accepts the generation", 2*c.GetRestartWait(), func() bool { return *result == nil })
 }

@@ -178,6 +178,14 @@ func TestPublicationNeedsMajority(t *testing.T) {
 	})
 }
 
+func TestPublicationOfAbandonedTermFails(t *testing.T) {
+	c := newCell(t)
+	holder := c.holdNewVolume()
+	holder.Abandon()
+	result := holder.publishNext()
+	c.RunUntilTrue("the publication fails with the term", 2*leaseDuration, func() bool { return errors.Is(*result, proposer.ErrNotHeld) })
+}
+
 func TestOverrideWaitsAndExceedsEveryGeneration(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		// Only one member knows this token, and no floor covers it.
@@ -215,7 +223,8 @@ func TestVolumeWithoutGenerationsSendsNone(t *testing.T) {
 func TestRemovingGenerationRuleFailsTrace(t *testing.T) {
 	var mutants []mutation.Mutant
 	for _, m := range []struct{ name, directory, old, replacement, test string }{
-		{"G1 a minority publishes", "proposer", "v.cell.Quorum.HasMajority(r.current)", "r.current != 0", "PublicationNeedsMajority"},
+		{"G1 a minority publishes", "proposer", "now < v.ballot.ComputeSupport(r.current)", "r.current != 0", "PublicationNeedsMajority"},
+		{"G1 lapsed members count", "proposer", "now < v.ballot.ComputeSupport(r.current)", "v.cell.Quorum.HasMajority(r.current)", "PublicationCountsOnlyMembersThatSupportTheTerm"},
 		{"G1 earlier acceptances count", "proposer", "r.current = 0", "", "PublicationNeedsMajority"},
 		{"G2 renewals set nothing", "acceptor", "request.Kind == wire.KindRenew", "false", "HolderRestoresGenerationsForPromptTakeover"},
 		{"G3 no refusal", "acceptor", "!isCandidate ||", "!isCandidate || true ||", "StaleAndPlainCandidatesAreToldAtOnce"},

@@ -219,6 +219,7 @@ func (p *acceptorProcess) buildReport() reconfig.Report {
 	status := p.engine.GetStatus(p.host.machine.Now())
 	report := reconfig.Report{
 		Incarnation: p.incarnation, IsPushed: p.catchUp.IsPushed(), RestartWaitLeft: status.RestartWaitLeft, AwaitsGenerations: status.AwaitsGenerations,
+		CanCopyGenerations: p.host.sim.scenario.Volumes.HasGenerations,
 	}
 	if stored := p.catchUp.GetStoredMap(); stored != nil {
 		report.StoredVersion, report.StoredHash = stored.Version, p.host.sim.operator.hashes[stored.Version]

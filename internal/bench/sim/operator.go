@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/bench/scenario/cluster"
+	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
@@ -143,10 +144,7 @@ func (o *operator) visitAcceptors(members []placement.MemberID, visit func(index
 
 // QueryAcceptors implements reconfig.Environment.
 func (o *operator) QueryAcceptors(acceptors []placement.Acceptor) (map[placement.MemberID]reconfig.Report, error) {
-	members := make([]placement.MemberID, len(acceptors))
-	for index := range acceptors {
-		members[index] = acceptors[index].ID
-	}
+	members := listAcceptorIDs(acceptors)
 	reports := map[placement.MemberID]reconfig.Report{}
 	err := o.visitAcceptors(members, func(index int, process *acceptorProcess) { reports[members[index]] = process.buildReport() })
 	return reports, err
@@ -154,16 +152,52 @@ func (o *operator) QueryAcceptors(acceptors []placement.Acceptor) (map[placement
 
 // PushMap implements reconfig.Environment.
 func (o *operator) PushMap(m *placement.Map, targets []reconfig.PushTarget) error {
-	members := make([]placement.MemberID, len(targets))
-	for index := range targets {
-		members[index] = targets[index].Acceptor.ID
-	}
-	return o.visitAcceptors(members, func(index int, process *acceptorProcess) {
+	return o.visitAcceptors(listTargetIDs(targets), func(index int, process *acceptorProcess) {
 		if process.incarnation == targets[index].Incarnation {
 			o.sim.fail(process.catchUp.ObservePush(m))
 			process.applyCatchUp()
 		}
 	})
+}
+
+// ExportGenerations implements reconfig.Environment.
+func (o *operator) ExportGenerations(version uint64, sources []placement.Acceptor) (reconfig.GenerationsByMember, error) {
+	exports := reconfig.GenerationsByMember{}
+	err := o.visitAcceptors(listAcceptorIDs(sources), func(index int, process *acceptorProcess) {
+		if exported, err := process.engine.ExportGenerations(version); err == nil {
+			exports[sources[index].ID] = exported
+		}
+	})
+	return exports, err
+}
+
+// ImportGenerations implements reconfig.Environment.
+func (o *operator) ImportGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) ([]reconfig.PushTarget, error) {
+	var confirmed []reconfig.PushTarget
+	err := o.visitAcceptors(listTargetIDs(targets), func(index int, process *acceptorProcess) {
+		target := targets[index]
+		if process.engine.ImportGenerations(process.host.machine.Now(), target.Incarnation, version, imports[target.Acceptor.ID]) == nil {
+			confirmed = append(confirmed, target)
+		}
+		process.host.acceptorNode.Submit(func(clock.Instant) {}) // Advance follows every task.
+	})
+	return confirmed, err
+}
+
+func listAcceptorIDs(acceptors []placement.Acceptor) []placement.MemberID {
+	members := make([]placement.MemberID, len(acceptors))
+	for index := range acceptors {
+		members[index] = acceptors[index].ID
+	}
+	return members
+}
+
+func listTargetIDs(targets []reconfig.PushTarget) []placement.MemberID {
+	members := make([]placement.MemberID, len(targets))
+	for index := range targets {
+		members[index] = targets[index].Acceptor.ID
+	}
+	return members
 }
 
 // Sleep implements reconfig.Environment, on a clock that is 1% fast: the worst case for a wait.

@@ -111,6 +111,12 @@ func (a *Acceptor) Restart() {
 	a.Start(a.Engine)
 }
 
+// GetID returns the acceptor's ID in the map.
+func (a *Acceptor) GetID() placement.MemberID { return a.id }
+
+// GetIncarnation returns the incarnation that the last Restart has started.
+func (a *Acceptor) GetIncarnation() uint64 { return a.incarnation }
+
 // Inspect returns the acceptor's record of volume.
 func (a *Acceptor) Inspect(volume placement.VolumeRef) acceptor.RecordView {
 	return a.Engine.Inspect(a.Host().Now(), volume.Key)

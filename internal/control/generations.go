@@ -1,0 +1,89 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	generationsPath = "/v1/generations"
+	// maxGenerationExportSize admits at least 7 million volumes.
+	maxGenerationExportSize = 256 << 20
+	generationsPerImport    = maxMessageSize / wire.MaxVolumeGenerationSize
+)
+
+// ExportGenerations returns the generations that member knows as an old member of the joint cells of version (G6).
+func (c Client) ExportGenerations(ctx context.Context, member placement.Acceptor, version uint64) ([]wire.VolumeGeneration, error) {
+	body, err := c.send(ctx, call{
+		method: http.MethodGet, address: member.Address.String(), path: generationsPath, query: buildGenerationQuery(member, version),
+		timeout: documentTimeout, maxResponseSize: maxGenerationExportSize,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return wire.DecodeVolumeGenerations(body)
+}
+
+// ImportGenerations passes generations to one incarnation of member, in one or more requests (G6).
+func (c Client) ImportGenerations(ctx context.Context, member placement.Acceptor, incarnation, version uint64, generations []wire.VolumeGeneration) error {
+	query := buildGenerationQuery(member, version)
+	query.Set("incarnation", strconv.FormatUint(incarnation, 10))
+	pages := slices.Collect(slices.Chunk(generations, generationsPerImport))
+	if len(pages) == 0 {
+		pages = append(pages, nil)
+	}
+	for _, page := range pages {
+		_, err := c.send(ctx, call{
+			method: http.MethodPost, address: member.Address.String(), path: generationsPath, query: query,
+			body: wire.EncodeVolumeGenerations(page), timeout: documentTimeout, maxResponseSize: maxMessageSize,
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func buildGenerationQuery(member placement.Acceptor, version uint64) url.Values {
+	return url.Values{"member": {strconv.FormatUint(uint64(member.ID), 10)}, "version": {strconv.FormatUint(version, 10)}}
+}
+
+// parseGenerationQuery returns the map version of a query that names this acceptor (C5).
+func (h *Handler) parseGenerationQuery(query url.Values) (uint64, error) {
+	if id, _ := h.backend.GetIdentity(); query.Get("member") != strconv.FormatUint(uint64(id), 10) {
+		return 0, fmt.Errorf("parameter member is %.20q, expected %d", query.Get("member"), id)
+	}
+	return parseUintParameter(query, "version")
+}
+
+func (h *Handler) serveGenerationExport(ctx context.Context, query url.Values) ([]byte, error) {
+	version, err := h.parseGenerationQuery(query)
+	if err != nil {
+		return nil, err
+	}
+	generations, err := h.backend.ExportGenerations(ctx, version)
+	return wire.EncodeVolumeGenerations(generations), err
+}
+
+func (h *Handler) serveGenerationImport(ctx context.Context, query url.Values, body []byte) error {
+	version, err := h.parseGenerationQuery(query)
+	if err != nil {
+		return err
+	}
+	incarnation, err := parseUintParameter(query, "incarnation")
+	if err != nil {
+		return err
+	}
+	generations, err := wire.DecodeVolumeGenerations(body)
+	if err != nil {
+		return err
+	}
+	return h.backend.ImportGenerations(ctx, incarnation, version, generations)
+}

@@ -1,0 +1,137 @@
+package reconfig
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// GenerationsByMember holds the generations that each acceptor has exported, or is to import.
+type GenerationsByMember map[placement.MemberID][]wire.VolumeGeneration
+
+// copyGenerations gives the new members of the joint cells the generations that the old members know, so that a volume
+// can fail over without its holder (G6). The barrier and its wait must have passed.
+func (p *procedure) copyGenerations() error {
+	if !slices.ContainsFunc(p.head.Acceptors, func(acceptor placement.Acceptor) bool { return p.reports[acceptor.ID].CanCopyGenerations }) {
+		return nil
+	}
+	// R8: on a slow clock, a renewal that was sent before the barrier outlasts the wait by 1%.
+	pause := p.head.Timing.MaxLeaseDuration / 50
+	for ; ; pause = pollInterval {
+		if err := p.environment.Sleep(pause); err != nil {
+			return err
+		}
+		pendingCount, reasons, err := p.runCopyPass()
+		if err != nil || pendingCount == 0 {
+			return err
+		}
+		p.environment.ReportProgress(Progress{Step: StepCopy, Version: p.head.Version, CellCount: pendingCount, Blockers: reasons.list(p.head)})
+	}
+}
+
+// runCopyPass counts the joint cells in which too few old members have exported, or too few new members have imported.
+func (p *procedure) runCopyPass() (int, blockerSet, error) {
+	// This reads the store after the incarnations, so no earlier incarnation has voted in the next version.
+	if _, err := p.syncAcceptors(p.head.Acceptors); err != nil {
+		return 0, nil, err
+	}
+	sources, targets := p.listCopyParticipants()
+	// G6: only an incarnation that has voted since before the exports has every advance that they lack.
+	targets, err := p.environment.ImportGenerations(p.head.Version, targets, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	exports, err := p.environment.ExportGenerations(p.head.Version, sources)
+	if err != nil {
+		return 0, nil, err
+	}
+	if imports := MergeGenerations(p.head, exports); len(imports) > 0 {
+		if targets, err = p.environment.ImportGenerations(p.head.Version, targets, imports); err != nil {
+			return 0, nil, err
+		}
+	}
+	pendingCount, reasons := p.findUncopiedCells(exports, targets)
+	return pendingCount, reasons, nil
+}
+
+// listCopyParticipants returns the old and the new members of the joint cells that have reported CanCopyGenerations.
+func (p *procedure) listCopyParticipants() (sources []placement.Acceptor, targets []PushTarget) {
+	isOld, isNew := map[placement.MemberID]bool{}, map[placement.MemberID]bool{}
+	for _, id := range ListJointCells(p.head) {
+		for _, member := range p.head.Cells[id].Members {
+			isOld[member] = true
+		}
+		for _, member := range p.head.Cells[id].NextMembers {
+			isNew[member] = true
+		}
+	}
+	for _, acceptor := range p.head.Acceptors {
+		report := p.reports[acceptor.ID]
+		if report.CanCopyGenerations && isOld[acceptor.ID] {
+			sources = append(sources, acceptor)
+		}
+		if report.CanCopyGenerations && isNew[acceptor.ID] {
+			targets = append(targets, PushTarget{acceptor, report.Incarnation})
+		}
+	}
+	return sources, targets
+}
+
+// MergeGenerations returns, for each new member of a cell of joint, the generations that a majority of the old members has exported (G6).
+func MergeGenerations(joint *placement.Map, exports GenerationsByMember) GenerationsByMember {
+	known := map[placement.VolumeRef][]paxoslease.Generation{}
+	var volumes []placement.VolumeRef
+	for _, acceptor := range joint.Acceptors {
+		for _, exported := range exports[acceptor.ID] {
+			if int(exported.Cell) >= len(joint.Cells) || !slices.Contains(joint.Cells[exported.Cell].Members, acceptor.ID) {
+				continue
+			}
+			volume := placement.VolumeRef{Key: exported.Key, Cell: exported.Cell}
+			if known[volume] = append(known[volume], exported.Generation); len(known[volume]) == 1 {
+				volumes = append(volumes, volume)
+			}
+		}
+	}
+	imports := GenerationsByMember{}
+	for _, volume := range volumes {
+		cell := &joint.Cells[volume.Cell]
+		if generation := paxoslease.SelectCopiedGeneration(known[volume], len(cell.Members)); generation.IsSet {
+			for _, member := range cell.NextMembers {
+				imports[member] = append(imports[member], wire.VolumeGeneration{Key: volume.Key, Cell: volume.Cell, Generation: generation})
+			}
+		}
+	}
+	return imports
+}
+
+// findUncopiedCells requires a majority of each member set, or all its members that are not off.
+func (p *procedure) findUncopiedCells(exports GenerationsByMember, confirmed []PushTarget) (int, blockerSet) {
+	hasImported := map[placement.MemberID]bool{}
+	for _, target := range confirmed {
+		hasImported[target.Acceptor.ID] = true
+	}
+	checkCall := func(member placement.MemberID, hasSucceeded bool) Reason {
+		reason := p.reports.checkStoredVersion(member, 0)
+		if hasSucceeded || reason == "" && !p.reports[member].CanCopyGenerations {
+			return ""
+		}
+		return cmp.Or(reason, ReasonCopyFailed)
+	}
+	checkExported := func(member placement.MemberID) Reason {
+		_, found := exports[member]
+		return checkCall(member, found)
+	}
+	checkImported := func(member placement.MemberID) Reason { return checkCall(member, hasImported[member]) }
+	cellCount, reasons := 0, blockerSet{}
+	for _, id := range ListJointCells(p.head) {
+		isExported := reasons.checkMajority(p.head.Cells[id].Members, p.request.Off, checkExported)
+		isImported := reasons.checkMajority(p.head.Cells[id].NextMembers, p.request.Off, checkImported)
+		if !isExported || !isImported {
+			cellCount++
+		}
+	}
+	return cellCount, reasons
+}
