@@ -47,6 +47,7 @@ type Copy struct {
 	logHandler *logging.Handler
 	fence      *Fence
 	state      stateFile
+	divergence divergence
 	// term is the latest term of Run.
 	term atomic.Pointer[Term]
 }
@@ -86,6 +87,7 @@ func (c *Copy) loadDirectory() error {
 	}
 	c.state.path = filepath.Join(c.config.Directory, "generation.json")
 	c.state.current, err = loadValue[state](c.state.path)
+	c.divergence.resetBase(c.state.current.Generation)
 	return err
 }
 

@@ -19,6 +19,9 @@ const testTimeout = 20 * time.Second
 
 var errUnreachable = errors.New("the peer is unreachable")
 
+// valueExtent is the extent of testCopy.value.
+var valueExtent = Extent{Size: 8}
+
 // testCopy is a Copy whose data is one number. As the other copy's Peer it can be made to fail.
 type testCopy struct {
 	*Copy
@@ -70,7 +73,7 @@ func (c *testCopy) writeValue(term *Term, value int64) error {
 	if err != nil {
 		return err
 	}
-	return term.Write(c.t.Context(), session, c.buildWrite(value), c.buildPeerWrite(value))
+	return term.Write(c.t.Context(), session, valueExtent, c.buildWrite(value), c.buildPeerWrite(value))
 }
 
 func (c *testCopy) buildPeerWrite(value int64) func(context.Context, Session) error {
@@ -150,7 +153,7 @@ func TestStaleCopyWinsOnlyAfterResynchronization(t *testing.T) {
 	requireError(t, a.writeValue(first, 1), nil)
 	stop()
 	requireError(t, a.writeValue(first, 2), ErrNotPrimary)
-	requireError(t, first.Read(t.Context(), doNothing), ErrNotPrimary)
+	requireError(t, first.Read(t.Context(), valueExtent, doNothing), ErrNotPrimary)
 	_, err := first.updateState(func(s *state) { s.Generation.Sequence++ })
 	requireError(t, err, ErrNotPrimary)
 	_, err = b.acquireAs(t.Context(), volease.Replica{})
@@ -233,7 +236,7 @@ func TestRemovingStepFailsTest(t *testing.T) {
 	var mutants []mutation.Mutant
 	for _, m := range []struct{ name, file, old, replacement, test string }{
 		{"a write does not advance", "term.go", "if !t.mirror.hasEqualData()", "if false", "StaleCopyWins"},
-		{"a read does not advance", "term.go", "RUnlock()\n\treturn t.commitLocalData(ctx)", "RUnlock()\nreturn t.checkLease()", "ReadOfInterruptedWrite"},
+		{"a read does not advance", "term.go", "true, t.commitLocalData(ctx, extent)", "true, t.checkLease()", "ReadOfInterruptedWrite"},
 		{"an open session counts as equal data", "mirror.go", " && m.isResynchronized", "", "ReadOfInterruptedWrite"},
 		{"a read overtakes a write", "term.go", "t.writes.waitForWrites(ctx)", "error(nil)", "ReadWaitsFor"},
 		{"a failed local write keeps the lease", "disk.go", "&err)\n\tt.yield()", "&err)", "FailedLocalWrite"},
@@ -241,6 +244,11 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"an ended term changes the state", "term.go", "change(s)\n\t\t\treturn t.checkLease()", "change(s)\nreturn nil", "StaleCopyWins"},
 		{"a failed write leaves the session open", "mirror.go", "m.fail(err)", "", "WriteLostDuring"},
 		{"an empty copy gets no first generation", "mirror.go", "t.sendGeneration(m, volease.Generation{})", "ctx.Err()", "RecoveryAfter"},
+		{"served blocks are repaired", "term.go", "t.owner.divergence.addExtent(extent)", "", "RepairIsRefusedForServedBlocks"},
+		{"any generation repairs", "repair.go", " || peer.generation != base", "", "RestartedSoleCopyRefuses"},
+		{"a copy without a generation repairs", "repair.go", "!peer.hasGeneration || ", "", "RepairIsRefusedFromEmptyCopy"},
+		{"a read overtakes a repair", "term.go", "t.repairCount.Load() != repairCount", "false", "ReadIsRepeatedAfter"},
+		{"a repair is not fenced", "fence.go", "token != f.current.Token", "false", "RepairIsFenced"},
 		{"sessions do not end", "fence.go", " || session != f.current", "", "SessionEnds"},
 	} {
 		mutants = append(mutants, mutation.Mutant{

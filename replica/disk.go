@@ -11,11 +11,14 @@ func (t *Term) accessDisk(access func() error) error {
 	return access()
 }
 
-// readDisk keeps the term of a sole copy, which can still serve its other blocks.
+// readDisk keeps the term if the other copy is stale, because this one can still serve its other blocks, and repair them.
 func (t *Term) readDisk(read func() error) error {
 	err := t.accessDisk(read)
 	if err != nil {
-		if stored, _ := t.owner.state.get(); !stored.IsSoleCopy { // A failure of the state has ended the term.
+		t.advanceMutex.Lock() // An advance must not make the other copy stale while this one yields to it.
+		defer t.advanceMutex.Unlock()
+		base, _ := t.owner.divergence.getBase(Extent{})
+		if stored, _ := t.owner.state.get(); !stored.IsSoleCopy && stored.Generation == base { // A failure of the state has ended the term.
 			t.fail(err)
 		}
 	}

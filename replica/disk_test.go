@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -36,12 +35,12 @@ func TestFailedReadYieldsOnlyToCurrentCopy(t *testing.T) {
 	b.isUnreachable.Store(true)
 	err := a.Run(t.Context(), func(ctx context.Context, term *Term) error {
 		requireError(t, a.writeValue(term, 1), nil)
-		requireError(t, term.Read(ctx, failRead), syscall.EIO)
-		requireError(t, term.Read(ctx, doNothing), nil)
+		requireError(t, term.Read(ctx, valueExtent, failRead), syscall.EIO)
+		requireError(t, term.Read(ctx, valueExtent, doNothing), nil)
 		b.isUnreachable.Store(false)
 		testenv.WaitUntil(t, testTimeout, "the states are equal", func() bool { return a.getState() == b.getState() })
-		requireError(t, term.Read(ctx, failRead), syscall.EIO)
-		requireError(t, term.Read(ctx, doNothing), ErrNotPrimary)
+		requireError(t, term.Read(ctx, valueExtent, failRead), syscall.EIO)
+		requireError(t, term.Read(ctx, valueExtent, doNothing), ErrNotPrimary)
 		return nil
 	})
 	requireError(t, err, syscall.EIO)
@@ -92,31 +91,4 @@ func TestDirectoryOfAnotherVolumeIsRefused(t *testing.T) {
 	if _, err := Open(config); err == nil || !strings.Contains(err.Error(), a.config.Volume.String()) {
 		t.Errorf("Open returned %v, expected an error that names the directory's volume", err)
 	}
-}
-
-// The other copy was current until the new term's first read, and has the block that this one cannot read.
-func TestCopyWithUnreadableBlockYieldsAfterFirstRead(t *testing.T) {
-	_, a, b := createCopies(t)
-	failRead := func() error { return syscall.EIO }
-	var failureCount atomic.Int32
-	hasRead := make(chan struct{})
-	a.config.Resynchronize = func(context.Context, Session) error {
-		<-hasRead
-		defer failureCount.Add(1)
-		return a.ReadLocal(failRead)
-	}
-	var result error
-	_ = a.Run(t.Context(), func(ctx context.Context, term *Term) error { // It ends with the disk's error or this function's.
-		err := term.Read(ctx, doNothing)
-		close(hasRead)
-		requireError(t, err, nil)
-		testenv.WaitUntil(t, testTimeout, "the term ends, or the resynchronization fails again", func() bool {
-			return !term.Lease().IsValid() || failureCount.Load() > 1
-		})
-		if a.getState().Generation != b.getState().Generation {
-			result = errors.New("the copy that can read the block stays stale")
-		}
-		return syscall.EIO
-	})
-	testenv.ExpectFailure(t, 188, result)
 }

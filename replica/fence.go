@@ -69,3 +69,13 @@ func (f *Fence) Admit(session Session, write func() error) error {
 	}
 	return write()
 }
+
+// admitToken runs write, or returns ErrFenced if a session has had another token since the first with token.
+func (f *Fence) admitToken(token uint64, write func() error) error {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	if token != f.current.Token {
+		return fmt.Errorf("%w: token %d is not the current token %d", ErrFenced, token, f.current.Token)
+	}
+	return write()
+}

@@ -54,6 +54,7 @@ func (t *Term) openSession(ctx context.Context) (Session, error) {
 	defer cancel()
 	session, err := peer.OpenSession(callContext, t.lease.Token())
 	if err != nil {
+		t.peerSession.Store(nil)
 		return session, err
 	}
 	own, err := t.owner.GetGeneration(ctx)
@@ -61,6 +62,7 @@ func (t *Term) openSession(ctx context.Context) (Session, error) {
 		return session, err
 	}
 	other, err := peer.GetGeneration(callContext)
+	t.peerSession.Store(&peerSession{session: session, generation: other, hasGeneration: err == nil})
 	if err == nil && other == own {
 		return session, nil
 	}
@@ -109,5 +111,9 @@ func (t *Term) clearSoleCopy(m *mirror) (state, error) {
 		return state{}, err
 	}
 	m.isResynchronized = true
-	return t.updateState(func(s *state) { s.IsSoleCopy = false })
+	stored, err := t.updateState(func(s *state) { s.IsSoleCopy = false })
+	if err == nil {
+		t.owner.divergence.resetBase(stored.Generation)
+	}
+	return stored, err
 }

@@ -56,7 +56,7 @@ func TestSupersededHolderWithValidLeaseAcknowledgesNoWrite(t *testing.T) {
 	if !oldTerm.Lease().IsValid() {
 		t.Error("the old lease has expired although its clock is stopped")
 	}
-	err = oldTerm.Write(t.Context(), session, func() error {
+	err = oldTerm.Write(t.Context(), session, valueExtent, func() error {
 		resume()
 		return nil
 	}, a.buildPeerWrite(1))

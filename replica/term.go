@@ -20,6 +20,9 @@ type Term struct {
 	mutex  sync.RWMutex
 	mirror *mirror
 	writes pendingWrites
+	// peerSession is nil while the other copy does not answer. repairCount rises at the end of each local write of RepairLocal.
+	peerSession atomic.Pointer[peerSession]
+	repairCount atomic.Uint64
 	// diskError is the failure of this copy's disk that ended the term.
 	diskError atomic.Pointer[error]
 	// advanceMutex lets concurrent writes share one advance.
@@ -38,25 +41,38 @@ func (t *Term) OpenSession() (Session, error) {
 	return t.owner.fence.OpenSession(t.lease.Token())
 }
 
-// Read runs read, and waits for the writes that it may have seen. If it returns nil, the result may be sent to
-// the client: no later primary has older data. read must fail only if the disk does. That ends the term, as in Write,
-// unless this is the sole copy.
-func (t *Term) Read(ctx context.Context, read func() error) error {
-	if err := t.readDisk(read); err != nil {
-		return err
+// Read runs read for extent, and waits for the writes that it may have seen. If it returns nil, the result may be sent to
+// the client: no later primary has older data. read runs again after a concurrent RepairLocal, and must fail only if the disk
+// does. That ends the term, as in Write, unless the other copy is stale.
+func (t *Term) Read(ctx context.Context, extent Extent, read func() error) error {
+	for {
+		repairCount := t.repairCount.Load()
+		if err := t.readDisk(read); err != nil {
+			return err
+		}
+		if err := t.writes.waitForWrites(ctx); err != nil {
+			return err
+		}
+		if isCurrent, err := t.commitRead(ctx, extent, repairCount); isCurrent {
+			return err
+		}
 	}
-	if err := t.writes.waitForWrites(ctx); err != nil {
-		return err
-	}
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return t.commitLocalData(ctx)
 }
 
-// Write runs writeLocal, and writePeer if the other copy has a session. writePeer must pass the write to that
+// commitRead returns false if RepairLocal may have replaced data that the read has seen.
+func (t *Term) commitRead(ctx context.Context, extent Extent, repairCount uint64) (bool, error) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.repairCount.Load() != repairCount {
+		return false, nil
+	}
+	return true, t.commitLocalData(ctx, extent)
+}
+
+// Write runs writeLocal for extent, and writePeer if the other copy has a session. writePeer must pass the write to that
 // copy's ApplyWrite. session is the client's; if it has ended, the error is ErrFenced. If Write returns nil,
 // the write may be acknowledged. An error from writeLocal ends the term, and Copy.Run returns it.
-func (t *Term) Write(ctx context.Context, session Session, writeLocal func() error, writePeer func(context.Context, Session) error) error {
+func (t *Term) Write(ctx context.Context, session Session, extent Extent, writeLocal func() error, writePeer func(context.Context, Session) error) error {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	err := t.owner.fence.Admit(session, func() error {
@@ -69,7 +85,7 @@ func (t *Term) Write(ctx context.Context, session Session, writeLocal func() err
 	if err != nil {
 		return err
 	}
-	return t.commitLocalData(ctx)
+	return t.commitLocalData(ctx, extent)
 }
 
 // writeCopies ends the term if writeLocal fails, so that the other copy can take over.
@@ -89,8 +105,9 @@ func (t *Term) writeCopies(writeLocal func() error, writePeer func(context.Conte
 // commitLocalData ensures that every later primary has this copy's data: either the other copy is known to have it,
 // or this one becomes the sole copy (G1). A new term does not know, because a crash may have left a write on one
 // copy only. The caller holds t.mutex for reading.
-func (t *Term) commitLocalData(ctx context.Context) error {
+func (t *Term) commitLocalData(ctx context.Context, extent Extent) error {
 	if !t.mirror.hasEqualData() {
+		t.owner.divergence.addExtent(extent)
 		if err := t.becomeSoleCopy(ctx); err != nil {
 			return err
 		}

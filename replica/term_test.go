@@ -37,7 +37,7 @@ func TestReadOfInterruptedWriteMakesOtherCopyStale(t *testing.T) {
 	stop := a.startRunning()
 	term := a.waitForTerm()
 	testenv.WaitUntil(t, testTimeout, "the resynchronization has begun", isCopying.Load)
-	requireError(t, term.Read(t.Context(), doNothing), nil)
+	requireError(t, term.Read(t.Context(), valueExtent, doNothing), nil)
 	stop()
 	_, err := b.acquireAs(t.Context(), volease.Replica{})
 	requireError(t, err, volease.ErrStale)
@@ -48,13 +48,13 @@ func TestReadWaitsForUnmirroredWrite(t *testing.T) {
 	term, session := a.startResynchronizedTerm()
 	readContext, cancelRead := context.WithCancel(t.Context())
 	var readError error
-	requireError(t, term.Write(t.Context(), session, a.buildWrite(1), func(ctx context.Context, session Session) error {
+	requireError(t, term.Write(t.Context(), session, valueExtent, a.buildWrite(1), func(ctx context.Context, session Session) error {
 		cancelRead()
-		readError = term.Read(readContext, doNothing)
+		readError = term.Read(readContext, valueExtent, doNothing)
 		return a.buildPeerWrite(1)(ctx, session)
 	}), nil)
 	requireError(t, readError, context.Canceled)
-	requireError(t, term.Read(readContext, doNothing), nil)
+	requireError(t, term.Read(readContext, valueExtent, doNothing), nil)
 	if stored := a.getState(); stored.Generation != (volease.Generation{}) {
 		t.Errorf("the generation is %s, expected no advance while both copies work", stored.Generation)
 	}
@@ -65,8 +65,8 @@ func TestFailedLocalWriteYieldsToOtherCopy(t *testing.T) {
 	err := a.Run(t.Context(), func(ctx context.Context, term *Term) error {
 		session, err := term.OpenSession()
 		requireError(t, err, nil)
-		requireError(t, term.Write(ctx, session, func() error { return syscall.ENOSPC }, a.buildPeerWrite(1)), syscall.ENOSPC)
-		requireError(t, term.Read(ctx, doNothing), ErrNotPrimary)
+		requireError(t, term.Write(ctx, session, valueExtent, func() error { return syscall.ENOSPC }, a.buildPeerWrite(1)), syscall.ENOSPC)
+		requireError(t, term.Read(ctx, valueExtent, doNothing), ErrNotPrimary)
 		return nil
 	})
 	requireError(t, err, syscall.ENOSPC)
@@ -78,7 +78,7 @@ func TestHungLocalWriteYieldsToOtherCopy(t *testing.T) {
 	_, a, b := createCopies(t)
 	term, session := a.startResynchronizedTerm()
 	b.startRunning()
-	requireError(t, term.Write(t.Context(), session, func() error {
+	requireError(t, term.Write(t.Context(), session, valueExtent, func() error {
 		b.waitForTerm()
 		return nil
 	}, a.buildPeerWrite(1)), ErrNotPrimary)
@@ -88,7 +88,7 @@ func TestWriteOfEndedClientSessionReachesNoCopy(t *testing.T) {
 	_, a, b := createCopies(t)
 	term, first := a.startResynchronizedTerm()
 	requireError(t, a.writeValue(term, 2), nil)
-	requireError(t, term.Write(t.Context(), first, a.buildWrite(1), a.buildPeerWrite(1)), ErrFenced)
+	requireError(t, term.Write(t.Context(), first, valueExtent, a.buildWrite(1), a.buildPeerWrite(1)), ErrFenced)
 	if a.value.Load() != 2 || b.value.Load() != 2 {
 		t.Errorf("the values are %d and %d, expected 2", a.value.Load(), b.value.Load())
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"os"
@@ -26,6 +27,37 @@ func TestUnreadableBlockOfSoleCopyIsReportedToTheVM(t *testing.T) {
 	if !errors.Is(err, errInvalidRequest) || !strings.Contains(err.Error(), "cannot read") {
 		t.Errorf("the read returned %v, expected a disk error that is not repeated", err)
 	}
+	v.requireValue(c, "one")
+}
+
+// The primary becomes the sole copy by a write to another block. The other copy returns afterwards.
+func TestUnreadableBlockOfNewPrimaryIsRepaired(t *testing.T) {
+	const size, blockSize = 1 << 20, 4096
+	v := createTestVolume(t)
+	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
+	c := v.startConnector()
+	expected := bytes.Repeat([]byte("data"), blockSize/2)
+	requireNoError(t, c.repeatInOrder(t.Context(), func(primary *route) error { return c.sendWrite(t.Context(), primary, size-2*blockSize, expected) }))
+	v.waitForEqualCopies()
+	primary := c.route.Load()
+	primaryIndex := slices.Index(v.addresses[:], primary.ServiceAddress)
+	copies[1-primaryIndex].Kill()
+	v.sendRequest(c, http.MethodPut, "one")
+	requireNoError(t, os.Truncate(filepath.Join(v.directories[primaryIndex], "data"), size-2*blockSize))
+	v.startCopy(1 - primaryIndex)
+	// The last block comes first, so a repair that left a hole would return zeros for the other.
+	for _, offset := range []int64{size - blockSize, size - 2*blockSize} {
+		var result message
+		testenv.WaitUntil(t, testTimeout, "the block is readable", func() bool {
+			var err error
+			result, err = c.callPrimary(c.route.Load(), "read", message{Offset: offset, Size: blockSize})
+			return err == nil
+		})
+		if !bytes.Equal(result.Data, expected[:blockSize]) {
+			t.Fatalf("the read at offset %d returned %.8q, expected %.8q", offset, result.Data, expected)
+		}
+	}
+	v.waitForEqualCopies()
 	v.requireValue(c, "one")
 }
 

@@ -31,15 +31,7 @@ func (s *server) addPrimaryMethods(mux *http.ServeMux) {
 		}
 		result.Size = volumeSize
 		result.Data = make([]byte, argument.Size)
-		var diskError error
-		err = term.Read(ctx, func() error {
-			diskError = s.readData(result.Data, argument.Offset)
-			return diskError
-		})
-		if diskError != nil && term.Lease().IsValid() { // The term of a sole copy goes on, so a repetition would fail too.
-			return fmt.Errorf("%w: the sole copy cannot read offset %d: %w", errInvalidRequest, argument.Offset, diskError)
-		}
-		return err
+		return s.readWithRepair(ctx, term, result.Data, argument.Offset)
 	})
 	s.addMethod(mux, "write", func(ctx context.Context, argument message, _ *message) error {
 		term, _, err := s.checkRequest(argument.Token, argument.Offset, int64(len(argument.Data)))
@@ -49,7 +41,8 @@ func (s *server) addPrimaryMethods(mux *http.ServeMux) {
 		s.writeMutex.Lock()
 		defer s.writeMutex.Unlock()
 		writeLocal := func() error { return s.writeData(argument.Data, argument.Offset) }
-		return term.Write(ctx, argument.Session, writeLocal, func(ctx context.Context, session replica.Session) error {
+		extent := replica.Extent{Offset: argument.Offset, Size: int64(len(argument.Data))}
+		return term.Write(ctx, argument.Session, extent, writeLocal, func(ctx context.Context, session replica.Session) error {
 			return s.peer.mirrorWrite(ctx, session, argument.Data, argument.Offset)
 		})
 	})
@@ -83,7 +76,9 @@ func (s *server) resynchronizeExtent(ctx context.Context, session replica.Sessio
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if err := s.local.ReadLocal(func() error { return s.readData(buffer, offset) }); err != nil {
-		return err
+		if err := s.repairBlocks(ctx, buffer, offset); err != nil {
+			return err
+		}
 	}
 	checksum := sha256.Sum256(buffer)
 	other, err := s.peer.call(ctx, "get-checksum", message{Offset: offset, Size: int64(len(buffer))})

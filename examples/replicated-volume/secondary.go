@@ -27,6 +27,10 @@ func (s *server) addSecondaryMethods(mux *http.ServeMux) {
 	s.addMethod(mux, "mirror-write", func(_ context.Context, argument message, _ *message) error {
 		return s.local.ApplyWrite(argument.Session, func() error { return s.writeData(argument.Data, argument.Offset) })
 	})
+	s.addMethod(mux, "read-block", func(_ context.Context, argument message, result *message) error {
+		result.Data = make([]byte, max(0, min(argument.Size, replica.BlockSize)))
+		return s.local.ApplyWrite(argument.Session, func() error { return s.readData(result.Data, argument.Offset) })
+	})
 	s.addMethod(mux, "set-size", func(_ context.Context, argument message, _ *message) error {
 		return s.local.ApplyWrite(argument.Session, func() error { return s.setSize(argument.Size) })
 	})
@@ -74,5 +78,13 @@ func (p *peerClient) AdoptGeneration(ctx context.Context, session replica.Sessio
 
 func (p *peerClient) mirrorWrite(ctx context.Context, session replica.Session, data []byte, offset int64) error {
 	_, err := p.call(ctx, "mirror-write", message{Session: session, Data: data, Offset: offset})
+	return err
+}
+
+func (p *peerClient) readData(ctx context.Context, session replica.Session, block []byte, offset int64) error {
+	result, err := p.call(ctx, "read-block", message{Session: session, Offset: offset, Size: int64(len(block))})
+	if err == nil && copy(block, result.Data) != len(block) {
+		return io.ErrUnexpectedEOF
+	}
 	return err
 }

@@ -85,7 +85,7 @@ func TestReplicaSnippetGivesStaleCopyNoTerm(t *testing.T) {
 	writeAlone := func(ctx context.Context, term *replica.Term) error {
 		session, err := term.OpenSession()
 		requireError(t, err, nil)
-		requireError(t, term.Write(ctx, session, func() error { return nil }, copyToPeer), nil)
+		requireError(t, term.Write(ctx, session, replica.Extent{Size: 1}, func() error { return nil }, copyToPeer), nil)
 		return errCrash
 	}
 	requireError(t, runReplicaSnippet(ctx, primary, id, primaryDirectory, stoppedPeer{staleCopy}, copyToPeer, writeAlone), errCrash)
