@@ -64,7 +64,7 @@ func (n *Node) listAssignedRetired(m *placement.Map) []placement.Acceptor {
 	return assigned
 }
 
-// recordAnnouncement takes no lock for a version that is in force, because updates hold it during a file write.
+// recordAnnouncement takes no lock for a version that is in force.
 func (n *Node) recordAnnouncement(version uint64) {
 	if version > getVersion(n.GetMap()) {
 		n.maps.mutex.Lock()

@@ -72,6 +72,9 @@ func (b backend) AcceptPush(m control.SignedMap) error {
 		}
 		return catchUp.ObservePush(m.Map)
 	})
-	b.node.logMapError(err)
-	return err
+	if err != nil {
+		b.node.logMapError(err)
+		return err
+	}
+	return b.node.waitUntilStored()
 }

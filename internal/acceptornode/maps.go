@@ -2,7 +2,6 @@ package acceptornode
 
 import (
 	"encoding/hex"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +14,7 @@ import (
 
 // mapState is what the node knows about maps.
 type mapState struct {
-	// mutex serializes updates, including their file write. Readers use view.
+	// mutex serializes updates, and is never held during a file operation. Readers use view.
 	mutex   sync.Mutex
 	catchUp *reconfig.CatchUp
 	view    atomic.Pointer[mapView]
@@ -77,14 +76,14 @@ func (n *Node) observeInitialMaps(stored control.SignedMap) error {
 			return err
 		}
 	}
-	return nil
+	return n.storeMaps()
 }
 
 func (n *Node) observeMap(m control.SignedMap) error {
 	return n.updateMaps(m, func(catchUp *reconfig.CatchUp) error { return catchUp.ObserveMap(m.Map) })
 }
 
-// updateMaps applies event to the catch-up, reconfigures the engine and stores the map, in
+// updateMaps applies event to the catch-up, reconfigures the engine and wakes runMapWrites, in
 // that order. offered is the map that event passes on, if any.
 func (n *Node) updateMaps(offered control.SignedMap, event func(*reconfig.CatchUp) error) error {
 	n.maps.mutex.Lock()
@@ -111,16 +110,13 @@ func (n *Node) updateMaps(offered control.SignedMap, event func(*reconfig.CatchU
 		}
 	}
 	n.maps.view.Store(&view)
-	for _, wake := range []chan struct{}{n.catchUpWake, n.copyWake} {
+	for _, wake := range []chan struct{}{n.catchUpWake, n.copyWake, n.writeWake} {
 		select {
 		case wake <- struct{}{}:
 		default:
 		}
 	}
-	if err := n.storeMap(); err != nil || !catchUp.IsPushed() {
-		return err
-	}
-	return n.directory.clearProvisional()
+	return nil
 }
 
 func (n *Node) configureEngine(previous, next *mapView) error {
@@ -134,32 +130,6 @@ func (n *Node) configureEngine(previous, next *mapView) error {
 		n.logger.Info("map in force", "map_version", m.Version, "cell_count", next.cellCount, "voting_cell_count", len(next.votingCells))
 	}
 	return nil
-}
-
-// storeMap writes the current map if C4 allows it. After a failure, the next update retries.
-func (n *Node) storeMap() error {
-	m := n.maps.catchUp.GetMapToStore()
-	if m == nil {
-		return nil
-	}
-	view := *n.maps.getView()
-	if err := n.directory.storeMap(view.current.Document, n.maps.catchUp.IsProvisional()); err != nil {
-		err = fmt.Errorf("store map version %d: %w", m.Version, err)
-		view.storeError = err.Error()
-		n.maps.view.Store(&view)
-		return err
-	}
-	view.storeError = ""
-	n.maps.catchUp.MarkStored(m)
-	view.setStored(m)
-	n.maps.view.Store(&view)
-	return nil
-}
-
-func (n *Node) retryStoreMap() {
-	if n.maps.getView().storeError != "" {
-		n.logMapError(n.updateMaps(control.SignedMap{}, func(*reconfig.CatchUp) error { return nil }))
-	}
 }
 
 func getVersion(m *placement.Map) uint64 {

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/keyring"
@@ -52,8 +53,10 @@ type Node struct {
 	pendingHint atomic.Pointer[mapHint]
 	// hintWake is signalled after every store of a hint in pendingHint.
 	hintWake chan struct{}
-	// catchUpWake and copyWake are signalled after every change of maps.
-	catchUpWake, copyWake chan struct{}
+	// catchUpWake, copyWake and writeWake are signalled after every change of maps.
+	catchUpWake, copyWake, writeWake chan struct{}
+	// writeRequests carries the channel for the result of each waitUntilStored.
+	writeRequests chan chan error
 	// forkedPeers maps the ID of each acceptor in control.Status.ForkedPeers to its name.
 	forkedPeers sync.Map
 	// censusSlot is full during GetCensus and GetVacancies.
@@ -74,6 +77,9 @@ func Start(config Config) (*Node, error) {
 	if config.Platform.Clock == nil {
 		config.Platform.Clock = clock.NewAcceptorClock()
 	}
+	if config.Platform.WriteFile == nil {
+		config.Platform.WriteFile = atomicfile.WriteOwned
+	}
 	if config.Platform.ReadWallClock == nil {
 		config.Platform.ReadWallClock = time.Now
 	}
@@ -81,10 +87,11 @@ func Start(config Config) (*Node, error) {
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		incarnation: max(1, rand.Uint64()), hintWake: make(chan struct{}, 1), catchUpWake: make(chan struct{}, 1),
 		copyWake: make(chan struct{}, 1), censusSlot: make(chan struct{}, 1),
+		writeWake: make(chan struct{}, 1), writeRequests: make(chan chan error),
 	}
 	n.keyring.Store(config.Keyring)
 	var err error
-	if n.directory, err = lockStateDirectory(config.StateDirectory); err != nil {
+	if n.directory, err = lockStateDirectory(config); err != nil {
 		return nil, err
 	}
 	stored, err := n.directory.loadMap(config)
@@ -114,6 +121,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n.logger.Info("acceptor started", "name", config.Name, "address", n.Address(), "stored_version", getVersion(stored.Map))
 	n.goroutines.Go(func() { n.cancel(control.Serve(n.server, n.listener)) })
+	n.goroutines.Go(n.runMapWrites)
 	n.goroutines.Go(n.runCatchUp)
 	n.goroutines.Go(n.runExpiryCopies)
 	n.goroutines.Go(n.runMapRefresh)
@@ -178,9 +186,6 @@ func (n *Node) Close() error {
 		n.cancel(nil)
 		n.closeError = errors.Join(n.server.Close(), n.loop.Close())
 		n.goroutines.Wait()
-		// A request handler may still be writing the map; the lock outlasts that write.
-		n.maps.mutex.Lock()
-		defer n.maps.mutex.Unlock()
 		n.closeError = errors.Join(n.closeError, n.directory.unlock())
 		if cause := context.Cause(n.ctx); !errors.Is(cause, context.Canceled) {
 			n.closeError = errors.Join(fmt.Errorf("acceptor failed: %w", cause), n.closeError)

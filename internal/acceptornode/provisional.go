@@ -5,8 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/jinhae-cloud/volease/internal/atomicfile"
 )
 
 // provisionalFileName is an empty file that records reconfig.CatchUp.IsProvisional.
@@ -23,7 +21,7 @@ func (d stateDirectory) isProvisional() bool {
 }
 
 func (d stateDirectory) markProvisional() error {
-	return atomicfile.WriteOwned(d.getProvisionalPath(), nil, 0o644)
+	return d.writeFile(d.getProvisionalPath(), nil, 0o644)
 }
 
 // clearProvisional needs no fsync: a mark that returns after a crash only makes C4 stricter.

@@ -80,7 +80,6 @@ func (n *Node) runMapRefresh() {
 			n.followPendingHint()
 		case <-time.After(refreshInterval/2 + rand.N(refreshInterval)):
 			_ = n.fetchMap(n.listFetchAddresses(netip.AddrPort{}, 1)) // usually there is no newer map
-			n.retryStoreMap()
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/control"
 )
 
@@ -17,10 +16,14 @@ import (
 const MapFileName = "cluster.map"
 
 // stateDirectory is an acceptor's locked state directory.
-type stateDirectory struct{ file *os.File }
+type stateDirectory struct {
+	file      *os.File
+	writeFile func(path string, data []byte, mode fs.FileMode) error
+}
 
 // lockStateDirectory locks the directory itself, so that starting writes no file (C5, P8).
-func lockStateDirectory(path string) (stateDirectory, error) {
+func lockStateDirectory(settings Config) (stateDirectory, error) {
+	path := settings.StateDirectory
 	if err := os.MkdirAll(path, 0o750); err != nil {
 		return stateDirectory{}, fmt.Errorf("create state directory: %w", err)
 	}
@@ -34,7 +37,7 @@ func lockStateDirectory(path string) (stateDirectory, error) {
 		}
 		return stateDirectory{}, errors.Join(fmt.Errorf("lock state directory %s: %w", path, err), file.Close())
 	}
-	return stateDirectory{file}, nil
+	return stateDirectory{file, settings.Platform.WriteFile}, nil
 }
 
 // loadMap returns the stored map, or the zero value if there is none.
@@ -56,7 +59,7 @@ func (d stateDirectory) storeMap(document []byte, isProvisional bool) error {
 			return err
 		}
 	}
-	return atomicfile.WriteOwned(d.getMapPath(), document, 0o644)
+	return d.writeFile(d.getMapPath(), document, 0o644)
 }
 
 func (d stateDirectory) getMapPath() string { return filepath.Join(d.file.Name(), MapFileName) }

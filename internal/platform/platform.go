@@ -1,10 +1,11 @@
 // Package platform names the parts of a node's environment that a test harness may
-// substitute: its clock, its datagrams and its TCP connections. The zero Platform is
+// substitute: its clock, its datagrams, its TCP connections and its file writes. The zero Platform is
 // production, and cmd/volease links no other implementation.
 package platform
 
 import (
 	"context"
+	"io/fs"
 	"net"
 	"time"
 
@@ -23,4 +24,6 @@ type Platform struct {
 	Filter transport.Filter
 	// DialContext opens the node's outgoing TCP connections.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// WriteFile replaces atomicfile.WriteOwned in an acceptor's state directory.
+	WriteFile func(path string, data []byte, mode fs.FileMode) error
 }
