@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"syscall"
 
@@ -103,16 +104,43 @@ func runNbdkit(ctx context.Context, connection *net.UnixConn, httpSocket string)
 		defer cancel()
 		pollForHangup(descriptor, -1)
 	})
-	command := exec.CommandContext(ctx, "nbdkit", "--exit-with-parent", "--single", "curl", "url=http://localhost/", "unix-socket-path="+httpSocket, "proxy=")
-	// The wrapper makes exec relay the replies. nbdkit would otherwise answer EIO after the connector was killed.
-	command.Stdin, command.Stdout, command.Stderr = file, struct{ io.Writer }{file}, getNbdkitLog()
+	command := exec.CommandContext(ctx, "nbdkit", "--single", "curl", "url=http://localhost/", "unix-socket-path="+httpSocket, "proxy=")
+	// nbdkit has only pipes, so the connector's exit closes the client's socket. The wrapper makes exec relay the replies.
+	command.Stdout, command.Stderr = struct{ io.Writer }{file}, getNbdkitLog()
+	requests, err := command.StdinPipe()
+	if err != nil {
+		return errors.Join(err, unix.Shutdown(int(descriptor), unix.SHUT_RDWR))
+	}
+	watcher.Go(func() {
+		defer requests.Close()
+		_, _ = io.Copy(requests, struct{ io.Reader }{file}) // nbdkit ends with its input.
+	})
 	command.Cancel = func() error { // The shutdown ends a relay to a client that does not read.
 		return errors.Join(command.Process.Kill(), unix.Shutdown(int(descriptor), unix.SHUT_RDWR))
 	}
-	if err = command.Run(); ctx.Err() != nil {
+	if err = runWithSignalsBlocked(command); ctx.Err() != nil {
 		err = nil
 	}
-	return errors.Join(err, unix.Shutdown(int(descriptor), unix.SHUT_RDWR)) // This ends the watcher.
+	return errors.Join(err, unix.Shutdown(int(descriptor), unix.SHUT_RDWR)) // This ends the watcher and the relay.
+}
+
+// runWithSignalsBlocked keeps a termination signal to the process group or the service from command. nbdkit
+// would fail the client's requests before the connector has closed the socket.
+func runWithSignalsBlocked(command *exec.Cmd) error {
+	result := make(chan error, 1)
+	go func() {
+		runtime.LockOSThread() // The child inherits the mask of this thread, which ends with the goroutine.
+		var signals unix.Sigset_t
+		for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM} {
+			signals.Val[0] |= 1 << (signal - 1)
+		}
+		if err := unix.PthreadSigmask(unix.SIG_BLOCK, &signals, nil); err != nil {
+			result <- err
+			return
+		}
+		result <- command.Run()
+	}()
+	return <-result
 }
 
 // pollForHangup reports whether the socket's peer has closed it within timeoutMs, or the poll has failed.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -47,6 +48,39 @@ func TestSectorBeforeUnreadableOneIsReadable(t *testing.T) {
 	if output, err := exec.CommandContext(ctx, qemuIO, "-f", "raw", "-c", "read 0 512", url).CombinedOutput(); err != nil {
 		t.Errorf("the read of sector 0 returned %v: %s", err, output)
 	}
+}
+
+// The client waits in the handshake, as it would for a reply that has died with the connector.
+func TestNbdkitEndsOnlyWithConnector(t *testing.T) {
+	testenv.RequireProgram(t, "nbdkit")
+	v := createTestVolume(t)
+	socket := filepath.Join(testenv.CreateShortDirectory(t), "nbd")
+	connector := testenv.StartProcess(t, v.buildCommand("connect", socket))
+	var connection net.Conn
+	testenv.WaitUntil(t, testTimeout, "the connector listens", func() bool {
+		var err error
+		connection, err = net.Dial("unix", socket)
+		return err == nil
+	})
+	defer connection.Close()
+	requireNoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	_, err := io.ReadFull(connection, make([]byte, len("NBDMAGIC")))
+	requireNoError(t, err)
+	children := testenv.RunCommand(t, testTimeout, exec.Command("sh", "-c", fmt.Sprintf("cat /proc/%d/task/*/children 2>/dev/null; true", connector.PID())))
+	statusPath := filepath.Join("/proc", strings.TrimSpace(children), "status")
+	status, err := os.ReadFile(statusPath)
+	requireNoError(t, err)
+	if expected := "SigBlk:\t0000000000004007"; !strings.Contains(string(status), expected) {
+		t.Errorf("the status of nbdkit lacks %q:\n%s", expected, status)
+	}
+	requireNoError(t, syscall.Kill(connector.PID(), syscall.SIGKILL)) // Process.Kill would kill nbdkit too.
+	if _, err := io.ReadAll(connection); err != nil {
+		t.Errorf("after the connector's exit the client got %v, expected the end of the connection", err)
+	}
+	testenv.WaitUntil(t, testTimeout, "nbdkit has exited", func() bool {
+		status, err := os.ReadFile(statusPath)
+		return err != nil || strings.Contains(string(status), "(zombie)")
+	})
 }
 
 // With the client's socket as its output, nbdkit could reply after the connector's exit. With the connector's
