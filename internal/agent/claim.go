@@ -99,12 +99,11 @@ func (c *claim) hasEnded() bool { return c.endReason != voleasev1.Reason_REASON_
 
 func (c *claim) isStopping() bool { return c.stopReason != voleasev1.Reason_REASON_UNSPECIFIED }
 
-// releaseLease marks even an unreported lease of a failed client, because its grant made monitoring count a primary.
-func (c *claim) releaseLease() {
-	if c.hasClientFailed {
+// markLeaseIfFailed marks even an unreported lease of a failed client, because its grant made monitoring count a primary.
+func (c *claim) markLeaseIfFailed() {
+	if c.hasClientFailed && c.lease != nil {
 		c.lease.MarkFailed()
 	}
-	c.lease.StartRelease()
 }
 
 func (c *claim) recordKeepAlive(now rawTime) {

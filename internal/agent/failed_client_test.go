@@ -1,6 +1,11 @@
 package agent
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+)
 
 func TestUnusedGrantOfFailedClientIsMarkedAsFailed(t *testing.T) {
 	for name, endClaim := range map[string]func(*fixture, []*claim){
@@ -24,6 +29,33 @@ func TestUnusedGrantOfFailedClientIsMarkedAsFailed(t *testing.T) {
 				t.Errorf("%s with isGrantLate = %t: isReleased = %t and hasFailed = %t, expected true and %t",
 					name, isGrantLate, f.isReleased, f.hasFailed, expected)
 			}
+		}
+	}
+}
+
+func TestClientThatFailsWhileStoppingIsMarkedAsFailed(t *testing.T) {
+	exit := func(f *fixture, claims []*claim) { f.recordExit(claims[0].writer) }
+	timeOut := func(f *fixture, _ []*claim) { f.advanceClock(maxKeepAliveTimeout) }
+	for name, test := range map[string]struct {
+		successor        string
+		stopReason       voleasev1.Reason
+		endClaim         func(*fixture, []*claim)
+		isFailedExpected bool
+	}{
+		"exit in a transfer":    {"b", voleasev1.Reason_REASON_RELEASED, exit, true},
+		"timeout in a transfer": {"b", voleasev1.Reason_REASON_RELEASED, timeOut, false},
+		"exit in a drain":       {"", reasonDrain, exit, true},
+		"timeout in a drain":    {"", reasonDrain, timeOut, true},
+		"Release in a drain":    {"", reasonDrain, (*fixture).releaseClaims, false},
+	} {
+		f := newFixture()
+		claims := f.addHeldClaim(time.Second)
+		f.sendKeepAlive(claims)
+		claims[0].writer, claims[0].successor = &process{}, test.successor
+		f.stopClaim(claims[0], test.stopReason)
+		test.endClaim(f, claims)
+		if !f.isReleased || f.hasFailed != test.isFailedExpected {
+			t.Errorf("%s: isReleased = %t and hasFailed = %t, expected true and %t", name, f.isReleased, f.hasFailed, test.isFailedExpected)
 		}
 	}
 }

@@ -46,7 +46,9 @@ func (t *table) sweep() sweepResult {
 			result.suspendedCount++
 		case c.hasEnded():
 			delete(t.byID, id)
-		case c.isStopping():
+		case c.stopReason == voleasev1.Reason_REASON_DRAINING:
+			t.releaseFailedClaim(c, c.stopReason)
+		case c.isStopping(): // The client has asked for the transfer, and need not call Release.
 			t.releaseClaim(c, c.stopReason)
 		case c.blockedCallCount > 0:
 		default:

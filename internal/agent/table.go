@@ -237,7 +237,7 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 		t.beginHandover(c, reason)
 		return
 	case c.lease != nil:
-		c.releaseLease()
+		c.lease.StartRelease()
 	default:
 		t.acquirer.cancelAcquisition(c.volume)
 	}
@@ -246,7 +246,10 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 
 // releaseFailedClaim is releaseClaim for a client that has exited or is absent.
 func (t *table) releaseFailedClaim(c *claim, reason voleasev1.Reason) {
-	c.hasClientFailed = true
+	if !c.hasEnded() && !c.isHandingOver {
+		c.hasClientFailed = true
+		c.markLeaseIfFailed()
+	}
 	t.releaseClaim(c, reason)
 }
 
@@ -295,7 +298,8 @@ func (t *table) recordGrant(volume placement.VolumeID, lease heldLease) {
 	c.lease, c.grantedAt = lease, t.readRawTime()
 	close(c.decided)
 	if c.hasEnded() { // The cancellation came too late.
-		c.releaseLease()
+		c.markLeaseIfFailed()
+		c.lease.StartRelease()
 	}
 	c.notifyChange()
 }
