@@ -5,4 +5,4 @@
 - **Cause:** The client sent each request to the next endpoint, so every third one waited 3 s.
 - **Fix:** A read asks every member and takes the first answer. A write goes to the member that has just answered.
 - **Test:** `internal/mapstore`: `TestEtcdStoreDoesNotWaitForHungMember`. On real processes the abort took 5.0 s, and no lease expired, in three of three runs.
-- **Cost:** Each read of the map goes to every member. It was not measured.
+- **Cost:** Each read of the map went to every member, which caused [bug 240](bug-240-etcd-read-from-every-member.md).

@@ -74,42 +74,69 @@ func (e *Etcd) Load(ctx context.Context) ([]byte, error) {
 
 type etcdRead struct {
 	document []byte
-	revision int64            // The key's modification revision, or 0 if the key does not exist.
-	client   *clientv3.Client // The client of the member that answered.
+	revision int64 // The key's modification revision, or 0 if the key does not exist.
 }
 
-// readDocument asks every member and returns the first answer. etcd reads are linearizable by default.
+// readDocument needs no further option: etcd reads are linearizable by default.
 func (e *Etcd) readDocument(ctx context.Context) (etcdRead, error) {
+	response, err := sendToFirstMember(ctx, e, func(ctx context.Context, client *clientv3.Client) (*clientv3.GetResponse, error) {
+		return client.Get(ctx, e.mapKey)
+	})
+	switch {
+	case err != nil:
+		return etcdRead{}, fmt.Errorf("read %s from etcd at %v: %w", e.mapKey, e.endpoints, err)
+	case len(response.Kvs) == 0:
+		return etcdRead{}, nil
+	default:
+		return etcdRead{document: response.Kvs[0].Value, revision: response.Kvs[0].ModRevision}, nil
+	}
+}
+
+// sendToFirstMember makes each attempt of send at the member that has first answered a read without the map.
+// So a hung member delays nothing, and the map crosses the link once.
+func sendToFirstMember[Response any](
+	ctx context.Context, e *Etcd, send func(context.Context, *clientv3.Client) (Response, error),
+) (Response, error) {
+	return retryRequest(ctx, func(ctx context.Context) (Response, error) {
+		client, err := e.findFirstMember(ctx)
+		if err != nil {
+			return *new(Response), err
+		}
+		return send(ctx, client)
+	})
+}
+
+// findFirstMember fails only if every member does. The last error is transient if any is, because those are retried.
+func (e *Etcd) findFirstMember(ctx context.Context) (*clientv3.Client, error) {
+	if len(e.clients) == 1 {
+		return e.clients[0], nil
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reads, failures := make(chan etcdRead, len(e.clients)), make(chan error, len(e.clients))
+	answered, failures := make(chan *clientv3.Client, len(e.clients)), make(chan error, len(e.clients))
 	for _, client := range e.clients {
 		go func() {
-			response, err := retryRequest(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) { return client.Get(ctx, e.mapKey) })
-			switch {
-			case err != nil:
+			if _, err := retryRequest(ctx, func(ctx context.Context) (*clientv3.GetResponse, error) {
+				return client.Get(ctx, e.mapKey, clientv3.WithCountOnly())
+			}); err != nil {
 				failures <- err
-			case len(response.Kvs) == 0:
-				reads <- etcdRead{client: client}
-			default:
-				reads <- etcdRead{document: response.Kvs[0].Value, revision: response.Kvs[0].ModRevision, client: client}
+			} else {
+				answered <- client
 			}
 		}()
 	}
-	var firstError error
+	var lastError error
 	for range e.clients {
 		select {
-		case read := <-reads:
-			return read, nil
-		case err := <-failures:
-			firstError = cmp.Or(firstError, err)
+		case client := <-answered:
+			return client, nil
+		case lastError = <-failures:
 		}
 	}
-	return etcdRead{}, fmt.Errorf("read %s from etcd at %v: %w", e.mapKey, e.endpoints, firstError)
+	return nil, lastError
 }
 
 // Swap implements Store. It compares revisions, so that the request need not carry previous.
-// Each attempt to write goes to a member that has just answered a read.
 func (e *Etcd) Swap(ctx context.Context, previous, next []byte) error {
 	read, err := e.readDocument(ctx)
 	if err != nil {
@@ -119,16 +146,8 @@ func (e *Etcd) Swap(ctx context.Context, previous, next []byte) error {
 		return ErrConflict
 	}
 	attemptCount := 0
-	response, err := retryRequest(ctx, func(ctx context.Context) (*clientv3.TxnResponse, error) {
+	response, err := sendToFirstMember(ctx, e, func(ctx context.Context, client *clientv3.Client) (*clientv3.TxnResponse, error) {
 		attemptCount++
-		client := read.client
-		if attemptCount > 1 {
-			latest, err := e.readDocument(ctx)
-			if err != nil {
-				return nil, err
-			}
-			client = latest.client
-		}
 		return client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(e.mapKey), "=", read.revision)).
 			Then(clientv3.OpPut(e.mapKey, string(next))).Commit()
 	})

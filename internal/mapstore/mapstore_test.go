@@ -10,9 +10,12 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 
 	"github.com/jinhae-cloud/volease/internal/config"
@@ -69,6 +72,48 @@ func TestEtcdStoreDoesNotWaitForHungMember(t *testing.T) {
 			t.Fatalf("Swap to version %d returned %v, expected success within %v", version, err, etcdAttemptTimeout)
 		}
 		previous = []byte{version}
+	}
+}
+
+// mapCounter counts the reads that transfer the map. Its members answer none before each of them has been asked.
+type mapCounter struct {
+	etcdserverpb.UnimplementedKVServer
+	allAsked      sync.WaitGroup
+	transferCount atomic.Int32
+}
+
+type countingMember struct {
+	*mapCounter
+	markAsked func()
+}
+
+func (m countingMember) Range(_ context.Context, request *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
+	response := &etcdserverpb.RangeResponse{Count: 1}
+	if !request.CountOnly && !request.KeysOnly {
+		m.transferCount.Add(1)
+		response.Kvs = []*mvccpb.KeyValue{{Value: []byte("map"), ModRevision: 1}}
+	}
+	m.markAsked()
+	m.allAsked.Wait()
+	return response, nil
+}
+
+func TestEtcdStoreTransfersMapFromOneMember(t *testing.T) {
+	var counter mapCounter
+	var endpoints []string
+	for range 3 {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		requireNoErrors(t, err)
+		counter.allAsked.Add(1)
+		member := grpc.NewServer()
+		etcdserverpb.RegisterKVServer(member, countingMember{&counter, sync.OnceFunc(counter.allAsked.Done)})
+		go func() { _ = member.Serve(listener) }()
+		t.Cleanup(member.Stop)
+		endpoints = append(endpoints, "http://"+listener.Addr().String())
+	}
+	document, err := openStore(t, config.MapStore{Etcd: config.Etcd{Endpoints: endpoints}}).Load(t.Context())
+	if count := counter.transferCount.Load(); err != nil || string(document) != "map" || count != 1 {
+		t.Errorf("Load returned %q and %v after %d transfers, expected the map after 1", document, err, count)
 	}
 }
 
