@@ -52,12 +52,14 @@ func TestKeyRotationStopsAtServerWithUnknownKeys(t *testing.T) {
 	}
 }
 
-// A rollback leaves s1 with the members' keyring in use, and with its former credential. s2 has an unused keyring.
+// A rollback leaves s1 with the members' keyring in use, and with its former credential. s2 has the keyring and
+// the configuration of a retired acceptor.
 func TestKeyRotationUpdatesKeyringBesideUnusedCredential(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{3}, "servers=s1 s2")
 	testenv.RunCommand(t, commandTimeout, f.newCommand("cp", "cluster/server.yaml", "cluster/keyring.yaml", "hosts/s1"))
 	testenv.RunCommand(t, commandTimeout, f.newCommand("cp", "cluster/keyring.yaml", "hosts/s2"))
+	testenv.RunCommand(t, commandTimeout, f.newCommand("cp", "hosts/p0r0/acceptor.yaml", "hosts/s2"))
 	f.runBlock("Key rotation", 0, "servers=s1 s2")
 	f.runVolease(0, "ready", "status", "--config=hosts/s1/server.yaml")
 	f.runVolease(0, "ready", "status", "--config=hosts/s1/server.yaml", "--keyring-file=hosts/s1/credential.yaml")
@@ -99,6 +101,7 @@ func TestReplaceLostSigningKey(t *testing.T) {
 	f.runVolease(2, "add "+otherKey, "signing-key", "use", "--signing-key-file", "other.key")
 	f.runVolease(1, "did not accept the signing key", "signing-key", "use", "--signing-key-file", "other.key", "--cluster-public-key", oldKey+","+otherKey)
 
+	requireNoError(t, os.Remove(f.getPath("cluster", "lookup.yaml"))) // A backup does not have it.
 	f.runBlock("Signing key replacement", 0, "servers=s3", "vm_hosts=v2", otherAdminHosts)
 	f.requireCurrentOnOtherAdminHost("signing.key", "admin.yaml", "cluster.map")
 	f.runVolease(0, `"version":2,"changed":false`, "signing-key", "use", "--json")
