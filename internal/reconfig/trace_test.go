@@ -246,10 +246,12 @@ func TestRestoredStoreIsRefused(t *testing.T) {
 	c := newCluster(t, 1, makeCell("ABCDE"))
 	requireNoError(t, c.startChange("ABCDF", reconfig.Request{}).waitForExit())
 	c.chain = c.chain[:1]
-	requireError(t, c.startChange("ABCDG", reconfig.Request{}).waitForExit(), placement.ErrForkedChain)
+	change := c.startChange("ABCDG", reconfig.Request{})
+	c.runUntil("the command ends or commits", func() bool { return change.isDone || len(c.chain) != 1 })
 	if len(c.chain) != 1 {
 		t.Fatalf("the command committed version %d to a store that is behind the cluster", len(c.chain))
 	}
+	requireError(t, change.err, placement.ErrForkedChain)
 }
 
 func TestOffStatementReplacesMajorityPlusOne(t *testing.T) {
