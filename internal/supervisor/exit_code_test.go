@@ -38,6 +38,16 @@ func TestSlowGuardUsesLatestDeadline(t *testing.T) {
 	expectExitCode(t, wrapper, 7)
 }
 
+// SIGKILL stands for the timer of a guard that is late. The resumed wrapper renews the lease before it sees that.
+func TestLossOfLeaseIsReportedAfterDeathOfGuard(t *testing.T) {
+	wrapper := startScript(t, "renewed", `trap 'kill -KILL $PPID' TERM; echo "pids $$ $PPID."; while :; do sleep 20 & wait; done`)
+	_, guardPID := readPIDs(t, wrapper)
+	stopProcess(t, wrapper.PID())
+	testenv.WaitUntil(t, testTimeout, "the guard has exited", func() bool { return !isRunning(guardPID) })
+	wrapper.Signal(syscall.SIGCONT)
+	expectExitCode(t, wrapper, exitLeaseLost)
+}
+
 func TestExitCodeSurvivesStoppedWrapper(t *testing.T) {
 	t.Parallel()
 	// The command stops the wrapper, which is the parent of the guard. Until one thread of the wrapper

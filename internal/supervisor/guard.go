@@ -237,6 +237,7 @@ func (g *guard) enforceDeadlines(now hostclock.Time) time.Duration {
 	if timeLeft <= 0 {
 		g.isLeaseEnding = true
 		g.result.LeaseLost = g.result.LeaseLost || g.commandPID != 0
+		g.shared.isLeaseLost.Store(g.result.LeaseLost)
 		timeLeft = g.deadlines.Kill.GetTimeLeft(now)
 	}
 	if timeLeft > 0 && (g.isLeaseEnding || g.commandPID == 0) {

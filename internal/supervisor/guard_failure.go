@@ -63,7 +63,7 @@ func (w *wrapper) reapGuard() {
 
 // reportGuardFailure returns the result of Run for a guard that has sent no resultMessage.
 func (w *wrapper) reportGuardFailure(isLeaseEnding bool, failure error) (Result, error) {
-	if isLeaseEnding {
+	if isLeaseEnding || w.shared.isLeaseLost.Load() {
 		return Result{LeaseLost: true}, nil
 	}
 	return Result{}, fmt.Errorf("guard process %d (%s) %w", w.guardPID, cmp.Or(w.guardStatus, "status unknown"), failure)

@@ -27,6 +27,8 @@ type sharedDeadlines struct {
 	startState atomic.Uint32
 	// isStartFinished is set by the guard after the command's execve.
 	isStartFinished atomic.Bool
+	// isLeaseLost is the guard's Result.LeaseLost, which the wrapper needs if the guard is killed before it reports.
+	isLeaseLost atomic.Bool
 }
 
 const (

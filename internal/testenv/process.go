@@ -152,12 +152,14 @@ func (p *Process) WaitForOutput(substring string, timeout time.Duration) {
 // WaitUntil polls condition every 10 ms, and fails the test if it is still false after timeout.
 func WaitUntil(t testing.TB, timeout time.Duration, description string, condition func() bool) {
 	t.Helper()
-	deadline := time.Now().Add(timeout)
-	for !condition() {
-		if time.Now().After(deadline) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+		isOverdue := time.Now().After(deadline) // A pause after the call of condition must not count.
+		if condition() {
+			return
+		}
+		if isOverdue {
 			t.Fatalf("timeout after %v waiting until %s", timeout, description)
 		}
-		time.Sleep(pollInterval)
 	}
 }
 
