@@ -56,15 +56,20 @@ func (r terminationRelay) scheduleSignal(stopTimeout time.Duration) {
 }
 
 func (r terminationRelay) waitForSignalTime(stopTimeout time.Duration) (isDue bool) {
+	return !receiveOffer(r.broadcasts, min(broadcastTimeout, stopTimeout/2)) || !receiveOffer(r.continuations, stopTimeout/2)
+}
+
+// receiveOffer reports whether offers delivers a value within timeout.
+func receiveOffer(offers <-chan struct{}, timeout time.Duration) bool {
 	select {
-	case <-r.broadcasts:
-	case <-time.After(min(broadcastTimeout, stopTimeout/2)):
+	case <-offers:
 		return true
+	case <-time.After(timeout):
 	}
-	select {
-	case <-r.continuations:
-		return false
-	case <-time.After(stopTimeout / 2):
+	select { // After a pause of this thread both cases are ready, and the choice above is random.
+	case <-offers:
 		return true
+	default:
+		return false
 	}
 }

@@ -34,6 +34,18 @@ func TestTerminationIsDroppedOnlyAfterBroadcastWithContinuation(t *testing.T) {
 	}
 }
 
+// A stop timeout of 0 stands for a pause between the creation of a timer and the select statement.
+func TestBroadcastIsSeenAfterItsTimeout(t *testing.T) {
+	for range 100 {
+		relay := terminationRelay{broadcasts: make(chan struct{}, 1), continuations: make(chan struct{}, 1)}
+		relay.broadcasts <- struct{}{}
+		relay.continuations <- struct{}{}
+		if relay.waitForSignalTime(0) {
+			t.Fatal("waitForSignalTime(0) = true after a broadcast of SIGTERM and SIGCONT, expected false")
+		}
+	}
+}
+
 // The broadcast omits the command, so any SIGTERM that it receives was forwarded.
 func TestGuardForwardsNoTerminationAfterBroadcastOfSystemd(t *testing.T) {
 	wrapper := startScript(t, "renewed", `trap 'echo got TERM' TERM; trap 'echo got USR1' USR1; echo "pids $$ $PPID."; while :; do sleep 0.01; done`)
