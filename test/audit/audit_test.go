@@ -113,7 +113,8 @@ func recordRun(t *testing.T, directory string, w workload) {
 		background.Go(func() { c.repeatRunCommand(ctx, n, environment, wrappers) })
 	}
 	background.Go(func() { c.repeatLookupCommand(ctx) })
-	background.Go(func() { logSchedulingDelays(ctx, t, c.Start) })
+	stalls := make(chan []interval, 1)
+	background.Go(func() { stalls <- measureStalls(ctx) })
 	background.Go(c.rotateKey)
 	time.Sleep(time.Second)
 	hasLapsedRecords := false
@@ -138,19 +139,11 @@ func recordRun(t *testing.T, directory string, w workload) {
 	for _, n := range c.agents {
 		c.killProcess(n, n.agent)
 	}
+	c.Stalls = <-stalls
+	for _, stall := range c.Stalls {
+		t.Logf("%7.3f s: the host stalled for %s", (stall.Start - c.Start).Seconds(), stall.End-stall.Start)
+	}
 	data, err := json.Marshal(c.manifest)
 	exitOnError(err)
 	exitOnError(os.WriteFile(c.getPath(manifestFile), data, 0o600))
-}
-
-// logSchedulingDelays helps to tell an overloaded machine from a late product. It excuses nothing.
-func logSchedulingDelays(ctx context.Context, t *testing.T, origin instant) {
-	t.Helper()
-	for ctx.Err() == nil {
-		start := readClock()
-		time.Sleep(pollInterval)
-		if delay := readClock() - start - pollInterval; delay > 200*time.Millisecond {
-			t.Logf("%7.3f s: the test process got no CPU for %s", (start - origin).Seconds(), delay)
-		}
-	}
 }

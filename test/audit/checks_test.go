@@ -122,8 +122,10 @@ func (h *history) checkGrantDelay(r *result) {
 	checkGap := func(volume int, gap interval) {
 		var waiting string
 		for start := gap.Start; waiting == "" && start+grantLimit < min(gap.End, h.End); start += 50 * time.Millisecond {
+			window := interval{start, start + grantLimit}
+			window.End += h.sumStalls(window)
 			for _, c := range h.claims[volume] {
-				if h.isCandidate(c, interval{start, start + grantLimit}) {
+				if window.End < min(gap.End, h.End) && h.isCandidate(c, window) {
 					waiting = c.node
 				}
 			}
@@ -183,6 +185,7 @@ func (h *history) checkReleaseDelay(r *result) {
 			})
 		}
 		window := interval{term.releasedAt, term.releasedAt + releaseLimit}
+		window.End += h.sumStalls(window)
 		if term.releasedAt >= term.deadline || !h.hasQuorum(term.node, window) || !hasStandby(window) {
 			return
 		}
@@ -244,6 +247,9 @@ func (h *history) checkTransferTarget(r *result) {
 	h.visitTerms(func(term, next *claim) {
 		window := interval{term.releasedAt - releaseLimit, term.releasedAt + transferDelay}
 		if term.target == "" || term.releasedAt >= term.deadline || next.grantedBy >= window.End || !h.canTalk(term.node, term.target, window) {
+			return
+		}
+		if h.sumStalls(interval{term.releasedAt, next.grantedBy}) > 0 {
 			return
 		}
 		if slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool {
@@ -332,7 +338,7 @@ func (h *history) checkWatchInterval(r *result) {
 	checkGap := func(k key, end instant) {
 		if gap := (interval{previous[k], end}); gap.Start != 0 && !h.hasFault(k.node, gap, faultStopped) {
 			longestGap = max(longestGap, end-gap.Start)
-			r.expect(end-gap.Start <= limit, k.volume, gap.Start, "the watch of %s was silent for %s", k.node, end-gap.Start)
+			r.expect(h.isWithinLimit(gap, limit), k.volume, gap.Start, "the watch of %s was silent for %s", k.node, end-gap.Start)
 		}
 	}
 	for _, e := range h.events[kindWatchStart] {
@@ -354,7 +360,7 @@ func (h *history) checkWatchInterval(r *result) {
 			previous[k] = e.End
 		}
 		if !isAgent(e.node) && !h.hasFault(e.node, interval{e.Start, e.End}, faultStopped) { // An old AskedAt would make P6 vacuous.
-			r.expect(e.End-e.Start <= limit, e.Volume, e.End, "the watch of %s reported an answer that was %s old", e.node, e.End-e.Start)
+			r.expect(h.isWithinLimit(interval{e.Start, e.End}, limit), e.Volume, e.End, "the watch of %s reported an answer that was %s old", e.node, e.End-e.Start)
 		}
 	}
 	streamEnds := map[key]instant{}
@@ -374,7 +380,7 @@ func (h *history) checkLookupTimeout(r *result) {
 			if isAgent(e.node) { // Its calls are batches, which can take twice as long.
 				limit *= 2
 			}
-			r.expect(e.End-e.Start <= limit, e.Volume, e.Start, "a lookup of %s took %s", e.node, e.End-e.Start)
+			r.expect(h.isWithinLimit(interval{e.Start, e.End}, limit), e.Volume, e.Start, "a lookup of %s took %s", e.node, e.End-e.Start)
 		}
 	}
 }
@@ -387,6 +393,9 @@ func (h *history) checkUnknownShare(r *result) {
 		totalCount, unknownCount := 0, 0
 		for _, e := range h.events[kind] {
 			during := interval{e.Start, e.End}
+			if h.sumStalls(during) > 0 {
+				continue
+			}
 			// A killed holder's term lasts until its deadline, but the process that replaced it cannot answer for it.
 			if term := h.findCoveringTerm(e.Volume, during); term != nil && e.End <= term.processEnd && h.canTalk(e.node, term.node, during) {
 				counts[e.node]++

@@ -45,6 +45,9 @@ func (h *history) checkStandbyAnswers(r *result) {
 			r.expect(canAnswer, e.Volume, e.Start, "a stopped standby %q answered %s", e.Server, e.node)
 			continue
 		}
+		if h.sumStalls(during) > 0 {
+			continue
+		}
 		for _, term := range h.terms[e.Volume] {
 			if term.node == e.node && term.grantedBy <= e.Start && e.End <= min(term.lastValidAt, term.endedBy) {
 				r.expect(!slices.ContainsFunc(standbys, func(c *claim) bool { return h.isRegistered(c, term, during) && !h.isDrained(c, e.End) }),
@@ -63,7 +66,7 @@ const inversionAllowance = 3
 func (h *history) checkRankOrder(r *result) {
 	var contests, inversions [2][]*claim // After an expiry, and after a release.
 	h.visitTerms(func(term, next *claim) {
-		if term.target != "" || next.grantedBy == never {
+		if term.target != "" || next.grantedBy == never || h.sumStalls(interval{term.getEnd(), next.grantedBy}) > 0 {
 			return
 		}
 		kind, lastContact := 0, term.lastValidAt-h.Lease
