@@ -60,7 +60,8 @@ func TestColdStartGrantsEveryLease(t *testing.T) {
 	run := newBenchRun(t, "start: cold\nduration_s: 10\nevents: [{at: 0, do: boot, hosts: all, spread: 1}]\n")
 	report := run.finish(run.start(), exitPromisesHeld)
 	vacancies := report.VolumesWithoutPrimary
-	if count := vacancies.Counts[int(2500/vacancies.StepMs)]; count != 300 || report.Checked.Terms["running"] != 300 {
+	// A volume counts once one of its servers runs, and the scenario does not determine how long a process takes to start.
+	if count := slices.Max(vacancies.Counts[int(2500/vacancies.StepMs):]); count != 300 || report.Checked.Terms["running"] != 300 {
 		t.Errorf("%d volumes had no primary during the restart wait and %d had one at the end, expected 300 each", count, report.Checked.Terms["running"])
 	}
 }

@@ -258,8 +258,8 @@ func TestCommandOutlivesFirstDeadlineWhileRenewed(t *testing.T) {
 }
 
 func TestDescendantsExitBeforeRunReturns(t *testing.T) {
-	wrapper := startScript(t, "renewed", `trap '' TERM; setsid sleep 20 & echo "pids $! $PPID."`)
-	descendantPID, _ := readPIDs(t, wrapper)
+	wrapper := startScript(t, "renewed", `trap '' TERM; setsid sleep 20 & echo "pids $! $PPID."; kill -0 $!`)
+	descendantPID, _ := parsePIDs(t, wrapper)
 	expectExitCode(t, wrapper, 0)
 	if isRunning(descendantPID) {
 		t.Errorf("descendant %d is running after the wrapper exited", descendantPID)

@@ -27,7 +27,7 @@ type daemon struct {
 
 func createCluster(t *testing.T) *bootstrap.Cluster {
 	t.Helper()
-	cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 5, placement.Timing{LeaseDuration: 2 * time.Second})
+	cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 5, placement.Timing{LeaseDuration: 4 * time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,9 +11,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"google.golang.org/protobuf/encoding/protojson"
 
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/agent"
 	"github.com/jinhae-cloud/volease/internal/bootstrap"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
@@ -70,7 +74,7 @@ func TestMetricsOfRunningCluster(t *testing.T) {
 	if err := json.Unmarshal([]byte(callAgent("GenerateVolumeID", `{"name": "vol-1"}`)), &created); err != nil {
 		t.Fatal(err)
 	}
-	callAgent("Acquire", fmt.Sprintf(`{"volumeIds": [%q], "standby": true}`, created.VolumeID))
+	startKeepAlives(t, socket, callAgent("Acquire", fmt.Sprintf(`{"volumeIds": [%q], "standby": true}`, created.VolumeID)))
 	agent.waitForResponse(t, "/readyz", http.StatusOK, "ok")
 	acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="server-1",state="renewed"} 1`)
 	scrapes := []string{
@@ -93,6 +97,19 @@ func TestMetricsOfRunningCluster(t *testing.T) {
 	agent.waitForResponse(t, "/metrics", http.StatusOK, "volease_agent_expirations_total 1")
 	callAgent("Drain", "{}")
 	agent.waitForResponse(t, "/readyz", http.StatusServiceUnavailable, "draining")
+}
+
+// startKeepAlives prevents the keep-alive timeout of the lease in acquireResponse until the test ends.
+func startKeepAlives(t *testing.T, socket, acquireResponse string) {
+	t.Helper()
+	var acquired voleasev1.LeaseResponse
+	requireNoError(t, protojson.Unmarshal([]byte(acquireResponse), &acquired))
+	client, request := agent.NewUnixClient(socket), &voleasev1.KeepAliveRequest{LeaseIds: []uint64{acquired.Leases[0].LeaseId}}
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			_, _ = client.KeepAlive(t.Context(), request) // The metrics show a failure.
+		}
+	}()
 }
 
 // checkMetricNames compares the exported metrics with the manual and with the alert rules.

@@ -24,7 +24,7 @@ import (
 func TestStatusCountsVotesPerCell(t *testing.T) {
 	runInNamespace(t, func() {
 		directory := t.TempDir()
-		topology := "schema: 1\ntiming: {lease_duration: 1s}\nacceptors:\n"
+		topology := "schema: 1\ntiming: {lease_duration: 3s}\nacceptors:\n"
 		for index := range 15 {
 			topology += fmt.Sprintf("  - {name: a%d, address: \"127.0.1.%d:7400\", location: z/p%d/r%d}\n", index, index+1, index/5, index%5)
 		}

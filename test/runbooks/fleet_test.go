@@ -231,7 +231,7 @@ func (f *fleet) tryBlock(section string, index int, variables ...string) (exitCo
 		})
 	}
 	handlers.Wait()
-	exitCode = shell.WaitForExit(time.Second)
+	exitCode = shell.WaitForExit(commandTimeout)
 	f.t.Logf("%s, block %d:\n%s", section, index, shell.GetOutput())
 	return exitCode, shell.GetOutput()
 }

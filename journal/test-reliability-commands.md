@@ -1,0 +1,31 @@
+# Chance failures in the tests of commands, runbooks and the audit
+
+A developer (a model) read the real-time tests of the packages below and ran them repeatedly on 5 CPUs: several packages at once, with
+`GOMAXPROCS` 2 or 32, and mostly with pauses of 20 to 200 ms of all processes of a test (in `internal/supervisor`, of the test process only).
+The product was wrong twice: bugs [218](bug-218-exit-code-after-late-guard.md) and [219](bug-219-broadcast-missed-after-pause.md).
+
+## Changed tests
+
+| Test | Assumption | Change |
+| --- | --- | --- |
+| `test/audit` | The host never stalls. One pause of 213 ms failed "standby answer", whose timeout is 300 ms. By design, watches reach within 150 to 200 ms of the limit of "watch interval" many times per run. | See below. |
+| `TestColdStartGrantsEveryLease` | Every server has started 2.5 s after the boot. | All 300 volumes must lack a primary at one instant from 2.5 s on. |
+| `TestMetricsOfRunningCluster` | It ends before the keep-alive timeout of 10 s. | It sends keep-alives. |
+| `test/operations`, `lookup.txtar` | No process is delayed for about 1 s. Expiry of a healthy lease is not their subject. | Leases of 4 s instead of 2 s, and 3 s instead of 1 s in `TestStatusCountsVotesPerCell`. |
+| `TestDescendantsExitBeforeRunReturns` (by reading) | The test sees the descendant within the 1 s before its SIGKILL. | The command checks that it runs. |
+| `tryBlock` of `test/runbooks` (by reading) | The exit of the shell is seen within 1 s. | The usual command timeout. |
+| `testenv.WaitUntil` (by reading) | No pause falls between the condition and the clock reading. | It reads the clock first. |
+
+## Stalls in the audit
+
+The timing promises assume at most 50 ms of delay, and CPU time for both ends. A stall of the host is a fault that the record lacked.
+One sleeping thread per CPU now records each wake-up that is over 50 ms late, and the log lists them. No limit has changed, and a run without
+a stall is judged as before.
+
+| Check | Effect of a stall |
+| --- | --- |
+| P4, P5, watch interval, lookup timeout | Its duration does not count towards the limit. |
+| Standby answer ("no standby" only), transfer target, rank order, unknown share | A call or contest that it overlaps is not judged. |
+| P1, P2, P3, P6, P7, tokens, API contract | None. |
+
+`TestStallCountsOnlyForItsDuration` and `TestStallExcusesNoSafetyViolation` check the first and the last row.
