@@ -14,5 +14,4 @@
 - **Limits,** by reasoning:
   - The log is in memory only. A volume is lost from the count if fewer than half of the answering members have it, as after a restart of a whole cell.
   - Readiness and `map apply` do not wait for the copy, so a count can be low until it ends. A lease that expires during a change is missed if the old members stop before the second copy.
-  - If one member of three, or two of five, missed a release and another member restarts, the volume counts as without a primary for the rest of the hour.
-    That state cannot be told from a real vacancy that a bare majority knew.
+  - A false entry of a minority could be copied; see [bug 207](bug-207-status-counts-minority-expirations.md).

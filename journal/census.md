@@ -10,8 +10,8 @@ entries of each table per task, in 43 to 45 us (`BenchmarkCensusPage`). With the
 
 No single member is right: a new term reaches two of five only with the next heartbeat, and a member that is cut off sees everything expire.
 Each count is therefore the third highest of five. The first test expected all 500 vacant volumes at every acceptor, and failed in two of three runs
-until it waited for that heartbeat. Counts are compared, not keys, so three members that each missed different releases could
-report vacancies that do not exist. Sending keys would be exact, but grows with the outage.
+until it waited for that heartbeat. Counts are compared, not keys, because keys grow with the outage. The members therefore
+[compare their entries](bug-207-status-counts-minority-expirations.md) in the background.
 
 ## Remembering expiries
 

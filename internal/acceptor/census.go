@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // censusPageSize bounds the entries of each table that one call of AppendCensusPage reads.
@@ -86,10 +87,11 @@ type groupOrigin struct {
 	expiryAtLeave clock.Instant
 }
 
-// logAcceptance must follow each acceptance of key, whose record is now in g.
-func (s *store) logAcceptance(now clock.Instant, g *group, cell placement.CellID, key placement.VolumeKey) {
+// logAcceptance must follow each acceptance of term, whose record is now in g.
+func (s *store) logAcceptance(now clock.Instant, g *group, cell placement.CellID, term wire.Term) {
 	if g.createdAt == 0 {
 		g.groupOrigin = groupOrigin{cell: cell, createdAt: now}
 	}
-	s.expiryLog.clearVacancy(key)
+	s.expiryLog.retractExpiry(term) // Only this acceptor's record had expired.
+	s.expiryLog.suspendVacancy(term.Key)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // VacantBatch is the part of a batch of the expiry log that a peer copies: the volumes without a later acceptance.
@@ -14,33 +15,29 @@ type VacantBatch struct {
 	Cell   placement.CellID
 	// SilentFor is the time since the last request of Server before the expiry, and VacantFor that since the expiry.
 	SilentFor, VacantFor time.Duration
-	Keys                 []placement.VolumeKey
+	Terms                []wire.Term
 }
 
 // ExportVacancies returns the batches of cells, which must be sorted, from startIndex on. It does a bounded amount
 // of work. nextIndex is the startIndex of the next call, or 0 at the end of the log.
 func (e *Engine) ExportVacancies(now clock.Instant, cells []placement.CellID, startIndex uint32) (batches []VacantBatch, nextIndex uint32) {
-	log := &e.store.expiryLog
-	readCount := 0
-	for index := startIndex; index < uint32(len(log.batches.Values)); index++ {
-		if readCount >= maxExpiryBatchSize {
-			return batches, index
+	nextIndex = e.store.expiryLog.visitBatches(startIndex, func(batch *expiryBatch) (readCount int) {
+		if _, isRequested := slices.BinarySearch(cells, batch.source.cell); !isRequested || batch.vacantCount == 0 {
+			return 0
 		}
-		readCount++
-		batch := log.batches.Values[index]
-		if batch == nil || batch.vacantCount == 0 {
-			continue
-		}
-		if _, isRequested := slices.BinarySearch(cells, batch.source.cell); !isRequested {
-			continue
-		}
-		readCount += len(batch.keys)
-		batches = append(batches, VacantBatch{
+		exported := VacantBatch{
 			Server: batch.source.server, Cell: batch.source.cell, SilentFor: now.Sub(batch.heardAt), VacantFor: now.Sub(batch.expiredAt),
-			Keys: slices.DeleteFunc(slices.Clone(batch.keys), func(key placement.VolumeKey) bool { return log.findBatch(key) != batch }),
-		})
-	}
-	return batches, 0
+			Terms: make([]wire.Term, 0, batch.vacantCount),
+		}
+		for index := range batch.entries {
+			if entry := &batch.entries[index]; entry.isVacant() {
+				exported.Terms = append(exported.Terms, entry.Term)
+			}
+		}
+		batches = append(batches, exported)
+		return len(batch.entries)
+	})
+	return batches, nextIndex
 }
 
 // BeginVacancyImport must precede the peers' exports, so that ImportVacancies can omit the volumes released since.
@@ -55,11 +52,12 @@ func (e *Engine) EndVacancyImport() { e.store.expiryLog.released = nil }
 // has logged itself, knows as held, or has seen released during the import.
 func (e *Engine) ImportVacancies(now clock.Instant, batch VacantBatch) {
 	log := &e.store.expiryLog
-	for index, key := range batch.Keys {
-		stored, _ := e.store.table.find(&batch.Keys[index])
-		isHeld := stored != nil && e.store.getGroup(stored) != nil
-		if !isHeld && !log.released[key] && log.findBatch(key) == nil {
-			log.addKey(expirySource{batch.Server, batch.Cell}, now.Add(-batch.SilentFor), now.Add(-batch.VacantFor), key)
+	for _, term := range batch.Terms {
+		isHeld := e.GetExpiryEvidence(term)&wire.EvidenceHeld != 0
+		_, last := log.findLastEntry(term.Key)
+		isLogged := last != nil && (last.mayBeVacant() || last.Token >= term.Token)
+		if !isHeld && !isLogged && !log.released[term.Key] {
+			log.addEntry(expirySource{batch.Server, batch.Cell}, now.Add(-batch.SilentFor), now.Add(-batch.VacantFor), term, agreementUnconfirmed)
 		}
 	}
 }

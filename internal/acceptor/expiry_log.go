@@ -25,10 +25,13 @@ type expiryBatch struct {
 	source             expirySource
 	index              uint32
 	heardAt, expiredAt clock.Instant
-	// vacantCount is how many of the expiredCount volumes have had no acceptance since. At 0, keys is freed.
+	// These count the statements of entries that the cell has not contradicted. They outlast entries.
 	expiredCount, vacantCount int
-	keys                      []placement.VolumeKey
-	removalTimer              timer.Timer[*expiryBatch]
+	entries                   []expiryEntry
+	// checkAt is the time of the next ExpiryCheck. isDecided is set if no entry needed one at the previous time.
+	checkAt      clock.Instant
+	isDecided    bool
+	removalTimer timer.Timer[*expiryBatch]
 	// isFromEarlierMembership is set once the acceptor has left the cell. The batch is then exported, but not counted.
 	isFromEarlierMembership bool
 }
@@ -38,14 +41,14 @@ type expirySource struct {
 	cell   placement.CellID
 }
 
-// expiryLog remembers the leases that ended without a deliberate release, also after their records are freed.
+// expiryLog remembers the records that ended without a deliberate release, also after they are freed.
 // It serves monitoring only: no vote depends on it, and the renewal of a group does not touch it.
 type expiryLog struct {
 	retention time.Duration
 	batches   slab.Handles[expiryBatch]
 	latest    map[expirySource]*expiryBatch
-	// vacant maps each volume without a later acceptance to the index of its batch.
-	vacant       map[placement.VolumeKey]uint32
+	// lastEntries has each volume's most recent entry. Only that can be vacant.
+	lastEntries  map[placement.VolumeKey]entryID
 	removals     timer.Heap[*expiryBatch]
 	keyCount     int
 	droppedCount uint64
@@ -53,34 +56,38 @@ type expiryLog struct {
 	released map[placement.VolumeKey]bool
 }
 
-// add logs that the lease of key, whose record is in g, has expired.
-func (l *expiryLog) add(now clock.Instant, g *group, key placement.VolumeKey) {
+// add logs that term, whose record is in g, has expired.
+func (l *expiryLog) add(now clock.Instant, g *group, term wire.Term, initial agreement) {
 	if l.retention != 0 && !g.isFromEarlierMembership() {
-		// The acceptance that put the record into g has removed any earlier entry of key.
-		l.addKey(expirySource{g.session.name, g.cell}, g.session.heardAt, now, key)
+		// The acceptance that put the record into g has suspended any earlier entry of the volume.
+		l.addEntry(expirySource{g.session.name, g.cell}, g.session.heardAt, now, term, initial)
 	}
 }
 
-// addKey logs key, which must not be vacant.
-func (l *expiryLog) addKey(source expirySource, heardAt, expiredAt clock.Instant, key placement.VolumeKey) {
+// addEntry logs term, whose volume must not be vacant.
+func (l *expiryLog) addEntry(source expirySource, heardAt, expiredAt clock.Instant, term wire.Term, initial agreement) {
 	if l.keyCount >= maxLoggedKeys || l.batches.Len() >= maxExpiryBatches {
 		l.droppedCount++
 		return
 	}
-	if l.vacant == nil {
-		l.vacant = map[placement.VolumeKey]uint32{}
+	if l.lastEntries == nil {
+		l.lastEntries = map[placement.VolumeKey]entryID{}
+	}
+	entry := expiryEntry{Term: term, previous: noEntry, expiry: initial, vacancy: initial}
+	if previous, found := l.lastEntries[term.Key]; found {
+		entry.previous = previous
 	}
 	batch := l.findOrAddBatch(source, heardAt, expiredAt)
-	batch.keys = append(batch.keys, key)
-	batch.expiredCount++
-	batch.vacantCount++
+	l.lastEntries[term.Key] = entryID{batch.index, uint32(len(batch.entries))}
+	batch.entries = append(batch.entries, entry)
+	batch.addToCounts(&entry, 1)
+	batch.scheduleCheck(batch.expiredAt.Add(expiryBatchInterval))
 	l.keyCount++
-	l.vacant[key] = batch.index
 }
 
 func (l *expiryLog) findOrAddBatch(source expirySource, heardAt, expiredAt clock.Instant) *expiryBatch {
 	batch := l.latest[source]
-	if batch != nil && !batch.isFromEarlierMembership && len(batch.keys) < maxExpiryBatchSize && expiredAt.Sub(batch.expiredAt).Abs() < expiryBatchInterval {
+	if batch != nil && !batch.isFromEarlierMembership && len(batch.entries) < maxExpiryBatchSize && expiredAt.Sub(batch.expiredAt).Abs() < expiryBatchInterval {
 		return batch
 	}
 	if l.latest == nil {
@@ -94,30 +101,94 @@ func (l *expiryLog) findOrAddBatch(source expirySource, heardAt, expiredAt clock
 	return batch
 }
 
-// findBatch returns the batch of a vacant volume, or nil.
-func (l *expiryLog) findBatch(key placement.VolumeKey) *expiryBatch {
-	index, isVacant := l.vacant[key]
-	if !isVacant {
-		return nil
+// findEntry returns the entry of key at id and its batch, or nil.
+func (l *expiryLog) findEntry(id entryID, key placement.VolumeKey) (*expiryBatch, *expiryEntry) {
+	if int(id.batchIndex) >= len(l.batches.Values) {
+		return nil, nil
 	}
-	return l.batches.Values[index]
+	batch := l.batches.Values[id.batchIndex]
+	if batch == nil || int(id.entryIndex) >= len(batch.entries) || batch.entries[id.entryIndex].Key != key {
+		return nil, nil
+	}
+	return batch, &batch.entries[id.entryIndex]
 }
 
-// clearVacancy stops counting key as vacant.
-func (l *expiryLog) clearVacancy(key placement.VolumeKey) {
-	batch := l.findBatch(key)
-	if batch == nil {
+func (l *expiryLog) findLastEntry(key placement.VolumeKey) (*expiryBatch, *expiryEntry) {
+	id, found := l.lastEntries[key]
+	if !found {
+		return nil, nil
+	}
+	return l.findEntry(id, key)
+}
+
+// findPreviousEntry returns only an entry with a lower token, so that a reused entryID cannot form a cycle.
+func (l *expiryLog) findPreviousEntry(entry *expiryEntry) *expiryEntry {
+	if _, previous := l.findEntry(entry.previous, entry.Key); previous != nil && previous.Token < entry.Token {
+		return previous
+	}
+	return nil
+}
+
+// findBatch returns the batch of a vacant volume, or nil.
+func (l *expiryLog) findBatch(key placement.VolumeKey) *expiryBatch {
+	if batch, entry := l.findLastEntry(key); entry != nil && entry.isVacant() {
+		return batch
+	}
+	return nil
+}
+
+// retractExpiry removes the entry of term, if that is its volume's last one.
+func (l *expiryLog) retractExpiry(term wire.Term) {
+	batch, entry := l.findLastEntry(term.Key)
+	if entry == nil || entry.Token != term.Token {
 		return
 	}
-	delete(l.vacant, key)
-	if len(l.vacant) == 0 {
-		l.vacant = nil
+	batch.updateEntry(entry, func() { entry.expiry, entry.vacancy = agreementRefuted, agreementRefuted })
+	if l.findPreviousEntry(entry) != nil {
+		l.lastEntries[term.Key] = entry.previous
+	} else {
+		delete(l.lastEntries, term.Key)
 	}
-	batch.vacantCount--
-	if batch.vacantCount == 0 {
-		l.keyCount -= len(batch.keys)
-		batch.keys = nil
+}
+
+// suspendVacancy stops counting key as vacant, until resumeVacancy.
+func (l *expiryLog) suspendVacancy(key placement.VolumeKey) {
+	if batch, entry := l.findLastEntry(key); entry != nil {
+		batch.updateEntry(entry, func() { entry.isSuspended = true })
 	}
+}
+
+func (l *expiryLog) resumeVacancy(now clock.Instant, key placement.VolumeKey) {
+	if batch, entry := l.findLastEntry(key); entry != nil && entry.isSuspended {
+		batch.updateEntry(entry, func() { entry.isSuspended = false })
+		batch.scheduleCheck(min(batch.checkAt, now.Add(expiryBatchInterval)))
+	}
+}
+
+// endVacancy logs the deliberate release of term, which ends the vacancy after any earlier one.
+func (l *expiryLog) endVacancy(term wire.Term) {
+	if batch, entry := l.findLastEntry(term.Key); entry != nil && entry.Token < term.Token {
+		batch.updateEntry(entry, func() { entry.vacancy = agreementRefuted })
+	}
+	if l.released != nil && len(l.released) < maxLoggedKeys {
+		l.released[term.Key] = true
+	}
+}
+
+// visitBatches calls visit for the batches from startIndex on, until it has read about maxExpiryBatchSize entries.
+// It returns the startIndex of the next call, or 0 at the end of the log.
+func (l *expiryLog) visitBatches(startIndex uint32, visit func(*expiryBatch) (readCount int)) (nextIndex uint32) {
+	readCount := 0
+	for index := startIndex; index < uint32(len(l.batches.Values)); index++ {
+		if readCount >= maxExpiryBatchSize {
+			return index
+		}
+		readCount++
+		if batch := l.batches.Values[index]; batch != nil {
+			readCount += visit(batch)
+		}
+	}
+	return 0
 }
 
 // advance removes one batch whose retention has ended, and returns when it must be called again.
@@ -129,12 +200,21 @@ func (l *expiryLog) advance(now clock.Instant) clock.Instant {
 	return max(now, l.removals.FindNext())
 }
 
-func (l *expiryLog) removeBatch(batch *expiryBatch) {
-	for _, key := range batch.keys {
-		if l.findBatch(key) == batch {
-			l.clearVacancy(key)
+func (l *expiryLog) freeEntries(batch *expiryBatch) {
+	for index := range batch.entries {
+		if key := batch.entries[index].Key; l.lastEntries[key] == (entryID{batch.index, uint32(index)}) {
+			delete(l.lastEntries, key)
 		}
 	}
+	if len(l.lastEntries) == 0 {
+		l.lastEntries = nil
+	}
+	l.keyCount -= len(batch.entries)
+	batch.entries, batch.checkAt = nil, clock.Never
+}
+
+func (l *expiryLog) removeBatch(batch *expiryBatch) {
+	l.freeEntries(batch)
 	if l.latest[batch.source] == batch {
 		delete(l.latest, batch.source)
 	}
@@ -142,15 +222,29 @@ func (l *expiryLog) removeBatch(batch *expiryBatch) {
 }
 
 // logRelease must precede the release of ballot in c. A holder also releases a term that has expired.
-func (s *store) logRelease(now clock.Instant, c *cursor, ballot paxoslease.Ballot, flags wire.Flags) {
-	switch g := s.getGroup(c.slot); {
-	case flags.Has(wire.FlagExpired) && g != nil && c.Accepted == ballot:
-		s.expiryLog.add(now, g, c.key)
-	case flags.Has(wire.FlagTerm) && !flags.Has(wire.FlagExpired) && ballot.Counter >= c.slot.counter:
-		s.expiryLog.clearVacancy(c.key)
-		if released := s.expiryLog.released; released != nil && len(released) < maxLoggedKeys {
-			released[c.key] = true
+func (s *store) logRelease(now clock.Instant, c *cursor, ballot paxoslease.Ballot, request *wire.Entry) {
+	term := wire.Term{Key: c.key, Token: ballot.Counter}
+	g := s.getGroup(c.slot)
+	endsRecord := g != nil && ballot.Covers(c.Accepted)
+	switch {
+	case request.Kind == wire.KindForwardRelease:
+		// It does not tell how the ballot ended. The owner's own release or the cell decides that.
+		if endsRecord {
+			s.expiryLog.add(now, g, term, agreementDisputed)
 		}
+	case request.Flags.Has(wire.FlagExpired):
+		if endsRecord {
+			s.expiryLog.add(now, g, term, agreementUnconfirmed)
+		}
+	case request.Flags.Has(wire.FlagTerm):
+		s.expiryLog.retractExpiry(term)
+		if ballot.Counter >= c.slot.counter {
+			s.expiryLog.endVacancy(term)
+		}
+	case ballot.Covers(s.getBallot(c.slot)):
+		// The last acceptance was an attempt without a grant. Only its owner can tell: counters are not unique.
+		s.expiryLog.retractExpiry(term)
+		s.expiryLog.resumeVacancy(now, c.key)
 	}
 }
 

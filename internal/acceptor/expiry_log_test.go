@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 func makeLoggedKey(index int) (key placement.VolumeKey) {
@@ -15,18 +16,22 @@ func makeLoggedKey(index int) (key placement.VolumeKey) {
 	return key
 }
 
+func makeLoggedTerm(index int, token uint64) wire.Term {
+	return wire.Term{Key: makeLoggedKey(index), Token: token}
+}
+
 func TestExpiryLogKeepsLaterExpiryOfVolume(t *testing.T) {
 	log := expiryLog{retention: time.Hour}
-	log.add(0, &group{session: &session{name: "a"}}, makeLoggedKey(1))
-	log.add(0, &group{session: &session{name: "a"}}, makeLoggedKey(2))
-	log.clearVacancy(makeLoggedKey(1))
+	log.add(0, &group{session: &session{name: "a"}}, makeLoggedTerm(1, 1), agreementUnconfirmed)
+	log.add(0, &group{session: &session{name: "a"}}, makeLoggedTerm(2, 1), agreementUnconfirmed)
+	log.suspendVacancy(makeLoggedKey(1))
 	if batch := log.findBatch(makeLoggedKey(2)); batch.expiredCount != 2 || batch.vacantCount != 1 {
 		t.Fatalf("%d of %d volumes are vacant, expected 1 of 2", batch.vacantCount, batch.expiredCount)
 	}
-	log.add(clock.Instant(time.Minute), &group{session: &session{name: "b"}}, makeLoggedKey(1))
+	log.add(clock.Instant(time.Minute), &group{session: &session{name: "b"}}, makeLoggedTerm(1, 2), agreementUnconfirmed)
 	log.advance(clock.Instant(time.Hour))
-	if batch := log.findBatch(makeLoggedKey(1)); len(log.vacant) != 1 || batch == nil || batch.source.server != "b" {
-		t.Errorf("vacant = %v, expected only the volume of b", log.vacant)
+	if batch := log.findBatch(makeLoggedKey(1)); len(log.lastEntries) != 1 || batch == nil || batch.source.server != "b" {
+		t.Errorf("lastEntries = %v, expected only the volume of b", log.lastEntries)
 	}
 }
 
@@ -34,20 +39,43 @@ func TestExpiryLogIsBoundedAndShrinksInSteps(t *testing.T) {
 	log := expiryLog{retention: time.Hour}
 	g := &group{session: &session{name: "a"}}
 	for index := range maxLoggedKeys + 5 {
-		log.add(0, g, makeLoggedKey(index))
+		log.add(0, g, makeLoggedTerm(index, 1), agreementUnconfirmed)
 	}
-	if len(log.vacant) != maxLoggedKeys || log.droppedCount != 5 {
-		t.Fatalf("%d keys are logged and %d dropped, expected %d and 5", len(log.vacant), log.droppedCount, maxLoggedKeys)
+	if len(log.lastEntries) != maxLoggedKeys || log.droppedCount != 5 {
+		t.Fatalf("%d keys are logged and %d dropped, expected %d and 5", len(log.lastEntries), log.droppedCount, maxLoggedKeys)
 	}
 	for next := clock.Instant(time.Hour); next != clock.Never; {
-		previousCount := len(log.vacant)
+		previousCount := len(log.lastEntries)
 		next = log.advance(next)
-		if removedCount := previousCount - len(log.vacant); removedCount != maxExpiryBatchSize {
+		if removedCount := previousCount - len(log.lastEntries); removedCount != maxExpiryBatchSize {
 			t.Fatalf("one step removed %d keys, expected %d", removedCount, maxExpiryBatchSize)
 		}
 	}
-	if log.vacant != nil || log.keyCount+log.batches.Len()+len(log.latest) != 0 {
+	if log.lastEntries != nil || log.keyCount+log.batches.Len()+len(log.latest) != 0 {
 		t.Errorf("%d keys and %d batches remain after the retention", log.keyCount, log.batches.Len())
+	}
+}
+
+func TestDecidedEntriesAreFreedAndStillCounted(t *testing.T) {
+	e := &Engine{}
+	log := &e.store.expiryLog
+	log.retention = time.Hour
+	term := makeLoggedTerm(1, 1)
+	log.add(0, &group{session: &session{name: "a"}}, term, agreementUnconfirmed)
+	batch := log.findBatch(term.Key)
+	log.suspendVacancy(term.Key)
+	checks, _ := e.AppendDueExpiryChecks(batch.checkAt, 0, nil)
+	for range 2 {
+		checks[0].AddEvidence(wire.EvidenceExpired)
+	}
+	e.ApplyExpiryCheck(checks[0], 3)
+	for _, expectedKeyCount := range []int{1, 0} {
+		if checks, _ := e.AppendDueExpiryChecks(batch.checkAt, 0, nil); len(checks) != 0 || log.keyCount != expectedKeyCount {
+			t.Fatalf("%d checks are due and keyCount = %d, expected 0 and %d", len(checks), log.keyCount, expectedKeyCount)
+		}
+	}
+	if log.lastEntries != nil || batch.expiredCount != 1 {
+		t.Errorf("lastEntries = %v and expiredCount = %d, expected nil and 1", log.lastEntries, batch.expiredCount)
 	}
 }
 
@@ -58,10 +86,10 @@ func BenchmarkExpiryLog(b *testing.B) {
 	for b.Loop() {
 		log := expiryLog{retention: time.Hour}
 		for index := range volumeCount {
-			log.add(0, g, makeLoggedKey(index))
+			log.add(0, g, makeLoggedTerm(index, 1), agreementUnconfirmed)
 		}
 		for index := range volumeCount {
-			log.clearVacancy(makeLoggedKey(index))
+			log.suspendVacancy(makeLoggedKey(index))
 		}
 	}
 }
@@ -75,7 +103,7 @@ func BenchmarkCensusPage(b *testing.B) {
 		e.sessions.all.Add(owner)
 		g := e.store.groups.add(owner, 1, 1)
 		g.records = make([]recordID, 1)
-		e.store.expiryLog.add(0, g, makeLoggedKey(index))
+		e.store.expiryLog.add(0, g, makeLoggedTerm(index, 1), agreementUnconfirmed)
 	}
 	rows := make([]CensusRow, 0, MaxCensusPageRows)
 	for b.Loop() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // VacancyTally selects, from the exports of peers, the volumes that an acceptor imports. No single peer's log is
@@ -29,17 +30,17 @@ func (t *VacancyTally) AddBatch(peer placement.MemberID, batch VacantBatch) {
 	if peerIndex < 0 {
 		return
 	}
-	var newKeys []placement.VolumeKey
-	for _, key := range batch.Keys {
-		if t.reporters[key] == 0 {
+	var newTerms []wire.Term
+	for _, term := range batch.Terms {
+		if t.reporters[term.Key] == 0 {
 			if len(t.reporters) >= maxLoggedKeys {
 				continue
 			}
-			newKeys = append(newKeys, key)
+			newTerms = append(newTerms, term)
 		}
-		t.reporters[key] |= 1 << peerIndex
+		t.reporters[term.Key] |= 1 << peerIndex
 	}
-	if batch.Keys = newKeys; len(newKeys) > 0 {
+	if batch.Terms = newTerms; len(newTerms) > 0 {
 		t.batches = append(t.batches, batch)
 	}
 }
@@ -63,10 +64,10 @@ func (t *VacancyTally) SelectBatches() []VacantBatch {
 	for index := range t.batches {
 		batch := &t.batches[index]
 		sourceCount := t.CountCompleteSources(batch.Cell)
-		batch.Keys = slices.DeleteFunc(batch.Keys, func(key placement.VolumeKey) bool {
-			return sourceCount == 0 || 2*bits.OnesCount8(t.reporters[key]) < sourceCount
+		batch.Terms = slices.DeleteFunc(batch.Terms, func(term wire.Term) bool {
+			return sourceCount == 0 || 2*bits.OnesCount8(t.reporters[term.Key]) < sourceCount
 		})
 	}
-	t.batches = slices.DeleteFunc(t.batches, func(batch VacantBatch) bool { return len(batch.Keys) == 0 })
+	t.batches = slices.DeleteFunc(t.batches, func(batch VacantBatch) bool { return len(batch.Terms) == 0 })
 	return t.batches
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/slab"
 	"github.com/jinhae-cloud/volease/internal/timing"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // A slot's state is a session's index and these flags. That session's owner and the slot's counter are the
@@ -251,7 +252,7 @@ func (s *store) expireGroups(now clock.Instant, prefetch func([]recordID), onDet
 			if !g.hasFullDuration {
 				s.table.get(id).state |= stateOverhang
 			}
-			s.expiryLog.add(now, g, s.table.get(id).key)
+			s.expiryLog.add(now, g, wire.Term{Key: s.table.get(id).key, Token: s.table.get(id).counter}, agreementUnconfirmed)
 			onDetached(now, id)
 		}
 		s.groups.remove(g)

@@ -32,7 +32,7 @@ func (e *Engine) handlePropose(now clock.Instant, request *wire.Entry) {
 	case paxoslease.VerdictAccepted:
 		isNewBallot := e.store.getBallot(c.slot) != c.Accepted
 		g := e.store.saveAcceptance(now, c, e.sender, request.Group, expiry)
-		e.store.logAcceptance(now, g, request.Cell, c.key)
+		e.store.logAcceptance(now, g, request.Cell, wire.Term{Key: c.key, Token: request.Counter})
 		e.waiters.withdraw(c.slot, e.sender, request.Counter)
 		e.promiser.review(now, c, 0)
 		if isNewBallot {
@@ -99,7 +99,7 @@ func (e *Engine) handleRelease(now clock.Instant, request *wire.Entry, ballot pa
 	// S3: this may be from before a restart. A later term with a lower counter would not count as the last one.
 	e.store.observeCounter(ballot.Counter)
 	hadStandby := e.standbys.hasStandby(c)
-	e.store.logRelease(now, c, ballot, request.Flags)
+	e.store.logRelease(now, c, ballot, request)
 	isRepeated := c.IsReleased(ballot, now)
 	c.Release(ballot, e.config.MaxLeaseDuration, now)
 	e.store.saveRelease(now, c)

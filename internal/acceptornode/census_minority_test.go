@@ -9,26 +9,72 @@ import (
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
+
+func (c *testCluster) waitForExpiryCopies() {
+	c.t.Helper()
+	for _, node := range c.nodes {
+		waitForCatchUp(c.t, node, 1)
+	}
+	c.clock.advance(restartWait)
+	for _, node := range c.nodes {
+		testenv.WaitUntil(c.t, waitTimeout, "the expiry logs are copied", func() bool {
+			select {
+			case node.copyWake <- struct{}{}: // The node's timer does not follow c.clock.
+			default:
+			}
+			return node.copiedVersion.Load() == 1
+		})
+	}
+}
+
+func (c *testCluster) waitForFleetCounts(expected control.FleetCounts) {
+	c.t.Helper()
+	testenv.WaitUntil(c.t, waitTimeout, fmt.Sprintf("the survey has %+v", expected), func() bool {
+		censuses := make([]control.Result[control.Census], len(c.nodes))
+		for index, node := range c.nodes {
+			census, err := node.GetCensus(c.t.Context())
+			requireNoError(c.t, err)
+			censuses[index].Value = census
+		}
+		survey := control.Survey{Map: c.nodes[0].GetMap(), Statuses: make([]control.Result[control.Status], len(c.nodes))}
+		survey.AddCensuses(censuses)
+		return survey.Fleet.FleetCounts == expected
+	})
+}
 
 // Three of five members each log a different volume, as after successive partitions in which each missed one release.
 func TestSurveyOmitsExpirationsOfSingleMembers(t *testing.T) {
 	c := startActiveCluster(t)
+	c.waitForExpiryCopies()
 	for index, node := range c.nodes[:3] {
-		batch := acceptor.VacantBatch{Server: "healthy", Keys: []placement.VolumeKey{{byte(index + 1)}}}
+		batch := acceptor.VacantBatch{Server: "healthy", Terms: []wire.Term{{Key: placement.VolumeKey{byte(index + 1)}}}}
 		requireNoError(t, node.runOnLoop(t.Context(), func(now clock.Instant) { node.voter.engine.ImportVacancies(now, batch) }))
 	}
-	censuses := make([]control.Result[control.Census], len(c.nodes))
-	for index, node := range c.nodes {
-		census, err := node.GetCensus(t.Context())
-		requireNoError(t, err)
-		censuses[index].Value = census
+	c.waitForFleetCounts(control.FleetCounts{})
+}
+
+func TestExpiryCheckCoversLargeLog(t *testing.T) {
+	const volumeCount = maxPendingChecks + control.MaxExpiryQueryTerms + 1
+	c := startActiveCluster(t)
+	c.waitForExpiryCopies()
+	addVacancies(t, c.nodes[:1], "partitioned", volumeCount)
+	testenv.WaitUntil(t, waitTimeout, "all entries are refuted", func() bool { return countVacancies(t, c.nodes[0], "partitioned") == 0 })
+}
+
+func TestMissingEntryIsEvidenceOnlyAfterCopyUnderSameMap(t *testing.T) {
+	c := startActiveCluster(t)
+	requireEvidence := func(mapVersion uint64, expected wire.ExpiryEvidence) {
+		t.Helper()
+		query := control.ExpiryQuery{MapVersion: mapVersion, Terms: []wire.Term{{Token: 1}}}
+		evidence, err := c.nodes[0].newClient().GetExpiryEvidence(t.Context(), c.first.Acceptors[1], query)
+		if err != nil || evidence[0] != expected {
+			t.Fatalf("map version %d: evidence = %v and err = %v, expected %v", mapVersion, evidence, err, expected)
+		}
 	}
-	survey := control.Survey{Map: c.nodes[0].maps.getView().current.Map, Statuses: make([]control.Result[control.Status], len(c.nodes))}
-	survey.AddCensuses(censuses)
-	var err error
-	if counts := survey.Fleet.FleetCounts; counts != (control.FleetCounts{}) {
-		err = fmt.Errorf("ExpiredCount = %d and VacantCount = %d, expected 0 and 0", counts.ExpiredCount, counts.VacantCount)
-	}
-	testenv.ExpectFailure(t, 207, err)
+	requireEvidence(1, 0)
+	c.waitForExpiryCopies()
+	requireEvidence(1, wire.EvidenceComplete)
+	requireEvidence(2, 0)
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// exportsPerPage is the number of tasks of the event loop that fill one response, with about 440 KB of keys.
+	// exportsPerPage is the number of tasks of the event loop that fill one response, with about 1 MB of terms.
 	exportsPerPage         = 16
 	maxConcurrentDownloads = 8
 	// copyRetryInterval applies to a cell of which no source has answered.
@@ -92,6 +92,9 @@ func (n *Node) runExpiryCopies() {
 		view := n.maps.getView()
 		plan := progress.planCopy(n.id, view)
 		if len(plan.sources) == 0 {
+			if len(view.votingCells) == view.cellCount {
+				n.copiedVersion.Store(getVersion(view.current.Map))
+			}
 			n.waitForMapChange(nil)
 			continue
 		}
@@ -133,7 +136,7 @@ func (n *Node) copyExpiryLogs(plan copyPlan) (*acceptor.VacancyTally, error) {
 		if err := n.runOnLoop(n.ctx, func(now clock.Instant) { n.voter.engine.ImportVacancies(now, batch) }); err != nil {
 			return nil, err
 		}
-		volumeCount += len(batch.Keys)
+		volumeCount += len(batch.Terms)
 	}
 	if volumeCount > 0 {
 		n.logger.Info("copied the volumes without a primary from peers", "volume_count", volumeCount)

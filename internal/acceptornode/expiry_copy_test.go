@@ -7,16 +7,16 @@ import (
 	"github.com/jinhae-cloud/volease/internal/acceptor"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/control"
-	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // addVacancies logs volumeCount volumes of server as expired half a retention ago. Their keys depend on the first byte of server.
 func addVacancies(t *testing.T, nodes []*Node, server string, volumeCount int) {
 	t.Helper()
-	batch := acceptor.VacantBatch{Server: server, VacantFor: control.ExpiryRetention / 2, Keys: make([]placement.VolumeKey, volumeCount)}
-	for index := range batch.Keys {
-		binary.LittleEndian.PutUint64(batch.Keys[index][:], uint64(index)<<8|uint64(server[0]))
+	batch := acceptor.VacantBatch{Server: server, VacantFor: control.ExpiryRetention / 2, Terms: make([]wire.Term, volumeCount)}
+	for index := range batch.Terms {
+		binary.LittleEndian.PutUint64(batch.Terms[index].Key[:], uint64(index)<<8|uint64(server[0]))
 	}
 	for _, node := range nodes {
 		requireNoError(t, node.runOnLoop(t.Context(), func(now clock.Instant) { node.voter.engine.ImportVacancies(now, batch) }))

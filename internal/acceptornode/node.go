@@ -59,7 +59,9 @@ type Node struct {
 	writeRequests chan chan error
 	// forkedPeers maps the ID of each acceptor in control.Status.ForkedPeers to its name.
 	forkedPeers sync.Map
-	// censusSlot is full during GetCensus and GetVacancies.
+	// copiedVersion is the last map version under which no copy of an expiry log was due.
+	copiedVersion atomic.Uint64
+	// censusSlot is full during GetCensus, GetVacancies and GetExpiryEvidence.
 	censusSlot chan struct{}
 
 	ctx        context.Context
@@ -124,6 +126,7 @@ func Start(config Config) (*Node, error) {
 	n.goroutines.Go(n.runMapWrites)
 	n.goroutines.Go(n.runCatchUp)
 	n.goroutines.Go(n.runExpiryCopies)
+	n.goroutines.Go(n.runExpiryChecks)
 	n.goroutines.Go(n.runMapRefresh)
 	n.goroutines.Go(n.runAnnouncements)
 	if config.KeyringFile != "" {

@@ -86,6 +86,10 @@ func (b *fakeBackend) GetControlStatus(context.Context) (Status, error) {
 	return Status{ID: b.member.ID, Name: b.member.Name}, nil
 }
 
+func (b *fakeBackend) GetExpiryEvidence(_ context.Context, query ExpiryQuery) ([]wire.ExpiryEvidence, error) {
+	return make([]wire.ExpiryEvidence, len(query.Terms)), nil
+}
+
 func (b *fakeBackend) GetCensus(context.Context) (Census, error) { return Census{}, nil }
 
 func (b *fakeBackend) GetRecord(_ context.Context, volume placement.VolumeID) (Record, error) {

@@ -129,7 +129,7 @@ func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
 		server.add(counts)
 		fleet.add(counts)
 	}
-	server.IsSilent = server.OverdueCount > 0 || (!isHeard && server.ExpiredCount > 0)
+	server.IsSilent = server.OverdueCount > 0 || (!isHeard && server.ExpiredCount+server.VacantCount > 0)
 	if server.IsSilent {
 		fleet.SilentServerCount++
 	}

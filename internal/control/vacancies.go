@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 const (
@@ -32,11 +33,11 @@ type VacancyPage struct {
 
 // VacantBatch is the encoding of acceptor.VacantBatch.
 type VacantBatch struct {
-	Server    string                `json:"server"`
-	Cell      placement.CellID      `json:"cell"`
-	SilentFor time.Duration         `json:"silent_for_ns"`
-	VacantFor time.Duration         `json:"vacant_for_ns"`
-	Keys      []placement.VolumeKey `json:"keys"`
+	Server    string           `json:"server"`
+	Cell      placement.CellID `json:"cell"`
+	SilentFor time.Duration    `json:"silent_for_ns"`
+	VacantFor time.Duration    `json:"vacant_for_ns"`
+	Terms     []wire.Term      `json:"terms"`
 }
 
 // GetVacancies returns one page of the expiry log of peer.

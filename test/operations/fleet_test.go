@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"regexp"
 	"testing"
 	"time"
 
@@ -158,6 +159,31 @@ func TestVolumesWithoutPrimaryAreReportedAfterRollingRestart(t *testing.T) {
 		}
 	}
 	waitForFleet(t, cluster, "degraded", expected)
+}
+
+var liveLeasesPattern = regexp.MustCompile(`server_leases{server="\w+",state="(renewed|overdue)"}`)
+
+// Three members are cut off in turn until their records expire. Each misses the handover of a different volume.
+func TestSuccessivePartitionsLeaveNoExpirations(t *testing.T) {
+	runInNamespace(t, func() {
+		cluster, acceptors := startCluster(t)
+		_, leases := openRecordedHolder(t, cluster, acceptors)
+		successor := openServer(t, cluster, "successor")
+		for index, member := range cluster.Map.Acceptors[:3] {
+			port := member.Address.Port()
+			setFirewall(t, "filter hook input", fmt.Sprintf("ip daddr %v udp dport %d-%d drop", member.Address.Addr(), port, port+2))
+			requireNoError(t, leases[index].Release(t.Context()))
+			acquireLease(t, successor, leases[index].VolumeID())
+			testenv.WaitUntil(t, testTimeout, "the member's records have expired", func() bool {
+				metrics := acceptors[index].waitForResponse(t, "/metrics", http.StatusOK, "volease_acceptor_cell_leases")
+				return !liveLeasesPattern.MatchString(metrics)
+			})
+			setFirewall(t, "filter hook input")
+			acceptors[index].waitForResponse(t, "/metrics", http.StatusOK, fmt.Sprintf(`{server="crashed",state="renewed"} %d`, len(leases)-index-1))
+			acceptors[index].waitForResponse(t, "/metrics", http.StatusOK, fmt.Sprintf(`{server="successor",state="renewed"} %d`, index+1))
+		}
+		waitForFleet(t, cluster, "ok", control.FleetCounts{LeaseCount: 50})
+	})
 }
 
 func TestStopIsRefusedWhileHolderDoesNotReachMembers(t *testing.T) {

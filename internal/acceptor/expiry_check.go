@@ -1,0 +1,135 @@
+package acceptor
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+const (
+	// The interval between two checks of a batch is three times its age, up to
+	// baseCheckInterval plus checkIntervalPerEntry for each entry of the log. That bounds the rate of a large log.
+	baseCheckInterval     = 2 * time.Second
+	checkIntervalPerEntry = 250 * time.Microsecond
+	// decidedRetention is how long a batch that needs no check keeps its entries, for the checks of the other members.
+	decidedRetention = 5 * time.Minute
+)
+
+// ExpiryCheck compares one entry of the log with the logs of the cell. An acceptor that receives no renewals
+// cannot tell on its own whether a term has expired, was released, or lives on with the other members.
+type ExpiryCheck struct {
+	Term            wire.Term
+	Cell            placement.CellID
+	id              entryID
+	expiry, vacancy evidenceTally
+}
+
+// evidenceTally counts the members that share a statement, have a live record instead, or have neither.
+type evidenceTally struct{ agreeCount, liveCount, absentCount uint8 }
+
+// AddEvidence counts the answer of one member of the cell. That includes this acceptor, if it is one.
+func (c *ExpiryCheck) AddEvidence(evidence wire.ExpiryEvidence) {
+	c.expiry.add(evidence, wire.EvidenceExpired, wire.EvidenceTermLive)
+	c.vacancy.add(evidence, wire.EvidenceVacant, wire.EvidenceHeld)
+}
+
+func (t *evidenceTally) add(evidence, agreeBit, liveBit wire.ExpiryEvidence) {
+	switch {
+	case evidence&agreeBit != 0:
+		t.agreeCount++
+	case evidence&liveBit != 0:
+		t.liveCount++
+	case evidence&wire.EvidenceComplete != 0:
+		t.absentCount++
+	}
+}
+
+// computeAgreement returns the successor of current in a cell of memberCount members. A live record refutes
+// nothing, because it may be about to expire.
+func (t evidenceTally) computeAgreement(current agreement, memberCount int) agreement {
+	switch disagreeCount := t.liveCount + t.absentCount; {
+	case current == agreementRefuted || int(t.absentCount) > memberCount/2:
+		return agreementRefuted
+	case int(t.agreeCount) > memberCount/2:
+		return agreementConfirmed
+	case current == agreementConfirmed && t.agreeCount >= disagreeCount:
+		return agreementConfirmed // A silent or restarted member may have been part of the majority.
+	case t.agreeCount > disagreeCount:
+		return agreementUnconfirmed
+	default:
+		return agreementDisputed
+	}
+}
+
+// AppendDueExpiryChecks appends the checks that are due in the batches from startIndex on. It does a bounded
+// amount of work. nextIndex is the startIndex of the next call, or 0 at the end of the log.
+func (e *Engine) AppendDueExpiryChecks(now clock.Instant, startIndex uint32, checks []ExpiryCheck) (_ []ExpiryCheck, nextIndex uint32) {
+	log := &e.store.expiryLog
+	nextIndex = log.visitBatches(startIndex, func(batch *expiryBatch) (readCount int) {
+		if now < batch.checkAt || batch.isFromEarlierMembership {
+			return 0
+		}
+		readCount, previousCount := len(batch.entries), len(checks)
+		for index := range batch.entries {
+			if entry := &batch.entries[index]; entry.mayBeVacant() || !entry.isExpiryDecided() {
+				checks = append(checks, ExpiryCheck{Term: entry.Term, Cell: batch.source.cell, id: entryID{batch.index, uint32(index)}})
+			}
+		}
+		switch {
+		case len(checks) > previousCount:
+			maxInterval := baseCheckInterval + time.Duration(log.keyCount)*checkIntervalPerEntry
+			batch.scheduleCheck(now.Add(min(3*now.Sub(batch.expiredAt), maxInterval)))
+		case !batch.isDecided:
+			batch.isDecided, batch.checkAt = true, now.Add(decidedRetention)
+		case batch.expiredCount == 0:
+			log.removals.Set(&batch.removalTimer, now)
+		default:
+			log.freeEntries(batch)
+		}
+		return readCount
+	})
+	return checks, nextIndex
+}
+
+func (b *expiryBatch) scheduleCheck(at clock.Instant) { b.isDecided, b.checkAt = false, at }
+
+// GetExpiryEvidence returns all bits but wire.EvidenceComplete, which depends on the node's copy of the log.
+func (e *Engine) GetExpiryEvidence(term wire.Term) (evidence wire.ExpiryEvidence) {
+	// A record stays in its group until its expiry is logged.
+	if stored, _ := e.store.table.find(&term.Key); stored != nil && e.store.getGroup(stored) != nil {
+		evidence |= wire.EvidenceHeld
+		if stored.counter == term.Token {
+			evidence |= wire.EvidenceTermLive
+		}
+	}
+	log := &e.store.expiryLog
+	_, entry := log.findLastEntry(term.Key)
+	if entry != nil && entry.mayBeVacant() {
+		evidence |= wire.EvidenceVacant
+	}
+	for entry != nil && entry.Token > term.Token {
+		entry = log.findPreviousEntry(entry)
+	}
+	if entry != nil && entry.Token == term.Token && entry.expiry != agreementRefuted {
+		evidence |= wire.EvidenceExpired
+	}
+	return evidence
+}
+
+// ApplyExpiryCheck updates the entry of check, whose cell has memberCount members.
+func (e *Engine) ApplyExpiryCheck(check ExpiryCheck, memberCount int) {
+	batch, entry := e.store.expiryLog.findEntry(check.id, check.Term.Key)
+	if entry == nil || entry.Token != check.Term.Token {
+		return
+	}
+	batch.updateEntry(entry, func() {
+		if !entry.isExpiryDecided() {
+			entry.expiry = check.expiry.computeAgreement(entry.expiry, memberCount)
+		}
+		if !entry.isSuspended {
+			entry.vacancy = check.vacancy.computeAgreement(entry.vacancy, memberCount)
+		}
+	})
+}

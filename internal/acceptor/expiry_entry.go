@@ -1,0 +1,61 @@
+package acceptor
+
+import "github.com/jinhae-cloud/volease/internal/wire"
+
+// agreement is how far the cell supports one statement of an expiryEntry.
+type agreement uint8
+
+const (
+	// agreementUnconfirmed is the initial value. It remains while more of the answering members agree than disagree.
+	agreementUnconfirmed agreement = iota
+	// agreementConfirmed follows the agreement of a majority of the cell.
+	agreementConfirmed
+	// agreementDisputed is not counted, but a later check may change it.
+	agreementDisputed
+	// agreementRefuted is final.
+	agreementRefuted
+)
+
+func (a agreement) isCounted() bool { return a <= agreementConfirmed }
+
+// entryID is the location of an entry. It may outlive the entry, so each use compares the key.
+type entryID struct{ batchIndex, entryIndex uint32 }
+
+var noEntry = entryID{batchIndex: maxExpiryBatches + 1}
+
+// expiryEntry makes two statements: the term has expired, and its volume has had no primary since.
+type expiryEntry struct {
+	wire.Term
+	// previous is the volume's entry before this one, or noEntry.
+	previous        entryID
+	expiry, vacancy agreement
+	// isSuspended is set from a later acceptance, which may or may not have won, until that is withdrawn.
+	isSuspended bool
+}
+
+// mayBeVacant reports whether nothing that this acceptor has seen rules out the vacancy.
+func (e *expiryEntry) mayBeVacant() bool { return !e.isSuspended && e.vacancy != agreementRefuted }
+
+func (e *expiryEntry) isVacant() bool { return !e.isSuspended && e.vacancy.isCounted() }
+
+// isExpiryDecided reports whether the statement expiry needs no further check. A vacancy always does,
+// because the acceptor can miss its end.
+func (e *expiryEntry) isExpiryDecided() bool {
+	return e.expiry == agreementConfirmed || e.expiry == agreementRefuted
+}
+
+// updateEntry applies change to entry, which belongs to b, and adjusts the counts.
+func (b *expiryBatch) updateEntry(entry *expiryEntry, change func()) {
+	b.addToCounts(entry, -1)
+	change()
+	b.addToCounts(entry, 1)
+}
+
+func (b *expiryBatch) addToCounts(entry *expiryEntry, delta int) {
+	if entry.expiry.isCounted() {
+		b.expiredCount += delta
+	}
+	if entry.isVacant() {
+		b.vacantCount += delta
+	}
+}

@@ -1,0 +1,21 @@
+package wire
+
+import "github.com/jinhae-cloud/volease/internal/placement"
+
+// Term identifies one lease of a volume in the acceptors' expiry logs.
+type Term struct {
+	Key   placement.VolumeKey `json:"key"`
+	Token uint64              `json:"token"`
+}
+
+// ExpiryEvidence is what one acceptor knows about a Term that another has logged as expired.
+type ExpiryEvidence uint8
+
+// The bits of ExpiryEvidence.
+const (
+	EvidenceExpired  ExpiryEvidence = 1 << iota // the log has the term
+	EvidenceVacant                              // the log has the volume as without a primary
+	EvidenceTermLive                            // the term has a live record
+	EvidenceHeld                                // some ballot has a live record of the volume
+	EvidenceComplete                            // the log has been copied under the requester's map, so a missing entry is evidence too
+)
