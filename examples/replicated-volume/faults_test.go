@@ -22,8 +22,6 @@ import (
 func (v *testVolume) killVMDuringWrite(old *connector, wrapContext func(context.Context) context.Context) (waitForEnd func()) {
 	t := v.t
 	qemuIO := testenv.RequireProgram(t, "qemu-io")
-	testenv.RequireProgram(t, "nbdkit")
-	nbdSocket := filepath.Join(testenv.CreateShortDirectory(t), "nbd")
 	var hasStarted, hasEnded atomic.Bool
 	serveRequest := func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut {
@@ -33,8 +31,7 @@ func (v *testVolume) killVMDuringWrite(old *connector, wrapContext func(context.
 		}
 		old.ServeHTTP(writer, request.WithContext(wrapContext(request.Context())))
 	}
-	go func() { _ = runNBDServer(t.Context(), nbdSocket, http.HandlerFunc(serveRequest)) }() // It ends with the test.
-	testenv.WaitUntil(t, testTimeout, "the NBD socket exists", func() bool { return unix.Access(nbdSocket, unix.F_OK) == nil })
+	nbdSocket := startNBDServer(t, http.HandlerFunc(serveRequest))
 	vm := testenv.StartProcess(t, exec.Command(qemuIO, "-f", "raw", "-c", "write -P 2 0 512", "nbd+unix:///?socket="+nbdSocket))
 	testenv.WaitUntil(t, testTimeout, "the write has started", hasStarted.Load)
 	vm.Kill()

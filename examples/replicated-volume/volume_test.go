@@ -19,7 +19,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -230,7 +229,7 @@ func TestReadsContinueWhileWritesAreRepeatedWithoutSecondary(t *testing.T) {
 	v.sendRequest(c, http.MethodPut, "one")
 	v.waitForEqualCopies()
 	primary := c.route.Load()
-	copies[1-slices.Index(v.addresses[:], primary.ServiceAddress)].Signal(syscall.SIGSTOP)
+	copies[1-slices.Index(v.addresses[:], primary.ServiceAddress)].Pause()
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	for range 30 { // If each of them cost the read one peer timeout, it would exceed testTimeout.

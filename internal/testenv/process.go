@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -110,6 +112,15 @@ func (p *Process) Signal(signal os.Signal) {
 	p.t.Helper()
 	if err := p.command.Process.Signal(signal); err != nil {
 		p.t.Fatalf("send %v to %s: %v", signal, p.command, err)
+	}
+}
+
+// Pause sends SIGSTOP and returns when all threads have stopped. Under load, they can run on after the signal has been sent.
+func (p *Process) Pause() {
+	p.t.Helper()
+	p.Signal(syscall.SIGSTOP)
+	if err := unix.Waitid(unix.P_PID, p.PID(), &unix.Siginfo{}, unix.WSTOPPED|unix.WNOWAIT, nil); err != nil {
+		p.t.Fatalf("wait until %s has stopped: %v", p.command, err)
 	}
 }
 

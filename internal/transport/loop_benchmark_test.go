@@ -30,7 +30,7 @@ func reportProcessCPU(b *testing.B, operation func()) {
 // BenchmarkTimerWakeUp measures one sleep of 2 ms and the iteration that follows it.
 func BenchmarkTimerWakeUp(b *testing.B) {
 	const interval = 2 * time.Millisecond
-	loop := listenOn(b, "127.0.0.1", Config{})
+	loop := listenOn(b, "127.0.0.1", Config{Clock: clock.NewAcceptorClock()})
 	ticks := make(chan bool, 1)
 	var deadline clock.Instant
 	startLoop(b, loop, &funcHandler{advance: func(now clock.Instant) clock.Instant {
@@ -50,7 +50,7 @@ func BenchmarkTimerWakeUp(b *testing.B) {
 func BenchmarkRoundTrip(b *testing.B) {
 	for name, datagramCount := range map[string]int{"1": 1, "64": 64} {
 		b.Run(name, func(b *testing.B) {
-			client, server := listenOn(b, "127.0.0.1", Config{}), listenOn(b, "127.0.0.1", Config{})
+			client, server := listenOn(b, "127.0.0.1", Config{Clock: clock.NewAcceptorClock()}), listenOn(b, "127.0.0.1", Config{Clock: clock.NewAcceptorClock()})
 			startLoop(b, server, &funcHandler{receive: func(_ clock.Instant, datagram Datagram) {
 				server.Send(datagram.Class, datagram.From, datagram.Payload)
 			}})

@@ -40,11 +40,12 @@ func (h *funcHandler) Advance(now clock.Instant) clock.Instant {
 	return clock.Never
 }
 
+// listenOn defaults to a stopped clock, so that a pause of the test cannot make a datagram exceed MaxQueueDelay.
 func listenOn(t testing.TB, host string, config Config) *Loop {
 	t.Helper()
 	config.Address = netip.AddrPortFrom(netip.MustParseAddr(host), 0)
 	if config.Clock == nil {
-		config.Clock = clock.NewAcceptorClock()
+		config.Clock = fixedClock(time.Second)
 	}
 	loop, err := Listen(config)
 	if config.Address.Addr().Is6() && (errors.Is(err, unix.EAFNOSUPPORT) || errors.Is(err, unix.EADDRNOTAVAIL)) {
@@ -235,9 +236,11 @@ func TestEveryAcceptedTaskRunsInOrderWithAFreshInstant(t *testing.T) {
 	warmedUp.Add(submitterCount)
 	for submitter := range submitterCount {
 		submitters.Go(func() {
+			finishWarmUp := sync.OnceFunc(warmedUp.Done)
+			defer finishWarmUp() // The other submitters can fill the queue while this one is delayed.
 			for sequence := 0; ; sequence++ {
 				if sequence == 5000 {
-					warmedUp.Done()
+					finishWarmUp()
 				}
 				submittedAt := source.Now()
 				err := loop.Submit(Class(submitter%ClassCount), func(now clock.Instant) {

@@ -45,9 +45,9 @@ func TestOnlyABurstFromSeveralSendersIsDeferred(t *testing.T) {
 }
 
 // startDeferringLoop returns a sender, and a receiver that has just handled a burst of renewals.
-func startDeferringLoop(t *testing.T, window time.Duration) (sender, receiver *Loop, datagrams <-chan Datagram) {
+func startDeferringLoop(t *testing.T, config Config) (sender, receiver *Loop, datagrams <-chan Datagram) {
 	t.Helper()
-	receiver = listenOn(t, "127.0.0.1", Config{BatchWindow: window})
+	receiver = listenOn(t, "127.0.0.1", config)
 	for range 2 {
 		sender = listenOn(t, "127.0.0.1", Config{})
 		startLoop(t, sender, &funcHandler{})
@@ -60,7 +60,7 @@ func startDeferringLoop(t *testing.T, window time.Duration) (sender, receiver *L
 }
 
 func TestDeferredReleaseIsHandledBeforeTheAcquisitionThatWakesTheLoop(t *testing.T) {
-	sender, receiver, datagrams := startDeferringLoop(t, time.Hour)
+	sender, receiver, datagrams := startDeferringLoop(t, Config{BatchWindow: time.Hour})
 	for _, class := range []Class{ClassRenewal, ClassAcquisition} {
 		runOnLoop(t, sender, func() { sender.Send(class, receiver.Address(), []byte("x")) })
 	}
@@ -72,7 +72,7 @@ func TestDeferredReleaseIsHandledBeforeTheAcquisitionThatWakesTheLoop(t *testing
 }
 
 func TestRenewalsAreHandledDuringAndAfterADeferral(t *testing.T) {
-	sender, receiver, datagrams := startDeferringLoop(t, 5*time.Millisecond)
+	sender, receiver, datagrams := startDeferringLoop(t, Config{BatchWindow: 5 * time.Millisecond, Clock: clock.NewAcceptorClock()})
 	for range 3 {
 		runOnLoop(t, sender, func() { sender.Send(ClassRenewal, receiver.Address(), []byte("x")) })
 		receiveValue(t, datagrams)

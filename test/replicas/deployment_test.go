@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,9 +56,9 @@ func startDeployment(t *testing.T, binary string) *deployment {
 	d.startNodes(d.copies...)
 	socket := d.getPath("nbd.sock")
 	d.startNodes(&node{name: "connector", arguments: d.formatCommand("connect", socket, "--config", d.getPath("cluster/lookup.yaml"))})
-	testenv.WaitUntil(t, timeout, "the NBD socket exists", func() bool {
-		_, err := os.Stat(socket)
-		return err == nil
+	testenv.WaitUntil(t, timeout, "the NBD server listens", func() bool {
+		connection, err := net.Dial("unix", socket)
+		return err == nil && connection.Close() == nil
 	})
 	t.Cleanup(d.logOutputOnFailure)
 	d.load = startWorkload(t, socket)

@@ -139,6 +139,7 @@ func testLookupOnlyMode(t *testing.T, c *cluster) {
 func testBadRequests(t *testing.T, c *cluster) {
 	a, free, ctx := c.startAgent(t, "a"), c.createVolumes(t, 1), newContext(t)
 	lease := a.holdLease(t, c.createVolume(t))
+	a.keepAliveInBackground(t, []uint64{lease.LeaseId}) // With the race detector, the largest request can outlast the keep-alive timeout.
 	for message, request := range map[string]*voleasev1.AcquireRequest{
 		"volume_ids has 0 elements":     {},
 		"volume_ids has 20001 elements": {VolumeIds: make([]string, 20_001)},

@@ -26,7 +26,6 @@ func TestAgent(t *testing.T) {
 		"restarted agent":              testRestartedAgent,
 		"restarted client":             testRestartedClient,
 		"SIGTERM with a silent client": testShutdownWaitsForDeadline,
-		"SIGTERM with a confirmation":  testShutdownWaitsForConfirmation,
 		"one volume's worker hangs":    testHungWorker,
 		"drain":                        testDrain,
 		"drain with a dead standby":    testDrainWithDeadStandby,
@@ -110,7 +109,7 @@ func testWatch(t *testing.T, c *cluster) {
 func testPausedAgent(t *testing.T, c *cluster) {
 	a, volume := c.startAgent(t, "a"), c.createVolume(t)
 	lease := a.holdLease(t, volume)
-	pauseProcess(t, a.Process)
+	a.Pause()
 	expectSuccession(t, lease, c.startStandby(t, "b", volume)())
 	a.Signal(syscall.SIGCONT)
 	expectLease(t, a.sendKeepAlive(t, lease), stateEnded, voleasev1.Reason_REASON_EXPIRED)

@@ -3,6 +3,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -149,23 +150,34 @@ func testCExample(t *testing.T, c *cluster) {
 	testenv.RunCommand(t, testTimeout, exec.Command(testenv.RequireProgram(t, "cc"), "-O2", "-Wall", "-Wextra", "-Werror", "-pthread",
 		"-I", filepath.Join(root, "include"), "-o", binary, filepath.Join(root, "examples/c-daemon/daemon.c")))
 	a, b, volume := c.startAgent(t, "agent-a"), c.startAgent(t, "agent-b"), c.createVolume(t)
-	primary := testenv.StartProcess(t, exec.Command(binary, a.socket, volume))
-	primary.WaitForOutput("acknowledged", testTimeout)
+	// Lines in a pipe could be read after later lines of the secondary.
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	requireNoError(t, err)
+	defer output.Close()
+	countWrites := func() int {
+		content, err := os.ReadFile(output.Name())
+		requireNoError(t, err)
+		return strings.Count(string(content), "acknowledged")
+	}
+	command := exec.Command(binary, a.socket, volume)
+	command.Stdout = output
+	primary := testenv.StartProcess(t, command)
+	testenv.WaitUntil(t, testTimeout, "the primary has acknowledged a write", func() bool { return countWrites() > 0 })
 	secondary := testenv.StartProcess(t, exec.Command(binary, b.socket, volume))
 	secondary.WaitForOutput("holder=agent-a", testTimeout)
 
 	// With its agent paused, the daemon has only its own deadline.
-	pauseProcess(t, a.Process)
+	a.Pause()
 	secondary.WaitForOutput("acknowledged", testTimeout)
-	writeCount := strings.Count(primary.GetOutput(), "acknowledged")
+	writeCount := countWrites()
 	expectExitCode(t, primary, exitLeaseLost)
-	if count := strings.Count(primary.GetOutput(), "acknowledged"); count != writeCount {
+	if count := countWrites(); count != writeCount {
 		t.Errorf("the old primary acknowledged %d writes after the takeover", count-writeCount)
 	}
 
 	// A paused daemon fails its first check after a takeover, although its agent is gone.
 	a.Signal(syscall.SIGCONT)
-	pauseProcess(t, secondary)
+	secondary.Pause()
 	b.Kill()
 	primary = testenv.StartProcess(t, exec.Command(binary, a.socket, volume))
 	primary.WaitForOutput("acknowledged", testTimeout)

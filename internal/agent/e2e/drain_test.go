@@ -41,7 +41,7 @@ func testCancelledDrain(t *testing.T, c *cluster) {
 	lease := a.holdLease(t, volume)
 	b.acquireLease(t, volume, true)
 	a.waitForStandbys(t, lease.LeaseId)
-	pauseProcess(t, b.Process)
+	b.Pause()
 	ctx, cancel := context.WithCancel(t.Context())
 	go a.Drain(ctx, &voleasev1.DrainRequest{}) //nolint:errcheck // The agent's log has the outcome.
 	a.WaitForOutput("draining", testTimeout)
@@ -53,7 +53,7 @@ func testCancelledDrain(t *testing.T, c *cluster) {
 // The volume IDs have the maximum length, and exceed 4 MiB together.
 func testDefaultReceiveLimit(t *testing.T, c *cluster) {
 	const volumeCount = 5500
-	a, ctx := c.startAgent(t, "a"), newContext(t)
+	a := c.startAgent(t, "a")
 	var volumes []string
 	for range volumeCount {
 		volume, err := c.observer.GenerateVolumeID(strings.Repeat(",", 255), []string{"a/p0/r0"})
@@ -66,15 +66,15 @@ func testDefaultReceiveLimit(t *testing.T, c *cluster) {
 	defer channel.Close()
 
 	var drained voleasev1.DrainResponse
-	requireNoError(t, channel.Invoke(ctx, voleasev1.AgentServiceDrainProcedure, &voleasev1.DrainRequest{}, &drained))
+	requireNoError(t, channel.Invoke(newContext(t), voleasev1.AgentServiceDrainProcedure, &voleasev1.DrainRequest{}, &drained))
 	var page voleasev1.ListLeasesResponse
-	requireNoError(t, channel.Invoke(ctx, voleasev1.AgentServiceListLeasesProcedure, &voleasev1.ListLeasesRequest{}, &page))
-	output, _ := exec.CommandContext(ctx, c.binary, "drain", "--socket", a.socket).Output() // Kept leases make it exit with 1.
+	requireNoError(t, channel.Invoke(newContext(t), voleasev1.AgentServiceListLeasesProcedure, &voleasev1.ListLeasesRequest{}, &page))
+	output, _ := exec.CommandContext(newContext(t), c.binary, "drain", "--socket", a.socket).Output() // Kept leases make it exit with 1.
 	if listedCount := strings.Count(string(output), volumes[0][:100]); listedCount != volumeCount || drained.KeptCount != volumeCount {
 		t.Errorf("the command lists %d volumes and kept_count is %d, expected %d", listedCount, drained.KeptCount, volumeCount)
 	}
 
-	stream, err := channel.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, voleasev1.AgentServiceWatchProcedure)
+	stream, err := channel.NewStream(newContext(t), &grpc.StreamDesc{ServerStreams: true}, voleasev1.AgentServiceWatchProcedure)
 	requireNoError(t, err)
 	requireNoError(t, stream.SendMsg(&voleasev1.WatchRequest{VolumeIds: volumes}))
 	requireNoError(t, stream.CloseSend())

@@ -15,6 +15,8 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
@@ -58,18 +60,25 @@ func testForkedChildDelaysRelease(t *testing.T, c *cluster) {
 	expectOwnerRunning(t, f.newReleaseCommand(f.path), f.newSoleWriterCommand(t, "restart"))
 	f.expectNoTakeover(t)
 
+	pidfd, err := unix.PidfdOpen(childPID, 0)
+	requireNoError(t, err)
+	defer os.NewFile(uintptr(pidfd), "pidfd").Close()
 	killedAt := time.Now()
 	requireNoError(t, syscall.Kill(childPID, syscall.SIGKILL))
-	testenv.WaitUntil(t, testTimeout, "release-exited succeeds", func() bool {
-		return f.startReleaseCommand(t, f.path).WaitForExit(testTimeout) == 0
+	testenv.WaitUntil(t, testTimeout, "the child has exited", func() bool {
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, 0)
+		return readyCount == 1
 	})
-	f.expectReleaseSince(t, killedAt)
+	f.expectReleaseSince(t, killedAt, f.newReleaseCommand(f.path))
 }
 
-func (f *exitFixture) expectReleaseSince(t *testing.T, killedAt time.Time) {
+// expectReleaseSince runs releaseCommand. The delay excludes its exit, which takes 1 s with the race detector.
+func (f *exitFixture) expectReleaseSince(t *testing.T, killedAt time.Time, releaseCommand *exec.Cmd) {
 	t.Helper()
+	process := testenv.StartProcess(t, releaseCommand)
 	waitForGrants(t, f.leases, len(f.volumes))
 	expectReleaseBeforeExpiry(t, time.Since(killedAt))
+	expectExitCode(t, process, 0)
 }
 
 // addPIDNamespace makes command process 1 of a new PID namespace.
@@ -100,8 +109,7 @@ func testOwnerFileAcrossPIDNamespaces(t *testing.T, c *cluster) {
 	f.expectNoTakeover(t)
 	killedAt := time.Now()
 	f.daemon.Kill()
-	testenv.RunCommand(t, testTimeout, addPIDNamespace(f.newReleaseCommand(f.path)))
-	f.expectReleaseSince(t, killedAt)
+	f.expectReleaseSince(t, killedAt, addPIDNamespace(f.newReleaseCommand(f.path)))
 }
 
 // The agent sees PID 0 for both daemons.
@@ -141,7 +149,7 @@ func sendAcquire(t *testing.T, socket, requestJSON string) {
 func testAgentIgnoresAcquireOfExitedClient(t *testing.T, c *cluster) {
 	t.Helper()
 	a := c.startAgent(t, "daemon")
-	pauseProcess(t, a.Process)
+	a.Pause()
 	reader, writer, err := os.Pipe()
 	requireNoError(t, err)
 	defer reader.Close()

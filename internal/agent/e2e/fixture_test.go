@@ -269,13 +269,6 @@ func expectSubstrings(t testing.TB, text string, substrings ...string) {
 	}
 }
 
-// pauseProcess returns when all threads have stopped. Under load, they can run on after SIGSTOP has been sent.
-func pauseProcess(t testing.TB, process *testenv.Process) {
-	t.Helper()
-	process.Signal(syscall.SIGSTOP)
-	requireNoError(t, unix.Waitid(unix.P_PID, process.PID(), &unix.Siginfo{}, unix.WSTOPPED|unix.WNOWAIT, nil))
-}
-
 func signalProcessGroup(t testing.TB, process *testenv.Process, signal syscall.Signal) {
 	t.Helper()
 	requireNoError(t, syscall.Kill(-process.PID(), signal))

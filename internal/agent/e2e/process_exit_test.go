@@ -221,7 +221,7 @@ func TestPausedDaemonAndCopiedFileProveNoExit(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(f.path+".copy", content, 0o600))
 	expectExitCode(t, f.startReleaseCommand(t, f.path+".copy"), 0)
-	pauseProcess(t, f.daemon)
+	f.daemon.Pause()
 	expectOwnerRunning(t, f.newReleaseCommand(f.path), f.newSoleWriterCommand(t, "restart"))
 	f.daemon.Signal(syscall.SIGCONT)
 	f.expectNoTakeover(t)
@@ -244,7 +244,7 @@ func TestRestartedDaemonGetsHigherToken(t *testing.T) {
 	var token uint64
 	_, err := fmt.Sscanf(daemon.GetOutput(), "holding %d", &token)
 	requireNoError(t, err)
-	pauseProcess(t, daemon)
+	daemon.Pause()
 	expectLease(t, a.acquireLease(t, volume, true), stateEnded, voleasev1.Reason_REASON_ALREADY_CLAIMED)
 
 	daemon.Kill()

@@ -19,11 +19,12 @@ const (
 func TestHandover(t *testing.T) {
 	t.Parallel()
 	startCluster(t, defaultLeaseDuration).runInParallel(t, map[string]func(*testing.T, *cluster){
-		"Release after stop":    testReleaseCompletesTransfer,
-		"overlapping drains":    testOverlappingDrains,
-		"cancelled drain":       testCancelledDrain,
-		"drain withdraws":       testDrainWithdrawsStandby,
-		"default receive limit": testDefaultReceiveLimit,
+		"Release after stop":          testReleaseCompletesTransfer,
+		"SIGTERM with a confirmation": testShutdownWaitsForConfirmation,
+		"overlapping drains":          testOverlappingDrains,
+		"cancelled drain":             testCancelledDrain,
+		"drain withdraws":             testDrainWithdrawsStandby,
+		"default receive limit":       testDefaultReceiveLimit,
 	})
 }
 
