@@ -8,7 +8,7 @@ import (
 
 func TestListLeasesReturnsEachHeldLeaseOnce(t *testing.T) {
 	const setSize = 1100 // more than one page
-	f := newParallelFixture(t)
+	f := newFixture(t)
 	f.acquire(f.b)
 	set := f.a.NewLeaseSet()
 	defer set.Close()

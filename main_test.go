@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// leaseDuration leaves room for a busy machine. No test asserts an upper bound on a duration.
-	leaseDuration = 2 * time.Second
+	// leaseDuration lets a new term, whose first grant is 2.8 s, survive a pause of 1 s. No test asserts an upper bound on a duration.
+	leaseDuration = 4 * time.Second
 	waitTimeout   = 30 * time.Second
 )
 
