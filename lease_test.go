@@ -72,16 +72,21 @@ func TestReleaseEndsLeaseEvenIfContextHasEnded(t *testing.T) {
 	f.requireEnd(lease, volease.ErrReleased)
 }
 
+// waitForRegistration returns when a majority knows the waiting request of client. HasStandby needs only one member.
+func (f *fixture) waitForRegistration(client *volease.Client) {
+	f.t.Helper()
+	f.waitUntil(client.Name()+" waits", func() bool { return client.Stats().WaitingCount > 0 })
+	_, err := client.Acquire(f.ctx, f.GenerateVolumeID("vol-2")) // Prepares leave in order.
+	f.requireError("Acquire of another volume", err, nil)
+}
+
 func TestStandbysWinByRankAndMinToken(t *testing.T) {
 	f := newParallelFixture(t)
 	lease := f.acquire(f.a)
 	f.startAcquire(f.ctx, f.NewClient("c"), volease.WithRank(1000))
 	f.waitUntil("c is a standby", lease.HasStandby)
 	waitForGrant := f.startAcquire(f.ctx, f.b, volease.WithRank(-1), volease.WithMinToken(1000))
-	f.waitUntil("b waits", func() bool { return f.b.Stats().WaitingCount > 0 })
-	// Prepares leave in order, so this grant shows that a majority has registered b.
-	_, err := f.b.Acquire(f.ctx, f.GenerateVolumeID("vol-2"))
-	f.requireError("Acquire of another volume", err, nil)
+	f.waitForRegistration(f.b)
 	lease.StartRelease()
 	next, err := waitForGrant()
 	if f.requireError("Acquire", err, nil); next.Token() <= 1000 || lease.IsValid() {
@@ -95,6 +100,7 @@ func TestTransferNeedsStandby(t *testing.T) {
 	f.requireError("Transfer without a standby", lease.Transfer(f.ctx, ""), volease.ErrNoStandby)
 	waitForGrant := f.startAcquire(f.ctx, f.b)
 	f.waitUntil("b is a standby", lease.HasStandby)
+	f.waitForRegistration(f.b)
 	f.requireError("ConfirmStandby", lease.ConfirmStandby(f.ctx), nil)
 	f.requireError("Transfer to an absent server", lease.Transfer(f.ctx, "absent"), volease.ErrNoStandby)
 	f.requireError("Transfer with an ended context", lease.Transfer(newCancelledContext(t), "b"), context.Canceled)
@@ -148,7 +154,13 @@ func TestLeaseMovesAfterDeadlineWhenRenewalStops(t *testing.T) {
 		},
 		"Client.KeepAlive": func(f *fixture) (*volease.Client, *volease.Lease) {
 			client := f.openClient("c", func(config *volease.Config) { config.KeepAliveTimeout = leaseDuration / 2 })
-			lease := f.acquire(client)
+			waitForGrant := f.startAcquire(f.ctx, client)
+			f.waitUntil("c holds the lease", func() bool {
+				client.KeepAlive() // A client whose keep-alive has lapsed does not compete.
+				return client.Stats().HeldCount > 0
+			})
+			lease, err := waitForGrant()
+			f.requireError("Acquire", err, nil)
 			f.keepAlive(client, lease, client.KeepAlive)
 			return client, lease
 		},

@@ -111,7 +111,7 @@ func (f *fixture) generateIDs(count int) []volease.VolumeID {
 }
 
 // scaleCount returns count, or a tenth with -short. The race detector makes the client and its in-process
-// acceptors so slow that, on two busy cores, first grants of 1 s expire in a bulk acquisition.
+// acceptors so slow that, on two busy cores, first grants expire in a bulk acquisition.
 func scaleCount(count int) int {
 	if testing.Short() {
 		return count / 10
