@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
@@ -59,6 +60,35 @@ func TestUnreadableBlockOfNewPrimaryIsRepaired(t *testing.T) {
 	}
 	v.waitForEqualCopies()
 	v.requireValue(c, "one")
+}
+
+// The proxy holds a get-checksum until its timeout of 5 s, like a disk that retries a read.
+func TestSlowReadOfSecondaryNeitherDelaysWritesNorEndsSession(t *testing.T) {
+	const sessionEnd = "the session with the other copy has ended"
+	v := createTestVolume(t)
+	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
+	c := v.startConnector()
+	primaryIndex := slices.Index(v.addresses[:], c.route.Load().ServiceAddress)
+	primary := copies[primaryIndex]
+	primary.WaitForOutput("is resynchronized", testTimeout)
+	copies[1-primaryIndex].Kill()
+	v.sendRequest(c, http.MethodPut, "one")
+	v.droppedMethod.Store("get-checksum")
+	v.startCopy(1 - primaryIndex)
+	testenv.WaitUntil(t, testTimeout, "the proxy holds a get-checksum", func() bool { return v.droppedMethod.Load() == "" })
+	logSize, startedAt := len(primary.GetOutput()), time.Now()
+	v.sendRequest(c, http.MethodPut, "two")
+	if duration := time.Since(startedAt); duration > 4*time.Second {
+		t.Errorf("the write took %s, expected it not to wait for the checksum", duration)
+	}
+	testenv.WaitUntil(t, testTimeout, "the other copy is resynchronized", func() bool {
+		return strings.Contains(primary.GetOutput()[logSize:], "is resynchronized")
+	})
+	if output := primary.GetOutput()[logSize:]; strings.Contains(output, sessionEnd) {
+		t.Errorf("the session has ended, expected an overwrite of the extent:\n%s", output)
+	}
+	v.waitForEqualCopies()
+	v.requireValue(c, "two")
 }
 
 func TestKilledConnectorRestarts(t *testing.T) {

@@ -72,18 +72,29 @@ func (s *server) resynchronizePeer(ctx context.Context, session replica.Session)
 	return err
 }
 
+// resynchronizeExtent compares without writeMutex, so that a slow read on either copy delays no write. That is
+// sound because a concurrent write reaches both copies or ends the session.
 func (s *server) resynchronizeExtent(ctx context.Context, session replica.Session, buffer []byte, offset int64) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if err := s.local.ReadLocal(func() error { return s.readData(buffer, offset) }); err != nil {
-		if err := s.repairBlocks(ctx, buffer, offset); err != nil {
-			return err
-		}
+	if err := s.readExtent(ctx, buffer, offset, s.lockAndRepairBlock); err != nil {
+		return err
 	}
 	checksum := sha256.Sum256(buffer)
 	other, err := s.peer.call(ctx, "get-checksum", message{Offset: offset, Size: int64(len(buffer))})
-	if err != nil || bytes.Equal(other.Data, checksum[:]) {
+	if err == nil && bytes.Equal(other.Data, checksum[:]) {
+		return nil
+	}
+	// A timeout counts as a difference, because a disk can take many seconds to fail a read.
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if err := s.readExtent(ctx, buffer, offset, s.repairBlock); err != nil {
 		return err
 	}
 	return s.peer.mirrorWrite(ctx, session, buffer, offset)
+}
+
+func (s *server) readExtent(ctx context.Context, buffer []byte, offset int64, repair repairFunc) error {
+	if s.local.ReadLocal(func() error { return s.readData(buffer, offset) }) == nil {
+		return nil
+	}
+	return s.repairBlocks(ctx, buffer, offset, repair)
 }

@@ -42,23 +42,30 @@ func (s *server) readWithRepair(ctx context.Context, term *replica.Term, buffer 
 func (s *server) repairExtent(ctx context.Context, extent replica.Extent) error {
 	start := extent.Offset / replica.BlockSize * replica.BlockSize
 	end := (extent.Offset + extent.Size + replica.BlockSize - 1) / replica.BlockSize * replica.BlockSize
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	return s.repairBlocks(ctx, make([]byte, min(end, s.size.Load())-start), start)
+	return s.repairBlocks(ctx, make([]byte, min(end, s.size.Load())-start), start, s.lockAndRepairBlock)
 }
 
+// repairFunc is repairBlock for a caller that holds writeMutex, and otherwise lockAndRepairBlock.
+type repairFunc func(ctx context.Context, block []byte, offset int64) error
+
 // repairBlocks fills buffer one block at a time, and takes the unreadable ones from the other copy. offset is a
-// multiple of replica.BlockSize, and the caller holds writeMutex.
-func (s *server) repairBlocks(ctx context.Context, buffer []byte, offset int64) error {
+// multiple of replica.BlockSize.
+func (s *server) repairBlocks(ctx context.Context, buffer []byte, offset int64, repair repairFunc) error {
 	for block := range slices.Chunk(buffer, replica.BlockSize) {
 		if diskError := s.local.ReadLocal(func() error { return s.readData(block, offset) }); diskError != nil {
-			if err := s.repairBlock(ctx, block, offset); err != nil {
+			if err := repair(ctx, block, offset); err != nil {
 				return fmt.Errorf("repair offset %d after %w: %w", offset, diskError, err)
 			}
 		}
 		offset += replica.BlockSize
 	}
 	return nil
+}
+
+func (s *server) lockAndRepairBlock(ctx context.Context, block []byte, offset int64) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.repairBlock(ctx, block, offset)
 }
 
 func (s *server) repairBlock(ctx context.Context, block []byte, offset int64) error {
