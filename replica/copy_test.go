@@ -89,7 +89,7 @@ func (c *testCopy) copyValue(_ context.Context, session Session) error {
 func createCopies(t *testing.T) (cluster *voleasetest.Cluster, a, b *testCopy) {
 	t.Helper()
 	t.Parallel()
-	cluster = voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3), voleasetest.WithLeaseDuration(2*time.Second))
+	cluster = voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3), voleasetest.WithLeaseDuration(4*time.Second))
 	volume := cluster.GenerateVolumeID("volume")
 	a = &testCopy{t: t}
 	b = &testCopy{t: t, other: a}

@@ -54,7 +54,7 @@ func createTestVolume(t *testing.T) *testVolume {
 	t.Helper()
 	t.Parallel()
 	testenv.BuildBinary(t, "examples/replicated-volume")
-	cluster := voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3), voleasetest.WithLeaseDuration(2*time.Second))
+	cluster := voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3), voleasetest.WithLeaseDuration(4*time.Second))
 	v := &testVolume{t: t, cluster: cluster, volume: cluster.GenerateVolumeID("volume"), delayedCalls: make(chan *http.Request, 1)}
 	for index := range v.addresses {
 		address, err := loopback.FindFreeAddress()
