@@ -28,12 +28,55 @@ func blockProcessExit(t *testing.T, pid int) {
 
 func TestRunReturnsIfGuardCannotExitBeforeStart(t *testing.T) {
 	wrapper, _ := startSlowGuard(t)
-	children, err := listChildren(wrapper.PID())
-	if err != nil || len(children) != 1 {
-		t.Fatalf("children of the wrapper = %v, %v, expected only the guard", children, err)
-	}
-	blockProcessExit(t, children[0])
+	blockProcessExit(t, getOnlyChild(t, wrapper.PID()))
 	wrapper.WaitForOutput("failed before the start of the command", testTimeout)
+}
+
+func getOnlyChild(t *testing.T, pid int) int {
+	t.Helper()
+	children, err := listChildren(pid)
+	if err != nil || len(children) != 1 {
+		t.Fatalf("children of process %d = %v, %v, expected one", pid, children, err)
+	}
+	return children[0]
+}
+
+func TestRunReturnsIfProcessBlockedInExecveCannotExit(t *testing.T) {
+	t.Parallel()
+	requireGroupFilter(t) // Otherwise the guard traces the command.
+	// With the signal 0, the start times out.
+	for _, guardSignal := range []unix.Signal{0, unix.SIGKILL} {
+		t.Run(guardSignal.String(), func(t *testing.T) {
+			t.Parallel()
+			wrapper := startBlockedExecution(t)
+			guardPID := getOnlyChild(t, wrapper.PID())
+			blockProcessExit(t, getOnlyChild(t, guardPID))
+			sendSignal(t, guardPID, guardSignal)
+			wrapper.WaitForOutput("failed before the start of the command", testTimeout)
+		})
+	}
+}
+
+// This test fails if the wrapper, the check runner or the command keeps the peer of the execution probe.
+func TestRunWaitsForExecutedCommandThatCannotExit(t *testing.T) {
+	requireGroupFilter(t) // Otherwise the guard traces the command.
+	wrapper := startWithHealthCheck(t, "renewed", "true", `echo "pids $$ $PPID."; exec sleep 60`)
+	commandPID, guardPID := readPIDs(t, wrapper)
+	blockProcessExit(t, commandPID)
+	sendSignal(t, guardPID, unix.SIGKILL)
+	wrapper.WaitForOutput("a killed process has not exited", testTimeout)
+}
+
+// In this test the wrapper probes while the guard lives, so it also fails if the guard keeps the peer.
+func TestRunWaitsForExecutedCommandOfBlockedGuard(t *testing.T) {
+	requireGroupFilter(t) // Otherwise the guard traces the command.
+	wrapper := startScript(t, "expiring", `trap '' TERM; echo "pids $$ $PPID."; exec sleep 60`)
+	commandPID, guardPID := readPIDs(t, wrapper)
+	blockProcessExit(t, commandPID)
+	blockProcessExit(t, guardPID)
+	wrapper.Signal(partitionSignal)
+	sendSignal(t, guardPID, unix.SIGKILL)
+	wrapper.WaitForOutput("a killed process has not exited", testTimeout)
 }
 
 func TestStartIsEitherCommittedOrCancelled(t *testing.T) {

@@ -35,17 +35,41 @@ func (c channel) isConnected() (isConnected bool) {
 	}) == nil && isConnected
 }
 
-// startChild starts a process that calls RunGuard and then waits for a startMessage.
-func startChild(guardArguments []string, attributes *syscall.ProcAttr) (child channel, pid int, err error) {
+// createSocketPair returns one end of a socket, and the descriptor of its peer, which child processes inherit.
+func createSocketPair() (local channel, inherited int, err error) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return channel{}, 0, os.NewSyscallError("socketpair", err)
 	}
 	defer openChannel(ends[1]).Close()
-	child = openChannel(ends[0])
-	inherited, err := duplicateForChild(ends[1])
+	local = openChannel(ends[0])
+	if inherited, err = duplicateForChild(ends[1]); err != nil {
+		return channel{}, 0, errors.Join(err, local.Close())
+	}
+	return local, inherited, nil
+}
+
+// receiveMessages returns a channel that is closed when the peer of sender is closed.
+func receiveMessages[T any](sender channel) <-chan T {
+	messages := make(chan T)
+	go func() {
+		defer close(messages)
+		for {
+			var message T
+			if sender.Decode(&message) != nil {
+				return
+			}
+			messages <- message
+		}
+	}()
+	return messages
+}
+
+// startChild starts a process that calls RunGuard and then waits for a startMessage.
+func startChild(guardArguments []string, attributes *syscall.ProcAttr) (child channel, pid int, err error) {
+	child, inherited, err := createSocketPair()
 	if err != nil {
-		return channel{}, 0, errors.Join(err, child.Close())
+		return channel{}, 0, err
 	}
 	defer openChannel(inherited).Close()
 	// /proc/self/exe is this version of the program, even after an upgrade replaced the file.
@@ -76,7 +100,7 @@ func startWithTimeout[T any](timeout time.Duration, start func() (T, error)) (st
 	}
 }
 
-// buildAuxiliaryEnvironment returns the environment of the short-lived processes. Each of their
+// buildAuxiliaryEnvironment returns the environment of the auxiliary processes. Each of their
 // threads counts against pids.max. The Go runtime uses the first of two equal names.
 func buildAuxiliaryEnvironment() []string {
 	return append([]string{"GOMAXPROCS=1", "GOGC=off"}, os.Environ()...)
@@ -100,6 +124,8 @@ func RunGuard(descriptor int, logger *slog.Logger) error {
 	switch start.Role {
 	case roleCommand:
 		return executeCommand(parent, start)
+	case roleCheckRunner:
+		return runChecks(parent, start)
 	case roleTrialGuard:
 		return runTrialRole(func() error { return runTrialGuard(parent, start) })
 	case roleTrialMemory:
@@ -125,6 +151,10 @@ func executeCommand(parent channel, start startMessage) error {
 	// execve keeps the parent-death signal of only the calling thread.
 	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
 		return os.NewSyscallError("prctl(PR_SET_PDEATHSIG)", err)
+	}
+	// preventExecution is unsafe if the command inherits this descriptor.
+	if _, err := unix.FcntlInt(uintptr(start.ProbeDescriptor), unix.F_SETFD, unix.FD_CLOEXEC); err != nil {
+		return os.NewSyscallError("fcntl(F_SETFD)", err)
 	}
 	if err := waitForContainment(parent); err != nil {
 		return err

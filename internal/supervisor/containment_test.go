@@ -255,31 +255,47 @@ func TestGuardWithoutDescriptorsKillsDescendants(t *testing.T) {
 	}
 }
 
+// createBlockedExecutable returns the path of a script whose execve blocks, and a function that waits for such a call.
+func createBlockedExecutable(t *testing.T) (path string, waitForExecution func()) {
+	t.Helper()
+	path = filepath.Join(t.TempDir(), "command")
+	// Another process writes the file, because a concurrent fork could keep a descriptor of this one open.
+	testenv.RunCommand(t, testTimeout, exec.Command("sh", "-c", `printf '#!/bin/sh\nexit 7\n' >"$0"; chmod +x "$0"`, path))
+	file, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = file.Close() })
+	// A write lease blocks every open of the file, including that of execve.
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != nil {
+		testenv.SkipUnlessCI(t, "F_SETLEASE: %v", err)
+	}
+	return path, func() {
+		testenv.WaitUntil(t, testTimeout, "execve waits for the file", func() bool {
+			leaseType, _ := unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)
+			return leaseType != unix.F_WRLCK
+		})
+	}
+}
+
+// startBlockedExecution returns a wrapper whose command is blocked in execve.
+func startBlockedExecution(t *testing.T) *testenv.Process {
+	t.Helper()
+	path, waitForExecution := createBlockedExecutable(t)
+	command := buildWrapperCommand("expiring", path)
+	command.SysProcAttr, command.Env = nil, append(os.Environ(), "GOMAXPROCS=1")
+	wrapper := testenv.StartProcess(t, command)
+	waitForExecution()
+	return wrapper
+}
+
 func TestBlockedExecutionIsStopped(t *testing.T) {
 	t.Parallel()
 	const noSignal = 0 // The start times out.
 	for fault, exitCode := range map[syscall.Signal]int{noSignal: 1, partitionSignal: exitLeaseLost, syscall.SIGTERM: GetSignalExitCode(syscall.SIGKILL)} {
 		t.Run(fault.String(), func(t *testing.T) {
 			t.Parallel()
-			path := filepath.Join(t.TempDir(), "command")
-			// Another process writes the file, because a concurrent fork could keep a descriptor of this one open.
-			testenv.RunCommand(t, testTimeout, exec.Command("sh", "-c", `printf '#!/bin/sh\nexit 7\n' >"$0"; chmod +x "$0"`, path))
-			file, err := os.Open(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer file.Close()
-			// A write lease blocks every open of the file, including that of execve.
-			if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != nil {
-				testenv.SkipUnlessCI(t, "F_SETLEASE: %v", err)
-			}
-			command := buildWrapperCommand("expiring", path)
-			command.SysProcAttr, command.Env = nil, append(os.Environ(), "GOMAXPROCS=1")
-			wrapper := testenv.StartProcess(t, command)
-			testenv.WaitUntil(t, testTimeout, "execve waits for the file", func() bool {
-				leaseType, _ := unix.FcntlInt(file.Fd(), unix.F_GETLEASE, 0)
-				return leaseType != unix.F_WRLCK
-			})
+			wrapper := startBlockedExecution(t)
 			wrapper.Signal(fault)
 			expectExitCode(t, wrapper, exitCode)
 		})

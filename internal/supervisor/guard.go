@@ -63,7 +63,7 @@ func guardCommand(wrapper channel, start startMessage, logger *slog.Logger) erro
 		stopDeadline:  hostclock.Time{Boottime: math.MaxInt64, MonotonicRaw: math.MaxInt64},
 	}
 	var message resultMessage
-	if err := g.runCommand(start, receiveUpdates(wrapper), logger); err != nil {
+	if err := g.runCommand(start, receiveMessages[updateMessage](wrapper), logger); err != nil {
 		message.Error = err.Error()
 	}
 	g.killDescendants(logger)
@@ -160,6 +160,10 @@ func (g *guard) startCommand(start startMessage) error {
 	if err != nil {
 		return err
 	}
+	// preventExecution is unsafe if another process than the child has this descriptor after commitStart.
+	if err := unix.Close(start.ProbeDescriptor); err != nil {
+		return os.NewSyscallError("close", err)
+	}
 	if start.IsContainmentPartial {
 		if err := g.containment.killer.resumeAtExit(start.WrapperPID); err != nil {
 			return err
@@ -181,6 +185,7 @@ func (g *guard) startCommand(start startMessage) error {
 	if err := g.armTimers(now, timeLeft); err != nil {
 		return err
 	}
+	g.shared.commandPID.Store(int64(pid))
 	if !g.shared.commitStart() {
 		return errors.New("the wrapper has cancelled the start of the command")
 	}
@@ -321,20 +326,4 @@ func (g *guard) recordExit(pid int, status unix.WaitStatus) {
 	if !g.isKillScheduled() {
 		g.scheduleKill(orphanTimeout)
 	}
-}
-
-// receiveUpdates returns a channel that is closed when the wrapper has exited.
-func receiveUpdates(wrapper channel) <-chan updateMessage {
-	updates := make(chan updateMessage)
-	go func() {
-		defer close(updates)
-		for {
-			var update updateMessage
-			if wrapper.Decode(&update) != nil {
-				return
-			}
-			updates <- update
-		}
-	}()
-	return updates
 }

@@ -55,10 +55,17 @@ func (w *wrapper) killDescendantsOnce() (isGone bool, err error) {
 
 // reapGuard waits at most cleanupTimeout for the exit of the guard.
 func (w *wrapper) reapGuard() {
-	deadline := time.Now().Add(cleanupTimeout)
-	for reapChildren(w.recordExit) && w.guardStatus == "" && time.Now().Before(deadline) {
-		time.Sleep(time.Millisecond)
+	waitForCleanup(func() bool { return !reapChildren(w.recordExit) || w.guardStatus != "" })
+}
+
+// waitForCleanup reports whether isFinished returns true within cleanupTimeout.
+func waitForCleanup(isFinished func() bool) bool {
+	for deadline := time.Now().Add(cleanupTimeout); !isFinished(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
 	}
+	return true
 }
 
 // reportGuardFailure returns the result of Run for a guard that has sent no resultMessage.

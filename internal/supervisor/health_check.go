@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"syscall"
 	"time"
 
@@ -10,23 +11,52 @@ import (
 // maxCheckInterval, or a quarter of a shorter Config.HealthTimeout, is the time between two checks.
 const maxCheckInterval = time.Second
 
-// healthChecker runs Config.HealthCheck as a child of the wrapper, one run at a time.
+// healthChecker has the check runner, a child of the wrapper, run Config.HealthCheck, one run at a time.
 type healthChecker struct {
-	config Config
-	// pid is also the process group of the running check. It is 0 between checks.
-	pid         int
+	config      Config
+	runner      channel
+	runnerPID   int
 	startedAt   time.Time
 	succeededAt time.Time
-	// starts delivers the argument of recordStart.
-	starts chan int
-	// earlyExitCodes has, by PID, the children reaped during a start. It is nil unless a start is in progress.
-	earlyExitCodes map[int]int
+	isPending   bool
+	// requests has one value for each check. It is nil without a runner.
+	requests chan struct{}
+	// results delivers the argument of finishCheck.
+	results chan checkMessage
 }
 
-func newHealthChecker(config Config) *healthChecker {
-	checker := &healthChecker{config: config, starts: make(chan int, 1)}
-	checker.restartTimeout()
-	return checker
+// startHealthChecker must precede the start of the command, because it forks.
+func startHealthChecker(config Config, guardArguments []string) (h *healthChecker, err error) {
+	h = &healthChecker{config: config}
+	h.restartTimeout()
+	if config.HealthCheck == "" {
+		return h, nil
+	}
+	h.runner, h.runnerPID, err = startChild(guardArguments, &syscall.ProcAttr{
+		Env: buildAuxiliaryEnvironment(), Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Setpgid: true},
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.requests, h.results = make(chan struct{}, 1), make(chan checkMessage, 1)
+	go h.relayRequests(startMessage{
+		Version: protocolVersion, Role: roleCheckRunner, Path: "/bin/sh", Environment: config.Environment,
+		// Standard input and output belong to the command.
+		Arguments: []string{"sh", "-c", "exec </dev/null >/dev/null; " + config.HealthCheck},
+	})
+	return h, nil
+}
+
+// relayRequests does all I/O on h.runner, so that a blocked runner blocks nothing else.
+func (h *healthChecker) relayRequests(start startMessage) {
+	startError := h.runner.Encode(start)
+	for range h.requests {
+		var result checkMessage
+		if err := cmp.Or(startError, h.runner.Encode(true), h.runner.Decode(&result)); err != nil {
+			result.Error = "the check runner has exited: " + err.Error()
+		}
+		h.results <- result
+	}
 }
 
 func (h *healthChecker) restartTimeout() { h.startedAt, h.succeededAt = time.Now(), time.Now() }
@@ -35,65 +65,40 @@ func (h *healthChecker) hasTimedOut() bool {
 	return h.config.HealthCheck != "" && time.Since(h.succeededAt) > h.config.HealthTimeout
 }
 
-func (h *healthChecker) isStarting() bool { return h.earlyExitCodes != nil }
-
-// startCheckIfDue does not wait for ForkExec, which blocks if standard error is on a stalled file system.
+// startCheckIfDue does not block.
 func (h *healthChecker) startCheckIfDue() {
-	if h.config.HealthCheck == "" || h.isStarting() || h.pid != 0 || time.Since(h.startedAt) < min(maxCheckInterval, h.config.HealthTimeout/4) {
+	if h.requests != nil && !h.isPending && time.Since(h.startedAt) >= min(maxCheckInterval, h.config.HealthTimeout/4) {
+		h.startedAt, h.isPending = time.Now(), true
+		h.requests <- struct{}{}
+	}
+}
+
+func (h *healthChecker) finishCheck(result checkMessage) {
+	h.isPending = false
+	switch {
+	case result.Error != "":
+		h.config.Logger.Warn("cannot execute /bin/sh for the health check", "error", result.Error)
+	case result.ExitCode != 0:
+		h.config.Logger.Warn("the health check failed", "exit_code", result.ExitCode)
+	default:
+		h.succeededAt = time.Now()
+	}
+}
+
+func (h *healthChecker) recordExit(pid int) {
+	if pid == h.runnerPID {
+		h.runnerPID = 0
+	}
+}
+
+// stopRunner gives the runner at most cleanupTimeout to kill a running check and exit.
+func (h *healthChecker) stopRunner() {
+	if h.requests == nil {
 		return
 	}
-	h.startedAt, h.earlyExitCodes = time.Now(), map[int]int{}
-	// Standard input and output belong to the command.
-	arguments := []string{"sh", "-c", "exec </dev/null >/dev/null; " + h.config.HealthCheck}
-	go func() {
-		pid, err := syscall.ForkExec("/bin/sh", arguments, &syscall.ProcAttr{
-			Env:   h.config.Environment,
-			Files: []uintptr{0, 1, 2},
-			Sys:   &syscall.SysProcAttr{Setpgid: true},
-		})
-		if err != nil {
-			h.config.Logger.Warn("cannot execute /bin/sh for the health check", "error", err)
-		}
-		h.starts <- pid
-	}()
-}
-
-// recordStart ends a start. pid is 0 if ForkExec has failed.
-func (h *healthChecker) recordStart(pid int) {
-	code, isReaped := h.earlyExitCodes[pid]
-	h.pid, h.earlyExitCodes = pid, nil
-	if isReaped {
-		h.finishCheck(code)
-	}
-}
-
-func (h *healthChecker) recordExit(pid int, status unix.WaitStatus) {
-	if h.isStarting() {
-		h.earlyExitCodes[pid] = getExitCode(status)
-	} else if pid == h.pid {
-		h.finishCheck(getExitCode(status))
-	}
-}
-
-func (h *healthChecker) finishCheck(exitCode int) {
-	h.pid = 0
-	if exitCode != 0 {
-		h.config.Logger.Warn("the health check failed", "exit_code", exitCode)
-		return
-	}
-	h.succeededAt = time.Now()
-}
-
-// killCheck waits at most cleanupTimeout for a start that is in progress.
-func (h *healthChecker) killCheck() {
-	if h.isStarting() {
-		select {
-		case pid := <-h.starts:
-			h.recordStart(pid)
-		case <-time.After(cleanupTimeout):
-		}
-	}
-	if h.pid != 0 {
-		_ = unix.Kill(-h.pid, unix.SIGKILL) // A check that survives does not act as primary.
+	close(h.requests)
+	_ = h.runner.Close() // The runner exits at the end of its input.
+	if h.runnerPID != 0 && !waitForCleanup(func() bool { return hasExited(h.runnerPID) }) {
+		_ = unix.Kill(h.runnerPID, unix.SIGKILL) // A check that survives does not act as primary.
 	}
 }

@@ -1,13 +1,24 @@
 package supervisor
 
 import (
+	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
-// forkBlockingLease blocks each ForkExec after that of the guard, which precedes the first TimeLeft.
+const (
+	// healthCheckVariable is the wrapper's Config.HealthCheck.
+	healthCheckVariable = "TEST_HEALTH_CHECK"
+	// shellVariable is the path of another /bin/sh for a wrapper that has its own mount namespace.
+	shellVariable = "TEST_SHELL"
+)
+
+// forkBlockingLease blocks each ForkExec after those of startChildren, which precede the first TimeLeft.
 type forkBlockingLease struct{ once sync.Once }
 
 func (l *forkBlockingLease) TimeLeft() time.Duration {
@@ -15,16 +26,53 @@ func (l *forkBlockingLease) TimeLeft() time.Duration {
 	return testLeaseDuration
 }
 
-func TestCommandOutlivesBlockedStartOfHealthCheck(t *testing.T) {
-	expectExitCode(t, startScript(t, "blocked-check", "sleep 4; exit 7"), 7)
+// replaceShell mounts the file in shellVariable over /bin/sh.
+func replaceShell() {
+	if path := os.Getenv(shellVariable); path != "" {
+		if err := syscall.Mount(path, "/bin/sh", "", syscall.MS_BIND, ""); err != nil {
+			panic(err)
+		}
+	}
 }
 
-func TestCheckReapedBeforeForkExecReturnsIsCounted(t *testing.T) {
-	const pid = 100
-	checker := healthChecker{config: Config{HealthCheck: "true", HealthTimeout: time.Hour}, earlyExitCodes: map[int]int{}}
-	checker.recordExit(pid, 0)
-	checker.recordStart(pid)
-	if checker.hasTimedOut() || checker.pid != 0 {
-		t.Errorf("hasTimedOut() = %v and pid = %d, expected false and 0", checker.hasTimedOut(), checker.pid)
+func startWithHealthCheck(t *testing.T, mode, check, script string) *testenv.Process {
+	t.Helper()
+	t.Parallel()
+	command := buildWrapperCommand(mode, "/bin/sh", "-c", script)
+	command.Env = append(os.Environ(), healthCheckVariable+"="+check)
+	return testenv.StartProcess(t, command)
+}
+
+func TestCommandOutlivesBlockedStartOfHealthCheck(t *testing.T) {
+	t.Parallel()
+	requireRoot(t)
+	shell, waitForExecution := createBlockedExecutable(t)
+	command := buildWrapperCommand("expiring", testenv.RequireProgram(t, "sleep"), "60")
+	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", healthCheckVariable+"=true", shellVariable+"="+shell)
+	wrapper := testenv.StartProcess(t, command)
+	waitForExecution()
+	waitForLeaseDuration(t)
+	wrapper.Signal(syscall.SIGINT)
+	expectExitCode(t, wrapper, GetSignalExitCode(syscall.SIGINT))
+}
+
+func TestHealthChecksNeedNoForkOfWrapper(t *testing.T) {
+	wrapper := startWithHealthCheck(t, "blocked-later-forks", "exit 5", "sleep 60")
+	testenv.WaitUntil(t, testTimeout, "two checks have failed", func() bool { return strings.Count(wrapper.GetOutput(), "exit_code=5") >= 2 })
+}
+
+func TestRunningCheckEndsWithWrapper(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			wrapper := startWithHealthCheck(t, "renewed", `sleep 60 & echo "pids $! $PPID." >&2; wait`, "sleep 60")
+			descendantPID, runnerPID := readPIDs(t, wrapper)
+			wrapper.Signal(signal)
+			testenv.WaitUntil(t, testTimeout, "the check and its runner have exited", func() bool { return !isRunning(descendantPID) && !isRunning(runnerPID) })
+		})
 	}
+}
+
+func TestExitOfCheckRunnerFailsChecks(t *testing.T) {
+	startWithHealthCheck(t, "renewed", "kill -KILL $PPID", "sleep 60").WaitForOutput("the check runner has exited", testTimeout)
 }

@@ -23,6 +23,7 @@ const (
 	roleTrialGuard
 	roleTrialCommand
 	roleTrialMemory
+	roleCheckRunner
 )
 
 type startMessage struct {
@@ -41,6 +42,8 @@ type startMessage struct {
 	WrapperPID           int
 	// DeadlinesDescriptor is the inherited descriptor of the sharedDeadlines.
 	DeadlinesDescriptor int
+	// ProbeDescriptor is the inherited peer of wrapper.executionProbe.
+	ProbeDescriptor int
 }
 
 // updateMessage carries a signal for the command, or announces new sharedDeadlines if Signal is 0.
@@ -48,6 +51,13 @@ type updateMessage struct {
 	Signal syscall.Signal
 	// IsUnhealthy reports that no health check has succeeded for Config.HealthTimeout.
 	IsUnhealthy bool
+}
+
+// checkMessage is the check runner's reply to one request.
+type checkMessage struct {
+	ExitCode int
+	// Error is not empty if the check has not run.
+	Error string
 }
 
 type resultMessage struct {

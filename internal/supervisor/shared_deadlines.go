@@ -25,6 +25,8 @@ type sharedDeadlines struct {
 	terminate, kill sharedTime
 	// startState changes once, from startPending. Either process can change it.
 	startState atomic.Uint32
+	// commandPID is set by the guard before commitStart.
+	commandPID atomic.Int64
 	// isStartFinished is set by the guard after the command's execve.
 	isStartFinished atomic.Bool
 	// isLeaseLost is the guard's Result.LeaseLost, which the wrapper needs if the guard is killed before it reports.

@@ -40,6 +40,7 @@ func TestMain(m *testing.M) {
 		}
 	case "wrapper":
 		restrictWrapperResources()
+		replaceShell()
 		installInheritedFilter()
 		os.Exit(runWrapper(os.Args[1], os.Args[2:]))
 	case launcherName:
@@ -75,8 +76,11 @@ func runWrapper(mode string, arguments []string) int {
 		Path: arguments[0], Arguments: arguments, Environment: os.Environ(),
 		StopTimeout: time.Second, Signals: signals,
 	}
-	if mode == "blocked-check" {
-		config.HealthCheck, config.HealthTimeout, lease = "true", testTimeout/2, &forkBlockingLease{}
+	if check := os.Getenv(healthCheckVariable); check != "" {
+		config.HealthCheck, config.HealthTimeout = check, testTimeout
+	}
+	if mode == "blocked-later-forks" {
+		lease = &forkBlockingLease{}
 	}
 	if mode == "health-timeout" {
 		config.HealthTimeout = time.Second

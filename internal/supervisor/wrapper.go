@@ -54,20 +54,16 @@ type Config struct {
 func Run(host *Host, config Config, lease Lease) (Result, error) {
 	host.logRestrictions(config.Logger)
 	// An abandoned guard receives no startMessage, and so starts no command.
-	w, err := startWithTimeout(startTimeout+config.GetLeaseDuration(), func() (w *wrapper, err error) {
-		w = &wrapper{config: config, lease: lease, shared: host.shared, unrelatedSessions: listUnrelatedSessions(0)}
-		w.guard, w.guardPID, err = startChild(host.guardArguments, &syscall.ProcAttr{
-			Env: config.Environment, Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Setsid: true},
-		})
-		return w, err
+	w, err := startWithTimeout(startTimeout+config.GetLeaseDuration(), func() (*wrapper, error) {
+		w := &wrapper{config: config, lease: lease, shared: host.shared, unrelatedSessions: listUnrelatedSessions(0)}
+		return w, w.startChildren(host)
 	})
-	_ = unix.Close(host.sharedDescriptor) // The guard has inherited it.
 	if err != nil {
 		return Result{}, fmt.Errorf("start the guard process: %w", err)
 	}
 	defer w.guard.Close()
-	w.health = newHealthChecker(config)
-	defer w.health.killCheck()
+	defer w.executionProbe.Close()
+	defer w.health.stopRunner()
 
 	var message resultMessage
 	reported := make(chan struct{})
@@ -82,14 +78,14 @@ func Run(host *Host, config Config, lease Lease) (Result, error) {
 		Version: protocolVersion, Path: config.Path, Arguments: config.Arguments, Environment: config.Environment,
 		StopTimeout: config.StopTimeout, HealthTimeout: config.HealthTimeout, GuardArguments: host.guardArguments,
 		DeadlinesDescriptor: host.sharedDescriptor, Mechanism: host.selection.mechanism, CanRaisePriority: host.selection.canRaisePriority,
-		IsContainmentPartial: host.isContainmentPartial(), WrapperPID: os.Getpid(),
+		IsContainmentPartial: host.isContainmentPartial(), WrapperPID: os.Getpid(), ProbeDescriptor: w.probeDescriptor,
 	}, updates, config.Signals)
 	hasReported := w.superviseGuard(updates, reported)
 	isLeaseEnding := w.publishDeadlines().Terminate.GetTimeLeft(hostclock.Now()) <= 0
 	switch {
 	case hasReported && err == nil:
 		w.reapGuard()
-	case w.shared.cancelStart():
+	case w.preventExecution():
 		// No process can act as primary, so one that cannot exit must not delay the release.
 		_, killError := w.killDescendantsOnce()
 		w.reapGuard()
@@ -106,6 +102,24 @@ func Run(host *Host, config Config, lease Lease) (Result, error) {
 		return Result{}, errors.New(message.Error)
 	}
 	return message.Result, nil
+}
+
+// startChildren has all forks of Run. A fork can stop the renewals, which is harmless only before the command starts.
+func (w *wrapper) startChildren(host *Host) (err error) {
+	if w.executionProbe, w.probeDescriptor, err = createSocketPair(); err != nil {
+		return err
+	}
+	w.guard, w.guardPID, err = startChild(host.guardArguments, &syscall.ProcAttr{
+		Env: w.config.Environment, Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Setsid: true},
+	})
+	// Only the guard may inherit these.
+	if err = errors.Join(err, unix.Close(host.sharedDescriptor), unix.Close(w.probeDescriptor)); err != nil {
+		return errors.Join(err, w.executionProbe.Close())
+	}
+	if w.health, err = startHealthChecker(w.config, host.guardArguments); err != nil {
+		return errors.Join(fmt.Errorf("start the check runner: %w", err), w.executionProbe.Close(), w.guard.Close())
+	}
+	return nil
 }
 
 // sendMessages is the only writer of guard, so that a guard that does not read blocks nothing else.
@@ -132,6 +146,9 @@ type wrapper struct {
 	health   *healthChecker
 	guard    channel
 	guardPID int
+	// executionProbe carries no data; see preventExecution. probeDescriptor is the number of its peer in the guard.
+	executionProbe  channel
+	probeDescriptor int
 	// guardStatus describes the exit of the guard. It is empty until the guard is reaped.
 	guardStatus string
 	// unrelatedSessions have processes that this process inherited, and none of the command.
@@ -142,7 +159,7 @@ func (w *wrapper) recordExit(pid int, status unix.WaitStatus) {
 	if pid == w.guardPID {
 		w.guardStatus = describeStatus(status)
 	}
-	w.health.recordExit(pid, status)
+	w.health.recordExit(pid)
 }
 
 func (w *wrapper) publishDeadlines() deadlines {
@@ -183,8 +200,8 @@ func (w *wrapper) superviseGuard(updates chan<- updateMessage, reported <-chan s
 		select {
 		case <-reported:
 			return true
-		case pid := <-w.health.starts:
-			w.health.recordStart(pid)
+		case result := <-w.health.results:
+			w.health.finishCheck(result)
 		case <-childExits:
 		case <-time.After(max(minUpdateInterval, min(interval, next.Terminate.GetTimeLeft(now)/3))):
 		}
