@@ -6,8 +6,8 @@
 
 **Cause.** The loop that publishes the guard's deadlines waited for the check's `ForkExec`, whose `execve` flushes a copy of standard error.
 
-**Fix.** A goroutine starts the check, and the loop receives its PID. An exit that is reaped before that is kept until the PID is known.
+**Fix.** The loop does not wait for the start of the check. Since [bug 244](bug-244-health-check-fork-stops-renewals.md), another process starts it.
 
-**Test.** `TestCommandOutlivesBlockedStartOfHealthCheck` and `TestCheckReapedBeforeForkExecReturnsIsCounted`. The fault was also run on real processes.
+**Test.** `TestCommandOutlivesBlockedStartOfHealthCheck` and `TestHealthChecksNeedNoForkOfWrapper`. The fault was also run on real processes.
 
 **Cost.** A blocked start delays the release by at most 1 s. No check finishes during the stall, so one that exceeds `--health-timeout` still stops the command.

@@ -30,11 +30,15 @@ func (w *wrapper) updateUnrelatedSessions() {
 	}
 }
 
-// killCommand kills a guard that has failed and its descendants, and returns when they have exited.
-func (w *wrapper) killCommand() {
+func (w *wrapper) killGuard() {
 	if w.guard.isConnected() {
 		_ = killProcess(w.guardPID) // Its exit kills what it contains, without a walk of /proc. The walk reports an error.
 	}
+}
+
+// killCommand kills a guard that has failed and its descendants, and returns when they have exited.
+func (w *wrapper) killCommand() {
+	w.killGuard()
 	killUntilGone(w.config.Logger, w.killDescendantsOnce)
 }
 
