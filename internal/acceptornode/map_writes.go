@@ -59,39 +59,55 @@ func (n *Node) storeMaps() error {
 	isDue, isProvisional, isPushed := n.maps.catchUp.GetMapToStore() != nil, n.maps.catchUp.IsProvisional(), n.maps.catchUp.IsPushed()
 	n.maps.mutex.Unlock()
 	if err == nil && isDue {
-		err = n.storeMap(current, isProvisional)
+		err = n.runWrite(fmt.Sprintf("store map version %d", current.Map.Version), func() error { return n.storeMap(current, isProvisional) })
 	}
-	if err != nil || !isPushed {
+	if err != nil || !isPushed || n.maps.isMarkCleared {
 		return err
 	}
-	return n.directory.clearProvisional()
+	err = n.runWrite("remove the provisional mark", n.directory.clearProvisional)
+	n.maps.isMarkCleared = err == nil
+	return err
 }
 
 func (n *Node) storeMap(m control.SignedMap, isProvisional bool) error {
+	if err := n.directory.storeMap(m.Document, isProvisional); err != nil {
+		return err
+	}
+	n.updateView(func(view *mapView) {
+		n.maps.catchUp.MarkStored(m.Map)
+		view.setStored(m.Map)
+		view.storeError = ""
+	})
+	return nil
+}
+
+// runWrite runs write, and publishes its failure or its stall as that of operation.
+func (n *Node) runWrite(operation string, write func() error) error {
 	result := make(chan error, 1)
-	go func() { result <- n.directory.storeMap(m.Document, isProvisional) }()
+	go func() { result <- write() }()
 	select {
 	case err := <-result:
-		return n.recordWrite(m, err)
+		return n.recordWrite(operation, err)
 	case <-time.After(stalledWriteDuration):
-		n.logMapError(n.recordWrite(m, errStalledWrite))
-		return n.recordWrite(m, <-result)
+		n.logMapError(n.recordWrite(operation, errStalledWrite))
+		return n.recordWrite(operation, <-result)
 	}
 }
 
-// recordWrite publishes that the write of m has the result err, and returns err with the version.
-func (n *Node) recordWrite(m control.SignedMap, err error) error {
+func (n *Node) recordWrite(operation string, err error) error {
+	message := ""
+	if err != nil {
+		err = fmt.Errorf("%s: %w", operation, err)
+		message = err.Error()
+	}
+	n.updateView(func(view *mapView) { view.storeError = message })
+	return err
+}
+
+func (n *Node) updateView(change func(*mapView)) {
 	n.maps.mutex.Lock()
 	defer n.maps.mutex.Unlock()
 	view := *n.maps.getView()
-	if err != nil {
-		err = fmt.Errorf("store map version %d: %w", m.Map.Version, err)
-		view.storeError = err.Error()
-	} else {
-		view.storeError = ""
-		n.maps.catchUp.MarkStored(m.Map)
-		view.setStored(m.Map)
-	}
+	change(&view)
 	n.maps.view.Store(&view)
-	return err
 }

@@ -20,6 +20,8 @@ type mapState struct {
 	view    atomic.Pointer[mapView]
 	// announcedVersion is the highest version that another acceptor has announced to this incarnation. mutex guards it.
 	announcedVersion uint64
+	// isMarkCleared is set once storeMaps, to which it belongs, has removed the provisional mark.
+	isMarkCleared bool
 }
 
 // mapView is an immutable summary of mapState.
@@ -29,7 +31,7 @@ type mapView struct {
 	currentHash   string
 	storedVersion uint64
 	storedHash    string
-	// storeError is the failure of the last attempt to store a map, or empty.
+	// storeError is the failure of the last write to the state directory, or empty.
 	storeError   string
 	isPushed     bool
 	cellCount    int
