@@ -86,11 +86,14 @@ func (a *Agent) withdrawAcquisition(volume volease.VolumeID) {
 	a.leases.CancelAfterHandover(volume, maxHandoverDuration)
 }
 
-func (a *Agent) startHandover(lease heldLease, server string) {
-	go func() {
-		_ = lease.Transfer(context.Background(), server) // The client has stopped for good, so any standby is better than none.
-		lease.StartRelease()
-	}()
+func (a *Agent) startHandover(lease heldLease, server string) { go finishHandover(lease, server) }
+
+// finishHandover releases lease even if server does not confirm: its client has stopped for good, so any standby is better than none.
+func finishHandover(lease heldLease, server string) {
+	if lease.Transfer(context.Background(), server) != nil {
+		lease.MarkFailed() // The client asked for a successor, so a volume without one is a failure.
+	}
+	lease.StartRelease()
 }
 
 func (a *Agent) processEvents(ctx context.Context) {

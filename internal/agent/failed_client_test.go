@@ -59,3 +59,10 @@ func TestClientThatFailsWhileStoppingIsMarkedAsFailed(t *testing.T) {
 		}
 	}
 }
+
+func TestHandoverWithoutSuccessorIsMarkedAsFailed(t *testing.T) {
+	f := newFixture() // Its Transfer fails.
+	if finishHandover(f, "b"); !f.isReleased || !f.hasFailed {
+		t.Errorf("isReleased = %t and hasFailed = %t, expected both to be true", f.isReleased, f.hasFailed)
+	}
+}
