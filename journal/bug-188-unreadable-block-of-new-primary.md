@@ -25,3 +25,5 @@ The read still fails, and the other copy stays stale, in these cases. `TestResta
 | The sole copy read the block, which failed afterwards | A checksum of each block read, because that read may have returned an interrupted write. Not built. |
 | The disk refuses to overwrite the block | A stored list of blocks that are valid only on the other copy. Not built. |
 | A read of the block's extent takes a lease duration to fail, which ends the term ([bug 247](bug-247-slow-bad-sector-blocks-writes.md)) | A record of bad blocks that outlasts the term, so that none is read twice. Not built. |
+
+A block that stays unreadable after its repair fails reads until the resynchronization ends and the other copy takes over: 36 s for 1 GiB. A fix would answer from the fetched data, ordered with the writes. Not built.

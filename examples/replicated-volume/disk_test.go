@@ -106,3 +106,19 @@ func TestKilledConnectorRestarts(t *testing.T) {
 		process.Kill()
 	}
 }
+
+func TestTruncatedCopyIsNeitherStartedNorPadded(t *testing.T) {
+	const expected = "has 4096 of the volume's 1048576 bytes"
+	v := createTestVolume(t)
+	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
+	primaryIndex := slices.Index(v.addresses[:], v.startConnector().route.Load().ServiceAddress)
+	copies[primaryIndex].WaitForOutput("is resynchronized", testTimeout)
+	requireNoError(t, os.Truncate(filepath.Join(v.directories[1-primaryIndex], "data"), 4096))
+	v.droppedMethod.Store("adopt-generation") // This ends the session.
+	copies[primaryIndex].WaitForOutput(expected, testTimeout)
+	copies[1-primaryIndex].Kill()
+	restarted := v.startCopy(1 - primaryIndex)
+	if code := restarted.WaitForExit(testTimeout); code == 0 || !strings.Contains(restarted.GetOutput(), expected) {
+		t.Errorf("the truncated copy exited with code %d, expected an error with %q", code, expected)
+	}
+}

@@ -31,7 +31,10 @@ func (s *server) addSecondaryMethods(mux *http.ServeMux) {
 		result.Data = make([]byte, max(0, min(argument.Size, replica.BlockSize)))
 		return s.local.ApplyWrite(argument.Session, func() error { return s.readData(result.Data, argument.Offset) })
 	})
-	s.addMethod(mux, "set-size", func(_ context.Context, argument message, _ *message) error {
+	s.addMethod(mux, "set-size", func(ctx context.Context, argument message, _ *message) error {
+		if err := s.checkDataFile(ctx); err != nil {
+			return err
+		}
 		return s.local.ApplyWrite(argument.Session, func() error { return s.setSize(argument.Size) })
 	})
 	s.addMethod(mux, "get-checksum", func(_ context.Context, argument message, result *message) error {

@@ -96,15 +96,10 @@ func (s *server) promoteCopy(ctx context.Context) error {
 	if s.size.Load() == 0 {
 		return fmt.Errorf("%s is empty, so it is not a copy of the volume", s.data.Name())
 	}
-	return s.local.Promote(ctx)
-}
-
-func (s *server) setSize(size int64) error {
-	if err := s.data.Truncate(size); err != nil {
+	if err := s.setSize(s.size.Load()); err != nil { // The operator vouches for this data file.
 		return err
 	}
-	s.size.Store(size)
-	return s.data.Sync()
+	return s.local.Promote(ctx)
 }
 
 // writeData is durable when it returns.
@@ -124,17 +119,6 @@ func (s *server) dropPageCache() error {
 func (s *server) readData(buffer []byte, offset int64) error {
 	_, err := s.data.ReadAt(buffer, offset)
 	return err
-}
-
-// checkDataFile refuses a copy that has lost its data but kept its generation. As primary it would truncate the other copy.
-func (s *server) checkDataFile(ctx context.Context) error {
-	if s.size.Load() > 0 {
-		return nil
-	}
-	if _, err := s.local.GetGeneration(ctx); !errors.Is(err, replica.ErrNoGeneration) {
-		return fmt.Errorf("%s is empty, but the copy has a generation; empty its directory to resynchronize it", s.data.Name())
-	}
-	return nil
 }
 
 func (s *server) serve(ctx context.Context) error {
