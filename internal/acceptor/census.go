@@ -20,7 +20,9 @@ type CensusRow struct {
 	// SilentFor is the time since the session's last request. IsHeard is set unless it has missed a heartbeat.
 	SilentFor time.Duration
 	IsHeard   bool
-	Cell      placement.CellID
+	// ConfirmedVersion is the session's map version, or 0 if it lacks a majority of a cell's new members (C2).
+	ConfirmedVersion uint64
+	Cell             placement.CellID
 	// RenewedCount and OverdueCount are the live records of a session that is heard, and of one that is not.
 	RenewedCount, OverdueCount int
 	// SettledCount is RenewedCount for a group that is old enough to have reached every member with a heartbeat.
@@ -29,13 +31,16 @@ type CensusRow struct {
 	ExpiredCount, VacantCount int
 }
 
+// IsActive reports whether the row is of a process that is heard or still has live records.
+func (r CensusRow) IsActive() bool { return r.IsHeard || r.OverdueCount > 0 }
+
 // AppendCensusPage appends the rows of the page pageIndex, and reports whether further pages exist. The engine
 // may run between pages, so a record that changes its group meanwhile can be missed or counted twice.
 func (e *Engine) AppendCensusPage(now clock.Instant, pageIndex int, rows []CensusRow) ([]CensusRow, bool) {
 	sessions := e.sessions.all.Values
 	for _, s := range selectPage(sessions, pageIndex) {
 		if s != nil && s != e.sessions.nobody {
-			rows = append(rows, CensusRow{Server: s.name, SilentFor: now.Sub(s.heardAt), IsHeard: e.sessions.isHeard(now, s)})
+			rows = append(rows, e.buildSessionRow(now, s))
 		}
 	}
 	groups := e.store.groups.all.Values
@@ -61,8 +66,13 @@ func selectPage[T any](values []T, pageIndex int) []T {
 	return values[start:min(start+censusPageSize, len(values))]
 }
 
+func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
+	return CensusRow{Server: s.name, SilentFor: now.Sub(s.heardAt), IsHeard: e.sessions.isHeard(now, s), ConfirmedVersion: s.confirmedVersion}
+}
+
 func (e *Engine) buildGroupRow(now clock.Instant, g *group) CensusRow {
-	row := CensusRow{Server: g.session.name, SilentFor: now.Sub(g.session.heardAt), IsHeard: e.sessions.isHeard(now, g.session), Cell: g.cell}
+	row := e.buildSessionRow(now, g.session)
+	row.Cell = g.cell
 	if !row.IsHeard {
 		row.OverdueCount = len(g.records)
 		return row

@@ -35,6 +35,8 @@ type session struct {
 	latestSentAt      clock.Instant
 	latestPacket      uint64
 	openedAt, heardAt clock.Instant
+	// confirmedVersion is the MapVersion of the latest request, or 0 if it had LacksTargetMajority (C2).
+	confirmedVersion uint64
 	// backloggedAt is when the server last reported requests in its send queue.
 	backloggedAt clock.Instant
 	// unreportedRecords holds the records whose standbys have changed (S8).
@@ -92,6 +94,10 @@ func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, he
 		return s
 	}
 	s.latestSentAt = header.SentAt
+	s.confirmedVersion = header.MapVersion
+	if header.LacksTargetMajority {
+		s.confirmedVersion = 0
+	}
 	// Pushes use the flow that the heartbeats keep open through a firewall or NAT.
 	if header.Class == pushClass {
 		s.setAddress(from, header.AdvertisedAddress)

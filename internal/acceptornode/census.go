@@ -57,6 +57,9 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 	if !isKnown || row.SilentFor < server.SilentFor {
 		server.SilentFor = row.SilentFor
 	}
+	if row.IsActive() && (!server.IsActive() || row.ConfirmedVersion < server.ConfirmedVersion) {
+		server.ConfirmedVersion = row.ConfirmedVersion
+	}
 	server.IsHeard = server.IsHeard || row.IsHeard
 	counts := control.LeaseCounts{
 		Renewed: row.RenewedCount, Overdue: row.OverdueCount, Settled: row.SettledCount, Expired: row.ExpiredCount, Vacant: row.VacantCount,

@@ -26,7 +26,7 @@ func requireErrorIs(t *testing.T, err, expected error) {
 	}
 }
 
-// retireLastTwo applies a topology without the last two nodes, which it declares off. It stops after the first commit.
+// retireLastTwo applies a topology without the last two nodes, which it declares off. It stops after it has committed the joint version.
 func (c *testCluster) retireLastTwo(procedures operator.Operator) error {
 	c.clock.advance(2 * restartWait)
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
@@ -145,8 +145,8 @@ func TestSigningKeyIsNotReplacedDuringChange(t *testing.T) {
 	c := startActiveCluster(t)
 	c.commitUnstartedChange()
 	_, err := c.operator.ReplaceSigningKey(t.Context(), c.configs[0].PublicKey)
-	if version := c.nodes[0].GetMap().Version; err == nil || version != 1 {
-		t.Fatalf("ReplaceSigningKey returned %v, and version %d is in force; expected an error and version 1", err, version)
+	if version := c.nodes[0].GetMap().Version; err == nil || version != 2 {
+		t.Fatalf("ReplaceSigningKey returned %v, and version %d is in force; expected an error and the probe version 2", err, version)
 	}
 }
 

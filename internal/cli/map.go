@@ -99,16 +99,10 @@ func (s *mapSession) runProcedure(ctx context.Context, timeout time.Duration, pr
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	result, err := procedure(ctx)
-	if isInterruption(ctx, err) {
+	if err != nil && ctx.Err() != nil {
 		return result, s.progress.explainInterruption(err)
 	}
 	return result, explainMapError(err)
-}
-
-// isInterruption reports whether the end of ctx is the cause of err. An abort for stranded servers can follow that end.
-func isInterruption(ctx context.Context, err error) bool {
-	_, isAborted := errors.AsType[*reconfig.StrandedError](err)
-	return err != nil && ctx.Err() != nil && !isAborted
 }
 
 func (a *application) newMapPushCommand() *cobra.Command {
@@ -154,7 +148,7 @@ func (a *application) runMapPush(command *cobra.Command, wait time.Duration) err
 		ctx, cancel := context.WithTimeout(command.Context(), wait)
 		defer cancel()
 		last, err := session.PushToAll(ctx)
-		if err != nil && !isInterruption(ctx, err) {
+		if err != nil && ctx.Err() == nil {
 			return explainMapError(err)
 		}
 		if last.Map != nil {
@@ -226,7 +220,7 @@ type mapResult struct {
 func (a *application) printMapResult(command *cobra.Command, session *mapSession, result reconfig.Result, summary string) error {
 	output := mapResult{
 		Version: result.Map.Version, IsChanged: result.IsChanged, AcceptorCount: len(result.Map.Acceptors),
-		JointCellCount: len(reconfig.ListJointCells(result.Map)), Lagging: []string{}, Retired: listRetiredSelectors(result.Retired, result.Map),
+		JointCellCount: len(reconfig.ListChangingCells(result.Map)), Lagging: []string{}, Retired: listRetiredSelectors(result.Retired, result.Map),
 	}
 	for _, blocker := range result.Lagging {
 		output.Lagging = append(output.Lagging, blocker.Acceptor.Name)
@@ -265,7 +259,7 @@ func listAcceptorNames(acceptors []placement.Acceptor) []string {
 // explainMapError adds the operator's next step to err.
 func explainMapError(err error) error {
 	if stranded, found := errors.AsType[*reconfig.StrandedError](err); found {
-		return fmt.Errorf("%w: %s; keep the old members running, check the firewalls and keys between those servers and the new members, and apply again",
+		return fmt.Errorf("%w: %s; keep the old members running, check the firewalls and keys between those servers and the acceptors, and apply again",
 			err, control.JoinLimited(stranded.Servers))
 	}
 	switch {

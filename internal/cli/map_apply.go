@@ -96,7 +96,7 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 		// Not an error: the same command line must work after the change has removed them.
 		fmt.Fprintf(command.ErrOrStderr(), "warning: --off %q matches no acceptor of map version %d\n", selector, head.Version)
 	}
-	if count := len(reconfig.ListJointCells(head)); count > 0 {
+	if count := len(reconfig.ListChangingCells(head)); count > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "resuming the change of %d cells in version %d\n", count, head.Version)
 	}
 

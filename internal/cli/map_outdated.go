@@ -26,7 +26,7 @@ func (s *mapSession) checkTopologyKeepsChange(ctx context.Context, head *placeme
 	if len(reverted) == 0 {
 		return nil
 	}
-	if len(reconfig.ListJointCells(head)) == 0 {
+	if len(reconfig.ListChangingCells(head)) == 0 {
 		if _, err := s.LoadPublished(ctx); len(off) > 0 || !errors.Is(err, reconfig.ErrUnpublished) {
 			return nil // The change has ended, and Apply reports any other error.
 		}

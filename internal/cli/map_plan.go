@@ -62,7 +62,7 @@ func (a *application) runMapPlan(command *cobra.Command, arguments []string) err
 	if err != nil {
 		return err
 	}
-	current, jointCellCount := head, len(reconfig.ListJointCells(head))
+	current, jointCellCount := head, len(reconfig.ListChangingCells(head))
 	if jointCellCount > 0 {
 		if current, err = reconfig.DeriveFinished(head); err != nil {
 			return err

@@ -32,8 +32,12 @@ func (p *progressPrinter) printProgress(progress reconfig.Progress) {
 	p.last = progress
 	text := fmt.Sprintf("%s: ", progress.Step)
 	switch progress.Step {
-	case reconfig.StepPrepare, reconfig.StepConfirm:
-		text += fmt.Sprintf("%d cells wait for %d new or remaining members", progress.CellCount, len(progress.Blockers))
+	case reconfig.StepPrepare, reconfig.StepProbe, reconfig.StepConfirm:
+		if len(progress.Servers) > 0 {
+			text += fmt.Sprintf("%d cells wait for %d servers to reach the new members", progress.CellCount, len(progress.Servers))
+		} else {
+			text += fmt.Sprintf("%d cells wait for %d new or remaining members", progress.CellCount, len(progress.Blockers))
+		}
 	case reconfig.StepVerify:
 		text += fmt.Sprintf("%d cells wait for %d current members to answer", progress.CellCount, len(progress.Blockers))
 	case reconfig.StepJoint:
@@ -74,7 +78,11 @@ func (p *progressPrinter) explainInterruption(err error) error {
 	for index, blocker := range p.last.Blockers {
 		names[index] = blocker.Acceptor.Name
 	}
+	names = append(names, p.last.Servers...)
 	switch p.last.Step {
+	case reconfig.StepProbe:
+		return fmt.Errorf("stopped while waiting for %s: %w; the cells still use only their old members; apply again, or run \"volease map abort\"",
+			control.JoinLimited(names), err)
 	case reconfig.StepPrepare:
 		return fmt.Errorf("stopped while waiting for %s: %w; start them, or correct their names, addresses, keys and firewalls, and apply again",
 			control.JoinLimited(names), err)

@@ -73,7 +73,7 @@ func (a *application) runStatus(command *cobra.Command, wait time.Duration, list
 	}
 	result := summarizeSurvey(survey)
 	if committed := view.committed; committed != nil && committed.Version > result.MapVersion {
-		result.UnpushedVersion, result.JointCellCount = committed.Version, len(reconfig.ListJointCells(committed))
+		result.UnpushedVersion, result.JointCellCount = committed.Version, len(reconfig.ListChangingCells(committed))
 	}
 	writeTables := func(table io.Writer) {
 		result.writeSummary(table)
@@ -93,7 +93,7 @@ func summarizeSurvey(survey control.Survey) statusResult {
 	m := survey.Map
 	result := statusResult{
 		ClusterID: m.ClusterID, MapVersion: m.Version, Health: healthOK, CellCount: len(m.Cells),
-		JointCellCount: len(reconfig.ListJointCells(m)), UnavailableCells: []placement.CellID{}, Fleet: survey.Fleet,
+		JointCellCount: len(reconfig.ListChangingCells(m)), UnavailableCells: []placement.CellID{}, Fleet: survey.Fleet,
 	}
 	for index, acceptor := range m.Acceptors {
 		status := control.NewMemberStatus(acceptor, survey.Statuses[index])

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -52,6 +53,14 @@ type ServerCensus struct {
 	SilentFor time.Duration `json:"silent_for_ns"`
 	IsHeard   bool          `json:"heard"`
 	Cells     []CellCensus  `json:"cells,omitempty"`
+	// ConfirmedVersion is the lowest map version among the processes that are heard or have live leases. It is 0 if
+	// one of them lacks a majority of a cell's new members (C2).
+	ConfirmedVersion uint64 `json:"confirmed_version,omitempty"`
+}
+
+// IsActive reports whether some process is heard or has live leases.
+func (s ServerCensus) IsActive() bool {
+	return s.IsHeard || slices.ContainsFunc(s.Cells, func(counts CellCensus) bool { return counts.Overdue > 0 })
 }
 
 // CellCensus counts one server's leases in one cell.

@@ -26,16 +26,10 @@ type environment struct {
 	// head is the version that was last loaded or committed.
 	head         control.SignedMap
 	hasCommitted bool
-	// skipsNextProbe is set while a UDP timeout would delay the abort for stranded servers.
-	skipsNextProbe bool
 	// off is reconfig.Request.Off, if it is to be checked before each commit.
 	off []placement.MemberID
 	// storedVersions has the stored version in each acceptor's last answer.
 	storedVersions map[placement.MemberID]uint64
-	// lastCensuses has the last census that each acceptor has returned.
-	lastCensuses map[placement.MemberID]control.Census
-	// censusLatency is the median duration of the successful calls of the last SurveyServers.
-	censusLatency time.Duration
 	// lacksCensus is set for the acceptors whose last status had wire format 1. Those builds have no census.
 	lacksCensus map[placement.MemberID]bool
 	// probesUDP makes QueryAcceptors probe the UDP ports even without a joint cell. hasUDPPath is set once some acceptor has passed a probe.
@@ -45,7 +39,7 @@ type environment struct {
 func (o Operator) newEnvironment(ctx context.Context) *environment {
 	publicKey := placement.DerivePublicKey(o.SigningKey)
 	return &environment{
-		Operator: o, ctx: ctx, storedVersions: map[placement.MemberID]uint64{}, lastCensuses: map[placement.MemberID]control.Census{},
+		Operator: o, ctx: ctx, storedVersions: map[placement.MemberID]uint64{},
 		lacksCensus: map[placement.MemberID]bool{},
 		client:      control.Client{Keyring: o.Keyring, PublicKey: publicKey, DialContext: o.DialContext},
 	}
@@ -121,8 +115,8 @@ func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placem
 		e.client.Keyring = keyring.Reload(e.KeyringFile, e.client.Keyring)
 	}
 	getStatus := e.client.GetStatus
-	isProbing := e.ChecksLeasePaths && (e.probesUDP || len(reconfig.ListJointCells(e.head.Map)) > 0) && !e.skipsNextProbe
-	if e.skipsNextProbe = false; isProbing {
+	isProbing := e.ChecksLeasePaths && (e.probesUDP || len(reconfig.ListJointCells(e.head.Map)) > 0)
+	if isProbing {
 		getStatus = e.client.ProbeStatus
 	}
 	results := control.CallEach(acceptors, func(acceptor placement.Acceptor) (control.Status, error) { return getStatus(e.ctx, acceptor) })
@@ -178,7 +172,6 @@ func (e *environment) PushMap(_ *placement.Map, targets []reconfig.PushTarget) e
 	if err := e.checkStoreIsCurrent(false); err != nil {
 		return err
 	}
-	e.skipsNextProbe = len(reconfig.ListJointCells(e.head.Map)) > 0
 	results := e.pushHead(targets)
 	if err := context.Cause(e.ctx); err != nil {
 		return err

@@ -16,7 +16,7 @@ const maxRelayCount = 16
 // checkOffStatement asks some acceptors of next whether they reach one that is declared off,
 // because this host may be the only one that is cut off from it (C3, C6).
 func (e *environment) checkOffStatement(next *placement.Map) error {
-	// An abort is safe without the statement, and stranded holders' leases run out meanwhile.
+	// An abort is safe without the statement.
 	if next.History.IsChangeAborted && next.History.ChangeVersion == next.Version {
 		return nil
 	}

@@ -34,8 +34,8 @@ type Operator struct {
 	Seeds   []string
 	// IsStoreCurrent is the operator's statement that no other store has a later version (C1).
 	IsStoreCurrent bool
-	// ChecksLeasePaths makes the procedures probe the acceptors' UDP ports, abort a change whose new members a
-	// holder does not reach (C2), and ask acceptors whether they reach those that are declared off (C3).
+	// ChecksLeasePaths makes the procedures probe the acceptors' UDP ports, start a change only if the servers
+	// reach its new members (C2), and ask acceptors whether they reach those that are declared off (C3).
 	ChecksLeasePaths bool
 	// DialContext is optional.
 	DialContext control.DialFunc
@@ -107,7 +107,7 @@ func (o Operator) Apply(ctx context.Context, request reconfig.Request) (reconfig
 	if o.ChecksLeasePaths {
 		e.probesUDP, e.off = true, request.Off
 	}
-	return reconfig.Apply(e, request)
+	return reconfig.Apply(e.addHolderMonitor(), request)
 }
 
 // Abort runs reconfig.Abort.
@@ -117,7 +117,7 @@ func (o Operator) Abort(ctx context.Context) (reconfig.Result, error) {
 
 // SetServersDenied runs reconfig.SetServersDenied.
 func (o Operator) SetServersDenied(ctx context.Context, names []string, isDenied bool) (reconfig.Result, error) {
-	return reconfig.SetServersDenied(o.newEnvironment(ctx), names, isDenied)
+	return reconfig.SetServersDenied(o.newEnvironment(ctx).addHolderMonitor(), names, isDenied)
 }
 
 // LoadPublished runs reconfig.LoadPublished.

@@ -107,7 +107,7 @@ func (e *environment) markConfirmedStore() {
 
 // push runs procedure, and then markConfirmedStore.
 func (e *environment) push(procedure func(reconfig.Environment) (reconfig.Result, error)) (reconfig.Result, error) {
-	result, err := procedure(e)
+	result, err := procedure(e.addHolderMonitor())
 	if err == nil {
 		e.markConfirmedStore()
 	}

@@ -19,7 +19,7 @@ func (o Operator) ReplaceSigningKey(ctx context.Context, trusted placement.Clust
 	}
 	_, err := placement.VerifyMap(e.head.Document, placement.DerivePublicKey(o.SigningKey))
 	if err != nil {
-		return reconfig.Recommit(e)
+		return reconfig.Recommit(e.addHolderMonitor())
 	}
 	return e.push(reconfig.Push)
 }

@@ -8,17 +8,24 @@ import (
 	"time"
 )
 
-// MapFormatVersion is the newest version of the map encoding, which appends the deny list and the History.
-const MapFormatVersion = 2
-
-// baseMapFormatVersion encodes every map without either, so that a stored map keeps its hash.
-const baseMapFormatVersion = 1
+// Each version of the map encoding appends to the previous one. A map has the lowest version that can
+// represent it, so that a stored map keeps its hash.
+const (
+	baseMapFormatVersion = 1
+	// historyMapFormatVersion appends the deny list and the History.
+	historyMapFormatVersion = 2
+	// MapFormatVersion is the newest version, which appends each cell's PlannedMembers.
+	MapFormatVersion = 3
+)
 
 func (m *Map) selectFormatVersion() byte {
-	if len(m.DeniedServers) == 0 && m.History.isZero() {
+	switch {
+	case m.HasPlannedMembers():
+		return MapFormatVersion
+	case len(m.DeniedServers) == 0 && m.History.isZero():
 		return baseMapFormatVersion
 	}
-	return MapFormatVersion
+	return historyMapFormatVersion
 }
 
 // mapMagic starts every encoded map. The format version follows it. Integers are unsigned
@@ -30,7 +37,8 @@ func (m *Map) ComputeHash() [sha256.Size]byte { return sha256.Sum256(m.encode())
 
 func (m *Map) encode() []byte {
 	var e encoder
-	e.data = append([]byte(mapMagic), m.selectFormatVersion())
+	formatVersion := m.selectFormatVersion()
+	e.data = append([]byte(mapMagic), formatVersion)
 	e.data = append(append(e.data, m.ClusterID[:]...), m.PreviousHash[:]...)
 	e.writeUint(m.Version)
 	for _, duration := range []time.Duration{m.Timing.LeaseDuration, m.Timing.RenewInterval, m.Timing.MaxLeaseDuration} {
@@ -55,17 +63,19 @@ func (m *Map) encode() []byte {
 		}
 		e.writeInt(home.CellCount)
 	}
+	writeMembers := func(members []MemberID) {
+		e.writeInt(len(members))
+		for _, id := range members {
+			e.writeInt(m.index.acceptors[id])
+		}
+	}
 	e.writeInt(len(m.Cells))
 	for _, cell := range m.Cells {
 		e.writeUint(cell.Epoch)
-		for _, members := range [][]MemberID{cell.Members, cell.NextMembers} {
-			e.writeInt(len(members))
-			for _, id := range members {
-				e.writeInt(m.index.acceptors[id])
-			}
-		}
+		writeMembers(cell.Members)
+		writeMembers(cell.NextMembers)
 	}
-	if m.selectFormatVersion() == baseMapFormatVersion {
+	if formatVersion == baseMapFormatVersion {
 		return e.data
 	}
 	e.writeInt(len(m.DeniedServers))
@@ -73,6 +83,11 @@ func (m *Map) encode() []byte {
 		e.writeString(name)
 	}
 	e.writeHistory(m.History)
+	if formatVersion > historyMapFormatVersion {
+		for _, cell := range m.Cells {
+			writeMembers(cell.PlannedMembers)
+		}
+	}
 	return e.data
 }
 
@@ -132,6 +147,11 @@ func decodeMap(data []byte) (*Map, error) {
 	if formatVersion > baseMapFormatVersion {
 		m.DeniedServers = readList(d, MaxDeniedServerCount, d.readString)
 		m.History = d.readHistory()
+	}
+	if formatVersion > historyMapFormatVersion {
+		for id := range m.Cells {
+			m.Cells[id].PlannedMembers = readList(d, MaxCellSize, readMember)
+		}
 	}
 	if d.hasFailed || len(d.data) > 0 || formatVersion != m.selectFormatVersion() {
 		return nil, errors.New("map encoding is malformed")

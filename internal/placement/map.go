@@ -72,7 +72,21 @@ type Cell struct {
 	Members []MemberID
 	// NextMembers is the second member set while the cell is joint (C2), and otherwise empty.
 	NextMembers []MemberID
+	// PlannedMembers is the future NextMembers while servers probe it (C2), and otherwise empty. It
+	// is part of no quorum, and does not affect Epoch.
+	PlannedMembers []MemberID
 }
+
+// GetTargetMembers returns the member set to which the change in progress moves the cell, or nil.
+func (c *Cell) GetTargetMembers() []MemberID {
+	if c.IsJoint() {
+		return c.NextMembers
+	}
+	return c.PlannedMembers
+}
+
+// IsChanging reports whether the cell is joint or has PlannedMembers.
+func (c *Cell) IsChanging() bool { return len(c.GetTargetMembers()) > 0 }
 
 // IsJoint reports whether a quorum needs a majority of both member sets.
 func (c *Cell) IsJoint() bool { return len(c.NextMembers) > 0 }
@@ -157,6 +171,11 @@ func (m *Map) FindAcceptor(id MemberID) (*Acceptor, bool) {
 	return &m.Acceptors[index], true
 }
 
+// HasPlannedMembers reports whether any cell has PlannedMembers.
+func (m *Map) HasPlannedMembers() bool {
+	return slices.ContainsFunc(m.Cells, func(cell Cell) bool { return len(cell.PlannedMembers) > 0 })
+}
+
 // ListNearbyAcceptors returns the cell members in the pod that serves location, or all cell
 // members if there is no such pod. location may also be the name of a pod. The order is
 // ascending by ID, and so the same for the whole pod.
@@ -221,6 +240,7 @@ func (m *Map) DeriveNext(edit func(next *Map)) (*Map, error) {
 	for i := range next.Cells {
 		cell := &next.Cells[i]
 		cell.Members, cell.NextMembers = slices.Clone(cell.Members), slices.Clone(cell.NextMembers)
+		cell.PlannedMembers = slices.Clone(cell.PlannedMembers)
 	}
 	edit(next)
 	next.extendHistory(m)

@@ -39,8 +39,8 @@ func BuildMap(topology Topology, clusterID ClusterID) (*Map, []Warning, error) {
 //
 // The result is a goal, not a version to publish: cells reach it through the joint step (C2).
 func PlanMap(current *Map, topology Topology) (*Map, []Warning, error) {
-	if slices.ContainsFunc(current.Cells, func(cell Cell) bool { return cell.IsJoint() }) {
-		return nil, nil, errors.New("the map has joint cells; finish or abort the change in progress first")
+	if slices.ContainsFunc(current.Cells, func(cell Cell) bool { return cell.IsChanging() }) {
+		return nil, nil, errors.New("the map has joint cells or planned members; finish or abort the change in progress first")
 	}
 	timing := &topology.Timing
 	if timing.LeaseDuration == 0 || timing.LeaseDuration == current.Timing.LeaseDuration {

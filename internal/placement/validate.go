@@ -141,6 +141,9 @@ func (m *Map) indexCells() error {
 		if err == nil && cell.IsJoint() {
 			err = m.indexMembers(cell.NextMembers)
 		}
+		if err == nil && len(cell.PlannedMembers) > 0 {
+			err = m.validatePlannedMembers(cell)
+		}
 		if err != nil {
 			return fmt.Errorf("cell %d: %w", id, err)
 		}
@@ -148,7 +151,24 @@ func (m *Map) indexCells() error {
 	return nil
 }
 
+func (m *Map) validatePlannedMembers(cell *Cell) error {
+	if cell.IsJoint() {
+		return errors.New("a joint cell has planned members")
+	}
+	return m.validateMembers(cell.PlannedMembers)
+}
+
 func (m *Map) indexMembers(members []MemberID) error {
+	if err := m.validateMembers(members); err != nil {
+		return err
+	}
+	for _, id := range members {
+		m.index.isCellMember[m.index.acceptors[id]] = true
+	}
+	return nil
+}
+
+func (m *Map) validateMembers(members []MemberID) error {
 	if len(members) != smallCellSize && len(members) != MaxCellSize {
 		return fmt.Errorf("member count is %d, expected %d or %d", len(members), smallCellSize, MaxCellSize)
 	}
@@ -160,7 +180,6 @@ func (m *Map) indexMembers(members []MemberID) error {
 		if slices.Contains(members[:i], id) {
 			return fmt.Errorf("member %q is listed twice", m.Acceptors[index].Name)
 		}
-		m.index.isCellMember[index] = true
 	}
 	return nil
 }

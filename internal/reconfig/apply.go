@@ -34,7 +34,7 @@ func Apply(environment Environment, request Request) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if len(ListJointCells(p.head)) > 0 {
+	if len(ListChangingCells(p.head)) > 0 {
 		if err := p.endResumedChange(); err != nil {
 			return Result{}, err
 		}
@@ -47,7 +47,7 @@ func Apply(environment Environment, request Request) (Result, error) {
 	return p.publishChange()
 }
 
-// Abort returns every joint cell to its old members. It needs no barrier, because every
+// Abort returns every changing cell to its old members. It needs no barrier, because every
 // lease of the joint configuration has a majority of the old members as well.
 func Abort(environment Environment) (Result, error) {
 	p, err := startProcedure(environment, Request{})
@@ -55,7 +55,7 @@ func Abort(environment Environment) (Result, error) {
 		return Result{}, err
 	}
 	p.startsNoChange = true
-	if len(ListJointCells(p.head)) > 0 {
+	if len(ListChangingCells(p.head)) > 0 {
 		if err := p.commit(deriveAborted(p.head)); err != nil {
 			return Result{}, err
 		}
@@ -63,13 +63,21 @@ func Abort(environment Environment) (Result, error) {
 	return p.publishChange()
 }
 
-// endResumedChange finishes the change in progress, or aborts it if a new member set has lost its majority.
+// endResumedChange finishes the change in progress. It aborts it if a new member set has lost its majority or, before
+// the joint version, any member: the joint version needs all joining members (C2).
 func (p *procedure) endResumedChange() error {
-	if slices.ContainsFunc(p.head.Cells, func(cell placement.Cell) bool { return hasMajority(cell.NextMembers, p.isOff) }) {
+	if slices.ContainsFunc(p.head.Cells, func(cell placement.Cell) bool {
+		return hasMajority(cell.NextMembers, p.isOff) || slices.ContainsFunc(cell.PlannedMembers, p.isOff)
+	}) {
 		return p.commit(deriveAborted(p.head))
 	}
-	if err := p.checkLostMajorities(ListJointCells(p.head)); err != nil {
+	if err := p.checkLostMajorities(ListChangingCells(p.head)); err != nil {
 		return err
+	}
+	if p.head.HasPlannedMembers() {
+		if err := p.completeProbeStep(); err != nil {
+			return err
+		}
 	}
 	if err := p.completeJointStep(); err != nil {
 		return err
@@ -92,14 +100,15 @@ func (p *procedure) applyPlan() error {
 		return err
 	}
 	// C2: until the new members can vote, a joint cell could not renew.
-	if err := p.waitForMembers(StepPrepare, target, slices.Concat(movedCells, ListNewCells(p.head, target))); err != nil {
+	preparedCells := slices.Concat(movedCells, ListNewCells(p.head, target))
+	err = p.waitForStep(StepPrepare, target, p.head.Acceptors, func() (int, blockerSet) { return p.findUnpreparedCells(target, preparedCells) })
+	if err != nil {
 		return err
 	}
 	if len(movedCells) > 0 {
-		if err := p.commit(deriveJoint(p.head, target)); err != nil {
+		if err := p.enterJointStep(target); err != nil {
 			return err
 		}
-		p.environment.ReportProgress(Progress{Step: StepJoint, Version: p.head.Version, CellCount: len(movedCells)})
 		if err := p.completeJointStep(); err != nil {
 			return err
 		}
@@ -107,22 +116,44 @@ func (p *procedure) applyPlan() error {
 	return p.commit(deriveTarget(p.head, target))
 }
 
-// completeJointStep returns once the new member set of every joint cell may stand alone and can vote.
-func (p *procedure) completeJointStep() error {
-	// C2: the joint version is withheld until the new members can vote and the holders are known.
-	err := p.waitForStep(StepConfirm, p.head, nil, p.findWithheldCells)
+// enterJointStep commits the joint version for target, after a probe version if the environment can check the servers.
+func (p *procedure) enterJointStep(target *placement.Map) error {
+	if _, found := p.environment.(HolderMonitor); !found {
+		return p.commitJoint(target)
+	}
+	if err := p.commit(deriveProbe(p.head, target)); err != nil {
+		return err
+	}
+	return p.completeProbeStep()
+}
+
+// completeProbeStep commits the joint version once the servers reach the planned members (C2). Until then
+// no quorum has changed, so no lease depends on the result or on how long it takes.
+func (p *procedure) completeProbeStep() error {
+	finished, err := DeriveFinished(p.head)
 	if err != nil {
 		return err
 	}
-	// An interrupted command has pushed the joint version, and leases may have expired since.
-	if p.startedVersion != p.head.Version {
-		suspects, err := p.waitForSuspects()
-		if err != nil {
-			return err
-		}
-		if err := p.abortIfServersAreStranded(suspects); err != nil {
-			return err
-		}
+	if err := p.waitForMembersAndServers(StepProbe, finished, func() []placement.MemberID { return p.request.Off }); err != nil {
+		return err
+	}
+	return p.commitJoint(finished)
+}
+
+func (p *procedure) commitJoint(target *placement.Map) error {
+	if err := p.commit(deriveJoint(p.head, target)); err != nil {
+		return err
+	}
+	p.environment.ReportProgress(Progress{Step: StepJoint, Version: p.head.Version, CellCount: len(ListJointCells(p.head))})
+	return nil
+}
+
+// completeJointStep returns once the new member set of every joint cell may stand alone and can vote.
+func (p *procedure) completeJointStep() error {
+	// C2: the joint version is withheld until the new members can vote and the servers reach them.
+	err := p.waitForStep(StepConfirm, p.head, nil, p.findWithheldCells)
+	if err != nil {
+		return err
 	}
 	if err := p.passBarrier(); err != nil {
 		return err
@@ -131,32 +162,41 @@ func (p *procedure) completeJointStep() error {
 	if err != nil {
 		return err
 	}
-	if err := p.waitForMembers(StepConfirm, finished, ListJointCells(p.head)); err != nil {
+	// A path may have failed since the probe. Old members that are down are exempt, because a cell without
+	// their majority stays frozen until the change is complete.
+	if err := p.waitForMembersAndServers(StepConfirm, finished, p.listSilentAcceptors); err != nil {
 		return err
 	}
-	if err := p.copyGenerations(); err != nil {
-		return err
-	}
-	return p.abortIfVolumesAreFrozen()
+	return p.copyGenerations()
 }
 
-// waitForMembers waits until a majority of each of target's cells, and every member that the cell
-// does not have yet, has stored the current map and can vote.
-func (p *procedure) waitForMembers(step Step, target *placement.Map, cells []placement.CellID) error {
-	return p.waitForStep(step, target, p.head.Acceptors, func() (int, blockerSet) {
-		checkUsable := p.reports.makeUsabilityCheck(p.head)
-		checkVoting := func(member placement.MemberID) Reason {
-			return cmp.Or(p.reports.checkStored(member, p.head), checkUsable(member))
+// waitForMembersAndServers waits for a pass in which the changing cells are prepared for finished, and the
+// servers have confirmed their new members. listExempt returns the argument of surveyServers.
+func (p *procedure) waitForMembersAndServers(step Step, finished *placement.Map, listExempt func() []placement.MemberID) error {
+	return p.waitForStep(step, p.head, nil, func() (int, blockerSet) {
+		if pendingCount, reasons := p.findUnpreparedCells(finished, ListChangingCells(p.head)); pendingCount > 0 {
+			return pendingCount, reasons
 		}
-		reasons := blockerSet{}
-		pendingCount := 0
-		for _, id := range cells {
-			if !p.checkPrepared(id, target.Cells[id].Members, checkVoting, reasons) {
-				pendingCount++
-			}
-		}
-		return pendingCount, reasons
+		p.surveyServers(listExempt())
+		return p.survey.pendingCount, p.survey.censusBlockers
 	})
+}
+
+// findUnpreparedCells counts those of target's cells in which a majority, or a member that the cell
+// does not have yet, has not stored the current map or cannot vote.
+func (p *procedure) findUnpreparedCells(target *placement.Map, cells []placement.CellID) (int, blockerSet) {
+	checkUsable := p.reports.makeUsabilityCheck(p.head)
+	checkVoting := func(member placement.MemberID) Reason {
+		return cmp.Or(p.reports.checkStored(member, p.head), checkUsable(member))
+	}
+	reasons := blockerSet{}
+	pendingCount := 0
+	for _, id := range cells {
+		if !p.checkPrepared(id, target.Cells[id].Members, checkVoting, reasons) {
+			pendingCount++
+		}
+	}
+	return pendingCount, reasons
 }
 
 // checkPrepared reports whether cell id can move to members, and otherwise adds the members

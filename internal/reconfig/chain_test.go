@@ -171,16 +171,6 @@ func TestLostJoiningMembersAreReplaced(t *testing.T) {
 	}
 }
 
-// The holder reaches none of the joining members, although the operator does. Each seed has another phase of its renewals.
-func TestChangeIsAbortedBeforeStrandedHolderLosesLeases(t *testing.T) {
-	for seed := range uint64(16) {
-		c := newCluster(t, seed, makeCell("ABCDE"))
-		holder := c.startStrandedHolder()
-		c.startChange("ABFGH", reconfig.Request{}).requireStrandedAbort()
-		holder.requireUninterrupted()
-	}
-}
-
 // A server gets the final version, which the store then loses before any acceptor has it.
 func TestVersionThatOnlyAServerHasGetsNoVote(t *testing.T) {
 	c := newCluster(t, 1, makeCell("ABCDE"))

@@ -36,7 +36,12 @@ func removeRack(topology placement.Topology, location string) placement.Topology
 
 // Each change runs while another rack is cut off. That rack returns with the old map, in the
 // middle of the change or after it.
-func TestChangesLoseNoLease(t *testing.T) {
+func TestChangesLoseNoLease(t *testing.T) { runChangesDuringPartition(t, false) }
+
+func TestChangesWithProbeVersionLoseNoLease(t *testing.T) { runChangesDuringPartition(t, true) }
+
+func runChangesDuringPartition(t *testing.T, checksServers bool) {
+	t.Helper()
 	for seed := range uint64(8) {
 		timing, cutOffTime := timings[seed%2], time.Duration(5+seed/2*15)*time.Second
 		for name, test := range map[string]struct {
@@ -51,6 +56,7 @@ func TestChangesLoseNoLease(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/seed=%d", name, seed), func(t *testing.T) {
 				t.Parallel()
 				c := newCluster(t, seed, makePods(timing, 5, 5, 5))
+				c.checksServers = checksServers
 				holder, standby := c.startHolder(), c.startServer(c.getHead())
 				for _, a := range c.acceptors {
 					if a.Location == test.deadRack {
@@ -123,7 +129,13 @@ func TestKilledCommandCanBeFinishedOrAborted(t *testing.T) {
 
 // Operators, restarts, wipes, one restored state directory, partitions and servers with old maps
 // come in random order. Afterwards one change must succeed and every volume must get a holder.
-func TestRandomFaultsNeverGiveTwoHolders(t *testing.T) {
+func TestRandomFaultsNeverGiveTwoHolders(t *testing.T) { runRandomFaults(t, false) }
+
+// Servers that are cut off or keep an old map abort many of these changes, so this does not replace the test above.
+func TestRandomFaultsWithProbeVersionNeverGiveTwoHolders(t *testing.T) { runRandomFaults(t, true) }
+
+func runRandomFaults(t *testing.T, checksServers bool) {
+	t.Helper()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		if testing.Short() && seed >= *firstSeed+shortSeedCount {
 			break
@@ -135,7 +147,7 @@ func TestRandomFaultsNeverGiveTwoHolders(t *testing.T) {
 			c := newCluster(t, seed, initial)
 			c.startAcceptors(makeCell(acceptorPool))
 			schedule := &faultSchedule{cluster: c, restored: c.acceptors[c.random.IntN(len(c.acceptors))]}
-			c.lossRate = 0.05
+			c.lossRate, c.checksServers = 0.05, checksServers
 			for range 80 {
 				schedule.injectFault()
 				c.world.RunFor(c.drawDuration(3 * time.Second))
@@ -143,7 +155,9 @@ func TestRandomFaultsNeverGiveTwoHolders(t *testing.T) {
 
 			c.isBlocked, c.lossRate = nil, 0
 			for _, o := range schedule.commands {
-				if o.isKilled = true; o.waitForExit() != nil && !errors.Is(o.err, errKilled) {
+				o.isKilled = true
+				_, isStranded := errors.AsType[*reconfig.StrandedError](o.waitForExit())
+				if o.err != nil && !errors.Is(o.err, errKilled) && !isStranded {
 					requireError(t, o.err, reconfig.ErrConflict)
 				}
 			}
@@ -151,6 +165,9 @@ func TestRandomFaultsNeverGiveTwoHolders(t *testing.T) {
 				if !a.node.IsRunning() {
 					a.restartWith(a.disk)
 				}
+			}
+			for _, s := range c.servers {
+				s.isMapFrozen = s.isMapFrozen && !checksServers
 			}
 			target := schedule.drawTopology()
 			c.runToSuccess(applyTopology(target, reconfig.Request{}))

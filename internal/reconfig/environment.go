@@ -74,6 +74,7 @@ type Step string
 const (
 	StepPrepare Step = "prepare" // C2: waiting for the new members
 	StepVerify  Step = "verify"  // C1: waiting for current members to answer with a version of the store's chain
+	StepProbe   Step = "probe"   // C2: the probe version is committed; waiting for the servers to reach the new members
 	StepJoint   Step = "joint"   // the joint version is committed
 	StepBarrier Step = "barrier" // C3: waiting for the old members to store it
 	StepWait    Step = "wait"    // C3: waiting for leases of the old configuration to expire
@@ -91,6 +92,8 @@ type Progress struct {
 	CellCount int
 	// Blockers are the acceptors that the step is waiting for.
 	Blockers []Blocker
+	// Servers are the servers that the step is waiting for.
+	Servers []string
 	// Duration is the length of StepWait.
 	Duration time.Duration
 }
@@ -121,4 +124,6 @@ const (
 
 	ReasonNoCensus       Reason = "answers, but has not returned its census of the holders"
 	ReasonUnknownHolders Reason = "gets no push of a change while too few old members return their census of the holders"
+
+	ReasonUnconfirmedServers Reason = "gets no push of a change while a server has not confirmed that it reaches the new members; resume or abort the change"
 )

@@ -54,7 +54,7 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 		makeMutant("C2 new members are ready", "reconfig/apply.go",
 			"reasons[member], isPrepared = reason, false", "reasons[member] = reason", "TestMistypedAddresses", "expected step"),
 		makeMutant("C2 new members can vote alone", "reconfig/apply.go",
-			"finished, ListJointCells(p.head))", "finished, nil)", "TestCrashOfJoiningMajorityDuringWait", "expected step"),
+			"finished, ListChangingCells(p.head))", "finished, nil)", "TestCrashOfJoiningMajorityDuringWait", "expected step"),
 		makeMutant("C2 refusal of a superseded configuration", "acceptor/voter.go",
 			"epoch < state.epoch", "false", "TestRemainingMembersRefuseOldConfiguration", "superseded configuration"),
 

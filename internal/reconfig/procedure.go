@@ -21,12 +21,9 @@ type procedure struct {
 	reports reportSet
 	// startsNoChange withholds a joint version that no acceptor has. isUnattended is set by PushUnattended.
 	startsNoChange, isUnattended bool
-	// startedVersion is the joint version that this run gave to its first acceptor, or 0.
-	startedVersion uint64
-	// initialEvidence is the result of SurveyServers before that push.
-	initialEvidence map[string]LeaseEvidence
-	// censusBlockers are the old members whose census the last pass needed and did not get.
-	censusBlockers blockerSet
+	// survey is the check of the servers in the last pass, and previousSurvey that in the one before. Each
+	// is zero if its pass made none.
+	survey, previousSurvey serverSurvey
 }
 
 func startProcedure(environment Environment, request Request) (*procedure, error) {
@@ -52,8 +49,13 @@ func (p *procedure) commit(next *placement.Map, deriveErr error) error {
 	if deriveErr != nil {
 		return deriveErr
 	}
+	cells := listCellsChangedSince(next, next.Version)
+	// A probe version needs the same answers as the joint one that follows it.
+	if next.HasPlannedMembers() && !p.head.HasPlannedMembers() {
+		cells = ListChangingCells(next)
+	}
 	findUnverified := func() (int, blockerSet) {
-		return findMissingMajorities(next, listCellsChangedSince(next, next.Version), p.request.Off, func(member placement.MemberID) Reason {
+		return findMissingMajorities(next, cells, p.request.Off, func(member placement.MemberID) Reason {
 			return p.reports.checkStoredVersion(member, 0)
 		})
 	}
@@ -84,7 +86,7 @@ func (p *procedure) publishMap(firstVersion uint64) (Result, error) {
 		retired = p.head.ListRetiredSince(firstVersion)
 	}
 	err := p.waitForStep(StepPublish, p.head, retired, func() (int, blockerSet) {
-		if p.reports.isWithheld(p.head) || len(p.censusBlockers) > 0 {
+		if p.reports.isWithheld(p.head) || p.survey.pendingCount > 0 {
 			return p.findWithheldCells()
 		}
 		cells := listCellsChangedSince(p.head, firstVersion)
@@ -102,7 +104,8 @@ func (p *procedure) publishMap(firstVersion uint64) (Result, error) {
 	return Result{Map: p.head, IsChanged: p.head != p.start, Retired: retired, Lagging: p.listLagging()}, nil
 }
 
-// waitForStep repeats a pass over the acceptors of m and others until findPending counts no cell.
+// waitForStep repeats a pass over the acceptors of m and others until findPending counts no cell. It aborts
+// the change in progress if a pass finds stranded servers.
 func (p *procedure) waitForStep(step Step, m *placement.Map, others []placement.Acceptor, findPending func() (int, blockerSet)) error {
 	for {
 		if _, err := p.syncAcceptors(mergeAcceptors(m, others)); err != nil {
@@ -112,7 +115,12 @@ func (p *procedure) waitForStep(step Step, m *placement.Map, others []placement.
 		if pendingCount == 0 {
 			return nil
 		}
-		p.environment.ReportProgress(Progress{Step: step, Version: p.head.Version, CellCount: pendingCount, Blockers: reasons.list(m)})
+		if len(p.survey.stranded) > 0 {
+			return p.abortForStrandedServers()
+		}
+		p.environment.ReportProgress(Progress{
+			Step: step, Version: p.head.Version, CellCount: pendingCount, Blockers: reasons.list(m), Servers: p.survey.listServers(),
+		})
 		if err := p.environment.Sleep(pollInterval); err != nil {
 			return err
 		}

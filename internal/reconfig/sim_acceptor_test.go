@@ -131,3 +131,14 @@ func (a *simAcceptor) makeReport() reconfig.Report {
 	}
 	return report
 }
+
+func (a *simAcceptor) readServerVersions() reconfig.ServerVersions {
+	versions := reconfig.ServerVersions{}
+	rows, _ := a.engine.AppendCensusPage(a.node.Host().Now(), 0, nil)
+	for _, row := range rows {
+		if version, found := versions[row.Server]; row.IsActive() && (!found || row.ConfirmedVersion < version) {
+			versions[row.Server] = row.ConfirmedVersion
+		}
+	}
+	return versions
+}

@@ -45,11 +45,9 @@ type cluster struct {
 	retiredSets []retiredSet
 	// isCensusFailing makes every census call fail.
 	isCensusFailing bool
-	// expiryEvidence is what FindStrandedServers reports once strandedServer has no lease.
-	expiryEvidence reconfig.LeaseEvidence
-	// strandedServer, if set, is the result of FindStrandedServers, which takes censusDelay.
-	strandedServer *server
-	censusDelay    time.Duration
+	// checksServers gives the commands a reconfig.HolderMonitor, whose calls take censusDelay longer.
+	checksServers bool
+	censusDelay   time.Duration
 }
 
 // retiredSet is the old member set of a cell whose change has finished.

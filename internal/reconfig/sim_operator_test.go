@@ -43,7 +43,11 @@ func (c *cluster) startCommand(run procedure) *command {
 	o := &command{cluster: c}
 	resume, stop := iter.Pull(func(yield func(time.Duration) bool) {
 		o.yield = yield
-		o.result, o.err = run(o)
+		var environment reconfig.Environment = o
+		if c.checksServers {
+			environment = monitoringCommand{o}
+		}
+		o.result, o.err = run(environment)
 		o.isDone = true
 	})
 	c.t.Cleanup(stop)
@@ -102,6 +106,7 @@ func (o *command) Sleep(duration time.Duration) error { return o.wait(duration /
 func (o *command) wait(duration time.Duration) error {
 	o.waitCount++
 	if o.waitCount == o.killAtWait || !o.yield(duration) || o.isKilled {
+		o.isKilled = true // SurveyServers returns no error, so the next call must.
 		return errKilled
 	}
 	return nil
@@ -192,30 +197,23 @@ func (o *command) ImportGenerations(version uint64, targets []reconfig.PushTarge
 	return slices.Clone(confirmed), err
 }
 
-func (o *command) SurveyServers(joint *placement.Map, acceptors []placement.Acceptor) (servers map[string]reconfig.LeaseEvidence, missing []placement.MemberID) {
-	if !o.cluster.isCensusFailing {
-		return o.FindStrandedServers(joint, acceptors), nil
-	}
-	for _, acceptor := range joint.Acceptors {
-		missing = append(missing, acceptor.ID)
-	}
-	return nil, missing
-}
+// monitoringCommand is a command that implements reconfig.HolderMonitor.
+type monitoringCommand struct{ *command }
 
-func (o *command) FindStrandedServers(*placement.Map, []placement.Acceptor) map[string]reconfig.LeaseEvidence {
-	stranded := o.cluster.strandedServer
-	if stranded == nil || o.wait(o.cluster.censusDelay) != nil {
+func (o monitoringCommand) SurveyServers(acceptors []placement.Acceptor) map[placement.MemberID]reconfig.ServerVersions {
+	censuses := map[placement.MemberID]reconfig.ServerVersions{}
+	for _, entry := range acceptors {
+		o.cluster.callAcceptor(operatorAddress, entry.ID, func(a *simAcceptor) func() {
+			versions := a.readServerVersions()
+			return func() { censuses[entry.ID] = versions }
+		})
+	}
+	if o.wait(3*maxDelay+o.cluster.censusDelay) != nil || o.cluster.isCensusFailing {
 		return nil
 	}
-	if stranded.isHolding(0) {
-		return map[string]reconfig.LeaseEvidence{stranded.name: reconfig.HasLeases}
-	}
-	return map[string]reconfig.LeaseEvidence{stranded.name: o.cluster.expiryEvidence}
+	return maps.Clone(censuses)
 }
 
-func (o *command) GetTime() clock.Instant { return clock.Instant(o.cluster.world.Now()) }
-
-// DelayInterruption does nothing, because isKilled models SIGKILL.
-func (*command) DelayInterruption(time.Duration) (func(), error) { return func() {}, nil }
+func (o monitoringCommand) GetTime() clock.Instant { return clock.Instant(o.cluster.world.Now()) }
 
 func (o *command) ReportProgress(progress reconfig.Progress) { o.progress = progress }

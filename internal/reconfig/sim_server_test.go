@@ -37,9 +37,13 @@ func (c *cluster) startServer(m *placement.Map) *server { return c.startReplica(
 
 // startReplica is startServer for a server whose claims state candidate, which may be nil.
 func (c *cluster) startReplica(m *placement.Map, candidate *paxoslease.Candidate) *server {
+	return c.startNamedReplica(m, fmt.Sprint("server-", len(c.servers)+1), candidate)
+}
+
+func (c *cluster) startNamedReplica(m *placement.Map, name string, candidate *paxoslease.Candidate) *server {
 	index := byte(len(c.servers) + 1)
 	s := &server{
-		cluster: c, name: fmt.Sprint("server-", index), m: m, candidate: candidate,
+		cluster: c, name: name, m: m, candidate: candidate,
 		node: c.addNode(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, 0, index}), 7400)),
 	}
 	s.engine = clientengine.New(clientengine.Config{

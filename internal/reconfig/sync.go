@@ -9,13 +9,13 @@ import (
 )
 
 // syncAcceptors is QueryChain followed by a push of head to the acceptors that need it. Every procedure
-// pushes only from here, so that each passes the same checks. The abort for stranded servers has passed them before its commit.
+// pushes only from here, so that each passes the same checks.
 func (p *procedure) syncAcceptors(acceptors []placement.Acceptor) (reportSet, error) {
 	reports, loaded, err := QueryChain(p.environment, p.head, acceptors)
 	if err != nil {
 		return nil, err
 	}
-	p.reports, p.censusBlockers = reports, nil
+	p.reports, p.previousSurvey, p.survey = reports, p.survey, serverSurvey{}
 	for _, acceptor := range p.reports.selectAnswering(acceptors) {
 		if p.isOff(acceptor.ID) {
 			return nil, fmt.Errorf("%w: %q answers at %v", ErrNotOff, acceptor.Name, acceptor.Address)
@@ -26,16 +26,19 @@ func (p *procedure) syncAcceptors(acceptors []placement.Acceptor) (reportSet, er
 	if len(targets) == 0 {
 		return reports, nil
 	}
-	if !IsChangeUnstarted(p.head, reports) {
-		return reports, p.pushMap(loaded, targets)
+	// C2: the check before the commit of a joint version may be that of an interrupted command.
+	if IsChangeUnstarted(p.head, reports) {
+		if p.surveyServers(p.request.Off); p.survey.pendingCount > 0 {
+			return reports, nil
+		}
 	}
-	return reports, p.startChange(loaded, targets)
+	return reports, p.pushMap(loaded, targets)
 }
 
 // findWithheldCells counts the cells that prevent the first push of a joint version.
 func (p *procedure) findWithheldCells() (int, blockerSet) {
-	if len(p.censusBlockers) > 0 {
-		return p.findCellsWithoutCensus()
+	if p.survey.pendingCount > 0 {
+		return p.survey.pendingCount, p.survey.censusBlockers
 	}
 	return p.reports.findUnusableSets(p.head)
 }
@@ -63,8 +66,10 @@ func (p *procedure) makePushCheck() memberCheck {
 		globalReason = ReasonWithheld
 	case p.startsNoChange && IsChangeUnstarted(p.head, p.reports):
 		globalReason = ReasonUnstarted
-	case len(p.censusBlockers) > 0:
+	case len(p.survey.censusBlockers) > 0:
 		globalReason = ReasonUnknownHolders
+	case p.survey.pendingCount > 0:
+		globalReason = ReasonUnconfirmedServers
 	}
 	isUnconfirmed := map[placement.MemberID]bool{}
 	for _, cell := range p.head.Cells {

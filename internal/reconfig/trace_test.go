@@ -21,7 +21,7 @@ func (c *cluster) startChange(names string, request reconfig.Request) *command {
 func (c *cluster) requireMembers(names string) {
 	c.t.Helper()
 	cell := c.getHead().Cells[0]
-	if cell.IsJoint() || !slices.Equal(slices.Sorted(slices.Values(cell.Members)), slices.Sorted(slices.Values(listMembers(names)))) {
+	if cell.IsChanging() || !slices.Equal(slices.Sorted(slices.Values(cell.Members)), slices.Sorted(slices.Values(listMembers(names)))) {
 		c.t.Fatalf("version %d has the cell %+v, expected the members %s", c.getHead().Version, cell, names)
 	}
 }

@@ -7,11 +7,20 @@ import (
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
-// ListJointCells returns the cells of m that are in the middle of a change.
+// ListJointCells returns the cells of m whose quorum needs both member sets.
 func ListJointCells(m *placement.Map) []placement.CellID {
+	return selectCells(m, (*placement.Cell).IsJoint)
+}
+
+// ListChangingCells returns the cells of m that are in the middle of a change.
+func ListChangingCells(m *placement.Map) []placement.CellID {
+	return selectCells(m, (*placement.Cell).IsChanging)
+}
+
+func selectCells(m *placement.Map, isSelected func(*placement.Cell) bool) []placement.CellID {
 	var cells []placement.CellID
-	for index, cell := range m.Cells {
-		if cell.IsJoint() {
+	for index := range m.Cells {
+		if isSelected(&m.Cells[index]) {
 			cells = append(cells, placement.CellID(index))
 		}
 	}
@@ -58,10 +67,10 @@ func findLastChangeVersion(m *placement.Map) uint64 {
 	return version
 }
 
-// ListChangingAcceptors returns the acceptors that the change in progress adds and removes. Without joint cells,
+// ListChangingAcceptors returns the acceptors that the change in progress adds and removes. Without changing cells,
 // leaving has those that the last change removed, unless it was aborted.
 func ListChangingAcceptors(head *placement.Map) (joining, leaving []placement.Acceptor, err error) {
-	if len(ListJointCells(head)) == 0 {
+	if len(ListChangingCells(head)) == 0 {
 		if !head.History.IsChangeAborted {
 			leaving = head.ListRetiredSince(head.History.ChangeVersion)
 		}
@@ -75,12 +84,22 @@ func ListChangingAcceptors(head *placement.Map) (joining, leaving []placement.Ac
 	return ListAbsentAcceptors(head.Acceptors, aborted), ListAbsentAcceptors(head.Acceptors, finished), nil
 }
 
-// IsTargetReached reports whether applying target to current, which has no joint cell,
+// IsTargetReached reports whether applying target to current, which has no changing cell,
 // would change nothing.
 func IsTargetReached(current, target *placement.Map) bool {
 	return len(current.Cells) == len(target.Cells) && len(ListMovedCells(current, target)) == 0 &&
 		current.Timing == target.Timing && haveSameMembers(current.Pods, target.Pods) &&
 		haveSameMembers(current.Acceptors, target.Acceptors)
+}
+
+// deriveProbe returns the version in which each moved cell has its new members as planned ones. It changes no quorum.
+func deriveProbe(head, target *placement.Map) (*placement.Map, error) {
+	return head.DeriveNext(func(next *placement.Map) {
+		for _, id := range ListMovedCells(head, target) {
+			next.Cells[id].PlannedMembers = slices.Clone(target.Cells[id].Members)
+		}
+		addJoiningAcceptors(next, ListAbsentAcceptors(target.Acceptors, head))
+	})
 }
 
 // deriveJoint returns the version in which each moved cell has both member sets (C2). New
@@ -89,13 +108,19 @@ func deriveJoint(head, target *placement.Map) (*placement.Map, error) {
 	return head.DeriveNext(func(next *placement.Map) {
 		for _, id := range ListMovedCells(head, target) {
 			next.Cells[id].NextMembers = slices.Clone(target.Cells[id].Members)
+			next.Cells[id].PlannedMembers = nil
 		}
-		for _, acceptor := range ListAbsentAcceptors(target.Acceptors, head) {
-			if slices.ContainsFunc(next.Cells, func(cell placement.Cell) bool { return cell.HasMember(acceptor.ID) }) {
-				next.Acceptors = append(next.Acceptors, acceptor)
-			}
-		}
+		addJoiningAcceptors(next, ListAbsentAcceptors(target.Acceptors, head))
 	})
+}
+
+// addJoiningAcceptors adds those of candidates to m that are new members of a changing cell.
+func addJoiningAcceptors(m *placement.Map, candidates []placement.Acceptor) {
+	for _, acceptor := range candidates {
+		if slices.ContainsFunc(m.Cells, func(cell placement.Cell) bool { return slices.Contains(cell.GetTargetMembers(), acceptor.ID) }) {
+			m.Acceptors = append(m.Acceptors, acceptor)
+		}
+	}
 }
 
 // deriveTarget returns the version that has the content of target. Every moved cell must be
@@ -109,30 +134,32 @@ func deriveTarget(head, target *placement.Map) (*placement.Map, error) {
 	})
 }
 
-// DeriveFinished returns the version in which every joint cell of head has its new members.
+// DeriveFinished returns the version in which every changing cell of head has its new members. It
+// may be committed only after a joint version and its barrier (C2, C3).
 func DeriveFinished(head *placement.Map) (*placement.Map, error) {
 	return head.DeriveNext(func(next *placement.Map) { selectMemberSets(next, true) })
 }
 
-// deriveAborted returns the version in which every joint cell of head has its old members.
+// deriveAborted returns the version in which every changing cell of head has its old members.
 func deriveAborted(head *placement.Map) (*placement.Map, error) {
 	return head.DeriveNext(func(next *placement.Map) { selectMemberSets(next, false) })
 }
 
-// selectMemberSets ends a change: it keeps one member set of each joint cell, and removes the acceptors that
+// selectMemberSets ends a change: it keeps one member set of each changing cell, and removes the acceptors that
 // this leaves in no cell.
 func selectMemberSets(m *placement.Map, keepsNextMembers bool) {
 	m.History.ChangeVersion, m.History.IsChangeAborted = m.Version, !keepsNextMembers
 	isUnused := map[placement.MemberID]bool{}
-	for _, id := range ListJointCells(m) {
+	for _, id := range ListChangingCells(m) {
 		cell := &m.Cells[id]
+		dropped := cell.GetTargetMembers()
 		if keepsNextMembers {
-			cell.Members, cell.NextMembers = cell.NextMembers, cell.Members
+			cell.Members, dropped = dropped, cell.Members
 		}
-		for _, member := range cell.NextMembers {
+		for _, member := range dropped {
 			isUnused[member] = true
 		}
-		cell.NextMembers = nil
+		cell.NextMembers, cell.PlannedMembers = nil, nil
 	}
 	for _, cell := range m.Cells {
 		for _, member := range cell.Members {

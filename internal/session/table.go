@@ -49,6 +49,7 @@ type Table struct {
 	announcedVersion uint64
 	// heardAt is the send time of the latest request that an acceptor has answered, or 0.
 	heardAt clock.Instant
+	reach   targetReach
 }
 
 // NewTable returns a Table without sessions.
@@ -56,6 +57,7 @@ func NewTable(config Config, now clock.Instant) *Table {
 	t := &Table{config: config, clusterMap: config.Map, sessions: map[wire.NodeID]*Session{}}
 	t.heartbeats = config.Channel.AddLane(channel.PriorityHeartbeat, transport.ClassRenewal, encodeHeartbeat)
 	t.heartbeats.IsOptional = t.isRedundant
+	t.reach.isProbing = config.Map.HasPlannedMembers()
 	t.ticks.adoptMap(now, config.Map, config.Location)
 	t.ticks.next = now.Add(time.Duration(config.Seed % uint64(t.ticks.interval)))
 	return t
@@ -93,6 +95,7 @@ func (t *Table) Durations() paxoslease.Durations {
 func (t *Table) AddCell(id placement.CellID) *Cell {
 	c := &Cell{ID: id}
 	t.configureCell(c)
+	t.configureTarget(c)
 	t.cells = append(t.cells, c)
 	return c
 }
@@ -101,6 +104,10 @@ func (t *Table) AddCell(id placement.CellID) *Cell {
 func (t *Table) AddUses(c *Cell, count int) {
 	c.useCount += count
 	t.useCount += count
+	if c.useCount == count && c.targetMembers != nil {
+		t.reach.isOutdated = true
+		t.probePlannedMembers(c)
+	}
 }
 
 func (t *Table) configureCell(c *Cell) {
@@ -164,12 +171,14 @@ func (t *Table) SetMap(now clock.Instant, clusterMap *placement.Map) map[*Cell]b
 			changed[c] = true
 		}
 	}
+	t.adoptTargets(now)
 	return changed
 }
 
 // CompleteHeader implements channel.Config.CompleteHeader.
 func (t *Table) CompleteHeader(now clock.Instant, peer *channel.Peer, header *wire.Header) {
 	header.MapVersion = t.clusterMap.Version
+	header.LacksTargetMajority = t.lacksTargetMajority(now)
 	s, isSession := peer.Context.(*Session)
 	if !isSession {
 		return
@@ -220,6 +229,7 @@ func (t *Table) Observe(now clock.Instant, header *wire.Header) *Session {
 	s.latestClock = header.Stamp.Clock
 	s.sample.Improve(header.Stamp, now)
 	t.updateCondition(s, header)
+	t.reportIfTargetsReached(now)
 	return s
 }
 
@@ -275,12 +285,18 @@ func (t *Table) Tick(now clock.Instant) bool {
 	if !isDue {
 		return false
 	}
+	t.reach.isOutdated = true
+	t.sendHeartbeats()
+	return true
+}
+
+func (t *Table) sendHeartbeats() {
 	for _, c := range t.cells {
 		if c.useCount > 0 {
 			c.Mark(t.heartbeats, c.AllMembers(), 0)
+			t.probePlannedMembers(c)
 		}
 	}
-	return true
 }
 
 // FindNextTick returns when Tick must be called.

@@ -44,6 +44,7 @@ const (
 	headerSizeLimitedFlag
 	headerPaddedFlag
 	headerAbstainingFlag
+	headerLacksTargetMajorityFlag
 )
 
 // NodeID names a datagram's receiver: an acceptor's member ID, or the first half of a
@@ -97,6 +98,9 @@ type Header struct {
 	IsRecovering bool
 	// IsAbstaining tells that the acceptor casts no vote in at least one of its cells in MapVersion (R3, C4).
 	IsAbstaining bool
+	// LacksTargetMajority tells that the sending server uses a cell that is changing in MapVersion, and gets
+	// no replies from a majority of its new members (C2).
+	LacksTargetMajority bool
 	// IsPartial is set in all datagrams of a batch but the last. Part is the index among them.
 	IsPartial bool
 	Part      uint8
@@ -171,6 +175,7 @@ func (h *Header) appendTo(buffer []byte, identity *Identity) []byte {
 		encodeFlag(h.IsPartial, headerPartialFlag) |
 		encodeFlag(h.IsRecovering, headerRecoveringFlag) |
 		encodeFlag(h.IsAbstaining, headerAbstainingFlag) |
+		encodeFlag(h.LacksTargetMajority, headerLacksTargetMajorityFlag) |
 		encodeFlag(h.carriesServiceAddress(identity), headerServiceAddressFlag) |
 		encodeFlag(h.IsProbe, headerProbeFlag) |
 		encodeFlag(h.IsSizeLimited && !h.IsReply, headerSizeLimitedFlag) |
@@ -216,6 +221,8 @@ func (h *Header) decode(d *decoder) {
 		IsSizeLimited: flags&headerSizeLimitedFlag != 0,
 		IsPadded:      flags&headerPaddedFlag != 0,
 		EndsSession:   flags&headerEndsSessionFlag != 0,
+
+		LacksTargetMajority: flags&headerLacksTargetMajorityFlag != 0,
 	}
 	if flags&headerLookupLayerFlag != 0 {
 		h.Layer = LayerLookup

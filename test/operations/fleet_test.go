@@ -115,7 +115,6 @@ func TestVolumesWithoutPrimaryAreReportedAfterReplacement(t *testing.T) {
 	for name, expiresBeforeChange := range map[string]bool{"expiry before the change": true, "expiry during the change": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// With this timing, "map apply" can tell a crashed holder from a stranded one.
 			timing := placement.Timing{LeaseDuration: 4 * time.Second, RenewInterval: 500 * time.Millisecond}
 			cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 5, timing)
 			requireNoError(t, err)

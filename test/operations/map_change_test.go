@@ -53,42 +53,60 @@ func TestChangeWaitsForUDPPortsOfJoiningMembers(t *testing.T) {
 	})
 }
 
-func TestChangeIsAbortedIfHolderDoesNotReachJoiningMembers(t *testing.T) {
-	runChangeWithStrandedHolder(t, false)
-}
-
-func TestInterruptedChangeIsAbortedForStrandedHolder(t *testing.T) {
-	runChangeWithStrandedHolder(t, true)
-}
-
-// runChangeWithStrandedHolder requires an abort that keeps the lease. The admin host reaches every acceptor.
-func runChangeWithStrandedHolder(t *testing.T, isInterrupted bool) {
+// startClusterWithReplacements returns a cluster of five acceptors, and the three that are to join it.
+func startClusterWithReplacements(t *testing.T, timing placement.Timing) (*bootstrap.Cluster, []placement.Acceptor) {
 	t.Helper()
+	cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 5, timing)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = cluster.Close() })
+	startAcceptors(t, cluster)
+	joining := startReplacements(t, cluster)
+	activateCluster(t, cluster)
+	return cluster, joining
+}
+
+// The admin host reaches every acceptor. The holder gets no replies from the joining ones, and its terms are new.
+func TestChangeIsAbortedIfHolderDoesNotReachJoiningMembers(t *testing.T) {
 	runInNamespace(t, func() {
-		cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 5, placement.Timing{RenewInterval: time.Second})
-		requireNoError(t, err)
-		defer cluster.Close()
-		acceptors := startAcceptors(t, cluster)
-		joining := startReplacements(t, cluster)
-		activateCluster(t, cluster)
+		cluster, joining := startClusterWithReplacements(t, placement.Timing{LeaseDuration: 3 * time.Second, RenewInterval: 500 * time.Millisecond})
 		settings, err := volease.LoadConfig(cluster.GetPath(bootstrap.ServerFile))
 		requireNoError(t, err)
 		settings.Name, settings.Listen = "server-1", "127.0.0.9:0"
 		server, err := volease.Open(settings)
 		requireNoError(t, err)
 		defer server.Close()
-		lease := acquireNewVolumes(t, server, 1)[0]
-		testenv.WaitUntil(t, testTimeout, "the term has its full duration", func() bool { return lease.Deadline().Sub(server.Now()) > 9*time.Second })
-
 		dropTraffic(t, "ip saddr %v ip daddr 127.0.0.9 meta l4proto udp", joining)
-		apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
-		if isInterrupted {
-			acceptors[0].WaitForOutput("map_version=2", testTimeout)
-			apply.Signal(os.Interrupt)
+		leases := acquireNewVolumes(t, server, 10)
+		startApply := func(flags ...string) *testenv.Process {
+			return startVolease(t, cluster, bootstrap.AdminFile, append([]string{"map", "apply"}, flags...)...)
 		}
-		requireResult(t, apply, 1, "the change is aborted", "server-1")
-		deadline := lease.Deadline()
-		testenv.WaitUntil(t, testTimeout, "the lease is renewed or ends", func() bool { return lease.Err() != nil || lease.Deadline() > deadline })
-		requireNoError(t, lease.Err())
+
+		requireResult(t, startApply(), 1, "the change is aborted", "server-1")
+		killed := startApply()
+		killed.WaitForOutput("wait for 1 servers", testTimeout)
+		killed.Signal(os.Kill)
+		killed.WaitForExit(testTimeout)
+		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status"), 0, "is in progress")
+		deadline := leases[0].Deadline()
+		testenv.WaitUntil(t, testTimeout, "a lease duration has passed since the kill", func() bool { return server.Now() > deadline })
+		setFirewall(t, "filter hook input")
+		requireResult(t, startApply("--resume"), 0, "The change is complete")
+		for _, lease := range leases {
+			requireNoError(t, lease.Err())
+		}
 	})
+}
+
+// The surviving process has the name of the crashed one, and holds no lease.
+func TestCrashDoesNotAbortChangeOfMostMembers(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startClusterWithReplacements(t, placement.Timing{LeaseDuration: 4 * time.Second, RenewInterval: 500 * time.Millisecond})
+	crashed := openServer(t, cluster, "server-1")
+	acquireNewVolumes(t, crashed, 10)
+	other := acquireNewVolumes(t, openServer(t, cluster, "server-2"), 1)[0]
+	standby := openServer(t, cluster, "server-1")
+	go func() { _, _ = standby.Acquire(t.Context(), other.VolumeID()) }()
+	requireNoError(t, crashed.Close())
+	requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "apply"), 0, "The change is complete")
+	requireNoError(t, other.Err())
 }
