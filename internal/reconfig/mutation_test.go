@@ -49,6 +49,10 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 
 		makeMutant("C2 joint version is withheld", "reconfig/sync.go",
 			"case p.reports.isWithheld(p.head)", "case false", "TestPushWithholdsJointVersion", "healthy leases"),
+		makeMutant("C2 servers confirm before the joint version", "reconfig/stranded.go",
+			"minVersion := head.Version", "minVersion := uint64(0)", "TestChangeIsAbortedBeforeStrandedHolder", "expected 1"),
+		makeMutant("C2 servers report their new members", "session/target.go",
+			"return 2*reachedCount > len(c.targetMembers)", "return reachedCount > 0", "TestStrandedHolderKeepsShortLease", "expected a StrandedError"),
 		makeMutant("C2 joint step", "reconfig/versions.go",
 			"next.Cells[id].NextMembers = slices.Clone", "next.Cells[id].Members = slices.Clone", oldMapTrace, twoHolders),
 		makeMutant("C2 new members are ready", "reconfig/apply.go",

@@ -30,7 +30,7 @@ func TestDeployAndReplaceDeadAcceptor(t *testing.T) {
 	f.runVolease(2, "--force needs --off", "map", "apply", "--force")
 	f.runVolease(2, "still in the topology", "map", "apply", "--off", "p0r0")
 	f.finishChange("")
-	f.runVolease(0, "map version 3: ok", "status", "--wait", "1m")
+	f.runVolease(0, "map version 4: ok", "status", "--wait", "1m")
 	f.runVolease(2, "is the map store", "map", "export", "cluster/map.store")
 	f.runVolease(2, "is not a map", "map", "export", "cluster/keyring.yaml")
 	l.requireNoLeaseLost()

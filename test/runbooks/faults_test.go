@@ -145,7 +145,7 @@ func TestTwoOperators(t *testing.T) {
 		t.Fatalf("exit codes are %v, expected one success and one conflict", codes)
 	}
 	f.finishChange("p0r0 p0r1 p0r2")
-	f.runVolease(0, "map version 5: ok", "status", "--wait", "1m")
+	f.runVolease(0, "map version 7: ok", "status", "--wait", "1m")
 	l.requireNoLeaseLost()
 }
 

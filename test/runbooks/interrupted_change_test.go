@@ -112,7 +112,7 @@ func TestEtcdSnapshotIsRestoredByRunbook(t *testing.T) {
 	snapshot, dataDirectory := f.getPath("snapshot.db"), filepath.Join(t.TempDir(), "etcd")
 	testenv.RunCommand(t, commandTimeout, exec.Command(etcdctl, "--endpoints", etcd.Endpoint, "snapshot", "save", snapshot))
 	f.replaceAllAcceptors()
-	f.processes[adminHost].WaitForOutput("map_version=3", commandTimeout)
+	f.processes[adminHost].WaitForOutput("map_version=4", commandTimeout)
 
 	etcd.Kill()
 	peerURL := "http://" + testenv.FindFreeAddress(t).String()
@@ -120,7 +120,7 @@ func TestEtcdSnapshotIsRestoredByRunbook(t *testing.T) {
 	testenv.RunCommand(t, commandTimeout, exec.Command(etcdctl, append([]string{"snapshot", "restore", snapshot}, member...)...))
 	testenv.StartProcess(t, exec.Command(testenv.RequireProgram(t, "etcd"), append(member,
 		"--listen-peer-urls", peerURL, "--listen-client-urls", etcd.Endpoint, "--advertise-client-urls", etcd.Endpoint)...))
-	f.processes[adminHost].WaitForOutput("went back from version 3 to 1", commandTimeout)
+	f.processes[adminHost].WaitForOutput("went back from version 4 to 1", commandTimeout)
 	f.runVolease(1, "never committed", "map", "apply", "--off", "p0r0,p0r1,p0r2", "--force")
 
 	f.restoreStore(3, "etcd_endpoints="+etcd.Endpoint)

@@ -17,7 +17,7 @@ func TestOutdatedTopologyRevertsNoCompletedChange(t *testing.T) {
 	f.runVolease(0, "safe to stop: p0r0\n", "map", "apply")
 
 	f.runVolease(2, "the topology may be outdated: it lists p0r0,", "map", "apply", "outdated.yaml")
-	f.runVolease(0, "Nothing to change. Version 5", "map", "apply")
+	f.runVolease(0, "Nothing to change. Version 6", "map", "apply")
 
 	f.runBlock(changeSection, 3)
 	f.runVolease(0, "safe to stop: p0r3\n", "map", "apply", "outdated.yaml")

@@ -46,7 +46,7 @@ func TestRestoredFileStoreStartsNoSecondChain(t *testing.T) {
 	f.saveTopology()
 
 	f.writeFile(backup["map.store"], "cluster", "map.store")
-	f.runVolease(1, "has a version 3 that the map store, at version 1, never committed", forced...)
+	f.runVolease(1, "has a version 4 that the map store, at version 1, never committed", forced...)
 	for name, content := range backup {
 		f.writeFile(content, "cluster", name)
 	}
@@ -57,7 +57,7 @@ func TestRestoredFileStoreStartsNoSecondChain(t *testing.T) {
 
 	f.restoreStore(2)
 	f.finishChange("")
-	f.runVolease(0, "map version 3: ok", "status", "--wait", "1m")
+	f.runVolease(0, "map version 4: ok", "status", "--wait", "1m")
 }
 
 func (f *fleet) writeConfigWithCurrentSeeds() string {
