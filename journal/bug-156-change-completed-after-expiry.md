@@ -7,3 +7,5 @@
   servers whose expired leases are still vacant.
 - **Test:** `internal/reconfig`: `TestChangeIsAbortedAfterStrandedHolderLostLeases`. `internal/operator`: `TestFormerHoldersAreFoundBesideCurrentOnes`.
 - **Cost:** With leases below 2.5 s, a holder's crash at the push aborts the change. A resumed change is aborted needlessly if a server has let a lease expire in the last hour and no longer claims that volume. The next `map apply` is not.
+
+The probe version of [bug 95](bug-95-unusable-new-members.md) has since replaced the check after the joint push. In `internal/reconfig`, this case is now in `TestStrandedHolderKeepsShortLease` and `TestChangeIsNotCompletedWhileVolumesAreFrozen`.

@@ -6,3 +6,5 @@
 - **Fix:** The timeout runs on a clock from before the push. Until the abort is pushed, no UDP port is probed and `--off` is not checked with other acceptors.
 - **Test:** `internal/reconfig`: `TestSlowCensusDoesNotDelayStrandedAbort`. `internal/acceptornode`: `TestUDPPortsAreProbedOnlyBeforeJointPush`.
 - **Cost:** None. A map store that takes seconds to commit still delays the abort.
+
+The probe version of [bug 95](bug-95-unusable-new-members.md) has since replaced the check after the joint push. In `internal/reconfig`, this case is now in `TestChangeIsAbortedBeforeStrandedHolderLosesLeases`.

@@ -9,3 +9,5 @@
 - **Test:** `internal/reconfig`: `TestEveryCommandThatStartsChangeChecksHolders`, `TestUnattendedPushAndAbortStartNoChange`. `internal/acceptornode`:
   `TestPushWithholdsJointVersionFromMembersWithoutUDP`, `TestSigningKeyIsNotReplacedDuringChange`, `TestSigningKeyIsReplacedDuringStartedChange`.
 - **Cost:** Such a `map push` or `key deny` takes up to half a lease longer, and may commit an abort.
+
+The probe version of [bug 95](bug-95-unusable-new-members.md) has since replaced the check after the joint push. In `internal/reconfig`, this case is now in `TestEveryCommandThatStartsChangeChecksHolders`, `TestPushWithholdsJointVersionUntilServersAreConfirmed` and `TestAbortStartsNoChange`.

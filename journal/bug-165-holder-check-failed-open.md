@@ -10,3 +10,5 @@
   `test/operations`: `TestInterruptedChangeIsAbortedForStrandedHolder`.
 - **Cost:** By reasoning: one more round of censuses per change. A change is aborted needlessly if the new members' censuses are missing, or take over 1 s, throughout the check.
   An interrupted command can run for up to a lease and 5 s more; a second signal ends it at once.
+
+The probe version of [bug 95](bug-95-unusable-new-members.md) has since replaced the check after the joint push. In `internal/reconfig`, this case is now in `TestMissingCensusClearsNoServer`, `TestChangeIsNotCompletedWhileVolumesAreFrozen` and `TestCommandKilledWithStrandedHolderLosesNoLease`.

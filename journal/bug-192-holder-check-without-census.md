@@ -9,3 +9,5 @@
   The polls between push and abort get 1 s more than the median call of that list took.
 - **Test:** `internal/reconfig`: `TestJointVersionIsWithheldWithoutCensuses`, `TestChangeIsNotCompletedWithoutCensuses`. `internal/operator`: `TestSurveyUsesNoEarlierCensus`.
 - **Cost:** By reasoning: a member that hangs after its status call delays a list by the client's timeouts instead of 1 s. On a slow admin host, the abort comes later by one call's latency.
+
+The probe version of [bug 95](bug-95-unusable-new-members.md) has since replaced the check after the joint push. In `internal/reconfig`, this case is now in `TestJointVersionIsWithheldWithoutCensuses` and `TestChangeIsNotCompletedWithoutCensuses`.

@@ -3,6 +3,6 @@
 - **Found by:** an independent tester (a model).
 - **How it showed:** A server with leases of 10 s did not reach the new members. A `map apply` within 1 s of an abort ended 50 of 50 leases, and a first one ended 28 and 40 of 50 that were 1 s old.
 - **Cause:** The check waits half a lease, and assumes that each term has `lease_duration` less `renew_interval` left. A new term, or one that has missed a renewal, gains its duration only in steps.
-- **Fix:** None. An earlier abort would hit healthy holders that are still fetching the map, and waiting for full terms never ends while leases are granted.
-  Like [bug 95](bug-95-unusable-new-members.md), it needs a step in which servers reach the new members before their votes count.
-- **Test:** `internal/reconfig`: `TestStrandedHolderKeepsLeaseAcrossRepeatedChange`, expected to fail.
+- **Fix:** The probe version of [bug 95](bug-95-unusable-new-members.md). No lease depends on the time of the abort.
+- **Test:** `internal/reconfig`: `TestStrandedHolderKeepsLeaseAcrossRepeatedChange`. `test/operations`: `TestChangeIsAbortedIfHolderDoesNotReachJoiningMembers`.
+- **Cost:** See bug 95.

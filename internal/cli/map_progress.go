@@ -74,11 +74,10 @@ func (p *progressPrinter) describeBlocker(blocker reconfig.Blocker) string {
 
 // explainInterruption describes the state that a timeout or a signal left behind.
 func (p *progressPrinter) explainInterruption(err error) error {
-	names := make([]string, len(p.last.Blockers))
-	for index, blocker := range p.last.Blockers {
-		names[index] = blocker.Acceptor.Name
+	names := slices.Clone(p.last.Servers)
+	for _, blocker := range p.last.Blockers {
+		names = append(names, blocker.Acceptor.Name)
 	}
-	names = append(names, p.last.Servers...)
 	switch p.last.Step {
 	case reconfig.StepProbe:
 		return fmt.Errorf("stopped while waiting for %s: %w; the cells still use only their old members; apply again, or run \"volease map abort\"",

@@ -49,10 +49,6 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 
 		makeMutant("C2 joint version is withheld", "reconfig/sync.go",
 			"case p.reports.isWithheld(p.head)", "case false", "TestPushWithholdsJointVersion", "healthy leases"),
-		makeMutant("C2 servers confirm before the joint version", "reconfig/stranded.go",
-			"minVersion := head.Version", "minVersion := uint64(0)", "TestChangeIsAbortedBeforeStrandedHolder", "expected 1"),
-		makeMutant("C2 servers report their new members", "session/target.go",
-			"return 2*reachedCount > len(c.targetMembers)", "return reachedCount > 0", "TestStrandedHolderKeepsShortLease", "expected a StrandedError"),
 		makeMutant("C2 joint step", "reconfig/versions.go",
 			"next.Cells[id].NextMembers = slices.Clone", "next.Cells[id].Members = slices.Clone", oldMapTrace, twoHolders),
 		makeMutant("C2 new members are ready", "reconfig/apply.go",
@@ -91,5 +87,18 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 
 		makeMutant("C6 forced replacement is explicit", "reconfig/barrier.go",
 			"!p.request.Force && hasMajority", "false && hasMajority", "TestLostMajority", "lost its majority"),
+	})
+}
+
+func TestRemovingAnyRuleOfProbeFailsATest(t *testing.T) {
+	mutation.Run(t, []mutation.Mutant{
+		makeMutant("C2 servers confirm before the joint version", "reconfig/stranded.go",
+			"minVersion := head.Version", "minVersion := uint64(0)", "TestChangeIsAbortedBeforeStrandedHolder", "expected 1"),
+		makeMutant("C2 servers report their new members", "session/target.go",
+			"return 2*reachedCount > len(c.targetMembers)", "return reachedCount > 0", "TestStrandedHolderKeepsShortLease", "expected a StrandedError"),
+		makeMutant("C2 only replies after the probe version count", "session/target.go",
+			"c.probedAt = now", "c.probedAt = 0", "TestRepliesFromBeforeProbeVersion", "expected"),
+		makeMutant("C2 silent holders count", "acceptor/census.go",
+			"r.IsHeard || r.OverdueCount > 0", "r.IsHeard", "TestSilentHolderIsChecked", "healthy leases"),
 	})
 }

@@ -82,6 +82,7 @@ func TestChangeIsAbortedIfHolderDoesNotReachJoiningMembers(t *testing.T) {
 		}
 
 		requireResult(t, startApply(), 1, "the change is aborted", "server-1")
+		requireNoError(t, leases[0].Err())
 		killed := startApply()
 		killed.WaitForOutput("wait for 1 servers", testTimeout)
 		killed.Signal(os.Kill)
