@@ -114,10 +114,12 @@ func deriveJoint(head, target *placement.Map) (*placement.Map, error) {
 	})
 }
 
-// addJoiningAcceptors adds those of candidates to m that are new members of a changing cell.
+// addJoiningAcceptors adds those of candidates to m that are members, or planned members, of a cell.
 func addJoiningAcceptors(m *placement.Map, candidates []placement.Acceptor) {
 	for _, acceptor := range candidates {
-		if slices.ContainsFunc(m.Cells, func(cell placement.Cell) bool { return slices.Contains(cell.GetTargetMembers(), acceptor.ID) }) {
+		if slices.ContainsFunc(m.Cells, func(cell placement.Cell) bool {
+			return cell.HasMember(acceptor.ID) || slices.Contains(cell.PlannedMembers, acceptor.ID)
+		}) {
 			m.Acceptors = append(m.Acceptors, acceptor)
 		}
 	}
