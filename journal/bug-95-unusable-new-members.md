@@ -12,6 +12,9 @@
 - **Test:** `test/operations`: `TestChangeWaitsForUDPPortsOfJoiningMembers`, `TestChangeIsAbortedIfHolderDoesNotReachJoiningMembers`. `test/runbooks`:
   `TestJoiningMembersNeedTheKeyInUse`. `internal/reconfig`: `stranded_test.go`, which uses the engines' own censuses. `internal/placement`: `TestPlanRefusesAnotherIPVersion`.
 
+An independent tester (a model) found two more failures of the race: a remaining member heard a holder that got no replies from it, and an old member hung just before the joint push.
+With the probe version, those scripts end in an abort with 0 of 50 leases lost, in 14 of 14 and 4 of 4 runs. In the second, the member now hangs during `probe`.
+
 ## Why the servers report
 
 The censuses of the new members could show sessions instead. But only the server knows that replies arrive, and which cells it awaits a lease in. Its report also shows that it can fetch
