@@ -93,7 +93,7 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 func TestRemovingAnyRuleOfProbeFailsATest(t *testing.T) {
 	mutation.Run(t, []mutation.Mutant{
 		makeMutant("C2 servers confirm before the joint version", "reconfig/stranded.go",
-			"minVersion := head.Version", "minVersion := uint64(0)", "TestChangeIsAbortedBeforeStrandedHolder", "expected 1"),
+			"minVersion := head.Version", "minVersion := uint64(0)", "TestChangeIsAbortedBeforeStrandedHolder/no_requests", "expected 1"),
 		makeMutant("C2 servers report their new members", "session/target.go",
 			"return 2*reachedCount > len(c.targetMembers)", "return reachedCount > 0", "TestStrandedHolderKeepsShortLease", "expected a StrandedError"),
 		makeMutant("C2 only replies after the probe version count", "session/target.go",
