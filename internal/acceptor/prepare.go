@@ -61,6 +61,8 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 		return true
 	case request.Flags.Has(wire.FlagDemoted):
 		added.kind = waiterDemoted
+	case request.Flags.Has(wire.FlagLastHolder):
+		added.kind = waiterLastHolder
 	}
 	// S3: the order must not depend on whether the sweeper has passed.
 	e.promiser.dropFinishedVacancy(now, c)

@@ -45,7 +45,7 @@ type store struct {
 	// highestCounter is at least floor, and every counter seen that may apply to all volumes.
 	highestCounter uint64
 	// volumeFloors holds the highest counter of each volume that highestCounter does not cover: one that was accepted
-	// here, or that a peer has reported.
+	// or released as a term here, or that a peer has reported.
 	volumeFloors map[placement.VolumeKey]uint64
 }
 

@@ -98,6 +98,9 @@ func (e *Engine) handleRelease(now clock.Instant, request *wire.Entry, ballot pa
 	}
 	// S3: this may be from before a restart. A later term with a lower counter would not count as the last one.
 	e.store.observeCounter(ballot.Counter)
+	if request.Flags&(wire.FlagTerm|wire.FlagExpired) != 0 {
+		e.store.raiseVolumeFloor(c.key, ballot.Counter)
+	}
 	hadStandby := e.standbys.hasStandby(c)
 	e.store.logRelease(now, c, ballot, request)
 	isRepeated := c.IsReleased(ballot, now)

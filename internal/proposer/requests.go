@@ -87,5 +87,6 @@ func (r *requester) completePrepare(v *volume, member int, request *wire.Entry) 
 		v.counter = r.counters.draw(v)
 	}
 	request.Flags = wire.FlagTry.If(v.claim.Try) | wire.FlagDemoted.If(v.isDemoted) | wire.FlagReserve.If(!v.getActiveMembers().Has(member))
+	request.Flags |= wire.FlagLastHolder.If(v.expiredTerm != nil)
 	request.Position = v.claim.Rank
 }

@@ -68,6 +68,7 @@ func (p *Proposer) becomeHolding(now clock.Instant, v *volume) {
 	p.heldCount++
 	p.freeAttemptSlot(v)
 	p.timers.Stop(&v.timer)
+	p.forgetExpiredTerm(v)
 	v.state = stateHolding
 	v.claim.KeepAlive(now)
 	v.claim.token.Store(v.counter)
@@ -137,6 +138,7 @@ func (p *Proposer) endTerm(now clock.Instant, v *volume, target wire.NodeID) {
 		p.statistics.Expirations++
 		reason = EndExpired
 		released.flags = wire.FlagExpired
+		p.rememberExpiredTerm(now, v)
 	}
 	// An abandoned term's records are left to expire. Only its remaining waiters are withdrawn.
 	var skipped paxoslease.MemberSet

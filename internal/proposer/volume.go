@@ -79,6 +79,8 @@ type volume struct {
 	// tombstones and release are nil unless they are needed.
 	tombstones *tombstoneList
 	release    *release
+	// expiredTerm is nil unless this server's term has expired and may be the last one. It schedules reviewExpiredTerm.
+	expiredTerm *timer.Timer[*volume]
 }
 
 func (v *volume) getHandle() uint32 { return v.ballot.Handle }

@@ -48,21 +48,22 @@ const KindOwnerExited Kind = 63
 
 // The flags of LayerLease, by the kinds that use them.
 const (
-	FlagTry       Flags = 1  // KindPrepare: answer without registering
-	FlagDemoted   Flags = 2  // KindPrepare: the sender's last attempt failed (S3)
-	FlagForced    Flags = 4  // KindPrepare, KindPropose: no generation refuses it (G5)
-	FlagBlocked   Flags = 16 // KindPropose, KindRenew: another member has a record in the way, so report the tombstones (S6)
-	FlagTerm      Flags = 1  // KindRelease, KindForwardRelease, KindTombstone: the holder gave up a running term
-	FlagExpired   Flags = 2  // KindRelease: the term passed its deadline or, with FlagTerm, its application failed
-	FlagContested Flags = 1  // KindPromise: another live waiter exists besides the last holder (S7)
-	FlagBusy      Flags = 2  // KindPrepared with FlagTry: another server holds or is about to
-	FlagPromised  Flags = 4  // KindPrepared
-	FlagUnblocked Flags = 8  // KindPromise: the record that blocked the receiver's ballot has ended
-	FlagReserve   Flags = 16 // KindPrepare, KindPrepared: the waiter gets no pushes in a burst (R12)
-	FlagQuiet     Flags = 32 // KindPromise: there is no burst, so the reserves take part
-	FlagAlone     Flags = 64 // KindPromise: no other waiter is live (S5)
-	FlagStandby   Flags = 1  // KindAccept, KindStandbyState
-	FlagAll       Flags = 1  // KindCheckStandby: ask not only the first standby
+	FlagTry        Flags = 1  // KindPrepare: answer without registering
+	FlagDemoted    Flags = 2  // KindPrepare: the sender's last attempt failed (S3)
+	FlagForced     Flags = 4  // KindPrepare, KindPropose: no generation refuses it (G5)
+	FlagLastHolder Flags = 8  // KindPrepare: the sender's term has expired, and may be the last one (S3)
+	FlagBlocked    Flags = 16 // KindPropose, KindRenew: another member has a record in the way, so report the tombstones (S6)
+	FlagTerm       Flags = 1  // KindRelease, KindForwardRelease, KindTombstone: the holder gave up a running term
+	FlagExpired    Flags = 2  // KindRelease: the term passed its deadline or, with FlagTerm, its application failed
+	FlagContested  Flags = 1  // KindPromise: another live waiter exists besides the last holder (S7)
+	FlagBusy       Flags = 2  // KindPrepared with FlagTry: another server holds or is about to
+	FlagPromised   Flags = 4  // KindPrepared
+	FlagUnblocked  Flags = 8  // KindPromise: the record that blocked the receiver's ballot has ended
+	FlagReserve    Flags = 16 // KindPrepare, KindPrepared: the waiter gets no pushes in a burst (R12)
+	FlagQuiet      Flags = 32 // KindPromise: there is no burst, so the reserves take part
+	FlagAlone      Flags = 64 // KindPromise: no other waiter is live (S5)
+	FlagStandby    Flags = 1  // KindAccept, KindStandbyState
+	FlagAll        Flags = 1  // KindCheckStandby: ask not only the first standby
 )
 
 // Refusal is the reason in a KindRefuse or KindGroupRefuse entry.
