@@ -1,0 +1,53 @@
+# Chance failures in the tests of the client, the agent and the transport
+
+A developer (a model) read these tests and ran them repeatedly: several copies on 5 CPUs, shuffled, with and without `-race -short`,
+with `GOMAXPROCS` 2 and 32, and mostly with pauses of 20 to 200 ms. *Overload* means 9 or more copies at once. No product code changed.
+
+## Changes
+
+| Test | Failed | Cause | Change |
+| --- | --- | --- | --- |
+| `TestReadsContinueWhileWritesAreRepeatedWithoutSecondary` | 1 of 9 runs, in overload | SIGSTOP acts later than it is sent, so the secondary can still apply the write. | `testenv.Process.Pause` waits until all threads have stopped. |
+| `TestNoDatagramMissesASleepingLoop` | 5 of 85, with pauses of up to 300 ms | The loop rightly drops a datagram that has waited for 200 ms, and the test sends none again. | The transport's tests default to a stopped clock: 0 of 123. |
+| Root package, a dozen tests | 3 of 7 in overload, 11 of 27 with pauses of up to 450 ms | Mostly a new term of a 2 s lease that ended after a delay of 0.7 s. | Leases of 4 s. The test of `ListLeases` runs alone, like the other bulk tests. |
+| `TestLeaseMovesAfterDeadlineWhenRenewalStops` | 1 of those 27 | It sent no keep-alive during `Acquire`, and a client whose keep-alive has lapsed does not compete. | It sends them. |
+| `TestStaleCopyWinsOnlyAfterResynchronization` | 1 of 20 | The 2 s lease ended before the first write. | Leases of 4 s in `replica` and its example. |
+| `TestAccess/bad_requests` | 2 of 6 in overload | Its requests outlasted the keep-alive timeout. | Keep-alives in the background. |
+| `TestHandover/default_receive_limit` | 2 of 6 in overload | Four large calls shared one timeout of 30 s. | Each has its own. |
+| `TestTransferNeedsStandby` | By reading | `HasStandby` needs one member, and a majority can deny the check. | It waits for a majority. |
+| `TestClients/C_example` | By reading | It assumed that two pipes are read in the order of their writes. | The old primary writes to a file. |
+| `TestExitProof`, two subtests | By reading | With `-race`, the exit of `release-exited` took 1 s of the 2.5 s. | The delay ends at the grant. The command must succeed at once after the child's exit. |
+| `SIGTERM with a confirmation` | By reading | It had to act within one deadline of a 3 s lease. | Moved to `TestHandover`, which has 10 s leases. |
+| `TestWriteOfDeadVM...`, `test/replicas` | By reading | A socket's file exists before it listens. | They wait for a connection. |
+| `TestEveryAcceptedTaskRunsInOrderWithAFreshInstant` | By reading | It hung if the queue filled before a delayed submitter had warmed up. | A refusal also ends the warm-up. |
+
+The longer leases add about 35 s to each run of the root package, and up to 10 s to the other two.
+
+## Runs after the changes
+
+| Package | Runs | Failures |
+| --- | --- | --- |
+| Root, without the test of CPU-bound goroutines | 19 | 0 |
+| That test's three cases with 1 s leases and no allocation | 18 | 0 |
+| `replica` with 4 s leases | 39 | 0 |
+| `examples/replicated-volume`, `internal/acceptornode` | 43 each | 0 |
+| `internal/agent/e2e` | 22, and 2 of `TestFullAgentRestarts` | 0 |
+| `test/replicas` | 16 | 0 |
+| `voleasetest`, `test/snippets`, `internal/agent`, `internal/control` | 17 or 18 each | 0 |
+| `internal/`: `transport`, `lookup`, `timer`, `clock`, `connlimit`, `loopback`, `statuspage`, `monitoring` | 8 each | 0 |
+
+## What a slow host can still fail
+
+These depend on a timeout of the product or on a bound that is the test's subject, and are unchanged.
+
+| Tests | Limit | Seen |
+| --- | --- | --- |
+| `TestDeadHolderDoesNotHideOthersInBatch`, `TestLeaseIsWonAndKeptAmongCPUBoundGoroutines` | A new term of a 1 s lease survives about 350 ms. | The first in 6 of 27 runs with pauses of up to 450 ms; both in overload |
+| Transfers and drains | A standby has 300 ms to confirm. | 1 of 17 with such pauses |
+| Tests of `volease run` | A new term of a 3 s lease survives about 500 ms. | 1 of 17 with such pauses |
+| Single lookups, watches and key checks | They give up after 550 ms to 3 s. | With such pauses, and in overload |
+| `TestProvenExitReleasesLeases`, `TestAbsentClient` | Handovers within 2.5 and 2 s | 3 and 1 of 6 in overload |
+| `TestFullAgentRestarts` | It waits 30 s for all grants. | It passed with little margin beside three busy loops and builds on 5 CPUs. |
+
+Not explained: with `-race`, 2 processors and many clusters in one process, overload delayed tests by tens of seconds and ended leases of 4 s.
+The [polling workers](saturated-scheduler.md) of many loops may add to that load. At half the load, runs with and without them passed alike.
