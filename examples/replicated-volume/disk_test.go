@@ -9,10 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/replica"
 )
 
 // The reads beyond the end of a truncated file fail like those of a bad block.
@@ -120,5 +122,20 @@ func TestTruncatedCopyIsNeitherStartedNorPadded(t *testing.T) {
 	restarted := v.startCopy(1 - primaryIndex)
 	if code := restarted.WaitForExit(testTimeout); code == 0 || !strings.Contains(restarted.GetOutput(), expected) {
 		t.Errorf("the truncated copy exited with code %d, expected an error with %q", code, expected)
+	}
+}
+
+func TestBlockThatIsOverwrittenBeforeItsRepairIsReadAgain(t *testing.T) {
+	for _, isOverwritten := range []bool{false, true} {
+		var diskError error = syscall.EIO
+		err := readOrRepair(func() error { return diskError }, func() error {
+			if isOverwritten {
+				diskError = nil
+			}
+			return replica.ErrNoCurrentData
+		})
+		if (err == nil) != isOverwritten {
+			t.Errorf("readOrRepair returned %v with isOverwritten = %t", err, isOverwritten)
+		}
 	}
 }

@@ -52,14 +52,26 @@ type repairFunc func(ctx context.Context, block []byte, offset int64) error
 // multiple of replica.BlockSize.
 func (s *server) repairBlocks(ctx context.Context, buffer []byte, offset int64, repair repairFunc) error {
 	for block := range slices.Chunk(buffer, replica.BlockSize) {
-		if diskError := s.local.ReadLocal(func() error { return s.readData(block, offset) }); diskError != nil {
-			if err := repair(ctx, block, offset); err != nil {
-				return fmt.Errorf("repair offset %d after %w: %w", offset, diskError, err)
-			}
+		read := func() error { return s.local.ReadLocal(func() error { return s.readData(block, offset) }) }
+		if err := readOrRepair(read, func() error { return repair(ctx, block, offset) }); err != nil {
+			return fmt.Errorf("repair offset %d: %w", offset, err)
 		}
 		offset += replica.BlockSize
 	}
 	return nil
+}
+
+// readOrRepair reads again if repair is refused, because a write since the first read may be the reason.
+func readOrRepair(read, repair func() error) error {
+	diskError := read()
+	if diskError == nil {
+		return nil
+	}
+	err := repair()
+	if err == nil || (errors.Is(err, replica.ErrNoCurrentData) && read() == nil) {
+		return nil
+	}
+	return fmt.Errorf("%w after %w", err, diskError)
 }
 
 func (s *server) lockAndRepairBlock(ctx context.Context, block []byte, offset int64) error {

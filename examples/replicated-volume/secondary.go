@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -35,7 +36,8 @@ func (s *server) addSecondaryMethods(mux *http.ServeMux) {
 		if err := s.checkDataFile(ctx); err != nil {
 			return err
 		}
-		return s.local.ApplyWrite(argument.Session, func() error { return s.setSize(argument.Size) })
+		// A checksum of the last session may have kept the page of a failed write in the cache.
+		return s.local.ApplyWrite(argument.Session, func() error { return errors.Join(s.setSize(argument.Size), s.dropPageCache()) })
 	})
 	s.addMethod(mux, "get-checksum", func(_ context.Context, argument message, result *message) error {
 		hash := sha256.New()
