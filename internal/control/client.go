@@ -140,6 +140,8 @@ type call struct {
 	body, noncePrefix     []byte
 	timeout               time.Duration
 	maxResponseSize       int64
+	// hasIdleTimeout makes timeout limit the time without progress, instead of the whole exchange.
+	hasIdleTimeout bool
 }
 
 // sendMessage performs a call whose response is a small JSON value.
@@ -161,7 +163,14 @@ func (c Client) requestJSON(ctx context.Context, request call, result any) error
 
 // send performs a call and returns the authenticated body of a successful response.
 func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, spec.timeout)
+	var cancel func()
+	resetTimer, headerTimeout := func() {}, 2*messageTimeout
+	if spec.hasIdleTimeout {
+		ctx, resetTimer, cancel = withIdleTimeout(ctx, spec.timeout)
+		headerTimeout = 0 // It would start while the request is still in the send buffer.
+	} else {
+		ctx, cancel = context.WithTimeout(ctx, spec.timeout)
+	}
 	defer cancel()
 	target := url.URL{Scheme: "http", Host: spec.address, Path: spec.path, RawQuery: spec.query.Encode()}
 	request, err := http.NewRequestWithContext(ctx, spec.method, target.String(), bytes.NewReader(spec.body))
@@ -175,13 +184,14 @@ func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
 	// A bare transport uses no proxy and follows no redirect.
 	transport := &http.Transport{
 		DialContext: c.dial, DisableKeepAlives: true, DisableCompression: true,
-		MaxResponseHeaderBytes: maxHeaderSize, ResponseHeaderTimeout: 2 * messageTimeout,
+		MaxResponseHeaderBytes: maxHeaderSize, ResponseHeaderTimeout: headerTimeout,
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, fmt.Errorf("call %s: %w", spec.address, err)
 	}
 	defer response.Body.Close()
+	response.Body = progressReader{response.Body, resetTimer}
 	return readResponse(response, signed, spec)
 }
 

@@ -13,18 +13,30 @@ import (
 )
 
 const (
-	generationsPath = "/v1/generations"
+	generationsPath       = "/v1/generations"
+	generationDigestsPath = "/v1/generations/digests"
 	// maxGenerationExportSize admits at least 7 million volumes.
 	maxGenerationExportSize = 256 << 20
 	generationsPerImport    = maxMessageSize / wire.MaxVolumeGenerationSize
 )
 
+// GetGenerationDigests returns the digests of what ExportGenerations would return.
+func (c Client) GetGenerationDigests(ctx context.Context, member placement.Acceptor, version uint64) (wire.GenerationDigests, error) {
+	var digests wire.GenerationDigests
+	err := c.requestJSON(ctx, buildExportCall(generationDigestsPath, member, version), &digests)
+	return digests, err
+}
+
+func buildExportCall(path string, member placement.Acceptor, version uint64) call {
+	return call{
+		method: http.MethodGet, address: member.Address.String(), path: path, query: buildGenerationQuery(member, version),
+		timeout: documentTimeout, hasIdleTimeout: true, maxResponseSize: maxGenerationExportSize,
+	}
+}
+
 // ExportGenerations returns the generations that member knows as an old member of the joint cells of version (G6).
 func (c Client) ExportGenerations(ctx context.Context, member placement.Acceptor, version uint64) ([]wire.VolumeGeneration, error) {
-	body, err := c.send(ctx, call{
-		method: http.MethodGet, address: member.Address.String(), path: generationsPath, query: buildGenerationQuery(member, version),
-		timeout: documentTimeout, maxResponseSize: maxGenerationExportSize,
-	})
+	body, err := c.send(ctx, buildExportCall(generationsPath, member, version))
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +54,7 @@ func (c Client) ImportGenerations(ctx context.Context, member placement.Acceptor
 	for _, page := range pages {
 		_, err := c.send(ctx, call{
 			method: http.MethodPost, address: member.Address.String(), path: generationsPath, query: query,
-			body: wire.EncodeVolumeGenerations(page), timeout: documentTimeout, maxResponseSize: maxMessageSize,
+			body: wire.EncodeVolumeGenerations(page), timeout: documentTimeout, hasIdleTimeout: len(page) > 0, maxResponseSize: maxMessageSize,
 		})
 		if err != nil {
 			return err
@@ -63,12 +75,21 @@ func (h *Handler) parseGenerationQuery(query url.Values) (uint64, error) {
 	return parseUintParameter(query, "version")
 }
 
-func (h *Handler) serveGenerationExport(ctx context.Context, query url.Values) ([]byte, error) {
+func (h *Handler) exportGenerations(ctx context.Context, query url.Values) ([]wire.VolumeGeneration, error) {
 	version, err := h.parseGenerationQuery(query)
 	if err != nil {
 		return nil, err
 	}
-	generations, err := h.backend.ExportGenerations(ctx, version)
+	return h.backend.ExportGenerations(ctx, version)
+}
+
+func (h *Handler) serveGenerationDigests(ctx context.Context, query url.Values) ([]byte, error) {
+	generations, err := h.exportGenerations(ctx, query)
+	return encodeResult(wire.ComputeGenerationDigests(generations), err)
+}
+
+func (h *Handler) serveGenerationExport(ctx context.Context, query url.Values) ([]byte, error) {
+	generations, err := h.exportGenerations(ctx, query)
 	return wire.EncodeVolumeGenerations(generations), err
 }
 

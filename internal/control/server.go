@@ -99,6 +99,9 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var response []byte
 	received, err := verifyRequest(request, h.backend.GetKeyring())
 	if err == nil {
+		if request.URL.Path == generationsPath || request.URL.Path == generationDigestsPath {
+			writer, request = trackProgress(writer, request)
+		}
 		response, err = h.serveRequest(request, received.auth)
 	}
 	statusCode := http.StatusOK
@@ -181,6 +184,8 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 		return encodeResult(h.serveVacancies(ctx, body))
 	case "GET " + generationsPath:
 		return h.serveGenerationExport(ctx, request.URL.Query())
+	case "GET " + generationDigestsPath:
+		return h.serveGenerationDigests(ctx, request.URL.Query())
 	case "POST " + generationsPath:
 		return nil, h.serveGenerationImport(ctx, request.URL.Query(), body)
 	case "POST " + expiriesPath:

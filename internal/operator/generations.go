@@ -6,21 +6,29 @@ import (
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
-	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
+func (e *environment) GetGenerationDigests(version uint64, sources []placement.Acceptor) (reconfig.DigestsByMember, error) {
+	return querySources(e, version, sources, e.client.GetGenerationDigests)
+}
+
 func (e *environment) ExportGenerations(version uint64, sources []placement.Acceptor) (reconfig.GenerationsByMember, error) {
-	exports := reconfig.GenerationsByMember{}
-	for index, result := range control.CallEach(sources, func(source placement.Acceptor) ([]wire.VolumeGeneration, error) {
-		return e.client.ExportGenerations(e.ctx, source, version)
-	}) {
+	return querySources(e, version, sources, e.client.ExportGenerations)
+}
+
+// querySources returns the results of the calls of query that succeed, and reports the errors of the others.
+func querySources[T any](
+	e *environment, version uint64, sources []placement.Acceptor, query func(context.Context, placement.Acceptor, uint64) (T, error),
+) (map[placement.MemberID]T, error) {
+	values := map[placement.MemberID]T{}
+	for index, result := range control.CallEach(sources, func(source placement.Acceptor) (T, error) { return query(e.ctx, source, version) }) {
 		if result.Err != nil {
 			e.reportAcceptorError(sources[index], result.Err)
 		} else {
-			exports[sources[index].ID] = result.Value
+			values[sources[index].ID] = result.Value
 		}
 	}
-	return exports, context.Cause(e.ctx)
+	return values, context.Cause(e.ctx)
 }
 
 func (e *environment) ImportGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) ([]reconfig.PushTarget, error) {

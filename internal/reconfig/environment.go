@@ -25,6 +25,8 @@ type Environment interface {
 	// PushMap sends m, from the last LoadMap or CommitMap, to targets and waits until each has
 	// answered or timed out. An acceptor ignores a push for another incarnation.
 	PushMap(m *placement.Map, targets []PushTarget) error
+	// GetGenerationDigests returns the digests of what ExportGenerations would return.
+	GetGenerationDigests(version uint64, sources []placement.Acceptor) (DigestsByMember, error)
 	// ExportGenerations calls acceptor.Engine.ExportGenerations at sources. It leaves out those that fail.
 	ExportGenerations(version uint64, sources []placement.Acceptor) (GenerationsByMember, error)
 	// ImportGenerations calls acceptor.Engine.ImportGenerations at each target, also without an entry in imports.

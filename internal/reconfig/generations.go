@@ -2,6 +2,7 @@ package reconfig
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
@@ -12,6 +13,26 @@ import (
 // GenerationsByMember holds the generations that each acceptor has exported, or is to import.
 type GenerationsByMember map[placement.MemberID][]wire.VolumeGeneration
 
+// DigestsByMember holds the digests of each acceptor's export.
+type DigestsByMember map[placement.MemberID]wire.GenerationDigests
+
+// copyState is what one pass of the step copy leaves to the next.
+type copyState struct {
+	// incarnations has the incarnation of each new member that was named before every one of exports.
+	incarnations map[placement.MemberID]uint64
+	exports      GenerationsByMember
+}
+
+// addTargets discards the exports if one of targets is named for the first time.
+func (s *copyState) addTargets(targets []PushTarget) {
+	for _, target := range targets {
+		if incarnation, found := s.incarnations[target.Acceptor.ID]; !found || incarnation != target.Incarnation {
+			s.incarnations[target.Acceptor.ID] = target.Incarnation
+			clear(s.exports)
+		}
+	}
+}
+
 // copyGenerations gives the new members of the joint cells the generations that the old members know, so that a volume
 // can fail over without its holder (G6). The barrier and its wait must have passed.
 func (p *procedure) copyGenerations() error {
@@ -20,11 +41,12 @@ func (p *procedure) copyGenerations() error {
 	}
 	// R8: on a slow clock, a renewal that was sent before the barrier outlasts the wait by 1%.
 	pause := p.head.Timing.MaxLeaseDuration / 50
+	state := &copyState{incarnations: map[placement.MemberID]uint64{}, exports: GenerationsByMember{}}
 	for ; ; pause = pollInterval {
 		if err := p.environment.Sleep(pause); err != nil {
 			return err
 		}
-		pendingCount, reasons, err := p.runCopyPass()
+		pendingCount, reasons, err := p.runCopyPass(state)
 		if err != nil || pendingCount == 0 {
 			return err
 		}
@@ -33,7 +55,7 @@ func (p *procedure) copyGenerations() error {
 }
 
 // runCopyPass counts the joint cells in which too few old members have exported, or too few new members have imported.
-func (p *procedure) runCopyPass() (int, blockerSet, error) {
+func (p *procedure) runCopyPass(state *copyState) (int, blockerSet, error) {
 	// This reads the store after the incarnations, so no earlier incarnation has voted in the next version.
 	if _, err := p.syncAcceptors(p.head.Acceptors); err != nil {
 		return 0, nil, err
@@ -44,17 +66,65 @@ func (p *procedure) runCopyPass() (int, blockerSet, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	exports, err := p.environment.ExportGenerations(p.head.Version, sources)
+	state.addTargets(targets)
+	digests, err := p.environment.GetGenerationDigests(p.head.Version, sources)
 	if err != nil {
 		return 0, nil, err
 	}
-	if imports := MergeGenerations(p.head, exports); len(imports) > 0 {
+	needsCopy := map[placement.CellID]bool{}
+	for _, id := range ListJointCells(p.head) {
+		needsCopy[id] = !keepsGenerations(p.head, id, digests)
+	}
+	if err := p.updateExports(state.exports, sources, digests, needsCopy); err != nil {
+		return 0, nil, err
+	}
+	imports := MergeGenerations(p.head, state.exports)
+	for member := range imports {
+		imports[member] = slices.DeleteFunc(imports[member], func(entry wire.VolumeGeneration) bool { return !needsCopy[entry.Cell] })
+	}
+	if len(imports) > 0 {
 		if targets, err = p.environment.ImportGenerations(p.head.Version, targets, imports); err != nil {
 			return 0, nil, err
 		}
 	}
-	pendingCount, reasons := p.findUncopiedCells(exports, targets)
+	pendingCount, reasons := p.findUncopiedCells(state.exports, targets, needsCopy)
 	return pendingCount, reasons, nil
+}
+
+// keepsGenerations reports whether a majority of the new set of cell id consists of members that keep their generations (G2)
+// and know the same volumes. It meets every majority of the old set, so it knows every volume that a copy would pass on.
+func keepsGenerations(joint *placement.Map, id placement.CellID, digests DigestsByMember) bool {
+	cell := &joint.Cells[id]
+	if len(cell.NextMembers) < len(cell.Members) {
+		return false
+	}
+	return slices.ContainsFunc(cell.Members, func(reference placement.MemberID) bool {
+		return hasMajority(cell.NextMembers, func(member placement.MemberID) bool {
+			memberDigests, found := digests[member]
+			return found && slices.Contains(cell.Members, member) && memberDigests[id] == digests[reference][id]
+		})
+	})
+}
+
+// updateExports reads those sources of the cells in needsCopy whose digests match no entry in exports. A failure keeps the entry.
+func (p *procedure) updateExports(exports GenerationsByMember, sources []placement.Acceptor, digests DigestsByMember, needsCopy map[placement.CellID]bool) error {
+	isNeeded := map[placement.MemberID]bool{}
+	for id, isCopied := range needsCopy {
+		for _, member := range p.head.Cells[id].Members {
+			isNeeded[member] = isNeeded[member] || isCopied
+		}
+	}
+	sources = slices.DeleteFunc(slices.Clone(sources), func(source placement.Acceptor) bool {
+		current, hasAnswered := digests[source.ID]
+		exported, hasExported := exports[source.ID]
+		return !isNeeded[source.ID] || !hasAnswered || hasExported && maps.Equal(current, wire.ComputeGenerationDigests(exported))
+	})
+	if len(sources) == 0 {
+		return nil
+	}
+	updated, err := p.environment.ExportGenerations(p.head.Version, sources)
+	maps.Copy(exports, updated)
+	return err
 }
 
 // listCopyParticipants returns the old and the new members of the joint cells that have reported CanCopyGenerations.
@@ -80,10 +150,9 @@ func (p *procedure) listCopyParticipants() (sources []placement.Acceptor, target
 	return sources, targets
 }
 
-// MergeGenerations returns, for each new member of a cell of joint, the generations that a majority of the old members has exported (G6).
-func MergeGenerations(joint *placement.Map, exports GenerationsByMember) GenerationsByMember {
-	known := map[placement.VolumeRef][]paxoslease.Generation{}
-	var volumes []placement.VolumeRef
+// groupExports returns the exported volumes in a deterministic order, and for each the generations of the old members that know one.
+func groupExports(joint *placement.Map, exports GenerationsByMember) (volumes []placement.VolumeRef, known map[placement.VolumeRef][]paxoslease.Generation) {
+	known = map[placement.VolumeRef][]paxoslease.Generation{}
 	for _, acceptor := range joint.Acceptors {
 		for _, exported := range exports[acceptor.ID] {
 			if int(exported.Cell) >= len(joint.Cells) || !slices.Contains(joint.Cells[exported.Cell].Members, acceptor.ID) {
@@ -95,6 +164,12 @@ func MergeGenerations(joint *placement.Map, exports GenerationsByMember) Generat
 			}
 		}
 	}
+	return volumes, known
+}
+
+// MergeGenerations returns, for each new member of a cell of joint, the generations that a majority of the old members has exported (G6).
+func MergeGenerations(joint *placement.Map, exports GenerationsByMember) GenerationsByMember {
+	volumes, known := groupExports(joint, exports)
 	imports := GenerationsByMember{}
 	for _, volume := range volumes {
 		cell := &joint.Cells[volume.Cell]
@@ -107,8 +182,24 @@ func MergeGenerations(joint *placement.Map, exports GenerationsByMember) Generat
 	return imports
 }
 
-// findUncopiedCells requires a majority of each member set, or all its members that are not off.
-func (p *procedure) findUncopiedCells(exports GenerationsByMember, confirmed []PushTarget) (int, blockerSet) {
+// computeShortfalls returns, for each cell, the fewest further exports that could complete the majority of a volume that lacks one.
+func computeShortfalls(joint *placement.Map, exports GenerationsByMember) map[placement.CellID]int {
+	shortfalls := map[placement.CellID]int{}
+	for _, id := range ListJointCells(joint) {
+		shortfalls[id] = getMajoritySize(joint.Cells[id].Members) // for a volume that is in no export
+	}
+	_, known := groupExports(joint, exports)
+	for volume, generations := range known {
+		if shortfall := getMajoritySize(joint.Cells[volume.Cell].Members) - len(generations); shortfall > 0 {
+			shortfalls[volume.Cell] = min(shortfalls[volume.Cell], shortfall)
+		}
+	}
+	return shortfalls
+}
+
+// findUncopiedCells requires a majority of the new set, or all its members that are not off. In the cells of needsCopy, the old
+// members that have not exported and are not off must be too few to complete the majority of any volume.
+func (p *procedure) findUncopiedCells(exports GenerationsByMember, confirmed []PushTarget, needsCopy map[placement.CellID]bool) (int, blockerSet) {
 	hasImported := map[placement.MemberID]bool{}
 	for _, target := range confirmed {
 		hasImported[target.Acceptor.ID] = true
@@ -120,14 +211,19 @@ func (p *procedure) findUncopiedCells(exports GenerationsByMember, confirmed []P
 		}
 		return cmp.Or(reason, ReasonCopyFailed)
 	}
-	checkExported := func(member placement.MemberID) Reason {
+	var checkExported memberCheck = func(member placement.MemberID) Reason {
 		_, found := exports[member]
-		return checkCall(member, found)
+		return checkCall(member, found || p.isOff(member))
 	}
 	checkImported := func(member placement.MemberID) Reason { return checkCall(member, hasImported[member]) }
 	cellCount, reasons := 0, blockerSet{}
+	shortfalls := computeShortfalls(p.head, exports)
 	for _, id := range ListJointCells(p.head) {
-		isExported := reasons.checkMajority(p.head.Cells[id].Members, p.request.Off, checkExported)
+		members := p.head.Cells[id].Members
+		isExported := !needsCopy[id] || len(members)-countMembers(members, checkExported.passes) < shortfalls[id]
+		if !isExported {
+			reasons.addFailing(members, checkExported)
+		}
 		isImported := reasons.checkMajority(p.head.Cells[id].NextMembers, p.request.Off, checkImported)
 		if !isExported || !isImported {
 			cellCount++

@@ -161,6 +161,82 @@ func TestApplyWaitsUntilMajorityHasCopiedGenerations(t *testing.T) {
 	}
 }
 
+// newClusterWithoutHolder returns a cluster whose members know firstGeneration from a holder that has crashed.
+func newClusterWithoutHolder(t *testing.T, members string) *cluster {
+	t.Helper()
+	c := newCluster(t, 0, makeCell(members))
+	holder := c.startSoleCopy()
+	c.world.RunFor(settleTime)
+	holder.node.Stop()
+	return c
+}
+
+func (c *cluster) restartWithoutGenerations(members string) {
+	for _, a := range c.selectAcceptors(members) {
+		a.restartWith(a.disk)
+	}
+	c.world.RunFor(2 * c.getHead().Timing.MaxLeaseDuration)
+}
+
+func (c *cluster) requireCopyBlocker(change *command, member string) {
+	c.t.Helper()
+	c.runUntil("the command waits in step copy", func() bool { return change.progress.Step == reconfig.StepCopy })
+	if blockers := change.progress.Blockers; len(blockers) != 1 || blockers[0].Acceptor.ID != listMembers(member)[0] {
+		c.t.Fatalf("blockers are %v, expected only %s", blockers, member)
+	}
+}
+
+func TestCopyWaitsForMemberThatCompletesKnowingMajority(t *testing.T) {
+	for _, members := range []string{"FGH", "ACF"} {
+		c := newClusterWithoutHolder(t, "ABC")
+		c.restartWithoutGenerations("A")
+		failing, exporting := c.selectAcceptors("B")[0], c.selectAcceptors("C")[0]
+		failing.isExportFailing = true
+		change := c.startChange(members, reconfig.Request{})
+		c.requireCopyBlocker(change, "B")
+		c.world.RunFor(5 * time.Second)
+		failing.isExportFailing, exporting.isCopyFailing = false, true
+		requireNoError(t, change.waitForExit())
+		if exporting.exportCount != 1 {
+			t.Fatalf("exportCount of C is %d, expected 1", exporting.exportCount)
+		}
+		c.stopRetired(change.result)
+		c.startSecondary().requireTakeover()
+	}
+}
+
+func TestCopyWaitsForDeadMemberOnlyIfItMayCompleteMajority(t *testing.T) {
+	for restarted, needsOff := range map[string]bool{"A": false, "AB": true, "ABC": false} {
+		c := newClusterWithoutHolder(t, "ABCDE")
+		c.restartWithoutGenerations(restarted)
+		c.stopAcceptors("E")
+		change := c.startChange("FGH", reconfig.Request{})
+		if needsOff {
+			c.requireCopyBlocker(change, "E")
+			change.killAtWait = change.waitCount + 1
+			if change.waitForExit() == nil {
+				t.Fatal("the command has succeeded without the export of E")
+			}
+			change = c.startChange("FGH", reconfig.Request{Off: listMembers("E")})
+		}
+		requireNoError(t, change.waitForExit())
+	}
+}
+
+func TestChangeThatKeepsKnowingMajorityNeedsNoExport(t *testing.T) {
+	c := newClusterWithoutHolder(t, "ABCDE")
+	// The third change would leave only D and E with the generation.
+	for index, members := range []string{"BCDEF", "CDEFG", "DEFGH"} {
+		change := c.startChange(members, reconfig.Request{})
+		requireNoError(t, change.waitForExit())
+		c.stopRetired(change.result)
+		if exportCount := c.selectAcceptors("E")[0].exportCount; exportCount != index/2 {
+			t.Fatalf("exportCount of E is %d after the change to %s, expected %d", exportCount, members, index/2)
+		}
+	}
+	c.startSecondary().requireTakeover()
+}
+
 func TestRemovingCopyRuleFailsTest(t *testing.T) {
 	const staleGrant = "a stale copy was granted"
 	var mutants []mutation.Mutant
@@ -168,6 +244,9 @@ func TestRemovingCopyRuleFailsTest(t *testing.T) {
 		{"no copy", "reconfig/apply.go", "p.copyGenerations()", "error(nil)", "VolumeFailsOverIfHolderCrashesDuringApply", "takes over"},
 		{"later renewals are forgotten", "acceptor/generation_copy.go", "return t.importVersion + 1", "return request.Epoch", "VolumeThatStartsAfterExport", "takes over"},
 		{"a minority suffices", "reconfig/generations.go", "known[volume], len(cell.Members))", "known[volume], 1)", "CopyKeepsStaleCopy", staleGrant},
+		{"exports precede the naming", "reconfig/generations.go", "clear(s.exports)", "", "RestartedMemberRefusesImport", staleGrant},
+		{"an empty export counts", "reconfig/generations.go", "shortfall > 0 {", "false {", "CopyWaitsForMemberThatCompletes", "waits in step copy"},
+		{"digests are ignored", "reconfig/generations.go", "memberDigests[id] == digests[reference][id]", "len(memberDigests) >= 0", "ChangeThatKeepsKnowingMajority", "exportCount"},
 		{"any incarnation imports", "acceptor/generation_copy.go", "incarnation != e.config.Incarnation || ", "", "RestartedMemberRefusesImport", staleGrant},
 	} {
 		mutants = append(mutants, mutation.Mutant{

@@ -35,6 +35,9 @@ type simAcceptor struct {
 	awaitsGenerations bool
 	// isCopyFailing makes exports and imports of generations fail. isOldBuild is the inverse of Report.CanCopyGenerations.
 	isCopyFailing, isOldBuild bool
+	// isExportFailing makes exports fail, but not their digests. exportCount counts the successful ones.
+	isExportFailing bool
+	exportCount     int
 }
 
 // startAcceptors starts the acceptors of topology that do not exist yet.

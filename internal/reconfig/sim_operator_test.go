@@ -10,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // maxProcedureTime is how long a test waits for a procedure that should end.
@@ -164,14 +165,30 @@ func (o *command) PushMap(m *placement.Map, targets []reconfig.PushTarget) error
 	return o.wait(2 * (maxDelay + maxDiskDelay))
 }
 
-func (o *command) ExportGenerations(version uint64, sources []placement.Acceptor) (reconfig.GenerationsByMember, error) {
-	exports := reconfig.GenerationsByMember{}
+func (o *command) GetGenerationDigests(version uint64, sources []placement.Acceptor) (reconfig.DigestsByMember, error) {
+	digests := reconfig.DigestsByMember{}
 	for _, source := range sources {
 		o.cluster.callAcceptor(operatorAddress, source.ID, func(a *simAcceptor) func() {
 			exported, err := a.engine.ExportGenerations(version)
 			if err != nil || a.isCopyFailing {
 				return nil
 			}
+			return func() { digests[source.ID] = wire.ComputeGenerationDigests(exported) }
+		})
+	}
+	err := o.wait(3 * maxDelay)
+	return maps.Clone(digests), err
+}
+
+func (o *command) ExportGenerations(version uint64, sources []placement.Acceptor) (reconfig.GenerationsByMember, error) {
+	exports := reconfig.GenerationsByMember{}
+	for _, source := range sources {
+		o.cluster.callAcceptor(operatorAddress, source.ID, func(a *simAcceptor) func() {
+			exported, err := a.engine.ExportGenerations(version)
+			if err != nil || a.isCopyFailing || a.isExportFailing {
+				return nil
+			}
+			a.exportCount++
 			return func() { exports[source.ID] = exported }
 		})
 	}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -33,6 +34,19 @@ type VolumeGeneration struct {
 	Key        placement.VolumeKey
 	Cell       placement.CellID
 	Generation paxoslease.Generation
+}
+
+// GenerationDigests has a hash of the set of volume keys in each cell of an export. That of an empty set is 0.
+type GenerationDigests map[placement.CellID]uint64
+
+// ComputeGenerationDigests ignores the order of entries and the values of their generations.
+func ComputeGenerationDigests(entries []VolumeGeneration) GenerationDigests {
+	digests := GenerationDigests{}
+	for _, entry := range entries {
+		hash := sha256.Sum256(entry.Key[:])
+		digests[entry.Cell] += binary.LittleEndian.Uint64(hash[:])
+	}
+	return digests
 }
 
 // EncodeVolumeGenerations returns the key, the cell and the generation of each entry.

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 var errRunEnded = errors.New("the run has ended")
@@ -158,6 +159,16 @@ func (o *operator) PushMap(m *placement.Map, targets []reconfig.PushTarget) erro
 			process.applyCatchUp()
 		}
 	})
+}
+
+// GetGenerationDigests implements reconfig.Environment.
+func (o *operator) GetGenerationDigests(version uint64, sources []placement.Acceptor) (reconfig.DigestsByMember, error) {
+	exports, err := o.ExportGenerations(version, sources)
+	digests := reconfig.DigestsByMember{}
+	for member, exported := range exports {
+		digests[member] = wire.ComputeGenerationDigests(exported)
+	}
+	return digests, err
 }
 
 // ExportGenerations implements reconfig.Environment.
