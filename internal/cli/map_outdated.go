@@ -20,9 +20,11 @@ func (s *mapSession) checkTopologyKeepsChange(ctx context.Context, head *placeme
 	if slices.ContainsFunc(joining, isOff) {
 		return nil // The operator knows of the change, and has given up its target.
 	}
-	reverted := slices.Concat(
-		slices.DeleteFunc(joining, func(acceptor placement.Acceptor) bool { return isInTopology(topology, acceptor.ID) }),
-		slices.DeleteFunc(leaving, func(acceptor placement.Acceptor) bool { return !isInTopology(topology, acceptor.ID) }))
+	returning, err := selectReturningMembers(head, topology, leaving)
+	if err != nil {
+		return err
+	}
+	reverted := slices.Concat(slices.DeleteFunc(joining, func(acceptor placement.Acceptor) bool { return isInTopology(topology, acceptor.ID) }), returning)
 	if len(reverted) == 0 {
 		return nil
 	}
@@ -33,6 +35,26 @@ func (s *mapSession) checkTopologyKeepsChange(ctx context.Context, head *placeme
 	}
 	return newUsageError("the topology would revert the unfinished change of version %d for %s; use the topology of that change, or end it first with \"volease map apply --resume\"",
 		head.Version, control.JoinLimited(listAcceptorNames(reverted)))
+}
+
+// selectReturningMembers returns those of leaving that topology would give a cell again after the change in head. The
+// topology of that change may itself list an acceptor that is left in no cell.
+func selectReturningMembers(head *placement.Map, topology placement.Topology, leaving []placement.Acceptor) ([]placement.Acceptor, error) {
+	listed := slices.DeleteFunc(leaving, func(acceptor placement.Acceptor) bool { return !isInTopology(topology, acceptor.ID) })
+	if len(listed) == 0 {
+		return nil, nil
+	}
+	finished, err := reconfig.DeriveFinished(head)
+	if err != nil {
+		return nil, err
+	}
+	target, _, err := placement.PlanMap(finished, topology)
+	if err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	return slices.DeleteFunc(listed, func(acceptor placement.Acceptor) bool {
+		return !slices.ContainsFunc(target.Cells, func(cell placement.Cell) bool { return cell.HasMember(acceptor.ID) })
+	}), nil
 }
 
 // checkReturningAcceptors refuses a topology with an acceptor whose retirement this host may have missed. Only etcd

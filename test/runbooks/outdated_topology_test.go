@@ -22,3 +22,18 @@ func TestOutdatedTopologyRevertsNoCompletedChange(t *testing.T) {
 	f.runBlock(changeSection, 3)
 	f.runVolease(0, "safe to stop: p0r3\n", "map", "apply", "outdated.yaml")
 }
+
+func TestChangeIsResumedWithTopologyThatLeavesAcceptorsInNoCell(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, testenv.BuildBinary(t, "cmd/volease"), []int{5})
+	original := f.readFile("topology.yaml") + "cells_per_pod: 1\n"
+	f.writeFile(original, "topology.yaml")
+	f.runBlock("First deployment", 0)
+	f.writeFile(original+"cell_size: 3\n", "smaller.yaml")
+	f.topology.CellsPerPod, f.topology.CellSize = 1, 3
+	f.commitJointVersion()
+
+	f.runVolease(2, "would revert the unfinished change", "map", "apply")
+	f.runVolease(0, "stored on 5 of 5", "map", "apply", "smaller.yaml")
+	f.runVolease(0, "Nothing to change", "map", "apply", "smaller.yaml")
+}
