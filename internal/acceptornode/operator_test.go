@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/keyring"
@@ -59,6 +60,38 @@ func TestOffStatementIsRefusedIfPeersReachTheAcceptor(t *testing.T) {
 	requireErrorIs(t, c.retireLastTwo(c.operator), reconfig.ErrNotOff)
 	c.stopNodes(4)
 	requireErrorIs(t, c.retireLastTwo(c.operator), context.Canceled)
+}
+
+func TestApplyDoesNotWaitAgainForSilentOffAcceptors(t *testing.T) {
+	c := startActiveCluster(t)
+	c.stopNodes(3, 4)
+	silentAddresses := []string{c.configs[3].Address.String(), c.configs[4].Address.String()}
+	// The other acceptors connect to this listener, and get no response.
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", silentAddresses[0])
+	requireNoError(t, err)
+	defer listener.Close()
+	c.operator.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if slices.Contains(silentAddresses, address) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	var firstSkipTime time.Time
+	c.operator.OnAcceptorError = func(_ placement.Acceptor, err error) {
+		if firstSkipTime.IsZero() && errors.Is(err, operator.ErrSilentAddress) {
+			firstSkipTime = time.Now()
+		}
+	}
+	requireErrorIs(t, c.retireLastTwo(c.operator), context.Canceled)
+	if firstSkipTime.IsZero() {
+		t.Fatal("every pass has waited for the timeout of the acceptors that are declared off")
+	}
+	var lateness error
+	if elapsed := time.Since(firstSkipTime); elapsed > time.Second {
+		lateness = fmt.Errorf("the joint version was committed %v after the acceptors were known to be silent, expected at most 1s", elapsed)
+	}
+	testenv.ExpectFailure(t, 251, lateness)
 }
 
 func TestOffStatementIsRefusedIfTheAcceptorHasAnotherKey(t *testing.T) {

@@ -195,6 +195,9 @@ func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
 	return readResponse(response, signed, spec)
 }
 
+// GetDialFunc returns the function with which c connects, including its timeout.
+func (c Client) GetDialFunc() DialFunc { return c.dial }
+
 func (c Client) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, messageTimeout)
 	defer cancel()

@@ -106,6 +106,7 @@ func (o Operator) Apply(ctx context.Context, request reconfig.Request) (reconfig
 	e := o.newEnvironment(ctx)
 	if o.ChecksLeasePaths {
 		e.probesUDP, e.off = true, request.Off
+		defer e.monitorOffAddresses()()
 	}
 	return reconfig.Apply(e.addHolderMonitor(), request)
 }
