@@ -9,6 +9,7 @@ The product was wrong twice: bugs [218](bug-218-exit-code-after-late-guard.md) a
 | Test | Assumption | Change |
 | --- | --- | --- |
 | `test/audit` | The host never stalls. One pause of 213 ms failed "standby answer", whose timeout is 300 ms. By design, watches reach within 150 to 200 ms of the limit of "watch interval" many times per run. | See below. |
+| `test/audit`, `four-pods` | Some round begins with a lapsed record. With pauses only 2 of 8 did, and in one overloaded run none. | If none has, the last round waits for one. No run has needed that wait yet. |
 | `TestColdStartGrantsEveryLease` | Every server has started 2.5 s after the boot. | All 300 volumes must lack a primary at one instant from 2.5 s on. |
 | `TestMetricsOfRunningCluster` | It ends before the keep-alive timeout of 10 s. | It sends keep-alives. |
 | `test/operations`, `lookup.txtar` | No process is delayed for about 1 s. Expiry of a healthy lease is not their subject. | Leases of 4 s instead of 2 s, and 3 s instead of 1 s in `TestStatusCountsVotesPerCell`. |
@@ -29,3 +30,25 @@ a stall is judged as before.
 | P1, P2, P3, P6, P7, tokens, API contract | None. |
 
 `TestStallCountsOnlyForItsDuration` and `TestStallExcusesNoSafetyViolation` check the first and the last row.
+
+## Runs
+
+The counts include runs before the changes and runs of selected tests. A run of the audit is one workload.
+
+| Package | Runs | Failed | Cause |
+| --- | --- | --- | --- |
+| `internal/supervisor` | 37 plain, 18 race | 1 | Bug 219 |
+| `cmd/volease` | 15 plain, 10 race | 0 | |
+| `cmd/volease-bench` | 28 plain, 10 race | 1 | Overload: the cold start, and late handovers and lost first grants in `TestEveryEventKeepsThePromises` |
+| `internal/bootstrap`, `internal/keyring`, `internal/mapstore` | 9, 5, 27 | 0 | |
+| `launcher`, `multimachine`, `node`, `sharedstate` of `internal/bench/scenario` | 120 each | 0 | |
+| `test/operations` | 18 plain, 5 race | 1 | Overload: the short leases and the keep-alive timeout, before their changes |
+| `test/runbooks` | 10 plain, 2 race, 12 long | 1 race, 6 long | Overload |
+| `test/audit` | 19 | 4 | One pause before stalls were recorded; overload in three. The last 7 passed with a pause every 2 s. |
+| `test/install`, `peers` | 1, 11 | 0 | |
+
+## What remains
+
+"Overload" means that the 5 CPUs were saturated by other packages or a second copy. The tests of P4, P5 and P7 then fail, and their limits are unchanged.
+`test/runbooks -tags long` needs 370 CPU-seconds. Without other load it passed with 12 parallel tests on 5 CPUs, and it failed in 5 of 5 runs beside a second package and an audit.
+Its loads begin with first grants of about 1 s (bug 59), so a stall of that length fails them. Only the audit records stalls.

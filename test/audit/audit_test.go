@@ -118,9 +118,13 @@ func recordRun(t *testing.T, directory string, w workload) {
 	background.Go(c.rotateKey)
 	time.Sleep(time.Second)
 	hasLapsedRecords := false
-	for _, index := range c.random.Perm(len(w.rounds)) {
+	for roundNumber, index := range c.random.Perm(len(w.rounds)) {
 		time.Sleep(w.quietDuration)
-		if lapsedCount := c.countLapsedRecords(); lapsedCount > 0 {
+		lapsedCount := c.countLapsedRecords()
+		if w.expectsLapsedRecords && !hasLapsedRecords && lapsedCount == 0 && roundNumber == len(w.rounds)-1 {
+			lapsedCount = c.waitForLapsedRecords()
+		}
+		if lapsedCount > 0 {
 			hasLapsedRecords = true
 			t.Logf("%d lapsed records in %d volumes", lapsedCount, lapseSampleSize)
 		}

@@ -11,7 +11,10 @@ import (
 	"time"
 )
 
-const lapseSampleSize = 20
+const (
+	lapseSampleSize = 20
+	lapseTimeout    = 2 * time.Minute
+)
 
 func (c *cluster) pickDuration(limit time.Duration) time.Duration {
 	return time.Duration(c.random.Int64N(int64(limit)))
@@ -44,6 +47,15 @@ func (c *cluster) countLapsedRecords() (count int) {
 				count++
 			}
 		}
+	}
+	return count
+}
+
+// waitForLapsedRecords returns the first positive result of countLapsedRecords, or 0 after lapseTimeout.
+// Records lapse only at members that have missed no request for 30 s, which a stall of the host can prevent.
+func (c *cluster) waitForLapsedRecords() (count int) {
+	for end := readClock() + lapseTimeout; count == 0 && readClock() < end; count = c.countLapsedRecords() {
+		time.Sleep(time.Second)
 	}
 	return count
 }
