@@ -9,7 +9,7 @@ The product was wrong twice: bugs [218](bug-218-exit-code-after-late-guard.md) a
 | Test | Assumption | Change |
 | --- | --- | --- |
 | `test/audit` | The host never stalls. One pause of 213 ms failed "standby answer", whose timeout is 300 ms. By design, watches reach within 150 to 200 ms of the limit of "watch interval" many times per run. | See below. |
-| `test/audit`, `four-pods` | Some round begins with a lapsed record. With pauses only 2 of 8 did, and in one overloaded run none. | If none has, the last round waits for one. No run has needed that wait yet. |
+| `test/audit`, `four-pods` | Some round begins with a lapsed record. Only 2 of 8 did, with or without pauses, and in one overloaded run none. | If none has, the last round waits for one. No run has needed that wait yet. |
 | `TestColdStartGrantsEveryLease` | Every server has started 2.5 s after the boot. | All 300 volumes must lack a primary at one instant from 2.5 s on. |
 | `TestMetricsOfRunningCluster` | It ends before the keep-alive timeout of 10 s. | It sends keep-alives. |
 | `test/operations`, `lookup.txtar` | No process is delayed for about 1 s. Expiry of a healthy lease is not their subject. | Leases of 4 s instead of 2 s, and 3 s instead of 1 s in `TestStatusCountsVotesPerCell`. |
@@ -44,7 +44,7 @@ The counts include runs before the changes and runs of selected tests. A run of 
 | `launcher`, `multimachine`, `node`, `sharedstate` of `internal/bench/scenario` | 120 each | 0 | |
 | `test/operations` | 18 plain, 5 race | 1 | Overload: the short leases and the keep-alive timeout, before their changes |
 | `test/runbooks` | 10 plain, 2 race, 12 long | 1 race, 6 long | Overload |
-| `test/audit` | 19 | 4 | One pause before stalls were recorded; overload in three. The last 7 passed with a pause every 2 s. |
+| `test/audit` | 20 | 4 | One pause before stalls were recorded; overload in three. The last 8 passed, 7 of them with a pause every 2 s. |
 | `test/install`, `peers` | 1, 11 | 0 | |
 
 ## What remains
