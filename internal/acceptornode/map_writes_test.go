@@ -2,8 +2,11 @@ package acceptornode
 
 import (
 	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/atomicfile"
@@ -45,4 +48,16 @@ func TestStalledWriteKeepsNoMapFromComingIntoForce(t *testing.T) {
 		status := getStatus(t, node)
 		return status.StoredVersion == 3 && status.StoreError == ""
 	})
+}
+
+func TestFailedRemovalOfProvisionalMarkIsReported(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.stopNodes(0)
+	requireNoError(t, os.MkdirAll(filepath.Join(c.configs[0].StateDirectory, provisionalFileName, "entry"), 0o700))
+	node := c.restartNode(0)
+	requireErrorIs(t, backend{node}.AcceptPush(node.maps.getView().current), syscall.ENOTEMPTY)
+	if description := getStatus(t, node).Describe(); !strings.Contains(description, "cannot remove the provisional mark") {
+		t.Errorf("the state is %q, expected it to name the failed removal", description)
+	}
 }
