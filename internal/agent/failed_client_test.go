@@ -66,3 +66,13 @@ func TestHandoverWithoutSuccessorIsMarkedAsFailed(t *testing.T) {
 		t.Errorf("isReleased = %t and hasFailed = %t, expected both to be true", f.isReleased, f.hasFailed)
 	}
 }
+
+func TestTransferToAnyStandbyEndsWithHandover(t *testing.T) {
+	f := newFixture()
+	claims := f.addHeldClaim(time.Second)
+	f.sendKeepAlive(claims)
+	f.stopForTransfer(claims[0], "")
+	if f.releaseClaims(claims); !claims[0].isHandingOver {
+		t.Error("the lease was released without asking for a standby, expected a handover")
+	}
+}

@@ -233,7 +233,7 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 	case c.isSuspended:
 		close(c.decided)
 		close(c.finished)
-	case c.successor != "" && c.lease.TimeLeft() > 0:
+	case c.awaitsHandover() && c.lease.TimeLeft() > 0:
 		t.beginHandover(c, reason)
 		return
 	case c.lease != nil:
