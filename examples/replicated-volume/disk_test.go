@@ -139,3 +139,14 @@ func TestBlockThatIsOverwrittenBeforeItsRepairIsReadAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteLeavesNoHoleInTruncatedFile(t *testing.T) {
+	data, err := os.Create(filepath.Join(t.TempDir(), "data"))
+	requireNoError(t, err)
+	defer data.Close()
+	s := &server{data: data}
+	requireNoError(t, errors.Join(s.setSize(8192), data.Truncate(512), s.writeData([]byte("a"), 512)))
+	if err := s.writeData([]byte("b"), 4096); err == nil || s.readData(make([]byte, 1), 1024) == nil {
+		t.Errorf("the write beyond the end returned %v, expected an error and no readable hole", err)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -84,11 +83,5 @@ func (s *server) repairBlock(ctx context.Context, block []byte, offset int64) er
 	readPeer := func(ctx context.Context, session replica.Session) error {
 		return s.peer.readData(ctx, session, block, offset)
 	}
-	return s.local.RepairLocal(ctx, replica.Extent{Offset: offset, Size: int64(len(block))}, readPeer, func() error {
-		// A write beyond the end of a truncated file would leave a hole, which reads as zeros.
-		if offset > 0 && errors.Is(s.readData(make([]byte, 1), offset-1), io.EOF) {
-			return fmt.Errorf("%s ends before offset %d", s.data.Name(), offset)
-		}
-		return s.writeData(block, offset)
-	})
+	return s.local.RepairLocal(ctx, replica.Extent{Offset: offset, Size: int64(len(block))}, readPeer, func() error { return s.writeData(block, offset) })
 }

@@ -96,14 +96,24 @@ func (s *server) promoteCopy(ctx context.Context) error {
 	if s.size.Load() == 0 {
 		return fmt.Errorf("%s is empty, so it is not a copy of the volume", s.data.Name())
 	}
-	if err := s.setSize(s.size.Load()); err != nil { // The operator vouches for this data file.
+	if err := s.checkDataFile(ctx); err != nil {
+		return err
+	}
+	if err := s.setSize(s.size.Load()); err != nil { // A data file without a generation may have no size file.
 		return err
 	}
 	return s.local.Promote(ctx)
 }
 
-// writeData is durable when it returns.
+// writeData is durable when it returns. It leaves no hole in a file that has been truncated, because that would read as zeros.
 func (s *server) writeData(data []byte, offset int64) error {
+	info, err := s.data.Stat()
+	if err != nil {
+		return err
+	}
+	if offset > info.Size() {
+		return fmt.Errorf("%s ends before offset %d", s.data.Name(), offset)
+	}
 	if _, err := s.data.WriteAt(data, offset); err != nil {
 		return errors.Join(err, s.dropPageCache())
 	}

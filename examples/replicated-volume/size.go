@@ -51,7 +51,8 @@ func (s *server) checkDataFile(ctx context.Context) error {
 		return fmt.Errorf("read %s: %w", s.getSizePath(), err)
 	}
 	if info.Size() < expectedSize {
-		return fmt.Errorf("%s has %d of the volume's %d bytes; empty its directory to resynchronize it", s.data.Name(), info.Size(), expectedSize)
+		return fmt.Errorf("%s has %d of the volume's %d bytes; if the other copy is current, empty this directory to resynchronize it",
+			s.data.Name(), info.Size(), expectedSize)
 	}
 	return nil
 }
