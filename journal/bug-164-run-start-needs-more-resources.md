@@ -26,3 +26,5 @@ no lease; the OOM killer can also end the wrapper. A filter that kills on `fstat
 `TestLackOfSharedMemoryIsReported`. `TestCommandStartsWithTasksForTwoGoProcesses` marks the open part.
 
 **Cost.** A standby runs the trials at its start, and a takeover no longer waits for them. If the host denies a mechanism later, the guard fails and the wrapper exits with 1.
+
+An independent tester (a model) also kept a command at the shared task limit for 3 s. In 5 of 32 runs the Go runtime of the wrapper or the check runner could not create a thread and aborted, and the command was stopped. No fix was attempted.
