@@ -1,6 +1,7 @@
 package acceptor
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -10,7 +11,7 @@ import (
 
 const (
 	// The interval between two checks of a batch is three times its age, up to
-	// baseCheckInterval plus checkIntervalPerEntry for each entry of the log. That bounds the rate of a large log.
+	// baseCheckInterval plus checkIntervalPerEntry for each entry of the log. That bounds the CPU time for a large log.
 	baseCheckInterval     = 2 * time.Second
 	checkIntervalPerEntry = 250 * time.Microsecond
 	// decidedRetention is how long a batch that needs no check keeps its entries, for the checks of the other members.
@@ -24,6 +25,13 @@ type ExpiryCheck struct {
 	Cell            placement.CellID
 	id              entryID
 	expiry, vacancy evidenceTally
+	// digest is this acceptor's, and loggedEvidence is the entry's part in it.
+	digest         wire.ExpiryDigest
+	loggedEvidence wire.ExpiryEvidence
+	// ageExponent is the binary logarithm of the batch's age in seconds.
+	ageExponent                      uint8
+	isExpiryDecided, isUnchanged     bool
+	fingerprint, previousFingerprint uint64
 }
 
 // evidenceTally counts the members that share a statement, have a live record instead, or have neither.
@@ -33,6 +41,16 @@ type evidenceTally struct{ agreeCount, liveCount, absentCount uint8 }
 func (c *ExpiryCheck) AddEvidence(evidence wire.ExpiryEvidence) {
 	c.expiry.add(evidence, wire.EvidenceExpired, wire.EvidenceTermLive)
 	c.vacancy.add(evidence, wire.EvidenceVacant, wire.EvidenceHeld)
+}
+
+// IsDecided reports whether no further evidence can change the result in a cell of memberCount members.
+func (c *ExpiryCheck) IsDecided(memberCount int) bool {
+	return (c.isExpiryDecided || c.expiry.hasMajority(memberCount)) &&
+		(c.loggedEvidence&wire.EvidenceVacant == 0 || c.vacancy.hasMajority(memberCount))
+}
+
+func (t evidenceTally) hasMajority(memberCount int) bool {
+	return int(max(t.agreeCount, t.liveCount, t.absentCount)) > memberCount/2
 }
 
 func (t *evidenceTally) add(evidence, agreeBit, liveBit wire.ExpiryEvidence) {
@@ -72,9 +90,16 @@ func (e *Engine) AppendDueExpiryChecks(now clock.Instant, startIndex uint32, che
 			return 0
 		}
 		readCount, previousCount := len(batch.entries), len(checks)
+		template := ExpiryCheck{
+			Cell: batch.source.cell, digest: log.digests[batch.source.cell], previousFingerprint: batch.fingerprint,
+			ageExponent: uint8(bits.Len64(uint64(now.Sub(batch.expiredAt) / time.Second))),
+		}
 		for index := range batch.entries {
 			if entry := &batch.entries[index]; entry.mayBeVacant() || !entry.isExpiryDecided() {
-				checks = append(checks, ExpiryCheck{Term: entry.Term, Cell: batch.source.cell, id: entryID{batch.index, uint32(index)}})
+				check := template
+				check.Term, check.id = entry.Term, entryID{batch.index, uint32(index)}
+				check.loggedEvidence, check.isExpiryDecided = entry.getEvidence(), entry.isExpiryDecided()
+				checks = append(checks, check)
 			}
 		}
 		switch {
@@ -121,14 +146,16 @@ func (e *Engine) GetExpiryEvidence(term wire.Term) (evidence wire.ExpiryEvidence
 // ApplyExpiryCheck updates the entry of check, whose cell has memberCount members.
 func (e *Engine) ApplyExpiryCheck(check ExpiryCheck, memberCount int) {
 	batch, entry := e.store.expiryLog.findEntry(check.id, check.Term.Key)
-	if entry == nil || entry.Token != check.Term.Token {
+	if entry == nil || entry.Token != check.Term.Token || check.isUnchanged {
 		return
 	}
-	batch.updateEntry(entry, func() {
+	batch.fingerprint = check.fingerprint
+	e.store.expiryLog.updateEntry(batch, entry, func() {
 		if !entry.isExpiryDecided() {
 			entry.expiry = check.expiry.computeAgreement(entry.expiry, memberCount)
 		}
-		if !entry.isSuspended {
+		// A check has not collected the evidence for a vacancy that was suspended at its start.
+		if !entry.isSuspended && check.loggedEvidence&wire.EvidenceVacant != 0 {
 			entry.vacancy = check.vacancy.computeAgreement(entry.vacancy, memberCount)
 		}
 	})

@@ -1,6 +1,7 @@
 package acceptor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,26 +19,40 @@ type VacantBatch struct {
 	Terms                []wire.Term
 }
 
-// ExportVacancies returns the batches of cells, which must be sorted, from startIndex on. It does a bounded amount
-// of work. nextIndex is the startIndex of the next call, or 0 at the end of the log.
-func (e *Engine) ExportVacancies(now clock.Instant, cells []placement.CellID, startIndex uint32) (batches []VacantBatch, nextIndex uint32) {
-	nextIndex = e.store.expiryLog.visitBatches(startIndex, func(batch *expiryBatch) (readCount int) {
+// GetWeight returns the encoded size of b in units of one term.
+func (b VacantBatch) GetWeight() int { return len(b.Terms) + 2 + len(b.Server)/64 }
+
+// ExportVacancies returns batches of cells, which must be sorted, from startIndex on, up to a total weight of about maxWeight.
+// It does a bounded amount of work. nextIndex is the startIndex of the next call, or 0 at the end of the log.
+func (e *Engine) ExportVacancies(now clock.Instant, cells []placement.CellID, startIndex uint32, maxWeight int) (batches []VacantBatch, nextIndex uint32) {
+	startBatchIndex, remainingWeight := startIndex/maxExpiryBatchSize, maxWeight
+	nextBatchIndex := e.store.expiryLog.visitBatches(startBatchIndex, func(batch *expiryBatch) (readCount int) {
 		if _, isRequested := slices.BinarySearch(cells, batch.source.cell); !isRequested || batch.vacantCount == 0 {
 			return 0
 		}
 		exported := VacantBatch{
 			Server: batch.source.server, Cell: batch.source.cell, SilentFor: now.Sub(batch.heardAt), VacantFor: now.Sub(batch.expiredAt),
-			Terms: make([]wire.Term, 0, batch.vacantCount),
 		}
-		for index := range batch.entries {
+		index := 0
+		if batch.index == startBatchIndex {
+			index = int(startIndex % maxExpiryBatchSize)
+		}
+		for ; index < len(batch.entries) && len(exported.Terms) < remainingWeight; index++ {
 			if entry := &batch.entries[index]; entry.isVacant() {
 				exported.Terms = append(exported.Terms, entry.Term)
 			}
 		}
-		batches = append(batches, exported)
+		if len(exported.Terms) > 0 {
+			batches = append(batches, exported)
+			remainingWeight -= exported.GetWeight()
+		}
+		if index < len(batch.entries) {
+			nextIndex = batch.index*maxExpiryBatchSize + uint32(index)
+			return maxExpiryBatchSize // This ends the visit.
+		}
 		return len(batch.entries)
 	})
-	return batches, nextIndex
+	return batches, cmp.Or(nextIndex, nextBatchIndex*maxExpiryBatchSize)
 }
 
 // BeginVacancyImport must precede the peers' exports, so that ImportVacancies can omit the volumes released since.

@@ -44,11 +44,27 @@ func (e *expiryEntry) isExpiryDecided() bool {
 	return e.expiry == agreementConfirmed || e.expiry == agreementRefuted
 }
 
-// updateEntry applies change to entry, which belongs to b, and adjusts the counts.
-func (b *expiryBatch) updateEntry(entry *expiryEntry, change func()) {
-	b.addToCounts(entry, -1)
-	change()
-	b.addToCounts(entry, 1)
+// getEvidence returns the statements of e that are not ruled out.
+func (e *expiryEntry) getEvidence() (evidence wire.ExpiryEvidence) {
+	if e.expiry != agreementRefuted {
+		evidence |= wire.EvidenceExpired
+	}
+	if e.mayBeVacant() {
+		evidence |= wire.EvidenceVacant
+	}
+	return evidence
+}
+
+// updateEntry applies change to entry, which belongs to batch, and adjusts the counts and the digest.
+func (l *expiryLog) updateEntry(batch *expiryBatch, entry *expiryEntry, change func()) {
+	previous := *entry
+	if change(); *entry == previous {
+		return
+	}
+	batch.addToCounts(&previous, -1)
+	batch.addToCounts(entry, 1)
+	l.addToDigest(batch, &previous, -1)
+	l.addToDigest(batch, entry, 1)
 }
 
 func (b *expiryBatch) addToCounts(entry *expiryEntry, delta int) {

@@ -32,6 +32,8 @@ type expiryBatch struct {
 	checkAt      clock.Instant
 	isDecided    bool
 	removalTimer timer.Timer[*expiryBatch]
+	// fingerprint identifies the digests of the cell at the last ExpiryCheck.
+	fingerprint uint64
 	// isFromEarlierMembership is set once the acceptor has left the cell. The batch is then exported, but not counted.
 	isFromEarlierMembership bool
 }
@@ -52,6 +54,7 @@ type expiryLog struct {
 	removals     timer.Heap[*expiryBatch]
 	keyCount     int
 	droppedCount uint64
+	digests      map[placement.CellID]wire.ExpiryDigest
 	// released has the volumes that were deliberately released during an import, and is otherwise nil.
 	released map[placement.VolumeKey]bool
 }
@@ -73,6 +76,9 @@ func (l *expiryLog) addEntry(source expirySource, heardAt, expiredAt clock.Insta
 	if l.lastEntries == nil {
 		l.lastEntries = map[placement.VolumeKey]entryID{}
 	}
+	if l.digests == nil {
+		l.digests = map[placement.CellID]wire.ExpiryDigest{}
+	}
 	entry := expiryEntry{Term: term, previous: noEntry, expiry: initial, vacancy: initial}
 	if previous, found := l.lastEntries[term.Key]; found {
 		entry.previous = previous
@@ -81,6 +87,7 @@ func (l *expiryLog) addEntry(source expirySource, heardAt, expiredAt clock.Insta
 	l.lastEntries[term.Key] = entryID{batch.index, uint32(len(batch.entries))}
 	batch.entries = append(batch.entries, entry)
 	batch.addToCounts(&entry, 1)
+	l.addToDigest(batch, &entry, 1)
 	batch.scheduleCheck(batch.expiredAt.Add(expiryBatchInterval))
 	l.keyCount++
 }
@@ -143,7 +150,7 @@ func (l *expiryLog) retractExpiry(term wire.Term) {
 	if entry == nil || entry.Token != term.Token {
 		return
 	}
-	batch.updateEntry(entry, func() { entry.expiry, entry.vacancy = agreementRefuted, agreementRefuted })
+	l.updateEntry(batch, entry, func() { entry.expiry, entry.vacancy = agreementRefuted, agreementRefuted })
 	if l.findPreviousEntry(entry) != nil {
 		l.lastEntries[term.Key] = entry.previous
 	} else {
@@ -154,13 +161,13 @@ func (l *expiryLog) retractExpiry(term wire.Term) {
 // suspendVacancy stops counting key as vacant, until resumeVacancy.
 func (l *expiryLog) suspendVacancy(key placement.VolumeKey) {
 	if batch, entry := l.findLastEntry(key); entry != nil {
-		batch.updateEntry(entry, func() { entry.isSuspended = true })
+		l.updateEntry(batch, entry, func() { entry.isSuspended = true })
 	}
 }
 
 func (l *expiryLog) resumeVacancy(now clock.Instant, key placement.VolumeKey) {
 	if batch, entry := l.findLastEntry(key); entry != nil && entry.isSuspended {
-		batch.updateEntry(entry, func() { entry.isSuspended = false })
+		l.updateEntry(batch, entry, func() { entry.isSuspended = false })
 		batch.scheduleCheck(min(batch.checkAt, now.Add(expiryBatchInterval)))
 	}
 }
@@ -168,7 +175,7 @@ func (l *expiryLog) resumeVacancy(now clock.Instant, key placement.VolumeKey) {
 // endVacancy logs the deliberate release of term, which ends the vacancy after any earlier one.
 func (l *expiryLog) endVacancy(term wire.Term) {
 	if batch, entry := l.findLastEntry(term.Key); entry != nil && entry.Token < term.Token {
-		batch.updateEntry(entry, func() { entry.vacancy = agreementRefuted })
+		l.updateEntry(batch, entry, func() { entry.vacancy = agreementRefuted })
 	}
 	if l.released != nil && len(l.released) < maxLoggedKeys {
 		l.released[term.Key] = true
@@ -202,6 +209,7 @@ func (l *expiryLog) advance(now clock.Instant) clock.Instant {
 
 func (l *expiryLog) freeEntries(batch *expiryBatch) {
 	for index := range batch.entries {
+		l.addToDigest(batch, &batch.entries[index], -1)
 		if key := batch.entries[index].Key; l.lastEntries[key] == (entryID{batch.index, uint32(index)}) {
 			delete(l.lastEntries, key)
 		}

@@ -2,6 +2,7 @@ package acceptornode
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/acceptor"
@@ -51,6 +52,13 @@ func TestSurveyOmitsExpirationsOfSingleMembers(t *testing.T) {
 	for index, node := range c.nodes[:3] {
 		batch := acceptor.VacantBatch{Server: "healthy", Terms: []wire.Term{{Key: placement.VolumeKey{byte(index + 1)}}}}
 		requireNoError(t, node.runOnLoop(t.Context(), func(now clock.Instant) { node.voter.engine.ImportVacancies(now, batch) }))
+	}
+	for index, node := range c.nodes {
+		testenv.WaitUntil(t, waitTimeout, fmt.Sprintf("member %d counts no expiration and no vacancy", index), func() bool {
+			census, err := node.GetCensus(t.Context())
+			requireNoError(t, err)
+			return !slices.ContainsFunc(census["healthy"].Cells, func(cell control.CellCensus) bool { return cell.Expired != 0 || cell.Vacant != 0 })
+		})
 	}
 	c.waitForFleetCounts(control.FleetCounts{})
 }

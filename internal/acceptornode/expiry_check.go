@@ -1,8 +1,10 @@
 package acceptornode
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,7 +17,7 @@ import (
 
 const (
 	// expiryCheckInterval is the pause between two passes over the log. A pass without due entries sends nothing.
-	expiryCheckInterval = 500 * time.Millisecond
+	expiryCheckInterval = time.Second
 	// maxPendingChecks bounds the checks that a pass collects before it asks the members.
 	maxPendingChecks = 1 << 16
 )
@@ -53,15 +55,45 @@ func (n *Node) checkDueExpiries() error {
 		}
 		m := n.GetMap()
 		checks = slices.DeleteFunc(checks, func(check acceptor.ExpiryCheck) bool { return int(check.Cell) >= len(m.Cells) })
-		n.collectEvidence(m, checks, failedMembers)
-		if err := n.applyExpiryChecks(m, checks); err != nil || nextIndex == 0 {
+		if err := n.resolveExpiryChecks(m, checks, failedMembers); err != nil || nextIndex == 0 {
 			return err
 		}
 		checks = checks[:0]
 	}
 }
 
-// collectEvidence asks the members of each check's cell, except failedMembers, to which it adds those that do not answer.
+// resolveExpiryChecks compares digests, and queries only the terms that those leave open.
+func (n *Node) resolveExpiryChecks(m *placement.Map, checks []acceptor.ExpiryCheck, failedMembers map[placement.MemberID]bool) error {
+	digests := n.collectDigests(m, checks, failedMembers)
+	var resolved, open []acceptor.ExpiryCheck
+	for _, check := range checks {
+		if check.CompareDigests(digests[check.Cell]) {
+			open = append(open, check)
+		} else {
+			resolved = append(resolved, check)
+		}
+	}
+	if err := n.applyExpiryChecks(m, resolved); err != nil {
+		return err
+	}
+	slices.SortStableFunc(open, func(a, b acceptor.ExpiryCheck) int { return cmp.Compare(a.Cell, b.Cell) })
+	failedCount := len(failedMembers)
+	for chunk := range slices.Chunk(open, control.MaxExpiryQueryTerms) {
+		n.collectEvidence(m, chunk, failedMembers)
+		if len(failedMembers) > failedCount {
+			for index := range chunk {
+				chunk[index].MarkIncomplete()
+			}
+		}
+		if err := n.applyExpiryChecks(m, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collectEvidence asks the members of each check's cell until the check is decided. It omits failedMembers,
+// to which it adds those that do not answer.
 func (n *Node) collectEvidence(m *placement.Map, checks []acceptor.ExpiryCheck, failedMembers map[placement.MemberID]bool) {
 	checksByMember := map[placement.MemberID][]*acceptor.ExpiryCheck{}
 	for index := range checks {
@@ -71,39 +103,40 @@ func (n *Node) collectEvidence(m *placement.Map, checks []acceptor.ExpiryCheck, 
 			}
 		}
 	}
-	members := slices.Collect(maps.Keys(checksByMember))
-	results := control.CallEach(members, func(id placement.MemberID) ([]wire.ExpiryEvidence, error) {
-		return n.requestEvidence(m, id, checksByMember[id])
-	})
-	for memberIndex, result := range results {
-		id := members[memberIndex]
-		failedMembers[id] = result.Err != nil
-		for index, evidence := range result.Value {
-			checksByMember[id][index].AddEvidence(evidence)
+	// This acceptor's own evidence costs no traffic. The random order of the others spreads the load.
+	members := slices.DeleteFunc(slices.Collect(maps.Keys(checksByMember)), func(id placement.MemberID) bool { return id == n.id })
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	for _, id := range slices.Insert(members, 0, n.id) {
+		open := slices.DeleteFunc(checksByMember[id], func(check *acceptor.ExpiryCheck) bool { return check.IsDecided(len(m.Cells[check.Cell].Members)) })
+		if len(open) == 0 {
+			continue
+		}
+		evidence, err := n.requestEvidence(m, id, open)
+		if err != nil {
+			failedMembers[id] = true
+			continue
+		}
+		for index, check := range open {
+			check.AddEvidence(evidence[index])
 		}
 	}
 }
 
-// requestEvidence returns the answers of the member id. After an error, they cover a prefix of checks.
-func (n *Node) requestEvidence(m *placement.Map, id placement.MemberID, checks []*acceptor.ExpiryCheck) (all []wire.ExpiryEvidence, err error) {
-	member, _ := m.FindAcceptor(id)
-	for chunk := range slices.Chunk(checks, control.MaxExpiryQueryTerms) {
-		query := control.ExpiryQuery{MapVersion: m.Version, Terms: make([]wire.Term, len(chunk))}
-		for index, check := range chunk {
-			query.Terms[index] = check.Term
-		}
-		var evidence []wire.ExpiryEvidence
-		if id == n.id {
-			evidence, err = backend{n}.GetExpiryEvidence(n.ctx, query)
-		} else {
-			evidence, err = n.newClient().GetExpiryEvidence(n.ctx, *member, query)
-		}
-		if err != nil {
-			return all, err
-		}
-		all = append(all, evidence...)
+func (n *Node) requestEvidence(m *placement.Map, id placement.MemberID, checks []*acceptor.ExpiryCheck) (evidence []wire.ExpiryEvidence, err error) {
+	query := control.ExpiryQuery{MapVersion: m.Version, Terms: make([]wire.Term, len(checks))}
+	for index, check := range checks {
+		query.Terms[index] = check.Term
 	}
-	return all, nil
+	if id == n.id {
+		return backend{n}.GetExpiryEvidence(n.ctx, query)
+	}
+	member, _ := m.FindAcceptor(id)
+	size := query.ComputeExchangeSize()
+	err = n.expiryPacer.runExchange(n.ctx, countPeers(m, id), size, func() (_ exchangeResult, err error) {
+		evidence, err = n.newClient().GetExpiryEvidence(n.ctx, *member, query)
+		return exchangeResult{size: size}, err
+	})
+	return evidence, err
 }
 
 func (n *Node) applyExpiryChecks(m *placement.Map, checks []acceptor.ExpiryCheck) error {
@@ -120,6 +153,11 @@ func (n *Node) applyExpiryChecks(m *placement.Map, checks []acceptor.ExpiryCheck
 	return nil
 }
 
+// isExpiryLogComplete reports whether the node has the map mapVersion, and has copied the logs of its peers under it.
+func (n *Node) isExpiryLogComplete(mapVersion uint64) bool {
+	return getVersion(n.GetMap()) == mapVersion && n.copiedVersion.Load() == mapVersion
+}
+
 func (b backend) GetExpiryEvidence(ctx context.Context, query control.ExpiryQuery) ([]wire.ExpiryEvidence, error) {
 	n := b.node
 	release, err := n.acquireCensusSlot(ctx)
@@ -127,12 +165,11 @@ func (b backend) GetExpiryEvidence(ctx context.Context, query control.ExpiryQuer
 		return nil, err
 	}
 	defer release()
-	m := n.GetMap()
-	if m == nil {
+	if n.GetMap() == nil {
 		return nil, errNoMap
 	}
 	var completeness wire.ExpiryEvidence
-	if m.Version == query.MapVersion && n.copiedVersion.Load() == query.MapVersion {
+	if n.isExpiryLogComplete(query.MapVersion) {
 		completeness = wire.EvidenceComplete
 	}
 	evidence := make([]wire.ExpiryEvidence, len(query.Terms))

@@ -2,8 +2,10 @@ package acceptornode
 
 import (
 	"context"
+	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,9 +17,15 @@ import (
 )
 
 const (
-	// exportsPerPage is the number of tasks of the event loop that fill one response, with about 1 MB of terms.
-	exportsPerPage         = 16
+	// exportsPerPage bounds the tasks of the event loop that fill one response.
+	exportsPerPage = 256
+	// maxPageWeight keeps a response at about 0.1 s of a link of 1 Mbit/s.
+	maxPageWeight          = 192
 	maxConcurrentDownloads = 8
+	// maxSmallQueryCells is the number of cells up to which the transfer time of a query is negligible.
+	maxSmallQueryCells = 256
+	// expectedPageSize is the encoded size of a full page.
+	expectedPageSize = 72 * maxPageWeight
 	// copyRetryInterval applies to a cell of which no source has answered.
 	copyRetryInterval = 5 * time.Second
 )
@@ -161,8 +169,9 @@ func (n *Node) downloadExpiryLogs(plan copyPlan) *acceptor.VacancyTally {
 	downloads.SetLimit(maxConcurrentDownloads)
 	for id, peer := range plan.peers {
 		downloads.Go(func() error {
+			peerCount := countPeers(n.GetMap(), id)
 			for query := (control.VacancyQuery{Cells: plan.cellsByPeer[id]}); ; {
-				page, err := n.newClient().GetVacancies(n.ctx, peer, query)
+				page, err := n.requestVacancies(peer, peerCount, query)
 				if err != nil {
 					return err
 				}
@@ -179,6 +188,22 @@ func (n *Node) downloadExpiryLogs(plan copyPlan) *acceptor.VacancyTally {
 	return tally
 }
 
+func (n *Node) requestVacancies(peer placement.Acceptor, peerCount int, query control.VacancyQuery) (page control.VacancyPage, err error) {
+	err = n.expiryPacer.runExchange(n.ctx, peerCount, expectedPageSize, func() (result exchangeResult, err error) {
+		startedAt := n.expiryPacer.getTime()
+		var latency atomic.Int64
+		ctx := httptrace.WithClientTrace(n.ctx, &httptrace.ClientTrace{
+			GotFirstResponseByte: func() { latency.Store(int64(n.expiryPacer.getTime().Sub(startedAt))) },
+		})
+		page, result.size, err = n.newClient().GetVacancies(ctx, peer, query)
+		if len(query.Cells) <= maxSmallQueryCells {
+			result.latency = time.Duration(latency.Load())
+		}
+		return result, err
+	})
+	return page, err
+}
+
 func (b backend) GetVacancies(ctx context.Context, query control.VacancyQuery) (control.VacancyPage, error) {
 	n := b.node
 	release, err := n.acquireCensusSlot(ctx)
@@ -190,18 +215,20 @@ func (b backend) GetVacancies(ctx context.Context, query control.VacancyQuery) (
 		return control.VacancyPage{}, errNoMap
 	}
 	page := control.VacancyPage{NextIndex: query.StartIndex}
+	remainingWeight := maxPageWeight
 	for range exportsPerPage {
 		var batches []acceptor.VacantBatch
 		err := n.runOnLoop(ctx, func(now clock.Instant) {
-			batches, page.NextIndex = n.voter.engine.ExportVacancies(now, query.Cells, page.NextIndex)
+			batches, page.NextIndex = n.voter.engine.ExportVacancies(now, query.Cells, page.NextIndex, remainingWeight)
 		})
 		if err != nil {
 			return control.VacancyPage{}, err
 		}
 		for _, batch := range batches {
 			page.Batches = append(page.Batches, control.VacantBatch(batch))
+			remainingWeight -= batch.GetWeight()
 		}
-		if page.NextIndex == 0 {
+		if page.NextIndex == 0 || remainingWeight <= 0 {
 			break
 		}
 	}

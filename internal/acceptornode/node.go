@@ -62,7 +62,8 @@ type Node struct {
 	// copiedVersion is the last map version under which no copy of an expiry log was due.
 	copiedVersion atomic.Uint64
 	// censusSlot is full during GetCensus, GetVacancies and GetExpiryEvidence.
-	censusSlot chan struct{}
+	censusSlot  chan struct{}
+	expiryPacer expiryPacer
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -88,7 +89,7 @@ func Start(config Config) (*Node, error) {
 	n := &Node{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		incarnation: max(1, rand.Uint64()), hintWake: make(chan struct{}, 1), catchUpWake: make(chan struct{}, 1),
-		copyWake: make(chan struct{}, 1), censusSlot: make(chan struct{}, 1),
+		copyWake: make(chan struct{}, 1), censusSlot: make(chan struct{}, 1), expiryPacer: newExpiryPacer(config.Platform.Clock.Now),
 		writeWake: make(chan struct{}, 1), writeRequests: make(chan chan error),
 	}
 	n.keyring.Store(config.Keyring)

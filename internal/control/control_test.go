@@ -90,6 +90,10 @@ func (b *fakeBackend) GetExpiryEvidence(_ context.Context, query ExpiryQuery) ([
 	return make([]wire.ExpiryEvidence, len(query.Terms)), nil
 }
 
+func (b *fakeBackend) GetExpiryDigests(_ context.Context, query DigestQuery) ([]wire.ExpiryDigest, error) {
+	return make([]wire.ExpiryDigest, len(query.Cells)), nil
+}
+
 func (b *fakeBackend) GetCensus(context.Context) (Census, error) { return Census{}, nil }
 
 func (b *fakeBackend) GetRecord(_ context.Context, volume placement.VolumeID) (Record, error) {

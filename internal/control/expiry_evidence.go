@@ -12,8 +12,8 @@ import (
 
 const (
 	expiriesPath = "/v1/expiries"
-	// MaxExpiryQueryTerms keeps an ExpiryQuery below maxMessageSize, and its task on the event loop short.
-	MaxExpiryQueryTerms = 2048
+	// MaxExpiryQueryTerms keeps an exchange at 0.1 s of a link of 1 Mbit/s.
+	MaxExpiryQueryTerms = 512
 	mapVersionSize      = 8
 	encodedTermSize     = len(placement.VolumeKey{}) + 8
 )
@@ -23,6 +23,11 @@ const (
 type ExpiryQuery struct {
 	MapVersion uint64
 	Terms      []wire.Term
+}
+
+// ComputeExchangeSize returns the size of the bodies of q and of its response.
+func (q ExpiryQuery) ComputeExchangeSize() int {
+	return mapVersionSize + len(q.Terms)*(encodedTermSize+1)
 }
 
 // GetExpiryEvidence returns the evidence of peer for each element of query.Terms.

@@ -47,6 +47,7 @@ type Backend interface {
 	ExportGenerations(ctx context.Context, version uint64) ([]wire.VolumeGeneration, error)
 	ImportGenerations(ctx context.Context, incarnation, version uint64, generations []wire.VolumeGeneration) error
 	GetExpiryEvidence(ctx context.Context, query ExpiryQuery) ([]wire.ExpiryEvidence, error)
+	GetExpiryDigests(ctx context.Context, query DigestQuery) ([]wire.ExpiryDigest, error)
 	// CompareVersions notes a peer's versions and returns the acceptor's own.
 	CompareVersions(peer Versions) Versions
 	GetFloorReport(ctx context.Context) (FloorReport, error)
@@ -190,6 +191,8 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 		return nil, h.serveGenerationImport(ctx, request.URL.Query(), body)
 	case "POST " + expiriesPath:
 		return h.serveExpiries(ctx, body)
+	case "POST " + expiryDigestsPath:
+		return h.serveExpiryDigests(ctx, body)
 	case "POST " + reachPath:
 		return encodeResult(h.serveReach(ctx, body))
 	case "POST " + comparePath:

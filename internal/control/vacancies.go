@@ -40,18 +40,23 @@ type VacantBatch struct {
 	Terms     []wire.Term      `json:"terms"`
 }
 
-// GetVacancies returns one page of the expiry log of peer.
-func (c Client) GetVacancies(ctx context.Context, peer placement.Acceptor, query VacancyQuery) (VacancyPage, error) {
+// GetVacancies returns one page of the expiry log of peer, and the size of the bodies of the exchange.
+func (c Client) GetVacancies(ctx context.Context, peer placement.Acceptor, query VacancyQuery) (page VacancyPage, size int, err error) {
 	body, err := json.Marshal(query)
 	if err != nil {
-		return VacancyPage{}, fmt.Errorf("encode the vacancy query: %w", err)
+		return VacancyPage{}, 0, fmt.Errorf("encode the vacancy query: %w", err)
 	}
-	var page VacancyPage
-	err = c.requestJSON(ctx, call{
+	response, err := c.send(ctx, call{
 		method: http.MethodPost, address: peer.Address.String(), path: vacanciesPath, body: body,
 		timeout: documentTimeout, maxResponseSize: maxVacancyPageSize,
-	}, &page)
-	return page, err
+	})
+	if err != nil {
+		return VacancyPage{}, 0, err
+	}
+	if err := json.Unmarshal(response, &page); err != nil {
+		return VacancyPage{}, 0, fmt.Errorf("decode the vacancies from %v: %w", peer.Address, err)
+	}
+	return page, len(body) + len(response), nil
 }
 
 func (h *Handler) serveVacancies(ctx context.Context, body []byte) (VacancyPage, error) {

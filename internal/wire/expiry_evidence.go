@@ -19,3 +19,11 @@ const (
 	EvidenceHeld                                // some ballot has a live record of the volume
 	EvidenceComplete                            // the log has been copied under the requester's map, so a missing entry is evidence too
 )
+
+// ExpiryDigest summarizes one cell of an acceptor's expiry log.
+type ExpiryDigest struct {
+	// Expiries and Vacancies are sums of the hashes of the terms with EvidenceExpired and with EvidenceVacant.
+	Expiries, Vacancies uint64
+	// IsComplete corresponds to EvidenceComplete.
+	IsComplete bool
+}

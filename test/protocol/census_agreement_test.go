@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/acceptor"
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/testenv"
@@ -16,19 +17,30 @@ import (
 const longPartition = 5 * leaseDuration
 
 // runExpiryChecks lets members compare their logs with each other for duration, as nodes do.
-func (c *cell) runExpiryChecks(members []*testbed.Acceptor, duration time.Duration) {
+// It returns the number of terms that the digests left open.
+func (c *cell) runExpiryChecks(members []*testbed.Acceptor, duration time.Duration) (queryCount int) {
 	for range duration / time.Second {
 		c.RunFor(time.Second)
 		for _, member := range members {
 			checks, _ := member.Engine.AppendDueExpiryChecks(member.Host().Now(), 0, nil)
+			var digests []wire.ExpiryDigest
+			for _, peer := range members {
+				digests = append(digests, peer.Engine.GetExpiryDigest(0))
+			}
 			for _, check := range checks {
-				for _, peer := range members {
-					check.AddEvidence(peer.Engine.GetExpiryEvidence(check.Term) | wire.EvidenceComplete)
+				if check.CompareDigests(acceptor.NewCellDigests(digests, len(c.Acceptors))) {
+					queryCount++
+					for _, peer := range members {
+						if !check.IsDecided(len(c.Acceptors)) {
+							check.AddEvidence(peer.Engine.GetExpiryEvidence(check.Term) | wire.EvidenceComplete)
+						}
+					}
 				}
 				member.Engine.ApplyExpiryCheck(check, len(c.Acceptors))
 			}
 		}
 	}
+	return queryCount
 }
 
 func (c *cell) requireExpirations(members []*testbed.Acceptor, expectedExpired, expectedVacant int) {
@@ -75,6 +87,30 @@ func TestSuccessivePartitionsCountNoExpiration(t *testing.T) {
 			c.requireExpirations(c.Acceptors, 0, 0)
 		}
 	}
+}
+
+func TestEqualLogsNeedNoQuery(t *testing.T) {
+	t.Parallel()
+	c, _ := newMonitoredCell(t)
+	c.expireVolumes(4)
+	c.b.Hold(testbed.MakeVolume(0))
+	if queryCount := c.runExpiryChecks(c.Acceptors, time.Minute); queryCount != 0 {
+		t.Errorf("the members queried %d terms, expected 0", queryCount)
+	}
+	c.requireExpirations(c.Acceptors, 4, 3)
+}
+
+// One member never hears the holder, so its entry remains disputed.
+func TestUnchangedDisagreementIsQueriedWithBackoff(t *testing.T) {
+	t.Parallel()
+	c, _ := newMonitoredCell(t)
+	c.holdSteadily()
+	c.Block(involving(c.a), involving(c.Acceptors[0]))
+	// The age of the entry has 9 binary digits at the end.
+	if queryCount := c.runExpiryChecks(c.Acceptors, 5*time.Minute); queryCount < 2 || queryCount > 9 {
+		t.Errorf("the member queried its term %d times, expected 2 to 9", queryCount)
+	}
+	c.requireExpirations(c.Acceptors, 0, 0)
 }
 
 func TestMissedEndOfVacancyIsNotCounted(t *testing.T) {

@@ -49,7 +49,7 @@ func (c *cell) startExpiryCopy(target placement.MemberID, sources []placement.Me
 	tally := acceptor.NewVacancyTally(map[placement.CellID][]placement.MemberID{0: sources})
 	for _, id := range sources {
 		source := c.findMember(id)
-		batches, _ := source.Engine.ExportVacancies(source.Host().Now(), []placement.CellID{0}, 0)
+		batches, _ := source.Engine.ExportVacancies(source.Host().Now(), []placement.CellID{0}, 0, 1024)
 		for _, batch := range batches {
 			tally.AddBatch(id, batch)
 		}
