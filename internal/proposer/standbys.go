@@ -51,11 +51,19 @@ func (c *standbyCheck) isHeld(now clock.Instant) bool {
 // nothing, because a standby registers at the joining members only after it has fetched the map.
 func (c *standbyCheck) isDenied() bool { return c.volume.cell.Quorum.HasMajority(c.deniedBy) }
 
+// computeTimeout excludes the time for which the request waits for the window. It includes the wait for a probe
+// if no member is responsive, because a probe leaves late and may have no room for the request (N5).
 func (c *standbyCheck) computeTimeout() clock.Instant {
-	if c.sentAt == 0 {
+	cell := c.volume.cell
+	timeout := timing.StandbyTimeout + 4*cell.ComputeRoundTrip()
+	switch {
+	case cell.FindSilentMembers() == cell.AllMembers():
+		return c.startedAt.Add(timeout)
+	case c.sentAt == 0:
 		return c.startedAt.Add(timing.MaxBacklogWait)
+	default:
+		return c.sentAt.Add(timeout)
 	}
-	return c.sentAt.Add(timing.StandbyTimeout + 4*c.volume.cell.ComputeRoundTrip())
 }
 
 // isFirstMemberLate also holds for a request that is queued because that member answers no earlier one.

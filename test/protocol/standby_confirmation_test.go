@@ -2,7 +2,9 @@ package protocol
 
 import (
 	"testing"
+	"time"
 
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/proposer"
 )
@@ -72,4 +74,23 @@ func TestStandbyConfirmsWhenAnyTwoOfFiveMembersHaveJustFailed(t *testing.T) {
 			c.requireConfirmation(holder, nil)
 		}
 	}
+}
+
+// An unresponsive member gets only small probes, which releases fill before a check's request (N5).
+func TestStandbyCheckOfIsolatedHolderEndsAtStandbyTimeout(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		others := acquireVolumes(c.a, 1, 100)
+		holder := c.holdSteadily()
+		c.addStandby(c.b, 0)
+		partition := c.Block(testbed.MatchNode(c.a))
+		for _, claim := range others {
+			claim.Release()
+		}
+		c.RunFor(time.Second)
+		c.requireTransfer(holder, "b", proposer.ErrNoStandby)
+		c.requireConfirmation(holder, proposer.ErrNoStandby)
+		partition.Remove()
+		c.RunUntilTrue("the holder has a standby again", leaseDuration, holder.HasStandby)
+		c.requireTransfer(holder, "b", nil)
+	})
 }
