@@ -28,9 +28,10 @@ const (
 	priorityCount
 	priorityProbe = priorityCount
 	// Each priority has a queue for the timely peers at index 2*priority, and then one for the late peers.
-	// probeQueue has the unresponsive ones.
-	probeQueue = 2 * priorityProbe
-	queueCount = probeQueue + 1
+	// probeQueue has the unresponsive ones, and callProbeQueue those of them for which a lookup call waits.
+	probeQueue     = 2 * priorityProbe
+	callProbeQueue = probeQueue + 1
+	queueCount     = callProbeQueue + 1
 )
 
 const (
@@ -78,6 +79,8 @@ type Channel struct {
 	timers         timer.Heap[*Peer]
 	sentCount      uint64
 	idleFlights    []*flight
+	// backgroundSentAt is the time of the last lookup datagram of PriorityLow or lower.
+	backgroundSentAt clock.Instant
 	// loadedUntil ends the time without repeats. See observeLoad.
 	loadedUntil clock.Instant
 	// unacknowledged holds, during Advance, the peers whose acknowledgement is due.
@@ -177,6 +180,9 @@ func (c *Channel) enqueue(peer *Peer, priority Priority) {
 	index := 2 * priority
 	if !peer.IsResponsive() {
 		index = probeQueue
+		if c.isCall(priority) {
+			index = callProbeQueue
+		}
 	} else if c.config.Layer == wire.LayerLookup && (peer.isLate || (priority >= PriorityLow && peer.timeoutCount > 0)) {
 		index++
 	}
@@ -184,6 +190,11 @@ func (c *Channel) enqueue(peer *Peer, priority Priority) {
 		peer.isQueued[index] = true
 		c.queues[index].push(peer)
 	}
+}
+
+// isCall reports whether priority is that of a lookup call, which does not yield.
+func (c *Channel) isCall(priority Priority) bool {
+	return c.config.Layer == wire.LayerLookup && (priority == PriorityHigh || priority == PriorityNormal)
 }
 
 func (c *Channel) dequeue(index Priority) *Peer {
@@ -247,8 +258,10 @@ func (c *Channel) Advance(now clock.Instant) clock.Instant {
 			c.sendRequest(now, c.dequeue(index), index/2)
 		}
 	}
-	for now >= c.findSendTime(now, probeQueue) {
-		c.sendProbe(now, c.dequeue(probeQueue))
+	for _, index := range [...]Priority{callProbeQueue, probeQueue} {
+		for now >= c.findSendTime(now, index) {
+			c.sendProbe(now, c.dequeue(index))
+		}
 	}
 	next := c.limiter.advance(now)
 	c.sendAcks(now)
@@ -266,5 +279,9 @@ func (c *Channel) findSendTime(now clock.Instant, index Priority) clock.Instant 
 	if c.queues[index].getLength() == 0 {
 		return clock.Never
 	}
-	return c.limiter.findSendTime(now, index/2)
+	sendAt := c.limiter.findSendTime(now, index/2)
+	if index/2 >= PriorityLow && index != callProbeQueue {
+		return max(sendAt, c.findYieldEnd())
+	}
+	return sendAt
 }

@@ -62,8 +62,6 @@ func (a *creditAccount) findBalanceTime(required int64) clock.Instant {
 type creditLimiter struct {
 	channel                   *Channel
 	account, heartbeatAccount creditAccount
-	// backgroundSentAt is the time of the last datagram of PriorityLow or lower.
-	backgroundSentAt clock.Instant
 }
 
 func newCreditLimiter(c *Channel) *creditLimiter {
@@ -83,9 +81,6 @@ func (l *creditLimiter) findSendTime(now clock.Instant, priority Priority) clock
 	// Probes leave in bursts, and leave half of the resting balance to responsive peers.
 	if priority == priorityProbe && now < account.findBalanceTime(account.restingBalance/2+datagramCredit) {
 		sendAt = account.findBalanceTime(account.restingBalance)
-	}
-	if priority >= PriorityLow {
-		sendAt = max(sendAt, min(l.channel.yield.endsAt, l.backgroundSentAt.Add(timing.MinLossTimeout+yieldFactor*l.channel.RoundTrip())))
 	}
 	return sendAt
 }
@@ -116,7 +111,7 @@ func (l *creditLimiter) admitRepeat(now clock.Instant, _ *Peer, f *flight) bool 
 	if f.priority < PriorityLow && l.channel.RoundTrip() > timing.RepeatInterval && !l.channel.HasBacklog(now) {
 		requiredBalance = 0 // On a long path most credit is in flight, and a call has no time for a loss timeout.
 	}
-	if account.lateCount > 0 || l.channel.IsYielding(now) || now < account.findBalanceTime(requiredBalance) {
+	if account.lateCount > 0 || (l.channel.IsYielding(now) && !l.channel.isCall(f.priority)) || now < account.findBalanceTime(requiredBalance) {
 		return false
 	}
 	l.observeSent(now, nil, f)
@@ -134,7 +129,7 @@ func (l *creditLimiter) observeSent(now clock.Instant, _ *Peer, f *flight) {
 	// Most peers have no recent round trip of their own.
 	f.repeatAt = max(f.repeatAt, now.Add(l.channel.RoundTrip()+timing.RepeatInterval))
 	if f.priority >= PriorityLow {
-		l.backgroundSentAt = now
+		l.channel.backgroundSentAt = now
 	} else if f.priority != PriorityHeartbeat && f.repeatAt != clock.Never {
 		// On a long path, a call has little time to spare beyond its two round trips.
 		usualRoundTrip := l.channel.RoundTrip() + 4*l.channel.roundTrip.variation + timing.LocalRoundTrip

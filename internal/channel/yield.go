@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/timing"
 )
 
 // yieldFactor is the time for which a channel yields after a backlog, over the backlog's duration. A long backlog
@@ -36,3 +37,8 @@ func (c *Channel) ObserveLeaseBacklog(now clock.Instant, hasBacklog bool) {
 
 // IsYielding reports whether the node's lease channel has a backlog, or had one recently.
 func (c *Channel) IsYielding(now clock.Instant) bool { return now < c.yield.endsAt }
+
+// findYieldEnd returns when yielding allows the next datagram of PriorityLow or lower. It is 0 in wire.LayerLease.
+func (c *Channel) findYieldEnd() clock.Instant {
+	return min(c.yield.endsAt, c.backgroundSentAt.Add(timing.MinLossTimeout+yieldFactor*c.RoundTrip()))
+}
