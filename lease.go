@@ -101,7 +101,8 @@ func (l *Lease) Release(ctx context.Context) error {
 // empty. It first asks that standby whether it still waits. If server is not a standby, or does not
 // answer within 300 ms plus four round trips, Transfer returns ErrNoStandby and the lease stays held. If
 // the standby then does not take the lease within 400 ms, another standby may. After an error from
-// ctx, IsValid tells whether the lease was given up.
+// ctx, IsValid tells whether the lease was given up. In a mass change, the question can first wait
+// up to 3 s in this server's queue.
 func (l *Lease) Transfer(ctx context.Context, server string) error {
 	if err := ctx.Err(); err != nil {
 		return err
