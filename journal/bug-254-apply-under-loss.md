@@ -11,3 +11,6 @@
 | --- | --- | --- | --- |
 | 2% | 32.4 to 36.1 | 26.5 to 27.2 | 4 |
 | 10% | 37.3 to 46.9 (the tester's, before the probe version) | 30.6 to 31.7 | 4 and 2 |
+
+Since the probe version of [bug 95](bug-95-unusable-new-members.md), the bound is also missed without loss: 6 of 9 runs took 23.7 to 24.5 s, where the tester had measured at most 21.7 s.
+Only the first change of each cluster was in time. That excess was not traced.
