@@ -1,12 +1,14 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/testenv"
 	"github.com/jinhae-cloud/volease/internal/timing"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -158,4 +160,28 @@ func TestEarlierHolderKeepsItsRankAfterAnotherTerm(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only the flag of an expiry outlasts the repetitions of a release.
+func TestFailedReleaserYieldsAfterLongOutageOfCell(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		standby := c.b.Acquire(volume, setStandbyRank)
+		c.RunFor(renewInterval)
+		outages := []*testbed.Rule{c.Block(involving(c.a)), c.Block(involving(c.b))}
+		holder.MarkFailed()
+		holder.Release()
+		releaser := c.a.Acquire(volume)
+		c.RunFor(6 * leaseDuration)
+		restartAcceptors(c.Acceptors)
+		for _, outage := range outages {
+			outage.Remove()
+		}
+		c.RunUntilTrue("a candidate holds", c.GetRestartWait()+grantTimeout, func() bool { return standby.IsHeld() || releaser.IsHeld() })
+		var failure error
+		if releaser.IsHeld() {
+			failure = errors.New("the releaser has won again, expected the standby")
+		}
+		testenv.ExpectFailure(c.t, 246, failure)
+	})
 }
