@@ -17,6 +17,10 @@ const MaxCensusPageRows = 3 * censusPageSize
 // CensusRow describes one session, group or batch of expired leases. A server's rows add up.
 type CensusRow struct {
 	Server string
+	// Process is the same at every acceptor. It is 0 in a row of expired leases.
+	Process wire.NodeID
+	// NeedsQuorum is set if the process has live leases, awaits one, or has recently lost one by expiry (C2).
+	NeedsQuorum bool
 	// SilentFor is the time since the session's last request. IsHeard is set unless it has missed a heartbeat.
 	SilentFor time.Duration
 	IsHeard   bool
@@ -67,12 +71,16 @@ func selectPage[T any](values []T, pageIndex int) []T {
 }
 
 func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
-	return CensusRow{Server: s.name, SilentFor: now.Sub(s.heardAt), IsHeard: e.sessions.isHeard(now, s), ConfirmedVersion: s.confirmedVersion}
+	hasLostLease := s.leaseExpiredAt != 0 && now.Sub(s.leaseExpiredAt) < e.sessions.timeout
+	return CensusRow{
+		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt), IsHeard: e.sessions.isHeard(now, s),
+		ConfirmedVersion: s.confirmedVersion, NeedsQuorum: s.isOpen() && s.waiterCount > 0 || hasLostLease,
+	}
 }
 
 func (e *Engine) buildGroupRow(now clock.Instant, g *group) CensusRow {
 	row := e.buildSessionRow(now, g.session)
-	row.Cell = g.cell
+	row.Cell, row.NeedsQuorum = g.cell, true
 	if !row.IsHeard {
 		row.OverdueCount = len(g.records)
 		return row

@@ -242,6 +242,7 @@ func (s *store) logRelease(now clock.Instant, c *cursor, ballot paxoslease.Ballo
 		}
 	case request.Flags.Has(wire.FlagExpired):
 		if endsRecord {
+			g.session.leaseExpiredAt = now
 			s.expiryLog.add(now, g, term, agreementUnconfirmed)
 		}
 	case request.Flags.Has(wire.FlagTerm):

@@ -37,6 +37,9 @@ type session struct {
 	openedAt, heardAt clock.Instant
 	// confirmedVersion is the MapVersion of the latest request, or 0 if it had LacksTargetMajority (C2).
 	confirmedVersion uint64
+	// waiterCount counts its waiters. leaseExpiredAt is when a lease of it last expired, or 0.
+	waiterCount    int
+	leaseExpiredAt clock.Instant
 	// backloggedAt is when the server last reported requests in its send queue.
 	backloggedAt clock.Instant
 	// unreportedRecords holds the records whose standbys have changed (S8).

@@ -248,6 +248,7 @@ func (s *store) expireGroups(now clock.Instant, prefetch func([]recordID), onDet
 		}
 		prefetch(g.records)
 		for _, id := range slices.Backward(g.records) {
+			g.session.leaseExpiredAt = now
 			s.detach(s.table.get(id))
 			if !g.hasFullDuration {
 				s.table.get(id).state |= stateOverhang

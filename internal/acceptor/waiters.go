@@ -114,6 +114,7 @@ func (t *waiterTable) put(c *cursor, s *session, w waiter) waiterID {
 		}
 		id = t.allocate()
 		s.referenceCount++
+		s.waiterCount++
 		w.next = c.slot.firstWaiter
 		c.slot.firstWaiter = id
 	}
@@ -153,6 +154,7 @@ func (t *waiterTable) removeIf(stored *slot, shouldRemove func(*waiter) bool) bo
 		}
 		*link = w.next
 		t.forgetCandidate(w)
+		t.getSession(id).waiterCount--
 		t.sessions.dropReference(t.getSession(id))
 		*w = waiter{next: t.firstFree}
 		t.firstFree = id

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/acceptor"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // GetCensus returns the servers that the acceptor knows, with their leases. The event loop only copies one page
@@ -57,8 +58,13 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 	if !isKnown || row.SilentFor < server.SilentFor {
 		server.SilentFor = row.SilentFor
 	}
-	if row.IsActive() && (!server.IsActive() || row.ConfirmedVersion < server.ConfirmedVersion) {
-		server.ConfirmedVersion = row.ConfirmedVersion
+	if row.IsActive() {
+		if server.Processes == nil {
+			server.Processes = map[wire.NodeID]control.ProcessCensus{}
+		}
+		server.Processes[row.Process] = control.ProcessCensus{
+			ConfirmedVersion: row.ConfirmedVersion, NeedsQuorum: row.NeedsQuorum || server.Processes[row.Process].NeedsQuorum,
+		}
 	}
 	server.IsHeard = server.IsHeard || row.IsHeard
 	counts := control.LeaseCounts{

@@ -1,31 +1,33 @@
 package acceptornode
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/acceptor"
 	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
-func TestCensusHasLowestConfirmedVersionOfActiveProcesses(t *testing.T) {
-	confirmed := acceptor.CensusRow{IsHeard: true, ConfirmedVersion: 3}
-	for name, test := range map[string]struct {
-		other    acceptor.CensusRow
-		expected uint64
-	}{
-		"heard":                   {acceptor.CensusRow{IsHeard: true}, 0},
-		"silent with live leases": {acceptor.CensusRow{OverdueCount: 1, ConfirmedVersion: 2}, 2},
-		"silent without leases":   {acceptor.CensusRow{ConfirmedVersion: 2}, 3},
-		"expired leases":          {acceptor.CensusRow{ExpiredCount: 1, VacantCount: 1}, 3},
-	} {
-		for _, rows := range [][]acceptor.CensusRow{{confirmed, test.other}, {test.other, confirmed}} {
-			census := control.Census{}
-			for _, row := range rows {
-				addCensusRow(census, row)
-			}
-			if version := census[""].ConfirmedVersion; version != test.expected {
-				t.Errorf("%s: ConfirmedVersion = %d for the rows %+v, expected %d", name, version, rows, test.expected)
-			}
+func TestCensusListsEachActiveProcess(t *testing.T) {
+	rows := []acceptor.CensusRow{
+		{Process: 1, IsHeard: true, ConfirmedVersion: 3},
+		{Process: 1, IsHeard: true, ConfirmedVersion: 3, RenewedCount: 1, NeedsQuorum: true},
+		{Process: 2, IsHeard: true},
+		{Process: 3, OverdueCount: 1, ConfirmedVersion: 2, NeedsQuorum: true},
+		{Process: 4, ConfirmedVersion: 2, NeedsQuorum: true},
+		{ExpiredCount: 1, VacantCount: 1},
+	}
+	expected := map[wire.NodeID]control.ProcessCensus{1: {ConfirmedVersion: 3, NeedsQuorum: true}, 2: {}, 3: {ConfirmedVersion: 2, NeedsQuorum: true}}
+	for range 2 {
+		census := control.Census{}
+		for _, row := range rows {
+			addCensusRow(census, row)
 		}
+		if processes := census[""].Processes; !maps.Equal(processes, expected) {
+			t.Errorf("Processes = %+v for the rows %+v, expected %+v", processes, rows, expected)
+		}
+		slices.Reverse(rows)
 	}
 }

@@ -114,12 +114,21 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 }
 
 // selectOffAcceptors leaves out the joining acceptors unless topology has dropped them, because a replacement may
-// have the name or the location of the acceptor that it replaces. topology is zero for --resume.
+// have the name or the location of the acceptor that it replaces. topology is zero for --resume, where a selector
+// applies to joining acceptors only if it matches no old member.
 func selectOffAcceptors(m *placement.Map, topology placement.Topology, selectors []string) (members []placement.MemberID, unmatched []string) {
+	isOldMember := func(member placement.MemberID) bool {
+		return slices.ContainsFunc(m.Cells, func(cell placement.Cell) bool { return slices.Contains(cell.Members, member) })
+	}
+	isNamedAlone := func(member placement.MemberID) bool {
+		return slices.ContainsFunc(selectors, func(selector string) bool {
+			matches, _ := selectAcceptors(m, []string{selector})
+			return slices.Contains(matches, member) && !slices.ContainsFunc(matches, isOldMember)
+		})
+	}
 	members, unmatched = selectAcceptors(m, selectors)
 	return slices.DeleteFunc(members, func(member placement.MemberID) bool {
-		isOldMember := slices.ContainsFunc(m.Cells, func(cell placement.Cell) bool { return slices.Contains(cell.Members, member) })
-		return !isOldMember && (len(topology.Acceptors) == 0 || isInTopology(topology, member))
+		return !isOldMember(member) && (len(topology.Acceptors) == 0 && !isNamedAlone(member) || isInTopology(topology, member))
 	}), unmatched
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -53,14 +52,16 @@ type ServerCensus struct {
 	SilentFor time.Duration `json:"silent_for_ns"`
 	IsHeard   bool          `json:"heard"`
 	Cells     []CellCensus  `json:"cells,omitempty"`
-	// ConfirmedVersion is the lowest map version among the processes that are heard or have live leases. It is 0 if
-	// one of them lacks a majority of a cell's new members (C2).
-	ConfirmedVersion uint64 `json:"confirmed_version,omitempty"`
+	// Processes has those that are heard or have live leases.
+	Processes map[wire.NodeID]ProcessCensus `json:"processes,omitempty"`
 }
 
-// IsActive reports whether some process is heard or has live leases.
-func (s ServerCensus) IsActive() bool {
-	return s.IsHeard || slices.ContainsFunc(s.Cells, func(counts CellCensus) bool { return counts.Overdue > 0 })
+// ProcessCensus is the state of one process that a change of the map depends on (C2).
+type ProcessCensus struct {
+	// ConfirmedVersion is its map version, or 0 if it lacks a majority of a cell's new members.
+	ConfirmedVersion uint64 `json:"confirmed_version,omitempty"`
+	// NeedsQuorum is set if it has live leases, awaits one, or has recently lost one by expiry.
+	NeedsQuorum bool `json:"needs_quorum,omitempty"`
 }
 
 // CellCensus counts one server's leases in one cell.

@@ -22,25 +22,25 @@ func (e *environment) addHolderMonitor() reconfig.Environment {
 
 func (monitoringEnvironment) GetTime() clock.Instant { return clock.NewAcceptorClock().Now() }
 
-func (e monitoringEnvironment) SurveyServers(acceptors []placement.Acceptor) map[placement.MemberID]reconfig.ServerVersions {
+func (e monitoringEnvironment) SurveyServers(acceptors []placement.Acceptor) map[placement.MemberID]reconfig.ProcessStates {
 	results := control.CallEach(acceptors, func(acceptor placement.Acceptor) (control.Census, error) {
 		if e.lacksCensus[acceptor.ID] {
 			return nil, nil
 		}
 		return e.client.GetCensus(e.ctx, acceptor)
 	})
-	censuses := map[placement.MemberID]reconfig.ServerVersions{}
+	censuses := map[placement.MemberID]reconfig.ProcessStates{}
 	for index, result := range results {
 		if result.Err != nil {
 			continue
 		}
-		versions := reconfig.ServerVersions{}
+		states := reconfig.ProcessStates{}
 		for name, server := range result.Value {
-			if server.IsActive() {
-				versions[name] = server.ConfirmedVersion
+			for id, process := range server.Processes {
+				states[reconfig.Process{Server: name, ID: uint64(id)}] = reconfig.ProcessState(process)
 			}
 		}
-		censuses[acceptors[index].ID] = versions
+		censuses[acceptors[index].ID] = states
 	}
 	return censuses
 }

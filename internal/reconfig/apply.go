@@ -150,6 +150,7 @@ func (p *procedure) commitJoint(target *placement.Map) error {
 
 // completeJointStep returns once the new member set of every joint cell may stand alone and can vote.
 func (p *procedure) completeJointStep() error {
+	p.isCheckingJoint = true
 	// C2: the joint version is withheld until the new members can vote and the servers reach them.
 	err := p.waitForStep(StepConfirm, p.head, nil, p.findWithheldCells)
 	if err != nil {
@@ -167,6 +168,7 @@ func (p *procedure) completeJointStep() error {
 	if err := p.waitForMembersAndServers(StepConfirm, finished, p.listSilentAcceptors); err != nil {
 		return err
 	}
+	p.isCheckingJoint = false
 	return p.copyGenerations()
 }
 

@@ -98,6 +98,8 @@ func TestRemovingAnyRuleOfProbeFailsATest(t *testing.T) {
 			"return 2*reachedCount > len(c.targetMembers)", "return reachedCount > 0", "TestStrandedHolderKeepsShortLease", "expected a StrandedError"),
 		makeMutant("C2 only replies after the probe version count", "session/target.go",
 			"c.probedAt = now", "c.probedAt = 0", "TestRepliesFromBeforeProbeVersion", "expected"),
+		makeMutant("C2 only members that vote count", "session/target.go",
+			"s.votingVersion != 0", "true", "TestMemberInRestartWaitConfirmsNoProbe", "expected a StrandedError"),
 		makeMutant("C2 silent holders count", "acceptor/census.go",
 			"r.IsHeard || r.OverdueCount > 0", "r.IsHeard", "TestSilentHolderIsChecked", "healthy leases"),
 	})

@@ -2,9 +2,12 @@ package reconfig
 
 import (
 	"cmp"
+	"errors"
+	"reflect"
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
@@ -24,6 +27,12 @@ type procedure struct {
 	// survey is the check of the servers in the last pass, and previousSurvey that in the one before. Each
 	// is zero if its pass made none.
 	survey, previousSurvey serverSurvey
+	// targetVoters has the incarnations of the new members that could vote at the last survey. No survey
+	// succeeds before confirmationsValidAt.
+	targetVoters         map[placement.MemberID]uint64
+	confirmationsValidAt clock.Instant
+	// isCheckingJoint is set while the run may still have to abort a joint version, which no other command would do.
+	isCheckingJoint bool
 }
 
 func startProcedure(environment Environment, request Request) (*procedure, error) {
@@ -69,6 +78,20 @@ func (p *procedure) commit(next *placement.Map, deriveErr error) error {
 	}
 	p.head = next
 	return nil
+}
+
+// adoptUnrelatedVersion reports whether err is a conflict with versions that leave the joint cells of head, and all
+// others, as they are. The newest one is then the head.
+func (p *procedure) adoptUnrelatedVersion(err error) bool {
+	if !errors.Is(err, ErrConflict) || len(ListJointCells(p.head)) == 0 {
+		return false
+	}
+	latest, err := p.environment.LoadMap()
+	if err != nil || latest.Version <= p.head.Version || !reflect.DeepEqual(latest.Cells, p.head.Cells) {
+		return false
+	}
+	p.head = latest
+	return true
 }
 
 // publishChange is publishMap for the versions of this run or, if it has committed none, for the last change.

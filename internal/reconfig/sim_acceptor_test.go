@@ -135,13 +135,13 @@ func (a *simAcceptor) makeReport() reconfig.Report {
 	return report
 }
 
-func (a *simAcceptor) readServerVersions() reconfig.ServerVersions {
-	versions := reconfig.ServerVersions{}
+func (a *simAcceptor) readProcessStates() reconfig.ProcessStates {
+	states := reconfig.ProcessStates{}
 	rows, _ := a.engine.AppendCensusPage(a.node.Host().Now(), 0, nil)
 	for _, row := range rows {
-		if version, found := versions[row.Server]; row.IsActive() && (!found || row.ConfirmedVersion < version) {
-			versions[row.Server] = row.ConfirmedVersion
+		if process := (reconfig.Process{Server: row.Server, ID: uint64(row.Process)}); row.IsActive() {
+			states[process] = reconfig.ProcessState{ConfirmedVersion: row.ConfirmedVersion, NeedsQuorum: row.NeedsQuorum || states[process].NeedsQuorum}
 		}
 	}
-	return versions
+	return states
 }

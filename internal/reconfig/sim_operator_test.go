@@ -23,6 +23,9 @@ type procedure = func(reconfig.Environment) (reconfig.Result, error)
 // command is one run of an operator's procedure, as a coroutine that yields the time that each
 // of its calls takes. It is the procedure's reconfig.Environment.
 type command struct {
+	// beforeCommit, if set, runs before each compare-and-swap.
+	beforeCommit func()
+
 	cluster *cluster
 	yield   func(time.Duration) bool
 	// killAtWait kills the command at that wait, counted from 1. Every effect of the procedure has
@@ -124,6 +127,9 @@ func (o *command) CommitMap(next *placement.Map) error {
 	if err := o.wait(o.cluster.drawDelay()); err != nil {
 		return err
 	}
+	if o.beforeCommit != nil {
+		o.beforeCommit()
+	}
 	if o.cluster.getHead().ComputeHash() != next.PreviousHash {
 		return reconfig.ErrConflict
 	}
@@ -217,12 +223,12 @@ func (o *command) ImportGenerations(version uint64, targets []reconfig.PushTarge
 // monitoringCommand is a command that implements reconfig.HolderMonitor.
 type monitoringCommand struct{ *command }
 
-func (o monitoringCommand) SurveyServers(acceptors []placement.Acceptor) map[placement.MemberID]reconfig.ServerVersions {
-	censuses := map[placement.MemberID]reconfig.ServerVersions{}
+func (o monitoringCommand) SurveyServers(acceptors []placement.Acceptor) map[placement.MemberID]reconfig.ProcessStates {
+	censuses := map[placement.MemberID]reconfig.ProcessStates{}
 	for _, entry := range acceptors {
 		o.cluster.callAcceptor(operatorAddress, entry.ID, func(a *simAcceptor) func() {
-			versions := a.readServerVersions()
-			return func() { censuses[entry.ID] = versions }
+			states := a.readProcessStates()
+			return func() { censuses[entry.ID] = states }
 		})
 	}
 	if o.wait(3*maxDelay+o.cluster.censusDelay) != nil || o.cluster.isCensusFailing {

@@ -27,6 +27,8 @@ type server struct {
 	// deadlines holds, by cell, the reference time of the last deadline that the server was given.
 	deadlines []time.Duration
 	lostCount int
+	// tryInterval, if positive, makes each claim a try, and is the delay before the next one.
+	tryInterval time.Duration
 	// candidate, if set, makes the claims use generations. claim is the latest one.
 	candidate *paxoslease.Candidate
 	claim     *proposer.Claim
@@ -74,7 +76,7 @@ func (s *server) claimNewCells(now clock.Instant) {
 }
 
 func (s *server) claimCell(now clock.Instant, cell placement.CellID) {
-	s.claim = &proposer.Claim{Volume: placement.VolumeRef{Key: placement.VolumeKey{1, byte(cell)}, Cell: cell}, Listener: s}
+	s.claim = &proposer.Claim{Volume: placement.VolumeRef{Key: placement.VolumeKey{1, byte(cell)}, Cell: cell}, Listener: s, Try: s.tryInterval > 0}
 	if s.candidate != nil {
 		s.claim.Replica = &proposer.Replica{Candidate: *s.candidate}
 	}
@@ -117,7 +119,7 @@ func (s *server) OnEnded(_ clock.Instant, claim *proposer.Claim, reason proposer
 	if reason == proposer.EndExpired {
 		s.lostCount++
 	}
-	s.node.ScheduleAction(maxDelay, func() {
+	s.node.ScheduleAction(max(maxDelay, s.tryInterval), func() {
 		s.node.Submit(func(now clock.Instant) { s.claimCell(now, claim.Volume.Cell) })
 	})
 }

@@ -14,15 +14,28 @@ import (
 // minAdoptionTime is the least time that a server gets, after its next heartbeat, to fetch a map and confirm it.
 const minAdoptionTime = 2 * time.Second
 
-// ServerVersions has, for each server that an acceptor hears or has live leases of, the map version that all its
-// processes have confirmed. A process confirms its map while it gets replies from a majority of the new members
-// of each changing cell that it uses.
-type ServerVersions map[string]uint64
+// Process identifies one process of a server.
+type Process struct {
+	Server string
+	ID     uint64
+}
+
+// ProcessState is one acceptor's view of a process.
+type ProcessState struct {
+	// ConfirmedVersion is the map version of the process while it gets replies from a voting majority of the new
+	// members of each changing cell that it uses, and otherwise 0.
+	ConfirmedVersion uint64
+	// NeedsQuorum is set if the process has live leases, awaits one, or has recently lost one by expiry.
+	NeedsQuorum bool
+}
+
+// ProcessStates has the processes that an acceptor hears or has live leases of.
+type ProcessStates map[Process]ProcessState
 
 // HolderMonitor is an optional part of an Environment. Without it, a change has no probe version.
 type HolderMonitor interface {
 	// SurveyServers reads new censuses. It leaves out the acceptors that return none in time.
-	SurveyServers(acceptors []placement.Acceptor) map[placement.MemberID]ServerVersions
+	SurveyServers(acceptors []placement.Acceptor) map[placement.MemberID]ProcessStates
 	// GetTime reads a monotonic clock.
 	GetTime() clock.Instant
 }
@@ -40,8 +53,10 @@ type serverSurvey struct {
 	pendingCount int
 	// censusBlockers are the old members whose census was needed and is missing.
 	censusBlockers blockerSet
-	// unconfirmedSince has, for each unconfirmed server, the first of the consecutive surveys that listed it.
-	unconfirmedSince map[string]clock.Instant
+	// unconfirmed has the processes that every survey since startedAt has listed. A later process is not added, so
+	// that a check ends however many processes start.
+	unconfirmed map[Process]bool
+	startedAt   clock.Instant
 	// stranded lists the servers that have been unconfirmed for longer than the timeout.
 	stranded []string
 }
@@ -57,7 +72,7 @@ func (p *procedure) surveyServers(exempt []placement.MemberID) {
 	censuses := monitor.SurveyServers(slices.DeleteFunc(p.reports.selectAnswering(p.head.Acceptors), func(acceptor placement.Acceptor) bool {
 		return !slices.ContainsFunc(cells, func(id placement.CellID) bool { return slices.Contains(p.head.Cells[id].Members, acceptor.ID) })
 	}))
-	p.survey = serverSurvey{unconfirmedSince: map[string]clock.Instant{}}
+	p.survey = serverSurvey{unconfirmed: map[Process]bool{}}
 	p.survey.pendingCount, p.survey.censusBlockers = findMissingMajorities(p.head, cells, exempt, func(member placement.MemberID) Reason {
 		if _, found := censuses[member]; !found {
 			return cmp.Or(p.reports.checkStoredVersion(member, 0), ReasonNoCensus)
@@ -68,46 +83,90 @@ func (p *procedure) surveyServers(exempt []placement.MemberID) {
 		return
 	}
 	now := monitor.GetTime()
+	if p.hasOutdatedConfirmations(now) {
+		p.survey.pendingCount = len(cells)
+		return
+	}
+	isFirst := len(p.previousSurvey.unconfirmed) == 0
+	p.survey.startedAt = p.previousSurvey.startedAt
+	if isFirst {
+		p.survey.startedAt = now
+	}
 	for _, id := range cells {
-		servers := listUnconfirmedServers(p.head, id, censuses, exempt)
-		for _, server := range servers {
-			p.survey.unconfirmedSince[server] = cmp.Or(p.previousSurvey.unconfirmedSince[server], now)
+		processes := slices.DeleteFunc(listUnconfirmedProcesses(p.head, id, censuses, exempt), func(process Process) bool {
+			return !isFirst && !p.previousSurvey.unconfirmed[process]
+		})
+		for _, process := range processes {
+			p.survey.unconfirmed[process] = true
 		}
-		if len(servers) > 0 {
+		if len(processes) > 0 {
 			p.survey.pendingCount++
 		}
 	}
 	// A crashed process is listed until its leases have expired, so the timeout exceeds a lease.
-	timeout := p.head.Timing.LeaseDuration + p.head.Timing.RenewInterval + minAdoptionTime
-	p.survey.stranded = slices.DeleteFunc(p.survey.listServers(), func(server string) bool {
-		return now.Sub(p.survey.unconfirmedSince[server]) < timeout
-	})
+	if now.Sub(p.survey.startedAt) >= p.head.Timing.LeaseDuration+p.head.Timing.RenewInterval+minAdoptionTime {
+		p.survey.stranded = p.survey.listServers()
+	}
 }
 
-func (s serverSurvey) listServers() []string { return slices.Sorted(maps.Keys(s.unconfirmedSince)) }
+// hasOutdatedConfirmations reports whether a confirmation may still count a new member that has stopped voting
+// since an earlier survey. A process learns that with one heartbeat, and reports it with the next.
+func (p *procedure) hasOutdatedConfirmations(now clock.Instant) bool {
+	if !p.head.HasPlannedMembers() && !IsChangeUnstarted(p.head, p.reports) {
+		return false // The leases depend on the new members already.
+	}
+	checkUsable, voters := p.reports.makeUsabilityCheck(p.head), map[placement.MemberID]uint64{}
+	for _, cell := range p.head.Cells {
+		for _, member := range cell.GetTargetMembers() {
+			if checkUsable(member) == "" {
+				voters[member] = p.reports[member].Incarnation
+			}
+		}
+	}
+	for member, incarnation := range p.targetVoters {
+		if current, found := voters[member]; !found || current != incarnation {
+			p.confirmationsValidAt = now.Add(2*p.head.Timing.RenewInterval + pollInterval)
+		}
+	}
+	p.targetVoters = voters
+	return now < p.confirmationsValidAt
+}
 
-// listUnconfirmedServers returns the servers that may use a majority of the old members of the changing cell id, and
-// have not confirmed a version with its new members there. A member without a census counts for every server, unless it is in exempt.
-func listUnconfirmedServers(head *placement.Map, id placement.CellID, censuses map[placement.MemberID]ServerVersions, exempt []placement.MemberID) []string {
+func (s serverSurvey) listServers() []string {
+	var servers []string
+	for process := range s.unconfirmed {
+		servers = append(servers, process.Server)
+	}
+	slices.Sort(servers)
+	return slices.Compact(servers)
+}
+
+// listUnconfirmedProcesses returns the processes that need a quorum, may use a majority of the old members of the changing cell id,
+// and have not confirmed a version with its new members there. A member without a census counts for every process, unless it is in exempt.
+func listUnconfirmedProcesses(head *placement.Map, id placement.CellID, censuses map[placement.MemberID]ProcessStates, exempt []placement.MemberID) []Process {
 	cell := head.Cells[id]
 	minVersion := head.Version
 	if cell.IsJoint() {
 		minVersion = cell.Epoch - 1 // The probe version directly precedes the joint one.
 	}
-	missingCount, reportCounts := 0, map[string]int{}
+	missingCount, reportCounts := 0, map[Process]int{}
+	needsQuorum := map[Process]bool{}
 	for _, member := range cell.Members {
 		census, found := censuses[member]
 		if !found && !slices.Contains(exempt, member) {
 			missingCount++
 		}
-		for server, version := range census {
-			if version < minVersion && !slices.Contains(head.DeniedServers, server) {
-				reportCounts[server]++
+		for process, state := range census {
+			needsQuorum[process] = needsQuorum[process] || state.NeedsQuorum
+			if state.ConfirmedVersion < minVersion && !slices.Contains(head.DeniedServers, process.Server) {
+				reportCounts[process]++
 			}
 		}
 	}
-	maps.DeleteFunc(reportCounts, func(_ string, count int) bool { return count+missingCount < getMajoritySize(cell.Members) })
-	return slices.Sorted(maps.Keys(reportCounts))
+	maps.DeleteFunc(reportCounts, func(process Process, count int) bool {
+		return !needsQuorum[process] || count+missingCount < getMajoritySize(cell.Members)
+	})
+	return slices.Collect(maps.Keys(reportCounts))
 }
 
 // listSilentAcceptors returns the acceptors of head that gave no report in the last pass.
@@ -125,7 +184,11 @@ func (p *procedure) listSilentAcceptors() []placement.MemberID {
 func (p *procedure) abortForStrandedServers() error {
 	stranded := &StrandedError{p.survey.stranded}
 	p.survey = serverSurvey{}
-	if err := p.commit(deriveAborted(p.head)); err != nil {
+	err := p.commit(deriveAborted(p.head))
+	for p.adoptUnrelatedVersion(err) {
+		err = p.commit(deriveAborted(p.head))
+	}
+	if err != nil {
 		return err
 	}
 	if _, err := p.publishChange(); err != nil {

@@ -12,6 +12,9 @@ import (
 // pushes only from here, so that each passes the same checks.
 func (p *procedure) syncAcceptors(acceptors []placement.Acceptor) (reportSet, error) {
 	reports, loaded, err := QueryChain(p.environment, p.head, acceptors)
+	for p.isCheckingJoint && p.adoptUnrelatedVersion(err) {
+		reports, loaded, err = QueryChain(p.environment, p.head, acceptors)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -64,12 +64,13 @@ func (t *Table) lacksTargetMajority(now clock.Instant) bool {
 	return t.reach.lacksMajority
 }
 
+// reachesTarget counts only members that vote: the replies of one that abstains renew no lease.
 func (t *Table) reachesTarget(now clock.Instant, c *Cell) bool {
 	// A session without heartbeats stays responsive, so the age of its last reply is limited too.
 	minSentAt := max(c.probedAt, now.Add(-2*t.ticks.interval-timing.MaxRoundTrip))
 	reachedCount := 0
 	for _, s := range c.targetMembers {
-		if s.IsEstablished() && s.Peer.IsResponsive() && s.repliedSentAt >= minSentAt {
+		if s.IsEstablished() && s.Peer.IsResponsive() && s.votingVersion != 0 && s.repliedSentAt >= minSentAt {
 			reachedCount++
 		}
 	}

@@ -99,7 +99,7 @@ type Header struct {
 	// IsAbstaining tells that the acceptor casts no vote in at least one of its cells in MapVersion (R3, C4).
 	IsAbstaining bool
 	// LacksTargetMajority tells that the sending server uses a cell that is changing in MapVersion, and gets
-	// no replies from a majority of its new members (C2).
+	// no replies without IsAbstaining from a majority of its new members (C2).
 	LacksTargetMajority bool
 	// IsPartial is set in all datagrams of a batch but the last. Part is the index among them.
 	IsPartial bool
