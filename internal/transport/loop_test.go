@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -226,7 +227,7 @@ func TestTaskFloodDoesNotDelayTimersOrOtherClasses(t *testing.T) {
 }
 
 func TestEveryAcceptedTaskRunsInOrderWithAFreshInstant(t *testing.T) {
-	const submitterCount = 8
+	const submitterCount, warmUpCount = 8, 5000
 	source := clock.NewAcceptorClock()
 	loop := listenOn(t, "127.0.0.1", Config{Clock: source})
 	startLoop(t, loop, &funcHandler{})
@@ -237,18 +238,23 @@ func TestEveryAcceptedTaskRunsInOrderWithAFreshInstant(t *testing.T) {
 	for submitter := range submitterCount {
 		submitters.Go(func() {
 			finishWarmUp := sync.OnceFunc(warmedUp.Done)
-			defer finishWarmUp() // The other submitters can fill the queue while this one is delayed.
+			defer finishWarmUp()
 			for sequence := 0; ; sequence++ {
-				if sequence == 5000 {
+				if sequence == warmUpCount {
 					finishWarmUp()
 				}
 				submittedAt := source.Now()
-				err := loop.Submit(Class(submitter%ClassCount), func(now clock.Instant) {
+				task := func(now clock.Instant) {
 					if runCounts[submitter] != sequence || now < submittedAt {
 						t.Errorf("task %d ran at index %d, %v after its submission", sequence, runCounts[submitter], now.Sub(submittedAt))
 					}
 					runCounts[submitter]++
-				})
+				}
+				err := loop.Submit(Class(submitter%ClassCount), task)
+				// The other submitters can fill the queue while this one is delayed. They then return.
+				for sequence < warmUpCount && errors.Is(err, ErrQueueFull) {
+					err = loop.Submit(Class(submitter%ClassCount), task)
+				}
 				if err != nil {
 					acceptedCounts[submitter] = sequence
 					return
@@ -261,8 +267,8 @@ func TestEveryAcceptedTaskRunsInOrderWithAFreshInstant(t *testing.T) {
 		t.Fatal(err)
 	}
 	submitters.Wait()
-	if acceptedCounts != runCounts {
-		t.Errorf("accepted %v tasks, ran %v", acceptedCounts, runCounts)
+	if acceptedCounts != runCounts || slices.Min(acceptedCounts[:]) < warmUpCount {
+		t.Errorf("accepted %v tasks, ran %v, expected equal counts of at least %d", acceptedCounts, runCounts, warmUpCount)
 	}
 	if err := loop.Submit(ClassRenewal, func(clock.Instant) {}); !errors.Is(err, ErrClosed) {
 		t.Errorf("Submit after Close: %v, expected ErrClosed", err)
@@ -277,6 +283,27 @@ func TestSubmitNeverMissesASleepingLoop(t *testing.T) {
 	}
 	if stats := loop.Stats(); stats.Sleeps == 0 {
 		t.Errorf("the loop never slept in %d iterations", stats.Iterations)
+	}
+}
+
+// manualClock changes only when the test stores an instant.
+type manualClock struct{ atomic.Int64 }
+
+func (c *manualClock) Now() clock.Instant { return clock.Instant(c.Load()) }
+
+// The stopped clock of the other tests cannot show that a datagram's queue delay starts at an outdated instant.
+func TestDatagramIsHandledAfterTheClockHasAdvanced(t *testing.T) {
+	source := &manualClock{}
+	sender, receiver := listenOn(t, "127.0.0.1", Config{}), listenOn(t, "127.0.0.1", Config{Clock: source})
+	instants := make(chan clock.Instant, 1)
+	startLoop(t, sender, &funcHandler{})
+	startLoop(t, receiver, &funcHandler{receive: func(now clock.Instant, _ Datagram) { instants <- now }})
+	for class := range Class(ClassCount) {
+		expected := clock.Instant(source.Add(int64(time.Hour)))
+		runOnLoop(t, sender, func() { sender.Send(class, receiver.Address(), []byte("x")) })
+		if actual := receiveValue(t, instants); actual != expected {
+			t.Errorf("class %d was handled at %d, expected %d", class, actual, expected)
+		}
 	}
 }
 

@@ -69,7 +69,9 @@ func judgeWorkload(t *testing.T, w workload) {
 	if _, err := os.Stat(filepath.Join(directory, manifestFile)); err != nil {
 		recordRun(t, directory, w)
 	}
-	for _, r := range readHistory(directory).judge() {
+	h := readHistory(directory)
+	t.Logf("%d stalls of the host took %s of %s", len(h.Stalls), h.sumStalls(interval{h.Start, h.End}), h.End-h.Start)
+	for _, r := range h.judgeWithStallLimits() {
 		if slices.Contains(w.inapplicableChecks, r.name) {
 			continue
 		}
@@ -113,8 +115,8 @@ func recordRun(t *testing.T, directory string, w workload) {
 		background.Go(func() { c.repeatRunCommand(ctx, n, environment, wrappers) })
 	}
 	background.Go(func() { c.repeatLookupCommand(ctx) })
-	stalls := make(chan []interval, 1)
-	background.Go(func() { stalls <- measureStalls(ctx) })
+	delays := make(chan hostDelays, 1)
+	background.Go(func() { delays <- measureHostDelays(ctx) })
 	background.Go(c.rotateKey)
 	time.Sleep(time.Second)
 	hasLapsedRecords := false
@@ -143,9 +145,12 @@ func recordRun(t *testing.T, directory string, w workload) {
 	for _, n := range c.agents {
 		c.killProcess(n, n.agent)
 	}
-	c.Stalls = <-stalls
+	c.hostDelays = <-delays
 	for _, stall := range c.Stalls {
 		t.Logf("%7.3f s: the host stalled for %s", (stall.Start - c.Start).Seconds(), stall.End-stall.Start)
+	}
+	for _, wait := range c.RunQueueWaits {
+		t.Logf("%7.3f s: a CPU was busy for %s, which excuses nothing", (wait.Start - c.Start).Seconds(), wait.End-wait.Start)
 	}
 	data, err := json.Marshal(c.manifest)
 	exitOnError(err)

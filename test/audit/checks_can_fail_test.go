@@ -39,8 +39,12 @@ func newSample() *sample {
 	}
 }
 
+func (s *sample) buildHistory() *history {
+	return buildHistory(s.manifest, map[string][]event{"s1.0": s.first, "s2.0": s.second, "v1.0": s.observer})
+}
+
 func (s *sample) listFailedChecks() (names []string) {
-	for _, r := range buildHistory(s.manifest, map[string][]event{"s1.0": s.first, "s2.0": s.second, "v1.0": s.observer}).judge() {
+	for _, r := range s.buildHistory().judge() {
 		if len(r.violations) > 0 {
 			names = append(names, r.name)
 		}

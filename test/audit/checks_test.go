@@ -393,7 +393,7 @@ func (h *history) checkUnknownShare(r *result) {
 		totalCount, unknownCount := 0, 0
 		for _, e := range h.events[kind] {
 			during := interval{e.Start, e.End}
-			if h.sumStalls(during) > 0 {
+			if h.isStalledCall(during) {
 				continue
 			}
 			// A killed holder's term lasts until its deadline, but the process that replaced it cannot answer for it.

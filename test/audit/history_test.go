@@ -41,8 +41,7 @@ type manifest struct {
 	Start, End       instant
 	MajorityKilledAt instant
 	Faults           []fault
-	// Stalls is the result of measureStalls.
-	Stalls []interval
+	hostDelays
 	// DrainedAt holds the start of each `volease drain`, by agent.
 	DrainedAt map[string][]instant
 	// CutOffAt holds, by node, the instants by which the packet filter of a crash was in effect.

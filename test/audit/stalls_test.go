@@ -5,50 +5,115 @@ package audit
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"os"
 	"runtime"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxPromptDelay is the largest delay with which two nodes "can talk" in docs/guarantees.md.
-const maxPromptDelay = 50 * time.Millisecond
+const (
+	// maxPromptDelay is the largest delay with which two nodes "can talk" in docs/guarantees.md.
+	maxPromptDelay = 50 * time.Millisecond
+	// Stalls excuse nothing if they exceed maxStalledPercent of the run, or exempt more than maxExemptPercent of a check's cases.
+	maxStalledPercent, maxExemptPercent = 5, 20
+	// minStalledCallPercent is the part of a failed call that stalls must cover to explain the failure.
+	minStalledCallPercent = 25
+)
 
-// measureStalls returns, when ctx has ended, the disjoint intervals in which the host left a CPU unavailable
-// for more than maxPromptDelay. Each delays the nodes on that CPU, although the test has injected no fault.
-func measureStalls(ctx context.Context) []interval {
+// hostDelays holds the intervals in which a sleeping thread woke more than maxPromptDelay late.
+type hostDelays struct {
+	// In Stalls, the host did not run a CPU. That delays its nodes, although the test has injected no fault.
+	Stalls []interval
+	// In RunQueueWaits, other threads used the CPU. They can be the product's, so these excuse nothing.
+	RunQueueWaits []interval
+}
+
+// addWakeUp classifies the delay of one wake-up, of which the thread spent runQueueDelay in the run queue.
+func (d *hostDelays) addWakeUp(delay interval, runQueueDelay time.Duration) {
+	runnableAt := delay.End - runQueueDelay
+	if runnableAt-delay.Start > maxPromptDelay {
+		d.Stalls = append(d.Stalls, interval{delay.Start, runnableAt})
+	}
+	if runQueueDelay > maxPromptDelay {
+		d.RunQueueWaits = append(d.RunQueueWaits, interval{runnableAt, delay.End})
+	}
+}
+
+// measureHostDelays returns, when ctx has ended, the merged delays of all CPUs.
+func measureHostDelays(ctx context.Context) hostDelays {
 	var allowed unix.CPUSet
 	exitOnError(unix.SchedGetaffinity(0, &allowed))
-	results := make(chan []interval)
+	results := make(chan hostDelays)
 	for cpu, startedCount := 0, 0; startedCount < allowed.Count(); cpu++ {
 		if allowed.IsSet(cpu) {
 			startedCount++
-			go func() { results <- measureStallsOfCPU(ctx, cpu) }()
+			go func() { results <- measureDelaysOfCPU(ctx, cpu) }()
 		}
 	}
-	var stalls []interval
+	var stalls, waits []interval
 	for range allowed.Count() {
-		stalls = append(stalls, <-results...)
+		delays := <-results
+		stalls, waits = append(stalls, delays.Stalls...), append(waits, delays.RunQueueWaits...)
 	}
-	return mergeIntervals(stalls)
+	return hostDelays{mergeIntervals(stalls), mergeIntervals(waits)}
 }
 
-// measureStallsOfCPU mostly sleeps, so the scheduler prefers it to a busy node.
-func measureStallsOfCPU(ctx context.Context, cpu int) (stalls []interval) {
+// measureDelaysOfCPU records nothing if the kernel has no scheduler statistics, because a stall then lacks evidence.
+func measureDelaysOfCPU(ctx context.Context, cpu int) (delays hostDelays) {
 	runtime.LockOSThread() // The thread and its affinity end with the calling goroutine.
 	var affinity unix.CPUSet
 	affinity.Set(cpu)
 	exitOnError(unix.SchedSetaffinity(0, &affinity))
-	for now := readClock(); ctx.Err() == nil; {
-		dueAt := now + pollInterval
-		time.Sleep(pollInterval)
-		if now = readClock(); now-dueAt > maxPromptDelay {
-			stalls = append(stalls, interval{dueAt, now})
+	for ctx.Err() == nil {
+		before, isKnownBefore := readRunQueueDelay()
+		dueAt := readClock() + pollInterval
+		// time.Sleep would depend on another thread, whose run queue delay is not measured. EINTR only shortens the sample.
+		_ = unix.Nanosleep(&unix.Timespec{Nsec: int64(pollInterval)}, nil)
+		now := readClock()
+		if after, isKnown := readRunQueueDelay(); isKnownBefore && isKnown {
+			delays.addWakeUp(interval{dueAt, now}, after-before)
 		}
 	}
-	return stalls
+	return delays
+}
+
+// readRunQueueDelay returns the total time for which the calling thread was runnable but did not run.
+func readRunQueueDelay() (delay time.Duration, isKnown bool) {
+	content, _ := os.ReadFile("/proc/thread-self/schedstat") // Sscan fails for empty content.
+	var cpuTime, timesliceCount int64
+	_, err := fmt.Sscan(string(content), &cpuTime, &delay, &timesliceCount)
+	return delay, err == nil && timesliceCount > 0
+}
+
+// judgeWithStallLimits judges the run without its stalls. Only for a check that then fails, and within
+// maxStalledPercent and maxExemptPercent, it returns the result with stalls, whose note counts what they excused.
+func (h *history) judgeWithStallLimits() []*result {
+	withoutStalls := *h
+	withoutStalls.Stalls = nil
+	results := withoutStalls.judge()
+	stalledDuration := h.sumStalls(interval{h.Start, h.End})
+	if stalledDuration == 0 || 100*stalledDuration > maxStalledPercent*(h.End-h.Start) {
+		return results
+	}
+	judgeWithStalls := sync.OnceValue(h.judge)
+	for index, strict := range results {
+		if len(strict.violations) == 0 {
+			continue
+		}
+		r := judgeWithStalls()[index]
+		excusedCount, exemptCount := len(strict.violations)-len(r.violations), strict.judgedCount-r.judgedCount
+		if excusedCount > 0 && 100*exemptCount <= maxExemptPercent*strict.judgedCount {
+			r.note += fmt.Sprintf(" (stalls excused %d violations; without stalls: %d judged %s)", excusedCount, strict.judgedCount, strict.note)
+			results[index] = r
+		}
+	}
+	return results
 }
 
 func mergeIntervals(intervals []interval) (merged []interval) {
@@ -74,6 +139,52 @@ func (m *manifest) sumStalls(during interval) (sum time.Duration) {
 // isWithinLimit reports whether during lasts at most limit, without the stalls of the host.
 func (m *manifest) isWithinLimit(during interval, limit time.Duration) bool {
 	return during.End-during.Start-m.sumStalls(during) <= limit
+}
+
+// isStalledCall reports whether stalls cover more than minStalledCallPercent of call.
+func (m *manifest) isStalledCall(call interval) bool {
+	return 100*m.sumStalls(call) > minStalledCallPercent*(call.End-call.Start)
+}
+
+func TestRunQueueDelayIsNoStall(t *testing.T) {
+	var delays hostDelays
+	delays.addWakeUp(interval{0, 300 * ms}, 260*ms)
+	delays.addWakeUp(interval{1000 * ms, 1300 * ms}, 40*ms)
+	if !slices.Equal(delays.Stalls, []interval{{1000 * ms, 1260 * ms}}) || !slices.Equal(delays.RunQueueWaits, []interval{{40 * ms, 300 * ms}}) {
+		t.Errorf("the delays are %+v, expected one run queue wait and one stall of 260 ms each", delays)
+	}
+}
+
+func TestStallExcusesAreLimitedAndCounted(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		stalls      []interval
+		failedCount int // The calls from 1.6 to 1.9 s, beside 8 successful calls.
+		isExcused   bool
+	}{
+		"stall in the call":      {[]interval{{1650 * ms, 1863 * ms}}, 2, true},
+		"short stall":            {[]interval{{1650 * ms, 1710 * ms}}, 2, false},
+		"too many exempt cases":  {[]interval{{1650 * ms, 1863 * ms}}, 3, false},
+		"too much stalled time":  {[]interval{{1650 * ms, 1863 * ms}, {5000 * ms, 5300 * ms}}, 2, false},
+		"stall outside the call": {[]interval{{1300 * ms, 1590 * ms}}, 2, false},
+	} {
+		s := newSample()
+		s.Renew, s.Stalls = 300*ms, testCase.stalls
+		s.first = slices.Concat(s.first, slices.Repeat([]event{{Kind: kindConfirm, Start: 500 * ms, End: 501 * ms}}, 8),
+			slices.Repeat([]event{{Kind: kindConfirm, Start: 1600 * ms, End: 1900 * ms, Detail: reasonNoStandby}}, testCase.failedCount))
+		results := s.buildHistory().judgeWithStallLimits()
+		r := results[slices.IndexFunc(results, func(r *result) bool { return r.name == "standby answer" })]
+		if (len(r.violations) == 0) != testCase.isExcused || strings.Contains(r.note, "stalls excused 2 violations") != testCase.isExcused {
+			t.Errorf("%s: %d violations with note %q, expected isExcused = %t", name, len(r.violations), r.note, testCase.isExcused)
+		}
+	}
+}
+
+func TestShortStallDoesNotExcuseLookupThatTimesOut(t *testing.T) {
+	s := newSample()
+	s.observer[1].Server, s.observer[1].End, s.Stalls = "", 5200*ms, []interval{{4000 * ms, 4060 * ms}}
+	if failed := s.listFailedChecks(); !slices.Contains(failed, "unknown share") {
+		t.Errorf("failed checks are %v, expected unknown share", failed)
+	}
 }
 
 func TestStallCountsOnlyForItsDuration(t *testing.T) {

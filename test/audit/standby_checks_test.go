@@ -45,7 +45,7 @@ func (h *history) checkStandbyAnswers(r *result) {
 			r.expect(canAnswer, e.Volume, e.Start, "a stopped standby %q answered %s", e.Server, e.node)
 			continue
 		}
-		if h.sumStalls(during) > 0 {
+		if h.isStalledCall(during) {
 			continue
 		}
 		for _, term := range h.terms[e.Volume] {
@@ -66,7 +66,7 @@ const inversionAllowance = 3
 func (h *history) checkRankOrder(r *result) {
 	var contests, inversions [2][]*claim // After an expiry, and after a release.
 	h.visitTerms(func(term, next *claim) {
-		if term.target != "" || next.grantedBy == never || h.sumStalls(interval{term.getEnd(), next.grantedBy}) > 0 {
+		if term.target != "" || next.grantedBy == never || h.sumStalls(interval{max(term.getEnd(), next.grantedBy-transferDelay), next.grantedBy}) > 0 {
 			return
 		}
 		kind, lastContact := 0, term.lastValidAt-h.Lease
