@@ -9,7 +9,7 @@ The product was wrong twice: bugs [218](bug-218-exit-code-after-late-guard.md) a
 | Test | Assumption | Change |
 | --- | --- | --- |
 | `test/audit` | The host never stalls. One pause of 213 ms failed "standby answer", whose timeout is 300 ms. By design, watches reach within 150 to 200 ms of the limit of "watch interval" many times per run. | See below. |
-| `test/audit`, `four-pods` | Some round begins with a lapsed record. Only 2 of 8 did, with or without pauses, and in one overloaded run none. | If none has, the last round waits for one. No run has needed that wait yet. |
+| `test/audit`, `four-pods` | Some round begins with a lapsed record. Only 2 of 8 did, with or without pauses, and in one overloaded run none. | If none has, an acceptor restarts before the last round. A mere wait [did not work](test-changes-fourth-check.md). |
 | `TestColdStartGrantsEveryLease` | Every server has started 2.5 s after the boot. | All 300 volumes must lack a primary at one instant from 2.5 s on. |
 | `TestMetricsOfRunningCluster` | It ends before the keep-alive timeout of 10 s. | It sends keep-alives. |
 | `test/operations`, `lookup.txtar` | No process is delayed for about 1 s. Expiry of a healthy lease is not their subject. | Leases of 4 s instead of 2 s, and 3 s instead of 1 s in `TestStatusCountsVotesPerCell`. |
@@ -21,7 +21,7 @@ The product was wrong twice: bugs [218](bug-218-exit-code-after-late-guard.md) a
 
 The timing promises assume at most 50 ms of delay, and CPU time for both ends. A stall of the host is a fault that the record lacked.
 One sleeping thread per CPU now records each wake-up that is over 50 ms late, and the log lists them. No limit has changed, and a run without
-a stall is judged as before.
+a stall is judged as before. The [fourth check](test-changes-fourth-check.md) has since limited the effects in this table.
 
 | Check | Effect of a stall |
 | --- | --- |

@@ -124,7 +124,7 @@ func recordRun(t *testing.T, directory string, w workload) {
 		time.Sleep(w.quietDuration)
 		lapsedCount := c.countLapsedRecords()
 		if w.expectsLapsedRecords && !hasLapsedRecords && lapsedCount == 0 && roundNumber == len(w.rounds)-1 {
-			lapsedCount = c.waitForLapsedRecords()
+			lapsedCount = c.provokeLapsedRecords()
 		}
 		if lapsedCount > 0 {
 			hasLapsedRecords = true

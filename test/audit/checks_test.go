@@ -410,7 +410,9 @@ func (h *history) checkUnknownShare(r *result) {
 			example := append(unknown[name], nodeEvent{})[len(unknown[name])/2]
 			r.expect(len(unknown[name]) <= count/100, example.Volume, example.Start, "%d of %d %s answers of %s were unknown", len(unknown[name]), count, kind, name)
 		}
-		r.expect(unknownCount <= totalCount/1000, 0, h.Start, "%d of all %d %s answers were unknown", unknownCount, totalCount, kind)
+		if totalCount > 0 { // Otherwise nothing was judged.
+			r.expect(unknownCount <= totalCount/1000, 0, h.Start, "%d of all %d %s answers were unknown", unknownCount, totalCount, kind)
+		}
 		r.note += fmt.Sprintf("(%s: %d of %d%s) ", kind, unknownCount, totalCount, h.describeUnknownAnswers(unknown))
 	}
 }

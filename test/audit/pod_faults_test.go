@@ -11,10 +11,7 @@ import (
 	"time"
 )
 
-const (
-	lapseSampleSize = 20
-	lapseTimeout    = 2 * time.Minute
-)
+const lapseSampleSize = 20
 
 func (c *cluster) pickDuration(limit time.Duration) time.Duration {
 	return time.Duration(c.random.Int64N(int64(limit)))
@@ -51,13 +48,18 @@ func (c *cluster) countLapsedRecords() (count int) {
 	return count
 }
 
-// waitForLapsedRecords returns the first positive result of countLapsedRecords, or 0 after lapseTimeout.
-// Records lapse only at members that have missed no request for 30 s, which a stall of the host can prevent.
-func (c *cluster) waitForLapsedRecords() (count int) {
-	for end := readClock() + lapseTimeout; count == 0 && readClock() < end; count = c.countLapsedRecords() {
-		time.Sleep(time.Second)
+// provokeLapsedRecords restarts one acceptor after another until countLapsedRecords is positive, and returns that
+// count, or 0. A voting member lacks records only from the end of its restart wait until the holders have refilled it.
+func (c *cluster) provokeLapsedRecords() int {
+	for _, n := range c.acceptors {
+		c.killNode(n)()
+		for end := readClock() + c.Lease + 2*c.Renew; readClock() < end; time.Sleep(pollInterval) {
+			if count := c.countLapsedRecords(); count > 0 {
+				return count
+			}
+		}
 	}
-	return count
+	return 0
 }
 
 // crashTwoAcceptors takes from some holders two of the only three members that they renew at.

@@ -41,7 +41,7 @@ func listWorkloads() []workload {
 			{"flap nodes", (*cluster).flapNodes}, {"change the map", (*cluster).changeMap},
 		},
 	}, {
-		// A server has fewer than 64 terms, and each fault follows a quiet lease duration, so remote records lapse.
+		// Each fault follows a quiet lease duration, so some begin when a restarted acceptor votes but still lacks records.
 		name: "four-pods", lease: defaultLeaseDuration, podCount: 4, acceptorCount: 8, serverCount: 6, agentCount: 2, agentRole: roleAgentClient,
 		volumeCount: 360, contendedCount: 90, bulkVolumeCount: 6000, quietDuration: defaultLeaseDuration, expectsLapsedRecords: true,
 		rounds: []round{
