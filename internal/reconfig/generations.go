@@ -71,53 +71,25 @@ func (p *procedure) runCopyPass(state *copyState) (int, blockerSet, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	needsCopy := map[placement.CellID]bool{}
-	for _, id := range ListJointCells(p.head) {
-		needsCopy[id] = !keepsGenerations(p.head, id, digests)
-	}
-	if err := p.updateExports(state.exports, sources, digests, needsCopy); err != nil {
+	if err := p.updateExports(state.exports, sources, digests); err != nil {
 		return 0, nil, err
 	}
 	imports := MergeGenerations(p.head, state.exports)
-	for member := range imports {
-		imports[member] = slices.DeleteFunc(imports[member], func(entry wire.VolumeGeneration) bool { return !needsCopy[entry.Cell] })
-	}
 	if len(imports) > 0 {
 		if targets, err = p.environment.ImportGenerations(p.head.Version, targets, imports); err != nil {
 			return 0, nil, err
 		}
 	}
-	pendingCount, reasons := p.findUncopiedCells(state.exports, targets, needsCopy)
+	pendingCount, reasons := p.findUncopiedCells(state.exports, targets)
 	return pendingCount, reasons, nil
 }
 
-// keepsGenerations reports whether a majority of the new set of cell id consists of members that keep their generations (G2)
-// and know the same volumes. It meets every majority of the old set, so it knows every volume that a copy would pass on.
-func keepsGenerations(joint *placement.Map, id placement.CellID, digests DigestsByMember) bool {
-	cell := &joint.Cells[id]
-	if len(cell.NextMembers) < len(cell.Members) {
-		return false
-	}
-	return slices.ContainsFunc(cell.Members, func(reference placement.MemberID) bool {
-		return hasMajority(cell.NextMembers, func(member placement.MemberID) bool {
-			memberDigests, found := digests[member]
-			return found && slices.Contains(cell.Members, member) && memberDigests[id] == digests[reference][id]
-		})
-	})
-}
-
-// updateExports reads those sources of the cells in needsCopy whose digests match no entry in exports. A failure keeps the entry.
-func (p *procedure) updateExports(exports GenerationsByMember, sources []placement.Acceptor, digests DigestsByMember, needsCopy map[placement.CellID]bool) error {
-	isNeeded := map[placement.MemberID]bool{}
-	for id, isCopied := range needsCopy {
-		for _, member := range p.head.Cells[id].Members {
-			isNeeded[member] = isNeeded[member] || isCopied
-		}
-	}
+// updateExports reads those sources whose digests match no entry in exports. A failure keeps the entry.
+func (p *procedure) updateExports(exports GenerationsByMember, sources []placement.Acceptor, digests DigestsByMember) error {
 	sources = slices.DeleteFunc(slices.Clone(sources), func(source placement.Acceptor) bool {
 		current, hasAnswered := digests[source.ID]
 		exported, hasExported := exports[source.ID]
-		return !isNeeded[source.ID] || !hasAnswered || hasExported && maps.Equal(current, wire.ComputeGenerationDigests(exported))
+		return !hasAnswered || hasExported && maps.Equal(current, wire.ComputeGenerationDigests(exported))
 	})
 	if len(sources) == 0 {
 		return nil
@@ -197,9 +169,9 @@ func computeShortfalls(joint *placement.Map, exports GenerationsByMember) map[pl
 	return shortfalls
 }
 
-// findUncopiedCells requires a majority of the new set, or all its members that are not off. In the cells of needsCopy, the old
+// findUncopiedCells requires a majority of the new set, or all its members that are not off. The old
 // members that have not exported and are not off must be too few to complete the majority of any volume.
-func (p *procedure) findUncopiedCells(exports GenerationsByMember, confirmed []PushTarget, needsCopy map[placement.CellID]bool) (int, blockerSet) {
+func (p *procedure) findUncopiedCells(exports GenerationsByMember, confirmed []PushTarget) (int, blockerSet) {
 	hasImported := map[placement.MemberID]bool{}
 	for _, target := range confirmed {
 		hasImported[target.Acceptor.ID] = true
@@ -220,7 +192,7 @@ func (p *procedure) findUncopiedCells(exports GenerationsByMember, confirmed []P
 	shortfalls := computeShortfalls(p.head, exports)
 	for _, id := range ListJointCells(p.head) {
 		members := p.head.Cells[id].Members
-		isExported := !needsCopy[id] || len(members)-countMembers(members, checkExported.passes) < shortfalls[id]
+		isExported := len(members)-countMembers(members, checkExported.passes) < shortfalls[id]
 		if !isExported {
 			reasons.addFailing(members, checkExported)
 		}

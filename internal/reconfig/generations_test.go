@@ -223,17 +223,12 @@ func TestCopyWaitsForDeadMemberOnlyIfItMayCompleteMajority(t *testing.T) {
 	}
 }
 
-func TestChangeThatKeepsKnowingMajorityNeedsNoExport(t *testing.T) {
+func TestReplacementOfMinorityLeavesSpareKnowingMembers(t *testing.T) {
 	c := newClusterWithoutHolder(t, "ABCDE")
-	// The third change would leave only D and E with the generation.
-	for index, members := range []string{"BCDEF", "CDEFG", "DEFGH"} {
-		change := c.startChange(members, reconfig.Request{})
-		requireNoError(t, change.waitForExit())
-		c.stopRetired(change.result)
-		if exportCount := c.selectAcceptors("E")[0].exportCount; exportCount != index/2 {
-			t.Fatalf("exportCount of E is %d after the change to %s, expected %d", exportCount, members, index/2)
-		}
-	}
+	change := c.startChange("CDEFG", reconfig.Request{})
+	requireNoError(t, change.waitForExit())
+	c.stopRetired(change.result)
+	c.stopAcceptors("CD")
 	c.startSecondary().requireTakeover()
 }
 
@@ -246,7 +241,6 @@ func TestRemovingCopyRuleFailsTest(t *testing.T) {
 		{"a minority suffices", "reconfig/generations.go", "known[volume], len(cell.Members))", "known[volume], 1)", "CopyKeepsStaleCopy", staleGrant},
 		{"exports precede the naming", "reconfig/generations.go", "clear(s.exports)", "", "RestartedMemberRefusesImport", staleGrant},
 		{"an empty export counts", "reconfig/generations.go", "shortfall > 0 {", "false {", "CopyWaitsForMemberThatCompletes", "waits in step copy"},
-		{"digests are ignored", "reconfig/generations.go", "memberDigests[id] == digests[reference][id]", "len(memberDigests) >= 0", "ChangeThatKeepsKnowingMajority", "exportCount"},
 		{"any incarnation imports", "acceptor/generation_copy.go", "incarnation != e.config.Incarnation || ", "", "RestartedMemberRefusesImport", staleGrant},
 	} {
 		mutants = append(mutants, mutation.Mutant{
