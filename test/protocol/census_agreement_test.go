@@ -277,3 +277,30 @@ func TestTermsThatDifferentMembersMissedAreAllCounted(t *testing.T) {
 	}
 	testenv.ExpectFailure(t, 225, err)
 }
+
+// No member knows a generation, and the standby's peer never answers (G4).
+func TestAttemptsWithoutProofKeepVacancy(t *testing.T) {
+	t.Parallel()
+	const sampleCount = 80
+	c, _ := newMonitoredCell(t)
+	c.expireVolumes(1)
+	standby := acquireAsReplica(c.b, newCopy)
+	c.waitForQuestions(standby, 1)
+	uncountedSampleCount := 0
+	for range sampleCount {
+		c.RunFor(370 * time.Millisecond)
+		reporters := slices.DeleteFunc(slices.Clone(c.Acceptors), func(member *testbed.Acceptor) bool {
+			_, vacantCount := countExpirations(member)
+			return vacantCount == 0
+		})
+		if len(reporters) < 3 {
+			uncountedSampleCount++
+		}
+	}
+	c.requireNoGrant(standby.Claim)
+	var err error
+	if uncountedSampleCount > 0 {
+		err = fmt.Errorf("no majority counts the vacancy in %d of %d samples, expected 0", uncountedSampleCount, sampleCount)
+	}
+	testenv.ExpectFailure(t, 228, err)
+}
