@@ -165,13 +165,14 @@ func (n *Node) downloadExpiryLogs(plan copyPlan) *acceptor.VacancyTally {
 			tally.MarkComplete(peer)
 		}
 	}
+	estimate := newBandwidthEstimate()
 	var downloads errgroup.Group
 	downloads.SetLimit(maxConcurrentDownloads)
 	for id, peer := range plan.peers {
 		downloads.Go(func() error {
 			peerCount := countPeers(n.GetMap(), id)
 			for query := (control.VacancyQuery{Cells: plan.cellsByPeer[id]}); ; {
-				page, err := n.requestVacancies(peer, peerCount, query)
+				page, err := n.requestVacancies(peer, peerCount, query, estimate)
 				if err != nil {
 					return err
 				}
@@ -188,14 +189,16 @@ func (n *Node) downloadExpiryLogs(plan copyPlan) *acceptor.VacancyTally {
 	return tally
 }
 
-func (n *Node) requestVacancies(peer placement.Acceptor, peerCount int, query control.VacancyQuery) (page control.VacancyPage, err error) {
+func (n *Node) requestVacancies(peer placement.Acceptor, peerCount int, query control.VacancyQuery, estimate *bandwidthEstimate) (page control.VacancyPage, err error) {
 	err = n.expiryPacer.runExchange(n.ctx, peerCount, expectedPageSize, func() (result exchangeResult, err error) {
 		startedAt := n.expiryPacer.getTime()
 		var latency atomic.Int64
 		ctx := httptrace.WithClientTrace(n.ctx, &httptrace.ClientTrace{
 			GotFirstResponseByte: func() { latency.Store(int64(n.expiryPacer.getTime().Sub(startedAt))) },
 		})
+		query.MinPageSize = estimate.getMinPageSize()
 		page, result.size, err = n.newClient().GetVacancies(ctx, peer, query)
+		result.estimate, result.isLastPage = estimate, page.NextIndex == 0
 		if len(query.Cells) <= maxSmallQueryCells {
 			result.latency = time.Duration(latency.Load())
 		}

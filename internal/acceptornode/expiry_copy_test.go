@@ -2,7 +2,10 @@ package acceptornode
 
 import (
 	"encoding/binary"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/acceptor"
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -73,4 +76,27 @@ func TestExpiryCopyIsRepeatedUntilSourceAnswers(t *testing.T) {
 	if count := runCopy(); count != 0 {
 		t.Fatalf("%d cells are pending after an answer, expected 0", count)
 	}
+}
+
+// The pacer's slot stays occupied, as it does between two pages on a narrow link.
+func TestRollingRestartDuringPacedCopiesKeepsCount(t *testing.T) {
+	const volumeCount = 100
+	c := startActiveCluster(t)
+	c.waitForExpiryCopies()
+	addVacancies(t, c.nodes, "crashed", volumeCount)
+	for index := range c.nodes {
+		node := c.restartNode(index)
+		node.expiryPacer.slot <- struct{}{}
+		waitForCatchUp(t, node, 1)
+		c.clock.advance(restartWait)
+		testenv.WaitUntil(t, waitTimeout, "the restarted node is ready", func() bool {
+			c.clock.advance(time.Second)
+			return node.CheckReady(t.Context()) == nil
+		})
+	}
+	var err error
+	if !slices.ContainsFunc(c.nodes, func(node *Node) bool { return countVacancies(t, node, "crashed") == volumeCount }) {
+		err = fmt.Errorf("all members are ready, and none counts the %d vacant volumes", volumeCount)
+	}
+	testenv.ExpectFailure(t, 227, err)
 }

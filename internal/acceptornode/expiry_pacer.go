@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -19,6 +20,10 @@ const (
 	exchangeOverhead = 1400
 	// minMeasuredSize is the smallest exchange whose duration indicates a bandwidth. A shaper passes less as one burst.
 	minMeasuredSize = 8 << 10
+	// A copy requests padding until it has a time ratio below conclusiveRatio, or maxPaddedPages measurements.
+	// A scheduling delay can make a single one far too high.
+	conclusiveRatio = 0.25
+	maxPaddedPages  = 3
 	// basePeerCount is the number of peers in one cell of five members.
 	basePeerCount = 4
 )
@@ -38,6 +43,53 @@ func newExpiryPacer(getTime func() clock.Instant) expiryPacer {
 type exchangeResult struct {
 	size    int
 	latency time.Duration
+	// estimate is set for the pages of a copy.
+	estimate   *bandwidthEstimate
+	isLastPage bool
+}
+
+// computeTimeRatio returns the transfer time in units of that at fastByteTime, or +Inf if it is unknown.
+// The last page of a peer uses the best ratio of the copy: no request to that peer follows, so the pause protects only the local link.
+func (r exchangeResult) computeTimeRatio(elapsed time.Duration) float64 {
+	ratio := math.Inf(1)
+	if r.size >= minMeasuredSize {
+		ratio = float64(elapsed-r.latency) / float64(time.Duration(r.size)*fastByteTime)
+	}
+	if r.estimate != nil {
+		if bestRatio := r.estimate.recordRatio(ratio); r.isLastPage {
+			return bestRatio
+		}
+	}
+	return ratio
+}
+
+// bandwidthEstimate has the lowest time ratio of one copy, which gives a lower bound of the local link's bandwidth.
+type bandwidthEstimate struct {
+	mutex            sync.Mutex
+	bestRatio        float64
+	measurementCount int
+}
+
+func newBandwidthEstimate() *bandwidthEstimate { return &bandwidthEstimate{bestRatio: math.Inf(1)} }
+
+func (e *bandwidthEstimate) recordRatio(ratio float64) (bestRatio float64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !math.IsInf(ratio, 1) {
+		e.bestRatio = min(e.bestRatio, ratio)
+		e.measurementCount++
+	}
+	return e.bestRatio
+}
+
+// getMinPageSize returns minMeasuredSize while the estimate needs another measurement, and otherwise 0.
+func (e *bandwidthEstimate) getMinPageSize() uint16 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.bestRatio >= conclusiveRatio && e.measurementCount < maxPaddedPages {
+		return minMeasuredSize
+	}
+	return 0
 }
 
 // runExchange calls exchange when the previous exchange's interval has ended.
@@ -60,7 +112,7 @@ func (p expiryPacer) runExchange(ctx context.Context, peerCount, expectedSize in
 		interval := computePacedInterval(peerCount, result.size)
 		// On faster links, the rate rises steeply to half of the measured bandwidth, so that a large log is copied before
 		// the next restart. The steep curve keeps scheduling delays of a few milliseconds from reducing it.
-		if ratio := float64(elapsed-result.latency) / float64(time.Duration(result.size)*fastByteTime); result.size >= minMeasuredSize && ratio < 1 {
+		if ratio := result.computeTimeRatio(elapsed); ratio < 1 {
 			interval = min(interval, 2*elapsed+time.Duration(float64(interval)*math.Pow(ratio, 4)))
 		}
 		release.Reset(interval - elapsed)

@@ -115,7 +115,7 @@ func TestExpiryPacerUsesSmallShareOfLink(t *testing.T) {
 					for range exchangeCount {
 						_ = pacer.runExchange(t.Context(), test.peerCount, test.size, func() (exchangeResult, error) {
 							time.Sleep(test.latency + time.Duration(bitCount/test.linkRate*float64(time.Second)))
-							return exchangeResult{test.size, test.latency}, nil
+							return exchangeResult{size: test.size, latency: test.latency}, nil
 						})
 					}
 				})
@@ -123,6 +123,57 @@ func TestExpiryPacerUsesSmallShareOfLink(t *testing.T) {
 			senders.Wait()
 			if rate := bitCount * exchangeCount * senderCount / time.Since(startedAt).Seconds(); rate < test.minRate || rate > test.maxRate {
 				t.Errorf("%+v: the rate is %.0f bit/s", test, rate)
+			}
+		})
+	}
+}
+
+func TestPagesWithBatchesArePaddedUntilMeasured(t *testing.T) {
+	c := startActiveCluster(t)
+	waitForCatchUp(t, c.nodes[1], 1)
+	waitForCatchUp(t, c.nodes[2], 1)
+	addVacancies(t, c.nodes[2:3], "crashed", 1)
+	estimate := newBandwidthEstimate()
+	// Two measurements of a narrow link leave one padded page.
+	estimate.recordRatio(3)
+	estimate.recordRatio(3)
+	for index, request := range []struct {
+		nodeIndex int
+		isPadded  bool
+	}{{1, false}, {2, true}, {2, false}} {
+		peer, _ := c.first.FindAcceptor(c.nodes[request.nodeIndex].id)
+		page, err := c.nodes[0].requestVacancies(*peer, basePeerCount, control.VacancyQuery{Cells: []placement.CellID{0}}, estimate)
+		requireNoError(t, err)
+		if isPadded := page.Padding != ""; isPadded != request.isPadded {
+			t.Errorf("page %d: isPadded = %t, expected %t", index, isPadded, request.isPadded)
+		}
+	}
+}
+
+func TestLastPagesArePacedByMeasuredBandwidth(t *testing.T) {
+	const peerCount, smallPageSize = 16, 7000
+	for _, test := range []struct {
+		linkRate                 float64
+		isLastPage               bool
+		minDuration, maxDuration time.Duration
+	}{
+		{linkRate: 1e8, isLastPage: true, maxDuration: 100 * time.Millisecond},
+		{linkRate: 1e8, minDuration: time.Minute, maxDuration: 2 * time.Minute},
+		{linkRate: 1e6, isLastPage: true, minDuration: time.Minute, maxDuration: 2 * time.Minute},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startedAt := time.Now()
+			pacer := newExpiryPacer(func() clock.Instant { return clock.Instant(0).Add(time.Since(startedAt)) })
+			estimate := newBandwidthEstimate()
+			for range peerCount {
+				size := max(smallPageSize, int(estimate.getMinPageSize()))
+				requireNoError(t, pacer.runExchange(t.Context(), peerCount, expectedPageSize, func() (exchangeResult, error) {
+					time.Sleep(time.Duration(float64(8*size) / test.linkRate * float64(time.Second)))
+					return exchangeResult{size: size, estimate: estimate, isLastPage: test.isLastPage}, nil
+				}))
+			}
+			if duration := time.Since(startedAt); duration < test.minDuration || duration > test.maxDuration {
+				t.Errorf("%+v: %d pages took %v", test, peerCount, duration)
 			}
 		})
 	}

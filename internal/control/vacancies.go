@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -23,12 +24,15 @@ type VacancyQuery struct {
 	// Cells is in ascending order.
 	Cells      []placement.CellID `json:"cells"`
 	StartIndex uint32             `json:"start_index"`
+	// MinPageSize is the size in bytes up to which a page with batches is padded, so that its transfer indicates a bandwidth.
+	MinPageSize uint16 `json:"min_page_size,omitempty"`
 }
 
 // VacancyPage answers a VacancyQuery. NextIndex is the StartIndex of the next page, or 0 after the last one.
 type VacancyPage struct {
 	Batches   []VacantBatch `json:"batches,omitempty"`
 	NextIndex uint32        `json:"next_index,omitempty"`
+	Padding   string        `json:"padding,omitempty"`
 }
 
 // VacantBatch is the encoding of acceptor.VacantBatch.
@@ -64,5 +68,14 @@ func (h *Handler) serveVacancies(ctx context.Context, body []byte) (VacancyPage,
 	if err := json.Unmarshal(body, &query); err != nil {
 		return VacancyPage{}, fmt.Errorf("decode the vacancy query: %w", err)
 	}
-	return h.backend.GetVacancies(ctx, query)
+	page, err := h.backend.GetVacancies(ctx, query)
+	if err != nil || query.MinPageSize == 0 || len(page.Batches) == 0 {
+		return page, err
+	}
+	encoded, err := json.Marshal(page)
+	if err != nil {
+		return VacancyPage{}, fmt.Errorf("encode the vacancy page: %w", err)
+	}
+	page.Padding = strings.Repeat("0", max(0, int(query.MinPageSize)-len(encoded)))
+	return page, nil
 }

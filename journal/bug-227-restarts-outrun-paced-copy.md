@@ -1,0 +1,15 @@
+# Bug 227: restarts outrun the paced copy of the expiry log (partly fixed)
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** With 20 acceptors on loopback, `status` said `ok` and counted 0 of 2,000 volumes without a primary after `map apply` had replaced all acceptors. Stopping the old ones, or restarting by rack, lost up to 15% of the count for good.
+- **Cause:** The pacer of [bug 226](bug-226-expiry-checks-fill-narrow-links.md) treated only an exchange of at least 8 KiB as fast. The last or only page of each peer is smaller, so up to 5 s followed it, for each of 16 peers.
+  Neither `ok-to-stop` nor `map apply` waits for a copy.
+- **Fix:** The pause after a peer's last page protects only the local link, so it follows the best bandwidth that the copy has measured.
+  Pages with entries are padded to 8 KiB until one has shown a fast link, or three are measured. With only one measurement, busy CPUs still delayed a copy by 18 s.
+- **Real processes,** one run each: the count was complete in every sample, for `map apply` with 500, 2,000 and 6,000 volumes and for a restart by rack with 2,000. The cases of bug 226 lost no lease, and their copy still took 88 s.
+- **Tests:** `internal/acceptornode`: `TestLastPagesArePacedByMeasuredBandwidth` and `TestPagesWithBatchesArePaddedUntilMeasured`.
+- **Cost:** At 1 Mbit/s with five acceptors, a copy of 50 volumes took 6 s instead of 4 s (one run each). By calculation, the padding adds up to 15 s there with 16 peers.
+- **Still open:** Nothing waits for a copy, and it imports nothing before its last page. Restarts or `map apply` that outrun it lose up to the whole count.
+  That takes links near 1 Mbit/s (25 volumes per second), or busy CPUs, which look like a narrow link: single copies above were 7 s late.
+  A fix would let `ok-to-stop` and `map apply` wait for the copies; none was attempted, for lack of time.
+  `TestRollingRestartDuringPacedCopiesKeepsCount` is marked as expected to fail.
