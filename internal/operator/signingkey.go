@@ -11,6 +11,7 @@ import (
 
 // ReplaceSigningKey commits an unchanged version under o.SigningKey, unless that key has signed the
 // newest one, and pushes it. trusted verifies the stored map, so the previous private key is not needed.
+// After that commit, it aborts a change in progress.
 func (o Operator) ReplaceSigningKey(ctx context.Context, trusted placement.ClusterPublicKey) (reconfig.Result, error) {
 	e := o.newEnvironment(ctx)
 	e.client.PublicKey = trusted
@@ -19,7 +20,13 @@ func (o Operator) ReplaceSigningKey(ctx context.Context, trusted placement.Clust
 	}
 	_, err := placement.VerifyMap(e.head.Document, placement.DerivePublicKey(o.SigningKey))
 	if err != nil {
-		return reconfig.Recommit(e.addHolderMonitor())
+		result, err := reconfig.Recommit(e.addHolderMonitor())
+		if err != nil || len(reconfig.ListChangingCells(result.Map)) == 0 {
+			return result, err
+		}
+		// C2: the command that runs the change has the previous key, and can no longer abort it. A refusal
+		// would leave no way to end a change whose key is lost.
+		return reconfig.Abort(e)
 	}
 	return e.push(reconfig.Push)
 }

@@ -121,6 +121,7 @@ func (p *procedure) enterJointStep(target *placement.Map) error {
 	if _, found := p.environment.(HolderMonitor); !found {
 		return p.commitJoint(target)
 	}
+	clear(p.knownServers)
 	if err := p.commit(deriveProbe(p.head, target)); err != nil {
 		return err
 	}

@@ -27,6 +27,9 @@ type procedure struct {
 	// survey is the check of the servers in the last pass, and previousSurvey that in the one before. Each
 	// is zero if its pass made none.
 	survey, previousSurvey serverSurvey
+	// knownServers has the servers that have needed a quorum in a check of this change, and that no check has
+	// stopped waiting for without a confirmation. The next check includes them even if they have no process then.
+	knownServers map[string]bool
 	// targetVoters has the incarnations of the new members that could vote at the last survey. No survey
 	// succeeds before confirmationsValidAt.
 	targetVoters         map[placement.MemberID]uint64
@@ -37,7 +40,7 @@ type procedure struct {
 
 func startProcedure(environment Environment, request Request) (*procedure, error) {
 	start, err := environment.LoadMap()
-	return &procedure{environment: environment, request: request, start: start, head: start}, err
+	return &procedure{environment: environment, request: request, start: start, head: start, knownServers: map[string]bool{}}, err
 }
 
 // Recommit commits and publishes a version with the content of the newest one.

@@ -53,6 +53,14 @@ func (p *procedure) pushOnce() (Result, error) {
 	if _, err := p.syncAcceptors(p.head.Acceptors); err != nil {
 		return Result{}, err
 	}
+	if p.survey.retryDelay > 0 {
+		if err := p.environment.Sleep(p.survey.retryDelay); err != nil {
+			return Result{}, err
+		}
+		if _, err := p.syncAcceptors(p.head.Acceptors); err != nil {
+			return Result{}, err
+		}
+	}
 	return Result{Map: p.head, Lagging: p.listLagging()}, nil
 }
 

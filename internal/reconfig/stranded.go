@@ -53,10 +53,11 @@ type serverSurvey struct {
 	pendingCount int
 	// censusBlockers are the old members whose census was needed and is missing.
 	censusBlockers blockerSet
-	// unconfirmed has the processes that every survey since startedAt has listed. A later process is not added, so
-	// that a check ends however many processes start.
-	unconfirmed map[Process]bool
-	startedAt   clock.Instant
+	// pending has the servers that the check still waits for. Only its first survey adds any, so that a
+	// check ends however many servers start.
+	pending map[string]*pendingServer
+	// retryDelay, if positive, is the time until confirmations count again.
+	retryDelay time.Duration
 	// stranded lists the servers that have been unconfirmed for longer than the timeout.
 	stranded []string
 }
@@ -72,7 +73,7 @@ func (p *procedure) surveyServers(exempt []placement.MemberID) {
 	censuses := monitor.SurveyServers(slices.DeleteFunc(p.reports.selectAnswering(p.head.Acceptors), func(acceptor placement.Acceptor) bool {
 		return !slices.ContainsFunc(cells, func(id placement.CellID) bool { return slices.Contains(p.head.Cells[id].Members, acceptor.ID) })
 	}))
-	p.survey = serverSurvey{unconfirmed: map[Process]bool{}}
+	p.survey = serverSurvey{}
 	p.survey.pendingCount, p.survey.censusBlockers = findMissingMajorities(p.head, cells, exempt, func(member placement.MemberID) Reason {
 		if _, found := censuses[member]; !found {
 			return cmp.Or(p.reports.checkStoredVersion(member, 0), ReasonNoCensus)
@@ -84,28 +85,21 @@ func (p *procedure) surveyServers(exempt []placement.MemberID) {
 	}
 	now := monitor.GetTime()
 	if p.hasOutdatedConfirmations(now) {
-		p.survey.pendingCount = len(cells)
+		p.survey.pendingCount, p.survey.retryDelay = len(cells), p.confirmationsValidAt.Sub(now)
 		return
 	}
-	isFirst := len(p.previousSurvey.unconfirmed) == 0
-	p.survey.startedAt = p.previousSurvey.startedAt
-	if isFirst {
-		p.survey.startedAt = now
-	}
+	unconfirmed, confirmed := map[Process]bool{}, map[string]bool{}
 	for _, id := range cells {
-		processes := slices.DeleteFunc(listUnconfirmedProcesses(p.head, id, censuses, exempt), func(process Process) bool {
-			return !isFirst && !p.previousSurvey.unconfirmed[process]
-		})
-		for _, process := range processes {
-			p.survey.unconfirmed[process] = true
+		unconfirmedInCell, confirmedInCell := classifyProcesses(p.head, id, censuses, exempt)
+		for _, process := range unconfirmedInCell {
+			unconfirmed[process] = true
 		}
-		if len(processes) > 0 {
-			p.survey.pendingCount++
+		for _, process := range confirmedInCell {
+			confirmed[process.Server] = true
 		}
 	}
-	// A crashed process is listed until its leases have expired, so the timeout exceeds a lease.
-	if now.Sub(p.survey.startedAt) >= p.head.Timing.LeaseDuration+p.head.Timing.RenewInterval+minAdoptionTime {
-		p.survey.stranded = p.survey.listServers()
+	if p.updatePendingServers(now, unconfirmed, confirmed); len(p.survey.pending) > 0 {
+		p.survey.pendingCount = len(cells)
 	}
 }
 
@@ -116,34 +110,37 @@ func (p *procedure) hasOutdatedConfirmations(now clock.Instant) bool {
 		return false // The leases depend on the new members already.
 	}
 	checkUsable, voters := p.reports.makeUsabilityCheck(p.head), map[placement.MemberID]uint64{}
+	// A resumed run does not know when a member stopped voting.
+	isFirstAfterResume, isOutdated := p.targetVoters == nil && len(ListChangingCells(p.start)) > 0, false
 	for _, cell := range p.head.Cells {
 		for _, member := range cell.GetTargetMembers() {
 			if checkUsable(member) == "" {
 				voters[member] = p.reports[member].Incarnation
+			} else if isFirstAfterResume && cell.IsChanging() {
+				isOutdated = true
 			}
 		}
 	}
 	for member, incarnation := range p.targetVoters {
 		if current, found := voters[member]; !found || current != incarnation {
-			p.confirmationsValidAt = now.Add(2*p.head.Timing.RenewInterval + pollInterval)
+			isOutdated = true
 		}
+	}
+	if isOutdated {
+		p.confirmationsValidAt = now.Add(2*p.head.Timing.RenewInterval + pollInterval)
 	}
 	p.targetVoters = voters
 	return now < p.confirmationsValidAt
 }
 
 func (s serverSurvey) listServers() []string {
-	var servers []string
-	for process := range s.unconfirmed {
-		servers = append(servers, process.Server)
-	}
-	slices.Sort(servers)
-	return slices.Compact(servers)
+	return slices.Sorted(maps.Keys(s.pending))
 }
 
-// listUnconfirmedProcesses returns the processes that need a quorum, may use a majority of the old members of the changing cell id,
+// classifyProcesses returns processes that need a quorum. The unconfirmed ones may use a majority of the old members of the changing cell id,
 // and have not confirmed a version with its new members there. A member without a census counts for every process, unless it is in exempt.
-func listUnconfirmedProcesses(head *placement.Map, id placement.CellID, censuses map[placement.MemberID]ProcessStates, exempt []placement.MemberID) []Process {
+// The confirmed ones have confirmed such a version to a member at which they need a quorum.
+func classifyProcesses(head *placement.Map, id placement.CellID, censuses map[placement.MemberID]ProcessStates, exempt []placement.MemberID) (unconfirmed, confirmed []Process) {
 	cell := head.Cells[id]
 	minVersion := head.Version
 	if cell.IsJoint() {
@@ -158,15 +155,17 @@ func listUnconfirmedProcesses(head *placement.Map, id placement.CellID, censuses
 		}
 		for process, state := range census {
 			needsQuorum[process] = needsQuorum[process] || state.NeedsQuorum
-			if state.ConfirmedVersion < minVersion && !slices.Contains(head.DeniedServers, process.Server) {
+			if state.ConfirmedVersion < minVersion {
 				reportCounts[process]++
+			} else if state.NeedsQuorum {
+				confirmed = append(confirmed, process)
 			}
 		}
 	}
 	maps.DeleteFunc(reportCounts, func(process Process, count int) bool {
 		return !needsQuorum[process] || count+missingCount < getMajoritySize(cell.Members)
 	})
-	return slices.Collect(maps.Keys(reportCounts))
+	return slices.Collect(maps.Keys(reportCounts)), confirmed
 }
 
 // listSilentAcceptors returns the acceptors of head that gave no report in the last pass.
