@@ -2,6 +2,7 @@ package acceptornode
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -57,6 +58,29 @@ func TestSigningKeyIsReplacedDuringStartedChange(t *testing.T) {
 	requireNoError(t, err)
 	_, err = c.operator.ReplaceSigningKey(t.Context(), c.configs[0].PublicKey)
 	requireNoError(t, err)
+}
+
+func TestNewSigningKeyAbortsStartedChange(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.commitUnstartedChange()
+	_, err := c.operator.Push(t.Context())
+	requireNoError(t, err)
+	_, newKey, err := ed25519.GenerateKey(nil)
+	requireNoError(t, err)
+	trusted, err := placement.ParsePublicKey(c.configs[0].PublicKey.String() + "," + placement.DerivePublicKey(newKey).String())
+	requireNoError(t, err)
+	for index := range 3 {
+		c.configs[index].PublicKey = trusted
+		c.restartNode(index)
+	}
+	c.clock.advance(2 * restartWait)
+	c.operator.SigningKey = newKey
+	result, err := c.operator.ReplaceSigningKey(t.Context(), trusted)
+	requireNoError(t, err)
+	if cells := reconfig.ListChangingCells(result.Map); len(cells) > 0 || !result.Map.History.IsChangeAborted {
+		t.Fatalf("version %d has the changing cells %v, expected an aborted change", result.Map.Version, cells)
+	}
 }
 
 // The first seed is a retired acceptor that has the former store's version.

@@ -107,6 +107,12 @@ func (r reportSet) isWithheld(head *placement.Map) bool {
 	return cellCount > 0 && IsChangeUnstarted(head, r)
 }
 
+// isWithoutMap reports whether member has answered, and has no map.
+func (r reportSet) isWithoutMap(member placement.MemberID) bool {
+	report, found := r[member]
+	return found && max(report.MapVersion, report.StoredVersion) == 0
+}
+
 // IsChangeUnstarted reports whether head has joint cells that no acceptor in reports knows of.
 func IsChangeUnstarted(head *placement.Map, reports map[placement.MemberID]Report) bool {
 	jointVersion := findLastChangeVersion(head)

@@ -90,6 +90,10 @@ func (p *procedure) surveyServers(exempt []placement.MemberID) {
 	}
 	unconfirmed, confirmed := map[Process]bool{}, map[string]bool{}
 	for _, id := range cells {
+		// Members without a map abstain until they get a push, so the cell renews no lease and no process could confirm.
+		if hasMajority(p.head.Cells[id].Members, p.reports.isWithoutMap) {
+			continue
+		}
 		unconfirmedInCell, confirmedInCell := classifyProcesses(p.head, id, censuses, exempt)
 		for _, process := range unconfirmedInCell {
 			unconfirmed[process] = true
