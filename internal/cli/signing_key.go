@@ -74,8 +74,12 @@ func (a *application) runSigningKeyUse(command *cobra.Command, _ []string) error
 	if err != nil {
 		return err
 	}
-	if len(result.Lagging) > 0 {
-		return &exitError{code: exitFailure, err: a.printMapResult(command, session, result, "The map is signed, but the push is incomplete")}
+	summary := "The map is signed"
+	if history := result.Map.History; result.IsChanged && history.IsChangeAborted && history.ChangeVersion == result.Map.Version {
+		summary = "The change in progress is aborted. " + summary
 	}
-	return a.printMapResult(command, session, result, "The map is signed")
+	if len(result.Lagging) > 0 {
+		return &exitError{code: exitFailure, err: a.printMapResult(command, session, result, summary+", but the push is incomplete")}
+	}
+	return a.printMapResult(command, session, result, summary)
 }
