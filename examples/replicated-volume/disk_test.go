@@ -150,3 +150,18 @@ func TestWriteLeavesNoHoleInTruncatedFile(t *testing.T) {
 		t.Errorf("the write beyond the end returned %v, expected an error and no readable hole", err)
 	}
 }
+
+func TestTruncatedSecondaryServesNoTerm(t *testing.T) {
+	v := createTestVolume(t)
+	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
+	c := v.startConnector()
+	primaryIndex := slices.Index(v.addresses[:], c.route.Load().ServiceAddress)
+	copies[primaryIndex].WaitForOutput("is resynchronized", testTimeout)
+	v.sendRequest(c, http.MethodPut, "one")
+	requireNoError(t, os.Truncate(filepath.Join(v.directories[1-primaryIndex], "data"), 4096))
+	copies[primaryIndex].Kill()
+	secondary := copies[1-primaryIndex]
+	if code := secondary.WaitForExit(testTimeout); code == 0 || !strings.Contains(secondary.GetOutput(), "ends before offset") {
+		t.Errorf("the truncated copy exited with code %d, expected an error about its size", code)
+	}
+}

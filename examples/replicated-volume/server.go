@@ -107,12 +107,8 @@ func (s *server) promoteCopy(ctx context.Context) error {
 
 // writeData is durable when it returns. It leaves no hole in a file that has been truncated, because that would read as zeros.
 func (s *server) writeData(data []byte, offset int64) error {
-	info, err := s.data.Stat()
-	if err != nil {
+	if err := s.checkMinSize(offset); err != nil {
 		return err
-	}
-	if offset > info.Size() {
-		return fmt.Errorf("%s ends before offset %d", s.data.Name(), offset)
 	}
 	if _, err := s.data.WriteAt(data, offset); err != nil {
 		return errors.Join(err, s.dropPageCache())
@@ -144,6 +140,9 @@ func (s *server) serve(ctx context.Context) error {
 	s.addSecondaryMethods(mux)
 	return serveWhileRunning(ctx, listener, mux, func(ctx context.Context) error {
 		return s.local.Run(ctx, func(ctx context.Context, term *replica.Term) error {
+			if err := s.checkMinSize(s.size.Load()); err != nil { // The first request could make the intact copy stale.
+				return err
+			}
 			s.term.Store(term)
 			<-ctx.Done()
 			return nil

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/jinhae-cloud/volease/replica"
 )
 
@@ -30,6 +32,18 @@ func (s *server) setSize(size int64) error {
 	}
 	_, err = fmt.Fprintf(file, "%020d", size)
 	return errors.Join(err, file.Close())
+}
+
+// checkMinSize fails if the data file has been truncated below minSize. It uses the kernel's cached size, so it does not block.
+func (s *server) checkMinSize(minSize int64) error {
+	var info unix.Statx_t
+	if err := unix.Statx(int(s.data.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &info); err != nil {
+		return fmt.Errorf("read the size of %s: %w", s.data.Name(), err)
+	}
+	if int64(info.Size) < minSize {
+		return fmt.Errorf("%s ends before offset %d", s.data.Name(), minSize)
+	}
+	return nil
 }
 
 // checkDataFile refuses a copy that has lost data but kept its generation. As primary it would truncate the other
