@@ -99,11 +99,6 @@ func (c *claim) hasEnded() bool { return c.endReason != voleasev1.Reason_REASON_
 
 func (c *claim) isStopping() bool { return c.stopReason != voleasev1.Reason_REASON_UNSPECIFIED }
 
-// awaitsHandover reports whether a Transfer has asked the client to stop, for a named standby or for any.
-func (c *claim) awaitsHandover() bool {
-	return c.successor != "" || c.stopReason == voleasev1.Reason_REASON_RELEASED
-}
-
 // markLeaseIfFailed marks even an unreported lease of a failed client, because its grant made monitoring count a primary.
 func (c *claim) markLeaseIfFailed() {
 	if c.hasClientFailed && c.lease != nil {

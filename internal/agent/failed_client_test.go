@@ -1,10 +1,14 @@
 package agent
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func TestUnusedGrantOfFailedClientIsMarkedAsFailed(t *testing.T) {
@@ -67,12 +71,42 @@ func TestHandoverWithoutSuccessorIsMarkedAsFailed(t *testing.T) {
 	}
 }
 
-func TestTransferToAnyStandbyEndsWithHandover(t *testing.T) {
+func TestTransferToAnyStandbyFailsIfNoneRemains(t *testing.T) {
+	for _, hasStandby := range []bool{false, true} {
+		f := newFixture()
+		claims := f.addHeldClaim(time.Second)
+		f.sendKeepAlive(claims)
+		f.stopForTransfer(claims[0], "")
+		f.hasStandby = hasStandby
+		if f.releaseClaims(claims); !f.isReleased || claims[0].isHandingOver || f.hasFailed == hasStandby {
+			t.Errorf("with hasStandby = %t: isReleased = %t, isHandingOver = %t and hasFailed = %t",
+				hasStandby, f.isReleased, claims[0].isHandingOver, f.hasFailed)
+		}
+	}
+}
+
+// leaseWithCrashedStandby has a standby that the cell still reports.
+type leaseWithCrashedStandby struct{ *fixture }
+
+func (leaseWithCrashedStandby) HasStandby() bool { return true }
+
+func (leaseWithCrashedStandby) ConfirmTransfer(context.Context, string) error {
+	return volease.ErrNoStandby
+}
+
+func TestTransferToStandbyThatHasJustCrashedIsMarkedAsFailed(t *testing.T) {
 	f := newFixture()
-	claims := f.addHeldClaim(time.Second)
+	claims := f.addClaim(time.Second)
+	f.renewLease()
+	f.recordGrant(f.volume, leaseWithCrashedStandby{f})
 	f.sendKeepAlive(claims)
 	f.stopForTransfer(claims[0], "")
-	if f.releaseClaims(claims); !claims[0].isHandingOver {
-		t.Error("the lease was released without asking for a standby, expected a handover")
+	if f.releaseClaims(claims); !f.isReleased {
+		t.Fatal("the lease was not released")
 	}
+	var failure error
+	if !f.hasFailed {
+		failure = errors.New("the release counts as deliberate, although no standby takes the lease")
+	}
+	testenv.ExpectFailure(t, 239, failure)
 }

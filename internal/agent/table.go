@@ -233,10 +233,13 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 	case c.isSuspended:
 		close(c.decided)
 		close(c.finished)
-	case c.awaitsHandover() && c.lease.TimeLeft() > 0:
+	case c.successor != "" && c.lease.TimeLeft() > 0:
 		t.beginHandover(c, reason)
 		return
 	case c.lease != nil:
+		if c.stopReason == voleasev1.Reason_REASON_RELEASED && !c.lease.HasStandby() {
+			c.lease.MarkFailed() // The standby of a transfer to any server has gone since it confirmed.
+		}
 		c.lease.StartRelease()
 	default:
 		t.acquirer.cancelAcquisition(c.volume)
