@@ -19,7 +19,7 @@ until it waited for that heartbeat. Counts are compared, not keys, because keys 
 | --- | --- |
 | Count the free records that have waiters | Misses a volume without a standby, which is the case that stays frozen. Not built. |
 | Keep expired records, and scan them | A slot has no cell, and each scrape reads the whole table. Not built. |
-| A separate log of keys, cleared by the next acceptance | Chosen. 0.38 to 0.58 us and 85 allocated bytes per takeover and acceptor (`BenchmarkExpiryLog`); nothing per group renewal. |
+| A separate log of keys, cleared by the next term's first renewal | Chosen. 0.38 to 0.58 us and 85 allocated bytes per takeover and acceptor (`BenchmarkExpiryLog`); nothing per later group renewal. |
 
 An acceptor cannot tell a frozen volume from one that was deleted after its server crashed, so the log forgets after an hour. For the same reason
 `status --wait` ignores vacancies: one such volume would block every runbook for that hour.

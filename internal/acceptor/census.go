@@ -31,7 +31,9 @@ type CensusRow struct {
 	RenewedCount, OverdueCount int
 	// SettledCount is RenewedCount for a group that is old enough to have reached every member with a heartbeat.
 	SettledCount int
-	// ExpiredCount is the number of leases that expired, and VacantCount that of those without a later acceptance.
+	// ProposedCount is the part of RenewedCount that has had no renewal yet, and may never be granted.
+	ProposedCount int
+	// ExpiredCount is the number of leases that expired, and VacantCount that of those without a later renewal.
 	ExpiredCount, VacantCount int
 }
 
@@ -85,7 +87,7 @@ func (e *Engine) buildGroupRow(now clock.Instant, g *group) CensusRow {
 		row.OverdueCount = len(g.records)
 		return row
 	}
-	row.RenewedCount = len(g.records)
+	row.RenewedCount, row.ProposedCount = len(g.records), g.unrenewedCount
 	if now.Sub(g.createdAt) >= e.sessions.heartbeatTimeout {
 		row.SettledCount = len(g.records)
 	}
@@ -103,13 +105,50 @@ type groupOrigin struct {
 	createdAt clock.Instant
 	// expiryAtLeave is the expiry that the group had when the acceptor left cell, or 0.
 	expiryAtLeave clock.Instant
+	// unrenewedCount is the number of records with stateUnrenewed.
+	unrenewedCount int
 }
 
-// logAcceptance must follow each acceptance of term, whose record is now in g.
-func (s *store) logAcceptance(now clock.Instant, g *group, cell placement.CellID, term wire.Term) {
+// logAcceptance must follow each acceptance of request into stored. wasRenewed is hasRenewal before that acceptance.
+// A propose suspends no vacancy, because it can be repeated indefinitely without a grant (G4).
+func (s *store) logAcceptance(now clock.Instant, stored *slot, request *wire.Entry, wasRenewed bool) {
+	g := s.getGroup(stored)
 	if g.createdAt == 0 {
-		g.groupOrigin = groupOrigin{cell: cell, createdAt: now}
+		g.groupOrigin = groupOrigin{cell: request.Cell, createdAt: now}
 	}
-	s.expiryLog.retractExpiry(term) // Only this acceptor's record had expired.
-	s.expiryLog.suspendVacancy(term.Key)
+	s.expiryLog.retractExpiry(wire.Term{Key: stored.key, Token: request.Counter}) // Only this acceptor's record had expired.
+	switch {
+	case wasRenewed || request.Kind == wire.KindRenew:
+		s.logRenewal(g, stored)
+	case stored.state&stateUnrenewed == 0:
+		stored.state |= stateUnrenewed
+		g.unrenewedCount++
+	}
+}
+
+// logGroupRenewal must follow each wire.KindRenewGroup, which shows that all ballots in g were granted (R7).
+// It reads no record unless g has received a propose since the previous call.
+func (s *store) logGroupRenewal(g *group) {
+	for index := len(g.records) - 1; g.unrenewedCount > 0; index-- {
+		if stored := s.table.get(g.records[index]); stored.state&stateUnrenewed != 0 {
+			s.logRenewal(g, stored)
+		}
+	}
+}
+
+func (s *store) logRenewal(g *group, stored *slot) {
+	g.clearUnrenewed(stored)
+	s.expiryLog.suspendVacancy(stored.key)
+}
+
+func (g *group) clearUnrenewed(stored *slot) {
+	if stored.state&stateUnrenewed != 0 {
+		stored.state &^= stateUnrenewed
+		g.unrenewedCount--
+	}
+}
+
+// hasRenewal reports whether s, which may be nil, is in a group and its ballot has been renewed, which proves a grant.
+func (s *slot) hasRenewal() bool {
+	return s != nil && s.state&(stateGrouped|stateUnrenewed) == stateGrouped
 }

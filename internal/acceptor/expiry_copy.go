@@ -10,7 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
-// VacantBatch is the part of a batch of the expiry log that a peer copies: the volumes without a later acceptance.
+// VacantBatch is the part of a batch of the expiry log that a peer copies: the volumes without a later renewal.
 type VacantBatch struct {
 	Server string
 	Cell   placement.CellID
@@ -68,7 +68,8 @@ func (e *Engine) EndVacancyImport() { e.store.expiryLog.released = nil }
 func (e *Engine) ImportVacancies(now clock.Instant, batch VacantBatch) {
 	log := &e.store.expiryLog
 	for _, term := range batch.Terms {
-		isHeld := e.GetExpiryEvidence(term)&wire.EvidenceHeld != 0
+		stored, _ := e.store.table.find(&term.Key)
+		isHeld := stored.hasRenewal() || e.GetExpiryEvidence(term)&wire.EvidenceTermLive != 0
 		_, last := log.findLastEntry(term.Key)
 		isLogged := last != nil && (last.mayBeVacant() || last.Token >= term.Token)
 		if !isHeld && !isLogged && !log.released[term.Key] {

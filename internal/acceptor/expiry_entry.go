@@ -29,7 +29,7 @@ type expiryEntry struct {
 	// previous is the volume's entry before this one, or noEntry.
 	previous        entryID
 	expiry, vacancy agreement
-	// isSuspended is set from a later acceptance, which may or may not have won, until that is withdrawn.
+	// isSuspended is set by a later ballot's renewal or entry. The withdrawal of that ballot as an attempt clears it.
 	isSuspended bool
 }
 

@@ -44,7 +44,7 @@ type expirySource struct {
 }
 
 // expiryLog remembers the records that ended without a deliberate release, also after they are freed.
-// It serves monitoring only: no vote depends on it, and the renewal of a group does not touch it.
+// It serves monitoring only: no vote depends on it, and only the first renewal of a record touches it.
 type expiryLog struct {
 	retention time.Duration
 	batches   slab.Handles[expiryBatch]
@@ -62,12 +62,11 @@ type expiryLog struct {
 // add logs that term, whose record is in g, has expired.
 func (l *expiryLog) add(now clock.Instant, g *group, term wire.Term, initial agreement) {
 	if l.retention != 0 && !g.isFromEarlierMembership() {
-		// The acceptance that put the record into g has suspended any earlier entry of the volume.
 		l.addEntry(expirySource{g.session.name, g.cell}, g.session.heardAt, now, term, initial)
 	}
 }
 
-// addEntry logs term, whose volume must not be vacant.
+// addEntry logs term, and suspends the previous entry of its volume.
 func (l *expiryLog) addEntry(source expirySource, heardAt, expiredAt clock.Instant, term wire.Term, initial agreement) {
 	if l.keyCount >= maxLoggedKeys || l.batches.Len() >= maxExpiryBatches {
 		l.droppedCount++
@@ -82,6 +81,7 @@ func (l *expiryLog) addEntry(source expirySource, heardAt, expiredAt clock.Insta
 	entry := expiryEntry{Term: term, previous: noEntry, expiry: initial, vacancy: initial}
 	if previous, found := l.lastEntries[term.Key]; found {
 		entry.previous = previous
+		l.suspendVacancy(term.Key)
 	}
 	batch := l.findOrAddBatch(source, heardAt, expiredAt)
 	l.lastEntries[term.Key] = entryID{batch.index, uint32(len(batch.entries))}

@@ -20,7 +20,8 @@ const (
 	stateGrouped   = 1 << 28 // the index is that of a group, which names the session
 	stateVacancy   = 1 << 27 // the promiser has a vacancy for the record
 	stateOverhang  = 1 << 26 // the last acceptance expired before it had the full duration, so its holder may have been unable to receive
-	stateIndexMask = 1<<26 - 1
+	stateUnrenewed = 1 << 25 // the record is grouped and its ballot has had no renewal, so it may be an attempt without a grant
+	stateIndexMask = 1<<25 - 1
 )
 
 // idleSweepCount is for how many sweep intervals a record is kept after its acceptance has ended. Its
@@ -215,6 +216,7 @@ func (s *store) detach(stored *slot) {
 	if g == nil {
 		return
 	}
+	g.clearUnrenewed(stored)
 	last := g.records[len(g.records)-1]
 	s.table.get(last).groupPosition = stored.groupPosition
 	g.records[stored.groupPosition] = last

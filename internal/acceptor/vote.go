@@ -31,8 +31,9 @@ func (e *Engine) handlePropose(now clock.Instant, request *wire.Entry) {
 	switch c.Propose(paxoslease.Ballot{Counter: request.Counter, Owner: e.sender.owner}, request.Kind == wire.KindRenew, expiry, now) {
 	case paxoslease.VerdictAccepted:
 		isNewBallot := e.store.getBallot(c.slot) != c.Accepted
+		wasRenewed := !isNewBallot && c.slot.hasRenewal()
 		g := e.store.saveAcceptance(now, c, e.sender, request.Group, expiry)
-		e.store.logAcceptance(now, g, request.Cell, wire.Term{Key: c.key, Token: request.Counter})
+		e.store.logAcceptance(now, c.slot, request, wasRenewed)
 		e.waiters.withdraw(c.slot, e.sender, request.Counter)
 		e.promiser.review(now, c, 0)
 		if isNewBallot {
@@ -82,6 +83,7 @@ func (e *Engine) handleRenewGroup(now clock.Instant, request *wire.Entry) {
 		e.refuse(request, wire.RefusalUnknownGroup)
 		return
 	}
+	e.store.logGroupRenewal(g)
 	g.hasFullDuration = request.Duration >= e.leaseDuration
 	g.hadFullDuration = g.hadFullDuration || g.hasFullDuration
 	answer := wire.Entry{Kind: wire.KindGroupAccept, Handle: request.Handle}

@@ -68,7 +68,8 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 	}
 	server.IsHeard = server.IsHeard || row.IsHeard
 	counts := control.LeaseCounts{
-		Renewed: row.RenewedCount, Overdue: row.OverdueCount, Settled: row.SettledCount, Expired: row.ExpiredCount, Vacant: row.VacantCount,
+		Renewed: row.RenewedCount, Overdue: row.OverdueCount, Settled: row.SettledCount, Proposed: row.ProposedCount,
+		Expired: row.ExpiredCount, Vacant: row.VacantCount,
 	}
 	index := slices.IndexFunc(server.Cells, func(entry control.CellCensus) bool { return entry.Cell == row.Cell })
 	if index >= 0 {

@@ -28,6 +28,8 @@ type LeaseCounts struct {
 	Overdue int `json:"overdue,omitempty"`
 	// Settled is the part of Renewed whose groups have had the time to reach every member.
 	Settled int `json:"settled,omitempty"`
+	// Proposed is the part of Renewed that has had no renewal yet, and may never be granted.
+	Proposed int `json:"proposed,omitempty"`
 	// Expired counts the leases that ended without a deliberate release within ExpiryRetention, and Vacant
 	// those of them whose volume has had no holder since.
 	Expired int `json:"expired,omitempty"`
@@ -39,9 +41,13 @@ func (c *LeaseCounts) Add(other LeaseCounts) {
 	c.Renewed += other.Renewed
 	c.Overdue += other.Overdue
 	c.Settled += other.Settled
+	c.Proposed += other.Proposed
 	c.Expired += other.Expired
 	c.Vacant += other.Vacant
 }
+
+// CountGranted returns the part of Renewed whose grant a renewal has proven.
+func (c LeaseCounts) CountGranted() int { return c.Renewed - c.Proposed }
 
 // Census is one acceptor's view of the servers, by name.
 type Census map[string]ServerCensus

@@ -27,7 +27,7 @@ type FleetCounts struct {
 }
 
 func (c *FleetCounts) add(counts LeaseCounts) {
-	c.LeaseCount += counts.Renewed + counts.Overdue
+	c.LeaseCount += counts.CountGranted() + counts.Overdue
 	c.OverdueCount += counts.Overdue
 	c.ExpiredCount += counts.Expired
 	c.VacantCount += counts.Vacant
@@ -172,11 +172,12 @@ func (b fleetBuilder) computeMajorityCounts(server string, cell placement.CellID
 	held := selectCount(func(c LeaseCounts) int { return c.Renewed + c.Overdue })
 	renewed := selectCount(func(c LeaseCounts) int { return c.Renewed })
 	return LeaseCounts{
-		Renewed: renewed,
-		Overdue: held - renewed,
-		Settled: selectCount(func(c LeaseCounts) int { return c.Settled }),
-		Expired: selectCount(func(c LeaseCounts) int { return c.Expired }),
-		Vacant:  selectCount(func(c LeaseCounts) int { return c.Vacant }),
+		Renewed:  renewed,
+		Overdue:  held - renewed,
+		Settled:  selectCount(func(c LeaseCounts) int { return c.Settled }),
+		Proposed: renewed - selectCount(LeaseCounts.CountGranted),
+		Expired:  selectCount(func(c LeaseCounts) int { return c.Expired }),
+		Vacant:   selectCount(func(c LeaseCounts) int { return c.Vacant }),
 	}
 }
 

@@ -63,5 +63,5 @@ func addCounts[Key comparable](sums map[Key]control.LeaseCounts, key Key, counts
 }
 
 func mapCountsByState(counts control.LeaseCounts) map[string]int {
-	return map[string]int{"renewed": counts.Renewed, "overdue": counts.Overdue, "expired": counts.Expired, "vacant": counts.Vacant}
+	return map[string]int{"renewed": counts.CountGranted(), "overdue": counts.Overdue, "expired": counts.Expired, "vacant": counts.Vacant}
 }

@@ -298,9 +298,7 @@ func TestAttemptsWithoutProofKeepVacancy(t *testing.T) {
 		}
 	}
 	c.requireNoGrant(standby.Claim)
-	var err error
 	if uncountedSampleCount > 0 {
-		err = fmt.Errorf("no majority counts the vacancy in %d of %d samples, expected 0", uncountedSampleCount, sampleCount)
+		t.Errorf("no majority counts the vacancy in %d of %d samples, expected 0", uncountedSampleCount, sampleCount)
 	}
-	testenv.ExpectFailure(t, 228, err)
 }
