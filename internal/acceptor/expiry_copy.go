@@ -56,22 +56,40 @@ func (e *Engine) ExportVacancies(now clock.Instant, cells []placement.CellID, st
 }
 
 // BeginVacancyImport must precede the peers' exports, so that ImportVacancies can omit the volumes released since.
+// Imports may overlap.
 func (e *Engine) BeginVacancyImport() {
-	e.store.expiryLog.released = map[placement.VolumeKey]bool{}
+	log := &e.store.expiryLog
+	if log.importCount++; log.importCount == 1 {
+		log.released = map[placement.VolumeKey]bool{}
+	}
 }
 
 // EndVacancyImport frees the state of BeginVacancyImport.
-func (e *Engine) EndVacancyImport() { e.store.expiryLog.released = nil }
+func (e *Engine) EndVacancyImport() {
+	log := &e.store.expiryLog
+	if log.importCount--; log.importCount == 0 {
+		log.released = nil
+	}
+}
 
 // ImportVacancies logs the volumes of batch with their original time of expiry, except those that this acceptor
 // has logged itself, knows as held, or has seen released during the import.
 func (e *Engine) ImportVacancies(now clock.Instant, batch VacantBatch) {
+	e.importBatch(now, batch, false)
+}
+
+// RepairVacancies is ImportVacancies for terms that a majority reports. Those also replace the vacancy after an earlier term.
+func (e *Engine) RepairVacancies(now clock.Instant, batch VacantBatch) {
+	e.importBatch(now, batch, true)
+}
+
+func (e *Engine) importBatch(now clock.Instant, batch VacantBatch, replacesVacancy bool) {
 	log := &e.store.expiryLog
 	for _, term := range batch.Terms {
 		stored, _ := e.store.table.find(&term.Key)
 		isHeld := stored.hasRenewal() || e.GetExpiryEvidence(term)&wire.EvidenceTermLive != 0
 		_, last := log.findLastEntry(term.Key)
-		isLogged := last != nil && (last.mayBeVacant() || last.Token >= term.Token)
+		isLogged := last != nil && ((last.mayBeVacant() && !replacesVacancy) || last.Token >= term.Token)
 		if !isHeld && !isLogged && !log.released[term.Key] {
 			log.addEntry(expirySource{batch.Server, batch.Cell}, now.Add(-batch.SilentFor), now.Add(-batch.VacantFor), term, agreementUnconfirmed)
 		}

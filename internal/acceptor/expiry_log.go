@@ -56,7 +56,8 @@ type expiryLog struct {
 	droppedCount uint64
 	digests      map[placement.CellID]wire.ExpiryDigest
 	// released has the volumes that were deliberately released during an import, and is otherwise nil.
-	released map[placement.VolumeKey]bool
+	released    map[placement.VolumeKey]bool
+	importCount int
 }
 
 // add logs that term, whose record is in g, has expired.

@@ -24,12 +24,7 @@ const (
 
 // runExpiryChecks compares the expiry log with those of the other members. It returns only when the node stops.
 func (n *Node) runExpiryChecks() {
-	for {
-		select {
-		case <-n.ctx.Done():
-			return
-		case <-time.After(expiryCheckInterval):
-		}
+	for n.sleepFor(expiryCheckInterval) {
 		if err := n.checkDueExpiries(); err != nil {
 			n.logger.Debug("expiry log not checked", "error", err)
 		}
@@ -64,7 +59,11 @@ func (n *Node) checkDueExpiries() error {
 
 // resolveExpiryChecks compares digests, and queries only the terms that those leave open.
 func (n *Node) resolveExpiryChecks(m *placement.Map, checks []acceptor.ExpiryCheck, failedMembers map[placement.MemberID]bool) error {
-	digests := n.collectDigests(m, checks, failedMembers)
+	cells := make([]placement.CellID, len(checks))
+	for index := range checks {
+		cells[index] = checks[index].Cell
+	}
+	digests := n.collectDigests(m, cells, m.Version, failedMembers)
 	var resolved, open []acceptor.ExpiryCheck
 	for _, check := range checks {
 		if check.CompareDigests(digests[check.Cell]) {

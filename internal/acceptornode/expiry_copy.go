@@ -38,6 +38,21 @@ type copyPlan struct {
 	cellsByPeer map[placement.MemberID][]placement.CellID
 }
 
+func newCopyPlan() copyPlan {
+	return copyPlan{map[placement.CellID][]placement.MemberID{}, map[placement.MemberID]placement.Acceptor{}, map[placement.MemberID][]placement.CellID{}}
+}
+
+// addCell makes the members of cell in m, except self, its sources. Cells must be added in ascending order.
+func (p copyPlan) addCell(self placement.MemberID, m *placement.Map, cell placement.CellID) {
+	p.sources[cell] = slices.DeleteFunc(slices.Clone(m.Cells[cell].Members), func(id placement.MemberID) bool { return id == self })
+	for _, id := range p.sources[cell] {
+		peer, _ := m.FindAcceptor(id)
+		p.peers[id], p.cellsByPeer[id] = *peer, append(p.cellsByPeer[id], cell)
+	}
+}
+
+func (p copyPlan) isFull() bool { return len(p.sources) == control.MaxVacancyQueryCells }
+
 // copyProgress has an entry for each cell whose log has been copied. While the acceptor is joining the cell, the value
 // is the joint map, and otherwise nil. A second copy from that map's old members follows the change, because leases
 // that only they knew can expire until then.
@@ -45,7 +60,7 @@ type copyProgress map[placement.CellID]*placement.Map
 
 // planCopy returns the copy that is due under view, and removes the cells that self has left.
 func (p copyProgress) planCopy(self placement.MemberID, view *mapView) copyPlan {
-	plan := copyPlan{map[placement.CellID][]placement.MemberID{}, map[placement.MemberID]placement.Acceptor{}, map[placement.MemberID][]placement.CellID{}}
+	plan := newCopyPlan()
 	for cell := range p {
 		if _, isVoting := slices.BinarySearch(view.votingCells, cell); !isVoting {
 			delete(p, cell)
@@ -58,12 +73,7 @@ func (p copyProgress) planCopy(self placement.MemberID, view *mapView) copyPlan 
 		} else if sourceMap == nil || isJoining(self, view.current.Map, cell) {
 			continue
 		}
-		plan.sources[cell] = slices.DeleteFunc(slices.Clone(sourceMap.Cells[cell].Members), func(id placement.MemberID) bool { return id == self })
-		for _, id := range plan.sources[cell] {
-			peer, _ := sourceMap.FindAcceptor(id)
-			plan.peers[id], plan.cellsByPeer[id] = *peer, append(plan.cellsByPeer[id], cell)
-		}
-		if len(plan.sources) == control.MaxVacancyQueryCells {
+		if plan.addCell(self, sourceMap, cell); plan.isFull() {
 			break
 		}
 	}
@@ -133,27 +143,34 @@ func (n *Node) waitForMapChange(timeout <-chan time.Time) {
 	}
 }
 
-// copyExpiryLogs gives the event loop one batch per task. It fails only if the node stops.
 func (n *Node) copyExpiryLogs(plan copyPlan) (*acceptor.VacancyTally, error) {
+	tally := acceptor.NewVacancyTally(plan.sources)
+	return tally, n.importVacancies((*acceptor.Engine).ImportVacancies, func() []acceptor.VacantBatch {
+		n.downloadExpiryLogs(plan, tally, maxConcurrentDownloads)
+		return tally.SelectBatches()
+	})
+}
+
+// importVacancies passes the result of fetchBatches to importBatch, one batch per task of the event loop.
+// It fails only if the node stops.
+func (n *Node) importVacancies(importBatch func(*acceptor.Engine, clock.Instant, acceptor.VacantBatch), fetchBatches func() []acceptor.VacantBatch) error {
 	if err := n.runOnLoop(n.ctx, func(clock.Instant) { n.voter.engine.BeginVacancyImport() }); err != nil {
-		return nil, err
+		return err
 	}
-	tally := n.downloadExpiryLogs(plan)
 	volumeCount := 0
-	for _, batch := range tally.SelectBatches() {
-		if err := n.runOnLoop(n.ctx, func(now clock.Instant) { n.voter.engine.ImportVacancies(now, batch) }); err != nil {
-			return nil, err
+	for _, batch := range fetchBatches() {
+		if err := n.runOnLoop(n.ctx, func(now clock.Instant) { importBatch(n.voter.engine, now, batch) }); err != nil {
+			return err
 		}
 		volumeCount += len(batch.Terms)
 	}
 	if volumeCount > 0 {
 		n.logger.Info("copied the volumes without a primary from peers", "volume_count", volumeCount)
 	}
-	return tally, n.runOnLoop(n.ctx, func(clock.Instant) { n.voter.engine.EndVacancyImport() })
+	return n.runOnLoop(n.ctx, func(clock.Instant) { n.voter.engine.EndVacancyImport() })
 }
 
-func (n *Node) downloadExpiryLogs(plan copyPlan) *acceptor.VacancyTally {
-	tally := acceptor.NewVacancyTally(plan.sources)
+func (n *Node) downloadExpiryLogs(plan copyPlan, tally *acceptor.VacancyTally, maxConcurrency int) {
 	var tallyMutex sync.Mutex
 	addPage := func(peer placement.MemberID, page control.VacancyPage) {
 		tallyMutex.Lock()
@@ -167,7 +184,7 @@ func (n *Node) downloadExpiryLogs(plan copyPlan) *acceptor.VacancyTally {
 	}
 	estimate := newBandwidthEstimate()
 	var downloads errgroup.Group
-	downloads.SetLimit(maxConcurrentDownloads)
+	downloads.SetLimit(maxConcurrency)
 	for id, peer := range plan.peers {
 		downloads.Go(func() error {
 			peerCount := countPeers(n.GetMap(), id)
@@ -186,7 +203,6 @@ func (n *Node) downloadExpiryLogs(plan copyPlan) *acceptor.VacancyTally {
 	if err := downloads.Wait(); err != nil {
 		n.logger.Debug("expiry log of a peer not copied", "error", err)
 	}
-	return tally
 }
 
 func (n *Node) requestVacancies(peer placement.Acceptor, peerCount int, query control.VacancyQuery, estimate *bandwidthEstimate) (page control.VacancyPage, err error) {

@@ -12,11 +12,12 @@ import (
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
-// collectDigests asks the members of each check's cell, except failedMembers, to which it adds those that do not answer.
-func (n *Node) collectDigests(m *placement.Map, checks []acceptor.ExpiryCheck, failedMembers map[placement.MemberID]bool) map[placement.CellID]acceptor.CellDigests {
+// collectDigests asks the members of cellIDs, except failedMembers, to which it adds those that do not answer.
+// mapVersion is that of the queries.
+func (n *Node) collectDigests(m *placement.Map, cellIDs []placement.CellID, mapVersion uint64, failedMembers map[placement.MemberID]bool) map[placement.CellID]acceptor.CellDigests {
 	cells := map[placement.CellID]acceptor.CellDigests{}
-	for index := range checks {
-		cells[checks[index].Cell] = acceptor.CellDigests{}
+	for _, cell := range cellIDs {
+		cells[cell] = acceptor.CellDigests{}
 	}
 	cellsByMember := map[placement.MemberID][]placement.CellID{}
 	for cell := range cells {
@@ -28,7 +29,7 @@ func (n *Node) collectDigests(m *placement.Map, checks []acceptor.ExpiryCheck, f
 	}
 	members := slices.Collect(maps.Keys(cellsByMember))
 	results := control.CallEach(members, func(id placement.MemberID) (map[placement.CellID]wire.ExpiryDigest, error) {
-		return n.requestDigests(m, id, cellsByMember[id])
+		return n.requestDigests(m, id, cellsByMember[id], mapVersion)
 	})
 	answers := map[placement.MemberID]map[placement.CellID]wire.ExpiryDigest{}
 	for index, result := range results {
@@ -48,11 +49,11 @@ func (n *Node) collectDigests(m *placement.Map, checks []acceptor.ExpiryCheck, f
 	return cells
 }
 
-func (n *Node) requestDigests(m *placement.Map, id placement.MemberID, cells []placement.CellID) (map[placement.CellID]wire.ExpiryDigest, error) {
+func (n *Node) requestDigests(m *placement.Map, id placement.MemberID, cells []placement.CellID, mapVersion uint64) (map[placement.CellID]wire.ExpiryDigest, error) {
 	member, _ := m.FindAcceptor(id)
 	digestsByCell := map[placement.CellID]wire.ExpiryDigest{}
 	for chunk := range slices.Chunk(cells, control.MaxDigestQueryCells) {
-		query := control.DigestQuery{MapVersion: m.Version, Cells: chunk}
+		query := control.DigestQuery{MapVersion: mapVersion, Cells: chunk}
 		var digests []wire.ExpiryDigest
 		var err error
 		if size := query.ComputeExchangeSize(); id == n.id {
@@ -75,8 +76,14 @@ func (n *Node) requestDigests(m *placement.Map, id placement.MemberID, cells []p
 
 func (b backend) GetExpiryDigests(ctx context.Context, query control.DigestQuery) ([]wire.ExpiryDigest, error) {
 	n := b.node
-	if n.GetMap() == nil {
+	m := n.GetMap()
+	if m == nil {
 		return nil, errNoMap
+	}
+	for _, cell := range query.Cells {
+		if query.MapVersion != control.RepairMapVersion && int(cell) < len(m.Cells) {
+			n.checkedCells.Store(cell, nil)
+		}
 	}
 	isComplete := n.isExpiryLogComplete(query.MapVersion)
 	digests := make([]wire.ExpiryDigest, len(query.Cells))

@@ -61,6 +61,8 @@ type Node struct {
 	forkedPeers sync.Map
 	// copiedVersion is the last map version under which no copy of an expiry log was due.
 	copiedVersion atomic.Uint64
+	// checkedCells has a key for each cell whose digest a member's expiry check has requested since the last repair pass began.
+	checkedCells sync.Map
 	// censusSlot is full during GetCensus, GetVacancies and GetExpiryEvidence.
 	censusSlot  chan struct{}
 	expiryPacer expiryPacer
@@ -128,6 +130,7 @@ func Start(config Config) (*Node, error) {
 	n.goroutines.Go(n.runCatchUp)
 	n.goroutines.Go(n.runExpiryCopies)
 	n.goroutines.Go(n.runExpiryChecks)
+	n.goroutines.Go(n.runExpiryRepairs)
 	n.goroutines.Go(n.runMapRefresh)
 	n.goroutines.Go(n.runAnnouncements)
 	if config.KeyringFile != "" {

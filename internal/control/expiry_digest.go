@@ -16,6 +16,10 @@ const (
 	MaxDigestQueryCells = 512
 )
 
+// RepairMapVersion is the MapVersion of a repair's DigestQuery. Unlike a check's query, that starts no repair pass
+// at the receiver, so the passes end with the last check.
+const RepairMapVersion = 0
+
 // DigestQuery asks for the digests of an acceptor's expiry log. Its encoding is MapVersion followed by Cells,
 // in big-endian order. The response has one wire.ExpiryDigest per cell.
 type DigestQuery struct {

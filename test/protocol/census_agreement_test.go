@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/acceptor"
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/testenv"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -265,17 +263,16 @@ func TestTermsThatDifferentMembersMissedAreAllCounted(t *testing.T) {
 		partition.Remove()
 		c.runExpiryChecks(c.Acceptors, leaseDuration)
 	}
+	c.runRepairPasses(2)
 	var vacantCounts []int
 	for _, member := range c.Acceptors {
 		_, vacantCount := countExpirations(member)
 		vacantCounts = append(vacantCounts, vacantCount)
 	}
 	slices.Sort(vacantCounts)
-	var err error
 	if vacantCounts[2] != 3 {
-		err = fmt.Errorf("the members count %v vacant volumes, expected 3 at a majority", vacantCounts)
+		t.Errorf("the members count %v vacant volumes, expected 3 at a majority", vacantCounts)
 	}
-	testenv.ExpectFailure(t, 225, err)
 }
 
 // No member knows a generation, and the standby's peer never answers (G4).

@@ -42,11 +42,7 @@ func (c *cell) findMember(id placement.MemberID) *testbed.Acceptor {
 	return c.Acceptors[slices.IndexFunc(c.Acceptors, func(member *testbed.Acceptor) bool { return member.GetIdentity() == wire.NewAcceptorIdentity(id) })]
 }
 
-// startExpiryCopy exports the logs of sources, as a node does. finishCopy imports them into target.
-func (c *cell) startExpiryCopy(target placement.MemberID, sources []placement.MemberID) (finishCopy func()) {
-	importer := c.findMember(target)
-	importer.Engine.BeginVacancyImport()
-	tally := acceptor.NewVacancyTally(map[placement.CellID][]placement.MemberID{0: sources})
+func (c *cell) exportVacancies(sources []placement.MemberID, tally *acceptor.VacancyTally) {
 	for _, id := range sources {
 		source := c.findMember(id)
 		batches, _ := source.Engine.ExportVacancies(source.Host().Now(), []placement.CellID{0}, 0, 1024)
@@ -55,6 +51,14 @@ func (c *cell) startExpiryCopy(target placement.MemberID, sources []placement.Me
 		}
 		tally.MarkComplete(id)
 	}
+}
+
+// startExpiryCopy exports the logs of sources, as a node does. finishCopy imports them into target.
+func (c *cell) startExpiryCopy(target placement.MemberID, sources []placement.MemberID) (finishCopy func()) {
+	importer := c.findMember(target)
+	importer.Engine.BeginVacancyImport()
+	tally := acceptor.NewVacancyTally(map[placement.CellID][]placement.MemberID{0: sources})
+	c.exportVacancies(sources, tally)
 	return func() {
 		for _, batch := range tally.SelectBatches() {
 			importer.Engine.ImportVacancies(importer.Host().Now(), batch)
