@@ -80,7 +80,9 @@ func assessStop(survey control.Survey, stopping []placement.MemberID) okToStopRe
 	for index, acceptor := range m.Acceptors {
 		status := control.NewMemberStatus(acceptor, survey.Statuses[index])
 		if (!status.IsHealthy() || status.MapVersion < m.Version) && !slices.Contains(stopping, acceptor.ID) &&
-			slices.ContainsFunc(cells, func(cell placement.CellID) bool { return m.Cells[cell].HasMember(acceptor.ID) }) {
+			slices.ContainsFunc(cells, func(cell placement.CellID) bool {
+				return m.Cells[cell].HasMember(acceptor.ID) || slices.Contains(m.Cells[cell].PlannedMembers, acceptor.ID)
+			}) {
 			result.NotReady = append(result.NotReady, status)
 		}
 	}

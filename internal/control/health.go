@@ -28,7 +28,7 @@ func (s Survey) ComputeHealth() Health {
 // CountSpareMembers returns how many more voting members cell can lose. It is negative if the
 // cell has no voting majority.
 func (h Health) CountSpareMembers(cell placement.CellID) int {
-	return h.countSpare(cell, func(status Status) bool { return status.VotesIn(cell) })
+	return h.countSpare(cell, h.m.Cells[cell].NextMembers, func(status Status) bool { return status.VotesIn(cell) })
 }
 
 // IsDegraded reports whether some member of cell is not healthy.
@@ -40,7 +40,7 @@ func (h Health) IsDegraded(id placement.CellID) bool {
 }
 
 // ListCellsAtRisk returns the cells that have a member in stopping and would be left without a
-// majority of ready members.
+// majority of ready members. Planned members count as a member set, because the joint version can follow at any time (C2).
 func (h Health) ListCellsAtRisk(stopping []placement.MemberID) []placement.CellID {
 	isStopping := make(map[placement.MemberID]bool, len(stopping))
 	for _, member := range stopping {
@@ -49,8 +49,8 @@ func (h Health) ListCellsAtRisk(stopping []placement.MemberID) []placement.CellI
 	remainsReady := func(status Status) bool { return status.State == StateReady && !isStopping[status.ID] }
 	var cells []placement.CellID
 	for index, cell := range h.m.Cells {
-		isAffected := slices.ContainsFunc(slices.Concat(cell.Members, cell.NextMembers), func(member placement.MemberID) bool { return isStopping[member] })
-		if id := placement.CellID(index); isAffected && h.countSpare(id, remainsReady) < 0 {
+		isAffected := slices.ContainsFunc(slices.Concat(cell.Members, cell.GetTargetMembers()), func(member placement.MemberID) bool { return isStopping[member] })
+		if id := placement.CellID(index); isAffected && h.countSpare(id, cell.GetTargetMembers(), remainsReady) < 0 {
 			cells = append(cells, id)
 		}
 	}
@@ -58,21 +58,21 @@ func (h Health) ListCellsAtRisk(stopping []placement.MemberID) []placement.CellI
 }
 
 // countSpare is countSpareAmong for the holder that reaches the fewest members.
-func (h Health) countSpare(id placement.CellID, counts func(Status) bool) int {
-	spareCount := h.countSpareAmong(id, counts)
+func (h Health) countSpare(id placement.CellID, newMembers []placement.MemberID, counts func(Status) bool) int {
+	spareCount := h.countSpareAmong(id, newMembers, counts)
 	for _, unreached := range h.unreachedSets[id] {
 		isReached := func(status Status) bool { return counts(status) && !slices.Contains(unreached, status.ID) }
-		spareCount = min(spareCount, h.countSpareAmong(id, isReached))
+		spareCount = min(spareCount, h.countSpareAmong(id, newMembers, isReached))
 	}
 	return spareCount
 }
 
-// countSpareAmong returns the smallest excess over a majority in the member sets of a cell, among
+// countSpareAmong returns the smallest excess over a majority in a cell's Members and in newMembers, among
 // the members that satisfy counts and know the cell's configuration.
-func (h Health) countSpareAmong(id placement.CellID, counts func(Status) bool) int {
+func (h Health) countSpareAmong(id placement.CellID, newMembers []placement.MemberID, counts func(Status) bool) int {
 	cell := h.m.Cells[id]
 	spareCount := placement.MaxCellSize
-	for _, members := range [][]placement.MemberID{cell.Members, cell.NextMembers} {
+	for _, members := range [][]placement.MemberID{cell.Members, newMembers} {
 		if len(members) == 0 {
 			continue
 		}
