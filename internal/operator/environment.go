@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -30,10 +29,10 @@ type environment struct {
 	off []placement.MemberID
 	// storedVersions has the stored version in each acceptor's last answer.
 	storedVersions map[placement.MemberID]uint64
-	// lacksCensus is set for the acceptors whose last status had wire format 1. Those builds have no census.
+	// lacksCensus is set for the acceptors whose last status had wire format 1. Those builds have no census, and read only map format 1.
 	lacksCensus map[placement.MemberID]bool
-	// probesUDP makes QueryAcceptors probe the UDP ports even without a joint cell. hasUDPPath is set once some acceptor has passed a probe.
-	probesUDP, hasUDPPath bool
+	// probesUDP makes QueryAcceptors probe the UDP ports even without a joint cell.
+	probesUDP bool
 }
 
 func (o Operator) newEnvironment(ctx context.Context) *environment {
@@ -92,6 +91,9 @@ func (e *environment) CommitMap(next *placement.Map) error {
 	if err := placement.ValidateSuccessor(e.head.Map, next); err != nil {
 		return err
 	}
+	if err := e.checkMapFormat(next); err != nil {
+		return err
+	}
 	if err := e.checkStoreIsCurrent(true); err != nil {
 		return err
 	}
@@ -110,22 +112,37 @@ func (e *environment) CommitMap(next *placement.Map) error {
 	return nil
 }
 
+// checkMapFormat refuses the commit that ends map format 1 while an acceptor of next reads no other. Later
+// commits take nothing more from such an acceptor, and may be needed to retire it.
+func (e *environment) checkMapFormat(next *placement.Map) error {
+	if !e.head.Map.HasBaseFormat() {
+		return nil
+	}
+	var names []string
+	for _, acceptor := range next.Acceptors {
+		if e.lacksCensus[acceptor.ID] {
+			names = append(names, acceptor.Name)
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("nothing was committed, because acceptors with wire format 1 cannot read map version %d; upgrade %s first",
+			next.Version, control.JoinLimited(names))
+	}
+	return nil
+}
+
 func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placement.MemberID]reconfig.Report, error) {
 	if e.KeyringFile != "" {
 		e.client.Keyring = keyring.Reload(e.KeyringFile, e.client.Keyring)
 	}
 	getStatus := e.client.GetStatus
-	isProbing := e.ChecksLeasePaths && (e.probesUDP || len(reconfig.ListJointCells(e.head.Map)) > 0)
-	if isProbing {
+	if e.ChecksLeasePaths && (e.probesUDP || len(reconfig.ListJointCells(e.head.Map)) > 0) {
 		getStatus = e.client.ProbeStatus
 	}
 	results := control.CallEach(acceptors, func(acceptor placement.Acceptor) (control.Status, error) { return getStatus(e.ctx, acceptor) })
 	if err := context.Cause(e.ctx); err != nil {
 		return nil, err
 	}
-	e.hasUDPPath = e.hasUDPPath || isProbing && slices.ContainsFunc(results, func(result control.Result[control.Status]) bool {
-		return result.Value.MapVersion > 0 && result.Value.State != control.StateUDPUnreachable
-	})
 	reports := make(map[placement.MemberID]reconfig.Report, len(acceptors))
 	for index, result := range results {
 		acceptor := acceptors[index]
@@ -147,8 +164,7 @@ func (e *environment) convertStatus(status control.Status) (reconfig.Report, err
 		Incarnation: status.Incarnation, StoredVersion: status.StoredVersion, AwaitsGenerations: status.AwaitsGenerations,
 		IsPushed: status.IsPushed, RestartWaitLeft: status.RestartWaitLeft, PrimaryKeyID: status.PrimaryKeyID, KeyIDs: status.KeyIDs,
 		CanCopyGenerations: status.CanCopyGenerations,
-		// A probe says nothing about the servers' path if this host reaches no acceptor on UDP.
-		IsUDPUnreachable: e.hasUDPPath && status.State == control.StateUDPUnreachable,
+		IsUDPUnreachable:   status.State == control.StateUDPUnreachable,
 	}
 	storedHash, storedErr := hex.DecodeString(status.StoredHash)
 	mapHash, mapErr := hex.DecodeString(status.MapHash)

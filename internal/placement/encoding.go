@@ -28,6 +28,9 @@ func (m *Map) selectFormatVersion() byte {
 	return historyMapFormatVersion
 }
 
+// HasBaseFormat reports whether m is encoded in map format 1.
+func (m *Map) HasBaseFormat() bool { return m.selectFormatVersion() == baseMapFormatVersion }
+
 // mapMagic starts every encoded map. The format version follows it. Integers are unsigned
 // varints, strings have a length prefix, and pods and members are indexes into their lists.
 const mapMagic = "VLMAP"

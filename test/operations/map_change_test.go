@@ -111,3 +111,60 @@ func TestCrashDoesNotAbortChangeOfMostMembers(t *testing.T) {
 	requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "apply"), 0, "The change is complete")
 	requireNoError(t, other.Err())
 }
+
+// No acceptor passes the probe on all its ports.
+func TestChangeWaitsForUDPPortsWithoutReachableOldMember(t *testing.T) {
+	runInNamespace(t, func() {
+		cluster, joining := startClusterWithReplacements(t, placement.Timing{LeaseDuration: 2 * time.Second})
+		for _, openPortCount := range []uint16{1, 0} {
+			var rules []string
+			for _, member := range slices.Concat(cluster.Map.Acceptors, joining) {
+				port := member.Address.Port()
+				rules = append(rules, fmt.Sprintf("ip daddr %v udp dport %d-%d drop", member.Address.Addr(), port+openPortCount, port+2))
+			}
+			setFirewall(t, "filter hook input", rules...)
+			apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
+			apply.WaitForOutput("not on all its UDP ports", testTimeout)
+			apply.Kill()
+			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "plan"), 0, "Map version 1:")
+		}
+	})
+}
+
+// The holder reaches no joining member, so the change cannot leave its probe version.
+func TestStopOfPlannedMajorityIsRefused(t *testing.T) {
+	runInNamespace(t, func() {
+		cluster, joining := startClusterWithReplacements(t, placement.Timing{LeaseDuration: 4 * time.Second})
+		dropTraffic(t, "ip saddr %v ip daddr 127.0.0.9 meta l4proto udp", joining)
+		startHolder(t, cluster, "server-1", "--listen", "127.0.0.9:0")
+		apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
+		apply.WaitForOutput("wait for 1 servers", testTimeout)
+		apply.Kill()
+		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "--wait", "30s", "joining-0", "joining-1"), 0)
+		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "joining-0", "joining-1", "joining-2"), 1, "not ok to stop")
+	})
+}
+
+// The admin host reaches every port. The server reaches only the first port of the joining members.
+func TestChangeKeepsLookupsOfServerWithBlockedPorts(t *testing.T) {
+	runInNamespace(t, func() {
+		cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 3, placement.Timing{LeaseDuration: 4 * time.Second})
+		requireNoError(t, err)
+		defer cluster.Close()
+		startAcceptors(t, cluster)
+		var rules []string
+		for _, member := range startReplacements(t, cluster) {
+			rules = append(rules, fmt.Sprintf("ip saddr 127.0.0.9 ip daddr %v udp dport %d-%d drop", member.Address.Addr(), member.Address.Port()+1, member.Address.Port()+2))
+		}
+		setFirewall(t, "filter hook input", rules...)
+		activateCluster(t, cluster)
+		volume := startHolder(t, cluster, "server-1", "--listen", "127.0.0.9:0")
+		t.Setenv("VOLEASE_LISTEN", "127.0.0.9:0")
+		requireResult(t, startVolease(t, cluster, bootstrap.ServerFile, "lookup", volume), 0, "server-1")
+		applyCode := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply").WaitForExit(testTimeout)
+		if code := startVolease(t, cluster, bootstrap.ServerFile, "lookup", volume).WaitForExit(testTimeout); code != 0 {
+			err = fmt.Errorf("lookup exited with %d, expected 0; map apply exited with %d", code, applyCode)
+		}
+		testenv.ExpectFailure(t, 271, err)
+	})
+}
