@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/jinhae-cloud/volease/internal/supervisor"
 )
@@ -39,16 +38,6 @@ func (a *application) prepareDaemon() (finishStartup func()) {
 		}
 	}()
 	return func() { close(started) }
-}
-
-// duplicateStandardError returns standard error under another descriptor. If its reader has exited,
-// a write then fails with EPIPE, whereas on descriptor 2 the Go runtime ends the process.
-func duplicateStandardError() *os.File {
-	descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, unix.Stderr+1)
-	if err != nil {
-		return os.Stderr
-	}
-	return os.NewFile(uintptr(descriptor), os.Stderr.Name())
 }
 
 // printExitMessage writes message to standard error. A daemon waits at most blockedIOTimeout.

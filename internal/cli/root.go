@@ -21,6 +21,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/logging"
+	"github.com/jinhae-cloud/volease/internal/supervisor"
 )
 
 // application holds the global flags.
@@ -46,7 +47,7 @@ func Main() int {
 
 	app := &application{}
 	root := app.newRootCommand()
-	root.SetErr(duplicateStandardError())
+	root.SetErr(supervisor.DuplicateStandardError())
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"cmp"
+	"os"
 	"syscall"
 	"time"
 
@@ -32,8 +33,19 @@ func startHealthChecker(config Config, guardArguments []string) (h *healthChecke
 	if config.HealthCheck == "" {
 		return h, nil
 	}
+	// A check gets none of the wrapper's standard streams: a write to one can block, and so can closing it.
+	null, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer null.Close()
+	output, err := startOutputRelay(DuplicateStandardError())
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
 	h.runner, h.runnerPID, err = startChild(guardArguments, &syscall.ProcAttr{
-		Env: buildAuxiliaryEnvironment(), Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Setpgid: true},
+		Env: buildAuxiliaryEnvironment(), Files: []uintptr{null.Fd(), null.Fd(), output.Fd()}, Sys: &syscall.SysProcAttr{Setpgid: true},
 	})
 	if err != nil {
 		return nil, err
@@ -41,8 +53,7 @@ func startHealthChecker(config Config, guardArguments []string) (h *healthChecke
 	h.requests, h.results = make(chan struct{}, 1), make(chan checkMessage, 1)
 	go h.relayRequests(startMessage{
 		Version: protocolVersion, Role: roleCheckRunner, Path: "/bin/sh", Environment: config.Environment,
-		// Standard input and output belong to the command.
-		Arguments: []string{"sh", "-c", "exec </dev/null >/dev/null; " + config.HealthCheck},
+		Arguments: []string{"sh", "-c", config.HealthCheck},
 	})
 	return h, nil
 }

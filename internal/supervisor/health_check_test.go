@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"sync"
@@ -75,4 +76,34 @@ func TestRunningCheckEndsWithWrapper(t *testing.T) {
 
 func TestExitOfCheckRunnerFailsChecks(t *testing.T) {
 	startWithHealthCheck(t, "renewed", "kill -KILL $PPID", "sleep 60").WaitForOutput("the check runner has exited", testTimeout)
+}
+
+// Each check writes more than the pipes and the queue of its output hold.
+func TestChecksFinishWhileStandardErrorIsUnusable(t *testing.T) {
+	for name, isClosed := range map[string]bool{"blocked": false, "closed": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			reader, writer, err := os.Pipe()
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer func() { _, _ = reader.Close(), writer.Close() }()
+			command := buildWrapperCommand("redirected-stderr", "/bin/sh", "-c", "echo started; sleep 60")
+			command.ExtraFiles = []*os.File{writer}
+			command.Env = append(os.Environ(), healthCheckVariable+"=head -c 1000000 /dev/zero >&2 && echo passed >&3")
+			wrapper := testenv.StartProcess(t, command)
+			wrapper.WaitForOutput("started", testTimeout)
+			if isClosed {
+				_ = reader.Close()
+			}
+			testenv.WaitUntil(t, testTimeout, "two checks have passed", func() bool { return strings.Count(wrapper.GetOutput(), "passed") >= 2 })
+		})
+	}
+}
+
+// redirectStandardError has the effect of the shell's "2>&3 3>&1".
+func redirectStandardError() {
+	if err := errors.Join(syscall.Dup3(3, 2, 0), syscall.Dup3(1, 3, 0)); err != nil {
+		panic(err)
+	}
 }

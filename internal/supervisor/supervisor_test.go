@@ -60,6 +60,9 @@ func runWrapper(mode string, arguments []string) int {
 		fmt.Println(err)
 		return 1
 	}
+	if mode == "redirected-stderr" {
+		redirectStandardError()
+	}
 	if mode == "blocked-fork" {
 		syscall.ForkLock.RLock()
 	}
