@@ -151,7 +151,7 @@ func TestChangeKeepsLookupsOfServerWithBlockedPorts(t *testing.T) {
 		cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 3, placement.Timing{LeaseDuration: 4 * time.Second})
 		requireNoError(t, err)
 		defer cluster.Close()
-		startAcceptors(t, cluster)
+		retired := startAcceptors(t, cluster)
 		var rules []string
 		for _, member := range startReplacements(t, cluster) {
 			rules = append(rules, fmt.Sprintf("ip saddr 127.0.0.9 ip daddr %v udp dport %d-%d drop", member.Address.Addr(), member.Address.Port()+1, member.Address.Port()+2))
@@ -162,6 +162,12 @@ func TestChangeKeepsLookupsOfServerWithBlockedPorts(t *testing.T) {
 		t.Setenv("VOLEASE_LISTEN", "127.0.0.9:0")
 		requireResult(t, startVolease(t, cluster, bootstrap.ServerFile, "lookup", volume), 0, "server-1")
 		applyCode := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply").WaitForExit(testTimeout)
+		if applyCode == 0 {
+			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "export", cluster.GetPath(bootstrap.MapFile)), 0)
+			for _, acceptor := range retired {
+				acceptor.Kill()
+			}
+		}
 		if code := startVolease(t, cluster, bootstrap.ServerFile, "lookup", volume).WaitForExit(testTimeout); code != 0 {
 			err = fmt.Errorf("lookup exited with %d, expected 0; map apply exited with %d", code, applyCode)
 		}
