@@ -61,11 +61,10 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 		return true
 	case request.Flags.Has(wire.FlagDemoted):
 		added.kind = waiterDemoted
-	case request.Flags.Has(wire.FlagLastHolder):
-		added.kind = waiterLastHolder
 	}
 	// S3: the order must not depend on whether the sweeper has passed.
 	e.promiser.dropFinishedVacancy(now, c)
+	e.observeEndedTerm(now, request)
 	hadStandby := e.standbys.hasStandby(c)
 	id := e.waiters.put(c, e.sender, added)
 	if id == 0 {
@@ -79,14 +78,29 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 	return true
 }
 
+// observeEndedTerm learns the term that a prepare reports for the loaded record, as it would from its release (S3). It
+// ends no acceptance. A live one becomes the last term when it ends.
+func (e *Engine) observeEndedTerm(now clock.Instant, request *wire.Entry) {
+	c, token := &e.record, request.Value
+	if request.Flags.Has(wire.FlagLastHolder) && token < request.Counter && !c.IsLive(now) {
+		e.store.observeCounter(token)
+		e.store.raiseVolumeFloor(c.key, token)
+		e.promiser.endTerm(c, paxoslease.Ballot{Counter: token, Owner: e.sender.owner}, 0, 0)
+	}
+}
+
 // handleTry answers a prepare that does not register (S8).
 func (e *Engine) handleTry(now clock.Instant, request *wire.Entry) {
+	c := &e.record
+	e.store.load(&request.Key, c)
+	if len(e.waiters.list(c.slot)) > 0 && !c.IsLive(now) {
+		e.observeEndedTerm(now, request)
+		e.promiser.review(now, c, 0) // After the restart wait, the sweeper may not have reached c yet.
+	}
 	if refusal := e.voter.findRefusal(now, request); refusal != 0 {
 		e.refuse(request, refusal)
 		return
 	}
-	c := &e.record
-	e.store.load(&request.Key, c)
 	answer := wire.Entry{Kind: wire.KindPrepared, Flags: wire.FlagBusy, Handle: request.Handle, Counter: request.Counter}
 	if isFree := !c.IsLive(now) || c.Accepted.Owner == e.sender.owner; isFree && !e.promiser.isOffered(now, c) && !e.promiser.mustYield(now, c, e.sender) {
 		answer.Flags = wire.FlagPromised

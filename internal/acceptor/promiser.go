@@ -197,7 +197,11 @@ func (p *promiser) promiseDueWaiters(now clock.Instant, c *cursor, requester wai
 			turn = 0
 		}
 		offerCount++
-		if promiseAt := v.computePromiseTime(turn, candidate, w.rank, offeredAt); now < promiseAt {
+		promiseAt := v.computePromiseTime(turn, candidate, w.rank, offeredAt)
+		if now >= promiseAt && position > 0 && candidate.tier == tierLastHolder {
+			promiseAt = p.computeLastHolderReview(now)
+		}
+		if now < promiseAt {
 			p.timers.SetNoLaterThan(&v.timer, max(promiseAt, v.computeEarliestReview(offeredAt)))
 		} else {
 			isContested := candidateCount > maxUncontestedCount || isLate
@@ -207,6 +211,13 @@ func (p *promiser) promiseDueWaiters(now clock.Instant, c *cursor, requester wai
 			p.promise(now, v, candidate, candidate.id != requester)
 		}
 	}
+}
+
+// computeLastHolderReview postpones the turn of a last holder behind a live standby until MaxBacklogWait after the
+// restart wait (S4). The members that kept running have promised both, so this member's turn alone would decide.
+// The reviews in between detect a standby that has become silent.
+func (p *promiser) computeLastHolderReview(now clock.Instant) clock.Instant {
+	return min(p.voter.gate.ComputeWaitEnd().Add(timing.MaxBacklogWait), now.Add(timing.SecondWaiterDelay/2))
 }
 
 // findOfferTime returns since when a first waiter can act on its promise. Time in this node's send

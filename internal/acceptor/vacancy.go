@@ -73,7 +73,7 @@ func (v *vacancy) computeOrder(now clock.Instant, id waiterID, w *waiter, s *ses
 		ordered.tier = tierDemoted
 	case now < v.yieldUntil && v.isReleaser(s):
 		ordered.tier = tierYielding
-	case s.owner == v.lastTerm.Owner, w.kind == waiterLastHolder && v.lastTerm.Counter == 0:
+	case s.owner == v.lastTerm.Owner:
 		ordered.tier = tierLastHolder
 	case ordered.node == v.target:
 		ordered.tier = tierTarget

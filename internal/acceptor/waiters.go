@@ -41,11 +41,10 @@ func (w *waiter) getsPushes() bool {
 type waiterKind uint8
 
 const (
-	waiterStandby    waiterKind = iota
-	waiterLastHolder            // its term has expired, which counts unless this member knows the last term
-	waiterDemoted               // its last attempt failed
-	waiterBlocked               // it proposes or holds, and another owner's record is in its way here
-	waiterStale                 // its generation is too low; it only waits for its withdrawal
+	waiterStandby waiterKind = iota
+	waiterDemoted            // its last attempt failed
+	waiterBlocked            // it proposes or holds, and another owner's record is in its way here
+	waiterStale              // its generation is too low; it only waits for its withdrawal
 )
 
 type offerState uint8

@@ -16,7 +16,12 @@ type Gate struct {
 
 // ComputeWaitLeft returns the rest of the restart wait. The acceptor votes only when it is 0.
 func (g Gate) ComputeWaitLeft(now clock.Instant) time.Duration {
-	return max(0, g.StartedAt.Add(ComputeRestartWait(g.MaxLeaseDuration)).Sub(now))
+	return max(0, g.ComputeWaitEnd().Sub(now))
+}
+
+// ComputeWaitEnd returns when the restart wait ends.
+func (g Gate) ComputeWaitEnd() clock.Instant {
+	return g.StartedAt.Add(ComputeRestartWait(g.MaxLeaseDuration))
 }
 
 // AllowsDuration reports whether the restart wait covers a request for duration.

@@ -144,7 +144,7 @@ func (p *Proposer) findOrAddVolume(ref placement.VolumeRef) *volume {
 
 func (p *Proposer) freeVolumeIfUnused(v *volume) {
 	// A volume with a counter of its own keeps it, and also its handle, with which no other may repeat that counter.
-	if v.claim == nil && v.release == nil && v.expiredTerm == nil && v.state == stateIdle && v.ownCounter <= p.counters.highest {
+	if v.claim == nil && v.release == nil && v.endedTerm == nil && v.state == stateIdle && v.ownCounter <= p.counters.highest {
 		p.volumes.Remove(v)
 		p.sessions.AddUses(v.cell.Cell, -1)
 	}

@@ -69,8 +69,8 @@ type Proposer struct {
 	counters counterSource
 	// timers holds the volumes' handles.
 	timers timer.Heap[uint32]
-	// expiredTerms holds at most one timer per volume.
-	expiredTerms timer.Heap[*volume]
+	// endedTerms holds at most one timer per volume.
+	endedTerms timer.Heap[*volume]
 	// readyQueues holds the queues that have had a slot freed since the last Advance.
 	readyQueues []*attemptQueue
 
@@ -100,7 +100,7 @@ func New(config Config, now clock.Instant) *Proposer {
 	p.sessions = session.NewTable(config.Sessions, now)
 	p.renewer = session.NewRenewer(p.sessions, p.buildRenewerConfig())
 	p.requester = requester{volumes: &p.volumes, renewer: p.renewer, releaser: &p.releaser, counters: &p.counters}
-	p.releaser = releaser{volumes: &p.volumes, sessions: p.sessions, onFinished: p.freeVolumeIfUnused}
+	p.releaser = releaser{volumes: &p.volumes, sessions: p.sessions, onFinished: p.handleFinishedRelease}
 	p.standbys = standbyChecker{sessions: p.sessions}
 	p.confirmer = confirmer{volumes: &p.volumes, sessions: p.sessions, cells: p.cells}
 
@@ -248,14 +248,14 @@ func (p *Proposer) Receive(now clock.Instant, message *wire.Message) {
 func (p *Proposer) Advance(now clock.Instant) clock.Instant {
 	next := p.updateSuspension(now)
 	p.timers.RunDue(now, p.handleTimer)
-	p.expiredTerms.RunDue(now, p.reviewExpiredTerm)
+	p.endedTerms.RunDue(now, p.reviewEndedTerm)
 	p.releaser.timers.RunDue(now, p.releaser.handleTimer)
 	p.standbys.timers.RunDue(now, p.standbys.handleTimer)
 	next = min(next, p.renewer.Advance(now))
 	p.startQueuedAttempts(now)
 	next = min(next, p.confirmer.advance(now))
 	next = min(next, p.channel.Advance(now))
-	return min(next, p.timers.FindNext(), p.expiredTerms.FindNext(), p.releaser.timers.FindNext(), p.standbys.timers.FindNext())
+	return min(next, p.timers.FindNext(), p.endedTerms.FindNext(), p.releaser.timers.FindNext(), p.standbys.timers.FindNext())
 }
 
 // HasBacklog reports whether requests to a timely acceptor wait for the window.

@@ -68,7 +68,7 @@ func (p *Proposer) becomeHolding(now clock.Instant, v *volume) {
 	p.heldCount++
 	p.freeAttemptSlot(v)
 	p.timers.Stop(&v.timer)
-	p.forgetExpiredTerm(v)
+	p.forgetEndedTerm(v)
 	v.state = stateHolding
 	v.claim.KeepAlive(now)
 	v.claim.token.Store(v.counter)
@@ -138,8 +138,8 @@ func (p *Proposer) endTerm(now clock.Instant, v *volume, target wire.NodeID) {
 		p.statistics.Expirations++
 		reason = EndExpired
 		released.flags = wire.FlagExpired
-		p.rememberExpiredTerm(now, v)
 	}
+	p.rememberEndedTerm(now, v, reason)
 	// An abandoned term's records are left to expire. Only its remaining waiters are withdrawn.
 	var skipped paxoslease.MemberSet
 	if reason == EndExpired && claim.isAbandoned {
@@ -251,7 +251,7 @@ func (p *Proposer) reviewAttempt(now clock.Instant, v *volume) {
 		p.requester.useReserves(v)
 		// The next waiter's turn begins, and it may need the members that have accepted.
 		if !v.isAlone && v.ballot.Attached() != 0 && v.blocked == 0 && !p.channel.HasBacklog(now) {
-			v.giveUpAt = min(v.giveUpAt, max(v.partialSince.Add(timing.SecondWaiterDelay), v.cell.computeReviewTime(now)))
+			v.giveUpAt = min(v.giveUpAt, max(v.partialSince.Add(v.computeTurnDuration()), v.cell.computeReviewTime(now)))
 		}
 	}
 	if v.cell.Quorum.IsBlockedBy(v.blocked | absent) {

@@ -2,6 +2,7 @@ package proposer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
@@ -76,11 +77,10 @@ type volume struct {
 	giveUpAt clock.Instant
 	timer    timer.Timer[uint32]
 
-	// tombstones and release are nil unless they are needed.
+	// tombstones, release and endedTerm are nil unless they are needed.
 	tombstones *tombstoneList
 	release    *release
-	// expiredTerm is nil unless this server's term has expired and may be the last one. It schedules reviewExpiredTerm.
-	expiredTerm *timer.Timer[*volume]
+	endedTerm  *endedTerm
 }
 
 func (v *volume) getHandle() uint32 { return v.ballot.Handle }
@@ -107,6 +107,15 @@ func (v *volume) findEarliestProposeTime() clock.Instant {
 		return v.partialSince.Add(max(timing.OtherWaitersDelay, 3*roundTrip/2))
 	}
 	return 0
+}
+
+// computeTurnDuration returns the time until the next waiter's turn (S4). Behind an uncontested standby, that
+// waiter is the last holder, whose turn a restarted member postpones.
+func (v *volume) computeTurnDuration() time.Duration {
+	if !v.isContested && v.endedTerm == nil && v.cell.HasRecoveringMember() {
+		return timing.MaxBacklogWait
+	}
+	return timing.SecondWaiterDelay
 }
 
 // beginState forgets the answers to the requests of the previous state.

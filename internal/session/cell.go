@@ -72,6 +72,11 @@ func (c *Cell) FindSilentMembers() paxoslease.MemberSet {
 	return silent
 }
 
+// HasRecoveringMember reports whether the latest reply of a responsive member had wire.Header.IsRecovering.
+func (c *Cell) HasRecoveringMember() bool {
+	return slices.ContainsFunc(c.Members, func(s *Session) bool { return s.condition == conditionRecovering })
+}
+
 // FindSlowMembers returns the members that are unresponsive, or whose latest answer was late.
 func (c *Cell) FindSlowMembers() paxoslease.MemberSet {
 	slow := c.FindSilentMembers()

@@ -51,7 +51,7 @@ const (
 	FlagTry        Flags = 1  // KindPrepare: answer without registering
 	FlagDemoted    Flags = 2  // KindPrepare: the sender's last attempt failed (S3)
 	FlagForced     Flags = 4  // KindPrepare, KindPropose: no generation refuses it (G5)
-	FlagLastHolder Flags = 8  // KindPrepare: the sender's term has expired, and may be the last one (S3)
+	FlagLastHolder Flags = 8  // KindPrepare: the sender's term with the token Value has ended, and may be the last one (S3)
 	FlagBlocked    Flags = 16 // KindPropose, KindRenew: another member has a record in the way, so report the tombstones (S6)
 	FlagTerm       Flags = 1  // KindRelease, KindForwardRelease, KindTombstone: the holder gave up a running term
 	FlagExpired    Flags = 2  // KindRelease: the term passed its deadline or, with FlagTerm, its application failed
@@ -85,7 +85,7 @@ const voteRequestFields = fieldKey | fieldRequest | fieldCell | fieldMemberHash 
 
 var leaseLayouts = map[Kind]layout{
 	KindHeartbeat:      {"heartbeat", fieldDuration},
-	KindPrepare:        {"prepare", fieldKey | fieldRequest | fieldCell | fieldMemberHash | fieldPosition | fieldGeneration},
+	KindPrepare:        {"prepare", fieldKey | fieldRequest | fieldCell | fieldMemberHash | fieldValue | fieldPosition | fieldGeneration},
 	KindPropose:        {"propose", voteRequestFields},
 	KindRenew:          {"renew", voteRequestFields},
 	KindRenewGroup:     {"renew_group", fieldHandle | fieldCell | fieldMemberHash | fieldGroup | fieldDuration | fieldValue},

@@ -42,9 +42,9 @@ func TestRemovingWaiterRuleFailsTrace(t *testing.T) {
 		detectByTrace("S3 last holder", "TestLastHolderGoesLastWhateverItsRank", timeout,
 			replace("acceptor/promiser", "v.lastTerm = ballot", "")),
 		detectByTrace("S3 last holder after an outage", "TestLastHolderYieldsToStandbyAfterMajorityRestart", "wrong order",
-			disable("proposer/expired_terms", "!v.cell.Quorum.HasMajority(voting)")),
+			disable("proposer/ended_terms", "!p.hasVotingMajority(v.cell)")),
 		detectByTrace("S3 earlier holder", "TestEarlierHolderKeepsItsRankAfterAnotherTerm", "wrong order",
-			force("proposer/expired_terms", "!v.cell.Quorum.HasMajority(voting)")),
+			force("proposer/ended_terms", "!p.hasVotingMajority(v.cell)")),
 		detectByTrace("S3 silent session", "TestReleaseSkipsStandbyThatIsSilentForAnotherVolume", timeout,
 			disable("acceptor/vacancy", "!isLive")),
 		detectByTrace("S4 promises accumulate", "TestPromisesAccumulateBehindCrashedWaiters", anyFailure,
@@ -126,5 +126,19 @@ func TestRemovingChannelRuleFailsTest(t *testing.T) {
 			force("channel/window", "l.repeatBudget.take(now)")),
 		detectByChannelTest("N6 early repeat", "TestIdleNodeRepeatsSmallRequest", anyFailure,
 			disable("channel/send", "batch.Len() <= maxRepeatedSize")),
+	})
+}
+
+func TestRemovingLastHolderRuleFailsTrace(t *testing.T) {
+	t.Parallel()
+	mutation.Run(t, []mutation.Mutant{
+		detectByTrace("S3 token of the last term", "TestLastHolderYieldsAtMemberThatMissedItsTerm", "wrong order",
+			replace("proposer/requests", "v.endedTerm.token", "1")),
+		detectByTrace("S3 last term in a try", "TestTryOfLastHolderYieldsAfterMajorityRestart", "wrong order",
+			disable("acceptor/prepare", "len(e.waiters.list(c.slot)) > 0")),
+		detectByTrace("S4 last holder after a restart wait", "TestLastHolderYieldsToSlowStandbyAfterRestartWait", "wrong order",
+			disable("acceptor/promiser", "candidate.tier == tierLastHolder")),
+		detectByTrace("S5 turn after a restart wait", "TestStandbyKeepsAttemptWhileRestartedMembersAreSlow", "wrong order",
+			disable("proposer/volume", "v.cell.HasRecoveringMember()")),
 	})
 }

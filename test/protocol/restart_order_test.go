@@ -162,7 +162,7 @@ func TestEarlierHolderKeepsItsRankAfterAnotherTerm(t *testing.T) {
 	}
 }
 
-// Only the flag of an expiry outlasts the repetitions of a release.
+// The outage outlasts the repetitions of the release.
 func TestFailedReleaserYieldsAfterLongOutageOfCell(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		holder := c.holdSteadily()
@@ -177,11 +177,144 @@ func TestFailedReleaserYieldsAfterLongOutageOfCell(t *testing.T) {
 		for _, outage := range outages {
 			outage.Remove()
 		}
-		c.RunUntilTrue("a candidate holds", c.GetRestartWait()+grantTimeout, func() bool { return standby.IsHeld() || releaser.IsHeld() })
-		var failure error
-		if releaser.IsHeld() {
-			failure = errors.New("the releaser has won again, expected the standby")
+		c.requireWinner(standby, releaser)
+	})
+}
+
+func TestLastHolderYieldsAtMemberThatMissedItsTerm(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		earlier := c.b.Hold(volume)
+		holder := c.a.Acquire(volume)
+		c.RunFor(leaseDuration)
+		outage := c.Block(involving(c.Acceptors[0]))
+		earlier.Release()
+		c.RunUntilTrue("a holds", time.Second, holder.IsHeld)
+		standby := c.b.Acquire(volume, setStandbyRank)
+		holder.Abandon()
+		c.Block(involving(c.Acceptors[1]))
+		c.waitForExpiry(holder)
+		lastHolder := c.a.Acquire(volume)
+		// The member then gets the repeated release of the earlier term.
+		c.Acceptors[0].Restart()
+		outage.Remove()
+		c.StripEntries(func(packet testbed.Packet, entry wire.Entry) bool {
+			return from(c.a)(packet) && entry.Kind == wire.KindRelease
+		})
+		c.requireWinner(standby, lastHolder)
+	})
+}
+
+// abandonBeforeMajorityRestart runs until the term of a has expired, and returns the end of the restart wait.
+func (c *cell) abandonBeforeMajorityRestart() (standby *testbed.Claim, votingAt time.Duration) {
+	c.t.Helper()
+	holder := c.holdSteadily()
+	standby = c.b.Acquire(volume, setStandbyRank)
+	holder.Abandon()
+	outage := c.Block(func(packet testbed.Packet) bool { return !involving(c.Acceptors[2])(packet) })
+	c.waitForExpiry(holder)
+	restartAcceptors(c.Acceptors[:2])
+	outage.Remove()
+	return standby, c.Now() + c.GetRestartWait()
+}
+
+// stripPromises keeps server live, but lets it use no turn, like one that a mass takeover delays.
+func (c *cell) stripPromises(server *testbed.Server) {
+	c.StripEntries(func(packet testbed.Packet, entry wire.Entry) bool {
+		return to(server)(packet) && (entry.Kind == wire.KindPromise || entry.Kind == wire.KindPrepared)
+	})
+}
+
+func TestLastHolderYieldsToSlowStandbyAfterRestartWait(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		standby, votingAt := c.abandonBeforeMajorityRestart()
+		lastHolder := c.a.Acquire(volume)
+		c.RunFor(votingAt - c.Now() - timing.ReviewInterval)
+		c.stripPromises(c.b)
+		c.RunFor(2 * time.Second)
+		if lastHolder.Token() != 0 || standby.Token() != 0 {
+			c.t.Fatalf("wrong order: the last holder has token %d and the standby %d, expected no grant", lastHolder.Token(), standby.Token())
 		}
-		testenv.ExpectFailure(c.t, 246, failure)
+		// P4 holds if the standby never proposes.
+		c.RunUntilTrue("the last holder holds", votingAt+timing.MaxBacklogWait+timing.ReviewInterval-c.Now(), lastHolder.IsHeld)
+	})
+}
+
+// delayStandbyAfterRestartWait runs until a candidate holds. The standby's datagrams reach the restarted members after delay.
+func (c *cell) delayStandbyAfterRestartWait(delay time.Duration) error {
+	c.t.Helper()
+	standby, votingAt := c.abandonBeforeMajorityRestart()
+	lastHolder := c.a.Acquire(volume)
+	c.RunFor(votingAt - c.Now() - timing.ReviewInterval)
+	delayed := c.Block(from(c.b), func(packet testbed.Packet) bool { return !to(c.Acceptors[2])(packet) })
+	c.RunFor(timing.ReviewInterval + delay)
+	delayed.Remove()
+	delayed.Deliver()
+	c.RunUntilTrue("a candidate holds", grantTimeout-delay, func() bool { return standby.IsHeld() || lastHolder.IsHeld() })
+	if lastHolder.IsHeld() {
+		return errors.New("wrong order: the last holder has won again, expected the standby")
+	}
+	return nil
+}
+
+func TestStandbyKeepsAttemptWhileRestartedMembersAreSlow(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		if err := c.delayStandbyAfterRestartWait(550 * time.Millisecond); err != nil {
+			c.t.Fatal(err)
+		}
+	})
+}
+
+// A standby that looks silent, or gives an attempt up, loses its position in the order.
+func TestLastHolderYieldsWhileRestartedMembersStall(t *testing.T) {
+	runOnCells(t, func(c *cell) { testenv.ExpectFailure(c.t, 246, c.delayStandbyAfterRestartWait(1500*time.Millisecond)) })
+}
+
+// P4: the last holder needs the only member that has accepted the standby's ballot.
+func TestLastHolderWinsAfterRestartWaitIfStandbyHasMinority(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		_, votingAt := c.abandonBeforeMajorityRestart()
+		c.StripEntries(func(packet testbed.Packet, entry wire.Entry) bool {
+			return from(c.b)(packet) && !to(c.Acceptors[2])(packet) && entry.Kind == wire.KindPropose
+		})
+		c.Block(from(c.a), to(c.Acceptors[0]))
+		c.RunUntilTrue("the last holder holds", votingAt+grantTimeout-c.Now(), c.a.Acquire(volume).IsHeld)
+	})
+}
+
+func TestLastHolderDoesNotWaitForStandbyThatFailsInRestartWait(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		_, votingAt := c.abandonBeforeMajorityRestart()
+		lastHolder := c.a.Acquire(volume)
+		c.RunFor(votingAt - c.Now() - timing.ReviewInterval)
+		c.b.Stop()
+		c.RunUntilTrue("the last holder holds", time.Second, lastHolder.IsHeld)
+	})
+}
+
+func TestTryOfLastHolderYieldsAfterMajorityRestart(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		_, votingAt := c.abandonBeforeMajorityRestart()
+		c.stripPromises(c.b)
+		c.RunFor(votingAt - c.Now() + time.Second)
+		if try := c.a.Try(volume); try.EndReason != proposer.EndHeldElsewhere {
+			c.t.Fatalf("wrong order: the try has token %d and end reason %d, expected EndHeldElsewhere", try.Token(), try.EndReason)
+		}
+		c.RunFor(timing.MaxBacklogWait)
+		c.requireHeld(c.a.Try(volume))
+	})
+}
+
+func TestPrepareOfLastHolderKeepsUnsharedTokenOrder(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.a.Hold(volume, setUnsharedMinToken)
+		c.RunFor(leaseDuration)
+		holder.Abandon()
+		c.waitForExpiry(holder)
+		restartAcceptors(c.Acceptors)
+		standby := c.b.Acquire(volume, setStandbyRank)
+		c.requireWinner(standby, c.a.Acquire(volume))
+		if standby.Token() <= holder.Token() {
+			c.t.Fatalf("token %d follows token %d", standby.Token(), holder.Token())
+		}
 	})
 }

@@ -1,0 +1,63 @@
+package proposer
+
+import (
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/timer"
+)
+
+// endedTerm is a term of this server that may be its volume's last one. Prepares carry its token, because a member
+// that restarts no longer knows whose term was the last (S3). It also keeps a volume that has no claim.
+type endedTerm struct {
+	token  uint64
+	reason EndReason
+	// timer schedules reviewEndedTerm.
+	timer timer.Timer[*volume]
+}
+
+// rememberEndedTerm must be called while v.counter is the term's token.
+func (p *Proposer) rememberEndedTerm(now clock.Instant, v *volume, reason EndReason) {
+	v.endedTerm = &endedTerm{token: v.counter, reason: reason}
+	v.endedTerm.timer.Value = v
+	p.scheduleEndedTermReview(now, v)
+}
+
+func (p *Proposer) scheduleEndedTermReview(now clock.Instant, v *volume) {
+	p.endedTerms.Set(&v.endedTerm.timer, now.Add(paxoslease.MultiplyByDrift(p.sessions.Map().Timing.MaxLeaseDuration)))
+}
+
+// reviewEndedTerm runs after the term's records have expired. If a majority votes, each standby has had its turn,
+// and the last term may be another server's.
+func (p *Proposer) reviewEndedTerm(now clock.Instant, v *volume) {
+	if !p.hasVotingMajority(v.cell) {
+		p.scheduleEndedTermReview(now, v)
+		return
+	}
+	p.forgetEndedTerm(v)
+	p.freeVolumeIfUnused(v)
+}
+
+// handleFinishedRelease lets a released volume without a claim be freed at once, unless no standby can win it yet.
+func (p *Proposer) handleFinishedRelease(v *volume) {
+	if v.claim == nil && v.endedTerm != nil && v.endedTerm.reason == EndReleased && p.hasVotingMajority(v.cell) {
+		p.forgetEndedTerm(v)
+	}
+	p.freeVolumeIfUnused(v)
+}
+
+func (p *Proposer) hasVotingMajority(c *cell) bool {
+	var voting paxoslease.MemberSet
+	for member, s := range c.Members {
+		if s.Peer.IsResponsive() && s.VotesInAllCells(p.sessions.Map().Version) {
+			voting.Add(member)
+		}
+	}
+	return c.Quorum.HasMajority(voting)
+}
+
+func (p *Proposer) forgetEndedTerm(v *volume) {
+	if v.endedTerm != nil {
+		p.endedTerms.Stop(&v.endedTerm.timer)
+		v.endedTerm = nil
+	}
+}
