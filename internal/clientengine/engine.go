@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/channel"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/lookup"
@@ -127,6 +128,8 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	switch {
 	case message.IsReply && message.SentAt > now:
 		e.endpoint.Counters.DroppedMalformed++
+	case channel.IsPortProbeReply(&message.Header):
+		e.Proposer.Receive(now, message)
 	case message.Layer == wire.LayerLookup:
 		e.Client.Receive(now, datagram, message)
 	case e.exits.expectsMessage(message):

@@ -81,7 +81,7 @@ func (r *Renewer) Advance(now clock.Instant) clock.Instant {
 		r.renewedAt = now
 		r.renewGroups(now, r.stepLane, func(g *Group) bool { return !g.round.isSettled })
 	}
-	return min(r.table.FindNextTick(), r.steps.FindNext(), r.expiries.FindNext())
+	return min(r.table.sendPortProbes(now), r.table.FindNextTick(), r.steps.FindNext(), r.expiries.FindNext())
 }
 
 func (r *Renewer) renewGroups(now clock.Instant, lane *channel.Lane, isSelected func(*Group) bool) {

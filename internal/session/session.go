@@ -4,6 +4,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/channel"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/transport"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -27,6 +28,9 @@ type Session struct {
 	repliedSentAt clock.Instant
 	// votingVersion is the MapVersion of that reply, or 0 if it had IsAbstaining.
 	votingVersion uint64
+	// repliedSentAtByClass is repliedSentAt for each UDP port, and includes port probes, last sent at portsProbedAt.
+	repliedSentAtByClass [transport.ClassCount]clock.Instant
+	portsProbedAt        clock.Instant
 	// latestClock is the highest reading of the acceptor's clock in the session's datagrams.
 	latestClock clock.Instant
 	isOvertaken bool
@@ -51,8 +55,14 @@ func (s *Session) IsOvertaken() bool { return s.isOvertaken }
 // for state that the server can no longer withdraw one volume at a time.
 func (s *Session) End() { s.isEnding = true }
 
+// observePortReply records that the port of header.Class works in both directions.
+func (s *Session) observePortReply(header *wire.Header) {
+	s.repliedSentAtByClass[header.Class] = max(s.repliedSentAtByClass[header.Class], header.SentAt)
+}
+
 // observeReply reports whether header begins a new session.
 func (s *Session) observeReply(now clock.Instant, header *wire.Header) bool {
+	s.observePortReply(header)
 	s.sample.Observe(header.Stamp, header.SentAt, now)
 	isNew := header.Session != s.id && header.SentAt >= s.repliedSentAt
 	s.repliedSentAt = max(s.repliedSentAt, header.SentAt)

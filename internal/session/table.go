@@ -106,6 +106,7 @@ func (t *Table) AddUses(c *Cell, count int) {
 	t.useCount += count
 	if c.useCount == count && c.targetMembers != nil {
 		t.reach.isOutdated = true
+		t.startPortProbes()
 		t.probePlannedMembers(c)
 	}
 }
@@ -210,6 +211,11 @@ func (t *Table) Observe(now clock.Instant, header *wire.Header) *Session {
 	if header.IsReply && header.MapVersion > t.clusterMap.Version && t.config.OnNewerMap != nil {
 		t.config.OnNewerMap(s.Peer.Address)
 	}
+	if channel.IsPortProbeReply(header) {
+		s.observePortReply(header)
+		t.reportIfTargetsReached(now)
+		return nil
+	}
 	if header.IsReply {
 		t.heardAt = max(t.heardAt, header.SentAt)
 		t.config.Channel.ObserveReply(now, s.Peer, header)
@@ -252,6 +258,7 @@ func (t *Table) setCondition(s *Session, next condition) {
 	t.isActiveOutdated = t.isActiveOutdated || s.condition != next
 	if s.condition == conditionSilent && next != conditionSilent {
 		t.SendHeartbeat(s) // Probes do not make the waiters live.
+		t.startPortProbes()
 	}
 	s.condition = next
 }
@@ -286,6 +293,7 @@ func (t *Table) Tick(now clock.Instant) bool {
 		return false
 	}
 	t.reach.isOutdated = true
+	t.startPortProbes()
 	t.sendHeartbeats()
 	return true
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/timing"
@@ -17,6 +18,7 @@ type targetReach struct {
 	lacksMajority, isOutdated bool
 	// isReportPending is set while the members may not have had a request without LacksTargetMajority for this map.
 	isReportPending bool
+	portProbes      portProbeRound
 }
 
 // configureTarget opens the sessions to the new members of c, if it is changing.
@@ -40,6 +42,7 @@ func (t *Table) adoptTargets(now clock.Instant) {
 			c.probedAt = now
 		}
 	}
+	t.startPortProbes()
 	if isProbing {
 		t.sendHeartbeats()
 	}
@@ -67,15 +70,18 @@ func (t *Table) lacksTargetMajority(now clock.Instant) bool {
 // reachesTarget counts only members that vote: the replies of one that abstains renew no lease.
 func (t *Table) reachesTarget(now clock.Instant, c *Cell) bool {
 	// A session without heartbeats stays responsive, so the age of its last reply is limited too.
-	minSentAt := max(c.probedAt, now.Add(-2*t.ticks.interval-timing.MaxRoundTrip))
+	minSentAt := max(c.probedAt, now.Add(-t.getMaxReplyAge()))
 	reachedCount := 0
 	for _, s := range c.targetMembers {
-		if s.IsEstablished() && s.Peer.IsResponsive() && s.votingVersion != 0 && s.repliedSentAt >= minSentAt {
+		if s.IsEstablished() && s.Peer.IsResponsive() && s.votingVersion != 0 && s.repliedSentAt >= minSentAt && s.hasRepliedOnAllPorts(minSentAt) {
 			reachedCount++
 		}
 	}
 	return 2*reachedCount > len(c.targetMembers)
 }
+
+// getMaxReplyAge returns for how long after its request a reply counts in reachesTarget.
+func (t *Table) getMaxReplyAge() time.Duration { return 2*t.ticks.interval + timing.MaxRoundTrip }
 
 // reportIfTargetsReached must follow each reply. The operator waits for the report, so it precedes the next tick.
 func (t *Table) reportIfTargetsReached(now clock.Instant) {

@@ -147,30 +147,39 @@ func TestStopOfPlannedMajorityIsRefused(t *testing.T) {
 
 // The admin host reaches every port. The server reaches only the first port of the joining members.
 func TestChangeKeepsLookupsOfServerWithBlockedPorts(t *testing.T) {
-	runInNamespace(t, func() {
-		cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 3, placement.Timing{LeaseDuration: 4 * time.Second})
-		requireNoError(t, err)
-		defer cluster.Close()
-		retired := startAcceptors(t, cluster)
-		var rules []string
-		for _, member := range startReplacements(t, cluster) {
-			rules = append(rules, fmt.Sprintf("ip saddr 127.0.0.9 ip daddr %v udp dport %d-%d drop", member.Address.Addr(), member.Address.Port()+1, member.Address.Port()+2))
+	runInNamespace(t, func() { requireNoError(t, checkLookupAfterChangeWithBlockedPorts(t, "127.0.0.9:0")) })
+}
+
+func TestChangeKeepsLookupsOfLookupClientWithBlockedPorts(t *testing.T) {
+	runInNamespace(t, func() { testenv.ExpectFailure(t, 271, checkLookupAfterChangeWithBlockedPorts(t, "127.0.0.10:0")) })
+}
+
+// checkLookupAfterChangeWithBlockedPorts returns an error if a lookup from 127.0.0.9 fails after a change to members
+// whose second and third UDP port are blocked for that address.
+func checkLookupAfterChangeWithBlockedPorts(t *testing.T, holderAddress string) error {
+	t.Helper()
+	cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 3, placement.Timing{LeaseDuration: 4 * time.Second})
+	requireNoError(t, err)
+	defer cluster.Close()
+	retired := startAcceptors(t, cluster)
+	var rules []string
+	for _, member := range startReplacements(t, cluster) {
+		rules = append(rules, fmt.Sprintf("ip saddr 127.0.0.9 ip daddr %v udp dport %d-%d drop", member.Address.Addr(), member.Address.Port()+1, member.Address.Port()+2))
+	}
+	setFirewall(t, "filter hook input", rules...)
+	activateCluster(t, cluster)
+	volume := startHolder(t, cluster, "server-1", "--listen", holderAddress)
+	t.Setenv("VOLEASE_LISTEN", "127.0.0.9:0")
+	requireResult(t, startVolease(t, cluster, bootstrap.ServerFile, "lookup", volume), 0, "server-1")
+	applyCode := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply").WaitForExit(testTimeout)
+	if applyCode == 0 {
+		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "export", cluster.GetPath(bootstrap.MapFile)), 0)
+		for _, acceptor := range retired {
+			acceptor.Kill()
 		}
-		setFirewall(t, "filter hook input", rules...)
-		activateCluster(t, cluster)
-		volume := startHolder(t, cluster, "server-1", "--listen", "127.0.0.9:0")
-		t.Setenv("VOLEASE_LISTEN", "127.0.0.9:0")
-		requireResult(t, startVolease(t, cluster, bootstrap.ServerFile, "lookup", volume), 0, "server-1")
-		applyCode := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply").WaitForExit(testTimeout)
-		if applyCode == 0 {
-			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "export", cluster.GetPath(bootstrap.MapFile)), 0)
-			for _, acceptor := range retired {
-				acceptor.Kill()
-			}
-		}
-		if code := startVolease(t, cluster, bootstrap.ServerFile, "lookup", volume).WaitForExit(testTimeout); code != 0 {
-			err = fmt.Errorf("lookup exited with %d, expected 0; map apply exited with %d", code, applyCode)
-		}
-		testenv.ExpectFailure(t, 271, err)
-	})
+	}
+	if code := startVolease(t, cluster, bootstrap.ServerFile, "lookup", volume).WaitForExit(testTimeout); code != 0 {
+		return fmt.Errorf("lookup exited with %d, expected 0; map apply exited with %d", code, applyCode)
+	}
+	return nil
 }

@@ -1,0 +1,96 @@
+package reconfig_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/bench/sim/kernel"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
+	"github.com/jinhae-cloud/volease/internal/transport"
+)
+
+func (c *cluster) dropDatagrams(isDropped func(kernel.Message) bool) {
+	intercept := c.world.Intercept
+	c.world.Intercept = func(message kernel.Message) bool { return !isDropped(message) && intercept(message) }
+}
+
+// blockPort drops the datagrams of s to the port of class at the acceptors with names.
+func (c *cluster) blockPort(s *server, names string, class transport.Class) {
+	addresses := listAddresses(names)
+	c.dropDatagrams(func(message kernel.Message) bool {
+		return message.From == s.node.Address() && message.Class == class && slices.Contains(addresses, message.To)
+	})
+}
+
+// runForEachPort calls test with a new cluster and its holder, for each class and several seeds.
+func runForEachPort(t *testing.T, test func(c *cluster, holder *server, class transport.Class)) {
+	t.Helper()
+	for class := range transport.Class(transport.ClassCount) {
+		t.Run(fmt.Sprint("class=", class), func(t *testing.T) {
+			for seed := range uint64(8) {
+				c := newCluster(t, seed, makeCell("ABCDE"))
+				test(c, c.startCheckedHolder(), class)
+			}
+		})
+	}
+}
+
+func TestChangeIsAbortedIfOnePortIsBlockedForHolder(t *testing.T) {
+	runForEachPort(t, func(c *cluster, holder *server, class transport.Class) {
+		c.blockPort(holder, "FGH", class)
+		c.startChange("ABFGH", reconfig.Request{}).requireStrandedAbort()
+		c.requireFirstEpoch()
+		holder.requireUninterrupted()
+	})
+}
+
+func TestChangeIsAbortedIfOnePortIsBlockedForStandby(t *testing.T) {
+	runForEachPort(t, func(c *cluster, holder *server, class transport.Class) {
+		c.blockPort(c.startServer(c.getHead()), "FGH", class)
+		c.startChange("ABFGH", reconfig.Request{}).requireStrandedAbort()
+		c.requireFirstEpoch()
+		holder.requireUninterrupted()
+	})
+}
+
+func TestChangeIsAbortedIfOnePortFailsInJointVersion(t *testing.T) {
+	runForEachPort(t, func(c *cluster, holder *server, class transport.Class) {
+		change := c.startChange("ABFGH", reconfig.Request{})
+		change.waitForBarrier()
+		c.blockPort(holder, "FGH", class)
+		change.requireStrandedAbort()
+	})
+}
+
+func TestChangeCompletesIfOnePortOfMinorityIsBlocked(t *testing.T) {
+	runForEachPort(t, func(c *cluster, holder *server, class transport.Class) {
+		c.blockPort(holder, "FG", class)
+		requireNoError(c.t, c.startChange("ABFGH", reconfig.Request{}).waitForExit())
+		c.requireMembers("ABFGH")
+		holder.requireUninterrupted()
+	})
+}
+
+// The limit is that of TestProbeEndsWithinOneRenewIntervalAndOnePoll.
+func TestLostPortProbesAreRetransmittedBeforeNextTick(t *testing.T) {
+	runForEachPort(t, func(c *cluster, holder *server, class transport.Class) {
+		remainingDropCount := 6
+		c.dropDatagrams(func(message kernel.Message) bool {
+			if message.From != holder.node.Address() || message.Class != class || !isJoiningAddress(message.To) {
+				return false
+			}
+			remainingDropCount--
+			return remainingDropCount >= 0
+		})
+		change := c.startChange("ABFGH", reconfig.Request{})
+		c.runUntil("the probe version is committed", func() bool { return c.getHead().HasPlannedMembers() })
+		startedAt := c.world.Now()
+		c.runUntil("the joint version is committed", func() bool { return hasJointCell(c.getHead()) })
+		if duration, limit := c.world.Now()-startedAt, c.getHead().Timing.RenewInterval+time.Second; duration > limit {
+			c.t.Errorf("the probe took %v, expected at most %v", duration, limit)
+		}
+		requireNoError(c.t, change.waitForExit())
+	})
+}
