@@ -68,7 +68,7 @@ The [last section](#added-after-6d26e1c) has the later ones.
 | 37 | The upgrade from wire format 1 keeps all files and freezes volumes for about 4 s. No order of restarts gives two holders or a lower token. A downgrade makes tokens fall. | CHANGELOG.md; operations.md |
 | 38 | `map apply` publishes only while the new members can vote. Joining members that crashed catch up by themselves. | CHANGELOG.md; reconfiguration.md |
 | 39 | `map push --follow` recovers wiped acceptors within seconds. Stopping it costs no lease. | operations.md |
-| 40 | `ok-to-stop` probes UDP, and refuses if a holder does not reach the remaining members. | cli.md; monitoring.md |
+| 40 | `ok-to-stop` probes UDP, and refuses if a holder does not reach the remaining members. It sees each path that failed before its start. | cli.md; monitoring.md |
 | 41 | `status`, the status page, metrics and alerts show overdue leases, volumes without a primary, blocked UDP ports and maps that cannot be stored. `explain` reports `holder_unreachable`. An acquisition causes no warning. | monitoring.md; operations.md |
 | 42 | An acceptor that cannot store its map keeps voting and retries within 45 s. The systemd units allow storing it, and keep `/run/volease`. | monitoring.md; CHANGELOG.md |
 | 43 | `0` or empty values in a topology, and TLS files with an `http://` endpoint, are errors. | configuration.md |

@@ -24,6 +24,8 @@ type CensusRow struct {
 	// SilentFor is the time since the session's last request. IsHeard is set unless it has missed a heartbeat.
 	SilentFor time.Duration
 	IsHeard   bool
+	// LacksRenewalReply is set in the row of a group whose server is heard, but gets no replies from the renewal port.
+	LacksRenewalReply bool
 	// ConfirmedVersion is the session's map version, or 0 if it lacks a majority of a cell's new members (C2).
 	ConfirmedVersion uint64
 	Cell             placement.CellID
@@ -87,6 +89,7 @@ func (e *Engine) buildGroupRow(now clock.Instant, g *group) CensusRow {
 		row.OverdueCount = len(g.records)
 		return row
 	}
+	row.LacksRenewalReply = g.session.lacksRenewalReply
 	row.RenewedCount, row.ProposedCount = len(g.records), g.unrenewedCount
 	if now.Sub(g.createdAt) >= e.sessions.heartbeatTimeout {
 		row.SettledCount = len(g.records)

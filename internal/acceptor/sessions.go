@@ -37,6 +37,8 @@ type session struct {
 	openedAt, heardAt clock.Instant
 	// confirmedVersion is the MapVersion of the latest request, or 0 if it had LacksTargetMajority (C2).
 	confirmedVersion uint64
+	// lacksRenewalReply is LacksRenewalReply of the latest request.
+	lacksRenewalReply bool
 	// waiterCount counts its waiters. leaseExpiredAt is when a lease of it last expired, or 0.
 	waiterCount    int
 	leaseExpiredAt clock.Instant
@@ -97,6 +99,7 @@ func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, he
 		return s
 	}
 	s.latestSentAt = header.SentAt
+	s.lacksRenewalReply = header.LacksRenewalReply
 	s.confirmedVersion = header.MapVersion
 	if header.LacksTargetMajority {
 		s.confirmedVersion = 0

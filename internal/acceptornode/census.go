@@ -67,6 +67,7 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 		}
 	}
 	server.IsHeard = server.IsHeard || row.IsHeard
+	server.LacksRenewalReply = server.LacksRenewalReply || row.LacksRenewalReply
 	counts := control.LeaseCounts{
 		Renewed: row.RenewedCount, Overdue: row.OverdueCount, Settled: row.SettledCount, Proposed: row.ProposedCount,
 		Expired: row.ExpiredCount, Vacant: row.VacantCount,

@@ -30,6 +30,9 @@ otherwise with 1. An acceptor is ready once its restart wait is over and the hol
 with it, if it answers this host on all its UDP ports. Each holder must keep a majority among the
 members that get its renewals. NODE is an acceptor's name, address or host, or a rack, pod or zone.
 
+If the cluster has servers, a yes takes at least three renewal intervals and 1 s, 10 s by default,
+even with a shorter --wait. It then covers each path that failed before the command started.
+
 The answer reserves nothing: let one operator or script stop acceptors at a time.`,
 		Example: "  volease ok-to-stop --wait 2m zone-a/pod-1/rack-3 && ssh HOST systemctl restart volease-acceptor",
 		Args:    cobra.MinimumNArgs(1),
@@ -52,12 +55,24 @@ func (a *application) runOKToStop(command *cobra.Command, selectors []string, wa
 	}
 	var result okToStopResult
 	var unmatched []string
-	survey, err := view.pollCluster(command.Context(), wait, func(survey control.Survey) bool {
+	isDone := func(survey control.Survey) bool {
 		var stopping []placement.MemberID
 		stopping, unmatched = selectAcceptors(survey.Map, selectors)
 		result = assessStop(survey, stopping)
 		return result.OK || len(unmatched) > 0
-	})
+	}
+	ctx, startedAt := command.Context(), time.Now()
+	survey, err := view.pollCluster(ctx, wait, isDone)
+	// An earlier survey can count a holder's path that failed before startedAt.
+	minSurveyedAt := startedAt.Add(control.ComputePathDetectionDelay(view.m))
+	if err == nil && result.OK && len(unmatched) == 0 && len(survey.Fleet.Servers) > 0 {
+		select {
+		case <-time.After(time.Until(minSurveyedAt)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		survey, err = view.pollCluster(ctx, wait-time.Since(startedAt), isDone)
+	}
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/timing"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -58,6 +59,8 @@ type ServerCensus struct {
 	SilentFor time.Duration `json:"silent_for_ns"`
 	IsHeard   bool          `json:"heard"`
 	Cells     []CellCensus  `json:"cells,omitempty"`
+	// LacksRenewalReply is set if a process with live leases is heard, but gets no replies from the renewal port.
+	LacksRenewalReply bool `json:"lacks_renewal_reply,omitempty"`
 	// Processes has those that are heard or have live leases.
 	Processes map[wire.NodeID]ProcessCensus `json:"processes,omitempty"`
 }
@@ -74,6 +77,13 @@ type ProcessCensus struct {
 type CellCensus struct {
 	Cell placement.CellID `json:"cell"`
 	LeaseCounts
+}
+
+// ComputePathDetectionDelay returns the time after which the censuses show a failed path between a holder and a member of m.
+// The first unanswered request leaves within one renewal interval. It causes wire.Header.LacksRenewalReply after
+// a second one plus timing.MaxRoundTrip, and the next request follows within a third.
+func ComputePathDetectionDelay(m *placement.Map) time.Duration {
+	return 3*m.Timing.RenewInterval + timing.MaxRoundTrip
 }
 
 // SurveyFleet is SurveyCluster followed by Survey.AddCensuses.

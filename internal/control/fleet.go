@@ -190,7 +190,7 @@ func (b fleetBuilder) noteUnreachedMembers(server string, id placement.CellID, m
 	cell := b.survey.Map.Cells[id]
 	var unreached []placement.MemberID
 	for _, report := range b.listReports(server, slices.Concat(cell.Members, cell.NextMembers)) {
-		if report.IsHeard && (majority.Settled == 0 || report.getCounts(id).Renewed > 0) {
+		if report.IsHeard && !report.LacksRenewalReply && (majority.Settled == 0 || report.getCounts(id).Renewed > 0) {
 			continue
 		}
 		status := &b.survey.Statuses[report.index].Value

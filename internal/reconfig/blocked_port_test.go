@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/acceptor"
 	"github.com/jinhae-cloud/volease/internal/bench/sim/kernel"
+	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
@@ -93,4 +95,40 @@ func TestLostPortProbesAreRetransmittedBeforeNextTick(t *testing.T) {
 		}
 		requireNoError(c.t, change.waitForExit())
 	})
+}
+
+// Each seed has another renewal interval and phase. The failed path must stay visible once the delay has passed.
+func TestCensusShowsFailedPathWithinDetectionDelay(t *testing.T) {
+	member := makeAcceptor('A').Address
+	for name, isDropped := range map[string]func(kernel.Message) bool{
+		"requests":         func(m kernel.Message) bool { return m.To == member },
+		"replies":          func(m kernel.Message) bool { return m.From == member },
+		"renewal requests": func(m kernel.Message) bool { return m.To == member && m.Class == transport.ClassRenewal },
+		"renewal replies":  func(m kernel.Message) bool { return m.From == member && m.Class == transport.ClassRenewal },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(30) {
+				topology := makeCell("ABCDE")
+				topology.Timing.RenewInterval = time.Duration(seed+1) * 100 * time.Millisecond
+				c := newCluster(t, seed, topology)
+				c.startCheckedHolder()
+				if !c.acceptors[0].reportsRenewals() {
+					t.Fatalf("seed %d: the census shows no renewals before the fault", seed)
+				}
+				c.dropDatagrams(isDropped)
+				c.world.RunFor(control.ComputePathDetectionDelay(c.getHead()))
+				for sampleIndex := range 100 {
+					if c.acceptors[0].reportsRenewals() {
+						t.Fatalf("seed %d: census %d after the detection delay shows renewals, expected none", seed, sampleIndex)
+					}
+					c.world.RunFor(100 * time.Millisecond)
+				}
+			}
+		})
+	}
+}
+
+func (a *simAcceptor) reportsRenewals() bool {
+	rows, _ := a.engine.AppendCensusPage(a.node.Host().Now(), 0, nil)
+	return slices.ContainsFunc(rows, func(row acceptor.CensusRow) bool { return row.RenewedCount > 0 && !row.LacksRenewalReply })
 }

@@ -31,6 +31,8 @@ type Session struct {
 	// repliedSentAtByClass is repliedSentAt for each UDP port, and includes port probes, last sent at portsProbedAt.
 	repliedSentAtByClass [transport.ClassCount]clock.Instant
 	portsProbedAt        clock.Instant
+	// renewalTimeoutAt is when the oldest unanswered request to the renewal port causes LacksRenewalReply, or 0.
+	renewalTimeoutAt clock.Instant
 	// latestClock is the highest reading of the acceptor's clock in the session's datagrams.
 	latestClock clock.Instant
 	isOvertaken bool
@@ -58,6 +60,9 @@ func (s *Session) End() { s.isEnding = true }
 // observePortReply records that the port of header.Class works in both directions.
 func (s *Session) observePortReply(header *wire.Header) {
 	s.repliedSentAtByClass[header.Class] = max(s.repliedSentAtByClass[header.Class], header.SentAt)
+	if header.Class == transport.ClassRenewal {
+		s.renewalTimeoutAt = 0
+	}
 }
 
 // observeReply reports whether header begins a new session.

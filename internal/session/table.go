@@ -186,6 +186,11 @@ func (t *Table) CompleteHeader(now clock.Instant, peer *channel.Peer, header *wi
 	}
 	header.Session = s.id
 	header.EndsSession = s.isEnding
+	// The timeout includes the next tick, because a reply from the other port ends the retransmissions.
+	if s.renewalTimeoutAt == 0 && header.Class == transport.ClassRenewal && header.Packet != 0 {
+		s.renewalTimeoutAt = now.Add(t.ticks.interval + timing.MaxRoundTrip)
+	}
+	header.LacksRenewalReply = s.renewalTimeoutAt != 0 && now >= s.renewalTimeoutAt
 	// The records of one tick then expire together, whichever members have been heard since the last.
 	header.Stamp = s.sample.EstimateWithMinAge(now, t.ticks.interval)
 	if peer.IsResponsive() {

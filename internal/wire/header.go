@@ -45,6 +45,7 @@ const (
 	headerPaddedFlag
 	headerAbstainingFlag
 	headerLacksTargetMajorityFlag
+	headerLacksRenewalReplyFlag
 )
 
 // NodeID names a datagram's receiver: an acceptor's member ID, or the first half of a
@@ -101,6 +102,9 @@ type Header struct {
 	// LacksTargetMajority tells that the sending server uses a cell that is changing in MapVersion, and gets
 	// no replies without IsAbstaining from a majority of its new members (C2).
 	LacksTargetMajority bool
+	// LacksRenewalReply tells that the receiver's renewal port has not answered the sending server's requests
+	// for a renewal interval plus timing.MaxRoundTrip.
+	LacksRenewalReply bool
 	// IsPartial is set in all datagrams of a batch but the last. Part is the index among them.
 	IsPartial bool
 	Part      uint8
@@ -176,6 +180,7 @@ func (h *Header) appendTo(buffer []byte, identity *Identity) []byte {
 		encodeFlag(h.IsRecovering, headerRecoveringFlag) |
 		encodeFlag(h.IsAbstaining, headerAbstainingFlag) |
 		encodeFlag(h.LacksTargetMajority, headerLacksTargetMajorityFlag) |
+		encodeFlag(h.LacksRenewalReply, headerLacksRenewalReplyFlag) |
 		encodeFlag(h.carriesServiceAddress(identity), headerServiceAddressFlag) |
 		encodeFlag(h.IsProbe, headerProbeFlag) |
 		encodeFlag(h.IsSizeLimited && !h.IsReply, headerSizeLimitedFlag) |
@@ -223,6 +228,7 @@ func (h *Header) decode(d *decoder) {
 		EndsSession:   flags&headerEndsSessionFlag != 0,
 
 		LacksTargetMajority: flags&headerLacksTargetMajorityFlag != 0,
+		LacksRenewalReply:   flags&headerLacksRenewalReplyFlag != 0,
 	}
 	if flags&headerLookupLayerFlag != 0 {
 		h.Layer = LayerLookup

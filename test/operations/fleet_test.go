@@ -207,3 +207,20 @@ func TestStopIsRefusedWhileHolderDoesNotReachMembers(t *testing.T) {
 		}
 	})
 }
+
+func TestStopIsRefusedDirectlyAfterPathFailure(t *testing.T) {
+	runInNamespace(t, func() {
+		cluster, _ := startCluster(t)
+		startHolder(t, cluster, "server-1", "--listen", "127.0.0.9:0")
+		for _, ruleFormat := range []string{"ip saddr 127.0.0.9 ip daddr %v udp dport %d drop", "ip daddr 127.0.0.9 ip saddr %v udp sport %d drop"} {
+			setFirewall(t, "filter hook input")
+			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "acceptor-0", "--wait", "50s"), 0)
+			var rules []string
+			for _, member := range cluster.Map.Acceptors[3:] {
+				rules = append(rules, fmt.Sprintf(ruleFormat, member.Address.Addr(), member.Address.Port()))
+			}
+			setFirewall(t, "filter hook input", rules...)
+			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "acceptor-0"), 1, "not ok to stop", "gets no renewals from server-1")
+		}
+	})
+}
