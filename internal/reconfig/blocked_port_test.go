@@ -1,6 +1,7 @@
 package reconfig_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/acceptor"
 	"github.com/jinhae-cloud/volease/internal/bench/sim/kernel"
 	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
 	"github.com/jinhae-cloud/volease/internal/transport"
 )
@@ -131,4 +133,29 @@ func TestCensusShowsFailedPathWithinDetectionDelay(t *testing.T) {
 func (a *simAcceptor) reportsRenewals() bool {
 	rows, _ := a.engine.AppendCensusPage(a.node.Host().Now(), 0, nil)
 	return slices.ContainsFunc(rows, func(row acceptor.CensusRow) bool { return row.RenewedCount > 0 && !row.LacksRenewalReply })
+}
+
+// An earlier probe version gives the holder replies from all ports of F to H, just before those paths fail.
+func TestRepliesFromBeforeProbeVersionConfirmNoPort(t *testing.T) {
+	for seed := range uint64(16) {
+		current := makeCell("ABCDEFGH")
+		current.CellsPerPod = 4
+		c := newCluster(t, seed, current)
+		holder := c.startCheckedHolder()
+		commitProbeVersion := func() {
+			probe, err := c.getHead().DeriveNext(func(next *placement.Map) { next.Cells[0].PlannedMembers = listMembers("FGH") })
+			requireNoError(t, err)
+			c.commitMap(probe)
+		}
+		commitProbeVersion()
+		c.runToSuccess(reconfig.Push)
+		c.world.RunFor(settleTime)
+		commitProbeVersion()
+		c.blockRequestsToJoining(holder)
+		err := c.startCommand(resumeChange).waitForExit()
+		if _, found := errors.AsType[*reconfig.StrandedError](err); !found {
+			t.Fatalf("seed %d: the command returned %v, expected a StrandedError", seed, err)
+		}
+		c.requireFirstEpoch()
+	}
 }
