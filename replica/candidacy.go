@@ -13,7 +13,7 @@ import (
 
 // Run competes for the lease until ctx ends or an error occurs, and returns the cause. It calls serve for each
 // term, with a context that ends with the term or with ctx. When serve returns, Run releases the lease and,
-// unless serve or this copy's disk has failed during the term, competes again.
+// unless serve or this copy's disk has failed during the term, competes again. A failure marks the lease as failed.
 func (c *Copy) Run(ctx context.Context, serve func(context.Context, *Term) error) error {
 	for ctx.Err() == nil {
 		lease, err := c.acquireLease(ctx)
@@ -105,6 +105,9 @@ func (c *Copy) runTerm(ctx context.Context, lease *volease.Lease, serve func(con
 	err := serve(ctx, term)
 	if ctx.Err() != nil || !lease.IsValid() {
 		err = nil
+	}
+	if err != nil {
+		lease.MarkFailed()
 	}
 	term.release()
 	goroutines.Wait()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -27,6 +28,16 @@ func TestFailedStateWriteEndsRun(t *testing.T) {
 	requireError(t, err, fs.ErrNotExist)
 	b.startRunning()
 	b.waitForTerm()
+}
+
+func TestFailedServeLeavesVolumeReportedAsVacant(t *testing.T) {
+	binary := testenv.BuildBinary(t, "cmd/volease")
+	cluster, a, _ := createCopies(t)
+	requireError(t, a.Run(t.Context(), func(context.Context, *Term) error { return syscall.EIO }), syscall.EIO)
+	testenv.WaitUntil(t, testTimeout, "status counts the volume as without a primary", func() bool {
+		output, err := exec.CommandContext(t.Context(), binary, "status", "--config", cluster.ReadOnlyConfigFile()).Output()
+		return err == nil && strings.Contains(string(output), "have no new one: 1")
+	})
 }
 
 func TestFailedReadYieldsOnlyToCurrentCopy(t *testing.T) {

@@ -17,15 +17,13 @@ import (
 	"github.com/jinhae-cloud/volease/replica"
 )
 
-// The reads beyond the end of a truncated file fail like those of a bad block.
 func TestUnreadableBlockOfSoleCopyIsReportedToTheVM(t *testing.T) {
 	v := createTestVolume(t)
-	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
+	disk, secondary := v.startCopiesWithFaultyPrimary()
 	c := v.startConnector()
-	primaryIndex := slices.Index(v.addresses[:], c.route.Load().ServiceAddress)
-	copies[1-primaryIndex].Kill()
+	secondary.Kill()
 	v.sendRequest(c, http.MethodPut, "one")
-	requireNoError(t, os.Truncate(filepath.Join(v.directories[primaryIndex], "data"), 512))
+	requireNoError(t, disk.markUnreadable(512, 1<<20))
 	_, err := c.callPrimary(c.route.Load(), "read", message{Offset: 512, Size: 512})
 	if !errors.Is(err, errInvalidRequest) || !strings.Contains(err.Error(), "cannot read") {
 		t.Errorf("the read returned %v, expected a disk error that is not repeated", err)
@@ -37,18 +35,15 @@ func TestUnreadableBlockOfSoleCopyIsReportedToTheVM(t *testing.T) {
 func TestUnreadableBlockOfNewPrimaryIsRepaired(t *testing.T) {
 	const size, blockSize = 1 << 20, 4096
 	v := createTestVolume(t)
-	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
+	disk, secondary := v.startCopiesWithFaultyPrimary()
 	c := v.startConnector()
 	expected := bytes.Repeat([]byte("data"), blockSize/2)
 	requireNoError(t, c.repeatInOrder(t.Context(), func(primary *route) error { return c.sendWrite(t.Context(), primary, size-2*blockSize, expected) }))
 	v.waitForEqualCopies()
-	primary := c.route.Load()
-	primaryIndex := slices.Index(v.addresses[:], primary.ServiceAddress)
-	copies[1-primaryIndex].Kill()
+	secondary.Kill()
 	v.sendRequest(c, http.MethodPut, "one")
-	requireNoError(t, os.Truncate(filepath.Join(v.directories[primaryIndex], "data"), size-2*blockSize))
-	v.startCopy(1 - primaryIndex)
-	// The last block comes first, so a repair that left a hole would return zeros for the other.
+	requireNoError(t, disk.markUnreadable(size-2*blockSize, size))
+	v.startCopy(1)
 	for _, offset := range []int64{size - blockSize, size - 2*blockSize} {
 		var result message
 		testenv.WaitUntil(t, testTimeout, "the block is readable", func() bool {
@@ -110,19 +105,16 @@ func TestKilledConnectorRestarts(t *testing.T) {
 }
 
 func TestTruncatedCopyIsNeitherStartedNorPadded(t *testing.T) {
-	const expected = "has 4096 of the volume's 1048576 bytes"
+	const expected = "has 4096 of 1048577 bytes"
 	v := createTestVolume(t)
 	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
 	primaryIndex := slices.Index(v.addresses[:], v.startConnector().route.Load().ServiceAddress)
 	copies[primaryIndex].WaitForOutput("is resynchronized", testTimeout)
 	requireNoError(t, os.Truncate(filepath.Join(v.directories[1-primaryIndex], "data"), 4096))
 	v.droppedMethod.Store("adopt-generation") // This ends the session.
-	copies[primaryIndex].WaitForOutput(expected, testTimeout)
-	copies[1-primaryIndex].Kill()
-	restarted := v.startCopy(1 - primaryIndex)
-	if code := restarted.WaitForExit(testTimeout); code == 0 || !strings.Contains(restarted.GetOutput(), expected) {
-		t.Errorf("the truncated copy exited with code %d, expected an error with %q", code, expected)
-	}
+	requireFailure(t, copies[1-primaryIndex], expected)
+	requireNoError(t, os.Remove(v.getDataPath(1-primaryIndex)+".failed")) // The size alone must prevent the start.
+	requireFailure(t, v.startCopy(1-primaryIndex), expected)
 }
 
 func TestBlockThatIsOverwrittenBeforeItsRepairIsReadAgain(t *testing.T) {
@@ -140,17 +132,6 @@ func TestBlockThatIsOverwrittenBeforeItsRepairIsReadAgain(t *testing.T) {
 	}
 }
 
-func TestWriteLeavesNoHoleInTruncatedFile(t *testing.T) {
-	data, err := os.Create(filepath.Join(t.TempDir(), "data"))
-	requireNoError(t, err)
-	defer data.Close()
-	s := &server{data: data}
-	requireNoError(t, errors.Join(s.setSize(8192), data.Truncate(512), s.writeData([]byte("a"), 512)))
-	if err := s.writeData([]byte("b"), 4096); err == nil || s.readData(make([]byte, 1), 1024) == nil {
-		t.Errorf("the write beyond the end returned %v, expected an error and no readable hole", err)
-	}
-}
-
 func TestTruncatedSecondaryServesNoTerm(t *testing.T) {
 	v := createTestVolume(t)
 	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
@@ -160,8 +141,5 @@ func TestTruncatedSecondaryServesNoTerm(t *testing.T) {
 	v.sendRequest(c, http.MethodPut, "one")
 	requireNoError(t, os.Truncate(filepath.Join(v.directories[1-primaryIndex], "data"), 4096))
 	copies[primaryIndex].Kill()
-	secondary := copies[1-primaryIndex]
-	if code := secondary.WaitForExit(testTimeout); code == 0 || !strings.Contains(secondary.GetOutput(), "ends before offset") {
-		t.Errorf("the truncated copy exited with code %d, expected an error about its size", code)
-	}
+	requireFailure(t, copies[1-primaryIndex], "is truncated")
 }

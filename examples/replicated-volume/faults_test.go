@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -74,10 +72,8 @@ func TestCopyDoesNotConfirmItself(t *testing.T) {
 
 // After a failed write, Linux keeps the new data in the page cache, marked as clean.
 func TestFailedWriteLeavesNothingInThePageCache(t *testing.T) {
-	file, err := os.Create(filepath.Join(t.TempDir(), "data"))
-	requireNoError(t, err)
-	defer file.Close()
-	s := &server{data: file}
+	s := createTestServer(t, 4096)
+	file := s.data
 	requireNoError(t, errors.Join(s.writeData(make([]byte, 4096), 0), file.Sync()))
 	mapping, err := unix.Mmap(int(file.Fd()), 0, 4096, unix.PROT_READ, unix.MAP_SHARED)
 	requireNoError(t, err)
@@ -101,6 +97,7 @@ func TestCopyRefusesCallsForAnotherVolume(t *testing.T) {
 	v := createTestVolume(t)
 	v.startCopy(0)
 	peer := &peerClient{volume: v.volume, address: v.addresses[0], timeout: testTimeout, transport: &http.Transport{DisableKeepAlives: true}}
+	peer.checkIntegrity = func() error { return nil }
 	testenv.WaitUntil(t, testTimeout, "the copy answers", func() bool {
 		_, err := peer.GetGeneration(t.Context())
 		return err == nil

@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -36,12 +35,11 @@ func startNBDServer(t *testing.T, handler http.Handler) string {
 func TestSectorBeforeUnreadableOneIsReadable(t *testing.T) {
 	qemuIO := testenv.RequireProgram(t, "qemu-io")
 	v := createTestVolume(t)
-	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
+	disk, secondary := v.startCopiesWithFaultyPrimary()
 	c := v.startConnector()
-	primaryIndex := slices.Index(v.addresses[:], c.route.Load().ServiceAddress)
-	copies[1-primaryIndex].Kill()
+	secondary.Kill()
 	v.sendRequest(c, http.MethodPut, "one")
-	requireNoError(t, os.Truncate(filepath.Join(v.directories[primaryIndex], "data"), 512))
+	requireNoError(t, disk.markUnreadable(512, 1<<20))
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	url := "nbd+unix:///?socket=" + startNBDServer(t, c)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -81,7 +82,8 @@ func (s *server) addMethod(mux *http.ServeMux, method string, handle func(ctx co
 			writeError(writer, errors.New("--peer is the address of this copy itself"))
 			return
 		}
-		if err := handle(request.Context(), argument, &result); err != nil {
+		err := handle(request.Context(), argument, &result)
+		if err := cmp.Or(s.checkIntegrity(), err); err != nil {
 			writeError(writer, err)
 			return
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -32,10 +33,7 @@ func (s *server) addSecondaryMethods(mux *http.ServeMux) {
 		result.Data = make([]byte, max(0, min(argument.Size, replica.BlockSize)))
 		return s.local.ApplyWrite(argument.Session, func() error { return s.readData(result.Data, argument.Offset) })
 	})
-	s.addMethod(mux, "set-size", func(ctx context.Context, argument message, _ *message) error {
-		if err := s.checkDataFile(ctx); err != nil {
-			return err
-		}
+	s.addMethod(mux, "set-size", func(_ context.Context, argument message, _ *message) error {
 		// A checksum of the last session may have kept the page of a failed write in the cache.
 		return s.local.ApplyWrite(argument.Session, func() error { return errors.Join(s.setSize(argument.Size), s.dropPageCache()) })
 	})
@@ -57,13 +55,16 @@ type peerClient struct {
 	address   string
 	timeout   time.Duration
 	transport *http.Transport
+	// checkIntegrity is that of the calling copy, which may advance its generation because of the outcome of a call.
+	checkIntegrity func() error
 }
 
 func (p *peerClient) call(ctx context.Context, method string, argument message) (message, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
 	argument.Volume, argument.Caller = p.volume.String(), p.callerID
-	return callMethod(ctx, p.transport, p.address, method, argument)
+	result, err := callMethod(ctx, p.transport, p.address, method, argument)
+	return result, cmp.Or(p.checkIntegrity(), err)
 }
 
 func (p *peerClient) GetGeneration(ctx context.Context) (volease.Generation, error) {

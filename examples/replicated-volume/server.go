@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -21,6 +23,17 @@ import (
 	"github.com/jinhae-cloud/volease/replica"
 )
 
+// dataFile is an *os.File. Tests inject disk faults through it.
+type dataFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Name() string
+	Fd() uintptr
+	Sync() error
+	Truncate(size int64) error
+}
+
 // server is one copy of the volume.
 type server struct {
 	name    string
@@ -28,9 +41,15 @@ type server struct {
 	peer    peerClient
 
 	local *replica.Copy
-	data  *os.File
-	// size is that of data. A term must not ask the file system for it, which could hang without a timeout.
+	// cancel stops the server.
+	cancel       context.CancelCauseFunc
+	data         dataFile
+	statusAtOpen fileStatus
+	// size is the volume's size, or 0 while it is unknown.
 	size atomic.Int64
+	// integrityMutex guards integrityError, and makes a change of size atomic with that of data.
+	integrityMutex sync.Mutex
+	integrityError error
 	// term is the latest term, or nil.
 	term atomic.Pointer[replica.Term]
 	// writeMutex gives both copies the same order of writes. A real store would lock ranges.
@@ -51,6 +70,7 @@ func (s *server) openAndRun(ctx context.Context, shared *options, directory stri
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(anyPort)
 	}
 	s.peer.volume, s.peer.callerID = shared.volume, rand.Text()
+	s.peer.checkIntegrity = s.checkIntegrity
 	s.peer.transport = &http.Transport{DialContext: dialer.DialContext}
 	client, err := shared.openClient(config)
 	if err != nil {
@@ -69,21 +89,23 @@ func (s *server) openAndRun(ctx context.Context, shared *options, directory stri
 	if err != nil {
 		return err
 	}
-	defer s.data.Close()
+	defer s.closeData()
 	// A write that a crash interrupted, or that failed, may be readable without being durable.
 	if err := errors.Join(s.data.Sync(), s.dropPageCache()); err != nil {
 		return err
 	}
-	info, err := s.data.Stat()
+	s.statusAtOpen, err = getFileStatus(s.data.Fd())
 	if err != nil {
 		return err
 	}
-	s.size.Store(info.Size())
-	return run(ctx)
+	ctx, s.cancel = context.WithCancelCause(ctx)
+	defer s.cancel(nil)
+	err = run(ctx)
+	return cmp.Or(s.checkIntegrity(), err) // The next process cannot detect a replacement.
 }
 
 func (s *server) createVolume(size int64) error {
-	if currentSize := s.size.Load(); currentSize != 0 {
+	if currentSize := s.statusAtOpen.size; currentSize != 0 {
 		return fmt.Errorf("%s already has %d bytes", s.data.Name(), currentSize)
 	}
 	if err := s.setSize(size); err != nil {
@@ -93,10 +115,10 @@ func (s *server) createVolume(size int64) error {
 }
 
 func (s *server) promoteCopy(ctx context.Context) error {
-	if s.size.Load() == 0 {
-		return fmt.Errorf("%s is empty, so it is not a copy of the volume", s.data.Name())
+	if err := s.loadSize(ctx); err != nil {
+		return err
 	}
-	if err := s.checkDataFile(ctx); err != nil {
+	if err := s.adoptFileSize(s.statusAtOpen.size); err != nil {
 		return err
 	}
 	if err := s.setSize(s.size.Load()); err != nil { // A data file without a generation may have no size file.
@@ -105,15 +127,16 @@ func (s *server) promoteCopy(ctx context.Context) error {
 	return s.local.Promote(ctx)
 }
 
-// writeData is durable when it returns. It leaves no hole in a file that has been truncated, because that would read as zeros.
+// writeData is durable when it returns.
 func (s *server) writeData(data []byte, offset int64) error {
-	if err := s.checkMinSize(offset); err != nil {
-		return err
+	if size := s.size.Load(); offset > size-int64(len(data)) {
+		return fmt.Errorf("a write of %d bytes at offset %d exceeds the volume's %d bytes", len(data), offset, size)
 	}
-	if _, err := s.data.WriteAt(data, offset); err != nil {
-		return errors.Join(err, s.dropPageCache())
+	_, err := s.data.WriteAt(data, offset)
+	if err != nil {
+		err = errors.Join(err, s.dropPageCache())
 	}
-	return nil
+	return cmp.Or(s.checkIntegrity(), err)
 }
 
 // dropPageCache makes later reads see the disk. Linux keeps the data of a failed write in clean pages, which a
@@ -124,11 +147,11 @@ func (s *server) dropPageCache() error {
 
 func (s *server) readData(buffer []byte, offset int64) error {
 	_, err := s.data.ReadAt(buffer, offset)
-	return err
+	return cmp.Or(s.checkIntegrity(), err)
 }
 
 func (s *server) serve(ctx context.Context) error {
-	if err := s.checkDataFile(ctx); err != nil {
+	if err := s.loadSize(ctx); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", s.address.String())
@@ -140,10 +163,10 @@ func (s *server) serve(ctx context.Context) error {
 	s.addSecondaryMethods(mux)
 	return serveWhileRunning(ctx, listener, mux, func(ctx context.Context) error {
 		return s.local.Run(ctx, func(ctx context.Context, term *replica.Term) error {
-			if err := s.checkMinSize(s.size.Load()); err != nil { // The first request could make the intact copy stale.
+			s.term.Store(term)
+			if err := s.checkIntegrity(); err != nil {
 				return err
 			}
-			s.term.Store(term)
 			<-ctx.Done()
 			return nil
 		})

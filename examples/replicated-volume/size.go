@@ -5,23 +5,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"strconv"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/jinhae-cloud/volease/replica"
 )
+
+// trailerSize is the number of bytes by which the data file exceeds the volume. No write reaches them, so a truncated
+// file stays too short even if a concurrent write extends it.
+const trailerSize = 1
 
 // getSizePath names the file that has the size that the data file must have.
 func (s *server) getSizePath() string { return s.data.Name() + ".size" }
 
+// setSize durably sets the volume's size.
 func (s *server) setSize(size int64) error {
-	if err := s.data.Truncate(size); err != nil {
+	if err := s.checkIntegrity(); err != nil {
 		return err
 	}
-	s.size.Store(size)
+	if err := s.resizeDataFile(size); err != nil {
+		return err
+	}
 	if err := s.data.Sync(); err != nil {
 		return err
 	}
@@ -30,43 +36,65 @@ func (s *server) setSize(size int64) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(file, "%020d", size)
+	_, err = fmt.Fprintf(file, "%020d", size+trailerSize)
 	return errors.Join(err, file.Close())
 }
 
-// checkMinSize fails if the data file has been truncated below minSize. It uses the kernel's cached size, so it does not block.
-func (s *server) checkMinSize(minSize int64) error {
-	var info unix.Statx_t
-	if err := unix.Statx(int(s.data.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &info); err != nil {
-		return fmt.Errorf("read the size of %s: %w", s.data.Name(), err)
+// resizeDataFile does nothing if size is unchanged, because it would restore the trailer of a truncated file.
+func (s *server) resizeDataFile(size int64) error {
+	s.integrityMutex.Lock()
+	defer s.integrityMutex.Unlock()
+	if size == s.size.Load() {
+		return nil
 	}
-	if int64(info.Size) < minSize {
-		return fmt.Errorf("%s ends before offset %d", s.data.Name(), minSize)
+	if err := s.data.Truncate(size + trailerSize); err != nil {
+		return err
 	}
+	s.size.Store(size)
 	return nil
 }
 
-// checkDataFile refuses a copy that has lost data but kept its generation. As primary it would truncate the other
-// copy, and as secondary it would be padded with zeros that pass for data.
-func (s *server) checkDataFile(ctx context.Context) error {
+// adoptFileSize derives the volume's size from fileSize, and appends the trailer to an image that has none.
+func (s *server) adoptFileSize(fileSize int64) error {
+	size := fileSize / sectorSize * sectorSize
+	switch {
+	case fileSize == 0:
+		return fmt.Errorf("%s is empty, so it is not a copy of the volume", s.data.Name())
+	case size == 0 || fileSize > size+trailerSize:
+		return fmt.Errorf("%s has %d bytes, expected one or more whole sectors of %d bytes", s.data.Name(), fileSize, sectorSize)
+	case fileSize == size:
+		return s.setSize(size)
+	}
+	s.size.Store(size)
+	return nil
+}
+
+// loadSize refuses a copy that has lost data but kept its generation. Without a generation, the size stays 0.
+func (s *server) loadSize(ctx context.Context) error {
 	if _, err := s.local.GetGeneration(ctx); errors.Is(err, replica.ErrNoGeneration) {
-		return nil
+		return os.RemoveAll(s.getFailurePath())
 	}
-	info, err := s.data.Stat()
-	if err != nil {
-		return err
+	if reason, err := os.ReadFile(s.getFailurePath()); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%s records a failure: %s; %s", s.getFailurePath(), reason, recoveryHint))
 	}
-	if info.Size() == 0 {
-		return fmt.Errorf("%s is empty, but the copy has a generation; empty its directory to resynchronize it", s.data.Name())
+	fileSize := s.statusAtOpen.size
+	if fileSize == 0 {
+		return fmt.Errorf("%s is empty, but the copy has a generation; %s", s.data.Name(), recoveryHint)
 	}
 	content, err := os.ReadFile(s.getSizePath())
 	expectedSize, parseError := strconv.ParseInt(string(content), 10, 64)
 	if err := cmp.Or(err, parseError); err != nil {
 		return fmt.Errorf("read %s: %w", s.getSizePath(), err)
 	}
-	if info.Size() < expectedSize {
-		return fmt.Errorf("%s has %d of the volume's %d bytes; if the other copy is current, empty this directory to resynchronize it",
-			s.data.Name(), info.Size(), expectedSize)
+	if err := s.checkFileSize(fileSize, expectedSize); err != nil {
+		return fmt.Errorf("%w; %s", err, recoveryHint)
+	}
+	return s.adoptFileSize(fileSize)
+}
+
+func (s *server) checkFileSize(fileSize, expectedSize int64) error {
+	if fileSize < expectedSize {
+		return fmt.Errorf("%s is truncated: it has %d of %d bytes", s.data.Name(), fileSize, expectedSize)
 	}
 	return nil
 }
