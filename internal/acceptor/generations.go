@@ -44,11 +44,13 @@ func (t *generationTable) configure(id placement.MemberID, next *placement.Map) 
 			t.epochs = append(t.epochs, paxoslease.EpochRange{First: cell.Epoch, Last: cell.Epoch})
 		} else if cell.Epoch != t.epochs[index].Last {
 			previousMembers := t.clusterMap.Cells[index].Members
+			hasCompletedChange := next.History.ChangeVersion > t.clusterMap.Version && !next.History.IsChangeAborted
 			t.epochs[index].Extend(paxoslease.CellChange{
-				Epoch:         cell.Epoch,
-				IsConsecutive: cell.Epoch == t.clusterMap.Version+1,
-				WasMember:     slices.Contains(previousMembers, id),
-				IsSmaller:     len(cell.Members) < len(previousMembers),
+				Epoch:          cell.Epoch,
+				IsConsecutive:  cell.Epoch == t.clusterMap.Version+1,
+				HasSameMembers: slices.Equal(cell.Members, previousMembers) && !hasCompletedChange,
+				WasMember:      slices.Contains(previousMembers, id),
+				IsSmaller:      len(cell.Members) < len(previousMembers),
 			})
 			hasForgotten = hasForgotten || t.epochs[index].First == cell.Epoch && cell.HasMember(id)
 		}

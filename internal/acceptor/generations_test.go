@@ -49,3 +49,26 @@ func TestCellChangesMakeGenerationsUnknown(t *testing.T) {
 		}
 	}
 }
+
+func TestSkippedVersionsKeepGenerationsOfSameMembers(t *testing.T) {
+	members, others := []placement.MemberID{1, 2, 3}, []placement.MemberID{1, 2, 4}
+	aborted := placement.History{ChangeVersion: 9, IsChangeAborted: true}
+	for _, test := range []struct {
+		name          string
+		cell          placement.Cell
+		history       placement.History
+		expectedFirst uint64
+	}{
+		{"joint version", placement.Cell{Epoch: 9, Members: members, NextMembers: others}, placement.History{ChangeVersion: 3}, 3},
+		{"abort", placement.Cell{Epoch: 9, Members: members}, aborted, 3},
+		{"abort after a completed change", placement.Cell{Epoch: 9, Members: others}, aborted, 9},
+		{"reverted change", placement.Cell{Epoch: 9, Members: members}, placement.History{ChangeVersion: 9}, 9},
+	} {
+		var generations generationTable
+		generations.configure(1, &placement.Map{Version: 3, Cells: []placement.Cell{{Epoch: 3, Members: members}}})
+		generations.configure(1, &placement.Map{Version: 9, Cells: []placement.Cell{test.cell}, History: test.history})
+		if first := generations.epochs[0].First; first != test.expectedFirst {
+			t.Errorf("%s: the first epoch is %d, expected %d", test.name, first, test.expectedFirst)
+		}
+	}
+}

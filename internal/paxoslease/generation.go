@@ -78,14 +78,16 @@ type CellChange struct {
 	Epoch uint64
 	// IsConsecutive tells that no configuration can lie in between.
 	IsConsecutive bool
-	WasMember     bool
-	IsSmaller     bool
+	// HasSameMembers tells that the sets are equal, and that the last change to end in between, if any, was aborted.
+	HasSameMembers bool
+	WasMember      bool
+	IsSmaller      bool
 }
 
 // Extend applies change. The members that have missed an advance must remain a minority of those that know (G2).
 func (e *EpochRange) Extend(change CellChange) {
 	e.Last = change.Epoch
-	if !change.IsConsecutive || !change.WasMember || change.IsSmaller {
+	if !change.IsConsecutive && !change.HasSameMembers || !change.WasMember || change.IsSmaller {
 		e.First = change.Epoch
 	}
 }

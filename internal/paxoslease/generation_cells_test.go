@@ -27,12 +27,14 @@ func (c chainMember) getEpochs() paxoslease.EpochRange {
 }
 
 type chainModel struct {
-	// configurations is first, joint, second, and optionally joint, third.
-	configurations [5]paxoslease.Quorum
+	// configurations is first, joint, second, and up to two more such pairs. A set that equals the previous one is an abort.
+	configurations [7]paxoslease.Quorum
 	members        [maxChainMembers]chainMember
 	// publishedBeforeAdvance is the newest epoch that a renewal with firstGeneration can name.
 	published, publishedBeforeAdvance uint8
 	hasAdvanced                       bool
+	// hasFullBarrier makes a barrier need a majority plus one (C3). The other searches show that they need only a majority.
+	hasFullBarrier bool
 }
 
 func TestGenerationSearchWithCellChanges(t *testing.T) {
@@ -47,6 +49,22 @@ func TestGenerationSearchWithCellChanges(t *testing.T) {
 			searchAllStates(t, newChainModel(sets...))
 		})
 	}
+}
+
+func TestGenerationSearchWithAbort(t *testing.T) { searchAbortModel(t, 0b00111, 0b11100) }
+
+// searchAbortModel searches the chain of sets whose last change is aborted.
+func searchAbortModel(t *testing.T, sets ...paxoslease.MemberSet) {
+	t.Helper()
+	t.Parallel()
+	initial, abortEpoch := newChainModel(sets...), 2*(len(sets)-1)
+	initial.configurations[abortEpoch], initial.hasFullBarrier = initial.configurations[abortEpoch-2], true
+	searchAllStates(t, initial)
+}
+
+// isAbort reports whether the configuration with the even index epoch ends an aborted change.
+func (m chainModel) isAbort(epoch uint8) bool {
+	return epoch > 0 && m.configurations[epoch] == m.configurations[epoch-2]
 }
 
 func newChainModel(sets ...paxoslease.MemberSet) chainModel {
@@ -140,7 +158,12 @@ func (m chainModel) canPublish() bool {
 	}
 	current := m.configurations[m.published]
 	if current.NextMembers != 0 {
-		return paxoslease.Quorum{Members: current.Members}.HasMajority(stored)
+		memberCount := bits.OnesCount16(uint16(current.Members))
+		requiredCount := memberCount/2 + 1
+		if m.hasFullBarrier {
+			requiredCount = min(requiredCount+1, memberCount)
+		}
+		return m.isAbort(m.published+1) || bits.OnesCount16(uint16(stored&current.Members)) >= requiredCount
 	}
 	return m.configurations[m.published+1].NextMembers&^current.Members&^stored == 0
 }
@@ -149,11 +172,13 @@ func (m chainModel) adoptConfiguration(index int, epoch uint8) chainModel {
 	member := &m.members[index]
 	previous := m.configurations[member.epoch].Members
 	epochs := member.getEpochs()
+	changeEpoch := epoch - epoch%2
 	epochs.Extend(paxoslease.CellChange{
-		Epoch:         uint64(epoch),
-		IsConsecutive: epoch == member.epoch+1,
-		WasMember:     previous.Has(index),
-		IsSmaller:     bits.OnesCount16(uint16(m.configurations[epoch].Members)) < bits.OnesCount16(uint16(previous)),
+		Epoch:          uint64(epoch),
+		IsConsecutive:  epoch == member.epoch+1,
+		HasSameMembers: m.configurations[epoch].Members == previous && (changeEpoch <= member.epoch || m.isAbort(changeEpoch)),
+		WasMember:      previous.Has(index),
+		IsSmaller:      bits.OnesCount16(uint16(m.configurations[epoch].Members)) < bits.OnesCount16(uint16(previous)),
 	})
 	member.firstEpoch = uint8(epochs.First)
 	member.epoch = uint8(epochs.Last)

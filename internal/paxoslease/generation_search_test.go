@@ -101,7 +101,7 @@ func TestRemovingGenerationRuleFailsSearch(t *testing.T) {
 		{"an override needs proof", " || c.IsForced", "", "Overrides", freeze},
 		{"a joining member keeps knowing", " || !change.WasMember", "", "CellChanges", staleGrant},
 		{"a smaller cell keeps knowing", " || change.IsSmaller", "", "CellChanges", staleGrant},
-		{"a skipped configuration is ignored", "!change.IsConsecutive || ", "", "CellChanges", staleGrant},
+		{"a skipped configuration is ignored", "!change.IsConsecutive && !change.HasSameMembers || ", "", "CellChanges", staleGrant},
 		{"a newer configuration is ignored", "requestEpoch > epochs.Last", "false", "CellChanges", staleGrant},
 	} {
 		mutants = append(mutants, mutation.Mutant{
