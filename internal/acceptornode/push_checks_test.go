@@ -6,11 +6,13 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/config"
 	"github.com/jinhae-cloud/volease/internal/control"
+	"github.com/jinhae-cloud/volease/internal/operator"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
 	"github.com/jinhae-cloud/volease/internal/transport"
@@ -60,27 +62,70 @@ func TestSigningKeyIsReplacedDuringStartedChange(t *testing.T) {
 	requireNoError(t, err)
 }
 
-func TestNewSigningKeyAbortsStartedChange(t *testing.T) {
-	t.Parallel()
-	c := startActiveCluster(t)
-	c.commitUnstartedChange()
-	_, err := c.operator.Push(t.Context())
-	requireNoError(t, err)
+// trustNewSigningKey restarts the first nodeCount nodes with a second trusted key, and returns an operator with that key.
+func (c *testCluster) trustNewSigningKey(nodeCount int) (operator.Operator, placement.ClusterPublicKey) {
 	_, newKey, err := ed25519.GenerateKey(nil)
-	requireNoError(t, err)
+	requireNoError(c.t, err)
 	trusted, err := placement.ParsePublicKey(c.configs[0].PublicKey.String() + "," + placement.DerivePublicKey(newKey).String())
-	requireNoError(t, err)
-	for index := range 3 {
+	requireNoError(c.t, err)
+	for index := range nodeCount {
 		c.configs[index].PublicKey = trusted
 		c.restartNode(index)
 	}
 	c.clock.advance(2 * restartWait)
-	c.operator.SigningKey = newKey
-	result, err := c.operator.ReplaceSigningKey(t.Context(), trusted)
+	newOperator := c.operator
+	newOperator.SigningKey = newKey
+	return newOperator, trusted
+}
+
+func TestNewSigningKeyIsRefusedUntilChangeEnds(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.commitUnstartedChange()
+	joint, err := c.operator.Push(t.Context())
 	requireNoError(t, err)
-	if cells := reconfig.ListChangingCells(result.Map); len(cells) > 0 || !result.Map.History.IsChangeAborted {
-		t.Fatalf("version %d has the changing cells %v, expected an aborted change", result.Map.Version, cells)
+	newOperator, trusted := c.trustNewSigningKey(3)
+	_, err = newOperator.ReplaceSigningKey(t.Context(), trusted)
+	requireErrorIs(t, err, operator.ErrChangeInProgress)
+	aborted, err := c.operator.Abort(t.Context())
+	requireNoError(t, err)
+	if expected := joint.Map.Version + 1; aborted.Map.Version != expected {
+		t.Fatalf("the abort has version %d, expected %d", aborted.Map.Version, expected)
 	}
+	_, err = newOperator.ReplaceSigningKey(t.Context(), trusted)
+	requireNoError(t, err)
+}
+
+func TestChangeWithLostSigningKeyIsAborted(t *testing.T) {
+	t.Parallel()
+	for _, isPushed := range []bool{false, true} {
+		c := startActiveCluster(t)
+		c.commitUnstartedChange()
+		if isPushed {
+			_, err := c.operator.Push(t.Context())
+			requireNoError(t, err)
+		}
+		newOperator, trusted := c.trustNewSigningKey(3)
+		result, err := newOperator.AbortWithTrustedKeys(t.Context(), trusted)
+		requireNoError(t, err)
+		if cells := reconfig.ListChangingCells(result.Map); len(cells) > 0 || !result.Map.History.IsChangeAborted {
+			t.Fatalf("version %d has the changing cells %v, expected an aborted change", result.Map.Version, cells)
+		}
+		_, err = newOperator.ReplaceSigningKey(t.Context(), trusted)
+		requireNoError(t, err)
+	}
+}
+
+func TestAbortRefusesSigningKeyThatAcceptorDoesNotTrust(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.commitUnstartedChange()
+	newOperator, trusted := c.trustNewSigningKey(2)
+	if _, err := newOperator.AbortWithTrustedKeys(t.Context(), trusted); err == nil || !strings.Contains(err.Error(), "did not accept the signing key") {
+		t.Fatalf("AbortWithTrustedKeys returned %v, expected a refusal of the signing key", err)
+	}
+	_, err := c.operator.LoadMap(t.Context())
+	requireNoError(t, err)
 }
 
 // The first seed is a retired acceptor that has the former store's version.

@@ -267,6 +267,9 @@ func explainMapError(err error) error {
 		return fmt.Errorf("%w; follow \"Restoring the map store\" in operations.md", err)
 	case errors.Is(err, operator.ErrUnverifiedStore):
 		return fmt.Errorf("%w. If the cluster has changed since, going on gives volumes two primaries; follow \"Restoring the map store\" in operations.md", err)
+	case errors.Is(err, operator.ErrChangeInProgress):
+		return fmt.Errorf("%w; finish or abort it first, with the key that has signed it. If that key is lost, run \"volease map abort\" "+
+			"with the new one, once every server trusts it", err)
 	case errors.Is(err, reconfig.ErrUnpublished):
 		return fmt.Errorf("%w; run \"volease map push\" first", err)
 	case errors.Is(err, reconfig.ErrConflict):

@@ -29,7 +29,8 @@ func (a *application) newSigningKeyCommand() *cobra.Command {
 		Use:   "use",
 		Short: "Sign the map with the key in signing_key_file",
 		Long: `Commits an unchanged version of the map under the key in signing_key_file, if every acceptor that
-answers trusts that key. The exit code is 1 if an acceptor has not stored the result. It is safe to repeat.`,
+answers trusts that key and no change is in progress. The exit code is 1 if an acceptor has not stored
+the result. It is safe to repeat.`,
 		Args: cobra.NoArgs,
 		RunE: a.runSigningKeyUse,
 	}
@@ -74,10 +75,7 @@ func (a *application) runSigningKeyUse(command *cobra.Command, _ []string) error
 	if err != nil {
 		return err
 	}
-	summary := "The map is signed"
-	if history := result.Map.History; result.IsChanged && history.IsChangeAborted && history.ChangeVersion == result.Map.Version {
-		summary = "The change in progress is aborted. " + summary
-	}
+	const summary = "The map is signed"
 	if len(result.Lagging) > 0 {
 		return &exitError{code: exitFailure, err: a.printMapResult(command, session, result, summary+", but the push is incomplete")}
 	}

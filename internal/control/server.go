@@ -245,7 +245,7 @@ func (h *Handler) servePush(request *http.Request, auth requestAuth) error {
 	return h.acceptPush(body)
 }
 
-// acceptPush handles a body that is the push signature followed by a map document.
+// acceptPush handles a body that is the push signature followed by a map document. Without a document, it only verifies the signature.
 func (h *Handler) acceptPush(body []byte) error {
 	if len(body) < ed25519.SignatureSize {
 		return fmt.Errorf("push of %d bytes has no signature", len(body))
@@ -255,6 +255,9 @@ func (h *Handler) acceptPush(body []byte) error {
 	// C4: a push that was prepared for an earlier incarnation may carry a superseded map.
 	if !h.publicKey.Verify(encodePushStatement(id, incarnation, document), signature) {
 		return errWrongPushTarget
+	}
+	if len(document) == 0 {
+		return nil
 	}
 	m, err := placement.VerifyMap(document, h.publicKey)
 	if err != nil {

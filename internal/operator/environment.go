@@ -91,6 +91,9 @@ func (e *environment) CommitMap(next *placement.Map) error {
 	if err := placement.ValidateSuccessor(e.head.Map, next); err != nil {
 		return err
 	}
+	if err := e.checkSignerChange(next); err != nil {
+		return err
+	}
 	if err := e.checkMapFormat(next); err != nil {
 		return err
 	}
@@ -178,9 +181,9 @@ func (e *environment) convertStatus(status control.Status) (reconfig.Report, err
 	return report, nil
 }
 
-func (e *environment) pushHead(targets []reconfig.PushTarget) []control.Result[struct{}] {
+func (e *environment) pushDocument(document []byte, targets []reconfig.PushTarget) []control.Result[struct{}] {
 	return control.CallEach(targets, func(target reconfig.PushTarget) (struct{}, error) {
-		return struct{}{}, e.client.PushMap(e.ctx, target.Acceptor, target.Incarnation, e.head.Document, e.SigningKey)
+		return struct{}{}, e.client.PushMap(e.ctx, target.Acceptor, target.Incarnation, document, e.SigningKey)
 	})
 }
 
@@ -188,7 +191,7 @@ func (e *environment) PushMap(_ *placement.Map, targets []reconfig.PushTarget) e
 	if err := e.checkStoreIsCurrent(false); err != nil {
 		return err
 	}
-	results := e.pushHead(targets)
+	results := e.pushDocument(e.head.Document, targets)
 	if err := context.Cause(e.ctx); err != nil {
 		return err
 	}

@@ -43,18 +43,6 @@ func startProcedure(environment Environment, request Request) (*procedure, error
 	return &procedure{environment: environment, request: request, start: start, head: start, knownServers: map[string]bool{}}, err
 }
 
-// Recommit commits and publishes a version with the content of the newest one.
-func Recommit(environment Environment) (Result, error) {
-	p, err := startProcedure(environment, Request{})
-	if err != nil {
-		return Result{}, err
-	}
-	if err := p.commit(p.head.DeriveNext(func(*placement.Map) {})); err != nil {
-		return Result{}, err
-	}
-	return p.publishMap(p.head.Version)
-}
-
 // commit takes the result of a derive function. It first waits until the members that next relies on
 // have answered with no version outside the store's chain, because the store may have gone back (C1).
 func (p *procedure) commit(next *placement.Map, deriveErr error) error {
