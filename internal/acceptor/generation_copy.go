@@ -40,14 +40,37 @@ func (e *Engine) ImportGenerations(now clock.Instant, incarnation, version uint6
 		if int(imported.Cell) >= len(t.clusterMap.Cells) || !slices.Contains(t.clusterMap.Cells[imported.Cell].NextMembers, e.config.ID) {
 			return fmt.Errorf("the acceptor is not in the new member set of cell %d", imported.Cell)
 		}
-		stored := t.byKey[imported.Key]
-		if stored.ObserveAcceptance(imported.Generation, version+1, true) {
-			stored.cell = imported.Cell
-			e.store.load(&imported.Key, &e.record)
-			e.saveGeneration(now, imported.Key, stored)
+		e.importGeneration(now, imported, version+1)
+	}
+	return nil
+}
+
+// ImportJointGenerations makes generations known in the joint cells of version that this acceptor is joining, and in
+// no later configuration (G6). It ignores those of other cells. version must have been the newest after incarnation started.
+func (e *Engine) ImportJointGenerations(now clock.Instant, incarnation, version uint64, generations []wire.VolumeGeneration) error {
+	if err := e.checkMapVersion(version); err != nil {
+		return err
+	}
+	if incarnation != e.config.Incarnation {
+		return fmt.Errorf("incarnation %d has ended", incarnation)
+	}
+	cells := e.generations.clusterMap.Cells
+	for _, imported := range generations {
+		if int(imported.Cell) < len(cells) && cells[imported.Cell].IsJoining(e.config.ID) {
+			e.importGeneration(now, imported, cells[imported.Cell].Epoch)
 		}
 	}
 	return nil
+}
+
+// importGeneration has the effect of a renewal that names epoch.
+func (e *Engine) importGeneration(now clock.Instant, imported wire.VolumeGeneration, epoch uint64) {
+	stored := e.generations.byKey[imported.Key]
+	if stored.ObserveAcceptance(imported.Generation, epoch, true) {
+		stored.cell = imported.Cell
+		e.store.load(&imported.Key, &e.record)
+		e.saveGeneration(now, imported.Key, stored)
+	}
 }
 
 func (e *Engine) checkMapVersion(version uint64) error {

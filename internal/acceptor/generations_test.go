@@ -3,7 +3,10 @@ package acceptor
 import (
 	"testing"
 
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 func TestEvictionKeepsGenerationsInUse(t *testing.T) {
@@ -69,6 +72,28 @@ func TestSkippedVersionsKeepGenerationsOfSameMembers(t *testing.T) {
 		generations.configure(1, &placement.Map{Version: 9, Cells: []placement.Cell{test.cell}, History: test.history})
 		if first := generations.epochs[0].First; first != test.expectedFirst {
 			t.Errorf("%s: the first epoch is %d, expected %d", test.name, first, test.expectedFirst)
+		}
+	}
+}
+
+func TestJointImportIsKnownOnlyToJoiningMemberInJointConfiguration(t *testing.T) {
+	const incarnation = 7
+	members, nextMembers := []placement.MemberID{1, 2, 3}, []placement.MemberID{1, 4, 5}
+	for _, test := range []struct {
+		id          placement.MemberID
+		incarnation uint64
+		isKnown     bool
+	}{{4, incarnation, true}, {1, incarnation, false}, {4, incarnation - 1, false}} {
+		e := New(Config{ID: test.id, Incarnation: incarnation, Keyring: keyring.Generate(placement.ClusterID{1})}, 0)
+		e.mapVersion = 2
+		e.generations.configure(test.id, &placement.Map{Version: 2, Cells: []placement.Cell{{Epoch: 2, Members: members, NextMembers: nextMembers}}})
+		err := e.ImportJointGenerations(0, test.incarnation, 2, []wire.VolumeGeneration{{Key: makeKey(0), Generation: paxoslease.Generation{IsSet: true}}})
+		if isKnown := e.generations.byKey[makeKey(0)].GetKnown(e.generations.epochs[0], 2).IsSet; isKnown != test.isKnown {
+			t.Errorf("%+v: isKnown is %t after an import that returned %v", test, isKnown, err)
+		}
+		e.generations.configure(test.id, &placement.Map{Version: 3, Cells: []placement.Cell{{Epoch: 3, Members: nextMembers}}})
+		if e.generations.byKey[makeKey(0)].GetKnown(e.generations.epochs[0], 3).IsSet {
+			t.Errorf("%+v: the generation is known in the final configuration", test)
 		}
 	}
 }

@@ -30,6 +30,12 @@ func (b backend) ImportGenerations(ctx context.Context, incarnation, version uin
 	})
 }
 
+func (b backend) ImportJointGenerations(ctx context.Context, incarnation, version uint64, generations []wire.VolumeGeneration) error {
+	return b.runOnEngine(ctx, func(now clock.Instant) error {
+		return b.node.voter.engine.ImportJointGenerations(now, incarnation, version, generations)
+	})
+}
+
 // runOnEngine runs task on the event loop, or returns errNoMap if the engine does not exist yet.
 func (b backend) runOnEngine(ctx context.Context, task func(clock.Instant) error) error {
 	if b.node.GetMap() == nil {

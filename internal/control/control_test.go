@@ -52,6 +52,8 @@ func newTestCluster(t *testing.T) *testCluster {
 }
 
 type fakeBackend struct {
+	jointGenerations []wire.VolumeGeneration
+
 	keys        *keyring.Keyring
 	member      placement.Acceptor
 	signedMap   SignedMap
@@ -73,6 +75,11 @@ func (b *fakeBackend) ExportGenerations(context.Context, uint64) ([]wire.VolumeG
 
 func (b *fakeBackend) ImportGenerations(_ context.Context, _, _ uint64, generations []wire.VolumeGeneration) error {
 	b.generations = append(b.generations, generations...)
+	return nil
+}
+
+func (b *fakeBackend) ImportJointGenerations(_ context.Context, _, _ uint64, generations []wire.VolumeGeneration) error {
+	b.jointGenerations = append(b.jointGenerations, generations...)
 	return nil
 }
 

@@ -15,6 +15,7 @@ import (
 const (
 	generationsPath       = "/v1/generations"
 	generationDigestsPath = "/v1/generations/digests"
+	jointGenerationsPath  = "/v1/generations/joint"
 	// maxGenerationExportSize admits at least 7 million volumes.
 	maxGenerationExportSize = 256 << 20
 	generationsPerImport    = maxMessageSize / wire.MaxVolumeGenerationSize
@@ -45,6 +46,15 @@ func (c Client) ExportGenerations(ctx context.Context, member placement.Acceptor
 
 // ImportGenerations passes generations to one incarnation of member, in one or more requests (G6).
 func (c Client) ImportGenerations(ctx context.Context, member placement.Acceptor, incarnation, version uint64, generations []wire.VolumeGeneration) error {
+	return c.postGenerations(ctx, generationsPath, member, incarnation, version, generations)
+}
+
+// ImportJointGenerations is ImportGenerations for a joining member, and for the joint configuration only (G6).
+func (c Client) ImportJointGenerations(ctx context.Context, member placement.Acceptor, incarnation, version uint64, generations []wire.VolumeGeneration) error {
+	return c.postGenerations(ctx, jointGenerationsPath, member, incarnation, version, generations)
+}
+
+func (c Client) postGenerations(ctx context.Context, path string, member placement.Acceptor, incarnation, version uint64, generations []wire.VolumeGeneration) error {
 	query := buildGenerationQuery(member, version)
 	query.Set("incarnation", strconv.FormatUint(incarnation, 10))
 	pages := slices.Collect(slices.Chunk(generations, generationsPerImport))
@@ -53,7 +63,7 @@ func (c Client) ImportGenerations(ctx context.Context, member placement.Acceptor
 	}
 	for _, page := range pages {
 		_, err := c.send(ctx, call{
-			method: http.MethodPost, address: member.Address.String(), path: generationsPath, query: query,
+			method: http.MethodPost, address: member.Address.String(), path: path, query: query,
 			body: wire.EncodeVolumeGenerations(page), timeout: documentTimeout, hasIdleTimeout: len(page) > 0, maxResponseSize: maxMessageSize,
 		})
 		if err != nil {
@@ -93,7 +103,9 @@ func (h *Handler) serveGenerationExport(ctx context.Context, query url.Values) (
 	return wire.EncodeVolumeGenerations(generations), err
 }
 
-func (h *Handler) serveGenerationImport(ctx context.Context, query url.Values, body []byte) error {
+type importFunc func(ctx context.Context, incarnation, version uint64, generations []wire.VolumeGeneration) error
+
+func (h *Handler) serveGenerationImport(ctx context.Context, query url.Values, body []byte, importGenerations importFunc) error {
 	version, err := h.parseGenerationQuery(query)
 	if err != nil {
 		return err
@@ -106,5 +118,5 @@ func (h *Handler) serveGenerationImport(ctx context.Context, query url.Values, b
 	if err != nil {
 		return err
 	}
-	return h.backend.ImportGenerations(ctx, incarnation, version, generations)
+	return importGenerations(ctx, incarnation, version, generations)
 }

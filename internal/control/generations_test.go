@@ -120,3 +120,12 @@ func TestGenerationTransferTimesOutOnlyWithoutProgress(t *testing.T) {
 		}
 	})
 }
+
+func TestJointImportHasItsOwnEndpoint(t *testing.T) {
+	cluster := newTestCluster(t)
+	backend := cluster.startServer(t, 1, nil)
+	requireNoError(t, cluster.client.ImportJointGenerations(t.Context(), backend.member, testIncarnation, 1, []wire.VolumeGeneration{{Generation: paxoslease.Generation{IsSet: true}}}))
+	if len(backend.jointGenerations) != 1 || len(backend.generations) != 0 {
+		t.Fatalf("jointGenerations is %v and generations is %v, expected one entry and none", backend.jointGenerations, backend.generations)
+	}
+}

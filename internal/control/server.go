@@ -46,6 +46,7 @@ type Backend interface {
 	GetVacancies(ctx context.Context, query VacancyQuery) (VacancyPage, error)
 	ExportGenerations(ctx context.Context, version uint64) ([]wire.VolumeGeneration, error)
 	ImportGenerations(ctx context.Context, incarnation, version uint64, generations []wire.VolumeGeneration) error
+	ImportJointGenerations(ctx context.Context, incarnation, version uint64, generations []wire.VolumeGeneration) error
 	GetExpiryEvidence(ctx context.Context, query ExpiryQuery) ([]wire.ExpiryEvidence, error)
 	GetExpiryDigests(ctx context.Context, query DigestQuery) ([]wire.ExpiryDigest, error)
 	// CompareVersions notes a peer's versions and returns the acceptor's own.
@@ -100,7 +101,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var response []byte
 	received, err := verifyRequest(request, h.backend.GetKeyring())
 	if err == nil {
-		if request.URL.Path == generationsPath || request.URL.Path == generationDigestsPath {
+		if path := request.URL.Path; path == generationsPath || path == generationDigestsPath || path == jointGenerationsPath {
 			writer, request = trackProgress(writer, request)
 		}
 		response, err = h.serveRequest(request, received.auth)
@@ -188,7 +189,9 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 	case "GET " + generationDigestsPath:
 		return h.serveGenerationDigests(ctx, request.URL.Query())
 	case "POST " + generationsPath:
-		return nil, h.serveGenerationImport(ctx, request.URL.Query(), body)
+		return nil, h.serveGenerationImport(ctx, request.URL.Query(), body, h.backend.ImportGenerations)
+	case "POST " + jointGenerationsPath:
+		return nil, h.serveGenerationImport(ctx, request.URL.Query(), body, h.backend.ImportJointGenerations)
 	case "POST " + expiriesPath:
 		return h.serveExpiries(ctx, body)
 	case "POST " + expiryDigestsPath:

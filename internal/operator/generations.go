@@ -6,6 +6,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 func (e *environment) GetGenerationDigests(version uint64, sources []placement.Acceptor) (reconfig.DigestsByMember, error) {
@@ -32,9 +33,24 @@ func querySources[T any](
 }
 
 func (e *environment) ImportGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) ([]reconfig.PushTarget, error) {
+	return e.importAtTargets(version, targets, imports, e.client.ImportGenerations)
+}
+
+var _ reconfig.JointImporter = (*environment)(nil)
+
+func (e *environment) ImportJointGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) error {
+	_, err := e.importAtTargets(version, targets, imports, e.client.ImportJointGenerations)
+	return err
+}
+
+// importAtTargets returns the targets at which send succeeds, and reports the errors of the others.
+func (e *environment) importAtTargets(
+	version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember,
+	send func(context.Context, placement.Acceptor, uint64, uint64, []wire.VolumeGeneration) error,
+) ([]reconfig.PushTarget, error) {
 	var confirmed []reconfig.PushTarget
 	for index, result := range control.CallEach(targets, func(target reconfig.PushTarget) (struct{}, error) {
-		return struct{}{}, e.client.ImportGenerations(e.ctx, target.Acceptor, target.Incarnation, version, imports[target.Acceptor.ID])
+		return struct{}{}, send(e.ctx, target.Acceptor, target.Incarnation, version, imports[target.Acceptor.ID])
 	}) {
 		if result.Err != nil {
 			e.reportAcceptorError(targets[index].Acceptor, result.Err)

@@ -76,6 +76,10 @@ func (m copyModel) visitSuccessors(visit func(string, copyModel)) {
 				next.advancedCount++
 			}
 		})
+		isJoining := member.epoch == jointEpoch && (joint.NextMembers &^ joint.Members).Has(index)
+		takeStep("joint import", isJoint && isJoining, func(next *copyModel) {
+			next.chain.members[index].record.observeAcceptance(firstGeneration, jointEpoch, true)
+		})
 		takeStep("import", member.isImporting && copied != 0, func(next *copyModel) {
 			next.chain.members[index].record.observeAcceptance(copied, jointEpoch+1, true)
 		})
@@ -135,6 +139,7 @@ func TestRemovingCopyRuleFailsSearch(t *testing.T) {
 		{"renewals outlast the wait", model, "m.chain.hasAdvanced " + "// R8", "false"},
 		{"a later incarnation imports", model, "chainMember{" + "firstEpoch", "chainMember{isImporting: member.isImporting, firstEpoch"},
 		{"exports precede the first import", model, "next.exported, " + "next.advancedCount = 0, 0", ""},
+		{"a joint import outlasts the joint version", model, "(firstGeneration, " + "jointEpoch,", "(firstGeneration, jointEpoch+1,"},
 		{"a pass begins after the final version", model, "isJoint && " + "m.hasPassedBarrier", "m.hasPassedBarrier"},
 	} {
 		mutants = append(mutants, mutation.Mutant{

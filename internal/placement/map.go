@@ -96,6 +96,11 @@ func (c *Cell) HasMember(id MemberID) bool {
 	return slices.Contains(c.Members, id) || slices.Contains(c.NextMembers, id)
 }
 
+// IsJoining reports whether id is in NextMembers and not in Members.
+func (c *Cell) IsJoining(id MemberID) bool {
+	return slices.Contains(c.NextMembers, id) && !slices.Contains(c.Members, id)
+}
+
 // ComputeMemberHash tells apart the configurations that have one Epoch in two chains (C1). It is 0
 // for epoch 1, because version 1 has no alternative.
 func (c *Cell) ComputeMemberHash() uint32 {

@@ -157,6 +157,9 @@ func (p *procedure) completeJointStep() error {
 	if err != nil {
 		return err
 	}
+	if err := p.copyJointGenerations(); err != nil {
+		return err
+	}
 	if err := p.passBarrier(); err != nil {
 		return err
 	}

@@ -220,7 +220,7 @@ func (o *command) ImportGenerations(version uint64, targets []reconfig.PushTarge
 	return slices.Clone(confirmed), err
 }
 
-// monitoringCommand is a command that implements reconfig.HolderMonitor.
+// monitoringCommand is a command that implements reconfig.HolderMonitor and reconfig.JointImporter.
 type monitoringCommand struct{ *command }
 
 func (o monitoringCommand) SurveyServers(acceptors []placement.Acceptor) map[placement.MemberID]reconfig.ProcessStates {
@@ -235,6 +235,18 @@ func (o monitoringCommand) SurveyServers(acceptors []placement.Acceptor) map[pla
 		return nil
 	}
 	return maps.Clone(censuses)
+}
+
+func (o monitoringCommand) ImportJointGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) error {
+	for _, target := range targets {
+		o.cluster.callAcceptor(operatorAddress, target.Acceptor.ID, func(a *simAcceptor) func() {
+			if !a.isCopyFailing && a.engine.ImportJointGenerations(a.node.Host().Now(), target.Incarnation, version, imports[a.ID]) == nil {
+				a.node.Submit(func(clock.Instant) {})
+			}
+			return nil
+		})
+	}
+	return o.wait(3 * maxDelay)
 }
 
 func (o monitoringCommand) GetTime() clock.Instant { return clock.Instant(o.cluster.world.Now()) }
