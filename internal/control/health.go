@@ -26,9 +26,13 @@ func (s Survey) ComputeHealth() Health {
 }
 
 // CountSpareMembers returns how many more voting members cell can lose. It is negative if the
-// cell has no voting majority.
+// cell has no voting majority. The members of a majority must have the same wire format.
 func (h Health) CountSpareMembers(cell placement.CellID) int {
-	return h.countSpare(cell, h.m.Cells[cell].NextMembers, func(status Status) bool { return status.VotesIn(cell) })
+	nextMembers := h.m.Cells[cell].NextMembers
+	return max(
+		h.countSpare(cell, nextMembers, func(status Status) bool { return status.VotesIn(cell) }),
+		h.countSpare(cell, nextMembers, func(status Status) bool { return status.State == StateOtherWireFormat }),
+	)
 }
 
 // IsDegraded reports whether some member of cell is not healthy.

@@ -50,6 +50,10 @@ const (
 // StateUDPUnreachable replaces the state that an acceptor reports, if it does not answer the surveyor on UDP.
 const StateUDPUnreachable State = "udp-unreachable"
 
+// StateOtherWireFormat replaces StateRefilling and StateReady if the acceptor's wire format is not the surveyor's.
+// It votes only for servers with its own format, and the surveyor gets neither its census nor a reply to a probe.
+const StateOtherWireFormat State = "other-wire-format"
+
 // Status is an acceptor's report on itself.
 type Status struct {
 	ID          placement.MemberID `json:"id,string"`
@@ -133,6 +137,8 @@ func (s Status) describeState() string {
 		return fmt.Sprintf("restart-wait: votes in %v", s.RestartWaitLeft.Round(precision))
 	case StateRefilling:
 		return fmt.Sprintf("refilling: ready in %v", s.RefillLeft.Round(precision))
+	case StateOtherWireFormat:
+		return "other-wire-format: drops the datagrams of this build; finish the upgrade"
 	case StateUDPUnreachable:
 		return fmt.Sprintf("udp-unreachable: answers on TCP, but not on UDP ports %v; check the firewalls", s.UnreachablePorts)
 	default:
