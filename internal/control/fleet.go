@@ -189,11 +189,13 @@ func (b fleetBuilder) noteUnreachedMembers(server string, id placement.CellID, m
 	}
 	cell := b.survey.Map.Cells[id]
 	var unreached []placement.MemberID
-	for _, report := range b.listReports(server, slices.Concat(cell.Members, cell.NextMembers)) {
-		if report.IsHeard && !report.LacksRenewalReply && (majority.Settled == 0 || report.getCounts(id).Renewed > 0) {
+	for _, report := range b.listReports(server, slices.Concat(cell.Members, cell.GetTargetMembers())) {
+		status := &b.survey.Statuses[report.index].Value
+		// A member that is only planned gets heartbeats, but no records.
+		needsRecords := majority.Settled > 0 && cell.HasMember(status.ID)
+		if report.IsHeard && !report.LacksRenewalReply && (!needsRecords || report.getCounts(id).Renewed > 0) {
 			continue
 		}
-		status := &b.survey.Statuses[report.index].Value
 		unreached = append(unreached, status.ID)
 		// The servers are added in order, so a duplicate would be last.
 		if count := len(status.CutOffServers); count == 0 || status.CutOffServers[count-1] != server {

@@ -1,0 +1,8 @@
+# Bug 288: `ok-to-stop` counted a planned member that a holder did not reach
+
+- **Found by:** an independent tester (a model), on real processes.
+- **How it showed:** a6 replaced a1, and the holder had no UDP path to a6. During the probe version, `ok-to-stop a2 a3` approved. The joint version followed, and the restart expired 50 of 50 leases.
+- **Cause:** The fix of bug 267 counted planned members, but the survey compared the holders only with the censuses of the quorum's members.
+- **Fix:** A planned member counts for a holder only if it hears that holder. It needs no records, because it gets none before the joint version.
+- **Test:** `internal/control`: `TestStopCountsOnlyPlannedMembersThatHearHolder`.
+- **Cost:** Until a holder has fetched the probe version, `ok-to-stop` does not count the joining members for it, and `status` names it beside them.
