@@ -5,4 +5,5 @@
 - **Cause:** The fix of bug 267 counted planned members, but the survey compared the holders only with the censuses of the quorum's members.
 - **Fix:** A planned member counts for a holder only if it hears that holder. It needs no records, because it gets none before the joint version.
 - **Test:** `internal/control`: `TestStopCountsOnlyPlannedMembersThatHearHolder`.
+  `TestStopOfPlannedMajorityIsRefused` expected an approval that relied on an unreached planned member. It now expects a refusal there, and its two former results after the firewall rule is removed.
 - **Cost:** Until a holder has fetched the probe version, `ok-to-stop` does not count the joining members for it, and `status` names it beside them.

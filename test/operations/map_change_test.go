@@ -131,7 +131,7 @@ func TestChangeWaitsForUDPPortsWithoutReachableOldMember(t *testing.T) {
 	})
 }
 
-// The holder reaches no joining member, so the change cannot leave its probe version.
+// The holder reaches no joining member while the command runs, so the change cannot leave its probe version.
 func TestStopOfPlannedMajorityIsRefused(t *testing.T) {
 	runInNamespace(t, func() {
 		cluster, joining := startClusterWithReplacements(t, placement.Timing{LeaseDuration: 4 * time.Second})
@@ -140,6 +140,8 @@ func TestStopOfPlannedMajorityIsRefused(t *testing.T) {
 		apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
 		apply.WaitForOutput("wait for 1 servers", testTimeout)
 		apply.Kill()
+		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "joining-0", "joining-1"), 1, "not ok to stop", "joining-2")
+		setFirewall(t, "filter hook input")
 		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "--wait", "30s", "joining-0", "joining-1"), 0)
 		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "joining-0", "joining-1", "joining-2"), 1, "not ok to stop")
 	})
