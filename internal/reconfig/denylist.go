@@ -18,7 +18,7 @@ func SetServersDenied(environment Environment, names []string, isDenied bool) (R
 			return Result{}, err
 		}
 	}
-	return p.publishMap(p.head.Version)
+	return p.publishHead()
 }
 
 func editDenyList(current, names []string, isDenied bool) []string {

@@ -86,14 +86,22 @@ func (p *procedure) adoptUnrelatedVersion(err error) bool {
 }
 
 // publishChange is publishMap for the versions of this run or, if it has committed none, for the last change.
+// The majorities must also pass the UDP probe, because leases move to them.
 func (p *procedure) publishChange() (Result, error) {
-	return p.publishMap(min(p.start.Version+1, findLastChangeVersion(p.head)))
+	return p.publishMap(min(p.start.Version+1, findLastChangeVersion(p.head)), func(member placement.MemberID) Reason {
+		return cmp.Or(p.reports.checkStored(member, p.head), p.reports.checkUDP(member))
+	})
 }
 
-// publishMap returns once head is stored by a majority of each cell that has changed since firstVersion, and no
+// publishHead is publishMap for a procedure that changes no cell.
+func (p *procedure) publishHead() (Result, error) {
+	return p.publishMap(p.head.Version, func(member placement.MemberID) Reason { return p.reports.checkStored(member, p.head) })
+}
+
+// publishMap returns once check passes for a majority of each cell that has changed since firstVersion, and no
 // member of those awaits a generation. It also pushes head to the acceptors that have left since then, which refuse their
 // former configurations afterwards.
-func (p *procedure) publishMap(firstVersion uint64) (Result, error) {
+func (p *procedure) publishMap(firstVersion uint64, check memberCheck) (Result, error) {
 	p.environment.ReportProgress(Progress{Step: StepPublish, Version: p.head.Version})
 	retired := ListAbsentAcceptors(p.start.Acceptors, p.head)
 	if p.head == p.start {
@@ -104,9 +112,7 @@ func (p *procedure) publishMap(firstVersion uint64) (Result, error) {
 			return p.findWithheldCells()
 		}
 		cells := listCellsChangedSince(p.head, firstVersion)
-		pendingCount, reasons := findMissingMajorities(p.head, cells, nil, func(member placement.MemberID) Reason {
-			return cmp.Or(p.reports.checkStored(member, p.head), p.reports.checkUDP(member))
-		})
+		pendingCount, reasons := findMissingMajorities(p.head, cells, nil, check)
 		if pendingCount > 0 {
 			return pendingCount, reasons
 		}

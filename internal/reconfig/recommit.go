@@ -18,7 +18,7 @@ func Recommit(environment Environment) (Result, error) {
 	if err := p.commit(p.head.DeriveNext(func(*placement.Map) {})); err != nil {
 		return Result{}, err
 	}
-	return p.publishMap(p.head.Version)
+	return p.publishHead()
 }
 
 // waitForOutdatedServers lets the servers fetch the version that ended the last change, because one that does not trust the
