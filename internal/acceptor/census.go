@@ -35,7 +35,7 @@ type CensusRow struct {
 	SettledCount int
 	// ProposedCount is the part of RenewedCount that has had no renewal yet, and may never be granted.
 	ProposedCount int
-	// ExpiredCount is the number of leases that expired, and VacantCount that of those without a later renewal.
+	// ExpiredCount is the number of leases that expired, and VacantCount that of expiries and handovers without a later renewal.
 	ExpiredCount, VacantCount int
 }
 
@@ -59,7 +59,7 @@ func (e *Engine) AppendCensusPage(now clock.Instant, pageIndex int, rows []Censu
 	}
 	batches := e.store.expiryLog.batches.Values
 	for _, batch := range selectPage(batches, pageIndex) {
-		if batch != nil && !batch.isFromEarlierMembership {
+		if batch != nil && !batch.isFromEarlierMembership && batch.isReported(now) {
 			rows = append(rows, CensusRow{
 				Server: batch.source.server, SilentFor: now.Sub(batch.heardAt), Cell: batch.source.cell,
 				ExpiredCount: batch.expiredCount, VacantCount: batch.vacantCount,

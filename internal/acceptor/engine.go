@@ -231,7 +231,7 @@ func (e *Engine) handleRequest(now clock.Instant, request *wire.Entry) bool {
 		e.handleRelease(now, request, paxoslease.Ballot{Counter: request.Counter, Owner: e.sender.owner})
 		e.reply.Append(&wire.Entry{Kind: wire.KindReleased, Handle: request.Handle, Counter: request.Counter})
 	case wire.KindReleaseGroup:
-		e.handleReleaseGroup(now, request.Group)
+		e.handleReleaseGroup(now, request)
 	case wire.KindForwardRelease:
 		e.handleForwardedRelease(now, request)
 	case wire.KindCheckStandby:

@@ -17,6 +17,8 @@ type VacantBatch struct {
 	// SilentFor is the time since the last request of Server before the expiry, and VacantFor that since the expiry.
 	SilentFor, VacantFor time.Duration
 	Terms                []wire.Term
+	// IsHandover is set if Terms were released in a handover, and have not expired.
+	IsHandover bool
 }
 
 // GetWeight returns the encoded size of b in units of one term.
@@ -32,6 +34,7 @@ func (e *Engine) ExportVacancies(now clock.Instant, cells []placement.CellID, st
 		}
 		exported := VacantBatch{
 			Server: batch.source.server, Cell: batch.source.cell, SilentFor: now.Sub(batch.heardAt), VacantFor: now.Sub(batch.expiredAt),
+			IsHandover: batch.source.isHandover,
 		}
 		index := 0
 		if batch.index == startBatchIndex {
@@ -91,7 +94,7 @@ func (e *Engine) importBatch(now clock.Instant, batch VacantBatch, replacesVacan
 		_, last := log.findLastEntry(term.Key)
 		isLogged := last != nil && ((last.mayBeVacant() && !replacesVacancy) || last.Token >= term.Token)
 		if !isHeld && !isLogged && !log.released[term.Key] {
-			log.addEntry(expirySource{batch.Server, batch.Cell}, now.Add(-batch.SilentFor), now.Add(-batch.VacantFor), term, agreementUnconfirmed)
+			log.addEntry(expirySource{batch.Server, batch.Cell, batch.IsHandover}, now.Add(-batch.SilentFor), now.Add(-batch.VacantFor), term, agreementUnconfirmed)
 		}
 	}
 }

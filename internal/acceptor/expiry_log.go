@@ -41,9 +41,11 @@ type expiryBatch struct {
 type expirySource struct {
 	server string
 	cell   placement.CellID
+	// isHandover is set for terms that were released with wire.FlagHandover. Their entries state only a vacancy.
+	isHandover bool
 }
 
-// expiryLog remembers the records that ended without a deliberate release, also after they are freed.
+// expiryLog remembers the records that ended without a deliberate release or in a handover, also after they are freed.
 // It serves monitoring only: no vote depends on it, and only the first renewal of a record touches it.
 type expiryLog struct {
 	retention time.Duration
@@ -63,7 +65,7 @@ type expiryLog struct {
 // add logs that term, whose record is in g, has expired.
 func (l *expiryLog) add(now clock.Instant, g *group, term wire.Term, initial agreement) {
 	if l.retention != 0 && !g.isFromEarlierMembership() {
-		l.addEntry(expirySource{g.session.name, g.cell}, g.session.heardAt, now, term, initial)
+		l.addEntry(expirySource{server: g.session.name, cell: g.cell}, g.session.heardAt, now, term, initial)
 	}
 }
 
@@ -80,6 +82,9 @@ func (l *expiryLog) addEntry(source expirySource, heardAt, expiredAt clock.Insta
 		l.digests = map[placement.CellID]wire.ExpiryDigest{}
 	}
 	entry := expiryEntry{Term: term, previous: noEntry, expiry: initial, vacancy: initial}
+	if source.isHandover {
+		entry.expiry = agreementRefuted
+	}
 	if previous, found := l.lastEntries[term.Key]; found {
 		entry.previous = previous
 		l.suspendVacancy(term.Key)
@@ -89,7 +94,7 @@ func (l *expiryLog) addEntry(source expirySource, heardAt, expiredAt clock.Insta
 	batch.entries = append(batch.entries, entry)
 	batch.addToCounts(&entry, 1)
 	l.addToDigest(batch, &entry, 1)
-	batch.scheduleCheck(batch.expiredAt.Add(expiryBatchInterval))
+	batch.scheduleCheck(batch.computeFirstCheckTime())
 	l.keyCount++
 }
 
@@ -246,6 +251,14 @@ func (s *store) logRelease(now clock.Instant, c *cursor, ballot paxoslease.Ballo
 			g.session.leaseExpiredAt = now
 			s.expiryLog.add(now, g, term, agreementUnconfirmed)
 		}
+	case request.Flags.Has(wire.FlagHandover):
+		if ballot.Counter >= c.slot.counter {
+			s.expiryLog.endVacancy(term)
+		}
+		if !endsRecord {
+			g = nil
+		}
+		s.expiryLog.addHandover(now, g, term)
 	case request.Flags.Has(wire.FlagTerm):
 		s.expiryLog.retractExpiry(term)
 		if ballot.Counter >= c.slot.counter {

@@ -73,6 +73,8 @@ type RecordView struct {
 	// ExpiredHolder is the server whose lease expired VacantFor ago, if no acceptance has followed.
 	ExpiredHolder string
 	VacantFor     time.Duration
+	// IsHandover is set if that lease was released in a handover instead.
+	IsHandover bool
 }
 
 // Inspect returns the record of key.
@@ -87,8 +89,9 @@ func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView 
 		view.Token = record.Accepted.Counter
 		view.TimeLeft = record.Expiry.Sub(now)
 		view.IsOverdue = !e.sessions.isHeard(now, holder)
-	} else if batch := e.store.expiryLog.findBatch(key); batch != nil {
+	} else if batch := e.store.expiryLog.findBatch(key); batch != nil && batch.isReported(now) {
 		view.ExpiredHolder = batch.source.server
+		view.IsHandover = batch.source.isHandover
 		view.VacantFor = now.Sub(batch.expiredAt)
 	}
 	for _, tombstone := range record.Tombstones {

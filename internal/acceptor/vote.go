@@ -131,9 +131,10 @@ func (e *Engine) handleForwardedRelease(now clock.Instant, request *wire.Entry) 
 }
 
 // handleReleaseGroup releases the records of a group whose terms have all been released.
-func (e *Engine) handleReleaseGroup(now clock.Instant, id paxoslease.GroupID) {
-	if g := e.sender.groups[id]; g != nil {
-		e.releaseRecords(now, g, wire.FlagTerm)
+func (e *Engine) handleReleaseGroup(now clock.Instant, request *wire.Entry) {
+	if g := e.sender.groups[request.Group]; g != nil {
+		// The single release of a term that is no handover retracts wire.FlagHandover.
+		e.releaseRecords(now, g, wire.FlagTerm|request.Flags&wire.FlagHandover)
 	}
 }
 

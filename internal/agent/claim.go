@@ -17,6 +17,7 @@ type heldLease interface {
 	ConfirmTransfer(ctx context.Context, server string) error
 	PublishGeneration(ctx context.Context, generation volease.Generation) error
 	MarkFailed()
+	ExpectSuccessor()
 	StartRelease()
 	Release(ctx context.Context) error
 	Transfer(ctx context.Context, server string) error

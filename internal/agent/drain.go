@@ -108,7 +108,7 @@ func (t *table) stopForDrain(claims []*claim, isConfirmed []bool) (ending []*cla
 	defer t.mutex.Unlock()
 	for i, c := range claims {
 		if isConfirmed[i] && t.isDraining {
-			t.stopClaim(c, voleasev1.Reason_REASON_DRAINING)
+			t.stopForHandover(c, voleasev1.Reason_REASON_DRAINING)
 		}
 		if c.hasEnded() || c.isStopping() {
 			ending = append(ending, c)

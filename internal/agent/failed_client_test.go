@@ -1,14 +1,10 @@
 package agent
 
 import (
-	"context"
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
-	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func TestUnusedGrantOfFailedClientIsMarkedAsFailed(t *testing.T) {
@@ -64,49 +60,28 @@ func TestClientThatFailsWhileStoppingIsMarkedAsFailed(t *testing.T) {
 	}
 }
 
-func TestHandoverWithoutSuccessorIsMarkedAsFailed(t *testing.T) {
-	f := newFixture() // Its Transfer fails.
-	if finishHandover(f, "b"); !f.isReleased || !f.hasFailed {
-		t.Errorf("isReleased = %t and hasFailed = %t, expected both to be true", f.isReleased, f.hasFailed)
-	}
-}
-
-func TestTransferToAnyStandbyFailsIfNoneRemains(t *testing.T) {
-	for _, hasStandby := range []bool{false, true} {
+func TestOnlyConfirmedHandoverExpectsSuccessor(t *testing.T) {
+	for name, test := range map[string]struct {
+		stopClaim  func(*fixture, *claim)
+		isHandover bool
+	}{
+		"transfer to any standby":     {func(f *fixture, c *claim) { f.stopForTransfer(c, "") }, true},
+		"transfer to a named standby": {func(f *fixture, c *claim) { f.stopForTransfer(c, "b") }, true},
+		"drain":                       {func(f *fixture, _ *claim) { f.hasStandby = true; f.startDrain(false) }, true},
+		"drain without a standby":     {func(f *fixture, _ *claim) { f.startDrain(false) }, false},
+		"shutdown":                    {func(f *fixture, _ *claim) { f.startDrain(true) }, false},
+		"Release with a standby":      {func(f *fixture, _ *claim) { f.hasStandby = true }, false},
+	} {
 		f := newFixture()
 		claims := f.addHeldClaim(time.Second)
 		f.sendKeepAlive(claims)
-		f.stopForTransfer(claims[0], "")
-		f.hasStandby = hasStandby
-		if f.releaseClaims(claims); !f.isReleased || claims[0].isHandingOver || f.hasFailed == hasStandby {
-			t.Errorf("with hasStandby = %t: isReleased = %t, isHandingOver = %t and hasFailed = %t",
-				hasStandby, f.isReleased, claims[0].isHandingOver, f.hasFailed)
+		test.stopClaim(f, claims[0])
+		if f.releaseClaims(claims); !f.isReleased || f.hasFailed || f.isHandover != test.isHandover {
+			t.Errorf("%s: isReleased = %t, hasFailed = %t and isHandover = %t, expected true, false and %t",
+				name, f.isReleased, f.hasFailed, f.isHandover, test.isHandover)
+		}
+		if claims[0].isHandingOver && claims[0].successor == "" {
+			t.Errorf("%s: the release waits for a second standby check", name)
 		}
 	}
-}
-
-// leaseWithCrashedStandby has a standby that the cell still reports.
-type leaseWithCrashedStandby struct{ *fixture }
-
-func (leaseWithCrashedStandby) HasStandby() bool { return true }
-
-func (leaseWithCrashedStandby) ConfirmTransfer(context.Context, string) error {
-	return volease.ErrNoStandby
-}
-
-func TestTransferToStandbyThatHasJustCrashedIsMarkedAsFailed(t *testing.T) {
-	f := newFixture()
-	claims := f.addClaim(time.Second)
-	f.renewLease()
-	f.recordGrant(f.volume, leaseWithCrashedStandby{f})
-	f.sendKeepAlive(claims)
-	f.stopForTransfer(claims[0], "")
-	if f.releaseClaims(claims); !f.isReleased {
-		t.Fatal("the lease was not released")
-	}
-	var failure error
-	if !f.hasFailed {
-		failure = errors.New("the release counts as deliberate, although no standby takes the lease")
-	}
-	testenv.ExpectFailure(t, 239, failure)
 }

@@ -226,6 +226,14 @@ func (t *table) stopClaim(c *claim, reason voleasev1.Reason) {
 	}
 }
 
+// stopForHandover is stopClaim after a standby has confirmed.
+func (t *table) stopForHandover(c *claim, reason voleasev1.Reason) {
+	if !c.hasEnded() {
+		c.lease.ExpectSuccessor()
+	}
+	t.stopClaim(c, reason)
+}
+
 func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 	switch {
 	case c.hasEnded():
@@ -237,9 +245,6 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 		t.beginHandover(c, reason)
 		return
 	case c.lease != nil:
-		if c.stopReason == voleasev1.Reason_REASON_RELEASED && !c.lease.HasStandby() {
-			c.lease.MarkFailed() // The standby of a transfer to any server has gone since it confirmed.
-		}
 		c.lease.StartRelease()
 	default:
 		t.acquirer.cancelAcquisition(c.volume)

@@ -25,6 +25,7 @@ type fixture struct {
 	isWithdrawn    bool
 	isReleased     bool
 	hasFailed      bool
+	isHandover     bool
 	startCount     int
 	successor      string
 	connection     *connection
@@ -44,6 +45,7 @@ func (f *fixture) Token() uint64                          { return 7 }
 func (f *fixture) TimeLeft() time.Duration                { return f.leaseDeadline.GetTimeLeft(f.now) }
 func (f *fixture) HasStandby() bool                       { return f.hasStandby }
 func (f *fixture) MarkFailed()                            { f.hasFailed = !f.isReleased }
+func (f *fixture) ExpectSuccessor()                       { f.isHandover = !f.isReleased }
 func (f *fixture) StartRelease()                          { f.isReleased = true; f.onStartRelease() }
 func (f *fixture) Release(context.Context) error          { return errors.ErrUnsupported }
 func (f *fixture) Transfer(context.Context, string) error { return errors.ErrUnsupported }

@@ -139,7 +139,7 @@ func (t *table) stopForTransfer(c *claim, server string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	c.successor = server
-	t.stopClaim(c, voleasev1.Reason_REASON_RELEASED)
+	t.stopForHandover(c, voleasev1.Reason_REASON_RELEASED)
 }
 
 // raiseVersions permits a response after which the client resumes. It waits for the outcome of each

@@ -32,7 +32,7 @@ type LeaseCounts struct {
 	// Proposed is the part of Renewed that has had no renewal yet, and may never be granted.
 	Proposed int `json:"proposed,omitempty"`
 	// Expired counts the leases that ended without a deliberate release within ExpiryRetention, and Vacant
-	// those of them whose volume has had no holder since.
+	// those of them, and the handovers, whose volume has had no holder since.
 	Expired int `json:"expired,omitempty"`
 	Vacant  int `json:"vacant,omitempty"`
 }

@@ -162,6 +162,8 @@ type Record struct {
 	// ExpiredHolder is the server whose lease expired VacantFor ago, if the volume has had no holder since.
 	ExpiredHolder string        `json:"expired_holder,omitempty"`
 	VacantFor     time.Duration `json:"vacant_for_ns,omitempty"`
+	// IsHandover is set if that lease was released in a handover instead.
+	IsHandover bool `json:"handover,omitempty"`
 }
 
 // Versions is what two acceptors exchange to compare maps (C4).

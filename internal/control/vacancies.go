@@ -42,6 +42,8 @@ type VacantBatch struct {
 	SilentFor time.Duration    `json:"silent_for_ns"`
 	VacantFor time.Duration    `json:"vacant_for_ns"`
 	Terms     []wire.Term      `json:"terms"`
+	// IsHandover is set if Terms were released in a handover, and have not expired.
+	IsHandover bool `json:"handover,omitempty"`
 }
 
 // GetVacancies returns one page of the expiry log of peer, and the size of the bodies of the exchange.

@@ -135,7 +135,11 @@ func describeExpiry(cell placement.Cell, records map[placement.MemberID]control.
 		record := records[member]
 		agrees := func(other placement.MemberID) bool { return records[other].ExpiredHolder == record.ExpiredHolder }
 		if record.ExpiredHolder != "" && reconfig.HasQuorum(cell, agrees) {
-			return fmt.Sprintf("The volume has had no primary since the lease of %s expired %v ago. ", record.ExpiredHolder, record.VacantFor.Round(time.Second))
+			cause := "expired"
+			if record.IsHandover {
+				cause = "was released for a handover"
+			}
+			return fmt.Sprintf("The volume has had no primary since the lease of %s %s %v ago. ", record.ExpiredHolder, cause, record.VacantFor.Round(time.Second))
 		}
 	}
 	return ""

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/session"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // EndReason tells why a Claim ended.
@@ -66,6 +67,7 @@ type Claim struct {
 	deadline   session.Deadline
 	hasStandby atomic.Bool
 	hasFailed  atomic.Bool
+	isHandover atomic.Bool
 	keepAlive  keepAlive
 
 	// volume is nil before Acquire and after the end.
@@ -91,6 +93,17 @@ func (c *Claim) Invalidate() { c.deadline.Invalidate() }
 
 // MarkFailed makes the acceptors' monitoring count the term's release as an expiry.
 func (c *Claim) MarkFailed() { c.hasFailed.Store(true) }
+
+// ExpectSuccessor makes the acceptors' monitoring count the volume as vacant if no term follows the release.
+func (c *Claim) ExpectSuccessor() { c.isHandover.Store(true) }
+
+// getReleaseFlags returns the flags of a release before the deadline. target is the standby of a transfer, or 0.
+func (c *Claim) getReleaseFlags(target wire.NodeID) wire.Flags {
+	if c.hasFailed.Load() {
+		return wire.FlagTerm | wire.FlagExpired
+	}
+	return wire.FlagTerm | wire.FlagHandover.If(target != 0 || c.isHandover.Load())
+}
 
 // HasStandby reports whether the cell knows another server that waits for the lease.
 func (c *Claim) HasStandby() bool { return c.hasStandby.Load() }

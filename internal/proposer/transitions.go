@@ -133,7 +133,7 @@ func (p *Proposer) endTerm(now clock.Instant, v *volume, target wire.NodeID) {
 	claim := v.claim
 	claim.Invalidate()
 	reason := EndReleased
-	released := releasedBallot{flags: wire.FlagTerm | wire.FlagExpired.If(claim.hasFailed.Load()), target: target}
+	released := releasedBallot{flags: claim.getReleaseFlags(target), target: target}
 	if now >= claim.Deadline() {
 		p.statistics.Expirations++
 		reason = EndExpired
@@ -146,8 +146,8 @@ func (p *Proposer) endTerm(now clock.Instant, v *volume, target wire.NodeID) {
 		skipped = v.accepted
 	}
 	p.releaser.begin(now, v, released, claim)
-	if released.flags == wire.FlagTerm && target == 0 {
-		p.renewer.Release(now, &v.ballot)
+	if !released.flags.Has(wire.FlagExpired) && target == 0 {
+		p.renewer.Release(now, &v.ballot, released.flags.Has(wire.FlagHandover))
 	}
 	p.heldCount--
 	p.becomeIdle(v)

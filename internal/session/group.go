@@ -81,6 +81,8 @@ type Group struct {
 	// hasOrphan is set once an attempt has failed, or a term has left without a release. A renewal would extend its records.
 	hasOrphan bool
 	isChanged bool
+	// hasHandover is set once a term has been released with wire.FlagHandover, which the group's release then has too.
+	hasHandover bool
 	// refusedAt holds the members that have refused a request for a term that is attached there.
 	refusedAt paxoslease.MemberSet
 	round     round

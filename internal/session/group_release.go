@@ -14,23 +14,28 @@ const minGroupReleaseSize = 4
 // groupReleaser sends the releases of whole groups. They only save time: each term is also released by itself.
 type groupReleaser struct {
 	lane *channel.Lane
-	// ids is indexed by handle. Its elements are of no use after expiry.
-	ids    []paxoslease.GroupID
+	// groups is indexed by handle. Its elements are of no use after expiry.
+	groups []releasedGroup
 	expiry clock.Instant
+}
+
+type releasedGroup struct {
+	id    paxoslease.GroupID
+	flags wire.Flags
 }
 
 func (r *groupReleaser) begin(now clock.Instant, g *Group) {
 	if now >= r.expiry {
-		r.ids = nil
+		r.groups = nil
 		r.expiry = now.Add(timing.MaxBacklogWait)
 	}
-	g.cell.Mark(r.lane, g.cell.AllMembers(), uint32(len(r.ids)))
-	r.ids = append(r.ids, g.id)
+	g.cell.Mark(r.lane, g.cell.AllMembers(), uint32(len(r.groups)))
+	r.groups = append(r.groups, releasedGroup{g.id, wire.FlagHandover.If(g.hasHandover)})
 }
 
 // encode implements channel.Encoder.
 func (r *groupReleaser) encode(_ clock.Instant, _ *channel.Peer, handle uint32, batch *wire.Batch) {
-	if int(handle) < len(r.ids) {
-		batch.Append(&wire.Entry{Kind: wire.KindReleaseGroup, Group: r.ids[handle]})
+	if int(handle) < len(r.groups) {
+		batch.Append(&wire.Entry{Kind: wire.KindReleaseGroup, Flags: r.groups[handle].flags, Group: r.groups[handle].id})
 	}
 }

@@ -188,13 +188,14 @@ func (r *Renewer) markChanged(g *Group) {
 
 // Release ends the renewal of a term that has ended, and that its holder releases to any standby. If that
 // happens to all terms of a group, as in a drain, one entry tells the members ahead of the single releases.
-func (r *Renewer) Release(now clock.Instant, b *Ballot) {
+func (r *Renewer) Release(now clock.Instant, b *Ballot, isHandover bool) {
 	g := b.group
 	if g == nil {
 		return
 	}
 	r.Leave(b)
 	g.round.releasedCount++
+	g.hasHandover = g.hasHandover || isHandover
 	// R6: a record that is attached to a group without orphans belongs to a ballot that has ended.
 	if len(g.ballots) == 0 && !g.hasOrphan && g.round.releasedCount >= minGroupReleaseSize {
 		r.releases.begin(now, g)
