@@ -218,10 +218,10 @@ func (c *Client) waitFor(ctx context.Context, done <-chan struct{}) error {
 
 // Close stops the client. Its leases become invalid at once but are not released, because only the
 // application knows that it has stopped writing; they move when they expire. Release them first for
-// a prompt handover.
+// a prompt handover. Its standbys are withdrawn.
 func (c *Client) Close() error {
 	// A loop that has not started yet would drop its queued tasks, and so their callbacks.
-	_ = c.runOnLoop(context.Background(), transport.ClassRenewal, func(Instant) {}) // It fails only after Close.
+	_ = c.runOnLoop(context.Background(), transport.ClassRenewal, c.engine.AnnounceClose) // It fails only after Close.
 	closeError := c.loop.Close()
 	c.goroutines.Wait()
 	c.logHandler.Close()

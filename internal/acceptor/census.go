@@ -78,7 +78,7 @@ func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
 	hasLostLease := s.leaseExpiredAt != 0 && now.Sub(s.leaseExpiredAt) < e.sessions.timeout
 	return CensusRow{
 		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt), IsHeard: e.sessions.isHeard(now, s),
-		ConfirmedVersion: s.confirmedVersion, NeedsQuorum: s.isOpen() && s.waiterCount > 0 || hasLostLease,
+		ConfirmedVersion: s.confirmedVersion, NeedsQuorum: s.canWait() && s.waiterCount > 0 || hasLostLease,
 	}
 }
 

@@ -210,6 +210,9 @@ func (e *Engine) handleRequest(now clock.Instant, request *wire.Entry) bool {
 	case wire.KindHeartbeat:
 		e.sender.peer.SetBaseRoundTrip(request.Duration)
 		e.standbys.report(e.sender)
+		if request.Flags.Has(wire.FlagClosing) {
+			e.sweeper.withdrawWaiters(now, e.sender)
+		}
 	case wire.KindPrepare:
 		e.counters.Prepares++
 		if request.Flags.Has(wire.FlagTry) {

@@ -42,6 +42,8 @@ type session struct {
 	// waiterCount counts its waiters. leaseExpiredAt is when a lease of it last expired, or 0.
 	waiterCount    int
 	leaseExpiredAt clock.Instant
+	// isClosing is set by wire.FlagClosing. The session stays open, so that an exit report finds its groups (R13).
+	isClosing bool
 	// backloggedAt is when the server last reported requests in its send queue.
 	backloggedAt clock.Instant
 	// unreportedRecords holds the records whose standbys have changed (S8).
@@ -54,6 +56,9 @@ type session struct {
 func (s *session) getNode() wire.NodeID { return wire.GetNodeID(s.owner) }
 
 func (s *session) isOpen() bool { return s.peer != nil }
+
+// canWait reports whether the waiters of s count. The sweeper removes the others.
+func (s *session) canWait() bool { return s.isOpen() && !s.isClosing }
 
 // sessionTable holds the sessions, so that a slot or a waiter needs only an index.
 type sessionTable struct {

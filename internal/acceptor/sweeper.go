@@ -23,6 +23,8 @@ type sweeper struct {
 	// From urgentAt, urgentShardCount shards are swept without pauses.
 	urgentAt         clock.Instant
 	urgentShardCount int
+	// hastenedShardCount shards are swept in steps that are timing.ReviewInterval apart.
+	hastenedShardCount int
 	// These count the records of the current step.
 	plainCount, otherCount int
 }
@@ -31,6 +33,15 @@ type sweeper struct {
 func (s *sweeper) sweepAllAt(at clock.Instant) {
 	s.urgentAt = at
 	s.urgentShardCount = shardCount
+}
+
+// withdrawWaiters voids the waiters of owner, and hastens the pass that reports that to the holders.
+func (s *sweeper) withdrawWaiters(now clock.Instant, owner *session) {
+	if owner.canWait() && owner.waiterCount > 0 {
+		s.hastenedShardCount = shardCount
+		s.nextAt = min(s.nextAt, now.Add(timing.ReviewInterval))
+	}
+	owner.isClosing = true
 }
 
 func (s *sweeper) findNextStep() clock.Instant {
@@ -68,7 +79,10 @@ func (s *sweeper) runStep(now clock.Instant) {
 		s.urgentShardCount = max(0, s.urgentShardCount-shardsPerSweep)
 	}
 	s.nextAt = now.Add(timing.SweepInterval)
-	if s.plainCount > quietSweepRatio*(s.otherCount+1) {
+	s.hastenedShardCount = max(0, s.hastenedShardCount-shardsPerSweep)
+	if s.hastenedShardCount > 0 {
+		s.nextAt = now.Add(timing.ReviewInterval)
+	} else if s.plainCount > quietSweepRatio*(s.otherCount+1) {
 		s.nextAt = now.Add(quietSweepFactor * timing.SweepInterval)
 	}
 }
@@ -93,5 +107,5 @@ func (s *sweeper) sweepRecord(now clock.Instant, stored *slot, id recordID) bool
 }
 
 func (s *sweeper) isVoid(w *waiter) bool {
-	return !s.promiser.sessions.all.Values[w.session].isOpen() || s.promiser.voter.getCell(w.cell).hasLeft
+	return !s.promiser.sessions.all.Values[w.session].canWait() || s.promiser.voter.getCell(w.cell).hasLeft
 }

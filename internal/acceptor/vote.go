@@ -109,7 +109,7 @@ func (e *Engine) handleRelease(now clock.Instant, request *wire.Entry, ballot pa
 	c.Release(ballot, e.config.MaxLeaseDuration, now)
 	e.store.saveRelease(now, c)
 	if owner := e.sessions.open[ballot.Owner]; owner != nil && e.waiters.withdraw(c.slot, owner, ballot.Counter) {
-		e.standbys.observeChange(now, c, hadStandby)
+		e.standbys.observeChange(now, c, hadStandby || owner.isClosing) // The sweeper has not reported this waiter.
 	}
 	switch {
 	case isRepeated && request.Kind == wire.KindForwardRelease:

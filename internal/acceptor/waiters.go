@@ -86,7 +86,7 @@ func (t *waiterTable) list(stored *slot) []waiterID {
 		return nil
 	}
 	for id := stored.firstWaiter; id != 0; id = t.get(id).next {
-		if t.getSession(id).isOpen() && t.get(id).kind != waiterStale {
+		if t.getSession(id).canWait() && t.get(id).kind != waiterStale {
 			t.listed = append(t.listed, id)
 		}
 	}

@@ -149,6 +149,17 @@ func (c *Channel) repeat(now clock.Instant, peer *Peer, f *flight) {
 	c.finishBatch(peer, batch)
 }
 
+// SendUnacknowledged sends three copies of entry at once, outside the window and on two ports. It is for a node
+// that is about to stop, and so cannot retransmit.
+func (c *Channel) SendUnacknowledged(now clock.Instant, peer *Peer, entry *wire.Entry) {
+	for _, class := range []transport.Class{transport.ClassRenewal, transport.ClassAcquisition, transport.ClassRenewal} {
+		batch := c.beginBatch(now, peer, class, 0)
+		batch.Header.IsProbe = true // The receiver must not count the node as alive for longer.
+		batch.Append(entry)
+		c.finishBatch(peer, batch)
+	}
+}
+
 // getAlternateClass returns the class for every second retransmission. Its ports may take another path.
 func getAlternateClass(class transport.Class) transport.Class {
 	switch class {

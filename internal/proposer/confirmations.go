@@ -165,3 +165,6 @@ func (p *Proposer) StopConfirming(claim *Claim) clock.Instant {
 	claim.isWithdrawing = true
 	return claim.confirmedAt
 }
+
+// AnnounceClose withdraws all candidacies at the acceptors, permanently. It releases no lease. Stop must follow.
+func (p *Proposer) AnnounceClose(now clock.Instant) { p.sessions.AnnounceClose(now) }

@@ -78,6 +78,19 @@ func (t *Table) isRedundant(_ clock.Instant, peer *channel.Peer, _ uint32) bool 
 // SendHeartbeat sends s a heartbeat ahead of the next tick.
 func (t *Table) SendHeartbeat(s *Session) { t.heartbeats.Mark(s.Peer, 0) }
 
+// AnnounceClose sends wire.FlagClosing to the members of each cell in use.
+func (t *Table) AnnounceClose(now clock.Instant) {
+	isNotified := map[*Session]bool{}
+	for _, c := range t.cells {
+		for _, s := range c.Members {
+			if c.useCount > 0 && s.IsEstablished() && !isNotified[s] {
+				isNotified[s] = true
+				t.config.Channel.SendUnacknowledged(now, s.Peer, &wire.Entry{Kind: wire.KindHeartbeat, Flags: wire.FlagClosing, Duration: s.Peer.BaseRoundTrip()})
+			}
+		}
+	}
+}
+
 // IsLoaded reports whether the server takes part in a mass change. Terms then move only if they must.
 func (t *Table) IsLoaded(now clock.Instant) bool { return t.config.Channel.IsLoaded(now) }
 

@@ -63,6 +63,7 @@ const (
 	FlagReserve    Flags = 16 // KindPrepare, KindPrepared: the waiter gets no pushes in a burst (R12)
 	FlagQuiet      Flags = 32 // KindPromise: there is no burst, so the reserves take part
 	FlagAlone      Flags = 64 // KindPromise: no other waiter is live (S5)
+	FlagClosing    Flags = 1  // KindHeartbeat: the sender withdraws all its prepares, permanently
 	FlagStandby    Flags = 1  // KindAccept, KindStandbyState
 	FlagAll        Flags = 1  // KindCheckStandby: ask not only the first standby
 )

@@ -1,0 +1,55 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// closeServer does what Client.Close does.
+func (c *cell) closeServer(server *testbed.Server) {
+	server.Submit(server.Engine.AnnounceClose)
+	c.RunFor(10 * time.Millisecond)
+	server.Stop()
+}
+
+func TestCloseWithdrawsAllStandbys(t *testing.T) {
+	const volumeCount = 500
+	runOnCells(t, func(c *cell) {
+		holders := acquireVolumes(c.a, 0, volumeCount)
+		c.RunFor(leaseDuration)
+		standbys := acquireVolumes(c.b, 0, volumeCount)
+		c.RunFor(leaseDuration)
+		if slices.ContainsFunc(holders, func(holder *testbed.Claim) bool { return !holder.HasStandby() }) {
+			c.t.Fatal("HasStandby() = false before the close")
+		}
+		// These withdrawals arrive after the announcement, and before the sweeper has removed their waiters.
+		withdrawals := c.Block(from(c.b), withKind(wire.KindRelease))
+		for _, standby := range standbys[:10] {
+			standby.Release()
+		}
+		withdrawals.WaitForMatch(time.Second)
+		c.closeServer(c.b)
+		withdrawals.Deliver()
+		c.RunUntilTrue("no lease has a standby", renewInterval+time.Second, func() bool {
+			return !slices.ContainsFunc(holders, (*testbed.Claim).HasStandby)
+		})
+	})
+}
+
+func TestCloseReleasesNoLeaseAndPermitsExitReport(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		standby := c.b.Acquire(volume)
+		c.closeServer(c.a)
+		c.RunFor(2 * time.Second)
+		if standby.IsHeld() {
+			c.t.Fatal("b holds the lease before its expiry")
+		}
+		c.stopAndReportExit(c.a, holder)
+		c.RunUntilTrue("b holds", exitFailoverTimeout, standby.IsHeld)
+	})
+}
