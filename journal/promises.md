@@ -18,7 +18,7 @@ The [last section](#added-after-6d26e1c) has the later ones.
 | 7 | Lower ranks go first, and equal ranks in order of arrival. A standby registers once; a volume has at most 256. | go-api.md; timing.md, S1 to S4; CHANGELOG.md |
 | 8 | A new term starts with 3.5 s, or about 1 s if contested, and is reported with at least half of that left. No record outlives its term by more than about 3.7 s. | timing.md, S5 and S7; protocol.md, R7 |
 | 9 | Renewals go first, so a mass takeover, a drain or a lookup surge does not crowd them out. | CHANGELOG.md; timing.md, N4 |
-| 10 | `Transfer` and `ConfirmStandby` ask the standby through an acceptor; with `ErrNoStandby` the lease stays held. `HasStandby` lags by at most a renewal interval in a burst. | go-api.md; CHANGELOG.md |
+| 10 | `Transfer` and `ConfirmStandby` ask the standby through an acceptor; with `ErrNoStandby` the lease stays held. `HasStandby` lags by at most a renewal interval in a burst, by 1 s more after `Close`, and by about 30 to 40 s after a crash. | go-api.md; CHANGELOG.md |
 | 11 | A client wins and keeps leases in a process with many CPU-bound goroutines. A blocked `Config.Logger` stalls nothing. | go-api.md; CHANGELOG.md |
 | 12 | `ListLeases` returns every held lease without the network. `MarkFailed` makes monitoring report the released volume. | go-api.md |
 
