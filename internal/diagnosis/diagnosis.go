@@ -88,8 +88,16 @@ func DiagnoseVolume(cell placement.Cell, members []Member, held, renewed control
 	records := map[placement.MemberID]control.Record{}
 	var longest control.Record
 	var absentNames []string
+	// The members of a majority must have the same wire format, so only those of one format count.
+	hasOtherFormat := func(id placement.MemberID) bool {
+		return slices.ContainsFunc(members, func(member Member) bool {
+			return member.Status.ID == id && member.Status.State == control.StateOtherWireFormat
+		})
+	}
+	countsOtherFormat := reconfig.HasQuorum(cell, hasOtherFormat)
 	for _, member := range members {
-		member.Record.CanVote = member.Record.CanVote && member.Status.State != control.StateUDPUnreachable
+		member.Record.CanVote = member.Record.CanVote && member.Status.State != control.StateUDPUnreachable &&
+			hasOtherFormat(member.Status.ID) == countsOtherFormat
 		records[member.Status.ID] = member.Record
 		if !member.Record.CanVote {
 			absentNames = append(absentNames, member.Status.Name)
