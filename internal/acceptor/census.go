@@ -24,7 +24,7 @@ type CensusRow struct {
 	// SilentFor is the time since the session's last request. IsHeard is set unless it has missed a heartbeat.
 	SilentFor time.Duration
 	IsHeard   bool
-	// LacksRenewalReply is set in the row of a group whose server is heard, but gets no replies from the renewal port.
+	// LacksRenewalReply is set if the server is heard, but gets no replies from the renewal port.
 	LacksRenewalReply bool
 	// ConfirmedVersion is the session's map version, or 0 if it lacks a majority of a cell's new members (C2).
 	ConfirmedVersion uint64
@@ -75,9 +75,11 @@ func selectPage[T any](values []T, pageIndex int) []T {
 }
 
 func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
+	isHeard := e.sessions.isHeard(now, s)
 	hasLostLease := s.leaseExpiredAt != 0 && now.Sub(s.leaseExpiredAt) < e.sessions.timeout
 	return CensusRow{
-		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt), IsHeard: e.sessions.isHeard(now, s),
+		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt),
+		IsHeard: isHeard, LacksRenewalReply: isHeard && s.lacksRenewalReply,
 		ConfirmedVersion: s.confirmedVersion, NeedsQuorum: s.canWait() && s.waiterCount > 0 || hasLostLease,
 	}
 }
@@ -89,7 +91,6 @@ func (e *Engine) buildGroupRow(now clock.Instant, g *group) CensusRow {
 		row.OverdueCount = len(g.records)
 		return row
 	}
-	row.LacksRenewalReply = g.session.lacksRenewalReply
 	row.RenewedCount, row.ProposedCount = len(g.records), g.unrenewedCount
 	if now.Sub(g.createdAt) >= e.sessions.heartbeatTimeout {
 		row.SettledCount = len(g.records)

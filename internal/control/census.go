@@ -59,7 +59,7 @@ type ServerCensus struct {
 	SilentFor time.Duration `json:"silent_for_ns"`
 	IsHeard   bool          `json:"heard"`
 	Cells     []CellCensus  `json:"cells,omitempty"`
-	// LacksRenewalReply is set if a process with live leases is heard, but gets no replies from the renewal port.
+	// LacksRenewalReply is set if a process is heard, but gets no replies from the renewal port.
 	LacksRenewalReply bool `json:"lacks_renewal_reply,omitempty"`
 	// Processes has those that are heard or have live leases.
 	Processes map[wire.NodeID]ProcessCensus `json:"processes,omitempty"`
@@ -93,8 +93,8 @@ func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, erro
 		return Survey{}, err
 	}
 	responses := CallEach(survey.Statuses, func(status Result[Status]) ([]byte, error) {
-		// Only a ready acceptor has every holder's records. The builds of wire format 1 have no census.
-		if status.Err != nil || status.Value.State != StateReady || status.Value.WireFormat != wire.FormatVersion {
+		// Only a ready acceptor has every holder's records.
+		if status.Err != nil || status.Value.State != StateReady {
 			return nil, nil
 		}
 		return c.requestCensus(ctx, status.Value.Address)
