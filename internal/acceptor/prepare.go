@@ -82,6 +82,11 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 // ends no acceptance. A live one becomes the last term when it ends.
 func (e *Engine) observeEndedTerm(now clock.Instant, request *wire.Entry) {
 	c, token := &e.record, request.Value
+	// The report proves the grant of a ballot that had no renewal. After a failed attempt, it is a repetition.
+	if request.Flags&(wire.FlagLastHolder|wire.FlagDemoted) == wire.FlagLastHolder &&
+		e.store.getBallot(c.slot) == (paxoslease.Ballot{Counter: token, Owner: e.sender.owner}) {
+		e.promiser.endDemotions(c, false, 0)
+	}
 	if request.Flags.Has(wire.FlagLastHolder) && token < request.Counter && !c.IsLive(now) {
 		e.store.observeCounter(token)
 		e.store.raiseVolumeFloor(c.key, token)

@@ -80,7 +80,13 @@ func (p *promiser) endTerm(c *cursor, ballot paxoslease.Ballot, target wire.Node
 	if owner := p.sessions.open[ballot.Owner]; owner != nil {
 		v.releaser = owner.name
 	}
-	mayEndAttempt := c.slot.state&stateOverhang != 0
+	const unprovenGrant = stateOverhang | stateUnrenewed
+	p.endDemotions(c, c.slot.state&unprovenGrant == unprovenGrant, target)
+}
+
+// endDemotions makes the demoted waiters of c standbys (S3). With mayEndAttempt, the ballot that has ended may have
+// had no grant, and only target is affected: otherwise two failing candidates would alternate ahead of the others.
+func (p *promiser) endDemotions(c *cursor, mayEndAttempt bool, target wire.NodeID) {
 	for _, id := range p.waiters.list(c.slot) {
 		w := p.waiters.get(id)
 		if w.kind == waiterDemoted && (!mayEndAttempt || p.waiters.getSession(id).getNode() == target) {

@@ -20,7 +20,7 @@ const (
 	stateGrouped   = 1 << 28 // the index is that of a group, which names the session
 	stateVacancy   = 1 << 27 // the promiser has a vacancy for the record
 	stateOverhang  = 1 << 26 // the last acceptance expired before it had the full duration, so its holder may have been unable to receive
-	stateUnrenewed = 1 << 25 // the record is grouped and its ballot has had no renewal, so it may be an attempt without a grant
+	stateUnrenewed = 1 << 25 // the record is grouped or expired with its group, and its ballot has had no renewal, so it may be an attempt without a grant
 	stateIndexMask = 1<<25 - 1
 )
 
@@ -205,7 +205,7 @@ func (s *store) saveRelease(now clock.Instant, c *cursor) {
 func (s *store) attach(c *cursor, g *group) {
 	g.session.referenceCount++
 	s.sessions.dropReference(s.getSession(c.slot))
-	c.slot.state = c.slot.state&^stateIndexMask | stateGrouped | g.index
+	c.slot.state = c.slot.state&^(stateUnrenewed|stateIndexMask) | stateGrouped | g.index
 	c.slot.groupPosition = uint32(len(g.records))
 	g.records = append(g.records, c.id)
 }
@@ -251,7 +251,9 @@ func (s *store) expireGroups(now clock.Instant, prefetch func([]recordID), onDet
 		prefetch(g.records)
 		for _, id := range slices.Backward(g.records) {
 			g.session.leaseExpiredAt = now
+			unrenewedFlag := s.table.get(id).state & stateUnrenewed
 			s.detach(s.table.get(id))
+			s.table.get(id).state |= unrenewedFlag
 			if !g.hasFullDuration {
 				s.table.get(id).state |= stateOverhang
 			}
