@@ -37,6 +37,8 @@ type CensusRow struct {
 	ProposedCount int
 	// ExpiredCount is the number of leases that expired, and VacantCount that of expiries and handovers without a later renewal.
 	ExpiredCount, VacantCount int
+	// VerifiedExpiredCount and VerifiedVacantCount are their parts that an ExpiryCheck with a majority of the cell supports.
+	VerifiedExpiredCount, VerifiedVacantCount int
 }
 
 // IsActive reports whether the row is of a process that is heard or still has live records.
@@ -63,6 +65,7 @@ func (e *Engine) AppendCensusPage(now clock.Instant, pageIndex int, rows []Censu
 			rows = append(rows, CensusRow{
 				Server: batch.source.server, SilentFor: now.Sub(batch.heardAt), Cell: batch.source.cell,
 				ExpiredCount: batch.expiredCount, VacantCount: batch.vacantCount,
+				VerifiedExpiredCount: batch.verifiedExpiredCount, VerifiedVacantCount: batch.verifiedVacantCount,
 			})
 		}
 	}
@@ -120,7 +123,9 @@ func (s *store) logAcceptance(now clock.Instant, stored *slot, request *wire.Ent
 	if g.createdAt == 0 {
 		g.groupOrigin = groupOrigin{cell: request.Cell, createdAt: now}
 	}
-	s.expiryLog.retractExpiry(wire.Term{Key: stored.key, Token: request.Counter}) // Only this acceptor's record had expired.
+	if s.expiryLog.retractExpiry(wire.Term{Key: stored.key, Token: request.Counter}) { // Only this acceptor's record had expired.
+		s.expiryLog.resumeVacancy(now, stored.key)
+	}
 	switch {
 	case wasRenewed || request.Kind == wire.KindRenew:
 		s.logRenewal(g, stored)

@@ -35,7 +35,8 @@ type ExpiryCheck struct {
 }
 
 // evidenceTally counts the members that share a statement, have a live record instead, or have neither.
-type evidenceTally struct{ agreeCount, liveCount, absentCount uint8 }
+// unseenCount is the part of absentCount with wire.EvidenceUnseen.
+type evidenceTally struct{ agreeCount, liveCount, absentCount, unseenCount uint8 }
 
 // AddEvidence counts the answer of one member of the cell. That includes this acceptor, if it is one.
 func (c *ExpiryCheck) AddEvidence(evidence wire.ExpiryEvidence) {
@@ -61,6 +62,9 @@ func (t *evidenceTally) add(evidence, agreeBit, liveBit wire.ExpiryEvidence) {
 		t.liveCount++
 	case evidence&wire.EvidenceComplete != 0:
 		t.absentCount++
+		if evidence&wire.EvidenceUnseen != 0 {
+			t.unseenCount++
+		}
 	}
 }
 
@@ -74,6 +78,8 @@ func (t evidenceTally) computeAgreement(current agreement, memberCount int) agre
 		return agreementConfirmed
 	case current == agreementConfirmed && t.agreeCount >= disagreeCount:
 		return agreementConfirmed // A silent or restarted member may have been part of the majority.
+	case int(t.agreeCount) == memberCount/2 && t.unseenCount == disagreeCount && disagreeCount > 0:
+		return agreementPresumed // A release or a later term would have reached one member of this majority.
 	case t.agreeCount > disagreeCount:
 		return agreementUnconfirmed
 	default:
@@ -131,6 +137,9 @@ func (e *Engine) GetExpiryEvidence(term wire.Term) (evidence wire.ExpiryEvidence
 	}
 	log := &e.store.expiryLog
 	_, entry := log.findLastEntry(term.Key)
+	if evidence == 0 && (entry == nil || entry.Token < term.Token && !entry.mayBeVacant()) && !log.releaseBounds.mayCover(term) {
+		return wire.EvidenceUnseen
+	}
 	if entry != nil && entry.mayBeVacant() {
 		evidence |= wire.EvidenceVacant
 	}

@@ -8,6 +8,8 @@ type agreement uint8
 const (
 	// agreementUnconfirmed is the initial value. It remains while more of the answering members agree than disagree.
 	agreementUnconfirmed agreement = iota
+	// agreementPresumed follows a tie with members that have only missed the term. The silent member completes its majority.
+	agreementPresumed
 	// agreementConfirmed follows the agreement of a majority of the cell.
 	agreementConfirmed
 	// agreementDisputed is not counted, but a later check may change it.
@@ -17,6 +19,8 @@ const (
 )
 
 func (a agreement) isCounted() bool { return a <= agreementConfirmed }
+
+func (a agreement) isVerified() bool { return a == agreementPresumed || a == agreementConfirmed }
 
 // entryID is the location of an entry. It may outlive the entry, so each use compares the key.
 type entryID struct{ batchIndex, entryIndex uint32 }
@@ -37,6 +41,8 @@ type expiryEntry struct {
 func (e *expiryEntry) mayBeVacant() bool { return !e.isSuspended && e.vacancy != agreementRefuted }
 
 func (e *expiryEntry) isVacant() bool { return !e.isSuspended && e.vacancy.isCounted() }
+
+func (e *expiryEntry) hasVerifiedVacancy() bool { return !e.isSuspended && e.vacancy.isVerified() }
 
 // isExpiryDecided reports whether the statement expiry needs no further check. A vacancy always does,
 // because the acceptor can miss its end.
@@ -73,5 +79,11 @@ func (b *expiryBatch) addToCounts(entry *expiryEntry, delta int) {
 	}
 	if entry.isVacant() {
 		b.vacantCount += delta
+	}
+	if entry.expiry.isVerified() {
+		b.verifiedExpiredCount += delta
+	}
+	if entry.hasVerifiedVacancy() {
+		b.verifiedVacantCount += delta
 	}
 }

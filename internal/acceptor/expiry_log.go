@@ -26,8 +26,9 @@ type expiryBatch struct {
 	index              uint32
 	heardAt, expiredAt clock.Instant
 	// These count the statements of entries that the cell has not contradicted. They outlast entries.
-	expiredCount, vacantCount int
-	entries                   []expiryEntry
+	expiredCount, vacantCount                 int
+	verifiedExpiredCount, verifiedVacantCount int
+	entries                                   []expiryEntry
 	// checkAt is the time of the next ExpiryCheck. isDecided is set if no entry needed one at the previous time.
 	checkAt      clock.Instant
 	isDecided    bool
@@ -58,8 +59,9 @@ type expiryLog struct {
 	droppedCount uint64
 	digests      map[placement.CellID]wire.ExpiryDigest
 	// released has the volumes that were deliberately released during an import, and is otherwise nil.
-	released    map[placement.VolumeKey]bool
-	importCount int
+	released      map[placement.VolumeKey]bool
+	importCount   int
+	releaseBounds releaseBounds
 }
 
 // add logs that term, whose record is in g, has expired.
@@ -84,6 +86,9 @@ func (l *expiryLog) addEntry(source expirySource, heardAt, expiredAt clock.Insta
 	entry := expiryEntry{Term: term, previous: noEntry, expiry: initial, vacancy: initial}
 	if source.isHandover {
 		entry.expiry = agreementRefuted
+	}
+	if _, last := l.findLastEntry(term.Key); last != nil && last.hasVerifiedVacancy() {
+		entry.vacancy = last.vacancy // No renewal has interrupted the vacancy.
 	}
 	if previous, found := l.lastEntries[term.Key]; found {
 		entry.previous = previous
@@ -150,11 +155,11 @@ func (l *expiryLog) findBatch(key placement.VolumeKey) *expiryBatch {
 	return nil
 }
 
-// retractExpiry removes the entry of term, if that is its volume's last one.
-func (l *expiryLog) retractExpiry(term wire.Term) {
+// retractExpiry removes the entry of term, if that is its volume's last one, and reports whether it was.
+func (l *expiryLog) retractExpiry(term wire.Term) bool {
 	batch, entry := l.findLastEntry(term.Key)
 	if entry == nil || entry.Token != term.Token {
-		return
+		return false
 	}
 	l.updateEntry(batch, entry, func() { entry.expiry, entry.vacancy = agreementRefuted, agreementRefuted })
 	if l.findPreviousEntry(entry) != nil {
@@ -162,6 +167,7 @@ func (l *expiryLog) retractExpiry(term wire.Term) {
 	} else {
 		delete(l.lastEntries, term.Key)
 	}
+	return true
 }
 
 // suspendVacancy stops counting key as vacant, until resumeVacancy.
@@ -240,10 +246,14 @@ func (s *store) logRelease(now clock.Instant, c *cursor, ballot paxoslease.Ballo
 	term := wire.Term{Key: c.key, Token: ballot.Counter}
 	g := s.getGroup(c.slot)
 	endsRecord := g != nil && ballot.Covers(c.Accepted)
+	if s.expiryLog.retention != 0 {
+		s.expiryLog.releaseBounds.addRelease(term)
+	}
 	switch {
 	case request.Kind == wire.KindForwardRelease:
 		// It does not tell how the ballot ended. The owner's own release or the cell decides that.
-		if endsRecord {
+		// Without a renewal or wire.FlagTerm, the ballot is treated as a withdrawn attempt.
+		if endsRecord && (c.slot.hasRenewal() || request.Flags.Has(wire.FlagTerm)) {
 			s.expiryLog.add(now, g, term, agreementDisputed)
 		}
 	case request.Flags.Has(wire.FlagExpired):

@@ -70,7 +70,7 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 	server.LacksRenewalReply = server.LacksRenewalReply || row.LacksRenewalReply
 	counts := control.LeaseCounts{
 		Renewed: row.RenewedCount, Overdue: row.OverdueCount, Settled: row.SettledCount, Proposed: row.ProposedCount,
-		Expired: row.ExpiredCount, Vacant: row.VacantCount,
+		Expired: row.ExpiredCount, Vacant: row.VacantCount, VerifiedExpired: row.VerifiedExpiredCount, VerifiedVacant: row.VerifiedVacantCount,
 	}
 	index := slices.IndexFunc(server.Cells, func(entry control.CellCensus) bool { return entry.Cell == row.Cell })
 	if index >= 0 {

@@ -83,6 +83,6 @@ func TestMissingEntryIsEvidenceOnlyAfterCopyUnderSameMap(t *testing.T) {
 	}
 	requireEvidence(1, 0)
 	c.waitForExpiryCopies()
-	requireEvidence(1, wire.EvidenceComplete)
+	requireEvidence(1, wire.EvidenceComplete|wire.EvidenceUnseen)
 	requireEvidence(2, 0)
 }

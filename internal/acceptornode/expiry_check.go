@@ -175,6 +175,9 @@ func (b backend) GetExpiryEvidence(ctx context.Context, query control.ExpiryQuer
 	err = n.runOnLoop(ctx, func(clock.Instant) {
 		for index, term := range query.Terms {
 			evidence[index] = n.voter.engine.GetExpiryEvidence(term) | completeness
+			if completeness == 0 {
+				evidence[index] &^= wire.EvidenceUnseen // A missing entry is evidence only in a complete log.
+			}
 		}
 	})
 	if err != nil {

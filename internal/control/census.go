@@ -35,6 +35,9 @@ type LeaseCounts struct {
 	// those of them, and the handovers, whose volume has had no holder since.
 	Expired int `json:"expired,omitempty"`
 	Vacant  int `json:"vacant,omitempty"`
+	// VerifiedExpired and VerifiedVacant are their parts that a comparison with a majority of the cell supports.
+	VerifiedExpired int `json:"verified_expired,omitempty"`
+	VerifiedVacant  int `json:"verified_vacant,omitempty"`
 }
 
 // Add adds other to c.
@@ -45,6 +48,8 @@ func (c *LeaseCounts) Add(other LeaseCounts) {
 	c.Proposed += other.Proposed
 	c.Expired += other.Expired
 	c.Vacant += other.Vacant
+	c.VerifiedExpired += other.VerifiedExpired
+	c.VerifiedVacant += other.VerifiedVacant
 }
 
 // CountGranted returns the part of Renewed whose grant a renewal has proven.
@@ -52,6 +57,18 @@ func (c LeaseCounts) CountGranted() int { return c.Renewed - c.Proposed }
 
 // Census is one acceptor's view of the servers, by name.
 type Census map[string]ServerCensus
+
+// SumByCell returns the sums of the counts of all servers.
+func (c Census) SumByCell() map[placement.CellID]LeaseCounts {
+	sums := map[placement.CellID]LeaseCounts{}
+	for _, server := range c {
+		for _, entry := range server.Cells {
+			entry.Add(sums[entry.Cell])
+			sums[entry.Cell] = entry.LeaseCounts
+		}
+	}
+	return sums
+}
 
 // ServerCensus covers all processes with one name.
 type ServerCensus struct {

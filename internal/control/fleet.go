@@ -81,12 +81,14 @@ type fleetBuilder struct {
 	censuses []Result[Census]
 	// indexes has the index in the map of each acceptor with a census.
 	indexes map[placement.MemberID]int
+	// attributedVacantCounts has, for each cell, the sum of the servers' counts of vacancies.
+	attributedVacantCounts map[placement.CellID]int
 }
 
 // AddCensuses sets Fleet, and notes which acceptors the holders do not reach. censuses has one result for each
 // element of Map.Acceptors, which is zero if that acceptor was not asked. An error makes it unreachable.
 func (s *Survey) AddCensuses(censuses []Result[Census]) {
-	builder := fleetBuilder{s, censuses, map[placement.MemberID]int{}}
+	builder := fleetBuilder{s, censuses, map[placement.MemberID]int{}, map[placement.CellID]int{}}
 	reportsByServer := map[string][]ServerCensus{}
 	for index, census := range censuses {
 		if census.Err != nil {
@@ -106,6 +108,29 @@ func (s *Survey) AddCensuses(censuses []Result[Census]) {
 		builder.addServer(name, reportsByServer[name])
 	}
 	slices.SortFunc(s.Fleet.Servers, compareServers)
+	s.Fleet.VacantCount = builder.countVacancies()
+}
+
+// countVacancies compares each member's sum over all servers. The sum of the servers' counts can be too low or too high,
+// because the members attribute a vacancy to different servers after competing attempts.
+func (b fleetBuilder) countVacancies() (vacantCount int) {
+	sums := make([]map[placement.CellID]LeaseCounts, len(b.censuses))
+	for _, index := range b.indexes {
+		sums[index] = b.censuses[index].Value.SumByCell()
+	}
+	for cell, attributedCount := range b.attributedVacantCounts {
+		members := b.survey.Map.Cells[cell].Members
+		var reported []LeaseCounts
+		for _, member := range members {
+			if index, found := b.indexes[member]; found {
+				reported = append(reported, sums[index][cell])
+			}
+		}
+		// Unverified entries of different servers can each be the false entry of a member that was partitioned.
+		counts := selectMajorityCounts(reported, len(members), false)
+		vacantCount += max(min(attributedCount, counts.Vacant), counts.VerifiedVacant)
+	}
+	return vacantCount
 }
 
 func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
@@ -128,6 +153,7 @@ func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
 		b.noteUnreachedMembers(name, cell, b.computeMajorityCounts(name, cell, true))
 		server.add(counts)
 		fleet.add(counts)
+		b.attributedVacantCounts[cell] += counts.Vacant
 	}
 	server.IsSilent = server.OverdueCount > 0 || (!isHeard && server.ExpiredCount+server.VacantCount > 0)
 	if server.IsSilent {
@@ -149,35 +175,44 @@ func (b fleetBuilder) listReports(server string, members []placement.MemberID) [
 	return reports
 }
 
-// computeMajorityCounts returns the highest counts that a majority of cell reaches or, if fewer members have a
-// census, that all of those reach. A minority may be cut off, or learn of a new term only with the next heartbeat.
-// With isUpperBound, the members without a census count towards that majority.
 func (b fleetBuilder) computeMajorityCounts(server string, cell placement.CellID, isUpperBound bool) LeaseCounts {
 	members := b.survey.Map.Cells[cell].Members
 	reported := make([]LeaseCounts, 0, placement.MaxCellSize)
 	for _, report := range b.listReports(server, members) {
 		reported = append(reported, report.getCounts(cell))
 	}
+	return selectMajorityCounts(reported, len(members), isUpperBound)
+}
+
+// selectMajorityCounts returns the highest counts that a majority of memberCount reaches or, if fewer members have a
+// census, that all of those reach. A minority may be cut off, or learn of a new term only with the next heartbeat.
+// With isUpperBound, and always for verified entries, the members without a census count towards that majority.
+func selectMajorityCounts(reported []LeaseCounts, memberCount int, isUpperBound bool) LeaseCounts {
 	if len(reported) == 0 {
 		return LeaseCounts{}
 	}
-	rank := min(len(members)/2, len(reported)-1)
+	rank, upperRank := min(memberCount/2, len(reported)-1), max(0, memberCount/2-(memberCount-len(reported)))
 	if isUpperBound {
-		rank = max(0, len(members)/2-(len(members)-len(reported)))
+		rank = upperRank
 	}
-	selectCount := func(getCount func(LeaseCounts) int) int {
+	selectCount := func(index int, getCount func(LeaseCounts) int) int {
 		slices.SortFunc(reported, func(a, b LeaseCounts) int { return getCount(b) - getCount(a) })
-		return getCount(reported[rank])
+		return getCount(reported[index])
 	}
-	held := selectCount(func(c LeaseCounts) int { return c.Renewed + c.Overdue })
-	renewed := selectCount(func(c LeaseCounts) int { return c.Renewed })
+	held := selectCount(rank, func(c LeaseCounts) int { return c.Renewed + c.Overdue })
+	renewed := selectCount(rank, func(c LeaseCounts) int { return c.Renewed })
+	verifiedExpired := selectCount(upperRank, func(c LeaseCounts) int { return c.VerifiedExpired })
+	verifiedVacant := selectCount(upperRank, func(c LeaseCounts) int { return c.VerifiedVacant })
 	return LeaseCounts{
 		Renewed:  renewed,
 		Overdue:  held - renewed,
-		Settled:  selectCount(func(c LeaseCounts) int { return c.Settled }),
-		Proposed: renewed - selectCount(LeaseCounts.CountGranted),
-		Expired:  selectCount(func(c LeaseCounts) int { return c.Expired }),
-		Vacant:   selectCount(func(c LeaseCounts) int { return c.Vacant }),
+		Settled:  selectCount(rank, func(c LeaseCounts) int { return c.Settled }),
+		Proposed: renewed - selectCount(rank, LeaseCounts.CountGranted),
+		Expired:  max(verifiedExpired, selectCount(rank, func(c LeaseCounts) int { return c.Expired })),
+		Vacant:   max(verifiedVacant, selectCount(rank, func(c LeaseCounts) int { return c.Vacant })),
+
+		VerifiedExpired: verifiedExpired,
+		VerifiedVacant:  verifiedVacant,
 	}
 }
 

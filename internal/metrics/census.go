@@ -15,12 +15,11 @@ const maxLabelledServers = 1000
 
 // writeCensus is for a ready acceptor, because another one lacks records.
 func (w sampleWriter) writeCensus(m *placement.Map, id placement.MemberID, census control.Census) {
-	countsByCell := map[placement.CellID]control.LeaseCounts{}
+	countsByCell := census.SumByCell()
 	countsByServer := map[string]control.LeaseCounts{}
 	serverCounts := map[string]int{"active": 0, "silent": 0}
 	for name, server := range census {
 		for _, entry := range server.Cells {
-			addCounts(countsByCell, entry.Cell, entry.LeaseCounts)
 			addCounts(countsByServer, name, entry.LeaseCounts)
 		}
 		if server.IsHeard {

@@ -18,6 +18,7 @@ const (
 	EvidenceTermLive                            // the term has a live record
 	EvidenceHeld                                // some ballot has a live record of the volume
 	EvidenceComplete                            // the log has been copied under the requester's map, so a missing entry is evidence too
+	EvidenceUnseen                              // the volume is neither held nor vacant, and has no entry or release of this or a later ballot
 )
 
 // ExpiryDigest summarizes one cell of an acceptor's expiry log.

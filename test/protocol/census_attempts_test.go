@@ -80,3 +80,37 @@ func TestExpiryBeforeFirstRenewalCountsVolumeOnce(t *testing.T) {
 		}
 	}
 }
+
+// Each standby forwards the releases of the other's attempts (S6).
+func TestCompetingAttemptsUnderLossKeepVacancy(t *testing.T) {
+	t.Parallel()
+	c, _ := newMonitoredCell(t)
+	c.expireVolumes(1)
+	c.impairLinks(maxPromisedLossShare, time.Millisecond, 2*time.Millisecond)
+	acquireAsReplica(c.b, newCopy)
+	acquireAsReplica(c.AddServer("c"), newCopy)
+	for elapsedSeconds := range 300 {
+		c.runExpiryChecks(c.Acceptors, time.Second)
+		for index, member := range c.Acceptors {
+			if _, vacantCount := countExpirations(member); vacantCount != 1 {
+				t.Fatalf("acceptor %d counts %d vacant volumes after %d s, expected 1", index, vacantCount, elapsedSeconds)
+			}
+		}
+	}
+}
+
+func TestExpiredAndRepeatedAttemptKeepsVerifiedVacancy(t *testing.T) {
+	t.Parallel()
+	c, _ := newMonitoredCell(t)
+	token := c.holdSteadily().Token()
+	c.a.Stop()
+	c.runExpiryChecks(c.Acceptors, 2*leaseDuration)
+	standby := c.AddPeer("standby")
+	propose := wire.Entry{Kind: wire.KindPropose, Key: volume.Key, Counter: token + 1, Duration: time.Second}
+	for range 2 {
+		c.askAll(standby, propose, wire.KindAccept)
+		c.requireVerifiedVacancies(c.Acceptors, 1)
+		c.RunFor(2 * time.Second)
+		c.requireVerifiedVacancies(c.Acceptors, 1)
+	}
+}

@@ -159,9 +159,5 @@ func TestVacancyOfBareMajoritySurvivesRestartBeforeFirstCheck(t *testing.T) {
 	c.runExpiryChecks(c.Acceptors[:4], leaseDuration)
 	c.copyExpiryLog(c.Acceptors[4])
 	c.runRepairPasses(3)
-	var err error
-	if _, vacantCount := countExpirations(c.Acceptors[2]); vacantCount != 1 {
-		err = fmt.Errorf("acceptor 2 counts %d vacant volumes, expected 1", vacantCount)
-	}
-	testenv.ExpectFailure(t, 261, err)
+	c.requireExpirations(c.Acceptors, 1, 1)
 }

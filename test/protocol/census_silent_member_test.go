@@ -1,0 +1,74 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+func (c *cell) requireVerifiedVacancies(members []*testbed.Acceptor, expectedCount int) {
+	c.t.Helper()
+	for _, member := range members {
+		verifiedCount := 0
+		rows, _ := member.Engine.AppendCensusPage(member.Host().Now(), 0, nil)
+		for _, row := range rows {
+			verifiedCount += row.VerifiedVacantCount
+		}
+		if verifiedCount != expectedCount {
+			c.t.Fatalf("acceptor %d counts %d verified vacancies, expected %d", slices.Index(c.Acceptors, member), verifiedCount, expectedCount)
+		}
+	}
+}
+
+func TestVacancyOfBareMajorityIsVerifiedWhileMemberIsDown(t *testing.T) {
+	t.Parallel()
+	for _, isCheckedBeforeStop := range []bool{false, true} {
+		c, _ := newMonitoredCell(t)
+		c.failTermWithout(0, c.Acceptors[:2]...)
+		c.a.Stop()
+		if isCheckedBeforeStop {
+			c.runExpiryChecks(c.Acceptors, leaseDuration)
+		}
+		c.Acceptors[4].Stop()
+		c.runExpiryChecks(c.Acceptors[:4], longPartition)
+		c.requireVerifiedVacancies(c.Acceptors[2:4], 1)
+	}
+}
+
+// The tombstones have expired before the first check.
+func TestMissedReleaseIsNotVerifiedWhileMemberIsDown(t *testing.T) {
+	t.Parallel()
+	c, _ := newMonitoredCell(t)
+	holder := c.holdSteadily()
+	c.Block(involving(c.Acceptors[0]))
+	c.Block(involving(c.Acceptors[1]))
+	holder.Release()
+	c.runExpiryChecks(c.Acceptors[:2], longPartition)
+	c.requireExpirations(c.Acceptors[:2], 1, 1)
+	c.requireVerifiedVacancies(c.Acceptors, 0)
+	c.Acceptors[4].Stop()
+	c.runExpiryChecks(c.Acceptors[:4], leaseDuration)
+	c.requireExpirations(c.Acceptors[:4], 0, 0)
+}
+
+func TestVacancyOfBareMajoritySurvivesReleaseWithSamePrefix(t *testing.T) {
+	t.Parallel()
+	c, _ := newMonitoredCell(t)
+	c.Block(involving(c.a), involving(c.Acceptors[0]))
+	c.Block(involving(c.a), involving(c.Acceptors[1]))
+	release := wire.Entry{Kind: wire.KindRelease, Key: volume.Key, Counter: c.holdSteadily().Token() + 1}
+	release.Key[len(release.Key)-1]++
+	c.a.Stop()
+	c.askAll(c.AddPeer("other"), release, wire.KindReleased)
+	c.Acceptors[4].Stop()
+	c.runExpiryChecks(c.Acceptors[:4], longPartition)
+	var err error
+	if _, vacantCount := countExpirations(c.Acceptors[2]); vacantCount != 1 {
+		err = fmt.Errorf("acceptor 2 counts %d vacant volumes, expected 1", vacantCount)
+	}
+	testenv.ExpectFailure(t, 261, err)
+}
