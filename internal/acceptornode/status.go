@@ -29,12 +29,13 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	// The view is read first: the engine is never behind it.
 	view := n.maps.getView()
 	var engine acceptor.Status
-	var refillLeft, uptime time.Duration
+	var refillLeft, readyFor, uptime time.Duration
 	err := n.runOnLoop(ctx, func(now clock.Instant) {
 		uptime = now.Sub(n.voter.startedAt)
 		if n.voter.engine != nil {
 			engine = n.voter.engine.GetStatus(now)
 			refillLeft = max(engine.RestartWaitLeft, n.voter.refilledAt.Sub(now))
+			readyFor = min(uptime, max(0, now.Sub(n.voter.refilledAt)))
 		}
 	})
 	if err != nil {
@@ -46,7 +47,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		MapVersion: getVersion(view.current.Map), StoredVersion: view.storedVersion, StoredHash: view.storedHash, StoreError: view.storeError,
 		MapHash: view.currentHash, ForkedPeers: n.listForkedPeers(),
 		IsPushed: view.isPushed, CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
-		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime, AwaitsGenerations: engine.AwaitsGenerations,
+		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, ReadyFor: readyFor, Uptime: uptime, AwaitsGenerations: engine.AwaitsGenerations,
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
 		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion, CanCopyGenerations: true,
 	}

@@ -103,7 +103,7 @@ func ComputePathDetectionDelay(m *placement.Map) time.Duration {
 	return 3*m.Timing.RenewInterval + timing.MaxRoundTrip
 }
 
-// SurveyFleet is SurveyCluster followed by Survey.AddCensuses.
+// SurveyFleet is SurveyCluster followed by Survey.AddCensuses and Survey.extendRefills.
 func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, error) {
 	survey, err := c.SurveyCluster(ctx, m)
 	if err != nil {
@@ -122,6 +122,7 @@ func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, erro
 		censuses[index] = decodeCensus(response)
 	}
 	survey.AddCensuses(censuses)
+	survey.extendRefills(censuses)
 	return survey, ctx.Err()
 }
 

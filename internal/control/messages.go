@@ -88,6 +88,8 @@ type Status struct {
 	RecordCount      int           `json:"record_count"`
 	OwnerCount       int           `json:"owner_count"`
 	MinRenewalMargin time.Duration `json:"min_renewal_margin_ns"`
+	// ReadyFor is the time since the acceptor's own refill time ended. It is 0 before, and for a build that does not report it.
+	ReadyFor time.Duration `json:"ready_for_ns,omitempty"`
 	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
 	AwaitsGenerations bool `json:"awaits_generations,omitempty"`
 	// CanCopyGenerations is false for a build without G6.
