@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -106,7 +107,22 @@ func TestChangeWithLostSigningKeyIsAborted(t *testing.T) {
 			requireNoError(t, err)
 		}
 		newOperator, trusted := c.trustNewSigningKey(3)
-		result, err := newOperator.AbortWithTrustedKeys(t.Context(), trusted)
+		joint, err := c.operator.LoadMap(t.Context())
+		requireNoError(t, err)
+		newOperator.IsPreviousKeyLost = true
+		for range 2 {
+			signed, err := newOperator.ReplaceSigningKey(t.Context(), trusted)
+			requireNoError(t, err)
+			if signed.Map.Version != joint.Version+1 || !reflect.DeepEqual(signed.Map.Cells, joint.Cells) {
+				t.Fatalf("version %d has the cells %v, expected version %d with %v", signed.Map.Version, signed.Map.Cells, joint.Version+1, joint.Cells)
+			}
+			if version := c.nodes[0].GetMap().Version; (version >= joint.Version) != isPushed {
+				t.Fatalf("version %d is in force with isPushed=%v and joint version %d", version, isPushed, joint.Version)
+			}
+		}
+		_, err = c.operator.Abort(t.Context())
+		requireErrorIs(t, err, placement.ErrBadSignature)
+		result, err := newOperator.Abort(t.Context())
 		requireNoError(t, err)
 		if cells := reconfig.ListChangingCells(result.Map); len(cells) > 0 || !result.Map.History.IsChangeAborted {
 			t.Fatalf("version %d has the changing cells %v, expected an aborted change", result.Map.Version, cells)
@@ -116,13 +132,34 @@ func TestChangeWithLostSigningKeyIsAborted(t *testing.T) {
 	}
 }
 
-func TestAbortRefusesSigningKeyThatAcceptorDoesNotTrust(t *testing.T) {
+func TestLostSigningKeyIsReplacedDuringChangeWithoutMajority(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.commitUnstartedChange()
+	_, err := c.operator.Push(t.Context())
+	requireNoError(t, err)
+	newOperator, trusted := c.trustNewSigningKey(3)
+	c.stopNodes(2)
+	newOperator.IsPreviousKeyLost = true
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	off := []placement.MemberID{c.first.Acceptors[2].ID, c.first.Acceptors[3].ID, c.first.Acceptors[4].ID}
+	_, err = newOperator.ReplaceSigningKey(ctx, trusted, c.first.Acceptors[0].ID)
+	requireErrorIs(t, err, reconfig.ErrNotOff)
+	_, err = newOperator.ReplaceSigningKey(ctx, trusted, off...)
+	requireNoError(t, err)
+	_, err = newOperator.Apply(ctx, reconfig.Request{Off: off})
+	requireErrorIs(t, err, reconfig.ErrLostMajority)
+}
+
+func TestLostSigningKeyIsNotReplacedByUntrustedKey(t *testing.T) {
 	t.Parallel()
 	c := startActiveCluster(t)
 	c.commitUnstartedChange()
 	newOperator, trusted := c.trustNewSigningKey(2)
-	if _, err := newOperator.AbortWithTrustedKeys(t.Context(), trusted); err == nil || !strings.Contains(err.Error(), "did not accept the signing key") {
-		t.Fatalf("AbortWithTrustedKeys returned %v, expected a refusal of the signing key", err)
+	newOperator.IsPreviousKeyLost = true
+	if _, err := newOperator.ReplaceSigningKey(t.Context(), trusted); err == nil || !strings.Contains(err.Error(), "did not accept the signing key") {
+		t.Fatalf("ReplaceSigningKey returned %v, expected a refusal of the signing key", err)
 	}
 	_, err := c.operator.LoadMap(t.Context())
 	requireNoError(t, err)

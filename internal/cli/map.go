@@ -268,8 +268,8 @@ func explainMapError(err error) error {
 	case errors.Is(err, operator.ErrUnverifiedStore):
 		return fmt.Errorf("%w. If the cluster has changed since, going on gives volumes two primaries; follow \"Restoring the map store\" in operations.md", err)
 	case errors.Is(err, operator.ErrChangeInProgress):
-		return fmt.Errorf("%w; finish or abort it first, with the key that has signed it. If that key is lost, run \"volease map abort\" "+
-			"with the new one, once every server trusts it", err)
+		return fmt.Errorf("%w; finish or abort it first, with the key that has signed it. If that key is lost, add --%s "+
+			"once every server trusts the new one", err, previousKeyIsLostFlag)
 	case errors.Is(err, reconfig.ErrUnpublished):
 		return fmt.Errorf("%w; run \"volease map push\" first", err)
 	case errors.Is(err, reconfig.ErrConflict):

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
 
 func (a *application) newMapAbortCommand() *cobra.Command {
@@ -19,8 +16,7 @@ func (a *application) newMapAbortCommand() *cobra.Command {
 		Use:   "abort",
 		Short: "Return the cells of an unfinished change to their old members",
 		Long: `Succeeds once a majority of each such cell has stored the version with its old members. It fails if
-the last version of the change is already committed. If the change's signing key is lost, another key in
-cluster_public_key can abort it; servers that do not trust that key may lose their leases.`,
+the last version of the change is already committed.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return a.runMapAbort(command, timeout) },
 	}
@@ -37,7 +33,7 @@ func (a *application) runMapAbort(command *cobra.Command, timeout time.Duration)
 		return err
 	}
 	defer session.Store.Close()
-	result, err := session.runProcedure(command.Context(), timeout, session.abortChange)
+	result, err := session.runProcedure(command.Context(), timeout, session.Abort)
 	if err != nil {
 		return err
 	}
@@ -52,15 +48,6 @@ func (a *application) runMapAbort(command *cobra.Command, timeout time.Duration)
 		result.Retired = nil
 	}
 	return a.printMapResult(command, session, result, "No change is in progress")
-}
-
-// abortChange also aborts a change that another key in cluster_public_key has signed.
-func (s *mapSession) abortChange(ctx context.Context) (reconfig.Result, error) {
-	result, err := s.Abort(ctx)
-	if trusted, parseErr := placement.ParsePublicKey(s.settings.ClusterPublicKey); parseErr == nil && errors.Is(err, placement.ErrBadSignature) {
-		return s.AbortWithTrustedKeys(ctx, trusted)
-	}
-	return result, err
 }
 
 // hasUnstartedChange reports whether topology_file has an acceptor that m has never had. The change that the

@@ -92,10 +92,7 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 			return err
 		}
 	}
-	for _, selector := range unmatched {
-		// Not an error: the same command line must work after the change has removed them.
-		fmt.Fprintf(command.ErrOrStderr(), "warning: --off %q matches no acceptor of map version %d\n", selector, head.Version)
-	}
+	printUnmatchedSelectors(command, unmatched, head)
 	if count := len(reconfig.ListChangingCells(head)); count > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "resuming the change of %d cells in version %d\n", count, head.Version)
 	}
@@ -111,6 +108,13 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 		return a.printMapResult(command, session, result, "The change is complete")
 	}
 	return a.printMapResult(command, session, result, "Nothing to change")
+}
+
+func printUnmatchedSelectors(command *cobra.Command, unmatched []string, head *placement.Map) {
+	for _, selector := range unmatched {
+		// Not an error: the same command line must work after the change has removed them.
+		fmt.Fprintf(command.ErrOrStderr(), "warning: --off %q matches no acceptor of map version %d\n", selector, head.Version)
+	}
 }
 
 // selectOffAcceptors leaves out the joining acceptors unless topology has dropped them, because a replacement may

@@ -17,6 +17,9 @@ import (
 	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
 
+// previousKeyIsLostFlag sets operator.Operator.IsPreviousKeyLost.
+const previousKeyIsLostFlag = "previous-key-is-lost"
+
 func (a *application) newSigningKeyCommand() *cobra.Command {
 	group := &cobra.Command{
 		Use:   "signing-key",
@@ -29,12 +32,16 @@ func (a *application) newSigningKeyCommand() *cobra.Command {
 		Use:   "use",
 		Short: "Sign the map with the key in signing_key_file",
 		Long: `Commits an unchanged version of the map under the key in signing_key_file, if every acceptor that
-answers trusts that key and no change is in progress. The exit code is 1 if an acceptor has not stored
-the result. It is safe to repeat.`,
+answers trusts that key. During a change, it needs --previous-key-is-lost. The exit code is 1 if an
+acceptor has not stored the result, or if a change is still to be finished or aborted. It is safe to repeat.`,
 		Args: cobra.NoArgs,
 		RunE: a.runSigningKeyUse,
 	}
 	addNodeFlags(use, "cluster-public-key", "keyring-file", "signing-key-file")
+	use.Flags().Bool(previousKeyIsLostFlag, false, "replace the key during a change; servers that do not trust the new key may lose their leases when the change ends")
+	markFlagExplicit(use, previousKeyIsLostFlag)
+	use.Flags().StringSlice("off", nil, "`acceptors` that are off and will be wiped, as for \"map apply\"; needed if no cell has a majority")
+	markFlagExplicit(use, "off")
 	group.AddCommand(create, use)
 	return group
 }
@@ -65,17 +72,35 @@ func (a *application) runSigningKeyUse(command *cobra.Command, _ []string) error
 		return err
 	}
 	defer session.Store.Close()
+	if session.IsPreviousKeyLost, err = command.Flags().GetBool(previousKeyIsLostFlag); err != nil {
+		return err
+	}
+	selectors, err := command.Flags().GetStringSlice("off")
+	if err != nil {
+		return err
+	}
 	trusted, err := placement.ParsePublicKey(session.settings.ClusterPublicKey)
 	if err != nil {
 		return newUsageError("cluster_public_key: %w", err)
 	}
 	result, err := session.runProcedure(command.Context(), shortProcedureTimeout, func(ctx context.Context) (reconfig.Result, error) {
-		return session.ReplaceSigningKey(ctx, trusted)
+		head, err := session.LoadTrustedMap(ctx, trusted)
+		if err != nil {
+			return reconfig.Result{}, err
+		}
+		off, unmatched := selectOffAcceptors(head, placement.Topology{}, selectors)
+		printUnmatchedSelectors(command, unmatched, head)
+		return session.ReplaceSigningKey(ctx, trusted, off...)
 	})
 	if err != nil {
 		return err
 	}
 	const summary = "The map is signed"
+	if cellCount := len(reconfig.ListChangingCells(result.Map)); cellCount > 0 {
+		return errors.Join(a.printMapResult(command, session, result, summary), fmt.Errorf(
+			"the change of %d cells is unfinished, and a command with the previous key can no longer end it; volumes may be frozen until "+
+				"you run \"volease map apply\" or \"volease map abort\" with the new key", cellCount))
+	}
 	if len(result.Lagging) > 0 {
 		return &exitError{code: exitFailure, err: a.printMapResult(command, session, result, summary+", but the push is incomplete")}
 	}

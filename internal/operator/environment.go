@@ -59,6 +59,9 @@ func (e *environment) readStore() (control.SignedMap, error) {
 		return control.SignedMap{}, err
 	}
 	m, err := placement.VerifyMap(document, e.client.PublicKey)
+	if errors.Is(err, placement.ErrBadSignature) && e.head.Map != nil && len(reconfig.ListChangingCells(e.head.Map)) > 0 {
+		err = fmt.Errorf("%w; if the key was replaced, finish or abort the change of version %d with the new one", err, e.head.Map.Version)
+	}
 	if err != nil {
 		return control.SignedMap{}, fmt.Errorf("verify the map store's map with the signing key: %w", err)
 	}

@@ -34,6 +34,9 @@ type Operator struct {
 	Seeds   []string
 	// IsStoreCurrent is the operator's statement that no other store has a later version (C1).
 	IsStoreCurrent bool
+	// IsPreviousKeyLost is the operator's statement that the stored map's signing key cannot end the change in progress.
+	// It permits ReplaceSigningKey during that change (C2).
+	IsPreviousKeyLost bool
 	// ChecksLeasePaths makes the procedures probe the acceptors' UDP ports, start a change only if the servers
 	// reach its new members (C2), and ask acceptors whether they reach those that are declared off (C3).
 	ChecksLeasePaths bool

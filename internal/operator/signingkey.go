@@ -14,43 +14,39 @@ var ErrChangeInProgress = errors.New("the signing key was not replaced, because 
 
 // ReplaceSigningKey commits an unchanged version under o.SigningKey, unless that key has signed the
 // newest one, and pushes it. trusted verifies the stored map, so the previous private key is not needed.
-func (o Operator) ReplaceSigningKey(ctx context.Context, trusted placement.ClusterPublicKey) (reconfig.Result, error) {
-	e, err := o.loadWithTrustedKeys(ctx, trusted)
-	if err != nil {
-		return reconfig.Result{}, err
+// No other procedure changes the signer. This one changes no cell, and never gives a joint version to the first acceptor.
+// off is reconfig.Request.Off.
+func (o Operator) ReplaceSigningKey(ctx context.Context, trusted placement.ClusterPublicKey, off ...placement.MemberID) (reconfig.Result, error) {
+	e := o.newTrustingEnvironment(ctx, trusted)
+	if o.ChecksLeasePaths {
+		e.off = off
 	}
-	if err := e.checkSignerChange(e.head.Map); err != nil {
+	if _, err := e.LoadMap(); err != nil {
 		return reconfig.Result{}, err
 	}
 	reports, err := e.checkSigningKeyIsTrusted()
 	switch {
 	case err != nil:
 		return reconfig.Result{}, err
-	case reconfig.IsChangeUnstarted(e.head.Map, reports):
-		return reconfig.Result{}, ErrChangeInProgress
 	case e.hasOtherSigner():
-		return reconfig.Recommit(e.addHolderMonitor())
+		return reconfig.Recommit(e.addHolderMonitor(), off)
+	case !reconfig.IsChangeUnstarted(e.head.Map, reports):
+		return e.push(reconfig.Push)
+	case o.IsPreviousKeyLost:
+		return e.push(reconfig.PushUnattended) // Unlike Push, it starts no change.
 	}
-	return e.push(reconfig.Push)
+	return reconfig.Result{}, ErrChangeInProgress
 }
 
-// AbortWithTrustedKeys is Abort for a stored map that any key in trusted has signed, such as a lost one.
-func (o Operator) AbortWithTrustedKeys(ctx context.Context, trusted placement.ClusterPublicKey) (reconfig.Result, error) {
-	e, err := o.loadWithTrustedKeys(ctx, trusted)
-	if err != nil {
-		return reconfig.Result{}, err
-	}
-	if _, err := e.checkSigningKeyIsTrusted(); err != nil {
-		return reconfig.Result{}, err
-	}
-	return reconfig.Abort(e)
+// LoadTrustedMap is LoadMap for a stored map that any key in trusted has signed.
+func (o Operator) LoadTrustedMap(ctx context.Context, trusted placement.ClusterPublicKey) (*placement.Map, error) {
+	return o.newTrustingEnvironment(ctx, trusted).LoadMap()
 }
 
-func (o Operator) loadWithTrustedKeys(ctx context.Context, trusted placement.ClusterPublicKey) (*environment, error) {
+func (o Operator) newTrustingEnvironment(ctx context.Context, trusted placement.ClusterPublicKey) *environment {
 	e := o.newEnvironment(ctx)
 	e.client.PublicKey = trusted
-	_, err := e.LoadMap()
-	return e, err
+	return e
 }
 
 // hasOtherSigner reports whether another key than SigningKey has signed head.
@@ -61,8 +57,9 @@ func (e *environment) hasOtherSigner() bool {
 
 // checkSignerChange refuses next as the first version of SigningKey if it has changing cells (C2). The command that runs the
 // change could no longer abort it, and its end would cost the leases of servers that do not trust SigningKey.
+// If IsPreviousKeyLost is set, only SigningKey can end the change, so next is permitted.
 func (e *environment) checkSignerChange(next *placement.Map) error {
-	if len(reconfig.ListChangingCells(next)) > 0 && e.hasOtherSigner() {
+	if !e.IsPreviousKeyLost && len(reconfig.ListChangingCells(next)) > 0 && e.hasOtherSigner() {
 		return ErrChangeInProgress
 	}
 	return nil

@@ -26,7 +26,7 @@ func failUDPProbes(run procedure) procedure {
 }
 
 func TestVersionWithoutCellChangeNeedsNoUDP(t *testing.T) {
-	for name, run := range map[string]procedure{"deny": denyServer, "recommit": reconfig.Recommit} {
+	for name, run := range map[string]procedure{"deny": denyServer, "recommit": recommitMap} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, makeCell("ABCDE"))
 			change := c.startChange("ABFGH", reconfig.Request{})

@@ -47,7 +47,7 @@ func TestNothingIsCommittedWithoutAnswers(t *testing.T) {
 		"apply":    {false, applyTopology(makePods(placement.Timing{}, 0, 5), reconfig.Request{})},
 		"new home": {false, applyTopology(makePods(placement.Timing{}, 5, 5), reconfig.Request{})},
 		"deny":     {false, denyServer},
-		"recommit": {false, reconfig.Recommit},
+		"recommit": {false, recommitMap},
 		"abort":    {true, reconfig.Abort},
 	} {
 		t.Run(name, func(t *testing.T) {

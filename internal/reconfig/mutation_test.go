@@ -90,6 +90,21 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 	})
 }
 
+func TestRemovingSignerOrJointImportCheckFailsATest(t *testing.T) {
+	mutation.Run(t, []mutation.Mutant{
+		makeMutant("G6 joint import reads the store last", "reconfig/joint_generations.go",
+			"latest.Version != p.head.Version", "latest == nil", "TestJointImportRequiresJointVersionInStore", "joint imports"),
+		makeMutant("C2 new signer starts no change", "reconfig/recommit.go",
+			"p.startsNoChange = true", "", "TestRecommitNeitherStartsNorAbortsChange", "pushed the joint version"),
+		withPackage("acceptornode", makeMutant("C2 no new signer during a change", "operator/signingkey.go",
+			"!e.IsPreviousKeyLost &&", "false &&", "TestNewSigningKeyIsRefusedUntilChangeEnds", "is in progress")),
+		withPackage("acceptornode", makeMutant("C2 lost key is replaced during a change", "operator/signingkey.go",
+			"!e.IsPreviousKeyLost &&", "", "TestLostSigningKeyIsReplacedDuringChange", "is in progress")),
+		withPackage("acceptornode", makeMutant("C2 acceptors trust the new signer", "operator/signingkey.go",
+			"result.Err != nil", "false", "TestLostSigningKeyIsNotReplacedByUntrustedKey", "expected a refusal")),
+	})
+}
+
 func TestRemovingAnyRuleOfProbeFailsATest(t *testing.T) {
 	mutation.Run(t, []mutation.Mutant{
 		makeMutant("C2 servers confirm before the joint version", "reconfig/stranded.go",

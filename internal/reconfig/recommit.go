@@ -6,19 +6,21 @@ import (
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
-// Recommit commits and publishes a version with the content of the newest one.
-func Recommit(environment Environment) (Result, error) {
-	p, err := startProcedure(environment, Request{})
+// Recommit commits and pushes a version with the content of the newest one. It neither starts nor ends a change.
+// off is Request.Off, which the commit needs if no cell has a majority (C1).
+func Recommit(environment Environment, off []placement.MemberID) (Result, error) {
+	p, err := startProcedure(environment, Request{Off: off})
 	if err != nil {
 		return Result{}, err
 	}
+	p.startsNoChange = true
 	if err := p.waitForOutdatedServers(); err != nil {
 		return Result{}, err
 	}
 	if err := p.commit(p.head.DeriveNext(func(*placement.Map) {})); err != nil {
 		return Result{}, err
 	}
-	return p.publishHead()
+	return p.pushOnce()
 }
 
 // waitForOutdatedServers lets the servers fetch the version that ended the last change, because one that does not trust the

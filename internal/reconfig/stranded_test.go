@@ -306,7 +306,7 @@ func TestProbeIsAbortedIfPlannedMemberIsDeclaredOff(t *testing.T) {
 }
 
 func TestEveryCommandThatStartsChangeChecksHolders(t *testing.T) {
-	for name, run := range map[string]procedure{"resume": resumeChange, "deny": denyServer, "recommit": reconfig.Recommit} {
+	for name, run := range map[string]procedure{"resume": resumeChange, "deny": denyServer} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, makeCell("ABCDE"))
 			holder := c.startHolderStrandedAfterCommit()
