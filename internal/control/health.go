@@ -25,13 +25,21 @@ func (s Survey) ComputeHealth() Health {
 	return health
 }
 
-// CountSpareMembers returns how many more voting members cell can lose. It is negative if the
-// cell has no voting majority. The members of a majority must have the same wire format.
+// CountSpareMembers returns how many more voting members cell can lose before it or one of its holders loses a majority.
+// It is negative only if the cell has no voting majority. The members of a majority must have the same wire format.
 func (h Health) CountSpareMembers(cell placement.CellID) int {
-	nextMembers := h.m.Cells[cell].NextMembers
+	countInFormat := func(votes func(Status) bool) int {
+		spareCount, holderCounts := h.countSpare(cell, h.m.Cells[cell].NextMembers, votes)
+		for _, holderCount := range holderCounts {
+			if holderCount >= 0 { // A holder without a majority is no evidence about the cell.
+				spareCount = min(spareCount, holderCount)
+			}
+		}
+		return spareCount
+	}
 	return max(
-		h.countSpare(cell, nextMembers, func(status Status) bool { return status.VotesIn(cell) }),
-		h.countSpare(cell, nextMembers, func(status Status) bool { return status.State == StateOtherWireFormat }),
+		countInFormat(func(status Status) bool { return status.VotesIn(cell) }),
+		countInFormat(func(status Status) bool { return status.State == StateOtherWireFormat }),
 	)
 }
 
@@ -54,21 +62,24 @@ func (h Health) ListCellsAtRisk(stopping []placement.MemberID) []placement.CellI
 	var cells []placement.CellID
 	for index, cell := range h.m.Cells {
 		isAffected := slices.ContainsFunc(slices.Concat(cell.Members, cell.GetTargetMembers()), func(member placement.MemberID) bool { return isStopping[member] })
-		if id := placement.CellID(index); isAffected && h.countSpare(id, cell.GetTargetMembers(), remainsReady) < 0 {
-			cells = append(cells, id)
+		if !isAffected {
+			continue
+		}
+		spareCount, holderCounts := h.countSpare(placement.CellID(index), cell.GetTargetMembers(), remainsReady)
+		if slices.Min(append(holderCounts, spareCount)) < 0 {
+			cells = append(cells, placement.CellID(index))
 		}
 	}
 	return cells
 }
 
-// countSpare is countSpareAmong for the holder that reaches the fewest members.
-func (h Health) countSpare(id placement.CellID, newMembers []placement.MemberID, counts func(Status) bool) int {
-	spareCount := h.countSpareAmong(id, newMembers, counts)
+// countSpare returns countSpareAmong for all members, and without each set of members that a holder does not reach.
+func (h Health) countSpare(id placement.CellID, newMembers []placement.MemberID, counts func(Status) bool) (spareCount int, holderCounts []int) {
 	for _, unreached := range h.unreachedSets[id] {
 		isReached := func(status Status) bool { return counts(status) && !slices.Contains(unreached, status.ID) }
-		spareCount = min(spareCount, h.countSpareAmong(id, newMembers, isReached))
+		holderCounts = append(holderCounts, h.countSpareAmong(id, newMembers, isReached))
 	}
-	return spareCount
+	return h.countSpareAmong(id, newMembers, counts), holderCounts
 }
 
 // countSpareAmong returns the smallest excess over a majority in a cell's Members and in newMembers, among
