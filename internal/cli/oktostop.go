@@ -18,6 +18,8 @@ type okToStopResult struct {
 	CellsAtRisk []placement.CellID `json:"cells_at_risk"`
 	// NotReady lists the other members of those cells that are not ready.
 	NotReady []control.MemberStatus `json:"not_ready"`
+	// overdueServers have live leases and have missed a heartbeat.
+	overdueServers []string
 }
 
 func (a *application) newOKToStopCommand() *cobra.Command {
@@ -92,6 +94,11 @@ func assessStop(survey control.Survey, stopping []placement.MemberID) okToStopRe
 		OK: len(cells) == 0, Stopping: listMemberNames(m, stopping),
 		CellsAtRisk: append([]placement.CellID{}, cells...), NotReady: []control.MemberStatus{},
 	}
+	for _, server := range survey.Fleet.Servers {
+		if server.OverdueCount > 0 {
+			result.overdueServers = append(result.overdueServers, server.Name)
+		}
+	}
 	for index, acceptor := range m.Acceptors {
 		status := control.NewMemberStatus(acceptor, survey.Statuses[index])
 		if (!status.IsHealthy() || status.MapVersion < m.Version) && !slices.Contains(stopping, acceptor.ID) &&
@@ -110,8 +117,12 @@ func (r okToStopResult) writeTable(table io.Writer) {
 		return
 	}
 	fmt.Fprintf(table, "not ok to stop %s: %d cells would have no ready majority\n", control.JoinLimited(r.Stopping), len(r.CellsAtRisk))
-	if len(r.NotReady) == 0 {
+	if len(r.overdueServers) > 0 {
+		fmt.Fprintf(table, "The overdue leases of %s block stops in their cells until they are renewed or expire.\n", control.JoinLimited(r.overdueServers))
+	} else if len(r.NotReady) == 0 {
 		fmt.Fprintln(table, "All other members of these cells are ready; stop fewer acceptors at a time.")
+	}
+	if len(r.NotReady) == 0 {
 		return
 	}
 	fmt.Fprintln(table, "\nNAME\tLOCATION\tMAP\tSTATE")

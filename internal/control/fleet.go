@@ -216,10 +216,10 @@ func selectMajorityCounts(reported []LeaseCounts, memberCount int, isUpperBound 
 	}
 }
 
-// noteUnreachedMembers finds the members of cell on which server cannot rely, although it may renew with a majority.
+// noteUnreachedMembers finds the members of cell on which server cannot rely, although a majority may have its live leases.
 // A member that hears the server and has none of its leases is behind a firewall that blocks one port or direction.
 func (b fleetBuilder) noteUnreachedMembers(server string, id placement.CellID, majority LeaseCounts) {
-	if majority.Renewed == 0 {
+	if majority.Renewed+majority.Overdue == 0 {
 		return
 	}
 	cell := b.survey.Map.Cells[id]
@@ -227,11 +227,14 @@ func (b fleetBuilder) noteUnreachedMembers(server string, id placement.CellID, m
 	for _, report := range b.listReports(server, slices.Concat(cell.Members, cell.GetTargetMembers())) {
 		status := &b.survey.Statuses[report.index].Value
 		// A member that is only planned gets heartbeats, but no records.
-		needsRecords := majority.Settled > 0 && cell.HasMember(status.ID)
+		needsRecords := majority.Settled+majority.Overdue > 0 && cell.HasMember(status.ID)
 		if report.IsHeard && !report.LacksRenewalReply && (!needsRecords || report.getCounts(id).Renewed > 0) {
 			continue
 		}
 		unreached = append(unreached, status.ID)
+		if majority.Renewed == 0 {
+			continue // The holder may be paused or may have crashed, which is no fault of the member.
+		}
 		// The servers are added in order, so a duplicate would be last.
 		if count := len(status.CutOffServers); count == 0 || status.CutOffServers[count-1] != server {
 			status.CutOffServers = append(status.CutOffServers, server)

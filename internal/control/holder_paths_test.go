@@ -32,3 +32,25 @@ func TestHolderWithoutMajorityLeavesCellAvailable(t *testing.T) {
 		}
 	}
 }
+
+func TestOverdueLeasesBlockStopUntilExpiry(t *testing.T) {
+	renewed := buildCensus(true, LeaseCounts{Renewed: 7, Settled: 7}, "a")
+	heardOnly := buildCensus(true, LeaseCounts{}, "a")
+	overdue := buildCensus(false, LeaseCounts{Overdue: 7}, "a")
+	expired := buildCensus(false, LeaseCounts{Expired: 7, Vacant: 7}, "a")
+	for name, test := range map[string]struct {
+		censuses             []Result[Census]
+		isAtRisk, isDegraded bool
+	}{
+		"pause with two failed paths": {[]Result[Census]{overdue, overdue, overdue, expired, expired}, true, false},
+		"pause during the survey":     {[]Result[Census]{overdue, renewed, renewed, heardOnly, heardOnly}, true, false},
+		"one failed path":             {[]Result[Census]{renewed, renewed, renewed, renewed, overdue}, false, true},
+		"expiry at a majority":        {[]Result[Census]{overdue, overdue, expired, expired, expired}, false, false},
+	} {
+		health := buildFleetSurvey(test.censuses...).ComputeHealth()
+		isAtRisk := len(health.ListCellsAtRisk([]placement.MemberID{1})) > 0
+		if isAtRisk != test.isAtRisk || health.IsDegraded(0) != test.isDegraded {
+			t.Errorf("%s: isAtRisk = %t and IsDegraded = %t, expected %t and %t", name, isAtRisk, health.IsDegraded(0), test.isAtRisk, test.isDegraded)
+		}
+	}
+}
