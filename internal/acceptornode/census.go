@@ -62,10 +62,24 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 		if server.Processes == nil {
 			server.Processes = map[wire.NodeID]control.ProcessCensus{}
 		}
+		// Until the second process, server is also the census of the first.
+		if _, found := server.Processes[row.Process]; !found && len(server.Processes) == 1 {
+			for id := range server.Processes {
+				first := control.ServerCensus{IsHeard: server.IsHeard, LacksRenewalReply: server.LacksRenewalReply, Cells: slices.Clone(server.Cells)}
+				server.ByProcess = map[wire.NodeID]control.ServerCensus{id: first}
+			}
+		}
+		if server.ByProcess != nil {
+			server.ByProcess[row.Process] = addPathAndCounts(server.ByProcess[row.Process], row)
+		}
 		server.Processes[row.Process] = control.ProcessCensus{
 			ConfirmedVersion: row.ConfirmedVersion, NeedsQuorum: row.NeedsQuorum || server.Processes[row.Process].NeedsQuorum,
 		}
 	}
+	census[name] = addPathAndCounts(server, row)
+}
+
+func addPathAndCounts(server control.ServerCensus, row acceptor.CensusRow) control.ServerCensus {
 	server.IsHeard = server.IsHeard || row.IsHeard
 	server.LacksRenewalReply = server.LacksRenewalReply || row.LacksRenewalReply
 	counts := control.LeaseCounts{
@@ -78,7 +92,7 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 	} else if counts != (control.LeaseCounts{}) {
 		server.Cells = append(server.Cells, control.CellCensus{Cell: row.Cell, LeaseCounts: counts})
 	}
-	census[name] = server
+	return server
 }
 
 // replaceUnprintable keeps a name from a datagram usable in a terminal and as a metric label.

@@ -80,6 +80,8 @@ type ServerCensus struct {
 	LacksRenewalReply bool `json:"lacks_renewal_reply,omitempty"`
 	// Processes has those that are heard or have live leases.
 	Processes map[wire.NodeID]ProcessCensus `json:"processes,omitempty"`
+	// ByProcess has a separate census for each of Processes, if there are several.
+	ByProcess map[wire.NodeID]ServerCensus `json:"by_process,omitempty"`
 }
 
 // ProcessCensus is the state of one process that a change of the map depends on (C2).

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // Fleet is the state of the servers, as a majority of each cell reports it.
@@ -75,6 +76,14 @@ func (c ServerCensus) getCounts(cell placement.CellID) LeaseCounts {
 	return LeaseCounts{}
 }
 
+// selectProcess returns the path state and the live leases of the process id. The other fields are unspecified.
+func (c ServerCensus) selectProcess(id wire.NodeID) ServerCensus {
+	if _, found := c.Processes[id]; found && c.ByProcess == nil {
+		return c
+	}
+	return c.ByProcess[id]
+}
+
 // fleetBuilder merges the censuses of one survey.
 type fleetBuilder struct {
 	survey   *Survey
@@ -106,6 +115,7 @@ func (s *Survey) AddCensuses(censuses []Result[Census]) {
 	s.unreachedSets = map[placement.CellID][][]placement.MemberID{}
 	for _, name := range slices.Sorted(maps.Keys(reportsByServer)) {
 		builder.addServer(name, reportsByServer[name])
+		builder.checkProcessPaths(name, reportsByServer[name])
 	}
 	slices.SortFunc(s.Fleet.Servers, compareServers)
 	s.Fleet.VacantCount = builder.countVacancies()
@@ -149,8 +159,7 @@ func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
 		if int(cell) >= len(b.survey.Map.Cells) {
 			continue // The acceptor has received a newer map during the survey.
 		}
-		counts := b.computeMajorityCounts(name, cell, false)
-		b.noteUnreachedMembers(name, cell, b.computeMajorityCounts(name, cell, true))
+		counts := b.computeMajorityCounts(b.listReports(name, b.survey.Map.Cells[cell].Members), cell, false)
 		server.add(counts)
 		fleet.add(counts)
 		b.attributedVacantCounts[cell] += counts.Vacant
@@ -175,10 +184,19 @@ func (b fleetBuilder) listReports(server string, members []placement.MemberID) [
 	return reports
 }
 
-func (b fleetBuilder) computeMajorityCounts(server string, cell placement.CellID, isUpperBound bool) LeaseCounts {
+// listProcessReports is listReports for one process of server.
+func (b fleetBuilder) listProcessReports(server string, process wire.NodeID, members []placement.MemberID) []memberCensus {
+	reports := b.listReports(server, members)
+	for index, report := range reports {
+		reports[index].ServerCensus = report.selectProcess(process)
+	}
+	return reports
+}
+
+func (b fleetBuilder) computeMajorityCounts(reports []memberCensus, cell placement.CellID, isUpperBound bool) LeaseCounts {
 	members := b.survey.Map.Cells[cell].Members
 	reported := make([]LeaseCounts, 0, placement.MaxCellSize)
-	for _, report := range b.listReports(server, members) {
+	for _, report := range reports {
 		reported = append(reported, report.getCounts(cell))
 	}
 	return selectMajorityCounts(reported, len(members), isUpperBound)
@@ -216,15 +234,35 @@ func selectMajorityCounts(reported []LeaseCounts, memberCount int, isUpperBound 
 	}
 }
 
-// noteUnreachedMembers finds the members of cell on which server cannot rely, although a majority may have its live leases.
-// A member that hears the server and has none of its leases is behind a firewall that blocks one port or direction.
-func (b fleetBuilder) noteUnreachedMembers(server string, id placement.CellID, majority LeaseCounts) {
+// checkProcessPaths calls noteUnreachedMembers once for each process of server and each of that process's cells.
+func (b fleetBuilder) checkProcessPaths(server string, reports []ServerCensus) {
+	type processCell struct {
+		process wire.NodeID
+		cell    placement.CellID
+	}
+	isChecked := map[processCell]bool{}
+	for _, report := range reports {
+		for process := range report.Processes {
+			for _, entry := range report.selectProcess(process).Cells {
+				if key := (processCell{process, entry.Cell}); !isChecked[key] && int(entry.Cell) < len(b.survey.Map.Cells) {
+					isChecked[key] = true
+					b.noteUnreachedMembers(server, process, entry.Cell)
+				}
+			}
+		}
+	}
+}
+
+// noteUnreachedMembers finds the members of the cell id on which process cannot rely, although a majority may have its live leases.
+// A member that hears the process and has none of its leases is behind a firewall that blocks one port or direction.
+func (b fleetBuilder) noteUnreachedMembers(server string, process wire.NodeID, id placement.CellID) {
+	cell := b.survey.Map.Cells[id]
+	majority := b.computeMajorityCounts(b.listProcessReports(server, process, cell.Members), id, true)
 	if majority.Renewed+majority.Overdue == 0 {
 		return
 	}
-	cell := b.survey.Map.Cells[id]
 	var unreached []placement.MemberID
-	for _, report := range b.listReports(server, slices.Concat(cell.Members, cell.GetTargetMembers())) {
+	for _, report := range b.listProcessReports(server, process, slices.Concat(cell.Members, cell.GetTargetMembers())) {
 		status := &b.survey.Statuses[report.index].Value
 		// A member that is only planned gets heartbeats, but no records.
 		needsRecords := majority.Settled+majority.Overdue > 0 && cell.HasMember(status.ID)

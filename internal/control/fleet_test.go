@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // buildFleetSurvey returns one cell of ready members with the IDs 1, 2 and so on, and the given censuses.
@@ -24,7 +25,7 @@ func buildFleetSurvey(censuses ...Result[Census]) Survey {
 func buildCensus(isHeard bool, counts LeaseCounts, servers ...string) Result[Census] {
 	census := Census{}
 	for _, name := range servers {
-		census[name] = ServerCensus{IsHeard: isHeard, Cells: []CellCensus{{LeaseCounts: counts}}}
+		census[name] = ServerCensus{IsHeard: isHeard, Cells: []CellCensus{{LeaseCounts: counts}}, Processes: map[wire.NodeID]ProcessCensus{1: {}}}
 	}
 	return Result[Census]{Value: census}
 }
