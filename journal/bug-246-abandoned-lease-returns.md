@@ -14,6 +14,7 @@
   that cannot win by up to 3 s. By reasoning: a prepare with a token has up to 10 more bytes, and each end of a term allocates a timer.
   A server keeps the state of an expired volume, and its heartbeats to the cell, for 10.1 s by default, or until a majority votes.
   It keeps that of a released volume only while no majority votes.
+- **Regressions:** bugs [292](bug-292-try-yields-to-retrying-standby.md) and [293](bug-293-earlier-holder-loses-rank.md).
 - **Limit:** The token is in the server's memory, so a restarted server competes by rank.
 
 | Case | Why the flag was not enough |
@@ -36,3 +37,7 @@ On saturated CPUs, the last holder still wins volumes of a mass takeover. These 
 P4 needs the last holder's turn after 3 s. Before then, a stall above 0.6 s makes the standby look silent, or give its attempt up.
 Either puts it behind the last holder. A fix would have to keep its position without letting
 a standby that cannot win starve the others; none has been tried. `TestLastHolderYieldsWhileRestartedMembersStall` marks this.
+
+A healthy releaser that competed again kept its token for 10.1 s after all members had its release. That caused bug 293, and is undone.
+So it wins by rank if a majority restarts between those acknowledgments and the standby's grant.
+`TestReleaserYieldsIfCellRestartsDuringHandover` marks this. An expired, abandoned or failed term keeps its token.

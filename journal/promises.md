@@ -99,7 +99,7 @@ An independent reviewer (a model) listed these from the documents at `22837ef`, 
 | --- | --- | --- |
 | 52 | A running client follows the map, also when idle. It uses a newer `map_file` or added `acceptors` within 2 s. A download fails only after 5 s without data, and an unusable `map_file` prevents no start. | go-api.md; configuration.md |
 | 53 | A standby confirms only if it would propose, and a majority would vote in its configuration. | timing.md, S8 |
-| 54 | After an expiry, a standby goes before the last holder. A releaser yields also after a restart, and for 900 ms to a standby that waits for a map. | go-api.md; timing.md, S3 and S5 |
+| 54 | After an expiry, a standby goes before the last holder, unless that is the sole copy. A releaser yields also after a restart, and for 900 ms to a standby that waits for a map. | go-api.md; timing.md, S3 and S5 |
 | 55 | Leases are kept on a path with an MTU of at least 576 bytes, and the client logs the cause. | network.md; timing.md, N8 |
 | 56 | Tokens rise also after a minimum token near the limit. | protocol.md, Token floors |
 | 57 | A batch's answer that is not confirmed again becomes "unknown". `Close` delivers all final events, and `Watcher.Add` can be repeated after `ErrLimit`. | go-api.md; CHANGELOG.md |

@@ -61,6 +61,8 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 		return true
 	case request.Flags.Has(wire.FlagDemoted):
 		added.kind = waiterDemoted
+	case request.Flags.Has(wire.FlagSoleCopy):
+		added.kind = waiterSoleCopy
 	}
 	// S3: the order must not depend on whether the sweeper has passed.
 	e.promiser.dropFinishedVacancy(now, c)
@@ -90,7 +92,7 @@ func (e *Engine) observeEndedTerm(now clock.Instant, request *wire.Entry) {
 	if request.Flags.Has(wire.FlagLastHolder) && token < request.Counter && !c.IsLive(now) {
 		e.store.observeCounter(token)
 		e.store.raiseVolumeFloor(c.key, token)
-		e.promiser.endTerm(c, paxoslease.Ballot{Counter: token, Owner: e.sender.owner}, 0, 0)
+		e.promiser.endReportedTerm(c, paxoslease.Ballot{Counter: token, Owner: e.sender.owner})
 	}
 }
 

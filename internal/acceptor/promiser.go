@@ -74,6 +74,7 @@ func (p *promiser) endTerm(c *cursor, ballot paxoslease.Ballot, target wire.Node
 		return
 	}
 	v.lastTerm = ballot
+	v.tryYieldUntil = 0
 	v.target = target
 	v.yieldUntil = yieldUntil
 	v.releaser = ""
@@ -92,6 +93,15 @@ func (p *promiser) endDemotions(c *cursor, mayEndAttempt bool, target wire.NodeI
 		if w.kind == waiterDemoted && (!mayEndAttempt || p.waiters.getSession(id).getNode() == target) {
 			w.kind = waiterStandby
 		}
+	}
+}
+
+// endReportedTerm is endTerm for a term that its holder's prepare reports. That report can be repeated after the
+// vacancy was dropped, so the term counts as ended with the record or the restart wait, not at the time of the report.
+func (p *promiser) endReportedTerm(c *cursor, ballot paxoslease.Ballot) {
+	if v := p.findOrAddVacancy(c); ballot.Counter > v.lastTerm.Counter {
+		p.endTerm(c, ballot, 0, 0)
+		v.tryYieldUntil = max(c.Expiry, p.voter.gate.ComputeWaitEnd()).Add(timing.MaxBacklogWait)
 	}
 }
 
@@ -166,6 +176,9 @@ func (p *promiser) promiseDueWaiters(now clock.Instant, c *cursor, requester wai
 	}
 	if v.freeAt == 0 {
 		v.freeAt = now
+	}
+	if v.tryYieldUntil == 0 {
+		v.tryYieldUntil = now.Add(timing.MaxBacklogWait)
 	}
 	p.timers.Stop(&v.timer)
 	// After a restart, one of the waiters is the unknown last holder. That does not apply to candidates that are still arriving.
@@ -324,11 +337,11 @@ func (p *promiser) isOffered(now clock.Instant, c *cursor) bool {
 
 // mustYield reports whether s had the last term of c, which has only just ended, and another server waits (S3).
 func (p *promiser) mustYield(now clock.Instant, c *cursor, s *session) bool {
-	lastHolder, endedAt := c.Accepted.Owner, c.Expiry
+	lastHolder, yieldUntil := c.Accepted.Owner, c.Expiry.Add(timing.MaxBacklogWait)
 	if v := p.findVacancy(c); v != nil && v.freeAt != 0 {
-		lastHolder, endedAt = v.lastTerm.Owner, v.freeAt
+		lastHolder, yieldUntil = v.lastTerm.Owner, v.tryYieldUntil
 	}
-	return lastHolder == s.owner && now.Sub(endedAt) < timing.MaxBacklogWait && slices.ContainsFunc(p.waiters.list(c.slot), func(id waiterID) bool {
+	return lastHolder == s.owner && now < yieldUntil && slices.ContainsFunc(p.waiters.list(c.slot), func(id waiterID) bool {
 		other := p.waiters.getSession(id)
 		return other != s && p.sessions.isLive(now, other)
 	})

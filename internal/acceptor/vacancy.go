@@ -22,6 +22,8 @@ type vacancy struct {
 	target wire.NodeID
 	// yieldUntil is 0 unless the holder released that term.
 	yieldUntil clock.Instant
+	// tryYieldUntil is when a try of that term's holder stops losing to a standby, or 0. Unlike freeAt, no waiter resets it.
+	tryYieldUntil clock.Instant
 	// releaser is the name of the server that released that term, unless its exit did.
 	releaser string
 	// freeAt is 0 unless the record is free and has waiters. offeredAt is when the first promise left, or 0.
@@ -34,6 +36,7 @@ type vacancy struct {
 const (
 	tierBlocked = iota
 	tierTarget
+	tierSoleCopy
 	tierStandby
 	tierLastHolder
 	tierDemoted
@@ -73,6 +76,8 @@ func (v *vacancy) computeOrder(now clock.Instant, id waiterID, w *waiter, s *ses
 		ordered.tier = tierDemoted
 	case now < v.yieldUntil && v.isReleaser(s):
 		ordered.tier = tierYielding
+	case w.kind == waiterSoleCopy && ordered.node != v.target:
+		ordered.tier = tierSoleCopy
 	case s.owner == v.lastTerm.Owner:
 		ordered.tier = tierLastHolder
 	case ordered.node == v.target:

@@ -41,10 +41,11 @@ func (w *waiter) getsPushes() bool {
 type waiterKind uint8
 
 const (
-	waiterStandby waiterKind = iota
-	waiterDemoted            // its last attempt failed
-	waiterBlocked            // it proposes or holds, and another owner's record is in its way here
-	waiterStale              // its generation is too low; it only waits for its withdrawal
+	waiterStandby  waiterKind = iota
+	waiterSoleCopy            // its replica is the sole copy, so the other one cannot get a grant
+	waiterDemoted             // its last attempt failed
+	waiterBlocked             // it proposes or holds, and another owner's record is in its way here
+	waiterStale               // its generation is too low; it only waits for its withdrawal
 )
 
 type offerState uint8

@@ -11,13 +11,15 @@ import (
 type endedTerm struct {
 	token  uint64
 	reason EndReason
+	// hasFailed is set if the claim was marked as failed.
+	hasFailed bool
 	// timer schedules reviewEndedTerm.
 	timer timer.Timer[*volume]
 }
 
 // rememberEndedTerm must be called while v.counter is the term's token.
 func (p *Proposer) rememberEndedTerm(now clock.Instant, v *volume, reason EndReason) {
-	v.endedTerm = &endedTerm{token: v.counter, reason: reason}
+	v.endedTerm = &endedTerm{token: v.counter, reason: reason, hasFailed: v.claim.hasFailed.Load()}
 	v.endedTerm.timer.Value = v
 	p.scheduleEndedTermReview(now, v)
 }
@@ -37,9 +39,11 @@ func (p *Proposer) reviewEndedTerm(now clock.Instant, v *volume) {
 	p.freeVolumeIfUnused(v)
 }
 
-// handleFinishedRelease lets a released volume without a claim be freed at once, unless no standby can win it yet.
+// handleFinishedRelease forgets a released term if a standby can win at once, because no member reports the next term.
+// A server that has failed and competes again keeps the token until reviewEndedTerm, at the cost of its rank.
 func (p *Proposer) handleFinishedRelease(v *volume) {
-	if v.claim == nil && v.endedTerm != nil && v.endedTerm.reason == EndReleased && p.hasVotingMajority(v.cell) {
+	term := v.endedTerm
+	if term != nil && term.reason == EndReleased && (v.claim == nil || !term.hasFailed) && p.hasVotingMajority(v.cell) {
 		p.forgetEndedTerm(v)
 	}
 	p.freeVolumeIfUnused(v)

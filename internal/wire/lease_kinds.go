@@ -52,6 +52,7 @@ const (
 	FlagDemoted    Flags = 2  // KindPrepare: the sender's last attempt failed (S3)
 	FlagForced     Flags = 4  // KindPrepare, KindPropose: no generation refuses it (G5)
 	FlagLastHolder Flags = 8  // KindPrepare: the sender's term with the token Value has ended, and may be the last one (S3)
+	FlagSoleCopy   Flags = 32 // KindPrepare: the sender's replica has the sole-copy flag (S3, G4)
 	FlagBlocked    Flags = 16 // KindPropose, KindRenew: another member has a record in the way, so report the tombstones (S6)
 	FlagTerm       Flags = 1  // KindRelease, KindForwardRelease, KindTombstone: the holder gave up a running term
 	FlagExpired    Flags = 2  // KindRelease: the term passed its deadline or, with FlagTerm, its application failed

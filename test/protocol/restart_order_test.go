@@ -26,10 +26,18 @@ func (c *cell) waitForExpiry(holder *testbed.Claim) {
 // requireWinner checks that expected, and not rival, gets the next term.
 func (c *cell) requireWinner(expected, rival *testbed.Claim) {
 	c.t.Helper()
+	if err := c.checkWinner(expected, rival); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *cell) checkWinner(expected, rival *testbed.Claim) error {
+	c.t.Helper()
 	c.RunUntilTrue("a candidate holds", c.GetRestartWait()+grantTimeout, func() bool { return expected.IsHeld() || rival.IsHeld() })
 	if rival.Token() != 0 {
-		c.t.Fatalf("wrong order: the rival with rank %d won, expected the candidate with rank %d", rival.Rank, expected.Rank)
+		return fmt.Errorf("wrong order: the rival with rank %d won, expected the candidate with rank %d", rival.Rank, expected.Rank)
 	}
+	return nil
 }
 
 func restartAcceptors(acceptors []*testbed.Acceptor) {
