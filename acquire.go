@@ -37,7 +37,8 @@ func WithKeepAliveTimeout(timeout time.Duration) AcquireOption {
 
 // Acquire waits as a standby until this client holds the lease of id, or ctx ends. ctx does not
 // affect the returned lease. Cancelling it is how a replica withdraws as a candidate. Calls for one
-// volume on one client are granted one after another.
+// volume on one client are granted one after another. If ctx is cancelled with an error as its cause,
+// a grant that races with the cancellation is released as after Lease.MarkFailed.
 func (c *Client) Acquire(ctx context.Context, id VolumeID, options ...AcquireOption) (*Lease, error) {
 	for {
 		lease, err := c.acquire(ctx, id, false, options)
@@ -69,6 +70,9 @@ func (c *Client) acquire(ctx context.Context, id VolumeID, isTry bool, options [
 		return nil, err
 	}
 	if err := c.waitFor(ctx, decided); err != nil {
+		if !errors.Is(context.Cause(ctx), ctx.Err()) {
+			lease.MarkFailed() // The release of a candidate that has failed must not end a vacancy.
+		}
 		// The caller has not seen the lease, so a grant that races with this is released too.
 		_ = c.submit(transport.ClassAcquisition, func(now Instant) { c.engine.Release(now, &lease.claim) }) // Close ends the claim.
 		return nil, err

@@ -13,7 +13,8 @@ import (
 
 // Run competes for the lease until ctx ends or an error occurs, and returns the cause. It calls serve for each
 // term, with a context that ends with the term or with ctx. When serve returns, Run releases the lease and,
-// unless serve or this copy's disk has failed during the term, competes again. A failure marks the lease as failed.
+// unless serve or this copy's disk has failed during the term, competes again. A failure marks the lease as failed,
+// and so does the cancellation of ctx with an error as its cause.
 func (c *Copy) Run(ctx context.Context, serve func(context.Context, *Term) error) error {
 	for ctx.Err() == nil {
 		lease, err := c.acquireLease(ctx)
@@ -44,6 +45,9 @@ func (c *Copy) acquireLease(ctx context.Context) (*volease.Lease, error) {
 	lease, err := c.acquireAs(ctx, volease.Replica{Generation: stored.Generation, IsSoleCopy: stored.IsSoleCopy, AskPeer: c.askPeer})
 	switch {
 	case err == nil && ctx.Err() != nil:
+		if hasFailureCause(ctx) {
+			lease.MarkFailed()
+		}
 		lease.StartRelease() // The request may have stated an outdated generation.
 	case errors.Is(err, volease.ErrStale):
 		c.config.Logger.Warn("the copy is stale; waiting for its resynchronization", "generation", stored.Generation)
@@ -106,7 +110,7 @@ func (c *Copy) runTerm(ctx context.Context, lease *volease.Lease, serve func(con
 	if ctx.Err() != nil || !lease.IsValid() {
 		err = nil
 	}
-	if err != nil {
+	if err != nil || hasFailureCause(ctx) {
 		lease.MarkFailed()
 	}
 	term.release()
@@ -136,6 +140,9 @@ func (c *Copy) Promote(ctx context.Context) error {
 }
 
 func (c *Copy) getRetryInterval() time.Duration { return c.config.PeerTimeout / 10 }
+
+// hasFailureCause reports whether ctx has ended with a cause other than its own error.
+func hasFailureCause(ctx context.Context) bool { return !errors.Is(context.Cause(ctx), ctx.Err()) }
 
 func sleep(ctx context.Context, duration time.Duration) {
 	select {

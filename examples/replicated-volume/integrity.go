@@ -1,69 +1,66 @@
 package main
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
 
-const recoveryHint = "if the other copy is current, empty this directory to resynchronize it"
+const recoveryHint = "if the other copy is current, serve a new directory to resynchronize this copy"
 
 // getFailurePath names the file whose existence keeps a copy with a generation from starting.
 func (s *server) getFailurePath() string { return s.data.Name() + ".failed" }
 
-// fileStatus describes an open file. Its path changes when it is renamed, replaced or unlinked.
-type fileStatus struct {
-	path string
-	size int64
-}
-
-// getFileStatus uses only the kernel's caches, so it does not block on a hung file system.
-func getFileStatus(descriptor uintptr) (fileStatus, error) {
-	var info unix.Statx_t
-	if err := unix.Statx(int(descriptor), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &info); err != nil {
-		return fileStatus{}, fmt.Errorf("read the size of the data file: %w", err)
-	}
-	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor))
-	return fileStatus{path: path, size: int64(info.Size)}, err
-}
-
-// checkIntegrity fails permanently once the data file has been truncated, replaced or unlinked. It then ends the term
-// before it returns, and stops the server. It follows every read, write and call, before the result is used.
+// checkIntegrity fails permanently once the data file has been resized, replaced or unlinked. It follows every call
+// before the result is used, and does not block on a hung file system.
 func (s *server) checkIntegrity() error {
+	return s.updateIntegrity(s.checkPathStatus(getCachedFileStatus(s.data.Name())))
+}
+
+// checkIntegrityOnDisk is checkIntegrity with the checks that may block. It follows every read and write.
+func (s *server) checkIntegrityOnDisk() error {
+	return s.updateIntegrity(cmp.Or(s.checkPathStatus(getFileStatus(unix.AT_FDCWD, s.data.Name())), s.checkTrailer()))
+}
+
+// updateIntegrity fails if failure is not nil or the file's size is wrong. It then stops the server, and ends the term
+// before it returns.
+func (s *server) updateIntegrity(failure error) error {
 	s.integrityMutex.Lock()
 	defer s.integrityMutex.Unlock()
-	if errors.Is(s.integrityError, os.ErrClosed) {
+	if s.integrityError != nil {
+		s.failTerm()
 		return s.integrityError
 	}
-	if s.integrityError == nil {
-		status, err := getFileStatus(s.data.Fd())
+	if size := s.size.Load(); failure == nil && size > 0 {
+		status, err := getFileStatus(int(s.data.Fd()), "")
 		if err != nil {
 			return err
 		}
-		if s.integrityError = s.checkFileStatus(status); s.integrityError == nil {
-			return nil
+		failure = s.checkFileSize(status.size, size+trailerSize)
+	}
+	if failure == nil {
+		return nil
+	}
+	s.integrityError = failure
+	s.cancel(failure) // This precedes the release, or the copy would compete again.
+	s.failTerm()
+	if !errors.Is(failure, errReplaced) { // The stored identity refuses a replacement, and admits the original file.
+		if err := s.storeFailure(failure); err != nil {
+			slog.Error("cannot store the failure", "path", s.getFailurePath(), "error", err)
 		}
 	}
-	if term := s.term.Load(); term != nil {
+	return failure
+}
+
+func (s *server) failTerm() {
+	if term := s.term.Load(); term != nil && term.Lease().IsValid() {
 		term.Lease().MarkFailed()
 		term.Lease().StartRelease()
 	}
-	err := errors.Join(fmt.Errorf("%w; %s", s.integrityError, recoveryHint), s.storeFailure(s.integrityError))
-	s.cancel(err)
-	return err
-}
-
-func (s *server) checkFileStatus(status fileStatus) error {
-	if status.path != s.statusAtOpen.path {
-		return fmt.Errorf("%s was renamed, replaced or unlinked while it was open", s.data.Name())
-	}
-	if size := s.size.Load(); size > 0 {
-		return s.checkFileSize(status.size, size+trailerSize)
-	}
-	return nil
 }
 
 // closeData keeps handlers that are still running from checking a reused descriptor or storing a failure.

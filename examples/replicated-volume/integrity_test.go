@@ -2,16 +2,20 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/jinhae-cloud/volease/internal/mutation"
 	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/replica"
 )
 
 // createTestServer returns a server that has only a data file.
@@ -21,7 +25,7 @@ func createTestServer(t *testing.T, size int64) *server {
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, file.Close()) })
 	s := &server{data: file, cancel: func(error) {}}
-	s.statusAtOpen, err = getFileStatus(file.Fd())
+	s.statusAtOpen, err = getFileStatus(int(file.Fd()), "")
 	requireNoError(t, errors.Join(err, s.setSize(size)))
 	return s
 }
@@ -46,8 +50,8 @@ func TestNoOperationRestoresTrailer(t *testing.T) {
 	} {
 		s := createTestServer(t, size)
 		requireNoError(t, s.data.Truncate(512))
-		if err := operation(s); s.readData(make([]byte, 1), 0) == nil || s.readData(make([]byte, 1), 1024) == nil {
-			t.Errorf("%s returned %v and a later read succeeded, expected a read error", name, err)
+		if err := operation(s); err == nil || s.readData(make([]byte, 1), 0) == nil || s.readData(make([]byte, 1), 1024) == nil {
+			t.Errorf("%s returned %v, expected an error from it and from each later read", name, err)
 		}
 	}
 }
@@ -74,6 +78,9 @@ func TestCopyWithDamagedDataFileYieldsAndDoesNotRestart(t *testing.T) {
 		inject         func(path string) error
 	}{
 		{"truncated", "is truncated", func(path string) error { return os.Truncate(path, 4096) }},
+		{"truncated and extended", "is truncated", func(path string) error {
+			return errors.Join(os.Truncate(path, 0), os.Truncate(path, 1<<20+trailerSize))
+		}},
 		{"unlinked", "replaced or unlinked", os.Remove},
 		{"replaced", "replaced or unlinked", func(path string) error {
 			return errors.Join(os.Rename(path, path+".old"), os.WriteFile(path, make([]byte, 1<<20+trailerSize), 0o600))
@@ -101,19 +108,73 @@ func TestCopyWithDamagedDataFileYieldsAndDoesNotRestart(t *testing.T) {
 	}
 }
 
-func TestDataFileWithoutTrailerIsExtended(t *testing.T) {
+func TestPromotedImageGetsTrailer(t *testing.T) {
 	const size = 1 << 20
 	v := createTestVolume(t)
-	for index := range v.directories {
-		path := v.getDataPath(index)
-		requireNoError(t, errors.Join(os.WriteFile(path, []byte("one"), 0o600), os.Truncate(path, size)))
-		requireNoError(t, os.WriteFile(path+".size", fmt.Appendf(nil, "%020d", size), 0o600))
-		v.startCopy(index)
-	}
+	v.directories[0] = t.TempDir()
+	requireNoError(t, errors.Join(os.WriteFile(v.getDataPath(0), []byte("one"), 0o600), os.Truncate(v.getDataPath(0), size)))
+	testenv.RunCommand(t, testTimeout, v.buildCommand("promote", v.directories[0], "--other-copy-is-lost"))
+	v.startCopy(0)
+	v.startCopy(1)
 	c := v.startConnector()
 	v.requireValue(c, "one")
 	v.waitForEqualCopies()
 	if fileSize := len(v.readFile(0, "data")); c.size.Load() != size || fileSize != size+trailerSize {
 		t.Errorf("the volume has %d bytes and its file %d, expected %d and %d", c.size.Load(), fileSize, size, size+trailerSize)
 	}
+}
+
+// The context of Run is not that of the server, so only checkIntegrity can mark the lease.
+func TestFailedIntegrityCheckLeavesVolumeReportedAsVacant(t *testing.T) {
+	binary := testenv.BuildBinary(t, "cmd/volease")
+	v := createTestVolume(t)
+	testenv.RunCommand(t, testTimeout, v.buildCommand("promote", v.directories[0], "--other-copy-is-lost"))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	err := v.openCopy(v.directories[0], func(s *server) error {
+		return s.local.Run(ctx, func(_ context.Context, term *replica.Term) error {
+			s.term.Store(term)
+			cancel() // Run must not compete again.
+			if err := s.data.Truncate(sectorSize); err != nil || s.checkIntegrity() == nil || term.Lease().IsValid() {
+				t.Errorf("Truncate returned %v, expected nil, then a failed check and an invalid lease", err)
+			}
+			return nil
+		})
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Fatalf("Run returned %v, expected context.Canceled", err)
+	}
+	testenv.WaitUntil(t, testTimeout, "status counts the volume as without a primary", func() bool {
+		output, err := exec.CommandContext(t.Context(), binary, "status", "--config", v.cluster.ReadOnlyConfigFile()).Output()
+		return err == nil && strings.Contains(string(output), "have no new one: 1")
+	})
+}
+
+func TestDataFileOverwrittenInPlaceIsNotServed(t *testing.T) {
+	v := createTestVolume(t)
+	backup := v.readFile(0, "data")
+	requireNoError(t, v.openCopy(v.directories[0], func(s *server) error {
+		return errors.Join(writeValue(s), os.WriteFile(v.getDataPath(0), backup, 0o600))
+	}))
+	var failure error
+	value := make([]byte, 3)
+	if v.openCopy(v.directories[0], func(s *server) error { return s.readData(value, 0) }) == nil && string(value) != "one" {
+		failure = fmt.Errorf("the read returned %q, expected %q or an error", value, "one")
+	}
+	testenv.ExpectFailure(t, 277, failure)
+}
+
+func TestRemovingCheckFailsTest(t *testing.T) {
+	const directory = "examples/replicated-volume"
+	var mutants []mutation.Mutant
+	for _, m := range []struct{ name, file, old, replacement, test string }{
+		{"no check after a write", "server.go", "err = cmp.Or(s.checkIntegrityOnDisk(), err)", "", "NoOperationRestoresTrailer"},
+		{"no MarkFailed", "integrity.go", "term.Lease().MarkFailed()", "", "FailedIntegrityCheck"},
+		{"no stored identity", "size.go", "s.checkStoredIdentity()", "error(nil)", "OnlyOriginalDataFile"},
+	} {
+		mutants = append(mutants, mutation.Mutant{
+			Name: m.name, Edits: []mutation.Edit{{File: directory + "/" + m.file, Old: m.old, New: m.replacement}}, Package: directory, Tests: "^Test" + m.test,
+		})
+	}
+	mutation.Run(t, mutants)
 }

@@ -94,14 +94,13 @@ func (s *server) openAndRun(ctx context.Context, shared *options, directory stri
 	if err := errors.Join(s.data.Sync(), s.dropPageCache()); err != nil {
 		return err
 	}
-	s.statusAtOpen, err = getFileStatus(s.data.Fd())
+	s.statusAtOpen, err = getFileStatus(int(s.data.Fd()), "")
 	if err != nil {
 		return err
 	}
 	ctx, s.cancel = context.WithCancelCause(ctx)
 	defer s.cancel(nil)
-	err = run(ctx)
-	return cmp.Or(s.checkIntegrity(), err) // The next process cannot detect a replacement.
+	return run(ctx)
 }
 
 func (s *server) createVolume(size int64) error {
@@ -118,10 +117,7 @@ func (s *server) promoteCopy(ctx context.Context) error {
 	if err := s.loadSize(ctx); err != nil {
 		return err
 	}
-	if err := s.adoptFileSize(s.statusAtOpen.size); err != nil {
-		return err
-	}
-	if err := s.setSize(s.size.Load()); err != nil { // A data file without a generation may have no size file.
+	if err := s.adoptFileSize(cmp.Or(s.size.Load(), s.statusAtOpen.size)); err != nil {
 		return err
 	}
 	return s.local.Promote(ctx)
@@ -133,10 +129,11 @@ func (s *server) writeData(data []byte, offset int64) error {
 		return fmt.Errorf("a write of %d bytes at offset %d exceeds the volume's %d bytes", len(data), offset, size)
 	}
 	_, err := s.data.WriteAt(data, offset)
+	err = cmp.Or(s.checkIntegrityOnDisk(), err)
 	if err != nil {
 		err = errors.Join(err, s.dropPageCache())
 	}
-	return cmp.Or(s.checkIntegrity(), err)
+	return err
 }
 
 // dropPageCache makes later reads see the disk. Linux keeps the data of a failed write in clean pages, which a
@@ -147,7 +144,7 @@ func (s *server) dropPageCache() error {
 
 func (s *server) readData(buffer []byte, offset int64) error {
 	_, err := s.data.ReadAt(buffer, offset)
-	return cmp.Or(s.checkIntegrity(), err)
+	return cmp.Or(s.checkIntegrityOnDisk(), err)
 }
 
 func (s *server) serve(ctx context.Context) error {
@@ -164,9 +161,6 @@ func (s *server) serve(ctx context.Context) error {
 	return serveWhileRunning(ctx, listener, mux, func(ctx context.Context) error {
 		return s.local.Run(ctx, func(ctx context.Context, term *replica.Term) error {
 			s.term.Store(term)
-			if err := s.checkIntegrity(); err != nil {
-				return err
-			}
 			<-ctx.Done()
 			return nil
 		})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"strconv"
@@ -16,6 +17,9 @@ import (
 // trailerSize is the number of bytes by which the data file exceeds the volume. No write reaches them, so a truncated
 // file stays too short even if a concurrent write extends it.
 const trailerSize = 1
+
+// trailerValue is not 0, so that the extension of a truncated file does not restore the trailer.
+const trailerValue = 0xa5
 
 // getSizePath names the file that has the size that the data file must have.
 func (s *server) getSizePath() string { return s.data.Name() + ".size" }
@@ -31,12 +35,17 @@ func (s *server) setSize(size int64) error {
 	if err := s.data.Sync(); err != nil {
 		return err
 	}
-	// The content has a fixed length, so one write replaces it. The copy syncs the directory when it stores a generation.
-	file, err := os.OpenFile(s.getSizePath(), os.O_WRONLY|os.O_CREATE|syscall.O_DSYNC, 0o600)
+	// The copy syncs the directory when it stores a generation.
+	return errors.Join(overwriteFile(s.getSizePath(), fmt.Sprintf("%020d", size+trailerSize)), s.storeIdentity())
+}
+
+// overwriteFile durably replaces the file's content in one write, so content must have a fixed length.
+func overwriteFile(path, content string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|syscall.O_DSYNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(file, "%020d", size+trailerSize)
+	_, err = file.WriteString(content)
 	return errors.Join(err, file.Close())
 }
 
@@ -48,6 +57,9 @@ func (s *server) resizeDataFile(size int64) error {
 		return nil
 	}
 	if err := s.data.Truncate(size + trailerSize); err != nil {
+		return err
+	}
+	if _, err := s.data.WriteAt([]byte{trailerValue}, size); err != nil {
 		return err
 	}
 	s.size.Store(size)
@@ -62,11 +74,8 @@ func (s *server) adoptFileSize(fileSize int64) error {
 		return fmt.Errorf("%s is empty, so it is not a copy of the volume", s.data.Name())
 	case size == 0 || fileSize > size+trailerSize:
 		return fmt.Errorf("%s has %d bytes, expected one or more whole sectors of %d bytes", s.data.Name(), fileSize, sectorSize)
-	case fileSize == size:
-		return s.setSize(size)
 	}
-	s.size.Store(size)
-	return nil
+	return s.setSize(size)
 }
 
 // loadSize refuses a copy that has lost data but kept its generation. Without a generation, the size stays 0.
@@ -75,11 +84,15 @@ func (s *server) loadSize(ctx context.Context) error {
 		return os.RemoveAll(s.getFailurePath())
 	}
 	if reason, err := os.ReadFile(s.getFailurePath()); !errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(err, fmt.Errorf("%s records a failure: %s; %s", s.getFailurePath(), reason, recoveryHint))
+		return cmp.Or(err, fmt.Errorf("%s records a failure: %s", s.getFailurePath(), reason))
 	}
 	fileSize := s.statusAtOpen.size
 	if fileSize == 0 {
-		return fmt.Errorf("%s is empty, but the copy has a generation; %s", s.data.Name(), recoveryHint)
+		return fmt.Errorf("%s is empty, but the copy has a generation, so it is truncated or %w; unless the original file exists, %s",
+			s.data.Name(), errReplaced, recoveryHint)
+	}
+	if err := s.checkStoredIdentity(); err != nil {
+		return err
 	}
 	content, err := os.ReadFile(s.getSizePath())
 	expectedSize, parseError := strconv.ParseInt(string(content), 10, 64)
@@ -87,14 +100,28 @@ func (s *server) loadSize(ctx context.Context) error {
 		return fmt.Errorf("read %s: %w", s.getSizePath(), err)
 	}
 	if err := s.checkFileSize(fileSize, expectedSize); err != nil {
-		return fmt.Errorf("%w; %s", err, recoveryHint)
+		return err
 	}
-	return s.adoptFileSize(fileSize)
+	s.size.Store(expectedSize - trailerSize)
+	return s.checkTrailer()
 }
 
 func (s *server) checkFileSize(fileSize, expectedSize int64) error {
 	if fileSize < expectedSize {
-		return fmt.Errorf("%s is truncated: it has %d of %d bytes", s.data.Name(), fileSize, expectedSize)
+		return fmt.Errorf("%s is truncated: it has %d of %d bytes; %s", s.data.Name(), fileSize, expectedSize, recoveryHint)
+	}
+	return nil
+}
+
+// checkTrailer ignores a disk error, because an unreadable sector is no evidence of a truncation.
+func (s *server) checkTrailer() error {
+	size := s.size.Load()
+	if size == 0 {
+		return nil
+	}
+	var trailer [trailerSize]byte
+	if _, err := s.data.ReadAt(trailer[:], size); errors.Is(err, io.EOF) || (err == nil && trailer[0] != trailerValue) {
+		return fmt.Errorf("%s is truncated or overwritten: it has no byte %#x at offset %d; %s", s.data.Name(), trailerValue, size, recoveryHint)
 	}
 	return nil
 }

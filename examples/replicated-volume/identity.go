@@ -1,0 +1,75 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// errReplaced means that the path of the data file no longer names it. The file itself may be intact.
+var errReplaced = errors.New("was renamed, replaced or unlinked")
+
+// fileStatus describes a file.
+type fileStatus struct {
+	// identity has the inode number and the creation time. Unlike device, it is stable across reboots.
+	identity string
+	device   uint64
+	size     int64
+}
+
+// getFileStatus describes path relative to descriptor. With an empty path it does not block on a hung file system.
+func getFileStatus(descriptor int, path string) (fileStatus, error) {
+	var info unix.Statx_t
+	const fields = unix.STATX_SIZE | unix.STATX_INO | unix.STATX_BTIME
+	if err := unix.Statx(descriptor, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, fields, &info); err != nil {
+		return fileStatus{}, fmt.Errorf("statx of the data file: %w", err)
+	}
+	identity := fmt.Sprintf("%020d %020d.%09d", info.Ino, info.Btime.Sec, info.Btime.Nsec)
+	return fileStatus{identity: identity, device: unix.Mkdev(info.Dev_major, info.Dev_minor), size: int64(info.Size)}, nil
+}
+
+// getCachedFileStatus fails with EAGAIN if the resolution of path could block.
+func getCachedFileStatus(path string) (fileStatus, error) {
+	descriptor, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: resolveCached})
+	if err != nil {
+		return fileStatus{}, err
+	}
+	status, err := getFileStatus(descriptor, "")
+	return status, errors.Join(err, unix.Close(descriptor))
+}
+
+// resolveCached is RESOLVE_CACHED of openat2(2).
+const resolveCached = 0x20
+
+// checkPathStatus fails if status and lookupError prove that the path of the data file does not name the open file.
+func (s *server) checkPathStatus(status fileStatus, lookupError error) error {
+	isMissing := errors.Is(lookupError, unix.ENOENT) || errors.Is(lookupError, unix.ENOTDIR)
+	if isMissing || (lookupError == nil && (status.identity != s.statusAtOpen.identity || status.device != s.statusAtOpen.device)) {
+		return fmt.Errorf("%s %w while it was open; start the copy with the original file if that still exists", s.data.Name(), errReplaced)
+	}
+	return nil
+}
+
+// getIdentityPath names the file that binds the generation to one data file, so that a duplicate does not inherit it.
+func (s *server) getIdentityPath() string { return s.data.Name() + ".identity" }
+
+func (s *server) storeIdentity() error {
+	return overwriteFile(s.getIdentityPath(), s.statusAtOpen.identity)
+}
+
+// checkStoredIdentity accepts any data file after the operator has deleted the stored identity.
+func (s *server) checkStoredIdentity() error {
+	switch stored, err := os.ReadFile(s.getIdentityPath()); {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case len(stored) == 0:
+		return s.storeIdentity()
+	case string(stored) != s.statusAtOpen.identity:
+		return fmt.Errorf("%s %w; start the copy with the original file, or delete %s if this one was copied from it after the copy's last exit; otherwise, %s",
+			s.data.Name(), errReplaced, s.getIdentityPath(), recoveryHint)
+	}
+	return nil
+}
