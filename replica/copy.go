@@ -107,7 +107,8 @@ func (c *Copy) checkVolume() error {
 // Close unlocks the directory. No call may be in progress.
 func (c *Copy) Close() error {
 	c.logHandler.Close()
-	return c.lock.Close()
+	// A child process shares the descriptor between fork and exec, so closing it would not always unlock.
+	return errors.Join(syscall.Flock(int(c.lock.Fd()), syscall.LOCK_UN), c.lock.Close())
 }
 
 // Initialize stores the first generation. Call it on both copies when the volume is created, and never for

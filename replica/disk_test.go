@@ -183,3 +183,13 @@ func TestDirectoryOfAnotherVolumeIsRefused(t *testing.T) {
 		t.Errorf("Open returned %v, expected an error that names the directory's volume", err)
 	}
 }
+
+// The duplicate descriptor is like that of a child process between fork and exec.
+func TestCloseUnlocksDirectoryWithDuplicateDescriptor(t *testing.T) {
+	_, a, _ := createCopies(t)
+	descriptor, err := syscall.Dup(int(a.lock.Fd()))
+	requireError(t, errors.Join(err, a.Close()), nil)
+	reopened, err := Open(a.config)
+	requireError(t, errors.Join(err, syscall.Close(descriptor)), nil)
+	a.Copy = reopened
+}
