@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -52,4 +53,27 @@ func TestCloseReleasesNoLeaseAndPermitsExitReport(t *testing.T) {
 		c.stopAndReportExit(c.a, holder)
 		c.RunUntilTrue("b holds", exitFailoverTimeout, standby.IsHeld)
 	})
+}
+
+func TestStandbyReportOfCrashedMemberIsDropped(t *testing.T) {
+	for memberIndex := range 3 {
+		for _, isStandbyClosed := range []bool{false, true} {
+			t.Run(fmt.Sprintf("member=%d,closed=%t", memberIndex, isStandbyClosed), func(t *testing.T) {
+				runOnCells(t, func(c *cell) {
+					holder := c.holdSteadily()
+					c.b.Acquire(volume)
+					c.RunUntilTrue("the lease has a standby", leaseDuration, holder.HasStandby)
+					c.RunFor(leaseDuration)
+					c.Acceptors[memberIndex].Stop()
+					if isStandbyClosed {
+						c.closeServer(c.b)
+					}
+					c.RunFor(renewInterval + time.Second)
+					if holder.HasStandby() == isStandbyClosed {
+						c.t.Fatalf("HasStandby() = %t, expected %t", holder.HasStandby(), !isStandbyClosed)
+					}
+				})
+			})
+		}
+	}
 }
