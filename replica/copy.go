@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/logging"
 )
 
@@ -107,8 +108,7 @@ func (c *Copy) checkVolume() error {
 // Close unlocks the directory. No call may be in progress.
 func (c *Copy) Close() error {
 	c.logHandler.Close()
-	// A child process shares the descriptor between fork and exec, so closing it would not always unlock.
-	return errors.Join(syscall.Flock(int(c.lock.Fd()), syscall.LOCK_UN), c.lock.Close())
+	return atomicfile.UnlockAndClose(c.lock)
 }
 
 // Initialize stores the first generation. Call it on both copies when the volume is created, and never for

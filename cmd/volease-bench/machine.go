@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/bench/history/packed"
 	"github.com/jinhae-cloud/volease/internal/bench/scenario"
 	"github.com/jinhae-cloud/volease/internal/bench/scenario/multimachine"
@@ -88,7 +89,7 @@ func runMachine(ctx context.Context, path string, options machineOptions, output
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer func() { _ = atomicfile.UnlockAndClose(lock) }()
 	// A failed run must not leave the result of an earlier one.
 	if err := os.RemoveAll(filepath.Join(options.outputDirectory, packed.GetFileName(options.index))); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/bench/history"
 	"github.com/jinhae-cloud/volease/internal/bench/report"
 	"github.com/jinhae-cloud/volease/internal/bench/scenario"
@@ -90,7 +91,7 @@ func runScenario(path string, options runOptions, output, progress io.Writer) er
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer func() { _ = atomicfile.UnlockAndClose(lock) }()
 	err = runUntilSignal(func(ctx context.Context) error { return run(ctx, layout, options.outputDirectory, progress) })
 	if err != nil {
 		return err

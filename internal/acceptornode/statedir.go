@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/control"
 )
 
@@ -64,7 +65,4 @@ func (d stateDirectory) storeMap(document []byte, isProvisional bool) error {
 
 func (d stateDirectory) getMapPath() string { return filepath.Join(d.file.Name(), MapFileName) }
 
-func (d stateDirectory) unlock() error {
-	// A child process shares the descriptor between fork and exec, so closing it would not always unlock.
-	return errors.Join(unix.Flock(int(d.file.Fd()), unix.LOCK_UN), d.file.Close())
-}
+func (d stateDirectory) unlock() error { return atomicfile.UnlockAndClose(d.file) }

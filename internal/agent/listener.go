@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/jinhae-cloud/volease/internal/atomicfile"
 )
 
 // ListenUnix creates a socket at path that only the process's user and root can connect to,
@@ -83,7 +85,7 @@ type unixListener struct {
 }
 
 func (l *unixListener) Close() error {
-	defer l.lock.Close()
+	defer func() { _ = atomicfile.UnlockAndClose(l.lock) }()
 	return l.Listener.Close()
 }
 

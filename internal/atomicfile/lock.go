@@ -45,3 +45,9 @@ func LockDirectory(ctx context.Context, path string) (*os.File, error) {
 		return nil, errors.Join(fmt.Errorf("lock directory %s: %w", directory.Name(), err), directory.Close())
 	}
 }
+
+// UnlockAndClose releases the flock of file. Close alone would not while a child process, which shares the descriptor, is
+// between fork and exec. A lock that is taken without retries needs this.
+func UnlockAndClose(file *os.File) error {
+	return errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_UN), file.Close())
+}

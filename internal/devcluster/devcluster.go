@@ -64,7 +64,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer func() { _ = atomicfile.UnlockAndClose(lock) }()
 	cluster, err := openOrCreateCluster(ctx, options)
 	if err != nil {
 		return err

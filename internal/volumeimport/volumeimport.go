@@ -59,7 +59,7 @@ func Run(ctx context.Context, options Options) (Counts, error) {
 	if err != nil {
 		return Counts{}, err
 	}
-	defer lock.Close()
+	defer func() { _ = atomicfile.UnlockAndClose(lock) }()
 	i := importer{Options: options, listLines: map[nameDigest]int{}}
 	err = atomicfile.WriteStream(options.IDFile, 0o644, func(file io.Writer) error {
 		i.output = csv.NewWriter(file)
