@@ -14,7 +14,7 @@
 ## What remains
 
 A try registers no waiter, so it has no position in the order, and the stale copy proposes again at once.
-`TestTryOfSoleCopyWinsAgainstStaleCopyAfterCellRestart` marks this.
+`TestTryOfSoleCopyWinsAgainstStaleCopyAfterCellRestart` marks this. The fix of [bug 300](bug-300-retrying-standby-starves-others.md) does not change it.
 
 A backoff of 1 s after an unanswered `AskPeer` was tried in the simulator. The try then won against one long `Acquire`, but not
 against one that was repeated each second, because a new claim has no backoff. It would also delay the recovery of a current copy,

@@ -59,6 +59,8 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 		added.kind = waiterBlocked
 	case e.store.getBallot(c.slot).Covers(ballot):
 		return true
+	case request.Flags.Has(wire.FlagDemoted) && request.Flags.Has(wire.FlagSoleCopy):
+		added.kind = waiterDemotedSoleCopy
 	case request.Flags.Has(wire.FlagDemoted):
 		added.kind = waiterDemoted
 	case request.Flags.Has(wire.FlagSoleCopy):

@@ -56,11 +56,16 @@ func (p *promiser) findOrAddVacancy(c *cursor) *vacancy {
 func (p *promiser) dropFinishedVacancy(now clock.Instant, c *cursor) {
 	v := p.findVacancy(c)
 	if v != nil && !v.timer.IsSet() && now >= v.yieldUntil && (c.IsLive(now) || c.slot.firstWaiter == 0) {
-		p.dropVacancy(c)
+		p.dropVacancy(now, c, v)
 	}
 }
 
-func (p *promiser) dropVacancy(c *cursor) {
+// dropVacancy frees v, whose timer must be stopped. A free record keeps a recent reservedAt until a later sweep.
+func (p *promiser) dropVacancy(now clock.Instant, c *cursor, v *vacancy) {
+	if v.hasRecentReservation(now) {
+		*v = vacancy{reservedAt: v.reservedAt, timer: v.timer}
+		return
+	}
 	p.vacancies.remove(c.id)
 	c.slot.state &^= stateVacancy
 }
@@ -82,6 +87,7 @@ func (p *promiser) endTerm(c *cursor, ballot paxoslease.Ballot, target wire.Node
 		v.releaser = owner.name
 	}
 	const unprovenGrant = stateOverhang | stateUnrenewed
+	p.endAttempt(c, ballot.Owner)
 	p.endDemotions(c, c.slot.state&unprovenGrant == unprovenGrant, target)
 }
 
@@ -90,8 +96,22 @@ func (p *promiser) endTerm(c *cursor, ballot paxoslease.Ballot, target wire.Node
 func (p *promiser) endDemotions(c *cursor, mayEndAttempt bool, target wire.NodeID) {
 	for _, id := range p.waiters.list(c.slot) {
 		w := p.waiters.get(id)
-		if w.kind == waiterDemoted && (!mayEndAttempt || p.waiters.getSession(id).getNode() == target) {
+		isAffected := !mayEndAttempt || p.waiters.getSession(id).getNode() == target
+		if w.kind == waiterDemoted && isAffected {
 			w.kind = waiterStandby
+		}
+		if w.kind == waiterDemotedSoleCopy && isAffected {
+			w.kind = waiterSoleCopy
+		}
+	}
+}
+
+// endAttempt ends the demotion of a sole copy once the accepted ballot of another owner has ended (S3). Each new
+// claim of the stale copy is undemoted, and would otherwise precede it again.
+func (p *promiser) endAttempt(c *cursor, owner paxoslease.Owner) {
+	for _, id := range p.waiters.list(c.slot) {
+		if w := p.waiters.get(id); w.kind == waiterDemotedSoleCopy && p.waiters.getSession(id).owner != owner {
+			w.kind = waiterSoleCopy
 		}
 	}
 }
@@ -115,11 +135,14 @@ func (p *promiser) reviewByID(now clock.Instant, id recordID) {
 // review must follow every change of c or its waiters. The promise for the waiter requester is not
 // pushed, because the caller puts it into a reply.
 func (p *promiser) review(now clock.Instant, c *cursor, requester waiterID) {
+	if v := p.findVacancy(c); v != nil && c.IsLive(now) {
+		v.reservedAt = 0
+	}
 	switch {
 	case c.slot.firstWaiter == 0:
 		p.closeVacancy(c)
 		if v := p.findVacancy(c); v != nil && v.lastTerm.Counter == 0 {
-			p.dropVacancy(c) // It holds nothing that a further attempt would need.
+			p.dropVacancy(now, c, v) // It holds nothing that a further attempt would need.
 		}
 	case c.IsLive(now):
 		p.closeVacancy(c)
@@ -134,7 +157,7 @@ func (p *promiser) review(now clock.Instant, c *cursor, requester waiterID) {
 	}
 }
 
-// closeVacancy revokes the promises of c.
+// closeVacancy revokes the promises of c and resets the delays of S4.
 func (p *promiser) closeVacancy(c *cursor) {
 	v := p.findVacancy(c)
 	if v == nil {
@@ -143,6 +166,10 @@ func (p *promiser) closeVacancy(c *cursor) {
 	v.freeAt = 0
 	v.offeredAt = 0
 	p.timers.Stop(&v.timer)
+	p.revokePromises(c)
+}
+
+func (p *promiser) revokePromises(c *cursor) {
 	for _, id := range p.waiters.list(c.slot) {
 		w := p.waiters.get(id)
 		if w.offer != offerNone && w.getsPushes() {
@@ -171,8 +198,9 @@ func (p *promiser) promiseDueWaiters(now clock.Instant, c *cursor, requester wai
 		return
 	}
 	// Candidates that ask together reach the members in different orders. Only the first of S3 keeps its promises.
+	// freeAt and offeredAt remain, or a first waiter that registers repeatedly would starve the others.
 	if ordered[0].id == requester {
-		p.closeVacancy(c)
+		p.revokePromises(c)
 	}
 	if v.freeAt == 0 {
 		v.freeAt = now
@@ -332,7 +360,7 @@ func (p *promiser) appendTombstones(now clock.Instant, c *cursor, receiver *sess
 // isOffered reports whether a waiter has only just been promised the free record c.
 func (p *promiser) isOffered(now clock.Instant, c *cursor) bool {
 	v := p.findVacancy(c)
-	return v != nil && v.offeredAt != 0 && now.Sub(v.offeredAt) < timing.SecondWaiterDelay
+	return v != nil && v.offeredAt != 0 && now.Sub(v.reservedAt) < timing.SecondWaiterDelay
 }
 
 // mustYield reports whether s had the last term of c, which has only just ended, and another server waits (S3).

@@ -106,8 +106,12 @@ func (e *Engine) handleRelease(now clock.Instant, request *wire.Entry, ballot pa
 	hadStandby := e.standbys.hasStandby(c)
 	e.store.logRelease(now, c, ballot, request)
 	isRepeated := c.IsReleased(ballot, now)
+	wasLive := c.IsLive(now)
 	c.Release(ballot, e.config.MaxLeaseDuration, now)
 	e.store.saveRelease(now, c)
+	if wasLive && !c.IsLive(now) {
+		e.promiser.endAttempt(c, ballot.Owner)
+	}
 	if owner := e.sessions.open[ballot.Owner]; owner != nil && e.waiters.withdraw(c.slot, owner, ballot.Counter) {
 		e.standbys.observeChange(now, c, hadStandby || owner.isClosing) // The sweeper has not reported this waiter.
 	}

@@ -41,11 +41,12 @@ func (w *waiter) getsPushes() bool {
 type waiterKind uint8
 
 const (
-	waiterStandby  waiterKind = iota
-	waiterSoleCopy            // its replica is the sole copy, so the other one cannot get a grant
-	waiterDemoted             // its last attempt failed
-	waiterBlocked             // it proposes or holds, and another owner's record is in its way here
-	waiterStale               // its generation is too low; it only waits for its withdrawal
+	waiterStandby         waiterKind = iota
+	waiterSoleCopy                   // its replica is the sole copy, so the other one cannot get a grant
+	waiterDemoted                    // its last attempt failed
+	waiterDemotedSoleCopy            // it is the sole copy, and its last attempt failed
+	waiterBlocked                    // it proposes or holds, and another owner's record is in its way here
+	waiterStale                      // its generation is too low; it only waits for its withdrawal
 )
 
 type offerState uint8

@@ -1,0 +1,91 @@
+package protocol
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/timing"
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
+
+// shortRetryInterval is an Acquire timeout that ends before the second waiter's turn (S4).
+const shortRetryInterval = timing.SecondWaiterDelay / 4
+
+// dropPromisesToStandby keeps b live, but unable to win. It returns a function that starts a claim of b.
+func (c *cell) dropPromisesToStandby() func() *testbed.Claim {
+	c.StripEntries(func(packet testbed.Packet, entry wire.Entry) bool {
+		return to(c.b)(packet) && (entry.Kind == wire.KindPromise || entry.Kind == wire.KindPrepared)
+	})
+	return func() *testbed.Claim { return c.b.Acquire(volume) }
+}
+
+// waitAgainstRival replaces rival after each shortRetryInterval, and returns an error if claim has no grant after timeout.
+func (c *cell) waitAgainstRival(claim, rival *testbed.Claim, timeout time.Duration, acquireRival func() *testbed.Claim) error {
+	for deadline := c.Now() + timeout; c.Now() < deadline; {
+		c.RunFor(shortRetryInterval)
+		if claim.IsHeld() {
+			return nil
+		}
+		rival.Release()
+		rival = acquireRival()
+	}
+	return errors.New("the claim was not granted before the timeout")
+}
+
+// Bug 300.
+func TestRetryingFirstWaiterDoesNotStarveSecond(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		acquireRival := c.dropPromisesToStandby()
+		rival := acquireRival()
+		standby := c.AddServer("c").Acquire(volume, setStandbyRank)
+		c.RunFor(renewInterval)
+		holder.Release()
+		if err := c.waitAgainstRival(standby, rival, timing.OtherWaitersDelay, acquireRival); err != nil {
+			c.t.Fatal(err)
+		}
+	})
+}
+
+func TestRetryingWaiterDoesNotStarveTryOfLastHolder(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		acquireRival := c.dropPromisesToStandby()
+		holder.Release()
+		if err := c.pollAgainstRivals(c.Now()+grantTimeout, shortRetryInterval, setStandbyRank, acquireRival); err != nil {
+			c.t.Fatal(err)
+		}
+	})
+}
+
+func TestRetryingWaiterDoesNotStarveTryForUnusedVolume(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		if err := c.pollAgainstRivals(c.Now()+grantTimeout, shortRetryInterval, setStandbyRank, c.dropPromisesToStandby()); err != nil {
+			c.t.Fatal(err)
+		}
+	})
+}
+
+func TestRetryingStaleCopyDoesNotStarveDemotedSoleCopy(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder, setSoleCopy, acquireStale := c.makeSoleCopy()
+		restartAcceptors(c.Acceptors)
+		c.waitForExpiry(holder)
+		isDemoted := false
+		c.StripEntries(func(packet testbed.Packet, entry wire.Entry) bool {
+			if !from(c.a)(packet) {
+				return false
+			}
+			isDemoted = isDemoted || (entry.Kind == wire.KindPrepare && entry.Flags.Has(wire.FlagDemoted))
+			return !isDemoted && entry.Kind == wire.KindPropose
+		})
+		rival := acquireStale()
+		soleCopy := c.a.Acquire(volume, setSoleCopy)
+		c.RunUntilTrue("the sole copy's attempt fails", c.GetRestartWait()+grantTimeout, func() bool { return isDemoted })
+		if err := c.waitAgainstRival(soleCopy, rival, time.Second, acquireStale); err != nil {
+			c.t.Fatal(err)
+		}
+	})
+}
