@@ -48,12 +48,17 @@ func (f *File) Swap(ctx context.Context, previous, next []byte) error {
 	if !bytes.Equal(current, previous) {
 		return ErrConflict
 	}
-	err = atomicfile.WriteShared(f.path, next, 0o644)
-	// The first version may be copied to the admin host before any acceptor runs.
-	if err != nil || previous == nil {
+	err = atomicfile.WriteSharedWithHook(f.path, next, 0o644, func(temporaryPath string) error {
+		// The first version may be copied to the admin host before any acceptor runs.
+		if previous == nil {
+			return nil
+		}
+		return writeIdentity(f.getPendingOriginPath(), temporaryPath, next)
+	})
+	if err != nil {
 		return err
 	}
-	return f.writeIdentity(next)
+	return f.resolvePendingOrigin()
 }
 
 // Close implements Store.
@@ -77,5 +82,7 @@ func (f *File) lockDirectory(ctx context.Context) (*os.File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open map store: %w", err)
 	}
+	// An interrupted Swap is completed first. If that fails, as in a read-only directory, the store counts as a copy.
+	_ = f.resolvePendingOrigin()
 	return directory, nil
 }

@@ -35,6 +35,29 @@ func (f *File) getOriginPath() string {
 	return cmp.Or(target, f.path) + ".origin"
 }
 
+// getPendingOriginPath names the write-ahead record: the identity of the file that Swap is about to rename to the store.
+func (f *File) getPendingOriginPath() string { return f.getOriginPath() + ".pending" }
+
+// resolvePendingOrigin marks the store as original if it matches the write-ahead record, and deletes that record in either case.
+func (f *File) resolvePendingOrigin() error {
+	pendingPath := f.getPendingOriginPath()
+	origin, err := f.compareWithRecord(pendingPath)
+	if err != nil || origin == OriginUnknown {
+		return err
+	}
+	if origin == OriginOriginal {
+		document, err := f.readDocument()
+		if err != nil {
+			return err
+		}
+		if err := writeIdentity(f.getOriginPath(), f.path, document); err != nil {
+			return err
+		}
+	}
+	invalidateHardLinks(pendingPath)
+	return os.Remove(pendingPath)
+}
+
 // GetOrigin implements Store.
 func (f *File) GetOrigin(ctx context.Context) (Origin, error) {
 	directory, err := f.lockDirectory(ctx)
@@ -42,7 +65,12 @@ func (f *File) GetOrigin(ctx context.Context) (Origin, error) {
 		return OriginUnknown, err
 	}
 	defer directory.Close()
-	recorded, err := os.ReadFile(f.getOriginPath())
+	return f.compareWithRecord(f.getOriginPath())
+}
+
+// compareWithRecord compares the store's identity with the one in recordPath. It returns OriginUnknown if that file does not exist.
+func (f *File) compareWithRecord(recordPath string) (Origin, error) {
+	recorded, err := os.ReadFile(recordPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return OriginUnknown, nil
 	}
@@ -53,7 +81,7 @@ func (f *File) GetOrigin(ctx context.Context) (Origin, error) {
 	if err != nil {
 		return OriginUnknown, err
 	}
-	identity, err := f.computeIdentity(document)
+	identity, err := computeIdentity(f.path, document)
 	if err != nil || !bytes.Equal(identity, recorded) {
 		return OriginCopy, err
 	}
@@ -67,24 +95,27 @@ func (f *File) MarkOriginal(ctx context.Context, confirmed []byte) error {
 		return err
 	}
 	defer directory.Close()
-	return f.writeIdentity(confirmed)
+	return writeIdentity(f.getOriginPath(), f.path, confirmed)
 }
 
-func (f *File) writeIdentity(document []byte) error {
-	identity, err := f.computeIdentity(document)
+func writeIdentity(recordPath, storePath string, document []byte) error {
+	identity, err := computeIdentity(storePath, document)
 	if err != nil {
 		return err
 	}
-	// A backup made of hard links shares both inodes, and would keep a matching record. Only its owner can empty it.
-	_ = os.Truncate(f.getOriginPath(), 0)
-	return atomicfile.WriteOwned(f.getOriginPath(), identity, 0o644)
+	invalidateHardLinks(recordPath)
+	return atomicfile.WriteOwned(recordPath, identity, 0o644)
 }
 
+// invalidateHardLinks truncates recordPath, which only its owner can do. A backup made of hard links shares the inodes
+// of the store and the record, and would keep a matching record.
+func invalidateHardLinks(recordPath string) { _ = os.Truncate(recordPath, 0) }
+
 // computeIdentity describes the file by what no copy preserves, its inode and birth time, and by its content.
-func (f *File) computeIdentity(document []byte) ([]byte, error) {
+func computeIdentity(path string, document []byte) ([]byte, error) {
 	var attributes unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, f.path, 0, unix.STATX_INO|unix.STATX_BTIME, &attributes); err != nil {
-		return nil, fmt.Errorf("statx %s: %w", f.path, err)
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &attributes); err != nil {
+		return nil, fmt.Errorf("statx %s: %w", path, err)
 	}
 	return fmt.Appendf(nil, "1 %d %d.%09d %x\n", attributes.Ino, attributes.Btime.Sec, attributes.Btime.Nsec, sha256.Sum256(document)), nil
 }

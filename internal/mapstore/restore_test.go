@@ -113,3 +113,30 @@ func TestEtcdStoreSkipsMemberWithoutQuorum(t *testing.T) {
 		requireNoErrors(t, incrementCounter(t.Context(), store))
 	}
 }
+
+func TestInterruptedSwapKeepsOnlyOriginalStoreOriginal(t *testing.T) {
+	directory, copied, linked := t.TempDir(), t.TempDir(), t.TempDir()
+	store := NewFile(filepath.Join(directory, "map.store"))
+	requireNoErrors(t, store.Swap(t.Context(), nil, []byte("1")), store.MarkOriginal(t.Context(), []byte("1")))
+	// A directory at originPath stops Swap between its rename of the store and its write of that path.
+	originPath, savedPath := store.getOriginPath(), filepath.Join(t.TempDir(), "origin")
+	requireNoErrors(t, os.Rename(originPath, savedPath), os.Mkdir(originPath, 0o700))
+	if err := store.Swap(t.Context(), []byte("1"), []byte("2")); err == nil {
+		t.Fatal("Swap returned nil, expected a failed write of originPath")
+	}
+	requireNoErrors(t, os.Remove(originPath), os.Rename(savedPath, originPath), os.CopyFS(copied, os.DirFS(directory)))
+	entries, err := os.ReadDir(directory)
+	requireNoErrors(t, err)
+	for _, entry := range entries {
+		requireNoErrors(t, os.Link(filepath.Join(directory, entry.Name()), filepath.Join(linked, entry.Name())))
+	}
+	if origin, err := store.GetOrigin(t.Context()); err != nil || origin != OriginOriginal {
+		t.Fatalf("GetOrigin returned %d, %v, expected OriginOriginal", origin, err)
+	}
+	for _, backup := range []string{copied, linked} {
+		if origin, err := NewFile(filepath.Join(backup, "map.store")).GetOrigin(t.Context()); err != nil || origin != OriginCopy {
+			t.Fatalf("GetOrigin of backup %s returned %d, %v, expected OriginCopy", backup, origin, err)
+		}
+	}
+	requireNoErrors(t, store.Swap(t.Context(), []byte("2"), []byte("3")))
+}
