@@ -20,7 +20,9 @@ func Recommit(environment Environment, off []placement.MemberID) (Result, error)
 	if err := p.commit(p.head.DeriveNext(func(*placement.Map) {})); err != nil {
 		return Result{}, err
 	}
-	return p.pushOnce()
+	result, err := p.pushOnce()
+	result.IsChanged = true
+	return result, err
 }
 
 // waitForOutdatedServers lets the servers fetch the version that ended the last change, because one that does not trust the

@@ -48,3 +48,11 @@ func TestRecommitNeitherStartsNorAbortsChange(t *testing.T) {
 		holder.requireUninterrupted()
 	}
 }
+
+func TestRecommitReportsChange(t *testing.T) {
+	recommit := newCluster(t, 0, makeCell("ABCDE")).startCommand(recommitMap)
+	requireNoError(t, recommit.waitForExit())
+	if !recommit.result.IsChanged {
+		t.Fatal("IsChanged is false after Recommit, expected true")
+	}
+}
