@@ -152,6 +152,24 @@ func TestLostSigningKeyIsReplacedDuringChangeWithoutMajority(t *testing.T) {
 	requireErrorIs(t, err, reconfig.ErrLostMajority)
 }
 
+func TestSurvivorWithMapOfPreviousSignerIsComparedWithChain(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.commitUnstartedChange()
+	newOperator, trusted := c.trustNewSigningKey(3)
+	c.stopNodes(2)
+	newOperator.IsPreviousKeyLost, newOperator.Seeds = true, []string{c.first.Acceptors[0].Address.String()}
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	_, err := newOperator.ReplaceSigningKey(ctx, trusted, c.first.Acceptors[2].ID, c.first.Acceptors[3].ID, c.first.Acceptors[4].ID)
+	requireNoError(t, err)
+	_, err = newOperator.Push(ctx)
+	requireErrorIs(t, err, operator.ErrUnverifiedStore)
+	newOperator.TrustedKeys = &trusted
+	_, err = newOperator.Push(ctx)
+	requireNoError(t, err)
+}
+
 func TestLostSigningKeyIsNotReplacedByUntrustedKey(t *testing.T) {
 	t.Parallel()
 	c := startActiveCluster(t)

@@ -56,6 +56,10 @@ func (a *application) openMapSession(command *cobra.Command) (*mapSession, error
 	session.SigningKeyFile = settings.SigningKeyFile
 	session.MapFile, session.Seeds, session.ChecksLeasePaths = settings.MapFile, settings.Acceptors, true
 	session.IsStoreCurrent, _ = command.Flags().GetBool(storeIsCurrentFlag) // Most commands lack the flag.
+	// An unset or invalid cluster_public_key adds no trusted key.
+	if trusted, err := placement.ParsePublicKey(settings.ClusterPublicKey); err == nil {
+		session.TrustedKeys = &trusted
+	}
 	if session.Keyring, err = keyring.Load(settings.KeyringFile); err != nil {
 		return nil, err
 	}

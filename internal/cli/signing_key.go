@@ -42,6 +42,7 @@ acceptor has not stored the result, or if a change is still to be finished or ab
 	markFlagExplicit(use, previousKeyIsLostFlag)
 	use.Flags().StringSlice("off", nil, "`acceptors` that are off and will be wiped, as for \"map apply\"; needed if no cell has a majority")
 	markFlagExplicit(use, "off")
+	addStoreIsCurrentFlag(use)
 	group.AddCommand(create, use)
 	return group
 }

@@ -34,6 +34,8 @@ type Operator struct {
 	Seeds   []string
 	// IsStoreCurrent is the operator's statement that no other store has a later version (C1).
 	IsStoreCurrent bool
+	// TrustedKeys, if not nil, verifies an acceptor's map that SigningKey has not signed, for the comparison with the store's chain.
+	TrustedKeys *placement.ClusterPublicKey
 	// IsPreviousKeyLost is the operator's statement that the stored map's signing key cannot end the change in progress.
 	// It permits ReplaceSigningKey during that change (C2).
 	IsPreviousKeyLost bool

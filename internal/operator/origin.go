@@ -62,7 +62,7 @@ func (e *environment) compareWithSeeds() error {
 			addresses = append(addresses, address)
 		}
 	}
-	for index, result := range control.CallEach(addresses, func(address string) (control.SignedMap, error) { return e.client.GetMap(e.ctx, address, 0) }) {
+	for index, result := range control.CallEach(addresses, e.fetchTrustedMap) {
 		source := addresses[index]
 		if index < len(e.Seeds) {
 			source += " in the setting acceptors"
@@ -79,6 +79,18 @@ func (e *environment) compareWithSeeds() error {
 		}
 	}
 	return nil
+}
+
+// fetchTrustedMap returns the map at address if SigningKey or TrustedKeys verifies it. An acceptor keeps a map of the
+// previous signer for as long as the first version of SigningKey is withheld (C2).
+func (e *environment) fetchTrustedMap(address string) (control.SignedMap, error) {
+	client := e.client
+	signed, err := client.GetMap(e.ctx, address, 0)
+	if !errors.Is(err, placement.ErrBadSignature) || e.TrustedKeys == nil {
+		return signed, err
+	}
+	client.PublicKey = *e.TrustedKeys
+	return client.GetMap(e.ctx, address, 0)
 }
 
 // checkIsAncestor requires that m, which was obtained from source, is in the store's chain.

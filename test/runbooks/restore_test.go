@@ -65,3 +65,13 @@ func (f *fleet) writeConfigWithCurrentSeeds() string {
 	f.writeFile(settings, "cluster", "seeds.yaml")
 	return f.getPath("cluster", "seeds.yaml")
 }
+
+func TestSigningKeyUseAcceptsStoreIsCurrent(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.killAcceptors("p0r1", "p0r2")
+	f.writeFile("identity of another file", "cluster", "map.store.origin")
+	use := []string{"signing-key", "use", "--off", "p0r1,p0r2"}
+	f.runVolease(1, "was copied or restored", use...)
+	f.runVolease(1, "The map is signed", append(use, "--store-is-current")...)
+}
