@@ -39,6 +39,7 @@ type session struct {
 	confirmedVersion uint64
 	// lacksRenewalReply is LacksRenewalReply of the latest request.
 	lacksRenewalReply bool
+	path              pathEvidence
 	// waiterCount counts its waiters. leaseExpiredAt is when a lease of it last expired, or 0.
 	waiterCount    int
 	leaseExpiredAt clock.Instant
@@ -105,6 +106,7 @@ func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, he
 	}
 	s.latestSentAt = header.SentAt
 	s.lacksRenewalReply = header.LacksRenewalReply
+	s.path.observeRequest(now, header, t.heartbeatTimeout)
 	s.confirmedVersion = header.MapVersion
 	if header.LacksTargetMajority {
 		s.confirmedVersion = 0

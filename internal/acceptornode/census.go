@@ -65,7 +65,10 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 		// Until the second process, server is also the census of the first.
 		if _, found := server.Processes[row.Process]; !found && len(server.Processes) == 1 {
 			for id := range server.Processes {
-				first := control.ServerCensus{IsHeard: server.IsHeard, LacksRenewalReply: server.LacksRenewalReply, Cells: slices.Clone(server.Cells)}
+				first := control.ServerCensus{
+					IsHeard: server.IsHeard, LacksRenewalReply: server.LacksRenewalReply, UnverifiedFor: server.UnverifiedFor,
+					Cells: slices.Clone(server.Cells),
+				}
 				server.ByProcess = map[wire.NodeID]control.ServerCensus{id: first}
 			}
 		}
@@ -82,6 +85,9 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 func addPathAndCounts(server control.ServerCensus, row acceptor.CensusRow) control.ServerCensus {
 	server.IsHeard = server.IsHeard || row.IsHeard
 	server.LacksRenewalReply = server.LacksRenewalReply || row.LacksRenewalReply
+	if row.IsHeard {
+		server.UnverifiedFor = max(server.UnverifiedFor, row.UnverifiedFor)
+	}
 	counts := control.LeaseCounts{
 		Renewed: row.RenewedCount, Overdue: row.OverdueCount, Settled: row.SettledCount, Proposed: row.ProposedCount,
 		Expired: row.ExpiredCount, Vacant: row.VacantCount, VerifiedExpired: row.VerifiedExpiredCount, VerifiedVacant: row.VerifiedVacantCount,

@@ -19,6 +19,7 @@ func TestStopNeedsMajorityForEachProcessOfOneName(t *testing.T) {
 		"no session":      {[]acceptor.CensusRow{healthy}, true},
 		"overdue":         {[]acceptor.CensusRow{{Process: 2, OverdueCount: 1}, healthy}, true},
 		"only heartbeats": {[]acceptor.CensusRow{healthy, {Process: 2, IsHeard: true}}, true},
+		"earlier expiry":  {[]acceptor.CensusRow{{ExpiredCount: 1}, {Process: 2, IsHeard: true}, healthy}, true},
 		"dropped replies": {[]acceptor.CensusRow{{Process: 2, IsHeard: true, RenewedCount: 1, LacksRenewalReply: true}, healthy}, true},
 		"no leases":       {[]acceptor.CensusRow{healthy, reached, {Process: 3, IsHeard: true, LacksRenewalReply: true}}, false},
 	} {
@@ -37,5 +38,14 @@ func TestStopNeedsMajorityForEachProcessOfOneName(t *testing.T) {
 		if isAtRisk := len(survey.ComputeHealth().ListCellsAtRisk([]placement.MemberID{1})) > 0; isAtRisk != test.isAtRisk {
 			t.Errorf("%s: isAtRisk = %t without member 1, expected %t", name, isAtRisk, test.isAtRisk)
 		}
+	}
+}
+
+func TestCensusKeepsLeaseCountsOfEachProcessSeparate(t *testing.T) {
+	census := control.Census{}
+	addCensusRow(census, acceptor.CensusRow{Server: "a", Process: 1, IsHeard: true, RenewedCount: 1})
+	addCensusRow(census, acceptor.CensusRow{Server: "a", Process: 2, IsHeard: true, RenewedCount: 2})
+	if renewedCount := census["a"].ByProcess[1].Cells[0].Renewed; renewedCount != 1 {
+		t.Errorf("Renewed of process 1 = %d, expected 1", renewedCount)
 	}
 }

@@ -20,6 +20,8 @@ type okToStopResult struct {
 	NotReady []control.MemberStatus `json:"not_ready"`
 	// overdueServers have live leases and have missed a heartbeat.
 	overdueServers []string
+	// hasUnverifiedPaths is set if the only reason for a refusal is missing evidence about a holder's paths.
+	hasUnverifiedPaths bool
 }
 
 func (a *application) newOKToStopCommand() *cobra.Command {
@@ -66,14 +68,23 @@ func (a *application) runOKToStop(command *cobra.Command, selectors []string, wa
 	ctx, startedAt := command.Context(), time.Now()
 	survey, err := view.pollCluster(ctx, wait, isDone)
 	// An earlier survey can count a holder's path that failed before startedAt.
-	minSurveyedAt := startedAt.Add(control.ComputePathDetectionDelay(view.m))
+	detectionDelay := control.ComputePathDetectionDelay(view.m)
+	minSurveyedAt := startedAt.Add(detectionDelay)
 	if err == nil && result.OK && len(unmatched) == 0 && len(survey.Fleet.Servers) > 0 {
 		select {
 		case <-time.After(time.Until(minSurveyedAt)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		survey, err = view.pollCluster(ctx, wait-time.Since(startedAt), isDone)
+		// The evidence of a holder that has paused is late. Without it, the answer at the timeout is a refusal.
+		survey, err = view.pollCluster(ctx, max(wait-time.Since(startedAt), detectionDelay), func(survey control.Survey) bool {
+			if !isDone(survey) {
+				return time.Since(startedAt) >= wait
+			}
+			isVerified := isDone(survey.ExcludeUnverifiedPaths(startedAt))
+			result.hasUnverifiedPaths = !isVerified
+			return isVerified
+		})
 	}
 	if err != nil {
 		return err
@@ -117,9 +128,12 @@ func (r okToStopResult) writeTable(table io.Writer) {
 		return
 	}
 	fmt.Fprintf(table, "not ok to stop %s: %d cells would have no ready majority\n", control.JoinLimited(r.Stopping), len(r.CellsAtRisk))
-	if len(r.overdueServers) > 0 {
+	switch {
+	case r.hasUnverifiedPaths:
+		fmt.Fprintln(table, "A holder has not confirmed replies from the remaining members since this command started; repeat it with --wait.")
+	case len(r.overdueServers) > 0:
 		fmt.Fprintf(table, "The overdue leases of %s block stops in their cells until they are renewed or expire.\n", control.JoinLimited(r.overdueServers))
-	} else if len(r.NotReady) == 0 {
+	case len(r.NotReady) == 0:
 		fmt.Fprintln(table, "All other members of these cells are ready; stop fewer acceptors at a time.")
 	}
 	if len(r.NotReady) == 0 {

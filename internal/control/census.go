@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -78,6 +79,8 @@ type ServerCensus struct {
 	Cells     []CellCensus  `json:"cells,omitempty"`
 	// LacksRenewalReply is set if a process is heard, but gets no replies from the renewal port.
 	LacksRenewalReply bool `json:"lacks_renewal_reply,omitempty"`
+	// UnverifiedFor is the highest age, among the heard processes, of the latest evidence of such a reply.
+	UnverifiedFor time.Duration `json:"unverified_for_ns,omitempty"`
 	// Processes has those that are heard or have live leases.
 	Processes map[wire.NodeID]ProcessCensus `json:"processes,omitempty"`
 	// ByProcess has a separate census for each of Processes, if there are several.
@@ -101,6 +104,7 @@ type CellCensus struct {
 // ComputePathDetectionDelay returns the time after which the censuses show a failed path between a holder and a member of m.
 // The first unanswered request leaves within one renewal interval. It causes wire.Header.LacksRenewalReply after
 // a second one plus timing.MaxRoundTrip, and the next request follows within a third.
+// A holder that pauses takes longer; see Survey.ExcludeUnverifiedPaths.
 func ComputePathDetectionDelay(m *placement.Map) time.Duration {
 	return 3*m.Timing.RenewInterval + timing.MaxRoundTrip
 }
@@ -111,7 +115,33 @@ func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, erro
 	if err != nil {
 		return Survey{}, err
 	}
-	responses := CallEach(survey.Statuses, func(status Result[Status]) ([]byte, error) {
+	survey.censusRequestedAt = time.Now()
+	survey.extendRefills(survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) }))
+	return survey, ctx.Err()
+}
+
+// collectCensuses adds and returns the result of fetch. Censuses are not simultaneous, so a grant or a release between
+// them resembles a failed path. If they show one, it counts only if a second call of fetch shows it too.
+func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) []Result[Census] {
+	censuses := fetch(s.Statuses)
+	statuses := slices.Clone(s.Statuses)
+	s.AddCensuses(censuses)
+	if len(s.unreachedSets) == 0 {
+		return censuses
+	}
+	repeated := fetch(s.Statuses)
+	for index, census := range repeated {
+		if census.Value == nil {
+			repeated[index] = censuses[index]
+		}
+	}
+	s.Statuses = statuses
+	s.addRepeatedCensuses(censuses, repeated)
+	return censuses
+}
+
+func (c Client) fetchCensuses(ctx context.Context, statuses []Result[Status]) []Result[Census] {
+	responses := CallEach(statuses, func(status Result[Status]) ([]byte, error) {
 		// Only a ready acceptor has every holder's records.
 		if status.Err != nil || status.Value.State != StateReady {
 			return nil, nil
@@ -123,9 +153,7 @@ func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, erro
 	for index, response := range responses {
 		censuses[index] = decodeCensus(response)
 	}
-	survey.AddCensuses(censuses)
-	survey.extendRefills(censuses)
-	return survey, ctx.Err()
+	return censuses
 }
 
 // GetCensus returns the census of member.

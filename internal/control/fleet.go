@@ -88,6 +88,8 @@ func (c ServerCensus) selectProcess(id wire.NodeID) ServerCensus {
 type fleetBuilder struct {
 	survey   *Survey
 	censuses []Result[Census]
+	// repeatedCensuses is no older than censuses, and must confirm each failed path.
+	repeatedCensuses []Result[Census]
 	// indexes has the index in the map of each acceptor with a census.
 	indexes map[placement.MemberID]int
 	// attributedVacantCounts has, for each cell, the sum of the servers' counts of vacancies.
@@ -96,8 +98,10 @@ type fleetBuilder struct {
 
 // AddCensuses sets Fleet, and notes which acceptors the holders do not reach. censuses has one result for each
 // element of Map.Acceptors, which is zero if that acceptor was not asked. An error makes it unreachable.
-func (s *Survey) AddCensuses(censuses []Result[Census]) {
-	builder := fleetBuilder{s, censuses, map[placement.MemberID]int{}, map[placement.CellID]int{}}
+func (s *Survey) AddCensuses(censuses []Result[Census]) { s.addRepeatedCensuses(censuses, censuses) }
+
+func (s *Survey) addRepeatedCensuses(censuses, repeated []Result[Census]) {
+	builder := fleetBuilder{s, censuses, repeated, map[placement.MemberID]int{}, map[placement.CellID]int{}}
 	reportsByServer := map[string][]ServerCensus{}
 	for index, census := range censuses {
 		if census.Err != nil {
@@ -113,6 +117,7 @@ func (s *Survey) AddCensuses(censuses []Result[Census]) {
 	}
 	s.Fleet = Fleet{Servers: []Server{}}
 	s.unreachedSets = map[placement.CellID][][]placement.MemberID{}
+	s.unverifiedFor = map[cellMember]time.Duration{}
 	for _, name := range slices.Sorted(maps.Keys(reportsByServer)) {
 		builder.addServer(name, reportsByServer[name])
 		builder.checkProcessPaths(name, reportsByServer[name])
@@ -253,23 +258,46 @@ func (b fleetBuilder) checkProcessPaths(server string, reports []ServerCensus) {
 	}
 }
 
-// noteUnreachedMembers finds the members of the cell id on which process cannot rely, although a majority may have its live leases.
+// listUnreachedMembers returns the members of the cell id on which process cannot rely, although a majority may have its live leases.
 // A member that hears the process and has none of its leases is behind a firewall that blocks one port or direction.
-func (b fleetBuilder) noteUnreachedMembers(server string, process wire.NodeID, id placement.CellID) {
+func (b fleetBuilder) listUnreachedMembers(server string, process wire.NodeID, id placement.CellID) (unreached []placement.MemberID, majority LeaseCounts) {
 	cell := b.survey.Map.Cells[id]
-	majority := b.computeMajorityCounts(b.listProcessReports(server, process, cell.Members), id, true)
+	majority = b.computeMajorityCounts(b.listProcessReports(server, process, cell.Members), id, true)
+	if majority.Renewed+majority.Overdue == 0 {
+		return nil, majority
+	}
+	for _, report := range b.listProcessReports(server, process, slices.Concat(cell.Members, cell.GetTargetMembers())) {
+		member := b.survey.Map.Acceptors[report.index].ID
+		// A member that is only planned gets heartbeats, but no records.
+		needsRecords := majority.Settled+majority.Overdue > 0 && cell.HasMember(member)
+		if !report.IsHeard || report.LacksRenewalReply || needsRecords && report.getCounts(id).Renewed == 0 {
+			unreached = append(unreached, member)
+		}
+	}
+	return unreached, majority
+}
+
+// noteUnreachedMembers records the members that listUnreachedMembers returns for both censuses and
+// repeatedCensuses, and the UnverifiedFor of the others.
+func (b fleetBuilder) noteUnreachedMembers(server string, process wire.NodeID, id placement.CellID) {
+	unreached, majority := b.listUnreachedMembers(server, process, id)
+	if len(unreached) > 0 {
+		repeated := b
+		repeated.censuses = b.repeatedCensuses
+		confirmed, _ := repeated.listUnreachedMembers(server, process, id)
+		unreached = slices.DeleteFunc(unreached, func(member placement.MemberID) bool { return !slices.Contains(confirmed, member) })
+	}
 	if majority.Renewed+majority.Overdue == 0 {
 		return
 	}
-	var unreached []placement.MemberID
+	cell := b.survey.Map.Cells[id]
 	for _, report := range b.listProcessReports(server, process, slices.Concat(cell.Members, cell.GetTargetMembers())) {
 		status := &b.survey.Statuses[report.index].Value
-		// A member that is only planned gets heartbeats, but no records.
-		needsRecords := majority.Settled+majority.Overdue > 0 && cell.HasMember(status.ID)
-		if report.IsHeard && !report.LacksRenewalReply && (!needsRecords || report.getCounts(id).Renewed > 0) {
+		if !slices.Contains(unreached, status.ID) {
+			key := cellMember{id, status.ID}
+			b.survey.unverifiedFor[key] = max(b.survey.unverifiedFor[key], report.UnverifiedFor)
 			continue
 		}
-		unreached = append(unreached, status.ID)
 		if majority.Renewed == 0 {
 			continue // The holder may be paused or may have crashed, which is no fault of the member.
 		}

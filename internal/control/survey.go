@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
@@ -43,6 +44,10 @@ type Survey struct {
 	Fleet Fleet
 	// unreachedSets has, for each cell, the distinct sets of members that one of its holders does not reach.
 	unreachedSets map[placement.CellID][][]placement.MemberID
+	// unverifiedFor has the highest ServerCensus.UnverifiedFor among the holders that reach a member of a cell.
+	unverifiedFor map[cellMember]time.Duration
+	// censusRequestedAt precedes all censuses.
+	censusRequestedAt time.Time
 }
 
 // SurveyCluster asks every acceptor of m for its status, with ProbeStatus. If one has a newer map,

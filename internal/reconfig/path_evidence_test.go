@@ -1,0 +1,34 @@
+package reconfig_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/bench/sim/kernel"
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/control"
+)
+
+func TestCensusVerifiesOnlyWorkingPaths(t *testing.T) {
+	address := makeAcceptor('A').Address
+	for seed := range uint64(30) {
+		topology := makeCell("ABCDE")
+		topology.Timing.RenewInterval = time.Duration(seed+1) * 100 * time.Millisecond
+		c := newCluster(t, seed, topology)
+		c.startCheckedHolder()
+		c.dropDatagrams(func(m kernel.Message) bool { return m.From == address })
+		delay := control.ComputePathDetectionDelay(c.getHead())
+		var startTimes []clock.Instant // Each member's clock has its own rate.
+		for _, member := range c.selectAcceptors("ABCDE") {
+			startTimes = append(startTimes, member.node.Host().Now())
+		}
+		c.world.RunFor(delay)
+		for index, member := range c.selectAcceptors("ABCDE") {
+			rows, _ := member.engine.AppendCensusPage(member.node.Host().Now(), 0, nil)
+			elapsed := member.node.Host().Now().Sub(startTimes[index])
+			if isVerified := rows[0].UnverifiedFor < elapsed; isVerified != (index > 0) {
+				t.Errorf("seed %d, member %d: UnverifiedFor = %v, expected at least %v only for member 0", seed, index, rows[0].UnverifiedFor, elapsed)
+			}
+		}
+	}
+}
