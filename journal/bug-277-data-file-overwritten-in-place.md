@@ -4,7 +4,7 @@
 - **How it showed:** The primary's data file in `examples/replicated-volume` was overwritten with an older duplicate by `cp`, truncated and extended again, or replaced just before a `SIGKILL`. After a restart, reads returned old data or zeros, and the resynchronization overwrote the intact copy.
 - **Cause:** The generation vouches for the file's content, but only its size and path were checked.
 - **Fix:** For two of the three cases. The stored identity of [bug 276](bug-276-replaced-data-file.md) refuses a replacement. The trailer is now nonzero, and is read at the start and after each read and write, which reveals a truncation that was followed by an extension.
-- **What remains:** Writes that keep the inode and the trailer, and the rollback of a file system snapshot. These alternatives were rejected by reasoning:
+- **What remains:** Writes that keep the inode and the trailer, and the rollback of a directory: to a file system snapshot or, as a second tester showed, to the source of a move. An advance of the generation after a move would close that last case; it has not been tried. These alternatives were rejected by reasoning:
   - A stored change time: the copy's own writes change it too, and not atomically with the record. After a crash during a write, an intact sole copy would be refused, and a foreign write during one of its own would pass.
   - A lock or a file lease: locks are advisory, and both end with the process.
   - A write counter in the trailer: it doubles the synchronous writes, lets a write restore the trailer of a truncated file (bug 273), and misses partial overwrites.

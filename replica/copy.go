@@ -24,7 +24,7 @@ const DefaultPeerTimeout = time.Second
 type Config struct {
 	Client *volease.Client
 	Volume volease.VolumeID
-	// Directory holds the fence and the generation. It must exist, on the disk that has the data.
+	// Directory holds the fence and the generation. It must exist, on the disk that has the data. Writes to it need /proc.
 	Directory string
 	Peer      Peer
 	// Resynchronize makes the other copy's data equal to this one's, through its ApplyWrite with session.
@@ -86,8 +86,10 @@ func (c *Copy) loadDirectory() error {
 	if err != nil {
 		return err
 	}
-	c.state.path = filepath.Join(c.config.Directory, "generation.json")
-	c.state.current, err = loadValue[state](c.state.path)
+	// A directory that later takes the path of the locked one must not receive its generation.
+	c.fence.directory, c.fence.path = c.lock, filepath.Base(c.fence.path)
+	c.state.directory, c.state.path = c.lock, "generation.json"
+	c.state.current, err = loadValue[state](filepath.Join(c.config.Directory, c.state.path))
 	c.divergence.resetBase(c.state.current.Generation)
 	return err
 }
@@ -99,7 +101,7 @@ func (c *Copy) checkVolume() error {
 	case err != nil || stored == expected:
 		return err
 	case stored == "":
-		return storeValue(path, expected)
+		return storeValue(c.lock, filepath.Base(path), expected)
 	default:
 		return fmt.Errorf("replica: %s is a copy of %s, not of %s", c.config.Directory, stored, expected)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -192,4 +193,20 @@ func TestCloseUnlocksDirectoryWithDuplicateDescriptor(t *testing.T) {
 	reopened, err := Open(a.config)
 	requireError(t, errors.Join(err, syscall.Close(descriptor)), nil)
 	a.Copy = reopened
+}
+
+func TestStateIsStoredInLockedDirectoryAfterItsReplacement(t *testing.T) {
+	_, a, _ := createCopies(t)
+	path := a.config.Directory
+	originalPath := filepath.Join(t.TempDir(), "original")
+	requireError(t, errors.Join(os.Rename(path, originalPath), os.Mkdir(path, 0o700)), nil)
+	_, sessionError := a.fence.OpenSession(7)
+	expected, err := a.state.update(func(s *state) error { s.IsSoleCopy = true; return nil })
+	requireError(t, errors.Join(sessionError, err), nil)
+	if entries, err := os.ReadDir(path); err != nil || len(entries) != 0 {
+		t.Errorf("the replacing directory has the entries %v (error %v), expected none", entries, err)
+	}
+	if stored, err := loadValue[state](filepath.Join(originalPath, "generation.json")); err != nil || stored != expected {
+		t.Errorf("the locked directory has the state %v (error %v), expected %v", stored, err, expected)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 )
 
@@ -20,7 +21,8 @@ type Session struct {
 
 // Fence keeps the writes of an earlier term or session away from a resource, also across restarts. A Copy has its own.
 type Fence struct {
-	path string
+	directory *os.File
+	path      string
 	// mutex is held for reading during each write.
 	mutex sync.RWMutex
 	// current has the stored token. Its ID is empty before the first session.
@@ -52,7 +54,7 @@ func (f *Fence) OpenSession(token uint64) (Session, error) {
 		return Session{}, fmt.Errorf("%w: token %d is below %d", ErrFenced, token, f.current.Token)
 	}
 	if token > f.current.Token {
-		if err := storeValue(f.path, token); err != nil {
+		if err := storeValue(f.directory, f.path, token); err != nil {
 			return Session{}, err
 		}
 	}

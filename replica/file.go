@@ -36,10 +36,14 @@ func loadValue[T any](path string) (T, error) {
 	return file.Value, nil
 }
 
-func storeValue[T any](path string, value T) error {
+// storeValue takes path relative to directory, unless that is nil.
+func storeValue[T any](directory *os.File, path string, value T) error {
 	data, err := json.Marshal(versionedFile[T]{fileFormat, value})
 	if err != nil {
 		return err
+	}
+	if directory != nil {
+		return atomicfile.WriteInDirectory(directory, path, data, 0o600)
 	}
 	return atomicfile.Write(path, data, 0o600)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"os"
 	"sync"
 
 	"github.com/jinhae-cloud/volease"
@@ -16,9 +17,10 @@ type state struct {
 
 // stateFile is a durable state.
 type stateFile struct {
-	path    string
-	mutex   sync.Mutex
-	current state
+	directory *os.File
+	path      string
+	mutex     sync.Mutex
+	current   state
 	// err is set for good once a write has failed, because the file may then have either value.
 	err error
 	// onChange, if set, is called after each write.
@@ -46,7 +48,7 @@ func (f *stateFile) update(change func(*state) error) (state, error) {
 		return state{}, err
 	}
 	if f.err == nil && next != f.current {
-		f.err = storeValue(f.path, next)
+		f.err = storeValue(f.directory, f.path, next)
 		f.current = next
 		if f.onChange != nil {
 			f.onChange()

@@ -6,6 +6,7 @@ package atomicfile
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -31,6 +32,16 @@ func WriteOwned(path string, data []byte, mode fs.FileMode) error {
 	return replaceFile(path, newContentWriter(data), func(file *os.File) error { return file.Chmod(mode) })
 }
 
+// WriteInDirectory is Write for the file name in an open directory, even if the directory's path now names another.
+// It needs /proc, and replaces a symbolic link.
+func WriteInDirectory(directory *os.File, name string, data []byte, mode fs.FileMode) error {
+	path := fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), name)
+	if err := replaceResolvedFile(path, newContentWriter(data), func(file *os.File) error { return copyAttributes(file, path, mode) }); err != nil {
+		return fmt.Errorf("write %s in %s: %w", name, directory.Name(), err)
+	}
+	return nil
+}
+
 // Create has writeFile write a temporary file, and gives that the name path. It never replaces a file, also not one
 // that appears meanwhile: the error then matches fs.ErrExist. The name is durable after SyncDirectory.
 func Create(path string, writeFile func(temporaryPath string) error) error {
@@ -53,6 +64,10 @@ func replaceFile(path string, writeContent func(io.Writer) error, setAttributes 
 	if err != nil {
 		return err
 	}
+	return replaceResolvedFile(path, writeContent, setAttributes)
+}
+
+func replaceResolvedFile(path string, writeContent func(io.Writer) error, setAttributes func(*os.File) error) error {
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
 	if err != nil {

@@ -1,12 +1,14 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/testenv"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -76,4 +78,22 @@ func TestStandbyReportOfCrashedMemberIsDropped(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestStandbyIsDroppedAlthoughOneMemberMissedClose(t *testing.T) {
+	var failure error
+	for memberIndex := range 3 {
+		c := newCell(t)
+		holder := c.holdSteadily()
+		c.b.Acquire(volume)
+		c.RunFor(leaseDuration)
+		c.Block(from(c.b), to(c.Acceptors[memberIndex]))
+		c.closeServer(c.b)
+		c.RunFor(renewInterval + time.Second)
+		if holder.HasStandby() {
+			failure = errors.Join(failure, fmt.Errorf("HasStandby() = true after member %d missed the close", memberIndex))
+		}
+		c.RunUntilTrue("the standby's session times out", 4*leaseDuration, func() bool { return !holder.HasStandby() })
+	}
+	testenv.ExpectFailure(t, 312, failure)
 }
