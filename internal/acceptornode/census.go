@@ -36,6 +36,7 @@ func (n *Node) GetCensus(ctx context.Context) (control.Census, error) {
 		}
 		for _, row := range rows {
 			addCensusRow(census, row)
+			addHolderSilence(census, row, n.maps.getView().current.Map)
 		}
 	}
 	// A server that has released everything stops its heartbeats.

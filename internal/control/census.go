@@ -85,6 +85,7 @@ type ServerCensus struct {
 	Processes map[wire.NodeID]ProcessCensus `json:"processes,omitempty"`
 	// ByProcess has a separate census for each of Processes, if there are several.
 	ByProcess map[wire.NodeID]ServerCensus `json:"by_process,omitempty"`
+	HolderSilences
 }
 
 // ProcessCensus is the state of one process that a change of the map depends on (C2).

@@ -6,16 +6,36 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // maxTakeoverDelay is the time that P4 allows between an expiry and the next grant.
 const maxTakeoverDelay = 5 * time.Second
 
+// HolderSilences has the time since the last request of each holder with one server name.
+type HolderSilences struct {
+	// FailedHolders has those that have been silent for less than ComputeSuccessorRenewalDelay.
+	FailedHolders []FailedHolder `json:"failed_holders,omitempty"`
+	// SilentForByProcess has the heard processes with settled leases.
+	SilentForByProcess map[wire.NodeID]time.Duration `json:"silent_for_by_process_ns,omitempty"`
+}
+
+// FailedHolder describes a holder that has stopped renewing its leases in Cell.
+type FailedHolder struct {
+	Cell      placement.CellID `json:"cell"`
+	SilentFor time.Duration    `json:"silent_for_ns"`
+}
+
+// ComputeSuccessorRenewalDelay returns the time from a holder's last request until its successor has renewed.
+func ComputeSuccessorRenewalDelay(m *placement.Map) time.Duration {
+	return m.Timing.MaxLeaseDuration + maxTakeoverDelay + m.Timing.RenewInterval
+}
+
 // extendRefills sets StateRefilling for each ready member whose refill a holder has not completed. Only a holder's
 // renewal restores a generation (G2), so that member needs the successor's. The extension ends when a successor has
 // had the time to renew, so a volume without one does not block a rollout. censuses is as for AddCensuses.
 func (s *Survey) extendRefills(censuses []Result[Census]) {
-	successorRenewalDelay := s.Map.Timing.MaxLeaseDuration + maxTakeoverDelay + s.Map.Timing.RenewInterval
+	successorRenewalDelay := ComputeSuccessorRenewalDelay(s.Map)
 	recentIndexes := map[placement.MemberID]int{}
 	for index, status := range s.Statuses {
 		if readyFor := status.Value.ReadyFor; status.Value.State == StateReady && readyFor > 0 && readyFor < successorRenewalDelay {
@@ -29,23 +49,41 @@ func (s *Survey) extendRefills(censuses []Result[Census]) {
 		// Only a member that was ready at the holder's last request has all its records. A build without ReadyFor counts as one.
 		maxSilentFor := min(successorRenewalDelay, cmp.Or(s.Statuses[reporterIndex].Value.ReadyFor, successorRenewalDelay))
 		for server, report := range census.Value {
-			if report.SilentFor >= maxSilentFor {
-				continue
-			}
-			for _, entry := range report.Cells {
-				for _, index := range s.selectMemberIndexes(entry.Cell, recentIndexes) {
+			report.visitHolders(func(id placement.CellID, silentFor time.Duration, isIncomplete func(ServerCensus) bool) {
+				for _, index := range s.selectMemberIndexes(id, recentIndexes) {
 					status := &s.Statuses[index].Value
-					// noteUnreachedMembers covers a member that has no record of a holder that is still heard.
-					renewedCount := censuses[index].Value[server].getCounts(entry.Cell).Renewed
-					isPartial := renewedCount > 0 && renewedCount < entry.Settled
-					if status.ReadyFor < report.SilentFor && (!report.IsHeard || isPartial) {
+					if status.ReadyFor < silentFor && silentFor < maxSilentFor && isIncomplete(censuses[index].Value[server]) {
 						status.State = StateRefilling
-						status.RefillLeft = max(status.RefillLeft, successorRenewalDelay-report.SilentFor)
+						status.RefillLeft = max(status.RefillLeft, successorRenewalDelay-silentFor)
 					}
 				}
-			}
+			})
 		}
 	}
+}
+
+// visitHolders calls visit for each holder and cell of c. isIncomplete reports whether a member with
+// the given census may lack records of that holder.
+func (c ServerCensus) visitHolders(visit func(id placement.CellID, silentFor time.Duration, isIncomplete func(ServerCensus) bool)) {
+	for _, holder := range c.FailedHolders {
+		visit(holder.Cell, holder.SilentFor, func(ServerCensus) bool { return true })
+	}
+	for process, silentFor := range c.SilentForByProcess {
+		for _, entry := range c.selectProcess(process).Cells {
+			visit(entry.Cell, silentFor, func(member ServerCensus) bool { return member.selectProcess(process).hasPartialRefill(entry) })
+		}
+	}
+	// The totals of the name cover handovers, and builds without HolderSilences.
+	for _, entry := range c.Cells {
+		visit(entry.Cell, c.SilentFor, func(member ServerCensus) bool { return !c.IsHeard || member.hasPartialRefill(entry) })
+	}
+}
+
+// hasPartialRefill reports whether c has some, but not all, of the settled records of peerEntry.
+// noteUnreachedMembers covers a member that has no record of a holder that is still heard.
+func (c ServerCensus) hasPartialRefill(peerEntry CellCensus) bool {
+	renewedCount := c.getCounts(peerEntry.Cell).Renewed
+	return renewedCount > 0 && renewedCount < peerEntry.Settled
 }
 
 // selectMemberIndexes returns the values of indexes for the members of the cell with id.
