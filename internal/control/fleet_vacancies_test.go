@@ -2,7 +2,10 @@ package control
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func TestFleetCountsVerifiedVacanciesPerCell(t *testing.T) {
@@ -27,4 +30,15 @@ func TestFleetCountsVerifiedVacanciesPerCell(t *testing.T) {
 			t.Errorf("%s: counts = %+v, expected %+v", name, counts, test.expected)
 		}
 	}
+}
+
+// Server a has reached members 0 to 2, and server b members 2 to 4. Member 2 shows that their volumes differ.
+func TestFleetAddsVacanciesOfDifferentMajorities(t *testing.T) {
+	verified := LeaseCounts{Expired: 5, Vacant: 5, VerifiedExpired: 5, VerifiedVacant: 5}
+	a, b := buildCensus(false, verified, "a"), buildCensus(false, verified, "b")
+	var err error
+	if vacantCount := buildFleetSurvey(a, a, buildCensus(false, verified, "a", "b"), b, b).Fleet.VacantCount; vacantCount != 10 {
+		err = fmt.Errorf("VacantCount = %d, expected 10", vacantCount)
+	}
+	testenv.ExpectFailure(t, 310, err)
 }

@@ -72,3 +72,27 @@ func TestVacancyOfBareMajoritySurvivesReleaseWithSamePrefix(t *testing.T) {
 	}
 	testenv.ExpectFailure(t, 261, err)
 }
+
+// Acceptors 2 and 3 acknowledge the release, and lose their release bounds in a restart.
+func TestMissedReleaseIsNotCountedAfterRestartOfOtherMembers(t *testing.T) {
+	t.Parallel()
+	c, _ := newMonitoredCell(t)
+	holder := c.holdSteadily()
+	c.Block(involving(c.Acceptors[0]))
+	c.Block(involving(c.Acceptors[1]))
+	holder.Release()
+	c.RunFor(leaseDuration / 10)
+	c.a.Stop()
+	for _, member := range c.Acceptors[2:4] {
+		member.Restart()
+	}
+	c.runExpiryChecks(c.Acceptors[:2], longPartition)
+	c.requireExpirations(c.Acceptors[:2], 1, 1)
+	c.Acceptors[4].Stop()
+	c.runExpiryChecks(c.Acceptors[:4], leaseDuration)
+	var err error
+	if _, vacantCount := countExpirations(c.Acceptors[0]); vacantCount != 0 {
+		err = fmt.Errorf("acceptor 0 counts %d vacant volumes, expected 0", vacantCount)
+	}
+	testenv.ExpectFailure(t, 309, err)
+}
