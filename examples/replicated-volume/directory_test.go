@@ -1,0 +1,75 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+func TestGenerationSurvivesRestartWithSymbolicLinks(t *testing.T) {
+	for _, layout := range []struct {
+		name, setup, beforeStart, directory string
+		bug                                 int
+	}{
+		{"parent of link", "mkdir -p releases/1; ln -s releases/1 current", "true", "current/../a", 322},
+		{"linked files", "mv a disk; mkdir a", "cd a; ln -sf ../disk/data* ../disk/*.json .", "a", 323},
+	} {
+		t.Run(layout.name, func(t *testing.T) {
+			v := createTestVolume(t)
+			parent := t.TempDir()
+			requireNoError(t, os.Rename(v.directories[0], filepath.Join(parent, "a")))
+			runScript(t, parent, layout.setup+"\n"+layout.beforeStart)
+			directory := parent + "/" + layout.directory // filepath.Join would remove "..".
+			expected := volease.Generation{}.Next(7)
+			requireNoError(t, v.openCopy(directory, func(s *server) error {
+				session, err := s.local.OpenSession(t.Context(), 7)
+				return errors.Join(err, s.local.AdoptGeneration(t.Context(), session, expected))
+			}))
+			runScript(t, parent, layout.beforeStart)
+			var mismatch error
+			requireNoError(t, v.openCopy(directory, func(s *server) error {
+				loaded, err := s.local.GetGeneration(t.Context())
+				if loaded != expected {
+					mismatch = fmt.Errorf("the restarted copy has generation %s, expected %s", loaded, expected)
+				}
+				return err
+			}))
+			if layout.bug == 322 {
+				testenv.ExpectFailure(t, 322, mismatch)
+			} else {
+				testenv.ExpectFailure(t, 323, mismatch)
+			}
+		})
+	}
+}
+
+func TestCopyRefusesDirectorySwappedDuringStart(t *testing.T) {
+	v := createTestVolume(t)
+	parent := t.TempDir()
+	requireNoError(t, os.Rename(v.directories[0], filepath.Join(parent, "locked")))
+	requireNoError(t, os.Rename(v.directories[1], filepath.Join(parent, "other")))
+	// The FIFO orders the swap between the open of generation.json and that of data.
+	runScript(t, parent, "ln -s locked a; mv locked/generation.json .; mkfifo locked/generation.json")
+	swap := exec.Command("sh", "-ec", "exec >locked/generation.json; ln -sfn other a; cat generation.json")
+	swap.Dir = parent
+	testenv.StartProcess(t, swap)
+	expected, err := os.ReadFile(filepath.Join(parent, "locked", "data.identity"))
+	requireNoError(t, err)
+	var mismatch error
+	err = v.openCopy(filepath.Join(parent, "a"), func(s *server) error {
+		if s.statusAtOpen.identity != string(expected) {
+			mismatch = fmt.Errorf("the data file has identity %s, expected %s of the locked directory", s.statusAtOpen.identity, expected)
+		}
+		return nil
+	})
+	if err != nil {
+		requireReplacedError(t, err)
+	}
+	testenv.ExpectFailure(t, 324, mismatch)
+}
