@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/testenv"
 	"github.com/jinhae-cloud/volease/internal/timing"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -88,4 +91,21 @@ func TestRetryingStaleCopyDoesNotStarveDemotedSoleCopy(t *testing.T) {
 			c.t.Fatal(err)
 		}
 	})
+}
+
+func TestRetryingCopyWithoutPeerAnswerDoesNotStarveWorseRank(t *testing.T) {
+	c := newCell(t)
+	acquireRival := func() *testbed.Claim { return acquireAsReplica(c.b, newCopy).Claim }
+	rival := acquireRival()
+	c.RunFor(shortRetryInterval / 2)
+	healthy := &replicaClaim{server: c.a}
+	healthy.Claim = c.a.Acquire(volume, setStandbyRank, func(claim *proposer.Claim) {
+		claim.Replica = &proposer.Replica{Candidate: newCopy, AskPeer: func(_ clock.Instant, question proposer.PeerQuestion) {
+			healthy.questions = append(healthy.questions, question)
+			healthy.answerQuestion(len(healthy.questions)-1, firstGeneration)
+		}}
+	})
+	failure := c.waitAgainstRival(healthy.Claim, rival, grantTimeout, acquireRival)
+	c.RunUntilTrue("the healthy copy holds after the retries stop", grantTimeout, healthy.IsHeld)
+	testenv.ExpectFailure(t, 313, failure)
 }
