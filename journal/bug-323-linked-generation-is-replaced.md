@@ -1,8 +1,8 @@
-# Bug 323: a store replaces a linked generation file and leaves its target outdated (open)
+# Bug 323: a store replaces a linked generation file and leaves its target outdated
 
 - **Found by:** an independent tester (a model).
 - **How it showed:** A start script linked a copy's files from its disk into its directory. The copy wrote alone and restarted with its old generation, so both copies stayed stale. If the cell had restarted too, the other copy won and overwrote the acknowledged write.
 - **Cause:** Since the fix of [bug 311](bug-311-generation-in-swapped-directory.md), a store replaces a symbolic link, but a load still follows it.
-- **Fix:** None has been tried. `replica.Open` could refuse such links.
-- **Test:** `examples/replicated-volume`: `TestGenerationSurvivesRestartWithSymbolicLinks`, case `linked files`, marked as expected to fail.
-- **Cost:** None.
+- **Fix:** A store follows a symbolic link, as a load does.
+- **Test:** `examples/replicated-volume`: `TestGenerationSurvivesRestartWithSymbolicLinks`, case `linked files`.
+- **Cost:** One `lstat` per store. The target of a link is written by path.

@@ -61,6 +61,9 @@ func Open(config Config) (*Copy, error) {
 	}
 	config.PeerTimeout = cmp.Or(config.PeerTimeout, DefaultPeerTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Directory != "" {
+		config.Directory = filepath.Clean(config.Directory) // The lock must be on the directory that filepath.Join names.
+	}
 	lock, err := os.Open(config.Directory)
 	if err != nil {
 		return nil, fmt.Errorf("replica: %w", err)

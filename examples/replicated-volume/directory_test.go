@@ -15,10 +15,9 @@ import (
 func TestGenerationSurvivesRestartWithSymbolicLinks(t *testing.T) {
 	for _, layout := range []struct {
 		name, setup, beforeStart, directory string
-		bug                                 int
 	}{
-		{"parent of link", "mkdir -p releases/1; ln -s releases/1 current", "true", "current/../a", 322},
-		{"linked files", "mv a disk; mkdir a", "cd a; ln -sf ../disk/data* ../disk/*.json .", "a", 323},
+		{"parent of link", "mkdir -p releases/1; ln -s releases/1 current", "true", "current/../a"},
+		{"linked files", "mv a disk; mkdir a", "cd a; ln -sf ../disk/data* ../disk/*.json .", "a"},
 	} {
 		t.Run(layout.name, func(t *testing.T) {
 			v := createTestVolume(t)
@@ -40,11 +39,7 @@ func TestGenerationSurvivesRestartWithSymbolicLinks(t *testing.T) {
 				}
 				return err
 			}))
-			if layout.bug == 322 {
-				testenv.ExpectFailure(t, 322, mismatch)
-			} else {
-				testenv.ExpectFailure(t, 323, mismatch)
-			}
+			requireNoError(t, mismatch)
 		})
 	}
 }

@@ -33,9 +33,12 @@ func WriteOwned(path string, data []byte, mode fs.FileMode) error {
 }
 
 // WriteInDirectory is Write for the file name in an open directory, even if the directory's path now names another.
-// It needs /proc, and replaces a symbolic link.
+// It needs /proc. If name is a symbolic link, its target is written by path.
 func WriteInDirectory(directory *os.File, name string, data []byte, mode fs.FileMode) error {
 	path := fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), name)
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSymlink {
+		return Write(path, data, mode)
+	}
 	if err := replaceResolvedFile(path, newContentWriter(data), func(file *os.File) error { return copyAttributes(file, path, mode) }); err != nil {
 		return fmt.Errorf("write %s in %s: %w", name, directory.Name(), err)
 	}
