@@ -41,6 +41,10 @@ type CensusRow struct {
 	ExpiredCount, VacantCount int
 	// VerifiedExpiredCount and VerifiedVacantCount are their parts that an ExpiryCheck with a majority of the cell supports.
 	VerifiedExpiredCount, VerifiedVacantCount int
+	// TiedVacantCount is the part of VerifiedVacantCount that the latest check found at one member less than a majority.
+	TiedVacantCount int
+	// UntiedKeySum is a digest of the keys of the other verified vacancies.
+	UntiedKeySum uint64
 }
 
 // IsActive reports whether the row is of a process that is heard or still has live records.
@@ -68,6 +72,7 @@ func (e *Engine) AppendCensusPage(now clock.Instant, pageIndex int, rows []Censu
 				Server: batch.source.server, SilentFor: now.Sub(batch.heardAt), Cell: batch.source.cell,
 				ExpiredCount: batch.expiredCount, VacantCount: batch.vacantCount,
 				VerifiedExpiredCount: batch.verifiedExpiredCount, VerifiedVacantCount: batch.verifiedVacantCount,
+				TiedVacantCount: batch.tiedVacantCount, UntiedKeySum: batch.untiedKeySum,
 			})
 		}
 	}

@@ -166,6 +166,7 @@ func (e *Engine) ApplyExpiryCheck(check ExpiryCheck, memberCount int) {
 		// A check has not collected the evidence for a vacancy that was suspended at its start.
 		if !entry.isSuspended && check.loggedEvidence&wire.EvidenceVacant != 0 {
 			entry.vacancy = check.vacancy.computeAgreement(entry.vacancy, memberCount)
+			entry.isTied = int(check.vacancy.agreeCount) == memberCount/2
 		}
 	})
 }

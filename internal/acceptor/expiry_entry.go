@@ -1,6 +1,10 @@
 package acceptor
 
-import "github.com/jinhae-cloud/volease/internal/wire"
+import (
+	"encoding/binary"
+
+	"github.com/jinhae-cloud/volease/internal/wire"
+)
 
 // agreement is how far the cell supports one statement of an expiryEntry.
 type agreement uint8
@@ -35,6 +39,8 @@ type expiryEntry struct {
 	expiry, vacancy agreement
 	// isSuspended is set by a later ballot's renewal or entry. The withdrawal of that ballot as an attempt clears it.
 	isSuspended bool
+	// isTied is set if the latest check found the vacancy at one member less than a majority.
+	isTied bool
 }
 
 // mayBeVacant reports whether nothing that this acceptor has seen rules out the vacancy.
@@ -85,5 +91,10 @@ func (b *expiryBatch) addToCounts(entry *expiryEntry, delta int) {
 	}
 	if entry.hasVerifiedVacancy() {
 		b.verifiedVacantCount += delta
+		if entry.isTied {
+			b.tiedVacantCount += delta
+		} else {
+			b.untiedKeySum += uint64(delta) * binary.BigEndian.Uint64(entry.Key[:])
+		}
 	}
 }

@@ -28,7 +28,9 @@ type expiryBatch struct {
 	// These count the statements of entries that the cell has not contradicted. They outlast entries.
 	expiredCount, vacantCount                 int
 	verifiedExpiredCount, verifiedVacantCount int
+	tiedVacantCount                           int
 	entries                                   []expiryEntry
+	untiedKeySum                              uint64
 	// checkAt is the time of the next ExpiryCheck. isDecided is set if no entry needed one at the previous time.
 	checkAt      clock.Instant
 	isDecided    bool

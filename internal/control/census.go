@@ -39,6 +39,10 @@ type LeaseCounts struct {
 	// VerifiedExpired and VerifiedVacant are their parts that a comparison with a majority of the cell supports.
 	VerifiedExpired int `json:"verified_expired,omitempty"`
 	VerifiedVacant  int `json:"verified_vacant,omitempty"`
+	// TiedVacant is the part of VerifiedVacant that the latest comparison found at one member less than a majority.
+	TiedVacant int `json:"tied_vacant,omitempty"`
+	// UntiedKeySum is a digest of the keys of the other verified vacancies.
+	UntiedKeySum uint64 `json:"untied_key_sum,omitempty"`
 }
 
 // Add adds other to c.
@@ -51,6 +55,8 @@ func (c *LeaseCounts) Add(other LeaseCounts) {
 	c.Vacant += other.Vacant
 	c.VerifiedExpired += other.VerifiedExpired
 	c.VerifiedVacant += other.VerifiedVacant
+	c.TiedVacant += other.TiedVacant
+	c.UntiedKeySum += other.UntiedKeySum
 }
 
 // CountGranted returns the part of Renewed whose grant a renewal has proven.

@@ -94,6 +94,8 @@ type fleetBuilder struct {
 	indexes map[placement.MemberID]int
 	// attributedVacantCounts has, for each cell, the sum of the servers' counts of vacancies.
 	attributedVacantCounts map[placement.CellID]int
+	// agreedVacantCounts has, for each cell, the sum of the servers' results of countAgreedVacancies.
+	agreedVacantCounts map[placement.CellID]int
 }
 
 // AddCensuses sets Fleet, and notes which acceptors the holders do not reach. censuses has one result for each
@@ -101,7 +103,7 @@ type fleetBuilder struct {
 func (s *Survey) AddCensuses(censuses []Result[Census]) { s.addRepeatedCensuses(censuses, censuses) }
 
 func (s *Survey) addRepeatedCensuses(censuses, repeated []Result[Census]) {
-	builder := fleetBuilder{s, censuses, repeated, map[placement.MemberID]int{}, map[placement.CellID]int{}}
+	builder := fleetBuilder{s, censuses, repeated, map[placement.MemberID]int{}, map[placement.CellID]int{}, map[placement.CellID]int{}}
 	reportsByServer := map[string][]ServerCensus{}
 	for index, census := range censuses {
 		if census.Err != nil {
@@ -143,9 +145,37 @@ func (b fleetBuilder) countVacancies() (vacantCount int) {
 		}
 		// Unverified entries of different servers can each be the false entry of a member that was partitioned.
 		counts := selectMajorityCounts(reported, len(members), false)
-		vacantCount += max(min(attributedCount, counts.Vacant), counts.VerifiedVacant)
+		distinctCount := max(counts.Vacant, countDistinctVacancies(reported, len(members), b.agreedVacantCounts[cell]))
+		vacantCount += max(min(attributedCount, distinctCount), counts.VerifiedVacant)
 	}
 	return vacantCount
+}
+
+// countDistinctVacancies returns a lower bound of the number of volumes among the verified vacancies in reported, which has
+// the sums of members of one cell. One member counts a volume once, and memberCount/2 members count a tied one.
+func countDistinctVacancies(reported []LeaseCounts, memberCount, agreedCount int) int {
+	untiedCount, tiedSum := agreedCount, 0
+	for _, counts := range reported {
+		untiedCount = max(untiedCount, counts.VerifiedVacant-counts.TiedVacant)
+		tiedSum += counts.TiedVacant
+	}
+	return untiedCount + tiedSum/max(1, memberCount/2)
+}
+
+// countAgreedVacancies returns the size of the set of untied vacancies that a majority of cell reports for one server, or 0.
+// Majorities intersect, so these sets of different servers are disjoint.
+func (b fleetBuilder) countAgreedVacancies(reports []memberCensus, cell placement.CellID) int {
+	reporterCounts := map[uint64]int{}
+	for _, report := range reports {
+		counts := report.getCounts(cell)
+		if counts.UntiedKeySum == 0 {
+			continue
+		}
+		if reporterCounts[counts.UntiedKeySum]++; reporterCounts[counts.UntiedKeySum] > len(b.survey.Map.Cells[cell].Members)/2 {
+			return counts.VerifiedVacant - counts.TiedVacant
+		}
+	}
+	return 0
 }
 
 func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
@@ -164,10 +194,12 @@ func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
 		if int(cell) >= len(b.survey.Map.Cells) {
 			continue // The acceptor has received a newer map during the survey.
 		}
-		counts := b.computeMajorityCounts(b.listReports(name, b.survey.Map.Cells[cell].Members), cell, false)
+		cellReports := b.listReports(name, b.survey.Map.Cells[cell].Members)
+		counts := b.computeMajorityCounts(cellReports, cell, false)
 		server.add(counts)
 		fleet.add(counts)
 		b.attributedVacantCounts[cell] += counts.Vacant
+		b.agreedVacantCounts[cell] += b.countAgreedVacancies(cellReports, cell)
 	}
 	server.IsSilent = server.OverdueCount > 0 || (!isHeard && server.ExpiredCount+server.VacantCount > 0)
 	if server.IsSilent {

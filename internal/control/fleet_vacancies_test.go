@@ -2,10 +2,7 @@ package control
 
 import (
 	"errors"
-	"fmt"
 	"testing"
-
-	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func TestFleetCountsVerifiedVacanciesPerCell(t *testing.T) {
@@ -36,9 +33,45 @@ func TestFleetCountsVerifiedVacanciesPerCell(t *testing.T) {
 func TestFleetAddsVacanciesOfDifferentMajorities(t *testing.T) {
 	verified := LeaseCounts{Expired: 5, Vacant: 5, VerifiedExpired: 5, VerifiedVacant: 5}
 	a, b := buildCensus(false, verified, "a"), buildCensus(false, verified, "b")
-	var err error
 	if vacantCount := buildFleetSurvey(a, a, buildCensus(false, verified, "a", "b"), b, b).Fleet.VacantCount; vacantCount != 10 {
-		err = fmt.Errorf("VacantCount = %d, expected 10", vacantCount)
+		t.Errorf("VacantCount = %d, expected 10", vacantCount)
 	}
-	testenv.ExpectFailure(t, 310, err)
+}
+
+func TestFleetAddsTiedVacanciesWhileCommonMemberIsDown(t *testing.T) {
+	tied := LeaseCounts{Vacant: 5, VerifiedVacant: 5, TiedVacant: 5}
+	a, b, failed := buildCensus(false, tied, "a"), buildCensus(false, tied, "b"), Result[Census]{Err: errors.New("connection refused")}
+	untied, empty := buildCensus(false, LeaseCounts{Vacant: 5, VerifiedVacant: 5}, "a"), buildCensus(false, LeaseCounts{})
+	for name, test := range map[string]struct {
+		censuses      []Result[Census]
+		expectedCount int
+	}{
+		"cell of five":                {[]Result[Census]{a, a, failed, b, b}, 10},
+		"cell of three":               {[]Result[Census]{a, failed, b}, 10},
+		"one check precedes the stop": {[]Result[Census]{a, untied, failed, empty, empty}, 5},
+	} {
+		if vacantCount := buildFleetSurvey(test.censuses...).Fleet.VacantCount; vacantCount != test.expectedCount {
+			t.Errorf("%s: VacantCount = %d, expected %d", name, vacantCount, test.expectedCount)
+		}
+	}
+}
+
+// Two of three members report 5 volumes for each of three servers.
+func TestFleetComparesKeysOfMajoritiesWithoutCommonMember(t *testing.T) {
+	for expectedCount, keySumsByMember := range map[int][]map[string]uint64{
+		15: {{"a": 1, "b": 2}, {"b": 2, "c": 3}, {"a": 1, "c": 3}},
+		10: {{"a": 1, "b": 2}, {"b": 2, "c": 1}, {"a": 1, "c": 2}},
+	} {
+		var censuses []Result[Census]
+		for _, keySums := range keySumsByMember {
+			census := Census{}
+			for server, keySum := range keySums {
+				census[server] = buildCensus(false, LeaseCounts{Vacant: 5, VerifiedVacant: 5, UntiedKeySum: keySum}, server).Value[server]
+			}
+			censuses = append(censuses, Result[Census]{Value: census})
+		}
+		if vacantCount := buildFleetSurvey(censuses...).Fleet.VacantCount; vacantCount != expectedCount {
+			t.Errorf("VacantCount = %d, expected %d", vacantCount, expectedCount)
+		}
+	}
 }

@@ -96,3 +96,26 @@ func TestMissedReleaseIsNotCountedAfterRestartOfOtherMembers(t *testing.T) {
 	}
 	testenv.ExpectFailure(t, 309, err)
 }
+
+// Acceptors 2 to 4 log volume 0, and all acceptors log volume 1.
+func TestOnlyVacancyWithoutAnsweringMajorityIsTied(t *testing.T) {
+	t.Parallel()
+	c, _ := newMonitoredCell(t)
+	c.failTermWithout(1)
+	c.failTermWithout(0, c.Acceptors[:2]...)
+	c.a.Stop()
+	for _, expectedCounts := range [][]int{{0, 0, 0, 0, 0}, {0, 0, 1, 1}, {0, 0, 0, 0, 0}} {
+		members := c.Acceptors[:len(expectedCounts)]
+		c.runExpiryChecks(members, leaseDuration)
+		tiedCounts := make([]int, len(members))
+		for index, member := range members {
+			rows, _ := member.Engine.AppendCensusPage(member.Host().Now(), 0, nil)
+			for _, row := range rows {
+				tiedCounts[index] += row.TiedVacantCount
+			}
+		}
+		if !slices.Equal(tiedCounts, expectedCounts) {
+			t.Fatalf("the members count %v tied vacancies, expected %v", tiedCounts, expectedCounts)
+		}
+	}
+}
