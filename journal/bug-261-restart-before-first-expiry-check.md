@@ -17,5 +17,6 @@
   a crashed server's attempt that two members accepted, or a confirmed vacancy whose end two members missed.
 - **Still open:**
   - The release of a later ballot with the same prefix, including a withdrawn prepare, makes the tie ambiguous again. That is likely during mass releases.
+    After a copy, so do more than 16 such releases with any prefix ([bug 309](bug-309-restart-creates-false-vacancies.md)).
     `TestVacancyOfBareMajoritySurvivesReleaseWithSamePrefix` is marked as expected to fail. Exact keys would need memory for every release.
   - The alert rules take the third highest count of the members that are up. The metrics have no verified counts.

@@ -14,6 +14,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 const (
@@ -146,7 +147,11 @@ func (n *Node) waitForMapChange(timeout <-chan time.Time) {
 func (n *Node) copyExpiryLogs(plan copyPlan) (*acceptor.VacancyTally, error) {
 	tally := acceptor.NewVacancyTally(plan.sources)
 	return tally, n.importVacancies((*acceptor.Engine).ImportVacancies, func() []acceptor.VacantBatch {
-		n.downloadExpiryLogs(plan, tally, maxConcurrentDownloads)
+		for _, summary := range n.downloadExpiryLogs(plan, tally, maxConcurrentDownloads) {
+			if n.runOnLoop(n.ctx, func(clock.Instant) { n.voter.engine.ImportReleases(summary) }) != nil {
+				return nil
+			}
+		}
 		return tally.SelectBatches()
 	})
 }
@@ -170,7 +175,7 @@ func (n *Node) importVacancies(importBatch func(*acceptor.Engine, clock.Instant,
 	return n.runOnLoop(n.ctx, func(clock.Instant) { n.voter.engine.EndVacancyImport() })
 }
 
-func (n *Node) downloadExpiryLogs(plan copyPlan, tally *acceptor.VacancyTally, maxConcurrency int) {
+func (n *Node) downloadExpiryLogs(plan copyPlan, tally *acceptor.VacancyTally, maxConcurrency int) (releases []wire.ReleaseSummary) {
 	var tallyMutex sync.Mutex
 	addPage := func(peer placement.MemberID, page control.VacancyPage) {
 		tallyMutex.Lock()
@@ -180,6 +185,7 @@ func (n *Node) downloadExpiryLogs(plan copyPlan, tally *acceptor.VacancyTally, m
 		}
 		if page.NextIndex == 0 {
 			tally.MarkComplete(peer)
+			releases = append(releases, page.Releases)
 		}
 	}
 	estimate := newBandwidthEstimate()
@@ -203,6 +209,7 @@ func (n *Node) downloadExpiryLogs(plan copyPlan, tally *acceptor.VacancyTally, m
 	if err := downloads.Wait(); err != nil {
 		n.logger.Debug("expiry log of a peer not copied", "error", err)
 	}
+	return releases
 }
 
 func (n *Node) requestVacancies(peer placement.Acceptor, peerCount int, query control.VacancyQuery, estimate *bandwidthEstimate) (page control.VacancyPage, err error) {
@@ -239,6 +246,9 @@ func (b backend) GetVacancies(ctx context.Context, query control.VacancyQuery) (
 		var batches []acceptor.VacantBatch
 		err := n.runOnLoop(ctx, func(now clock.Instant) {
 			batches, page.NextIndex = n.voter.engine.ExportVacancies(now, query.Cells, page.NextIndex, remainingWeight)
+			if page.NextIndex == 0 {
+				page.Releases = n.voter.engine.ExportReleases()
+			}
 		})
 		if err != nil {
 			return control.VacancyPage{}, err

@@ -3,6 +3,7 @@ package acceptornode
 import (
 	"encoding/binary"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -53,6 +54,21 @@ func TestExpiryCopyReadsAllPagesOmitsMinorityAndKeepsRetention(t *testing.T) {
 	}
 	c.clock.advance(control.ExpiryRetention / 2)
 	testenv.WaitUntil(t, waitTimeout, "the retention has ended", func() bool { return countVacancies(t, node, "crashed") == 0 })
+}
+
+func TestExpiryCopyIncludesReleaseBounds(t *testing.T) {
+	c := startActiveCluster(t)
+	node, source := c.nodes[0], c.nodes[1]
+	expected := wire.ReleaseSummary{BoundsByPrefix: map[uint16]uint64{3: 9}, CommonBound: 5}
+	requireNoError(t, source.runOnLoop(t.Context(), func(clock.Instant) { source.voter.engine.ImportReleases(expected) }))
+	waitForCatchUp(t, node, 1)
+	_, err := node.copyExpiryLogs(copyProgress{}.planCopy(node.id, node.maps.getView()))
+	requireNoError(t, err)
+	var summary wire.ReleaseSummary
+	requireNoError(t, node.runOnLoop(t.Context(), func(clock.Instant) { summary = node.voter.engine.ExportReleases() }))
+	if !reflect.DeepEqual(summary, expected) {
+		t.Errorf("summary = %+v, expected %+v", summary, expected)
+	}
 }
 
 func TestExpiryCopyIsRepeatedUntilSourceAnswers(t *testing.T) {

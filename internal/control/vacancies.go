@@ -33,6 +33,8 @@ type VacancyPage struct {
 	Batches   []VacantBatch `json:"batches,omitempty"`
 	NextIndex uint32        `json:"next_index,omitempty"`
 	Padding   string        `json:"padding,omitempty"`
+	// Releases is set in the last page.
+	Releases wire.ReleaseSummary `json:"releases,omitzero"`
 }
 
 // VacantBatch is the encoding of acceptor.VacantBatch.

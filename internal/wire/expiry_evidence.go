@@ -28,3 +28,10 @@ type ExpiryDigest struct {
 	// IsComplete corresponds to EvidenceComplete.
 	IsComplete bool
 }
+
+// ReleaseSummary has upper bounds of the counters whose release an acceptor may have seen.
+type ReleaseSummary struct {
+	// BoundsByPrefix has the highest bounds, by the first 16 bits of a key. CommonBound applies to all other keys.
+	BoundsByPrefix map[uint16]uint64 `json:"bounds_by_prefix,omitempty"`
+	CommonBound    uint64            `json:"common_bound,omitempty"`
+}

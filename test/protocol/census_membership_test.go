@@ -59,6 +59,9 @@ func (c *cell) startExpiryCopy(target placement.MemberID, sources []placement.Me
 	importer.Engine.BeginVacancyImport()
 	tally := acceptor.NewVacancyTally(map[placement.CellID][]placement.MemberID{0: sources})
 	c.exportVacancies(sources, tally)
+	for _, id := range sources {
+		importer.Engine.ImportReleases(c.findMember(id).Engine.ExportReleases())
+	}
 	return func() {
 		for _, batch := range tally.SelectBatches() {
 			importer.Engine.ImportVacancies(importer.Host().Now(), batch)

@@ -85,16 +85,32 @@ func TestMissedReleaseIsNotCountedAfterRestartOfOtherMembers(t *testing.T) {
 	c.a.Stop()
 	for _, member := range c.Acceptors[2:4] {
 		member.Restart()
+		c.copyExpiryLog(member) // A node reports wire.EvidenceComplete only after its copy.
 	}
 	c.runExpiryChecks(c.Acceptors[:2], longPartition)
 	c.requireExpirations(c.Acceptors[:2], 1, 1)
 	c.Acceptors[4].Stop()
 	c.runExpiryChecks(c.Acceptors[:4], leaseDuration)
-	var err error
-	if _, vacantCount := countExpirations(c.Acceptors[0]); vacantCount != 0 {
-		err = fmt.Errorf("acceptor 0 counts %d vacant volumes, expected 0", vacantCount)
+	c.requireExpirations(c.Acceptors[:4], 0, 0)
+}
+
+// Acceptors 0 and 1 miss the term, and copy the release of another volume's later term.
+func TestVacancyOfBareMajorityIsVerifiedAfterRestartOfOtherMembers(t *testing.T) {
+	t.Parallel()
+	c, _ := newMonitoredCell(t)
+	c.Block(involving(c.a), involving(c.Acceptors[0]))
+	c.Block(involving(c.a), involving(c.Acceptors[1]))
+	c.holdSteadily()
+	c.b.Hold(testbed.MakeVolume(7)).Release()
+	c.RunFor(leaseDuration)
+	for _, member := range c.Acceptors[:2] {
+		member.Restart()
+		c.copyExpiryLog(member)
 	}
-	testenv.ExpectFailure(t, 309, err)
+	c.a.Stop()
+	c.Acceptors[4].Stop()
+	c.runExpiryChecks(c.Acceptors[:4], longPartition)
+	c.requireVerifiedVacancies(c.Acceptors[2:4], 1)
 }
 
 // Acceptors 2 to 4 log volume 0, and all acceptors log volume 1.
