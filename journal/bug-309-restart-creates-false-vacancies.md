@@ -8,6 +8,7 @@
 - **Fix:** The copy of the log includes each source's release bounds, after a restart and for a joined cell. A member answers `EvidenceUnseen` only after that copy.
   A source sends its 16 highest bounds and one bound for all other prefixes, so the summary covers every release.
 - **Rejected:** Withholding `EvidenceUnseen` after a restart hides real vacancies also where nothing was released. All 65,536 bounds would take minutes per peer at the paced rate.
+- **Real processes,** one run each: `degraded` with 10 volumes before, and `ok` with 0 after.
 - **Tests:** `test/protocol`: `TestMissedReleaseIsNotCountedAfterRestartOfOtherMembers`, which now includes the copy that a node makes, and `TestVacancyOfBareMajorityIsVerifiedAfterRestartOfOtherMembers`.
   `internal/acceptornode`: `TestExpiryCopyIncludesReleaseBounds`. `internal/acceptor`: `TestReleaseSummaryCoversAllReleasesAfterTwoCopies`.
 - **Cost,** by calculation: 450 bytes per source, which add 0.3 s to a paced copy with 4 peers and up to 5 s with 16.

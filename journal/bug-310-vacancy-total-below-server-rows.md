@@ -11,4 +11,5 @@
 - **Rejected:** The plain sum of the rows counts a volume twice after competing attempts. Lists of keys grow with the outage.
 - **Tests:** `internal/control`: `fleet_vacancies_test.go`. `test/protocol`: `TestOnlyVacancyWithoutAnsweringMajorityIsTied`.
 - **Cost,** by reasoning: about 40 bytes in a census for each server and cell with vacancies.
-- **Limit:** The proofs need a check, so the total can be too low for about 3 s after an expiry or a member's stop.
+- **Limit:** The proofs need a check, so the total can be too low for 2 to 6 s after an expiry or a member's stop.
+- **Real processes:** After that delay, the total was 20 in two runs each with and without the common member. With competing standbys at 10% loss, it was exact in both of two runs.
