@@ -207,7 +207,7 @@ func (s *mapSession) checkExportTarget(path string) error {
 		return newUsageError("%s is the map store", path)
 	}
 	if _, err := placement.LoadMap(path, placement.DerivePublicKey(s.SigningKey)); err != nil {
-		return newUsageError("%s exists and is not a map of this cluster", path)
+		return newUsageError("%s exists and is not a map that the key in signing_key_file has signed", path)
 	}
 	return nil
 }

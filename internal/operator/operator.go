@@ -128,7 +128,13 @@ func (o Operator) SetServersDenied(ctx context.Context, names []string, isDenied
 
 // LoadPublished runs reconfig.LoadPublished.
 func (o Operator) LoadPublished(ctx context.Context) (*placement.Map, error) {
-	return reconfig.LoadPublished(o.newEnvironment(ctx))
+	e := o.newEnvironment(ctx)
+	m, err := reconfig.LoadPublished(e)
+	// Version 1 needs no acceptor's confirmation, and its export could replace the only evidence of a later one (C1).
+	if err == nil && m.Version == 1 {
+		err = e.compareWithMapFile()
+	}
+	return m, err
 }
 
 // LoadMap returns the newest map in the store.

@@ -44,10 +44,11 @@ func (e *environment) checkStoreIsCurrent(isCommit bool) error {
 	return nil
 }
 
-// compareWithMapFile ignores a file that cannot be read, or that an earlier signing key has signed.
+// compareWithMapFile accepts any signer, because a host that has missed versions may have missed a key's replacement too.
+// It ignores a file that cannot be decoded as a map of this cluster.
 func (e *environment) compareWithMapFile() error {
-	exported, err := placement.LoadMap(e.MapFile, e.client.PublicKey)
-	if err == nil {
+	exported, err := placement.LoadUnverifiedMap(e.MapFile)
+	if err == nil && exported.ClusterID == e.head.Map.ClusterID {
 		return e.checkIsAncestor(exported, "map_file "+e.MapFile)
 	}
 	return nil

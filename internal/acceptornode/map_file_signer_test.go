@@ -1,0 +1,37 @@
+package acceptornode
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/placement"
+)
+
+func TestStoreIsComparedWithMapFileOfAnySigner(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.operator.MapFile = filepath.Join(t.TempDir(), "cluster.map")
+	former := c.copyStore()
+	firstDocument := placement.SignMap(c.first, former.SigningKey)
+	requireNoError(t, former.Store.MarkOriginal(t.Context(), firstDocument))
+
+	// An ancestor with the previous signer prevents no commit.
+	requireNoError(t, os.WriteFile(former.MapFile, firstDocument, 0o600))
+	newOperator, trusted := c.trustNewSigningKey(len(c.first.Acceptors))
+	_, err := newOperator.ReplaceSigningKey(t.Context(), trusted)
+	requireNoError(t, err)
+	latest, err := newOperator.SetServersDenied(t.Context(), []string{"s1"}, true)
+	requireNoError(t, err)
+
+	requireNoError(t, os.WriteFile(former.MapFile, placement.SignMap(latest.Map, newOperator.SigningKey), 0o600))
+	c.wipeAllNodes()
+	for _, former.TrustedKeys = range []*placement.ClusterPublicKey{&trusted, nil} {
+		_, err = former.Push(t.Context())
+		requireErrorIs(t, err, placement.ErrForkedChain)
+		_, err = former.LoadPublished(t.Context())
+		requireErrorIs(t, err, placement.ErrForkedChain)
+	}
+	_, err = newOperator.Push(t.Context())
+	requireNoError(t, err)
+}
