@@ -12,12 +12,12 @@ import (
 const censusPageSize = 1024
 
 // MaxCensusPageRows bounds the rows of one page.
-const MaxCensusPageRows = 3 * censusPageSize
+const MaxCensusPageRows = 4 * censusPageSize
 
-// CensusRow describes one session, group or batch of expired leases. A server's rows add up.
+// CensusRow describes one session, group or batch of expired or released leases. A server's rows add up.
 type CensusRow struct {
 	Server string
-	// Process is the same at every acceptor. It is 0 in a row of expired leases.
+	// Process is the same at every acceptor. It is 0 in a row of expired or released leases.
 	Process wire.NodeID
 	// NeedsQuorum is set if the process has live leases, awaits one, or has recently lost one by expiry (C2).
 	NeedsQuorum bool
@@ -31,6 +31,8 @@ type CensusRow struct {
 	// ConfirmedVersion is the session's map version, or 0 if it lacks a majority of a cell's new members (C2).
 	ConfirmedVersion uint64
 	Cell             placement.CellID
+	// IsGenerationRelease is set in a row of released leases with generations. SilentFor is the age of their last renewal.
+	IsGenerationRelease bool
 	// RenewedCount and OverdueCount are the live records of a session that is heard, and of one that is not.
 	RenewedCount, OverdueCount int
 	// SettledCount is RenewedCount for a group that is old enough to have reached every member with a heartbeat.
@@ -65,6 +67,12 @@ func (e *Engine) AppendCensusPage(now clock.Instant, pageIndex int, rows []Censu
 			rows = append(rows, e.buildGroupRow(now, g))
 		}
 	}
+	releases := e.generations.releases.entries
+	for _, release := range selectPage(releases, pageIndex) {
+		if age := now.Sub(release.renewedAt); age < e.sessions.timeout {
+			rows = append(rows, CensusRow{Server: release.server, SilentFor: age, Cell: release.cell, IsGenerationRelease: true})
+		}
+	}
 	batches := e.store.expiryLog.batches.Values
 	for _, batch := range selectPage(batches, pageIndex) {
 		if batch != nil && !batch.isFromEarlierMembership && batch.isReported(now) {
@@ -76,7 +84,7 @@ func (e *Engine) AppendCensusPage(now clock.Instant, pageIndex int, rows []Censu
 			})
 		}
 	}
-	return rows, (pageIndex+1)*censusPageSize < max(len(sessions), len(groups), len(batches))
+	return rows, (pageIndex+1)*censusPageSize < max(len(sessions), len(groups), len(releases), len(batches))
 }
 
 func selectPage[T any](values []T, pageIndex int) []T {

@@ -35,6 +35,7 @@ type generationTable struct {
 	forgottenKeys []placement.VolumeKey
 	// importVersion is the map version of the last ImportGenerations, or 0.
 	importVersion uint64
+	releases      generationReleaseLog
 }
 
 func (t *generationTable) configure(id placement.MemberID, next *placement.Map) {

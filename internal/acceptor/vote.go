@@ -105,6 +105,7 @@ func (e *Engine) handleRelease(now clock.Instant, request *wire.Entry, ballot pa
 	}
 	hadStandby := e.standbys.hasStandby(c)
 	e.store.logRelease(now, c, ballot, request)
+	e.logGenerationRelease(now, c, ballot)
 	isRepeated := c.IsReleased(ballot, now)
 	wasLive := c.IsLive(now)
 	c.Release(ballot, e.config.MaxLeaseDuration, now)

@@ -40,7 +40,9 @@ func (n *Node) GetCensus(ctx context.Context) (control.Census, error) {
 		}
 	}
 	// A server that has released everything stops its heartbeats.
-	maps.DeleteFunc(census, func(_ string, server control.ServerCensus) bool { return !server.IsHeard && len(server.Cells) == 0 })
+	maps.DeleteFunc(census, func(_ string, server control.ServerCensus) bool {
+		return !server.IsHeard && len(server.Cells) == 0 && len(server.FailedHolders) == 0
+	})
 	return census, nil
 }
 

@@ -18,7 +18,7 @@ func addHolderSilence(census control.Census, row acceptor.CensusRow, m *placemen
 	name := strings.Map(replaceUnprintable, row.Server)
 	server := census[name]
 	switch {
-	case row.OverdueCount > 0 || row.ExpiredCount > 0:
+	case row.OverdueCount > 0 || row.ExpiredCount > 0 || row.IsGenerationRelease:
 		server.FailedHolders = append(server.FailedHolders, control.FailedHolder{Cell: row.Cell, SilentFor: row.SilentFor})
 	case row.SettledCount > 0:
 		if server.SilentForByProcess == nil {

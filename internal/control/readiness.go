@@ -20,7 +20,7 @@ type HolderSilences struct {
 	SilentForByProcess map[wire.NodeID]time.Duration `json:"silent_for_by_process_ns,omitempty"`
 }
 
-// FailedHolder describes a holder that has stopped renewing its leases in Cell.
+// FailedHolder describes a holder that has stopped renewing its leases in Cell, or has released some with generations.
 type FailedHolder struct {
 	Cell      placement.CellID `json:"cell"`
 	SilentFor time.Duration    `json:"silent_for_ns"`

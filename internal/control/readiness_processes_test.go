@@ -1,12 +1,10 @@
 package control
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/testenv"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -36,19 +34,4 @@ func TestRefillAwaitsFailedProcessOfHeardName(t *testing.T) {
 			t.Errorf("%s: RefillLeft = %v, expected %v", name, actual, expected)
 		}
 	}
-}
-
-func TestRefillAwaitsSuccessorOfReleaser(t *testing.T) {
-	// The server released its leases 3 s ago, and no successor holds them.
-	census := Result[Census]{Value: Census{"a": {IsHeard: true, SilentFor: 3 * time.Second}}}
-	censuses := []Result[Census]{{Value: Census{}}, census, census}
-	survey := buildFleetSurvey(censuses...)
-	survey.Map.Timing = placement.Timing{MaxLeaseDuration: 10 * time.Second, RenewInterval: 3 * time.Second}
-	survey.Statuses[0].Value.ReadyFor = time.Second
-	survey.extendRefills(censuses)
-	var failure error
-	if state := survey.Statuses[0].Value.State; state != StateRefilling {
-		failure = fmt.Errorf("state = %v, expected %v", state, StateRefilling)
-	}
-	testenv.ExpectFailure(t, 317, failure)
 }

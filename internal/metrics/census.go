@@ -24,7 +24,7 @@ func (w sampleWriter) writeCensus(m *placement.Map, id placement.MemberID, censu
 		}
 		if server.IsHeard {
 			serverCounts["active"]++
-		} else {
+		} else if len(server.Cells) > 0 {
 			serverCounts["silent"]++
 		}
 	}
