@@ -68,6 +68,7 @@ func (p *Proposer) handleAnswer(now clock.Instant, a answer) {
 	case wire.KindStandbyState:
 		if v.state != stateWaiting {
 			v.setStandby(a.member, a.Flags.Has(wire.FlagStandby))
+			p.standbys.scheduleRecheck(v)
 		}
 	default:
 		// R4: the answers to an earlier prepare or ballot are ignored.
@@ -178,6 +179,7 @@ func (p *Proposer) handleAccept(now clock.Instant, a answer) {
 	p.renewer.ObserveAccept(&v.ballot, a.member, a.sentAt, a.Entry)
 	v.accepted.Add(a.member)
 	v.setStandby(a.member, a.Flags.Has(wire.FlagStandby))
+	p.standbys.scheduleRecheck(v)
 	attached := v.ballot.Attached()
 	v.answered |= attached & (1 << a.member)
 	v.blocked &^= attached

@@ -218,14 +218,15 @@ func (p *Proposer) resynchronize(now clock.Instant, v *volume, members paxosleas
 }
 
 // updateWaiters tells the members that have become active, or are no longer, whether to push promises (R12).
-// Holders count the standby reports of the new active set (S8).
+// Holders count the standby reports by the new active and silent sets (S8).
 func (p *Proposer) updateWaiters(changes map[*session.Cell]paxoslease.MemberSet) {
 	for v := range p.volumes.All {
-		switch changed := changes[v.cell.Cell]; {
-		case changed == 0:
+		switch changed, isChanged := changes[v.cell.Cell]; {
+		case !isChanged:
 		case v.state == stateHolding:
 			v.publishStandby()
-		case v.needsReserves:
+			p.standbys.scheduleRecheck(v)
+		case changed == 0 || v.needsReserves:
 		case v.state == stateWaiting:
 			// A congested member keeps its active waiters. Telling it, twice, would add to its queue.
 			changed &^= v.activeAt & (v.cell.Active | v.cell.FindSlowMembers())

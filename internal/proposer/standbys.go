@@ -168,7 +168,10 @@ func (s *standbyChecker) handleTimer(now clock.Instant, c *standbyCheck) {
 	switch {
 	case c.nonce == 0:
 		c.claim.isRecheckDue = false
-		s.begin(now, c)
+		if v := c.claim.volume; v != nil && v.needsStandbyRecheck() {
+			v.isStandbyDisputed = false
+			s.begin(now, c)
+		}
 	case now >= c.computeTimeout() || !c.isHeld(now):
 		s.finish(now, c, 0, ErrNoStandby)
 	default:
@@ -188,17 +191,23 @@ func (s *standbyChecker) finish(now clock.Instant, c *standbyCheck, standby wire
 	}
 	// The acceptors still report a standby that has crashed, and report no change if a silent one recovers.
 	if err == nil || c.server == "" {
-		c.volume.isStandbySilent = err != nil && c.volume.standbyKnownTo&c.volume.cell.Active != 0
+		c.volume.isStandbySilent = err != nil && c.volume.isStandbyReported()
+		c.volume.isStandbyDisputed = c.volume.isStandbyDisputed || (err != nil && c.volume.standbyKnownTo != 0)
 		c.volume.publishStandby()
 	}
 	if err == nil {
 		c.claim.hasStandby.Store(true)
 	}
-	if c.volume.isStandbySilent && !c.claim.isRecheckDue {
-		c.claim.isRecheckDue = true
-		recheck := &standbyCheck{claim: c.claim, onDone: func(clock.Instant, wire.NodeID, error) {}}
+	s.scheduleRecheck(c.volume)
+	c.onDone(now, standby, err)
+}
+
+// scheduleRecheck must follow each change that can make v need a check. The need is evaluated again on the next tick.
+func (s *standbyChecker) scheduleRecheck(v *volume) {
+	if v.needsStandbyRecheck() && !v.claim.isRecheckDue {
+		v.claim.isRecheckDue = true
+		recheck := &standbyCheck{claim: v.claim, onDone: func(clock.Instant, wire.NodeID, error) {}}
 		recheck.timer.Value = recheck
 		s.timers.Set(&recheck.timer, s.sessions.FindNextTick())
 	}
-	c.onDone(now, standby, err)
 }

@@ -65,6 +65,8 @@ type volume struct {
 	standbyKnownTo paxoslease.MemberSet
 	// isStandbySilent overrides them after a failed check, which is then repeated on the next tick.
 	isStandbySilent bool
+	// isStandbyDisputed tells that a retraction or a failed check has contradicted those reports since the last recheck began.
+	isStandbyDisputed bool
 	// isContested tells that a promise reported a further candidate (S7), and isDemoted that the last attempt failed (S3).
 	isContested, isDemoted bool
 	// isAlone tells that no promise has reported another live waiter.
@@ -126,6 +128,7 @@ func (v *volume) beginState(next state, counter uint64) {
 	v.accepted = 0
 	v.standbyKnownTo = 0
 	v.isStandbySilent = false
+	v.isStandbyDisputed = false
 }
 
 func (v *volume) forgetAnswers(members paxoslease.MemberSet) {
@@ -142,15 +145,29 @@ func (v *volume) findAbsentMembers() paxoslease.MemberSet {
 }
 
 func (v *volume) setStandby(member int, isKnown bool) {
-	v.standbyKnownTo.Remove(member)
 	if isKnown {
 		v.standbyKnownTo.Add(member)
+	} else if v.standbyKnownTo.Has(member) {
+		v.standbyKnownTo.Remove(member)
+		v.isStandbyDisputed = v.standbyKnownTo != 0
 	}
 	v.publishStandby()
 }
 
+// isStandbyReported reports whether an active member reports a standby, and no majority denies that (S8). A standby
+// that a majority does not know cannot win. A silent member's denial may be outdated.
+func (v *volume) isStandbyReported() bool {
+	return v.standbyKnownTo&v.cell.Active != 0 && !v.cell.Quorum.HasMajority(v.accepted&^v.standbyKnownTo&^v.cell.Silent)
+}
+
+// needsStandbyRecheck reports whether a check has failed, or only a check can decide: after a retraction, the
+// minority that still reports a standby may have missed its withdrawal, or may form a majority with silent members.
+func (v *volume) needsStandbyRecheck() bool {
+	return v.isStandbySilent || (v.isStandbyDisputed && v.isStandbyReported() && v.cell.Quorum.HasMajority(^v.standbyKnownTo|v.cell.Silent))
+}
+
 func (v *volume) publishStandby() {
-	if hasStandby := v.standbyKnownTo&v.cell.Active != 0 && !v.isStandbySilent; hasStandby != v.claim.HasStandby() {
+	if hasStandby := v.isStandbyReported() && !v.isStandbySilent; hasStandby != v.claim.HasStandby() {
 		v.claim.hasStandby.Store(hasStandby)
 	}
 }

@@ -22,6 +22,8 @@ type Cell struct {
 	Quorum  paxoslease.Quorum
 	// Active is the majority that acquisitions use first (R12). The other members are in reserve.
 	Active paxoslease.MemberSet
+	// Silent is the result of FindSilentMembers when Active was last reviewed.
+	Silent paxoslease.MemberSet
 	// FormerRecordsExpiry is when the records of earlier configurations must have expired, or 0.
 	FormerRecordsExpiry clock.Instant
 	// formerMembers is Members in the previous configuration, or nil if the server may have skipped one.

@@ -26,6 +26,7 @@ type Config struct {
 	// OnReset is called when the acceptor of s has none of the server's state, also at the first reply.
 	OnReset func(now clock.Instant, s *Session)
 	// OnActiveChanged is called with the members of each cell that have entered or left Cell.Active.
+	// A cell in which only Cell.Silent has changed has an empty set.
 	OnActiveChanged func(changes map[*Cell]paxoslease.MemberSet)
 	// OnNewerMap, if set, is called for each datagram from an acceptor with a newer map.
 	OnNewerMap func(acceptor netip.AddrPort)
@@ -131,6 +132,7 @@ func (t *Table) configureCell(c *Cell) {
 	c.Quorum.Members = t.addMembers(c, t.clusterMap.ListPreferredMembers(c.ID))
 	c.Quorum.NextMembers = t.addMembers(c, configuration.NextMembers)
 	c.Active = c.selectActive()
+	c.Silent = c.FindSilentMembers()
 }
 
 func (t *Table) addMembers(c *Cell, ids []placement.MemberID) paxoslease.MemberSet {
@@ -287,7 +289,11 @@ func (t *Table) updateActive() {
 	for _, c := range t.cells {
 		changed := c.selectActive() ^ c.Active
 		// The prepares of all servers would overload a member that is slow already.
-		if changed == 0 || changed&^c.Active&c.FindSlowMembers() != 0 {
+		if changed&^c.Active&c.FindSlowMembers() != 0 {
+			changed = 0
+		}
+		silent := c.FindSilentMembers()
+		if changed == 0 && silent == c.Silent {
 			continue
 		}
 		if changes == nil {
@@ -295,6 +301,7 @@ func (t *Table) updateActive() {
 		}
 		changes[c] = changed
 		c.Active ^= changed
+		c.Silent = silent
 	}
 	if changes != nil {
 		t.config.OnActiveChanged(changes)

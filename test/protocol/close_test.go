@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/testenv"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -95,5 +94,42 @@ func TestStandbyIsDroppedAlthoughOneMemberMissedClose(t *testing.T) {
 		}
 		c.RunUntilTrue("the standby's session times out", 4*leaseDuration, func() bool { return !holder.HasStandby() })
 	}
-	testenv.ExpectFailure(t, 312, failure)
+	if failure != nil {
+		t.Fatal(failure)
+	}
+}
+
+// Two members deny the standby, two are down, and one has missed the close.
+func TestMissedCloseIsDetectedWithoutDenyingMajority(t *testing.T) {
+	for memberIndex := range 5 {
+		c := newCellOfFive(t)
+		holder := c.holdSteadily()
+		c.b.Acquire(volume)
+		c.RunUntilTrue("the lease has a standby", time.Second, holder.HasStandby)
+		c.Acceptors[(memberIndex+1)%5].Stop()
+		c.Acceptors[(memberIndex+2)%5].Stop()
+		c.RunFor(leaseDuration)
+		c.Block(from(c.b), to(c.Acceptors[memberIndex]))
+		c.closeServer(c.b)
+		c.RunUntilTrue("the lease has no standby", renewInterval+2*time.Second, func() bool { return !holder.HasStandby() })
+		c.AddServer("c").Acquire(volume)
+		c.RunUntilTrue("the lease has a new standby", renewInterval+time.Second, holder.HasStandby)
+	}
+}
+
+// The majorities of the holder and the standby share one member. The last reports of the other four deny the standby.
+func TestStandbyOfOtherMajorityIsReported(t *testing.T) {
+	for memberIndex := range 5 {
+		c := newCellOfFive(t)
+		holder := c.holdSteadily()
+		for offset := range 2 {
+			c.Block(testbed.MatchNode(c.a), testbed.MatchNode(c.Acceptors[(memberIndex+offset)%5]))
+			c.Block(testbed.MatchNode(c.b), testbed.MatchNode(c.Acceptors[(memberIndex+offset+2)%5]))
+		}
+		c.b.Acquire(volume)
+		c.RunFor(leaseDuration)
+		if !holder.HasStandby() {
+			t.Errorf("HasStandby() = false with memberIndex %d, expected true", memberIndex)
+		}
+	}
 }
