@@ -82,7 +82,7 @@ func (f *File) lockDirectory(ctx context.Context) (*os.File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open map store: %w", err)
 	}
-	// An interrupted Swap is completed first. If that fails, as in a read-only directory, the store counts as a copy.
+	// An interrupted Swap is completed first. If that fails, as in a read-only directory, GetOrigin reads the write-ahead record.
 	_ = f.resolvePendingOrigin()
 	return directory, nil
 }

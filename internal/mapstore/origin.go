@@ -65,6 +65,9 @@ func (f *File) GetOrigin(ctx context.Context) (Origin, error) {
 		return OriginUnknown, err
 	}
 	defer directory.Close()
+	if origin, err := f.compareWithRecord(f.getPendingOriginPath()); err == nil && origin == OriginOriginal {
+		return origin, nil
+	}
 	return f.compareWithRecord(f.getOriginPath())
 }
 
