@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
@@ -24,7 +25,7 @@ func (o Operator) ReplaceSigningKey(ctx context.Context, trusted placement.Clust
 	if _, err := e.LoadMap(); err != nil {
 		return reconfig.Result{}, err
 	}
-	reports, err := e.checkSigningKeyIsTrusted()
+	reports, err := e.checkSigningKeyIsTrusted(off)
 	switch {
 	case err != nil:
 		return reconfig.Result{}, err
@@ -66,8 +67,8 @@ func (e *environment) checkSignerChange(next *placement.Map) error {
 }
 
 // checkSigningKeyIsTrusted sends a push without a map to every acceptor that answers, and returns their reports. An
-// acceptor refuses the push unless its cluster_public_key verifies the signing key.
-func (e *environment) checkSigningKeyIsTrusted() (map[placement.MemberID]reconfig.Report, error) {
+// acceptor refuses the push unless its cluster_public_key verifies the signing key. One must answer, unless all are in off and IsStoreCurrent is set.
+func (e *environment) checkSigningKeyIsTrusted(off []placement.MemberID) (map[placement.MemberID]reconfig.Report, error) {
 	head := e.head.Map
 	if _, err := placement.VerifyMap(placement.SignMap(head, e.SigningKey), e.client.PublicKey); err != nil {
 		return nil, fmt.Errorf("%w; add %s to that setting on every node first", err, placement.DerivePublicKey(e.SigningKey))
@@ -83,7 +84,13 @@ func (e *environment) checkSigningKeyIsTrusted() (map[placement.MemberID]reconfi
 		}
 	}
 	if len(targets) == 0 {
-		return nil, errors.New("no acceptor answers, so none is known to trust the signing key")
+		if slices.ContainsFunc(head.Acceptors, func(acceptor placement.Acceptor) bool { return !slices.Contains(off, acceptor.ID) }) {
+			return nil, errors.New("no acceptor answers, so none is known to trust the signing key, and not all are declared off")
+		}
+		// C1: a former original store also has another signer, and only acceptors that are off.
+		if !e.IsStoreCurrent {
+			return nil, fmt.Errorf("%w: all acceptors of version %d are declared off", ErrUnverifiedStore, head.Version)
+		}
 	}
 	if err := e.checkStoreIsCurrent(false); err != nil {
 		return nil, err
