@@ -4,6 +4,6 @@
 - **How it showed:** With three of five acceptors not upgraded, `explain` said that a majority would grant a lease that no new agent could win. With an old holder, it blamed a firewall.
 - **Cause:** `DiagnoseVolume` counted the other format's majority, and then chose among verdicts that assume the format of its own build.
 - **Fix:** Without a known holder, such a cell has the diagnosis `other_wire_format`, which names the acceptors.
-  `status` is unchanged: it names each acceptor's format, and counts the cell as degraded, because it has a majority for old servers.
+  Bug 328 is the same fault in `status`.
 - **Test:** `internal/diagnosis`: `TestDiagnosisNamesMajorityWithOtherWireFormat`. One case of `TestDiagnosisNeedsMajorityWithOneWireFormat` expected the wrong verdict, `free`.
 - **Cost:** `diagnosis` in `explain --json` has one more value.
