@@ -5,4 +5,4 @@
 - **Cause:** The data file was open, but the generation and the fence were stored by path. The check of [bug 276](bug-276-replaced-data-file.md) cannot be atomic with that write.
 - **Fix:** A copy stores its files through the descriptor of the directory that it has locked.
 - **Test:** `replica`: `TestStateIsStoredInLockedDirectoryAfterItsReplacement`.
-- **Cost:** `replica.Copy` needs `/proc`. If the swap follows an advance, the volume waits until the original directory is restored.
+- **Cost:** If the swap follows an advance, the volume waits until the original directory is restored.

@@ -24,7 +24,8 @@ const DefaultPeerTimeout = time.Second
 type Config struct {
 	Client *volease.Client
 	Volume volease.VolumeID
-	// Directory holds the fence and the generation. It must exist, on the disk that has the data. Writes to it need /proc.
+	// Directory holds the fence and the generation. It must exist, on the disk that has the data.
+	// Open resolves it once, after filepath.Clean, and refuses a state file in it that is a symbolic link.
 	Directory string
 	Peer      Peer
 	// Resynchronize makes the other copy's data equal to this one's, through its ApplyWrite with session.
@@ -85,29 +86,34 @@ func (c *Copy) loadDirectory() error {
 	if err := c.checkVolume(); err != nil {
 		return err
 	}
-	c.fence, err = OpenFence(filepath.Join(c.config.Directory, "fence.json"))
+	c.fence, err = loadFence(c.lock, "fence.json")
 	if err != nil {
 		return err
 	}
-	// A directory that later takes the path of the locked one must not receive its generation.
-	c.fence.directory, c.fence.path = c.lock, filepath.Base(c.fence.path)
 	c.state.directory, c.state.path = c.lock, "generation.json"
-	c.state.current, err = loadValue[state](filepath.Join(c.config.Directory, c.state.path))
+	c.state.current, err = loadValue[state](c.lock, c.state.path)
 	c.divergence.resetBase(c.state.current.Generation)
 	return err
 }
 
 // checkVolume binds a new directory to the volume, and refuses that of another.
 func (c *Copy) checkVolume() error {
-	path, expected := filepath.Join(c.config.Directory, "volume.json"), c.config.Volume.String()
-	switch stored, err := loadValue[string](path); {
+	const name = "volume.json"
+	expected := c.config.Volume.String()
+	switch stored, err := loadValue[string](c.lock, name); {
 	case err != nil || stored == expected:
 		return err
 	case stored == "":
-		return storeValue(c.lock, filepath.Base(path), expected)
+		return storeValue(c.lock, name, expected)
 	default:
 		return fmt.Errorf("replica: %s is a copy of %s, not of %s", c.config.Directory, stored, expected)
 	}
+}
+
+// OpenFile is os.OpenFile for the file name in the directory that Open has locked, even if Config.Directory now names
+// another. Open the data with it, or that may belong to another generation. A new file gets the mode 0600.
+func (c *Copy) OpenFile(name string, flag int) (*os.File, error) {
+	return atomicfile.OpenInDirectory(c.lock, name, flag)
 }
 
 // Close unlocks the directory. No call may be in progress.

@@ -206,7 +206,20 @@ func TestStateIsStoredInLockedDirectoryAfterItsReplacement(t *testing.T) {
 	if entries, err := os.ReadDir(path); err != nil || len(entries) != 0 {
 		t.Errorf("the replacing directory has the entries %v (error %v), expected none", entries, err)
 	}
-	if stored, err := loadValue[state](filepath.Join(originalPath, "generation.json")); err != nil || stored != expected {
+	if stored, err := loadValue[state](nil, filepath.Join(originalPath, "generation.json")); err != nil || stored != expected {
 		t.Errorf("the locked directory has the state %v (error %v), expected %v", stored, err, expected)
+	}
+}
+
+func TestLinkedStateFileIsRefused(t *testing.T) {
+	_, a, _ := createCopies(t)
+	for _, name := range []string{"volume.json", "generation.json", "fence.json"} { // The last target does not exist.
+		config := a.config
+		config.Directory = t.TempDir()
+		path := filepath.Join(config.Directory, name)
+		requireError(t, os.Symlink(filepath.Join(a.config.Directory, name), path), nil)
+		if _, err := Open(config); err == nil || !strings.Contains(err.Error(), path+" is a symbolic link") {
+			t.Errorf("Open returned %v, expected a refusal of the link %s", err, name)
+		}
 	}
 }

@@ -30,12 +30,14 @@ type Fence struct {
 }
 
 // OpenFence loads the fence in the file at path, which need not exist. Only one Fence may use a file.
-func OpenFence(path string) (*Fence, error) {
-	token, err := loadValue[uint64](path)
+func OpenFence(path string) (*Fence, error) { return loadFence(nil, path) }
+
+func loadFence(directory *os.File, path string) (*Fence, error) {
+	token, err := loadValue[uint64](directory, path)
 	if err != nil {
 		return nil, err
 	}
-	return &Fence{path: path, current: Session{Token: token}}, nil
+	return &Fence{directory: directory, path: path, current: Session{Token: token}}, nil
 }
 
 // Token returns the highest token of any session, for volease.WithMinToken.

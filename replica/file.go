@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/jinhae-cloud/volease/internal/atomicfile"
 )
@@ -17,10 +19,24 @@ type versionedFile[T any] struct {
 	Value  T   `json:"value"`
 }
 
+// readFile takes path relative to directory, unless that is nil. In a directory it refuses a symbolic link, which
+// storeValue would replace.
+func readFile(directory *os.File, path string) ([]byte, error) {
+	if directory == nil {
+		return os.ReadFile(path)
+	}
+	file, err := atomicfile.OpenInDirectory(directory, path, os.O_RDONLY|syscall.O_NOFOLLOW)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
 // loadValue returns the zero value if path does not exist.
-func loadValue[T any](path string) (T, error) {
+func loadValue[T any](directory *os.File, path string) (T, error) {
 	var file versionedFile[T]
-	data, err := os.ReadFile(path)
+	data, err := readFile(directory, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return file.Value, nil
 	}

@@ -17,7 +17,8 @@ func TestGenerationSurvivesRestartWithSymbolicLinks(t *testing.T) {
 		name, setup, beforeStart, directory string
 	}{
 		{"parent of link", "mkdir -p releases/1; ln -s releases/1 current", "true", "current/../a"},
-		{"linked files", "mv a disk; mkdir a", "cd a; ln -sf ../disk/data* ../disk/*.json .", "a"},
+		{"linked directory", "mv a disk", "ln -sfn disk a", "a"},
+		{"linked data file", "mv a/data image", "ln -sf ../image a/data", "a"},
 	} {
 		t.Run(layout.name, func(t *testing.T) {
 			v := createTestVolume(t)
@@ -66,5 +67,34 @@ func TestCopyRefusesDirectorySwappedDuringStart(t *testing.T) {
 	if err != nil {
 		requireReplacedError(t, err)
 	}
-	testenv.ExpectFailure(t, 324, mismatch)
+	requireNoError(t, mismatch)
+}
+
+func TestCopyWithLinkedStateFileDoesNotStart(t *testing.T) {
+	v := createTestVolume(t)
+	for _, name := range []string{"generation.json", "data.identity", "data.size", "data.failed"} {
+		v.directories[0] = t.TempDir()
+		requireNoError(t, os.Symlink(filepath.Join(v.directories[1], name), filepath.Join(v.directories[0], name)))
+		requireFailure(t, v.startCopy(0), name+" is a symbolic link; move its target")
+	}
+}
+
+func TestStateFilesStayInLockedDirectoryAfterItsReplacement(t *testing.T) {
+	v := createTestVolume(t)
+	parent := t.TempDir()
+	directory := filepath.Join(parent, "a")
+	requireNoError(t, os.Rename(v.directories[0], directory))
+	requireNoError(t, v.openCopy(directory, func(s *server) error {
+		runScript(t, parent, "mv a locked; mkdir a; rm locked/data.identity")
+		return errors.Join(s.loadSize(t.Context()), s.storeFailure(os.ErrInvalid))
+	}))
+	runScript(t, parent, "rmdir a; test -s locked/data.identity; test -s locked/data.failed")
+}
+
+func TestCreateMakesOnlyTheDirectoryThatItLocks(t *testing.T) {
+	v := createTestVolume(t)
+	parent := t.TempDir()
+	runScript(t, parent, "mkdir -p releases/1; ln -s releases/1 current")
+	testenv.RunCommand(t, testTimeout, v.buildCommand("create", parent+"/current/../a", "--size-mib", "1"))
+	runScript(t, parent, "test -s a/generation.json; test -s a/data; test ! -e releases/a")
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -53,23 +52,20 @@ func (s *server) checkPathStatus(status fileStatus, lookupError error) error {
 	return nil
 }
 
-// getIdentityPath names the file that binds the generation to one data file, so that a duplicate does not inherit it.
-func (s *server) getIdentityPath() string { return s.data.Name() + ".identity" }
-
 func (s *server) storeIdentity() error {
-	return overwriteFile(s.getIdentityPath(), s.statusAtOpen.identity)
+	return s.overwriteStateFile(identityFileName, s.statusAtOpen.identity)
 }
 
 // checkStoredIdentity accepts any data file after the operator has deleted the stored identity.
 func (s *server) checkStoredIdentity() error {
-	switch stored, err := os.ReadFile(s.getIdentityPath()); {
+	switch stored, err := s.readStateFile(identityFileName); {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case len(stored) == 0:
 		return s.storeIdentity()
 	case string(stored) != s.statusAtOpen.identity:
 		return fmt.Errorf("%s %w; start the copy with the original file, or delete %s if this one was copied from it after the copy's last exit; otherwise, %s",
-			s.data.Name(), errReplaced, s.getIdentityPath(), recoveryHint)
+			s.data.Name(), errReplaced, s.formatPath(identityFileName), recoveryHint)
 	}
 	return nil
 }

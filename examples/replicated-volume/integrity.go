@@ -5,15 +5,11 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
 
 const recoveryHint = "if the other copy is current, serve a new directory to resynchronize this copy"
-
-// getFailurePath names the file whose existence keeps a copy with a generation from starting.
-func (s *server) getFailurePath() string { return s.data.Name() + ".failed" }
 
 // checkIntegrity fails permanently once the data file has been resized, replaced or unlinked. It follows every call
 // before the result is used, and does not block on a hung file system.
@@ -50,7 +46,7 @@ func (s *server) updateIntegrity(failure error) error {
 	s.failTerm()
 	if !errors.Is(failure, errReplaced) { // The stored identity refuses a replacement, and admits the original file.
 		if err := s.storeFailure(failure); err != nil {
-			slog.Error("cannot store the failure", "path", s.getFailurePath(), "error", err)
+			slog.Error("cannot store the failure", "path", s.formatPath(failureFileName), "error", err)
 		}
 	}
 	return failure
@@ -73,9 +69,5 @@ func (s *server) closeData() {
 
 // storeFailure is needed because the next process may find a file of the expected size with outdated data.
 func (s *server) storeFailure(reason error) error {
-	directory, err := os.Open(filepath.Dir(s.data.Name()))
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.WriteFile(s.getFailurePath(), []byte(reason.Error()), 0o600), directory.Sync(), directory.Close())
+	return errors.Join(s.overwriteStateFile(failureFileName, reason.Error()), s.accessDirectory((*os.File).Sync))
 }

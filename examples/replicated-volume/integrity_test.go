@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/mutation"
@@ -25,6 +26,7 @@ func createTestServer(t *testing.T, size int64) *server {
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, file.Close()) })
 	s := &server{data: file, cancel: func(error) {}}
+	s.openFile = func(name string, flag int) (*os.File, error) { return os.OpenFile(s.formatPath(name), flag, 0o600) }
 	s.statusAtOpen, err = getFileStatus(int(file.Fd()), "")
 	requireNoError(t, errors.Join(err, s.setSize(size)))
 	return s
@@ -53,6 +55,28 @@ func TestNoOperationRestoresTrailer(t *testing.T) {
 		if err := operation(s); err == nil || s.readData(make([]byte, 1), 0) == nil || s.readData(make([]byte, 1), 1024) == nil {
 			t.Errorf("%s returned %v, expected an error from it and from each later read", name, err)
 		}
+	}
+}
+
+func TestCallWithoutDiskAccessDetectsReplacedDataFile(t *testing.T) {
+	s := createTestServer(t, sectorSize)
+	requireNoError(t, s.checkIntegrity())
+	if _, err := getCachedFileStatus(s.data.Name()); err != nil && !errors.Is(err, syscall.EAGAIN) {
+		t.Skipf("openat2 with RESOLVE_CACHED is not available: %v", err)
+	}
+	runScript(t, filepath.Dir(s.data.Name()), "cp data duplicate; mv duplicate data")
+	// A concurrent rename or mount on this host can fail a cached lookup with EAGAIN.
+	testenv.WaitUntil(t, testTimeout, "checkIntegrity returns errReplaced", func() bool {
+		_, err := os.Stat(s.data.Name()) // This fills the dentry cache.
+		return err == nil && errors.Is(s.checkIntegrity(), errReplaced)
+	})
+}
+
+func TestCopyWithoutTrailerDoesNotStart(t *testing.T) {
+	v := createTestVolume(t)
+	requireNoError(t, errors.Join(os.Truncate(v.getDataPath(0), 0), os.Truncate(v.getDataPath(0), 1<<20+trailerSize)))
+	if err := v.openCopy(v.directories[0], func(*server) error { return nil }); err == nil || !strings.Contains(err.Error(), "is truncated or overwritten") {
+		t.Errorf("the start returned %v, expected an error about the trailer", err)
 	}
 }
 
@@ -170,6 +194,8 @@ func TestRemovingCheckFailsTest(t *testing.T) {
 	for _, m := range []struct{ name, file, old, replacement, test string }{
 		{"no check after a write", "server.go", "err = cmp.Or(s.checkIntegrityOnDisk(), err)", "", "NoOperationRestoresTrailer"},
 		{"no MarkFailed", "integrity.go", "term.Lease().MarkFailed()", "", "FailedIntegrityCheck"},
+		{"no cached path check", "integrity.go", "s.checkPathStatus(getCachedFileStatus(s.data.Name()))", "nil", "CallWithoutDiskAccess"},
+		{"no trailer check at the start", "size.go", "return s.checkTrailer()", "return nil", "CopyWithoutTrailer"},
 		{"no stored identity", "size.go", "s.checkStoredIdentity()", "error(nil)", "OnlyOriginalDataFile"},
 	} {
 		mutants = append(mutants, mutation.Mutant{

@@ -41,6 +41,8 @@ type server struct {
 	peer    peerClient
 
 	local *replica.Copy
+	// openFile is local.OpenFile.
+	openFile func(name string, flag int) (*os.File, error)
 	// cancel stops the server.
 	cancel       context.CancelCauseFunc
 	data         dataFile
@@ -57,6 +59,10 @@ type server struct {
 }
 
 func (s *server) openAndRun(ctx context.Context, shared *options, directory string, run func(context.Context) error) error {
+	if directory == "" {
+		return errors.New("DIRECTORY is an empty string")
+	}
+	directory = filepath.Clean(directory) // MkdirAll must create the directory that replica.Open locks.
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
@@ -85,7 +91,12 @@ func (s *server) openAndRun(ctx context.Context, shared *options, directory stri
 		return err
 	}
 	defer s.local.Close()
-	s.data, err = os.OpenFile(filepath.Join(directory, "data"), os.O_RDWR|os.O_CREATE|syscall.O_DSYNC, 0o600)
+	s.openFile = s.local.OpenFile
+	if err := s.checkStateFiles(); err != nil {
+		return err
+	}
+	// The data file may be a symbolic link: it is opened once, and the stored identity refuses another target.
+	s.data, err = s.openFile("data", os.O_RDWR|os.O_CREATE|syscall.O_DSYNC)
 	if err != nil {
 		return err
 	}

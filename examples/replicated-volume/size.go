@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"strconv"
-	"syscall"
 
 	"github.com/jinhae-cloud/volease/replica"
 )
@@ -20,9 +18,6 @@ const trailerSize = 1
 
 // trailerValue is not 0, so that the extension of a truncated file does not restore the trailer.
 const trailerValue = 0xa5
-
-// getSizePath names the file that has the size that the data file must have.
-func (s *server) getSizePath() string { return s.data.Name() + ".size" }
 
 // setSize durably sets the volume's size.
 func (s *server) setSize(size int64) error {
@@ -36,17 +31,7 @@ func (s *server) setSize(size int64) error {
 		return err
 	}
 	// The copy syncs the directory when it stores a generation.
-	return errors.Join(overwriteFile(s.getSizePath(), fmt.Sprintf("%020d", size+trailerSize)), s.storeIdentity())
-}
-
-// overwriteFile durably replaces the file's content in one write, so content must have a fixed length.
-func overwriteFile(path, content string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|syscall.O_DSYNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteString(content)
-	return errors.Join(err, file.Close())
+	return errors.Join(s.overwriteStateFile(sizeFileName, fmt.Sprintf("%020d", size+trailerSize)), s.storeIdentity())
 }
 
 // resizeDataFile does nothing if size is unchanged, because it would restore the trailer of a truncated file.
@@ -81,10 +66,10 @@ func (s *server) adoptFileSize(fileSize int64) error {
 // loadSize refuses a copy that has lost data but kept its generation. Without a generation, the size stays 0.
 func (s *server) loadSize(ctx context.Context) error {
 	if _, err := s.local.GetGeneration(ctx); errors.Is(err, replica.ErrNoGeneration) {
-		return os.RemoveAll(s.getFailurePath())
+		return s.removeStateFile(failureFileName)
 	}
-	if reason, err := os.ReadFile(s.getFailurePath()); !errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(err, fmt.Errorf("%s records a failure: %s", s.getFailurePath(), reason))
+	if reason, err := s.readStateFile(failureFileName); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%s records a failure: %s", s.formatPath(failureFileName), reason))
 	}
 	fileSize := s.statusAtOpen.size
 	if fileSize == 0 {
@@ -94,10 +79,10 @@ func (s *server) loadSize(ctx context.Context) error {
 	if err := s.checkStoredIdentity(); err != nil {
 		return err
 	}
-	content, err := os.ReadFile(s.getSizePath())
+	content, err := s.readStateFile(sizeFileName)
 	expectedSize, parseError := strconv.ParseInt(string(content), 10, 64)
 	if err := cmp.Or(err, parseError); err != nil {
-		return fmt.Errorf("read %s: %w", s.getSizePath(), err)
+		return fmt.Errorf("read %s: %w", s.formatPath(sizeFileName), err)
 	}
 	if err := s.checkFileSize(fileSize, expectedSize); err != nil {
 		return err

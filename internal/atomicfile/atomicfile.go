@@ -6,7 +6,6 @@ package atomicfile
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -32,19 +31,6 @@ func WriteOwned(path string, data []byte, mode fs.FileMode) error {
 	return replaceFile(path, newContentWriter(data), func(file *os.File) error { return file.Chmod(mode) })
 }
 
-// WriteInDirectory is Write for the file name in an open directory, even if the directory's path now names another.
-// It needs /proc. If name is a symbolic link, its target is written by path.
-func WriteInDirectory(directory *os.File, name string, data []byte, mode fs.FileMode) error {
-	path := fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), name)
-	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSymlink {
-		return Write(path, data, mode)
-	}
-	if err := replaceResolvedFile(path, newContentWriter(data), func(file *os.File) error { return copyAttributes(file, path, mode) }); err != nil {
-		return fmt.Errorf("write %s in %s: %w", name, directory.Name(), err)
-	}
-	return nil
-}
-
 // Create has writeFile write a temporary file, and gives that the name path. It never replaces a file, also not one
 // that appears meanwhile: the error then matches fs.ErrExist. The name is durable after SyncDirectory.
 func Create(path string, writeFile func(temporaryPath string) error) error {
@@ -67,10 +53,6 @@ func replaceFile(path string, writeContent func(io.Writer) error, setAttributes 
 	if err != nil {
 		return err
 	}
-	return replaceResolvedFile(path, writeContent, setAttributes)
-}
-
-func replaceResolvedFile(path string, writeContent func(io.Writer) error, setAttributes func(*os.File) error) error {
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
 	if err != nil {
@@ -92,6 +74,10 @@ func copyAttributes(file *os.File, replacedPath string, mode fs.FileMode) error 
 	if err != nil {
 		return file.Chmod(mode)
 	}
+	return copyOwnerAndMode(file, replaced)
+}
+
+func copyOwnerAndMode(file *os.File, replaced fs.FileInfo) error {
 	created, err := file.Stat()
 	if err != nil {
 		return err
