@@ -240,7 +240,7 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"an open session counts as equal data", "mirror.go", " && m.isResynchronized", "", "ReadOfInterruptedWrite"},
 		{"a read overtakes a write", "term.go", "t.writes.waitForWrites(ctx)", "error(nil)", "ReadWaitsFor"},
 		{"a failed local write keeps the lease", "disk.go", "&err)\n\tt.yield()", "&err)", "FailedLocalWrite"},
-		{"an advance is not published", "term.go", "t.lease.PublishGeneration(ctx, stored.Generation)", "ctx.Err()", "StaleCopyWins"},
+		{"an advance is not published", "term.go", "t.lease.PublishGeneration(ctx, generation)", "ctx.Err()", "StaleCopyWins"},
 		{"an ended term changes the state", "term.go", "change(s)\n\t\t\treturn t.checkLease()", "change(s)\nreturn nil", "StaleCopyWins"},
 		{"a failed write leaves the session open", "mirror.go", "m.fail(err)", "", "WriteLostDuring"},
 		{"an empty copy gets no first generation", "mirror.go", "t.sendGeneration(m, volease.Generation{})", "ctx.Err()", "RecoveryAfter"},
@@ -249,6 +249,8 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"a copy without a generation repairs", "repair.go", "!peer.hasGeneration || ", "", "RepairIsRefusedFromEmptyCopy"},
 		{"a read overtakes a repair", "term.go", "t.repairCount.Load() != repairCount", "false", "ReadIsRepeatedAfter"},
 		{"a repair is not fenced", "fence.go", "token != f.current.Token", "false", "RepairIsFenced"},
+		{"a mirrored write does not advance", "term.go", "t.advanceBothCopies(ctx)", "error(nil)", "FirstWriteOfEachSession"},
+		{"a restarted sole copy does not advance", "term.go", " && t.hasPublished.Load()", "", "FirstWriteOfRestartedSoleCopy"},
 		{"sessions do not end", "fence.go", " || session != f.current", "", "SessionEnds"},
 	} {
 		mutants = append(mutants, mutation.Mutant{

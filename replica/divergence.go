@@ -32,6 +32,13 @@ func (d *divergence) resetBase(base volease.Generation) {
 	d.base, d.bitmap = base, map[int64]uint64{}
 }
 
+// advanceBase keeps the recorded blocks, which a concurrent write may have added after the other copy stored base.
+func (d *divergence) advanceBase(base volease.Generation) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.base = base
+}
+
 func (d *divergence) addExtent(extent Extent) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhae-cloud/volease"
@@ -16,6 +17,8 @@ type mirror struct {
 	fail context.CancelCauseFunc
 	// isResynchronized is guarded by Term.mutex.
 	isResynchronized bool
+	// hasNewGeneration is set once this term has published a generation that the other copy did not have before this session.
+	hasNewGeneration atomic.Bool
 }
 
 // hasEqualData reports whether the other copy has every finished write, and no other. m may be nil.
@@ -91,7 +94,7 @@ func (t *Term) runSession(ctx context.Context, session Session) error {
 	t.owner.config.Logger.Info("the other copy is resynchronized", "generation", stored.Generation)
 	// The repetition detects a replaced disk while there are no writes.
 	for err == nil {
-		err = t.sendGeneration(m, stored.Generation)
+		err = t.sendStoredGeneration(m)
 		sleep(m.ctx, t.owner.config.Client.LeaseDuration())
 	}
 	return err
@@ -103,6 +106,46 @@ func (t *Term) sendGeneration(m *mirror, generation volease.Generation) error {
 	})
 }
 
+// sendStoredGeneration holds advanceMutex, or it could replace the generation of a concurrent advanceBothCopies.
+func (t *Term) sendStoredGeneration(m *mirror) error {
+	t.advanceMutex.Lock()
+	defer t.advanceMutex.Unlock()
+	stored, err := t.owner.state.get()
+	if err != nil {
+		return err
+	}
+	return t.sendGeneration(m, stored.Generation)
+}
+
+// advanceBothCopies precedes the acknowledgement of a session's first mirrored write, so that a duplicate of either
+// copy from before the session is stale. It publishes last, so each copy can win at every step. If the mirror fails,
+// it returns nil and leaves the advance to commitLocalData. The caller holds t.mutex for reading.
+func (t *Term) advanceBothCopies(ctx context.Context) error {
+	m := t.mirror
+	isNeeded := func() bool { return m.hasEqualData() && !m.hasNewGeneration.Load() }
+	if !isNeeded() {
+		return nil
+	}
+	t.advanceMutex.Lock()
+	defer t.advanceMutex.Unlock()
+	if !isNeeded() {
+		return nil
+	}
+	peer := t.peerSession.Load()
+	generation, err := t.storeNextGeneration()
+	if err != nil {
+		return err
+	}
+	if isAdopted := t.sendGeneration(m, generation) == nil; !isAdopted {
+		return nil
+	}
+	t.owner.divergence.advanceBase(generation)
+	t.peerSession.CompareAndSwap(peer, &peerSession{session: m.session, generation: generation, hasGeneration: true})
+	err = t.publishGeneration(ctx, generation)
+	m.hasNewGeneration.Store(err == nil)
+	return err
+}
+
 // clearSoleCopy fails if a write has missed the other copy since m began.
 func (t *Term) clearSoleCopy(m *mirror) (state, error) {
 	t.mutex.Lock()
@@ -111,7 +154,10 @@ func (t *Term) clearSoleCopy(m *mirror) (state, error) {
 		return state{}, err
 	}
 	m.isResynchronized = true
-	stored, err := t.updateState(func(s *state) { s.IsSoleCopy = false })
+	stored, err := t.updateState(func(s *state) {
+		m.hasNewGeneration.Store(t.hasAdvancedAlone(*s))
+		s.IsSoleCopy = false
+	})
 	if err == nil {
 		t.owner.divergence.resetBase(stored.Generation)
 	}

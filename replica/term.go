@@ -27,6 +27,8 @@ type Term struct {
 	diskError atomic.Pointer[error]
 	// advanceMutex lets concurrent writes share one advance.
 	advanceMutex sync.Mutex
+	// hasPublished is set once this term has published a generation.
+	hasPublished atomic.Bool
 }
 
 // Lease returns the term's lease.
@@ -85,6 +87,9 @@ func (t *Term) Write(ctx context.Context, session Session, extent Extent, writeL
 	if err != nil {
 		return err
 	}
+	if err := t.advanceBothCopies(ctx); err != nil {
+		return err
+	}
 	return t.commitLocalData(ctx, extent)
 }
 
@@ -138,11 +143,14 @@ func (t *Term) updateState(change func(*state)) (state, error) {
 	return stored, err
 }
 
+// hasAdvancedAlone ignores the flag of an earlier term, because a duplicate of this copy may have the same state.
+func (t *Term) hasAdvancedAlone(stored state) bool { return stored.IsSoleCopy && t.hasPublished.Load() }
+
 func (t *Term) becomeSoleCopy(ctx context.Context) error {
 	t.advanceMutex.Lock()
 	defer t.advanceMutex.Unlock()
 	stored, err := t.owner.state.get()
-	if err != nil || stored.IsSoleCopy {
+	if err != nil || t.hasAdvancedAlone(stored) {
 		return err
 	}
 	return t.advanceGeneration(ctx)
@@ -150,17 +158,31 @@ func (t *Term) becomeSoleCopy(ctx context.Context) error {
 
 // advanceGeneration stores a new generation, has a majority accept it, and only then sets the flag (G1).
 func (t *Term) advanceGeneration(ctx context.Context) error {
-	stored, err := t.updateState(func(s *state) { *s = state{HasGeneration: true, Generation: s.Generation.Next(t.lease.Token())} })
+	generation, err := t.storeNextGeneration()
 	if err != nil {
 		return err
 	}
-	if err := t.lease.PublishGeneration(ctx, stored.Generation); err != nil {
-		return errors.Join(t.checkLease(), err)
+	if err := t.publishGeneration(ctx, generation); err != nil {
+		return err
 	}
 	if _, err := t.updateState(func(s *state) { s.IsSoleCopy = true }); err != nil {
 		return err
 	}
-	t.owner.config.Logger.Warn("continuing as the sole copy", "generation", stored.Generation)
+	t.owner.config.Logger.Warn("continuing as the sole copy", "generation", generation)
+	return nil
+}
+
+// storeNextGeneration keeps the flag: if that is set, the other copy is already stale.
+func (t *Term) storeNextGeneration() (volease.Generation, error) {
+	stored, err := t.updateState(func(s *state) { s.HasGeneration, s.Generation = true, s.Generation.Next(t.lease.Token()) })
+	return stored.Generation, err
+}
+
+func (t *Term) publishGeneration(ctx context.Context, generation volease.Generation) error {
+	if err := t.lease.PublishGeneration(ctx, generation); err != nil {
+		return errors.Join(t.checkLease(), err)
+	}
+	t.hasPublished.Store(true)
 	return nil
 }
 

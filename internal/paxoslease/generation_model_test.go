@@ -23,6 +23,8 @@ var cellQuorum = paxoslease.Quorum{Members: allMembers}
 type modelLimits struct {
 	maxToken, maxSequence uint8
 	hasOverrides          bool
+	// hasSessionAdvances adds the advances that package replica takes before the first write of a term or session.
+	hasSessionAdvances bool
 }
 
 type modelReplica struct {
@@ -63,6 +65,10 @@ func TestGenerationSearchWithRestarts(t *testing.T) {
 
 func TestGenerationSearchWithOverrides(t *testing.T) {
 	searchVolumeModel(t, modelLimits{maxToken: 2, maxSequence: 1, hasOverrides: true})
+}
+
+func TestGenerationSearchWithSessionAdvances(t *testing.T) {
+	searchVolumeModel(t, modelLimits{maxToken: 2, maxSequence: 2, hasSessionAdvances: true})
 }
 
 func (m volumeModel) findViolation() string {
@@ -216,7 +222,7 @@ func (m volumeModel) visitHolderSteps(visit func(string, volumeModel)) {
 		next.delayedTo = allMembers
 		next.delayedToken = m.term.token
 	})
-	canAdvance := !holder.isSoleCopy && holder.generation.unpack().Sequence < uint64(m.limits.maxSequence)
+	canAdvance := (!holder.isSoleCopy || m.limits.hasSessionAdvances) && holder.generation.unpack().Sequence < uint64(m.limits.maxSequence)
 	takeStep("store a new generation", canAdvance, func(next *volumeModel, own, _ *modelReplica) {
 		own.generation = packGeneration(own.generation.unpack().ComputeNext(uint64(m.term.token)))
 		next.term.isAdvancing = true
@@ -232,9 +238,16 @@ func (m volumeModel) visitHolderSteps(visit func(string, volumeModel)) {
 	takeStep("give an empty copy the first generation", holder.isSoleCopy && isOtherEmpty, func(_ *volumeModel, _, other *modelReplica) {
 		other.generation = firstGeneration
 	})
-	takeStep("resynchronize", holder.isSoleCopy && !isOtherEmpty, func(_ *volumeModel, own, other *modelReplica) {
+	sendGeneration := func(next *volumeModel, own, other *modelReplica) {
+		other.delayedGeneration = own.generation
+		next.term.isAdvancing = false
+		next.term.current = 0
+	}
+	takeStep("resynchronize", holder.isSoleCopy && !isOtherEmpty, func(next *volumeModel, own, other *modelReplica) {
 		other.isStale = false
 		own.isSoleCopy = false
-		other.delayedGeneration = own.generation
+		sendGeneration(next, own, other)
 	})
+	hasEqualData := !holder.isSoleCopy && !m.replicas[1-m.term.holder].isStale
+	takeStep("send a new generation before its publication", m.limits.hasSessionAdvances && m.term.isAdvancing && hasEqualData, sendGeneration)
 }

@@ -40,7 +40,7 @@ func TestNoAcknowledgedWriteIsLost(t *testing.T) {
 func TestWritesAreLostWithoutGenerations(t *testing.T) {
 	runInNamespace(t, []mutation.Edit{
 		{File: "replica/candidacy.go", Old: ", volease.WithReplica(replica))", New: ")"},
-		{File: "replica/term.go", Old: "t.lease.PublishGeneration(ctx, stored.Generation)", New: "ctx.Err()"},
+		{File: "replica/term.go", Old: "t.lease.PublishGeneration(ctx, generation)", New: "ctx.Err()"},
 	}, func(d *deployment) {
 		err := d.runFaults()
 		if !errors.Is(err, errLostWrite) {
