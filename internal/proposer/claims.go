@@ -97,7 +97,8 @@ func (p *Proposer) beginClaim(now clock.Instant, v *volume) {
 		if v.claim.Try {
 			v.claim.tryUntil = now.Add(timing.TryTimeout + 4*v.cell.ComputeRoundTrip())
 		}
-		p.becomeWaiting(now, v, false)
+		p.timers.Stop(&v.timer)
+		p.becomeWaiting(now, v, v.inheritsDemotion(now))
 	case v.claim.Try:
 		p.failClaim(now, v, EndUnavailable)
 	}
@@ -145,6 +146,10 @@ func (p *Proposer) findOrAddVolume(ref placement.VolumeRef) *volume {
 func (p *Proposer) freeVolumeIfUnused(v *volume) {
 	// A volume with a counter of its own keeps it, and also its handle, with which no other may repeat that counter.
 	if v.claim == nil && v.release == nil && v.endedTerm == nil && v.state == stateIdle && v.ownCounter <= p.counters.highest {
+		if v.demotedUntil != 0 {
+			p.timers.Set(&v.timer, v.demotedUntil)
+			return
+		}
 		p.volumes.Remove(v)
 		p.sessions.AddUses(v.cell.Cell, -1)
 	}

@@ -69,6 +69,7 @@ func (p *Proposer) becomeHolding(now clock.Instant, v *volume) {
 	p.freeAttemptSlot(v)
 	p.timers.Stop(&v.timer)
 	p.forgetEndedTerm(v)
+	v.demotedUntil = 0
 	v.state = stateHolding
 	v.claim.KeepAlive(now)
 	v.claim.token.Store(v.counter)
@@ -208,6 +209,9 @@ func (p *Proposer) handleTimer(now clock.Instant, handle uint32) {
 		return
 	}
 	switch v.state {
+	case stateIdle:
+		v.demotedUntil = 0
+		p.freeVolumeIfUnused(v)
 	case stateWaiting:
 		p.reviewWait(now, v)
 	case stateProposing:

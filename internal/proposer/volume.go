@@ -75,6 +75,9 @@ type volume struct {
 	blockedUntil clock.Instant
 	// partialSince is the time of the first promise, then of the majority, and then the start of the attempt.
 	partialSince clock.Instant
+	// demotedUntil is until when a new claim counts as demoted, because an attempt awaited AskPeer and got no grant (S3).
+	// Unless it is 0, it also keeps a volume that has no claim.
+	demotedUntil clock.Instant
 	// giveUpAt ends an attempt.
 	giveUpAt clock.Instant
 	timer    timer.Timer[uint32]

@@ -8,7 +8,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/testenv"
 	"github.com/jinhae-cloud/volease/internal/timing"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -98,6 +97,16 @@ func TestRetryingCopyWithoutPeerAnswerDoesNotStarveWorseRank(t *testing.T) {
 	acquireRival := func() *testbed.Claim { return acquireAsReplica(c.b, newCopy).Claim }
 	rival := acquireRival()
 	c.RunFor(shortRetryInterval / 2)
+	healthy := c.acquireWithPeerAnswer()
+	failure := c.waitAgainstRival(healthy.Claim, rival, grantTimeout, acquireRival)
+	c.RunUntilTrue("the healthy copy holds after the retries stop", grantTimeout, healthy.IsHeld)
+	if failure != nil {
+		t.Fatal(failure)
+	}
+}
+
+// acquireWithPeerAnswer starts a claim of a with a standby's rank, whose AskPeer succeeds.
+func (c *cell) acquireWithPeerAnswer() *replicaClaim {
 	healthy := &replicaClaim{server: c.a}
 	healthy.Claim = c.a.Acquire(volume, setStandbyRank, func(claim *proposer.Claim) {
 		claim.Replica = &proposer.Replica{Candidate: newCopy, AskPeer: func(_ clock.Instant, question proposer.PeerQuestion) {
@@ -105,7 +114,36 @@ func TestRetryingCopyWithoutPeerAnswerDoesNotStarveWorseRank(t *testing.T) {
 			healthy.answerQuestion(len(healthy.questions)-1, firstGeneration)
 		}}
 	})
-	failure := c.waitAgainstRival(healthy.Claim, rival, grantTimeout, acquireRival)
-	c.RunUntilTrue("the healthy copy holds after the retries stop", grantTimeout, healthy.IsHeld)
-	testenv.ExpectFailure(t, 313, failure)
+	return healthy
+}
+
+// The rival's release completes between its claims, and its next attempt arrives before the distant copy's.
+func TestCopyInheritsDemotionAfterCompletedRelease(t *testing.T) {
+	const retryDelay = 10 * time.Millisecond
+	runOnCells(t, func(c *cell) {
+		c.delayLinks(c.a, 2*retryDelay)
+		rival := acquireAsReplica(c.b, newCopy)
+		c.waitForQuestions(rival, 1)
+		healthy := c.acquireWithPeerAnswer()
+		err := c.waitAgainstRival(healthy.Claim, rival.Claim, time.Second, func() *testbed.Claim {
+			c.RunFor(retryDelay)
+			return acquireAsReplica(c.b, newCopy).Claim
+		})
+		if err != nil {
+			c.t.Fatal(err)
+		}
+	})
+}
+
+func TestVolumeIsFreedAfterInheritableDemotion(t *testing.T) {
+	c := newCell(t)
+	cancelled := acquireAsReplica(c.b, newCopy)
+	c.waitForQuestions(cancelled, 1)
+	cancelled.Release()
+	c.RunFor(2 * leaseDuration)
+	heartbeats := c.Capture(from(c.b), withKind(wire.KindHeartbeat))
+	c.RunFor(leaseDuration)
+	if count := countEntries(heartbeats, wire.KindHeartbeat); count != 0 {
+		t.Fatalf("a server without claims sent %d heartbeats, expected 0", count)
+	}
 }
