@@ -9,7 +9,11 @@
 - **Real processes,** one run each: the count was complete in every sample, for `map apply` with 500, 2,000 and 6,000 volumes and for a restart by rack with 2,000. The cases of bug 226 lost no lease, and their copy still took 88 s.
 - **Tests:** `internal/acceptornode`: `TestLastPagesArePacedByMeasuredBandwidth` and `TestPagesWithBatchesArePaddedUntilMeasured`.
 - **Cost:** At 1 Mbit/s with five acceptors, a copy of 50 volumes took 6 s instead of 4 s (one run each). By calculation, the padding adds up to 15 s there with 16 peers.
-- **Still open:** Nothing waits for a copy, and it imports nothing before its last page. Restarts or `map apply` that outrun it lose up to the whole count.
-  That takes links near 1 Mbit/s (25 volumes per second), or busy CPUs, which look like a narrow link: single copies above were 7 s late.
-  A fix would let `ok-to-stop` and `map apply` wait for the copies; none was attempted, for lack of time.
-  `TestRollingRestartDuringPacedCopiesKeepsCount` is marked as expected to fail.
+- **Second fix:** Nothing waited for a copy, so narrow links and busy CPUs still lost the count. An acceptor now reports that it is copying.
+  If it has downloaded vacancies, or a census shows some in its cells, a survey counts it as `refilling`. `ok-to-stop` then does not rely on it, `status` reports `degraded`, and `map apply` waits before it calls the old members safe to stop.
+  - Tests: `internal/control`: `TestStopWaitsOnlyForCopyOfVacancies`. `internal/acceptornode`: `TestOperatorWaitsForPacedCopy`.
+  - Cost: one survey at the end of `map apply`. While there are vacancies, rollouts run at the rate of the copies, and a peer that drops packets adds up to 30 s to each.
+    `map apply` fails if the copies exceed its timeout, and can be repeated.
+- **Still open:** Restarts without `ok-to-stop` can lose the whole count. `TestRollingRestartDuringPacedCopiesKeepsCount`, which follows `/readyz`, is marked as expected to fail.
+  The logs are only in memory, so the acceptors then have the same state as after restarts of a healthy cluster. `status` states that its count omits such volumes.
+  A fix needs a log on disk. A wait in `/readyz` was not tried: it has no census, so it would also delay each start without vacancies.

@@ -103,7 +103,7 @@ func isJoining(member placement.MemberID, m *placement.Map, cell placement.CellI
 }
 
 // runExpiryCopies copies the peers' expiry logs after a restart and for each cell that the acceptor joins, so that a
-// majority keeps reporting the volumes without a primary. Neither a vote nor the readiness waits for it.
+// majority keeps reporting the volumes without a primary. No vote waits for it.
 // It returns only when the node stops.
 func (n *Node) runExpiryCopies() {
 	progress := copyProgress{}
@@ -131,6 +131,7 @@ func (n *Node) runExpiryCopies() {
 			return
 		}
 		if !progress.recordCopy(n.id, view.current.Map, plan, tally) {
+			n.failedCopyVersion.Store(view.current.Map.Version)
 			n.waitForMapChange(time.After(copyRetryInterval))
 		}
 	}
@@ -145,9 +146,19 @@ func (n *Node) waitForMapChange(timeout <-chan time.Time) {
 }
 
 func (n *Node) copyExpiryLogs(plan copyPlan) (*acceptor.VacancyTally, error) {
+	defer n.hasPendingVacancies.Store(false)
 	tally := acceptor.NewVacancyTally(plan.sources)
 	return tally, n.importVacancies((*acceptor.Engine).ImportVacancies, func() []acceptor.VacantBatch {
-		for _, summary := range n.downloadExpiryLogs(plan, tally, maxConcurrentDownloads) {
+		var summaries []wire.ReleaseSummary
+		n.downloadExpiryLogs(plan, tally, maxConcurrentDownloads, func(page control.VacancyPage) {
+			if len(page.Batches) > 0 {
+				n.hasPendingVacancies.Store(true)
+			}
+			if page.NextIndex == 0 {
+				summaries = append(summaries, page.Releases)
+			}
+		})
+		for _, summary := range summaries {
 			if n.runOnLoop(n.ctx, func(clock.Instant) { n.voter.engine.ImportReleases(summary) }) != nil {
 				return nil
 			}
@@ -175,7 +186,8 @@ func (n *Node) importVacancies(importBatch func(*acceptor.Engine, clock.Instant,
 	return n.runOnLoop(n.ctx, func(clock.Instant) { n.voter.engine.EndVacancyImport() })
 }
 
-func (n *Node) downloadExpiryLogs(plan copyPlan, tally *acceptor.VacancyTally, maxConcurrency int) (releases []wire.ReleaseSummary) {
+// downloadExpiryLogs adds the pages of the peers of plan to tally. The calls of observePage do not overlap.
+func (n *Node) downloadExpiryLogs(plan copyPlan, tally *acceptor.VacancyTally, maxConcurrency int, observePage func(control.VacancyPage)) {
 	var tallyMutex sync.Mutex
 	addPage := func(peer placement.MemberID, page control.VacancyPage) {
 		tallyMutex.Lock()
@@ -185,8 +197,8 @@ func (n *Node) downloadExpiryLogs(plan copyPlan, tally *acceptor.VacancyTally, m
 		}
 		if page.NextIndex == 0 {
 			tally.MarkComplete(peer)
-			releases = append(releases, page.Releases)
 		}
+		observePage(page)
 	}
 	estimate := newBandwidthEstimate()
 	var downloads errgroup.Group
@@ -209,7 +221,6 @@ func (n *Node) downloadExpiryLogs(plan copyPlan, tally *acceptor.VacancyTally, m
 	if err := downloads.Wait(); err != nil {
 		n.logger.Debug("expiry log of a peer not copied", "error", err)
 	}
-	return releases
 }
 
 func (n *Node) requestVacancies(peer placement.Acceptor, peerCount int, query control.VacancyQuery, estimate *bandwidthEstimate) (page control.VacancyPage, err error) {

@@ -94,6 +94,37 @@ func TestExpiryCopyIsRepeatedUntilSourceAnswers(t *testing.T) {
 	}
 }
 
+func TestOperatorWaitsForPacedCopy(t *testing.T) {
+	const volumeCount = 100
+	c := startActiveCluster(t)
+	c.waitForExpiryCopies()
+	addVacancies(t, c.nodes, "crashed", volumeCount)
+	node := c.restartNode(0)
+	node.expiryPacer.slot <- struct{}{}
+	waitForCatchUp(t, node, 1)
+	c.clock.advance(restartWait)
+	testenv.WaitUntil(t, waitTimeout, "the refill time has ended", func() bool {
+		c.clock.advance(time.Second)
+		return node.CheckReady(t.Context()) == nil
+	})
+	testenv.WaitUntil(t, waitTimeout, "the survey reports the pending copy", func() bool {
+		survey, err := node.Survey(t.Context())
+		requireNoError(t, err)
+		return slices.ContainsFunc(survey.Statuses, func(status control.Result[control.Status]) bool {
+			return status.Value.ID == node.id && status.Value.State == control.StateRefilling && status.Value.HasPendingVacancies
+		})
+	})
+	<-node.expiryPacer.slot
+	select {
+	case node.copyWake <- struct{}{}: // The node's timer does not follow c.clock.
+	default:
+	}
+	requireNoError(t, c.operator.WaitForVacancyCopies(t.Context(), node.GetMap()))
+	if vacantCount := countVacancies(t, node, "crashed"); vacantCount != volumeCount {
+		t.Errorf("the node counts %d vacant volumes after the wait, expected %d", vacantCount, volumeCount)
+	}
+}
+
 // The pacer's slot stays occupied, as it does between two pages on a narrow link.
 func TestRollingRestartDuringPacedCopiesKeepsCount(t *testing.T) {
 	const volumeCount = 100

@@ -61,7 +61,7 @@ func (n *Node) repairVacancies(schedules repairSchedules) error {
 		}
 		plan := n.planRepair(m, schedules)
 		tally := acceptor.NewRepairTally(plan.sources)
-		n.downloadExpiryLogs(plan, tally, 1) // Concurrent downloads would delay the checks at the pacer.
+		n.downloadExpiryLogs(plan, tally, 1, func(control.VacancyPage) {}) // Concurrent downloads would delay the checks at the pacer.
 		if n.GetMap().Version != m.Version {
 			return nil
 		}

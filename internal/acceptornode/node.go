@@ -61,6 +61,10 @@ type Node struct {
 	forkedPeers sync.Map
 	// copiedVersion is the last map version under which no copy of an expiry log was due.
 	copiedVersion atomic.Uint64
+	// failedCopyVersion is the last map version under which no source of some cell has answered a copy.
+	failedCopyVersion atomic.Uint64
+	// hasPendingVacancies is set from the first vacancy that a copy downloads until the end of its import.
+	hasPendingVacancies atomic.Bool
 	// checkedCells has a key for each cell whose digest a member's expiry check has requested since the last repair pass began.
 	checkedCells sync.Map
 	// censusSlot is full during GetCensus, GetVacancies and GetExpiryEvidence.

@@ -55,6 +55,11 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		status.KeyIDs = append(status.KeyIDs, key.ID)
 	}
 	status.State = classifyState(view, status)
+	if status.State == control.StateRefilling || status.State == control.StateReady {
+		// Nothing waits for the retry of a failed copy, because its sources may never return.
+		status.HasPendingVacancies = n.hasPendingVacancies.Load()
+		status.IsCopyingLogs = status.HasPendingVacancies || max(n.copiedVersion.Load(), n.failedCopyVersion.Load()) < status.MapVersion
+	}
 	if status.State == control.StateCatchingUp {
 		status.CaughtUpCells = control.NewCellBitmap(view.votingCells)
 	}

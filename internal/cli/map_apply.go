@@ -104,7 +104,13 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 		return err
 	case result.Map.History.IsChangeAborted && options.isResume && len(result.Retired) > 0:
 		return fmt.Errorf("there is no change to finish, because version %d aborted it; keep its old members running", result.Map.History.ChangeVersion)
-	case result.IsChanged:
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	if err := session.WaitForVacancyCopies(ctx, result.Map); err != nil {
+		return fmt.Errorf("version %d is committed, but keep the old members running and repeat the command: %w", result.Map.Version, err)
+	}
+	if result.IsChanged {
 		return a.printMapResult(command, session, result, "The change is complete")
 	}
 	return a.printMapResult(command, session, result, "Nothing to change")

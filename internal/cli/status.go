@@ -148,7 +148,7 @@ func (r statusResult) writeSummary(table io.Writer) {
 	fmt.Fprintf(table, "Servers: %d, of which %d stopped renewing\n", len(r.Servers), r.SilentServerCount)
 	fmt.Fprintf(table, "Leases: %d, of which %d overdue\n", r.LeaseCount, r.OverdueCount)
 	fmt.Fprintf(table, "Volumes that lost their primary and have no new one: %d\n", r.VacantCount)
-	fmt.Fprintln(table, "This omits volumes that were released, never held, or expired over an hour ago or before most of their cell restarted at once; \"volease lookup -\" checks a list of IDs.")
+	fmt.Fprintln(table, "This omits volumes that were released, never held, or expired over an hour ago or before most of their cell restarted at once or without ok-to-stop; \"volease lookup -\" checks a list of IDs.")
 	if r.OtherFormatCellCount > 0 {
 		fmt.Fprintf(table, "In %d of %d cells, the majority has another wire format and grants no lease to servers of this build; finish the upgrade.\n",
 			r.OtherFormatCellCount, r.CellCount)

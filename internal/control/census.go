@@ -123,7 +123,9 @@ func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, erro
 		return Survey{}, err
 	}
 	survey.censusRequestedAt = time.Now()
-	survey.extendRefills(survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) }))
+	censuses := survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
+	survey.extendRefills(censuses)
+	survey.markPendingVacancies(censuses)
 	return survey, ctx.Err()
 }
 

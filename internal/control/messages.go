@@ -94,6 +94,10 @@ type Status struct {
 	AwaitsGenerations bool `json:"awaits_generations,omitempty"`
 	// CanCopyGenerations is false for a build without G6.
 	CanCopyGenerations bool `json:"can_copy_generations,omitempty"`
+	// IsCopyingLogs is set while the acceptor votes, and a copy of its peers' expiry logs is due or running.
+	IsCopyingLogs bool `json:"copying_logs,omitempty"`
+	// HasPendingVacancies is set if that copy has downloaded vacancies. The surveyor also sets it if the censuses show some.
+	HasPendingVacancies bool `json:"pending_vacancies,omitempty"`
 
 	PrimaryKeyID uint32   `json:"primary_key_id"`
 	KeyIDs       []uint32 `json:"key_ids"`
@@ -138,6 +142,9 @@ func (s Status) describeState() string {
 	case StateRestartWait:
 		return fmt.Sprintf("restart-wait: votes in %v", s.RestartWaitLeft.Round(precision))
 	case StateRefilling:
+		if s.HasPendingVacancies {
+			return "refilling: copying the volumes without a primary, so their count can be too low"
+		}
 		return fmt.Sprintf("refilling: ready in %v", s.RefillLeft.Round(precision))
 	case StateOtherWireFormat:
 		return "other-wire-format: drops the datagrams of this build; finish the upgrade"
