@@ -82,6 +82,8 @@ func (t evidenceTally) computeAgreement(current agreement, memberCount int) agre
 		return agreementPresumed // A release or a later term would have reached one member of this majority.
 	case t.agreeCount > disagreeCount:
 		return agreementUnconfirmed
+	case int(t.agreeCount+min(t.liveCount, t.absentCount)) > memberCount/2:
+		return agreementUnconfirmed // The live records cannot be a majority, and their expiry would complete one.
 	default:
 		return agreementDisputed
 	}

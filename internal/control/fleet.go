@@ -178,6 +178,23 @@ func (b fleetBuilder) countAgreedVacancies(reports []memberCensus, cell placemen
 	return 0
 }
 
+// countExpiringLeases returns the number of one server's leases that are overdue or vacant at a majority of cell, but are
+// missing from majority, because neither state has a majority of its own.
+func (b fleetBuilder) countExpiringLeases(reports []memberCensus, cell placement.CellID, majority LeaseCounts) int {
+	merged := make([]LeaseCounts, 0, placement.MaxCellSize)
+	maxOverdueCount := 0
+	for _, report := range reports {
+		counts := report.getCounts(cell)
+		maxOverdueCount = max(maxOverdueCount, counts.Overdue)
+		merged = append(merged, LeaseCounts{Overdue: counts.Overdue + counts.Vacant})
+	}
+	if maxOverdueCount <= majority.Overdue {
+		return 0
+	}
+	mergedCount := selectMajorityCounts(merged, len(b.survey.Map.Cells[cell].Members), false).Overdue
+	return max(0, min(maxOverdueCount, mergedCount-majority.Vacant)-majority.Overdue)
+}
+
 func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
 	fleet := &b.survey.Fleet
 	server := Server{Name: name, SilentFor: reports[0].SilentFor}
@@ -196,6 +213,7 @@ func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
 		}
 		cellReports := b.listReports(name, b.survey.Map.Cells[cell].Members)
 		counts := b.computeMajorityCounts(cellReports, cell, false)
+		counts.Overdue += b.countExpiringLeases(cellReports, cell, counts)
 		server.add(counts)
 		fleet.add(counts)
 		b.attributedVacantCounts[cell] += counts.Vacant

@@ -75,3 +75,14 @@ func TestFleetComparesKeysOfMajoritiesWithoutCommonMember(t *testing.T) {
 		}
 	}
 }
+
+func TestFleetCountsPartlyExpiredLeasesAsOverdue(t *testing.T) {
+	overdue, vacant := buildCensus(false, LeaseCounts{Overdue: 5}, "a"), buildCensus(false, LeaseCounts{Expired: 5, Vacant: 5}, "a")
+	empty := buildCensus(false, LeaseCounts{})
+	if fleet := buildFleetSurvey(vacant, vacant, overdue, overdue, empty).Fleet; fleet.OverdueCount != 5 || fleet.SilentServerCount != 1 {
+		t.Errorf("fleet = %+v, expected 5 overdue leases of one silent server", fleet)
+	}
+	if fleet := buildFleetSurvey(vacant, overdue, empty, empty, empty).Fleet; len(fleet.Servers) != 0 {
+		t.Errorf("fleet = %+v after a release that a minority missed, expected no server", fleet)
+	}
+}

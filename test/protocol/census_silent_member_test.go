@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/testenv"
@@ -134,4 +135,23 @@ func TestOnlyVacancyWithoutAnsweringMajorityIsTied(t *testing.T) {
 			t.Fatalf("the members count %v tied vacancies, expected %v", tiedCounts, expectedCounts)
 		}
 	}
+}
+
+// Acceptor 4 misses the term, and acceptors 0 and 1 miss its last renewals.
+func TestExpiryCountsWhileOnlyMinorityHasLiveRecord(t *testing.T) {
+	t.Parallel()
+	c, _ := newMonitoredCell(t)
+	c.Block(involving(c.a), involving(c.Acceptors[4]))
+	c.holdSteadily()
+	c.Block(involving(c.a), involving(c.Acceptors[0]))
+	c.Block(involving(c.a), involving(c.Acceptors[1]))
+	c.RunFor(2 * renewInterval)
+	c.a.Stop()
+	c.RunUntilTrue("acceptor 1 has logged the expiry", leaseDuration, func() bool {
+		expiredCount, _ := countExpirations(c.Acceptors[1])
+		return expiredCount == 1
+	})
+	c.runExpiryChecks(c.Acceptors, 2*time.Second)
+	c.requireExpirations(c.Acceptors[2:], 0, 0)
+	c.requireExpirations(c.Acceptors[:2], 1, 1)
 }
