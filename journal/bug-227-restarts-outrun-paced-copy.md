@@ -11,6 +11,8 @@
 - **Cost:** At 1 Mbit/s with five acceptors, a copy of 50 volumes took 6 s instead of 4 s (one run each). By calculation, the padding adds up to 15 s there with 16 peers.
 - **Second fix:** Nothing waited for a copy, so narrow links and busy CPUs still lost the count. An acceptor now reports that it is copying.
   If it has downloaded vacancies, or a census shows some in its cells, a survey counts it as `refilling`. `ok-to-stop` then does not rely on it, `status` reports `degraded`, and `map apply` waits before it calls the old members safe to stop.
+  - Real processes with 1,000 volumes at 2 Mbit/s, one run each: `map apply` took 8 s and left `ok` with 0 before, and 72 s with 1,000 after.
+    During a paced restart, the count fell to 0 before and stayed at 1,000 in all samples after; `ok-to-stop` took 25 s instead of 5 s.
   - Tests: `internal/control`: `TestStopWaitsOnlyForCopyOfVacancies`. `internal/acceptornode`: `TestOperatorWaitsForPacedCopy`.
   - Cost: one survey at the end of `map apply`. While there are vacancies, rollouts run at the rate of the copies, and a peer that drops packets adds up to 30 s to each.
     `map apply` fails if the copies exceed its timeout, and can be repeated.
