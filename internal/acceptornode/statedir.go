@@ -24,7 +24,7 @@ type stateDirectory struct {
 
 // lockStateDirectory locks the directory itself, so that starting writes no file (C5, P8).
 func lockStateDirectory(settings Config) (stateDirectory, error) {
-	path := settings.StateDirectory
+	path := filepath.Clean(settings.StateDirectory) // The lock must be on the directory that filepath.Join names.
 	if err := os.MkdirAll(path, 0o750); err != nil {
 		return stateDirectory{}, fmt.Errorf("create state directory: %w", err)
 	}
