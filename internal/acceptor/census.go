@@ -26,7 +26,7 @@ type CensusRow struct {
 	IsHeard   bool
 	// LacksRenewalReply is set if the server is heard, but gets no replies from the renewal port.
 	LacksRenewalReply bool
-	// UnverifiedFor is the age of the latest evidence that the server gets those replies or, without any, of the session.
+	// UnverifiedFor is the age of the latest evidence that the server gets those replies, or the maximum duration without any.
 	UnverifiedFor time.Duration
 	// ConfirmedVersion is the session's map version, or 0 if it lacks a majority of a cell's new members (C2).
 	ConfirmedVersion uint64
@@ -97,7 +97,7 @@ func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
 	hasLostLease := s.leaseExpiredAt != 0 && now.Sub(s.leaseExpiredAt) < e.sessions.timeout
 	return CensusRow{
 		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt),
-		IsHeard: isHeard, LacksRenewalReply: isHeard && s.lacksRenewalReply, UnverifiedFor: now.Sub(max(s.openedAt, s.path.verifiedAt)),
+		IsHeard: isHeard, LacksRenewalReply: isHeard && s.lacksRenewalReply, UnverifiedFor: s.path.computeAge(now),
 		ConfirmedVersion: s.confirmedVersion, NeedsQuorum: s.canWait() && s.waiterCount > 0 || hasLostLease,
 	}
 }

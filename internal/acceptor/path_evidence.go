@@ -1,6 +1,7 @@
 package acceptor
 
 import (
+	"math"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/clock"
@@ -13,7 +14,7 @@ const maxPathSamples = 8
 
 // pathEvidence infers when a server last received replies from the renewal port.
 type pathEvidence struct {
-	// verifiedAt is the arrival of the latest sampled request after which the server has received a reply, or 0.
+	// verifiedAt is the arrival of the latest sampled or session-opening request after which the server has received a reply, or 0.
 	verifiedAt clock.Instant
 	// samples has sampleCount unverified requests to the renewal port, oldest first.
 	samples     [maxPathSamples]pathSample
@@ -22,6 +23,14 @@ type pathEvidence struct {
 
 // pathSample has sentAt on the server's clock and receivedAt on the acceptor's.
 type pathSample struct{ sentAt, receivedAt clock.Instant }
+
+// computeAge returns the age of verifiedAt, or the maximum duration without any evidence.
+func (p *pathEvidence) computeAge(now clock.Instant) time.Duration {
+	if p.verifiedAt == 0 {
+		return math.MaxInt64
+	}
+	return now.Sub(p.verifiedAt)
+}
 
 // observeRequest must be called in the order of header.SentAt. A header without LacksRenewalReply proves that a
 // reply has followed each request to the renewal port that was sent at least replyTimeout earlier.

@@ -107,6 +107,9 @@ func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, he
 	s.latestSentAt = header.SentAt
 	s.lacksRenewalReply = header.LacksRenewalReply
 	s.path.observeRequest(now, header, t.heartbeatTimeout)
+	if header.Session == s.id && !header.AwaitsFirstRenewalReply {
+		s.path.verifiedAt = max(s.path.verifiedAt, s.openedAt)
+	}
 	s.confirmedVersion = header.MapVersion
 	if header.LacksTargetMajority {
 		s.confirmedVersion = 0

@@ -1,14 +1,12 @@
 package reconfig_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/bench/sim/kernel"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/control"
-	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func TestCensusVerifiesOnlyWorkingPaths(t *testing.T) {
@@ -45,9 +43,7 @@ func TestCensusDoesNotVerifyFailedPathOfNewSession(t *testing.T) {
 	member := c.selectAcceptors("A")[0]
 	rows, _ := member.engine.AppendCensusPage(member.node.Host().Now(), 0, nil)
 	delay := control.ComputePathDetectionDelay(c.getHead())
-	var failure error
 	if row := rows[0]; row.IsHeard && !row.LacksRenewalReply && row.UnverifiedFor < delay {
-		failure = fmt.Errorf("UnverifiedFor = %v without any delivered reply, expected at least %v", row.UnverifiedFor, delay)
+		t.Fatalf("UnverifiedFor = %v without any delivered reply, expected at least %v", row.UnverifiedFor, delay)
 	}
-	testenv.ExpectFailure(t, 316, failure)
 }

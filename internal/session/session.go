@@ -33,6 +33,8 @@ type Session struct {
 	portsProbedAt        clock.Instant
 	// renewalTimeoutAt is when the oldest unanswered request to the renewal port causes LacksRenewalReply, or 0.
 	renewalTimeoutAt clock.Instant
+	// renewalReplyID is the last value of id that a reply from the renewal port has named, or 0.
+	renewalReplyID uint64
 	// latestClock is the highest reading of the acceptor's clock in the session's datagrams.
 	latestClock clock.Instant
 	isOvertaken bool
@@ -82,6 +84,9 @@ func (s *Session) observeReply(now clock.Instant, header *wire.Header) bool {
 		s.latestClock = 0
 		s.isEnding = false
 		s.Peer.ForgetPushes()
+	}
+	if header.Class == transport.ClassRenewal && header.Session == s.id {
+		s.renewalReplyID = s.id
 	}
 	return isNew
 }

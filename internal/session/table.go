@@ -206,6 +206,7 @@ func (t *Table) CompleteHeader(now clock.Instant, peer *channel.Peer, header *wi
 		s.renewalTimeoutAt = now.Add(t.ticks.interval + timing.MaxRoundTrip)
 	}
 	header.LacksRenewalReply = s.renewalTimeoutAt != 0 && now >= s.renewalTimeoutAt
+	header.AwaitsFirstRenewalReply = s.renewalReplyID != s.id
 	// The records of one tick then expire together, whichever members have been heard since the last.
 	header.Stamp = s.sample.EstimateWithMinAge(now, t.ticks.interval)
 	if peer.IsResponsive() {

@@ -46,6 +46,7 @@ const (
 	headerAbstainingFlag
 	headerLacksTargetMajorityFlag
 	headerLacksRenewalReplyFlag
+	headerAwaitsFirstRenewalReplyFlag
 )
 
 // NodeID names a datagram's receiver: an acceptor's member ID, or the first half of a
@@ -105,6 +106,8 @@ type Header struct {
 	// LacksRenewalReply tells that the receiver's renewal port has not answered the sending server's requests
 	// for a renewal interval plus timing.MaxRoundTrip.
 	LacksRenewalReply bool
+	// AwaitsFirstRenewalReply tells that the sending server has received Session, but not from the renewal port.
+	AwaitsFirstRenewalReply bool
 	// IsPartial is set in all datagrams of a batch but the last. Part is the index among them.
 	IsPartial bool
 	Part      uint8
@@ -181,6 +184,7 @@ func (h *Header) appendTo(buffer []byte, identity *Identity) []byte {
 		encodeFlag(h.IsAbstaining, headerAbstainingFlag) |
 		encodeFlag(h.LacksTargetMajority, headerLacksTargetMajorityFlag) |
 		encodeFlag(h.LacksRenewalReply, headerLacksRenewalReplyFlag) |
+		encodeFlag(h.AwaitsFirstRenewalReply, headerAwaitsFirstRenewalReplyFlag) |
 		encodeFlag(h.carriesServiceAddress(identity), headerServiceAddressFlag) |
 		encodeFlag(h.IsProbe, headerProbeFlag) |
 		encodeFlag(h.IsSizeLimited && !h.IsReply, headerSizeLimitedFlag) |
@@ -229,6 +233,8 @@ func (h *Header) decode(d *decoder) {
 
 		LacksTargetMajority: flags&headerLacksTargetMajorityFlag != 0,
 		LacksRenewalReply:   flags&headerLacksRenewalReplyFlag != 0,
+
+		AwaitsFirstRenewalReply: flags&headerAwaitsFirstRenewalReplyFlag != 0,
 	}
 	if flags&headerLookupLayerFlag != 0 {
 		h.Layer = LayerLookup
