@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/acceptor"
+	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/control"
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/wire"
@@ -29,5 +30,34 @@ func TestHolderSilencesOmitReleasesAndOldExpiries(t *testing.T) {
 	}
 	if actual := census[""].HolderSilences; !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("HolderSilences = %+v, expected %+v", actual, expected)
+	}
+}
+
+// The server name has a second, recent expiry, so only FailedHolders shows the failure within the refill.
+func TestSurveyFleetExtendsRefillForFailedHolderInCensus(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.waitForExpiryCopies()
+	c.clock.advance(2 * restartWait)
+	restarted := c.restartNode(0)
+	waitForCatchUp(t, restarted, 1)
+	const readyFor, silentFor = 10 * time.Second, 40 * time.Second
+	c.clock.advance(getStatus(t, restarted).RefillLeft + readyFor)
+	for index, step := range []struct {
+		silentFor  time.Duration
+		isExtended bool
+	}{{0, false}, {silentFor, true}} {
+		batch := acceptor.VacantBatch{
+			Server: "s1", SilentFor: step.silentFor, VacantFor: step.silentFor, Terms: []wire.Term{{Key: placement.VolumeKey{byte(index + 1)}}},
+		}
+		for _, node := range c.nodes[1:] {
+			requireNoError(t, node.runOnLoop(t.Context(), func(now clock.Instant) { node.voter.engine.ImportVacancies(now, batch) }))
+		}
+		survey, err := restarted.newClient().SurveyFleet(t.Context(), c.first)
+		requireNoError(t, err)
+		// Pending vacancies also cause StateRefilling, but no RefillLeft.
+		if refillLeft := survey.Statuses[0].Value.RefillLeft; (refillLeft > 0) != step.isExtended {
+			t.Fatalf("RefillLeft = %v after a failure %v ago, expected an extension: %t", refillLeft, step.silentFor, step.isExtended)
+		}
 	}
 }
