@@ -38,9 +38,8 @@ func (e *environment) ImportGenerations(version uint64, targets []reconfig.PushT
 
 var _ reconfig.JointImporter = (*environment)(nil)
 
-func (e *environment) ImportJointGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) error {
-	_, err := e.importAtTargets(version, targets, imports, e.client.ImportJointGenerations)
-	return err
+func (e *environment) ImportJointGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) ([]reconfig.PushTarget, error) {
+	return e.importAtTargets(version, targets, imports, e.client.ImportJointGenerations)
 }
 
 // importAtTargets returns the targets at which send succeeds, and reports the errors of the others.

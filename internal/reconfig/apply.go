@@ -152,17 +152,16 @@ func (p *procedure) commitJoint(target *placement.Map) error {
 // completeJointStep returns once the new member set of every joint cell may stand alone and can vote.
 func (p *procedure) completeJointStep() error {
 	p.isCheckingJoint = true
+	p.startJointCopy()
 	// C2: the joint version is withheld until the new members can vote and the servers reach them.
 	err := p.waitForStep(StepConfirm, p.head, nil, p.findWithheldCells)
 	if err != nil {
 		return err
 	}
-	if err := p.copyJointGenerations(); err != nil {
-		return err
-	}
 	if err := p.passBarrier(); err != nil {
 		return err
 	}
+	p.jointCopy = jointCopyState{} // Its timeouts must not delay an abort for stranded servers.
 	finished, err := DeriveFinished(p.head)
 	if err != nil {
 		return err

@@ -31,7 +31,7 @@ func (p *procedure) passBarrier() error {
 	// One restart wait (R3), rounded up.
 	restartWait := p.head.Timing.MaxLeaseDuration + (p.head.Timing.MaxLeaseDuration+99)/100
 	p.environment.ReportProgress(Progress{Step: StepWait, Version: p.head.Version, CellCount: cellCount, Duration: restartWait})
-	return p.environment.Sleep(restartWait)
+	return p.sleepAndRetryJointCopy(restartWait)
 }
 
 // runTwoPasses returns the acceptors that the barrier cannot count. All others had the joint

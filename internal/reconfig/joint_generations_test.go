@@ -25,14 +25,19 @@ func checkHandoverAfterJointPush(t *testing.T, seed uint64, members string, befo
 	c.runUntil("the joint version is pushed", func() bool { return hasJointCell(c.acceptors[0].catchUp.GetMap()) })
 	secondary.setMap(c.getHead())
 	beforeRelease(change)
-	holder.deadlines[0], holder.tryInterval = 0, time.Hour
-	holder.node.Submit(func(now clock.Instant) { holder.engine.Release(now, holder.claim) })
-	c.world.RunFor(time.Second)
-	holder.node.Stop()
+	c.releaseAndStop(holder)
 	if !secondary.isHolding(0) {
 		return fmt.Errorf("seed %d, members %s: the secondary has no lease 1 s after the release", seed, members)
 	}
 	return nil
+}
+
+// releaseAndStop releases the claim of holder, and stops its node 1 s later.
+func (c *cluster) releaseAndStop(holder *server) {
+	holder.deadlines[0], holder.tryInterval = 0, time.Hour
+	holder.node.Submit(func(now clock.Instant) { holder.engine.Release(now, holder.claim) })
+	c.world.RunFor(time.Second)
+	holder.node.Stop()
 }
 
 func TestHandoverAfterJointPushDoesNotWaitForCopy(t *testing.T) {
@@ -54,7 +59,7 @@ type jointImportCounter struct {
 	importCount *int
 }
 
-func (o jointImportCounter) ImportJointGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) error {
+func (o jointImportCounter) ImportJointGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) ([]reconfig.PushTarget, error) {
 	*o.importCount++
 	return o.monitoringCommand.ImportJointGenerations(version, targets, imports)
 }

@@ -59,7 +59,7 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 			"epoch < state.epoch", "false", "TestRemainingMembersRefuseOldConfiguration", "superseded configuration"),
 
 		makeMutant("C3 wait", "reconfig/barrier.go",
-			"return p.environment.Sleep(restartWait)", "return nil", oldMapTrace, twoHolders),
+			"return p.sleepAndRetryJointCopy(restartWait)", "return nil", oldMapTrace, twoHolders),
 		makeMutant("C3 majority plus one", "reconfig/barrier.go",
 			"getMajoritySize(cell.Members)+1", "getMajoritySize(cell.Members)", "TestBarrierNeedsMajorityPlusOne", revivedMajority),
 		makeMutant("C3 unchanged incarnations", "reconfig/barrier.go",

@@ -36,6 +36,8 @@ type procedure struct {
 	confirmationsValidAt clock.Instant
 	// isCheckingJoint is set while the run may still have to abort a joint version, which no other command would do.
 	isCheckingJoint bool
+	// jointCopy is zero unless the run has started or resumed the joint version, and has not passed its barrier.
+	jointCopy jointCopyState
 }
 
 func startProcedure(environment Environment, request Request) (*procedure, error) {

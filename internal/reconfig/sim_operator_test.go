@@ -237,16 +237,19 @@ func (o monitoringCommand) SurveyServers(acceptors []placement.Acceptor) map[pla
 	return maps.Clone(censuses)
 }
 
-func (o monitoringCommand) ImportJointGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) error {
+func (o monitoringCommand) ImportJointGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) ([]reconfig.PushTarget, error) {
+	var confirmed []reconfig.PushTarget
 	for _, target := range targets {
 		o.cluster.callAcceptor(operatorAddress, target.Acceptor.ID, func(a *simAcceptor) func() {
 			if !a.isCopyFailing && a.engine.ImportJointGenerations(a.node.Host().Now(), target.Incarnation, version, imports[a.ID]) == nil {
 				a.node.Submit(func(clock.Instant) {})
+				return func() { confirmed = append(confirmed, target) }
 			}
 			return nil
 		})
 	}
-	return o.wait(3 * maxDelay)
+	err := o.wait(3 * maxDelay)
+	return slices.Clone(confirmed), err
 }
 
 func (o monitoringCommand) GetTime() clock.Instant { return clock.Instant(o.cluster.world.Now()) }
