@@ -23,7 +23,22 @@ A first slot of one datagram on every path made 20,000 calls a second miss their
 
 `TestServerBesideRelayOnNarrowLinkKeepsLeases` marks it, with seed 901. A round of 320 holders is about 36 kB each way, and the reports are more. Once the
 queue delays it, the relay asks three times (115 kB in a second), and the holders poll (138 kB in two). With 25 to 45 kB/s of lease heartbeats that exceeds
-the link's 125, and the server on that host lost 40 leases. This was traced, and no change was tried.
+the link's 125, and the server on that host lost 40 leases.
+
+Two rules were tried in the simulator, and neither was kept:
+
+1. The relay postpones a request's repeat and timeout while answers to requests that left no later keep arriving. With seed 901 the server still lost 40 leases.
+2. In addition, the relay ignores a holder's poll while its previous answer is probably still queued. Seed 901 then lost none.
+
+| `narrow-lookups` | Lost leases: unchanged, both rules | Unknown lookups in %: unchanged, both rules |
+| --- | --- | --- |
+| Seed 901 | 40, 0 | 0.72, 0.58 |
+| Seed 901 at 1.1 Mbit/s | 0, 0 | 0.35, 0.66 |
+| Narrow links in rack `a/p0/r2` instead, seeds 1 and 2 | 0, 0 | 0.67, 0.35; 1.86, 1.96 |
+| In that rack as well, seeds 1 to 4 | 0, 0 | 0.25, 0.31; 1.81, 1.64; 0.24, 0.21; 0.19, 0.33 |
+
+Only the marked run loses leases without the rules, so nothing shows that they remove the cause, and the share of unknown lookups rose in four of eight runs.
+By reasoning, the second rule can also make holders leave a working relay, because an ignored poll counts as a timeout. The other lookup scenarios and real processes were not run.
 
 ## Still open: work that a link cannot carry in time
 
