@@ -67,7 +67,7 @@ func (e *environment) checkSignerChange(next *placement.Map) error {
 }
 
 // checkSigningKeyIsTrusted sends a push without a map to every acceptor that answers, and returns their reports. An
-// acceptor refuses the push unless its cluster_public_key verifies the signing key. One must answer, unless all are in off and IsStoreCurrent is set.
+// acceptor refuses the push unless its cluster_public_key verifies the signing key. One must answer, unless all members are in off and IsStoreCurrent is set.
 func (e *environment) checkSigningKeyIsTrusted(off []placement.MemberID) (map[placement.MemberID]reconfig.Report, error) {
 	head := e.head.Map
 	if _, err := placement.VerifyMap(placement.SignMap(head, e.SigningKey), e.client.PublicKey); err != nil {
@@ -84,12 +84,16 @@ func (e *environment) checkSigningKeyIsTrusted(off []placement.MemberID) (map[pl
 		}
 	}
 	if len(targets) == 0 {
-		if slices.ContainsFunc(head.Acceptors, func(acceptor placement.Acceptor) bool { return !slices.Contains(off, acceptor.ID) }) {
-			return nil, errors.New("no acceptor answers, so none is known to trust the signing key, and not all are declared off")
+		// An acceptor that is joining or in no cell needs no statement: a selector of --off that matches a member omits it.
+		for _, acceptor := range head.Acceptors {
+			isMember := slices.ContainsFunc(head.Cells, func(cell placement.Cell) bool { return slices.Contains(cell.Members, acceptor.ID) })
+			if isMember && !slices.Contains(off, acceptor.ID) {
+				return nil, fmt.Errorf("no acceptor answers, so none is known to trust the signing key, and not all are declared off: --off omits the member %q", acceptor.Name)
+			}
 		}
 		// C1: a former original store also has another signer, and only acceptors that are off.
 		if !e.IsStoreCurrent {
-			return nil, fmt.Errorf("%w: all acceptors of version %d are declared off", ErrUnverifiedStore, head.Version)
+			return nil, fmt.Errorf("%w: all members of version %d are declared off", ErrUnverifiedStore, head.Version)
 		}
 	}
 	if err := e.checkStoreIsCurrent(false); err != nil {
