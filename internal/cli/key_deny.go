@@ -31,6 +31,9 @@ A server with the members' keyring can evade the list under another name; see "k
 	}}
 	for _, command := range commands {
 		addNodeFlags(command, "signing-key-file")
+		if command.Name() != "denied" {
+			addStoreIsCurrentFlag(command)
+		}
 	}
 	return commands
 }

@@ -21,6 +21,7 @@ the last version of the change is already committed.`,
 		RunE: func(command *cobra.Command, _ []string) error { return a.runMapAbort(command, timeout) },
 	}
 	command.Flags().DurationVar(&timeout, "timeout", defaultApplyTimeout, "`duration` to wait for acceptors")
+	addStoreIsCurrentFlag(command)
 	return command
 }
 

@@ -25,6 +25,10 @@ type environment struct {
 	// head is the version that was last loaded or committed.
 	head         control.SignedMap
 	hasCommitted bool
+	// hasComparedSeeds is set once compareWithSeeds has succeeded in this procedure.
+	hasComparedSeeds bool
+	// isSilent is set for each address whose last status request got no answer.
+	isSilent map[string]bool
 	// off is reconfig.Request.Off, if it is to be checked before each commit.
 	off []placement.MemberID
 	// storedVersions has the stored version in each acceptor's last answer.
@@ -40,6 +44,7 @@ func (o Operator) newEnvironment(ctx context.Context) *environment {
 	return &environment{
 		Operator: o, ctx: ctx, storedVersions: map[placement.MemberID]uint64{},
 		lacksCensus: map[placement.MemberID]bool{},
+		isSilent:    map[string]bool{},
 		client:      control.Client{Keyring: o.Keyring, PublicKey: publicKey, DialContext: o.DialContext},
 	}
 }
@@ -100,7 +105,7 @@ func (e *environment) CommitMap(next *placement.Map) error {
 	if err := e.checkMapFormat(next); err != nil {
 		return err
 	}
-	if err := e.checkStoreIsCurrent(true); err != nil {
+	if err := e.checkStoreBeforeCommit(next); err != nil {
 		return err
 	}
 	if err := e.checkOffStatement(next); err != nil {
@@ -154,6 +159,7 @@ func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placem
 		acceptor := acceptors[index]
 		report, err := e.convertStatus(result.Value)
 		e.storedVersions[acceptor.ID] = report.StoredVersion
+		e.isSilent[acceptor.Address.String()] = isUnanswered(result.Err)
 		e.lacksCensus[acceptor.ID] = result.Err == nil && result.Value.WireFormat != wire.FormatVersion
 		if err = cmp.Or(result.Err, err); err != nil {
 			e.reportAcceptorError(acceptor, err)
@@ -191,7 +197,7 @@ func (e *environment) pushDocument(document []byte, targets []reconfig.PushTarge
 }
 
 func (e *environment) PushMap(_ *placement.Map, targets []reconfig.PushTarget) error {
-	if err := e.checkStoreIsCurrent(false); err != nil {
+	if err := e.checkStoreBeforePush(targets); err != nil {
 		return err
 	}
 	results := e.pushDocument(e.head.Document, targets)

@@ -14,21 +14,41 @@ import (
 // ErrUnverifiedStore means that the map store may have missed versions, and that too few acceptors can tell (C1).
 var ErrUnverifiedStore = errors.New("too few acceptors answer with a stored map to show that the map store is current")
 
-// checkStoreIsCurrent runs before each push and commit. No acceptor that answered contradicts the
-// store by then, but a store that has gone back may list only acceptors that are retired, off or wiped.
-func (e *environment) checkStoreIsCurrent(isCommit bool) error {
-	head := e.head.Map
-	hasMap := func(member placement.MemberID) bool { return e.storedVersions[member] > 0 }
-	isVerified := slices.ContainsFunc(head.Cells, func(cell placement.Cell) bool {
-		return reconfig.HasQuorum(placement.Cell{Members: cell.Members}, hasMap)
-	})
-	if isVerified && !isCommit {
-		return nil
+// checkStoreBeforePush needs a confirmation of each cell of targets, because a push makes wiped members vote in it. No acceptor
+// that answered contradicts the store by then, but a store that has gone back may list members that are retired, off or wiped.
+func (e *environment) checkStoreBeforePush(targets []reconfig.PushTarget) error {
+	cells := e.head.Map.Cells
+	isTarget := make(map[placement.MemberID]bool, len(targets))
+	for _, target := range targets {
+		isTarget[target.Acceptor.ID] = true
 	}
-	if err := e.compareWithMapFile(); err != nil || isVerified || e.hasCommitted {
+	areTargetsConfirmed := !slices.ContainsFunc(cells, func(cell placement.Cell) bool {
+		return !e.isCellConfirmed(cell) &&
+			slices.ContainsFunc(slices.Concat(cell.Members, cell.NextMembers), func(member placement.MemberID) bool { return isTarget[member] })
+	})
+	if err := e.compareWithMapFile(); err != nil {
 		return err
 	}
-	if err := e.compareWithSeeds(); err != nil || e.IsStoreCurrent {
+	return e.checkStoreIsCurrent(areTargetsConfirmed && slices.ContainsFunc(cells, e.hasStoredQuorum), e.head.Map)
+}
+
+// checkStoreBeforeCommit needs a quorum of every cell, because a later version may be in force in any single one.
+func (e *environment) checkStoreBeforeCommit(next *placement.Map) error {
+	if err := e.compareWithMapFile(); err != nil {
+		return err
+	}
+	return e.checkStoreIsCurrent(!slices.ContainsFunc(e.head.Map.Cells, func(cell placement.Cell) bool { return !e.hasStoredQuorum(cell) }), next)
+}
+
+// checkStoreIsCurrent compares the store with the seeds. Unless the members' answers suffice (isVerified), it also
+// checks the store's origin. next is the version to commit, or the head for a push.
+func (e *environment) checkStoreIsCurrent(isVerified bool, next *placement.Map) error {
+	// A silent seed must not delay the later steps of a procedure, such as an abort.
+	if e.hasCommitted || isVerified && e.hasComparedSeeds {
+		return nil
+	}
+	isVerified = isVerified || e.IsStoreCurrent
+	if err := e.compareWithSeeds(isVerified); err != nil || isVerified {
 		return err
 	}
 	origin, err := e.Store.GetOrigin(e.ctx)
@@ -36,12 +56,53 @@ func (e *environment) checkStoreIsCurrent(isCommit bool) error {
 		return err
 	}
 	if origin == mapstore.OriginCopy {
-		return fmt.Errorf("%w, and the store, at version %d, was copied or restored", ErrUnverifiedStore, head.Version)
+		return fmt.Errorf("%w, and the store, at version %d, was copied or restored", ErrUnverifiedStore, e.head.Map.Version)
 	}
-	if isCommit && !slices.ContainsFunc(head.Cells, func(cell placement.Cell) bool { return slices.ContainsFunc(cell.Members, hasMap) }) {
+	return e.checkChangedCells(next)
+}
+
+// checkChangedCells is the check for a store that would not notice a restore. It is limited to the cells that next
+// changes, so that such a store stays usable while other cells are down.
+func (e *environment) checkChangedCells(next *placement.Map) error {
+	head := e.head.Map
+	hasStoredMember := func(cell placement.Cell) bool { return slices.ContainsFunc(cell.Members, e.hasStoredMap) }
+	if next != head && !slices.ContainsFunc(head.Cells, hasStoredMember) {
 		return fmt.Errorf("%w: no member of version %d does", ErrUnverifiedStore, head.Version)
 	}
+	for index, cell := range head.Cells {
+		switch {
+		case cell.Epoch == next.Cells[index].Epoch && (cell.IsChanging() || !next.Cells[index].IsChanging()):
+		case !hasStoredMember(cell):
+			return fmt.Errorf("%w: no member of cell %d in version %d does", ErrUnverifiedStore, index, head.Version)
+		case cell.IsJoint() && e.mayHaveCompletedChange(cell):
+			return fmt.Errorf("%w: no majority of the new members of cell %d in version %d does", ErrUnverifiedStore, index, head.Version)
+		}
+	}
 	return nil
+}
+
+func (e *environment) hasStoredMap(member placement.MemberID) bool {
+	return e.storedVersions[member] > 0
+}
+
+// hasStoredQuorum reports whether the answers show that cell has no later version than the store's in force.
+func (e *environment) hasStoredQuorum(cell placement.Cell) bool {
+	return reconfig.HasQuorum(placement.Cell{Members: cell.Members}, e.hasStoredMap) && (!cell.IsJoint() || !e.mayHaveCompletedChange(cell))
+}
+
+// mayHaveCompletedChange reports whether the new members of the joint cell may vote alone. Old members
+// with the joint version do not exclude that, because they need not receive the final one.
+func (e *environment) mayHaveCompletedChange(cell placement.Cell) bool {
+	lacksJointVersion := func(member placement.MemberID) bool {
+		return e.hasStoredMap(member) && e.storedVersions[member] < cell.Epoch
+	}
+	return !reconfig.HasQuorum(placement.Cell{Members: cell.NextMembers}, e.hasStoredMap) &&
+		!reconfig.HasQuorum(placement.Cell{Members: cell.Members}, lacksJointVersion)
+}
+
+// isCellConfirmed reports whether the answers show that no barrier has retired the configuration of cell.
+func (e *environment) isCellConfirmed(cell placement.Cell) bool {
+	return e.hasStoredQuorum(cell) || reconfig.IsCellConfirmed(cell, func(member placement.MemberID) uint64 { return e.storedVersions[member] })
 }
 
 // compareWithMapFile accepts any signer, because a host that has missed versions may have missed a key's replacement too.
@@ -55,21 +116,23 @@ func (e *environment) compareWithMapFile() error {
 }
 
 // compareWithSeeds asks every seed, because the first to answer may be a retired acceptor with the store's version. It also
-// asks the map's acceptors, because a host that has missed a key's replacement may have missed versions too.
-func (e *environment) compareWithSeeds() error {
+// asks the map's acceptors, because a host that has missed a key's replacement may have missed versions too. If isVerified is set,
+// an address with other keys is ignored. An address whose status request has just timed out is not asked again.
+func (e *environment) compareWithSeeds(isVerified bool) error {
 	addresses := slices.Clone(e.Seeds)
 	for _, acceptor := range e.head.Map.Acceptors {
 		if address := acceptor.Address.String(); e.storedVersions[acceptor.ID] == 0 && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}
 	}
+	addresses = slices.DeleteFunc(addresses, func(address string) bool { return e.isSilent[address] })
 	for index, result := range control.CallEach(addresses, e.fetchTrustedMap) {
 		source := addresses[index]
-		if index < len(e.Seeds) {
+		if slices.Contains(e.Seeds, source) {
 			source += " in the setting acceptors"
 		}
 		hasOtherKeys := errors.Is(result.Err, control.ErrUnauthenticated) || errors.Is(result.Err, placement.ErrBadSignature)
-		if hasOtherKeys && !e.IsStoreCurrent {
+		if hasOtherKeys && !isVerified {
 			return fmt.Errorf("%w, and %s has other keys than this host (%w)", ErrUnverifiedStore, source, result.Err)
 		}
 		if result.Err != nil {
@@ -79,6 +142,7 @@ func (e *environment) compareWithSeeds() error {
 			return err
 		}
 	}
+	e.hasComparedSeeds = true
 	return nil
 }
 
@@ -120,6 +184,7 @@ func (e *environment) markConfirmedStore() {
 
 // push runs procedure, and then markConfirmedStore.
 func (e *environment) push(procedure func(reconfig.Environment) (reconfig.Result, error)) (reconfig.Result, error) {
+	e.hasComparedSeeds = false
 	result, err := procedure(e.addHolderMonitor())
 	if err == nil {
 		e.markConfirmedStore()

@@ -96,7 +96,7 @@ func (e *environment) checkSigningKeyIsTrusted(off []placement.MemberID) (map[pl
 			return nil, fmt.Errorf("%w: all members of version %d are declared off", ErrUnverifiedStore, head.Version)
 		}
 	}
-	if err := e.checkStoreIsCurrent(false); err != nil {
+	if err := e.checkStoreBeforePush(targets); err != nil {
 		return nil, err
 	}
 	for index, result := range e.pushDocument(nil, targets) {

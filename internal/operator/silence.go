@@ -75,13 +75,17 @@ func (m *silenceMonitor) probeAddress(ctx context.Context, address string) {
 	if err == nil {
 		_ = connection.Close()
 	}
-	networkErr, isNetworkErr := errors.AsType[net.Error](err)
-	// A router or the local kernel reports a host that does not answer ARP or neighbor discovery.
-	hasNoAnswer := isNetworkErr && networkErr.Timeout() || errors.Is(err, syscall.EHOSTUNREACH)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	wasSilent, found := m.isSilent[address]
-	m.isSilent[address] = hasNoAnswer && (wasSilent || !found)
+	m.isSilent[address] = isUnanswered(err) && (wasSilent || !found)
+}
+
+// isUnanswered reports whether err means that the remote host sent no answer.
+func isUnanswered(err error) bool {
+	networkErr, isNetworkErr := errors.AsType[net.Error](err)
+	// A router or the local kernel reports a host that does not answer ARP or neighbor discovery.
+	return isNetworkErr && networkErr.Timeout() || errors.Is(err, syscall.EHOSTUNREACH)
 }
 
 func (m *silenceMonitor) getState(address string) (isSilent, found bool) {

@@ -124,11 +124,15 @@ func IsChangeUnstarted(head *placement.Map, reports map[placement.MemberID]Repor
 	return len(ListJointCells(head)) > 0
 }
 
-// isConfirmed reports whether so many members of each set of cell have stored its configuration, and nothing
-// later, that no barrier can have retired that set: a barrier misses at most a minority less one (C3).
 func (r reportSet) isConfirmed(cell placement.Cell) bool {
+	return IsCellConfirmed(cell, func(member placement.MemberID) uint64 { return r[member].StoredVersion })
+}
+
+// IsCellConfirmed reports whether so many members of each set of cell have stored its configuration, and nothing
+// later, that no barrier can have retired that set: a barrier misses at most a minority less one (C3).
+func IsCellConfirmed(cell placement.Cell, getStoredVersion func(placement.MemberID) uint64) bool {
 	isSetConfirmed := func(members []placement.MemberID) bool {
-		storedCount := countMembers(members, func(member placement.MemberID) bool { return r[member].StoredVersion >= cell.Epoch })
+		storedCount := countMembers(members, func(member placement.MemberID) bool { return getStoredVersion(member) >= cell.Epoch })
 		return storedCount >= max(1, len(members)-getMajoritySize(members))
 	}
 	return isSetConfirmed(cell.Members) && (!cell.IsJoint() || isSetConfirmed(cell.NextMembers))
