@@ -1,11 +1,14 @@
 package acceptornode
 
 import (
+	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
 
 func TestStoreIsComparedWithMapFileOfAnySigner(t *testing.T) {
@@ -34,4 +37,25 @@ func TestStoreIsComparedWithMapFileOfAnySigner(t *testing.T) {
 	}
 	_, err = newOperator.Push(t.Context())
 	requireNoError(t, err)
+}
+
+func TestDamagedMapFileDoesNotStopContinuousPush(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.operator.MapFile = filepath.Join(t.TempDir(), "cluster.map")
+	// The location of the last acceptor changes by one bit.
+	document := placement.SignMap(c.first, c.operator.SigningKey)
+	requireNoError(t, os.WriteFile(c.operator.MapFile, bytes.Replace(document, []byte("\x02r4"), []byte("\x02r5"), 1), 0o600))
+	_, err := c.operator.SetServersDenied(t.Context(), []string{"s1"}, true)
+	requireErrorIs(t, err, placement.ErrForkedChain)
+
+	c.wipeNodes(0, 1, 2)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c.operator.PushContinuously(ctx, func(result reconfig.Result, err error) {
+		if err != nil || len(result.Lagging) > 0 {
+			t.Errorf("the pass returned %v and the lagging acceptors %v, expected neither", err, result.Lagging)
+		}
+		cancel()
+	})
 }

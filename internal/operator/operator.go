@@ -132,7 +132,7 @@ func (o Operator) LoadPublished(ctx context.Context) (*placement.Map, error) {
 	m, err := reconfig.LoadPublished(e)
 	// Version 1 needs no acceptor's confirmation, and its export could replace the only evidence of a later one (C1).
 	if err == nil && m.Version == 1 {
-		err = e.compareWithMapFile()
+		err = e.compareWithMapFile(false)
 	}
 	return m, err
 }

@@ -22,11 +22,12 @@ func (e *environment) checkStoreBeforePush(targets []reconfig.PushTarget) error 
 	for _, target := range targets {
 		isTarget[target.Acceptor.ID] = true
 	}
-	areTargetsConfirmed := !slices.ContainsFunc(cells, func(cell placement.Cell) bool {
+	areTargetsConfirmed := slices.ContainsFunc(cells, e.isCellConfirmed) && !slices.ContainsFunc(cells, func(cell placement.Cell) bool {
 		return !e.isCellConfirmed(cell) &&
 			slices.ContainsFunc(slices.Concat(cell.Members, cell.NextMembers), func(member placement.MemberID) bool { return isTarget[member] })
 	})
-	if err := e.compareWithMapFile(); err != nil {
+	// C4: a push to confirmed cells is safe even from a superseded store, so a file that may only be damaged need not stop it.
+	if err := e.compareWithMapFile(areTargetsConfirmed); err != nil {
 		return err
 	}
 	return e.checkStoreIsCurrent(areTargetsConfirmed && slices.ContainsFunc(cells, e.hasStoredQuorum), e.head.Map)
@@ -34,7 +35,7 @@ func (e *environment) checkStoreBeforePush(targets []reconfig.PushTarget) error 
 
 // checkStoreBeforeCommit needs a quorum of every cell, because a later version may be in force in any single one.
 func (e *environment) checkStoreBeforeCommit(next *placement.Map) error {
-	if err := e.compareWithMapFile(); err != nil {
+	if err := e.compareWithMapFile(false); err != nil {
 		return err
 	}
 	return e.checkStoreIsCurrent(!slices.ContainsFunc(e.head.Map.Cells, func(cell placement.Cell) bool { return !e.hasStoredQuorum(cell) }), next)
@@ -105,10 +106,17 @@ func (e *environment) isCellConfirmed(cell placement.Cell) bool {
 	return e.hasStoredQuorum(cell) || reconfig.IsCellConfirmed(cell, func(member placement.MemberID) uint64 { return e.storedVersions[member] })
 }
 
-// compareWithMapFile accepts any signer, because a host that has missed versions may have missed a key's replacement too.
-// It ignores a file that cannot be decoded as a map of this cluster.
-func (e *environment) compareWithMapFile() error {
-	exported, err := placement.LoadUnverifiedMap(e.MapFile)
+// compareWithMapFile ignores a file that cannot be decoded as a map of this cluster. If neither SigningKey nor TrustedKeys verifies the
+// file, it is damaged or this host has missed a key's replacement. Such a file is ignored only if needsTrustedSigner is set.
+func (e *environment) compareWithMapFile(needsTrustedSigner bool) error {
+	exported, err := placement.LoadMap(e.MapFile, e.client.PublicKey)
+	if errors.Is(err, placement.ErrBadSignature) {
+		if !needsTrustedSigner {
+			exported, err = placement.LoadUnverifiedMap(e.MapFile)
+		} else if e.TrustedKeys != nil {
+			exported, err = placement.LoadMap(e.MapFile, *e.TrustedKeys)
+		}
+	}
 	if err == nil && exported.ClusterID == e.head.Map.ClusterID {
 		return e.checkIsAncestor(exported, "map_file "+e.MapFile)
 	}
