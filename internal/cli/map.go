@@ -177,12 +177,18 @@ func (a *application) newMapExportCommand() *cobra.Command {
 				return err
 			}
 			defer session.Store.Close()
-			if err := session.checkExportTarget(arguments[0]); err != nil {
+			previous, err := session.loadExportTarget(arguments[0])
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 			m, err := session.LoadPublished(command.Context())
 			if err != nil {
 				return explainMapError(err)
+			}
+			if previous != nil {
+				if err := operator.CheckIsInChain(previous, m, arguments[0]); err != nil {
+					return explainMapError(err)
+				}
 			}
 			if err := atomicfile.WriteShared(arguments[0], placement.SignMap(m, session.SigningKey), 0o644); err != nil {
 				return err
@@ -194,22 +200,20 @@ func (a *application) newMapExportCommand() *cobra.Command {
 	}
 }
 
-// checkExportTarget lets an export replace only an earlier export.
-func (s *mapSession) checkExportTarget(path string) error {
+// loadExportTarget returns the export at path. It fails for any other file, which an export must not replace.
+func (s *mapSession) loadExportTarget(path string) (*placement.Map, error) {
 	target, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if store, err := os.Stat(s.settings.MapStore.File); err == nil && os.SameFile(store, target) {
-		return newUsageError("%s is the map store", path)
+		return nil, newUsageError("%s is the map store", path)
 	}
-	if _, err := placement.LoadMap(path, placement.DerivePublicKey(s.SigningKey)); err != nil {
-		return newUsageError("%s exists and is not a map that the key in signing_key_file has signed", path)
+	m, err := placement.LoadMap(path, placement.DerivePublicKey(s.SigningKey))
+	if err != nil {
+		return nil, newUsageError("%s exists and is not a map that the key in signing_key_file has signed", path)
 	}
-	return nil
+	return m, nil
 }
 
 type mapResult struct {

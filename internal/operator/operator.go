@@ -130,9 +130,9 @@ func (o Operator) SetServersDenied(ctx context.Context, names []string, isDenied
 func (o Operator) LoadPublished(ctx context.Context) (*placement.Map, error) {
 	e := o.newEnvironment(ctx)
 	m, err := reconfig.LoadPublished(e)
-	// Version 1 needs no acceptor's confirmation, and its export could replace the only evidence of a later one (C1).
-	if err == nil && m.Version == 1 {
-		err = e.compareWithMapFile(false)
+	// C1: the last changed cells may have missed later versions. Version 1 needs no acceptor's confirmation, so any signer counts against it.
+	if err == nil {
+		err = e.compareWithMapFile(m.Version > 1)
 	}
 	return m, err
 }

@@ -170,11 +170,19 @@ func (e *environment) fetchTrustedMap(address string) (control.SignedMap, error)
 func (e *environment) checkIsAncestor(m *placement.Map, source string) error {
 	// The store is read after m, and e.head stays the version that the procedure expects.
 	stored, err := e.readStore()
-	if err == nil && (m.Version > stored.Map.Version || placement.CheckSameChain(m, stored.Map) != nil) {
-		return fmt.Errorf("%w: %s has a version %d that the map store, at version %d, never committed",
-			placement.ErrForkedChain, source, m.Version, stored.Map.Version)
+	if err != nil {
+		return err
 	}
-	return err
+	return CheckIsInChain(m, stored.Map, source)
+}
+
+// CheckIsInChain requires that m, which was obtained from source, is stored or an ancestor of it. stored must have been read after m.
+func CheckIsInChain(m, stored *placement.Map, source string) error {
+	if m.Version > stored.Version || placement.CheckSameChain(m, stored) != nil {
+		return fmt.Errorf("%w: %s has a version %d that the map store, at version %d, never committed",
+			placement.ErrForkedChain, source, m.Version, stored.Version)
+	}
+	return nil
 }
 
 // markConfirmedStore marks the store as original if a majority of every cell has its version. If that fails,

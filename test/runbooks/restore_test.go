@@ -4,6 +4,9 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
 const restoreSection = "Restoring the map store"
@@ -74,4 +77,28 @@ func TestSigningKeyUseAcceptsStoreIsCurrent(t *testing.T) {
 	use := []string{"signing-key", "use", "--off", "p0r1,p0r2"}
 	f.runVolease(1, "was copied or restored", use...)
 	f.runVolease(1, "The map is signed", append(use, "--store-is-current")...)
+}
+
+// The acceptors confirm the store's version 2, and only a file has version 3.
+func TestExportKeepsLaterVersion(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.runVolease(0, "", "key", "deny", "s9")
+	f.runVolease(0, "version 2", "map", "export", "cluster/cluster.map")
+	signingKey, err := keyring.LoadSigningKey(f.getPath("cluster", "signing.key"))
+	requireNoError(t, err)
+	exported, err := placement.LoadMap(f.getPath("cluster", "cluster.map"), placement.DerivePublicKey(signingKey))
+	requireNoError(t, err)
+	later, err := exported.DeriveNext(func(*placement.Map) {})
+	requireNoError(t, err)
+	document := string(placement.SignMap(later, signingKey))
+	const refusal = "has a version 3 that the map store, at version 2, never committed"
+	for _, name := range []string{"other.map", "cluster.map"} {
+		f.writeFile(document, "cluster", name)
+		f.runVolease(1, refusal, "map", "export", "cluster/"+name)
+		if f.readFile("cluster", name) != document {
+			t.Fatalf("the refused export has changed %s", name)
+		}
+	}
+	f.runVolease(1, refusal, "map", "export", "cluster/new.map")
 }
