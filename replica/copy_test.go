@@ -245,7 +245,7 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"a failed write leaves the session open", "mirror.go", "m.fail(err)", "", "WriteLostDuring"},
 		{"an empty copy gets no first generation", "mirror.go", "t.sendGeneration(m, volease.Generation{})", "ctx.Err()", "RecoveryAfter"},
 		{"served blocks are repaired", "term.go", "t.owner.divergence.addExtent(extent)", "", "RepairIsRefusedForServedBlocks"},
-		{"any generation repairs", "repair.go", " || peer.generation != base", "", "RestartedSoleCopyRefuses"},
+		{"any generation repairs", "repair.go", " || isOlderGeneration(peer.generation, base)", "", "RestartedSoleCopyRefuses"},
 		{"a copy without a generation repairs", "repair.go", "!peer.hasGeneration || ", "", "RepairIsRefusedFromEmptyCopy"},
 		{"a read overtakes a repair", "term.go", "t.repairCount.Load() != repairCount", "false", "ReadIsRepeatedAfter"},
 		{"a repair is not fenced", "fence.go", "token != f.current.Token", "false", "RepairIsFenced"},

@@ -19,6 +19,7 @@ func (e Extent) getBlockRange() (start, end int64) {
 
 // divergence records the blocks that this process has read or written alone since its copy had the generation base. Another
 // copy with base has every acknowledged write of the other blocks, and no read has returned later data from them.
+// So has one with a later generation, because a copy stores a generation only while its data is current.
 type divergence struct {
 	mutex sync.Mutex
 	base  volease.Generation

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,8 +38,8 @@ func (c *Copy) RepairLocal(ctx context.Context, extent Extent, readPeer func(con
 		return fmt.Errorf("%w: this copy has served offset %d alone", ErrNoCurrentData, extent.Offset)
 	case peer == nil:
 		return errNoPeerSession
-	case !peer.hasGeneration || peer.generation != base:
-		return fmt.Errorf("%w: it does not have generation %s", ErrNoCurrentData, base)
+	case !peer.hasGeneration || isOlderGeneration(peer.generation, base):
+		return fmt.Errorf("%w: it does not have generation %s or a later one", ErrNoCurrentData, base)
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.PeerTimeout)
 	defer cancel()
@@ -53,4 +54,9 @@ func (c *Copy) RepairLocal(ctx context.Context, extent Extent, readPeer func(con
 		c.config.Logger.Warn("replacing unreadable data with the other copy's", "offset", extent.Offset, "size", extent.Size)
 		return t.accessDisk(writeLocal)
 	})
+}
+
+// isOlderGeneration reports whether generation precedes base, by token and then by sequence number.
+func isOlderGeneration(generation, base volease.Generation) bool {
+	return cmp.Or(cmp.Compare(generation.Token, base.Token), cmp.Compare(generation.Sequence, base.Sequence)) < 0
 }

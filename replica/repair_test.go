@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
@@ -149,4 +150,40 @@ func TestRestartedSoleCopyRepairsUnservedBlock(t *testing.T) {
 		requireError(t, err, nil)
 	}
 	testenv.ExpectFailure(t, 188, err)
+}
+
+func TestRepairFromPrimaryThatStoppedDuringAdvance(t *testing.T) {
+	_, a, b := createCopies(t)
+	lease, err := b.acquireAs(t.Context(), volease.Replica{Generation: b.getState().Generation, AskPeer: b.askPeer})
+	requireError(t, err, nil)
+	term := &Term{owner: b.Copy, lease: lease}
+	_, err = term.storeNextGeneration()
+	requireError(t, err, nil)
+	term.release()
+	a.startSoleTerm()
+	requireError(t, a.repairValue(t.Context()), nil)
+}
+
+func TestRepairFromSecondaryThatStoppedDuringAdvance(t *testing.T) {
+	_, a, b := createCopies(t)
+	a.config.Peer = adoptionHook{b, func(generation volease.Generation, adopt func() error) error {
+		if err := adopt(); err != nil || generation.Token == 0 {
+			return err
+		}
+		return errUnreachable
+	}}
+	var hasSecondSession atomic.Bool
+	a.config.Resynchronize = func(ctx context.Context, _ Session) error {
+		if b.getState().Generation.Token != 0 {
+			hasSecondSession.Store(true)
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}
+	term, session := a.startResynchronizedTerm()
+	requireError(t, term.Write(t.Context(), session, otherExtent, doNothing, a.buildPeerWrite(0)), nil)
+	testenv.WaitUntil(t, testTimeout, "the second session has begun", hasSecondSession.Load)
+	requireError(t, a.repairValue(t.Context()), nil)
+	requireError(t, a.writeValue(term, 1), nil)
+	requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
 }
