@@ -33,6 +33,7 @@ type Config struct {
 	// It reads through ReadLocal, and must compare what the disks hold: a page cache can keep a write that failed.
 	Resynchronize func(ctx context.Context, session Session) error
 	// PeerTimeout is how long a write waits for the other copy before this one continues alone.
+	// Peer.AdoptGeneration, which takes two fsync calls, gets twice as long.
 	PeerTimeout time.Duration
 	// Options are passed to each Acquire.
 	Options []volease.AcquireOption

@@ -14,6 +14,9 @@ import (
 
 const fileFormat = 1
 
+// syncsPerStoredValue is the number of fsync calls in storeValue: one for the file, and one for its directory.
+const syncsPerStoredValue = 2
+
 type versionedFile[T any] struct {
 	Format int `json:"format"`
 	Value  T   `json:"value"`

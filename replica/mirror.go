@@ -25,10 +25,14 @@ type mirror struct {
 func (m *mirror) hasEqualData() bool { return m != nil && m.isResynchronized && m.ctx.Err() == nil }
 
 func (m *mirror) call(send func(context.Context, Session) error) error {
+	return m.callWithTimeout(m.timeout, send)
+}
+
+func (m *mirror) callWithTimeout(timeout time.Duration, send func(context.Context, Session) error) error {
 	if err := context.Cause(m.ctx); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(m.ctx, m.timeout)
+	ctx, cancel := context.WithTimeout(m.ctx, timeout)
 	defer cancel()
 	err := send(ctx, m.session)
 	if err != nil {
@@ -100,8 +104,9 @@ func (t *Term) runSession(ctx context.Context, session Session) error {
 	return err
 }
 
+// sendGeneration allows m.timeout for each fsync, so that a disk that is fast enough for mirrored writes does not fail m.
 func (t *Term) sendGeneration(m *mirror, generation volease.Generation) error {
-	return m.call(func(ctx context.Context, session Session) error {
+	return m.callWithTimeout(syncsPerStoredValue*m.timeout, func(ctx context.Context, session Session) error {
 		return t.owner.config.Peer.AdoptGeneration(ctx, session, generation)
 	})
 }

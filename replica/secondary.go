@@ -12,7 +12,7 @@ var ErrNoGeneration = errors.New("replica: the copy has no generation")
 
 // Peer carries calls to the methods of the same names of the other Copy. It must not cache their results, and
 // every call, also for data, must name the volume and the calling process. The receiver refuses the calls for another
-// volume, and its own.
+// volume, and its own. AdoptGeneration must not time out before the deadline of ctx.
 type Peer interface {
 	GetGeneration(ctx context.Context) (volease.Generation, error)
 	OpenSession(ctx context.Context, token uint64) (Session, error)

@@ -62,6 +62,11 @@ type peerClient struct {
 func (p *peerClient) call(ctx context.Context, method string, argument message) (message, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
+	return p.sendRequest(ctx, method, argument)
+}
+
+// sendRequest has no timeout other than the deadline of ctx.
+func (p *peerClient) sendRequest(ctx context.Context, method string, argument message) (message, error) {
 	argument.Volume, argument.Caller = p.volume.String(), p.callerID
 	result, err := callMethod(ctx, p.transport, p.address, method, argument)
 	return result, cmp.Or(p.checkIntegrity(), err)
@@ -78,7 +83,7 @@ func (p *peerClient) OpenSession(ctx context.Context, token uint64) (replica.Ses
 }
 
 func (p *peerClient) AdoptGeneration(ctx context.Context, session replica.Session, generation volease.Generation) error {
-	_, err := p.call(ctx, "adopt-generation", message{Session: session, Generation: generation})
+	_, err := p.sendRequest(ctx, "adopt-generation", message{Session: session, Generation: generation})
 	return err
 }
 
