@@ -10,5 +10,8 @@
   - A lock or a file lease: locks are advisory, and both end with the process.
   - A write counter in the trailer: it doubles the synchronous writes, lets a write restore the trailer of a truncated file (bug 273), and misses partial overwrites.
   - Stored checksums for each block, with a log that makes them atomic with the data, would detect foreign writes. That is a new storage format, and a rollback of the whole directory would still pass.
-- **Test:** `TestDataFileOverwrittenInPlaceIsNotServed`, which is expected to fail. `TestOnlyOriginalDataFileIsServed` and `TestCopyWithDamagedDataFileYieldsAndDoesNotRestart/truncated_and_extended` show the fixed cases, as do `TestFirstWriteOfEachSessionMakesEarlierStateStale`, `TestFirstWriteOfRestartedSoleCopyMakesEarlierStateStale` and `TestInterruptedAdvanceOfBothCopiesLeavesOtherCopyEligible` in `replica`.
-- **Cost:** The first write after the restart of an idle secondary takes 8-11 ms instead of 4 ms (medians of two alternating pairs of 15 restarts); later writes are unchanged. A restarted sole copy also advances before its first read. One read of one byte per read and write, usually from the page cache (reasoned). Directories of unreleased builds with another trailer are refused; `promote` imports their `data` file from a directory that has nothing else.
+- **What remains of a move:** A third tester (a model) stopped both copies, moved one, wrote to the target alone, killed it, and restarted the cell. The source and the other copy then confirmed each other (G4), returned old data, and overwrote the target when it returned.
+  - No rule can refuse that grant. Only the target's disk has a trace of the writes: acceptors keep generations in memory, and the other two directories have not changed since the move. Every running node has the same state as if the target had never started, and in that case P4 and P5 require the grant. A fix needs durable generations on the acceptors, or a move that invalidates its source, which the documented deletion does.
+  - The returning target could refuse its resynchronization because it has the sole-copy flag. That was not tried: the old data has been served by then, and both histories can have acknowledged writes, so it would only keep the file for a manual merge.
+- **Test:** `TestDataFileOverwrittenInPlaceIsNotServed` and `TestSourceOfMoveIsStaleAfterCellRestart`, which are expected to fail. `TestOnlyOriginalDataFileIsServed` and `TestCopyWithDamagedDataFileYieldsAndDoesNotRestart/truncated_and_extended` show the fixed cases, as do `TestFirstWriteOfEachSessionMakesEarlierStateStale`, `TestFirstWriteOfRestartedSoleCopyMakesEarlierStateStale` and `TestInterruptedAdvanceOfBothCopiesLeavesOtherCopyEligible` in `replica`.
+- **Cost:** The first write after the restart of an idle secondary takes 8-11 ms instead of 4 ms (medians of two alternating pairs of 15 restarts); later writes are unchanged. A restarted sole copy also advances before its first read. A copy whose file system is full exits at a session's first write, and not only at the next term; if both are full, the volume stops until one has space. One read of one byte per read and write, usually from the page cache (reasoned). Directories of unreleased builds with another trailer are refused; `promote` imports their `data` file from a directory that has nothing else.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
@@ -101,4 +102,26 @@ func TestRepeatedAdoptionSendsAdvancedGeneration(t *testing.T) {
 	if sent, expected := <-generations, a.getState().Generation; sent != expected {
 		t.Errorf("the primary sent generation %s, expected %s", sent, expected)
 	}
+}
+
+func TestSourceOfMoveIsStaleAfterCellRestart(t *testing.T) {
+	cluster, a, b := createCopies(t)
+	source := a.getState()
+	b.isUnreachable.Store(true)
+	stop := a.startRunning()
+	requireError(t, a.writeValue(a.waitForTerm(), 1), nil)
+	stop()
+	a.requireStale(source)
+	for index := range cluster.AcceptorCount() {
+		cluster.RestartAcceptor(index)
+	}
+	lease, err := a.acquireAs(t.Context(), volease.Replica{Generation: source.Generation, AskPeer: a.askPeer})
+	var violation error
+	if err == nil {
+		lease.StartRelease()
+		violation = errors.New("the source of the move acquired the lease, expected ErrStale")
+	} else {
+		requireError(t, err, volease.ErrStale)
+	}
+	testenv.ExpectFailure(t, 277, violation)
 }
