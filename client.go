@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -216,16 +217,47 @@ func (c *Client) waitFor(ctx context.Context, done <-chan struct{}) error {
 	}
 }
 
-// Close stops the client. Its leases become invalid at once but are not released, because only the
+// Close stops the client. Its leases become invalid but are not released, because only the
 // application knows that it has stopped writing; they move when they expire. Release them first for
-// a prompt handover. Its standbys are withdrawn.
+// a prompt handover. Its standbys are withdrawn. Close first waits for the releases that have started,
+// until a majority has acknowledged each, or their number has not fallen for 2 s.
 func (c *Client) Close() error {
 	// A loop that has not started yet would drop its queued tasks, and so their callbacks.
+	_ = c.runOnLoop(context.Background(), transport.ClassAcquisition, c.engine.BeginClose) // It fails only after Close.
+	c.waitForPendingReleases()
 	_ = c.runOnLoop(context.Background(), transport.ClassRenewal, c.engine.AnnounceClose) // It fails only after Close.
 	closeError := c.loop.Close()
 	c.goroutines.Wait()
 	c.logHandler.Close()
 	return errors.Join(closeError, c.loopError)
+}
+
+const (
+	releaseProgressTimeout = 2 * time.Second
+	releasePollInterval    = time.Millisecond
+)
+
+// waitForPendingReleases polls in the task class of StartRelease, so it counts every earlier call.
+func (c *Client) waitForPendingReleases() {
+	lowestCount := math.MaxInt
+	timeout := time.NewTimer(releaseProgressTimeout)
+	defer timeout.Stop()
+	for {
+		var count int
+		err := c.runOnLoop(context.Background(), transport.ClassRenewal, func(Instant) { count = c.engine.CountPendingReleases() })
+		if err != nil || count == 0 {
+			return
+		}
+		if count < lowestCount {
+			lowestCount = count
+			timeout.Reset(releaseProgressTimeout)
+		}
+		select {
+		case <-timeout.C:
+			return
+		case <-time.After(releasePollInterval):
+		}
+	}
 }
 
 // Name returns the name that lookups report for this server.

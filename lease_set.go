@@ -183,7 +183,11 @@ func (s *LeaseSet) Close() {
 	s.mutex.Unlock()
 	s.hasEvents.notify()
 	for lease := range waiting.All {
-		lease.cancel()
+		// This task precedes a later Client.Close, unlike the goroutine that addEvent starts for a concurrent grant.
+		_ = s.client.submit(transport.ClassAcquisition, func(now Instant) { // Client.Close ends the claim.
+			lease.cancelOnLoop(now)
+			s.client.engine.Release(now, &lease.claim)
+		})
 	}
 	for _, event := range events {
 		if event.Err == nil {

@@ -23,6 +23,10 @@ func (p *Proposer) Acquire(now clock.Instant, claim *Claim) {
 		claim.Listener.OnEnded(now, claim, EndCancelled)
 		return
 	}
+	if p.isClosing {
+		claim.Listener.OnEnded(now, claim, EndStopped)
+		return
+	}
 	if claim.Replica != nil {
 		claim.MinToken = max(claim.MinToken, claim.Replica.GetMinToken())
 		claim.Try = claim.Try && !claim.Replica.IsForced

@@ -61,6 +61,7 @@ type Proposer struct {
 	renewer   *session.Renewer
 	requester requester
 	releaser  releaser
+	isClosing bool
 	standbys  standbyChecker
 	confirmer confirmer
 

@@ -15,6 +15,8 @@ type release struct {
 	releasedBallot
 	acknowledged paxoslease.MemberSet
 	isWithdrawal bool
+	// isPending reports that a majority may still have a record that the release removes.
+	isPending bool
 	// claims wait for OnReleaseComplete.
 	claims []*Claim
 	// groups holds the groups whose renewals extend the records of those terms.
@@ -39,6 +41,7 @@ type releaser struct {
 	// onFinished is called when a volume no longer has a release.
 	onFinished   func(*volume)
 	releaseCount uint64
+	pendingCount int
 }
 
 // begin releases the counter of v, whose term, if it had one, must have ended. claim may be nil.
@@ -51,6 +54,10 @@ func (r *releaser) begin(now clock.Instant, v *volume, released releasedBallot, 
 	released.ballot.Counter = v.counter
 	v.release.releasedBallot = released
 	v.release.isWithdrawal = v.state == stateWaiting && len(v.release.claims) == 0
+	if !v.release.isWithdrawal && !v.release.isPending {
+		v.release.isPending = true
+		r.pendingCount++
+	}
 	v.release.expiry = now.Add(paxoslease.MultiplyByDrift(r.sessions.Map().Timing.MaxLeaseDuration))
 	r.timers.SetNoLaterThan(&v.release.timer, v.release.expiry)
 	if claim != nil {
@@ -108,7 +115,7 @@ func (r *releaser) encode(_ clock.Instant, peer *channel.Peer, handle uint32, ba
 func (r *releaser) acknowledge(now clock.Instant, v *volume, members paxoslease.MemberSet) {
 	v.release.acknowledged |= members
 	if v.cell.Quorum.HasMajority(v.release.acknowledged) {
-		v.release.complete(now)
+		r.complete(now, v)
 	}
 	// A former member may have the record, and needs the release if it joins the cell again.
 	if v.release.acknowledged == v.cell.AllMembers() && now >= v.cell.FormerRecordsExpiry {
@@ -116,11 +123,15 @@ func (r *releaser) acknowledge(now clock.Instant, v *volume, members paxoslease.
 	}
 }
 
-func (r *release) complete(now clock.Instant) {
-	for _, claim := range r.claims {
+func (r *releaser) complete(now clock.Instant, v *volume) {
+	if v.release.isPending {
+		v.release.isPending = false
+		r.pendingCount--
+	}
+	for _, claim := range v.release.claims {
 		claim.Listener.OnReleaseComplete(now, claim)
 	}
-	r.claims = nil
+	v.release.claims = nil
 }
 
 // retireReleasedGroups lets the records expire at a member that gets renewals, but not the release (R7). Once a
@@ -151,7 +162,7 @@ func (r *releaser) handleTimer(now clock.Instant, v *volume) {
 		r.timers.Set(&v.release.timer, v.release.expiry)
 		return
 	}
-	v.release.complete(now)
+	r.complete(now, v)
 	if giveUpAt := max(v.release.expiry, v.release.resentAt).Add(timing.SessionTimeout); now < giveUpAt {
 		r.timers.Set(&v.release.timer, giveUpAt)
 		return
