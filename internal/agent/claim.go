@@ -49,10 +49,8 @@ type claim struct {
 	isSuspended bool
 	// isWithdrawing reports that a drain has begun since Acquire.
 	isWithdrawing bool
-	// hasPendingWithdrawal reports that the drain waits for handoverEndsAt before it withdraws the standby.
+	// hasPendingWithdrawal reports that the drain waits for table.handoverEndsAt before it withdraws the standby.
 	hasPendingWithdrawal bool
-	// handoverEndsAt is until when a holder may rely on a confirmation from before a suspension, or 0.
-	handoverEndsAt rawTime
 	// expiresAt is when the table ends the claim or, if it has ended, forgets it.
 	expiresAt rawTime
 	// clientStoppedAt is a time by which every deadline given to the client has passed.

@@ -73,7 +73,7 @@ func (t *table) beginDrain() (held, withdrawn []*claim) {
 // withdrawIfDue performs a pending withdrawal once handoverEndsAt has passed. The acquirer knows only the
 // confirmations of the current acquisition.
 func (t *table) withdrawIfDue(c *claim) {
-	if !c.hasPendingWithdrawal || c.handoverEndsAt > t.readRawTime() {
+	if !c.hasPendingWithdrawal || t.isSuspensionPending(c) || t.handoverEndsAt[c.volume] > t.readRawTime() {
 		return
 	}
 	c.hasPendingWithdrawal = false

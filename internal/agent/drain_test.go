@@ -75,3 +75,16 @@ func TestDrainEndsSuspendedStandby(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainWaitsForHandoverConfirmedUnderAnotherLeaseID(t *testing.T) {
+	f := newFixture()
+	f.releaseClaims(f.addStandby())
+	f.endConfirmedAcquisition()
+	f.addClaim(2 * testHandoverTimeLeft)
+	if f.startDrain(false); f.isWithdrawn {
+		t.Fatal("isWithdrawn = true during the handover, expected false")
+	}
+	if f.advanceClock(testHandoverTimeLeft); !f.isWithdrawn {
+		t.Error("isWithdrawn = false after the handover, expected true")
+	}
+}

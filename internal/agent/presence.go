@@ -84,7 +84,6 @@ func (t *table) suspendClaim(c *claim) {
 	replacement := newClaim(c.id, c.acquisition, c.expiresAt)
 	// A delayed Transfer may name any version that the ID has had.
 	replacement.isSuspended, replacement.version = true, c.version
-	replacement.handoverEndsAt = never // It is unknown until recordEnd.
 	t.byID[c.id] = replacement
 	t.releaseFailedClaim(c, voleasev1.Reason_REASON_RELEASED)
 }
@@ -95,7 +94,7 @@ func (t *table) resumeClaim(c *claim) {
 	if !c.isSuspended || !c.hasReturned || c.hasEnded() {
 		return
 	}
-	if previous := t.byVolume[c.volume]; previous != nil && previous.id == c.id {
+	if t.isSuspensionPending(c) {
 		return
 	}
 	if reason := t.startClaim(c); reason != voleasev1.Reason_REASON_UNSPECIFIED {
@@ -103,4 +102,10 @@ func (t *table) resumeClaim(c *claim) {
 	} else {
 		c.isSuspended = false
 	}
+}
+
+// isSuspensionPending reports whether c has replaced a claim whose acquisition has not finished.
+func (t *table) isSuspensionPending(c *claim) bool {
+	previous := t.byVolume[c.volume]
+	return previous != nil && previous != c && previous.id == c.id
 }

@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"maps"
 	"time"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
 // stall is a period in which the agent did not run, as the delay of a sweep shows.
@@ -36,6 +38,7 @@ func (t *table) sweep() sweepResult {
 	if delay := now - t.sweepDueAt; delay >= minStallDuration {
 		t.lastStall = stall{endedAt: now, duration: delay}
 	}
+	maps.DeleteFunc(t.handoverEndsAt, func(_ placement.VolumeID, endsAt rawTime) bool { return endsAt <= now })
 	for id, c := range t.byID {
 		t.withdrawIfDue(c)
 		switch dueAt := min(c.expiresAt, c.getSuspensionTime()); {

@@ -52,7 +52,9 @@ type table struct {
 	// byID keeps an ended claim until its client is told, or for one more keep-alive timeout.
 	byID map[uint64]*claim
 	// byVolume keeps a claim until recordEnd. It has no suspended claims.
-	byVolume       map[placement.VolumeID]*claim
+	byVolume map[placement.VolumeID]*claim
+	// handoverEndsAt is until when a holder may rely on a confirmation by an ended acquisition, under any lease ID.
+	handoverEndsAt map[placement.VolumeID]rawTime
 	isDraining     bool
 	isShuttingDown bool
 	timeoutCount   uint64
@@ -64,6 +66,7 @@ func newTable(acquirer acquirer, readClock func() hostclock.Time) *table {
 	t := &table{
 		acquirer: acquirer, readClock: readClock, sweepRequests: make(chan struct{}, 1),
 		byID: map[uint64]*claim{}, byVolume: map[placement.VolumeID]*claim{},
+		handoverEndsAt: map[placement.VolumeID]rawTime{},
 	}
 	t.transferEnded.L = &t.mutex
 	t.sweepDueAt = t.readRawTime()
@@ -290,8 +293,10 @@ func (t *table) recordOutcomes(outcomes []outcome) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, o := range outcomes {
-		if o.handoverTimeLeft > 0 {
-			t.byVolume[o.volume].handoverEndsAt = t.readRawTime() + o.handoverTimeLeft
+		if t.byVolume[o.volume].isGrantReported { // The handover is complete.
+			delete(t.handoverEndsAt, o.volume)
+		} else if o.handoverTimeLeft > 0 {
+			t.handoverEndsAt[o.volume] = t.readRawTime() + o.handoverTimeLeft
 		}
 		if o.lease != nil {
 			t.recordGrant(o.volume, o.lease)
@@ -328,7 +333,6 @@ func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
 	}
 	close(c.finished)
 	if replacement := t.byID[c.id]; replacement != nil {
-		replacement.handoverEndsAt = c.handoverEndsAt
 		t.withdrawIfDue(replacement)
 		t.resumeClaim(replacement)
 	}
