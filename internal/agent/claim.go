@@ -43,6 +43,8 @@ type caller struct {
 // protects all fields that change.
 type claim struct {
 	id uint64
+	// sequenceNumber identifies the claim in page tokens, which must not reveal id.
+	sequenceNumber uint64
 	acquisition
 	presence
 	// isSuspended reports a standby without an acquisition, because its client seems gone.

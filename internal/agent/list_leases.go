@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,17 +21,19 @@ func (a *Agent) ListLeases(_ context.Context, request *voleasev1.ListLeasesReque
 	return a.table.listPage(request.PageToken, cmp.Or(int(request.PageSize), maxBatchSize)), nil
 }
 
-// listPage describes the first pageSize claims whose volume IDs sort after pageToken. It sorts without the mutex.
+// listPage describes the first pageSize claims that sort after pageToken. It sorts without the mutex.
 func (t *table) listPage(pageToken string, pageSize int) *voleasev1.ListLeasesResponse {
-	claims := slices.DeleteFunc(t.listClaims(), func(c *claim) bool { return c.volume.String() <= pageToken })
-	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.volume.String(), b.volume.String()) })
-	leases := t.describeClaims(claims[:min(len(claims), pageSize)])
+	volume, suffix, _ := strings.Cut(pageToken, " ")
+	sequenceNumber, _ := strconv.ParseUint(suffix, 10, 64) // Any text is a valid position.
+	claims := slices.DeleteFunc(t.listClaims(), func(c *claim) bool { return c.comparePosition(volume, sequenceNumber) <= 0 })
+	slices.SortFunc(claims, func(a, b *claim) int { return a.comparePosition(b.volume.String(), b.sequenceNumber) })
+	leases, described := t.describeClaims(claims[:min(len(claims), pageSize)])
 	count := countFittingElements(leases, func(lease *voleasev1.ListedLease) int { return proto.Size(lease) })
 	response := &voleasev1.ListLeasesResponse{Leases: leases[:count]}
 	if count < len(leases) {
-		response.NextPageToken = leases[count-1].VolumeId
+		response.NextPageToken = described[count-1].formatPageToken()
 	} else if len(claims) > pageSize {
-		response.NextPageToken = claims[pageSize-1].volume.String()
+		response.NextPageToken = claims[pageSize-1].formatPageToken()
 	}
 	return response
 }
@@ -46,9 +50,9 @@ func (t *table) listClaims() []*claim {
 	return claims
 }
 
-func (t *table) describeClaims(claims []*claim) []*voleasev1.ListedLease {
+func (t *table) describeClaims(claims []*claim) (leases []*voleasev1.ListedLease, described []*claim) {
 	storage := make([]voleasev1.ListedLease, len(claims))
-	leases := make([]*voleasev1.ListedLease, 0, len(claims))
+	leases = make([]*voleasev1.ListedLease, 0, len(claims))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index, c := range claims {
@@ -66,7 +70,16 @@ func (t *table) describeClaims(claims []*claim) []*voleasev1.ListedLease {
 		if c.isStopping() {
 			listed.State = voleasev1.State_STATE_STOPPING
 		}
-		leases = append(leases, listed)
+		leases, described = append(leases, listed), append(described, c)
 	}
-	return leases
+	return leases, described
+}
+
+// comparePosition is a total order: a volume can have suspended claims besides its active one.
+func (c *claim) comparePosition(volume string, sequenceNumber uint64) int {
+	return cmp.Or(cmp.Compare(c.volume.String(), volume), cmp.Compare(c.sequenceNumber, sequenceNumber))
+}
+
+func (c *claim) formatPageToken() string {
+	return c.volume.String() + " " + strconv.FormatUint(c.sequenceNumber, 10)
 }

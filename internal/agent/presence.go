@@ -84,6 +84,7 @@ func (t *table) suspendClaim(c *claim) {
 	replacement := newClaim(c.id, c.acquisition, c.expiresAt)
 	// A delayed Transfer may name any version that the ID has had.
 	replacement.isSuspended, replacement.version = true, c.version
+	replacement.sequenceNumber = c.sequenceNumber
 	t.byID[c.id] = replacement
 	t.releaseFailedClaim(c, voleasev1.Reason_REASON_RELEASED)
 }

@@ -57,6 +57,7 @@ type table struct {
 	handoverEndsAt map[placement.VolumeID]rawTime
 	isDraining     bool
 	isShuttingDown bool
+	addedCount     uint64
 	timeoutCount   uint64
 	sweepDueAt     rawTime
 	lastStall      stall
@@ -98,6 +99,8 @@ func (t *table) addClaims(acquisitions []acquisition, from caller) ([]*claim, er
 		if reason := t.startClaim(c); reason != voleasev1.Reason_REASON_UNSPECIFIED {
 			c = newEndedClaim(0, reason)
 		} else {
+			t.addedCount++
+			c.sequenceNumber = t.addedCount
 			t.byID[c.id] = c
 		}
 		c.recordCall(from)
