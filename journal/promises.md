@@ -114,7 +114,7 @@ An independent reviewer (a model) listed these from the documents at `22837ef`, 
 | 66 | `volease run` releases the lease if its command has not started after 10 s plus the lease duration. It does not repeat systemd's SIGTERM, and exits with 4 only if it stopped the command. | run.md |
 | 67 | A change is aborted, with no lease lost, if a holder or standby does not reach the new members on all their UDP ports before the joint version. No command puts a joint version in force while a new set has no voting majority. | reconfiguration.md |
 | 68 | Map commands report and export only what acceptors have confirmed. `--off` is refused for an acceptor that answers. | reconfiguration.md; operations.md |
-| 69 | A lost, copied or restored store starts no second chain while a node with a later version is reachable. A lost version gets no vote under its reused number. | reconfiguration.md |
+| 69 | A lost, copied or restored store starts no second chain while a node with a later version is reachable. A lost version gets no vote under its reused number, and confirms no probe. | reconfiguration.md |
 | 70 | An acceptor with its state directory needs no peer to vote. Promise 39 needs two of five members, or one of three, with a stored map. | reconfiguration.md, C4 |
 | 71 | No command destroys a key, and commands that edit a keyring can run concurrently. | configuration.md; CHANGELOG.md |
 | 72 | In `volume import`, names that differ only in surrounding whitespace or Unicode normalization are one volume. | cli.md |

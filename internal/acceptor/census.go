@@ -30,7 +30,9 @@ type CensusRow struct {
 	UnverifiedFor time.Duration
 	// ConfirmedVersion is the session's map version, or 0 if it lacks a majority of a cell's new members (C2).
 	ConfirmedVersion uint64
-	Cell             placement.CellID
+	// MapHash identifies the session's map.
+	MapHash placement.ShortHash
+	Cell    placement.CellID
 	// IsGenerationRelease is set in a row of released leases with generations. SilentFor is the age of their last renewal.
 	IsGenerationRelease bool
 	// RenewedCount and OverdueCount are the live records of a session that is heard, and of one that is not.
@@ -98,7 +100,7 @@ func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
 	return CensusRow{
 		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt),
 		IsHeard: isHeard, LacksRenewalReply: isHeard && s.lacksRenewalReply, UnverifiedFor: s.path.computeAge(now),
-		ConfirmedVersion: s.confirmedVersion, NeedsQuorum: s.canWait() && s.waiterCount > 0 || hasLostLease,
+		ConfirmedVersion: s.confirmedVersion, MapHash: s.mapHash, NeedsQuorum: s.canWait() && s.waiterCount > 0 || hasLostLease,
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/channel"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/slab"
 	"github.com/jinhae-cloud/volease/internal/timer"
 	"github.com/jinhae-cloud/volease/internal/timing"
@@ -37,6 +38,8 @@ type session struct {
 	openedAt, heardAt clock.Instant
 	// confirmedVersion is the MapVersion of the latest request, or 0 if it had LacksTargetMajority (C2).
 	confirmedVersion uint64
+	// mapHash is the MapHash of the latest request.
+	mapHash placement.ShortHash
 	// lacksRenewalReply is LacksRenewalReply of the latest request.
 	lacksRenewalReply bool
 	path              pathEvidence
@@ -110,7 +113,7 @@ func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, he
 	if header.Session == s.id && !header.AwaitsFirstRenewalReply {
 		s.path.verifiedAt = max(s.path.verifiedAt, s.openedAt)
 	}
-	s.confirmedVersion = header.MapVersion
+	s.confirmedVersion, s.mapHash = header.MapVersion, header.MapHash
 	if header.LacksTargetMajority {
 		s.confirmedVersion = 0
 	}

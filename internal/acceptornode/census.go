@@ -79,7 +79,7 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 			server.ByProcess[row.Process] = addPathAndCounts(server.ByProcess[row.Process], row)
 		}
 		server.Processes[row.Process] = control.ProcessCensus{
-			ConfirmedVersion: row.ConfirmedVersion, NeedsQuorum: row.NeedsQuorum || server.Processes[row.Process].NeedsQuorum,
+			ConfirmedVersion: row.ConfirmedVersion, MapHash: row.MapHash, NeedsQuorum: row.NeedsQuorum || server.Processes[row.Process].NeedsQuorum,
 		}
 	}
 	census[name] = addPathAndCounts(server, row)

@@ -267,7 +267,8 @@ func listAcceptorNames(acceptors []placement.Acceptor) []string {
 // explainMapError adds the operator's next step to err.
 func explainMapError(err error) error {
 	if stranded, found := errors.AsType[*reconfig.StrandedError](err); found {
-		return fmt.Errorf("%w: %s; keep the old members running, check the firewalls and keys between those servers and the acceptors, and apply again",
+		return fmt.Errorf("%w: %s; keep the old members running, check the firewalls and keys between those servers and the acceptors, and apply again. "+
+			"If the map store was restored, they may have a version that it has lost: first restart them with the file from \"volease map export\"",
 			err, control.JoinLimited(stranded.Servers))
 	}
 	switch {

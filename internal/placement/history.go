@@ -2,6 +2,7 @@ package placement
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,6 +65,30 @@ func (m *Map) Contradicts(version uint64, hash [sha256.Size]byte) bool {
 		return hash != m.History.EarlierHashes[distance-2]
 	}
 	return false
+}
+
+// ShortHash is the first 4 bytes of a map's hash. It is 0 for version 1, which all chains of a cluster share.
+type ShortHash uint32
+
+func truncateHash(version uint64, hash [sha256.Size]byte) ShortHash {
+	if version <= 1 {
+		return 0
+	}
+	return ShortHash(binary.LittleEndian.Uint32(hash[:]))
+}
+
+// ComputeShortHash returns the ShortHash of m.
+func (m *Map) ComputeShortHash() ShortHash { return truncateHash(m.Version, m.ComputeHash()) }
+
+// ComputeChainHashes returns the ShortHash of m and of each earlier version that m records, by version.
+func (m *Map) ComputeChainHashes() map[uint64]ShortHash {
+	hashes := map[uint64]ShortHash{}
+	version := m.Version
+	for _, hash := range slices.Concat([][sha256.Size]byte{m.ComputeHash(), m.PreviousHash}, m.History.EarlierHashes) {
+		hashes[version] = truncateHash(version, hash)
+		version--
+	}
+	return hashes
 }
 
 // CheckSameChain returns ErrForkedChain if the newer of a and b does not descend from the other (C1).

@@ -55,7 +55,9 @@ func listOutdatedServers(censuses map[placement.MemberID]ProcessStates, minVersi
 	for _, census := range censuses {
 		for process, state := range census {
 			previous := merged[process]
-			merged[process] = ProcessState{max(previous.ConfirmedVersion, state.ConfirmedVersion), previous.NeedsQuorum || state.NeedsQuorum}
+			merged[process] = ProcessState{
+				ConfirmedVersion: max(previous.ConfirmedVersion, state.ConfirmedVersion), NeedsQuorum: previous.NeedsQuorum || state.NeedsQuorum,
+			}
 		}
 	}
 	var servers []string

@@ -140,7 +140,7 @@ func (a *simAcceptor) readProcessStates() reconfig.ProcessStates {
 	rows, _ := a.engine.AppendCensusPage(a.node.Host().Now(), 0, nil)
 	for _, row := range rows {
 		if process := (reconfig.Process{Server: row.Server, ID: uint64(row.Process)}); row.IsActive() {
-			states[process] = reconfig.ProcessState{ConfirmedVersion: row.ConfirmedVersion, NeedsQuorum: row.NeedsQuorum || states[process].NeedsQuorum}
+			states[process] = reconfig.ProcessState{ConfirmedVersion: row.ConfirmedVersion, MapHash: row.MapHash, NeedsQuorum: row.NeedsQuorum || states[process].NeedsQuorum}
 		}
 	}
 	return states

@@ -25,6 +25,8 @@ type ProcessState struct {
 	// ConfirmedVersion is the map version of the process while it gets replies from a voting majority of the new
 	// members of each changing cell that it uses, and otherwise 0.
 	ConfirmedVersion uint64
+	// MapHash identifies the map of the process.
+	MapHash placement.ShortHash
 	// NeedsQuorum is set if the process has live leases, awaits one, or has recently lost one by expiry.
 	NeedsQuorum bool
 }
@@ -88,6 +90,7 @@ func (p *procedure) surveyServers(exempt []placement.MemberID) {
 		p.survey.pendingCount, p.survey.retryDelay = len(cells), p.confirmationsValidAt.Sub(now)
 		return
 	}
+	clearForkedConfirmations(p.head, censuses)
 	unconfirmed, confirmed := map[Process]bool{}, map[string]bool{}
 	for _, id := range cells {
 		// Members without a map abstain until they get a push, so the cell renews no lease and no process could confirm.
@@ -104,6 +107,20 @@ func (p *procedure) surveyServers(exempt []placement.MemberID) {
 	}
 	if p.updatePendingServers(now, unconfirmed, confirmed); len(p.survey.pending) > 0 {
 		p.survey.pendingCount = len(cells)
+	}
+}
+
+// clearForkedConfirmations sets ConfirmedVersion to 0 for each process whose map is neither head nor an ancestor of it.
+// After a restore of the store, a process can have a lost version, and then adopts no version of this chain (C1).
+func clearForkedConfirmations(head *placement.Map, censuses map[placement.MemberID]ProcessStates) {
+	hashes := head.ComputeChainHashes()
+	for _, census := range censuses {
+		for process, state := range census {
+			if hash, found := hashes[state.ConfirmedVersion]; !found || hash != state.MapHash {
+				state.ConfirmedVersion = 0
+				census[process] = state
+			}
+		}
 	}
 }
 

@@ -39,6 +39,7 @@ type Config struct {
 type Table struct {
 	config     Config
 	clusterMap *placement.Map
+	mapHash    placement.ShortHash
 	sessions   map[wire.NodeID]*Session
 	cells      []*Cell
 	heartbeats *channel.Lane
@@ -55,7 +56,7 @@ type Table struct {
 
 // NewTable returns a Table without sessions.
 func NewTable(config Config, now clock.Instant) *Table {
-	t := &Table{config: config, clusterMap: config.Map, sessions: map[wire.NodeID]*Session{}}
+	t := &Table{config: config, clusterMap: config.Map, mapHash: config.Map.ComputeShortHash(), sessions: map[wire.NodeID]*Session{}}
 	t.heartbeats = config.Channel.AddLane(channel.PriorityHeartbeat, transport.ClassRenewal, encodeHeartbeat)
 	t.heartbeats.IsOptional = t.isRedundant
 	t.reach.isProbing = config.Map.HasPlannedMembers()
@@ -163,7 +164,7 @@ func (t *Table) findOrAddSession(id placement.MemberID) *Session {
 // have a new meaning.
 func (t *Table) SetMap(now clock.Instant, clusterMap *placement.Map) map[*Cell]bool {
 	previousVersion := t.clusterMap.Version
-	t.clusterMap = clusterMap
+	t.clusterMap, t.mapHash = clusterMap, clusterMap.ComputeShortHash()
 	t.ticks.adoptMap(now, clusterMap, t.config.Location)
 	if t.announcedVersion > clusterMap.Version {
 		// The replies to the heartbeats cause the next fetch.
@@ -193,7 +194,7 @@ func (t *Table) SetMap(now clock.Instant, clusterMap *placement.Map) map[*Cell]b
 
 // CompleteHeader implements channel.Config.CompleteHeader.
 func (t *Table) CompleteHeader(now clock.Instant, peer *channel.Peer, header *wire.Header) {
-	header.MapVersion = t.clusterMap.Version
+	header.MapVersion, header.MapHash = t.clusterMap.Version, t.mapHash
 	header.LacksTargetMajority = t.lacksTargetMajority(now)
 	s, isSession := peer.Context.(*Session)
 	if !isSession {

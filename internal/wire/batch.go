@@ -12,6 +12,7 @@ const SmallDatagramSize = 548
 const (
 	// maxHeaderSize is the encoded size of a header whose every field is at its limit, apart from the name,
 	// the acknowledgement, the two addresses and the server ID. The flags of N8 add one byte to a request.
+	// A server's MapHash and its flag use the bytes of HighestCounter, which only an acceptor sets.
 	maxHeaderSize  = 1 + 2 + 5 + 10 + 16 + 8 + 1 + 9 + 10 + 10 + 10 + 10 + 9 + 9 + 1
 	maxAckSize     = 10 + 10 + 9
 	maxAddressSize = 1 + 16 + 2

@@ -47,6 +47,7 @@ const (
 	headerLacksTargetMajorityFlag
 	headerLacksRenewalReplyFlag
 	headerAwaitsFirstRenewalReplyFlag
+	headerMapHashFlag
 )
 
 // NodeID names a datagram's receiver: an acceptor's member ID, or the first half of a
@@ -127,6 +128,8 @@ type Header struct {
 	Packet     uint64
 	Ack        Ack
 	MapVersion uint64
+	// MapHash identifies the sending server's map, because a restored store can reuse MapVersion (C2).
+	MapHash placement.ShortHash
 	// Session is the acceptor's ID for its session with the server, or 0.
 	Session uint64
 	// Stamp is the acceptor's clock: a reading in its datagrams, and in a request a lower bound for the send
@@ -189,6 +192,7 @@ func (h *Header) appendTo(buffer []byte, identity *Identity) []byte {
 		encodeFlag(h.IsProbe, headerProbeFlag) |
 		encodeFlag(h.IsSizeLimited && !h.IsReply, headerSizeLimitedFlag) |
 		encodeFlag(h.IsPadded, headerPaddedFlag) |
+		encodeFlag(h.MapHash != 0, headerMapHashFlag) |
 		encodeFlag(h.ServerID != 0, headerServerFlag) |
 		encodeFlag(h.EndsSession, headerEndsSessionFlag) |
 		encodeFlag(identity.AdvertisedAddress.IsValid(), headerAddressFlag)
@@ -208,6 +212,9 @@ func (h *Header) appendTo(buffer []byte, identity *Identity) []byte {
 	}
 	if flags&headerServerFlag != 0 {
 		buffer = binary.LittleEndian.AppendUint64(buffer, h.ServerID)
+	}
+	if flags&headerMapHashFlag != 0 {
+		buffer = appendVarints(buffer, uint64(h.MapHash))
 	}
 	if flags&headerServiceAddressFlag != 0 {
 		buffer = append(append(buffer, byte(len(identity.ServiceAddress))), identity.ServiceAddress...)
@@ -261,6 +268,9 @@ func (h *Header) decode(d *decoder) {
 	}
 	if flags&headerServerFlag != 0 {
 		h.ServerID = d.readFixed64()
+	}
+	if flags&headerMapHashFlag != 0 {
+		h.MapHash = placement.ShortHash(d.readVarint(math.MaxUint32))
 	}
 	if flags&headerServiceAddressFlag != 0 {
 		h.ServiceAddress = d.readBytes(int(d.readByte()))

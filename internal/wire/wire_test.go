@@ -231,6 +231,18 @@ func TestLargestEntriesFitUnderLargestHeader(t *testing.T) {
 	requireRoundTrip(t, Identity{Name: strings.Repeat("n", MaxNameLength), AdvertisedAddress: address}, keys, header, listEveryKind(largest))
 }
 
+func TestMapHashFitsInLargestServerHeader(t *testing.T) {
+	keys := &keyring.Keyring{Keys: []keyring.Key{{ID: math.MaxUint32}}, PrimaryID: math.MaxUint32, ReaderID: math.MaxUint64}
+	header := Header{
+		SentAt: maxInstant, MapVersion: math.MaxUint64, Stamp: paxoslease.Stamp{Incarnation: math.MaxUint64, Clock: maxInstant},
+		MapHash: math.MaxUint32, Packet: math.MaxUint64, Session: math.MaxUint64, KeyID: keys.PrimaryID, ReaderID: keys.ReaderID,
+	}
+	if size := len(header.appendTo(nil, &Identity{})); size > maxHeaderSize {
+		t.Errorf("the header has %d bytes, but maxHeaderSize is %d", size, maxHeaderSize)
+	}
+	requireRoundTrip(t, testSender, keys, header, sampleEntries)
+}
+
 // A change to an existing line of the file breaks running clusters, and needs a new FormatVersion.
 func TestDatagramsMatchGoldenFile(t *testing.T) {
 	const path = "testdata/datagrams_v2.txt"
