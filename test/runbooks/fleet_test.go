@@ -40,7 +40,7 @@ ssh() {
   VOLEASE_SOCKET=$socket_directory/$1.sock eval "${script//\/etc\/volease/hosts/$1}"
 }
 chown() { :; }
-ln() { :; }
+ln() { command ln "${@/#\/etc\/volease\//admin-}"; }
 dpkg() { systemctl install; }
 systemctl() {
   if [[ $* == *volease-map-push ]]; then remote_host=admin; fi
