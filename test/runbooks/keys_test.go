@@ -118,6 +118,23 @@ func TestReplaceLostSigningKey(t *testing.T) {
 	f.runVolease(0, "map version 3", "status", "--config", f.getPath("hosts", "s3", "server.yaml"))
 }
 
+// A backup has no cluster.map, and "map export" needs the lost key.
+func TestReplaceLostSigningKeyOnRebuiltAdminHost(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.startService("v1")
+	requireNoError(t, os.Rename(f.getPath("cluster"), f.getPath("lost")))
+	requireNoError(t, os.Mkdir(f.getPath("cluster"), 0o700))
+	for _, name := range []string{"admin.yaml", "keyring.yaml"} {
+		f.writeFile(f.readFile("lost", name), "cluster", name)
+	}
+	for _, index := range []int{1, 2} {
+		f.runBlock(restoreSection, index, "newest=p0r0")
+	}
+	f.runBlock("Signing key replacement", 0, "servers=")
+	f.runVolease(0, "map version 2", "status", "--config", f.getPath("hosts", "v1", "lookup.yaml"))
+}
+
 func (f *fleet) loadPublicKey() string {
 	admin, err := config.Load(f.getPath("cluster", "admin.yaml"))
 	requireNoError(f.t, err)
