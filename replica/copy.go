@@ -72,7 +72,7 @@ func Open(config Config) (*Copy, error) {
 	}
 	c := &Copy{config: config, lock: lock}
 	if err := c.loadDirectory(); err != nil {
-		return nil, errors.Join(err, lock.Close())
+		return nil, errors.Join(err, atomicfile.UnlockAndClose(lock))
 	}
 	c.logHandler = logging.NewHandler(config.Logger.Handler())
 	c.config.Logger = slog.New(c.logHandler)

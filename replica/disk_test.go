@@ -195,6 +195,28 @@ func TestCloseUnlocksDirectoryWithDuplicateDescriptor(t *testing.T) {
 	a.Copy = reopened
 }
 
+// Each child process shares the descriptor of the lock between fork and exec.
+func TestFailedOpenUnlocksDirectoryDespiteChildProcesses(t *testing.T) {
+	_, a, _ := createCopies(t)
+	config := a.config
+	config.Directory = t.TempDir()
+	requireError(t, os.WriteFile(filepath.Join(config.Directory, "volume.json"), []byte("invalid"), 0o600), nil)
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		for range 200 {
+			err = errors.Join(err, exec.Command("true").Run())
+		}
+		result <- err
+	}()
+	for len(result) == 0 && !t.Failed() {
+		if _, err := Open(config); err == nil || errors.Is(err, syscall.EWOULDBLOCK) {
+			t.Errorf("Open returned %v, expected an error for volume.json", err)
+		}
+	}
+	requireError(t, <-result, nil)
+}
+
 func TestStateIsStoredInLockedDirectoryAfterItsReplacement(t *testing.T) {
 	_, a, _ := createCopies(t)
 	path := a.config.Directory
