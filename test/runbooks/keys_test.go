@@ -42,6 +42,10 @@ func TestKeyRotationStopsAtServerWithUnknownKeys(t *testing.T) {
 	f := newFleet(t, testenv.BuildBinary(t, "cmd/volease"), []int{3})
 	testenv.RunCommand(t, commandTimeout, f.newCommand(f.binary, "cluster", "init", "topology.yaml", "--dir", "cluster"))
 	requireNoError(t, os.MkdirAll(f.getPath("hosts", "unreadable", "credential.yaml"), 0o700))
+	for _, acceptor := range f.topology.Acceptors {
+		requireNoError(t, os.MkdirAll(f.getPath("hosts", acceptor.Name), 0o700))
+		f.writeFile(f.readFile("cluster", "keyring.yaml"), "hosts", acceptor.Name, "keyring.yaml")
+	}
 	for _, host := range []string{"reimaged", "unreadable"} {
 		code, output := f.tryBlock("Key rotation", 0, "servers="+host, "vm_hosts=")
 		keys, err := keyring.Load(f.getPath("cluster", "keyring.yaml"))
@@ -49,6 +53,18 @@ func TestKeyRotationStopsAtServerWithUnknownKeys(t *testing.T) {
 		if _, err := os.Stat(f.getPath("hosts", host, "keyring.yaml")); err == nil || code == 0 || len(keys.Keys) != 1 {
 			t.Errorf("%s: exit code %d, %d keys, and Stat of the members' keyring returned %v:\n%s", host, code, len(keys.Keys), err, output)
 		}
+	}
+}
+
+// A lost admin host has given one acceptor a key 2 that the keyring of this host lacks.
+func TestKeyRotationStopsAtAcceptorWithAnotherKeyring(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.runVolease(0, "accepted", "key", "add", "--keyring-file", "hosts/p0r0/keyring.yaml")
+	expected := f.readFile("cluster", "keyring.yaml")
+	code, output := f.tryBlock("Key rotation", 0)
+	if code == 0 || !strings.Contains(output, "p0r0 does not have") || f.readFile("cluster", "keyring.yaml") != expected {
+		t.Errorf("exit code %d, expected a failure at p0r0 before any change of the keyring:\n%s", code, output)
 	}
 }
 
