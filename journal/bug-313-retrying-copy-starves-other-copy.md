@@ -5,7 +5,7 @@
 - **Cause:** Each new claim was undemoted and went first. Its attempt occupies the record, which resets the second waiter's delay. The fix of [bug 300](bug-300-retrying-standby-starves-others.md) covers such attempts only if the other copy is a sole copy.
 - **Fix:** If an attempt has called `AskPeer` and got no grant, the client's next claims for the volume start demoted, as one long `Acquire` would continue (S3).
   That lasts until 3 s after the question's deadline, also through a pause between claims, because a distant copy needs longer than the release to propose.
-  Claims that need no `AskPeer` inherit nothing.
+  The general rule of [bug 360](bug-360-cancelled-attempts-starve-standby.md) has replaced this one.
 - **Test:** `test/protocol`: `TestRetryingCopyWithoutPeerAnswerDoesNotStarveWorseRank`, `TestCopyInheritsDemotionAfterCompletedRelease` and `TestVolumeIsFreedAfterInheritableDemotion`.
   On real processes all 20 volumes have a primary within 1 s, with timeouts of 50 and 300 ms, and after a restart with 300 ms and 1 s.
 - **Cost:** By reasoning: 8 bytes per volume. For those seconds the client keeps the volume's state and its heartbeats, and the copy loses its rank even if `AskPeer` has recovered.

@@ -102,7 +102,7 @@ func (p *Proposer) beginClaim(now clock.Instant, v *volume) {
 			v.claim.tryUntil = now.Add(timing.TryTimeout + 4*v.cell.ComputeRoundTrip())
 		}
 		p.timers.Stop(&v.timer)
-		p.becomeWaiting(now, v, v.inheritsDemotion(now))
+		p.becomeWaiting(now, v, v.isDemotionInherited && now < v.demotedUntil)
 	case v.claim.Try:
 		p.failClaim(now, v, EndUnavailable)
 	}

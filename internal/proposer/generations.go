@@ -5,7 +5,6 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/paxoslease"
-	"github.com/jinhae-cloud/volease/internal/timing"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
@@ -172,7 +171,6 @@ func (p *Proposer) grantIfEligible(now clock.Instant, v *volume) {
 	case r.question.Counter != v.counter:
 		r.question = PeerQuestion{Counter: v.counter, Deadline: v.ballot.SupportedUntil()}
 		v.giveUpAt = r.question.Deadline
-		v.demotedUntil = r.question.Deadline.Add(timing.MaxBacklogWait)
 		if !r.hasAskedPeer {
 			r.hasAskedPeer = true
 			p.freeAttemptSlot(v)
@@ -212,12 +210,6 @@ func (p *Proposer) handleStaleRefusal(now clock.Instant, a answer) {
 	} else if v.cell.Quorum.IsBlockedBy(v.refused) {
 		p.failClaim(now, v, EndStale)
 	}
-}
-
-// inheritsDemotion reports whether the new claim of v may need AskPeer, with which a predecessor has just failed (S3).
-func (v *volume) inheritsDemotion(now clock.Instant) bool {
-	r := v.claim.Replica
-	return now < v.demotedUntil && r != nil && !r.MayReportGrant(false, paxoslease.Generation{})
 }
 
 func (v *volume) isForced() bool { return v.claim.Replica != nil && v.claim.Replica.IsForced }

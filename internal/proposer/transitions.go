@@ -94,6 +94,10 @@ func (p *Proposer) handleBlockedTerm(now clock.Instant, v *volume) {
 func (p *Proposer) withdraw(now clock.Instant, v *volume) {
 	if v.state == stateProposing {
 		p.freeAttemptSlot(v)
+		// S3: the attempt may have occupied the record, which restarts the delays of the other waiters. A single
+		// cancellation of an attempt that was not failing is a coincidence, and must not cost the rank.
+		v.isDemotionInherited = v.partialSince < v.demotedUntil || v.giveUpAt != clock.Never
+		v.demotedUntil = now.Add(timing.MaxBacklogWait)
 	}
 	if v.state == stateProposing || (v.counter != 0 && !v.claim.Try) {
 		p.releaser.begin(now, v, releasedBallot{}, nil)

@@ -69,13 +69,15 @@ type volume struct {
 	isStandbyDisputed bool
 	// isContested tells that a promise reported a further candidate (S7), and isDemoted that the last attempt failed (S3).
 	isContested, isDemoted bool
+	// isDemotionInherited tells that a claim that begins before demotedUntil starts demoted.
+	isDemotionInherited bool
 	// isAlone tells that no promise has reported another live waiter.
 	isAlone bool
 	// blockedUntil is when the last reported record of another owner expires.
 	blockedUntil clock.Instant
 	// partialSince is the time of the first promise, then of the majority, and then the start of the attempt.
 	partialSince clock.Instant
-	// demotedUntil is until when a new claim counts as demoted, because an attempt awaited AskPeer and got no grant (S3).
+	// demotedUntil is until when the last attempt, which ended without a grant, counts against new claims (S3).
 	// Unless it is 0, it also keeps a volume that has no claim.
 	demotedUntil clock.Instant
 	// giveUpAt ends an attempt.

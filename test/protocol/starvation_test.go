@@ -147,3 +147,35 @@ func TestVolumeIsFreedAfterInheritableDemotion(t *testing.T) {
 		t.Fatalf("a server without claims sent %d heartbeats, expected 0", count)
 	}
 }
+
+// Bug 360: the rival's timeout is between one and two round trips, so each of its claims is cancelled while it proposes.
+func TestCancelledAttemptsDoNotStarveWorseRank(t *testing.T) {
+	const oneWayDelay = shortRetryInterval / 3
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		third := c.AddServer("c")
+		c.delayLinks(c.b, oneWayDelay)
+		c.delayLinks(third, oneWayDelay)
+		acquireRival := func() *testbed.Claim { return c.b.Acquire(volume) }
+		rival := acquireRival()
+		standby := third.Acquire(volume, setStandbyRank)
+		c.RunFor(leaseDuration)
+		c.Schedule(c.Now()+oneWayDelay, holder.Release)
+		if err := c.waitAgainstRival(standby, rival, time.Second, acquireRival); err != nil {
+			c.t.Fatal(err)
+		}
+	})
+}
+
+func TestRankSurvivesOneCancelledAttempt(t *testing.T) {
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
+		c := newRankedCell(t)
+		acceptances := c.Block(to(c.b), withKind(wire.KindAccept))
+		c.holder.Release()
+		acceptances.WaitForMatch(time.Second)
+		c.first.Release()
+		c.first = c.b.Acquire(volume)
+		acceptances.Remove()
+		c.requireFirstWins()
+	})
+}
