@@ -14,6 +14,7 @@
 ## What remains
 
 A try registers no waiter, so it has no position in the order, and the stale copy proposes again at once.
+That also affects a new volume, without a restart or a sole copy.
 `TestTryOfSoleCopyWinsAgainstStaleCopyAfterCellRestart` marks this. The fix of [bug 300](bug-300-retrying-standby-starves-others.md) does not change it.
 
 A backoff of 1 s after an unanswered `AskPeer` was tried in the simulator. The try then won against one long `Acquire`, but not
