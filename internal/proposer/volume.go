@@ -65,7 +65,7 @@ type volume struct {
 	standbyKnownTo paxoslease.MemberSet
 	// isStandbySilent overrides them after a failed check, which is then repeated on the next tick.
 	isStandbySilent bool
-	// isStandbyDisputed tells that a retraction or a failed check has contradicted those reports since the last recheck began.
+	// isStandbyDisputed tells that a member or a failed check has contradicted those reports since the last recheck began.
 	isStandbyDisputed bool
 	// isContested tells that a promise reported a further candidate (S7), and isDemoted that the last attempt failed (S3).
 	isContested, isDemoted bool
@@ -152,11 +152,17 @@ func (v *volume) findAbsentMembers() paxoslease.MemberSet {
 func (v *volume) setStandby(member int, isKnown bool) {
 	if isKnown {
 		v.standbyKnownTo.Add(member)
+		v.isStandbyDisputed = v.isStandbyDisputed && v.lacksStandbyReport()
 	} else if v.standbyKnownTo.Has(member) {
 		v.standbyKnownTo.Remove(member)
 		v.isStandbyDisputed = v.standbyKnownTo != 0
 	}
 	v.publishStandby()
+}
+
+// lacksStandbyReport reports whether a responsive member reports no standby. Without one, nothing disputes the reports.
+func (v *volume) lacksStandbyReport() bool {
+	return v.cell.AllMembers()&^v.standbyKnownTo&^v.cell.Silent != 0
 }
 
 // isStandbyReported reports whether an active member reports a standby, and no majority denies that (S8). A standby
@@ -168,7 +174,8 @@ func (v *volume) isStandbyReported() bool {
 // needsStandbyRecheck reports whether a check has failed, or only a check can decide: after a retraction, the
 // minority that still reports a standby may have missed its withdrawal, or may form a majority with silent members.
 func (v *volume) needsStandbyRecheck() bool {
-	return v.isStandbySilent || (v.isStandbyDisputed && v.isStandbyReported() && v.cell.Quorum.HasMajority(^v.standbyKnownTo|v.cell.Silent))
+	isDisputed := v.isStandbyDisputed && v.lacksStandbyReport()
+	return v.isStandbySilent || (isDisputed && v.isStandbyReported() && v.cell.Quorum.HasMajority(^v.standbyKnownTo|v.cell.Silent))
 }
 
 func (v *volume) publishStandby() {
