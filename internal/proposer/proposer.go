@@ -225,6 +225,8 @@ func (p *Proposer) updateWaiters(changes map[*session.Cell]paxoslease.MemberSet)
 		switch changed, isChanged := changes[v.cell.Cell]; {
 		case !isChanged:
 		case v.state == stateHolding:
+			// A change of these sets is no evidence for a disputed report, so only a check restores it.
+			v.isStandbySilent = v.isStandbySilent || (v.isStandbyDisputed && v.isStandbyReported() && !v.claim.HasStandby())
 			v.publishStandby()
 			p.standbys.scheduleRecheck(v)
 		case changed == 0 || v.needsReserves:

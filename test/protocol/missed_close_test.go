@@ -1,0 +1,76 @@
+package protocol
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+// holdAfterMissedClose returns a term of a whose standby has closed, which the member at memberIndex has missed.
+func (c *cell) holdAfterMissedClose(memberIndex int) *testbed.Claim {
+	holder := c.holdSteadily()
+	c.b.Acquire(volume)
+	c.RunFor(leaseDuration)
+	c.Block(from(c.b), to(c.Acceptors[memberIndex]))
+	c.closeServer(c.b)
+	c.RunFor(renewInterval + time.Second)
+	return holder
+}
+
+// checkNoStandby returns an error if holder reports a standby within duration.
+func (c *cell) checkNoStandby(holder *testbed.Claim, duration time.Duration) error {
+	for deadline := c.Now() + duration; c.Now() < deadline; c.RunFor(10 * time.Millisecond) {
+		if holder.HasStandby() {
+			return fmt.Errorf("HasStandby() = true at %s, expected false", c.Now())
+		}
+	}
+	return nil
+}
+
+// Bug 363.
+func TestClosedStandbyDoesNotReturnAfterMemberFailure(t *testing.T) {
+	for memberIndex := range 3 {
+		for _, isRestart := range []bool{false, true} {
+			c := newCell(t)
+			holder := c.holdAfterMissedClose(memberIndex)
+			if failed := c.Acceptors[(memberIndex+1)%3]; isRestart {
+				failed.Restart()
+			} else {
+				failed.Stop()
+			}
+			if err := c.checkNoStandby(holder, 2*leaseDuration); err != nil {
+				t.Errorf("memberIndex %d, isRestart %t: %v", memberIndex, isRestart, err)
+			}
+		}
+	}
+}
+
+// takeOverAfterMissedClose returns a new term at which one member reports a closed standby, one denies it and one is down.
+func (c *cell) takeOverAfterMissedClose(memberIndex int) *testbed.Claim {
+	c.Acceptors[(memberIndex+1)%3].Stop()
+	holder := c.holdAfterMissedClose(memberIndex)
+	successor := c.AddServer("c").Acquire(volume)
+	c.RunFor(time.Second)
+	holder.Release()
+	c.RunUntilTrue("the successor holds", grantTimeout, successor.IsHeld)
+	return successor
+}
+
+func TestNewTermChecksDisputedStandby(t *testing.T) {
+	for memberIndex := range 3 {
+		c := newCell(t)
+		successor := c.takeOverAfterMissedClose(memberIndex)
+		c.RunFor(renewInterval + time.Second)
+		if err := c.checkNoStandby(successor, leaseDuration); err != nil {
+			t.Errorf("memberIndex %d: %v", memberIndex, err)
+		}
+	}
+}
+
+func TestNewTermNeverReportsClosedStandby(t *testing.T) {
+	c := newCell(t)
+	testenv.ExpectFailure(t, 363, c.checkNoStandby(c.takeOverAfterMissedClose(0), leaseDuration))
+}
