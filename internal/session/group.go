@@ -72,6 +72,8 @@ type Group struct {
 	termCount, monitoredCount int
 	// earliestDeadline is no later than any term's deadline.
 	earliestDeadline clock.Instant
+	// requestedExpiry is the latest expiry that the renewal of a single term has requested. A term that joins gains it (R7).
+	requestedExpiry clock.Instant
 
 	// firstGrant is D for the proposes of a cohort, as of firstGrantAt.
 	firstGrant   time.Duration

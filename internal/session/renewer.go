@@ -234,7 +234,9 @@ func (r *Renewer) Resume(now clock.Instant, b *Ballot, c *Cell) { r.collect(now,
 // collect puts a term without a group into a collector. Only a settled term may gain the expiry of an older one (R7).
 func (r *Renewer) collect(now clock.Instant, b *Ballot, c *Cell, isSettled bool) {
 	g := c.collector
-	isSuitable := g.takesBallots() && g.id > b.groupID && (g.round.count == 0 || (isSettled && g.round.isSettled))
+	maxExpiry := now.Add(r.table.Durations().ComputeRenewal(b.deadline.Get().Sub(now)))
+	isSuitable := g.takesBallots() && g.id > b.groupID && (g.round.count == 0 || (isSettled && g.round.isSettled)) &&
+		(isSettled || g.requestedExpiry <= maxExpiry)
 	if !isSuitable {
 		g = r.addGroup(c, collectorIDOffset)
 		g.round.startedAt = now
@@ -259,6 +261,7 @@ func (r *Renewer) CompleteRequest(now clock.Instant, b *Ballot, request *wire.En
 	} else {
 		request.Kind = wire.KindRenew
 		request.Duration = g.computeDuration(now, r.table.Durations())
+		g.requestedExpiry = max(g.requestedExpiry, now.Add(request.Duration))
 	}
 }
 
