@@ -19,6 +19,7 @@
 | --- | --- | --- | --- |
 | The delay begins under load | 17,171 | 267 | 2.9 s |
 | The same, with the discarded rule | 16,135 | 182 | 2.0 s |
-| The delay exists from the start | 15,987 | 10 | 1.9 s |
+| The delay exists from the start | 17,222 | 10 | 1.7 s |
 
-The last two runs shared four CPUs, which were saturated for about 3 s. The last 10 violations may come from that, or from the base of the new members.
+The second run shared its CPUs with another, and they were saturated for 2.5 s. The others had no saturation. A further run of the last row
+also had 10 violations. Those were not traced. The base of the new members is their likely cause.
