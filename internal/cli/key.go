@@ -89,12 +89,18 @@ func (a *application) editKeyring(command *cobra.Command, edit func(*keyring.Key
 		return err
 	}
 	defer lock.Close()
-	keys, err := keyring.Load(path)
+	previous, err := keyring.Load(path)
 	if err != nil {
 		return err
 	}
-	if keys, err = edit(keys); err != nil {
+	keys, err := edit(previous)
+	if err != nil {
 		return newUsageError("%s: %w", path, err)
+	}
+	if node.ClusterPublicKey != "" && keys.IsMember() {
+		if err := a.checkKeyringEdit(command, previous, keys); err != nil {
+			return fmt.Errorf("%s is unchanged: %w", path, err)
+		}
 	}
 	if err := keys.Save(path); err != nil {
 		return err
