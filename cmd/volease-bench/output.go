@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/jinhae-cloud/volease/internal/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/bench/history"
 	"github.com/jinhae-cloud/volease/internal/bench/report"
 	"github.com/jinhae-cloud/volease/internal/bench/scenario/launcher"
@@ -58,7 +59,7 @@ func claimOutputDirectory(directory string) (*os.File, error) {
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("--out %s: %w", directory, err), lock.Close())
+		return nil, errors.Join(fmt.Errorf("--out %s: %w", directory, err), atomicfile.UnlockAndClose(lock))
 	}
 	return lock, nil
 }

@@ -34,7 +34,7 @@ func ListenUnix(path string, groupID int) (net.Listener, error) {
 	}
 	listener, err := bindSocket(path, groupID)
 	if err != nil {
-		return nil, errors.Join(err, lock.Close())
+		return nil, errors.Join(err, atomicfile.UnlockAndClose(lock))
 	}
 	return &unixListener{Listener: listener, lock: lock}, nil
 }
