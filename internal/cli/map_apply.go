@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -107,7 +108,11 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
-	if err := session.WaitForVacancyCopies(ctx, result.Map); err != nil {
+	// This must remain the last wait, because it checks result.Map, and thus result.Retired, against the store.
+	switch err := session.WaitForVacancyCopies(ctx, result.Map); {
+	case errors.Is(err, reconfig.ErrConflict) || errors.Is(err, placement.ErrForkedChain):
+		return fmt.Errorf("stop no acceptor, because version %d is no longer current: %w", result.Map.Version, explainMapError(err))
+	case err != nil:
 		return fmt.Errorf("version %d is committed, but keep the old members running and repeat the command: %w", result.Map.Version, err)
 	}
 	if result.IsChanged {
