@@ -18,15 +18,10 @@ var ErrUnverifiedStore = errors.New("too few acceptors answer with a stored map 
 // that answered contradicts the store by then, but a store that has gone back may list members that are retired, off or wiped.
 func (e *environment) checkStoreBeforePush(targets []reconfig.PushTarget) error {
 	cells := e.head.Map.Cells
-	isTarget := make(map[placement.MemberID]bool, len(targets))
-	for _, target := range targets {
-		isTarget[target.Acceptor.ID] = true
-	}
-	areTargetsConfirmed := slices.ContainsFunc(cells, e.isCellConfirmed) && !slices.ContainsFunc(cells, func(cell placement.Cell) bool {
-		return !e.isCellConfirmed(cell) &&
-			slices.ContainsFunc(slices.Concat(cell.Members, cell.NextMembers), func(member placement.MemberID) bool { return isTarget[member] })
-	})
-	// C4: a push to confirmed cells is safe even from a superseded store, so a file that may only be damaged need not stop it.
+	isConfirmed := reconfig.MakeTargetCheck(e.head.Map, e.isCellConfirmed)
+	areTargetsConfirmed := slices.ContainsFunc(cells, e.isCellConfirmed) &&
+		!slices.ContainsFunc(targets, func(target reconfig.PushTarget) bool { return !isConfirmed(target.Acceptor.ID) })
+	// C4: no barrier has retired a confirmed cell, so a file that may only be damaged does not stop a push to it.
 	if err := e.compareWithMapFile(areTargetsConfirmed); err != nil {
 		return err
 	}

@@ -125,7 +125,7 @@ const (
 	ReasonCopyFailed  Reason = "answers, but has failed to export or import generations"
 	ReasonWithheld    Reason = "gets no push while too few new members can vote; start them, or abort the change"
 	ReasonUnstarted   Reason = "gets no automatic push of a change that no acceptor has; resume or abort the change"
-	ReasonUnconfirmed Reason = "gets no automatic push while too few members of one of its cells have stored the map"
+	ReasonUnconfirmed Reason = "gets no automatic push while too few members of one of its cells (of any cell, if it is in none) have stored the map"
 
 	ReasonNoCensus       Reason = "answers, but has not returned its census of the holders"
 	ReasonUnknownHolders Reason = "gets no push of a change while too few old members return their census of the holders"

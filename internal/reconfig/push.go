@@ -37,8 +37,8 @@ func Push(environment Environment) (Result, error) {
 	return p.pushOnce()
 }
 
-// PushUnattended is Push for a process that nobody watches. It is safe even if another store has
-// superseded this one, because it pushes only configurations that their members confirm (C4).
+// PushUnattended is Push for a process that nobody watches. Another store may have superseded
+// this one, so it pushes only configurations that their members confirm (C4). Bug 389 is the case that this does not cover.
 func PushUnattended(environment Environment) (Result, error) {
 	p, err := startProcedure(environment, Request{})
 	if err != nil {

@@ -138,6 +138,26 @@ func IsCellConfirmed(cell placement.Cell, getStoredVersion func(placement.Member
 	return isSetConfirmed(cell.Members) && (!cell.IsJoint() || isSetConfirmed(cell.NextMembers))
 }
 
+// MakeTargetCheck returns the check that isCellConfirmed holds for the cells of m that a push to an acceptor relies on (C4): those that
+// list it as an old, new or planned member. If it votes in no cell of m, it relies on all, because a later version may have added it to any.
+func MakeTargetCheck(m *placement.Map, isCellConfirmed func(placement.Cell) bool) func(placement.MemberID) bool {
+	isVoter, hasUnconfirmedCell := map[placement.MemberID]bool{}, map[placement.MemberID]bool{}
+	for _, cell := range m.Cells {
+		voters := slices.Concat(cell.Members, cell.NextMembers)
+		for _, member := range voters {
+			isVoter[member] = true
+		}
+		if !isCellConfirmed(cell) {
+			for _, member := range slices.Concat(voters, cell.PlannedMembers) {
+				hasUnconfirmedCell[member] = true
+			}
+		}
+	}
+	return func(member placement.MemberID) bool {
+		return len(hasUnconfirmedCell) == 0 || isVoter[member] && !hasUnconfirmedCell[member]
+	}
+}
+
 // selectAnswering returns the acceptors that are in r.
 func (r reportSet) selectAnswering(acceptors []placement.Acceptor) []placement.Acceptor {
 	var answering []placement.Acceptor

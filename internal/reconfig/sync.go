@@ -84,21 +84,14 @@ func (p *procedure) makePushCheck() memberCheck {
 	case p.survey.pendingCount > 0:
 		globalReason = ReasonUnconfirmedServers
 	}
-	isUnconfirmed := map[placement.MemberID]bool{}
-	for _, cell := range p.head.Cells {
-		if p.isUnattended && !p.reports.isConfirmed(cell) {
-			for _, member := range slices.Concat(cell.Members, cell.NextMembers) {
-				isUnconfirmed[member] = true
-			}
-		}
-	}
+	isConfirmed := MakeTargetCheck(p.head, func(cell placement.Cell) bool { return !p.isUnattended || p.reports.isConfirmed(cell) })
 	return func(member placement.MemberID) Reason {
 		switch reason := p.reports.checkStored(member, p.head); {
 		case reason != ReasonNotStored:
 			return reason
 		case globalReason != "":
 			return globalReason
-		case isUnconfirmed[member]:
+		case !isConfirmed(member):
 			return ReasonUnconfirmed
 		}
 		return ReasonNotStored
