@@ -25,6 +25,8 @@ type environment struct {
 	// head is the version that was last loaded or committed.
 	head         control.SignedMap
 	hasCommitted bool
+	// checkedCells has the indexes of the cells that have passed checkChangedCells. It is nil unless the first commit needed that check.
+	checkedCells map[int]bool
 	// hasComparedSeeds is set once compareWithSeeds has succeeded in this procedure.
 	hasComparedSeeds bool
 	// isSilent is set for each address whose last status request got no answer.

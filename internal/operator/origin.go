@@ -39,6 +39,9 @@ func (e *environment) checkStoreBeforeCommit(next *placement.Map) error {
 // checkStoreIsCurrent compares the store with the seeds. Unless the members' answers suffice (isVerified), it also
 // checks the store's origin. next is the version to commit, or the head for a push.
 func (e *environment) checkStoreIsCurrent(isVerified bool, next *placement.Map) error {
+	if e.hasCommitted && e.checkedCells != nil {
+		return e.checkChangedCells(next)
+	}
 	// A silent seed must not delay the later steps of a procedure, such as an abort.
 	if e.hasCommitted || isVerified && e.hasComparedSeeds {
 		return nil
@@ -58,20 +61,26 @@ func (e *environment) checkStoreIsCurrent(isVerified bool, next *placement.Map) 
 }
 
 // checkChangedCells is the check for a store that would not notice a restore. It is limited to the cells that next
-// changes, so that such a store stays usable while other cells are down.
+// changes, so that such a store stays usable while other cells are down. A procedure checks each cell at its first commit that changes it.
 func (e *environment) checkChangedCells(next *placement.Map) error {
 	head := e.head.Map
 	hasStoredMember := func(cell placement.Cell) bool { return slices.ContainsFunc(cell.Members, e.hasStoredMap) }
-	if next != head && !slices.ContainsFunc(head.Cells, hasStoredMember) {
-		return fmt.Errorf("%w: no member of version %d does", ErrUnverifiedStore, head.Version)
+	if next != head && e.checkedCells == nil {
+		if !slices.ContainsFunc(head.Cells, hasStoredMember) {
+			return fmt.Errorf("%w: no member of version %d does", ErrUnverifiedStore, head.Version)
+		}
+		e.checkedCells = map[int]bool{}
 	}
 	for index, cell := range head.Cells {
 		switch {
+		case e.checkedCells[index]:
 		case cell.Epoch == next.Cells[index].Epoch && (cell.IsChanging() || !next.Cells[index].IsChanging()):
 		case !hasStoredMember(cell):
 			return fmt.Errorf("%w: no member of cell %d in version %d does", ErrUnverifiedStore, index, head.Version)
 		case cell.IsJoint() && e.mayHaveCompletedChange(cell):
 			return fmt.Errorf("%w: no majority of the new members of cell %d in version %d does", ErrUnverifiedStore, index, head.Version)
+		default:
+			e.checkedCells[index] = true
 		}
 	}
 	return nil
