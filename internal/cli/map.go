@@ -273,7 +273,7 @@ func explainMapError(err error) error {
 	}
 	switch {
 	case errors.Is(err, placement.ErrForkedChain):
-		return fmt.Errorf("%w; follow \"Restoring the map store\" in operations.md", err)
+		return fmt.Errorf("%w; follow \"Restoring the map store\" in operations.md, whose last paragraphs cover a map file that is damaged or from a discarded chain", err)
 	case errors.Is(err, operator.ErrUnverifiedStore):
 		return fmt.Errorf("%w. If the cluster has changed since, going on gives volumes two primaries; follow \"Restoring the map store\" in operations.md", err)
 	case errors.Is(err, operator.ErrChangeInProgress):

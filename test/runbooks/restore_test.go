@@ -102,3 +102,23 @@ func TestExportKeepsLaterVersion(t *testing.T) {
 	}
 	f.runVolease(1, refusal, "map", "export", "cluster/new.map")
 }
+
+// map_file has a version 2 of the discarded chain, and the acceptors have another.
+func TestRepairOfTwoChainsReplacesMapFile(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	signingKey, err := keyring.LoadSigningKey(f.getPath("cluster", "signing.key"))
+	requireNoError(t, err)
+	first, err := placement.LoadMap(f.getPath("cluster", "cluster.map"), placement.DerivePublicKey(signingKey))
+	requireNoError(t, err)
+	discarded, err := first.DeriveNext(func(*placement.Map) {})
+	requireNoError(t, err)
+	f.runVolease(0, "", "key", "deny", "s8")
+	f.writeFile(string(placement.SignMap(discarded, signingKey)), "cluster", "cluster.map")
+	f.runVolease(1, "from a discarded chain", "map", "export", "cluster/cluster.map")
+
+	f.runBlock(restoreSection, 6)
+	f.restoreStore(2)
+	f.finishChange("")
+	f.runVolease(0, "Version 3", "key", "deny", "s9")
+}
