@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/jinhae-cloud/volease/internal/keyring"
 	"github.com/jinhae-cloud/volease/internal/mapstore"
 	"github.com/jinhae-cloud/volease/internal/operator"
 	"github.com/jinhae-cloud/volease/internal/placement"
@@ -134,4 +135,17 @@ func TestOldMembersDoNotVerifyJointVersion(t *testing.T) {
 		_, err = procedures.Abort(ctx)
 		requireErrorIs(t, err, operator.ErrUnverifiedStore)
 	}
+}
+
+func TestOtherKeyringInFailedPodDoesNotStopCommit(t *testing.T) {
+	t.Parallel()
+	c := startTwoPodCluster(t)
+	c.stopNodes(0, 1, 2)
+	c.configs[0].Keyring = &keyring.Keyring{ClusterID: c.first.ClusterID, Keys: []keyring.Key{{ID: 2}}, PrimaryID: 2}
+	c.restartNode(0)
+	_, err := c.operator.SetServersDenied(t.Context(), []string{"s1"}, true)
+	testenv.ExpectFailure(t, 388, err)
+	c.operator.IsStoreCurrent = true
+	_, err = c.operator.SetServersDenied(t.Context(), []string{"s1"}, true)
+	requireNoError(t, err)
 }

@@ -275,7 +275,8 @@ func explainMapError(err error) error {
 	case errors.Is(err, placement.ErrForkedChain):
 		return fmt.Errorf("%w; follow \"Restoring the map store\" in operations.md, whose last paragraphs cover a map file that is damaged or from a discarded chain", err)
 	case errors.Is(err, operator.ErrUnverifiedStore):
-		return fmt.Errorf("%w. If the cluster has changed since, going on gives volumes two primaries; follow \"Restoring the map store\" in operations.md", err)
+		return fmt.Errorf("%w. If the cluster has changed since, going on gives volumes two primaries; follow \"Restoring the map store\" in operations.md. "+
+			"If the store was never restored, copied or rebuilt on another host, repeat the command with --%s", err, storeIsCurrentFlag)
 	case errors.Is(err, operator.ErrChangeInProgress):
 		return fmt.Errorf("%w; finish or abort it first, with the key that has signed it. If that key is lost, add --%s "+
 			"once every server trusts the new one", err, previousKeyIsLostFlag)

@@ -97,8 +97,9 @@ func (p *progressPrinter) explainInterruption(err error) error {
 		return fmt.Errorf("stopped while waiting for %s: %w; apply again when they are back, or with --off if they are off for good, or run \"volease map abort\"",
 			control.JoinLimited(names), err)
 	case reconfig.StepConfirm:
-		return fmt.Errorf("stopped while waiting for %s: %w; apply again when they can vote, or run \"volease map abort\"; until then their cells may grant nothing",
-			control.JoinLimited(names), err)
+		return fmt.Errorf("stopped while waiting for %s: %w; apply again when they can vote, or run \"volease map abort\", "+
+			"which with etcd needs --%s while a new majority is down; until then their cells may grant nothing",
+			control.JoinLimited(names), err, storeIsCurrentFlag)
 	default:
 		return fmt.Errorf("stopped: %w; stop no acceptor, and run the command again or run \"volease map abort\"", err)
 	}
