@@ -61,3 +61,11 @@ func TestSurveyFleetExtendsRefillForFailedHolderInCensus(t *testing.T) {
 		}
 	}
 }
+
+func TestHolderSilencesMarkGenerationRelease(t *testing.T) {
+	census := control.Census{}
+	addHolderSilence(census, acceptor.CensusRow{IsGenerationRelease: true}, &placement.Map{})
+	if entries := census[""].FailedHolders; len(entries) != 1 || !entries[0].IsRelease {
+		t.Fatalf("FailedHolders = %+v, expected one entry with IsRelease", entries)
+	}
+}

@@ -24,6 +24,7 @@ type HolderSilences struct {
 type FailedHolder struct {
 	Cell      placement.CellID `json:"cell"`
 	SilentFor time.Duration    `json:"silent_for_ns"`
+	IsRelease bool             `json:"release,omitempty"`
 }
 
 // ComputeSuccessorRenewalDelay returns the time from a holder's last request until its successor has renewed.
@@ -49,10 +50,11 @@ func (s *Survey) extendRefills(censuses []Result[Census]) {
 		// Only a member that was ready at the holder's last request has all its records. A build without ReadyFor counts as one.
 		maxSilentFor := min(successorRenewalDelay, cmp.Or(s.Statuses[reporterIndex].Value.ReadyFor, successorRenewalDelay))
 		for server, report := range census.Value {
-			report.visitHolders(func(id placement.CellID, silentFor time.Duration, isIncomplete func(ServerCensus) bool) {
-				for _, index := range s.selectMemberIndexes(id, recentIndexes) {
-					status := &s.Statuses[index].Value
-					if status.ReadyFor < silentFor && silentFor < maxSilentFor && isIncomplete(censuses[index].Value[server]) {
+			report.visitHolders(func(holder FailedHolder, isIncomplete func(ServerCensus) bool) {
+				for _, index := range s.selectMemberIndexes(holder.Cell, recentIndexes) {
+					status, member, silentFor := &s.Statuses[index].Value, censuses[index].Value[server], holder.SilentFor
+					mayLackRenewal := status.ReadyFor < silentFor || member.hasMissedReleaser(holder)
+					if mayLackRenewal && silentFor < maxSilentFor && isIncomplete(member) {
 						status.State = StateRefilling
 						status.RefillLeft = max(status.RefillLeft, successorRenewalDelay-silentFor)
 					}
@@ -64,19 +66,25 @@ func (s *Survey) extendRefills(censuses []Result[Census]) {
 
 // visitHolders calls visit for each holder and cell of c. isIncomplete reports whether a member with
 // the given census may lack records of that holder.
-func (c ServerCensus) visitHolders(visit func(id placement.CellID, silentFor time.Duration, isIncomplete func(ServerCensus) bool)) {
+func (c ServerCensus) visitHolders(visit func(holder FailedHolder, isIncomplete func(ServerCensus) bool)) {
 	for _, holder := range c.FailedHolders {
-		visit(holder.Cell, holder.SilentFor, func(ServerCensus) bool { return true })
+		visit(holder, func(ServerCensus) bool { return true })
 	}
 	for process, silentFor := range c.SilentForByProcess {
 		for _, entry := range c.selectProcess(process).Cells {
-			visit(entry.Cell, silentFor, func(member ServerCensus) bool { return member.selectProcess(process).hasPartialRefill(entry) })
+			visit(FailedHolder{Cell: entry.Cell, SilentFor: silentFor}, func(member ServerCensus) bool { return member.selectProcess(process).hasPartialRefill(entry) })
 		}
 	}
 	// The totals of the name cover handovers, and builds without HolderSilences.
 	for _, entry := range c.Cells {
-		visit(entry.Cell, c.SilentFor, func(member ServerCensus) bool { return !c.IsHeard || member.hasPartialRefill(entry) })
+		visit(FailedHolder{Cell: entry.Cell, SilentFor: c.SilentFor}, func(member ServerCensus) bool { return !c.IsHeard || member.hasPartialRefill(entry) })
 	}
+}
+
+// hasMissedReleaser reports whether peerEntry is a release, and c has no released, overdue or expired lease in its cell.
+// The release has removed the peers' records, by which noteUnreachedMembers detects a member that a holder does not reach.
+func (c ServerCensus) hasMissedReleaser(peerEntry FailedHolder) bool {
+	return peerEntry.IsRelease && !slices.ContainsFunc(c.FailedHolders, func(entry FailedHolder) bool { return entry.Cell == peerEntry.Cell })
 }
 
 // hasPartialRefill reports whether c has some, but not all, of the settled records of peerEntry.
