@@ -16,6 +16,7 @@
   - Tests: `internal/control`: `TestStopWaitsOnlyForCopyOfVacancies`. `internal/acceptornode`: `TestOperatorWaitsForPacedCopy`.
   - Cost: one survey at the end of `map apply`. While there are vacancies, rollouts run at the rate of the copies, and a peer that drops packets adds up to 30 s to each.
     `map apply` fails if the copies exceed its timeout, and can be repeated.
+    `map apply --off --force` with three silent hosts takes 25 s instead of 17 s, because the copies wait 2.5 s for each of them. The leases return no later.
 - **Still open:** Restarts without `ok-to-stop` can lose the whole count. `TestRollingRestartDuringPacedCopiesKeepsCount`, which follows `/readyz`, is marked as expected to fail.
   The logs are only in memory, so the acceptors then have the same state as after restarts of a healthy cluster. `status` states that its count omits such volumes.
   A fix needs a log on disk. A wait in `/readyz` was not tried: it has no census, so it would also delay each start without vacancies.
