@@ -80,6 +80,21 @@ func TestCopyWithoutTrailerDoesNotStart(t *testing.T) {
 	}
 }
 
+func TestRefusedCommandDoesNotValidateLostDataFile(t *testing.T) {
+	for name, script := range map[string]string{"deleted": "rm data", "truncated": ": >data", "dangling link": "rm data; ln -s missing data"} {
+		t.Run(name, func(t *testing.T) {
+			v := createTestVolume(t)
+			directory := v.directories[0]
+			runScript(t, directory, script+"; cat data.size data.identity generation.json >expected")
+			for _, arguments := range [][]string{{"create", directory, "--size-mib", "1"}, {"promote", directory, "--other-copy-is-lost"}} {
+				requireFailure(t, testenv.StartProcess(t, v.buildCommand(arguments...)), "generation")
+				runScript(t, directory, "test ! -s data; cat data.size data.identity generation.json | cmp - expected")
+				requireFailure(t, v.startCopy(0), "is empty, but the copy has a generation")
+			}
+		})
+	}
+}
+
 func TestTruncationDuringWriteOfLastSectorLosesNoData(t *testing.T) {
 	const size = 1 << 20
 	v := createTestVolume(t)

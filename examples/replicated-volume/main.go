@@ -66,8 +66,8 @@ func newServerCommand(shared *options, s *server, name, summary string, run func
 func newCreateCommand(shared *options) *cobra.Command {
 	var s server
 	var sizeMiB uint32
-	command := newServerCommand(shared, &s, "create", "Create one copy of a new volume", func(context.Context) error {
-		return s.createVolume(int64(sizeMiB) << 20)
+	command := newServerCommand(shared, &s, "create", "Create one copy of a new volume", func(ctx context.Context) error {
+		return s.createVolume(ctx, int64(sizeMiB)<<20)
 	})
 	command.Flags().Uint32Var(&sizeMiB, "size-mib", 64, "size of the volume")
 	return command

@@ -114,9 +114,14 @@ func (s *server) openAndRun(ctx context.Context, shared *options, directory stri
 	return run(ctx)
 }
 
-func (s *server) createVolume(size int64) error {
+// createVolume checks for a generation before setSize, after which an empty data file would pass for that generation's.
+func (s *server) createVolume(ctx context.Context, size int64) error {
 	if currentSize := s.statusAtOpen.size; currentSize != 0 {
 		return fmt.Errorf("%s already has %d bytes", s.data.Name(), currentSize)
+	}
+	if generation, err := s.local.GetGeneration(ctx); !errors.Is(err, replica.ErrNoGeneration) {
+		return cmp.Or(err, fmt.Errorf("%s is empty, but the copy already has generation %s; unless the original file exists, %s",
+			s.data.Name(), generation, recoveryHint))
 	}
 	if err := s.setSize(size); err != nil {
 		return err
