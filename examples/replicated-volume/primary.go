@@ -64,7 +64,7 @@ func (s *server) checkRequest(token uint64, offset, size int64) (*replica.Term, 
 // resynchronizePeer copies the extents whose checksums differ. A real store would keep a bitmap of dirty extents.
 func (s *server) resynchronizePeer(ctx context.Context, session replica.Session) error {
 	size := s.size.Load()
-	_, err := s.peer.call(ctx, "set-size", message{Session: session, Size: size})
+	err := s.peer.setSize(ctx, session, size)
 	buffer := make([]byte, extentSize)
 	for offset := int64(0); offset < size && err == nil; offset += extentSize {
 		err = s.resynchronizeExtent(ctx, session, buffer[:min(extentSize, size-offset)], offset)

@@ -87,6 +87,14 @@ func (p *peerClient) AdoptGeneration(ctx context.Context, session replica.Sessio
 	return err
 }
 
+// setSize allows p.timeout for each synchronous disk operation, as a mirrored write does. No write waits for it.
+func (p *peerClient) setSize(ctx context.Context, session replica.Session, size int64) error {
+	ctx, cancel := context.WithTimeout(ctx, syncsPerSetSize*p.timeout)
+	defer cancel()
+	_, err := p.sendRequest(ctx, "set-size", message{Session: session, Size: size})
+	return err
+}
+
 func (p *peerClient) mirrorWrite(ctx context.Context, session replica.Session, data []byte, offset int64) error {
 	_, err := p.call(ctx, "mirror-write", message{Session: session, Data: data, Offset: offset})
 	return err

@@ -19,6 +19,10 @@ const trailerSize = 1
 // trailerValue is not 0, so that the extension of a truncated file does not restore the trailer.
 const trailerValue = 0xa5
 
+// syncsPerSetSize is the maximum number of synchronous disk operations in setSize: the write of the trailer, the fsync of
+// the data file, and the writes of two state files.
+const syncsPerSetSize = 4
+
 // setSize durably sets the volume's size.
 func (s *server) setSize(size int64) error {
 	if err := s.checkIntegrity(); err != nil {
