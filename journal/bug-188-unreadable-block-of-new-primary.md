@@ -22,6 +22,7 @@ The read still fails, and the other copy stays stale, in these cases. `TestResta
 | Case | What a fix needs |
 | --- | --- |
 | The sole copy's process restarts before the repair | A durable record. Each first read or write of a block would wait for one more synchronous write while a copy is alone. Not built. |
+| It restarts after it has cleared its flag, and the other copy has not stored the generation ([bug 391](bug-391-older-generation-prevents-repair.md)). A failed read in that state makes it exit. | The same record. `TestRestartedCopyRepairsAfterInterruptedResynchronization` is marked too. |
 | The sole copy read the block, which failed afterwards | A checksum of each block read, because that read may have returned an interrupted write. Not built. |
 | The disk refuses to overwrite the block | A stored list of blocks that are valid only on the other copy. Not built. |
 | A read of the block's extent takes a lease duration to fail, which ends the term ([bug 247](bug-247-slow-bad-sector-blocks-writes.md)) | A record of bad blocks that outlasts the term, so that none is read twice. Not built. |

@@ -93,7 +93,7 @@ func (c *Copy) loadDirectory() error {
 	}
 	c.state.directory, c.state.path = c.lock, "generation.json"
 	c.state.current, err = loadValue[state](c.lock, c.state.path)
-	c.divergence.resetBase(c.state.current.Generation)
+	c.divergence.resetBase(c.state.current)
 	return err
 }
 

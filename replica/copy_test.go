@@ -251,6 +251,11 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"a repair is not fenced", "fence.go", "token != f.current.Token", "false", "RepairIsFenced"},
 		{"a mirrored write does not advance", "term.go", "t.advanceBothCopies(ctx)", "error(nil)", "FirstWriteOfEachSession"},
 		{"a restarted sole copy does not advance", "term.go", " && t.hasPublished.Load()", "", "FirstWriteOfRestartedSoleCopy"},
+		{"an older generation repairs a mirrored write", "term.go", "t.owner.divergence.addMirroredExtent(extent)", "", "OlderGenerationDoesNot"},
+		{"a mirrored write leaves the advance pending", "mirror.go", "{ s.Advance = pendingAdvance{} }", "{}", "RestartedCopyRefuses"},
+		{"a sole copy leaves the advance pending", "term.go", ", s.Advance = true, pendingAdvance{}", " = true", "RestartedSoleCopyRefuses"},
+		{"a restart ignores a pending advance", "divergence.go", "if stored.Advance.IsPending", "if false", "RepairAfterRestartDuring"},
+		{"a resynchronization discards the record", "divergence.go", "if d.previousBitmap == nil", "if false", "RepairFromCopyThatMissed"},
 		{"sessions do not end", "fence.go", " || session != f.current", "", "SessionEnds"},
 	} {
 		mutants = append(mutants, mutation.Mutant{

@@ -17,7 +17,7 @@ func (t *Term) readDisk(read func() error) error {
 	if err != nil {
 		t.advanceMutex.Lock() // An advance must not make the other copy stale while this one yields to it.
 		defer t.advanceMutex.Unlock()
-		base, _ := t.owner.divergence.getBase(Extent{})
+		base := t.owner.divergence.getBase()
 		if stored, _ := t.owner.state.get(); !stored.IsSoleCopy && stored.Generation == base { // A failure of the state has ended the term.
 			t.fail(err)
 		}

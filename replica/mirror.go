@@ -119,7 +119,11 @@ func (t *Term) sendStoredGeneration(m *mirror) error {
 	if err != nil {
 		return err
 	}
-	return t.sendGeneration(m, stored.Generation)
+	if err := t.sendGeneration(m, stored.Generation); err != nil {
+		return err
+	}
+	t.owner.divergence.confirmBase()
+	return nil
 }
 
 // advanceBothCopies precedes the acknowledgement of a session's first mirrored write, so that a duplicate of either
@@ -146,6 +150,9 @@ func (t *Term) advanceBothCopies(ctx context.Context) error {
 	}
 	t.owner.divergence.advanceBase(generation)
 	t.peerSession.CompareAndSwap(peer, &peerSession{session: m.session, generation: generation, hasGeneration: true})
+	if _, err := t.updateState(func(s *state) { s.Advance = pendingAdvance{} }); err != nil {
+		return err
+	}
 	err = t.publishGeneration(ctx, generation)
 	m.hasNewGeneration.Store(err == nil)
 	return err
@@ -161,10 +168,10 @@ func (t *Term) clearSoleCopy(m *mirror) (state, error) {
 	m.isResynchronized = true
 	stored, err := t.updateState(func(s *state) {
 		m.hasNewGeneration.Store(t.hasAdvancedAlone(*s))
-		s.IsSoleCopy = false
+		s.IsSoleCopy, s.Advance = false, pendingAdvance{}
 	})
 	if err == nil {
-		t.owner.divergence.resetBase(stored.Generation)
+		t.owner.divergence.proposeBase(stored.Generation)
 	}
 	return stored, err
 }

@@ -31,7 +31,7 @@ func (c *Copy) RepairLocal(ctx context.Context, extent Extent, readPeer func(con
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	base, hasDiverged := c.divergence.getBase(extent)
+	base, hasDiverged := c.divergence.getOldestBase(extent)
 	peer := t.peerSession.Load()
 	switch {
 	case hasDiverged:

@@ -132,12 +132,18 @@ func restartSoleCopy(t *testing.T, value int64) *testCopy {
 		requireError(t, a.writeValue(term, value), nil)
 	}
 	stop()
-	requireError(t, a.Close(), nil)
-	var err error
-	a.Copy, err = Open(a.config)
-	requireError(t, err, nil)
+	a.reopenDirectory()
 	a.startSoleTerm()
 	return a
+}
+
+// reopenDirectory discards the state in memory, as a restart does.
+func (c *testCopy) reopenDirectory() {
+	c.t.Helper()
+	requireError(c.t, c.Close(), nil)
+	var err error
+	c.Copy, err = Open(c.config)
+	requireError(c.t, err, nil)
 }
 
 func TestRestartedSoleCopyRefusesRepairOfWrittenBlock(t *testing.T) {
@@ -186,4 +192,90 @@ func TestRepairFromSecondaryThatStoppedDuringAdvance(t *testing.T) {
 	requireError(t, a.repairValue(t.Context()), nil)
 	requireError(t, a.writeValue(term, 1), nil)
 	requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
+}
+
+func TestRepairAfterRestartDuringOwnAdvance(t *testing.T) {
+	_, a, _ := createCopies(t)
+	for range 2 {
+		lease, err := a.acquireAs(t.Context(), volease.Replica{Generation: a.getState().Generation, AskPeer: a.askPeer})
+		requireError(t, err, nil)
+		term := &Term{owner: a.Copy, lease: lease}
+		_, err = term.storeNextGeneration()
+		requireError(t, err, nil)
+		term.release()
+		a.reopenDirectory()
+	}
+	term, _ := a.startSoleTerm()
+	requireError(t, a.repairValue(t.Context()), nil)
+	requireError(t, a.writeValue(term, 1), nil)
+	requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
+}
+
+func TestRestartedCopyRefusesRepairFromSnapshotBeforeMirroredWrite(t *testing.T) {
+	_, a, b := createCopies(t)
+	snapshot := b.getState()
+	stop := a.startRunning()
+	term := a.waitForTerm()
+	waitForEqualData(t, term)
+	requireError(t, a.writeValue(term, 1), nil)
+	stop()
+	_, err := b.state.update(func(s *state) error { *s = snapshot; return nil })
+	requireError(t, err, nil)
+	a.reopenDirectory()
+	a.startSoleTerm()
+	requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
+}
+
+func waitForEqualData(t *testing.T, term *Term) {
+	t.Helper()
+	testenv.WaitUntil(t, testTimeout, "the other copy is resynchronized", func() bool {
+		term.mutex.RLock()
+		defer term.mutex.RUnlock()
+		return term.mirror.hasEqualData()
+	})
+}
+
+// interruptResynchronization returns a copy whose term has ended after it cleared its flag, and before the other copy stored
+// the generation. In between, it has mirrored a write of value unless that is 0.
+func interruptResynchronization(t *testing.T, value int64) *testCopy {
+	t.Helper()
+	_, a, b := createCopies(t)
+	_, stop := a.startSoleTerm()
+	stop()
+	b.losesGenerations.Store(true)
+	a.config.Resynchronize, a.config.PeerTimeout = a.copyValue, testTimeout
+	stop = a.startRunning()
+	term := a.waitForTerm()
+	waitForEqualData(t, term)
+	if value != 0 {
+		requireError(t, a.writeValue(term, value), nil)
+	}
+	stop()
+	return a
+}
+
+func TestRepairFromCopyThatMissedGenerationOfResynchronization(t *testing.T) {
+	a := interruptResynchronization(t, 0)
+	term, _ := a.startSoleTerm()
+	requireError(t, a.repairValue(t.Context()), nil)
+	requireError(t, a.writeValue(term, 1), nil)
+	requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
+}
+
+// A snapshot of the other copy from before the session has the same generation, and lacks the write.
+func TestOlderGenerationDoesNotRepairMirroredWrite(t *testing.T) {
+	a := interruptResynchronization(t, 1)
+	a.startSoleTerm()
+	requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
+}
+
+func TestRestartedCopyRepairsAfterInterruptedResynchronization(t *testing.T) {
+	a := interruptResynchronization(t, 0)
+	a.reopenDirectory()
+	a.startSoleTerm()
+	err := a.repairValue(t.Context())
+	if !errors.Is(err, ErrNoCurrentData) {
+		requireError(t, err, nil)
+	}
+	testenv.ExpectFailure(t, 188, err)
 }

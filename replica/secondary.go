@@ -45,7 +45,7 @@ func (c *Copy) AdoptGeneration(_ context.Context, session Session, generation vo
 		_, err := c.state.update(func(s *state) error {
 			if !s.HasGeneration || generation != (volease.Generation{}) {
 				*s = state{HasGeneration: true, Generation: generation}
-				c.divergence.resetBase(generation)
+				c.divergence.resetBase(*s)
 			}
 			return nil
 		})

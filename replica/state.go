@@ -13,6 +13,14 @@ type state struct {
 	HasGeneration bool               `json:"has_generation"`
 	Generation    volease.Generation `json:"generation"`
 	IsSoleCopy    bool               `json:"is_sole_copy"`
+	Advance       pendingAdvance     `json:"advance,omitzero"`
+}
+
+// pendingAdvance states, if IsPending is set, that the copy has acknowledged no write and served nothing alone since it had
+// the generation Previous. It must be cleared before either.
+type pendingAdvance struct {
+	IsPending bool               `json:"is_pending"`
+	Previous  volease.Generation `json:"previous"`
 }
 
 // stateFile is a durable state.

@@ -116,6 +116,8 @@ func (t *Term) commitLocalData(ctx context.Context, extent Extent) error {
 		if err := t.becomeSoleCopy(ctx); err != nil {
 			return err
 		}
+	} else {
+		t.owner.divergence.addMirroredExtent(extent)
 	}
 	return t.checkLease()
 }
@@ -165,7 +167,7 @@ func (t *Term) advanceGeneration(ctx context.Context) error {
 	if err := t.publishGeneration(ctx, generation); err != nil {
 		return err
 	}
-	if _, err := t.updateState(func(s *state) { s.IsSoleCopy = true }); err != nil {
+	if _, err := t.updateState(func(s *state) { s.IsSoleCopy, s.Advance = true, pendingAdvance{} }); err != nil {
 		return err
 	}
 	t.owner.config.Logger.Warn("continuing as the sole copy", "generation", generation)
@@ -174,7 +176,12 @@ func (t *Term) advanceGeneration(ctx context.Context) error {
 
 // storeNextGeneration keeps the flag: if that is set, the other copy is already stale.
 func (t *Term) storeNextGeneration() (volease.Generation, error) {
-	stored, err := t.updateState(func(s *state) { s.HasGeneration, s.Generation = true, s.Generation.Next(t.lease.Token()) })
+	stored, err := t.updateState(func(s *state) {
+		if s.HasGeneration && !s.IsSoleCopy && !s.Advance.IsPending {
+			s.Advance = pendingAdvance{IsPending: true, Previous: s.Generation}
+		}
+		s.HasGeneration, s.Generation = true, s.Generation.Next(t.lease.Token())
+	})
 	return stored.Generation, err
 }
 
