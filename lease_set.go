@@ -104,13 +104,7 @@ func (s *LeaseSet) Cancel(id VolumeID) {
 // CancelAfterHandover is Cancel for a server that is being drained. The request confirms no further Transfer or
 // ConfirmStandby. If it has confirmed one, on which the holder may rely, it is cancelled only timeout after that.
 func (s *LeaseSet) CancelAfterHandover(id VolumeID, timeout time.Duration) {
-	s.mutex.Lock()
-	lease := s.waiting.Find(placement.GetVolumeKey(id))
-	s.mutex.Unlock()
-	if lease == nil {
-		return
-	}
-	_ = s.client.submit(transport.ClassAcquisition, func(now Instant) { // Close ends the claim.
+	s.submitIfWaiting(id, func(now Instant, lease *Lease) {
 		confirmedAt := s.client.engine.StopConfirming(&lease.claim)
 		if timeLeft := confirmedAt.Add(timeout).Sub(now); confirmedAt != 0 && timeLeft > 0 {
 			time.AfterFunc(timeLeft, lease.cancel)
@@ -118,6 +112,21 @@ func (s *LeaseSet) CancelAfterHandover(id VolumeID, timeout time.Duration) {
 			lease.cancelOnLoop(now)
 		}
 	})
+}
+
+// StopConfirming makes the request for id confirm no further Transfer or ConfirmStandby. It can still be granted.
+func (s *LeaseSet) StopConfirming(id VolumeID) {
+	s.submitIfWaiting(id, func(_ Instant, lease *Lease) { s.client.engine.StopConfirming(&lease.claim) })
+}
+
+// submitIfWaiting runs task on the event loop if the set has a waiting request for id.
+func (s *LeaseSet) submitIfWaiting(id VolumeID, task func(Instant, *Lease)) {
+	s.mutex.Lock()
+	lease := s.waiting.Find(placement.GetVolumeKey(id))
+	s.mutex.Unlock()
+	if lease != nil {
+		_ = s.client.submit(transport.ClassAcquisition, func(now Instant) { task(now, lease) }) // Close ends the claim.
+	}
 }
 
 func (l *Lease) cancel() {

@@ -2,6 +2,7 @@ package volease_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
@@ -98,4 +99,19 @@ func TestLeaseSetCloseKeepsOnlyReturnedLeases(t *testing.T) {
 	_, err := set.Next(f.ctx)
 	f.requireError("Next", err, volease.ErrClosed)
 	f.requireError("Add", set.Add(f.id), volease.ErrClosed)
+}
+
+func TestRequestIsGrantedAfterStopConfirming(t *testing.T) {
+	f := newParallelFixture(t)
+	lease := f.acquire(f.a)
+	set := f.b.NewLeaseSet()
+	defer set.Close()
+	f.requireError("Add", set.Add(f.id), nil)
+	f.waitUntil("the standby confirms", func() bool { return lease.ConfirmStandby(f.ctx) == nil })
+	set.StopConfirming(f.id)
+	f.waitUntil("the standby does not confirm", func() bool { return errors.Is(lease.ConfirmStandby(f.ctx), volease.ErrNoStandby) })
+	lease.StartRelease()
+	events, err := set.Next(f.ctx)
+	f.requireError("Next", err, nil)
+	f.requireError("the request", events[0].Err, nil)
 }

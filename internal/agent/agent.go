@@ -82,6 +82,8 @@ func (a *Agent) startAcquisition(request acquisition) error {
 
 func (a *Agent) cancelAcquisition(volume volease.VolumeID) { a.leases.Cancel(volume) }
 
+func (a *Agent) stopConfirming(volume volease.VolumeID) { a.leases.StopConfirming(volume) }
+
 func (a *Agent) withdrawAcquisition(volume volease.VolumeID) {
 	a.leases.CancelAfterHandover(volume, maxHandoverDuration)
 }

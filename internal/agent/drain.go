@@ -66,6 +66,9 @@ func (t *table) beginDrain() (held, withdrawn []*claim) {
 	for _, c := range withdrawn {
 		c.isWithdrawing, c.hasPendingWithdrawal = true, true
 		t.withdrawIfDue(c)
+		if c.hasPendingWithdrawal {
+			t.acquirer.stopConfirming(c.volume)
+		}
 	}
 	return held, withdrawn
 }

@@ -88,3 +88,19 @@ func TestDrainWaitsForHandoverConfirmedUnderAnotherLeaseID(t *testing.T) {
 		t.Error("isWithdrawn = false after the handover, expected true")
 	}
 }
+
+func TestDrainStopsConfirmationsBeforePendingWithdrawal(t *testing.T) {
+	for _, isResumedBeforeDrain := range []bool{false, true} {
+		f := newFixture()
+		claims := f.suspendStandby()
+		f.endConfirmedAcquisition()
+		if isResumedBeforeDrain {
+			f.sendKeepAlive(claims)
+		}
+		f.startDrain(false)
+		expectState(t, f.sendKeepAlive(claims), stateStandby, noReason)
+		if f.isConfirming || f.isWithdrawn {
+			t.Errorf("isConfirming = %t and isWithdrawn = %t with isResumedBeforeDrain = %t, expected neither", f.isConfirming, f.isWithdrawn, isResumedBeforeDrain)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type acquisition struct {
 type acquirer interface {
 	startAcquisition(acquisition) error
 	cancelAcquisition(placement.VolumeID)
+	// stopConfirming makes a standby confirm no further handover.
+	stopConfirming(placement.VolumeID)
 	// withdrawAcquisition lets a standby that has confirmed a handover win before it is cancelled.
 	withdrawAcquisition(placement.VolumeID)
 	// startHandover releases lease, in favour of the standby named server if that confirms.
@@ -120,6 +122,9 @@ func (t *table) startClaim(c *claim) voleasev1.Reason {
 		return voleasev1.Reason_REASON_ALREADY_CLAIMED
 	case t.acquirer.startAcquisition(c.acquisition) != nil:
 		return voleasev1.Reason_REASON_REFUSED
+	}
+	if c.isWithdrawing {
+		t.acquirer.stopConfirming(c.volume)
 	}
 	t.byVolume[c.volume] = c
 	return voleasev1.Reason_REASON_UNSPECIFIED

@@ -23,6 +23,7 @@ type fixture struct {
 	hasStandby     bool
 	isCancelled    bool
 	isWithdrawn    bool
+	isConfirming   bool
 	isReleased     bool
 	hasFailed      bool
 	isHandover     bool
@@ -39,7 +40,13 @@ func newFixture() *fixture {
 	return f
 }
 
-func (f *fixture) startAcquisition(acquisition) error     { f.startCount++; return nil }
+func (f *fixture) startAcquisition(acquisition) error {
+	f.startCount++
+	f.isConfirming = true
+	return nil
+}
+
+func (f *fixture) stopConfirming(placement.VolumeID)      { f.isConfirming = false }
 func (f *fixture) cancelAcquisition(placement.VolumeID)   { f.isCancelled = true }
 func (f *fixture) Token() uint64                          { return 7 }
 func (f *fixture) TimeLeft() time.Duration                { return f.leaseDeadline.GetTimeLeft(f.now) }
