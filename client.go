@@ -220,12 +220,16 @@ func (c *Client) waitFor(ctx context.Context, done <-chan struct{}) error {
 // Close stops the client. Its leases become invalid but are not released, because only the
 // application knows that it has stopped writing; they move when they expire. Release them first for
 // a prompt handover. Its standbys are withdrawn. Close first waits for the releases that have started,
-// until a majority has acknowledged each, or their number has not fallen for 2 s.
-func (c *Client) Close() error {
+// until a majority has acknowledged each, or their number has not fallen for 2 s. That period can
+// begin before the call, when a release last started or completed.
+func (c *Client) Close() error { return c.CloseContext(context.Background()) }
+
+// CloseContext is Close, but stops waiting for releases when ctx ends. That is not an error: their leases expire.
+func (c *Client) CloseContext(ctx context.Context) error {
 	// A loop that has not started yet would drop its queued tasks, and so their callbacks.
-	_ = c.runOnLoop(context.Background(), transport.ClassAcquisition, c.engine.BeginClose) // It fails only after Close.
-	c.waitForPendingReleases()
-	_ = c.runOnLoop(context.Background(), transport.ClassRenewal, c.engine.AnnounceClose) // It fails only after Close.
+	_ = c.runOnLoop(context.WithoutCancel(ctx), transport.ClassAcquisition, c.engine.BeginClose) // It fails only after Close.
+	c.waitForPendingReleases(ctx)
+	_ = c.runOnLoop(context.WithoutCancel(ctx), transport.ClassRenewal, c.engine.AnnounceClose) // It fails only after Close.
 	closeError := c.loop.Close()
 	c.goroutines.Wait()
 	c.logHandler.Close()
@@ -238,21 +242,26 @@ const (
 )
 
 // waitForPendingReleases polls in the task class of StartRelease, so it counts every earlier call.
-func (c *Client) waitForPendingReleases() {
+func (c *Client) waitForPendingReleases(ctx context.Context) {
 	lowestCount := math.MaxInt
 	timeout := time.NewTimer(releaseProgressTimeout)
 	defer timeout.Stop()
 	for {
 		var count int
-		err := c.runOnLoop(context.Background(), transport.ClassRenewal, func(Instant) { count = c.engine.CountPendingReleases() })
+		var timeLeft time.Duration
+		err := c.runOnLoop(context.WithoutCancel(ctx), transport.ClassRenewal, func(now Instant) {
+			count, timeLeft = c.engine.CountPendingReleases(), c.engine.GetReleaseProgressTime().Add(releaseProgressTimeout).Sub(now)
+		})
 		if err != nil || count == 0 {
 			return
 		}
 		if count < lowestCount {
 			lowestCount = count
-			timeout.Reset(releaseProgressTimeout)
+			timeout.Reset(timeLeft)
 		}
 		select {
+		case <-ctx.Done():
+			return
 		case <-timeout.C:
 			return
 		case <-time.After(releasePollInterval):

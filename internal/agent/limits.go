@@ -59,6 +59,8 @@ const (
 	minStallDuration = minKeepAliveTimeout / 3
 	// releaseTimeout bounds the wait for a cell's acknowledgement of a release or a transfer.
 	releaseTimeout = 2 * time.Second
+	// ShutdownTimeout is how long after the start of a shutdown the agent may wait for clients and releases.
+	ShutdownTimeout = maxKeepAliveTimeout + releaseTimeout
 	// maxHandoverDuration is the time from a standby's confirmation to its grant in a drain: the
 	// other confirmations of the batch, the last deadline of the holder's client, and the release.
 	maxHandoverDuration = 3*time.Second + maxKeepAliveTimeout + releaseTimeout

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os/user"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -77,6 +79,9 @@ func (a *application) runAgent(command *cobra.Command, options agentOptions) err
 		return err
 	}
 	defer closeClient()
+	closeContext, cancelClose := delayCancellation(command.Context(), agent.ShutdownTimeout)
+	defer cancelClose()
+	defer func() { _ = client.CloseContext(closeContext) }() // closeClient logs the error of the event loop.
 
 	service := agent.New(agent.Config{Client: client, IsLookupOnly: options.isLookupOnly, Logger: logger})
 	monitor, err := startAgentMonitoring(node.MetricsListen, logger, service, client)
@@ -90,6 +95,13 @@ func (a *application) runAgent(command *cobra.Command, options agentOptions) err
 		logger.Info("agent is listening", "address", listener.Addr().String(), "lookup_only", options.isLookupOnly)
 	}
 	return service.Serve(command.Context(), listeners)
+}
+
+// delayCancellation returns a context that ends delay after parent does.
+func delayCancellation(parent context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
+	context.AfterFunc(parent, func() { time.AfterFunc(delay, cancel) })
+	return ctx, cancel
 }
 
 // openAgentListeners also returns the listeners that it opened before an error.

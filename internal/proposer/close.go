@@ -23,3 +23,6 @@ func (p *Proposer) BeginClose(now clock.Instant) {
 
 // CountPendingReleases returns the number of volumes whose release lacks a majority. It excludes withdrawals of standbys.
 func (p *Proposer) CountPendingReleases() int { return p.releaser.pendingCount }
+
+// GetReleaseProgressTime returns when a release that CountPendingReleases counts last began or completed.
+func (p *Proposer) GetReleaseProgressTime() clock.Instant { return p.releaser.progressAt }

@@ -42,6 +42,8 @@ type releaser struct {
 	onFinished   func(*volume)
 	releaseCount uint64
 	pendingCount int
+	// progressAt is when a pending release last began or completed.
+	progressAt clock.Instant
 }
 
 // begin releases the counter of v, whose term, if it had one, must have ended. claim may be nil.
@@ -54,6 +56,9 @@ func (r *releaser) begin(now clock.Instant, v *volume, released releasedBallot, 
 	released.ballot.Counter = v.counter
 	v.release.releasedBallot = released
 	v.release.isWithdrawal = v.state == stateWaiting && len(v.release.claims) == 0
+	if !v.release.isWithdrawal {
+		r.progressAt = now
+	}
 	if !v.release.isWithdrawal && !v.release.isPending {
 		v.release.isPending = true
 		r.pendingCount++
@@ -127,6 +132,7 @@ func (r *releaser) complete(now clock.Instant, v *volume) {
 	if v.release.isPending {
 		v.release.isPending = false
 		r.pendingCount--
+		r.progressAt = now
 	}
 	for _, claim := range v.release.claims {
 		claim.Listener.OnReleaseComplete(now, claim)
