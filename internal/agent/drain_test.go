@@ -1,8 +1,11 @@
 package agent
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 const testHandoverTimeLeft = 2 * time.Second
@@ -103,4 +106,17 @@ func TestDrainStopsConfirmationsBeforePendingWithdrawal(t *testing.T) {
 			t.Errorf("isConfirming = %t and isWithdrawn = %t with isResumedBeforeDrain = %t, expected neither", f.isConfirming, f.isWithdrawn, isResumedBeforeDrain)
 		}
 	}
+}
+
+func TestDrainAcceptsRestartedClientDuringHandover(t *testing.T) {
+	f := newFixture()
+	claims := f.addStandby()
+	f.startDrain(false)
+	f.releaseClaims(claims)
+	f.endConfirmedAcquisition()
+	var err error
+	if restarted := f.addStandby()[0]; restarted.hasEnded() {
+		err = fmt.Errorf("endReason = %v during the handover, expected a standby", restarted.endReason)
+	}
+	testenv.ExpectFailure(t, 398, err)
 }
