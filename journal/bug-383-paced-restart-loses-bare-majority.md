@@ -4,8 +4,8 @@
 - **How it showed:** A server that reached only a1 to a3 of five held 20 volumes and crashed. A rollout with `ok-to-stop` began 0 or 5 s later, and `status` reported `ok` after it, in 3 of 3 runs.
   A rollout that began after 45 s kept the count.
 - **Cause:** `ok-to-stop a2` relies on a3 to a5, and approves before a1 has copied. a1's copy then finds one reporter among four sources, and omits the volumes. The repair at a4 and a5 takes 20 to 40 s.
-- **Considered, but not implemented or run:**
-  - Omitting a restarted source from the tally leaves one reporter of three, which is still too few.
-  - Counting it as a reporter would import the false vacancies of one member that has missed releases.
+- **Tried:** A member in its restart wait refused to be a source. The count was still lost (one run), because one reporter of three is also too few.
+- **Considered, but not run:**
+  - Counting a restarted source as a reporter would import the false vacancies of one member that has missed releases.
   - Refusing a stop while any member of a cell with vacancies is not ready would block maintenance for up to an hour while one member is down.
 - **Test:** `internal/acceptornode`: `TestOverlappingRestartsKeepVacanciesOfBareMajority`, marked as expected to fail. It covers the copy, and not the approval.
