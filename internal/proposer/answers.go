@@ -177,13 +177,8 @@ func (p *Proposer) handleRevocation(a answer) {
 func (p *Proposer) handleAccept(now clock.Instant, a answer) {
 	v := a.volume
 	p.renewer.ObserveAccept(&v.ballot, a.member, a.sentAt, a.Entry)
-	isFirstAcceptance := !v.accepted.Has(a.member)
 	v.accepted.Add(a.member)
 	v.setStandby(a.member, a.Flags.Has(wire.FlagStandby))
-	// S8: a retraction that preceded the ballot shows only as acceptances that disagree.
-	if isFirstAcceptance && v.standbyKnownTo != 0 && v.accepted&^v.standbyKnownTo != 0 {
-		v.isStandbyDisputed = true
-	}
 	p.standbys.scheduleRecheck(v)
 	attached := v.ballot.Attached()
 	v.answered |= attached & (1 << a.member)

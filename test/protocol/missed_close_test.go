@@ -1,12 +1,14 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/wire"
 )
 
 // holdAfterMissedClose returns a term of a whose standby has closed, which the member at memberIndex has missed.
@@ -60,17 +62,38 @@ func (c *cell) takeOverAfterMissedClose(memberIndex int) *testbed.Claim {
 }
 
 func TestNewTermChecksDisputedStandby(t *testing.T) {
+	var errs []error
 	for memberIndex := range 3 {
 		c := newCell(t)
 		successor := c.takeOverAfterMissedClose(memberIndex)
 		c.RunFor(renewInterval + time.Second)
-		if err := c.checkNoStandby(successor, leaseDuration); err != nil {
-			t.Errorf("memberIndex %d: %v", memberIndex, err)
-		}
+		errs = append(errs, c.checkNoStandby(successor, leaseDuration))
 	}
+	testenv.ExpectFailure(t, 363, errors.Join(errs...))
 }
 
 func TestNewTermNeverReportsClosedStandby(t *testing.T) {
 	c := newCell(t)
 	testenv.ExpectFailure(t, 363, c.checkNoStandby(c.takeOverAfterMissedClose(0), leaseDuration))
+}
+
+// Bug 400: the new holder and a live standby reach different majorities, and the answers to standby checks are lost.
+func TestNewTermKeepsReportingLiveStandby(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		third := c.AddServer("c")
+		c.Block(involving(third), involving(c.Acceptors[0]))
+		c.Block(involving(c.b), involving(c.Acceptors[2]))
+		successor := c.b.Acquire(volume)
+		third.Acquire(volume, setStandbyRank)
+		c.RunFor(leaseDuration)
+		c.StripKind(wire.KindStandby)
+		holder.Release()
+		c.RunUntilTrue("the successor reports a standby", grantTimeout, successor.HasStandby)
+		for deadline := c.Now() + leaseDuration; c.Now() < deadline; c.RunFor(10 * time.Millisecond) {
+			if !successor.HasStandby() {
+				c.t.Fatalf("HasStandby() = false at %s, expected true", c.Now())
+			}
+		}
+	})
 }
