@@ -235,13 +235,18 @@ func (r *Renewer) Resume(now clock.Instant, b *Ballot, c *Cell) { r.collect(now,
 func (r *Renewer) collect(now clock.Instant, b *Ballot, c *Cell, isSettled bool) {
 	g := c.collector
 	maxExpiry := now.Add(r.table.Durations().ComputeRenewal(b.deadline.Get().Sub(now)))
+	// A late reply to an earlier round can settle a group whose terms have too little time left for a full lease.
+	isSettled = isSettled && maxExpiry == now.Add(r.table.Durations().Lease)
 	isSuitable := g.takesBallots() && g.id > b.groupID && (g.round.count == 0 || (isSettled && g.round.isSettled)) &&
-		(isSettled || g.requestedExpiry <= maxExpiry)
+		g.requestedExpiry <= maxExpiry
 	if !isSuitable {
 		g = r.addGroup(c, collectorIDOffset)
 		g.round.startedAt = now
-		g.round.startDeadline = b.deadline.Get()
+		g.round.startDeadline = clock.Never
 		c.collector = g
+	}
+	if g.round.count == 0 {
+		g.round.startDeadline = min(g.round.startDeadline, b.deadline.Get())
 	}
 	g.add(b)
 	r.observeTerm(g)
