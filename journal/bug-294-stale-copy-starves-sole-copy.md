@@ -17,6 +17,10 @@ A try registers no waiter, so it has no position in the order, and the stale cop
 That also affects a new volume, without a restart or a sole copy.
 `TestTryOfSoleCopyWinsAgainstStaleCopyAfterCellRestart` marks this. The fix of [bug 300](bug-300-retrying-standby-starves-others.md) does not change it.
 
+The cancelled attempts of [bug 360](bug-360-cancelled-attempts-starve-standby.md) starve a try in the same way, without replicas: each occupies the record, which renews the waiter's reservation against tries (S8).
+An independent tester (a model) found about 20 of 30 volumes without a primary after 30 s, and 16 before that fix. With a backoff of 20 ms all had one within 5 s.
+`TestCancelledAttemptsDoNotStarveTry` marks this. No fix was tried for this case.
+
 A backoff of 1 s after an unanswered `AskPeer` was tried in the simulator. The try then won against one long `Acquire`, but not
 against one that was repeated each second, because a new claim has no backoff. It would also delay the recovery of a current copy,
 so it was not kept. A fix needs a try to reserve a turn.

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/clock"
 	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/testenv"
 	"github.com/jinhae-cloud/volease/internal/timing"
 	"github.com/jinhae-cloud/volease/internal/wire"
 )
@@ -178,4 +179,29 @@ func TestRankSurvivesOneCancelledAttempt(t *testing.T) {
 		acceptances.Remove()
 		c.requireFirstWins()
 	})
+}
+
+// The rival is that of bug 360, but the other candidate polls with tries, which register no waiter.
+func TestCancelledAttemptsDoNotStarveTry(t *testing.T) {
+	const oneWayDelay = shortRetryInterval / 3
+	c := newCell(t)
+	c.delayLinks(c.a, oneWayDelay)
+	c.delayLinks(c.b, oneWayDelay)
+	holder := c.AddServer("c").Hold(volume)
+	rival := c.b.Acquire(volume)
+	c.RunFor(leaseDuration)
+	try := c.a.Try(volume)
+	c.Schedule(c.Now()+oneWayDelay, holder.Release)
+	err := errors.New("no claim was granted within grantTimeout")
+	for deadline := c.Now() + grantTimeout; err != nil && c.Now() < deadline; {
+		c.RunFor(shortRetryInterval)
+		if try.IsHeld() || rival.IsHeld() {
+			err = nil
+		} else if try.EndReason != 0 {
+			try = c.a.StartTry(volume)
+		}
+		rival.Release()
+		rival = c.b.Acquire(volume)
+	}
+	testenv.ExpectFailure(t, 294, err)
 }
