@@ -5,4 +5,5 @@
 - **Cause:** A regression of the fix of [bug 363](bug-363-closed-standby-returns.md). Acceptances that disagreed counted as a dispute, so all new terms checked the standby on one tick. Each check that timed out hid it.
 - **Fix:** That rule is reverted. Only a retraction or a failed check starts a dispute (S8).
 - **Test:** `test/protocol`: `TestNewTermKeepsReportingLiveStandby`.
+  On real processes all leases report the standby within 2 s, and keep doing so, in three runs.
 - **Cost:** The open part of bug 363 lasts about 30 s again, instead of 4 s.

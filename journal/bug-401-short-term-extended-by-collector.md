@@ -7,4 +7,5 @@
   `Renewer.collect` also exempted the terms of a settled group, although a late reply to an earlier round can settle one with little time left.
 - **Fix:** Before a collector's first round, `startDeadline` is the earliest deadline of all terms that have joined. A term counts as settled only if R7 allows it a full lease when it joins.
 - **Test:** `test/protocol`: `TestAbandonedTermDoesNotInheritLaterExpiry` and `TestTermSettledByLateReplyDoesNotInheritLaterExpiry`.
+  On real processes the takeover comes 3.45 s after the deadline in three runs. The late reply was tested only in the simulator.
 - **Cost:** By reasoning: the longer term can need a further step, as it did if it joined second. A term settled by a late reply merges later.
