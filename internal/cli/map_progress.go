@@ -46,6 +46,8 @@ func (p *progressPrinter) printProgress(progress reconfig.Progress) {
 		text += fmt.Sprintf("%d cells wait for %d old members to store version %d", progress.CellCount, len(progress.Blockers), progress.Version)
 	case reconfig.StepWait:
 		text += fmt.Sprintf("the old members have stored version %d; waiting %v for older leases to expire", progress.Version, progress.Duration)
+	case reconfig.StepAnnounce:
+		text += fmt.Sprintf("%d cells wait for %d members to store version %d before homes are added", progress.CellCount, len(progress.Blockers), progress.Version)
 	case reconfig.StepCopy:
 		text += fmt.Sprintf("%d cells wait for %d members to export or import generations", progress.CellCount, len(progress.Blockers))
 	case reconfig.StepVacancies:
@@ -87,7 +89,7 @@ func (p *progressPrinter) explainInterruption(err error) error {
 	case reconfig.StepPrepare:
 		return fmt.Errorf("stopped while waiting for %s: %w; start them, or correct their names, addresses, keys and firewalls, and apply again",
 			control.JoinLimited(names), err)
-	case reconfig.StepVerify:
+	case reconfig.StepVerify, reconfig.StepAnnounce:
 		return fmt.Errorf("stopped while waiting for %s: %w; run the command again when they answer, or \"volease map apply\" with --off if they are off for good",
 			control.JoinLimited(names), err)
 	case reconfig.StepPublish:

@@ -79,7 +79,7 @@ func (p *procedure) endResumedChange() error {
 			return err
 		}
 	}
-	if err := p.completeJointStep(); err != nil {
+	if err := p.completeJointStep(p.head); err != nil {
 		return err
 	}
 	return p.commit(DeriveFinished(p.head))
@@ -99,6 +99,9 @@ func (p *procedure) applyPlan() error {
 	if err := p.checkLostMajorities(movedCells); err != nil {
 		return err
 	}
+	if err := p.waitForAnnouncedAcceptors(); err != nil {
+		return err
+	}
 	// C2: until the new members can vote, a joint cell could not renew.
 	preparedCells := slices.Concat(movedCells, ListNewCells(p.head, target))
 	err = p.waitForStep(StepPrepare, target, p.head.Acceptors, func() (int, blockerSet) { return p.findUnpreparedCells(target, preparedCells) })
@@ -109,9 +112,11 @@ func (p *procedure) applyPlan() error {
 		if err := p.enterJointStep(target); err != nil {
 			return err
 		}
-		if err := p.completeJointStep(); err != nil {
+		if err := p.completeJointStep(target); err != nil {
 			return err
 		}
+	} else if err := p.announceNewMembers(target); err != nil {
+		return err
 	}
 	return p.commit(deriveTarget(p.head, target))
 }
@@ -150,7 +155,8 @@ func (p *procedure) commitJoint(target *placement.Map) error {
 }
 
 // completeJointStep returns once the new member set of every joint cell may stand alone and can vote.
-func (p *procedure) completeJointStep() error {
+// It announces the members of the cells that target adds after the last check that may abort, which would leave them listed.
+func (p *procedure) completeJointStep(target *placement.Map) error {
 	p.isCheckingJoint = true
 	p.startJointCopy()
 	// C2: the joint version is withheld until the new members can vote and the servers reach them.
@@ -172,6 +178,9 @@ func (p *procedure) completeJointStep() error {
 		return err
 	}
 	p.isCheckingJoint = false
+	if err := p.announceNewMembers(target); err != nil {
+		return err
+	}
 	return p.copyGenerations()
 }
 

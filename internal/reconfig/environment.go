@@ -81,6 +81,9 @@ const (
 	StepBarrier Step = "barrier" // C3: waiting for the old members to store it
 	StepWait    Step = "wait"    // C3: waiting for leases of the old configuration to expire
 	StepConfirm Step = "confirm" // waiting for a voting majority of each new member set
+
+	StepAnnounce Step = "announce" // C1: waiting for a majority of every cell to store a version that lists the members of new homes
+
 	StepCopy    Step = "copy"    // G6: copying generations from the old members to the new ones
 	StepPublish Step = "publish" // the last version is committed; waiting for a majority of each changed cell to store it
 )
@@ -126,6 +129,8 @@ const (
 	ReasonWithheld    Reason = "gets no push while too few new members can vote; start them, or abort the change"
 	ReasonUnstarted   Reason = "gets no automatic push of a change that no acceptor has; resume or abort the change"
 	ReasonUnconfirmed Reason = "gets no automatic push while too few members of one of its cells (of any cell, if it is in none) have stored the map"
+
+	ReasonMayHaveNewHome Reason = "returns no status, and may have a later version that adds its pod; start it, or declare it off"
 
 	ReasonNoCensus       Reason = "answers, but has not returned its census of the holders"
 	ReasonUnknownHolders Reason = "gets no push of a change while too few old members return their census of the holders"
