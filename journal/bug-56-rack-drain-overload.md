@@ -28,3 +28,30 @@ The same scenarios at `87c3d54`, after the channel's changes for bugs 189 and 20
 | `retry-storm` | Passes; 3.7 to 4.6% unknown | Passes; **4.8 to 23.7% unknown** |
 
 These runs took 26% more CPU time.
+
+The same scenarios at `0a10bf2`, with seeds 99301 to 99303, in that order in each list. Each commit's own checker judged its runs.
+The CPUs waited 62, 2 and 86 s for the host; for the release, 26, 2 and 134 s. Only the second pair of runs had a quiet host.
+
+| Scenario | `27295ca` | `0a10bf2` |
+| --- | --- | --- |
+| `machines/rack-drain` | 44, 1 and 7 leases lost; 25,698, 16,731 and 16,672 late handovers, at most 4.22 s | None lost; **2,994, 4,080 and 4,944 late handovers**, at most 1.23, 1.31 and 1.54 s |
+| `machines/rack-power-loss` | The third fails: 15 leases lost, 3 late handovers | Passes |
+| A drain at 2 Mbit/s | 3, 179 and 11 late grants | Passes |
+| `rack-failure` | 15, 0 and 16 leases lost; 0, 0 and 6 late handovers | Passes |
+| `rolling-restart` | 1, 4 and 32 leases lost; 570, 233 and 28 late handovers; 37, 0 and 987 late grants | None lost; **two fail: 1, 0 and 1 late handovers; 0, 0 and 4 late grants** |
+| `retry-storm` | The third loses 1 lease; 4.9, 3.5 and 7.4% unknown, 0% outside the surge | Passes; **28.1, 4.0 and 32.8% unknown**; outside the surge **6.4**, 0.003 and **13.5%** |
+
+| Measure | Target | `27295ca` | `0a10bf2` |
+| --- | --- | --- | --- |
+| Takeover lag p99 (ms), `machines/rack-power-loss` | 350 | 591, 540, 1,899 | 319, 301, 289 |
+| The same, `rack-failure` | 400 | 1,937, 915, 2,474 | **695**, 397, **460** |
+| Unknown lookups (%), `machines/rack-drain` | 0.1 | 1.30, 0.81, 0.82 | 0.05, 0.03, 0.09 |
+| The same, `machines/rack-power-loss` | 0.1 | 0.70, 0.38, 1.21 | 0, **2.40**, 0 |
+| The same, a drain at 2 Mbit/s | 0.1 | 6.74, 6.68, 8.00 | **0.11, 0.25, 0.18** |
+| The same, `rack-failure` | 0.1 | 6.55, 2.85, 3.28 | **4.11, 0.41, 1.56** |
+| The same, `rolling-restart` | 0.1 | 4.59, 3.53, 5.10 | **1.27, 0.89, 1.52** |
+| CPU time of all six scenarios and their checks (s) | | 1,929, 1,719, 1,950 | 2,358, 2,151, 2,582 |
+
+The median CPU time is 22% higher. At `0a10bf2` the checker also exempted 5, 6 and 9 grants from the 5 s limit in `rack-failure`, and 5,974, 0 and 1,744
+in `rolling-restart`. The release had exemptions in every run of both; their counts were not recorded.
+The two failures of `rolling-restart` coincide with the long waits for the host. Their histories were not kept, so the cause is unknown.
