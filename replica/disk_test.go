@@ -210,7 +210,7 @@ func TestFailedOpenUnlocksDirectoryDespiteChildProcesses(t *testing.T) {
 		result <- err
 	}()
 	for len(result) == 0 && !t.Failed() {
-		if _, err := Open(config); err == nil || errors.Is(err, syscall.EWOULDBLOCK) {
+		if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "volume.json") {
 			t.Errorf("Open returned %v, expected an error for volume.json", err)
 		}
 	}

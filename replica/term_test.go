@@ -46,19 +46,20 @@ func TestReadOfInterruptedWriteMakesOtherCopyStale(t *testing.T) {
 func TestReadWaitsForUnmirroredWrite(t *testing.T) {
 	_, a, _ := createCopies(t)
 	term, session := a.startResynchronizedTerm()
-	requireError(t, term.Write(t.Context(), session, valueExtent, doNothing, a.buildPeerWrite(0)), nil) // Only a session's first write advances.
 	expected := state{HasGeneration: true, Generation: volease.Generation{}.Next(term.Lease().Token())}
-	readContext, cancelRead := context.WithCancel(t.Context())
-	var readError error
-	requireError(t, term.Write(t.Context(), session, valueExtent, a.buildWrite(1), func(ctx context.Context, session Session) error {
-		cancelRead()
-		readError = term.Read(readContext, valueExtent, doNothing)
-		return a.buildPeerWrite(1)(ctx, session)
-	}), nil)
-	requireError(t, readError, context.Canceled)
-	requireError(t, term.Read(readContext, valueExtent, doNothing), nil)
-	if stored := a.getState(); stored != expected {
-		t.Errorf("the state is %v, expected %v while both copies work", stored, expected)
+	for _, value := range []int64{1, 2} { // Only a session's first write advances the generation.
+		readContext, cancelRead := context.WithCancel(t.Context())
+		var readError error
+		requireError(t, term.Write(t.Context(), session, valueExtent, a.buildWrite(value), func(ctx context.Context, session Session) error {
+			cancelRead()
+			readError = term.Read(readContext, valueExtent, doNothing)
+			return a.buildPeerWrite(value)(ctx, session)
+		}), nil)
+		requireError(t, readError, context.Canceled)
+		requireError(t, term.Read(readContext, valueExtent, doNothing), nil)
+		if stored := a.getState(); stored != expected {
+			t.Errorf("the state is %v, expected %v while both copies work", stored, expected)
+		}
 	}
 }
 

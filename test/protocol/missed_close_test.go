@@ -68,6 +68,7 @@ func TestNewTermChecksDisputedStandby(t *testing.T) {
 		successor := c.takeOverAfterMissedClose(memberIndex)
 		c.RunFor(renewInterval + time.Second)
 		errs = append(errs, c.checkNoStandby(successor, leaseDuration))
+		c.RunUntilTrue("the standby's session times out", 3*leaseDuration, func() bool { return !successor.HasStandby() })
 	}
 	testenv.ExpectFailure(t, 363, errors.Join(errs...))
 }

@@ -48,6 +48,9 @@ func TestKeyRotationStopsAtServerWithUnknownKeys(t *testing.T) {
 	}
 	for _, host := range []string{"reimaged", "unreadable"} {
 		code, output := f.tryBlock("Key rotation", 0, "servers="+host, "vm_hosts=")
+		if strings.Contains(output, "does not have this host's keyring") {
+			t.Fatalf("%s: the block stopped at an acceptor, expected it to stop at the server:\n%s", host, output)
+		}
 		keys, err := keyring.Load(f.getPath("cluster", "keyring.yaml"))
 		requireNoError(t, err)
 		if _, err := os.Stat(f.getPath("hosts", host, "keyring.yaml")); err == nil || code == 0 || len(keys.Keys) != 1 {
