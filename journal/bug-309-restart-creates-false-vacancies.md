@@ -1,4 +1,4 @@
-# Bug 309: released volumes count as without a primary after restarts
+# Bug 309: released volumes count as without a primary after restarts (partly open)
 
 - **Found by:** an independent tester (a model), in the fix of [bug 261](bug-261-restart-before-first-expiry-check.md).
 - **How it showed:** In a cell of three, one member missed the release of 10 volumes, the second restarted, and the third was down when the first returned.
@@ -14,3 +14,4 @@
 - **Cost,** by calculation: 450 bytes per source, which add 0.3 s to a paced copy with 4 peers and up to 5 s with 16.
   The common bound widens the open part of [bug 261](bug-261-restart-before-first-expiry-check.md): a tie is ambiguous for a term with more than 16 higher released counters before the copy. That includes minimum tokens.
 - **Limit:** If the whole majority that saw a release is down or restarting at once, no reachable process knows of it. The logs then equal those after a crash of the holder, and the volume counts.
+  `TestMissedReleaseIsNotCountedAfterRestartOfMajority` shows this, and is marked as expected to fail.

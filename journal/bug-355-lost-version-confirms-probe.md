@@ -10,3 +10,5 @@
 - **Test:** `TestLostVersionDoesNotConfirmProbe`, and `TestChangeIsAbortedUntilServersWithLostVersionRestart` on real processes.
 - **Cost:** By reasoning: up to 6 bytes per datagram from a server after version 1, with the same room for entries, and one hash of the map per adopted version and per survey.
   Earlier builds of wire format 2 cannot read those datagrams. One pair of maps in 2^32 has equal hashes.
+- **Limit:** If all acceptors are lost too, `map apply --off --force` succeeds, and such servers get no lease until the runbook's restart. That case needs a
+  `--store-is-current` that is false, which the guarantees exclude, although the backup can equal every server's `cluster.map`.

@@ -1,4 +1,4 @@
-# Bug 388: a current store refuses emergency commits
+# Bug 388: a current store refuses emergency commits (open)
 
 - **Found by:** an independent tester (a model), as a regression of the fix of [bug 345](bug-345-lagging-cell-verifies-stale-store.md).
 - **How it shows:** One acceptor with an old keyring, in a pod that is otherwise down, stops `key deny`. With etcd, `map abort` and `map apply --off` refuse after the new members have failed in the

@@ -1,4 +1,4 @@
-# Bug 389: an unattended push also ends the catch-up for cells of later versions
+# Bug 389: an unattended push also ends the catch-up for cells of later versions (open)
 
 - **Found by:** a developer (a model), while fixing [bug 385](bug-385-follow-revives-retired-spares.md).
 - **How it shows:** In the deterministic harness. Two members of cell B are off. The other three join cell A and leave it again, and one member of A misses the second change. The three restart wiped,

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func doNothing() error { return nil }
@@ -56,4 +58,26 @@ func TestDamagedFileIsRefused(t *testing.T) {
 			t.Errorf("the error for %q is %v, expected one that names the file", content, err)
 		}
 	}
+}
+
+// Another directory has the path of the fence's directory while OpenSession stores token 7.
+func TestFenceKeepsTokenAfterTemporaryDirectoryReplacement(t *testing.T) {
+	directory, movedDirectory := t.TempDir(), filepath.Join(t.TempDir(), "moved")
+	path := filepath.Join(directory, "fence")
+	fence, err := OpenFence(path)
+	requireError(t, err, nil)
+	_, err = fence.OpenSession(6)
+	requireError(t, err, nil)
+	requireError(t, errors.Join(os.Rename(directory, movedDirectory), os.Mkdir(directory, 0o700)), nil)
+	_, err = fence.OpenSession(7)
+	requireError(t, err, nil)
+	requireError(t, errors.Join(os.RemoveAll(directory), os.Rename(movedDirectory, directory)), nil)
+
+	restarted, err := OpenFence(path)
+	requireError(t, err, nil)
+	var failure error
+	if _, err := restarted.OpenSession(6); err == nil {
+		failure = errors.New("OpenSession accepted token 6 after token 7, expected ErrFenced")
+	}
+	testenv.ExpectFailure(t, 325, failure)
 }

@@ -155,3 +155,30 @@ func TestExpiryCountsWhileOnlyMinorityHasLiveRecord(t *testing.T) {
 	c.requireExpirations(c.Acceptors[2:], 0, 0)
 	c.requireExpirations(c.Acceptors[:2], 1, 1)
 }
+
+// Acceptors 2 to 4 acknowledge the release and restart together, so no source of their copies has a release bound.
+func TestMissedReleaseIsNotCountedAfterRestartOfMajority(t *testing.T) {
+	t.Parallel()
+	c, _ := newMonitoredCell(t)
+	holder := c.holdSteadily()
+	c.Block(involving(c.Acceptors[0]))
+	c.Block(involving(c.Acceptors[1]))
+	holder.Release()
+	c.RunFor(leaseDuration / 10)
+	c.a.Stop()
+	for _, member := range c.Acceptors[2:] {
+		member.Restart()
+	}
+	for _, member := range c.Acceptors[2:] {
+		c.copyExpiryLog(member)
+	}
+	c.runExpiryChecks(c.Acceptors[:2], longPartition)
+	c.requireExpirations(c.Acceptors[:2], 1, 1)
+	c.Acceptors[4].Stop()
+	c.runExpiryChecks(c.Acceptors[:4], leaseDuration)
+	var err error
+	if _, vacantCount := countExpirations(c.Acceptors[0]); vacantCount != 0 {
+		err = fmt.Errorf("acceptor 0 counts %d vacant volumes, expected 0", vacantCount)
+	}
+	testenv.ExpectFailure(t, 309, err)
+}
