@@ -121,3 +121,18 @@ An independent reviewer (a model) listed these from the documents at `22837ef`, 
 | 73 | Crashed holders and crash loops raise alerts. With a rejected key, `status`, `explain` and `ok-to-stop` exit with 1 and give no verdict. | monitoring.md |
 | 74 | A rollback works until the first change of the map, once server credentials and new configuration keys are undone. | operations.md |
 | 75 | `volease-bench` always applies its safety checks, and exits with 2 for a run that proves nothing. | checker.md |
+
+## Added after `22837ef`
+
+An independent reviewer (a model) listed these from the changes to the documents between `427732d` and `a7b2504`, by reading only.
+
+| # | Promise | Source |
+| --- | --- | --- |
+| 76 | `Close` waits for started releases until each has a majority, or none has completed for 2 s. `CloseContext` also stops when its context ends. | go-api.md |
+| 77 | A standby confirms no further handover after `LeaseSet.StopConfirming`, or once its agent drains. | go-api.md; CHANGELOG.md |
+| 78 | `Copy.OpenFile` opens files in the locked directory. A state file that is a symbolic link is refused. | replicas.md |
+| 79 | `key add` and `key use` refuse a key ID that an answering acceptor has with another secret. | cli.md; CHANGELOG.md |
+| 80 | `map export` never replaces a later or conflicting version. One cell's majority does not confirm a restored store for other cells. | CHANGELOG.md; reconfiguration.md |
+| 81 | `ok-to-stop`, `status --wait` and `map apply` wait for copies of the volumes without a primary. `map apply` fails if the map changes meanwhile. | monitoring.md; CHANGELOG.md |
+| 82 | `ok-to-stop` and `status --wait` wait for the successor of a holder that releases a volume with generations during a rolling restart. | CHANGELOG.md |
+| 83 | `status` exits with 1 if a cell's majority has another wire format. | cli.md |

@@ -29,3 +29,32 @@ Independent testers (models) checked the other changed tests. Verdicts come from
 | `C_example`, `TestDescendantsExitBeforeRunReturns`, the test of `ListLeases` | The same assertions. Other tests still check that the reported PID is visible. |
 | `default_receive_limit`, `tryBlock` | The longer timeouts only guard against a hang. |
 | `testenv.WaitUntil` | It can poll once more. The callers whose timeout is a limit have short conditions. |
+
+## Changes between `427732d` and `a7b2504`
+
+Another independent reviewer (a model) read every change to an existing test, mutant or fixture. No limit, timing or seed is weaker, and no file in `scenarios/` changed.
+
+| Test | Verdict |
+| --- | --- |
+| `TestReadWaitsForUnmirroredWrite` | **Corrected.** It no longer read during a session's first write. It now reads during the first and the second, and its mutant fails (run). |
+| `TestKeyRotationStopsAtServerWithUnknownKeys` | **Corrected.** The new setup is needed, but a stop at the new comparison of the acceptors' keyrings would also have passed. |
+| `TestFailedOpenUnlocksDirectoryDespiteChildProcesses` | **Corrected.** Of two duplicates, the stricter was deleted. The error must name `volume.json` again. |
+| `TestNewTermChecksDisputedStandby` | New in this range, and marked since the revert for bug 400, with the same steps and limit. An unmarked check now bounds the false report. |
+| `TestMissedReleaseIsNotCountedAfterRestartOfOtherMembers` | The added copy is right: the harness reports complete evidence, as a node does only after its copy. It checks four members instead of one. A new marked test has the case in which no source knows the release. |
+| `TestRefillAwaitsSuccessorOfReleaser` | Stricter: it uses real processes and checks the length of the wait. Without the fix, `status` succeeded after 4.7 s, and the test requires 8.3 s (run). |
+| The case "linked files" | That layout is now refused, which two tests require for each state file. The two layouts that remain valid have the old assertions. |
+| The searches of the generation model | The same 237,025 and 69,573 states before and after (run). |
+| The mocks of `ImportJointGenerations`, `readProcessStates`, `startExpiryCopy`, the agent's fixture | They follow the product's interfaces, with the same delays and faults. |
+| The runbooks' `ln`, and the tests of bugs 310, 312, 313, 316, 319 and 324 | Stricter: the real command runs, and the marked checks must now pass. |
+| Four mutants, `TestResumedTermDoesNotInheritLaterExpiry`, `checkHandoverAfterJointPush` | The same edits for changed source text, and the same steps in shared functions. |
+
+These tests had never run without their fix. Each failed in one run with the edit.
+
+| Bug | Edit | Failing tests |
+| --- | --- | --- |
+| 305 | The command sets no `TrustedKeys`. | `TestMapCommandVerifiesPreviousSignerWithClusterPublicKey` |
+| 365 | No call of `checkKeyringEdit`. | `TestOutdatedKeyringReusesNoKeyID` |
+| 367 | No separate error for a server credential. | `TestRejectedServerCredentialNamesWireFormat` |
+| 380 | `WaitForVacancyCopies` compares no versions. | `TestVacancyWaitDetectsCommitDuringLastSurvey`, `TestVacancyWaitReportsBlockerAndEndsAtConflict` |
+| 381 | No call of `hasMissedReleaser`. | `TestRefillAwaitsSuccessorOfMissedReleaser` |
+| 381 | The census sets no `IsRelease`. | `TestHolderSilencesMarkGenerationRelease` |
