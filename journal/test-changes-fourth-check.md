@@ -58,3 +58,6 @@ These tests had never run without their fix. Each failed in one run with the edi
 | 380 | `WaitForVacancyCopies` compares no versions. | `TestVacancyWaitDetectsCommitDuringLastSurvey`, `TestVacancyWaitReportsBlockerAndEndsAtConflict` |
 | 381 | No call of `hasMissedReleaser`. | `TestRefillAwaitsSuccessorOfMissedReleaser` |
 | 381 | The census sets no `IsRelease`. | `TestHolderSilencesMarkGenerationRelease` |
+
+The later fix of bug 368 replaced its marked test with `TestHomeOfLostVersionBlocksSecondMemberSet`. The old test stored a version that no command commits any more.
+The new one has the same fault and more assertions, and fails without `announceNewMembers` or `waitForAnnouncedAcceptors` (run). It uses the deterministic harness instead of real processes.
