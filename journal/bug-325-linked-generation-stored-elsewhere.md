@@ -1,4 +1,4 @@
-# Bug 325: a linked generation file was stored in an unmounted or redirected target (partly open)
+# Bug 325: a linked generation file was stored in an unmounted or redirected target
 
 - **Found by:** an independent tester (a model).
 - **How it showed:** `generation.json` was a symbolic link into a mount, which was absent while the copy began to write alone. After the mount returned, both copies were stale. If the cell had restarted too, both lost the acknowledged write. A redirected target had the same results.
@@ -10,5 +10,5 @@
 - **Elsewhere (read, not reproduced, unchanged):** An acceptor locks its state directory, but loads and stores its map by path (see also [bug 330](bug-330-acceptor-locks-another-directory.md)). The file map store resolves its path in each operation, and a swap fails unless it finds the previous version there. For both, a path that is redirected and later restored is a return to an earlier state, as in [bug 65](bug-65-restored-state-and-false-off.md).
 - **Test:** `replica`: `TestLinkedStateFileIsRefused`. `examples/replicated-volume`: `TestCopyWithLinkedStateFileDoesNotStart`, `TestCreateMakesOnlyTheDirectoryThatItLocks`.
 - **Cost:** A copy with linked state files starts only after the operator has moved them or linked the directory instead. `Copy.OpenFile` is a new method.
-- **Still open:** A `Fence` from `OpenFence` stores by path, so it loses a token that it stores while the path is redirected. No fix has been tried: it has no `Close` that could release a descriptor.
-  `TestFenceKeepsTokenAfterTemporaryDirectoryReplacement` in `replica` is marked as expected to fail.
+- **`OpenFence`:** A reviewer (a model) found that it still stored by path, and so lost a token. It now follows the same rule, and refuses a missing directory. Each such `Fence` costs one descriptor until it is garbage collected.
+  Tests: `TestFenceKeepsTokenAfterTemporaryDirectoryReplacement`, `TestOpenFenceRefusesMissingDirectoryLinkAndDirectory`.

@@ -228,7 +228,10 @@ func TestStateIsStoredInLockedDirectoryAfterItsReplacement(t *testing.T) {
 	if entries, err := os.ReadDir(path); err != nil || len(entries) != 0 {
 		t.Errorf("the replacing directory has the entries %v (error %v), expected none", entries, err)
 	}
-	if stored, err := loadValue[state](nil, filepath.Join(originalPath, "generation.json")); err != nil || stored != expected {
+	originalDirectory, err := os.Open(originalPath)
+	requireError(t, err, nil)
+	defer originalDirectory.Close()
+	if stored, err := loadValue[state](originalDirectory, "generation.json"); err != nil || stored != expected {
 		t.Errorf("the locked directory has the state %v (error %v), expected %v", stored, err, expected)
 	}
 }

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 )
 
@@ -29,8 +31,21 @@ type Fence struct {
 	current Session
 }
 
-// OpenFence loads the fence in the file at path, which need not exist. Only one Fence may use a file.
-func OpenFence(path string) (*Fence, error) { return loadFence(nil, path) }
+// OpenFence loads the fence in the file at path, which need not exist and must not be a symbolic link. Only one Fence
+// may use a file. The directory must exist. It stays open until the Fence is garbage collected, so that no other
+// directory that takes its path receives a token.
+func OpenFence(path string) (*Fence, error) {
+	directoryPath, name := filepath.Split(path)
+	directory, err := os.Open(directoryPath + ".")
+	if err != nil {
+		return nil, fmt.Errorf("replica: load %s: %w", path, err)
+	}
+	fence, err := loadFence(directory, cmp.Or(name, "."))
+	if err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return fence, nil
+}
 
 func loadFence(directory *os.File, path string) (*Fence, error) {
 	token, err := loadValue[uint64](directory, path)

@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 func doNothing() error { return nil }
@@ -40,8 +38,9 @@ func TestFenceRefusesLowerTokenAfterRestart(t *testing.T) {
 }
 
 func TestFenceAdmitsNoTokenThatItCannotStore(t *testing.T) {
-	fence, err := OpenFence(filepath.Join(t.TempDir(), "missing", "fence"))
-	requireError(t, err, nil)
+	directory := t.TempDir()
+	fence, err := OpenFence(filepath.Join(directory, "fence"))
+	requireError(t, errors.Join(err, os.Remove(directory)), nil)
 	for range 2 {
 		session, err := fence.OpenSession(1)
 		requireError(t, err, os.ErrNotExist)
@@ -75,9 +74,17 @@ func TestFenceKeepsTokenAfterTemporaryDirectoryReplacement(t *testing.T) {
 
 	restarted, err := OpenFence(path)
 	requireError(t, err, nil)
-	var failure error
-	if _, err := restarted.OpenSession(6); err == nil {
-		failure = errors.New("OpenSession accepted token 6 after token 7, expected ErrFenced")
+	_, err = restarted.OpenSession(6)
+	requireError(t, err, ErrFenced)
+}
+
+// The first two paths can be those of a fence on an unmounted file system.
+func TestOpenFenceRefusesMissingDirectoryLinkAndDirectory(t *testing.T) {
+	directory := t.TempDir()
+	requireError(t, os.Symlink("missing/fence", filepath.Join(directory, "link")), nil)
+	for _, name := range []string{"missing/fence", "link", ""} {
+		if _, err := OpenFence(directory + "/" + name); err == nil {
+			t.Errorf("OpenFence of %q succeeded, expected an error", name)
+		}
 	}
-	testenv.ExpectFailure(t, 325, failure)
 }

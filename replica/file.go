@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/jinhae-cloud/volease/internal/atomicfile"
@@ -22,12 +23,8 @@ type versionedFile[T any] struct {
 	Value  T   `json:"value"`
 }
 
-// readFile takes path relative to directory, unless that is nil. In a directory it refuses a symbolic link, which
-// storeValue would replace.
+// readFile takes path relative to directory. It refuses a symbolic link, which storeValue would replace.
 func readFile(directory *os.File, path string) ([]byte, error) {
-	if directory == nil {
-		return os.ReadFile(path)
-	}
 	file, err := atomicfile.OpenInDirectory(directory, path, os.O_RDONLY|syscall.O_NOFOLLOW)
 	if err != nil {
 		return nil, err
@@ -46,6 +43,7 @@ func loadValue[T any](directory *os.File, path string) (T, error) {
 	if err == nil {
 		err = json.Unmarshal(data, &file)
 	}
+	path = filepath.Join(directory.Name(), path)
 	if err != nil {
 		return file.Value, fmt.Errorf("replica: load %s: %w", path, err)
 	}
@@ -55,14 +53,11 @@ func loadValue[T any](directory *os.File, path string) (T, error) {
 	return file.Value, nil
 }
 
-// storeValue takes path relative to directory, unless that is nil.
+// storeValue takes path relative to directory.
 func storeValue[T any](directory *os.File, path string, value T) error {
 	data, err := json.Marshal(versionedFile[T]{fileFormat, value})
 	if err != nil {
 		return err
 	}
-	if directory != nil {
-		return atomicfile.WriteInDirectory(directory, path, data, 0o600)
-	}
-	return atomicfile.Write(path, data, 0o600)
+	return atomicfile.WriteInDirectory(directory, path, data, 0o600)
 }
