@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -84,30 +86,42 @@ func (a *application) editKeyring(command *cobra.Command, edit func(*keyring.Key
 		return err
 	}
 	path := node.KeyringFile
-	lock, err := atomicfile.LockDirectory(command.Context(), path)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	previous, err := keyring.Load(path)
-	if err != nil {
-		return err
-	}
-	keys, err := edit(previous)
-	if err != nil {
-		return newUsageError("%s: %w", path, err)
-	}
-	if node.ClusterPublicKey != "" && keys.IsMember() {
-		if err := a.checkKeyringEdit(command, previous, keys); err != nil {
-			return fmt.Errorf("%s is unchanged: %w", path, err)
+	var keys *keyring.Keyring
+	for isSaved := false; !isSaved; {
+		previous, err := keyring.Load(path)
+		if err != nil {
+			return err
 		}
-	}
-	if err := keys.Save(path); err != nil {
-		return err
+		if keys, err = edit(previous); err != nil {
+			return newUsageError("%s: %w", path, err)
+		}
+		// The check runs without the directory lock, which a file store in the same directory also takes.
+		if node.ClusterPublicKey != "" && keys.IsMember() {
+			if err := a.checkKeyringEdit(command, previous, keys); err != nil {
+				return fmt.Errorf("%s is unchanged: %w", path, err)
+			}
+		}
+		if isSaved, err = compareAndSwapKeyring(command.Context(), path, previous, keys); err != nil {
+			return err
+		}
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "Updated %s. Copy it to every node that has it, issue the credentials again, and wait %v before the next step.\n",
 		path, 2*keyring.PollInterval)
 	return a.printKeyring(command, keys)
+}
+
+// compareAndSwapKeyring saves next, and returns true, only if path still contains previous.
+func compareAndSwapKeyring(ctx context.Context, path string, previous, next *keyring.Keyring) (bool, error) {
+	lock, err := atomicfile.LockDirectory(ctx, path)
+	if err != nil {
+		return false, err
+	}
+	defer lock.Close()
+	current, err := keyring.Load(path)
+	if err != nil || !reflect.DeepEqual(current, previous) {
+		return false, err
+	}
+	return true, next.Save(path)
 }
 
 func (a *application) newKeyReaderCommand() *cobra.Command {

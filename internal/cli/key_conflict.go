@@ -29,7 +29,7 @@ func (a *application) checkKeyringEdit(command *cobra.Command, previous, next *k
 	results := control.CallEach(view.m.Acceptors, func(acceptor placement.Acceptor) (string, error) {
 		return acceptor.Name, compareKeys(command.Context(), acceptor, previous, next)
 	})
-	const advice = "this keyring is outdated: replace it with a copy of the acceptors' keyring, and continue the rotation from there"
+	const advice = "this keyring is outdated: replace it with the newest of the acceptors' keyrings, and continue the rotation from there"
 	var rejectingNames, uncheckedNames []string
 	for _, result := range results {
 		if errors.Is(result.Err, errKeyIDInUse) {
@@ -42,8 +42,9 @@ func (a *application) checkKeyringEdit(command *cobra.Command, previous, next *k
 			uncheckedNames = append(uncheckedNames, result.Value)
 		}
 	}
-	if len(rejectingNames) > 0 && len(uncheckedNames) == len(results) {
-		return fmt.Errorf("%s reject all of its keys; %s", control.JoinLimited(rejectingNames), advice)
+	if len(rejectingNames) > 0 {
+		return fmt.Errorf("%s reject all of its keys; this keyring or theirs is outdated: replace the one with the lower key IDs",
+			control.JoinLimited(rejectingNames))
 	}
 	if len(uncheckedNames) > 0 {
 		fmt.Fprintln(command.ErrOrStderr(), "warning: keys not compared with", control.JoinLimited(uncheckedNames))

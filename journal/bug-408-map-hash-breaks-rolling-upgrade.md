@@ -1,0 +1,8 @@
+# Bug 408: the map hash breaks a rolling upgrade from 427732d (open)
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** After map version 1, acceptors of `427732d` ignored an upgraded server. An upgraded `map apply` aborted while servers of that build ran.
+- **Cause:** Bug 355 added a header field without a new format number, and a missing hash counts as another chain.
+- **Fix:** None was tried, for lack of time. Sending the hash only with a changing map would, by reading, still fail during a change,
+  and accepting a missing hash as well would reopen bug 355. CHANGELOG.md has an upgrade order, which is reasoned.
+- **Test:** `TestConfirmationWithoutMapHashCounts`, marked as expected to fail. It covers the confirmation, and not the datagrams.
