@@ -19,8 +19,9 @@ import (
 const (
 	// queueCapacity is the number of records that can wait for the output.
 	queueCapacity = 1024
-	// flushTimeout bounds Close when the output is blocked.
-	flushTimeout = time.Second
+	// flushTimeout bounds Close when the output is blocked. The agent calls Close after agent.ShutdownTimeout,
+	// which leaves less than 1 s until its documented exit time.
+	flushTimeout = 500 * time.Millisecond
 )
 
 // Handler passes records to another handler on a background goroutine.
@@ -102,7 +103,7 @@ func (h *Handler) WithGroup(name string) slog.Handler {
 // GetDroppedCount returns the number of records that were not written.
 func (h *Handler) GetDroppedCount() uint64 { return h.sink.droppedCount.Load() }
 
-// Close waits up to one second for queued records to be written. Later records are dropped.
+// Close waits up to 500 ms for queued records to be written. Later records are dropped.
 func (h *Handler) Close() {
 	s := h.sink
 	s.mutex.Lock()

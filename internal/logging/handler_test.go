@@ -67,6 +67,22 @@ func TestBlockedOutputDoesNotBlockCaller(t *testing.T) {
 	})
 }
 
+// The agent exits within 13 s of SIGTERM. Before Close, it waits up to 12 s for releases and 200 ms for requests.
+func TestCloseWithBlockedOutputMeetsAgentExitDeadline(t *testing.T) {
+	const timeLeft = 800 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		handler := NewHandler(slog.NewTextHandler(writer, nil))
+		slog.New(handler).Info("blocks the output")
+		start := time.Now()
+		handler.Close()
+		if elapsed := time.Since(start); elapsed >= timeLeft {
+			t.Errorf("Close took %v, expected less than %v", elapsed, timeLeft)
+		}
+	})
+}
+
 func TestBucketTableIsBounded(t *testing.T) {
 	var limiter rateLimiter
 	admittedCount := 0
