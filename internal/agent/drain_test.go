@@ -120,3 +120,37 @@ func TestDrainAcceptsRestartedClientDuringHandover(t *testing.T) {
 	}
 	testenv.ExpectFailure(t, 398, err)
 }
+
+// If the holder's release is not delivered, the grant follows its client's last deadline by up to a lease duration.
+func TestDrainKeepsStandbyUntilHolderLeaseExpires(t *testing.T) {
+	const grantDelay = maxKeepAliveTimeout + 10*time.Second
+	f := newFixture()
+	claims := f.suspendStandby()
+	f.recordOutcomes([]outcome{{volume: f.volume, reason: reasonReleased, handoverTimeLeft: maxHandoverDuration}})
+	f.startDrain(false)
+	expectState(t, f.sendKeepAlive(claims), stateStandby, noReason)
+	for range grantDelay / time.Second {
+		f.advanceClock(time.Second)
+		f.sendKeepAlive(claims)
+	}
+	var err error
+	if f.isWithdrawn {
+		err = fmt.Errorf("isWithdrawn = true within %v of the confirmation, expected false until the grant", grantDelay)
+	}
+	testenv.ExpectFailure(t, 412, err)
+}
+
+func TestResumeCancelsPendingWithdrawal(t *testing.T) {
+	f := newFixture()
+	f.releaseClaims(f.addStandby())
+	f.endConfirmedAcquisition()
+	f.addClaim(2 * testHandoverTimeLeft)
+	f.startDrain(false)
+	f.endDrain()
+	f.advanceClock(testHandoverTimeLeft)
+	var err error
+	if !f.isConfirming || f.isWithdrawn {
+		err = fmt.Errorf("isConfirming = %t and isWithdrawn = %t after endDrain, expected true and false", f.isConfirming, f.isWithdrawn)
+	}
+	testenv.ExpectFailure(t, 413, err)
+}
