@@ -19,7 +19,7 @@ func addHolderSilence(census control.Census, row acceptor.CensusRow, m *placemen
 	server := census[name]
 	switch {
 	case row.OverdueCount > 0 || row.ExpiredCount > 0 || row.IsGenerationRelease:
-		server.FailedHolders = append(server.FailedHolders, control.FailedHolder{Cell: row.Cell, SilentFor: row.SilentFor, IsRelease: row.IsGenerationRelease})
+		server.FailedHolders = append(server.FailedHolders, control.FailedHolder{Cell: row.Cell, SilentFor: row.SilentFor, IsRelease: row.IsGenerationRelease, IsExpiry: row.ExpiredCount > 0})
 	case row.SettledCount > 0:
 		if server.SilentForByProcess == nil {
 			server.SilentForByProcess = map[wire.NodeID]time.Duration{}

@@ -25,7 +25,7 @@ func TestHolderSilencesOmitReleasesAndOldExpiries(t *testing.T) {
 		addHolderSilence(census, row, &placement.Map{})
 	}
 	expected := control.HolderSilences{
-		FailedHolders:      []control.FailedHolder{{SilentFor: 2 * time.Second}, {SilentFor: 3 * time.Second}},
+		FailedHolders:      []control.FailedHolder{{SilentFor: 2 * time.Second}, {SilentFor: 3 * time.Second, IsExpiry: true}},
 		SilentForByProcess: map[wire.NodeID]time.Duration{1: time.Second},
 	}
 	if actual := census[""].HolderSilences; !reflect.DeepEqual(actual, expected) {
@@ -44,13 +44,14 @@ func TestSurveyFleetExtendsRefillForFailedHolderInCensus(t *testing.T) {
 	const readyFor, silentFor = 10 * time.Second, 40 * time.Second
 	c.clock.advance(getStatus(t, restarted).RefillLeft + readyFor)
 	for index, step := range []struct {
-		silentFor  time.Duration
-		isExtended bool
-	}{{0, false}, {silentFor, true}} {
+		silentFor      time.Duration
+		firstNodeIndex int
+		isExtended     bool
+	}{{0, 0, false}, {silentFor, 1, true}} {
 		batch := acceptor.VacantBatch{
 			Server: "s1", SilentFor: step.silentFor, VacantFor: step.silentFor, Terms: []wire.Term{{Key: placement.VolumeKey{byte(index + 1)}}},
 		}
-		for _, node := range c.nodes[1:] {
+		for _, node := range c.nodes[step.firstNodeIndex:] {
 			requireNoError(t, node.runOnLoop(t.Context(), func(now clock.Instant) { node.voter.engine.ImportVacancies(now, batch) }))
 		}
 		survey, err := restarted.newClient().SurveyFleet(t.Context(), c.first)

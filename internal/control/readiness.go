@@ -25,6 +25,7 @@ type FailedHolder struct {
 	Cell      placement.CellID `json:"cell"`
 	SilentFor time.Duration    `json:"silent_for_ns"`
 	IsRelease bool             `json:"release,omitempty"`
+	IsExpiry  bool             `json:"expiry,omitempty"`
 }
 
 // ComputeSuccessorRenewalDelay returns the time from a holder's last request until its successor has renewed.
@@ -53,7 +54,7 @@ func (s *Survey) extendRefills(censuses []Result[Census]) {
 			report.visitHolders(func(holder FailedHolder, isIncomplete func(ServerCensus) bool) {
 				for _, index := range s.selectMemberIndexes(holder.Cell, recentIndexes) {
 					status, member, silentFor := &s.Statuses[index].Value, censuses[index].Value[server], holder.SilentFor
-					mayLackRenewal := status.ReadyFor < silentFor || member.hasMissedReleaser(holder)
+					mayLackRenewal := status.ReadyFor < silentFor || member.hasMissedEndedTerm(holder)
 					if mayLackRenewal && silentFor < maxSilentFor && isIncomplete(member) {
 						status.State = StateRefilling
 						status.RefillLeft = max(status.RefillLeft, successorRenewalDelay-silentFor)
@@ -81,10 +82,10 @@ func (c ServerCensus) visitHolders(visit func(holder FailedHolder, isIncomplete 
 	}
 }
 
-// hasMissedReleaser reports whether peerEntry is a release, and c has no released, overdue or expired lease in its cell.
-// The release has removed the peers' records, by which noteUnreachedMembers detects a member that a holder does not reach.
-func (c ServerCensus) hasMissedReleaser(peerEntry FailedHolder) bool {
-	return peerEntry.IsRelease && !slices.ContainsFunc(c.FailedHolders, func(entry FailedHolder) bool { return entry.Cell == peerEntry.Cell })
+// hasMissedEndedTerm reports whether peerEntry is a release or an expiry, and c has no released, overdue or expired lease in its cell.
+// Either has removed the peers' records, by which noteUnreachedMembers detects a member that a holder does not reach.
+func (c ServerCensus) hasMissedEndedTerm(peerEntry FailedHolder) bool {
+	return (peerEntry.IsRelease || peerEntry.IsExpiry) && !slices.ContainsFunc(c.FailedHolders, func(entry FailedHolder) bool { return entry.Cell == peerEntry.Cell })
 }
 
 // hasPartialRefill reports whether c has some, but not all, of the settled records of peerEntry.

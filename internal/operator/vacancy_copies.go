@@ -13,11 +13,16 @@ import (
 
 const vacancyCopyPollInterval = time.Second
 
-const reasonCopyingVacancies reconfig.Reason = "has not finished its copy"
+const (
+	reasonCopyingVacancies reconfig.Reason = "has not finished its copy"
+	reasonSilentDuringCopy reconfig.Reason = "has stopped answering during its copy"
+)
 
-// WaitForVacancyCopies waits until no acceptor of m that answers is copying volumes without a primary, or until ctx ends.
+// WaitForVacancyCopies waits until no acceptor of m is copying volumes without a primary, or until ctx ends.
+// An acceptor that does not answer keeps the state of its last answer. One that has never answered does not block the wait.
 // It reads the store after each survey, and fails with reconfig.ErrConflict if m is no longer the newest version.
 func (o Operator) WaitForVacancyCopies(ctx context.Context, m *placement.Map) error {
+	isCopyingByMember := map[placement.MemberID]bool{}
 	for {
 		if o.KeyringFile != "" {
 			o.Keyring = keyring.Reload(o.KeyringFile, o.Keyring)
@@ -37,9 +42,13 @@ func (o Operator) WaitForVacancyCopies(ctx context.Context, m *placement.Map) er
 		var names []string
 		progress := reconfig.Progress{Step: reconfig.StepVacancies, Version: m.Version}
 		for index, status := range survey.Statuses {
-			if status.Value.HasPendingVacancies {
-				progress.Blockers = append(progress.Blockers, reconfig.Blocker{Acceptor: m.Acceptors[index], Reason: reasonCopyingVacancies})
-				names = append(names, status.Value.Name)
+			member, reason := m.Acceptors[index], reasonSilentDuringCopy
+			if status.Err == nil {
+				isCopyingByMember[member.ID], reason = status.Value.HasPendingVacancies, reasonCopyingVacancies
+			}
+			if isCopyingByMember[member.ID] {
+				progress.Blockers = append(progress.Blockers, reconfig.Blocker{Acceptor: member, Reason: reason})
+				names = append(names, member.Name)
 			}
 		}
 		if len(names) == 0 {
