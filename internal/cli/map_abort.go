@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/reconfig"
 )
 
 func (a *application) newMapAbortCommand() *cobra.Command {
@@ -51,9 +52,12 @@ func (a *application) runMapAbort(command *cobra.Command, timeout time.Duration)
 	return a.printMapResult(command, session, result, "No change is in progress")
 }
 
-// hasUnstartedChange reports whether topology_file has an acceptor that m has never had. The change that the
-// operator wants to abort is then a later one than the last change of m.
+// hasUnstartedChange reports whether topology_file has an acceptor that m has never had, or m follows its last
+// change and announces acceptors. The change that the operator wants to abort is then a later one than the last change of m.
 func (s *mapSession) hasUnstartedChange(m *placement.Map) bool {
+	if m.Version > m.History.ChangeVersion && len(reconfig.ListAnnouncedAcceptors(m)) > 0 {
+		return true
+	}
 	topology, err := loadTopology(s.settings, nil)
 	known := slices.Concat(m.Acceptors, m.ListRetiredSince(0))
 	return err == nil && slices.ContainsFunc(topology.Acceptors, func(entry placement.Acceptor) bool {

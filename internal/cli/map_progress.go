@@ -46,6 +46,8 @@ func (p *progressPrinter) printProgress(progress reconfig.Progress) {
 		text += fmt.Sprintf("%d cells wait for %d old members to store version %d", progress.CellCount, len(progress.Blockers), progress.Version)
 	case reconfig.StepWait:
 		text += fmt.Sprintf("the old members have stored version %d; waiting %v for older leases to expire", progress.Version, progress.Duration)
+	case reconfig.StepExpire:
+		text += fmt.Sprintf("waiting %v for leases that the acceptors in --off may have granted in a lost version", progress.Duration)
 	case reconfig.StepAnnounce:
 		text += fmt.Sprintf("%d cells wait for %d members to store version %d before homes are added", progress.CellCount, len(progress.Blockers), progress.Version)
 	case reconfig.StepCopy:

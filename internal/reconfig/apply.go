@@ -69,6 +69,9 @@ func (p *procedure) endResumedChange() error {
 	if slices.ContainsFunc(p.head.Cells, func(cell placement.Cell) bool {
 		return hasMajority(cell.NextMembers, p.isOff) || slices.ContainsFunc(cell.PlannedMembers, p.isOff)
 	}) {
+		if err := p.waitForLostHomeLeases(); err != nil {
+			return err
+		}
 		return p.commit(deriveAborted(p.head))
 	}
 	if err := p.checkLostMajorities(ListChangingCells(p.head)); err != nil {
@@ -79,6 +82,11 @@ func (p *procedure) endResumedChange() error {
 			return err
 		}
 	}
+	return p.finishJointCells()
+}
+
+// finishJointCells gives the joint cells their new members in a version that changes nothing else.
+func (p *procedure) finishJointCells() error {
 	if err := p.completeJointStep(p.head); err != nil {
 		return err
 	}
@@ -109,16 +117,32 @@ func (p *procedure) applyPlan() error {
 		return err
 	}
 	if len(movedCells) > 0 {
-		if err := p.enterJointStep(target); err != nil {
-			return err
-		}
-		if err := p.completeJointStep(target); err != nil {
-			return err
-		}
-	} else if err := p.announceNewMembers(target); err != nil {
+		err = p.moveCells(target)
+	} else {
+		err = p.announceNewMembers(target)
+	}
+	if err != nil {
 		return err
 	}
 	return p.commit(deriveTarget(p.head, target))
+}
+
+// moveCells returns once target, which moves cells, may be committed. A cell without its majority grants nothing while it
+// is joint (C6), so a forced change ends the joint version before the announcement, which waits for unrelated cells.
+func (p *procedure) moveCells(target *placement.Map) error {
+	if err := p.enterJointStep(target); err != nil {
+		return err
+	}
+	if !p.request.Force || len(ListNewCells(p.head, target)) == 0 {
+		return p.completeJointStep(target)
+	}
+	if err := p.finishJointCells(); err != nil {
+		return err
+	}
+	if _, err := p.publishChange(); err != nil {
+		return err
+	}
+	return p.announceNewMembers(target)
 }
 
 // enterJointStep commits the joint version for target, after a probe version if the environment can check the servers.

@@ -3,6 +3,7 @@ package reconfig
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
@@ -28,10 +29,14 @@ func (p *procedure) passBarrier() error {
 			return err
 		}
 	}
-	// One restart wait (R3), rounded up.
-	restartWait := p.head.Timing.MaxLeaseDuration + (p.head.Timing.MaxLeaseDuration+99)/100
+	restartWait := p.getRestartWait()
 	p.environment.ReportProgress(Progress{Step: StepWait, Version: p.head.Version, CellCount: cellCount, Duration: restartWait})
 	return p.sleepAndRetryJointCopy(restartWait)
+}
+
+// getRestartWait returns one restart wait (R3), rounded up.
+func (p *procedure) getRestartWait() time.Duration {
+	return p.head.Timing.MaxLeaseDuration + (p.head.Timing.MaxLeaseDuration+99)/100
 }
 
 // runTwoPasses returns the acceptors that the barrier cannot count. All others had the joint

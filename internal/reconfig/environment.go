@@ -82,6 +82,7 @@ const (
 	StepWait    Step = "wait"    // C3: waiting for leases of the old configuration to expire
 	StepConfirm Step = "confirm" // waiting for a voting majority of each new member set
 
+	StepExpire   Step = "expire"   // C1: waiting for the leases that announced acceptors may have granted before they were off
 	StepAnnounce Step = "announce" // C1: waiting for a majority of every cell to store a version that lists the members of new homes
 
 	StepCopy    Step = "copy"    // G6: copying generations from the old members to the new ones
@@ -102,7 +103,7 @@ type Progress struct {
 	Blockers []Blocker
 	// Servers are the servers that the step is waiting for.
 	Servers []string
-	// Duration is the length of StepWait.
+	// Duration is the length of StepWait or StepExpire.
 	Duration time.Duration
 }
 

@@ -30,16 +30,38 @@ func (p *procedure) announceNewMembers(target *placement.Map) error {
 	})
 }
 
-// waitForAnnouncedAcceptors returns once each acceptor whose pod head has not activated has answered with no later
-// version, or is declared off (C1). A silent one may vote in a home that a restored store lacks.
-func (p *procedure) waitForAnnouncedAcceptors() error {
+// ListAnnouncedAcceptors returns the acceptors of m whose pod is not active and lacks a home: its own, or that of its
+// pair with another listed pod. A later version may have added that home (C1).
+func ListAnnouncedAcceptors(m *placement.Map) []placement.MemberID {
+	isListed := map[string]bool{}
+	for _, acceptor := range m.Acceptors {
+		isListed[placement.GetPod(acceptor.Location)] = true
+	}
+	homeCounts := map[string]int{}
+	for _, home := range m.Homes {
+		if isListed[home.Pods[0]] && isListed[home.Pods[len(home.Pods)-1]] {
+			for _, pod := range home.Pods {
+				homeCounts[pod]++
+			}
+		}
+	}
 	var announced []placement.MemberID
-	for _, acceptor := range p.head.Acceptors {
+	for _, acceptor := range m.Acceptors {
 		pod := placement.GetPod(acceptor.Location)
-		if !slices.Contains(p.head.Pods, placement.Pod{Name: pod, ServedBy: pod}) && !p.isOff(acceptor.ID) {
+		if homeCounts[pod] < len(isListed) && !slices.Contains(m.Pods, placement.Pod{Name: pod, ServedBy: pod}) {
 			announced = append(announced, acceptor.ID)
 		}
 	}
+	return announced
+}
+
+// waitForAnnouncedAcceptors returns once no lease can rest on a home that a restored store lacks (C1): each announced
+// acceptor has answered with no later version after its restart wait, or has been off for a restart wait.
+func (p *procedure) waitForAnnouncedAcceptors() error {
+	if err := p.waitForLostHomeLeases(); err != nil {
+		return err
+	}
+	announced := slices.DeleteFunc(ListAnnouncedAcceptors(p.head), p.isOff)
 	if len(announced) == 0 {
 		return nil
 	}
@@ -48,9 +70,22 @@ func (p *procedure) waitForAnnouncedAcceptors() error {
 		for _, member := range announced {
 			if p.reports.checkStoredVersion(member, 0) != "" {
 				reasons[member] = ReasonMayHaveNewHome
+			} else if p.reports[member].RestartWaitLeft > 0 {
+				reasons[member] = ReasonRestartWait // It may have been wiped of the later version.
 			}
 		}
 		// The number of cells in a lost version is unknown.
 		return min(len(reasons), 1), reasons
 	})
+}
+
+// waitForLostHomeLeases sleeps for one restart wait if an announced acceptor is in Request.Off. It must precede the
+// commit that removes that acceptor, after which no run would know that it has to wait.
+func (p *procedure) waitForLostHomeLeases() error {
+	if !slices.ContainsFunc(ListAnnouncedAcceptors(p.head), p.isOff) {
+		return nil
+	}
+	restartWait := p.getRestartWait()
+	p.environment.ReportProgress(Progress{Step: StepExpire, Version: p.head.Version, Duration: restartWait})
+	return p.environment.Sleep(restartWait)
 }
