@@ -55,3 +55,28 @@ The CPUs waited 62, 2 and 86 s for the host; for the release, 26, 2 and 134 s. O
 The median CPU time is 22% higher. At `0a10bf2` the checker also exempted 5, 6 and 9 grants from the 5 s limit in `rack-failure`, and 5,974, 0 and 1,744
 in `rolling-restart`. The release had exemptions in every run of both; their counts were not recorded.
 The two failures of `rolling-restart` coincide with the long waits for the host. Their histories were not kept, so the cause is unknown.
+
+To look for a regression, `427732d` and `8cf58dc` ran alternately with the same three seeds. Only two scenarios ran, together on disjoint CPUs:
+`rolling-restart` on 8 cores and `machines/rack-drain` on 11. No run lost a healthy lease, and late handovers were the only violations.
+
+| Scenario | Measure | `427732d` | `8cf58dc` |
+| --- | --- | --- | --- |
+| `machines/rack-drain` | Late handovers | **9,422, 197, 683** | **7,220, 79, 1** |
+| | Handover p99 (ms) | 1,960, 987, 1,045 | 1,447, 968, 940 |
+| | Longest handover (ms) | 2,046, 1,099, 1,101 | 1,537, 1,118, 1,058 |
+| | Unknown lookups (%) | 0.090, 0.031, 0.040 | 0.095, 0.027, 0.031 |
+| `rolling-restart` | Late handovers | **1**, 0, 0 | 0, 0, 0 |
+| | Grants exempted from the 5 s limit | 3,382, 0, 0 | 1,133, 1,328, 0 |
+| | Handover p99 (ms) | 8,274, 756, 786 | 972, 865, 689 |
+| | Longest handover, whether or not the 1 s limit applied (ms) | 11,313, 11,291, 10,637 | 11,258, 11,200, 10,733 |
+| | Unknown lookups (%) | **1.125, 0.910, 0.815** | **1.111, 0.662, 0.556** |
+| Both | CPU time, with the checks (s) | 1,128, 1,029, 1,045 | 1,084, 1,080, 1,033 |
+| | Time that the CPUs waited for the host (s) | 1.3, 0.6, 0.8 | 1.4, 5.9, 0.8 |
+
+Every exemption had the same reason: the previous holder's release did not reach the acceptors. `machines/rack-drain` had none.
+Its earliest reported late handovers followed releases at 8.001 to 8.015 s; the drain starts at 8 s.
+The late handover in `rolling-restart` followed a release at 98.294 s, 13 s after the whole fleet began to restart. Its cause is unknown.
+
+These runs show no regression from `427732d` to `8cf58dc`: `machines/rack-drain` fails at both, and varies far more between runs than between commits.
+A late handover in `rolling-restart` occurs at `427732d` too, and without long waits for the host. The late grants did not recur.
+Three pairs of runs cannot exclude a rare regression, or one that needs a busy host. No test reproduces the failures of `rolling-restart`.
