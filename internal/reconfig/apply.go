@@ -56,7 +56,7 @@ func Abort(environment Environment) (Result, error) {
 	}
 	p.startsNoChange = true
 	if len(ListChangingCells(p.head)) > 0 {
-		if err := p.commit(deriveAborted(p.head)); err != nil {
+		if err := p.commitMemberSets(false, nil); err != nil {
 			return Result{}, err
 		}
 	}
@@ -72,7 +72,7 @@ func (p *procedure) endResumedChange() error {
 		if err := p.waitForLostHomeLeases(); err != nil {
 			return err
 		}
-		return p.commit(deriveAborted(p.head))
+		return p.commitMemberSets(false, p.request.Off)
 	}
 	if err := p.checkLostMajorities(ListChangingCells(p.head)); err != nil {
 		return err
@@ -90,7 +90,7 @@ func (p *procedure) finishJointCells() error {
 	if err := p.completeJointStep(p.head); err != nil {
 		return err
 	}
-	return p.commit(DeriveFinished(p.head))
+	return p.commitMemberSets(true, nil)
 }
 
 func (p *procedure) applyPlan() error {

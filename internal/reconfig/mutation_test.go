@@ -119,3 +119,17 @@ func TestRemovingAnyRuleOfProbeFailsATest(t *testing.T) {
 			"r.IsHeard || r.OverdueCount > 0", "r.IsHeard", "TestSilentHolderIsChecked", "healthy leases"),
 	})
 }
+
+func TestRemovingAnyRuleOfAnnouncementFailsATest(t *testing.T) {
+	const file, secondSet, stalledCell = "reconfig/new_homes.go", "second member set", "TestHomeIsNotAddedWhileOneCell"
+	mutation.Run(t, []mutation.Mutant{
+		makeMutant("C1 announcement is stored", file, "member, p.head.Version)", "member, 0)", stalledCell, "expected version 2"),
+		makeMutant("C1 announcement needs every cell", file, "listCellsChangedSince(p.head, 0)", "nil", stalledCell, "expected version 2"),
+		makeMutant("C1 every announced acceptor answers", file,
+			"min(len(reasons), 1)", "len(reasons) / len(announced)", "TestAnsweringMinorityOfLostHome", secondSet),
+		makeMutant("C1 relabelled acceptors are announced", file,
+			"acceptors[index].Location = member.Location", "", "TestRelabelledAcceptorsBlock", secondSet),
+		makeMutant("C1 abort keeps silent announced acceptors", "reconfig/end_change.go",
+			"next.Acceptors = append(next.Acceptors, acceptor)", "", "TestAbortKeepsSilentAnnounced", "expected true and no acceptor"),
+	})
+}

@@ -6,19 +6,33 @@ import (
 	"github.com/jinhae-cloud/volease/internal/placement"
 )
 
+// mergeNewMembers returns the acceptors of head and the members of the cells that target adds, each of those in the pod
+// that it has in target.
+func mergeNewMembers(head, target *placement.Map) []placement.Acceptor {
+	acceptors := slices.Clone(head.Acceptors)
+	for _, member := range target.Acceptors {
+		if !slices.ContainsFunc(target.Cells[len(head.Cells):], func(cell placement.Cell) bool { return cell.HasMember(member.ID) }) {
+			continue
+		}
+		index := slices.IndexFunc(acceptors, func(acceptor placement.Acceptor) bool { return acceptor.ID == member.ID })
+		if index < 0 {
+			acceptors = append(acceptors, member)
+		} else if placement.GetPod(acceptors[index].Location) != placement.GetPod(member.Location) {
+			acceptors[index].Location = member.Location
+		}
+	}
+	return acceptors
+}
+
 // announceNewMembers returns once a majority of every cell has stored a version that lists the members of the cells
 // that target adds (C1). Those cells vote without any earlier acceptor, so only their members may get the version that
 // adds them. A store that is restored without that version must know whom to ask for it.
 func (p *procedure) announceNewMembers(target *placement.Map) error {
-	newCells := target.Cells[len(p.head.Cells):]
-	if len(newCells) == 0 {
+	if len(target.Cells) == len(p.head.Cells) {
 		return nil
 	}
-	unlisted := slices.DeleteFunc(ListAbsentAcceptors(target.Acceptors, p.head), func(acceptor placement.Acceptor) bool {
-		return !slices.ContainsFunc(newCells, func(cell placement.Cell) bool { return cell.HasMember(acceptor.ID) })
-	})
-	if len(unlisted) > 0 {
-		err := p.commit(p.head.DeriveNext(func(next *placement.Map) { next.Acceptors = slices.Concat(next.Acceptors, unlisted) }))
+	if acceptors := mergeNewMembers(p.head, target); !slices.Equal(acceptors, p.head.Acceptors) {
+		err := p.commit(p.head.DeriveNext(func(next *placement.Map) { next.Acceptors = acceptors }))
 		if err != nil {
 			return err
 		}

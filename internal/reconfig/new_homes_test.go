@@ -95,3 +95,41 @@ func TestHomeIsAddedAfterEarlierCellsStoreItsMembers(t *testing.T) {
 		t.Fatalf("the map has %d homes, expected 3", homeCount)
 	}
 }
+
+// Two acceptors of p1 miss the lost version and answer. The three silent ones are a majority of its cells.
+func TestAnsweringMinorityOfLostHomeDoesNotSuffice(t *testing.T) {
+	c := newCluster(t, 1, makePods(placement.Timing{}, 5))
+	first := makePods(placement.Timing{}, 5, 5)
+	c.loseVersionWithNewHome(first, first.Acceptors[7:])
+	c.requireSecondMemberSetBlocked(first.Acceptors[:5])
+}
+
+// The acceptors of p0 answer, but their disk writes stall after the first commit. The cells of p1 store that version.
+func TestHomeIsNotAddedWhileOneCellLacksItsMembers(t *testing.T) {
+	c := newCluster(t, 1, makePods(placement.Timing{}, 5, 5))
+	target := makePods(placement.Timing{}, 5, 5, 5)
+	c.startAcceptors(target)
+	change := c.startCommand(func(environment reconfig.Environment) (reconfig.Result, error) {
+		return reconfig.Apply(environment, reconfig.Request{Plan: func(current *placement.Map) (*placement.Map, error) {
+			planned, _, err := placement.PlanMap(current, target)
+			requireNoError(t, err)
+			// No cell moves, so no barrier precedes the announcement.
+			return current.DeriveNext(func(next *placement.Map) {
+				next.Acceptors, next.Pods, next.Homes = planned.Acceptors, planned.Pods, planned.Homes
+				next.Cells = append(next.Cells, planned.Cells[len(current.Cells):]...)
+			})
+		}})
+	})
+	change.beforeCommit = func() {
+		for _, acceptor := range target.Acceptors[:5] {
+			c.findAcceptor(acceptor.ID).isWriting = true
+		}
+	}
+	c.world.RunFor(maxProcedureTime)
+	if head := c.getHead(); head.Version != 2 || len(head.Homes) != 3 {
+		t.Fatalf("version %d has %d homes, expected version 2 with 3", head.Version, len(head.Homes))
+	}
+	if progress := change.progress; progress.Step != reconfig.StepAnnounce || progress.Blockers[0].Reason != reconfig.ReasonNotStored {
+		t.Fatalf("progress is %+v, expected StepAnnounce with ReasonNotStored", progress)
+	}
+}

@@ -204,9 +204,9 @@ func (p *procedure) listSilentAcceptors() []placement.MemberID {
 func (p *procedure) abortForStrandedServers() error {
 	stranded := &StrandedError{p.survey.stranded}
 	p.survey = serverSurvey{}
-	err := p.commit(deriveAborted(p.head))
+	err := p.commitMemberSets(false, nil)
 	for p.adoptUnrelatedVersion(err) {
-		err = p.commit(deriveAborted(p.head))
+		err = p.commitMemberSets(false, nil)
 	}
 	if err != nil {
 		return err
