@@ -1,4 +1,4 @@
-# Bug 368: a pod that is added again after a restore gives two holders
+# Bug 368: a pod that is added again after a restore gives two holders (partly open)
 
 - **Found by:** a developer (a model), from a lead of an independent tester (a model).
 - **How it showed:** Version 2 added the pod p1, and a firewall rejected its push to p0. `map apply` reported that it was unconfirmed. A server got that version
@@ -13,7 +13,13 @@
   could get no push while another is down. The new members would also fetch the version from the first earlier acceptor that has it.
 - **Cost (reasoned):** One more version and pass when a pod is added, which now needs a majority of every cell. After an interruption at `announce`, the new acceptors
   stay listed until `map apply` runs with a topology, and removing one that is down needs `--off`.
-- **Limit (reasoned):** If all acceptors of the new pod also join moving cells, `map abort` on the restored joint version removes them from the map. Only the runbook's
-  requirement that every acceptor answers protects that case.
-- **Test:** `internal/reconfig`: `TestHomeOfLostVersionBlocksSecondMemberSet` and `TestHomeIsAddedAfterEarlierCellsStoreItsMembers`. They replace a test in
-  `test/runbooks` that wrote the one-step version into the store itself, which no command does any more.
+- **Two further cases:** An independent tester (a model) got two holders for 20 of 20 volumes on real processes after that fix. If the new pod consisted of relabelled
+  acceptors, the restored map had them in their former pod. If they were also witnesses of moving cells, `map abort` on the restored joint version removed them.
+- **Their fix:** `announce` also gives a listed member the location of its new pod. A version that aborts or finishes a change keeps each announced acceptor
+  that is silent or in its restart wait (`commitMemberSets`). A rule for the abort alone failed: finishing the restored joint version removed the relabelled acceptors too.
+- **Their cost (reasoned):** A relabelling takes one more version, whose locations stay after an interruption. An announced acceptor that is down at an abort or a resumed finish
+  stays in the map and in `status`, and the next change needs its answer or `--off`.
+- **Open:** A build without `announce` adds a home in one version. If the store loses that version, the current build adds the pod again: 20 of 20 volumes had two holders
+  in 2 of 2 runs. No fix was tried, because neither the restored store nor a reachable acceptor has a record of the first members.
+- **Test:** `internal/reconfig`: `new_homes_test.go`, `restored_homes_test.go` and the mutants of `TestRemovingAnyRuleOfAnnouncementFailsATest`.
+  `TestHomeOfLostVersionGetsNoSecondMemberSet` in `test/runbooks` shows the open part, and is marked as expected to fail.

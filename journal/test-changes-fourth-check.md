@@ -61,3 +61,4 @@ These tests had never run without their fix. Each failed in one run with the edi
 
 The later fix of bug 368 replaced its marked test with `TestHomeOfLostVersionBlocksSecondMemberSet`. The old test stored a version that no command commits any more.
 The new one has the same fault and more assertions, and fails without `announceNewMembers` or `waitForAnnouncedAcceptors` (run). It uses the deterministic harness instead of real processes.
+The old test has since been restored with its mark, because earlier builds commit that version.
