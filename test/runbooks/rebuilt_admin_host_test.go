@@ -1,0 +1,36 @@
+package runbooks
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
+)
+
+// The admin host is rebuilt from a backup that precedes a rotation. A backup has neither map_file nor the map store.
+func TestKeyEditWithoutMapRefusesRejectedKeyring(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	backup := f.readFile("cluster", "keyring.yaml")
+	for _, step := range []string{"key add", "key use 2", "key remove 1"} {
+		f.runVolease(0, "", strings.Fields(step)...)
+	}
+	for _, acceptor := range f.topology.Acceptors {
+		f.writeFile(f.readFile("cluster", "keyring.yaml"), "hosts", acceptor.Name, "keyring.yaml")
+		f.controlService("restart", acceptor.Name)
+	}
+	f.runVolease(0, ": ok", "status", "--wait", "1m")
+	f.writeFile(backup, "cluster", "keyring.yaml")
+	f.runVolease(1, "reject all of its keys", "key", "add")
+
+	requireNoError(t, errors.Join(os.Remove(f.getPath("cluster", "cluster.map")), os.Remove(f.getPath("cluster", "map.store"))))
+	process := f.startVolease("key", "add")
+	var failure error
+	if code := process.WaitForExit(commandTimeout); code == 0 {
+		failure = fmt.Errorf("key add issued key ID 2 again, expected a refusal:\n%s", process.GetOutput())
+	}
+	testenv.ExpectFailure(t, 422, failure)
+}
