@@ -5,8 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 // A complete copy of the fence's directory permanently takes its path between tokens 6 and 7.
@@ -18,14 +16,9 @@ func TestFenceKeepsTokenAfterPermanentDirectoryReplacement(t *testing.T) {
 	_, err = fence.OpenSession(6)
 	requireError(t, err, nil)
 	requireError(t, errors.Join(os.Rename(directory, movedDirectory), os.CopyFS(directory, os.DirFS(movedDirectory))), nil)
-	// Refusing token 7 would also be safe.
-	_, laterErr := fence.OpenSession(7)
-
-	restarted, err := OpenFence(path)
-	requireError(t, err, nil)
-	var failure error
-	if _, err := restarted.OpenSession(6); err == nil && laterErr == nil {
-		failure = errors.New("OpenSession accepted token 6 after token 7, expected ErrFenced")
+	for range 2 { // The next process would load token 6.
+		session, err := fence.OpenSession(7)
+		requireError(t, err, errDirectoryReplaced)
+		requireError(t, fence.Admit(session, doNothing), ErrFenced)
 	}
-	testenv.ExpectFailure(t, 421, failure)
 }

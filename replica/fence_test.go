@@ -69,8 +69,10 @@ func TestFenceKeepsTokenAfterTemporaryDirectoryReplacement(t *testing.T) {
 	requireError(t, err, nil)
 	requireError(t, errors.Join(os.Rename(directory, movedDirectory), os.Mkdir(directory, 0o700)), nil)
 	_, err = fence.OpenSession(7)
-	requireError(t, err, nil)
+	requireError(t, err, errDirectoryReplaced)
 	requireError(t, errors.Join(os.RemoveAll(directory), os.Rename(movedDirectory, directory)), nil)
+	_, err = fence.OpenSession(7)
+	requireError(t, err, nil)
 
 	restarted, err := OpenFence(path)
 	requireError(t, err, nil)
