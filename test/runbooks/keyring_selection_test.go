@@ -1,7 +1,6 @@
 package runbooks
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -25,19 +24,45 @@ func TestContinuedRotationOmitsWithdrawnAndForeignKeys(t *testing.T) {
 	f.writeFile(expected, "hosts", "p0r1", "keyring.yaml")
 	f.writeFile(expected, "hosts", "p0r2", "keyring.yaml")
 
-	functions, _, _ := strings.Cut(loadBlock(t, "Key rotation", 0), "\nfor host")
-	checkSelection := func(description string) error {
-		testenv.RunCommand(t, commandTimeout, f.newCommand("bash", "-ec", shellPrelude+functions+"\ncopy_newest_keyring"))
-		if f.readFile("cluster", "keyring.yaml") != expected {
-			return fmt.Errorf("copy_newest_keyring copied %s, expected the keyring of p0r1", description)
-		}
-		return nil
-	}
-	testenv.ExpectFailure(t, 423, checkSelection("a keyring with the withdrawn key 2"))
+	f.requireKeyringCopyError("", "the keyrings differ")
 
 	foreign := keyring.Generate(placement.ClusterID{1})
 	foreign.PrimaryID, foreign.Keys[0].ID = 4, 4
 	requireNoError(t, foreign.Save(f.getPath("hosts", "p0r0", "keyring.yaml")))
-	f.writeFile(expected, "cluster", "keyring.yaml")
-	testenv.ExpectFailure(t, 423, checkSelection("another cluster's keyring"))
+	f.requireKeyringCopyError("", "the keyrings differ")
+	f.requireKeyringCopyError("p0r0", "cluster_id differs")
+
+	f.writeFile("", "hosts", "p0r0", "keyring.yaml")
+	f.requireKeyringCopyError("", "cannot read the keyring of p0r0")
+
+	f.writeFile(expected, "hosts", "p0r0", "keyring.yaml")
+	f.runVolease(0, "", "key", "add")
+	replaced := f.readFile("cluster", "keyring.yaml")
+	f.runWithRotationFunctions("copy_newest_keyring; copy_newest_keyring")
+	if f.readFile("cluster", "keyring.yaml") != expected {
+		t.Error("copy_newest_keyring did not copy the keyring that all acceptors have")
+	}
+	if f.readFile("cluster", "keyring.previous.~1~") != replaced {
+		t.Error("keyring.previous.~1~ differs from the replaced keyring")
+	}
+}
+
+// runWithRotationFunctions runs script with the shell functions of the section "Key rotation".
+func (f *fleet) runWithRotationFunctions(script string) {
+	f.t.Helper()
+	functions, _, _ := strings.Cut(loadBlock(f.t, "Key rotation", 0), "\nfor host")
+	testenv.RunCommand(f.t, commandTimeout, f.newCommand("bash", "-ec", shellPrelude+functions+"\n"+script))
+}
+
+// requireKeyringCopyError requires that copy_newest_keyring fails with expectedMessage and leaves the keyring unchanged. host may be empty.
+func (f *fleet) requireKeyringCopyError(host, expectedMessage string) {
+	f.t.Helper()
+	expected := f.readFile("cluster", "keyring.yaml")
+	f.runWithRotationFunctions("copy_newest_keyring " + host + " 2>copy.log || echo exit_code=$? >>copy.log")
+	if output := f.readFile("copy.log"); !strings.Contains(output, expectedMessage) || !strings.Contains(output, "exit_code=1") {
+		f.t.Fatalf("copy_newest_keyring %s printed %q, expected %q and exit_code=1", host, output, expectedMessage)
+	}
+	if f.readFile("cluster", "keyring.yaml") != expected {
+		f.t.Fatalf("copy_newest_keyring %s failed, but changed cluster/keyring.yaml", host)
+	}
 }

@@ -12,7 +12,6 @@ func TestContinuedRotationCopiesNewestKeyring(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{3})
 	f.killAcceptors("p0r0", "p0r1", "p0r2")
-	functions, _, _ := strings.Cut(loadBlock(t, "Key rotation", 0), "\nfor host")
 	for _, step := range []string{"key add", "key use 2", "key remove 1"} {
 		previous := f.readFile("cluster", "keyring.yaml")
 		f.runVolease(0, "", strings.Fields(step)...)
@@ -20,7 +19,8 @@ func TestContinuedRotationCopiesNewestKeyring(t *testing.T) {
 		f.writeFile(previous, "hosts", "p0r0", "keyring.yaml")
 		f.writeFile(expected, "hosts", "p0r1", "keyring.yaml")
 		f.writeFile(previous, "cluster", "keyring.yaml")
-		testenv.RunCommand(t, commandTimeout, f.newCommand("bash", "-ec", shellPrelude+functions+"\ncopy_newest_keyring"))
+		f.requireKeyringCopyError("", "the keyrings differ")
+		f.runWithRotationFunctions("copy_newest_keyring p0r1")
 		if f.readFile("cluster", "keyring.yaml") != expected {
 			t.Fatalf("after %q, copy_newest_keyring did not copy the keyring of p0r1", step)
 		}
