@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 // A complete copy of the fence's directory permanently takes its path between tokens 6 and 7.
@@ -20,5 +22,32 @@ func TestFenceKeepsTokenAfterPermanentDirectoryReplacement(t *testing.T) {
 		session, err := fence.OpenSession(7)
 		requireError(t, err, errDirectoryReplaced)
 		requireError(t, fence.Admit(session, doNothing), ErrFenced)
+	}
+}
+
+// The fence's directory keeps both its absolute and its relative path.
+func TestRelativeFenceAcceptsTokenAfterWorkingDirectoryRename(t *testing.T) {
+	parent := t.TempDir()
+	workingDirectory := filepath.Join(parent, "work")
+	requireError(t, errors.Join(os.Mkdir(workingDirectory, 0o700), os.Mkdir(filepath.Join(parent, "state"), 0o700)), nil)
+	t.Chdir(workingDirectory)
+	fence, err := OpenFence("../state/fence")
+	requireError(t, err, nil)
+	_, err = fence.OpenSession(6)
+	requireError(t, err, nil)
+	requireError(t, os.Rename(workingDirectory, filepath.Join(parent, "renamed")), nil)
+	_, err = fence.OpenSession(7)
+	testenv.ExpectFailure(t, 436, err)
+}
+
+func TestFenceStoresNothingInReplacingDirectory(t *testing.T) {
+	directory := t.TempDir()
+	fence, err := OpenFence(filepath.Join(directory, "fence"))
+	requireError(t, err, nil)
+	requireError(t, errors.Join(os.Rename(directory, filepath.Join(t.TempDir(), "moved")), os.Mkdir(directory, 0o700)), nil)
+	_, err = fence.OpenSession(7)
+	requireError(t, err, errDirectoryReplaced)
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 0 {
+		t.Errorf("the replacing directory has the entries %v (error %v), expected none", entries, err)
 	}
 }

@@ -98,3 +98,27 @@ func TestCreateMakesOnlyTheDirectoryThatItLocks(t *testing.T) {
 	testenv.RunCommand(t, testTimeout, v.buildCommand("create", parent+"/current/../a", "--size-mib", "1"))
 	runScript(t, parent, "test -s a/generation.json; test -s a/data; test ! -e releases/a")
 }
+
+func TestGenerationSurvivesDirectoryReplacementWithLinkedData(t *testing.T) {
+	v := createTestVolume(t)
+	parent := t.TempDir()
+	directory := filepath.Join(parent, "a")
+	requireNoError(t, os.Rename(v.directories[0], directory))
+	runScript(t, parent, "mv a/data image; ln -s ../image a/data")
+	expected := volease.Generation{}.Next(7)
+	// Refusing the generation would also be safe.
+	adoptionError := v.openCopy(directory, func(s *server) error {
+		runScript(t, parent, "cp -a a duplicate; mv a locked; mv duplicate a")
+		session, err := s.local.OpenSession(t.Context(), 7)
+		return errors.Join(err, s.local.AdoptGeneration(t.Context(), session, expected))
+	})
+	var mismatch error
+	requireNoError(t, v.openCopy(directory, func(s *server) error {
+		loaded, err := s.local.GetGeneration(t.Context())
+		if adoptionError == nil && loaded != expected {
+			mismatch = fmt.Errorf("the restarted copy has generation %s, expected %s", loaded, expected)
+		}
+		return err
+	}))
+	testenv.ExpectFailure(t, 435, mismatch)
+}
