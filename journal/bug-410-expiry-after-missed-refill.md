@@ -13,3 +13,11 @@
 - **Still open,** by reasoning: The limits of bug 381 apply: a member that has been ready for 18 s, or has another ended or overdue lease of that server in the cell.
   `TestRefillAwaitsSuccessorOfExpiryAfterLongPartition` is marked as expected to fail. A fix needs a comparison of the members' generations, which was not tried.
   The tester also froze the volumes by pacing with `status --wait`, which succeeds before the expiry. The rule omits overdue leases, because a live holder that misses one peer causes them too.
+- **Still open,** found by an independent tester (a model) on real processes: A copy of the missed expiry itself disables the rule.
+  a1 was partitioned from all hosts from 9 s after its restart until 0.6 to 2.5 s after the killed holder's deadline. The standby paused from 6 to 14 s after the kill.
+  a1 then copied its peers' expiry logs, which restores no generation, but `hasMissedEndedTerm` treats the copied entry as a term that a1 has seen.
+  `ok-to-stop a2` approved, and the standby held 0 of 10 volumes 30 s after that restart, in 9 of 15 runs. Before the fix: 2 of 2.
+  All 10 failed over without the partition (1 run), with a partition from only the holder (4), and without the second restart (4).
+  `TestCopiedExpiryKeepsRefillExtension` is marked as expected to fail.
+- **Check of the test changes,** by that tester: Each test has the same result as before on four mutants. But the new first step of `TestSurveyFleetExtendsRefillForFailedHolderInCensus`
+  imports the expiry at the restarted member and expects no extension, which is the case above. With its fix, that step needs an expiry of the member's own record.
