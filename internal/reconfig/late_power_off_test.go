@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/placement"
 	"github.com/jinhae-cloud/volease/internal/reconfig"
-	"github.com/jinhae-cloud/volease/internal/testenv"
 )
 
 // The acceptors in Request.Off answer during the first half of the step "expire".
@@ -34,5 +33,5 @@ func TestOffIsRefusedForAnnouncedAcceptorsThatStillAnswer(t *testing.T) {
 	if err := change.waitForExit(); !errors.Is(err, reconfig.ErrNotOff) {
 		requireNoError(t, err)
 	}
-	testenv.ExpectFailure(t, 433, failure)
+	requireNoError(t, failure)
 }

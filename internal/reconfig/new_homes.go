@@ -99,6 +99,10 @@ func (p *procedure) waitForLostHomeLeases() error {
 	if !slices.ContainsFunc(ListAnnouncedAcceptors(p.head), p.isOff) {
 		return nil
 	}
+	// The wait must start after a pass in which no acceptor in Request.Off has answered (C3).
+	if _, err := p.syncAcceptors(p.head.Acceptors); err != nil {
+		return err
+	}
 	restartWait := p.getRestartWait()
 	p.environment.ReportProgress(Progress{Step: StepExpire, Version: p.head.Version, Duration: restartWait})
 	return p.environment.Sleep(restartWait)
