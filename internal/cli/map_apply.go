@@ -103,7 +103,7 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 	switch {
 	case err != nil:
 		return err
-	case result.Map.History.IsChangeAborted && options.isResume && len(result.Retired) > 0:
+	case result.Map.History.IsChangeAborted && options.isResume && len(result.Retired)+len(reconfig.ListAnnouncedAcceptors(result.Map)) > 0:
 		return fmt.Errorf("there is no change to finish, because version %d aborted it; keep its old members running", result.Map.History.ChangeVersion)
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), timeout)

@@ -42,11 +42,7 @@ func TestResumeFailsAfterAbortOfMoveToNewPod(t *testing.T) {
 				f.killAcceptors("p1r0", "p1r1", "p1r2")
 			}
 			f.runVolease(0, "The change is aborted", "map", "abort")
-			if isNewPodDown {
-				testenv.ExpectFailure(t, 431, f.checkCommandFails("map", "apply", "--resume"))
-			} else {
-				f.runVolease(1, "keep its old members running", "map", "apply", "--resume")
-			}
+			f.runVolease(1, "keep its old members running", "map", "apply", "--resume")
 		})
 	}
 }
