@@ -66,7 +66,7 @@ func Open(config Config) (*Copy, error) {
 	if config.Directory != "" {
 		config.Directory = filepath.Clean(config.Directory) // The lock must be on the directory that filepath.Join names.
 	}
-	lock, err := os.Open(config.Directory)
+	lock, err := openDirectory(config.Directory)
 	if err != nil {
 		return nil, fmt.Errorf("replica: %w", err)
 	}

@@ -223,8 +223,10 @@ func TestStateIsStoredInLockedDirectoryAfterItsReplacement(t *testing.T) {
 	originalPath := filepath.Join(t.TempDir(), "original")
 	requireError(t, errors.Join(os.Rename(path, originalPath), os.Mkdir(path, 0o700)), nil)
 	_, sessionError := a.fence.OpenSession(7)
-	expected, err := a.state.update(func(s *state) error { s.IsSoleCopy = true; return nil })
-	requireError(t, errors.Join(sessionError, err), nil)
+	requireError(t, sessionError, errDirectoryReplaced)
+	var expected state
+	_, err := a.state.update(func(s *state) error { s.IsSoleCopy = true; expected = *s; return nil })
+	requireError(t, err, errDirectoryReplaced)
 	if entries, err := os.ReadDir(path); err != nil || len(entries) != 0 {
 		t.Errorf("the replacing directory has the entries %v (error %v), expected none", entries, err)
 	}

@@ -21,14 +21,10 @@ type Session struct {
 	ID    string `json:"id"`
 }
 
-var errDirectoryReplaced = errors.New("is no longer the directory that OpenFence opened")
-
 // Fence keeps the writes of an earlier term or session away from a resource, also across restarts. A Copy has its own.
 type Fence struct {
 	directory *os.File
 	path      string
-	// isOpenedByPath is set by OpenFence. The name of directory is then the absolute path that the next process opens.
-	isOpenedByPath bool
 	// mutex is held for reading during each write.
 	mutex sync.RWMutex
 	// current has the stored token. Its ID is empty before the first session.
@@ -40,14 +36,7 @@ type Fence struct {
 // directory that takes its path receives a token. While another has its path, OpenSession fails for a new token.
 func OpenFence(path string) (*Fence, error) {
 	directoryPath, name := filepath.Split(path)
-	if !filepath.IsAbs(path) {
-		workingDirectory, err := os.Getwd()
-		if err != nil {
-			return nil, fmt.Errorf("replica: load %s: %w", path, err)
-		}
-		directoryPath = workingDirectory + "/" + directoryPath // filepath.Abs would remove a ".." that follows a link.
-	}
-	directory, err := os.Open(directoryPath + ".")
+	directory, err := openDirectory(directoryPath + ".")
 	if err != nil {
 		return nil, fmt.Errorf("replica: load %s: %w", path, err)
 	}
@@ -55,7 +44,6 @@ func OpenFence(path string) (*Fence, error) {
 	if err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
-	fence.isOpenedByPath = true
 	return fence, nil
 }
 
@@ -83,28 +71,12 @@ func (f *Fence) OpenSession(token uint64) (Session, error) {
 		return Session{}, fmt.Errorf("%w: token %d is below %d", ErrFenced, token, f.current.Token)
 	}
 	if token > f.current.Token {
-		if err := f.storeToken(token); err != nil {
+		if err := storeValue(f.directory, f.path, token); err != nil {
 			return Session{}, err
 		}
 	}
 	f.current = Session{Token: token, ID: rand.Text()}
 	return f.current, nil
-}
-
-// storeToken fails if the next OpenFence would not load token.
-func (f *Fence) storeToken(token uint64) error {
-	if err := storeValue(f.directory, f.path, token); err != nil || !f.isOpenedByPath {
-		return err
-	}
-	openedInfo, descriptorError := f.directory.Stat()
-	currentInfo, pathError := os.Stat(f.directory.Name())
-	if err := errors.Join(descriptorError, pathError); err != nil {
-		return err
-	}
-	if !os.SameFile(openedInfo, currentInfo) {
-		return fmt.Errorf("replica: %s %w", filepath.Clean(f.directory.Name()), errDirectoryReplaced)
-	}
-	return nil
 }
 
 // Admit runs write, or returns ErrFenced if session has ended. The writes of one session run concurrently.

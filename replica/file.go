@@ -18,9 +18,22 @@ const fileFormat = 1
 // syncsPerStoredValue is the number of fsync calls in storeValue: one for the file, and one for its directory.
 const syncsPerStoredValue = 2
 
+var errDirectoryReplaced = errors.New("is no longer the directory that was opened")
+
 type versionedFile[T any] struct {
 	Format int `json:"format"`
 	Value  T   `json:"value"`
+}
+
+// openDirectory prefers the absolute form of path, so that storeValue also detects a replaced working directory.
+func openDirectory(path string) (*os.File, error) {
+	if workingDirectory, err := os.Getwd(); err == nil && path != "" && !filepath.IsAbs(path) {
+		// filepath.Abs would remove a ".." that follows a link.
+		if directory, err := os.Open(workingDirectory + "/" + path); err == nil {
+			return directory, nil
+		}
+	}
+	return os.Open(path)
 }
 
 // readFile takes path relative to directory. It refuses a symbolic link, which storeValue would replace.
@@ -53,11 +66,23 @@ func loadValue[T any](directory *os.File, path string) (T, error) {
 	return file.Value, nil
 }
 
-// storeValue takes path relative to directory.
+// storeValue takes path relative to directory. It fails if the next process, which opens directory by its name, would
+// not load value.
 func storeValue[T any](directory *os.File, path string, value T) error {
 	data, err := json.Marshal(versionedFile[T]{fileFormat, value})
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteInDirectory(directory, path, data, 0o600)
+	if err := atomicfile.WriteInDirectory(directory, path, data, 0o600); err != nil {
+		return err
+	}
+	openedInfo, descriptorError := directory.Stat()
+	currentInfo, pathError := os.Stat(directory.Name())
+	if err := errors.Join(descriptorError, pathError); err != nil {
+		return err
+	}
+	if !os.SameFile(openedInfo, currentInfo) {
+		return fmt.Errorf("replica: %s %w", filepath.Clean(directory.Name()), errDirectoryReplaced)
+	}
+	return nil
 }

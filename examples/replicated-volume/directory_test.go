@@ -120,5 +120,5 @@ func TestGenerationSurvivesDirectoryReplacementWithLinkedData(t *testing.T) {
 		}
 		return err
 	}))
-	testenv.ExpectFailure(t, 435, mismatch)
+	requireNoError(t, mismatch)
 }
