@@ -46,3 +46,13 @@ func TestResumeFailsAfterAbortOfMoveToNewPod(t *testing.T) {
 		})
 	}
 }
+
+// The change adds no acceptor, so its abort neither retires one nor keeps an announced one.
+func TestResumeFailsAfterAbortOfRetirement(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3, 3})
+	f.removeAcceptors("p0r0", "p0r1", "p0r2")
+	f.commitJointVersion()
+	f.runVolease(0, "The change is aborted", "map", "abort")
+	testenv.ExpectFailure(t, 439, f.checkCommandFails("map", "apply", "--resume"))
+}
