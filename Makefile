@@ -6,13 +6,14 @@ TEST_FLAGS ?=
 NESTED_MODULES = $(patsubst %/go.mod,%,$(wildcard */go.mod))
 # Tests with real deadlines never run beside a simulation, a search or a build: each test target first builds, then runs
 # the CPU-bound packages, and then the others, one per 8 CPUs.
-CPU_BOUND_PACKAGES = $(addprefix ./internal/,acceptor bench/checker bench/history/... bench/htmlreport bench/sim/... channel mutation \
-	paxoslease placement proposer reconfig volumeimport wire) $(addprefix ./test/,architecture lookup protocol)
+CPU_BOUND_PACKAGES = $(addprefix ./bench/,checker history/... htmlreport sim/...) $(addprefix ./test/,architecture lookup protocol) \
+	$(addprefix ./internal/engine/,acceptor channel paxoslease proposer wire) \
+	$(addprefix ./internal/,frontend/volumeimport membership/placement membership/reconfig testsupport/mutation)
 REAL_TIME_PACKAGES = $(filter-out $(shell go list -e $(CPU_BOUND_PACKAGES)),$(shell go list -e ./...))
 REAL_TIME_JOB_COUNT = $(shell echo $$((($$(nproc) + 7) / 8)))
-# The packages that the build tag "long" changes, directly or through internal/mutation.
+# The packages that the build tag "long" changes, directly or through internal/testsupport/mutation.
 LONG_PACKAGES = $(shell go list -e -tags long $(sort $(dir $(shell \
-	grep -rlE --include='*.go' $(addprefix --exclude-dir=,$(NESTED_MODULES)) '^//go:build .*long|internal/mutation"' .))))
+	grep -rlE --include='*.go' $(addprefix --exclude-dir=,$(NESTED_MODULES)) '^//go:build .*long|internal/testsupport/mutation"' .))))
 LONG_CPU_BOUND_PACKAGES = $(filter $(shell go list -e $(CPU_BOUND_PACKAGES)),$(LONG_PACKAGES))
 LONG_FLAGS = -tags long -timeout 60m $(TEST_FLAGS)
 RACE_FLAGS = -race -short $(TEST_FLAGS)

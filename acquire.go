@@ -7,8 +7,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 // AcquireOption changes how a lease is acquired or kept. The zero value changes nothing.

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/config"
-	"github.com/jinhae-cloud/volease/internal/keyring"
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/platform"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/config"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/node/platform"
 )
 
 // Config describes one client. `volease cluster init` writes it as a file for LoadConfig.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 func TestAdvertisedAddressDefaultsToFixedListenPort(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/lookup"
+	"github.com/jinhae-cloud/volease/internal/engine/lookup"
 )
 
 func TestLeaseSetReturnsAllFinalEventsAtClose(t *testing.T) {

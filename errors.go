@@ -3,7 +3,7 @@ package volease
 import (
 	"errors"
 
-	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 // Errors from acquiring and looking up.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/control"
-	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 const (

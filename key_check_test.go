@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
 
 func openRejectedClient(t *testing.T, f *fixture) *volease.Client {

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/slab"
-	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+	"github.com/jinhae-cloud/volease/internal/support/slab"
 )
 
 // ErrAlreadyAdded means that a LeaseSet already waits for the volume.

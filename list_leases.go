@@ -3,8 +3,8 @@ package volease
 import (
 	"context"
 
-	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 // ListLeases returns the leases that the client holds, from Acquire and from every LeaseSet, in no particular

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/lookup"
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/engine/lookup"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 // MaxLookupBatch bounds the IDs in one call to LookupBatch.

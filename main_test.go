@@ -10,7 +10,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 	"github.com/jinhae-cloud/volease/voleasetest"
 )
 

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/mapfetch"
-	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/membership/mapfetch"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 // checkVersions keeps the map current in a client that exchanges nothing else with the acceptors. Every change of

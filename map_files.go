@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/config"
-	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/config"
 )
 
 // filePollInterval is the longest time that a client takes to notice a new map_file or a new list of acceptors.

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 // forkDetector is a log destination that notes the refusal of a forked map.

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/control"
-	"github.com/jinhae-cloud/volease/internal/mapfetch"
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/membership/mapfetch"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 var errFetchSuperseded = errors.New("the map changed during the fetch")

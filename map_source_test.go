@@ -11,12 +11,12 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/acceptornode"
-	"github.com/jinhae-cloud/volease/internal/bootstrap"
-	"github.com/jinhae-cloud/volease/internal/config"
-	"github.com/jinhae-cloud/volease/internal/loopback"
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/reconfig"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
+	"github.com/jinhae-cloud/volease/internal/node/acceptornode"
+	"github.com/jinhae-cloud/volease/internal/node/config"
+	"github.com/jinhae-cloud/volease/internal/support/loopback"
 )
 
 // replacementFixture is a cluster whose three acceptors are all replaced.

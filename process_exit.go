@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"net/netip"
 
-	"github.com/jinhae-cloud/volease/internal/keyring"
-	"github.com/jinhae-cloud/volease/internal/ownerfile"
-	"github.com/jinhae-cloud/volease/internal/paxoslease"
-	"github.com/jinhae-cloud/volease/internal/transport"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/node/ownerfile"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 // ErrOwnerRunning means that the process that uses Config.SoleWriterFile, or a child that it has forked, has not exited.

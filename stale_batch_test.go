@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/lookup"
+	"github.com/jinhae-cloud/volease/internal/engine/lookup"
 	"github.com/jinhae-cloud/volease/voleasetest"
 )
 

@@ -1,6 +1,6 @@
 package volease
 
-import "github.com/jinhae-cloud/volease/internal/lookup"
+import "github.com/jinhae-cloud/volease/internal/engine/lookup"
 
 // watchReport assembles the result of one call of Watcher.Next. Only that call uses it.
 type watchReport struct {

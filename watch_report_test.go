@@ -3,7 +3,7 @@ package volease
 import (
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/lookup"
+	"github.com/jinhae-cloud/volease/internal/engine/lookup"
 )
 
 func TestReportDoesNotWaitForSilentHolderOfExpiredAnswer(t *testing.T) {

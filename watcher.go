@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/clientengine"
-	"github.com/jinhae-cloud/volease/internal/lookup"
-	"github.com/jinhae-cloud/volease/internal/transport"
+	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
+	"github.com/jinhae-cloud/volease/internal/engine/lookup"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 // maxObservationAge is how long an answer may wait for a call of Next. An older one is asked for again. Time

@@ -11,6 +11,6 @@ also judged the deadline before it read the guard's result.
 **Fix.** The deadlines are in shared memory, so the guard always reads the latest. The wrapper prefers the guard's result to its
 own conclusion. A command that has exited before the SIGTERM deadline keeps its exit code.
 
-**Tests.** `TestSlowGuardUsesLatestDeadline` and `TestExitCodeSurvivesStoppedWrapper` in `internal/supervisor`. `TestRun` is unchanged.
+**Tests.** `TestSlowGuardUsesLatestDeadline` and `TestExitCodeSurvivesStoppedWrapper` in `internal/frontend/supervisor`. `TestRun` is unchanged.
 
 **Cost.** One shared page, from `memfd_create` or `/dev/shm`.

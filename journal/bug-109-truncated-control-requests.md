@@ -8,7 +8,7 @@
 A shorter timeout would only have raised the rate that an attacker needs. The monitoring port had the same mistake, with 64 slots, and uses the same listener.
 The agent's listeners already evicted idle connections.
 
-**Tests.** `TestTruncatedRequestsKeepNoCallerOut`, `TestIdleAndWaitingConnectionsDoNotDelayLivez`, and those of `internal/connlimit`.
+**Tests.** `TestTruncatedRequestsKeepNoCallerOut`, `TestIdleAndWaitingConnectionsDoNotDelayLivez`, and those of `internal/support/connlimit`.
 
 **Cost,** by reasoning. At the limit, at most 5,120 connections a second are admitted by eviction, so a full kernel backlog of 4,096 delays a caller by 0.8 s.
 When more than 1,024 callers download a large map from one acceptor, the rest are closed and try another, where they used to wait.

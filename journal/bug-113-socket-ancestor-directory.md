@@ -10,6 +10,6 @@ same path, and answered the agent's clients.
 **Fix.** It checks every directory that the lookup of the path passes, including those of symbolic links and of the working directory. In a
 sticky directory such as `/tmp`, the next entry must belong to root or to the agent's user, because anyone could have created it first.
 
-**Tests.** `internal/agent/socket_directory_test.go`.
+**Tests.** `internal/frontend/agent/socket_directory_test.go`.
 
 **Cost.** An agent with such a path no longer starts. The error names the directory.

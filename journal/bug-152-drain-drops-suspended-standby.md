@@ -10,7 +10,7 @@ client needed over 0.2 s to reconnect, during that drain or just before it. The 
 **Fix.** A drain suspends no standby. The time of a confirmation outlasts a suspension, and until 15 s after it a drain lets the standby resume
 and does not withdraw it. The library reports that time in a request's last event, because only its event loop orders a confirmation and a cancellation.
 
-**Tests.** `TestReconnectionBetweenDrains` on real processes, and the tests of `internal/agent/drain_test.go`.
+**Tests.** `TestReconnectionBetweenDrains` on real processes, and the tests of `internal/frontend/agent/drain_test.go`.
 
 **Cost** (by reasoning). If the client of such a standby is really gone, the drain waits for its keep-alive timeout, at most 10 s. If the standby
 wins meanwhile, the drain hands the lease to another standby, or keeps it for that time.

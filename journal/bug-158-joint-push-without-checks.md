@@ -6,8 +6,8 @@
 - **Cause:** The checks belonged to `map apply`, not to the push.
 - **Fix:** All procedures push through one function, which makes the checks when it gives a joint version to the first acceptor. The service, `map abort` and
   `signing-key use` never do that.
-- **Test:** `internal/reconfig`: `TestEveryCommandThatStartsChangeChecksHolders`, `TestUnattendedPushAndAbortStartNoChange`. `internal/acceptornode`:
+- **Test:** `internal/membership/reconfig`: `TestEveryCommandThatStartsChangeChecksHolders`, `TestUnattendedPushAndAbortStartNoChange`. `internal/node/acceptornode`:
   `TestPushWithholdsJointVersionFromMembersWithoutUDP`, `TestSigningKeyIsNotReplacedDuringChange`, `TestSigningKeyIsReplacedDuringStartedChange`.
 - **Cost:** Such a `map push` or `key deny` takes up to half a lease longer, and may commit an abort.
 
-The probe version of [bug 95](bug-95-unusable-new-members.md) has since replaced the check after the joint push. In `internal/reconfig`, this case is now in `TestEveryCommandThatStartsChangeChecksHolders`, `TestPushWithholdsJointVersionUntilServersAreConfirmed` and `TestAbortStartsNoChange`.
+The probe version of [bug 95](bug-95-unusable-new-members.md) has since replaced the check after the joint push. In `internal/membership/reconfig`, this case is now in `TestEveryCommandThatStartsChangeChecksHolders`, `TestPushWithholdsJointVersionUntilServersAreConfirmed` and `TestAbortStartsNoChange`.

@@ -4,5 +4,5 @@
 - **How it showed:** The acceptor exited, although it had a stored map or seeds.
 - **Cause:** Only clients had the fallback.
 - **Fix:** It logs the error and starts, unless it has neither.
-- **Test:** `internal/acceptornode`: `TestNodeStartsWithTruncatedMapFile`.
+- **Test:** `internal/node/acceptornode`: `TestNodeStartsWithTruncatedMapFile`.
 - **Cost:** None.

@@ -5,7 +5,7 @@
   during the check, `map apply` reported another operator and left 50 of 50 volumes frozen.
 - **Cause:** A pass over the acceptors lay between the abort's commit and its push. A commit that lost the compare-and-swap was not repeated.
 - **Fix:** The push follows the commit at once, to the incarnations of the last pass. The commit is repeated on the newest version while that has the same unfinished change.
-- **Test:** `internal/reconfig`: `TestStrandedAbortSurvivesEventsDuringCheck`.
+- **Test:** `internal/membership/reconfig`: `TestStrandedAbortSurvivesEventsDuringCheck`.
 - **Cost:** None. An acceptor that has restarted since the last pass gets the abort with the next one.
 
-The probe version of [bug 95](bug-95-unusable-new-members.md) has since replaced the check after the joint push. In `internal/reconfig`, this case is now in `TestChangeIsAbortedBeforeStrandedHolderLosesLeases` and `TestConcurrentCommitStopsProbeWithoutLosingLease`.
+The probe version of [bug 95](bug-95-unusable-new-members.md) has since replaced the check after the joint push. In `internal/membership/reconfig`, this case is now in `TestChangeIsAbortedBeforeStrandedHolderLosesLeases` and `TestConcurrentCommitStopsProbeWithoutLosingLease`.

@@ -7,7 +7,7 @@
 - **Fix:** Every list of holders uses only new censuses, read with the client's normal timeouts. The joint version is withheld until a majority of each old set, or all of it that
   is not `--off`, has returned one. The later checks wait likewise, but not for members that answer no status call: a cell whose old majority is down needs the change to complete.
   The polls between push and abort get 1 s more than the median call of that list took.
-- **Test:** `internal/reconfig`: `TestJointVersionIsWithheldWithoutCensuses`, `TestChangeIsNotCompletedWithoutCensuses`. `internal/operator`: `TestSurveyUsesNoEarlierCensus`.
+- **Test:** `internal/membership/reconfig`: `TestJointVersionIsWithheldWithoutCensuses`, `TestChangeIsNotCompletedWithoutCensuses`. `internal/membership/operator`: `TestSurveyUsesNoEarlierCensus`.
 - **Cost:** By reasoning: a member that hangs after its status call delays a list by the client's timeouts instead of 1 s. On a slow admin host, the abort comes later by one call's latency.
 
-The probe version of [bug 95](bug-95-unusable-new-members.md) has since replaced the check after the joint push. In `internal/reconfig`, this case is now in `TestJointVersionIsWithheldWithoutCensuses` and `TestChangeIsNotCompletedWithoutCensuses`.
+The probe version of [bug 95](bug-95-unusable-new-members.md) has since replaced the check after the joint push. In `internal/membership/reconfig`, this case is now in `TestJointVersionIsWithheldWithoutCensuses` and `TestChangeIsNotCompletedWithoutCensuses`.

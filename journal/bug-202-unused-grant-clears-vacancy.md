@@ -8,5 +8,5 @@
   A forwarded release does not tell how the term ended, so it is logged as a hidden entry, which the owner's own release or [the cell](bug-207-status-counts-minority-expirations.md) decides.
   With two sole writers killed 0 to 10 ms apart, the count was wrong in 7 of 12 runs before, down to 412. Afterwards it was 500 in all 48 runs with 4 to 15 ms.
   A first version matched a withdrawal by its counter alone, and lost up to 51: a waiter's counter can equal another owner's token.
-- **Tests:** `internal/agent`: `TestUnusedGrantOfFailedClientIsMarkedAsFailed`. `test/protocol`: `TestWithdrawnAttemptKeepsVacancy`, which replaces a test of the log alone, the other tests named `TestWithdrawn...`, and `TestForwardedReleaseOfFailedHolderIsCounted`.
+- **Tests:** `internal/frontend/agent`: `TestUnusedGrantOfFailedClientIsMarkedAsFailed`. `test/protocol`: `TestWithdrawnAttemptKeepsVacancy`, which replaces a test of the log alone, the other tests named `TestWithdrawn...`, and `TestForwardedReleaseOfFailedHolderIsCounted`.
 - **Cost:** A deliberately released volume counts as without a primary if the standby of an absent client wins it.

@@ -4,5 +4,5 @@
 - **How it showed:** Under 5% loss, a lookup that began after `STATE_ENDED` named the lease. It also shows if the successor is paused between a `Transfer` that answers `STATE_STOPPING` and the `Release`.
 - **Cause:** The agent ended the claim when its handover began, but the lease stays valid while the successor is asked.
 - **Fix:** The claim stays in `STATE_STOPPING` until the lease has ended.
-- **Test:** `internal/agent`: `TestClaimDoesNotEndBeforeItsHandover`.
+- **Test:** `internal/frontend/agent`: `TestClaimDoesNotEndBeforeItsHandover`.
 - **Cost:** `KeepAlive` reports the end later by the duration of the standby check. `Release` already waited for it.

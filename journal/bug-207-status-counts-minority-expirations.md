@@ -20,7 +20,7 @@
   | Two members miss 10 releases, and a third restarts as they return | 0, 0 | 10, 10 | 0, 0 |
   | 30 vacant volumes are acquired and released during three partitions | 30, 0 | 30, 5 | 30, 0 |
 
-- **Tests:** `test/operations`: `TestSuccessivePartitionsLeaveNoExpirations`. `internal/acceptornode`: `TestSurveyOmitsExpirationsOfSingleMembers`, which now waits for the checks. `test/protocol/census_agreement_test.go` has a trace for each part of the rule.
+- **Tests:** `test/operations`: `TestSuccessivePartitionsLeaveNoExpirations`. `internal/node/acceptornode`: `TestSurveyOmitsExpirationsOfSingleMembers`, which now waits for the checks. `test/protocol/census_agreement_test.go` has a trace for each part of the rule.
 - **Cost:** No traffic without undecided entries or vacancies. Otherwise, see [bug 226](bug-226-expiry-checks-fill-narrow-links.md), which the first version caused.
   With 20,000 vacant volumes, an acceptor used 1.5 CPU-seconds in 30 s instead of 0.05 (one pair of concurrent runs on a busy machine). The interval keeps that rate about the same for larger logs.
   An entry takes 40 bytes and an index entry, and is kept for 5 minutes after the volume has a primary again. It counts towards the limit of 2 million for that time.

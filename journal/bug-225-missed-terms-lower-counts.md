@@ -10,7 +10,7 @@
   - It imports only a term that a majority of the cell reports with the same token, so a copy creates no majority, and may count as evidence.
     It omits each volume that it has seen released since 10 s before the download.
 - **Real processes,** one run each: three partitions with 10 volumes each gave 23 of 30 before, and 30 after, 23 s after the last failure. An independent tester (a model) measured 30 to 40 s.
-- **Tests:** `test/protocol`: `TestTermsThatDifferentMembersMissedAreAllCounted`, which now includes two repair passes, and `census_repair_test.go`. `internal/acceptornode`: `TestMembersCopyMissedVacanciesWithoutRestart`.
+- **Tests:** `test/protocol`: `TestTermsThatDifferentMembersMissedAreAllCounted`, which now includes two repair passes, and `census_repair_test.go`. `internal/node/acceptornode`: `TestMembersCopyMissedVacanciesWithoutRestart`.
 - **Cost:** While a cell has checks, one more exchange of digests per peer every 11 s. A repair downloads all vacancies of the cell. Both use the pacer of [bug 226](bug-226-expiry-checks-fill-narrow-links.md), so they slow the checks on a narrow link.
   At 1 Mbit/s, a repair of 1,000 volumes ended after about 65 s. The member's ingress was 65 kbit/s instead of 30, and 155 instead of 54 in the highest second. A server on that link lost none of its 100 leases of 1 s (one run each).
 - **Still open:**

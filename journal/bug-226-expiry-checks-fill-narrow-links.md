@@ -18,7 +18,7 @@
   | Handovers of 300 volumes | 0.42 to 0.83 s | 0.10 to 0.13 s |
   | Restart with 2,000 vacancies: ingress, mean and highest second | 0.95 and 1.01 Mbit/s | 0.08 and 0.15 Mbit/s |
 
-- **Tests:** `internal/acceptornode`: `expiry_traffic_test.go`. `test/protocol`: `TestEqualLogsNeedNoQuery` and `TestUnchangedDisagreementIsQueriedWithBackoff`.
+- **Tests:** `internal/node/acceptornode`: `expiry_traffic_test.go`. `test/protocol`: `TestEqualLogsNeedNoQuery` and `TestUnchangedDisagreementIsQueriedWithBackoff`.
 - **Cost:** That copy took 88 s instead of 9 s. On fast links, a copy of 10,000 volumes takes about 4 s. A pass over the log runs every second instead of every 0.5 s.
 - **Limits,** by reasoning:
   - On narrow links, a rolling restart that outruns the copies loses volumes from the count, up to all of them ([bug 227](bug-227-restarts-outrun-paced-copy.md)). Each acceptor logs the end of its copy.

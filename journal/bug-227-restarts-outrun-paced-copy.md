@@ -7,13 +7,13 @@
 - **Fix:** The pause after a peer's last page protects only the local link, so it follows the best bandwidth that the copy has measured.
   Pages with entries are padded to 8 KiB until one has shown a fast link, or three are measured. With only one measurement, busy CPUs still delayed a copy by 18 s.
 - **Real processes,** one run each: the count was complete in every sample, for `map apply` with 500, 2,000 and 6,000 volumes and for a restart by rack with 2,000. The cases of bug 226 lost no lease, and their copy still took 88 s.
-- **Tests:** `internal/acceptornode`: `TestLastPagesArePacedByMeasuredBandwidth` and `TestPagesWithBatchesArePaddedUntilMeasured`.
+- **Tests:** `internal/node/acceptornode`: `TestLastPagesArePacedByMeasuredBandwidth` and `TestPagesWithBatchesArePaddedUntilMeasured`.
 - **Cost:** At 1 Mbit/s with five acceptors, a copy of 50 volumes took 6 s instead of 4 s (one run each). By calculation, the padding adds up to 15 s there with 16 peers.
 - **Second fix:** Nothing waited for a copy, so narrow links and busy CPUs still lost the count. An acceptor now reports that it is copying.
   If it has downloaded vacancies, or a census shows some in its cells, a survey counts it as `refilling`. `ok-to-stop` then does not rely on it, `status` reports `degraded`, and `map apply` waits before it calls the old members safe to stop.
   - Real processes with 1,000 volumes at 2 Mbit/s, one run each: `map apply` took 8 s and left `ok` with 0 before, and 72 s with 1,000 after.
     During a paced restart, the count fell to 0 before and stayed at 1,000 in all samples after; `ok-to-stop` took 25 s instead of 5 s.
-  - Tests: `internal/control`: `TestStopWaitsOnlyForCopyOfVacancies`. `internal/acceptornode`: `TestOperatorWaitsForPacedCopy`.
+  - Tests: `internal/node/control`: `TestStopWaitsOnlyForCopyOfVacancies`. `internal/node/acceptornode`: `TestOperatorWaitsForPacedCopy`.
   - Cost: one survey at the end of `map apply`. While there are vacancies, rollouts run at the rate of the copies, and a peer that drops packets adds up to 30 s to each.
     `map apply` fails if the copies exceed its timeout, and can be repeated.
     `map apply --off --force` with three silent hosts takes 25 s instead of 17 s, because the copies wait 2.5 s for each of them. The leases return no later.

@@ -4,7 +4,7 @@
 - **How it showed:** A supervised `volease run` or an agent without a path to the joining members restarted during a check. `map apply` exited with 0, and the volumes had no primary.
 - **Cause:** After the fix of bug 233, a check knew only the processes of its first censuses, and ignored their successors.
 - **Fix:** A check waits per server name, and its timeout is per process (C2). It includes the servers of the run's earlier checks, waits a lease duration for a successor, and follows three sets of processes.
-- **Test:** `internal/reconfig`: `TestRestartedServerStaysInProbe`, `TestServerOfEarlierCheckStaysInCheckAtConfirm`.
+- **Test:** `internal/membership/reconfig`: `TestRestartedServerStaysInProbe`, `TestServerOfEarlierCheckStaysInCheckAtConfirm`.
 - **Cost:** By the rule, not measured: a server that stops during a change delays it by a lease duration more. One whose processes keep ending unconfirmed delays each check by at most three timeouts and three leases.
 - **Still open:** The last check misses a server
   - that has no process for a lease duration, or whose processes end before the timeout three times;

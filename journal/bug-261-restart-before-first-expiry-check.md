@@ -12,7 +12,7 @@
   - The census reports these entries and the confirmed ones as verified. For those, `status` counts the members without a census towards the majority.
 - **Real processes,** one run each: with a stop 12 s after the crash, 0 of 10 before and 10 after, in all 114 samples. With a stop before the expiry, 0 and finally `ok` before, and 10 from about 2 s after the expiry.
   The rolling restart after 3.2 s, in three concurrent pairs of runs, ended with 9,953, 10,000 and 9,954 before, and always 10,000 after.
-- **Tests:** `test/protocol`: `TestVacancyOfBareMajoritySurvivesRestartBeforeFirstCheck` and `census_silent_member_test.go`. `internal/control`: `TestFleetCountsVerifiedVacanciesPerCell`.
+- **Tests:** `test/protocol`: `TestVacancyOfBareMajoritySurvivesRestartBeforeFirstCheck` and `census_silent_member_test.go`. `internal/node/control`: `TestFleetCountsVerifiedVacanciesPerCell`.
 - **Cost,** by reasoning: 512 KiB per acceptor, and one array update per release. While a member of five is down, `status` can count too many:
   a crashed server's attempt that two members accepted, or a confirmed vacancy whose end two members missed.
 - **Still open:**

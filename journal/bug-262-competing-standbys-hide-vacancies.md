@@ -8,5 +8,5 @@
   - An entry that replaces a verified vacancy inherits its agreement. A propose that retracts an entry resumes the previous vacancy.
   - `status` takes the majority of each member's sum per cell. Unverified entries still need a majority for one server, so that the false entries of different members do not add up.
 - **Real processes,** one run each with 3 s leases: all 60 samples were exact for 5 volumes at 2% and 10% loss, and for 100 at 2%. Before, 30 of 60 were `ok` at 10%.
-- **Tests:** `test/protocol`: `TestCompetingAttemptsUnderLossKeepVacancy` and `TestExpiredAndRepeatedAttemptKeepsVerifiedVacancy`. `internal/control`: `TestFleetCountsVerifiedVacanciesPerCell`.
+- **Tests:** `test/protocol`: `TestCompetingAttemptsUnderLossKeepVacancy` and `TestExpiredAndRepeatedAttemptKeepsVerifiedVacancy`. `internal/node/control`: `TestFleetCountsVerifiedVacanciesPerCell`.
 - **Cost:** No datagram changes. The servers' rows need not add up to the total. An attempt that expires at a majority still counts as an expiration.

@@ -5,5 +5,5 @@
   The same happened to an old holder with two upgraded acceptors.
 - **Cause:** An acceptor with another wire format was exempt from the UDP probe and the census, and kept the state `ready`.
 - **Fix:** The survey gives it the state `other-wire-format`, which is not healthy. `status`, `explain` and the status page count a majority for each format separately. `ok-to-stop` counts only its own format, because it has no evidence about the other's holders.
-- **Test:** `internal/control`: `TestMajorityNeedsOneWireFormat`; `internal/diagnosis`: `TestDiagnosisNeedsMajorityWithOneWireFormat`.
+- **Test:** `internal/node/control`: `TestMajorityNeedsOneWireFormat`; `internal/observability/diagnosis`: `TestDiagnosisNeedsMajorityWithOneWireFormat`.
 - **Cost:** For a cluster that is not upgraded at all, the new `status` reports `degraded`, and `status --wait` and `ok-to-stop` exit with 1. The old build's commands work there.

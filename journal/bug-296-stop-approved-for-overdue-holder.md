@@ -5,5 +5,5 @@
 - **Cause:** The survey ignored the paths of a holder whose leases were live but overdue.
 - **Fix:** Every lease that may be live at a majority counts, and a member that does not hear its holder does not. The refusal names the overdue servers.
   `status` reports no member as cut off for such a holder, which may have crashed.
-- **Test:** `internal/control`: `TestOverdueLeasesBlockStopUntilExpiry`.
+- **Test:** `internal/node/control`: `TestOverdueLeasesBlockStopUntilExpiry`.
 - **Cost:** A crashed holder blocks stops in its cells from its missed heartbeat to its leases' expiry, about 6 s with the default timing (reasoned).

@@ -5,5 +5,5 @@
 - **Cause:** The censuses are not simultaneous. A process that released between them had records at a majority and none at the other members.
 - **Fix:** If the censuses show a failed path, the survey requests them again, and the path counts only if both rounds show it. If a second request fails, that member's first census stands.
   A release that is in transit during both rounds can still cause a false report.
-- **Test:** `internal/control`: `TestFailedPathNeedsConfirmationBySecondCensus`.
+- **Test:** `internal/node/control`: `TestFailedPathNeedsConfirmationBySecondCensus`.
 - **Cost:** A survey requests every census twice while a path has failed or leases are overdue (reasoned).

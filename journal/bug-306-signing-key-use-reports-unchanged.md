@@ -4,5 +4,5 @@
 - **How it showed:** The command committed a version and printed `"changed":false`.
 - **Cause:** A regression: `Recommit` returned the result of a push, which never sets `IsChanged`.
 - **Fix:** `Recommit` sets it. The other callers of `pushOnce` commit nothing.
-- **Test:** `internal/reconfig`: `TestRecommitReportsChange`.
+- **Test:** `internal/membership/reconfig`: `TestRecommitReportsChange`.
 - **Cost:** None.

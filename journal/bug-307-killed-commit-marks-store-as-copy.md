@@ -5,5 +5,5 @@
 - **Cause:** `File.Swap` renamed `map.store` before it recorded the new file's identity in `map.store.origin`.
 - **Fix:** Before the rename, `Swap` writes that identity to `map.store.origin.pending`. Whoever locks the store next updates `map.store.origin`
   if the store matches that record, and then truncates and deletes the record. A copy has another inode, and does not match.
-- **Test:** `internal/mapstore`: `TestInterruptedSwapKeepsOnlyOriginalStoreOriginal`.
+- **Test:** `internal/membership/mapstore`: `TestInterruptedSwapKeepsOnlyOriginalStoreOriginal`.
 - **Cost:** By reasoning: two more `fsync` calls per commit.

@@ -5,5 +5,5 @@
 - **Cause:** `DiagnoseVolume` counted the other format's majority, and then chose among verdicts that assume the format of its own build.
 - **Fix:** Without a known holder, such a cell has the diagnosis `other_wire_format`, which names the acceptors.
   Bug 328 is the same fault in `status`.
-- **Test:** `internal/diagnosis`: `TestDiagnosisNamesMajorityWithOtherWireFormat`. One case of `TestDiagnosisNeedsMajorityWithOneWireFormat` expected the wrong verdict, `free`.
+- **Test:** `internal/observability/diagnosis`: `TestDiagnosisNamesMajorityWithOtherWireFormat`. One case of `TestDiagnosisNeedsMajorityWithOneWireFormat` expected the wrong verdict, `free`.
 - **Cost:** `diagnosis` in `explain --json` has one more value.

@@ -10,7 +10,7 @@
 - **Rejected:** Withholding `EvidenceUnseen` after a restart hides real vacancies also where nothing was released. All 65,536 bounds would take minutes per peer at the paced rate.
 - **Real processes,** one run each: `degraded` with 10 volumes before, and `ok` with 0 after.
 - **Tests:** `test/protocol`: `TestMissedReleaseIsNotCountedAfterRestartOfOtherMembers`, which now includes the copy that a node makes, and `TestVacancyOfBareMajorityIsVerifiedAfterRestartOfOtherMembers`.
-  `internal/acceptornode`: `TestExpiryCopyIncludesReleaseBounds`. `internal/acceptor`: `TestReleaseSummaryCoversAllReleasesAfterTwoCopies`.
+  `internal/node/acceptornode`: `TestExpiryCopyIncludesReleaseBounds`. `internal/engine/acceptor`: `TestReleaseSummaryCoversAllReleasesAfterTwoCopies`.
 - **Cost,** by calculation: 450 bytes per source, which add 0.3 s to a paced copy with 4 peers and up to 5 s with 16.
   The common bound widens the open part of [bug 261](bug-261-restart-before-first-expiry-check.md): a tie is ambiguous for a term with more than 16 higher released counters before the copy. That includes minimum tokens.
 - **Limit:** If the whole majority that saw a release is down or restarting at once, no reachable process knows of it. The logs then equal those after a crash of the holder, and the volume counts.

@@ -9,7 +9,7 @@
   - A census has a digest of each server's vacant keys. Majorities intersect, so the sets on which a majority agrees are disjoint.
   - A check marks a vacancy as tied if it finds it at one member less than a majority. The sum of the tied counts, divided by that number of members, is the number of those volumes.
 - **Rejected:** The plain sum of the rows counts a volume twice after competing attempts. Lists of keys grow with the outage.
-- **Tests:** `internal/control`: `fleet_vacancies_test.go`. `test/protocol`: `TestOnlyVacancyWithoutAnsweringMajorityIsTied`.
+- **Tests:** `internal/node/control`: `fleet_vacancies_test.go`. `test/protocol`: `TestOnlyVacancyWithoutAnsweringMajorityIsTied`.
 - **Cost,** by reasoning: about 40 bytes in a census for each server and cell with vacancies.
 - **Limit:** The proofs need a check, so the total can be too low for 2 to 6 s after an expiry or a member's stop.
 - **Real processes:** After that delay, the total was 20 in two runs each with and without the common member. With competing standbys at 10% loss, it was exact in both of two runs.

@@ -6,5 +6,5 @@
 - **Fix:** It needs none if `--off` names every acceptor and `--store-is-current` is set. The check only keeps running acceptors able to follow the map.
   The new version changes no cell, and the comparisons with `map_file` and the seeds still precede it. `map apply --off --force` then waits as it does with the previous key.
   `--store-is-current` is required even for an original store, because a former one would otherwise become usable with the cluster's next key without any false statement.
-- **Test:** `internal/acceptornode`: `TestLostSigningKeyIsReplacedWithAllAcceptorsOff`, `TestSigningKeyReplacementWithoutAcceptorsNeedsBothStatements`.
+- **Test:** `internal/node/acceptornode`: `TestLostSigningKeyIsReplacedWithAllAcceptorsOff`, `TestSigningKeyReplacementWithoutAcceptorsNeedsBothStatements`.
 - **Cost:** None.

@@ -9,5 +9,5 @@
   A file that cannot be read or decoded still counts as absent (bug 65).
   The other two loads with only the signing key, in `checkExportTarget` and `checkReturningAcceptors`, are stricter after a failure, and keep that rule.
   An acceptor's unverifiable map already stops `compareWithSeeds` and that acceptor's start.
-- **Test:** `internal/acceptornode`: `TestStoreIsComparedWithMapFileOfAnySigner`.
+- **Test:** `internal/node/acceptornode`: `TestStoreIsComparedWithMapFileOfAnySigner`.
 - **Cost:** By reasoning: a damaged `map_file` that still decodes stops commits, and pushes without a confirming majority, until it is replaced or deleted.

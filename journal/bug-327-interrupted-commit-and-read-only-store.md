@@ -5,5 +5,5 @@
   as in the sandbox of `volease-map-push.service`, refused with "was copied or restored". With a writable one, it succeeded.
 - **Cause:** The write-ahead record counted only once a command had transferred it to `map.store.origin`.
 - **Fix:** `GetOrigin` also accepts a matching write-ahead record. A copy has another inode, and the next commit truncates the record in a backup of hard links.
-- **Test:** `internal/mapstore`: `TestInterruptedSwapKeepsReadOnlyStoreOriginal`.
+- **Test:** `internal/membership/mapstore`: `TestInterruptedSwapKeepsReadOnlyStoreOriginal`.
 - **Cost:** By reasoning: one more `open` call per `GetOrigin`.

@@ -6,5 +6,5 @@
   or with the default renewal interval (180 runs with delays of 1 to 900 ms). The holder did not pause in these runs.
 - **Cause:** Any reply from the renewal port clears the server's timeout, so a reply to an earlier request verifies a later one. The evidence's age also has no margin for clock drift.
 - **Fix:** None has been tried. The command could require evidence from `timing.MaxRoundTrip` plus the drift after its start, and would take that much longer.
-- **Test:** `internal/reconfig`: `TestRepliesInFlightDoNotVerifyFailedPath`, marked as expected to fail.
+- **Test:** `internal/membership/reconfig`: `TestRepliesInFlightDoNotVerifyFailedPath`, marked as expected to fail.
 - **Cost:** None.

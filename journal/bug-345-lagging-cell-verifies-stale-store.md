@@ -7,7 +7,7 @@
 - **Fix:** `map_file` is compared before every push and commit, and the seeds before a procedure's first one, whatever the members answer. Confirmation is per cell: a push needs
   it from the cells of its targets, and a commit from all. Old members with a joint version do not confirm it, because they need not receive the final one.
   An unconfirmed copy needs `--store-is-current`, which every committing command now accepts. etcd, which cannot notice a restore, needs answers from the cells that a commit changes.
-- **Test:** `internal/acceptornode`: `TestOneCellDoesNotVerifyStoreForAnother`, `TestConfirmedStoreIsComparedWithSeeds`, `TestOldMembersDoNotVerifyJointVersion`, `TestStoreIsUsableWhileOnePodIsDown`.
+- **Test:** `internal/node/acceptornode`: `TestOneCellDoesNotVerifyStoreForAnother`, `TestConfirmedStoreIsComparedWithSeeds`, `TestOldMembersDoNotVerifyJointVersion`, `TestStoreIsUsableWhileOnePodIsDown`.
 - **Cost:** By reasoning: a command, or a pass of `map push --follow` that pushes, downloads the seeds' maps, and waits for the timeout of a silent seed outside the map.
   While a cell has no majority, the first commit of a restored file store needs the statement. With etcd, so do the replacement of a cell without a surviving member,
   and `map abort` of a joint version whose new majority is down.

@@ -6,5 +6,5 @@
 - **Fix:** A map does not name its signer, so a damaged file cannot be told from one of an unknown next key. The service need not tell them apart: it pushes only
   configurations that no barrier can have retired (C4), which is safe in both cases. A file that no trusted key verifies is ignored for such a push.
   It still stops every other push and every commit, as bug 326 requires. A verified file stops all of them.
-- **Test:** `internal/acceptornode`: `TestDamagedMapFileDoesNotStopContinuousPush`.
+- **Test:** `internal/node/acceptornode`: `TestDamagedMapFileDoesNotStopContinuousPush`.
 - **Cost:** By reasoning: up to two signature checks per comparison. An operator still has to replace a damaged file before a commit.

@@ -21,5 +21,5 @@
   stays in the map and in `status`, and the next change needs its answer or `--off`.
 - **Open:** A build without `announce` adds a home in one version. If the store loses that version, the current build adds the pod again: 20 of 20 volumes had two holders
   in 2 of 2 runs. No fix was tried, because neither the restored store nor a reachable acceptor has a record of the first members.
-- **Test:** `internal/reconfig`: `new_homes_test.go`, `restored_homes_test.go` and the mutants of `TestRemovingAnyRuleOfAnnouncementFailsATest`.
+- **Test:** `internal/membership/reconfig`: `new_homes_test.go`, `restored_homes_test.go` and the mutants of `TestRemovingAnyRuleOfAnnouncementFailsATest`.
   `TestHomeOfLostVersionGetsNoSecondMemberSet` in `test/runbooks` shows the open part, and is marked as expected to fail.

@@ -6,6 +6,6 @@
 - **Cause:** The command printed a result that it had computed before that wait, and the wait never read the map store.
 - **Fix:** The wait reads the store after each survey, including the last. Any other version fails the command, as in its other waits. It prints the acceptors that it awaits.
   By reading, no other new wait has this mistake: the retry of the joint copy reads the store in each pass, and `confirm` and `publish` follow it.
-- **Tests:** `internal/acceptornode`: `TestVacancyWaitDetectsCommitDuringLastSurvey`, `TestVacancyWaitReportsBlockerAndEndsAtConflict`.
+- **Tests:** `internal/node/acceptornode`: `TestVacancyWaitDetectsCommitDuringLastSurvey`, `TestVacancyWaitReportsBlockerAndEndsAtConflict`.
   On real processes, the first command failed about 1 s after the second had started, and no lease ended. Without a second command it succeeded (one run each).
 - **Cost,** by reasoning: one read of the store per second of the wait. An unrelated commit, as of `key deny`, also fails the command, which can be repeated.

@@ -5,7 +5,7 @@
   `ok-to-stop a2` approved at once. After that restart, the standby held 0 of 10 volumes, in 3 of 3 runs.
 - **Cause:** The fix of bug 317 assumed that a renewal from after a member's refill time had reached that member. The release removes the records that show the failed path.
 - **Fix:** The census marks releases. A survey also extends the refill of a member that has no released, overdue or expired lease of the releaser in that cell.
-- **Tests:** `internal/control`: `TestRefillAwaitsSuccessorOfMissedReleaser`. `internal/acceptornode`: `TestHolderSilencesMarkGenerationRelease`.
+- **Tests:** `internal/node/control`: `TestRefillAwaitsSuccessorOfMissedReleaser`. `internal/node/acceptornode`: `TestHolderSilencesMarkGenerationRelease`.
   On real processes, all 10 volumes failed over in 3 of 3 runs, and none in one run without the fix.
 - **Cost:** That step took 32 s instead of 17 s, and an unchanged 14 s without the failed path.
   By reasoning, a release between two censuses of one survey can show a member as `refilling` once, during its first 18 s of readiness.

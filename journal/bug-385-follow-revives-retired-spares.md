@@ -5,7 +5,7 @@
   partitioned from the current members. They got the service's push, fetched the fifth's map and voted: 30 of 30 volumes had two primaries.
 - **Cause:** A push ends the provisional state for all later versions, but only the cells in which the target votes had to confirm it. For an acceptor in no cell, that was no condition.
 - **Fix:** Such an acceptor needs the confirmation of every cell, and a planned member also that of its planned cell (C4). The check of the store before any push uses the same rule (C1).
-- **Test:** `internal/reconfig`: `TestUnattendedPushKeepsSpareAcceptorProvisional`, `TestPlannedMemberNeedsConfirmationOfItsCell`, `TestUnattendedPushRecoversSpareOfConfirmedCells`.
+- **Test:** `internal/membership/reconfig`: `TestUnattendedPushKeepsSpareAcceptorProvisional`, `TestPlannedMemberNeedsConfirmationOfItsCell`, `TestUnattendedPushRecoversSpareOfConfirmedCells`.
 - **Cost:** By reasoning: while a cell is unconfirmed, the service reports restarted spares and that cell's planned members as lagging. A typed push to them needs `--store-is-current`
   if the store is a copy or an acceptor has other keys.
 

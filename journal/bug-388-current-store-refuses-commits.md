@@ -5,7 +5,7 @@
   joint version, and 0 of 30 volumes are held. `--store-is-current` ends both refusals, but no message named it.
 - **Cause:** A commit needs the confirmation of every cell. Without it, other keys, or a joint version that may have been completed, count against the store.
 - **Fix:** The refusal, the advice of `map apply` and the runbooks name the flag and its condition. The refusals stay, so the bug is open.
-- **Test:** `internal/acceptornode`, expected to fail: `TestOtherKeyringInFailedPodDoesNotStopCommit`. `TestOldMembersDoNotVerifyJointVersion` requires the refusal of the abort.
+- **Test:** `internal/node/acceptornode`, expected to fail: `TestOtherKeyringInFailedPodDoesNotStopCommit`. `TestOldMembersDoNotVerifyJointVersion` requires the refusal of the abort.
 
 ## What stays open
 

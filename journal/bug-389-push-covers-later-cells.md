@@ -7,7 +7,7 @@
   The test chooses the member sets itself. One attempt on real processes did not reach this state, because the planner changed cell B too.
 - **Cause:** A confirmation covers the target's cells in the store's version. The push satisfies C4 for every cell of every version.
 - **Fix:** None; the bug is open.
-- **Test:** `internal/reconfig`, expected to fail: `TestUnattendedPushCoversOnlyConfirmedCells`.
+- **Test:** `internal/membership/reconfig`, expected to fail: `TestUnattendedPushCoversOnlyConfirmedCells`.
 
 ## What was tried
 

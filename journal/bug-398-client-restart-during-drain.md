@@ -5,4 +5,4 @@
 - **Cause:** The restart ends the standby, and a draining agent refuses every new `Acquire`.
 - **Considered, but not tried:** Accepting an `Acquire` until the volume's `handoverEndsAt`. A drain waits only for the claims that existed at its start, so it
   would exit with 0 and the server would then win a lease. A fix must also make the drain wait by volume, and hand over or list such later claims.
-- **Test:** `internal/agent`: `TestDrainAcceptsRestartedClientDuringHandover`, marked as expected to fail.
+- **Test:** `internal/frontend/agent`: `TestDrainAcceptsRestartedClientDuringHandover`, marked as expected to fail.

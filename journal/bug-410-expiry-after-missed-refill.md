@@ -5,7 +5,7 @@
   `ok-to-stop a2` approved at the expiry. After that restart, the standby held 0 of 10 volumes, in 3 of 3 runs.
 - **Cause:** The rule of [bug 381](bug-381-release-after-missed-refill.md) applied only to releases. An expiry also removes the records that show the failed path.
 - **Fix:** The census marks expiries, and the rule applies to them. Only `extendRefills` reads the mark.
-- **Tests:** `internal/control`: `TestRefillAwaitsSuccessorOfMissedExpiry`. `internal/acceptornode`: `TestHolderSilencesOmitReleasesAndOldExpiries` now expects the mark.
+- **Tests:** `internal/node/control`: `TestRefillAwaitsSuccessorOfMissedExpiry`. `internal/node/acceptornode`: `TestHolderSilencesOmitReleasesAndOldExpiries` now expects the mark.
   The first step of `TestSurveyFleetExtendsRefillForFailedHolderInCensus` expected no extension for an expiry that only the peers had, which is this bug. All members now have that expiry.
   On real processes, all 10 volumes failed over in 3 of 3 runs.
 - **Cost:** That step took 32 s instead of 25 s, and 14 s without the failed path.

@@ -5,7 +5,7 @@
   After that stop, `status` reported `ok` and 0 volumes without a primary, in 3 of 3 runs. No lease ended.
 - **Cause:** `WaitForVacancyCopies` ignored the error of a status request, and read the zero value as a finished copy.
 - **Fix:** An acceptor that does not answer keeps the state of its last answer in that wait. One that has never answered does not block it.
-- **Tests:** `internal/acceptornode`: `TestVacancyWaitRetainsUnreachableBlocker`.
+- **Tests:** `internal/node/acceptornode`: `TestVacancyWaitRetainsUnreachableBlocker`.
   On real processes, the count stayed at 600 in 2 of 2 runs, and in one without the partition. A change with two members down throughout still succeeded (one run).
 - **Cost,** by reasoning: if a member fails permanently during its copy, the command fails at its timeout, and must be repeated.
 - **Still open:** The wait cannot distinguish a member that is down from one that has been unreachable since its first survey. `TestVacancyWaitDetectsCopyAfterUnansweredFirstSurvey` is marked as expected to fail.

@@ -9,4 +9,4 @@
   it also adds 10 s to each drain whose standby confirmed and does not win, and to [bug 413](bug-413-resume-keeps-withdrawal.md), neither of which needs a fault.
 - **Considered, but not tried:** Adding the map's lease duration, which has the same costs and does not bound a bulk handover. A complete fix keeps the standby until
   the cell reports a later term, or the holder is known to keep its lease.
-- **Test:** `internal/agent`: `TestDrainKeepsStandbyUntilHolderLeaseExpires`, marked as expected to fail. It covers the table's timeout, not the timer of `CancelAfterHandover`, which uses the same constant.
+- **Test:** `internal/frontend/agent`: `TestDrainKeepsStandbyUntilHolderLeaseExpires`, marked as expected to fail. It covers the table's timeout, not the timer of `CancelAfterHandover`, which uses the same constant.

@@ -8,4 +8,4 @@
   still ended. One with a new ID remained, unable to confirm, and its server's `volease drain` did not return, which is worse.
 - **Considered, but not tried:** A library method that restores confirmations and stops the timer. `Resume` must then also end the running drain's wait for `decided`,
   and clear `isWithdrawing` only if the cancellation has not started.
-- **Test:** `internal/agent`: `TestResumeCancelsPendingWithdrawal`, marked as expected to fail. It covers the standby with a new lease ID.
+- **Test:** `internal/frontend/agent`: `TestResumeCancelsPendingWithdrawal`, marked as expected to fail. It covers the standby with a new lease ID.

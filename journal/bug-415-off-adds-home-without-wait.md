@@ -7,4 +7,4 @@
 - **Fix:** If `--off` names an announced acceptor, one restart wait (step `expire`) precedes the first commit of a new change, and the abort of a resumed one.
   An announced acceptor that answers counts only after its own restart wait, because it may have been wiped.
 - **Cost (reasoned):** One restart wait in those cases, also if no store was restored, and two if an abort leaves such an acceptor listed. Cells that the same command repairs wait that much longer.
-- **Test:** `internal/reconfig`: `TestHomeIsAddedAfterLeasesOfAnnouncedAcceptorsExpire`.
+- **Test:** `internal/membership/reconfig`: `TestHomeIsAddedAfterLeasesOfAnnouncedAcceptorsExpire`.

@@ -6,4 +6,4 @@
 - **Cause:** A regression of that fix. The announcement, which needs every cell, preceded the end of the joint version, in which the lost cells grant nothing.
 - **Fix:** A forced change that adds homes first commits and publishes the new member sets, as `--resume` does. Only the new homes still wait for the unrelated cell, and so does the command.
 - **Cost (reasoned):** One more version and push in such a change.
-- **Test:** `internal/reconfig`: `TestForcedReplacementEndsBeforeAnnouncement`.
+- **Test:** `internal/membership/reconfig`: `TestForcedReplacementEndsBeforeAnnouncement`.

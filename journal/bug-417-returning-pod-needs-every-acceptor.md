@@ -6,4 +6,4 @@
 - **Cause:** A regression of that fix. Every acceptor of an inactive pod counted as announced, although no version can add a home that the map already has.
 - **Fix:** They count only if their pod lacks its own home, or that of its pair with another listed pod. A pod that returns after another was added lacks one, so all its listed acceptors must still answer.
 - **Cost (reasoned):** None.
-- **Test:** `internal/reconfig`: `TestReturningPodNeedsEveryAcceptorOnlyIfItLacksHome`.
+- **Test:** `internal/membership/reconfig`: `TestReturningPodNeedsEveryAcceptorOnlyIfItLacksHome`.

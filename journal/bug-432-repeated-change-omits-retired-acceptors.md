@@ -6,4 +6,4 @@
   It is a regression: at `427732d`, each repeated run lists them.
 - **Cause:** Since the fix of [bug 416](bug-416-forced-replacement-waits-at-announce.md), a version before the last one retires them. `publishMap` lists only those that this run, or the last change's version, has removed.
 - **Tried:** No fix was tried, because the code was frozen when the bug was found.
-- **Test:** `internal/reconfig`: `TestRepeatedForcedChangeListsRetiredAcceptors`, marked as expected to fail.
+- **Test:** `internal/membership/reconfig`: `TestRepeatedForcedChangeListsRetiredAcceptors`, marked as expected to fail.

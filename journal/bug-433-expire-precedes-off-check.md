@@ -7,5 +7,5 @@
   and C3 promises a refusal then. The fix of [bug 415](bug-415-off-adds-home-without-wait.md) is incomplete, but this is no regression: `427732d` gives two primaries even without `--off`.
 - **Cause:** `waitForLostHomeLeases` slept before the first pass over the acceptors, so the restart wait did not start at an instant at which they were silent.
 - **Fix:** One `syncAcceptors` pass precedes the sleep, as in the barrier. It refuses an acceptor in `--off` that answers.
-- **Test:** `internal/reconfig`: `TestOffIsRefusedForAnnouncedAcceptorsThatStillAnswer`.
+- **Test:** `internal/membership/reconfig`: `TestOffIsRefusedForAnnouncedAcceptorsThatStillAnswer`.
 - **Cost:** By reasoning, one more pass, which lasts a call timeout if the hosts are silent.

@@ -5,7 +5,7 @@
 - **Cause:** C4 needs peers with stored maps or a push, and nothing pushed by itself.
 - **Fix:** The deployment runs `map push --follow` as the service `volease-map-push`.
 - **Test:** `test/runbooks`: `TestWipedAcceptorsRecoverAfterKeyRotation`.
-  `internal/reconfig`: `TestUnattendedPushRecoversWipedMajority`. Expected to fail: `TestUnattendedPushRecoversWipedCell`.
+  `internal/membership/reconfig`: `TestUnattendedPushRecoversWipedMajority`. Expected to fail: `TestUnattendedPushRecoversWipedCell`.
 - **Cost:** One status request per acceptor and second. The recovery needs a running admin host.
 
 ## What stays open

@@ -8,7 +8,7 @@
 
 ## Still open
 
-`TestOpenSchedulesBreakOnlyProgress` marks it, with the schedules in `internal/bench/sim/testdata/open`.
+`TestOpenSchedulesBreakOnlyProgress` marks it, with the schedules in `bench/sim/testdata/open`.
 
 Of 15,000 dense schedules from seed 810000000, 8 broke these promises before the fixes of bugs 57, 59, 60 and 77, and 6 after: 810000866, 810003464, 810004669,
 810009463 and 810009956 (P5), and 810012774 (P7). Those were not traced. These two were:

@@ -7,7 +7,7 @@
 - **Fix:** A starting acceptor asks up to 16 addresses for a newer map. Running acceptors compare versions and hashes with their peers and with
   retired acceptors, which then adopt the map and stop voting; `status` reports a contradiction. `--off` is refused if the acceptor refuses
   the key, or answers another acceptor. For copies of the store, see [bug 89](bug-89-restored-store-forks.md).
-- **Test:** `internal/acceptornode`: `TestNodeWithoutKnownPeersIsToldOfNewerMap`, `TestForkedPeerIsReportedAndNotFollowed`, `TestOffStatementIsRefused…`.
+- **Test:** `internal/node/acceptornode`: `TestNodeWithoutKnownPeersIsToldOfNewerMap`, `TestForkedPeerIsReportedAndNotFollowed`, `TestOffStatementIsRefused…`.
   Expected to fail: `TestStoreThatWentBackWithoutEvidenceIsRefused`.
 - **Cost:** Up to two small TCP exchanges per acceptor every 2 s, and up to 1.2 s per commit with `--off`.
 

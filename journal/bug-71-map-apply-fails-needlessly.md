@@ -6,5 +6,5 @@
 - **Cause:** Requests went to the etcd members in turn, with one attempt each. The file's owner was always preserved.
 - **Fix:** etcd requests require a leader and are repeated; a repeated write recognizes its own result. An account that may not keep the
   owner becomes the owner, also of an export. The keyring is reloaded before each pass.
-- **Test:** `internal/mapstore`: `TestEtcdStoreSkipsMemberWithoutQuorum`, `TestSecondAccountCommitsToFileStore`. `internal/acceptornode`: `TestProcedureReloadsKeyring`.
+- **Test:** `internal/membership/mapstore`: `TestEtcdStoreSkipsMemberWithoutQuorum`, `TestSecondAccountCommitsToFileStore`. `internal/node/acceptornode`: `TestProcedureReloadsKeyring`.
 - **Cost:** An etcd outage is reported after 15 s instead of 10 s.

@@ -4,7 +4,7 @@
 
 | Input | Now | Test |
 | --- | --- | --- |
-| `0` or an empty value in a topology | An error with the line | `internal/placement/topology_test.go` |
+| `0` or an empty value in a topology | An error with the line | `internal/membership/placement/topology_test.go` |
 | TLS files with an `http://` etcd endpoint, or etcd keys without endpoints | An error | `TestLoadErrorsNameTheLineAndTheCause` |
 | A key ID with another secret | `key remove` keeps the highest ID. A node logs such a file and keeps its keys, also if it only accepts that ID. | `TestWatchFileReportsEachChangeAndErrorOnce` |
 | A node's location with another number of levels than the topology | `Open` fails. Before, the node used acceptors anywhere. | `TestOpenNamesWhatIsWrongWithConfig` |

@@ -4,5 +4,5 @@
 - **How it showed:** After the runbook's restore, `map apply` reported another operator.
 - **Cause:** The swap compared a digest in a second key, and a pipe had appended a newline to it.
 - **Fix:** The swap compares the map itself and then its revision. The second key is no longer used.
-- **Test:** `internal/mapstore`: `TestEtcdStoreAcceptsMapThatAnOperatorPut`. `test/runbooks`: `TestEtcdSnapshotIsRestoredByRunbook`.
+- **Test:** `internal/membership/mapstore`: `TestEtcdStoreAcceptsMapThatAnOperatorPut`. `test/runbooks`: `TestEtcdSnapshotIsRestoredByRunbook`.
 - **Cost:** One more read per commit. The release's commands cannot commit to a store that this build has written.

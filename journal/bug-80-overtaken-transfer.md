@@ -18,7 +18,7 @@ the lease goes to the named standby after `Release` or the last deadline. The er
 order. `AnswerPeerQuestion` and `PublishGeneration` name their question and token.
 
 **Tests.** `TestNoTransferReleasesLeaseInUse` (any order of requests, checks and responses), the other tests of
-`internal/agent/transfer_test.go`, and those of `internal/agent/e2e/transfer_test.go` on real processes. The latter replace two subtests of `TestAgent` that expected `aborted`
+`internal/frontend/agent/transfer_test.go`, and those of `internal/frontend/agent/e2e/transfer_test.go` on real processes. The latter replace two subtests of `TestAgent` that expected `aborted`
 and an immediate release by a repeated request.
 
 **Cost** (by reasoning). For a client that sends no versions, a `Transfer` after a `REASON_NO_STANDBY` of the same lease ID takes a

@@ -6,7 +6,7 @@
 - **Cause:** `map export` read only the store, and acceptors voted in configurations later than their own.
 - **Fix:** An export needs a majority of each last changed cell to have stored the version. An acceptor refuses an epoch that it does
   not know, so the token floor no longer has to rise on a mere announcement. Clients refuse a map that does not descend from theirs.
-- **Test:** `internal/reconfig`: `TestFinalVersionNeedsConfirmation`, `TestVersionThatOnlyAServerHasGetsNoVote`, and a mutant for each.
+- **Test:** `internal/membership/reconfig`: `TestFinalVersionNeedsConfirmation`, `TestVersionThatOnlyAServerHasGetsNoVote`, and a mutant for each.
   Root package: `TestClientRefusesNewerMapOfAnotherChain`.
 - **Cost:** By reasoning: a member that has missed a push does not vote until its fetch ends. An export needs running acceptors, except of version 1.
 

@@ -8,7 +8,7 @@
   stored, with the chain. Where no member is left, an answer cannot be required: losing all acceptors must stay repairable. So the file
   store records its inode, birth time and hash, and a copy, or a store that cannot tell, then needs `--store-is-current`. `map_file` and
   the seeds count as evidence too. The runbook restores the store from the acceptors, never from a backup.
-- **Test:** `internal/reconfig`: `TestNothingIsCommittedWithoutAnswers`, `TestStoreThatOvertookTheClusterIsRefused`. `test/runbooks`:
-  `TestRestoredFileStoreStartsNoSecondChain`, `TestEtcdSnapshotIsRestoredByRunbook`. `internal/acceptornode`: `TestCopiedStoreNeedsMembersOrStatement`.
+- **Test:** `internal/membership/reconfig`: `TestNothingIsCommittedWithoutAnswers`, `TestStoreThatOvertookTheClusterIsRefused`. `test/runbooks`:
+  `TestRestoredFileStoreStartsNoSecondChain`, `TestEtcdSnapshotIsRestoredByRunbook`. `internal/node/acceptornode`: `TestCopiedStoreNeedsMembersOrStatement`.
 - **Cost:** Map format 2, which the release cannot read: 32 bytes per version, up to 32 KiB, and up to 1,024 retired acceptors. `map abort` and
   `key deny` wait for a majority. With etcd, replacing all acceptors at once needs the statement.

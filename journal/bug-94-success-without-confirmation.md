@@ -5,5 +5,5 @@
 - **Cause:** `publish` was one pass, whose result did not affect the exit code.
 - **Fix:** It repeats until a majority of each changed cell has stored the version. The map lists its retired acceptors, so that a
   second run confirms, pushes to and names the same ones.
-- **Test:** `internal/reconfig`: `TestFinalVersionNeedsConfirmation`. `test/runbooks`: `TestCommandInterruptedAtEachStepAndResumedOnSecondHost`.
+- **Test:** `internal/membership/reconfig`: `TestFinalVersionNeedsConfirmation`. `test/runbooks`: `TestCommandInterruptedAtEachStepAndResumedOnSecondHost`.
 - **Cost:** The commands wait, up to `--timeout`, where they used to return.

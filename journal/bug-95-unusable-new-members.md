@@ -10,7 +10,7 @@
 - **Safety:** The probe version changes no cell's members, epoch or member hash, so to C1 to C6 it is like a version of `key deny`. Its commit needs the same answers as the joint one.
   The reports only delay or abort a change.
 - **Test:** `test/operations`: `TestChangeWaitsForUDPPortsOfJoiningMembers`, `TestChangeIsAbortedIfHolderDoesNotReachJoiningMembers`. `test/runbooks`:
-  `TestJoiningMembersNeedTheKeyInUse`. `internal/reconfig`: `stranded_test.go`, which uses the engines' own censuses. `internal/placement`: `TestPlanRefusesAnotherIPVersion`.
+  `TestJoiningMembersNeedTheKeyInUse`. `internal/membership/reconfig`: `stranded_test.go`, which uses the engines' own censuses. `internal/membership/placement`: `TestPlanRefusesAnotherIPVersion`.
 
 An independent tester (a model) found two more failures of the race: a remaining member heard a holder that got no replies from it, and an old member hung just before the joint push.
 With the probe version, those scripts end in an abort with 0 of 50 leases lost, in 14 of 14 and 4 of 4 runs. In the second, the member now hangs during `probe`.

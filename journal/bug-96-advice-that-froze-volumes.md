@@ -8,7 +8,7 @@
   unconfirmed change is refused. No command gives a joint version to the first acceptor while a new set cannot vote. A retired acceptor whose
   name is still in use is listed by address. The runbook stops only what the command has listed.
 - **Test:** `test/runbooks`: `TestCommandInterruptedAtEachStepAndResumedOnSecondHost`, `TestAcceptorWithNewAddressIsNotListedByName`.
-  `internal/reconfig`: `TestPushWithholdsJointVersionWhileNewMembersAreDown`.
+  `internal/membership/reconfig`: `TestPushWithholdsJointVersionWhileNewMembersAreDown`.
 - **Cost:** `map abort` exits with 1 after a completed change, unless the topology has acceptors that the map never had. While a joint version is withheld,
   wiped acceptors get no push.
 

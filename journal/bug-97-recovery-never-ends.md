@@ -6,6 +6,6 @@
 - **Cause:** `--off` ignored joining members. An acceptor fetched maps only from addresses that it knew.
 - **Fix:** `--off` covers joining members that the topology has dropped, and the change is aborted first if they were a majority. Acceptors
   announce their version and address to their peers in turn.
-- **Test:** `internal/reconfig`: `TestLostJoiningMembersAreReplaced`. `test/runbooks`: `TestLostMajorityAmongJoiningMembers`. `internal/acceptornode`:
+- **Test:** `internal/membership/reconfig`: `TestLostJoiningMembersAreReplaced`. `test/runbooks`: `TestLostMajorityAmongJoiningMembers`. `internal/node/acceptornode`:
   `TestNodeWithoutKnownPeersIsToldOfNewerMap`.
 - **Cost:** That of the announcements in [bug 65](bug-65-restored-state-and-false-off.md).

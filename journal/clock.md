@@ -27,7 +27,7 @@ no contended cache line.
 
 ## Speed
 
-`go test -bench . ./internal/clock`, AMD EPYC virtual machine, TSC clock source, ns per call:
+`go test -bench . ./internal/node/clock`, AMD EPYC virtual machine, TSC clock source, ns per call:
 
 | | System call | vDSO (3 runs) |
 | --- | --- | --- |

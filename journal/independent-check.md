@@ -135,11 +135,11 @@ stricter. `efa023f` has since removed the 3 s look-back and the excess width of 
 | --- | --- |
 | P8 | `TestNodesWriteNoFile` (skipped without `strace`, except in CI), `test/architecture` |
 | Drift, suspend, delay, replay, corruption, limited bandwidth | `test/protocol`, the exhaustive search, the simulator |
-| P7 under a flood | The `retry-storm` scenario, `internal/transport`, `volease-saturate` |
+| P7 under a flood | The `retry-storm` scenario, `internal/node/transport`, `volease-saturate` |
 | `TryAcquire`, rank order, `Abandon`, keep-alive timeouts of the Go API | The root package's tests, `test/protocol` |
-| gRPC, TLS, socket modes, the C header, the agent's shutdown | `internal/agent/e2e` |
-| The guard's kill cases and the exit codes of `volease run` | `internal/supervisor`, `internal/agent/e2e` |
-| `--off`, `--force`, wiped state, `ok-to-stop`, etcd | `test/runbooks`, `internal/reconfig` |
+| gRPC, TLS, socket modes, the C header, the agent's shutdown | `internal/frontend/agent/e2e` |
+| The guard's kill cases and the exit codes of `volease run` | `internal/frontend/supervisor`, `internal/frontend/agent/e2e` |
+| `--off`, `--force`, wiped state, `ok-to-stop`, etcd | `test/runbooks`, `internal/membership/reconfig` |
 | More than 16 standbys; the largest limits (16,777,216 volumes, 262,144 lookups, 8,192 connections) | No test found; the numbers equal the constants |
 
 Reading the manual against the constants found no wrong safety rule. `protocol.md` lacked the duel delay, the majority's round trip,
@@ -344,7 +344,7 @@ Without the postponed poll, `bb35741` gives 87 and 17. Without the longer first 
 | Change | Verdict |
 | --- | --- |
 | `bb35741`: the traces of one first standby and of a delayed prepare | Stricter. Each old trace passes its rule's mutant, and each new one fails it. |
-| `bb35741`: the trace of young terms needs a burst | Not as strict, and it still asserts the cause of the first finding. Dropping the case without a burst is right: that behaviour made 15 of 48 handovers late. But `later-standby-misses-expiry.yaml` does not show it. Without the burst condition, the regression schedules, `test/protocol` and `internal/proposer` still pass. |
+| `bb35741`: the trace of young terms needs a burst | Not as strict, and it still asserts the cause of the first finding. Dropping the case without a burst is right: that behaviour made 15 of 48 handovers late. But `later-standby-misses-expiry.yaml` does not show it. Without the burst condition, the regression schedules, `test/protocol` and `internal/engine/proposer` still pass. |
 | `bb35741`: the pacer's helper and the R9 mutant. `2984b99`, `2547111` | As strict. They add cases, or adapt mutants to changed code. The four affected mutants are detected. |
 
 ## The check of `db67e1d`
@@ -372,7 +372,7 @@ Each of the four new tests fails without its fix, but three kinds of mutant surv
 | Test | Verdict |
 | --- | --- |
 | The changed trace in `sampling_test.go` | Right, but not as strict: it passes if every standby confirms a young term early. The old trace, run for nine tenths of the first grant, passes now and detects that. |
-| `crash-in-contended-acquisition.yaml` | Detects the removal of only one of the four rules, that of asking the slower members. `test/protocol` and `internal/proposer` detect none. |
+| `crash-in-contended-acquisition.yaml` | Detects the removal of only one of the four rules, that of asking the slower members. `test/protocol` and `internal/engine/proposer` detect none. |
 | The topology test | Calls `ParseTopology`, but `cluster init` calls `LoadTopology`, whose validation can be reverted without failing it. |
 
 `docs/timing.md` differs from the code in five statements: a standby of a confirming holder does poll the cell at the end of a young term; a renewal before the grant does not outlast

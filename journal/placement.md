@@ -8,7 +8,7 @@ moved cell goes through a joint step. Two costs pull against each other: a serve
 acceptors in its cells (its *fan-out*), and an acceptor's follows the number of servers that use it.
 
 All numbers below are for pods of 10 racks with 2 acceptors each. Counts are deterministic. Times are from
-`go test ./internal/placement -run xxx -bench .` on a shared 32-core machine.
+`go test ./internal/membership/placement -run xxx -bench .` on a shared 32-core machine.
 
 ## One cost function instead of a case per shape
 

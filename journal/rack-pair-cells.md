@@ -33,7 +33,7 @@ gave 1.07 and 1.65, and a cubic cost for the takeover 1.13 and 1.46. None was ke
 - The map has no rack sizes, so two dominant racks load one cell (last row). Locations that name only the pod give random cells.
 - A rack without an acceptor is unknown to the map. Its volumes get random cells, because a hash of a few unknown racks is the first column.
 - The table follows the map, so a new rack can give a pair a second cell for its later volumes.
-- An ID takes one SHA-256 per cell of its home: 5.2 µs with 20 cells, against 0.8 µs (`go test ./internal/placement -bench VolumeID`, on a loaded
+- An ID takes one SHA-256 per cell of its home: 5.2 µs with 20 cells, against 0.8 µs (`go test ./internal/membership/placement -bench VolumeID`, on a loaded
   machine). The search increments the random part instead of reading it again, so it also ends with a constant source. Two million IDs take 10 core-seconds,
   and the launcher now uses all cores for them.
 - The first ID of a home builds the table: 0.2 ms for 10 racks, 55 ms for 100, and 3.5 s at the limit of 4,096 cells.

@@ -77,7 +77,7 @@ descheduled are part of that: the same `rolling-restart` took 3,540 at a lower l
 
 The client and the simulator each had the rate limits, and the engine a third one for silent cells. The copies had drifted:
 the simulator asked 16 consecutive acceptors of the whole fleet, added ones included, and had neither the 5 s timeout
-nor the limit of four direct fetches. `internal/mapfetch` now decides for both. The acceptors' refresh loop is still modelled.
+nor the limit of four direct fetches. `internal/membership/mapfetch` now decides for both. The acceptors' refresh loop is still modelled.
 
 ## Scenarios that nobody had written
 

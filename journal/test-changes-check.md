@@ -2,14 +2,14 @@
 
 An independent checker (a model) read the 76 test and build files that were changed or deleted between `9430f74` and `bdf289e`. The rule: a fault
 test keeps its limits, timing, workload and seed; a wrong test is replaced only by one as strict; tests of a removed feature go with it; and the mark
-of an open bug covers one check. No file in `scenarios/` or `internal/bench/sim/testdata` changed. Verdicts come from reading, except where a run is stated.
+of an open bug covers one check. No file in `scenarios/` or `bench/sim/testdata` changed. Verdicts come from reading, except where a run is stated.
 
 ## Less strict
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `internal/reconfig`, mutant "C4 push names the incarnation" | It removes the incarnation from the signature and from the nonce, not from the signature alone. | Breaks the rule. In a run with only the first edit, all of `internal/control` passed. The nonce needs only a member key, so the signature needs its own test. |
-| `internal/agent/e2e`, `TestGenerations` | One answer to the current question had to give the lease. Answers now repeat for 30 s. | Breaks the rule: an agent that drops timely answers passes. |
+| `internal/membership/reconfig`, mutant "C4 push names the incarnation" | It removes the incarnation from the signature and from the nonce, not from the signature alone. | Breaks the rule. In a run with only the first edit, all of `internal/node/control` passed. The nonce needs only a member key, so the signature needs its own test. |
+| `internal/frontend/agent/e2e`, `TestGenerations` | One answer to the current question had to give the lease. Answers now repeat for 30 s. | Breaks the rule: an agent that drops timely answers passes. |
 | The same package, `testShutdownWaitsForConfirmation` and the transfer tests | The lease lasts 10 s, not 3 s. | Breaks the rule for the SIGTERM test, whose limit is the lease's deadline. The transfer tests gained checks. |
 | The same, `waitForRegistration` | A standby has 30 s to register, not 2 s. | A looser limit in the set-up. The withdrawal after the fault keeps 2 s. |
 | The same, `holdLease` | It waits as a standby for up to 30 s. The first try had to win. | Looser set-up. `runAgentDaemon` still requires a first try to win. |
@@ -37,14 +37,14 @@ of an open bug covers one check. No file in `scenarios/` or `internal/bench/sim/
 | `TestRetransmittedProposesAddAtMostQuarterOfFirstGrant`, with a 5 s lease for 10 s | Needed. In a run, the old form missed its mutant and the new one detected it. |
 | `TestStaleReplicaIsRefused` | It also drops pushes, so that the stale claim keeps competing. |
 | The rest of `test/audit` | Stricter: bounded exemptions, more bad histories, and every workload runs. |
-| `internal/supervisor`, the other agent tests, `replica`, the runbooks, the simulator's scenarios, the remaining files | New cases, waits for states instead of sleeps, and skips that fail in CI. |
+| `internal/frontend/supervisor`, the other agent tests, `replica`, the runbooks, the simulator's scenarios, the remaining files | New cases, waits for states instead of sleeps, and skips that fail in CI. |
 | The marks of bugs 64, 65, 67, 76, 78, 106 and 135 | Each is in a new test and covers one check. That of 78 accepts any error. |
 
 ## Makefile
 
 | Question | Verdict |
 | --- | --- |
-| Does every package still run? | Yes. `test` and `test-race` list all 80 packages, and `test-long` the same 12 as before. `internal/agent/e2e` now runs all its tests under the tag `long`. |
+| Does every package still run? | Yes. `test` and `test-race` list all 80 packages, and `test-long` the same 12 as before. `internal/frontend/agent/e2e` now runs all its tests under the tag `long`. |
 | Do the tests of starved processes still run? | Yes. They create their own load or CPU limit, and no filter omits them. No test in a CPU-bound package calls `time.Sleep` or `WaitUntil`, or starts a node. |
 | Can `check` hide a failure? | No. A failure in its first command stops it, and the test cache keeps only passes. |
 | Can another target? | Yes. Make ignores a failure of `$(shell go list ...)`, and the empty list then selects only the root package. In a run with a conflict marker in one import block of `test/runbooks`, `make test` exited with 0 and omitted the other real-time packages. `test-race` and `test-long` have the same flaw; in `check`, `lint` should catch it. `go list -e` would keep the list. |

@@ -12,7 +12,7 @@ Independent testers (models) checked the other changed tests. Verdicts come from
 | `test/audit`, extent of the excuses | They had no bound and no count. A stall of 51 ms exempted a whole lookup, standby check or contest, even from a run that would have passed. | Each check is judged without stalls first. Stalls count only up to 5% of the run and 20% of a check's cases, and the verdict counts the excused violations. They must cover a quarter of a failed call, or fall into the last 300 ms of a contest. |
 | `test/audit`, "unknown share" | It counted as judged without any answer, also before this range. | It no longer does. |
 | `test/audit`, the wait for a lapsed record | When forced, it found none in 2 minutes, and the run failed. Records have not lapsed in a quiet cluster since `9430f74`. The count sees a restarted acceptor that votes before it is refilled. | If no round has begun in that state, an acceptor restarts before the last one. When forced, that worked 4 of 4 times, in 11 to 12 s, and the run passed. |
-| The stopped clock in `internal/transport` | A mutant that gives every datagram the first one's arrival time failed the old `TestNoDatagramMissesASleepingLoop`, and passed the whole new package. | `TestDatagramIsHandledAfterTheClockHasAdvanced` detects it with a manual clock. |
+| The stopped clock in `internal/node/transport` | A mutant that gives every datagram the first one's arrival time failed the old `TestNoDatagramMissesASleepingLoop`, and passed the whole new package. | `TestDatagramIsHandledAfterTheClockHasAdvanced` detects it with a manual clock. |
 | `TestEveryAcceptedTaskRunsInOrderWithAFreshInstant` | It passed with a mutant that refuses all tasks of one class. | Each submitter again needs 5,000 accepted tasks, and retries while the queue is full. The mutant fails. |
 
 ## As strict

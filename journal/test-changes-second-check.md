@@ -1,13 +1,13 @@
 # Second check of the changes to existing tests
 
 An independent checker (a model) read the changes to existing test and build files between `bdf289e` and `b4a9528`, commit by commit, under the rule of
-[the first check](test-changes-check.md). No file in `scenarios/` changed, and `internal/bench/sim/testdata` only gained files. Verdicts come from reading, except where a run is stated.
+[the first check](test-changes-check.md). No file in `scenarios/` changed, and `bench/sim/testdata` only gained files. Verdicts come from reading, except where a run is stated.
 
 ## Less strict
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `TestKillPipeKeepsWriterAboveReaders`, for `TestRepeatingKillPipeSignalsAfterItsDescriptorsClose` | The old test saw the second signal kill a process. The new one only compares descriptor numbers. | Breaks the rule. In a run with `/dev/null` in place of the spare reader, so that its close sends no signal, every existing test of `internal/supervisor` passed. A test that closes the writer, arms a reader and then closes the spare reader failed there, and passes on the real code. It was added as `TestKillPipeSignalsAgainWhenSpareReaderCloses`. The new test does detect a wrong order. |
+| `TestKillPipeKeepsWriterAboveReaders`, for `TestRepeatingKillPipeSignalsAfterItsDescriptorsClose` | The old test saw the second signal kill a process. The new one only compares descriptor numbers. | Breaks the rule. In a run with `/dev/null` in place of the spare reader, so that its close sends no signal, every existing test of `internal/frontend/supervisor` passed. A test that closes the writer, arms a reader and then closes the spare reader failed there, and passes on the real code. It was added as `TestKillPipeSignalsAgainWhenSpareReaderCloses`. The new test does detect a wrong order. |
 
 ## Changed with a rule of the product
 
@@ -48,7 +48,7 @@ Each part of a fix was reverted alone in a copy of `b4a9528`, with one run each.
 | 93 | The decision to ask; the limit on searches | `TestVersionCheckerAddsBoundedLoad` | Fails for each. |
 | 107 | The turns | `TestFetchDownloadsOneMapAtATime` | Fails: 30 s against 2.2 s. |
 | 107 | The timeout that counts only time without data | `TestFetchTimesOutOnlyWithoutData` | Fails. |
-| 107 | The doubling of a turn; the queue that concurrent fetches share | All of `internal/control` | **Passes** for each. |
+| 107 | The doubling of a turn; the queue that concurrent fetches share | All of `internal/node/control` | **Passes** for each. |
 | 107 | The client's shared queue, together with the cancellation by a new map | The root package's tests with `Map` or `Follow` in their names | **Passes.** |
 | 108 | The wake-up in `Watcher`, `wakeCaller`, `LookupAsync` and `OnEnded` | `TestAnswersEnablePreemption` | Fails for each. |
 | 112 | The limit on terms | `TestNotifierKeepsBoundedNumberOfTerms` | Fails. |

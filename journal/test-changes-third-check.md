@@ -23,7 +23,7 @@ An independent reviewer (a model) read the changes to existing test and build fi
 | `TestExitCodeSurvivesStoppedWrapper`, the other cases of `TestDescendantsExitWhenGuardAndWrapperAreKilled` | They wait until SIGSTOP has taken effect. Counts, limits and assertions are unchanged. |
 | Mutants "S8 standby reaches a majority" and "N5 probe budget" | They follow the new expressions, with the same effect, test and expected output. Both were detected in a run. |
 | `datagrams_v2.txt` | Two kinds were added. Compared byte by byte, the batch of all kinds gains two bytes and has another authentication tag. No other datagram changed. |
-| `runWrapper`, `readPIDs` and `TestMain` of `internal/supervisor` | The same modes and checks, through `PrepareHost` and `parsePIDs`. |
+| `runWrapper`, `readPIDs` and `TestMain` of `internal/frontend/supervisor` | The same modes and checks, through `PrepareHost` and `parsePIDs`. |
 | `TestStopNeedsMajorityForEveryHolder`, the other changed test files | Only added cases and tests. |
 | `deploy/build-dist.sh` | Only defaults for the version and the date outside a Git checkout. |
 | `TestNewMembersCountEarlierVacancy` (changed later, in `3b7597e`) | Stricter: the mark of bug 183 became an assertion, with the same workload, timing and majority. The test runs the copy itself; `TestVolumesWithoutPrimaryAreReportedAfterReplacement` checks that a node starts it. |

@@ -30,10 +30,10 @@ The longer leases add about 35 s to each run of the root package, and up to 10 s
 | Root, without the test of CPU-bound goroutines | 19 | 0 |
 | That test's three cases with 1 s leases and no allocation | 18 | 0 |
 | `replica` with 4 s leases | 39 | 0 |
-| `examples/replicated-volume`, `internal/acceptornode` | 43 each | 0 |
-| `internal/agent/e2e` | 22, and 2 of `TestFullAgentRestarts` | 0 |
+| `examples/replicated-volume`, `internal/node/acceptornode` | 43 each | 0 |
+| `internal/frontend/agent/e2e` | 22, and 2 of `TestFullAgentRestarts` | 0 |
 | `test/replicas` | 16 | 0 |
-| `voleasetest`, `test/snippets`, `internal/agent`, `internal/control` | 17 or 18 each | 0 |
+| `voleasetest`, `test/snippets`, `internal/frontend/agent`, `internal/node/control` | 17 or 18 each | 0 |
 | `internal/`: `transport`, `lookup`, `timer`, `clock`, `connlimit`, `loopback`, `statuspage`, `monitoring` | 8 each | 0 |
 
 ## What a slow host can still fail

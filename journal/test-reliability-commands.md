@@ -1,7 +1,7 @@
 # Chance failures in the tests of commands, runbooks and the audit
 
 A developer (a model) read the real-time tests of the packages below and ran them repeatedly on 5 CPUs: several packages at once, with
-`GOMAXPROCS` 2 or 32, and mostly with pauses of 20 to 200 ms of all processes of a test (in `internal/supervisor`, of the test process only).
+`GOMAXPROCS` 2 or 32, and mostly with pauses of 20 to 200 ms of all processes of a test (in `internal/frontend/supervisor`, of the test process only).
 The product was wrong twice: bugs [218](bug-218-exit-code-after-late-guard.md) and [219](bug-219-broadcast-missed-after-pause.md).
 
 ## Changed tests
@@ -37,11 +37,11 @@ The counts include runs before the changes and runs of selected tests. A run of 
 
 | Package | Runs | Failed | Cause |
 | --- | --- | --- | --- |
-| `internal/supervisor` | 37 plain, 18 race | 1 | Bug 219 |
+| `internal/frontend/supervisor` | 37 plain, 18 race | 1 | Bug 219 |
 | `cmd/volease` | 15 plain, 10 race | 0 | |
 | `cmd/volease-bench` | 28 plain, 10 race | 1 | Overload: the cold start, and late handovers and lost first grants in `TestEveryEventKeepsThePromises` |
-| `internal/bootstrap`, `internal/keyring`, `internal/mapstore` | 9, 5, 27 | 0 | |
-| `launcher`, `multimachine`, `node`, `sharedstate` of `internal/bench/scenario` | 120 each | 0 | |
+| `internal/membership/bootstrap`, `internal/node/keyring`, `internal/membership/mapstore` | 9, 5, 27 | 0 | |
+| `launcher`, `multimachine`, `node`, `sharedstate` of `bench/scenario` | 120 each | 0 | |
 | `test/operations` | 18 plain, 5 race | 1 | Overload: the short leases and the keep-alive timeout, before their changes |
 | `test/runbooks` | 10 plain, 2 race, 12 long | 1 race, 6 long | Overload |
 | `test/audit` | 20 | 4 | One pause before stalls were recorded; overload in three. The last 8 passed, 7 of them with a pause every 2 s. |

@@ -9,7 +9,7 @@ overload it must do the opposite: never sleep, and spend its time on the right d
 
 ## How to sleep
 
-CPU of all threads per operation, in us; `go test -bench . -cpu 1,8 ./internal/transport`, three
+CPU of all threads per operation, in us; `go test -bench . -cpu 1,8 ./internal/node/transport`, three
 alternating runs on a shared virtual machine. A round trip is a task, a datagram to another loop, its
 echo, and the caller's wake-up.
 

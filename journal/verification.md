@@ -1,7 +1,7 @@
 # Verifying the protocol
 
 A model that had not written the protocol code read it for ways to get a wrong answer, and then wrote the tests in
-`test/protocol`, the search in `internal/paxoslease` and the API tests. Before that, 10,000 random simulator schedules had
+`test/protocol`, the search in `internal/engine/paxoslease` and the API tests. Before that, 10,000 random simulator schedules had
 passed with group renewal and relaying.
 
 ## Bugs

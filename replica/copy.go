@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/atomicfile"
-	"github.com/jinhae-cloud/volease/internal/logging"
+	"github.com/jinhae-cloud/volease/internal/observability/logging"
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
 // DefaultPeerTimeout is the default of Config.PeerTimeout.

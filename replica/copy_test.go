@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/mutation"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/mutation"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 	"github.com/jinhae-cloud/volease/voleasetest"
 )
 

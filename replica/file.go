@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/jinhae-cloud/volease/internal/atomicfile"
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
 const fileFormat = 1

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // otherExtent is in the block after valueExtent.

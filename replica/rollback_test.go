@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // adoptionHook is a Peer that passes each call of AdoptGeneration to intercept, which may run adopt.

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/clock"
-	"github.com/jinhae-cloud/volease/internal/platform"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/platform"
 )
 
 // stoppableClock loses the time between stop and resume, as the clocks of a VM that is saved and restored.

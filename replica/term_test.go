@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // startResynchronizedTerm returns a term of c in which both copies have equal data, and a client's session.

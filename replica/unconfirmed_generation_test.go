@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // runAfterFailedAdoption resynchronizes the other copy, which is unreachable from just before it would store the generation

@@ -22,11 +22,11 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/acceptornode"
-	"github.com/jinhae-cloud/volease/internal/bootstrap"
-	"github.com/jinhae-cloud/volease/internal/config"
-	"github.com/jinhae-cloud/volease/internal/control"
-	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/acceptornode"
+	"github.com/jinhae-cloud/volease/internal/node/config"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
 // Defaults of a Cluster.

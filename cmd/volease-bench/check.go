@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhae-cloud/volease/internal/bench/checker"
-	"github.com/jinhae-cloud/volease/internal/bench/report"
+	"github.com/jinhae-cloud/volease/bench/checker"
+	"github.com/jinhae-cloud/volease/bench/report"
 )
 
 func newCheckCommand() *cobra.Command {

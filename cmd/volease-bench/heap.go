@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/jinhae-cloud/volease/internal/bench/scenario"
+	"github.com/jinhae-cloud/volease/bench/scenario"
 )
 
 // heapBytesPerReplica is an upper estimate, garbage included.

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/checker"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/bench/checker"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // runTimeout is far above the length of any test scenario.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhae-cloud/volease/internal/atomicfile"
-	"github.com/jinhae-cloud/volease/internal/bench/history/packed"
-	"github.com/jinhae-cloud/volease/internal/bench/scenario"
-	"github.com/jinhae-cloud/volease/internal/bench/scenario/multimachine"
+	"github.com/jinhae-cloud/volease/bench/history/packed"
+	"github.com/jinhae-cloud/volease/bench/scenario"
+	"github.com/jinhae-cloud/volease/bench/scenario/multimachine"
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
 type machineOptions struct {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhae-cloud/volease/internal/bench/scenario/node"
+	"github.com/jinhae-cloud/volease/bench/scenario/node"
 )
 
 // Exit codes.

@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/jinhae-cloud/volease/internal/atomicfile"
-	"github.com/jinhae-cloud/volease/internal/bench/history"
-	"github.com/jinhae-cloud/volease/internal/bench/report"
-	"github.com/jinhae-cloud/volease/internal/bench/scenario/launcher"
-	"github.com/jinhae-cloud/volease/internal/keyring"
+	"github.com/jinhae-cloud/volease/bench/history"
+	"github.com/jinhae-cloud/volease/bench/report"
+	"github.com/jinhae-cloud/volease/bench/scenario/launcher"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
 // lockFileName marks a directory as the output of a run, and is locked while the run lasts.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/randomfault"
+	"github.com/jinhae-cloud/volease/bench/sim/randomfault"
 )
 
 const (

@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhae-cloud/volease/internal/atomicfile"
-	"github.com/jinhae-cloud/volease/internal/bench/history"
-	"github.com/jinhae-cloud/volease/internal/bench/report"
-	"github.com/jinhae-cloud/volease/internal/bench/scenario"
-	"github.com/jinhae-cloud/volease/internal/bench/scenario/launcher"
-	"github.com/jinhae-cloud/volease/internal/bench/sim"
+	"github.com/jinhae-cloud/volease/bench/history"
+	"github.com/jinhae-cloud/volease/bench/report"
+	"github.com/jinhae-cloud/volease/bench/scenario"
+	"github.com/jinhae-cloud/volease/bench/scenario/launcher"
+	"github.com/jinhae-cloud/volease/bench/sim"
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
 // runMode carries out a scenario and leaves its history in outputDirectory.

@@ -8,8 +8,8 @@ import (
 	"os"
 	"runtime"
 
-	"github.com/jinhae-cloud/volease/internal/bench/scenario"
-	"github.com/jinhae-cloud/volease/internal/bench/sim"
+	"github.com/jinhae-cloud/volease/bench/scenario"
+	"github.com/jinhae-cloud/volease/bench/sim"
 )
 
 // runSimulation is the runMode of the simulator.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 var tracedScenario = flag.String("traced-scenario", "", "scenario `file` that TestNodesWriteNoFile traces instead of its own; it must not restart hosts or change the map")

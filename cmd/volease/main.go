@@ -5,7 +5,7 @@ package main
 import (
 	"os"
 
-	"github.com/jinhae-cloud/volease/internal/cli"
+	"github.com/jinhae-cloud/volease/internal/frontend/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func TestGenerationSurvivesRestartWithSymbolicLinks(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 	"github.com/jinhae-cloud/volease/replica"
 )
 

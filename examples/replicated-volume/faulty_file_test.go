@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // faultyFile injects disk faults.

@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/mutation"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/mutation"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 	"github.com/jinhae-cloud/volease/replica"
 )
 

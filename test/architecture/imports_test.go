@@ -16,7 +16,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const module = "github.com/jinhae-cloud/volease"
@@ -66,8 +66,7 @@ func TestLibraryHasNoCommandLineOrRPCDependency(t *testing.T) {
 func TestProductionCodeLinksNoFaultInjection(t *testing.T) {
 	for _, directory := range []string{".", "cmd/volease"} {
 		for _, dependency := range loadPackage(t, directory).Deps {
-			name, isInternal := strings.CutPrefix(dependency, module+"/internal/")
-			if isInternal && isWithin(name, "bench", "testenv") {
+			if isWithin(dependency, module+"/bench", module+"/internal/testsupport") {
 				t.Errorf("./%s depends on %s", directory, dependency)
 			}
 		}
@@ -75,8 +74,8 @@ func TestProductionCodeLinksNoFaultInjection(t *testing.T) {
 }
 
 func TestCheckerImportsNoProtocolCode(t *testing.T) {
-	for _, dependency := range loadPackage(t, "internal/bench/checker").Deps {
-		if isWithin(dependency, module) && !isWithin(dependency, module+"/internal/bench/checker", module+"/internal/bench/history") {
+	for _, dependency := range loadPackage(t, "bench/checker").Deps {
+		if isWithin(dependency, module) && !isWithin(dependency, module+"/bench/checker", module+"/bench/history") {
 			t.Errorf("the checker depends on %s", dependency)
 		}
 	}
@@ -150,9 +149,9 @@ func forbidUses(t *testing.T, isForbidden func(use string) bool, directories ...
 }
 
 func TestStateMachinesArePure(t *testing.T) {
-	forbidUses(t, isImpure, "internal/paxoslease", "internal/placement", "internal/reconfig", "internal/tokenfloor",
-		"internal/wire", "internal/acceptor", "internal/proposer", "internal/mapfetch", "internal/channel", "internal/session",
-		"internal/lookup", "internal/clientengine", "internal/timer", "internal/timing")
+	forbidUses(t, isImpure, "internal/engine/paxoslease", "internal/membership/placement", "internal/membership/reconfig", "internal/engine/tokenfloor",
+		"internal/engine/wire", "internal/engine/acceptor", "internal/engine/proposer", "internal/membership/mapfetch", "internal/engine/channel", "internal/engine/session",
+		"internal/engine/lookup", "internal/engine/clientengine", "internal/support/timer", "internal/engine/timing")
 }
 
 func TestEngineLayersDependOnlyOnLowerLayers(t *testing.T) {
@@ -163,8 +162,8 @@ func TestEngineLayersDependOnlyOnLowerLayers(t *testing.T) {
 		"proposer": {"lookup", "acceptor"},
 		"acceptor": {"session", "proposer"},
 	} {
-		for _, dependency := range loadPackage(t, "internal/"+layer).Deps {
-			if isWithin(strings.TrimPrefix(dependency, module+"/internal/"), forbidden...) {
+		for _, dependency := range loadPackage(t, "internal/engine/"+layer).Deps {
+			if isWithin(strings.TrimPrefix(dependency, module+"/internal/engine/"), forbidden...) {
 				t.Errorf("package %s depends on %s", layer, dependency)
 			}
 		}
@@ -175,12 +174,12 @@ func TestEngineLayersDependOnlyOnLowerLayers(t *testing.T) {
 func TestChannelUsesNoProtocolState(t *testing.T) {
 	forbidUses(t, func(use string) bool {
 		return strings.HasPrefix(use, "paxoslease.") || strings.HasPrefix(use, "placement.")
-	}, "internal/channel")
+	}, "internal/engine/channel")
 }
 
 // P8. The pure packages are covered by TestStateMachinesArePure.
 func TestLeasePathDoesNotReadWallClock(t *testing.T) {
-	forbidUses(t, readsWallClock, ".", "internal/clock", "internal/transport")
+	forbidUses(t, readsWallClock, ".", "internal/node/clock", "internal/node/transport")
 }
 
 func TestImpureUsesAreDetected(t *testing.T) {

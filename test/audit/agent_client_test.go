@@ -18,7 +18,7 @@ import (
 	"connectrpc.com/connect"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
-	"github.com/jinhae-cloud/volease/internal/agent"
+	"github.com/jinhae-cloud/volease/internal/frontend/agent"
 )
 
 const keepAliveTimeout = 4 * time.Second

@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 var (

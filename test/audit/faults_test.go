@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const lossRule = "meta l4proto udp numgen random mod 100 < 8 drop"

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/kernel"
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/bench/sim/kernel"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 )
 
 const largeWatchCount = 30_000

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/timing"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 var isConfirmation = withKind(wire.KindHeld)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 )
 
 func TestBulkLookupsUnderLossAreRarelyUnknown(t *testing.T) {

@@ -3,7 +3,7 @@ package lookup
 import (
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/mutation"
+	"github.com/jinhae-cloud/volease/internal/testsupport/mutation"
 )
 
 // What the test bed and the traces print for each kind of failure.
@@ -12,9 +12,9 @@ const (
 	timeout     = "is false after"
 )
 
-// replace returns an edit of a file under internal/lookup.
+// replace returns an edit of a file under internal/engine/lookup.
 func replace(file, old, replacement string) mutation.Edit {
-	return mutation.Edit{File: "internal/lookup/" + file + ".go", Old: old, New: replacement}
+	return mutation.Edit{File: "internal/engine/lookup/" + file + ".go", Old: old, New: replacement}
 }
 
 // disable returns an edit that makes a condition false, and keeps its variables in use.

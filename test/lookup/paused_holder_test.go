@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
 // The holder answers a question that has waited in its socket, after a pause that its lease has survived.

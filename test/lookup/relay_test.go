@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/lookup"
-	"github.com/jinhae-cloud/volease/internal/lookup/relay"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/lookup"
+	"github.com/jinhae-cloud/volease/internal/engine/lookup/relay"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
 // relayedCell has a watch of volume that only the relay serves. The holder's notifications to the watcher are

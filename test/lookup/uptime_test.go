@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/clock"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
 func TestRelayOnHostWithLongUptimeConfirmsWatches(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/bootstrap"
-	"github.com/jinhae-cloud/volease/internal/control"
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func openServer(t *testing.T, cluster *bootstrap.Cluster, name string) *volease.Client {

@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/jinhae-cloud/volease/internal/bootstrap"
-	"github.com/jinhae-cloud/volease/internal/config"
-	"github.com/jinhae-cloud/volease/internal/keyring"
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/config"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // startMapChange applies a topology with a shorter renewal interval.

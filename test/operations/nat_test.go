@@ -3,7 +3,7 @@ package operations
 import (
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
 )
 
 // Each of the server's three sockets gets an unrelated source port for each peer.

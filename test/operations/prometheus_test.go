@@ -17,9 +17,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
-	"github.com/jinhae-cloud/volease/internal/agent"
-	"github.com/jinhae-cloud/volease/internal/bootstrap"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/frontend/agent"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func readProjectFile(t *testing.T, path string) string {

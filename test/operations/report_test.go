@@ -8,9 +8,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/bench/checker"
-	"github.com/jinhae-cloud/volease/internal/testenv"
-	"github.com/jinhae-cloud/volease/internal/webstyle"
+	"github.com/jinhae-cloud/volease/bench/checker"
+	"github.com/jinhae-cloud/volease/internal/observability/webstyle"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func TestReportOfRackFailureInBrowser(t *testing.T) {

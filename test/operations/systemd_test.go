@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bootstrap"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func readUnit(t *testing.T, role string) string {

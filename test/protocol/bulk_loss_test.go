@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // maxPromisedLossShare is the largest share of lost datagrams with which nodes can talk.

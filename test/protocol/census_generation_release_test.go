@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/acceptor"
+	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
 )
 
 func (c *cell) listGenerationReleases() (rows []acceptor.CensusRow) {

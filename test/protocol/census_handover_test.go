@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
 // handoverReportDelay exceeds the 5 s after which a handover without a successor counts.

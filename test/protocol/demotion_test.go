@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
 // holdAfterFailedAttempt returns a new term of a, and a claim of b whose attempt has failed.

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/acceptor"
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/clock"
-	"github.com/jinhae-cloud/volease/internal/mutation"
-	"github.com/jinhae-cloud/volease/internal/paxoslease"
-	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/testsupport/mutation"
 )
 
 // exitFailoverTimeout is the target for a takeover after a proven exit. It is shorter than a review interval.
@@ -129,14 +129,14 @@ func TestServerCredentialCannotReportExitOfAnotherServer(t *testing.T) {
 
 func TestRemovingExitRuleFailsTrace(t *testing.T) {
 	t.Parallel()
-	keepSession := replace("acceptor/exits", "e.sessions.end(now, s)", "")
+	keepSession := replace("engine/acceptor/exits", "e.sessions.end(now, s)", "")
 	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("R13 delayed propose", "TestDelayedProposeOfExitedOwnerBlocksNobody", timeout, keepSession),
 		detectByTrace("R13 delayed prepare", "TestDelayedPrepareOfExitedStandbyDelaysNobody", timeout, keepSession),
 		detectByTrace("R13 waiters end", "TestExitedStandbyDelaysNobody", timeout, keepSession),
-		detectByTrace("R13 release", "TestDelayedRenewalOfExitedOwnerRestoresNoRecord", timeout, force("acceptor/exits", "s == nil")),
+		detectByTrace("R13 release", "TestDelayedRenewalOfExitedOwnerRestoresNoRecord", timeout, force("engine/acceptor/exits", "s == nil")),
 		detectByTrace("R13 own owners only", "TestServerCredentialCannotReportExitOfAnotherServer", overlap,
-			disable("acceptor/exits", "!request.MayActFor(request.Entry.Ballot.Owner)")),
+			disable("engine/acceptor/exits", "!request.MayActFor(request.Entry.Ballot.Owner)")),
 	})
 }
 

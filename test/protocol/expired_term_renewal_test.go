@@ -3,9 +3,9 @@ package protocol
 import (
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/clientengine"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // checkTakeoverOfExpiredTerm resumes a nearly expired term together with longTermCount longer ones, at a server that receives

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/clock"
-	"github.com/jinhae-cloud/volease/internal/mutation"
-	"github.com/jinhae-cloud/volease/internal/paxoslease"
-	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/testsupport/mutation"
 )
 
 var (
@@ -235,13 +235,13 @@ func TestRemovingGenerationRuleFailsTrace(t *testing.T) {
 		{"G5 a majority suffices", "proposer", " || surveyed|v.cell.FindSilentMembers() != v.cell.AllMembers()", "", "OverrideWaitsAndExceedsEveryGeneration"},
 	} {
 		mutants = append(mutants, mutation.Mutant{
-			Name: m.name, Edits: []mutation.Edit{{File: "internal/" + m.directory + "/generations.go", Old: m.old, New: m.replacement}},
+			Name: m.name, Edits: []mutation.Edit{{File: "internal/engine/" + m.directory + "/generations.go", Old: m.old, New: m.replacement}},
 			Package: "test/protocol", Tests: "^Test" + m.test + "$",
 		})
 	}
 	mutation.Run(t, append(mutants, mutation.Mutant{
 		Name:    "G3 no refusal, in random schedules",
-		Edits:   []mutation.Edit{{File: "internal/paxoslease/generation.go", Old: "!isForced && r.Highest.Exceeds(candidate)", New: "false"}},
-		Package: "internal/bench/sim/randomfault", Tests: "^TestFixedSampleWithGenerations", ExpectedOutput: "no_stale_grant",
+		Edits:   []mutation.Edit{{File: "internal/engine/paxoslease/generation.go", Old: "!isForced && r.Highest.Exceeds(candidate)", New: "false"}},
+		Package: "bench/sim/randomfault", Tests: "^TestFixedSampleWithGenerations", ExpectedOutput: "no_stale_grant",
 	}))
 }

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/clientengine"
-	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
 // isJoin selects the requests for volume that attach it to a group.

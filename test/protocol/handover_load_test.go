@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // checkSteadyHandovers changes the cell under two servers that each hold half of the volumes, wait for the others, and

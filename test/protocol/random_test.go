@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 // Most calls go to the first randomVolumeCount volumes. Bulk calls, which form young groups, go to more.

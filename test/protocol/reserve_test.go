@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/timing"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
 // splitMembers returns the active majority of a healthy cell of three, and the member in reserve (R12).

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/testenv"
-	"github.com/jinhae-cloud/volease/internal/timing"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // setUnsharedMinToken gives claim a token that raises no other volume's counter.

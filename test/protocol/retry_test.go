@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/transport"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 func TestDeafProposerDoesNotPreemptSlowRival(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/clock"
-	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
 // newShrunkenCell returns a cell of the first three of five acceptors, and the IDs of all five.

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/clock"
-	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/testenv"
-	"github.com/jinhae-cloud/volease/internal/timing"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // shortRetryInterval is an Acquire timeout that ends before the second waiter's turn (S4).

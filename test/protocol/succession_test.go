@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 )
 
 func TestSuccessiveReleasesReachEachStandbyAtOnce(t *testing.T) {

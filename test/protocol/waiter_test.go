@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/clientengine"
-	"github.com/jinhae-cloud/volease/internal/proposer"
-	"github.com/jinhae-cloud/volease/internal/timing"
-	"github.com/jinhae-cloud/volease/internal/wire"
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
 func (c *cell) requireWaiterCount(expected int) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func TestWithdrawalKeepsFailureOfUnacknowledgedRelease(t *testing.T) {

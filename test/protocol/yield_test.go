@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
 )
 
 // The holder has the better rank, and competes again as soon as its claim has ended.

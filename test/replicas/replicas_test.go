@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/mutation"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/mutation"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
-	"github.com/jinhae-cloud/volease/internal/agent"
-	"github.com/jinhae-cloud/volease/internal/hostclock"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/frontend/agent"
+	"github.com/jinhae-cloud/volease/internal/node/hostclock"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const (

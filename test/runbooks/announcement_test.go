@@ -5,8 +5,8 @@ package runbooks
 import (
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/bootstrap"
-	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 // The test commits the version of the step announce itself, because that step reports no progress unless it has to wait.

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func TestDeployAndReplaceDeadAcceptor(t *testing.T) {

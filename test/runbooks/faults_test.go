@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // A stopped process is as silent as a rack that is cut off, and it returns with its old map.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func TestVolumeOutlivesThePodThatItsReplicasLeft(t *testing.T) {

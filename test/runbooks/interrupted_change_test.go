@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const (

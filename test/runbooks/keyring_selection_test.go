@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/keyring"
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // p0r0 has missed the withdrawal of primary key 2. It then has another cluster's keyring with a higher key ID.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/config"
-	"github.com/jinhae-cloud/volease/internal/keyring"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/node/config"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func TestKeyRotationKeepsEachCredentialsIdentity(t *testing.T) {

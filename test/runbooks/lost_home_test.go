@@ -3,10 +3,10 @@ package runbooks
 import (
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/keyring"
-	"github.com/jinhae-cloud/volease/internal/mapstore"
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/membership/mapstore"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // The acceptors of p0 fail between the commit and the push of the version that adds p1. Those of p1 are down during the restore.

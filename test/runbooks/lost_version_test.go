@@ -5,8 +5,8 @@ package runbooks
 import (
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/keyring"
-	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
 
 // The servers start with a version 2 that neither the store nor an acceptor has.

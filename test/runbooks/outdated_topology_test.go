@@ -3,7 +3,7 @@ package runbooks
 import (
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // Until the export, the admin directory has the map_file of a host that has missed the change.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // storedClusterLock is bound while a test uses the fixed addresses of the stored, signed maps.

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
-	"github.com/jinhae-cloud/volease/internal/placement"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/testenv"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 	"github.com/jinhae-cloud/volease/replica"
 	"github.com/jinhae-cloud/volease/voleasetest"
 )

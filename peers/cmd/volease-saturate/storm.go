@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/peers/internal/process"
 	"github.com/jinhae-cloud/volease/peers/internal/voleasesystem"
 	"github.com/jinhae-cloud/volease/peers/internal/workload"

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
 	"github.com/jinhae-cloud/volease/peers/internal/fleet"
 	"github.com/jinhae-cloud/volease/peers/internal/ledger"
 	"github.com/jinhae-cloud/volease/peers/internal/workload"

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/bootstrap"
-	"github.com/jinhae-cloud/volease/internal/loopback"
-	"github.com/jinhae-cloud/volease/internal/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/support/loopback"
 	"github.com/jinhae-cloud/volease/peers/internal/ledger"
 	"github.com/jinhae-cloud/volease/peers/internal/process"
 	"github.com/jinhae-cloud/volease/peers/internal/workload"

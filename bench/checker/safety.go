@@ -1,0 +1,84 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/bench/history"
+)
+
+// checkExclusion runs no_overlap (P1) and stops_first (P2) on every pair of terms that are
+// close enough to break them.
+func (w *worker) checkExclusion() {
+	terms := w.volume.terms
+	for index := range terms {
+		earlier := &terms[index]
+		horizon := max(earlier.End, earlier.LastPassedCheck).Add(w.maxClockError)
+		hasLateCheck := false
+		for next := index + 1; next < len(terms) && terms[next].Start <= horizon; next++ {
+			later := &terms[next]
+			w.checkOverlap(earlier, later)
+			clockError := w.history.GetClockError(earlier.Host, later.Host)
+			if !hasLateCheck && later.Host != earlier.Host && earlier.LastPassedCheck > later.Start.Add(clockError) {
+				hasLateCheck = true
+				w.addVolumeFinding(StopsFirst, w.volume.index, interval{later.Start, earlier.LastPassedCheck},
+					"a write check of %s that started at %s passed, after the grant to %s at %s",
+					earlier, earlier.LastPassedCheck, later, later.Start)
+			}
+		}
+	}
+}
+
+func (w *worker) checkOverlap(earlier, later *history.Term) {
+	overlap, clockError := earlier.End.Sub(later.Start), w.history.GetClockError(earlier.Host, later.Host)
+	switch {
+	case overlap > clockError:
+		end := min(earlier.End, later.End)
+		w.addVolumeFinding(NoOverlap, w.volume.index, interval{later.Start, end},
+			"%s and %s both hold the lease for %v", earlier, later, end.Sub(later.Start))
+	case overlap > -clockError:
+		w.counters[counterPairsInsideErrorBound]++
+		if w.causalOrder.provesOrder(earlier, later) || w.causalOrder.provesOrder(later, earlier) {
+			w.counters[counterPairsSettled]++
+		}
+	}
+}
+
+// checkRestartWaits runs restart_wait (P3).
+func (w *worker) checkRestartWaits() {
+	minWait := w.history.Manifest.MaxLeaseDuration
+	for _, process := range w.history.Processes {
+		if process.FirstVote == history.Never {
+			continue
+		}
+		w.counters[counterFirstVotes]++
+		if wait := process.FirstVote.Sub(process.Start); wait < minWait {
+			describe := func() string {
+				return fmt.Sprintf("acceptor on %s started at %s and voted %v later; expected at least %v",
+					w.getHostName(process.Host), formatTime(process.Start), wait, minWait)
+			}
+			period := interval{process.FirstVote, process.FirstVote}
+			w.addFinding(finding{RestartWait, history.NoVolume, period, describe}, w.availability.isHostOutOfModel(process.Host, process.FirstVote))
+		}
+	}
+}
+
+// causalOrder holds the causal edges by sender and receiver.
+type causalOrder map[[2]history.HostID][]history.CausalEdge
+
+func newCausalOrder(edges []history.CausalEdge) causalOrder {
+	order := causalOrder{}
+	for _, edge := range edges {
+		key := [2]history.HostID{edge.From, edge.To}
+		order[key] = append(order[key], edge)
+	}
+	return order
+}
+
+// provesOrder reports whether a chain of datagrams leads from the end of first to the
+// grant of second. It compares only times of the same host.
+func (o causalOrder) provesOrder(first, second *history.Term) bool {
+	return slices.ContainsFunc(o[[2]history.HostID{first.Host, second.Host}], func(edge history.CausalEdge) bool {
+		return edge.SentAfter >= first.End && edge.ReceivedAt <= second.Start
+	})
+}

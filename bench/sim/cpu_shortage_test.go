@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/bench/checker"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
+)
+
+// smallDrainScenario is a fifth of scenarios/machines/rack-drain.yaml.
+const smallDrainScenario = `schema: 1
+seed: 41
+duration_s: 6
+topology: {zones: [{name: a, pods: [{count: 1, racks: [16, 16, 16, 16, 16, 16, 16, 16, 16, 16]}]}], vms: 2400}
+volumes: {count: 80000, skew: {sigma: 0.5, max_x_mean: 4}}
+lookups: {vm_per_s: 2400, retry: {after_ms: 250, backoff: 2, limit: 6}}
+events: [{at: 2, do: drain, hosts: a/p0/r6}]
+`
+
+// smallRetryStormScenario is a fiftieth of the full fleet of scenarios/machines/retry-storm.yaml.
+const smallRetryStormScenario = `schema: 1
+seed: 34
+duration_s: 18
+topology: {zones: [{name: a, pods: [{count: 1, racks: [8, 8, 8, 8, 8, 8, 8, 8, 8, 8]}]}], vms: 1200, acceptors_per_rack: 1}
+volumes: {count: 40000, skew: {sigma: 0.5, max_x_mean: 4}}
+lookups: {vm_per_s: 1200, retry: {after_ms: 20, backoff: 1, limit: 50}}
+churn: {handover_per_s: 8}
+events:
+  - {at: 3, do: power_off, hosts: a/p0/r0}
+  - {at: 3, do: link, from: all, to: all, loss: 0.05}
+  - {at: 4, do: lookup_surge, volumes: all, x: 30, for: 14}
+`
+
+// judgeOnSharedCores runs a scenario in which all nodes share coreCount cores, and requires mutual exclusion.
+func judgeOnSharedCores(t *testing.T, scenarioText string, coreCount float64) *checker.Report {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("simulates 40,000 volumes or more")
+	}
+	result, err := checker.Check(recordHistory(t, parseLayout(t, scenarioText), Options{SharedCores: coreCount}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := requireZero("overlapping terms", result.Report.Violations[checker.NoOverlap.String()]); err != nil {
+		t.Error(err)
+	}
+	return &result.Report
+}
+
+func requireZero(description string, count int64) error {
+	if count != 0 {
+		return fmt.Errorf("got %d %s, expected none", count, description)
+	}
+	return nil
+}
+
+func TestDrainOnSaturatedCoresHandsOverInTime(t *testing.T) {
+	t.Parallel()
+	report := judgeOnSharedCores(t, smallDrainScenario, 0.45)
+	if err := requireZero("lost healthy leases", report.HealthyLeasesLost); err != nil {
+		t.Error(err)
+	}
+	testenv.ExpectFailure(t, 56, requireZero("late handovers", report.Violations[checker.ReleaseAtOnce.String()]))
+}
+
+func TestRetryStormOnSaturatedCoresKeepsPromises(t *testing.T) {
+	t.Parallel()
+	report := judgeOnSharedCores(t, smallRetryStormScenario, 0.16)
+	testenv.ExpectFailure(t, 58, requireZero("lost healthy leases", report.HealthyLeasesLost))
+	testenv.ExpectFailure(t, 58, requireZero("late grants", report.Violations[checker.GrantIn5s.String()]))
+}

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/bench/checker"
+	"github.com/jinhae-cloud/volease/bench/scenario"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
+)
+
+// Each file is a reduced random schedule that breaks P4, P5 or P7. Its summary names the cause.
+func TestOpenSchedulesBreakOnlyProgress(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob(filepath.Join("testdata", "open", "*.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var failures []error
+	for _, path := range paths {
+		parsed, err := scenario.Load(path, scenario.Options{})
+		for _, violation := range judgeLayout(t, generateLayout(t, parsed, err)).Violations {
+			switch violation.Check {
+			case checker.GrantIn5s, checker.ReleaseAtOnce, checker.HealthyLeasesLost:
+				failures = append(failures, fmt.Errorf("%s: %s", path, violation.Check))
+			default:
+				t.Error(violation)
+			}
+		}
+	}
+	testenv.ExpectFailure(t, 61, errors.Join(failures...))
+}

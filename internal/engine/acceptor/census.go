@@ -1,0 +1,180 @@
+package acceptor
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// censusPageSize bounds the entries of each table that one call of AppendCensusPage reads.
+const censusPageSize = 1024
+
+// MaxCensusPageRows bounds the rows of one page.
+const MaxCensusPageRows = 4 * censusPageSize
+
+// CensusRow describes one session, group or batch of expired or released leases. A server's rows add up.
+type CensusRow struct {
+	Server string
+	// Process is the same at every acceptor. It is 0 in a row of expired or released leases.
+	Process wire.NodeID
+	// NeedsQuorum is set if the process has live leases, awaits one, or has recently lost one by expiry (C2).
+	NeedsQuorum bool
+	// SilentFor is the time since the session's last request. IsHeard is set unless it has missed a heartbeat.
+	SilentFor time.Duration
+	IsHeard   bool
+	// LacksRenewalReply is set if the server is heard, but gets no replies from the renewal port.
+	LacksRenewalReply bool
+	// UnverifiedFor is the age of the latest evidence that the server gets those replies, or the maximum duration without any.
+	UnverifiedFor time.Duration
+	// ConfirmedVersion is the session's map version, or 0 if it lacks a majority of a cell's new members (C2).
+	ConfirmedVersion uint64
+	// MapHash identifies the session's map.
+	MapHash placement.ShortHash
+	Cell    placement.CellID
+	// IsGenerationRelease is set in a row of released leases with generations. SilentFor is the age of their last renewal.
+	IsGenerationRelease bool
+	// RenewedCount and OverdueCount are the live records of a session that is heard, and of one that is not.
+	RenewedCount, OverdueCount int
+	// SettledCount is RenewedCount for a group that is old enough to have reached every member with a heartbeat.
+	SettledCount int
+	// ProposedCount is the part of RenewedCount that has had no renewal yet, and may never be granted.
+	ProposedCount int
+	// ExpiredCount is the number of leases that expired, and VacantCount that of expiries and handovers without a later renewal.
+	ExpiredCount, VacantCount int
+	// VerifiedExpiredCount and VerifiedVacantCount are their parts that an ExpiryCheck with a majority of the cell supports.
+	VerifiedExpiredCount, VerifiedVacantCount int
+	// TiedVacantCount is the part of VerifiedVacantCount that the latest check found at one member less than a majority.
+	TiedVacantCount int
+	// UntiedKeySum is a digest of the keys of the other verified vacancies.
+	UntiedKeySum uint64
+}
+
+// IsActive reports whether the row is of a process that is heard or still has live records.
+func (r CensusRow) IsActive() bool { return r.IsHeard || r.OverdueCount > 0 }
+
+// AppendCensusPage appends the rows of the page pageIndex, and reports whether further pages exist. The engine
+// may run between pages, so a record that changes its group meanwhile can be missed or counted twice.
+func (e *Engine) AppendCensusPage(now clock.Instant, pageIndex int, rows []CensusRow) ([]CensusRow, bool) {
+	sessions := e.sessions.all.Values
+	for _, s := range selectPage(sessions, pageIndex) {
+		if s != nil && s != e.sessions.nobody {
+			rows = append(rows, e.buildSessionRow(now, s))
+		}
+	}
+	groups := e.store.groups.all.Values
+	for _, g := range selectPage(groups, pageIndex) {
+		if g != nil && len(g.records) > 0 {
+			rows = append(rows, e.buildGroupRow(now, g))
+		}
+	}
+	releases := e.generations.releases.entries
+	for _, release := range selectPage(releases, pageIndex) {
+		if age := now.Sub(release.renewedAt); age < e.sessions.timeout {
+			rows = append(rows, CensusRow{Server: release.server, SilentFor: age, Cell: release.cell, IsGenerationRelease: true})
+		}
+	}
+	batches := e.store.expiryLog.batches.Values
+	for _, batch := range selectPage(batches, pageIndex) {
+		if batch != nil && !batch.isFromEarlierMembership && batch.isReported(now) {
+			rows = append(rows, CensusRow{
+				Server: batch.source.server, SilentFor: now.Sub(batch.heardAt), Cell: batch.source.cell,
+				ExpiredCount: batch.expiredCount, VacantCount: batch.vacantCount,
+				VerifiedExpiredCount: batch.verifiedExpiredCount, VerifiedVacantCount: batch.verifiedVacantCount,
+				TiedVacantCount: batch.tiedVacantCount, UntiedKeySum: batch.untiedKeySum,
+			})
+		}
+	}
+	return rows, (pageIndex+1)*censusPageSize < max(len(sessions), len(groups), len(releases), len(batches))
+}
+
+func selectPage[T any](values []T, pageIndex int) []T {
+	start := min(pageIndex*censusPageSize, len(values))
+	return values[start:min(start+censusPageSize, len(values))]
+}
+
+func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
+	isHeard := e.sessions.isHeard(now, s)
+	hasLostLease := s.leaseExpiredAt != 0 && now.Sub(s.leaseExpiredAt) < e.sessions.timeout
+	return CensusRow{
+		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt),
+		IsHeard: isHeard, LacksRenewalReply: isHeard && s.lacksRenewalReply, UnverifiedFor: s.path.computeAge(now),
+		ConfirmedVersion: s.confirmedVersion, MapHash: s.mapHash, NeedsQuorum: s.canWait() && s.waiterCount > 0 || hasLostLease,
+	}
+}
+
+func (e *Engine) buildGroupRow(now clock.Instant, g *group) CensusRow {
+	row := e.buildSessionRow(now, g.session)
+	row.Cell, row.NeedsQuorum = g.cell, true
+	if !row.IsHeard {
+		row.OverdueCount = len(g.records)
+		return row
+	}
+	row.RenewedCount, row.ProposedCount = len(g.records), g.unrenewedCount
+	if now.Sub(g.createdAt) >= e.sessions.heartbeatTimeout {
+		row.SettledCount = len(g.records)
+	}
+	return row
+}
+
+// isHeard reports whether s has missed no heartbeat.
+func (t *sessionTable) isHeard(now clock.Instant, s *session) bool {
+	return now.Sub(s.heardAt) < t.heartbeatTimeout
+}
+
+// groupOrigin is what only the census needs to know about a group.
+type groupOrigin struct {
+	cell      placement.CellID
+	createdAt clock.Instant
+	// expiryAtLeave is the expiry that the group had when the acceptor left cell, or 0.
+	expiryAtLeave clock.Instant
+	// unrenewedCount is the number of records with stateUnrenewed.
+	unrenewedCount int
+}
+
+// logAcceptance must follow each acceptance of request into stored. wasRenewed is hasRenewal before that acceptance.
+// A propose suspends no vacancy, because it can be repeated indefinitely without a grant (G4).
+func (s *store) logAcceptance(now clock.Instant, stored *slot, request *wire.Entry, wasRenewed bool) {
+	g := s.getGroup(stored)
+	if g.createdAt == 0 {
+		g.groupOrigin = groupOrigin{cell: request.Cell, createdAt: now}
+	}
+	if s.expiryLog.retractExpiry(wire.Term{Key: stored.key, Token: request.Counter}) { // Only this acceptor's record had expired.
+		s.expiryLog.resumeVacancy(now, stored.key)
+	}
+	switch {
+	case wasRenewed || request.Kind == wire.KindRenew:
+		s.logRenewal(g, stored)
+	case stored.state&stateUnrenewed == 0:
+		stored.state |= stateUnrenewed
+		g.unrenewedCount++
+	}
+}
+
+// logGroupRenewal must follow each wire.KindRenewGroup, which shows that all ballots in g were granted (R7).
+// It reads no record unless g has received a propose since the previous call.
+func (s *store) logGroupRenewal(g *group) {
+	for index := len(g.records) - 1; g.unrenewedCount > 0; index-- {
+		if stored := s.table.get(g.records[index]); stored.state&stateUnrenewed != 0 {
+			s.logRenewal(g, stored)
+		}
+	}
+}
+
+func (s *store) logRenewal(g *group, stored *slot) {
+	g.clearUnrenewed(stored)
+	s.expiryLog.suspendVacancy(stored.key)
+}
+
+func (g *group) clearUnrenewed(stored *slot) {
+	if stored.state&stateUnrenewed != 0 {
+		stored.state &^= stateUnrenewed
+		g.unrenewedCount--
+	}
+}
+
+// hasRenewal reports whether s, which may be nil, is in a group and its ballot has been renewed, which proves a grant.
+func (s *slot) hasRenewal() bool {
+	return s != nil && s.state&(stateGrouped|stateUnrenewed) == stateGrouped
+}

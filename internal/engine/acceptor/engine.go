@@ -1,0 +1,272 @@
+package acceptor
+
+import (
+	"maps"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/lookup"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+	"github.com/jinhae-cloud/volease/internal/support/slab"
+)
+
+const (
+	// MaxRecords bounds the volumes of one acceptor. At the limit it refuses new volumes.
+	MaxRecords = 1 << 25
+	// windowSlotCount is the number of pushes in flight (N4).
+	windowSlotCount = 48
+	pushClass       = transport.ClassRenewal
+)
+
+// Config describes one acceptor incarnation.
+type Config struct {
+	ID               placement.MemberID
+	Incarnation      uint64
+	MaxLeaseDuration time.Duration
+	Keyring          *keyring.Keyring
+	Sender           transport.Sender
+	// OnNewerMap, if set, is called for each datagram from a peer with a newer map, before its entries are
+	// handled. It must not block.
+	OnNewerMap func(version uint64)
+	// ExpiryRetention is how long the census reports a lease that has expired. With 0 it reports none.
+	ExpiryRetention time.Duration
+}
+
+// Engine is an acceptor.
+type Engine struct {
+	config   Config
+	endpoint *wire.Endpoint
+	channel  *channel.Channel
+	sessions *sessionTable
+	voter    voter
+	store    store
+	waiters  waiterTable
+	promiser promiser
+	standbys standbyReporter
+	checker  standbyChecker
+	sweeper  sweeper
+	lookups  *lookup.Server
+	margin   marginWindow
+	counters Counters
+
+	generations   generationTable
+	mapVersion    uint64
+	leaseDuration time.Duration
+
+	// The datagram in progress.
+	request     wire.Message
+	requestKeys []placement.VolumeKey
+	sender      *session
+	reply       *wire.Batch
+	record      cursor
+}
+
+// New returns an acceptor whose restart wait begins at now. It does not vote before Configure.
+func New(config Config, now clock.Instant) *Engine {
+	e := &Engine{config: config, endpoint: wire.NewEndpoint(wire.NewAcceptorIdentity(config.ID), config.Keyring, config.Sender)}
+	e.channel = channel.New(channel.Config{
+		Endpoint: e.endpoint, SlotCount: windowSlotCount,
+		CompleteHeader: func(now clock.Instant, peer *channel.Peer, header *wire.Header) {
+			e.completeHeader(now, peer.Context.(*session), header)
+		},
+	})
+	e.sessions = newSessionTable(config, e.channel)
+	e.voter.gate = paxoslease.Gate{Incarnation: config.Incarnation, MaxLeaseDuration: config.MaxLeaseDuration, StartedAt: now}
+	e.store = store{table: table{seed: config.Incarnation}, sessions: e.sessions}
+	e.store.expiryLog.retention = config.ExpiryRetention
+	e.waiters = waiterTable{sessions: e.sessions}
+	e.promiser = promiser{store: &e.store, sessions: e.sessions, waiters: &e.waiters, voter: &e.voter}
+	e.promiser.handoverLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.promiser.encodePush)
+	e.checker = standbyChecker{table: &e.store.table, waiters: &e.waiters}
+	e.checker.pingLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.checker.encodePing)
+	e.checker.answerLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.checker.encodeAnswer)
+	e.checker.pingLane.IsExpiring, e.checker.answerLane.IsExpiring = e.checker.isWide, e.checker.isWide
+	e.promiser.lane = e.channel.AddLane(channel.PriorityNormal, pushClass, e.promiser.encodePush)
+	e.standbys = standbyReporter{store: &e.store, waiters: &e.waiters}
+	e.standbys.lane = e.channel.AddLane(channel.PriorityLow, pushClass, e.standbys.encodePush)
+	e.sweeper = sweeper{promiser: &e.promiser, standbys: &e.standbys}
+	e.lookups = lookup.NewServer(lookup.ServerConfig{
+		Endpoint: e.endpoint, ID: config.ID, Incarnation: config.Incarnation, FindAcceptance: e.findAcceptance,
+		Prefetch: func(keys []placement.VolumeKey) { e.store.table.prefetch(keys) },
+	})
+	return e
+}
+
+// Configure sets the cluster map. The acceptor votes in the cells that it is a member of and
+// for which canVote returns true during this call (C4). Records survive a change of map (C2).
+func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.CellID) bool) {
+	e.mapVersion = clusterMap.Version
+	e.leaseDuration = clusterMap.Timing.LeaseDuration
+	e.sessions.heartbeatTimeout = clusterMap.Timing.RenewInterval + timing.MaxRoundTrip
+	e.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
+	e.endpoint.SetDeniedServers(clusterMap.DeniedServers)
+	e.lookups.Configure(clusterMap)
+	e.generations.configure(e.config.ID, clusterMap)
+	if e.voter.configure(e.config.ID, clusterMap, canVote) {
+		e.store.discardLeftCells(&e.voter)
+		e.sweeper.sweepAllAt(e.voter.gate.StartedAt.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration)))
+	}
+}
+
+// RaiseFloor makes every later new acceptance require a counter above floor, also in existing records.
+// Renewals are exempt (R5). It may be called from Config.OnNewerMap.
+func (e *Engine) RaiseFloor(floor uint64) { e.store.raiseFloor(floor) }
+
+// RaiseVolumeFloors is RaiseFloor for single volumes. floors is a result of a peer's CopyVolumeFloors.
+func (e *Engine) RaiseVolumeFloors(floors map[placement.VolumeKey]uint64) {
+	for key, floor := range floors {
+		e.store.raiseVolumeFloor(key, floor)
+	}
+}
+
+// CopyVolumeFloors returns the highest counter of each volume that Status.HighestCounter does not cover.
+func (e *Engine) CopyVolumeFloors() map[placement.VolumeKey]uint64 {
+	return maps.Clone(e.store.volumeFloors)
+}
+
+// SetKeyring replaces the keys.
+func (e *Engine) SetKeyring(keys *keyring.Keyring) { e.endpoint.SetKeyring(keys) }
+
+// Receive implements transport.Handler.
+func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
+	request := &e.request
+	if !e.endpoint.Open(datagram, request) {
+		return
+	}
+	if request.MapVersion > e.mapVersion && !e.endpoint.IsFromReader(&request.Header) && e.config.OnNewerMap != nil {
+		e.config.OnNewerMap(request.MapVersion)
+	}
+	switch {
+	case request.Layer == wire.LayerLookup:
+		e.lookups.Receive(now, datagram, request)
+	case request.FromAcceptor || request.IsReply:
+		e.endpoint.Counters.DroppedForbidden++
+	case isExitReport(request):
+		e.receiveExitReport(now, datagram)
+	default:
+		e.receiveRequests(now, datagram)
+	}
+	if request.IsMalformed() {
+		e.endpoint.Counters.DroppedMalformed++
+	}
+}
+
+func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram) {
+	request := &e.request
+	e.sender = e.sessions.observeRequest(now, datagram.From, &request.Header)
+	if e.sender == nil {
+		return
+	}
+	// The reply to a request for another session names this one, and the server then sends its state again.
+	isInSession := request.Session == e.sender.id
+	if isInSession {
+		e.channel.ObserveAck(now, e.sender.peer, request.Ack)
+	}
+	e.store.expireGroups(now, e.prefetchWaiters, e.promiser.reviewByID)
+	e.requestKeys = request.AppendKeys(e.requestKeys[:0])
+	e.prefetchWaiters(e.store.table.prefetch(e.requestKeys))
+	e.reply = e.endpoint.BeginReply(datagram, &request.Header)
+	e.completeHeader(now, e.sender, &e.reply.Header)
+	for request.Next() {
+		if (isInSession || request.Entry.Kind == wire.KindRelease) && !e.handleRequest(now, &request.Entry) {
+			e.endpoint.Counters.DroppedForbidden++
+			break
+		}
+	}
+	e.reply.Finish()
+}
+
+// prefetchWaiters starts loading the first waiter and the vacancy of each record, whose slot should be in the cache.
+func (e *Engine) prefetchWaiters(ids []recordID) {
+	for _, id := range ids {
+		if first := e.store.table.getSlot(id).firstWaiter; first != 0 {
+			slab.Prefetch(e.waiters.get(first))
+		}
+		e.promiser.vacancies.prefetch(id)
+	}
+}
+
+func (e *Engine) completeHeader(now clock.Instant, receiver *session, header *wire.Header) {
+	header.Session = receiver.id
+	header.MapVersion = e.mapVersion
+	header.Stamp = paxoslease.Stamp{Incarnation: e.config.Incarnation, Clock: now}
+	header.IsRecovering = e.voter.gate.ComputeWaitLeft(now.Add(-e.sessions.heartbeatTimeout)) > 0
+	header.IsAbstaining = e.voter.isCatchingUp || e.voter.gate.ComputeWaitLeft(now) > 0
+	header.HighestCounter = e.store.highestCounter
+}
+
+// handleRequest reports whether a server may send the entry.
+func (e *Engine) handleRequest(now clock.Instant, request *wire.Entry) bool {
+	if e.refuseIfStale(request) {
+		return true
+	}
+	switch request.Kind {
+	case wire.KindHeartbeat:
+		e.sender.peer.SetBaseRoundTrip(request.Duration)
+		e.standbys.report(e.sender)
+		if request.Flags.Has(wire.FlagClosing) {
+			e.sweeper.withdrawWaiters(now, e.sender)
+		}
+	case wire.KindPrepare:
+		e.counters.Prepares++
+		if request.Flags.Has(wire.FlagTry) {
+			e.handleTry(now, request)
+		} else {
+			e.handlePrepare(now, request)
+		}
+	case wire.KindPropose:
+		e.counters.Proposes++
+		e.handlePropose(now, request)
+	case wire.KindRenew:
+		e.counters.Renewals++
+		e.handlePropose(now, request)
+	case wire.KindRenewGroup:
+		e.counters.GroupRenewals++
+		e.handleRenewGroup(now, request)
+	case wire.KindRelease:
+		e.counters.Releases++
+		e.handleRelease(now, request, paxoslease.Ballot{Counter: request.Counter, Owner: e.sender.owner})
+		e.reply.Append(&wire.Entry{Kind: wire.KindReleased, Handle: request.Handle, Counter: request.Counter})
+	case wire.KindReleaseGroup:
+		e.handleReleaseGroup(now, request)
+	case wire.KindForwardRelease:
+		e.handleForwardedRelease(now, request)
+	case wire.KindCheckStandby:
+		e.handleCheckStandby(now, request)
+	case wire.KindCheckVote:
+		e.handleCheckVote(now, request)
+	case wire.KindCanAcquire:
+		e.checker.handleConfirmation(e.sender, request.Handle)
+	default:
+		return false
+	}
+	return true
+}
+
+// findAcceptance implements lookup.ServerConfig.FindAcceptance.
+func (e *Engine) findAcceptance(now clock.Instant, key *placement.VolumeKey) (lookup.Acceptance, bool) {
+	var c cursor
+	e.store.load(key, &c)
+	if !c.IsLive(now) {
+		return lookup.Acceptance{}, false
+	}
+	owner := e.store.getSession(c.slot)
+	return lookup.Acceptance{Ballot: c.Accepted, Address: owner.address, ServerID: owner.serverID, TimeLeft: c.Expiry.Sub(now)}, true
+}
+
+// Advance implements transport.Handler.
+func (e *Engine) Advance(now clock.Instant) clock.Instant {
+	e.store.expireGroups(now, e.prefetchWaiters, e.promiser.reviewByID)
+	e.sessions.timeouts.RunDue(now, e.sessions.end)
+	e.promiser.timers.RunDue(now, e.promiser.reviewByID)
+	next := min(e.sweeper.advance(now), e.channel.Advance(now))
+	next = min(next, e.lookups.Advance(now, e.channel.HasBacklog(now)))
+	next = min(next, e.store.expiryLog.advance(now))
+	return min(next, e.store.findNextExpiry(), e.sessions.timeouts.FindNext(), e.promiser.timers.FindNext())
+}

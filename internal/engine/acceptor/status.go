@@ -1,0 +1,135 @@
+package acceptor
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// Counters counts an acceptor's work since it started. Operations are counted per entry.
+type Counters struct {
+	wire.Counters
+	Prepares        uint64
+	Proposes        uint64
+	Renewals        uint64
+	GroupRenewals   uint64
+	GroupMismatches uint64
+	Releases        uint64
+	Locates         uint64
+	BusyReplies     uint64
+	Rejections      uint64
+	Refusals        uint64
+	ExpiriesDropped uint64 // expired leases that the census omits at a limit
+}
+
+// Status is a snapshot of an acceptor.
+type Status struct {
+	RestartWaitLeft time.Duration
+	RecordCount     int
+	OwnerCount      int
+	// HighestCounter is at least the floor and every counter seen that satisfies paxoslease.IsSharedCounter.
+	HighestCounter uint64
+	// MinRenewalMargin is the least time that a group with the full lease duration had left when its
+	// renewal arrived, over the last 10 to 20 s. It is 0 if there was no such renewal.
+	MinRenewalMargin time.Duration
+	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
+	AwaitsGenerations bool
+	Counters          Counters
+}
+
+// GetStatus returns a snapshot of the acceptor.
+func (e *Engine) GetStatus(now clock.Instant) Status {
+	counters := e.counters
+	counters.Counters = e.endpoint.Counters
+	counters.Locates = e.lookups.GetLocateCount()
+	counters.ExpiriesDropped = e.store.expiryLog.droppedCount
+	return Status{
+		RestartWaitLeft:   e.voter.gate.ComputeWaitLeft(now),
+		RecordCount:       e.store.table.count,
+		OwnerCount:        len(e.sessions.open),
+		HighestCounter:    e.store.highestCounter,
+		MinRenewalMargin:  e.margin.getMinimum(now),
+		AwaitsGenerations: e.awaitsGenerations(now),
+		Counters:          counters,
+	}
+}
+
+// RecordView describes one volume's record. The holder's fields are set only while an
+// acceptance is live, and are a hint: that server may never have won, or may have stopped (R9).
+type RecordView struct {
+	Exists          bool
+	PromisedCounter uint64
+	Holder          string
+	HolderAddress   netip.AddrPort
+	Token           uint64
+	TimeLeft        time.Duration
+	TombstoneCount  int
+	WaiterCount     int
+	// IsOverdue is set if the holder has missed a heartbeat.
+	IsOverdue bool
+	// ExpiredHolder is the server whose lease expired VacantFor ago, if no acceptance has followed.
+	ExpiredHolder string
+	VacantFor     time.Duration
+	// IsHandover is set if that lease was released in a handover instead.
+	IsHandover bool
+}
+
+// Inspect returns the record of key.
+func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView {
+	var record cursor
+	e.store.load(&key, &record)
+	view := RecordView{Exists: record.slot != nil, PromisedCounter: record.Promised.Counter, WaiterCount: len(e.waiters.list(record.slot))}
+	if record.IsLive(now) {
+		holder := e.store.getSession(record.slot)
+		view.Holder = holder.name
+		view.HolderAddress = holder.address
+		view.Token = record.Accepted.Counter
+		view.TimeLeft = record.Expiry.Sub(now)
+		view.IsOverdue = !e.sessions.isHeard(now, holder)
+	} else if batch := e.store.expiryLog.findBatch(key); batch != nil && batch.isReported(now) {
+		view.ExpiredHolder = batch.source.server
+		view.IsHandover = batch.source.isHandover
+		view.VacantFor = now.Sub(batch.expiredAt)
+	}
+	for _, tombstone := range record.Tombstones {
+		if now < tombstone.Expiry {
+			view.TombstoneCount++
+		}
+	}
+	return view
+}
+
+const marginPeriod = 10 * time.Second
+
+// marginWindow keeps the minimum of the values of the current and the previous period.
+type marginWindow struct {
+	period            int64
+	current, previous time.Duration
+}
+
+func (w *marginWindow) rotate(now clock.Instant) {
+	period := int64(now) / int64(marginPeriod)
+	if period == w.period {
+		return
+	}
+	if period > w.period+1 {
+		w.current = 0
+	}
+	w.period, w.current, w.previous = period, 0, w.current
+}
+
+func (w *marginWindow) observe(now clock.Instant, margin time.Duration) {
+	if w.rotate(now); w.current == 0 || margin < w.current {
+		w.current = margin
+	}
+}
+
+func (w *marginWindow) getMinimum(now clock.Instant) time.Duration {
+	if w.rotate(now); w.current == 0 || w.previous == 0 {
+		return max(w.current, w.previous)
+	}
+	return min(w.current, w.previous)
+}

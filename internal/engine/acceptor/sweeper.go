@@ -1,0 +1,111 @@
+package acceptor
+
+import (
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// The table is swept in steps of shardsPerSweep shards. After a step that passed over more than
+// quietSweepRatio plain live records per other record, the next waits quietSweepFactor intervals.
+const (
+	shardsPerSweep   = 4
+	quietSweepRatio  = 256
+	quietSweepFactor = 8
+)
+
+// sweeper frees what has outlived its use, and reviews all records when the acceptor begins to vote.
+type sweeper struct {
+	promiser *promiser
+	standbys *standbyReporter
+
+	nextAt    clock.Instant
+	nextShard int
+	// From urgentAt, urgentShardCount shards are swept without pauses.
+	urgentAt         clock.Instant
+	urgentShardCount int
+	// hastenedShardCount shards are swept in steps that are timing.ReviewInterval apart.
+	hastenedShardCount int
+	// These count the records of the current step.
+	plainCount, otherCount int
+}
+
+// sweepAllAt schedules a pass over all records.
+func (s *sweeper) sweepAllAt(at clock.Instant) {
+	s.urgentAt = at
+	s.urgentShardCount = shardCount
+}
+
+// withdrawWaiters voids the waiters of owner, and hastens the pass that reports that to the holders.
+func (s *sweeper) withdrawWaiters(now clock.Instant, owner *session) {
+	if owner.canWait() && owner.waiterCount > 0 {
+		s.hastenedShardCount = shardCount
+		s.nextAt = min(s.nextAt, now.Add(timing.ReviewInterval))
+	}
+	owner.isClosing = true
+}
+
+func (s *sweeper) findNextStep() clock.Instant {
+	switch {
+	case s.promiser.store.table.count == 0:
+		return clock.Never
+	case s.urgentShardCount > 0:
+		return min(s.nextAt, s.urgentAt)
+	default:
+		return s.nextAt
+	}
+}
+
+func (s *sweeper) advance(now clock.Instant) clock.Instant {
+	if now >= s.findNextStep() {
+		s.runStep(now)
+	}
+	return s.findNextStep()
+}
+
+func (s *sweeper) runStep(now clock.Instant) {
+	p := s.promiser
+	s.plainCount = 0
+	s.otherCount = 0
+	for range shardsPerSweep {
+		p.store.table.sweep(s.nextShard, func(stored *slot, id recordID) bool { return s.sweepRecord(now, stored, id) })
+		s.nextShard = (s.nextShard + 1) % shardCount
+	}
+	if s.nextShard == 0 || p.store.table.count == 0 {
+		p.store.extensions.compact()
+		p.vacancies.compact()
+		p.waiters.compact()
+	}
+	if now >= s.urgentAt {
+		s.urgentShardCount = max(0, s.urgentShardCount-shardsPerSweep)
+	}
+	s.nextAt = now.Add(timing.SweepInterval)
+	s.hastenedShardCount = max(0, s.hastenedShardCount-shardsPerSweep)
+	if s.hastenedShardCount > 0 {
+		s.nextAt = now.Add(timing.ReviewInterval)
+	} else if s.plainCount > quietSweepRatio*(s.otherCount+1) {
+		s.nextAt = now.Add(quietSweepFactor * timing.SweepInterval)
+	}
+}
+
+// sweepRecord reports whether to keep the record.
+func (s *sweeper) sweepRecord(now clock.Instant, stored *slot, id recordID) bool {
+	p := s.promiser
+	hasLostWaiter := p.waiters.removeIf(stored, s.isVoid)
+	if !hasLostWaiter && stored.state&(stateGrouped|stateExtended|stateVacancy) == stateGrouped {
+		s.plainCount++
+		return true
+	}
+	s.otherCount++
+	var c cursor
+	p.store.unpack(stored, id, &c)
+	if hasLostWaiter {
+		s.standbys.observeChange(now, &c, true)
+	}
+	p.review(now, &c, 0)
+	p.dropFinishedVacancy(now, &c)
+	return !p.store.freeIfIdle(now, &c)
+}
+
+func (s *sweeper) isVoid(w *waiter) bool {
+	return !s.promiser.sessions.all.Values[w.session].canWait() || s.promiser.voter.getCell(w.cell).hasLeft
+}

@@ -1,0 +1,201 @@
+package channel
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+)
+
+// sendRequest gives peer its turn in the window, if N3 allows. It reports whether a datagram has left.
+func (c *Channel) sendRequest(now clock.Instant, peer *Peer, priority Priority) bool {
+	minPendingCount := 1
+	if peer.hasFlight(priority) {
+		minPendingCount = c.limiter.getMinPendingCount(now, peer, priority)
+	}
+	if !peer.IsResponsive() {
+		return false
+	}
+	maxSize := math.MaxInt
+	if c.limiter.hasOwnQueue(now, peer) {
+		maxSize = maxProbeSize
+	}
+	for _, lane := range c.lanes {
+		if lane.priority == priority && peer.countPending(lane) >= minPendingCount {
+			return c.transmit(now, peer, lane, maxSize)
+		}
+	}
+	return false
+}
+
+// sendProbe sends an unresponsive peer one small datagram at a time, outside the window (N5). Only
+// PriorityUrgent need not wait for the timeout of the previous one.
+func (c *Channel) sendProbe(now clock.Instant, peer *Peer) {
+	if peer.IsResponsive() {
+		return
+	}
+	isUrgent := slices.ContainsFunc(c.lanes, func(lane *Lane) bool { return lane.priority == PriorityUrgent && peer.countPending(lane) > 0 })
+	if len(peer.flights) > 0 && !isUrgent {
+		return
+	}
+	c.declareAllLost(peer)
+	for _, lane := range c.lanes {
+		if peer.countPending(lane) > 0 && c.transmit(now, peer, lane, maxProbeSize) {
+			return
+		}
+	}
+}
+
+// truncateProbeTime makes the probes of all peers share wake-ups, which cost more than their datagrams.
+func (c *Channel) truncateProbeTime(instant clock.Instant) clock.Instant {
+	return clock.Instant(time.Duration(instant).Truncate(c.minLossTimeout))
+}
+
+// transmit sends one datagram with the priority and class of lane, and reports whether there was anything to send.
+func (c *Channel) transmit(now clock.Instant, peer *Peer, lane *Lane, maxSize int) bool {
+	f := c.allocateFlight()
+	*f = flight{
+		packet: peer.lastPacket + 1, priority: lane.priority, class: lane.class, items: f.items[:0],
+		sentAt: now, repeatAt: clock.Never, timeoutAt: now.Add(c.computeLossTimeout(now, peer)),
+	}
+	batch := c.beginBatch(now, peer, f.class, f.packet)
+	batch.Header.IsProbe = !peer.IsResponsive()
+	if batch.Header.IsProbe {
+		f.timeoutAt = c.truncateProbeTime(f.timeoutAt)
+	}
+	if batch.Header.IsProbe && f.class == transport.ClassRenewal && f.packet%2 == 0 {
+		batch.Header.Class = getAlternateClass(f.class)
+	}
+	batch.Header.HasBacklog = !c.fillBatch(now, peer, f, batch, maxSize)
+	c.enqueuePending(peer)
+	if len(f.items) == 0 {
+		batch.Discard()
+		c.idleFlights = append(c.idleFlights, f)
+		return false
+	}
+	isRepeatable := batch.Len() <= maxRepeatedSize || (c.config.Layer == wire.LayerLookup && c.isExpiring(f))
+	if (peer.IsResponsive() || peer.isProbeHastened) && isRepeatable {
+		f.repeatAt = now.Add(peer.roundTrip.computeExpected() + timing.RepeatInterval)
+	}
+	f.isLarge = !batch.Header.IsSizeLimited && batch.IsLarge()
+	f.isBulk = f.priority != PriorityHeartbeat && len(f.items) >= bulkItemCount
+	peer.isProbeHastened = false
+	c.sentCount++
+	c.limiter.observeSent(now, peer, f)
+	peer.lastPacket = f.packet
+	peer.flights = append(peer.flights, f)
+	// Outside a mass change, a window that other peers fill hardly delays a timely one (N4).
+	if peer.isLate || c.IsLoaded(now) {
+		batch.Header.HasBacklog = batch.Header.HasBacklog || c.HasBacklog(now)
+	}
+	c.finishBatch(peer, batch)
+	c.probePathSize(now, peer, f.class)
+	return true
+}
+
+// fillBatch moves pending handles to f, and reports whether all fit.
+func (c *Channel) fillBatch(now clock.Instant, peer *Peer, f *flight, batch *wire.Batch, maxSize int) bool {
+	maxSize = min(maxSize, batch.LimitToOneDatagram())
+	for _, lane := range c.lanes {
+		for lane.class >= f.class && peer.countPending(lane) > 0 {
+			pending := &peer.pending[lane.index]
+			handle := pending.list()[0]
+			size := batch.Len()
+			lane.encode(now, peer, handle, batch)
+			if size > 0 && batch.Len() > maxSize {
+				batch.Truncate(size)
+				return false
+			}
+			pending.removeFirst()
+			if batch.Len() > size {
+				f.items = append(f.items, item{lane.index, handle})
+			}
+		}
+	}
+	return true
+}
+
+// repeat sends f again, with its packet number, if the node is otherwise idle and has the budget (N6).
+func (c *Channel) repeat(now clock.Instant, peer *Peer, f *flight) {
+	const maxRepeatCount = 4
+	f.repeatAt = clock.Never
+	// A step or an expiring handle must not wait for a timeout because of a load that has already been sent.
+	isLoaded := c.IsLoaded(now) && ((f.priority != PriorityUrgent && !c.isExpiring(f)) || c.HasBacklog(now))
+	if isLoaded || c.isOptional(now, peer, f) || !c.limiter.admitRepeat(now, peer, f) {
+		return
+	}
+	batch := c.beginBatch(now, peer, f.class, f.packet)
+	maxSize := batch.LimitToOneDatagram()
+	for _, sent := range f.items {
+		c.lanes[sent.lane].encode(now, peer, sent.handle, batch)
+	}
+	if batch.Len() > maxSize {
+		batch.Discard()
+		return
+	}
+	batch.Header.IsProbe = !peer.IsResponsive()
+	c.Counters.Repeats++
+	f.repeatCount++
+	if f.repeatCount%2 == 1 {
+		batch.Header.Class = getAlternateClass(f.class)
+	}
+	if f.repeatCount < maxRepeatCount {
+		f.repeatAt = now.Add(timing.RepeatInterval)
+	}
+	c.finishBatch(peer, batch)
+}
+
+// SendUnacknowledged sends three copies of entry at once, outside the window and on two ports. It is for a node
+// that is about to stop, and so cannot retransmit.
+func (c *Channel) SendUnacknowledged(now clock.Instant, peer *Peer, entry *wire.Entry) {
+	for _, class := range []transport.Class{transport.ClassRenewal, transport.ClassAcquisition, transport.ClassRenewal} {
+		batch := c.beginBatch(now, peer, class, 0)
+		batch.Header.IsProbe = true // The receiver must not count the node as alive for longer.
+		batch.Append(entry)
+		c.finishBatch(peer, batch)
+	}
+}
+
+// getAlternateClass returns the class for every second retransmission. Its ports may take another path.
+func getAlternateClass(class transport.Class) transport.Class {
+	switch class {
+	case transport.ClassRenewal:
+		return transport.ClassAcquisition
+	case transport.ClassAcquisition:
+		return transport.ClassRenewal
+	default:
+		return class
+	}
+}
+
+func (c *Channel) beginBatch(now clock.Instant, peer *Peer, class transport.Class, packet uint64) *wire.Batch {
+	header := wire.Header{Class: class, Layer: c.config.Layer, ReaderID: peer.ReaderID, Receiver: peer.Node, SentAt: now, Packet: packet}
+	header.ServerID = peer.ServerID
+	header.IsSizeLimited = peer.pathSize.isLimited
+	if peer.ackAt != 0 {
+		header.Ack = peer.received
+	}
+	batch := c.config.Endpoint.BeginRequest(peer.Address, header)
+	c.config.CompleteHeader(now, peer, &batch.Header)
+	return batch
+}
+
+func (c *Channel) finishBatch(peer *Peer, batch *wire.Batch) {
+	batch.Finish()
+	peer.ackAt = 0
+	c.scheduleTimer(peer)
+}
+
+func (c *Channel) allocateFlight() *flight {
+	last := len(c.idleFlights) - 1
+	if last < 0 {
+		return &flight{}
+	}
+	f := c.idleFlights[last]
+	c.idleFlights = c.idleFlights[:last]
+	return f
+}

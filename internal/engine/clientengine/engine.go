@@ -1,0 +1,156 @@
+// Package clientengine joins the proposer and the lookup layer of one client. It has no I/O, goroutines or
+// clock of its own; an event loop or the simulator drives it through transport.Handler, from one goroutine.
+package clientengine
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/lookup"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/session"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+)
+
+// Config describes one client incarnation.
+type Config struct {
+	Name        string
+	Location    string
+	Incarnation [16]byte
+	// AdvertisedAddress, if valid, is where lookups and holders reach this server. An unspecified IP address
+	// stands for the one that the acceptors see.
+	AdvertisedAddress netip.AddrPort
+	// ServiceAddress is returned by lookups together with Name.
+	ServiceAddress string
+	Map            *placement.Map
+	Keyring        *keyring.Keyring
+	Sender         transport.Sender
+	// Seed drives all jitter, and seeds the hash tables.
+	Seed uint64
+	// KeepAliveTimeout, if positive, suspends renewals and candidacies whenever KeepAlive has not been
+	// called for that long.
+	KeepAliveTimeout time.Duration
+	// OnNewerMap, if set, is called for each datagram from an acceptor with a newer map.
+	OnNewerMap func(acceptor netip.AddrPort)
+	// OnSilentCell, if set, is called while no member of a cell in use answers. They may all have been
+	// replaced in a newer map. isInformed tells that other acceptors answer.
+	OnSilentCell func(isInformed bool)
+	// OnSizeLimit is wire.Endpoint.OnSizeLimit.
+	OnSizeLimit func(peer netip.AddrPort)
+	// OnDeadline, if set, is called with every deadline of a claim before the claim shows it.
+	OnDeadline func(claim *proposer.Claim, deadline clock.Instant)
+}
+
+// Engine is a client. It has the methods of both layers.
+type Engine struct {
+	*proposer.Proposer
+	*lookup.Client
+	// Owner is the incarnation, bound to the credential.
+	Owner        [16]byte
+	exits        exitReporter
+	endpoint     *wire.Endpoint
+	mapVersion   uint64
+	primaryKeyID uint32
+	message      wire.Message
+	// answeredRequestAt is the latest send time that an acceptor has echoed.
+	answeredRequestAt clock.Instant
+}
+
+// New returns an engine without claims or watches.
+func New(config Config, now clock.Instant) *Engine {
+	config.Incarnation = wire.BindOwner(config.Incarnation, config.Keyring)
+	identity := wire.Identity{Sender: config.Incarnation, Name: config.Name, AdvertisedAddress: config.AdvertisedAddress, ServiceAddress: config.ServiceAddress}
+	e := &Engine{endpoint: wire.NewEndpoint(identity, config.Keyring, config.Sender), mapVersion: config.Map.Version}
+	e.endpoint.SetDeniedServers(config.Map.DeniedServers)
+	e.endpoint.OnSizeLimit = config.OnSizeLimit
+	e.Owner = config.Incarnation
+	e.primaryKeyID = config.Keyring.PrimaryID
+	e.exits = exitReporter{endpoint: e.endpoint, location: config.Location, clusterMap: config.Map, onNewerMap: config.OnNewerMap}
+	e.Client = lookup.NewClient(lookup.ClientConfig{
+		Endpoint: e.endpoint, Node: wire.GetNodeID(config.Incarnation), Name: config.Name, Location: config.Location, Map: config.Map,
+		ServiceAddress: config.ServiceAddress,
+		Seed:           config.Seed, FindTerm: e.findTerm, OnNewerMap: config.OnNewerMap, OnSilentCell: config.OnSilentCell,
+	}, now)
+	e.Proposer = proposer.New(proposer.Config{
+		Endpoint: e.endpoint, Owner: config.Incarnation, KeepAliveTimeout: config.KeepAliveTimeout,
+		OnDeadline: config.OnDeadline, OnTermGranted: e.OnTermGranted, OnTermEnded: e.OnTermEnded,
+		Sessions: session.Config{
+			Map: config.Map, Location: config.Location, Seed: config.Seed, OnNewerMap: config.OnNewerMap, OnSilentCell: config.OnSilentCell,
+		},
+	}, now)
+	return e
+}
+
+func (e *Engine) findTerm(key placement.VolumeKey) lookup.Term {
+	if claim := e.FindHeldClaim(key); claim != nil {
+		return claim
+	}
+	return nil
+}
+
+// SetKeyring replaces the keys.
+func (e *Engine) SetKeyring(keys *keyring.Keyring) {
+	e.endpoint.SetKeyring(keys)
+	if keys.PrimaryID != e.primaryKeyID && !keys.IsMember() {
+		e.RenewTickets()
+	}
+	e.primaryKeyID = keys.PrimaryID
+}
+
+// SetMap adopts clusterMap if it is newer than the current one.
+func (e *Engine) SetMap(now clock.Instant, clusterMap *placement.Map) {
+	if clusterMap.Version > e.mapVersion {
+		e.mapVersion = clusterMap.Version
+		e.endpoint.SetDeniedServers(clusterMap.DeniedServers)
+		e.Proposer.SetMap(now, clusterMap)
+		e.Client.SetMap(now, clusterMap)
+		e.exits.setMap(clusterMap)
+	}
+}
+
+// GetAnsweredRequestTime returns the send time of the latest request that an acceptor has answered, or 0.
+func (e *Engine) GetAnsweredRequestTime() clock.Instant { return e.answeredRequestAt }
+
+// Receive implements transport.Handler.
+func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
+	message := &e.message
+	if !e.endpoint.Open(datagram, message) {
+		return
+	}
+	if message.FromAcceptor && message.IsReply && message.SentAt <= now {
+		e.answeredRequestAt = max(e.answeredRequestAt, message.SentAt)
+	}
+	switch {
+	case message.IsReply && message.SentAt > now:
+		e.endpoint.Counters.DroppedMalformed++
+	case channel.IsPortProbeReply(&message.Header):
+		e.Proposer.Receive(now, message)
+	case message.Layer == wire.LayerLookup:
+		e.Client.Receive(now, datagram, message)
+	case e.exits.expectsMessage(message):
+		e.exits.receiveReply(now, &message.Header)
+	default:
+		e.Proposer.Receive(now, message)
+	}
+	if message.IsMalformed() {
+		e.endpoint.Counters.DroppedMalformed++
+	}
+}
+
+// Advance implements transport.Handler.
+func (e *Engine) Advance(now clock.Instant) clock.Instant {
+	next := min(e.exits.advance(now), e.Proposer.Advance(now))
+	return min(next, e.Client.Advance(now, e.HasBacklog(now)))
+}
+
+// Stop ends every claim with proposer.EndStopped and answers every lookup with "unknown". It sends nothing,
+// so held leases expire as after a crash. The engine must not be used again.
+func (e *Engine) Stop(now clock.Instant) {
+	e.Proposer.Stop(now)
+	e.Client.Stop(now)
+}

@@ -1,0 +1,121 @@
+package lookup
+
+import (
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+)
+
+// Receive handles an opened datagram.
+func (c *Client) Receive(now clock.Instant, datagram transport.Datagram, message *wire.Message) {
+	switch {
+	case !message.IsReply && message.FromAcceptor && message.Class == transport.ClassLookup:
+		c.receivePush(now, datagram, message)
+	case !message.IsReply:
+		c.receiveRequest(now, datagram, message)
+	case message.FromAcceptor:
+		c.receiveAcceptorReply(now, message)
+	default:
+		c.receiveServerReply(now, message)
+	}
+}
+
+// receivePush acknowledges in a request, because a read-only client may send no reply.
+func (c *Client) receivePush(now clock.Instant, datagram transport.Datagram, message *wire.Message) {
+	for message.Next() {
+		if message.Entry.Kind == wire.KindAccepted {
+			c.resolver.handleAccepted(now, &message.Entry)
+		}
+	}
+	c.config.Endpoint.BeginRequest(datagram.From, wire.Header{
+		Class: message.Class, Layer: wire.LayerLookup, Receiver: wire.GetNodeID(message.Sender), SentAt: now,
+		Ack: wire.Ack{Packet: message.Packet, SentAt: message.SentAt},
+	}).Finish()
+}
+
+func (c *Client) receiveRequest(now clock.Instant, datagram transport.Datagram, message *wire.Message) {
+	reply := c.config.Endpoint.BeginReply(datagram, &message.Header)
+	for entry := &message.Entry; message.Next(); {
+		switch {
+		case entry.Kind == wire.KindConfirm:
+			c.answerConfirm(now, registration{watcher{getClientID(&message.Header), datagram.From}, message.SentAt}, entry, reply)
+		case entry.Kind == wire.KindAskHeartbeat && message.FromAcceptor:
+			c.link.answerHeartbeatRequest(now, entry, reply)
+		case entry.Kind == wire.KindEnded && !c.config.Endpoint.IsFromReader(&message.Header):
+			c.watches.handleEnded(now, serverKey{wire.GetNodeID(message.Sender), message.ServerID}, entry)
+		default:
+			c.config.Endpoint.Counters.DroppedForbidden++
+		}
+	}
+	reply.Finish()
+}
+
+// answerConfirm tells sender whether this process holds the lease at this instant (R9).
+func (c *Client) answerConfirm(now clock.Instant, sender registration, request *wire.Entry, reply *wire.Batch) {
+	c.status.Counters.Confirmations++
+	answer := wire.Entry{Kind: wire.KindNotHeld, Handle: request.Handle, Counter: request.Counter}
+	if term := c.config.FindTerm(request.Key); term != nil && term.IsValid(now) {
+		answer.Kind = wire.KindHeld
+		answer.Value = term.Token()
+		answer.Duration = term.Deadline().Sub(now)
+		if request.Flags.Has(wire.FlagWatch) {
+			c.registry.register(request.Key, term, sender)
+			c.link.join(now)
+			answer.Flags = wire.FlagWatch.If(c.link.slot.Acceptor != 0)
+			answer.Relay = c.link.slot
+		}
+	}
+	reply.Append(&answer)
+}
+
+func (c *Client) receiveAcceptorReply(now clock.Instant, message *wire.Message) {
+	acceptor := c.peers.acceptors[wire.GetNodeID(message.Sender)]
+	if acceptor == nil {
+		return
+	}
+	c.channel.ObserveReply(now, acceptor, &message.Header)
+	c.resolver.acceptorRepliedAt = max(c.resolver.acceptorRepliedAt, message.SentAt)
+	c.resolver.announcedVersion = max(c.resolver.announcedVersion, message.MapVersion)
+	if message.MapVersion > c.config.Map.Version && c.config.OnNewerMap != nil {
+		c.config.OnNewerMap(acceptor.Address)
+	}
+	for entry := &message.Entry; message.Next(); {
+		switch entry.Kind {
+		case wire.KindLocated, wire.KindNoRecord:
+			c.resolver.handleLocateReply(now, acceptor, entry)
+		case wire.KindSchedule:
+			c.link.handleSchedule(now, message)
+		case wire.KindInvalidations:
+			c.subscriptions.handlePage(now, entry)
+		case wire.KindReport:
+			c.subscriptions.handleReport(now, entry, c.link.remoteClock.FindRoundStart(message))
+		default:
+			c.config.Endpoint.Counters.DroppedForbidden++
+		}
+	}
+}
+
+func (c *Client) receiveServerReply(now clock.Instant, message *wire.Message) {
+	server := c.peers.servers[serverKey{wire.GetNodeID(message.Sender), message.ServerID}]
+	if server == nil {
+		return
+	}
+	c.channel.ObserveReply(now, server.peer, &message.Header)
+	if message.ServerID != 0 && !c.link.isPolling && now.Sub(c.resolver.acceptorRepliedAt) > c.config.Map.Timing.LeaseDuration {
+		c.link.poll(now) // Only an acceptor announces the map that denies this server.
+	}
+	if server.name == "" {
+		server.name = string(message.Name)
+		server.serviceAddress = string(message.ServiceAddress)
+	}
+	for message.Next() {
+		switch message.Entry.Kind {
+		case wire.KindHeld:
+			c.resolver.handleHeld(now, server, message)
+		case wire.KindNotHeld:
+			c.resolver.handleNotHeld(now, server.contact.Node, &message.Entry)
+		default:
+			c.config.Endpoint.Counters.DroppedForbidden++
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package lookup
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/support/slab"
+)
+
+// maxNotifiedWatchers bounds the watchers of one term that are notified of its end. Reports tell the others.
+const maxNotifiedWatchers = 16
+
+// registry holds this process's terms that other nodes watch (R11). A heartbeat means: each of them that has not
+// been invalidated is held now, with at least the time left that the relay has asked for.
+type registry struct {
+	terms slab.Keyed[placement.VolumeKey, registeredTerm]
+	// generation counts all invalidations. The latest are in invalidations, by generation.
+	generation    uint64
+	invalidations [wire.MaxInvalidations]wire.Invalidation
+}
+
+type registeredTerm struct {
+	key      placement.VolumeKey
+	audience wire.Audience
+	term     Term
+	token    uint64
+	watchers []registration
+}
+
+type registration struct {
+	watcher
+	// sentAt is the send time of the watcher's latest question. An earlier one may be a replay.
+	sentAt clock.Instant
+}
+
+type watcher struct {
+	clientID
+	address netip.AddrPort
+}
+
+func newRegistry(seed uint64) *registry {
+	return &registry{terms: slab.NewKeyed(seed, func(t *registeredTerm) placement.VolumeKey { return t.key })}
+}
+
+// isNeeded reports whether a relay that has logged loggedGeneration invalidations needs a heartbeat.
+func (r *registry) isNeeded(loggedGeneration uint64) bool {
+	return r.terms.Len() > 0 || loggedGeneration != r.generation
+}
+
+func (r *registry) register(key placement.VolumeKey, term Term, added registration) {
+	registered := r.terms.Find(key)
+	if registered == nil {
+		registered = &registeredTerm{key: key, term: term, token: term.Token()}
+		r.terms.Add(registered)
+	}
+	registered.audience |= wire.ComputeAudience(added.node)
+	switch index := slices.IndexFunc(registered.watchers, func(w registration) bool { return w.clientID == added.clientID }); {
+	case index >= 0 && added.sentAt <= registered.watchers[index].sentAt:
+		return
+	case index >= 0:
+		registered.watchers = slices.Delete(registered.watchers, index, index+1)
+	case len(registered.watchers) == maxNotifiedWatchers:
+		registered.watchers = slices.Delete(registered.watchers, 0, 1)
+	}
+	registered.watchers = append(registered.watchers, added)
+}
+
+func (r *registry) invalidate(registered *registeredTerm) {
+	r.invalidations[r.generation%wire.MaxInvalidations] = wire.Invalidation{Hash: wire.HashKey(&registered.key), Audience: registered.audience}
+	r.generation++
+	r.terms.Remove(registered)
+}
+
+// completeHeartbeat adds the invalidations that the relay lacks. If many terms are short of time, the holder is
+// absent instead: their renewal is probably just late, and the next round then serves their watchers again.
+func (r *registry) completeHeartbeat(now clock.Instant, request, heartbeat *wire.Entry) {
+	var short []*registeredTerm
+	for registered := range r.terms.All {
+		if !registered.term.IsValid(now) || registered.term.Deadline().Sub(now) < request.Duration {
+			short = append(short, registered)
+		}
+	}
+	if len(short) > wire.MaxInvalidations {
+		heartbeat.Flags = wire.FlagAbsent
+		return
+	}
+	for _, registered := range short {
+		r.invalidate(registered)
+	}
+	heartbeat.Value = r.generation
+	if r.generation-request.Value > wire.MaxInvalidations {
+		heartbeat.Flags = wire.FlagAllTerms
+		return
+	}
+	for generation := request.Value; generation < r.generation; generation++ {
+		heartbeat.Data = r.invalidations[generation%wire.MaxInvalidations].AppendTo(heartbeat.Data)
+	}
+}

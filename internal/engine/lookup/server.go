@@ -1,0 +1,112 @@
+package lookup
+
+import (
+	"net/netip"
+
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/lookup/relay"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+)
+
+// serverSlotCount is the number of pushes that can leave at once.
+const serverSlotCount = 16
+
+// Server is an acceptor's part of the lookup layer.
+type Server struct {
+	config      ServerConfig
+	channel     *channel.Channel
+	relay       *relay.Relay
+	waits       *waitTable
+	mapVersion  uint64
+	locateCount uint64
+	// hasAccepted is false during the restart wait, in which a client must not rely on a push.
+	hasAccepted bool
+	// keys is a buffer.
+	keys []placement.VolumeKey
+}
+
+// NewServer returns a Server without a map.
+func NewServer(config ServerConfig) *Server {
+	s := &Server{config: config}
+	s.channel = channel.New(channel.Config{
+		Endpoint: config.Endpoint, Layer: wire.LayerLookup, SlotCount: serverSlotCount, MaxYieldTime: timing.HedgeDelay,
+		CompleteHeader: func(_ clock.Instant, _ *channel.Peer, header *wire.Header) { header.MapVersion = s.mapVersion },
+	})
+	s.relay = relay.New(config.Endpoint, s.channel, wire.RelayRef{Acceptor: wire.NodeID(config.ID), Incarnation: config.Incarnation})
+	s.waits = newWaitTable(s.channel, &s.config)
+	return s
+}
+
+// Configure sets the map.
+func (s *Server) Configure(clusterMap *placement.Map) {
+	s.mapVersion = clusterMap.Version
+	s.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
+	s.relay.Configure(clusterMap)
+	s.waits.lifetime = clusterMap.Timing.RenewInterval + timing.WatchTimeout
+}
+
+// Receive handles an opened datagram.
+func (s *Server) Receive(now clock.Instant, datagram transport.Datagram, message *wire.Message) {
+	if message.IsReply {
+		s.relay.ReceiveReply(now, message)
+		return
+	}
+	s.waits.observeAck(now, &message.Header)
+	s.keys = message.AppendKeys(s.keys[:0])
+	s.config.Prefetch(s.keys)
+	reply := s.config.Endpoint.BeginReply(datagram, &message.Header)
+	reply.Header.MapVersion = s.mapVersion
+	for message.Next() {
+		switch message.Entry.Kind {
+		case wire.KindLocate:
+			s.answerLocate(now, datagram.From, message, reply)
+		case wire.KindPoll:
+			s.relay.AnswerPoll(now, datagram.From, message, reply)
+		case wire.KindFetch:
+			s.relay.AnswerFetch(now, message, reply)
+		default:
+			s.config.Endpoint.Counters.DroppedForbidden++
+		}
+	}
+	reply.Finish()
+}
+
+func (s *Server) answerLocate(now clock.Instant, from netip.AddrPort, message *wire.Message, reply *wire.Batch) {
+	s.locateCount++
+	request := &message.Entry
+	answer := wire.Entry{Kind: wire.KindNoRecord, Flags: wire.FlagStarting.If(!s.hasAccepted), Handle: request.Handle, Counter: request.Counter}
+	acceptance, isLive := s.config.FindAcceptance(now, &request.Key)
+	if isLive {
+		answer.Kind = wire.KindLocated
+		answer.Ballot = acceptance.Ballot
+		answer.Address = acceptance.Address
+		answer.Duration = acceptance.TimeLeft
+		answer.Data = reply.IssueTicket(acceptance.ServerID)
+	}
+	isVacant := !isLive || acceptance.Ballot.Owner == message.Sender
+	if request.Flags.Has(wire.FlagWait | wire.FlagWaitIfVacant.If(isVacant)) {
+		isAdded := s.waits.add(now.Add(acceptance.TimeLeft), &request.Key, from, &message.Header)
+		answer.Flags |= wire.FlagWait.If(isAdded)
+	}
+	reply.Append(&answer)
+}
+
+// OnAccepted must be called for every new ballot that the acceptor accepts.
+func (s *Server) OnAccepted(_ clock.Instant, key *placement.VolumeKey) {
+	s.hasAccepted = true
+	s.waits.observeAcceptance(key)
+}
+
+// Advance runs the due timers, sends, and returns when it must be called again.
+func (s *Server) Advance(now clock.Instant, hasLeaseBacklog bool) clock.Instant {
+	s.channel.ObserveLeaseBacklog(now, hasLeaseBacklog)
+	next := min(s.relay.Advance(now), s.waits.advance(now))
+	return min(next, s.channel.Advance(now))
+}
+
+// GetLocateCount returns the number of locates that have been answered.
+func (s *Server) GetLocateCount() uint64 { return s.locateCount }

@@ -1,0 +1,121 @@
+package proposer
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/session"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// EndReason tells why a Claim ended.
+type EndReason uint8
+
+// The first two reasons end a term; all but the last of the others end a claim that was never granted.
+const (
+	EndReleased      EndReason = iota + 1
+	EndExpired                 // the deadline passed
+	EndCancelled               // Release or Abandon came before a grant
+	EndHeldElsewhere           // Try only
+	EndUnavailable             // Try only: no majority voted in time
+	EndRefused                 // a read-only credential, an unknown cell, or a limit
+	EndStale                   // the volume has a higher generation (G3, G4)
+	EndStopped                 // Proposer.Stop, whether granted or not
+)
+
+// ClaimListener receives the events of a Claim.
+type ClaimListener interface {
+	OnGranted(now clock.Instant, claim *Claim)
+	// OnEnded is called once for every claim, after IsValid has become false.
+	OnEnded(now clock.Instant, claim *Claim, reason EndReason)
+	// OnReleaseComplete follows OnEnded for every claim that was granted, once a majority has
+	// acknowledged the release or every record must have expired.
+	OnReleaseComplete(now clock.Instant, claim *Claim)
+}
+
+// Claim is one request for a volume's lease and then, once granted, its term. The caller sets the
+// exported fields before Proposer.Acquire. The methods are safe for concurrent use.
+type Claim struct {
+	Volume placement.VolumeRef
+	// MinToken is a token that the term's token must exceed.
+	MinToken uint64
+	// KeepAliveTimeout, if positive, suspends renewal whenever KeepAlive has not been called for
+	// that long. The grant counts as a call.
+	KeepAliveTimeout time.Duration
+	Listener         ClaimListener
+	// Replica is nil unless the volume uses generations.
+	Replica *Replica
+	// Try ends the claim, instead of waiting as a standby, if the lease cannot be won now.
+	Try bool
+	// Rank orders candidates: a lower rank goes first.
+	Rank uint8
+
+	isAbandoned bool
+	// busyMembers holds the members whose last answer to a prepare reported another owner. Unlike volume.blocked, it
+	// outlasts the repetition of the prepare.
+	busyMembers paxoslease.MemberSet
+	// isRecheckDue is set while a failed standby check waits to be repeated.
+	isRecheckDue bool
+	// isWithdrawing and confirmedAt describe the claim as a standby; see Proposer.StopConfirming.
+	isWithdrawing bool
+	confirmedAt   clock.Instant
+
+	token      atomic.Uint64
+	deadline   session.Deadline
+	hasStandby atomic.Bool
+	hasFailed  atomic.Bool
+	isHandover atomic.Bool
+	keepAlive  keepAlive
+
+	// volume is nil before Acquire and after the end.
+	volume *volume
+	// next is the claim that waits behind this one for the same volume.
+	next *Claim
+	// tryUntil is when a Try claim gives up.
+	tryUntil clock.Instant
+}
+
+// Token returns the term's fencing token, or 0 before the grant.
+func (c *Claim) Token() uint64 { return c.token.Load() }
+
+// Deadline returns the last deadline that the term was given, or 0 before the grant.
+func (c *Claim) Deadline() clock.Instant { return c.deadline.Get() }
+
+// IsValid reports whether the holder may act as primary at now. Once it has returned false for a
+// granted claim it always does (R2).
+func (c *Claim) IsValid(now clock.Instant) bool { return c.deadline.IsValid(now) }
+
+// Invalidate makes IsValid false at once, ahead of Proposer.Release.
+func (c *Claim) Invalidate() { c.deadline.Invalidate() }
+
+// MarkFailed makes the acceptors' monitoring count the term's release as an expiry.
+func (c *Claim) MarkFailed() { c.hasFailed.Store(true) }
+
+// ExpectSuccessor makes the acceptors' monitoring count the volume as vacant if no term follows the release.
+func (c *Claim) ExpectSuccessor() { c.isHandover.Store(true) }
+
+// getReleaseFlags returns the flags of a release before the deadline. target is the standby of a transfer, or 0.
+func (c *Claim) getReleaseFlags(target wire.NodeID) wire.Flags {
+	if c.hasFailed.Load() {
+		return wire.FlagTerm | wire.FlagExpired
+	}
+	return wire.FlagTerm | wire.FlagHandover.If(target != 0 || c.isHandover.Load())
+}
+
+// HasStandby reports whether the cell knows another server that waits for the lease.
+func (c *Claim) HasStandby() bool { return c.hasStandby.Load() }
+
+// KeepAlive records that the volume's worker was alive at now.
+func (c *Claim) KeepAlive(now clock.Instant) { c.keepAlive.record(now) }
+
+// keepAlive holds the last instant at which the application proved that it was alive.
+type keepAlive struct{ lastAt atomic.Int64 }
+
+func (k *keepAlive) record(now clock.Instant) { k.lastAt.Store(int64(now)) }
+
+func (k *keepAlive) hasLapsed(now clock.Instant, timeout time.Duration) bool {
+	return timeout > 0 && now.Sub(clock.Instant(k.lastAt.Load())) > timeout
+}

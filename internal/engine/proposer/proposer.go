@@ -1,0 +1,300 @@
+package proposer
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/session"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+	"github.com/jinhae-cloud/volease/internal/support/slab"
+	"github.com/jinhae-cloud/volease/internal/support/timer"
+)
+
+// windowSlotCount is the number of requests in flight, apart from heartbeats (N4).
+const windowSlotCount = 6
+
+// Config describes one proposer incarnation.
+type Config struct {
+	Endpoint *wire.Endpoint
+	Owner    paxoslease.Owner
+	// Sessions lacks Channel, OnReset and OnActiveChanged, which the proposer sets.
+	Sessions session.Config
+	// KeepAliveTimeout, if positive, suspends renewals and candidacies whenever KeepAlive has not been
+	// called for that long.
+	KeepAliveTimeout time.Duration
+	// OnDeadline, if set, is called with every deadline of a claim before the claim shows it.
+	OnDeadline func(claim *Claim, deadline clock.Instant)
+	// OnTermGranted and OnTermEnded are called after the result of FindHeldClaim has changed.
+	OnTermGranted, OnTermEnded func(now clock.Instant, key placement.VolumeKey)
+}
+
+// Statistics counts a proposer's work since it started.
+type Statistics struct {
+	Attempts        uint64
+	AttemptTimeouts uint64 // attempts that were given up
+	Grants          uint64
+	Expirations     uint64 // terms that ended at their deadline
+	Releases        uint64 // including those of failed attempts and withdrawn prepares
+	ReleasesRelayed uint64 // other servers' releases that were learned for forwarding (S6)
+}
+
+// Status is a snapshot of a proposer.
+type Status struct {
+	Statistics
+	Renewer session.Counters
+	Channel channel.Counters
+	// WaitingCount is the number of claims that have not been granted.
+	HeldCount, WaitingCount int
+	// MinTimeLeft is the least time that a held term has left, or 0 if none is held.
+	MinTimeLeft time.Duration
+}
+
+// Proposer serves the claims of one server.
+type Proposer struct {
+	config    Config
+	channel   *channel.Channel
+	sessions  *session.Table
+	renewer   *session.Renewer
+	requester requester
+	releaser  releaser
+	isClosing bool
+	standbys  standbyChecker
+	confirmer confirmer
+
+	volumes  volumeTable
+	cells    map[placement.CellID]*cell
+	counters counterSource
+	// timers holds the volumes' handles.
+	timers timer.Heap[uint32]
+	// endedTerms holds at most one timer per volume.
+	endedTerms timer.Heap[*volume]
+	// readyQueues holds the queues that have had a slot freed since the last Advance.
+	readyQueues []*attemptQueue
+
+	keepAlive             keepAlive
+	isSuspended           bool
+	heldCount, claimCount int
+	statistics            Statistics
+}
+
+// New returns a proposer without claims.
+func New(config Config, now clock.Instant) *Proposer {
+	p := &Proposer{
+		config:  config,
+		volumes: slab.NewKeyed(config.Sessions.Seed, func(v *volume) placement.VolumeKey { return v.key }),
+		cells:   map[placement.CellID]*cell{},
+	}
+	p.channel = channel.New(channel.Config{
+		Endpoint: config.Endpoint, SlotCount: windowSlotCount,
+		CompleteHeader: func(now clock.Instant, peer *channel.Peer, header *wire.Header) {
+			p.sessions.CompleteHeader(now, peer, header)
+		},
+	})
+	p.channel.SetRenewInterval(config.Sessions.Map.Timing.RenewInterval)
+	config.Sessions.Channel = p.channel
+	config.Sessions.OnReset = p.resynchronizeSession
+	config.Sessions.OnActiveChanged = p.updateWaiters
+	p.sessions = session.NewTable(config.Sessions, now)
+	p.renewer = session.NewRenewer(p.sessions, p.buildRenewerConfig())
+	p.requester = requester{volumes: &p.volumes, renewer: p.renewer, releaser: &p.releaser, counters: &p.counters}
+	p.releaser = releaser{volumes: &p.volumes, sessions: p.sessions, onFinished: p.handleFinishedRelease}
+	p.standbys = standbyChecker{sessions: p.sessions}
+	p.confirmer = confirmer{volumes: &p.volumes, sessions: p.sessions, cells: p.cells}
+
+	p.confirmer.voteLane = p.channel.AddLane(channel.PriorityUrgent, transport.ClassRenewal, p.confirmer.encodeVoteCheck)
+	p.requester.lanes[stateHolding] = p.requester.addLane(p.channel, stateHolding, channel.PriorityHigh, transport.ClassRenewal)
+	p.releaser.lane = p.channel.AddLane(channel.PriorityHigh, transport.ClassRenewal, p.releaser.encode)
+	p.confirmer.lane = p.channel.AddLane(channel.PriorityHigh, transport.ClassRenewal, encodeConfirmation)
+	p.requester.lanes[stateProposing] = p.requester.addLane(p.channel, stateProposing, channel.PriorityNormal, transport.ClassAcquisition)
+	p.standbys.lane = p.channel.AddLane(channel.PriorityNormal, transport.ClassAcquisition, p.standbys.encode)
+	p.releaser.reserveLane = p.channel.AddLane(channel.PriorityLow, transport.ClassAcquisition, p.releaser.encode)
+	p.releaser.withdrawalLane = p.channel.AddLane(channel.PriorityLow, transport.ClassAcquisition, p.releaser.encode)
+	p.requester.lanes[stateWaiting] = p.requester.addLane(p.channel, stateWaiting, channel.PriorityLow, transport.ClassAcquisition)
+	p.requester.deferredLane = p.requester.addLane(p.channel, stateProposing, channel.PriorityDeferred, transport.ClassAcquisition)
+	p.standbys.lane.IsExpiring = p.standbys.isWide
+	p.confirmer.lane.IsExpiring = func(uint32) bool { return true }
+	p.KeepAlive(now)
+	return p
+}
+
+func (p *Proposer) buildRenewerConfig() session.RenewerConfig {
+	config := session.RenewerConfig{
+		CheckTerm:    func(now clock.Instant, handle uint32) { p.checkTerm(now, p.volumes.FindByHandle(handle)) },
+		OnUnattached: func(handle uint32, member int) { p.requester.send(p.volumes.FindByHandle(handle), 1<<member) },
+	}
+	if onDeadline := p.config.OnDeadline; onDeadline != nil {
+		config.OnDeadline = func(handle uint32, deadline clock.Instant) {
+			onDeadline(p.volumes.FindByHandle(handle).claim, deadline)
+		}
+	}
+	return config
+}
+
+// KeepAlive records that the application was alive at now. It is safe for concurrent use.
+func (p *Proposer) KeepAlive(now clock.Instant) { p.keepAlive.record(now) }
+
+// FindHeldClaim returns the claim for key that has been granted and has not ended, or nil.
+func (p *Proposer) FindHeldClaim(key placement.VolumeKey) *Claim {
+	if v := p.volumes.Find(key); v != nil && v.state == stateHolding {
+		return v.claim
+	}
+	return nil
+}
+
+// Transfer releases claim's lease so that the standby named server, or the first standby that answers if
+// server is empty, goes first. The lease is held until the standby has confirmed that it waits, and on error
+// nothing changes. onDone is called once.
+func (p *Proposer) Transfer(now clock.Instant, claim *Claim, server string, onDone func(clock.Instant, error)) {
+	p.standbys.begin(now, &standbyCheck{claim: claim, server: server, onDone: func(now clock.Instant, standby wire.NodeID, err error) {
+		if err == nil {
+			p.endTerm(now, claim.volume, standby)
+		}
+		onDone(now, err)
+	}})
+}
+
+// ConfirmStandby calls onDone once, with nil if the standby named server, or any if server is empty, has confirmed
+// that it waits for claim's lease.
+func (p *Proposer) ConfirmStandby(now clock.Instant, claim *Claim, server string, onDone func(clock.Instant, error)) {
+	p.standbys.begin(now, &standbyCheck{claim: claim, server: server, onDone: func(now clock.Instant, _ wire.NodeID, err error) { onDone(now, err) }})
+}
+
+// SetMap adopts a newer map. In a changed cell, terms keep their deadlines and need the new quorum to
+// advance them (R2), and promises no longer count (S2).
+func (p *Proposer) SetMap(now clock.Instant, clusterMap *placement.Map) {
+	p.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
+	p.renewer.CheckAllTerms(now)
+	changed := p.sessions.SetMap(now, clusterMap)
+	p.renewer.AdoptConfigurations(now, changed)
+	p.standbys.adoptConfigurations(changed)
+	for v := range p.volumes.All {
+		if !changed[v.cell.Cell] {
+			continue
+		}
+		accepted, standbyKnownTo := v.accepted, v.standbyKnownTo
+		p.resynchronize(now, v, allIndexes)
+		if v.state != stateHolding {
+			continue
+		}
+		v.accepted = v.cell.ConvertFormerSet(accepted)
+		v.standbyKnownTo = v.cell.ConvertFormerSet(standbyKnownTo)
+		if v.claim.Replica != nil {
+			v.cell.Mark(p.requester.deferredLane, v.ballot.Attached(), v.getHandle()) // G2: they may no longer know the generation.
+		}
+	}
+}
+
+func (p *Proposer) resynchronizeSession(now clock.Instant, s *session.Session) {
+	selectMembers := func(c *session.Cell) paxoslease.MemberSet {
+		if member := c.FindMember(s); member >= 0 {
+			return 1 << member
+		}
+		return 0
+	}
+	p.renewer.CheckAllTerms(now)
+	p.renewer.ResetMembers(now, selectMembers)
+	for v := range p.volumes.All {
+		if members := selectMembers(v.cell.Cell); members != 0 {
+			p.resynchronize(now, v, members)
+		}
+	}
+}
+
+// resynchronize sends members the state of v again.
+func (p *Proposer) resynchronize(now clock.Instant, v *volume, members paxoslease.MemberSet) {
+	v.forgetAnswers(members)
+	v.forgetGenerations(members)
+	v.promised &^= members
+	v.accepted &^= members
+	v.standbyKnownTo &^= members
+	p.releaser.resend(now, v, members)
+	// A term is sent once the member answers its group's renewal as a voter.
+	if v.state == stateWaiting || v.state == stateProposing {
+		p.requester.send(v, members)
+	}
+}
+
+// updateWaiters tells the members that have become active, or are no longer, whether to push promises (R12).
+// Holders count the standby reports by the new active and silent sets (S8).
+func (p *Proposer) updateWaiters(changes map[*session.Cell]paxoslease.MemberSet) {
+	for v := range p.volumes.All {
+		switch changed, isChanged := changes[v.cell.Cell]; {
+		case !isChanged:
+		case v.state == stateHolding:
+			// A change of these sets is no evidence for a disputed report, so only a check restores it.
+			v.isStandbySilent = v.isStandbySilent || (v.isStandbyDisputed && v.isStandbyReported() && !v.claim.HasStandby())
+			v.publishStandby()
+			p.standbys.scheduleRecheck(v)
+		case changed == 0 || v.needsReserves:
+		case v.state == stateWaiting:
+			// A congested member keeps its active waiters. Telling it, twice, would add to its queue.
+			changed &^= v.activeAt & (v.cell.Active | v.cell.FindSlowMembers())
+			v.promised &^= changed &^ v.cell.Active
+			p.requester.send(v, changed)
+		case v.state == stateProposing:
+			p.requester.send(v, changed&^v.answered)
+		}
+	}
+}
+
+// Receive handles an authenticated datagram of wire.LayerLease.
+func (p *Proposer) Receive(now clock.Instant, message *wire.Message) {
+	if !message.FromAcceptor {
+		p.config.Endpoint.Counters.DroppedForbidden++
+		return
+	}
+	p.updateSuspension(now)
+	p.renewer.ExpireDue(now)
+	p.receiveFromAcceptor(now, message)
+}
+
+// Advance runs the due timers and sends. It returns when it must be called again.
+func (p *Proposer) Advance(now clock.Instant) clock.Instant {
+	next := p.updateSuspension(now)
+	p.timers.RunDue(now, p.handleTimer)
+	p.endedTerms.RunDue(now, p.reviewEndedTerm)
+	p.releaser.timers.RunDue(now, p.releaser.handleTimer)
+	p.standbys.timers.RunDue(now, p.standbys.handleTimer)
+	next = min(next, p.renewer.Advance(now))
+	p.startQueuedAttempts(now)
+	next = min(next, p.confirmer.advance(now))
+	next = min(next, p.channel.Advance(now))
+	return min(next, p.timers.FindNext(), p.endedTerms.FindNext(), p.releaser.timers.FindNext(), p.standbys.timers.FindNext())
+}
+
+// HasBacklog reports whether requests to a timely acceptor wait for the window.
+func (p *Proposer) HasBacklog(now clock.Instant) bool { return p.channel.HasTimelyBacklog(now) }
+
+// Stop ends every claim with EndStopped. It sends nothing, so held leases are not released and expire as
+// after a crash. The proposer must not be used again.
+func (p *Proposer) Stop(now clock.Instant) {
+	for v := range p.volumes.All {
+		for claim := v.claim; claim != nil; claim = claim.next {
+			claim.Invalidate()
+			claim.Listener.OnEnded(now, claim, EndStopped)
+		}
+	}
+}
+
+// GetStatus returns a snapshot of the proposer.
+func (p *Proposer) GetStatus(now clock.Instant) Status {
+	status := Status{
+		Statistics: p.statistics, Renewer: p.renewer.Counters, Channel: p.channel.Counters,
+		HeldCount: p.heldCount, WaitingCount: p.claimCount - p.heldCount,
+	}
+	status.Releases = p.releaser.releaseCount
+	earliest := clock.Never
+	for v := range p.volumes.All {
+		if v.state == stateHolding {
+			earliest = min(earliest, v.claim.Deadline())
+		}
+	}
+	if earliest != clock.Never {
+		status.MinTimeLeft = max(0, earliest.Sub(now))
+	}
+	return status
+}

@@ -1,0 +1,96 @@
+package proposer
+
+import (
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/session"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+	"github.com/jinhae-cloud/volease/internal/support/slab"
+)
+
+// volumeTable finds volumes by key and by handle.
+type volumeTable = slab.Keyed[placement.VolumeKey, volume]
+
+// requester sends each member the request for a volume's current state: its prepare, propose or renewal (N1).
+type requester struct {
+	volumes  *volumeTable
+	renewer  *session.Renewer
+	releaser *releaser
+	counters *counterSource
+	// lanes is indexed by state.
+	lanes [stateHolding + 1]*channel.Lane
+	// deferredLane takes a ballot to the members in reserve, at the latest with the next heartbeat.
+	deferredLane *channel.Lane
+}
+
+// send makes members get the request of v, whether or not they have answered it before.
+func (r *requester) send(v *volume, members paxoslease.MemberSet) {
+	v.forgetAnswers(members)
+	v.cell.Mark(r.lanes[v.state], members, v.getHandle())
+}
+
+// useReserves sends the ballot of v to all members without further delay.
+func (r *requester) useReserves(v *volume) {
+	v.cell.Mark(r.lanes[v.state], ^v.getActiveMembers(), v.getHandle())
+	v.needsReserves = true
+}
+
+// addLane creates a lane for the requests of laneState. A ballot that is still queued at its grant is sent all the same.
+func (r *requester) addLane(requests *channel.Channel, laneState state, priority channel.Priority, class transport.Class) *channel.Lane {
+	return requests.AddLane(priority, class, func(now clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
+		v := r.volumes.FindByHandle(handle)
+		if v != nil && v.hasRequestFor(now, laneState) {
+			r.appendRequest(now, v, session.FromPeer(peer), batch)
+		}
+	})
+}
+
+func (v *volume) hasRequestFor(now clock.Instant, laneState state) bool {
+	if laneState == stateWaiting {
+		return v.state == stateWaiting
+	}
+	return v.ballot.IsGrouped() && !v.ballot.IsExhausted(now)
+}
+
+func (r *requester) appendRequest(now clock.Instant, v *volume, receiver *session.Session, batch *wire.Batch) {
+	member := v.cell.FindMember(receiver)
+	if member < 0 || v.answered.Has(member) || !receiver.IsEstablished() {
+		return
+	}
+	if v.tombstones != nil && v.needsReserves && !v.promised.Has(member) {
+		for _, released := range v.tombstones.known {
+			batch.Append(&wire.Entry{
+				Kind: wire.KindForwardRelease, Flags: released.flags, Key: v.key, Ballot: released.ballot, Value: uint64(released.target), Data: released.proof,
+			})
+		}
+	}
+	request := wire.Entry{Kind: wire.KindPrepare, Key: v.key, Handle: v.getHandle(), Cell: v.cell.ID, Epoch: v.cell.Epoch, MemberHash: v.cell.MemberHash}
+	if v.state == stateWaiting {
+		r.completePrepare(v, member, &request)
+	} else {
+		// R7: a ballot that overtook the release of its predecessor would inherit that record's expiry.
+		r.releaser.encode(now, receiver.Peer, v.getHandle(), batch)
+		r.renewer.CompleteRequest(now, &v.ballot, &request)
+		request.Flags = wire.FlagBlocked.If(now < v.blockedUntil)
+	}
+	request.Counter = v.counter
+	v.stateGeneration(&request)
+	batch.Append(&request)
+}
+
+func (r *requester) completePrepare(v *volume, member int, request *wire.Entry) {
+	// By now a member has reported its highest counter, so the prepare goes behind the earlier ones (S3).
+	if v.counter == 0 {
+		v.counter = r.counters.draw(v)
+	}
+	request.Flags = wire.FlagTry.If(v.claim.Try) | wire.FlagDemoted.If(v.isDemoted) | wire.FlagReserve.If(!v.getActiveMembers().Has(member))
+	request.Flags |= wire.FlagSoleCopy.If(v.claim.Replica != nil && v.claim.Replica.IsSoleCopy)
+	if v.endedTerm != nil {
+		request.Flags |= wire.FlagLastHolder
+		request.Value = v.endedTerm.token
+	}
+	request.Position = v.claim.Rank
+}

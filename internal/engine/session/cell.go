@@ -1,0 +1,134 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// Cell is a cell that the server uses, in the newest configuration that it knows.
+type Cell struct {
+	ID    placement.CellID
+	Epoch uint64
+	// MemberHash accompanies Epoch in requests (C1).
+	MemberHash uint32
+	// Members is in the order of preference.
+	Members []*Session
+	Quorum  paxoslease.Quorum
+	// Active is the majority that acquisitions use first (R12). The other members are in reserve.
+	Active paxoslease.MemberSet
+	// Silent is the result of FindSilentMembers when Active was last reviewed.
+	Silent paxoslease.MemberSet
+	// FormerRecordsExpiry is when the records of earlier configurations must have expired, or 0.
+	FormerRecordsExpiry clock.Instant
+	// formerMembers is Members in the previous configuration, or nil if the server may have skipped one.
+	formerMembers []*Session
+
+	// targetMembers is the set to which the change in progress moves the cell, or nil. Only its replies
+	// to requests from probedAt on count for C2.
+	targetMembers []*Session
+	probedAt      clock.Instant
+
+	// useCount counts the volumes for which the members get heartbeats.
+	useCount int
+
+	groupCount int
+	// renewedAt is when a round or a burst of attempts last began.
+	renewedAt clock.Instant
+	// cohorts holds the groups that attempts join, with the contested ones last. collector is the one to which
+	// terms move. Each may be nil.
+	cohorts   [2]*Group
+	collector *Group
+}
+
+// FindMember returns the index of s in the cell, or -1.
+func (c *Cell) FindMember(s *Session) int { return slices.Index(c.Members, s) }
+
+// ConvertFormerSet returns the current indexes of the members in a set of the previous configuration.
+func (c *Cell) ConvertFormerSet(former paxoslease.MemberSet) paxoslease.MemberSet {
+	var current paxoslease.MemberSet
+	for formerIndex, s := range c.formerMembers {
+		if member := c.FindMember(s); member >= 0 && former.Has(formerIndex) {
+			current.Add(member)
+		}
+	}
+	return current
+}
+
+// AllMembers returns the indexes of all members.
+func (c *Cell) AllMembers() paxoslease.MemberSet { return c.Quorum.Members | c.Quorum.NextMembers }
+
+// FindSilentMembers returns the members that are unresponsive.
+func (c *Cell) FindSilentMembers() paxoslease.MemberSet {
+	var silent paxoslease.MemberSet
+	for member, s := range c.Members {
+		if !s.Peer.IsResponsive() {
+			silent.Add(member)
+		}
+	}
+	return silent
+}
+
+// HasRecoveringMember reports whether the latest reply of a responsive member had wire.Header.IsRecovering.
+func (c *Cell) HasRecoveringMember() bool {
+	return slices.ContainsFunc(c.Members, func(s *Session) bool { return s.condition == conditionRecovering })
+}
+
+// FindSlowMembers returns the members that are unresponsive, or whose latest answer was late.
+func (c *Cell) FindSlowMembers() paxoslease.MemberSet {
+	slow := c.FindSilentMembers()
+	for member, s := range c.Members {
+		if s.Peer.IsLate() {
+			slow.Add(member)
+		}
+	}
+	return slow
+}
+
+// ComputeRoundTrip returns the round trip of the fastest responsive majority or, without one, of the slowest member.
+func (c *Cell) ComputeRoundTrip() time.Duration {
+	var slowest time.Duration
+	var roundTrips paxoslease.MemberInstants
+	for member, s := range c.Members {
+		slowest = max(slowest, s.Peer.RoundTrip())
+		roundTrips[member] = clock.Instant(s.Peer.RoundTrip())
+		if !s.Peer.IsResponsive() || !s.IsEstablished() {
+			roundTrips[member] = clock.Never
+		}
+	}
+	return min(slowest, time.Duration(c.Quorum.FindEarliest(&roundTrips)))
+}
+
+// selectActive returns the first majority by condition and then by preference. No promise depends on the
+// choice, because it intersects every majority that votes.
+func (c *Cell) selectActive() paxoslease.MemberSet {
+	var bases paxoslease.MemberInstants
+	for member, s := range c.Members {
+		bases[member] = clock.Instant(s.Peer.BaseRoundTrip())
+	}
+	maxBase := 2*time.Duration(c.Quorum.FindEarliest(&bases)) + timing.SlotRoundTrip
+	var active paxoslease.MemberSet
+	for admitted := range conditionSilent + 1 {
+		for member, s := range c.Members {
+			isNear := s.Peer.BaseRoundTrip() <= maxBase || admitted >= conditionDistant
+			if s.condition <= admitted && isNear && !c.Quorum.HasMajority(active) {
+				active.Add(member)
+			}
+		}
+	}
+	return active
+}
+
+// Mark makes handle pending in lane for members.
+func (c *Cell) Mark(lane *channel.Lane, members paxoslease.MemberSet, handle uint32) {
+	for member, s := range c.Members {
+		if members.Has(member) {
+			lane.Mark(s.Peer, handle)
+		}
+	}
+}

@@ -1,0 +1,319 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/support/slab"
+	"github.com/jinhae-cloud/volease/internal/support/timer"
+)
+
+// maxGroupSize bounds the work of one scan or one move of a group.
+const maxGroupSize = 1024
+
+// Ballot is an attempt or a term, as far as its renewal is concerned. The caller embeds it.
+type Ballot struct {
+	group    *Group
+	coverage *coverage
+	// deadline is nil in an attempt.
+	deadline *Deadline
+	// proposedAt is when the first propose of an attempt left, or 0.
+	proposedAt clock.Instant
+	// groupID is that of the current or the last group.
+	groupID paxoslease.GroupID
+	// Handle is the caller's name for the ballot.
+	Handle uint32
+	// position is the index in group.ballots.
+	position uint16
+	// IsMonitored asks for RenewerConfig.CheckTerm before each renewal. It must not change within a group.
+	IsMonitored bool
+}
+
+// IsGrouped reports whether the ballot is being renewed or attempted.
+func (b *Ballot) IsGrouped() bool { return b.group != nil }
+
+// Group returns the group of the ballot, or nil.
+func (b *Ballot) Group() *Group { return b.group }
+
+// Attached returns the members at which the renewals of its group extend the ballot.
+func (b *Ballot) Attached() paxoslease.MemberSet {
+	if b.coverage == nil {
+		return 0
+	}
+	return b.coverage.members
+}
+
+// SupportedUntil returns the latest instant that a majority supports for a grouped ballot, or 0 (R2).
+func (b *Ballot) SupportedUntil() clock.Instant { return clock.Instant(b.coverage.deadline.Load()) }
+
+// ComputeSupport is SupportedUntil with only the given members. It is 0 for a ballot without a group, such as an abandoned term.
+func (b *Ballot) ComputeSupport(members paxoslease.MemberSet) clock.Instant {
+	if b.group == nil {
+		return 0
+	}
+	return b.group.support.ComputeDeadline(b.group.cell.Quorum, b.Attached()&members)
+}
+
+// Group is a set of ballots in one cell that one entry per member renews (R10). A cohort begins with the
+// attempts of about the same time, and takes no more after its first renewal, because they would gain its
+// expiry (R7). A collector takes the terms of groups that are small, or that must no longer be renewed.
+type Group struct {
+	id        paxoslease.GroupID
+	handle    uint32
+	cell      *Cell
+	support   paxoslease.GroupSupport
+	ballots   []*Ballot
+	coverages []*coverage
+	// onDeadline is RenewerConfig.OnDeadline.
+	onDeadline                func(handle uint32, deadline clock.Instant)
+	termCount, monitoredCount int
+	// earliestDeadline is no later than any term's deadline.
+	earliestDeadline clock.Instant
+	// requestedExpiry is the latest expiry that the renewal of a single term has requested. A term that joins gains it (R7).
+	requestedExpiry clock.Instant
+
+	// firstGrant is D for the proposes of a cohort, as of firstGrantAt.
+	firstGrant   time.Duration
+	firstGrantAt clock.Instant
+	createdAt    clock.Instant
+	isContested  bool
+	// hasOrphan is set once an attempt has failed, or a term has left without a release. A renewal would extend its records.
+	hasOrphan bool
+	isChanged bool
+	// hasHandover is set once a term has been released with wire.FlagHandover, which the group's release then has too.
+	hasHandover bool
+	// refusedAt holds the members that have refused a request for a term that is attached there.
+	refusedAt paxoslease.MemberSet
+	round     round
+
+	stepTimer, expiryTimer timer.Timer[*Group]
+}
+
+// round is the latest renewal of a group.
+type round struct {
+	count     int
+	startedAt clock.Instant
+	// startDeadline is earliestDeadline at the start.
+	startDeadline clock.Instant
+	answered      paxoslease.MemberSet
+	// isSettled tells that the round gave every term the full lease duration, so the next tick is soon enough.
+	isSettled bool
+	// releasedCount counts the terms that have been released since the start.
+	releasedCount int
+	// isHastened asks for the next round at once.
+	isHastened bool
+}
+
+// Retire makes the terms of g move to another group before their next renewal, so that its other records expire.
+func (g *Group) Retire() { g.hasOrphan = true }
+
+func (g *Group) hasAttempt() bool { return g.termCount < len(g.ballots) }
+
+func (g *Group) add(b *Ballot) {
+	b.group = g
+	b.groupID = g.id
+	b.position = uint16(len(g.ballots))
+	g.ballots = append(g.ballots, b)
+	if b.IsMonitored {
+		g.monitoredCount++
+	}
+	if b.deadline != nil {
+		g.countTerm(b)
+	}
+	g.setAttached(b, 0)
+}
+
+func (g *Group) countTerm(b *Ballot) {
+	g.termCount++
+	g.earliestDeadline = min(g.earliestDeadline, b.deadline.Get())
+}
+
+func (g *Group) remove(b *Ballot) {
+	last := len(g.ballots) - 1
+	g.ballots[last].position = b.position
+	g.ballots[b.position] = g.ballots[last]
+	g.ballots = slices.Delete(g.ballots, last, last+1)
+	if b.IsMonitored {
+		g.monitoredCount--
+	}
+	if b.deadline != nil {
+		g.termCount--
+		b.deadline.share(nil)
+	}
+	b.coverage.ballotCount--
+	b.coverage = nil
+	b.group = nil
+}
+
+// setAttached moves b to the coverage of members.
+func (g *Group) setAttached(b *Ballot, members paxoslease.MemberSet) {
+	if b.coverage != nil {
+		b.coverage.ballotCount--
+	}
+	b.coverage = g.findOrAddCoverage(members)
+	b.coverage.ballotCount++
+	if b.deadline != nil {
+		g.shareDeadline(b)
+	}
+}
+
+func (g *Group) shareDeadline(b *Ballot) {
+	if g.onDeadline != nil && b.SupportedUntil() > b.deadline.Get() {
+		g.onDeadline(b.Handle, b.SupportedUntil())
+	}
+	b.deadline.share(b.coverage)
+}
+
+func (g *Group) findOrAddCoverage(members paxoslease.MemberSet) *coverage {
+	for _, c := range g.coverages {
+		if c.members == members {
+			return c
+		}
+	}
+	c := &coverage{members: members}
+	c.deadline.Store(int64(g.support.ComputeDeadline(g.cell.Quorum, members)))
+	g.coverages = append(g.coverages, c)
+	return c
+}
+
+func (g *Group) dropEmptyCoverages() {
+	g.coverages = slices.DeleteFunc(g.coverages, func(c *coverage) bool { return c.ballotCount == 0 })
+}
+
+// forgetMembers discards the instances of members, and all that rests on them (R10).
+func (g *Group) forgetMembers(members paxoslease.MemberSet) {
+	wasKnown := false
+	for member := range paxoslease.MaxMembers {
+		if members.Has(member) && g.support.GetInstance(member) != 0 {
+			wasKnown = true
+			g.support.SetInstance(member, 0)
+		}
+	}
+	if !wasKnown {
+		return
+	}
+	for _, b := range g.ballots {
+		g.setAttached(b, b.Attached()&^members)
+	}
+	g.dropEmptyCoverages()
+}
+
+// adoptConfiguration keeps the terms attached at the members that stay in the cell. Only later answers advance a
+// deadline (R2), and an attempt must be accepted anew, because the token floors may have risen.
+func (g *Group) adoptConfiguration() {
+	former := g.support
+	g.support = paxoslease.GroupSupport{}
+	for formerIndex, s := range g.cell.formerMembers {
+		if member := g.cell.FindMember(s); member >= 0 {
+			g.support.SetInstance(member, former.GetInstance(formerIndex))
+		}
+	}
+	g.coverages = nil
+	g.refusedAt = 0
+	for _, b := range g.ballots {
+		var attached paxoslease.MemberSet
+		if b.deadline != nil {
+			attached = g.cell.ConvertFormerSet(b.Attached())
+		}
+		g.setAttached(b, attached)
+	}
+}
+
+// addAcceptance counts an acceptance of a request sent at sentAt, and reports whether it is for the current instance.
+func (g *Group) addAcceptance(member int, sentAt clock.Instant, answer *wire.Entry) bool {
+	if answer.Value > g.support.GetInstance(member) {
+		g.forgetMembers(1 << member)
+		g.support.SetInstance(member, answer.Value)
+	}
+	previous := g.support.GetUntil(member)
+	if !g.support.Add(member, answer.Value, sentAt, answer.Duration) {
+		return false
+	}
+	if g.support.GetUntil(member) > previous {
+		for _, c := range g.coverages {
+			g.advanceCoverage(c, member)
+		}
+	}
+	return true
+}
+
+func (g *Group) advanceCoverage(c *coverage, member int) {
+	current := clock.Instant(c.deadline.Load())
+	if !c.members.Has(member) || g.support.GetUntil(member) <= current {
+		return
+	}
+	deadline := g.support.ComputeDeadline(g.cell.Quorum, c.members)
+	if deadline <= current {
+		return
+	}
+	if g.onDeadline != nil && c.ballotCount > 0 {
+		g.reportDeadline(c, deadline)
+	}
+	c.deadline.Store(int64(deadline))
+}
+
+// reportDeadline calls onDeadline for the terms of c that deadline extends.
+func (g *Group) reportDeadline(c *coverage, deadline clock.Instant) {
+	for _, b := range g.ballots {
+		slab.Prefetch(b)
+	}
+	for _, b := range g.ballots {
+		slab.Prefetch(b.deadline)
+	}
+	for _, b := range g.ballots {
+		if b.coverage == c && b.deadline != nil && deadline > b.deadline.Get() {
+			g.onDeadline(b.Handle, deadline)
+		}
+	}
+}
+
+// updateEarliestDeadline raises earliestDeadline, if possible beyond minDeadline. It reads each term only
+// if the coverages do not show that.
+func (g *Group) updateEarliestDeadline(minDeadline clock.Instant) {
+	g.dropEmptyCoverages()
+	earliest := clock.Never
+	for _, c := range g.coverages {
+		earliest = min(earliest, clock.Instant(c.deadline.Load()))
+	}
+	if earliest < max(minDeadline, g.earliestDeadline) || g.termCount == 0 {
+		earliest = clock.Never
+		for _, b := range g.ballots {
+			if b.deadline != nil {
+				earliest = min(earliest, b.deadline.Get())
+			}
+		}
+	}
+	g.earliestDeadline = earliest
+}
+
+// needsCheck reports whether a term may have to leave before the next renewal.
+func (g *Group) needsCheck() bool {
+	needsCheck := g.monitoredCount > 0
+	for _, c := range g.coverages {
+		needsCheck = c.hasInvalidTerm.Swap(false) || needsCheck
+	}
+	return needsCheck
+}
+
+// isIncompleteAt reports whether a term may not be attached at one of members.
+func (g *Group) isIncompleteAt(members paxoslease.MemberSet) bool {
+	incompleteCount := 0
+	for _, c := range g.coverages {
+		if members&^c.members != 0 {
+			incompleteCount += c.ballotCount
+		}
+	}
+	return incompleteCount > 0 && slices.ContainsFunc(g.ballots, func(b *Ballot) bool { return b.deadline != nil && members&^b.Attached() != 0 })
+}
+
+// computeDuration returns D for a renewal. R7 applies to the ballot with the least time left.
+func (g *Group) computeDuration(now clock.Instant, durations paxoslease.Durations) time.Duration {
+	deadline := g.earliestDeadline
+	if g.hasOrphan {
+		deadline = min(deadline, g.round.startDeadline) // The orphan has gained nothing from this round.
+	}
+	return durations.ComputeRenewal(max(0, deadline.Sub(now)))
+}

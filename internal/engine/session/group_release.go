@@ -1,0 +1,41 @@
+package session
+
+import (
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// minGroupReleaseSize is the number of releases from which a group's is worth a datagram of its own.
+const minGroupReleaseSize = 4
+
+// groupReleaser sends the releases of whole groups. They only save time: each term is also released by itself.
+type groupReleaser struct {
+	lane *channel.Lane
+	// groups is indexed by handle. Its elements are of no use after expiry.
+	groups []releasedGroup
+	expiry clock.Instant
+}
+
+type releasedGroup struct {
+	id    paxoslease.GroupID
+	flags wire.Flags
+}
+
+func (r *groupReleaser) begin(now clock.Instant, g *Group) {
+	if now >= r.expiry {
+		r.groups = nil
+		r.expiry = now.Add(timing.MaxBacklogWait)
+	}
+	g.cell.Mark(r.lane, g.cell.AllMembers(), uint32(len(r.groups)))
+	r.groups = append(r.groups, releasedGroup{g.id, wire.FlagHandover.If(g.hasHandover)})
+}
+
+// encode implements channel.Encoder.
+func (r *groupReleaser) encode(_ clock.Instant, _ *channel.Peer, handle uint32, batch *wire.Batch) {
+	if int(handle) < len(r.groups) {
+		batch.Append(&wire.Entry{Kind: wire.KindReleaseGroup, Flags: r.groups[handle].flags, Group: r.groups[handle].id})
+	}
+}

@@ -1,0 +1,324 @@
+package session
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+	"github.com/jinhae-cloud/volease/internal/support/slab"
+	"github.com/jinhae-cloud/volease/internal/support/timer"
+)
+
+// collectorIDOffset puts the IDs of collectors above those of cohorts, because a term only moves to a higher ID.
+const collectorIDOffset = 1 << 41
+
+// RenewerConfig describes a Renewer. Its functions get a Ballot's Handle.
+type RenewerConfig struct {
+	// CheckTerm is called for a term that may have expired or been invalidated, and before each renewal of
+	// one that IsMonitored. It must call Leave or Suspend unless the term is to be renewed.
+	CheckTerm func(now clock.Instant, handle uint32)
+	// OnUnattached is called for a term that a voting member lacks or has refused. The caller sends it a request of its own (R5).
+	OnUnattached func(handle uint32, member int)
+	// OnDeadline, if set, is called with every deadline of a term before its Deadline shows it.
+	OnDeadline func(handle uint32, deadline clock.Instant)
+}
+
+// Counters counts a Renewer's work.
+type Counters struct {
+	Renewals       uint64 // of terms, for the full lease duration
+	GroupsMoved    uint64
+	GroupsRepaired uint64 // per member
+}
+
+// Renewer renews a server's ballots in groups.
+type Renewer struct {
+	Counters Counters
+	config   RenewerConfig
+	table    *Table
+	// The renewals of a tick have reserved slots. The steps in between keep new attempts out of the window, unless
+	// they can wait for another datagram to the same member.
+	tickLane, stepLane, deferredLane *channel.Lane
+	groups                           slab.Handles[Group]
+	lastID                           paxoslease.GroupID
+	releases                         groupReleaser
+	// renewedAt is the time of the last tick or step.
+	renewedAt clock.Instant
+	// mergedUntil is the end of the time that the merges so far have used. See mergeTimePerTerm.
+	mergedUntil clock.Instant
+	// changed holds the groups whose timers Advance must set.
+	changed         []*Group
+	steps, expiries timer.Heap[*Group]
+}
+
+// NewRenewer returns a Renewer that uses the sessions and the channel of table.
+func NewRenewer(table *Table, config RenewerConfig) *Renewer {
+	r := &Renewer{config: config, table: table}
+	r.tickLane = table.config.Channel.AddLane(channel.PriorityHeartbeat, transport.ClassRenewal, r.encodeRenewal)
+	r.releases.lane = table.config.Channel.AddLane(channel.PriorityHeartbeat, transport.ClassRenewal, r.releases.encode)
+	r.stepLane = table.config.Channel.AddLane(channel.PriorityUrgent, transport.ClassRenewal, r.encodeRenewal)
+	r.deferredLane = table.config.Channel.AddLane(channel.PriorityDeferred, transport.ClassAcquisition, r.encodeRenewal)
+	r.tickLane.IsOptional = r.hasTimeLeft
+	r.stepLane.IsOptional = r.hasTimeLeft
+	r.deferredLane.IsOptional = r.hasTimeLeft
+	return r
+}
+
+func (r *Renewer) addGroup(c *Cell, idOffset paxoslease.GroupID) *Group {
+	r.lastID++
+	g := &Group{id: idOffset + r.lastID, cell: c, onDeadline: r.config.OnDeadline, earliestDeadline: clock.Never}
+	g.handle = r.groups.Add(g)
+	g.stepTimer.Value = g
+	g.expiryTimer.Value = g
+	c.groupCount++
+	return g
+}
+
+// takesBallots reports whether g, which may be nil, has room and will be renewed.
+func (g *Group) takesBallots() bool {
+	return g != nil && len(g.ballots) > 0 && len(g.ballots) < maxGroupSize && !g.hasOrphan
+}
+
+// takesAttempts closes a cohort early enough for its attempts to be decided before its first step.
+func (g *Group) takesAttempts(now clock.Instant) bool {
+	return g.takesBallots() && g.round.count == 0 && now.Sub(g.createdAt) < g.firstGrant/8
+}
+
+// BeginAttempt puts a new ballot into a cohort of c.
+func (r *Renewer) BeginAttempt(now clock.Instant, b *Ballot, c *Cell, isContested bool) {
+	// The cell's steps share the datagrams of the propose. One at the start of a burst would only split its cohort.
+	if r.steps.FindNext() == clock.Never {
+		c.renewedAt = now
+	} else if now.Sub(c.renewedAt) >= timing.UrgentTimeLeft/8 {
+		c.renewedAt = now
+		r.renewGroups(now, r.stepLane, func(g *Group) bool { return g.cell == c && !g.round.isSettled })
+	}
+	cohort := &c.cohorts[0]
+	if isContested {
+		cohort = &c.cohorts[1]
+	}
+	if !(*cohort).takesAttempts(now) {
+		*cohort = r.addGroup(c, 0)
+		(*cohort).isContested = isContested
+		(*cohort).createdAt = now
+	}
+	b.deadline = nil
+	b.proposedAt = 0
+	(*cohort).add(b)
+	r.UpdateFirstGrant(now, b)
+}
+
+// RestartAttempt forgets the acceptances of an attempt whose counter has changed. It gains no time.
+func (r *Renewer) RestartAttempt(now clock.Instant, b *Ballot, isContested bool) {
+	g := b.group
+	proposedAt := b.proposedAt
+	r.Leave(b)
+	r.BeginAttempt(now, b, g.cell, isContested)
+	b.proposedAt = proposedAt
+}
+
+// UpdateFirstGrant lengthens the first grant of an attempt if the round trip has grown (S7).
+func (r *Renewer) UpdateFirstGrant(now clock.Instant, b *Ballot) {
+	if g := b.group; g.firstGrantAt != now {
+		g.firstGrantAt = now
+		g.firstGrant = max(g.firstGrant, r.table.Durations().ComputeFirstGrant(g.cell.ComputeRoundTrip(), g.isContested))
+	}
+}
+
+// IsGrantable reports whether a majority supports the attempt for half a first grant. With less, its first
+// renewal might not arrive in time (S5).
+func (b *Ballot) IsGrantable(now clock.Instant) bool {
+	return b.SupportedUntil().Sub(now) >= b.group.firstGrant/2
+}
+
+// computeProposeDuration returns D for the propose of an attempt. Retransmissions extend its records by at most
+// a quarter of a first grant, so a proposer that hears too little blocks the volume no longer (R7).
+func (b *Ballot) computeProposeDuration(now clock.Instant) time.Duration {
+	firstGrant := b.group.firstGrant
+	if b.deadline != nil || b.proposedAt == 0 {
+		return firstGrant
+	}
+	maxLifetime := min(firstGrant*5/4, 2*timing.UrgentTimeLeft)
+	return min(firstGrant, maxLifetime-now.Sub(b.proposedAt))
+}
+
+// ExtendAttempt gives an attempt its full time again. It is for one that is known to block no other candidate.
+func (b *Ballot) ExtendAttempt(now clock.Instant) { b.proposedAt = now }
+
+// IsExhausted reports whether a further propose would be too short to make the attempt grantable.
+func (b *Ballot) IsExhausted(now clock.Instant) bool {
+	return b.computeProposeDuration(now) < b.group.firstGrant/2
+}
+
+// BeginTerm turns a grantable attempt into a term, whose end deadline shows from now on.
+func (r *Renewer) BeginTerm(now clock.Instant, b *Ballot, deadline *Deadline) {
+	g := b.group
+	b.deadline = deadline
+	g.shareDeadline(b)
+	if g.termCount == 0 {
+		g.round.startedAt = now
+	}
+	// A grant that came late is evidence of a bad path, and leaves no time to share a datagram.
+	if deadline.Get().Sub(now) < min(g.firstGrant, timing.UrgentTimeLeft/2)*3/4 {
+		g.round.isHastened = true
+	}
+	g.countTerm(b)
+	// A contested first grant is short only so that a failed attempt blocks nobody for long.
+	if g.isContested && !g.hasAttempt() && !r.table.IsLoaded(now) {
+		g.round.isHastened = true
+	}
+	r.observeTerm(g)
+}
+
+func (r *Renewer) observeTerm(g *Group) {
+	r.expiries.Set(&g.expiryTimer, g.earliestDeadline)
+	r.markChanged(g)
+}
+
+func (r *Renewer) markChanged(g *Group) {
+	if !g.isChanged {
+		g.isChanged = true
+		r.changed = append(r.changed, g)
+	}
+}
+
+// Release ends the renewal of a term that has ended, and that its holder releases to any standby. If that
+// happens to all terms of a group, as in a drain, one entry tells the members ahead of the single releases.
+func (r *Renewer) Release(now clock.Instant, b *Ballot, isHandover bool) {
+	g := b.group
+	if g == nil {
+		return
+	}
+	r.Leave(b)
+	g.round.releasedCount++
+	g.hasHandover = g.hasHandover || isHandover
+	// R6: a record that is attached to a group without orphans belongs to a ballot that has ended.
+	if len(g.ballots) == 0 && !g.hasOrphan && g.round.releasedCount >= minGroupReleaseSize {
+		r.releases.begin(now, g)
+	}
+}
+
+// Leave ends the renewal of b, if it has one. The caller must release the ballot.
+func (r *Renewer) Leave(b *Ballot) {
+	g := b.group
+	if g == nil {
+		return
+	}
+	g.hasOrphan = g.hasOrphan || b.deadline == nil
+	g.remove(b)
+	r.markChanged(g)
+	if len(g.ballots) == 0 {
+		r.steps.Stop(&g.stepTimer)
+		r.expiries.Stop(&g.expiryTimer)
+		r.groups.Remove(g.handle)
+		g.cell.groupCount--
+	}
+}
+
+// Suspend ends the renewal of a term that keeps its deadline and is not released. The other terms of its
+// group move to another one, so that its records expire.
+func (r *Renewer) Suspend(b *Ballot) {
+	if b.group != nil {
+		b.group.hasOrphan = true
+		r.Leave(b)
+	}
+}
+
+// Resume renews a suspended term again.
+func (r *Renewer) Resume(now clock.Instant, b *Ballot, c *Cell) { r.collect(now, b, c, false) }
+
+// collect puts a term without a group into a collector. Only a settled term may gain the expiry of an older one (R7).
+func (r *Renewer) collect(now clock.Instant, b *Ballot, c *Cell, isSettled bool) {
+	g := c.collector
+	maxExpiry := now.Add(r.table.Durations().ComputeRenewal(b.deadline.Get().Sub(now)))
+	// A late reply to an earlier round can settle a group whose terms have too little time left for a full lease.
+	isSettled = isSettled && maxExpiry == now.Add(r.table.Durations().Lease)
+	isSuitable := g.takesBallots() && g.id > b.groupID && (g.round.count == 0 || (isSettled && g.round.isSettled)) &&
+		g.requestedExpiry <= maxExpiry
+	if !isSuitable {
+		g = r.addGroup(c, collectorIDOffset)
+		g.round.startedAt = now
+		g.round.startDeadline = clock.Never
+		c.collector = g
+	}
+	if g.round.count == 0 {
+		g.round.startDeadline = min(g.round.startDeadline, b.deadline.Get())
+	}
+	g.add(b)
+	r.observeTerm(g)
+	for member := range c.Members {
+		r.config.OnUnattached(b.Handle, member)
+	}
+}
+
+// CompleteRequest makes request the propose of a grouped ballot or, once its group has been renewed, the renewal of its term.
+func (r *Renewer) CompleteRequest(now clock.Instant, b *Ballot, request *wire.Entry) {
+	g := b.group
+	request.Group = g.id
+	if b.deadline == nil || (g.id < collectorIDOffset && g.round.count == 0) {
+		request.Kind = wire.KindPropose
+		b.proposedAt = cmp.Or(b.proposedAt, now)
+		request.Duration = b.computeProposeDuration(now)
+	} else {
+		request.Kind = wire.KindRenew
+		request.Duration = g.computeDuration(now, r.table.Durations())
+		g.requestedExpiry = max(g.requestedExpiry, now.Add(request.Duration))
+	}
+}
+
+// ObserveAccept counts member's KindAccept for b, whose request was sent at sentAt.
+func (r *Renewer) ObserveAccept(b *Ballot, member int, sentAt clock.Instant, answer *wire.Entry) {
+	g := b.group
+	if g == nil || answer.Group != g.id || !g.addAcceptance(member, sentAt, answer) {
+		return
+	}
+	if attached := b.Attached(); !attached.Has(member) {
+		attached.Add(member)
+		g.setAttached(b, attached)
+	}
+	r.markChanged(g)
+}
+
+// ObserveRefusal handles a member that has cast no vote on the request for b. A term gets RenewerConfig.OnUnattached
+// when the member next accepts its group's renewal, even if it is attached there: the request may have carried its generation (G2).
+func (r *Renewer) ObserveRefusal(b *Ballot, member int) {
+	if b.deadline != nil && b.Attached().Has(member) {
+		b.group.refusedAt.Add(member)
+	}
+}
+
+// Outlast renews the group of a new term at once if another owner's record, which ends at blockedUntil, leaves
+// it less than half a first grant in which it could use that member (S7).
+func (r *Renewer) Outlast(b *Ballot, blockedUntil clock.Instant) {
+	if g := b.group; g != nil && g.round.count == 0 && b.deadline.Get().Sub(blockedUntil) < g.firstGrant/2 {
+		g.round.isHastened = true
+		r.markChanged(g)
+	}
+}
+
+// ResetMembers forgets what the members that selectMembers returns have acknowledged, and renews the groups
+// there, which attaches their terms again. Deadlines stay, and advance by the cell's current quorum (R2).
+func (r *Renewer) ResetMembers(now clock.Instant, selectMembers func(*Cell) paxoslease.MemberSet) {
+	for g := range r.groups.All {
+		members := selectMembers(g.cell)
+		g.forgetMembers(members)
+		g.round.answered &^= members
+		r.sendRound(now, g, r.stepLane, members)
+	}
+}
+
+// AdoptConfigurations follows Table.SetMap. It renews the groups of the changed cells, which attaches their terms at
+// the new members.
+func (r *Renewer) AdoptConfigurations(now clock.Instant, changed map[*Cell]bool) {
+	for g := range r.groups.All {
+		if changed[g.cell] {
+			g.adoptConfiguration()
+			g.round.answered = 0
+			r.sendRound(now, g, r.stepLane, g.cell.AllMembers())
+		}
+	}
+}

@@ -1,0 +1,288 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// maxMergedSize bounds the groups that are merged into a collector. That costs one entry per term, so it
+// waits until the group's own renewals have cost as much.
+const maxMergedSize = maxGroupSize / 4
+
+// mergeTimePerTerm paces merges to about a quarter of 1 Mbit/s. A term that moves is not renewed until its entries arrive.
+const mergeTimePerTerm = 3 * time.Millisecond
+
+// ExpireDue passes the terms that have reached their deadline to CheckTerm, so that no later acceptance extends them (R2).
+func (r *Renewer) ExpireDue(now clock.Instant) {
+	for {
+		g, isDue := r.expiries.PopDue(now)
+		if !isDue {
+			return
+		}
+		termCount := g.termCount
+		r.checkTerms(now, g)
+		// R7: the releases may not arrive, and the records must not gain the time left of the group's other terms.
+		if g.termCount < termCount && g.cell.Quorum.IsBlockedBy(g.cell.FindSilentMembers()) {
+			g.hasOrphan = true
+			r.reorganize(now, g)
+		}
+		g.updateEarliestDeadline(now + 1)
+		if g.termCount > 0 {
+			r.observeTerm(g)
+		}
+	}
+}
+
+// CheckAllTerms must precede ResetMembers and Table.SetMap, whose renewals must skip the same terms as a tick's.
+func (r *Renewer) CheckAllTerms(now clock.Instant) {
+	for g := range r.groups.All {
+		if g.needsCheck() {
+			r.checkTerms(now, g)
+		}
+	}
+}
+
+// CheckGroup must precede a renewal of b between two rounds, because that renews its whole group (R10). It moves b
+// to a new group if another term must not be renewed.
+func (r *Renewer) CheckGroup(now clock.Instant, b *Ballot) {
+	g := b.group
+	if g != nil && g.needsCheck() {
+		r.checkTerms(now, g)
+	}
+	if g != nil && g == b.group && g.hasOrphan {
+		r.Leave(b)
+		r.collect(now, b, g.cell, false)
+	}
+}
+
+func (r *Renewer) checkTerms(now clock.Instant, g *Group) {
+	for _, b := range slices.Backward(g.ballots) {
+		if b.deadline != nil {
+			r.config.CheckTerm(now, b.Handle)
+		}
+	}
+}
+
+// Advance renews all groups on a tick. In between it renews those that are not settled, all together, when the
+// first has used a quarter of its time left (S7). It returns when it must be called again.
+func (r *Renewer) Advance(now clock.Instant) clock.Instant {
+	r.ExpireDue(now)
+	r.scheduleChanged(now)
+	if r.table.Tick(now) {
+		r.renewedAt = now
+		r.renewGroups(now, r.tickLane, func(*Group) bool { return true })
+	} else if r.steps.FindNext() <= now {
+		r.renewedAt = now
+		r.renewGroups(now, r.stepLane, func(g *Group) bool { return !g.round.isSettled })
+	}
+	return min(r.table.sendPortProbes(now), r.table.FindNextTick(), r.steps.FindNext(), r.expiries.FindNext())
+}
+
+func (r *Renewer) renewGroups(now clock.Instant, lane *channel.Lane, isSelected func(*Group) bool) {
+	due, _ := r.steps.PopDue(now)
+	// A cohort with undecided attempts waits for its own step, because its terms would have to move.
+	isDue := func(g *Group) bool { return g.termCount > 0 && (g == due || (isSelected(g) && !g.hasAttempt())) }
+	for g := range r.groups.All {
+		if isDue(g) {
+			r.reorganize(now, g)
+		}
+	}
+	for g := range r.groups.All {
+		if isDue(g) {
+			members := g.cell.AllMembers()
+			if lane == r.stepLane && g.isRampingAtActiveMembers() {
+				members = g.cell.Active | g.findExpiringMembers(r.table.FindNextTick().Add(timing.ExtensionSlack))
+			}
+			isUrgent := lane == r.tickLane || g == due || g.earliestDeadline.Sub(now) < timing.UrgentTimeLeft
+			r.beginRound(now, g)
+			if isUrgent {
+				r.sendRound(now, g, lane, members)
+			} else {
+				g.cell.Mark(r.deferredLane, members, g.handle)
+			}
+		}
+	}
+	r.scheduleChanged(now)
+}
+
+// sendRound makes members get the renewal of g. A term with little time left does not wait for their
+// answers to learn that they lack it.
+func (r *Renewer) sendRound(now clock.Instant, g *Group, lane *channel.Lane, members paxoslease.MemberSet) {
+	g.cell.Mark(lane, members, g.handle)
+	for member := range g.cell.Members {
+		if members.Has(member) && g.earliestDeadline.Sub(now) < timing.UrgentTimeLeft {
+			r.repair(g, member)
+		}
+	}
+}
+
+// reorganize removes the terms that must not be renewed, and moves the others if the group has to end.
+func (r *Renewer) reorganize(now clock.Instant, g *Group) {
+	if g.needsCheck() {
+		r.checkTerms(now, g)
+	}
+	isSmall := g.round.isSettled && g.termCount <= min(g.round.count, maxMergedSize)
+	shouldMerge := isSmall && g != g.cell.collector && g.cell.groupCount > 1 && !r.table.IsLoaded(now) &&
+		r.mergedUntil < now.Add(r.table.Durations().RenewInterval)
+	if shouldMerge {
+		r.mergedUntil = max(r.mergedUntil, now).Add(time.Duration(g.termCount) * mergeTimePerTerm)
+	}
+	// R7: the records of an undecided attempt must not gain the expiry of a renewal.
+	if !shouldMerge && !g.hasAttempt() && !g.hasOrphan {
+		return
+	}
+	r.Counters.GroupsMoved++
+	g.hasOrphan = true
+	for _, b := range slices.Backward(g.ballots) {
+		if b.deadline != nil {
+			r.Leave(b)
+			r.collect(now, b, g.cell, g.round.isSettled)
+		}
+	}
+}
+
+func (r *Renewer) beginRound(now clock.Instant, g *Group) {
+	g.updateEarliestDeadline(now + 1)
+	g.cell.renewedAt = now
+	g.round = round{count: g.round.count + 1, startedAt: now, startDeadline: g.earliestDeadline}
+	r.markChanged(g)
+}
+
+func (r *Renewer) scheduleChanged(now clock.Instant) {
+	for _, g := range r.changed {
+		g.isChanged = false
+		r.schedule(now, g)
+	}
+	r.changed = slices.Delete(r.changed, 0, len(r.changed))
+}
+
+func (r *Renewer) schedule(now clock.Instant, g *Group) {
+	if g.termCount == 0 {
+		g.earliestDeadline = clock.Never
+		r.steps.Stop(&g.stepTimer)
+		r.expiries.Stop(&g.expiryTimer)
+		return
+	}
+	if g.round.startDeadline != 0 {
+		g.updateEarliestDeadline(now + 1)
+	}
+	r.expiries.Set(&g.expiryTimer, g.earliestDeadline)
+	wasSettled := g.round.isSettled
+	g.round.isSettled = g.isSettled(r.table.Durations())
+	if !g.round.isSettled {
+		r.steps.Set(&g.stepTimer, g.computeStepTime(r.renewedAt, r.table.Durations()))
+		return
+	}
+	r.steps.Stop(&g.stepTimer)
+	if !wasSettled {
+		r.Counters.Renewals += uint64(g.termCount)
+	}
+}
+
+// isRampingAtActiveMembers reports whether the last round succeeded, and the active members suffice for the next (R12).
+func (g *Group) isRampingAtActiveMembers() bool {
+	return g.earliestDeadline > g.round.startDeadline && !g.round.isHastened && !g.isIncompleteAt(g.cell.Active)
+}
+
+// findExpiringMembers returns the members that have the group, and may not keep it until instant.
+func (g *Group) findExpiringMembers(instant clock.Instant) paxoslease.MemberSet {
+	var expiring paxoslease.MemberSet
+	for member := range g.cell.Members {
+		if until := g.support.GetUntil(member); until != 0 && until < instant {
+			expiring.Add(member)
+		}
+	}
+	return expiring
+}
+
+// computeStepTime returns when to renew a group that is not settled.
+func (g *Group) computeStepTime(renewedAt clock.Instant, durations paxoslease.Durations) clock.Instant {
+	if g.round.isHastened {
+		return g.round.startedAt
+	}
+	// Several transmissions must still fit before the deadline.
+	roundTrip := g.cell.ComputeRoundTrip()
+	timeLeft := g.earliestDeadline.Sub(g.round.startedAt)
+	spareTime := timeLeft - 3*roundTrip
+	// A step soon after the server's last one, at renewedAt, waits for up to half of the time.
+	delay := max(spareTime/4, min(renewedAt.Sub(g.round.startedAt)+timing.UrgentTimeLeft/4, spareTime/2))
+	if g.round.count > 0 {
+		// The next round waits for the answers to this one, unless the deadline is near.
+		delay = max(durations.LimitStepDelay(delay), min(roundTrip, timeLeft/8)+timing.RepeatInterval)
+	}
+	return g.round.startedAt.Add(delay)
+}
+
+// isSettled reports whether the latest round asked for the full lease duration, and every term can now miss a tick.
+func (g *Group) isSettled(durations paxoslease.Durations) bool {
+	return g.earliestDeadline > g.round.startDeadline &&
+		g.earliestDeadline.Sub(g.round.startedAt) > 2*durations.RenewInterval &&
+		durations.ComputeRenewal(g.round.startDeadline.Sub(g.round.startedAt)) == durations.Lease
+}
+
+// hasTimeLeft reports whether the group with handle can wait for its next round.
+func (r *Renewer) hasTimeLeft(now clock.Instant, _ *channel.Peer, handle uint32) bool {
+	g := r.groups.Find(handle)
+	return g == nil || g.round.isSettled || g.earliestDeadline.Sub(now) >= timing.UrgentTimeLeft
+}
+
+// encodeRenewal implements channel.Encoder for a group's handle.
+func (r *Renewer) encodeRenewal(now clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
+	g := r.groups.Find(handle)
+	if g == nil || g.termCount == 0 || g.round.count == 0 {
+		return
+	}
+	if member := g.cell.FindMember(FromPeer(peer)); member >= 0 && !g.round.answered.Has(member) {
+		batch.Append(&wire.Entry{
+			Kind: wire.KindRenewGroup, Handle: handle, Cell: g.cell.ID, Epoch: g.cell.Epoch, MemberHash: g.cell.MemberHash, Group: g.id,
+			Duration: g.computeDuration(now, r.table.Durations()), Value: g.support.GetInstance(member),
+		})
+	}
+}
+
+// HandleReply handles a KindGroupAccept or KindGroupRefuse from s, whose request was sent at sentAt.
+func (r *Renewer) HandleReply(s *Session, sentAt clock.Instant, answer *wire.Entry) {
+	g := r.groups.Find(answer.Handle)
+	if g == nil || g.id != answer.Group {
+		return
+	}
+	member := g.cell.FindMember(s)
+	if member < 0 {
+		return
+	}
+	if answer.Kind == wire.KindGroupAccept {
+		g.addAcceptance(member, sentAt, answer)
+		r.markChanged(g)
+		r.repair(g, member)
+	} else if refusal := wire.Refusal(answer.Position); refusal == wire.RefusalStaleStamp {
+		r.stepLane.Mark(s.Peer, g.handle)
+		return
+	} else if refusal == wire.RefusalUnknownGroup && answer.Value == g.support.GetInstance(member) {
+		g.forgetMembers(1 << member)
+		r.repair(g, member)
+	}
+	if sentAt >= g.round.startedAt {
+		g.round.answered.Add(member)
+	}
+}
+
+// repair reports the terms that a voting member lacks, or whose requests it may have refused.
+func (r *Renewer) repair(g *Group, member int) {
+	hasRefused := g.refusedAt.Has(member)
+	if !hasRefused && !g.isIncompleteAt(1<<member) {
+		return
+	}
+	g.refusedAt.Remove(member)
+	r.Counters.GroupsRepaired++
+	for _, b := range g.ballots {
+		if b.deadline != nil && (hasRefused || !b.Attached().Has(member)) {
+			r.config.OnUnattached(b.Handle, member)
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package tokenfloor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+)
+
+// Engine is the part of acceptor.Engine that a Keeper drives.
+type Engine interface {
+	transport.Handler
+	Configure(m *placement.Map, canVote func(placement.CellID) bool)
+	RaiseFloor(floor uint64)
+	RaiseVolumeFloors(floors map[placement.VolumeKey]uint64)
+}
+
+// Config describes one acceptor incarnation.
+type Config struct {
+	ID     placement.MemberID
+	Engine Engine
+	// StartedAt is the start of Engine's restart wait.
+	StartedAt clock.Instant
+	// ReadWallClock returns microseconds since 1970.
+	ReadWallClock func() int64
+	// AskPeer starts one request without blocking. The driver passes its answer, if any, to ObserveReport.
+	AskPeer func(placement.Acceptor)
+}
+
+// cellState is a cell in which C4 lets the acceptor vote.
+type cellState struct {
+	id    placement.CellID
+	peers []placement.MemberID
+}
+
+// Keeper is a transport.Handler that lets its engine vote in a cell only after raising the floor.
+// It is single-threaded, and the driver calls Advance after every other call.
+type Keeper struct {
+	config      Config
+	clusterMap  *placement.Map
+	restartWait time.Duration
+	cells       []cellState
+	// isOpen holds the cells in which the engine votes.
+	isOpen map[placement.CellID]bool
+	survey survey
+	// updateAt is when update has work to do.
+	updateAt clock.Instant
+}
+
+// NewKeeper returns a Keeper whose engine does not vote before Configure.
+func NewKeeper(config Config) *Keeper {
+	return &Keeper{config: config, survey: survey{peers: map[placement.MemberID]*peerState{}}, updateAt: clock.Never}
+}
+
+// Configure replaces Engine.Configure. votingCells are the cells of m in which C4 allows votes.
+func (k *Keeper) Configure(now clock.Instant, m *placement.Map, votingCells []placement.CellID) {
+	isOpen := make(map[placement.CellID]bool, len(votingCells))
+	hasLeftJoint := false
+	k.cells = k.cells[:0]
+	for _, id := range votingCells {
+		cell := m.Cells[id]
+		peers := slices.DeleteFunc(slices.Concat(cell.Members, cell.NextMembers), func(member placement.MemberID) bool { return member == k.config.ID })
+		k.cells = append(k.cells, cellState{id, peers})
+		if !k.isOpen[id] {
+			continue
+		}
+		switch previous := k.clusterMap.Cells[id]; {
+		case previous.Epoch == cell.Epoch:
+			isOpen[id] = true
+		case previous.IsJoint():
+			isOpen[id] = true
+			hasLeftJoint = true
+		default:
+			// A joint cell still needs a majority of the previous members, who remember its tokens.
+			isOpen[id] = cell.IsJoint() && slices.Equal(cell.Members, previous.Members)
+		}
+	}
+	k.clusterMap = m
+	k.restartWait = paxoslease.ComputeRestartWait(m.Timing.MaxLeaseDuration)
+	k.isOpen = isOpen
+	if hasLeftJoint {
+		k.raiseFloor(now)
+	}
+	k.configureEngine()
+	k.updateAt = now
+}
+
+// ObserveReport takes the answer to Config.AskPeer.
+func (k *Keeper) ObserveReport(now clock.Instant, peer placement.MemberID, report Report) {
+	k.config.Engine.RaiseVolumeFloors(report.VolumeFloors)
+	isOverdue := k.survey.addReport(now, peer, report)
+	if isOverdue {
+		k.config.Engine.RaiseFloor(report.HighestCounter)
+	}
+	k.updateAt = now
+}
+
+// Receive implements transport.Handler.
+func (k *Keeper) Receive(now clock.Instant, datagram transport.Datagram) {
+	if now >= k.updateAt {
+		k.update(now)
+	}
+	k.config.Engine.Receive(now, datagram)
+}
+
+// Advance implements transport.Handler.
+func (k *Keeper) Advance(now clock.Instant) clock.Instant {
+	if now >= k.updateAt {
+		k.update(now)
+	}
+	return min(k.config.Engine.Advance(now), k.updateAt)
+}
+
+// update asks the peers that are due, and opens the cells that wait for no answer.
+func (k *Keeper) update(now clock.Instant) {
+	waitEnd := k.config.StartedAt.Add(k.restartWait)
+	if firstRequestAt := waitEnd.Add(-k.restartWait / 4); now < firstRequestAt {
+		k.updateAt = firstRequestAt
+		return
+	}
+	k.updateAt = clock.Never
+	hasOpened := false
+	for _, cell := range k.cells {
+		if !k.isOpen[cell.id] || k.clusterMap.Cells[cell.id].IsJoint() {
+			k.askPeers(now, cell.peers)
+		}
+		if k.isOpen[cell.id] {
+			continue
+		}
+		if opensAt := max(waitEnd, k.findAnswerDeadline(cell.peers)); now < opensAt {
+			k.updateAt = min(k.updateAt, opensAt)
+			continue
+		}
+		k.isOpen[cell.id] = true
+		hasOpened = true
+	}
+	if hasOpened {
+		k.raiseFloor(now)
+		k.configureEngine()
+	}
+}
+
+func (k *Keeper) askPeers(now clock.Instant, peers []placement.MemberID) {
+	// The interval exceeds the last quarter of the restart wait, so that no second request prolongs it.
+	interval := k.restartWait / 3
+	for _, peer := range peers {
+		if k.survey.beginRequest(now, peer, interval) {
+			member, _ := k.clusterMap.FindAcceptor(peer)
+			k.config.AskPeer(*member)
+		}
+		k.updateAt = min(k.updateAt, k.survey.peers[peer].askedAt.Add(interval))
+	}
+}
+
+// findAnswerDeadline returns when the last unanswered request to peers times out, or 0.
+func (k *Keeper) findAnswerDeadline(peers []placement.MemberID) clock.Instant {
+	// Renewals wait too, so the timeout is a small part of a lease.
+	timeout := min(k.clusterMap.Timing.LeaseDuration, placement.DefaultLeaseDuration) / 50
+	var deadline clock.Instant
+	for _, peer := range peers {
+		if state := k.survey.peers[peer]; !state.isAnswered {
+			deadline = max(deadline, state.askedAt.Add(timeout))
+		}
+	}
+	return deadline
+}
+
+func (k *Keeper) raiseFloor(now clock.Instant) {
+	k.config.Engine.RaiseFloor(k.survey.computeFloor(now, k.config.ReadWallClock(), k.restartWait))
+	k.survey.markUnansweredOverdue()
+}
+
+func (k *Keeper) configureEngine() {
+	k.config.Engine.Configure(k.clusterMap, func(id placement.CellID) bool { return k.isOpen[id] })
+}

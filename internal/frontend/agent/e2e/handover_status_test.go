@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"testing"
+
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
+)
+
+func (c *cluster) waitForStatus(t *testing.T, expectedHealth string, expected control.FleetCounts) {
+	t.Helper()
+	testenv.WaitUntil(t, testTimeout, fmt.Sprintf("the status is %s with %+v", expectedHealth, expected), func() bool {
+		var status struct {
+			Health string
+			control.FleetCounts
+		}
+		output, err := exec.Command(c.binary, "status", "--json", "--config", c.configFile).Output()
+		requireNoError(t, err)
+		requireNoError(t, json.Unmarshal(output, &status))
+		return status.Health == expectedHealth && status.FleetCounts == expected
+	})
+}
+
+func TestStatusCountsHandoverToStandbyThatHasJustCrashed(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isDrain bool
+		server  string
+	}{
+		"drain":                       {isDrain: true},
+		"transfer to any standby":     {},
+		"transfer to a named standby": {server: "b"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, defaultLeaseDuration)
+			a, b, volume := c.startAgent(t, "a"), c.startAgent(t, "b"), c.createVolume(t)
+			lease := a.transferLease(t, a.holdLease(t, volume), "") // The next Transfer then passes through STATE_STOPPING.
+			expectLease(t, lease, stateHeld, reasonNoStandby)
+			b.acquireLease(t, volume, true)
+			a.waitForStandbys(t, lease.LeaseId)
+			if test.isDrain {
+				testenv.StartProcess(t, exec.Command(c.binary, "drain", "--socket", a.socket))
+				_, lease = a.keepAliveWhile(t, lease, stateHeld)
+				expectLease(t, lease, stateStopping, voleasev1.Reason_REASON_DRAINING)
+			} else {
+				_, lease = a.transferWhenStandbyWaits(t, lease, test.server)
+				expectLease(t, lease, stateStopping, reasonReleased)
+			}
+			b.Kill()
+			b.WaitForExit(testTimeout)
+			_, err := a.Release(newContext(t), &voleasev1.ReleaseRequest{LeaseIds: []uint64{lease.LeaseId}})
+			requireNoError(t, err)
+			c.waitForStatus(t, "degraded", control.FleetCounts{VacantCount: 1})
+			explain := testenv.StartProcess(t, exec.Command(c.binary, "explain", volume, "--config", c.configFile))
+			expectExitCode(t, explain, 3)
+			expectSubstrings(t, explain.GetOutput(), "the lease of a was released for a handover")
+
+			c.startStandby(t, "c", volume)()
+			c.waitForStatus(t, "ok", control.FleetCounts{LeaseCount: 1})
+		})
+	}
+}

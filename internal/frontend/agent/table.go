@@ -1,0 +1,375 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/hostclock"
+)
+
+var errTableFull = errors.New("too many leases")
+
+// acquisition is a client's request for one volume.
+type acquisition struct {
+	volume    placement.VolumeID
+	isStandby bool
+	rank      uint8
+	minToken  uint64
+	timeout   time.Duration
+	// replica is nil unless the volume uses generations.
+	replica *replicaRequest
+	// writer is nil unless the client has set sole_writer.
+	writer *process
+}
+
+// acquirer starts and cancels acquisitions without blocking. Each started acquisition leads
+// to at most one call of table.recordGrant and then to one call of table.recordEnd.
+type acquirer interface {
+	startAcquisition(acquisition) error
+	cancelAcquisition(placement.VolumeID)
+	// stopConfirming makes a standby confirm no further handover.
+	stopConfirming(placement.VolumeID)
+	// withdrawAcquisition lets a standby that has confirmed a handover win before it is cancelled.
+	withdrawAcquisition(placement.VolumeID)
+	// startHandover releases lease, in favour of the standby named server if that confirms.
+	startHandover(lease heldLease, server string)
+}
+
+// table holds the claims of all clients, and decides when a lease is released. It has no
+// goroutines or timers, and is safe for concurrent use.
+type table struct {
+	acquirer  acquirer
+	readClock func() hostclock.Time
+	// sweepRequests receives a value when a sweep may be due earlier than the last one reported.
+	sweepRequests chan struct{}
+
+	mutex sync.Mutex
+	// transferEnded is signalled when the transferCount of a claim falls.
+	transferEnded sync.Cond
+	// byID keeps an ended claim until its client is told, or for one more keep-alive timeout.
+	byID map[uint64]*claim
+	// byVolume keeps a claim until recordEnd. It has no suspended claims.
+	byVolume map[placement.VolumeID]*claim
+	// handoverEndsAt is until when a holder may rely on a confirmation by an ended acquisition, under any lease ID.
+	handoverEndsAt map[placement.VolumeID]rawTime
+	isDraining     bool
+	isShuttingDown bool
+	addedCount     uint64
+	timeoutCount   uint64
+	sweepDueAt     rawTime
+	lastStall      stall
+}
+
+func newTable(acquirer acquirer, readClock func() hostclock.Time) *table {
+	t := &table{
+		acquirer: acquirer, readClock: readClock, sweepRequests: make(chan struct{}, 1),
+		byID: map[uint64]*claim{}, byVolume: map[placement.VolumeID]*claim{},
+		handoverEndsAt: map[placement.VolumeID]rawTime{},
+	}
+	t.transferEnded.L = &t.mutex
+	t.sweepDueAt = t.readRawTime()
+	return t
+}
+
+func (t *table) readRawTime() rawTime { return getRawTime(t.readClock()) }
+
+func (t *table) requestSweep() {
+	select {
+	case t.sweepRequests <- struct{}{}:
+	default:
+	}
+}
+
+// addClaims returns one claim per acquisition. A claim that could not start has ended, and
+// has the ID 0. Like findClaims, it begins a request.
+func (t *table) addClaims(acquisitions []acquisition, from caller) ([]*claim, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if count := max(len(t.byID), len(t.byVolume)) + len(acquisitions); count > maxLeaseCount {
+		return nil, fmt.Errorf("%w: the request needs %d, the limit is %d", errTableFull, count, maxLeaseCount)
+	}
+	now := t.readRawTime()
+	claims := make([]*claim, len(acquisitions))
+	from.connection.callCount++
+	for i, request := range acquisitions {
+		c := newClaim(t.generateID(), request, now+request.timeout)
+		if reason := t.startClaim(c); reason != voleasev1.Reason_REASON_UNSPECIFIED {
+			c = newEndedClaim(0, reason)
+		} else {
+			t.addedCount++
+			c.sequenceNumber = t.addedCount
+			t.byID[c.id] = c
+		}
+		c.recordCall(from)
+		claims[i] = c
+	}
+	return claims, nil
+}
+
+// startClaim starts the acquisition of c, or returns the reason why it cannot.
+func (t *table) startClaim(c *claim) voleasev1.Reason {
+	switch {
+	case t.isDraining && !c.isWithdrawing, t.isShuttingDown:
+		return voleasev1.Reason_REASON_DRAINING
+	case c.hasWriterExited():
+		return voleasev1.Reason_REASON_RELEASED
+	case t.byVolume[c.volume] != nil:
+		return voleasev1.Reason_REASON_ALREADY_CLAIMED
+	case t.acquirer.startAcquisition(c.acquisition) != nil:
+		return voleasev1.Reason_REASON_REFUSED
+	}
+	if c.isWithdrawing {
+		t.acquirer.stopConfirming(c.volume)
+	}
+	t.byVolume[c.volume] = c
+	return voleasev1.Reason_REASON_UNSPECIFIED
+}
+
+var closedChannel = func() chan struct{} {
+	channel := make(chan struct{})
+	close(channel)
+	return channel
+}()
+
+// newEndedClaim returns a claim that is not in the table.
+func newEndedClaim(id uint64, reason voleasev1.Reason) *claim {
+	return &claim{id: id, endReason: reason, decided: closedChannel, finished: closedChannel}
+}
+
+// generateID uses the runtime's ChaCha8 generator, which the operating system seeds.
+func (t *table) generateID() uint64 {
+	for {
+		if id := rand.Uint64(); id != 0 && t.byID[id] == nil {
+			return id
+		}
+	}
+}
+
+// findClaims returns one claim per ID, and counts as a keep-alive for each. It begins a request,
+// which buildResponse or recordCancellation ends unless the claims have ended.
+func (t *table) findClaims(ids []uint64, from caller) []*claim {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.readRawTime()
+	claims := make([]*claim, len(ids))
+	from.connection.callCount++
+	for i, id := range ids {
+		c := t.byID[id]
+		if c == nil {
+			c = newEndedClaim(id, voleasev1.Reason_REASON_UNKNOWN_LEASE)
+		}
+		c.recordKeepAlive(now)
+		c.recordCall(from)
+		c.hasReturned = c.hasReturned || c.isSuspended
+		t.resumeClaim(c)
+		claims[i] = c
+	}
+	return claims
+}
+
+// buildResponse is the only source of deadlines.
+func (t *table) buildResponse(claims []*claim, from caller) *voleasev1.LeaseResponse {
+	storage := make([]voleasev1.Lease, len(claims))
+	response := &voleasev1.LeaseResponse{Leases: make([]*voleasev1.Lease, len(claims))}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := t.readClock()
+	for i, c := range claims {
+		response.Leases[i] = &storage[i]
+		c.runningCallCount--
+		c.fillResponse(&storage[i], now, from)
+		if c.hasEnded() {
+			delete(t.byID, c.id)
+		}
+	}
+	return response
+}
+
+// suspendTimeouts keeps claims from timing out while their client waits for a call whose duration the agent
+// bounds. The returned function counts as a keep-alive.
+func (t *table) suspendTimeouts(claims []*claim) (resumeTimeouts func()) {
+	addCount := func(count int) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		now := t.readRawTime()
+		for _, c := range claims {
+			c.blockedCallCount += count
+			c.recordKeepAlive(now)
+		}
+	}
+	addCount(1)
+	return func() { addCount(-1) }
+}
+
+// releaseClaims ends claims whose client has stopped for good, so no order of requests matters.
+func (t *table) releaseClaims(claims []*claim) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, c := range claims {
+		t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
+	}
+}
+
+// abandonClaims ends and forgets the claims of a cancelled Acquire, whose IDs no client has learned.
+func (t *table) abandonClaims(claims []*claim) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, c := range claims {
+		t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
+		delete(t.byID, c.id)
+	}
+}
+
+// stopClaim gives c no further deadline, and ends it when its client calls Release or the last one has passed.
+func (t *table) stopClaim(c *claim, reason voleasev1.Reason) {
+	switch {
+	case c.hasEnded() || c.isStopping():
+	case c.clientStoppedAt <= t.readRawTime():
+		t.releaseClaim(c, reason)
+	default:
+		c.stopReason, c.expiresAt = reason, c.clientStoppedAt
+		c.notifyChange()
+	}
+}
+
+// stopForHandover is stopClaim after a standby has confirmed.
+func (t *table) stopForHandover(c *claim, reason voleasev1.Reason) {
+	if !c.hasEnded() {
+		c.lease.ExpectSuccessor()
+	}
+	t.stopClaim(c, reason)
+}
+
+func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
+	switch {
+	case c.hasEnded():
+		return
+	case c.isSuspended:
+		close(c.decided)
+		close(c.finished)
+	case c.successor != "" && c.lease.TimeLeft() > 0:
+		t.beginHandover(c, reason)
+		return
+	case c.lease != nil:
+		c.lease.StartRelease()
+	default:
+		t.acquirer.cancelAcquisition(c.volume)
+	}
+	t.markEnded(c, reason)
+}
+
+// releaseFailedClaim is releaseClaim for a client that has exited or is absent.
+func (t *table) releaseFailedClaim(c *claim, reason voleasev1.Reason) {
+	if !c.hasEnded() && !c.isHandingOver {
+		c.hasClientFailed = true
+		c.markLeaseIfFailed()
+	}
+	t.releaseClaim(c, reason)
+}
+
+// beginHandover leaves c stopping until recordEnd, because its lease is valid while the successor is asked.
+func (t *table) beginHandover(c *claim, reason voleasev1.Reason) {
+	if !c.isHandingOver {
+		c.isHandingOver, c.stopReason = true, reason
+		c.notifyChange()
+		t.acquirer.startHandover(c.lease, c.successor)
+	}
+}
+
+func (t *table) markEnded(c *claim, reason voleasev1.Reason) {
+	c.endReason, c.expiresAt = reason, t.readRawTime()+c.timeout
+	c.notifyChange()
+}
+
+// outcome is a grant, or the end of an acquisition if lease is nil.
+type outcome struct {
+	volume placement.VolumeID
+	lease  heldLease
+	reason voleasev1.Reason
+	// handoverTimeLeft is how long a holder may still rely on a confirmation of the ended acquisition.
+	handoverTimeLeft time.Duration
+}
+
+// recordOutcomes locks the table once. Each outcome wakes a KeepAlive, whose response and next request
+// hold the lock for a time proportional to their batch.
+func (t *table) recordOutcomes(outcomes []outcome) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, o := range outcomes {
+		if t.byVolume[o.volume].isGrantReported { // The handover is complete.
+			delete(t.handoverEndsAt, o.volume)
+		} else if o.handoverTimeLeft > 0 {
+			t.handoverEndsAt[o.volume] = t.readRawTime() + o.handoverTimeLeft
+		}
+		if o.lease != nil {
+			t.recordGrant(o.volume, o.lease)
+		} else {
+			t.recordEnd(o.volume, o.reason)
+		}
+	}
+}
+
+func (t *table) recordGrant(volume placement.VolumeID, lease heldLease) {
+	c := t.byVolume[volume]
+	c.lease, c.grantedAt = lease, t.readRawTime()
+	close(c.decided)
+	if c.hasEnded() { // The cancellation came too late.
+		c.markLeaseIfFailed()
+		c.lease.StartRelease()
+	}
+	c.notifyChange()
+}
+
+func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
+	c := t.byVolume[volume]
+	delete(t.byVolume, volume)
+	if c.isWithdrawing && c.lease == nil {
+		reason = voleasev1.Reason_REASON_DRAINING
+	} else if c.isHandingOver {
+		reason = c.stopReason
+	}
+	if !c.hasEnded() {
+		t.markEnded(c, reason)
+	}
+	if c.lease == nil {
+		close(c.decided)
+	}
+	close(c.finished)
+	if replacement := t.byID[c.id]; replacement != nil {
+		t.withdrawIfDue(replacement)
+		t.resumeClaim(replacement)
+	}
+}
+
+// Stats is a snapshot of an agent's claims.
+type Stats struct {
+	HeldCount     int
+	StoppingCount int
+	StandbyCount  int
+	// KeepAliveTimeoutCount is the number of claims that ever ended by keep-alive timeout, unless the agent had stalled.
+	KeepAliveTimeoutCount uint64
+	IsDraining            bool
+}
+
+func (t *table) getStats() Stats {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	stats := Stats{KeepAliveTimeoutCount: t.timeoutCount, IsDraining: t.isDraining || t.isShuttingDown}
+	for _, c := range t.byVolume {
+		switch {
+		case c.hasEnded():
+		case c.lease == nil:
+			stats.StandbyCount++
+		case c.isStopping():
+			stats.StoppingCount++
+		default:
+			stats.HeldCount++
+		}
+	}
+	return stats
+}

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os/user"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/frontend/agent"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+)
+
+const defaultAgentSocket = "/run/volease/agent.sock"
+
+type agentOptions struct {
+	socketPath   string
+	socketGroup  string
+	tcpAddress   string
+	tlsFiles     agent.TLSFiles
+	isLookupOnly bool
+}
+
+func (a *application) newAgentCommand() *cobra.Command {
+	var options agentOptions
+	command := &cobra.Command{
+		Use:   "agent",
+		Short: "Hold leases and perform lookups for programs in other languages",
+		Long: `Serve the gRPC and HTTP/JSON API on a Unix socket and, with mutual TLS, on TCP.
+
+On SIGTERM the agent asks its clients to stop. It releases each lease when the client has
+confirmed or its last deadline has passed, and exits within 13 s.`,
+		Example: "  volease agent --config server.yaml --name server-1 --socket agent.sock",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return a.runAgent(command, options) },
+	}
+	addClusterFlags(command)
+	addNodeFlags(command, "name", "location", "listen", "advertised-address", "service-address", "metrics-listen")
+	flags := command.Flags()
+	flags.StringVar(&options.socketPath, "socket", defaultAgentSocket, "`path` of the API's Unix socket; empty for none")
+	flags.StringVar(&options.socketGroup, "socket-group", "", "`group` that may use the socket, besides the agent's user")
+	flags.StringVar(&options.tcpAddress, "tcp-listen", "", "TCP `address` of the API; requires the three --tls flags")
+	flags.StringVar(&options.tlsFiles.Certificate, "tls-cert-file", "", "PEM `file` with the agent's certificate")
+	flags.StringVar(&options.tlsFiles.Key, "tls-key-file", "", "PEM `file` with the agent's private key")
+	flags.StringVar(&options.tlsFiles.ClientCA, "tls-client-ca-file", "", "PEM `file` with the authorities of client certificates")
+	flags.BoolVar(&options.isLookupOnly, "lookup-only", false, "refuse leases; implied by a read-only credential")
+	command.MarkFlagsRequiredTogether("tcp-listen", "tls-cert-file", "tls-key-file", "tls-client-ca-file")
+	return command
+}
+
+func (a *application) runAgent(command *cobra.Command, options agentOptions) error {
+	finishStartup := a.prepareDaemon()
+	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	if err != nil {
+		return err
+	}
+	keys, err := keyring.Load(node.KeyringFile)
+	if err != nil {
+		return err
+	}
+	options.isLookupOnly = options.isLookupOnly || keys.IsReadOnly()
+	if options.isLookupOnly {
+		node.Name = cmp.Or(node.Name, keys.ServerName, lookupClientName)
+	}
+	listeners, err := openAgentListeners(options)
+	for _, listener := range listeners {
+		defer listener.Close()
+	}
+	if err != nil {
+		return err
+	}
+	client, logger, closeClient, err := a.openClient(command, node)
+	if err != nil {
+		return err
+	}
+	defer closeClient()
+	closeContext, cancelClose := delayCancellation(command.Context(), agent.ShutdownTimeout)
+	defer cancelClose()
+	defer func() { _ = client.CloseContext(closeContext) }() // closeClient logs the error of the event loop.
+
+	service := agent.New(agent.Config{Client: client, IsLookupOnly: options.isLookupOnly, Logger: logger})
+	monitor, err := startAgentMonitoring(node.MetricsListen, logger, service, client)
+	if err != nil {
+		service.Close()
+		return err
+	}
+	defer monitor.Close()
+	finishStartup()
+	for _, listener := range listeners {
+		logger.Info("agent is listening", "address", listener.Addr().String(), "lookup_only", options.isLookupOnly)
+	}
+	return service.Serve(command.Context(), listeners)
+}
+
+// delayCancellation returns a context that ends delay after parent does.
+func delayCancellation(parent context.Context, delay time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
+	context.AfterFunc(parent, func() { time.AfterFunc(delay, cancel) })
+	return ctx, cancel
+}
+
+// openAgentListeners also returns the listeners that it opened before an error.
+func openAgentListeners(options agentOptions) (listeners []net.Listener, err error) {
+	if options.socketPath == "" && options.tcpAddress == "" {
+		return nil, newUsageError("--socket and --tcp-listen are both empty")
+	}
+	if options.socketPath != "" {
+		groupID, err := lookupGroupID(options.socketGroup)
+		if err != nil {
+			return nil, newUsageError("--socket-group: %w", err)
+		}
+		listener, err := agent.ListenUnix(options.socketPath, groupID)
+		if err != nil {
+			return nil, fmt.Errorf("--socket: %w", err)
+		}
+		listeners = append(listeners, listener)
+	}
+	if options.tcpAddress != "" {
+		listener, err := agent.ListenTLS(options.tcpAddress, options.tlsFiles)
+		if err != nil {
+			return listeners, fmt.Errorf("--tcp-listen: %w", err)
+		}
+		listeners = append(listeners, listener)
+	}
+	return listeners, nil
+}
+
+// lookupGroupID accepts a name or a number, and returns -1 for an empty name.
+func lookupGroupID(name string) (int, error) {
+	if name == "" {
+		return -1, nil
+	}
+	if id, err := strconv.ParseUint(name, 10, 31); !errors.Is(err, strconv.ErrSyntax) {
+		return int(id), err
+	}
+	group, err := user.LookupGroup(name)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(group.Gid)
+}

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"log/slog"
+	"net/netip"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/node/config"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+)
+
+// lookupClientName is the name of every client that only looks up, unless its credential has one. No other node shows it.
+const lookupClientName = "volease-cli"
+
+var errNoMapSource = newUsageError("neither acceptors nor map_file is set; put one in the file named by --config, or use --acceptors")
+
+// openClient calls volease.Open with a node configuration. closeClient also flushes the logger.
+func (a *application) openClient(command *cobra.Command, node config.Node) (client *volease.Client, logger *slog.Logger, closeClient func(), err error) {
+	if node.MapFile == "" && len(node.Acceptors) == 0 {
+		return nil, nil, nil, errNoMapSource
+	}
+	logger, flushLogger := a.newLogger(command)
+	client, err = volease.Open(volease.Config{
+		Name: node.Name, Location: node.Location, Listen: node.Listen, AdvertisedAddress: node.AdvertisedAddress, ClusterPublicKey: node.ClusterPublicKey,
+		KeyringFile: node.KeyringFile, MapFile: node.MapFile, Acceptors: node.Acceptors, ServiceAddress: node.ServiceAddress, Logger: logger,
+		File: a.configFile,
+	})
+	if err != nil {
+		flushLogger()
+		return nil, nil, nil, err
+	}
+	return client, logger, func() {
+		if err := client.Close(); err != nil {
+			logger.Warn("closing the client failed", "error", err)
+		}
+		flushLogger()
+	}, nil
+}
+
+// openLookupClient opens a client on free ports, so that it can use the configuration file of
+// a running server.
+func (a *application) openLookupClient(command *cobra.Command, node config.Node) (client *volease.Client, closeClient func(), err error) {
+	node.Name = lookupClientName
+	keys, err := keyring.Load(node.KeyringFile)
+	if err == nil && keys.ServerName != "" { // volease.Open reports the error.
+		node.Name = keys.ServerName
+	}
+	node.AdvertisedAddress = ""
+	if address, err := netip.ParseAddrPort(node.Listen); err == nil {
+		node.Listen = netip.AddrPortFrom(address.Addr(), 0).String()
+	}
+	client, _, closeClient, err = a.openClient(command, node)
+	return client, closeClient, err
+}

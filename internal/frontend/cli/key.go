@@ -1,0 +1,220 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
+)
+
+func (a *application) newKeyCommand() *cobra.Command {
+	group := &cobra.Command{
+		Use:   "key",
+		Short: "Rotate keys, issue credentials and exclude servers",
+		Long: fmt.Sprintf(`These commands edit the keyring file. Running nodes reload their copy within %v.
+
+To rotate, run "key add", "key use NEW_ID" and "key remove OLD_ID". After each step, copy the
+keyring to the nodes that have it, issue the credentials again, and wait for the reload.`, keyring.PollInterval),
+	}
+	group.AddCommand(
+		&cobra.Command{Use: "list", Short: "List the keys, without their secrets", Args: cobra.NoArgs, RunE: a.runKeyList},
+		&cobra.Command{Use: "add", Short: "Add a key that nodes accept but do not send with", Args: cobra.NoArgs, RunE: a.runKeyAdd},
+		a.newKeyEditCommand("use KEY_ID", "Send with a key that every node already accepts", (*keyring.Keyring).UseKey),
+		a.newKeyEditCommand("remove KEY_ID", "Stop accepting a key that no node sends with", (*keyring.Keyring).RemoveKey),
+		a.newKeyReaderCommand(),
+		a.newKeyServerCommand(),
+	)
+	group.AddCommand(a.newDenyListCommands()...)
+	for _, command := range group.Commands() {
+		addNodeFlags(command, "keyring-file")
+	}
+	return group
+}
+
+func (a *application) loadKeyringFile(command *cobra.Command) (path string, keys *keyring.Keyring, err error) {
+	node, err := a.loadNode(command, "keyring-file")
+	if err != nil {
+		return "", nil, err
+	}
+	keys, err = keyring.Load(node.KeyringFile)
+	return node.KeyringFile, keys, err
+}
+
+func (a *application) runKeyList(command *cobra.Command, _ []string) error {
+	_, keys, err := a.loadKeyringFile(command)
+	if err != nil {
+		return err
+	}
+	return a.printKeyring(command, keys)
+}
+
+func (a *application) runKeyAdd(command *cobra.Command, _ []string) error {
+	return a.editKeyring(command, func(keys *keyring.Keyring) (*keyring.Keyring, error) {
+		next, _, err := keys.AddKey()
+		return next, err
+	})
+}
+
+func (a *application) newKeyEditCommand(use, short string, edit func(*keyring.Keyring, uint32) (*keyring.Keyring, error)) *cobra.Command {
+	return &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			id, err := strconv.ParseUint(arguments[0], 10, 32)
+			if err != nil {
+				return newUsageError("KEY_ID %q is not an unsigned 32-bit integer", arguments[0])
+			}
+			return a.editKeyring(command, func(keys *keyring.Keyring) (*keyring.Keyring, error) { return edit(keys, uint32(id)) })
+		},
+	}
+}
+
+func (a *application) editKeyring(command *cobra.Command, edit func(*keyring.Keyring) (*keyring.Keyring, error)) error {
+	node, err := a.loadNode(command, "keyring-file")
+	if err != nil {
+		return err
+	}
+	path := node.KeyringFile
+	var keys *keyring.Keyring
+	for isSaved := false; !isSaved; {
+		previous, err := keyring.Load(path)
+		if err != nil {
+			return err
+		}
+		if keys, err = edit(previous); err != nil {
+			return newUsageError("%s: %w", path, err)
+		}
+		// The check runs without the directory lock, which a file store in the same directory also takes.
+		if node.ClusterPublicKey != "" && keys.IsMember() {
+			if err := a.checkKeyringEdit(command, previous, keys); err != nil {
+				return fmt.Errorf("%s is unchanged: %w", path, err)
+			}
+		}
+		if isSaved, err = compareAndSwapKeyring(command.Context(), path, previous, keys); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "Updated %s. Copy it to every node that has it, issue the credentials again, and wait %v before the next step.\n",
+		path, 2*keyring.PollInterval)
+	return a.printKeyring(command, keys)
+}
+
+// compareAndSwapKeyring saves next, and returns true, only if path still contains previous.
+func compareAndSwapKeyring(ctx context.Context, path string, previous, next *keyring.Keyring) (bool, error) {
+	lock, err := atomicfile.LockDirectory(ctx, path)
+	if err != nil {
+		return false, err
+	}
+	defer lock.Close()
+	current, err := keyring.Load(path)
+	if err != nil || !reflect.DeepEqual(current, previous) {
+		return false, err
+	}
+	return true, next.Save(path)
+}
+
+func (a *application) newKeyReaderCommand() *cobra.Command {
+	return a.completeCredentialCommand(&cobra.Command{
+		Use:   "reader NAME --out FILE",
+		Short: "Write a read-only credential, which can only look up and watch",
+		Long: `Writes the credential for NAME, such as a VM host's name. Use FILE as that client's keyring_file.
+The same NAME gives the same identity, so running this again updates a credential during a rotation.`,
+	}, func(keys *keyring.Keyring, name string) (*keyring.Keyring, error) {
+		return keys.DeriveReader(keyring.ComputeReaderID(name))
+	})
+}
+
+func (a *application) newKeyServerCommand() *cobra.Command {
+	return a.completeCredentialCommand(&cobra.Command{
+		Use:   "server NAME --out FILE",
+		Short: "Write a server credential, which holds leases only as NAME",
+		Long: `Writes the credential of the storage server NAME. Use FILE as that server's keyring_file, in place of
+the members' keyring. Run this again to update it during a rotation. "key deny NAME" excludes it.`,
+	}, (*keyring.Keyring).DeriveServer)
+}
+
+func (a *application) completeCredentialCommand(command *cobra.Command, derive func(*keyring.Keyring, string) (*keyring.Keyring, error)) *cobra.Command {
+	var outputFile string
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		// The lock comes first, so that a credential from before a rotation cannot replace a newer one.
+		lock, err := atomicfile.LockDirectory(command.Context(), outputFile)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		path, keys, err := a.loadKeyringFile(command)
+		if err != nil {
+			return err
+		}
+		credential, err := derive(keys, arguments[0])
+		if err != nil {
+			return newUsageError("%s: %w", path, err)
+		}
+		if err := saveCredential(credential, outputFile); err != nil {
+			return err
+		}
+		return a.printKeyring(command, credential)
+	}
+	command.Flags().StringVar(&outputFile, "out", "", "credential `file` to write")
+	cobra.CheckErr(command.MarkFlagRequired("out"))
+	return command
+}
+
+// saveCredential replaces only an empty file, or a credential that the same cluster's keyring can issue again.
+func saveCredential(credential *keyring.Keyring, path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(atomicfile.Create(path, credential.Save), atomicfile.SyncDirectory(filepath.Dir(path)))
+	}
+	if err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		return credential.Save(path)
+	}
+	switch existing, err := keyring.Load(path); {
+	case err != nil || existing.IsMember():
+		return newUsageError("--out %s exists and is not a read-only credential or a server credential", path)
+	case existing.ClusterID != credential.ClusterID:
+		return newUsageError("--out %s is a credential of cluster %v, but the keyring is of cluster %v", path, existing.ClusterID, credential.ClusterID)
+	}
+	return credential.Save(path)
+}
+
+func (a *application) printKeyring(command *cobra.Command, keys *keyring.Keyring) error {
+	result := struct {
+		ClusterID    string   `json:"cluster_id"`
+		IsReadOnly   bool     `json:"read_only"`
+		ServerName   string   `json:"server_name,omitempty"`
+		PrimaryKeyID uint32   `json:"primary_key_id"`
+		KeyIDs       []uint32 `json:"key_ids"`
+	}{ClusterID: keys.ClusterID.String(), IsReadOnly: keys.IsReadOnly(), ServerName: keys.ServerName, PrimaryKeyID: keys.PrimaryID}
+	for _, key := range keys.Keys {
+		result.KeyIDs = append(result.KeyIDs, key.ID)
+	}
+	return a.printResult(command, result, func(table io.Writer) {
+		access := "member"
+		if keys.IsReadOnly() {
+			access = "read-only"
+		} else if !keys.IsMember() {
+			access = "server " + keys.ServerName
+		}
+		fmt.Fprintln(table, "KEY\tSTATE\tACCESS")
+		for _, id := range result.KeyIDs {
+			state := "accepted"
+			if id == keys.PrimaryID {
+				state = "primary"
+			}
+			fmt.Fprintf(table, "%d\t%s\t%s\n", id, state, access)
+		}
+	})
+}

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+)
+
+type okToStopResult struct {
+	OK          bool               `json:"ok"`
+	Stopping    []string           `json:"stopping"`
+	CellsAtRisk []placement.CellID `json:"cells_at_risk"`
+	// NotReady lists the other members of those cells that are not ready.
+	NotReady []control.MemberStatus `json:"not_ready"`
+	// overdueServers have live leases and have missed a heartbeat.
+	overdueServers []string
+	// hasUnverifiedPaths is set if the only reason for a refusal is missing evidence about a holder's paths.
+	hasUnverifiedPaths bool
+}
+
+func (a *application) newOKToStopCommand() *cobra.Command {
+	var wait time.Duration
+	command := &cobra.Command{
+		Use:   "ok-to-stop NODE...",
+		Short: "Check whether stopping these acceptors risks a lease",
+		Long: `Exits with 0 if each cell of these acceptors keeps a majority of ready members without them, and
+otherwise with 1. An acceptor is ready once its restart wait is over and the holders have renewed
+with it, if it answers this host on all its UDP ports. Each holder must keep a majority among the
+members that get its renewals. NODE is an acceptor's name, address or host, or a rack, pod or zone.
+
+If the cluster has servers, a yes takes at least three renewal intervals and 1 s, 10 s by default,
+even with a shorter --wait. It then covers each path that failed before the command started.
+
+The answer reserves nothing: let one operator or script stop acceptors at a time.`,
+		Example: "  volease ok-to-stop --wait 2m zone-a/pod-1/rack-3 && ssh HOST systemctl restart volease-acceptor",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return a.runOKToStop(command, arguments, wait)
+		},
+	}
+	addClusterFlags(command)
+	command.Flags().DurationVar(&wait, "wait", 0, "keep checking for up to this `duration` until the answer is yes")
+	return command
+}
+
+func (a *application) runOKToStop(command *cobra.Command, selectors []string, wait time.Duration) error {
+	view, err := a.openClusterView(command)
+	if err != nil {
+		return err
+	}
+	if view.client.Keyring.IsReadOnly() {
+		return newUsageError("keyring_file %s is a read-only credential, which cannot probe the acceptors' renewal ports", view.settings.KeyringFile)
+	}
+	var result okToStopResult
+	var unmatched []string
+	isDone := func(survey control.Survey) bool {
+		var stopping []placement.MemberID
+		stopping, unmatched = selectAcceptors(survey.Map, selectors)
+		result = assessStop(survey, stopping)
+		return result.OK || len(unmatched) > 0
+	}
+	ctx, startedAt := command.Context(), time.Now()
+	survey, err := view.pollCluster(ctx, wait, isDone)
+	// An earlier survey can count a holder's path that failed before startedAt.
+	detectionDelay := control.ComputePathDetectionDelay(view.m)
+	minSurveyedAt := startedAt.Add(detectionDelay)
+	if err == nil && result.OK && len(unmatched) == 0 && len(survey.Fleet.Servers) > 0 {
+		select {
+		case <-time.After(time.Until(minSurveyedAt)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		// The evidence of a holder that has paused is late. Without it, the answer at the timeout is a refusal.
+		survey, err = view.pollCluster(ctx, max(wait-time.Since(startedAt), detectionDelay), func(survey control.Survey) bool {
+			if !isDone(survey) {
+				return time.Since(startedAt) >= wait
+			}
+			isVerified := isDone(survey.ExcludeUnverifiedPaths(startedAt))
+			result.hasUnverifiedPaths = !isVerified
+			return isVerified
+		})
+	}
+	if err != nil {
+		return err
+	}
+	if len(unmatched) > 0 {
+		return newUsageError("map version %d has no acceptor with the name, address, host or location %q", survey.Map.Version, unmatched[0])
+	}
+	if err := a.printResult(command, result, result.writeTable); err != nil || result.OK {
+		return err
+	}
+	return &exitError{code: exitFailure}
+}
+
+func assessStop(survey control.Survey, stopping []placement.MemberID) okToStopResult {
+	m := survey.Map
+	cells := survey.ComputeHealth().ListCellsAtRisk(stopping)
+	result := okToStopResult{
+		OK: len(cells) == 0, Stopping: listMemberNames(m, stopping),
+		CellsAtRisk: append([]placement.CellID{}, cells...), NotReady: []control.MemberStatus{},
+	}
+	for _, server := range survey.Fleet.Servers {
+		if server.OverdueCount > 0 {
+			result.overdueServers = append(result.overdueServers, server.Name)
+		}
+	}
+	for index, acceptor := range m.Acceptors {
+		status := control.NewMemberStatus(acceptor, survey.Statuses[index])
+		if (!status.IsHealthy() || status.MapVersion < m.Version) && !slices.Contains(stopping, acceptor.ID) &&
+			slices.ContainsFunc(cells, func(cell placement.CellID) bool {
+				return m.Cells[cell].HasMember(acceptor.ID) || slices.Contains(m.Cells[cell].PlannedMembers, acceptor.ID)
+			}) {
+			result.NotReady = append(result.NotReady, status)
+		}
+	}
+	return result
+}
+
+func (r okToStopResult) writeTable(table io.Writer) {
+	if r.OK {
+		fmt.Fprintf(table, "ok to stop %s\n", control.JoinLimited(r.Stopping))
+		return
+	}
+	fmt.Fprintf(table, "not ok to stop %s: %d cells would have no ready majority\n", control.JoinLimited(r.Stopping), len(r.CellsAtRisk))
+	switch {
+	case r.hasUnverifiedPaths:
+		fmt.Fprintln(table, "A holder has not confirmed replies from the remaining members since this command started; repeat it with --wait.")
+	case len(r.overdueServers) > 0:
+		fmt.Fprintf(table, "The overdue leases of %s block stops in their cells until they are renewed or expire.\n", control.JoinLimited(r.overdueServers))
+	case len(r.NotReady) == 0:
+		fmt.Fprintln(table, "All other members of these cells are ready; stop fewer acceptors at a time.")
+	}
+	if len(r.NotReady) == 0 {
+		return
+	}
+	fmt.Fprintln(table, "\nNAME\tLOCATION\tMAP\tSTATE")
+	for _, acceptor := range r.NotReady {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", acceptor.Name, acceptor.Location, acceptor.MapVersion, acceptor.Describe())
+	}
+}

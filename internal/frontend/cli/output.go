@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+)
+
+// printResult prints value as one line of JSON if --json is set. Otherwise it calls
+// writeTable with a writer that aligns tab-separated columns.
+func (a *application) printResult(command *cobra.Command, value any, writeTable func(io.Writer)) error {
+	if a.isJSON {
+		return json.NewEncoder(command.OutOrStdout()).Encode(value)
+	}
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	writeTable(table)
+	return table.Flush()
+}
+
+// printWarnings prints the placement rules that a map does not satisfy to standard error.
+func printWarnings(command *cobra.Command, warnings []placement.Warning) {
+	for _, warning := range warnings {
+		fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
+	}
+}

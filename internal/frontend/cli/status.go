@@ -1,0 +1,217 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+)
+
+// The values of statusResult.Health.
+const (
+	healthOK          = "ok"
+	healthDegraded    = "degraded"
+	healthUnavailable = "unavailable"
+	healthOtherFormat = "other_wire_format"
+)
+
+const defaultServerRowCount = 20
+
+type statusResult struct {
+	ClusterID  placement.ClusterID `json:"cluster_id"`
+	MapVersion uint64              `json:"map_version"`
+	// UnpushedVersion is the map store's version, if no acceptor that answered has it.
+	UnpushedVersion uint64 `json:"unpushed_version,omitempty"`
+	Health          string `json:"health"`
+	ReadyCount      int    `json:"ready_acceptor_count"`
+	CellCount       int    `json:"cell_count"`
+	// DegradedCellCount counts the cells that have a majority and a member that is not healthy.
+	DegradedCellCount int `json:"degraded_cell_count"`
+	// OtherFormatCellCount counts the degraded cells whose majority has another wire format than this build.
+	OtherFormatCellCount int `json:"other_wire_format_cell_count,omitempty"`
+	// AtRiskCellCount counts the cells in which one more failure would cost the majority.
+	AtRiskCellCount  int                    `json:"at_risk_cell_count"`
+	JointCellCount   int                    `json:"joint_cell_count"`
+	UnavailableCells []placement.CellID     `json:"cells_without_majority"`
+	Acceptors        []control.MemberStatus `json:"acceptors"`
+	control.Fleet
+}
+
+func (a *application) newStatusCommand() *cobra.Command {
+	var wait time.Duration
+	var listsAllServers bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of the acceptors, cells and servers",
+		Long: `Asks every acceptor for its state and its servers, and probes its UDP ports. The cluster is
+"unavailable", with exit code 1, if a cell has no voting majority, and "other_wire_format", also
+with 1, if a cell has one only for servers of another wire format. It is "degraded" if a cell member
+is not healthy, a holder has stopped renewing, or a volume's lease expired within the last hour and
+no server has taken it. Otherwise it is "ok". A read-only credential can probe only the lookup port.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return a.runStatus(command, wait, listsAllServers) },
+	}
+	addClusterFlags(command)
+	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this `duration` until every cell member is healthy, and otherwise exit with 1")
+	command.Flags().BoolVar(&listsAllServers, "all-servers", false, fmt.Sprintf("list every server instead of the first %d", defaultServerRowCount))
+	return command
+}
+
+func (a *application) runStatus(command *cobra.Command, wait time.Duration, listsAllServers bool) error {
+	view, err := a.openClusterView(command)
+	if err != nil {
+		return err
+	}
+	survey, err := view.pollCluster(command.Context(), wait, func(survey control.Survey) bool {
+		return summarizeSurvey(survey).hasHealthyCells()
+	})
+	if err != nil {
+		return err
+	}
+	result := summarizeSurvey(survey)
+	if committed := view.committed; committed != nil && committed.Version > result.MapVersion {
+		result.UnpushedVersion, result.JointCellCount = committed.Version, len(reconfig.ListChangingCells(committed))
+	}
+	writeTables := func(table io.Writer) {
+		result.writeSummary(table)
+		result.writeAcceptors(table)
+		result.writeServers(table, listsAllServers)
+	}
+	if err := a.printResult(command, result, writeTables); err != nil {
+		return err
+	}
+	if !result.hasUsableMajorities() || wait > 0 && !result.hasHealthyCells() {
+		return &exitError{code: exitFailure}
+	}
+	return nil
+}
+
+func summarizeSurvey(survey control.Survey) statusResult {
+	m := survey.Map
+	result := statusResult{
+		ClusterID: m.ClusterID, MapVersion: m.Version, Health: healthOK, CellCount: len(m.Cells),
+		JointCellCount: len(reconfig.ListChangingCells(m)), UnavailableCells: []placement.CellID{}, Fleet: survey.Fleet,
+	}
+	for index, acceptor := range m.Acceptors {
+		status := control.NewMemberStatus(acceptor, survey.Statuses[index])
+		if status.State == control.StateReady {
+			result.ReadyCount++
+		}
+		result.Acceptors = append(result.Acceptors, status)
+	}
+	health := survey.ComputeHealth()
+	for cell := range placement.CellID(len(m.Cells)) {
+		spareCount := health.CountSpareMembers(cell)
+		if spareCount == 0 {
+			result.AtRiskCellCount++
+		}
+		if health.HasOtherFormatMajority(cell) {
+			result.OtherFormatCellCount++
+		}
+		if spareCount < 0 {
+			result.UnavailableCells = append(result.UnavailableCells, cell)
+		} else if health.IsDegraded(cell) {
+			result.DegradedCellCount++
+		}
+	}
+	switch {
+	case len(result.UnavailableCells) > 0:
+		result.Health = healthUnavailable
+	case result.OtherFormatCellCount > 0:
+		result.Health = healthOtherFormat
+	case result.DegradedCellCount > 0 || result.VacantCount > 0 || result.OverdueCount > 0:
+		result.Health = healthDegraded
+	}
+	return result
+}
+
+// hasUsableMajorities reports whether every cell has a majority that votes for the servers of this build.
+func (r statusResult) hasUsableMajorities() bool {
+	return len(r.UnavailableCells) == 0 && r.OtherFormatCellCount == 0
+}
+
+func (r statusResult) hasHealthyCells() bool {
+	return len(r.UnavailableCells) == 0 && r.DegradedCellCount == 0
+}
+
+func (r statusResult) writeSummary(table io.Writer) {
+	fmt.Fprintf(table, "Cluster %v, map version %d: %s\n", r.ClusterID, r.MapVersion, r.Health)
+	fmt.Fprintf(table, "Acceptors: %d of %d ready\n", r.ReadyCount, len(r.Acceptors))
+	fmt.Fprintf(table, "Cells: %d, of which %d degraded and %d without a majority\n", r.CellCount, r.DegradedCellCount, len(r.UnavailableCells))
+	fmt.Fprintf(table, "Servers: %d, of which %d stopped renewing\n", len(r.Servers), r.SilentServerCount)
+	fmt.Fprintf(table, "Leases: %d, of which %d overdue\n", r.LeaseCount, r.OverdueCount)
+	fmt.Fprintf(table, "Volumes that lost their primary and have no new one: %d\n", r.VacantCount)
+	fmt.Fprintln(table, "This omits volumes that were released, never held, or expired over an hour ago or before most of their cell restarted at once or without ok-to-stop; \"volease lookup -\" checks a list of IDs.")
+	if r.OtherFormatCellCount > 0 {
+		fmt.Fprintf(table, "In %d of %d cells, the majority has another wire format and grants no lease to servers of this build; finish the upgrade.\n",
+			r.OtherFormatCellCount, r.CellCount)
+	}
+	if r.AtRiskCellCount > 0 {
+		fmt.Fprintf(table, "One more failure would lose the majority in %d of %d cells.\n", r.AtRiskCellCount, r.CellCount)
+	}
+	if r.UnpushedVersion > 0 {
+		fmt.Fprintf(table, "The map store has version %d, which no acceptor has received; \"volease map push\" distributes it.\n", r.UnpushedVersion)
+	}
+	if r.JointCellCount > 0 {
+		fmt.Fprintf(table, "A change of %d cells is in progress; \"volease map apply\" resumes it and \"volease map abort\" reverts it.\n", r.JointCellCount)
+	}
+}
+
+func (r statusResult) writeAcceptors(table io.Writer) {
+	fmt.Fprintln(table, "\nNAME\tLOCATION\tADDRESS\tMAP\tCELLS\tRECORDS\tMARGIN\tKEYS\tBUILD\tUPTIME\tSTATE")
+	for _, acceptor := range r.Acceptors {
+		fmt.Fprintf(table, "%s\t%s\t%v\t", acceptor.Name, acceptor.Location, acceptor.Address)
+		if acceptor.Error != "" {
+			fmt.Fprint(table, "-\t-\t-\t-\t-\t-\t-\t")
+		} else {
+			fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s\t%s\t%s\t", acceptor.MapVersion, acceptor.CellCount, acceptor.RecordCount,
+				formatPositiveDuration(acceptor.MinRenewalMargin), formatKeyIDs(acceptor.Status), acceptor.BuildVersion,
+				formatPositiveDuration(acceptor.Uptime.Round(time.Second)))
+		}
+		fmt.Fprintln(table, acceptor.Describe())
+	}
+}
+
+func (r statusResult) writeServers(table io.Writer, listsAll bool) {
+	servers := r.Servers
+	if len(servers) == 0 {
+		return
+	}
+	if !listsAll {
+		servers = servers[:min(len(servers), defaultServerRowCount)]
+	}
+	fmt.Fprintln(table, "\nSERVER\tLEASES\tOVERDUE\tEXPIRED\tNO PRIMARY\tLAST HEARD\tSTATE")
+	for _, server := range servers {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%v ago\t%s\n", server.Name, server.LeaseCount, server.OverdueCount, server.ExpiredCount,
+			server.VacantCount, server.SilentFor.Round(time.Second), server.Describe())
+	}
+	if omittedCount := len(r.Servers) - len(servers); omittedCount > 0 {
+		fmt.Fprintf(table, "%d more, none of them worse; --all-servers lists them.\n", omittedCount)
+	}
+}
+
+// formatPositiveDuration returns duration in milliseconds, or "-" if it is not positive.
+func formatPositiveDuration(duration time.Duration) string {
+	if duration <= 0 {
+		return "-"
+	}
+	return duration.Round(time.Millisecond).String()
+}
+
+// formatKeyIDs marks the primary key with "*".
+func formatKeyIDs(status control.Status) string {
+	ids := make([]string, len(status.KeyIDs))
+	for index, id := range status.KeyIDs {
+		if ids[index] = strconv.FormatUint(uint64(id), 10); id == status.PrimaryKeyID {
+			ids[index] += "*"
+		}
+	}
+	return strings.Join(ids, ",")
+}

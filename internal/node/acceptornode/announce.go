@@ -1,0 +1,99 @@
+package acceptornode
+
+import (
+	"encoding/hex"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+)
+
+const (
+	// announceInterval is the mean time between two rounds of runAnnouncements. An acceptor also receives about one
+	// comparison per interval, whatever the size of the cluster.
+	announceInterval = 2 * time.Second
+	// announcerCount is the number of acceptors that compare versions with each retired one.
+	announcerCount = 5
+)
+
+// runAnnouncements compares versions with the peers in turn, and with the retired acceptors. That reaches an acceptor
+// whose map lists no running member: one that was off during a change, restored from a backup, or wrongly declared off.
+func (n *Node) runAnnouncements() {
+	for round := rand.N(placement.MaxAcceptorCount); n.sleep(announceInterval/2 + rand.N(announceInterval)); round++ {
+		m := n.GetMap()
+		if m == nil {
+			continue
+		}
+		var targets []placement.Acceptor
+		if peers := slices.Sorted(maps.Keys(n.findPeers(m))); len(peers) > 0 {
+			peer, _ := m.FindAcceptor(peers[round%len(peers)])
+			targets = append(targets, *peer)
+		}
+		if retired := n.listAssignedRetired(m); len(retired) > 0 {
+			targets = append(targets, retired[round%len(retired)])
+		}
+		control.CallEach(targets, func(target placement.Acceptor) (time.Duration, error) { return n.compareVersions(target), nil })
+	}
+}
+
+// findPeers returns the other members of the acceptor's cells.
+func (n *Node) findPeers(m *placement.Map) map[placement.MemberID]bool {
+	isPeer := map[placement.MemberID]bool{}
+	for _, cell := range m.Cells {
+		if cell.HasMember(n.id) {
+			for _, member := range slices.Concat(cell.Members, cell.NextMembers) {
+				isPeer[member] = true
+			}
+		}
+	}
+	delete(isPeer, n.id)
+	return isPeer
+}
+
+func (n *Node) listAssignedRetired(m *placement.Map) []placement.Acceptor {
+	ownIndex := slices.IndexFunc(m.Acceptors, func(member placement.Acceptor) bool { return member.ID == n.id })
+	var assigned []placement.Acceptor
+	for index, retired := range m.History.Retired {
+		if ownIndex >= 0 && (ownIndex+index)%len(m.Acceptors) < announcerCount {
+			assigned = append(assigned, retired.Acceptor)
+		}
+	}
+	return assigned
+}
+
+// recordAnnouncement takes no lock for a version that is in force.
+func (n *Node) recordAnnouncement(version uint64) {
+	if version > getVersion(n.GetMap()) {
+		n.maps.mutex.Lock()
+		defer n.maps.mutex.Unlock()
+		n.maps.announcedVersion = max(n.maps.announcedVersion, version)
+	}
+}
+
+// contradictsPeer reports whether the map of peer is known not to be in the chain of the acceptor's own (C1).
+func (n *Node) contradictsPeer(peer control.Versions) bool {
+	m := n.GetMap()
+	hash, err := hex.DecodeString(peer.MapHash)
+	return m != nil && err == nil && len(hash) == len(m.PreviousHash) && m.Contradicts(peer.MapVersion, [32]byte(hash))
+}
+
+// recordFork notes the outcome of the last comparison with peer.
+func (n *Node) recordFork(peer placement.Acceptor, isForked bool) {
+	if !isForked {
+		n.forkedPeers.Delete(peer.ID)
+	} else if _, isKnown := n.forkedPeers.Swap(peer.ID, peer.Name); !isKnown {
+		n.logger.Error("a peer has a map from another chain; volumes can have two primaries", "peer", peer.Name, "address", peer.Address)
+	}
+}
+
+func (n *Node) listForkedPeers() []string {
+	var names []string
+	for _, name := range n.forkedPeers.Range {
+		names = append(names, name.(string))
+	}
+	slices.Sort(names)
+	return names
+}

@@ -1,0 +1,80 @@
+package acceptornode
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+)
+
+// backend is the node's control.Backend.
+type backend struct{ node *Node }
+
+func (b backend) GetKeyring() *keyring.Keyring { return b.node.keyring.Load() }
+
+func (b backend) GetIdentity() (placement.MemberID, uint64) { return b.node.id, b.node.incarnation }
+
+func (b backend) NewClient() control.Client { return b.node.newClient() }
+
+func (b backend) GetSignedMap() control.SignedMap { return b.node.maps.getView().current }
+
+func (b backend) GetControlStatus(ctx context.Context) (control.Status, error) {
+	status, err := b.node.GetStatus(ctx)
+	return status.Status, err
+}
+
+func (b backend) GetRecord(ctx context.Context, id placement.VolumeID) (control.Record, error) {
+	m := b.node.GetMap()
+	if m == nil {
+		return control.Record{}, errNoMap
+	}
+	volume, err := m.Resolve(id)
+	if err != nil {
+		return control.Record{}, err
+	}
+	var record control.Record
+	err = b.node.runOnLoop(ctx, func(now clock.Instant) {
+		voter := &b.node.voter
+		view := voter.engine.Inspect(now, volume.Key)
+		record = control.Record{
+			CanVote: voter.isVotingCell(volume.Cell) && voter.engine.GetStatus(now).RestartWaitLeft == 0,
+			Exists:  view.Exists, PromisedCounter: view.PromisedCounter, Holder: view.Holder, HolderAddress: view.HolderAddress,
+			Token: view.Token, TimeLeft: view.TimeLeft, TombstoneCount: view.TombstoneCount,
+			IsOverdue: view.IsOverdue, ExpiredHolder: view.ExpiredHolder, VacantFor: view.VacantFor, IsHandover: view.IsHandover,
+		}
+	})
+	if err != nil {
+		return control.Record{}, err
+	}
+	return record, nil
+}
+
+func (b backend) CompareVersions(peer control.Versions) control.Versions {
+	b.node.recordAnnouncement(peer.MapVersion)
+	b.node.requestMap(mapHint{version: peer.MapVersion, address: peer.Address})
+	own := b.node.getVersions()
+	own.IsForked = b.node.contradictsPeer(peer)
+	return own
+}
+
+func (b backend) AcceptPush(m control.SignedMap) error {
+	if expected := b.GetKeyring().ClusterID; m.Map.ClusterID != expected {
+		return fmt.Errorf("the pushed map belongs to cluster %v, expected %v", m.Map.ClusterID, expected)
+	}
+	err := b.node.updateMaps(m, func(catchUp *reconfig.CatchUp) error {
+		// C4: the fetch of the announced version may still be running, or may have failed.
+		if announced := b.node.maps.announcedVersion; catchUp.IsProvisional() && announced > m.Map.Version {
+			return fmt.Errorf("the pushed map has version %d, but another acceptor has announced version %d", m.Map.Version, announced)
+		}
+		return catchUp.ObservePush(m.Map)
+	})
+	if err != nil {
+		b.node.logMapError(err)
+		return err
+	}
+	return b.node.waitUntilStored()
+}

@@ -1,0 +1,102 @@
+package acceptornode
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"os"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/config"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/node/platform"
+)
+
+// Config configures a Node.
+type Config struct {
+	// Name and Address are the acceptor's identity in the map (C5). Port 0 selects free
+	// ports, for a cluster whose map is built afterwards.
+	Name    string
+	Address netip.AddrPort
+	// StateDirectory is created if it is missing.
+	StateDirectory string
+	PublicKey      placement.ClusterPublicKey
+	Keyring        *keyring.Keyring
+
+	// The remaining fields are optional.
+
+	// KeyringFile is watched for changes to Keyring.
+	KeyringFile string
+	// Seeds and SeedMap tell an acceptor without a stored map where its peers are. Neither
+	// counts as a stored map (C4). Without them it waits for a push.
+	Seeds   []string
+	SeedMap control.SignedMap
+	// SeedMapError is why LoadConfig could not use map_file. Start logs it, or fails without Seeds and a stored map.
+	SeedMapError error
+	BuildVersion string
+	Logger       *slog.Logger
+	Platform     platform.Platform
+}
+
+// LoadConfig reads the files that settings name.
+func LoadConfig(settings config.Node) (Config, error) {
+	for _, setting := range [][2]string{
+		{"name", settings.Name}, {"listen", settings.Listen}, {"state_directory", settings.StateDirectory},
+		{"cluster_public_key", settings.ClusterPublicKey}, {"keyring_file", settings.KeyringFile},
+	} {
+		if setting[1] == "" {
+			return Config{}, fmt.Errorf("an acceptor needs the setting %s", setting[0])
+		}
+	}
+	loaded := Config{Name: settings.Name, StateDirectory: settings.StateDirectory, KeyringFile: settings.KeyringFile, Seeds: settings.Acceptors}
+	var err error
+	if loaded.Address, err = netip.ParseAddrPort(settings.Listen); err != nil {
+		return Config{}, fmt.Errorf("listen: %w", err)
+	}
+	if loaded.PublicKey, err = placement.ParsePublicKey(settings.ClusterPublicKey); err != nil {
+		return Config{}, fmt.Errorf("cluster_public_key: %w", err)
+	}
+	if loaded.Keyring, err = keyring.Load(settings.KeyringFile); err != nil {
+		return Config{}, err
+	}
+	if settings.MapFile != "" {
+		loaded.SeedMap, loaded.SeedMapError = loadSignedMap(settings.MapFile, loaded)
+	}
+	return loaded, loaded.validate()
+}
+
+func (c Config) validate() error {
+	switch {
+	case !c.Address.IsValid() || c.Address.Addr().IsUnspecified():
+		return fmt.Errorf("listen is %v, expected the acceptor's own IP address and port as the topology lists them", c.Address)
+	case c.StateDirectory == "" || c.Keyring == nil || len(c.PublicKey) == 0:
+		return errors.New("an acceptor needs a state directory, a keyring and the cluster's public key")
+	case !c.Keyring.IsMember():
+		return fmt.Errorf("an acceptor needs a member's keyring: %w", keyring.ErrNotMember)
+	}
+	return placement.ValidateNodeName(c.Name)
+}
+
+// loadSignedMap reads the map at path and checks that it belongs to the configured cluster.
+func loadSignedMap(path string, settings Config) (control.SignedMap, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return control.SignedMap{}, err
+	}
+	defer file.Close()
+	document, err := io.ReadAll(io.LimitReader(file, placement.MaxMapSize+1))
+	if err != nil {
+		return control.SignedMap{}, err
+	}
+	m, err := placement.VerifyMap(document, settings.PublicKey)
+	if err != nil {
+		return control.SignedMap{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if m.ClusterID != settings.Keyring.ClusterID {
+		return control.SignedMap{}, fmt.Errorf("%s belongs to cluster %v, the keyring to cluster %v", path, m.ClusterID, settings.Keyring.ClusterID)
+	}
+	return control.SignedMap{Map: m, Document: document}, nil
+}

@@ -1,0 +1,242 @@
+package acceptornode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
+)
+
+const (
+	// maxBindAttempts limits the search for a port that is free for both UDP and TCP.
+	maxBindAttempts = 20
+	// batchWindow is about as long as the burst of renewals that one tick of a pod sends. It adds
+	// at most that much to an exchange in a burst, and nothing to an isolated handover (journal/transport.md).
+	batchWindow = time.Millisecond
+)
+
+var errNoMap = errors.New("the acceptor has no map")
+
+// Node is a running acceptor. Its methods are safe for concurrent use.
+type Node struct {
+	config      Config
+	logger      *slog.Logger
+	id          placement.MemberID
+	incarnation uint64
+	keyring     atomic.Pointer[keyring.Keyring]
+
+	directory stateDirectory
+	loop      *transport.Loop
+	listener  net.Listener
+	handler   *control.Handler
+	server    *http.Server
+
+	// voter belongs to the loop goroutine.
+	voter voter
+	maps  mapState
+	// pendingHint is the hint with the highest version that has not been followed, or nil.
+	pendingHint atomic.Pointer[mapHint]
+	// hintWake is signalled after every store of a hint in pendingHint.
+	hintWake chan struct{}
+	// catchUpWake, copyWake and writeWake are signalled after every change of maps.
+	catchUpWake, copyWake, writeWake chan struct{}
+	// writeRequests carries the channel for the result of each waitUntilStored.
+	writeRequests chan chan error
+	// forkedPeers maps the ID of each acceptor in control.Status.ForkedPeers to its name.
+	forkedPeers sync.Map
+	// copiedVersion is the last map version under which no copy of an expiry log was due.
+	copiedVersion atomic.Uint64
+	// failedCopyVersion is the last map version under which no source of some cell has answered a copy.
+	failedCopyVersion atomic.Uint64
+	// hasPendingVacancies is set from the first vacancy that a copy downloads until the end of its import.
+	hasPendingVacancies atomic.Bool
+	// checkedCells has a key for each cell whose digest a member's expiry check has requested since the last repair pass began.
+	checkedCells sync.Map
+	// censusSlot is full during GetCensus, GetVacancies and GetExpiryEvidence.
+	censusSlot  chan struct{}
+	expiryPacer expiryPacer
+
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+	closeError error
+}
+
+// Start locks the state directory, binds the address and begins the restart wait.
+func Start(config Config) (*Node, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	if config.Platform.Clock == nil {
+		config.Platform.Clock = clock.NewAcceptorClock()
+	}
+	if config.Platform.WriteFile == nil {
+		config.Platform.WriteFile = atomicfile.WriteOwned
+	}
+	if config.Platform.ReadWallClock == nil {
+		config.Platform.ReadWallClock = time.Now
+	}
+	n := &Node{
+		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		incarnation: max(1, rand.Uint64()), hintWake: make(chan struct{}, 1), catchUpWake: make(chan struct{}, 1),
+		copyWake: make(chan struct{}, 1), censusSlot: make(chan struct{}, 1), expiryPacer: newExpiryPacer(config.Platform.Clock.Now),
+		writeWake: make(chan struct{}, 1), writeRequests: make(chan chan error),
+	}
+	n.keyring.Store(config.Keyring)
+	var err error
+	if n.directory, err = lockStateDirectory(config); err != nil {
+		return nil, err
+	}
+	stored, err := n.directory.loadMap(config)
+	if err == nil {
+		err = n.checkSeedMap(stored)
+	}
+	if err == nil {
+		err = n.bindAddress()
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.directory.unlock())
+	}
+	if err := n.loop.CheckReceiveBuffers(transport.MinAcceptorBufferSize); err != nil {
+		n.logger.Warn("the kernel may drop bursts of renewals", "error", err)
+	}
+	n.id = placement.ComputeMemberID(config.Name, n.Address())
+	// C5: from here on, no earlier process with this identity can still vote.
+	n.voter = voter{node: n, startedAt: config.Platform.Clock.Now()}
+	n.maps.initialize(n.id, stored, n.directory.isProvisional())
+	n.handler = control.NewHandler(backend{n}, config.PublicKey)
+	n.server = n.handler.NewServer(n.logger)
+	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	n.goroutines.Go(func() { n.cancel(n.loop.Run(&n.voter)) })
+
+	if err := n.observeInitialMaps(stored); err != nil {
+		return nil, errors.Join(err, n.listener.Close(), n.Close())
+	}
+	n.logger.Info("acceptor started", "name", config.Name, "address", n.Address(), "stored_version", getVersion(stored.Map))
+	n.goroutines.Go(func() { n.cancel(control.Serve(n.server, n.listener)) })
+	n.goroutines.Go(n.runMapWrites)
+	n.goroutines.Go(n.runCatchUp)
+	n.goroutines.Go(n.runExpiryCopies)
+	n.goroutines.Go(n.runExpiryChecks)
+	n.goroutines.Go(n.runExpiryRepairs)
+	n.goroutines.Go(n.runMapRefresh)
+	n.goroutines.Go(n.runAnnouncements)
+	if config.KeyringFile != "" {
+		n.goroutines.Go(n.watchKeyring)
+	}
+	return n, nil
+}
+
+// bindAddress binds the UDP ports and the TCP port of the base address.
+func (n *Node) bindAddress() error {
+	for attempt := 1; ; attempt++ {
+		loop, err := transport.Listen(transport.Config{
+			Address: n.config.Address, Clock: n.config.Platform.Clock, Filter: n.config.Platform.Filter, BatchWindow: batchWindow,
+		})
+		if err != nil {
+			return err
+		}
+		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loop.Address()))
+		if err == nil {
+			n.loop, n.listener = loop, listener
+			return nil
+		}
+		if err = errors.Join(err, loop.Close()); n.config.Address.Port() != 0 || attempt == maxBindAttempts {
+			return err
+		}
+	}
+}
+
+// Address returns the bound base address.
+func (n *Node) Address() netip.AddrPort { return n.loop.Address() }
+
+// GetMap returns the newest map that the acceptor knows, or nil.
+func (n *Node) GetMap() *placement.Map { return n.maps.getView().current.Map }
+
+// Survey asks every acceptor of the cluster for its status and its census.
+func (n *Node) Survey(ctx context.Context) (control.Survey, error) {
+	m := n.GetMap()
+	if m == nil {
+		return control.Survey{}, errNoMap
+	}
+	return n.newClient().SurveyFleet(ctx, m)
+}
+
+// GetRecord asks member for its record of volume.
+func (n *Node) GetRecord(ctx context.Context, member placement.Acceptor, volume placement.VolumeID) (control.Record, error) {
+	return n.newClient().GetRecord(ctx, member, volume)
+}
+
+// newClient returns a client with the acceptor's current credentials.
+func (n *Node) newClient() control.Client {
+	return control.Client{Keyring: n.keyring.Load(), PublicKey: n.config.PublicKey, DialContext: n.config.Platform.DialContext}
+}
+
+// Done is closed when the node has failed or is closing. Close returns the failure.
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+
+// Close stops the acceptor, which loses all its records. It may be called more than once.
+func (n *Node) Close() error {
+	n.closeOnce.Do(func() {
+		n.cancel(nil)
+		n.closeError = errors.Join(n.server.Close(), n.loop.Close())
+		n.goroutines.Wait()
+		n.closeError = errors.Join(n.closeError, n.directory.unlock())
+		if cause := context.Cause(n.ctx); !errors.Is(cause, context.Canceled) {
+			n.closeError = errors.Join(fmt.Errorf("acceptor failed: %w", cause), n.closeError)
+		}
+	})
+	return n.closeError
+}
+
+// runOnLoop runs task on the loop goroutine and waits for it. If it returns an error, task
+// may still run later.
+func (n *Node) runOnLoop(ctx context.Context, task func(now clock.Instant)) error {
+	done := make(chan struct{})
+	err := n.loop.Submit(transport.ClassRenewal, func(now clock.Instant) {
+		task(now)
+		close(done)
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("wait for the event loop: %w", ctx.Err())
+	}
+}
+
+func (n *Node) watchKeyring() {
+	keyring.WatchFile(n.ctx, n.config.KeyringFile, func(keys *keyring.Keyring) {
+		if keys.ClusterID != n.config.Keyring.ClusterID || !keys.IsMember() {
+			n.logger.Error("keyring not reloaded: it is not a member's or belongs to another cluster", "path", n.config.KeyringFile)
+			return
+		}
+		// The status reports the keyring, so the engine gets it in the same task.
+		err := n.runOnLoop(n.ctx, func(clock.Instant) {
+			n.keyring.Store(keys)
+			n.voter.setKeyring(keys)
+		})
+		if err == nil {
+			n.logger.Debug("keyring loaded", "primary_key_id", keys.PrimaryID, "key_count", len(keys.Keys))
+		}
+	}, func(err error) { n.logger.Error("keyring not reloaded", "error", err) })
+}

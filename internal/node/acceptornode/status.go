@@ -1,0 +1,118 @@
+package acceptornode
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+)
+
+// Status is a node's state and counters.
+type Status struct {
+	control.Status
+	// Engine is zero while the node has no map.
+	Engine    acceptor.Status
+	Transport transport.Stats
+	// RejectedRequestCount counts control requests that failed authentication.
+	RejectedRequestCount uint64
+}
+
+// GetStatus reads the status on the event loop, so its success also shows that the loop runs.
+func (n *Node) GetStatus(ctx context.Context) (Status, error) {
+	// The view is read first: the engine is never behind it.
+	view := n.maps.getView()
+	var engine acceptor.Status
+	var refillLeft, readyFor, uptime time.Duration
+	err := n.runOnLoop(ctx, func(now clock.Instant) {
+		uptime = now.Sub(n.voter.startedAt)
+		if n.voter.engine != nil {
+			engine = n.voter.engine.GetStatus(now)
+			refillLeft = max(engine.RestartWaitLeft, n.voter.refilledAt.Sub(now))
+			readyFor = min(uptime, max(0, now.Sub(n.voter.refilledAt)))
+		}
+	})
+	if err != nil {
+		return Status{}, err
+	}
+	keys := n.keyring.Load()
+	status := control.Status{
+		ID: n.id, Name: n.config.Name, Address: n.Address(), Incarnation: n.incarnation,
+		MapVersion: getVersion(view.current.Map), StoredVersion: view.storedVersion, StoredHash: view.storedHash, StoreError: view.storeError,
+		MapHash: view.currentHash, ForkedPeers: n.listForkedPeers(),
+		IsPushed: view.isPushed, CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
+		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, ReadyFor: readyFor, Uptime: uptime, AwaitsGenerations: engine.AwaitsGenerations,
+		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
+		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion, CanCopyGenerations: true,
+	}
+	for _, key := range keys.Keys {
+		status.KeyIDs = append(status.KeyIDs, key.ID)
+	}
+	status.State = classifyState(view, status)
+	if status.State == control.StateRefilling || status.State == control.StateReady {
+		// Nothing waits for the retry of a failed copy, because its sources may never return.
+		status.HasPendingVacancies = n.hasPendingVacancies.Load()
+		status.IsCopyingLogs = status.HasPendingVacancies || max(n.copiedVersion.Load(), n.failedCopyVersion.Load()) < status.MapVersion
+	}
+	if status.State == control.StateCatchingUp {
+		status.CaughtUpCells = control.NewCellBitmap(view.votingCells)
+	}
+	return Status{Status: status, Engine: engine, Transport: n.loop.Stats(), RejectedRequestCount: n.handler.GetRejectedCount()}, nil
+}
+
+func classifyState(view *mapView, status control.Status) control.State {
+	if view.current.Map == nil {
+		return control.StateNoMap
+	}
+	switch _, isMember := view.current.Map.FindAcceptor(status.ID); {
+	case !isMember:
+		return control.StateNotMember
+	case status.VotingCellCount < status.CellCount:
+		return control.StateCatchingUp
+	case status.RestartWaitLeft > 0:
+		return control.StateRestartWait
+	case status.RefillLeft > 0:
+		return control.StateRefilling
+	}
+	return control.StateReady
+}
+
+// CheckReady returns nil if the acceptor votes in all its cells and every healthy holder has
+// had time to renew with it. Otherwise the error gives the reason.
+func (n *Node) CheckReady(ctx context.Context) error {
+	status, err := n.GetStatus(ctx)
+	if err != nil || status.State == control.StateReady {
+		return err
+	}
+	return errors.New(status.Describe())
+}
+
+// CountUDPUnreachablePeers probes two acceptors, and returns how many answer on TCP but not on UDP. They are at
+// fixed offsets in the map, so that every acceptor is probed by a near and a distant one.
+func (n *Node) CountUDPUnreachablePeers(ctx context.Context) int {
+	m := n.GetMap()
+	if m == nil {
+		return 0
+	}
+	index := slices.IndexFunc(m.Acceptors, func(member placement.Acceptor) bool { return member.ID == n.id })
+	if index < 0 {
+		return 0
+	}
+	acceptorCount := len(m.Acceptors)
+	results := control.CallEach([]int{1, acceptorCount/2 + 1}, func(offset int) (control.Status, error) {
+		return n.newClient().ProbeStatus(ctx, m.Acceptors[(index+offset)%acceptorCount])
+	})
+	unreachableCount := 0
+	for _, result := range results {
+		if result.Value.State == control.StateUDPUnreachable {
+			unreachableCount++
+		}
+	}
+	return unreachableCount
+}

@@ -1,0 +1,119 @@
+package control
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+)
+
+const (
+	requestAuthHeader  = "Volease-Request-Auth"
+	responseAuthHeader = "Volease-Response-Auth"
+)
+
+// ErrUnauthenticated means that a request or a response failed authentication.
+var ErrUnauthenticated = errors.New("authentication failed")
+
+// requestAuth is the content of requestAuthHeader, in big-endian order and base64.
+type requestAuth struct {
+	KeyID uint32
+	// CredentialID is a reader ID or a server ID, or 0 for a member.
+	CredentialID uint64
+	Nonce        [16]byte
+	BodyHash     [sha256.Size]byte
+	MAC          [sha256.Size]byte
+}
+
+// exchange is the state that authenticates one request and its response.
+type exchange struct {
+	auth   requestAuth
+	secret [32]byte
+}
+
+// signRequest sets requestAuthHeader, using the primary key of keys. The nonce is random after noncePrefix.
+func signRequest(request *http.Request, body, noncePrefix []byte, keys *keyring.Keyring) (exchange, error) {
+	key, found := keys.FindKey(keys.PrimaryID)
+	if !found {
+		return exchange{}, fmt.Errorf("keyring lacks its primary key %d", keys.PrimaryID)
+	}
+	signed := exchange{
+		auth:   requestAuth{KeyID: keys.PrimaryID, CredentialID: keys.GetCredentialID(), BodyHash: sha256.Sum256(body)},
+		secret: key.Secret,
+	}
+	rand.Read(signed.auth.Nonce[:])
+	copy(signed.auth.Nonce[:], noncePrefix)
+	signed.auth.MAC = signed.computeRequestMAC(request, keys.ClusterID)
+	encoded, err := binary.Append(nil, binary.BigEndian, signed.auth)
+	if err != nil {
+		return exchange{}, fmt.Errorf("encode %s: %w", requestAuthHeader, err)
+	}
+	request.Header.Set(requestAuthHeader, base64.StdEncoding.EncodeToString(encoded))
+	return signed, nil
+}
+
+// verifyRequest authenticates the method, the URI and the declared body hash. The caller
+// must compare the body with auth.BodyHash.
+func verifyRequest(request *http.Request, keys *keyring.Keyring) (exchange, error) {
+	var received exchange
+	encoded, err := base64.StdEncoding.DecodeString(request.Header.Get(requestAuthHeader))
+	if err != nil {
+		return exchange{}, ErrUnauthenticated
+	}
+	if size, err := binary.Decode(encoded, binary.BigEndian, &received.auth); err != nil || size != len(encoded) {
+		return exchange{}, ErrUnauthenticated
+	}
+	key, found := keys.FindKey(received.auth.KeyID)
+	if !found {
+		return exchange{}, ErrUnauthenticated
+	}
+	secrets := [][32]byte{key.Secret}
+	if id := received.auth.CredentialID; id != 0 {
+		// Both kinds of credential may only read, so the request does not tell them apart.
+		secrets = [][32]byte{keyring.DeriveReaderSecret(key.Secret, id), keyring.DeriveServerSecret(key.Secret, id)}
+	}
+	for _, secret := range secrets {
+		received.secret = secret
+		expected := received.computeRequestMAC(request, keys.ClusterID)
+		if hmac.Equal(expected[:], received.auth.MAC[:]) {
+			return received, nil
+		}
+	}
+	return exchange{}, ErrUnauthenticated
+}
+
+func (e exchange) computeRequestMAC(request *http.Request, cluster placement.ClusterID) [sha256.Size]byte {
+	return e.computeMAC(fmt.Appendf(nil, "volease control request 1\n%x\n%d\n%d\n%x\n%x\n%s\n%s",
+		cluster[:], e.auth.KeyID, e.auth.CredentialID, e.auth.Nonce, e.auth.BodyHash, request.Method, request.URL.RequestURI()))
+}
+
+// computeResponseAuth returns the value of responseAuthHeader for a response.
+func (e exchange) computeResponseAuth(statusCode int, body []byte) string {
+	mac := e.computeMAC(fmt.Appendf(nil, "volease control response 1\n%x\n%d\n%x", e.auth.MAC, statusCode, sha256.Sum256(body)))
+	return base64.StdEncoding.EncodeToString(mac[:])
+}
+
+func (e exchange) computeMAC(message []byte) [sha256.Size]byte {
+	mac := hmac.New(sha256.New, e.secret[:])
+	mac.Write(message)
+	return [sha256.Size]byte(mac.Sum(nil))
+}
+
+// encodePushStatement returns the bytes that the operator signs to push document to one
+// incarnation of one acceptor.
+func encodePushStatement(member placement.MemberID, incarnation uint64, document []byte) []byte {
+	return fmt.Appendf(nil, "volease push 1\n%d\n%d\n%x", uint64(member), incarnation, sha256.Sum256(document))
+}
+
+// encodePushTarget returns the first half of a push's nonce. It lets every other acceptor and incarnation refuse
+// the push before its body.
+func encodePushTarget(member placement.MemberID, incarnation uint64) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(member)^incarnation)
+}

@@ -1,0 +1,191 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+)
+
+const (
+	censusPath = "/v1/census"
+	// maxCensusSize admits about a million pairs of a server and a cell at one acceptor.
+	maxCensusSize = 64 << 20
+)
+
+// ExpiryRetention is how long an acceptor reports a lease that has expired.
+const ExpiryRetention = time.Hour
+
+// LeaseCounts counts leases by their state.
+type LeaseCounts struct {
+	// Renewed and Overdue are live leases whose holder sends its heartbeats, or has missed one.
+	Renewed int `json:"renewed,omitempty"`
+	Overdue int `json:"overdue,omitempty"`
+	// Settled is the part of Renewed whose groups have had the time to reach every member.
+	Settled int `json:"settled,omitempty"`
+	// Proposed is the part of Renewed that has had no renewal yet, and may never be granted.
+	Proposed int `json:"proposed,omitempty"`
+	// Expired counts the leases that ended without a deliberate release within ExpiryRetention, and Vacant
+	// those of them, and the handovers, whose volume has had no holder since.
+	Expired int `json:"expired,omitempty"`
+	Vacant  int `json:"vacant,omitempty"`
+	// VerifiedExpired and VerifiedVacant are their parts that a comparison with a majority of the cell supports.
+	VerifiedExpired int `json:"verified_expired,omitempty"`
+	VerifiedVacant  int `json:"verified_vacant,omitempty"`
+	// TiedVacant is the part of VerifiedVacant that the latest comparison found at one member less than a majority.
+	TiedVacant int `json:"tied_vacant,omitempty"`
+	// UntiedKeySum is a digest of the keys of the other verified vacancies.
+	UntiedKeySum uint64 `json:"untied_key_sum,omitempty"`
+}
+
+// Add adds other to c.
+func (c *LeaseCounts) Add(other LeaseCounts) {
+	c.Renewed += other.Renewed
+	c.Overdue += other.Overdue
+	c.Settled += other.Settled
+	c.Proposed += other.Proposed
+	c.Expired += other.Expired
+	c.Vacant += other.Vacant
+	c.VerifiedExpired += other.VerifiedExpired
+	c.VerifiedVacant += other.VerifiedVacant
+	c.TiedVacant += other.TiedVacant
+	c.UntiedKeySum += other.UntiedKeySum
+}
+
+// CountGranted returns the part of Renewed whose grant a renewal has proven.
+func (c LeaseCounts) CountGranted() int { return c.Renewed - c.Proposed }
+
+// Census is one acceptor's view of the servers, by name.
+type Census map[string]ServerCensus
+
+// SumByCell returns the sums of the counts of all servers.
+func (c Census) SumByCell() map[placement.CellID]LeaseCounts {
+	sums := map[placement.CellID]LeaseCounts{}
+	for _, server := range c {
+		for _, entry := range server.Cells {
+			entry.Add(sums[entry.Cell])
+			sums[entry.Cell] = entry.LeaseCounts
+		}
+	}
+	return sums
+}
+
+// ServerCensus covers all processes with one name.
+type ServerCensus struct {
+	// SilentFor is the time since the latest request. IsHeard is set if some process has missed no heartbeat.
+	SilentFor time.Duration `json:"silent_for_ns"`
+	IsHeard   bool          `json:"heard"`
+	Cells     []CellCensus  `json:"cells,omitempty"`
+	// LacksRenewalReply is set if a process is heard, but gets no replies from the renewal port.
+	LacksRenewalReply bool `json:"lacks_renewal_reply,omitempty"`
+	// UnverifiedFor is the highest age, among the heard processes, of the latest evidence of such a reply.
+	UnverifiedFor time.Duration `json:"unverified_for_ns,omitempty"`
+	// Processes has those that are heard or have live leases.
+	Processes map[wire.NodeID]ProcessCensus `json:"processes,omitempty"`
+	// ByProcess has a separate census for each of Processes, if there are several.
+	ByProcess map[wire.NodeID]ServerCensus `json:"by_process,omitempty"`
+	HolderSilences
+}
+
+// ProcessCensus is the state of one process that a change of the map depends on (C2).
+type ProcessCensus struct {
+	// ConfirmedVersion is its map version, or 0 if it lacks a majority of a cell's new members.
+	ConfirmedVersion uint64 `json:"confirmed_version,omitempty"`
+	// MapHash identifies its map.
+	MapHash placement.ShortHash `json:"map_hash,omitempty"`
+	// NeedsQuorum is set if it has live leases, awaits one, or has recently lost one by expiry.
+	NeedsQuorum bool `json:"needs_quorum,omitempty"`
+}
+
+// CellCensus counts one server's leases in one cell.
+type CellCensus struct {
+	Cell placement.CellID `json:"cell"`
+	LeaseCounts
+}
+
+// ComputePathDetectionDelay returns the time after which the censuses show a failed path between a holder and a member of m.
+// The first unanswered request leaves within one renewal interval. It causes wire.Header.LacksRenewalReply after
+// a second one plus timing.MaxRoundTrip, and the next request follows within a third.
+// A holder that pauses takes longer; see Survey.ExcludeUnverifiedPaths.
+func ComputePathDetectionDelay(m *placement.Map) time.Duration {
+	return 3*m.Timing.RenewInterval + timing.MaxRoundTrip
+}
+
+// SurveyFleet is SurveyCluster followed by Survey.AddCensuses and Survey.extendRefills.
+func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, error) {
+	survey, err := c.SurveyCluster(ctx, m)
+	if err != nil {
+		return Survey{}, err
+	}
+	survey.censusRequestedAt = time.Now()
+	censuses := survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
+	survey.extendRefills(censuses)
+	survey.markPendingVacancies(censuses)
+	return survey, ctx.Err()
+}
+
+// collectCensuses adds and returns the result of fetch. Censuses are not simultaneous, so a grant or a release between
+// them resembles a failed path. If they show one, it counts only if a second call of fetch shows it too.
+func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) []Result[Census] {
+	censuses := fetch(s.Statuses)
+	statuses := slices.Clone(s.Statuses)
+	s.AddCensuses(censuses)
+	if len(s.unreachedSets) == 0 {
+		return censuses
+	}
+	repeated := fetch(s.Statuses)
+	for index, census := range repeated {
+		if census.Value == nil {
+			repeated[index] = censuses[index]
+		}
+	}
+	s.Statuses = statuses
+	s.addRepeatedCensuses(censuses, repeated)
+	return censuses
+}
+
+func (c Client) fetchCensuses(ctx context.Context, statuses []Result[Status]) []Result[Census] {
+	responses := CallEach(statuses, func(status Result[Status]) ([]byte, error) {
+		// Only a ready acceptor has every holder's records.
+		if status.Err != nil || status.Value.State != StateReady {
+			return nil, nil
+		}
+		return c.requestCensus(ctx, status.Value.Address)
+	})
+	// One goroutine decodes all responses: in an acceptor, hundreds would compete with the event loop.
+	censuses := make([]Result[Census], len(responses))
+	for index, response := range responses {
+		censuses[index] = decodeCensus(response)
+	}
+	return censuses
+}
+
+// GetCensus returns the census of member.
+func (c Client) GetCensus(ctx context.Context, member placement.Acceptor) (Census, error) {
+	body, err := c.requestCensus(ctx, member.Address)
+	result := decodeCensus(Result[[]byte]{body, err})
+	return result.Value, result.Err
+}
+
+func (c Client) requestCensus(ctx context.Context, address netip.AddrPort) ([]byte, error) {
+	return c.send(ctx, call{method: http.MethodGet, address: address.String(), path: censusPath, timeout: documentTimeout, maxResponseSize: maxCensusSize})
+}
+
+func decodeCensus(response Result[[]byte]) Result[Census] {
+	if response.Value == nil {
+		return Result[Census]{Err: response.Err}
+	}
+	var census Census
+	err := json.Unmarshal(response.Value, &census)
+	if err != nil {
+		return Result[Census]{Err: fmt.Errorf("decode the census: %w", err)}
+	}
+	return Result[Census]{Value: census}
+}

@@ -1,0 +1,297 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+)
+
+const testIncarnation = 7
+
+// testCluster holds the keys and two map versions of a cluster with five acceptors in one cell.
+type testCluster struct {
+	signingKey ed25519.PrivateKey
+	client     Client
+	versions   [3]SignedMap // indexed by version
+}
+
+func newTestCluster(t *testing.T) *testCluster {
+	t.Helper()
+	topology := placement.Topology{CellsPerPod: 1}
+	for index := range 5 {
+		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{
+			Name: fmt.Sprint("acceptor-", index), Location: fmt.Sprint("rack-", index),
+			Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(1 + index)}), 7400),
+		})
+	}
+	first, _, err := placement.BuildMap(topology, placement.ClusterID{1})
+	requireNoError(t, err)
+	second, err := first.DeriveNext(func(*placement.Map) {})
+	requireNoError(t, err)
+	_, signingKey, err := ed25519.GenerateKey(nil)
+	requireNoError(t, err)
+	return &testCluster{
+		signingKey: signingKey, client: Client{Keyring: keyring.Generate(first.ClusterID), PublicKey: placement.DerivePublicKey(signingKey)},
+		versions: [3]SignedMap{{}, {first, placement.SignMap(first, signingKey)}, {second, placement.SignMap(second, signingKey)}},
+	}
+}
+
+type fakeBackend struct {
+	jointGenerations []wire.VolumeGeneration
+
+	keys        *keyring.Keyring
+	member      placement.Acceptor
+	signedMap   SignedMap
+	pushCount   atomic.Int32
+	generations []wire.VolumeGeneration
+}
+
+func (b *fakeBackend) GetKeyring() *keyring.Keyring              { return b.keys }
+func (b *fakeBackend) GetIdentity() (placement.MemberID, uint64) { return b.member.ID, testIncarnation }
+func (b *fakeBackend) GetSignedMap() SignedMap                   { return b.signedMap }
+func (b *fakeBackend) CompareVersions(Versions) Versions         { return Versions{ID: b.member.ID} }
+func (b *fakeBackend) GetVacancies(context.Context, VacancyQuery) (VacancyPage, error) {
+	return VacancyPage{}, nil
+}
+
+func (b *fakeBackend) ExportGenerations(context.Context, uint64) ([]wire.VolumeGeneration, error) {
+	return b.generations, nil
+}
+
+func (b *fakeBackend) ImportGenerations(_ context.Context, _, _ uint64, generations []wire.VolumeGeneration) error {
+	b.generations = append(b.generations, generations...)
+	return nil
+}
+
+func (b *fakeBackend) ImportJointGenerations(_ context.Context, _, _ uint64, generations []wire.VolumeGeneration) error {
+	b.jointGenerations = append(b.jointGenerations, generations...)
+	return nil
+}
+
+func (b *fakeBackend) GetFloorReport(context.Context) (FloorReport, error) { return FloorReport{}, nil }
+
+func (b *fakeBackend) NewClient() Client { return Client{Keyring: b.GetKeyring()} }
+
+func (b *fakeBackend) AcceptPush(SignedMap) error { b.pushCount.Add(1); return nil }
+
+func (b *fakeBackend) GetControlStatus(context.Context) (Status, error) {
+	return Status{ID: b.member.ID, Name: b.member.Name}, nil
+}
+
+func (b *fakeBackend) GetExpiryEvidence(_ context.Context, query ExpiryQuery) ([]wire.ExpiryEvidence, error) {
+	return make([]wire.ExpiryEvidence, len(query.Terms)), nil
+}
+
+func (b *fakeBackend) GetExpiryDigests(_ context.Context, query DigestQuery) ([]wire.ExpiryDigest, error) {
+	return make([]wire.ExpiryDigest, len(query.Cells)), nil
+}
+
+func (b *fakeBackend) GetCensus(context.Context) (Census, error) { return Census{}, nil }
+
+func (b *fakeBackend) GetRecord(_ context.Context, volume placement.VolumeID) (Record, error) {
+	return Record{Holder: volume.Name()}, nil
+}
+
+// startServer serves the given map version. wrap, if set, intercepts the handler.
+func (c *testCluster) startServer(t *testing.T, version int, wrap func(http.Handler) http.Handler) *fakeBackend {
+	t.Helper()
+	backend := &fakeBackend{keys: c.client.Keyring, signedMap: c.versions[version]}
+	var handler http.Handler = NewHandler(backend, c.client.PublicKey)
+	if wrap != nil {
+		handler = wrap(handler)
+	}
+	server := httptest.NewUnstartedServer(handler)
+	backend.member = placement.Acceptor{ID: 1, Name: "acceptor", Address: netip.MustParseAddrPort(server.Listener.Addr().String())}
+	server.Start()
+	t.Cleanup(server.Close)
+	return backend
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error is %v, expected one that contains %q", err, expected)
+	}
+}
+
+func TestFetchMapSkipsSilentAndStaleAcceptors(t *testing.T) {
+	cluster := newTestCluster(t)
+	stale, current := cluster.startServer(t, 1, nil).member.Address.String(), cluster.startServer(t, 2, nil).member.Address.String()
+	options := FetchOptions{
+		Addresses: []string{"silent:1", "refusing:1", stale, current}, NewerThan: 1,
+		PublicKey: cluster.client.PublicKey, Keyring: cluster.client.Keyring,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			switch address {
+			case "silent:1":
+				<-ctx.Done()
+				return nil, ctx.Err()
+			case "refusing:1":
+				return nil, errors.New("connection refused")
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		},
+	}
+	m, err := FetchMap(t.Context(), options)
+	if err != nil || m.Version != 2 {
+		t.Fatalf("FetchMap returned %v, %v, expected version 2", m, err)
+	}
+	options.Addresses, options.NewerThan = options.Addresses[1:], 2
+	if _, err := FetchMap(t.Context(), options); !errors.Is(err, ErrNoNewerMap) {
+		t.Fatalf("FetchMap returned %v, expected ErrNoNewerMap", err)
+	}
+}
+
+func TestGetMapChecksOperatorSignature(t *testing.T) {
+	cluster := newTestCluster(t)
+	client := cluster.client
+	client.PublicKey = newTestCluster(t).client.PublicKey
+	if _, err := client.GetMap(t.Context(), cluster.startServer(t, 1, nil).member.Address.String(), 0); !errors.Is(err, placement.ErrBadSignature) {
+		t.Fatalf("GetMap returned %v, expected ErrBadSignature", err)
+	}
+}
+
+func TestRequestsNeedTheClusterKey(t *testing.T) {
+	cluster := newTestCluster(t)
+	member := cluster.startServer(t, 1, nil).member
+	if _, err := newTestCluster(t).client.GetStatus(t.Context(), member); !errors.Is(err, ErrUnauthenticated) {
+		t.Fatalf("GetStatus with another keyring returned %v, expected ErrUnauthenticated", err)
+	}
+	handler := NewHandler(&fakeBackend{keys: cluster.client.Keyring}, cluster.client.PublicKey)
+	for _, header := range []string{"", "not base64", "AAAA"} {
+		request, recorder := httptest.NewRequest(http.MethodGet, statusPath, nil), httptest.NewRecorder()
+		request.Header.Set(requestAuthHeader, header)
+		if handler.ServeHTTP(recorder, request); recorder.Code != http.StatusUnauthorized {
+			t.Errorf("header %q gave status %d, expected 401", header, recorder.Code)
+		}
+	}
+	if count := handler.GetRejectedCount(); count != 3 {
+		t.Errorf("rejected count is %d, expected 3", count)
+	}
+}
+
+func TestAlteredMessagesAreRejected(t *testing.T) {
+	var recorded atomic.Pointer[httptest.ResponseRecorder]
+	for name, serve := range map[string]func(http.Handler, http.ResponseWriter, *http.Request){
+		"request URI": func(next http.Handler, writer http.ResponseWriter, request *http.Request) {
+			request.URL.RawQuery = "altered"
+			next.ServeHTTP(writer, request)
+		},
+		"request body": func(next http.Handler, writer http.ResponseWriter, request *http.Request) {
+			request.Body = io.NopCloser(bytes.NewReader([]byte(`{"map_version":9}`)))
+			next.ServeHTTP(writer, request)
+		},
+		"response of an earlier request": func(next http.Handler, writer http.ResponseWriter, request *http.Request) {
+			recorder := httptest.NewRecorder()
+			next.ServeHTTP(recorder, request)
+			recorded.CompareAndSwap(nil, recorder)
+			writer.Header()[responseAuthHeader] = recorded.Load().Header()[responseAuthHeader]
+			_, _ = writer.Write(recorded.Load().Body.Bytes())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t)
+			member := cluster.startServer(t, 1, func(next http.Handler) http.Handler {
+				return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { serve(next, writer, request) })
+			}).member
+			_, _ = cluster.client.CompareVersions(t.Context(), member, Versions{}) // gives the server a response to repeat
+			if _, err := cluster.client.CompareVersions(t.Context(), member, Versions{}); !errors.Is(err, ErrUnauthenticated) {
+				t.Fatalf("CompareVersions returned %v, expected ErrUnauthenticated", err)
+			}
+		})
+	}
+}
+
+func TestReaderCanOnlyRead(t *testing.T) {
+	cluster := newTestCluster(t)
+	member := cluster.startServer(t, 1, nil).member
+	reader := cluster.client
+	var err error
+	reader.Keyring, err = cluster.client.Keyring.DeriveReader(42)
+	requireNoError(t, err)
+	_, err = reader.GetMap(t.Context(), member.Address.String(), 0)
+	requireNoError(t, err)
+	volume, err := cluster.versions[1].Map.GenerateVolumeID("a b&c=d/é", []string{"rack-0"}, bytes.NewReader(make([]byte, 64)))
+	requireNoError(t, err)
+	if record, err := reader.GetRecord(t.Context(), member, volume); err != nil || record.Holder != volume.Name() {
+		t.Fatalf("GetRecord returned %+v, %v", record, err)
+	}
+	_, err = reader.CompareVersions(t.Context(), member, Versions{})
+	requireErrorText(t, err, "read-only")
+	requireErrorText(t, reader.PushMap(t.Context(), member, testIncarnation, cluster.versions[2].Document, cluster.signingKey), "read-only")
+}
+
+func TestPushIsBoundToOperatorMemberAndIncarnation(t *testing.T) {
+	cluster := newTestCluster(t)
+	backend := cluster.startServer(t, 1, nil)
+	member, otherMember, document := backend.member, backend.member, cluster.versions[2].Document
+	otherMember.ID++
+	const expected = "not signed by the operator for this incarnation"
+	requireErrorText(t, cluster.client.PushMap(t.Context(), member, testIncarnation+1, document, cluster.signingKey), expected)
+	requireErrorText(t, cluster.client.PushMap(t.Context(), otherMember, testIncarnation, document, cluster.signingKey), expected)
+	requireErrorText(t, cluster.client.PushMap(t.Context(), member, testIncarnation, document, newTestCluster(t).signingKey), expected)
+	requireNoError(t, cluster.client.PushMap(t.Context(), member, testIncarnation, document, cluster.signingKey))
+	if count := backend.pushCount.Load(); count != 1 {
+		t.Fatalf("the backend received %d pushes, expected 1", count)
+	}
+}
+
+func TestAnswerFromAnotherIdentityIsRejected(t *testing.T) {
+	cluster := newTestCluster(t)
+	member := cluster.startServer(t, 1, nil).member
+	member.ID, member.Name = member.ID+1, "expected-name"
+	_, err := cluster.client.GetStatus(t.Context(), member)
+	requireErrorText(t, err, "expected-name")
+	_, err = cluster.client.CompareVersions(t.Context(), member, Versions{})
+	requireErrorText(t, err, "expected-name")
+}
+
+func TestHealthCountsVotingAndReadyMembers(t *testing.T) {
+	m := newTestCluster(t).versions[1].Map
+	const ready, down = StateReady, State("")
+	for _, test := range []struct {
+		states             [5]State
+		expectedSpareCount int
+		isFirstAtRisk      bool
+	}{
+		{[5]State{ready, ready, ready, ready, ready}, 2, false},
+		{[5]State{ready, ready, ready, ready, down}, 1, false},
+		{[5]State{ready, ready, ready, StateRefilling, down}, 1, true},
+		{[5]State{ready, ready, ready, StateRestartWait, StateCatchingUp}, 0, true},
+		{[5]State{down, ready, ready, ready, down}, 0, false},
+		{[5]State{down, ready, ready, StateNoMap, down}, -1, true},
+	} {
+		survey := Survey{Map: m, Statuses: make([]Result[Status], len(m.Acceptors))}
+		for index, state := range test.states {
+			if survey.Statuses[index].Value = (Status{ID: m.Acceptors[index].ID, State: state, MapVersion: 1}); state == down {
+				survey.Statuses[index] = Result[Status]{Err: context.DeadlineExceeded}
+			}
+		}
+		health := survey.ComputeHealth()
+		isAtRisk := slices.Contains(health.ListCellsAtRisk([]placement.MemberID{m.Acceptors[0].ID}), 0)
+		if count := health.CountSpareMembers(0); count != test.expectedSpareCount || isAtRisk != test.isFirstAtRisk {
+			t.Errorf("states %q: spare count %d and at risk %t, expected %d and %t", test.states, count, isAtRisk, test.expectedSpareCount, test.isFirstAtRisk)
+		}
+	}
+}

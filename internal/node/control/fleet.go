@@ -1,0 +1,363 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+)
+
+// Fleet is the state of the servers, as a majority of each cell reports it.
+type Fleet struct {
+	// Servers has the worst first, and then those with the most leases.
+	Servers           []Server `json:"servers"`
+	SilentServerCount int      `json:"silent_server_count"`
+	FleetCounts
+}
+
+// FleetCounts has the sums of LeaseCounts over all cells.
+type FleetCounts struct {
+	// LeaseCount includes OverdueCount.
+	LeaseCount   int `json:"lease_count"`
+	OverdueCount int `json:"overdue_lease_count"`
+	ExpiredCount int `json:"expired_lease_count"`
+	VacantCount  int `json:"volumes_without_primary"`
+}
+
+func (c *FleetCounts) add(counts LeaseCounts) {
+	c.LeaseCount += counts.CountGranted() + counts.Overdue
+	c.OverdueCount += counts.Overdue
+	c.ExpiredCount += counts.Expired
+	c.VacantCount += counts.Vacant
+}
+
+// Server covers all processes with one name that hold leases, wait for them, or have recently lost some.
+type Server struct {
+	Name string `json:"name"`
+	// IsSilent is set if the server stopped renewing while it held leases, and has not returned.
+	IsSilent  bool          `json:"silent"`
+	SilentFor time.Duration `json:"silent_for_ns"`
+	FleetCounts
+}
+
+// Describe returns the server's state in words.
+func (s Server) Describe() string {
+	if s.IsSilent {
+		return "stopped renewing"
+	}
+	return "active"
+}
+
+func compareServers(a, b Server) int {
+	countSilent := func(server Server) int {
+		if server.IsSilent {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(b.VacantCount-a.VacantCount, countSilent(b)-countSilent(a), b.LeaseCount-a.LeaseCount, cmp.Compare(a.Name, b.Name))
+}
+
+// memberCensus is what the acceptor with an index in the map reports about one server.
+type memberCensus struct {
+	index int
+	ServerCensus
+}
+
+func (c ServerCensus) getCounts(cell placement.CellID) LeaseCounts {
+	for _, entry := range c.Cells {
+		if entry.Cell == cell {
+			return entry.LeaseCounts
+		}
+	}
+	return LeaseCounts{}
+}
+
+// selectProcess returns the path state and the live leases of the process id. The other fields are unspecified.
+func (c ServerCensus) selectProcess(id wire.NodeID) ServerCensus {
+	if _, found := c.Processes[id]; found && c.ByProcess == nil {
+		return c
+	}
+	return c.ByProcess[id]
+}
+
+// fleetBuilder merges the censuses of one survey.
+type fleetBuilder struct {
+	survey   *Survey
+	censuses []Result[Census]
+	// repeatedCensuses is no older than censuses, and must confirm each failed path.
+	repeatedCensuses []Result[Census]
+	// indexes has the index in the map of each acceptor with a census.
+	indexes map[placement.MemberID]int
+	// attributedVacantCounts has, for each cell, the sum of the servers' counts of vacancies.
+	attributedVacantCounts map[placement.CellID]int
+	// agreedVacantCounts has, for each cell, the sum of the servers' results of countAgreedVacancies.
+	agreedVacantCounts map[placement.CellID]int
+}
+
+// AddCensuses sets Fleet, and notes which acceptors the holders do not reach. censuses has one result for each
+// element of Map.Acceptors, which is zero if that acceptor was not asked. An error makes it unreachable.
+func (s *Survey) AddCensuses(censuses []Result[Census]) { s.addRepeatedCensuses(censuses, censuses) }
+
+func (s *Survey) addRepeatedCensuses(censuses, repeated []Result[Census]) {
+	builder := fleetBuilder{s, censuses, repeated, map[placement.MemberID]int{}, map[placement.CellID]int{}, map[placement.CellID]int{}}
+	reportsByServer := map[string][]ServerCensus{}
+	for index, census := range censuses {
+		if census.Err != nil {
+			s.Statuses[index] = Result[Status]{Err: census.Err}
+			continue
+		}
+		if census.Value != nil {
+			builder.indexes[s.Map.Acceptors[index].ID] = index
+		}
+		for name, report := range census.Value {
+			reportsByServer[name] = append(reportsByServer[name], report)
+		}
+	}
+	s.Fleet = Fleet{Servers: []Server{}}
+	s.unreachedSets = map[placement.CellID][][]placement.MemberID{}
+	s.unverifiedFor = map[cellMember]time.Duration{}
+	for _, name := range slices.Sorted(maps.Keys(reportsByServer)) {
+		builder.addServer(name, reportsByServer[name])
+		builder.checkProcessPaths(name, reportsByServer[name])
+	}
+	slices.SortFunc(s.Fleet.Servers, compareServers)
+	s.Fleet.VacantCount = builder.countVacancies()
+}
+
+// countVacancies compares each member's sum over all servers. The sum of the servers' counts can be too low or too high,
+// because the members attribute a vacancy to different servers after competing attempts.
+func (b fleetBuilder) countVacancies() (vacantCount int) {
+	sums := make([]map[placement.CellID]LeaseCounts, len(b.censuses))
+	for _, index := range b.indexes {
+		sums[index] = b.censuses[index].Value.SumByCell()
+	}
+	for cell, attributedCount := range b.attributedVacantCounts {
+		members := b.survey.Map.Cells[cell].Members
+		var reported []LeaseCounts
+		for _, member := range members {
+			if index, found := b.indexes[member]; found {
+				reported = append(reported, sums[index][cell])
+			}
+		}
+		// Unverified entries of different servers can each be the false entry of a member that was partitioned.
+		counts := selectMajorityCounts(reported, len(members), false)
+		distinctCount := max(counts.Vacant, countDistinctVacancies(reported, len(members), b.agreedVacantCounts[cell]))
+		vacantCount += max(min(attributedCount, distinctCount), counts.VerifiedVacant)
+	}
+	return vacantCount
+}
+
+// countDistinctVacancies returns a lower bound of the number of volumes among the verified vacancies in reported, which has
+// the sums of members of one cell. One member counts a volume once, and memberCount/2 members count a tied one.
+func countDistinctVacancies(reported []LeaseCounts, memberCount, agreedCount int) int {
+	untiedCount, tiedSum := agreedCount, 0
+	for _, counts := range reported {
+		untiedCount = max(untiedCount, counts.VerifiedVacant-counts.TiedVacant)
+		tiedSum += counts.TiedVacant
+	}
+	return untiedCount + tiedSum/max(1, memberCount/2)
+}
+
+// countAgreedVacancies returns the size of the set of untied vacancies that a majority of cell reports for one server, or 0.
+// Majorities intersect, so these sets of different servers are disjoint.
+func (b fleetBuilder) countAgreedVacancies(reports []memberCensus, cell placement.CellID) int {
+	reporterCounts := map[uint64]int{}
+	for _, report := range reports {
+		counts := report.getCounts(cell)
+		if counts.UntiedKeySum == 0 {
+			continue
+		}
+		if reporterCounts[counts.UntiedKeySum]++; reporterCounts[counts.UntiedKeySum] > len(b.survey.Map.Cells[cell].Members)/2 {
+			return counts.VerifiedVacant - counts.TiedVacant
+		}
+	}
+	return 0
+}
+
+// countExpiringLeases returns the number of one server's leases that are overdue or vacant at a majority of cell, but are
+// missing from majority, because neither state has a majority of its own.
+func (b fleetBuilder) countExpiringLeases(reports []memberCensus, cell placement.CellID, majority LeaseCounts) int {
+	merged := make([]LeaseCounts, 0, placement.MaxCellSize)
+	maxOverdueCount := 0
+	for _, report := range reports {
+		counts := report.getCounts(cell)
+		maxOverdueCount = max(maxOverdueCount, counts.Overdue)
+		merged = append(merged, LeaseCounts{Overdue: counts.Overdue + counts.Vacant})
+	}
+	if maxOverdueCount <= majority.Overdue {
+		return 0
+	}
+	mergedCount := selectMajorityCounts(merged, len(b.survey.Map.Cells[cell].Members), false).Overdue
+	return max(0, min(maxOverdueCount, mergedCount-majority.Vacant)-majority.Overdue)
+}
+
+func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
+	fleet := &b.survey.Fleet
+	server := Server{Name: name, SilentFor: reports[0].SilentFor}
+	isHeard := false
+	cells := map[placement.CellID]bool{}
+	for _, report := range reports {
+		server.SilentFor = min(server.SilentFor, report.SilentFor)
+		isHeard = isHeard || report.IsHeard
+		for _, entry := range report.Cells {
+			cells[entry.Cell] = true
+		}
+	}
+	for cell := range cells {
+		if int(cell) >= len(b.survey.Map.Cells) {
+			continue // The acceptor has received a newer map during the survey.
+		}
+		cellReports := b.listReports(name, b.survey.Map.Cells[cell].Members)
+		counts := b.computeMajorityCounts(cellReports, cell, false)
+		counts.Overdue += b.countExpiringLeases(cellReports, cell, counts)
+		server.add(counts)
+		fleet.add(counts)
+		b.attributedVacantCounts[cell] += counts.Vacant
+		b.agreedVacantCounts[cell] += b.countAgreedVacancies(cellReports, cell)
+	}
+	server.IsSilent = server.OverdueCount > 0 || (!isHeard && server.ExpiredCount+server.VacantCount > 0)
+	if server.IsSilent {
+		fleet.SilentServerCount++
+	}
+	if server.IsSilent || isHeard {
+		fleet.Servers = append(fleet.Servers, server)
+	}
+}
+
+// listReports returns what each of members that has a census reports about server.
+func (b fleetBuilder) listReports(server string, members []placement.MemberID) []memberCensus {
+	reports := make([]memberCensus, 0, len(members))
+	for _, member := range members {
+		if index, found := b.indexes[member]; found {
+			reports = append(reports, memberCensus{index, b.censuses[index].Value[server]})
+		}
+	}
+	return reports
+}
+
+// listProcessReports is listReports for one process of server.
+func (b fleetBuilder) listProcessReports(server string, process wire.NodeID, members []placement.MemberID) []memberCensus {
+	reports := b.listReports(server, members)
+	for index, report := range reports {
+		reports[index].ServerCensus = report.selectProcess(process)
+	}
+	return reports
+}
+
+func (b fleetBuilder) computeMajorityCounts(reports []memberCensus, cell placement.CellID, isUpperBound bool) LeaseCounts {
+	members := b.survey.Map.Cells[cell].Members
+	reported := make([]LeaseCounts, 0, placement.MaxCellSize)
+	for _, report := range reports {
+		reported = append(reported, report.getCounts(cell))
+	}
+	return selectMajorityCounts(reported, len(members), isUpperBound)
+}
+
+// selectMajorityCounts returns the highest counts that a majority of memberCount reaches or, if fewer members have a
+// census, that all of those reach. A minority may be cut off, or learn of a new term only with the next heartbeat.
+// With isUpperBound, and always for verified entries, the members without a census count towards that majority.
+func selectMajorityCounts(reported []LeaseCounts, memberCount int, isUpperBound bool) LeaseCounts {
+	if len(reported) == 0 {
+		return LeaseCounts{}
+	}
+	rank, upperRank := min(memberCount/2, len(reported)-1), max(0, memberCount/2-(memberCount-len(reported)))
+	if isUpperBound {
+		rank = upperRank
+	}
+	selectCount := func(index int, getCount func(LeaseCounts) int) int {
+		slices.SortFunc(reported, func(a, b LeaseCounts) int { return getCount(b) - getCount(a) })
+		return getCount(reported[index])
+	}
+	held := selectCount(rank, func(c LeaseCounts) int { return c.Renewed + c.Overdue })
+	renewed := selectCount(rank, func(c LeaseCounts) int { return c.Renewed })
+	verifiedExpired := selectCount(upperRank, func(c LeaseCounts) int { return c.VerifiedExpired })
+	verifiedVacant := selectCount(upperRank, func(c LeaseCounts) int { return c.VerifiedVacant })
+	return LeaseCounts{
+		Renewed:  renewed,
+		Overdue:  held - renewed,
+		Settled:  selectCount(rank, func(c LeaseCounts) int { return c.Settled }),
+		Proposed: renewed - selectCount(rank, LeaseCounts.CountGranted),
+		Expired:  max(verifiedExpired, selectCount(rank, func(c LeaseCounts) int { return c.Expired })),
+		Vacant:   max(verifiedVacant, selectCount(rank, func(c LeaseCounts) int { return c.Vacant })),
+
+		VerifiedExpired: verifiedExpired,
+		VerifiedVacant:  verifiedVacant,
+	}
+}
+
+// checkProcessPaths calls noteUnreachedMembers once for each process of server and each of that process's cells.
+func (b fleetBuilder) checkProcessPaths(server string, reports []ServerCensus) {
+	type processCell struct {
+		process wire.NodeID
+		cell    placement.CellID
+	}
+	isChecked := map[processCell]bool{}
+	for _, report := range reports {
+		for process := range report.Processes {
+			for _, entry := range report.selectProcess(process).Cells {
+				if key := (processCell{process, entry.Cell}); !isChecked[key] && int(entry.Cell) < len(b.survey.Map.Cells) {
+					isChecked[key] = true
+					b.noteUnreachedMembers(server, process, entry.Cell)
+				}
+			}
+		}
+	}
+}
+
+// listUnreachedMembers returns the members of the cell id on which process cannot rely, although a majority may have its live leases.
+// A member that hears the process and has none of its leases is behind a firewall that blocks one port or direction.
+func (b fleetBuilder) listUnreachedMembers(server string, process wire.NodeID, id placement.CellID) (unreached []placement.MemberID, majority LeaseCounts) {
+	cell := b.survey.Map.Cells[id]
+	majority = b.computeMajorityCounts(b.listProcessReports(server, process, cell.Members), id, true)
+	if majority.Renewed+majority.Overdue == 0 {
+		return nil, majority
+	}
+	for _, report := range b.listProcessReports(server, process, slices.Concat(cell.Members, cell.GetTargetMembers())) {
+		member := b.survey.Map.Acceptors[report.index].ID
+		// A member that is only planned gets heartbeats, but no records.
+		needsRecords := majority.Settled+majority.Overdue > 0 && cell.HasMember(member)
+		if !report.IsHeard || report.LacksRenewalReply || needsRecords && report.getCounts(id).Renewed == 0 {
+			unreached = append(unreached, member)
+		}
+	}
+	return unreached, majority
+}
+
+// noteUnreachedMembers records the members that listUnreachedMembers returns for both censuses and
+// repeatedCensuses, and the UnverifiedFor of the others.
+func (b fleetBuilder) noteUnreachedMembers(server string, process wire.NodeID, id placement.CellID) {
+	unreached, majority := b.listUnreachedMembers(server, process, id)
+	if len(unreached) > 0 {
+		repeated := b
+		repeated.censuses = b.repeatedCensuses
+		confirmed, _ := repeated.listUnreachedMembers(server, process, id)
+		unreached = slices.DeleteFunc(unreached, func(member placement.MemberID) bool { return !slices.Contains(confirmed, member) })
+	}
+	if majority.Renewed+majority.Overdue == 0 {
+		return
+	}
+	cell := b.survey.Map.Cells[id]
+	for _, report := range b.listProcessReports(server, process, slices.Concat(cell.Members, cell.GetTargetMembers())) {
+		status := &b.survey.Statuses[report.index].Value
+		if !slices.Contains(unreached, status.ID) {
+			key := cellMember{id, status.ID}
+			b.survey.unverifiedFor[key] = max(b.survey.unverifiedFor[key], report.UnverifiedFor)
+			continue
+		}
+		if majority.Renewed == 0 {
+			continue // The holder may be paused or may have crashed, which is no fault of the member.
+		}
+		// The servers are added in order, so a duplicate would be last.
+		if count := len(status.CutOffServers); count == 0 || status.CutOffServers[count-1] != server {
+			status.CutOffServers = append(status.CutOffServers, server)
+		}
+	}
+	sets := b.survey.unreachedSets[id]
+	if len(unreached) > 0 && !slices.ContainsFunc(sets, func(set []placement.MemberID) bool { return slices.Equal(set, unreached) }) {
+		b.survey.unreachedSets[id] = append(sets, unreached)
+	}
+}

@@ -1,0 +1,103 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+)
+
+// Health classifies the cells of a Survey.
+type Health struct {
+	m *placement.Map
+	// statuses holds the acceptors that answered.
+	statuses      map[placement.MemberID]Status
+	unreachedSets map[placement.CellID][][]placement.MemberID
+}
+
+// ComputeHealth indexes the survey for questions about cells.
+func (s Survey) ComputeHealth() Health {
+	health := Health{m: s.Map, statuses: make(map[placement.MemberID]Status, len(s.Statuses)), unreachedSets: s.unreachedSets}
+	for _, status := range s.Statuses {
+		if status.Err == nil {
+			health.statuses[status.Value.ID] = status.Value
+		}
+	}
+	return health
+}
+
+// CountSpareMembers returns how many more voting members cell can lose before it or one of its holders loses a majority.
+// It is negative only if the cell has no voting majority. The members of a majority must have the same wire format.
+func (h Health) CountSpareMembers(cell placement.CellID) int {
+	countInFormat := func(votes func(Status) bool) int {
+		spareCount, holderCounts := h.countSpare(cell, h.m.Cells[cell].NextMembers, votes)
+		for _, holderCount := range holderCounts {
+			if holderCount >= 0 { // A holder without a majority is no evidence about the cell.
+				spareCount = min(spareCount, holderCount)
+			}
+		}
+		return spareCount
+	}
+	return max(
+		countInFormat(func(status Status) bool { return status.VotesIn(cell) }),
+		countInFormat(func(status Status) bool { return status.State == StateOtherWireFormat }),
+	)
+}
+
+// IsDegraded reports whether some member of cell is not healthy.
+func (h Health) IsDegraded(id placement.CellID) bool {
+	cell := h.m.Cells[id]
+	return slices.ContainsFunc(slices.Concat(cell.Members, cell.NextMembers), func(member placement.MemberID) bool {
+		return !h.statuses[member].IsHealthy()
+	})
+}
+
+// ListCellsAtRisk returns the cells that have a member in stopping and would be left without a
+// majority of ready members. Planned members count as a member set, because the joint version can follow at any time (C2).
+func (h Health) ListCellsAtRisk(stopping []placement.MemberID) []placement.CellID {
+	isStopping := make(map[placement.MemberID]bool, len(stopping))
+	for _, member := range stopping {
+		isStopping[member] = true
+	}
+	remainsReady := func(status Status) bool { return status.State == StateReady && !isStopping[status.ID] }
+	var cells []placement.CellID
+	for index, cell := range h.m.Cells {
+		isAffected := slices.ContainsFunc(slices.Concat(cell.Members, cell.GetTargetMembers()), func(member placement.MemberID) bool { return isStopping[member] })
+		if !isAffected {
+			continue
+		}
+		spareCount, holderCounts := h.countSpare(placement.CellID(index), cell.GetTargetMembers(), remainsReady)
+		if slices.Min(append(holderCounts, spareCount)) < 0 {
+			cells = append(cells, placement.CellID(index))
+		}
+	}
+	return cells
+}
+
+// countSpare returns countSpareAmong for all members, and without each set of members that a holder does not reach.
+func (h Health) countSpare(id placement.CellID, newMembers []placement.MemberID, counts func(Status) bool) (spareCount int, holderCounts []int) {
+	for _, unreached := range h.unreachedSets[id] {
+		isReached := func(status Status) bool { return counts(status) && !slices.Contains(unreached, status.ID) }
+		holderCounts = append(holderCounts, h.countSpareAmong(id, newMembers, isReached))
+	}
+	return h.countSpareAmong(id, newMembers, counts), holderCounts
+}
+
+// countSpareAmong returns the smallest excess over a majority in a cell's Members and in newMembers, among
+// the members that satisfy counts and know the cell's configuration.
+func (h Health) countSpareAmong(id placement.CellID, newMembers []placement.MemberID, counts func(Status) bool) int {
+	cell := h.m.Cells[id]
+	spareCount := placement.MaxCellSize
+	for _, members := range [][]placement.MemberID{cell.Members, newMembers} {
+		if len(members) == 0 {
+			continue
+		}
+		count := 0
+		for _, member := range members {
+			if status, found := h.statuses[member]; found && status.MapVersion >= cell.Epoch && counts(status) {
+				count++
+			}
+		}
+		spareCount = min(spareCount, count-(len(members)/2+1))
+	}
+	return spareCount
+}

@@ -1,0 +1,197 @@
+package control
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+)
+
+// The endpoints of format version 1.
+const (
+	mapPath     = "/v1/map"
+	statusPath  = "/v1/status"
+	recordPath  = "/v1/record"
+	comparePath = "/v1/compare"
+	floorPath   = "/v1/floor"
+	pushPath    = "/v1/push"
+)
+
+// maxMessageSize limits every body that is not a map document.
+const maxMessageSize = 64 << 10
+
+// SignedMap is a verified map together with the document that it was decoded from.
+type SignedMap struct {
+	Map      *placement.Map
+	Document []byte
+}
+
+// State summarizes whether an acceptor can be relied on.
+type State string
+
+// The states of an acceptor, in the order in which it normally passes through them.
+const (
+	// StateNoMap means that the acceptor has not obtained any map.
+	StateNoMap State = "no-map"
+	// StateNotMember means that its map lists no acceptor with its name and address (C5).
+	StateNotMember State = "not-member"
+	// StateCatchingUp means that C4 keeps it from voting in at least one of its cells.
+	StateCatchingUp State = "catching-up"
+	// StateRestartWait means that R3 keeps it from voting.
+	StateRestartWait State = "restart-wait"
+	// StateRefilling means that it votes, but not every holder has renewed with it yet.
+	StateRefilling State = "refilling"
+	// StateReady means that it votes in all its cells and has every healthy holder's record.
+	StateReady State = "ready"
+)
+
+// StateUDPUnreachable replaces the state that an acceptor reports, if it does not answer the surveyor on UDP.
+const StateUDPUnreachable State = "udp-unreachable"
+
+// StateOtherWireFormat replaces StateRefilling and StateReady if the acceptor's wire format is not the surveyor's.
+// It votes only for servers with its own format, and the surveyor gets neither its census nor a reply to a probe.
+const StateOtherWireFormat State = "other-wire-format"
+
+// Status is an acceptor's report on itself.
+type Status struct {
+	ID          placement.MemberID `json:"id,string"`
+	Name        string             `json:"name"`
+	Address     netip.AddrPort     `json:"address"`
+	Incarnation uint64             `json:"incarnation,string"`
+	State       State              `json:"state"`
+	// MapVersion is the version that the acceptor enforces, or 0.
+	MapVersion uint64 `json:"map_version"`
+	// MapHash is the hash of that map, in hexadecimal.
+	MapHash string `json:"map_hash,omitempty"`
+	// ForkedPeers are the acceptors whose map, in the last comparison, was from another chain (C1).
+	ForkedPeers []string `json:"forked_peers,omitempty"`
+	// StoredVersion is the version in its state directory, or 0. It is at most MapVersion.
+	StoredVersion uint64 `json:"stored_version"`
+	// StoredHash is the hash of the stored map, in hexadecimal.
+	StoredHash string `json:"stored_hash"`
+	// StoreError is the failure of its last attempt to store a map.
+	StoreError string `json:"store_error,omitempty"`
+	// IsPushed reports whether this incarnation has received a push.
+	IsPushed        bool `json:"pushed"`
+	CellCount       int  `json:"cell_count"`
+	VotingCellCount int  `json:"voting_cell_count"`
+	// CaughtUpCells is set only in StateCatchingUp. It has the cells that VotingCellCount counts.
+	CaughtUpCells CellBitmap `json:"caught_up_cells,omitempty"`
+
+	// Uptime is 0 for a build that does not report it.
+	Uptime          time.Duration `json:"uptime_ns"`
+	RestartWaitLeft time.Duration `json:"restart_wait_left_ns"`
+	// RefillLeft includes RestartWaitLeft.
+	RefillLeft       time.Duration `json:"refill_left_ns"`
+	RecordCount      int           `json:"record_count"`
+	OwnerCount       int           `json:"owner_count"`
+	MinRenewalMargin time.Duration `json:"min_renewal_margin_ns"`
+	// ReadyFor is the time since the acceptor's own refill time ended. It is 0 before, and for a build that does not report it.
+	ReadyFor time.Duration `json:"ready_for_ns,omitempty"`
+	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
+	AwaitsGenerations bool `json:"awaits_generations,omitempty"`
+	// CanCopyGenerations is false for a build without G6.
+	CanCopyGenerations bool `json:"can_copy_generations,omitempty"`
+	// IsCopyingLogs is set while the acceptor votes, and a copy of its peers' expiry logs is due or running.
+	IsCopyingLogs bool `json:"copying_logs,omitempty"`
+	// HasPendingVacancies is set if that copy has downloaded vacancies. The surveyor also sets it if the censuses show some.
+	HasPendingVacancies bool `json:"pending_vacancies,omitempty"`
+
+	PrimaryKeyID uint32   `json:"primary_key_id"`
+	KeyIDs       []uint32 `json:"key_ids"`
+	BuildVersion string   `json:"build_version"`
+	// WireFormat is the version of its datagrams, or 0 for a build that answers no UDP probe.
+	WireFormat int `json:"wire_format"`
+	// UnreachablePorts is set by the surveyor, together with StateUDPUnreachable.
+	UnreachablePorts []uint16 `json:"unreachable_udp_ports,omitempty"`
+	// CutOffServers is set by the surveyor. These servers renew leases in its cells, but not with it.
+	CutOffServers []string `json:"cut_off_servers,omitempty"`
+}
+
+// IsHealthy reports whether the acceptor is ready and has no failure that needs an operator.
+func (s Status) IsHealthy() bool {
+	return s.State == StateReady && s.StoreError == "" && len(s.CutOffServers) == 0 && len(s.ForkedPeers) == 0
+}
+
+// Describe returns the state, what the acceptor is waiting for, StoreError, CutOffServers and ForkedPeers.
+func (s Status) Describe() string {
+	description := s.describeState()
+	if s.StoreError != "" {
+		description += ", but cannot " + strings.ReplaceAll(s.StoreError, "\n", "; ")
+	}
+	if len(s.CutOffServers) > 0 {
+		description += ", but gets no renewals from " + JoinLimited(s.CutOffServers) + "; check the firewalls"
+	}
+	if len(s.ForkedPeers) > 0 {
+		description += ", but its map is not from one chain with that of " + JoinLimited(s.ForkedPeers) + "; volumes can have two primaries"
+	}
+	return description
+}
+
+func (s Status) describeState() string {
+	const precision = 100 * time.Millisecond
+	switch s.State {
+	case StateNoMap:
+		return "no-map: waiting for a peer's map or for `volease map push`"
+	case StateNotMember:
+		return fmt.Sprintf("not-member: map version %d has no acceptor %q at %v", s.MapVersion, s.Name, s.Address)
+	case StateCatchingUp:
+		return fmt.Sprintf("catching-up: votes in %d of %d cells; waiting for peers with stored maps or for `volease map push`", s.VotingCellCount, s.CellCount)
+	case StateRestartWait:
+		return fmt.Sprintf("restart-wait: votes in %v", s.RestartWaitLeft.Round(precision))
+	case StateRefilling:
+		if s.HasPendingVacancies {
+			return "refilling: copying the volumes without a primary, so their count can be too low"
+		}
+		return fmt.Sprintf("refilling: ready in %v", s.RefillLeft.Round(precision))
+	case StateOtherWireFormat:
+		return "other-wire-format: drops the datagrams of this build; finish the upgrade"
+	case StateUDPUnreachable:
+		return fmt.Sprintf("udp-unreachable: answers on TCP, but not on UDP ports %v; check the firewalls", s.UnreachablePorts)
+	default:
+		return string(s.State)
+	}
+}
+
+// Record is one acceptor's state for one volume. It is a hint, not a lookup (R9).
+type Record struct {
+	// CanVote reports whether the acceptor votes in the volume's cell now.
+	CanVote         bool           `json:"can_vote"`
+	Exists          bool           `json:"exists"`
+	PromisedCounter uint64         `json:"promised_counter"`
+	Holder          string         `json:"holder"`
+	HolderAddress   netip.AddrPort `json:"holder_address"`
+	Token           uint64         `json:"token"`
+	TimeLeft        time.Duration  `json:"time_left_ns"`
+	TombstoneCount  int            `json:"tombstone_count"`
+	// IsOverdue is set if Holder has missed a heartbeat.
+	IsOverdue bool `json:"overdue"`
+	// ExpiredHolder is the server whose lease expired VacantFor ago, if the volume has had no holder since.
+	ExpiredHolder string        `json:"expired_holder,omitempty"`
+	VacantFor     time.Duration `json:"vacant_for_ns,omitempty"`
+	// IsHandover is set if that lease was released in a handover instead.
+	IsHandover bool `json:"handover,omitempty"`
+}
+
+// Versions is what two acceptors exchange to compare maps (C4).
+type Versions struct {
+	ID            placement.MemberID `json:"id,string"`
+	MapVersion    uint64             `json:"map_version"`
+	StoredVersion uint64             `json:"stored_version"`
+	MapHash       string             `json:"map_hash,omitempty"`
+	// Address is where the sender serves its map.
+	Address netip.AddrPort `json:"address,omitzero"`
+	// IsForked is set in an answer if the map of the request is not in the chain of the answering acceptor.
+	IsForked bool `json:"forked,omitempty"`
+}
+
+// FloorReport is what an acceptor contributes to a peer's floor of fencing tokens.
+type FloorReport struct {
+	HighestCounter uint64 `json:"highest_counter"`
+	// VolumeFloors holds the highest counter of each volume that HighestCounter does not cover.
+	VolumeFloors map[placement.VolumeKey]uint64 `json:"volume_floors,omitempty"`
+	// WallClock is in microseconds since 1970.
+	WallClock int64 `json:"wall_clock_us"`
+}

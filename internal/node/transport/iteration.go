@@ -1,0 +1,150 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// maxTasksPerIteration bounds the tasks of one class between two calls of Handler.Advance.
+// It is large enough to fill datagrams and takes about a millisecond.
+const maxTasksPerIteration = 1024
+
+// maxReadsPerIteration bounds the datagrams read from one socket per iteration. Reading
+// ahead of the handler lets Admission choose fairly. Reading a whole flood would leave no
+// time to handle it, so the kernel drops the excess.
+const maxReadsPerIteration = MaxBatchSize + MaxBatchSize/2
+
+// iterate runs one iteration unless the loop is closing, and returns the sleep that is to follow.
+func (l *Loop) iterate(handler Handler, ready readiness) (request sleepRequest, isClosed bool) {
+	if l.isClosing.Load() {
+		return request, true
+	}
+	if timeout := l.runIteration(handler, ready); timeout > 0 && !l.hasQueuedWork() {
+		l.stats.Sleeps++
+		request = l.moderation.planSleep(l.clock, timeout)
+	}
+	if l.needsPreemption {
+		l.needsPreemption = false
+		l.stats.MonitorWakeups++
+		wakeRuntimeMonitor()
+	}
+	l.publishStats()
+	return request, false
+}
+
+// EnablePreemption must be called on the loop goroutine when it has started application code that may
+// compute for long. The runtime preempts no goroutine of a process that has only run the loop. It also
+// arms the watchdog, which preempts the garbage collector.
+func (l *Loop) EnablePreemption() {
+	l.poller.detector.hasActivity = true
+	if !l.needsPreemption {
+		l.needsPreemption = true
+		l.watchdog.arm()
+	}
+}
+
+// runIteration does a bounded amount of work, and returns the time until the next timer.
+func (l *Loop) runIteration(handler Handler, ready readiness) time.Duration {
+	if l.hasWildcardAddress {
+		l.sources.evictEntries(l.clock.Now())
+	}
+	lastClass := l.readSockets(ready)
+	if l.admission.Len() > 0 {
+		l.admission.dispatchUpTo(l.clock.Now(), handler, lastClass)
+	}
+	for class := range Class(ClassCount) {
+		if queue := &l.tasks[class]; !queue.isEmpty() {
+			l.poller.detector.hasActivity = true
+			queue.runTasks(l.clock, maxTasksPerIteration)
+		}
+	}
+	return l.advance(handler)
+}
+
+// readSockets fills the admission queues, and returns the last class that may be handled.
+// The renewal socket is read last: a release or renewal that arrived before an acquisition
+// is then queued as well, and has priority over it.
+func (l *Loop) readSockets(ready readiness) Class {
+	queues := &l.admission.queues
+	l.isReceivingBurst = false
+	if ready[ClassAcquisition] && l.admission.ShouldRead(ClassAcquisition) {
+		l.readSocket(ClassAcquisition)
+	}
+	if ready[ClassLookup] && l.admission.ShouldRead(ClassLookup) {
+		l.readSocket(ClassLookup)
+	}
+	if ready[ClassRenewal] || l.hasUnreadRenewals || queues[ClassAcquisition].length > 0 {
+		l.hasUnreadRenewals = !l.readSocket(ClassRenewal)
+	}
+	if l.hasUnreadRenewals {
+		return ClassRenewal
+	}
+	return ClassLookup
+}
+
+// readSocket reads at most maxReadsPerIteration datagrams of class, and reports whether
+// that emptied the socket.
+func (l *Loop) readSocket(class Class) bool {
+	stats := &l.stats.Classes[class]
+	for range maxReadsPerIteration / messageBatchSize {
+		count := l.incoming.receive(l.sockets[class])
+		if count == 0 {
+			return true
+		}
+		now := l.clock.Now()
+		l.isReceivingBurst = l.isReceivingBurst || (count > 1 && class != ClassRenewal)
+		for index := range count {
+			datagram, isValid := l.incoming.getDatagram(index, class)
+			stats.ReceivedDatagrams++
+			stats.ReceivedBytes += uint64(len(datagram.Payload))
+			l.moderation.observeDatagram(now, &datagram)
+			if isValid && l.hasWildcardAddress {
+				l.sources.storeSource(class, datagram.From, l.incoming.controls[index].decodeLocalAddress())
+			}
+			switch {
+			case !isValid:
+				stats.InvalidDrops++
+			case l.filter != nil:
+				l.filter.FilterIncoming(class, datagram.From, datagram.Payload)
+			default:
+				l.admission.Enqueue(now, datagram)
+			}
+		}
+		if count < messageBatchSize {
+			return true
+		}
+	}
+	return false
+}
+
+// advance runs the timers of handler and of the filter, writes all output, and returns the
+// system time until the next timer.
+func (l *Loop) advance(handler Handler) time.Duration {
+	l.stats.Iterations++
+	deadline := handler.Advance(l.clock.Now())
+	timeout := noTimeout
+	if l.filter != nil {
+		if delay, isPending := l.filter.ReleaseDue(); isPending {
+			timeout = delay
+		}
+	}
+	l.flushUpTo(ClassLookup)
+	if deadline == clock.Never {
+		return timeout
+	}
+	remaining := deadline.Sub(l.clock.Now())
+	if scaler, isScaled := l.clock.(SleepScaler); isScaled {
+		remaining = scaler.ScaleSleep(remaining)
+	}
+	return min(timeout, remaining)
+}
+
+func (l *Loop) hasQueuedWork() bool {
+	for class := range l.tasks {
+		if !l.tasks[class].isEmpty() {
+			return true
+		}
+	}
+	return l.admission.Len() > 0 || l.hasUnreadRenewals || l.isReceivingBurst
+}

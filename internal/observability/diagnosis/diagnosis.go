@@ -1,0 +1,161 @@
+// Package diagnosis explains the state of one volume from the records of its cell's members. It serves
+// "volease explain" and the status page.
+package diagnosis
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+)
+
+// The values of a diagnosis.
+const (
+	Held              = "held"
+	NoMajority        = "no_majority"
+	OtherWireFormat   = "other_wire_format"
+	HolderSilent      = "holder_silent"
+	HolderUnreachable = "holder_unreachable"
+	Contended         = "contended"
+	Free              = "free"
+)
+
+// Member is one acceptor of a volume's cell, with its record.
+type Member struct {
+	// Role is "member", or in a joint cell also "leaving" or "joining".
+	Role   string               `json:"role"`
+	Status control.MemberStatus `json:"status"`
+	Record control.Record       `json:"record"`
+}
+
+// RecordSource asks an acceptor for its record of a volume.
+type RecordSource interface {
+	GetRecord(context.Context, placement.Acceptor, placement.VolumeID) (control.Record, error)
+}
+
+// CollectRecords asks the members of cell that answered the survey for their records.
+func CollectRecords(ctx context.Context, source RecordSource, survey control.Survey, cell placement.Cell, id placement.VolumeID) []Member {
+	var indexes []int
+	for index, acceptor := range survey.Map.Acceptors {
+		if cell.HasMember(acceptor.ID) {
+			indexes = append(indexes, index)
+		}
+	}
+	records := control.CallEach(indexes, func(index int) (control.Record, error) {
+		if status := survey.Statuses[index]; status.Err != nil || status.Value.MapVersion < cell.Epoch {
+			return control.Record{}, status.Err
+		}
+		return source.GetRecord(ctx, survey.Map.Acceptors[index], id)
+	})
+	members := make([]Member, len(indexes))
+	for position, index := range indexes {
+		acceptor, status := survey.Map.Acceptors[index], survey.Statuses[index]
+		status.Err = records[position].Err
+		members[position] = Member{Role: "member", Status: control.NewMemberStatus(acceptor, status), Record: records[position].Value}
+		if !slices.Contains(cell.Members, acceptor.ID) {
+			members[position].Role = "joining"
+		} else if cell.IsJoint() && !slices.Contains(cell.NextMembers, acceptor.ID) {
+			members[position].Role = "leaving"
+		}
+	}
+	return members
+}
+
+// FindRenewedRecord returns the record on which a majority of cell agrees and whose holder sends its heartbeats,
+// or the zero Record. Unlike a lookup, this is only a hint (R9).
+func FindRenewedRecord(cell placement.Cell, members []Member) control.Record {
+	for _, candidate := range members {
+		agrees := func(id placement.MemberID) bool {
+			return slices.ContainsFunc(members, func(member Member) bool {
+				record := member.Record
+				return member.Status.ID == id && !record.IsOverdue && record.Holder == candidate.Record.Holder && record.Token == candidate.Record.Token
+			})
+		}
+		if candidate.Record.Holder != "" && reconfig.HasQuorum(cell, agrees) {
+			return candidate.Record
+		}
+	}
+	return control.Record{}
+}
+
+// DiagnoseVolume explains the state of a volume. held names the holder and its token, and renewed is a record
+// that is being renewed although its holder does not confirm. Each may be zero.
+func DiagnoseVolume(cell placement.Cell, members []Member, held, renewed control.Record) (diagnosis, explanation string) {
+	records := map[placement.MemberID]control.Record{}
+	var longest control.Record
+	var absentNames, otherFormatNames []string
+	// The members of a majority must have the same wire format, so only those of one format count.
+	hasOtherFormat := func(id placement.MemberID) bool {
+		return slices.ContainsFunc(members, func(member Member) bool {
+			return member.Status.ID == id && member.Status.State == control.StateOtherWireFormat
+		})
+	}
+	countsOtherFormat := reconfig.HasQuorum(cell, hasOtherFormat)
+	for _, member := range members {
+		member.Record.CanVote = member.Record.CanVote && member.Status.State != control.StateUDPUnreachable &&
+			hasOtherFormat(member.Status.ID) == countsOtherFormat
+		records[member.Status.ID] = member.Record
+		if hasOtherFormat(member.Status.ID) {
+			otherFormatNames = append(otherFormatNames, member.Status.Name)
+		}
+		if !member.Record.CanVote {
+			absentNames = append(absentNames, member.Status.Name)
+		} else if member.Record.TimeLeft > longest.TimeLeft {
+			longest = member.Record
+		}
+	}
+	hasVotingMajority := reconfig.HasQuorum(cell, func(member placement.MemberID) bool { return records[member].CanVote })
+	hasFreeMajority := reconfig.HasQuorum(cell, func(member placement.MemberID) bool {
+		return records[member].CanVote && records[member].Holder == ""
+	})
+	hasOneOwner := !slices.ContainsFunc(members, func(member Member) bool {
+		return member.Record.Holder != "" && member.Record.Holder != longest.Holder
+	})
+	timeLeft := longest.TimeLeft.Round(time.Millisecond)
+	switch {
+	case held.Holder != "" && hasVotingMajority:
+		return Held, fmt.Sprintf("%s holds the lease with token %d.", held.Holder, held.Token)
+	case held.Holder != "":
+		return Held, fmt.Sprintf("%s holds the lease with token %d, but may be unable to renew it: %s do not vote or cannot be reached from here.",
+			held.Holder, held.Token, control.JoinLimited(absentNames))
+	case !hasVotingMajority:
+		return NoMajority, fmt.Sprintf("No server can win: the cell has no voting majority, because %s do not vote or cannot be reached from here.",
+			control.JoinLimited(absentNames))
+	case countsOtherFormat:
+		return OtherWireFormat, fmt.Sprintf("No server of this build can win, and lookups from here cannot confirm a holder: %s, a majority of the cell, "+
+			"use another wire format and vote only for servers with that format. Finish the upgrade.", control.JoinLimited(otherFormatNames))
+	case renewed.Holder != "" && renewed.Token == longest.Token:
+		return HolderUnreachable, fmt.Sprintf("%s renews the lease, but lookups from here do not reach it at %v, UDP port %d: "+
+			"a firewall blocks that port, or NAT has rewritten it. Give the server a fixed listen port, allow UDP to that port and the next two, "+
+			"and behind NAT set advertised_address.",
+			renewed.Holder, renewed.HolderAddress.Addr(), renewed.HolderAddress.Port()+uint16(transport.ClassLookup))
+	case hasFreeMajority:
+		return Free, describeExpiry(cell, records) +
+			"The lease is free, and a majority would grant it: no server asks for it, or those that do cannot reach the cell or use an unknown key."
+	case hasOneOwner:
+		return HolderSilent, fmt.Sprintf("%s at %v has live records but does not confirm or renew: it has crashed, is paused or is cut off. "+
+			"Unless it renews them, another server can win within %v.", longest.Holder, longest.HolderAddress, timeLeft)
+	}
+	return Contended, fmt.Sprintf("Several servers have live records and none confirms. Unless one wins, the records expire within %v.", timeLeft)
+}
+
+// describeExpiry returns a sentence about the last lease if a majority saw it expire, and otherwise "".
+func describeExpiry(cell placement.Cell, records map[placement.MemberID]control.Record) string {
+	for _, member := range cell.Members {
+		record := records[member]
+		agrees := func(other placement.MemberID) bool { return records[other].ExpiredHolder == record.ExpiredHolder }
+		if record.ExpiredHolder != "" && reconfig.HasQuorum(cell, agrees) {
+			cause := "expired"
+			if record.IsHandover {
+				cause = "was released for a handover"
+			}
+			return fmt.Sprintf("The volume has had no primary since the lease of %s %s %v ago. ", record.ExpiredHolder, cause, record.VacantFor.Round(time.Second))
+		}
+	}
+	return ""
+}

@@ -1,0 +1,95 @@
+package metrics
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/acceptornode"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+)
+
+var acceptorStates = []control.State{
+	control.StateNoMap, control.StateNotMember, control.StateCatchingUp,
+	control.StateRestartWait, control.StateRefilling, control.StateReady,
+}
+
+// NewAcceptorCollector exports the state and the counters of node.
+func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
+	return uncheckedCollector(func(ctx context.Context, w sampleWriter) error {
+		status, err := node.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		census, err := node.GetCensus(ctx)
+		if err != nil {
+			return err
+		}
+		w.writeMapVersion(status.MapVersion)
+		w.writeAcceptorState(status.Status)
+		w.writeAcceptorCounters(status)
+		w.writeGauge("acceptor_udp_unreachable_peers", "Acceptors, of two that were probed, that answer on TCP but not on UDP.",
+			float64(node.CountUDPUnreachablePeers(ctx)))
+		w.writeTraffic(status.Transport, status.Engine.Counters.Counters)
+		if m := node.GetMap(); m != nil {
+			w.writeGauge("acceptor_renew_interval_seconds", "The renewal interval in the map.", m.Timing.RenewInterval.Seconds())
+			w.writeCells(m, status.Status)
+			if status.State == control.StateReady {
+				w.writeCensus(m, status.ID, census)
+			}
+		}
+		return nil
+	})
+}
+
+func (w sampleWriter) writeAcceptorState(status control.Status) {
+	for _, state := range acceptorStates {
+		w.writeGauge("acceptor_state", "1 for the acceptor's current state.", encodeBool(state == status.State), "state", string(state))
+	}
+	w.writeGauge("acceptor_restart_wait_seconds", "Time left of the restart wait.", status.RestartWaitLeft.Seconds())
+	w.writeGauge("acceptor_records", "Volumes with a record.", float64(status.RecordCount))
+	w.writeGauge("acceptor_owners", "Server processes with a session.", float64(status.OwnerCount))
+	w.writeGauge("acceptor_primary_key_id", "ID of the key that authenticates outgoing messages.", float64(status.PrimaryKeyID))
+	w.writeGauge("acceptor_stored_map_version", "Version of the map in the state directory, or 0.", float64(status.StoredVersion))
+	w.writeGauge("acceptor_map_store_failed", "1 if the last attempt to store a map failed.", encodeBool(status.StoreError != ""))
+	if status.MinRenewalMargin > 0 {
+		w.writeGauge("acceptor_renewal_margin_seconds", "Least time that a record had left when it was renewed, over the last 10 to 20 s.",
+			status.MinRenewalMargin.Seconds())
+	}
+}
+
+func (w sampleWriter) writeAcceptorCounters(status acceptornode.Status) {
+	counters := status.Engine.Counters
+	w.writeCounters("acceptor_requests_total", "Requests, counted per volume or per group of volumes.", "operation", map[string]uint64{
+		"prepare":     counters.Prepares,
+		"propose":     counters.Proposes,
+		"renew":       counters.Renewals,
+		"renew_group": counters.GroupRenewals,
+		"release":     counters.Releases,
+		"locate":      counters.Locates,
+	})
+	w.writeCounters("acceptor_denials_total", "Requests that were not granted.", "reason", map[string]uint64{
+		"busy":           counters.BusyReplies,
+		"rejected":       counters.Rejections,
+		"group_mismatch": counters.GroupMismatches,
+		"refused":        counters.Refusals,
+	})
+	w.writeCounter("acceptor_untracked_expirations_total", "Expired leases that are not counted as vacant, because of a size limit.", counters.ExpiriesDropped)
+	w.writeCounter("acceptor_unauthenticated_control_requests_total", "HTTP requests that failed authentication.", status.RejectedRequestCount)
+}
+
+// writeCells writes one sample per member set that includes the acceptor. Their sum over all
+// acceptors shows whether that set has a voting majority.
+func (w sampleWriter) writeCells(m *placement.Map, status control.Status) {
+	for index, cell := range m.Cells {
+		for set, members := range map[string][]placement.MemberID{"current": cell.Members, "next": cell.NextMembers} {
+			if slices.Contains(members, status.ID) {
+				w.writeGauge("acceptor_cell_voting", "1 if the acceptor votes, for each member set that includes it.", encodeBool(status.VotesIn(placement.CellID(index))),
+					"cell", strconv.Itoa(index), "set", set, "size", strconv.Itoa(len(members)))
+			}
+		}
+	}
+}
