@@ -24,7 +24,7 @@ var (
 	fleetOf320 = podFleet{"80, 40, 40, 40, 40, 40, 40", 320, 4800, 8, "drift: uniform, ppm: 100"}
 )
 
-// linkCase is a scenario in which a burst of work meets narrow, lossy or long links (journal/narrow-links.md).
+// linkCase is a scenario in which a burst of work meets narrow, lossy or long links (journal/decisions/narrow-links.md).
 type linkCase struct {
 	name            string
 	fleet           podFleet

@@ -8,7 +8,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/scenario"
 )
 
-// BenchmarkSharedCores reports simulated figures of takeovers that saturate one machine (journal/process-harness.md).
+// BenchmarkSharedCores reports simulated figures of takeovers that saturate one machine (journal/decisions/process-harness.md).
 func BenchmarkSharedCores(b *testing.B) {
 	const common = `schema: 1
 seed: %d

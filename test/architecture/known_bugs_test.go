@@ -16,7 +16,7 @@ import (
 
 var (
 	markPattern       = regexp.MustCompile(`testenv\.Expect(?:Intermittent)?Failure\([\w.]+, (\d+),`)
-	knownIssuePattern = regexp.MustCompile(`\]\(journal/bug-(\d+)-[\w-]+\.md\)`)
+	knownIssuePattern = regexp.MustCompile(`\]\(\.\./journal/bugs/open/bug-(\d+)-[\w-]+\.md\)`)
 )
 
 // findRows returns the sorted, distinct matches of the only group of pattern.
@@ -50,12 +50,8 @@ func TestKnownIssuesAreTheMarkedBugs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, hasSection := strings.Cut(readFile(t, filepath.Join(root, "README.md")), "\n## Known issues\n")
-	if !hasSection {
-		t.Fatal(`README.md has no section "Known issues"`)
-	}
-	section, _, _ = strings.Cut(section, "\n## ")
-	if difference := cmp.Diff(findRows(knownIssuePattern, section), findRows(markPattern, testSource.String())); difference != "" {
-		t.Errorf("the known issues of README.md (-) differ from the bugs that tests mark (+):\n%s", difference)
+	knownIssues := readFile(t, filepath.Join(root, "docs", "known-issues.md"))
+	if difference := cmp.Diff(findRows(knownIssuePattern, knownIssues), findRows(markPattern, testSource.String())); difference != "" {
+		t.Errorf("the rows of docs/known-issues.md (-) differ from the bugs that tests mark (+):\n%s", difference)
 	}
 }

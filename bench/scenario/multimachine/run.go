@@ -46,7 +46,7 @@ type Config struct {
 	// External lists the actions that are recorded for the checker but not carried out.
 	External []scenario.Action
 	// KeepsPathsOpen is for networks that delay the first datagram to a peer after an idle period.
-	// It is off by default, because its cost grows with the machine count (journal/multi-machine.md).
+	// It is off by default, because its cost grows with the machine count (journal/decisions/multi-machine.md).
 	KeepsPathsOpen  bool
 	OutputDirectory string
 	NodeArguments   []string

@@ -17,7 +17,7 @@ type jsonCodec struct{ name string }
 func (c jsonCodec) Name() string { return c.name }
 
 // Marshal encodes the two batch responses directly, because protojson's reflection takes most
-// of the time of such a call; see journal/agent.md. A test compares the two encodings.
+// of the time of such a call; see journal/decisions/agent.md. A test compares the two encodings.
 func (jsonCodec) Marshal(message any) ([]byte, error) {
 	switch response := message.(type) {
 	case *voleasev1.LeaseResponse:

@@ -26,7 +26,7 @@ const (
 	// maxBindAttempts limits the search for a port that is free for both UDP and TCP.
 	maxBindAttempts = 20
 	// batchWindow is about as long as the burst of renewals that one tick of a pod sends. It adds
-	// at most that much to an exchange in a burst, and nothing to an isolated handover (journal/transport.md).
+	// at most that much to an exchange in a burst, and nothing to an isolated handover (journal/decisions/transport.md).
 	batchWindow = time.Millisecond
 )
 

@@ -59,7 +59,7 @@ type sleepRequest struct {
 // interrupt is called.
 //
 // A wake-up costs far more than a datagram, so the poller wakes as few threads as it can
-// (journal/transport.md). The goroutine parks in the runtime's network poller, on an epoll
+// (journal/decisions/transport.md). The goroutine parks in the runtime's network poller, on an epoll
 // instance that holds the sockets and a timerfd. No system call blocks, so all of them are
 // raw: an ordinary one, like a runtime timer, also wakes the runtime's monitor thread. A socket
 // reports one event per sleep, or each datagram for a busy loop would wake an idle thread.

@@ -28,7 +28,7 @@ const (
 var pollingSlots = make(chan struct{}, maxPollingLoopCount)
 
 // pollingWorkers run a loop's iterations from a runtime ticker while the scheduler is saturated
-// (journal/saturated-scheduler.md). The zero value is stopped. Calls of startPolling and stopPolling must not
+// (journal/decisions/saturated-scheduler.md). The zero value is stopped. Calls of startPolling and stopPolling must not
 // be concurrent.
 type pollingWorkers struct {
 	isPolling atomic.Bool

@@ -16,7 +16,7 @@ var isRescheduling atomic.Bool
 // watchdog ends a stall that the Go runtime causes. A dedicated mark worker of the garbage collector that
 // has scanned a running goroutine's stack, or paid for its assist, puts it on its own processor's run queue.
 // Unless another processor becomes idle, it stays there for the whole mark phase, which with a heap of a few
-// GiB outlasts a first grant (journal/acquisition.md).
+// GiB outlasts a first grant (journal/decisions/acquisition.md).
 //
 // A runtime timer costs as much as a tick, so the watchdog runs only from arm until it finds the loop parked.
 type watchdog struct {

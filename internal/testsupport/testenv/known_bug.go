@@ -2,13 +2,13 @@ package testenv
 
 import "testing"
 
-// ExpectFailure marks one check as failing in every run because of an open bug. row is the number of the bug in the
-// known issues of README.md, and err is the result of the check. The test fails if err is nil, so that the mark is
+// ExpectFailure marks one check as failing in every run because of an open bug. row is the number of the bug in
+// docs/known-issues.md, and err is the result of the check. The test fails if err is nil, so that the mark is
 // removed together with the bug. The test continues in both cases.
 func ExpectFailure(t testing.TB, row int, err error) {
 	t.Helper()
 	if err == nil {
-		t.Errorf("known bug %d no longer shows: make the check fatal, and remove the bug from README.md", row)
+		t.Errorf("known bug %d no longer shows: make the check fatal, and remove the bug from docs/known-issues.md", row)
 		return
 	}
 	ExpectIntermittentFailure(t, row, err)

@@ -1,14 +1,0 @@
-# Bug 388: a current store refuses emergency commits (open)
-
-- **Found by:** an independent tester (a model), as a regression of the fix of [bug 345](bug-345-lagging-cell-verifies-stale-store.md).
-- **How it shows:** One acceptor with an old keyring, in a pod that is otherwise down, stops `key deny`. With etcd, `map abort` and `map apply --off` refuse after the new members have failed in the
-  joint version, and 0 of 30 volumes are held. `--store-is-current` ends both refusals, but no message named it.
-- **Cause:** A commit needs the confirmation of every cell. Without it, other keys, or a joint version that may have been completed, count against the store.
-- **Fix:** The refusal, the advice of `map apply` and the runbooks name the flag and its condition. The refusals stay, so the bug is open.
-- **Test:** `internal/node/acceptornode`, expected to fail: `TestOtherKeyringInFailedPodDoesNotStopCommit`. `TestOldMembersDoNotVerifyJointVersion` requires the refusal of the abort.
-
-## What stays open
-
-Two relaxations were rejected by reasoning. Ignoring other keys once one cell confirms the store lets a lagging cell disable the check of [bug 191](bug-191-listed-acceptor-with-other-keys.md):
-a refused key does not show which side has missed the rotation. Aborting with the old members alone gives two primaries from an etcd snapshot of the joint version,
-because the old members answer the same if the new ones have completed the change and are partitioned.

@@ -1,0 +1,18 @@
+# Bug 58: the full fleet lost leases under load (partly open)
+
+- **Found by:** the release's own measurements, listed by a review of `27295ca` (a model).
+- **How it showed:** A rolling restart lost 10,084 leases, a rack failure lost 27, and a retry storm made 6 handovers late.
+- **Cause and fix:** [second-engine.md](../../decisions/second-engine.md).
+
+## Measured
+
+`volease-bench run scenarios/machines/NAME.yaml --full-scale` at `647c3f9`, once each, on one idle machine with 32 virtual cores.
+
+| Scenario | Healthy leases lost | Late grants | Late handovers |
+| --- | --- | --- | --- |
+| `steady`, `rack-drain`, `rack-power-loss`, `outage-series` | 0 | 0 | 0 |
+| `retry-storm` | **5** | **5,689** | **29** |
+
+## Still open: a retry storm that saturates the CPUs
+
+`TestRetryStormOnSaturatedCoresKeepsPromises` marks it.
