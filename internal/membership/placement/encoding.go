@@ -14,14 +14,18 @@ const (
 	baseMapFormatVersion = 1
 	// historyMapFormatVersion appends the deny list and the History.
 	historyMapFormatVersion = 2
-	// MapFormatVersion is the newest version, which appends each cell's PlannedMembers.
-	MapFormatVersion = 3
+	// plannedMapFormatVersion appends each cell's PlannedMembers.
+	plannedMapFormatVersion = 3
+	// MapFormatVersion is the newest version, which has the Membership instead of PlannedMembers.
+	MapFormatVersion = 4
 )
 
 func (m *Map) selectFormatVersion() byte {
 	switch {
-	case m.HasPlannedMembers():
+	case !m.IsLegacy():
 		return MapFormatVersion
+	case m.HasPlannedMembers():
+		return plannedMapFormatVersion
 	case len(m.DeniedServers) == 0 && m.History.isZero():
 		return baseMapFormatVersion
 	}
@@ -86,7 +90,10 @@ func (m *Map) encode() []byte {
 		e.writeString(name)
 	}
 	e.writeHistory(m.History)
-	if formatVersion > historyMapFormatVersion {
+	if formatVersion == MapFormatVersion {
+		e.writeMembership(m)
+	}
+	if formatVersion == plannedMapFormatVersion {
 		for _, cell := range m.Cells {
 			writeMembers(cell.PlannedMembers)
 		}
@@ -134,7 +141,7 @@ func decodeMap(data []byte) (*Map, error) {
 		*duration = time.Duration(d.readUint())
 	}
 	m.Acceptors = readList(d, MaxAcceptorCount, d.readAcceptor)
-	m.Pods = readList(d, MaxPodCount, func() Pod { return Pod{Name: d.readString(), ServedBy: d.readString()} })
+	m.Pods = readList(d, MaxPodCount, d.readPod)
 	nextCell := CellID(0)
 	m.Homes = readList(d, MaxCellCount, func() Home {
 		pods := readList(d, 2, func() string { return readReference(d, m.Pods).Name })
@@ -151,7 +158,10 @@ func decodeMap(data []byte) (*Map, error) {
 		m.DeniedServers = readList(d, MaxDeniedServerCount, d.readString)
 		m.History = d.readHistory()
 	}
-	if formatVersion > historyMapFormatVersion {
+	if formatVersion == MapFormatVersion {
+		m.Membership = d.readMembership(m.Acceptors)
+	}
+	if formatVersion == plannedMapFormatVersion {
 		for id := range m.Cells {
 			m.Cells[id].PlannedMembers = readList(d, MaxCellSize, readMember)
 		}
@@ -204,6 +214,8 @@ func (d *decoder) readInt(maxValue int) int {
 }
 
 func (d *decoder) readString() string { return string(d.readBytes(d.readInt(len(d.data)))) }
+
+func (d *decoder) readPod() Pod { return Pod{Name: d.readString(), ServedBy: d.readString()} }
 
 func (d *decoder) readAcceptor() Acceptor {
 	acceptor := Acceptor{Name: d.readString()}

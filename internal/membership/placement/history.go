@@ -23,9 +23,8 @@ type History struct {
 	EarlierHashes [][sha256.Size]byte
 	// Retired lists the acceptors that have left the map, oldest first.
 	Retired []RetiredAcceptor
-	// ChangeVersion is the version that ended the last change of the topology, or 0.
-	ChangeVersion uint64
-	// IsChangeAborted reports whether that version returned the cells to their old members.
+	// ChangeVersion and IsChangeAborted are set only in stored maps of formats 2 and 3, whose hashes cover them.
+	ChangeVersion   uint64
 	IsChangeAborted bool
 }
 

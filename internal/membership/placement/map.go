@@ -30,12 +30,14 @@ func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }
 func (id ClusterID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (id *ClusterID) UnmarshalText(text []byte) error {
+func (id *ClusterID) UnmarshalText(text []byte) error { return decodeHexID("cluster ID", text, id[:]) }
+
+func decodeHexID(kind string, text, id []byte) error {
 	decoded, err := hex.DecodeString(string(text))
 	if err != nil || len(decoded) != len(id) {
-		return fmt.Errorf("cluster ID %.80q is not %d hexadecimal digits", text, 2*len(id))
+		return fmt.Errorf("%s %.80q is not %d hexadecimal digits", kind, text, 2*len(id))
 	}
-	copy(id[:], decoded)
+	copy(id, decoded)
 	return nil
 }
 
@@ -65,15 +67,22 @@ type Acceptor struct {
 	Host string `yaml:"host,omitempty"`
 }
 
+func (a Acceptor) listPorts() []netip.AddrPort {
+	ports := make([]netip.AddrPort, portsPerAcceptor)
+	for offset := range ports {
+		ports[offset] = netip.AddrPortFrom(a.Address.Addr(), a.Address.Port()+uint16(offset))
+	}
+	return ports
+}
+
 // Cell is a set of acceptors that vote on the same volumes.
 type Cell struct {
 	// Epoch is the map version of the cell's last change.
 	Epoch   uint64
 	Members []MemberID
-	// NextMembers is the second member set while the cell is joint (C2), and otherwise empty.
+	// NextMembers is the second member set while the cell is joint (M5), and otherwise empty.
 	NextMembers []MemberID
-	// PlannedMembers is the future NextMembers while servers probe it (C2), and otherwise empty. It
-	// is part of no quorum, and does not affect Epoch.
+	// PlannedMembers is a future NextMembers, which only map format 3 has. It is part of no quorum.
 	PlannedMembers []MemberID
 }
 
@@ -151,6 +160,7 @@ type Map struct {
 	// DeniedServers has the names of the excluded servers, in ascending order.
 	DeniedServers []string
 	History       History
+	Membership    Membership
 
 	index mapIndex
 }
@@ -174,6 +184,12 @@ func (m *Map) FindAcceptor(id MemberID) (*Acceptor, bool) {
 		return nil, false
 	}
 	return &m.Acceptors[index], true
+}
+
+// IsCellMember reports whether the acceptor id is in a member set of any cell.
+func (m *Map) IsCellMember(id MemberID) bool {
+	index, found := m.index.acceptors[id]
+	return found && m.index.isCellMember[index]
 }
 
 // HasPlannedMembers reports whether any cell has PlannedMembers.
@@ -237,7 +253,7 @@ func (m *Map) DeriveNext(edit func(next *Map)) (*Map, error) {
 		Homes:         slices.Clone(m.Homes),
 		Cells:         slices.Clone(m.Cells),
 		DeniedServers: slices.Clone(m.DeniedServers),
-		History:       History{ChangeVersion: m.History.ChangeVersion, IsChangeAborted: m.History.IsChangeAborted},
+		Membership:    m.Membership.clone(),
 	}
 	for i := range next.Homes {
 		next.Homes[i].Pods = slices.Clone(next.Homes[i].Pods)

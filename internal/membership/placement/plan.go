@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,13 +34,10 @@ func BuildMap(topology Topology, clusterID ClusterID) (*Map, []Warning, error) {
 // the topology's acceptors, the target members of every cell, and new homes for new pods.
 // A member stays unless it has left the topology, breaks a placement rule that can be
 // satisfied, or is in at least two more cells than an equally suitable acceptor of its pod.
-// Planning again on the result changes no cell.
+// Planning again on the result changes no cell. A joint cell is planned from its NextMembers.
 //
-// The result is a goal, not a version to publish: cells reach it through the joint step (C2).
+// The result is a goal, not a version to publish: cells reach it through joint configurations (M5).
 func PlanMap(current *Map, topology Topology) (*Map, []Warning, error) {
-	if slices.ContainsFunc(current.Cells, func(cell Cell) bool { return cell.IsChanging() }) {
-		return nil, nil, errors.New("the map has joint cells or planned members; finish or abort the change in progress first")
-	}
 	timing := &topology.Timing
 	if timing.LeaseDuration == 0 || timing.LeaseDuration == current.Timing.LeaseDuration {
 		timing.LeaseDuration = current.Timing.LeaseDuration
@@ -54,15 +50,30 @@ func PlanMap(current *Map, topology Topology) (*Map, []Warning, error) {
 	if err := checkAddressFamilies(current, topology); err != nil {
 		return nil, nil, err
 	}
-	var applyErr error
-	target, err := current.DeriveNext(func(next *Map) {
-		next.Timing = timing.ApplyDefaults()
-		applyErr = next.applyTopology(topology)
-	})
-	if err := cmp.Or(applyErr, err); err != nil {
+	target, err := current.planTopology(topology)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := checkDisplacedMembers(current, target); err != nil {
 		return nil, nil, err
 	}
 	return target, target.ListWarnings(), nil
+}
+
+func (m *Map) planTopology(topology Topology) (*Map, error) {
+	var applyErr error
+	target, err := m.DeriveNext(func(next *Map) {
+		for index := range next.Cells {
+			cell := &next.Cells[index]
+			if cell.IsJoint() {
+				cell.Members = cell.NextMembers
+			}
+			cell.NextMembers, cell.PlannedMembers = nil, nil
+		}
+		next.Timing = topology.Timing.ApplyDefaults()
+		applyErr = next.applyTopology(topology)
+	})
+	return target, cmp.Or(applyErr, err)
 }
 
 // checkAddressFamilies refuses an IP version that current does not use, because a running client has bound its

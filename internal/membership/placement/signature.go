@@ -14,6 +14,15 @@ const MaxMapSize = 16 << 20
 // ErrBadSignature means that a map is damaged or was signed with another key.
 var ErrBadSignature = errors.New("map signature does not match cluster_public_key")
 
+// SignedMap is a map with the document from which it was decoded. The zero value means no map.
+type SignedMap struct {
+	Map      *Map
+	Document []byte
+}
+
+// EncodeBody returns the encoding of m without a signature, as acceptors vote on it (M3).
+func EncodeBody(m *Map) []byte { return m.encode() }
+
 // SignMap returns the document that nodes store and exchange: the encoding of m followed by
 // its Ed25519 signature. Equal maps give equal documents.
 func SignMap(m *Map, key ed25519.PrivateKey) []byte {

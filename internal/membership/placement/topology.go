@@ -139,8 +139,7 @@ func (t Topology) validateAcceptors() error {
 		if acceptor.Address.Addr().Is4() != first.Address.Addr().Is4() {
 			return newError("address", "%v and %v have different IP versions", acceptor.Address, first.Address)
 		}
-		for offset := range uint16(portsPerAcceptor) {
-			port := netip.AddrPortFrom(acceptor.Address.Addr(), acceptor.Address.Port()+offset)
+		for _, port := range acceptor.listPorts() {
 			if other, exists := nameByPort[port]; exists {
 				return newError("address", "acceptor %q also uses %v; each acceptor uses %d consecutive ports", other, port, portsPerAcceptor)
 			}

@@ -22,7 +22,7 @@ func (m *Map) seal() error {
 	case len(m.Cells) == 0 || len(m.Cells) > MaxCellCount:
 		return fmt.Errorf("map has %d cells, expected 1 to %d", len(m.Cells), MaxCellCount)
 	}
-	for _, step := range []func() error{m.Timing.Validate, m.indexAcceptors, m.indexPods, m.indexHomes, m.indexCells, m.validateDeniedServers} {
+	for _, step := range []func() error{m.Timing.Validate, m.indexAcceptors, m.indexPods, m.indexHomes, m.indexCells, m.validateDeniedServers, m.sealMembership} {
 		if err := step(); err != nil {
 			return fmt.Errorf("map version %d: %w", m.Version, err)
 		}
@@ -185,8 +185,8 @@ func (m *Map) validateMembers(members []MemberID) error {
 }
 
 // ValidateSuccessor checks that next directly follows previous in the hash chain (C1), and
-// that every volume ID resolves to the same cell in both. The order of the steps of a cell
-// change (C2) is the caller's duty.
+// that every volume ID resolves to the same cell in both. The transitions of cells (M5, M6)
+// are the caller's duty.
 func ValidateSuccessor(previous, next *Map) error {
 	switch {
 	case next.ClusterID != previous.ClusterID:
@@ -198,6 +198,8 @@ func ValidateSuccessor(previous, next *Map) error {
 	case next.Timing.MaxLeaseDuration != previous.Timing.MaxLeaseDuration:
 		return fmt.Errorf("max_lease_duration is fixed at %v and cannot become %v",
 			previous.Timing.MaxLeaseDuration, next.Timing.MaxLeaseDuration)
+	case next.IsLegacy() && !previous.IsLegacy():
+		return fmt.Errorf("map version %d names no signer", next.Version)
 	case len(next.Homes) < len(previous.Homes):
 		return fmt.Errorf("map version %d removes homes", next.Version)
 	}

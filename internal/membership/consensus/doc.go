@@ -1,0 +1,12 @@
+// Package consensus chooses each version of the cluster map by single-decree Paxos among the acceptors, and decides
+// which versions are safe. The rules M1 to M9 are in docs/reconfiguration.md.
+//
+// Guarantees:
+//   - At most one map of each version is signed (M3).
+//   - [Proposer.Commit] proposes only maps that pass [CheckTransition], whatever its caller's policy is.
+//
+// An acceptor passes one request or map at a time to its [State], and syncs a changed State before it replies or
+// enforces the map. It never reuses a directory ID after it may have lost a write (M1).
+//
+// The package has no sockets, goroutines, clock reads or global randomness.
+package consensus

@@ -1,0 +1,134 @@
+// Package controller decides which version of the cluster map to commit next: it enrols acceptors, replaces unresponsive
+// ones, and moves the cells towards the declared topology. docs/reconfiguration.md describes the policy.
+//
+// Safety rests on package consensus alone, apart from the statements that [Controller.Start], [Controller.Migrate],
+// [Controller.DeclareLost] and [Config.IsEphemeral] document. Any number of controllers may run, pause, and start from a map of any age.
+//
+// The package has no sockets, goroutines, clock reads or global randomness.
+package controller
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+const (
+	// DefaultReplaceAfter is the default of Config.ReplaceAfter.
+	DefaultReplaceAfter = 10 * time.Minute
+	// A preempted commit is attempted maxAttemptCount times. The limit of the random delay grows by retryDelayStep each time.
+	maxAttemptCount = 12
+	retryDelayStep  = 100 * time.Millisecond
+)
+
+var (
+	// ErrNotStarted means that the map enrols no acceptor, because Start has not succeeded.
+	ErrNotStarted = errors.New("the cluster has not been started")
+	// ErrNotMigrated means that the map has one of the formats 1 to 3, because Migrate has not succeeded.
+	ErrNotMigrated = errors.New("the cluster has not been migrated")
+)
+
+// Config configures a Controller. SigningKey, TrustedKeys and Random are those of consensus.Proposer.
+type Config struct {
+	Environment Environment
+	SigningKey  ed25519.PrivateKey
+	TrustedKeys placement.ClusterPublicKey
+	Random      *rand.Rand
+	// Map is the newest map that the caller has.
+	Map placement.SignedMap
+	// ReplaceAfter is how long an acceptor is unresponsive before its exclusion, and responsive before its readmission.
+	ReplaceAfter time.Duration
+	// IsEphemeral lets a majority of the acceptors enrol with new directories when the enrolled ones are too few. It states
+	// that Map is the newest version and that no other controller runs, as in a development cluster.
+	IsEphemeral bool
+}
+
+// Controller changes the map of one cluster. Its timers only delay actions, so it needs no storage. It is not safe for concurrent use.
+type Controller struct {
+	config   Config
+	proposer consensus.Proposer
+	// liveness has the listed acceptors of the last step.
+	liveness map[placement.MemberID]liveness
+	// jointSince is when the controller first saw each epoch that joint cells have.
+	jointSince map[uint64]clock.Instant
+	// retryTimes is when each join that has timed out may begin again.
+	retryTimes map[join]clock.Instant
+	// plan is the goal for the map planBase.
+	plan, planBase *placement.Map
+}
+
+// New returns a controller. It performs no I/O.
+func New(config Config) *Controller {
+	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, DefaultReplaceAfter)
+	return &Controller{config: config, retryTimes: map[join]clock.Instant{}, proposer: consensus.Proposer{
+		Environment: config.Environment, SigningKey: config.SigningKey, TrustedKeys: config.TrustedKeys, Random: config.Random, Current: config.Map,
+	}}
+}
+
+// GetMap returns the newest map that the controller knows.
+func (c *Controller) GetMap() placement.SignedMap { return c.proposer.Current }
+
+// AdoptMap gives the controller a verified map from another source than the listed acceptors.
+func (c *Controller) AdoptMap(offered placement.SignedMap) error { return c.proposer.AdoptMap(offered) }
+
+// retryPreempted calls attempt until it returns something other than consensus.ErrPreempted.
+func (c *Controller) retryPreempted(attempt func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		if err := attempt(); !errors.Is(err, consensus.ErrPreempted) || attemptCount == maxAttemptCount {
+			return err
+		}
+		if err := c.config.Environment.Sleep(time.Duration(c.config.Random.Int64N(int64(attemptCount) * int64(retryDelayStep)))); err != nil {
+			return err
+		}
+	}
+}
+
+// commit runs one ballot, and sends the chosen version to its acceptors and to those that it removes. It waits for a
+// majority and for the acceptors in awaited, so an unresponsive acceptor does not delay it.
+func (c *Controller) commit(proposal consensus.Proposal, awaited map[placement.MemberID]Report) error {
+	base, next := c.GetMap().Map, proposal.Next
+	if err := c.proposer.Commit(proposal); err != nil {
+		return err
+	}
+	missingCount, awaitedCount := consensus.GetMajorityQuorum(next).Size, len(awaited)
+	return c.proposer.Publish(slices.Concat(next.Acceptors, next.ListAbsentAcceptors(base.Acceptors)), func(reply consensus.Reply) bool {
+		if _, isAwaited := awaited[reply.Member]; isAwaited {
+			awaitedCount--
+		}
+		if reply.Refusal == "" && next.GetState(reply.Member).IsEnrolled() {
+			missingCount--
+		}
+		return missingCount <= 0 && awaitedCount <= 0
+	})
+}
+
+// observe returns a view of the newest map that a responsive acceptor has, and sends that map to those that lack it.
+func (c *Controller) observe() (*view, error) {
+	for {
+		m := c.GetMap().Map
+		observation, err := c.config.Environment.Observe(m)
+		if err != nil {
+			return nil, err
+		}
+		v, id := &view{Observation: observation, m: m}, consensus.ComputeMapID(m)
+		differing := v.selectAcceptors(func(member placement.MemberID) bool { return v.isResponsive(member) && v.Reports[member].Current != id })
+		if len(differing) == 0 {
+			return v, nil
+		}
+		v.refusals = map[placement.MemberID]consensus.Refusal{}
+		err = c.proposer.Publish(differing, func(reply consensus.Reply) bool {
+			v.refusals[reply.Member] = reply.Refusal
+			return false
+		})
+		if err != nil || c.GetMap().Map == m {
+			return v, err
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+)
+
+// view is a map with an observation of its acceptors.
+type view struct {
+	Observation
+	m *placement.Map
+	// refusals has the answers of the acceptors that lacked m, and were sent it.
+	refusals map[placement.MemberID]consensus.Refusal
+}
+
+func (v *view) selectAcceptors(isSelected func(placement.MemberID) bool) []placement.Acceptor {
+	return slices.DeleteFunc(slices.Clone(v.m.Acceptors), func(acceptor placement.Acceptor) bool { return !isSelected(acceptor.ID) })
+}
+
+func (v *view) isResponsive(member placement.MemberID) bool {
+	_, hasReport := v.Reports[member]
+	return hasReport
+}
+
+// listDirectories returns the directories of the responsive acceptors that follow the chain of m.
+func (v *view) listDirectories() consensus.Directories {
+	directories := consensus.Directories{}
+	for member, report := range v.Reports {
+		if v.refusals[member] == "" && report.DirectoryID != (placement.DirectoryID{}) {
+			directories[member] = report.DirectoryID
+		}
+	}
+	return directories
+}
+
+func (v *view) hasQuorum() bool { return consensus.CountSpareVoters(v.m, v.listDirectories()) >= 0 }
+
+// findProblem returns why member cannot vote on leases, or "".
+func (v *view) findProblem(member placement.MemberID) string {
+	switch report, hasReport := v.Reports[member]; {
+	case !hasReport:
+		return "does not answer"
+	case v.refusals[member] != "":
+		return string(v.refusals[member])
+	case !v.m.GetState(member).IsEnrolled():
+		return "is not enrolled"
+	default:
+		return report.Problem
+	}
+}
+
+func (v *view) canVote(member placement.MemberID) bool { return v.findProblem(member) == "" }
+
+func (v *view) isEligible(member placement.MemberID) bool { return v.m.GetState(member).IsEligible() }
+
+func (v *view) isLost(member placement.MemberID) bool { return v.m.GetState(member).IsLost() }
+
+// isCellLost reports whether only M7 can change cell.
+func (v *view) isCellLost(cell *placement.Cell) bool {
+	return consensus.HasMajority(cell.Members, v.isLost)
+}
+
+// subtractMembers returns those of members that are not in removed.
+func subtractMembers(members, removed []placement.MemberID) []placement.MemberID {
+	return slices.DeleteFunc(slices.Clone(members), func(member placement.MemberID) bool { return slices.Contains(removed, member) })
+}
+
+func enrolDirectories(next *placement.Map, directories consensus.Directories) {
+	for member, directory := range directories {
+		next.EditState(member, func(state *placement.AcceptorState) { state.DirectoryID, state.LostVersion = directory, 0 })
+	}
+}
+
+func listNames(acceptors []placement.Acceptor) []string {
+	var names []string
+	for _, acceptor := range acceptors {
+		names = append(names, acceptor.Name)
+	}
+	return names
+}
