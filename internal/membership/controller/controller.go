@@ -54,22 +54,33 @@ type Config struct {
 type Controller struct {
 	config   Config
 	proposer consensus.Proposer
-	// liveness has the listed acceptors of the last step.
-	liveness map[placement.MemberID]liveness
-	// jointSince is when the controller first saw each epoch that joint cells have.
-	jointSince map[uint64]clock.Instant
-	// retryTimes is when each join that has timed out may begin again.
+	memory   memory
+}
+
+// memory is what the policy keeps between steps.
+type memory struct {
+	replaceAfter time.Duration
+	// liveness describes the listed acceptors at observedAt.
+	liveness   map[placement.MemberID]liveness
+	observedAt clock.Instant
+	// jointDeadlines has, by epoch, when the joint cells time out.
+	jointDeadlines map[uint64]clock.Instant
+	// retryTimes has when each join that has timed out may begin again.
 	retryTimes map[join]clock.Instant
-	// plan is the goal for the map planBase.
-	plan, planBase *placement.Map
+	// plan and exclusionRefusals cache the planner's results for planBase.
+	plan, planBase    *placement.Map
+	exclusionRefusals map[placement.MemberID]string
 }
 
 // New returns a controller. It performs no I/O.
 func New(config Config) *Controller {
-	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, DefaultReplaceAfter)
-	return &Controller{config: config, retryTimes: map[join]clock.Instant{}, proposer: consensus.Proposer{
-		Environment: config.Environment, SigningKey: config.SigningKey, TrustedKeys: config.TrustedKeys, Random: config.Random, Current: config.Map,
-	}}
+	return &Controller{
+		config: config,
+		proposer: consensus.Proposer{
+			Environment: config.Environment, SigningKey: config.SigningKey, TrustedKeys: config.TrustedKeys, Random: config.Random, Current: config.Map,
+		},
+		memory: memory{replaceAfter: cmp.Or(config.ReplaceAfter, DefaultReplaceAfter), retryTimes: map[join]clock.Instant{}},
+	}
 }
 
 // GetMap returns the newest map that the controller knows.

@@ -154,7 +154,9 @@ func (c *Controller) deriveEnrolled(m *placement.Map, directories consensus.Dire
 		if m.IsLegacy() {
 			next.ConvertLegacy(placement.DeriveSigner(c.config.SigningKey))
 		}
-		enrolDirectories(next, directories)
+		for member, directory := range directories {
+			enrolDirectory(next, member, directory)
+		}
 		for _, acceptor := range lost {
 			if !m.GetState(acceptor.ID).IsLost() {
 				next.EditState(acceptor.ID, func(state *placement.AcceptorState) {

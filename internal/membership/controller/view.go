@@ -24,6 +24,8 @@ func (v *view) isResponsive(member placement.MemberID) bool {
 	return hasReport
 }
 
+func (v *view) isUnresponsive(member placement.MemberID) bool { return !v.isResponsive(member) }
+
 // listDirectories returns the directories of the responsive acceptors that follow the chain of m.
 func (v *view) listDirectories() consensus.Directories {
 	directories := consensus.Directories{}
@@ -40,6 +42,8 @@ func (v *view) hasQuorum() bool { return consensus.CountSpareVoters(v.m, v.listD
 // findProblem returns why member cannot vote on leases, or "".
 func (v *view) findProblem(member placement.MemberID) string {
 	switch report, hasReport := v.Reports[member]; {
+	case !hasReport && v.isLost(member):
+		return "is declared lost; reinstall it, or replace it in the topology"
 	case !hasReport:
 		return "does not answer"
 	case v.refusals[member] != "":
@@ -55,6 +59,8 @@ func (v *view) canVote(member placement.MemberID) bool { return v.findProblem(me
 
 func (v *view) isEligible(member placement.MemberID) bool { return v.m.GetState(member).IsEligible() }
 
+func (v *view) isExcluded(member placement.MemberID) bool { return v.m.GetState(member).IsExcluded }
+
 func (v *view) isLost(member placement.MemberID) bool { return v.m.GetState(member).IsLost() }
 
 // isCellLost reports whether only M7 can change cell.
@@ -67,10 +73,12 @@ func subtractMembers(members, removed []placement.MemberID) []placement.MemberID
 	return slices.DeleteFunc(slices.Clone(members), func(member placement.MemberID) bool { return slices.Contains(removed, member) })
 }
 
-func enrolDirectories(next *placement.Map, directories consensus.Directories) {
-	for member, directory := range directories {
-		next.EditState(member, func(state *placement.AcceptorState) { state.DirectoryID, state.LostVersion = directory, 0 })
-	}
+func haveSameMembers(a, b []placement.MemberID) bool {
+	return slices.Equal(a, b) || len(a) == len(b) && len(subtractMembers(a, b)) == 0
+}
+
+func enrolDirectory(next *placement.Map, member placement.MemberID, directory placement.DirectoryID) {
+	next.EditState(member, func(state *placement.AcceptorState) { state.DirectoryID, state.LostVersion = directory, 0 })
 }
 
 func listNames(acceptors []placement.Acceptor) []string {

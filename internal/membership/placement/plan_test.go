@@ -164,8 +164,21 @@ func TestPlanTiming(t *testing.T) {
 	}
 }
 
-func TestPlanRefusesJointCells(t *testing.T) {
-	if _, _, err := PlanMap(newJointMap(t), newEvenTopology(3, 3)); err == nil || !strings.Contains(err.Error(), "joint") {
-		t.Errorf("error is %v, expected one about joint cells", err)
+func TestPlanContinuesFromNewMembersOfJointCell(t *testing.T) {
+	topology := newEvenTopology(1, 5)
+	topology.CellsPerPod = 1
+	first := mustBuildMap(t, topology)
+	var others []MemberID
+	for _, acceptor := range first.Acceptors {
+		if !first.IsCellMember(acceptor.ID) {
+			others = append(others, acceptor.ID)
+		}
+	}
+	joint, err := first.DeriveNext(func(next *Map) { next.Cells[0].NextMembers = others })
+	if err != nil {
+		t.Fatal(err)
+	}
+	if cell := mustPlanMap(t, joint, topology).Cells[0]; cell.IsJoint() || !slices.Equal(cell.Members, others) {
+		t.Errorf("the planned cell is %+v, expected only the members %v", cell, others)
 	}
 }

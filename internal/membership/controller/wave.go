@@ -1,0 +1,214 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+const (
+	// jointTimeout is how long after its restart wait a joint cell is aborted.
+	jointTimeout = 50 * time.Second
+	// joinRetryDelay is how long the same acceptor then stays out of that cell.
+	joinRetryDelay = 10 * time.Minute
+)
+
+// join is the addition of member to cell.
+type join struct {
+	cell   placement.CellID
+	member placement.MemberID
+}
+
+// changeCells returns the change that replaces the given cells, or nil if there are none.
+func changeCells(action Action, cells map[placement.CellID]placement.Cell) *change {
+	if len(cells) == 0 {
+		return nil
+	}
+	return &change{action: action, cellCount: len(cells), edit: func(next *placement.Map) {
+		for id, cell := range cells {
+			next.Cells[id] = cell
+		}
+	}}
+}
+
+func (s *step) endJointCells() (*change, error) {
+	finished, aborted := map[placement.CellID]placement.Cell{}, map[placement.CellID]placement.Cell{}
+	drained, deadlines := s.drained.SelectChain(s.m), map[uint64]clock.Instant{}
+	newDeadline := s.now.Add(paxoslease.ComputeRestartWait(s.m.Timing.MaxLeaseDuration) + jointTimeout)
+	for id := range placement.CellID(len(s.m.Cells)) {
+		cell := &s.m.Cells[id]
+		if !cell.IsJoint() {
+			continue
+		}
+		deadlines[cell.Epoch] = cmp.Or(s.jointDeadlines[cell.Epoch], newDeadline)
+		switch {
+		case s.isChangeObsolete(cell):
+			aborted[id] = placement.Cell{Members: cell.Members}
+		case s.requireDrain(cell, drained) && (s.isCellLost(cell) || s.requireNewMembers(id)):
+			finished[id] = placement.Cell{Members: cell.NextMembers}
+		case s.now >= deadlines[cell.Epoch] && !s.isCellLost(cell):
+			aborted[id] = placement.Cell{Members: cell.Members}
+			for _, member := range subtractMembers(cell.NextMembers, cell.Members) {
+				s.retryTimes[join{id, member}] = s.now.Add(joinRetryDelay)
+			}
+		}
+	}
+	s.jointDeadlines = deadlines
+	return cmp.Or(changeCells(ActionAbort, aborted), changeCells(ActionFinish, finished)), nil
+}
+
+// isChangeObsolete reports whether the joint cell should return to its old members at once.
+func (s *step) isChangeObsolete(cell *placement.Cell) bool {
+	if s.isCellLost(cell) {
+		return !consensus.HasMajority(cell.NextMembers, s.isEligible)
+	}
+	joining := subtractMembers(cell.NextMembers, cell.Members)
+	if consensus.CountMembers(joining, s.isEligible) < len(joining) {
+		return true
+	}
+	// The old members alone could still renew the leases.
+	return consensus.HasMajority(cell.Members, s.canVote) && !s.requireMajority(cell.NextMembers, s.findProblem)
+}
+
+// requireDrain adds a margin to M6 for undetected rollbacks. It waits for all old members, except unresponsive ones that are
+// not eligible, and one that is.
+func (s *step) requireDrain(cell *placement.Cell, drained consensus.DrainedVersions) bool {
+	missingCount := 0
+	findReason := func(member placement.MemberID) string {
+		switch {
+		case drained[member] >= cell.Epoch:
+		case s.isResponsive(member):
+			return "waits for the leases of the previous configuration to expire"
+		case s.isEligible(member):
+			if missingCount++; missingCount > 1 || s.isCellLost(cell) {
+				return s.findProblem(member)
+			}
+		}
+		return ""
+	}
+	return s.requireAll(cell.Members, findReason) && drained.CanFinish(s.m, cell)
+}
+
+// requireNewMembers reports whether the leases and generations of the joint cell id would survive on its new members.
+func (s *step) requireNewMembers(id placement.CellID) bool {
+	cell, findUnready := &s.m.Cells[id], s.makeReadinessCheck(id)
+	joining := subtractMembers(cell.NextMembers, cell.Members)
+	return s.requireAll(joining, findUnready) && s.requireMajority(cell.NextMembers, findUnready) &&
+		s.requireAll(joining, makeCheck("is not reached by every holder", func(placement.MemberID) bool { return s.HoldersReachJoiningMembers(id) }))
+}
+
+func (s *step) makeReadinessCheck(id placement.CellID) func(placement.MemberID) string {
+	findUnready := makeCheck("is recovering its leases and generations", func(member placement.MemberID) bool { return s.IsReady(member, id) })
+	return func(member placement.MemberID) string { return cmp.Or(s.findProblem(member), findUnready(member)) }
+}
+
+// makeCheck returns a function for requireAll that gives reason unless isSatisfied.
+func makeCheck(reason string, isSatisfied func(placement.MemberID) bool) func(placement.MemberID) string {
+	return func(member placement.MemberID) string {
+		if isSatisfied(member) {
+			return ""
+		}
+		return reason
+	}
+}
+
+// beginWave makes joint every cell that can take a step towards the plan.
+func (s *step) beginWave() (*change, error) {
+	maps.DeleteFunc(s.retryTimes, func(_ join, retryTime clock.Instant) bool { return s.now >= retryTime })
+	joint := map[placement.CellID]placement.Cell{}
+	var repairPlan *placement.Map
+	for id := range placement.CellID(len(s.m.Cells)) {
+		cell, target := &s.m.Cells[id], s.plan.Cells[id].Members
+		// A repair does not wait until a planned replacement that is unresponsive too has been excluded.
+		if slices.ContainsFunc(cell.Members, s.isExcluded) && !slices.ContainsFunc(subtractMembers(target, cell.Members), s.isResponsive) {
+			if repairPlan == nil {
+				var err error
+				if repairPlan, err = s.planWithout(s.selectAcceptors(s.isUnresponsive)); err != nil {
+					return nil, err
+				}
+			}
+			target = repairPlan.Cells[id].Members
+		}
+		if cell.IsJoint() || haveSameMembers(cell.Members, target) {
+			continue
+		}
+		if members := s.selectNextMembers(id, target); members != nil {
+			joint[id] = placement.Cell{Members: cell.Members, NextMembers: members}
+		}
+	}
+	return changeCells(ActionBeginWave, joint), nil
+}
+
+// selectNextMembers returns the next member set of cell id on its way to target, or nil if the cell has to wait. One member
+// is replaced at a time, so that no lease depends on how fast a joining member gets the terms. A resize adds or removes two.
+func (s *step) selectNextMembers(id placement.CellID, target []placement.MemberID) []placement.MemberID {
+	cell := &s.m.Cells[id]
+	if s.isCellLost(cell) {
+		if !consensus.HasMajority(target, func(member placement.MemberID) bool { return s.isEligible(member) && s.isResponsive(member) }) {
+			s.requireAll(target, s.findProblem)
+			return nil
+		}
+		return target
+	}
+	findUnusable := func(member placement.MemberID) string {
+		if _, isDelayed := s.retryTimes[join{id, member}]; isDelayed {
+			return "has timed out while joining a cell, and is tried again later"
+		}
+		return cmp.Or(s.findProblem(member), makeCheck("is excluded", s.isEligible)(member))
+	}
+	leaving, candidates := subtractMembers(cell.Members, target), subtractMembers(target, cell.Members)
+	joining := slices.DeleteFunc(slices.Clone(candidates), func(member placement.MemberID) bool { return findUnusable(member) != "" })
+	slices.SortStableFunc(leaving, func(a, b placement.MemberID) int { return s.rankLeavingMember(a) - s.rankLeavingMember(b) })
+	switch growth := len(target) - len(cell.Members); {
+	case growth < 0:
+		leaving, joining = leaving[:-growth], nil
+	case len(joining) < max(growth, 1):
+		s.requireAll(candidates, findUnusable)
+		return nil
+	case growth > 0:
+		leaving, joining = nil, joining[:growth]
+	default:
+		// The nearest replacement keeps the cell's spread over racks, pods and zones.
+		slices.SortStableFunc(joining, func(a, b placement.MemberID) int {
+			return s.computeDistance(leaving[0], a) - s.computeDistance(leaving[0], b)
+		})
+		leaving, joining = leaving[:1], joining[:1]
+	}
+	members := slices.Concat(subtractMembers(cell.Members, leaving), joining)
+	slices.Sort(members)
+	if !s.requireMajority(members, s.findProblem) || !s.requireOldMembers(id, leaving) {
+		return nil
+	}
+	return members
+}
+
+// requireOldMembers reports whether cell id can become joint, and then lose the members leaving, without losing a lease.
+func (s *step) requireOldMembers(id placement.CellID, leaving []placement.MemberID) bool {
+	members := s.m.Cells[id].Members
+	mayLeave := func(member placement.MemberID) bool { return !s.canVote(member) || s.MayStop(member) }
+	return s.requireMajority(members, s.makeReadinessCheck(id)) &&
+		s.requireAll(leaving, makeCheck("cannot leave while a cell or a holder depends on it", mayLeave)) &&
+		s.requireAll(members[:1], makeCheck("has a holder that does not fetch new maps", func(placement.MemberID) bool { return s.HoldersFollowMap(id) }))
+}
+
+// rankLeavingMember is lowest for the members that should leave first.
+func (s *step) rankLeavingMember(member placement.MemberID) int {
+	return slices.Index([]bool{!s.canVote(member) && !s.isEligible(member), !s.canVote(member), !s.isEligible(member), true}, true)
+}
+
+// computeDistance returns 0 for two acceptors of one rack, 1 for one pod, 2 for one zone, and otherwise 3.
+func (s *step) computeDistance(a, b placement.MemberID) int {
+	first, _ := s.m.FindAcceptor(a)
+	second, _ := s.m.FindAcceptor(b)
+	distance := 0
+	for x, y := first.Location, second.Location; x != y; x, y = placement.GetPod(x), placement.GetPod(y) {
+		distance++
+	}
+	return distance
+}
