@@ -13,7 +13,6 @@ import (
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/acceptornode"
 	"github.com/jinhae-cloud/volease/internal/node/config"
 	"github.com/jinhae-cloud/volease/internal/support/loopback"
@@ -36,7 +35,6 @@ func newReplacementFixture(t *testing.T) *replacementFixture {
 	var err error
 	f.files, err = bootstrap.CreateLocalCluster(ctx, t.TempDir(), 3, placement.Timing{LeaseDuration: leaseDuration})
 	f.requireError("CreateLocalCluster", err, nil)
-	t.Cleanup(func() { f.requireError("Close", f.files.Close(), nil) })
 	f.oldNodes = f.startAcceptors(f.files.Map.Acceptors)
 	t.Cleanup(f.stopOldAcceptors)
 	f.requireError("Activate", f.files.Activate(ctx), nil)
@@ -87,13 +85,9 @@ func (f *replacementFixture) replaceAcceptors() (addresses []string) {
 	f.requireError("AddAcceptorFiles", err, nil)
 	nodes := f.startAcceptors(topology.Acceptors)
 	f.t.Cleanup(func() { f.stopNodes(nodes) })
-	_, err = f.files.Operator.Apply(f.ctx, reconfig.Request{Plan: func(current *placement.Map) (*placement.Map, error) {
-		planned, _, err := placement.PlanMap(current, topology)
-		return planned, err
-	}})
+	result, err := f.files.Operator.Apply(f.ctx, topology)
 	f.requireError("Apply", err, nil)
-	f.newMap, err = f.files.Operator.LoadMap(f.ctx)
-	f.requireError("LoadMap", err, nil)
+	f.newMap = result.Map
 	return addresses
 }
 
@@ -108,6 +102,15 @@ func (f *replacementFixture) openServer(name string, configure func(*volease.Con
 	return client
 }
 
+// copyMapFile returns a copy of the admin host's map, which no later commit updates.
+func (f *replacementFixture) copyMapFile() string {
+	document, err := os.ReadFile(f.files.GetPath(bootstrap.MapFile))
+	f.requireError("ReadFile", err, nil)
+	path := filepath.Join(f.t.TempDir(), bootstrap.MapFile)
+	f.requireError("WriteFile", os.WriteFile(path, document, 0o600), nil)
+	return path
+}
+
 func (f *replacementFixture) waitForNewMap(client *volease.Client) {
 	f.t.Helper()
 	f.waitUntil(client.Name()+" has the new map", func() bool { return client.Stats().MapVersion == f.newMap.Version })
@@ -115,7 +118,9 @@ func (f *replacementFixture) waitForNewMap(client *volease.Client) {
 
 func TestRunningClientsFollowReplacementOfAllAcceptors(t *testing.T) {
 	f := newReplacementFixture(t)
-	openServer := func(name string) *volease.Client { return f.openServer(name, func(*volease.Config) {}) }
+	openServer := func(name string) *volease.Client {
+		return f.openServer(name, func(settings *volease.Config) { settings.MapFile = f.copyMapFile() })
+	}
 	holder, standby, watcher, idle := openServer("holder"), openServer("standby"), openServer("watcher"), openServer("idle")
 	f.acquire(holder)
 	waitForGrant := f.startAcquire(f.ctx, standby)
@@ -133,27 +138,20 @@ func TestRunningClientsFollowReplacementOfAllAcceptors(t *testing.T) {
 
 func TestClientThatKnowsNoRunningAcceptorFollowsItsFiles(t *testing.T) {
 	f := newReplacementFixture(t)
+	mapFile, otherMapFile := f.copyMapFile(), f.copyMapFile()
 	addresses := f.replaceAcceptors()
 	f.stopOldAcceptors()
 	configFile := filepath.Join(t.TempDir(), "server.yaml")
-	mapFile := filepath.Join(t.TempDir(), "cluster.map")
-	f.requireError("Link", os.Link(f.files.GetPath(bootstrap.MapFile), mapFile), nil)
 	withNewMapFile := f.openServer("a", func(settings *volease.Config) { settings.MapFile = mapFile })
-	withNewSeeds := f.openServer("b", func(settings *volease.Config) { settings.File = configFile })
+	withNewSeeds := f.openServer("b", func(settings *volease.Config) { settings.MapFile, settings.File = otherMapFile, configFile })
 
 	settings := f.loadSettings(bootstrap.ServerFile)
 	settings.Acceptors = addresses
 	f.requireError("Save", settings.Save(configFile), nil)
 	f.waitForNewMap(withNewSeeds)
 
-	stateDirectory := f.loadSettings(bootstrap.FormatAcceptorFile("new-0")).StateDirectory
-	f.waitUntil("the map file is replaced by the new one", func() bool {
-		document, err := os.ReadFile(filepath.Join(stateDirectory, acceptornode.MapFileName))
-		f.requireError("ReadFile", err, nil)
-		f.requireError("WriteFile", os.WriteFile(mapFile+".new", document, 0o600), nil)
-		f.requireError("Rename", os.Rename(mapFile+".new", mapFile), nil)
-		return withNewMapFile.Stats().MapVersion == f.newMap.Version
-	})
+	f.requireError("Rename", os.Rename(f.copyMapFile(), mapFile), nil)
+	f.waitForNewMap(withNewMapFile)
 	f.acquire(withNewMapFile)
 }
 

@@ -5,7 +5,7 @@
 //	id := cluster.GenerateVolumeID("vol-1")
 //	lease, err := primary.Acquire(t.Context(), id)
 //
-// The acceptors are the production code on loopback UDP sockets and the real clock, with
+// The acceptors and the controller are the production code on loopback sockets and the real clock, with
 // short leases. Every start of an acceptor costs the restart wait, about one lease duration.
 // Clusters are independent, so tests may run in parallel.
 //
@@ -18,6 +18,7 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,7 +84,6 @@ func NewCluster(t testing.TB, options ...Option) *Cluster {
 		for index := range c.nodes {
 			c.StopAcceptor(index)
 		}
-		c.requireSuccess("close the map store", c.files.Close())
 	})
 	for index := range c.nodes {
 		c.StartAcceptor(index)
@@ -91,6 +91,9 @@ func NewCluster(t testing.TB, options ...Option) *Cluster {
 	ctx, cancel := c.newStartContext()
 	defer cancel()
 	c.requireSuccess("activate the cluster", c.files.Activate(ctx))
+	var controller sync.WaitGroup
+	t.Cleanup(controller.Wait)
+	controller.Go(func() { c.files.Operator.Run(t.Context()) })
 	return c
 }
 

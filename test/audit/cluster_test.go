@@ -101,7 +101,12 @@ func startCluster(t *testing.T, directory string, seed uint64, w workload) *clus
 	for _, n := range c.acceptors {
 		c.startAcceptor(n)
 	}
-	c.runAdminCommand("map", "push", "--wait", "1m")
+	if w.hasOldNodes {
+		c.runAdminCommand("map", "push", "--wait", "1m")
+	} else {
+		c.runAdminCommand("cluster", "start")
+		c.startProcess(&node{name: "controller"}, exec.Command(c.binary, "controller", "--config", c.getPath("cluster/admin.yaml")))
+	}
 	c.runAdminCommand("status", "--wait", "1m")
 	c.assignVolumes()
 	c.Start = readClock()

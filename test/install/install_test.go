@@ -105,6 +105,7 @@ func checkInstalledFiles(t *testing.T, root string) {
 	for path, expected := range map[string]string{
 		"etc/passwd": "volease:x:",
 		"usr/lib/systemd/system/volease-acceptor.service": "Type=notify",
+		"usr/lib/systemd/system/volease-controller.service": "Type=notify",
 		"usr/lib/systemd/system/volease-agent.service":    "Type=notify",
 		"usr/share/bash-completion/completions/volease":   "__start_volease",
 		"usr/include/volease_lease.h":                     "#ifndef",

@@ -80,7 +80,7 @@ func (d *deployment) startCell() {
 	d.requireNoError(os.WriteFile(d.getPath("topology.yaml"), []byte(topology), 0o600))
 	d.runCommand(d.voleaseBinary, "cluster", "init", d.getPath("topology.yaml"), "--dir", d.getPath("cluster"))
 	d.startNodes(d.acceptors...)
-	d.runCommand(d.voleaseBinary, "map", "push", "--wait", "1m", "--config", d.getPath("cluster/admin.yaml"))
+	d.runCommand(d.voleaseBinary, "cluster", "start", "--config", d.getPath("cluster/admin.yaml"))
 	config, err := volease.LoadConfig(d.getPath("cluster/lookup.yaml"))
 	d.requireNoError(err)
 	d.client, err = volease.Open(config)

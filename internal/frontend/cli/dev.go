@@ -17,7 +17,7 @@ func (a *application) newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev --dir DIR",
 		Short: "Run a local cluster in the foreground",
-		Long: `Starts one process per acceptor on loopback addresses, and one for "map push --follow". Prints a
+		Long: `Starts one process per acceptor on loopback addresses, and one for the controller. Prints a
 line that starts with "ready" once leases can be won, and the URL of the status page. Processes
 that exit are not restarted.
 

@@ -1,5 +1,5 @@
 // Package devcluster runs a cluster on one machine, with one child process per acceptor and one
-// that pushes the map.
+// for the controller.
 //
 // No child outlives the calling process, however that ends: the kernel kills the children
 // when their parent dies. A child that exits after the cluster is ready is reported and not
@@ -29,7 +29,7 @@ import (
 // ProcessesFile lists the running children in the cluster directory.
 const ProcessesFile = "processes.json"
 
-// lockFile is separate from the directory, which the map store locks.
+// lockFile is separate from the directory, which a writer of the map locks.
 const lockFile = "dev.lock"
 
 // DefaultAcceptorCount is the size of a new cluster.
@@ -50,6 +50,8 @@ type Options struct {
 	// the directory's existing cluster.
 	AcceptorCount int
 	Timing        placement.Timing
+	// ReplaceAfter is the controller's --replace-after.
+	ReplaceAfter time.Duration
 	// OnStarted runs when the children exist.
 	OnStarted func(*bootstrap.Cluster)
 	// OnReady runs when leases can be won. statusPageURL is that of the first acceptor.
@@ -69,7 +71,6 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	defer cluster.Close()
 	err = runProcesses(ctx, cluster, options)
 	if ctx.Err() != nil {
 		return nil
@@ -104,8 +105,8 @@ func openOrCreateCluster(ctx context.Context, options Options) (*bootstrap.Clust
 	if isConflicting(options.AcceptorCount, len(m.Acceptors)) ||
 		isConflicting(options.Timing.LeaseDuration, m.Timing.LeaseDuration) ||
 		isConflicting(options.Timing.RenewInterval, m.Timing.RenewInterval) {
-		return nil, errors.Join(fmt.Errorf("%w: %d acceptors, lease duration %v, renew interval %v",
-			ErrSettingsDiffer, len(m.Acceptors), m.Timing.LeaseDuration, m.Timing.RenewInterval), cluster.Close())
+		return nil, fmt.Errorf("%w: %d acceptors, lease duration %v, renew interval %v",
+			ErrSettingsDiffer, len(m.Acceptors), m.Timing.LeaseDuration, m.Timing.RenewInterval)
 	}
 	return cluster, nil
 }
@@ -147,7 +148,8 @@ func runProcesses(ctx context.Context, cluster *bootstrap.Cluster, options Optio
 			return err
 		}
 	}
-	if err := startChild("map-push", "map-push", "map", "push", "--follow", "--config", cluster.GetPath(bootstrap.AdminFile)); err != nil {
+	controllerArguments := []string{"controller", "--config", cluster.GetPath(bootstrap.AdminFile), "--replace-after", options.ReplaceAfter.String()}
+	if err := startChild("controller", "controller", controllerArguments...); err != nil {
 		return err
 	}
 	listing, err := json.MarshalIndent(processes, "", "  ")

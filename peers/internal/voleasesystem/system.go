@@ -1,5 +1,5 @@
 // Package voleasesystem runs volease through its public Go API, against `volease acceptor`
-// processes, with authentication on. Each simulated server is a volease.Client with its own
+// processes and a controller, with authentication on. Each simulated server is a volease.Client with its own
 // sockets and event loop, and lookups come from one more client with a read-only credential.
 package voleasesystem
 
@@ -78,6 +78,9 @@ func (o Options) StartSystem(ctx context.Context, environment workload.Environme
 		activation := make(chan error, 1)
 		go func() { activation <- cluster.Activate(ctx) }()
 		err = errors.Join(s.openClients(o), <-activation)
+	}
+	if err == nil {
+		err = s.Start([]string{"VOLEASE_LOG_LEVEL=error"}, "volease", "controller", "--config", cluster.GetPath(bootstrap.AdminFile))
 	}
 	if err != nil {
 		s.Close()
@@ -189,5 +192,4 @@ func (s *System) Close() {
 	}
 	closing.Wait()
 	s.Kill()
-	_ = s.Cluster.Close()
 }
