@@ -104,13 +104,13 @@ func checkInstalledFiles(t *testing.T, root string) {
 	t.Helper()
 	for path, expected := range map[string]string{
 		"etc/passwd": "volease:x:",
-		"usr/lib/systemd/system/volease-acceptor.service": "Type=notify",
+		"usr/lib/systemd/system/volease-acceptor.service":   "Type=notify",
 		"usr/lib/systemd/system/volease-controller.service": "Type=notify",
-		"usr/lib/systemd/system/volease-agent.service":    "Type=notify",
-		"usr/share/bash-completion/completions/volease":   "__start_volease",
-		"usr/include/volease_lease.h":                     "#ifndef",
-		"usr/include/volease/v1/agent.proto":              "package volease.v1",
-		"usr/share/volease/alerts.yaml":                   "alert:",
+		"usr/lib/systemd/system/volease-agent.service":      "Type=notify",
+		"usr/share/bash-completion/completions/volease":     "__start_volease",
+		"usr/include/volease_lease.h":                       "#ifndef",
+		"usr/include/volease/v1/agent.proto":                "package volease.v1",
+		"usr/share/volease/alerts.yaml":                     "alert:",
 	} {
 		if content, err := os.ReadFile(filepath.Join(root, path)); !strings.Contains(string(content), expected) {
 			t.Errorf("/%s does not contain %q; error: %v", path, expected, err)

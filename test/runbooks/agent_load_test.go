@@ -63,8 +63,7 @@ func (f *fleet) startAgentLoad(servers []string, vmHost string, racks ...string)
 	l.releasedLeaseIDs = map[uint64]bool{}
 	l.random = rand.New(rand.NewPCG(1, 0))
 	for _, host := range append(slices.Clone(servers), vmHost) {
-		f.startService(host)
-		l.agents[host] = agent.NewUnixClient(f.getSocketPath(host))
+		l.startAgent(host)
 	}
 	for index := range agentVolumeCount {
 		response, err := l.agents[servers[0]].GenerateVolumeID(f.t.Context(), &voleasev1.GenerateVolumeIDRequest{
@@ -73,17 +72,33 @@ func (f *fleet) startAgentLoad(servers []string, vmHost string, racks ...string)
 		requireNoError(f.t, err)
 		l.volumes = append(l.volumes, response.VolumeId)
 	}
-	var daemons sync.WaitGroup
-	f.t.Cleanup(daemons.Wait)
 	for _, server := range servers {
-		daemons.Go(func() { l.runDaemon(f.t.Context(), server) })
+		l.startDaemon(server)
 	}
 	return l
 }
 
+func (l *agentLoad) startAgent(host string) {
+	l.startService(host)
+	l.agents[host] = agent.NewUnixClient(l.getSocketPath(host))
+}
+
+func (l *agentLoad) startDaemon(server string) {
+	client := l.agents[server]
+	var daemon sync.WaitGroup
+	l.t.Cleanup(daemon.Wait)
+	daemon.Go(func() { l.runDaemon(l.t.Context(), server, client) })
+}
+
+// addServer makes one more server compete for every volume.
+func (l *agentLoad) addServer(server string) {
+	l.startAgent(server)
+	l.startDaemon(server)
+}
+
 // runDaemon retries every failed call, because its agent restarts.
-func (l *agentLoad) runDaemon(ctx context.Context, server string) {
-	client, leaseIDs := l.agents[server], make([]uint64, len(l.volumes))
+func (l *agentLoad) runDaemon(ctx context.Context, server string, client voleasev1.AgentServiceClient) {
+	leaseIDs := make([]uint64, len(l.volumes))
 	for ; ctx.Err() == nil; time.Sleep(daemonInterval) {
 		for index, volume := range l.volumes {
 			if leaseIDs[index] == 0 {

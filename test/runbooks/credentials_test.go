@@ -41,7 +41,7 @@ func TestExcludeServer(t *testing.T) {
 	}
 	requireHolder(t, l.reader, id, "s4")
 	requireNoError(t, successor.Release(t.Context()))
-	f.runVolease(0, `"version":2,"changed":false`, "key", "deny", "s3", "--json")
+	f.runVolease(0, `"version":3,"changed":false`, "key", "deny", "s3", "--json")
 
 	f.prepareChange("p0r0.new", "p0r0")
 	f.finishChange("p0r0")

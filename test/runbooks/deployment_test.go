@@ -19,7 +19,7 @@ func TestDeployAndReplaceDeadAcceptor(t *testing.T) {
 	f.runVolease(0, "ok to stop p0r0, p0r1", "ok-to-stop", "p0r0", "p0/r1")
 	f.runVolease(2, `"p0/r"`, "ok-to-stop", "p0/r")
 
-	f.controlService("disable", adminHost) // No lease depends on the continuous push.
+	f.controlService("disable", adminHost) // No lease depends on the controller.
 	f.controlService("restart", "p0r0")
 	f.requireRefilled()
 
@@ -27,11 +27,8 @@ func TestDeployAndReplaceDeadAcceptor(t *testing.T) {
 	f.runVolease(0, `"health":"degraded"`, "status", "--json")
 	f.runVolease(1, "unreachable", "ok-to-stop", "p0r0", "p0/r1")
 	f.prepareChange("p0r5", "p0r4")
-	f.runVolease(2, "--force needs --off", "map", "apply", "--force")
-	f.runVolease(2, "still in the topology", "map", "apply", "--off", "p0r0")
 	f.finishChange("")
-	f.runVolease(0, "map version 4: ok", "status", "--wait", "1m")
-	f.runVolease(2, "is the map store", "map", "export", "cluster/map.store")
+	f.requireHealthy()
 	f.runVolease(2, "is not a map", "map", "export", "cluster/keyring.yaml")
 	l.requireNoLeaseLost()
 }
@@ -53,10 +50,21 @@ func (f *fleet) requireRefilled() {
 	}
 }
 
-func TestContinuousPushIgnoresHangup(t *testing.T) {
+func TestControllerIgnoresHangup(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{3})
-	f.processes[adminHost].WaitForOutput("every acceptor has the map", commandTimeout)
+	f.processes[adminHost].WaitForOutput("map_version=2", commandTimeout)
 	f.processes[adminHost].Signal(syscall.SIGHUP)
 	f.controlService("disable", adminHost)
+}
+
+// The server's configuration names only acceptors that have been retired and stopped.
+func TestRestartedServerFindsReplacedAcceptors(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.startService("s1")
+	f.prepareChange("p0r3 p0r4 p0r5", "p0r0 p0r1 p0r2")
+	f.finishChange("p0r0 p0r1 p0r2")
+	f.processes["s1"].Kill()
+	f.acquireToken(f.createVolume(), 0)
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -33,14 +32,8 @@ func TestRackChangesWhileAnotherRackIsSilent(t *testing.T) {
 		silent := f.processes[f.selectMemberOfChangedCell(strings.Fields(change.silent))]
 		silent.Signal(syscall.SIGSTOP)
 		apply := f.startVolease("map", "apply")
-		if change.dead != "" {
-			// Three of five members are too few for the barrier.
-			apply.WaitForOutput("barrier:", commandTimeout)
-		} else {
-			apply.WaitForOutput("The change is complete", commandTimeout)
-		}
-		silent.Signal(syscall.SIGCONT)
 		apply.WaitForOutput("The change is complete", commandTimeout)
+		silent.Signal(syscall.SIGCONT)
 		l.requireNoLeaseLost()
 		f.finishChange(change.retired)
 		f.runVolease(0, ": ok", "status", "--wait", "1m")
@@ -61,7 +54,7 @@ func (f *fleet) selectMemberOfChangedCell(candidates []string) string {
 	command := f.newCommand(f.binary, "map", "plan", "--json")
 	command.Stderr = io.Discard
 	requireNoError(f.t, json.Unmarshal([]byte(testenv.RunCommand(f.t, commandTimeout, command)), &plan))
-	current := f.loadExportedMap()
+	current := f.loadMap()
 	var members, joining []string
 	for _, cell := range plan.Cells {
 		joining = append(joining, cell.Joining...)
@@ -80,72 +73,29 @@ func (f *fleet) selectMemberOfChangedCell(candidates []string) string {
 	return candidates[index]
 }
 
-// loadExportedMap returns the map of the first deployment or of the last finished change.
-func (f *fleet) loadExportedMap() *placement.Map {
-	f.t.Helper()
-	admin, err := volease.LoadConfig(f.getPath("cluster", "admin.yaml"))
-	requireNoError(f.t, err)
-	key, err := placement.ParsePublicKey(admin.ClusterPublicKey)
-	requireNoError(f.t, err)
-	exported, err := placement.LoadMap(f.getPath("cluster", "cluster.map"), key)
-	requireNoError(f.t, err)
-	return exported
-}
-
-func TestCommandKilledAtEveryStepWithEtcd(t *testing.T) {
-	t.Parallel()
-	etcd := testenv.StartEtcd(t)
-	f := deployFleet(t, []int{5}, "VOLEASE_ETCD_ENDPOINTS="+etcd.Endpoint)
-	if _, err := os.Stat(f.getPath("cluster", "map.store")); !errors.Is(err, os.ErrNotExist) {
-		t.Fatalf("the cluster has a file store (Stat returned %v)", err)
-	}
-	l := f.startLoad("p0/r0")
-	killAt := func(step string) {
-		apply := f.startVolease("map", "apply")
-		apply.WaitForOutput(step, commandTimeout)
-		apply.Kill()
-	}
-	f.prepareChange("p0r5 p0r6 p0r7", "p0r0 p0r1 p0r2")
-	killAt("prepare:")
-	f.runVolease(0, "No change is in progress", "map", "abort")
-	for _, step := range []string{"joint:", "wait:"} {
-		killAt(step)
-		f.runVolease(0, "is in progress", "status")
-		f.runVolease(0, "The change is aborted", "map", "abort")
-	}
-	for _, step := range []string{"joint:", "wait:", "publish:"} {
-		killAt(step)
-	}
-	f.finishChange("p0r0 p0r1 p0r2")
-
-	etcd.Kill()
-	f.runBlock("Upgrade", 0)
-	l.requireNoLeaseLost()
-}
-
 func TestTwoOperators(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{5})
 	l := f.startLoad("p0/r0")
-	f.prepareChange("p0r5 p0r6 p0r7", "p0r0 p0r1 p0r2")
-	const conflict = "another operator changed the map"
+	f.copyAdminHost("admin2")
+	f.prepareChange(joiningNames, leavingNames)
 
 	apply := f.startVolease("map", "apply")
-	apply.WaitForOutput("wait:", commandTimeout)
+	f.waitForJointCell()
 	apply.Signal(syscall.SIGSTOP)
-	f.runVolease(0, "The change is aborted", "map", "abort")
+	f.runVolease(0, "The change is complete", "map", "apply", "--config", "hosts/admin2/admin.yaml")
 	apply.Signal(syscall.SIGCONT)
-	if code := apply.WaitForExit(commandTimeout); code != 1 || !strings.Contains(apply.GetOutput(), conflict) {
-		t.Fatalf("the aborted command exited with code %d:\n%s", code, apply.GetOutput())
+	if code := apply.WaitForExit(commandTimeout); code != 1 || !strings.Contains(apply.GetOutput(), "another topology") {
+		t.Fatalf("the superseded command exited with code %d:\n%s", code, apply.GetOutput())
 	}
 
-	rivals := []*testenv.Process{f.startVolease("map", "apply"), f.startVolease("map", "apply")}
-	codes := []int{rivals[0].WaitForExit(commandTimeout), rivals[1].WaitForExit(commandTimeout)}
-	if loser := slices.Index(codes, 1); !slices.Contains(codes, 0) || loser < 0 || !strings.Contains(rivals[loser].GetOutput(), conflict) {
-		t.Fatalf("exit codes are %v, expected one success and one conflict", codes)
+	for _, rival := range []*testenv.Process{f.startVolease("map", "apply"), f.startVoleaseOn("admin2", "map", "apply", f.getPath("topology.yaml"))} {
+		if code := rival.WaitForExit(commandTimeout); code != 0 {
+			t.Fatalf("one of two commands with equal topologies exited with code %d", code)
+		}
 	}
-	f.finishChange("p0r0 p0r1 p0r2")
-	f.runVolease(0, "map version 7: ok", "status", "--wait", "1m")
+	f.finishChange(leavingNames)
+	f.requireHealthy()
 	l.requireNoLeaseLost()
 }
 
@@ -153,10 +103,11 @@ func TestMistypedAddressesAndDuplicateProcess(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{5})
 	l := f.startLoad("p0/r0")
+	f.runScript("cp topology.yaml previous.yaml")
 	f.addAcceptors("p0r5", "p0r6", "p0r7") // nothing listens at their addresses
 	f.removeAcceptors("p0r0", "p0r1", "p0r2")
-	f.runVolease(1, "stopped while waiting for p0r5, p0r6, p0r7", "map", "apply", "--timeout", "1s")
-	f.runVolease(0, "Version 1 is stored on 5 of 5", "map", "abort")
+	f.runVolease(1, "p0r5, p0r6, p0r7", "map", "apply", "--timeout", "1s")
+	f.runVolease(0, "is stored on 5 of 5", "map", "apply", "previous.yaml")
 
 	duplicate := []string{"acceptor", "--config", "hosts/p0r0/acceptor.yaml", "--state-directory"}
 	f.runVolease(1, "another acceptor process", append(duplicate, "hosts/p0r0/state")...)
@@ -172,33 +123,30 @@ func TestWipedAndRestoredStateDirectories(t *testing.T) {
 	f := deployFleet(t, []int{5})
 	l := f.startLoad("p0/r0")
 	f.controlService("disable", adminHost)
-	backup, err := os.ReadFile(f.getStoredMapPath("p0r3"))
-	requireNoError(t, err)
+	f.runOnHosts("cp -a state backup", "p0r3")
+	f.copyMemberFiles("s3")
 	f.killAcceptors("p0r4")
 	f.prepareChange("p0r5 p0r6", "p0r3 p0r4")
 	f.runVolease(0, "The change is complete", "map", "apply")
 	l.requireNoLeaseLost()
 
 	f.killAcceptors("p0r0", "p0r1", "p0r2", "p0r3", "p0r5", "p0r6")
-	requireNoError(t, errors.Join(os.Remove(f.getStoredMapPath("p0r0")), os.WriteFile(f.getStoredMapPath("p0r3"), backup, 0o600)))
-	for _, name := range []string{"p0r0", "p0r3", "p0r4"} {
-		f.startService(name)
-	}
-	stale := f.openClient("s1", "server.yaml", "p0/r0", nil)
+	f.runOnHosts("rm -r state", "p0r0")
+	f.runOnHosts("cp -a backup/. state", "p0r3")
+	f.startServices("p0r0", "p0r3", "p0r4")
+	stale := f.openClient("s3", "server.yaml", "p0/r0", nil)
 	for end := time.Now().Add(3 * testTiming.LeaseDuration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		if _, err := stale.TryAcquire(t.Context(), l.volumes[0]); !errors.Is(err, volease.ErrUnavailable) {
 			t.Fatalf("TryAcquire with the old members returned %v, expected ErrUnavailable", err)
 		}
 	}
-	f.runVolease(1, "catching-up", "status")
+	f.runVolease(1, "not-enrolled", "status")
 
-	// With three of the five current members wiped, only a push helps.
-	requireNoError(t, errors.Join(os.Remove(f.getStoredMapPath("p0r1")), os.Remove(f.getStoredMapPath("p0r2"))))
-	for _, name := range []string{"p0r1", "p0r2", "p0r5", "p0r6"} {
-		f.startService(name)
-	}
+	// With three of the five current members wiped, a controller does not help.
+	f.runOnHosts("rm -r state", "p0r1", "p0r2")
+	f.startServices("p0r1", "p0r2", "p0r5", "p0r6", adminHost)
 	f.runVolease(1, ": unavailable", "status", "--wait", "6s")
-	f.runBlock("Wiped state directories", 0)
+	f.runBlock(recoverySection, 0, "lost=")
 	l.waitUntilAllHeld()
 }
 
@@ -219,9 +167,8 @@ func TestTwoDeadRacksThenLostMajority(t *testing.T) {
 	f := deployFleet(t, []int{5})
 	l := f.startLoad("p0/r0")
 	f.killAcceptors("p0r0", "p0r1")
-	f.prepareChange("p0r5 p0r1.new", "p0r0 p0r1") // one replacement is in the rack that --off names
-	f.runVolease(1, "with --off", "map", "apply", "--timeout", "1s")
-	f.runBlock("Rack loss", 0, "lost=p0r0,p0/r1")
+	f.prepareChange("p0r5 p0r1.new", "p0r0 p0r1")
+	f.finishChange("")
 	l.requireNoLeaseLost()
 
 	f.killAcceptors("p0r2", "p0r3", "p0r4")
@@ -232,9 +179,10 @@ func TestTwoDeadRacksThenLostMajority(t *testing.T) {
 		t.Fatalf("explain exited with code %d:\n%s", code, output)
 	}
 	f.prepareChange("p0r7 p0r8 p0r9", "p0r2 p0r3 p0r4")
-	f.runVolease(2, "add --force", "map", "apply", "--off", "p0r2,p0r3,p0r4")
-	f.runBlock("Lost majority", 0, "lost=p0r2,p0r3,p0r4")
+	f.runVolease(1, "cluster recover", "map", "apply", "--timeout", "1s")
+	f.runVolease(1, "p0r5", "cluster", "recover", "--lost", "p0r2,p0r3,p0r4,p0r5")
+	f.runBlock(recoverySection, 0, "lost=p0r2,p0r3,p0/r4")
 	l.waitUntilAllHeld()
-	// No acceptor of the admin host's seeds and map file is left.
+	// No acceptor of the admin host's seeds is left.
 	f.runBlock("Frozen volume", 0, "volume="+frozen.String())
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,9 +22,19 @@ import (
 const (
 	commandTimeout = 3 * time.Minute
 	adminHost      = "admin"
+	// The limits of P4 and P5.
+	grantLimit    = 5 * time.Second
+	handoverLimit = time.Second
+
+	deploymentSection = "First deployment"
+	changeSection     = "Adding and retiring acceptors"
+	recoverySection   = "Lost majority"
+	backupSection     = "Backups and admin hosts"
 )
 
 var testTiming = placement.Timing{LeaseDuration: 3 * time.Second, RenewInterval: 500 * time.Millisecond}
+
+var restartWait = testTiming.LeaseDuration * 101 / 100
 
 // shellPrelude replaces remote commands with local ones. A host is a directory under hosts/, and
 // dpkg and systemctl are requests on descriptor 3 that the test answers on descriptor 4.
@@ -36,23 +47,38 @@ scp() {
 }
 ssh() {
   local script=${2//\/var\/lib\/volease/hosts/$1/state}
-  remote_host=$1
+  script=${script//\/var\/cache\/volease/$PWD/hosts/$1}
+  local remote_host=$1
   VOLEASE_SOCKET=$socket_directory/$1.sock eval "${script//\/etc\/volease/hosts/$1}"
 }
 chown() { :; }
 ln() { command ln "${@/#\/etc\/volease\//admin-}"; }
 dpkg() { systemctl install; }
 systemctl() {
-  if [[ $* == *volease-map-push ]]; then remote_host=admin; fi
-  echo "$1 $remote_host" >&3
+  echo "$1 ${remote_host:-admin}" >&3
   read -r _ <&4
 }
 `
+
+// network places the hosts of a fleet.
+type network interface {
+	allocateAddress(host string) netip.AddrPort
+	newCommand(host, program string, arguments ...string) *exec.Cmd
+}
+
+type loopbackNetwork struct{ t *testing.T }
+
+func (n loopbackNetwork) allocateAddress(string) netip.AddrPort { return testenv.FindFreeAddress(n.t) }
+
+func (loopbackNetwork) newCommand(_, program string, arguments ...string) *exec.Cmd {
+	return exec.Command(program, arguments...)
+}
 
 // fleet is an admin host's directory and the processes that its runbooks start.
 type fleet struct {
 	t         *testing.T
 	directory string
+	network   network
 	// binary is the admin host's, and the content of volease.deb.
 	binary string
 	// upgradedHosts have installed binary. The others have initialBinary.
@@ -61,6 +87,8 @@ type fleet struct {
 	socketDirectory string
 	topology        placement.Topology
 	processes       map[string]*testenv.Process
+	// controllerArguments is the command of the service on the admin hosts.
+	controllerArguments []string
 	// serviceMutex guards upgradedHosts and processes while a block controls several services at once.
 	serviceMutex sync.Mutex
 }
@@ -69,7 +97,7 @@ type fleet struct {
 func deployFleet(t *testing.T, rackCounts []int, variables ...string) *fleet {
 	t.Helper()
 	f := newFleet(t, testenv.BuildBinary(t, "cmd/volease"), rackCounts)
-	f.runBlock("First deployment", 0, variables...)
+	f.runBlock(deploymentSection, 0, variables...)
 	return f
 }
 
@@ -79,15 +107,11 @@ func newFleet(t *testing.T, binary string, rackCounts []int) *fleet {
 	t.Helper()
 	testenv.RequireProgram(t, "bash")
 	f := &fleet{
-		t: t, directory: t.TempDir(), socketDirectory: testenv.CreateShortDirectory(t),
-		binary: binary, initialBinary: binary, upgradedHosts: map[string]bool{},
+		t: t, directory: t.TempDir(), network: loopbackNetwork{t}, socketDirectory: testenv.CreateShortDirectory(t),
+		binary: binary, initialBinary: binary, upgradedHosts: map[string]bool{}, controllerArguments: []string{"controller"},
 		topology: placement.Topology{Timing: testTiming}, processes: map[string]*testenv.Process{},
 	}
-	for pod, rackCount := range rackCounts {
-		for rack := range rackCount {
-			f.addAcceptors(fmt.Sprintf("p%dr%d", pod, rack))
-		}
-	}
+	f.addPods(rackCounts)
 	requireNoError(t, os.WriteFile(f.getPath("volease.deb"), nil, 0o600))
 	return f
 }
@@ -96,10 +120,22 @@ func (f *fleet) getPath(elements ...string) string {
 	return filepath.Join(append([]string{f.directory}, elements...)...)
 }
 
+func (f *fleet) writeFile(content string, elements ...string) {
+	requireNoError(f.t, os.WriteFile(f.getPath(elements...), []byte(content), 0o600))
+}
+
+func (f *fleet) addPods(rackCounts []int) {
+	for pod, rackCount := range rackCounts {
+		for rack := range rackCount {
+			f.addAcceptors(fmt.Sprintf("p%dr%d", pod, rack))
+		}
+	}
+}
+
 func (f *fleet) addAcceptors(names ...string) {
 	for _, name := range names {
 		f.topology.Acceptors = append(f.topology.Acceptors, placement.Acceptor{
-			Name: name, Address: testenv.FindFreeAddress(f.t), Location: strings.Replace(strings.TrimSuffix(name, ".new"), "r", "/r", 1),
+			Name: name, Address: f.network.allocateAddress(name), Location: strings.Replace(strings.TrimSuffix(name, ".new"), "r", "/r", 1),
 		})
 	}
 	f.saveTopology()
@@ -120,12 +156,12 @@ func (f *fleet) getSocketPath(host string) string {
 	return filepath.Join(f.socketDirectory, host+".sock")
 }
 
-// startService starts the admin host's continuous push, the agent of a server or VM host, or else the host's acceptor.
+// startService starts the controller of an admin host, the agent of a server or VM host, or else the host's acceptor.
 func (f *fleet) startService(host string) {
 	f.serviceMutex.Lock()
 	defer f.serviceMutex.Unlock()
-	if host == adminHost {
-		f.processes[host] = f.startVolease("map", "push", "--follow")
+	if strings.HasPrefix(host, adminHost) {
+		f.processes[host] = f.startVoleaseOn(host, f.controllerArguments...)
 		return
 	}
 	binary := f.initialBinary
@@ -133,12 +169,12 @@ func (f *fleet) startService(host string) {
 		binary = f.binary
 	}
 	if file, isAgent := map[byte]string{'s': "server.yaml", 'v': "lookup.yaml"}[host[0]]; isAgent {
-		f.processes[host] = testenv.StartProcess(f.t, exec.Command(binary, "agent",
+		f.processes[host] = testenv.StartProcess(f.t, f.network.newCommand(host, binary, "agent",
 			"--config", f.getPath("hosts", host, file), "--name", host, "--location", "p0/r0", "--socket", f.getSocketPath(host)))
 		f.processes[host].WaitForOutput("agent is listening", commandTimeout)
 		return
 	}
-	f.processes[host] = testenv.StartProcess(f.t, exec.Command(binary, "acceptor",
+	f.processes[host] = testenv.StartProcess(f.t, f.network.newCommand(host, binary, "acceptor",
 		"--config", f.getPath("hosts", host, "acceptor.yaml"), "--state-directory", f.getPath("hosts", host, "state")))
 }
 
@@ -148,8 +184,10 @@ func (f *fleet) killAcceptors(names ...string) {
 	}
 }
 
-func (f *fleet) getStoredMapPath(name string) string {
-	return f.getPath("hosts", name, "state", "cluster.map")
+func (f *fleet) startServices(hosts ...string) {
+	for _, host := range hosts {
+		f.startService(host)
+	}
 }
 
 // controlService does what dpkg or systemctl would do for the service on host.
@@ -160,13 +198,13 @@ func (f *fleet) controlService(verb, host string) {
 		f.upgradedHosts[host] = true
 	}
 	f.serviceMutex.Unlock()
-	if verb == "restart" || verb == "disable" {
+	if verb == "restart" || verb == "disable" || verb == "stop" {
 		process.Signal(os.Interrupt)
 		if code := process.WaitForExit(commandTimeout); code != 0 {
 			f.t.Errorf("the service on %s exited with code %d after SIGINT", host, code)
 		}
 	}
-	if verb == "restart" || verb == "enable" {
+	if verb == "restart" || verb == "enable" || verb == "start" {
 		f.startService(host)
 	}
 }
@@ -186,6 +224,34 @@ func (f *fleet) newCommand(program string, arguments ...string) *exec.Cmd {
 
 func (f *fleet) startVolease(arguments ...string) *testenv.Process {
 	return testenv.StartProcess(f.t, f.newCommand(f.binary, arguments...))
+}
+
+// startVoleaseOn is startVolease on adminHost, or on a host from copyAdminHost.
+func (f *fleet) startVoleaseOn(host string, arguments ...string) *testenv.Process {
+	if host == adminHost {
+		return f.startVolease(arguments...)
+	}
+	arguments = append([]string{"--config", f.getPath("hosts", host, "admin.yaml")}, arguments...)
+	return testenv.StartProcess(f.t, f.network.newCommand(host, f.binary, arguments...))
+}
+
+// copyAdminHost gives host, whose name starts with "admin", a backup of the cluster directory and the topology.
+func (f *fleet) copyAdminHost(host string) {
+	f.runScript(`cp -a cluster $copy; cp topology.yaml $copy; sed -i 's/^topology_file:.*/topology_file: topology.yaml/' $copy/admin.yaml`, "copy=hosts/"+host)
+}
+
+func (f *fleet) requireFailureOn(host string, arguments ...string) {
+	f.t.Helper()
+	process := f.startVoleaseOn(host, arguments...)
+	code := process.WaitForExit(commandTimeout)
+	if f.t.Logf("volease %q on %s:\n%s", arguments, host, process.GetOutput()); code != 1 {
+		f.t.Fatalf("the exit code is %d, expected 1", code)
+	}
+}
+
+func (f *fleet) requireHealthy() {
+	f.t.Helper()
+	f.runVolease(0, ": ok", "status", "--wait", "1m")
 }
 
 // runVolease requires the exit code and that the output contains expectedOutput.
@@ -209,6 +275,29 @@ func (f *fleet) runBlock(section string, index int, variables ...string) string 
 
 func (f *fleet) tryBlock(section string, index int, variables ...string) (exitCode int, output string) {
 	f.t.Helper()
+	exitCode, output = f.tryScript(loadBlock(f.t, section, index), variables...)
+	f.t.Logf("%s, block %d:\n%s", section, index, output)
+	return exitCode, output
+}
+
+// runScript requires the success of script, which may use the functions of shellPrelude.
+func (f *fleet) runScript(script string, variables ...string) {
+	f.t.Helper()
+	if code, output := f.tryScript(script, variables...); code != 0 {
+		f.t.Fatalf("script %q exited with code %d:\n%s", script, code, output)
+	}
+}
+
+// runOnHosts runs script in the directory of each of hosts.
+func (f *fleet) runOnHosts(script string, hosts ...string) {
+	f.t.Helper()
+	for _, host := range hosts {
+		f.runScript("cd hosts/" + host + "\n" + script)
+	}
+}
+
+func (f *fleet) tryScript(script string, variables ...string) (exitCode int, output string) {
+	f.t.Helper()
 	requests, shellRequests, err := os.Pipe()
 	requireNoError(f.t, err)
 	defer requests.Close()
@@ -217,7 +306,7 @@ func (f *fleet) tryBlock(section string, index int, variables ...string) (exitCo
 	defer answers.Close()
 	defer shellAnswers.Close()
 
-	command := f.newCommand("bash", "-e", "-c", shellPrelude+loadBlock(f.t, section, index))
+	command := f.newCommand("bash", "-e", "-c", shellPrelude+script)
 	command.Env, command.ExtraFiles = append(command.Env, variables...), []*os.File{shellRequests, shellAnswers}
 	shell := testenv.StartProcess(f.t, command)
 	requireNoError(f.t, shellRequests.Close())
@@ -232,7 +321,6 @@ func (f *fleet) tryBlock(section string, index int, variables ...string) (exitCo
 	}
 	handlers.Wait()
 	exitCode = shell.WaitForExit(commandTimeout)
-	f.t.Logf("%s, block %d:\n%s", section, index, shell.GetOutput())
 	return exitCode, shell.GetOutput()
 }
 
@@ -249,8 +337,6 @@ func loadBlock(t *testing.T, section string, index int) string {
 	return string(blocks[index][1])
 }
 
-const changeSection = "Adding and retiring acceptors"
-
 // prepareChange edits the topology, reviews the plan and starts the new acceptors.
 func (f *fleet) prepareChange(added, removed string) {
 	f.t.Helper()
@@ -260,11 +346,10 @@ func (f *fleet) prepareChange(added, removed string) {
 	f.runBlock(changeSection, 1, "new_acceptors="+added)
 }
 
-// finishChange applies the topology, stops the retired acceptors and distributes the map.
+// finishChange applies the topology, and stops the retired acceptors.
 func (f *fleet) finishChange(retired string) {
 	f.t.Helper()
 	f.runBlock(changeSection, 2, "retired_acceptors="+retired)
-	f.runBlock(changeSection, 3)
 	f.runVolease(0, "needs no further change", "map", "plan")
 }
 

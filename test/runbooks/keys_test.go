@@ -112,6 +112,7 @@ func TestReplaceLostSigningKey(t *testing.T) {
 	f.startService("s3")
 	f.startService("v2")
 	otherAdminHosts := f.addOtherAdminHost()
+	f.startService("admin2")
 	requireNoError(t, os.Rename(f.getPath("cluster", "signing.key"), f.getPath("old.key")))
 	oldKey := f.loadPublicKey()
 
@@ -122,22 +123,22 @@ func TestReplaceLostSigningKey(t *testing.T) {
 
 	requireNoError(t, os.Remove(f.getPath("cluster", "lookup.yaml"))) // A backup does not have it.
 	f.runBlock("Signing key replacement", 0, "servers=s3", "vm_hosts=v2", otherAdminHosts)
-	f.requireCurrentOnOtherAdminHost("signing.key", "admin.yaml", "cluster.map")
-	f.runVolease(0, `"version":2,"changed":false`, "signing-key", "use", "--json")
+	f.requireCurrentOnOtherAdminHost("signing.key", "admin.yaml")
+	f.runVolease(0, `"version":3,"changed":false`, "signing-key", "use", "--json")
 	f.runVolease(1, "did not accept the signing key", "signing-key", "use", "--signing-key-file", "old.key", "--cluster-public-key", oldKey+","+f.loadPublicKey())
 	outdatedConfig := strings.ReplaceAll(f.readFile("cluster", "admin.yaml"), f.loadPublicKey(), oldKey+","+f.loadPublicKey())
 	requireNoError(t, os.WriteFile(f.getPath("cluster", "outdated.yaml"), []byte(outdatedConfig), 0o600))
-	f.runVolease(2, "map signature does not match", "map", "abort", "--config", f.getPath("cluster", "outdated.yaml"), "--signing-key-file", "old.key")
+	f.runVolease(2, "map signature does not match", "key", "deny", "s1", "--config", f.getPath("cluster", "outdated.yaml"), "--signing-key-file", "old.key")
 	l.requireNoLeaseLost()
 
 	f.topology.Timing.RenewInterval = 400 * time.Millisecond
 	f.saveTopology()
-	f.runVolease(0, "Version 3 is stored on 3 of 3", "map", "apply")
-	f.processes[adminHost].WaitForOutput("map_version=3", commandTimeout)
-	f.runVolease(0, "map version 3", "status", "--config", f.getPath("hosts", "s3", "server.yaml"))
+	f.runVolease(0, "Version 4 is stored on 3 of 3", "map", "apply")
+	f.processes[adminHost].WaitForOutput("map_version=4", commandTimeout)
+	f.runVolease(0, "map version 4", "status", "--config", f.getPath("hosts", "s3", "server.yaml"))
 }
 
-// A backup has no cluster.map, and "map export" needs the lost key.
+// A backup has no cluster.map.
 func TestReplaceLostSigningKeyOnRebuiltAdminHost(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{3})
@@ -147,11 +148,8 @@ func TestReplaceLostSigningKeyOnRebuiltAdminHost(t *testing.T) {
 	for _, name := range []string{"admin.yaml", "keyring.yaml"} {
 		f.writeFile(f.readFile("lost", name), "cluster", name)
 	}
-	for _, index := range []int{1, 2} {
-		f.runBlock(restoreSection, index, "newest=p0r0")
-	}
 	f.runBlock("Signing key replacement", 0, "servers=")
-	f.runVolease(0, "map version 2", "status", "--config", f.getPath("hosts", "v1", "lookup.yaml"))
+	f.runVolease(0, "map version 3", "status", "--config", f.getPath("hosts", "v1", "lookup.yaml"))
 }
 
 func (f *fleet) loadPublicKey() string {

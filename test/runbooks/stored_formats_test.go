@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -52,13 +53,16 @@ func checkStoredFiles(t *testing.T, commit string) {
 		requireNoError(t, os.Chmod(f.getPath("cluster", secret), 0o600))
 	}
 
-	// Nothing pushes a map, so the acceptors vote only if they have read their state directories.
+	// No controller runs, so the acceptors vote only if they have read their state directories.
 	for number := 1; number <= 6; number++ {
 		testenv.StartProcess(t, exec.Command(f.binary, "acceptor", "--config", f.getPath("cluster", fmt.Sprintf("a%d.acceptor.yaml", number))))
 	}
 	f.runVolease(0, "map version 2: ok", "status", "--wait", "1m")
+	volumes := slices.Collect(strings.Lines(f.readFile("volumes.jsonl")))
+	f.checkStoredVolume(volumes[0])
+	f.runVolease(0, "Version 3 is stored on 6 of 6", "cluster", "start")
 	f.runVolease(0, "needs no further change", "map", "plan")
-	for line := range strings.Lines(f.readFile("volumes.jsonl")) {
+	for _, line := range volumes {
 		f.checkStoredVolume(line)
 	}
 
@@ -68,7 +72,7 @@ func checkStoredFiles(t *testing.T, commit string) {
 	}
 	topology := strings.Replace(f.readFile("topology.yaml"), "{lease_duration: 2s", "{lease_duration: 1500ms", 1)
 	requireNoError(t, os.WriteFile(f.getPath("topology.yaml"), []byte(topology), 0o600))
-	f.runVolease(0, "Version 3 is stored on 6 of 6", "map", "apply")
+	f.runVolease(0, "Version 4 is stored on 6 of 6", "map", "apply")
 }
 
 // checkStoredVolume requires that an ID keeps its name and cell, and can be held and looked up.

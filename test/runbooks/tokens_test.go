@@ -37,9 +37,7 @@ func (f *fleet) requireTokenAbove(previous uint64, id volease.VolumeID, minToken
 
 func (f *fleet) restartAcceptors(names ...string) {
 	f.killAcceptors(names...)
-	for _, name := range names {
-		f.startService(name)
-	}
+	f.startServices(names...)
 }
 
 func TestTokensRiseAndStayValidWhenEverythingRestarts(t *testing.T) {
@@ -68,7 +66,6 @@ func TestPeersPassOnTokensAheadOfTheClocks(t *testing.T) {
 	token = f.requireTokenAbove(token, id, 0)
 
 	f.prepareChange("p0r5 p0r6 p0r7 p0r8 p0r9", "p0r0 p0r1 p0r2 p0r3 p0r4")
-	f.runBlock("Rack loss", 0, "lost=p0r0,p0r1")
 	f.finishChange("p0r2 p0r3 p0r4")
 	f.requireTokenAbove(token, id, 0)
 }

@@ -4,6 +4,7 @@ package runbooks
 
 import (
 	"context"
+	_ "embed"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -18,77 +19,102 @@ import (
 )
 
 const (
-	// The limits of P4 and P5.
-	grantLimit    = 5 * time.Second
-	handoverLimit = time.Second
+	migrationSection = "Upgrade from a map store"
 	// movingVolumeCount is the number of volumes that each check transfers.
 	movingVolumeCount = 30
 )
 
+// earlierDeployment is the runbook "First deployment" of the releases with a map store.
+//
+//go:embed testdata/earlier_deployment.txt
+var earlierDeployment string
+
 var upgradeServers = []string{"s1", "s2", "s3"}
 
-// startRelease deploys two pods with the last release, puts them under load, and upgrades the admin host.
-func startRelease(t *testing.T, release string, timing placement.Timing) *agentLoad {
+// startRelease deploys two pods with the binary and the runbook of a release with a map store, and puts them under load.
+func startRelease(t *testing.T, commit string, timing placement.Timing, variables ...string) *agentLoad {
 	t.Helper()
-	f := newFleet(t, release, []int{5, 5})
-	f.topology.Timing = timing
+	f := newFleet(t, testenv.BuildCommit(t, commit), []int{5, 5})
+	f.topology.Timing, f.controllerArguments = timing, []string{"map", "push", "--follow"}
 	f.saveTopology()
-	f.runBlock("First deployment", 0, "servers=")
-	f.copyMemberFiles(upgradeServers...) // The release has no server credentials.
-	f.binary = testenv.BuildBinary(t, "cmd/volease")
+	f.runScript(earlierDeployment, append(variables, "servers=")...)
+	if commit == testenv.WireFormat1Commit {
+		delete(f.processes, adminHost) // That release has no such service.
+	}
+	f.copyMemberFiles(upgradeServers...)
 	l := f.startAgentLoad(upgradeServers, "v1", "p0/r0", "p1/r0")
 	l.waitUntilAllHeld(commandTimeout) // The release's speed is not under test.
 	time.Sleep(timing.LeaseDuration)   // The terms reach their full duration.
+	f.runBlock(migrationSection, 0)
+	f.binary, f.controllerArguments = testenv.BuildBinary(t, "cmd/volease"), []string{"controller"}
 	return l
 }
 
-func TestUpgradeFromRelease(t *testing.T) {
-	release := testenv.BuildCommit(t, testenv.ReleaseCommit) // The parallel tests wait for it.
+// testMigration runs the whole upgrade from commit with each map store. upgradeNodes restarts the nodes with this build.
+func testMigration(t *testing.T, commit string, timing placement.Timing, upgradeNodes func(*agentLoad)) {
+	testenv.BuildCommit(t, commit) // The parallel tests wait for it.
 	t.Parallel()
-	const (
-		section = "Upgrade from wire format 1"
-		// The runbook stops the holders 4.1 s before the restart wait ends, and P4 applies from then.
-		freezeLimit = 4100*time.Millisecond + grantLimit
-	)
-	defaultTiming := placement.Timing{LeaseDuration: 10 * time.Second, RenewInterval: 3 * time.Second}
-	l := startRelease(t, release, defaultTiming)
-	l.runBlock(section, 0, "servers=s1 s2 s3")
-	oldTerms := l.listTerms()
-	l.runBlock(section, 1, "servers=s1 s2 s3")
-	l.waitUntilAllHeld(grantLimit)
-	var freezes []time.Duration
-	for index, newTerm := range l.listTerms() {
-		if newTerm.token <= oldTerms[index].token {
-			t.Fatalf("volume %d has token %d after the upgrade, and had %d before", index, newTerm.token, oldTerms[index].token)
-		}
-		freezes = append(freezes, newTerm.freeze)
+	for _, store := range []string{"file", "etcd"} {
+		t.Run(store, func(t *testing.T) {
+			t.Parallel()
+			var l *agentLoad
+			if store == "etcd" {
+				etcd := testenv.StartEtcd(t)
+				l = startRelease(t, commit, timing, "VOLEASE_ETCD_ENDPOINTS="+etcd.Endpoint)
+				l.runScript("[ ! -e cluster/map.store ]")
+				etcd.Kill()
+			} else {
+				l = startRelease(t, commit, timing)
+			}
+			keys := l.readFile("cluster", "keyring.yaml") + l.readFile("cluster", "signing.key")
+			l.requireFailureOn(adminHost, "cluster", "start", "--timeout", "1s")
+			l.runVolease(1, "cluster start", "key", "deny", "s1")
+			upgradeNodes(l)
+			l.runBlock(migrationSection, 2, "servers=s1 s2 s3")
+			l.wipeAcceptors("p0r0")
+			l.checkService()
+			l.requireHealthy()
+			if keys != l.readFile("cluster", "keyring.yaml")+l.readFile("cluster", "signing.key") {
+				t.Error("the migration has changed a key")
+			}
+		})
 	}
-	t.Logf("the volumes had no holder for %v to %v", slices.Min(freezes), slices.Max(freezes))
-	if slices.Max(freezes) > freezeLimit {
-		t.Errorf("the longest freeze exceeds %v", freezeLimit)
-	}
-	l.checkService()
 }
 
-func TestNoCommitWhileAcceptorsOfReleaseRun(t *testing.T) {
-	t.Parallel()
-	release := testenv.BuildCommit(t, testenv.ReleaseCommit)
-	f := newFleet(t, release, []int{5})
-	f.saveTopology()
-	f.runBlock("First deployment", 0, "servers=")
-	f.binary = testenv.BuildBinary(t, "cmd/volease")
-	f.topology.Timing.RenewInterval /= 2
-	f.saveTopology()
-	f.runVolease(1, "cannot read map version 2", "map", "apply", "topology.yaml")
-	f.runVolease(1, "cannot read map version 2", "key", "deny", "s1")
-	f.binary = release
-	f.runVolease(0, "", "map", "push")
+func TestRollingUpgradeFromMapStore(t *testing.T) {
+	testMigration(t, testenv.MapStoreCommit, testTiming, func(l *agentLoad) {
+		for blockIndex := range 3 {
+			l.runBlock("Upgrade", blockIndex, "servers=s1 s2 s3")
+			l.checkService()
+		}
+	})
+}
+
+func TestUpgradeFromWireFormat1(t *testing.T) {
+	// The runbook stops the holders 4.1 s before the restart wait ends, and P4 applies from then.
+	const freezeLimit = 4100*time.Millisecond + grantLimit
+	defaultTiming := placement.Timing{LeaseDuration: 10 * time.Second, RenewInterval: 3 * time.Second}
+	testMigration(t, testenv.WireFormat1Commit, defaultTiming, func(l *agentLoad) {
+		oldTerms := l.listTerms()
+		l.runBlock(migrationSection, 1, "servers=s1 s2 s3")
+		l.waitUntilAllHeld(freezeLimit)
+		var freezes []time.Duration
+		for index, newTerm := range l.listTerms() {
+			if newTerm.token <= oldTerms[index].token {
+				l.t.Fatalf("volume %d has token %d after the upgrade, and had %d before", index, newTerm.token, oldTerms[index].token)
+			}
+			freezes = append(freezes, newTerm.freeze)
+		}
+		l.t.Logf("the volumes had no holder for %v to %v", slices.Min(freezes), slices.Max(freezes))
+		if slices.Max(freezes) > freezeLimit {
+			l.t.Errorf("the longest freeze exceeds %v", freezeLimit)
+		}
+	})
 }
 
 // The load fails the test if terms overlap or a token falls.
 func TestMixedWireFormatsAreSafe(t *testing.T) {
 	t.Parallel()
-	release := testenv.BuildCommit(t, testenv.ReleaseCommit)
 	const (
 		minorities = "p0r0 p1r0 p0r1 p1r1"
 		majorities = "p0r2 p1r2 p0r3 p1r3 p0r4 p1r4"
@@ -105,7 +131,7 @@ func TestMixedWireFormatsAreSafe(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			t.Logf("steps: %q", steps)
-			l := startRelease(t, release, testTiming)
+			l := startRelease(t, testenv.WireFormat1Commit, testTiming)
 			l.allowsExpiry.Store(true)
 			for _, hosts := range steps {
 				for host := range strings.FieldsSeq(hosts) {

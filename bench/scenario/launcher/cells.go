@@ -19,10 +19,8 @@ type cellState struct {
 	recorder *cluster.CellRecorder
 }
 
-// recordCells records the cells that version m changed, each once cluster.CellRecorder allows.
+// recordCells records the cells that version m changed, each once cluster.CellRecorder allows. The caller holds cells.mutex.
 func (o *mapOperator) recordCells(m *placement.Map) {
-	o.cells.mutex.Lock()
-	defer o.cells.mutex.Unlock()
 	o.cells.recorder.ObserveCommit(sharedstate.ReadReferenceClock(), m)
 	o.running.Go(func() {
 		for o.recordPublishedCells() {

@@ -35,7 +35,8 @@ func (f clusterFiles) getPath(format string, arguments ...any) string {
 
 func (f clusterFiles) getMemberKeyringPath() string { return f.getPath("keyring.yaml") }
 func (f clusterFiles) getInitialMapPath() string    { return f.getPath(InitialMapName) }
-func (f clusterFiles) getMapStorePath() string      { return f.getPath("map-store") }
+
+func (f clusterFiles) getClientMapPath(host int32) string { return f.getPath("client-%d.map", host) }
 
 func (f clusterFiles) getReaderKeyringPath(host int32) string {
 	return f.getPath("reader-%d.yaml", host)
@@ -45,7 +46,7 @@ func (f clusterFiles) getOwnerPath(host int32) string { return f.getPath("server
 
 func (f clusterFiles) getStateDirectory(host int32) string { return f.getPath("acceptor-%d", host) }
 
-// writeClusterFiles writes the keyrings and the map that the nodes start with.
+// writeClusterFiles writes the keyrings and the first map.
 func (l *launcher) writeClusterFiles() error {
 	if err := os.MkdirAll(string(l.files), 0o750); err != nil {
 		return err
@@ -66,6 +67,17 @@ func (l *launcher) writeClusterFiles() error {
 		}
 	}
 	return l.cluster.Keyring.Save(l.files.getMemberKeyringPath())
+}
+
+// writeClientMaps gives each host its own map_file, so that no later version crosses a partition through that file.
+func (l *launcher) writeClientMaps() (err error) {
+	document := placement.SignMap(l.operator.getMap(), l.cluster.SigningKey)
+	for _, h := range l.hosts {
+		if h != nil && err == nil {
+			err = os.WriteFile(l.files.getClientMapPath(h.index), document, 0o600)
+		}
+	}
+	return err
 }
 
 // nodeLog copies the output of the nodes from a pipe to a file, so that they write no file themselves.

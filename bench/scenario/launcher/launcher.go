@@ -25,6 +25,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
 	"github.com/jinhae-cloud/volease/bench/scenario/netfault"
 	"github.com/jinhae-cloud/volease/bench/scenario/sharedstate"
+	"github.com/jinhae-cloud/volease/internal/support/statefile"
 )
 
 // ModeName is the name of process mode on the command line and in reports.
@@ -66,6 +67,8 @@ type launcher struct {
 	log        *nodeLog
 	spawner    *spawner
 	operator   *mapOperator
+	// hasEphemeralState is set if the file system of the output directory cannot keep a directory ID (M1).
+	hasEphemeralState bool
 	// hosts is indexed by host, and nil for the hosts of other machines.
 	hosts []*host
 	// volumeCells is indexed by volume.
@@ -136,6 +139,7 @@ func (l *launcher) prepare() (err error) {
 	if err := l.writeClusterFiles(); err != nil {
 		return err
 	}
+	l.hasEphemeralState = errors.Is(statefile.CheckDurable(string(l.files)), statefile.ErrEphemeral)
 	l.operator = newMapOperator(l)
 	if l.log, err = openNodeLog(filepath.Join(l.config.OutputDirectory, NodeLogName)); err != nil {
 		return err

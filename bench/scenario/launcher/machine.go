@@ -24,7 +24,7 @@ const fleetReplicasPerSecond = 200_000
 type MachineConfig struct {
 	// IsLocal selects the hosts that run on this machine.
 	IsLocal func(scenario.HostIndex) bool
-	// IsOperator is set on the one machine that creates the cluster.
+	// IsOperator is set on the one machine that starts the cluster and runs the controller.
 	IsOperator bool
 	// External lists the actions that the real network or the real machines carry out.
 	External []scenario.Action

@@ -2,21 +2,16 @@ package launcher
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jinhae-cloud/volease/bench/history"
 	"github.com/jinhae-cloud/volease/bench/scenario/node"
-	"github.com/jinhae-cloud/volease/internal/membership/mapstore"
+	"github.com/jinhae-cloud/volease/bench/scenario/sharedstate"
 	"github.com/jinhae-cloud/volease/internal/membership/operator"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
-	"github.com/jinhae-cloud/volease/internal/node/acceptornode"
 )
 
 // mapVersion is a map with the hosts of each of its cells.
@@ -25,11 +20,9 @@ type mapVersion struct {
 	cellHosts  [][]int32
 }
 
-// mapOperator creates and changes the cluster map with the product's own procedures, one
-// change at a time. It connects from the fleet's last host, so partitions affect it too. It
-// is also the procedures' map store, in order to see every version.
+// mapOperator runs the product's controller, and applies one change of the topology at a time.
+// It connects from the fleet's last host, so partitions affect it too.
 type mapOperator struct {
-	mapstore.Store
 	launcher   *launcher
 	procedures operator.Operator
 	current    atomic.Pointer[mapVersion]
@@ -39,16 +32,16 @@ type mapOperator struct {
 	changes         serialQueue
 	running         sync.WaitGroup
 	unfinishedCount atomic.Int32
-	isPushing       atomic.Bool
 	// isMember is indexed by host and belongs to the tasks of changes.
 	isMember []bool
 	cells    cellState
 }
 
 func newMapOperator(l *launcher) *mapOperator {
-	o := &mapOperator{Store: mapstore.NewFile(l.files.getMapStorePath()), launcher: l, retired: make(chan []int32)}
+	o := &mapOperator{launcher: l, retired: make(chan []int32)}
 	o.procedures = operator.Operator{
-		Store: o, SigningKey: l.cluster.SigningKey, Keyring: l.cluster.Keyring,
+		SigningKey: l.cluster.SigningKey, Keyring: l.cluster.Keyring, IsEphemeral: l.hasEphemeralState, OnMap: o.observeMap,
+		MapFile: l.files.getPath("controller.map"), MarkerFile: l.files.getPath("first-start"),
 		DialContext: node.NewDialer(l.state, int32(len(l.layout.Hosts)-1), l.roundTrips).DialContext,
 	}
 	for _, host := range l.layout.Hosts {
@@ -71,28 +64,32 @@ func (o *mapOperator) setMap(m *placement.Map) {
 	o.current.Store(version)
 }
 
-// Swap implements mapstore.Store.
-func (o *mapOperator) Swap(ctx context.Context, previous, next []byte) error {
-	l := o.launcher
-	m, err := placement.VerifyMap(next, l.cluster.PublicKey)
-	if err != nil {
-		return err
-	}
-	if err := o.Store.Swap(ctx, previous, next); err != nil {
-		return err
+// observeMap is called concurrently by the controller and by a change.
+func (o *mapOperator) observeMap(m *placement.Map) {
+	o.cells.mutex.Lock()
+	defer o.cells.mutex.Unlock()
+	if m.Version <= o.getMap().Version {
+		return
 	}
 	o.recordCells(m)
 	o.setMap(m)
-	if previous != nil {
-		l.printStep("-- map version %d: %d acceptors, %d joint cells", m.Version, len(m.Acceptors), len(reconfig.ListJointCells(m)))
-	}
-	return nil
+	o.launcher.printStep("-- map version %d: %d acceptors, %d joint cells", m.Version, len(m.Acceptors), len(reconfig.ListJointCells(m)))
 }
 
-func (o *mapOperator) createCluster() error {
-	ctx, cancel := context.WithTimeout(o.launcher.ctx, startTimeout)
+// startCluster enrols the acceptors, and then runs the controller until the run ends.
+func (o *mapOperator) startCluster() error {
+	l := o.launcher
+	ctx, cancel := context.WithTimeout(l.ctx, startTimeout)
 	defer cancel()
-	return o.procedures.CreateCluster(ctx, o.launcher.cluster.InitialMap)
+	o.cells.recorder.ObserveCommit(sharedstate.ReadReferenceClock(), l.cluster.InitialMap)
+	if err := o.procedures.Initialize(ctx, l.cluster.InitialMap); err != nil {
+		return err
+	}
+	if _, err := o.procedures.Start(ctx); err != nil {
+		return err
+	}
+	o.running.Go(func() { o.procedures.Run(l.ctx) })
+	return nil
 }
 
 // changeMembers adds or retires the acceptors of hosts in the background.
@@ -118,24 +115,24 @@ func (o *mapOperator) changeMembers(hosts []int32, isAdded bool) {
 
 func (o *mapOperator) applyChange(hosts []int32, isAdded bool) error {
 	l := o.launcher
-	request := reconfig.Request{}
+	var lost []placement.MemberID
 	for _, host := range hosts {
 		o.isMember[host] = isAdded
 		if !isAdded && l.layout.Hosts[host].HasAcceptor && l.hosts[host].decommissionIfOff() {
-			request.Off, request.Force = append(request.Off, l.cluster.GetAcceptor(host).ID), true
+			lost = append(lost, l.cluster.GetAcceptor(host).ID)
 		}
 	}
-	topology := l.cluster.BuildTopology(func(host int32) bool { return o.isMember[host] })
-	request.Plan = func(current *placement.Map) (*placement.Map, error) {
-		target, _, err := placement.PlanMap(current, topology)
-		return target, err
+	if len(lost) > 0 {
+		if _, err := o.procedures.Recover(l.ctx, lost); err != nil {
+			return err
+		}
 	}
-	_, err := o.procedures.Apply(l.ctx, request)
+	_, err := o.procedures.Apply(l.ctx, l.cluster.BuildTopology(func(host int32) bool { return o.isMember[host] }))
 	return err
 }
 
 // decommissionIfOff reports whether the host's acceptor is off. If so, it never starts again,
-// which makes the operator's statement true (C3, C6). Any goroutine may call it.
+// which makes the operator's statement true (M7). Any goroutine may call it.
 func (h *host) decommissionIfOff() bool {
 	isOff := make(chan bool)
 	h.queue.addTask(func() {
@@ -143,34 +140,6 @@ func (h *host) decommissionIfOff() bool {
 		isOff <- h.isDecommissioned
 	})
 	return <-isOff
-}
-
-// schedulePush follows the runbook for a wiped acceptor. One that finds too few peers with a
-// stored map never votes (C4), so the operator pushes the map once per lease period until it has one.
-func (h *host) schedulePush() {
-	l := h.launcher
-	pushIfEmpty := func() {
-		_, err := os.Stat(filepath.Join(l.files.getStateDirectory(h.index), acceptornode.MapFileName))
-		if err == nil || h.children[history.RoleAcceptor] == nil || l.ctx.Err() != nil {
-			return
-		}
-		l.operator.pushMap()
-		h.schedulePush()
-	}
-	time.AfterFunc(l.layout.Scenario.Timing.Lease.Duration(), func() { h.queue.addTask(pushIfEmpty) })
-}
-
-// pushMap pushes the current map in the background, unless a push is running.
-func (o *mapOperator) pushMap() {
-	if o.isPushing.Swap(true) {
-		return
-	}
-	o.running.Go(func() {
-		defer o.isPushing.Store(false)
-		if _, err := o.procedures.Push(o.launcher.ctx); err != nil && !errors.Is(err, reconfig.ErrConflict) {
-			o.launcher.fail(fmt.Errorf("push the cluster map: %w", err))
-		}
-	})
 }
 
 func (o *mapOperator) recordUnfinishedChanges() {

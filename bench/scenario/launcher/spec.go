@@ -14,13 +14,14 @@ func (l *launcher) buildSpec(index int32, role history.Role, startCount uint64) 
 		Host: index, Role: role, Name: host.Name, Location: host.Location, Address: l.getAddress(index, role),
 		Seed:            scenario.NewRandom(s.Seed, "process", uint64(index)<<32|startCount).Uint64(),
 		OutputDirectory: l.config.OutputDirectory, ClusterPublicKey: l.cluster.PublicKey.String(),
-		KeyringFile: l.files.getMemberKeyringPath(), MapFile: l.files.getInitialMapPath(), Acceptors: cluster.ListSeeds(l.operator.getMap(), host.Location),
+		KeyringFile: l.files.getMemberKeyringPath(), MapFile: l.files.getClientMapPath(index), Acceptors: cluster.ListSeeds(l.operator.getMap(), host.Location),
 		RoundTrips: l.roundTrips, RenewInterval: s.Timing.Renew.Duration(), Lookups: s.Lookups,
 		SendsMarkers: l.config.Machine != nil && (role == history.RoleServer || role == history.RoleAcceptor),
 	}
 	switch role {
 	case history.RoleAcceptor:
 		spec.Name, spec.StateDirectory = l.cluster.GetAcceptor(index).Name, l.files.getStateDirectory(index)
+		spec.HasEphemeralState = l.hasEphemeralState
 	case history.RoleVM:
 		spec.KeyringFile = l.files.getReaderKeyringPath(index)
 		spec.Pod, spec.PodVolumes = host.Pod, l.podVolumes[host.Pod]

@@ -40,9 +40,12 @@ func (l *launcher) warmUp() error {
 	restartWait := time.Duration(float64(s.Timing.Lease.Duration()) * restartWaitFactor / (1 - s.Clocks.PPM/1e6))
 	votingAt := sharedstate.ReadReferenceClock().Add(restartWait)
 	if l.config.Machine == nil || l.config.Machine.IsOperator {
-		if err := l.operator.createCluster(); err != nil {
-			return fmt.Errorf("create the cluster: %w", err)
+		if err := l.operator.startCluster(); err != nil {
+			return fmt.Errorf("start the cluster: %w", err)
 		}
+	}
+	if err := l.writeClientMaps(); err != nil {
+		return err
 	}
 	l.printStep("generating %d volume IDs", len(l.layout.Volumes))
 	if err := l.addInitialVolumes(); err != nil {
@@ -52,7 +55,7 @@ func (l *launcher) warmUp() error {
 	vmHostCount := len(l.layout.Hosts) - l.layout.ServerCount
 	if s.Start == scenario.StartCold {
 		if l.config.Machine != nil {
-			// This leaves machine 0 the time to push the map.
+			// This leaves machine 0 the time to enrol the acceptors.
 			if err := l.sleepUntil(l.getStandbyTime()); err != nil {
 				return err
 			}

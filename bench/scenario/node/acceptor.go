@@ -12,7 +12,7 @@ import (
 func startAcceptor(p *process) (func(Command), error) {
 	// Without a map file, an acceptor gets its first map from the operator or from its seeds.
 	settings, err := acceptornode.LoadConfig(config.Node{
-		Name: p.spec.Name, Listen: p.spec.Address.String(), StateDirectory: p.spec.StateDirectory,
+		Name: p.spec.Name, Listen: p.spec.Address.String(), StateDirectory: p.spec.StateDirectory, EphemeralState: p.spec.HasEphemeralState,
 		ClusterPublicKey: p.spec.ClusterPublicKey, KeyringFile: p.spec.KeyringFile, Acceptors: p.spec.Acceptors,
 	})
 	if err != nil {

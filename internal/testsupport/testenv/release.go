@@ -9,8 +9,11 @@ import (
 	"time"
 )
 
-// ReleaseCommit is the latest release, from which the upgrade is tested.
-const ReleaseCommit = "27295ca1db3a4383ebc7edc6a5bcd49a64c4a8b0"
+// The last releases with wire format 1 and with a map store, from which the upgrade is tested.
+const (
+	WireFormat1Commit = "27295ca1db3a4383ebc7edc6a5bcd49a64c4a8b0"
+	MapStoreCommit    = "4ef5e91d62320319806c1d53ba3e1ad90ecbe197"
+)
 
 // BuildCommit builds cmd/volease from commit, and returns its path. Test processes share the result in bin/test, so only the
 // first call needs CPU time. The test is skipped if the Git history lacks commit.
