@@ -66,6 +66,36 @@ groups:
         annotations:
           summary: "A client of {{ $labels.instance }} stopped sending keep-alives"
 
+      - alert: VoleaseNoWorkingController
+        expr: count by (job) (volease_map_version) unless on (job) volease_controller_ready == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No controller runs and can change the map, so nothing repairs the cells"
+
+      - alert: VoleaseRepairRefused
+        # One controller that is cut off does not keep the others from repairing.
+        expr: min by (job) (volease_controller_repair_refused and volease_controller_ready == 1) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The controller will not replace the unresponsive acceptors"
+
+      - alert: VoleaseAcceptorExcluded
+        expr: max by (job) (volease_controller_acceptors{state="excluded"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Acceptors that the controller has excluded: {{ $value }}"
+
+      - alert: VoleaseMapChangeStalled
+        expr: |
+          max by (job) (volease_controller_cells{state="pending"}) > 0
+            unless on (job) increase(volease_controller_commits_total{action="finish"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cells whose change makes no progress: {{ $value }}"
+
       - alert: VoleaseNodeDown
         expr: up{job=~"volease.*"} == 0
         for: 2m

@@ -2,6 +2,50 @@
 rule_files: [alerts.yaml]
 
 tests:
+  - name: controller "b" never reaches a majority, and controller "a" stops after 10 minutes
+    interval: 1m
+    input_series:
+      - {series: 'volease_map_version{job="volease", instance="acceptor"}', values: 2x20}
+      - {series: 'volease_controller_ready{job="volease", instance="a"}', values: 1x9 stale}
+      - {series: 'volease_controller_ready{job="volease", instance="b"}', values: 0x20}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: VoleaseNoWorkingController}
+      - eval_time: 16m
+        alertname: VoleaseNoWorkingController
+        exp_alerts:
+          - exp_labels: {job: volease, severity: warning}
+            exp_annotations: {summary: "No controller runs and can change the map, so nothing repairs the cells"}
+
+  - name: a repair finishes waves for 15 minutes and then stalls, and only controller "b" refuses at first
+    interval: 1m
+    input_series:
+      - {series: 'volease_controller_ready{job="volease", instance="a"}', values: 1x40}
+      - {series: 'volease_controller_ready{job="volease", instance="b"}', values: 1x40}
+      - {series: 'volease_controller_repair_refused{job="volease", instance="a"}', values: 0x19 1x20}
+      - {series: 'volease_controller_repair_refused{job="volease", instance="b"}', values: 1x40}
+      - {series: 'volease_controller_acceptors{job="volease", instance="a", state="excluded"}', values: 0 1x39}
+      - {series: 'volease_controller_cells{job="volease", instance="a", state="pending"}', values: 0 3x39}
+      - {series: 'volease_controller_commits_total{job="volease", instance="a", action="finish"}', values: 0+1x15 15x24}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: VoleaseAcceptorExcluded}
+      - {eval_time: 15m, alertname: VoleaseMapChangeStalled}
+      - {eval_time: 15m, alertname: VoleaseRepairRefused}
+      - eval_time: 15m
+        alertname: VoleaseAcceptorExcluded
+        exp_alerts:
+          - exp_labels: {job: volease, severity: warning}
+            exp_annotations: {summary: "Acceptors that the controller has excluded: 1"}
+      - eval_time: 35m
+        alertname: VoleaseMapChangeStalled
+        exp_alerts:
+          - exp_labels: {job: volease, severity: warning}
+            exp_annotations: {summary: "Cells whose change makes no progress: 3"}
+      - eval_time: 35m
+        alertname: VoleaseRepairRefused
+        exp_alerts:
+          - exp_labels: {job: volease, severity: warning}
+            exp_annotations: {summary: "The controller will not replace the unresponsive acceptors"}
+
   - name: a cell of five loses one member every 10 minutes, the third by a restart wait
     interval: 1m
     input_series:

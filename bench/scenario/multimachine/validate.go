@@ -67,9 +67,6 @@ func findObstacle(event *scenario.Event, isExternal bool) string {
 		if isExternal && !event.For.IsZero() {
 			return "a machine that has really lost power does not rejoin the run; remove `for`"
 		}
-		if event.WipeDisk {
-			return "only machine 0 could push the map to a wiped acceptor"
-		}
 	default:
 	}
 	return ""

@@ -36,13 +36,14 @@ type Spec struct {
 	// Seed differs between the processes of a host, and between restarts.
 	Seed uint64
 
-	OutputDirectory  string
-	ClusterPublicKey string
-	KeyringFile      string
-	MapFile          string
-	SoleWriterFile   string
-	StateDirectory   string
-	Acceptors        []string
+	OutputDirectory   string
+	ClusterPublicKey  string
+	KeyringFile       string
+	MapFile           string
+	SoleWriterFile    string
+	StateDirectory    string
+	HasEphemeralState bool
+	Acceptors         []string
 
 	// SendsMarkers turns on causalFilter, for a server or an acceptor in a run across machines.
 	SendsMarkers bool
