@@ -34,8 +34,8 @@ func readProcesses(t *testing.T, directory string) []processEntry {
 	if err == nil {
 		err = json.Unmarshal(data, &entries)
 	}
-	if err != nil || len(entries) != 6 || entries[4].Role != "acceptor" || entries[5].Role != "controller" {
-		t.Fatalf("processes.json has %+v (error %v), expected 5 acceptors and the controller", entries, err)
+	if err != nil || len(entries) < 6 || entries[4].Role != "acceptor" || entries[len(entries)-1].Role != "controller" {
+		t.Fatalf("processes.json has %+v (error %v), expected at least 5 acceptors and the controller", entries, err)
 	}
 	return entries
 }

@@ -31,7 +31,6 @@ func createCluster(t *testing.T) *bootstrap.Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = cluster.Close() })
 	return cluster
 }
 

@@ -118,7 +118,6 @@ func TestVolumesWithoutPrimaryAreReportedAfterReplacement(t *testing.T) {
 			timing := placement.Timing{LeaseDuration: 4 * time.Second, RenewInterval: 500 * time.Millisecond}
 			cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 5, timing)
 			requireNoError(t, err)
-			t.Cleanup(func() { _ = cluster.Close() })
 			acceptors := startAcceptors(t, cluster)
 			startReplacements(t, cluster)
 			activateCluster(t, cluster)
@@ -164,7 +163,7 @@ var liveLeasesPattern = regexp.MustCompile(`server_leases{server="\w+",state="(r
 
 // Three members are cut off in turn until their records expire. Each misses the handover of a different volume.
 func TestSuccessivePartitionsLeaveNoExpirations(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, acceptors := startCluster(t)
 		_, leases := openRecordedHolder(t, cluster, acceptors)
 		successor := openServer(t, cluster, "successor")
@@ -186,7 +185,7 @@ func TestSuccessivePartitionsLeaveNoExpirations(t *testing.T) {
 }
 
 func TestStopIsRefusedWhileHolderDoesNotReachMembers(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, acceptors := startCluster(t)
 		startHolder(t, cluster, "server-1", "--listen", "127.0.0.9:0")
 		for _, ruleFormat := range []string{"ip saddr 127.0.0.9 ip daddr %v meta l4proto udp drop", "ip saddr %v ip daddr 127.0.0.9 meta l4proto udp drop"} {
@@ -209,7 +208,7 @@ func TestStopIsRefusedWhileHolderDoesNotReachMembers(t *testing.T) {
 }
 
 func TestStopIsRefusedDirectlyAfterPathFailure(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, _ := startCluster(t)
 		startHolder(t, cluster, "server-1", "--listen", "127.0.0.9:0")
 		for _, ruleFormat := range []string{"ip saddr 127.0.0.9 ip daddr %v udp dport %d drop", "ip daddr 127.0.0.9 ip saddr %v udp sport %d drop"} {

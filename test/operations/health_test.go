@@ -29,17 +29,22 @@ func startMapChange(t *testing.T, cluster *bootstrap.Cluster) *testenv.Process {
 }
 
 func TestHealthReportsShowFullStateDirectory(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster := createCluster(t)
 		settings, err := config.Load(cluster.GetPath(bootstrap.FormatAcceptorFile("acceptor-0")))
 		requireNoError(t, err)
+		settings.EphemeralState = true
+		requireNoError(t, settings.Save(cluster.GetPath(bootstrap.FormatAcceptorFile("acceptor-0"))))
 		requireNoError(t, os.MkdirAll(settings.StateDirectory, 0o700))
-		// One block has room for the first map only.
-		requireNoError(t, unix.Mount("tmpfs", settings.StateDirectory, "tmpfs", 0, "nr_blocks=1"))
+		requireNoError(t, unix.Mount("tmpfs", settings.StateDirectory, "tmpfs", 0, "nr_blocks=16"))
 		t.Cleanup(func() { requireNoError(t, unix.Unmount(settings.StateDirectory, unix.MNT_DETACH)) })
 		acceptors := startAcceptors(t, cluster)
 		activateCluster(t, cluster)
 
+		filler := filepath.Join(settings.StateDirectory, "filler")
+		if err := os.WriteFile(filler, make([]byte, 16*os.Getpagesize()), 0o600); !errors.Is(err, unix.ENOSPC) {
+			t.Fatalf("WriteFile returned %v, expected ENOSPC", err)
+		}
 		change := startMapChange(t, cluster)
 		acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, "volease_acceptor_map_store_failed 1\n")
 		change.Kill()
@@ -47,7 +52,7 @@ func TestHealthReportsShowFullStateDirectory(t *testing.T) {
 		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status"), 0, ": degraded", "cannot store map version", cause)
 		acceptors[1].waitForResponse(t, "/", http.StatusOK, cause)
 
-		requireNoError(t, unix.Mount("tmpfs", settings.StateDirectory, "tmpfs", unix.MS_REMOUNT, "nr_blocks=16"))
+		requireNoError(t, os.Remove(filler))
 		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status", "--wait", "55s"), 0, ": ok")
 	})
 }
@@ -86,7 +91,6 @@ func TestAcquisitionOnIdleClusterCausesNoWarning(t *testing.T) {
 	// With the default timing, a new term reaches the full duration in several steps (R7).
 	cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 5, placement.Timing{})
 	requireNoError(t, err)
-	defer cluster.Close()
 	acceptors := startAcceptors(t, cluster)
 	activateCluster(t, cluster)
 	startHolder(t, cluster, "server-1")

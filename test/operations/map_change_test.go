@@ -41,13 +41,27 @@ func dropTraffic(t *testing.T, ruleFormat string, acceptors []placement.Acceptor
 	setFirewall(t, "filter hook input", rules...)
 }
 
+func loadCells(t *testing.T, cluster *bootstrap.Cluster) []placement.Cell {
+	t.Helper()
+	m, err := cluster.Operator.LoadMap(t.Context())
+	requireNoError(t, err)
+	return m.Cells
+}
+
+func requireUnchangedCells(t *testing.T, cluster *bootstrap.Cluster) {
+	t.Helper()
+	if slices.ContainsFunc(loadCells(t, cluster), func(cell placement.Cell) bool { return cell.Epoch != 1 }) {
+		t.Fatal("a cell has changed")
+	}
+}
+
 func TestChangeWaitsForUDPPortsOfJoiningMembers(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, _ := startCluster(t)
 		dropTraffic(t, "ip daddr %v meta l4proto udp", startReplacements(t, cluster))
 		apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
 		apply.WaitForOutput("not on all its UDP ports", testTimeout)
-		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "plan"), 0, "Map version 1:")
+		requireUnchangedCells(t, cluster)
 		setFirewall(t, "filter hook input")
 		requireResult(t, apply, 0, "The change is complete")
 	})
@@ -58,7 +72,6 @@ func startClusterWithReplacements(t *testing.T, timing placement.Timing) (*boots
 	t.Helper()
 	cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 5, timing)
 	requireNoError(t, err)
-	t.Cleanup(func() { _ = cluster.Close() })
 	startAcceptors(t, cluster)
 	joining := startReplacements(t, cluster)
 	activateCluster(t, cluster)
@@ -66,8 +79,8 @@ func startClusterWithReplacements(t *testing.T, timing placement.Timing) (*boots
 }
 
 // The admin host reaches every acceptor. The holder gets no replies from the joining ones, and its terms are new.
-func TestChangeIsAbortedIfHolderDoesNotReachJoiningMembers(t *testing.T) {
-	runInNamespace(t, func() {
+func TestChangeWaitsIfHolderDoesNotReachJoiningMembers(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
 		cluster, joining := startClusterWithReplacements(t, placement.Timing{LeaseDuration: 3 * time.Second, RenewInterval: 500 * time.Millisecond})
 		settings, err := volease.LoadConfig(cluster.GetPath(bootstrap.ServerFile))
 		requireNoError(t, err)
@@ -81,17 +94,12 @@ func TestChangeIsAbortedIfHolderDoesNotReachJoiningMembers(t *testing.T) {
 			return startVolease(t, cluster, bootstrap.AdminFile, append([]string{"map", "apply"}, flags...)...)
 		}
 
-		requireResult(t, startApply(), 1, "the change is aborted", "server-1")
-		requireNoError(t, leases[0].Err())
-		killed := startApply()
-		killed.WaitForOutput("wait for 1 servers", testTimeout)
-		killed.Signal(os.Kill)
-		killed.WaitForExit(testTimeout)
+		requireResult(t, startApply("--timeout", "3s"), 1, "joining-")
 		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status"), 0, "is in progress")
 		deadline := leases[0].Deadline()
 		testenv.WaitUntil(t, testTimeout, "a lease duration has passed since the kill", func() bool { return server.Now() > deadline })
 		setFirewall(t, "filter hook input")
-		requireResult(t, startApply("--resume"), 0, "The change is complete")
+		requireResult(t, startApply(), 0, "The change is complete")
 		for _, lease := range leases {
 			requireNoError(t, lease.Err())
 		}
@@ -114,7 +122,7 @@ func TestCrashDoesNotAbortChangeOfMostMembers(t *testing.T) {
 
 // No acceptor passes the probe on all its ports.
 func TestChangeWaitsForUDPPortsWithoutReachableOldMember(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, joining := startClusterWithReplacements(t, placement.Timing{LeaseDuration: 2 * time.Second})
 		for _, openPortCount := range []uint16{1, 0} {
 			var rules []string
@@ -126,34 +134,32 @@ func TestChangeWaitsForUDPPortsWithoutReachableOldMember(t *testing.T) {
 			apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
 			apply.WaitForOutput("not on all its UDP ports", testTimeout)
 			apply.Kill()
-			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "plan"), 0, "Map version 1:")
+			requireUnchangedCells(t, cluster)
 		}
 	})
 }
 
-// The holder reaches no joining member while the command runs, so the change cannot leave its probe version.
-func TestStopOfPlannedMajorityIsRefused(t *testing.T) {
-	runInNamespace(t, func() {
+// The holder reaches no joining member, so the cells stay joint, and their new sets depend on the old members.
+func TestStopOfNewMajorityIsRefused(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
 		cluster, joining := startClusterWithReplacements(t, placement.Timing{LeaseDuration: 4 * time.Second})
 		dropTraffic(t, "ip saddr %v ip daddr 127.0.0.9 meta l4proto udp", joining)
 		startHolder(t, cluster, "server-1", "--listen", "127.0.0.9:0")
-		apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
-		apply.WaitForOutput("wait for 1 servers", testTimeout)
-		apply.Kill()
-		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "joining-0", "joining-1"), 1, "not ok to stop", "joining-2")
+		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "apply", "--timeout", "1s"), 1, "joining-")
+		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "acceptor-3", "acceptor-4"), 1, "not ok to stop", "joining-")
 		setFirewall(t, "filter hook input")
-		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "--wait", "30s", "joining-0", "joining-1"), 0)
-		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "joining-0", "joining-1", "joining-2"), 1, "not ok to stop")
+		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "--wait", "30s", "acceptor-3", "acceptor-4"), 0)
+		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "acceptor-3", "acceptor-4", "joining-0", "joining-1", "joining-2"), 1, "not ok to stop")
 	})
 }
 
 // The admin host reaches every port. The server reaches only the first port of the joining members.
 func TestChangeKeepsLookupsOfServerWithBlockedPorts(t *testing.T) {
-	runInNamespace(t, func() { requireNoError(t, checkLookupAfterChangeWithBlockedPorts(t, "127.0.0.9:0")) })
+	testenv.RunInNamespace(t, func() { requireNoError(t, checkLookupAfterChangeWithBlockedPorts(t, "127.0.0.9:0")) })
 }
 
 func TestChangeKeepsLookupsOfLookupClientWithBlockedPorts(t *testing.T) {
-	runInNamespace(t, func() { testenv.ExpectFailure(t, 271, checkLookupAfterChangeWithBlockedPorts(t, "127.0.0.10:0")) })
+	testenv.RunInNamespace(t, func() { testenv.ExpectFailure(t, 271, checkLookupAfterChangeWithBlockedPorts(t, "127.0.0.10:0")) })
 }
 
 // checkLookupAfterChangeWithBlockedPorts returns an error if a lookup from 127.0.0.9 fails after a change to members
@@ -162,7 +168,6 @@ func checkLookupAfterChangeWithBlockedPorts(t *testing.T, holderAddress string) 
 	t.Helper()
 	cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 3, placement.Timing{LeaseDuration: 4 * time.Second})
 	requireNoError(t, err)
-	defer cluster.Close()
 	retired := startAcceptors(t, cluster)
 	var rules []string
 	for _, member := range startReplacements(t, cluster) {

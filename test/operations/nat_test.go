@@ -10,7 +10,7 @@ import (
 const portRewritingRule = "ip saddr 127.0.0.9 meta l4proto udp snat to 127.0.0.9:1024-5000 random"
 
 func TestLookupReachesFixedListenPortBehindNAT(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, _ := startCluster(t)
 		setFirewall(t, "nat hook postrouting", portRewritingRule)
 		volume := startHolder(t, cluster, "server-1", "--listen", "127.0.0.9:7420")
@@ -19,7 +19,7 @@ func TestLookupReachesFixedListenPortBehindNAT(t *testing.T) {
 }
 
 func TestLookupReachesAdvertisedAddress(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, _ := startCluster(t)
 		// Only the forwarded ports reach the server: no socket is bound to 127.0.0.11.
 		setFirewall(t, "nat hook output",

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
-	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -15,25 +14,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-const namespaceVariable = "OPERATIONS_TEST_NAMESPACE"
-
-// runInNamespace runs test in new user, mount and network namespaces, whose only interface is loopback.
-func runInNamespace(t *testing.T, test func()) {
-	t.Helper()
-	ip := testenv.RequireProgram(t, "ip")
-	testenv.RequireProgram(t, "nft")
-	if os.Getenv(namespaceVariable) != "" {
-		testenv.RunCommand(t, testTimeout, exec.Command(ip, "link", "set", "lo", "up"))
-		test()
-		return
-	}
-	t.Parallel()
-	testenv.BuildBinary(t, "cmd/volease") // Modules can be downloaded only outside the namespace.
-	command := exec.Command(testenv.RequireProgram(t, "unshare"), "--map-root-user", "--net", "--mount", os.Args[0], "-test.run=^"+t.Name()+"$")
-	command.Env = append(os.Environ(), namespaceVariable+"=1")
-	testenv.RunCommand(t, 3*testTimeout, command)
-}
-
 // setFirewall replaces all rules with those of one chain, such as "filter hook input".
 func setFirewall(t *testing.T, chainType string, rules ...string) {
 	t.Helper()
@@ -43,7 +23,7 @@ func setFirewall(t *testing.T, chainType string, rules ...string) {
 }
 
 func TestHealthReportsShowBlockedUDPPorts(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, acceptors := startCluster(t)
 		for class := range uint16(3) {
 			var rules []string
@@ -66,7 +46,7 @@ func TestHealthReportsShowBlockedUDPPorts(t *testing.T) {
 
 // The rules are those of docs/network.md.
 func TestLookupsBehindDefaultDenyFirewall(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, _ := startCluster(t)
 		rules := []string{"ct state established accept", "udp dport 7420-7422 accept"}
 		for _, member := range cluster.Map.Acceptors {
@@ -83,7 +63,7 @@ func TestLookupsBehindDefaultDenyFirewall(t *testing.T) {
 }
 
 func TestExplainNamesRewrittenSourcePorts(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, _ := startCluster(t)
 		setFirewall(t, "nat hook postrouting", "ip saddr 127.0.0.9 meta l4proto udp snat to 127.0.0.10:1024-5000 random")
 		volume := startHolder(t, cluster, "server-1", "--listen", "127.0.0.9:0")
@@ -92,7 +72,7 @@ func TestExplainNamesRewrittenSourcePorts(t *testing.T) {
 }
 
 func TestAgentRefusesAddressOfAnotherFamily(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		topology := placement.Topology{Timing: placement.Timing{LeaseDuration: 2 * time.Second}}
 		for index := range uint16(5) {
 			topology.Acceptors = append(topology.Acceptors, placement.Acceptor{
@@ -101,7 +81,6 @@ func TestAgentRefusesAddressOfAnotherFamily(t *testing.T) {
 		}
 		cluster, err := bootstrap.CreateCluster(t.Context(), bootstrap.Options{Directory: t.TempDir(), Topology: topology})
 		requireNoError(t, err)
-		defer cluster.Close()
 		agent := startVolease(t, cluster, bootstrap.ServerFile, "agent", "--listen", "0.0.0.0:0", "--socket", createSocketPath(t))
 		requireResult(t, agent, 1, "0.0.0.0 is an IPv4 address, but the acceptors use IPv6")
 	})

@@ -64,6 +64,7 @@ func TestMetricsOfRunningCluster(t *testing.T) {
 	if err := cluster.Activate(t.Context()); err != nil {
 		t.Fatal(err)
 	}
+	controller := startDaemon(t, "controller", "--config", cluster.GetPath(bootstrap.AdminFile))
 	socket := filepath.Join(t.TempDir(), "s")
 	agent := startDaemon(t, "agent", "--config", cluster.GetPath(bootstrap.ServerFile), "--name", "server-1", "--socket", socket)
 	callAgent := func(method, body string) string {
@@ -78,6 +79,7 @@ func TestMetricsOfRunningCluster(t *testing.T) {
 	agent.waitForResponse(t, "/readyz", http.StatusOK, "ok")
 	acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="server-1",state="renewed"} 1`)
 	scrapes := []string{
+		controller.waitForResponse(t, "/metrics", http.StatusOK, "volease_controller_ready 1\n"),
 		agent.waitForResponse(t, "/metrics", http.StatusOK, `volease_agent_volumes{state="held"} 1`),
 		acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, "volease_acceptor_renewal_margin_seconds"),
 	}
@@ -95,6 +97,8 @@ func TestMetricsOfRunningCluster(t *testing.T) {
 		acceptor.Kill()
 	}
 	agent.waitForResponse(t, "/metrics", http.StatusOK, "volease_agent_expirations_total 1")
+	controller.waitForResponse(t, "/metrics", http.StatusOK, "volease_controller_ready 0\n")
+	controller.waitForResponse(t, "/readyz", http.StatusServiceUnavailable, "majority")
 	callAgent("Drain", "{}")
 	agent.waitForResponse(t, "/readyz", http.StatusServiceUnavailable, "draining")
 }

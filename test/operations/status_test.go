@@ -20,9 +20,9 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-// Two acceptors of p0 are wiped while p1 and p2 are down. They catch up in the cells that lie within p0, which then depend on them.
+// Two acceptors of p0 restart while p1 and p2 are down. They become ready only in the cells that lie within p0, which then depend on them.
 func TestStatusCountsVotesPerCell(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		directory := t.TempDir()
 		topology := "schema: 1\ntiming: {lease_duration: 3s}\nacceptors:\n"
 		for index := range 15 {
@@ -44,13 +44,12 @@ func TestStatusCountsVotesPerCell(t *testing.T) {
 		for index := range 15 {
 			acceptors = append(acceptors, startAcceptor(index))
 		}
-		requireResult(t, start("map", "push", "--wait", "50s"), 0)
+		requireResult(t, start("cluster", "start"), 0)
 		requireResult(t, start("status", "--wait", "50s"), 0)
 		for _, acceptor := range slices.Concat(acceptors[:2], acceptors[5:]) {
 			acceptor.Kill()
 		}
 		for index := range 2 {
-			requireNoError(t, os.RemoveAll(filepath.Join(directory, fmt.Sprint("a", index))))
 			startAcceptor(index)
 		}
 		volume := strings.TrimSpace(requireResult(t, start("volume", "create", "vol-1", "--replica", "z/p0/r0"), 0))
@@ -69,7 +68,7 @@ func TestStatusCountsVotesPerCell(t *testing.T) {
 		var status struct {
 			CellsWithoutMajority []placement.CellID `json:"cells_without_majority"`
 		}
-		requireNoError(t, json.Unmarshal([]byte(requireResult(t, start("status", "--json"), 1, "catching-up")), &status))
+		requireNoError(t, json.Unmarshal([]byte(requireResult(t, start("status", "--json"), 1, "refilling")), &status))
 		if slices.Contains(status.CellsWithoutMajority, explanation.Cell) {
 			t.Errorf("cell %d has just granted a lease, but is among the cells without a majority %v", explanation.Cell, status.CellsWithoutMajority)
 		}
@@ -107,7 +106,7 @@ func TestStatusDoesNotClaimThatEveryVolumeHasAPrimary(t *testing.T) {
 // The package's limit must only raise the host's.
 func TestInstallationKeepsLargerSocketBufferLimit(t *testing.T) {
 	testenv.RequireProgram(t, "systemd-analyze")
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		const script = `set -e
 mount -t tmpfs tmpfs /run
 mount -t tmpfs tmpfs /proc/sys/net/core

@@ -35,7 +35,7 @@ func listDirective(unit, name string) []string {
 func TestUnitsAreValidAndHardened(t *testing.T) {
 	analyze := testenv.RequireProgram(t, "systemd-analyze")
 	t.Parallel()
-	for _, role := range []string{"acceptor", "agent", "map-push"} {
+	for _, role := range []string{"acceptor", "agent", "controller"} {
 		path := filepath.Join(t.TempDir(), "volease-"+role+".service")
 		unit := strings.Replace(readUnit(t, role), "ExecStart=volease", "ExecStart="+testenv.BuildBinary(t, "cmd/volease"), 1)
 		if err := os.WriteFile(path, []byte(unit), 0o644); err != nil {
@@ -59,18 +59,23 @@ func TestUnitsRunTheirDaemons(t *testing.T) {
 	acceptorName := cluster.Map.Acceptors[0].Name
 	acceptor := startUnit(t, "acceptor", "--config", cluster.GetPath(bootstrap.FormatAcceptorFile(acceptorName)), "--state-directory", t.TempDir())
 	acceptor.waitForNotification(t, "READY=1\nWATCHDOG=1\nSTATUS=not ready: no-map")
+	var last daemon
 	for _, member := range cluster.Map.Acceptors[1:] {
-		startDaemon(t, "acceptor", "--config", cluster.GetPath(bootstrap.FormatAcceptorFile(member.Name)))
+		last = startDaemon(t, "acceptor", "--config", cluster.GetPath(bootstrap.FormatAcceptorFile(member.Name)))
 	}
 	if err := cluster.Activate(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	// Replacing a stored map takes other system calls than storing the first.
-	requireResult(t, startMapChange(t, cluster), 0)
-	agent := startUnit(t, "agent", "--config", cluster.GetPath(bootstrap.ServerFile), "--name", "server-1",
+	// The enrolment makes the controller commit a version, and the other two units store it.
+	controller := startUnit(t, "controller", "--config", cluster.GetPath(bootstrap.AdminFile))
+	agent := startUnit(t, "agent", "--config", cluster.GetPath(bootstrap.ServerFile), "--name", "server-1", "--map-file", filepath.Join(t.TempDir(), bootstrap.MapFile),
 		"--socket", filepath.Join(t.TempDir(), "s"), "--socket-group", strconv.Itoa(os.Getgid()))
+	agent.waitForNotification(t, "READY=1")
+	last.Kill()
+	startDaemon(t, "acceptor", "--config", cluster.GetPath(bootstrap.FormatAcceptorFile(cluster.Map.Acceptors[4].Name)), "--state-directory", t.TempDir()).
+		waitForResponse(t, "/readyz", http.StatusOK, "ok")
 
-	for _, service := range []*tracedUnit{agent, acceptor} {
+	for _, service := range []*tracedUnit{controller, agent, acceptor} {
 		service.waitForNotification(t, "READY=1\nWATCHDOG=1\nSTATUS=ready")
 		service.process.Signal(syscall.SIGTERM)
 		service.waitForNotification(t, "STOPPING=1")

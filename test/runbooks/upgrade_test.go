@@ -7,6 +7,7 @@ import (
 	_ "embed"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -242,4 +243,27 @@ func (l *agentLoad) checkTakeover(server string) {
 		return !slices.ContainsFunc(l.listTerms(), isHeldByServer)
 	})
 	l.startService(server)
+}
+
+func TestDevDirectoryOfReleaseStarts(t *testing.T) {
+	release := testenv.BuildCommit(t, testenv.MapStoreCommit)
+	t.Parallel()
+	for _, fileSystem := range []string{"disk", "tmpfs"} {
+		t.Run(fileSystem, func(t *testing.T) {
+			testenv.RunInNamespace(t, func() {
+				f := newFleet(t, release, nil)
+				if fileSystem == "tmpfs" {
+					f.runScript("mkdir cluster; mount -t tmpfs tmpfs cluster")
+					defer f.runScript("umount --lazy cluster")
+				}
+				for _, f.binary = range []string{release, testenv.BuildBinary(t, "cmd/volease")} {
+					dev := f.startVolease("dev", "--dir", "cluster", "--lease-duration", "1s")
+					dev.WaitForOutput("ready:", time.Minute)
+					f.runScript(`[ -e id ] || volease volume create vol-1 >id; volease run "$(cat id)" --config cluster/server.yaml --name s1 -- true`)
+					dev.Signal(os.Interrupt)
+					dev.WaitForExit(commandTimeout)
+				}
+			})
+		})
+	}
 }

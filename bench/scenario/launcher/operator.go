@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jinhae-cloud/volease/bench/history"
 	"github.com/jinhae-cloud/volease/bench/scenario/node"
@@ -32,6 +33,8 @@ type mapOperator struct {
 	changes         serialQueue
 	running         sync.WaitGroup
 	unfinishedCount atomic.Int32
+	// changeDuration is the sum over the completed changes.
+	changeDuration atomic.Int64
 	// isMember is indexed by host and belongs to the tasks of changes.
 	isMember []bool
 	cells    cellState
@@ -40,9 +43,11 @@ type mapOperator struct {
 func newMapOperator(l *launcher) *mapOperator {
 	o := &mapOperator{launcher: l, retired: make(chan []int32)}
 	o.procedures = operator.Operator{
-		SigningKey: l.cluster.SigningKey, Keyring: l.cluster.Keyring, IsEphemeral: l.hasEphemeralState, OnMap: o.observeMap,
+		SigningKey: l.cluster.SigningKey, Keyring: l.cluster.Keyring, OnMap: o.observeMap,
 		MapFile: l.files.getPath("controller.map"), MarkerFile: l.files.getPath("first-start"),
 		DialContext: node.NewDialer(l.state, int32(len(l.layout.Hosts)-1), l.roundTrips).DialContext,
+		// This is the only controller, and has the newest map, so it may recover from the wipe of a majority (M7).
+		IsEphemeral: true,
 	}
 	for _, host := range l.layout.Hosts {
 		o.isMember = append(o.isMember, !host.IsAdded)
@@ -99,11 +104,13 @@ func (o *mapOperator) changeMembers(hosts []int32, isAdded bool) {
 	o.unfinishedCount.Add(1)
 	o.changes.addTask(func() {
 		defer o.running.Done()
+		startedAt := time.Now()
 		if err := o.applyChange(hosts, isAdded); err != nil {
 			o.launcher.fail(fmt.Errorf("change the cluster map: %w", err))
 			return
 		}
 		o.unfinishedCount.Add(-1)
+		o.changeDuration.Add(int64(time.Since(startedAt)))
 		if !isAdded {
 			select {
 			case o.retired <- hosts:
@@ -122,12 +129,13 @@ func (o *mapOperator) applyChange(hosts []int32, isAdded bool) error {
 			lost = append(lost, l.cluster.GetAcceptor(host).ID)
 		}
 	}
+	topology := l.cluster.BuildTopology(func(host int32) bool { return o.isMember[host] })
 	if len(lost) > 0 {
 		if _, err := o.procedures.Recover(l.ctx, lost); err != nil {
 			return err
 		}
 	}
-	_, err := o.procedures.Apply(l.ctx, l.cluster.BuildTopology(func(host int32) bool { return o.isMember[host] }))
+	_, err := o.procedures.Apply(l.ctx, topology)
 	return err
 }
 
@@ -142,7 +150,10 @@ func (h *host) decommissionIfOff() bool {
 	return <-isOff
 }
 
-func (o *mapOperator) recordUnfinishedChanges() {
+func (o *mapOperator) recordFigures() {
+	if duration := time.Duration(o.changeDuration.Load()); duration > 0 {
+		o.launcher.recorder.RecordFigure("map_change_s", duration.Seconds())
+	}
 	if count := o.unfinishedCount.Load(); count > 0 {
 		o.launcher.printStep("-- %d changes of the map were still in progress at the end", count)
 		o.launcher.recorder.RecordFigure("unfinished_map_changes", float64(count))

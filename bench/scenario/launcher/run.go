@@ -56,7 +56,7 @@ func (l *launcher) runScenario() error {
 	progress.printDue(duration)
 	l.recorder.RecordFigure("launcher_cpu_cores", float64(readCPUTime(os.Getpid())-launcherCPU)/float64(duration))
 	l.recorder.RecordFigure("skipped_vm_lookups", float64(l.sumCounters().skippedCount))
-	l.operator.recordUnfinishedChanges()
+	l.operator.recordFigures()
 	return context.Cause(l.ctx)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/frontend/devcluster"
 	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/membership/controller"
 )
 
 func (a *application) newDevCommand() *cobra.Command {
@@ -33,6 +34,7 @@ a cluster is used again, so its volume IDs stay valid.`,
 	flags.IntVar(&options.AcceptorCount, "acceptor-count", 0, "`number` of acceptors, each in its own rack (default 5)")
 	flags.DurationVar(&options.Timing.LeaseDuration, "lease-duration", 0, "lease `duration`, which is also the wait before \"ready\" (default 10s)")
 	flags.DurationVar(&options.Timing.RenewInterval, "renew-interval", 0, "`interval` between renewals (default 30% of the lease duration, at most 3s)")
+	flags.DurationVar(&options.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "`duration` after which the controller replaces an unresponsive acceptor")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("dir"), command.MarkFlagDirname("dir")))
 	return command
 }
@@ -40,6 +42,9 @@ a cluster is used again, so its volume IDs stay valid.`,
 func (a *application) runDev(command *cobra.Command, options devcluster.Options) (err error) {
 	if count := options.AcceptorCount; command.Flags().Changed("acceptor-count") && (count < 3 || count > bootstrap.MaxLocalAcceptorCount) {
 		return newUsageError("--acceptor-count %d is outside 3 to %d", count, bootstrap.MaxLocalAcceptorCount)
+	}
+	if options.ReplaceAfter <= 0 {
+		return newUsageError("--replace-after %v is not positive", options.ReplaceAfter)
 	}
 	if options.Executable, err = os.Executable(); err != nil {
 		return err
