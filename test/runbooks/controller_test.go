@@ -115,10 +115,8 @@ func TestOutageOfPodReplacesNothing(t *testing.T) {
 	pod := strings.Fields("p1r0 p1r1 p1r2 p1r3 p1r4")
 	f.killAcceptors(pod...)
 	time.Sleep(5 * replaceAfter)
-	f.processes[adminHost].Pause() // Otherwise it could rightly exclude the two acceptors that start last.
 	f.startServices(pod...)
 	f.requireHealthy()
-	f.processes[adminHost].Signal(syscall.SIGCONT)
 	l.requireNoLeaseLost()
 	f.runVolease(0, "map version 2: ok", "status")
 }

@@ -71,7 +71,7 @@ func (c *Controller) runStep(s *step) error {
 	}
 	if selected == nil {
 		err := c.proposer.ConfirmNewest()
-		s.status.IsConverged = err == nil && s.countPendingCells() == 0
+		s.status.IsConverged = err == nil && countDifferingCells(s.m, s.plan) == 0
 		return err
 	}
 	if proposal.Next, err = s.m.DeriveNext(selected.edit); err != nil {
@@ -174,10 +174,19 @@ func (s *step) requireMajority(members []placement.MemberID, findReason func(pla
 	return consensus.HasMajority(members, func(member placement.MemberID) bool { return findReason(member) == "" }) || s.requireAll(members, findReason)
 }
 
-func (s *step) countPendingCells() int {
-	count := len(s.plan.Cells) - len(s.m.Cells)
-	for id, cell := range s.m.Cells {
-		if cell.IsJoint() || !haveSameMembers(cell.Members, s.plan.Cells[id].Members) {
+// CountPendingCells returns the Status.PendingCellCount of a step on m, or 0 if m has no valid plan.
+func CountPendingCells(m *placement.Map) int {
+	plan, err := (&step{view: &view{m: m}}).planWithout(nil)
+	if err != nil {
+		return 0
+	}
+	return countDifferingCells(m, plan)
+}
+
+func countDifferingCells(m, plan *placement.Map) int {
+	count := len(plan.Cells) - len(m.Cells)
+	for id, cell := range m.Cells {
+		if cell.IsJoint() || !haveSameMembers(cell.Members, plan.Cells[id].Members) {
 			count++
 		}
 	}
@@ -187,7 +196,7 @@ func (s *step) countPendingCells() int {
 func (s *step) buildStatus() Status {
 	status := s.status
 	if s.planBase == s.m {
-		status.PendingCellCount = s.countPendingCells()
+		status.PendingCellCount = countDifferingCells(s.m, s.plan)
 	}
 	for _, cell := range s.m.Cells {
 		if cell.IsJoint() {
