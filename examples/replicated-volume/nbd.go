@@ -104,7 +104,9 @@ func runNbdkit(ctx context.Context, connection *net.UnixConn, httpSocket string)
 		defer cancel()
 		pollForHangup(descriptor, -1)
 	})
-	command := exec.CommandContext(ctx, "nbdkit", "--single", "curl", "url=http://localhost/", "unix-socket-path="+httpSocket, "proxy=")
+	command := exec.CommandContext(ctx, "nbdkit", "--single", "--filter=fua", "curl",
+		"url=http://localhost/", "unix-socket-path="+httpSocket, "proxy=",
+		"fuamode=discard") // Every acknowledged write is durable, so flush and FUA have nothing left to do.
 	// nbdkit has only pipes, so the connector's exit closes the client's socket. The wrapper makes exec relay the replies.
 	command.Stdout, command.Stderr = struct{ io.Writer }{file}, getNbdkitLog()
 	requests, err := command.StdinPipe()
