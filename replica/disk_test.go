@@ -115,9 +115,9 @@ func TestFailureCauseDuringGrantLeavesVolumeReportedAsVacant(t *testing.T) {
 func waitForVacancy(t *testing.T, cluster *voleasetest.Cluster) {
 	t.Helper()
 	binary := testenv.BuildBinary(t, "cmd/volease")
-	testenv.WaitUntil(t, testTimeout, "status counts the volume as without a primary", func() bool {
-		output, err := exec.CommandContext(t.Context(), binary, "status", "--config", cluster.ReadOnlyConfigFile()).Output()
-		return err == nil && strings.Contains(string(output), "have no new one: 1")
+	testenv.WaitUntil(t, testTimeout, "a majority counts the lease as failed", func() bool {
+		output, err := exec.CommandContext(t.Context(), binary, "status", "--json", "--config", cluster.ReadOnlyConfigFile()).Output()
+		return err == nil && strings.Count(string(output), `"failed_lease_count":1,`) >= 2
 	})
 }
 

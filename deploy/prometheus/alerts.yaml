@@ -48,7 +48,7 @@ groups:
 
       # A holder that crashes cannot report its own expirations, and a Go client exports no metrics.
       - record: instance_cell:volease:recent_expirations
-        expr: volease_acceptor_cell_leases{state="expired"} - min_over_time(volease_acceptor_cell_leases{state="expired"}[5m])
+        expr: volease_acceptor_cell_failed_leases_total - min_over_time(volease_acceptor_cell_failed_leases_total[5m])
 
       - alert: VoleaseHolderFailed
         expr: |

@@ -143,9 +143,9 @@ tests:
   - name: a minority reports expirations, and after 10 minutes a majority, one of which misses a scrape later
     interval: 1m
     input_series:
-      - {series: 'volease_acceptor_cell_leases{job="volease", instance="a", cell="0", size="3", state="expired"}', values: 0x3 9x5 11x20}
-      - {series: 'volease_acceptor_cell_leases{job="volease", instance="b", cell="0", size="3", state="expired"}', values: 0x9 2x9 stale 2x9}
-      - {series: 'volease_acceptor_cell_leases{job="volease", instance="c", cell="0", size="3", state="expired"}', values: 0x30}
+      - {series: 'volease_acceptor_cell_failed_leases_total{job="volease", instance="a", cell="0", size="3"}', values: 0x3 9x5 11x20}
+      - {series: 'volease_acceptor_cell_failed_leases_total{job="volease", instance="b", cell="0", size="3"}', values: 0x9 2x9 stale 2x9}
+      - {series: 'volease_acceptor_cell_failed_leases_total{job="volease", instance="c", cell="0", size="3"}', values: 0x30}
     alert_rule_test:
       - {eval_time: 6m, alertname: VoleaseHolderFailed}
       - eval_time: 11m

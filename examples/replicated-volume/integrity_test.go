@@ -183,9 +183,9 @@ func TestFailedIntegrityCheckLeavesVolumeReportedAsVacant(t *testing.T) {
 	if !errors.Is(err, context.Canceled) {
 		t.Fatalf("Run returned %v, expected context.Canceled", err)
 	}
-	testenv.WaitUntil(t, testTimeout, "status counts the volume as without a primary", func() bool {
-		output, err := exec.CommandContext(t.Context(), binary, "status", "--config", v.cluster.ReadOnlyConfigFile()).Output()
-		return err == nil && strings.Contains(string(output), "have no new one: 1")
+	testenv.WaitUntil(t, testTimeout, "a majority counts the lease as failed", func() bool {
+		output, err := exec.CommandContext(t.Context(), binary, "status", "--json", "--config", v.cluster.ReadOnlyConfigFile()).Output()
+		return err == nil && strings.Count(string(output), `"failed_lease_count":1,`) >= 2
 	})
 }
 

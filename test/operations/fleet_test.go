@@ -48,16 +48,16 @@ func acquireNewVolumes(t *testing.T, client *volease.Client, volumeCount int) []
 	return leases
 }
 
-func waitForFleet(t *testing.T, cluster *bootstrap.Cluster, expectedHealth string, expected control.FleetCounts) {
+func waitForFleet(t *testing.T, cluster *bootstrap.Cluster, expected control.FleetCounts) {
 	t.Helper()
-	testenv.WaitUntil(t, testTimeout, fmt.Sprintf("the status is %s with %+v", expectedHealth, expected), func() bool {
+	testenv.WaitUntil(t, testTimeout, fmt.Sprintf("the status is ok with %+v", expected), func() bool {
 		var status struct {
 			Health string
 			control.FleetCounts
 		}
 		output := requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "status", "--json"), 0)
 		requireNoError(t, json.Unmarshal([]byte(output), &status))
-		return status.Health == expectedHealth && status.FleetCounts == expected
+		return status.Health == "ok" && status.FleetCounts == expected
 	})
 }
 
@@ -69,7 +69,7 @@ func TestVolumesWithoutPrimaryAreReportedUntilTaken(t *testing.T) {
 	held := acquireNewVolumes(t, survivor, 3)
 	requireNoError(t, held[2].Release(t.Context()))
 	lost := acquireNewVolumes(t, crashed, 500)
-	waitForFleet(t, cluster, "ok", control.FleetCounts{LeaseCount: 502})
+	waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 502})
 	// Two members of each cell get a new term only with the next heartbeat.
 	for _, acceptor := range acceptors {
 		acceptor.waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="crashed",state="renewed"} 500`)
@@ -78,12 +78,9 @@ func TestVolumesWithoutPrimaryAreReportedUntilTaken(t *testing.T) {
 	requireNoError(t, crashed.Close())
 	for _, acceptor := range acceptors {
 		acceptor.waitForResponse(t, "/metrics", http.StatusOK, "volease_acceptor_records 2\n") // The report outlasts the records.
-		acceptor.waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="crashed",state="vacant"} 500`)
 	}
-	waitForFleet(t, cluster, "degraded", control.FleetCounts{LeaseCount: 2, ExpiredCount: 500, VacantCount: 500})
-	requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status", "--wait", "50s"), 0, ": degraded", "have no new one: 500", "of which 1 stopped renewing")
-	acceptors[0].waitForResponse(t, "/", http.StatusOK, "500 of 502 volumes lost their primary")
-	const cause = "no primary since the lease of crashed expired"
+	waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 2})
+	const cause = "The lease is free"
 	requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "explain", lost[0].VolumeID().String()), 3, cause)
 	acceptors[0].waitForResponse(t, "/?volume="+lost[0].VolumeID().String(), http.StatusOK, cause)
 	acceptors[0].waitForResponse(t, "/?volume=+"+held[0].VolumeID().String(), http.StatusOK, "survivor holds the lease")
@@ -91,12 +88,12 @@ func TestVolumesWithoutPrimaryAreReportedUntilTaken(t *testing.T) {
 	for _, lease := range lost {
 		acquireLease(t, survivor, lease.VolumeID())
 	}
-	waitForFleet(t, cluster, "ok", control.FleetCounts{LeaseCount: 502, ExpiredCount: 500})
+	waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 502})
 	held[0].Abandon()
-	waitForFleet(t, cluster, "degraded", control.FleetCounts{LeaseCount: 501, ExpiredCount: 501, VacantCount: 1})
+	waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 501})
 	held[1].MarkFailed()
 	requireNoError(t, held[1].Release(t.Context()))
-	waitForFleet(t, cluster, "degraded", control.FleetCounts{LeaseCount: 500, ExpiredCount: 502, VacantCount: 2})
+	waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 500})
 }
 
 // openRecordedHolder returns once all acceptors have the records of the 50 leases of holder.
@@ -124,18 +121,18 @@ func TestVolumesWithoutPrimaryAreReportedAfterReplacement(t *testing.T) {
 			activateCluster(t, cluster)
 			holder, leases := openRecordedHolder(t, cluster, acceptors)
 			requireNoError(t, holder.Close())
-			expected := control.FleetCounts{ExpiredCount: 50, VacantCount: 50}
+			expected := control.FleetCounts{}
 			if expiresBeforeChange {
-				waitForFleet(t, cluster, "degraded", expected)
+				waitForFleet(t, cluster, expected)
 			}
 			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "apply"), 0, "The change is complete")
 			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status", "--wait", "50s"), 0)
-			waitForFleet(t, cluster, "degraded", expected)
+			waitForFleet(t, cluster, expected)
 			survivor := openServer(t, cluster, "survivor")
 			for _, lease := range leases {
 				acquireLease(t, survivor, lease.VolumeID())
 			}
-			waitForFleet(t, cluster, "ok", control.FleetCounts{LeaseCount: 50, ExpiredCount: 50})
+			waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 50})
 		})
 	}
 }
@@ -145,8 +142,8 @@ func TestVolumesWithoutPrimaryAreReportedAfterRollingRestart(t *testing.T) {
 	cluster, acceptors := startCluster(t)
 	holder, _ := openRecordedHolder(t, cluster, acceptors)
 	requireNoError(t, holder.Close())
-	expected := control.FleetCounts{ExpiredCount: 50, VacantCount: 50}
-	waitForFleet(t, cluster, "degraded", expected)
+	expected := control.FleetCounts{}
+	waitForFleet(t, cluster, expected)
 	for _, indexes := range [][]int{{0, 1}, {2, 3}, {4}} {
 		for _, index := range indexes {
 			acceptors[index].Signal(os.Kill)
@@ -154,10 +151,10 @@ func TestVolumesWithoutPrimaryAreReportedAfterRollingRestart(t *testing.T) {
 			acceptors[index] = startDaemon(t, "acceptor", "--config", cluster.GetPath(bootstrap.FormatAcceptorFile(cluster.Map.Acceptors[index].Name)))
 		}
 		for _, index := range indexes {
-			acceptors[index].waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="crashed",state="vacant"} 50`)
+			acceptors[index].waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_state{state="ready"} 1`)
 		}
 	}
-	waitForFleet(t, cluster, "degraded", expected)
+	waitForFleet(t, cluster, expected)
 }
 
 var liveLeasesPattern = regexp.MustCompile(`server_leases{server="\w+",state="(renewed|overdue)"}`)
@@ -181,7 +178,7 @@ func TestSuccessivePartitionsLeaveNoExpirations(t *testing.T) {
 			acceptors[index].waitForResponse(t, "/metrics", http.StatusOK, fmt.Sprintf(`{server="crashed",state="renewed"} %d`, len(leases)-index-1))
 			acceptors[index].waitForResponse(t, "/metrics", http.StatusOK, fmt.Sprintf(`{server="successor",state="renewed"} %d`, index+1))
 		}
-		waitForFleet(t, cluster, "ok", control.FleetCounts{LeaseCount: 50})
+		waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 50})
 	})
 }
 
@@ -199,7 +196,6 @@ func TestStopIsRefusedWhileHolderDoesNotReachMembers(t *testing.T) {
 			const cause = "gets no renewals from server-1"
 			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "acceptor-0"), 1, "not ok to stop", cause)
 			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "acceptor-4"), 0)
-			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status"), 0, ": degraded", cause, "have no new one: 0")
 
 			setFirewall(t, "filter hook input")
 			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "ok-to-stop", "acceptor-0", "--wait", "50s"), 0)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
 func countGrantedLeases(member *testbed.Acceptor) (leaseCount int) {
@@ -16,101 +15,52 @@ func countGrantedLeases(member *testbed.Acceptor) (leaseCount int) {
 	return leaseCount
 }
 
-func TestAttemptsWithoutProofCountNoLeaseAndCauseNoQuery(t *testing.T) {
+// countFailures returns the number of terms that member has seen end without a deliberate release.
+func countFailures(member *testbed.Acceptor) uint64 {
+	return member.Engine.GetStatus(member.Host().Now()).FailureCounts[0]
+}
+
+// expireVolumes lets the terms of volumeCount volumes expire at every member.
+func (c *cell) expireVolumes(volumeCount int) {
+	acquireVolumes(c.a, 0, volumeCount)
+	c.RunFor(leaseDuration)
+	c.a.Stop()
+	c.RunFor(2 * leaseDuration)
+}
+
+func TestAttemptsWithoutProofCountNoLeaseAndNoFailure(t *testing.T) {
 	t.Parallel()
-	c, _ := newMonitoredCell(t)
+	c := newCellOfFive(t)
 	c.expireVolumes(1)
 	c.waitForQuestions(acquireAsReplica(c.b, newCopy), 1)
 	for range 30 {
-		if queryCount := c.runExpiryChecks(c.Acceptors, time.Second); queryCount != 0 {
-			t.Fatalf("the members queried %d terms, expected 0", queryCount)
-		}
-		c.requireExpirations(c.Acceptors, 1, 1)
+		c.RunFor(time.Second)
 		for index, member := range c.Acceptors {
-			if leaseCount := countGrantedLeases(member); leaseCount != 0 {
-				t.Fatalf("acceptor %d counts %d leases, expected 0", index, leaseCount)
+			if leaseCount, failureCount := countGrantedLeases(member), countFailures(member); leaseCount != 0 || failureCount != 1 {
+				t.Fatalf("acceptor %d counts %d leases and %d failures, expected 0 and 1", index, leaseCount, failureCount)
 			}
 		}
 	}
 }
 
-func TestRestartedMemberCopiesVacancyDuringAttempt(t *testing.T) {
-	t.Parallel()
-	c, _ := newMonitoredCell(t)
-	c.expireVolumes(1)
-	c.waitForQuestions(acquireAsReplica(c.b, newCopy), 1)
-	for _, member := range c.Acceptors {
-		member.Restart()
-		c.RunUntilTrue("the restarted member has accepted an attempt", longPartition, func() bool { return member.Inspect(volume).Holder == "b" })
-		c.copyExpiryLog(member)
-		c.requireExpirations(c.Acceptors, 1, 1)
-	}
-}
-
-func TestFirstRenewalEndsVacanciesAtMajority(t *testing.T) {
+func TestFirstRenewalCountsLeasesAtMajority(t *testing.T) {
 	t.Parallel()
 	const volumeCount = 500
-	c, _ := newMonitoredCell(t)
+	c := newCellOfFive(t)
 	c.expireVolumes(volumeCount)
 	acquireVolumes(c.b, 0, volumeCount)
-	c.RunUntilTrue("a majority counts all leases and no vacancy", time.Second, func() bool {
+	c.RunUntilTrue("a majority counts all leases", time.Second, func() bool {
 		memberCount := 0
 		for _, member := range c.Acceptors {
-			if _, vacantCount := countExpirations(member); vacantCount == 0 && countGrantedLeases(member) == volumeCount {
+			if countGrantedLeases(member) == volumeCount {
 				memberCount++
 			}
 		}
 		return memberCount >= 3
 	})
-	c.RunFor(2 * renewInterval)
-	c.requireExpirations(c.Acceptors, volumeCount, 0)
-}
-
-func TestExpiryBeforeFirstRenewalCountsVolumeOnce(t *testing.T) {
-	t.Parallel()
-	c, _ := newMonitoredCell(t)
-	c.expireVolumes(1)
-	c.Block(from(c.b), withKind(wire.KindRenewGroup))
-	c.b.Hold(volume)
-	c.b.Stop()
-	c.runExpiryChecks(c.Acceptors, 2*leaseDuration)
 	for index, member := range c.Acceptors {
-		if _, vacantCount := countExpirations(member); vacantCount != 1 {
-			t.Errorf("acceptor %d counts %d vacant volumes, expected 1", index, vacantCount)
+		if failureCount := countFailures(member); failureCount != volumeCount {
+			t.Errorf("acceptor %d counts %d failures, expected %d", index, failureCount, volumeCount)
 		}
-	}
-}
-
-// Each standby forwards the releases of the other's attempts (S6).
-func TestCompetingAttemptsUnderLossKeepVacancy(t *testing.T) {
-	t.Parallel()
-	c, _ := newMonitoredCell(t)
-	c.expireVolumes(1)
-	c.impairLinks(maxPromisedLossShare, time.Millisecond, 2*time.Millisecond)
-	acquireAsReplica(c.b, newCopy)
-	acquireAsReplica(c.AddServer("c"), newCopy)
-	for elapsedSeconds := range 300 {
-		c.runExpiryChecks(c.Acceptors, time.Second)
-		for index, member := range c.Acceptors {
-			if _, vacantCount := countExpirations(member); vacantCount != 1 {
-				t.Fatalf("acceptor %d counts %d vacant volumes after %d s, expected 1", index, vacantCount, elapsedSeconds)
-			}
-		}
-	}
-}
-
-func TestExpiredAndRepeatedAttemptKeepsVerifiedVacancy(t *testing.T) {
-	t.Parallel()
-	c, _ := newMonitoredCell(t)
-	token := c.holdSteadily().Token()
-	c.a.Stop()
-	c.runExpiryChecks(c.Acceptors, 2*leaseDuration)
-	standby := c.AddPeer("standby")
-	propose := wire.Entry{Kind: wire.KindPropose, Key: volume.Key, Counter: token + 1, Duration: time.Second}
-	for range 2 {
-		c.askAll(standby, propose, wire.KindAccept)
-		c.requireVerifiedVacancies(c.Acceptors, 1)
-		c.RunFor(2 * time.Second)
-		c.requireVerifiedVacancies(c.Acceptors, 1)
 	}
 }

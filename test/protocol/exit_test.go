@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -142,18 +141,15 @@ func TestRemovingExitRuleFailsTrace(t *testing.T) {
 
 func TestReportedExitCountsAsExpiry(t *testing.T) {
 	runOnCells(t, func(c *cell) {
-		c.ExpiryRetention = time.Hour
-		c.RestartCell()
 		c.stopAndReportExit(c.a, c.holdSteadily())
 		reportCount := 0
 		for _, member := range c.Acceptors {
-			rows, _ := member.Engine.AppendCensusPage(member.Host().Now(), 0, nil)
-			if slices.ContainsFunc(rows, func(row acceptor.CensusRow) bool { return row.VacantCount == 1 }) {
+			if countFailures(member) == 1 {
 				reportCount++
 			}
 		}
 		if reportCount < 2 {
-			c.t.Errorf("%d acceptors report the volume as without a primary, expected a majority", reportCount)
+			c.t.Errorf("%d acceptors count the failure, expected a majority", reportCount)
 		}
 	})
 }

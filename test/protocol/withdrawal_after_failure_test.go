@@ -10,7 +10,7 @@ import (
 
 func TestWithdrawalKeepsFailureOfUnacknowledgedRelease(t *testing.T) {
 	t.Parallel()
-	c, _ := newMonitoredCell(t)
+	c := newCellOfFive(t)
 	holder := c.holdSteadily()
 	loss := c.Block(from(c.a))
 	holder.MarkFailed()
@@ -21,11 +21,11 @@ func TestWithdrawalKeepsFailureOfUnacknowledgedRelease(t *testing.T) {
 	c.RunFor(10 * time.Millisecond)
 	loss.Remove()
 	c.RunFor(time.Second)
-	c.runExpiryChecks(c.Acceptors, 2*leaseDuration)
+	c.RunFor(2 * leaseDuration)
 	var err error
 	for index, member := range c.Acceptors {
-		if expiredCount, vacantCount := countExpirations(member); expiredCount != 1 || vacantCount != 1 {
-			err = fmt.Errorf("acceptor %d counts %d expired and %d vacant, expected 1 and 1", index, expiredCount, vacantCount)
+		if failureCount := countFailures(member); failureCount != 1 {
+			err = fmt.Errorf("acceptor %d counts %d failures, expected 1", index, failureCount)
 		}
 	}
 	testenv.ExpectFailure(t, 397, err)

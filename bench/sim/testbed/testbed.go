@@ -25,9 +25,6 @@ const Delay = 100 * time.Microsecond
 
 // Testbed is one cell whose acceptors have finished their restart wait.
 type Testbed struct {
-	// ExpiryRetention applies from an acceptor's next start.
-	ExpiryRetention time.Duration
-
 	*kernel.World
 	Map       *placement.Map
 	Keyring   *keyring.Keyring
@@ -105,7 +102,7 @@ func (a *Acceptor) Restart() {
 	b := a.testbed
 	a.incarnation = b.random.Uint64()
 	a.Engine = acceptor.New(acceptor.Config{
-		ID: a.id, Incarnation: a.incarnation, ExpiryRetention: b.ExpiryRetention, MaxLeaseDuration: b.Map.Timing.MaxLeaseDuration, Keyring: b.Keyring, Sender: a.Node,
+		ID: a.id, Incarnation: a.incarnation, MaxLeaseDuration: b.Map.Timing.MaxLeaseDuration, Keyring: b.Keyring, Sender: a.Node,
 	}, a.Host().Now())
 	a.Engine.Configure(b.Map, func(placement.CellID) bool { return true })
 	a.Start(a.Engine)

@@ -12,12 +12,12 @@ import (
 const censusPageSize = 1024
 
 // MaxCensusPageRows bounds the rows of one page.
-const MaxCensusPageRows = 4 * censusPageSize
+const MaxCensusPageRows = 3 * censusPageSize
 
-// CensusRow describes one session, group or batch of expired or released leases. A server's rows add up.
+// CensusRow describes one session, group or batch of released leases. A server's rows add up.
 type CensusRow struct {
 	Server string
-	// Process is the same at every acceptor. It is 0 in a row of expired or released leases.
+	// Process is the same at every acceptor. It is 0 in a row of released leases.
 	Process wire.NodeID
 	// NeedsQuorum is set if the process has live leases, awaits one, or has recently lost one by expiry (C2).
 	NeedsQuorum bool
@@ -41,14 +41,6 @@ type CensusRow struct {
 	SettledCount int
 	// ProposedCount is the part of RenewedCount that has had no renewal yet, and may never be granted.
 	ProposedCount int
-	// ExpiredCount is the number of leases that expired, and VacantCount that of expiries and handovers without a later renewal.
-	ExpiredCount, VacantCount int
-	// VerifiedExpiredCount and VerifiedVacantCount are their parts that an ExpiryCheck with a majority of the cell supports.
-	VerifiedExpiredCount, VerifiedVacantCount int
-	// TiedVacantCount is the part of VerifiedVacantCount that the latest check found at one member less than a majority.
-	TiedVacantCount int
-	// UntiedKeySum is a digest of the keys of the other verified vacancies.
-	UntiedKeySum uint64
 }
 
 // IsActive reports whether the row is of a process that is heard or still has live records.
@@ -75,18 +67,7 @@ func (e *Engine) AppendCensusPage(now clock.Instant, pageIndex int, rows []Censu
 			rows = append(rows, CensusRow{Server: release.server, SilentFor: age, Cell: release.cell, IsGenerationRelease: true})
 		}
 	}
-	batches := e.store.expiryLog.batches.Values
-	for _, batch := range selectPage(batches, pageIndex) {
-		if batch != nil && !batch.isFromEarlierMembership && batch.isReported(now) {
-			rows = append(rows, CensusRow{
-				Server: batch.source.server, SilentFor: now.Sub(batch.heardAt), Cell: batch.source.cell,
-				ExpiredCount: batch.expiredCount, VacantCount: batch.vacantCount,
-				VerifiedExpiredCount: batch.verifiedExpiredCount, VerifiedVacantCount: batch.verifiedVacantCount,
-				TiedVacantCount: batch.tiedVacantCount, UntiedKeySum: batch.untiedKeySum,
-			})
-		}
-	}
-	return rows, (pageIndex+1)*censusPageSize < max(len(sessions), len(groups), len(releases), len(batches))
+	return rows, (pageIndex+1)*censusPageSize < max(len(sessions), len(groups), len(releases))
 }
 
 func selectPage[T any](values []T, pageIndex int) []T {
@@ -127,25 +108,19 @@ func (t *sessionTable) isHeard(now clock.Instant, s *session) bool {
 type groupOrigin struct {
 	cell      placement.CellID
 	createdAt clock.Instant
-	// expiryAtLeave is the expiry that the group had when the acceptor left cell, or 0.
-	expiryAtLeave clock.Instant
 	// unrenewedCount is the number of records with stateUnrenewed.
 	unrenewedCount int
 }
 
 // logAcceptance must follow each acceptance of request into stored. wasRenewed is hasRenewal before that acceptance.
-// A propose suspends no vacancy, because it can be repeated indefinitely without a grant (G4).
 func (s *store) logAcceptance(now clock.Instant, stored *slot, request *wire.Entry, wasRenewed bool) {
 	g := s.getGroup(stored)
 	if g.createdAt == 0 {
 		g.groupOrigin = groupOrigin{cell: request.Cell, createdAt: now}
 	}
-	if s.expiryLog.retractExpiry(wire.Term{Key: stored.key, Token: request.Counter}) { // Only this acceptor's record had expired.
-		s.expiryLog.resumeVacancy(now, stored.key)
-	}
 	switch {
 	case wasRenewed || request.Kind == wire.KindRenew:
-		s.logRenewal(g, stored)
+		g.clearUnrenewed(stored)
 	case stored.state&stateUnrenewed == 0:
 		stored.state |= stateUnrenewed
 		g.unrenewedCount++
@@ -157,14 +132,9 @@ func (s *store) logAcceptance(now clock.Instant, stored *slot, request *wire.Ent
 func (s *store) logGroupRenewal(g *group) {
 	for index := len(g.records) - 1; g.unrenewedCount > 0; index-- {
 		if stored := s.table.get(g.records[index]); stored.state&stateUnrenewed != 0 {
-			s.logRenewal(g, stored)
+			g.clearUnrenewed(stored)
 		}
 	}
-}
-
-func (s *store) logRenewal(g *group, stored *slot) {
-	g.clearUnrenewed(stored)
-	s.expiryLog.suspendVacancy(stored.key)
 }
 
 func (g *group) clearUnrenewed(stored *slot) {
@@ -177,4 +147,15 @@ func (g *group) clearUnrenewed(stored *slot) {
 // hasRenewal reports whether s, which may be nil, is in a group and its ballot has been renewed, which proves a grant.
 func (s *slot) hasRenewal() bool {
 	return s != nil && s.state&(stateGrouped|stateUnrenewed) == stateGrouped
+}
+
+// countFailure counts a term of g that ends without a deliberate release. g is nil if it has expired, which has counted the term.
+func (s *store) countFailure(g *group) {
+	if g == nil {
+		return
+	}
+	if s.failureCounts == nil {
+		s.failureCounts = map[placement.CellID]uint64{}
+	}
+	s.failureCounts[g.cell]++
 }

@@ -34,8 +34,6 @@ type Config struct {
 	// OnNewerMap, if set, is called for each datagram from a peer with a newer map, before its entries are
 	// handled. It must not block.
 	OnNewerMap func(version uint64)
-	// ExpiryRetention is how long the census reports a lease that has expired. With 0 it reports none.
-	ExpiryRetention time.Duration
 }
 
 // Engine is an acceptor.
@@ -79,7 +77,6 @@ func New(config Config, now clock.Instant) *Engine {
 	e.sessions = newSessionTable(config, e.channel)
 	e.voter.gate = paxoslease.Gate{Incarnation: config.Incarnation, MaxLeaseDuration: config.MaxLeaseDuration, StartedAt: now}
 	e.store = store{table: table{seed: config.Incarnation}, sessions: e.sessions}
-	e.store.expiryLog.retention = config.ExpiryRetention
 	e.waiters = waiterTable{sessions: e.sessions}
 	e.promiser = promiser{store: &e.store, sessions: e.sessions, waiters: &e.waiters, voter: &e.voter}
 	e.promiser.handoverLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.promiser.encodePush)
@@ -109,7 +106,6 @@ func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.Cel
 	e.lookups.Configure(clusterMap)
 	e.generations.configure(e.config.ID, clusterMap)
 	if e.voter.configure(e.config.ID, clusterMap, canVote) {
-		e.store.discardLeftCells(&e.voter)
 		e.sweeper.sweepAllAt(e.voter.gate.StartedAt.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration)))
 	}
 }
@@ -267,6 +263,5 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 	e.promiser.timers.RunDue(now, e.promiser.reviewByID)
 	next := min(e.sweeper.advance(now), e.channel.Advance(now))
 	next = min(next, e.lookups.Advance(now, e.channel.HasBacklog(now)))
-	next = min(next, e.store.expiryLog.advance(now))
 	return min(next, e.store.findNextExpiry(), e.sessions.timeouts.FindNext(), e.promiser.timers.FindNext())
 }

@@ -1,6 +1,7 @@
 package acceptor
 
 import (
+	"maps"
 	"net/netip"
 	"time"
 
@@ -22,7 +23,6 @@ type Counters struct {
 	BusyReplies     uint64
 	Rejections      uint64
 	Refusals        uint64
-	ExpiriesDropped uint64 // expired leases that the census omits at a limit
 }
 
 // Status is a snapshot of an acceptor.
@@ -30,6 +30,8 @@ type Status struct {
 	RestartWaitLeft time.Duration
 	RecordCount     int
 	OwnerCount      int
+	// FailureCounts counts the terms of each cell that have ended here without a deliberate release.
+	FailureCounts map[placement.CellID]uint64
 	// HighestCounter is at least the floor and every counter seen that satisfies paxoslease.IsSharedCounter.
 	HighestCounter uint64
 	// MinRenewalMargin is the least time that a group with the full lease duration had left when its
@@ -45,11 +47,11 @@ func (e *Engine) GetStatus(now clock.Instant) Status {
 	counters := e.counters
 	counters.Counters = e.endpoint.Counters
 	counters.Locates = e.lookups.GetLocateCount()
-	counters.ExpiriesDropped = e.store.expiryLog.droppedCount
 	return Status{
 		RestartWaitLeft:   e.voter.gate.ComputeWaitLeft(now),
 		RecordCount:       e.store.table.count,
 		OwnerCount:        len(e.sessions.open),
+		FailureCounts:     maps.Clone(e.store.failureCounts),
 		HighestCounter:    e.store.highestCounter,
 		MinRenewalMargin:  e.margin.getMinimum(now),
 		AwaitsGenerations: e.awaitsGenerations(now),
@@ -70,11 +72,6 @@ type RecordView struct {
 	WaiterCount     int
 	// IsOverdue is set if the holder has missed a heartbeat.
 	IsOverdue bool
-	// ExpiredHolder is the server whose lease expired VacantFor ago, if no acceptance has followed.
-	ExpiredHolder string
-	VacantFor     time.Duration
-	// IsHandover is set if that lease was released in a handover instead.
-	IsHandover bool
 }
 
 // Inspect returns the record of key.
@@ -89,10 +86,6 @@ func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView 
 		view.Token = record.Accepted.Counter
 		view.TimeLeft = record.Expiry.Sub(now)
 		view.IsOverdue = !e.sessions.isHeard(now, holder)
-	} else if batch := e.store.expiryLog.findBatch(key); batch != nil && batch.isReported(now) {
-		view.ExpiredHolder = batch.source.server
-		view.IsHandover = batch.source.isHandover
-		view.VacantFor = now.Sub(batch.expiredAt)
 	}
 	for _, tombstone := range record.Tombstones {
 		if now < tombstone.Expiry {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
-	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/support/slab"
@@ -40,7 +39,8 @@ type store struct {
 	sessions   *sessionTable
 	groups     groupTable
 	extensions sparseArray[extension]
-	expiryLog  expiryLog
+	// failureCounts counts the terms of each cell that have ended by expiry or with wire.FlagExpired.
+	failureCounts map[placement.CellID]uint64
 	// floor is a lower bound for the promise of every record, also of a missing one.
 	floor uint64
 	// highestCounter is at least floor, and every counter seen that may apply to all volumes.
@@ -252,12 +252,14 @@ func (s *store) expireGroups(now clock.Instant, prefetch func([]recordID), onDet
 		for _, id := range slices.Backward(g.records) {
 			g.session.leaseExpiredAt = now
 			unrenewedFlag := s.table.get(id).state & stateUnrenewed
+			if unrenewedFlag == 0 {
+				s.countFailure(g)
+			}
 			s.detach(s.table.get(id))
 			s.table.get(id).state |= unrenewedFlag
 			if !g.hasFullDuration {
 				s.table.get(id).state |= stateOverhang
 			}
-			s.expiryLog.add(now, g, wire.Term{Key: s.table.get(id).key, Token: s.table.get(id).counter}, agreementUnconfirmed)
 			onDetached(now, id)
 		}
 		s.groups.remove(g)

@@ -104,7 +104,9 @@ func (e *Engine) handleRelease(now clock.Instant, request *wire.Entry, ballot pa
 		e.store.raiseVolumeFloor(c.key, ballot.Counter)
 	}
 	hadStandby := e.standbys.hasStandby(c)
-	e.store.logRelease(now, c, ballot, request)
+	if request.Flags.Has(wire.FlagExpired) && c.IsLive(now) && ballot.Covers(c.Accepted) {
+		e.store.countFailure(e.store.getGroup(c.slot))
+	}
 	e.logGenerationRelease(now, c, ballot)
 	isRepeated := c.IsReleased(ballot, now)
 	wasLive := c.IsLive(now)
@@ -138,8 +140,7 @@ func (e *Engine) handleForwardedRelease(now clock.Instant, request *wire.Entry) 
 // handleReleaseGroup releases the records of a group whose terms have all been released.
 func (e *Engine) handleReleaseGroup(now clock.Instant, request *wire.Entry) {
 	if g := e.sender.groups[request.Group]; g != nil {
-		// The single release of a term that is no handover retracts wire.FlagHandover.
-		e.releaseRecords(now, g, wire.FlagTerm|request.Flags&wire.FlagHandover)
+		e.releaseRecords(now, g, wire.FlagTerm)
 	}
 }
 

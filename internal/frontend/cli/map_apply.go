@@ -108,8 +108,8 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string, op
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
-	// This must remain the last wait, because it checks result.Map, and thus result.Retired, against the store.
-	switch err := session.WaitForVacancyCopies(ctx, result.Map); {
+	// This must remain the last step, because it checks result.Map, and thus result.Retired, against the store.
+	switch err := session.CheckIsNewest(ctx, result.Map); {
 	case errors.Is(err, reconfig.ErrConflict) || errors.Is(err, placement.ErrForkedChain):
 		return fmt.Errorf("stop no acceptor, because version %d is no longer current: %w", result.Map.Version, explainMapError(err))
 	case err != nil:

@@ -52,8 +52,6 @@ func (p *progressPrinter) printProgress(progress reconfig.Progress) {
 		text += fmt.Sprintf("%d cells wait for %d members to store version %d before homes are added", progress.CellCount, len(progress.Blockers), progress.Version)
 	case reconfig.StepCopy:
 		text += fmt.Sprintf("%d cells wait for %d members to export or import generations", progress.CellCount, len(progress.Blockers))
-	case reconfig.StepVacancies:
-		text += fmt.Sprintf("waiting for %d acceptors to copy the volumes without a primary", len(progress.Blockers))
 	case reconfig.StepPublish:
 		text += fmt.Sprintf("pushing version %d", progress.Version)
 		if progress.CellCount > 0 {

@@ -53,8 +53,8 @@ func (a *application) newStatusCommand() *cobra.Command {
 		Long: `Asks every acceptor for its state and its servers, and probes its UDP ports. The cluster is
 "unavailable", with exit code 1, if a cell has no voting majority, and "other_wire_format", also
 with 1, if a cell has one only for servers of another wire format. It is "degraded" if a cell member
-is not healthy, a holder has stopped renewing, or a volume's lease expired within the last hour and
-no server has taken it. Otherwise it is "ok". A read-only credential can probe only the lookup port.`,
+is not healthy, or a holder has stopped renewing.
+Otherwise it is "ok". A read-only credential can probe only the lookup port.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return a.runStatus(command, wait, listsAllServers) },
 	}
@@ -126,7 +126,7 @@ func summarizeSurvey(survey control.Survey) statusResult {
 		result.Health = healthUnavailable
 	case result.OtherFormatCellCount > 0:
 		result.Health = healthOtherFormat
-	case result.DegradedCellCount > 0 || result.VacantCount > 0 || result.OverdueCount > 0:
+	case result.DegradedCellCount > 0 || result.OverdueCount > 0:
 		result.Health = healthDegraded
 	}
 	return result
@@ -147,8 +147,6 @@ func (r statusResult) writeSummary(table io.Writer) {
 	fmt.Fprintf(table, "Cells: %d, of which %d degraded and %d without a majority\n", r.CellCount, r.DegradedCellCount, len(r.UnavailableCells))
 	fmt.Fprintf(table, "Servers: %d, of which %d stopped renewing\n", len(r.Servers), r.SilentServerCount)
 	fmt.Fprintf(table, "Leases: %d, of which %d overdue\n", r.LeaseCount, r.OverdueCount)
-	fmt.Fprintf(table, "Volumes that lost their primary and have no new one: %d\n", r.VacantCount)
-	fmt.Fprintln(table, "This omits volumes that were released, never held, or expired over an hour ago or before most of their cell restarted at once or without ok-to-stop; \"volease lookup -\" checks a list of IDs.")
 	if r.OtherFormatCellCount > 0 {
 		fmt.Fprintf(table, "In %d of %d cells, the majority has another wire format and grants no lease to servers of this build; finish the upgrade.\n",
 			r.OtherFormatCellCount, r.CellCount)
@@ -187,10 +185,10 @@ func (r statusResult) writeServers(table io.Writer, listsAll bool) {
 	if !listsAll {
 		servers = servers[:min(len(servers), defaultServerRowCount)]
 	}
-	fmt.Fprintln(table, "\nSERVER\tLEASES\tOVERDUE\tEXPIRED\tNO PRIMARY\tLAST HEARD\tSTATE")
+	fmt.Fprintln(table, "\nSERVER\tLEASES\tOVERDUE\tLAST HEARD\tSTATE")
 	for _, server := range servers {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%v ago\t%s\n", server.Name, server.LeaseCount, server.OverdueCount, server.ExpiredCount,
-			server.VacantCount, server.SilentFor.Round(time.Second), server.Describe())
+		fmt.Fprintf(table, "%s\t%d\t%d\t%v ago\t%s\n", server.Name, server.LeaseCount, server.OverdueCount,
+			server.SilentFor.Round(time.Second), server.Describe())
 	}
 	if omittedCount := len(r.Servers) - len(servers); omittedCount > 0 {
 		fmt.Fprintf(table, "%d more, none of them worse; --all-servers lists them.\n", omittedCount)

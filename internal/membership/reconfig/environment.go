@@ -89,9 +89,6 @@ const (
 	StepPublish Step = "publish" // the last version is committed; waiting for a majority of each changed cell to store it
 )
 
-// StepVacancies follows a procedure: acceptors are copying the volumes without a primary.
-const StepVacancies Step = "vacancies"
-
 // Progress describes what the procedure is doing.
 type Progress struct {
 	Step Step

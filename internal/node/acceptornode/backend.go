@@ -44,7 +44,7 @@ func (b backend) GetRecord(ctx context.Context, id placement.VolumeID) (control.
 			CanVote: voter.isVotingCell(volume.Cell) && voter.engine.GetStatus(now).RestartWaitLeft == 0,
 			Exists:  view.Exists, PromisedCounter: view.PromisedCounter, Holder: view.Holder, HolderAddress: view.HolderAddress,
 			Token: view.Token, TimeLeft: view.TimeLeft, TombstoneCount: view.TombstoneCount,
-			IsOverdue: view.IsOverdue, ExpiredHolder: view.ExpiredHolder, VacantFor: view.VacantFor, IsHandover: view.IsHandover,
+			IsOverdue: view.IsOverdue,
 		}
 	})
 	if err != nil {

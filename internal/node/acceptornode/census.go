@@ -93,8 +93,6 @@ func addPathAndCounts(server control.ServerCensus, row acceptor.CensusRow) contr
 	}
 	counts := control.LeaseCounts{
 		Renewed: row.RenewedCount, Overdue: row.OverdueCount, Settled: row.SettledCount, Proposed: row.ProposedCount,
-		Expired: row.ExpiredCount, Vacant: row.VacantCount, VerifiedExpired: row.VerifiedExpiredCount, VerifiedVacant: row.VerifiedVacantCount,
-		TiedVacant: row.TiedVacantCount, UntiedKeySum: row.UntiedKeySum,
 	}
 	index := slices.IndexFunc(server.Cells, func(entry control.CellCensus) bool { return entry.Cell == row.Cell })
 	if index >= 0 {

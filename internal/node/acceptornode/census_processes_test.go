@@ -19,7 +19,7 @@ func TestStopNeedsMajorityForEachProcessOfOneName(t *testing.T) {
 		"no session":      {[]acceptor.CensusRow{healthy}, true},
 		"overdue":         {[]acceptor.CensusRow{{Process: 2, OverdueCount: 1}, healthy}, true},
 		"only heartbeats": {[]acceptor.CensusRow{healthy, {Process: 2, IsHeard: true}}, true},
-		"earlier expiry":  {[]acceptor.CensusRow{{ExpiredCount: 1}, {Process: 2, IsHeard: true}, healthy}, true},
+		"earlier release": {[]acceptor.CensusRow{{}, {Process: 2, IsHeard: true}, healthy}, true},
 		"dropped replies": {[]acceptor.CensusRow{{Process: 2, IsHeard: true, RenewedCount: 1, LacksRenewalReply: true}, healthy}, true},
 		"no leases":       {[]acceptor.CensusRow{healthy, reached, {Process: 3, IsHeard: true, LacksRenewalReply: true}}, false},
 	} {

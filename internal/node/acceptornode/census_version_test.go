@@ -17,7 +17,6 @@ func TestCensusListsEachActiveProcess(t *testing.T) {
 		{Process: 2, IsHeard: true},
 		{Process: 3, OverdueCount: 1, ConfirmedVersion: 2, NeedsQuorum: true},
 		{Process: 4, ConfirmedVersion: 2, NeedsQuorum: true},
-		{ExpiredCount: 1, VacantCount: 1},
 	}
 	expected := map[wire.NodeID]control.ProcessCensus{1: {ConfirmedVersion: 3, NeedsQuorum: true}, 2: {}, 3: {ConfirmedVersion: 2, NeedsQuorum: true}}
 	for range 2 {

@@ -18,8 +18,8 @@ func addHolderSilence(census control.Census, row acceptor.CensusRow, m *placemen
 	name := strings.Map(replaceUnprintable, row.Server)
 	server := census[name]
 	switch {
-	case row.OverdueCount > 0 || row.ExpiredCount > 0 || row.IsGenerationRelease:
-		server.FailedHolders = append(server.FailedHolders, control.FailedHolder{Cell: row.Cell, SilentFor: row.SilentFor, IsRelease: row.IsGenerationRelease, IsExpiry: row.ExpiredCount > 0})
+	case row.OverdueCount > 0 || row.IsGenerationRelease:
+		server.FailedHolders = append(server.FailedHolders, control.FailedHolder{Cell: row.Cell, SilentFor: row.SilentFor, IsRelease: row.IsGenerationRelease})
 	case row.SettledCount > 0:
 		if server.SilentForByProcess == nil {
 			server.SilentForByProcess = map[wire.NodeID]time.Duration{}

@@ -112,7 +112,7 @@ func (n *Node) updateMaps(offered control.SignedMap, event func(*reconfig.CatchU
 		}
 	}
 	n.maps.view.Store(&view)
-	for _, wake := range []chan struct{}{n.catchUpWake, n.copyWake, n.writeWake} {
+	for _, wake := range []chan struct{}{n.catchUpWake, n.writeWake} {
 		select {
 		case wake <- struct{}{}:
 		default:

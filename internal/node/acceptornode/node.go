@@ -53,23 +53,14 @@ type Node struct {
 	pendingHint atomic.Pointer[mapHint]
 	// hintWake is signalled after every store of a hint in pendingHint.
 	hintWake chan struct{}
-	// catchUpWake, copyWake and writeWake are signalled after every change of maps.
-	catchUpWake, copyWake, writeWake chan struct{}
+	// catchUpWake and writeWake are signalled after every change of maps.
+	catchUpWake, writeWake chan struct{}
 	// writeRequests carries the channel for the result of each waitUntilStored.
 	writeRequests chan chan error
 	// forkedPeers maps the ID of each acceptor in control.Status.ForkedPeers to its name.
 	forkedPeers sync.Map
-	// copiedVersion is the last map version under which no copy of an expiry log was due.
-	copiedVersion atomic.Uint64
-	// failedCopyVersion is the last map version under which no source of some cell has answered a copy.
-	failedCopyVersion atomic.Uint64
-	// hasPendingVacancies is set from the first vacancy that a copy downloads until the end of its import.
-	hasPendingVacancies atomic.Bool
-	// checkedCells has a key for each cell whose digest a member's expiry check has requested since the last repair pass began.
-	checkedCells sync.Map
-	// censusSlot is full during GetCensus, GetVacancies and GetExpiryEvidence.
-	censusSlot  chan struct{}
-	expiryPacer expiryPacer
+	// censusSlot is full during GetCensus.
+	censusSlot chan struct{}
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -95,8 +86,8 @@ func Start(config Config) (*Node, error) {
 	n := &Node{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		incarnation: max(1, rand.Uint64()), hintWake: make(chan struct{}, 1), catchUpWake: make(chan struct{}, 1),
-		copyWake: make(chan struct{}, 1), censusSlot: make(chan struct{}, 1), expiryPacer: newExpiryPacer(config.Platform.Clock.Now),
-		writeWake: make(chan struct{}, 1), writeRequests: make(chan chan error),
+		censusSlot: make(chan struct{}, 1),
+		writeWake:  make(chan struct{}, 1), writeRequests: make(chan chan error),
 	}
 	n.keyring.Store(config.Keyring)
 	var err error
@@ -132,9 +123,6 @@ func Start(config Config) (*Node, error) {
 	n.goroutines.Go(func() { n.cancel(control.Serve(n.server, n.listener)) })
 	n.goroutines.Go(n.runMapWrites)
 	n.goroutines.Go(n.runCatchUp)
-	n.goroutines.Go(n.runExpiryCopies)
-	n.goroutines.Go(n.runExpiryChecks)
-	n.goroutines.Go(n.runExpiryRepairs)
 	n.goroutines.Go(n.runMapRefresh)
 	n.goroutines.Go(n.runAnnouncements)
 	if config.KeyringFile != "" {

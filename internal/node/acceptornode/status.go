@@ -51,15 +51,13 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
 		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion, CanCopyGenerations: true,
 	}
+	for _, count := range engine.FailureCounts {
+		status.FailedLeaseCount += count
+	}
 	for _, key := range keys.Keys {
 		status.KeyIDs = append(status.KeyIDs, key.ID)
 	}
 	status.State = classifyState(view, status)
-	if status.State == control.StateRefilling || status.State == control.StateReady {
-		// Nothing waits for the retry of a failed copy, because its sources may never return.
-		status.HasPendingVacancies = n.hasPendingVacancies.Load()
-		status.IsCopyingLogs = status.HasPendingVacancies || max(n.copiedVersion.Load(), n.failedCopyVersion.Load()) < status.MapVersion
-	}
 	if status.State == control.StateCatchingUp {
 		status.CaughtUpCells = control.NewCellBitmap(view.votingCells)
 	}

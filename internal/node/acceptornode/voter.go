@@ -8,7 +8,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/tokenfloor"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
-	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
@@ -52,7 +51,7 @@ func (v *voter) configure(now clock.Instant, m *placement.Map, votingCells []pla
 		v.engine = acceptor.New(acceptor.Config{
 			ID: v.node.id, Incarnation: v.node.incarnation, MaxLeaseDuration: m.Timing.MaxLeaseDuration,
 			Keyring: v.node.keyring.Load(), Sender: v.node.loop,
-			OnNewerMap: v.observeNewerMap, ExpiryRetention: control.ExpiryRetention,
+			OnNewerMap: v.observeNewerMap,
 		}, v.startedAt)
 		v.keeper = tokenfloor.NewKeeper(tokenfloor.Config{
 			ID: v.node.id, Engine: v.engine, StartedAt: v.startedAt,

@@ -20,9 +20,6 @@ const (
 	maxCensusSize = 64 << 20
 )
 
-// ExpiryRetention is how long an acceptor reports a lease that has expired.
-const ExpiryRetention = time.Hour
-
 // LeaseCounts counts leases by their state.
 type LeaseCounts struct {
 	// Renewed and Overdue are live leases whose holder sends its heartbeats, or has missed one.
@@ -32,17 +29,6 @@ type LeaseCounts struct {
 	Settled int `json:"settled,omitempty"`
 	// Proposed is the part of Renewed that has had no renewal yet, and may never be granted.
 	Proposed int `json:"proposed,omitempty"`
-	// Expired counts the leases that ended without a deliberate release within ExpiryRetention, and Vacant
-	// those of them, and the handovers, whose volume has had no holder since.
-	Expired int `json:"expired,omitempty"`
-	Vacant  int `json:"vacant,omitempty"`
-	// VerifiedExpired and VerifiedVacant are their parts that a comparison with a majority of the cell supports.
-	VerifiedExpired int `json:"verified_expired,omitempty"`
-	VerifiedVacant  int `json:"verified_vacant,omitempty"`
-	// TiedVacant is the part of VerifiedVacant that the latest comparison found at one member less than a majority.
-	TiedVacant int `json:"tied_vacant,omitempty"`
-	// UntiedKeySum is a digest of the keys of the other verified vacancies.
-	UntiedKeySum uint64 `json:"untied_key_sum,omitempty"`
 }
 
 // Add adds other to c.
@@ -51,12 +37,6 @@ func (c *LeaseCounts) Add(other LeaseCounts) {
 	c.Overdue += other.Overdue
 	c.Settled += other.Settled
 	c.Proposed += other.Proposed
-	c.Expired += other.Expired
-	c.Vacant += other.Vacant
-	c.VerifiedExpired += other.VerifiedExpired
-	c.VerifiedVacant += other.VerifiedVacant
-	c.TiedVacant += other.TiedVacant
-	c.UntiedKeySum += other.UntiedKeySum
 }
 
 // CountGranted returns the part of Renewed whose grant a renewal has proven.
@@ -127,7 +107,6 @@ func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, erro
 	survey.censusRequestedAt = time.Now()
 	censuses := survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
 	survey.extendRefills(censuses)
-	survey.markPendingVacancies(censuses)
 	return survey, ctx.Err()
 }
 

@@ -65,10 +65,6 @@ func (b *fakeBackend) GetKeyring() *keyring.Keyring              { return b.keys
 func (b *fakeBackend) GetIdentity() (placement.MemberID, uint64) { return b.member.ID, testIncarnation }
 func (b *fakeBackend) GetSignedMap() SignedMap                   { return b.signedMap }
 func (b *fakeBackend) CompareVersions(Versions) Versions         { return Versions{ID: b.member.ID} }
-func (b *fakeBackend) GetVacancies(context.Context, VacancyQuery) (VacancyPage, error) {
-	return VacancyPage{}, nil
-}
-
 func (b *fakeBackend) ExportGenerations(context.Context, uint64) ([]wire.VolumeGeneration, error) {
 	return b.generations, nil
 }
@@ -91,14 +87,6 @@ func (b *fakeBackend) AcceptPush(SignedMap) error { b.pushCount.Add(1); return n
 
 func (b *fakeBackend) GetControlStatus(context.Context) (Status, error) {
 	return Status{ID: b.member.ID, Name: b.member.Name}, nil
-}
-
-func (b *fakeBackend) GetExpiryEvidence(_ context.Context, query ExpiryQuery) ([]wire.ExpiryEvidence, error) {
-	return make([]wire.ExpiryEvidence, len(query.Terms)), nil
-}
-
-func (b *fakeBackend) GetExpiryDigests(_ context.Context, query DigestQuery) ([]wire.ExpiryDigest, error) {
-	return make([]wire.ExpiryDigest, len(query.Cells)), nil
 }
 
 func (b *fakeBackend) GetCensus(context.Context) (Census, error) { return Census{}, nil }

@@ -23,21 +23,17 @@ type FleetCounts struct {
 	// LeaseCount includes OverdueCount.
 	LeaseCount   int `json:"lease_count"`
 	OverdueCount int `json:"overdue_lease_count"`
-	ExpiredCount int `json:"expired_lease_count"`
-	VacantCount  int `json:"volumes_without_primary"`
 }
 
 func (c *FleetCounts) add(counts LeaseCounts) {
 	c.LeaseCount += counts.CountGranted() + counts.Overdue
 	c.OverdueCount += counts.Overdue
-	c.ExpiredCount += counts.Expired
-	c.VacantCount += counts.Vacant
 }
 
-// Server covers all processes with one name that hold leases, wait for them, or have recently lost some.
+// Server covers all processes with one name that hold leases or wait for them.
 type Server struct {
 	Name string `json:"name"`
-	// IsSilent is set if the server stopped renewing while it held leases, and has not returned.
+	// IsSilent is set if the server has overdue leases.
 	IsSilent  bool          `json:"silent"`
 	SilentFor time.Duration `json:"silent_for_ns"`
 	FleetCounts
@@ -52,13 +48,7 @@ func (s Server) Describe() string {
 }
 
 func compareServers(a, b Server) int {
-	countSilent := func(server Server) int {
-		if server.IsSilent {
-			return 1
-		}
-		return 0
-	}
-	return cmp.Or(b.VacantCount-a.VacantCount, countSilent(b)-countSilent(a), b.LeaseCount-a.LeaseCount, cmp.Compare(a.Name, b.Name))
+	return cmp.Or(b.OverdueCount-a.OverdueCount, b.LeaseCount-a.LeaseCount, cmp.Compare(a.Name, b.Name))
 }
 
 // memberCensus is what the acceptor with an index in the map reports about one server.
@@ -92,10 +82,6 @@ type fleetBuilder struct {
 	repeatedCensuses []Result[Census]
 	// indexes has the index in the map of each acceptor with a census.
 	indexes map[placement.MemberID]int
-	// attributedVacantCounts has, for each cell, the sum of the servers' counts of vacancies.
-	attributedVacantCounts map[placement.CellID]int
-	// agreedVacantCounts has, for each cell, the sum of the servers' results of countAgreedVacancies.
-	agreedVacantCounts map[placement.CellID]int
 }
 
 // AddCensuses sets Fleet, and notes which acceptors the holders do not reach. censuses has one result for each
@@ -103,7 +89,7 @@ type fleetBuilder struct {
 func (s *Survey) AddCensuses(censuses []Result[Census]) { s.addRepeatedCensuses(censuses, censuses) }
 
 func (s *Survey) addRepeatedCensuses(censuses, repeated []Result[Census]) {
-	builder := fleetBuilder{s, censuses, repeated, map[placement.MemberID]int{}, map[placement.CellID]int{}, map[placement.CellID]int{}}
+	builder := fleetBuilder{s, censuses, repeated, map[placement.MemberID]int{}}
 	reportsByServer := map[string][]ServerCensus{}
 	for index, census := range censuses {
 		if census.Err != nil {
@@ -125,74 +111,6 @@ func (s *Survey) addRepeatedCensuses(censuses, repeated []Result[Census]) {
 		builder.checkProcessPaths(name, reportsByServer[name])
 	}
 	slices.SortFunc(s.Fleet.Servers, compareServers)
-	s.Fleet.VacantCount = builder.countVacancies()
-}
-
-// countVacancies compares each member's sum over all servers. The sum of the servers' counts can be too low or too high,
-// because the members attribute a vacancy to different servers after competing attempts.
-func (b fleetBuilder) countVacancies() (vacantCount int) {
-	sums := make([]map[placement.CellID]LeaseCounts, len(b.censuses))
-	for _, index := range b.indexes {
-		sums[index] = b.censuses[index].Value.SumByCell()
-	}
-	for cell, attributedCount := range b.attributedVacantCounts {
-		members := b.survey.Map.Cells[cell].Members
-		var reported []LeaseCounts
-		for _, member := range members {
-			if index, found := b.indexes[member]; found {
-				reported = append(reported, sums[index][cell])
-			}
-		}
-		// Unverified entries of different servers can each be the false entry of a member that was partitioned.
-		counts := selectMajorityCounts(reported, len(members), false)
-		distinctCount := max(counts.Vacant, countDistinctVacancies(reported, len(members), b.agreedVacantCounts[cell]))
-		vacantCount += max(min(attributedCount, distinctCount), counts.VerifiedVacant)
-	}
-	return vacantCount
-}
-
-// countDistinctVacancies returns a lower bound of the number of volumes among the verified vacancies in reported, which has
-// the sums of members of one cell. One member counts a volume once, and memberCount/2 members count a tied one.
-func countDistinctVacancies(reported []LeaseCounts, memberCount, agreedCount int) int {
-	untiedCount, tiedSum := agreedCount, 0
-	for _, counts := range reported {
-		untiedCount = max(untiedCount, counts.VerifiedVacant-counts.TiedVacant)
-		tiedSum += counts.TiedVacant
-	}
-	return untiedCount + tiedSum/max(1, memberCount/2)
-}
-
-// countAgreedVacancies returns the size of the set of untied vacancies that a majority of cell reports for one server, or 0.
-// Majorities intersect, so these sets of different servers are disjoint.
-func (b fleetBuilder) countAgreedVacancies(reports []memberCensus, cell placement.CellID) int {
-	reporterCounts := map[uint64]int{}
-	for _, report := range reports {
-		counts := report.getCounts(cell)
-		if counts.UntiedKeySum == 0 {
-			continue
-		}
-		if reporterCounts[counts.UntiedKeySum]++; reporterCounts[counts.UntiedKeySum] > len(b.survey.Map.Cells[cell].Members)/2 {
-			return counts.VerifiedVacant - counts.TiedVacant
-		}
-	}
-	return 0
-}
-
-// countExpiringLeases returns the number of one server's leases that are overdue or vacant at a majority of cell, but are
-// missing from majority, because neither state has a majority of its own.
-func (b fleetBuilder) countExpiringLeases(reports []memberCensus, cell placement.CellID, majority LeaseCounts) int {
-	merged := make([]LeaseCounts, 0, placement.MaxCellSize)
-	maxOverdueCount := 0
-	for _, report := range reports {
-		counts := report.getCounts(cell)
-		maxOverdueCount = max(maxOverdueCount, counts.Overdue)
-		merged = append(merged, LeaseCounts{Overdue: counts.Overdue + counts.Vacant})
-	}
-	if maxOverdueCount <= majority.Overdue {
-		return 0
-	}
-	mergedCount := selectMajorityCounts(merged, len(b.survey.Map.Cells[cell].Members), false).Overdue
-	return max(0, min(maxOverdueCount, mergedCount-majority.Vacant)-majority.Overdue)
 }
 
 func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
@@ -213,13 +131,10 @@ func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
 		}
 		cellReports := b.listReports(name, b.survey.Map.Cells[cell].Members)
 		counts := b.computeMajorityCounts(cellReports, cell, false)
-		counts.Overdue += b.countExpiringLeases(cellReports, cell, counts)
 		server.add(counts)
 		fleet.add(counts)
-		b.attributedVacantCounts[cell] += counts.Vacant
-		b.agreedVacantCounts[cell] += b.countAgreedVacancies(cellReports, cell)
 	}
-	server.IsSilent = server.OverdueCount > 0 || (!isHeard && server.ExpiredCount+server.VacantCount > 0)
+	server.IsSilent = server.OverdueCount > 0
 	if server.IsSilent {
 		fleet.SilentServerCount++
 	}
@@ -259,7 +174,7 @@ func (b fleetBuilder) computeMajorityCounts(reports []memberCensus, cell placeme
 
 // selectMajorityCounts returns the highest counts that a majority of memberCount reaches or, if fewer members have a
 // census, that all of those reach. A minority may be cut off, or learn of a new term only with the next heartbeat.
-// With isUpperBound, and always for verified entries, the members without a census count towards that majority.
+// With isUpperBound, the members without a census count towards that majority.
 func selectMajorityCounts(reported []LeaseCounts, memberCount int, isUpperBound bool) LeaseCounts {
 	if len(reported) == 0 {
 		return LeaseCounts{}
@@ -274,18 +189,11 @@ func selectMajorityCounts(reported []LeaseCounts, memberCount int, isUpperBound 
 	}
 	held := selectCount(rank, func(c LeaseCounts) int { return c.Renewed + c.Overdue })
 	renewed := selectCount(rank, func(c LeaseCounts) int { return c.Renewed })
-	verifiedExpired := selectCount(upperRank, func(c LeaseCounts) int { return c.VerifiedExpired })
-	verifiedVacant := selectCount(upperRank, func(c LeaseCounts) int { return c.VerifiedVacant })
 	return LeaseCounts{
 		Renewed:  renewed,
 		Overdue:  held - renewed,
 		Settled:  selectCount(rank, func(c LeaseCounts) int { return c.Settled }),
 		Proposed: renewed - selectCount(rank, LeaseCounts.CountGranted),
-		Expired:  max(verifiedExpired, selectCount(rank, func(c LeaseCounts) int { return c.Expired })),
-		Vacant:   max(verifiedVacant, selectCount(rank, func(c LeaseCounts) int { return c.Vacant })),
-
-		VerifiedExpired: verifiedExpired,
-		VerifiedVacant:  verifiedVacant,
 	}
 }
 

@@ -33,20 +33,17 @@ func buildCensus(isHeard bool, counts LeaseCounts, servers ...string) Result[Cen
 func TestFleetFollowsMajority(t *testing.T) {
 	renewed := buildCensus(true, LeaseCounts{Renewed: 7}, "a")
 	overdue := buildCensus(false, LeaseCounts{Overdue: 7}, "a")
-	vacant := buildCensus(false, LeaseCounts{Expired: 7, Vacant: 7}, "a")
-	replaced := buildCensus(false, LeaseCounts{Expired: 7}, "a")
+	expired := buildCensus(false, LeaseCounts{}, "a")
 	failed := Result[Census]{Err: errors.New("connection refused")}
 	for name, test := range map[string]struct {
 		censuses            []Result[Census]
 		expected            FleetCounts
 		expectedSilentCount int
 	}{
-		"minority is cut off":         {[]Result[Census]{vacant, renewed, overdue, renewed, renewed}, FleetCounts{LeaseCount: 7}, 0},
+		"minority is cut off":         {[]Result[Census]{expired, renewed, overdue, renewed, renewed}, FleetCounts{LeaseCount: 7}, 0},
 		"majority is cut off":         {[]Result[Census]{overdue, renewed, overdue, overdue, renewed}, FleetCounts{LeaseCount: 7, OverdueCount: 7}, 1},
-		"new terms at a majority":     {[]Result[Census]{vacant, replaced, replaced, vacant, replaced}, FleetCounts{ExpiredCount: 7}, 1},
-		"attempts at a minority":      {[]Result[Census]{vacant, replaced, vacant, vacant, replaced}, FleetCounts{ExpiredCount: 7, VacantCount: 7}, 1},
-		"only a minority answers":     {[]Result[Census]{failed, vacant, failed, vacant, failed}, FleetCounts{ExpiredCount: 7, VacantCount: 7}, 1},
-		"minority of a cell of three": {[]Result[Census]{vacant, renewed, renewed}, FleetCounts{LeaseCount: 7}, 0},
+		"only a minority answers":     {[]Result[Census]{failed, overdue, failed, overdue, failed}, FleetCounts{LeaseCount: 7, OverdueCount: 7}, 1},
+		"minority of a cell of three": {[]Result[Census]{expired, renewed, renewed}, FleetCounts{LeaseCount: 7}, 0},
 	} {
 		fleet := buildFleetSurvey(test.censuses...).Fleet
 		if fleet.FleetCounts != test.expected || fleet.Servers[0].FleetCounts != test.expected || fleet.SilentServerCount != test.expectedSilentCount {

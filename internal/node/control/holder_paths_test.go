@@ -37,7 +37,7 @@ func TestOverdueLeasesBlockStopUntilExpiry(t *testing.T) {
 	renewed := buildCensus(true, LeaseCounts{Renewed: 7, Settled: 7}, "a")
 	heardOnly := buildCensus(true, LeaseCounts{}, "a")
 	overdue := buildCensus(false, LeaseCounts{Overdue: 7}, "a")
-	expired := buildCensus(false, LeaseCounts{Expired: 7, Vacant: 7}, "a")
+	expired := buildCensus(false, LeaseCounts{}, "a")
 	for name, test := range map[string]struct {
 		censuses             []Result[Census]
 		isAtRisk, isDegraded bool

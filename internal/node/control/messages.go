@@ -88,16 +88,14 @@ type Status struct {
 	RecordCount      int           `json:"record_count"`
 	OwnerCount       int           `json:"owner_count"`
 	MinRenewalMargin time.Duration `json:"min_renewal_margin_ns"`
+	// FailedLeaseCount counts the leases that this incarnation has seen end without a deliberate release.
+	FailedLeaseCount uint64 `json:"failed_lease_count"`
 	// ReadyFor is the time since the acceptor's own refill time ended. It is 0 before, and for a build that does not report it.
 	ReadyFor time.Duration `json:"ready_for_ns,omitempty"`
 	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
 	AwaitsGenerations bool `json:"awaits_generations,omitempty"`
 	// CanCopyGenerations is false for a build without G6.
 	CanCopyGenerations bool `json:"can_copy_generations,omitempty"`
-	// IsCopyingLogs is set while the acceptor votes, and a copy of its peers' expiry logs is due or running.
-	IsCopyingLogs bool `json:"copying_logs,omitempty"`
-	// HasPendingVacancies is set if that copy has downloaded vacancies. The surveyor also sets it if the censuses show some.
-	HasPendingVacancies bool `json:"pending_vacancies,omitempty"`
 
 	PrimaryKeyID uint32   `json:"primary_key_id"`
 	KeyIDs       []uint32 `json:"key_ids"`
@@ -142,9 +140,6 @@ func (s Status) describeState() string {
 	case StateRestartWait:
 		return fmt.Sprintf("restart-wait: votes in %v", s.RestartWaitLeft.Round(precision))
 	case StateRefilling:
-		if s.HasPendingVacancies {
-			return "refilling: copying the volumes without a primary, so their count can be too low"
-		}
 		return fmt.Sprintf("refilling: ready in %v", s.RefillLeft.Round(precision))
 	case StateOtherWireFormat:
 		return "other-wire-format: drops the datagrams of this build; finish the upgrade"
@@ -168,11 +163,6 @@ type Record struct {
 	TombstoneCount  int            `json:"tombstone_count"`
 	// IsOverdue is set if Holder has missed a heartbeat.
 	IsOverdue bool `json:"overdue"`
-	// ExpiredHolder is the server whose lease expired VacantFor ago, if the volume has had no holder since.
-	ExpiredHolder string        `json:"expired_holder,omitempty"`
-	VacantFor     time.Duration `json:"vacant_for_ns,omitempty"`
-	// IsHandover is set if that lease was released in a handover instead.
-	IsHandover bool `json:"handover,omitempty"`
 }
 
 // Versions is what two acceptors exchange to compare maps (C4).

@@ -25,7 +25,6 @@ type FailedHolder struct {
 	Cell      placement.CellID `json:"cell"`
 	SilentFor time.Duration    `json:"silent_for_ns"`
 	IsRelease bool             `json:"release,omitempty"`
-	IsExpiry  bool             `json:"expiry,omitempty"`
 }
 
 // ComputeSuccessorRenewalDelay returns the time from a holder's last request until its successor has renewed.
@@ -82,12 +81,10 @@ func (c ServerCensus) visitHolders(visit func(holder FailedHolder, isIncomplete 
 	}
 }
 
-// hasMissedEndedTerm reports whether peerEntry is a release or an expiry, and c has no released, overdue or expired lease in its cell.
-// Either has removed the peers' records, by which noteUnreachedMembers detects a member that a holder does not reach.
+// hasMissedEndedTerm reports whether peerEntry is a release, and c has no released or overdue lease in its cell.
+// The release has removed the peers' records, by which noteUnreachedMembers detects a member that a holder does not reach.
 func (c ServerCensus) hasMissedEndedTerm(peerEntry FailedHolder) bool {
-	// A peer that the holder does not reach logs an expiry although the term continues at the other members.
-	hasExpired := peerEntry.IsExpiry && c.getCounts(peerEntry.Cell).Renewed == 0
-	return (peerEntry.IsRelease || hasExpired) && !slices.ContainsFunc(c.FailedHolders, func(entry FailedHolder) bool { return entry.Cell == peerEntry.Cell })
+	return peerEntry.IsRelease && !slices.ContainsFunc(c.FailedHolders, func(entry FailedHolder) bool { return entry.Cell == peerEntry.Cell })
 }
 
 // hasPartialRefill reports whether c has some, but not all, of the settled records of peerEntry.

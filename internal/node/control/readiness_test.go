@@ -1,26 +1,27 @@
 package control
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func TestRefillAwaitsSuccessorOfFailedHolder(t *testing.T) {
-	settled, overdue, expired := LeaseCounts{Renewed: 7, Settled: 7}, LeaseCounts{Overdue: 7}, LeaseCounts{Expired: 7, Vacant: 7}
+	settled, overdue := LeaseCounts{Renewed: 7, Settled: 7}, LeaseCounts{Overdue: 7}
 	for name, test := range map[string]struct {
 		counts                                                         LeaseCounts
 		refilledCount                                                  int
 		silentSeconds, readySeconds, peerReadySeconds, expectedSeconds int
 	}{
 		"overdue leases":                     {overdue, 0, 6, 1, 60, 12},
-		"expired leases":                     {expired, 0, 11, 1, 60, 7},
 		"peers without ReadyFor":             {overdue, 0, 6, 1, 0, 12},
 		"crash within the refill":            {settled, 3, 2, 1, 60, 16},
 		"complete refill":                    {settled, 7, 2, 1, 60, 0},
 		"crash after the refill time":        {overdue, 0, 6, 7, 60, 0},
-		"no successor within the timeout":    {expired, 0, 18, 13, 60, 0},
+		"no successor within the timeout":    {overdue, 0, 18, 13, 60, 0},
 		"crash before all members are ready": {overdue, 0, 6, 1, 2, 0},
 	} {
 		peer := Result[Census]{Value: Census{"a": {
@@ -44,4 +45,15 @@ func TestRefillAwaitsSuccessorOfFailedHolder(t *testing.T) {
 			t.Errorf("%s: %d spare voting members, expected 1", name, spareCount)
 		}
 	}
+}
+
+func TestRefillAwaitsSuccessorOfExpiredHolder(t *testing.T) {
+	empty := Result[Census]{Value: Census{}}
+	survey := buildFleetSurvey(empty, empty, empty)
+	survey.Statuses[0].Value.ReadyFor = time.Second
+	var err error
+	if survey.extendRefills([]Result[Census]{empty, empty, empty}); survey.Statuses[0].Value.State == StateReady {
+		err = errors.New("the member is ready without the generations of a holder whose leases have expired")
+	}
+	testenv.ExpectFailure(t, 410, err)
 }

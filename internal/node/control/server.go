@@ -43,12 +43,9 @@ type Backend interface {
 	GetControlStatus(ctx context.Context) (Status, error)
 	GetRecord(ctx context.Context, volume placement.VolumeID) (Record, error)
 	GetCensus(ctx context.Context) (Census, error)
-	GetVacancies(ctx context.Context, query VacancyQuery) (VacancyPage, error)
 	ExportGenerations(ctx context.Context, version uint64) ([]wire.VolumeGeneration, error)
 	ImportGenerations(ctx context.Context, incarnation, version uint64, generations []wire.VolumeGeneration) error
 	ImportJointGenerations(ctx context.Context, incarnation, version uint64, generations []wire.VolumeGeneration) error
-	GetExpiryEvidence(ctx context.Context, query ExpiryQuery) ([]wire.ExpiryEvidence, error)
-	GetExpiryDigests(ctx context.Context, query DigestQuery) ([]wire.ExpiryDigest, error)
 	// CompareVersions notes a peer's versions and returns the acceptor's own.
 	CompareVersions(peer Versions) Versions
 	GetFloorReport(ctx context.Context) (FloorReport, error)
@@ -182,8 +179,6 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 		return encodeResult(h.backend.GetCensus(ctx))
 	case "GET " + floorPath:
 		return encodeResult(h.backend.GetFloorReport(ctx))
-	case "POST " + vacanciesPath:
-		return encodeResult(h.serveVacancies(ctx, body))
 	case "GET " + generationsPath:
 		return h.serveGenerationExport(ctx, request.URL.Query())
 	case "GET " + generationDigestsPath:
@@ -192,10 +187,6 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 		return nil, h.serveGenerationImport(ctx, request.URL.Query(), body, h.backend.ImportGenerations)
 	case "POST " + jointGenerationsPath:
 		return nil, h.serveGenerationImport(ctx, request.URL.Query(), body, h.backend.ImportJointGenerations)
-	case "POST " + expiriesPath:
-		return h.serveExpiries(ctx, body)
-	case "POST " + expiryDigestsPath:
-		return h.serveExpiryDigests(ctx, body)
 	case "POST " + reachPath:
 		return encodeResult(h.serveReach(ctx, body))
 	case "POST " + comparePath:

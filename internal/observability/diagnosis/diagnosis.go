@@ -135,27 +135,10 @@ func DiagnoseVolume(cell placement.Cell, members []Member, held, renewed control
 			"and behind NAT set advertised_address.",
 			renewed.Holder, renewed.HolderAddress.Addr(), renewed.HolderAddress.Port()+uint16(transport.ClassLookup))
 	case hasFreeMajority:
-		return Free, describeExpiry(cell, records) +
-			"The lease is free, and a majority would grant it: no server asks for it, or those that do cannot reach the cell or use an unknown key."
+		return Free, "The lease is free, and a majority would grant it: no server asks for it, or those that do cannot reach the cell or use an unknown key."
 	case hasOneOwner:
 		return HolderSilent, fmt.Sprintf("%s at %v has live records but does not confirm or renew: it has crashed, is paused or is cut off. "+
 			"Unless it renews them, another server can win within %v.", longest.Holder, longest.HolderAddress, timeLeft)
 	}
 	return Contended, fmt.Sprintf("Several servers have live records and none confirms. Unless one wins, the records expire within %v.", timeLeft)
-}
-
-// describeExpiry returns a sentence about the last lease if a majority saw it expire, and otherwise "".
-func describeExpiry(cell placement.Cell, records map[placement.MemberID]control.Record) string {
-	for _, member := range cell.Members {
-		record := records[member]
-		agrees := func(other placement.MemberID) bool { return records[other].ExpiredHolder == record.ExpiredHolder }
-		if record.ExpiredHolder != "" && reconfig.HasQuorum(cell, agrees) {
-			cause := "expired"
-			if record.IsHandover {
-				cause = "was released for a handover"
-			}
-			return fmt.Sprintf("The volume has had no primary since the lease of %s %s %v ago. ", record.ExpiredHolder, cause, record.VacantFor.Round(time.Second))
-		}
-	}
-	return ""
 }

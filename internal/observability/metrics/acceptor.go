@@ -36,7 +36,7 @@ func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 		w.writeTraffic(status.Transport, status.Engine.Counters.Counters)
 		if m := node.GetMap(); m != nil {
 			w.writeGauge("acceptor_renew_interval_seconds", "The renewal interval in the map.", m.Timing.RenewInterval.Seconds())
-			w.writeCells(m, status.Status)
+			w.writeCells(m, status)
 			if status.State == control.StateReady {
 				w.writeCensus(m, status.ID, census)
 			}
@@ -77,14 +77,17 @@ func (w sampleWriter) writeAcceptorCounters(status acceptornode.Status) {
 		"group_mismatch": counters.GroupMismatches,
 		"refused":        counters.Refusals,
 	})
-	w.writeCounter("acceptor_untracked_expirations_total", "Expired leases that are not counted as vacant, because of a size limit.", counters.ExpiriesDropped)
 	w.writeCounter("acceptor_unauthenticated_control_requests_total", "HTTP requests that failed authentication.", status.RejectedRequestCount)
 }
 
 // writeCells writes one sample per member set that includes the acceptor. Their sum over all
 // acceptors shows whether that set has a voting majority.
-func (w sampleWriter) writeCells(m *placement.Map, status control.Status) {
+func (w sampleWriter) writeCells(m *placement.Map, status acceptornode.Status) {
 	for index, cell := range m.Cells {
+		if slices.Contains(cell.Members, status.ID) {
+			w.writeCounter("acceptor_cell_failed_leases_total", "Leases that ended without a deliberate release.",
+				status.Engine.FailureCounts[placement.CellID(index)], "cell", strconv.Itoa(index), "size", strconv.Itoa(len(cell.Members)))
+		}
 		for set, members := range map[string][]placement.MemberID{"current": cell.Members, "next": cell.NextMembers} {
 			if slices.Contains(members, status.ID) {
 				w.writeGauge("acceptor_cell_voting", "1 if the acceptor votes, for each member set that includes it.", encodeBool(status.VotesIn(placement.CellID(index))),

@@ -10,7 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
-// maxLabelledServers bounds the servers that one scrape names. Those with lost or overdue leases go first.
+// maxLabelledServers bounds the servers that one scrape names. Those with overdue leases go first.
 const maxLabelledServers = 1000
 
 // writeCensus is for a ready acceptor, because another one lacks records.
@@ -45,7 +45,7 @@ func (w sampleWriter) writeCensus(m *placement.Map, id placement.MemberID, censu
 
 func (w sampleWriter) writeServerLeases(counts map[string]control.LeaseCounts) {
 	names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int {
-		return cmp.Or(counts[b].Vacant-counts[a].Vacant, counts[b].Overdue-counts[a].Overdue, cmp.Compare(a, b))
+		return cmp.Or(counts[b].Overdue-counts[a].Overdue, cmp.Compare(a, b))
 	})
 	for _, name := range names[:min(len(names), maxLabelledServers)] {
 		for state, count := range mapCountsByState(counts[name]) {
@@ -62,5 +62,5 @@ func addCounts[Key comparable](sums map[Key]control.LeaseCounts, key Key, counts
 }
 
 func mapCountsByState(counts control.LeaseCounts) map[string]int {
-	return map[string]int{"renewed": counts.CountGranted(), "overdue": counts.Overdue, "expired": counts.Expired, "vacant": counts.Vacant}
+	return map[string]int{"renewed": counts.CountGranted(), "overdue": counts.Overdue}
 }

@@ -119,7 +119,7 @@ func TestLargeClusterInBrowser(t *testing.T) {
 	}
 	for selector, expected := range map[string]string{
 		".figure.warning": "2 in restart wait, up to 7.00 s left",
-		".server":         markup + " 1,200 0 0 0 1 min 30 s ago",
+		".server":         markup + " 1,200 0 1 min 30 s ago",
 		".uptime":         survey.Map.Acceptors[100].Name + " 2 d 2 h",
 		".unready":        markup + " east/p0/r0 127.1.0.0:7400 unreachable: connection refused",
 		".home":           fmt.Sprintf("east/p0 %d cells, %[1]d without a majority", failedCellCount),

@@ -158,9 +158,6 @@ func (v *clusterView) addVerdicts() {
 	if failedCellCount > 0 {
 		addVerdict(severityError, "No voting majority is reachable from here in %s of %s cells", failedCellCount, len(v.Map.Cells))
 	}
-	if v.Fleet.VacantCount > 0 {
-		addVerdict(severityError, "%s of %s volumes lost their primary and have no new one", v.Fleet.VacantCount, v.Fleet.VacantCount+v.Fleet.LeaseCount)
-	}
 	if v.Fleet.OverdueCount > 0 {
 		addVerdict(severityWarning, "The holders of %s of %s leases have stopped renewing", v.Fleet.OverdueCount, v.Fleet.LeaseCount)
 	}

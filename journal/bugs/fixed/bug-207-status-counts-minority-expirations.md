@@ -27,5 +27,5 @@
 - **Limits,** by reasoning:
   - A false entry counts until the member's next check, and for as long as it reaches no other member. `status` shows that only if it holds for a majority at once.
   - If two members of five miss the end of a confirmed vacancy, and a third restarts before their next check, it copies that vacancy.
-  - A vacancy that only a bare majority knew can be lost if one of them restarts before the first check, while the other members run ([bug 261](../open/bug-261-restart-before-first-expiry-check.md)).
-  - Counts can be too low: [bug 225](../open/bug-225-missed-terms-lower-counts.md).
+  - A vacancy that only a bare majority knew can be lost if one of them restarts before the first check, while the other members run ([bug 261](../fixed/bug-261-restart-before-first-expiry-check.md)).
+  - Counts can be too low: [bug 225](../fixed/bug-225-missed-terms-lower-counts.md).

@@ -21,7 +21,7 @@
 - **Tests:** `internal/node/acceptornode`: `expiry_traffic_test.go`. `test/protocol`: `TestEqualLogsNeedNoQuery` and `TestUnchangedDisagreementIsQueriedWithBackoff`.
 - **Cost:** That copy took 88 s instead of 9 s. On fast links, a copy of 10,000 volumes takes about 4 s. A pass over the log runs every second instead of every 0.5 s.
 - **Limits,** by reasoning:
-  - On narrow links, a rolling restart that outruns the copies loses volumes from the count, up to all of them ([bug 227](../open/bug-227-restarts-outrun-paced-copy.md)). Each acceptor logs the end of its copy.
+  - On narrow links, a rolling restart that outruns the copies loses volumes from the count, up to all of them ([bug 227](../fixed/bug-227-restarts-outrun-paced-copy.md)). Each acceptor logs the end of its copy.
   - A false entry counts until its query. At 50 kbit/s, that is about 70 entries per second. A query cannot tell latency from transfer time, so that rate also applies above a round trip of about 15 ms.
   - A shaper with a burst above about 10 kB looks like a fast link until that is used up, so the mean rate is higher there. Each acceptor still has one large exchange in flight.
   - A query for the pages of a copy lists up to 4,096 cells, which adds up to 20 kB.

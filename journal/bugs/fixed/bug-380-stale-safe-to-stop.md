@@ -1,6 +1,6 @@
 # Bug 380: `map apply` calls current members safe to stop
 
-- **Found by:** an independent tester (a model), on real processes. It is a regression from the second fix of [bug 227](../open/bug-227-restarts-outrun-paced-copy.md).
+- **Found by:** an independent tester (a model), on real processes. It is a regression from the second fix of [bug 227](../fixed/bug-227-restarts-outrun-paced-copy.md).
 - **How it showed:** At 2 Mbit/s, `map apply` waited without output for copies of 500 or 1,000 vacancies. A second command applied the previous topology meanwhile.
   The first then listed the five returning members as safe to stop. Stopping them ended 50 of 50 leases, in 3 of 3 runs.
 - **Cause:** The command printed a result that it had computed before that wait, and the wait never read the map store.

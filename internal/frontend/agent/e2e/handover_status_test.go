@@ -11,9 +11,9 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-func (c *cluster) waitForStatus(t *testing.T, expectedHealth string, expected control.FleetCounts) {
+func (c *cluster) waitForStatus(t *testing.T, expected control.FleetCounts) {
 	t.Helper()
-	testenv.WaitUntil(t, testTimeout, fmt.Sprintf("the status is %s with %+v", expectedHealth, expected), func() bool {
+	testenv.WaitUntil(t, testTimeout, fmt.Sprintf("the status is ok with %+v", expected), func() bool {
 		var status struct {
 			Health string
 			control.FleetCounts
@@ -21,7 +21,7 @@ func (c *cluster) waitForStatus(t *testing.T, expectedHealth string, expected co
 		output, err := exec.Command(c.binary, "status", "--json", "--config", c.configFile).Output()
 		requireNoError(t, err)
 		requireNoError(t, json.Unmarshal(output, &status))
-		return status.Health == expectedHealth && status.FleetCounts == expected
+		return status.Health == "ok" && status.FleetCounts == expected
 	})
 }
 
@@ -55,13 +55,13 @@ func TestStatusCountsHandoverToStandbyThatHasJustCrashed(t *testing.T) {
 			b.WaitForExit(testTimeout)
 			_, err := a.Release(newContext(t), &voleasev1.ReleaseRequest{LeaseIds: []uint64{lease.LeaseId}})
 			requireNoError(t, err)
-			c.waitForStatus(t, "degraded", control.FleetCounts{VacantCount: 1})
+			c.waitForStatus(t, control.FleetCounts{})
 			explain := testenv.StartProcess(t, exec.Command(c.binary, "explain", volume, "--config", c.configFile))
 			expectExitCode(t, explain, 3)
-			expectSubstrings(t, explain.GetOutput(), "the lease of a was released for a handover")
+			expectSubstrings(t, explain.GetOutput(), "The lease is free")
 
 			c.startStandby(t, "c", volume)()
-			c.waitForStatus(t, "ok", control.FleetCounts{LeaseCount: 1})
+			c.waitForStatus(t, control.FleetCounts{LeaseCount: 1})
 		})
 	}
 }

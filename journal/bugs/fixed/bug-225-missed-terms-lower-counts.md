@@ -16,4 +16,6 @@
 - **Still open:**
   - The count of expirations stays too low for a volume that has a primary again before the repair. Members free those keys after 5 minutes and keep only counts, so a later copy could count a term twice.
     `TestMissedExpirationsWithSuccessorAreAllCounted` is marked as expected to fail.
-  - The repair did not fix a rolling restart within seconds of the expiry, because no majority has those entries: [bug 261](bug-261-restart-before-first-expiry-check.md).
+  - The repair did not fix a rolling restart within seconds of the expiry, because no majority has those entries: [bug 261](../fixed/bug-261-restart-before-first-expiry-check.md).
+
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.

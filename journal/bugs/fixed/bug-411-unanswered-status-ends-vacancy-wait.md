@@ -11,3 +11,5 @@
 - **Still open:** The wait cannot distinguish a member that is down from one that has been unreachable since its first survey. `TestVacancyWaitDetectsCopyAfterUnansweredFirstSurvey` is marked as expected to fail.
   Requiring answers from a majority of each cell was not tried: a cell that is down would fail unrelated changes.
   By reasoning, the wait also ends early if all census requests of a survey fail before any member has downloaded a vacancy.
+
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.

@@ -20,3 +20,5 @@
 - **Still open:** Restarts without `ok-to-stop` can lose the whole count. `TestRollingRestartDuringPacedCopiesKeepsCount`, which follows `/readyz`, is marked as expected to fail.
   The logs are only in memory, so the acceptors then have the same state as after restarts of a healthy cluster. `status` states that its count omits such volumes.
   A fix needs a log on disk. A wait in `/readyz` was not tried: it has no census, so it would also delay each start without vacancies.
+
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.

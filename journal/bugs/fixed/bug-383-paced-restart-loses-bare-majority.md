@@ -11,3 +11,5 @@
   - Counting a restarted source as a reporter would import the false vacancies of one member that has missed releases.
   - Refusing a stop while any member of a cell with vacancies is not ready would block maintenance for up to an hour while one member is down.
 - **Test:** `internal/node/acceptornode`: `TestOverlappingRestartsKeepVacanciesOfBareMajority`, marked as expected to fail. It covers the copy, and not the approval.
+
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.

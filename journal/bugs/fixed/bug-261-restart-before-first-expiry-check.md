@@ -2,7 +2,7 @@
 
 - **Found by:** a developer (a model). [Bug 207](../fixed/bug-207-status-counts-minority-expirations.md) had predicted it.
 - **How it showed:** Ten agents were each killed right after 1,000 grants of 3 s leases, and a rolling restart followed. `status` said `degraded`, but ended with 9,900 to 9,992 of 10,000.
-  That happened in 3 of 4 runs with the restart 3.2 s after the last kill, 1 of 6 with 6 s, and 0 of 3 with 30 s. It occurs with and without the repair of [bug 225](bug-225-missed-terms-lower-counts.md).
+  That happened in 3 of 4 runs with the restart 3.2 s after the last kill, 1 of 6 with 6 s, and 0 of 3 with 30 s. It occurs with and without the repair of [bug 225](../fixed/bug-225-missed-terms-lower-counts.md).
   An independent tester (a model) stopped one of three such members after the check and before the repair: `status` counted 0 of 10 while it was down.
 - **Cause:** Only three of five members had such a term, and one restarted before a check had confirmed the entry. The other two see a tie, hide the entry, and drop it once the restarted member lacks it too.
   The logs are the same as after two members have missed a deliberate release. `status` also took the third highest count when only four members answered.
@@ -17,6 +17,8 @@
   a crashed server's attempt that two members accepted, or a confirmed vacancy whose end two members missed.
 - **Still open:**
   - The release of a later ballot with the same prefix, including a withdrawn prepare, makes the tie ambiguous again. That is likely during mass releases.
-    After a copy, so do more than 16 such releases with any prefix ([bug 309](bug-309-restart-creates-false-vacancies.md)).
+    After a copy, so do more than 16 such releases with any prefix ([bug 309](../fixed/bug-309-restart-creates-false-vacancies.md)).
     `TestVacancyOfBareMajoritySurvivesReleaseWithSamePrefix` is marked as expected to fail. Exact keys would need memory for every release.
   - The alert rules take the third highest count of the members that are up. The metrics have no verified counts.
+
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.

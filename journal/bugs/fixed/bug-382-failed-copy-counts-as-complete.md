@@ -10,5 +10,7 @@
   A fix needs the statement of `--off` at the acceptors, or a copy that the command makes itself.
 - **Test:** `internal/node/acceptornode`: `TestFailedCopyKeepsRetiredSources`, marked as expected to fail.
 - **Variant,** found by an independent tester (a model) on real processes: With 600 volumes and 3 s leases, three of the five new members were partitioned for 15 s, from 3 s after `publish`. The old members stayed reachable.
-  The command waited for the three ([bug 411](bug-411-unanswered-status-ends-vacancy-wait.md)), but they returned without a pending copy. It succeeded, and `status` reported `ok` with 0 volumes, in 3 of 3 runs, and in one before that fix.
+  The command waited for the three ([bug 411](../fixed/bug-411-unanswered-status-ends-vacancy-wait.md)), but they returned without a pending copy. It succeeded, and `status` reported `ok` with 0 volumes, in 3 of 3 runs, and in one before that fix.
   The count stayed at 600 without a fault, with a partition of 5 s or of two members, and with a pause of 15 s (one run each). By reading, the cause and the test are the same.
+
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.
