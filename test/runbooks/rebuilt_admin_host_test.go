@@ -2,12 +2,9 @@ package runbooks
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"strings"
 	"testing"
-
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // The admin host is rebuilt from a backup that precedes a rotation. A backup has neither map_file nor the map store.
@@ -27,10 +24,5 @@ func TestKeyEditWithoutMapRefusesRejectedKeyring(t *testing.T) {
 	f.runVolease(1, "reject all of its keys", "key", "add")
 
 	requireNoError(t, errors.Join(os.Remove(f.getPath("cluster", "cluster.map")), os.Remove(f.getPath("cluster", "map.store"))))
-	process := f.startVolease("key", "add")
-	var failure error
-	if code := process.WaitForExit(commandTimeout); code == 0 {
-		failure = fmt.Errorf("key add issued key ID 2 again, expected a refusal:\n%s", process.GetOutput())
-	}
-	testenv.ExpectFailure(t, 422, failure)
+	f.runVolease(1, "reject all of its keys", "key", "add")
 }

@@ -97,7 +97,7 @@ func (a *application) editKeyring(command *cobra.Command, edit func(*keyring.Key
 		}
 		// The check runs without the directory lock, which a file store in the same directory also takes.
 		if node.ClusterPublicKey != "" && keys.IsMember() {
-			if err := a.checkKeyringEdit(command, previous, keys); err != nil {
+			if err := a.checkKeyringEdit(command, node, previous, keys); err != nil {
 				return fmt.Errorf("%s is unchanged: %w", path, err)
 			}
 		}

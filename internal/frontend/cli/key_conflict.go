@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/config"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
@@ -17,16 +18,18 @@ var errKeyIDInUse = errors.New("in use with another secret")
 
 // checkKeyringEdit returns an error if the acceptors show that previous has missed a step of a rotation.
 // Acceptors that do not answer cause only a warning, so that the keyring of a stopped cluster can be edited.
-func (a *application) checkKeyringEdit(command *cobra.Command, previous, next *keyring.Keyring) error {
-	view, err := a.openClusterView(command)
-	if err != nil {
+func (a *application) checkKeyringEdit(command *cobra.Command, node config.Node, previous, next *keyring.Keyring) error {
+	m, err := a.findMapWithAnyKey(command, node, previous)
+	switch {
+	case m != nil && m.ClusterID != previous.ClusterID:
+		return nil
+	case errors.Is(err, control.ErrUnauthenticated):
+		return newRejectedKeyringError(node.Acceptors)
+	case m == nil:
 		fmt.Fprintln(command.ErrOrStderr(), "warning: keys not compared with the acceptors:", err)
 		return command.Context().Err()
 	}
-	if view.m.ClusterID != previous.ClusterID {
-		return nil
-	}
-	results := control.CallEach(view.m.Acceptors, func(acceptor placement.Acceptor) (string, error) {
+	results := control.CallEach(m.Acceptors, func(acceptor placement.Acceptor) (string, error) {
 		return acceptor.Name, compareKeys(command.Context(), acceptor, previous, next)
 	})
 	const advice = "this keyring is outdated: replace it with the newest of the acceptors' keyrings, and continue the rotation from there"
@@ -43,13 +46,37 @@ func (a *application) checkKeyringEdit(command *cobra.Command, previous, next *k
 		}
 	}
 	if len(rejectingNames) > 0 {
-		return fmt.Errorf("%s reject all of its keys; this keyring or theirs is outdated: replace the one with the lower key IDs",
-			control.JoinLimited(rejectingNames))
+		return newRejectedKeyringError(rejectingNames)
 	}
 	if len(uncheckedNames) > 0 {
 		fmt.Fprintln(command.ErrOrStderr(), "warning: keys not compared with", control.JoinLimited(uncheckedNames))
 	}
 	return command.Context().Err()
+}
+
+func newRejectedKeyringError(acceptors []string) error {
+	return fmt.Errorf("%s reject all of its keys; this keyring or theirs is outdated: replace the one with the lower key IDs", control.JoinLimited(acceptors))
+}
+
+// findMapWithAnyKey returns the newest map that it finds, or nil, and the error of asking node.Acceptors with each of keys.
+func (a *application) findMapWithAnyKey(command *cobra.Command, node config.Node, keys *keyring.Keyring) (*placement.Map, error) {
+	publicKey, err := placement.ParsePublicKey(node.ClusterPublicKey)
+	if err != nil {
+		return nil, err
+	}
+	var m *placement.Map
+	for _, key := range keys.Keys {
+		candidate := *keys
+		candidate.PrimaryID = key.ID
+		m, err = control.FetchMap(command.Context(), control.FetchOptions{Addresses: node.Acceptors, PublicKey: publicKey, Keyring: &candidate})
+		if !errors.Is(err, control.ErrUnauthenticated) {
+			break
+		}
+	}
+	if view, viewError := a.openClusterView(command); viewError == nil && (m == nil || view.m.Version > m.Version) {
+		m = view.m
+	}
+	return m, err
 }
 
 // compareKeys returns errKeyIDInUse if acceptor has another secret under the ID of the primary key or a new key of next.

@@ -31,6 +31,7 @@ type runOptions struct {
 	isTry             bool
 	isSeccompDisabled bool
 	isPtraceDisabled  bool
+	allowsUncontained bool
 	rank              uint8
 	minToken          uint64
 	stopTimeout       time.Duration
@@ -82,6 +83,7 @@ lease held elsewhere.`,
 	flags.DurationVar(&options.healthTimeout, "health-timeout", 10*time.Second, "`time` for which COMMAND may be stopped by a signal or fail --health-check; 0 for no limit")
 	flags.BoolVar(&options.isSeccompDisabled, "no-seccomp", false, "install no seccomp filter, for a command that needs a seccomp listener of its own")
 	flags.BoolVar(&options.isPtraceDisabled, "no-ptrace", false, "never trace the command, for one that needs ptrace itself")
+	flags.BoolVar(&options.allowsUncontained, "allow-uncontained", false, "permit descendants that the kernel cannot be made to kill; only for storage that enforces VOLEASE_TOKEN")
 	return command
 }
 
@@ -123,6 +125,7 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 	}
 	host, err := supervisor.PrepareHost(supervisor.HostOptions{
 		GuardArguments: []string{guardCommandName, guardCommandName}, IsSeccompDisabled: options.isSeccompDisabled, IsPtraceDisabled: options.isPtraceDisabled,
+		AllowsUncontained: options.allowsUncontained,
 	})
 	if err != nil {
 		return err

@@ -79,17 +79,12 @@ func (c *containment) startProcess(start startMessage, attributes *syscall.SysPr
 	return child, pid, err
 }
 
-// traceCaller lets call proceed even after an error, because a refusal would break the command.
-func (c *containment) traceCaller(call namespaceCall, wrapperPID int) error {
-	defer close(call.done)
-	err := errors.New("ptrace is disabled or unusable")
-	if c.tracer.isSelective {
-		err = ignoreExited(c.tracer.attach(call.threadID))
+// traceCaller contains a thread that is about to enter one of the evasiveNamespaces.
+func (c *containment) traceCaller(threadID int) error {
+	if !c.tracer.isSelective {
+		return errors.New("ptrace is disabled or unusable")
 	}
-	if err == nil {
-		return nil
-	}
-	return errors.Join(err, c.killer.resumeAtExit(wrapperPID))
+	return ignoreExited(c.tracer.attach(threadID))
 }
 
 // reapProcesses resumes traced threads, calls onExit for each exit, and reports whether children or traced threads remain.

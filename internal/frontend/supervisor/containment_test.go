@@ -183,37 +183,28 @@ func TestSignalsAndJobControlAreUnchanged(t *testing.T) {
 	})
 }
 
-func TestCommandRunsWithoutSeccompAndPtrace(t *testing.T) {
-	t.Parallel()
-	wrapper := testenv.StartProcess(t, inheritFilter(buildWrapperCommand("renewed", "/bin/sh", "-c", daemonScript), unix.SYS_SECCOMP, unix.SYS_PTRACE))
-	descendantPID, guardPID := readPIDs(t, wrapper)
-	wrapper.WaitForOutput("neither seccomp nor ptrace", testTimeout)
-	stopProcess(t, wrapper.PID())
-	sendSignal(t, guardPID, syscall.SIGKILL)
-	waitForProcessExit(t, descendantPID)
-	expectExitCode(t, wrapper, 1)
-}
-
-func TestKernelKillsOtherUserInUserNamespace(t *testing.T) {
-	t.Parallel()
+// buildUserNamespaceWrapper returns a wrapper that is root only in its user namespace, and whose command changes its user.
+func buildUserNamespaceWrapper(t *testing.T, mode string) *exec.Cmd {
+	t.Helper()
 	requireRoot(t)
-	command := buildWrapperCommand("renewed", testenv.RequireProgram(t, "setpriv"), "--reuid=999", "/bin/sh", "-c", daemonScript)
+	command := buildWrapperCommand(mode, testenv.RequireProgram(t, "setpriv"), "--reuid=999", "/bin/sh", "-c", daemonScript)
 	users := []syscall.SysProcIDMap{{ContainerID: 0, HostID: 200000, Size: 1000}}
 	command.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags: unix.CLONE_NEWUSER, UidMappings: users, GidMappings: users, Credential: &syscall.Credential{NoSetGroups: true},
 	}
-	wrapper := testenv.StartProcess(t, command)
-	descendantPID, guardPID := readPIDs(t, wrapper)
-	stopProcess(t, wrapper.PID())
-	sendSignal(t, guardPID, syscall.SIGKILL)
-	waitForProcessExit(t, descendantPID)
+	return command
+}
+
+func TestKernelKillsOtherUserInUserNamespace(t *testing.T) {
+	t.Parallel()
+	waitForProcessExit(t, killGuardAlone(t, testenv.StartProcess(t, buildUserNamespaceWrapper(t, "renewed"))))
 }
 
 // The orphan becomes a child of the namespace's init process, which never reaps it.
 func TestOrphanInOtherPIDNamespaceExitsBeforeWrapper(t *testing.T) {
 	t.Parallel()
 	requireRoot(t)
-	for _, mode := range []string{"no-ptrace", "no-seccomp"} {
+	for _, mode := range []string{"no-ptrace,uncontained", "no-seccomp", "renewed"} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
 			initCommand := exec.Command("sleep", "60")

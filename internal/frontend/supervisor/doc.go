@@ -12,8 +12,8 @@
 //
 // Guarantees, without privileges:
 //   - The command and all its descendants receive SIGKILL before the lease's deadline if the
-//     lease is not renewed, or if one or both processes are killed, stopped or blocked. With neither
-//     mechanism, the kernel kills only the groups that a periodic scan has found, and resumes the wrapper for the rest.
+//     lease is not renewed, or if one or both processes are killed, stopped or blocked.
+//   - PrepareHost refuses a host, and the guard a system call, that would break this, unless HostOptions.AllowsUncontained is set.
 //   - No descendant can change to a user that the two processes cannot signal.
 //   - Run returns only after the command and all its descendants have exited, or when it can no longer start.
 //

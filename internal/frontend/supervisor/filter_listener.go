@@ -33,10 +33,10 @@ type (
 	}
 )
 
-// namespaceCall is a call that may enter one of the evasiveNamespaces. It proceeds when done is closed.
+// namespaceCall is a call that may enter one of the evasiveNamespaces. It waits for its result, and proceeds if that is 0.
 type namespaceCall struct {
 	threadID int
-	done     chan struct{}
+	result   chan<- unix.Errno
 }
 
 // answerCalls runs until the process exits.
@@ -84,10 +84,9 @@ func containCaller(call *notification, killer *groupKiller, namespaceCalls chan<
 			return 0
 		}
 	}
-	done := make(chan struct{})
-	namespaceCalls <- namespaceCall{threadID: threadID, done: done}
-	<-done
-	return 0
+	result := make(chan unix.Errno, 1)
+	namespaceCalls <- namespaceCall{threadID: threadID, result: result}
+	return <-result
 }
 
 // readCloneFlags returns the first field of the struct clone_args at address.

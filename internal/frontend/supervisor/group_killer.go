@@ -18,8 +18,6 @@ type groupKiller struct {
 	readers map[int]pipeReader
 	// order has the keys of readers in the order of insertion.
 	order []int
-	// isResumeArmed is set once resumeAtExit has succeeded.
-	isResumeArmed bool
 }
 
 // addGroups covers the groups that these processes lead or will create. An ID whose process and

@@ -41,9 +41,10 @@ type guard struct {
 	// suspendedAt is when the command was first seen stopped by a signal. It is zero while the command runs.
 	suspendedAt time.Time
 	// isLeaseEnding is set once deadlines.Terminate has passed.
-	isLeaseEnding bool
-	isTerminated  bool
-	result        Result
+	isLeaseEnding    bool
+	isTerminated     bool
+	result           Result
+	namespaceWarning sync.Once
 }
 
 // guardCommand runs the command, and sends the result when all descendants have exited.
@@ -89,7 +90,6 @@ func (g *guard) runCommand(start startMessage, updates <-chan updateMessage, log
 	if err := g.startCommand(start); err != nil || g.isLeaseEnding {
 		return err
 	}
-	var namespaceWarning sync.Once
 	for {
 		hasChildren := g.containment.reapProcesses(g.recordExit)
 		if !hasChildren && !g.containment.killer.hasMembers() {
@@ -121,19 +121,31 @@ func (g *guard) runCommand(start startMessage, updates <-chan updateMessage, log
 			if err != nil {
 				return err
 			}
-			g.finishStart(start.Mechanism)
+			g.finishStart()
 		case call := <-g.containment.namespaceCalls:
-			if err := g.containment.traceCaller(call, start.WrapperPID); err != nil {
-				namespaceWarning.Do(func() {
-					logger.Warn("cannot trace a descendant that enters a PID or user namespace: it may survive if both the guard and the wrapper are killed", "thread_id", call.threadID, "error", err)
-				})
-			}
+			call.result <- g.answerNamespaceCall(call.threadID, start.AllowsUncontained, logger)
 		case <-g.terminations.due:
 			g.forwardSignal(unix.SIGTERM)
 		case <-wakeups:
 		case <-time.After(hostclock.DeductSlew(timeLeft)): // SIGSTOP discards a pending SIGCONT of the resume timer.
 		}
 	}
+}
+
+// answerNamespaceCall denies the call of a thread that the exit of this process might not kill afterwards.
+func (g *guard) answerNamespaceCall(threadID int, allowsUncontained bool, logger *slog.Logger) unix.Errno {
+	err := g.containment.traceCaller(threadID)
+	if err == nil {
+		return 0
+	}
+	result, consequence := unix.EPERM, "its call fails with EPERM"
+	if allowsUncontained {
+		result, consequence = 0, uncontainedRisk
+	}
+	g.namespaceWarning.Do(func() {
+		logger.Warn("cannot trace a descendant that enters a PID or user namespace: "+consequence, "thread_id", threadID, "error", err)
+	})
+	return result
 }
 
 func (g *guard) prepareProcess() (err error) {
@@ -163,11 +175,6 @@ func (g *guard) startCommand(start startMessage) error {
 	// preventExecution is unsafe if another process than the child has this descriptor after commitStart.
 	if err := unix.Close(start.ProbeDescriptor); err != nil {
 		return os.NewSyscallError("close", err)
-	}
-	if start.IsContainmentPartial {
-		if err := g.containment.killer.resumeAtExit(start.WrapperPID); err != nil {
-			return err
-		}
 	}
 	if err := detachRemoteFiles(); err != nil {
 		return err
@@ -204,12 +211,9 @@ func (g *guard) startCommand(start startMessage) error {
 }
 
 // finishStart follows the command's execve.
-func (g *guard) finishStart(selected mechanism) {
+func (g *guard) finishStart() {
 	g.shared.isStartFinished.Store(true)
 	g.terminations.watchContinuations()
-	if selected == mechanismNone {
-		go scanGroups(&g.containment.killer)
-	}
 	for _, pending := range g.pendingSignals {
 		g.forwardSignal(pending)
 	}

@@ -14,15 +14,19 @@ type HostOptions struct {
 	IsSeccompDisabled bool
 	// IsPtraceDisabled forbids tracing the command where the filter is unavailable or insufficient.
 	IsPtraceDisabled bool
+	// AllowsUncontained permits descendants that the kernel would not kill when the guard exits. It is off by default, because they can
+	// outlive the lease. It suits storage that enforces tokens (journal/bugs/fixed/bug-64-run-descendant-survives.md).
+	AllowsUncontained bool
 }
 
 // Host has the results of the trials, and the resources for one call of Run.
 type Host struct {
-	guardArguments   []string
-	capabilities     capabilities
-	selection        selection
-	shared           *sharedDeadlines
-	sharedDescriptor int
+	guardArguments    []string
+	allowsUncontained bool
+	capabilities      capabilities
+	selection         selection
+	shared            *sharedDeadlines
+	sharedDescriptor  int
 }
 
 // PrepareHost makes this process a subreaper and runs the trials. Call it before acquiring the lease, so that
@@ -38,9 +42,12 @@ func PrepareHost(options HostOptions) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	host := &Host{guardArguments: options.GuardArguments, capabilities: sets}
+	host := &Host{guardArguments: options.GuardArguments, allowsUncontained: options.AllowsUncontained, capabilities: sets}
 	if host.selection, err = selectMechanism(options.GuardArguments, listCandidates(options, sets)); err != nil {
 		return nil, fmt.Errorf("test the containment of the command: %w", err)
+	}
+	if err := host.checkContainment(); err != nil && !options.AllowsUncontained {
+		return nil, fmt.Errorf("%w; allow ptrace, or pass --allow-uncontained if the storage enforces VOLEASE_TOKEN", err)
 	}
 	if host.shared, host.sharedDescriptor, err = createSharedDeadlines(options.GuardArguments); err != nil {
 		return nil, fmt.Errorf("create the memory that is shared with the guard: %w", err)
@@ -62,17 +69,27 @@ func listCandidates(options HostOptions, sets capabilities) (candidates []mechan
 	return candidates
 }
 
-func (h *Host) isContainmentPartial() bool {
-	return h.selection.mechanism == mechanismNone || h.selection.mechanism == mechanismFilter && h.capabilities.canEvadeKillPipe()
+const uncontainedRisk = "it can outlive the lease if both the guard and the wrapper fail"
+
+// checkContainment returns an error if a descendant can evade the mechanism without the guard's knowledge.
+func (h *Host) checkContainment() error {
+	var cause string
+	switch {
+	case h.selection.mechanism == mechanismNone:
+		cause = "neither seccomp nor ptrace is usable to contain a new process group"
+	case h.selection.mechanism == mechanismFilter && h.capabilities.canEvadeKillPipe():
+		cause = "ptrace is not usable to contain a descendant of another user"
+	default:
+		return nil
+	}
+	return fmt.Errorf("%s: %s (output of the trials: %q)", cause, uncontainedRisk, h.selection.denials)
 }
 
 func (h *Host) logRestrictions(logger *slog.Logger) {
 	if h.capabilities.mustDropSetUID() {
 		logger.Warn("the command runs without CAP_SETUID, because stopping another user's process requires CAP_KILL")
 	}
-	if h.selection.mechanism == mechanismNone {
-		logger.Warn("neither seccomp nor ptrace is usable: a new process group may survive if both the guard and the wrapper are killed", "trials", h.selection.denials)
-	} else if h.isContainmentPartial() {
-		logger.Warn("ptrace is unusable: a descendant of another user may survive if both the guard and the wrapper are killed", "trials", h.selection.denials)
+	if err := h.checkContainment(); err != nil {
+		logger.Warn("the command runs with --allow-uncontained", "error", err)
 	}
 }

@@ -37,9 +37,8 @@ type startMessage struct {
 	HealthTimeout    time.Duration
 	Mechanism        mechanism
 	CanRaisePriority bool
-	// IsContainmentPartial reports that a descendant can evade Mechanism without the guard's knowledge.
-	IsContainmentPartial bool
-	WrapperPID           int
+	// AllowsUncontained is as in HostOptions.
+	AllowsUncontained bool
 	// DeadlinesDescriptor is the inherited descriptor of the sharedDeadlines.
 	DeadlinesDescriptor int
 	// ProbeDescriptor is the inherited peer of wrapper.executionProbe.

@@ -103,14 +103,6 @@ func TestKernelKillsOtherUserInJoinedNamespace(t *testing.T) {
 	waitForProcessExit(t, killGuardAlone(t, wrapper))
 }
 
-func TestInitOfPIDNamespaceWithoutPtrace(t *testing.T) {
-	requireNamespaces(t)
-	wrapper := startRootWrapper(t, "no-ptrace", "unshare", "--pid", "--fork", "sh", "-c", hostPIDScript)
-	wrapper.WaitForOutput("cannot trace a descendant", testTimeout)
-	waitForProcessExit(t, killGuardAlone(t, wrapper))
-	expectExitCode(t, wrapper, 1)
-}
-
 func TestOnlyEvasiveProcessesAreTraced(t *testing.T) {
 	requireNamespaces(t)
 	for _, launcher := range []string{"", "unshare --net", "unshare --map-root-user", "unshare --pid --fork"} {

@@ -52,9 +52,11 @@ func TestMain(m *testing.M) {
 
 func runWrapper(mode string, arguments []string) int {
 	signals := SubscribeToSignals()
+	mode, allowsUncontained := strings.CutSuffix(mode, ",uncontained")
 	host, err := PrepareHost(HostOptions{
 		GuardArguments:    []string{"guard"},
 		IsSeccompDisabled: mode == "no-seccomp" || mode == "group-only", IsPtraceDisabled: mode == "no-ptrace" || mode == "group-only",
+		AllowsUncontained: allowsUncontained || mode == "group-only",
 	})
 	if err != nil {
 		fmt.Println(err)
@@ -226,16 +228,10 @@ func TestDescendantsExitWhenGuardAndWrapperAreKilled(t *testing.T) {
 			}
 			wrapper := testenv.StartProcess(t, buildWrapperCommand(testCase.mode, testenv.RequireProgram(t, "bash"), "-c", "trap '' TERM HUP; "+testCase.script))
 			descendantPID, guardPID := readPIDs(t, wrapper)
-			if testCase.mode == "group-only" {
-				// In this mode the guard's exit resumes a stopped wrapper, so the wrapper is killed first.
-				stopProcess(t, guardPID)
-				killGuardAndWrapper(t, wrapper)
-			} else {
-				// A stopped wrapper cannot react to the death of the guard.
-				stopProcess(t, wrapper.PID())
-				sendSignal(t, guardPID, syscall.SIGKILL)
-				wrapper.Signal(syscall.SIGKILL)
-			}
+			// A stopped wrapper cannot react to the death of the guard.
+			stopProcess(t, wrapper.PID())
+			sendSignal(t, guardPID, syscall.SIGKILL)
+			wrapper.Signal(syscall.SIGKILL)
 			testenv.WaitUntil(t, testLeaseDuration, "the descendant has exited", func() bool { return !isRunning(descendantPID) })
 		})
 	}

@@ -78,7 +78,7 @@ func Run(host *Host, config Config, lease Lease) (Result, error) {
 		Version: protocolVersion, Path: config.Path, Arguments: config.Arguments, Environment: config.Environment,
 		StopTimeout: config.StopTimeout, HealthTimeout: config.HealthTimeout, GuardArguments: host.guardArguments,
 		DeadlinesDescriptor: host.sharedDescriptor, Mechanism: host.selection.mechanism, CanRaisePriority: host.selection.canRaisePriority,
-		IsContainmentPartial: host.isContainmentPartial(), WrapperPID: os.Getpid(), ProbeDescriptor: w.probeDescriptor,
+		AllowsUncontained: host.allowsUncontained, ProbeDescriptor: w.probeDescriptor,
 	}, updates, config.Signals)
 	hasReported := w.superviseGuard(updates, reported)
 	isLeaseEnding := w.publishDeadlines().Terminate.GetTimeLeft(hostclock.Now()) <= 0

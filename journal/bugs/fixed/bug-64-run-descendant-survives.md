@@ -13,16 +13,14 @@ In one run most of a group missed its signal; we infer that its delivery is not 
 
 A cgroup kills nothing unless a live process asks for it. A PID namespace changes the command's process IDs and `/proc`, needs privileges that containers lack, and forbids `nsenter --pid`.
 
-Where both `seccomp` and `ptrace` are denied or disabled, the guard scans its descendants every 100 ms and registers their groups. There, and once a descendant that cannot
-be traced [enters a PID or user namespace](../fixed/bug-147-run-namespace-evades-kill-pipe.md), the guard's exit also sends SIGCONT to the wrapper, which kills the rest even if it was stopped.
+**Hosts without a mechanism.** A first design scanned the descendants every 100 ms there, and made the guard's exit resume a stopped wrapper. It still left a young group, or an
+untraced process [in a PID or user namespace](bug-147-run-namespace-evades-kill-pipe.md), running if both processes failed, and only logged a warning. Containment now fails closed: the wrapper
+refuses such a host before it asks for the lease, and a namespace call that cannot be traced fails with `EPERM`. The scan and the resumption are deleted. `--allow-uncontained` overrides both
+refusals, for storage that enforces tokens; the guard and the wrapper then still kill every descendant, as long as one of them runs.
 
-**Still open** on such hosts if both processes are killed or blocked: for a group that is younger than the last scan, and for the descendant in the namespace. We know of no other
-unprivileged way to make the kernel kill them. The guard logs a warning. Refusing would stop every command on such a host, including those that create no group.
+**Tests.** `TestKernelKillsDaemonWhenGuardIsKilled`, `TestKillPipeKeepsWriterAboveReaders`, and those of `refusal_test.go`.
 
-**Tests.** `TestKernelKillsDaemonWhenGuardIsKilled`, `TestKillPipeKeepsWriterAboveReaders`, `TestKernelKillsScannedGroup`, `TestStoppedWrapperKillsUnscannedGroup` and `TestInitOfPIDNamespaceWithoutPtrace`.
-`TestUnscannedGroupAfterDeathOfGuardAndWrapper` and `TestUntracedInitAfterDeathOfGuardAndWrapper` mark the open parts.
-
-**Cost.** `volease run -- true` takes 98 ms instead of 45 ms (medians of 15 alternating runs on a busy machine); [a standby pays](bug-164-run-start-needs-more-resources.md) most of that in advance. The scan sleeps 20 times as long as it runs. Root without `CAP_SYS_ADMIN` now gets `no_new_privs`.
+**Cost.** `volease run -- true` takes 98 ms instead of 45 ms (medians of 15 alternating runs on a busy machine); [a standby pays](bug-164-run-start-needs-more-resources.md) most of that in advance. Root without `CAP_SYS_ADMIN` now gets `no_new_privs`.
 A traced command cannot be debugged, and is slower (medians of three alternating runs in Python):
 
 | Operation | Filter | Tracing |
