@@ -53,14 +53,17 @@ func TestWatchOfVacantVolumeWaitsAtCell(t *testing.T) {
 	c.waitForAllAnswers([]*testbed.Answers{answers}, "b", 2*time.Millisecond)
 }
 
-func TestDrainCausesNoQueriesInItsFirstSecond(t *testing.T) {
+func TestDrainReachesWatchersAfterItsHandoversAndWithinOneSecond(t *testing.T) {
 	const volumeCount = 500
 	for offset := time.Duration(0); offset < renewInterval; offset += 500 * time.Millisecond {
 		c := newCell(t)
 		claims := acquireRange(c.a, 0, volumeCount)
 		c.RunFor(time.Second)
-		acquireRange(c.b, 0, volumeCount)
+		standbys := acquireRange(c.b, 0, volumeCount)
 		watches := slices.Concat(watchAll(c.b, claims), watchAll(c.AddReader("vm"), claims))
+		for index := range 100 {
+			watches = append(watches, watchAll(c.AddReader(fmt.Sprint("vm-", index)), claims[5*index:][:2])...)
+		}
 		c.RunFor(leaseDuration + offset)
 		queries := c.Capture(withKind(wire.KindLocate, wire.KindConfirm, wire.KindEnded))
 		c.a.Submit(func(now clock.Instant) {
@@ -68,12 +71,28 @@ func TestDrainCausesNoQueriesInItsFirstSecond(t *testing.T) {
 				c.a.Engine.Release(now, &claim.Claim)
 			}
 		})
-		c.RunFor(timing.DrainDelay - 10*time.Millisecond)
+		c.RunFor(timing.NotificationPeriod - 10*time.Millisecond)
 		if len(queries.Packets) > 0 {
 			t.Errorf("offset %s: %d queries or notifications, expected none", offset, len(queries.Packets))
 		}
-		c.waitForAllAnswers(watches, "b", renewInterval+100*time.Millisecond)
+		if slices.ContainsFunc(standbys, func(standby *testbed.Claim) bool { return !standby.IsHeld() }) {
+			t.Errorf("offset %s: a handover is unfinished when the notifications are due", offset)
+		}
+		c.waitForAllAnswers(watches, "b", time.Second-timing.NotificationPeriod)
 	}
+}
+
+func TestDrainingServerFindsItsSuccessorsWithinOneSecond(t *testing.T) {
+	c := newCell(t)
+	claims := acquireRange(c.a, 0, 2000)
+	c.RunFor(time.Second)
+	acquireRange(c.b, 0, len(claims))
+	watches := watchAll(c.a, claims)
+	c.RunFor(leaseDuration)
+	for _, claim := range claims {
+		claim.Release()
+	}
+	c.waitForAllAnswers(watches, "b", time.Second)
 }
 
 func TestWatchesOfDeadHolderReportEveryIntervalAndFindSuccessor(t *testing.T) {

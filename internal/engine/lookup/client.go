@@ -27,13 +27,13 @@ type Client struct {
 	subscriptions *subscriptionSet
 	link          *relayLink
 	registry      *registry
-	notifier      notifier
+	notifier      *notifier
 	ticketLane    *channel.Lane
 }
 
 // NewClient returns a Client without calls or watches.
 func NewClient(config ClientConfig, now clock.Instant) *Client {
-	c := &Client{config: config, registry: newRegistry(config.Seed), notifier: notifier{endpoint: config.Endpoint}}
+	c := &Client{config: config, registry: newRegistry(config.Seed), notifier: newNotifier(config.Endpoint)}
 	c.channel = channel.New(channel.Config{
 		Endpoint: config.Endpoint, Layer: wire.LayerLookup, SlotCount: clientSlotCount, MaxYieldTime: timing.DrainDelay,
 		CompleteHeader: func(clock.Instant, *channel.Peer, *wire.Header) {},
@@ -143,7 +143,7 @@ func (c *Client) GetStatus() Status {
 func (c *Client) Advance(now clock.Instant, hasLeaseBacklog bool) clock.Instant {
 	c.channel.ObserveLeaseBacklog(now, hasLeaseBacklog)
 	c.peers.sweep(now)
-	next := min(c.subscriptions.advance(now), c.link.advance(now), c.notifier.advance(now, c.channel.IsYielding(now)))
+	next := min(c.subscriptions.advance(now), c.link.advance(now), c.notifier.advance(now, hasLeaseBacklog))
 	next = min(next, c.admission.advance(now))
 	c.watches.timers.RunDue(now, c.watches.handleTimer)
 	c.resolver.timers.RunDue(now, c.resolver.handleTimer)

@@ -42,12 +42,21 @@ func (c *Client) receiveRequest(now clock.Instant, datagram transport.Datagram, 
 		case entry.Kind == wire.KindAskHeartbeat && message.FromAcceptor:
 			c.link.answerHeartbeatRequest(now, entry, reply)
 		case entry.Kind == wire.KindEnded && !c.config.Endpoint.IsFromReader(&message.Header):
-			c.watches.handleEnded(now, serverKey{wire.GetNodeID(message.Sender), message.ServerID}, entry)
+			c.handleEnded(now, serverKey{wire.GetNodeID(message.Sender), message.ServerID}, entry)
 		default:
 			c.config.Endpoint.Counters.DroppedForbidden++
 		}
 	}
 	reply.Finish()
+}
+
+// handleEnded asks again about all terms of a holder that has ended more than its notification lists.
+func (c *Client) handleEnded(now clock.Instant, sender serverKey, notification *wire.Entry) {
+	if isNew := c.watches.handleEnded(now, sender, notification); isNew && notification.Flags.Has(wire.FlagAllTerms) {
+		for _, v := range c.subscriptions.listVolumesOf(sender) {
+			c.admission.requestAnswer(now, v)
+		}
+	}
 }
 
 // answerConfirm tells sender whether this process holds the lease at this instant (R9).

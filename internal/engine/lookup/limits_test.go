@@ -10,13 +10,15 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
-func TestNotifierKeepsBoundedNumberOfTerms(t *testing.T) {
-	var n notifier
-	for range 10 * maxNotifiedTerms {
-		n.add(1, &registeredTerm{})
+func TestNotifierKeepsBoundedNumberOfWatchersAndTerms(t *testing.T) {
+	n := newNotifier(nil)
+	var common watcher
+	for index := range uint64(10 * maxNotifiedNodes) {
+		n.add(1, &registeredTerm{watchers: []registration{{watcher: common}, {watcher: watcher{clientID: clientID{readerID: 1 + index}}}}})
 	}
-	if len(n.ended) != maxNotifiedTerms {
-		t.Errorf("the notifier has %d terms, expected %d", len(n.ended), maxNotifiedTerms)
+	if len(n.queue) != maxNotifiedNodes || len(n.ended) != maxNotifiedNodes || len(n.ended[common]) != maxNotificationsPerNode {
+		t.Errorf("the notifier has %d queued watchers, %d with terms, and %d terms for one; expected %d, the same, and %d",
+			len(n.queue), len(n.ended), len(n.ended[common]), maxNotifiedNodes, maxNotificationsPerNode)
 	}
 }
 

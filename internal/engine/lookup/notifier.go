@@ -1,8 +1,6 @@
 package lookup
 
 import (
-	"slices"
-
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -10,35 +8,57 @@ import (
 )
 
 const (
-	// maxPromptTerms is the number of ended terms per timing.DrainDelay whose watchers are notified at once.
+	// maxPromptTerms is the number of ended terms per timing.NotificationPeriod whose watchers are notified at once.
 	maxPromptTerms = 8
-	// maxNotifiedNodes and maxNotificationsPerNode bound one burst of notifications.
-	maxNotifiedNodes        = 16
+	// maxNotifiedNodes bounds the watchers that wait for a notification. Reports tell the others.
+	maxNotifiedNodes = 4096
+	// maxNotificationsPerNode is the number of ended terms from which a watcher asks again about all terms of this process.
 	maxNotificationsPerNode = 64
-	// maxNotifiedTerms bounds the work of selecting those nodes, however many watchers have registered.
-	maxNotifiedTerms = maxNotifiedNodes * maxNotificationsPerNode
+	// maxNodesPerStep are notified per timing.NotificationSpacing.
+	maxNodesPerStep = 16
 )
 
 // notifier tells watchers that a term has ended. This only saves them the wait for the next report, so it sends
-// nothing twice, and during a drain little and late.
+// nothing twice. During a drain it collects the terms of a whole period, whose handovers go first.
 type notifier struct {
 	endpoint *wire.Endpoint
-	ended    []*registeredTerm
+	// queue has the keys of ended, oldest first.
+	queue []watcher
+	ended map[watcher][]*registeredTerm
 	// endedCount counts the terms that have ended in the period until periodEndsAt.
 	endedCount   int
 	periodEndsAt clock.Instant
+	// postponedUntil is the end of the period in which queue was last empty. A drain postpones no notification beyond it.
+	postponedUntil clock.Instant
+	// sendAt is the earliest time of the next step.
+	sendAt clock.Instant
+}
+
+func newNotifier(endpoint *wire.Endpoint) *notifier {
+	return &notifier{endpoint: endpoint, ended: map[watcher][]*registeredTerm{}}
 }
 
 // add counts the end of a term. registered is nil if it has no watchers.
 func (n *notifier) add(now clock.Instant, registered *registeredTerm) {
 	if now >= n.periodEndsAt {
-		n.flush(now)
-		n.periodEndsAt = now.Add(timing.DrainDelay)
+		n.periodEndsAt = now.Add(timing.NotificationPeriod)
 		n.endedCount = 0
 	}
 	n.endedCount++
-	if registered != nil && len(n.ended) < maxNotifiedTerms {
-		n.ended = append(n.ended, registered)
+	if len(n.queue) == 0 {
+		n.postponedUntil = n.periodEndsAt
+	}
+	if registered == nil {
+		return
+	}
+	for _, r := range registered.watchers {
+		switch terms, isQueued := n.ended[r.watcher]; {
+		case !isQueued && len(n.queue) < maxNotifiedNodes:
+			n.queue = append(n.queue, r.watcher)
+			n.ended[r.watcher] = []*registeredTerm{registered}
+		case isQueued && len(terms) < maxNotificationsPerNode:
+			n.ended[r.watcher] = append(terms, registered)
+		}
 	}
 }
 
@@ -50,45 +70,35 @@ func (n *notifier) findDrainEnd(now clock.Instant) clock.Instant {
 	return now
 }
 
-func (n *notifier) advance(now clock.Instant, isYielding bool) clock.Instant {
-	if isYielding && n.endedCount > maxPromptTerms {
-		n.ended = nil
-	}
-	if len(n.ended) == 0 {
+func (n *notifier) advance(now clock.Instant, hasLeaseBacklog bool) clock.Instant {
+	if len(n.queue) == 0 {
 		return clock.Never
 	}
-	if isYielding {
-		return now.Add(timing.SlotRoundTrip) // Even one release can fill the window for a moment.
+	if hasLeaseBacklog {
+		return now.Add(timing.SlotRoundTrip)
 	}
-	if sendAt := n.findDrainEnd(now); sendAt > now {
+	if sendAt := max(n.sendAt, min(n.findDrainEnd(now), n.postponedUntil)); sendAt > now {
 		return sendAt
 	}
-	n.flush(now)
-	return clock.Never
+	count := min(len(n.queue), maxNodesPerStep)
+	for _, w := range n.queue[:count] {
+		n.notifyWatcher(now, w)
+	}
+	n.queue = n.queue[count:]
+	if len(n.queue) == 0 {
+		return clock.Never
+	}
+	n.sendAt = now.Add(timing.NotificationSpacing)
+	return n.sendAt
 }
 
-// flush notifies the watchers with the most ended terms.
-func (n *notifier) flush(now clock.Instant) {
-	var watchers []watcher
-	terms := map[watcher][]*registeredTerm{}
-	for _, ended := range n.ended {
-		for _, registered := range ended.watchers {
-			w := registered.watcher
-			if terms[w] == nil {
-				watchers = append(watchers, w)
-			}
-			terms[w] = append(terms[w], ended)
-		}
+func (n *notifier) notifyWatcher(now clock.Instant, w watcher) {
+	header := wire.Header{Class: transport.ClassLookup, Layer: wire.LayerLookup, ReaderID: w.readerID, Receiver: w.node, SentAt: now}
+	header.ServerID = w.serverID
+	batch := n.endpoint.BeginRequest(w.address, header)
+	for index, ended := range n.ended[w] {
+		batch.Append(&wire.Entry{Kind: wire.KindEnded, Flags: wire.FlagAllTerms.If(index == maxNotificationsPerNode-1), Key: ended.key, Value: ended.token})
 	}
-	n.ended = nil
-	slices.SortStableFunc(watchers, func(a, b watcher) int { return len(terms[b]) - len(terms[a]) })
-	for _, w := range watchers[:min(len(watchers), maxNotifiedNodes)] {
-		header := wire.Header{Class: transport.ClassLookup, Layer: wire.LayerLookup, ReaderID: w.readerID, Receiver: w.node, SentAt: now}
-		header.ServerID = w.serverID
-		batch := n.endpoint.BeginRequest(w.address, header)
-		for _, ended := range terms[w][:min(len(terms[w]), maxNotificationsPerNode)] {
-			batch.Append(&wire.Entry{Kind: wire.KindEnded, Key: ended.key, Value: ended.token})
-		}
-		batch.Finish()
-	}
+	batch.Finish()
+	delete(n.ended, w)
 }

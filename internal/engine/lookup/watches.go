@@ -238,10 +238,11 @@ func (t *watchTable) handleVacant(now clock.Instant, v *watchedVolume) {
 }
 
 // handleEnded takes a holder's notification as a hint. During a query, it may have overtaken the confirmation.
-func (t *watchTable) handleEnded(now clock.Instant, sender serverKey, notification *wire.Entry) {
+// It reports whether it has begun a query, which a replay does not.
+func (t *watchTable) handleEnded(now clock.Instant, sender serverKey, notification *wire.Entry) bool {
 	v := t.volumes.Find(notification.Key)
 	if v == nil || notification.Value <= v.endedToken {
-		return
+		return false
 	}
 	switch {
 	case v.holder != nil && getServerKey(v.holder.contact) == sender && v.token == notification.Value:
@@ -252,6 +253,7 @@ func (t *watchTable) handleEnded(now clock.Instant, sender serverKey, notificati
 		v.endedToken = notification.Value
 		t.beginQuery(now, v, candidateOpen)
 	}
+	return v.endedToken == notification.Value
 }
 
 // handleAbsent follows a round that the holder of v has missed. Unless answers are slow, it is probably down.
@@ -270,7 +272,7 @@ func (t *watchTable) handleInvalidated(now clock.Instant, v *watchedVolume, isAl
 	switch {
 	case v.state != watchRelayed:
 	case isAll:
-		t.scheduleQuery(v, now.Add(timing.DrainDelay))
+		t.scheduleQuery(v, now.Add(timing.NotificationPeriod))
 	default:
 		t.beginQuery(now, v, candidateOpen)
 	}

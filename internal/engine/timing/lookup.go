@@ -10,8 +10,12 @@ const (
 	// WatchTimeout is how long a watch waits before it reports "unknown". It fits the second that the API
 	// allows beyond 1.5 renewal intervals, with time to schedule the caller.
 	WatchTimeout = 800 * time.Millisecond
-	// DrainDelay postpones the reaction to many ended terms until their handovers have had the second of P5.
+	// DrainDelay is the longest that watches wait for the handovers of a drain, which have a second under P5.
 	DrainDelay = time.Second
+	// NotificationPeriod is how long a draining server collects ended terms. Their watchers then find the successors at once.
+	NotificationPeriod = 250 * time.Millisecond
+	// NotificationSpacing spreads a server's notifications, so that 2,000 watchers have theirs within a second of the drain.
+	NotificationSpacing = 5 * time.Millisecond
 	// PushInterval without many acceptances ends a burst, whose pushes then share datagrams. A single one leaves at once.
 	PushInterval = 50 * time.Millisecond
 	// RoundTimeout is how long a relay's round waits after the latest heartbeat. It exceeds MinLossTimeout,

@@ -51,6 +51,6 @@ const (
 	FlagSlot         Flags = 1 // KindPoll: the sender needs a slot. KindSchedule: Relay names it
 	FlagCollecting   Flags = 2 // KindSchedule: a round is in progress
 	FlagAbsent       Flags = 1 // KindRelayHeartbeat: the holder confirms nothing in this round
-	FlagAllTerms     Flags = 2 // KindRelayHeartbeat: Data would overflow, so all terms count as invalidated
+	FlagAllTerms     Flags = 2 // KindRelayHeartbeat: Data would overflow, so all terms count as invalidated. KindEnded: other terms have ended too
 	FlagLeaving      Flags = 4 // KindRelayHeartbeat: the holder no longer uses this relay
 )

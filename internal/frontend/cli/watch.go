@@ -23,7 +23,8 @@ func (a *application) newWatchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "watch ID...",
 		Short: "Stream the primary of each volume",
-		Long: `Prints one line per volume, every renewal interval and on every change, until it is interrupted.
+		Long: `Prints one line per volume, every renewal interval and within 1 s of a handover, until it is interrupted.
+Each line has the current holder, so a shorter term can be skipped.
 The ID "-" reads IDs from standard input, one per line; blank lines and # comments are ignored.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
