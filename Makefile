@@ -5,17 +5,20 @@ TEST_FLAGS ?=
 # Directories with a go.mod, apart from the root.
 NESTED_MODULES = $(patsubst %/go.mod,%,$(wildcard */go.mod))
 # Tests with real deadlines never run beside a simulation, a search or a build: each test target first builds, then runs
-# the CPU-bound packages, and then the others, one per 8 CPUs.
+# the CPU-bound packages, and then the others, one per 4 CPUs.
 CPU_BOUND_PACKAGES = $(addprefix ./bench/,checker history/... htmlreport sim/...) $(addprefix ./test/,architecture lookup protocol) \
 	$(addprefix ./internal/engine/,acceptor channel paxoslease proposer wire) \
 	$(addprefix ./internal/,frontend/volumeimport membership/placement membership/reconfig testsupport/mutation)
 REAL_TIME_PACKAGES = $(filter-out $(shell go list -e $(CPU_BOUND_PACKAGES)),$(shell go list -e ./...))
-REAL_TIME_JOB_COUNT = $(shell echo $$((($$(nproc) + 7) / 8)))
+REAL_TIME_JOB_COUNT = $(shell echo $$((($$(nproc) + 3) / 4)))
 # The packages that the build tag "long" changes, directly or through internal/testsupport/mutation.
 LONG_PACKAGES = $(shell go list -e -tags long $(sort $(dir $(shell \
 	grep -rlE --include='*.go' $(addprefix --exclude-dir=,$(NESTED_MODULES)) '^//go:build .*long|internal/testsupport/mutation"' .))))
 LONG_CPU_BOUND_PACKAGES = $(filter $(shell go list -e $(CPU_BOUND_PACKAGES)),$(LONG_PACKAGES))
-LONG_FLAGS = -tags long -timeout 60m $(TEST_FLAGS)
+LONG_FAULT_PACKAGES = $(filter %/test/audit %/test/replicas,$(LONG_PACKAGES))
+LONG_OTHER_PACKAGES = $(filter-out $(LONG_CPU_BOUND_PACKAGES) $(LONG_FAULT_PACKAGES),$(LONG_PACKAGES))
+# $(call run_long_tests,JOB_COUNT,PACKAGES)
+run_long_tests = printf '%s\n' $(2) | xargs -n 1 -P $(1) .ci/run-long-tests $(TEST_FLAGS)
 RACE_FLAGS = -race -short $(TEST_FLAGS)
 # The programs that tests start. testenv.BuildBinary finds them up to date.
 TEST_PROGRAMS = ./cmd/... ./examples/replicated-volume
@@ -26,7 +29,7 @@ C_SOURCES = $(shell git ls-files '*.c' '*.h')
 export RAPID_SEED ?= 1
 
 .PHONY: build test demo test-race test-long test-modules lint check dist clean
-.PHONY: test-cpu-bound test-race-cpu-bound test-long-cpu-bound
+.PHONY: test-cpu-bound test-race-cpu-bound test-long-cpu-bound test-long-faults test-long-other build-long-tests
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -50,12 +53,23 @@ test-race-cpu-bound:
 	go test $(RACE_FLAGS) -run '^$$' $(REAL_TIME_PACKAGES)
 	go test $(RACE_FLAGS) $(CPU_BOUND_PACKAGES)
 
-# Each of these packages puts several CPUs under load, so they run one at a time.
-test-long: test-long-cpu-bound
-	go test -p 1 $(LONG_FLAGS) $(filter-out $(LONG_CPU_BOUND_PACKAGES),$(LONG_PACKAGES))
+test-long:
+	$(MAKE) --no-print-directory --jobs=1 test-long-cpu-bound build-long-tests test-long-faults test-long-other
 
 test-long-cpu-bound:
-	go test $(LONG_FLAGS) $(LONG_CPU_BOUND_PACKAGES)
+	$(call run_long_tests,$$(nproc),$(LONG_CPU_BOUND_PACKAGES))
+
+# Fills the build cache with what the long real-time tests compile: mutants, earlier releases and the packages.
+build-long-tests: dist
+	VOLEASE_TEST_BUILD_ONLY=1 go test -tags long -run '^(TestRemoving|TestEarlierReleasesBuild)' $(LONG_FAULT_PACKAGES) $(LONG_OTHER_PACKAGES)
+	for module in $(NESTED_MODULES); do go -C $$module test -run '^$$' ./... || exit 1; done
+
+# Each of these packages puts several CPUs under load, so they run one at a time.
+test-long-faults:
+	$(call run_long_tests,1,$(LONG_FAULT_PACKAGES))
+
+test-long-other:
+	$(call run_long_tests,1,$(LONG_OTHER_PACKAGES))
 
 lint:
 	for module in . $(NESTED_MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done
@@ -65,10 +79,10 @@ lint:
 test-modules:
 	for module in $(NESTED_MODULES); do go -C $$module test $(TEST_FLAGS) ./... || exit 1; done
 
-# The CPU-bound stages share the machine. The second command then finds their results in the test cache.
+# The CPU-bound stages share the machine. The real-time stages then find their results in the caches, and get CPUs of their own.
 check:
-	$(MAKE) --no-print-directory --jobs=4 --output-sync lint test-cpu-bound test-race-cpu-bound test-long-cpu-bound
-	$(MAKE) --no-print-directory --jobs=1 test test-race test-long test-modules
+	.ci/run-stages test-long-cpu-bound test-race-cpu-bound test-cpu-bound,build-long-tests lint
+	.ci/run-stages --cpus-per-lane 8 test,test-modules test-race test-long-faults test-long-other
 
 dist:
 	rm -rf dist

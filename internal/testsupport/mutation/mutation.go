@@ -27,6 +27,9 @@ import (
 
 const (
 	testTimeout = "5m"
+	testPrefix  = "TestRemoving"
+	// buildOnlyVariable makes Run only fill the build cache, so that no compiler runs beside tests with real deadlines.
+	buildOnlyVariable = "VOLEASE_TEST_BUILD_ONLY"
 	// maxOutputSize limits the test output that an error quotes.
 	maxOutputSize = 2000
 )
@@ -53,12 +56,20 @@ type Mutant struct {
 // Run checks each mutant in a parallel subtest. Mutant.Tests must not match the calling test.
 func Run(t *testing.T, mutants []Mutant) {
 	t.Helper()
+	if !strings.HasPrefix(t.Name(), testPrefix) {
+		t.Fatalf("the test's name must start with %s, or make test-long does not run its mutants", testPrefix)
+	}
 	runner := &runner{root: testenv.FindModuleRoot(t)}
 	for _, mutant := range mutants {
 		t.Run(mutant.Name, func(t *testing.T) {
 			t.Parallel()
 			overlay, err := runner.writeOverlay(mutant.Edits, t.TempDir())
-			if err == nil && isLongBuild {
+			switch {
+			case err != nil || !isLongBuild:
+			case os.Getenv(buildOnlyVariable) != "":
+				mutant.Tests = "^$"
+				_, _ = runner.runTests(t.Context(), mutant, "-overlay", overlay) // checkDetected reports a failure later.
+			default:
 				err = runner.checkDetected(t.Context(), mutant, overlay)
 			}
 			if err != nil {
