@@ -1,6 +1,7 @@
 package volease
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,7 @@ import (
 
 // Errors about generations.
 var (
-	// ErrStale means that the other replica has a higher generation, so this one may lack acknowledged writes.
+	// ErrStale means that another replica has a higher generation, so this one may lack acknowledged writes.
 	// Acquire again after it has been resynchronized.
 	ErrStale = errors.New("volease: the volume has a higher generation than this replica")
 	// ErrInvalidGeneration means that Lease.PublishGeneration got a generation that is not from Generation.Next
@@ -20,7 +21,7 @@ var (
 	ErrInvalidGeneration = proposer.ErrInvalidGeneration
 )
 
-// Generation orders the two copies of a volume. Both begin with the zero value. Package replica takes all
+// Generation orders the copies of a volume. The first copies begin with the zero value. Package replica takes all
 // the steps that docs/replicas.md requires; the calls here are for stores that cannot use it.
 type Generation struct {
 	// Token is that of the term that created the generation.
@@ -34,6 +35,11 @@ func (g Generation) Next(token uint64) Generation {
 	return Generation{Token: next.Token, Sequence: next.Sequence}
 }
 
+// Compare returns -1, 0 or 1 if g is lower than, equal to or higher than other.
+func (g Generation) Compare(other Generation) int {
+	return cmp.Or(cmp.Compare(g.Token, other.Token), cmp.Compare(g.Sequence, other.Sequence))
+}
+
 // String returns "token.sequence".
 func (g Generation) String() string { return fmt.Sprintf("%d.%d", g.Token, g.Sequence) }
 
@@ -43,15 +49,18 @@ func (g Generation) convert() paxoslease.Generation {
 
 // Replica describes the copy for which a lease is requested.
 type Replica struct {
-	// Generation and IsSoleCopy are the values that the copy has stored durably.
+	// Generation is the one that the copy has stored durably, together with its replica set.
 	Generation Generation
+	// IsSoleCopy means that the stored replica set has no other member.
 	IsSoleCopy bool
-	// AskPeer returns the other replica's stored generation, read after the call began, at a time when no
-	// term of that replica can write any more. It is called on a goroutine of its own if the cell knows no
-	// generation, as for a new volume, and again for each further attempt. It must return when ctx ends.
+	// AskPeer asks every other member of the stored replica set for its generation, and returns the highest, or
+	// an error unless all have answered. A member without a generation counts as the zero value. Each answer must
+	// be read after the call began, at a time when no term of that member can change it. AskPeer is called on a
+	// goroutine of its own if the cell knows no generation, as for a new volume, and again for each further
+	// attempt. It must return when ctx ends.
 	AskPeer func(ctx context.Context) (Generation, error)
 	// IsForced grants the lease without proof, after one restart wait. Acknowledged writes may be lost. Only
-	// an operator may decide this, when the other copy is off and will be wiped. The holder must advance first.
+	// an operator may decide this, when every other copy is off and will be wiped. The holder must advance first.
 	IsForced bool
 }
 
@@ -82,7 +91,7 @@ func (l *Lease) askPeer(question proposer.PeerQuestion, ask func(context.Context
 }
 
 // PublishGeneration returns nil once a majority of the cell has accepted generation, which this replica must
-// have stored durably. From then on the other replica cannot win, and this one may set its sole-copy flag.
+// have stored durably. From then on no replica with a lower one can win, and this one may reduce its replica set.
 func (l *Lease) PublishGeneration(ctx context.Context, generation Generation) error {
 	var result error
 	done := make(chan struct{})

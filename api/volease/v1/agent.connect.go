@@ -49,6 +49,9 @@ const (
 	// AgentServicePublishGenerationProcedure is the fully-qualified name of the AgentService's
 	// PublishGeneration RPC.
 	AgentServicePublishGenerationProcedure = "/volease.v1.AgentService/PublishGeneration"
+	// AgentServiceUpdateReplicaProcedure is the fully-qualified name of the AgentService's
+	// UpdateReplica RPC.
+	AgentServiceUpdateReplicaProcedure = "/volease.v1.AgentService/UpdateReplica"
 	// AgentServiceListLeasesProcedure is the fully-qualified name of the AgentService's ListLeases RPC.
 	AgentServiceListLeasesProcedure = "/volease.v1.AgentService/ListLeases"
 	// AgentServiceLookupProcedure is the fully-qualified name of the AgentService's Lookup RPC.
@@ -77,17 +80,21 @@ type AgentServiceClient interface {
 	// Use that deadline only if no Release and no later Transfer was sent for the lease.
 	// See TransferRequest.versions for a further Transfer.
 	Transfer(context.Context, *TransferRequest) (*LeaseResponse, error)
-	// AnswerPeerQuestion passes on the other replica's generation; see Lease.peer_question.
+	// AnswerPeerQuestion passes on another copy's generation; see Lease.peer_question.
 	AnswerPeerQuestion(context.Context, *AnswerPeerQuestionRequest) (*LeaseResponse, error)
 	// PublishGeneration returns when a majority of each lease's cell has accepted a new
 	// generation that the client has stored, or the lease has ended.
 	PublishGeneration(context.Context, *PublishGenerationRequest) (*LeaseResponse, error)
+	// UpdateReplica makes standbys state a newer generation or replica set that the client has
+	// stored. They keep their lease IDs, and stay standbys throughout.
+	UpdateReplica(context.Context, *UpdateReplicaRequest) (*LeaseResponse, error)
 	// ListLeases lists the leases and standbys of all clients of this agent, by volume ID. It is
 	// no keep-alive, and gives no lease ID or deadline.
 	ListLeases(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error)
 	// Lookup returns the current holder of each volume, or none if it is unknown.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
-	// Watch streams the holder of each volume, every renewal interval and on change.
+	// Watch streams the holder of each volume, every renewal interval and within 1 s of a
+	// handover. A shorter term can be skipped.
 	Watch(context.Context, *WatchRequest) (*connect.ServerStreamForClient[WatchResponse], error)
 	// Drain refuses new acquisitions, withdraws all standbys, and asks clients to stop
 	// serving every lease that has a standby. It returns when those leases are released.
@@ -149,6 +156,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("PublishGeneration")),
 			connect.WithClientOptions(opts...),
 		),
+		updateReplica: connect.NewClient[UpdateReplicaRequest, LeaseResponse](
+			httpClient,
+			baseURL+AgentServiceUpdateReplicaProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("UpdateReplica")),
+			connect.WithClientOptions(opts...),
+		),
 		listLeases: connect.NewClient[ListLeasesRequest, ListLeasesResponse](
 			httpClient,
 			baseURL+AgentServiceListLeasesProcedure,
@@ -191,6 +204,7 @@ type agentServiceClient struct {
 	transfer           *connect.Client[TransferRequest, LeaseResponse]
 	answerPeerQuestion *connect.Client[AnswerPeerQuestionRequest, LeaseResponse]
 	publishGeneration  *connect.Client[PublishGenerationRequest, LeaseResponse]
+	updateReplica      *connect.Client[UpdateReplicaRequest, LeaseResponse]
 	listLeases         *connect.Client[ListLeasesRequest, ListLeasesResponse]
 	lookup             *connect.Client[LookupRequest, LookupResponse]
 	watch              *connect.Client[WatchRequest, WatchResponse]
@@ -261,6 +275,15 @@ func (c *agentServiceClient) PublishGeneration(ctx context.Context, req *Publish
 	return nil, err
 }
 
+// UpdateReplica calls volease.v1.AgentService.UpdateReplica.
+func (c *agentServiceClient) UpdateReplica(ctx context.Context, req *UpdateReplicaRequest) (*LeaseResponse, error) {
+	response, err := c.updateReplica.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListLeases calls volease.v1.AgentService.ListLeases.
 func (c *agentServiceClient) ListLeases(ctx context.Context, req *ListLeasesRequest) (*ListLeasesResponse, error) {
 	response, err := c.listLeases.CallUnary(ctx, connect.NewRequest(req))
@@ -318,17 +341,21 @@ type AgentServiceHandler interface {
 	// Use that deadline only if no Release and no later Transfer was sent for the lease.
 	// See TransferRequest.versions for a further Transfer.
 	Transfer(context.Context, *TransferRequest) (*LeaseResponse, error)
-	// AnswerPeerQuestion passes on the other replica's generation; see Lease.peer_question.
+	// AnswerPeerQuestion passes on another copy's generation; see Lease.peer_question.
 	AnswerPeerQuestion(context.Context, *AnswerPeerQuestionRequest) (*LeaseResponse, error)
 	// PublishGeneration returns when a majority of each lease's cell has accepted a new
 	// generation that the client has stored, or the lease has ended.
 	PublishGeneration(context.Context, *PublishGenerationRequest) (*LeaseResponse, error)
+	// UpdateReplica makes standbys state a newer generation or replica set that the client has
+	// stored. They keep their lease IDs, and stay standbys throughout.
+	UpdateReplica(context.Context, *UpdateReplicaRequest) (*LeaseResponse, error)
 	// ListLeases lists the leases and standbys of all clients of this agent, by volume ID. It is
 	// no keep-alive, and gives no lease ID or deadline.
 	ListLeases(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error)
 	// Lookup returns the current holder of each volume, or none if it is unknown.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
-	// Watch streams the holder of each volume, every renewal interval and on change.
+	// Watch streams the holder of each volume, every renewal interval and within 1 s of a
+	// handover. A shorter term can be skipped.
 	Watch(context.Context, *WatchRequest, *connect.ServerStream[WatchResponse]) error
 	// Drain refuses new acquisitions, withdraws all standbys, and asks clients to stop
 	// serving every lease that has a standby. It returns when those leases are released.
@@ -386,6 +413,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("PublishGeneration")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceUpdateReplicaHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceUpdateReplicaProcedure,
+		svc.UpdateReplica,
+		connect.WithSchema(agentServiceMethods.ByName("UpdateReplica")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceListLeasesHandler := connect.NewUnaryHandlerSimple(
 		AgentServiceListLeasesProcedure,
 		svc.ListLeases,
@@ -432,6 +465,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceAnswerPeerQuestionHandler.ServeHTTP(w, r)
 		case AgentServicePublishGenerationProcedure:
 			agentServicePublishGenerationHandler.ServeHTTP(w, r)
+		case AgentServiceUpdateReplicaProcedure:
+			agentServiceUpdateReplicaHandler.ServeHTTP(w, r)
 		case AgentServiceListLeasesProcedure:
 			agentServiceListLeasesHandler.ServeHTTP(w, r)
 		case AgentServiceLookupProcedure:
@@ -477,6 +512,10 @@ func (UnimplementedAgentServiceHandler) AnswerPeerQuestion(context.Context, *Ans
 
 func (UnimplementedAgentServiceHandler) PublishGeneration(context.Context, *PublishGenerationRequest) (*LeaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("volease.v1.AgentService.PublishGeneration is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) UpdateReplica(context.Context, *UpdateReplicaRequest) (*LeaseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("volease.v1.AgentService.UpdateReplica is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) ListLeases(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error) {

@@ -374,7 +374,7 @@ func (x *AcquireRequest) GetReplicas() []*Replica {
 	return nil
 }
 
-// Generation orders the two copies of a volume. Both begin with (0, 0).
+// Generation orders the copies of a volume. Its first copies begin with (0, 0).
 type Generation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The token of the lease that created the generation.
@@ -432,10 +432,14 @@ func (x *Generation) GetSequence() uint64 {
 type Replica struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation *Generation            `protobuf:"bytes,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	SoleCopy   bool                   `protobuf:"varint,2,opt,name=sole_copy,json=soleCopy,proto3" json:"sole_copy,omitempty"`
+	// The replica set has only this copy.
+	SoleCopy bool `protobuf:"varint,2,opt,name=sole_copy,json=soleCopy,proto3" json:"sole_copy,omitempty"`
 	// Grant the lease without proof, after one restart wait. Acknowledged writes may be lost.
-	// Only an operator may decide this, when the other copy is off and will be wiped.
-	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// Only an operator may decide this, when every other copy is off and will be wiped.
+	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// The IDs of the other copies in the replica set: at most 8, of 1 to 128 bytes each. A peer
+	// question needs an answer from each. Without IDs or sole_copy, the set is a fixed pair.
+	OtherCopyIds  []string `protobuf:"bytes,4,rep,name=other_copy_ids,json=otherCopyIds,proto3" json:"other_copy_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,19 +495,83 @@ func (x *Replica) GetForce() bool {
 	return false
 }
 
+func (x *Replica) GetOtherCopyIds() []string {
+	if x != nil {
+		return x.OtherCopyIds
+	}
+	return nil
+}
+
+type UpdateReplicaRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	LeaseIds []uint64               `protobuf:"fixed64,1,rep,packed,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty"`
+	// One value per lease. The generation must not fall, and force must not change.
+	Replicas      []*Replica `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateReplicaRequest) Reset() {
+	*x = UpdateReplicaRequest{}
+	mi := &file_volease_v1_agent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateReplicaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateReplicaRequest) ProtoMessage() {}
+
+func (x *UpdateReplicaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_volease_v1_agent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateReplicaRequest.ProtoReflect.Descriptor instead.
+func (*UpdateReplicaRequest) Descriptor() ([]byte, []int) {
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UpdateReplicaRequest) GetLeaseIds() []uint64 {
+	if x != nil {
+		return x.LeaseIds
+	}
+	return nil
+}
+
+func (x *UpdateReplicaRequest) GetReplicas() []*Replica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 type AnswerPeerQuestionRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	LeaseIds []uint64               `protobuf:"fixed64,1,rep,packed,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty"`
 	// One Lease.peer_question and one answer per lease. An outdated question is ignored.
-	PeerQuestions []uint64      `protobuf:"fixed64,2,rep,packed,name=peer_questions,json=peerQuestions,proto3" json:"peer_questions,omitempty"`
-	Generations   []*Generation `protobuf:"bytes,3,rep,name=generations,proto3" json:"generations,omitempty"`
+	PeerQuestions []uint64 `protobuf:"fixed64,2,rep,packed,name=peer_questions,json=peerQuestions,proto3" json:"peer_questions,omitempty"`
+	// A copy without a generation answers (0, 0).
+	Generations []*Generation `protobuf:"bytes,3,rep,name=generations,proto3" json:"generations,omitempty"`
+	// The ID that each answering copy has stored: one value per lease, or empty for fixed pairs.
+	// Repeat a lease to pass on several answers. One from outside other_copy_ids is ignored.
+	CopyIds       []string `protobuf:"bytes,4,rep,name=copy_ids,json=copyIds,proto3" json:"copy_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnswerPeerQuestionRequest) Reset() {
 	*x = AnswerPeerQuestionRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[5]
+	mi := &file_volease_v1_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +583,7 @@ func (x *AnswerPeerQuestionRequest) String() string {
 func (*AnswerPeerQuestionRequest) ProtoMessage() {}
 
 func (x *AnswerPeerQuestionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[5]
+	mi := &file_volease_v1_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +596,7 @@ func (x *AnswerPeerQuestionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerPeerQuestionRequest.ProtoReflect.Descriptor instead.
 func (*AnswerPeerQuestionRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{5}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AnswerPeerQuestionRequest) GetLeaseIds() []uint64 {
@@ -552,6 +620,13 @@ func (x *AnswerPeerQuestionRequest) GetGenerations() []*Generation {
 	return nil
 }
 
+func (x *AnswerPeerQuestionRequest) GetCopyIds() []string {
+	if x != nil {
+		return x.CopyIds
+	}
+	return nil
+}
+
 type PublishGenerationRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	LeaseIds []uint64               `protobuf:"fixed64,1,rep,packed,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty"`
@@ -563,7 +638,7 @@ type PublishGenerationRequest struct {
 
 func (x *PublishGenerationRequest) Reset() {
 	*x = PublishGenerationRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[6]
+	mi := &file_volease_v1_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +650,7 @@ func (x *PublishGenerationRequest) String() string {
 func (*PublishGenerationRequest) ProtoMessage() {}
 
 func (x *PublishGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[6]
+	mi := &file_volease_v1_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +663,7 @@ func (x *PublishGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishGenerationRequest.ProtoReflect.Descriptor instead.
 func (*PublishGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{6}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PublishGenerationRequest) GetLeaseIds() []uint64 {
@@ -617,7 +692,7 @@ type KeepAliveRequest struct {
 
 func (x *KeepAliveRequest) Reset() {
 	*x = KeepAliveRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[7]
+	mi := &file_volease_v1_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +704,7 @@ func (x *KeepAliveRequest) String() string {
 func (*KeepAliveRequest) ProtoMessage() {}
 
 func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[7]
+	mi := &file_volease_v1_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +717,7 @@ func (x *KeepAliveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAliveRequest.ProtoReflect.Descriptor instead.
 func (*KeepAliveRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{7}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeepAliveRequest) GetLeaseIds() []uint64 {
@@ -668,7 +743,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[8]
+	mi := &file_volease_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +755,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[8]
+	mi := &file_volease_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +768,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{8}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReleaseRequest) GetLeaseIds() []uint64 {
@@ -719,7 +794,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[9]
+	mi := &file_volease_v1_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +806,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[9]
+	mi := &file_volease_v1_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +819,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{9}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransferRequest) GetLeaseIds() []uint64 {
@@ -777,7 +852,7 @@ type LeaseResponse struct {
 
 func (x *LeaseResponse) Reset() {
 	*x = LeaseResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[10]
+	mi := &file_volease_v1_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +864,7 @@ func (x *LeaseResponse) String() string {
 func (*LeaseResponse) ProtoMessage() {}
 
 func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[10]
+	mi := &file_volease_v1_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +877,7 @@ func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseResponse.ProtoReflect.Descriptor instead.
 func (*LeaseResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{10}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeaseResponse) GetLeases() []*Lease {
@@ -831,18 +906,20 @@ type Lease struct {
 	DeadlineMonotonicRawNs int64 `protobuf:"varint,7,opt,name=deadline_monotonic_raw_ns,json=deadlineMonotonicRawNs,proto3" json:"deadline_monotonic_raw_ns,omitempty"`
 	// It begins at 0, and rises with each Transfer after which the client may use the lease.
 	Version uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
-	// If it is not 0, the grant needs the other replica's generation. Ask that replica after
+	// If it is not 0, the grant needs the other copies' generations. Ask them after
 	// receiving this value, and call AnswerPeerQuestion. Set in STATE_STANDBY.
 	PeerQuestion uint64 `protobuf:"fixed64,14,opt,name=peer_question,json=peerQuestion,proto3" json:"peer_question,omitempty"`
-	// PublishGeneration has succeeded, so the client may set its sole-copy flag.
+	// PublishGeneration has succeeded, so the client may store its new replica set.
 	GenerationPublished bool `protobuf:"varint,15,opt,name=generation_published,json=generationPublished,proto3" json:"generation_published,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// UpdateReplica has taken effect. Otherwise the lease had been granted or had ended.
+	ReplicaUpdated bool `protobuf:"varint,16,opt,name=replica_updated,json=replicaUpdated,proto3" json:"replica_updated,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_volease_v1_agent_proto_msgTypes[11]
+	mi := &file_volease_v1_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +931,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[11]
+	mi := &file_volease_v1_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +944,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{11}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lease) GetLeaseId() uint64 {
@@ -940,6 +1017,13 @@ func (x *Lease) GetGenerationPublished() bool {
 	return false
 }
 
+func (x *Lease) GetReplicaUpdated() bool {
+	if x != nil {
+		return x.ReplicaUpdated
+	}
+	return false
+}
+
 type ListLeasesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 20000; 0 means 20000. A page also ends where it would exceed 4 MiB.
@@ -952,7 +1036,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[12]
+	mi := &file_volease_v1_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1048,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[12]
+	mi := &file_volease_v1_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1061,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{12}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListLeasesRequest) GetPageSize() uint32 {
@@ -1005,7 +1089,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[13]
+	mi := &file_volease_v1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1101,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[13]
+	mi := &file_volease_v1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1114,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*ListedLease {
@@ -1061,7 +1145,7 @@ type ListedLease struct {
 
 func (x *ListedLease) Reset() {
 	*x = ListedLease{}
-	mi := &file_volease_v1_agent_proto_msgTypes[14]
+	mi := &file_volease_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1157,7 @@ func (x *ListedLease) String() string {
 func (*ListedLease) ProtoMessage() {}
 
 func (x *ListedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[14]
+	mi := &file_volease_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1170,7 @@ func (x *ListedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedLease.ProtoReflect.Descriptor instead.
 func (*ListedLease) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListedLease) GetVolumeId() string {
@@ -1126,7 +1210,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[15]
+	mi := &file_volease_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1222,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[15]
+	mi := &file_volease_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1235,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupRequest) GetVolumeIds() []string {
@@ -1170,7 +1254,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[16]
+	mi := &file_volease_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1266,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[16]
+	mi := &file_volease_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1279,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupResponse) GetHolders() []*Holder {
@@ -1218,7 +1302,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_volease_v1_agent_proto_msgTypes[17]
+	mi := &file_volease_v1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1314,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[17]
+	mi := &file_volease_v1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1327,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Holder) GetServer() string {
@@ -1276,7 +1360,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[18]
+	mi := &file_volease_v1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1372,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[18]
+	mi := &file_volease_v1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1385,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{18}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchRequest) GetVolumeIds() []string {
@@ -1320,7 +1404,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[19]
+	mi := &file_volease_v1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1416,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[19]
+	mi := &file_volease_v1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1429,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{19}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchResponse) GetObservations() []*Observation {
@@ -1377,7 +1461,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_volease_v1_agent_proto_msgTypes[20]
+	mi := &file_volease_v1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1473,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[20]
+	mi := &file_volease_v1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1486,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{20}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Observation) GetVolumeId() string {
@@ -1462,7 +1546,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[21]
+	mi := &file_volease_v1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1558,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[21]
+	mi := &file_volease_v1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1571,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{21}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 type DrainResponse struct {
@@ -1505,7 +1589,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[22]
+	mi := &file_volease_v1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1601,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[22]
+	mi := &file_volease_v1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1614,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{22}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DrainResponse) GetReleasedCount() uint32 {
@@ -1562,7 +1646,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[23]
+	mi := &file_volease_v1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1658,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[23]
+	mi := &file_volease_v1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1671,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{23}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 type ResumeResponse struct {
@@ -1598,7 +1682,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[24]
+	mi := &file_volease_v1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1694,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[24]
+	mi := &file_volease_v1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1707,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{24}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 var File_volease_v1_agent_proto protoreflect.FileDescriptor
@@ -1651,17 +1735,22 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"Generation\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"t\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x9a\x01\n" +
 	"\aReplica\x126\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\v2\x16.volease.v1.GenerationR\n" +
 	"generation\x12\x1b\n" +
 	"\tsole_copy\x18\x02 \x01(\bR\bsoleCopy\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"\x99\x01\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12$\n" +
+	"\x0eother_copy_ids\x18\x04 \x03(\tR\fotherCopyIds\"d\n" +
+	"\x14UpdateReplicaRequest\x12\x1b\n" +
+	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\x12/\n" +
+	"\breplicas\x18\x02 \x03(\v2\x13.volease.v1.ReplicaR\breplicas\"\xb4\x01\n" +
 	"\x19AnswerPeerQuestionRequest\x12\x1b\n" +
 	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\x12%\n" +
 	"\x0epeer_questions\x18\x02 \x03(\x06R\rpeerQuestions\x128\n" +
-	"\vgenerations\x18\x03 \x03(\v2\x16.volease.v1.GenerationR\vgenerations\"q\n" +
+	"\vgenerations\x18\x03 \x03(\v2\x16.volease.v1.GenerationR\vgenerations\x12\x19\n" +
+	"\bcopy_ids\x18\x04 \x03(\tR\acopyIds\"q\n" +
 	"\x18PublishGenerationRequest\x12\x1b\n" +
 	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\x128\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x16.volease.v1.GenerationR\vgenerations\"C\n" +
@@ -1675,7 +1764,7 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x1a\n" +
 	"\bversions\x18\x03 \x03(\x04R\bversions\":\n" +
 	"\rLeaseResponse\x12)\n" +
-	"\x06leases\x18\x01 \x03(\v2\x11.volease.v1.LeaseR\x06leases\"\x8e\x03\n" +
+	"\x06leases\x18\x01 \x03(\v2\x11.volease.v1.LeaseR\x06leases\"\xb7\x03\n" +
 	"\x05Lease\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x06R\aleaseId\x12'\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x11.volease.v1.StateR\x05state\x12*\n" +
@@ -1687,7 +1776,8 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\x19deadline_monotonic_raw_ns\x18\a \x01(\x03R\x16deadlineMonotonicRawNs\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12#\n" +
 	"\rpeer_question\x18\x0e \x01(\x06R\fpeerQuestion\x121\n" +
-	"\x14generation_published\x18\x0f \x01(\bR\x13generationPublished\"O\n" +
+	"\x14generation_published\x18\x0f \x01(\bR\x13generationPublished\x12'\n" +
+	"\x0freplica_updated\x18\x10 \x01(\bR\x0ereplicaUpdated\"O\n" +
 	"\x11ListLeasesRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1752,7 +1842,7 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\x0eREASON_REFUSED\x10\n" +
 	"\x12\x1b\n" +
 	"\x17REASON_OUTDATED_VERSION\x10\v\x12\x10\n" +
-	"\fREASON_STALE\x10\x0f2\xf6\x06\n" +
+	"\fREASON_STALE\x10\x0f2\xc4\a\n" +
 	"\fAgentService\x12]\n" +
 	"\x10GenerateVolumeID\x12#.volease.v1.GenerateVolumeIDRequest\x1a$.volease.v1.GenerateVolumeIDResponse\x12@\n" +
 	"\aAcquire\x12\x1a.volease.v1.AcquireRequest\x1a\x19.volease.v1.LeaseResponse\x12D\n" +
@@ -1760,7 +1850,8 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\aRelease\x12\x1a.volease.v1.ReleaseRequest\x1a\x19.volease.v1.LeaseResponse\x12B\n" +
 	"\bTransfer\x12\x1b.volease.v1.TransferRequest\x1a\x19.volease.v1.LeaseResponse\x12V\n" +
 	"\x12AnswerPeerQuestion\x12%.volease.v1.AnswerPeerQuestionRequest\x1a\x19.volease.v1.LeaseResponse\x12T\n" +
-	"\x11PublishGeneration\x12$.volease.v1.PublishGenerationRequest\x1a\x19.volease.v1.LeaseResponse\x12K\n" +
+	"\x11PublishGeneration\x12$.volease.v1.PublishGenerationRequest\x1a\x19.volease.v1.LeaseResponse\x12L\n" +
+	"\rUpdateReplica\x12 .volease.v1.UpdateReplicaRequest\x1a\x19.volease.v1.LeaseResponse\x12K\n" +
 	"\n" +
 	"ListLeases\x12\x1d.volease.v1.ListLeasesRequest\x1a\x1e.volease.v1.ListLeasesResponse\x12?\n" +
 	"\x06Lookup\x12\x19.volease.v1.LookupRequest\x1a\x1a.volease.v1.LookupResponse\x12>\n" +
@@ -1781,7 +1872,7 @@ func file_volease_v1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_volease_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_volease_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_volease_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_volease_v1_agent_proto_goTypes = []any{
 	(State)(0),                        // 0: volease.v1.State
 	(Reason)(0),                       // 1: volease.v1.Reason
@@ -1790,68 +1881,72 @@ var file_volease_v1_agent_proto_goTypes = []any{
 	(*AcquireRequest)(nil),            // 4: volease.v1.AcquireRequest
 	(*Generation)(nil),                // 5: volease.v1.Generation
 	(*Replica)(nil),                   // 6: volease.v1.Replica
-	(*AnswerPeerQuestionRequest)(nil), // 7: volease.v1.AnswerPeerQuestionRequest
-	(*PublishGenerationRequest)(nil),  // 8: volease.v1.PublishGenerationRequest
-	(*KeepAliveRequest)(nil),          // 9: volease.v1.KeepAliveRequest
-	(*ReleaseRequest)(nil),            // 10: volease.v1.ReleaseRequest
-	(*TransferRequest)(nil),           // 11: volease.v1.TransferRequest
-	(*LeaseResponse)(nil),             // 12: volease.v1.LeaseResponse
-	(*Lease)(nil),                     // 13: volease.v1.Lease
-	(*ListLeasesRequest)(nil),         // 14: volease.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),        // 15: volease.v1.ListLeasesResponse
-	(*ListedLease)(nil),               // 16: volease.v1.ListedLease
-	(*LookupRequest)(nil),             // 17: volease.v1.LookupRequest
-	(*LookupResponse)(nil),            // 18: volease.v1.LookupResponse
-	(*Holder)(nil),                    // 19: volease.v1.Holder
-	(*WatchRequest)(nil),              // 20: volease.v1.WatchRequest
-	(*WatchResponse)(nil),             // 21: volease.v1.WatchResponse
-	(*Observation)(nil),               // 22: volease.v1.Observation
-	(*DrainRequest)(nil),              // 23: volease.v1.DrainRequest
-	(*DrainResponse)(nil),             // 24: volease.v1.DrainResponse
-	(*ResumeRequest)(nil),             // 25: volease.v1.ResumeRequest
-	(*ResumeResponse)(nil),            // 26: volease.v1.ResumeResponse
+	(*UpdateReplicaRequest)(nil),      // 7: volease.v1.UpdateReplicaRequest
+	(*AnswerPeerQuestionRequest)(nil), // 8: volease.v1.AnswerPeerQuestionRequest
+	(*PublishGenerationRequest)(nil),  // 9: volease.v1.PublishGenerationRequest
+	(*KeepAliveRequest)(nil),          // 10: volease.v1.KeepAliveRequest
+	(*ReleaseRequest)(nil),            // 11: volease.v1.ReleaseRequest
+	(*TransferRequest)(nil),           // 12: volease.v1.TransferRequest
+	(*LeaseResponse)(nil),             // 13: volease.v1.LeaseResponse
+	(*Lease)(nil),                     // 14: volease.v1.Lease
+	(*ListLeasesRequest)(nil),         // 15: volease.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),        // 16: volease.v1.ListLeasesResponse
+	(*ListedLease)(nil),               // 17: volease.v1.ListedLease
+	(*LookupRequest)(nil),             // 18: volease.v1.LookupRequest
+	(*LookupResponse)(nil),            // 19: volease.v1.LookupResponse
+	(*Holder)(nil),                    // 20: volease.v1.Holder
+	(*WatchRequest)(nil),              // 21: volease.v1.WatchRequest
+	(*WatchResponse)(nil),             // 22: volease.v1.WatchResponse
+	(*Observation)(nil),               // 23: volease.v1.Observation
+	(*DrainRequest)(nil),              // 24: volease.v1.DrainRequest
+	(*DrainResponse)(nil),             // 25: volease.v1.DrainResponse
+	(*ResumeRequest)(nil),             // 26: volease.v1.ResumeRequest
+	(*ResumeResponse)(nil),            // 27: volease.v1.ResumeResponse
 }
 var file_volease_v1_agent_proto_depIdxs = []int32{
 	6,  // 0: volease.v1.AcquireRequest.replicas:type_name -> volease.v1.Replica
 	5,  // 1: volease.v1.Replica.generation:type_name -> volease.v1.Generation
-	5,  // 2: volease.v1.AnswerPeerQuestionRequest.generations:type_name -> volease.v1.Generation
-	5,  // 3: volease.v1.PublishGenerationRequest.generations:type_name -> volease.v1.Generation
-	13, // 4: volease.v1.LeaseResponse.leases:type_name -> volease.v1.Lease
-	0,  // 5: volease.v1.Lease.state:type_name -> volease.v1.State
-	1,  // 6: volease.v1.Lease.reason:type_name -> volease.v1.Reason
-	16, // 7: volease.v1.ListLeasesResponse.leases:type_name -> volease.v1.ListedLease
-	0,  // 8: volease.v1.ListedLease.state:type_name -> volease.v1.State
-	19, // 9: volease.v1.LookupResponse.holders:type_name -> volease.v1.Holder
-	22, // 10: volease.v1.WatchResponse.observations:type_name -> volease.v1.Observation
-	2,  // 11: volease.v1.AgentService.GenerateVolumeID:input_type -> volease.v1.GenerateVolumeIDRequest
-	4,  // 12: volease.v1.AgentService.Acquire:input_type -> volease.v1.AcquireRequest
-	9,  // 13: volease.v1.AgentService.KeepAlive:input_type -> volease.v1.KeepAliveRequest
-	10, // 14: volease.v1.AgentService.Release:input_type -> volease.v1.ReleaseRequest
-	11, // 15: volease.v1.AgentService.Transfer:input_type -> volease.v1.TransferRequest
-	7,  // 16: volease.v1.AgentService.AnswerPeerQuestion:input_type -> volease.v1.AnswerPeerQuestionRequest
-	8,  // 17: volease.v1.AgentService.PublishGeneration:input_type -> volease.v1.PublishGenerationRequest
-	14, // 18: volease.v1.AgentService.ListLeases:input_type -> volease.v1.ListLeasesRequest
-	17, // 19: volease.v1.AgentService.Lookup:input_type -> volease.v1.LookupRequest
-	20, // 20: volease.v1.AgentService.Watch:input_type -> volease.v1.WatchRequest
-	23, // 21: volease.v1.AgentService.Drain:input_type -> volease.v1.DrainRequest
-	25, // 22: volease.v1.AgentService.Resume:input_type -> volease.v1.ResumeRequest
-	3,  // 23: volease.v1.AgentService.GenerateVolumeID:output_type -> volease.v1.GenerateVolumeIDResponse
-	12, // 24: volease.v1.AgentService.Acquire:output_type -> volease.v1.LeaseResponse
-	12, // 25: volease.v1.AgentService.KeepAlive:output_type -> volease.v1.LeaseResponse
-	12, // 26: volease.v1.AgentService.Release:output_type -> volease.v1.LeaseResponse
-	12, // 27: volease.v1.AgentService.Transfer:output_type -> volease.v1.LeaseResponse
-	12, // 28: volease.v1.AgentService.AnswerPeerQuestion:output_type -> volease.v1.LeaseResponse
-	12, // 29: volease.v1.AgentService.PublishGeneration:output_type -> volease.v1.LeaseResponse
-	15, // 30: volease.v1.AgentService.ListLeases:output_type -> volease.v1.ListLeasesResponse
-	18, // 31: volease.v1.AgentService.Lookup:output_type -> volease.v1.LookupResponse
-	21, // 32: volease.v1.AgentService.Watch:output_type -> volease.v1.WatchResponse
-	24, // 33: volease.v1.AgentService.Drain:output_type -> volease.v1.DrainResponse
-	26, // 34: volease.v1.AgentService.Resume:output_type -> volease.v1.ResumeResponse
-	23, // [23:35] is the sub-list for method output_type
-	11, // [11:23] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 2: volease.v1.UpdateReplicaRequest.replicas:type_name -> volease.v1.Replica
+	5,  // 3: volease.v1.AnswerPeerQuestionRequest.generations:type_name -> volease.v1.Generation
+	5,  // 4: volease.v1.PublishGenerationRequest.generations:type_name -> volease.v1.Generation
+	14, // 5: volease.v1.LeaseResponse.leases:type_name -> volease.v1.Lease
+	0,  // 6: volease.v1.Lease.state:type_name -> volease.v1.State
+	1,  // 7: volease.v1.Lease.reason:type_name -> volease.v1.Reason
+	17, // 8: volease.v1.ListLeasesResponse.leases:type_name -> volease.v1.ListedLease
+	0,  // 9: volease.v1.ListedLease.state:type_name -> volease.v1.State
+	20, // 10: volease.v1.LookupResponse.holders:type_name -> volease.v1.Holder
+	23, // 11: volease.v1.WatchResponse.observations:type_name -> volease.v1.Observation
+	2,  // 12: volease.v1.AgentService.GenerateVolumeID:input_type -> volease.v1.GenerateVolumeIDRequest
+	4,  // 13: volease.v1.AgentService.Acquire:input_type -> volease.v1.AcquireRequest
+	10, // 14: volease.v1.AgentService.KeepAlive:input_type -> volease.v1.KeepAliveRequest
+	11, // 15: volease.v1.AgentService.Release:input_type -> volease.v1.ReleaseRequest
+	12, // 16: volease.v1.AgentService.Transfer:input_type -> volease.v1.TransferRequest
+	8,  // 17: volease.v1.AgentService.AnswerPeerQuestion:input_type -> volease.v1.AnswerPeerQuestionRequest
+	9,  // 18: volease.v1.AgentService.PublishGeneration:input_type -> volease.v1.PublishGenerationRequest
+	7,  // 19: volease.v1.AgentService.UpdateReplica:input_type -> volease.v1.UpdateReplicaRequest
+	15, // 20: volease.v1.AgentService.ListLeases:input_type -> volease.v1.ListLeasesRequest
+	18, // 21: volease.v1.AgentService.Lookup:input_type -> volease.v1.LookupRequest
+	21, // 22: volease.v1.AgentService.Watch:input_type -> volease.v1.WatchRequest
+	24, // 23: volease.v1.AgentService.Drain:input_type -> volease.v1.DrainRequest
+	26, // 24: volease.v1.AgentService.Resume:input_type -> volease.v1.ResumeRequest
+	3,  // 25: volease.v1.AgentService.GenerateVolumeID:output_type -> volease.v1.GenerateVolumeIDResponse
+	13, // 26: volease.v1.AgentService.Acquire:output_type -> volease.v1.LeaseResponse
+	13, // 27: volease.v1.AgentService.KeepAlive:output_type -> volease.v1.LeaseResponse
+	13, // 28: volease.v1.AgentService.Release:output_type -> volease.v1.LeaseResponse
+	13, // 29: volease.v1.AgentService.Transfer:output_type -> volease.v1.LeaseResponse
+	13, // 30: volease.v1.AgentService.AnswerPeerQuestion:output_type -> volease.v1.LeaseResponse
+	13, // 31: volease.v1.AgentService.PublishGeneration:output_type -> volease.v1.LeaseResponse
+	13, // 32: volease.v1.AgentService.UpdateReplica:output_type -> volease.v1.LeaseResponse
+	16, // 33: volease.v1.AgentService.ListLeases:output_type -> volease.v1.ListLeasesResponse
+	19, // 34: volease.v1.AgentService.Lookup:output_type -> volease.v1.LookupResponse
+	22, // 35: volease.v1.AgentService.Watch:output_type -> volease.v1.WatchResponse
+	25, // 36: volease.v1.AgentService.Drain:output_type -> volease.v1.DrainResponse
+	27, // 37: volease.v1.AgentService.Resume:output_type -> volease.v1.ResumeResponse
+	25, // [25:38] is the sub-list for method output_type
+	12, // [12:25] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_volease_v1_agent_proto_init() }
@@ -1865,7 +1960,7 @@ func file_volease_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volease_v1_agent_proto_rawDesc), len(file_volease_v1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

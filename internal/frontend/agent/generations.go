@@ -2,31 +2,12 @@ package agent
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 )
-
-// replicaRequest is a client's copy of a volume. The table's mutex protects all fields but Replica.
-type replicaRequest struct {
-	volease.Replica
-	// question is 0 unless answers waits for the other replica's generation.
-	question uint64
-	answers  chan volease.Generation
-	// latest is the highest generation that Acquire or PublishGeneration has named.
-	latest volease.Generation
-}
-
-// getQuestion returns the open question of r, which may be nil, or 0.
-func (r *replicaRequest) getQuestion() uint64 {
-	if r == nil {
-		return 0
-	}
-	return r.question
-}
 
 // canAdvanceTo reports whether r, which may be nil, is not ahead of next. No earlier generation has a higher token than next.
 func (r *replicaRequest) canAdvanceTo(next volease.Generation) bool {
@@ -35,74 +16,6 @@ func (r *replicaRequest) canAdvanceTo(next volease.Generation) bool {
 
 func convertGeneration(generation *voleasev1.Generation) volease.Generation {
 	return volease.Generation{Token: generation.GetToken(), Sequence: generation.GetSequence()}
-}
-
-func parseReplicas(request *voleasev1.AcquireRequest, acquisitions []acquisition) error {
-	switch {
-	case len(request.Replicas) == 0:
-	case len(request.Replicas) != len(acquisitions):
-		return newArgumentError("replicas has %d elements, expected 0 or %d", len(request.Replicas), len(acquisitions))
-	case !request.Standby:
-		return newArgumentError("replicas requires standby, because KeepAlive reports peer_question")
-	}
-	for i, replica := range request.Replicas {
-		acquisitions[i].replica = &replicaRequest{
-			Replica: volease.Replica{Generation: convertGeneration(replica.Generation), IsSoleCopy: replica.SoleCopy, IsForced: replica.Force},
-			latest:  convertGeneration(replica.Generation),
-		}
-	}
-	return nil
-}
-
-func (t *table) buildReplicaOption(request acquisition) volease.AcquireOption {
-	replica := request.replica.Replica
-	replica.AskPeer = func(ctx context.Context) (volease.Generation, error) {
-		select {
-		case generation := <-t.openQuestion(request):
-			return generation, nil
-		case <-ctx.Done():
-			return volease.Generation{}, ctx.Err()
-		}
-	}
-	return volease.WithReplica(replica)
-}
-
-// openQuestion replaces the question of request. Its ID is new, so that an answer was obtained after this call (G4).
-func (t *table) openQuestion(request acquisition) <-chan volease.Generation {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	request.replica.question = rand.Uint64() | 1
-	request.replica.answers = make(chan volease.Generation, 1)
-	if c := t.byVolume[request.volume]; c != nil {
-		c.notifyChange()
-	}
-	return request.replica.answers
-}
-
-func (t *table) answerQuestions(claims []*claim, request *voleasev1.AnswerPeerQuestionRequest) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for i, c := range claims {
-		if question := c.replica.getQuestion(); question != 0 && question == request.PeerQuestions[i] {
-			c.replica.question = 0
-			c.replica.answers <- convertGeneration(request.Generations[i])
-		}
-	}
-}
-
-// AnswerPeerQuestion implements voleasev1.AgentServiceHandler.
-func (a *Agent) AnswerPeerQuestion(ctx context.Context, request *voleasev1.AnswerPeerQuestionRequest) (*voleasev1.LeaseResponse, error) {
-	from := a.describeCaller(ctx)
-	if count := len(request.LeaseIds); len(request.PeerQuestions) != count || len(request.Generations) != count {
-		return nil, newArgumentError("peer_questions has %d elements and generations has %d, expected %d each",
-			len(request.PeerQuestions), len(request.Generations), count)
-	}
-	claims, err := a.resolveLeaseIDs(request.LeaseIds, from)
-	if err != nil {
-		return nil, err
-	}
-	a.table.answerQuestions(claims, request)
-	return a.table.buildResponse(claims, from), nil
 }
 
 // PublishGeneration implements voleasev1.AgentServiceHandler.

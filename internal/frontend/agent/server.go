@@ -22,7 +22,7 @@ type responseControllerKey struct{}
 // own, so that large requests of other methods cannot cost a lease.
 var leaseIDProcedures = []string{
 	voleasev1.AgentServiceKeepAliveProcedure, voleasev1.AgentServiceReleaseProcedure, voleasev1.AgentServiceTransferProcedure,
-	voleasev1.AgentServiceAnswerPeerQuestionProcedure, voleasev1.AgentServicePublishGenerationProcedure,
+	voleasev1.AgentServiceAnswerPeerQuestionProcedure, voleasev1.AgentServicePublishGenerationProcedure, voleasev1.AgentServiceUpdateReplicaProcedure,
 }
 
 // Serve runs the API on the listeners until ctx ends or a listener fails. It then calls
