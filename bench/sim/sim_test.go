@@ -69,6 +69,7 @@ type expectation struct {
 
 func checkScenarioFiles(t *testing.T, expectations map[string]expectation) {
 	t.Helper()
+	t.Parallel()
 	for name, expected := range expectations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

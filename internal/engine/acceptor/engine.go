@@ -53,9 +53,10 @@ type Engine struct {
 	margin   marginWindow
 	counters Counters
 
-	generations   generationTable
-	mapVersion    uint64
-	leaseDuration time.Duration
+	generations     generationTable
+	staleCandidates staleCandidateTable
+	mapVersion      uint64
+	leaseDuration   time.Duration
 
 	// The datagram in progress.
 	request     wire.Message
@@ -199,7 +200,7 @@ func (e *Engine) completeHeader(now clock.Instant, receiver *session, header *wi
 
 // handleRequest reports whether a server may send the entry.
 func (e *Engine) handleRequest(now clock.Instant, request *wire.Entry) bool {
-	if e.refuseIfStale(request) {
+	if e.refuseIfStale(now, request) {
 		return true
 	}
 	switch request.Kind {

@@ -108,11 +108,15 @@ func (t *generationTable) evictIdle(now clock.Instant, records *table, maxIdleCo
 }
 
 // refuseIfStale refuses a prepare or a propose whose generation is too low, and reports whether it did (G3).
-func (e *Engine) refuseIfStale(request *wire.Entry) bool {
-	isCandidate := request.Kind == wire.KindPrepare || request.Kind == wire.KindPropose
-	if !isCandidate || !e.generations.byKey[request.Key].Refuses(request.Generation, request.Flags.Has(wire.FlagForced)) {
+func (e *Engine) refuseIfStale(now clock.Instant, request *wire.Entry) bool {
+	if request.Kind != wire.KindPrepare && request.Kind != wire.KindPropose {
 		return false
 	}
+	if !e.generations.byKey[request.Key].Refuses(request.Generation, request.Flags.Has(wire.FlagForced)) {
+		e.staleCandidates.remove(request.Key, e.sender.name)
+		return false
+	}
+	e.staleCandidates.add(request.Key, StaleCandidate{Server: e.sender.name, Generation: request.Generation, RefusedAt: now})
 	e.refuse(request, wire.RefusalStaleGeneration)
 	return true
 }
@@ -149,7 +153,7 @@ func (e *Engine) saveGeneration(now clock.Instant, key placement.VolumeKey, stor
 	stored.keepUntil = now.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration))
 	t.byKey[key] = stored
 	t.evictIdle(now, &e.store.table, maxIdleGenerations)
-	e.refuseStaleWaiters(stored.GenerationRecord)
+	e.refuseStaleWaiters(now, key, stored.GenerationRecord)
 }
 
 // waiterKey identifies a waiter by its record and its session's index.
@@ -177,12 +181,13 @@ func (t *waiterTable) forgetCandidate(w *waiter) {
 
 // refuseStaleWaiters tells the waiters of the loaded record whose prepares known refuses. They then delay nobody
 // and are no standbys (G3).
-func (e *Engine) refuseStaleWaiters(known paxoslease.GenerationRecord) {
+func (e *Engine) refuseStaleWaiters(now clock.Instant, key placement.VolumeKey, known paxoslease.GenerationRecord) {
 	t := &e.waiters
 	for _, id := range t.list(e.record.slot) {
 		w := t.get(id)
 		candidate := t.candidates[waiterKey{w.record, w.session}]
 		if w.kind != waiterBlocked && known.Refuses(candidate.Generation, candidate.IsForced) {
+			e.staleCandidates.add(key, StaleCandidate{Server: t.getSession(id).name, Generation: candidate.Generation, RefusedAt: now})
 			w.kind = waiterStale
 			w.offer = offerNone
 			e.promiser.lane.Mark(t.getSession(id).peer, uint32(id))

@@ -3,8 +3,10 @@ package acceptor
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -72,6 +74,9 @@ type RecordView struct {
 	WaiterCount     int
 	// IsOverdue is set if the holder has missed a heartbeat.
 	IsOverdue bool
+	// Generation is the highest that the acceptor has, and StaleCandidates are the servers last refused for a lower one.
+	Generation      paxoslease.Generation
+	StaleCandidates []StaleCandidate
 }
 
 // Inspect returns the record of key.
@@ -79,6 +84,7 @@ func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView 
 	var record cursor
 	e.store.load(&key, &record)
 	view := RecordView{Exists: record.slot != nil, PromisedCounter: record.Promised.Counter, WaiterCount: len(e.waiters.list(record.slot))}
+	view.Generation, view.StaleCandidates = e.generations.byKey[key].Highest, slices.Clone(e.staleCandidates.list(key))
 	if record.IsLive(now) {
 		holder := e.store.getSession(record.slot)
 		view.Holder = holder.name

@@ -2,6 +2,7 @@ package paxoslease
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -11,6 +12,14 @@ type Generation struct {
 	Token    uint64
 	Sequence uint64
 	IsSet    bool
+}
+
+// String returns "token.sequence", or "" for no generation.
+func (g Generation) String() string {
+	if !g.IsSet {
+		return ""
+	}
+	return fmt.Sprintf("%d.%d", g.Token, g.Sequence)
 }
 
 // Exceeds reports whether g is higher than other.

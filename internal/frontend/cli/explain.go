@@ -133,11 +133,11 @@ func waitForRenewal(ctx context.Context, timeout time.Duration, readRecords func
 
 func (r explainResult) writeTable(table io.Writer) {
 	fmt.Fprintf(table, "Volume %q is in cell %d of home %s (map version %d).\n%s\n", r.Name, r.Cell, r.Home, r.MapVersion, r.Explanation)
-	fmt.Fprintln(table, "\nACCEPTOR\tLOCATION\tROLE\tVOTES\tRECORD OF\tTOKEN\tTIME LEFT\tPROMISED\tTOMBSTONES\tSTATE")
+	fmt.Fprintln(table, "\nACCEPTOR\tLOCATION\tROLE\tVOTES\tRECORD OF\tTOKEN\tTIME LEFT\tPROMISED\tTOMBSTONES\tGENERATION\tSTATE")
 	for _, member := range r.Members {
 		record := member.Record
-		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%s\t%d\t%s\t%d\t%d\t%s\n", member.Status.Name, member.Status.Location, member.Role, record.CanVote,
+		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%s\t%d\t%s\t%d\t%d\t%s\t%s\n", member.Status.Name, member.Status.Location, member.Role, record.CanVote,
 			cmp.Or(record.Holder, "-"), record.Token, formatPositiveDuration(record.TimeLeft), record.PromisedCounter, record.TombstoneCount,
-			member.Status.Describe())
+			cmp.Or(record.Generation, "-"), member.Status.Describe())
 	}
 }

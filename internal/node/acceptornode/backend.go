@@ -44,7 +44,10 @@ func (b backend) GetRecord(ctx context.Context, id placement.VolumeID) (control.
 			CanVote: voter.isVotingCell(volume.Cell) && voter.engine.GetStatus(now).RestartWaitLeft == 0,
 			Exists:  view.Exists, PromisedCounter: view.PromisedCounter, Holder: view.Holder, HolderAddress: view.HolderAddress,
 			Token: view.Token, TimeLeft: view.TimeLeft, TombstoneCount: view.TombstoneCount,
-			IsOverdue: view.IsOverdue,
+			IsOverdue: view.IsOverdue, Generation: view.Generation.String(),
+		}
+		for _, stale := range view.StaleCandidates {
+			record.StaleCopies = append(record.StaleCopies, control.StaleCopy{Server: stale.Server, Generation: stale.Generation.String(), RefusedAgo: now.Sub(stale.RefusedAt)})
 		}
 	})
 	if err != nil {

@@ -163,6 +163,17 @@ type Record struct {
 	TombstoneCount  int            `json:"tombstone_count"`
 	// IsOverdue is set if Holder has missed a heartbeat.
 	IsOverdue bool `json:"overdue"`
+	// Generation is the highest that the acceptor has, as "token.sequence".
+	Generation  string      `json:"generation,omitempty"`
+	StaleCopies []StaleCopy `json:"stale_copies,omitempty"`
+}
+
+// StaleCopy is a server that was refused for its generation, and has not asked with a current one since (G3).
+type StaleCopy struct {
+	Server string `json:"server"`
+	// Generation is empty if the server stated none.
+	Generation string        `json:"generation"`
+	RefusedAgo time.Duration `json:"refused_ago_ns"`
 }
 
 // Versions is what two acceptors exchange to compare maps (C4).

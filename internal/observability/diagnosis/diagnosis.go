@@ -22,6 +22,7 @@ const (
 	HolderSilent      = "holder_silent"
 	HolderUnreachable = "holder_unreachable"
 	Contended         = "contended"
+	StaleCopy         = "stale_copy"
 	Free              = "free"
 )
 
@@ -135,7 +136,7 @@ func DiagnoseVolume(cell placement.Cell, members []Member, held, renewed control
 			"and behind NAT set advertised_address.",
 			renewed.Holder, renewed.HolderAddress.Addr(), renewed.HolderAddress.Port()+uint16(transport.ClassLookup))
 	case hasFreeMajority:
-		return Free, "The lease is free, and a majority would grant it: no server asks for it, or those that do cannot reach the cell or use an unknown key."
+		return diagnoseFreeVolume(members)
 	case hasOneOwner:
 		return HolderSilent, fmt.Sprintf("%s at %v has live records but does not confirm or renew: it has crashed, is paused or is cut off. "+
 			"Unless it renews them, another server can win within %v.", longest.Holder, longest.HolderAddress, timeLeft)

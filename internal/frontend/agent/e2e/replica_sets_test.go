@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -91,4 +92,22 @@ func TestUpdatedStandbySurvivesPublicationAndTakesOver(t *testing.T) {
 	}
 	a.Kill()
 	expectLease(t, b.waitForDecision(t, standby), stateHeld, 0)
+}
+
+func TestExplainNamesStaleCopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, leaseDuration)
+	a, b := c.startAgent(t, "a"), c.startAgent(t, "b")
+	volume := c.createVolume(t)
+	held := a.waitForDecision(t, a.acquireAsReplica(t, volume, &voleasev1.Replica{SoleCopy: true}))
+	_, err := a.PublishGeneration(newContext(t), &voleasev1.PublishGenerationRequest{
+		LeaseIds: []uint64{held.LeaseId}, Generations: []*voleasev1.Generation{{Token: held.Token, Sequence: 1}},
+	})
+	requireNoError(t, err)
+	a.Kill()
+	expectLease(t, b.waitForDecision(t, b.acquireAsReplica(t, volume, &voleasev1.Replica{})), stateEnded, voleasev1.Reason_REASON_STALE)
+	testenv.WaitUntil(t, testTimeout, "explain names the stale copy", func() bool {
+		output, _ := exec.Command(c.binary, "explain", volume, "--config", c.configFile).Output() // It exits with 3.
+		return strings.Contains(string(output), "Refused as stale: b (generation 0.0, ")
+	})
 }
