@@ -71,14 +71,14 @@ func TestDrainReachesWatchersAfterItsHandoversAndWithinOneSecond(t *testing.T) {
 				c.a.Engine.Release(now, &claim.Claim)
 			}
 		})
-		c.RunFor(timing.NotificationPeriod - 10*time.Millisecond)
+		c.RunFor(timing.NotificationDelay - 10*time.Millisecond)
 		if len(queries.Packets) > 0 {
 			t.Errorf("offset %s: %d queries or notifications, expected none", offset, len(queries.Packets))
 		}
 		if slices.ContainsFunc(standbys, func(standby *testbed.Claim) bool { return !standby.IsHeld() }) {
 			t.Errorf("offset %s: a handover is unfinished when the notifications are due", offset)
 		}
-		c.waitForAllAnswers(watches, "b", time.Second-timing.NotificationPeriod)
+		c.waitForAllAnswers(watches, "b", time.Second-timing.NotificationDelay)
 	}
 }
 

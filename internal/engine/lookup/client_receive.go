@@ -53,7 +53,7 @@ func (c *Client) receiveRequest(now clock.Instant, datagram transport.Datagram, 
 // handleEnded asks again about all terms of a holder that has ended more than its notification lists.
 func (c *Client) handleEnded(now clock.Instant, sender serverKey, notification *wire.Entry) {
 	if isNew := c.watches.handleEnded(now, sender, notification); isNew && notification.Flags.Has(wire.FlagAllTerms) {
-		for _, v := range c.subscriptions.listVolumesOf(sender) {
+		for _, v := range c.watches.listVolumesOf(sender) {
 			c.admission.requestAnswer(now, v)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxPromptTerms is the number of ended terms per timing.NotificationPeriod whose watchers are notified at once.
+	// maxPromptTerms is the number of ended terms per timing.DrainDelay whose watchers are notified at once.
 	maxPromptTerms = 8
 	// maxNotifiedNodes bounds the watchers that wait for a notification. Reports tell the others.
 	maxNotifiedNodes = 4096
@@ -19,7 +19,7 @@ const (
 )
 
 // notifier tells watchers that a term has ended. This only saves them the wait for the next report, so it sends
-// nothing twice. During a drain it collects the terms of a whole period, whose handovers go first.
+// nothing twice. During a drain it waits until no further terms end, because their handovers go first.
 type notifier struct {
 	endpoint *wire.Endpoint
 	// queue has the keys of ended, oldest first.
@@ -28,6 +28,7 @@ type notifier struct {
 	// endedCount counts the terms that have ended in the period until periodEndsAt.
 	endedCount   int
 	periodEndsAt clock.Instant
+	lastEndedAt  clock.Instant
 	// postponedUntil is the end of the period in which queue was last empty. A drain postpones no notification beyond it.
 	postponedUntil clock.Instant
 	// sendAt is the earliest time of the next step.
@@ -41,10 +42,11 @@ func newNotifier(endpoint *wire.Endpoint) *notifier {
 // add counts the end of a term. registered is nil if it has no watchers.
 func (n *notifier) add(now clock.Instant, registered *registeredTerm) {
 	if now >= n.periodEndsAt {
-		n.periodEndsAt = now.Add(timing.NotificationPeriod)
+		n.periodEndsAt = now.Add(timing.DrainDelay)
 		n.endedCount = 0
 	}
 	n.endedCount++
+	n.lastEndedAt = now
 	if len(n.queue) == 0 {
 		n.postponedUntil = n.periodEndsAt
 	}
@@ -65,7 +67,7 @@ func (n *notifier) add(now clock.Instant, registered *registeredTerm) {
 // findDrainEnd returns an instant after now only while this process is draining.
 func (n *notifier) findDrainEnd(now clock.Instant) clock.Instant {
 	if n.endedCount > maxPromptTerms {
-		return max(now, n.periodEndsAt)
+		return max(now, min(n.periodEndsAt, n.lastEndedAt.Add(timing.NotificationDelay)))
 	}
 	return now
 }

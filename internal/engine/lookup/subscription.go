@@ -105,18 +105,6 @@ func (set *subscriptionSet) addTerm(now clock.Instant, v *watchedVolume, ref wir
 	set.overdueAt = min(set.overdueAt, now.Add(set.computeReportTimeout(s)))
 }
 
-// listVolumesOf returns the volumes for which the reports confirm holder.
-func (set *subscriptionSet) listVolumesOf(holder serverKey) (volumes []*watchedVolume) {
-	for _, s := range set.subscriptions {
-		for index := range s.terms {
-			if term := &s.terms[index]; !term.isQueried && getServerKey(term.holder.contact) == holder {
-				volumes = append(volumes, term.volume)
-			}
-		}
-	}
-	return volumes
-}
-
 // computeReportTimeout leaves the time for a slow round, or for the holders' move to another relay.
 func (set *subscriptionSet) computeReportTimeout(s *subscription) time.Duration {
 	interval := set.watches.peers.getRenewInterval()

@@ -256,6 +256,16 @@ func (t *watchTable) handleEnded(now clock.Instant, sender serverKey, notificati
 	return v.endedToken == notification.Value
 }
 
+// listVolumesOf returns the volumes without a query whose last confirmation is from holder.
+func (t *watchTable) listVolumesOf(holder serverKey) (volumes []*watchedVolume) {
+	for v := range t.volumes.All {
+		if v.state != watchQuerying && v.holder != nil && getServerKey(v.holder.contact) == holder {
+			volumes = append(volumes, v)
+		}
+	}
+	return volumes
+}
+
 // handleAbsent follows a round that the holder of v has missed. Unless answers are slow, it is probably down.
 // All its watchers have the same report, so they only probe it and turn to the cell.
 func (t *watchTable) handleAbsent(now clock.Instant, v *watchedVolume) {
@@ -272,7 +282,7 @@ func (t *watchTable) handleInvalidated(now clock.Instant, v *watchedVolume, isAl
 	switch {
 	case v.state != watchRelayed:
 	case isAll:
-		t.scheduleQuery(v, now.Add(timing.NotificationPeriod))
+		t.scheduleQuery(v, now.Add(timing.DrainDelay))
 	default:
 		t.beginQuery(now, v, candidateOpen)
 	}

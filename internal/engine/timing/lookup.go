@@ -12,9 +12,9 @@ const (
 	WatchTimeout = 800 * time.Millisecond
 	// DrainDelay is the longest that watches wait for the handovers of a drain, which have a second under P5.
 	DrainDelay = time.Second
-	// NotificationPeriod is how long a draining server collects ended terms. Their watchers then find the successors at once.
-	NotificationPeriod = 250 * time.Millisecond
-	// NotificationSpacing spreads a server's notifications, so that 2,000 watchers have theirs within a second of the drain.
+	// NotificationDelay without an ended term ends a drain. Its watchers then find the successors at once.
+	NotificationDelay = 700 * time.Millisecond
+	// NotificationSpacing spreads a server's notifications, so that 900 watchers have theirs within a second of the drain.
 	NotificationSpacing = 5 * time.Millisecond
 	// PushInterval without many acceptances ends a burst, whose pushes then share datagrams. A single one leaves at once.
 	PushInterval = 50 * time.Millisecond
