@@ -54,7 +54,7 @@ func startAcceptor(h *host) *acceptorProcess {
 	h.recorder.RecordStart(h.getTime(), history.HostID(h.index), history.RoleAcceptor)
 	p.engine = acceptor.New(acceptor.Config{
 		ID: id, Incarnation: p.incarnation, MaxLeaseDuration: s.cluster.InitialMap.Timing.MaxLeaseDuration,
-		Keyring: s.cluster.Keyring, Sender: p, OnNewerMap: p.observeNewerMap,
+		Keyring: s.cluster.Keyring, Sender: p, ReadPeer: p.readPeer, OnNewerMap: p.observeNewerMap,
 	}, h.machine.Now())
 	p.keeper = tokenfloor.NewKeeper(tokenfloor.Config{
 		ID: id, Engine: p.engine, StartedAt: h.machine.Now(), ReadWallClock: h.readWallClock, AskPeer: p.requestFloorReport,
@@ -218,8 +218,7 @@ func (p *acceptorProcess) endBlockage() {
 func (p *acceptorProcess) buildReport() reconfig.Report {
 	status := p.engine.GetStatus(p.host.machine.Now())
 	report := reconfig.Report{
-		Incarnation: p.incarnation, IsPushed: p.catchUp.IsPushed(), RestartWaitLeft: status.RestartWaitLeft, AwaitsGenerations: status.AwaitsGenerations,
-		CanCopyGenerations: p.host.sim.scenario.Volumes.HasGenerations,
+		Incarnation: p.incarnation, IsPushed: p.catchUp.IsPushed(), RestartWaitLeft: status.RestartWaitLeft, UnrecoveredCells: status.UnrecoveredCells,
 	}
 	if stored := p.catchUp.GetStoredMap(); stored != nil {
 		report.StoredVersion, report.StoredHash = stored.Version, p.host.sim.operator.hashes[stored.Version]

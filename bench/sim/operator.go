@@ -7,10 +7,8 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/scenario/cluster"
-	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
-	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
 var errRunEnded = errors.New("the run has ended")
@@ -159,40 +157,6 @@ func (o *operator) PushMap(m *placement.Map, targets []reconfig.PushTarget) erro
 			process.applyCatchUp()
 		}
 	})
-}
-
-// GetGenerationDigests implements reconfig.Environment.
-func (o *operator) GetGenerationDigests(version uint64, sources []placement.Acceptor) (reconfig.DigestsByMember, error) {
-	exports, err := o.ExportGenerations(version, sources)
-	digests := reconfig.DigestsByMember{}
-	for member, exported := range exports {
-		digests[member] = wire.ComputeGenerationDigests(exported)
-	}
-	return digests, err
-}
-
-// ExportGenerations implements reconfig.Environment.
-func (o *operator) ExportGenerations(version uint64, sources []placement.Acceptor) (reconfig.GenerationsByMember, error) {
-	exports := reconfig.GenerationsByMember{}
-	err := o.visitAcceptors(listAcceptorIDs(sources), func(index int, process *acceptorProcess) {
-		if exported, err := process.engine.ExportGenerations(version); err == nil {
-			exports[sources[index].ID] = exported
-		}
-	})
-	return exports, err
-}
-
-// ImportGenerations implements reconfig.Environment.
-func (o *operator) ImportGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) ([]reconfig.PushTarget, error) {
-	var confirmed []reconfig.PushTarget
-	err := o.visitAcceptors(listTargetIDs(targets), func(index int, process *acceptorProcess) {
-		target := targets[index]
-		if process.engine.ImportGenerations(process.host.machine.Now(), target.Incarnation, version, imports[target.Acceptor.ID]) == nil {
-			confirmed = append(confirmed, target)
-		}
-		process.host.acceptorNode.Submit(func(clock.Instant) {}) // Advance follows every task.
-	})
-	return confirmed, err
 }
 
 func listAcceptorIDs(acceptors []placement.Acceptor) []placement.MemberID {

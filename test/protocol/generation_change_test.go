@@ -2,14 +2,12 @@ package protocol
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
@@ -60,82 +58,25 @@ func TestHolderRestoresGenerationAtMembersThatAdoptMapLate(t *testing.T) {
 }
 
 // replaceMajorityAtAcceptors replaces two of three members. It returns before the holder has the final map.
-func replaceMajorityAtAcceptors(t *testing.T, afterWait func(*cell)) (c *cell, holder, standby *replicaClaim) {
+func replaceMajorityAtAcceptors(t *testing.T) (c *cell, holder, standby *replicaClaim) {
 	t.Helper()
 	c, members := newShrunkenCell(t)
 	holder = c.holdNewVolume()
 	standby = acquireAsReplica(c.b, newCopy)
 	c.changeMembersAtServersFirst(members[:3], members[2:], 0)
 	c.RunFor(leaseDuration)
-	afterWait(c)
 	c.configureAcceptors(func(next *placement.Map) { next.Cells[0].Members, next.Cells[0].NextMembers = members[2:], nil })
 	c.adoptMap(c.b)
 	return c, holder, standby
 }
 
-// replaceMajorityWithoutCopy is replaceMajorityAtAcceptors for members that have missed the import (G6).
-func replaceMajorityWithoutCopy(t *testing.T) (c *cell, holder, standby *replicaClaim) {
-	t.Helper()
-	c, holder, standby = replaceMajorityAtAcceptors(t, func(*cell) {})
-	if c.awaitsNoGeneration() {
-		t.Fatal("AwaitsGenerations = false at all members, expected true at the joining ones")
-	}
-	return c, holder, standby
-}
-
-func (c *cell) awaitsNoGeneration() bool {
-	return !slices.ContainsFunc(c.Acceptors, func(member *testbed.Acceptor) bool { return member.GetStatus().AwaitsGenerations })
-}
-
-func TestVolumeFailsOverOnceNoMemberAwaitsGenerations(t *testing.T) {
-	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
-		c, holder, standby := replaceMajorityWithoutCopy(t)
-		c.adoptMap(c.a)
-		c.RunUntilTrue("no member awaits a generation", renewInterval+time.Second, c.awaitsNoGeneration)
-		c.a.Stop()
-		c.requireTakeover(holder.Claim, standby.Claim)
-	})
-}
-
-// The standby's attempts create live records too, and restore no generation.
-func TestMembersAwaitGenerationOnlyUntilTermExpires(t *testing.T) {
-	c, _, _ := replaceMajorityWithoutCopy(t)
-	c.a.Stop()
-	c.RunFor(leaseDuration + time.Second)
-	if !c.awaitsNoGeneration() {
-		t.Fatal("AwaitsGenerations = true after the term has expired, expected false")
-	}
-}
-
-// copyGenerations takes the step of `map apply` that follows the barrier's wait (G6).
-func (c *cell) copyGenerations() {
-	c.t.Helper()
-	importGenerations := func(imports reconfig.GenerationsByMember) {
-		for _, member := range c.Acceptors {
-			if err := member.Engine.ImportGenerations(member.Host().Now(), member.GetIncarnation(), c.Map.Version, imports[member.GetID()]); err != nil {
-				c.t.Fatal(err)
-			}
-		}
-	}
-	importGenerations(nil)
-	exports := reconfig.GenerationsByMember{}
-	for _, member := range c.Acceptors {
-		exported, err := member.Engine.ExportGenerations(c.Map.Version)
-		if err != nil {
-			c.t.Fatal(err)
-		}
-		exports[member.GetID()] = exported
-	}
-	importGenerations(reconfig.MergeGenerations(c.Map, exports))
-}
-
 func TestVolumeFailsOverIfHolderCrashesBeforeItAdoptsFinalMap(t *testing.T) {
-	c, holder, standby := replaceMajorityAtAcceptors(t, (*cell).copyGenerations)
+	c, holder, standby := replaceMajorityAtAcceptors(t)
 	c.a.Stop()
 	c.requireTakeover(holder.Claim, standby.Claim)
 }
 
-// A member that has accepted the generation, and restarted since, could import a lower one (G6).
+// A member that has accepted the generation, and restarted since, could recover a lower one (G6).
 func TestPublicationCountsOnlyMembersThatSupportTheTerm(t *testing.T) {
 	c := newCell(t)
 	holder := c.holdNewVolume()

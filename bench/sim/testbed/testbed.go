@@ -42,7 +42,11 @@ type Testbed struct {
 // Acceptor is one member of the cell.
 type Acceptor struct {
 	*kernel.Node
-	Engine      *acceptor.Engine
+	Engine *acceptor.Engine
+	// RefusesRecoveryReads makes its peers' reads fail, and RecoveryPageDelay delays the answers to its own (G6).
+	RefusesRecoveryReads bool
+	RecoveryPageDelay    time.Duration
+
 	testbed     *Testbed
 	id          placement.MemberID
 	incarnation uint64
@@ -103,6 +107,7 @@ func (a *Acceptor) Restart() {
 	a.incarnation = b.random.Uint64()
 	a.Engine = acceptor.New(acceptor.Config{
 		ID: a.id, Incarnation: a.incarnation, MaxLeaseDuration: b.Map.Timing.MaxLeaseDuration, Keyring: b.Keyring, Sender: a.Node,
+		ReadPeer: a.readPeer,
 	}, a.Host().Now())
 	a.Engine.Configure(b.Map, func(placement.CellID) bool { return true })
 	a.Start(a.Engine)
@@ -110,9 +115,6 @@ func (a *Acceptor) Restart() {
 
 // GetID returns the acceptor's ID in the map.
 func (a *Acceptor) GetID() placement.MemberID { return a.id }
-
-// GetIncarnation returns the incarnation that the last Restart has started.
-func (a *Acceptor) GetIncarnation() uint64 { return a.incarnation }
 
 // Inspect returns the acceptor's record of volume.
 func (a *Acceptor) Inspect(volume placement.VolumeRef) acceptor.RecordView {

@@ -33,8 +33,6 @@ type CensusRow struct {
 	// MapHash identifies the session's map.
 	MapHash placement.ShortHash
 	Cell    placement.CellID
-	// IsGenerationRelease is set in a row of released leases with generations. SilentFor is the age of their last renewal.
-	IsGenerationRelease bool
 	// RenewedCount and OverdueCount are the live records of a session that is heard, and of one that is not.
 	RenewedCount, OverdueCount int
 	// SettledCount is RenewedCount for a group that is old enough to have reached every member with a heartbeat.
@@ -61,13 +59,7 @@ func (e *Engine) AppendCensusPage(now clock.Instant, pageIndex int, rows []Censu
 			rows = append(rows, e.buildGroupRow(now, g))
 		}
 	}
-	releases := e.generations.releases.entries
-	for _, release := range selectPage(releases, pageIndex) {
-		if age := now.Sub(release.renewedAt); age < e.sessions.timeout {
-			rows = append(rows, CensusRow{Server: release.server, SilentFor: age, Cell: release.cell, IsGenerationRelease: true})
-		}
-	}
-	return rows, (pageIndex+1)*censusPageSize < max(len(sessions), len(groups), len(releases))
+	return rows, (pageIndex+1)*censusPageSize < max(len(sessions), len(groups))
 }
 
 func selectPage[T any](values []T, pageIndex int) []T {

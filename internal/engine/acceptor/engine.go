@@ -31,6 +31,9 @@ type Config struct {
 	MaxLeaseDuration time.Duration
 	Keyring          *keyring.Keyring
 	Sender           transport.Sender
+	// ReadPeer, if set, starts a call of peer's ReadRecoveryPage without blocking (G6). The driver later answers each
+	// call with one call of ObserveRecoveryPage or ObserveRecoveryFailure.
+	ReadPeer func(peer placement.Acceptor, request wire.RecoveryRequest)
 	// OnNewerMap, if set, is called for each datagram from a peer with a newer map, before its entries are
 	// handled. It must not block.
 	OnNewerMap func(version uint64)
@@ -54,6 +57,7 @@ type Engine struct {
 	counters Counters
 
 	generations     generationTable
+	recovery        recoveryScheduler
 	staleCandidates staleCandidateTable
 	mapVersion      uint64
 	leaseDuration   time.Duration
@@ -89,6 +93,7 @@ func New(config Config, now clock.Instant) *Engine {
 	e.standbys = standbyReporter{store: &e.store, waiters: &e.waiters}
 	e.standbys.lane = e.channel.AddLane(channel.PriorityLow, pushClass, e.standbys.encodePush)
 	e.sweeper = sweeper{promiser: &e.promiser, standbys: &e.standbys}
+	e.recovery = recoveryScheduler{id: config.ID, voter: &e.voter, readPeer: config.ReadPeer}
 	e.lookups = lookup.NewServer(lookup.ServerConfig{
 		Endpoint: e.endpoint, ID: config.ID, Incarnation: config.Incarnation, FindAcceptance: e.findAcceptance,
 		Prefetch: func(keys []placement.VolumeKey) { e.store.table.prefetch(keys) },
@@ -106,6 +111,7 @@ func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.Cel
 	e.endpoint.SetDeniedServers(clusterMap.DeniedServers)
 	e.lookups.Configure(clusterMap)
 	e.generations.configure(e.config.ID, clusterMap)
+	e.recovery.configure(clusterMap)
 	if e.voter.configure(e.config.ID, clusterMap, canVote) {
 		e.sweeper.sweepAllAt(e.voter.gate.StartedAt.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration)))
 	}
@@ -124,7 +130,11 @@ func (e *Engine) RaiseVolumeFloors(floors map[placement.VolumeKey]uint64) {
 
 // CopyVolumeFloors returns the highest counter of each volume that Status.HighestCounter does not cover.
 func (e *Engine) CopyVolumeFloors() map[placement.VolumeKey]uint64 {
-	return maps.Clone(e.store.volumeFloors)
+	floors := map[placement.VolumeKey]uint64{}
+	for pageIndex := range e.store.volumeFloors.pages {
+		maps.Insert(floors, e.store.volumeFloors.iteratePage(pageIndex))
+	}
+	return floors
 }
 
 // SetKeyring replaces the keys.
@@ -262,7 +272,7 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 	e.store.expireGroups(now, e.prefetchWaiters, e.promiser.reviewByID)
 	e.sessions.timeouts.RunDue(now, e.sessions.end)
 	e.promiser.timers.RunDue(now, e.promiser.reviewByID)
-	next := min(e.sweeper.advance(now), e.channel.Advance(now))
+	next := min(e.sweeper.advance(now), e.channel.Advance(now), e.recovery.advance(now))
 	next = min(next, e.lookups.Advance(now, e.channel.HasBacklog(now)))
 	return min(next, e.store.findNextExpiry(), e.sessions.timeouts.FindNext(), e.promiser.timers.FindNext())
 }

@@ -20,91 +20,69 @@ type storedGeneration struct {
 	paxoslease.GenerationRecord
 	// keepUntil is when every delayed renewal with a lower generation has expired (R8).
 	keepUntil clock.Instant
-	// token and cell are those of the last renewal with a generation.
-	token uint64
-	cell  placement.CellID
+	cell      placement.CellID
 }
 
 // generationTable holds the generations of the volumes that use them (G2). They outlive the records.
 type generationTable struct {
-	byKey map[placement.VolumeKey]storedGeneration
-	// epochs is indexed by cell, and describes clusterMap.
-	epochs     []paxoslease.EpochRange
+	byKey pagedMap[storedGeneration]
+	// cells is indexed by cell, and describes clusterMap.
+	cells      []paxoslease.CellKnowledge
 	clusterMap *placement.Map
-	// forgottenKeys holds the volumes whose generation a cell change has made unknown. awaitsGenerations removes them.
-	forgottenKeys []placement.VolumeKey
-	// importVersion is the map version of the last ImportGenerations, or 0.
-	importVersion uint64
-	releases      generationReleaseLog
+	// evictionPosition is the last position in byKey that evictIdleGenerations has tried.
+	evictionPosition uint32
 }
 
 func (t *generationTable) configure(id placement.MemberID, next *placement.Map) {
-	hasForgotten := false
+	describeChange := func(from, to []placement.MemberID) paxoslease.SetChange {
+		return paxoslease.SetChange{WasMember: slices.Contains(from, id), IsSmaller: len(to) < len(from)}
+	}
 	for index, cell := range next.Cells {
-		if index == len(t.epochs) {
-			t.epochs = append(t.epochs, paxoslease.EpochRange{First: cell.Epoch, Last: cell.Epoch})
-		} else if cell.Epoch != t.epochs[index].Last {
-			previousMembers := t.clusterMap.Cells[index].Members
-			hasCompletedChange := next.History.ChangeVersion > t.clusterMap.Version && !next.History.IsChangeAborted
-			t.epochs[index].Extend(paxoslease.CellChange{
+		if index == len(t.cells) {
+			t.cells = append(t.cells, paxoslease.CellKnowledge{Epoch: cell.Epoch})
+		} else if cell.Epoch != t.cells[index].Epoch {
+			previous := &t.clusterMap.Cells[index]
+			t.cells[index].Apply(paxoslease.CellChange{
 				Epoch:          cell.Epoch,
 				IsConsecutive:  cell.Epoch == t.clusterMap.Version+1,
-				HasSameMembers: slices.Equal(cell.Members, previousMembers) && !hasCompletedChange,
-				WasMember:      slices.Contains(previousMembers, id),
-				IsSmaller:      len(cell.Members) < len(previousMembers),
+				WasJoint:       previous.IsJoint(),
+				HasSameMembers: slices.Equal(cell.Members, previous.Members),
+				SetChange:      describeChange(previous.Members, cell.Members),
 			})
-			hasForgotten = hasForgotten || t.epochs[index].First == cell.Epoch && cell.HasMember(id)
 		}
+		t.cells[index].ForgetsRenewals = slices.Contains(cell.NextMembers, id) && describeChange(cell.Members, cell.NextMembers).ForgetsRenewals()
 	}
 	t.clusterMap = next
-	if !hasForgotten {
-		return
-	}
-	t.forgottenKeys = nil
-	for key, stored := range t.byKey {
-		if t.isForgotten(stored) && next.Cells[stored.cell].HasMember(id) {
-			t.forgottenKeys = append(t.forgottenKeys, key)
+}
+
+// evictIdleGenerations frees some generations of volumes without a record, if they outnumber the records by more than maxIdleCount.
+func (e *Engine) evictIdleGenerations(now clock.Instant, maxIdleCount int) {
+	t, records := &e.generations, &e.store.table
+	for range evictionProbeCount {
+		if t.byKey.countEntries() <= records.count+maxIdleCount {
+			return
 		}
-	}
-}
-
-// isForgotten reports whether stored has a generation that is unknown in the current configuration of its cell.
-func (t *generationTable) isForgotten(stored storedGeneration) bool {
-	epochs := t.epochs[stored.cell]
-	return stored.GetKnown(epochs, epochs.Last) != stored.Highest
-}
-
-// awaitsGenerations reports whether a term with a live record has yet to restore a generation that a cell change has made unknown (G2).
-func (e *Engine) awaitsGenerations(now clock.Instant) bool {
-	t := &e.generations
-	var record cursor
-	for ; len(t.forgottenKeys) > 0; t.forgottenKeys = t.forgottenKeys[1:] {
-		key := &t.forgottenKeys[0]
-		if stored := t.byKey[*key]; t.isForgotten(stored) {
-			if e.store.load(key, &record); record.IsLive(now) && record.Accepted.Counter == stored.token {
-				return true
+		t.evictionPosition = (t.evictionPosition + 1) % t.byKey.countPositions()
+		if entry := t.byKey.getEntry(t.evictionPosition); entry.isUsed && e.mayFreeGeneration(now, entry.value) {
+			if record, _ := records.find(&entry.key); record == nil {
+				e.freeGeneration(entry.key)
 			}
 		}
 	}
-	t.forgottenKeys = nil
-	return false
 }
 
-// evictIdle frees some generations of volumes without a record, if they outnumber the records by more than maxIdleCount.
-func (t *generationTable) evictIdle(now clock.Instant, records *table, maxIdleCount int) {
-	if t.isImporting() {
-		return // G6: an import could set a lower generation than the freed one.
+// mayFreeGeneration reports whether no delayed renewal (R8) or recovery page (G6) can set a lower generation than stored.
+func (e *Engine) mayFreeGeneration(now clock.Instant, stored storedGeneration) bool {
+	return now >= stored.keepUntil && e.recovery.findOldestRequest() >= stored.keepUntil
+}
+
+// freeGeneration has the effect of a restart on the generation of key, which must satisfy mayFreeGeneration.
+func (e *Engine) freeGeneration(key placement.VolumeKey) {
+	cell := e.generations.byKey.get(key).cell
+	if pass := e.recovery.findPass(wire.CellEpoch{Cell: cell, Epoch: e.voter.getCell(cell).epoch}); pass != nil {
+		delete(pass.tallies, key)
 	}
-	probeCount := 0
-	for key, stored := range t.byKey {
-		if len(t.byKey) <= records.count+maxIdleCount || probeCount == evictionProbeCount {
-			return
-		}
-		probeCount++
-		if record, _ := records.find(&key); record == nil && now >= stored.keepUntil {
-			delete(t.byKey, key)
-		}
-	}
+	e.generations.byKey.remove(key)
 }
 
 // refuseIfStale refuses a prepare or a propose whose generation is too low, and reports whether it did (G3).
@@ -112,7 +90,7 @@ func (e *Engine) refuseIfStale(now clock.Instant, request *wire.Entry) bool {
 	if request.Kind != wire.KindPrepare && request.Kind != wire.KindPropose {
 		return false
 	}
-	if !e.generations.byKey[request.Key].Refuses(request.Generation, request.Flags.Has(wire.FlagForced)) {
+	if !e.generations.byKey.get(request.Key).Refuses(request.Generation, request.Flags.Has(wire.FlagForced)) {
 		e.staleCandidates.remove(request.Key, e.sender.name)
 		return false
 	}
@@ -124,7 +102,7 @@ func (e *Engine) refuseIfStale(now clock.Instant, request *wire.Entry) bool {
 // describeHighestGeneration tells a forced prepare which token it must exceed (G5).
 func (e *Engine) describeHighestGeneration(request, answer *wire.Entry) {
 	if request.Flags.Has(wire.FlagForced) {
-		answer.Generation = e.generations.byKey[request.Key].Highest
+		answer.Generation = e.generations.byKey.get(request.Key).Highest
 	}
 }
 
@@ -133,26 +111,25 @@ func (e *Engine) acceptGeneration(now clock.Instant, request, answer *wire.Entry
 	if !request.Generation.IsSet {
 		return
 	}
-	t := &e.generations
-	stored := t.byKey[request.Key]
-	if stored.ObserveAcceptance(request.Generation, t.getRenewalEpoch(request), request.Kind == wire.KindRenew) {
-		stored.token, stored.cell = request.Counter, request.Cell
+	stored, knowledge := e.generations.byKey.get(request.Key), e.generations.cells[request.Cell]
+	if stored.ObserveAcceptance(request.Generation, knowledge, request.Kind == wire.KindRenew) {
+		stored.cell = request.Cell
 		e.saveGeneration(now, request.Key, stored)
+		// G6: the last pass may precede the volume's first renewal, which the other members are receiving too.
+		if stored.NeedsRecovery(knowledge) {
+			e.recovery.requestReads(e.recovery.findPass(wire.CellEpoch{Cell: request.Cell, Epoch: knowledge.Epoch}), now.Add(minRecoveryBackoff))
+		}
 	}
-	answer.Generation = stored.GetKnown(t.epochs[request.Cell], request.Epoch)
+	answer.Generation = stored.GetKnown(knowledge)
 	answer.Cell = request.Cell
 	answer.Epoch = request.Epoch
 }
 
 // saveGeneration stores the generation of the loaded record's volume.
 func (e *Engine) saveGeneration(now clock.Instant, key placement.VolumeKey, stored storedGeneration) {
-	t := &e.generations
-	if t.byKey == nil {
-		t.byKey = map[placement.VolumeKey]storedGeneration{}
-	}
 	stored.keepUntil = now.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration))
-	t.byKey[key] = stored
-	t.evictIdle(now, &e.store.table, maxIdleGenerations)
+	e.generations.byKey.set(key, stored)
+	e.evictIdleGenerations(now, maxIdleGenerations)
 	e.refuseStaleWaiters(now, key, stored.GenerationRecord)
 }
 

@@ -39,9 +39,11 @@ type Status struct {
 	// MinRenewalMargin is the least time that a group with the full lease duration had left when its
 	// renewal arrived, over the last 10 to 20 s. It is 0 if there was no such renewal.
 	MinRenewalMargin time.Duration
-	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
-	AwaitsGenerations bool
-	Counters          Counters
+	// UnrecoveredCells has the acceptor's cells in which no majority has answered a pass in the current epoch (G6), in ascending order.
+	UnrecoveredCells []placement.CellID
+	// UnreadPeers has the members that the latest pass of some cell has yet to read.
+	UnreadPeers []placement.MemberID
+	Counters    Counters
 }
 
 // GetStatus returns a snapshot of the acceptor.
@@ -49,16 +51,17 @@ func (e *Engine) GetStatus(now clock.Instant) Status {
 	counters := e.counters
 	counters.Counters = e.endpoint.Counters
 	counters.Locates = e.lookups.GetLocateCount()
-	return Status{
-		RestartWaitLeft:   e.voter.gate.ComputeWaitLeft(now),
-		RecordCount:       e.store.table.count,
-		OwnerCount:        len(e.sessions.open),
-		FailureCounts:     maps.Clone(e.store.failureCounts),
-		HighestCounter:    e.store.highestCounter,
-		MinRenewalMargin:  e.margin.getMinimum(now),
-		AwaitsGenerations: e.awaitsGenerations(now),
-		Counters:          counters,
+	status := Status{
+		RestartWaitLeft:  e.voter.gate.ComputeWaitLeft(now),
+		RecordCount:      e.store.table.count,
+		OwnerCount:       len(e.sessions.open),
+		FailureCounts:    maps.Clone(e.store.failureCounts),
+		HighestCounter:   e.store.highestCounter,
+		MinRenewalMargin: e.margin.getMinimum(now),
+		Counters:         counters,
 	}
+	e.recovery.describeProgress(&status)
+	return status
 }
 
 // RecordView describes one volume's record. The holder's fields are set only while an
@@ -84,7 +87,7 @@ func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView 
 	var record cursor
 	e.store.load(&key, &record)
 	view := RecordView{Exists: record.slot != nil, PromisedCounter: record.Promised.Counter, WaiterCount: len(e.waiters.list(record.slot))}
-	view.Generation, view.StaleCandidates = e.generations.byKey[key].Highest, slices.Clone(e.staleCandidates.list(key))
+	view.Generation, view.StaleCandidates = e.generations.byKey.get(key).Highest, slices.Clone(e.staleCandidates.list(key))
 	if record.IsLive(now) {
 		holder := e.store.getSession(record.slot)
 		view.Holder = holder.name

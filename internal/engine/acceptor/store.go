@@ -47,7 +47,7 @@ type store struct {
 	highestCounter uint64
 	// volumeFloors holds the highest counter of each volume that highestCounter does not cover: one that was accepted
 	// or released as a term here, or that a peer has reported.
-	volumeFloors map[placement.VolumeKey]uint64
+	volumeFloors pagedMap[uint64]
 }
 
 // cursor is one unpacked record.
@@ -65,13 +65,10 @@ func (s *store) raiseFloor(floor uint64) {
 }
 
 func (s *store) raiseVolumeFloor(key placement.VolumeKey, floor uint64) {
-	if floor <= s.highestCounter || floor <= s.volumeFloors[key] {
+	if floor <= s.highestCounter || floor <= s.volumeFloors.get(key) {
 		return
 	}
-	if s.volumeFloors == nil {
-		s.volumeFloors = map[placement.VolumeKey]uint64{}
-	}
-	s.volumeFloors[key] = floor
+	s.volumeFloors.set(key, floor)
 }
 
 // applyFloors raises the promise of c. The ballot that has set its volume's floor stays allowed, because its propose may be repeated.
@@ -79,7 +76,7 @@ func (s *store) applyFloors(c *cursor) {
 	if c.Promised.Counter <= s.floor {
 		c.Promised = paxoslease.Ballot{Counter: s.floor}
 	}
-	if floor := s.volumeFloors[c.key]; c.Promised.Counter < floor {
+	if floor := s.volumeFloors.get(c.key); c.Promised.Counter < floor {
 		c.Promised = paxoslease.Ballot{Counter: floor}
 	}
 }

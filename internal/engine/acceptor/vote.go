@@ -107,7 +107,6 @@ func (e *Engine) handleRelease(now clock.Instant, request *wire.Entry, ballot pa
 	if request.Flags.Has(wire.FlagExpired) && c.IsLive(now) && ballot.Covers(c.Accepted) {
 		e.store.countFailure(e.store.getGroup(c.slot))
 	}
-	e.logGenerationRelease(now, c, ballot)
 	isRepeated := c.IsReleased(ballot, now)
 	wasLive := c.IsLive(now)
 	c.Release(ballot, e.config.MaxLeaseDuration, now)

@@ -3,7 +3,6 @@ package paxoslease
 import (
 	"cmp"
 	"fmt"
-	"slices"
 )
 
 // Generation orders the copies of a volume. The zero value is no generation, which is below (0, 0).
@@ -27,12 +26,7 @@ func (g Generation) Exceeds(other Generation) bool {
 	if !g.IsSet || !other.IsSet {
 		return g.IsSet
 	}
-	return compareGenerations(g, other) > 0
-}
-
-// compareGenerations orders two generations that are set.
-func compareGenerations(g, other Generation) int {
-	return cmp.Or(cmp.Compare(g.Token, other.Token), cmp.Compare(g.Sequence, other.Sequence))
+	return cmp.Or(cmp.Compare(g.Token, other.Token), cmp.Compare(g.Sequence, other.Sequence)) > 0
 }
 
 // ComputeNext returns the generation to which the term with token advances from g (G1).
@@ -40,12 +34,18 @@ func (g Generation) ComputeNext(token uint64) Generation {
 	return Generation{Token: token, Sequence: g.Sequence + 1, IsSet: true}
 }
 
+// Provenance orders the ways in which an acceptor has learned a generation: by epoch, and within
+// an epoch a renewal before a recovery.
+type Provenance uint64
+
+func encodeRenewal(epoch uint64) Provenance  { return Provenance(2 * epoch) }
+func encodeRecovery(epoch uint64) Provenance { return Provenance(2*epoch + 1) }
+
 // GenerationRecord is one acceptor incarnation's knowledge of a volume's generation (G2).
 type GenerationRecord struct {
 	// Highest stays when a cell change makes it unknown, so that a delayed renewal cannot set a lower one.
-	Highest Generation
-	// Epoch is the newest configuration that a renewal with a generation has named.
-	Epoch uint64
+	Highest    Generation
+	Provenance Provenance
 }
 
 // Refuses reports whether a prepare or a propose that states candidate is refused (G3).
@@ -54,62 +54,96 @@ func (r GenerationRecord) Refuses(candidate Generation, isForced bool) bool {
 }
 
 // ObserveAcceptance applies an accepted request that states generation, and reports whether r may have changed.
-func (r *GenerationRecord) ObserveAcceptance(generation Generation, epoch uint64, isRenewal bool) bool {
+func (r *GenerationRecord) ObserveAcceptance(generation Generation, cell CellKnowledge, isRenewal bool) bool {
 	// G2: the sender of a propose may be stale.
 	if !isRenewal || !generation.IsSet {
 		return false
 	}
-	if generation.Exceeds(r.Highest) {
-		r.Highest = generation
-	}
-	r.Epoch = max(r.Epoch, epoch)
+	r.raise(generation, encodeRenewal(cell.Epoch))
 	return true
 }
 
-// GetKnown returns the generation that is known to a request for requestEpoch, or none (G2).
-func (r GenerationRecord) GetKnown(epochs EpochRange, requestEpoch uint64) Generation {
-	minEpoch := epochs.First
-	if requestEpoch > epochs.Last {
-		minEpoch = requestEpoch
+// Recover applies tally if its sources are a majority of oldSet, and reports whether they are (G6).
+func (r *GenerationRecord) Recover(tally RecoveryTally, oldSet MemberSet, cell CellKnowledge) bool {
+	if !isMajority(tally.Sources, oldSet) {
+		return false
 	}
-	if r.Epoch < minEpoch {
+	r.raise(tally.Highest, encodeRecovery(cell.Epoch))
+	return true
+}
+
+func (r *GenerationRecord) raise(generation Generation, provenance Provenance) {
+	if generation.Exceeds(r.Highest) {
+		r.Highest = generation
+	}
+	r.Provenance = max(r.Provenance, provenance)
+}
+
+// GetKnown returns the generation that is known in the current epoch of cell, or none (G2).
+func (r GenerationRecord) GetKnown(cell CellKnowledge) Generation {
+	if r.Provenance < cell.MinProvenance {
 		return Generation{}
 	}
 	return r.Highest
 }
 
-// EpochRange holds the configurations of a cell, up to the acceptor's current one, across which its generations stay known.
-type EpochRange struct{ First, Last uint64 }
+// NeedsRecovery reports whether the generation is unknown, or would become so when the joint epoch of cell finishes (G6).
+func (r GenerationRecord) NeedsRecovery(cell CellKnowledge) bool {
+	return !r.GetKnown(cell).IsSet || cell.ForgetsRenewals && r.Provenance < encodeRecovery(cell.Epoch)
+}
 
-// CellChange is a cell's next configuration as one acceptor sees it. The sets that it compares are those
-// without the joining members of a joint configuration.
+// RecoveryTally collects what the members of a cell's old set know about one volume in one epoch (G6).
+type RecoveryTally struct {
+	Highest Generation
+	Sources MemberSet
+}
+
+// Add counts source, unless known is no generation.
+func (t *RecoveryTally) Add(source MemberSet, known Generation) {
+	if known.IsSet {
+		t.Sources |= source
+	}
+	if known.Exceeds(t.Highest) {
+		t.Highest = known
+	}
+}
+
+// CellKnowledge tells which of an acceptor's generations in one cell are known (G2).
+type CellKnowledge struct {
+	Epoch         uint64
+	MinProvenance Provenance
+	// ForgetsRenewals is SetChange.ForgetsRenewals for the completion of Epoch, and false unless that is joint.
+	ForgetsRenewals bool
+}
+
+// SetChange is the replacement of a cell's old set, as one acceptor sees it.
+type SetChange struct{ WasMember, IsSmaller bool }
+
+// ForgetsRenewals reports whether only recovered generations stay known. The members that have
+// missed an advance must remain a minority of those that know (G2).
+func (c SetChange) ForgetsRenewals() bool { return !c.WasMember || c.IsSmaller }
+
+// CellChange is a cell's next configuration as one acceptor sees it.
 type CellChange struct {
 	Epoch uint64
 	// IsConsecutive tells that no configuration can lie in between.
 	IsConsecutive bool
-	// HasSameMembers tells that the sets are equal, and that the last change to end in between, if any, was aborted.
-	HasSameMembers bool
-	WasMember      bool
-	IsSmaller      bool
+	// WasJoint describes the previous configuration. HasSameMembers tells that its old set is also that of Epoch.
+	WasJoint, HasSameMembers bool
+	SetChange
 }
 
-// Extend applies change. The members that have missed an advance must remain a minority of those that know (G2).
-func (e *EpochRange) Extend(change CellChange) {
-	e.Last = change.Epoch
-	if !change.IsConsecutive && !change.HasSameMembers || !change.WasMember || change.IsSmaller {
-		e.First = change.Epoch
+// Apply adopts change (G2).
+func (k *CellKnowledge) Apply(change CellChange) {
+	// If the cell has left that set and returned, a majority of the set has adopted a joint configuration in between (M6).
+	maySkip := change.HasSameMembers && !change.WasJoint
+	switch {
+	case !change.IsConsecutive && !maySkip:
+		k.MinProvenance = encodeRenewal(change.Epoch)
+	case change.ForgetsRenewals():
+		k.MinProvenance = encodeRecovery(k.Epoch)
 	}
-}
-
-// SelectCopiedGeneration returns the lowest generation that no member of some majority exceeds, or none (G6). known has
-// one generation for each of the memberCount old members that knows one, and is reordered.
-func SelectCopiedGeneration(known []Generation, memberCount int) Generation {
-	index := memberCount / 2
-	if index >= len(known) {
-		return Generation{}
-	}
-	slices.SortFunc(known, compareGenerations)
-	return known[index]
+	k.Epoch = change.Epoch
 }
 
 // Candidate is what a replica has stored when it asks for the lease.

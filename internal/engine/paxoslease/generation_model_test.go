@@ -8,7 +8,7 @@ import (
 )
 
 // This model has 3 restarting acceptors and 2 crashing replicas. Terms are exclusive (P1), the votes for one
-// are atomic, a restarted acceptor has no token floor, and the data is one Boolean per replica.
+// are atomic, a restarted acceptor has no token floor until it recovers, and the data is one Boolean per replica.
 
 const (
 	staleGrant = "a stale replica is granted the lease"
@@ -107,9 +107,9 @@ func (m volumeModel) runAttempt(index, token uint8, members paxoslease.MemberSet
 			continue
 		}
 		m.promised[member] = token
-		m.records[member].observeAcceptance(replica.generation, 0, false)
+		m.records[member].observeAcceptance(replica.generation, false)
 		accepted.Add(member)
-		if m.records[member].unpack().GetKnown(paxoslease.EpochRange{}, 0).IsSet {
+		if m.records[member].unpack().GetKnown(paxoslease.CellKnowledge{}).IsSet {
 			knowing.Add(member)
 		}
 	}
@@ -167,16 +167,27 @@ func (m volumeModel) visitMemberSteps(member int, visit func(string, volumeModel
 	next.records[member] = packedRecord{}
 	next.promised[member] = 0
 	next.delayedTo.Remove(member)
+	next.term.current.Remove(member) // G1: its support ends within the restart wait.
 	visit("restart an acceptor", next)
+	var tally paxoslease.RecoveryTally
+	for peer, record := range m.records {
+		tally.Add(1<<peer, record.highest.unpack())
+	}
+	if record := m.records[member].unpack(); record.NeedsRecovery(paxoslease.CellKnowledge{}) && record.Recover(tally, allMembers, paxoslease.CellKnowledge{}) {
+		next = m
+		next.records[member].highest = packGeneration(record.Highest)
+		next.promised[member] = slices.Max(m.promised[:])
+		visit("recover", next)
+	}
 	if m.delayedTo.Has(member) {
 		next = m
-		next.records[member].observeAcceptance(m.delayedRenewal, 0, true)
+		next.records[member].observeAcceptance(m.delayedRenewal, true)
 		next.promised[member] = max(m.promised[member], m.delayedToken)
 		visit("deliver the delayed renewal", next)
 	}
 	if m.term.token != 0 {
 		next = m
-		next.records[member].observeAcceptance(m.replicas[m.term.holder].generation, 0, true)
+		next.records[member].observeAcceptance(m.replicas[m.term.holder].generation, true)
 		next.promised[member] = max(m.promised[member], m.term.token)
 		if m.term.isAdvancing {
 			next.term.current.Add(member)

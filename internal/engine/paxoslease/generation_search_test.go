@@ -68,17 +68,16 @@ func (p packedGeneration) unpack() paxoslease.Generation {
 
 type packedRecord struct {
 	highest packedGeneration
-	epoch   uint8
 }
 
 func (p packedRecord) unpack() paxoslease.GenerationRecord {
-	return paxoslease.GenerationRecord{Highest: p.highest.unpack(), Epoch: uint64(p.epoch)}
+	return paxoslease.GenerationRecord{Highest: p.highest.unpack()}
 }
 
-func (p *packedRecord) observeAcceptance(generation packedGeneration, epoch uint8, isRenewal bool) {
+func (p *packedRecord) observeAcceptance(generation packedGeneration, isRenewal bool) {
 	record := p.unpack()
-	record.ObserveAcceptance(generation.unpack(), uint64(epoch), isRenewal)
-	*p = packedRecord{packGeneration(record.Highest), uint8(record.Epoch)}
+	record.ObserveAcceptance(generation.unpack(), paxoslease.CellKnowledge{}, isRenewal)
+	*p = packedRecord{packGeneration(record.Highest)}
 }
 
 func TestRemovingGenerationRuleFailsSearch(t *testing.T) {
@@ -99,10 +98,6 @@ func TestRemovingGenerationRuleFailsSearch(t *testing.T) {
 		{"the flag is ignored", "c.IsSoleCopy || ", "", "Restarts", freeze},
 		{"an override is refused", "!isForced && ", "", "Overrides", freeze},
 		{"an override needs proof", " || c.IsForced", "", "Overrides", freeze},
-		{"a joining member keeps knowing", " || !change.WasMember", "", "CellChanges", staleGrant},
-		{"a smaller cell keeps knowing", " || change.IsSmaller", "", "CellChanges", staleGrant},
-		{"a skipped configuration is ignored", "!change.IsConsecutive && !change.HasSameMembers || ", "", "CellChanges", staleGrant},
-		{"a newer configuration is ignored", "requestEpoch > epochs.Last", "false", "CellChanges", staleGrant},
 	} {
 		mutants = append(mutants, mutation.Mutant{
 			Name: m.name, Edits: []mutation.Edit{{File: "internal/engine/paxoslease/generation.go", Old: m.old, New: m.replacement}},

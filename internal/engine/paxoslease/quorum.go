@@ -37,6 +37,9 @@ func (q Quorum) HasMajority(members MemberSet) bool {
 	return isMajority(members, q.Members) && (q.NextMembers == 0 || isMajority(members, q.NextMembers))
 }
 
+// SelectOldSet returns the quorum whose members must know a generation for a grant (G3).
+func (q Quorum) SelectOldSet() Quorum { return Quorum{Members: q.Members} }
+
 // IsBlockedBy reports whether no majority is possible without members.
 func (q Quorum) IsBlockedBy(members MemberSet) bool { return !q.HasMajority(^members) }
 

@@ -106,7 +106,7 @@ func (p *Proposer) sendGeneration(now clock.Instant, v *volume, members paxoslea
 	}
 	r := v.claim.Replica
 	p.requester.send(v, members&^r.current)
-	// G1: a member that no longer supports the term may have restarted, and imported a lower generation (G6).
+	// G1: a member that no longer supports the term may have restarted, and recovered a lower generation (G6).
 	if now < v.ballot.ComputeSupport(r.current) {
 		r.finishPublication(now, nil)
 	} else if len(r.onPublished) > 0 {
@@ -165,7 +165,7 @@ func (p *Proposer) grantIfEligible(now clock.Instant, v *volume) {
 		r.peerAnswer = paxoslease.Generation{}
 	}
 	switch {
-	case r.MayReportGrant(now < v.ballot.ComputeSupport(r.knowing), r.peerAnswer):
+	case r.MayReportGrant(now < v.ballot.ComputeOldSetSupport(r.knowing), r.peerAnswer):
 		p.becomeHolding(now, v)
 		p.sendGeneration(now, v, v.accepted)
 	case r.question.Counter != v.counter:

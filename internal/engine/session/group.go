@@ -57,6 +57,14 @@ func (b *Ballot) ComputeSupport(members paxoslease.MemberSet) clock.Instant {
 	return b.group.support.ComputeDeadline(b.group.cell.Quorum, b.Attached()&members)
 }
 
+// ComputeOldSetSupport is ComputeSupport without the new set of a joint cell (G3).
+func (b *Ballot) ComputeOldSetSupport(members paxoslease.MemberSet) clock.Instant {
+	if b.group == nil {
+		return 0
+	}
+	return b.group.support.ComputeDeadline(b.group.cell.Quorum.SelectOldSet(), b.Attached()&members)
+}
+
 // Group is a set of ballots in one cell that one entry per member renews (R10). A cohort begins with the
 // attempts of about the same time, and takes no more after its first renewal, because they would gain its
 // expiry (R7). A collector takes the terms of groups that are small, or that must no longer be renewed.

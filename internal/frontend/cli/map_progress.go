@@ -50,8 +50,8 @@ func (p *progressPrinter) printProgress(progress reconfig.Progress) {
 		text += fmt.Sprintf("waiting %v for leases that the acceptors in --off may have granted in a lost version", progress.Duration)
 	case reconfig.StepAnnounce:
 		text += fmt.Sprintf("%d cells wait for %d members to store version %d before homes are added", progress.CellCount, len(progress.Blockers), progress.Version)
-	case reconfig.StepCopy:
-		text += fmt.Sprintf("%d cells wait for %d members to export or import generations", progress.CellCount, len(progress.Blockers))
+	case reconfig.StepRecover:
+		text += fmt.Sprintf("%d cells wait for %d members to recover generations", progress.CellCount, len(progress.Blockers))
 	case reconfig.StepPublish:
 		text += fmt.Sprintf("pushing version %d", progress.Version)
 		if progress.CellCount > 0 {
@@ -70,7 +70,7 @@ func (p *progressPrinter) printProgress(progress reconfig.Progress) {
 
 func (p *progressPrinter) describeBlocker(blocker reconfig.Blocker) string {
 	text := fmt.Sprintf("%s at %v: %s", blocker.Acceptor.Name, blocker.Acceptor.Address, blocker.Reason)
-	if cause := p.causes[blocker.Acceptor.ID]; cause != nil && slices.Contains([]reconfig.Reason{reconfig.ReasonUnreachable, reconfig.ReasonNotStored, reconfig.ReasonCopyFailed}, blocker.Reason) {
+	if cause := p.causes[blocker.Acceptor.ID]; cause != nil && slices.Contains([]reconfig.Reason{reconfig.ReasonUnreachable, reconfig.ReasonNotStored}, blocker.Reason) {
 		text += fmt.Sprintf(" (%v)", cause)
 	}
 	return text
@@ -95,7 +95,7 @@ func (p *progressPrinter) explainInterruption(err error) error {
 	case reconfig.StepPublish:
 		return fmt.Errorf("stopped: %w; version %d is committed and cannot be aborted, but the acceptors have not confirmed it; "+
 			"stop no acceptor, and run the command again", err, p.last.Version)
-	case reconfig.StepBarrier, reconfig.StepCopy:
+	case reconfig.StepBarrier, reconfig.StepRecover:
 		return fmt.Errorf("stopped while waiting for %s: %w; apply again when they are back, or with --off if they are off for good, or run \"volease map abort\"",
 			control.JoinLimited(names), err)
 	case reconfig.StepConfirm:

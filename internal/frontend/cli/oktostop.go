@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ type okToStopResult struct {
 	CellsAtRisk []placement.CellID `json:"cells_at_risk"`
 	// NotReady lists the other members of those cells that are not ready.
 	NotReady []control.MemberStatus `json:"not_ready"`
+	// The answer covers each failure before ObservedFrom, and none after ObservedUntil.
+	ObservedFrom  time.Time `json:"observed_from"`
+	ObservedUntil time.Time `json:"observed_until"`
 	// overdueServers have live leases and have missed a heartbeat.
 	overdueServers []string
 	// hasUnverifiedPaths is set if the only reason for a refusal is missing evidence about a holder's paths.
@@ -32,10 +36,12 @@ func (a *application) newOKToStopCommand() *cobra.Command {
 		Long: `Exits with 0 if each cell of these acceptors keeps a majority of ready members without them, and
 otherwise with 1. An acceptor is ready once its restart wait is over and the holders have renewed
 with it, if it answers this host on all its UDP ports. Each holder must keep a majority among the
-members that get its renewals. NODE is an acceptor's name, address or host, or a rack, pod or zone.
+members that get its renewals. Before a yes, the remaining members read the generations and token
+floors of their peers. NODE is an acceptor's name, address or host, or a rack, pod or zone.
 
 If the cluster has servers, a yes takes at least three renewal intervals and 1 s, 10 s by default,
-even with a shorter --wait. It then covers each path that failed before the command started.
+even with a shorter --wait. It then covers each path that failed before the command started, and
+prints the times of its observations.
 
 The answer reserves nothing: let one operator or script stop acceptors at a time.`,
 		Example: "  volease ok-to-stop --wait 2m zone-a/pod-1/rack-3 && ssh HOST systemctl restart volease-acceptor",
@@ -59,33 +65,16 @@ func (a *application) runOKToStop(command *cobra.Command, selectors []string, wa
 	}
 	var result okToStopResult
 	var unmatched []string
-	isDone := func(survey control.Survey) bool {
+	ctx, check := command.Context(), control.NewStopCheck(&view.client, wait)
+	survey, err := view.pollCluster(ctx, math.MaxInt64, func(survey control.Survey) bool {
 		var stopping []placement.MemberID
-		stopping, unmatched = selectAcceptors(survey.Map, selectors)
-		result = assessStop(survey, stopping)
-		return result.OK || len(unmatched) > 0
-	}
-	ctx, startedAt := command.Context(), time.Now()
-	survey, err := view.pollCluster(ctx, wait, isDone)
-	// An earlier survey can count a holder's path that failed before startedAt.
-	detectionDelay := control.ComputePathDetectionDelay(view.m)
-	minSurveyedAt := startedAt.Add(detectionDelay)
-	if err == nil && result.OK && len(unmatched) == 0 && len(survey.Fleet.Servers) > 0 {
-		select {
-		case <-time.After(time.Until(minSurveyedAt)):
-		case <-ctx.Done():
-			return ctx.Err()
+		if stopping, unmatched = selectAcceptors(survey.Map, selectors); len(unmatched) > 0 {
+			return true
 		}
-		// The evidence of a holder that has paused is late. Without it, the answer at the timeout is a refusal.
-		survey, err = view.pollCluster(ctx, max(wait-time.Since(startedAt), detectionDelay), func(survey control.Survey) bool {
-			if !isDone(survey) {
-				return time.Since(startedAt) >= wait
-			}
-			isVerified := isDone(survey.ExcludeUnverifiedPaths(startedAt))
-			result.hasUnverifiedPaths = !isVerified
-			return isVerified
-		})
-	}
+		assessment := check.Assess(ctx, survey, stopping)
+		result = describeStop(assessment, stopping)
+		return assessment.IsFinal
+	})
 	if err != nil {
 		return err
 	}
@@ -98,12 +87,12 @@ func (a *application) runOKToStop(command *cobra.Command, selectors []string, wa
 	return &exitError{code: exitFailure}
 }
 
-func assessStop(survey control.Survey, stopping []placement.MemberID) okToStopResult {
-	m := survey.Map
-	cells := survey.ComputeHealth().ListCellsAtRisk(stopping)
+func describeStop(assessment control.StopAssessment, stopping []placement.MemberID) okToStopResult {
+	survey, m, cells := assessment.Survey, assessment.Survey.Map, assessment.CellsAtRisk
 	result := okToStopResult{
 		OK: len(cells) == 0, Stopping: listMemberNames(m, stopping),
 		CellsAtRisk: append([]placement.CellID{}, cells...), NotReady: []control.MemberStatus{},
+		ObservedFrom: assessment.ObservedFrom.UTC(), ObservedUntil: assessment.ObservedUntil.UTC(), hasUnverifiedPaths: assessment.HasUnverifiedPaths,
 	}
 	for _, server := range survey.Fleet.Servers {
 		if server.OverdueCount > 0 {
@@ -125,9 +114,12 @@ func assessStop(survey control.Survey, stopping []placement.MemberID) okToStopRe
 func (r okToStopResult) writeTable(table io.Writer) {
 	if r.OK {
 		fmt.Fprintf(table, "ok to stop %s\n", control.JoinLimited(r.Stopping))
+		fmt.Fprintf(table, "Each cell and each of its holders had a majority of other ready members between %s and %s. A later failure is not covered.\n",
+			r.ObservedFrom.Format(time.RFC3339), r.ObservedUntil.Format(time.RFC3339))
 		return
 	}
-	fmt.Fprintf(table, "not ok to stop %s: %d cells would have no ready majority\n", control.JoinLimited(r.Stopping), len(r.CellsAtRisk))
+	fmt.Fprintf(table, "not ok to stop %s: %d cells would have no ready majority, as of %s\n",
+		control.JoinLimited(r.Stopping), len(r.CellsAtRisk), r.ObservedUntil.Format(time.RFC3339))
 	switch {
 	case r.hasUnverifiedPaths:
 		fmt.Fprintln(table, "A holder has not confirmed replies from the remaining members since this command started; repeat it with --wait.")

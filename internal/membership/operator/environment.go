@@ -175,10 +175,14 @@ func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placem
 
 func (e *environment) convertStatus(status control.Status) (reconfig.Report, error) {
 	report := reconfig.Report{
-		Incarnation: status.Incarnation, StoredVersion: status.StoredVersion, AwaitsGenerations: status.AwaitsGenerations,
+		Incarnation: status.Incarnation, StoredVersion: status.StoredVersion,
 		IsPushed: status.IsPushed, RestartWaitLeft: status.RestartWaitLeft, PrimaryKeyID: status.PrimaryKeyID, KeyIDs: status.KeyIDs,
-		CanCopyGenerations: status.CanCopyGenerations,
-		IsUDPUnreachable:   status.State == control.StateUDPUnreachable,
+		IsUDPUnreachable: status.State == control.StateUDPUnreachable,
+	}
+	for _, cell := range reconfig.ListJointCells(e.head.Map) {
+		if status.UnrecoveredCells.Has(cell) {
+			report.UnrecoveredCells = append(report.UnrecoveredCells, cell)
+		}
 	}
 	storedHash, storedErr := hex.DecodeString(status.StoredHash)
 	mapHash, mapErr := hex.DecodeString(status.MapHash)

@@ -182,7 +182,6 @@ func (p *procedure) commitJoint(target *placement.Map) error {
 // It announces the members of the cells that target adds after the last check that may abort, which would leave them listed.
 func (p *procedure) completeJointStep(target *placement.Map) error {
 	p.isCheckingJoint = true
-	p.startJointCopy()
 	// C2: the joint version is withheld until the new members can vote and the servers reach them.
 	err := p.waitForStep(StepConfirm, p.head, nil, p.findWithheldCells)
 	if err != nil {
@@ -191,7 +190,6 @@ func (p *procedure) completeJointStep(target *placement.Map) error {
 	if err := p.passBarrier(); err != nil {
 		return err
 	}
-	p.jointCopy = jointCopyState{} // Its timeouts must not delay an abort for stranded servers.
 	finished, err := DeriveFinished(p.head)
 	if err != nil {
 		return err
@@ -205,7 +203,7 @@ func (p *procedure) completeJointStep(target *placement.Map) error {
 	if err := p.announceNewMembers(target); err != nil {
 		return err
 	}
-	return p.copyGenerations()
+	return p.waitForStep(StepRecover, p.head, nil, func() (int, blockerSet) { return p.reports.findUnrecoveredCells(p.head, p.isOff) })
 }
 
 // waitForMembersAndServers waits for a pass in which the changing cells are prepared for finished, and the

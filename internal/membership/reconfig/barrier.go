@@ -31,7 +31,7 @@ func (p *procedure) passBarrier() error {
 	}
 	restartWait := p.getRestartWait()
 	p.environment.ReportProgress(Progress{Step: StepWait, Version: p.head.Version, CellCount: cellCount, Duration: restartWait})
-	return p.sleepAndRetryJointCopy(restartWait)
+	return p.environment.Sleep(restartWait)
 }
 
 // getRestartWait returns one restart wait (R3), rounded up.

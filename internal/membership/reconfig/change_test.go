@@ -83,21 +83,6 @@ func runChangesDuringPartition(t *testing.T, checksServers bool) {
 	}
 }
 
-func TestApplyWaitsWhileAnyMemberAwaitsGenerations(t *testing.T) {
-	topology := makePods(timings[1], 6)
-	c := newCluster(t, 0, topology)
-	member := c.acceptors[len(c.acceptors)-1]
-	member.awaitsGenerations = true
-	o := c.startCommand(applyTopology(removeRack(topology, "p0/r0"), reconfig.Request{}))
-	c.runUntil("the command publishes", func() bool { return o.progress.Step == reconfig.StepPublish })
-	c.world.RunFor(settleTime)
-	if blockers := o.progress.Blockers; o.isDone || len(blockers) != 1 || blockers[0].Reason != reconfig.ReasonGenerations {
-		t.Fatalf("isDone = %t with blockers %v, expected the command to wait for %q", o.isDone, blockers, member.Name)
-	}
-	member.awaitsGenerations = false
-	requireNoError(t, o.waitForExit())
-}
-
 func TestKilledCommandCanBeFinishedOrAborted(t *testing.T) {
 	for _, isAborted := range []bool{false, true} {
 		for killAtWait := 1; ; killAtWait++ {

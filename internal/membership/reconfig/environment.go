@@ -25,13 +25,6 @@ type Environment interface {
 	// PushMap sends m, from the last LoadMap or CommitMap, to targets and waits until each has
 	// answered or timed out. An acceptor ignores a push for another incarnation.
 	PushMap(m *placement.Map, targets []PushTarget) error
-	// GetGenerationDigests returns the digests of what ExportGenerations would return.
-	GetGenerationDigests(version uint64, sources []placement.Acceptor) (DigestsByMember, error)
-	// ExportGenerations calls acceptor.Engine.ExportGenerations at sources. It leaves out those that fail.
-	ExportGenerations(version uint64, sources []placement.Acceptor) (GenerationsByMember, error)
-	// ImportGenerations calls acceptor.Engine.ImportGenerations at each target, also without an entry in imports.
-	// It returns the targets at which that has succeeded.
-	ImportGenerations(version uint64, targets []PushTarget, imports GenerationsByMember) ([]PushTarget, error)
 	// Sleep returns after at least duration on a clock whose rate is within 1%.
 	Sleep(duration time.Duration) error
 	// ReportProgress is called whenever the procedure starts a step or has to wait.
@@ -50,10 +43,8 @@ type Report struct {
 	// IsPushed is CatchUp.IsPushed.
 	IsPushed        bool
 	RestartWaitLeft time.Duration
-	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
-	AwaitsGenerations bool
-	// CanCopyGenerations is false for a build without G6.
-	CanCopyGenerations bool
+	// UnrecoveredCells is acceptor.Status.UnrecoveredCells.
+	UnrecoveredCells []placement.CellID
 	// IsUDPUnreachable is set if a port that leases use does not answer.
 	IsUDPUnreachable bool
 	// PrimaryKeyID and KeyIDs describe the acceptor's keyring.
@@ -85,7 +76,7 @@ const (
 	StepExpire   Step = "expire"   // C1: waiting for the leases that announced acceptors may have granted before they were off
 	StepAnnounce Step = "announce" // C1: waiting for a majority of every cell to store a version that lists the members of new homes
 
-	StepCopy    Step = "copy"    // G6: copying generations from the old members to the new ones
+	StepRecover Step = "recover" // G6: waiting for the new members to recover the generations
 	StepPublish Step = "publish" // the last version is committed; waiting for a majority of each changed cell to store it
 )
 
@@ -122,8 +113,7 @@ const (
 	ReasonRefusesKey  Reason = "does not accept the key of this host"
 	ReasonNoUDP       Reason = "answers on TCP, but not on all its UDP ports"
 	ReasonLacksKey    Reason = "lacks a key that current members send with"
-	ReasonGenerations Reason = "waits for holders to send their generations again"
-	ReasonCopyFailed  Reason = "answers, but has failed to export or import generations"
+	ReasonGenerations Reason = "is reading the generations of the old members"
 	ReasonWithheld    Reason = "gets no push while too few new members can vote; start them, or abort the change"
 	ReasonUnstarted   Reason = "gets no automatic push of a change that no acceptor has; resume or abort the change"
 	ReasonUnconfirmed Reason = "gets no automatic push while too few members of one of its cells (of any cell, if it is in none) have stored the map"

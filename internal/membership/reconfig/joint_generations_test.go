@@ -1,14 +1,12 @@
 package reconfig_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // checkHandoverAfterJointPush fails unless the secondary takes over within 1 s (P5) from a holder that
@@ -49,42 +47,6 @@ func TestHandoverAfterJointPushDoesNotWaitForCopy(t *testing.T) {
 }
 
 func TestHandoverBetweenJointPushAndImport(t *testing.T) {
-	testenv.ExpectFailure(t, 285, checkHandoverAfterJointPush(t, 0, "DEFGH", func(*command) {}))
-	testenv.ExpectFailure(t, 285, checkHandoverAfterJointPush(t, 0, "DEFGH", func(change *command) { change.isKilled = true }))
-}
-
-// jointImportCounter counts the calls of ImportJointGenerations.
-type jointImportCounter struct {
-	monitoringCommand
-	importCount *int
-}
-
-func (o jointImportCounter) ImportJointGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) ([]reconfig.PushTarget, error) {
-	*o.importCount++
-	return o.monitoringCommand.ImportJointGenerations(version, targets, imports)
-}
-
-// Once another command has committed the final version, an earlier incarnation of a target may have voted in it (G6).
-func TestJointImportRequiresJointVersionInStore(t *testing.T) {
-	for isFinished, expectedCount := range map[bool]int{false: 1, true: 0} {
-		c := newCluster(t, 0, makeCell("ABCDE"))
-		c.checksServers = true
-		c.startSoleCopy()
-		c.world.RunFor(settleTime)
-		c.commitUnstartedChange("DEFGH")
-		importCount := 0
-		change := c.startCommand(func(environment reconfig.Environment) (reconfig.Result, error) {
-			return resumeChange(jointImportCounter{environment.(monitoringCommand), &importCount})
-		})
-		if isFinished {
-			change.afterExport = func() {
-				finished, err := reconfig.DeriveFinished(c.getHead())
-				requireNoError(t, err)
-				c.commitMap(finished)
-			}
-		}
-		if err := change.waitForExit(); importCount != expectedCount || errors.Is(err, reconfig.ErrConflict) != isFinished {
-			t.Fatalf("isFinished=%v: Apply returned %v after %d joint imports, expected %d", isFinished, err, importCount, expectedCount)
-		}
-	}
+	requireNoError(t, checkHandoverAfterJointPush(t, 0, "DEFGH", func(*command) {}))
+	requireNoError(t, checkHandoverAfterJointPush(t, 0, "DEFGH", func(change *command) { change.isKilled = true }))
 }

@@ -59,7 +59,7 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 			"epoch < state.epoch", "false", "TestRemainingMembersRefuseOldConfiguration", "superseded configuration"),
 
 		makeMutant("C3 wait", "membership/reconfig/barrier.go",
-			"return p.sleepAndRetryJointCopy(restartWait)", "return nil", oldMapTrace, twoHolders),
+			"return p.environment.Sleep(restartWait)", "return nil", oldMapTrace, twoHolders),
 		makeMutant("C3 majority plus one", "membership/reconfig/barrier.go",
 			"getMajoritySize(cell.Members)+1", "getMajoritySize(cell.Members)", "TestBarrierNeedsMajorityPlusOne", revivedMajority),
 		makeMutant("C3 unchanged incarnations", "membership/reconfig/barrier.go",
@@ -90,10 +90,8 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 	})
 }
 
-func TestRemovingSignerOrJointImportCheckFailsATest(t *testing.T) {
+func TestRemovingSignerCheckFailsATest(t *testing.T) {
 	mutation.Run(t, []mutation.Mutant{
-		makeMutant("G6 joint import reads the store last", "membership/reconfig/joint_generations.go",
-			"latest.Version != p.head.Version", "latest == nil", "TestJointImportRequiresJointVersionInStore", "joint imports"),
 		makeMutant("C2 new signer starts no change", "membership/reconfig/recommit.go",
 			"p.startsNoChange = true", "", "TestRecommitNeitherStartsNorAbortsChange", "pushed the joint version"),
 		withPackage("node/acceptornode", makeMutant("C2 no new signer during a change", "membership/operator/signingkey.go",

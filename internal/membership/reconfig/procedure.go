@@ -36,8 +36,6 @@ type procedure struct {
 	confirmationsValidAt clock.Instant
 	// isCheckingJoint is set while the run may still have to abort a joint version, which no other command would do.
 	isCheckingJoint bool
-	// jointCopy is zero unless the run has started or resumed the joint version, and has not passed its barrier.
-	jointCopy jointCopyState
 }
 
 func startProcedure(environment Environment, request Request) (*procedure, error) {
@@ -100,8 +98,8 @@ func (p *procedure) publishHead() (Result, error) {
 	return p.publishMap(p.head.Version, func(member placement.MemberID) Reason { return p.reports.checkStored(member, p.head) })
 }
 
-// publishMap returns once check passes for a majority of each cell that has changed since firstVersion, and no
-// member of those awaits a generation. It also pushes head to the acceptors that have left since then, which refuse their
+// publishMap returns once check passes for a majority of each cell that has changed since firstVersion.
+// It also pushes head to the acceptors that have left since then, which refuse their
 // former configurations afterwards.
 func (p *procedure) publishMap(firstVersion uint64, check memberCheck) (Result, error) {
 	p.environment.ReportProgress(Progress{Step: StepPublish, Version: p.head.Version})
@@ -113,12 +111,7 @@ func (p *procedure) publishMap(firstVersion uint64, check memberCheck) (Result, 
 		if p.reports.isWithheld(p.head) || p.survey.pendingCount > 0 {
 			return p.findWithheldCells()
 		}
-		cells := listCellsChangedSince(p.head, firstVersion)
-		pendingCount, reasons := findMissingMajorities(p.head, cells, nil, check)
-		if pendingCount > 0 {
-			return pendingCount, reasons
-		}
-		return p.reports.findAwaitedGenerations(p.head, cells)
+		return findMissingMajorities(p.head, listCellsChangedSince(p.head, firstVersion), nil, check)
 	})
 	if err != nil {
 		return Result{}, err

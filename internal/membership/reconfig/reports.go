@@ -83,14 +83,15 @@ func (r reportSet) findUnusableSets(head *placement.Map) (int, blockerSet) {
 	return cellCount, reasons
 }
 
-// findAwaitedGenerations counts those of cells in which any member awaits a generation (G2). A majority would not
-// suffice, because a member that has no record of a term awaits nothing.
-func (r reportSet) findAwaitedGenerations(head *placement.Map, cells []placement.CellID) (int, blockerSet) {
+// findUnrecoveredCells counts the joint cells with a majority in which a new member is still recovering generations (G6).
+func (r reportSet) findUnrecoveredCells(head *placement.Map, isOff func(placement.MemberID) bool) (int, blockerSet) {
 	cellCount, reasons := 0, blockerSet{}
-	for _, id := range cells {
+	for _, id := range ListJointCells(head) {
 		isPending := false
-		for _, member := range head.Cells[id].Members {
-			if r[member].AwaitsGenerations {
+		cell := &head.Cells[id]
+		hasSources := hasMajority(cell.Members, func(member placement.MemberID) bool { return !isOff(member) && r[member].StoredVersion >= cell.Epoch })
+		for _, member := range cell.NextMembers {
+			if hasSources && slices.Contains(r[member].UnrecoveredCells, id) {
 				reasons[member], isPending = ReasonGenerations, true
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/bench/sim/kernel"
 	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -31,13 +32,6 @@ type simAcceptor struct {
 	catchUp     *reconfig.CatchUp
 	isWriting   bool
 	nextFetchAt time.Duration
-	// awaitsGenerations is reported instead of the engine's value.
-	awaitsGenerations bool
-	// isCopyFailing makes exports and imports of generations fail. isOldBuild is the inverse of Report.CanCopyGenerations.
-	isCopyFailing, isOldBuild bool
-	// isExportFailing makes exports fail, but not their digests. exportCount counts the successful ones.
-	isExportFailing bool
-	exportCount     int
 }
 
 // startAcceptors starts the acceptors of topology that do not exist yet.
@@ -57,13 +51,26 @@ func (a *simAcceptor) restartWith(disk *placement.Map) {
 	a.disk, a.catchUp, a.isWriting = disk, reconfig.NewCatchUp(a.ID, disk, a.isProvisional), false
 	a.engine = acceptor.New(acceptor.Config{
 		ID: a.ID, Incarnation: a.incarnation, MaxLeaseDuration: a.cluster.chain[0].Timing.MaxLeaseDuration,
-		Keyring: a.cluster.keys, Sender: a.node,
+		Keyring: a.cluster.keys, Sender: a.node, ReadPeer: a.readPeer,
 		OnNewerMap: func(uint64) { a.node.ScheduleAction(0, a.guard(a.fetchMap)) },
 	}, a.node.Host().Now())
 	a.node.Start(a.engine)
 	// The seed map, as in a configuration that was never updated.
 	a.observeMap(a.cluster.chain[0])
 	a.compareVersions()
+}
+
+// readPeer implements acceptor.Config.ReadPeer.
+func (a *simAcceptor) readPeer(member placement.Acceptor, request wire.RecoveryRequest) {
+	a.node.ScheduleAction(0, a.guard(func() {
+		deliver := func(now clock.Instant) { a.engine.ObserveRecoveryFailure(now, member.ID) }
+		a.cluster.callAcceptor(a.Address, member.ID, func(peer *simAcceptor) func() {
+			page := peer.engine.ReadRecoveryPage(request)
+			deliver = func(now clock.Instant) { a.engine.ObserveRecoveryPage(now, member.ID, page) }
+			return nil
+		})
+		a.cluster.runAfter(2*maxDelay, a.guard(func() { a.node.Submit(deliver) }))
+	}))
 }
 
 // guard returns action restricted to the current incarnation.
@@ -127,7 +134,7 @@ func (a *simAcceptor) fetchMap() {
 func (a *simAcceptor) makeReport() reconfig.Report {
 	report := reconfig.Report{
 		Incarnation: a.incarnation, IsPushed: a.catchUp.IsPushed(), RestartWaitLeft: a.engine.GetStatus(a.node.Host().Now()).RestartWaitLeft,
-		AwaitsGenerations: a.awaitsGenerations, CanCopyGenerations: !a.isOldBuild,
+		UnrecoveredCells: a.engine.GetStatus(a.node.Host().Now()).UnrecoveredCells,
 	}
 	if stored := a.catchUp.GetStoredMap(); stored != nil {
 		report.StoredVersion, report.StoredHash = stored.Version, stored.ComputeHash()

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"iter"
 	"maps"
-	"slices"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -34,8 +32,6 @@ type command struct {
 	isKilled              bool
 	// beforeQuery, if set, runs before each QueryAcceptors.
 	beforeQuery func()
-	// afterExport, if set, runs at the end of each ExportGenerations.
-	afterExport func()
 
 	progress reconfig.Progress
 	isDone   bool
@@ -171,55 +167,6 @@ func (o *command) PushMap(m *placement.Map, targets []reconfig.PushTarget) error
 	return o.wait(2 * (maxDelay + maxDiskDelay))
 }
 
-func (o *command) GetGenerationDigests(version uint64, sources []placement.Acceptor) (reconfig.DigestsByMember, error) {
-	digests := reconfig.DigestsByMember{}
-	for _, source := range sources {
-		o.cluster.callAcceptor(operatorAddress, source.ID, func(a *simAcceptor) func() {
-			exported, err := a.engine.ExportGenerations(version)
-			if err != nil || a.isCopyFailing {
-				return nil
-			}
-			return func() { digests[source.ID] = wire.ComputeGenerationDigests(exported) }
-		})
-	}
-	err := o.wait(3 * maxDelay)
-	return maps.Clone(digests), err
-}
-
-func (o *command) ExportGenerations(version uint64, sources []placement.Acceptor) (reconfig.GenerationsByMember, error) {
-	exports := reconfig.GenerationsByMember{}
-	for _, source := range sources {
-		o.cluster.callAcceptor(operatorAddress, source.ID, func(a *simAcceptor) func() {
-			exported, err := a.engine.ExportGenerations(version)
-			if err != nil || a.isCopyFailing || a.isExportFailing {
-				return nil
-			}
-			a.exportCount++
-			return func() { exports[source.ID] = exported }
-		})
-	}
-	err := o.wait(3 * maxDelay)
-	if err == nil && o.afterExport != nil {
-		o.afterExport()
-	}
-	return maps.Clone(exports), err
-}
-
-func (o *command) ImportGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) ([]reconfig.PushTarget, error) {
-	var confirmed []reconfig.PushTarget
-	for _, target := range targets {
-		o.cluster.callAcceptor(operatorAddress, target.Acceptor.ID, func(a *simAcceptor) func() {
-			if a.isCopyFailing || a.engine.ImportGenerations(a.node.Host().Now(), target.Incarnation, version, imports[a.ID]) != nil {
-				return nil
-			}
-			a.node.Submit(func(clock.Instant) {})
-			return func() { confirmed = append(confirmed, target) }
-		})
-	}
-	err := o.wait(3 * maxDelay)
-	return slices.Clone(confirmed), err
-}
-
 // monitoringCommand is a command that implements reconfig.HolderMonitor and reconfig.JointImporter.
 type monitoringCommand struct{ *command }
 
@@ -235,21 +182,6 @@ func (o monitoringCommand) SurveyServers(acceptors []placement.Acceptor) map[pla
 		return nil
 	}
 	return maps.Clone(censuses)
-}
-
-func (o monitoringCommand) ImportJointGenerations(version uint64, targets []reconfig.PushTarget, imports reconfig.GenerationsByMember) ([]reconfig.PushTarget, error) {
-	var confirmed []reconfig.PushTarget
-	for _, target := range targets {
-		o.cluster.callAcceptor(operatorAddress, target.Acceptor.ID, func(a *simAcceptor) func() {
-			if !a.isCopyFailing && a.engine.ImportJointGenerations(a.node.Host().Now(), target.Incarnation, version, imports[a.ID]) == nil {
-				a.node.Submit(func(clock.Instant) {})
-				return func() { confirmed = append(confirmed, target) }
-			}
-			return nil
-		})
-	}
-	err := o.wait(3 * maxDelay)
-	return slices.Clone(confirmed), err
 }
 
 func (o monitoringCommand) GetTime() clock.Instant { return clock.Instant(o.cluster.world.Now()) }

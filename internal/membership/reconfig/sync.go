@@ -9,17 +9,8 @@ import (
 )
 
 // syncAcceptors is one pass over acceptors. Every procedure pushes only from here, so that each passes
-// the same checks, and copies the generations if it puts a joint version in force.
+// the same checks.
 func (p *procedure) syncAcceptors(acceptors []placement.Acceptor) (reportSet, error) {
-	reports, err := p.syncMap(acceptors)
-	if err != nil {
-		return nil, err
-	}
-	return reports, p.copyJointGenerations()
-}
-
-// syncMap is QueryChain followed by a push of head to the acceptors that need it.
-func (p *procedure) syncMap(acceptors []placement.Acceptor) (reportSet, error) {
 	reports, loaded, err := QueryChain(p.environment, p.head, acceptors)
 	for p.isCheckingJoint && p.adoptUnrelatedVersion(err) {
 		reports, loaded, err = QueryChain(p.environment, p.head, acceptors)
@@ -43,7 +34,6 @@ func (p *procedure) syncMap(acceptors []placement.Acceptor) (reportSet, error) {
 		if p.surveyServers(p.request.Off); p.survey.pendingCount > 0 {
 			return reports, nil
 		}
-		p.startJointCopy()
 	}
 	return reports, p.pushMap(loaded, targets)
 }

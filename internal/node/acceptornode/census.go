@@ -36,12 +36,11 @@ func (n *Node) GetCensus(ctx context.Context) (control.Census, error) {
 		}
 		for _, row := range rows {
 			addCensusRow(census, row)
-			addHolderSilence(census, row, n.maps.getView().current.Map)
 		}
 	}
 	// A server that has released everything stops its heartbeats.
 	maps.DeleteFunc(census, func(_ string, server control.ServerCensus) bool {
-		return !server.IsHeard && len(server.Cells) == 0 && len(server.FailedHolders) == 0
+		return !server.IsHeard && len(server.Cells) == 0
 	})
 	return census, nil
 }

@@ -46,6 +46,9 @@ type Node struct {
 	handler   *control.Handler
 	server    *http.Server
 
+	// bulkTaskMutex is held during runBulkTask.
+	bulkTaskMutex sync.Mutex
+
 	// voter belongs to the loop goroutine.
 	voter voter
 	maps  mapState

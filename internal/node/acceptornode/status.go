@@ -29,13 +29,12 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	// The view is read first: the engine is never behind it.
 	view := n.maps.getView()
 	var engine acceptor.Status
-	var refillLeft, readyFor, uptime time.Duration
+	var refillLeft, uptime time.Duration
 	err := n.runOnLoop(ctx, func(now clock.Instant) {
 		uptime = now.Sub(n.voter.startedAt)
 		if n.voter.engine != nil {
 			engine = n.voter.engine.GetStatus(now)
 			refillLeft = max(engine.RestartWaitLeft, n.voter.refilledAt.Sub(now))
-			readyFor = min(uptime, max(0, now.Sub(n.voter.refilledAt)))
 		}
 	})
 	if err != nil {
@@ -47,9 +46,10 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		MapVersion: getVersion(view.current.Map), StoredVersion: view.storedVersion, StoredHash: view.storedHash, StoreError: view.storeError,
 		MapHash: view.currentHash, ForkedPeers: n.listForkedPeers(),
 		IsPushed: view.isPushed, CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
-		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, ReadyFor: readyFor, Uptime: uptime, AwaitsGenerations: engine.AwaitsGenerations,
+		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime,
+		UnrecoveredCells: control.NewCellBitmap(engine.UnrecoveredCells), UnreadPeers: engine.UnreadPeers,
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
-		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion, CanCopyGenerations: true,
+		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion,
 	}
 	for _, count := range engine.FailureCounts {
 		status.FailedLeaseCount += count
@@ -75,14 +75,14 @@ func classifyState(view *mapView, status control.Status) control.State {
 		return control.StateCatchingUp
 	case status.RestartWaitLeft > 0:
 		return control.StateRestartWait
-	case status.RefillLeft > 0:
+	case status.RefillLeft > 0 || status.UnrecoveredCells != nil:
 		return control.StateRefilling
 	}
 	return control.StateReady
 }
 
-// CheckReady returns nil if the acceptor votes in all its cells and every healthy holder has
-// had time to renew with it. Otherwise the error gives the reason.
+// CheckReady returns nil if the acceptor votes in all its cells, has recovered their generations, and every healthy
+// holder has had time to renew with it. Otherwise the error gives the reason.
 func (n *Node) CheckReady(ctx context.Context) error {
 	status, err := n.GetStatus(ctx)
 	if err != nil || status.State == control.StateReady {

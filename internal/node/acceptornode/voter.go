@@ -50,7 +50,7 @@ func (v *voter) configure(now clock.Instant, m *placement.Map, votingCells []pla
 	if v.engine == nil {
 		v.engine = acceptor.New(acceptor.Config{
 			ID: v.node.id, Incarnation: v.node.incarnation, MaxLeaseDuration: m.Timing.MaxLeaseDuration,
-			Keyring: v.node.keyring.Load(), Sender: v.node.loop,
+			Keyring: v.node.keyring.Load(), Sender: v.node.loop, ReadPeer: v.node.readPeer,
 			OnNewerMap: v.observeNewerMap,
 		}, v.startedAt)
 		v.keeper = tokenfloor.NewKeeper(tokenfloor.Config{

@@ -71,7 +71,6 @@ type ServerCensus struct {
 	Processes map[wire.NodeID]ProcessCensus `json:"processes,omitempty"`
 	// ByProcess has a separate census for each of Processes, if there are several.
 	ByProcess map[wire.NodeID]ServerCensus `json:"by_process,omitempty"`
-	HolderSilences
 }
 
 // ProcessCensus is the state of one process that a change of the map depends on (C2).
@@ -98,15 +97,14 @@ func ComputePathDetectionDelay(m *placement.Map) time.Duration {
 	return 3*m.Timing.RenewInterval + timing.MaxRoundTrip
 }
 
-// SurveyFleet is SurveyCluster followed by Survey.AddCensuses and Survey.extendRefills.
+// SurveyFleet is SurveyCluster followed by Survey.AddCensuses.
 func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, error) {
 	survey, err := c.SurveyCluster(ctx, m)
 	if err != nil {
 		return Survey{}, err
 	}
 	survey.censusRequestedAt = time.Now()
-	censuses := survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
-	survey.extendRefills(censuses)
+	survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
 	return survey, ctx.Err()
 }
 
@@ -132,8 +130,8 @@ func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) 
 
 func (c Client) fetchCensuses(ctx context.Context, statuses []Result[Status]) []Result[Census] {
 	responses := CallEach(statuses, func(status Result[Status]) ([]byte, error) {
-		// Only a ready acceptor has every holder's records.
-		if status.Err != nil || status.Value.State != StateReady {
+		// Only a refilled acceptor has every holder's records.
+		if status.Err != nil || !status.Value.IsRefilled() {
 			return nil, nil
 		}
 		return c.requestCensus(ctx, status.Value.Address)

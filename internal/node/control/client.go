@@ -34,6 +34,9 @@ const (
 // ErrNoNewerMap means that the acceptors that answered have no map above the given version.
 var ErrNoNewerMap = errors.New("no newer map")
 
+// errUnknownEndpoint begins the refusal of a method and path that the acceptor does not serve.
+var errUnknownEndpoint = errors.New("unknown endpoint")
+
 // DialFunc opens a TCP connection.
 type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -140,8 +143,6 @@ type call struct {
 	body, noncePrefix     []byte
 	timeout               time.Duration
 	maxResponseSize       int64
-	// hasIdleTimeout makes timeout limit the time without progress, instead of the whole exchange.
-	hasIdleTimeout bool
 }
 
 // sendMessage performs a call whose response is a small JSON value.
@@ -163,14 +164,7 @@ func (c Client) requestJSON(ctx context.Context, request call, result any) error
 
 // send performs a call and returns the authenticated body of a successful response.
 func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
-	var cancel func()
-	resetTimer, headerTimeout := func() {}, 2*messageTimeout
-	if spec.hasIdleTimeout {
-		ctx, resetTimer, cancel = withIdleTimeout(ctx, spec.timeout)
-		headerTimeout = 0 // It would start while the request is still in the send buffer.
-	} else {
-		ctx, cancel = context.WithTimeout(ctx, spec.timeout)
-	}
+	ctx, cancel := context.WithTimeout(ctx, spec.timeout)
 	defer cancel()
 	target := url.URL{Scheme: "http", Host: spec.address, Path: spec.path, RawQuery: spec.query.Encode()}
 	request, err := http.NewRequestWithContext(ctx, spec.method, target.String(), bytes.NewReader(spec.body))
@@ -184,14 +178,13 @@ func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
 	// A bare transport uses no proxy and follows no redirect.
 	transport := &http.Transport{
 		DialContext: c.dial, DisableKeepAlives: true, DisableCompression: true,
-		MaxResponseHeaderBytes: maxHeaderSize, ResponseHeaderTimeout: headerTimeout,
+		MaxResponseHeaderBytes: maxHeaderSize, ResponseHeaderTimeout: 2 * messageTimeout,
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, fmt.Errorf("call %s: %w", spec.address, err)
 	}
 	defer response.Body.Close()
-	response.Body = progressReader{response.Body, resetTimer}
 	return readResponse(response, signed, spec)
 }
 
@@ -223,6 +216,9 @@ func readResponse(response *http.Response, signed exchange, spec call) ([]byte, 
 		return nil, fmt.Errorf("%w: response from %s has an invalid MAC", ErrUnauthenticated, spec.address)
 	}
 	if response.StatusCode != http.StatusOK {
+		if endpoint, found := bytes.CutPrefix(body, []byte(errUnknownEndpoint.Error())); found {
+			return nil, fmt.Errorf("%s refused the request: %w%s", spec.address, errUnknownEndpoint, endpoint)
+		}
 		return nil, fmt.Errorf("%s refused the request: %s", spec.address, body)
 	}
 	return body, nil

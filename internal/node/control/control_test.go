@@ -52,32 +52,22 @@ func newTestCluster(t *testing.T) *testCluster {
 }
 
 type fakeBackend struct {
-	jointGenerations []wire.VolumeGeneration
-
-	keys        *keyring.Keyring
-	member      placement.Acceptor
-	signedMap   SignedMap
-	pushCount   atomic.Int32
-	generations []wire.VolumeGeneration
+	keys      *keyring.Keyring
+	member    placement.Acceptor
+	signedMap SignedMap
+	pushCount atomic.Int32
 }
 
 func (b *fakeBackend) GetKeyring() *keyring.Keyring              { return b.keys }
 func (b *fakeBackend) GetIdentity() (placement.MemberID, uint64) { return b.member.ID, testIncarnation }
 func (b *fakeBackend) GetSignedMap() SignedMap                   { return b.signedMap }
 func (b *fakeBackend) CompareVersions(Versions) Versions         { return Versions{ID: b.member.ID} }
-func (b *fakeBackend) ExportGenerations(context.Context, uint64) ([]wire.VolumeGeneration, error) {
-	return b.generations, nil
+
+func (b *fakeBackend) ReadRecoveryPage(context.Context, wire.RecoveryRequest) (wire.RecoveryPage, error) {
+	return wire.RecoveryPage{}, nil
 }
 
-func (b *fakeBackend) ImportGenerations(_ context.Context, _, _ uint64, generations []wire.VolumeGeneration) error {
-	b.generations = append(b.generations, generations...)
-	return nil
-}
-
-func (b *fakeBackend) ImportJointGenerations(_ context.Context, _, _ uint64, generations []wire.VolumeGeneration) error {
-	b.jointGenerations = append(b.jointGenerations, generations...)
-	return nil
-}
+func (b *fakeBackend) RequestRecovery(context.Context, []placement.MemberID) error { return nil }
 
 func (b *fakeBackend) GetFloorReport(context.Context) (FloorReport, error) { return FloorReport{}, nil }
 

@@ -90,6 +90,7 @@ func (s *Survey) AddCensuses(censuses []Result[Census]) { s.addRepeatedCensuses(
 
 func (s *Survey) addRepeatedCensuses(censuses, repeated []Result[Census]) {
 	builder := fleetBuilder{s, censuses, repeated, map[placement.MemberID]int{}}
+	s.hasCensus = map[placement.MemberID]bool{}
 	reportsByServer := map[string][]ServerCensus{}
 	for index, census := range censuses {
 		if census.Err != nil {
@@ -98,6 +99,7 @@ func (s *Survey) addRepeatedCensuses(censuses, repeated []Result[Census]) {
 		}
 		if census.Value != nil {
 			builder.indexes[s.Map.Acceptors[index].ID] = index
+			s.hasCensus[s.Map.Acceptors[index].ID] = true
 		}
 		for name, report := range census.Value {
 			reportsByServer[name] = append(reportsByServer[name], report)

@@ -12,11 +12,12 @@ type Health struct {
 	// statuses holds the acceptors that answered.
 	statuses      map[placement.MemberID]Status
 	unreachedSets map[placement.CellID][][]placement.MemberID
+	hasCensus     map[placement.MemberID]bool
 }
 
 // ComputeHealth indexes the survey for questions about cells.
 func (s Survey) ComputeHealth() Health {
-	health := Health{m: s.Map, statuses: make(map[placement.MemberID]Status, len(s.Statuses)), unreachedSets: s.unreachedSets}
+	health := Health{m: s.Map, statuses: make(map[placement.MemberID]Status, len(s.Statuses)), unreachedSets: s.unreachedSets, hasCensus: s.hasCensus}
 	for _, status := range s.Statuses {
 		if status.Err == nil {
 			health.statuses[status.Value.ID] = status.Value
@@ -58,12 +59,14 @@ func (h Health) ListCellsAtRisk(stopping []placement.MemberID) []placement.CellI
 	for _, member := range stopping {
 		isStopping[member] = true
 	}
-	remainsReady := func(status Status) bool { return status.State == StateReady && !isStopping[status.ID] }
 	var cells []placement.CellID
 	for index, cell := range h.m.Cells {
 		isAffected := slices.ContainsFunc(slices.Concat(cell.Members, cell.GetTargetMembers()), func(member placement.MemberID) bool { return isStopping[member] })
 		if !isAffected {
 			continue
+		}
+		remainsReady := func(status Status) bool {
+			return status.IsReadyIn(placement.CellID(index), cell.Epoch) && !isStopping[status.ID]
 		}
 		spareCount, holderCounts := h.countSpare(placement.CellID(index), cell.GetTargetMembers(), remainsReady)
 		if slices.Min(append(holderCounts, spareCount)) < 0 {
@@ -71,6 +74,19 @@ func (h Health) ListCellsAtRisk(stopping []placement.MemberID) []placement.CellI
 		}
 	}
 	return cells
+}
+
+// MayStop reports whether ListCellsAtRisk returns no cell.
+func (h Health) MayStop(members ...placement.MemberID) bool {
+	return len(h.ListCellsAtRisk(members)) == 0
+}
+
+// HoldersReachJoiningMembers reports whether each joining member of the joint cell id has a census, according
+// to which every holder in that cell renews with it.
+func (h Health) HoldersReachJoiningMembers(id placement.CellID) bool {
+	cell := &h.m.Cells[id]
+	return !slices.ContainsFunc(cell.NextMembers, func(member placement.MemberID) bool { return cell.IsJoining(member) && !h.hasCensus[member] }) &&
+		!slices.ContainsFunc(slices.Concat(h.unreachedSets[id]...), cell.IsJoining)
 }
 
 // countSpare returns countSpareAmong for all members, and without each set of members that a holder does not reach.

@@ -41,9 +41,9 @@ const (
 	StateCatchingUp State = "catching-up"
 	// StateRestartWait means that R3 keeps it from voting.
 	StateRestartWait State = "restart-wait"
-	// StateRefilling means that it votes, but not every holder has renewed with it yet.
+	// StateRefilling means that it votes, but not every holder has renewed with it yet, or it has UnrecoveredCells.
 	StateRefilling State = "refilling"
-	// StateReady means that it votes in all its cells and has every healthy holder's record.
+	// StateReady means that it votes in all its cells, has recovered their generations, and has every healthy holder's record.
 	StateReady State = "ready"
 )
 
@@ -90,12 +90,10 @@ type Status struct {
 	MinRenewalMargin time.Duration `json:"min_renewal_margin_ns"`
 	// FailedLeaseCount counts the leases that this incarnation has seen end without a deliberate release.
 	FailedLeaseCount uint64 `json:"failed_lease_count"`
-	// ReadyFor is the time since the acceptor's own refill time ended. It is 0 before, and for a build that does not report it.
-	ReadyFor time.Duration `json:"ready_for_ns,omitempty"`
-	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
-	AwaitsGenerations bool `json:"awaits_generations,omitempty"`
-	// CanCopyGenerations is false for a build without G6.
-	CanCopyGenerations bool `json:"can_copy_generations,omitempty"`
+	// UnrecoveredCells has its cells in which no majority has answered a recovery pass in the epoch that it enforces (G6).
+	UnrecoveredCells CellBitmap `json:"unrecovered_cells,omitempty"`
+	// UnreadPeers has the members that the latest recovery pass of some cell has yet to read.
+	UnreadPeers []placement.MemberID `json:"unread_peers,omitempty"`
 
 	PrimaryKeyID uint32   `json:"primary_key_id"`
 	KeyIDs       []uint32 `json:"key_ids"`
@@ -140,6 +138,9 @@ func (s Status) describeState() string {
 	case StateRestartWait:
 		return fmt.Sprintf("restart-wait: votes in %v", s.RestartWaitLeft.Round(precision))
 	case StateRefilling:
+		if s.RefillLeft == 0 {
+			return "refilling: reading the generations of a majority of each of its cells, over TCP"
+		}
 		return fmt.Sprintf("refilling: ready in %v", s.RefillLeft.Round(precision))
 	case StateOtherWireFormat:
 		return "other-wire-format: drops the datagrams of this build; finish the upgrade"

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -33,6 +34,9 @@ const (
 
 var errWrongPushTarget = errors.New("push is not signed by the operator for this incarnation of this acceptor")
 
+// credentialPaths are the POST endpoints that every credential may call. They change no lease and no map.
+var credentialPaths = []string{recoveryPassPath}
+
 // Backend is the acceptor behind a Handler. Its methods are called concurrently.
 type Backend interface {
 	GetKeyring() *keyring.Keyring
@@ -43,9 +47,9 @@ type Backend interface {
 	GetControlStatus(ctx context.Context) (Status, error)
 	GetRecord(ctx context.Context, volume placement.VolumeID) (Record, error)
 	GetCensus(ctx context.Context) (Census, error)
-	ExportGenerations(ctx context.Context, version uint64) ([]wire.VolumeGeneration, error)
-	ImportGenerations(ctx context.Context, incarnation, version uint64, generations []wire.VolumeGeneration) error
-	ImportJointGenerations(ctx context.Context, incarnation, version uint64, generations []wire.VolumeGeneration) error
+	ReadRecoveryPage(ctx context.Context, request wire.RecoveryRequest) (wire.RecoveryPage, error)
+	// RequestRecovery begins a recovery pass in each cell that has one of members.
+	RequestRecovery(ctx context.Context, members []placement.MemberID) error
 	// CompareVersions notes a peer's versions and returns the acceptor's own.
 	CompareVersions(peer Versions) Versions
 	GetFloorReport(ctx context.Context) (FloorReport, error)
@@ -98,9 +102,6 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var response []byte
 	received, err := verifyRequest(request, h.backend.GetKeyring())
 	if err == nil {
-		if path := request.URL.Path; path == generationsPath || path == generationDigestsPath || path == jointGenerationsPath {
-			writer, request = trackProgress(writer, request)
-		}
 		response, err = h.serveRequest(request, received.auth)
 	}
 	statusCode := http.StatusOK
@@ -123,7 +124,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // serveRequest handles a request with an authentic header, which anybody may have recorded. It protects the connection
 // from eviction only if the header is new, and for a small request only once its body is complete.
 func (h *Handler) serveRequest(request *http.Request, auth requestAuth) ([]byte, error) {
-	if auth.CredentialID != 0 && request.Method != http.MethodGet {
+	if auth.CredentialID != 0 && request.Method != http.MethodGet && !slices.Contains(credentialPaths, request.URL.Path) {
 		return nil, errors.New("the credential is read-only")
 	}
 	if request.Method == http.MethodPost && request.URL.Path == pushPath {
@@ -179,14 +180,10 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 		return encodeResult(h.backend.GetCensus(ctx))
 	case "GET " + floorPath:
 		return encodeResult(h.backend.GetFloorReport(ctx))
-	case "GET " + generationsPath:
-		return h.serveGenerationExport(ctx, request.URL.Query())
-	case "GET " + generationDigestsPath:
-		return h.serveGenerationDigests(ctx, request.URL.Query())
-	case "POST " + generationsPath:
-		return nil, h.serveGenerationImport(ctx, request.URL.Query(), body, h.backend.ImportGenerations)
-	case "POST " + jointGenerationsPath:
-		return nil, h.serveGenerationImport(ctx, request.URL.Query(), body, h.backend.ImportJointGenerations)
+	case "POST " + recoveryPagePath:
+		return h.serveRecoveryPage(ctx, body)
+	case "POST " + recoveryPassPath:
+		return nil, h.serveRecoveryPass(ctx, body)
 	case "POST " + reachPath:
 		return encodeResult(h.serveReach(ctx, body))
 	case "POST " + comparePath:
@@ -196,7 +193,7 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 		}
 		return json.Marshal(h.backend.CompareVersions(peer))
 	}
-	return nil, fmt.Errorf("unknown endpoint %s %q", request.Method, request.URL.Path)
+	return nil, fmt.Errorf("%w %s %q", errUnknownEndpoint, request.Method, request.URL.Path)
 }
 
 // serveMap returns the map document, or nothing if the client's map is as new.

@@ -41,7 +41,8 @@ type Survey struct {
 	// Statuses has one result for each element of Map.Acceptors.
 	Statuses []Result[Status]
 	// Fleet is zero before AddCensuses.
-	Fleet Fleet
+	Fleet     Fleet
+	hasCensus map[placement.MemberID]bool
 	// unreachedSets has, for each cell, the distinct sets of members that one of its holders does not reach.
 	unreachedSets map[placement.CellID][][]placement.MemberID
 	// unverifiedFor has the highest ServerCensus.UnverifiedFor among the holders that reach a member of a cell.

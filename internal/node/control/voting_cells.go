@@ -17,10 +17,25 @@ func NewCellBitmap(cells []placement.CellID) CellBitmap {
 	return bitmap
 }
 
+// Has reports whether cell is in the set.
+func (b CellBitmap) Has(cell placement.CellID) bool {
+	return int(cell/8) < len(b) && b[cell/8]&(1<<(cell%8)) != 0
+}
+
+// IsRefilled reports whether the acceptor votes in all its cells, and every healthy holder has had time to renew with it.
+func (s Status) IsRefilled() bool {
+	return s.State == StateReady || s.State == StateRefilling && s.RefillLeft == 0 && s.UnrecoveredCells != nil
+}
+
+// IsReadyIn is StateReady for one cell, whose current epoch is epoch. A cell without a majority affects no other.
+func (s Status) IsReadyIn(cell placement.CellID, epoch uint64) bool {
+	return s.MapVersion >= epoch && s.IsRefilled() && !s.UnrecoveredCells.Has(cell)
+}
+
 // VotesIn reports whether the acceptor, which is a member of cell, votes there now.
 func (s Status) VotesIn(cell placement.CellID) bool {
 	if s.State == StateCatchingUp {
-		return s.RestartWaitLeft == 0 && int(cell/8) < len(s.CaughtUpCells) && s.CaughtUpCells[cell/8]&(1<<(cell%8)) != 0
+		return s.RestartWaitLeft == 0 && s.CaughtUpCells.Has(cell)
 	}
 	return s.State == StateReady || s.State == StateRefilling
 }
