@@ -19,7 +19,7 @@ removed: `qemu-io` reads old data after the first such fault.
 - **A cell change keeps the value and marks it unknown.** Deleting it would let a delayed renewal from before an advance set the old one.
 - **A joining member forgets again when the change finishes.** It can learn a generation in the joint configuration, and then miss an advance by a holder with the old
   map. The search of cell changes confirms that. An acceptance echoes its configuration for the same reason.
-  `map apply` therefore copies them from the old members after the barrier ([bug 194](../bugs/fixed/bug-194-primary-crash-in-cell-change.md)).
+  `map apply` therefore copied them from the old members after the barrier ([bug 194](../bugs/fixed/bug-194-primary-crash-in-cell-change.md)), until [recovery](generation-recovery.md) replaced that.
 - **Side tables, not larger records.** With generations off, `rack-failure` (seed 101) has the same lags, packet rates and byte rates as without this code.
 
 | Simulated takeover lag p99, seeds 101 to 103 | Off | On |

@@ -70,21 +70,6 @@ func TestUpgradeFromRelease(t *testing.T) {
 	l.checkService()
 }
 
-func TestNoCommitWhileAcceptorsOfReleaseRun(t *testing.T) {
-	t.Parallel()
-	release := testenv.BuildCommit(t, testenv.ReleaseCommit)
-	f := newFleet(t, release, []int{5})
-	f.saveTopology()
-	f.runBlock("First deployment", 0, "servers=")
-	f.binary = testenv.BuildBinary(t, "cmd/volease")
-	f.topology.Timing.RenewInterval /= 2
-	f.saveTopology()
-	f.runVolease(1, "cannot read map version 2", "map", "apply", "topology.yaml")
-	f.runVolease(1, "cannot read map version 2", "key", "deny", "s1")
-	f.binary = release
-	f.runVolease(0, "", "map", "push")
-}
-
 // The load fails the test if terms overlap or a token falls.
 func TestMixedWireFormatsAreSafe(t *testing.T) {
 	t.Parallel()

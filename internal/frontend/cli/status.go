@@ -19,7 +19,6 @@ const (
 	healthOK          = "ok"
 	healthDegraded    = "degraded"
 	healthUnavailable = "unavailable"
-	healthOtherFormat = "other_wire_format"
 )
 
 const defaultServerRowCount = 20
@@ -34,8 +33,6 @@ type statusResult struct {
 	CellCount       int    `json:"cell_count"`
 	// DegradedCellCount counts the cells that have a majority and a member that is not healthy.
 	DegradedCellCount int `json:"degraded_cell_count"`
-	// OtherFormatCellCount counts the degraded cells whose majority has another wire format than this build.
-	OtherFormatCellCount int `json:"other_wire_format_cell_count,omitempty"`
 	// AtRiskCellCount counts the cells in which one more failure would cost the majority.
 	AtRiskCellCount  int                    `json:"at_risk_cell_count"`
 	JointCellCount   int                    `json:"joint_cell_count"`
@@ -51,8 +48,8 @@ func (a *application) newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the health of the acceptors, cells and servers",
 		Long: `Asks every acceptor for its state and its servers, and probes its UDP ports. The cluster is
-"unavailable", with exit code 1, if a cell has no voting majority, and "other_wire_format", also
-with 1, if a cell has one only for servers of another wire format. It is "degraded" if a cell member
+"unavailable", with exit code 1, if a cell has no voting majority.
+It is "degraded" if a cell member
 is not healthy, or a holder has stopped renewing.
 Otherwise it is "ok". A read-only credential can probe only the lookup port.`,
 		Args: cobra.NoArgs,
@@ -87,7 +84,7 @@ func (a *application) runStatus(command *cobra.Command, wait time.Duration, list
 	if err := a.printResult(command, result, writeTables); err != nil {
 		return err
 	}
-	if !result.hasUsableMajorities() || wait > 0 && !result.hasHealthyCells() {
+	if len(result.UnavailableCells) > 0 || wait > 0 && !result.hasHealthyCells() {
 		return &exitError{code: exitFailure}
 	}
 	return nil
@@ -112,9 +109,6 @@ func summarizeSurvey(survey control.Survey) statusResult {
 		if spareCount == 0 {
 			result.AtRiskCellCount++
 		}
-		if health.HasOtherFormatMajority(cell) {
-			result.OtherFormatCellCount++
-		}
 		if spareCount < 0 {
 			result.UnavailableCells = append(result.UnavailableCells, cell)
 		} else if health.IsDegraded(cell) {
@@ -124,17 +118,10 @@ func summarizeSurvey(survey control.Survey) statusResult {
 	switch {
 	case len(result.UnavailableCells) > 0:
 		result.Health = healthUnavailable
-	case result.OtherFormatCellCount > 0:
-		result.Health = healthOtherFormat
 	case result.DegradedCellCount > 0 || result.OverdueCount > 0:
 		result.Health = healthDegraded
 	}
 	return result
-}
-
-// hasUsableMajorities reports whether every cell has a majority that votes for the servers of this build.
-func (r statusResult) hasUsableMajorities() bool {
-	return len(r.UnavailableCells) == 0 && r.OtherFormatCellCount == 0
 }
 
 func (r statusResult) hasHealthyCells() bool {
@@ -147,10 +134,6 @@ func (r statusResult) writeSummary(table io.Writer) {
 	fmt.Fprintf(table, "Cells: %d, of which %d degraded and %d without a majority\n", r.CellCount, r.DegradedCellCount, len(r.UnavailableCells))
 	fmt.Fprintf(table, "Servers: %d, of which %d stopped renewing\n", len(r.Servers), r.SilentServerCount)
 	fmt.Fprintf(table, "Leases: %d, of which %d overdue\n", r.LeaseCount, r.OverdueCount)
-	if r.OtherFormatCellCount > 0 {
-		fmt.Fprintf(table, "In %d of %d cells, the majority has another wire format and grants no lease to servers of this build; finish the upgrade.\n",
-			r.OtherFormatCellCount, r.CellCount)
-	}
 	if r.AtRiskCellCount > 0 {
 		fmt.Fprintf(table, "One more failure would lose the majority in %d of %d cells.\n", r.AtRiskCellCount, r.CellCount)
 	}

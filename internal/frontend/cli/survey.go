@@ -146,12 +146,6 @@ func (v *clusterView) checkKey(survey control.Survey) error {
 	}
 	for _, cell := range survey.Map.Cells {
 		if !reconfig.HasQuorum(cell, func(member placement.MemberID) bool { return !slices.Contains(rejecting, member) }) {
-			if v.client.Keyring.ServerName != "" {
-				// Both causes give the same response.
-				return fmt.Errorf("the state of the cluster is unknown, because %s either have wire format 1, which has no server credentials, "+
-					"or reject the key in keyring_file %s; `volease status` on the admin host shows their formats and keys",
-					control.JoinLimited(listMemberNames(survey.Map, rejecting)), v.settings.KeyringFile)
-			}
 			return fmt.Errorf("the state of the cluster is unknown, because %s reject the key in keyring_file %s; compare it with their keyrings",
 				control.JoinLimited(listMemberNames(survey.Map, rejecting)), v.settings.KeyringFile)
 		}

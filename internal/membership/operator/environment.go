@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/mapstore"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
@@ -35,8 +34,6 @@ type environment struct {
 	off []placement.MemberID
 	// storedVersions has the stored version in each acceptor's last answer.
 	storedVersions map[placement.MemberID]uint64
-	// lacksCensus is set for the acceptors whose last status had wire format 1. Those builds have no census, and read only map format 1.
-	lacksCensus map[placement.MemberID]bool
 	// probesUDP makes QueryAcceptors probe the UDP ports even without a joint cell.
 	probesUDP bool
 }
@@ -45,9 +42,8 @@ func (o Operator) newEnvironment(ctx context.Context) *environment {
 	publicKey := placement.DerivePublicKey(o.SigningKey)
 	return &environment{
 		Operator: o, ctx: ctx, storedVersions: map[placement.MemberID]uint64{},
-		lacksCensus: map[placement.MemberID]bool{},
-		isSilent:    map[string]bool{},
-		client:      control.Client{Keyring: o.Keyring, PublicKey: publicKey, DialContext: o.DialContext},
+		isSilent: map[string]bool{},
+		client:   control.Client{Keyring: o.Keyring, PublicKey: publicKey, DialContext: o.DialContext},
 	}
 }
 
@@ -104,9 +100,6 @@ func (e *environment) CommitMap(next *placement.Map) error {
 	if err := e.checkSignerChange(next); err != nil {
 		return err
 	}
-	if err := e.checkMapFormat(next); err != nil {
-		return err
-	}
 	if err := e.checkStoreBeforeCommit(next); err != nil {
 		return err
 	}
@@ -122,25 +115,6 @@ func (e *environment) CommitMap(next *placement.Map) error {
 		return fmt.Errorf("commit version %d: %w", next.Version, err)
 	}
 	e.head, e.hasCommitted = control.SignedMap{Map: next, Document: document}, true
-	return nil
-}
-
-// checkMapFormat refuses the commit that ends map format 1 while an acceptor of next reads no other. Later
-// commits take nothing more from such an acceptor, and may be needed to retire it.
-func (e *environment) checkMapFormat(next *placement.Map) error {
-	if !e.head.Map.HasBaseFormat() {
-		return nil
-	}
-	var names []string
-	for _, acceptor := range next.Acceptors {
-		if e.lacksCensus[acceptor.ID] {
-			names = append(names, acceptor.Name)
-		}
-	}
-	if len(names) > 0 {
-		return fmt.Errorf("nothing was committed, because acceptors with wire format 1 cannot read map version %d; upgrade %s first",
-			next.Version, control.JoinLimited(names))
-	}
 	return nil
 }
 
@@ -162,7 +136,6 @@ func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placem
 		report, err := e.convertStatus(result.Value)
 		e.storedVersions[acceptor.ID] = report.StoredVersion
 		e.isSilent[acceptor.Address.String()] = isUnanswered(result.Err)
-		e.lacksCensus[acceptor.ID] = result.Err == nil && result.Value.WireFormat != wire.FormatVersion
 		if err = cmp.Or(result.Err, err); err != nil {
 			e.reportAcceptorError(acceptor, err)
 		}

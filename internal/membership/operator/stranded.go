@@ -24,9 +24,6 @@ func (monitoringEnvironment) GetTime() clock.Instant { return clock.NewAcceptorC
 
 func (e monitoringEnvironment) SurveyServers(acceptors []placement.Acceptor) map[placement.MemberID]reconfig.ProcessStates {
 	results := control.CallEach(acceptors, func(acceptor placement.Acceptor) (control.Census, error) {
-		if e.lacksCensus[acceptor.ID] {
-			return nil, nil
-		}
 		return e.client.GetCensus(e.ctx, acceptor)
 	})
 	censuses := map[placement.MemberID]reconfig.ProcessStates{}

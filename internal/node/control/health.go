@@ -27,21 +27,15 @@ func (s Survey) ComputeHealth() Health {
 }
 
 // CountSpareMembers returns how many more voting members cell can lose before it or one of its holders loses a majority.
-// It is negative only if the cell has no voting majority. The members of a majority must have the same wire format.
+// It is negative only if the cell has no voting majority.
 func (h Health) CountSpareMembers(cell placement.CellID) int {
-	countInFormat := func(votes func(Status) bool) int {
-		spareCount, holderCounts := h.countSpare(cell, h.m.Cells[cell].NextMembers, votes)
-		for _, holderCount := range holderCounts {
-			if holderCount >= 0 { // A holder without a majority is no evidence about the cell.
-				spareCount = min(spareCount, holderCount)
-			}
+	spareCount, holderCounts := h.countSpare(cell, h.m.Cells[cell].NextMembers, func(status Status) bool { return status.VotesIn(cell) })
+	for _, holderCount := range holderCounts {
+		if holderCount >= 0 { // A holder without a majority is no evidence about the cell.
+			spareCount = min(spareCount, holderCount)
 		}
-		return spareCount
 	}
-	return max(
-		countInFormat(func(status Status) bool { return status.VotesIn(cell) }),
-		countInFormat(func(status Status) bool { return status.State == StateOtherWireFormat }),
-	)
+	return spareCount
 }
 
 // IsDegraded reports whether some member of cell is not healthy.

@@ -50,10 +50,6 @@ const (
 // StateUDPUnreachable replaces the state that an acceptor reports, if it does not answer the surveyor on UDP.
 const StateUDPUnreachable State = "udp-unreachable"
 
-// StateOtherWireFormat replaces StateRefilling and StateReady if the acceptor's wire format is not the surveyor's.
-// It votes only for servers with its own format, and the surveyor gets neither its census nor a reply to a probe.
-const StateOtherWireFormat State = "other-wire-format"
-
 // Status is an acceptor's report on itself.
 type Status struct {
 	ID          placement.MemberID `json:"id,string"`
@@ -80,7 +76,6 @@ type Status struct {
 	// CaughtUpCells is set only in StateCatchingUp. It has the cells that VotingCellCount counts.
 	CaughtUpCells CellBitmap `json:"caught_up_cells,omitempty"`
 
-	// Uptime is 0 for a build that does not report it.
 	Uptime          time.Duration `json:"uptime_ns"`
 	RestartWaitLeft time.Duration `json:"restart_wait_left_ns"`
 	// RefillLeft includes RestartWaitLeft.
@@ -98,7 +93,7 @@ type Status struct {
 	PrimaryKeyID uint32   `json:"primary_key_id"`
 	KeyIDs       []uint32 `json:"key_ids"`
 	BuildVersion string   `json:"build_version"`
-	// WireFormat is the version of its datagrams, or 0 for a build that answers no UDP probe.
+	// WireFormat is the version of its datagrams.
 	WireFormat int `json:"wire_format"`
 	// UnreachablePorts is set by the surveyor, together with StateUDPUnreachable.
 	UnreachablePorts []uint16 `json:"unreachable_udp_ports,omitempty"`
@@ -142,8 +137,6 @@ func (s Status) describeState() string {
 			return "refilling: reading the generations of a majority of each of its cells, over TCP"
 		}
 		return fmt.Sprintf("refilling: ready in %v", s.RefillLeft.Round(precision))
-	case StateOtherWireFormat:
-		return "other-wire-format: drops the datagrams of this build; finish the upgrade"
 	case StateUDPUnreachable:
 		return fmt.Sprintf("udp-unreachable: answers on TCP, but not on UDP ports %v; check the firewalls", s.UnreachablePorts)
 	default:

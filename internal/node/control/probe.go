@@ -25,17 +25,10 @@ const (
 
 // ProbeStatus is GetStatus followed by a request to each UDP port of member, because leases use only those.
 // If a port does not answer, the state is StateUDPUnreachable. A read-only credential probes only the lookup port.
-// A member with another wire format is not probed, and has StateOtherWireFormat once it votes.
 func (c Client) ProbeStatus(ctx context.Context, member placement.Acceptor) (Status, error) {
 	status, err := c.GetStatus(ctx, member)
 	if err != nil || status.State == StateNoMap {
 		return status, err
-	}
-	if status.WireFormat != wire.FormatVersion {
-		if status.State == StateReady || status.State == StateRefilling {
-			status.State = StateOtherWireFormat
-		}
-		return status, nil
 	}
 	status.UnreachablePorts, err = listUnreachablePorts(ctx, c.Keyring, member)
 	if err != nil {

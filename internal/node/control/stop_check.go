@@ -89,8 +89,9 @@ func (c *StopCheck) Assess(ctx context.Context, survey Survey, stopping []placem
 func (c *StopCheck) requestRecoveries(ctx context.Context, survey Survey, stopping []placement.MemberID) {
 	isAffected := map[placement.MemberID]bool{}
 	for _, cell := range survey.Map.Cells {
-		if slices.ContainsFunc(stopping, cell.HasMember) {
-			for _, member := range slices.Concat(cell.Members, cell.NextMembers) {
+		members := slices.Concat(cell.Members, cell.GetTargetMembers())
+		if slices.ContainsFunc(members, func(member placement.MemberID) bool { return slices.Contains(stopping, member) }) {
+			for _, member := range members {
 				isAffected[member] = true
 			}
 		}

@@ -18,7 +18,6 @@ import (
 const (
 	Held              = "held"
 	NoMajority        = "no_majority"
-	OtherWireFormat   = "other_wire_format"
 	HolderSilent      = "holder_silent"
 	HolderUnreachable = "holder_unreachable"
 	Contended         = "contended"
@@ -89,21 +88,10 @@ func FindRenewedRecord(cell placement.Cell, members []Member) control.Record {
 func DiagnoseVolume(cell placement.Cell, members []Member, held, renewed control.Record) (diagnosis, explanation string) {
 	records := map[placement.MemberID]control.Record{}
 	var longest control.Record
-	var absentNames, otherFormatNames []string
-	// The members of a majority must have the same wire format, so only those of one format count.
-	hasOtherFormat := func(id placement.MemberID) bool {
-		return slices.ContainsFunc(members, func(member Member) bool {
-			return member.Status.ID == id && member.Status.State == control.StateOtherWireFormat
-		})
-	}
-	countsOtherFormat := reconfig.HasQuorum(cell, hasOtherFormat)
+	var absentNames []string
 	for _, member := range members {
-		member.Record.CanVote = member.Record.CanVote && member.Status.State != control.StateUDPUnreachable &&
-			hasOtherFormat(member.Status.ID) == countsOtherFormat
+		member.Record.CanVote = member.Record.CanVote && member.Status.State != control.StateUDPUnreachable
 		records[member.Status.ID] = member.Record
-		if hasOtherFormat(member.Status.ID) {
-			otherFormatNames = append(otherFormatNames, member.Status.Name)
-		}
 		if !member.Record.CanVote {
 			absentNames = append(absentNames, member.Status.Name)
 		} else if member.Record.TimeLeft > longest.TimeLeft {
@@ -127,9 +115,6 @@ func DiagnoseVolume(cell placement.Cell, members []Member, held, renewed control
 	case !hasVotingMajority:
 		return NoMajority, fmt.Sprintf("No server can win: the cell has no voting majority, because %s do not vote or cannot be reached from here.",
 			control.JoinLimited(absentNames))
-	case countsOtherFormat:
-		return OtherWireFormat, fmt.Sprintf("No server of this build can win, and lookups from here cannot confirm a holder: %s, a majority of the cell, "+
-			"use another wire format and vote only for servers with that format. Finish the upgrade.", control.JoinLimited(otherFormatNames))
 	case renewed.Holder != "" && renewed.Token == longest.Token:
 		return HolderUnreachable, fmt.Sprintf("%s renews the lease, but lookups from here do not reach it at %v, UDP port %d: "+
 			"a firewall blocks that port, or NAT has rewritten it. Give the server a fixed listen port, allow UDP to that port and the next two, "+

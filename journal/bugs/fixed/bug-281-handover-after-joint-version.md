@@ -7,7 +7,7 @@
 - **Tests:** `TestHandoverAfterJointPushDoesNotWaitForCopy`, `TestJointImportIsKnownOnlyToJoiningMemberInJointConfiguration`, `TestJointImportRequiresJointVersionInStore`. In `TestGenerationSearchWithCopy`, a joining member imports the stale generation at any time of the joint version.
 - **Cost:** By reasoning: one more export per old member and one more import per joining one ([sizes](bug-194-primary-crash-in-cell-change.md#cost)), while the holders send their terms to the new members. The barrier starts that much later.
 - **Real processes:** The handover took 10 ms in 3 of 3 runs, and 2.3 s in one run on saturated CPUs (bug 285). The failover took 9.0 s.
-- **Still open:** [Bug 285](../open/bug-285-joint-version-without-generations.md).
+- **Still open:** [Bug 285](bug-285-joint-version-without-generations.md).
 
 ## Safety
 

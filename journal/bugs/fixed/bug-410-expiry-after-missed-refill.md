@@ -1,4 +1,4 @@
-# Bug 410: a crash freezes volumes if the holder missed a restarted member (partly fixed)
+# Bug 410: a crash freezes volumes if the holder missed a restarted member
 
 - **Found by:** an independent tester (a model), on real processes.
 - **How it showed:** In a cell of three, the primary could not reach a1 from 9 to 17.5 s after a1's restart, and was then killed. Its standby paused from 6 to 12 s after that.
@@ -10,10 +10,10 @@
   On real processes, all 10 volumes failed over in 3 of 3 runs.
 - **Cost:** That step took 32 s instead of 25 s, and 14 s without the failed path.
   By reasoning, any expiry that only a peer has logged, even without a generation, can show a member as `refilling` during its first 18 s of readiness.
-- **Still open,** by reasoning: The limits of bug 381 apply: a member that has been ready for 18 s, or has another ended or overdue lease of that server in the cell.
+- **Open until the final fix,** by reasoning: The limits of bug 381 apply: a member that has been ready for 18 s, or has another ended or overdue lease of that server in the cell.
   `TestRefillAwaitsSuccessorOfExpiryAfterLongPartition` is marked as expected to fail. A fix needs a comparison of the members' generations, which was not tried.
   The tester also froze the volumes by pacing with `status --wait`, which succeeds before the expiry. The rule omits overdue leases, because a live holder that misses one peer causes them too.
-- **Still open,** found by an independent tester (a model) on real processes: A copy of the missed expiry itself disables the rule.
+- **Open until the final fix,** found by an independent tester (a model) on real processes: A copy of the missed expiry itself disables the rule.
   a1 was partitioned from all hosts from 9 s after its restart until 0.6 to 2.5 s after the killed holder's deadline. The standby paused from 6 to 14 s after the kill.
   a1 then copied its peers' expiry logs, which restores no generation, but `hasMissedEndedTerm` treats the copied entry as a term that a1 has seen.
   `ok-to-stop a2` approved, and the standby held 0 of 10 volumes 30 s after that restart, in 9 of 15 runs. Before the fix: 2 of 2.
@@ -21,3 +21,8 @@
   `TestCopiedExpiryKeepsRefillExtension` is marked as expected to fail.
 - **Check of the test changes,** by that tester: Each test has the same result as before on four mutants. But the new first step of `TestSurveyFleetExtendsRefillForFailedHolderInCensus`
   imports the expiry at the restarted member and expects no extension, which is the case above. With its fix, that step needs an expiry of the member's own record.
+
+## Final fix
+
+`ok-to-stop` makes the remaining members read their peers' generations (G6); see [the decision](../../decisions/generation-recovery.md). The extension of the refill and its tests are deleted.
+Tests: `TestRequestedPassRecoversTermThatMemberMissed` and, on real processes, `TestGenerationsSurvivePacedRestartsWithoutHolder`.

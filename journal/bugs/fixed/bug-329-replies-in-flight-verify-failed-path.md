@@ -1,4 +1,4 @@
-# Bug 329: replies in flight verify a path that has failed just before `ok-to-stop` (open)
+# Bug 329: replies in flight verify a path that has failed just before `ok-to-stop`
 
 - **Found by:** a developer (a model), by reasoning about bug 303, and then in the simulator. It has not been shown on real processes.
 - **How it showed:** With renewals every 100 ms and replies that take 200 ms, a member's replies were dropped from 1 ms before the command's start.
@@ -8,3 +8,8 @@
 - **Fix:** None has been tried. The command could require evidence from `timing.MaxRoundTrip` plus the drift after its start, and would take that much longer.
 - **Test:** `internal/membership/reconfig`: `TestRepliesInFlightDoNotVerifyFailedPath`, marked as expected to fail.
 - **Cost:** None.
+
+## Final fix
+
+`ok-to-stop` requires evidence from `timing.MaxRoundTrip` plus the drift after its start, which costs up to 1.2 s. It prints the times of its observations, and that a later failure is not covered.
+Test: `TestRepliesInFlightDoNotVerifyFailedPath`, now in `test/protocol`.

@@ -1,4 +1,4 @@
-# Bug 408: the map hash breaks a rolling upgrade from 427732d (open)
+# Bug 408: the map hash breaks a rolling upgrade from 427732d
 
 - **Found by:** an independent tester (a model).
 - **How it showed:** After map version 1, acceptors of `427732d` ignored an upgraded server. An upgraded `map apply` aborted while servers of that build ran.
@@ -8,3 +8,8 @@
 - **Runs of that order:** An independent tester (a model) ran it seven times on real processes, with 100 or 1,000 leases without generations. None had an overlap, a falling token or an expiry at a running server.
   They included server crashes, `key deny`, a key rotation and a change of the timing during the rollout, and `map apply` right after it. In two more runs, `map apply --off --force` completed with old servers.
 - **Test:** `TestConfirmationWithoutMapHashCounts`, marked as expected to fail. It covers the confirmation, and not the datagrams.
+
+## Final fix
+
+Only releases are supported. The code for unreleased builds and for wire format 1 is deleted, and so is the marked test.
+`TestRollingUpgradeKeepsLeasesAndGenerations` upgrades from `4ef5e91`.
