@@ -64,16 +64,16 @@ func startCluster(t *testing.T, binary string, acceptorCount int) *cluster {
 	c.acceptors = slices.DeleteFunc(c.acceptors, func(n node) bool { return n.Role != "acceptor" })
 	c.topology, err = placement.LoadTopology(c.getPath("topology.yaml"))
 	requireNoError(t, err)
-	c.runVolease("admin.yaml", "status", "--wait", "1m")
+	c.runVolease("status", "--wait", "1m")
 	return c
 }
 
 func (c *cluster) getPath(name string) string { return filepath.Join(c.directory, name) }
 
 // runVolease requires exit code 0, and returns the output.
-func (c *cluster) runVolease(configFile string, arguments ...string) string {
+func (c *cluster) runVolease(arguments ...string) string {
 	c.t.Helper()
-	arguments = append(arguments, "--config", c.getPath(configFile))
+	arguments = append(arguments, "--config", c.getPath("admin.yaml"))
 	return testenv.RunCommand(c.t, commandTimeout, exec.Command(testenv.BuildBinary(c.t, "cmd/volease"), arguments...))
 }
 
@@ -81,12 +81,12 @@ func (c *cluster) runVolease(configFile string, arguments ...string) string {
 func (c *cluster) restartInTurn(acceptors ...node) {
 	c.t.Helper()
 	for _, acceptor := range acceptors {
-		c.t.Log(c.runVolease("admin.yaml", "ok-to-stop", "--wait", "1m", acceptor.Name))
+		c.t.Log(c.runVolease("ok-to-stop", "--wait", "1m", acceptor.Name))
 		requireNoError(c.t, syscall.Kill(acceptor.PID, syscall.SIGKILL))
 		c.dev.WaitForOutput(fmt.Sprintf("%s (pid %d) ended", acceptor.Name, acceptor.PID), commandTimeout)
 		testenv.StartProcess(c.t, exec.Command(testenv.BuildBinary(c.t, "cmd/volease"), acceptor.Argv[1:]...))
 	}
-	c.runVolease("admin.yaml", "status", "--wait", "1m")
+	c.runVolease("status", "--wait", "1m")
 }
 
 func (c *cluster) applyAcceptors(acceptors []placement.Acceptor) {
@@ -96,12 +96,12 @@ func (c *cluster) applyAcceptors(acceptors []placement.Acceptor) {
 	data, err := topology.Encode()
 	requireNoError(c.t, err)
 	requireNoError(c.t, os.WriteFile(c.getPath("next.yaml"), data, 0o600))
-	c.runVolease("admin.yaml", "map", "apply", c.getPath("next.yaml"))
+	c.runVolease("map", "apply", c.getPath("next.yaml"))
 }
 
-func (c *cluster) openClient(configFile, name string, harness *volease.Harness) *volease.Client {
+func (c *cluster) openClient(name string, harness *volease.Harness) *volease.Client {
 	c.t.Helper()
-	config, err := volease.LoadConfig(c.getPath(configFile))
+	config, err := volease.LoadConfig(c.getPath("server.yaml"))
 	requireNoError(c.t, err)
 	config.Name, config.Harness = name, harness
 	client, err := volease.Open(config)

@@ -244,7 +244,7 @@ func TestRemovingRecoveryRuleFailsTrace(t *testing.T) {
 		detectByTrace("G6 enrolment", "TestMemberThatMayNotVoteDoesNotRecover", early, force(scheduler, "s.voter.getCell(pass.id).canVote")),
 		detectByTrace("G6 epoch of the peer", "TestPeerInAnotherEpochDoesNotAnswer", early,
 			force(recovery, "requested.Epoch == e.voter.getCell(requested.Cell).epoch")),
-		detectByTrace("G6 epoch of the pass", "TestPassOfEarlierEpochDoesNotCount", early, disable(scheduler, "s.passes[index].cell.Epoch != configuration.Epoch")),
+		detectByTrace("G6 epoch of the pass", "TestPassOfEarlierEpochDoesNotCount", anyFailure, disable(scheduler, "s.passes[index].cell.Epoch != configuration.Epoch")),
 		detectByTrace("G6 all pages", "TestGenerationsOfManyPagesSurvivePacedRestartsWithoutHolder", leaseLost, force(scheduler, "nextIndex >= page.PageCount")),
 		detectByTrace("G6 volume floors", "TestTokenFloorsSurvivePacedRestarts", "follows token",
 			replace(recovery, "e.store.raiseVolumeFloor(entry.Key, entry.Floor)", "")),

@@ -229,7 +229,7 @@ func TestRemovingGenerationRuleFailsTrace(t *testing.T) {
 		{"G2 renewals set nothing", "acceptor", "request.Kind == wire.KindRenew", "false", "HolderRestoresGenerationsForPromptTakeover"},
 		{"G3 no refusal", "acceptor", "if !e.generations.byKey[request.Key].Refuses(", "if true || !e.generations.byKey[request.Key].Refuses(", "StaleAndPlainCandidatesAreToldAtOnce"},
 		{"G3 stale waiters stay", "acceptor", "w.kind != waiterBlocked &&", "false &&", "StaleReplicaIsRefused"},
-		{"G3 one knowing member suffices", "proposer", "now < v.ballot.ComputeOldSetSupport(r.knowing)", "r.knowing != 0", "StaleReplicaIsRefused"},
+		{"G3 one knowing member suffices", "proposer", "now < v.ballot.ComputeOldSetSupport(r.knowing)", "r.knowing != 0", "MemberThatMissedAdvanceIsNoSufficientSource"},
 		{"G4 an earlier answer counts", "proposer", " || v.counter != question.Counter", "", "RecoveryNeedsFlagOrCurrentAnswer"},
 		{"G5 no restart wait", "proposer", " && a.sentAt >= v.claim.Replica.forceAt", "", "OverrideWaitsAndExceedsEveryGeneration"},
 		{"G5 a majority suffices", "proposer", " || surveyed|v.cell.FindSilentMembers() != v.cell.AllMembers()", "", "OverrideWaitsAndExceedsEveryGeneration"},

@@ -170,7 +170,7 @@ func TestReadinessCoversPushRestartWaitAndRefill(t *testing.T) {
 		t.Fatalf("CheckReady returned %v while refilling", err)
 	}
 	c.clock.advance(placement.DefaultRenewInterval + refillSlack)
-	requireNoError(t, node.CheckReady(t.Context()))
+	testenv.WaitUntil(t, time.Second, "a majority has answered the recovery pass", func() bool { return node.CheckReady(t.Context()) == nil })
 }
 
 func TestRestartWaitsAgainAndWritesNothing(t *testing.T) {

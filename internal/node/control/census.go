@@ -108,14 +108,14 @@ func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, erro
 	return survey, ctx.Err()
 }
 
-// collectCensuses adds and returns the result of fetch. Censuses are not simultaneous, so a grant or a release between
+// collectCensuses adds the result of fetch. Censuses are not simultaneous, so a grant or a release between
 // them resembles a failed path. If they show one, it counts only if a second call of fetch shows it too.
-func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) []Result[Census] {
+func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) {
 	censuses := fetch(s.Statuses)
 	statuses := slices.Clone(s.Statuses)
 	s.AddCensuses(censuses)
 	if len(s.unreachedSets) == 0 {
-		return censuses
+		return
 	}
 	repeated := fetch(s.Statuses)
 	for index, census := range repeated {
@@ -125,7 +125,6 @@ func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) 
 	}
 	s.Statuses = statuses
 	s.addRepeatedCensuses(censuses, repeated)
-	return censuses
 }
 
 func (c Client) fetchCensuses(ctx context.Context, statuses []Result[Status]) []Result[Census] {
