@@ -31,11 +31,12 @@ type Config struct {
 	MaxLeaseDuration time.Duration
 	Keyring          *keyring.Keyring
 	Sender           transport.Sender
+	// ReadPeer, if set, starts a call of peer's ReadRecoveryPage without blocking (G6). The driver later answers each
+	// call with one call of ObserveRecoveryPage or ObserveRecoveryFailure.
+	ReadPeer func(peer placement.Acceptor, request wire.RecoveryRequest)
 	// OnNewerMap, if set, is called for each datagram from a peer with a newer map, before its entries are
 	// handled. It must not block.
 	OnNewerMap func(version uint64)
-	// ExpiryRetention is how long the census reports a lease that has expired. With 0 it reports none.
-	ExpiryRetention time.Duration
 }
 
 // Engine is an acceptor.
@@ -55,9 +56,11 @@ type Engine struct {
 	margin   marginWindow
 	counters Counters
 
-	generations   generationTable
-	mapVersion    uint64
-	leaseDuration time.Duration
+	generations     generationTable
+	recovery        recoveryScheduler
+	staleCandidates staleCandidateTable
+	mapVersion      uint64
+	leaseDuration   time.Duration
 
 	// The datagram in progress.
 	request     wire.Message
@@ -79,7 +82,6 @@ func New(config Config, now clock.Instant) *Engine {
 	e.sessions = newSessionTable(config, e.channel)
 	e.voter.gate = paxoslease.Gate{Incarnation: config.Incarnation, MaxLeaseDuration: config.MaxLeaseDuration, StartedAt: now}
 	e.store = store{table: table{seed: config.Incarnation}, sessions: e.sessions}
-	e.store.expiryLog.retention = config.ExpiryRetention
 	e.waiters = waiterTable{sessions: e.sessions}
 	e.promiser = promiser{store: &e.store, sessions: e.sessions, waiters: &e.waiters, voter: &e.voter}
 	e.promiser.handoverLane = e.channel.AddLane(channel.PriorityHigh, pushClass, e.promiser.encodePush)
@@ -91,6 +93,7 @@ func New(config Config, now clock.Instant) *Engine {
 	e.standbys = standbyReporter{store: &e.store, waiters: &e.waiters}
 	e.standbys.lane = e.channel.AddLane(channel.PriorityLow, pushClass, e.standbys.encodePush)
 	e.sweeper = sweeper{promiser: &e.promiser, standbys: &e.standbys}
+	e.recovery = recoveryScheduler{id: config.ID, voter: &e.voter, readPeer: config.ReadPeer}
 	e.lookups = lookup.NewServer(lookup.ServerConfig{
 		Endpoint: e.endpoint, ID: config.ID, Incarnation: config.Incarnation, FindAcceptance: e.findAcceptance,
 		Prefetch: func(keys []placement.VolumeKey) { e.store.table.prefetch(keys) },
@@ -108,8 +111,8 @@ func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.Cel
 	e.endpoint.SetDeniedServers(clusterMap.DeniedServers)
 	e.lookups.Configure(clusterMap)
 	e.generations.configure(e.config.ID, clusterMap)
+	e.recovery.configure(clusterMap)
 	if e.voter.configure(e.config.ID, clusterMap, canVote) {
-		e.store.discardLeftCells(&e.voter)
 		e.sweeper.sweepAllAt(e.voter.gate.StartedAt.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration)))
 	}
 }
@@ -127,7 +130,11 @@ func (e *Engine) RaiseVolumeFloors(floors map[placement.VolumeKey]uint64) {
 
 // CopyVolumeFloors returns the highest counter of each volume that Status.HighestCounter does not cover.
 func (e *Engine) CopyVolumeFloors() map[placement.VolumeKey]uint64 {
-	return maps.Clone(e.store.volumeFloors)
+	floors := map[placement.VolumeKey]uint64{}
+	for pageIndex := range e.store.volumeFloors.pages {
+		maps.Insert(floors, e.store.volumeFloors.iteratePage(pageIndex))
+	}
+	return floors
 }
 
 // SetKeyring replaces the keys.
@@ -203,7 +210,7 @@ func (e *Engine) completeHeader(now clock.Instant, receiver *session, header *wi
 
 // handleRequest reports whether a server may send the entry.
 func (e *Engine) handleRequest(now clock.Instant, request *wire.Entry) bool {
-	if e.refuseIfStale(request) {
+	if e.refuseIfStale(now, request) {
 		return true
 	}
 	switch request.Kind {
@@ -265,8 +272,7 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 	e.store.expireGroups(now, e.prefetchWaiters, e.promiser.reviewByID)
 	e.sessions.timeouts.RunDue(now, e.sessions.end)
 	e.promiser.timers.RunDue(now, e.promiser.reviewByID)
-	next := min(e.sweeper.advance(now), e.channel.Advance(now))
+	next := min(e.sweeper.advance(now), e.channel.Advance(now), e.recovery.advance(now))
 	next = min(next, e.lookups.Advance(now, e.channel.HasBacklog(now)))
-	next = min(next, e.store.expiryLog.advance(now))
 	return min(next, e.store.findNextExpiry(), e.sessions.timeouts.FindNext(), e.promiser.timers.FindNext())
 }

@@ -1,9 +1,12 @@
 package acceptor
 
 import (
+	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -22,7 +25,6 @@ type Counters struct {
 	BusyReplies     uint64
 	Rejections      uint64
 	Refusals        uint64
-	ExpiriesDropped uint64 // expired leases that the census omits at a limit
 }
 
 // Status is a snapshot of an acceptor.
@@ -30,14 +32,18 @@ type Status struct {
 	RestartWaitLeft time.Duration
 	RecordCount     int
 	OwnerCount      int
+	// FailureCounts counts the terms of each cell that have ended here without a deliberate release.
+	FailureCounts map[placement.CellID]uint64
 	// HighestCounter is at least the floor and every counter seen that satisfies paxoslease.IsSharedCounter.
 	HighestCounter uint64
 	// MinRenewalMargin is the least time that a group with the full lease duration had left when its
 	// renewal arrived, over the last 10 to 20 s. It is 0 if there was no such renewal.
 	MinRenewalMargin time.Duration
-	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
-	AwaitsGenerations bool
-	Counters          Counters
+	// UnrecoveredCells has the acceptor's cells in which no majority has answered a pass in the current epoch (G6), in ascending order.
+	UnrecoveredCells []placement.CellID
+	// UnreadPeers has the members that the latest pass of some cell has yet to read.
+	UnreadPeers []placement.MemberID
+	Counters    Counters
 }
 
 // GetStatus returns a snapshot of the acceptor.
@@ -45,16 +51,17 @@ func (e *Engine) GetStatus(now clock.Instant) Status {
 	counters := e.counters
 	counters.Counters = e.endpoint.Counters
 	counters.Locates = e.lookups.GetLocateCount()
-	counters.ExpiriesDropped = e.store.expiryLog.droppedCount
-	return Status{
-		RestartWaitLeft:   e.voter.gate.ComputeWaitLeft(now),
-		RecordCount:       e.store.table.count,
-		OwnerCount:        len(e.sessions.open),
-		HighestCounter:    e.store.highestCounter,
-		MinRenewalMargin:  e.margin.getMinimum(now),
-		AwaitsGenerations: e.awaitsGenerations(now),
-		Counters:          counters,
+	status := Status{
+		RestartWaitLeft:  e.voter.gate.ComputeWaitLeft(now),
+		RecordCount:      e.store.table.count,
+		OwnerCount:       len(e.sessions.open),
+		FailureCounts:    maps.Clone(e.store.failureCounts),
+		HighestCounter:   e.store.highestCounter,
+		MinRenewalMargin: e.margin.getMinimum(now),
+		Counters:         counters,
 	}
+	e.recovery.describeProgress(&status)
+	return status
 }
 
 // RecordView describes one volume's record. The holder's fields are set only while an
@@ -70,11 +77,9 @@ type RecordView struct {
 	WaiterCount     int
 	// IsOverdue is set if the holder has missed a heartbeat.
 	IsOverdue bool
-	// ExpiredHolder is the server whose lease expired VacantFor ago, if no acceptance has followed.
-	ExpiredHolder string
-	VacantFor     time.Duration
-	// IsHandover is set if that lease was released in a handover instead.
-	IsHandover bool
+	// Generation is the highest that the acceptor has, and StaleCandidates are the servers last refused for a lower one.
+	Generation      paxoslease.Generation
+	StaleCandidates []StaleCandidate
 }
 
 // Inspect returns the record of key.
@@ -82,6 +87,7 @@ func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView 
 	var record cursor
 	e.store.load(&key, &record)
 	view := RecordView{Exists: record.slot != nil, PromisedCounter: record.Promised.Counter, WaiterCount: len(e.waiters.list(record.slot))}
+	view.Generation, view.StaleCandidates = e.generations.byKey.get(key).Highest, slices.Clone(e.staleCandidates.list(key))
 	if record.IsLive(now) {
 		holder := e.store.getSession(record.slot)
 		view.Holder = holder.name
@@ -89,10 +95,6 @@ func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView 
 		view.Token = record.Accepted.Counter
 		view.TimeLeft = record.Expiry.Sub(now)
 		view.IsOverdue = !e.sessions.isHeard(now, holder)
-	} else if batch := e.store.expiryLog.findBatch(key); batch != nil && batch.isReported(now) {
-		view.ExpiredHolder = batch.source.server
-		view.IsHandover = batch.source.isHandover
-		view.VacantFor = now.Sub(batch.expiredAt)
 	}
 	for _, tombstone := range record.Tombstones {
 		if now < tombstone.Expiry {

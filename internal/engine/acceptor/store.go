@@ -5,7 +5,6 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
-	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/support/slab"
@@ -40,14 +39,15 @@ type store struct {
 	sessions   *sessionTable
 	groups     groupTable
 	extensions sparseArray[extension]
-	expiryLog  expiryLog
+	// failureCounts counts the terms of each cell that have ended by expiry or with wire.FlagExpired.
+	failureCounts map[placement.CellID]uint64
 	// floor is a lower bound for the promise of every record, also of a missing one.
 	floor uint64
 	// highestCounter is at least floor, and every counter seen that may apply to all volumes.
 	highestCounter uint64
 	// volumeFloors holds the highest counter of each volume that highestCounter does not cover: one that was accepted
 	// or released as a term here, or that a peer has reported.
-	volumeFloors map[placement.VolumeKey]uint64
+	volumeFloors pagedMap[uint64]
 }
 
 // cursor is one unpacked record.
@@ -65,13 +65,10 @@ func (s *store) raiseFloor(floor uint64) {
 }
 
 func (s *store) raiseVolumeFloor(key placement.VolumeKey, floor uint64) {
-	if floor <= s.highestCounter || floor <= s.volumeFloors[key] {
+	if floor <= s.highestCounter || floor <= s.volumeFloors.get(key) {
 		return
 	}
-	if s.volumeFloors == nil {
-		s.volumeFloors = map[placement.VolumeKey]uint64{}
-	}
-	s.volumeFloors[key] = floor
+	s.volumeFloors.set(key, floor)
 }
 
 // applyFloors raises the promise of c. The ballot that has set its volume's floor stays allowed, because its propose may be repeated.
@@ -79,7 +76,7 @@ func (s *store) applyFloors(c *cursor) {
 	if c.Promised.Counter <= s.floor {
 		c.Promised = paxoslease.Ballot{Counter: s.floor}
 	}
-	if floor := s.volumeFloors[c.key]; c.Promised.Counter < floor {
+	if floor := s.volumeFloors.get(c.key); c.Promised.Counter < floor {
 		c.Promised = paxoslease.Ballot{Counter: floor}
 	}
 }
@@ -252,12 +249,14 @@ func (s *store) expireGroups(now clock.Instant, prefetch func([]recordID), onDet
 		for _, id := range slices.Backward(g.records) {
 			g.session.leaseExpiredAt = now
 			unrenewedFlag := s.table.get(id).state & stateUnrenewed
+			if unrenewedFlag == 0 {
+				s.countFailure(g)
+			}
 			s.detach(s.table.get(id))
 			s.table.get(id).state |= unrenewedFlag
 			if !g.hasFullDuration {
 				s.table.get(id).state |= stateOverhang
 			}
-			s.expiryLog.add(now, g, wire.Term{Key: s.table.get(id).key, Token: s.table.get(id).counter}, agreementUnconfirmed)
 			onDetached(now, id)
 		}
 		s.groups.remove(g)

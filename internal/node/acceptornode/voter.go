@@ -8,7 +8,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/tokenfloor"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
-	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
@@ -51,8 +50,8 @@ func (v *voter) configure(now clock.Instant, m *placement.Map, votingCells []pla
 	if v.engine == nil {
 		v.engine = acceptor.New(acceptor.Config{
 			ID: v.node.id, Incarnation: v.node.incarnation, MaxLeaseDuration: m.Timing.MaxLeaseDuration,
-			Keyring: v.node.keyring.Load(), Sender: v.node.loop,
-			OnNewerMap: v.observeNewerMap, ExpiryRetention: control.ExpiryRetention,
+			Keyring: v.node.keyring.Load(), Sender: v.node.loop, ReadPeer: v.node.readPeer,
+			OnNewerMap: v.observeNewerMap,
 		}, v.startedAt)
 		v.keeper = tokenfloor.NewKeeper(tokenfloor.Config{
 			ID: v.node.id, Engine: v.engine, StartedAt: v.startedAt,

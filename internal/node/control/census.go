@@ -20,9 +20,6 @@ const (
 	maxCensusSize = 64 << 20
 )
 
-// ExpiryRetention is how long an acceptor reports a lease that has expired.
-const ExpiryRetention = time.Hour
-
 // LeaseCounts counts leases by their state.
 type LeaseCounts struct {
 	// Renewed and Overdue are live leases whose holder sends its heartbeats, or has missed one.
@@ -32,17 +29,6 @@ type LeaseCounts struct {
 	Settled int `json:"settled,omitempty"`
 	// Proposed is the part of Renewed that has had no renewal yet, and may never be granted.
 	Proposed int `json:"proposed,omitempty"`
-	// Expired counts the leases that ended without a deliberate release within ExpiryRetention, and Vacant
-	// those of them, and the handovers, whose volume has had no holder since.
-	Expired int `json:"expired,omitempty"`
-	Vacant  int `json:"vacant,omitempty"`
-	// VerifiedExpired and VerifiedVacant are their parts that a comparison with a majority of the cell supports.
-	VerifiedExpired int `json:"verified_expired,omitempty"`
-	VerifiedVacant  int `json:"verified_vacant,omitempty"`
-	// TiedVacant is the part of VerifiedVacant that the latest comparison found at one member less than a majority.
-	TiedVacant int `json:"tied_vacant,omitempty"`
-	// UntiedKeySum is a digest of the keys of the other verified vacancies.
-	UntiedKeySum uint64 `json:"untied_key_sum,omitempty"`
 }
 
 // Add adds other to c.
@@ -51,12 +37,6 @@ func (c *LeaseCounts) Add(other LeaseCounts) {
 	c.Overdue += other.Overdue
 	c.Settled += other.Settled
 	c.Proposed += other.Proposed
-	c.Expired += other.Expired
-	c.Vacant += other.Vacant
-	c.VerifiedExpired += other.VerifiedExpired
-	c.VerifiedVacant += other.VerifiedVacant
-	c.TiedVacant += other.TiedVacant
-	c.UntiedKeySum += other.UntiedKeySum
 }
 
 // CountGranted returns the part of Renewed whose grant a renewal has proven.
@@ -91,7 +71,6 @@ type ServerCensus struct {
 	Processes map[wire.NodeID]ProcessCensus `json:"processes,omitempty"`
 	// ByProcess has a separate census for each of Processes, if there are several.
 	ByProcess map[wire.NodeID]ServerCensus `json:"by_process,omitempty"`
-	HolderSilences
 }
 
 // ProcessCensus is the state of one process that a change of the map depends on (C2).
@@ -118,27 +97,25 @@ func ComputePathDetectionDelay(m *placement.Map) time.Duration {
 	return 3*m.Timing.RenewInterval + timing.MaxRoundTrip
 }
 
-// SurveyFleet is SurveyCluster followed by Survey.AddCensuses and Survey.extendRefills.
+// SurveyFleet is SurveyCluster followed by Survey.AddCensuses.
 func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, error) {
 	survey, err := c.SurveyCluster(ctx, m)
 	if err != nil {
 		return Survey{}, err
 	}
 	survey.censusRequestedAt = time.Now()
-	censuses := survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
-	survey.extendRefills(censuses)
-	survey.markPendingVacancies(censuses)
+	survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
 	return survey, ctx.Err()
 }
 
-// collectCensuses adds and returns the result of fetch. Censuses are not simultaneous, so a grant or a release between
+// collectCensuses adds the result of fetch. Censuses are not simultaneous, so a grant or a release between
 // them resembles a failed path. If they show one, it counts only if a second call of fetch shows it too.
-func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) []Result[Census] {
+func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) {
 	censuses := fetch(s.Statuses)
 	statuses := slices.Clone(s.Statuses)
 	s.AddCensuses(censuses)
 	if len(s.unreachedSets) == 0 {
-		return censuses
+		return
 	}
 	repeated := fetch(s.Statuses)
 	for index, census := range repeated {
@@ -148,13 +125,12 @@ func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) 
 	}
 	s.Statuses = statuses
 	s.addRepeatedCensuses(censuses, repeated)
-	return censuses
 }
 
 func (c Client) fetchCensuses(ctx context.Context, statuses []Result[Status]) []Result[Census] {
 	responses := CallEach(statuses, func(status Result[Status]) ([]byte, error) {
-		// Only a ready acceptor has every holder's records.
-		if status.Err != nil || status.Value.State != StateReady {
+		// Only a refilled acceptor has every holder's records.
+		if status.Err != nil || !status.Value.IsRefilled() {
 			return nil, nil
 		}
 		return c.requestCensus(ctx, status.Value.Address)

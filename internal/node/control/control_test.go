@@ -52,36 +52,22 @@ func newTestCluster(t *testing.T) *testCluster {
 }
 
 type fakeBackend struct {
-	jointGenerations []wire.VolumeGeneration
-
-	keys        *keyring.Keyring
-	member      placement.Acceptor
-	signedMap   SignedMap
-	pushCount   atomic.Int32
-	generations []wire.VolumeGeneration
+	keys      *keyring.Keyring
+	member    placement.Acceptor
+	signedMap SignedMap
+	pushCount atomic.Int32
 }
 
 func (b *fakeBackend) GetKeyring() *keyring.Keyring              { return b.keys }
 func (b *fakeBackend) GetIdentity() (placement.MemberID, uint64) { return b.member.ID, testIncarnation }
 func (b *fakeBackend) GetSignedMap() SignedMap                   { return b.signedMap }
 func (b *fakeBackend) CompareVersions(Versions) Versions         { return Versions{ID: b.member.ID} }
-func (b *fakeBackend) GetVacancies(context.Context, VacancyQuery) (VacancyPage, error) {
-	return VacancyPage{}, nil
+
+func (b *fakeBackend) ReadRecoveryPage(context.Context, wire.RecoveryRequest) (wire.RecoveryPage, error) {
+	return wire.RecoveryPage{}, nil
 }
 
-func (b *fakeBackend) ExportGenerations(context.Context, uint64) ([]wire.VolumeGeneration, error) {
-	return b.generations, nil
-}
-
-func (b *fakeBackend) ImportGenerations(_ context.Context, _, _ uint64, generations []wire.VolumeGeneration) error {
-	b.generations = append(b.generations, generations...)
-	return nil
-}
-
-func (b *fakeBackend) ImportJointGenerations(_ context.Context, _, _ uint64, generations []wire.VolumeGeneration) error {
-	b.jointGenerations = append(b.jointGenerations, generations...)
-	return nil
-}
+func (b *fakeBackend) RequestRecovery(context.Context, []placement.MemberID) error { return nil }
 
 func (b *fakeBackend) GetFloorReport(context.Context) (FloorReport, error) { return FloorReport{}, nil }
 
@@ -91,14 +77,6 @@ func (b *fakeBackend) AcceptPush(SignedMap) error { b.pushCount.Add(1); return n
 
 func (b *fakeBackend) GetControlStatus(context.Context) (Status, error) {
 	return Status{ID: b.member.ID, Name: b.member.Name}, nil
-}
-
-func (b *fakeBackend) GetExpiryEvidence(_ context.Context, query ExpiryQuery) ([]wire.ExpiryEvidence, error) {
-	return make([]wire.ExpiryEvidence, len(query.Terms)), nil
-}
-
-func (b *fakeBackend) GetExpiryDigests(_ context.Context, query DigestQuery) ([]wire.ExpiryDigest, error) {
-	return make([]wire.ExpiryDigest, len(query.Cells)), nil
 }
 
 func (b *fakeBackend) GetCensus(context.Context) (Census, error) { return Census{}, nil }

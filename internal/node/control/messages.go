@@ -41,18 +41,14 @@ const (
 	StateCatchingUp State = "catching-up"
 	// StateRestartWait means that R3 keeps it from voting.
 	StateRestartWait State = "restart-wait"
-	// StateRefilling means that it votes, but not every holder has renewed with it yet.
+	// StateRefilling means that it votes, but not every holder has renewed with it yet, or it has UnrecoveredCells.
 	StateRefilling State = "refilling"
-	// StateReady means that it votes in all its cells and has every healthy holder's record.
+	// StateReady means that it votes in all its cells, has recovered their generations, and has every healthy holder's record.
 	StateReady State = "ready"
 )
 
 // StateUDPUnreachable replaces the state that an acceptor reports, if it does not answer the surveyor on UDP.
 const StateUDPUnreachable State = "udp-unreachable"
-
-// StateOtherWireFormat replaces StateRefilling and StateReady if the acceptor's wire format is not the surveyor's.
-// It votes only for servers with its own format, and the surveyor gets neither its census nor a reply to a probe.
-const StateOtherWireFormat State = "other-wire-format"
 
 // Status is an acceptor's report on itself.
 type Status struct {
@@ -80,7 +76,6 @@ type Status struct {
 	// CaughtUpCells is set only in StateCatchingUp. It has the cells that VotingCellCount counts.
 	CaughtUpCells CellBitmap `json:"caught_up_cells,omitempty"`
 
-	// Uptime is 0 for a build that does not report it.
 	Uptime          time.Duration `json:"uptime_ns"`
 	RestartWaitLeft time.Duration `json:"restart_wait_left_ns"`
 	// RefillLeft includes RestartWaitLeft.
@@ -88,21 +83,17 @@ type Status struct {
 	RecordCount      int           `json:"record_count"`
 	OwnerCount       int           `json:"owner_count"`
 	MinRenewalMargin time.Duration `json:"min_renewal_margin_ns"`
-	// ReadyFor is the time since the acceptor's own refill time ended. It is 0 before, and for a build that does not report it.
-	ReadyFor time.Duration `json:"ready_for_ns,omitempty"`
-	// AwaitsGenerations is set until the holders have restored the generations that a cell change has made unknown (G2).
-	AwaitsGenerations bool `json:"awaits_generations,omitempty"`
-	// CanCopyGenerations is false for a build without G6.
-	CanCopyGenerations bool `json:"can_copy_generations,omitempty"`
-	// IsCopyingLogs is set while the acceptor votes, and a copy of its peers' expiry logs is due or running.
-	IsCopyingLogs bool `json:"copying_logs,omitempty"`
-	// HasPendingVacancies is set if that copy has downloaded vacancies. The surveyor also sets it if the censuses show some.
-	HasPendingVacancies bool `json:"pending_vacancies,omitempty"`
+	// FailedLeaseCount counts the leases that this incarnation has seen end without a deliberate release.
+	FailedLeaseCount uint64 `json:"failed_lease_count"`
+	// UnrecoveredCells has its cells in which no majority has answered a recovery pass in the epoch that it enforces (G6).
+	UnrecoveredCells CellBitmap `json:"unrecovered_cells,omitempty"`
+	// UnreadPeers has the members that the latest recovery pass of some cell has yet to read.
+	UnreadPeers []placement.MemberID `json:"unread_peers,omitempty"`
 
 	PrimaryKeyID uint32   `json:"primary_key_id"`
 	KeyIDs       []uint32 `json:"key_ids"`
 	BuildVersion string   `json:"build_version"`
-	// WireFormat is the version of its datagrams, or 0 for a build that answers no UDP probe.
+	// WireFormat is the version of its datagrams.
 	WireFormat int `json:"wire_format"`
 	// UnreachablePorts is set by the surveyor, together with StateUDPUnreachable.
 	UnreachablePorts []uint16 `json:"unreachable_udp_ports,omitempty"`
@@ -142,12 +133,10 @@ func (s Status) describeState() string {
 	case StateRestartWait:
 		return fmt.Sprintf("restart-wait: votes in %v", s.RestartWaitLeft.Round(precision))
 	case StateRefilling:
-		if s.HasPendingVacancies {
-			return "refilling: copying the volumes without a primary, so their count can be too low"
+		if s.RefillLeft == 0 {
+			return "refilling: reading the generations of a majority of each of its cells, over TCP"
 		}
 		return fmt.Sprintf("refilling: ready in %v", s.RefillLeft.Round(precision))
-	case StateOtherWireFormat:
-		return "other-wire-format: drops the datagrams of this build; finish the upgrade"
 	case StateUDPUnreachable:
 		return fmt.Sprintf("udp-unreachable: answers on TCP, but not on UDP ports %v; check the firewalls", s.UnreachablePorts)
 	default:
@@ -168,11 +157,17 @@ type Record struct {
 	TombstoneCount  int            `json:"tombstone_count"`
 	// IsOverdue is set if Holder has missed a heartbeat.
 	IsOverdue bool `json:"overdue"`
-	// ExpiredHolder is the server whose lease expired VacantFor ago, if the volume has had no holder since.
-	ExpiredHolder string        `json:"expired_holder,omitempty"`
-	VacantFor     time.Duration `json:"vacant_for_ns,omitempty"`
-	// IsHandover is set if that lease was released in a handover instead.
-	IsHandover bool `json:"handover,omitempty"`
+	// Generation is the highest that the acceptor has, as "token.sequence".
+	Generation  string      `json:"generation,omitempty"`
+	StaleCopies []StaleCopy `json:"stale_copies,omitempty"`
+}
+
+// StaleCopy is a server that was refused for its generation, and has not asked with a current one since (G3).
+type StaleCopy struct {
+	Server string `json:"server"`
+	// Generation is empty if the server stated none.
+	Generation string        `json:"generation"`
+	RefusedAgo time.Duration `json:"refused_ago_ns"`
 }
 
 // Versions is what two acceptors exchange to compare maps (C4).

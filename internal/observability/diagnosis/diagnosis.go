@@ -18,10 +18,10 @@ import (
 const (
 	Held              = "held"
 	NoMajority        = "no_majority"
-	OtherWireFormat   = "other_wire_format"
 	HolderSilent      = "holder_silent"
 	HolderUnreachable = "holder_unreachable"
 	Contended         = "contended"
+	StaleCopy         = "stale_copy"
 	Free              = "free"
 )
 
@@ -88,21 +88,10 @@ func FindRenewedRecord(cell placement.Cell, members []Member) control.Record {
 func DiagnoseVolume(cell placement.Cell, members []Member, held, renewed control.Record) (diagnosis, explanation string) {
 	records := map[placement.MemberID]control.Record{}
 	var longest control.Record
-	var absentNames, otherFormatNames []string
-	// The members of a majority must have the same wire format, so only those of one format count.
-	hasOtherFormat := func(id placement.MemberID) bool {
-		return slices.ContainsFunc(members, func(member Member) bool {
-			return member.Status.ID == id && member.Status.State == control.StateOtherWireFormat
-		})
-	}
-	countsOtherFormat := reconfig.HasQuorum(cell, hasOtherFormat)
+	var absentNames []string
 	for _, member := range members {
-		member.Record.CanVote = member.Record.CanVote && member.Status.State != control.StateUDPUnreachable &&
-			hasOtherFormat(member.Status.ID) == countsOtherFormat
+		member.Record.CanVote = member.Record.CanVote && member.Status.State != control.StateUDPUnreachable
 		records[member.Status.ID] = member.Record
-		if hasOtherFormat(member.Status.ID) {
-			otherFormatNames = append(otherFormatNames, member.Status.Name)
-		}
 		if !member.Record.CanVote {
 			absentNames = append(absentNames, member.Status.Name)
 		} else if member.Record.TimeLeft > longest.TimeLeft {
@@ -126,36 +115,16 @@ func DiagnoseVolume(cell placement.Cell, members []Member, held, renewed control
 	case !hasVotingMajority:
 		return NoMajority, fmt.Sprintf("No server can win: the cell has no voting majority, because %s do not vote or cannot be reached from here.",
 			control.JoinLimited(absentNames))
-	case countsOtherFormat:
-		return OtherWireFormat, fmt.Sprintf("No server of this build can win, and lookups from here cannot confirm a holder: %s, a majority of the cell, "+
-			"use another wire format and vote only for servers with that format. Finish the upgrade.", control.JoinLimited(otherFormatNames))
 	case renewed.Holder != "" && renewed.Token == longest.Token:
 		return HolderUnreachable, fmt.Sprintf("%s renews the lease, but lookups from here do not reach it at %v, UDP port %d: "+
 			"a firewall blocks that port, or NAT has rewritten it. Give the server a fixed listen port, allow UDP to that port and the next two, "+
 			"and behind NAT set advertised_address.",
 			renewed.Holder, renewed.HolderAddress.Addr(), renewed.HolderAddress.Port()+uint16(transport.ClassLookup))
 	case hasFreeMajority:
-		return Free, describeExpiry(cell, records) +
-			"The lease is free, and a majority would grant it: no server asks for it, or those that do cannot reach the cell or use an unknown key."
+		return diagnoseFreeVolume(members)
 	case hasOneOwner:
 		return HolderSilent, fmt.Sprintf("%s at %v has live records but does not confirm or renew: it has crashed, is paused or is cut off. "+
 			"Unless it renews them, another server can win within %v.", longest.Holder, longest.HolderAddress, timeLeft)
 	}
 	return Contended, fmt.Sprintf("Several servers have live records and none confirms. Unless one wins, the records expire within %v.", timeLeft)
-}
-
-// describeExpiry returns a sentence about the last lease if a majority saw it expire, and otherwise "".
-func describeExpiry(cell placement.Cell, records map[placement.MemberID]control.Record) string {
-	for _, member := range cell.Members {
-		record := records[member]
-		agrees := func(other placement.MemberID) bool { return records[other].ExpiredHolder == record.ExpiredHolder }
-		if record.ExpiredHolder != "" && reconfig.HasQuorum(cell, agrees) {
-			cause := "expired"
-			if record.IsHandover {
-				cause = "was released for a handover"
-			}
-			return fmt.Sprintf("The volume has had no primary since the lease of %s %s %v ago. ", record.ExpiredHolder, cause, record.VacantFor.Round(time.Second))
-		}
-	}
-	return ""
 }
