@@ -114,7 +114,7 @@ tests:
       - {series: 'volease_agent_keep_alive_timeouts_total{job="volease", instance="bad"}', values: 0x18 3 3}
       - {series: 'volease_agent_keep_alive_timeouts_total{job="volease", instance="good"}', values: 7x18 0 0}
       - {series: 'volease_acceptor_state{job="volease", instance="bad", state="no-map"}', values: 1x15 0x4}
-      - {series: 'volease_acceptor_state{job="volease", instance="bad", state="catching-up"}', values: 0x15 1x4}
+      - {series: 'volease_acceptor_state{job="volease", instance="bad", state="not-enrolled"}', values: 0x15 1x4}
       - {series: 'volease_acceptor_state{job="volease", instance="good", state="ready"}', values: 1x19 0}
       - {series: 'volease_acceptor_state{job="volease", instance="good", state="restart-wait"}', values: 0x19 1}
       - {series: 'volease_acceptor_renewal_margin_seconds{job="volease", instance="bad"}', values: 2x20}

@@ -1,219 +1,103 @@
 package operator
 
 import (
-	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/membership/mapstore"
+	"golang.org/x/sys/unix"
+
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/control"
-	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
-// environment is the reconfig.Environment of one procedure.
-type environment struct {
-	Operator
-	ctx    context.Context
-	client control.Client
-	// head is the version that was last loaded or committed.
-	head         control.SignedMap
-	hasCommitted bool
-	// checkedCells has the indexes of the cells that have passed checkChangedCells. It is nil unless the first commit needed that check.
-	checkedCells map[int]bool
-	// hasComparedSeeds is set once compareWithSeeds has succeeded in this procedure.
-	hasComparedSeeds bool
-	// isSilent is set for each address whose last status request got no answer.
-	isSilent map[string]bool
-	// off is reconfig.Request.Off, if it is to be checked before each commit.
-	off []placement.MemberID
-	// storedVersions has the stored version in each acceptor's last answer.
-	storedVersions map[placement.MemberID]uint64
-	// probesUDP makes QueryAcceptors probe the UDP ports even without a joint cell.
-	probesUDP bool
-}
+// failedAcceptorTimeout is how long callAll waits for an acceptor whose previous call has failed.
+const failedAcceptorTimeout = 200 * time.Millisecond
 
-func (o Operator) newEnvironment(ctx context.Context) *environment {
-	publicKey := placement.DerivePublicKey(o.SigningKey)
-	return &environment{
-		Operator: o, ctx: ctx, storedVersions: map[placement.MemberID]uint64{},
-		isSilent: map[string]bool{},
-		client:   control.Client{Keyring: o.Keyring, PublicKey: publicKey, DialContext: o.DialContext},
+// callAll calls all acceptors concurrently, and passes their results to observe until that returns true. The other calls
+// continue, so a late answer makes the next callAll wait for its acceptor again.
+func callAll[T any](s *session, acceptors []placement.Acceptor, call func(control.Client, placement.Acceptor) (T, error), observe func(index int, value T) (isDone bool)) {
+	type outcome struct {
+		control.Result[T]
+		index int
 	}
-}
-
-// reloadSigningKey keeps the present key if SigningKeyFile is unset or cannot be read.
-func (e *environment) reloadSigningKey() {
-	key, err := keyring.LoadSigningKey(e.SigningKeyFile)
-	if err == nil {
-		e.SigningKey = key
-		e.client.PublicKey = placement.DerivePublicKey(key)
-	}
-}
-
-func (e *environment) readStore() (control.SignedMap, error) {
-	document, err := e.Store.Load(e.ctx)
-	if err != nil {
-		return control.SignedMap{}, err
-	}
-	m, err := placement.VerifyMap(document, e.client.PublicKey)
-	if errors.Is(err, placement.ErrBadSignature) && e.head.Map != nil && len(reconfig.ListChangingCells(e.head.Map)) > 0 {
-		err = fmt.Errorf("%w; if the key was replaced, finish or abort the change of version %d with the new one", err, e.head.Map.Version)
-	}
-	if err != nil {
-		return control.SignedMap{}, fmt.Errorf("verify the map store's map with the signing key: %w", err)
-	}
-	if m.ClusterID != e.Keyring.ClusterID {
-		return control.SignedMap{}, fmt.Errorf("the map store belongs to cluster %v, the keyring to cluster %v", m.ClusterID, e.Keyring.ClusterID)
-	}
-	return control.SignedMap{Map: m, Document: document}, nil
-}
-
-func (e *environment) LoadMap() (*placement.Map, error) {
-	stored, err := e.readStore()
-	if err != nil {
-		return nil, err
-	}
-	m := stored.Map
-	// C1: wiped acceptors could not tell that the store was restored from a backup.
-	if e.head.Map != nil && m.Version < e.head.Map.Version {
-		return nil, fmt.Errorf("%w: the map store went back from version %d to %d", placement.ErrForkedChain, e.head.Map.Version, m.Version)
-	}
-	if e.head.Map != nil {
-		if err := placement.CheckSameChain(e.head.Map, m); err != nil {
-			return nil, fmt.Errorf("the map store was replaced: %w", err)
+	outcomes, awaited, client := make(chan outcome, len(acceptors)), map[int]bool{}, s.client
+	for index, acceptor := range acceptors {
+		_, hasFailed := s.failures.Load(acceptor.ID)
+		if !hasFailed {
+			awaited[index] = true
+			s.awaitedCalls.Add(1)
 		}
+		s.calls.Go(func() {
+			value, err := call(client, acceptor)
+			if err == nil {
+				s.failures.Delete(acceptor.ID)
+			} else if s.ctx.Err() == nil {
+				s.failures.Store(acceptor.ID, err)
+			}
+			outcomes <- outcome{control.Result[T]{Value: value, Err: err}, index}
+			if !hasFailed {
+				s.awaitedCalls.Done()
+			}
+		})
 	}
-	e.head = stored
-	return m, nil
-}
-
-func (e *environment) CommitMap(next *placement.Map) error {
-	if err := placement.ValidateSuccessor(e.head.Map, next); err != nil {
-		return err
-	}
-	if err := e.checkSignerChange(next); err != nil {
-		return err
-	}
-	if err := e.checkStoreBeforeCommit(next); err != nil {
-		return err
-	}
-	if err := e.checkOffStatement(next); err != nil {
-		return err
-	}
-	document := placement.SignMap(next, e.SigningKey)
-	err := e.Store.Swap(e.ctx, e.head.Document, document)
-	if errors.Is(err, mapstore.ErrConflict) {
-		return fmt.Errorf("%w: version %d was committed by the other command", reconfig.ErrConflict, next.Version)
-	}
-	if err != nil {
-		return fmt.Errorf("commit version %d: %w", next.Version, err)
-	}
-	e.head, e.hasCommitted = control.SignedMap{Map: next, Document: document}, true
-	return nil
-}
-
-func (e *environment) QueryAcceptors(acceptors []placement.Acceptor) (map[placement.MemberID]reconfig.Report, error) {
-	if e.KeyringFile != "" {
-		e.client.Keyring = keyring.Reload(e.KeyringFile, e.client.Keyring)
-	}
-	getStatus := e.client.GetStatus
-	if e.ChecksLeasePaths && (e.probesUDP || len(reconfig.ListJointCells(e.head.Map)) > 0) {
-		getStatus = e.client.ProbeStatus
-	}
-	results := control.CallEach(acceptors, func(acceptor placement.Acceptor) (control.Status, error) { return getStatus(e.ctx, acceptor) })
-	if err := context.Cause(e.ctx); err != nil {
-		return nil, err
-	}
-	reports := make(map[placement.MemberID]reconfig.Report, len(acceptors))
-	for index, result := range results {
-		acceptor := acceptors[index]
-		report, err := e.convertStatus(result.Value)
-		e.storedVersions[acceptor.ID] = report.StoredVersion
-		e.isSilent[acceptor.Address.String()] = isUnanswered(result.Err)
-		if err = cmp.Or(result.Err, err); err != nil {
-			e.reportAcceptorError(acceptor, err)
-		}
-		if report.RefusesKey = errors.Is(err, control.ErrUnauthenticated); err == nil || report.RefusesKey {
-			reports[acceptor.ID] = report
-		}
-	}
-	return reports, nil
-}
-
-func (e *environment) convertStatus(status control.Status) (reconfig.Report, error) {
-	report := reconfig.Report{
-		Incarnation: status.Incarnation, StoredVersion: status.StoredVersion,
-		IsPushed: status.IsPushed, RestartWaitLeft: status.RestartWaitLeft, PrimaryKeyID: status.PrimaryKeyID, KeyIDs: status.KeyIDs,
-		IsUDPUnreachable: status.State == control.StateUDPUnreachable,
-	}
-	for _, cell := range reconfig.ListJointCells(e.head.Map) {
-		if status.UnrecoveredCells.Has(cell) {
-			report.UnrecoveredCells = append(report.UnrecoveredCells, cell)
-		}
-	}
-	storedHash, storedErr := hex.DecodeString(status.StoredHash)
-	mapHash, mapErr := hex.DecodeString(status.MapHash)
-	if err := errors.Join(storedErr, mapErr); err != nil {
-		return reconfig.Report{}, fmt.Errorf("decode stored_hash and map_hash: %w", err)
-	}
-	copy(report.StoredHash[:], storedHash)
-	if copy(report.MapHash[:], mapHash) > 0 {
-		report.MapVersion = status.MapVersion
-	}
-	return report, nil
-}
-
-func (e *environment) pushDocument(document []byte, targets []reconfig.PushTarget) []control.Result[struct{}] {
-	return control.CallEach(targets, func(target reconfig.PushTarget) (struct{}, error) {
-		return struct{}{}, e.client.PushMap(e.ctx, target.Acceptor, target.Incarnation, document, e.SigningKey)
-	})
-}
-
-func (e *environment) PushMap(_ *placement.Map, targets []reconfig.PushTarget) error {
-	if err := e.checkStoreBeforePush(targets); err != nil {
-		return err
-	}
-	results := e.pushDocument(e.head.Document, targets)
-	if err := context.Cause(e.ctx); err != nil {
-		return err
-	}
-	for index, result := range results {
-		if result.Err != nil {
-			e.reportAcceptorError(targets[index].Acceptor, result.Err)
-		}
-	}
-	return nil
-}
-
-// Sleep measures on the acceptors' clock source, because NTP may slew Go's timers by more
-// than 1%.
-func (e *environment) Sleep(duration time.Duration) error {
-	rawClock := clock.NewAcceptorClock()
-	end := rawClock.Now().Add(duration)
-	for remaining := duration; remaining > 0; remaining = end.Sub(rawClock.Now()) {
+	timeout := time.After(failedAcceptorTimeout)
+	for pendingCount := len(acceptors); pendingCount > 0 && (timeout != nil || len(awaited) > 0); {
 		select {
-		case <-time.After(remaining):
-		case <-e.ctx.Done():
-			return context.Cause(e.ctx)
+		case <-timeout:
+			timeout = nil
+		case received := <-outcomes:
+			pendingCount--
+			delete(awaited, received.index)
+			if received.Err == nil && observe(received.index, received.Value) {
+				return
+			}
 		}
+	}
+}
+
+// Send implements consensus.Environment.
+func (s *session) Send(acceptors []placement.Acceptor, request consensus.Request, observe func(consensus.Reply) bool) error {
+	s.result.IsChanged = s.result.IsChanged || request.Phase == consensus.PhaseAccept
+	encoded := control.NewCommitRequest(request)
+	callAll(s, acceptors, func(client control.Client, acceptor placement.Acceptor) (consensus.Reply, error) {
+		return client.SendCommitRequest(s.ctx, acceptor, encoded)
+	}, func(_ int, reply consensus.Reply) bool { return observe(reply) })
+	return context.Cause(s.ctx)
+}
+
+// StoreMap implements consensus.Environment.
+func (s *session) StoreMap(signed placement.SignedMap) error {
+	if err := s.client.StoreMapFile(s.ctx, s.MapFile, signed); err != nil {
+		return fmt.Errorf("store version %d in map_file: %w", signed.Map.Version, err)
+	}
+	if s.OnMap != nil {
+		s.OnMap(signed.Map)
 	}
 	return nil
 }
 
-func (e *environment) ReportProgress(progress reconfig.Progress) {
-	if e.OnProgress != nil {
-		e.OnProgress(progress)
+func checkWritable(path string) error {
+	path, err := atomicfile.ResolveSymlinks(path)
+	if err := errors.Join(err, unix.Faccessat(unix.AT_FDCWD, filepath.Dir(path), unix.W_OK, unix.AT_EACCESS)); err != nil {
+		return fmt.Errorf("the directory of map_file %s is not writable: %w", path, err)
 	}
+	return nil
 }
 
-func (e *environment) reportAcceptorError(acceptor placement.Acceptor, err error) {
-	if e.OnAcceptorError != nil {
-		e.OnAcceptorError(acceptor, err)
+// Now implements controller.Environment.
+func (*session) Now() clock.Instant { return clock.NewAcceptorClock().Now() }
+
+// Sleep implements controller.Environment.
+func (s *session) Sleep(duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-s.ctx.Done():
 	}
+	return context.Cause(s.ctx)
 }

@@ -1,6 +1,5 @@
-// Package operator runs the procedures of package reconfig against a real map store and real
-// acceptors. Every method may be interrupted at any point and called again, by any operator
-// who has the same store and signing key.
+// Package operator runs package controller against real acceptors. Every method may be interrupted at any point and
+// called again, on any host that has the signing key, and concurrently with any other.
 package operator
 
 import (
@@ -8,136 +7,142 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/membership/mapstore"
+	"github.com/jinhae-cloud/volease/internal/membership/controller"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
 
-// pushRetryInterval is the pause between two attempts of PushToAll.
-const pushRetryInterval = 100 * time.Millisecond
+const (
+	// passInterval is the pause of Run after a pass that has committed nothing, and retryInterval that of the other methods.
+	passInterval  = time.Second
+	retryInterval = 200 * time.Millisecond
+)
 
-// Operator holds what a change of the map needs.
+// ErrSuperseded means that another topology was declared before the map matched the one of Apply.
+var ErrSuperseded = errors.New("another command has declared a different topology")
+
+// Operator holds what a change of the map needs. Its methods wait for acceptors until their context ends.
 type Operator struct {
-	Store      mapstore.Store
 	SigningKey ed25519.PrivateKey
 	Keyring    *keyring.Keyring
-	// KeyringFile is optional. Keyring is reloaded from it before each pass over the acceptors.
-	KeyringFile string
-	// SigningKeyFile is optional. PushContinuously reloads SigningKey from it before each pass.
-	SigningKeyFile string
-	// MapFile and Seeds are optional. A version from either that the store lacks stops a commit (C1).
+	// MapFile has the newest version that this host knows. It may be of any age, or missing if one of Seeds answers.
 	MapFile string
-	Seeds   []string
-	// IsStoreCurrent is the operator's statement that no other store has a later version (C1).
-	IsStoreCurrent bool
-	// TrustedKeys, if not nil, verifies an acceptor's map that SigningKey has not signed, for the comparison with the store's chain.
-	TrustedKeys *placement.ClusterPublicKey
-	// IsPreviousKeyLost is the operator's statement that the stored map's signing key cannot end the change in progress.
-	// It permits ReplaceSigningKey during that change (C2).
-	IsPreviousKeyLost bool
-	// ChecksLeasePaths makes the procedures probe the acceptors' UDP ports, start a change only if the servers
-	// reach its new members (C2), and ask acceptors whether they reach those that are declared off (C3).
-	ChecksLeasePaths bool
-	// DialContext is optional.
+
+	// The remaining fields are optional.
+
+	Seeds []string
+	// LegacyMapFile is the file store of an earlier release. It is only read.
+	LegacyMapFile string
+	// MarkerFile permits the first start (M9).
+	MarkerFile string
+	// TrustedKeys verifies maps. The default is the public key of SigningKey.
+	TrustedKeys placement.ClusterPublicKey
+	// Keyring is reloaded from KeyringFile before each pass. Run also reloads SigningKey from SigningKeyFile.
+	KeyringFile, SigningKeyFile string
+	// ReplaceAfter and IsEphemeral are those of controller.Config.
+	ReplaceAfter time.Duration
+	IsEphemeral  bool
+	// DialContext replaces the host's network. UDP ports are then not probed, because the probes would bypass it.
 	DialContext control.DialFunc
-	// OnProgress is optional.
-	OnProgress func(reconfig.Progress)
-	// OnAcceptorError is optional. It receives the cause of every failed call to an acceptor.
-	OnAcceptorError func(placement.Acceptor, error)
+	// OnMap receives each version that is learned, or committed and not yet sent.
+	OnMap  func(*placement.Map)
+	OnPass func(Pass)
 }
 
-// CreateCluster commits first to the empty store, and waits until every acceptor has stored
-// it (C4). The acceptors may start before or during the call.
-func (o Operator) CreateCluster(ctx context.Context, first *placement.Map) error {
-	if err := o.Store.Swap(ctx, nil, placement.SignMap(first, o.SigningKey)); err != nil {
-		return fmt.Errorf("commit the first map: %w", err)
+// Pass is the outcome of one step, or of one failed attempt of a command.
+type Pass struct {
+	// Map is nil until one is known.
+	Map  *placement.Map
+	Step controller.Status
+	Err  error
+}
+
+// Result is the state in which a method has left the cluster.
+type Result struct {
+	Map *placement.Map
+	// IsChanged reports whether the method has proposed a version or waited for one.
+	IsChanged bool
+	// Lagging lists the acceptors that have not confirmed Map. They fetch it from their peers when they return.
+	Lagging []placement.Acceptor
+	// Retired lists the acceptors that have left the map during Apply.
+	Retired []placement.Acceptor
+	// LostCellCount counts the cells for whose lost majority Recover has found no replacements.
+	LostCellCount int
+}
+
+// Run enrols acceptors, replaces failed ones and completes changes until ctx ends.
+func (o Operator) Run(ctx context.Context) {
+	s := o.newSession(ctx)
+	defer s.close()
+	for ctx.Err() == nil {
+		if key, err := keyring.LoadSigningKey(o.SigningKeyFile); err == nil && !key.Equal(s.SigningKey) {
+			s.SigningKey, s.controller = key, nil
+		}
+		if err := s.attempt(s.step); err != nil || s.status.Action == "" {
+			_ = s.Sleep(passInterval) // The loop's condition covers its error.
+		}
 	}
-	_, err := o.PushToAll(ctx)
-	return err
 }
 
-// PushToAll repeats Push until every acceptor has confirmed it. If ctx ends first, it returns
-// the last complete result together with the error.
-func (o Operator) PushToAll(ctx context.Context) (reconfig.Result, error) {
-	environment := o.newEnvironment(ctx)
-	var last reconfig.Result
-	for {
-		result, err := environment.push(reconfig.Push)
-		if err == nil {
-			if last = result; len(result.Lagging) == 0 {
-				return result, nil
+// Apply declares topology, and returns once the map matches it.
+func (o Operator) Apply(ctx context.Context, topology placement.Topology) (Result, error) {
+	return o.runCommand(ctx, func(s *session) error {
+		if err := s.retry(func() error { return s.controller.DeclareTopology(topology) }); err != nil {
+			return err
+		}
+		declared, checked := s.getMap(), s.getMap()
+		err := s.stepUntil(func(status controller.Status) bool {
+			if status.Map != checked && !controller.IsDeclared(status.Map, topology) {
+				return true
 			}
-			err = environment.Sleep(pushRetryInterval)
+			checked = status.Map
+			return status.MatchesTopology
+		})
+		if err != nil {
+			return fmt.Errorf("%w; the topology stays declared, so a controller continues the change, and applying the previous topology reverts it", err)
 		}
-		if err != nil && len(last.Lagging) > 0 && ctx.Err() != nil {
-			first := last.Lagging[0]
-			return last, fmt.Errorf("%d acceptors have not confirmed map version %d, among them %q at %v (%s): %w",
-				len(last.Lagging), last.Map.Version, first.Acceptor.Name, first.Acceptor.Address, first.Reason, err)
+		if m := s.getMap(); m != checked {
+			return fmt.Errorf("%w, as of version %d", ErrSuperseded, m.Version)
 		}
-		if err != nil && !errors.Is(err, reconfig.ErrConflict) {
-			return last, err
-		}
-	}
+		s.result.Retired, s.result.IsChanged = checked.ListAbsentAcceptors(declared.Acceptors), s.result.IsChanged || checked != declared
+		return nil
+	})
 }
 
-// PushContinuously repeats reconfig.PushUnattended until ctx ends, so that acceptors with empty state directories vote
-// again by themselves (C4). It never changes the map. onPass receives the outcome of each pass.
-func (o Operator) PushContinuously(ctx context.Context, onPass func(reconfig.Result, error)) {
-	o.ChecksLeasePaths = false // It starts no change.
-	environment := o.newEnvironment(ctx)
-	for {
-		environment.reloadSigningKey()
-		result, err := environment.push(reconfig.PushUnattended)
-		if ctx.Err() == nil && !errors.Is(err, reconfig.ErrConflict) {
-			onPass(result, err)
-		}
-		if environment.Sleep(reconfig.PushInterval) != nil {
-			return
-		}
-	}
+// SetServersDenied adds the servers called names to the deny list, or removes them.
+func (o Operator) SetServersDenied(ctx context.Context, names []string, isDenied bool) (Result, error) {
+	return o.runCommand(ctx, func(s *session) error {
+		return s.retry(func() error { return s.controller.SetServersDenied(names, isDenied) })
+	})
 }
 
-// Push runs reconfig.Push.
-func (o Operator) Push(ctx context.Context) (reconfig.Result, error) {
-	return o.newEnvironment(ctx).push(reconfig.Push)
+// ReplaceSigningKey makes SigningKey the signer of the map. TrustedKeys verifies the previous signer's versions.
+func (o Operator) ReplaceSigningKey(ctx context.Context) (Result, error) {
+	return o.runCommand(ctx, func(s *session) error {
+		startedAt := time.Now()
+		return s.retry(func() error {
+			// A holder that does not trust the new key must fetch the last change of its cells now. No lease outlasts this wait.
+			observed, err := s.observeNewest()
+			if err != nil {
+				return err
+			}
+			if observed.hasOutdatedHolder() && time.Since(startedAt) < observed.m.Timing.LeaseDuration {
+				return fmt.Errorf("%w for holders to fetch version %d", errWaiting, observed.m.Version)
+			}
+			return s.controller.UseSigningKey()
+		})
+	})
 }
 
-// Apply runs reconfig.Apply. It waits for acceptors until ctx ends.
-func (o Operator) Apply(ctx context.Context, request reconfig.Request) (reconfig.Result, error) {
-	e := o.newEnvironment(ctx)
-	if o.ChecksLeasePaths {
-		e.probesUDP, e.off = true, request.Off
-		defer e.monitorOffAddresses()()
-	}
-	return reconfig.Apply(e.addHolderMonitor(), request)
-}
-
-// Abort runs reconfig.Abort.
-func (o Operator) Abort(ctx context.Context) (reconfig.Result, error) {
-	return reconfig.Abort(o.newEnvironment(ctx))
-}
-
-// SetServersDenied runs reconfig.SetServersDenied.
-func (o Operator) SetServersDenied(ctx context.Context, names []string, isDenied bool) (reconfig.Result, error) {
-	return reconfig.SetServersDenied(o.newEnvironment(ctx).addHolderMonitor(), names, isDenied)
-}
-
-// LoadPublished runs reconfig.LoadPublished.
-func (o Operator) LoadPublished(ctx context.Context) (*placement.Map, error) {
-	e := o.newEnvironment(ctx)
-	m, err := reconfig.LoadPublished(e)
-	// C1: the last changed cells may have missed later versions. Version 1 needs no acceptor's confirmation, so any signer counts against it.
-	if err == nil {
-		err = e.compareWithMapFile(m.Version > 1)
-	}
-	return m, err
-}
-
-// LoadMap returns the newest map in the store.
+// LoadMap returns the newest map that the files and a sample of the acceptors have.
 func (o Operator) LoadMap(ctx context.Context) (*placement.Map, error) {
-	return o.newEnvironment(ctx).LoadMap()
+	s := o.newSession(ctx)
+	defer s.close()
+	stored, _ := s.loadStoredMap() // The seeds may have a map.
+	newest, err := s.client.FetchNewestMap(ctx, stored, o.Seeds)
+	return newest.Map, err
 }

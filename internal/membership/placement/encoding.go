@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -117,6 +118,14 @@ func (e *encoder) writeAcceptor(acceptor Acceptor) {
 	for _, field := range []string{acceptor.Name, string(address), acceptor.Location, acceptor.Host} {
 		e.writeString(field)
 	}
+}
+
+// HasMapPrefix reports whether data, which may be truncated or damaged, starts like a map of the cluster clusterID.
+func HasMapPrefix(data []byte, clusterID ClusterID) bool {
+	if len(data) <= len(mapMagic)+len(clusterID) {
+		return strings.HasPrefix(mapMagic, string(data[:min(len(data), len(mapMagic))]))
+	}
+	return checkMapHeader(data) == nil && ClusterID(data[len(mapMagic)+1:]) == clusterID
 }
 
 // checkMapHeader distinguishes other files and other format versions from damaged maps.

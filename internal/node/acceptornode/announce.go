@@ -20,9 +20,10 @@ const (
 )
 
 // runAnnouncements compares versions with the peers in turn, and with the retired acceptors. That reaches an acceptor
-// whose map lists no running member: one that was off during a change, restored from a backup, or wrongly declared off.
+// whose map lists no running member: one that was off during a change, restored from a backup, or excluded behind a partition.
 func (n *Node) runAnnouncements() {
 	for round := rand.N(placement.MaxAcceptorCount); n.sleep(announceInterval/2 + rand.N(announceInterval)); round++ {
+		n.retryFailedWrite()
 		m := n.GetMap()
 		if m == nil {
 			continue
@@ -35,7 +36,10 @@ func (n *Node) runAnnouncements() {
 		if retired := n.listAssignedRetired(m); len(retired) > 0 {
 			targets = append(targets, retired[round%len(retired)])
 		}
-		control.CallEach(targets, func(target placement.Acceptor) (time.Duration, error) { return n.compareVersions(target), nil })
+		control.CallEach(targets, func(target placement.Acceptor) (struct{}, error) {
+n.compareVersions(target)
+return struct{}{}, nil
+})
 	}
 }
 
@@ -64,13 +68,24 @@ func (n *Node) listAssignedRetired(m *placement.Map) []placement.Acceptor {
 	return assigned
 }
 
-// recordAnnouncement takes no lock for a version that is in force.
-func (n *Node) recordAnnouncement(version uint64) {
-	if version > getVersion(n.GetMap()) {
-		n.maps.mutex.Lock()
-		defer n.maps.mutex.Unlock()
-		n.maps.announcedVersion = max(n.maps.announcedVersion, version)
+func (n *Node) compareVersions(peer placement.Acceptor) {
+	versions, err := n.newClient().CompareVersions(n.ctx, peer, n.getVersions())
+	isForked := versions.IsForked || n.contradictsPeer(versions)
+	n.recordFork(peer, isForked)
+	if err != nil || isForked {
+		n.logger.Debug("versions not compared", "peer", peer.Name, "forked", isForked, "error", err)
+		return
 	}
+	n.requestMap(mapHint{version: versions.MapVersion, address: peer.Address})
+}
+
+func (n *Node) getVersions() control.Versions {
+	view := n.maps.getView()
+	versions := control.Versions{ID: n.id, Address: n.Address(), MapVersion: getVersion(view.Current.Map), MapHash: view.mapHash}
+	if view.IsEnrolled(n.id) {
+		versions.StoredVersion = versions.MapVersion
+	}
+	return versions
 }
 
 // contradictsPeer reports whether the map of peer is known not to be in the chain of the acceptor's own (C1).

@@ -16,11 +16,11 @@ type backend struct{ node *Node }
 
 func (b backend) GetKeyring() *keyring.Keyring { return b.node.keyring.Load() }
 
-func (b backend) GetIdentity() (placement.MemberID, uint64) { return b.node.id, b.node.incarnation }
+func (b backend) GetID() placement.MemberID { return b.node.id }
 
 func (b backend) NewClient() control.Client { return b.node.newClient() }
 
-func (b backend) GetSignedMap() control.SignedMap { return b.node.maps.getView().current }
+func (b backend) GetSignedMap() control.SignedMap { return b.node.maps.getView().Current }
 
 func (b backend) GetControlStatus(ctx context.Context) (control.Status, error) {
 	status, err := b.node.GetStatus(ctx)
@@ -57,27 +57,9 @@ func (b backend) GetRecord(ctx context.Context, id placement.VolumeID) (control.
 }
 
 func (b backend) CompareVersions(peer control.Versions) control.Versions {
-	b.node.recordAnnouncement(peer.MapVersion)
 	b.node.requestMap(mapHint{version: peer.MapVersion, address: peer.Address})
 	own := b.node.getVersions()
 	own.IsForked = b.node.contradictsPeer(peer)
 	return own
 }
 
-func (b backend) AcceptPush(m control.SignedMap) error {
-	if expected := b.GetKeyring().ClusterID; m.Map.ClusterID != expected {
-		return fmt.Errorf("the pushed map belongs to cluster %v, expected %v", m.Map.ClusterID, expected)
-	}
-	err := b.node.updateMaps(m, func(catchUp *reconfig.CatchUp) error {
-		// C4: the fetch of the announced version may still be running, or may have failed.
-		if announced := b.node.maps.announcedVersion; catchUp.IsProvisional() && announced > m.Map.Version {
-			return fmt.Errorf("the pushed map has version %d, but another acceptor has announced version %d", m.Map.Version, announced)
-		}
-		return catchUp.ObservePush(m.Map)
-	})
-	if err != nil {
-		b.node.logMapError(err)
-		return err
-	}
-	return b.node.waitUntilStored()
-}

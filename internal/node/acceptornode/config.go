@@ -28,10 +28,11 @@ type Config struct {
 
 	// The remaining fields are optional.
 
+	// IsEphemeral gives the state directory a new ID at each start, and permits any file system (M1).
+	IsEphemeral bool
 	// KeyringFile is watched for changes to Keyring.
 	KeyringFile string
-	// Seeds and SeedMap tell an acceptor without a stored map where its peers are. Neither
-	// counts as a stored map (C4). Without them it waits for a push.
+	// Seeds and SeedMap tell an acceptor without a stored map where its peers are. Without them it waits for a peer or a controller.
 	Seeds   []string
 	SeedMap control.SignedMap
 	// SeedMapError is why LoadConfig could not use map_file. Start logs it, or fails without Seeds and a stored map.
@@ -51,7 +52,10 @@ func LoadConfig(settings config.Node) (Config, error) {
 			return Config{}, fmt.Errorf("an acceptor needs the setting %s", setting[0])
 		}
 	}
-	loaded := Config{Name: settings.Name, StateDirectory: settings.StateDirectory, KeyringFile: settings.KeyringFile, Seeds: settings.Acceptors}
+	loaded := Config{
+Name: settings.Name, StateDirectory: settings.StateDirectory, IsEphemeral: settings.EphemeralState,
+KeyringFile: settings.KeyringFile, Seeds: settings.Acceptors,
+}
 	var err error
 	if loaded.Address, err = netip.ParseAddrPort(settings.Listen); err != nil {
 		return Config{}, fmt.Errorf("listen: %w", err)
@@ -63,7 +67,7 @@ func LoadConfig(settings config.Node) (Config, error) {
 		return Config{}, err
 	}
 	if settings.MapFile != "" {
-		loaded.SeedMap, loaded.SeedMapError = loadSignedMap(settings.MapFile, loaded)
+		loaded.SeedMap, loaded.SeedMapError = control.Client{Keyring: loaded.Keyring, PublicKey: loaded.PublicKey}.LoadMapFile(settings.MapFile)
 	}
 	return loaded, loaded.validate()
 }
@@ -80,23 +84,3 @@ func (c Config) validate() error {
 	return placement.ValidateNodeName(c.Name)
 }
 
-// loadSignedMap reads the map at path and checks that it belongs to the configured cluster.
-func loadSignedMap(path string, settings Config) (control.SignedMap, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return control.SignedMap{}, err
-	}
-	defer file.Close()
-	document, err := io.ReadAll(io.LimitReader(file, placement.MaxMapSize+1))
-	if err != nil {
-		return control.SignedMap{}, err
-	}
-	m, err := placement.VerifyMap(document, settings.PublicKey)
-	if err != nil {
-		return control.SignedMap{}, fmt.Errorf("%s: %w", path, err)
-	}
-	if m.ClusterID != settings.Keyring.ClusterID {
-		return control.SignedMap{}, fmt.Errorf("%s belongs to cluster %v, the keyring to cluster %v", path, m.ClusterID, settings.Keyring.ClusterID)
-	}
-	return control.SignedMap{Map: m, Document: document}, nil
-}

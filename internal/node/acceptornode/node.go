@@ -56,10 +56,6 @@ type Node struct {
 	pendingHint atomic.Pointer[mapHint]
 	// hintWake is signalled after every store of a hint in pendingHint.
 	hintWake chan struct{}
-	// catchUpWake and writeWake are signalled after every change of maps.
-	catchUpWake, writeWake chan struct{}
-	// writeRequests carries the channel for the result of each waitUntilStored.
-	writeRequests chan chan error
 	// forkedPeers maps the ID of each acceptor in control.Status.ForkedPeers to its name.
 	forkedPeers sync.Map
 	// censusSlot is full during GetCensus.
@@ -80,27 +76,23 @@ func Start(config Config) (*Node, error) {
 	if config.Platform.Clock == nil {
 		config.Platform.Clock = clock.NewAcceptorClock()
 	}
-	if config.Platform.WriteFile == nil {
-		config.Platform.WriteFile = atomicfile.WriteOwned
+	if config.Platform.RunWrite == nil {
+		config.Platform.RunWrite = func(write func() error) error { return write() }
 	}
 	if config.Platform.ReadWallClock == nil {
 		config.Platform.ReadWallClock = time.Now
 	}
 	n := &Node{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		incarnation: max(1, rand.Uint64()), hintWake: make(chan struct{}, 1), catchUpWake: make(chan struct{}, 1),
-		censusSlot: make(chan struct{}, 1),
-		writeWake:  make(chan struct{}, 1), writeRequests: make(chan chan error),
+		incarnation: max(1, rand.Uint64()), hintWake: make(chan struct{}, 1),
+censusSlot: make(chan struct{}, 1), maps: mapState{updateSlot: make(chan struct{}, 1)},
 	}
 	n.keyring.Store(config.Keyring)
 	var err error
 	if n.directory, err = lockStateDirectory(config); err != nil {
 		return nil, err
 	}
-	stored, err := n.directory.loadMap(config)
-	if err == nil {
-		err = n.checkSeedMap(stored)
-	}
+	stored, err := n.directory.loadState(n.newClient(), config.IsEphemeral, n.logger)
 	if err == nil {
 		err = n.bindAddress()
 	}
@@ -113,19 +105,17 @@ func Start(config Config) (*Node, error) {
 	n.id = placement.ComputeMemberID(config.Name, n.Address())
 	// C5: from here on, no earlier process with this identity can still vote.
 	n.voter = voter{node: n, startedAt: config.Platform.Clock.Now()}
-	n.maps.initialize(n.id, stored, n.directory.isProvisional())
-	n.handler = control.NewHandler(backend{n}, config.PublicKey)
+	n.maps.view.Store(&mapView{})
+	n.handler = control.NewHandler(backend{n})
 	n.server = n.handler.NewServer(n.logger)
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.goroutines.Go(func() { n.cancel(n.loop.Run(&n.voter)) })
 
-	if err := n.observeInitialMaps(stored); err != nil {
+	if err := n.enforceInitialState(stored); err != nil {
 		return nil, errors.Join(err, n.listener.Close(), n.Close())
 	}
-	n.logger.Info("acceptor started", "name", config.Name, "address", n.Address(), "stored_version", getVersion(stored.Map))
+	n.logger.Info("acceptor started", "name", config.Name, "address", n.Address(), "stored_version", getVersion(stored.Current.Map), "directory_id", stored.DirectoryID)
 	n.goroutines.Go(func() { n.cancel(control.Serve(n.server, n.listener)) })
-	n.goroutines.Go(n.runMapWrites)
-	n.goroutines.Go(n.runCatchUp)
 	n.goroutines.Go(n.runMapRefresh)
 	n.goroutines.Go(n.runAnnouncements)
 	if config.KeyringFile != "" {
@@ -188,6 +178,7 @@ func (n *Node) Close() error {
 		n.cancel(nil)
 		n.closeError = errors.Join(n.server.Close(), n.loop.Close())
 		n.goroutines.Wait()
+		n.maps.updateSlot <- struct{}{} // No request may write after the directory is unlocked.
 		n.closeError = errors.Join(n.closeError, n.directory.unlock())
 		if cause := context.Cause(n.ctx); !errors.Is(cause, context.Canceled) {
 			n.closeError = errors.Join(fmt.Errorf("acceptor failed: %w", cause), n.closeError)

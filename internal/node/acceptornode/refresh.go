@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// refreshInterval is the mean time between two checks for a map that no push and no
-	// request has announced.
+	// refreshInterval is the mean time between two checks for a map that no request has announced.
 	refreshInterval = 30 * time.Second
 	// bootstrapInterval replaces it while the acceptor has no map.
 	bootstrapInterval = time.Second
@@ -100,8 +99,9 @@ func (n *Node) fetchMap(addresses []string) error {
 		n.logger.Debug("no map fetched", "error", err)
 		return err
 	}
-	err = n.observeMap(m)
-	n.logMapError(err)
+	if err = n.adoptMap(m); err != nil && n.ctx.Err() == nil {
+		n.logger.Error("map not updated", "error", err)
+	}
 	return err
 }
 

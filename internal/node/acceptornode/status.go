@@ -29,9 +29,10 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	// The view is read first: the engine is never behind it.
 	view := n.maps.getView()
 	var engine acceptor.Status
+	var drained consensus.MapID
 	var refillLeft, uptime time.Duration
 	err := n.runOnLoop(ctx, func(now clock.Instant) {
-		uptime = now.Sub(n.voter.startedAt)
+		uptime, drained = now.Sub(n.voter.startedAt), n.voter.drain.GetDrained(now)
 		if n.voter.engine != nil {
 			engine = n.voter.engine.GetStatus(now)
 			refillLeft = max(engine.RestartWaitLeft, n.voter.refilledAt.Sub(now))
@@ -40,12 +41,12 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	keys := n.keyring.Load()
+	keys, version := n.keyring.Load(), getVersion(view.Current.Map)
 	status := control.Status{
 		ID: n.id, Name: n.config.Name, Address: n.Address(), Incarnation: n.incarnation,
-		MapVersion: getVersion(view.current.Map), StoredVersion: view.storedVersion, StoredHash: view.storedHash, StoreError: view.storeError,
-		MapHash: view.currentHash, ForkedPeers: n.listForkedPeers(),
-		IsPushed: view.isPushed, CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
+		MapVersion: version, MapHash: view.mapHash, StoredVersion: version, StoredHash: view.mapHash, ForkedPeers: n.listForkedPeers(),
+DrainedVersion: drained.Version, DrainedHash: hex.EncodeToString(drained.Hash[:]),
+DirectoryID: view.DirectoryID, IsEnrolled: view.IsEnrolled(n.id), CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
 		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime,
 		UnrecoveredCells: control.NewCellBitmap(engine.UnrecoveredCells), UnreadPeers: engine.UnreadPeers,
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
@@ -58,21 +59,21 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		status.KeyIDs = append(status.KeyIDs, key.ID)
 	}
 	status.State = classifyState(view, status)
-	if status.State == control.StateCatchingUp {
-		status.CaughtUpCells = control.NewCellBitmap(view.votingCells)
+	if err := n.maps.storeError.Load(); err != nil {
+		status.StoreError = (*err).Error()
 	}
 	return Status{Status: status, Engine: engine, Transport: n.loop.Stats(), RejectedRequestCount: n.handler.GetRejectedCount()}, nil
 }
 
 func classifyState(view *mapView, status control.Status) control.State {
-	if view.current.Map == nil {
+	if view.Current.Map == nil {
 		return control.StateNoMap
 	}
-	switch _, isMember := view.current.Map.FindAcceptor(status.ID); {
+	switch _, isMember := view.Current.Map.FindAcceptor(status.ID); {
 	case !isMember:
 		return control.StateNotMember
-	case status.VotingCellCount < status.CellCount:
-		return control.StateCatchingUp
+	case !status.IsEnrolled:
+		return control.StateNotEnrolled
 	case status.RestartWaitLeft > 0:
 		return control.StateRestartWait
 	case status.RefillLeft > 0 || status.UnrecoveredCells != nil:

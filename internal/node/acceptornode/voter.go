@@ -28,6 +28,7 @@ type voter struct {
 	// votingCells is in ascending order.
 	votingCells []placement.CellID
 	refilledAt  clock.Instant
+	drain consensus.Drain
 }
 
 // Receive implements transport.Handler.
@@ -64,6 +65,7 @@ func (v *voter) configure(now clock.Instant, m *placement.Map, votingCells []pla
 	}
 	v.votingCells = votingCells
 	v.keeper.Configure(now, m, votingCells)
+	v.drain.ObserveMap(v.node.config.Platform.Clock.Now(), m) // M4: now can precede a vote under the previous map.
 }
 
 func (v *voter) observeNewerMap(version uint64) {

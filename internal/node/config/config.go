@@ -41,12 +41,14 @@ type Node struct {
 	// ClusterPublicKey verifies maps; see placement.ParsePublicKey.
 	ClusterPublicKey string `yaml:"cluster_public_key,omitempty"`
 	KeyringFile      string `yaml:"keyring_file,omitempty"`
-	// MapFile is a signed map to start with. It may be out of date.
+	// MapFile is a signed map to start with. Clients and controllers keep it current.
 	MapFile string `yaml:"map_file,omitempty"`
 	// Acceptors lists HOST:PORT of acceptors to fetch the map from.
 	Acceptors []string `yaml:"acceptors,omitempty"`
-	// StateDirectory is where an acceptor stores the map.
+	// StateDirectory is where an acceptor stores the map and its votes on the next one.
 	StateDirectory string `yaml:"state_directory,omitempty"`
+	// EphemeralState is for development clusters, whose state directories get a new ID at each start.
+	EphemeralState bool `yaml:"ephemeral_state,omitempty"`
 	// MetricsListen is the TCP address of the metrics and health endpoints.
 	MetricsListen string `yaml:"metrics_listen,omitempty"`
 
@@ -54,23 +56,14 @@ type Node struct {
 	SigningKeyFile string `yaml:"signing_key_file,omitempty"`
 	// TopologyFile is the topology that operator commands apply.
 	TopologyFile string `yaml:"topology_file,omitempty"`
-	// MapStore locates the cluster's one map store (C1).
+	// MapStore is from releases that had a map store.
 	MapStore MapStore `yaml:"map_store,omitempty"`
 }
 
-// MapStore has either File or Etcd.
+// MapStore located the newest map. The migration reads File, and nothing uses Etcd.
 type MapStore struct {
 	File string `yaml:"file,omitempty"`
-	Etcd Etcd   `yaml:"etcd,omitempty"`
-}
-
-// Etcd locates a map store in etcd.
-type Etcd struct {
-	Endpoints []string `yaml:"endpoints,omitempty"`
-	Prefix    string   `yaml:"prefix,omitempty"`
-	CAFile    string   `yaml:"ca_file,omitempty"`
-	CertFile  string   `yaml:"cert_file,omitempty"`
-	KeyFile   string   `yaml:"key_file,omitempty"`
+	Etcd map[string]any `yaml:"etcd,omitempty"`
 }
 
 type nodeFile struct {
@@ -98,11 +91,10 @@ func Load(path string) (Node, error) {
 
 // ResolvePaths returns n with its relative paths resolved against directory.
 func (n Node) ResolvePaths(directory string) Node {
-	etcd := &n.MapStore.Etcd
 	for _, path := range []*string{
-		&n.KeyringFile, &n.MapFile, &n.StateDirectory, &n.SigningKeyFile, &n.TopologyFile,
-		&n.MapStore.File, &etcd.CAFile, &etcd.CertFile, &etcd.KeyFile,
-	} {
+&n.KeyringFile, &n.MapFile, &n.StateDirectory, &n.SigningKeyFile, &n.TopologyFile,
+&n.MapStore.File,
+} {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(directory, *path)
 		}
@@ -148,30 +140,10 @@ func (n Node) Validate() error {
 			return yamlfile.FieldErrorf(fmt.Sprintf("acceptors[%d]", i), "%w", err)
 		}
 	}
-	if n.MapStore.File != "" && len(n.MapStore.Etcd.Endpoints) > 0 {
-		return yamlfile.FieldErrorf("map_store", "file and etcd are both set; a cluster has one map store")
-	}
-	if etcd := n.MapStore.Etcd; len(etcd.Endpoints) == 0 && (etcd.Prefix != "" || etcd.HasTLSFiles()) {
-		return yamlfile.FieldErrorf("map_store.etcd", "endpoints is missing, so the other keys would have no effect")
-	}
-	if err := n.MapStore.Etcd.ValidateEndpoints(); err != nil {
-		return yamlfile.FieldErrorf("map_store.etcd.endpoints", "%w", err)
-	}
 	return nil
 }
 
-// HasTLSFiles reports whether a CA, certificate or key file is set.
-func (e Etcd) HasTLSFiles() bool { return e.CAFile != "" || e.CertFile != "" || e.KeyFile != "" }
 
-// ValidateEndpoints refuses an endpoint for which the etcd client would ignore the TLS files.
-func (e Etcd) ValidateEndpoints() error {
-	for _, endpoint := range e.Endpoints {
-		if e.HasTLSFiles() && strings.HasPrefix(strings.ToLower(endpoint), "http://") {
-			return fmt.Errorf("%.80q does not use TLS, but TLS files are set; use https://, or remove the CA, certificate and key settings", endpoint)
-		}
-	}
-	return nil
-}
 
 // ValidateName checks a node's name: 1 to 63 bytes of printable UTF-8 without whitespace.
 func ValidateName(name string) error { return placement.ValidateNodeName(name) }

@@ -38,8 +38,8 @@ type exchange struct {
 	secret [32]byte
 }
 
-// signRequest sets requestAuthHeader, using the primary key of keys. The nonce is random after noncePrefix.
-func signRequest(request *http.Request, body, noncePrefix []byte, keys *keyring.Keyring) (exchange, error) {
+// signRequest sets requestAuthHeader, using the primary key of keys.
+func signRequest(request *http.Request, body []byte, keys *keyring.Keyring) (exchange, error) {
 	key, found := keys.FindKey(keys.PrimaryID)
 	if !found {
 		return exchange{}, fmt.Errorf("keyring lacks its primary key %d", keys.PrimaryID)
@@ -49,7 +49,6 @@ func signRequest(request *http.Request, body, noncePrefix []byte, keys *keyring.
 		secret: key.Secret,
 	}
 	rand.Read(signed.auth.Nonce[:])
-	copy(signed.auth.Nonce[:], noncePrefix)
 	signed.auth.MAC = signed.computeRequestMAC(request, keys.ClusterID)
 	encoded, err := binary.Append(nil, binary.BigEndian, signed.auth)
 	if err != nil {
@@ -106,14 +105,4 @@ func (e exchange) computeMAC(message []byte) [sha256.Size]byte {
 	return [sha256.Size]byte(mac.Sum(nil))
 }
 
-// encodePushStatement returns the bytes that the operator signs to push document to one
-// incarnation of one acceptor.
-func encodePushStatement(member placement.MemberID, incarnation uint64, document []byte) []byte {
-	return fmt.Appendf(nil, "volease push 1\n%d\n%d\n%x", uint64(member), incarnation, sha256.Sum256(document))
-}
 
-// encodePushTarget returns the first half of a push's nonce. It lets every other acceptor and incarnation refuse
-// the push before its body.
-func encodePushTarget(member placement.MemberID, incarnation uint64) []byte {
-	return binary.BigEndian.AppendUint64(nil, uint64(member)^incarnation)
-}

@@ -103,9 +103,14 @@ func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, erro
 	if err != nil {
 		return Survey{}, err
 	}
-	survey.censusRequestedAt = time.Now()
-	survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
+	c.CompleteSurvey(ctx, &survey)
 	return survey, ctx.Err()
+}
+
+// CompleteSurvey fetches the census of each refilled acceptor, adds them to survey, and returns them.
+func (c Client) CompleteSurvey(ctx context.Context, survey *Survey) []Result[Census] {
+	survey.censusRequestedAt = time.Now()
+	return survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
 }
 
 // collectCensuses adds the result of fetch. Censuses are not simultaneous, so a grant or a release between

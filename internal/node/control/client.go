@@ -3,7 +3,6 @@ package control
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"crypto/hmac"
 	"encoding/json"
 	"errors"
@@ -63,16 +62,11 @@ func (c Client) GetMap(ctx context.Context, address string, newerThan uint64) (S
 	if len(document) == 0 {
 		return SignedMap{}, ErrNoNewerMap
 	}
-	m, err := placement.VerifyMap(document, c.PublicKey)
-	switch {
-	case err != nil:
-		return SignedMap{}, fmt.Errorf("map from %s: %w", address, err)
-	case m.ClusterID != c.Keyring.ClusterID:
-		return SignedMap{}, fmt.Errorf("map from %s belongs to another cluster than the keyring", address)
-	case m.Version <= newerThan:
+	signed, err := c.VerifyMap(document, "the map from "+address)
+	if err == nil && signed.Map.Version <= newerThan {
 		return SignedMap{}, ErrNoNewerMap
 	}
-	return SignedMap{Map: m, Document: document}, nil
+	return signed, err
 }
 
 // GetStatus returns the status of member. It fails if another identity answers (C5).
@@ -98,7 +92,7 @@ func (c Client) GetRecord(ctx context.Context, member placement.Acceptor, volume
 	return record, err
 }
 
-// CompareVersions sends the caller's versions to peer and returns the peer's (C4).
+// CompareVersions sends the caller's versions to peer and returns the peer's.
 func (c Client) CompareVersions(ctx context.Context, peer placement.Acceptor, own Versions) (Versions, error) {
 	body, err := json.Marshal(own)
 	if err != nil {
@@ -123,24 +117,12 @@ func (c Client) GetFloorReport(ctx context.Context, peer placement.Acceptor) (Fl
 	return report, err
 }
 
-// PushMap gives document to one incarnation of member and returns once it is stored. The caller
-// must have read it from the map store after it learned incarnation (C4).
-func (c Client) PushMap(ctx context.Context, member placement.Acceptor, incarnation uint64, document []byte, key ed25519.PrivateKey) error {
-	signature := ed25519.Sign(key, encodePushStatement(member.ID, incarnation, document))
-	_, err := c.send(ctx, call{
-		method: http.MethodPost, address: member.Address.String(), path: pushPath,
-		noncePrefix: encodePushTarget(member.ID, incarnation),
-		body:        append(signature, document...),
-		timeout:     documentTimeout, maxResponseSize: maxMessageSize,
-	})
-	return err
-}
 
 // call describes one request.
 type call struct {
 	method, address, path string
 	query                 url.Values
-	body, noncePrefix     []byte
+	body     []byte
 	timeout               time.Duration
 	maxResponseSize       int64
 }
@@ -171,7 +153,7 @@ func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("acceptor address %q: %w", spec.address, err)
 	}
-	signed, err := signRequest(request, spec.body, spec.noncePrefix, c.Keyring)
+	signed, err := signRequest(request, spec.body, c.Keyring)
 	if err != nil {
 		return nil, err
 	}
@@ -188,8 +170,6 @@ func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
 	return readResponse(response, signed, spec)
 }
 
-// GetDialFunc returns the function with which c connects, including its timeout.
-func (c Client) GetDialFunc() DialFunc { return c.dial }
 
 func (c Client) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, messageTimeout)

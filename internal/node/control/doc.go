@@ -7,9 +7,7 @@
 //     keyring. A response is bound to the random nonce of its request, so it was produced
 //     after the request was sent. Authentication uses no clock. Traffic is not encrypted.
 //   - A read-only credential can fetch maps and read state, and nothing else.
-//   - A push carries the operator's signature over the acceptor's identity, its
-//     incarnation and the map, so no other node can forge one and a replay has no effect
-//     on a later incarnation (C4).
+//   - A request to vote on a map also carries the operator's signature, so no other node can forge one (M3).
 //   - Header, body and concurrency limits are fixed. The server reads a body only after
 //     it has authenticated the headers, and refuses a recent nonce. Connections that have
 //     not authenticated cannot keep others out.

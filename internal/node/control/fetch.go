@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -65,6 +66,31 @@ func cancelWhenIdle(ctx context.Context, cancel context.CancelCauseFunc, downloa
 // FetchSignedMap is FetchMap for callers that also need the document.
 func (c Client) FetchSignedMap(ctx context.Context, addresses []string, newerThan uint64) (SignedMap, error) {
 	return c.fetchInTurns(ctx, addresses, newerThan, &DownloadQueue{})
+}
+
+// FetchNewestMap follows the chain from known, which may be zero, through seeds and samples of each map's acceptors. It
+// returns the newest map that it has seen, together with an error if no acceptor has answered.
+func (c Client) FetchNewestMap(ctx context.Context, known SignedMap, seeds []string) (SignedMap, error) {
+	for {
+		var addresses []string
+		var version uint64
+		if m := known.Map; m != nil {
+			version = m.Version
+			for _, index := range rand.Perm(len(m.Acceptors))[:min(len(m.Acceptors), maxConcurrentFetches)] {
+				addresses = append(addresses, m.Acceptors[index].Address.String())
+			}
+		}
+		fetched, err := c.FetchSignedMap(ctx, append(addresses, seeds...), version)
+		if err == nil && known.Map != nil {
+			err = placement.CheckSameChain(known.Map, fetched.Map)
+		}
+		if errors.Is(err, ErrNoNewerMap) {
+			return known, nil
+		} else if err != nil {
+			return known, err
+		}
+		known = fetched
+	}
 }
 
 func (c Client) fetchInTurns(ctx context.Context, addresses []string, newerThan uint64, downloads *DownloadQueue) (SignedMap, error) {

@@ -29,7 +29,7 @@ func (s Survey) ComputeHealth() Health {
 // CountSpareMembers returns how many more voting members cell can lose before it or one of its holders loses a majority.
 // It is negative only if the cell has no voting majority.
 func (h Health) CountSpareMembers(cell placement.CellID) int {
-	spareCount, holderCounts := h.countSpare(cell, h.m.Cells[cell].NextMembers, func(status Status) bool { return status.VotesIn(cell) })
+	spareCount, holderCounts := h.countSpare(cell, h.m.Cells[cell].NextMembers, Status.IsVoting)
 	for _, holderCount := range holderCounts {
 		if holderCount >= 0 { // A holder without a majority is no evidence about the cell.
 			spareCount = min(spareCount, holderCount)

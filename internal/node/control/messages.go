@@ -16,17 +16,13 @@ const (
 	recordPath  = "/v1/record"
 	comparePath = "/v1/compare"
 	floorPath   = "/v1/floor"
-	pushPath    = "/v1/push"
 )
 
 // maxMessageSize limits every body that is not a map document.
 const maxMessageSize = 64 << 10
 
 // SignedMap is a verified map together with the document that it was decoded from.
-type SignedMap struct {
-	Map      *placement.Map
-	Document []byte
-}
+type SignedMap = placement.SignedMap
 
 // State summarizes whether an acceptor can be relied on.
 type State string
@@ -37,8 +33,8 @@ const (
 	StateNoMap State = "no-map"
 	// StateNotMember means that its map lists no acceptor with its name and address (C5).
 	StateNotMember State = "not-member"
-	// StateCatchingUp means that C4 keeps it from voting in at least one of its cells.
-	StateCatchingUp State = "catching-up"
+	// StateNotEnrolled means that its map does not list the ID of its state directory (M2).
+	StateNotEnrolled State = "not-enrolled"
 	// StateRestartWait means that R3 keeps it from voting.
 	StateRestartWait State = "restart-wait"
 	// StateRefilling means that it votes, but not every holder has renewed with it yet, or it has UnrecoveredCells.
@@ -63,18 +59,19 @@ type Status struct {
 	MapHash string `json:"map_hash,omitempty"`
 	// ForkedPeers are the acceptors whose map, in the last comparison, was from another chain (C1).
 	ForkedPeers []string `json:"forked_peers,omitempty"`
-	// StoredVersion is the version in its state directory, or 0. It is at most MapVersion.
+	// StoredVersion and StoredHash describe the map in its state directory. In this build, that is the one that it enforces.
 	StoredVersion uint64 `json:"stored_version"`
-	// StoredHash is the hash of the stored map, in hexadecimal.
 	StoredHash string `json:"stored_hash"`
-	// StoreError is the failure of its last attempt to store a map.
+	// DrainedVersion and DrainedHash describe the map that it enforced one restart wait ago (M4).
+	DrainedVersion uint64 `json:"drained_version"`
+	DrainedHash string `json:"drained_hash,omitempty"`
+	// DirectoryID is zero for a build with a map store. IsEnrolled reports whether the acceptor votes under its map (M2).
+	DirectoryID placement.DirectoryID `json:"directory_id,omitzero"`
+	IsEnrolled bool `json:"enrolled"`
+	// StoreError is the failure of its last attempt to store its state.
 	StoreError string `json:"store_error,omitempty"`
-	// IsPushed reports whether this incarnation has received a push.
-	IsPushed        bool `json:"pushed"`
 	CellCount       int  `json:"cell_count"`
 	VotingCellCount int  `json:"voting_cell_count"`
-	// CaughtUpCells is set only in StateCatchingUp. It has the cells that VotingCellCount counts.
-	CaughtUpCells CellBitmap `json:"caught_up_cells,omitempty"`
 
 	Uptime          time.Duration `json:"uptime_ns"`
 	RestartWaitLeft time.Duration `json:"restart_wait_left_ns"`
@@ -125,11 +122,11 @@ func (s Status) describeState() string {
 	const precision = 100 * time.Millisecond
 	switch s.State {
 	case StateNoMap:
-		return "no-map: waiting for a peer's map or for `volease map push`"
+		return "no-map: waiting for a peer's map or for `volease cluster start`"
 	case StateNotMember:
 		return fmt.Sprintf("not-member: map version %d has no acceptor %q at %v", s.MapVersion, s.Name, s.Address)
-	case StateCatchingUp:
-		return fmt.Sprintf("catching-up: votes in %d of %d cells; waiting for peers with stored maps or for `volease map push`", s.VotingCellCount, s.CellCount)
+	case StateNotEnrolled:
+		return "not-enrolled: its state directory is new; waiting for a controller or for `volease cluster start`"
 	case StateRestartWait:
 		return fmt.Sprintf("restart-wait: votes in %v", s.RestartWaitLeft.Round(precision))
 	case StateRefilling:
@@ -170,11 +167,12 @@ type StaleCopy struct {
 	RefusedAgo time.Duration `json:"refused_ago_ns"`
 }
 
-// Versions is what two acceptors exchange to compare maps (C4).
+// Versions is what two acceptors exchange to compare maps.
 type Versions struct {
 	ID            placement.MemberID `json:"id,string"`
 	MapVersion    uint64             `json:"map_version"`
-	StoredVersion uint64             `json:"stored_version"`
+	// StoredVersion is 0 unless the sender is enrolled. Builds with a map store catch up by it.
+	StoredVersion uint64 `json:"stored_version"`
 	MapHash       string             `json:"map_hash,omitempty"`
 	// Address is where the sender serves its map.
 	Address netip.AddrPort `json:"address,omitzero"`

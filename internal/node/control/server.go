@@ -1,9 +1,7 @@
 package control
 
 import (
-	"bytes"
 	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -25,14 +23,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/support/connlimit"
 )
 
-const (
-	// maxConnectionCount limits both the connections that have authenticated and the others.
-	maxConnectionCount = 512
-	// maxConcurrentPushes limits the map documents that are being received.
-	maxConcurrentPushes = 4
-)
-
-var errWrongPushTarget = errors.New("push is not signed by the operator for this incarnation of this acceptor")
+// maxConnectionCount limits both the connections that have authenticated and the others.
+const maxConnectionCount = 512
 
 // credentialPaths are the POST endpoints that every credential may call. They change no lease and no map.
 var credentialPaths = []string{recoveryPassPath}
@@ -40,8 +32,7 @@ var credentialPaths = []string{recoveryPassPath}
 // Backend is the acceptor behind a Handler. Its methods are called concurrently.
 type Backend interface {
 	GetKeyring() *keyring.Keyring
-	// GetIdentity returns values that are constant for the life of the process.
-	GetIdentity() (id placement.MemberID, incarnation uint64)
+	GetID() placement.MemberID
 	// GetSignedMap returns the newest known map, or the zero value.
 	GetSignedMap() SignedMap
 	GetControlStatus(ctx context.Context) (Status, error)
@@ -55,23 +46,21 @@ type Backend interface {
 	GetFloorReport(ctx context.Context) (FloorReport, error)
 	// NewClient returns a client with the acceptor's credentials.
 	NewClient() Client
-	// AcceptPush returns once m, or a newer map, is enforced and stored.
-	AcceptPush(m SignedMap) error
+	// HandleCommitRequest returns once the state that the reply describes is synced and enforced.
+	HandleCommitRequest(ctx context.Context, request consensus.Request) (consensus.Reply, error)
 }
 
 // Handler serves the control API.
 type Handler struct {
 	backend       Backend
-	publicKey     placement.ClusterPublicKey
 	rejectedCount atomic.Uint64
-	// pushNonces is separate, so that requests that were recorded elsewhere cannot displace its entries.
-	nonces, pushNonces nonceSet
-	pushSlots          *semaphore.Weighted
+	nonces nonceSet
+	commitBuffer *semaphore.Weighted
 }
 
-// NewHandler returns a Handler that verifies pushes with publicKey.
-func NewHandler(backend Backend, publicKey placement.ClusterPublicKey) *Handler {
-	return &Handler{backend: backend, publicKey: publicKey, pushSlots: semaphore.NewWeighted(maxConcurrentPushes)}
+// NewHandler returns the Handler of backend.
+func NewHandler(backend Backend) *Handler {
+	return &Handler{backend: backend, commitBuffer: semaphore.NewWeighted(maxBufferedCommitSize)}
 }
 
 // NewServer returns an HTTP server for h with the API's size and time limits.
@@ -127,11 +116,11 @@ func (h *Handler) serveRequest(request *http.Request, auth requestAuth) ([]byte,
 	if auth.CredentialID != 0 && request.Method != http.MethodGet && !slices.Contains(credentialPaths, request.URL.Path) {
 		return nil, errors.New("the credential is read-only")
 	}
-	if request.Method == http.MethodPost && request.URL.Path == pushPath {
-		return nil, h.servePush(request, auth)
-	}
 	if !h.nonces.addNonce(auth.Nonce) {
 		return nil, ErrUnauthenticated
+	}
+	if request.Method == http.MethodPost && request.URL.Path == commitPath {
+		return encodeResult(h.serveCommit(request, auth))
 	}
 	body, err := readBody(request, auth, maxMessageSize)
 	if err != nil {
@@ -216,46 +205,7 @@ func parseUintParameter(query url.Values, name string) (uint64, error) {
 	return value, nil
 }
 
-// servePush reads a body only for the first use of a header that was signed for this incarnation.
-func (h *Handler) servePush(request *http.Request, auth requestAuth) error {
-	if !bytes.HasPrefix(auth.Nonce[:], encodePushTarget(h.backend.GetIdentity())) {
-		return errWrongPushTarget
-	}
-	if !h.pushNonces.addNonce(auth.Nonce) {
-		return ErrUnauthenticated
-	}
-	connlimit.TryProtect(request.Context())
-	if err := h.pushSlots.Acquire(request.Context(), 1); err != nil {
-		return err
-	}
-	defer h.pushSlots.Release(1)
-	body, err := readBody(request, auth, ed25519.SignatureSize+placement.MaxMapSize)
-	if err != nil {
-		return err
-	}
-	return h.acceptPush(body)
-}
 
-// acceptPush handles a body that is the push signature followed by a map document. Without a document, it only verifies the signature.
-func (h *Handler) acceptPush(body []byte) error {
-	if len(body) < ed25519.SignatureSize {
-		return fmt.Errorf("push of %d bytes has no signature", len(body))
-	}
-	signature, document := body[:ed25519.SignatureSize], body[ed25519.SignatureSize:]
-	id, incarnation := h.backend.GetIdentity()
-	// C4: a push that was prepared for an earlier incarnation may carry a superseded map.
-	if !h.publicKey.Verify(encodePushStatement(id, incarnation, document), signature) {
-		return errWrongPushTarget
-	}
-	if len(document) == 0 {
-		return nil
-	}
-	m, err := placement.VerifyMap(document, h.publicKey)
-	if err != nil {
-		return err
-	}
-	return h.backend.AcceptPush(SignedMap{Map: m, Document: document})
-}
 
 func encodeResult[T any](result T, err error) ([]byte, error) {
 	if err != nil {

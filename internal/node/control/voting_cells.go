@@ -32,10 +32,5 @@ func (s Status) IsReadyIn(cell placement.CellID, epoch uint64) bool {
 	return s.MapVersion >= epoch && s.IsRefilled() && !s.UnrecoveredCells.Has(cell)
 }
 
-// VotesIn reports whether the acceptor, which is a member of cell, votes there now.
-func (s Status) VotesIn(cell placement.CellID) bool {
-	if s.State == StateCatchingUp {
-		return s.RestartWaitLeft == 0 && s.CaughtUpCells.Has(cell)
-	}
-	return s.State == StateReady || s.State == StateRefilling
-}
+// IsVoting reports whether the acceptor votes in its cells now.
+func (s Status) IsVoting() bool { return s.State == StateReady || s.State == StateRefilling }

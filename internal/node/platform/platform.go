@@ -5,7 +5,6 @@ package platform
 
 import (
 	"context"
-	"io/fs"
 	"net"
 	"time"
 
@@ -24,6 +23,6 @@ type Platform struct {
 	Filter transport.Filter
 	// DialContext opens the node's outgoing TCP connections.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
-	// WriteFile replaces atomicfile.WriteOwned in an acceptor's state directory.
-	WriteFile func(path string, data []byte, mode fs.FileMode) error
+	// RunWrite wraps each write to an acceptor's state directory after its start.
+	RunWrite func(write func() error) error
 }

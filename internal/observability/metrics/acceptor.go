@@ -13,7 +13,7 @@ import (
 )
 
 var acceptorStates = []control.State{
-	control.StateNoMap, control.StateNotMember, control.StateCatchingUp,
+	control.StateNoMap, control.StateNotMember, control.StateNotEnrolled,
 	control.StateRestartWait, control.StateRefilling, control.StateReady,
 }
 

@@ -60,13 +60,14 @@ func Open(path string) (file *File, payload []byte, origin Origin, err error) {
 	if err := file.finishInterruptedWrite(); err != nil {
 		return nil, nil, "", err
 	}
-	if payload, origin, err = readPayload(path); origin == Original {
+	if payload, origin, err = Read(path); origin == Original {
 		file.original, err = os.OpenFile(path, os.O_WRONLY, 0)
 	}
 	return file, payload, origin, err
 }
 
-func readPayload(path string) ([]byte, Origin, error) {
+// Read returns the payload of the file at path. While another process writes, the file can appear to be Damaged.
+func Read(path string) ([]byte, Origin, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, Missing, ignoreMissing(err)
@@ -96,7 +97,7 @@ func (f *File) finishInterruptedWrite() error {
 	previousPath := f.path + previousSuffix
 	current, currentErr := os.Stat(f.path)
 	previous, previousErr := os.Stat(previousPath)
-	_, origin, err := readPayload(previousPath)
+	_, origin, err := Read(previousPath)
 	if err := errors.Join(err, ignoreMissing(currentErr), ignoreMissing(previousErr)); err != nil || origin == Missing {
 		return err
 	}
@@ -169,9 +170,12 @@ func (f *File) invalidate(replaced *os.File) error {
 	return replaced.Sync()
 }
 
-// Close releases the file.
+// IsOriginal reports whether Open has found an Original file, or Write has created one.
+func (f *File) IsOriginal() bool { return f != nil && f.original != nil }
+
+// Close releases the file, which may be nil.
 func (f *File) Close() error {
-	if f.original == nil {
+	if !f.IsOriginal() {
 		return nil
 	}
 	return f.original.Close()

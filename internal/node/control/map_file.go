@@ -1,0 +1,86 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
+)
+
+// ErrNotMapFile means that StoreMapFile would replace something other than a map of the same cluster.
+var ErrNotMapFile = errors.New("exists and is not a map of this cluster")
+
+// LoadMapFile reads the map at path, and checks that it belongs to the client's cluster.
+func (c Client) LoadMapFile(path string) (SignedMap, error) {
+	document, err := readDocument(path)
+	if err != nil {
+		return SignedMap{}, err
+	}
+	return c.VerifyMap(document, path)
+}
+
+// VerifyMap decodes a signed map of the client's cluster. Errors name source.
+func (c Client) VerifyMap(document []byte, source string) (SignedMap, error) {
+	m, err := placement.VerifyMap(document, c.PublicKey)
+	if err != nil {
+		return SignedMap{}, fmt.Errorf("%s: %w", source, err)
+	}
+	if m.ClusterID != c.Keyring.ClusterID {
+		return SignedMap{}, fmt.Errorf("%s belongs to cluster %v, the keyring to another cluster, %v", source, m.ClusterID, c.Keyring.ClusterID)
+	}
+	return SignedMap{Map: m, Document: document}, nil
+}
+
+func readDocument(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, placement.MaxMapSize+1))
+}
+
+// StoreMapFile durably writes signed to path, unless that has the same version or a descendant. Processes may share path.
+func (c Client) StoreMapFile(ctx context.Context, path string, signed SignedMap) error {
+	if isOutdated, err := c.isMapFileOutdated(path, signed); !isOutdated {
+		return err
+	}
+	lock, err := atomicfile.LockDirectory(ctx, path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if isOutdated, err := c.isMapFileOutdated(path, signed); !isOutdated {
+		return err
+	}
+	return atomicfile.WriteShared(path, signed.Document, 0o644)
+}
+
+// isMapFileOutdated reports whether path is missing, a damaged map, or an earlier version than signed.
+func (c Client) isMapFileOutdated(path string, signed SignedMap) (bool, error) {
+	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	} else if err == nil && !info.Mode().IsRegular() {
+		return false, fmt.Errorf("%s %w", path, ErrNotMapFile)
+	}
+	document, err := readDocument(path)
+	if err != nil || bytes.Equal(document, signed.Document) {
+		return false, err
+	}
+	if stored, err := c.VerifyMap(document, path); err == nil {
+		if err := placement.CheckSameChain(stored.Map, signed.Map); err != nil {
+			return false, fmt.Errorf("%s: %w", path, err)
+		}
+		return stored.Map.Version < signed.Map.Version, nil
+	}
+	if !placement.HasMapPrefix(document, signed.Map.ClusterID) {
+		return false, fmt.Errorf("%s %w", path, ErrNotMapFile)
+	}
+	return true, nil
+}
