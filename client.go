@@ -69,6 +69,7 @@ func Open(config Config) (*Client, error) {
 	c.goroutines.Go(func() { c.maps.run(ctx) })
 	c.goroutines.Go(func() { c.maps.fetchFromAnnouncers(ctx) })
 	c.goroutines.Go(func() { c.maps.checkVersions(ctx) })
+	c.goroutines.Go(func() { c.maps.storeMaps(ctx) })
 	go c.maps.followFiles(ctx)
 	c.goroutines.Go(func() {
 		keyring.WatchFile(ctx, c.config.KeyringFile, c.setKeyring, func(err error) {
@@ -136,6 +137,7 @@ func (c *Client) buildEngineConfig() clientengine.Config {
 		AdvertisedAddress: c.config.chooseAdvertisedAddress(),
 		ServiceAddress:    c.config.ServiceAddress,
 		KeepAliveTimeout:  c.config.KeepAliveTimeout,
+		ReadsMapFormat4:   true,
 		OnNewerMap:        c.maps.followAnnouncement,
 		OnSilentCell:      c.maps.suggestRefresh,
 		OnSizeLimit: func(peer netip.AddrPort) {

@@ -37,7 +37,8 @@ type Config struct {
 	// KeyringFile holds the members' keyring, a server credential or a read-only credential. Changes to its
 	// keys take effect within 5 s.
 	KeyringFile string
-	// MapFile is a cluster map to start with. It may be out of date. A newer map in it takes effect within 2 s.
+	// MapFile is a cluster map to start with. It may be missing or out of date, and the client writes newer maps to it.
+	// A newer map in it takes effect within 2 s.
 	MapFile string
 	// Acceptors lists HOST:PORT of acceptors from which to fetch the map. It or MapFile is required.
 	Acceptors []string

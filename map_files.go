@@ -9,10 +9,14 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/config"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
 // filePollInterval is the longest time that a client takes to notice a new map_file or a new list of acceptors.
 const filePollInterval = 2 * time.Second
+
+// storeTimeout is how long Close waits for a write to map_file.
+const storeTimeout = 2 * time.Second
 
 // polledFile detects the changes of a file.
 type polledFile struct {
@@ -55,6 +59,46 @@ func (s *mapSource) followFiles(ctx context.Context) {
 		if s.configFile.checkForChange() {
 			s.reloadSeeds()
 		}
+	}
+}
+
+func (s *mapSource) scheduleStore(fetched control.SignedMap) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.mapFile.path != "" && (s.fetched.Map == nil || fetched.Map.Version > s.fetched.Map.Version) {
+		s.fetched = fetched
+		s.stores.notify()
+	}
+}
+
+// storeMaps writes fetched maps to map_file, so that the next start finds the cluster after all seeds have been retired.
+// An unresponsive file system delays its return by at most storeTimeout.
+func (s *mapSource) storeMaps(ctx context.Context) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for ctx.Err() == nil || len(s.stores) > 0 {
+			select {
+			case <-ctx.Done():
+			case <-s.stores:
+				s.storeFetchedMap(ctx)
+			}
+		}
+	}()
+	<-ctx.Done()
+	select {
+	case <-done:
+	case <-time.After(storeTimeout):
+	}
+}
+
+func (s *mapSource) storeFetchedMap(ctx context.Context) {
+	s.mutex.Lock()
+	fetched := s.fetched
+	s.mutex.Unlock()
+	verifier := control.Client{Keyring: s.client.keys.Load(), PublicKey: s.publicKey}
+	if err := verifier.StoreMapFile(ctx, s.mapFile.path, fetched); err != nil && ctx.Err() == nil {
+		s.client.config.Logger.Warn("map_file not updated; the next start needs one of its acceptors or of the seeds", "version", fetched.Map.Version, "error", err)
 	}
 }
 

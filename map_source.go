@@ -30,9 +30,13 @@ type mapSource struct {
 	// seeds is Config.Acceptors, with those of a changed Config.File.
 	seeds               atomic.Pointer[[]string]
 	mapFile, configFile polledFile
+	// stores is notified of each change of fetched.
+	stores notifier
 
 	mutex  sync.Mutex
 	policy mapfetch.Policy
+	// fetched is the newest map from an acceptor.
+	fetched control.SignedMap
 	// hasSilentCell is set if a silent cell has caused the next search.
 	hasSilentCell bool
 	// nextSearchDone is closed when a search that has not begun yet has ended.
@@ -49,8 +53,8 @@ func newMapSource(client *Client) (*mapSource, error) {
 	}
 	s := &mapSource{
 		client: client, publicKey: publicKey, searches: make(notifier, 1), nextSearchDone: make(chan struct{}),
-		announcers: make(chan netip.AddrPort, mapfetch.MaxDirectFetchCount),
-		mapFile:    polledFile{path: client.config.MapFile}, configFile: polledFile{path: client.config.File},
+		announcers: make(chan netip.AddrPort, mapfetch.MaxDirectFetchCount), stores: make(notifier, 1),
+		mapFile: polledFile{path: client.config.MapFile}, configFile: polledFile{path: client.config.File},
 	}
 	s.versionContext, s.endVersion = context.WithCancel(context.Background())
 	s.seeds.Store(&client.config.Acceptors)
@@ -241,5 +245,9 @@ func (s *mapSource) fetch(ctx context.Context, addresses []string) (*placement.M
 	if current := s.getMap(); current != nil {
 		options.NewerThan = current.Version
 	}
-	return control.FetchMap(ctx, options)
+	fetched, err := control.FetchMap(ctx, options)
+	if current := s.getMap(); err == nil && (current == nil || placement.CheckSameChain(current, fetched.Map) == nil) {
+		s.scheduleStore(fetched)
+	}
+	return fetched.Map, err
 }

@@ -1,7 +1,6 @@
 package launcher
 
 import (
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -39,7 +38,7 @@ func (o *mapOperator) recordPublishedCells() (hasUnpublished bool) {
 	getStoredVersion := func(host int32) uint64 {
 		if _, isKnown := versions[host]; !isKnown {
 			versions[host] = 0 // A wiped acceptor has no file.
-			if m, err := placement.LoadMap(filepath.Join(l.files.getStateDirectory(host), acceptornode.MapFileName), l.cluster.PublicKey); err == nil {
+			if m, err := acceptornode.ReadStoredMap(l.files.getStateDirectory(host), l.cluster.PublicKey); err == nil {
 				versions[host] = m.Version
 			}
 		}

@@ -24,6 +24,8 @@ type CensusRow struct {
 	// SilentFor is the time since the session's last request. IsHeard is set unless it has missed a heartbeat.
 	SilentFor time.Duration
 	IsHeard   bool
+	// NeedsLegacyMap is set if the process cannot read map format 4.
+	NeedsLegacyMap bool
 	// LacksRenewalReply is set if the server is heard, but gets no replies from the renewal port.
 	LacksRenewalReply bool
 	// UnverifiedFor is the age of the latest evidence that the server gets those replies, or the maximum duration without any.
@@ -71,7 +73,7 @@ func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
 	isHeard := e.sessions.isHeard(now, s)
 	hasLostLease := s.leaseExpiredAt != 0 && now.Sub(s.leaseExpiredAt) < e.sessions.timeout
 	return CensusRow{
-		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt),
+		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt), NeedsLegacyMap: !s.readsMapFormat4,
 		IsHeard: isHeard, LacksRenewalReply: isHeard && s.lacksRenewalReply, UnverifiedFor: s.path.computeAge(now),
 		ConfirmedVersion: s.confirmedVersion, MapHash: s.mapHash, NeedsQuorum: s.canWait() && s.waiterCount > 0 || hasLostLease,
 	}

@@ -40,6 +40,8 @@ type session struct {
 	confirmedVersion uint64
 	// mapHash is the MapHash of the latest request.
 	mapHash placement.ShortHash
+	// readsMapFormat4 is ReadsMapFormat4 of the latest request.
+	readsMapFormat4 bool
 	// lacksRenewalReply is LacksRenewalReply of the latest request.
 	lacksRenewalReply bool
 	path              pathEvidence
@@ -109,6 +111,7 @@ func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, he
 	}
 	s.latestSentAt = header.SentAt
 	s.lacksRenewalReply = header.LacksRenewalReply
+	s.readsMapFormat4 = header.ReadsMapFormat4
 	s.path.observeRequest(now, header, t.heartbeatTimeout)
 	if header.Session == s.id && !header.AwaitsFirstRenewalReply {
 		s.path.verifiedAt = max(s.path.verifiedAt, s.openedAt)

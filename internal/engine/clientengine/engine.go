@@ -30,6 +30,8 @@ type Config struct {
 	Map            *placement.Map
 	Keyring        *keyring.Keyring
 	Sender         transport.Sender
+	// ReadsMapFormat4 is that of wire.Identity.
+	ReadsMapFormat4 bool
 	// Seed drives all jitter, and seeds the hash tables.
 	Seed uint64
 	// KeepAliveTimeout, if positive, suspends renewals and candidacies whenever KeepAlive has not been
@@ -65,6 +67,7 @@ type Engine struct {
 func New(config Config, now clock.Instant) *Engine {
 	config.Incarnation = wire.BindOwner(config.Incarnation, config.Keyring)
 	identity := wire.Identity{Sender: config.Incarnation, Name: config.Name, AdvertisedAddress: config.AdvertisedAddress, ServiceAddress: config.ServiceAddress}
+	identity.ReadsMapFormat4 = config.ReadsMapFormat4
 	e := &Engine{endpoint: wire.NewEndpoint(identity, config.Keyring, config.Sender), mapVersion: config.Map.Version}
 	e.endpoint.SetDeniedServers(config.Map.DeniedServers)
 	e.endpoint.OnSizeLimit = config.OnSizeLimit

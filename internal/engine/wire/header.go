@@ -48,6 +48,9 @@ const (
 	headerLacksRenewalReplyFlag
 	headerAwaitsFirstRenewalReplyFlag
 	headerMapHashFlag
+
+	// headerMapFormatFlag shares its bit with a flag that only acceptors set.
+	headerMapFormatFlag = headerRecoveringFlag
 )
 
 // NodeID names a datagram's receiver: an acceptor's member ID, or the first half of a
@@ -109,6 +112,8 @@ type Header struct {
 	LacksRenewalReply bool
 	// AwaitsFirstRenewalReply tells that the sending server has received Session, but not from the renewal port.
 	AwaitsFirstRenewalReply bool
+	// ReadsMapFormat4 is Identity.ReadsMapFormat4.
+	ReadsMapFormat4 bool
 	// IsPartial is set in all datagrams of a batch but the last. Part is the index among them.
 	IsPartial bool
 	Part      uint8
@@ -155,6 +160,8 @@ type Identity struct {
 	AdvertisedAddress netip.AddrPort
 	// ServiceAddress is where the application serves its own clients. Only replies to lookups carry it.
 	ServiceAddress string
+	// ReadsMapFormat4 tells that the sending server does not delay the migration from a map store.
+	ReadsMapFormat4 bool
 }
 
 // NewAcceptorIdentity returns the identity of the acceptor with the given member ID.
@@ -184,6 +191,7 @@ func (h *Header) appendTo(buffer []byte, identity *Identity) []byte {
 		encodeFlag(h.HasBacklog, headerBacklogFlag) |
 		encodeFlag(h.IsPartial, headerPartialFlag) |
 		encodeFlag(h.IsRecovering, headerRecoveringFlag) |
+		encodeFlag(identity.ReadsMapFormat4 && h.Layer == LayerLease && !h.IsReply, headerMapFormatFlag) |
 		encodeFlag(h.IsAbstaining, headerAbstainingFlag) |
 		encodeFlag(h.LacksTargetMajority, headerLacksTargetMajorityFlag) |
 		encodeFlag(h.LacksRenewalReply, headerLacksRenewalReplyFlag) |
@@ -242,6 +250,9 @@ func (h *Header) decode(d *decoder) {
 		LacksRenewalReply:   flags&headerLacksRenewalReplyFlag != 0,
 
 		AwaitsFirstRenewalReply: flags&headerAwaitsFirstRenewalReplyFlag != 0,
+	}
+	if !h.FromAcceptor {
+		h.ReadsMapFormat4, h.IsRecovering = flags&headerMapFormatFlag != 0, false
 	}
 	if flags&headerLookupLayerFlag != 0 {
 		h.Layer = LayerLookup

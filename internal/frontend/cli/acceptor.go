@@ -15,13 +15,15 @@ func (a *application) newAcceptorCommand() *cobra.Command {
 		Long: `Runs an acceptor until SIGINT or SIGTERM. Its name and listen address must equal its entry in
 the topology. It uses the listen port for TCP, and that port and the next two for UDP.
 
-After every start it casts no vote for 1.01 * max_lease_duration. In a new cluster it also waits
-for "volease map push". Run "volease ok-to-stop" before stopping it.`,
+After every start it casts no vote for 1.01 * max_lease_duration. With an empty or restored
+state directory, it also waits for a controller or "volease cluster start" to enrol it. Run
+"volease ok-to-stop" before stopping it.`,
 		Args: cobra.NoArgs,
 		RunE: a.runAcceptor,
 	}
 	addClusterFlags(command)
 	addNodeFlags(command, "name", "listen", "state-directory", "metrics-listen")
+	addEphemeralStateFlag(command)
 	return command
 }
 

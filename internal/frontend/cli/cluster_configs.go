@@ -22,7 +22,7 @@ func (a *application) newClusterAddConfigsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			topology, err := loadTopology(settings, arguments)
+			topology, err := a.loadTopology(command, arguments)
 			if err != nil {
 				return err
 			}

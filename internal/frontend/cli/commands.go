@@ -23,6 +23,7 @@ func (a *application) listCommands() []*cobra.Command {
 		a.newExplainCommand(),
 		a.newOKToStopCommand(),
 		a.newMapCommand(),
+		a.newControllerCommand(),
 
 		// Setup.
 		a.newDevCommand(),

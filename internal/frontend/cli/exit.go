@@ -7,7 +7,9 @@ import (
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/support/statefile"
 	"github.com/jinhae-cloud/volease/internal/support/yamlfile"
 )
 
@@ -23,7 +25,7 @@ const (
 // inputErrors have the exit code exitUsage, like errors in a YAML file.
 var inputErrors = []error{
 	fs.ErrNotExist, placement.ErrBadSignature, placement.ErrInvalidVolumeID, placement.ErrOtherCluster, placement.ErrUnknownHome,
-	keyring.ErrNotMember, volease.ErrReadOnly,
+	keyring.ErrNotMember, volease.ErrReadOnly, statefile.ErrEphemeral, control.ErrNotMapFile,
 }
 
 // exitError selects an exit code. If err is nil, Main prints no message.

@@ -95,7 +95,7 @@ func (a *application) editKeyring(command *cobra.Command, edit func(*keyring.Key
 		if keys, err = edit(previous); err != nil {
 			return newUsageError("%s: %w", path, err)
 		}
-		// The check runs without the directory lock, which a file store in the same directory also takes.
+		// The check runs without the directory lock, which a controller with its map_file in the same directory also takes.
 		if node.ClusterPublicKey != "" && keys.IsMember() {
 			if err := a.checkKeyringEdit(command, node, previous, keys); err != nil {
 				return fmt.Errorf("%s is unchanged: %w", path, err)

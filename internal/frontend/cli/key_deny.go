@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/membership/operator"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 )
 
 func (a *application) newDenyListCommands() []*cobra.Command {
@@ -16,7 +17,8 @@ func (a *application) newDenyListCommands() []*cobra.Command {
 		Use:   "deny SERVER...",
 		Short: "Exclude servers: their leases expire, and they acquire none",
 		Long: `Adds the servers to the deny list in the map. Every node with that map drops their datagrams, so drain
-a healthy server first. The exit code is 1 if an acceptor has not stored the map. It is safe to repeat.
+a healthy server first. It needs a majority of all acceptors. The exit code is 1 if a member of a cell
+has not stored the map. It is safe to repeat.
 
 A server with the members' keyring can evade the list under another name; see "key server".`,
 		Args: cobra.MinimumNArgs(1),
@@ -30,9 +32,8 @@ A server with the members' keyring can evade the list under another name; see "k
 		Use: "denied", Short: "Print the deny list", Args: cobra.NoArgs, RunE: a.runKeyDenied,
 	}}
 	for _, command := range commands {
-		addNodeFlags(command, "signing-key-file")
 		if command.Name() != "denied" {
-			addStoreIsCurrentFlag(command)
+			addOperatorFlags(command, time.Minute)
 		}
 	}
 	return commands
@@ -44,33 +45,21 @@ func (a *application) runDenyListEdit(command *cobra.Command, names []string, is
 			return newUsageError("SERVER: %w", err)
 		}
 	}
-	session, err := a.openMapSession(command)
-	if err != nil {
-		return err
-	}
-	defer session.Store.Close()
-	result, err := session.runProcedure(command.Context(), shortProcedureTimeout, func(ctx context.Context) (reconfig.Result, error) {
-		return session.SetServersDenied(ctx, names, isDenied)
+	result, err := a.runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) {
+		return o.SetServersDenied(ctx, names, isDenied)
 	})
 	if err != nil {
 		return err
 	}
-	if len(result.Lagging) > 0 {
-		return &exitError{code: exitFailure, err: a.printMapResult(command, session, result, "The deny list is committed, but the push is incomplete")}
-	}
-	return a.printMapResult(command, session, result, "The deny list is in effect")
+	return a.printEnforcedResult(command, result, "The deny list is in effect", "The deny list is committed")
 }
 
 func (a *application) runKeyDenied(command *cobra.Command, _ []string) error {
-	session, err := a.openMapSession(command)
+	newest, _, err := a.loadNewestMap(command)
 	if err != nil {
 		return err
 	}
-	defer session.Store.Close()
-	m, err := session.LoadMap(command.Context())
-	if err != nil {
-		return err
-	}
+	m := newest.Map
 	result := map[string]any{"version": m.Version, "denied_servers": append([]string{}, m.DeniedServers...)}
 	return a.printResult(command, result, func(table io.Writer) {
 		for _, name := range m.DeniedServers {

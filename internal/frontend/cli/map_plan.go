@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 )
 
 type planResult struct {
 	Version uint64 `json:"version"`
-	// JointCellCount counts the cells of the change in progress. The plan starts from its result.
+	// JointCellCount counts the cells of the change in progress. The plan includes them.
 	JointCellCount int                 `json:"joint_cell_count"`
 	HasChanges     bool                `json:"has_changes"`
 	CellCount      int                 `json:"cell_count"`
@@ -25,6 +25,9 @@ type planResult struct {
 	OtherChanges   []string            `json:"other_changes"`
 	Cells          []plannedCell       `json:"cells"`
 	Warnings       []placement.Warning `json:"warnings"`
+	// Displaced are the retired acceptors whose ports an added one uses.
+	Displaced  []string `json:"displaced_acceptors"`
+	CommitRisk string   `json:"commit_risk,omitempty"`
 }
 
 // plannedCell is a cell that moves or is new.
@@ -40,7 +43,7 @@ func (a *application) newMapPlanCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "plan [TOPOLOGY]",
 		Short: "Show which cells a topology moves, and what each can then survive",
-		Long:  "Compares the topology (default: topology_file) with the map store. It changes nothing and contacts no acceptor.",
+		Long:  "Compares the topology (default: topology_file) with the newest map. It changes nothing.",
 		Args:  cobra.MaximumNArgs(1),
 		RunE:  a.runMapPlan,
 	}
@@ -49,55 +52,47 @@ func (a *application) newMapPlanCommand() *cobra.Command {
 }
 
 func (a *application) runMapPlan(command *cobra.Command, arguments []string) error {
-	session, err := a.openMapSession(command)
+	topology, err := a.loadTopology(command, arguments)
 	if err != nil {
 		return err
 	}
-	defer session.Store.Close()
-	topology, err := loadTopology(session.settings, arguments)
+	current, _, err := a.loadNewestMap(command)
 	if err != nil {
 		return err
 	}
-	head, err := session.LoadMap(command.Context())
+	target, _, err := placement.PlanMap(current.Map, topology)
 	if err != nil {
-		return err
+		return newUsageError("%w", err)
 	}
-	current, jointCellCount := head, len(reconfig.ListChangingCells(head))
-	if jointCellCount > 0 {
-		if current, err = reconfig.DeriveFinished(head); err != nil {
-			return err
-		}
-	}
-	target, err := planTarget(command, current, topology)
-	if err != nil {
-		return err
-	}
-	result := comparePlan(current, target)
-	result.Version, result.JointCellCount = head.Version, jointCellCount
+	printWarnings(command, target)
+	result := comparePlan(current.Map, target)
 	return a.printResult(command, result, result.writeTable)
 }
 
 func comparePlan(current, target *placement.Map) planResult {
-	cells := reconfig.ListMovedCells(current, target)
 	result := planResult{
-		HasChanges: !reconfig.IsTargetReached(current, target), CellCount: len(current.Cells), MovedCellCount: len(cells),
-		Added:        listAcceptorNames(reconfig.ListAbsentAcceptors(target.Acceptors, current)),
-		Retired:      listRetiredSelectors(reconfig.ListAbsentAcceptors(current.Acceptors, target), target),
+		Version: current.Version, JointCellCount: countJointCells(current), CellCount: len(current.Cells),
+		Added:        listAcceptorNames(current.ListAbsentAcceptors(target.Acceptors)),
+		Retired:      listRetiredSelectors(target.ListAbsentAcceptors(current.Acceptors), target),
+		Displaced:    listAcceptorNames(placement.ListDisplacedAcceptors(current, target)),
 		OtherChanges: describeOtherChanges(current, target),
-		Cells:        []plannedCell{}, Warnings: target.ListWarnings(),
+		Cells:        []plannedCell{}, Warnings: target.ListWarnings(), CommitRisk: consensus.DescribeCommitRisk(target.Acceptors),
 	}
-	for _, id := range slices.Concat(cells, reconfig.ListNewCells(current, target)) {
+	for id := range placement.CellID(len(target.Cells)) {
 		var oldMembers []placement.MemberID
 		if int(id) < len(current.Cells) {
 			oldMembers = current.Cells[id].Members
 		}
-		newMembers := target.Cells[id].Members
-		result.Cells = append(result.Cells, plannedCell{
-			Cell: id, Home: target.GetHome(id).String(), Survives: target.ComputeTolerance(id),
-			Leaving: listMemberNames(current, subtractMembers(oldMembers, newMembers)),
-			Joining: listMemberNames(target, subtractMembers(newMembers, oldMembers)),
-		})
+		leaving, joining := subtractMembers(oldMembers, target.Cells[id].Members), subtractMembers(target.Cells[id].Members, oldMembers)
+		if len(leaving)+len(joining) > 0 {
+			result.Cells = append(result.Cells, plannedCell{
+				Cell: id, Home: target.GetHome(id).String(), Survives: target.ComputeTolerance(id),
+				Leaving: listMemberNames(current, leaving), Joining: listMemberNames(target, joining),
+			})
+		}
 	}
+	result.MovedCellCount = len(result.Cells) - (len(target.Cells) - len(current.Cells))
+	result.HasChanges = len(result.Cells)+len(result.Added)+len(result.Retired)+len(result.OtherChanges)+result.JointCellCount > 0
 	return result
 }
 
@@ -131,18 +126,21 @@ func describeOtherChanges(current, target *placement.Map) []string {
 
 func (r planResult) writeTable(table io.Writer) {
 	if r.JointCellCount > 0 {
-		fmt.Fprintf(table, "A change of %d cells is in progress. \"volease map apply\" finishes it first; this plan starts from its result.\n", r.JointCellCount)
+		fmt.Fprintf(table, "A change of %d cells is in progress. This plan includes it.\n", r.JointCellCount)
 	}
 	if !r.HasChanges {
 		fmt.Fprintf(table, "Map version %d: the topology needs no further change.\n", r.Version)
 		return
 	}
 	fmt.Fprintf(table, "Map version %d: %d of %d cells move, %d are new.\n", r.Version, r.MovedCellCount, r.CellCount, len(r.Cells)-r.MovedCellCount)
+	if len(r.Displaced) > 0 {
+		fmt.Fprintf(table, "First stop, once \"volease ok-to-stop\" allows all of them together, because new acceptors use their addresses: %s\n", strings.Join(r.Displaced, ", "))
+	}
 	if len(r.Added) > 0 {
 		fmt.Fprintf(table, "Start before applying: %s\n", strings.Join(r.Added, ", "))
 	}
-	if len(r.Retired) > 0 {
-		fmt.Fprintf(table, "Stop after applying: %s\n", strings.Join(r.Retired, ", "))
+	if remaining := slices.DeleteFunc(slices.Clone(r.Retired), func(name string) bool { return slices.Contains(r.Displaced, name) }); len(remaining) > 0 {
+		fmt.Fprintf(table, "Stop after applying: %s\n", strings.Join(remaining, ", "))
 	}
 	for _, change := range r.OtherChanges {
 		fmt.Fprintf(table, "Change: %s\n", change)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
@@ -22,9 +23,12 @@ func (a *application) printResult(command *cobra.Command, value any, writeTable 
 	return table.Flush()
 }
 
-// printWarnings prints the placement rules that a map does not satisfy to standard error.
-func printWarnings(command *cobra.Command, warnings []placement.Warning) {
-	for _, warning := range warnings {
+// printWarnings prints the placement rules that m does not satisfy, and a lack of margin for commits (M8), to standard error.
+func printWarnings(command *cobra.Command, m *placement.Map) {
+	for _, warning := range m.ListWarnings() {
 		fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
+	}
+	if risk := consensus.DescribeCommitRisk(m.Acceptors); risk != "" {
+		fmt.Fprintln(command.ErrOrStderr(), "warning:", risk)
 	}
 }

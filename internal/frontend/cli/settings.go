@@ -51,6 +51,12 @@ func addClusterFlags(command *cobra.Command) {
 	addNodeFlags(command, "cluster-public-key", "keyring-file", "map-file", "acceptors")
 }
 
+const ephemeralStateFlag = "ephemeral-state"
+
+func addEphemeralStateFlag(command *cobra.Command) {
+	command.Flags().Bool(ephemeralStateFlag, false, "for a development cluster on tmpfs or overlayfs: state directories get a new ID at each start")
+}
+
 // loadNode merges the file named by --config, the variables and the flags. It fails if one
 // of the nodeSettings in requiredNames has no value.
 func (a *application) loadNode(command *cobra.Command, requiredNames ...string) (config.Node, error) {
@@ -73,6 +79,9 @@ func (a *application) loadNode(command *cobra.Command, requiredNames ...string) 
 		case isSet:
 			*setting.getField(&node) = value
 		}
+	}
+	if flag := command.Flags().Lookup(ephemeralStateFlag); flag != nil && flag.Changed {
+		node.EphemeralState = flag.Value.String() == "true"
 	}
 	if err := node.Validate(); err != nil {
 		return node, newUsageError("flag or VOLEASE_* variable: %w", err)

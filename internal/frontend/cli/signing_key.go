@@ -1,24 +1,21 @@
 package cli
 
 import (
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/membership/operator"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
-
-// previousKeyIsLostFlag sets operator.Operator.IsPreviousKeyLost.
-const previousKeyIsLostFlag = "previous-key-is-lost"
 
 func (a *application) newSigningKeyCommand() *cobra.Command {
 	group := &cobra.Command{
@@ -31,18 +28,14 @@ func (a *application) newSigningKeyCommand() *cobra.Command {
 	use := &cobra.Command{
 		Use:   "use",
 		Short: "Sign the map with the key in signing_key_file",
-		Long: `Commits an unchanged version of the map under the key in signing_key_file, if every acceptor that
-answers trusts that key. During a change, it needs --previous-key-is-lost. The exit code is 1 if an
-acceptor has not stored the result, or if a change is still to be finished or aborted. It is safe to repeat.`,
+		Long: `Makes the key in signing_key_file the signer of the map, if every acceptor that answers trusts it.
+The acceptors then refuse the previous key, so give the new one to every controller. The exit code
+is 1 if a member of a cell has not stored the result. It is safe to repeat.`,
 		Args: cobra.NoArgs,
 		RunE: a.runSigningKeyUse,
 	}
-	addNodeFlags(use, "cluster-public-key", "keyring-file", "signing-key-file")
-	use.Flags().Bool(previousKeyIsLostFlag, false, "replace the key during a change; servers that do not trust the new key may lose their leases when the change ends")
-	markFlagExplicit(use, previousKeyIsLostFlag)
-	use.Flags().StringSlice("off", nil, "`acceptors` that are off and will be wiped, as for \"map apply\"; needed if no cell has a majority")
-	markFlagExplicit(use, "off")
-	addStoreIsCurrentFlag(use)
+	addNodeFlags(use, "keyring-file")
+	addOperatorFlags(use, time.Minute)
 	group.AddCommand(create, use)
 	return group
 }
@@ -68,42 +61,9 @@ func (a *application) runSigningKeyCreate(command *cobra.Command, arguments []st
 }
 
 func (a *application) runSigningKeyUse(command *cobra.Command, _ []string) error {
-	session, err := a.openMapSession(command)
+	result, err := a.runMapChange(command, operator.Operator.ReplaceSigningKey)
 	if err != nil {
 		return err
 	}
-	defer session.Store.Close()
-	if session.IsPreviousKeyLost, err = command.Flags().GetBool(previousKeyIsLostFlag); err != nil {
-		return err
-	}
-	selectors, err := command.Flags().GetStringSlice("off")
-	if err != nil {
-		return err
-	}
-	trusted, err := placement.ParsePublicKey(session.settings.ClusterPublicKey)
-	if err != nil {
-		return newUsageError("cluster_public_key: %w", err)
-	}
-	result, err := session.runProcedure(command.Context(), shortProcedureTimeout, func(ctx context.Context) (reconfig.Result, error) {
-		head, err := session.LoadTrustedMap(ctx, trusted)
-		if err != nil {
-			return reconfig.Result{}, err
-		}
-		off, unmatched := selectOffAcceptors(head, placement.Topology{}, selectors)
-		printUnmatchedSelectors(command, unmatched, head)
-		return session.ReplaceSigningKey(ctx, trusted, off...)
-	})
-	if err != nil {
-		return err
-	}
-	const summary = "The map is signed"
-	if cellCount := len(reconfig.ListChangingCells(result.Map)); cellCount > 0 {
-		return errors.Join(a.printMapResult(command, session, result, summary), fmt.Errorf(
-			"the change of %d cells is unfinished, and a command with the previous key can no longer end it; volumes may be frozen until "+
-				"you run \"volease map apply\" or \"volease map abort\" with the new key", cellCount))
-	}
-	if len(result.Lagging) > 0 {
-		return &exitError{code: exitFailure, err: a.printMapResult(command, session, result, summary+", but the push is incomplete")}
-	}
-	return a.printMapResult(command, session, result, summary)
+	return a.printEnforcedResult(command, result, "The map is signed", "The map is signed")
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
@@ -26,11 +25,9 @@ const defaultServerRowCount = 20
 type statusResult struct {
 	ClusterID  placement.ClusterID `json:"cluster_id"`
 	MapVersion uint64              `json:"map_version"`
-	// UnpushedVersion is the map store's version, if no acceptor that answered has it.
-	UnpushedVersion uint64 `json:"unpushed_version,omitempty"`
-	Health          string `json:"health"`
-	ReadyCount      int    `json:"ready_acceptor_count"`
-	CellCount       int    `json:"cell_count"`
+	Health     string              `json:"health"`
+	ReadyCount int                 `json:"ready_acceptor_count"`
+	CellCount  int                 `json:"cell_count"`
 	// DegradedCellCount counts the cells that have a majority and a member that is not healthy.
 	DegradedCellCount int `json:"degraded_cell_count"`
 	// AtRiskCellCount counts the cells in which one more failure would cost the majority.
@@ -73,9 +70,6 @@ func (a *application) runStatus(command *cobra.Command, wait time.Duration, list
 		return err
 	}
 	result := summarizeSurvey(survey)
-	if committed := view.committed; committed != nil && committed.Version > result.MapVersion {
-		result.UnpushedVersion, result.JointCellCount = committed.Version, len(reconfig.ListChangingCells(committed))
-	}
 	writeTables := func(table io.Writer) {
 		result.writeSummary(table)
 		result.writeAcceptors(table)
@@ -94,7 +88,7 @@ func summarizeSurvey(survey control.Survey) statusResult {
 	m := survey.Map
 	result := statusResult{
 		ClusterID: m.ClusterID, MapVersion: m.Version, Health: healthOK, CellCount: len(m.Cells),
-		JointCellCount: len(reconfig.ListChangingCells(m)), UnavailableCells: []placement.CellID{}, Fleet: survey.Fleet,
+		JointCellCount: countJointCells(m), UnavailableCells: []placement.CellID{}, Fleet: survey.Fleet,
 	}
 	for index, acceptor := range m.Acceptors {
 		status := control.NewMemberStatus(acceptor, survey.Statuses[index])
@@ -137,11 +131,8 @@ func (r statusResult) writeSummary(table io.Writer) {
 	if r.AtRiskCellCount > 0 {
 		fmt.Fprintf(table, "One more failure would lose the majority in %d of %d cells.\n", r.AtRiskCellCount, r.CellCount)
 	}
-	if r.UnpushedVersion > 0 {
-		fmt.Fprintf(table, "The map store has version %d, which no acceptor has received; \"volease map push\" distributes it.\n", r.UnpushedVersion)
-	}
 	if r.JointCellCount > 0 {
-		fmt.Fprintf(table, "A change of %d cells is in progress; \"volease map apply\" resumes it and \"volease map abort\" reverts it.\n", r.JointCellCount)
+		fmt.Fprintf(table, "A change of %d cells is in progress; a controller or \"volease map apply\" completes it.\n", r.JointCellCount)
 	}
 }
 

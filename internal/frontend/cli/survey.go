@@ -5,14 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhae-cloud/volease/internal/membership/mapstore"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/config"
@@ -20,92 +19,64 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
 
-const (
-	surveyPollInterval = 500 * time.Millisecond
-	// optionalStoreTimeout is short, because the commands that only read work without the store.
-	optionalStoreTimeout = time.Second
-)
+const surveyPollInterval = 500 * time.Millisecond
 
 // clusterView is a client of the control API and the newest map that it has seen.
 type clusterView struct {
 	settings config.Node
 	client   control.Client
 	m        *placement.Map
-	// committed is the map store's version, which no acceptor may have received yet. It is nil
-	// without a readable store.
-	committed *placement.Map
 }
 
-// openClusterView fetches the map from an acceptor, and falls back to the map store and map_file.
+// openClusterView fetches the map from the first acceptor that answers, and falls back to the stored one.
 func (a *application) openClusterView(command *cobra.Command) (*clusterView, error) {
-	settings, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	view, stored, err := a.loadClusterFiles(command)
 	if err != nil {
 		return nil, err
 	}
-	view := &clusterView{settings: settings}
-	if view.client.PublicKey, err = placement.ParsePublicKey(settings.ClusterPublicKey); err != nil {
-		return nil, newUsageError("%w", err)
-	}
-	if view.client.Keyring, err = keyring.Load(settings.KeyringFile); err != nil {
-		return nil, err
-	}
-	if settings.MapFile != "" {
-		if view.m, err = placement.LoadMap(settings.MapFile, view.client.PublicKey); err != nil && len(settings.Acceptors) == 0 {
-			return nil, newUsageError("%w", err)
-		} else if err != nil {
-			fmt.Fprintln(command.ErrOrStderr(), "warning: map_file not read:", err)
-		}
-	}
-	if view.committed, err = view.loadCommittedMap(command.Context()); err != nil {
-		fmt.Fprintln(command.ErrOrStderr(), "warning: map store not read:", err)
-	}
-	// Every acceptor of map_file and of the seeds may have been retired since they were written.
-	seeds := slices.Concat(listSampleAddresses(view.committed), settings.Acceptors)
-	if view.m == nil && len(seeds) == 0 {
-		return nil, newUsageError("neither acceptors nor map_file is set; put one in the file named by --config, or use --acceptors")
-	}
-	fetched, err := view.client.FetchSignedMap(command.Context(), seeds, 0)
-	if err != nil {
-		view.m = cmp.Or(view.committed, view.m)
-	} else if view.m == nil || fetched.Map.Version > view.m.Version {
+	fetched, err := view.client.FetchSignedMap(command.Context(), view.settings.Acceptors, 0)
+	if view.m = stored.Map; view.m == nil || err == nil && fetched.Map.Version > view.m.Version {
 		view.m = fetched.Map
-	}
-	if view.m == nil {
-		return nil, err
+		return view, err
 	}
 	return view, nil
 }
 
-// loadCommittedMap returns nil if the configuration names no map store.
-func (v *clusterView) loadCommittedMap(ctx context.Context) (*placement.Map, error) {
-	if v.settings.MapStore.File == "" && len(v.settings.MapStore.Etcd.Endpoints) == 0 {
-		return nil, nil
-	}
-	store, err := mapstore.Open(v.settings.MapStore)
+// loadNewestMap asks the seeds and a sample of the acceptors, and falls back to the stored map with a warning.
+func (a *application) loadNewestMap(command *cobra.Command) (control.SignedMap, control.Client, error) {
+	view, stored, err := a.loadClusterFiles(command)
 	if err != nil {
-		return nil, err
+		return stored, control.Client{}, err
 	}
-	defer store.Close()
-	ctx, cancel := context.WithTimeout(ctx, optionalStoreTimeout)
-	defer cancel()
-	document, err := store.Load(ctx)
-	if err != nil {
-		return nil, err
+	newest, err := view.client.FetchNewestMap(command.Context(), stored, view.settings.Acceptors)
+	if err != nil && newest.Map != nil && !errors.Is(err, placement.ErrForkedChain) && !errors.Is(err, control.ErrUnauthenticated) {
+		fmt.Fprintf(command.ErrOrStderr(), "warning: no acceptor has confirmed that map version %d is the newest: %v\n", newest.Map.Version, err)
+		err = command.Context().Err()
 	}
-	return placement.VerifyMap(document, v.client.PublicKey)
+	return newest, view.client, err
 }
 
-// listSampleAddresses returns the addresses of some random acceptors of m, which may be nil.
-func listSampleAddresses(m *placement.Map) []string {
-	const maxAddressCount = 16
-	if m == nil {
-		return nil
+// loadClusterFiles returns a view without a map, and the stored map, which may be zero.
+func (a *application) loadClusterFiles(command *cobra.Command) (view *clusterView, stored control.SignedMap, err error) {
+	settings, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	if err != nil {
+		return nil, stored, err
 	}
-	var addresses []string
-	for _, index := range rand.Perm(len(m.Acceptors))[:min(len(m.Acceptors), maxAddressCount)] {
-		addresses = append(addresses, m.Acceptors[index].Address.String())
+	view = &clusterView{settings: settings}
+	if view.client.PublicKey, err = placement.ParsePublicKey(settings.ClusterPublicKey); err != nil {
+		return nil, stored, newUsageError("%w", err)
 	}
-	return addresses
+	if view.client.Keyring, err = keyring.Load(settings.KeyringFile); err != nil {
+		return nil, stored, err
+	}
+	stored, err = view.client.LoadNewestMapFile(settings.MapFile, settings.MapStore.File)
+	switch hasSource := stored.Map != nil || len(settings.Acceptors) > 0; {
+	case !hasSource:
+		return nil, stored, newUsageError("%w", cmp.Or(err, errNoMapSource))
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		fmt.Fprintln(command.ErrOrStderr(), "warning: map_file not read:", err)
+	}
+	return view, stored, nil
 }
 
 // surveyCluster asks all acceptors for their status and census, and keeps the newest map.

@@ -1,12 +1,10 @@
-// Package bootstrap creates a cluster directory: the keys, version 1 of the map in the map
-// store, and a configuration file for each kind of node.
+// Package bootstrap creates a cluster directory: the keys, version 1 of the map, the marker for
+// the first start, and a configuration file for each kind of node.
 //
-// Creation never replaces a file or a stored map, and removes its files only if its map
-// is certainly not in the store. Paths inside the configuration files are relative, so a node
-// needs only copies of its configuration file and of the files that it names, in one directory.
+// Creation never replaces a file. Paths inside the configuration files are relative, so a node
+// needs only copies of its configuration file and of its keyring, in one directory.
 //
-// The caller starts the acceptors and then calls [Cluster.Activate]; no acceptor votes before
-// that push (C4).
+// No acceptor votes before it is enrolled, with [operator.Operator.Start] or [Cluster.Activate].
 package bootstrap
 
 import (
@@ -21,7 +19,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/jinhae-cloud/volease/internal/membership/mapstore"
+	"github.com/jinhae-cloud/volease/internal/membership/operator"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/config"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
@@ -38,7 +36,7 @@ const (
 	ReaderFile     = "reader.yaml"
 	SigningKeyFile = "signing.key"
 	MapFile        = "cluster.map"
-	MapStoreFile   = "map.store"
+	MarkerFile     = "first-start"
 	TopologyFile   = "topology.yaml"
 )
 
@@ -48,7 +46,7 @@ const ReaderName = "lookup"
 // maxSeedCount bounds the acceptor addresses in a generated configuration file.
 const maxSeedCount = 16
 
-// ErrExists means that the directory or the map store already holds a cluster.
+// ErrExists means that the directory already holds a cluster.
 var ErrExists = errors.New("a cluster already exists")
 
 // FormatAcceptorFile returns the name of an acceptor's configuration file.
@@ -61,8 +59,8 @@ type Options struct {
 	// TopologyFile is the absolute path of the operator's topology file. If it is empty,
 	// Topology is written to the directory.
 	TopologyFile string
-	// Etcd selects an etcd map store if it has endpoints. Its paths are absolute.
-	Etcd config.Etcd
+	// IsEphemeral sets ephemeral_state for the acceptors and the operator.
+	IsEphemeral bool
 	// ServerLocation and ServerListen are optional defaults for servers and lookup clients.
 	ServerLocation, ServerListen string
 }
@@ -70,42 +68,35 @@ type Options struct {
 // fileWriter creates the file at path.
 type fileWriter func(path string) error
 
-// CreateCluster writes a new cluster to options.Directory and commits its first map. The
-// caller closes the result.
+// CreateCluster writes a new cluster to options.Directory.
 func CreateCluster(ctx context.Context, options Options) (*Cluster, error) {
 	var clusterID placement.ClusterID
 	rand.Read(clusterID[:])
-	m, _, err := placement.BuildMap(options.Topology, clusterID)
-	if err != nil {
-		return nil, err
-	}
 	_, signingKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	storeSettings := config.MapStore{Etcd: options.Etcd}
-	if len(options.Etcd.Endpoints) == 0 {
-		storeSettings = config.MapStore{File: MapStoreFile}
+	m, _, err := placement.BuildFirstMap(options.Topology, clusterID, placement.DeriveSigner(signingKey))
+	if err != nil {
+		return nil, err
 	}
-	writers, err := listFiles(options, m, signingKey, storeSettings)
+	writers, err := listFiles(options, m, signingKey)
 	if err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(options.Directory, 0o755); err != nil {
 		return nil, err
 	}
-	store, err := mapstore.Open(config.Node{MapStore: storeSettings}.ResolvePaths(options.Directory).MapStore)
-	if err != nil {
+	if createdPaths, err := writeFiles(ctx, options.Directory, writers); err != nil {
+		for _, path := range createdPaths {
+			err = errors.Join(err, os.Remove(path))
+		}
 		return nil, err
 	}
-	defer store.Close()
-	if err := commitCluster(ctx, store, options.Directory, writers, placement.SignMap(m, signingKey)); err != nil {
-		return nil, err
-	}
-	return OpenCluster(context.WithoutCancel(ctx), options.Directory)
+	return OpenCluster(ctx, options.Directory)
 }
 
-func listFiles(options Options, m *placement.Map, signingKey ed25519.PrivateKey, store config.MapStore) (map[string]fileWriter, error) {
+func listFiles(options Options, m *placement.Map, signingKey ed25519.PrivateKey) (map[string]fileWriter, error) {
 	keys := keyring.Generate(m.ClusterID)
 	reader, err := keys.DeriveReader(keyring.ComputeReaderID(ReaderName))
 	if err != nil {
@@ -120,12 +111,14 @@ func listFiles(options Options, m *placement.Map, signingKey ed25519.PrivateKey,
 	server.MapFile, server.Location, server.Listen = MapFile, options.ServerLocation, options.ServerListen
 	lookup, admin := server, server
 	lookup.KeyringFile = ReaderFile
-	admin.SigningKeyFile, admin.TopologyFile, admin.MapStore = SigningKeyFile, options.TopologyFile, store
+	admin.SigningKeyFile, admin.TopologyFile, admin.EphemeralState = SigningKeyFile, options.TopologyFile, options.IsEphemeral
+	common.EphemeralState = options.IsEphemeral
 
 	writers := map[string]fileWriter{
 		KeyringFile:    keys.Save,
 		ReaderFile:     reader.Save,
 		SigningKeyFile: func(path string) error { return keyring.SaveSigningKey(path, signingKey) },
+		MarkerFile:     func(path string) error { return operator.WriteMarker(path, m.ClusterID) },
 		MapFile:        func(path string) error { return atomicfile.Write(path, placement.SignMap(m, signingKey), 0o644) },
 	}
 	if options.TopologyFile == "" {
@@ -153,6 +146,9 @@ func newAcceptorSettings(common config.Node, acceptor placement.Acceptor) config
 // directory, and returns their paths.
 func AddAcceptorFiles(ctx context.Context, directory, clusterPublicKey string, topology placement.Topology) ([]string, error) {
 	common := config.Node{ClusterPublicKey: clusterPublicKey, KeyringFile: KeyringFile, Acceptors: selectSeeds(topology.Acceptors)}
+	if admin, err := config.Load(filepath.Join(directory, AdminFile)); err == nil {
+		common.EphemeralState = admin.EphemeralState
+	}
 	writers := map[string]fileWriter{}
 	for _, acceptor := range topology.Acceptors {
 		name, settings := FormatAcceptorFile(acceptor.Name), newAcceptorSettings(common, acceptor)

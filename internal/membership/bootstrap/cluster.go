@@ -1,14 +1,13 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/membership/mapstore"
 	"github.com/jinhae-cloud/volease/internal/membership/operator"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/config"
@@ -22,13 +21,13 @@ const statusPollInterval = 20 * time.Millisecond
 type Cluster struct {
 	// Directory is an absolute path.
 	Directory string
-	// Map was the newest version in the store when the directory was opened.
+	// Map was the newest stored version when the directory was opened.
 	Map      *placement.Map
 	Operator operator.Operator
 }
 
-// OpenCluster opens a directory that CreateCluster wrote. The caller closes the result.
-func OpenCluster(ctx context.Context, directory string) (*Cluster, error) {
+// OpenCluster opens a directory that CreateCluster wrote.
+func OpenCluster(_ context.Context, directory string) (*Cluster, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, err
@@ -37,34 +36,48 @@ func OpenCluster(ctx context.Context, directory string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Directory: directory}
-	if cluster.Operator.SigningKey, err = keyring.LoadSigningKey(admin.SigningKeyFile); err != nil {
+	loaded, err := LoadOperator(admin, directory)
+	if err != nil {
 		return nil, err
 	}
-	if cluster.Operator.Keyring, err = keyring.Load(admin.KeyringFile); err != nil {
+	stored, err := control.Client{Keyring: loaded.Keyring, PublicKey: loaded.TrustedKeys}.LoadNewestMapFile(loaded.MapFile, loaded.LegacyMapFile)
+	if stored.Map == nil {
 		return nil, err
 	}
-	if cluster.Operator.Store, err = mapstore.Open(admin.MapStore); err != nil {
-		return nil, err
-	}
-	if cluster.Map, err = cluster.Operator.LoadMap(ctx); err != nil {
-		return nil, errors.Join(err, cluster.Close())
-	}
-	return cluster, nil
+	return &Cluster{Directory: directory, Map: stored.Map, Operator: loaded}, nil
 }
 
-// Close closes the map store.
-func (c *Cluster) Close() error { return c.Operator.Store.Close() }
+// LoadOperator reads the keys that the operator's settings name. directory is the cluster directory.
+func LoadOperator(settings config.Node, directory string) (loaded operator.Operator, err error) {
+	loaded = operator.Operator{
+		MapFile: cmp.Or(settings.MapFile, filepath.Join(directory, MapFile)), LegacyMapFile: settings.MapStore.File,
+		MarkerFile: filepath.Join(directory, MarkerFile), Seeds: settings.Acceptors, IsEphemeral: settings.EphemeralState,
+		KeyringFile: settings.KeyringFile, SigningKeyFile: settings.SigningKeyFile,
+	}
+	if loaded.Keyring, err = keyring.Load(settings.KeyringFile); err != nil {
+		return loaded, err
+	}
+	if !loaded.Keyring.IsMember() {
+		return loaded, fmt.Errorf("%s: %w", settings.KeyringFile, keyring.ErrNotMember)
+	}
+	if loaded.SigningKey, err = keyring.LoadSigningKey(settings.SigningKeyFile); err != nil {
+		return loaded, err
+	}
+	loaded.TrustedKeys, err = placement.ParsePublicKey(cmp.Or(settings.ClusterPublicKey, placement.DerivePublicKey(loaded.SigningKey).String()))
+	return loaded, err
+}
 
 // GetPath returns the absolute path of a file in the cluster directory.
 func (c *Cluster) GetPath(fileName string) string { return filepath.Join(c.Directory, fileName) }
 
-// Activate pushes the map to every acceptor, and waits until all of them vote.
+// Activate enrols every acceptor, whatever its state directory has, and waits until all of them vote. It is for local
+// clusters, where no other directory can have a newer map (M7).
 func (c *Cluster) Activate(ctx context.Context) error {
-	if _, err := c.Operator.PushToAll(ctx); err != nil {
+	result, err := c.Operator.Recover(ctx, nil)
+	if err != nil {
 		return err
 	}
-	return c.WaitForState(ctx, c.Map.Acceptors, control.StateRefilling, control.StateReady)
+	return c.WaitForState(ctx, result.Map.Acceptors, control.StateRefilling, control.StateReady)
 }
 
 // WaitForState waits until each of acceptors has been in one of states.
@@ -74,7 +87,7 @@ func (c *Cluster) WaitForState(ctx context.Context, acceptors []placement.Accept
 	if err != nil {
 		return err
 	}
-	client := control.Client{Keyring: keys, PublicKey: placement.DerivePublicKey(c.Operator.SigningKey)}
+	client := control.Client{Keyring: keys, PublicKey: c.Operator.TrustedKeys}
 	for _, acceptor := range acceptors {
 		for {
 			status, err := client.GetStatus(ctx, acceptor)

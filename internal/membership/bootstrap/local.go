@@ -2,10 +2,13 @@ package bootstrap
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/support/loopback"
+	"github.com/jinhae-cloud/volease/internal/support/statefile"
 )
 
 // MaxLocalAcceptorCount bounds the acceptors of a local cluster.
@@ -27,5 +30,11 @@ func CreateLocalCluster(ctx context.Context, directory string, acceptorCount int
 			Name: fmt.Sprintf("acceptor-%d", i), Address: address, Location: fmt.Sprintf("a/p0/r%d", i),
 		})
 	}
-	return CreateCluster(ctx, Options{Directory: directory, Topology: topology, ServerLocation: "a/p0/r0", ServerListen: "127.0.0.1:0"})
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
+	}
+	return CreateCluster(ctx, Options{
+		Directory: directory, Topology: topology, ServerLocation: "a/p0/r0", ServerListen: "127.0.0.1:0",
+		IsEphemeral: errors.Is(statefile.CheckDurable(directory), statefile.ErrEphemeral),
+	})
 }

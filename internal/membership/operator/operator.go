@@ -3,11 +3,11 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/controller"
@@ -24,6 +24,9 @@ const (
 
 // ErrSuperseded means that another topology was declared before the map matched the one of Apply.
 var ErrSuperseded = errors.New("another command has declared a different topology")
+
+// ErrInvalidTopology means that Apply has changed nothing, because its topology is no successor of the map.
+var ErrInvalidTopology = errors.New("the topology cannot follow map version")
 
 // Operator holds what a change of the map needs. Its methods wait for acceptors until their context ends.
 type Operator struct {
@@ -92,7 +95,7 @@ func (o Operator) Run(ctx context.Context) {
 func (o Operator) Apply(ctx context.Context, topology placement.Topology) (Result, error) {
 	return o.runCommand(ctx, func(s *session) error {
 		if err := s.retry(func() error { return s.controller.DeclareTopology(topology) }); err != nil {
-			return err
+			return cmp.Or(checkTopology(s.getMap(), topology), err)
 		}
 		declared, checked := s.getMap(), s.getMap()
 		err := s.stepUntil(func(status controller.Status) bool {
@@ -111,6 +114,15 @@ func (o Operator) Apply(ctx context.Context, topology placement.Topology) (Resul
 		s.result.Retired, s.result.IsChanged = checked.ListAbsentAcceptors(declared.Acceptors), s.result.IsChanged || checked != declared
 		return nil
 	})
+}
+
+func checkTopology(m *placement.Map, topology placement.Topology) error {
+	if m != nil {
+		if _, _, err := placement.PlanMap(m, topology); err != nil {
+			return fmt.Errorf("%w %d: %w", ErrInvalidTopology, m.Version, err)
+		}
+	}
+	return nil
 }
 
 // SetServersDenied adds the servers called names to the deny list, or removes them.
@@ -142,7 +154,7 @@ func (o Operator) ReplaceSigningKey(ctx context.Context) (Result, error) {
 func (o Operator) LoadMap(ctx context.Context) (*placement.Map, error) {
 	s := o.newSession(ctx)
 	defer s.close()
-	stored, _ := s.loadStoredMap() // The seeds may have a map.
+	stored, _ := s.client.LoadNewestMapFile(s.MapFile, s.LegacyMapFile) // The seeds may have a map.
 	newest, err := s.client.FetchNewestMap(ctx, stored, o.Seeds)
 	return newest.Map, err
 }

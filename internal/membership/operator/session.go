@@ -116,7 +116,7 @@ func (s *session) retry(operation func() error) error {
 		if err != nil && s.ctx.Err() != nil {
 			break
 		}
-		if !isTemporary(err) {
+		if !IsTemporary(err) {
 			return err
 		}
 		lastErr = err
@@ -131,7 +131,8 @@ func (s *session) retry(operation func() error) error {
 	return err
 }
 
-func isTemporary(err error) bool {
+// IsTemporary reports whether a method waits for the cause of err, the error of a Pass, to end.
+func IsTemporary(err error) bool {
 	return errors.Is(err, consensus.ErrNoQuorum) || errors.Is(err, consensus.ErrPreempted) || errors.Is(err, errWaiting) || errors.Is(err, ErrLegacyServers)
 }
 
@@ -170,7 +171,7 @@ func (s *session) attempt(operation func() error) (err error) {
 }
 
 func (s *session) createController() error {
-	first, fileErr := s.loadStoredMap()
+	first, fileErr := s.client.LoadNewestMapFile(s.MapFile, s.LegacyMapFile)
 	if first.Map == nil {
 		var err error
 		if first, err = s.client.FetchSignedMap(s.ctx, s.Seeds, 0); err != nil {
@@ -191,19 +192,9 @@ func (s *session) createController() error {
 	return nil
 }
 
-// loadStoredMap returns the newer of MapFile and LegacyMapFile, and the error of the former.
-func (s *session) loadStoredMap() (placement.SignedMap, error) {
-	stored, err := s.client.LoadMapFile(s.MapFile)
-	if legacy, legacyErr := s.client.LoadMapFile(s.LegacyMapFile); legacyErr == nil {
-		newest, _, _ := consensus.State{Current: stored}.AdoptMap(legacy) // After an error, newest has stored.
-		stored = newest.Current
-	}
-	return stored, err
-}
-
 // refreshMap gives the controller the newest map of the files, the seeds and a sample of the acceptors.
 func (s *session) refreshMap() error {
-	if stored, _ := s.loadStoredMap(); stored.Map != nil {
+	if stored, _ := s.client.LoadNewestMapFile(s.MapFile, s.LegacyMapFile); stored.Map != nil {
 		if err := s.controller.AdoptMap(stored); err != nil {
 			return err
 		}

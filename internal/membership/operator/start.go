@@ -138,7 +138,13 @@ func (o Operator) Recover(ctx context.Context, lost []placement.MemberID) (Resul
 			if err := s.checkLegacyServers(); err != nil {
 				return err
 			}
-			return s.controller.DeclareLost(lost)
+			var names []string
+			for _, member := range lost {
+				if acceptor, found := s.getMap().FindAcceptor(member); found {
+					names = append(names, acceptor.Name)
+				}
+			}
+			return s.controller.DeclareLost(names)
 		})
 		if err != nil {
 			return err

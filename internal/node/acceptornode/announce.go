@@ -37,9 +37,9 @@ func (n *Node) runAnnouncements() {
 			targets = append(targets, retired[round%len(retired)])
 		}
 		control.CallEach(targets, func(target placement.Acceptor) (struct{}, error) {
-n.compareVersions(target)
-return struct{}{}, nil
-})
+			n.compareVersions(target)
+			return struct{}{}, nil
+		})
 	}
 }
 

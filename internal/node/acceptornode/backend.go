@@ -2,10 +2,8 @@ package acceptornode
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
@@ -62,4 +60,3 @@ func (b backend) CompareVersions(peer control.Versions) control.Versions {
 	own.IsForked = b.node.contradictsPeer(peer)
 	return own
 }
-

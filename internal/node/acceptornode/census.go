@@ -61,6 +61,7 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 		server.SilentFor = row.SilentFor
 	}
 	if row.IsActive() {
+		server.NeedsLegacyMap = server.NeedsLegacyMap || row.NeedsLegacyMap
 		if server.Processes == nil {
 			server.Processes = map[wire.NodeID]control.ProcessCensus{}
 		}

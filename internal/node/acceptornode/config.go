@@ -3,10 +3,8 @@ package acceptornode
 import (
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/netip"
-	"os"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/config"
@@ -53,9 +51,9 @@ func LoadConfig(settings config.Node) (Config, error) {
 		}
 	}
 	loaded := Config{
-Name: settings.Name, StateDirectory: settings.StateDirectory, IsEphemeral: settings.EphemeralState,
-KeyringFile: settings.KeyringFile, Seeds: settings.Acceptors,
-}
+		Name: settings.Name, StateDirectory: settings.StateDirectory, IsEphemeral: settings.EphemeralState,
+		KeyringFile: settings.KeyringFile, Seeds: settings.Acceptors,
+	}
 	var err error
 	if loaded.Address, err = netip.ParseAddrPort(settings.Listen); err != nil {
 		return Config{}, fmt.Errorf("listen: %w", err)
@@ -83,4 +81,3 @@ func (c Config) validate() error {
 	}
 	return placement.ValidateNodeName(c.Name)
 }
-

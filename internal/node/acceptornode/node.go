@@ -19,7 +19,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
-	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
 const (
@@ -85,7 +84,7 @@ func Start(config Config) (*Node, error) {
 	n := &Node{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		incarnation: max(1, rand.Uint64()), hintWake: make(chan struct{}, 1),
-censusSlot: make(chan struct{}, 1), maps: mapState{updateSlot: make(chan struct{}, 1)},
+		censusSlot: make(chan struct{}, 1), maps: mapState{updateSlot: make(chan struct{}, 1)},
 	}
 	n.keyring.Store(config.Keyring)
 	var err error

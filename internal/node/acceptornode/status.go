@@ -2,12 +2,14 @@ package acceptornode
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/control"
@@ -45,8 +47,8 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	status := control.Status{
 		ID: n.id, Name: n.config.Name, Address: n.Address(), Incarnation: n.incarnation,
 		MapVersion: version, MapHash: view.mapHash, StoredVersion: version, StoredHash: view.mapHash, ForkedPeers: n.listForkedPeers(),
-DrainedVersion: drained.Version, DrainedHash: hex.EncodeToString(drained.Hash[:]),
-DirectoryID: view.DirectoryID, IsEnrolled: view.IsEnrolled(n.id), CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
+		DrainedVersion: drained.Version, DrainedHash: hex.EncodeToString(drained.Hash[:]),
+		DirectoryID: view.DirectoryID, IsEnrolled: view.IsEnrolled(n.id), CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
 		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime,
 		UnrecoveredCells: control.NewCellBitmap(engine.UnrecoveredCells), UnreadPeers: engine.UnreadPeers,
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,

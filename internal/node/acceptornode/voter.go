@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
 	"github.com/jinhae-cloud/volease/internal/engine/tokenfloor"
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
@@ -28,7 +29,7 @@ type voter struct {
 	// votingCells is in ascending order.
 	votingCells []placement.CellID
 	refilledAt  clock.Instant
-	drain consensus.Drain
+	drain       consensus.Drain
 }
 
 // Receive implements transport.Handler.

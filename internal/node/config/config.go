@@ -62,7 +62,7 @@ type Node struct {
 
 // MapStore located the newest map. The migration reads File, and nothing uses Etcd.
 type MapStore struct {
-	File string `yaml:"file,omitempty"`
+	File string         `yaml:"file,omitempty"`
 	Etcd map[string]any `yaml:"etcd,omitempty"`
 }
 
@@ -92,9 +92,9 @@ func Load(path string) (Node, error) {
 // ResolvePaths returns n with its relative paths resolved against directory.
 func (n Node) ResolvePaths(directory string) Node {
 	for _, path := range []*string{
-&n.KeyringFile, &n.MapFile, &n.StateDirectory, &n.SigningKeyFile, &n.TopologyFile,
-&n.MapStore.File,
-} {
+		&n.KeyringFile, &n.MapFile, &n.StateDirectory, &n.SigningKeyFile, &n.TopologyFile,
+		&n.MapStore.File,
+	} {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(directory, *path)
 		}
@@ -142,8 +142,6 @@ func (n Node) Validate() error {
 	}
 	return nil
 }
-
-
 
 // ValidateName checks a node's name: 1 to 63 bytes of printable UTF-8 without whitespace.
 func ValidateName(name string) error { return placement.ValidateNodeName(name) }

@@ -104,5 +104,3 @@ func (e exchange) computeMAC(message []byte) [sha256.Size]byte {
 	mac.Write(message)
 	return [sha256.Size]byte(mac.Sum(nil))
 }
-
-

@@ -67,6 +67,8 @@ type ServerCensus struct {
 	LacksRenewalReply bool `json:"lacks_renewal_reply,omitempty"`
 	// UnverifiedFor is the highest age, among the heard processes, of the latest evidence of such a reply.
 	UnverifiedFor time.Duration `json:"unverified_for_ns,omitempty"`
+	// NeedsLegacyMap is set if one of Processes cannot read map format 4.
+	NeedsLegacyMap bool `json:"needs_legacy_map,omitempty"`
 	// Processes has those that are heard or have live leases.
 	Processes map[wire.NodeID]ProcessCensus `json:"processes,omitempty"`
 	// ByProcess has a separate census for each of Processes, if there are several.

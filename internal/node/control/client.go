@@ -117,12 +117,11 @@ func (c Client) GetFloorReport(ctx context.Context, peer placement.Acceptor) (Fl
 	return report, err
 }
 
-
 // call describes one request.
 type call struct {
 	method, address, path string
 	query                 url.Values
-	body     []byte
+	body                  []byte
 	timeout               time.Duration
 	maxResponseSize       int64
 }
@@ -169,7 +168,6 @@ func (c Client) send(ctx context.Context, spec call) ([]byte, error) {
 	defer response.Body.Close()
 	return readResponse(response, signed, spec)
 }
-
 
 func (c Client) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, messageTimeout)

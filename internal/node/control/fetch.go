@@ -40,7 +40,7 @@ type FetchOptions struct {
 // It moves on to the next address at once after a failure and after 100 ms of silence, and
 // asks each address once. The downloads take turns. If any acceptor answered but none had such a map, the error is
 // ErrNoNewerMap.
-func FetchMap(ctx context.Context, options FetchOptions) (*placement.Map, error) {
+func FetchMap(ctx context.Context, options FetchOptions) (SignedMap, error) {
 	client := Client{Keyring: options.Keyring, PublicKey: options.PublicKey, DialContext: options.DialContext}
 	downloads := cmp.Or(options.Downloads, &DownloadQueue{})
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -48,8 +48,7 @@ func FetchMap(ctx context.Context, options FetchOptions) (*placement.Map, error)
 	if options.IdleTimeout > 0 {
 		go cancelWhenIdle(ctx, cancel, downloads, options.IdleTimeout)
 	}
-	signed, err := client.fetchInTurns(ctx, options.Addresses, options.NewerThan, downloads)
-	return signed.Map, err
+	return client.fetchInTurns(ctx, options.Addresses, options.NewerThan, downloads)
 }
 
 func cancelWhenIdle(ctx context.Context, cancel context.CancelCauseFunc, downloads *DownloadQueue, timeout time.Duration) {
@@ -84,7 +83,7 @@ func (c Client) FetchNewestMap(ctx context.Context, known SignedMap, seeds []str
 		if err == nil && known.Map != nil {
 			err = placement.CheckSameChain(known.Map, fetched.Map)
 		}
-		if errors.Is(err, ErrNoNewerMap) {
+		if errors.Is(err, ErrNoNewerMap) && known.Map != nil {
 			return known, nil
 		} else if err != nil {
 			return known, err

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
@@ -23,6 +24,19 @@ func (c Client) LoadMapFile(path string) (SignedMap, error) {
 		return SignedMap{}, err
 	}
 	return c.VerifyMap(document, path)
+}
+
+// LoadNewestMapFile returns the newer of the maps at path and in the file store of an earlier release, and the error of
+// the former. Both paths may be empty.
+func (c Client) LoadNewestMapFile(path, legacyStorePath string) (stored SignedMap, err error) {
+	if path != "" {
+		stored, err = c.LoadMapFile(path)
+	}
+	if legacy, legacyErr := c.LoadMapFile(legacyStorePath); legacyErr == nil {
+		newest, _, _ := consensus.State{Current: stored}.AdoptMap(legacy) // After an error, newest has stored.
+		stored = newest.Current
+	}
+	return stored, err
 }
 
 // VerifyMap decodes a signed map of the client's cluster. Errors name source.

@@ -61,17 +61,17 @@ type Status struct {
 	ForkedPeers []string `json:"forked_peers,omitempty"`
 	// StoredVersion and StoredHash describe the map in its state directory. In this build, that is the one that it enforces.
 	StoredVersion uint64 `json:"stored_version"`
-	StoredHash string `json:"stored_hash"`
+	StoredHash    string `json:"stored_hash"`
 	// DrainedVersion and DrainedHash describe the map that it enforced one restart wait ago (M4).
 	DrainedVersion uint64 `json:"drained_version"`
-	DrainedHash string `json:"drained_hash,omitempty"`
+	DrainedHash    string `json:"drained_hash,omitempty"`
 	// DirectoryID is zero for a build with a map store. IsEnrolled reports whether the acceptor votes under its map (M2).
 	DirectoryID placement.DirectoryID `json:"directory_id,omitzero"`
-	IsEnrolled bool `json:"enrolled"`
+	IsEnrolled  bool                  `json:"enrolled"`
 	// StoreError is the failure of its last attempt to store its state.
-	StoreError string `json:"store_error,omitempty"`
-	CellCount       int  `json:"cell_count"`
-	VotingCellCount int  `json:"voting_cell_count"`
+	StoreError      string `json:"store_error,omitempty"`
+	CellCount       int    `json:"cell_count"`
+	VotingCellCount int    `json:"voting_cell_count"`
 
 	Uptime          time.Duration `json:"uptime_ns"`
 	RestartWaitLeft time.Duration `json:"restart_wait_left_ns"`
@@ -169,11 +169,11 @@ type StaleCopy struct {
 
 // Versions is what two acceptors exchange to compare maps.
 type Versions struct {
-	ID            placement.MemberID `json:"id,string"`
-	MapVersion    uint64             `json:"map_version"`
+	ID         placement.MemberID `json:"id,string"`
+	MapVersion uint64             `json:"map_version"`
 	// StoredVersion is 0 unless the sender is enrolled. Builds with a map store catch up by it.
 	StoredVersion uint64 `json:"stored_version"`
-	MapHash       string             `json:"map_hash,omitempty"`
+	MapHash       string `json:"map_hash,omitempty"`
 	// Address is where the sender serves its map.
 	Address netip.AddrPort `json:"address,omitzero"`
 	// IsForked is set in an answer if the map of the request is not in the chain of the answering acceptor.

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 	"github.com/jinhae-cloud/volease/internal/support/connlimit"
@@ -54,8 +55,8 @@ type Backend interface {
 type Handler struct {
 	backend       Backend
 	rejectedCount atomic.Uint64
-	nonces nonceSet
-	commitBuffer *semaphore.Weighted
+	nonces        nonceSet
+	commitBuffer  *semaphore.Weighted
 }
 
 // NewHandler returns the Handler of backend.
@@ -204,8 +205,6 @@ func parseUintParameter(query url.Values, name string) (uint64, error) {
 	}
 	return value, nil
 }
-
-
 
 func encodeResult[T any](result T, err error) ([]byte, error) {
 	if err != nil {

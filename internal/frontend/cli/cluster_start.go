@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/membership/operator"
+)
+
+func (a *application) newClusterStartCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "start",
+		Short: "Enrol the acceptors of a new cluster, or of one that had a map store",
+		Long: `Enrols the state directories of the running acceptors, which vote from then on. The exit code is 0
+once all are enrolled. It is safe to repeat.
+
+For a new cluster, run it on the directory that "cluster init" wrote, and not on a copy. For a cluster
+that had a map store, first upgrade all acceptors, servers and clients: earlier releases cannot read
+the resulting map.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			result, err := a.runMapChange(command, operator.Operator.Start)
+			if err != nil {
+				return err
+			}
+			return a.printMapResult(command, result, "The cluster is started")
+		},
+	}
+	addNodeFlags(command, "keyring-file")
+	addOperatorFlags(command, time.Minute)
+	addEphemeralStateFlag(command)
+	return command
+}
+
+func (a *application) newClusterRecoverCommand() *cobra.Command {
+	var selectors []string
+	command := &cobra.Command{
+		Use:   "recover [--lost NAMES]",
+		Short: "Recover from the loss of a majority of a cell, or of all acceptors",
+		Long: `--lost is your statement that the state directories of these acceptors will never run again. If it is
+false, a volume can get two primaries. The command refuses if one of them answers it or a peer. It
+gives each cell that has lost its majority to spare acceptors. Without enough spares, reinstall the
+lost acceptors with empty state directories, or replace them with "map apply".
+
+If no majority of all enrolled state directories is left, every acceptor that --lost omits must answer.
+You then also state that all controllers are stopped, and that none has a newer map than map_file.`,
+		Example: "  volease cluster recover --lost eu1/p2",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return a.runClusterRecover(command, selectors) },
+	}
+	command.Flags().StringSliceVar(&selectors, "lost", nil, "`acceptors` (names, addresses, hosts or locations) whose state directories will never run again")
+	markFlagExplicit(command, "lost")
+	addNodeFlags(command, "keyring-file")
+	addOperatorFlags(command, defaultApplyTimeout)
+	return command
+}
+
+func (a *application) runClusterRecover(command *cobra.Command, selectors []string) error {
+	newest, _, err := a.loadNewestMap(command)
+	if err != nil {
+		return err
+	}
+	lost, unmatched := selectAcceptors(newest.Map, selectors)
+	if len(unmatched) > 0 {
+		return newUsageError("--lost: map version %d has no acceptor with the name, address, host or location %q", newest.Map.Version, unmatched[0])
+	}
+	result, err := a.runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) { return o.Recover(ctx, lost) })
+	if err != nil {
+		return err
+	}
+	if count := result.LostCellCount; count > 0 {
+		return a.printMapResult(command, result, fmt.Sprintf("The loss is recorded, but %d cells lack spare acceptors and grant no lease. "+
+			"Reinstall the lost acceptors with empty state directories, or replace them with \"volease map apply\"", count))
+	}
+	return a.printMapResult(command, result, "The recovery is complete")
+}

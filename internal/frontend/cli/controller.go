@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/membership/controller"
+	"github.com/jinhae-cloud/volease/internal/membership/operator"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+)
+
+const replaceAfterFlag = "replace-after"
+
+func addReplaceAfterFlag(command *cobra.Command) {
+	command.Flags().Duration(replaceAfterFlag, controller.DefaultReplaceAfter, "`duration` after which an unresponsive acceptor is replaced, and a responsive one readmitted")
+}
+
+func (a *application) newControllerCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "controller",
+		Short: "Repair the cells and complete changes of the map",
+		Long: `Runs until SIGINT or SIGTERM. It enrols acceptors with new state directories, replaces those that
+answer neither it nor their peers, and moves the cells to the topology that "map apply" declared.
+
+Any number of controllers may run, and no lease depends on them. Each writes only its map_file.`,
+		Args: cobra.NoArgs,
+		RunE: a.runController,
+	}
+	addClusterFlags(command)
+	addNodeFlags(command, "signing-key-file")
+	addEphemeralStateFlag(command)
+	addReplaceAfterFlag(command)
+	return command
+}
+
+func (a *application) runController(command *cobra.Command, _ []string) error {
+	finishStartup := a.prepareDaemon()
+	loaded, err := a.loadOperator(command)
+	if err != nil {
+		return err
+	}
+	logger, flushLogger := a.newLogger(command)
+	defer flushLogger()
+	loaded.OnPass = (&passLogger{logger: logger}).logPass
+	logger.Info("controller started", "replace_after", loaded.ReplaceAfter)
+	finishStartup()
+	loaded.Run(command.Context())
+	return nil
+}
+
+// passLogger logs each commit, and each other pass whose outcome differs from the previous one.
+type passLogger struct {
+	logger      *slog.Logger
+	lastOutcome string
+}
+
+func (l *passLogger) logPass(pass operator.Pass) {
+	step, unresponsive := pass.Step, control.JoinLimited(pass.Step.Unresponsive)
+	outcome := step.String() + unresponsive + step.RepairRefusal
+	if pass.Err != nil {
+		outcome = pass.Err.Error()
+	}
+	switch {
+	case outcome == l.lastOutcome && (pass.Err != nil || step.Action == ""):
+	case pass.Err != nil:
+		l.logger.Error("the map cannot be changed", "error", explainMapError(pass.Err))
+	case step.Action != "":
+		l.logger.Info("committed a map", "map_version", pass.Map.Version, "action", step.Action, "change", step.String())
+	case step.RepairRefusal != "":
+		l.logger.Warn("unresponsive acceptors are not replaced", "unresponsive", unresponsive, "reason", step.RepairRefusal)
+	default:
+		l.logger.Info("nothing to commit", "map_version", pass.Map.Version, "state", step.String(), "unresponsive", unresponsive)
+	}
+	l.lastOutcome = outcome
+}
