@@ -1,9 +1,11 @@
 package operations
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"

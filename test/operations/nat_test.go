@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // Each of the server's three sockets gets an unrelated source port for each peer.

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"

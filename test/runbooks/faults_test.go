@@ -85,7 +85,7 @@ func TestTwoOperators(t *testing.T) {
 	apply.Signal(syscall.SIGSTOP)
 	f.runVolease(0, "The change is complete", "map", "apply", "--config", "hosts/admin2/admin.yaml")
 	apply.Signal(syscall.SIGCONT)
-	if code := apply.WaitForExit(commandTimeout); code != 1 || !strings.Contains(apply.GetOutput(), "another topology") {
+	if code := apply.WaitForExit(commandTimeout); code != 1 || !strings.Contains(apply.GetOutput(), "a different topology") {
 		t.Fatalf("the superseded command exited with code %d:\n%s", code, apply.GetOutput())
 	}
 
@@ -180,7 +180,7 @@ func TestTwoDeadRacksThenLostMajority(t *testing.T) {
 	}
 	f.prepareChange("p0r7 p0r8 p0r9", "p0r2 p0r3 p0r4")
 	f.runVolease(1, "cluster recover", "map", "apply", "--timeout", "1s")
-	f.runVolease(1, "p0r5", "cluster", "recover", "--lost", "p0r2,p0r3,p0r4,p0r5")
+	f.runVolease(2, "p0r5 answers", "cluster", "recover", "--lost", "p0r2,p0r3,p0r4,p0r5")
 	f.runBlock(recoverySection, 0, "lost=p0r2,p0r3,p0/r4")
 	l.waitUntilAllHeld()
 	// No acceptor of the admin host's seeds is left.

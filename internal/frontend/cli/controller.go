@@ -8,6 +8,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/controller"
 	"github.com/jinhae-cloud/volease/internal/membership/operator"
 	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/observability/metrics"
 )
 
 const replaceAfterFlag = "replace-after"
@@ -28,7 +29,7 @@ Any number of controllers may run, and no lease depends on them. Each writes onl
 		RunE: a.runController,
 	}
 	addClusterFlags(command)
-	addNodeFlags(command, "signing-key-file")
+	addNodeFlags(command, "signing-key-file", "metrics-listen")
 	addEphemeralStateFlag(command)
 	addReplaceAfterFlag(command)
 	return command
@@ -36,17 +37,29 @@ Any number of controllers may run, and no lease depends on them. Each writes onl
 
 func (a *application) runController(command *cobra.Command, _ []string) error {
 	finishStartup := a.prepareDaemon()
+	settings, err := a.loadNode(command)
+	if err != nil {
+		return err
+	}
 	loaded, err := a.loadOperator(command)
 	if err != nil {
 		return err
 	}
 	logger, flushLogger := a.newLogger(command)
 	defer flushLogger()
-	loaded.OnPass = (&passLogger{logger: logger}).logPass
+	passes, probe := &passLogger{logger: logger}, metrics.NewControllerProbe()
+	loaded.OnPass = func(pass operator.Pass) {
+		passes.logPass(pass)
+		probe.RecordPass(pass)
+	}
+	monitor, err := startControllerMonitoring(settings.MetricsListen, logger, probe)
+	if err != nil {
+		return err
+	}
 	logger.Info("controller started", "replace_after", loaded.ReplaceAfter)
 	finishStartup()
 	loaded.Run(command.Context())
-	return nil
+	return monitor.Close()
 }
 
 // passLogger logs each commit, and each other pass whose outcome differs from the previous one.

@@ -32,6 +32,13 @@ func startAcceptorMonitoring(listen, name string, logger *slog.Logger, node *acc
 	})
 }
 
+func startControllerMonitoring(listen string, logger *slog.Logger, probe *metrics.ControllerProbe) (*monitoring.Server, error) {
+	return monitoring.Start(monitoring.Config{
+		Listen: listen, Logger: logger, CheckLive: probe.CheckLive, CheckReady: probe.CheckReady,
+		Collectors: []prometheus.Collector{metrics.NewBuildCollector(getBuildVersion()), metrics.NewControllerCollector(probe)},
+	})
+}
+
 func startAgentMonitoring(listen string, logger *slog.Logger, service *agent.Agent, client *volease.Client) (*monitoring.Server, error) {
 	// A check that takes longer continues in the background.
 	ctx, cancel := context.WithTimeout(context.Background(), startupKeyCheckTimeout)

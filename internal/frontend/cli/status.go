@@ -11,6 +11,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/observability/diagnosis"
 )
 
 // The values of statusResult.Health.
@@ -32,10 +33,10 @@ type statusResult struct {
 	DegradedCellCount int `json:"degraded_cell_count"`
 	// AtRiskCellCount counts the cells in which one more failure would cost the majority.
 	AtRiskCellCount  int                    `json:"at_risk_cell_count"`
-	JointCellCount   int                    `json:"joint_cell_count"`
 	UnavailableCells []placement.CellID     `json:"cells_without_majority"`
 	Acceptors        []control.MemberStatus `json:"acceptors"`
 	control.Fleet
+	diagnosis.Membership
 }
 
 func (a *application) newStatusCommand() *cobra.Command {
@@ -88,7 +89,7 @@ func summarizeSurvey(survey control.Survey) statusResult {
 	m := survey.Map
 	result := statusResult{
 		ClusterID: m.ClusterID, MapVersion: m.Version, Health: healthOK, CellCount: len(m.Cells),
-		JointCellCount: countJointCells(m), UnavailableCells: []placement.CellID{}, Fleet: survey.Fleet,
+		Membership: diagnosis.DiagnoseMembership(survey), UnavailableCells: []placement.CellID{}, Fleet: survey.Fleet,
 	}
 	for index, acceptor := range m.Acceptors {
 		status := control.NewMemberStatus(acceptor, survey.Statuses[index])
@@ -131,8 +132,8 @@ func (r statusResult) writeSummary(table io.Writer) {
 	if r.AtRiskCellCount > 0 {
 		fmt.Fprintf(table, "One more failure would lose the majority in %d of %d cells.\n", r.AtRiskCellCount, r.CellCount)
 	}
-	if r.JointCellCount > 0 {
-		fmt.Fprintf(table, "A change of %d cells is in progress; a controller or \"volease map apply\" completes it.\n", r.JointCellCount)
+	for _, finding := range r.ListFindings() {
+		fmt.Fprintln(table, finding+".")
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/observability/diagnosis"
 	"github.com/jinhae-cloud/volease/internal/observability/webstyle"
 )
 
@@ -43,7 +44,8 @@ type page struct {
 type clusterView struct {
 	Map *placement.Map
 	// Verdicts has the worst first.
-	Verdicts []verdict
+	Verdicts   []verdict
+	Membership diagnosis.Membership
 
 	ReadyCount       int
 	RestartWaitCount int
@@ -63,7 +65,6 @@ type clusterView struct {
 	CellCounts [severityError + 1]int
 	// AtRiskCount counts the cells in which one more failure would cost the majority.
 	AtRiskCount int
-	JointCount  int
 	Homes       table[homeView]
 	Cells       table[cellView]
 }
@@ -142,6 +143,7 @@ func buildClusterView(survey control.Survey) *clusterView {
 	view := &clusterView{Map: survey.Map, Fleet: survey.Fleet, Servers: truncateTable(survey.Fleet.Servers, maxServerRows)}
 	acceptors := view.addAcceptors(survey)
 	view.addCells(survey.ComputeHealth(), acceptors)
+	view.Membership = diagnosis.DiagnoseMembership(survey)
 	view.addVerdicts()
 	return view
 }
@@ -265,9 +267,6 @@ func (v *clusterView) addCells(health control.Health, acceptors map[placement.Me
 			v.CellCounts[level]++
 			if spareCount == 0 {
 				v.AtRiskCount++
-			}
-			if cell.IsJoint() {
-				v.JointCount++
 			}
 			if level != severityOK {
 				cells = append(cells, cellView{id, row.Name, spareCount, listMembers(cell.Members), listMembers(cell.NextMembers)})
