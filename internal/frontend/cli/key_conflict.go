@@ -68,7 +68,9 @@ func (a *application) findMapWithAnyKey(command *cobra.Command, node config.Node
 	for _, key := range keys.Keys {
 		candidate := *keys
 		candidate.PrimaryID = key.ID
-		m, err = control.FetchMap(command.Context(), control.FetchOptions{Addresses: node.Acceptors, PublicKey: publicKey, Keyring: &candidate})
+		var fetched control.SignedMap
+		fetched, err = control.FetchMap(command.Context(), control.FetchOptions{Addresses: node.Acceptors, PublicKey: publicKey, Keyring: &candidate})
+		m = fetched.Map
 		if !errors.Is(err, control.ErrUnauthenticated) {
 			break
 		}

@@ -39,7 +39,7 @@ type Node struct {
 	incarnation uint64
 	keyring     atomic.Pointer[keyring.Keyring]
 
-	directory stateDirectory
+	directory *stateDirectory
 	loop      *transport.Loop
 	listener  net.Listener
 	handler   *control.Handler
@@ -147,7 +147,7 @@ func (n *Node) bindAddress() error {
 func (n *Node) Address() netip.AddrPort { return n.loop.Address() }
 
 // GetMap returns the newest map that the acceptor knows, or nil.
-func (n *Node) GetMap() *placement.Map { return n.maps.getView().current.Map }
+func (n *Node) GetMap() *placement.Map { return n.maps.getView().Current.Map }
 
 // Survey asks every acceptor of the cluster for its status and its census.
 func (n *Node) Survey(ctx context.Context) (control.Survey, error) {

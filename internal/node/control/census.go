@@ -115,14 +115,14 @@ func (c Client) CompleteSurvey(ctx context.Context, survey *Survey) []Result[Cen
 	return survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
 }
 
-// collectCensuses adds the result of fetch. Censuses are not simultaneous, so a grant or a release between
+// collectCensuses adds and returns the result of fetch. Censuses are not simultaneous, so a grant or a release between
 // them resembles a failed path. If they show one, it counts only if a second call of fetch shows it too.
-func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) {
+func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) []Result[Census] {
 	censuses := fetch(s.Statuses)
 	statuses := slices.Clone(s.Statuses)
 	s.AddCensuses(censuses)
 	if len(s.unreachedSets) == 0 {
-		return
+		return censuses
 	}
 	repeated := fetch(s.Statuses)
 	for index, census := range repeated {
@@ -132,6 +132,7 @@ func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) 
 	}
 	s.Statuses = statuses
 	s.addRepeatedCensuses(censuses, repeated)
+	return censuses
 }
 
 func (c Client) fetchCensuses(ctx context.Context, statuses []Result[Status]) []Result[Census] {

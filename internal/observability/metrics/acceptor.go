@@ -90,7 +90,7 @@ func (w sampleWriter) writeCells(m *placement.Map, status acceptornode.Status) {
 		}
 		for set, members := range map[string][]placement.MemberID{"current": cell.Members, "next": cell.NextMembers} {
 			if slices.Contains(members, status.ID) {
-				w.writeGauge("acceptor_cell_voting", "1 if the acceptor votes, for each member set that includes it.", encodeBool(status.VotesIn(placement.CellID(index))),
+				w.writeGauge("acceptor_cell_voting", "1 if the acceptor votes, for each member set that includes it.", encodeBool(status.State == control.StateRefilling || status.State == control.StateReady),
 					"cell", strconv.Itoa(index), "set", set, "size", strconv.Itoa(len(members)))
 			}
 		}
