@@ -15,6 +15,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
@@ -37,6 +38,8 @@ type Client struct {
 	engine *clientengine.Engine
 	keys   atomic.Pointer[keyring.Keyring]
 	maps   *mapSource
+	// pathFailures leads from probePaths to reportPaths.
+	pathFailures chan []wire.PathFailure
 	// keyError and hasFailedCall belong to KeyError and isFirstUnansweredCall.
 	keyError      atomic.Pointer[error]
 	hasFailedCall atomic.Bool
@@ -53,7 +56,7 @@ type Client struct {
 // Open starts a client. It contacts no acceptor if config.MapFile is usable. Every client is a new
 // owner: it inherits no lease from an earlier one with the same name.
 func Open(config Config) (*Client, error) {
-	c := &Client{config: config}
+	c := &Client{config: config, pathFailures: make(chan []wire.PathFailure)}
 	if err := c.open(); err != nil {
 		return nil, fmt.Errorf("volease: %w", err)
 	}
@@ -69,6 +72,7 @@ func Open(config Config) (*Client, error) {
 	c.goroutines.Go(func() { c.maps.run(ctx) })
 	c.goroutines.Go(func() { c.maps.fetchFromAnnouncers(ctx) })
 	c.goroutines.Go(func() { c.maps.checkVersions(ctx) })
+	c.goroutines.Go(func() { c.reportPaths(ctx) })
 	go c.maps.followFiles(ctx)
 	c.goroutines.Go(func() {
 		keyring.WatchFile(ctx, c.config.KeyringFile, c.setKeyring, func(err error) {

@@ -125,6 +125,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write to its state directory"
 
+      - alert: VoleaseMemberUnreachableForClients
+        expr: sum by (job, member) (volease_acceptor_unreachable_reports) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers or lookup clients cannot reach {{ $labels.member }}"
+
       - alert: VoleaseAcceptorUDPUnreachable
         expr: volease_acceptor_udp_unreachable_peers > 0
         for: 2m

@@ -85,6 +85,9 @@ tests:
       - {series: 'volease_acceptor_stored_map_version{job="volease", instance="good"}', values: 5x20}
       - {series: 'volease_acceptor_map_store_failed{job="volease", instance="bad"}', values: 1x20}
       - {series: 'volease_acceptor_map_store_failed{job="volease", instance="good"}', values: 0x19 1}
+      - {series: 'volease_acceptor_unreachable_reports{job="volease", instance="good", member="a1"}', values: 2x20}
+      - {series: 'volease_acceptor_unreachable_reports{job="volease", instance="bad", member="a1"}', values: 1x20}
+      - {series: 'volease_acceptor_unreachable_reports{job="volease", instance="good", member="a2"}', values: 0x19 1}
       - {series: 'volease_acceptor_udp_unreachable_peers{job="volease", instance="bad"}', values: 1x20}
       - {series: 'volease_acceptor_udp_unreachable_peers{job="volease", instance="good"}', values: 0x19 1}
       - {series: 'volease_map_version{job="volease", instance="good"}', values: 5x20}
@@ -134,6 +137,11 @@ tests:
         exp_alerts:
           - exp_labels: *warning
             exp_annotations: {summary: bad cannot write to its state directory}
+      - eval_time: 20m
+        alertname: VoleaseMemberUnreachableForClients
+        exp_alerts:
+          - exp_labels: {job: volease, member: a1, severity: warning}
+            exp_annotations: {summary: 3 servers or lookup clients cannot reach a1}
       - eval_time: 20m
         alertname: VoleaseAcceptorUDPUnreachable
         exp_alerts:

@@ -99,9 +99,9 @@ func (c *cluster) applyAcceptors(acceptors []placement.Acceptor) {
 	c.runVolease("map", "apply", c.getPath("next.yaml"))
 }
 
-func (c *cluster) openClient(name string, harness *volease.Harness) *volease.Client {
+func (c *cluster) openClient(configFile, name string, harness *volease.Harness) *volease.Client {
 	c.t.Helper()
-	config, err := volease.LoadConfig(c.getPath("server.yaml"))
+	config, err := volease.LoadConfig(c.getPath(configFile))
 	requireNoError(c.t, err)
 	config.Name, config.Harness = name, harness
 	client, err := volease.Open(config)

@@ -76,13 +76,13 @@ func (c *cluster) requireFailover(secondary *volease.Client, v volume) {
 func TestGenerationsSurvivePacedRestartsWithoutHolder(t *testing.T) {
 	c := startCluster(t, testenv.BuildBinary(t, "cmd/volease"), 3)
 	filter := &dropFilter{isDropped: func(_ transport.Class, to netip.AddrPort) bool { return to == c.topology.Acceptors[0].Address }}
-	holder := c.openClient("holder", &volease.Harness{Platform: platform.Platform{Filter: filter}})
+	holder := c.openClient("server.yaml", "holder", &volease.Harness{Platform: platform.Platform{Filter: filter}})
 	released, expired := c.holdAdvancedVolume(holder, "released"), c.holdAdvancedVolume(holder, "expired")
 	requireNoError(t, released.lease.Release(t.Context()))
 	requireNoError(t, holder.Close())
 	c.restartInTurn(c.acceptors[1], c.acceptors[2], c.acceptors[0])
 
-	secondary := c.openClient("secondary", nil)
+	secondary := c.openClient("server.yaml", "secondary", nil)
 	id, err := secondary.GenerateVolumeID("plain", []string{"a/p0/r0"})
 	requireNoError(t, err)
 	lease, err := c.acquireCopy(secondary, id)
@@ -95,7 +95,7 @@ func TestGenerationsSurvivePacedRestartsWithoutHolder(t *testing.T) {
 
 func TestGenerationsSurviveCellChangesWithoutHolder(t *testing.T) {
 	c := startCluster(t, testenv.BuildBinary(t, "cmd/volease"), 6)
-	holder := c.openClient("holder", nil)
+	holder := c.openClient("server.yaml", "holder", nil)
 	v := c.holdAdvancedVolume(holder, "volume")
 	requireNoError(t, holder.Close())
 	c.applyAcceptors(c.topology.Acceptors[:3])
@@ -103,13 +103,13 @@ func TestGenerationsSurviveCellChangesWithoutHolder(t *testing.T) {
 	for _, retired := range c.acceptors[:3] {
 		requireNoError(t, syscall.Kill(retired.PID, syscall.SIGKILL))
 	}
-	c.requireFailover(c.openClient("secondary", nil), v)
+	c.requireFailover(c.openClient("server.yaml", "secondary", nil), v)
 }
 
 func TestRollingUpgradeKeepsLeasesAndGenerations(t *testing.T) {
 	release := testenv.BuildCommit(t, "4ef5e91")
 	c := startCluster(t, release, 3)
-	holder := c.openClient("holder", nil)
+	holder := c.openClient("server.yaml", "holder", nil)
 	v := c.holdAdvancedVolume(holder, "volume")
 	id, err := holder.GenerateVolumeID("plain", []string{"a/p0/r0"})
 	requireNoError(t, err)
@@ -121,5 +121,5 @@ func TestRollingUpgradeKeepsLeasesAndGenerations(t *testing.T) {
 		t.Fatalf("IsValid = %t, and the lookup returned %+v (%v), expected both leases to be held", v.lease.IsValid(), found, err)
 	}
 	requireNoError(t, holder.Close())
-	c.requireFailover(c.openClient("secondary", nil), v)
+	c.requireFailover(c.openClient("server.yaml", "secondary", nil), v)
 }

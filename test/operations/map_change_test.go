@@ -152,10 +152,6 @@ func TestChangeKeepsLookupsOfServerWithBlockedPorts(t *testing.T) {
 	runInNamespace(t, func() { requireNoError(t, checkLookupAfterChangeWithBlockedPorts(t, "127.0.0.9:0")) })
 }
 
-func TestChangeKeepsLookupsOfLookupClientWithBlockedPorts(t *testing.T) {
-	runInNamespace(t, func() { testenv.ExpectFailure(t, 271, checkLookupAfterChangeWithBlockedPorts(t, "127.0.0.10:0")) })
-}
-
 // checkLookupAfterChangeWithBlockedPorts returns an error if a lookup from 127.0.0.9 fails after a change to members
 // whose second and third UDP port are blocked for that address.
 func checkLookupAfterChangeWithBlockedPorts(t *testing.T, holderAddress string) error {

@@ -59,6 +59,8 @@ type Engine struct {
 	message      wire.Message
 	// answeredRequestAt is the latest send time that an acceptor has echoed.
 	answeredRequestAt clock.Instant
+	// paths has the members that the client used at the last ProbePaths.
+	paths map[wire.NodeID]*memberPath
 }
 
 // New returns an engine without claims or watches.
@@ -124,6 +126,7 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	}
 	if message.FromAcceptor && message.IsReply && message.SentAt <= now {
 		e.answeredRequestAt = max(e.answeredRequestAt, message.SentAt)
+		e.observePortReply(&message.Header)
 	}
 	switch {
 	case message.IsReply && message.SentAt > now:

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"cmp"
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -77,19 +78,24 @@ type peerTable struct {
 	// seed spreads the clients over the members of a cell.
 	seed      uint64
 	acceptors map[wire.NodeID]*channel.Peer
-	cells     map[placement.CellID]*cell
+	// cells has a key for each cell that the client has used. A change of the map sets the values to nil.
+	cells map[placement.CellID]*cell
 	// servers has the servers that have a peer.
 	servers map[serverKey]*remoteServer
 	sweepAt clock.Instant
 }
 
 func newPeerTable(sender *channel.Channel, seed uint64) *peerTable {
-	return &peerTable{channel: sender, seed: seed, acceptors: map[wire.NodeID]*channel.Peer{}, servers: map[serverKey]*remoteServer{}}
+	return &peerTable{
+		channel: sender, seed: seed, acceptors: map[wire.NodeID]*channel.Peer{}, cells: map[placement.CellID]*cell{}, servers: map[serverKey]*remoteServer{},
+	}
 }
 
 func (t *peerTable) setMap(clusterMap *placement.Map) {
 	t.clusterMap = clusterMap
-	t.cells = map[placement.CellID]*cell{}
+	for id := range t.cells {
+		t.cells[id] = nil
+	}
 }
 
 func (t *peerTable) getRenewInterval() time.Duration { return t.clusterMap.Timing.RenewInterval }
@@ -181,6 +187,18 @@ func (t *peerTable) sweep(now clock.Instant) {
 			server.wasSilent = server.peer.HasTimedOut()
 			server.peer = nil
 			delete(t.servers, key)
+		}
+	}
+}
+
+// VisitLookupMembers calls visit for each current member of each cell in which the client has looked a volume up.
+func (c *Client) VisitLookupMembers(visit func(*channel.Peer)) {
+	for _, id := range slices.Sorted(maps.Keys(c.peers.cells)) {
+		configuration := &c.peers.clusterMap.Cells[id]
+		for _, members := range [...][]placement.MemberID{configuration.Members, configuration.NextMembers} {
+			for _, member := range members {
+				visit(c.peers.getAcceptor(member))
+			}
 		}
 	}
 }

@@ -137,6 +137,9 @@ func (p *Proposer) buildRenewerConfig() session.RenewerConfig {
 // KeepAlive records that the application was alive at now. It is safe for concurrent use.
 func (p *Proposer) KeepAlive(now clock.Instant) { p.keepAlive.record(now) }
 
+// VisitLeaseMembers calls visit for each member of each cell in which the server holds or awaits a lease.
+func (p *Proposer) VisitLeaseMembers(visit func(*channel.Peer)) { p.sessions.VisitUsedMembers(visit) }
+
 // FindHeldClaim returns the claim for key that has been granted and has not ended, or nil.
 func (p *Proposer) FindHeldClaim(key placement.VolumeKey) *Claim {
 	if v := p.volumes.Find(key); v != nil && v.state == stateHolding {

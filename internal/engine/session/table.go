@@ -93,6 +93,17 @@ func (t *Table) AnnounceClose(now clock.Instant) {
 	}
 }
 
+// VisitUsedMembers calls visit for each member of each cell in use.
+func (t *Table) VisitUsedMembers(visit func(*channel.Peer)) {
+	for _, c := range t.cells {
+		for _, s := range c.Members {
+			if c.useCount > 0 {
+				visit(s.Peer)
+			}
+		}
+	}
+}
+
 // IsLoaded reports whether the server takes part in a mass change. Terms then move only if they must.
 func (t *Table) IsLoaded(now clock.Instant) bool { return t.config.Channel.IsLoaded(now) }
 

@@ -1,14 +1,11 @@
 package reconfig_test
 
 import (
-	"errors"
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // blockServersFromJoining drops the requests of every present and future server to the acceptors from F on.
@@ -18,10 +15,10 @@ func (c *cluster) blockServersFromJoining() {
 }
 
 // restartServer stops s, and starts another process of its name after downtime.
-func (c *cluster) restartServer(s *server, downtime time.Duration) *server {
+func (c *cluster) restartServer(s *server, downtime time.Duration) {
 	s.node.Stop()
 	c.world.RunFor(downtime)
-	return c.startNamedReplica(c.getHead(), s.name, nil)
+	c.startNamedReplica(c.getHead(), s.name, nil)
 }
 
 func TestRestartedServerStaysInProbe(t *testing.T) {
@@ -77,42 +74,4 @@ func TestPushStartsChangeWhileNewMemberIsDown(t *testing.T) {
 		t.Fatalf("lagging acceptors are %v, expected only B", lagging)
 	}
 	holder.requireUninterrupted()
-}
-
-func TestChangeIsNotCompletedForServerOutsideCheck(t *testing.T) {
-	for name, addFault := range map[string]func(*cluster, *server, *command){
-		"long downtime": func(c *cluster, holder *server, _ *command) {
-			c.blockServersFromJoining()
-			c.restartServer(holder, time.Minute)
-		},
-		"crash loop": func(c *cluster, holder *server, _ *command) {
-			c.blockServersFromJoining()
-			for range 60 {
-				holder = c.restartServer(holder, 0)
-				c.world.RunFor(2 * time.Second)
-			}
-		},
-		"path fails after the last check": func(c *cluster, _ *server, change *command) {
-			change.beforeCommit = func() {
-				if hasJointCell(c.getHead()) {
-					c.blockServersFromJoining()
-				}
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, makeCell("ABCDE"))
-			holder := c.startCheckedHolder()
-			change := c.startChange("ABFGH", reconfig.Request{})
-			c.runUntil("the probe version is committed", func() bool { return c.getHead().HasPlannedMembers() })
-			addFault(c, holder, change)
-			var failure error
-			err := change.waitForExit()
-			if _, found := errors.AsType[*reconfig.StrandedError](err); !found {
-				requireNoError(t, err)
-				failure = fmt.Errorf("the change completed, although %s reaches no majority of the new members", holder.name)
-			}
-			testenv.ExpectFailure(t, 258, failure)
-		})
-	}
 }

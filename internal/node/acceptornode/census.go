@@ -4,8 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
-	"unicode"
 
 	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -55,7 +53,7 @@ func (n *Node) acquireCensusSlot(ctx context.Context) (release func(), err error
 }
 
 func addCensusRow(census control.Census, row acceptor.CensusRow) {
-	name := strings.Map(replaceUnprintable, row.Server)
+	name := control.SanitizeName(row.Server)
 	server, isKnown := census[name]
 	if !isKnown || row.SilentFor < server.SilentFor {
 		server.SilentFor = row.SilentFor
@@ -102,12 +100,7 @@ func addPathAndCounts(server control.ServerCensus, row acceptor.CensusRow) contr
 	return server
 }
 
-// replaceUnprintable keeps a name from a datagram usable in a terminal and as a metric label.
-func replaceUnprintable(character rune) rune {
-	if unicode.IsPrint(character) {
-		return character
-	}
-	return unicode.ReplacementChar
-}
-
 func (b backend) GetCensus(ctx context.Context) (control.Census, error) { return b.node.GetCensus(ctx) }
+
+// ListPathReports returns the reports of the clients that have told this acceptor which members they cannot reach.
+func (n *Node) ListPathReports() []control.PathReport { return n.handler.ListPathReports() }

@@ -47,7 +47,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		MapHash: view.currentHash, ForkedPeers: n.listForkedPeers(),
 		IsPushed: view.isPushed, CellCount: view.cellCount, VotingCellCount: len(view.votingCells),
 		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime,
-		UnrecoveredCells: control.NewCellBitmap(engine.UnrecoveredCells), UnreadPeers: engine.UnreadPeers,
+		UnrecoveredCells: control.NewCellBitmap(engine.UnrecoveredCells), UnreadPeers: engine.UnreadPeers, PathReportCount: len(n.ListPathReports()),
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
 		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion,
 	}

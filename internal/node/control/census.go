@@ -97,12 +97,13 @@ func ComputePathDetectionDelay(m *placement.Map) time.Duration {
 	return 3*m.Timing.RenewInterval + timing.MaxRoundTrip
 }
 
-// SurveyFleet is SurveyCluster followed by Survey.AddCensuses.
+// SurveyFleet is SurveyCluster followed by Survey.AddCensuses. It also reads the clients' path reports.
 func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, error) {
 	survey, err := c.SurveyCluster(ctx, m)
 	if err != nil {
 		return Survey{}, err
 	}
+	c.addPathReports(ctx, &survey)
 	survey.censusRequestedAt = time.Now()
 	survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
 	return survey, ctx.Err()

@@ -99,11 +99,15 @@ type Status struct {
 	UnreachablePorts []uint16 `json:"unreachable_udp_ports,omitempty"`
 	// CutOffServers is set by the surveyor. These servers renew leases in its cells, but not with it.
 	CutOffServers []string `json:"cut_off_servers,omitempty"`
+	// UnreachableFor is set by the surveyor. These servers and lookup clients report that it does not answer them.
+	UnreachableFor []ClientFailure `json:"unreachable_for,omitempty"`
+	// PathReportCount is the number of such reports, about any members, that it stores.
+	PathReportCount int `json:"path_report_count,omitempty"`
 }
 
 // IsHealthy reports whether the acceptor is ready and has no failure that needs an operator.
 func (s Status) IsHealthy() bool {
-	return s.State == StateReady && s.StoreError == "" && len(s.CutOffServers) == 0 && len(s.ForkedPeers) == 0
+	return s.State == StateReady && s.StoreError == "" && len(s.CutOffServers) == 0 && len(s.UnreachableFor) == 0 && len(s.ForkedPeers) == 0
 }
 
 // Describe returns the state, what the acceptor is waiting for, StoreError, CutOffServers and ForkedPeers.
@@ -114,6 +118,13 @@ func (s Status) Describe() string {
 	}
 	if len(s.CutOffServers) > 0 {
 		description += ", but gets no renewals from " + JoinLimited(s.CutOffServers) + "; check the firewalls"
+	}
+	var clients []string
+	for _, failure := range s.UnreachableFor {
+		clients = append(clients, fmt.Sprintf("%s (UDP ports %v, %v ago)", failure.Client, failure.Ports, failure.Age.Round(time.Second)))
+	}
+	if len(clients) > 0 {
+		description += ", but is unreachable for " + JoinLimited(clients)
 	}
 	if len(s.ForkedPeers) > 0 {
 		description += ", but its map is not from one chain with that of " + JoinLimited(s.ForkedPeers) + "; volumes can have two primaries"

@@ -35,7 +35,7 @@ const (
 var errWrongPushTarget = errors.New("push is not signed by the operator for this incarnation of this acceptor")
 
 // credentialPaths are the POST endpoints that every credential may call. They change no lease and no map.
-var credentialPaths = []string{recoveryPassPath}
+var credentialPaths = []string{recoveryPassPath, pathReportsPath}
 
 // Backend is the acceptor behind a Handler. Its methods are called concurrently.
 type Backend interface {
@@ -64,6 +64,7 @@ type Handler struct {
 	backend       Backend
 	publicKey     placement.ClusterPublicKey
 	rejectedCount atomic.Uint64
+	pathReports   pathReportTable
 	// pushNonces is separate, so that requests that were recorded elsewhere cannot displace its entries.
 	nonces, pushNonces nonceSet
 	pushSlots          *semaphore.Weighted
@@ -182,6 +183,10 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 		return encodeResult(h.backend.GetFloorReport(ctx))
 	case "POST " + recoveryPagePath:
 		return h.serveRecoveryPage(ctx, body)
+	case "GET " + pathReportsPath:
+		return json.Marshal(h.ListPathReports())
+	case "POST " + pathReportsPath:
+		return nil, h.servePathReport(body)
 	case "POST " + recoveryPassPath:
 		return nil, h.serveRecoveryPass(ctx, body)
 	case "POST " + reachPath:

@@ -37,7 +37,8 @@ func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 		if m := node.GetMap(); m != nil {
 			w.writeGauge("acceptor_renew_interval_seconds", "The renewal interval in the map.", m.Timing.RenewInterval.Seconds())
 			w.writeCells(m, status)
-			if status.State == control.StateReady {
+			w.writePathReports(m, status.Name, node.ListPathReports())
+			if status.IsRefilled() {
 				w.writeCensus(m, status.ID, census)
 			}
 		}
@@ -94,5 +95,20 @@ func (w sampleWriter) writeCells(m *placement.Map, status acceptornode.Status) {
 					"cell", strconv.Itoa(index), "set", set, "size", strconv.Itoa(len(members)))
 			}
 		}
+	}
+}
+
+// writePathReports always has a sample for the acceptor itself, so that the metric exists without a failure.
+func (w sampleWriter) writePathReports(m *placement.Map, ownName string, reports []control.PathReport) {
+	counts := map[string]int{ownName: 0}
+	for _, report := range reports {
+		for _, failure := range report.Failures {
+			if member, found := m.FindAcceptor(failure.Member); found {
+				counts[member.Name]++
+			}
+		}
+	}
+	for name, count := range counts {
+		w.writeGauge("acceptor_unreachable_reports", "Servers and lookup clients that report to this acceptor that they cannot reach the member.", float64(count), "member", name)
 	}
 }

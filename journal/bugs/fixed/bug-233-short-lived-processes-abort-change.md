@@ -7,4 +7,4 @@
   The first censuses of a check fix the set of processes, which then only shrinks.
 - **Test:** `internal/membership/reconfig`: `TestProcessesThatOnlyTryDoNotStopChange`, `TestSuccessiveProcessesDoNotStopChange`, `TestChangeIsAbortedForHolderThatLostLeaseInJointVersion`.
 - **Cost:** A census has one more entry per process. A process that first needs a lease during a check is left to the next of the three checks. A stranded server whose processes all end
-  before the timeout stops no change. [Bug 258](../open/bug-258-server-outside-check.md) changed this rule.
+  before the timeout stops no change. [Bug 258](bug-258-server-outside-check.md) changed this rule.

@@ -1,10 +1,10 @@
-# Bug 271: a change completes although a client reaches only some ports of the new members (open)
+# Bug 271: a change completes although a client reaches only some ports of the new members
 
 - **Found by:** an independent tester (a model), as a lead. A developer (a model) reproduced it on real processes.
 - **How it showed:** A firewall dropped one server's datagrams to the second and third UDP port of the joining members. `map apply` exited with 0, and lookups on that server then answered "unknown".
   It kept its lease, and one handover took 0.16 s instead of 0.13 s, because retransmissions alternate between the first two ports.
 - **Cause:** The command probes all ports only from its own host, and a client confirms nothing about a cell in which it neither holds nor awaits a lease.
-- **Fix:** For holders and standbys, that of [bug 282](../fixed/bug-282-apply-ignores-blocked-port.md). None for clients that only look volumes up: the acceptors know no list of them to wait for, and they may not run during the change.
+- **Fix:** For holders and standbys, that of [bug 282](bug-282-apply-ignores-blocked-port.md). None for clients that only look volumes up: the acceptors know no list of them to wait for, and they may not run during the change.
 - **Test:** `test/operations`: `TestChangeKeepsLookupsOfLookupClientWithBlockedPorts`, which is expected to fail.
 
 ## Attempts for lookup clients
@@ -18,3 +18,8 @@ The command cannot wait for a client that does not run, so only the client could
 
 Neither was kept. A client cannot distinguish a firewall from an overloaded lookup port. By reasoning, an overload would then move into the socket and queue of
 renewals and releases, which the separate ports protect ([promise 58](../../promises.md)). No fallback helps if all three ports are blocked.
+
+## Final fix
+
+No check can cover a later failure or a client that is not running, so a change may still complete. Instead, every client keeps probing the members that it uses, and `status`, a metric and an alert
+report it; see [the decision](../../decisions/path-reports.md). The marked test demanded the guarantee, and is replaced by `TestClientsThatCannotReachMemberAreReported`.
