@@ -5,7 +5,6 @@ import (
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // checkTakeoverOfExpiredTerm resumes a nearly expired term together with longTermCount longer ones, at a server that receives
@@ -33,7 +32,11 @@ func (c *cell) checkTakeoverOfExpiredTerm(longTermCount int) error {
 }
 
 func TestExpiredTermDoesNotInheritLongExpiry(t *testing.T) {
-	runOnCells(t, func(c *cell) { testenv.ExpectFailure(c.t, 434, c.checkTakeoverOfExpiredTerm(300)) })
+	runOnCells(t, func(c *cell) {
+		if err := c.checkTakeoverOfExpiredTerm(300); err != nil {
+			c.t.Error(err)
+		}
+	})
 }
 
 // The control for bug 434.

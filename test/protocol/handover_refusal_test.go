@@ -7,7 +7,6 @@ import (
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // checkHandoverWithSupersededPropose lets the members refuse the standby's propose of the former epoch, and drops the
@@ -53,9 +52,11 @@ func TestStandbyRetransmitsProposeIfRefusalPrecedesMap(t *testing.T) {
 	})
 }
 
-// A refusal of the former epoch counts as the answer to the propose of the new one (S5).
+// Bug 438: a refusal of the former epoch is no answer to the propose of the new one (S5).
 func TestStandbyRetransmitsProposeIfRefusalFollowsMap(t *testing.T) {
 	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
-		testenv.ExpectFailure(t, 438, checkHandoverWithSupersededPropose(t, true))
+		if err := checkHandoverWithSupersededPropose(t, true); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // holdAfterMissedClose returns a term of a whose standby has closed, which the member at memberIndex has missed.
@@ -70,12 +69,16 @@ func TestNewTermChecksDisputedStandby(t *testing.T) {
 		errs = append(errs, c.checkNoStandby(successor, leaseDuration))
 		c.RunUntilTrue("the standby's session times out", 3*leaseDuration, func() bool { return !successor.HasStandby() })
 	}
-	testenv.ExpectFailure(t, 363, errors.Join(errs...))
+	if err := errors.Join(errs...); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestNewTermNeverReportsClosedStandby(t *testing.T) {
 	c := newCell(t)
-	testenv.ExpectFailure(t, 363, c.checkNoStandby(c.takeOverAfterMissedClose(0), leaseDuration))
+	if err := c.checkNoStandby(c.takeOverAfterMissedClose(0), leaseDuration); err != nil {
+		t.Error(err)
+	}
 }
 
 // Bug 400: the new holder and a live standby reach different majorities, and the answers to standby checks are lost.
@@ -96,5 +99,23 @@ func TestNewTermKeepsReportingLiveStandby(t *testing.T) {
 				c.t.Fatalf("HasStandby() = false at %s, expected true", c.Now())
 			}
 		}
+	})
+}
+
+func TestNewTermReportsStandbyThatReturns(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		holder := c.holdSteadily()
+		successor := c.addStandby(c.b, 0)
+		third := c.AddServer("c")
+		c.addStandby(third, 1)
+		partition := c.Block(involving(third))
+		c.RunFor(2 * renewInterval)
+		holder.Release()
+		c.RunUntilTrue("the successor holds", grantTimeout, successor.IsHeld)
+		if err := c.checkNoStandby(successor, renewInterval); err != nil {
+			c.t.Fatal(err)
+		}
+		partition.Remove()
+		c.RunUntilTrue("the successor reports the standby", renewInterval, successor.HasStandby)
 	})
 }

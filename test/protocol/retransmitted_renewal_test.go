@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // runWithKeepAlives runs for duration, with keep-alives for the server c.a and for claims.
@@ -47,7 +46,11 @@ func (c *cell) checkTakeoverOfResumedTerm(lossDuration time.Duration) error {
 }
 
 func TestRetransmissionsDoNotExtendAbandonedTerm(t *testing.T) {
-	runOnCells(t, func(c *cell) { testenv.ExpectFailure(c.t, 427, c.checkTakeoverOfResumedTerm(3*time.Second)) })
+	runOnCells(t, func(c *cell) {
+		if err := c.checkTakeoverOfResumedTerm(3 * time.Second); err != nil {
+			c.t.Error(err)
+		}
+	})
 }
 
 // The control for bug 427.

@@ -216,7 +216,7 @@ func (e *Engine) handleRequest(now clock.Instant, request *wire.Entry) bool {
 	switch request.Kind {
 	case wire.KindHeartbeat:
 		e.sender.peer.SetBaseRoundTrip(request.Duration)
-		e.standbys.report(e.sender)
+		e.standbys.observeHeartbeat(now, e.sender)
 		if request.Flags.Has(wire.FlagClosing) {
 			e.sweeper.withdrawWaiters(now, e.sender)
 		}
@@ -272,7 +272,7 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 	e.store.expireGroups(now, e.prefetchWaiters, e.promiser.reviewByID)
 	e.sessions.timeouts.RunDue(now, e.sessions.end)
 	e.promiser.timers.RunDue(now, e.promiser.reviewByID)
-	next := min(e.sweeper.advance(now), e.channel.Advance(now), e.recovery.advance(now))
+	next := min(e.sweeper.advance(now), e.standbys.advance(now), e.channel.Advance(now), e.recovery.advance(now))
 	next = min(next, e.lookups.Advance(now, e.channel.HasBacklog(now)))
 	return min(next, e.store.findNextExpiry(), e.sessions.timeouts.FindNext(), e.promiser.timers.FindNext())
 }

@@ -69,7 +69,7 @@ func (e *Engine) registerWaiter(now clock.Instant, request *wire.Entry) bool {
 	// S3: the order must not depend on whether the sweeper has passed.
 	e.promiser.dropFinishedVacancy(now, c)
 	e.observeEndedTerm(now, request)
-	hadStandby := e.standbys.hasStandby(c)
+	hadStandby := e.standbys.checkStandbys(now, c)
 	id := e.waiters.put(c, e.sender, added)
 	if id == 0 {
 		return false

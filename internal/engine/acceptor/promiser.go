@@ -335,7 +335,7 @@ func (p *promiser) encodePush(now clock.Instant, peer *channel.Peer, handle uint
 func (p *promiser) sendPromise(now clock.Instant, c *cursor, id waiterID, answer *wire.Entry) {
 	w := p.waiters.get(id)
 	p.findOrAddVacancy(c).recordDeparture(now, id, w)
-	answer.Flags = wire.FlagPromised | w.flags | wire.FlagUnblocked.If(w.kind == waiterBlocked)
+	answer.Flags = wire.FlagPromised | w.flags&^flagUnreported | wire.FlagUnblocked.If(w.kind == waiterBlocked)
 	answer.Value = p.store.getUnsharedCounter(c)
 }
 

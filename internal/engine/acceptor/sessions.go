@@ -50,7 +50,7 @@ type session struct {
 	isClosing bool
 	// backloggedAt is when the server last reported requests in its send queue.
 	backloggedAt clock.Instant
-	// unreportedRecords holds the records whose standbys have changed (S8).
+	// unreportedRecords holds the records whose standbys are reported after the next heartbeat of this session (S8).
 	unreportedRecords []recordID
 	// referenceCount counts the records and waiters, and one more while the session is open.
 	referenceCount int

@@ -44,7 +44,7 @@ func (e *Engine) handlePropose(now clock.Instant, request *wire.Entry) {
 		}
 		answer.Kind = wire.KindAccept
 		e.acceptGeneration(now, request, &answer)
-		answer.Flags = wire.FlagStandby.If(e.standbys.hasStandby(c))
+		answer.Flags = wire.FlagStandby.If(e.standbys.checkStandbys(now, c))
 		describeGroup(now, g, request, &answer)
 	case paxoslease.VerdictBusy:
 		e.counters.BusyReplies++
@@ -103,7 +103,6 @@ func (e *Engine) handleRelease(now clock.Instant, request *wire.Entry, ballot pa
 	if request.Flags&(wire.FlagTerm|wire.FlagExpired) != 0 {
 		e.store.raiseVolumeFloor(c.key, ballot.Counter)
 	}
-	hadStandby := e.standbys.hasStandby(c)
 	if request.Flags.Has(wire.FlagExpired) && c.IsLive(now) && ballot.Covers(c.Accepted) {
 		e.store.countFailure(e.store.getGroup(c.slot))
 	}
@@ -115,7 +114,7 @@ func (e *Engine) handleRelease(now clock.Instant, request *wire.Entry, ballot pa
 		e.promiser.endAttempt(c, ballot.Owner)
 	}
 	if owner := e.sessions.open[ballot.Owner]; owner != nil && e.waiters.withdraw(c.slot, owner, ballot.Counter) {
-		e.standbys.observeChange(now, c, hadStandby || owner.isClosing) // The sweeper has not reported this waiter.
+		e.standbys.observeChange(now, c, true)
 	}
 	switch {
 	case isRepeated && request.Kind == wire.KindForwardRelease:

@@ -30,9 +30,12 @@ type waiter struct {
 	rank  uint8
 	kind  waiterKind
 	offer offerState
-	// flags has wire.FlagReserve from the prepare, and those of the promise.
+	// flags has wire.FlagReserve from the prepare, those of the promise, and flagUnreported.
 	flags wire.Flags
 }
+
+// flagUnreported marks a waiter whose record is in the unreportedRecords of its session. It is never sent.
+const flagUnreported wire.Flags = 128
 
 func (w *waiter) getsPushes() bool {
 	return !w.flags.Has(wire.FlagReserve) || w.flags.Has(wire.FlagQuiet)

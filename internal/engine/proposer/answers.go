@@ -255,7 +255,7 @@ func (p *Proposer) handleRefusal(now clock.Instant, a answer) {
 	case v.state == stateWaiting && wire.Refusal(a.Position) == wire.RefusalStaleGeneration: // It may be a push.
 		p.handleStaleRefusal(now, a)
 	case v.answered.Has(a.member):
-	case wire.Refusal(a.Position) == wire.RefusalStaleStamp:
+	case wire.Refusal(a.Position) == wire.RefusalStaleStamp, v.cell.MayPredateEpoch(a.sentAt):
 		p.requester.send(v, 1<<a.member)
 	case wire.Refusal(a.Position) == wire.RefusalStaleGeneration:
 		p.handleStaleRefusal(now, a)

@@ -26,6 +26,8 @@ type Cell struct {
 	Silent paxoslease.MemberSet
 	// FormerRecordsExpiry is when the records of earlier configurations must have expired, or 0.
 	FormerRecordsExpiry clock.Instant
+	// changedAt is when the server last adopted a new configuration, or 0.
+	changedAt clock.Instant
 	// formerMembers is Members in the previous configuration, or nil if the server may have skipped one.
 	formerMembers []*Session
 
@@ -40,10 +42,18 @@ type Cell struct {
 	groupCount int
 	// renewedAt is when a round or a burst of attempts last began.
 	renewedAt clock.Instant
-	// cohorts holds the groups that attempts join, with the contested ones last. collector is the one to which
-	// terms move. Each may be nil.
-	cohorts   [2]*Group
-	collector *Group
+	// cohorts holds the groups that attempts join, with the contested ones last. Each may be nil.
+	cohorts [2]*Group
+	// collectors holds the groups to which terms may move, oldest first.
+	collectors []*Group
+}
+
+// MayPredateEpoch reports whether a request that left at sentAt may have named an earlier configuration. Its refusal
+// then says nothing about the current one.
+func (c *Cell) MayPredateEpoch(sentAt clock.Instant) bool { return sentAt <= c.changedAt }
+
+func (c *Cell) isLatestCollector(g *Group) bool {
+	return len(c.collectors) > 0 && c.collectors[len(c.collectors)-1] == g
 }
 
 // FindMember returns the index of s in the cell, or -1.

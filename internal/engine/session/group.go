@@ -82,6 +82,8 @@ type Group struct {
 	earliestDeadline clock.Instant
 	// requestedExpiry is the latest expiry that the renewal of a single term has requested. A term that joins gains it (R7).
 	requestedExpiry clock.Instant
+	// initialDeadline is the deadline that the first term of a collector had when it joined.
+	initialDeadline clock.Instant
 
 	// firstGrant is D for the proposes of a cohort, as of firstGrantAt.
 	firstGrant   time.Duration

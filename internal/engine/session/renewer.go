@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
@@ -231,20 +232,33 @@ func (r *Renewer) Suspend(b *Ballot) {
 // Resume renews a suspended term again.
 func (r *Renewer) Resume(now clock.Instant, b *Ballot, c *Cell) { r.collect(now, b, c, false) }
 
-// collect puts a term without a group into a collector. Only a settled term may gain the expiry of an older one (R7).
-func (r *Renewer) collect(now clock.Instant, b *Ballot, c *Cell, isSettled bool) {
-	g := c.collector
-	maxExpiry := now.Add(r.table.Durations().ComputeRenewal(b.deadline.Get().Sub(now)))
+// findOrAddCollector returns a collector for a term without a group (R7). The terms of a new collector have nearly equal
+// deadlines, because the records of one that ends would gain the others' time left. Only a settled term may gain the
+// expiry of a collector that has been renewed.
+func (r *Renewer) findOrAddCollector(now clock.Instant, b *Ballot, c *Cell, isSettled bool) *Group {
+	deadline := b.deadline.Get()
+	maxExpiry := now.Add(r.table.Durations().ComputeRenewal(deadline.Sub(now)))
 	// A late reply to an earlier round can settle a group whose terms have too little time left for a full lease.
 	isSettled = isSettled && maxExpiry == now.Add(r.table.Durations().Lease)
-	isSuitable := g.takesBallots() && g.id > b.groupID && (g.round.count == 0 || (isSettled && g.round.isSettled)) &&
-		g.requestedExpiry <= maxExpiry
-	if !isSuitable {
-		g = r.addGroup(c, collectorIDOffset)
-		g.round.startedAt = now
-		g.round.startDeadline = clock.Never
-		c.collector = g
+	for _, g := range slices.Backward(c.collectors) {
+		hasSimilarTerms := isSettled && g.round.isSettled
+		if g.round.count == 0 {
+			hasSimilarTerms = deadline.Sub(g.initialDeadline).Abs() <= timing.ExtensionSlack
+		}
+		if hasSimilarTerms && g.takesBallots() && g.id > b.groupID && g.requestedExpiry <= maxExpiry {
+			return g
+		}
 	}
+	g := r.addGroup(c, collectorIDOffset)
+	g.initialDeadline = deadline
+	g.round = round{startedAt: now, startDeadline: clock.Never}
+	c.collectors = append(slices.DeleteFunc(c.collectors, func(g *Group) bool { return g.round.count > 0 || !g.takesBallots() }), g)
+	return g
+}
+
+// collect puts a term without a group into a collector.
+func (r *Renewer) collect(now clock.Instant, b *Ballot, c *Cell, isSettled bool) {
+	g := r.findOrAddCollector(now, b, c, isSettled)
 	if g.round.count == 0 {
 		g.round.startDeadline = min(g.round.startDeadline, b.deadline.Get())
 	}

@@ -128,7 +128,7 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 		r.checkTerms(now, g)
 	}
 	isSmall := g.round.isSettled && g.termCount <= min(g.round.count, maxMergedSize)
-	shouldMerge := isSmall && g != g.cell.collector && g.cell.groupCount > 1 && !r.table.IsLoaded(now) &&
+	shouldMerge := isSmall && !g.cell.isLatestCollector(g) && g.cell.groupCount > 1 && !r.table.IsLoaded(now) &&
 		r.mergedUntil < now.Add(r.table.Durations().RenewInterval)
 	if shouldMerge {
 		r.mergedUntil = max(r.mergedUntil, now).Add(time.Duration(g.termCount) * mergeTimePerTerm)
@@ -260,7 +260,7 @@ func (r *Renewer) HandleReply(s *Session, sentAt clock.Instant, answer *wire.Ent
 		g.addAcceptance(member, sentAt, answer)
 		r.markChanged(g)
 		r.repair(g, member)
-	} else if refusal := wire.Refusal(answer.Position); refusal == wire.RefusalStaleStamp {
+	} else if refusal := wire.Refusal(answer.Position); refusal == wire.RefusalStaleStamp || g.cell.MayPredateEpoch(sentAt) {
 		r.stepLane.Mark(s.Peer, g.handle)
 		return
 	} else if refusal == wire.RefusalUnknownGroup && answer.Value == g.support.GetInstance(member) {

@@ -195,6 +195,7 @@ func (t *Table) SetMap(now clock.Instant, clusterMap *placement.Map) map[*Cell]b
 				c.formerMembers = c.Members
 			}
 			t.configureCell(c)
+			c.changedAt = now
 			c.FormerRecordsExpiry = now.Add(paxoslease.MultiplyByDrift(clusterMap.Timing.MaxLeaseDuration))
 			changed[c] = true
 		}
