@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/lookup"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 	"github.com/jinhae-cloud/volease/internal/support/slab"
@@ -34,8 +36,9 @@ type LeaseEvent struct {
 // LeaseSet acquires many leases without a goroutine for each. Every successful Add yields at most
 // one grant and then exactly one final event.
 type LeaseSet struct {
-	client    *Client
-	hasEvents notifier
+	client     *Client
+	hasEvents  notifier
+	isDraining atomic.Bool
 
 	mutex sync.Mutex
 	// waiting holds the requests that are neither granted, ended nor cancelled.
@@ -67,7 +70,7 @@ func (s *LeaseSet) add(id VolumeID, isTry bool, options []AcquireOption) error {
 	if err != nil {
 		return err
 	}
-	lease.set = s
+	lease.set, lease.claim.IsDraining = s, &s.isDraining
 	s.mutex.Lock()
 	switch {
 	case s.isClosed:
@@ -101,17 +104,56 @@ func (s *LeaseSet) Cancel(id VolumeID) {
 	}
 }
 
+// SetConfirming sets whether the requests of the set, also later ones, confirm a holder's Transfer or ConfirmStandby.
+// They do by default, and can be granted either way. A drain begins with false, and true undoes that.
+func (s *LeaseSet) SetConfirming(isConfirming bool) { s.isDraining.Store(!isConfirming) }
+
+// ListHandovers returns the confirmations of the waiting requests. After SetConfirming(false) the list is final. A drain
+// keeps those requests until Client.CheckHandovers has seen their handovers end. The error is that of ctx, or ErrClosed.
+func (s *LeaseSet) ListHandovers(ctx context.Context) (handovers []Handover, err error) {
+	// The event loop may be in the middle of a confirmation.
+	if err := s.client.runOnLoop(ctx, transport.ClassRenewal, func(Instant) {}); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	waiting := slices.Collect(s.waiting.All)
+	s.mutex.Unlock()
+	for _, lease := range waiting {
+		if confirmedAt := lease.claim.ConfirmedAt(); confirmedAt != 0 {
+			handovers = append(handovers, Handover{ID: lease.id, ConfirmedAt: confirmedAt})
+		}
+	}
+	return handovers, nil
+}
+
 // CancelAfterHandover is Cancel for a server that is being drained. The request confirms no further Transfer or
-// ConfirmStandby. If it has confirmed one, on which the holder may rely, it is cancelled only timeout after that.
+// ConfirmStandby. If it has confirmed one, it stays for at least timeout after that, and then until a lookup shows a
+// holder that has not called ExpectSuccessor.
 func (s *LeaseSet) CancelAfterHandover(id VolumeID, timeout time.Duration) {
 	s.submitIfWaiting(id, func(now Instant, lease *Lease) {
-		confirmedAt := s.client.engine.StopConfirming(&lease.claim)
-		if timeLeft := confirmedAt.Add(timeout).Sub(now); confirmedAt != 0 && timeLeft > 0 {
-			time.AfterFunc(timeLeft, lease.cancel)
+		if confirmedAt := s.client.engine.StopConfirming(&lease.claim); confirmedAt != 0 {
+			time.AfterFunc(confirmedAt.Add(timeout).Sub(now), (*withdrawal)(lease).lookUpHolder)
 		} else {
 			lease.cancelOnLoop(now)
 		}
 	})
+}
+
+// withdrawal is a request that is cancelled once no holder relies on it.
+type withdrawal Lease
+
+func (w *withdrawal) lookUpHolder() {
+	_ = w.client.submit(transport.ClassLookup, func(now Instant) { w.client.engine.Lookup(now, w.claim.Volume, 0, w) }) // Close ends the claim.
+}
+
+func (w *withdrawal) OnAnswer(_ Instant, answer lookup.Answer) {
+	switch lease := (*Lease)(w); {
+	case lease.Token() != 0 || lease.Err() != nil:
+	case answer.Holder == "" || answer.ExpectsSuccessor:
+		time.AfterFunc(lookup.DefaultTimeout, w.lookUpHolder)
+	default:
+		go lease.cancel()
+	}
 }
 
 // StopConfirming makes the request for id confirm no further Transfer or ConfirmStandby. It can still be granted.
@@ -144,7 +186,7 @@ func (s *LeaseSet) addEvent(lease *Lease, err error) {
 		event.Lease = lease
 	}
 	if err != nil {
-		event.ConfirmedAt = s.client.engine.StopConfirming(&lease.claim)
+		event.ConfirmedAt = lease.claim.ConfirmedAt()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -26,7 +26,7 @@ const keepAliveTimeout = 4 * time.Second
 type agentLease struct {
 	LeaseID            string
 	State, Reason      string
-	Token              uint64 `json:",string"`
+	Token, Version     uint64 `json:",string"`
 	ValidForMs         int64
 	DeadlineBoottimeNs int64 `json:",string"`
 }
@@ -55,6 +55,7 @@ type agentClient struct {
 	leaseIDs map[int]string
 	retryAt  map[int]instant
 	isHeld   map[int]bool
+	versions map[int]uint64
 }
 
 func newAgentClient(spec clientSpec, output *recorder) *agentClient {
@@ -64,7 +65,7 @@ func newAgentClient(spec clientSpec, output *recorder) *agentClient {
 	return &agentClient{
 		recorder: output, spec: spec, http: &http.Client{Transport: &http.Transport{DialContext: dial}},
 		grpc:     agent.NewUnixClient(spec.Socket, connect.WithGRPC()),
-		leaseIDs: map[int]string{}, retryAt: map[int]instant{}, isHeld: map[int]bool{},
+		leaseIDs: map[int]string{}, retryAt: map[int]instant{}, isHeld: map[int]bool{}, versions: map[int]uint64{},
 	}
 }
 
@@ -166,6 +167,7 @@ func (c *agentClient) handleLeases(volumes []int, leases []agentLease, start ins
 	for index, lease := range leases {
 		volume := volumes[index]
 		c.leaseIDs[volume], c.isHeld[volume] = lease.LeaseID, lease.State == "STATE_HELD"
+		c.versions[volume] = lease.Version
 		switch lease.State {
 		case "STATE_HELD":
 			events = append(events, event{Kind: kindHeld, Volume: volume, Token: lease.Token, Start: start, End: end, Deadline: lease.getDeadline(start)})
@@ -193,7 +195,7 @@ func (c *agentClient) handOverLease(volume int, target string) {
 		return
 	}
 	c.record(event{Kind: kindRelease, Volume: volume, Server: target, Start: readClock()})
-	c.callWithLeases("Transfer", []int{volume}, map[string]any{"server": target})
+	c.callWithLeases("Transfer", []int{volume}, map[string]any{"server": target, "versions": []uint64{c.versions[volume]}})
 }
 
 // observeVolumes repeats a Lookup or Watch call. A client cannot tell when the agent sent a message,

@@ -19,6 +19,7 @@ type agentClaim struct {
 	volume     int
 	leaseID    string
 	token      uint64
+	version    uint64
 	isStopped  bool
 	isReleased bool // A Release has been sent.
 }
@@ -105,26 +106,29 @@ func (c *unreliableClient) acquireLeases(volumes []int, random *rand.Rand) {
 	}
 }
 
-// beginCall returns the IDs of claims, and stops using those that the call gives up.
-func (c *unreliableClient) beginCall(method string, claims []*agentClaim) (leaseIDs []string) {
+// beginCall returns the IDs and versions of claims, and stops using those that the call gives up.
+func (c *unreliableClient) beginCall(method string, claims []*agentClaim) (leaseIDs []string, versions []uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, claim := range claims {
-		leaseIDs = append(leaseIDs, claim.leaseID)
+		leaseIDs, versions = append(leaseIDs, claim.leaseID), append(versions, claim.version)
 		if method == "KeepAlive" || c.claims[claim.volume] != claim {
 			continue
 		}
 		c.stopClaim(claim)
 		claim.isReleased = claim.isReleased || method == "Release"
 	}
-	return leaseIDs
+	return leaseIDs, versions
 }
 
 func (c *unreliableClient) callUnreliably(method string, claims []*agentClaim, body map[string]any, random *rand.Rand) {
 	if len(claims) == 0 {
 		return
 	}
-	body["leaseIds"] = c.beginCall(method, claims)
+	leaseIDs, versions := c.beginCall(method, claims)
+	if body["leaseIds"] = leaseIDs; method == "Transfer" {
+		body["versions"] = versions
+	}
 	start := readClock()
 	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(pickDelay(random)/4, time.Minute))
 	defer cancel()
@@ -143,6 +147,7 @@ func (c *unreliableClient) callUnreliably(method string, claims []*agentClaim, b
 // applyState keeps the last deadline of an ended lease in the record, so an early release is an overlap.
 func (c *unreliableClient) applyState(claim *agentClaim, lease agentLease, start instant) {
 	end := readClock()
+	claim.version = max(claim.version, lease.Version)
 	if lease.Reason == "REASON_NO_STANDBY" && !claim.isReleased {
 		claim.isStopped = false
 	}

@@ -97,7 +97,9 @@ type AgentServiceClient interface {
 	// handover. A shorter term can be skipped.
 	Watch(context.Context, *WatchRequest) (*connect.ServerStreamForClient[WatchResponse], error)
 	// Drain refuses new acquisitions, withdraws all standbys, and asks clients to stop
-	// serving every lease that has a standby. It returns when those leases are released.
+	// serving every lease that has a standby. It succeeds when a lookup has shown a new primary
+	// for each released volume. It fails with UNAVAILABLE if those lookups make no progress, and
+	// with ABORTED after Resume.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	// Resume accepts acquisitions again after Drain.
 	Resume(context.Context, *ResumeRequest) (*ResumeResponse, error)
@@ -358,7 +360,9 @@ type AgentServiceHandler interface {
 	// handover. A shorter term can be skipped.
 	Watch(context.Context, *WatchRequest, *connect.ServerStream[WatchResponse]) error
 	// Drain refuses new acquisitions, withdraws all standbys, and asks clients to stop
-	// serving every lease that has a standby. It returns when those leases are released.
+	// serving every lease that has a standby. It succeeds when a lookup has shown a new primary
+	// for each released volume. It fails with UNAVAILABLE if those lookups make no progress, and
+	// with ABORTED after Resume.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	// Resume accepts acquisitions again after Drain.
 	Resume(context.Context, *ResumeRequest) (*ResumeResponse, error)

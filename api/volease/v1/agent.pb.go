@@ -785,8 +785,7 @@ type TransferRequest struct {
 	Server string `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
 	// The highest Lease.version that the client has received: empty, or one value per lease.
 	// Another value than the current one has no effect, and gets REASON_OUTDATED_VERSION.
-	// If it is empty, a lease whose version is not 0 enters STATE_STOPPING, and goes to the
-	// standby after Release or its last deadline.
+	// An empty list names the version 0 for each lease.
 	Versions      []uint64 `protobuf:"varint,3,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

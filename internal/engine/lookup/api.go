@@ -32,6 +32,8 @@ type Answer struct {
 	// ValidUntil is when the time that the holder had left runs out. From then on the answer must
 	// not be given to anyone (R9).
 	ValidUntil clock.Instant
+	// ExpectsSuccessor tells that another server, which was asked directly, is about to hand the lease over.
+	ExpectsSuccessor bool
 }
 
 // Listener receives answers. It must not call the Client.
@@ -54,6 +56,7 @@ type Term interface {
 	Token() uint64
 	Deadline() clock.Instant
 	IsValid(now clock.Instant) bool
+	ExpectsSuccessor() bool
 }
 
 // ClientConfig describes a Client.

@@ -73,6 +73,7 @@ func (c *Client) answerConfirm(now clock.Instant, sender registration, request *
 			answer.Flags = wire.FlagWatch.If(c.link.slot.Acceptor != 0)
 			answer.Relay = c.link.slot
 		}
+		answer.Flags |= wire.FlagStopping.If(term.ExpectsSuccessor())
 	}
 	reply.Append(&answer)
 }

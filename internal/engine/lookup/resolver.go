@@ -241,7 +241,8 @@ func (r *resolver) handleHeld(now clock.Instant, holder *remoteServer, message *
 	}
 	// R9: the time that the holder had left counts from when the question was sent.
 	answer := Answer{
-		Holder: holder.name, ServiceAddress: holder.serviceAddress, Token: reply.Value,
+		ExpectsSuccessor: message.Entry.Flags.Has(wire.FlagStopping),
+		Holder:           holder.name, ServiceAddress: holder.serviceAddress, Token: reply.Value,
 		AskedAt: message.SentAt, ValidUntil: paxoslease.ComputeSupport(message.SentAt, reply.Duration),
 	}
 	if now >= answer.ValidUntil || (q.watched != nil && r.watches.isOutdated(now, answer)) {

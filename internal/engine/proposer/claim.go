@@ -48,6 +48,8 @@ type Claim struct {
 	Listener         ClaimListener
 	// Replica is nil unless the volume uses generations.
 	Replica *Replica
+	// IsDraining, if set, keeps the claim from confirming standby checks while it is true (S8). Claims can share it.
+	IsDraining *atomic.Bool
 	// Try ends the claim, instead of waiting as a standby, if the lease cannot be won now.
 	Try bool
 	// Rank orders candidates: a lower rank goes first.
@@ -61,7 +63,7 @@ type Claim struct {
 	isRecheckDue bool
 	// isWithdrawing and confirmedAt describe the claim as a standby; see Proposer.StopConfirming.
 	isWithdrawing bool
-	confirmedAt   clock.Instant
+	confirmedAt   atomic.Int64
 
 	token      atomic.Uint64
 	deadline   session.Deadline
@@ -103,6 +105,16 @@ func (c *Claim) getReleaseFlags(target wire.NodeID) wire.Flags {
 		return wire.FlagTerm | wire.FlagExpired
 	}
 	return wire.FlagTerm | wire.FlagHandover.If(target != 0 || c.isHandover.Load())
+}
+
+// ExpectsSuccessor reports whether ExpectSuccessor has been called.
+func (c *Claim) ExpectsSuccessor() bool { return c.isHandover.Load() }
+
+// ConfirmedAt returns when the claim last confirmed a standby check, or 0.
+func (c *Claim) ConfirmedAt() clock.Instant { return clock.Instant(c.confirmedAt.Load()) }
+
+func (c *Claim) mayConfirm() bool {
+	return !c.isWithdrawing && (c.IsDraining == nil || !c.IsDraining.Load())
 }
 
 // HasStandby reports whether the cell knows another server that waits for the lease.

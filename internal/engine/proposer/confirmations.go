@@ -48,7 +48,7 @@ type confirmer struct {
 func (c *confirmer) findCandidate(now clock.Instant, asked ping) *volume {
 	v := c.volumes.FindByHandle(asked.handle)
 	switch {
-	case v == nil || v.state != stateWaiting || v.counter != asked.counter || v.claim.isWithdrawing:
+	case v == nil || v.state != stateWaiting || v.counter != asked.counter || !v.claim.mayConfirm():
 	case v.claim.MinToken > max(MaxMinToken, v.ownCounter):
 	case v.isForced() && now < v.claim.Replica.forceAt:
 	default:
@@ -145,7 +145,7 @@ func (c *confirmer) advance(now clock.Instant) clock.Instant {
 				return false
 			}
 			if v := c.findCandidate(now, asked); v != nil {
-				v.claim.confirmedAt = now
+				v.claim.confirmedAt.Store(int64(now))
 				c.lane.Mark(asked.member.Peer, asked.questionID)
 			}
 		}
@@ -163,7 +163,7 @@ func encodeConfirmation(_ clock.Instant, _ *channel.Peer, questionID uint32, bat
 // StopConfirming makes claim confirm no further standby check. It returns when it last confirmed one, or 0.
 func (p *Proposer) StopConfirming(claim *Claim) clock.Instant {
 	claim.isWithdrawing = true
-	return claim.confirmedAt
+	return claim.ConfirmedAt()
 }
 
 // AnnounceClose withdraws all candidacies at the acceptors, permanently. It releases no lease. Stop must follow.

@@ -48,6 +48,7 @@ const (
 	FlagWaitIfVacant Flags = 2 // KindLocate: the same, unless the reply names another server
 	FlagStarting     Flags = 2 // KindLocated, KindNoRecord: the acceptor has accepted nothing since its start
 	FlagWatch        Flags = 1 // KindConfirm: register the sender as a watcher. KindHeld: Relay is set
+	FlagStopping     Flags = 2 // KindHeld: the holder is about to release, and relies on a standby
 	FlagSlot         Flags = 1 // KindPoll: the sender needs a slot. KindSchedule: Relay names it
 	FlagCollecting   Flags = 2 // KindSchedule: a round is in progress
 	FlagAbsent       Flags = 1 // KindRelayHeartbeat: the holder confirms nothing in this round

@@ -82,19 +82,7 @@ func (a *Agent) startAcquisition(request acquisition) error {
 
 func (a *Agent) cancelAcquisition(volume volease.VolumeID) { a.leases.Cancel(volume) }
 
-func (a *Agent) stopConfirming(volume volease.VolumeID) { a.leases.StopConfirming(volume) }
-
-func (a *Agent) withdrawAcquisition(volume volease.VolumeID) {
-	a.leases.CancelAfterHandover(volume, maxHandoverDuration)
-}
-
-func (a *Agent) startHandover(lease heldLease, server string) { go finishHandover(lease, server) }
-
-// finishHandover releases lease even if server does not confirm: its client has stopped for good, so any standby is better than none.
-func finishHandover(lease heldLease, server string) {
-	_ = lease.Transfer(context.Background(), server)
-	lease.StartRelease()
-}
+func (a *Agent) setConfirming(isConfirming bool) { a.leases.SetConfirming(isConfirming) }
 
 func (a *Agent) processEvents(ctx context.Context) {
 	for {
@@ -107,10 +95,7 @@ func (a *Agent) processEvents(ctx context.Context) {
 			if event.Err == nil {
 				outcomes[i] = outcome{volume: event.ID, lease: event.Lease}
 			} else {
-				outcomes[i] = outcome{volume: event.ID, reason: a.classifyEnd(event)}
-			}
-			if event.ConfirmedAt != 0 {
-				outcomes[i].handoverTimeLeft = event.ConfirmedAt.Add(maxHandoverDuration).Sub(a.config.Client.Now())
+				outcomes[i] = outcome{volume: event.ID, reason: a.classifyEnd(event), confirmedAt: event.ConfirmedAt}
 			}
 		}
 		a.table.recordOutcomes(outcomes)

@@ -49,10 +49,6 @@ type claim struct {
 	presence
 	// isSuspended reports a standby without an acquisition, because its client seems gone.
 	isSuspended bool
-	// isWithdrawing reports that a drain has begun since Acquire.
-	isWithdrawing bool
-	// hasPendingWithdrawal reports that the drain waits for table.handoverEndsAt before it withdraws the standby.
-	hasPendingWithdrawal bool
 	// expiresAt is when the table ends the claim or, if it has ended, forgets it.
 	expiresAt rawTime
 	// clientStoppedAt is a time by which every deadline given to the client has passed.
@@ -68,12 +64,8 @@ type claim struct {
 	hasClientFailed bool
 	// endReason is REASON_UNSPECIFIED until the claim ends.
 	endReason voleasev1.Reason
-	// stopReason is REASON_UNSPECIFIED until the client is asked to stop.
-	stopReason voleasev1.Reason
-	// successor is the standby that gets the lease after the stop, or empty for any.
-	successor string
-	// isHandingOver reports that the client has stopped, and the transfer to successor has begun.
-	isHandingOver bool
+	// isStopping reports that a drain or the shutdown has asked the client to stop.
+	isStopping bool
 	// version counts the Transfer responses after which the client may have resumed. It never falls for an ID.
 	version uint64
 	// transferCount is the number of running Transfer calls that may release the lease at any time.
@@ -98,7 +90,13 @@ func newClaim(id uint64, request acquisition, expiresAt rawTime) *claim {
 
 func (c *claim) hasEnded() bool { return c.endReason != voleasev1.Reason_REASON_UNSPECIFIED }
 
-func (c *claim) isStopping() bool { return c.stopReason != voleasev1.Reason_REASON_UNSPECIFIED }
+// getToken returns 0 before the grant.
+func (c *claim) getToken() uint64 {
+	if c.lease == nil {
+		return 0
+	}
+	return c.lease.Token()
+}
 
 // markLeaseIfFailed marks even an unreported lease of a failed client, because its grant made monitoring count a primary.
 func (c *claim) markLeaseIfFailed() {
@@ -108,7 +106,7 @@ func (c *claim) markLeaseIfFailed() {
 }
 
 func (c *claim) recordKeepAlive(now rawTime) {
-	if !c.hasEnded() && !c.isStopping() {
+	if !c.hasEnded() && !c.isStopping {
 		c.expiresAt = max(c.expiresAt, now+c.timeout)
 	}
 }
@@ -127,8 +125,8 @@ func (c *claim) fillResponse(response *voleasev1.Lease, now hostclock.Time, from
 	case c.lease == nil:
 		response.State = voleasev1.State_STATE_STANDBY
 		response.PeerQuestion = c.replica.getQuestion()
-	case c.isStopping():
-		response.State, response.Reason = voleasev1.State_STATE_STOPPING, c.stopReason
+	case c.isStopping:
+		response.State, response.Reason = voleasev1.State_STATE_STOPPING, voleasev1.Reason_REASON_DRAINING
 	case c.transferCount > 0:
 		// STATE_STOPPING would make the client release a lease that the Transfer may still keep.
 		response.State, response.Token = voleasev1.State_STATE_HELD, c.lease.Token()

@@ -2,34 +2,41 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
+	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 )
 
 // Drain implements voleasev1.AgentServiceHandler. A cancellation does not end it, so that it has one outcome.
-func (a *Agent) Drain(ctx context.Context, _ *voleasev1.DrainRequest) (*voleasev1.DrainResponse, error) {
+func (a *Agent) Drain(context.Context, *voleasev1.DrainRequest) (*voleasev1.DrainResponse, error) {
 	if err := a.checkLeasesEnabled(); err != nil {
 		return nil, err
 	}
-	ctx = context.WithoutCancel(ctx)
-	held, withdrawn := a.table.beginDrain()
-	a.config.Logger.Info("draining", "held_count", len(held), "standby_count", len(withdrawn))
-	ending := a.table.stopConfirmedClaims(ctx, held)
-	// A standby on which another drain relies wins its lease first.
-	withdrawn = slices.DeleteFunc(withdrawn, func(c *claim) bool {
-		<-c.decided
-		return a.table.getLease(c) == nil
-	})
-	ending = append(ending, a.table.stopConfirmedClaims(ctx, withdrawn)...)
-	_ = waitForReleases(ctx, ending) // It fails only if the context ends.
-
-	kept := a.table.listKeptVolumes()
-	a.config.Logger.Info("drained", "released_count", len(ending), "kept_count", len(kept))
+	ctx := a.table.beginDrainCall()
+	defer a.table.endDrainCall()
+	stats := a.table.getStats()
+	a.config.Logger.Info("draining", "held_count", stats.HeldCount, "standby_count", stats.StandbyCount)
+	checked := map[*claim]bool{}
+	kept, err := a.runDrain(ctx, checked)
+	if err != nil {
+		a.config.Logger.Warn("the drain failed", "error", err)
+		if ctx.Err() != nil {
+			return nil, connect.NewError(connect.CodeAborted, context.Cause(ctx))
+		}
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	slices.Sort(kept)
+	releasedCount := len(checked) - len(kept)
+	a.config.Logger.Info("drained", "released_count", releasedCount, "kept_count", len(kept))
 	return &voleasev1.DrainResponse{
-		ReleasedCount: uint32(len(ending)),
+		ReleasedCount: uint32(releasedCount),
 		KeptCount:     uint32(len(kept)),
 		KeptVolumeIds: kept[:countFittingElements(kept, func(volume string) int { return len(volume) })],
 	}, nil
@@ -45,51 +52,49 @@ func (a *Agent) Resume(context.Context, *voleasev1.ResumeRequest) (*voleasev1.Re
 	return &voleasev1.ResumeResponse{}, nil
 }
 
-// beginDrain refuses further acquisitions. It returns the claims that have been granted, and withdraws the others.
-func (t *table) beginDrain() (held, withdrawn []*claim) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.isDraining = true
-	for _, c := range t.byID {
-		if c.isSuspended {
-			withdrawn = append(withdrawn, c)
+// runDrain returns the volumes without a standby, once only those are left and no handover is pending. It adds each lease that
+// it has tried to hand over to checked. A timeout only ends the call: the standbys and handovers stay.
+func (a *Agent) runDrain(ctx context.Context, checked map[*claim]bool) (keptVolumes []string, err error) {
+	confirmed, err := a.leases.ListHandovers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	a.table.addHandovers(confirmed)
+	// A release that is not delivered takes a lease duration, and so does the restart wait of a cell.
+	progressTimeout := volease.ConfirmationLifetime + 2*a.config.Client.LeaseDuration()
+	for progressAt := time.Now(); ctx.Err() == nil; time.Sleep(min(minDrainPollInterval+time.Since(progressAt)/4, maxDrainPollInterval)) {
+		work := a.table.advanceDrain(ctx, checked)
+		if work.isComplete {
+			return work.keptVolumes, nil
+		}
+		a.table.stopConfirmedClaims(ctx, work.leases)
+		pending, err := a.config.Client.CheckHandovers(ctx, work.handovers)
+		if err != nil {
+			return nil, err
+		}
+		a.table.updateHandovers(ctx, work.handovers, pending)
+		if len(work.leases) > 0 || len(pending) < len(work.handovers) {
+			progressAt = time.Now()
+		} else if time.Since(progressAt) > progressTimeout {
+			return nil, newPendingHandoverError(pending, progressTimeout)
 		}
 	}
-	for _, c := range t.byVolume {
-		if c.lease != nil {
-			c.isWithdrawing = true
-			held = append(held, c)
-		} else {
-			withdrawn = append(withdrawn, c)
-		}
-	}
-	for _, c := range withdrawn {
-		c.isWithdrawing, c.hasPendingWithdrawal = true, true
-		t.withdrawIfDue(c)
-		if c.hasPendingWithdrawal {
-			t.acquirer.stopConfirming(c.volume)
-		}
-	}
-	return held, withdrawn
+	return nil, ctx.Err()
 }
 
-// withdrawIfDue performs a pending withdrawal once handoverEndsAt has passed. The acquirer knows only the
-// confirmations of the current acquisition.
-func (t *table) withdrawIfDue(c *claim) {
-	if !c.hasPendingWithdrawal || t.isSuspensionPending(c) || t.handoverEndsAt[c.volume] > t.readRawTime() {
-		return
+func newPendingHandoverError(pending []volease.Handover, timeout time.Duration) error {
+	const maxListedCount = 5
+	volumes := make([]string, len(pending))
+	for index, handover := range pending {
+		volumes[index] = handover.ID.String()
 	}
-	c.hasPendingWithdrawal = false
-	switch {
-	case c.isSuspended:
-		t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
-	case !c.hasEnded() && c.lease == nil:
-		t.acquirer.withdrawAcquisition(c.volume)
-	}
+	slices.Sort(volumes)
+	return fmt.Errorf("no lookup has shown a new primary for %d volumes within %s, among them %s; keep this server running, and drain again or resume",
+		len(volumes), timeout, strings.Join(volumes[:min(len(volumes), maxListedCount)], ", "))
 }
 
-// stopConfirmedClaims stops each granted claim whose standby confirms, and returns those that will end.
-func (t *table) stopConfirmedClaims(ctx context.Context, claims []*claim) (ending []*claim) {
+// stopConfirmedClaims stops each granted claim whose standby confirms.
+func (t *table) stopConfirmedClaims(ctx context.Context, claims []*claim) {
 	for batch := range slices.Chunk(claims, maxBatchSize) {
 		isConfirmed := make([]bool, len(batch))
 		var group errgroup.Group
@@ -101,55 +106,6 @@ func (t *table) stopConfirmedClaims(ctx context.Context, claims []*claim) (endin
 			})
 		}
 		_ = group.Wait() // No function returns an error.
-		ending = append(ending, t.stopForDrain(batch, isConfirmed)...)
+		t.stopForDrain(ctx, batch, isConfirmed)
 	}
-	return ending
-}
-
-func (t *table) stopForDrain(claims []*claim, isConfirmed []bool) (ending []*claim) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for i, c := range claims {
-		if isConfirmed[i] && t.isDraining {
-			t.stopForHandover(c, voleasev1.Reason_REASON_DRAINING)
-		}
-		if c.hasEnded() || c.isStopping() {
-			ending = append(ending, c)
-		}
-	}
-	return ending
-}
-
-// listKeptVolumes returns the volumes whose leases are held, in ascending order.
-func (t *table) listKeptVolumes() (volumes []string) {
-	for _, c := range t.listClaims() {
-		if t.getLease(c) != nil {
-			volumes = append(volumes, c.volume.String())
-		}
-	}
-	slices.Sort(volumes)
-	return volumes
-}
-
-func (t *table) endDrain() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.isDraining = false
-}
-
-// beginShutdown refuses further acquisitions for good, stops all claims and returns them.
-func (t *table) beginShutdown() (ending []*claim) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.isShuttingDown = true
-	for _, c := range t.byID {
-		if c.isSuspended {
-			t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
-		}
-	}
-	for _, c := range t.byVolume {
-		t.stopClaim(c, voleasev1.Reason_REASON_DRAINING)
-		ending = append(ending, c)
-	}
-	return ending
 }

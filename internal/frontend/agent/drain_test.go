@@ -1,18 +1,41 @@
 package agent
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
+	"github.com/jinhae-cloud/volease"
 )
 
-const testHandoverTimeLeft = 2 * time.Second
+func (f *fixture) getConfirmation() volease.Handover {
+	return volease.Handover{ID: f.volume, ConfirmedAt: 1}
+}
 
 // endConfirmedAcquisition ends an acquisition that has confirmed a handover.
 func (f *fixture) endConfirmedAcquisition() {
-	f.recordOutcomes([]outcome{{volume: f.volume, reason: reasonReleased, handoverTimeLeft: testHandoverTimeLeft}})
+	f.isCancelled = false
+	f.recordOutcomes([]outcome{{volume: f.volume, reason: reasonReleased, confirmedAt: f.getConfirmation().ConfirmedAt}})
+}
+
+// observeSuccessor lets a lookup end each pending handover, and returns the work that is left.
+func (f *fixture) observeSuccessor() drainWork {
+	handovers := f.startDrain().handovers
+	f.updateHandovers(f.drain.ctx, handovers, nil)
+	return f.startDrain()
+}
+
+// expectStandbyUntilSuccessor expects a drain to withdraw claims only after a lookup has ended their handover.
+func (f *fixture) expectStandbyUntilSuccessor(t *testing.T, claims []*claim) {
+	t.Helper()
+	work := f.startDrain()
+	expectState(t, f.sendKeepAlive(claims), stateStandby, noReason)
+	if f.byVolume[f.volume] == nil || f.isCancelled || work.isComplete {
+		t.Fatalf("isCancelled = %t and isComplete = %t during the handover, expected a running acquisition", f.isCancelled, work.isComplete)
+	}
+	if f.observeSuccessor(); !f.isCancelled {
+		t.Error("isCancelled = false after the handover, expected true")
+	}
+	expectState(t, f.sendKeepAlive(claims), stateEnded, reasonDrain)
 }
 
 func TestDrainSuspendsNoStandby(t *testing.T) {
@@ -22,7 +45,7 @@ func TestDrainSuspendsNoStandby(t *testing.T) {
 		if isGranted {
 			f.recordGrant(f.volume, f)
 		}
-		f.startDrain(false)
+		f.startDrain(f.getConfirmation())
 		f.cancelWait(claims)
 		if f.isCancelled || f.isReleased {
 			t.Errorf("isCancelled = %t and isReleased = %t with isGranted = %t, expected neither", f.isCancelled, f.isReleased, isGranted)
@@ -39,43 +62,35 @@ func TestDrainWaitsForHandoverConfirmedBeforeSuspension(t *testing.T) {
 			for _, step := range order {
 				switch step {
 				case drain:
-					f.startDrain(false)
+					f.startDrain()
 				case end:
 					f.endConfirmedAcquisition()
 				case resume:
 					f.sendKeepAlive(claims)
 				case suspend: // The second acquisition has confirmed nothing.
 					f.cancelWait(claims)
-					f.recordEnd(f.volume, reasonReleased)
+					f.isCancelled = false
+					f.recordOutcomes([]outcome{{volume: f.volume, reason: reasonReleased}})
 				}
 			}
-			f.advanceClock(testHandoverTimeLeft - 2*reconnectTimeout)
-			expectState(t, f.sendKeepAlive(claims), stateStandby, noReason)
-			if f.byVolume[f.volume] == nil || f.isWithdrawn {
-				t.Fatalf("isWithdrawn = %t during the handover, expected a running acquisition", f.isWithdrawn)
-			}
-			if f.advanceClock(2 * reconnectTimeout); !f.isWithdrawn {
-				t.Error("isWithdrawn = false after the handover, expected true")
-			}
+			f.expectStandbyUntilSuccessor(t, claims)
 		})
 	}
 }
 
 func TestDrainEndsSuspendedStandby(t *testing.T) {
-	for _, handoverTimeLeft := range []time.Duration{0, testHandoverTimeLeft} {
+	for _, confirmedAt := range []volease.Instant{0, 1} {
 		f := newFixture()
 		claims := f.suspendStandby()
-		_, withdrawn := f.beginDrain()
-		f.recordOutcomes([]outcome{{volume: f.volume, reason: reasonReleased, handoverTimeLeft: handoverTimeLeft}})
-		f.advanceClock(handoverTimeLeft)
-		expectState(t, f.sendKeepAlive(claims), stateEnded, reasonDrain)
-		for _, c := range withdrawn {
-			select {
-			case <-c.decided:
-			default:
-				t.Errorf("the drain still waits after handoverTimeLeft = %v", handoverTimeLeft)
-			}
+		f.startDrain()
+		f.recordOutcomes([]outcome{{volume: f.volume, reason: reasonReleased, confirmedAt: confirmedAt}})
+		if isComplete := f.startDrain().isComplete; isComplete != (confirmedAt == 0) {
+			t.Errorf("isComplete = %t before the lookup with confirmedAt = %d", isComplete, confirmedAt)
 		}
+		if !f.observeSuccessor().isComplete {
+			t.Errorf("the drain still waits with confirmedAt = %d", confirmedAt)
+		}
+		expectState(t, f.sendKeepAlive(claims), stateEnded, reasonDrain)
 	}
 }
 
@@ -83,13 +98,7 @@ func TestDrainWaitsForHandoverConfirmedUnderAnotherLeaseID(t *testing.T) {
 	f := newFixture()
 	f.releaseClaims(f.addStandby())
 	f.endConfirmedAcquisition()
-	f.addClaim(2 * testHandoverTimeLeft)
-	if f.startDrain(false); f.isWithdrawn {
-		t.Fatal("isWithdrawn = true during the handover, expected false")
-	}
-	if f.advanceClock(testHandoverTimeLeft); !f.isWithdrawn {
-		t.Error("isWithdrawn = false after the handover, expected true")
-	}
+	f.expectStandbyUntilSuccessor(t, f.addStandby())
 }
 
 func TestDrainStopsConfirmationsBeforePendingWithdrawal(t *testing.T) {
@@ -100,57 +109,79 @@ func TestDrainStopsConfirmationsBeforePendingWithdrawal(t *testing.T) {
 		if isResumedBeforeDrain {
 			f.sendKeepAlive(claims)
 		}
-		f.startDrain(false)
+		f.startDrain()
 		expectState(t, f.sendKeepAlive(claims), stateStandby, noReason)
-		if f.isConfirming || f.isWithdrawn {
-			t.Errorf("isConfirming = %t and isWithdrawn = %t with isResumedBeforeDrain = %t, expected neither", f.isConfirming, f.isWithdrawn, isResumedBeforeDrain)
+		if f.isConfirming || f.isCancelled {
+			t.Errorf("isConfirming = %t and isCancelled = %t with isResumedBeforeDrain = %t, expected neither", f.isConfirming, f.isCancelled, isResumedBeforeDrain)
 		}
 	}
 }
 
+// Bug 398.
 func TestDrainAcceptsRestartedClientDuringHandover(t *testing.T) {
 	f := newFixture()
 	claims := f.addStandby()
-	f.startDrain(false)
+	f.startDrain(f.getConfirmation())
 	f.releaseClaims(claims)
 	f.endConfirmedAcquisition()
-	var err error
-	if restarted := f.addStandby()[0]; restarted.hasEnded() {
-		err = fmt.Errorf("endReason = %v during the handover, expected a standby", restarted.endReason)
+	if f.advanceClock(time.Hour); f.startDrain().isComplete {
+		t.Error("isComplete = true while the client restarts, expected false")
 	}
-	testenv.ExpectFailure(t, 398, err)
+	f.expectStandbyUntilSuccessor(t, f.addStandby())
 }
 
-// If the holder's release is not delivered, the grant follows its client's last deadline by up to a lease duration.
+// Bug 412: no timeout bounds the delay of a release or a grant.
 func TestDrainKeepsStandbyUntilHolderLeaseExpires(t *testing.T) {
-	const grantDelay = maxKeepAliveTimeout + 10*time.Second
 	f := newFixture()
 	claims := f.suspendStandby()
-	f.recordOutcomes([]outcome{{volume: f.volume, reason: reasonReleased, handoverTimeLeft: maxHandoverDuration}})
-	f.startDrain(false)
-	expectState(t, f.sendKeepAlive(claims), stateStandby, noReason)
-	for range grantDelay / time.Second {
-		f.advanceClock(time.Second)
+	f.endConfirmedAcquisition()
+	for range time.Hour / time.Second {
+		f.startDrain()
 		f.sendKeepAlive(claims)
+		f.advanceClock(time.Second)
 	}
-	var err error
-	if f.isWithdrawn {
-		err = fmt.Errorf("isWithdrawn = true within %v of the confirmation, expected false until the grant", grantDelay)
-	}
-	testenv.ExpectFailure(t, 412, err)
+	f.expectStandbyUntilSuccessor(t, claims)
 }
 
+// Bug 413.
 func TestResumeCancelsPendingWithdrawal(t *testing.T) {
 	f := newFixture()
 	f.releaseClaims(f.addStandby())
 	f.endConfirmedAcquisition()
-	f.addClaim(2 * testHandoverTimeLeft)
-	f.startDrain(false)
+	claims := f.addStandby()
+	ctx, handovers := f.beginDrainCall(), f.startDrain().handovers
 	f.endDrain()
-	f.advanceClock(testHandoverTimeLeft)
-	var err error
-	if !f.isConfirming || f.isWithdrawn {
-		err = fmt.Errorf("isConfirming = %t and isWithdrawn = %t after endDrain, expected true and false", f.isConfirming, f.isWithdrawn)
+	f.updateHandovers(ctx, handovers, nil)
+	f.advanceDrain(ctx, nil)
+	for range 2 * volease.ConfirmationLifetime / time.Second {
+		f.advanceClock(time.Second)
+		expectState(t, f.sendKeepAlive(claims), stateStandby, noReason)
 	}
-	testenv.ExpectFailure(t, 413, err)
+	if !f.isConfirming || f.isCancelled {
+		t.Errorf("isConfirming = %t and isCancelled = %t after endDrain, expected true and false", f.isConfirming, f.isCancelled)
+	}
+}
+
+func TestRepeatedDrainWaitsForSuccessor(t *testing.T) {
+	for name, test := range map[string]struct{ hasStandby, isReleased, needsSuccessor bool }{
+		"handover":                {true, true, true},
+		"timeout of a kept lease": {false, false, true},
+		"Release of a kept lease": {false, true, false},
+	} {
+		f := newFixture()
+		f.hasStandby = test.hasStandby
+		claims := f.addHeldClaim(time.Second)
+		f.sendKeepAlive(claims)
+		if f.startDrain(); test.isReleased {
+			f.releaseClaims(claims)
+		}
+		f.advanceClock(time.Second)
+		f.recordOutcomes([]outcome{{volume: f.volume, reason: reasonReleased}})
+		if f.advanceClock(time.Hour); f.startDrain().isComplete == test.needsSuccessor {
+			t.Errorf("%s: isComplete = %t before the lookup", name, test.needsSuccessor)
+		}
+		if !f.observeSuccessor().isComplete {
+			t.Errorf("%s: isComplete = false after the lookup", name)
+		}
+	}
 }

@@ -61,9 +61,9 @@ const (
 	releaseTimeout = 2 * time.Second
 	// ShutdownTimeout is how long after the start of a shutdown the agent may wait for clients and releases.
 	ShutdownTimeout = maxKeepAliveTimeout + releaseTimeout
-	// maxHandoverDuration is the time from a standby's confirmation to its grant in a drain: the
-	// other confirmations of the batch, the last deadline of the holder's client, and the release.
-	maxHandoverDuration = 3*time.Second + maxKeepAliveTimeout + releaseTimeout
+	// A drain repeats its lookups at intervals that grow with the time since its last progress.
+	minDrainPollInterval = 10 * time.Millisecond
+	maxDrainPollInterval = 500 * time.Millisecond
 	// flushTimeout bounds the wait for running requests at the end of a shutdown.
 	flushTimeout = 200 * time.Millisecond
 	// minEvictionAge is the time in which a client can send its first or next request before the

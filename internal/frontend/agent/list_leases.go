@@ -67,7 +67,7 @@ func (t *table) describeClaims(claims []*claim) (leases []*voleasev1.ListedLease
 			listed.Token = c.lease.Token()
 			listed.HasStandby = c.lease.HasStandby()
 		}
-		if c.isStopping() {
+		if c.isStopping {
 			listed.State = voleasev1.State_STATE_STOPPING
 		}
 		leases, described = append(leases, listed), append(described, c)

@@ -35,8 +35,7 @@ func (p *presence) recordCall(from caller) {
 
 // getSuspensionTime returns when the claim is suspended unless a request names it before.
 func (c *claim) getSuspensionTime() rawTime {
-	// A drain waits for the outcome of this acquisition, on which another server's drain may rely.
-	if !c.isStandby || c.isSuspended || c.isWithdrawing || c.isGrantReported || c.isHandingOver || c.hasEnded() || c.runningCallCount > 0 {
+	if !c.isStandby || c.isSuspended || c.isGrantReported || c.hasEnded() || c.runningCallCount > 0 {
 		return never
 	}
 	at, last := never, c.lastCaller

@@ -100,7 +100,7 @@ func TestResumptionWaitsForWithdrawal(t *testing.T) {
 func TestSuspendedStandbyEnds(t *testing.T) {
 	for reason, act := range map[voleasev1.Reason]func(*fixture){
 		voleasev1.Reason_REASON_ALREADY_CLAIMED:    func(f *fixture) { f.addStandby() },
-		voleasev1.Reason_REASON_DRAINING:           func(f *fixture) { f.startDrain(false); f.endDrain() },
+		voleasev1.Reason_REASON_DRAINING:           func(f *fixture) { f.startDrain(); f.endDrain() },
 		voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT: func(f *fixture) { f.advanceClock(maxKeepAliveTimeout - reconnectTimeout) },
 	} {
 		f := newFixture()

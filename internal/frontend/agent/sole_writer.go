@@ -30,7 +30,7 @@ func (t *table) recordExit(exited *process) {
 	defer t.mutex.Unlock()
 	exited.hasExited = true
 	for _, c := range t.byID {
-		if c.writer != exited || c.isHandingOver || c.hasEnded() {
+		if c.writer != exited || c.hasEnded() {
 			continue
 		}
 		t.releaseFailedClaim(c, voleasev1.Reason_REASON_RELEASED)

@@ -71,7 +71,7 @@ func (c *claim) getKeepAliveDelay(now rawTime) time.Duration {
 		return 0
 	}
 	delay := min(c.timeout/3, max(minRepeatDelay, (now-c.changeReportedAt)/2))
-	if c.lease == nil || c.isStopping() {
+	if c.lease == nil || c.isStopping {
 		return delay
 	}
 	stoppedAt := c.clientStoppedAt

@@ -1,11 +1,9 @@
 package agent
 
 import (
-	"maps"
 	"time"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
-	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 // stall is a period in which the agent did not run, as the delay of a sweep shows.
@@ -38,10 +36,13 @@ func (t *table) sweep() sweepResult {
 	if delay := now - t.sweepDueAt; delay >= minStallDuration {
 		t.lastStall = stall{endedAt: now, duration: delay}
 	}
-	maps.DeleteFunc(t.handoverEndsAt, func(_ placement.VolumeID, endsAt rawTime) bool { return endsAt <= now })
+	t.forgetUnclaimedHandovers(now)
 	for id, c := range t.byID {
-		t.withdrawIfDue(c)
-		switch dueAt := min(c.expiresAt, c.getSuspensionTime()); {
+		dueAt := c.expiresAt
+		if !t.isDraining() { // A drain waits for the outcome of each standby on which another server may rely.
+			dueAt = min(dueAt, c.getSuspensionTime())
+		}
+		switch {
 		case dueAt > now:
 			result.delay = min(result.delay, dueAt-now)
 		case c.expiresAt > now:
@@ -49,10 +50,8 @@ func (t *table) sweep() sweepResult {
 			result.suspendedCount++
 		case c.hasEnded():
 			delete(t.byID, id)
-		case c.stopReason == voleasev1.Reason_REASON_DRAINING:
-			t.releaseFailedClaim(c, c.stopReason)
-		case c.isStopping(): // The client has asked for the transfer, and need not call Release.
-			t.releaseClaim(c, c.stopReason)
+		case c.isStopping:
+			t.releaseFailedClaim(c, voleasev1.Reason_REASON_DRAINING)
 		case c.blockedCallCount > 0:
 		default:
 			if t.lastStall.explainsTimeout(c) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/hostclock"
@@ -32,12 +33,8 @@ type acquisition struct {
 type acquirer interface {
 	startAcquisition(acquisition) error
 	cancelAcquisition(placement.VolumeID)
-	// stopConfirming makes a standby confirm no further handover.
-	stopConfirming(placement.VolumeID)
-	// withdrawAcquisition lets a standby that has confirmed a handover win before it is cancelled.
-	withdrawAcquisition(placement.VolumeID)
-	// startHandover releases lease, in favour of the standby named server if that confirms.
-	startHandover(lease heldLease, server string)
+	// setConfirming sets whether the standbys confirm handovers.
+	setConfirming(isConfirming bool)
 }
 
 // table holds the claims of all clients, and decides when a lease is released. It has no
@@ -55,9 +52,12 @@ type table struct {
 	byID map[uint64]*claim
 	// byVolume keeps a claim until recordEnd. It has no suspended claims.
 	byVolume map[placement.VolumeID]*claim
-	// handoverEndsAt is until when a holder may rely on a confirmation by an ended acquisition, under any lease ID.
-	handoverEndsAt map[placement.VolumeID]rawTime
-	isDraining     bool
+	// handovers holds the confirmations of ended acquisitions and, during a drain, also those of running ones and the
+	// leases that have ended.
+	handovers map[placement.VolumeID]handover
+	// drain is nil unless the agent is draining. drainCallCount is the number of running Drain calls.
+	drain          *drainState
+	drainCallCount int
 	isShuttingDown bool
 	addedCount     uint64
 	timeoutCount   uint64
@@ -69,7 +69,7 @@ func newTable(acquirer acquirer, readClock func() hostclock.Time) *table {
 	t := &table{
 		acquirer: acquirer, readClock: readClock, sweepRequests: make(chan struct{}, 1),
 		byID: map[uint64]*claim{}, byVolume: map[placement.VolumeID]*claim{},
-		handoverEndsAt: map[placement.VolumeID]rawTime{},
+		handovers: map[placement.VolumeID]handover{},
 	}
 	t.transferEnded.L = &t.mutex
 	t.sweepDueAt = t.readRawTime()
@@ -114,7 +114,7 @@ func (t *table) addClaims(acquisitions []acquisition, from caller) ([]*claim, er
 // startClaim starts the acquisition of c, or returns the reason why it cannot.
 func (t *table) startClaim(c *claim) voleasev1.Reason {
 	switch {
-	case t.isDraining && !c.isWithdrawing, t.isShuttingDown:
+	case t.isDraining() && !t.isReliedOn(c.volume), t.isShuttingDown:
 		return voleasev1.Reason_REASON_DRAINING
 	case c.hasWriterExited():
 		return voleasev1.Reason_REASON_RELEASED
@@ -122,9 +122,6 @@ func (t *table) startClaim(c *claim) voleasev1.Reason {
 		return voleasev1.Reason_REASON_ALREADY_CLAIMED
 	case t.acquirer.startAcquisition(c.acquisition) != nil:
 		return voleasev1.Reason_REASON_REFUSED
-	}
-	if c.isWithdrawing {
-		t.acquirer.stopConfirming(c.volume)
 	}
 	t.byVolume[c.volume] = c
 	return voleasev1.Reason_REASON_UNSPECIFIED
@@ -226,23 +223,15 @@ func (t *table) abandonClaims(claims []*claim) {
 }
 
 // stopClaim gives c no further deadline, and ends it when its client calls Release or the last one has passed.
-func (t *table) stopClaim(c *claim, reason voleasev1.Reason) {
+func (t *table) stopClaim(c *claim) {
 	switch {
-	case c.hasEnded() || c.isStopping():
+	case c.hasEnded() || c.isStopping:
 	case c.clientStoppedAt <= t.readRawTime():
-		t.releaseClaim(c, reason)
+		t.releaseClaim(c, voleasev1.Reason_REASON_DRAINING)
 	default:
-		c.stopReason, c.expiresAt = reason, c.clientStoppedAt
+		c.isStopping, c.expiresAt = true, c.clientStoppedAt
 		c.notifyChange()
 	}
-}
-
-// stopForHandover is stopClaim after a standby has confirmed.
-func (t *table) stopForHandover(c *claim, reason voleasev1.Reason) {
-	if !c.hasEnded() {
-		c.lease.ExpectSuccessor()
-	}
-	t.stopClaim(c, reason)
 }
 
 func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
@@ -252,9 +241,6 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 	case c.isSuspended:
 		close(c.decided)
 		close(c.finished)
-	case c.successor != "" && c.lease.TimeLeft() > 0:
-		t.beginHandover(c, reason)
-		return
 	case c.lease != nil:
 		c.lease.StartRelease()
 	default:
@@ -265,20 +251,11 @@ func (t *table) releaseClaim(c *claim, reason voleasev1.Reason) {
 
 // releaseFailedClaim is releaseClaim for a client that has exited or is absent.
 func (t *table) releaseFailedClaim(c *claim, reason voleasev1.Reason) {
-	if !c.hasEnded() && !c.isHandingOver {
+	if !c.hasEnded() {
 		c.hasClientFailed = true
 		c.markLeaseIfFailed()
 	}
 	t.releaseClaim(c, reason)
-}
-
-// beginHandover leaves c stopping until recordEnd, because its lease is valid while the successor is asked.
-func (t *table) beginHandover(c *claim, reason voleasev1.Reason) {
-	if !c.isHandingOver {
-		c.isHandingOver, c.stopReason = true, reason
-		c.notifyChange()
-		t.acquirer.startHandover(c.lease, c.successor)
-	}
 }
 
 func (t *table) markEnded(c *claim, reason voleasev1.Reason) {
@@ -291,8 +268,8 @@ type outcome struct {
 	volume placement.VolumeID
 	lease  heldLease
 	reason voleasev1.Reason
-	// handoverTimeLeft is how long a holder may still rely on a confirmation of the ended acquisition.
-	handoverTimeLeft time.Duration
+	// confirmedAt is when the ended acquisition last confirmed a handover, or 0.
+	confirmedAt volease.Instant
 }
 
 // recordOutcomes locks the table once. Each outcome wakes a KeepAlive, whose response and next request
@@ -301,15 +278,12 @@ func (t *table) recordOutcomes(outcomes []outcome) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, o := range outcomes {
-		if t.byVolume[o.volume].isGrantReported { // The handover is complete.
-			delete(t.handoverEndsAt, o.volume)
-		} else if o.handoverTimeLeft > 0 {
-			t.handoverEndsAt[o.volume] = t.readRawTime() + o.handoverTimeLeft
-		}
 		if o.lease != nil {
 			t.recordGrant(o.volume, o.lease)
 		} else {
+			c := t.byVolume[o.volume]
 			t.recordEnd(o.volume, o.reason)
+			t.recordHandover(c, o.confirmedAt)
 		}
 	}
 }
@@ -328,11 +302,6 @@ func (t *table) recordGrant(volume placement.VolumeID, lease heldLease) {
 func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
 	c := t.byVolume[volume]
 	delete(t.byVolume, volume)
-	if c.isWithdrawing && c.lease == nil {
-		reason = voleasev1.Reason_REASON_DRAINING
-	} else if c.isHandingOver {
-		reason = c.stopReason
-	}
 	if !c.hasEnded() {
 		t.markEnded(c, reason)
 	}
@@ -341,7 +310,6 @@ func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
 	}
 	close(c.finished)
 	if replacement := t.byID[c.id]; replacement != nil {
-		t.withdrawIfDue(replacement)
 		t.resumeClaim(replacement)
 	}
 }
@@ -359,13 +327,13 @@ type Stats struct {
 func (t *table) getStats() Stats {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	stats := Stats{KeepAliveTimeoutCount: t.timeoutCount, IsDraining: t.isDraining || t.isShuttingDown}
+	stats := Stats{KeepAliveTimeoutCount: t.timeoutCount, IsDraining: t.isDraining() || t.isShuttingDown}
 	for _, c := range t.byVolume {
 		switch {
 		case c.hasEnded():
 		case c.lease == nil:
 			stats.StandbyCount++
-		case c.isStopping():
+		case c.isStopping:
 			stats.StoppingCount++
 		default:
 			stats.HeldCount++

@@ -22,31 +22,28 @@ type fixture struct {
 	leaseDeadline  hostclock.Time
 	hasStandby     bool
 	isCancelled    bool
-	isWithdrawn    bool
 	isConfirming   bool
 	isReleased     bool
 	hasFailed      bool
 	isHandover     bool
 	startCount     int
-	successor      string
 	connection     *connection
 	onStartRelease func()
 }
 
 func newFixture() *fixture {
 	f := &fixture{now: hostclock.Time{Boottime: int64(2 * time.Hour), MonotonicRaw: int64(time.Hour)}, onStartRelease: func() {}}
-	f.connection = &connection{}
+	f.connection, f.isConfirming = &connection{}, true
 	f.table = newTable(f, func() hostclock.Time { return f.now })
 	return f
 }
 
 func (f *fixture) startAcquisition(acquisition) error {
 	f.startCount++
-	f.isConfirming = true
 	return nil
 }
 
-func (f *fixture) stopConfirming(placement.VolumeID)      { f.isConfirming = false }
+func (f *fixture) setConfirming(isConfirming bool)        { f.isConfirming = isConfirming }
 func (f *fixture) cancelAcquisition(placement.VolumeID)   { f.isCancelled = true }
 func (f *fixture) Token() uint64                          { return 7 }
 func (f *fixture) TimeLeft() time.Duration                { return f.leaseDeadline.GetTimeLeft(f.now) }
@@ -57,8 +54,6 @@ func (f *fixture) StartRelease()                          { f.isReleased = true;
 func (f *fixture) Release(context.Context) error          { return errors.ErrUnsupported }
 func (f *fixture) Transfer(context.Context, string) error { return errors.ErrUnsupported }
 
-func (f *fixture) withdrawAcquisition(placement.VolumeID) { f.isWithdrawn = true }
-
 func (f *fixture) ConfirmTransfer(context.Context, string) error {
 	if !f.hasStandby {
 		return volease.ErrNoStandby
@@ -66,18 +61,13 @@ func (f *fixture) ConfirmTransfer(context.Context, string) error {
 	return nil
 }
 
-// startDrain returns the claims that will end.
-func (f *fixture) startDrain(isShutdown bool) []*claim {
-	if isShutdown {
-		return f.beginShutdown()
-	}
-	held, _ := f.beginDrain()
-	return f.stopConfirmedClaims(context.Background(), held)
-}
-
-func (f *fixture) startHandover(lease heldLease, server string) {
-	f.successor = server
-	lease.StartRelease()
+// startDrain runs a Drain call up to its lookups, and returns the work that is left.
+func (f *fixture) startDrain(confirmed ...volease.Handover) drainWork {
+	ctx, checked := f.beginDrainCall(), map[*claim]bool{}
+	defer f.endDrainCall()
+	f.addHandovers(confirmed)
+	f.stopConfirmedClaims(ctx, f.advanceDrain(ctx, checked).leases)
+	return f.advanceDrain(ctx, checked)
 }
 
 func (f *fixture) PublishGeneration(context.Context, volease.Generation) error {
@@ -185,9 +175,10 @@ func TestNoReleaseBeforeClientDeadline(t *testing.T) {
 					f.renewLease()
 				}
 			},
-			"sweep":  func(*rapid.T) { f.sweep() },
-			"resume": func(*rapid.T) { f.endDrain() },
-			"drain":  func(t *rapid.T) { f.startDrain(rapid.Bool().Draw(t, "isShutdown")) },
+			"sweep":    func(*rapid.T) { f.sweep() },
+			"resume":   func(*rapid.T) { f.endDrain() },
+			"drain":    func(*rapid.T) { f.startDrain() },
+			"shutdown": func(*rapid.T) { f.beginShutdown() },
 		})
 	})
 }
@@ -227,7 +218,7 @@ func TestKeepAliveDoesNotPostponeDrain(t *testing.T) {
 	claims := f.addHeldClaim(10 * time.Second)
 	f.sendKeepAlive(claims)
 	_, subscribed := f.subscribe(claims)
-	f.startDrain(false)
+	f.startDrain()
 	if len(subscribed.wakeup) != 1 {
 		t.Error("the drain did not wake the waiting KeepAlive")
 	}
@@ -242,11 +233,11 @@ func TestKeepAliveDoesNotPostponeDrain(t *testing.T) {
 func TestDrainKeepsLeaseWithoutStandby(t *testing.T) {
 	f := newFixture()
 	claims := f.addHeldClaim(time.Second)
-	if ending, kept := f.startDrain(false), f.listKeptVolumes(); len(ending) != 0 || len(kept) != 1 {
-		t.Fatalf("startDrain returned %d ending and %d kept claims, expected 0 and 1", len(ending), len(kept))
+	if work := f.startDrain(); !work.isComplete || len(work.keptVolumes) != 1 {
+		t.Fatalf("startDrain() = %+v, expected a complete drain with 1 kept volume", work)
 	}
 	expectState(t, f.sendKeepAlive(claims), stateHeld, noReason)
-	f.startDrain(true)
+	f.beginShutdown()
 	f.endDrain()
 	expectState(t, f.sendKeepAlive(claims), stateStopping, reasonDrain)
 	expectState(t, f.buildResponse(f.addClaim(time.Second), caller{}).Leases[0], stateEnded, reasonDrain)

@@ -19,8 +19,6 @@ const (
 	transferNothing transferMode = iota
 	// transferAtOnce applies if the request names the current version. One without versions names 0.
 	transferAtOnce
-	// transferAfterStop applies to any other request without versions, which may predate a resumption.
-	transferAfterStop
 	// transferRefused applies if the request names another version.
 	transferRefused
 )
@@ -89,18 +87,17 @@ func (t *table) beginTransfers(claims []*claim, request *voleasev1.TransferReque
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	transfers := make([]transfer, len(claims))
-	hasVersions := len(request.Versions) > 0
 	for i, c := range claims {
 		transfers[i] = transfer{claim: c, lease: c.lease}
-		switch {
-		case hasVersions && request.Versions[i] != c.version:
+		var version uint64
+		if len(request.Versions) > 0 {
+			version = request.Versions[i]
+		}
+		if version != c.version {
 			transfers[i].mode = transferRefused
-		case c.lease == nil || c.hasEnded():
-		case hasVersions || c.version == 0:
+		} else if c.lease != nil && !c.hasEnded() {
 			transfers[i].mode = transferAtOnce
 			c.transferCount++
-		default:
-			transfers[i].mode = transferAfterStop
 		}
 	}
 	return transfers
@@ -108,19 +105,14 @@ func (t *table) beginTransfers(claims []*claim, request *voleasev1.TransferReque
 
 // runTransfer returns when the outcome of entry is in the table. The library bounds the wait for the standby.
 func (t *table) runTransfer(ctx context.Context, entry transfer, server string) {
-	switch entry.mode {
-	case transferAtOnce:
-		ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
-		defer cancel()
-		_ = entry.lease.Transfer(ctx, server) // After any error, only the lease's validity tells the outcome.
-		if isReleased := t.endTransfer(entry.claim); isReleased {
-			<-entry.claim.finished
-		}
-	case transferAfterStop:
-		if entry.lease.ConfirmTransfer(ctx, server) == nil {
-			t.stopForTransfer(entry.claim, server)
-		}
-	case transferNothing, transferRefused:
+	if entry.mode != transferAtOnce {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	_ = entry.lease.Transfer(ctx, server) // After any error, only the lease's validity tells the outcome.
+	if isReleased := t.endTransfer(entry.claim); isReleased {
+		<-entry.claim.finished
 	}
 }
 
@@ -133,13 +125,6 @@ func (t *table) endTransfer(c *claim) (isReleased bool) {
 	c.transferCount--
 	t.transferEnded.Broadcast()
 	return c.hasEnded()
-}
-
-func (t *table) stopForTransfer(c *claim, server string) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	c.successor = server
-	t.stopForHandover(c, voleasev1.Reason_REASON_RELEASED)
 }
 
 // raiseVersions permits a response after which the client resumes. It waits for the outcome of each

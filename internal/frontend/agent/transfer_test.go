@@ -117,21 +117,11 @@ func TestSuspensionKeepsVersion(t *testing.T) {
 	}
 }
 
-func TestLaterTransferWithoutVersionWaitsForStop(t *testing.T) {
-	for name, stop := range map[string]func(*transferableLease, []*claim){
-		"Release":       func(l *transferableLease, claims []*claim) { l.releaseClaims(claims) },
-		"last deadline": func(l *transferableLease, _ []*claim) { l.advanceClock(1) },
-	} {
-		l, claims := newTransferableLease()
-		expectState(t, l.sendTransfer(claims, "absent"), stateHeld, reasonNoStandby)
-		expectState(t, l.sendTransfer(claims, "absent"), stateHeld, reasonNoStandby)
-		expectState(t, l.sendTransfer(claims, "standby"), stateStopping, reasonReleased)
-		l.advanceClock(5*time.Second - 1)
-		expectState(t, l.sendKeepAlive(claims), stateStopping, reasonReleased)
-		stop(l, claims)
-		if !l.isReleased || l.successor != "standby" {
-			t.Errorf("isReleased = %t with successor %q after the %s, expected a handover to standby", l.isReleased, l.successor, name)
-		}
+func TestLaterTransferWithoutVersionHasNoEffect(t *testing.T) {
+	l, claims := newTransferableLease()
+	expectState(t, l.sendTransfer(claims, "absent"), stateHeld, reasonNoStandby)
+	if lease := l.sendTransfer(claims, "standby"); lease.Reason != voleasev1.Reason_REASON_OUTDATED_VERSION || l.isReleased {
+		t.Errorf("lease = {%v} and isReleased = %t, expected REASON_OUTDATED_VERSION and false", lease, l.isReleased)
 	}
 }
 

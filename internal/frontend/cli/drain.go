@@ -13,8 +13,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/frontend/agent"
 )
 
-// drainTimeout exceeds the standby checks of a full agent, a handover to it, and the longest client deadline.
-const drainTimeout = time.Minute
+// drainTimeout ends the wait for an agent that hangs. A running agent ends a drain that makes no progress much sooner.
+const drainTimeout = 10 * time.Minute
 
 type drainResult struct {
 	ReleasedCount uint32   `json:"released_count"`
@@ -30,7 +30,8 @@ func (a *application) newDrainCommand() *cobra.Command {
 		Long: `Make the agent refuse new acquisitions, withdraw its standbys and ask its clients to stop.
 Each lease is released when its client has confirmed or its last deadline has passed.
 
-A lease without a standby stays held; it is listed, and the exit code is 1.`,
+The exit code is 0 once a lookup has shown a new primary for each volume. It is 1 if a lease has
+no standby, in which case it stays held and is listed, or if a released volume gets no primary.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), drainTimeout)

@@ -5,11 +5,14 @@ import (
 	"context"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
@@ -22,6 +25,63 @@ func (c *cluster) startDrain(t *testing.T, a *agentProcess) *testenv.Process {
 func testOverlappingDrains(t *testing.T, c *cluster) {
 	h := c.startHandover(t)
 	h.expectSuccessorHolds(t, h.drainSuccessor(t))
+}
+
+// Bug 398.
+func testClientRestartDuringDrain(t *testing.T, c *cluster) {
+	h := c.startHandover(t)
+	drain := h.drainSuccessor(t)
+	_, err := h.successor.Release(newContext(t), &voleasev1.ReleaseRequest{LeaseIds: []uint64{h.standby.LeaseId}})
+	requireNoError(t, err)
+	h.standby = h.successor.acquireLease(t, h.volume, true)
+	h.expectSuccessorHolds(t, drain)
+}
+
+// Bug 412: the holder is paused just before its release, so the grant follows the confirmation by over 15 s.
+func testDrainsWaitForLateGrant(t *testing.T, c *cluster) {
+	h := c.startHandover(t)
+	pauseAt := time.Now().Add(8500 * time.Millisecond)
+	drain := h.drainSuccessor(t)
+	h.successor.keepAliveInBackground(t, []uint64{h.standby.LeaseId})
+	time.Sleep(time.Until(pauseAt))
+	h.holder.Pause()
+	expectExitCode(t, drain, 1)
+	expectLease(t, h.successor.sendKeepAlive(t, h.standby), stateHeld, 0)
+	h.holder.Signal(syscall.SIGCONT)
+	expectExitCode(t, h.drain, 0)
+}
+
+// Bug 413.
+func testResumedStandbyConfirms(t *testing.T, c *cluster) {
+	b, volume := c.startAgent(t, "b"), c.createVolume(t)
+	lease, err := c.observer.Acquire(newContext(t), parseVolume(t, volume))
+	requireNoError(t, err)
+	standby := b.acquireLease(t, volume, true)
+	isConfirming := func() bool { return lease.ConfirmStandby(t.Context()) == nil }
+	testenv.WaitUntil(t, testTimeout, "b confirms", isConfirming)
+	drain := c.startDrain(t, b)
+	b.WaitForOutput("draining", testTimeout)
+	if isConfirming() {
+		t.Errorf("ConfirmStandby() = nil during the drain, expected %v", volease.ErrNoStandby)
+	}
+	_, err = b.Resume(newContext(t), &voleasev1.ResumeRequest{})
+	requireNoError(t, err)
+	expectExitCode(t, drain, 1)
+	testenv.WaitUntil(t, testTimeout, "b confirms again", isConfirming)
+	expectLease(t, b.sendKeepAlive(t, standby), stateStandby, 0)
+}
+
+func TestDrainFailsWithoutSuccessor(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 3*time.Second).startHandover(t)
+	h.successor.Kill()
+	_, err := h.holder.Release(newContext(t), &voleasev1.ReleaseRequest{LeaseIds: []uint64{h.lease.LeaseId}})
+	requireNoError(t, err)
+	h.drain.WaitForOutput(h.volume, time.Minute)
+	expectExitCode(t, h.drain, 1)
+	repeated := h.startDrain(t, h.holder)
+	h.startStandby(t, "c", h.volume)()
+	expectExitCode(t, repeated, 0)
 }
 
 func testDrainWithdrawsStandby(t *testing.T, c *cluster) {

@@ -19,9 +19,11 @@ const (
 func TestHandover(t *testing.T) {
 	t.Parallel()
 	startCluster(t, defaultLeaseDuration).runInParallel(t, map[string]func(*testing.T, *cluster){
-		"Release after stop":          testReleaseCompletesTransfer,
 		"SIGTERM with a confirmation": testShutdownWaitsForConfirmation,
 		"overlapping drains":          testOverlappingDrains,
+		"restart during a drain":      testClientRestartDuringDrain,
+		"resumed drain":               testResumedStandbyConfirms,
+		"late grant in a drain":       testDrainsWaitForLateGrant,
 		"cancelled drain":             testCancelledDrain,
 		"drain withdraws":             testDrainWithdrawsStandby,
 		"default receive limit":       testDefaultReceiveLimit,
@@ -35,12 +37,12 @@ func (a *agentProcess) transferLease(t testing.TB, lease *voleasev1.Lease, serve
 	return response.Leases[0]
 }
 
-// transferWhenStandbyWaits repeats a Transfer without versions until it finds its standby. It also returns the last deadline.
+// transferWhenStandbyWaits repeats a Transfer until it finds its standby. It also returns the last deadline.
 func (a *agentProcess) transferWhenStandbyWaits(t testing.TB, lease *voleasev1.Lease, server string) (last, next *voleasev1.Lease) {
 	t.Helper()
 	next = lease
 	testenv.WaitUntil(t, testTimeout, server+" is a standby", func() bool {
-		last, next = next, a.transferLease(t, lease, server)
+		last, next = next, a.transferLease(t, lease, server, next.Version)
 		return next.Reason != reasonNoStandby
 	})
 	return last, next
@@ -76,27 +78,11 @@ func testDelayedTransferWithoutVersion(t *testing.T, c *cluster) {
 	kept := a.transferLease(t, a.holdLease(t, volume), "b")
 	expectLease(t, kept, stateHeld, reasonNoStandby)
 	waitForGrant := c.startStandby(t, "b", volume)
-	last, next := a.transferWhenStandbyWaits(t, kept, "b")
-	expectLease(t, next, stateStopping, reasonReleased)
-	expectSuccession(t, last, waitForGrant())
-}
-
-// The standby that has waited longer would win after a plain release.
-func testReleaseCompletesTransfer(t *testing.T, c *cluster) {
-	a, volume := c.startAgent(t, "a"), c.createVolume(t)
-	lease := a.holdLease(t, volume)
-	c.startStandby(t, "earlier", volume)
-	a.waitForStandbys(t, lease.LeaseId)
-	lease = a.transferLease(t, lease, "target")
-	expectLease(t, lease, stateHeld, reasonNoStandby)
-	waitForGrant := c.startStandby(t, "target", volume)
-	last, next := a.transferWhenStandbyWaits(t, lease, "target")
-	expectLease(t, next, stateStopping, reasonReleased)
-	_, err := a.Release(newContext(t), &voleasev1.ReleaseRequest{LeaseIds: []uint64{lease.LeaseId}})
-	requireNoError(t, err)
-	if won := waitForGrant(); getDeadline(last).GetTimeLeft(won.at) <= 0 {
-		t.Errorf("the target won at %v, expected before the deadline %v", won.at, getDeadline(last))
-	}
+	a.waitForStandbys(t, kept.LeaseId)
+	expectLease(t, a.transferLease(t, kept, "b"), stateHeld, voleasev1.Reason_REASON_OUTDATED_VERSION)
+	_, next := a.transferWhenStandbyWaits(t, kept, "b")
+	expectLease(t, next, stateEnded, reasonReleased)
+	waitForGrant()
 }
 
 func TestHeaderResumesAfterStop(t *testing.T) {
