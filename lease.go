@@ -82,8 +82,8 @@ func (l *Lease) Abandon() {
 // without a primary until a server acquires it, as after an expiry. It does not end the lease.
 func (l *Lease) MarkFailed() { l.claim.MarkFailed() }
 
-// ExpectSuccessor declares that the release will be a handover, as that of Transfer is. Monitoring then reports the
-// volume as without a primary, but not as expired, if no server has acquired it 5 s later. It does not end the lease.
+// ExpectSuccessor declares, after ConfirmStandby, that the lease will be released to that standby. If the standby's server
+// is being drained, it then waits for the lease beyond ConfirmationLifetime. ExpectSuccessor does not end the lease.
 func (l *Lease) ExpectSuccessor() { l.claim.ExpectSuccessor() }
 
 // StartRelease is Release without waiting for the cell.

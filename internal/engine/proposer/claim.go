@@ -96,7 +96,7 @@ func (c *Claim) Invalidate() { c.deadline.Invalidate() }
 // MarkFailed makes the acceptors' monitoring count the term's release as an expiry.
 func (c *Claim) MarkFailed() { c.hasFailed.Store(true) }
 
-// ExpectSuccessor makes the acceptors' monitoring count the volume as vacant if no term follows the release.
+// ExpectSuccessor makes the answers to lookups tell a draining standby that the term will be handed over.
 func (c *Claim) ExpectSuccessor() { c.isHandover.Store(true) }
 
 // getReleaseFlags returns the flags of a release before the deadline. target is the standby of a transfer, or 0.

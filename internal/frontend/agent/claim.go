@@ -49,6 +49,8 @@ type claim struct {
 	presence
 	// isSuspended reports a standby without an acquisition, because its client seems gone.
 	isSuspended bool
+	// confirmedAt is when the acquisition last confirmed a handover, or 0. It is set at its end.
+	confirmedAt volease.Instant
 	// expiresAt is when the table ends the claim or, if it has ended, forgets it.
 	expiresAt rawTime
 	// clientStoppedAt is a time by which every deadline given to the client has passed.

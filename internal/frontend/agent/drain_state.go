@@ -123,13 +123,13 @@ func (t *table) addHandovers(confirmed []volease.Handover) {
 	}
 }
 
-// recordHandover must follow the end of the acquisition of c, which last confirmed a handover at confirmedAt, or never.
-func (t *table) recordHandover(c *claim, confirmedAt volease.Instant) {
+// recordHandover must follow the end of the acquisition of c.
+func (t *table) recordHandover(c *claim) {
 	// Between two Drain calls, a client can take a kept volume out of service.
 	isRetired := t.drainCallCount == 0 && c.endReason == voleasev1.Reason_REASON_RELEASED && !c.hasClientFailed && !c.isStopping
 	switch {
-	case confirmedAt != 0 && !c.isGrantReported:
-		t.handovers[c.volume] = handover{volease.Handover{ID: c.volume, Token: c.getToken(), ConfirmedAt: confirmedAt}, t.readRawTime()}
+	case c.confirmedAt != 0 && !c.isGrantReported:
+		t.handovers[c.volume] = handover{volease.Handover{ID: c.volume, Token: c.getToken(), ConfirmedAt: c.confirmedAt}, t.readRawTime()}
 	case c.lease != nil && t.isDraining() && !isRetired:
 		t.handovers[c.volume] = handover{volease.Handover{ID: c.volume, Token: c.getToken()}, t.readRawTime()}
 	case c.isGrantReported:

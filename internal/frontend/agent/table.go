@@ -281,9 +281,8 @@ func (t *table) recordOutcomes(outcomes []outcome) {
 		if o.lease != nil {
 			t.recordGrant(o.volume, o.lease)
 		} else {
-			c := t.byVolume[o.volume]
+			t.byVolume[o.volume].confirmedAt = o.confirmedAt
 			t.recordEnd(o.volume, o.reason)
-			t.recordHandover(c, o.confirmedAt)
 		}
 	}
 }
@@ -309,6 +308,7 @@ func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
 		close(c.decided)
 	}
 	close(c.finished)
+	t.recordHandover(c)
 	if replacement := t.byID[c.id]; replacement != nil {
 		t.resumeClaim(replacement)
 	}

@@ -6,4 +6,4 @@
 - **Fix:** The agent stores it by volume, until it expires or a reported term ends.
 - **Test:** `TestDrainWaitsForHandoverConfirmedUnderAnotherLeaseID`.
 - **Cost:** By reasoning, such a drain waits up to 15 s.
-- **Limit:** A client that restarts after the second drain has begun is refused like any new `Acquire` ([bug 398](../open/bug-398-client-restart-during-drain.md)).
+- **Limit:** A client that restarts after the second drain has begun is refused like any new `Acquire` ([bug 398](../fixed/bug-398-client-restart-during-drain.md)).
