@@ -81,10 +81,3 @@ func publishGenerations(ctx context.Context, leases []heldLease, generations []*
 	}
 	return isPublished, group.Wait()
 }
-
-// getLease returns nil if c has not been granted.
-func (t *table) getLease(c *claim) heldLease {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return c.lease
-}

@@ -88,7 +88,7 @@ func (t *table) beginTransfers(claims []*claim, request *voleasev1.TransferReque
 	defer t.mutex.Unlock()
 	transfers := make([]transfer, len(claims))
 	for i, c := range claims {
-		transfers[i] = transfer{claim: c, lease: c.lease}
+		transfers[i] = transfer{claim: c, lease: c.lease, mode: transferNothing}
 		var version uint64
 		if len(request.Versions) > 0 {
 			version = request.Versions[i]

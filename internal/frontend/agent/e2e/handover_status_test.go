@@ -27,41 +27,23 @@ func (c *cluster) waitForStatus(t *testing.T, expected control.FleetCounts) {
 
 func TestStatusCountsHandoverToStandbyThatHasJustCrashed(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		isDrain bool
-		server  string
-	}{
-		"drain":                       {isDrain: true},
-		"transfer to any standby":     {},
-		"transfer to a named standby": {server: "b"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t, defaultLeaseDuration)
-			a, b, volume := c.startAgent(t, "a"), c.startAgent(t, "b"), c.createVolume(t)
-			lease := a.transferLease(t, a.holdLease(t, volume), "") // The next Transfer then passes through STATE_STOPPING.
-			expectLease(t, lease, stateHeld, reasonNoStandby)
-			b.acquireLease(t, volume, true)
-			a.waitForStandbys(t, lease.LeaseId)
-			if test.isDrain {
-				testenv.StartProcess(t, exec.Command(c.binary, "drain", "--socket", a.socket))
-				_, lease = a.keepAliveWhile(t, lease, stateHeld)
-				expectLease(t, lease, stateStopping, voleasev1.Reason_REASON_DRAINING)
-			} else {
-				_, lease = a.transferWhenStandbyWaits(t, lease, test.server)
-				expectLease(t, lease, stateStopping, reasonReleased)
-			}
-			b.Kill()
-			b.WaitForExit(testTimeout)
-			_, err := a.Release(newContext(t), &voleasev1.ReleaseRequest{LeaseIds: []uint64{lease.LeaseId}})
-			requireNoError(t, err)
-			c.waitForStatus(t, control.FleetCounts{})
-			explain := testenv.StartProcess(t, exec.Command(c.binary, "explain", volume, "--config", c.configFile))
-			expectExitCode(t, explain, 3)
-			expectSubstrings(t, explain.GetOutput(), "The lease is free")
+	c := startCluster(t, defaultLeaseDuration)
+	a, b, volume := c.startAgent(t, "a"), c.startAgent(t, "b"), c.createVolume(t)
+	lease := a.holdLease(t, volume)
+	b.acquireLease(t, volume, true)
+	a.waitForStandbys(t, lease.LeaseId)
+	testenv.StartProcess(t, exec.Command(c.binary, "drain", "--socket", a.socket))
+	_, lease = a.keepAliveWhile(t, lease, stateHeld)
+	expectLease(t, lease, stateStopping, voleasev1.Reason_REASON_DRAINING)
+	b.Kill()
+	b.WaitForExit(testTimeout)
+	_, err := a.Release(newContext(t), &voleasev1.ReleaseRequest{LeaseIds: []uint64{lease.LeaseId}})
+	requireNoError(t, err)
+	c.waitForStatus(t, control.FleetCounts{})
+	explain := testenv.StartProcess(t, exec.Command(c.binary, "explain", volume, "--config", c.configFile))
+	expectExitCode(t, explain, 3)
+	expectSubstrings(t, explain.GetOutput(), "The lease is free")
 
-			c.startStandby(t, "c", volume)()
-			c.waitForStatus(t, control.FleetCounts{LeaseCount: 1})
-		})
-	}
+	c.startStandby(t, "c", volume)()
+	c.waitForStatus(t, control.FleetCounts{LeaseCount: 1})
 }

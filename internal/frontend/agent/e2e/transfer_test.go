@@ -37,17 +37,6 @@ func (a *agentProcess) transferLease(t testing.TB, lease *voleasev1.Lease, serve
 	return response.Leases[0]
 }
 
-// transferWhenStandbyWaits repeats a Transfer until it finds its standby. It also returns the last deadline.
-func (a *agentProcess) transferWhenStandbyWaits(t testing.TB, lease *voleasev1.Lease, server string) (last, next *voleasev1.Lease) {
-	t.Helper()
-	next = lease
-	testenv.WaitUntil(t, testTimeout, server+" is a standby", func() bool {
-		last, next = next, a.transferLease(t, lease, server, next.Version)
-		return next.Reason != reasonNoStandby
-	})
-	return last, next
-}
-
 func testFirstTransfer(t *testing.T, c *cluster) {
 	a, b, volume := c.startAgent(t, "a"), c.startAgent(t, "b"), c.createVolume(t)
 	lease := a.holdLease(t, volume)
@@ -80,8 +69,7 @@ func testDelayedTransferWithoutVersion(t *testing.T, c *cluster) {
 	waitForGrant := c.startStandby(t, "b", volume)
 	a.waitForStandbys(t, kept.LeaseId)
 	expectLease(t, a.transferLease(t, kept, "b"), stateHeld, voleasev1.Reason_REASON_OUTDATED_VERSION)
-	_, next := a.transferWhenStandbyWaits(t, kept, "b")
-	expectLease(t, next, stateEnded, reasonReleased)
+	expectLease(t, a.transferLease(t, kept, "b", kept.Version), stateEnded, reasonReleased)
 	waitForGrant()
 }
 
