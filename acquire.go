@@ -71,7 +71,7 @@ func (c *Client) acquire(ctx context.Context, id VolumeID, isTry bool, options [
 	}
 	if err := c.waitFor(ctx, decided); err != nil {
 		if !errors.Is(context.Cause(ctx), ctx.Err()) {
-			lease.MarkFailed() // The release of a candidate that has failed must not end a vacancy.
+			lease.MarkFailed() // The release of a candidate that has failed counts like an expiry.
 		}
 		// The caller has not seen the lease, so a grant that races with this is released too.
 		_ = c.submit(transport.ClassAcquisition, func(now Instant) { c.engine.Release(now, &lease.claim) }) // Close ends the claim.

@@ -78,8 +78,7 @@ func (l *Lease) Abandon() {
 	_ = l.client.submit(transport.ClassRenewal, func(now Instant) { l.client.engine.Abandon(now, &l.claim) }) // Close stops renewal too.
 }
 
-// MarkFailed declares that the primary has failed. After the release, monitoring then reports the volume as
-// without a primary until a server acquires it, as after an expiry. It does not end the lease.
+// MarkFailed declares that the primary has failed. Monitoring then counts the release like an expiry. It does not end the lease.
 func (l *Lease) MarkFailed() { l.claim.MarkFailed() }
 
 // ExpectSuccessor declares, after ConfirmStandby, that the lease will be released to that standby. If the standby's server

@@ -23,11 +23,26 @@ func (c *Client) GenerateVolumeID(name string, replicaLocations []string) (Volum
 	if len(replicaLocations) == 0 && c.config.Location != "" {
 		replicaLocations = []string{c.config.Location}
 	}
-	id, err := c.maps.getMap().GenerateVolumeID(name, replicaLocations, rand.Reader)
+	return c.buildVolumeID(func(m *placement.Map) (VolumeID, error) {
+		return m.GenerateVolumeID(name, replicaLocations, rand.Reader)
+	})
+}
+
+// DeriveVolumeID is GenerateVolumeID for a creation that may be repeated, also on another host: equal arguments give the same ID.
+// idempotencyKey identifies the creation, for example by its request ID. A volume that is created again after its
+// deletion needs a new key. replicaLocations has no default, and may be empty only in a cluster of one pod.
+func (c *Client) DeriveVolumeID(name string, replicaLocations []string, idempotencyKey string) (VolumeID, error) {
+	return c.buildVolumeID(func(m *placement.Map) (VolumeID, error) {
+		return m.DeriveVolumeID(name, replicaLocations, idempotencyKey)
+	})
+}
+
+func (c *Client) buildVolumeID(build func(*placement.Map) (VolumeID, error)) (VolumeID, error) {
+	id, err := build(c.maps.getMap())
 	if err != nil {
 		// A location may be in a pod that only a newer map has.
 		c.maps.refresh(context.Background())
-		return c.maps.getMap().GenerateVolumeID(name, replicaLocations, rand.Reader)
+		return build(c.maps.getMap())
 	}
 	return id, nil
 }

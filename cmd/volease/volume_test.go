@@ -1,8 +1,11 @@
 package main
 
 import (
-	"fmt"
+	"context"
+	"errors"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,20 +14,71 @@ import (
 	"github.com/jinhae-cloud/volease/voleasetest"
 )
 
+func buildVolumeCommand(t *testing.T, cluster *voleasetest.Cluster, arguments ...string) *exec.Cmd {
+	t.Helper()
+	return exec.Command(testenv.BuildBinary(t, "cmd/volease"), append([]string{"--config", cluster.ConfigFile(), "volume"}, arguments...)...)
+}
+
 func TestRepeatedVolumeCreateGivesOneID(t *testing.T) {
 	t.Parallel()
 	cluster := voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3))
-	var ids [2]volease.VolumeID
-	for index := range ids {
-		command := exec.Command(testenv.BuildBinary(t, "cmd/volease"), "volume", "create", "disk-1", "--config", cluster.ConfigFile(), "--log-level", "error")
-		var err error
-		if ids[index], err = volease.ParseVolumeID(testenv.RunCommand(t, time.Minute, command)); err != nil {
-			t.Fatal(err)
+	var processes [8]*testenv.Process
+	for index := range processes {
+		processes[index] = testenv.StartProcess(t, buildVolumeCommand(t, cluster, "create", "disk-1"))
+	}
+	processes[0].WaitForExit(time.Minute)
+	id, err := volease.ParseVolumeID(testenv.RunCommand(t, time.Minute, buildVolumeCommand(t, cluster, "create", "disk-1")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, process := range processes {
+		if process.WaitForExit(time.Minute); process.GetOutput() != id.String()+"\n" {
+			t.Errorf("one name has the IDs %s and %s, which are two leases", id, process.GetOutput())
 		}
 	}
-	var err error
-	if ids[0] != ids[1] {
-		err = fmt.Errorf("one name has the IDs %s and %s, which are two leases", ids[0], ids[1])
+}
+
+func TestIdempotencyKeyGivesOneIDInCommandAndLibrary(t *testing.T) {
+	t.Parallel()
+	cluster := voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3))
+	id, err := cluster.NewClient("a").DeriveVolumeID("disk-1", nil, "request-1")
+	if err != nil {
+		t.Fatal(err)
 	}
-	testenv.ExpectFailure(t, 67, err)
+	for key, isEqual := range map[string]bool{"request-1": true, "request-2": false} {
+		command := buildVolumeCommand(t, cluster, "create", "disk-1", "--idempotency-key", key, "--inventory-file", filepath.Join(t.TempDir(), "ids.csv"))
+		if output := testenv.RunCommand(t, time.Minute, command); (strings.TrimSpace(output) == id.String()) != isEqual {
+			t.Errorf("the key %s gave %s, and request-1 gave %s", key, output, id)
+		}
+	}
+}
+
+func TestVolumeDeleteFreesGeneration(t *testing.T) {
+	t.Parallel()
+	testenv.BuildBinary(t, "cmd/volease")
+	cluster := voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3))
+	client, id := cluster.NewClient("a"), cluster.GenerateVolumeID("disk-1")
+	askPeer := func(context.Context) (volease.Generation, error) { return volease.Generation{}, nil }
+	acquireLease := func() (*volease.Lease, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		return client.Acquire(ctx, id, volease.WithReplica(volease.Replica{AskPeer: askPeer}))
+	}
+	cluster.StopAcceptor(0)
+	lease, err := acquireLease()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(lease.PublishGeneration(t.Context(), volease.Generation{Token: lease.Token(), Sequence: 1}), lease.Release(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := acquireLease(); !errors.Is(err, volease.ErrStale) {
+		t.Fatalf("Acquire before the deletion returned %v, expected ErrStale", err)
+	}
+	testenv.RunCommand(t, time.Minute, buildVolumeCommand(t, cluster, "delete", id.String()))
+	cluster.StartAcceptor(0)
+	testenv.WaitUntil(t, time.Minute, "a new copy wins the lease", func() bool {
+		_, err := acquireLease()
+		return err == nil
+	})
 }

@@ -22,12 +22,19 @@ groups:
             or topk by (job, cell, state) (2, volease_acceptor_cell_leases{size="3"})
           ))
 
-      - alert: VoleaseVolumesWithoutPrimary
-        expr: sum by (job) (job_state:volease:leases{state="vacant"}) > 0
+      - alert: VoleaseStandbysWithoutHolder
+        expr: sum by (job) (job_state:volease:leases{state="awaited"}) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Volumes that lost their primary and have no new one: {{ $value }}"
+          summary: "Volumes that have a standby but no holder: {{ $value }}"
+
+      - alert: VoleaseLeasesOverdue
+        # The range keeps the alert after the leases have expired.
+        expr: sum by (job) (max_over_time(job_state:volease:leases{state="overdue"}[2m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Leases whose holder has stopped renewing: {{ $value }}"
 
       - alert: VoleaseCellAtRisk
         expr: |

@@ -24,25 +24,40 @@ tests:
           - exp_labels: {job: volease, severity: critical}
             exp_annotations: {summary: "Cells without a voting majority: 1"}
 
-  - name: a minority of two cells reports vacant volumes, and after 10 minutes a majority
+  - name: a minority of two cells reports awaited volumes, and after 10 minutes a majority
     interval: 1m
     input_series:
-      - {series: 'volease_acceptor_cell_leases{job="volease", instance="a", cell="0", size="5", state="vacant"}', values: 900x20}
-      - {series: 'volease_acceptor_cell_leases{job="volease", instance="b", cell="0", size="5", state="vacant"}', values: 700x20}
-      - {series: 'volease_acceptor_cell_leases{job="volease", instance="c", cell="0", size="5", state="vacant"}', values: 0x9 500x10}
-      - {series: 'volease_acceptor_cell_leases{job="volease", instance="d", cell="0", size="5", state="vacant"}', values: 0x20}
-      - {series: 'volease_acceptor_cell_leases{job="volease", instance="e", cell="0", size="5", state="vacant"}', values: 0x20}
-      - {series: 'volease_acceptor_cell_leases{job="volease", instance="a", cell="1", size="3", state="vacant"}', values: 9x20}
-      - {series: 'volease_acceptor_cell_leases{job="volease", instance="b", cell="1", size="3", state="vacant"}', values: 0x9 2x10}
-      - {series: 'volease_acceptor_cell_leases{job="volease", instance="c", cell="1", size="3", state="vacant"}', values: 0x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="a", cell="0", size="5", state="awaited"}', values: 900x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="b", cell="0", size="5", state="awaited"}', values: 700x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="c", cell="0", size="5", state="awaited"}', values: 0x9 500x10}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="d", cell="0", size="5", state="awaited"}', values: 0x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="e", cell="0", size="5", state="awaited"}', values: 0x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="a", cell="1", size="3", state="awaited"}', values: 9x20}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="b", cell="1", size="3", state="awaited"}', values: 0x9 2x10}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="c", cell="1", size="3", state="awaited"}', values: 0x20}
       - {series: 'volease_acceptor_cell_leases{job="volease", instance="c", cell="1", size="3", state="renewed"}', values: 40x20}
     alert_rule_test:
-      - {eval_time: 9m, alertname: VoleaseVolumesWithoutPrimary}
+      - {eval_time: 9m, alertname: VoleaseStandbysWithoutHolder}
       - eval_time: 12m
-        alertname: VoleaseVolumesWithoutPrimary
+        alertname: VoleaseStandbysWithoutHolder
         exp_alerts:
           - exp_labels: {job: volease, severity: critical}
-            exp_annotations: {summary: "Volumes that lost their primary and have no new one: 502"}
+            exp_annotations: {summary: "Volumes that have a standby but no holder: 502"}
+
+  - name: a minority reports overdue leases, and in one scrape a majority
+    interval: 1m
+    input_series:
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="a", cell="0", size="3", state="overdue"}', values: 9x10}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="b", cell="0", size="3", state="overdue"}', values: 0x3 7 0x5}
+      - {series: 'volease_acceptor_cell_leases{job="volease", instance="c", cell="0", size="3", state="overdue"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: VoleaseLeasesOverdue}
+      - eval_time: 5m
+        alertname: VoleaseLeasesOverdue
+        exp_alerts:
+          - exp_labels: {job: volease, severity: warning}
+            exp_annotations: {summary: "Leases whose holder has stopped renewing: 7"}
+      - {eval_time: 8m, alertname: VoleaseLeasesOverdue}
 
   - name: a joint cell of three needs a majority of both sets
     interval: 1m

@@ -15,6 +15,8 @@ until it waited for that heartbeat. Counts are compared, not keys, because keys 
 
 ## Remembering expiries
 
+The [inventory](inventory.md) has since replaced this design.
+
 | Option | Result |
 | --- | --- |
 | Count the free records that have waiters | Misses a volume without a standby, which is the case that stays frozen. Not built. |

@@ -112,7 +112,7 @@ func requireResult(t *testing.T, process *testenv.Process, expectedCode int, sub
 // startHolder returns the ID of a new volume once the server name holds its lease.
 func startHolder(t *testing.T, cluster *bootstrap.Cluster, name string, flags ...string) string {
 	t.Helper()
-	volume := strings.TrimSpace(requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "volume", "create", "vol-1", "--replica", "a/p0/r0"), 0))
+	volume := strings.TrimSpace(requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "volume", "create", "vol-"+name, "--replica", "a/p0/r0"), 0))
 	arguments := slices.Concat([]string{"run", volume, "--name", name}, flags, []string{"--", "sh", "-c", "echo primary-$((0+1)); exec sleep 300"})
 	startVolease(t, cluster, bootstrap.ServerFile, arguments...).WaitForOutput("primary-1", testTimeout)
 	return volume

@@ -2,10 +2,9 @@ package operations
 
 import (
 	"context"
-	"encoding/json"
+	"crypto/rand"
 	"fmt"
 	"net/http"
-	"os"
 	"regexp"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
@@ -41,24 +39,11 @@ func acquireNewVolumes(t *testing.T, client *volease.Client, volumeCount int) []
 	t.Helper()
 	leases := make([]*volease.Lease, volumeCount)
 	for index := range leases {
-		id, err := client.GenerateVolumeID(fmt.Sprint("vol-", index), []string{"a/p0/r0"})
+		id, err := client.GenerateVolumeID("vol-"+rand.Text(), []string{"a/p0/r0"})
 		requireNoError(t, err)
 		leases[index] = acquireLease(t, client, id)
 	}
 	return leases
-}
-
-func waitForFleet(t *testing.T, cluster *bootstrap.Cluster, expected control.FleetCounts) {
-	t.Helper()
-	testenv.WaitUntil(t, testTimeout, fmt.Sprintf("the status is ok with %+v", expected), func() bool {
-		var status struct {
-			Health string
-			control.FleetCounts
-		}
-		output := requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "status", "--json"), 0)
-		requireNoError(t, json.Unmarshal([]byte(output), &status))
-		return status.Health == "ok" && status.FleetCounts == expected
-	})
 }
 
 func TestVolumesWithoutPrimaryAreReportedUntilTaken(t *testing.T) {
@@ -66,10 +51,12 @@ func TestVolumesWithoutPrimaryAreReportedUntilTaken(t *testing.T) {
 	cluster, acceptors := startCluster(t)
 	survivor := openServer(t, cluster, "survivor")
 	crashed := openServer(t, cluster, "crashed")
-	held := acquireNewVolumes(t, survivor, 3)
+	held := importVolumes(t, cluster, acquireNewVolumes(t, survivor, 3))
 	requireNoError(t, held[2].Release(t.Context()))
-	lost := acquireNewVolumes(t, crashed, 500)
-	waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 502})
+	waitForFrozenVolumes(t, cluster, 2, held[2])
+	requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "volume", "delete", held[2].VolumeID().String()), 0)
+	lost := importVolumes(t, cluster, acquireNewVolumes(t, crashed, 500))
+	waitForFrozenVolumes(t, cluster, 502)
 	// Two members of each cell get a new term only with the next heartbeat.
 	for _, acceptor := range acceptors {
 		acceptor.waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="crashed",state="renewed"} 500`)
@@ -79,7 +66,9 @@ func TestVolumesWithoutPrimaryAreReportedUntilTaken(t *testing.T) {
 	for _, acceptor := range acceptors {
 		acceptor.waitForResponse(t, "/metrics", http.StatusOK, "volease_acceptor_records 2\n") // The report outlasts the records.
 	}
-	waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 2})
+	waitForFrozenVolumes(t, cluster, 2, lost...)
+	requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status", "--wait", "50s"), 0, ": degraded", "Volumes without a primary: 500 of 502")
+	acceptors[0].waitForResponse(t, "/", http.StatusOK, "<b>not checked</b>volumes without a primary")
 	const cause = "The lease is free"
 	requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "explain", lost[0].VolumeID().String()), 3, cause)
 	acceptors[0].waitForResponse(t, "/?volume="+lost[0].VolumeID().String(), http.StatusOK, cause)
@@ -88,19 +77,19 @@ func TestVolumesWithoutPrimaryAreReportedUntilTaken(t *testing.T) {
 	for _, lease := range lost {
 		acquireLease(t, survivor, lease.VolumeID())
 	}
-	waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 502})
+	waitForFrozenVolumes(t, cluster, 502)
 	held[0].Abandon()
-	waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 501})
+	waitForFrozenVolumes(t, cluster, 501, held[0])
 	held[1].MarkFailed()
 	requireNoError(t, held[1].Release(t.Context()))
-	waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 500})
+	waitForFrozenVolumes(t, cluster, 500, held[:2]...)
 }
 
 // openRecordedHolder returns once all acceptors have the records of the 50 leases of holder.
 func openRecordedHolder(t *testing.T, cluster *bootstrap.Cluster, acceptors []daemon) (holder *volease.Client, leases []*volease.Lease) {
 	t.Helper()
 	holder = openServer(t, cluster, "crashed")
-	leases = acquireNewVolumes(t, holder, 50)
+	leases = importVolumes(t, cluster, acquireNewVolumes(t, holder, 50))
 	for _, acceptor := range acceptors {
 		acceptor.waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="crashed",state="renewed"} 50`)
 	}
@@ -121,18 +110,18 @@ func TestVolumesWithoutPrimaryAreReportedAfterReplacement(t *testing.T) {
 			activateCluster(t, cluster)
 			holder, leases := openRecordedHolder(t, cluster, acceptors)
 			requireNoError(t, holder.Close())
-			expected := control.FleetCounts{}
 			if expiresBeforeChange {
-				waitForFleet(t, cluster, expected)
+				waitForFrozenVolumes(t, cluster, 0, leases...)
 			}
 			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "apply"), 0, "The change is complete")
-			requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status", "--wait", "50s"), 0)
-			waitForFleet(t, cluster, expected)
+			killAcceptors(acceptors...) // No process that has seen the terms remains.
+			restartAcceptors(t, cluster, acceptors, 3, 4)
+			waitForFrozenVolumes(t, cluster, 0, leases...)
 			survivor := openServer(t, cluster, "survivor")
 			for _, lease := range leases {
 				acquireLease(t, survivor, lease.VolumeID())
 			}
-			waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 50})
+			waitForFrozenVolumes(t, cluster, 50)
 		})
 	}
 }
@@ -140,21 +129,16 @@ func TestVolumesWithoutPrimaryAreReportedAfterReplacement(t *testing.T) {
 func TestVolumesWithoutPrimaryAreReportedAfterRollingRestart(t *testing.T) {
 	t.Parallel()
 	cluster, acceptors := startCluster(t)
-	holder, _ := openRecordedHolder(t, cluster, acceptors)
+	holder, leases := openRecordedHolder(t, cluster, acceptors)
 	requireNoError(t, holder.Close())
-	expected := control.FleetCounts{}
-	waitForFleet(t, cluster, expected)
+	waitForFrozenVolumes(t, cluster, 0, leases...)
 	for _, indexes := range [][]int{{0, 1}, {2, 3}, {4}} {
 		for _, index := range indexes {
-			acceptors[index].Signal(os.Kill)
-			acceptors[index].WaitForExit(testTimeout)
-			acceptors[index] = startDaemon(t, "acceptor", "--config", cluster.GetPath(bootstrap.FormatAcceptorFile(cluster.Map.Acceptors[index].Name)))
+			killAcceptors(acceptors[index])
 		}
-		for _, index := range indexes {
-			acceptors[index].waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_state{state="ready"} 1`)
-		}
+		restartAcceptors(t, cluster, acceptors, indexes...)
 	}
-	waitForFleet(t, cluster, expected)
+	waitForFrozenVolumes(t, cluster, 0, leases...)
 }
 
 var liveLeasesPattern = regexp.MustCompile(`server_leases{server="\w+",state="(renewed|overdue)"}`)
@@ -178,7 +162,7 @@ func TestSuccessivePartitionsLeaveNoExpirations(t *testing.T) {
 			acceptors[index].waitForResponse(t, "/metrics", http.StatusOK, fmt.Sprintf(`{server="crashed",state="renewed"} %d`, len(leases)-index-1))
 			acceptors[index].waitForResponse(t, "/metrics", http.StatusOK, fmt.Sprintf(`{server="successor",state="renewed"} %d`, index+1))
 		}
-		waitForFleet(t, cluster, control.FleetCounts{LeaseCount: 50})
+		waitForFrozenVolumes(t, cluster, 50)
 	})
 }
 

@@ -99,7 +99,7 @@ func TestOutdatedKeyIsNotBlamedOnTheCluster(t *testing.T) {
 func TestStatusDoesNotClaimThatEveryVolumeHasAPrimary(t *testing.T) {
 	t.Parallel()
 	cluster, acceptors := startCluster(t)
-	const limitation = "released, never held, or expired"
+	const limitation = "not checked"
 	requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status"), 0, limitation)
 	acceptors[0].waitForResponse(t, "/", http.StatusOK, limitation)
 }

@@ -1,11 +1,8 @@
 package protocol
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func TestWithdrawalKeepsFailureOfUnacknowledgedRelease(t *testing.T) {
@@ -22,11 +19,9 @@ func TestWithdrawalKeepsFailureOfUnacknowledgedRelease(t *testing.T) {
 	loss.Remove()
 	c.RunFor(time.Second)
 	c.RunFor(2 * leaseDuration)
-	var err error
 	for index, member := range c.Acceptors {
 		if failureCount := countFailures(member); failureCount != 1 {
-			err = fmt.Errorf("acceptor %d counts %d failures, expected 1", index, failureCount)
+			t.Errorf("acceptor %d counts %d failures, expected 1", index, failureCount)
 		}
 	}
-	testenv.ExpectFailure(t, 397, err)
 }

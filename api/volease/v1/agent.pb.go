@@ -180,8 +180,11 @@ type GenerateVolumeIDRequest struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The replicas' locations, as [zone/][pod/]rack. Default: the agent's location.
 	ReplicaLocations []string `protobuf:"bytes,2,rep,name=replica_locations,json=replicaLocations,proto3" json:"replica_locations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If it is set, equal requests give the same ID on every host. replica_locations then has no
+	// default, and may be empty only in a cluster of one pod.
+	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GenerateVolumeIDRequest) Reset() {
@@ -226,6 +229,13 @@ func (x *GenerateVolumeIDRequest) GetReplicaLocations() []string {
 		return x.ReplicaLocations
 	}
 	return nil
+}
+
+func (x *GenerateVolumeIDRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type GenerateVolumeIDResponse struct {
@@ -1714,10 +1724,11 @@ var File_volease_v1_agent_proto protoreflect.FileDescriptor
 const file_volease_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16volease/v1/agent.proto\x12\n" +
-	"volease.v1\"Z\n" +
+	"volease.v1\"\x83\x01\n" +
 	"\x17GenerateVolumeIDRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x11replica_locations\x18\x02 \x03(\tR\x10replicaLocations\"7\n" +
+	"\x11replica_locations\x18\x02 \x03(\tR\x10replicaLocations\x12'\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"7\n" +
 	"\x18GenerateVolumeIDResponse\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\"\x81\x02\n" +
 	"\x0eAcquireRequest\x12\x1d\n" +

@@ -59,6 +59,7 @@ type Engine struct {
 	generations     generationTable
 	recovery        recoveryScheduler
 	staleCandidates staleCandidateTable
+	deletions       []deletionBatch
 	mapVersion      uint64
 	leaseDuration   time.Duration
 
@@ -273,6 +274,6 @@ func (e *Engine) Advance(now clock.Instant) clock.Instant {
 	e.sessions.timeouts.RunDue(now, e.sessions.end)
 	e.promiser.timers.RunDue(now, e.promiser.reviewByID)
 	next := min(e.sweeper.advance(now), e.standbys.advance(now), e.channel.Advance(now), e.recovery.advance(now))
-	next = min(next, e.lookups.Advance(now, e.channel.HasBacklog(now)))
+	next = min(next, e.lookups.Advance(now, e.channel.HasBacklog(now)), e.advanceDeletions(now))
 	return min(next, e.store.findNextExpiry(), e.sessions.timeouts.FindNext(), e.promiser.timers.FindNext())
 }

@@ -53,6 +53,9 @@ func (r *releaser) begin(now clock.Instant, v *volume, released releasedBallot, 
 		v.release = &release{beganAt: now}
 		v.release.timer.Value = v
 	}
+	if claim == nil && v.release.isPending {
+		released = v.release.releasedBallot // A withdrawal must not hide how the previous term has ended.
+	}
 	released.ballot.Counter = v.counter
 	v.release.releasedBallot = released
 	v.release.isWithdrawal = v.state == stateWaiting && len(v.release.claims) == 0

@@ -17,7 +17,13 @@ import (
 
 // GenerateVolumeID implements voleasev1.AgentServiceHandler.
 func (a *Agent) GenerateVolumeID(_ context.Context, request *voleasev1.GenerateVolumeIDRequest) (*voleasev1.GenerateVolumeIDResponse, error) {
-	volume, err := a.config.Client.GenerateVolumeID(request.Name, request.ReplicaLocations)
+	var volume volease.VolumeID
+	var err error
+	if request.IdempotencyKey == "" {
+		volume, err = a.config.Client.GenerateVolumeID(request.Name, request.ReplicaLocations)
+	} else {
+		volume, err = a.config.Client.DeriveVolumeID(request.Name, request.ReplicaLocations, request.IdempotencyKey)
+	}
 	if err != nil {
 		return nil, newArgumentError("%w", err)
 	}

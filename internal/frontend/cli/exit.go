@@ -6,6 +6,7 @@ import (
 	"io/fs"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 	"github.com/jinhae-cloud/volease/internal/support/yamlfile"
@@ -23,7 +24,7 @@ const (
 // inputErrors have the exit code exitUsage, like errors in a YAML file.
 var inputErrors = []error{
 	fs.ErrNotExist, placement.ErrBadSignature, placement.ErrInvalidVolumeID, placement.ErrOtherCluster, placement.ErrUnknownHome,
-	keyring.ErrNotMember, volease.ErrReadOnly,
+	keyring.ErrNotMember, volease.ErrReadOnly, inventory.ErrNoInventory,
 }
 
 // exitError selects an exit code. If err is nil, Main prints no message.
@@ -51,6 +52,9 @@ func selectExitCode(err error) int {
 		return exit.code
 	}
 	if _, ok := errors.AsType[*yamlfile.Error](err); ok {
+		return exitUsage
+	}
+	if _, ok := errors.AsType[inventory.InputError](err); ok {
 		return exitUsage
 	}
 	for _, inputErr := range inputErrors {

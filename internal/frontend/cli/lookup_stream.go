@@ -27,7 +27,7 @@ func (a *application) runLookupStream(command *cobra.Command) error {
 	var inputError error
 	go func() { // After an early return, it ends with the process.
 		defer close(ids)
-		inputError = scanVolumeIDs(command.InOrStdin(), func(id volease.VolumeID) error {
+		inputError = getStandardInputList(command).ReadIDs(command.Context(), func(id volease.VolumeID) error {
 			ids <- id
 			return nil
 		})
@@ -50,7 +50,7 @@ func (a *application) runLookupStream(command *cobra.Command) error {
 		}
 	}
 	if inputError != nil {
-		return newUsageError("standard input: %w", inputError)
+		return inputError
 	}
 	return result
 }

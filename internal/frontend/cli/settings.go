@@ -29,6 +29,7 @@ var nodeSettings = map[string]nodeSetting{
 	"keyring-file":       {"keyring or read-only credential `file`", func(n *config.Node) *string { return &n.KeyringFile }},
 	"map-file":           {"signed map `file` to start with", func(n *config.Node) *string { return &n.MapFile }},
 	"acceptors":          {"comma-separated `addresses` of acceptors to fetch the map from", nil},
+	"inventory-file":     {"`file` that lists the volumes (default: beside the configuration file)", func(n *config.Node) *string { return &n.InventoryFile }},
 	"state-directory":    {"`directory` in which the acceptor stores the map", func(n *config.Node) *string { return &n.StateDirectory }},
 	"metrics-listen":     {"TCP `address` of the metrics and health endpoints", func(n *config.Node) *string { return &n.MetricsListen }},
 	"signing-key-file":   {"`file` with the key that signs maps", func(n *config.Node) *string { return &n.SigningKeyFile }},

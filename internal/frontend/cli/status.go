@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/control"
@@ -39,6 +41,10 @@ type statusResult struct {
 	UnavailableCells []placement.CellID     `json:"cells_without_majority"`
 	Acceptors        []control.MemberStatus `json:"acceptors"`
 	control.Fleet
+	// Inventory is nil if InventoryError has prevented the check. WithoutPrimaryCount is nil unless every volume was checked.
+	Inventory           *inventory.Summary `json:"inventory"`
+	InventoryError      string             `json:"inventory_error,omitempty"`
+	WithoutPrimaryCount *int               `json:"volumes_without_primary"`
 }
 
 func (a *application) newStatusCommand() *cobra.Command {
@@ -48,14 +54,14 @@ func (a *application) newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the health of the acceptors, cells and servers",
 		Long: `Asks every acceptor for its state and its servers, and probes its UDP ports. The cluster is
-"unavailable", with exit code 1, if a cell has no voting majority.
-It is "degraded" if a cell member
-is not healthy, or a holder has stopped renewing.
-Otherwise it is "ok". A read-only credential can probe only the lookup port.`,
+"unavailable", with exit code 1, if a cell has no voting majority. It is "degraded" if a cell member
+is not healthy, a holder has stopped renewing, or the inventory is unreadable or has a volume without
+a primary. Otherwise it is "ok". A read-only credential can probe only the lookup port.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return a.runStatus(command, wait, listsAllServers) },
 	}
 	addClusterFlags(command)
+	addNodeFlags(command, "inventory-file")
 	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this `duration` until every cell member is healthy, and otherwise exit with 1")
 	command.Flags().BoolVar(&listsAllServers, "all-servers", false, fmt.Sprintf("list every server instead of the first %d", defaultServerRowCount))
 	return command
@@ -76,6 +82,7 @@ func (a *application) runStatus(command *cobra.Command, wait time.Duration, list
 	if committed := view.committed; committed != nil && committed.Version > result.MapVersion {
 		result.UnpushedVersion, result.JointCellCount = committed.Version, len(reconfig.ListChangingCells(committed))
 	}
+	result.addVolumeCheck(a.checkVolumes(command, view))
 	writeTables := func(table io.Writer) {
 		result.writeSummary(table)
 		result.writeAcceptors(table)
@@ -124,6 +131,28 @@ func summarizeSurvey(survey control.Survey) statusResult {
 	return result
 }
 
+func (r *statusResult) addVolumeCheck(report inventory.Report, err error) {
+	if err != nil {
+		r.InventoryError = err.Error()
+	} else if r.Inventory = &report.Summary; report.UncheckedCount == 0 {
+		r.WithoutPrimaryCount = &report.WithoutPrimaryCount
+	}
+	hasFailed := err != nil && !errors.Is(err, inventory.ErrNoInventory)
+	if r.Health == healthOK && (hasFailed || len(report.Findings) > 0) {
+		r.Health = healthDegraded
+	}
+}
+
+func (r statusResult) describeVolumeCheck() string {
+	switch {
+	case r.Inventory == nil:
+		return "not checked: " + r.InventoryError
+	case r.Inventory.WithoutPrimaryCount > 0:
+		return r.Inventory.Describe() + `; "volease volume list --without-primary" names them`
+	}
+	return r.Inventory.Describe()
+}
+
 func (r statusResult) hasHealthyCells() bool {
 	return len(r.UnavailableCells) == 0 && r.DegradedCellCount == 0
 }
@@ -134,6 +163,7 @@ func (r statusResult) writeSummary(table io.Writer) {
 	fmt.Fprintf(table, "Cells: %d, of which %d degraded and %d without a majority\n", r.CellCount, r.DegradedCellCount, len(r.UnavailableCells))
 	fmt.Fprintf(table, "Servers: %d, of which %d stopped renewing\n", len(r.Servers), r.SilentServerCount)
 	fmt.Fprintf(table, "Leases: %d, of which %d overdue\n", r.LeaseCount, r.OverdueCount)
+	fmt.Fprintln(table, "Volumes without a primary:", r.describeVolumeCheck())
 	if r.AtRiskCellCount > 0 {
 		fmt.Fprintf(table, "One more failure would lose the majority in %d of %d cells.\n", r.AtRiskCellCount, r.CellCount)
 	}

@@ -1,53 +1,97 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"io"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 func (a *application) newVolumeCommand() *cobra.Command {
-	var replicaLocations []string
-	command := &cobra.Command{
-		Use:   "create NAME [--replica LOCATION]...",
-		Short: "Print a new volume ID",
-		Long: `Generates the ID that is the volume's lease key. Store it with the volume's metadata: the
-cluster keeps no list of volumes, and a second call gives a different ID and so a different lease.`,
-		Example: "  volease volume create vol-0a1b2c --replica a/p0/r1 --replica a/p1/r4",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return a.runVolumeCreate(command, arguments[0], replicaLocations)
-		},
+	group := &cobra.Command{Use: "volume", Short: "Create, import, list and delete the volumes of the inventory"}
+	for _, command := range []*cobra.Command{a.newVolumeCreateCommand(), a.newVolumeImportCommand(), a.newVolumeListCommand(), a.newVolumeDeleteCommand()} {
+		addClusterFlags(command)
+		addNodeFlags(command, "inventory-file")
+		group.AddCommand(command)
 	}
-	command.Flags().StringArrayVar(&replicaLocations, "replica", nil, "`location` of a replica (default: the configuration's location)")
-	addClusterFlags(command)
-	addNodeFlags(command, "location")
-	group := &cobra.Command{Use: "volume", Short: "Generate volume IDs"}
-	group.AddCommand(command, a.newVolumeImportCommand())
 	return group
 }
 
-func (a *application) runVolumeCreate(command *cobra.Command, name string, replicaLocations []string) error {
+// locateInventory returns inventory_file. Its default is beside the configuration file or, without one, beside the keyring.
+func (a *application) locateInventory(view *clusterView) inventory.File {
+	directory := filepath.Dir(cmp.Or(a.configFile, view.settings.KeyringFile))
+	return inventory.File{Path: cmp.Or(view.settings.InventoryFile, filepath.Join(directory, inventory.FormatDefaultName(view.m.ClusterID))), Map: view.m}
+}
+
+type volumeCreateOptions struct {
+	name, idempotencyKey string
+	replicaLocations     []string
+	skipsInventory       bool
+}
+
+func (a *application) newVolumeCreateCommand() *cobra.Command {
+	var options volumeCreateOptions
+	command := &cobra.Command{
+		Use:   "create NAME [--replica LOCATION]...",
+		Short: "Print a volume's ID, and record it in the inventory",
+		Long: `Generates the ID that is the volume's lease key. Store it with the volume's metadata. If the
+inventory file already has NAME, the command prints that ID again. Hosts that do not share the
+file get the same ID only with the same --idempotency-key and --replica.`,
+		Example: "  volease volume create vol-0a1b2c --replica a/p0/r1 --replica a/p1/r4",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.name = arguments[0]
+			return a.runVolumeCreate(command, options)
+		},
+	}
+	command.Flags().StringArrayVar(&options.replicaLocations, "replica", nil, "`location` of a replica (default: the configuration's location)")
+	command.Flags().StringVar(&options.idempotencyKey, "idempotency-key", "", "derive the ID from this `key`, such as a request's ID, so that every host gets the same one")
+	command.Flags().BoolVar(&options.skipsInventory, "no-inventory", false, "neither read nor write the inventory file")
+	addNodeFlags(command, "location")
+	return command
+}
+
+func (a *application) runVolumeCreate(command *cobra.Command, options volumeCreateOptions) error {
 	view, err := a.openClusterView(command)
 	if err != nil {
 		return err
 	}
-	if len(replicaLocations) == 0 {
-		if view.settings.Location == "" {
-			return newUsageError("the configuration has no location; use --replica, such as --replica %s", view.m.Acceptors[0].Location)
-		}
-		replicaLocations = []string{view.settings.Location}
-	}
-	id, err := view.m.GenerateVolumeID(name, replicaLocations, rand.Reader)
+	hasKey := command.Flags().Changed("idempotency-key")
+	generated, err := options.generateID(view, hasKey)
 	if err != nil {
 		return newUsageError("%w", err)
+	}
+	id, file := generated, a.locateInventory(view)
+	if !options.skipsInventory {
+		if id, err = file.AddID(command.Context(), generated); err != nil {
+			return fmt.Errorf("record the volume in the inventory, whose path inventory_file sets: %w", err)
+		}
+	}
+	if hasKey && id != generated {
+		return newUsageError("%s already has the ID %v for this name, which differs from that of this --idempotency-key and --replica", file.Path, id)
 	}
 	ref, err := view.m.Resolve(id)
 	if err != nil {
 		return err
 	}
-	result := map[string]any{"id": id, "name": name, "home": view.m.GetHome(ref.Cell).String(), "cell": ref.Cell}
+	result := map[string]any{"id": id, "name": id.Name(), "home": view.m.GetHome(ref.Cell).String(), "cell": ref.Cell}
 	return a.printResult(command, result, func(table io.Writer) { fmt.Fprintln(table, id) })
+}
+
+func (o volumeCreateOptions) generateID(view *clusterView, hasKey bool) (placement.VolumeID, error) {
+	switch {
+	case hasKey:
+		return view.m.DeriveVolumeID(o.name, o.replicaLocations, o.idempotencyKey)
+	case len(o.replicaLocations) > 0:
+		return view.m.GenerateVolumeID(o.name, o.replicaLocations, rand.Reader)
+	case view.settings.Location != "":
+		return view.m.GenerateVolumeID(o.name, []string{view.settings.Location}, rand.Reader)
+	}
+	return placement.VolumeID{}, fmt.Errorf("the configuration has no location; use --replica, such as --replica %s", view.m.Acceptors[0].Location)
 }

@@ -1,66 +1,65 @@
 package cli
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
 	"os"
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhae-cloud/volease/internal/frontend/volumeimport"
+	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
 )
 
 func (a *application) newVolumeImportCommand() *cobra.Command {
-	var idFile string
+	var outputPath string
 	command := &cobra.Command{
-		Use:   "import LIST --out FILE",
-		Short: "Give IDs to a list of existing volumes",
-		Long: `Reads the CSV lines NAME,LOCATION[,LOCATION]... from LIST, or from standard input if it is "-",
-and adds a line ID,NAME to FILE for each name that FILE lacks. FILE changes only on success.
-With the same FILE, a repeated import never gives a name a second ID.`,
+		Use:   "import LIST [--out FILE]",
+		Short: "Add a list of existing volumes to the inventory",
+		Long: `Reads a table from LIST, or from standard input if it is "-". Each row has a volume's ID, or its name
+and the locations of its replicas: NAME,LOCATION[,LOCATION]... With a header, the columns can have
+any order, and others are ignored. The inventory changes only on success, and a name that it has
+keeps its ID.`,
 		Example: "  volease volume import volumes.csv --out ids.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return a.runVolumeImport(command, arguments[0], idFile)
+			return a.runVolumeImport(command, arguments[0], outputPath)
 		},
 	}
-	command.Flags().StringVar(&idFile, "out", "", "ID `file` to create or extend")
-	cobra.CheckErr(command.MarkFlagRequired("out"))
-	addClusterFlags(command)
+	command.Flags().StringVar(&outputPath, "out", "", "also add the rows ID,NAME of the listed volumes to this `file`, after importing those that it has")
 	return command
 }
 
-func (a *application) runVolumeImport(command *cobra.Command, listPath, idFile string) error {
-	info, err := os.Stat(idFile)
-	if idFile == "" || idFile == "-" || err == nil && !info.Mode().IsRegular() {
-		return newUsageError("--out %q is not a regular file, which a repeated import needs", idFile)
+func getStandardInputList(command *cobra.Command) inventory.List {
+	return inventory.List{Name: "standard input", Reader: command.InOrStdin()}
+}
+
+func (a *application) runVolumeImport(command *cobra.Command, listPath, outputPath string) error {
+	if outputPath == "-" {
+		return newUsageError(`--out "-" is not a regular file; "volease volume list" prints the IDs`)
 	}
 	view, err := a.openClusterView(command)
 	if err != nil {
 		return err
 	}
-	options := volumeimport.Options{Map: view.m, List: command.InOrStdin(), ListName: "standard input", IDFile: idFile}
+	options := inventory.ImportOptions{List: getStandardInputList(command), OutputPath: outputPath}
 	if listPath != "-" {
 		list, err := os.Open(listPath)
 		if err != nil {
 			return err
 		}
 		defer list.Close()
-		options.List = list
-		options.ListName = listPath
+		options.List = inventory.List{Name: listPath, Reader: list}
 	}
-	options.OnProgress = func(counts volumeimport.Counts) {
+	options.OnProgress = func(counts inventory.Counts) {
 		fmt.Fprintf(command.ErrOrStderr(), "Read %d volumes, of which %d are new.\n", counts.New+counts.Existing, counts.New)
 	}
-	counts, err := volumeimport.Run(command.Context(), options)
-	if _, ok := errors.AsType[volumeimport.InputError](err); ok {
-		return newUsageError("%w", err)
-	}
+	file := a.locateInventory(view)
+	counts, err := file.ImportList(command.Context(), options)
 	if err != nil {
 		return err
 	}
 	return a.printResult(command, counts, func(table io.Writer) {
-		fmt.Fprintf(table, "Added %d IDs to %s; %d listed volumes already had one.\n", counts.New, idFile, counts.Existing)
+		fmt.Fprintf(table, "Added %d IDs to %s; %d listed volumes already had one.\n", counts.New, cmp.Or(outputPath, file.Path), counts.Existing)
 	})
 }

@@ -39,7 +39,7 @@ The ID "-" reads IDs from standard input, one per line; blank lines and # commen
 }
 
 func (a *application) runWatch(command *cobra.Command, arguments []string, isChangesOnly bool) error {
-	ids, err := parseVolumeIDs(arguments, command.InOrStdin())
+	ids, err := parseVolumeIDs(command, arguments)
 	if err != nil {
 		return err
 	}
@@ -108,61 +108,24 @@ func (a *application) writeObservation(output io.Writer, client *volease.Client,
 	return err
 }
 
-// parseVolumeIDs parses arguments, of which "-" stands for the lines of input.
-func parseVolumeIDs(arguments []string, input io.Reader) ([]volease.VolumeID, error) {
-	var ids []volease.VolumeID
-	for _, argument := range arguments {
-		if argument == "-" {
-			listed, err := readVolumeIDs(input)
-			if err != nil {
-				return nil, newUsageError("standard input: %w", err)
-			}
-			ids = append(ids, listed...)
-			continue
+// parseVolumeIDs parses arguments, of which "-" stands for the list on standard input.
+func parseVolumeIDs(command *cobra.Command, arguments []string) (ids []volease.VolumeID, err error) {
+	addID := func(id volease.VolumeID) error {
+		if ids = append(ids, id); len(ids) > maxWatchedCount {
+			return newUsageError("standard input exceeds the limit of %d IDs", maxWatchedCount)
 		}
-		id, err := volease.ParseVolumeID(argument)
+		return nil
+	}
+	for _, argument := range arguments {
+		var id volease.VolumeID
+		if argument == "-" {
+			err = getStandardInputList(command).ReadIDs(command.Context(), addID)
+		} else if id, err = volease.ParseVolumeID(argument); err == nil {
+			err = addID(id)
+		}
 		if err != nil {
 			return nil, err
 		}
-		ids = append(ids, id)
-	}
-	if len(ids) == 0 {
-		return nil, newUsageError("standard input contains no volume ID")
 	}
 	return ids, nil
-}
-
-func readVolumeIDs(input io.Reader) ([]volease.VolumeID, error) {
-	var ids []volease.VolumeID
-	err := scanVolumeIDs(input, func(id volease.VolumeID) error {
-		if len(ids) >= maxWatchedCount {
-			return fmt.Errorf("the list exceeds the limit of %d IDs", maxWatchedCount)
-		}
-		ids = append(ids, id)
-		return nil
-	})
-	return ids, err
-}
-
-// scanVolumeIDs calls onID for each line of input that is not blank or a comment.
-func scanVolumeIDs(input io.Reader, onID func(volease.VolumeID) error) error {
-	scanner := bufio.NewScanner(input)
-	lineNumber := 1
-	for ; scanner.Scan(); lineNumber++ {
-		text, _, _ := strings.Cut(strings.TrimPrefix(scanner.Text(), "\ufeff"), "#")
-		if strings.TrimSpace(text) == "" {
-			continue
-		}
-		id, err := volease.ParseVolumeID(text)
-		if err == nil {
-			err = onID(id)
-		}
-		if err != nil {
-			return fmt.Errorf("line %d: %w", lineNumber, err)
-		}
-	}
-	if err := scanner.Err(); err != nil {
-		return fmt.Errorf("line %d: %w", lineNumber, err)
-	}
-	return nil
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/binary"
@@ -17,15 +18,16 @@ import (
 // VolumeIDVersion is the version of the volume ID format.
 const VolumeIDVersion = 1
 
+// VolumeIDPrefix begins every volume ID.
+const VolumeIDPrefix = "vl1."
+
 // MaxVolumeNameLength is the limit on a volume's name, in bytes.
 const MaxVolumeNameLength = 255
 
-// The text of an ID is volumeIDPrefix, the escaped name, "." and the suffix in base 32.
+// The text of an ID is VolumeIDPrefix, the escaped name, "." and the suffix in base 32.
 // The suffix is the cluster tag, the home label, the random part and a CRC-32C of the name
 // and the preceding suffix bytes.
 const (
-	volumeIDPrefix = "vl1."
-
 	homeOffset     = 4
 	randomOffset   = 6
 	checksumOffset = 16
@@ -33,7 +35,7 @@ const (
 	suffixLength   = suffixSize * 8 / 5
 
 	// MaxVolumeIDLength is the length of the longest volume ID, in bytes.
-	MaxVolumeIDLength = len(volumeIDPrefix) + 3*MaxVolumeNameLength + 1 + suffixLength
+	MaxVolumeIDLength = len(VolumeIDPrefix) + 3*MaxVolumeNameLength + 1 + suffixLength
 )
 
 var (
@@ -90,12 +92,25 @@ func GetVolumeKey(id VolumeID) VolumeKey { return id.key }
 func (id VolumeID) IsZero() bool { return id.text == "" }
 
 // Name returns the name that the ID was generated with.
-func (id VolumeID) Name() string {
-	if id.IsZero() {
-		return ""
+func (id VolumeID) Name() string { return string(AppendVolumeName(make([]byte, 0, 64), id.text)) }
+
+// AppendVolumeName appends the name in the text of an ID to name, without verifying that ID.
+func AppendVolumeName(name []byte, idText string) []byte {
+	escaped, _, _ := strings.Cut(strings.TrimPrefix(idText, VolumeIDPrefix), ".")
+	return unescapeName(name, escaped)
+}
+
+// CutVolumeID returns the first word of text if it has the form of an ID, which it does not verify, and otherwise "".
+func CutVolumeID(text string) (idText, rest string) {
+	afterPrefix, hasPrefix := strings.CutPrefix(text, VolumeIDPrefix)
+	_, afterName, hasName := strings.Cut(afterPrefix, ".")
+	if !hasPrefix || !hasName || len(afterName) < suffixLength {
+		return "", text
 	}
-	escaped, _, _ := strings.Cut(id.text[len(volumeIDPrefix):], ".")
-	return string(unescapeName(nil, escaped))
+	if rest = afterName[suffixLength:]; rest != "" && (isUnescaped(rest[0]) || rest[0] == '.' || rest[0] == '_') {
+		return "", text
+	}
+	return text[:len(text)-len(rest)], rest
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -115,16 +130,16 @@ func (id *VolumeID) UnmarshalText(text []byte) (err error) {
 func ParseVolumeID(text string) (VolumeID, error) {
 	text = strings.TrimSpace(text)
 	newError := func(cause string) error { return fmt.Errorf("%w %.100q: %s", ErrInvalidVolumeID, text, cause) }
-	if !strings.HasPrefix(text, volumeIDPrefix) {
-		return VolumeID{}, newError(`an ID starts with "` + volumeIDPrefix + `"; pass the generated ID, not the volume's name`)
+	if !strings.HasPrefix(text, VolumeIDPrefix) {
+		return VolumeID{}, newError(`an ID starts with "` + VolumeIDPrefix + `"; pass the generated ID, not the volume's name`)
 	}
 	separatorIndex := len(text) - suffixLength - 1
-	if len(text) > MaxVolumeIDLength || separatorIndex <= len(volumeIDPrefix) || text[separatorIndex] != '.' {
+	if len(text) > MaxVolumeIDLength || separatorIndex <= len(VolumeIDPrefix) || text[separatorIndex] != '.' {
 		return VolumeID{}, newError("the ID is truncated or has extra characters")
 	}
 	var suffix [suffixSize]byte
 	_, err := suffixEncoding.Decode(suffix[:], []byte(text[separatorIndex+1:]))
-	name := unescapeName(make([]byte, 0, 64), text[len(volumeIDPrefix):separatorIndex])
+	name := unescapeName(make([]byte, 0, 64), text[len(VolumeIDPrefix):separatorIndex])
 	// Comparing with a fresh encoding verifies the checksum and refuses every second
 	// spelling, which would be a second lease key for the same volume.
 	canonical := appendSuffix(appendHead(make([]byte, 0, 128), name), crc32.Checksum(name, checksumTable), &suffix)
@@ -138,6 +153,10 @@ func ParseVolumeID(text string) (VolumeID, error) {
 // replicaLocations. If they span more pods, the home is the first two. Volumes whose
 // replicas are in the same two racks get the same cell. random is normally crypto/rand.Reader.
 func (m *Map) GenerateVolumeID(name string, replicaLocations []string, random io.Reader) (VolumeID, error) {
+	return m.buildVolumeID(name, replicaLocations, random, m.selectCells)
+}
+
+func (m *Map) buildVolumeID(name string, replicaLocations []string, random io.Reader, selectCells func(label int, locations []string) []CellID) (VolumeID, error) {
 	if len(name) == 0 || len(name) > MaxVolumeNameLength {
 		return VolumeID{}, fmt.Errorf("volume name has %d bytes, expected 1 to %d", len(name), MaxVolumeNameLength)
 	}
@@ -154,13 +173,28 @@ func (m *Map) GenerateVolumeID(name string, replicaLocations []string, random io
 	if _, err := io.ReadFull(random, suffix[randomOffset:checksumOffset]); err != nil {
 		return VolumeID{}, fmt.Errorf("read the random part of a volume ID: %w", err)
 	}
-	return searchVolumeID([]byte(name), suffix, &m.Homes[label], m.selectCells(label, replicaLocations)), nil
+	return searchVolumeID([]byte(name), suffix, &m.Homes[label], selectCells(label, replicaLocations)), nil
+}
+
+// DeriveVolumeID returns an ID that depends only on the cluster, name, idempotencyKey and the home of replicaLocations,
+// whose order does not matter. They may be omitted if the map has one home. The cell is random, because that of two racks changes with the map.
+func (m *Map) DeriveVolumeID(name string, replicaLocations []string, idempotencyKey string) (VolumeID, error) {
+	switch {
+	case idempotencyKey == "":
+		return VolumeID{}, errors.New("the idempotency key is empty")
+	case len(replicaLocations) == 0 && len(m.Homes) > 1:
+		return VolumeID{}, errors.New("an idempotency key needs the replica locations, because a default would differ between hosts")
+	case len(replicaLocations) == 0:
+		replicaLocations = []string{m.Acceptors[0].Location}
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "idempotency %x %x %x", m.ClusterID[:], name, idempotencyKey))
+	return m.buildVolumeID(name, slices.Sorted(slices.Values(replicaLocations)), bytes.NewReader(digest[:]), func(int, []string) []CellID { return nil })
 }
 
 // searchVolumeID increments the random part of suffix until the ID hashes to one of cells. If there
 // are none, it returns the first ID.
 func searchVolumeID(name []byte, suffix [suffixSize]byte, home *Home, cells []CellID) VolumeID {
-	head := appendHead(make([]byte, 0, len(volumeIDPrefix)+3*len(name)+1+suffixLength), name)
+	head := appendHead(make([]byte, 0, len(VolumeIDPrefix)+3*len(name)+1+suffixLength), name)
 	nameChecksum := crc32.Checksum(name, checksumTable)
 	counter := suffix[checksumOffset-4 : checksumOffset]
 	for {
@@ -234,11 +268,15 @@ func newVolumeID(text []byte, suffix [suffixSize]byte, digest [sha256.Size]byte)
 	}
 }
 
+func isUnescaped(c byte) bool {
+	return c == '-' || '0' <= c && c <= '9' || 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z'
+}
+
 // appendHead appends the text of an ID up to its suffix.
 func appendHead(text, name []byte) []byte {
-	text = append(text, volumeIDPrefix...)
+	text = append(text, VolumeIDPrefix...)
 	for i, c := range name {
-		if c == '-' || '0' <= c && c <= '9' || 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' {
+		if isUnescaped(c) {
 			text = append(text, c)
 		} else {
 			text = hex.AppendEncode(append(text, '_'), name[i:i+1])

@@ -45,6 +45,8 @@ type Node struct {
 	MapFile string `yaml:"map_file,omitempty"`
 	// Acceptors lists HOST:PORT of acceptors to fetch the map from.
 	Acceptors []string `yaml:"acceptors,omitempty"`
+	// InventoryFile lists the volumes. Commands use a file beside the configuration if it is empty.
+	InventoryFile string `yaml:"inventory_file,omitempty"`
 	// StateDirectory is where an acceptor stores the map.
 	StateDirectory string `yaml:"state_directory,omitempty"`
 	// MetricsListen is the TCP address of the metrics and health endpoints.
@@ -100,7 +102,7 @@ func Load(path string) (Node, error) {
 func (n Node) ResolvePaths(directory string) Node {
 	etcd := &n.MapStore.Etcd
 	for _, path := range []*string{
-		&n.KeyringFile, &n.MapFile, &n.StateDirectory, &n.SigningKeyFile, &n.TopologyFile,
+		&n.KeyringFile, &n.MapFile, &n.InventoryFile, &n.StateDirectory, &n.SigningKeyFile, &n.TopologyFile,
 		&n.MapStore.File, &etcd.CAFile, &etcd.CertFile, &etcd.KeyFile,
 	} {
 		if *path != "" && !filepath.IsAbs(*path) {

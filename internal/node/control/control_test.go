@@ -52,6 +52,7 @@ func newTestCluster(t *testing.T) *testCluster {
 }
 
 type fakeBackend struct {
+	VolumeBackend
 	keys      *keyring.Keyring
 	member    placement.Acceptor
 	signedMap SignedMap

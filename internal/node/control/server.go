@@ -39,6 +39,7 @@ var credentialPaths = []string{recoveryPassPath, pathReportsPath}
 
 // Backend is the acceptor behind a Handler. Its methods are called concurrently.
 type Backend interface {
+	VolumeBackend
 	GetKeyring() *keyring.Keyring
 	// GetIdentity returns values that are constant for the life of the process.
 	GetIdentity() (id placement.MemberID, incarnation uint64)
@@ -177,6 +178,10 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 			return nil, err
 		}
 		return encodeResult(h.backend.GetRecord(ctx, volume))
+	case "GET " + liveKeysPath:
+		return h.backend.ListLiveKeys(ctx)
+	case "POST " + idleKeysPath, "POST " + deletionsPath:
+		return h.serveKeys(ctx, request.URL.Path, body)
 	case "GET " + censusPath:
 		return encodeResult(h.backend.GetCensus(ctx))
 	case "GET " + floorPath:

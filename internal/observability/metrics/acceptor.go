@@ -28,6 +28,10 @@ func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 		if err != nil {
 			return err
 		}
+		awaitedCounts, err := node.CountAwaitedVolumes(ctx)
+		if err != nil {
+			return err
+		}
 		w.writeMapVersion(status.MapVersion)
 		w.writeAcceptorState(status.Status)
 		w.writeAcceptorCounters(status)
@@ -39,7 +43,7 @@ func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 			w.writeCells(m, status)
 			w.writePathReports(m, status.Name, node.ListPathReports())
 			if status.IsRefilled() {
-				w.writeCensus(m, status.ID, census)
+				w.writeCensus(m, status.ID, census, awaitedCounts)
 			}
 		}
 		return nil

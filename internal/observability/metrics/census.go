@@ -14,7 +14,7 @@ import (
 const maxLabelledServers = 1000
 
 // writeCensus is for a ready acceptor, because another one lacks records.
-func (w sampleWriter) writeCensus(m *placement.Map, id placement.MemberID, census control.Census) {
+func (w sampleWriter) writeCensus(m *placement.Map, id placement.MemberID, census control.Census, awaitedCounts map[placement.CellID]int) {
 	countsByCell := census.SumByCell()
 	countsByServer := map[string]control.LeaseCounts{}
 	serverCounts := map[string]int{"active": 0, "silent": 0}
@@ -35,7 +35,9 @@ func (w sampleWriter) writeCensus(m *placement.Map, id placement.MemberID, censu
 		if !slices.Contains(cell.Members, id) {
 			continue
 		}
-		for state, count := range mapCountsByState(countsByCell[placement.CellID(index)]) {
+		countsByState := mapCountsByState(countsByCell[placement.CellID(index)])
+		countsByState["awaited"] = awaitedCounts[placement.CellID(index)]
+		for state, count := range countsByState {
 			w.writeGauge("acceptor_cell_leases", "Leases in each cell of the acceptor.", float64(count),
 				"cell", strconv.Itoa(index), "size", strconv.Itoa(len(cell.Members)), "state", state)
 		}

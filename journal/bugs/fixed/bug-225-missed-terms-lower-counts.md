@@ -1,4 +1,4 @@
-# Bug 225: `status` counts too few volumes without a primary after members missed whole terms (partly fixed)
+# Bug 225: `status` counts too few volumes without a primary after members missed whole terms
 
 - **Found by:** a developer (a model).
 - **How it showed:** Three of five acceptors were cut off one at a time. In each partition, a server acquired 10 volumes and failed. `status` said "degraded" and named the server, but counted 25 of 30; before the fix of [bug 207](../fixed/bug-207-status-counts-minority-expirations.md), 22.
@@ -18,4 +18,4 @@
     `TestMissedExpirationsWithSuccessorAreAllCounted` is marked as expected to fail.
   - The repair did not fix a rolling restart within seconds of the expiry, because no majority has those entries: [bug 261](../fixed/bug-261-restart-before-first-expiry-check.md).
 
-**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose. The [inventory](../../decisions/inventory.md) replaces it, and `TestTermsThatDifferentMembersMissedAreAllListed` covers this fault.

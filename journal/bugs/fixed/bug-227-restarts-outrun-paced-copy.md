@@ -1,4 +1,4 @@
-# Bug 227: restarts outrun the paced copy of the expiry log (partly fixed)
+# Bug 227: restarts outrun the paced copy of the expiry log
 
 - **Found by:** an independent tester (a model).
 - **How it showed:** With 20 acceptors on loopback, `status` said `ok` and counted 0 of 2,000 volumes without a primary after `map apply` had replaced all acceptors. Stopping the old ones, or restarting by rack, lost up to 15% of the count for good.
@@ -21,4 +21,4 @@
   The logs are only in memory, so the acceptors then have the same state as after restarts of a healthy cluster. `status` states that its count omits such volumes.
   A fix needs a log on disk. A wait in `/readyz` was not tried: it has no census, so it would also delay each start without vacancies.
 
-**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose. The [inventory](../../decisions/inventory.md) replaces it, and `TestTermsOfBareMajorityAreListedAfterItsRestart` covers this fault.

@@ -1,4 +1,4 @@
-# Bug 261: a restart before the first check loses the vacancies of a bare majority (partly fixed)
+# Bug 261: a restart before the first check loses the vacancies of a bare majority
 
 - **Found by:** a developer (a model). [Bug 207](../fixed/bug-207-status-counts-minority-expirations.md) had predicted it.
 - **How it showed:** Ten agents were each killed right after 1,000 grants of 3 s leases, and a rolling restart followed. `status` said `degraded`, but ended with 9,900 to 9,992 of 10,000.
@@ -21,4 +21,4 @@
     `TestVacancyOfBareMajoritySurvivesReleaseWithSamePrefix` is marked as expected to fail. Exact keys would need memory for every release.
   - The alert rules take the third highest count of the members that are up. The metrics have no verified counts.
 
-**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose. The [inventory](../../decisions/inventory.md) replaces it, and `TestTermsOfBareMajorityAreListedAfterItsRestart` covers this fault.

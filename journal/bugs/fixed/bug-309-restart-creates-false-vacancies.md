@@ -16,4 +16,4 @@
 - **Limit:** If the whole majority that saw a release is down or restarting at once, no reachable process knows of it. The logs then equal those after a crash of the holder, and the volume counts.
   `TestMissedReleaseIsNotCountedAfterRestartOfMajority` shows this, and is marked as expected to fail.
 
-**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose. The [inventory](../../decisions/inventory.md) replaces it, and `TestMissedReleaseAndDeletionAreNotListedAfterRestartOfMajority` covers this fault.

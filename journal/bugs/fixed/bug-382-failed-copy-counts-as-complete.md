@@ -1,4 +1,4 @@
-# Bug 382: `map apply` treats a failed copy of vacancies as complete (open)
+# Bug 382: `map apply` treats a failed copy of vacancies as complete
 
 - **Found by:** an independent tester (a model), on real processes.
 - **How it showed:** At 2 Mbit/s with 500 volumes without a primary, `map apply` replaced all five acceptors. The retired ones became unreachable 1 s after `publish`, for 15 or 25 s.
@@ -13,4 +13,4 @@
   The command waited for the three ([bug 411](../fixed/bug-411-unanswered-status-ends-vacancy-wait.md)), but they returned without a pending copy. It succeeded, and `status` reported `ok` with 0 volumes, in 3 of 3 runs, and in one before that fix.
   The count stayed at 600 without a fault, with a partition of 5 s or of two members, and with a pause of 15 s (one run each). By reading, the cause and the test are the same.
 
-**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose. The [inventory](../../decisions/inventory.md) replaces it, and `TestVolumesWithoutPrimaryAreReportedAfterReplacement` covers this fault.

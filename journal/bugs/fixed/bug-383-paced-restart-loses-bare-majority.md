@@ -1,4 +1,4 @@
-# Bug 383: a paced restart loses the vacancies of a bare majority (open)
+# Bug 383: a paced restart loses the vacancies of a bare majority
 
 - **Found by:** an independent tester (a model), on real processes.
 - **How it showed:** A server that reached only a1 to a3 of five held 20 volumes and crashed. A rollout with `ok-to-stop` began 0 or 5 s later, and `status` reported `ok` after it, in 3 of 3 runs.
@@ -12,4 +12,4 @@
   - Refusing a stop while any member of a cell with vacancies is not ready would block maintenance for up to an hour while one member is down.
 - **Test:** `internal/node/acceptornode`: `TestOverlappingRestartsKeepVacanciesOfBareMajority`, marked as expected to fail. It covers the copy, and not the approval.
 
-**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose. The [inventory](../../decisions/inventory.md) replaces it, and `TestTermsOfBareMajorityAreListedAfterItsRestart` covers this fault.

@@ -1,4 +1,4 @@
-# Bug 411: `map apply` treats an unanswered status request as a finished copy (partly fixed)
+# Bug 411: `map apply` treats an unanswered status request as a finished copy
 
 - **Found by:** an independent tester (a model), on real processes.
 - **How it showed:** At 2 Mbit/s, `map apply` replaced five acceptors, and could not reach any for 5 s while they copied 600 vacancies. It called the old members safe to stop.
@@ -12,4 +12,4 @@
   Requiring answers from a majority of each cell was not tried: a cell that is down would fail unrelated changes.
   By reasoning, the wait also ends early if all census requests of a survey fail before any member has downloaded a vacancy.
 
-**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose.
+**Fix:** The expiry log is deleted. Acceptors keep no history of leases, so there is none to copy, compare or lose. The [inventory](../../decisions/inventory.md) replaces it, and `TestVolumesWithoutPrimaryAreReportedAfterReplacement` covers this fault.

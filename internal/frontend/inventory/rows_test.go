@@ -1,8 +1,7 @@
-package volumeimport
+package inventory
 
 import (
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -18,11 +17,9 @@ func TestWhitespaceAfterQuotedFieldIsIgnored(t *testing.T) {
 		`a"b" ,c`:             nil,
 		`"a"" ,b`:             nil,
 	} {
-		var fields []string
-		err := readRecords(t.Context(), "list.csv", strings.NewReader(line), func(r record) error {
-			fields = r.fields
-			return nil
-		})
+		scanner := newRowScanner(newList(line))
+		scanner.scanRow()
+		fields, err := scanner.parseFields(',')
 		if (err != nil) != (expected == nil) || !slices.Equal(fields, expected) {
 			t.Errorf("line %q: fields = %q, error = %v, expected %q", line, fields, err, expected)
 		}

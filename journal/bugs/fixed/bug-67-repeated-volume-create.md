@@ -1,10 +1,10 @@
-# Bug 67: a repeated `volume create` gives a second ID (open)
+# Bug 67: a repeated `volume create` gives a second ID
 
 **Found by** a review of the release. Two IDs are two leases, so one disk can get two primaries.
 
 **Cause.** An ID has 80 random bits, and the service stores no list of volumes.
 
-**Why it is open.** Refusing a name needs a durable registry, which is a feature. `volease volume import` keeps such a registry in a file, and gives a listed name its earlier ID.
+**Why it was open.** Refusing a name needs a durable registry, which is a feature. `volease volume import` keeps such a registry in a file, and gives a listed name its earlier ID.
 Deriving the ID from the name was considered twice and rejected, by reasoning:
 
 - The release documents that every call returns a different ID. A program may therefore use one name for several volumes, which would then share a lease.
@@ -12,4 +12,6 @@ Deriving the ID from the name was considered twice and rejected, by reasoning:
   volume frozen and be named by its lookups, and the new copies would be refused as stale.
 - The ID contains the home, and the replica location defaults to the caller's. Calls on two replicas in different pods would still give two IDs.
 
-**Tests.** `TestRepeatedVolumeCreateGivesOneID` is marked as expected to fail. The script `volume_import` covers the import.
+**Tests.** `TestRepeatedVolumeCreateGivesOneID` also runs concurrent commands. The script `volume_import` covers the import.
+
+**Fix:** `volume create` records the name in the [inventory](../../decisions/inventory.md), and an idempotency key gives one ID across hosts.

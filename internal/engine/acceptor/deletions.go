@@ -1,0 +1,63 @@
+package acceptor
+
+import (
+	"fmt"
+
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+const (
+	// MaxDeletionBatchSize bounds the keys of one call of DeleteVolumes, and so the work of one iteration.
+	MaxDeletionBatchSize = 512
+	// maxDeletionBatchCount admits 16 million deletions per restart wait.
+	maxDeletionBatchCount = 1 << 15
+)
+
+// deletionBatch has deleted volumes whose generations are to be freed at dueAt.
+type deletionBatch struct {
+	keys  []placement.VolumeKey
+	dueAt clock.Instant
+}
+
+// DeleteVolumes frees the generations of keys after one restart wait, when no delayed renewal can restore an older one (R8).
+// That equals a restart for these volumes, so it is safe even if one is used again. Records are freed once they are idle,
+// and token floors stay, so that the tokens of such a volume still rise. The engine keeps keys.
+func (e *Engine) DeleteVolumes(now clock.Instant, keys []placement.VolumeKey) error {
+	if len(e.deletions) >= maxDeletionBatchCount {
+		return fmt.Errorf("%d batches of deletions are pending; try again later", len(e.deletions))
+	}
+	e.queueDeletions(now, keys)
+	return nil
+}
+
+func (e *Engine) queueDeletions(now clock.Instant, keys []placement.VolumeKey) {
+	if len(keys) > 0 {
+		e.deletions = append(e.deletions, deletionBatch{keys, now.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration))})
+	}
+}
+
+// advanceDeletions handles at most one batch, and returns when the next is due.
+func (e *Engine) advanceDeletions(now clock.Instant) clock.Instant {
+	if len(e.deletions) == 0 {
+		return clock.Never
+	}
+	batch := e.deletions[0]
+	if now < batch.dueAt {
+		return batch.dueAt
+	}
+	e.deletions[0], e.deletions = deletionBatch{}, e.deletions[1:]
+	var postponed []placement.VolumeKey
+	for _, key := range batch.keys {
+		switch stored := e.generations.byKey.get(key); {
+		case !stored.Highest.IsSet || e.GetVolumeState(now, key) == VolumeRenewed:
+		case e.mayFreeGeneration(now, stored):
+			e.freeGeneration(key)
+		default:
+			postponed = append(postponed, key)
+		}
+	}
+	e.queueDeletions(now, postponed)
+	return now
+}

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
+)
+
+func (a *application) newVolumeDeleteCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "delete ID|NAME...",
+		Short: "Remove volumes from the inventory, and free their state at the acceptors",
+		Long: `Deletes each volume that has neither a holder nor a standby. The others are printed and kept, and
+the exit code is then 3, or 1 if too few members of a cell answer. The argument "-" reads a list
+from standard input. The command needs the members' keyring.`,
+		Example: "  volease volume delete vol-0a1b2c",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    a.runVolumeDelete,
+	}
+}
+
+func (a *application) runVolumeDelete(command *cobra.Command, selectors []string) error {
+	ctx := command.Context()
+	view, err := a.openClusterView(command)
+	if err != nil {
+		return err
+	}
+	if !view.client.Keyring.IsMember() {
+		return newUsageError("keyring_file %s is a credential; deleting volumes needs the members' keyring", view.settings.KeyringFile)
+	}
+	if index := slices.Index(selectors, "-"); index >= 0 {
+		exitIfBlocked(ctx, exitFailure)
+		listed, err := getStandardInputList(command).ReadSelectors(ctx)
+		if err != nil {
+			return err
+		}
+		selectors = slices.Replace(selectors, index, index+1, listed...)
+	}
+	file := a.locateInventory(view)
+	ids, err := file.ResolveSelectors(ctx, selectors)
+	if err != nil {
+		return err
+	}
+	cluster := inventory.Cluster{Client: view.client, Map: view.m}
+	deletion, err := cluster.DeleteVolumes(ctx, file.Path, ids)
+	if err == nil {
+		err = a.printDeletion(command, deletion, file.Path)
+	}
+	switch {
+	case err != nil:
+		return err
+	case slices.ContainsFunc(deletion.Refused, func(finding inventory.Finding) bool { return finding.State == inventory.StateNoMajority }):
+		return errors.Join(errors.New("some volumes were not deleted, because no voting majority of their cells has answered"), deletion.AcceptorErr)
+	case deletion.AcceptorErr != nil:
+		fmt.Fprintln(command.ErrOrStderr(), "warning: an acceptor keeps the state of these volumes until it restarts, or until you delete their IDs again:", deletion.AcceptorErr)
+	}
+	if len(deletion.Refused) > 0 {
+		return &exitError{exitUnknown, fmt.Errorf("%d volumes were not deleted, because they have a holder or a standby; stop those first", len(deletion.Refused))}
+	}
+	return nil
+}
+
+func (a *application) printDeletion(command *cobra.Command, deletion inventory.Deletion, path string) error {
+	output, refused := command.OutOrStdout(), convertFindings(deletion.Refused)
+	if a.isJSON {
+		return json.NewEncoder(output).Encode(map[string]any{"deleted_count": deletion.RemovedCount, "unlisted_count": deletion.UnlistedCount, "refused": refused})
+	}
+	fmt.Fprintf(output, "Deleted %d volumes of %s, and %d that it did not list.\n", deletion.RemovedCount, path, deletion.UnlistedCount)
+	return writeVolumeRows(output, refused)
+}

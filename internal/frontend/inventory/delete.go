@@ -1,0 +1,192 @@
+package inventory
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+)
+
+// ReadSelectors returns the ID, or else the name, of each listed volume.
+func (l List) ReadSelectors(ctx context.Context) (selectors []string, err error) {
+	// Any row can be a name, so only the leading rows together tell whether the first one is a title or a header.
+	input := bufio.NewReaderSize(l.Reader, maxRowSize)
+	leadingRows, _ := input.Peek(maxRowSize) // A shorter list is no error.
+	preview := newListReader(List{l.Name, bytes.NewReader(leadingRows)}, requireID)
+	_ = preview.readEntries(ctx, func(entry) error { return io.EOF }) // The second pass reports the errors.
+	checkFirstRow := requireID
+	if preview.header == nil {
+		checkFirstRow = func([]string) error { return nil }
+	}
+	err = List{l.Name, input}.readEntries(ctx, checkFirstRow, func(listed entry) error {
+		selector := cmp.Or(listed.idText, listed.name)
+		if selector == "" {
+			return listed.newError("expected the ID or the name of a volume")
+		}
+		if selectors = append(selectors, selector); len(selectors) > MaxVolumeCount {
+			return listed.newError("the list exceeds the limit of %d volumes", MaxVolumeCount)
+		}
+		return nil
+	})
+	return selectors, err
+}
+
+// ResolveSelectors returns the ID for each of selectors, which is any ID of the cluster, or the name of a volume in f.
+func (f File) ResolveSelectors(ctx context.Context, selectors []string) ([]placement.VolumeID, error) {
+	idsByName := map[string]string{}
+	for _, selector := range selectors {
+		if !hasID(selector) {
+			idsByName[string(normalizeName([]byte(selector)))] = ""
+		}
+	}
+	if len(idsByName) > 0 {
+		if err := f.findNames(ctx, idsByName); err != nil {
+			return nil, err
+		}
+	}
+	ids := make([]placement.VolumeID, len(selectors))
+	for index, selector := range selectors {
+		if idText := idsByName[string(normalizeName([]byte(selector)))]; idText != "" {
+			selector = idText
+		} else if !strings.HasPrefix(selector, placement.VolumeIDPrefix) {
+			return nil, InputError{fmt.Errorf("%s has no volume with the name %.80q", f.Path, selector)}
+		}
+		var err error
+		if ids[index], err = placement.ParseVolumeID(selector); err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
+}
+
+// findNames sets the value of each normalized name in idsByName that f has.
+func (f File) findNames(ctx context.Context, idsByName map[string]string) error {
+	var name []byte
+	return f.readEntries(ctx, func(stored entry) error {
+		name = normalizeName(placement.AppendVolumeName(name[:0], stored.idText))
+		if previous, isSelected := idsByName[string(name)]; previous != "" {
+			return stored.newError("volume %q already has an ID on an earlier line", name)
+		} else if isSelected {
+			idsByName[string(name)] = stored.idText
+		}
+		return nil
+	})
+}
+
+// Deletion is the result of Cluster.DeleteVolumes.
+type Deletion struct {
+	// RemovedCount counts the deleted volumes that the inventory had, and UnlistedCount the others.
+	RemovedCount, UnlistedCount int
+	// Refused has the volumes that were not deleted, with StateInUse or StateNoMajority.
+	Refused []Finding
+	// AcceptorErr is the failure of some acceptor, or nil. That acceptor may keep the state of the deleted volumes.
+	AcceptorErr error
+}
+
+// DeleteVolumes deletes those of ids for which a voting majority knows neither a holder nor a standby. It frees their
+// state at the acceptors before it removes them from the inventory at path, so an interrupted call can be repeated. It overwrites ids.
+func (c *Cluster) DeleteVolumes(ctx context.Context, path string, ids []placement.VolumeID) (Deletion, error) {
+	volumes, err := newVolumeIndex(c.Map, ids)
+	if err != nil {
+		return Deletion{}, err
+	}
+	results, err := callAcceptors(ctx, c, func(member placement.Acceptor) (idleKeys []placement.VolumeKey, err error) {
+		err = c.sendKeys(member, volumes.refs, func(keys []placement.VolumeKey) error {
+			selected, err := c.Client.SelectIdleKeys(ctx, member, keys)
+			idleKeys = append(idleKeys, selected...)
+			return err
+		})
+		return idleKeys, err
+	})
+	if err != nil {
+		return Deletion{}, err
+	}
+	deleted, refused := volumes.selectIdleVolumes(c.Map, results)
+	failures := map[placement.MemberID]error{} // A second call would wait for the same timeout.
+	for index, result := range results {
+		failures[c.Map.Acceptors[index].ID] = result.Err
+	}
+	acknowledgements := control.CallEach(c.Map.Acceptors, func(member placement.Acceptor) (struct{}, error) {
+		return struct{}{}, c.sendKeys(member, deleted, func(keys []placement.VolumeKey) error {
+			if err := failures[member.ID]; err != nil {
+				return err
+			}
+			return c.Client.DeleteVolumes(ctx, member, keys)
+		})
+	})
+	removedCount, err := File{path, c.Map}.removeVolumes(ctx, deleted)
+	return Deletion{removedCount, len(deleted) - removedCount, refused, findFailure(c.Map, acknowledgements)}, err
+}
+
+// sendKeys calls send with batches of the keys of those volumes whose cells have member.
+func (c *Cluster) sendKeys(member placement.Acceptor, volumes []placement.VolumeRef, send func([]placement.VolumeKey) error) error {
+	var keys []placement.VolumeKey
+	for _, volume := range volumes {
+		if c.Map.Cells[volume.Cell].HasMember(member.ID) {
+			keys = append(keys, volume.Key)
+		}
+	}
+	for batch := range slices.Chunk(keys, control.MaxRequestKeyCount) {
+		if err := send(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectIdleVolumes needs only a majority, because that intersects every holder's, while a minority can have missed a release.
+func (v volumeIndex) selectIdleVolumes(m *placement.Map, results []control.Result[answer[[]placement.VolumeKey]]) (idle []placement.VolumeRef, others []Finding) {
+	idleAt := make([]memberSet, len(v.ids))
+	for _, result := range results {
+		for _, key := range result.Value.value {
+			if index, isListed := v.indexes[key]; isListed {
+				idleAt[index] |= result.Value.votes[v.refs[index].Cell]
+			}
+		}
+	}
+	quorums := findQuorums(m, results)
+	for index, ref := range v.refs {
+		switch {
+		case hasQuorum(&m.Cells[ref.Cell], idleAt[index]):
+			idle = append(idle, ref)
+		case quorums[ref.Cell]:
+			others = append(others, Finding{v.ids[index], StateInUse})
+		default:
+			others = append(others, Finding{v.ids[index], StateNoMajority})
+		}
+	}
+	return idle, others
+}
+
+func (f File) removeVolumes(ctx context.Context, volumes []placement.VolumeRef) (removedCount int, err error) {
+	if len(volumes) == 0 || errors.Is(f.checkExists(), ErrNoInventory) {
+		return 0, ctx.Err()
+	}
+	unlock, err := f.lock(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
+	isRemovedByKey := make(map[placement.VolumeKey]bool, len(volumes))
+	for _, volume := range volumes {
+		isRemovedByKey[volume.Key] = false
+	}
+	err = f.rewrite(ctx, func(stored entry) (isKept bool, err error) {
+		id, err := stored.resolveID(f.Map)
+		isRemoved, isDeleted := isRemovedByKey[placement.GetVolumeKey(id)]
+		if isDeleted && !isRemoved {
+			isRemovedByKey[placement.GetVolumeKey(id)] = true
+			removedCount++
+		}
+		return !isDeleted, err
+	}, func(*listReader, io.Writer) error { return nil })
+	return removedCount, err
+}

@@ -1,0 +1,228 @@
+package inventory
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+)
+
+// maxTitleRowCount limits the rows with content above a header.
+const maxTitleRowCount = 10
+
+// List is a list of volumes: one ID per line, or a table as a spreadsheet saves it.
+type List struct {
+	// Name is used in errors only.
+	Name   string
+	Reader io.Reader
+}
+
+// ReadIDs calls visit for each ID as soon as its row is complete. A list without volumes is an error.
+func (l List) ReadIDs(ctx context.Context, visit func(placement.VolumeID) error) error {
+	return l.readEntries(ctx, requireID, func(listed entry) error {
+		id, err := listed.parseID()
+		if err != nil {
+			return err
+		}
+		return visit(id)
+	})
+}
+
+func (l List) readEntries(ctx context.Context, checkFirstRow func([]string) error, visit func(entry) error) error {
+	reader := newListReader(l, checkFirstRow)
+	err := reader.readEntries(ctx, visit)
+	if err == nil && reader.entryCount == 0 {
+		return InputError{fmt.Errorf("%s lists no volume", l.Name)}
+	}
+	return err
+}
+
+// entry is one volume of a list. It has idText, or else name and locations.
+type entry struct {
+	position
+	idText    string
+	name      string
+	locations []string
+}
+
+func (e entry) parseID() (placement.VolumeID, error) {
+	id, err := placement.ParseVolumeID(cmp.Or(e.idText, e.name))
+	if err != nil {
+		return id, e.newError("%w", err)
+	}
+	return id, nil
+}
+
+// resolveID is parseID for an ID that must be valid in m.
+func (e entry) resolveID(m *placement.Map) (placement.VolumeID, error) {
+	id, err := e.parseID()
+	if err != nil {
+		return id, err
+	}
+	if _, err := m.Resolve(id); err != nil {
+		return id, e.newError("%w", err)
+	}
+	return id, nil
+}
+
+// requireID is the listReader.checkFirstRow of a list that must have IDs.
+func requireID(fields []string) error {
+	_, err := placement.ParseVolumeID(fields[0])
+	return err
+}
+
+// listReader finds the layout of a list in its first rows.
+type listReader struct {
+	*rowScanner
+	// checkFirstRow returns nil if a first row without an ID is a volume, whose name is in the first column.
+	checkFirstRow func(fields []string) error
+	// onOtherRow is called with each row that is no entry.
+	onOtherRow func(text string)
+
+	delimiter rune
+	// header is nil if the list has none.
+	header       *header
+	headerFields []string
+	// idColumn is -1 before the first ID.
+	idColumn   int
+	entryCount int
+	// titleErrors has the reasons for which the leading rows are no entries. They are a title if a header follows.
+	titleErrors []error
+}
+
+func newListReader(list List, checkFirstRow func([]string) error) *listReader {
+	return &listReader{rowScanner: newRowScanner(list), checkFirstRow: checkFirstRow, onOtherRow: func(string) {}, delimiter: ',', idColumn: -1}
+}
+
+func (r *listReader) readEntries(ctx context.Context, visit func(entry) error) error {
+	for r.scanRow() && ctx.Err() == nil {
+		parsed, isEntry, err := r.parseRow()
+		if err != nil {
+			return err
+		}
+		if !isEntry {
+			r.onOtherRow(r.text)
+			continue
+		}
+		if r.titleErrors != nil {
+			break
+		}
+		r.entryCount++
+		if err := visit(parsed); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(cmp.Or(r.titleErrors...), r.getError(), context.Cause(ctx))
+}
+
+func (r *listReader) parseRow() (parsed entry, isEntry bool, err error) {
+	isFirstRow := r.header == nil && r.entryCount == 0
+	if isFirstRow {
+		r.delimiter = r.detectDelimiter()
+	}
+	if idText := r.findLeadingID(); idText != "" {
+		r.idColumn = 0
+		return entry{position: r.position, idText: idText}, true, nil
+	}
+	if r.isIgnored(isFirstRow) {
+		return entry{}, false, nil
+	}
+	if err := r.completeRow(); err != nil {
+		return entry{}, false, err
+	}
+	if isFirstRow {
+		r.delimiter = r.detectDelimiter()
+	}
+	fields, err := r.parseFields(r.delimiter)
+	if err != nil || cmp.Or(fields...) == "" || slices.Equal(fields, r.headerFields) {
+		return entry{}, false, err
+	}
+	if isFirstRow && !slices.ContainsFunc(fields, hasID) {
+		if cause := r.checkFirstRow(fields); cause != nil {
+			return entry{}, false, r.addHeaderOrTitle(fields, cause)
+		}
+	}
+	parsed, err = r.parseEntry(fields)
+	return parsed, true, err
+}
+
+// findLeadingID returns the ID of a row whose other fields need no parsing, or "".
+func (r *listReader) findLeadingID() string {
+	if r.idColumn > 0 || r.idColumn < 0 && r.header != nil {
+		return ""
+	}
+	idText, rest := placement.CutVolumeID(r.text)
+	if strings.Count(rest, `"`)%2 == 1 && !strings.HasPrefix(strings.TrimSpace(rest), "#") {
+		return "" // A quoted field continues on the next line.
+	}
+	return idText
+}
+
+// isIgnored reports whether the line is empty, a comment, or Excel's declaration of the delimiter.
+func (r *listReader) isIgnored(isFirstRow bool) bool {
+	line := strings.Trim(r.text, " \t\x00") // After a power loss, a file can end with zeros.
+	if isFirstRow && strings.HasPrefix(line, "#"+string(r.delimiter)) {
+		fields, _ := r.parseFields(r.delimiter)
+		return parseHeader(fields) == nil // "#" is also the heading of row numbers.
+	}
+	return line == "" || line[0] == '#' || isFirstRow && strings.TrimRight(line, delimiters) == "sep="
+}
+
+func hasID(field string) bool {
+	idText, _ := placement.CutVolumeID(field)
+	return idText != ""
+}
+
+// addHeaderOrTitle handles a leading row that is no entry because of cause.
+func (r *listReader) addHeaderOrTitle(fields []string, cause error) error {
+	if r.header = parseHeader(fields); r.header != nil {
+		r.headerFields, r.titleErrors = fields, nil
+		if columns := r.header.nameColumns; len(columns) > 1 {
+			return r.newError("columns %d and %d both have the heading of the volumes' names; rename one", columns[0]+1, columns[1]+1)
+		}
+		return nil
+	}
+	r.titleErrors = append(r.titleErrors, r.newError("%w", cause))
+	// A single word is rather a wrong ID, whose sender may be waiting for an answer.
+	if len(r.titleErrors) > maxTitleRowCount || !strings.ContainsFunc(strings.TrimSpace(r.text), isSeparator) {
+		return r.titleErrors[0]
+	}
+	return nil
+}
+
+func (r *listReader) parseEntry(fields []string) (entry, error) {
+	parsed := entry{position: r.position}
+	switch columns := r.findIDColumns(fields); {
+	case len(columns) > 1:
+		return parsed, r.newError(`columns %d and %d both contain IDs; give the volumes' own the heading "volume_id"`, columns[0]+1, columns[1]+1)
+	case len(columns) == 1:
+		r.idColumn = columns[0]
+		idText, _ := placement.CutVolumeID(fields[r.idColumn])
+		parsed.idText = cmp.Or(idText, fields[r.idColumn])
+	case r.header != nil:
+		parsed.name, parsed.locations = r.header.selectFields(fields)
+	default:
+		parsed.name, parsed.locations = fields[0], removeEmptyFields(fields[1:])
+	}
+	return parsed, nil
+}
+
+// findIDColumns returns the columns that may contain the ID of a row. The heading "id" alone is no evidence, because it often has row numbers.
+func (r *listReader) findIDColumns(fields []string) (columns []int) {
+	for index, field := range fields {
+		isHeaded := r.header != nil && slices.Contains(r.header.idColumns, index)
+		switch {
+		case isHeaded && (strings.HasPrefix(field, placement.VolumeIDPrefix) || index == r.idColumn && field != ""):
+			return []int{index}
+		case isHeaded && field == "":
+			return nil
+		case hasID(field):
+			columns = append(columns, index)
+		}
+	}
+	return columns
+}

@@ -1,0 +1,107 @@
+package acceptornode
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+)
+
+// runOnEngine is runOnLoop for a task that needs the engine.
+func (n *Node) runOnEngine(ctx context.Context, task func(clock.Instant, *acceptor.Engine) error) error {
+	taskErr := errNoMap
+	err := n.runOnLoop(ctx, func(now clock.Instant) {
+		if n.voter.engine != nil {
+			taskErr = task(now, n.voter.engine)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return taskErr
+}
+
+// scanVolumes calls visit for each volume that is not idle. As for GetCensus, the event loop only copies one page per task.
+func (n *Node) scanVolumes(ctx context.Context, visit func(placement.VolumeRef, acceptor.VolumeState)) error {
+	release, err := n.acquireCensusSlot(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	volumes, states := make([]placement.VolumeRef, 0, acceptor.ScanPageSize), make([]acceptor.VolumeState, 0, acceptor.ScanPageSize)
+	for position := uint32(0); ; volumes, states = volumes[:0], states[:0] {
+		err := n.runOnEngine(ctx, func(now clock.Instant, engine *acceptor.Engine) error {
+			position = engine.ScanVolumes(now, position, func(volume placement.VolumeRef, state acceptor.VolumeState) {
+				volumes, states = append(volumes, volume), append(states, state)
+			})
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		for index, volume := range volumes {
+			visit(volume, states[index])
+		}
+		if position == 0 {
+			return nil
+		}
+	}
+}
+
+// CountAwaitedVolumes returns, for each cell, the number of volumes that have a standby but no live record.
+func (n *Node) CountAwaitedVolumes(ctx context.Context) (map[placement.CellID]int, error) {
+	counts := map[placement.CellID]int{}
+	err := n.scanVolumes(ctx, func(volume placement.VolumeRef, state acceptor.VolumeState) {
+		if state == acceptor.VolumeAwaited {
+			counts[volume.Cell]++
+		}
+	})
+	if errors.Is(err, errNoMap) {
+		return counts, nil
+	}
+	return counts, err
+}
+
+func (b backend) ListLiveKeys(ctx context.Context) (keys control.LiveKeys, err error) {
+	err = b.node.scanVolumes(ctx, func(volume placement.VolumeRef, state acceptor.VolumeState) {
+		if state != acceptor.VolumeAwaited {
+			keys = keys.AppendKey(volume.Key, state == acceptor.VolumeRenewed)
+		}
+	})
+	return keys, err
+}
+
+func (b backend) SelectIdleKeys(ctx context.Context, keys []placement.VolumeKey) ([]placement.VolumeKey, error) {
+	idleKeys := make([]placement.VolumeKey, 0, len(keys))
+	err := b.node.runInBatches(ctx, keys, func(now clock.Instant, engine *acceptor.Engine, batch []placement.VolumeKey) error {
+		for _, key := range batch {
+			if engine.GetVolumeState(now, key) == acceptor.VolumeIdle {
+				idleKeys = append(idleKeys, key)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return idleKeys, nil
+}
+
+func (b backend) DeleteVolumes(ctx context.Context, keys []placement.VolumeKey) error {
+	return b.node.runInBatches(ctx, keys, func(now clock.Instant, engine *acceptor.Engine, batch []placement.VolumeKey) error {
+		return engine.DeleteVolumes(now, batch)
+	})
+}
+
+func (n *Node) runInBatches(ctx context.Context, keys []placement.VolumeKey, task func(clock.Instant, *acceptor.Engine, []placement.VolumeKey) error) error {
+	for batch := range slices.Chunk(keys, acceptor.MaxDeletionBatchSize) {
+		if err := n.runOnEngine(ctx, func(now clock.Instant, engine *acceptor.Engine) error { return task(now, engine, batch) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
