@@ -227,7 +227,7 @@ func TestRemovingGenerationRuleFailsTrace(t *testing.T) {
 		{"G1 lapsed members count", "proposer", "now < v.ballot.ComputeSupport(r.current)", "v.cell.Quorum.HasMajority(r.current)", "PublicationCountsOnlyMembersThatSupportTheTerm"},
 		{"G1 earlier acceptances count", "proposer", "r.current = 0", "", "PublicationNeedsMajority"},
 		{"G2 renewals set nothing", "acceptor", "request.Kind == wire.KindRenew", "false", "HolderRestoresGenerationsForPromptTakeover"},
-		{"G3 no refusal", "acceptor", "if !e.generations.byKey[request.Key].Refuses(", "if true || !e.generations.byKey[request.Key].Refuses(", "StaleAndPlainCandidatesAreToldAtOnce"},
+		{"G3 no refusal", "acceptor", "if !e.generations.byKey.get(request.Key).Refuses(", "if true || !e.generations.byKey.get(request.Key).Refuses(", "StaleAndPlainCandidatesAreToldAtOnce"},
 		{"G3 stale waiters stay", "acceptor", "w.kind != waiterBlocked &&", "false &&", "StaleReplicaIsRefused"},
 		{"G3 one knowing member suffices", "proposer", "now < v.ballot.ComputeOldSetSupport(r.knowing)", "r.knowing != 0", "MemberThatMissedAdvanceIsNoSufficientSource"},
 		{"G4 an earlier answer counts", "proposer", " || v.counter != question.Counter", "", "RecoveryNeedsFlagOrCurrentAnswer"},

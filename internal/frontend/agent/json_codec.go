@@ -56,6 +56,9 @@ func encodeLeases(leases []*voleasev1.Lease) []byte {
 		if lease.GenerationPublished {
 			data = append(data, `"generationPublished":true,`...)
 		}
+		if lease.ReplicaUpdated {
+			data = append(data, `"replicaUpdated":true,`...)
+		}
 		data = appendTerminator(data, "},")
 	}
 	return appendTerminator(data, "]}")
