@@ -6,20 +6,22 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/jinhae-cloud/volease"
 )
 
+// ErrRebuilding means that a resynchronization has overwritten only part of a copy, so that its data is of no single time.
+var ErrRebuilding = errors.New("replica: the rebuild of the copy is incomplete")
+
 // Run competes for the lease until ctx ends or an error occurs, and returns the cause. It calls serve for each
 // term, with a context that ends with the term or with ctx. When serve returns, Run releases the lease and,
 // unless serve or this copy's disk has failed during the term, competes again. A failure marks the lease as failed,
-// and so does the cancellation of ctx with an error as its cause.
+// and so does the cancellation of ctx with an error as its cause. The copy stays a secondary until it is closed.
 func (c *Copy) Run(ctx context.Context, serve func(context.Context, *Term) error) error {
 	for ctx.Err() == nil {
-		lease, err := c.acquireLease(ctx)
-		if lease != nil {
-			err = c.runTerm(ctx, lease, serve)
+		term, err := c.acquireTerm(ctx)
+		if term != nil {
+			err = c.runTerm(ctx, term, serve)
 		}
 		if err != nil {
 			return err
@@ -28,44 +30,49 @@ func (c *Copy) Run(ctx context.Context, serve func(context.Context, *Term) error
 	return ctx.Err()
 }
 
-// acquireLease returns no lease and no error if the request must be repeated.
-func (c *Copy) acquireLease(ctx context.Context) (*volease.Lease, error) {
+// acquireTerm returns no term and no error if the request must be repeated.
+func (c *Copy) acquireTerm(ctx context.Context) (*Term, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c.state.setChangeHandler(cancel)
-	stored, err := c.state.get()
+	stored, err := c.state.watchCandidacy(cancel)
 	if err != nil {
 		return nil, err
 	}
-	if !stored.HasGeneration {
-		c.config.Logger.Warn("the copy has no generation; waiting for its resynchronization")
+	if !stored.HasGeneration || stored.IsRolledBack {
+		if stored.IsRolledBack {
+			c.logger.Warn("the write counter of the copy has gone back; waiting for its resynchronization")
+		} else {
+			c.logger.Warn("the copy has no generation; waiting for its resynchronization")
+		}
 		<-ctx.Done()
 		return nil, nil
 	}
-	lease, err := c.acquireAs(ctx, volease.Replica{Generation: stored.Generation, IsSoleCopy: stored.IsSoleCopy, AskPeer: c.askPeer})
+	askMembers := func(ctx context.Context) (volease.Generation, error) { return c.askMembers(ctx, stored.replicaSet) }
+	term, err := c.acquireAs(ctx, volease.Replica{Generation: stored.Generation, IsSoleCopy: stored.isSoleCopy(), AskPeer: askMembers})
 	switch {
 	case err == nil && ctx.Err() != nil:
 		if hasFailureCause(ctx) {
-			lease.MarkFailed()
+			term.lease.MarkFailed()
 		}
-		lease.StartRelease() // The request may have stated an outdated generation.
+		term.lease.StartRelease() // The request may have stated an outdated generation.
 	case errors.Is(err, volease.ErrStale):
-		c.config.Logger.Warn("the copy is stale; waiting for its resynchronization", "generation", stored.Generation)
-		sleep(ctx, c.config.Client.LeaseDuration())
+		c.staleGeneration.Store(&stored.Generation)
+		c.logger.Warn("the copy is stale; waiting for its resynchronization", "generation", stored.Generation)
+		sleep(ctx, c.host.config.Client.LeaseDuration())
 	case ctx.Err() == nil && !errors.Is(err, ErrFenced):
-		return lease, err
+		return term, err
 	}
 	return nil, nil
 }
 
 // acquireAs waits for the lease, and then fences the writes of earlier terms.
-func (c *Copy) acquireAs(ctx context.Context, replica volease.Replica) (*volease.Lease, error) {
+func (c *Copy) acquireAs(ctx context.Context, replica volease.Replica) (*Term, error) {
 	options := append(slices.Clip(c.config.Options), volease.WithMinToken(c.fence.Token()), volease.WithReplica(replica))
-	lease, err := c.config.Client.Acquire(ctx, c.config.Volume, options...)
+	lease, err := c.host.config.Client.Acquire(ctx, c.config.Volume, options...)
 	if err != nil {
 		return nil, err
 	}
-	term := &Term{owner: c, lease: lease}
+	term := &Term{owner: c, lease: lease, contacted: make(chan struct{})}
 	err = term.accessDisk(func() error {
 		_, err := c.fence.OpenSession(lease.Token())
 		return err
@@ -74,40 +81,74 @@ func (c *Copy) acquireAs(ctx context.Context, replica volease.Replica) (*volease
 		term.yield()
 		return nil, err
 	}
-	return lease, nil
+	c.staleGeneration.Store(nil)
+	term.mirrors = newMirrorSet(c.state.getSnapshot().state, *c.version.Load(), c.term.Load().listEqualVersions())
+	return term, nil
 }
 
-func (c *Copy) askPeer(ctx context.Context) (volease.Generation, error) {
+// askMembers asks the copies on all known servers until their answers decide whether set is current (G4).
+func (c *Copy) askMembers(ctx context.Context, set replicaSet) (volease.Generation, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	servers := c.state.getSnapshot().Servers
+	reports := make(chan report, len(servers))
+	for _, server := range servers {
+		go func() {
+			for ; ctx.Err() == nil; sleep(ctx, c.host.getRetryInterval()) {
+				if r, err := c.getReport(ctx, server); err == nil && !r.IsChanging {
+					reports <- r
+					return
+				}
+			}
+		}()
+	}
+	answers := map[CopyID]replicaSet{}
 	for {
-		generation, err := c.config.Peer.GetGeneration(ctx)
+		generation, err := set.evaluateAnswers(c.id, answers)
 		if err == nil {
 			return generation, nil
 		}
-		sleep(ctx, c.getRetryInterval())
-		if ctx.Err() != nil {
-			c.config.Logger.Warn("the other copy did not confirm that this one is current", "error", err)
+		select {
+		case r := <-reports:
+			answers[r.ID] = r.replicaSet
+		case <-ctx.Done():
+			c.logger.Warn("the other copy did not confirm that this one is current", "servers", servers, "error", err)
 			return generation, err
 		}
 	}
 }
 
-func (c *Copy) runTerm(ctx context.Context, lease *volease.Lease, serve func(context.Context, *Term) error) error {
-	c.config.Logger.Info("became primary", "token", lease.Token())
-	term := &Term{owner: c, lease: lease}
+func (c *Copy) getReport(ctx context.Context, server string) (report, error) {
+	answer, err := c.sendRequest(ctx, server, request{Method: methodGetReport})
+	if err == nil {
+		c.host.getDetector(server).recordProgress()
+	}
+	return answer.Report, err
+}
+
+func (c *Copy) sendRequest(ctx context.Context, server string, r request) (response, error) {
+	r.Volume = c.volume
+	return c.host.transport.sendRequest(ctx, server, r)
+}
+
+func (c *Copy) runTerm(ctx context.Context, term *Term, serve func(context.Context, *Term) error) error {
+	lease := term.lease
+	c.logger.Info("became primary", "token", lease.Token())
 	c.term.Store(term)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// The mirror outlasts ctx, or the last writes before a shutdown would make the other copy stale.
-	mirrorContext, stopMirror := context.WithCancel(context.WithoutCancel(ctx))
+	// The sessions outlast ctx, or the last writes before a shutdown would make the other copies stale.
+	sessionContext, stopSessions := context.WithCancel(context.WithoutCancel(ctx))
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() {
 		<-lease.Done()
 		cancel()
-		stopMirror()
+		term.waitForPeerCalls()
+		stopSessions()
 	})
-	goroutines.Go(func() { term.maintainMirror(mirrorContext) })
+	goroutines.Go(func() { term.maintainCopies(sessionContext) })
 	err := serve(ctx, term)
-	if ctx.Err() != nil || !lease.IsValid() {
+	if ctx.Err() != nil || term.checkValidity() != nil {
 		err = nil
 	}
 	if err != nil || hasFailureCause(ctx) {
@@ -115,38 +156,52 @@ func (c *Copy) runTerm(ctx context.Context, lease *volease.Lease, serve func(con
 	}
 	term.release()
 	goroutines.Wait()
-	c.config.Logger.Info("no longer primary", "reason", lease.Err())
+	c.logger.Info("no longer primary", "reason", lease.Err())
 	if diskError := term.diskError.Load(); diskError != nil {
 		return fmt.Errorf("replica: the disk of this copy has failed: %w", *diskError)
 	}
 	return err
 }
 
-// Promote makes this copy the sole copy without proof that it is current, so acknowledged writes may be lost
-// (G5). Call it only on an operator's statement that the other copy is off and will be wiped before it runs
-// again. It takes one restart wait.
-func (c *Copy) Promote(ctx context.Context) error {
-	stored, err := c.state.get()
-	if err != nil {
-		return err
+// getValidTerm returns nil unless this copy is primary.
+func (c *Copy) getValidTerm() *Term {
+	if term := c.term.Load(); term != nil && term.checkValidity() == nil {
+		return term
 	}
-	lease, err := c.acquireAs(ctx, volease.Replica{Generation: stored.Generation, IsForced: true})
-	if err != nil {
-		return err
-	}
-	term := &Term{owner: c, lease: lease}
-	defer term.release()
-	return term.advanceGeneration(ctx)
+	return nil
 }
 
-func (c *Copy) getRetryInterval() time.Duration { return c.config.PeerTimeout / 10 }
+// Promote makes this copy the sole copy without proof that it is current, so acknowledged writes may be lost
+// (G5). Call it only on an operator's statement that every other copy, in the replica set or not, is off and will be
+// wiped before it runs again. It takes one restart wait. It returns ErrRebuilding for a partly resynchronized copy.
+func (c *Copy) Promote(ctx context.Context) error {
+	stored, err := c.state.update(func(s *state) error { return c.checkNotRebuilding(*s) })
+	if err != nil {
+		return err
+	}
+	term, err := c.acquireAs(ctx, volease.Replica{Generation: stored.Generation, IsForced: true})
+	if err != nil {
+		return err
+	}
+	defer term.release()
+	if err := c.checkNotRebuilding(c.state.getSnapshot().state); err != nil { // A primary may have run until now.
+		return err
+	}
+	c.setVersion(newDataVersion()) // The operator may have restored the data.
+	if _, err := term.updateState(func(s *state) { s.Checkpoints, s.IsRolledBack = nil, false }); err != nil {
+		return err
+	}
+	err = term.advanceGeneration(ctx)
+	c.servedBlocks.resetBase(c.state.getSnapshot().Generation, position{})
+	return err
+}
+
+func (c *Copy) checkNotRebuilding(s state) error {
+	if s.IsRebuilding {
+		return fmt.Errorf("%w: a resynchronization has overwritten only part of the data in %s", ErrRebuilding, c.directory.path)
+	}
+	return nil
+}
 
 // hasFailureCause reports whether ctx has ended with a cause other than its own error.
 func hasFailureCause(ctx context.Context) bool { return !errors.Is(context.Cause(ctx), ctx.Err()) }
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-}

@@ -1,137 +1,227 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/observability/logging"
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
-// DefaultPeerTimeout is the default of Config.PeerTimeout.
-const DefaultPeerTimeout = time.Second
+// MaxPeerCount allows three copies of a volume, and a fourth that is added before one of them is removed.
+const MaxPeerCount = 3
 
-// Config describes one copy of a volume.
-type Config struct {
-	Client *volease.Client
+// ErrNoGeneration means that a copy is empty or restored, and has not been resynchronized.
+var ErrNoGeneration = errors.New("replica: the copy has no generation")
+
+var errClosed = errors.New("replica: the copy is closed")
+
+// CopyConfig describes one copy of a volume.
+type CopyConfig struct {
 	Volume volease.VolumeID
-	// Directory holds the fence and the generation. It must exist, on the disk that has the data.
-	// Open resolves it once, after filepath.Clean, and refuses a state file in it that is a symbolic link.
+	// Directory holds the copy's ID and write counter. It must exist, on the disk that has the data.
+	// It is resolved once, after filepath.Clean. A state file in it must not be a symbolic link.
 	Directory string
-	Peer      Peer
-	// Resynchronize makes the other copy's data equal to this one's, through its ApplyWrite with session.
-	// Writes go on meanwhile, and are mirrored. It must return when ctx ends or the other copy stops answering.
-	// It reads through ReadLocal, and must compare what the disks hold: a page cache can keep a write that failed.
-	Resynchronize func(ctx context.Context, session Session) error
-	// PeerTimeout is how long a write waits for the other copy before this one continues alone.
-	// Peer.AdoptGeneration, which takes two fsync calls, gets twice as long.
-	PeerTimeout time.Duration
+	// Peers names the servers of the other copies, as HostConfig.Call expects them. Copy.SetPeers changes them.
+	Peers []string
+	// Resynchronize makes extents of the copy on session.Server equal to this one's, through its ApplyWrite with session.
+	// The extents are sorted, and can reach beyond the end of the volume. Writes go on meanwhile, and are mirrored. It must
+	// return when ctx ends. It reads through ReadLocal. If it compares before it copies, it must compare what the disks
+	// hold: a page cache can keep a write that failed.
+	Resynchronize func(ctx context.Context, session Session, extents []Extent) error
+	// CheckData, if set, is called before the copy answers another, and before it changes its state as the primary. An error
+	// fails that step and ends the term, so that a copy whose data is gone makes no other stale. It must be fast.
+	CheckData func() error
 	// Options are passed to each Acquire.
 	Options []volease.AcquireOption
-	// Logger receives the changes of role. Nil discards them. It is called from a separate goroutine, and loses
-	// events while it blocks.
-	Logger *slog.Logger
 }
 
-// Copy is one of the two copies of a volume. Its methods are safe for concurrent use, but only one call of
+// Copy is one copy of a volume. Its methods are safe for concurrent use, but only one call of
 // Run or Promote may be in progress.
 type Copy struct {
-	config     Config
-	lock       *os.File
-	logHandler *logging.Handler
-	fence      *Fence
-	state      stateFile
-	divergence divergence
+	host     *Host
+	ownsHost bool
+	config   CopyConfig
+	// volume is the text of config.Volume.
+	volume     string
+	id         CopyID
+	logger     *slog.Logger
+	closeFiles func() error
+
+	directory directory
+	fence     *Fence
+	state     durableState
+	counter   *counterFile
+
+	recentWrites recentWrites
+	servedBlocks servedBlocks
+	version      atomic.Pointer[dataVersion]
+	// peers changes only within an update of the state.
+	peers atomic.Pointer[[]string]
 	// term is the latest term of Run.
 	term atomic.Pointer[Term]
+	// staleGeneration is the last generation for which the lease was refused.
+	staleGeneration atomic.Pointer[volease.Generation]
+	// slowDiskCount is the number of handovers after the disk timeout since the last fast write.
+	slowDiskCount atomic.Int32
+	// changes is notified when the peers, a session or the replica set change.
+	changes notifier
 }
 
-// Open locks and loads config.Directory. If that is empty, the copy has no generation, and cannot become
-// primary before Initialize or its resynchronization.
-func Open(config Config) (*Copy, error) {
-	if config.Client == nil || config.Peer == nil || config.Resynchronize == nil || config.PeerTimeout < 0 {
-		return nil, errors.New("replica: Client, Peer and Resynchronize are required, and PeerTimeout must not be negative")
+// OpenCopy locks and loads config.Directory. If that is empty, the copy gets a new ID and has no generation, so it
+// cannot become primary before it is initialized or resynchronized. Concurrent calls share their commits.
+func (h *Host) OpenCopy(config CopyConfig) (*Copy, error) {
+	if config.Resynchronize == nil {
+		return nil, errors.New("replica: CopyConfig.Resynchronize is required")
 	}
-	config.PeerTimeout = cmp.Or(config.PeerTimeout, DefaultPeerTimeout)
-	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if err := validatePeers(config.Peers); err != nil {
+		return nil, err
+	}
+	config.Peers = slices.Clone(config.Peers)
+	if config.CheckData == nil {
+		config.CheckData = func() error { return nil }
+	}
 	if config.Directory != "" {
 		config.Directory = filepath.Clean(config.Directory) // The lock must be on the directory that filepath.Join names.
 	}
-	lock, err := openDirectory(config.Directory)
+	opened, err := openDirectory(config.Directory)
 	if err != nil {
 		return nil, fmt.Errorf("replica: %w", err)
 	}
-	c := &Copy{config: config, lock: lock}
+	c := &Copy{host: h, config: config, volume: config.Volume.String(), directory: opened}
+	c.logger, c.closeFiles = h.logger.With("volume", c.volume), sync.OnceValue(c.releaseDirectory)
+	c.setVersion(newDataVersion())
 	if err := c.loadDirectory(); err != nil {
-		return nil, errors.Join(err, atomicfile.UnlockAndClose(lock))
+		return nil, errors.Join(err, atomicfile.UnlockAndClose(opened.File))
 	}
-	c.logHandler = logging.NewHandler(config.Logger.Handler())
-	c.config.Logger = slog.New(c.logHandler)
+	if err = c.SetPeers(config.Peers...); err == nil {
+		err = h.addCopy(c)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.closeFiles())
+	}
 	return c, nil
 }
 
-func (c *Copy) loadDirectory() error {
-	err := syscall.Flock(int(c.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	if err != nil {
-		return fmt.Errorf("replica: lock %s, which another process may be using: %w", c.config.Directory, err)
-	}
-	if err := c.checkVolume(); err != nil {
-		return err
-	}
-	c.fence, err = loadFence(c.lock, "fence.json")
-	if err != nil {
-		return err
-	}
-	c.state.directory, c.state.path = c.lock, "generation.json"
-	c.state.current, err = loadValue[state](c.lock, c.state.path)
-	c.divergence.resetBase(c.state.current)
-	return err
-}
+// ID returns the ID under which replica sets list this copy.
+func (c *Copy) ID() CopyID { return c.id }
 
-// checkVolume binds a new directory to the volume, and refuses that of another.
-func (c *Copy) checkVolume() error {
-	const name = "volume.json"
-	expected := c.config.Volume.String()
-	switch stored, err := loadValue[string](c.lock, name); {
-	case err != nil || stored == expected:
-		return err
-	case stored == "":
-		return storeValue(c.lock, name, expected)
-	default:
-		return fmt.Errorf("replica: %s is a copy of %s, not of %s", c.config.Directory, stored, expected)
-	}
-}
-
-// OpenFile is os.OpenFile for the file name in the directory that Open has locked, even if Config.Directory now names
+// OpenFile is os.OpenFile for the file name in the directory that the copy has locked, even if its path now names
 // another. Open the data with it, or that may belong to another generation. A new file gets the mode 0600.
 func (c *Copy) OpenFile(name string, flag int) (*os.File, error) {
-	return atomicfile.OpenInDirectory(c.lock, name, flag)
+	return atomicfile.OpenInDirectory(c.directory.File, name, flag)
 }
 
-// Close unlocks the directory. No call may be in progress.
-func (c *Copy) Close() error {
-	c.logHandler.Close()
-	return atomicfile.UnlockAndClose(c.lock)
-}
-
-// Initialize stores the first generation. Call it on both copies when the volume is created, and never for
-// a replacement disk.
-func (c *Copy) Initialize() error {
-	_, err := c.state.update(func(s *state) error {
-		if s.HasGeneration {
-			return fmt.Errorf("replica: %s already has generation %s", c.config.Directory, s.Generation)
+// GetGeneration returns the stored generation, or ErrNoGeneration. A term that has ended cannot change it afterwards (G4).
+func (c *Copy) GetGeneration(context.Context) (volease.Generation, error) {
+	stored, err := c.state.update(func(s *state) error {
+		if !s.HasGeneration {
+			return ErrNoGeneration
 		}
-		s.HasGeneration = true
 		return nil
 	})
+	return stored.Generation, err
+}
+
+// InitializeSet stores the first generation. Call it once on each first copy of a new volume, with the IDs of all of
+// them, while their data is equal. Without IDs, this is the only first copy. Never call it for a copy that is added later.
+func (c *Copy) InitializeSet(members ...CopyID) error {
+	members = sortMembers(members, []CopyID{c.id})
+	if len(members) > MaxPeerCount+1 || members[0] == "" {
+		return fmt.Errorf("replica: members %q has an empty ID, or more than %d IDs", members, MaxPeerCount+1)
+	}
+	return c.initializeState(replicaSet{HasGeneration: true, Members: members}, checkpointList{{ID: string(members[0]), Copies: members}})
+}
+
+// Initialize is InitializeSet for first copies that do not know each other's IDs. There must be one other first copy for
+// each peer, or exactly one if there are no peers yet. The first primary resynchronizes the whole volume.
+func (c *Copy) Initialize() error {
+	anonymous := anonymousMembers{Count: max(1, len(c.getPeers()))}
+	return c.initializeState(replicaSet{HasGeneration: true, Members: []CopyID{c.id}, Anonymous: anonymous}, nil)
+}
+
+func (c *Copy) initializeState(set replicaSet, checkpoints checkpointList) error {
+	_, err := c.state.update(func(s *state) error {
+		if s.HasGeneration {
+			return fmt.Errorf("replica: %s already has generation %s", c.directory.path, s.Generation)
+		}
+		s.replicaSet, s.Checkpoints = set, checkpoints
+		return c.checkNotRebuilding(*s)
+	})
 	return err
+}
+
+// SetPeers replaces CopyConfig.Peers, to add, remove or replace copies. Call it on every copy that stays, because any
+// of them can become primary. The primary keeps a removed copy current until the copies on all of servers are.
+// Term.WaitForPeers tells when it may be deleted.
+func (c *Copy) SetPeers(servers ...string) error {
+	if err := validatePeers(servers); err != nil {
+		return err
+	}
+	servers = slices.Clone(servers)
+	err := c.state.change(func(s *state) {
+		c.peers.Store(&servers)
+		removed := slices.DeleteFunc(slices.Clone(s.Servers), c.hasPeer)
+		s.Servers = slices.Concat(removed[max(0, len(removed)-MaxPeerCount):], servers)
+	})
+	for _, server := range c.state.getSnapshot().Servers {
+		c.host.getDetector(server)
+	}
+	c.changes.notifyAll()
+	return err
+}
+
+func validatePeers(servers []string) error {
+	distinct := slices.Compact(slices.Sorted(slices.Values(servers)))
+	if len(servers) > MaxPeerCount || len(distinct) < len(servers) || slices.Contains(servers, "") {
+		return fmt.Errorf("replica: the peers %q must be at most %d distinct names that are not empty", servers, MaxPeerCount)
+	}
+	return nil
+}
+
+func (c *Copy) getPeers() []string { return *c.peers.Load() }
+
+func (c *Copy) hasPeer(server string) bool { return slices.Contains(c.getPeers(), server) }
+
+// Close waits for the calls of ApplyWrite in progress, and unlocks the directory. Run and Promote must have returned.
+func (c *Copy) Close() error {
+	if c.ownsHost {
+		return c.host.Close()
+	}
+	return c.closeFiles()
+}
+
+// Delete is Close for a copy that has been removed, or whose volume has been deleted. It also deletes the copy's ID and
+// state, so that the directory counts as empty. The caller removes the directory.
+func (c *Copy) Delete() error {
+	c.refuseCalls()
+	err := errors.Join(unix.Unlinkat(int(c.directory.Fd()), stateFileName, 0), c.directory.Sync())
+	if err == nil && c.host.log != nil {
+		err = c.host.log.writeKeys(nil, formatStateKey(c.id), formatTokenKey(c.id))
+	}
+	return errors.Join(err, c.Close())
+}
+
+// refuseCalls waits for the writes and updates in progress, and makes later ones fail.
+func (c *Copy) refuseCalls() {
+	c.host.removeCopy(c)
+	_ = c.fence.endSession(func() error {
+		c.fence.storeToken = func(uint64) error { return errClosed }
+		c.state.close(errClosed)
+		return nil
+	})
+}
+
+func (c *Copy) releaseDirectory() error {
+	c.refuseCalls()
+	return errors.Join(c.counter.file.Close(), atomicfile.UnlockAndClose(c.directory.File))
 }

@@ -6,16 +6,16 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
-const fileFormat = 1
-
-// syncsPerStoredValue is the number of fsync calls in storeValue: one for the file, and one for its directory.
+// syncsPerStoredValue is the number of fsync calls that an update of the state takes, in a directory or a stateLog.
 const syncsPerStoredValue = 2
 
 var errDirectoryReplaced = errors.New("is no longer the directory that was opened")
@@ -25,20 +25,29 @@ type versionedFile[T any] struct {
 	Value  T   `json:"value"`
 }
 
-// openDirectory prefers the absolute form of path, so that storeValue also detects a replaced working directory.
-func openDirectory(path string) (*os.File, error) {
-	if workingDirectory, err := os.Getwd(); err == nil && path != "" && !filepath.IsAbs(path) {
-		// filepath.Abs would remove a ".." that follows a link.
-		if directory, err := os.Open(workingDirectory + "/" + path); err == nil {
-			return directory, nil
-		}
-	}
-	return os.Open(path)
+// directory is an open directory with versioned files.
+type directory struct {
+	// File has the absolute path as its name, if that can be opened.
+	*os.File
+	// path is the caller's.
+	path string
 }
 
-// readFile takes path relative to directory. It refuses a symbolic link, which storeValue would replace.
-func readFile(directory *os.File, path string) ([]byte, error) {
-	file, err := atomicfile.OpenInDirectory(directory, path, os.O_RDONLY|syscall.O_NOFOLLOW)
+// openDirectory prefers the absolute form of path, so that storeValue also detects a replaced working directory.
+func openDirectory(path string) (directory, error) {
+	if workingDirectory, err := os.Getwd(); err == nil && path != "" && !filepath.IsAbs(path) {
+		// filepath.Abs would remove a ".." that follows a link.
+		if file, err := os.Open(workingDirectory + "/" + path); err == nil {
+			return directory{file, path}, nil
+		}
+	}
+	file, err := os.Open(path)
+	return directory{file, path}, err
+}
+
+// readFile refuses a symbolic link, which storeValue would replace.
+func (d directory) readFile(name string) ([]byte, error) {
+	file, err := atomicfile.OpenInDirectory(d.File, name, os.O_RDONLY|syscall.O_NOFOLLOW)
 	if err != nil {
 		return nil, err
 	}
@@ -46,43 +55,53 @@ func readFile(directory *os.File, path string) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
-// loadValue returns the zero value if path does not exist.
-func loadValue[T any](directory *os.File, path string) (T, error) {
-	var file versionedFile[T]
-	data, err := readFile(directory, path)
+// loadValue decodes the file into the element of valuesByFormat for its format. It changes none if the file does not exist.
+// The caller must have synced d: a killed process may have renamed the file without making that durable.
+func (d directory) loadValue(name string, valuesByFormat map[int]any) error {
+	data, err := d.readFile(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return file.Value, nil
+		return nil
 	}
 	if err == nil {
-		err = json.Unmarshal(data, &file)
+		err = decodeVersionedFile(data, valuesByFormat)
 	}
-	path = filepath.Join(directory.Name(), path)
 	if err != nil {
-		return file.Value, fmt.Errorf("replica: load %s: %w", path, err)
+		return fmt.Errorf("replica: load %s: %w", filepath.Join(d.Name(), name), err)
 	}
-	if file.Format != fileFormat {
-		return file.Value, fmt.Errorf("replica: %s has format %d, expected %d", path, file.Format, fileFormat)
-	}
-	return file.Value, nil
+	return nil
 }
 
-// storeValue takes path relative to directory. It fails if the next process, which opens directory by its name, would
-// not load value.
-func storeValue[T any](directory *os.File, path string, value T) error {
-	data, err := json.Marshal(versionedFile[T]{fileFormat, value})
+func decodeVersionedFile(data []byte, valuesByFormat map[int]any) error {
+	var file versionedFile[json.RawMessage]
+	if err := json.Unmarshal(data, &file); err != nil {
+		return err
+	}
+	value, isKnown := valuesByFormat[file.Format]
+	if !isKnown {
+		return fmt.Errorf("the format is %d, expected one of %v", file.Format, slices.Sorted(maps.Keys(valuesByFormat)))
+	}
+	return json.Unmarshal(file.Value, value)
+}
+
+// storeValue fails if the next process, which opens d by its path, would not load value.
+func (d directory) storeValue(name string, format int, value any) error {
+	data, err := json.Marshal(versionedFile[any]{format, value})
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.WriteInDirectory(directory, path, data, 0o600); err != nil {
+	if err := atomicfile.WriteInDirectory(d.File, name, data, 0o600); err != nil {
 		return err
 	}
-	openedInfo, descriptorError := directory.Stat()
-	currentInfo, pathError := os.Stat(directory.Name())
+	openedInfo, descriptorError := d.Stat()
+	currentInfo, pathError := os.Stat(d.Name())
+	if pathError != nil { // The working directory may have been renamed, without another taking its path.
+		currentInfo, pathError = os.Stat(d.path)
+	}
 	if err := errors.Join(descriptorError, pathError); err != nil {
 		return err
 	}
 	if !os.SameFile(openedInfo, currentInfo) {
-		return fmt.Errorf("replica: %s %w", filepath.Clean(directory.Name()), errDirectoryReplaced)
+		return fmt.Errorf("replica: %s %w", filepath.Clean(d.Name()), errDirectoryReplaced)
 	}
 	return nil
 }

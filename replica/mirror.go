@@ -2,176 +2,252 @@ package replica
 
 import (
 	"context"
-	"sync/atomic"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
 	"time"
-
-	"github.com/jinhae-cloud/volease"
 )
 
-// mirror is the primary's end of a Session.
+// errSlowPeer ends a session in which a request of the client may have waited for a whole peer timeout.
+var errSlowPeer = errors.New("the other copy has exceeded the peer timeout")
+
+// mirror is the primary's end of a Session with another copy.
 type mirror struct {
+	owner   *Copy
 	session Session
-	timeout time.Duration
-	// ctx ends with the first failed call, after which the other copy may lack a write.
+	// report is from the start of the session.
+	report report
+	// ctx ends with the session, at the latest with its first failed call.
 	ctx  context.Context
 	fail context.CancelCauseFunc
-	// isResynchronized is guarded by Term.mutex.
-	isResynchronized bool
-	// hasNewGeneration is set once this term has published a generation that the other copy did not have before this session.
-	hasNewGeneration atomic.Bool
+	// state is guarded by mirrorSet.mutex.
+	state mirrorState
 }
 
-// hasEqualData reports whether the other copy has every finished write, and no other. m may be nil.
-func (m *mirror) hasEqualData() bool { return m != nil && m.isResynchronized && m.ctx.Err() == nil }
-
-func (m *mirror) call(send func(context.Context, Session) error) error {
-	return m.callWithTimeout(m.timeout, send)
+// mirrorState is what the primary knows about another copy.
+type mirrorState struct {
+	set         replicaSet
+	checkpoints checkpointList
+	version     dataVersion
+	// isAttached is set once every write is sent to the copy. While the session lasts, it then differs only in dirtyRegions.
+	isAttached   bool
+	dirtyRegions bitmap
+	// hasServedData is set while the copy has every acknowledged write, every finished write of this term, and all data
+	// that a read has returned. It outlasts the session until a request needs the copy.
+	hasServedData bool
+	// isCopying is set once the resynchronization has got a slot.
+	isCopying bool
+	// needsCheckpoint is set until a checkpoint has recorded the result of a resynchronization.
+	needsCheckpoint bool
+	// hasBeenCurrent is set once the copy has been current in this session.
+	hasBeenCurrent bool
 }
 
-func (m *mirror) callWithTimeout(timeout time.Duration, send func(context.Context, Session) error) error {
+func (s mirrorState) hasEqualData() bool { return s.hasServedData && s.dirtyRegions.isEmpty() }
+
+// hasStoredSet reports whether the copy has stored set, which lists it.
+func (m *mirror) hasStoredSet(set replicaSet) bool {
+	return m.state.set.hasGenerationOf(set) && m.state.set.hasExactly(set.Members) && slices.Contains(set.Members, m.report.ID)
+}
+
+// isCurrent reports whether the copy runs, has equal data, and can win the lease, for a primary with set.
+func (m *mirror) isCurrent(set replicaSet) bool {
+	return m.ctx.Err() == nil && m.state.hasEqualData() && m.hasStoredSet(set)
+}
+
+func (m *mirror) sendWrite(w mirroredWrite, writePeer func(context.Context, Session) error) error {
+	return m.call(m.owner.host.config.PeerTimeout, w.Extent.Size, func(ctx context.Context) error {
+		return writePeer(ctx, m.session.addPayload(sessionPayload{Write: &w}))
+	})
+}
+
+// sendUpdate allows a peer timeout for each fsync, so that a disk that is fast enough for mirrored writes does not fail m.
+func (m *mirror) sendUpdate(u update) error {
+	return m.call(syncsPerStoredValue*m.owner.host.config.PeerTimeout, 0, func(ctx context.Context) error {
+		_, err := m.owner.sendRequest(ctx, m.session.Server, request{Method: methodUpdate, Session: m.session, Update: u})
+		return err
+	})
+}
+
+func (m *mirror) call(timeout time.Duration, byteCount int64, send func(context.Context) error) error {
 	if err := context.Cause(m.ctx); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(m.ctx, timeout)
+	ctx, cancel := m.owner.host.transport.limitCall(m.ctx, timeout, byteCount)
 	defer cancel()
-	err := send(ctx, m.session)
+	err := send(ctx)
 	if err != nil {
+		if errors.Is(context.Cause(ctx), ErrNoProgress) {
+			err = fmt.Errorf("%w of %s: %w", errSlowPeer, timeout, err)
+		}
 		m.fail(err)
 	}
 	return err
 }
 
-// maintainMirror runs one session after another until ctx ends.
-func (t *Term) maintainMirror(ctx context.Context) {
-	for ctx.Err() == nil {
-		session, err := t.openSession(ctx)
-		if err == nil {
-			err = t.runSession(ctx, session)
-			t.owner.config.Logger.Info("the session with the other copy has ended", "reason", err)
-		} else {
-			t.owner.config.Logger.Debug("no session with the other copy", "error", err)
+// mirrorSet decides which copies a term may count on. It does no I/O.
+type mirrorSet struct {
+	mutex sync.Mutex
+	ownID CopyID
+	// required has the members of the stored replica set and, from the start of an advance, those of its target.
+	required replicaSet
+	// attached has the latest attached mirror of each copy.
+	attached map[CopyID]*mirror
+	// version is that of the primary's data. It becomes termVersion with the first write.
+	version, termVersion dataVersion
+	// equalVersions has lists of versions with equal data, from earlier terms.
+	equalVersions [][]dataVersion
+	// startCount counts the term's start and each session with a member. advancedStartCount is its value before the last advance.
+	startCount, advancedStartCount int
+}
+
+func newMirrorSet(stored state, version dataVersion, equalVersions []dataVersion) *mirrorSet {
+	return &mirrorSet{
+		ownID: stored.ID, required: stored.replicaSet, attached: map[CopyID]*mirror{}, startCount: 1,
+		version: version, termVersion: newDataVersion(), equalVersions: [][]dataVersion{equalVersions},
+	}
+}
+
+func (s *mirrorSet) changeMirror(m *mirror, change func(*mirrorState)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change(&m.state)
+}
+
+func (s *mirrorSet) getState(m *mirror) mirrorState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return m.state
+}
+
+// selectMirrors returns the attached mirrors with a running session for which isSelected, which may read their state, is true.
+func (s *mirrorSet) selectMirrors(isSelected func(*mirror) bool) (selected []*mirror) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, m := range s.attached {
+		if m.ctx.Err() == nil && isSelected(m) {
+			selected = append(selected, m)
 		}
-		sleep(ctx, t.owner.getRetryInterval())
+	}
+	return selected
+}
+
+// attachMirror makes every later write go to m, which differs at most in dirtyRegions. No write may be in progress.
+// If hasServedData is set, those differences are writes that were neither acknowledged nor read.
+func (s *mirrorSet) attachMirror(m *mirror, dirtyRegions bitmap, hasServedData bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	m.state.needsCheckpoint = dirtyRegions.IsFull || m.report.IsRebuilding || m.report.IsRolledBack
+	if previous := s.attached[m.report.ID]; previous != nil {
+		previous.fail(errors.New("the copy has another session"))
+		if previous.state.hasEqualData() && previous.state.version == m.state.version {
+			dirtyRegions = bitmap{}
+		}
+	}
+	m.state.isAttached, m.state.dirtyRegions, m.state.hasServedData = true, dirtyRegions, hasServedData || dirtyRegions.isEmpty()
+	s.attached[m.report.ID] = m
+	if slices.Contains(s.required.Members, m.report.ID) {
+		s.startCount++
+	}
+	if len(s.equalVersions) <= MaxPeerCount {
+		s.equalVersions = append(s.equalVersions, m.report.EqualVersions)
+	}
+	for id, other := range s.attached {
+		isListed := func(list []dataVersion) bool {
+			return slices.Contains(list, s.version) && slices.Contains(list, other.state.version)
+		}
+		if other.ctx.Err() == nil && slices.ContainsFunc(s.equalVersions, isListed) {
+			other.state.dirtyRegions, other.state.hasServedData = bitmap{}, true
+		} else if other.ctx.Err() != nil && !other.state.hasServedData {
+			delete(s.attached, id)
+		}
 	}
 }
 
-func (t *Term) openSession(ctx context.Context) (Session, error) {
-	peer := t.owner.config.Peer
-	callContext, cancel := context.WithTimeout(ctx, t.owner.config.PeerTimeout)
-	defer cancel()
-	session, err := peer.OpenSession(callContext, t.lease.Token())
-	if err != nil {
-		t.peerSession.Store(nil)
-		return session, err
+// beginWrite returns the version that the primary's data has from now on, and the mirrors that must get the write.
+func (s *mirrorSet) beginWrite() (dataVersion, []*mirror) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.version = s.termVersion
+	mirrors := make([]*mirror, 0, len(s.attached))
+	for _, m := range s.attached {
+		m.state.version = dataVersion(m.session.ID)
+		mirrors = append(mirrors, m)
 	}
-	own, err := t.owner.GetGeneration(ctx)
-	if err != nil {
-		return session, err
-	}
-	other, err := peer.GetGeneration(callContext)
-	t.peerSession.Store(&peerSession{session: session, generation: other, hasGeneration: err == nil})
-	if err == nil && other == own {
-		return session, nil
-	}
-	return session, t.becomeSoleCopy(ctx) // G1
+	return s.version, mirrors
 }
 
-// runSession keeps the order of G1: mirror every write, finish copying, clear the flag, send the generation.
-func (t *Term) runSession(ctx context.Context, session Session) error {
-	m := &mirror{session: session, timeout: t.owner.config.PeerTimeout}
-	m.ctx, m.fail = context.WithCancelCause(ctx)
-	defer m.fail(nil)
-	t.mutex.Lock()
-	t.mirror = m
-	t.mutex.Unlock()
-	if err := t.owner.config.Resynchronize(m.ctx, session); err != nil {
-		return err
+// recordRead handles a read of extent, which may have returned a write that a crash has left on some copies only.
+func (s *mirrorSet) recordRead(extent Extent) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, m := range s.attached {
+		if m.state.dirtyRegions.overlapsExtent(extent) {
+			m.state.hasServedData = false
+		}
 	}
-	// Without the flag, this copy may need the other's answer (G4). An empty one would have none until the last step.
-	if err := t.sendGeneration(m, volease.Generation{}); err != nil {
-		return err
-	}
-	stored, err := t.clearSoleCopy(m)
-	if err != nil {
-		return err
-	}
-	t.owner.config.Logger.Info("the other copy is resynchronized", "generation", stored.Generation)
-	// The repetition detects a replaced disk while there are no writes.
-	for err == nil {
-		err = t.sendStoredGeneration(m)
-		sleep(m.ctx, t.owner.config.Client.LeaseDuration())
-	}
-	return err
 }
 
-// sendGeneration allows m.timeout for each fsync, so that a disk that is fast enough for mirrored writes does not fail m.
-func (t *Term) sendGeneration(m *mirror, generation volease.Generation) error {
-	return m.callWithTimeout(syncsPerStoredValue*m.timeout, func(ctx context.Context, session Session) error {
-		return t.owner.config.Peer.AdoptGeneration(ctx, session, generation)
-	})
+// canAnswerRead reports whether every copy that can win the lease has the data that this term has served (G1).
+func (s *mirrorSet) canAnswerRead() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range s.required.Members {
+		if m := s.attached[id]; id != s.ownID && (m == nil || !m.state.hasServedData) {
+			return false
+		}
+	}
+	return s.required.Anonymous.Count == 0
 }
 
-// sendStoredGeneration holds advanceMutex, or it could replace the generation of a concurrent advanceBothCopies.
-func (t *Term) sendStoredGeneration(m *mirror) error {
-	t.advanceMutex.Lock()
-	defer t.advanceMutex.Unlock()
-	stored, err := t.owner.state.get()
-	if err != nil {
-		return err
-	}
-	if err := t.sendGeneration(m, stored.Generation); err != nil {
-		return err
-	}
-	t.owner.divergence.confirmBase()
-	return nil
+// canAcknowledgeWrite also requires an advance since the start of each member, so that an earlier duplicate of its directory is stale.
+func (s *mirrorSet) canAcknowledgeWrite() bool {
+	s.mutex.Lock()
+	hasAdvanced := s.advancedStartCount == s.startCount
+	s.mutex.Unlock()
+	return hasAdvanced && s.canAnswerRead()
 }
 
-// advanceBothCopies precedes the acknowledgement of a session's first mirrored write, so that a duplicate of either
-// copy from before the session is stale. It publishes last, so each copy can win at every step. If the mirror fails,
-// it returns nil and leaves the advance to commitLocalData. The caller holds t.mutex for reading.
-func (t *Term) advanceBothCopies(ctx context.Context) error {
-	m := t.mirror
-	isNeeded := func() bool { return m.hasEqualData() && !m.hasNewGeneration.Load() }
-	if !isNeeded() {
-		return nil
-	}
-	t.advanceMutex.Lock()
-	defer t.advanceMutex.Unlock()
-	if !isNeeded() {
-		return nil
-	}
-	peer := t.peerSession.Load()
-	generation, err := t.storeNextGeneration()
-	if err != nil {
-		return err
-	}
-	if isAdopted := t.sendGeneration(m, generation) == nil; !isAdopted {
-		return nil
-	}
-	t.owner.divergence.advanceBase(generation)
-	t.peerSession.CompareAndSwap(peer, &peerSession{session: m.session, generation: generation, hasGeneration: true})
-	if _, err := t.updateState(func(s *state) { s.Advance = pendingAdvance{} }); err != nil {
-		return err
-	}
-	err = t.publishGeneration(ctx, generation)
-	m.hasNewGeneration.Store(err == nil)
-	return err
+// advance is a change of the replica set that is in progress.
+type advance struct {
+	target []CopyID
+	// mirrors has the other members of target.
+	mirrors    []*mirror
+	startCount int
 }
 
-// clearSoleCopy fails if a write has missed the other copy since m began.
-func (t *Term) clearSoleCopy(m *mirror) (state, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if err := context.Cause(m.ctx); err != nil {
-		return state{}, err
+// planAdvance selects the copies that have the served data and a session on a server for which isKept is true.
+func (s *mirrorSet) planAdvance(isKept func(server string) bool) advance {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	a := advance{target: []CopyID{s.ownID}, startCount: s.startCount}
+	for id, m := range s.attached {
+		if m.ctx.Err() == nil && m.state.hasServedData && isKept(m.session.Server) {
+			a.target, a.mirrors = append(a.target, id), append(a.mirrors, m)
+		}
 	}
-	m.isResynchronized = true
-	stored, err := t.updateState(func(s *state) {
-		m.hasNewGeneration.Store(t.hasAdvancedAlone(*s))
-		s.IsSoleCopy, s.Advance = false, pendingAdvance{}
-	})
-	if err == nil {
-		t.owner.divergence.proposeBase(stored.Generation)
+	slices.Sort(a.target)
+	// From this moment, a write that misses a joining copy must wait for another advance.
+	s.required.Members = sortMembers(s.required.Members, a.target)
+	return a
+}
+
+// finishAdvance is called once the primary has stored a.target.
+func (s *mirrorSet) finishAdvance(a advance) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.required, s.advancedStartCount = replicaSet{Members: a.target}, a.startCount
+}
+
+func (s *mirrorSet) listEqualVersions() []dataVersion {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	versions := []dataVersion{s.version}
+	for _, m := range s.attached {
+		if m.state.hasEqualData() {
+			versions = append(versions, m.state.version)
+		}
 	}
-	return stored, err
+	return versions
 }

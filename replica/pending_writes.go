@@ -7,39 +7,46 @@ import (
 	"sync"
 )
 
-// pendingWrites is the set of writes in progress. The zero value is empty.
+// pendingWrites numbers the writes of a term, and has those in progress. The zero value is empty.
 type pendingWrites struct {
-	mutex sync.Mutex
+	mutex        sync.Mutex
+	lastSequence uint64
 	// channels has one channel for each write, which is closed at its end.
-	channels map[chan struct{}]struct{}
+	channels map[uint64]chan struct{}
 }
 
-func (p *pendingWrites) addWrite() (finishWrite func()) {
+func (p *pendingWrites) addWrite() (sequence uint64, finishWrite func()) {
 	done := make(chan struct{})
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.channels == nil {
-		p.channels = map[chan struct{}]struct{}{}
+		p.channels = map[uint64]chan struct{}{}
 	}
-	p.channels[done] = struct{}{}
-	return func() {
+	p.lastSequence++
+	sequence = p.lastSequence
+	p.channels[sequence] = done
+	return sequence, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		delete(p.channels, done)
+		delete(p.channels, sequence)
 		close(done)
 	}
+}
+
+func (p *pendingWrites) getLastSequence() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.lastSequence
 }
 
 // waitForWrites waits for the writes that began before the call. Later writes neither wait nor delay it.
 func (p *pendingWrites) waitForWrites(ctx context.Context) error {
 	p.mutex.Lock()
-	channels := slices.Collect(maps.Keys(p.channels))
+	channels := slices.Collect(maps.Values(p.channels))
 	p.mutex.Unlock()
 	for _, done := range channels {
-		select {
-		case <-done:
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := waitForClose(ctx, done); err != nil {
+			return err
 		}
 	}
 	return nil

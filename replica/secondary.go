@@ -1,54 +1,113 @@
 package replica
 
 import (
-	"context"
+	"crypto/rand"
 	"errors"
-
-	"github.com/jinhae-cloud/volease"
+	"fmt"
 )
 
-// ErrNoGeneration means that a copy is empty or restored, and has not been resynchronized.
-var ErrNoGeneration = errors.New("replica: the copy has no generation")
+// dataVersion names the last session or term that has changed a copy's data. It is random after a restart. A primary knows
+// which versions have all of its writes, so its successor needs no bitmap to tell that they are equal.
+type dataVersion string
 
-// Peer carries calls to the methods of the same names of the other Copy. It must not cache their results, and
-// every call, also for data, must name the volume and the calling process. The receiver refuses the calls for another
-// volume, and its own. AdoptGeneration must not time out before the deadline of ctx.
-type Peer interface {
-	GetGeneration(ctx context.Context) (volease.Generation, error)
-	OpenSession(ctx context.Context, token uint64) (Session, error)
-	AdoptGeneration(ctx context.Context, session Session, generation volease.Generation) error
-}
+func newDataVersion() dataVersion { return dataVersion(rand.Text()) }
 
-// GetGeneration returns the stored generation, or ErrNoGeneration. A term that has ended cannot change it afterwards (G4).
-func (c *Copy) GetGeneration(context.Context) (volease.Generation, error) {
-	stored, err := c.state.get()
-	if err == nil && !stored.HasGeneration {
-		err = ErrNoGeneration
+func (c *Copy) setVersion(version dataVersion) { c.version.Store(&version) }
+
+func (c *Copy) handleRequest(r request) (answer response, err error) {
+	if err := c.config.CheckData(); err != nil {
+		return answer, err
 	}
-	return stored.Generation, err
+	switch r.Method {
+	case methodGetReport:
+		answer.Report, err = c.buildReport()
+		answer.Report.Checkpoints = nil
+	case methodOpenSession:
+		if answer.Session, err = c.fence.OpenSession(r.Session.Token); err == nil {
+			answer.Report, err = c.buildReport()
+			answer.Report.EqualVersions = c.term.Load().listEqualVersions()
+		}
+	case methodUpdate:
+		err = c.applyUpdate(r.Session, r.Update)
+	default:
+		err = fmt.Errorf("replica: the method %q is unknown", r.Method)
+	}
+	return answer, err
 }
 
-// OpenSession begins a session with the primary that has token, after the writes of earlier ones have finished.
-func (c *Copy) OpenSession(_ context.Context, token uint64) (Session, error) {
-	return c.fence.OpenSession(token)
+func (c *Copy) buildReport() (report, error) {
+	snapshot := c.state.getSnapshot()
+	r := report{state: snapshot.state, IsChanging: snapshot.isChanging, Counter: c.counter.getValue(), Version: *c.version.Load()}
+	r.Servers = nil
+	return r, snapshot.err
 }
 
-// ApplyWrite runs write for the primary, or returns ErrFenced if session has ended.
+// ApplyWrite runs write for the primary, or returns ErrFenced if session has ended. The pieces of one Term.Write may take several calls.
 func (c *Copy) ApplyWrite(session Session, write func() error) error {
-	return c.fence.Admit(session, write)
+	session, payload, err := session.splitPayload()
+	if err != nil {
+		return err
+	}
+	return c.fence.Admit(session, func() error {
+		if err := c.prepareWrite(session, payload); err != nil {
+			return err
+		}
+		return write()
+	})
 }
 
-// AdoptGeneration stores the primary's generation, after its resynchronization of this copy in session (G1).
-// The zero generation never replaces another one.
-func (c *Copy) AdoptGeneration(_ context.Context, session Session, generation volease.Generation) error {
-	return c.ApplyWrite(session, func() error {
-		_, err := c.state.update(func(s *state) error {
-			if !s.HasGeneration || generation != (volease.Generation{}) {
-				*s = state{HasGeneration: true, Generation: generation}
-				c.divergence.resetBase(*s)
+// prepareWrite has nothing to do without a payload, because a resynchronization has marked its regions in advance.
+func (c *Copy) prepareWrite(session Session, payload sessionPayload) error {
+	switch w := payload.Write; {
+	case w != nil:
+		c.setVersion(dataVersion(session.ID))
+		if err := w.Extent.validate(); err != nil {
+			return err
+		}
+		return errors.Join(c.counter.raiseTo(writeCounter{Begun: w.Position, Acknowledged: w.Acknowledged}), c.markIntent(*w))
+	case payload.Report != nil: // A primary without replica sets returns the session as it got it, and states no extent.
+		c.setVersion(newDataVersion())
+		return c.state.change(func(s *state) { s.Checkpoints, s.IsRebuilding = nil, s.IsRebuilding || !s.HasGeneration })
+	default:
+		return nil
+	}
+}
+
+func (c *Copy) applyUpdate(session Session, u update) error {
+	return c.fence.Admit(session, func() error {
+		if c.counter.getValue().Begun.isBefore(u.Begun) {
+			if err := c.counter.raiseTo(writeCounter{Begun: u.Begun}); err != nil {
+				return err
 			}
-			return nil
+		}
+		return c.state.change(func(s *state) {
+			if r := u.Resynchronization; r != nil {
+				c.setVersion(dataVersion(session.ID))
+				s.Checkpoints = s.Checkpoints.markRegions(r.Regions)
+				s.IsRebuilding, s.IsRolledBack = s.IsRebuilding || r.IsRebuild, s.IsRolledBack || r.IsRolledBack
+			}
+			if u.Checkpoint != nil {
+				c.applyCheckpoint(s, *u.Checkpoint)
+			}
+			if u.Set != nil {
+				s.replicaSet, s.IsRebuilding, s.IsRolledBack = s.mergeSet(*u.Set), false, false
+				c.servedBlocks.resetBase(s.Generation, c.counter.getValue().Acknowledged)
+			}
 		})
+	})
+}
+
+// MarkDamaged makes the primary resynchronize extent of this secondary, for example after a checksum mismatch. It ends the
+// primary's session, so it must not be called within ApplyWrite. A primary calls RepairLocal instead.
+func (c *Copy) MarkDamaged(extent Extent) error {
+	if err := extent.validate(); err != nil {
 		return err
+	}
+	return c.fence.endSession(func() error {
+		if c.getValidTerm() != nil {
+			return errors.New("replica: MarkDamaged was called on the primary")
+		}
+		c.setVersion(newDataVersion())
+		return c.state.change(func(s *state) { s.Checkpoints = s.Checkpoints.markRegions(bitmap{}.addExtents(extent)) })
 	})
 }

@@ -2,65 +2,90 @@ package replica
 
 import (
 	"context"
-	"os"
+	"reflect"
 	"sync"
-
-	"github.com/jinhae-cloud/volease"
+	"sync/atomic"
 )
 
-// state is what a copy stores about its data. The zero value describes an empty or restored disk.
+// state is what a copy stores atomically. Its slices are never changed in place.
 type state struct {
-	HasGeneration bool               `json:"has_generation"`
-	Generation    volease.Generation `json:"generation"`
-	IsSoleCopy    bool               `json:"is_sole_copy"`
-	Advance       pendingAdvance     `json:"advance,omitzero"`
+	ID CopyID `json:"id"`
+	replicaSet
+	// IsRebuilding is set while a resynchronization overwrites a stale or empty copy, whose data is then of no single time.
+	IsRebuilding bool `json:"is_rebuilding,omitzero"`
+	// IsRolledBack is set if a write counter shows that the data may be older than the generation states.
+	IsRolledBack bool           `json:"is_rolled_back,omitzero"`
+	Checkpoints  checkpointList `json:"checkpoints,omitzero"`
+	// Servers has the peers, after the removed peers that may still have a member.
+	Servers []string `json:"servers,omitzero"`
 }
 
-// pendingAdvance states, if IsPending is set, that the copy has acknowledged no write and served nothing alone since it had
-// the generation Previous. It must be cleared before either.
-type pendingAdvance struct {
-	IsPending bool               `json:"is_pending"`
-	Previous  volease.Generation `json:"previous"`
-}
-
-// stateFile is a durable state.
-type stateFile struct {
-	directory *os.File
-	path      string
-	mutex     sync.Mutex
-	current   state
-	// err is set for good once a write has failed, because the file may then have either value.
+// stateSnapshot is a state that is on the disk.
+type stateSnapshot struct {
+	state
+	// err is set for good once a write has failed, because the disk may then have either value.
 	err error
-	// onChange, if set, is called after each write.
-	onChange context.CancelFunc
+	// isChanging is set during an update, which may have passed its check of the lease.
+	isChanging bool
 }
 
-func (f *stateFile) get() (state, error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.current, f.err
+// durableState orders the updates of a copy's state.
+type durableState struct {
+	store    func(state) error
+	snapshot atomic.Pointer[stateSnapshot]
+	mutex    sync.Mutex
+	// onCandidacyChange, if set, is called after each update that outdates a request for the lease.
+	onCandidacyChange context.CancelFunc
 }
 
-func (f *stateFile) setChangeHandler(onChange context.CancelFunc) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.onChange = onChange
+// getSnapshot does not wait for the disk.
+func (d *durableState) getSnapshot() *stateSnapshot { return d.snapshot.Load() }
+
+// watchCandidacy returns the state after any update in progress, and sets onCandidacyChange.
+func (d *durableState) watchCandidacy(onChange context.CancelFunc) (state, error) {
+	return d.update(func(*state) error {
+		d.onCandidacyChange = onChange
+		return nil
+	})
 }
 
-// update stores what change makes of the state, unless change fails.
-func (f *stateFile) update(change func(*state) error) (state, error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	next := f.current
-	if err := change(&next); err != nil {
-		return state{}, err
+// change is update for a change that cannot fail.
+func (d *durableState) change(apply func(*state)) error {
+	_, err := d.update(func(s *state) error {
+		apply(s)
+		return nil
+	})
+	return err
+}
+
+// update stores what apply makes of the state, unless apply fails.
+func (d *durableState) update(apply func(*state) error) (state, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	previous := d.getSnapshot()
+	if previous.err != nil {
+		return previous.state, previous.err
 	}
-	if f.err == nil && next != f.current {
-		f.err = storeValue(f.directory, f.path, next)
-		f.current = next
-		if f.onChange != nil {
-			f.onChange()
-		}
+	d.snapshot.Store(&stateSnapshot{state: previous.state, isChanging: true})
+	next := stateSnapshot{state: previous.state}
+	if err := apply(&next.state); err != nil || reflect.DeepEqual(next.state, previous.state) {
+		d.snapshot.Store(previous)
+		return previous.state, err
 	}
-	return f.current, f.err
+	if next.err = d.store(next.state); next.err != nil {
+		next.state = previous.state
+	}
+	d.snapshot.Store(&next)
+	isOutdated := next.err != nil || next.IsRolledBack != previous.IsRolledBack || !reflect.DeepEqual(next.replicaSet, previous.replicaSet)
+	if isOutdated && d.onCandidacyChange != nil {
+		d.onCandidacyChange()
+	}
+	return next.state, next.err
+}
+
+// close makes every later update fail with err.
+func (d *durableState) close(err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.snapshot.Store(&stateSnapshot{state: d.getSnapshot().state, err: err})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jinhae-cloud/volease"
 )
@@ -16,19 +17,19 @@ var ErrNotPrimary = errors.New("replica: the term has ended")
 type Term struct {
 	owner *Copy
 	lease *volease.Lease
-	// mutex is held for reading during each write and each commit. It guards mirror, which is nil before the first session.
-	mutex  sync.RWMutex
-	mirror *mirror
-	writes pendingWrites
-	// peerSession is nil while the other copy does not answer. repairCount rises at the end of each local write of RepairLocal.
-	peerSession atomic.Pointer[peerSession]
+	// contacted is closed once each peer has had its first chance to stay in the replica set.
+	contacted chan struct{}
+	// mutex is held for reading during each write and each commit.
+	mutex sync.RWMutex
+	// advanceMutex is held during each advance. It is locked after mutex.
+	advanceMutex sync.Mutex
+	mirrors      *mirrorSet
+	links        linkSet
+	writes       pendingWrites
+	// repairCount rises at the end of each local write of RepairLocal.
 	repairCount atomic.Uint64
 	// diskError is the failure of this copy's disk that ended the term.
 	diskError atomic.Pointer[error]
-	// advanceMutex lets concurrent writes share one advance.
-	advanceMutex sync.Mutex
-	// hasPublished is set once this term has published a generation.
-	hasPublished atomic.Bool
 }
 
 // Lease returns the term's lease.
@@ -37,16 +38,19 @@ func (t *Term) Lease() *volease.Lease { return t.lease }
 // OpenSession begins a session for the volume's client, after the writes of earlier ones have finished. The client
 // needs one before its first request, and a new one after each write whose outcome it does not know.
 func (t *Term) OpenSession() (Session, error) {
-	if err := t.checkLease(); err != nil {
+	if err := t.checkValidity(); err != nil {
 		return Session{}, err
 	}
 	return t.owner.fence.OpenSession(t.lease.Token())
 }
 
 // Read runs read for extent, and waits for the writes that it may have seen. If it returns nil, the result may be sent to
-// the client: no later primary has older data. read runs again after a concurrent RepairLocal, and must fail only if the disk
-// does. That ends the term, as in Write, unless the other copy is stale.
+// the client: no later primary has older data. read may call RepairLocal, and runs again after any repair. It must fail only
+// if the disk does. The volume then moves to a standby, and Copy.Run returns the error. Without a standby, the term goes on.
 func (t *Term) Read(ctx context.Context, extent Extent, read func() error) error {
+	if err := t.beginRequest(ctx, extent); err != nil {
+		return err
+	}
 	for {
 		repairCount := t.repairCount.Load()
 		if err := t.readDisk(read); err != nil {
@@ -68,137 +72,149 @@ func (t *Term) commitRead(ctx context.Context, extent Extent, repairCount uint64
 	if t.repairCount.Load() != repairCount {
 		return false, nil
 	}
-	return true, t.commitLocalData(ctx, extent)
+	t.mirrors.recordRead(extent)
+	return true, t.commitRequest(ctx, extent, t.mirrors.canAnswerRead)
 }
 
-// Write runs writeLocal for extent, and writePeer if the other copy has a session. writePeer must pass the write to that
-// copy's ApplyWrite. session is the client's; if it has ended, the error is ErrFenced. If Write returns nil,
-// the write may be acknowledged. An error from writeLocal ends the term, and Copy.Run returns it.
+// Write runs writeLocal for extent and, concurrently, writePeer for each other copy that has a session. writePeer must pass the
+// write to ApplyWrite of the copy on its session's Server. session is the client's; if it has ended, the error is ErrFenced.
+// If Write returns nil, the write may be acknowledged. An error from writeLocal ends the term, and Copy.Run returns it.
 func (t *Term) Write(ctx context.Context, session Session, extent Extent, writeLocal func() error, writePeer func(context.Context, Session) error) error {
+	if err := t.beginRequest(ctx, extent); err != nil {
+		return err
+	}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
+	w := mirroredWrite{Extent: extent, Acknowledged: t.owner.counter.getValue().Acknowledged}
 	err := t.owner.fence.Admit(session, func() error {
-		if err := t.checkLease(); err != nil {
+		if err := t.checkValidity(); err != nil {
 			return err
 		}
-		defer t.writes.addWrite()()
-		return t.writeCopies(writeLocal, writePeer)
+		sequence, finishWrite := t.writes.addWrite()
+		defer finishWrite()
+		w.Position = position{Token: t.lease.Token(), Sequence: sequence}
+		return t.writeCopies(w, writeLocal, writePeer)
 	})
 	if err != nil {
 		return err
 	}
-	if err := t.advanceBothCopies(ctx); err != nil {
+	if err := t.commitRequest(ctx, extent, t.mirrors.canAcknowledgeWrite); err != nil {
 		return err
 	}
-	return t.commitLocalData(ctx, extent)
+	if err := t.writeDisk(func() error { return t.owner.counter.raiseTo(writeCounter{Acknowledged: w.Position}) }); err != nil {
+		return err
+	}
+	return t.checkValidity()
 }
 
-// writeCopies ends the term if writeLocal fails, so that the other copy can take over.
-func (t *Term) writeCopies(writeLocal func() error, writePeer func(context.Context, Session) error) error {
-	var peerCall sync.WaitGroup
-	if t.mirror != nil {
-		peerCall.Go(func() { _ = t.mirror.call(writePeer) }) // call records the failure.
+func (t *Term) beginRequest(ctx context.Context, extent Extent) error {
+	if err := extent.validate(); err != nil {
+		return err
 	}
-	err := t.accessDisk(writeLocal)
-	if err != nil {
-		t.fail(err)
-	}
-	peerCall.Wait()
-	return err
+	return waitForClose(ctx, t.contacted)
 }
 
-// commitLocalData ensures that every later primary has this copy's data: either the other copy is known to have it,
-// or this one becomes the sole copy (G1). A new term does not know, because a crash may have left a write on one
-// copy only. The caller holds t.mutex for reading.
-func (t *Term) commitLocalData(ctx context.Context, extent Extent) error {
-	if !t.mirror.hasEqualData() {
-		t.owner.divergence.addExtent(extent)
-		if err := t.becomeSoleCopy(ctx); err != nil {
+func (t *Term) writeCopies(w mirroredWrite, writeLocal func() error, writePeer func(context.Context, Session) error) error {
+	if err := t.raiseCounter(w.Position); err != nil {
+		return err
+	}
+	version, mirrors := t.mirrors.beginWrite()
+	t.owner.setVersion(version)
+	var peerCalls sync.WaitGroup
+	defer peerCalls.Wait()
+	for _, m := range mirrors {
+		peerCalls.Go(func() {
+			if m.sendWrite(w, writePeer) != nil {
+				t.mirrors.changeMirror(m, func(s *mirrorState) { s.hasServedData = false })
+			}
+		})
+	}
+	return t.writeData(w, writeLocal)
+}
+
+func (t *Term) raiseCounter(begun position) error {
+	return t.writeDisk(func() error { return t.owner.counter.raiseTo(writeCounter{Begun: begun, PrimaryToken: begun.Token}) })
+}
+
+// commitRequest ensures that every later primary has this copy's data of extent. It advances until isCommitted
+// reports that every member of the replica set has it (G1). The caller holds t.mutex for reading.
+func (t *Term) commitRequest(ctx context.Context, extent Extent, isCommitted func() bool) error {
+	for !isCommitted() {
+		if err := t.advanceUnless(ctx, isCommitted); err != nil {
 			return err
 		}
-	} else {
-		t.owner.divergence.addMirroredExtent(extent)
 	}
-	return t.checkLease()
+	t.owner.servedBlocks.addExtent(t.owner.state.getSnapshot().Generation, t.owner.counter.getValue().Acknowledged, extent)
+	return t.checkValidity()
 }
 
-func (t *Term) checkLease() error {
-	if !t.lease.IsValid() {
+// checkValidity is the only test of whether this copy may act as primary. The fence reveals a successor even if the clock has stopped.
+func (t *Term) checkValidity() error {
+	if !t.lease.IsValid() || t.owner.fence.Token() != t.lease.Token() {
 		return ErrNotPrimary
 	}
 	return nil
 }
 
 // updateState checks the lease under the state's lock, so that no change follows an answer to the next holder (G4).
-func (t *Term) updateState(change func(*state)) (state, error) {
-	var stored state
-	err := t.accessDisk(func() (err error) {
+func (t *Term) updateState(change func(*state)) (stored state, err error) {
+	err = t.writeDisk(func() (err error) {
 		stored, err = t.owner.state.update(func(s *state) error {
+			if err := t.checkValidity(); err != nil {
+				return err
+			}
 			change(s)
-			return t.checkLease()
+			return t.owner.config.CheckData()
 		})
 		return err
 	})
-	if err != nil && !errors.Is(err, ErrNotPrimary) {
-		t.fail(err)
-	}
 	return stored, err
 }
 
-// hasAdvancedAlone ignores the flag of an earlier term, because a duplicate of this copy may have the same state.
-func (t *Term) hasAdvancedAlone(stored state) bool { return stored.IsSoleCopy && t.hasPublished.Load() }
+// Transfer is Lease.Transfer after the writes in progress. Every current copy stays current, and nothing is resynchronized.
+// server is a volease.Config.Name, or empty for the first standby. After volease.ErrNoStandby, the term goes on.
+func (t *Term) Transfer(ctx context.Context, server string) error {
+	// A copy that has just stored a generation is no standby until it has repeated its request.
+	for deadline := time.Now().Add(t.owner.host.config.PeerTimeout); ; sleep(ctx, t.owner.host.getRetryInterval()) {
+		err := t.lease.ConfirmTransfer(ctx, server) // No write waits for a standby that does not answer.
+		if err == nil {
+			t.excludeChanges(func() { err = t.lease.Transfer(ctx, server) })
+		}
+		successors := t.mirrors.selectMirrors(func(m *mirror) bool { return m.state.hasServedData })
+		if !errors.Is(err, volease.ErrNoStandby) || len(successors) == 0 || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
 
-func (t *Term) becomeSoleCopy(ctx context.Context) error {
+// excludeChanges runs action while no write or advance is in progress.
+func (t *Term) excludeChanges(action func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	t.advanceMutex.Lock()
 	defer t.advanceMutex.Unlock()
-	stored, err := t.owner.state.get()
-	if err != nil || t.hasAdvancedAlone(stored) {
-		return err
-	}
-	return t.advanceGeneration(ctx)
-}
-
-// advanceGeneration stores a new generation, has a majority accept it, and only then sets the flag (G1).
-func (t *Term) advanceGeneration(ctx context.Context) error {
-	generation, err := t.storeNextGeneration()
-	if err != nil {
-		return err
-	}
-	if err := t.publishGeneration(ctx, generation); err != nil {
-		return err
-	}
-	if _, err := t.updateState(func(s *state) { s.IsSoleCopy, s.Advance = true, pendingAdvance{} }); err != nil {
-		return err
-	}
-	t.owner.config.Logger.Warn("continuing as the sole copy", "generation", generation)
-	return nil
-}
-
-// storeNextGeneration keeps the flag: if that is set, the other copy is already stale.
-func (t *Term) storeNextGeneration() (volease.Generation, error) {
-	stored, err := t.updateState(func(s *state) {
-		if s.HasGeneration && !s.IsSoleCopy && !s.Advance.IsPending {
-			s.Advance = pendingAdvance{IsPending: true, Previous: s.Generation}
-		}
-		s.HasGeneration, s.Generation = true, s.Generation.Next(t.lease.Token())
-	})
-	return stored.Generation, err
-}
-
-func (t *Term) publishGeneration(ctx context.Context, generation volease.Generation) error {
-	if err := t.lease.PublishGeneration(ctx, generation); err != nil {
-		return errors.Join(t.checkLease(), err)
-	}
-	t.hasPublished.Store(true)
-	return nil
+	action()
 }
 
 // release ends the term after the writes in progress.
 func (t *Term) release() {
-	t.mutex.Lock()
-	t.lease.StartRelease()
-	t.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), t.owner.config.PeerTimeout)
+	t.excludeChanges(t.lease.StartRelease)
+	ctx, cancel := context.WithTimeout(context.Background(), t.owner.host.config.PeerTimeout)
 	defer cancel()
 	_ = t.lease.Release(ctx) // The release goes on in the background, or the lease expires.
+}
+
+// waitForPeerCalls lets the writes that are in progress at the end of the lease reach the other copies, which then stay equal.
+func (t *Term) waitForPeerCalls() {
+	ctx, cancel := context.WithTimeout(context.Background(), t.owner.host.config.PeerTimeout)
+	defer cancel()
+	_ = t.writes.waitForWrites(ctx) // The write-intent bitmap covers the remaining ones.
+}
+
+// listEqualVersions must be called after the fence has ended the writes of t, which may be nil.
+func (t *Term) listEqualVersions() []dataVersion {
+	if t == nil || t.diskError.Load() != nil {
+		return nil
+	}
+	return t.mirrors.listEqualVersions()
 }

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+)
+
+// advanceUnless lets concurrent callers share one advance.
+func (t *Term) advanceUnless(ctx context.Context, isDone func() bool) error {
+	t.advanceMutex.Lock()
+	defer t.advanceMutex.Unlock()
+	if isDone() {
+		return nil
+	}
+	return t.advanceGeneration(ctx)
+}
+
+// advanceGeneration changes the replica set to the copies that have the served data and a session (G1, steps 2 to 4).
+// A removed peer stays until all others are current. The caller holds advanceMutex.
+func (t *Term) advanceGeneration(ctx context.Context) error {
+	c := t.owner
+	defer c.changes.notifyAll()
+	previous, peers := c.state.getSnapshot().replicaSet, c.getPeers()
+	keepsRemovedPeers := len(t.listCurrentMirrors(peers)) < len(peers)
+	a := t.mirrors.planAdvance(func(server string) bool { return keepsRemovedPeers || slices.Contains(peers, server) })
+	begun := t.getLastPosition()
+	if err := t.raiseCounter(begun); err != nil {
+		return err
+	}
+
+	stored, err := t.updateState(func(s *state) { s.replicaSet, s.IsRebuilding = s.beginAdvance(t.lease.Token(), a.target), false })
+	if err != nil {
+		return err
+	}
+	// A copy that stores the generation before its publication can win the lease at every step.
+	t.sendSet(a.mirrors, stored.replicaSet, begun, previous.hasGenerationOf)
+
+	if err := t.lease.PublishGeneration(ctx, stored.Generation); err != nil {
+		return errors.Join(t.checkValidity(), err)
+	}
+
+	if stored, err = t.updateState(func(s *state) { s.replicaSet = s.finishAdvance(a.target) }); err != nil {
+		return err
+	}
+	t.mirrors.finishAdvance(a)
+	t.sendSet(a.mirrors, stored.replicaSet, begun, func(s replicaSet) bool { return !s.hasGenerationOf(stored.replicaSet) || !s.hasExactly(a.target) })
+	if stored.isSoleCopy() && (len(peers) > 0 || !previous.isSoleCopy()) {
+		c.logger.Warn("continuing as the sole copy", "generation", stored.Generation)
+	} else if !previous.hasExactly(a.target) {
+		c.logger.Info("the replica set has changed", "generation", stored.Generation, "members", a.target)
+	}
+	return nil
+}
+
+// sendSet sends set to those of mirrors whose own set satisfies isRecipient.
+func (t *Term) sendSet(mirrors []*mirror, set replicaSet, begun position, isRecipient func(replicaSet) bool) {
+	recipients := slices.DeleteFunc(slices.Clone(mirrors), func(m *mirror) bool { return !isRecipient(t.mirrors.getState(m).set) })
+	t.sendUpdate(recipients, update{Set: &set, Begun: begun}, func(s *mirrorState, err error) {
+		if err == nil {
+			s.set = set
+		} else {
+			s.hasServedData = false // The next request removes the copy, so that this one does not depend on its answer (G4).
+		}
+	})
+}
+
+// sendUpdate sends u to mirrors concurrently, and passes each result to record.
+func (t *Term) sendUpdate(mirrors []*mirror, u update, record func(*mirrorState, error)) {
+	var calls sync.WaitGroup
+	for _, m := range mirrors {
+		calls.Go(func() {
+			err := m.sendUpdate(u)
+			t.mirrors.changeMirror(m, func(s *mirrorState) { record(s, err) })
+		})
+	}
+	calls.Wait()
+}
+
+func (t *Term) getLastPosition() position {
+	return position{Token: t.lease.Token(), Sequence: t.writes.getLastSequence()}
+}
+
+// listCurrentMirrors returns the mirrors of the current copies on servers.
+func (t *Term) listCurrentMirrors(servers []string) []*mirror {
+	set := t.owner.state.getSnapshot().replicaSet
+	return t.mirrors.selectMirrors(func(m *mirror) bool { return m.isCurrent(set) && slices.Contains(servers, m.session.Server) })
+}
+
+// hasCompleteSet reports whether the replica set is exactly this copy and current copies on all of peers.
+func (t *Term) hasCompleteSet(peers []string) bool {
+	set, members := t.owner.state.getSnapshot().replicaSet, []CopyID{t.owner.id}
+	for _, m := range t.listCurrentMirrors(peers) {
+		members = append(members, m.report.ID)
+	}
+	return len(members) == 1+len(peers) && set.hasExactly(sortMembers(members))
+}
+
+// isSetFinal reports whether an advance could neither add a copy nor finish the removal of one. A member that has merely
+// failed stays until a request needs an advance, so that an idle volume keeps it.
+func (t *Term) isSetFinal() bool {
+	set, peers := t.owner.state.getSnapshot().replicaSet, t.owner.getPeers()
+	if len(t.listCurrentMirrors(peers)) == len(peers) {
+		return t.hasCompleteSet(peers)
+	}
+	canJoin := func(m *mirror) bool {
+		return m.state.hasEqualData() && !m.state.needsCheckpoint && !m.hasStoredSet(set)
+	}
+	return len(t.mirrors.selectMirrors(canJoin)) == 0
+}
+
+// WaitForPeers returns nil once the replica set consists of this copy and a current copy on each peer, and all of them
+// have stored it. Every other copy may then be deleted. After ErrNotPrimary, wait on the next primary.
+func (t *Term) WaitForPeers(ctx context.Context) error {
+	for {
+		changed := t.owner.changes.getChannel()
+		t.advanceMutex.Lock()
+		isComplete := t.hasCompleteSet(t.owner.getPeers())
+		t.advanceMutex.Unlock()
+		if err := t.checkValidity(); err != nil || isComplete {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-t.lease.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	pingsPerPeerTimeout = 4
+	// detectorRetention is how often a detector checks that a copy still has its server as a peer.
+	detectorRetention = 10 * time.Second
+)
+
+var errServerRestarted = errors.New("the server has restarted")
+
+// detector is the failure detector for one peer server, which all volumes share. It affects only how long they wait.
+type detector struct {
+	recoveries notifier
+	mutex      sync.Mutex
+	// alive ends when the server fails or restarts, and is replaced at its next answer.
+	alive        context.Context
+	markFailed   context.CancelCauseFunc
+	lastProgress time.Time
+}
+
+// newDetector assumes that the server is alive.
+func newDetector() *detector {
+	d := &detector{}
+	d.recordProgress()
+	return d
+}
+
+func (d *detector) recordProgress() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.lastProgress = time.Now()
+	if d.alive == nil || d.alive.Err() != nil {
+		d.alive, d.markFailed = context.WithCancelCause(context.Background())
+		d.recoveries.notifyAll()
+	}
+}
+
+// recordFailure ends the contexts of watchServer, unless the server has made progress within timeout. It reports whether it did.
+func (d *detector) recordFailure(cause error, timeout time.Duration) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	hasFailed := d.alive.Err() == nil && time.Since(d.lastProgress) >= timeout
+	if hasFailed {
+		d.markFailed(cause)
+	}
+	return hasFailed
+}
+
+func (d *detector) getAliveContext() context.Context {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.alive
+}
+
+// watchServer returns a context that also ends when the server fails, and on which ReportProgress counts as its answer.
+func (d *detector) watchServer(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	alive := d.getAliveContext()
+	ctx, cancel := context.WithCancelCause(withProgressHandler(ctx, d.recordProgress))
+	stop := context.AfterFunc(alive, func() { cancel(context.Cause(alive)) })
+	return ctx, func(cause error) {
+		stop()
+		cancel(cause)
+	}
+}
+
+func (d *detector) waitUntilAlive(ctx context.Context) {
+	if recovered := d.recoveries.getChannel(); d.getAliveContext().Err() != nil {
+		_ = waitForClose(ctx, recovered) // The caller checks ctx.
+	}
+}
+
+// pingServer feeds d until the host closes, or no copy has server as a peer.
+func (h *Host) pingServer(server string, d *detector) {
+	incarnation, lastUseTime := "", time.Now()
+	for ; h.ctx.Err() == nil; sleep(h.ctx, h.config.PeerTimeout/pingsPerPeerTimeout) {
+		if time.Since(lastUseTime) > detectorRetention {
+			if h.removeUnusedDetector(server) {
+				return
+			}
+			lastUseTime = time.Now()
+		}
+		ctx, cancel := context.WithTimeout(h.ctx, h.config.PeerTimeout)
+		answer, err := h.transport.sendRequest(ctx, server, request{Method: methodPing})
+		cancel()
+		if err != nil {
+			if h.ctx.Err() == nil && d.recordFailure(fmt.Errorf("the server does not answer: %w", err), h.config.PeerTimeout) {
+				h.logger.Warn("a peer server does not answer", "server", server, "error", err)
+			}
+			continue
+		}
+		if incarnation != "" && answer.Incarnation != incarnation {
+			d.recordFailure(errServerRestarted, 0)
+		}
+		incarnation = answer.Incarnation
+		d.recordProgress()
+	}
+}

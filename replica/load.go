@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// The files in a copy's directory, and their formats.
+const (
+	volumeFileName, volumeFormat = "volume.json", 1
+	fenceFileName, fenceFormat   = "fence.json", 1
+	stateFileName                = "generation.json"
+	pairStateFormat, stateFormat = 1, 2
+	counterFileName              = "counter"
+)
+
+// stateFileContent has only the ID if IsInLog is set. The ID stays in the directory so that an emptied one gets another.
+type stateFileContent struct {
+	state
+	IsInLog bool `json:"is_in_log,omitzero"`
+}
+
+// logRecord is a copy's state in a stateLog, with its write counter at that time.
+type logRecord struct {
+	state
+	Begun  position `json:"begun"`
+	BootID string   `json:"boot_id"`
+}
+
+func formatStateKey(id CopyID) string { return string(id) + "/state" }
+func formatTokenKey(id CopyID) string { return string(id) + "/token" }
+
+// getBootID returns an empty string if the kernel provides no ID.
+var getBootID = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
+})
+
+// loadDirectory locks the directory, and sets the fields of c that come from the disk.
+func (c *Copy) loadDirectory() (err error) {
+	if err := syscall.Flock(int(c.directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("replica: lock %s, which another process may be using: %w", c.directory.path, err)
+	}
+	if err := c.directory.Sync(); err != nil {
+		return fmt.Errorf("replica: %w", err)
+	}
+	if err := c.checkVolume(); err != nil {
+		return err
+	}
+	var pair pairState
+	var content stateFileContent
+	var token uint64
+	err = errors.Join(c.directory.loadValue(stateFileName, map[int]any{pairStateFormat: &pair, stateFormat: &content}),
+		c.directory.loadValue(fenceFileName, map[int]any{fenceFormat: &token}))
+	if err != nil {
+		return err
+	}
+	if c.counter, err = openCounterFile(c.directory.File); err != nil {
+		return err
+	}
+	hasID := content.ID != ""
+	if !hasID {
+		content.ID = CopyID(rand.Text())
+		content.replicaSet, content.Servers = pair.convertToSet(content.ID), c.config.Peers
+	}
+	c.id = content.ID
+	if c.host.log != nil {
+		err = c.useLog(c.host.log, content, token)
+	} else {
+		err = c.useFiles(content, token, hasID)
+	}
+	if err != nil {
+		return errors.Join(err, c.counter.file.Close())
+	}
+	return nil
+}
+
+// checkVolume binds a new directory to the volume, and refuses that of another.
+func (c *Copy) checkVolume() error {
+	stored, expected := "", c.config.Volume.String()
+	switch err := c.directory.loadValue(volumeFileName, map[int]any{volumeFormat: &stored}); {
+	case err != nil || stored == expected:
+		return err
+	case stored == "":
+		return c.directory.storeValue(volumeFileName, volumeFormat, expected)
+	default:
+		return fmt.Errorf("replica: %s is a copy of %s, not of %s", c.directory.path, stored, expected)
+	}
+}
+
+func (c *Copy) useFiles(content stateFileContent, token uint64, isStored bool) error {
+	if content.IsInLog {
+		return fmt.Errorf("replica: the state of %s is in a host's state file; open it with that HostConfig.StateFile", c.directory.path)
+	}
+	c.fence = newFence(token, func(token uint64) error { return c.directory.storeValue(fenceFileName, fenceFormat, token) })
+	c.state.store = func(s state) error { return c.directory.storeValue(stateFileName, stateFormat, s) }
+	if !isStored {
+		if err := c.state.store(content.state); err != nil {
+			return err
+		}
+	}
+	return c.checkCounter(content.state, position{})
+}
+
+func (c *Copy) useLog(log *stateLog, content stateFileContent, token uint64) error {
+	storeToken := func(token uint64) error { return log.storeValue(formatTokenKey(c.id), token) }
+	c.state.store = func(s state) error {
+		return log.storeValue(formatStateKey(c.id), logRecord{state: s, Begun: c.counter.getValue().Begun, BootID: getBootID()})
+	}
+	if !content.IsInLog { // The files stay authoritative until the last step.
+		if err := errors.Join(storeToken(token), c.state.store(content.state)); err != nil {
+			return err
+		}
+		if err := c.directory.storeValue(stateFileName, stateFormat, stateFileContent{state: state{ID: c.id}, IsInLog: true}); err != nil {
+			return err
+		}
+	}
+	var record logRecord
+	if err := errors.Join(log.loadValue(formatStateKey(c.id), &record), log.loadValue(formatTokenKey(c.id), &token)); err != nil {
+		return fmt.Errorf("replica: load the state of %s from %s: %w", c.directory.path, log.database.Path(), err)
+	}
+	if record.ID != c.id {
+		return fmt.Errorf("replica: StateFile %s does not have the state of %s; if the original state file is lost, delete %s to make the copy empty",
+			log.database.Path(), c.directory.path, stateFileName)
+	}
+	c.fence = newFence(token, storeToken)
+	if record.BootID == "" || record.BootID != getBootID() { // A power loss may have lowered the counter.
+		record.Begun = position{}
+	}
+	return c.checkCounter(record.state, record.Begun)
+}
+
+// checkCounter makes loaded the state, except for what is newer than the write counter, and so may be newer than the data.
+// The counter is known to have reached minBegun.
+func (c *Copy) checkCounter(loaded state, minBegun position) error {
+	c.state.snapshot.Store(&stateSnapshot{state: loaded})
+	counter := c.counter.getValue()
+	c.servedBlocks.resetBase(loaded.Generation, counter.Acknowledged)
+	return c.state.change(func(s *state) {
+		s.IsRolledBack = s.IsRolledBack || counter.Begun.isBefore(minBegun)
+		s.Checkpoints = s.Checkpoints.filterCheckpoints(func(c checkpoint) bool { return !counter.Begun.isBefore(c.Position) })
+	})
+}
