@@ -105,7 +105,7 @@ func (t *Term) isSetFinal() bool {
 		return t.hasCompleteSet(peers)
 	}
 	canJoin := func(m *mirror) bool {
-		return m.state.hasEqualData() && !m.state.needsCheckpoint && !m.hasStoredSet(set)
+		return m.state.isResynchronized() && !m.hasStoredSet(set)
 	}
 	return len(t.mirrors.selectMirrors(canJoin)) == 0
 }

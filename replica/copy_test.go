@@ -3,264 +3,228 @@ package replica
 import (
 	"context"
 	"errors"
-	"sync"
+	"io"
+	"log/slog"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/testsupport/mutation"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
-	"github.com/jinhae-cloud/volease/voleasetest"
 )
 
-const testTimeout = 20 * time.Second
-
-var errUnreachable = errors.New("the peer is unreachable")
-
-// valueExtent is the extent of testCopy.value.
-var valueExtent = Extent{Size: 8}
-
-// testCopy is a Copy whose data is one number. As the other copy's Peer it can be made to fail.
-type testCopy struct {
-	*Copy
-	t     *testing.T
-	other *testCopy
-	terms chan *Term
-	value atomic.Int64
-	// writeMutex orders writes and resynchronization.
-	writeMutex sync.Mutex
-
-	isUnreachable, losesGenerations atomic.Bool
-	lostGenerationCount             atomic.Int32
-}
-
-func (c *testCopy) OpenSession(ctx context.Context, token uint64) (Session, error) {
-	if c.isUnreachable.Load() {
-		return Session{}, errUnreachable
-	}
-	return c.Copy.OpenSession(ctx, token)
-}
-
-func (c *testCopy) AdoptGeneration(ctx context.Context, session Session, generation volease.Generation) error {
-	if c.losesGenerations.Load() && generation.Token != 0 {
-		c.lostGenerationCount.Add(1)
-		<-ctx.Done()
-		return errUnreachable
-	}
-	return c.Copy.AdoptGeneration(ctx, session, generation)
-}
-
-func (c *testCopy) applyValue(session Session, value int64) error {
-	if c.isUnreachable.Load() {
-		return errUnreachable
-	}
-	return c.ApplyWrite(session, c.buildWrite(value))
-}
-
-func (c *testCopy) buildWrite(value int64) func() error {
-	return func() error {
-		c.value.Store(value)
-		return nil
-	}
-}
-
-func (c *testCopy) writeValue(term *Term, value int64) error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	session, err := term.OpenSession()
-	if err != nil {
-		return err
-	}
-	return term.Write(c.t.Context(), session, valueExtent, c.buildWrite(value), c.buildPeerWrite(value))
-}
-
-func (c *testCopy) buildPeerWrite(value int64) func(context.Context, Session) error {
-	return func(_ context.Context, session Session) error { return c.other.applyValue(session, value) }
-}
-
-func (c *testCopy) copyValue(_ context.Context, session Session) error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	return c.other.applyValue(session, c.value.Load())
-}
-
-func createCopies(t *testing.T) (cluster *voleasetest.Cluster, a, b *testCopy) {
-	t.Helper()
-	t.Parallel()
-	cluster = voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3), voleasetest.WithLeaseDuration(4*time.Second))
-	volume := cluster.GenerateVolumeID("volume")
-	a = &testCopy{t: t}
-	b = &testCopy{t: t, other: a}
-	a.other = b
-	for name, c := range map[string]*testCopy{"a": a, "b": b} {
-		var err error
-		c.Copy, err = Open(Config{Client: cluster.NewClient(name), Volume: volume, Directory: t.TempDir(), Peer: c.other, Resynchronize: c.copyValue})
-		requireError(t, err, nil)
-		requireError(t, c.Initialize(), nil)
-		c.terms = make(chan *Term, 100)
-		t.Cleanup(func() { requireError(t, c.Close(), nil) })
-	}
-	return cluster, a, b
-}
-
-func (c *testCopy) startRunning() (stop func()) {
-	ctx, cancel := context.WithCancel(c.t.Context())
-	result := make(chan error)
-	go func() {
-		result <- c.Run(ctx, func(ctx context.Context, term *Term) error {
-			c.terms <- term
-			<-ctx.Done()
-			return ctx.Err()
-		})
-	}()
-	stop = sync.OnceFunc(func() {
-		cancel()
-		if err := <-result; !errors.Is(err, context.Canceled) {
-			c.t.Errorf("Run returned %v, expected context.Canceled", err)
-		}
-	})
-	c.t.Cleanup(stop)
-	return stop
-}
-
-func (c *testCopy) waitForTerm() *Term {
-	c.t.Helper()
-	testenv.WaitUntil(c.t, testTimeout, "the copy is primary", func() bool { return len(c.terms) > 0 })
-	return <-c.terms
-}
-
-func (c *testCopy) getState() state {
-	stored, err := c.state.get()
-	requireError(c.t, err, nil)
-	return stored
-}
-
-func (c *testCopy) wipeState() {
-	_, err := c.state.update(func(s *state) error {
-		*s = state{}
-		return nil
-	})
-	requireError(c.t, err, nil)
-}
-
 func TestStaleCopyWinsOnlyAfterResynchronization(t *testing.T) {
-	_, a, b := createCopies(t)
-	b.isUnreachable.Store(true)
-	stop := a.startRunning()
-	first := a.waitForTerm()
-	requireError(t, a.writeValue(first, 1), nil)
-	stop()
-	requireError(t, a.writeValue(first, 2), ErrNotPrimary)
-	requireError(t, first.Read(t.Context(), valueExtent, doNothing), ErrNotPrimary)
-	_, err := first.updateState(func(s *state) { s.Generation.Sequence++ })
-	requireError(t, err, ErrNotPrimary)
-	_, err = b.acquireAs(t.Context(), volease.Replica{})
-	requireError(t, err, volease.ErrStale)
+	runPairTest(t, func(t *testing.T, a, b *testServer) {
+		first := a.waitForTerm()
+		b.isUnreachable.Store(true)
+		first.requireWrite(0, 1)
+		requireError(t, a.stopRun(), context.Canceled)
+		requireError(t, first.writeBlock(0, 2), ErrNotPrimary)
+		_, err := first.readBlock(0)
+		requireError(t, err, ErrNotPrimary)
+		_, err = first.updateState(func(s *state) { s.Generation.Sequence++ })
+		requireError(t, err, ErrNotPrimary)
+		b.requireStale()
 
-	b.startRunning()
-	b.isUnreachable.Store(false)
-	stop = a.startRunning()
-	testenv.WaitUntil(t, testTimeout, "the states are equal", func() bool { return a.getState() == b.getState() })
-	stop()
-	b.waitForTerm()
-	if value := b.value.Load(); value != 1 {
-		t.Fatalf("the new primary has value %d, expected 1", value)
+		b.isUnreachable.Store(false)
+		a.waitForCompleteTerm()
+		a.stopProcess()
+		b.waitForTerm().requireBlock(0, 1)
+	})
+}
+
+// requireUnconfirmed lets s compete until answers of witness have failed to confirm it in two attempts (G4).
+func (s *testServer) requireUnconfirmed(witness *testServer) {
+	s.t.Helper()
+	var answerCount atomic.Int32
+	witness.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+		if r.Method == methodGetReport {
+			answerCount.Add(1)
+		}
+		return handle()
+	})
+	s.startRun()
+	s.waitUntil("the copy has asked three times, or won", func() bool { return answerCount.Load() >= 3 || s.getCopy().term.Load() != nil })
+	if s.getCopy().term.Load() != nil {
+		s.t.Fatalf("%s became primary with the blocks %v after an answer of %s", s.name, s.getBlocks(), witness.name)
 	}
 }
 
-func TestWriteLostDuringResynchronizationKeepsFlag(t *testing.T) {
-	_, a, b := createCopies(t)
-	b.isUnreachable.Store(true)
-	a.startRunning()
-	term := a.waitForTerm()
-	requireError(t, a.writeValue(term, 1), nil)
-	failed := &mirror{}
-	failed.ctx, failed.fail = context.WithCancelCause(t.Context())
-	requireError(t, failed.call(func(context.Context, Session) error { return errUnreachable }), errUnreachable)
-	_, err := term.clearSoleCopy(failed)
-	requireError(t, err, errUnreachable)
+// Bug 441.
+func TestReplacedCopyCannotConfirmStaleCopy(t *testing.T) {
+	runPairTest(t, func(t *testing.T, a, b *testServer) {
+		term, c := a.waitForCompleteTerm(), a.servers[2]
+		term.requireWrite(0, 1)
+		b.stopProcess()
+		setMembers(a, c)
+		c.startRun()
+		term.requireWrite(0, 2)
+		term.waitForPeers()
+		a.stopProcess()
+		c.waitForTerm().requireWrite(0, 3)
+		c.stopProcess()
+		a.restartCell()
+		setMembers(a, b)
+		b.openCopy()
+		a.requireUnconfirmed(b)
+
+		a.stopProcess()
+		setMembers(a, c)
+		a.openCopy()
+		c.waitForCompleteTerm()
+		requireEqual(t, "block 0 of a", a.blocks[0].Load(), 3)
+	})
+}
+
+func TestWipedMemberCannotConfirmStaleCopy(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	term := b.waitForTerm()
+	a.stopProcess()
+	term.requireWrite(0, 1)
+	b.wipeDisk()
+	a.restartCell()
+	b.openCopy()
+	a.requireUnconfirmed(b)
+}
+
+func TestRecoveryNeedsAllThreeCopies(t *testing.T) {
+	v := newTestVolume(t, modeLog, 4*time.Second)
+	v.createCopies(3)
+	a, b, c := v.servers[0], v.servers[1], v.servers[2]
+	term := c.waitForCompleteTerm()
+	a.stopProcess()
+	b.stopProcess()
+	term.requireWrite(0, 1)
+	c.stopProcess()
+	v.restartCell()
+	b.openCopy()
+	a.requireUnconfirmed(b)
+	c.openCopy()
+	a.requireStale()
+}
+
+// loseSets makes s unreachable when it would store a replica set.
+func (s *testServer) loseSets() {
+	s.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+		if r.Update.Set == nil {
+			return handle()
+		}
+		s.isUnreachable.Store(true)
+		return errUnreachable
+	})
 }
 
 func TestRecoveryAfterInterruptedResynchronizationOfEmptyCopy(t *testing.T) {
-	cluster, a, b := createCopies(t)
-	stop := a.startRunning()
-	a.waitForTerm()
-	b.losesGenerations.Store(true)
-	stop()
-	b.wipeState()
-	stop = a.startRunning()
-	a.waitForTerm()
-	testenv.WaitUntil(t, testTimeout, "the primary has advanced and cleared its flag", func() bool {
-		return b.lostGenerationCount.Load() > 0
+	runPairTest(t, func(t *testing.T, a, b *testServer) {
+		a.waitForCompleteTerm().requireWrite(0, 1)
+		b.wipeDisk()
+		b.loseSets()
+		b.openCopy()
+		a.waitUntil("the primary has sent the replica set", b.isUnreachable.Load)
+		a.stopProcess()
+		b.isUnreachable.Store(false)
+		requireEqual(t, "the role of b", b.getCopy().GetStatus().Role, RoleEmpty)
+		a.restartCell()
+		a.waitForTerm()
 	})
-	stop()
-	for index := range cluster.AcceptorCount() {
-		cluster.RestartAcceptor(index)
-	}
-	a.startRunning()
-	a.waitForTerm()
 }
 
 func TestSessionEndsWithNextSessionOrTerm(t *testing.T) {
-	_, a, _ := createCopies(t)
-	requireError(t, a.ApplyWrite(Session{}, doNothing), ErrFenced)
-	first, err := a.OpenSession(t.Context(), 5)
+	a, _ := createPair(t, modePair)
+	c := a.getCopy()
+	requireError(t, c.ApplyWrite(Session{}, doNothing), ErrFenced)
+	first, err := c.OpenSession(t.Context(), 5)
 	requireError(t, err, nil)
-	second, err := a.OpenSession(t.Context(), 5)
+	second, err := c.OpenSession(t.Context(), 5)
 	requireError(t, err, nil)
-	requireError(t, a.ApplyWrite(first, doNothing), ErrFenced)
-	requireError(t, a.AdoptGeneration(t.Context(), first, volease.Generation{Token: 5}), ErrFenced)
-	requireError(t, a.ApplyWrite(second, doNothing), nil)
-	a.startRunning()
+	description, err := c.OpenSession(t.Context(), 0)
+	requireError(t, err, nil)
+	requireError(t, c.ApplyWrite(description, doNothing), ErrFenced)
+	requireError(t, c.ApplyWrite(first, doNothing), ErrFenced)
+	requireError(t, c.AdoptGeneration(t.Context(), first, volease.Generation{Token: 5}), ErrFenced)
+	requireError(t, c.ApplyWrite(second, doNothing), nil)
 	a.waitForTerm()
-	requireError(t, a.ApplyWrite(second, doNothing), ErrFenced)
+	requireError(t, c.ApplyWrite(second, doNothing), ErrFenced)
 }
 
 func TestPromoteRestoredCopy(t *testing.T) {
-	_, a, b := createCopies(t)
-	_, err := Open(a.config)
-	requireError(t, err, syscall.EWOULDBLOCK)
-	if a.Initialize() == nil {
-		t.Error("the second Initialize succeeded")
-	}
-	a.wipeState()
-	b.wipeState()
-	requireError(t, a.Promote(t.Context()), nil)
-	a.startRunning()
-	testenv.WaitUntil(t, testTimeout, "the states are equal", func() bool { return a.getState() == b.getState() })
+	runPairTest(t, func(t *testing.T, a, b *testServer) {
+		requireErrorText(t, a.getCopy().Initialize(), "already has generation")
+		a.wipeDisk()
+		b.wipeDisk()
+		a.blocks[0].Store(7)
+		requireError(t, a.openCopy().Promote(t.Context()), nil)
+		b.openCopy()
+		a.waitForCompleteTerm()
+		requireEqual(t, "the data of b", b.getBlocks(), a.getBlocks())
+	})
 }
 
-func TestRemovingStepFailsTest(t *testing.T) {
-	var mutants []mutation.Mutant
-	for _, m := range []struct{ name, file, old, replacement, test string }{
-		{"a write does not advance", "term.go", "if !t.mirror.hasEqualData()", "if false", "StaleCopyWins"},
-		{"a read does not advance", "term.go", "true, t.commitLocalData(ctx, extent)", "true, t.checkLease()", "ReadOfInterruptedWrite"},
-		{"an open session counts as equal data", "mirror.go", " && m.isResynchronized", "", "ReadOfInterruptedWrite"},
-		{"a read overtakes a write", "term.go", "t.writes.waitForWrites(ctx)", "error(nil)", "ReadWaitsFor"},
-		{"a failed local write keeps the lease", "disk.go", "&err)\n\tt.yield()", "&err)", "FailedLocalWrite"},
-		{"an advance is not published", "term.go", "t.lease.PublishGeneration(ctx, generation)", "ctx.Err()", "StaleCopyWins"},
-		{"an ended term changes the state", "term.go", "change(s)\n\t\t\treturn t.checkLease()", "change(s)\nreturn nil", "StaleCopyWins"},
-		{"a failed write leaves the session open", "mirror.go", "m.fail(err)", "", "WriteLostDuring"},
-		{"an empty copy gets no first generation", "mirror.go", "t.sendGeneration(m, volease.Generation{})", "ctx.Err()", "RecoveryAfter"},
-		{"served blocks are repaired", "term.go", "t.owner.divergence.addExtent(extent)", "", "RepairIsRefusedForServedBlocks"},
-		{"any generation repairs", "repair.go", " || isOlderGeneration(peer.generation, base)", "", "RestartedSoleCopyRefuses"},
-		{"a copy without a generation repairs", "repair.go", "!peer.hasGeneration || ", "", "RepairIsRefusedFromEmptyCopy"},
-		{"a read overtakes a repair", "term.go", "t.repairCount.Load() != repairCount", "false", "ReadIsRepeatedAfter"},
-		{"a repair is not fenced", "fence.go", "token != f.current.Token", "false", "RepairIsFenced"},
-		{"a mirrored write does not advance", "term.go", "t.advanceBothCopies(ctx)", "error(nil)", "FirstWriteOfEachSession"},
-		{"a restarted sole copy does not advance", "term.go", " && t.hasPublished.Load()", "", "FirstWriteOfRestartedSoleCopy"},
-		{"an older generation repairs a mirrored write", "term.go", "t.owner.divergence.addMirroredExtent(extent)", "", "OlderGenerationDoesNot"},
-		{"a mirrored write leaves the advance pending", "mirror.go", "{ s.Advance = pendingAdvance{} }", "{}", "RestartedCopyRefuses"},
-		{"a sole copy leaves the advance pending", "term.go", ", s.Advance = true, pendingAdvance{}", " = true", "RestartedSoleCopyRefuses"},
-		{"a restart ignores a pending advance", "divergence.go", "if stored.Advance.IsPending", "if false", "RepairAfterRestartDuring"},
-		{"a resynchronization discards the record", "divergence.go", "if d.previousBitmap == nil", "if false", "RepairFromCopyThatMissed"},
-		{"sessions do not end", "fence.go", " || session != f.current", "", "SessionEnds"},
-	} {
-		mutants = append(mutants, mutation.Mutant{
-			Name: m.name, Edits: []mutation.Edit{{File: "replica/" + m.file, Old: m.old, New: m.replacement}}, Package: "replica", Tests: "^Test" + m.test,
+// Bug 442.
+func TestPromoteRefusesIncompleteRebuild(t *testing.T) {
+	t.Parallel()
+	for name, stopCopy := range map[string]func(*testServer){"empty": (*testServer).wipeDisk, "stale": (*testServer).stopProcess} {
+		t.Run(name, func(t *testing.T) {
+			runPairTest(t, func(t *testing.T, a, b *testServer) {
+				term := a.waitForCompleteTerm()
+				stopCopy(b)
+				term.requireWrite(0, 1)
+				term.requireWrite(1, 1)
+				b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+					if r.Method == methodWrite {
+						defer b.isUnreachable.Store(true)
+					}
+					return handle()
+				})
+				b.openCopy()
+				a.waitUntil("one block is copied", b.isUnreachable.Load)
+				a.crashProcess()
+				b.crashProcess()
+				requireEqual(t, "the role of b", b.openCopy().GetStatus().Role, RoleRebuilding)
+				requireError(t, b.getCopy().Promote(t.Context()), ErrRebuilding)
+				requireErrorText(t, b.getCopy().Initialize(), b.directory)
+
+				b.interceptCalls(nil)
+				b.isUnreachable.Store(false)
+				a.waitForCompleteTerm()
+				a.wipeDisk()
+				requireError(t, b.getCopy().Promote(t.Context()), nil)
+			})
 		})
 	}
-	mutation.Run(t, mutants)
+}
+
+func TestCopyRefusesItselfAsPeer(t *testing.T) {
+	a, _ := createPair(t, modeLog)
+	term := a.waitForCompleteTerm()
+	a.setPeers(a)
+	a.waitUntil("the status has an error for the peer", func() bool { return a.getCopy().GetStatus().Peers[0].Error != "" })
+	term.requireWrite(0, 1)
+}
+
+func TestFailedDataCheckMakesNoCopyStale(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	var isDataDeleted atomic.Bool
+	a.getCopy().config.CheckData = func() error { return map[bool]error{true: syscall.ENOENT}[isDataDeleted.Load()] }
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	b.isUnreachable.Store(true)
+	isDataDeleted.Store(true)
+	if err := term.writeBlock(0, 2); !errors.Is(err, syscall.ENOENT) {
+		requireError(t, err, ErrNotPrimary)
+	}
+	requireError(t, a.stopRun(), syscall.ENOENT)
+	b.waitForTerm().requireBlock(0, 1)
+}
+
+func TestBlockedLoggerDelaysNoTermOrWrite(t *testing.T) {
+	a, b := createPair(t, modePair)
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	a.stopProcess()
+	a.hostConfig.Logger = slog.New(slog.NewTextHandler(writer, nil))
+	term := a.waitForTerm()
+	b.isUnreachable.Store(true) // The write then logs an advance of the generation.
+	term.requireWrite(0, 1)
+	a.stopProcess()
 }

@@ -5,8 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // A complete copy of the fence's directory permanently takes its path between tokens 6 and 7.
@@ -25,7 +23,7 @@ func TestFenceKeepsTokenAfterPermanentDirectoryReplacement(t *testing.T) {
 	}
 }
 
-// The fence's directory keeps both its absolute and its relative path.
+// Bug 436. The fence's directory keeps both its absolute and its relative path.
 func TestRelativeFenceAcceptsTokenAfterWorkingDirectoryRename(t *testing.T) {
 	parent := t.TempDir()
 	workingDirectory := filepath.Join(parent, "work")
@@ -37,7 +35,7 @@ func TestRelativeFenceAcceptsTokenAfterWorkingDirectoryRename(t *testing.T) {
 	requireError(t, err, nil)
 	requireError(t, os.Rename(workingDirectory, filepath.Join(parent, "renamed")), nil)
 	_, err = fence.OpenSession(7)
-	testenv.ExpectFailure(t, 436, err)
+	requireError(t, err, nil)
 }
 
 func TestFenceStoresNothingInReplacingDirectory(t *testing.T) {

@@ -141,6 +141,9 @@ func (l *link) openSession(m *mirror, reportTimeout time.Duration) error {
 	if err != nil {
 		return err
 	}
+	if first.ID == "" {
+		return errNoCopyID
+	}
 	if first.ID == c.id {
 		c.logger.Warn("a peer is this copy, or a duplicate of its directory", "server", l.server)
 		return fmt.Errorf("the copy on %s has this copy's ID %s", l.server, c.id)
@@ -170,7 +173,7 @@ func (l *link) waitForRetry(ctx context.Context, id CopyID, minDelay, delay time
 		callContext, cancel := context.WithTimeout(ctx, peerTimeout/promptAnswersPerTimeout)
 		r, err := l.term.owner.getReport(callContext, l.server)
 		cancel()
-		if err != nil {
+		if err != nil || r.ID == "" {
 			delay = minDelay
 		} else if r.ID != id {
 			return

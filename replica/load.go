@@ -121,11 +121,11 @@ func (c *Copy) useLog(log *stateLog, content stateFileContent, token uint64) err
 	}
 	var record logRecord
 	if err := errors.Join(log.loadValue(formatStateKey(c.id), &record), log.loadValue(formatTokenKey(c.id), &token)); err != nil {
-		return fmt.Errorf("replica: load the state of %s from %s: %w", c.directory.path, log.database.Path(), err)
+		return fmt.Errorf("replica: load the state of %s from %s: %w", c.directory.path, log.path, err)
 	}
 	if record.ID != c.id {
 		return fmt.Errorf("replica: StateFile %s does not have the state of %s; if the original state file is lost, delete %s to make the copy empty",
-			log.database.Path(), c.directory.path, stateFileName)
+			log.path, c.directory.path, stateFileName)
 	}
 	c.fence = newFence(token, storeToken)
 	if record.BootID == "" || record.BootID != getBootID() { // A power loss may have lowered the counter.

@@ -46,6 +46,9 @@ type mirrorState struct {
 
 func (s mirrorState) hasEqualData() bool { return s.hasServedData && s.dirtyRegions.isEmpty() }
 
+// isResynchronized also requires that the copy has stored the end of its resynchronization.
+func (s mirrorState) isResynchronized() bool { return s.hasEqualData() && !s.needsCheckpoint }
+
 // hasStoredSet reports whether the copy has stored set, which lists it.
 func (m *mirror) hasStoredSet(set replicaSet) bool {
 	return m.state.set.hasGenerationOf(set) && m.state.set.hasExactly(set.Members) && slices.Contains(set.Members, m.report.ID)
@@ -53,7 +56,7 @@ func (m *mirror) hasStoredSet(set replicaSet) bool {
 
 // isCurrent reports whether the copy runs, has equal data, and can win the lease, for a primary with set.
 func (m *mirror) isCurrent(set replicaSet) bool {
-	return m.ctx.Err() == nil && m.state.hasEqualData() && m.hasStoredSet(set)
+	return m.ctx.Err() == nil && m.state.isResynchronized() && m.hasStoredSet(set)
 }
 
 func (m *mirror) sendWrite(w mirroredWrite, writePeer func(context.Context, Session) error) error {

@@ -20,17 +20,77 @@ func (p slowPeer) AdoptGeneration(ctx context.Context, _ Session, _ volease.Gene
 	return ctx.Err()
 }
 
+func newTestMirror(ctx context.Context, id CopyID, transport transport) *mirror {
+	m := &mirror{owner: &Copy{host: &Host{config: HostConfig{PeerTimeout: time.Second}, transport: transport}}}
+	m.ctx, m.fail = context.WithCancelCause(ctx)
+	m.report.ID = id
+	return m
+}
+
 func TestAdoptionGetsPeerTimeoutForEachSync(t *testing.T) {
-	for syncDuration, expected := range map[time.Duration]error{
-		DefaultPeerTimeout - time.Millisecond: nil,
-		DefaultPeerTimeout + time.Millisecond: context.DeadlineExceeded,
-	} {
+	for syncDuration, expected := range map[time.Duration]error{999 * time.Millisecond: nil, 1001 * time.Millisecond: errSlowPeer} {
 		synctest.Test(t, func(t *testing.T) {
-			term := &Term{owner: &Copy{config: Config{Peer: slowPeer{syncDuration: syncDuration}}}}
-			m := &mirror{timeout: DefaultPeerTimeout}
-			m.ctx, m.fail = context.WithCancelCause(t.Context())
-			requireError(t, term.sendGeneration(m, volease.Generation{Token: 1}), expected)
+			m := newTestMirror(t.Context(), "b", pairTransport{slowPeer{syncDuration: syncDuration}})
+			requireError(t, m.sendUpdate(update{}), expected)
 			requireError(t, context.Cause(m.ctx), expected)
 		})
 	}
+}
+
+// Bug 455.
+func TestLargeWriteFailsOnlyWithoutProgress(t *testing.T) {
+	for _, transport := range []transport{pairTransport{}, callTransport(nil)} {
+		for pieceDuration, expected := range map[time.Duration]error{900 * time.Millisecond: nil, 1200 * time.Millisecond: errSlowPeer} {
+			synctest.Test(t, func(t *testing.T) {
+				w := mirroredWrite{Extent: Extent{Size: 64 << 20}}
+				requireError(t, newTestMirror(t.Context(), "b", transport).sendWrite(w, func(ctx context.Context, _ Session) error {
+					for range 8 {
+						sleep(ctx, pieceDuration)
+						ReportProgress(ctx)
+					}
+					return ctx.Err()
+				}), expected)
+			})
+		}
+	}
+}
+
+func TestWriteThatMissesJoiningCopyNeedsAnotherAdvance(t *testing.T) {
+	mirrors := newMirrorSet(state{ID: "a", replicaSet: replicaSet{Members: []CopyID{"a"}}}, newDataVersion(), nil)
+	keepAll := func(string) bool { return true }
+	mirrors.finishAdvance(mirrors.planAdvance(keepAll))
+	m := newTestMirror(t.Context(), "b", nil)
+	mirrors.attachMirror(m, bitmap{}, false)
+	joining := mirrors.planAdvance(keepAll)
+	requireEqual(t, "canAcknowledgeWrite before the miss", mirrors.canAcknowledgeWrite(), true)
+	m.state.hasServedData = false
+	requireEqual(t, "canAcknowledgeWrite during the advance", mirrors.canAcknowledgeWrite(), false)
+	mirrors.finishAdvance(joining)
+	requireEqual(t, "canAcknowledgeWrite after the advance", mirrors.canAcknowledgeWrite(), false)
+	mirrors.finishAdvance(mirrors.planAdvance(keepAll))
+	requireEqual(t, "canAcknowledgeWrite after the next advance", mirrors.canAcknowledgeWrite(), true)
+}
+
+func TestWriteLostDuringResynchronizationKeepsCopyStale(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	isCopied, hasWritten := make(chan struct{}, 1), make(chan struct{})
+	a.getCopy().config.Resynchronize = func(ctx context.Context, _ Session, _ []Extent) error {
+		if a.resynchronizationCount.Add(1) > 1 {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		isCopied <- struct{}{}
+		<-hasWritten
+		return nil
+	}
+	term := a.waitForCompleteTerm()
+	b.stopProcess()
+	term.requireWrite(0, 0)
+	b.openCopy()
+	<-isCopied
+	err := term.Write(t.Context(), term.session, getBlockExtent(2), a.buildWrite(2, 1), func(context.Context, Session) error { return errUnreachable })
+	close(hasWritten)
+	requireError(t, err, nil)
+	a.waitUntil("the next session has begun", func() bool { return a.resynchronizationCount.Load() > 1 || !a.getCopy().GetStatus().IsDegraded })
+	a.requireMembers(a)
 }

@@ -20,6 +20,8 @@ const (
 	bytesPerPeerTimeout = 8 << 20
 )
 
+var errNoCopyID = errors.New("the other copy reports no ID; upgrade it")
+
 // Config describes one copy of a pair, for Open.
 type Config struct {
 	Client *volease.Client
@@ -39,8 +41,8 @@ type Config struct {
 }
 
 // Peer carries calls to the methods of the same names of the other Copy. It must not cache their results, and
-// every call, also for data, must name the volume. The receiver refuses the calls for another volume. No call may time
-// out before the deadline of ctx. Session.ID can have up to 64 KiB.
+// every call, also for data, must name the volume and the calling process. The receiver refuses the calls for another
+// volume, and its own. No call may time out before the deadline of ctx. Session.ID can have up to 64 KiB.
 type Peer interface {
 	GetGeneration(ctx context.Context) (volease.Generation, error)
 	OpenSession(ctx context.Context, token uint64) (Session, error)
@@ -80,14 +82,16 @@ func (t pairTransport) sendRequest(ctx context.Context, _ string, r request) (re
 		return response{}, t.peer.AdoptGeneration(ctx, r.Session.addPayload(sessionPayload{Update: &r.Update}), generation)
 	}
 	session, err := t.peer.OpenSession(ctx, r.Session.Token)
-	if err != nil {
-		return response{}, err
+	session, payload, payloadError := session.splitPayload()
+	switch err = cmp.Or(err, payloadError); {
+	case err == nil && payload.Report != nil:
+		return response{Session: session, Report: *payload.Report}, nil
+	case r.Method != methodGetReport || ctx.Err() != nil:
+		return response{}, cmp.Or(err, errNoCopyID)
 	}
-	session, payload, err := session.splitPayload()
-	if err != nil || payload.Report == nil {
-		return response{}, cmp.Or(err, errors.New("replica: the other copy reports no ID; upgrade it"))
-	}
-	return response{Session: session, Report: *payload.Report}, nil
+	// During a rolling upgrade, a copy without an ID can still answer as an anonymous member (G4).
+	generation, err := t.peer.GetGeneration(ctx)
+	return response{Report: report{state: state{replicaSet: replicaSet{HasGeneration: true, Generation: generation}}}}, err
 }
 
 // limitCall sets a deadline, because a Peer reports no progress.

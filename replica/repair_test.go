@@ -2,280 +2,157 @@ package replica
 
 import (
 	"context"
-	"errors"
-	"sync/atomic"
-	"syscall"
 	"testing"
-
-	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-// otherExtent is in the block after valueExtent.
-var otherExtent = Extent{Offset: BlockSize, Size: 8}
-
-// repairValue replaces the value with that of the other copy.
-func (c *testCopy) repairValue(ctx context.Context) error {
-	var value int64
-	return c.RepairLocal(ctx, valueExtent, func(_ context.Context, session Session) error {
-		return c.other.ApplyWrite(session, func() error {
-			value = c.other.value.Load()
-			return nil
-		})
-	}, func() error { return c.buildWrite(value)() })
+// reconnectPeer opens the copy of peer, and waits for its resynchronization, which does not end.
+func (t *testTerm) reconnectPeer(peer *testServer) *testTerm {
+	t.server.t.Helper()
+	t.server.delaysResynchronization.Store(true)
+	peer.openCopy()
+	t.server.waitForResynchronization()
+	return t
 }
 
-// startSoleTerm returns a term that has answered a read of otherExtent, and whose resynchronization does not end.
-func (c *testCopy) startSoleTerm() (term *Term, stop func()) {
-	c.t.Helper()
-	c.config.Resynchronize = func(ctx context.Context, _ Session) error {
-		<-ctx.Done()
-		return ctx.Err()
-	}
-	stop = c.startRunning()
-	term = c.waitForTerm()
-	requireError(c.t, term.Read(c.t.Context(), otherExtent, doNothing), nil)
-	c.waitForPeerSession(term)
-	return term, stop
+// startSoleTerm returns a term of b that has written block 1 alone, after a crash of a. Both have the value 1 in block 0,
+// and have marked its region.
+func startSoleTerm(a, b *testServer) *testTerm {
+	a.waitForCompleteTerm().requireWrite(0, 1)
+	a.crashProcess()
+	term := b.waitForTerm()
+	term.requireWrite(1, 1)
+	return term.reconnectPeer(a)
 }
 
-func (c *testCopy) waitForPeerSession(term *Term) {
-	c.t.Helper()
-	testenv.WaitUntil(c.t, testTimeout, "the term has a session with the other copy", func() bool { return term.peerSession.Load() != nil })
+func (t *testTerm) requireRepair(block int) {
+	t.server.t.Helper()
+	expected := t.server.blocks[block].Swap(-7)
+	requireError(t.server.t, t.repairBlock(block), nil)
+	requireEqual(t.server.t, "the repaired block", t.server.blocks[block].Load(), expected)
 }
 
-// The other copy was current until the new term's first read, and has the block that this one cannot read.
-func TestCopyWithUnreadableBlockRepairsItAfterFirstRead(t *testing.T) {
-	_, a, b := createCopies(t)
-	b.value.Store(1)
-	hasRead := make(chan struct{})
-	a.config.Resynchronize = func(ctx context.Context, session Session) error {
-		<-hasRead
-		requireError(t, a.ReadLocal(func() error { return syscall.EIO }), syscall.EIO)
-		if err := a.repairValue(ctx); err != nil {
-			return err
-		}
-		a.config.Resynchronize = a.copyValue
-		return a.copyValue(ctx, session)
-	}
-	a.startRunning()
-	err := a.waitForTerm().Read(t.Context(), otherExtent, doNothing)
-	close(hasRead)
-	requireError(t, err, nil)
-	testenv.WaitUntil(t, testTimeout, "the states are equal", func() bool { return a.getState() == b.getState() })
-	if a.value.Load() != 1 || b.value.Load() != 1 {
-		t.Fatalf("the values are %d and %d, expected 1", a.value.Load(), b.value.Load())
-	}
+func TestRepairFromCurrentCopy(t *testing.T) {
+	runPairTest(t, func(_ *testing.T, a, b *testServer) {
+		term := a.waitForCompleteTerm()
+		term.requireWrite(0, 1)
+		term.requireRepair(0)
+		term.requireBlock(0, 1)
+		a.requireMembers(a, b)
+	})
+}
+
+func TestCopyWithUnreadableBlockRepairsItAfterFirstRequest(t *testing.T) {
+	runPairTest(t, func(t *testing.T, a, b *testServer) {
+		term := startSoleTerm(a, b)
+		term.requireRepair(0)
+		b.delaysResynchronization.Store(false)
+		term.waitForPeers()
+		requireEqual(t, "the data of a", a.getBlocks(), [blockCount]int64{1, 1})
+	})
 }
 
 func TestRepairIsRefusedForServedBlocks(t *testing.T) {
-	for name, serveRequest := range map[string]func(*testCopy, *Term) error{
-		"write": func(a *testCopy, term *Term) error { return a.writeValue(term, 1) },
-		"read of the block's last byte": func(a *testCopy, term *Term) error {
-			return term.Read(a.t.Context(), Extent{Offset: BlockSize - 1, Size: 2}, doNothing)
+	t.Parallel()
+	for name, serveRequest := range map[string]func(*testTerm) error{
+		"write": func(term *testTerm) error { return term.writeBlock(0, 2) },
+		"read of the block's last byte": func(term *testTerm) error {
+			return term.Read(context.Background(), Extent{Offset: BlockSize - 1, Size: 2}, doNothing)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, a, _ := createCopies(t)
-			term, stop := a.startSoleTerm()
-			requireError(t, a.repairValue(t.Context()), nil)
-			requireError(t, serveRequest(a, term), nil)
-			requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
-			stop()
-			a.startSoleTerm()
-			requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
+			a, b := createPair(t, modeLog)
+			term := startSoleTerm(a, b)
+			term.requireRepair(0)
+			requireError(t, serveRequest(term), nil)
+			requireError(t, term.repairBlock(0), ErrNoCurrentData)
+			b.stopProcess()
+			a.stopProcess()
+			requireError(t, b.waitForTerm().reconnectPeer(a).repairBlock(0), ErrNoCurrentData)
 		})
 	}
 }
 
 func TestRepairIsRefusedFromEmptyCopy(t *testing.T) {
-	_, a, b := createCopies(t)
-	_, stop := a.startSoleTerm()
-	stop()
-	b.wipeState()
-	a.startSoleTerm()
-	requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
+	a, b := createPair(t, modeLog)
+	term := a.waitForCompleteTerm()
+	b.wipeDisk()
+	requireError(t, term.reconnectPeer(b).repairBlock(0), ErrNoCurrentData)
+}
+
+func TestRepairIsRefusedFromSnapshotBeforeMirroredWrite(t *testing.T) {
+	runPairTest(t, func(t *testing.T, a, b *testServer) {
+		term := a.waitForCompleteTerm()
+		term.requireWrite(0, 1)
+		restore := b.takeSnapshot()
+		term.requireWrite(0, 2)
+		restore()
+		term.requireWrite(2, 1)
+		requireError(t, term.reconnectPeer(b).repairBlock(0), ErrNoCurrentData)
+		a.stopProcess()
+		restore()
+		requireError(t, a.waitForTerm().reconnectPeer(b).repairBlock(0), ErrNoCurrentData)
+	})
 }
 
 func TestReadIsRepeatedAfterConcurrentRepair(t *testing.T) {
-	_, a, _ := createCopies(t)
-	a.value.Store(1) // A crash has left this write on one copy.
-	term, _ := a.startSoleTerm()
+	a, b := createPair(t, modeLog)
+	term := startSoleTerm(a, b)
+	b.blocks[0].Store(2) // A crash has left this write on one copy.
 	var value int64
-	var hasRepaired atomic.Bool
-	requireError(t, term.Read(t.Context(), valueExtent, func() error {
-		if value = a.value.Load(); hasRepaired.Swap(true) {
-			return nil
+	requireError(t, term.Read(t.Context(), getBlockExtent(0), func() error {
+		if value = b.blocks[0].Load(); value == 2 {
+			return term.repairBlock(0)
 		}
-		return a.repairValue(t.Context())
+		return nil
 	}), nil)
-	if value != a.value.Load() {
-		t.Fatalf("the read returned %d, and the next one returns %d", value, a.value.Load())
-	}
+	requireEqual(t, "the result of the read", value, 1)
 }
 
 func TestRepairIsFencedByNextPrimary(t *testing.T) {
-	_, a, _ := createCopies(t)
-	term, _ := a.startSoleTerm()
-	requireError(t, a.RepairLocal(t.Context(), valueExtent, func(ctx context.Context, _ Session) error {
-		_, err := a.OpenSession(ctx, term.Lease().Token()+1)
+	term := startSoleTerm(createPair(t, modePair))
+	requireError(t, term.owner.RepairLocal(t.Context(), getBlockExtent(0), func(ctx context.Context, _ Session) error {
+		_, err := term.owner.OpenSession(ctx, term.Lease().Token()+1)
 		return err
 	}, doNothing), ErrFenced)
 }
 
-// restartSoleCopy restarts a after it has served otherExtent alone, and after its write of value unless that is 0.
-func restartSoleCopy(t *testing.T, value int64) *testCopy {
-	t.Helper()
-	_, a, _ := createCopies(t)
-	term, stop := a.startSoleTerm()
-	if value != 0 {
-		requireError(t, a.writeValue(term, value), nil)
-	}
-	stop()
-	a.reopenDirectory()
-	a.startSoleTerm()
-	return a
-}
-
-// reopenDirectory discards the state in memory, as a restart does.
-func (c *testCopy) reopenDirectory() {
-	c.t.Helper()
-	requireError(c.t, c.Close(), nil)
-	var err error
-	c.Copy, err = Open(c.config)
-	requireError(c.t, err, nil)
-}
-
-func TestRestartedSoleCopyRefusesRepairOfWrittenBlock(t *testing.T) {
-	requireError(t, restartSoleCopy(t, 1).repairValue(t.Context()), ErrNoCurrentData)
-}
-
-func TestRestartedSoleCopyRepairsUnservedBlock(t *testing.T) {
-	err := restartSoleCopy(t, 0).repairValue(t.Context())
-	if !errors.Is(err, ErrNoCurrentData) {
-		requireError(t, err, nil)
-	}
-	testenv.ExpectFailure(t, 188, err)
-}
-
-func TestRepairFromPrimaryThatStoppedDuringAdvance(t *testing.T) {
-	_, a, b := createCopies(t)
-	lease, err := b.acquireAs(t.Context(), volease.Replica{Generation: b.getState().Generation, AskPeer: b.askPeer})
-	requireError(t, err, nil)
-	term := &Term{owner: b.Copy, lease: lease}
-	_, err = term.storeNextGeneration()
-	requireError(t, err, nil)
-	term.release()
-	a.startSoleTerm()
-	requireError(t, a.repairValue(t.Context()), nil)
-}
-
-func TestRepairFromSecondaryThatStoppedDuringAdvance(t *testing.T) {
-	_, a, b := createCopies(t)
-	a.config.Peer = adoptionHook{b, func(generation volease.Generation, adopt func() error) error {
-		if err := adopt(); err != nil || generation.Token == 0 {
-			return err
+// Bug 188.
+func TestRestartedSoleCopyRepairsOnlyUnwrittenBlocks(t *testing.T) {
+	runPairTest(t, func(t *testing.T, a, b *testServer) {
+		term := a.waitForCompleteTerm()
+		b.crashProcess()
+		term.requireWrite(0, 1)
+		term.requireBlock(2, 0)
+		a.crashProcess()
+		term = a.waitForTerm().reconnectPeer(b)
+		term.requireBlock(4, 0)
+		for _, block := range []int{2, 4, 6} {
+			term.requireRepair(block)
 		}
-		return errUnreachable
-	}}
-	var hasSecondSession atomic.Bool
-	a.config.Resynchronize = func(ctx context.Context, _ Session) error {
-		if b.getState().Generation.Token != 0 {
-			hasSecondSession.Store(true)
-			<-ctx.Done()
-		}
-		return ctx.Err()
-	}
-	term, session := a.startResynchronizedTerm()
-	requireError(t, term.Write(t.Context(), session, otherExtent, doNothing, a.buildPeerWrite(0)), nil)
-	testenv.WaitUntil(t, testTimeout, "the second session has begun", hasSecondSession.Load)
-	requireError(t, a.repairValue(t.Context()), nil)
-	requireError(t, a.writeValue(term, 1), nil)
-	requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
-}
-
-func TestRepairAfterRestartDuringOwnAdvance(t *testing.T) {
-	_, a, _ := createCopies(t)
-	for range 2 {
-		lease, err := a.acquireAs(t.Context(), volease.Replica{Generation: a.getState().Generation, AskPeer: a.askPeer})
-		requireError(t, err, nil)
-		term := &Term{owner: a.Copy, lease: lease}
-		_, err = term.storeNextGeneration()
-		requireError(t, err, nil)
-		term.release()
-		a.reopenDirectory()
-	}
-	term, _ := a.startSoleTerm()
-	requireError(t, a.repairValue(t.Context()), nil)
-	requireError(t, a.writeValue(term, 1), nil)
-	requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
-}
-
-func TestRestartedCopyRefusesRepairFromSnapshotBeforeMirroredWrite(t *testing.T) {
-	_, a, b := createCopies(t)
-	snapshot := b.getState()
-	stop := a.startRunning()
-	term := a.waitForTerm()
-	waitForEqualData(t, term)
-	requireError(t, a.writeValue(term, 1), nil)
-	stop()
-	_, err := b.state.update(func(s *state) error { *s = snapshot; return nil })
-	requireError(t, err, nil)
-	a.reopenDirectory()
-	a.startSoleTerm()
-	requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
-}
-
-func waitForEqualData(t *testing.T, term *Term) {
-	t.Helper()
-	testenv.WaitUntil(t, testTimeout, "the other copy is resynchronized", func() bool {
-		term.mutex.RLock()
-		defer term.mutex.RUnlock()
-		return term.mirror.hasEqualData()
+		requireError(t, term.repairBlock(0), ErrNoCurrentData)
 	})
 }
 
-// interruptResynchronization returns a copy whose term has ended after it cleared its flag, and before the other copy stored
-// the generation. In between, it has mirrored a write of value unless that is 0.
-func interruptResynchronization(t *testing.T, value int64) *testCopy {
-	t.Helper()
-	_, a, b := createCopies(t)
-	_, stop := a.startSoleTerm()
-	stop()
-	b.losesGenerations.Store(true)
-	a.config.Resynchronize, a.config.PeerTimeout = a.copyValue, testTimeout
-	stop = a.startRunning()
-	term := a.waitForTerm()
-	waitForEqualData(t, term)
-	if value != 0 {
-		requireError(t, a.writeValue(term, value), nil)
+// Bugs 188 and 429.
+func TestRepairFromResynchronizedCopyAfterFailedAdoption(t *testing.T) {
+	t.Parallel()
+	for name, stopCopy := range map[string]func(*testServer){"empty": (*testServer).wipeDisk, "stale": (*testServer).stopProcess} {
+		t.Run(name, func(t *testing.T) {
+			runPairTest(t, func(t *testing.T, a, b *testServer) {
+				term := a.waitForCompleteTerm()
+				stopCopy(b)
+				term.requireWrite(0, 1)
+				b.loseSets()
+				b.openCopy()
+				a.waitUntil("the primary has sent the replica set", b.isUnreachable.Load)
+				b.crashProcess()
+				b.isUnreachable.Store(false)
+				term.requireWrite(2, 1)
+				a.crashProcess()
+				term = a.waitForTerm().reconnectPeer(b)
+				term.requireRepair(0)
+				requireError(t, term.repairBlock(2), ErrNoCurrentData)
+			})
+		})
 	}
-	stop()
-	return a
-}
-
-func TestRepairFromCopyThatMissedGenerationOfResynchronization(t *testing.T) {
-	a := interruptResynchronization(t, 0)
-	term, _ := a.startSoleTerm()
-	requireError(t, a.repairValue(t.Context()), nil)
-	requireError(t, a.writeValue(term, 1), nil)
-	requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
-}
-
-// A snapshot of the other copy from before the session has the same generation, and lacks the write.
-func TestOlderGenerationDoesNotRepairMirroredWrite(t *testing.T) {
-	a := interruptResynchronization(t, 1)
-	a.startSoleTerm()
-	requireError(t, a.repairValue(t.Context()), ErrNoCurrentData)
-}
-
-func TestRestartedCopyRepairsAfterInterruptedResynchronization(t *testing.T) {
-	a := interruptResynchronization(t, 0)
-	a.reopenDirectory()
-	a.startSoleTerm()
-	err := a.repairValue(t.Context())
-	if !errors.Is(err, ErrNoCurrentData) {
-		requireError(t, err, nil)
-	}
-	testenv.ExpectFailure(t, 188, err)
 }

@@ -2,126 +2,109 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"testing"
-
-	"github.com/jinhae-cloud/volease"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-// adoptionHook is a Peer that passes each call of AdoptGeneration to intercept, which may run adopt.
-type adoptionHook struct {
-	Peer
-	intercept func(generation volease.Generation, adopt func() error) error
-}
-
-func (h adoptionHook) AdoptGeneration(ctx context.Context, session Session, generation volease.Generation) error {
-	return h.intercept(generation, func() error { return h.Peer.AdoptGeneration(ctx, session, generation) })
-}
-
-// requireStale fails the test unless the cell refuses a copy with the state snapshot.
-func (c *testCopy) requireStale(snapshot state) {
-	c.t.Helper()
-	_, err := c.acquireAs(c.t.Context(), volease.Replica{Generation: snapshot.Generation, IsSoleCopy: snapshot.IsSoleCopy, AskPeer: c.askPeer})
-	requireError(c.t, err, volease.ErrStale)
-}
-
 func TestFirstWriteOfEachSessionMakesEarlierStateStale(t *testing.T) {
-	_, a, b := createCopies(t)
-	term, _ := a.startResynchronizedTerm()
-	requireError(t, a.writeValue(term, 1), nil)
-	snapshot, first := b.getState(), term.mirror
-	first.fail(errUnreachable) // A restart of b has the same effect.
-	testenv.WaitUntil(t, testTimeout, "the next session has resynchronized the other copy", func() bool {
-		term.mutex.RLock()
-		defer term.mutex.RUnlock()
-		return term.mirror != first && term.mirror.hasEqualData()
-	})
-	requireError(t, a.writeValue(term, 2), nil)
-	requireError(t, a.writeValue(term, 3), nil)
-	expected := state{HasGeneration: true, Generation: snapshot.Generation.Next(term.Lease().Token())}
-	if a.getState() != expected || b.getState() != expected {
-		t.Fatalf("the states are %v and %v, expected %v", a.getState(), b.getState(), expected)
-	}
-	term.release()
-	b.requireStale(snapshot)
+	a, b := createPair(t, modePair)
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	expected := b.getState().Generation.Next(term.Lease().Token())
+	b.stopProcess()
+	restore := b.takeSnapshot()
+	a.waitUntil("the session has ended", func() bool { return a.getCopy().GetStatus().IsDegraded })
+	b.openCopy()
+	term.waitForPeers()
+	term.requireWrite(0, 2)
+	term.requireWrite(0, 3)
+	requireEqual(t, "the generation of a", a.getState().Generation, expected)
+	requireEqual(t, "the generation of b", b.getState().Generation, expected)
+	a.stopProcess()
+	restore()
+	b.requireStale()
 }
 
 func TestFirstWriteOfRestartedSoleCopyMakesEarlierStateStale(t *testing.T) {
-	_, a, b := createCopies(t)
-	b.isUnreachable.Store(true)
-	var snapshot state
-	for range 2 {
-		snapshot = a.getState()
-		stop := a.startRunning()
-		requireError(t, a.writeValue(a.waitForTerm(), 1), nil)
-		stop()
-	}
-	b.requireStale(snapshot)
+	runPairTest(t, func(_ *testing.T, a, b *testServer) {
+		term := a.waitForTerm()
+		b.stopProcess()
+		term.requireWrite(0, 1)
+		a.stopProcess()
+		restore := a.takeSnapshot()
+		a.waitForTerm().requireWrite(0, 2)
+		restore()
+		a.requireStale()
+	})
 }
 
 func TestInterruptedAdvanceOfBothCopiesLeavesOtherCopyEligible(t *testing.T) {
+	t.Parallel()
 	for name, isAdopted := range map[string]bool{"before the adoption": false, "after the adoption": true} {
 		t.Run(name, func(t *testing.T) {
-			_, a, b := createCopies(t)
-			a.config.Peer = adoptionHook{b, func(generation volease.Generation, adopt func() error) error {
-				if generation.Token == 0 {
-					return adopt()
+			a, b := createPair(t, modeLog)
+			a.waitForCompleteTerm().requireWrite(0, 1)
+			requireError(t, a.stopRun(), context.Canceled)
+			term := a.waitForCompleteTerm()
+			b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+				if r.Update.Set != nil {
+					defer term.Lease().StartRelease()
+					if !isAdopted {
+						return errUnreachable
+					}
 				}
-				if isAdopted {
-					requireError(t, adopt(), nil)
-				}
-				// a competes again only after this call returns.
-				a.term.Load().Lease().StartRelease()
-				b.startRunning()
-				b.waitForTerm()
-				return errUnreachable
-			}}
-			term, _ := a.startResynchronizedTerm()
-			grantDeadline := term.Lease().Deadline()
-			testenv.WaitUntil(t, testTimeout, "a renewal has made the generation known", func() bool { return term.Lease().Deadline() != grantDeadline })
-			a.isUnreachable.Store(true)
-			requireError(t, a.writeValue(term, 1), ErrNotPrimary)
+				return handle()
+			})
+			requireError(t, term.writeBlock(1, 1), ErrNotPrimary)
+			a.crashProcess()
+			b.waitForTerm().requireBlock(0, 1)
 		})
 	}
 }
 
-func TestRepeatedAdoptionSendsAdvancedGeneration(t *testing.T) {
-	_, a, b := createCopies(t)
-	generations := make(chan volease.Generation, 100)
-	a.config.Peer = adoptionHook{b, func(generation volease.Generation, adopt func() error) error {
-		generations <- generation
-		return adopt()
-	}}
-	term, _ := a.startResynchronizedTerm()
-	requireError(t, a.writeValue(term, 1), nil)
-	for len(generations) > 0 {
-		<-generations
-	}
-	testenv.WaitUntil(t, testTimeout, "the primary repeats its generation", func() bool { return len(generations) > 0 })
-	if sent, expected := <-generations, a.getState().Generation; sent != expected {
-		t.Errorf("the primary sent generation %s, expected %s", sent, expected)
+// Bug 277. Both copies keep their generation, so only the write counters differ.
+func TestRolledBackCopyYieldsToWitness(t *testing.T) {
+	t.Parallel()
+	for name, index := range map[string]int{"primary": 0, "secondary": 1} {
+		t.Run(name, func(t *testing.T) {
+			runPairTest(t, func(t *testing.T, a, _ *testServer) {
+				restored, witness := a.servers[index], a.servers[1-index]
+				term := a.waitForCompleteTerm()
+				term.requireWrite(0, 1)
+				restore := restored.takeSnapshot()
+				term.requireWrite(0, 2)
+				witness.crashProcess()
+				restore()
+				witness.openCopy()
+				restored.startRun()
+				a.waitUntil("the restored copy is stale", func() bool {
+					if term := restored.findTerm(); term != nil {
+						_, err := term.readBlock(0)
+						requireError(t, err, ErrNotPrimary)
+					}
+					return restored.getCopy().GetStatus().Role == RoleStale
+				})
+				witness.waitForCompleteTerm()
+				witness.stopProcess()
+				restored.waitForTerm().requireBlock(0, 2)
+			})
+		})
 	}
 }
 
-func TestSourceOfMoveIsStaleAfterCellRestart(t *testing.T) {
-	cluster, a, b := createCopies(t)
-	source := a.getState()
-	b.isUnreachable.Store(true)
-	stop := a.startRunning()
-	requireError(t, a.writeValue(a.waitForTerm(), 1), nil)
-	stop()
-	a.requireStale(source)
-	for index := range cluster.AcceptorCount() {
-		cluster.RestartAcceptor(index)
-	}
-	lease, err := a.acquireAs(t.Context(), volease.Replica{Generation: source.Generation, AskPeer: a.askPeer})
-	var violation error
-	if err == nil {
-		lease.StartRelease()
-		violation = errors.New("the source of the move acquired the lease, expected ErrStale")
-	} else {
-		requireError(t, err, volease.ErrStale)
-	}
-	testenv.ExpectFailure(t, 277, violation)
+func TestRolledBackSecondaryCannotWinDuringItsResynchronization(t *testing.T) {
+	runPairTest(t, func(t *testing.T, a, b *testServer) {
+		term := a.waitForCompleteTerm()
+		term.requireWrite(0, 1)
+		restore := b.takeSnapshot()
+		term.requireWrite(0, 2)
+		a.delaysResynchronization.Store(true)
+		restore()
+		b.startRun()
+		a.waitUntil("b has stored that it is rolled back", func() bool { return b.getState().IsRolledBack })
+		a.delaysResynchronization.Store(false)
+		term.waitForPeers()
+		a.stopProcess()
+		b.waitForTerm().requireBlock(0, 2)
+		requireEqual(t, "IsRolledBack", b.getState().IsRolledBack, false)
+	})
 }

@@ -22,6 +22,7 @@ var logBucket = []byte("copies-1")
 
 // stateLog stores the states and tokens of a Host's copies. Concurrent updates share one transaction.
 type stateLog struct {
+	path     string
 	database *bbolt.DB
 	// batchMutex guards batch, which collects the values for the next commit.
 	batchMutex sync.Mutex
@@ -52,7 +53,7 @@ func openStateLog(path string) (*stateLog, error) {
 	if err := errors.Join(err, atomicfile.SyncDirectory(filepath.Dir(path))); err != nil {
 		return nil, errors.Join(fmt.Errorf("replica: write StateFile %s: %w", path, err), database.Close())
 	}
-	return &stateLog{database: database}, nil
+	return &stateLog{path: path, database: database}, nil
 }
 
 // loadValue leaves value unchanged if key does not exist.
@@ -114,7 +115,7 @@ func (l *stateLog) commitBatch() error {
 		return err
 	})
 	if err != nil {
-		l.err = fmt.Errorf("replica: write StateFile %s: %w", l.database.Path(), err)
+		l.err = fmt.Errorf("replica: write StateFile %s: %w", l.path, err)
 	}
 	return l.err
 }

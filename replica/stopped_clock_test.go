@@ -3,6 +3,7 @@ package replica
 import (
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -39,29 +40,26 @@ func (c *stoppableClock) stop() (resume func()) {
 }
 
 func TestSupersededHolderWithValidLeaseAcknowledgesNoWrite(t *testing.T) {
-	cluster, a, b := createCopies(t)
+	v := newTestVolume(t, modePair, 4*time.Second)
+	a, b := v.servers[0], v.servers[1]
 	holderClock := &stoppableClock{system: clock.NewHolderClock()}
-	config := cluster.NewConfig("suspended")
+	config := v.cluster.NewConfig("suspended")
 	config.Harness = &volease.Harness{Platform: platform.Platform{Clock: holderClock}}
-	client, err := volease.Open(config)
+	var err error
+	a.hostConfig.Client, err = volease.Open(config)
 	requireError(t, err, nil)
-	t.Cleanup(func() { requireError(t, client.Close(), nil) })
-	a.config.Client = client
-	oldTerm, session := a.startResynchronizedTerm()
+	v.createCopies(2)
+	oldTerm := a.waitForCompleteTerm()
 
 	resume := holderClock.stop()
 	a.isUnreachable.Store(true)
-	b.startRunning()
-	requireError(t, b.writeValue(b.waitForTerm(), 2), nil)
+	b.waitForTerm().requireWrite(0, 2)
 	if !oldTerm.Lease().IsValid() {
 		t.Error("the old lease has expired although its clock is stopped")
 	}
-	err = oldTerm.Write(t.Context(), session, valueExtent, func() error {
+	requireError(t, oldTerm.writeBlockWith(0, 1, func() error {
 		resume()
 		return nil
-	}, a.buildPeerWrite(1))
-	requireError(t, err, ErrNotPrimary)
-	if value := b.value.Load(); value != 2 {
-		t.Errorf("the new primary has value %d, expected 2", value)
-	}
+	}), ErrNotPrimary)
+	requireEqual(t, "block 0 of the new primary", b.blocks[0].Load(), 2)
 }

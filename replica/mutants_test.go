@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/testsupport/mutation"
+)
+
+// concurrentMutantCount limits the builds that compete with tests that have real deadlines.
+const concurrentMutantCount = 4
+
+func TestRemovingStepFailsTest(t *testing.T) {
+	var mutants []mutation.Mutant
+	for _, m := range []struct{ name, file, old, replacement, test string }{
+		{"an advance stores no union", "replica_set.go", "sortMembers(s.Members, target), Anon", "target, Anon", "Model"},
+		{"a member need not answer", "replica_set.go", "!hasAnswered && id != own", "!hasAnswered && false", "Model"},
+		{"a replaced copy confirms a migrated one", "replica_set.go", "answer.hasAtLeast(s.Anonymous.MinGeneration)", "answer.HasGeneration", "Model"},
+		{"a missed write does not advance", "term.go", "s.hasServedData = false", "", "StaleCopyWins"},
+		{"a read does not advance", "term.go", "t.commitRequest(ctx, extent, t.mirrors.canAnswerRead)", "t.checkValidity()", "ReadOfInterruptedWrite"},
+		{"a marked region counts as equal", "term.go", "t.mirrors.recordRead(extent)", "", "ReadOfInterruptedWrite"},
+		{"a read overtakes a write", "term.go", "err := t.writes.waitForWrites(ctx)", "err := error(nil)", "ReadWaitsFor"},
+		{"a failed local write keeps the lease", "disk.go", "&err)\n\t\tt.yield()", "&err)", "FailedLocalWrite"},
+		{"an advance is not published", "advance.go", "t.lease.PublishGeneration(ctx, stored.Generation)", "ctx.Err()", "FirstWriteOfRestartedSoleCopy"},
+		{"an ended term changes the state", "term.go", "return err\n\t\t\t}\n\t\t\tchange(s)", "}\nchange(s)", "StaleCopyWins"},
+		{"a failed write leaves the session open", "mirror.go", "m.fail(err)", "", "WriteLostDuring"},
+		{"a write may miss a joining copy", "mirror.go", "s.required.Members = sortMembers(s.required.Members, a.target)", "", "WriteThatMissesJoining"},
+		{"a mirrored write does not advance", "mirror.go", "s.startCount++", "", "FirstWriteOfEachSession"},
+		{"a restarted sole copy does not advance", "mirror.go", " startCount: 1,", "", "FirstWriteOfRestartedSoleCopy"},
+		{"a write is not marked", "intent.go", "if c.recentWrites.addWrite(w)", "if true", "RestartedSoleCopyRepairs"},
+		{"a rebuild is not stored", "secondary.go", " || r.IsRebuild,", ",", "PromoteRefuses"},
+		{"a primary ignores a witness", "resynchronize.go", "err := t.checkOwnCounter(m.report)", "err := error(nil)", "RolledBackCopyYields"},
+		{"served blocks are repaired", "repair.go", "generation != b.base && ", "false && ", "RepairIsRefusedForServedBlocks"},
+		{"any generation repairs", "repair.go", "set.hasAtLeast(b.base) && ", "", "RepairIsRefusedFromEmptyCopy"},
+		{"a snapshot repairs", "repair.go", " && !begun.isBefore(b.acknowledged)", "", "RepairIsRefusedFromSnapshot"},
+		{"a read overtakes a repair", "term.go", "t.repairCount.Load() != repairCount", "false", "ReadIsRepeatedAfter"},
+		{"sessions do not end", "fence.go", " || session.ID != f.sessionID", "", "SessionEnds"},
+	} {
+		mutants = append(mutants, mutation.Mutant{
+			Name: m.name, Edits: []mutation.Edit{{File: "replica/" + m.file, Old: m.old, New: m.replacement}}, Package: "replica", Tests: "^Test" + m.test,
+		})
+	}
+	for group := range slices.Chunk(mutants, concurrentMutantCount) {
+		t.Run("group", func(t *testing.T) { mutation.Run(t, group) })
+	}
+}
