@@ -64,7 +64,7 @@ linters:
     rules:
       # The function is the body of a subtest.
       - linters: [thelper]
-        source: 'testbed\.RunSeeds\('
+        source: '(testbed\.RunSeeds|runPairTest)\('
       # A Close error matters only after a write, and such calls are checked without defer.
       - linters: [errcheck]
         source: '^\s*defer .*\.Close\(\)'

@@ -123,13 +123,14 @@ func (c *Copy) OpenFile(name string, flag int) (*os.File, error) {
 
 // GetGeneration returns the stored generation, or ErrNoGeneration. A term that has ended cannot change it afterwards (G4).
 func (c *Copy) GetGeneration(context.Context) (volease.Generation, error) {
-	stored, err := c.state.update(func(s *state) error {
-		if !s.HasGeneration {
-			return ErrNoGeneration
-		}
-		return nil
-	})
-	return stored.Generation, err
+	switch stored, err := c.state.update(func(*state) error { return nil }); {
+	case err != nil && !errors.Is(err, errClosed):
+		return stored.Generation, err
+	case !stored.HasGeneration:
+		return stored.Generation, ErrNoGeneration
+	default:
+		return stored.Generation, nil
+	}
 }
 
 // InitializeSet stores the first generation. Call it once on each first copy of a new volume, with the IDs of all of
@@ -171,6 +172,9 @@ func (c *Copy) SetPeers(servers ...string) error {
 	err := c.state.change(func(s *state) {
 		c.peers.Store(&servers)
 		removed := slices.DeleteFunc(slices.Clone(s.Servers), c.hasPeer)
+		if slices.Contains(slices.Concat(removed, servers), pairServer) { // The directory has moved between Open and a Host.
+			removed = nil
+		}
 		s.Servers = slices.Concat(removed[max(0, len(removed)-MaxPeerCount):], servers)
 	})
 	for _, server := range c.state.getSnapshot().Servers {
@@ -216,7 +220,7 @@ func (c *Copy) refuseCalls() {
 	c.host.removeCopy(c)
 	_ = c.fence.endSession(func() error {
 		c.fence.storeToken = func(uint64) error { return errClosed }
-		c.state.close(errClosed)
+		c.state.close()
 		return nil
 	})
 }

@@ -15,7 +15,7 @@ const DefaultPeerTimeout = time.Second
 
 const (
 	// pairServer is the name of the server behind Config.Peer.
-	pairServer = "peer"
+	pairServer = "Config.Peer"
 	// bytesPerPeerTimeout is the size of a write for which its deadline grows by one Config.PeerTimeout.
 	bytesPerPeerTimeout = 8 << 20
 )

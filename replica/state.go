@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"sync"
@@ -83,9 +84,9 @@ func (d *durableState) update(apply func(*state) error) (state, error) {
 	return next.state, next.err
 }
 
-// close makes every later update fail with err.
-func (d *durableState) close(err error) {
+// close makes every later update fail.
+func (d *durableState) close() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.snapshot.Store(&stateSnapshot{state: d.getSnapshot().state, err: err})
+	d.snapshot.Store(&stateSnapshot{state: d.getSnapshot().state, err: cmp.Or(d.getSnapshot().err, errClosed)})
 }
