@@ -8,6 +8,6 @@
 - **Cost** (by reasoning): The primary reads an extent that differs twice, the second time from the page cache. The secondary drops its page cache before each resynchronization. Each slow sector of it still delays one write by the peer timeout.
 
 With the block on a sole primary and a delay of 2 s, one write waited 4 s for the repair. With 7 s, a read of the extent takes a lease duration, the term ends as for a hung
-disk, and the block is not repaired. That case belongs to [bug 188](../open/bug-188-unreadable-block-of-new-primary.md).
+disk, and the block is not repaired. That case belongs to [bug 188](bug-188-unreadable-block-of-new-primary.md).
 
 A second tester found that a write between a failed read and its repair made that read fail. The block is now read again (`TestBlockThatIsOverwrittenBeforeItsRepairIsReadAgain`).

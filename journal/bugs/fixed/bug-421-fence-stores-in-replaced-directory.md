@@ -8,4 +8,4 @@
 - **Test:** `replica`: `TestFenceKeepsTokenAfterPermanentDirectoryReplacement`. The test of bug 325 now expects that error while the directory is replaced, and success afterwards.
 - **Cost:** By reasoning, two `stat` calls per new token. After a move, new terms are refused until the process opens the fence again.
 - **Review:** An independent tester (a model) found that the changed test of bug 325 passes with a fence that stores by path, because it repeats token 7. `TestFenceStoresNothingInReplacingDirectory` fails with that mutant.
-  The same review found [bug 435](bug-435-linked-data-hides-replaced-directory.md) and [bug 436](../open/bug-436-relative-fence-needs-absolute-path.md).
+  The same review found [bug 435](bug-435-linked-data-hides-replaced-directory.md) and [bug 436](bug-436-relative-fence-needs-absolute-path.md).

@@ -1,4 +1,4 @@
-# Bug 428: a failed read makes the only eligible copy exit (open)
+# Bug 428: a failed read makes the only eligible copy exit
 
 - **Found by:** an independent tester (a model).
 - **How it shows:** The secondary is killed at the end of its resynchronization, before it stores the generation. The primary fails to read a block before it advances again, and exits, although
@@ -8,3 +8,8 @@
 - **Cause:** `Term.readDisk` treats the other copy as current if the stored generation equals `divergence.getBase()`, which is already true between `proposeBase` and `confirmBase`. It also ignores `Advance.IsPending`.
 - **Tried:** No fix was tried, because the code was frozen when the bug was found.
 - **Test:** `replica`: `TestFailedReadKeepsTermAfterFailedAdoption`, marked as expected to fail. `TestFailedReadKeepsTermAfterFailedAdoptionAndWrite` is its control. The second case has no test.
+
+## Final fix
+
+A failed read calls `Lease.Transfer`, and keeps the term on `ErrNoStandby`. The cell accepts no stale copy as a standby, so the primary no longer infers whether the other copy can win.
+`TestFailedReadKeepsTermAfterFailedAdoption` covers the failed adoption and the first read after a restart.

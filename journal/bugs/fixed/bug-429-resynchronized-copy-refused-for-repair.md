@@ -1,4 +1,4 @@
-# Bug 429: a resynchronized copy is refused for a repair (open)
+# Bug 429: a resynchronized copy is refused for a repair
 
 - **Found by:** an independent tester (a model).
 - **How it shows:** The secondary is killed at the end of its resynchronization, before it stores the generation. The primary, which has not restarted, then cannot repair an unreadable block if the secondary
@@ -7,3 +7,8 @@
 - **Cause:** A replacement has generation 0.0, which is older than `previousBase`. `previousBitmap` keeps blocks that the resynchronization has copied.
 - **Tried:** No fix was tried, because the code was frozen when the bug was found.
 - **Test:** `replica`: `TestRepairFromResynchronizedCopyAfterFailedAdoption`, with both cases marked as expected to fail, and a control.
+
+## Final fix
+
+A resynchronization ends with a checkpoint on both copies, before the generation is sent ([the decision](../../decisions/replica-sets.md)). The repair then needs only that common checkpoint, and no generation.
+`TestRepairFromResynchronizedCopyAfterFailedAdoption` passes for an empty and for a stale copy.

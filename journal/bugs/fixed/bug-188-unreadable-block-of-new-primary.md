@@ -1,7 +1,5 @@
 # Bug 188: a new primary's unreadable block keeps the good copy stale
 
-Fixed, unless the sole copy has restarted or has served that block.
-
 - **Found by:** an independent tester (a model).
 - **How it showed:** Both copies were current, and the secondary had a bad block. The primary restarted, and the secondary won. Its first request made it the sole copy, and every resynchronization then failed at that block.
 - **Cause:** A new term must make the other copy stale before it answers, because a crash may have left a write on one copy only (bug 90). It kept no record of the blocks that it had served since, so it could not tell that the other copy's block was still current.
@@ -15,16 +13,23 @@ Fixed, unless the sole copy has restarted or has served that block.
   If the sole copy had written the block, the read fails in 3 of 3 runs, as it must.
 - **Cost:** One bit per block served alone, in a map of 64-bit words. A read of a bad block waits up to one peer timeout for the other copy. Writes wait during each block's repair.
 
-## What remains
+## What remained after the first fix
 
 The read still fails, and the other copy stays stale, in these cases. `TestRestartedSoleCopyRepairsUnservedBlock` is marked as expected to fail.
 
 | Case | What a fix needs |
 | --- | --- |
 | The sole copy's process restarts before the repair | A durable record. Each first read or write of a block would wait for one more synchronous write while a copy is alone. Not built. |
-| It restarts after it has cleared its flag, and the other copy has not stored the generation ([bug 391](../fixed/bug-391-older-generation-prevents-repair.md)). A failed read in that state makes it exit. | The same record. `TestRestartedCopyRepairsAfterInterruptedResynchronization` is marked too. |
+| It restarts after it has cleared its flag, and the other copy has not stored the generation ([bug 391](bug-391-older-generation-prevents-repair.md)). A failed read in that state makes it exit. | The same record. `TestRestartedCopyRepairsAfterInterruptedResynchronization` is marked too. |
 | The sole copy read the block, which failed afterwards | A checksum of each block read, because that read may have returned an interrupted write. Not built. |
 | The disk refuses to overwrite the block | A stored list of blocks that are valid only on the other copy. Not built. |
-| A read of the block's extent takes a lease duration to fail, which ends the term ([bug 247](../fixed/bug-247-slow-bad-sector-blocks-writes.md)) | A record of bad blocks that outlasts the term, so that none is read twice. Not built. |
+| A read of the block's extent takes a lease duration to fail, which ends the term ([bug 247](bug-247-slow-bad-sector-blocks-writes.md)) | A record of bad blocks that outlasts the term, so that none is read twice. Not built. |
 
 A block that stays unreadable after its repair fails reads until the resynchronization ends and the other copy takes over: 36 s for 1 GiB. A fix would answer from the fetched data, ordered with the writes. Not built.
+
+## Final fix
+
+The write-intent bitmap is durable ([the decision](../../decisions/replica-sets.md)). A block outside the regions that either copy has marked is equal on both, so it is repaired also after a restart and after it was read.
+A slow or failed read no longer ends the term of a sole copy. Tests: `TestRestartedSoleCopyRepairsOnlyUnwrittenBlocks` and `TestRepairFromResynchronizedCopyAfterFailedAdoption`.
+
+Two cases remain as limits. After a restart, a block in a marked region is refused, because only the store's checksums could prove it current. A disk that refuses the overwrite cannot be repaired.

@@ -1,0 +1,54 @@
+# Replica sets and the write-intent bitmap
+
+Package `replica` assumed one fixed pair, and kept what it knew about the other copy in memory. That lost writes when a copy was replaced
+([bug 441](../bugs/fixed/bug-441-replaced-copy-confirms-stale-copy.md)), and left one current copy after every handover ([bug 450](../bugs/fixed/bug-450-handover-makes-copies-stale.md)).
+Only the chosen options were built. The others were rejected by reasoning.
+
+## Who may confirm a winner
+
+Each copy stores the IDs that may have its generation ([G1 and G4](../../docs/protocol.md#generations)). The price is that all members must run once the cell has forgotten a generation.
+Directories of `4ef5e91` have no IDs, and neither do copies that are initialized separately.
+
+| Option for the unknown member | Assessment |
+| --- | --- |
+| Any copy with a generation answers for it, as before | Keeps bug 441 for a copy that was replaced before the upgrade. The model finds it. |
+| An operator names the other copy | Every volume needs a manual step. |
+| A copy with the same generation answers, or with the one before an unfinished advance | Chosen. The old code advanced before it filled a replacement, so a replaced copy has a lower one. |
+
+One old state needs `Promote`: a crash just before the last step of a resynchronization, followed by the upgrade and a restart of the cell. It cannot be told from bug 441.
+
+The model in `model_test.go` runs the production rules for three copies, from five initial states. With three advances it has 6.0 million states and takes 37 s, so CI runs two.
+It treats the cell as one register that can forget.
+
+## What differs between two copies
+
+| Option | Assessment |
+| --- | --- |
+| One bitmap on the primary for each absent copy | After a handover, the new primary does not know what a third copy has missed. |
+| Each copy marks its own writes, between checkpoints that equal copies store together | Chosen. Any two copies differ at most in their marks since a common checkpoint, also after a rollback of one. A first write to a region costs one commit on each copy, in parallel. |
+| Clear the bitmap before a handover | Needs a commit while writes are stopped, and misses `Lease.Transfer` and drains, which the package does not see. |
+| Secondaries count their writes, and equal counts mean equal data | Wrong if a store splits a write into several calls of `ApplyWrite`. |
+| The former primary tells its successor which copies had all writes | Chosen. It is in memory and needs no commit. After a crash the bitmaps apply. |
+
+A member that differs only by interrupted writes stays in the set during its resynchronization, unless a read touches such a region.
+The record of served blocks in memory was kept for repairs: every region that was busy at a crash is marked, so the bitmap alone would refuse repairs that `4ef5e91` made.
+
+## The write counter
+
+Syncing a counter with each write would double the synchronous writes. It is written to the page cache only, where a snapshot sees it. A power loss can lower it,
+and the copy then waits for a witness that has just answered, which costs time but no data.
+
+## The state file
+
+bbolt stores the state of all copies. Its `Batch` closes a batch after a fixed delay, so batches queue behind a slow commit; 30 lines of group commit replace it.
+The copy's ID stays in its directory, or an emptied directory would inherit a generation from the state file.
+
+## The old API
+
+`Peer` has three calls with fixed arguments. New fields in `Session` would be lost by a transport that copies it field by field, so reports, updates and each write's extent
+travel in the opaque `Session.ID`. `Open` is then a `Host` with one copy and another transport.
+
+## What the tests found
+
+- `WaitForPeers` returned before a rolled-back copy had stored the end of its resynchronization, because its generation had never changed. A stop at that moment froze the volume.
+- A directory that moved from `Open` to a `Host` kept the placeholder name of its peer, and the host called it.
