@@ -102,7 +102,9 @@ func (h *Host) Close() (err error) {
 	for _, c := range h.listCopies() {
 		err = errors.Join(err, c.closeFiles())
 	}
+	h.mutex.Lock() // getDetector must start no goroutine during Wait.
 	h.stopPings()
+	h.mutex.Unlock()
 	h.pings.Wait()
 	h.logHandler.Close()
 	if h.log != nil {
@@ -149,7 +151,7 @@ func (h *Host) getDetector(server string) *detector {
 	if d == nil {
 		d = newDetector()
 		h.detectors[server] = d
-		if h.transport.canPing() {
+		if h.transport.canPing() && h.ctx.Err() == nil {
 			h.pings.Go(func() { h.pingServer(server, d) })
 		}
 	}

@@ -49,9 +49,12 @@ func (t *Term) checkOwnCounter(witness report) error {
 	return errors.Join(errRolledBack, err)
 }
 
-// isRolledBack reports whether the copy with r lacks writes although its generation is current.
+// isRolledBack reports whether the copy with r lacks writes although its state would let it win. A sole copy cannot have a successor.
 func (t *Term) isRolledBack(r report) bool {
-	return r.IsRolledBack || r.hasAtLeast(t.owner.state.getSnapshot().Generation) && r.Counter.isBehind(t.owner.counter.getValue())
+	if r.IsRolledBack || r.isSoleCopy() {
+		return true
+	}
+	return r.hasAtLeast(t.owner.state.getSnapshot().Generation) && r.Counter.isBehind(t.owner.counter.getValue())
 }
 
 // hasServedData reports whether the copy with r has every write that was acknowledged or read. A request that misses a
