@@ -8,7 +8,7 @@ import (
 )
 
 // concurrentMutantCount limits the builds that compete with tests that have real deadlines.
-const concurrentMutantCount = 4
+const concurrentMutantCount = 6
 
 func TestRemovingStepFailsTest(t *testing.T) {
 	var mutants []mutation.Mutant
@@ -30,7 +30,7 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"a write is not marked", "intent.go", "if c.recentWrites.addWrite(w)", "if true", "RestartedSoleCopyRepairs"},
 		{"a rebuild is not stored", "secondary.go", " || r.IsRebuild,", ",", "PromoteRefuses"},
 		{"a primary ignores a witness", "resynchronize.go", "err := t.checkOwnCounter(m.report)", "err := error(nil)", "RolledBackCopyYields"},
-		{"served blocks are repaired", "repair.go", "generation != b.base && ", "false && ", "RepairIsRefusedForServedBlocks"},
+		{"served blocks are repaired", "repair.go", "b.words[block/64]&(1<<(block%64)) != 0", "false", "RepairIsRefusedForServedBlocks"},
 		{"any generation repairs", "repair.go", "set.hasAtLeast(b.base) && ", "", "RepairIsRefusedFromEmptyCopy"},
 		{"a snapshot repairs", "repair.go", " && !begun.isBefore(b.acknowledged)", "", "RepairIsRefusedFromSnapshot"},
 		{"a read overtakes a repair", "term.go", "t.repairCount.Load() != repairCount", "false", "ReadIsRepeatedAfter"},
