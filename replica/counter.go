@@ -102,8 +102,8 @@ func (f *counterFile) raiseTo(floor writeCounter) error {
 	return err
 }
 
-// writeBack sends the file to the disk without a cache flush, which the next fsync of any file there supplies.
+// writeBack starts to send the file to the disk, without a cache flush, which the next fsync of any file there supplies.
 // A failure costs at most a full resynchronization after a power loss; see checkCounter.
 func (f *counterFile) writeBack() {
-	_ = unix.SyncFileRange(int(f.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	_ = unix.SyncFileRange(int(f.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
 }

@@ -51,8 +51,9 @@ type HostConfig struct {
 // Host has the copies of one server. They share a state file, a failure detector for each peer server, and a limit on
 // resynchronizations. Its methods are safe for concurrent use.
 type Host struct {
-	config    HostConfig
-	transport transport
+	config             HostConfig
+	transport          transport
+	checkpointInterval time.Duration
 	// log is nil without a StateFile.
 	log        *stateLog
 	logHandler *logging.Handler
@@ -74,17 +75,20 @@ func OpenHost(config HostConfig) (*Host, error) {
 	if config.Client == nil || config.Call == nil {
 		return nil, errors.New("replica: HostConfig.Client and HostConfig.Call are required")
 	}
-	return openHost(config, callTransport(config.Call))
+	return openHost(config, callTransport(config.Call), hostCheckpointInterval)
 }
 
-func openHost(config HostConfig, transport transport) (_ *Host, err error) {
+func openHost(config HostConfig, transport transport, checkpointInterval time.Duration) (_ *Host, err error) {
 	if config.PeerTimeout < 0 || config.DiskTimeout < 0 || config.MaxResynchronizations < 0 {
 		return nil, fmt.Errorf("replica: PeerTimeout %s, DiskTimeout %s and MaxResynchronizations %d must not be negative",
 			config.PeerTimeout, config.DiskTimeout, config.MaxResynchronizations)
 	}
 	config.PeerTimeout = cmp.Or(config.PeerTimeout, DefaultHostPeerTimeout)
 	config.DiskTimeout = cmp.Or(config.DiskTimeout, DefaultDiskTimeout)
-	h := &Host{config: config, transport: transport, incarnation: rand.Text(), copies: map[string]*Copy{}, detectors: map[string]*detector{}}
+	h := &Host{
+		config: config, transport: transport, checkpointInterval: checkpointInterval,
+		incarnation: rand.Text(), copies: map[string]*Copy{}, detectors: map[string]*detector{},
+	}
 	if config.StateFile != "" {
 		if h.log, err = openStateLog(config.StateFile); err != nil {
 			return nil, err

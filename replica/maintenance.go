@@ -9,8 +9,12 @@ import (
 	"time"
 )
 
-// checkpointInterval is the least time for which a region stays marked after a write. The most is twice that.
-const checkpointInterval = 5 * time.Second
+// A region stays marked for one to two checkpoint intervals after a write. The interval is long for Open, whose
+// Resynchronize cannot use the regions, and which takes two fsync calls on each copy to set or clear a mark.
+const (
+	hostCheckpointInterval = 5 * time.Second
+	pairCheckpointInterval = 5 * time.Minute
+)
 
 // maintainCopies does the work of a term that no request waits for, until ctx ends: it runs the links, clears the
 // write-intent bitmaps, and adds and removes members.
@@ -22,6 +26,7 @@ func (t *Term) maintainCopies(ctx context.Context) {
 		firstAttempts.Wait()
 	}
 	close(t.contacted)
+	checkpointInterval := t.owner.host.checkpointInterval
 	// The checkpoints of all volumes share the commits of a state file if they are simultaneous.
 	delay := checkpointInterval
 	if t.owner.host.log != nil {

@@ -56,7 +56,7 @@ func Open(config Config) (*Copy, error) {
 	}
 	host, err := openHost(HostConfig{
 		Client: config.Client, PeerTimeout: cmp.Or(config.PeerTimeout, DefaultPeerTimeout), DiskTimeout: config.DiskTimeout, Logger: config.Logger,
-	}, pairTransport{config.Peer})
+	}, pairTransport{config.Peer}, pairCheckpointInterval)
 	if err != nil {
 		return nil, err
 	}
