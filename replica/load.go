@@ -31,8 +31,9 @@ type logRecord struct {
 	BootID string   `json:"boot_id"`
 }
 
-func formatStateKey(id CopyID) string { return string(id) + "/state" }
-func formatTokenKey(id CopyID) string { return string(id) + "/token" }
+// The tokens have their own range of keys, so that a commit of many tokens writes few pages.
+func formatStateKey(id CopyID) string { return "state/" + string(id) }
+func formatTokenKey(id CopyID) string { return "token/" + string(id) }
 
 // getBootID returns an empty string if the kernel provides no ID.
 var getBootID = sync.OnceValue(func() string {
