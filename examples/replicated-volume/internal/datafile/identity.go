@@ -1,4 +1,4 @@
-package main
+package datafile
 
 import (
 	"errors"
@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// errReplaced means that the path of the data file no longer names it. The file itself may be intact.
-var errReplaced = errors.New("was renamed, replaced or unlinked")
+// ErrReplaced means that the path of the data file no longer names it. The file itself may be intact.
+var ErrReplaced = errors.New("was renamed, replaced or unlinked")
 
 // fileStatus describes a file.
 type fileStatus struct {
@@ -44,28 +44,28 @@ func getCachedFileStatus(path string) (fileStatus, error) {
 const resolveCached = 0x20
 
 // checkPathStatus fails if status and lookupError prove that the path of the data file does not name the open file.
-func (s *server) checkPathStatus(status fileStatus, lookupError error) error {
+func (f *File) checkPathStatus(status fileStatus, lookupError error) error {
 	isMissing := errors.Is(lookupError, unix.ENOENT) || errors.Is(lookupError, unix.ENOTDIR)
-	if isMissing || (lookupError == nil && (status.identity != s.statusAtOpen.identity || status.device != s.statusAtOpen.device)) {
-		return fmt.Errorf("%s %w while it was open; start the copy with the original file if that still exists", s.data.Name(), errReplaced)
+	if isMissing || (lookupError == nil && (status.identity != f.statusAtOpen.identity || status.device != f.statusAtOpen.device)) {
+		return fmt.Errorf("%s %w while it was open; start the copy with the original file if that still exists", f.data.Name(), ErrReplaced)
 	}
 	return nil
 }
 
-func (s *server) storeIdentity() error {
-	return s.overwriteStateFile(identityFileName, s.statusAtOpen.identity)
+func (f *File) storeIdentity() error {
+	return f.directory.overwriteFile(identityFileName, f.statusAtOpen.identity)
 }
 
 // checkStoredIdentity accepts any data file after the operator has deleted the stored identity.
-func (s *server) checkStoredIdentity() error {
-	switch stored, err := s.readStateFile(identityFileName); {
+func (f *File) checkStoredIdentity() error {
+	switch stored, err := f.directory.readFile(identityFileName); {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case len(stored) == 0:
-		return s.storeIdentity()
-	case string(stored) != s.statusAtOpen.identity:
+		return f.storeIdentity()
+	case string(stored) != f.statusAtOpen.identity:
 		return fmt.Errorf("%s %w; start the copy with the original file, or delete %s if this one was copied from it after the copy's last exit; otherwise, %s",
-			s.data.Name(), errReplaced, s.formatPath(identityFileName), recoveryHint)
+			f.data.Name(), ErrReplaced, f.formatPath(identityFileName), RecoveryHint)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package main
+package connector
 
 import (
 	"context"
@@ -16,13 +16,15 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 )
 
 // clientSocketKey is the context key for the syscall.RawConn of the NBD client that has caused a request.
 type clientSocketKey struct{}
 
-// runNBDServer serves each connection to nbdSocket with an nbdkit of its own, which sends its requests to handler.
-func runNBDServer(ctx context.Context, nbdSocket string, handler http.Handler) error {
+// RunNBDServer serves each connection to nbdSocket with an nbdkit of its own, which sends its requests to handler.
+func RunNBDServer(ctx context.Context, nbdSocket string, handler http.Handler) error {
 	if _, err := exec.LookPath("nbdkit"); err != nil {
 		return err
 	}
@@ -83,7 +85,7 @@ func serveNBDConnection(ctx context.Context, connection *net.UnixConn, handler h
 	serveRequest := func(writer http.ResponseWriter, request *http.Request) {
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), clientSocketKey{}, clientSocket)))
 	}
-	return serveWhileRunning(ctx, listener, http.HandlerFunc(serveRequest), func(ctx context.Context) error {
+	return rpc.ServeWhileRunning(ctx, listener, http.HandlerFunc(serveRequest), func(ctx context.Context) error {
 		return runNbdkit(ctx, connection, httpSocket)
 	})
 }
@@ -160,7 +162,7 @@ func checkClient(ctx context.Context) error {
 	if clientSocket, found := ctx.Value(clientSocketKey{}).(syscall.RawConn); found {
 		var hasHungUp bool
 		if err := clientSocket.Control(func(descriptor uintptr) { hasHungUp = pollForHangup(descriptor, 0) }); err != nil || hasHungUp {
-			return fmt.Errorf("%w: the NBD client has closed its connection", errInvalidRequest)
+			return fmt.Errorf("%w: the NBD client has closed its connection", rpc.ErrInvalidRequest)
 		}
 	}
 	return ctx.Err()

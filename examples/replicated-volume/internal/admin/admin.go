@@ -1,0 +1,217 @@
+// Package admin has the operator's commands for running servers. Each can be repeated after an interruption.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/store"
+	"github.com/jinhae-cloud/volease/replica"
+)
+
+const (
+	maxCopyCount  = 3
+	retryInterval = 100 * time.Millisecond
+	// logInterval separates the messages about the reason for which a command waits.
+	logInterval = 5 * time.Second
+)
+
+// Volume runs the commands for one volume. Servers are named by their addresses.
+type Volume struct {
+	Leases    *volease.Client
+	Transport *rpc.Client
+	ID        volease.VolumeID
+}
+
+// Create creates the volume with size bytes and one copy on each of servers. The first becomes primary.
+func (v Volume) Create(ctx context.Context, size int64, servers []string) error {
+	if count := len(slices.Compact(slices.Sorted(slices.Values(servers)))); count != len(servers) || count == 0 || count > maxCopyCount || size <= 0 {
+		return fmt.Errorf("the volume has %d bytes on %v, expected a positive size and 1 to %d different servers", size, servers, maxCopyCount)
+	}
+	if holder, err := v.Leases.Lookup(ctx, v.ID); !errors.Is(err, volease.ErrUnknown) {
+		return cmp.Or(err, fmt.Errorf("the volume already exists, and its primary is %s", holder.ServiceAddress))
+	}
+	argument := rpc.Message{Size: size, Placement: rpc.Placement{Servers: servers}}
+	isNew := true
+	for _, server := range servers {
+		status, err := decodeJSON[store.Status](v.callServer(ctx, server, "open-copy", argument))
+		if err != nil {
+			return err
+		}
+		isNew = isNew && status.Role == replica.RoleEmpty
+		argument.Members = append(argument.Members, status.ID)
+	}
+	// After an interruption, the copies that were initialized fill the others.
+	for index := 0; isNew && index < len(servers); index++ {
+		if _, err := v.callServer(ctx, servers[index], "initialize-copy", argument); err != nil {
+			return err
+		}
+	}
+	for _, server := range servers {
+		if _, err := v.callServer(ctx, server, "start-copy", argument); err != nil {
+			return err
+		}
+	}
+	if err := v.WaitForCopies(ctx); err != nil {
+		return err
+	}
+	return v.TransferPrimary(ctx, servers[0])
+}
+
+// AddCopy makes the primary fill a new copy on server. WaitForCopies waits until that is current.
+func (v Volume) AddCopy(ctx context.Context, server string) error {
+	return v.repeatOnPrimary(ctx, func(primary volease.Holder) error {
+		status, err := v.GetStatus(ctx, primary.ServiceAddress)
+		if err != nil || slices.Contains(status.Placement.Servers, server) {
+			return err
+		}
+		if count := len(status.Placement.Servers); count > maxCopyCount {
+			return fmt.Errorf("%w: the volume has %d copies; remove one first", rpc.ErrInvalidRequest, count)
+		}
+		status.Placement.Servers = append(status.Placement.Servers, server)
+		argument := rpc.Message{Token: primary.Token, Placement: status.Placement}
+		if _, err := v.callServer(ctx, server, "open-copy", argument); err != nil {
+			return fmt.Errorf("%w: %w", rpc.ErrInvalidRequest, err) // A mistyped address must not enter the placement.
+		}
+		_, err = v.callServer(ctx, primary.ServiceAddress, "set-placement", argument)
+		return err
+	})
+}
+
+// WaitForCopies waits until every copy of the volume is current.
+func (v Volume) WaitForCopies(ctx context.Context) error {
+	return v.repeatOnPrimary(ctx, func(primary volease.Holder) error {
+		_, err := v.waitOnPrimary(ctx, primary)
+		return err
+	})
+}
+
+// waitOnPrimary returns the placement whose copies are current. After logInterval it fails with their states.
+func (v Volume) waitOnPrimary(ctx context.Context, primary volease.Holder) (rpc.Placement, error) {
+	waitContext, cancel := context.WithTimeout(ctx, logInterval)
+	defer cancel()
+	result, err := v.callServer(waitContext, primary.ServiceAddress, "wait", rpc.Message{Token: primary.Token})
+	if errors.Is(err, context.DeadlineExceeded) {
+		if status, statusError := v.GetStatus(ctx, primary.ServiceAddress); statusError == nil {
+			err = errors.New(formatDetails(status))
+		}
+	}
+	return result.Placement, err
+}
+
+// RemoveCopy keeps the copy on server current until all others are, and then deletes it. The server may be down.
+func (v Volume) RemoveCopy(ctx context.Context, server string) error {
+	var placement rpc.Placement
+	err := v.repeatOnPrimary(ctx, func(primary volease.Holder) error {
+		err := v.removeFromPlacement(ctx, primary, server)
+		if err == nil {
+			placement, err = v.waitOnPrimary(ctx, primary)
+		}
+		if err == nil && slices.Contains(placement.Servers, server) {
+			err = errors.New("a concurrent change has added the copy again")
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	_, err = v.callServer(ctx, server, "delete-copy", rpc.Message{Placement: placement})
+	if errors.Is(err, rpc.ErrNoResponse) {
+		slog.Warn("the volume has no copy on this server, but files may be left there; repeat the command if it returns", "error", err, "copies", placement.Servers)
+		return nil
+	}
+	return err
+}
+
+func (v Volume) removeFromPlacement(ctx context.Context, primary volease.Holder, server string) error {
+	status, err := v.GetStatus(ctx, primary.ServiceAddress)
+	if err != nil {
+		return err
+	}
+	placement := status.Placement
+	placement.Servers = slices.DeleteFunc(placement.Servers, func(address string) bool { return address == server })
+	switch {
+	case len(placement.Servers) == 0:
+		return fmt.Errorf("%w: %s has the volume's only copy", rpc.ErrInvalidRequest, server)
+	case primary.ServiceAddress == server:
+		_, err := v.callServer(ctx, server, "transfer", rpc.Message{Token: primary.Token})
+		return cmp.Or(err, errors.New("the copy has been primary"))
+	}
+	_, err = v.callServer(ctx, primary.ServiceAddress, "set-placement", rpc.Message{Token: primary.Token, Placement: placement})
+	return err
+}
+
+// TransferPrimary makes the copy on server primary, once it is current. All copies stay current.
+func (v Volume) TransferPrimary(ctx context.Context, server string) error {
+	target, err := v.GetStatus(ctx, server)
+	if err != nil {
+		return err
+	}
+	return v.repeatOnPrimary(ctx, func(primary volease.Holder) (err error) {
+		for primary.ServiceAddress != server && err == nil {
+			if _, err = v.callServer(ctx, primary.ServiceAddress, "transfer", rpc.Message{Token: primary.Token, Server: target.ServerName}); err == nil {
+				primary, err = v.Leases.WaitForHolder(ctx, v.ID, primary.Token)
+			}
+		}
+		return err
+	})
+}
+
+// PromoteCopy makes the copy on server the sole copy, without proof that it is current. Every other copy must be off.
+func (v Volume) PromoteCopy(ctx context.Context, server string) error {
+	if holder, err := v.Leases.Lookup(ctx, v.ID); !errors.Is(err, volease.ErrUnknown) {
+		return cmp.Or(err, fmt.Errorf("the volume needs no promotion: its primary is %s", holder.ServiceAddress))
+	}
+	_, err := v.callServer(ctx, server, "promote-copy", rpc.Message{})
+	return err
+}
+
+// GetStatus returns the status of the running copy on server.
+func (v Volume) GetStatus(ctx context.Context, server string) (store.Status, error) {
+	return decodeJSON[store.Status](v.callServer(ctx, server, "get-status", rpc.Message{}))
+}
+
+// repeatOnPrimary calls attempt with the current primary until it succeeds or is invalid, or ctx ends.
+func (v Volume) repeatOnPrimary(ctx context.Context, attempt func(volease.Holder) error) error {
+	for loggedAt := time.Now(); ; {
+		primary, err := v.Leases.Lookup(ctx, v.ID)
+		if err == nil {
+			err = attempt(primary)
+		} else if !errors.Is(err, volease.ErrUnknown) {
+			return err
+		}
+		if err == nil || errors.Is(err, rpc.ErrInvalidRequest) {
+			return err
+		}
+		if time.Since(loggedAt) >= logInterval {
+			slog.Info("waiting", "reason", err)
+			loggedAt = time.Now()
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), err)
+		case <-time.After(retryInterval):
+		}
+	}
+}
+
+func (v Volume) callServer(ctx context.Context, server, method string, argument rpc.Message) (rpc.Message, error) {
+	argument.Volume = v.ID.String()
+	return v.Transport.CallWithTimeout(ctx, rpc.HeartbeatTimeout, server, method, argument)
+}
+
+func decodeJSON[T any](result rpc.Message, err error) (T, error) {
+	var value T
+	if err == nil {
+		err = json.Unmarshal(result.Data, &value)
+	}
+	return value, err
+}

@@ -1,0 +1,139 @@
+package datafile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrChecksum means that a sector does not hold what was last written to it.
+var ErrChecksum = errors.New("the data does not match its checksum")
+
+// DamageError describes the first run of sectors that a call could not read. Overwriting them repairs them.
+type DamageError struct {
+	Offset, Size int64
+	// Err is ErrChecksum, or the disk's error.
+	Err error
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("cannot read %d bytes at offset %d: %v", e.Size, e.Offset, e.Err)
+}
+
+func (e *DamageError) Unwrap() error { return e.Err }
+
+// findDamage returns a *DamageError for the first run of the sectors from offset on for which check fails, or nil.
+func findDamage(sectorCount int, offset int64, check func(index int) error) error {
+	for first := range sectorCount {
+		if err := check(first); err != nil {
+			end := first + 1
+			for end < sectorCount && check(end) != nil {
+				end++
+			}
+			return &DamageError{Offset: offset + int64(first)*SectorSize, Size: int64(end-first) * SectorSize, Err: err}
+		}
+	}
+	return nil
+}
+
+func getSector(sectors []byte, index int) []byte { return sectors[index*SectorSize:][:SectorSize] }
+
+// readCommitted reports whether it has filled sectors with the data of finished writes.
+func (f *File) readCommitted(sectors []byte, offset int64) bool {
+	if _, err := f.data.ReadAt(sectors, offset); err != nil {
+		return false
+	}
+	entries, err := f.checksums.readEntries(len(sectors), offset)
+	return err == nil && slices.Equal(entries, computeEntries(sectors))
+}
+
+// readDamaged finds unreadable sectors before it takes writeMutex, because a disk can take many seconds to fail a read.
+func (f *File) readDamaged(sectors []byte, offset int64) error {
+	err := findDamage(len(sectors)/SectorSize, offset, func(index int) error {
+		_, err := f.data.ReadAt(getSector(sectors, index), offset+int64(index)*SectorSize)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	return f.readAndCommit(sectors, offset)
+}
+
+// readAndCommit accepts either outcome of an interrupted write, and from then on only that one. The caller holds writeMutex.
+func (f *File) readAndCommit(sectors []byte, offset int64) error {
+	stored, err := f.checksums.readEntries(len(sectors), offset)
+	if err == nil {
+		_, err = f.data.ReadAt(sectors, offset)
+	}
+	if err != nil {
+		return &DamageError{Offset: offset, Size: int64(len(sectors)), Err: err}
+	}
+	actual := computeEntries(sectors)
+	err = findDamage(len(actual), offset, func(index int) error { return stored[index].check(actual[index].current) })
+	if err != nil || slices.Equal(stored, actual) {
+		return err
+	}
+	return f.checksums.writeEntries(actual, offset)
+}
+
+// Restore overwrites the damaged sectors with data from any source, if it matches their stored checksums.
+func (f *File) Restore(damage *DamageError, data []byte) error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	stored, err := f.checksums.readEntries(int(damage.Size), damage.Offset)
+	if err != nil {
+		return err
+	}
+	// An erased entry looks like that of a sector of zeros, so it is no reason to replace readable data.
+	mayBeErased := errors.Is(damage, ErrChecksum) && slices.Contains(stored, entry{})
+	if mayBeErased || !slices.Equal(stored, computeEntries(data)) {
+		return ErrChecksum
+	}
+	return f.writeSectors(data[:damage.Size], damage.Offset)
+}
+
+// writeSectors checks the integrity first too, because a write would hide a rollback. The caller holds writeMutex.
+func (f *File) writeSectors(sectors []byte, offset int64) error {
+	if err := f.updateIntegrity(f.checksums.checkWriteCount()); err != nil {
+		return err
+	}
+	err := f.writeWithChecksums(sectors, offset)
+	if err != nil {
+		err = errors.Join(err, dropPageCache(f.data), dropPageCache(f.checksums.file))
+	}
+	return cmp.Or(f.CheckOnDisk(), err)
+}
+
+// writeWithChecksums keeps every sector readable through a crash: until the data is durable, its entry accepts both
+// the old and the new data.
+func (f *File) writeWithChecksums(sectors []byte, offset int64) error {
+	committed := computeEntries(sectors)
+	pending, err := f.checksums.readEntries(len(sectors), offset)
+	if err != nil {
+		pending = slices.Clone(committed) // The old data is already unreadable.
+	}
+	for index, old := range pending {
+		pending[index] = entry{current: committed[index].current, previous: f.resolveEntry(old, offset+int64(index)*SectorSize)}
+	}
+	if err := f.checksums.beginWrite(pending, offset); err != nil {
+		return err
+	}
+	if _, err := f.data.WriteAt(sectors, offset); err != nil {
+		return err
+	}
+	return f.checksums.writeEntries(committed, offset)
+}
+
+// resolveEntry returns the checksum of stored that is valid for the sector at offset.
+func (f *File) resolveEntry(stored entry, offset int64) uint64 {
+	if stored.current != stored.previous {
+		sector := make([]byte, SectorSize)
+		if _, err := f.data.ReadAt(sector, offset); err == nil && computeChecksum(sector) == stored.previous {
+			return stored.previous
+		}
+	}
+	return stored.current
+}

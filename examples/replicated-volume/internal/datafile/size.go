@@ -1,0 +1,139 @@
+package datafile
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+)
+
+// trailerSize is the number of bytes by which the data file exceeds the volume. No write reaches them, so a truncated
+// file stays too short even if a concurrent write extends it.
+const trailerSize = 1
+
+// trailerValue is not 0, so that the extension of a truncated file does not restore the trailer.
+const trailerValue = 0xa5
+
+// Create makes an empty file a volume of size zero bytes.
+func (f *File) Create(size int64) error {
+	if currentSize := f.statusAtOpen.size; currentSize != 0 {
+		return fmt.Errorf("%s already has %d bytes", f.data.Name(), currentSize)
+	}
+	return f.SetSize(size)
+}
+
+// SetSize durably sets the volume's size before a resynchronization. If the size changes, only sectors of zeros stay readable.
+func (f *File) SetSize(size int64) error {
+	if size <= 0 || size%SectorSize != 0 {
+		return fmt.Errorf("the volume's size is %d bytes, expected one or more whole sectors of %d bytes", size, SectorSize)
+	}
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	// A read may have kept the page of a failed write in the cache.
+	if err := cmp.Or(f.Check(), dropPageCache(f.data)); err != nil || size == f.Size() {
+		return err
+	}
+	if err := f.checksums.reset(bytes.NewReader(nil), size); err != nil {
+		return err
+	}
+	return f.storeSize(size)
+}
+
+// storeSize resizes the data file, and makes it this copy's. The size is unknown until all of that is durable.
+func (f *File) storeSize(size int64) error {
+	f.integrityMutex.Lock()
+	f.size.Store(0)
+	f.integrityMutex.Unlock()
+	if err := f.data.Truncate(size + trailerSize); err != nil {
+		return err
+	}
+	if _, err := f.data.WriteAt([]byte{trailerValue}, size); err != nil {
+		return err
+	}
+	err := errors.Join(f.data.Sync(), f.directory.overwriteFile(sizeFileName, fmt.Sprintf("%020d", size+trailerSize)),
+		f.storeIdentity(), f.directory.removeFile(failureFileName), f.directory.sync())
+	if err == nil {
+		f.size.Store(size)
+	}
+	return err
+}
+
+// Import takes the data file of a copy without a generation for the volume. It may be a raw image.
+func (f *File) Import() error {
+	fileSize := f.statusAtOpen.size
+	size := fileSize / SectorSize * SectorSize
+	switch {
+	case fileSize == 0:
+		return fmt.Errorf("%s is empty, so it is not a copy of the volume", f.data.Name())
+	case size == 0 || fileSize > size+trailerSize:
+		return fmt.Errorf("%s has %d bytes, expected one or more whole sectors of %d bytes", f.data.Name(), fileSize, SectorSize)
+	}
+	if err := f.loadChecksums(size); err != nil {
+		return err
+	}
+	return f.storeSize(size)
+}
+
+// Load reads the size of a copy that has a generation, and refuses one that has lost data.
+func (f *File) Load() error {
+	if reason, err := f.directory.readFile(failureFileName); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%s records a failure: %s", f.formatPath(failureFileName), reason))
+	}
+	fileSize := f.statusAtOpen.size
+	if fileSize == 0 {
+		return fmt.Errorf("%s is empty, but the copy has a generation, so it is truncated or %w; unless the original file exists, %s",
+			f.data.Name(), ErrReplaced, RecoveryHint)
+	}
+	if err := f.checkStoredIdentity(); err != nil {
+		return err
+	}
+	content, err := f.directory.readFile(sizeFileName)
+	expectedSize, parseError := strconv.ParseInt(string(content), 10, 64)
+	if err := cmp.Or(err, parseError); err != nil {
+		return fmt.Errorf("read %s: %w", f.formatPath(sizeFileName), err)
+	}
+	if err := f.checkFileSize(fileSize, expectedSize); err != nil {
+		return err
+	}
+	f.size.Store(expectedSize - trailerSize)
+	if err := f.checkTrailer(); err != nil {
+		return err
+	}
+	return f.loadChecksums(f.Size())
+}
+
+// loadChecksums computes the checksums of a data file that has never had any.
+func (f *File) loadChecksums(size int64) error {
+	if exists, err := f.checksums.load(); exists || err != nil {
+		return err
+	}
+	if err := f.checksums.reset(io.NewSectionReader(f.data, 0, size), size); err != nil {
+		return fmt.Errorf("compute the checksums of %s: %w", f.data.Name(), err)
+	}
+	return f.directory.sync()
+}
+
+func (f *File) checkFileSize(fileSize, expectedSize int64) error {
+	if fileSize < expectedSize {
+		return fmt.Errorf("%s is truncated: it has %d of %d bytes; %s", f.data.Name(), fileSize, expectedSize, RecoveryHint)
+	}
+	return nil
+}
+
+// checkTrailer ignores a disk error, because an unreadable sector is no evidence of a truncation.
+func (f *File) checkTrailer() error {
+	size := f.Size()
+	if size == 0 {
+		return nil
+	}
+	var trailer [trailerSize]byte
+	_, err := f.data.ReadAt(trailer[:], size)
+	isMissing := errors.Is(err, io.EOF) || (err == nil && trailer[0] != trailerValue)
+	if isMissing && size == f.Size() { // SetSize may have moved it.
+		return fmt.Errorf("%s is truncated or overwritten: it has no byte %#x at offset %d; %s", f.data.Name(), trailerValue, size, RecoveryHint)
+	}
+	return nil
+}

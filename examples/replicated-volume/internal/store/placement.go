@@ -1,0 +1,151 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
+	"github.com/jinhae-cloud/volease/replica"
+)
+
+const (
+	placementFileName = "placement.json"
+	placementFormat   = 1
+)
+
+type placementFile struct {
+	Format int `json:"format"`
+	rpc.Placement
+}
+
+// placementState is a copy's record of the servers that should have a copy. Only the primary changes it, and the
+// copies then exchange it. Safety does not depend on it: package replica decides which copies are current.
+type placementState struct {
+	// updateMutex serializes the updates, and is held while they wait for the disk.
+	updateMutex sync.Mutex
+	// path is empty if the placement comes from the command line.
+	path string
+
+	mutex   sync.Mutex
+	current rpc.Placement
+	// confirmedServers are known to have stored current.
+	confirmedServers []string
+}
+
+func (p *placementState) get() rpc.Placement {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.current
+}
+
+func (p *placementState) set(placement rpc.Placement) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.current, p.confirmedServers = placement, nil
+}
+
+func (p *placementState) isConfirmed(server string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Contains(p.confirmedServers, server)
+}
+
+func (p *placementState) confirm(server string, placement rpc.Placement) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if placement.Version == p.current.Version && !slices.Contains(p.confirmedServers, server) {
+		p.confirmedServers = append(p.confirmedServers, server)
+	}
+}
+
+// load reads the placement in directory. If there is none, it stores initial, unless that is empty.
+func (p *placementState) load(directory string, initial rpc.Placement) error {
+	p.path = filepath.Join(directory, placementFileName)
+	encoded, err := os.ReadFile(p.path)
+	if errors.Is(err, fs.ErrNotExist) && len(initial.Servers) > 0 {
+		return p.store(initial)
+	}
+	var file placementFile
+	if err = cmp.Or(err, json.Unmarshal(encoded, &file)); err != nil {
+		return fmt.Errorf("load %s: %w", p.path, err)
+	}
+	if file.Format != placementFormat {
+		return fmt.Errorf("%s has format %d, expected %d", p.path, file.Format, placementFormat)
+	}
+	p.set(file.Placement)
+	return nil
+}
+
+func (p *placementState) store(placement rpc.Placement) error {
+	directory := filepath.Dir(p.path)
+	if err := createDirectory(directory); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(p.path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(placementFile{placementFormat, placement}), file.Close()); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Rename(file.Name(), p.path), syncDirectory(directory)); err != nil {
+		return err
+	}
+	p.set(placement)
+	return nil
+}
+
+func isNewer(a, b rpc.Placement) bool {
+	return cmp.Or(cmp.Compare(a.Version.Token, b.Version.Token), cmp.Compare(a.Version.Sequence, b.Version.Sequence)) > 0
+}
+
+func withoutServer(servers []string, address string) []string {
+	return slices.DeleteFunc(slices.Clone(servers), func(server string) bool { return server == address })
+}
+
+func (c *volumeCopy) listPeers(placement rpc.Placement) []string {
+	return withoutServer(placement.Servers, c.server.address)
+}
+
+// updatePlacement applies what change makes of the placement if that is newer, and returns the resulting placement.
+func (c *volumeCopy) updatePlacement(change func(rpc.Placement) rpc.Placement) (rpc.Placement, error) {
+	if c.placement.path == "" {
+		return rpc.Placement{}, fmt.Errorf("%w: the command serve takes its peers from --peer; restart each copy with the new ones", rpc.ErrInvalidRequest)
+	}
+	c.placement.updateMutex.Lock()
+	defer c.placement.updateMutex.Unlock()
+	current := c.placement.get()
+	next := change(current)
+	if !isNewer(next, current) {
+		return current, nil
+	}
+	if count := len(next.Servers); count == 0 || count > 1+replica.MaxPeerCount {
+		return current, fmt.Errorf("%w: the volume would have %d copies, expected 1 to %d", rpc.ErrInvalidRequest, count, 1+replica.MaxPeerCount)
+	}
+	if err := c.placement.store(next); err != nil {
+		return current, err
+	}
+	return next, c.local.SetPeers(c.listPeers(next)...)
+}
+
+// exchangePlacement leaves this copy and the one on server with the newer of their placements. It creates that copy if
+// there is none, so a server that has lost its disk gets its copies back.
+func (c *volumeCopy) exchangePlacement(ctx context.Context, server string) error {
+	if c.placement.path == "" {
+		return nil
+	}
+	result, err := c.callPeer(ctx, rpc.HeartbeatTimeout, server, "start-copy", rpc.Message{Placement: c.placement.get()})
+	if err == nil {
+		_, err = c.updatePlacement(func(rpc.Placement) rpc.Placement { return result.Placement })
+		c.placement.confirm(server, result.Placement)
+	}
+	return err
+}

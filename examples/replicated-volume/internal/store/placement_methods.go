@@ -1,0 +1,96 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
+	"github.com/jinhae-cloud/volease/replica"
+)
+
+// addPlacementMethods adds the methods that create, add and remove copies.
+func (s *multiServer) addPlacementMethods(mux *http.ServeMux) {
+	for name, method := range map[string]rpc.Method{
+		"open-copy":       s.routeToNewCopy((*volumeCopy).serveStatus),
+		"initialize-copy": s.routeToCopy((*volumeCopy).serveInitialize),
+		"start-copy":      s.routeToNewCopy((*volumeCopy).serveStart),
+		"promote-copy":    s.promoteCopy,
+		"delete-copy":     s.deleteCopy,
+	} {
+		mux.Handle("POST /"+name, method.WithHeartbeats())
+	}
+}
+
+// routeToNewCopy is routeToCopy, and first creates an empty copy if the server has none.
+func (s *multiServer) routeToNewCopy(method copyMethod) rpc.Method {
+	return func(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
+		if !slices.Contains(argument.Placement.Servers, s.address) {
+			return rpc.Message{}, fmt.Errorf("%w: this server's address %s is not in %v", rpc.ErrInvalidRequest, s.address, argument.Placement.Servers)
+		}
+		if _, err := s.openCopy(argument.Volume, argument.Placement); err != nil {
+			return rpc.Message{}, err
+		}
+		return s.routeToCopy(method)(ctx, argument)
+	}
+}
+
+// serveInitialize makes an empty copy one of the first copies of a new volume.
+func (c *volumeCopy) serveInitialize(_ context.Context, argument rpc.Message) (rpc.Message, error) {
+	if c.local.GetStatus().Role != replica.RoleEmpty {
+		return rpc.Message{}, fmt.Errorf("%w: the copy is not empty", rpc.ErrInvalidRequest)
+	}
+	if err := c.data.Create(argument.Size); err != nil {
+		return rpc.Message{}, err
+	}
+	return rpc.Message{}, c.local.InitializeSet(argument.Members...)
+}
+
+func (c *volumeCopy) serveStart(_ context.Context, argument rpc.Message) (rpc.Message, error) {
+	placement, err := c.updatePlacement(func(rpc.Placement) rpc.Placement { return argument.Placement })
+	startCopy(c)
+	return rpc.Message{Placement: placement}, err
+}
+
+// serveSetPlacement replaces the placement that has the version argument.Placement.Version.
+func (c *volumeCopy) serveSetPlacement(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
+	if _, err := c.getTerm(ctx, argument.Token); err != nil {
+		return rpc.Message{}, err
+	}
+	placement, err := c.updatePlacement(func(current rpc.Placement) rpc.Placement {
+		if current.Version != argument.Placement.Version {
+			return current
+		}
+		return rpc.Placement{Version: current.Version.Next(argument.Token), Servers: argument.Placement.Servers}
+	})
+	if err == nil && !slices.Equal(placement.Servers, argument.Placement.Servers) {
+		err = fmt.Errorf("a concurrent change has set the placement to %v", placement.Servers)
+	}
+	for _, server := range c.listPeers(placement) {
+		_ = c.exchangePlacement(ctx, server) // pollPeers repeats it.
+	}
+	return rpc.Message{Placement: placement}, err
+}
+
+// serveWait returns the placement once exactly its copies are current, and all of them have stored it.
+func (c *volumeCopy) serveWait(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
+	term, err := c.getTerm(ctx, argument.Token)
+	if err != nil {
+		return rpc.Message{}, err
+	}
+	c.placement.updateMutex.Lock() // An update passes its peers to package replica last.
+	placement := c.placement.get()
+	c.placement.updateMutex.Unlock()
+	if err := term.WaitForPeers(ctx); err != nil {
+		return rpc.Message{}, err
+	}
+	for _, server := range c.listPeers(placement) {
+		err = errors.Join(err, c.exchangePlacement(ctx, server))
+	}
+	if isNewer(c.placement.get(), placement) {
+		err = errors.New("the placement has changed")
+	}
+	return rpc.Message{Placement: placement}, err
+}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
+	"github.com/jinhae-cloud/volease/replica"
+)
+
+// chunkSize is the unit of resynchronization and of a scrub.
+const chunkSize = 256 << 10
+
+// resynchronizePeer copies the chunks of extents whose hashes differ.
+func (c *volumeCopy) resynchronizePeer(ctx context.Context, session replica.Session, extents []replica.Extent) error {
+	size := c.data.Size()
+	begin := rpc.Message{Session: session}
+	if isComplete := len(extents) > 0 && extents[0].Offset == 0 && extents[0].Size >= size; isComplete {
+		begin.Size = size
+	}
+	if _, err := c.callPeer(ctx, syncsPerResize*c.server.peerTimeout, session.Server, "begin-resynchronization", begin); err != nil {
+		return err
+	}
+	buffer := make([]byte, chunkSize)
+	for _, extent := range extents {
+		end := extent.Offset + min(extent.Size, size-extent.Offset)
+		for offset := extent.Offset; offset < end; offset += chunkSize {
+			if err := c.resynchronizeChunk(ctx, session, buffer[:min(chunkSize, end-offset)], offset); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// resynchronizeChunk compares without writeMutex, so that a slow read on either copy delays no write. That is
+// sound because a concurrent write reaches both copies or ends the session.
+func (c *volumeCopy) resynchronizeChunk(ctx context.Context, session replica.Session, buffer []byte, offset int64) error {
+	if err := c.local.ReadLocal(func() error { return c.readWithRepair(ctx, buffer, offset, c.lockAndRepair) }); err != nil {
+		return err
+	}
+	hash := sha256.Sum256(buffer)
+	other, err := c.callPeer(ctx, c.server.peerTimeout, session.Server, "get-checksum", rpc.Message{Offset: offset, Size: int64(len(buffer))})
+	if err == nil && bytes.Equal(other.Data, hash[:]) {
+		return nil
+	}
+	// An error counts as a difference. Overwriting repairs a damaged chunk, and a disk can take many seconds to fail a read.
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if err := c.local.ReadLocal(func() error { return c.readWithRepair(ctx, buffer, offset, c.repairDamage) }); err != nil {
+		return err
+	}
+	ctx, cancel := replica.WithProgressTimeout(ctx, c.server.peerTimeout)
+	defer cancel()
+	return c.mirrorWrite(ctx, session, buffer, offset)
+}

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/datafile"
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
+)
+
+const (
+	// Each copy is verified when it starts, and then once per scrubInterval, or per damagedScrubInterval while it is damaged.
+	scrubInterval        = 7 * 24 * time.Hour
+	damagedScrubInterval = time.Second
+	// scrubPause follows each chunk. It limits the scrubs of a server to 125 MiB/s.
+	scrubPause = 2 * time.Millisecond
+)
+
+// scrubCopies verifies one copy at a time until ctx ends, the damaged ones first. Nothing else reads a secondary's data.
+func (s *server) scrubCopies(ctx context.Context) {
+	for sleep(ctx, damagedScrubInterval/10) {
+		var next *volumeCopy
+		for _, c := range s.listCopies() {
+			switch age := time.Since(c.scrubbedAt); {
+			case c.isDamaged.Load() && age > damagedScrubInterval:
+				c.scrubData(ctx)
+			case age > scrubInterval && c.runWhileOpen(c.ctx.Err) == nil:
+				next = c
+			}
+		}
+		if next != nil {
+			next.scrubData(ctx)
+		}
+	}
+}
+
+func (c *volumeCopy) scrubData(ctx context.Context) {
+	err := c.runWhileOpen(func() (lastError error) {
+		buffer := make([]byte, chunkSize)
+		for offset, size := int64(0), c.data.Size(); offset < size && sleep(c.ctx, scrubPause); offset += chunkSize {
+			if err := c.scrubChunk(ctx, buffer[:min(chunkSize, size-offset)], offset); err != nil {
+				lastError = err
+			}
+		}
+		return errors.Join(lastError, c.ctx.Err())
+	})
+	c.scrubbedAt = time.Now()
+	if err == nil && c.isDamaged.Swap(false) {
+		slog.Info("the copy is repaired", "volume", c.volume)
+	}
+}
+
+// scrubChunk asks the primary, which may be this copy, to rewrite a damaged chunk.
+func (c *volumeCopy) scrubChunk(ctx context.Context, buffer []byte, offset int64) error {
+	err := c.data.Read(buffer, offset)
+	if _, isDamage := errors.AsType[*datafile.DamageError](err); !isDamage {
+		return err
+	}
+	c.markDamaged(err)
+	primary, err := c.server.leases.Lookup(ctx, c.volume)
+	if err != nil {
+		return err
+	}
+	argument := rpc.Message{Token: primary.Token, Offset: offset, Size: int64(len(buffer))}
+	if _, err := c.callPeer(ctx, rpc.HeartbeatTimeout, primary.ServiceAddress, "rewrite", argument); err != nil {
+		return err
+	}
+	return c.data.Read(buffer, offset)
+}
+
+// serveRewrite writes a range's own data to all copies. It uses the VM host's session, which a new one would end.
+func (c *volumeCopy) serveRewrite(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
+	term, err := c.checkRequest(ctx, argument, argument.Size)
+	if err != nil {
+		return rpc.Message{}, err
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.session.Token != argument.Token {
+		if c.session, err = term.OpenSession(); err != nil {
+			return rpc.Message{}, err
+		}
+	}
+	data := make([]byte, argument.Size)
+	if err := c.readData(ctx, term, data, argument.Offset, c.repairDamage); err != nil {
+		return rpc.Message{}, err
+	}
+	return rpc.Message{}, c.writeData(ctx, term, c.session, data, argument.Offset)
+}
