@@ -17,7 +17,7 @@ const trailerSize = 1
 // trailerValue is not 0, so that the extension of a truncated file does not restore the trailer.
 const trailerValue = 0xa5
 
-// Create makes an empty file a volume of size zero bytes.
+// Create makes an empty file a volume of size bytes, which are all zero.
 func (f *File) Create(size int64) error {
 	if currentSize := f.statusAtOpen.size; currentSize != 0 {
 		return fmt.Errorf("%s already has %d bytes", f.data.Name(), currentSize)
@@ -77,8 +77,17 @@ func (f *File) Import() error {
 	return f.storeSize(size)
 }
 
-// Load reads the size of a copy that has a generation, and refuses one that has lost data.
+// Load reads the volume's size, and refuses a copy that has lost data. The size then stays unknown.
 func (f *File) Load() error {
+	err := f.loadFiles()
+	if err != nil {
+		f.size.Store(0)
+		f.checksums.writeCount.Store(0)
+	}
+	return err
+}
+
+func (f *File) loadFiles() error {
 	if reason, err := f.directory.readFile(failureFileName); !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s records a failure: %s", f.formatPath(failureFileName), reason))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,10 +80,11 @@ func (c *volumeCopy) openFiles() (err error) {
 	if c.data, err = datafile.Open(c.local.OpenFile, c.fail); err != nil {
 		return errors.Join(err, c.local.Close())
 	}
-	if c.hasGeneration() {
-		if err := c.data.Load(); err != nil {
-			return errors.Join(err, c.local.Close(), c.data.Close())
-		}
+	if err = c.data.Load(); err != nil && !c.hasGeneration() {
+		err = c.local.MarkDamaged(replica.Extent{Size: math.MaxInt64}) // An interrupted rebuild begins again.
+	}
+	if err != nil {
+		return errors.Join(err, c.local.Close(), c.data.Close())
 	}
 	data.Store(c.data)
 	c.isOpen = true

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
@@ -69,16 +70,29 @@ func (s *multiServer) startStoredCopies() error {
 	group.SetLimit(maxConcurrentOpenCount)
 	for _, entry := range entries {
 		group.Go(func() error {
-			if c, err := s.openCopy(entry.Name(), rpc.Placement{}); err != nil {
-				slog.Error("cannot open a copy", "volume", entry.Name(), "error", err)
-			} else {
-				startCopy(c)
+			if err := s.startStoredCopy(filepath.Join(parent, entry.Name())); err != nil {
+				slog.Error("cannot open a copy", "directory", entry.Name(), "error", err)
 			}
 			return nil
 		})
 	}
 	return errors.Join(err, group.Wait())
 }
+
+func (s *multiServer) startStoredCopy(directory string) error {
+	file, err := readPlacementFile(directory)
+	if err != nil {
+		return err
+	}
+	c, err := s.openCopy(file.Volume, file.Placement)
+	if err == nil {
+		startCopy(c)
+	}
+	return err
+}
+
+// formatDirectoryName shortens an ID that is too long for a file name. The end of an ID is unique.
+func formatDirectoryName(id string) string { return id[max(0, len(id)-unix.NAME_MAX):] }
 
 // openCopy returns the server's copy of volume. If there is none, it creates an empty one with placement.
 func (s *multiServer) openCopy(volume string, placement rpc.Placement) (*volumeCopy, error) {
@@ -91,12 +105,12 @@ func (s *multiServer) openCopy(volume string, placement rpc.Placement) (*volumeC
 		s.mutex.Unlock()
 		return c, s.ctx.Err()
 	}
-	c := s.newCopy(s.ctx, id, filepath.Join(s.directory, volumeDirectoryName, id.String()))
+	c := s.newCopy(s.ctx, id, filepath.Join(s.directory, volumeDirectoryName, formatDirectoryName(id.String())))
 	c.openMutex.Lock()
 	defer c.openMutex.Unlock()
 	s.copies[id.String()] = c
 	s.mutex.Unlock()
-	if err = c.placement.load(c.directory, placement); err == nil {
+	if err = c.placement.load(c.directory, id.String(), placement); err == nil {
 		err = c.openFiles()
 	}
 	if err != nil {
@@ -141,7 +155,7 @@ func (s *multiServer) promoteCopy(ctx context.Context, argument rpc.Message) (rp
 	}
 	closeError := c.closeFiles((*replica.Copy).Close)
 	s.removeCopy(c)
-	if c, err = s.openCopy(argument.Volume, rpc.Placement{}); err != nil {
+	if c, err = s.openCopy(argument.Volume, c.placement.get()); err != nil {
 		return rpc.Message{}, errors.Join(closeError, err)
 	}
 	defer startCopy(c)

@@ -22,7 +22,8 @@ const (
 )
 
 type placementFile struct {
-	Format int `json:"format"`
+	Format int    `json:"format"`
+	Volume string `json:"volume"`
 	rpc.Placement
 }
 
@@ -32,7 +33,7 @@ type placementState struct {
 	// updateMutex serializes the updates, and is held while they wait for the disk.
 	updateMutex sync.Mutex
 	// path is empty if the placement comes from the command line.
-	path string
+	path, volume string
 
 	mutex   sync.Mutex
 	current rpc.Placement
@@ -66,22 +67,27 @@ func (p *placementState) confirm(server string, placement rpc.Placement) {
 	}
 }
 
-// load reads the placement in directory. If there is none, it stores initial, unless that is empty.
-func (p *placementState) load(directory string, initial rpc.Placement) error {
-	p.path = filepath.Join(directory, placementFileName)
-	encoded, err := os.ReadFile(p.path)
-	if errors.Is(err, fs.ErrNotExist) && len(initial.Servers) > 0 {
-		return p.store(initial)
-	}
-	var file placementFile
+func readPlacementFile(directory string) (file placementFile, err error) {
+	path := filepath.Join(directory, placementFileName)
+	encoded, err := os.ReadFile(path)
 	if err = cmp.Or(err, json.Unmarshal(encoded, &file)); err != nil {
-		return fmt.Errorf("load %s: %w", p.path, err)
+		return file, fmt.Errorf("load %s: %w", path, err)
 	}
 	if file.Format != placementFormat {
-		return fmt.Errorf("%s has format %d, expected %d", p.path, file.Format, placementFormat)
+		return file, fmt.Errorf("%s has format %d, expected %d", path, file.Format, placementFormat)
+	}
+	return file, nil
+}
+
+// load reads the placement of volume in directory, or stores initial if there is none.
+func (p *placementState) load(directory, volume string, initial rpc.Placement) error {
+	p.path, p.volume = filepath.Join(directory, placementFileName), volume
+	file, err := readPlacementFile(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return p.store(initial)
 	}
 	p.set(file.Placement)
-	return nil
+	return err
 }
 
 func (p *placementState) store(placement rpc.Placement) error {
@@ -93,7 +99,7 @@ func (p *placementState) store(placement rpc.Placement) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(placementFile{placementFormat, placement}), file.Close()); err != nil {
+	if err := errors.Join(json.NewEncoder(file).Encode(placementFile{placementFormat, p.volume, placement}), file.Close()); err != nil {
 		return err
 	}
 	if err := errors.Join(os.Rename(file.Name(), p.path), syncDirectory(directory)); err != nil {
