@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +13,9 @@ import (
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/replica"
 )
+
+// maxExtentSize is the largest replica.Extent.
+const maxExtentSize = 1 << 40
 
 // dataCheckInterval is how often an idle copy checks that its data file still exists.
 const dataCheckInterval = time.Second
@@ -81,7 +83,7 @@ func (c *volumeCopy) openFiles() (err error) {
 		return errors.Join(err, c.local.Close())
 	}
 	if err = c.data.Load(); err != nil && !c.hasGeneration() {
-		err = c.local.MarkDamaged(replica.Extent{Size: math.MaxInt64}) // An interrupted rebuild begins again.
+		err = c.local.MarkDamaged(replica.Extent{Size: maxExtentSize}) // An interrupted rebuild begins again.
 	}
 	if err != nil {
 		return errors.Join(err, c.local.Close(), c.data.Close())

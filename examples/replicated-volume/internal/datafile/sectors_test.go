@@ -1,0 +1,165 @@
+package datafile
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// faultyDevice injects disk faults.
+type faultyDevice struct {
+	device
+	// unreadableSectors has the indexes of the sectors that fail reads until they are overwritten.
+	unreadableSectors map[int64]bool
+	// beforeWrite, if set, can fail a write.
+	beforeWrite func() error
+}
+
+func injectFaults(f *File) *faultyDevice {
+	disk := &faultyDevice{device: f.data, unreadableSectors: map[int64]bool{}}
+	f.data = disk
+	return disk
+}
+
+func (d *faultyDevice) ReadAt(buffer []byte, offset int64) (int, error) {
+	for index := offset / SectorSize; index*SectorSize < offset+int64(len(buffer)); index++ {
+		if d.unreadableSectors[index] {
+			return 0, syscall.EIO
+		}
+	}
+	return d.device.ReadAt(buffer, offset)
+}
+
+func (d *faultyDevice) WriteAt(data []byte, offset int64) (int, error) {
+	if d.beforeWrite != nil {
+		if err := d.beforeWrite(); err != nil {
+			return 0, err
+		}
+	}
+	for index := range int64(len(data) / SectorSize) {
+		delete(d.unreadableSectors, offset/SectorSize+index)
+	}
+	return d.device.WriteAt(data, offset)
+}
+
+// fillSectors returns one sector for each byte of values.
+func fillSectors(values string) (sectors []byte) {
+	for _, value := range []byte(values) {
+		sectors = append(sectors, bytes.Repeat([]byte{value}, SectorSize)...)
+	}
+	return sectors
+}
+
+func requireDamage(t *testing.T, f *File, firstSector, sectorCount int64) *DamageError {
+	t.Helper()
+	err := f.Read(make([]byte, testSize), 0)
+	damage, isDamage := errors.AsType[*DamageError](err)
+	if !isDamage || damage.Offset != firstSector*SectorSize || damage.Size != sectorCount*SectorSize {
+		t.Fatalf("Read returned %v, expected damage to %d sectors from sector %d", err, sectorCount, firstSector)
+	}
+	return damage
+}
+
+func TestReadReturnsLastWrites(t *testing.T) {
+	f, _ := createFile(t)
+	expected := make([]byte, testSize)
+	rapid.Check(t, func(t *rapid.T) {
+		offset := rapid.IntRange(0, testSize).Draw(t, "offset")
+		data := bytes.Repeat([]byte{rapid.Byte().Draw(t, "value")}, rapid.IntRange(0, testSize-offset).Draw(t, "size"))
+		copy(expected[offset:], data)
+		readOffset := rapid.IntRange(0, offset).Draw(t, "readOffset")
+		buffer := make([]byte, rapid.IntRange(offset+len(data), testSize).Draw(t, "readEnd")-readOffset)
+		if err := errors.Join(f.Write(data, int64(offset)), f.Read(buffer, int64(readOffset))); err != nil || !bytes.HasPrefix(expected[readOffset:], buffer) {
+			t.Fatalf("the error is %v, expected nil and the written data", err)
+		}
+	})
+}
+
+// Each of two consecutive writes to two sectors reaches any subset of them before a crash.
+func TestInterruptedWritesLoseNoSector(t *testing.T) {
+	for writtenMask := range 16 {
+		f, directory := createFile(t)
+		expected := []byte("aa")
+		requireNoError(t, f.Write(fillSectors("aa"), 0))
+		for writeIndex, value := range []string{"b", "c"} {
+			injectFaults(f).beforeWrite = func() error { return syscall.EIO }
+			requireError(t, f.Write(fillSectors(value+value), 0), syscall.EIO.Error())
+			f = loadFile(t, directory)
+			for index := range expected {
+				if writtenMask&(1<<(2*writeIndex+index)) != 0 {
+					expected[index] = value[0]
+					_, err := f.data.WriteAt(fillSectors(value), int64(index)*SectorSize)
+					requireNoError(t, err)
+				}
+			}
+		}
+		requireData(t, f, fillSectors(string(expected)))
+		for _, value := range []byte("abc") { // Once it has been read, no other outcome is valid.
+			_, err := f.data.WriteAt(fillSectors(string(value)), 0)
+			if requireNoError(t, err); value != expected[0] {
+				requireError(t, requireDamage(t, f, 0, 1), ErrChecksum.Error())
+			}
+		}
+	}
+}
+
+func TestDataFileOverwrittenInPlaceIsNotServed(t *testing.T) {
+	f, directory := createFile(t)
+	requireNoError(t, f.Write(fillSectors("aaaa"), 0))
+	runScript(t, directory, "cp data backup")
+	requireNoError(t, f.Write(fillSectors("bb"), SectorSize))
+	runScript(t, directory, "cp backup data")
+	for _, f := range []*File{f, loadFile(t, directory)} {
+		requireError(t, f.Restore(requireDamage(t, f, 1, 2), fillSectors("ba")), ErrChecksum.Error())
+		requireError(t, f.Write([]byte("part"), SectorSize), ErrChecksum.Error())
+		requireData(t, f, fillSectors("a"))
+	}
+	requireNoError(t, f.Restore(requireDamage(t, f, 1, 2), fillSectors("bb")))
+	requireData(t, f, fillSectors("abba"))
+}
+
+func TestRolledBackChecksumsAreRefused(t *testing.T) {
+	for _, script := range []string{"cp backup/data* .", "cp backup/data.checksums .", "cp backup/data .; : >data.checksums"} {
+		f, directory := createFile(t)
+		requireNoError(t, f.Write(fillSectors("a"), 0))
+		runScript(t, directory, "mkdir backup; cp data* backup")
+		requireNoError(t, f.Write(fillSectors("b"), 0))
+		reader := loadFile(t, directory)
+		runScript(t, directory, script)
+		requireError(t, openFile(t, directory).Load(), "is rolled back")
+		requireError(t, reader.Read(make([]byte, 1), 0), "is rolled back")
+		requireError(t, f.Write(fillSectors("c"), SectorSize), "is rolled back")
+	}
+}
+
+func TestErasedChecksumDoesNotAdmitZeros(t *testing.T) {
+	f, _ := createFile(t)
+	requireNoError(t, errors.Join(f.Write(fillSectors("a"), 0), f.checksums.writeEntries([]entry{{}}, 0)))
+	requireError(t, f.Restore(requireDamage(t, f, 0, 1), make([]byte, SectorSize)), ErrChecksum.Error())
+}
+
+func TestUnreadableSectorsAreReportedAndRestored(t *testing.T) {
+	f, _ := createFile(t)
+	requireNoError(t, f.Write(fillSectors("ab"), 0))
+	injectFaults(f).unreadableSectors = map[int64]bool{1: true, 2: true}
+	requireData(t, f, fillSectors("a"))
+	damage := requireDamage(t, f, 1, 2)
+	requireError(t, damage, syscall.EIO.Error())
+	requireNoError(t, f.Restore(damage, fillSectors("b\x00")))
+	requireData(t, f, fillSectors("ab\x00"))
+}
+
+func TestImportedImageGetsChecksums(t *testing.T) {
+	directory := t.TempDir()
+	image := bytes.Repeat(fillSectors("ab\x00"), 100)
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "data"), image, 0o600))
+	requireNoError(t, openFile(t, directory).Import())
+	requireData(t, loadFile(t, directory), image)
+	runScript(t, directory, "printf x | dd of=data conv=notrunc")
+	requireError(t, requireDamage(t, loadFile(t, directory), 0, 1), ErrChecksum.Error())
+}
