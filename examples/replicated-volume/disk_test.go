@@ -1,145 +1,142 @@
 package main
 
 import (
-	"bytes"
 	"errors"
-	"net/http"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
-	"github.com/jinhae-cloud/volease/replica"
 )
 
+// overwriteSectors changes all but the first sector of the data file in directory, as another program would.
+func overwriteSectors(t *testing.T, directory string) {
+	t.Helper()
+	runScript(t, directory, "yes | dd of=data bs=512 seek=1 count=2047 iflag=fullblock conv=notrunc")
+}
+
 func TestUnreadableBlockOfSoleCopyIsReportedToTheVM(t *testing.T) {
-	v := createTestVolume(t)
-	disk, secondary := v.startCopiesWithFaultyPrimary()
-	c := v.startConnector()
-	secondary.Kill()
-	v.sendRequest(c, http.MethodPut, "one")
-	requireNoError(t, disk.markUnreadable(512, 1<<20))
-	_, err := c.callPrimary(c.route.Load(), "read", message{Offset: 512, Size: 512})
-	if !errors.Is(err, errInvalidRequest) || !strings.Contains(err.Error(), "cannot read") {
-		t.Errorf("the read returned %v, expected a disk error that is not repeated", err)
-	}
-	v.requireValue(c, "one")
-}
-
-// The primary becomes the sole copy by a write to another block. The other copy returns afterwards.
-func TestUnreadableBlockOfNewPrimaryIsRepaired(t *testing.T) {
-	const size, blockSize = 1 << 20, 4096
-	v := createTestVolume(t)
-	disk, secondary := v.startCopiesWithFaultyPrimary()
-	c := v.startConnector()
-	expected := bytes.Repeat([]byte("data"), blockSize/2)
-	requireNoError(t, c.repeatInOrder(t.Context(), func(primary *route) error { return c.sendWrite(t.Context(), primary, size-2*blockSize, expected) }))
-	v.waitForEqualCopies()
-	secondary.Kill()
-	v.sendRequest(c, http.MethodPut, "one")
-	requireNoError(t, disk.markUnreadable(size-2*blockSize, size))
-	v.startCopy(1)
-	for _, offset := range []int64{size - blockSize, size - 2*blockSize} {
-		var result message
-		testenv.WaitUntil(t, testTimeout, "the block is readable", func() bool {
-			var err error
-			result, err = c.callPrimary(c.route.Load(), "read", message{Offset: offset, Size: blockSize})
-			return err == nil
-		})
-		if !bytes.Equal(result.Data, expected[:blockSize]) {
-			t.Fatalf("the read at offset %d returned %.8q, expected %.8q", offset, result.Data, expected)
-		}
-	}
-	v.waitForEqualCopies()
-	v.requireValue(c, "one")
-}
-
-// The proxy holds a get-checksum until its timeout of 5 s, like a disk that retries a read.
-func TestSlowReadOfSecondaryNeitherDelaysWritesNorEndsSession(t *testing.T) {
-	const sessionEnd = "the session with the other copy has ended"
-	v := createTestVolume(t)
-	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
-	c := v.startConnector()
-	primaryIndex := slices.Index(v.addresses[:], c.route.Load().ServiceAddress)
-	primary := copies[primaryIndex]
-	primary.WaitForOutput("is resynchronized", testTimeout)
-	copies[1-primaryIndex].Kill()
-	v.sendRequest(c, http.MethodPut, "one")
-	v.droppedMethod.Store("get-checksum")
-	v.startCopy(1 - primaryIndex)
-	testenv.WaitUntil(t, testTimeout, "the proxy holds a get-checksum", func() bool { return v.droppedMethod.Load() == "" })
-	logSize, startedAt := len(primary.GetOutput()), time.Now()
-	v.sendRequest(c, http.MethodPut, "two")
-	if duration := time.Since(startedAt); duration > 4*time.Second {
-		t.Errorf("the write took %s, expected it not to wait for the checksum", duration)
-	}
-	testenv.WaitUntil(t, testTimeout, "the other copy is resynchronized", func() bool {
-		return strings.Contains(primary.GetOutput()[logSize:], "is resynchronized")
-	})
-	if output := primary.GetOutput()[logSize:]; strings.Contains(output, sessionEnd) {
-		t.Errorf("the session has ended, expected an overwrite of the extent:\n%s", output)
-	}
-	v.waitForEqualCopies()
-	v.requireValue(c, "two")
-}
-
-func TestKilledConnectorRestarts(t *testing.T) {
-	testenv.RequireProgram(t, "nbdkit")
 	qemuIO := testenv.RequireProgram(t, "qemu-io")
 	v := createTestVolume(t)
-	v.startCopy(0)
-	v.startCopy(1)
-	socket := filepath.Join(testenv.CreateShortDirectory(t), "nbd")
-	for range 2 {
-		process := testenv.StartProcess(t, v.buildCommand("connect", socket))
-		testenv.WaitUntil(t, testTimeout, "a VM reads the volume", func() bool {
-			return exec.CommandContext(t.Context(), qemuIO, "-f", "raw", "-c", "read 0 512", "nbd+unix:///?socket="+socket).Run() == nil
+	c, primaryIndex, _, secondary := v.startCopies()
+	secondary.Kill()
+	c.writeValue("one", 0)
+	overwriteSectors(t, v.directories[primaryIndex])
+	for _, err := range []error{c.Read(newContext(t), make([]byte, 512), 512), c.Write(newContext(t), []byte("part"), 512)} {
+		if !errors.Is(err, rpc.ErrInvalidRequest) || !strings.Contains(err.Error(), "cannot read") {
+			t.Errorf("the request returned %v, expected a disk error that is not repeated", err)
+		}
+	}
+	c.requireValue("one", 0)
+	testenv.RunCommand(t, testTimeout, exec.Command(qemuIO, "-f", "raw", "-c", "read 0 512", "nbd+unix:///?socket="+startNBDServer(t, c)))
+}
+
+// The primary becomes the sole copy by a write to another block, reads the block, and restarts. The other copy returns afterwards.
+func TestUnreadableBlockOfSoleCopyIsRepaired(t *testing.T) {
+	v := createTestVolume(t)
+	c, primaryIndex, primary, secondary := v.startCopies()
+	expected := strings.Repeat("data", 2048)
+	c.writeValue(expected, 8192)
+	secondary.Kill()
+	c.writeValue("one", 0)
+	c.requireValue(expected, 8192)
+	primary.Kill()
+	runScript(t, v.directories[primaryIndex], "dd if=/dev/zero of=data bs=8192 seek=1 count=1 conv=notrunc")
+	c, _, _, _ = v.startCopies()
+	c.requireValue(expected, 8192)
+	c.requireValue("one", 0)
+}
+
+func TestRolledBackDataFileIsNeitherServedNorCopied(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"running primary", "stopped primary", "stopped secondary"} {
+		t.Run(role, func(t *testing.T) {
+			v := createTestVolume(t)
+			c, index, primary, secondary := v.startCopies()
+			if role == "stopped secondary" {
+				index = 1 - index
+			}
+			c.writeValue(strings.Repeat("o", volumeSize), 0)
+			runScript(t, v.directories[index], "cp data backup")
+			expected := strings.Repeat("n", volumeSize)
+			c.writeValue(expected, 0)
+			if role != "running primary" {
+				stopProcess(t, secondary)
+				stopProcess(t, primary)
+			}
+			runScript(t, v.directories[index], "dd if=backup of=data bs=1M conv=notrunc")
+			if role != "running primary" {
+				v.startCopy(0)
+				v.startCopy(1)
+			}
+			requireNoError(t, c.volume.WaitForCopies(newContext(t)))
+			c.requireValue("nnn", 0) // The scrub must repair the rest.
+			v.waitForEqualCopies(c)
+			c.requireValue(expected, 0)
 		})
-		process.Kill()
 	}
 }
 
-func TestTruncatedCopyIsNeitherStartedNorPadded(t *testing.T) {
-	const expected = "has 4096 of 1048577 bytes"
-	v := createTestVolume(t)
-	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
-	primaryIndex := slices.Index(v.addresses[:], v.startConnector().route.Load().ServiceAddress)
-	copies[primaryIndex].WaitForOutput("is resynchronized", testTimeout)
-	requireNoError(t, os.Truncate(filepath.Join(v.directories[1-primaryIndex], "data"), 4096))
-	v.droppedMethod.Store("adopt-generation") // This ends the session.
-	requireFailure(t, copies[1-primaryIndex], expected)
-	requireNoError(t, os.Remove(v.getDataPath(1-primaryIndex)+".failed")) // The size alone must prevent the start.
-	requireFailure(t, v.startCopy(1-primaryIndex), expected)
-}
-
-func TestBlockThatIsOverwrittenBeforeItsRepairIsReadAgain(t *testing.T) {
-	for _, isOverwritten := range []bool{false, true} {
-		var diskError error = syscall.EIO
-		err := readOrRepair(func() error { return diskError }, func() error {
-			if isOverwritten {
-				diskError = nil
+func TestIdleSecondaryWithLostDataExits(t *testing.T) {
+	t.Parallel()
+	for script, expected := range map[string]string{
+		"rm data": "replaced or unlinked", "rm data.checksums": "replaced or unlinked", "rm -r \"$PWD\"": "replaced or unlinked",
+		"truncate -s 4096 data": "has 4096 of 1048577 bytes",
+	} {
+		t.Run(script, func(t *testing.T) {
+			v := createTestVolume(t)
+			_, primaryIndex, primary, secondary := v.startCopies()
+			runScript(t, v.directories[1-primaryIndex], script)
+			requireFailure(t, secondary, expected)
+			primary.WaitForOutput("the session with the other copy has ended", testTimeout)
+			if strings.HasPrefix(script, "truncate") {
+				runScript(t, v.directories[1-primaryIndex], "rm data.failed") // The size alone must prevent the start.
+				requireFailure(t, v.startCopy(1-primaryIndex), expected)
 			}
-			return replica.ErrNoCurrentData
 		})
-		if (err == nil) != isOverwritten {
-			t.Errorf("readOrRepair returned %v with isOverwritten = %t", err, isOverwritten)
-		}
 	}
 }
 
 func TestTruncatedSecondaryServesNoTerm(t *testing.T) {
 	v := createTestVolume(t)
-	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
-	c := v.startConnector()
-	primaryIndex := slices.Index(v.addresses[:], c.route.Load().ServiceAddress)
-	copies[primaryIndex].WaitForOutput("is resynchronized", testTimeout)
-	v.sendRequest(c, http.MethodPut, "one")
-	requireNoError(t, os.Truncate(filepath.Join(v.directories[1-primaryIndex], "data"), 4096))
-	copies[primaryIndex].Kill()
-	requireFailure(t, copies[1-primaryIndex], "is truncated")
+	c, primaryIndex, primary, secondary := v.startCopies()
+	c.writeValue("one", 0)
+	runScript(t, v.directories[1-primaryIndex], "truncate -s 4096 data")
+	primary.Kill()
+	requireFailure(t, secondary, "is truncated")
+}
+
+func TestCopyWithDamagedDataFileYieldsAndDoesNotRestart(t *testing.T) {
+	t.Parallel()
+	binary := testenv.BuildBinary(t, "cmd/volease")
+	for _, fault := range []struct{ name, script, expected string }{
+		{"truncated", "truncate -s 4096 data", "is truncated"},
+		{"truncated and extended", ": >data; truncate -s 1048577 data", "is truncated"},
+		{"unlinked", "rm data", "replaced or unlinked"},
+		{"replaced", "mv data old; truncate -s 1048577 data", "replaced or unlinked"},
+	} {
+		t.Run(fault.name, func(t *testing.T) {
+			v := createTestVolume(t)
+			c, primaryIndex, primary, secondary := v.startCopies()
+			v.delayedMethod.Store("mirror-write") // This forces an advance, so one copy can win alone.
+			c.writeValue("one", 0)
+			v.waitForEqualCopies(c)
+			sendWrite := c.openSession()
+			secondary.Kill()
+			runScript(t, v.directories[primaryIndex], fault.script)
+			if sendWrite(strings.Repeat("t", 512), 0) == nil {
+				t.Fatal("the damaged copy acknowledged a write as the sole copy")
+			}
+			requireFailure(t, primary, fault.expected)
+			testenv.WaitUntil(t, testTimeout, "an acceptor has counted a failed lease", func() bool {
+				output, _ := exec.CommandContext(t.Context(), binary, "status", "--json", "--config", v.cluster.ReadOnlyConfigFile()).Output() // The output is judged.
+				return regexp.MustCompile(`"failed_lease_count": ?[1-9]`).Match(output)
+			})
+			requireFailure(t, v.startCopy(primaryIndex), fault.expected)
+			v.startCopy(1 - primaryIndex)
+			c.requireValue("one", 0)
+		})
+	}
 }

@@ -1,63 +1,90 @@
 package main
 
 import (
-	"context"
-	"errors"
-	"net/http"
-	"os/exec"
+	"bytes"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
-	"unsafe"
+	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-// killVMDuringWrite kills a VM whose write has reached the connector old, and waits for the connector's write semaphore,
-// which the caller may release. wrapContext replaces the context of that request. The result waits until old has given it up.
-func (v *testVolume) killVMDuringWrite(old *connector, wrapContext func(context.Context) context.Context) (waitForEnd func()) {
-	t := v.t
-	qemuIO := testenv.RequireProgram(t, "qemu-io")
-	var hasStarted, hasEnded atomic.Bool
-	serveRequest := func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodPut {
-			_ = old.writeSemaphore.Acquire(t.Context(), 1) // It is free.
-			hasStarted.Store(true)
-			defer hasEnded.Store(true)
-		}
-		old.ServeHTTP(writer, request.WithContext(wrapContext(request.Context())))
+func TestDelayedWriteDoesNotReplaceNewerOne(t *testing.T) {
+	t.Parallel()
+	for _, method := range []string{"write", "mirror-write"} {
+		t.Run(method, func(t *testing.T) {
+			v := createTestVolume(t)
+			c, _, _, _ := v.startCopies()
+			c.writeValue("one", 0)
+			v.waitForEqualCopies(c)
+			v.delayedMethod.Store(method)
+			c.writeValue("old", 0)
+			c.writeValue("new", 0)
+			v.waitForEqualCopies(c)
+			v.deliverDelayedCall()
+			c.requireValue("new", 0)
+			v.waitForEqualCopies(c)
+		})
 	}
-	nbdSocket := startNBDServer(t, http.HandlerFunc(serveRequest))
-	vm := testenv.StartProcess(t, exec.Command(qemuIO, "-f", "raw", "-c", "write -P 2 0 512", "nbd+unix:///?socket="+nbdSocket))
-	testenv.WaitUntil(t, testTimeout, "the write has started", hasStarted.Load)
-	vm.Kill()
-	return func() { testenv.WaitUntil(t, testTimeout, "the connector has given up the write", hasEnded.Load) }
 }
 
-// The old host is cut off from the moment that its write arrives.
-func TestWriteOfDeadVMIsNotRepeated(t *testing.T) {
+func TestWriteWithoutResponseIsRepeated(t *testing.T) {
 	v := createTestVolume(t)
-	v.startCopy(0)
-	v.startCopy(1)
-	waitForEnd := v.killVMDuringWrite(v.startConnector(), func(ctx context.Context) context.Context { return ctx })
-	waitForEnd()
-	v.requireValue(v.startConnector(), "\x00\x00\x00")
+	c, _, _, _ := v.startCopies()
+	v.droppedMethod.Store("write")
+	c.writeValue("one", 0)
+	c.requireValue("one", 0)
 }
 
-// A connector that resumes after a pause can go on with a write before the request's context has ended.
-func TestWriteOfDeadVMIsNotSentBeforeItsCancellation(t *testing.T) {
+func TestNewConnectorFencesWriteOfEarlierOne(t *testing.T) {
 	v := createTestVolume(t)
-	v.startCopy(0)
-	v.startCopy(1)
-	old := v.startConnector()
-	waitForEnd := v.killVMDuringWrite(old, context.WithoutCancel)
-	successor := v.startConnector()
-	v.sendRequest(successor, http.MethodPut, "new")
-	old.writeSemaphore.Release(1)
-	waitForEnd()
-	v.requireValue(successor, "new")
+	crashed, _, _, _ := v.startCopies()
+	v.delayedMethod.Store("write")
+	if crashed.openSession()("old", 0) == nil {
+		t.Fatal("the delayed write was acknowledged")
+	}
+	c := v.startConnector()
+	v.deliverDelayedCall()
+	c.requireValue("\x00\x00\x00", 0)
+}
+
+func TestReadDoesNotGoBackAfterInterruptedWrite(t *testing.T) {
+	v := createTestVolume(t)
+	c, primaryIndex, primary, secondary := v.startCopies()
+	v.delayedMethod.Store("mirror-write") // This forces an advance, so the cell knows a generation and one copy can win alone.
+	c.writeValue("old", 0)
+	v.waitForEqualCopies(c)
+	sendWrite := c.openSession()
+	v.droppedMethod.Store("mirror-write")
+	go func() { _ = sendWrite("new", 0) }() // The crash interrupts it.
+	testenv.WaitUntil(t, testTimeout, "the primary has the write", func() bool { return bytes.HasPrefix(v.readFile(primaryIndex, "data"), []byte("new")) })
+	secondary.Kill()
+	primary.Kill()
+
+	restarted := v.startCopy(primaryIndex)
+	c.requireValue("new", 0)
+	restarted.Kill()
+	v.startCopy(1-primaryIndex).WaitForOutput("the copy is stale", testTimeout)
+	v.startCopy(primaryIndex)
+	c.requireValue("new", 0)
+}
+
+func TestReadsContinueWhileWritesAreRepeatedWithoutSecondary(t *testing.T) {
+	v := createTestVolume(t)
+	c, _, _, secondary := v.startCopies()
+	c.writeValue("one", 0)
+	v.waitForEqualCopies(c)
+	sendWrite := c.openSession()
+	secondary.Pause()
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	for range 30 { // If each of them cost the read one peer timeout, it would exceed testTimeout.
+		writers.Go(func() { _ = sendWrite("two", 512) }) // Only the read is judged.
+	}
+	testenv.WaitUntil(t, testTimeout, "the primary has a write", func() bool { return !v.hasEqualData() })
+	c.requireValue("one", 0)
 }
 
 func TestCopyDoesNotConfirmItself(t *testing.T) {
@@ -65,45 +92,59 @@ func TestCopyDoesNotConfirmItself(t *testing.T) {
 	command := v.buildCommand("serve", v.directories[0], "--name", "copy-0", "--listen", v.addresses[0], "--peer", v.startProxy(v.addresses[0]))
 	process := testenv.StartProcess(t, command)
 	process.WaitForOutput("--peer is the address of this copy itself", testTimeout)
+	process.WaitForOutput("did not confirm", testTimeout)
 	if strings.Contains(process.GetOutput(), "became primary") {
 		t.Error("the copy became primary without an answer from the other copy")
 	}
 }
 
-// After a failed write, Linux keeps the new data in the page cache, marked as clean.
-func TestFailedWriteLeavesNothingInThePageCache(t *testing.T) {
-	s := createTestServer(t, 4096)
-	file := s.data
-	requireNoError(t, errors.Join(s.writeData(make([]byte, 4096), 0), file.Sync()))
-	mapping, err := unix.Mmap(int(file.Fd()), 0, 4096, unix.PROT_READ, unix.MAP_SHARED)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, unix.Munmap(mapping)) }()
-	var fileSystem unix.Statfs_t
-	requireNoError(t, unix.Fstatfs(int(file.Fd()), &fileSystem))
-	if fileSystem.Type == unix.TMPFS_MAGIC {
-		testenv.SkipUnlessCI(t, "tmpfs has nothing but the page cache")
-	}
-	isCached := func() bool {
-		var residency byte
-		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), 1, uintptr(unsafe.Pointer(&residency)))
-		return errno != 0 || residency&1 != 0
-	}
-	if !isCached() || s.writeData([]byte{1}, -1) == nil || isCached() {
-		t.Error("expected a cached page, then a failed write, and then no cached page")
+func TestCopyRefusesCallsForAnotherVolume(t *testing.T) {
+	v := createTestVolume(t)
+	c, _, _, _ := v.startCopies()
+	other := v.cluster.GenerateVolumeID("other").String()
+	_, err := c.volume.Transport.Call(newContext(t), v.addresses[0], "read-copy", rpc.Message{Volume: other, Size: 1})
+	if err == nil || !strings.Contains(err.Error(), "has no copy of "+other) {
+		t.Errorf("a read of another volume returned %v, expected an error that names it", err)
 	}
 }
 
-func TestCopyRefusesCallsForAnotherVolume(t *testing.T) {
+// The proxy holds a get-checksum until its timeout of 5 s, like a disk that retries a read.
+func TestSlowReadOfSecondaryNeitherDelaysWritesNorEndsSession(t *testing.T) {
 	v := createTestVolume(t)
-	v.startCopy(0)
-	peer := &peerClient{volume: v.volume, address: v.addresses[0], timeout: testTimeout, transport: &http.Transport{DisableKeepAlives: true}}
-	peer.checkIntegrity = func() error { return nil }
-	testenv.WaitUntil(t, testTimeout, "the copy answers", func() bool {
-		_, err := peer.GetGeneration(t.Context())
-		return err == nil
-	})
-	peer.volume = v.cluster.GenerateVolumeID("other")
-	if _, err := peer.OpenSession(t.Context(), 1<<52); err == nil || !strings.Contains(err.Error(), v.volume.String()) {
-		t.Errorf("OpenSession for another volume returned %v, expected an error that names the copy's volume", err)
+	c, primaryIndex, primary, secondary := v.startCopies()
+	secondary.Kill()
+	c.writeValue("one", 0)
+	v.droppedMethod.Store("get-checksum")
+	v.startCopy(1 - primaryIndex)
+	testenv.WaitUntil(t, testTimeout, "the proxy holds a get-checksum", func() bool { return v.droppedMethod.Load() == "" })
+	logSize, startedAt := len(primary.GetOutput()), time.Now()
+	c.writeValue("two", 0)
+	if duration := time.Since(startedAt); duration > 4*time.Second {
+		t.Errorf("the write took %s, expected it not to wait for the checksum", duration)
+	}
+	v.waitForEqualCopies(c)
+	if output := primary.GetOutput()[logSize:]; strings.Contains(output, "the session with the other copy has ended") {
+		t.Errorf("the session has ended, expected an overwrite of the chunk:\n%s", output)
+	}
+	c.requireValue("two", 0)
+}
+
+func TestPartlyRebuiltCopyIsNotPromoted(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{"wiped": "rm -r ./*", "stale": "true"} {
+		t.Run(name, func(t *testing.T) {
+			v := createTestVolume(t)
+			c, primaryIndex, primary, secondary := v.startCopies()
+			directory := v.directories[1-primaryIndex]
+			stopProcess(t, secondary)
+			runScript(t, directory, script)
+			c.writeValue("one", 0)
+			v.droppedMethod.Store("mirror-write")
+			secondary = v.startCopy(1 - primaryIndex)
+			testenv.WaitUntil(t, testTimeout, "the proxy holds a write", func() bool { return v.droppedMethod.Load() == "" })
+			primary.Kill()
+			secondary.Kill()
+			requireFailure(t, testenv.StartProcess(t, v.buildCommand("promote", directory, "--other-copy-is-lost")), "rebuild of the copy is incomplete")
+		})
 	}
 }

@@ -11,24 +11,32 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/netip"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/admin"
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/connector"
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/internal/support/loopback"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 	"github.com/jinhae-cloud/volease/voleasetest"
 )
 
-const testTimeout = 30 * time.Second
+const (
+	testTimeout    = 30 * time.Second
+	examplePackage = "examples/replicated-volume"
+	volumeSize     = 1 << 20
+)
 
 // testVolume is the processes of both copies of a volume. Every call to them passes through a proxy.
 type testVolume struct {
@@ -43,7 +51,7 @@ type testVolume struct {
 	droppedMethod atomic.Value
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -53,7 +61,7 @@ func requireNoError(t *testing.T, err error) {
 func createTestVolume(t *testing.T) *testVolume {
 	t.Helper()
 	t.Parallel()
-	testenv.BuildBinary(t, "examples/replicated-volume")
+	testenv.BuildBinary(t, examplePackage)
 	cluster := voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3), voleasetest.WithLeaseDuration(4*time.Second))
 	v := &testVolume{t: t, cluster: cluster, volume: cluster.GenerateVolumeID("volume"), delayedCalls: make(chan *http.Request, 1)}
 	for index := range v.addresses {
@@ -67,7 +75,7 @@ func createTestVolume(t *testing.T) *testVolume {
 }
 
 func (v *testVolume) buildCommand(arguments ...string) *exec.Cmd {
-	binary := testenv.BuildBinary(v.t, "examples/replicated-volume")
+	binary := testenv.BuildBinary(v.t, examplePackage)
 	return exec.Command(binary, append(arguments, "--config", v.cluster.ConfigFile(), "--volume", v.volume.String())...)
 }
 
@@ -116,133 +124,113 @@ func (v *testVolume) startCopy(index int) *testenv.Process {
 		"--listen", v.addresses[index], "--peer", v.startProxy(v.addresses[1-index]), "--peer-timeout", "5s"))
 }
 
-func (v *testVolume) startConnector() *connector {
-	v.t.Helper()
-	c := newConnector(v.cluster.NewReadOnlyClient(), v.volume)
-	c.transport.Proxy = http.ProxyURL(&url.URL{Scheme: "http", Host: v.startProxy("")})
-	go func() { _ = c.followPrimary(v.t.Context()) }() // It ends with the test.
-	v.sendRequest(c, http.MethodHead, "")
-	return c
-}
-
-// sendRequest sends a request for the volume's first three bytes as nbdkit does, and returns the response's body.
-func (v *testVolume) sendRequest(c *connector, method, body string) string {
-	v.t.Helper()
-	ctx, cancel := context.WithTimeout(v.t.Context(), testTimeout)
-	defer cancel()
-	request := httptest.NewRequestWithContext(ctx, method, "/", strings.NewReader(body))
-	request.Header.Set("Range", "bytes=0-2")
-	request.Header.Set("Content-Range", "bytes 0-2/*")
-	response := httptest.NewRecorder()
-	c.ServeHTTP(response, request)
-	if response.Code >= http.StatusMultipleChoices {
-		v.t.Fatalf("%s got status %d: %s", method, response.Code, response.Body)
-	}
-	return response.Body.String()
-}
-
-func (v *testVolume) requireValue(c *connector, expected string) {
-	v.t.Helper()
-	if value := v.sendRequest(c, http.MethodGet, ""); value != expected {
-		v.t.Fatalf("the read returned %q, expected %q", value, expected)
-	}
-}
-
-func (v *testVolume) waitForEqualCopies() {
-	v.t.Helper()
-	testenv.WaitUntil(v.t, testTimeout, "both copies have the same generation and data", func() bool {
-		return v.hasEqualFiles("generation.json") && v.hasEqualFiles("data")
-	})
-}
-
 func (v *testVolume) readFile(index int, name string) []byte {
 	content, err := os.ReadFile(filepath.Join(v.directories[index], name))
 	requireNoError(v.t, err)
 	return content
 }
 
-func (v *testVolume) hasEqualFiles(name string) bool {
-	return bytes.Equal(v.readFile(0, name), v.readFile(1, name))
+// testClient is a connector, with its transport for single calls.
+type testClient struct {
+	*connector.Connector
+	t      *testing.T
+	volume admin.Volume
 }
 
-func TestDelayedWriteDoesNotReplaceNewerOne(t *testing.T) {
-	for _, method := range []string{"write", "mirror-write"} {
-		t.Run(method, func(t *testing.T) {
-			v := createTestVolume(t)
-			v.startCopy(0)
-			v.startCopy(1)
-			c := v.startConnector()
-			v.sendRequest(c, http.MethodPut, "one")
-			v.waitForEqualCopies()
-			v.delayedMethod.Store(method)
-			v.sendRequest(c, http.MethodPut, "old")
-			v.sendRequest(c, http.MethodPut, "new")
-			v.waitForEqualCopies()
-			v.deliverDelayedCall()
-			v.requireValue(c, "new")
-			v.waitForEqualCopies()
-		})
+func attachClient(t *testing.T, volume admin.Volume) *testClient {
+	t.Helper()
+	c := &testClient{connector.New(volume.Leases, volume.Transport, volume.ID), t, volume}
+	go func() { _ = c.FollowPrimary(t.Context()) }() // It ends with the test.
+	_, err := c.Attach(newContext(t))
+	requireNoError(t, err)
+	return c
+}
+
+func newContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func (v *testVolume) startConnector() *testClient {
+	v.t.Helper()
+	transport := rpc.NewClient(netip.Addr{})
+	transport.Proxy = &url.URL{Scheme: "http", Host: v.startProxy("")}
+	return attachClient(v.t, admin.Volume{Leases: v.cluster.NewReadOnlyClient(), Transport: transport, ID: v.volume})
+}
+
+func (c *testClient) writeValue(value string, offset int64) {
+	c.t.Helper()
+	requireNoError(c.t, c.Write(newContext(c.t), []byte(value), offset))
+}
+
+func (c *testClient) requireValue(expected string, offset int64) {
+	c.t.Helper()
+	value := make([]byte, len(expected))
+	if err := c.Read(newContext(c.t), value, offset); err != nil || string(value) != expected {
+		c.t.Fatalf("the read at offset %d returned %.8q and %v, expected %.8q", offset, value, err, expected)
 	}
 }
 
-func TestNewConnectorFencesWriteOfEarlierOne(t *testing.T) {
-	v := createTestVolume(t)
-	v.startCopy(0)
-	v.startCopy(1)
-	crashed := v.startConnector()
-	v.delayedMethod.Store("write")
-	if crashed.sendWrite(t.Context(), crashed.route.Load(), 0, []byte("old")) == nil {
-		t.Fatal("the delayed write was acknowledged")
-	}
-	c := v.startConnector()
-	v.deliverDelayedCall()
-	v.requireValue(c, "\x00\x00\x00")
+func (c *testClient) getPrimary() volease.Holder {
+	c.t.Helper()
+	primary, err := c.volume.Leases.WaitForHolder(newContext(c.t), c.volume.ID, 0)
+	requireNoError(c.t, err)
+	return primary
 }
 
-func TestReadDoesNotGoBackAfterInterruptedWrite(t *testing.T) {
-	v := createTestVolume(t)
+// openSession returns a function that sends one write, and does not repeat it.
+func (c *testClient) openSession() (sendWrite func(value string, offset int64) error) {
+	c.t.Helper()
+	primary := c.getPrimary()
+	argument := rpc.Message{Volume: c.volume.ID.String(), Token: primary.Token}
+	result, err := c.volume.Transport.Call(newContext(c.t), primary.ServiceAddress, "attach", argument)
+	requireNoError(c.t, err)
+	return func(value string, offset int64) error {
+		write := rpc.Message{Volume: argument.Volume, Token: primary.Token, Session: result.Session, Offset: offset, Data: []byte(value)}
+		_, err := c.volume.Transport.Call(c.t.Context(), primary.ServiceAddress, "write", write)
+		return err
+	}
+}
+
+// startCopies returns the processes by role, once both copies are current.
+func (v *testVolume) startCopies() (c *testClient, primaryIndex int, primary, secondary *testenv.Process) {
+	v.t.Helper()
 	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
-	c := v.startConnector()
-	v.delayedMethod.Store("mirror-write") // This forces an advance, so the cell knows a generation and one copy can win alone.
-	v.sendRequest(c, http.MethodPut, "old")
-	v.waitForEqualCopies()
-	primary := c.route.Load()
-	primaryIndex := slices.Index(v.addresses[:], primary.ServiceAddress)
-	v.droppedMethod.Store("mirror-write")
-	go func() { _ = c.sendWrite(t.Context(), primary, 0, []byte("new")) }() // The crash interrupts it.
-	testenv.WaitUntil(t, testTimeout, "the primary has the write", func() bool { return bytes.HasPrefix(v.readFile(primaryIndex, "data"), []byte("new")) })
-	copies[1-primaryIndex].Kill()
-	copies[primaryIndex].Kill()
-
-	restarted := v.startCopy(primaryIndex)
-	v.requireValue(c, "new")
-	restarted.Kill()
-	v.startCopy(1-primaryIndex).WaitForOutput("the copy is stale", testTimeout)
-	v.startCopy(primaryIndex)
-	v.requireValue(c, "new")
+	c = v.startConnector()
+	v.waitForEqualCopies(c)
+	primaryIndex = slices.Index(v.addresses[:], c.getPrimary().ServiceAddress)
+	return c, primaryIndex, copies[primaryIndex], copies[1-primaryIndex]
 }
 
-func TestReadsContinueWhileWritesAreRepeatedWithoutSecondary(t *testing.T) {
-	v := createTestVolume(t)
-	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
-	c, reader := v.startConnector(), v.startConnector()
-	v.sendRequest(c, http.MethodPut, "one")
-	v.waitForEqualCopies()
-	primary := c.route.Load()
-	copies[1-slices.Index(v.addresses[:], primary.ServiceAddress)].Pause()
-	var writers sync.WaitGroup
-	defer writers.Wait()
-	for range 30 { // If each of them cost the read one peer timeout, it would exceed testTimeout.
-		writers.Go(func() {
-			_, _ = c.callPrimary(primary, "write", message{Session: c.session, Offset: 512, Data: []byte("two")}) // Only the read is judged.
-		})
+func (v *testVolume) waitForEqualCopies(c *testClient) {
+	v.t.Helper()
+	testenv.WaitUntil(v.t, testTimeout, "both copies have the same data", v.hasEqualData)
+	requireNoError(v.t, c.volume.WaitForCopies(newContext(v.t)))
+}
+
+func (v *testVolume) hasEqualData() bool {
+	return bytes.Equal(v.readFile(0, "data"), v.readFile(1, "data"))
+}
+
+func runScript(t *testing.T, directory, script string) {
+	t.Helper()
+	command := exec.Command("sh", "-ec", script)
+	command.Dir = directory
+	testenv.RunCommand(t, testTimeout, command)
+}
+
+func requireFailure(t *testing.T, process *testenv.Process, expected string) {
+	t.Helper()
+	if code := process.WaitForExit(testTimeout); code == 0 || !strings.Contains(process.GetOutput(), expected) {
+		t.Fatalf("the process exited with code %d, expected an error with %q", code, expected)
 	}
-	testenv.WaitUntil(t, testTimeout, "the primary has a write", func() bool { return !v.hasEqualFiles("data") })
-	v.requireValue(reader, "one")
 }
 
-func TestCopyWithoutDataFileDoesNotCompete(t *testing.T) {
-	v := createTestVolume(t)
-	requireNoError(t, os.Remove(filepath.Join(v.directories[0], "data")))
-	v.startCopy(0).WaitForOutput("is empty, but the copy has a generation", testTimeout)
+func stopProcess(t *testing.T, process *testenv.Process) {
+	t.Helper()
+	process.Signal(syscall.SIGTERM)
+	if code := process.WaitForExit(testTimeout); code != 0 {
+		t.Fatalf("the process exited with code %d, expected 0", code)
+	}
 }

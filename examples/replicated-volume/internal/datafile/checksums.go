@@ -49,6 +49,7 @@ func getEntryOffset(dataOffset int64) int64 { return headerSize + dataOffset/Sec
 // checksumFile takes the offsets and sizes of the data, which are multiples of SectorSize.
 type checksumFile struct {
 	file, writeCountFile device
+	statusAtOpen         fileStatus
 	// writeCount never exceeds the durable count in the header of file.
 	writeCount atomic.Uint64
 }
@@ -59,11 +60,15 @@ func openChecksumFile(directory Directory) (*checksumFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	status, err := getFileStatus(int(file.Fd()), "")
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	writeCountFile, err := directory(writeCountFileName, flag)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &checksumFile{file: file, writeCountFile: writeCountFile}, nil
+	return &checksumFile{file: file, writeCountFile: writeCountFile, statusAtOpen: status}, nil
 }
 
 func (c *checksumFile) close() error { return errors.Join(c.file.Close(), c.writeCountFile.Close()) }

@@ -46,7 +46,9 @@ func runScript(t *testing.T, directory, script string) {
 
 func openFile(t *testing.T, directory string) *File {
 	t.Helper()
-	f, err := Open(func(name string, flag int) (*os.File, error) { return os.OpenFile(filepath.Join(directory, name), flag, 0o600) }, func(error) {})
+	f, err := Open(func(name string, flag int) (*os.File, error) {
+		return os.OpenFile(filepath.Join(directory, name), flag, 0o600)
+	}, func(error) {})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, f.Close()) })
 	return f
@@ -175,7 +177,7 @@ func TestRemovingCheckFailsTest(t *testing.T) {
 	var mutants []mutation.Mutant
 	for _, m := range []struct{ name, file, old, replacement, test string }{
 		{"no check after a write", "sectors.go", "return cmp.Or(f.CheckOnDisk(), err)", "return cmp.Or(err)", "TruncationDuringWrite"},
-		{"no cached path check", "integrity.go", "f.checkPathStatus(getCachedFileStatus(f.data.Name()))", "nil", "CallWithoutDiskAccess"},
+		{"no cached path check", "integrity.go", "f.checkPaths(getCachedFileStatus)", "nil", "CallWithoutDiskAccess"},
 		{"no trailer check at the start", "size.go", "err := f.checkTrailer()", "err := error(nil)", "CopyWithoutTrailer"},
 		{"no stored identity", "size.go", "f.checkStoredIdentity()", "error(nil)", "OnlyOriginalDataFile"},
 		{"no commit of a write", "sectors.go", "return f.checksums.writeEntries(committed, offset)", "return nil", "DataFileOverwrittenInPlace"},

@@ -1,6 +1,7 @@
 package datafile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,10 +12,19 @@ import (
 // ErrReplaced means that the path of the data file no longer names it. The file itself may be intact.
 var ErrReplaced = errors.New("was renamed, replaced or unlinked")
 
+// fileIdentity is stable across reboots, unlike a device number.
+type fileIdentity struct {
+	inode        uint64
+	creationTime unix.StatxTimestamp
+}
+
+func (i fileIdentity) String() string {
+	return fmt.Sprintf("%020d %020d.%09d", i.inode, i.creationTime.Sec, i.creationTime.Nsec)
+}
+
 // fileStatus describes a file.
 type fileStatus struct {
-	// identity has the inode number and the creation time. Unlike device, it is stable across reboots.
-	identity string
+	identity fileIdentity
 	device   uint64
 	size     int64
 }
@@ -26,7 +36,7 @@ func getFileStatus(descriptor int, path string) (fileStatus, error) {
 	if err := unix.Statx(descriptor, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, fields, &info); err != nil {
 		return fileStatus{}, fmt.Errorf("statx of the data file: %w", err)
 	}
-	identity := fmt.Sprintf("%020d %020d.%09d", info.Ino, info.Btime.Sec, info.Btime.Nsec)
+	identity := fileIdentity{info.Ino, info.Btime}
 	return fileStatus{identity: identity, device: unix.Mkdev(info.Dev_major, info.Dev_minor), size: int64(info.Size)}, nil
 }
 
@@ -43,17 +53,22 @@ func getCachedFileStatus(path string) (fileStatus, error) {
 // resolveCached is RESOLVE_CACHED of openat2(2).
 const resolveCached = 0x20
 
-// checkPathStatus fails if status and lookupError prove that the path of the data file does not name the open file.
-func (f *File) checkPathStatus(status fileStatus, lookupError error) error {
-	isMissing := errors.Is(lookupError, unix.ENOENT) || errors.Is(lookupError, unix.ENOTDIR)
-	if isMissing || (lookupError == nil && (status.identity != f.statusAtOpen.identity || status.device != f.statusAtOpen.device)) {
-		return fmt.Errorf("%s %w while it was open; start the copy with the original file if that still exists", f.data.Name(), ErrReplaced)
+// checkPaths fails if lookUp proves that the path of the data or of the checksums does not name the open file.
+func (f *File) checkPaths(lookUp func(path string) (fileStatus, error)) error {
+	return cmp.Or(checkPath(f.data.Name(), f.statusAtOpen, lookUp), checkPath(f.checksums.file.Name(), f.checksums.statusAtOpen, lookUp))
+}
+
+func checkPath(path string, opened fileStatus, lookUp func(path string) (fileStatus, error)) error {
+	status, err := lookUp(path)
+	isMissing := errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR)
+	if isMissing || (err == nil && (status.identity != opened.identity || status.device != opened.device)) {
+		return fmt.Errorf("%s %w while it was open; start the copy with the original file if that still exists", path, ErrReplaced)
 	}
 	return nil
 }
 
 func (f *File) storeIdentity() error {
-	return f.directory.overwriteFile(identityFileName, f.statusAtOpen.identity)
+	return f.directory.overwriteFile(identityFileName, f.statusAtOpen.identity.String())
 }
 
 // checkStoredIdentity accepts any data file after the operator has deleted the stored identity.
@@ -63,7 +78,7 @@ func (f *File) checkStoredIdentity() error {
 		return err
 	case len(stored) == 0:
 		return f.storeIdentity()
-	case string(stored) != f.statusAtOpen.identity:
+	case string(stored) != f.statusAtOpen.identity.String():
 		return fmt.Errorf("%s %w; start the copy with the original file, or delete %s if this one was copied from it after the copy's last exit; otherwise, %s",
 			f.data.Name(), ErrReplaced, f.formatPath(identityFileName), RecoveryHint)
 	}

@@ -15,12 +15,13 @@ const RecoveryHint = "if another copy is current, serve a new directory to resyn
 // Check fails permanently once the data file has been resized, replaced or unlinked. It does not block on a hung file
 // system, and so can miss a change of the path.
 func (f *File) Check() error {
-	return f.updateIntegrity(f.checkPathStatus(getCachedFileStatus(f.data.Name())))
+	return f.updateIntegrity(f.checkPaths(getCachedFileStatus))
 }
 
 // CheckOnDisk is Check with the checks that may block. Every read and write ends with it.
 func (f *File) CheckOnDisk() error {
-	return f.updateIntegrity(cmp.Or(f.checkPathStatus(getFileStatus(unix.AT_FDCWD, f.data.Name())), f.checkTrailer(), f.checksums.checkWriteCount()))
+	lookUp := func(path string) (fileStatus, error) { return getFileStatus(unix.AT_FDCWD, path) }
+	return f.updateIntegrity(cmp.Or(f.checkPaths(lookUp), f.checkTrailer(), f.checksums.checkWriteCount()))
 }
 
 // updateIntegrity fails permanently if failure is not nil or the file's size is wrong.

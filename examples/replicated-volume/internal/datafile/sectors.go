@@ -97,7 +97,7 @@ func (f *File) Restore(damage *DamageError, data []byte) error {
 
 // writeSectors checks the integrity first too, because a write would hide a rollback. The caller holds writeMutex.
 func (f *File) writeSectors(sectors []byte, offset int64) error {
-	if err := f.updateIntegrity(f.checksums.checkWriteCount()); err != nil {
+	if err := f.CheckOnDisk(); err != nil {
 		return err
 	}
 	err := f.writeWithChecksums(sectors, offset)

@@ -50,8 +50,9 @@ type volumeCopy struct {
 
 // latestTerm has no term and the token 0 before the first term.
 type latestTerm struct {
-	term  *replica.Term
-	token uint64
+	term      *replica.Term
+	token     uint64
+	startTime time.Time
 	// replaced is closed when the next term has begun.
 	replaced chan struct{}
 }
@@ -136,7 +137,7 @@ func (c *volumeCopy) compete() error {
 }
 
 func (c *volumeCopy) serveTerm(ctx context.Context, term *replica.Term) error {
-	close(c.term.Swap(&latestTerm{term, term.Lease().Token(), make(chan struct{})}).replaced)
+	close(c.term.Swap(&latestTerm{term, term.Lease().Token(), time.Now(), make(chan struct{})}).replaced)
 	<-ctx.Done()
 	if isCleanStop := errors.Is(context.Cause(c.ctx), context.Canceled); isCleanStop {
 		_ = transferTerm(context.WithoutCancel(ctx), term, "") // Without a current standby, Run releases the lease.

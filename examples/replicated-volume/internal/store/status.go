@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -18,6 +19,8 @@ type Status struct {
 	// ServerName is the server's name in lookups.
 	ServerName string
 	Placement  rpc.Placement
+	// TermStartTime is when the copy last became primary.
+	TermStartTime time.Time
 	// IsDamaged is set while the copy may have sectors that it cannot read.
 	IsDamaged bool
 	// Failure is the reason for which the copy does not run.
@@ -25,7 +28,7 @@ type Status struct {
 }
 
 func (c *volumeCopy) getStatus() Status {
-	status := Status{ServerName: c.server.leases.Name(), Placement: c.placement.get(), IsDamaged: c.isDamaged.Load()}
+	status := Status{ServerName: c.server.leases.Name(), Placement: c.placement.get(), TermStartTime: c.term.Load().startTime, IsDamaged: c.isDamaged.Load()}
 	err := c.runWhileOpen(func() error {
 		status.Status = c.local.GetStatus()
 		return nil
