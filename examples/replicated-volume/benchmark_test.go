@@ -26,7 +26,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-
 var (
 	primaryCount   = flag.Int("primaries", 500, "primaries per server in BenchmarkServerFailure")
 	benchmarkLease = flag.Duration("lease", 2*time.Second, "lease duration in BenchmarkServerFailure")

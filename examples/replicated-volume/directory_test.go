@@ -32,8 +32,9 @@ func TestRefusedCommandDoesNotValidateLostDataFile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			v := createTestVolume(t)
 			directory := v.directories[0]
-			runScript(t, directory, script+"; cat data.size data.identity generation.json >expected")
+			runScript(t, directory, script)
 			for _, arguments := range [][]string{{"create", directory, "--size-mib", "1"}, {"promote", directory, "--other-copy-is-lost"}} {
+				runScript(t, directory, "cat data.size data.identity generation.json >expected")
 				requireFailure(t, testenv.StartProcess(t, v.buildCommand(arguments...)), "generation")
 				runScript(t, directory, "test ! -s data; cat data.size data.identity generation.json | cmp - expected")
 				requireFailure(t, v.startCopy(0), "is empty, but the copy has a generation")
@@ -80,13 +81,13 @@ func TestCopyRefusesDirectorySwappedDuringStart(t *testing.T) {
 	requireNoError(t, os.Rename(v.directories[0], filepath.Join(parent, "locked")))
 	requireNoError(t, os.Rename(v.directories[1], filepath.Join(parent, "other")))
 	// The FIFO orders the swap between the open of generation.json and that of data.
-	runScript(t, parent, "ln -s locked a; mv locked/generation.json .; mkfifo locked/generation.json; rm locked/data.identity; cp -a other expected")
+	runScript(t, parent, "ln -s locked a; mv locked/generation.json .; mkfifo locked/generation.json; cp -a other expected")
 	swap := exec.Command("sh", "-ec", "exec >locked/generation.json; ln -sfn other a; cat generation.json")
 	swap.Dir = parent
 	testenv.StartProcess(t, swap)
 	v.directories[0] = filepath.Join(parent, "a")
-	requireFailure(t, v.startCopy(0), "replaced or unlinked")
-	runScript(t, parent, "diff -r other expected; test -s locked/data.identity")
+	requireFailure(t, v.startCopy(0), "is no longer the directory that was opened")
+	runScript(t, parent, "diff -r other expected")
 }
 
 func TestGenerationSurvivesDirectoryReplacementWithLinkedData(t *testing.T) {

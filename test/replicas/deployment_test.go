@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ type node struct {
 	process   *testenv.Process
 }
 
-// deployment is a cell, the two copies of a volume and its connector, in the test's network namespace.
+// deployment is a cell, the copies of a volume and its connector, in the test's network namespace.
 type deployment struct {
 	t                 *testing.T
 	directory, binary string
@@ -38,7 +39,9 @@ type deployment struct {
 	client            *volease.Client
 	volume            volease.VolumeID
 	acceptors, copies []*node
-	load              *workload
+	// spares are the servers without a copy.
+	spares []*node
+	load   *workload
 }
 
 func startDeployment(t *testing.T, binary string) *deployment {
@@ -46,6 +49,17 @@ func startDeployment(t *testing.T, binary string) *deployment {
 	d := &deployment{t: t, directory: testenv.CreateShortDirectory(t), binary: binary, random: rand.New(rand.NewPCG(*seed, 0))}
 	d.runCommand("ip", "link", "set", "lo", "up")
 	d.startCell()
+	t.Cleanup(d.logOutputOnFailure)
+	return d
+}
+
+// startPair runs two copies with the command serve, and the workload.
+func (d *deployment) startPair() {
+	d.createPair()
+	d.load = startWorkload(d.t, d.startConnector())
+}
+
+func (d *deployment) createPair() {
 	for index := range 2 {
 		n := &node{name: fmt.Sprint("copy-", index), ip: fmt.Sprint("127.0.2.", 1+index)}
 		n.arguments = d.formatCommand("serve", d.getPath(n.name), "--name", n.name, "--listen", n.ip+":8000",
@@ -54,15 +68,17 @@ func startDeployment(t *testing.T, binary string) *deployment {
 		d.copies = append(d.copies, n)
 	}
 	d.startNodes(d.copies...)
+}
+
+// startConnector returns the path of the NBD socket.
+func (d *deployment) startConnector() string {
 	socket := d.getPath("nbd.sock")
 	d.startNodes(&node{name: "connector", arguments: d.formatCommand("connect", socket, "--config", d.getPath("cluster/lookup.yaml"))})
-	testenv.WaitUntil(t, timeout, "the NBD server listens", func() bool {
+	testenv.WaitUntil(d.t, timeout, "the NBD server listens", func() bool {
 		connection, err := net.Dial("unix", socket)
 		return err == nil && connection.Close() == nil
 	})
-	t.Cleanup(d.logOutputOnFailure)
-	d.load = startWorkload(t, socket)
-	return d
+	return socket
 }
 
 func (d *deployment) startCell() {
@@ -122,7 +138,7 @@ func (d *deployment) startNodes(nodes ...*node) {
 }
 
 func (d *deployment) logOutputOnFailure() {
-	for _, name := range []string{"copy-0", "copy-1", "connector"} {
+	for _, name := range []string{"copy-0", "copy-1", "copy-2", "copy-3", "connector"} {
 		if output := d.readFile(name + ".log"); d.t.Failed() {
 			d.t.Logf("output of %s:\n%s", name, output[max(0, len(output)-3000):])
 		}
@@ -142,17 +158,24 @@ func (d *deployment) hasEqualFiles(name string) bool {
 	return bytes.Equal(d.readFile("copy-0/"+name), d.readFile("copy-1/"+name))
 }
 
-// waitUntilHealthy waits until writes reach both copies, and returns their roles.
+// waitUntilHealthy waits until writes reach all copies, and returns two of them by role. They are the same if there is only one.
 func (d *deployment) waitUntilHealthy() (primary, secondary *node) {
 	d.t.Helper()
 	d.load.waitForWrites()
-	var holder volease.Holder
-	testenv.WaitUntil(d.t, timeout, "the volume has a primary, and both copies have one generation", func() bool {
-		holder, _ = d.client.Lookup(d.t.Context(), d.volume) // An error leaves Server empty.
-		return holder.Server != "" && d.hasEqualFiles("generation.json")
-	})
-	if holder.Server == d.copies[0].name {
-		return d.copies[0], d.copies[1]
+	if _, err := d.load.getProgress(); err != nil {
+		return d.copies[0], d.copies[0]
 	}
-	return d.copies[1], d.copies[0]
+	return d.waitForCopies()
+}
+
+func (d *deployment) waitForCopies() (primary, secondary *node) {
+	d.t.Helper()
+	d.runCommand(d.formatCommand("wait")...)
+	var index int
+	testenv.WaitUntil(d.t, timeout, "the volume has a primary", func() bool {
+		holder, _ := d.client.Lookup(d.t.Context(), d.volume) // An error leaves Server empty.
+		index = slices.IndexFunc(d.copies, func(n *node) bool { return n.name == holder.Server })
+		return index >= 0
+	})
+	return d.copies[index], d.copies[(index+1)%len(d.copies)]
 }

@@ -3,6 +3,7 @@
 package replicas
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -25,14 +26,15 @@ const (
 
 var (
 	seed          = flag.Uint64("seed", 1, "seed of the faults and the writes")
-	faultCount    = flag.Int("faults", len(faultKinds), "number of faults")
+	faultCount    = flag.Int("faults", 0, "number of faults (default: one of each kind)")
 	leaseDuration = flag.Duration("lease", time.Second, "lease duration")
 	faultDelay    = flag.Duration("delay", 0, "least time before each fault; a new term is short, and so is the freeze after its failure")
 )
 
 func TestNoAcknowledgedWriteIsLost(t *testing.T) {
 	runInNamespace(t, nil, func(d *deployment) {
-		d.requireNoError(d.runFaults())
+		d.startPair()
+		d.requireNoError(d.runFaults(faultKinds))
 		d.waitForEqualData()
 	})
 }
@@ -40,9 +42,10 @@ func TestNoAcknowledgedWriteIsLost(t *testing.T) {
 func TestWritesAreLostWithoutGenerations(t *testing.T) {
 	runInNamespace(t, []mutation.Edit{
 		{File: "replica/candidacy.go", Old: ", volease.WithReplica(replica))", New: ")"},
-		{File: "replica/term.go", Old: "t.lease.PublishGeneration(ctx, generation)", New: "ctx.Err()"},
+		{File: "replica/advance.go", Old: "t.lease.PublishGeneration(ctx, stored.Generation)", New: "ctx.Err()"},
 	}, func(d *deployment) {
-		err := d.runFaults()
+		d.startPair()
+		err := d.runFaults(faultKinds)
 		if !errors.Is(err, errLostWrite) {
 			t.Fatalf("the result is %v, expected %q", err, errLostWrite)
 		}
@@ -52,6 +55,7 @@ func TestWritesAreLostWithoutGenerations(t *testing.T) {
 
 func TestOperatorPromotesSurvivor(t *testing.T) {
 	runInNamespace(t, nil, func(d *deployment) {
+		d.startPair()
 		primary, secondary := d.waitUntilHealthy()
 		restartPrimary := d.killNodes(primary)
 		restartSecondary := d.killNodes(secondary)
@@ -82,7 +86,7 @@ func runInNamespace(t *testing.T, edits []mutation.Edit, run func(*deployment)) 
 		return
 	}
 	t.Parallel()
-	for _, program := range []string{"unshare", "ip", "nft", "nbdkit", "qemu-io"} {
+	for _, program := range []string{"unshare", "ip", "nft", "tc", "nbdkit", "qemu-io"} {
 		testenv.RequireProgram(t, program)
 	}
 	testenv.BuildBinary(t, "cmd/volease")
@@ -98,14 +102,14 @@ func runInNamespace(t *testing.T, edits []mutation.Edit, run func(*deployment)) 
 }
 
 // runFaults injects every kind of fault equally often, in random order, and returns the writers' errors.
-func (d *deployment) runFaults() error {
+func (d *deployment) runFaults(faultKinds []faultKind) error {
 	freezes := make([][]time.Duration, len(faultKinds))
 	var order []int
 	var lastFault string
 	defer func() { d.t.Logf("the last fault was %s", lastFault) }()
 	primary, secondary := d.waitUntilHealthy()
 	d.load.takeLongestGap()
-	for count := range *faultCount {
+	for count := range cmp.Or(*faultCount, len(faultKinds)) {
 		if count%len(faultKinds) == 0 {
 			order = d.random.Perm(len(faultKinds))
 		}

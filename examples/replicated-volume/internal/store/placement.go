@@ -110,7 +110,7 @@ func (p *placementState) store(placement rpc.Placement) error {
 }
 
 func isNewer(a, b rpc.Placement) bool {
-	return cmp.Or(cmp.Compare(a.Version.Token, b.Version.Token), cmp.Compare(a.Version.Sequence, b.Version.Sequence)) > 0
+	return a.Version.Compare(b.Version) > 0
 }
 
 func withoutServer(servers []string, address string) []string {
