@@ -131,7 +131,7 @@ func TestPromotedImageGetsTrailer(t *testing.T) {
 	c, _, _, _ := v.startCopies()
 	c.requireValue("one", 0)
 	size, err := c.Attach(newContext(t))
-	if fileSize := len(v.readFile(0, "data")); err != nil || size != volumeSize || fileSize != volumeSize+1 {
+	if fileSize := len(v.readDataFile(0)); err != nil || size != volumeSize || fileSize != volumeSize+1 {
 		t.Errorf("Attach returned %d bytes and %v, and the file has %d bytes; expected %d and one more", size, err, fileSize, volumeSize)
 	}
 }

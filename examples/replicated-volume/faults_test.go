@@ -59,7 +59,7 @@ func TestReadDoesNotGoBackAfterInterruptedWrite(t *testing.T) {
 	sendWrite := c.openSession()
 	v.droppedMethod.Store("mirror-write")
 	go func() { _ = sendWrite("new", 0) }() // The crash interrupts it.
-	testenv.WaitUntil(t, testTimeout, "the primary has the write", func() bool { return bytes.HasPrefix(v.readFile(primaryIndex, "data"), []byte("new")) })
+	testenv.WaitUntil(t, testTimeout, "the primary has the write", func() bool { return bytes.HasPrefix(v.readDataFile(primaryIndex), []byte("new")) })
 	secondary.Kill()
 	primary.Kill()
 

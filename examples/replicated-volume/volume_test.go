@@ -43,6 +43,7 @@ type testVolume struct {
 	t                      *testing.T
 	cluster                *voleasetest.Cluster
 	volume                 volease.VolumeID
+	binary                 string
 	addresses, directories [2]string
 	// delayedMethod names the method whose next call a proxy fails and puts into delayedCalls.
 	delayedMethod atomic.Value
@@ -61,22 +62,27 @@ func requireNoError(t testing.TB, err error) {
 func createTestVolume(t *testing.T) *testVolume {
 	t.Helper()
 	t.Parallel()
-	testenv.BuildBinary(t, examplePackage)
+	binary := testenv.BuildBinary(t, examplePackage)
 	cluster := voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3), voleasetest.WithLeaseDuration(4*time.Second))
-	v := &testVolume{t: t, cluster: cluster, volume: cluster.GenerateVolumeID("volume"), delayedCalls: make(chan *http.Request, 1)}
+	v := &testVolume{t: t, binary: binary, cluster: cluster, volume: cluster.GenerateVolumeID("volume"), delayedCalls: make(chan *http.Request, 1)}
 	for index := range v.addresses {
 		address, err := loopback.FindFreeAddress()
 		requireNoError(t, err)
 		v.addresses[index] = address.String()
-		v.directories[index] = t.TempDir()
-		testenv.RunCommand(t, testTimeout, v.buildCommand("create", v.directories[index], "--size-mib", "1"))
 	}
+	v.createDirectories()
 	return v
 }
 
+func (v *testVolume) createDirectories() {
+	for index := range v.directories {
+		v.directories[index] = v.t.TempDir()
+		testenv.RunCommand(v.t, testTimeout, v.buildCommand("create", v.directories[index], "--size-mib", "1"))
+	}
+}
+
 func (v *testVolume) buildCommand(arguments ...string) *exec.Cmd {
-	binary := testenv.BuildBinary(v.t, examplePackage)
-	return exec.Command(binary, append(arguments, "--config", v.cluster.ConfigFile(), "--volume", v.volume.String())...)
+	return exec.Command(v.binary, append(arguments, "--config", v.cluster.ConfigFile(), "--volume", v.volume.String())...)
 }
 
 // startProxy returns the address of a proxy to target, or to the host of each request if target is empty.
@@ -124,8 +130,8 @@ func (v *testVolume) startCopy(index int) *testenv.Process {
 		"--listen", v.addresses[index], "--peer", v.startProxy(v.addresses[1-index]), "--peer-timeout", "5s"))
 }
 
-func (v *testVolume) readFile(index int, name string) []byte {
-	content, err := os.ReadFile(filepath.Join(v.directories[index], name))
+func (v *testVolume) readDataFile(index int) []byte {
+	content, err := os.ReadFile(filepath.Join(v.directories[index], "data"))
 	requireNoError(v.t, err)
 	return content
 }
@@ -147,6 +153,7 @@ func attachClient(t *testing.T, volume admin.Volume) *testClient {
 }
 
 func newContext(t testing.TB) context.Context {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
@@ -210,7 +217,7 @@ func (v *testVolume) waitForEqualCopies(c *testClient) {
 }
 
 func (v *testVolume) hasEqualData() bool {
-	return bytes.Equal(v.readFile(0, "data"), v.readFile(1, "data"))
+	return bytes.Equal(v.readDataFile(0), v.readDataFile(1))
 }
 
 func runScript(t *testing.T, directory, script string) {
