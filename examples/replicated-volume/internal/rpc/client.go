@@ -95,7 +95,7 @@ type completeResponse struct {
 func sendRequest(ctx context.Context, transport *http.Transport, url string, argument Message) (completeResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { pollProgress(ctx, info.Conn, countTransferredBytes(info.Conn)) }}
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { pollProgress(ctx, info.Conn, countDeliveredPackets(info.Conn)) }}
 	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodPost, url, bytes.NewReader(argument.Data))
 	if err != nil {
 		return completeResponse{}, err
@@ -118,24 +118,25 @@ func pollProgress(ctx context.Context, connection net.Conn, previousCount uint64
 		if ctx.Err() != nil {
 			return
 		}
-		byteCount := countTransferredBytes(connection)
-		if byteCount > previousCount {
+		packetCount := countDeliveredPackets(connection)
+		if packetCount != previousCount {
 			replica.ReportProgress(ctx)
 		}
-		pollProgress(ctx, connection, byteCount)
+		pollProgress(ctx, connection, packetCount)
 	})
 }
 
-// countTransferredBytes returns the bytes that the peer has acknowledged or sent, or 0 for a closed connection.
-func countTransferredBytes(connection net.Conn) (byteCount uint64) {
+// countDeliveredPackets returns the data packets that have arrived at either end, or 0 for a closed connection. Unlike
+// the acknowledged bytes, that number also rises while TCP recovers from a loss.
+func countDeliveredPackets(connection net.Conn) (packetCount uint64) {
 	socket, err := connection.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		return 0
 	}
 	_ = socket.Control(func(descriptor uintptr) { // It fails only for a closed connection.
 		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			byteCount = info.Bytes_acked + info.Bytes_received
+			packetCount = uint64(info.Delivered) + uint64(info.Data_segs_in)
 		}
 	})
-	return byteCount
+	return packetCount
 }
