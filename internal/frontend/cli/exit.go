@@ -6,6 +6,7 @@ import (
 	"io/fs"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
@@ -25,7 +26,7 @@ const (
 // inputErrors have the exit code exitUsage, like errors in a YAML file.
 var inputErrors = []error{
 	fs.ErrNotExist, placement.ErrBadSignature, placement.ErrInvalidVolumeID, placement.ErrOtherCluster, placement.ErrUnknownHome,
-	keyring.ErrNotMember, volease.ErrReadOnly, statefile.ErrEphemeral, control.ErrNotMapFile,
+	keyring.ErrNotMember, volease.ErrReadOnly, statefile.ErrEphemeral, control.ErrNotMapFile, inventory.ErrNoInventory,
 }
 
 // exitError selects an exit code. If err is nil, Main prints no message.
@@ -53,6 +54,9 @@ func selectExitCode(err error) int {
 		return exit.code
 	}
 	if _, ok := errors.AsType[*yamlfile.Error](err); ok {
+		return exitUsage
+	}
+	if _, ok := errors.AsType[inventory.InputError](err); ok {
 		return exitUsage
 	}
 	for _, inputErr := range inputErrors {

@@ -45,6 +45,8 @@ type Node struct {
 	MapFile string `yaml:"map_file,omitempty"`
 	// Acceptors lists HOST:PORT of acceptors to fetch the map from.
 	Acceptors []string `yaml:"acceptors,omitempty"`
+	// InventoryFile lists the volumes. Commands use a file beside the configuration if it is empty.
+	InventoryFile string `yaml:"inventory_file,omitempty"`
 	// StateDirectory is where an acceptor stores the map and its votes on the next one.
 	StateDirectory string `yaml:"state_directory,omitempty"`
 	// EphemeralState is for development clusters, whose state directories get a new ID at each start.
@@ -92,7 +94,7 @@ func Load(path string) (Node, error) {
 // ResolvePaths returns n with its relative paths resolved against directory.
 func (n Node) ResolvePaths(directory string) Node {
 	for _, path := range []*string{
-		&n.KeyringFile, &n.MapFile, &n.StateDirectory, &n.SigningKeyFile, &n.TopologyFile,
+		&n.KeyringFile, &n.MapFile, &n.InventoryFile, &n.StateDirectory, &n.SigningKeyFile, &n.TopologyFile,
 		&n.MapStore.File,
 	} {
 		if *path != "" && !filepath.IsAbs(*path) {

@@ -28,10 +28,11 @@ import (
 const maxConnectionCount = 512
 
 // credentialPaths are the POST endpoints that every credential may call. They change no lease and no map.
-var credentialPaths = []string{recoveryPassPath}
+var credentialPaths = []string{recoveryPassPath, pathReportsPath}
 
 // Backend is the acceptor behind a Handler. Its methods are called concurrently.
 type Backend interface {
+	VolumeBackend
 	GetKeyring() *keyring.Keyring
 	GetID() placement.MemberID
 	// GetSignedMap returns the newest known map, or the zero value.
@@ -55,6 +56,7 @@ type Backend interface {
 type Handler struct {
 	backend       Backend
 	rejectedCount atomic.Uint64
+	pathReports   pathReportTable
 	nonces        nonceSet
 	commitBuffer  *semaphore.Weighted
 }
@@ -166,12 +168,20 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 			return nil, err
 		}
 		return encodeResult(h.backend.GetRecord(ctx, volume))
+	case "GET " + liveKeysPath:
+		return h.backend.ListLiveKeys(ctx)
+	case "POST " + idleKeysPath, "POST " + deletionsPath:
+		return h.serveKeys(ctx, request.URL.Path, body)
 	case "GET " + censusPath:
 		return encodeResult(h.backend.GetCensus(ctx))
 	case "GET " + floorPath:
 		return encodeResult(h.backend.GetFloorReport(ctx))
 	case "POST " + recoveryPagePath:
 		return h.serveRecoveryPage(ctx, body)
+	case "GET " + pathReportsPath:
+		return json.Marshal(h.ListPathReports())
+	case "POST " + pathReportsPath:
+		return nil, h.servePathReport(body)
 	case "POST " + recoveryPassPath:
 		return nil, h.serveRecoveryPass(ctx, body)
 	case "POST " + reachPath:
