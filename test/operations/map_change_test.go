@@ -60,7 +60,7 @@ func TestChangeWaitsForUDPPortsOfJoiningMembers(t *testing.T) {
 		cluster, _ := startCluster(t)
 		dropTraffic(t, "ip daddr %v meta l4proto udp", startReplacements(t, cluster))
 		apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
-		apply.WaitForOutput("not on all its UDP ports", testTimeout)
+		apply.WaitForOutput("does not answer on UDP ports", testTimeout)
 		requireUnchangedCells(t, cluster)
 		setFirewall(t, "filter hook input")
 		requireResult(t, apply, 0, "The change is complete")
@@ -132,7 +132,7 @@ func TestChangeWaitsForUDPPortsWithoutReachableOldMember(t *testing.T) {
 			}
 			setFirewall(t, "filter hook input", rules...)
 			apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
-			apply.WaitForOutput("not on all its UDP ports", testTimeout)
+			apply.WaitForOutput("does not answer on UDP ports", testTimeout)
 			apply.Kill()
 			requireUnchangedCells(t, cluster)
 		}

@@ -106,7 +106,7 @@ func TestMistypedAddressesAndDuplicateProcess(t *testing.T) {
 	f.runScript("cp topology.yaml previous.yaml")
 	f.addAcceptors("p0r5", "p0r6", "p0r7") // nothing listens at their addresses
 	f.removeAcceptors("p0r0", "p0r1", "p0r2")
-	f.runVolease(1, "p0r5, p0r6, p0r7", "map", "apply", "--timeout", "1s")
+	f.runVolease(1, "p0r5 does not answer, p0r6 does not answer, p0r7 does not answer", "map", "apply", "--timeout", "1s")
 	f.runVolease(0, "is stored on 5 of 5", "map", "apply", "previous.yaml")
 
 	duplicate := []string{"acceptor", "--config", "hosts/p0r0/acceptor.yaml", "--state-directory"}

@@ -198,7 +198,7 @@ func (f *fleet) controlService(verb, host string) {
 		f.upgradedHosts[host] = true
 	}
 	f.serviceMutex.Unlock()
-	if verb == "restart" || verb == "disable" || verb == "stop" {
+	if process != nil && slices.Contains([]string{"restart", "disable", "stop"}, verb) {
 		process.Signal(os.Interrupt)
 		if code := process.WaitForExit(commandTimeout); code != 0 {
 			f.t.Errorf("the service on %s exited with code %d after SIGINT", host, code)

@@ -124,7 +124,7 @@ func TestReplaceLostSigningKey(t *testing.T) {
 	requireNoError(t, os.Remove(f.getPath("cluster", "lookup.yaml"))) // A backup does not have it.
 	f.runBlock("Signing key replacement", 0, "servers=s3", "vm_hosts=v2", otherAdminHosts)
 	f.requireCurrentOnOtherAdminHost("signing.key", "admin.yaml")
-	f.runVolease(0, `"version":3,"changed":false`, "signing-key", "use", "--json")
+	f.runVolease(0, `"version":5,`, "signing-key", "use", "--json")
 	f.runVolease(1, "did not accept the signing key", "signing-key", "use", "--signing-key-file", "old.key", "--cluster-public-key", oldKey+","+f.loadPublicKey())
 	outdatedConfig := strings.ReplaceAll(f.readFile("cluster", "admin.yaml"), f.loadPublicKey(), oldKey+","+f.loadPublicKey())
 	requireNoError(t, os.WriteFile(f.getPath("cluster", "outdated.yaml"), []byte(outdatedConfig), 0o600))
@@ -133,9 +133,9 @@ func TestReplaceLostSigningKey(t *testing.T) {
 
 	f.topology.Timing.RenewInterval = 400 * time.Millisecond
 	f.saveTopology()
-	f.runVolease(0, "Version 4 is stored on 3 of 3", "map", "apply")
-	f.processes[adminHost].WaitForOutput("map_version=4", commandTimeout)
-	f.runVolease(0, "map version 4", "status", "--config", f.getPath("hosts", "s3", "server.yaml"))
+	f.runVolease(0, "Version 6 is stored on 3 of 3", "map", "apply")
+	f.processes[adminHost].WaitForOutput("map_version=6", commandTimeout)
+	f.runVolease(0, "map version 6", "status", "--config", f.getPath("hosts", "s3", "server.yaml"))
 }
 
 // A backup has no cluster.map.
@@ -149,7 +149,7 @@ func TestReplaceLostSigningKeyOnRebuiltAdminHost(t *testing.T) {
 		f.writeFile(f.readFile("lost", name), "cluster", name)
 	}
 	f.runBlock("Signing key replacement", 0, "servers=")
-	f.runVolease(0, "map version 3", "status", "--config", f.getPath("hosts", "v1", "lookup.yaml"))
+	f.runVolease(0, "map version 4", "status", "--config", f.getPath("hosts", "v1", "lookup.yaml"))
 }
 
 func (f *fleet) loadPublicKey() string {

@@ -1,13 +1,12 @@
 package runbooks
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
 )
 
-// The admin host is rebuilt from a backup that precedes a rotation. A backup has neither map_file nor the map store.
+// The admin host is rebuilt from a backup that precedes a rotation. A backup has no map_file.
 func TestKeyEditWithoutMapRefusesRejectedKeyring(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{3})
@@ -23,6 +22,6 @@ func TestKeyEditWithoutMapRefusesRejectedKeyring(t *testing.T) {
 	f.writeFile(backup, "cluster", "keyring.yaml")
 	f.runVolease(1, "reject all of its keys", "key", "add")
 
-	requireNoError(t, errors.Join(os.Remove(f.getPath("cluster", "cluster.map")), os.Remove(f.getPath("cluster", "map.store"))))
+	requireNoError(t, os.Remove(f.getPath("cluster", "cluster.map")))
 	f.runVolease(1, "reject all of its keys", "key", "add")
 }

@@ -67,12 +67,13 @@ func (a *application) runOKToStop(command *cobra.Command, selectors []string, wa
 	var unmatched []string
 	ctx, check := command.Context(), control.NewStopCheck(&view.client, wait)
 	survey, err := view.pollCluster(ctx, math.MaxInt64, func(survey control.Survey) bool {
-		var stopping []placement.MemberID
-		if stopping, unmatched = selectAcceptors(survey.Map, selectors); len(unmatched) > 0 {
+		stopping, unlisted := selectAcceptors(survey.Map, selectors)
+		if unmatched = omitRetired(survey.Map, unlisted); len(unmatched) > 0 {
 			return true
 		}
 		assessment := check.Assess(ctx, survey, stopping)
 		result = describeStop(assessment, stopping)
+		result.Stopping = append(result.Stopping, unlisted...)
 		return assessment.IsFinal
 	})
 	if err != nil {
@@ -85,6 +86,13 @@ func (a *application) runOKToStop(command *cobra.Command, selectors []string, wa
 		return err
 	}
 	return &exitError{code: exitFailure}
+}
+
+// omitRetired returns the selectors that match no acceptor that has left m.
+func omitRetired(m *placement.Map, selectors []string) []string {
+	return slices.DeleteFunc(slices.Clone(selectors), func(selector string) bool {
+		return slices.ContainsFunc(m.ListRetiredSince(0), func(acceptor placement.Acceptor) bool { return matchesSelector(acceptor, selector) })
+	})
 }
 
 func describeStop(assessment control.StopAssessment, stopping []placement.MemberID) okToStopResult {

@@ -130,8 +130,7 @@ func selectAcceptors(m *placement.Map, selectors []string) (members []placement.
 	for _, selector := range selectors {
 		previousCount := len(members)
 		for _, acceptor := range m.Acceptors {
-			if selector == acceptor.Name || selector == acceptor.Address.String() || selector == acceptor.Host ||
-				strings.HasPrefix(acceptor.Location+"/", selector+"/") {
+			if matchesSelector(acceptor, selector) {
 				members = append(members, acceptor.ID)
 			}
 		}
@@ -141,6 +140,10 @@ func selectAcceptors(m *placement.Map, selectors []string) (members []placement.
 	}
 	slices.Sort(members)
 	return slices.Compact(members), unmatched
+}
+
+func matchesSelector(acceptor placement.Acceptor, selector string) bool {
+	return slices.Contains([]string{acceptor.Name, acceptor.Address.String(), acceptor.Host}, selector) || strings.HasPrefix(acceptor.Location+"/", selector+"/")
 }
 
 // listMemberNames returns the sorted names of members, all of which m must list.

@@ -24,6 +24,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/support/loopback"
+	"github.com/jinhae-cloud/volease/internal/support/statefile"
 )
 
 // ProcessesFile lists the running children in the cluster directory.
@@ -101,6 +102,8 @@ func openOrCreateCluster(ctx context.Context, options Options) (*bootstrap.Clust
 	if err != nil {
 		return nil, err
 	}
+	// An earlier release, or one on another file system, may have written the configuration files.
+	cluster.Operator.IsEphemeral = cluster.Operator.IsEphemeral || errors.Is(statefile.CheckDurable(cluster.Directory), statefile.ErrEphemeral)
 	m := cluster.Map
 	if isConflicting(options.AcceptorCount, len(m.Acceptors)) ||
 		isConflicting(options.Timing.LeaseDuration, m.Timing.LeaseDuration) ||
@@ -128,6 +131,9 @@ func runProcesses(ctx context.Context, cluster *bootstrap.Cluster, options Optio
 	exits := make(chan error, len(cluster.Map.Acceptors)+1)
 	var processes []*process
 	startChild := func(name, role string, arguments ...string) error {
+		if cluster.Operator.IsEphemeral {
+			arguments = append(arguments, "--ephemeral-state")
+		}
 		child, err := startProcess(ctx, options.Executable, cluster, name, role, arguments...)
 		if err != nil {
 			return err

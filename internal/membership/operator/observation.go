@@ -68,7 +68,7 @@ func (s *session) Observe(m *placement.Map) (controller.Observation, error) {
 		if status := result.Value; result.Err == nil {
 			statuses[status.ID] = status
 			reports[status.ID] = controller.Report{
-				DirectoryID: status.DirectoryID, IsUpgraded: m.IsLegacy() && status.IsEnrolled, Problem: s.describeProblem(m, status),
+				DirectoryID: status.DirectoryID, IsUpgraded: m.IsLegacy() && status.IsEnrolled, Problem: o.describeProblem(status),
 				Current: decodeMapID(status.MapVersion, status.MapHash), Drained: decodeMapID(status.DrainedVersion, status.DrainedHash),
 			}
 		}
@@ -98,7 +98,7 @@ func decodeMapID(version uint64, hash string) (id consensus.MapID) {
 }
 
 // describeProblem returns a controller.Report.Problem.
-func (s *session) describeProblem(m *placement.Map, status control.Status) string {
+func (o *observation) describeProblem(status control.Status) string {
 	switch {
 	case status.DirectoryID == placement.DirectoryID{}:
 		return "runs an earlier release"
@@ -108,10 +108,17 @@ func (s *session) describeProblem(m *placement.Map, status control.Status) strin
 		return "is not enrolled"
 	case status.RestartWaitLeft > 0:
 		return "is in its restart wait"
-	case !m.IsCellMember(status.ID) && status.PrimaryKeyID != s.client.Keyring.PrimaryID:
-		return fmt.Sprintf("sends with key %d, and this host with key %d", status.PrimaryKeyID, s.client.Keyring.PrimaryID)
+	case o.lacksKeyInUse(status):
+		return "lacks a key that current members send with"
 	}
 	return ""
+}
+
+// lacksKeyInUse reports whether an acceptor in no cell would drop the servers' datagrams. This host's keyring may be outdated too.
+func (o *observation) lacksKeyInUse(status control.Status) bool {
+	return !o.m.IsCellMember(status.ID) && slices.ContainsFunc(o.statuses, func(other control.Result[control.Status]) bool {
+		return other.Err == nil && !slices.Contains(status.KeyIDs, other.Value.PrimaryKeyID) && o.m.IsCellMember(other.Value.ID)
+	})
 }
 
 func (o *observation) fetchHolders() (control.Health, map[placement.CellID]uint64) {

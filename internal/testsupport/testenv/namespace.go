@@ -29,8 +29,10 @@ func RunInNamespace(t *testing.T, test func()) {
 	pattern := "^" + strings.ReplaceAll(t.Name(), "/", "$/^") + "$"
 	command := exec.Command(RequireProgram(t, "unshare"), "--map-root-user", "--net", "--mount", os.Args[0], "-test.v", "-test.run="+pattern)
 	command.Env = append(os.Environ(), namespaceVariable+"=1")
-	output := RunCommand(t, namespaceTimeout, command)
-	if t.Log(output); !strings.Contains(output, "=== RUN   "+t.Name()+"\n") {
-		t.Errorf("the child process ran no test for the pattern %q", pattern)
+	child := StartProcess(t, command)
+	code := child.WaitForExit(namespaceTimeout)
+	output := child.GetOutput()
+	if t.Log(output); code != 0 || !strings.Contains(output, "=== RUN   "+t.Name()+"\n") {
+		t.Errorf("the child process exited with code %d, expected 0 and a run of %q", code, pattern)
 	}
 }
