@@ -19,3 +19,4 @@ gone therefore froze after a paced restart (bugs 381 and 410) or at the start of
 - **A skip from a stable configuration to the same old set keeps the generations.** A pod that is cut off during an aborted change would otherwise forget them all. The earlier rule for this needed the map's history.
   The search finds a stale grant if the exception also covers a skip from a joint configuration, or to another set. A majority that skips like that forgets, and G4 applies.
 - **An acceptor without the endpoint has answered, and knows nothing.** Otherwise the first acceptor of an upgrade would never be `ready`.
+- **The map has each cell's previous epoch.** The cells of a wave finish in several versions. Without that field, a member that missed an unrelated version could not rule out a skipped configuration.

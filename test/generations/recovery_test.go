@@ -107,7 +107,7 @@ func TestGenerationsSurviveCellChangesWithoutHolder(t *testing.T) {
 }
 
 func TestRollingUpgradeKeepsLeasesAndGenerations(t *testing.T) {
-	release := testenv.BuildCommit(t, "4ef5e91")
+	release := testenv.BuildCommit(t, testenv.MapStoreCommit)
 	c := startCluster(t, release, 3)
 	holder := c.openClient("server.yaml", "holder", nil)
 	v := c.holdAdvancedVolume(holder, "volume")

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 // isPathVerified reports whether member has evidence of at most maxAge that its only server gets its replies.
@@ -63,4 +64,25 @@ func TestRepliesInFlightDoNotVerifyFailedPath(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestServerConfirmsJointVersionOnlyWhileItReachesAllPortsOfNewMajority(t *testing.T) {
+	for class := range transport.Class(transport.ClassCount) {
+		c, members := newShrunkenCell(t)
+		c.holdSteadily()
+		isConfirmed := func() bool {
+			member := c.findAcceptor(members[0])
+			rows, _ := member.Engine.AppendCensusPage(member.Host().Now(), 0, nil)
+			return rows[0].ConfirmedVersion == c.Map.Version
+		}
+		blocked := c.Block(func(packet testbed.Packet) bool {
+			return packet.Class == class && (packet.To == c.findAcceptor(members[3]).Address() || packet.To == c.findAcceptor(members[4]).Address())
+		})
+		c.changeMembers(members[:3], members[2:])
+		if c.RunFor(leaseDuration); isConfirmed() {
+			t.Errorf("class %d: the server has confirmed the joint version despite the blocked port", class)
+		}
+		blocked.Remove()
+		c.RunUntilTrue("the server confirms the joint version", 2*renewInterval, isConfirmed)
+	}
 }

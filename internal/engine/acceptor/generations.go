@@ -44,7 +44,7 @@ func (t *generationTable) configure(id placement.MemberID, next *placement.Map) 
 			previous := &t.clusterMap.Cells[index]
 			t.cells[index].Apply(paxoslease.CellChange{
 				Epoch:          cell.Epoch,
-				IsConsecutive:  cell.Epoch == t.clusterMap.Version+1,
+				IsConsecutive:  cell.Epoch == t.clusterMap.Version+1 || cell.PreviousEpoch == previous.Epoch,
 				WasJoint:       previous.IsJoint(),
 				HasSameMembers: slices.Equal(cell.Members, previous.Members),
 				SetChange:      describeChange(previous.Members, cell.Members),

@@ -48,6 +48,7 @@ func TestCellChangesMakeGenerationsUnknown(t *testing.T) {
 		"joins":                {makeCell(3, others, three), makeCell(4, three, nil), false, true},
 		"shrinks":              {makeCell(3, five, three), makeCell(4, three, nil), false, true},
 		"aborts a shrink":      {makeCell(3, five, three), makeCell(4, five, nil), true, true},
+		"skips other versions": {makeCell(3, others, three), placement.Cell{Epoch: 9, PreviousEpoch: 3, Members: three}, false, true},
 		"skips to joint":       {makeCell(3, three, nil), makeCell(9, three, replaced), true, true},
 		"skips an abort":       {makeCell(3, three, nil), makeCell(9, three, nil), true, true},
 		"skips to another set": {makeCell(3, three, nil), makeCell(9, replaced, nil), false, false},

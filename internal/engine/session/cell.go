@@ -31,10 +31,8 @@ type Cell struct {
 	// formerMembers is Members in the previous configuration, or nil if the server may have skipped one.
 	formerMembers []*Session
 
-	// targetMembers is the set to which the change in progress moves the cell, or nil. Only its replies
-	// to requests from probedAt on count for C2.
+	// targetMembers is the new set of a joint cell, or nil.
 	targetMembers []*Session
-	probedAt      clock.Instant
 
 	// useCount counts the volumes for which the members get heartbeats.
 	useCount int

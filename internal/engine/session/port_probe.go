@@ -33,7 +33,7 @@ func (t *Table) sendPortProbes(now clock.Instant) clock.Instant {
 		minSentAt := round.startedAt.Add(t.ticks.interval + timing.MaxRoundTrip/2 - t.getMaxReplyAge())
 		for _, c := range t.reach.cells {
 			for _, s := range c.targetMembers {
-				if c.useCount > 0 && t.probeUnansweredPorts(now, s, max(c.probedAt, minSentAt)) {
+				if c.useCount > 0 && t.probeUnansweredPorts(now, s, minSentAt) {
 					round.isActive, round.nextAt = true, max(round.nextAt, now.Add(s.Peer.RoundTrip()+round.backoff))
 				}
 			}

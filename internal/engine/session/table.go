@@ -59,7 +59,6 @@ func NewTable(config Config, now clock.Instant) *Table {
 	t := &Table{config: config, clusterMap: config.Map, mapHash: config.Map.ComputeShortHash(), sessions: map[wire.NodeID]*Session{}}
 	t.heartbeats = config.Channel.AddLane(channel.PriorityHeartbeat, transport.ClassRenewal, encodeHeartbeat)
 	t.heartbeats.IsOptional = t.isRedundant
-	t.reach.isProbing = config.Map.HasPlannedMembers()
 	t.ticks.adoptMap(now, config.Map, config.Location)
 	t.ticks.next = now.Add(time.Duration(config.Seed % uint64(t.ticks.interval)))
 	return t
@@ -133,7 +132,6 @@ func (t *Table) AddUses(c *Cell, count int) {
 	if c.useCount == count && c.targetMembers != nil {
 		t.reach.isOutdated = true
 		t.startPortProbes()
-		t.probePlannedMembers(c)
 	}
 }
 
@@ -200,7 +198,7 @@ func (t *Table) SetMap(now clock.Instant, clusterMap *placement.Map) map[*Cell]b
 			changed[c] = true
 		}
 	}
-	t.adoptTargets(now)
+	t.adoptTargets()
 	return changed
 }
 
@@ -247,7 +245,7 @@ func (t *Table) Observe(now clock.Instant, header *wire.Header) *Session {
 	}
 	if channel.IsPortProbeReply(header) {
 		s.observePortReply(header)
-		t.reportIfTargetsReached(now)
+		t.reach.observeReply()
 		return nil
 	}
 	if header.IsReply {
@@ -269,7 +267,7 @@ func (t *Table) Observe(now clock.Instant, header *wire.Header) *Session {
 	s.latestClock = header.Stamp.Clock
 	s.sample.Improve(header.Stamp, now)
 	t.updateCondition(s, header)
-	t.reportIfTargetsReached(now)
+	t.reach.observeReply()
 	return s
 }
 
@@ -341,7 +339,6 @@ func (t *Table) sendHeartbeats() {
 	for _, c := range t.cells {
 		if c.useCount > 0 {
 			c.Mark(t.heartbeats, c.AllMembers(), 0)
-			t.probePlannedMembers(c)
 		}
 	}
 }

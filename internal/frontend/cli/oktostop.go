@@ -17,7 +17,9 @@ type okToStopResult struct {
 	OK          bool               `json:"ok"`
 	Stopping    []string           `json:"stopping"`
 	CellsAtRisk []placement.CellID `json:"cells_at_risk"`
-	// NotReady lists the other members of those cells that are not ready.
+	// LosesCommitMajority is set if too few enrolled acceptors would remain to change the map (M8).
+	LosesCommitMajority bool `json:"loses_commit_majority"`
+	// NotReady lists the other members of those cells, or with LosesCommitMajority all other acceptors, that are not ready.
 	NotReady []control.MemberStatus `json:"not_ready"`
 	// The answer covers each failure before ObservedFrom, and none after ObservedUntil.
 	ObservedFrom  time.Time `json:"observed_from"`
@@ -42,6 +44,8 @@ floors of their peers. NODE is an acceptor's name, address or host, or a rack, p
 If the cluster has servers, a yes takes at least three renewal intervals and 1 s, 10 s by default,
 even with a shorter --wait. It then covers each path that failed before the command started, and
 prints the times of its observations.
+
+A majority of all enrolled acceptors must remain too, because changes of the map need it.
 
 The answer reserves nothing: let one operator or script stop acceptors at a time.`,
 		Example: "  volease ok-to-stop --wait 2m zone-a/pod-1/rack-3 && ssh HOST systemctl restart volease-acceptor",
@@ -98,7 +102,7 @@ func omitRetired(m *placement.Map, selectors []string) []string {
 func describeStop(assessment control.StopAssessment, stopping []placement.MemberID) okToStopResult {
 	survey, m, cells := assessment.Survey, assessment.Survey.Map, assessment.CellsAtRisk
 	result := okToStopResult{
-		OK: len(cells) == 0, Stopping: listMemberNames(m, stopping),
+		OK: len(cells) == 0 && !assessment.LosesCommitMajority, LosesCommitMajority: assessment.LosesCommitMajority, Stopping: listMemberNames(m, stopping),
 		CellsAtRisk: append([]placement.CellID{}, cells...), NotReady: []control.MemberStatus{},
 		ObservedFrom: assessment.ObservedFrom.UTC(), ObservedUntil: assessment.ObservedUntil.UTC(), hasUnverifiedPaths: assessment.HasUnverifiedPaths,
 	}
@@ -110,9 +114,7 @@ func describeStop(assessment control.StopAssessment, stopping []placement.Member
 	for index, acceptor := range m.Acceptors {
 		status := control.NewMemberStatus(acceptor, survey.Statuses[index])
 		if (!status.IsHealthy() || status.MapVersion < m.Version) && !slices.Contains(stopping, acceptor.ID) &&
-			slices.ContainsFunc(cells, func(cell placement.CellID) bool {
-				return m.Cells[cell].HasMember(acceptor.ID) || slices.Contains(m.Cells[cell].PlannedMembers, acceptor.ID)
-			}) {
+			(result.LosesCommitMajority || slices.ContainsFunc(cells, func(cell placement.CellID) bool { return m.Cells[cell].HasMember(acceptor.ID) })) {
 			result.NotReady = append(result.NotReady, status)
 		}
 	}
@@ -126,8 +128,11 @@ func (r okToStopResult) writeTable(table io.Writer) {
 			r.ObservedFrom.Format(time.RFC3339), r.ObservedUntil.Format(time.RFC3339))
 		return
 	}
-	fmt.Fprintf(table, "not ok to stop %s: %d cells would have no ready majority, as of %s\n",
-		control.JoinLimited(r.Stopping), len(r.CellsAtRisk), r.ObservedUntil.Format(time.RFC3339))
+	cause := fmt.Sprintf("%d cells would have no ready majority", len(r.CellsAtRisk))
+	if len(r.CellsAtRisk) == 0 {
+		cause = "no majority of the enrolled acceptors would remain, so nothing could be repaired"
+	}
+	fmt.Fprintf(table, "not ok to stop %s: %s, as of %s\n", control.JoinLimited(r.Stopping), cause, r.ObservedUntil.Format(time.RFC3339))
 	switch {
 	case r.hasUnverifiedPaths:
 		fmt.Fprintln(table, "A holder has not confirmed replies from the remaining members since this command started; repeat it with --wait.")

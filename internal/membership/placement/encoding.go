@@ -93,6 +93,9 @@ func (m *Map) encode() []byte {
 	e.writeHistory(m.History)
 	if formatVersion == MapFormatVersion {
 		e.writeMembership(m)
+		for _, cell := range m.Cells {
+			e.writeUint(cell.PreviousEpoch)
+		}
 	}
 	if formatVersion == plannedMapFormatVersion {
 		for _, cell := range m.Cells {
@@ -169,6 +172,9 @@ func decodeMap(data []byte) (*Map, error) {
 	}
 	if formatVersion == MapFormatVersion {
 		m.Membership = d.readMembership(m.Acceptors)
+		for id := range m.Cells {
+			m.Cells[id].PreviousEpoch = d.readUint()
+		}
 	}
 	if formatVersion == plannedMapFormatVersion {
 		for id := range m.Cells {

@@ -78,8 +78,10 @@ func (a Acceptor) listPorts() []netip.AddrPort {
 // Cell is a set of acceptors that vote on the same volumes.
 type Cell struct {
 	// Epoch is the map version of the cell's last change.
-	Epoch   uint64
-	Members []MemberID
+	Epoch uint64
+	// PreviousEpoch is the Epoch before that change. It is 0 for a new cell, and for a change in a map of formats 1 to 3.
+	PreviousEpoch uint64
+	Members       []MemberID
 	// NextMembers is the second member set while the cell is joint (M5), and otherwise empty.
 	NextMembers []MemberID
 	// PlannedMembers is a future NextMembers, which only map format 3 has. It is part of no quorum.
@@ -269,6 +271,7 @@ func (m *Map) DeriveNext(edit func(next *Map)) (*Map, error) {
 		if i >= len(m.Cells) || !haveEqualMembers(&m.Cells[i], &next.Cells[i]) {
 			next.Cells[i].Epoch = next.Version
 		}
+		next.Cells[i].PreviousEpoch = computePreviousEpoch(m, next, i)
 	}
 	if err := next.seal(); err != nil {
 		return nil, err
@@ -277,6 +280,17 @@ func (m *Map) DeriveNext(edit func(next *Map)) (*Map, error) {
 		return nil, err
 	}
 	return next, nil
+}
+
+// computePreviousEpoch returns the PreviousEpoch of the cell id in next, the successor of previous.
+func computePreviousEpoch(previous, next *Map, id int) uint64 {
+	switch {
+	case id >= len(previous.Cells) || next.IsLegacy():
+		return 0
+	case next.Cells[id].Epoch == previous.Cells[id].Epoch:
+		return previous.Cells[id].PreviousEpoch
+	}
+	return previous.Cells[id].Epoch
 }
 
 func haveEqualMembers(a, b *Cell) bool {

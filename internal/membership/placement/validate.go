@@ -216,6 +216,9 @@ func ValidateSuccessor(previous, next *Map) error {
 		if next.Cells[id].Epoch != expectedEpoch {
 			return fmt.Errorf("cell %d has epoch %d, expected %d", id, next.Cells[id].Epoch, expectedEpoch)
 		}
+		if expected := computePreviousEpoch(previous, next, id); next.Cells[id].PreviousEpoch != expected {
+			return fmt.Errorf("cell %d has the previous epoch %d, expected %d", id, next.Cells[id].PreviousEpoch, expected)
+		}
 	}
 	return nil
 }

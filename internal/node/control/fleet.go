@@ -226,10 +226,9 @@ func (b fleetBuilder) listUnreachedMembers(server string, process wire.NodeID, i
 	if majority.Renewed+majority.Overdue == 0 {
 		return nil, majority
 	}
-	for _, report := range b.listProcessReports(server, process, slices.Concat(cell.Members, cell.GetTargetMembers())) {
+	for _, report := range b.listProcessReports(server, process, slices.Concat(cell.Members, cell.NextMembers)) {
 		member := b.survey.Map.Acceptors[report.index].ID
-		// A member that is only planned gets heartbeats, but no records.
-		needsRecords := majority.Settled+majority.Overdue > 0 && cell.HasMember(member)
+		needsRecords := majority.Settled+majority.Overdue > 0
 		if !report.IsHeard || report.LacksRenewalReply || needsRecords && report.getCounts(id).Renewed == 0 {
 			unreached = append(unreached, member)
 		}
@@ -251,7 +250,7 @@ func (b fleetBuilder) noteUnreachedMembers(server string, process wire.NodeID, i
 		return
 	}
 	cell := b.survey.Map.Cells[id]
-	for _, report := range b.listProcessReports(server, process, slices.Concat(cell.Members, cell.GetTargetMembers())) {
+	for _, report := range b.listProcessReports(server, process, slices.Concat(cell.Members, cell.NextMembers)) {
 		status := &b.survey.Statuses[report.index].Value
 		if !slices.Contains(unreached, status.ID) {
 			key := cellMember{id, status.ID}

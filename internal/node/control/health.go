@@ -29,7 +29,7 @@ func (s Survey) ComputeHealth() Health {
 // CountSpareMembers returns how many more voting members cell can lose before it or one of its holders loses a majority.
 // It is negative only if the cell has no voting majority.
 func (h Health) CountSpareMembers(cell placement.CellID) int {
-	spareCount, holderCounts := h.countSpare(cell, h.m.Cells[cell].NextMembers, Status.IsVoting)
+	spareCount, holderCounts := h.countSpare(cell, Status.IsVoting)
 	for _, holderCount := range holderCounts {
 		if holderCount >= 0 { // A holder without a majority is no evidence about the cell.
 			spareCount = min(spareCount, holderCount)
@@ -47,7 +47,7 @@ func (h Health) IsDegraded(id placement.CellID) bool {
 }
 
 // ListCellsAtRisk returns the cells that have a member in stopping and would be left without a
-// majority of ready members. Planned members count as a member set, because the joint version can follow at any time (C2).
+// majority of ready members.
 func (h Health) ListCellsAtRisk(stopping []placement.MemberID) []placement.CellID {
 	isStopping := make(map[placement.MemberID]bool, len(stopping))
 	for _, member := range stopping {
@@ -55,14 +55,14 @@ func (h Health) ListCellsAtRisk(stopping []placement.MemberID) []placement.CellI
 	}
 	var cells []placement.CellID
 	for index, cell := range h.m.Cells {
-		isAffected := slices.ContainsFunc(slices.Concat(cell.Members, cell.GetTargetMembers()), func(member placement.MemberID) bool { return isStopping[member] })
+		isAffected := slices.ContainsFunc(slices.Concat(cell.Members, cell.NextMembers), func(member placement.MemberID) bool { return isStopping[member] })
 		if !isAffected {
 			continue
 		}
 		remainsReady := func(status Status) bool {
 			return status.IsReadyIn(placement.CellID(index), cell.Epoch) && !isStopping[status.ID]
 		}
-		spareCount, holderCounts := h.countSpare(placement.CellID(index), cell.GetTargetMembers(), remainsReady)
+		spareCount, holderCounts := h.countSpare(placement.CellID(index), remainsReady)
 		if slices.Min(append(holderCounts, spareCount)) < 0 {
 			cells = append(cells, placement.CellID(index))
 		}
@@ -84,20 +84,20 @@ func (h Health) HoldersReachJoiningMembers(id placement.CellID) bool {
 }
 
 // countSpare returns countSpareAmong for all members, and without each set of members that a holder does not reach.
-func (h Health) countSpare(id placement.CellID, newMembers []placement.MemberID, counts func(Status) bool) (spareCount int, holderCounts []int) {
+func (h Health) countSpare(id placement.CellID, counts func(Status) bool) (spareCount int, holderCounts []int) {
 	for _, unreached := range h.unreachedSets[id] {
 		isReached := func(status Status) bool { return counts(status) && !slices.Contains(unreached, status.ID) }
-		holderCounts = append(holderCounts, h.countSpareAmong(id, newMembers, isReached))
+		holderCounts = append(holderCounts, h.countSpareAmong(id, isReached))
 	}
-	return h.countSpareAmong(id, newMembers, counts), holderCounts
+	return h.countSpareAmong(id, counts), holderCounts
 }
 
-// countSpareAmong returns the smallest excess over a majority in a cell's Members and in newMembers, among
+// countSpareAmong returns the smallest excess over a majority in each member set of a cell, among
 // the members that satisfy counts and know the cell's configuration.
-func (h Health) countSpareAmong(id placement.CellID, newMembers []placement.MemberID, counts func(Status) bool) int {
+func (h Health) countSpareAmong(id placement.CellID, counts func(Status) bool) int {
 	cell := h.m.Cells[id]
 	spareCount := placement.MaxCellSize
-	for _, members := range [][]placement.MemberID{cell.Members, newMembers} {
+	for _, members := range [][]placement.MemberID{cell.Members, cell.NextMembers} {
 		if len(members) == 0 {
 			continue
 		}

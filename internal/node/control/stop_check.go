@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
@@ -27,6 +28,8 @@ type StopAssessment struct {
 	// Survey lacks the members and paths that have no evidence.
 	Survey      Survey
 	CellsAtRisk []placement.CellID
+	// LosesCommitMajority is set if the other acceptors could not commit a map (M8).
+	LosesCommitMajority bool
 	// HasUnverifiedPaths is set if the only cause of CellsAtRisk is missing evidence about a holder's paths.
 	HasUnverifiedPaths bool
 	// The assessment covers each failure before ObservedFrom, and none after ObservedUntil.
@@ -50,12 +53,13 @@ func ComputePathEvidenceMargin(m *placement.Map) time.Duration {
 // Assess takes the next result of SurveyFleet. It may start recovery passes, or wait until another survey can be useful.
 func (c *StopCheck) Assess(ctx context.Context, survey Survey, stopping []placement.MemberID) StopAssessment {
 	now, detectionDelay := time.Now(), ComputePathDetectionDelay(survey.Map)
-	result := StopAssessment{ObservedFrom: c.startedAt, ObservedUntil: now}
+	result := StopAssessment{ObservedFrom: c.startedAt, ObservedUntil: now, LosesCommitMajority: survey.losesCommitMajority(stopping)}
 	// isRefused makes the refusal final once minDeadline has passed too.
 	isRefused := func(evidence Survey, minDeadline time.Time) bool {
 		result.Survey, result.CellsAtRisk = evidence, evidence.ComputeHealth().ListCellsAtRisk(stopping)
-		result.IsFinal = len(result.CellsAtRisk) > 0 && !now.Before(c.deadline) && !now.Before(minDeadline)
-		return len(result.CellsAtRisk) > 0
+		hasRisk := len(result.CellsAtRisk) > 0 || result.LosesCommitMajority
+		result.IsFinal = hasRisk && !now.Before(c.deadline) && !now.Before(minDeadline)
+		return hasRisk
 	}
 	if isRefused(survey, c.startedAt) {
 		c.recoveryStartedAt = time.Time{} // The passes must be the last step.
@@ -85,11 +89,24 @@ func (c *StopCheck) Assess(ctx context.Context, survey Survey, stopping []placem
 	return result
 }
 
+// losesCommitMajority reports whether stopping includes a voter, and leaves no majority of the enrolled directories (M8).
+func (s Survey) losesCommitMajority(stopping []placement.MemberID) bool {
+	running, remaining := consensus.Directories{}, consensus.Directories{}
+	for _, result := range s.Statuses {
+		if status := result.Value; result.Err == nil && status.StoreError == "" {
+			if running[status.ID] = status.DirectoryID; !slices.Contains(stopping, status.ID) {
+				remaining[status.ID] = status.DirectoryID
+			}
+		}
+	}
+	return consensus.CountSpareVoters(s.Map, remaining) < min(0, consensus.CountSpareVoters(s.Map, running))
+}
+
 // requestRecoveries starts a pass at each running member that shares a cell with one of stopping, and has not begun one (G6).
 func (c *StopCheck) requestRecoveries(ctx context.Context, survey Survey, stopping []placement.MemberID) {
 	isAffected := map[placement.MemberID]bool{}
 	for _, cell := range survey.Map.Cells {
-		members := slices.Concat(cell.Members, cell.GetTargetMembers())
+		members := slices.Concat(cell.Members, cell.NextMembers)
 		if slices.ContainsFunc(members, func(member placement.MemberID) bool { return slices.Contains(stopping, member) }) {
 			for _, member := range members {
 				isAffected[member] = true
