@@ -165,7 +165,7 @@ func drawEntry(t *rapid.T) Entry {
 
 func TestRandomEntriesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		sender := Identity{paxoslease.Owner(drawBytes(t, 16, 16)), rapid.Bool().Draw(t, "isAcceptor"), string(drawBytes(t, 0, MaxNameLength)), drawAddress(t), strings.Repeat("s", MaxServiceAddressLength)}
+		sender := Identity{paxoslease.Owner(drawBytes(t, 16, 16)), rapid.Bool().Draw(t, "isAcceptor"), string(drawBytes(t, 0, MaxNameLength)), drawAddress(t), strings.Repeat("s", MaxServiceAddressLength), false}
 		header := Header{
 			Class: transport.Class(drawUint(t, transport.ClassCount-1)), IsReply: rapid.Bool().Draw(t, "isReply"),
 			Receiver: NodeID(drawUint(t, math.MaxUint64)), SentAt: clock.Instant(drawUint(t, maxInstant)), MapVersion: drawUint(t, math.MaxUint64),

@@ -11,16 +11,12 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/config"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func createCluster(t *testing.T, directory string) error {
 	t.Helper()
-	cluster, err := bootstrap.CreateLocalCluster(t.Context(), directory, 3, placement.Timing{})
-	if err != nil {
-		return err
-	}
-	return cluster.Close()
+	_, err := bootstrap.CreateLocalCluster(t.Context(), directory, 3, placement.Timing{})
+	return err
 }
 
 // checkNodeFiles fails unless each configuration's keys match the stored map.
@@ -30,7 +26,6 @@ func checkNodeFiles(t *testing.T, directory string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer cluster.Close()
 	for _, name := range []string{bootstrap.AdminFile, bootstrap.ServerFile, bootstrap.LookupFile, bootstrap.FormatAcceptorFile("acceptor-2")} {
 		node, err := config.Load(cluster.GetPath(name))
 		if err != nil {
@@ -42,7 +37,7 @@ func checkNodeFiles(t *testing.T, directory string) {
 		}
 		publicKey, _ := placement.ParsePublicKey(node.ClusterPublicKey)
 		if m, err := placement.LoadMap(cluster.GetPath(bootstrap.MapFile), publicKey); err != nil || m.ComputeHash() != cluster.Map.ComputeHash() {
-			t.Errorf("%s: the map file differs from the store (error %v)", name, err)
+			t.Errorf("%s: the map file differs from the cluster's (error %v)", name, err)
 		}
 		if hasSigningKey := node.SigningKeyFile != ""; hasSigningKey != (name == bootstrap.AdminFile) {
 			t.Errorf("%s: signing_key_file is %q", name, node.SigningKeyFile)
@@ -80,7 +75,7 @@ func TestOneOfConcurrentCreationsWins(t *testing.T) {
 }
 
 func TestFailedCreationChangesNothing(t *testing.T) {
-	for _, existingFile := range []string{bootstrap.SigningKeyFile, bootstrap.MapStoreFile} {
+	for _, existingFile := range []string{bootstrap.SigningKeyFile, bootstrap.MarkerFile} {
 		directory := t.TempDir()
 		path := filepath.Join(directory, existingFile)
 		if err := os.WriteFile(path, []byte("existing"), 0o600); err != nil {
@@ -92,32 +87,6 @@ func TestFailedCreationChangesNothing(t *testing.T) {
 		entries, _ := os.ReadDir(directory)
 		if data, _ := os.ReadFile(path); len(entries) != 1 || string(data) != "existing" {
 			t.Errorf("%s: the directory has the entries %v and the file contains %q", existingFile, entries, data)
-		}
-	}
-}
-
-func TestOneEtcdPrefixHoldsOneCluster(t *testing.T) {
-	endpoints := []string{testenv.StartEtcd(t).Endpoint}
-	topology, err := placement.LoadTopology("../placement/testdata/topology_v1.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, test := range []struct {
-		prefix      string
-		expectedErr error
-	}{{"/first", nil}, {"/first", bootstrap.ErrExists}, {"/second", nil}} {
-		options := bootstrap.Options{Directory: t.TempDir(), Topology: topology, Etcd: config.Etcd{Endpoints: endpoints, Prefix: test.prefix}}
-		cluster, err := bootstrap.CreateCluster(t.Context(), options)
-		if err == nil {
-			err = cluster.Close()
-		}
-		if !errors.Is(err, test.expectedErr) {
-			t.Errorf("prefix %s: error is %v, expected %v", test.prefix, err, test.expectedErr)
-		}
-		_, keyErr := os.Stat(filepath.Join(options.Directory, bootstrap.SigningKeyFile))
-		_, storeErr := os.Stat(filepath.Join(options.Directory, bootstrap.MapStoreFile))
-		if (keyErr == nil) != (err == nil) || storeErr == nil {
-			t.Errorf("prefix %s: Stat returned %v for the signing key and %v for the file store", test.prefix, keyErr, storeErr)
 		}
 	}
 }

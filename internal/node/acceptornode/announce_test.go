@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -16,10 +17,11 @@ import (
 // announcementTimeout covers a whole turn of the peers.
 const announcementTimeout = 3 * waitTimeout
 
-// restartWithMap restarts a node with m in its state directory.
+// restartWithMap restarts a node with m in a state directory of a release with a map store.
 func (c *testCluster) restartWithMap(index int, m *placement.Map) {
 	c.stopNodes(index)
-	path := c.nodes[index].directory.getMapPath()
+	c.configs[index].StateDirectory = c.t.TempDir()
+	path := filepath.Join(c.configs[index].StateDirectory, MapFileName)
 	requireNoError(c.t, os.WriteFile(path, placement.SignMap(m, c.operator.SigningKey), 0o600))
 	c.restartNode(index)
 }
@@ -31,7 +33,7 @@ func TestRestartedNodeVotesWithoutTCP(t *testing.T) {
 	requireState(t, c.restartNode(0), control.StateRestartWait)
 }
 
-// The last node stands for one that was off, restored or wrongly declared off. It knows none of the other running nodes.
+// The last node stands for one that was off, restored or excluded. It knows none of the other running nodes.
 func TestNodeWithoutKnownPeersIsToldOfNewerMap(t *testing.T) {
 	for name, isRetired := range map[string]bool{"member": false, "retired": true} {
 		t.Run(name, func(t *testing.T) {
@@ -70,9 +72,6 @@ func TestForkedPeerIsReportedAndNotFollowed(t *testing.T) {
 		fork, err = fork.DeriveNext(func(*placement.Map) {})
 		requireNoError(t, err)
 	}
-	c.commitNextVersion()
-	_, err = c.operator.PushToAll(t.Context())
-	requireNoError(t, err)
 	c.restartWithMap(4, fork)
 	for index, peer := range map[int]placement.Acceptor{0: c.first.Acceptors[4], 4: c.first.Acceptors[0]} {
 		testenv.WaitUntil(t, waitTimeout, "a comparison has shown the fork of "+peer.Name, func() bool {

@@ -1,63 +1,130 @@
 package acceptornode
 
 import (
-	"io/fs"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/config"
 	"github.com/jinhae-cloud/volease/internal/node/control"
-	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-func TestStalledWriteKeepsNoMapFromComingIntoForce(t *testing.T) {
+func TestMapIsEnforcedOnlyAfterItsWrite(t *testing.T) {
 	t.Parallel()
 	c := startActiveCluster(t)
-	writeStarted, diskRecovered := make(chan struct{}, 2), make(chan struct{})
+	diskRecovered := make(chan struct{})
 	recoverDisk := sync.OnceFunc(func() { close(diskRecovered) })
 	defer recoverDisk()
-	c.configs[0].Platform.WriteFile = func(path string, data []byte, mode fs.FileMode) error {
-		writeStarted <- struct{}{}
+	c.configs[0].Platform.RunWrite = func(write func() error) error {
 		<-diskRecovered
-		return atomicfile.WriteOwned(path, data, mode)
+		return write()
 	}
 	node := c.restartNode(0)
-	m := c.first
-	deriveNextMap := func() control.SignedMap {
-		var err error
-		m, err = m.DeriveNext(func(*placement.Map) {})
-		requireNoError(t, err)
-		return control.SignedMap{Map: m, Document: placement.SignMap(m, c.operator.SigningKey)}
-	}
-	requireNoError(t, node.observeMap(deriveNextMap()))
-	<-writeStarted
-	requireErrorIs(t, backend{node}.AcceptPush(deriveNextMap()), errStalledWrite)
-	if status := getStatus(t, node); status.MapVersion != 3 || status.StoredVersion != 1 {
-		t.Fatalf("version %d is in force and version %d is stored, expected 3 and 1", status.MapVersion, status.StoredVersion)
-	}
+	result := c.commitNextVersion()
 	testenv.WaitUntil(t, waitTimeout, "the status reports the stalled write", func() bool {
 		return strings.Contains(getStatus(t, node).Describe(), errStalledWrite.Error())
 	})
+	if status := getStatus(t, node); status.MapVersion != startedVersion || len(result.Lagging) != 1 {
+		t.Fatalf("version %d is in force and %v lag, expected version %d and one acceptor", status.MapVersion, result.Lagging, startedVersion)
+	}
 	recoverDisk()
-	testenv.WaitUntil(t, waitTimeout, "version 3 is stored", func() bool {
-		status := getStatus(t, node)
-		return status.StoredVersion == 3 && status.StoreError == ""
-	})
+	waitForEnrolment(t, node, result.Map.Version)
 }
 
-func TestFailedRemovalOfProvisionalMarkIsReported(t *testing.T) {
+func TestFailedWriteIsReportedAndRetried(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	obstacle := c.getStatePath(0) + ".next"
+	requireNoError(t, os.MkdirAll(filepath.Join(obstacle, "entry"), 0o700))
+	result := c.commitNextVersion()
+	if status := getStatus(t, c.nodes[0]); len(result.Lagging) != 1 || status.MapVersion != startedVersion || status.StoreError == "" {
+		t.Fatalf("%v lag, and the status is %+v", result.Lagging, status.Status)
+	}
+	requireNoError(t, os.RemoveAll(obstacle))
+	waitForEnrolment(t, c.nodes[0], result.Map.Version)
+}
+
+func TestDirectoryThatMayLackWritesVotesOnlyAfterEnrolment(t *testing.T) {
+	for name, alter := range map[string]func(path string, backup []byte) error{
+		"wiped":             func(path string, _ []byte) error { return os.Remove(path) },
+		"damaged":           func(path string, _ []byte) error { return os.Truncate(path, 100) },
+		"restored in place": func(path string, backup []byte) error { return os.WriteFile(path, backup, 0o600) },
+		"restored link":     func(path string, _ []byte) error { return os.Rename(path+".link", path) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startActiveCluster(t)
+			path := c.getStatePath(0)
+			backup, err := os.ReadFile(path)
+			requireNoError(t, errors.Join(err, os.Link(path, path+".link")))
+			version := c.commitNextVersion().Map.Version
+			c.stopNodes(0)
+			requireNoError(t, alter(path, backup))
+			node := c.restartNode(0)
+			waitForState(t, node, control.StateNotEnrolled, version)
+			if count := getStatus(t, node).VotingCellCount; count != 0 {
+				t.Fatalf("the node votes in %d cells, expected none", count)
+			}
+			c.startController()
+			waitForEnrolment(t, node, version+1)
+		})
+	}
+}
+
+func TestEphemeralClusterSurvivesRestartOfAllNodes(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	for index := range c.nodes {
+		c.configs[index].IsEphemeral = true
+		requireState(t, c.restartNode(index), control.StateNotEnrolled)
+	}
+	c.operator.IsEphemeral = true
+	c.startController()
+	waitForEnrolment(t, c.nodes[0], startedVersion+1)
+}
+
+func TestVersionIsDrainedOneRestartWaitAfterItsWrite(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.clock.advance(restartWait)
+	c.commitNextVersion()
+	for _, expected := range []uint64{startedVersion, startedVersion + 1} {
+		c.clock.advance(restartWait / 2)
+		if actual := getStatus(t, c.nodes[0]).DrainedVersion; actual != expected {
+			t.Fatalf("version %d is drained, expected %d", actual, expected)
+		}
+	}
+	if actual := getStatus(t, c.restartNode(0)).DrainedVersion; actual != 0 {
+		t.Fatalf("version %d is drained after a restart, expected none", actual)
+	}
+}
+
+func TestNodeStartsWithTruncatedMapFile(t *testing.T) {
 	t.Parallel()
 	c := startActiveCluster(t)
 	c.stopNodes(0)
-	requireNoError(t, os.MkdirAll(filepath.Join(c.configs[0].StateDirectory, provisionalFileName, "entry"), 0o700))
-	node := c.restartNode(0)
-	requireErrorIs(t, backend{node}.AcceptPush(node.maps.getView().current), syscall.ENOTEMPTY)
-	if description := getStatus(t, node).Describe(); !strings.Contains(description, "cannot remove the provisional mark") {
-		t.Errorf("the state is %q, expected it to name the failed removal", description)
+	first, directory := c.configs[0], t.TempDir()
+	settings := config.Node{
+		Name: first.Name, Listen: first.Address.String(), ClusterPublicKey: first.PublicKey.String(),
+		KeyringFile: filepath.Join(directory, "keyring.yaml"), MapFile: filepath.Join(directory, "cluster.map"),
 	}
+	requireNoError(t, first.Keyring.Save(settings.KeyringFile))
+	requireNoError(t, os.WriteFile(settings.MapFile, placement.SignMap(c.first, c.operator.SigningKey)[:100], 0o600))
+	loadConfig := func(stateDirectory string, seeds []string) Config {
+		settings.StateDirectory, settings.Acceptors = stateDirectory, seeds
+		loaded, err := LoadConfig(settings)
+		requireNoError(t, err)
+		return loaded
+	}
+	_, err := Start(loadConfig(t.TempDir(), nil))
+	requireErrorIs(t, err, placement.ErrBadSignature)
+	c.configs[0] = loadConfig(first.StateDirectory, nil)
+	waitForEnrolment(t, c.restartNode(0), startedVersion)
+	c.configs[0] = loadConfig(t.TempDir(), first.Seeds)
+	waitForState(t, c.restartNode(0), control.StateNotEnrolled, startedVersion)
 }

@@ -16,19 +16,21 @@ import (
 
 	"go.uber.org/goleak"
 
-	"github.com/jinhae-cloud/volease/internal/membership/mapstore"
 	"github.com/jinhae-cloud/volease/internal/membership/operator"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 	"github.com/jinhae-cloud/volease/internal/node/platform"
+	"github.com/jinhae-cloud/volease/internal/support/statefile"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const (
 	waitTimeout = 20 * time.Second
 	restartWait = 101 * time.Second
+	// startedVersion enrols the first directories.
+	startedVersion = 2
 )
 
 // testTiming has so long a restart wait that only testClock.advance ends it.
@@ -47,50 +49,66 @@ func (c *testClock) advance(duration time.Duration) { c.offset.Add(int64(duratio
 
 // testCluster is one cell of five nodes.
 type testCluster struct {
-	t        *testing.T
-	clock    testClock
-	first    *placement.Map
-	operator operator.Operator
-	configs  []Config
-	nodes    []*Node
+	t           testing.TB
+	commitCount int
+	clock       testClock
+	first       *placement.Map
+	operator    operator.Operator
+	configs     []Config
+	nodes       []*Node
 }
 
-// startCluster starts the nodes without pushing a map.
+// startCluster starts the nodes without a map.
 func startCluster(t *testing.T) *testCluster {
 	t.Helper()
+	return startClusterOfSize(t, 5, placement.Topology{Timing: testTiming, CellsPerPod: 1})
+}
+
+// startClusterOfSize adds the nodes to topology, in pods of 20.
+func startClusterOfSize(t testing.TB, nodeCount int, topology placement.Topology) *testCluster {
+	t.Helper()
+	directory := t.TempDir()
+	if err := statefile.CheckDurable(directory); errors.Is(err, statefile.ErrEphemeral) {
+		t.Skip(err)
+	}
 	_, signingKey, err := ed25519.GenerateKey(nil)
 	requireNoError(t, err)
 	keys := keyring.Generate(placement.ClusterID{1})
 	c := &testCluster{t: t, operator: operator.Operator{
-		Store: mapstore.NewFile(filepath.Join(t.TempDir(), "map.store")), SigningKey: signingKey, Keyring: keys,
+		MapFile: filepath.Join(directory, "cluster.map"), MarkerFile: filepath.Join(directory, "marker"), SigningKey: signingKey, Keyring: keys,
 	}}
-	topology := placement.Topology{Timing: testTiming, CellsPerPod: 1}
 	var seeds []string
-	for index := range 5 {
+	for index := range nodeCount {
 		address := testenv.FindFreeAddress(t)
 		seeds = append(seeds, address.String())
-		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{Name: fmt.Sprint("a", index), Address: address, Location: fmt.Sprint("r", index)})
+		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{Name: fmt.Sprint("a", index), Address: address, Location: fmt.Sprintf("p%d/r%d", index/20, index%10)})
 	}
-	c.first, _, err = placement.BuildMap(topology, keys.ClusterID)
+	c.first, _, err = placement.BuildFirstMap(topology, keys.ClusterID, placement.DeriveSigner(signingKey))
 	requireNoError(t, err)
+	requireNoError(t, c.operator.Initialize(t.Context(), c.first))
 	for _, entry := range topology.Acceptors {
 		config := Config{
 			Name: entry.Name, Address: entry.Address, StateDirectory: t.TempDir(), PublicKey: placement.DerivePublicKey(signingKey), Keyring: keys,
-			Seeds: seeds, Platform: platform.Platform{Clock: &c.clock},
+			Seeds: seeds[:5], Platform: platform.Platform{Clock: &c.clock},
 		}
 		c.configs, c.nodes = append(c.configs, config), append(c.nodes, startNode(t, config))
 	}
 	return c
 }
 
+func (c *testCluster) enrolNodes() {
+	_, err := c.operator.Start(c.t.Context())
+	requireNoError(c.t, err)
+}
+
 func startActiveCluster(t *testing.T) *testCluster {
 	t.Helper()
 	c := startCluster(t)
-	requireNoError(t, c.operator.CreateCluster(t.Context(), c.first))
+	c.enrolNodes()
 	return c
 }
 
-func startNode(t *testing.T, config Config) *Node {
+func startNode(t testing.TB, config Config) *Node {
 	t.Helper()
 	node, err := Start(config)
 	requireNoError(t, err)
@@ -110,16 +128,27 @@ func (c *testCluster) restartNode(index int) *Node {
 	return c.nodes[index]
 }
 
-func (c *testCluster) getFirstMapPath() string {
-	return filepath.Join(c.configs[0].StateDirectory, MapFileName)
+func (c *testCluster) getStatePath(index int) string {
+	return filepath.Join(c.configs[index].StateDirectory, StateFileName)
 }
 
-// commitNextVersion commits an unchanged map as version 2, without pushing it.
-func (c *testCluster) commitNextVersion() {
-	next, err := c.first.DeriveNext(func(*placement.Map) {})
+// requireOnlyFile checks the state directory of the first node.
+func (c *testCluster) requireOnlyFile(name string) {
+	c.t.Helper()
+	if entries, _ := os.ReadDir(c.configs[0].StateDirectory); len(entries) != 1 || entries[0].Name() != name {
+		c.t.Fatalf("the state directory has %v, expected only %s", entries, name)
+	}
+}
+
+// commitNextVersion commits a version that changes no cell.
+func (c *testCluster) commitNextVersion() operator.Result {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), 3*waitTimeout)
+	defer cancel()
+	c.commitCount++
+	result, err := c.operator.SetServersDenied(ctx, []string{fmt.Sprint("server-", c.commitCount)}, true)
 	requireNoError(c.t, err)
-	key := c.operator.SigningKey
-	requireNoError(c.t, c.operator.Store.Swap(c.t.Context(), placement.SignMap(c.first, key), placement.SignMap(next, key)))
+	return result
 }
 
 func getStatus(t *testing.T, node *Node) Status {
@@ -136,33 +165,31 @@ func requireState(t *testing.T, node *Node, expected control.State) {
 	}
 }
 
-func waitForCatchUp(t *testing.T, node *Node, storedVersion uint64) {
+func waitForState(t *testing.T, node *Node, state control.State, version uint64) {
 	t.Helper()
-	testenv.WaitUntil(t, waitTimeout, fmt.Sprintf("the node has caught up and stored version %d", storedVersion), func() bool {
+	testenv.WaitUntil(t, waitTimeout, fmt.Sprintf("the node is in state %s with version %d", state, version), func() bool {
 		status := getStatus(t, node)
-		return status.State == control.StateRestartWait && status.StoredVersion == storedVersion
+		return status.State == state && status.MapVersion == version
 	})
 }
 
-func waitForPendingPeers(t *testing.T, node *Node, count int) {
+func waitForEnrolment(t *testing.T, node *Node, version uint64) {
 	t.Helper()
-	testenv.WaitUntil(t, waitTimeout, "the running peers have answered", func() bool {
-		return node.GetMap() != nil && len(node.maps.getView().pendingPeers) <= count
-	})
+	waitForState(t, node, control.StateRestartWait, version)
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func TestReadinessCoversPushRestartWaitAndRefill(t *testing.T) {
+func TestReadinessCoversStartRestartWaitAndRefill(t *testing.T) {
 	c := startCluster(t)
 	node := c.nodes[0]
 	requireState(t, node, control.StateNoMap)
-	requireNoError(t, c.operator.CreateCluster(t.Context(), c.first))
+	c.enrolNodes()
 	requireState(t, node, control.StateRestartWait)
 	c.clock.advance(getStatus(t, node).RestartWaitLeft)
 	requireState(t, node, control.StateRefilling)
@@ -176,87 +203,37 @@ func TestReadinessCoversPushRestartWaitAndRefill(t *testing.T) {
 func TestRestartWaitsAgainAndWritesNothing(t *testing.T) {
 	c := startActiveCluster(t)
 	c.clock.advance(2 * restartWait)
-	before, err := os.Stat(c.getFirstMapPath())
+	before, err := os.Stat(c.getStatePath(0))
 	requireNoError(t, err)
 	node := c.restartNode(0)
-	waitForCatchUp(t, node, 1)
+	waitForEnrolment(t, node, startedVersion)
 	if left := getStatus(t, node).RestartWaitLeft; left < restartWait-waitTimeout {
 		t.Fatalf("restart wait has %v left, expected about %v", left, restartWait)
 	}
-	_, err = c.operator.PushToAll(t.Context())
+	_, err = c.operator.Start(t.Context())
 	requireNoError(t, err)
-	after, err := os.Stat(c.getFirstMapPath())
+	after, err := os.Stat(c.getStatePath(0))
 	requireNoError(t, err)
 	if entries, _ := os.ReadDir(c.configs[0].StateDirectory); len(entries) != 1 || !os.SameFile(before, after) {
 		t.Fatalf("the state directory has %v; the map was rewritten: %t", entries, !os.SameFile(before, after))
 	}
 }
 
-func TestProvisionalMapNeedsMajorityIncludingItself(t *testing.T) {
-	c := startActiveCluster(t)
-	c.stopNodes(2, 3, 4)
-	requireNoError(t, c.nodes[0].directory.markProvisional())
-	node := c.restartNode(0)
-	waitForPendingPeers(t, node, 3)
-	requireState(t, node, control.StateCatchingUp)
-	c.restartNode(2)
-	waitForCatchUp(t, node, 1)
-}
-
-func TestWipedNodeNeedsMajorityOfOthers(t *testing.T) {
-	c := startActiveCluster(t)
-	c.stopNodes(0, 3, 4)
-	requireNoError(t, os.Remove(c.getFirstMapPath()))
-	node := c.restartNode(0)
-	waitForPendingPeers(t, node, 2)
-	requireState(t, node, control.StateCatchingUp)
-	if _, err := os.Stat(c.getFirstMapPath()); !errors.Is(err, os.ErrNotExist) {
-		t.Fatalf("the node stored a map before it caught up (Stat returned %v)", err)
-	}
-	c.restartNode(3)
-	waitForCatchUp(t, node, 1)
-	node = c.restartNode(0)
-	if !node.directory.isProvisional() {
-		t.Fatal("a map from peers is not marked as provisional")
-	}
-	_, err := c.operator.Push(t.Context())
-	if err != nil || node.directory.isProvisional() {
-		t.Fatalf("the directory is provisional after Push returned %v", err)
-	}
-}
-
 func TestNodeWithOldMapFetchesNewerOne(t *testing.T) {
 	c := startActiveCluster(t)
 	c.stopNodes(0)
-	c.commitNextVersion()
-	result, err := c.operator.Push(t.Context())
-	if err != nil || len(result.Lagging) != 1 {
-		t.Fatalf("Push returned %+v, %v, expected one lagging acceptor", result, err)
+	if lagging := c.commitNextVersion().Lagging; len(lagging) != 1 {
+		t.Fatalf("%v lag, expected one acceptor", lagging)
 	}
-	waitForCatchUp(t, c.restartNode(0), 2)
+	waitForEnrolment(t, c.restartNode(0), startedVersion+1)
 }
 
-func TestFailedWriteIsNotReportedAsStored(t *testing.T) {
+func TestNodeWithoutMapOrSeedsFollowsAnnouncement(t *testing.T) {
 	c := startActiveCluster(t)
-	c.commitNextVersion()
-	// A directory at the map's path makes the rename fail.
-	requireNoError(t, errors.Join(os.Remove(c.getFirstMapPath()), os.Mkdir(c.getFirstMapPath(), 0o700)))
-	result, err := c.operator.Push(t.Context())
-	if status := getStatus(t, c.nodes[0]); err != nil || len(result.Lagging) != 1 || status.StoredVersion != 1 || status.MapVersion != 2 {
-		t.Fatalf("Push returned %+v, %v; status is %+v", result, err, status.Status)
-	}
-	requireNoError(t, os.Remove(c.getFirstMapPath()))
-	_, err = c.operator.PushToAll(t.Context())
-	requireNoError(t, err)
-}
-
-func TestDamagedStoredMapIsRefused(t *testing.T) {
-	c := startActiveCluster(t)
-	c.stopNodes(0)
-	requireNoError(t, os.Truncate(c.getFirstMapPath(), 100))
-	if _, err := Start(c.configs[0]); !errors.Is(err, placement.ErrBadSignature) {
-		t.Fatalf("Start returned %v, expected ErrBadSignature", err)
-	}
+	c.configs[0].Seeds, c.configs[0].StateDirectory = nil, t.TempDir()
+	node := c.restartNode(0)
+	c.nodes[1].compareVersions(c.first.Acceptors[0])
+	waitForState(t, node, control.StateNotEnrolled, startedVersion)
 }
 
 func TestSecondProcessWithSameNameNeverVotes(t *testing.T) {
@@ -279,11 +256,10 @@ func TestSecondProcessWithSameNameNeverVotes(t *testing.T) {
 	second.Address = netip.AddrPortFrom(netip.IPv4Unspecified(), second.Address.Port())
 	requireRefused(second, "own IP address")
 
-	// At another address, even with a copy of the state directory and the operator's push.
+	// At another address, even with a copy of the state directory.
 	second.Address = testenv.FindFreeAddress(t)
-	requireNoError(t, os.Link(c.getFirstMapPath(), filepath.Join(second.StateDirectory, MapFileName)))
+	requireNoError(t, os.Link(c.getStatePath(0), filepath.Join(second.StateDirectory, StateFileName)))
 	node := startNode(t, second)
-	requireNoError(t, backend{node}.AcceptPush(c.nodes[0].maps.getView().current))
 	c.clock.advance(2 * restartWait)
 	if status := getStatus(t, node); status.State != control.StateNotMember || status.VotingCellCount != 0 {
 		t.Fatalf("a second process at another address votes: %+v", status.Status)
@@ -294,16 +270,14 @@ func TestHintFromPeerFetchesNewerMap(t *testing.T) {
 	c := startCluster(t)
 	// This hint stays pending while the node waits for its first map. It must not displace the next.
 	c.nodes[0].requestMap(mapHint{version: 1})
-	requireNoError(t, c.operator.CreateCluster(t.Context(), c.first))
-	c.commitNextVersion()
+	c.enrolNodes()
 	c.operator.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if address != c.configs[4].Address.String() {
-			return nil, errors.New("the operator reaches only one acceptor")
+		if address == c.configs[0].Address.String() {
+			return nil, errors.New("the operator does not reach this acceptor")
 		}
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
-	_, err := c.operator.Push(t.Context())
-	requireNoError(t, err)
-	c.nodes[0].requestMap(mapHint{version: 2}) // as the engine does for a datagram that names version 2
-	waitForCatchUp(t, c.nodes[0], 2)
+	version := c.commitNextVersion().Map.Version
+	c.nodes[0].requestMap(mapHint{version: version}) // as the engine does for a datagram that names the version
+	waitForEnrolment(t, c.nodes[0], version)
 }

@@ -2,133 +2,55 @@ package acceptornode
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
-	"time"
 
-	"github.com/jinhae-cloud/volease/internal/membership/mapstore"
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
+	"github.com/jinhae-cloud/volease/internal/membership/controller"
 	"github.com/jinhae-cloud/volease/internal/membership/operator"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
-	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-func requireErrorIs(t *testing.T, err, expected error) {
+func requireErrorIs(t testing.TB, err, expected error) {
 	t.Helper()
 	if !errors.Is(err, expected) {
 		t.Fatalf("error is %v, expected %v", err, expected)
 	}
 }
 
-// retireLastTwo applies a topology without the last two nodes, which it declares off. It stops after it has committed the joint version.
-func (c *testCluster) retireLastTwo(procedures operator.Operator) error {
-	c.clock.advance(2 * restartWait)
+// requireFailure runs command until it returns or reports expected, on which it would wait.
+func (c *testCluster) requireFailure(expected error, command func(operator.Operator, context.Context) (operator.Result, error)) {
+	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
-	procedures.ChecksLeasePaths = true
-	procedures.OnProgress = func(progress reconfig.Progress) {
-		if progress.Step == reconfig.StepJoint {
+	observed := c.operator
+	observed.OnPass = func(pass operator.Pass) {
+		if errors.Is(pass.Err, expected) {
 			cancel()
 		}
 	}
-	_, err := procedures.Apply(ctx, reconfig.Request{
-		Off: []placement.MemberID{c.first.Acceptors[3].ID, c.first.Acceptors[4].ID},
-		Plan: func(current *placement.Map) (*placement.Map, error) {
-			target, _, err := placement.PlanMap(current, placement.Topology{Acceptors: c.first.Acceptors[:3]})
-			return target, err
-		},
-	})
-	return err
+	_, err := command(observed, ctx)
+	requireErrorIs(c.t, err, expected)
 }
 
-func TestOffStatementIsRefusedIfPeersReachTheAcceptor(t *testing.T) {
-	c := startActiveCluster(t)
-	c.stopNodes(3)
-	c.operator.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if address == c.configs[4].Address.String() {
-			return nil, errors.New("only the operator is cut off")
-		}
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}
-	requireErrorIs(t, c.retireLastTwo(c.operator), reconfig.ErrNotOff)
-	c.stopNodes(4)
-	requireErrorIs(t, c.retireLastTwo(c.operator), context.Canceled)
+func denyServer(o operator.Operator, ctx context.Context) (operator.Result, error) { //nolint:revive // It has the signature of a method expression.
+	return o.SetServersDenied(ctx, []string{"denied"}, true)
 }
 
-func TestApplyDoesNotWaitAgainForSilentOffAcceptors(t *testing.T) {
-	c := startActiveCluster(t)
-	c.stopNodes(3, 4)
-	silentAddresses := []string{c.configs[3].Address.String(), c.configs[4].Address.String()}
-	// The other acceptors connect to this listener, and get no response.
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", silentAddresses[0])
-	requireNoError(t, err)
-	defer listener.Close()
-	c.operator.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if slices.Contains(silentAddresses, address) {
-			<-ctx.Done()
-			return nil, ctx.Err()
-		}
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}
-	var firstSkipTime time.Time
-	c.operator.OnAcceptorError = func(_ placement.Acceptor, err error) {
-		if firstSkipTime.IsZero() && errors.Is(err, operator.ErrSilentAddress) {
-			firstSkipTime = time.Now()
-		}
-	}
-	requireErrorIs(t, c.retireLastTwo(c.operator), context.Canceled)
-	if firstSkipTime.IsZero() {
-		t.Fatal("every pass has waited for the timeout of the acceptors that are declared off")
-	}
-	var lateness error
-	if elapsed := time.Since(firstSkipTime); elapsed > time.Second {
-		lateness = fmt.Errorf("the joint version was committed %v after the acceptors were known to be silent, expected at most 1s", elapsed)
-	}
-	testenv.ExpectFailure(t, 251, lateness)
-}
-
-func TestOffStatementIsRefusedIfTheAcceptorHasAnotherKey(t *testing.T) {
-	c := startActiveCluster(t)
-	c.stopNodes(3)
-	c.configs[4].Keyring = keyring.Generate(c.first.ClusterID)
-	c.restartNode(4)
-	requireErrorIs(t, c.retireLastTwo(c.operator), reconfig.ErrNotOff)
-}
-
-func TestProcedureReloadsKeyring(t *testing.T) {
-	c := startActiveCluster(t)
-	c.operator.KeyringFile = filepath.Join(t.TempDir(), "keyring.yaml")
-	current := c.operator.Keyring
-	c.operator.Keyring = &keyring.Keyring{ClusterID: c.first.ClusterID, Keys: []keyring.Key{{ID: 7}}, PrimaryID: 7}
-	c.operator.OnProgress = func(progress reconfig.Progress) {
-		if progress.Step == reconfig.StepVerify {
-			requireNoError(t, current.Save(c.operator.KeyringFile))
-		}
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
-	_, err := c.operator.SetServersDenied(ctx, []string{"s1"}, true)
-	requireNoError(t, err)
-}
-
-// copyStore returns an operator whose store has the present content of the cluster's, and its origin file.
-func (c *testCluster) copyStore() operator.Operator {
-	document, err := c.operator.Store.Load(c.t.Context())
-	requireNoError(c.t, err)
-	directory, copyDirectory := c.t.TempDir(), filepath.Join(c.t.TempDir(), "copy")
-	original := mapstore.NewFile(filepath.Join(directory, "map.store"))
-	requireNoError(c.t, errors.Join(original.Swap(c.t.Context(), nil, document), original.MarkOriginal(c.t.Context(), document)))
-	requireNoError(c.t, os.CopyFS(copyDirectory, os.DirFS(directory)))
-	copied := c.operator
-	copied.Store = mapstore.NewFile(filepath.Join(copyDirectory, "map.store"))
-	return copied
+func (c *testCluster) startController() {
+	var running sync.WaitGroup
+	running.Go(func() { c.operator.Run(c.t.Context()) })
+	c.t.Cleanup(running.Wait)
 }
 
 func (c *testCluster) wipeAllNodes() {
@@ -139,70 +61,151 @@ func (c *testCluster) wipeAllNodes() {
 	}
 }
 
-func TestCopiedStoreNeedsMembersOrStatement(t *testing.T) {
+func (c *testCluster) writeMapFile(m *placement.Map) {
+	requireNoError(c.t, os.WriteFile(c.operator.MapFile, placement.SignMap(m, c.operator.SigningKey), 0o600))
+}
+
+func TestRecoveryIsRefusedWhileLostAcceptorRuns(t *testing.T) {
+	t.Parallel()
 	c := startActiveCluster(t)
-	stale, confirmed := c.copyStore(), c.copyStore()
-	_, err := confirmed.PushToAll(t.Context())
+	recoverLast := func(o operator.Operator, ctx context.Context) (operator.Result, error) {
+		return o.Recover(ctx, []placement.MemberID{c.first.Acceptors[4].ID})
+	}
+	c.operator.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == c.configs[4].Address.String() {
+			return nil, errors.New("only the operator is cut off")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	c.requireFailure(controller.ErrNotLost, recoverLast)
+	c.operator.DialContext, c.configs[4].Keyring = nil, keyring.Generate(c.first.ClusterID)
+	c.restartNode(4)
+	c.requireFailure(controller.ErrNotLost, recoverLast)
+	c.stopNodes(4)
+	_, err := recoverLast(c.operator, t.Context())
 	requireNoError(t, err)
-	c.wipeAllNodes()
-	_, err = stale.Push(t.Context())
-	requireErrorIs(t, err, operator.ErrUnverifiedStore)
-	stale.IsStoreCurrent = true
-	for _, procedures := range []operator.Operator{stale, confirmed, c.operator} {
-		c.wipeAllNodes()
-		_, err = procedures.PushToAll(t.Context())
-		requireNoError(t, err)
+}
+
+func TestCommandReloadsKeyring(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.operator.KeyringFile = filepath.Join(t.TempDir(), "keyring.yaml")
+	c.operator.Keyring = &keyring.Keyring{ClusterID: c.first.ClusterID, Keys: []keyring.Key{{ID: 7}}, PrimaryID: 7}
+	c.operator.OnPass = func(operator.Pass) { requireNoError(t, c.configs[0].Keyring.Save(c.operator.KeyringFile)) }
+	c.commitNextVersion()
+}
+
+func TestCommandWorksWithOutdatedMissingOrDamagedMapFile(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.operator.Seeds = c.configs[0].Seeds
+	c.writeMapFile(c.first)
+	c.commitNextVersion()
+	requireNoError(t, os.Truncate(c.operator.MapFile, 100))
+	c.commitNextVersion()
+	requireNoError(t, os.Remove(c.operator.MapFile))
+	c.commitNextVersion()
+	if m, err := placement.LoadMap(c.operator.MapFile, c.configs[0].PublicKey); err != nil || m.Version != startedVersion+3 {
+		t.Fatalf("map_file has %+v (error %v), expected version %d", m, err, startedVersion+3)
+	}
+	requireNoError(t, os.WriteFile(c.operator.MapFile, []byte("another file"), 0o600))
+	c.requireFailure(control.ErrNotMapFile, denyServer)
+}
+
+// Bug 388.
+func TestMinorityWithOtherKeyringDoesNotStopCommit(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	c.stopNodes(1)
+	c.configs[0].Keyring = keyring.Generate(c.first.ClusterID)
+	c.restartNode(0)
+	if lagging := c.commitNextVersion().Lagging; len(lagging) != 2 {
+		t.Fatalf("%v lag, expected two acceptors", lagging)
 	}
 }
 
-func TestContinuousPushRefusesRestoredStore(t *testing.T) {
-	c := startActiveCluster(t)
-	unmarked := c.operator
-	unmarked.Store = mapstore.NewFile(filepath.Join(t.TempDir(), "map.store"))
-	requireNoError(t, unmarked.Store.Swap(t.Context(), nil, placement.SignMap(c.first, c.operator.SigningKey)))
+// Bug 65: the admin host goes back, and every node that knew a later version is wiped.
+func TestFirstStartIsNotRepeatedWithWipedNodes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	markerBackup, err := os.ReadFile(c.operator.MarkerFile)
+	requireNoError(t, err)
+	c.enrolNodes()
 	c.wipeAllNodes()
-	for _, procedures := range []operator.Operator{c.copyStore(), unmarked, c.operator} {
-		ctx, cancel := context.WithCancel(t.Context())
-		procedures.PushContinuously(ctx, func(result reconfig.Result, err error) {
-			if err != nil || len(result.Lagging) != len(c.nodes) || result.Lagging[0].Reason != reconfig.ReasonUnconfirmed {
-				t.Errorf("the pass returned %v and the lagging acceptors %v, expected all with ReasonUnconfirmed", err, result.Lagging)
+	c.writeMapFile(c.first)
+	c.requireFailure(consensus.ErrNoQuorum, operator.Operator.Start)
+	requireNoError(t, os.WriteFile(c.operator.MarkerFile, markerBackup, 0o600))
+	c.requireFailure(operator.ErrNoMarker, operator.Operator.Start)
+	c.requireFailure(controller.ErrNotStarted, denyServer)
+	for _, node := range c.nodes {
+		requireState(t, node, control.StateNotEnrolled)
+	}
+	_, err = c.operator.Recover(t.Context(), nil)
+	requireNoError(t, err)
+	waitForEnrolment(t, c.nodes[0], startedVersion)
+}
+
+func TestSigningKeyIsReplacedOnceAllNodesTrustIt(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	newOperator := c.operator
+	newOperator.SigningKey = ed25519.NewKeyFromSeed([]byte("a seed of the second signing key"))
+	newOperator.TrustedKeys = slices.Concat(c.configs[0].PublicKey, placement.DerivePublicKey(newOperator.SigningKey))
+	for index := range c.nodes {
+		if _, err := newOperator.ReplaceSigningKey(t.Context()); err == nil || !strings.Contains(err.Error(), "did not accept the signing key") {
+			t.Fatalf("ReplaceSigningKey returned %v, expected a refusal of the signing key", err)
+		}
+		c.configs[index].PublicKey = newOperator.TrustedKeys
+		c.restartNode(index)
+	}
+	_, err := newOperator.ReplaceSigningKey(t.Context())
+	requireNoError(t, err)
+	c.operator.TrustedKeys = newOperator.TrustedKeys
+	c.requireFailure(consensus.ErrOtherSigner, denyServer)
+	_, err = denyServer(newOperator, t.Context())
+	requireNoError(t, err)
+}
+
+func TestUpgradedNodesVoteBeforeAndAfterMigration(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	legacy, _, err := placement.BuildMap(c.first.GetTopology(), c.first.ClusterID)
+	requireNoError(t, err)
+	c.writeMapFile(legacy)
+	for index := range c.nodes {
+		c.restartWithMap(index, legacy)
+		requireState(t, c.nodes[index], control.StateRestartWait)
+	}
+	requireNoError(t, os.WriteFile(filepath.Join(c.configs[4].StateDirectory, provisionalFileName), nil, 0o600))
+	requireState(t, c.restartNode(4), control.StateNotEnrolled)
+	c.requireFailure(controller.ErrNotMigrated, denyServer)
+	c.stopNodes(3)
+	c.requireFailure(consensus.ErrNoQuorum, operator.Operator.Start)
+	c.requireOnlyFile(MapFileName)
+
+	c.restartNode(3)
+	c.enrolNodes()
+	c.requireOnlyFile(StateFileName)
+	for index := range c.nodes {
+		waitForEnrolment(t, c.restartNode(index), startedVersion)
+	}
+	if m := c.nodes[0].GetMap(); m.IsLegacy() || m.Cells[0].Epoch != legacy.Cells[0].Epoch {
+		t.Fatalf("the migrated map is %+v, expected format 4 with unchanged cells", m)
+	}
+}
+
+// BenchmarkCommit measures a command that commits one version and waits until all acceptors have synced it. They share this
+// process and one disk.
+func BenchmarkCommit(b *testing.B) {
+	for _, acceptorCount := range []int{100, 1000} {
+		b.Run(fmt.Sprint("acceptors=", acceptorCount), func(b *testing.B) {
+			c := startClusterOfSize(b, acceptorCount, placement.Topology{Timing: testTiming})
+			c.enrolNodes()
+			for b.Loop() {
+				if lagging := c.commitNextVersion().Lagging; len(lagging) > 0 {
+					b.Fatalf("%d acceptors lack the version", len(lagging))
+				}
 			}
-			cancel()
 		})
-		cancel()
-		requireState(t, c.nodes[0], control.StateNoMap)
 	}
-}
-
-func TestSigningKeyIsNotReplacedDuringChange(t *testing.T) {
-	c := startActiveCluster(t)
-	c.commitUnstartedChange()
-	_, err := c.operator.ReplaceSigningKey(t.Context(), c.configs[0].PublicKey)
-	if version := c.nodes[0].GetMap().Version; err == nil || version != 2 {
-		t.Fatalf("ReplaceSigningKey returned %v, and version %d is in force; expected an error and the probe version 2", err, version)
-	}
-}
-
-func TestNodeWithoutMapOrSeedsFollowsAnnouncement(t *testing.T) {
-	c := startActiveCluster(t)
-	c.configs[0].Seeds, c.configs[0].StateDirectory = nil, t.TempDir()
-	node := c.restartNode(0)
-	c.nodes[1].compareVersions(c.first.Acceptors[0])
-	waitForCatchUp(t, node, 1)
-}
-
-// The store goes back without a trace, as with a disk image, and every node that knew version 2 is wiped.
-func TestStoreThatWentBackWithoutEvidenceIsRefused(t *testing.T) {
-	c := startActiveCluster(t)
-	image := c.copyStore()
-	requireNoError(t, image.Store.MarkOriginal(t.Context(), placement.SignMap(c.first, c.operator.SigningKey)))
-	_, err := c.operator.SetServersDenied(t.Context(), []string{"s1"}, true)
-	requireNoError(t, err)
-	c.wipeAllNodes()
-	_, err = image.PushToAll(t.Context())
-	var failure error
-	if err == nil && slices.ContainsFunc(c.nodes, func(node *Node) bool { return getStatus(t, node).VotingCellCount > 0 }) {
-		failure = fmt.Errorf("acceptors vote with version %d after version 2 was in force", c.nodes[0].GetMap().Version)
-	}
-	testenv.ExpectFailure(t, 65, failure)
 }

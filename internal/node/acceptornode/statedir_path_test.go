@@ -12,13 +12,13 @@ func TestLockedStateDirectoryIsThatOfTheMap(t *testing.T) {
 	if err := errors.Join(os.MkdirAll(parent+"/releases/1", 0o700), os.Symlink("releases/1", parent+"/current")); err != nil {
 		t.Fatal(err)
 	}
-	directory, err := lockStateDirectory(Config{StateDirectory: parent + "/current/../state"})
+	directory, err := lockStateDirectory(Config{IsEphemeral: true, StateDirectory: parent + "/current/../state"})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer directory.file.Close()
-	_, err = lockStateDirectory(Config{StateDirectory: strings.TrimSuffix(directory.getMapPath(), MapFileName)})
+	defer directory.lock.Close()
+	_, err = lockStateDirectory(Config{IsEphemeral: true, StateDirectory: strings.TrimSuffix(directory.getPath(MapFileName), MapFileName)})
 	if err == nil || !strings.Contains(err.Error(), "another acceptor process") {
-		t.Errorf("the second lock on the directory of %s returned %v, expected a conflict", directory.getMapPath(), err)
+		t.Errorf("the second lock on the directory of %s returned %v, expected a conflict", directory.getPath(MapFileName), err)
 	}
 }

@@ -17,11 +17,10 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
-
-const testIncarnation = 7
 
 // testCluster holds the keys and two map versions of a cluster with five acceptors in one cell.
 type testCluster struct {
@@ -53,16 +52,16 @@ func newTestCluster(t *testing.T) *testCluster {
 
 type fakeBackend struct {
 	VolumeBackend
-	keys      *keyring.Keyring
-	member    placement.Acceptor
-	signedMap SignedMap
-	pushCount atomic.Int32
+	keys        *keyring.Keyring
+	member      placement.Acceptor
+	signedMap   SignedMap
+	commitCount atomic.Int32
 }
 
-func (b *fakeBackend) GetKeyring() *keyring.Keyring              { return b.keys }
-func (b *fakeBackend) GetIdentity() (placement.MemberID, uint64) { return b.member.ID, testIncarnation }
-func (b *fakeBackend) GetSignedMap() SignedMap                   { return b.signedMap }
-func (b *fakeBackend) CompareVersions(Versions) Versions         { return Versions{ID: b.member.ID} }
+func (b *fakeBackend) GetKeyring() *keyring.Keyring      { return b.keys }
+func (b *fakeBackend) GetID() placement.MemberID         { return b.member.ID }
+func (b *fakeBackend) GetSignedMap() SignedMap           { return b.signedMap }
+func (b *fakeBackend) CompareVersions(Versions) Versions { return Versions{ID: b.member.ID} }
 
 func (b *fakeBackend) ReadRecoveryPage(context.Context, wire.RecoveryRequest) (wire.RecoveryPage, error) {
 	return wire.RecoveryPage{}, nil
@@ -74,7 +73,13 @@ func (b *fakeBackend) GetFloorReport(context.Context) (FloorReport, error) { ret
 
 func (b *fakeBackend) NewClient() Client { return Client{Keyring: b.GetKeyring()} }
 
-func (b *fakeBackend) AcceptPush(SignedMap) error { b.pushCount.Add(1); return nil }
+func (b *fakeBackend) HandleCommitRequest(_ context.Context, request consensus.Request) (consensus.Reply, error) {
+	b.commitCount.Add(1)
+	if request.Base.Version > b.signedMap.Map.Version && request.BaseBody == nil {
+		return consensus.Reply{Refusal: consensus.RefusalNeedsBase}, nil
+	}
+	return consensus.Reply{Document: request.BaseBody}, nil
+}
 
 func (b *fakeBackend) GetControlStatus(context.Context) (Status, error) {
 	return Status{ID: b.member.ID, Name: b.member.Name}, nil
@@ -90,7 +95,7 @@ func (b *fakeBackend) GetRecord(_ context.Context, volume placement.VolumeID) (R
 func (c *testCluster) startServer(t *testing.T, version int, wrap func(http.Handler) http.Handler) *fakeBackend {
 	t.Helper()
 	backend := &fakeBackend{keys: c.client.Keyring, signedMap: c.versions[version]}
-	var handler http.Handler = NewHandler(backend, c.client.PublicKey)
+	var handler http.Handler = NewHandler(backend)
 	if wrap != nil {
 		handler = wrap(handler)
 	}
@@ -133,7 +138,7 @@ func TestFetchMapSkipsSilentAndStaleAcceptors(t *testing.T) {
 		},
 	}
 	m, err := FetchMap(t.Context(), options)
-	if err != nil || m.Version != 2 {
+	if err != nil || m.Map.Version != 2 {
 		t.Fatalf("FetchMap returned %v, %v, expected version 2", m, err)
 	}
 	options.Addresses, options.NewerThan = options.Addresses[1:], 2
@@ -157,7 +162,7 @@ func TestRequestsNeedTheClusterKey(t *testing.T) {
 	if _, err := newTestCluster(t).client.GetStatus(t.Context(), member); !errors.Is(err, ErrUnauthenticated) {
 		t.Fatalf("GetStatus with another keyring returned %v, expected ErrUnauthenticated", err)
 	}
-	handler := NewHandler(&fakeBackend{keys: cluster.client.Keyring}, cluster.client.PublicKey)
+	handler := NewHandler(&fakeBackend{keys: cluster.client.Keyring})
 	for _, header := range []string{"", "not base64", "AAAA"} {
 		request, recorder := httptest.NewRequest(http.MethodGet, statusPath, nil), httptest.NewRecorder()
 		request.Header.Set(requestAuthHeader, header)
@@ -218,21 +223,25 @@ func TestReaderCanOnlyRead(t *testing.T) {
 	}
 	_, err = reader.CompareVersions(t.Context(), member, Versions{})
 	requireErrorText(t, err, "read-only")
-	requireErrorText(t, reader.PushMap(t.Context(), member, testIncarnation, cluster.versions[2].Document, cluster.signingKey), "read-only")
+	_, err = reader.SendCommitRequest(t.Context(), member, NewCommitRequest(consensus.Request{}))
+	requireErrorText(t, err, "read-only")
 }
 
-func TestPushIsBoundToOperatorMemberAndIncarnation(t *testing.T) {
+func TestCommitRequestIsBoundToMemberAndCarriesBaseOnDemand(t *testing.T) {
 	cluster := newTestCluster(t)
 	backend := cluster.startServer(t, 1, nil)
-	member, otherMember, document := backend.member, backend.member, cluster.versions[2].Document
+	otherMember := backend.member
 	otherMember.ID++
-	const expected = "not signed by the operator for this incarnation"
-	requireErrorText(t, cluster.client.PushMap(t.Context(), member, testIncarnation+1, document, cluster.signingKey), expected)
-	requireErrorText(t, cluster.client.PushMap(t.Context(), otherMember, testIncarnation, document, cluster.signingKey), expected)
-	requireErrorText(t, cluster.client.PushMap(t.Context(), member, testIncarnation, document, newTestCluster(t).signingKey), expected)
-	requireNoError(t, cluster.client.PushMap(t.Context(), member, testIncarnation, document, cluster.signingKey))
-	if count := backend.pushCount.Load(); count != 1 {
-		t.Fatalf("the backend received %d pushes, expected 1", count)
+	_, err := cluster.client.SendCommitRequest(t.Context(), otherMember, NewCommitRequest(consensus.Request{}))
+	requireErrorText(t, err, "for another acceptor")
+	for version, expected := range map[uint64]string{1: "", 2: "base"} {
+		request := NewCommitRequest(consensus.Request{Base: consensus.MapID{Version: version}, BaseBody: []byte("base")})
+		if reply, err := cluster.client.SendCommitRequest(t.Context(), backend.member, request); err != nil || string(reply.Document) != expected {
+			t.Errorf("for version %d, the backend received the base %q (error %v), expected %q", version, reply.Document, err, expected)
+		}
+	}
+	if count := backend.commitCount.Load(); count != 3 {
+		t.Fatalf("the backend received %d requests, expected 3", count)
 	}
 }
 
@@ -257,7 +266,7 @@ func TestHealthCountsVotingAndReadyMembers(t *testing.T) {
 		{[5]State{ready, ready, ready, ready, ready}, 2, false},
 		{[5]State{ready, ready, ready, ready, down}, 1, false},
 		{[5]State{ready, ready, ready, StateRefilling, down}, 1, true},
-		{[5]State{ready, ready, ready, StateRestartWait, StateCatchingUp}, 0, true},
+		{[5]State{ready, ready, ready, StateRestartWait, StateNotEnrolled}, 0, true},
 		{[5]State{down, ready, ready, ready, down}, 0, false},
 		{[5]State{down, ready, ready, StateNoMap, down}, -1, true},
 	} {

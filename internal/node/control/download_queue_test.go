@@ -28,7 +28,7 @@ type slowLink struct {
 
 func newSlowLink(cluster *testCluster, transferTime time.Duration) *slowLink {
 	backend := &fakeBackend{keys: cluster.client.Keyring, signedMap: cluster.versions[2]}
-	return &slowLink{handler: NewHandler(backend, cluster.client.PublicKey), transferTime: transferTime, busy: make(chan struct{}, 1)}
+	return &slowLink{handler: NewHandler(backend), transferTime: transferTime, busy: make(chan struct{}, 1)}
 }
 
 func (l *slowLink) dial(_ context.Context, _, address string) (net.Conn, error) {

@@ -37,7 +37,7 @@ func TestRepeatedRequestsDoNotWaitForSYNRetransmissions(t *testing.T) {
 	cluster := newTestCluster(t)
 	synctest.Test(t, func(t *testing.T) {
 		backend := &fakeBackend{keys: cluster.client.Keyring, member: cluster.versions[1].Map.Acceptors[0], signedMap: cluster.versions[1]}
-		handler := NewHandler(backend, cluster.client.PublicKey)
+		handler := NewHandler(backend)
 		var dialCount atomic.Int32
 		cluster.client.DialContext = func(context.Context, string, string) (net.Conn, error) {
 			if dialCount.Add(1)%synLossInterval == 0 {

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
@@ -20,7 +21,7 @@ func TestTruncatedRequestsKeepNoCallerOut(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	member := placement.Acceptor{ID: 1, Name: "acceptor", Address: netip.MustParseAddrPort(listener.Addr().String())}
-	server := NewHandler(&fakeBackend{keys: cluster.client.Keyring, member: member}, cluster.client.PublicKey).NewServer(slog.New(slog.DiscardHandler))
+	server := NewHandler(&fakeBackend{keys: cluster.client.Keyring, member: member}).NewServer(slog.New(slog.DiscardHandler))
 	go func() { _ = Serve(server, listener) }() // Close ends it.
 	defer server.Close()
 	for range maxConnectionCount + 100 {
@@ -63,13 +64,14 @@ func TestReplayedHeaderIsRefusedBeforeItsBody(t *testing.T) {
 		}
 	}
 
-	requireNoError(t, cluster.client.PushMap(t.Context(), backend.member, testIncarnation, cluster.versions[2].Document, cluster.signingKey))
-	push := <-requests
-	requireRefusal("a repeated push", handler, push)
+	_, err := cluster.client.SendCommitRequest(t.Context(), backend.member, NewCommitRequest(consensus.Request{}))
+	requireNoError(t, err)
+	commit := <-requests
+	requireRefusal("a repeated commit", handler, commit)
 	other := &fakeBackend{keys: cluster.client.Keyring, member: placement.Acceptor{ID: 2}}
-	requireRefusal("a push for another acceptor", NewHandler(other, cluster.client.PublicKey), push)
+	requireRefusal("a commit for another acceptor", NewHandler(other), commit)
 
-	_, err := cluster.client.CompareVersions(t.Context(), backend.member, Versions{})
+	_, err = cluster.client.CompareVersions(t.Context(), backend.member, Versions{})
 	requireNoError(t, err)
 	requireRefusal("a repeated comparison", handler, <-requests)
 }
