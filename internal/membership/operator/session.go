@@ -113,7 +113,7 @@ func (s *session) retry(operation func() error) error {
 	var lastErr error
 	for s.ctx.Err() == nil {
 		err := s.attempt(operation)
-		if err != nil && s.ctx.Err() != nil {
+		if err != nil && errors.Is(err, context.Cause(s.ctx)) {
 			break
 		}
 		if !IsTemporary(err) {

@@ -42,7 +42,7 @@ func TestNodeWithoutKnownPeersIsToldOfNewerMap(t *testing.T) {
 			stale := c.first.Acceptors[4]
 			topology := placement.Topology{Timing: testTiming, CellsPerPod: 1, Acceptors: []placement.Acceptor{stale}}
 			for _, name := range []string{"b0", "b1"} {
-				topology.Acceptors = append(topology.Acceptors, placement.Acceptor{Name: name, Address: testenv.FindFreeAddress(t), Location: name})
+				topology.Acceptors = append(topology.Acceptors, placement.Acceptor{Name: name, Address: testenv.FindFreeAddress(t), Location: "p0/" + name})
 			}
 			old, _, err := placement.BuildMap(topology, c.first.ClusterID)
 			requireNoError(t, err)

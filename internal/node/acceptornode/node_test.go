@@ -257,7 +257,7 @@ func TestSecondProcessWithSameNameNeverVotes(t *testing.T) {
 	requireRefused(second, "own IP address")
 
 	// At another address, even with a copy of the state directory.
-	second.Address = testenv.FindFreeAddress(t)
+	second.Address, second.StateDirectory = testenv.FindFreeAddress(t), t.TempDir()
 	requireNoError(t, os.Link(c.getStatePath(0), filepath.Join(second.StateDirectory, StateFileName)))
 	node := startNode(t, second)
 	c.clock.advance(2 * restartWait)
