@@ -243,7 +243,7 @@ func TestRemovingRecoveryRuleFailsTrace(t *testing.T) {
 		detectByTrace("G6 restart wait", "TestRecoveryAwaitsEndOfRestartWait", staleGrant, replace(scheduler, "s.voter.gate.ComputeWaitEnd()", "0")),
 		detectByTrace("G6 enrolment", "TestMemberThatMayNotVoteDoesNotRecover", early, force(scheduler, "s.voter.getCell(pass.id).canVote")),
 		detectByTrace("G6 epoch of the peer", "TestPeerInAnotherEpochDoesNotAnswer", early,
-			force(recovery, "requested.Epoch == e.voter.getCell(requested.Cell).epoch")),
+			disable(recovery, "requested.Epoch != generations.cells[requested.Cell].Epoch")),
 		detectByTrace("G6 epoch of the pass", "TestPassOfEarlierEpochDoesNotCount", anyFailure, disable(scheduler, "s.passes[index].cell.Epoch != configuration.Epoch")),
 		detectByTrace("G6 all pages", "TestGenerationsOfManyPagesSurvivePacedRestartsWithoutHolder", leaseLost, force(scheduler, "nextIndex >= page.PageCount")),
 		detectByTrace("G6 volume floors", "TestTokenFloorsSurvivePacedRestarts", "follows token",

@@ -94,7 +94,7 @@ func New(config Config, now clock.Instant) *Engine {
 	e.standbys = standbyReporter{store: &e.store, waiters: &e.waiters}
 	e.standbys.lane = e.channel.AddLane(channel.PriorityLow, pushClass, e.standbys.encodePush)
 	e.sweeper = sweeper{promiser: &e.promiser, standbys: &e.standbys}
-	e.recovery = recoveryScheduler{id: config.ID, voter: &e.voter, readPeer: config.ReadPeer}
+	e.recovery = recoveryScheduler{id: config.ID, voter: &e.voter, generations: &e.generations, readPeer: config.ReadPeer}
 	e.lookups = lookup.NewServer(lookup.ServerConfig{
 		Endpoint: e.endpoint, ID: config.ID, Incarnation: config.Incarnation, FindAcceptance: e.findAcceptance,
 		Prefetch: func(keys []placement.VolumeKey) { e.store.table.prefetch(keys) },

@@ -7,6 +7,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/support/slab"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	maxIdleGenerations = 1 << 20
 	// evictionProbeCount is the number of generations that each insertion then tries to free.
 	evictionProbeCount = 16
+	// digestSeed is the same at all acceptors.
+	digestSeed = 0x6a09e667f3bcc908
 )
 
 type storedGeneration struct {
@@ -55,6 +58,19 @@ func (t *generationTable) configure(id placement.MemberID, next *placement.Map) 
 	t.clusterMap = next
 }
 
+// set keeps the digests of the cells current.
+func (t *generationTable) set(key placement.VolumeKey, stored storedGeneration) {
+	previous, keyHash := t.byKey.get(key), slab.HashKey(digestSeed, (*[12]byte)(&key))
+	t.cells[previous.cell].AddToDigests(previous.GenerationRecord, -keyHash)
+	t.cells[stored.cell].AddToDigests(stored.GenerationRecord, keyHash)
+	t.byKey.set(key, stored)
+}
+
+func (t *generationTable) remove(key placement.VolumeKey) {
+	t.set(key, storedGeneration{})
+	t.byKey.remove(key)
+}
+
 // evictIdleGenerations frees some generations of volumes without a record, if they outnumber the records by more than maxIdleCount.
 func (e *Engine) evictIdleGenerations(now clock.Instant, maxIdleCount int) {
 	t, records := &e.generations, &e.store.table
@@ -82,7 +98,7 @@ func (e *Engine) freeGeneration(key placement.VolumeKey) {
 	if pass := e.recovery.findPass(wire.CellEpoch{Cell: cell, Epoch: e.voter.getCell(cell).epoch}); pass != nil {
 		delete(pass.tallies, key)
 	}
-	e.generations.byKey.remove(key)
+	e.generations.remove(key)
 }
 
 // refuseIfStale refuses a prepare or a propose whose generation is too low, and reports whether it did (G3).
@@ -128,7 +144,7 @@ func (e *Engine) acceptGeneration(now clock.Instant, request, answer *wire.Entry
 // saveGeneration stores the generation of the loaded record's volume.
 func (e *Engine) saveGeneration(now clock.Instant, key placement.VolumeKey, stored storedGeneration) {
 	stored.keepUntil = now.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration))
-	e.generations.byKey.set(key, stored)
+	e.generations.set(key, stored)
 	e.evictIdleGenerations(now, maxIdleGenerations)
 	e.refuseStaleWaiters(now, key, stored.GenerationRecord)
 }

@@ -12,6 +12,7 @@ import (
 func TestEvictionKeepsGenerationsInUse(t *testing.T) {
 	e := New(Config{Keyring: keyring.Generate(placement.ClusterID{1})}, 0)
 	e.store.table.insert(slot{key: makeKey(0), state: stateUsed})
+	e.generations.cells = make([]paxoslease.CellKnowledge, 1)
 	generations := &e.generations.byKey
 	for index, keepUntil := range []clock.Instant{0, 11, 10} {
 		generations.set(makeKey(index), storedGeneration{keepUntil: keepUntil})

@@ -12,24 +12,27 @@ import (
 // ReadRecoveryPage answers a peer's Config.ReadPeer. It changes nothing.
 func (e *Engine) ReadRecoveryPage(request wire.RecoveryRequest) wire.RecoveryPage {
 	generations, floors := &e.generations, &e.store.volumeFloors
-	page := wire.RecoveryPage{
-		Incarnation: e.config.Incarnation, PageCount: uint32(max(len(generations.byKey.pages), len(floors.pages))), HighestCounter: e.store.highestCounter,
-	}
-	isServed := map[placement.CellID]bool{}
-	for _, requested := range request.Cells {
+	page := wire.RecoveryPage{Incarnation: e.config.Incarnation, PageCount: uint32(len(floors.pages)), HighestCounter: e.store.highestCounter}
+	isDifferent := make([]bool, len(generations.cells))
+	for index, requested := range request.Cells {
 		// G6: what a member knows in another epoch says nothing about the advances in the reader's.
-		if requested.Epoch == e.voter.getCell(requested.Cell).epoch {
-			isServed[requested.Cell] = true
-			page.Cells = append(page.Cells, requested)
+		if int(requested.Cell) >= len(generations.cells) || requested.Epoch != generations.cells[requested.Cell].Epoch {
+			continue
+		}
+		page.Cells = append(page.Cells, requested)
+		if request.Digests[index] != generations.cells[requested.Cell].KnownDigest && generations.byKey.countEntries() > 0 {
+			isDifferent[requested.Cell] = true
+			page.PageCount = max(page.PageCount, uint32(len(generations.byKey.pages)))
+			page.ReserveEntries(min(mapPageSize, generations.byKey.countEntries()))
 		}
 	}
 	for key, stored := range generations.byKey.iteratePage(int(request.PageIndex)) {
-		if known := stored.GetKnown(generations.cells[stored.cell]); known.IsSet && isServed[stored.cell] {
-			page.Entries = append(page.Entries, wire.RecoveryEntry{Key: key, Cell: stored.cell, Generation: known, Floor: floors.get(key)})
+		if known := stored.GetKnown(generations.cells[stored.cell]); known.IsSet && isDifferent[stored.cell] {
+			page.AppendEntry(wire.RecoveryEntry{Key: key, Cell: stored.cell, Generation: known, Floor: floors.get(key)})
 		}
 	}
 	for key, floor := range floors.iteratePage(int(request.PageIndex)) {
-		page.Entries = append(page.Entries, wire.RecoveryEntry{Key: key, Floor: floor})
+		page.AppendEntry(wire.RecoveryEntry{Key: key, Floor: floor})
 	}
 	return page
 }
@@ -55,7 +58,7 @@ func (e *Engine) ObserveRecoveryPage(now clock.Instant, peer placement.MemberID,
 	for _, served := range page.Cells {
 		passes[served.Cell] = e.recovery.findPass(served)
 	}
-	for _, entry := range page.Entries {
+	for entry := range page.IterateEntries {
 		e.store.raiseVolumeFloor(entry.Key, entry.Floor)
 		pass := passes[entry.Cell]
 		if pass == nil || !entry.Generation.IsSet {

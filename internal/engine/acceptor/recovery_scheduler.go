@@ -61,9 +61,10 @@ type recoveryPeer struct {
 
 // recoveryScheduler decides which pages to read from which peers (G6). Each peer has at most one request in flight.
 type recoveryScheduler struct {
-	id       placement.MemberID
-	voter    *voter
-	readPeer func(placement.Acceptor, wire.RecoveryRequest)
+	id          placement.MemberID
+	voter       *voter
+	generations *generationTable
+	readPeer    func(placement.Acceptor, wire.RecoveryRequest)
 	// passes is sorted by cell, and peers by ID.
 	passes []*recoveryPass
 	peers  []*recoveryPeer
@@ -144,11 +145,19 @@ func (s *recoveryScheduler) advance(now clock.Instant) clock.Instant {
 		case now < peer.retryAt:
 			s.nextAt = min(s.nextAt, peer.retryAt)
 		case len(peer.request.Cells) > 0 || s.beginRead(peer):
-			peer.sentAt = now
-			s.readPeer(peer.Acceptor, peer.request)
+			s.sendRequest(now, peer)
 		}
 	}
 	return s.nextAt
+}
+
+func (s *recoveryScheduler) sendRequest(now clock.Instant, peer *recoveryPeer) {
+	request := peer.request
+	for _, requested := range request.Cells {
+		request.Digests = append(request.Digests, s.generations.cells[requested.Cell].GetCompleteDigest())
+	}
+	peer.sentAt = now
+	s.readPeer(peer.Acceptor, request)
 }
 
 // beginRead reports whether peer is due in any cell in which the acceptor votes.

@@ -45,7 +45,7 @@ func (c *recoveringCell) startMember(index int, incarnation uint64, firstVolume,
 	var stored storedGeneration
 	stored.ObserveAcceptance(paxoslease.Generation{IsSet: true}, e.generations.cells[0], true)
 	for volume := range volumeCount {
-		e.generations.byKey.set(makeKey((firstVolume+volume)%volumeCount), stored)
+		e.generations.set(makeKey((firstVolume+volume)%volumeCount), stored)
 	}
 	c.members[index] = e
 }
@@ -78,6 +78,25 @@ func TestReadStartsAgainAfterPeerRestarts(t *testing.T) {
 		isReading = c.answerRequest()
 	}
 	c.requireRecovered(t, volumeCount)
+}
+
+func TestPassWithEqualDigestsTakesOneRequestPerPeer(t *testing.T) {
+	const volumeCount = 2 * mapPageSize
+	c := newRecoveringCell(volumeCount)
+	countRequests := func() int {
+		c.members[0].RequestRecovery([]placement.MemberID{2})
+		count := 1
+		for c.answerRequest() {
+			count++
+		}
+		c.requireRecovered(t, volumeCount)
+		return count
+	}
+	first, second := countRequests(), countRequests()
+	c.members[0].freeGeneration(makeKey(volumeCount - 1))
+	if third := countRequests(); first != 4 || second != 2 || third != 4 {
+		t.Fatalf("the passes took %d, %d and %d requests, expected 4, 2 and 4", first, second, third)
+	}
 }
 
 func TestRecoveredGenerationRaisesFloors(t *testing.T) {

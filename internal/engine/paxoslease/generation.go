@@ -114,6 +114,26 @@ type CellKnowledge struct {
 	MinProvenance Provenance
 	// ForgetsRenewals is SetChange.ForgetsRenewals for the completion of Epoch, and false unless that is joint.
 	ForgetsRenewals bool
+	// KnownDigest is the sum of the key hashes of the known generations, and recoveredDigest that of those recovered in Epoch.
+	KnownDigest, recoveredDigest uint64
+}
+
+// AddToDigests counts record under keyHash. The negated hash undoes that.
+func (k *CellKnowledge) AddToDigests(record GenerationRecord, keyHash uint64) {
+	if record.GetKnown(*k).IsSet {
+		k.KnownDigest += keyHash
+	}
+	if record.Provenance == encodeRecovery(k.Epoch) {
+		k.recoveredDigest += keyHash
+	}
+}
+
+// GetCompleteDigest covers the generations that need no recovery. A peer with this KnownDigest has nothing to add.
+func (k CellKnowledge) GetCompleteDigest() uint64 {
+	if k.ForgetsRenewals {
+		return k.recoveredDigest
+	}
+	return k.KnownDigest
 }
 
 // SetChange is the replacement of a cell's old set, as one acceptor sees it.
@@ -139,11 +159,11 @@ func (k *CellKnowledge) Apply(change CellChange) {
 	maySkip := change.HasSameMembers && !change.WasJoint
 	switch {
 	case !change.IsConsecutive && !maySkip:
-		k.MinProvenance = encodeRenewal(change.Epoch)
+		k.MinProvenance, k.KnownDigest = encodeRenewal(change.Epoch), 0
 	case change.ForgetsRenewals():
-		k.MinProvenance = encodeRecovery(k.Epoch)
+		k.MinProvenance, k.KnownDigest = encodeRecovery(k.Epoch), k.recoveredDigest
 	}
-	k.Epoch = change.Epoch
+	k.Epoch, k.recoveredDigest = change.Epoch, 0
 }
 
 // Candidate is what a replica has stored when it asks for the lease.

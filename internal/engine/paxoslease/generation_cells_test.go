@@ -333,7 +333,7 @@ func TestRemovingRecoveryRuleFailsSearch(t *testing.T) {
 		{"G2 a smaller cell keeps renewals", rules, " || c.IsSmaller", "", "WithCellChanges", staleGrant},
 		{"G2 a skip to another set is ignored", rules, "change.HasSameMembers && ", "", "WithSkips", staleGrant},
 		{"G2 a skip from a joint epoch is ignored", rules, " && !change.WasJoint", "", "WithCellChanges", staleGrant},
-		{"G2 recovered generations are forgotten", rules, "encodeRecovery(k.Epoch)", "encodeRenewal(change.Epoch)", "WithoutHolder", freeze},
+		{"G2 recovered generations are forgotten", rules, "encodeRecovery(k.Epoch),", "encodeRenewal(change.Epoch),", "WithoutHolder", freeze},
 		{"G2 an unknown value is discarded", model, "== advancedGeneration" + ")", "== advancedGeneration && member.has(isKnown))", "WithCellChanges", staleGrant},
 		{"G3 the new set knows instead", "quorum.go", "Quorum{Members: q.Members}", "Quorum{Members: max(q.Members, q.NextMembers)}", "WithCellChanges", staleGrant},
 		{"G3 both sets must know", "quorum.go", "Quorum{Members: q.Members}", "q", "WithoutHolder", freeze},

@@ -3,13 +3,17 @@ package wire
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 // MaxRecoveryCellCount limits the cells of a RecoveryRequest.
-const MaxRecoveryCellCount = 1024
+const MaxRecoveryCellCount = 512
+
+// typicalRecoveryEntrySize is that of an entry whose generation has a wall clock as its token.
+const typicalRecoveryEntrySize = 26
 
 // CellEpoch names one configuration of a cell.
 type CellEpoch struct {
@@ -19,8 +23,10 @@ type CellEpoch struct {
 
 // RecoveryRequest asks an acceptor for one page of its generations and token floors (G6).
 type RecoveryRequest struct {
-	Cells     []CellEpoch `json:"cells"`
-	PageIndex uint32      `json:"page_index"`
+	Cells []CellEpoch `json:"cells"`
+	// Digests has the reader's paxoslease.CellKnowledge.GetCompleteDigest for each of Cells.
+	Digests   []uint64 `json:"digests"`
+	PageIndex uint32   `json:"page_index"`
 }
 
 // RecoveryPage is the answer to a RecoveryRequest.
@@ -30,8 +36,9 @@ type RecoveryPage struct {
 	PageCount      uint32
 	HighestCounter uint64
 	// Cells has the requested configurations that the acceptor enforces.
-	Cells   []CellEpoch
-	Entries []RecoveryEntry
+	Cells []CellEpoch
+	// entries stay encoded, because an acceptor collects its garbage every few megabytes.
+	entries []byte
 }
 
 // RecoveryEntry describes one volume. Cell is valid only with a Generation.
@@ -43,16 +50,39 @@ type RecoveryEntry struct {
 	Floor uint64
 }
 
+// ReserveEntries makes room for about count further entries.
+func (p *RecoveryPage) ReserveEntries(count int) {
+	p.entries = slices.Grow(p.entries, count*typicalRecoveryEntrySize)
+}
+
+// AppendEntry adds entry to the page.
+func (p *RecoveryPage) AppendEntry(entry RecoveryEntry) {
+	p.entries = appendGeneration(appendVarints(append(p.entries, entry.Key[:]...), uint64(entry.Cell), entry.Floor), entry.Generation)
+}
+
+// IterateEntries yields the entries in order.
+func (p RecoveryPage) IterateEntries(yield func(RecoveryEntry) bool) {
+	for d := (decoder{rest: p.entries}); len(d.rest) > 0; {
+		if !yield(d.readRecoveryEntry()) {
+			return
+		}
+	}
+}
+
+func (d *decoder) readRecoveryEntry() (entry RecoveryEntry) {
+	copy(entry.Key[:], d.readBytes(len(entry.Key)))
+	entry.Cell = placement.CellID(d.readVarint(placement.MaxCellCount - 1))
+	entry.Floor, entry.Generation = d.readVarint(paxoslease.MaxCounter), d.readGeneration()
+	return entry
+}
+
 // Encode returns the body of a response of the control API.
 func (p RecoveryPage) Encode() []byte {
 	buffer := appendVarints(nil, p.Incarnation, uint64(p.PageCount), p.HighestCounter, uint64(len(p.Cells)))
 	for _, cell := range p.Cells {
 		buffer = appendVarints(buffer, uint64(cell.Cell), cell.Epoch)
 	}
-	for _, entry := range p.Entries {
-		buffer = appendGeneration(appendVarints(append(buffer, entry.Key[:]...), uint64(entry.Cell), entry.Floor), entry.Generation)
-	}
-	return buffer
+	return append(buffer, p.entries...)
 }
 
 // DecodeRecoveryPage is the inverse of RecoveryPage.Encode.
@@ -65,11 +95,8 @@ func DecodeRecoveryPage(encoded []byte) (RecoveryPage, error) {
 	for range d.readVarint(MaxRecoveryCellCount) {
 		page.Cells = append(page.Cells, CellEpoch{readCell(), d.readVarint(math.MaxUint64)})
 	}
-	for len(d.rest) > 0 {
-		var entry RecoveryEntry
-		copy(entry.Key[:], d.readBytes(len(entry.Key)))
-		entry.Cell, entry.Floor, entry.Generation = readCell(), d.readVarint(paxoslease.MaxCounter), d.readGeneration()
-		page.Entries = append(page.Entries, entry)
+	for page.entries = d.rest; len(d.rest) > 0; {
+		d.readRecoveryEntry()
 	}
 	if d.hasFailed {
 		return RecoveryPage{}, errors.New("the recovery page is malformed")

@@ -3,6 +3,7 @@ package wire
 import (
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
@@ -13,13 +14,16 @@ func FuzzRecoveryPage(f *testing.F) {
 	largest := RecoveryPage{
 		Incarnation: math.MaxUint64, PageCount: math.MaxUint32, HighestCounter: paxoslease.MaxCounter,
 		Cells: []CellEpoch{{placement.MaxCellCount - 1, math.MaxUint64}},
-		Entries: []RecoveryEntry{
-			{Key: placement.VolumeKey{1}, Cell: 2, Generation: paxoslease.Generation{Token: paxoslease.MaxCounter, Sequence: math.MaxUint64, IsSet: true}},
-			{Key: placement.VolumeKey{3}, Floor: paxoslease.MaxCounter},
-		},
+	}
+	entries := []RecoveryEntry{
+		{Key: placement.VolumeKey{1}, Cell: 2, Generation: paxoslease.Generation{Token: paxoslease.MaxCounter, Sequence: math.MaxUint64, IsSet: true}},
+		{Key: placement.VolumeKey{3}, Floor: paxoslease.MaxCounter},
+	}
+	for _, entry := range entries {
+		largest.AppendEntry(entry)
 	}
 	encoded := largest.Encode()
-	if decoded, err := DecodeRecoveryPage(encoded); err != nil || !reflect.DeepEqual(decoded, largest) {
+	if decoded, err := DecodeRecoveryPage(encoded); err != nil || !reflect.DeepEqual(decoded, largest) || !slices.Equal(slices.Collect(decoded.IterateEntries), entries) {
 		f.Fatalf("decoded %+v (%v), expected %+v", decoded, err, largest)
 	}
 	if _, err := DecodeRecoveryPage(encoded[:len(encoded)-1]); err == nil {

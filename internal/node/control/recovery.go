@@ -60,8 +60,8 @@ func (h *Handler) serveRecoveryPage(ctx context.Context, body []byte) ([]byte, e
 	if err := json.Unmarshal(body, &request); err != nil {
 		return nil, fmt.Errorf("decode the recovery request: %w", err)
 	}
-	if len(request.Cells) > wire.MaxRecoveryCellCount {
-		return nil, fmt.Errorf("the recovery request has %d cells, expected at most %d", len(request.Cells), wire.MaxRecoveryCellCount)
+	if len(request.Cells) > wire.MaxRecoveryCellCount || len(request.Digests) != len(request.Cells) {
+		return nil, fmt.Errorf("the recovery request has %d cells and %d digests, expected equal counts up to %d", len(request.Cells), len(request.Digests), wire.MaxRecoveryCellCount)
 	}
 	page, err := h.backend.ReadRecoveryPage(ctx, request)
 	return page.Encode(), err
