@@ -100,7 +100,7 @@ func TestPassWithEqualDigestsTakesOneRequestPerPeer(t *testing.T) {
 }
 
 func TestRecoveredGenerationRaisesFloors(t *testing.T) {
-	const sharedFloor, volumeFloor = 1000, 1 << 60
+	const sharedFloor, volumeFloor = 1000, paxoslease.MaxCounter - 1
 	c := newRecoveringCell(2)
 	c.members[1].RaiseFloor(sharedFloor)
 	c.members[1].RaiseVolumeFloors(map[placement.VolumeKey]uint64{makeKey(1): volumeFloor})
