@@ -78,7 +78,7 @@ func TestVolumeStateFollowsHolderAndStandby(t *testing.T) {
 	c.Block(from(c.b), withKind(wire.KindPropose))
 	c.b.Acquire(volume)
 	c.a.Stop()
-	c.waitForVolumeState(acceptor.VolumeLive)
+	c.waitForVolumeState(acceptor.VolumeOverdue)
 	c.waitForVolumeState(acceptor.VolumeAwaited)
 	c.b.Stop()
 	c.waitForVolumeState(acceptor.VolumeIdle)

@@ -15,7 +15,8 @@ type VolumeState uint8
 const (
 	VolumeIdle    VolumeState = iota // no acceptance is live, and no responsive server waits
 	VolumeAwaited                    // no acceptance is live, but a responsive server waits
-	VolumeLive                       // an acceptance is live, but has had no renewal, or its holder is unresponsive
+	VolumeLive                       // an acceptance is live, but has had no renewal, or its holder gets no replies
+	VolumeOverdue                    // an acceptance is live, but its holder has missed a heartbeat
 	VolumeRenewed                    // a responsive holder renews its term
 )
 
@@ -49,7 +50,10 @@ func (e *Engine) classifyRecord(now clock.Instant, stored *slot) (VolumeState, p
 		return VolumeIdle, 0
 	}
 	if g := e.store.getGroup(stored); g != nil && now < e.store.getExpiry(stored) {
-		if stored.hasRenewal() && e.sessions.isHeard(now, g.session) && !g.session.lacksRenewalReply {
+		if !e.sessions.isHeard(now, g.session) {
+			return VolumeOverdue, g.cell
+		}
+		if stored.hasRenewal() && !g.session.lacksRenewalReply {
 			return VolumeRenewed, g.cell
 		}
 		return VolumeLive, g.cell

@@ -48,8 +48,9 @@ func (a *application) newVolumeListCommand() *cobra.Command {
 		Use:   "list [--without-primary]",
 		Short: "Print the volumes of the inventory, or those without a primary",
 		Long: `Prints the ID and the name of each volume. --without-primary prints only those without a confirmed
-holder, with a third column: "free" if no lease exists, "unconfirmed" if a holder has records but
-does not answer, or "no_majority" if too few members of the cell answer. The last gives exit code 1.`,
+holder, with a third column: "free" if no lease exists, "overdue" if the holder has stopped renewing,
+"unconfirmed" if it renews at no majority and does not answer, or "no_majority" if too few members
+of the cell answer. The last gives exit code 1.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			view, err := a.openClusterView(command)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,13 +19,14 @@ type State uint8
 const (
 	StateHeld        State = iota // a majority of the cell gets a holder's renewals, or a holder has confirmed a lookup
 	StateFree                     // a voting majority has answered, and no member has a live record
+	StateOverdue                  // a voting majority has answered, and every member with a live record has missed its holder's heartbeats
 	StateUnconfirmed              // some member has a live record, but no holder has confirmed a lookup
 	StateNoMajority               // no holder is known, and no voting majority has answered this host
 	StateInUse                    // only for deletions: the volume has a holder or a standby
 )
 
 func (s State) String() string {
-	return [...]string{"held", "free", "unconfirmed", "no_majority", "in_use"}[s]
+	return [...]string{"held", "free", "overdue", "unconfirmed", "no_majority", "in_use"}[s]
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -42,7 +42,7 @@ type Finding struct {
 type Summary struct {
 	Path        string `json:"file"`
 	VolumeCount int    `json:"volume_count"`
-	// WithoutPrimaryCount counts StateFree and StateUnconfirmed, and UncheckedCount StateNoMajority.
+	// WithoutPrimaryCount counts StateFree to StateUnconfirmed, and UncheckedCount StateNoMajority.
 	WithoutPrimaryCount int `json:"without_primary_count"`
 	UncheckedCount      int `json:"unchecked_count"`
 }
@@ -68,14 +68,20 @@ type Report struct {
 	AcceptorErr error
 }
 
+// lookupBatchSize lets one holder answer a whole batch well within the timeout of a lookup.
+const lookupBatchSize = 8192
+
 // LookupFunc is volease.Client.LookupBatch.
 type LookupFunc func(context.Context, []placement.VolumeID) ([]volease.Holder, error)
 
-// hasRecordBit extends the memberSet of the members that get a volume's renewals. It is set if any member has a live record.
-const hasRecordBit = 1 << 31
+// These bits extend the memberSet of the members that get a volume's renewals. Any member can set them.
+const (
+	hasOverdueRecordBit = 1 << 30
+	hasOtherRecordBit   = 1 << 31
+)
 
 // CheckVolumes finds the volumes without a primary in the inventory at path. It compares the inventory with the keys
-// of the acceptors' live records, and looks up only the volumes that have some record, but no renewals at a majority.
+// of the acceptors' live records, and looks up only the volumes about which those leave a doubt.
 func (c *Cluster) CheckVolumes(ctx context.Context, path string, lookUpBatch LookupFunc) (Report, error) {
 	file := File{path, c.Map}
 	if err := file.checkExists(); err != nil {
@@ -100,74 +106,82 @@ func (c *Cluster) CheckVolumes(ctx context.Context, path string, lookUpBatch Loo
 	if err := tasks.Wait(); err != nil {
 		return Report{}, err
 	}
-	states := volumes.compareKeys(c.Map, results)
-	if err := volumes.confirmHolders(ctx, states, lookUpBatch); err != nil {
+	quorums := findQuorums(c.Map, results)
+	volumes.compareKeys(c.Map, results, quorums)
+	if err := volumes.confirmHolders(ctx, lookUpBatch); err != nil {
 		return Report{}, err
 	}
-	report := volumes.buildReport(states, findQuorums(c.Map, results))
+	report := volumes.buildReport(quorums)
 	report.Path, report.AcceptorErr = path, findFailure(c.Map, results)
 	return report, nil
 }
 
-// compareKeys returns StateHeld, StateFree or StateUnconfirmed for each volume.
-func (v volumeIndex) compareKeys(m *placement.Map, results []control.Result[answer[control.LiveKeys]]) []State {
-	evidence := make([]atomic.Uint32, len(v.ids))
-	control.CallEach(results, func(result control.Result[answer[control.LiveKeys]]) (struct{}, error) {
-		for key, isRenewed := range result.Value.value.All() {
-			if index, isListed := v.indexes[key]; isListed && isRenewed {
-				evidence[index].Or(hasRecordBit | result.Value.votes[v.refs[index].Cell])
-			} else if isListed {
-				evidence[index].Or(hasRecordBit)
+// compareKeys sets the state of each volume. StateUnconfirmed needs a lookup.
+func (v volumeIndex) compareKeys(m *placement.Map, results []control.Result[answer[control.LiveKeys]], quorums []bool) {
+	for _, result := range results {
+		for key, state := range result.Value.value.All() {
+			switch volume := v.findSlot(key); {
+			case !volume.isUsed:
+			case state == control.RecordRenewed:
+				volume.evidence |= hasOtherRecordBit | result.Value.votes[volume.Cell]
+			case state == control.RecordOverdue:
+				volume.evidence |= hasOverdueRecordBit
+			default:
+				volume.evidence |= hasOtherRecordBit
 			}
 		}
-		return struct{}{}, nil
-	})
-	states := make([]State, len(v.ids))
-	for index, ref := range v.refs {
-		if members := evidence[index].Load(); members == 0 {
-			states[index] = StateFree
-		} else if !hasQuorum(&m.Cells[ref.Cell], members) {
-			states[index] = StateUnconfirmed
+	}
+	for _, volume := range v.volumes {
+		switch {
+		case volume.evidence == 0:
+			volume.state = StateFree
+		case volume.evidence == hasOverdueRecordBit && quorums[volume.Cell]:
+			volume.state = StateOverdue
+		case !hasQuorum(&m.Cells[volume.Cell], volume.evidence):
+			volume.state = StateUnconfirmed
 		}
 	}
-	return states
 }
 
 // confirmHolders looks up the volumes with StateUnconfirmed, and sets StateHeld for those whose holder answers.
-func (v volumeIndex) confirmHolders(ctx context.Context, states []State, lookUpBatch LookupFunc) error {
+func (v volumeIndex) confirmHolders(ctx context.Context, lookUpBatch LookupFunc) error {
 	var ids []placement.VolumeID
-	for index, state := range states {
-		if state == StateUnconfirmed {
+	for index, volume := range v.volumes {
+		if volume.state == StateUnconfirmed {
 			ids = append(ids, v.ids[index])
 		}
 	}
-	for batch := range slices.Chunk(ids, volease.MaxLookupBatch) {
+	for batch := range slices.Chunk(ids, lookupBatchSize) {
 		holders, err := lookUpBatch(ctx, batch)
 		if err != nil {
 			return err
 		}
 		for index, holder := range holders {
 			if holder.Server != "" {
-				states[v.indexes[placement.GetVolumeKey(batch[index])]] = StateHeld
+				v.findSlot(placement.GetVolumeKey(batch[index])).state = StateHeld
 			}
 		}
 	}
 	return nil
 }
 
-func (v volumeIndex) buildReport(states []State, quorums []bool) Report {
+func (v volumeIndex) buildReport(quorums []bool) Report {
 	report := Report{Summary: Summary{VolumeCount: len(v.ids)}}
-	for index, state := range states {
+	for _, volume := range v.volumes {
 		switch {
-		case state == StateHeld:
-			continue
-		case quorums[v.refs[index].Cell]:
+		case volume.state == StateHeld:
+		case quorums[volume.Cell]:
 			report.WithoutPrimaryCount++
 		default:
-			state = StateNoMajority
+			volume.state = StateNoMajority
 			report.UncheckedCount++
 		}
-		report.Findings = append(report.Findings, Finding{v.ids[index], state})
+	}
+	report.Findings = make([]Finding, 0, report.WithoutPrimaryCount+report.UncheckedCount)
+	for index, volume := range v.volumes {
+		if volume.state != StateHeld {
+			report.Findings = append(report.Findings, Finding{v.ids[index], volume.state})
+		}
 	}
 	return report
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
-// buildAnswers has one letter of records for each member: "r" for a renewed record of key, "l" for another live one,
+// buildAnswers has one letter of records for each member: "r" for a renewed record of key, "d" for an overdue one, "l" for another live one,
 // "-" for none, "w" for none during the restart wait, "o" for none under an old map, and "x" for no answer.
 func buildAnswers(m *placement.Map, key placement.VolumeKey, records string) (results []control.Result[answer[control.LiveKeys]]) {
 	for index, letter := range records {
@@ -22,8 +22,9 @@ func buildAnswers(m *placement.Map, key placement.VolumeKey, records string) (re
 			status.State = control.StateRestartWait
 		case 'o':
 			status.MapVersion--
-		case 'r', 'l':
-			keys = keys.AppendKey(placement.VolumeKey{}, true).AppendKey(key, letter == 'r')
+		case 'r', 'l', 'd':
+			state := map[rune]control.RecordState{'r': control.RecordRenewed, 'l': control.RecordLive, 'd': control.RecordOverdue}[letter]
+			keys = keys.AppendKey(placement.VolumeKey{}, control.RecordRenewed).AppendKey(key, state)
 		}
 		results = append(results, control.Result[answer[control.LiveKeys]]{Value: answer[control.LiveKeys]{value: keys, votes: listVotes(m, status)}})
 	}
@@ -43,6 +44,9 @@ func TestCheckClaimsOnlyWhatVotingMajorityOrHolderConfirms(t *testing.T) {
 		{"--www", "none", StateNoMajority},
 		{"--ooo", "none", StateNoMajority},
 		{"rr---", "", StateUnconfirmed},
+		{"ddd-x", "none", StateOverdue},
+		{"ddddl", "b", StateHeld},
+		{"ddxxx", "a", StateHeld},
 		{"lllll", "", StateUnconfirmed},
 		{"lll--", "a", StateHeld},
 		{"rrwww", "a", StateHeld},
@@ -61,13 +65,14 @@ func TestCheckClaimsOnlyWhatVotingMajorityOrHolderConfirms(t *testing.T) {
 		volumes, err := newVolumeIndex(file.Map, []placement.VolumeID{id, id})
 		requireNoError(t, err)
 		results := buildAnswers(file.Map, placement.GetVolumeKey(id), test.records)
-		states := volumes.compareKeys(file.Map, results)
+		quorums := findQuorums(file.Map, results)
+		volumes.compareKeys(file.Map, results, quorums)
 		lookupCount := 0
-		requireNoError(t, volumes.confirmHolders(t.Context(), states, func(context.Context, []placement.VolumeID) ([]volease.Holder, error) {
+		requireNoError(t, volumes.confirmHolders(t.Context(), func(context.Context, []placement.VolumeID) ([]volease.Holder, error) {
 			lookupCount++
 			return []volease.Holder{{Server: test.holder}}, nil
 		}))
-		report := volumes.buildReport(states, findQuorums(file.Map, results))
+		report := volumes.buildReport(quorums)
 		if actual := append(report.Findings, Finding{})[0].State; actual != test.expected || report.VolumeCount != 1 || (lookupCount == 0) != (test.holder == "none") {
 			t.Errorf("%s: state = %v after %d lookups, expected %v", test.records, actual, lookupCount, test.expected)
 		}

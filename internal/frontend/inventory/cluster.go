@@ -109,27 +109,3 @@ func findFailure[T any](m *placement.Map, results []control.Result[T]) error {
 	}
 	return nil
 }
-
-// volumeIndex finds the volumes of a list by their keys.
-type volumeIndex struct {
-	// ids has no duplicates, and refs has one element for each.
-	ids     []placement.VolumeID
-	refs    []placement.VolumeRef
-	indexes map[placement.VolumeKey]int32
-}
-
-// newVolumeIndex overwrites ids.
-func newVolumeIndex(m *placement.Map, ids []placement.VolumeID) (volumeIndex, error) {
-	v := volumeIndex{ids[:0], make([]placement.VolumeRef, 0, len(ids)), make(map[placement.VolumeKey]int32, len(ids))}
-	for _, id := range ids {
-		ref, err := m.Resolve(id)
-		if err != nil {
-			return v, err
-		}
-		if _, isDuplicate := v.indexes[ref.Key]; !isDuplicate {
-			v.indexes[ref.Key] = int32(len(v.ids))
-			v.ids, v.refs = append(v.ids, id), append(v.refs, ref)
-		}
-	}
-	return v, nil
-}

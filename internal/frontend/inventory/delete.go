@@ -99,7 +99,7 @@ func (c *Cluster) DeleteVolumes(ctx context.Context, path string, ids []placemen
 		return Deletion{}, err
 	}
 	results, err := callAcceptors(ctx, c, func(member placement.Acceptor) (idleKeys []placement.VolumeKey, err error) {
-		err = c.sendKeys(member, volumes.refs, func(keys []placement.VolumeKey) error {
+		err = c.sendKeys(member, volumes.volumes, func(keys []placement.VolumeKey) error {
 			selected, err := c.Client.SelectIdleKeys(ctx, member, keys)
 			idleKeys = append(idleKeys, selected...)
 			return err
@@ -127,7 +127,7 @@ func (c *Cluster) DeleteVolumes(ctx context.Context, path string, ids []placemen
 }
 
 // sendKeys calls send with batches of the keys of those volumes whose cells have member.
-func (c *Cluster) sendKeys(member placement.Acceptor, volumes []placement.VolumeRef, send func([]placement.VolumeKey) error) error {
+func (c *Cluster) sendKeys(member placement.Acceptor, volumes []*indexedVolume, send func([]placement.VolumeKey) error) error {
 	var keys []placement.VolumeKey
 	for _, volume := range volumes {
 		if c.Map.Cells[volume.Cell].HasMember(member.ID) {
@@ -143,21 +143,20 @@ func (c *Cluster) sendKeys(member placement.Acceptor, volumes []placement.Volume
 }
 
 // selectIdleVolumes needs only a majority, because that intersects every holder's, while a minority can have missed a release.
-func (v volumeIndex) selectIdleVolumes(m *placement.Map, results []control.Result[answer[[]placement.VolumeKey]]) (idle []placement.VolumeRef, others []Finding) {
-	idleAt := make([]memberSet, len(v.ids))
+func (v volumeIndex) selectIdleVolumes(m *placement.Map, results []control.Result[answer[[]placement.VolumeKey]]) (idle []*indexedVolume, others []Finding) {
 	for _, result := range results {
 		for _, key := range result.Value.value {
-			if index, isListed := v.indexes[key]; isListed {
-				idleAt[index] |= result.Value.votes[v.refs[index].Cell]
+			if volume := v.findSlot(key); volume.isUsed {
+				volume.evidence |= result.Value.votes[volume.Cell]
 			}
 		}
 	}
 	quorums := findQuorums(m, results)
-	for index, ref := range v.refs {
+	for index, volume := range v.volumes {
 		switch {
-		case hasQuorum(&m.Cells[ref.Cell], idleAt[index]):
-			idle = append(idle, ref)
-		case quorums[ref.Cell]:
+		case hasQuorum(&m.Cells[volume.Cell], volume.evidence):
+			idle = append(idle, volume)
+		case quorums[volume.Cell]:
 			others = append(others, Finding{v.ids[index], StateInUse})
 		default:
 			others = append(others, Finding{v.ids[index], StateNoMajority})
@@ -166,7 +165,7 @@ func (v volumeIndex) selectIdleVolumes(m *placement.Map, results []control.Resul
 	return idle, others
 }
 
-func (f File) removeVolumes(ctx context.Context, volumes []placement.VolumeRef) (removedCount int, err error) {
+func (f File) removeVolumes(ctx context.Context, volumes []*indexedVolume) (removedCount int, err error) {
 	if len(volumes) == 0 || errors.Is(f.checkExists(), ErrNoInventory) {
 		return 0, ctx.Err()
 	}

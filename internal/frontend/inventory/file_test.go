@@ -15,7 +15,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -128,7 +128,7 @@ func TestChangesKeepColumnsAndCommentsOfEditedInventory(t *testing.T) {
 		requireNoError(t, os.WriteFile(file.Path, []byte(content), 0o600))
 		added := createVolume(t, file, "added; 1")
 		requireIDs(t, file, deleted, createVolume(t, file, "kept"), added)
-		removedCount, err := file.removeVolumes(t.Context(), []placement.VolumeRef{{Key: placement.GetVolumeKey(deleted)}, {}})
+		removedCount, err := file.removeVolumes(t.Context(), []*indexedVolume{{VolumeRef: placement.VolumeRef{Key: placement.GetVolumeKey(deleted)}}, {}})
 		requireNoError(t, err)
 		requireIDs(t, file, kept, added)
 		if actual := readIDFile(t, file); removedCount != 1 || !strings.Contains(actual, "alice") || !strings.HasPrefix(actual, "# eu1\nName") {

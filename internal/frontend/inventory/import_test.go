@@ -16,7 +16,7 @@ import (
 
 const sampleList = "disk-1,p0/r0,p0/r1\n\"tenant, disk 2\",p1/r0\n"
 
-func buildMap(t *testing.T, clusterID byte, podCount int) *placement.Map {
+func buildMap(t testing.TB, clusterID byte, podCount int) *placement.Map {
 	t.Helper()
 	var topology placement.Topology
 	for index := range 5 * max(1, podCount) {

@@ -66,13 +66,16 @@ func (n *Node) CountAwaitedVolumes(ctx context.Context) (map[placement.CellID]in
 	return counts, err
 }
 
-func (b backend) ListLiveKeys(ctx context.Context) (keys control.LiveKeys, err error) {
-	err = b.node.scanVolumes(ctx, func(volume placement.VolumeRef, state acceptor.VolumeState) {
+// ListLiveKeys orders the keys by their first byte, which keeps the receiver's accesses to its index in the CPU's cache.
+func (b backend) ListLiveKeys(ctx context.Context) (control.LiveKeys, error) {
+	recordStates := [...]control.RecordState{acceptor.VolumeLive: control.RecordLive, acceptor.VolumeRenewed: control.RecordRenewed, acceptor.VolumeOverdue: control.RecordOverdue}
+	var buckets [256]control.LiveKeys
+	err := b.node.scanVolumes(ctx, func(volume placement.VolumeRef, state acceptor.VolumeState) {
 		if state != acceptor.VolumeAwaited {
-			keys = keys.AppendKey(volume.Key, state == acceptor.VolumeRenewed)
+			buckets[volume.Key[0]] = buckets[volume.Key[0]].AppendKey(volume.Key, recordStates[state])
 		}
 	})
-	return keys, err
+	return slices.Concat(buckets[:]...), err
 }
 
 func (b backend) SelectIdleKeys(ctx context.Context, keys []placement.VolumeKey) ([]placement.VolumeKey, error) {

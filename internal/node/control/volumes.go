@@ -31,21 +31,28 @@ type VolumeBackend interface {
 	DeleteVolumes(ctx context.Context, keys []placement.VolumeKey) error
 }
 
-// LiveKeys has the key of each live record of an acceptor, followed by 1 if a responsive holder renews it, and otherwise 0.
+// RecordState describes the holder of a live record.
+type RecordState byte
+
+// The values of RecordState.
+const (
+	RecordLive    RecordState = iota // it is responsive, but has not renewed the record or gets no replies
+	RecordRenewed                    // it renews the record
+	RecordOverdue                    // it has missed a heartbeat
+)
+
+// LiveKeys has the key and the RecordState of each live record of an acceptor.
 type LiveKeys []byte
 
 // AppendKey returns k with one more record.
-func (k LiveKeys) AppendKey(key placement.VolumeKey, isRenewed bool) LiveKeys {
-	if k = append(k, key[:]...); isRenewed {
-		return append(k, 1)
-	}
-	return append(k, 0)
+func (k LiveKeys) AppendKey(key placement.VolumeKey, state RecordState) LiveKeys {
+	return append(append(k, key[:]...), byte(state))
 }
 
 // All yields the arguments of each call of AppendKey.
-func (k LiveKeys) All() iter.Seq2[placement.VolumeKey, bool] {
-	return func(yield func(placement.VolumeKey, bool) bool) {
-		for rest := k; len(rest) >= liveKeySize && yield(placement.VolumeKey(rest), rest[volumeKeySize] == 1); {
+func (k LiveKeys) All() iter.Seq2[placement.VolumeKey, RecordState] {
+	return func(yield func(placement.VolumeKey, RecordState) bool) {
+		for rest := k; len(rest) >= liveKeySize && yield(placement.VolumeKey(rest), RecordState(rest[volumeKeySize])); {
 			rest = rest[liveKeySize:]
 		}
 	}
