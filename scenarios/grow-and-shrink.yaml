@@ -3,7 +3,7 @@ name: grow-and-shrink
 summary: Racks are added and a rack and a pod are retired during loss, a rollout and a partition that cuts off the operator.
 seed: 110
 start: warm
-duration_s: 100
+duration_s: 150
 topology:
   zones: [{name: a, pods: [{count: 3, racks: [4, 4, 4, 4, 4]}]}]
   vms: 400

@@ -3,7 +3,7 @@ name: retire-pod
 summary: A rack is added to one pod, and all servers and acceptors of another pod are retired.
 seed: 22
 start: warm
-duration_s: 55
+duration_s: 120
 topology:
   zones: [{name: a, pods: [{count: 3, racks: [4, 4, 4, 4]}]}]
   vms: 400

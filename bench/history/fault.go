@@ -14,8 +14,8 @@ const (
 	FaultPartition FaultKind = "partition" // Sides
 	FaultLink      FaultKind = "link"      // From, To, BothWays, Impairment
 	FaultHold      FaultKind = "hold"      // From, To, BothWays
-	// FaultCatchUp is not an event. The acceptors of Hosts may not vote (C4), because other faults
-	// keep them from the peers or the map that they need.
+	// FaultCatchUp is not an event. The acceptors of Hosts may not vote (M2), because other faults
+	// keep them from the enrolment or the map that they need.
 	FaultCatchUp FaultKind = "catch_up"
 )
 

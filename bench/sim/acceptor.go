@@ -2,14 +2,16 @@ package sim
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/history"
 	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
 	"github.com/jinhae-cloud/volease/internal/engine/tokenfloor"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
+	"github.com/jinhae-cloud/volease/internal/membership/controller"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
@@ -18,25 +20,25 @@ const (
 	// diskWriteDuration is the time to store a map durably. A process that stops earlier leaves
 	// the previous map.
 	diskWriteDuration = 10 * time.Millisecond
-	// maxCompareInterval is the longest pause between two rounds of the catch-up.
-	maxCompareInterval = time.Second
-	// maxPushDelay is one pass of `map push --follow` that waits for an unreachable acceptor, and its pause.
-	maxPushDelay = exchangeTimeout + reconfig.PushInterval
-	// blockageTimeout ends a blockage without a further failed exchange, so that it cannot excuse an
-	// acceptor that has stopped trying.
-	blockageTimeout = exchangeTimeout + maxCompareInterval
+	// blockageInterval is how often an acceptor that casts no vote checks whether it is blocked.
+	blockageInterval = 500 * time.Millisecond
+	// blockageTimeout is how long a blockage outlasts its cause: one step of the controller that waits for an unreachable
+	// acceptor, and its pause.
+	blockageTimeout = exchangeTimeout + stepInterval
 )
 
-// acceptorProcess is one incarnation of an acceptor. It drives reconfig.CatchUp in world context.
+// acceptorProcess is one incarnation of an acceptor. It drives its host's consensus.State in world context.
 type acceptorProcess struct {
 	host        *host
+	id          placement.MemberID
 	incarnation uint64
 	engine      *acceptor.Engine
 	keeper      *tokenfloor.Keeper
-	catchUp     *reconfig.CatchUp
 	fetcher     mapFetcher
+	current     consensus.MapID
+	drain       consensus.Drain
 
-	hasVoted, isComparing, isWriting bool
+	hasVoted bool
 	// blockage is the open history.FaultCatchUp, or nil.
 	blockage *history.FaultID
 	// failureCount counts the exchanges that began or prolonged a blockage.
@@ -46,10 +48,10 @@ type acceptorProcess struct {
 func startAcceptor(h *host) *acceptorProcess {
 	s := h.sim
 	id := s.cluster.GetAcceptor(h.index).ID
-	p := &acceptorProcess{host: h, incarnation: h.random.Uint64() | 1, catchUp: reconfig.NewCatchUp(id, h.acceptorMap, h.isMapProvisional)}
+	p := &acceptorProcess{host: h, id: id, incarnation: h.random.Uint64() | 1}
 	p.fetcher = mapFetcher{
 		host: h, node: h.acceptorNode, isRunning: p.isRunning, seeds: h.listSeeds(),
-		getMap: p.catchUp.GetMap, setMap: p.observeMap, onFailure: p.beginBlockage,
+		getMap: p.getMap, setMap: p.observeMap, onFailure: p.beginBlockage,
 	}
 	h.recorder.RecordStart(h.getTime(), history.HostID(h.index), history.RoleAcceptor)
 	p.engine = acceptor.New(acceptor.Config{
@@ -60,17 +62,19 @@ func startAcceptor(h *host) *acceptorProcess {
 		ID: id, Engine: p.engine, StartedAt: h.machine.Now(), ReadWallClock: h.readWallClock, AskPeer: p.requestFloorReport,
 	})
 	h.acceptorNode.Start(p.keeper)
-	if h.acceptorMap == nil {
+	if p.getMap() == nil {
 		p.fetcher.policy.RequestSearch()
 		p.fetcher.runSearch()
 	} else {
-		p.applyCatchUp()
+		p.enforceMap()
 	}
-	if p.catchUp.IsProvisional() {
-		h.runWhenActive(maxPushDelay, p.isRunning, p.receivePush)
-	}
+	p.watchEnrolment()
 	return p
 }
+
+func (p *acceptorProcess) getMap() *placement.Map { return p.host.acceptorState.Current.Map }
+
+func (p *acceptorProcess) isEnrolled() bool { return p.host.acceptorState.IsEnrolled(p.id) }
 
 func (p *acceptorProcess) isRunning() bool { return p.host.acceptor == p }
 
@@ -96,92 +100,80 @@ func (p *acceptorProcess) observeNewerMap(version uint64) {
 }
 
 func (p *acceptorProcess) observeMap(m *placement.Map) {
-	p.host.sim.fail(p.catchUp.ObserveMap(m))
-	p.applyCatchUp()
+	p.host.runWhenActive(diskWriteDuration, p.isRunning, func() {
+		next, _, err := p.host.acceptorState.AdoptMap(p.host.sim.operator.chain[m.Version])
+		p.host.sim.fail(err)
+		p.storeState(next)
+	})
 }
 
-// receivePush models a repeated `map push` for a wiped acceptor. The others get no push, so that their
-// catch-up is tested without it.
-func (p *acceptorProcess) receivePush() {
-	s := p.host.sim
-	if s.operator.connectToAcceptor(p.host.index) == nil {
-		p.host.runWhenActive(maxPushDelay, p.isRunning, p.receivePush)
-		return
+func (p *acceptorProcess) handleRequest(request consensus.Request) consensus.Reply {
+	next, _, reply := p.host.acceptorState.HandleRequest(p.id, p.host.sim.cluster.PublicKey, request)
+	p.storeState(next)
+	return reply
+}
+
+func (p *acceptorProcess) storeState(next consensus.State) {
+	operator, previous := p.host.sim.operator, p.getMap()
+	next.Current = operator.chain[getVersion(next.Current.Map)] // All nodes share one copy of each version.
+	if p.host.acceptorState = next; p.getMap() != previous {
+		p.enforceMap()
+		operator.recordPublishedCells()
 	}
-	s.fail(p.catchUp.ObservePush(s.operator.head))
-	p.applyCatchUp()
 }
 
-// applyCatchUp configures the engine, and then starts what the catch-up still needs.
-func (p *acceptorProcess) applyCatchUp() {
-	p.keeper.Configure(p.host.machine.Now(), p.catchUp.GetMap(), p.catchUp.ListVotingCells())
+func (p *acceptorProcess) enforceMap() {
+	m, now := p.getMap(), p.host.machine.Now()
+	var votingCells []placement.CellID
+	for cell := range placement.CellID(len(m.Cells)) {
+		if p.votesIn(cell) {
+			votingCells = append(votingCells, cell)
+		}
+	}
+	p.keeper.Configure(now, m, votingCells)
 	p.host.acceptorNode.Submit(func(clock.Instant) {}) // Advance follows every task.
-	p.storeMap()
-	if p.blockage != nil && !p.isBlocked() {
+	p.current = consensus.ComputeMapID(m)
+	p.drain.ObserveMap(now, m)
+	if p.blockage != nil && !p.lacksVote() {
 		p.endBlockage()
 	}
-	if !p.isComparing && len(p.catchUp.ListPendingPeers()) > 0 {
-		p.isComparing = true
-		p.scheduleComparison(0)
-	}
 }
 
-func (p *acceptorProcess) storeMap() {
-	m := p.catchUp.GetMapToStore()
-	if p.isWriting {
-		return
-	}
-	if m == nil || p.catchUp.IsProvisional() {
-		p.host.isMapProvisional = p.catchUp.IsProvisional()
-	}
-	if m == nil {
-		return
-	}
-	p.isWriting = true
-	p.host.runWhenActive(diskWriteDuration, p.isRunning, func() {
-		p.host.acceptorMap, p.isWriting = m, false
-		p.catchUp.MarkStored(m)
-		p.host.sim.operator.recordPublishedCells()
-		p.applyCatchUp()
-	})
+func (p *acceptorProcess) votesIn(cell placement.CellID) bool {
+	return p.isEnrolled() && int(cell) < len(p.getMap().Cells) && p.getMap().Cells[cell].HasMember(p.id)
 }
 
-// scheduleComparison asks the pending peers for their versions after pause (C4).
-func (p *acceptorProcess) scheduleComparison(pause time.Duration) {
-	s := p.host.sim
-	p.host.runWhenActive(pause+s.getExchangeDuration(), p.isRunning, func() {
-		for _, index := range s.cluster.ListMemberHosts(p.catchUp.ListPendingPeers()) {
-			peer := s.connectToAcceptor(p.host.index, index)
-			if peer == nil || peer.catchUp.GetStoredMap() == nil {
-				continue
-			}
-			// Whichever of the two has the older map fetches the other's.
-			if own := p.catchUp.GetMap(); getVersion(own) > getVersion(peer.catchUp.GetMap()) {
-				peer.host.runWhenActive(s.getExchangeDuration(), peer.isRunning, func() { peer.observeMap(own) })
-			}
-			s.fail(p.catchUp.ObserveMap(peer.catchUp.GetMap()))
-			p.catchUp.ObserveReport(s.cluster.GetAcceptor(index).ID, peer.catchUp.GetStoredMap().Version)
+// lacksVote reports whether the newest map has the acceptor in a cell in which its own map gives it no vote.
+func (p *acceptorProcess) lacksVote() bool {
+	for index, cell := range p.host.sim.operator.head.Cells {
+		if cell.HasMember(p.id) && !p.votesIn(placement.CellID(index)) {
+			return true
 		}
-		p.applyCatchUp()
-		p.beginBlockage()
-		if p.isComparing = len(p.catchUp.ListPendingPeers()) > 0; p.isComparing {
-			p.scheduleComparison(min(2*pause+maxCompareInterval/10, maxCompareInterval))
+	}
+	return false
+}
+
+func (p *acceptorProcess) watchEnrolment() {
+	p.host.runWhenActive(blockageInterval, p.isRunning, func() {
+		if !p.isEnrolled() {
+			p.beginBlockage()
+			p.watchEnrolment()
 		}
 	})
 }
 
-// isBlocked reports whether the acceptor cannot vote in a cell that has no available majority. A
-// member is unavailable while it is unreachable, and after a wipe until receivePush.
+// isBlocked reports whether faults keep the acceptor from a vote. Its enrolment needs the controller to reach it and a majority
+// of all acceptors (M2). An enrolled one that lacks a map is blocked in the cells of which it reaches no majority.
 func (p *acceptorProcess) isBlocked() bool {
 	s := p.host.sim
-	id := s.cluster.GetAcceptor(p.host.index).ID
+	if !p.isEnrolled() {
+		return !s.operator.canEnrol(p)
+	}
 	isAvailable := func(member placement.MemberID) bool {
-		host := s.cluster.ListMemberHosts([]placement.MemberID{member})[0]
-		peer := s.connectToAcceptor(p.host.index, host)
-		return peer != nil && !peer.catchUp.IsProvisional()
+		return s.connectToAcceptor(p.host.index, s.cluster.ListMemberHosts([]placement.MemberID{member})[0]) != nil
 	}
 	for index, cell := range s.operator.head.Cells {
-		if cell.HasMember(id) && !p.catchUp.CanVote(placement.CellID(index)) && !reconfig.HasQuorum(cell, isAvailable) {
+		if cell.HasMember(p.id) && !p.votesIn(placement.CellID(index)) && !consensus.HasQuorum(cell, isAvailable) {
 			return true
 		}
 	}
@@ -215,13 +207,15 @@ func (p *acceptorProcess) endBlockage() {
 	}
 }
 
-func (p *acceptorProcess) buildReport() reconfig.Report {
-	status := p.engine.GetStatus(p.host.machine.Now())
-	report := reconfig.Report{
-		Incarnation: p.incarnation, IsPushed: p.catchUp.IsPushed(), RestartWaitLeft: status.RestartWaitLeft, UnrecoveredCells: status.UnrecoveredCells,
-	}
-	if stored := p.catchUp.GetStoredMap(); stored != nil {
-		report.StoredVersion, report.StoredHash = stored.Version, p.host.sim.operator.hashes[stored.Version]
+func (p *acceptorProcess) buildReport() controller.Report {
+	report := controller.Report{DirectoryID: p.host.acceptorState.DirectoryID, Current: p.current, Drained: p.drain.GetDrained(p.host.machine.Now())}
+	if p.getRestartWaitLeft() > 0 {
+		report.Problem = "is in its restart wait"
 	}
 	return report
+}
+
+func (p *acceptorProcess) isReadyIn(m *placement.Map, cell placement.CellID) bool {
+	status := p.engine.GetStatus(p.host.machine.Now())
+	return p.votesIn(cell) && p.current.Version >= m.Cells[cell].Epoch && status.RestartWaitLeft == 0 && !slices.Contains(status.UnrecoveredCells, cell)
 }

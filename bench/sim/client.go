@@ -26,7 +26,7 @@ type client struct {
 }
 
 func (c *client) open(h *host, isRunning func() bool, onDeadline func(*proposer.Claim, clock.Instant)) {
-	c.host, c.clusterMap = h, h.sim.cluster.InitialMap
+	c.host, c.clusterMap = h, h.sim.operator.startedMap
 	c.fetcher = mapFetcher{
 		host: h, node: h.clientNode, isRunning: isRunning, seeds: h.listSeeds(),
 		getMap: func() *placement.Map { return c.clusterMap },

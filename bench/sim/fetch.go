@@ -132,7 +132,7 @@ func (f *mapFetcher) findNewerMap(addresses []string) (newer *placement.Map, dur
 		peer := s.connectToAcceptor(f.host.index, s.findHost(netip.MustParseAddrPort(address)).index)
 		if peer == nil {
 			exchange = exchangeTimeout
-		} else if m := peer.catchUp.GetMap(); getVersion(m) > getVersion(f.getMap()) {
+		} else if m := peer.getMap(); getVersion(m) > getVersion(f.getMap()) {
 			return m, startDelay + exchange
 		}
 		duration = max(duration, startDelay+exchange)

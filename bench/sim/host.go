@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
 	"github.com/jinhae-cloud/volease/bench/sim/kernel"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
-	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 	"github.com/jinhae-cloud/volease/internal/node/ownerfile"
@@ -36,14 +37,13 @@ type host struct {
 	// wallOffset is the error of the wall clock.
 	wallOffset time.Duration
 
-	// acceptorMap is the content of the acceptor's state directory.
-	acceptorMap *placement.Map
-	// isMapProvisional is the directory's mark (C4).
-	isMapProvisional bool
+	// acceptorState is the content of the acceptor's state directory, and directoryCount the number of those that it has had.
+	acceptorState  consensus.State
+	directoryCount uint32
 	// owners is the content of the server's owner file.
 	owners        []paxoslease.Owner
 	clientKeyring *keyring.Keyring
-	// isDecommissioned is set once the operator has stated that the acceptor is off (C3, C6).
+	// isDecommissioned is set once the operator has stated that the acceptor is lost (M7).
 	isDecommissioned bool
 
 	// A process is nil while it is not running. acceptorNode is nil without an acceptor.
@@ -62,6 +62,7 @@ func newHost(s *simulation, index int32, shard int) *host {
 		random: scenario.NewRandom(s.scenario.Seed, "simulated host", uint64(index)), clientKeyring: s.cluster.Keyring,
 	}
 	h.wallOffset = h.layout.WallOffset
+	h.wipeDirectory()
 	h.clientNode = h.machine.AddNode(getAddress(index, clientPort))
 	if h.layout.HasAcceptor {
 		h.acceptorNode = h.machine.AddNode(getAddress(index, acceptorPort))
@@ -75,6 +76,12 @@ func newHost(s *simulation, index int32, shard int) *host {
 	h.machine.SetClockRate(h.layout.ClockPPM)
 	h.recordClock()
 	return h
+}
+
+func (h *host) wipeDirectory() {
+	h.directoryCount++
+	h.acceptorState = consensus.State{}
+	binary.BigEndian.PutUint64(h.acceptorState.DirectoryID[:], uint64(h.index)<<32|uint64(h.directoryCount))
 }
 
 func (h *host) getTime() history.Time { return history.Time(h.machine.GetTime()) }
@@ -107,7 +114,7 @@ func (h *host) start(command director.Command) {
 		h.recordClock()
 	}
 	if command.WipesDisk {
-		h.acceptorMap = nil
+		h.wipeDirectory()
 	}
 	if h.acceptorNode != nil && !h.isDecommissioned {
 		h.acceptor = startAcceptor(h)

@@ -6,26 +6,37 @@ import (
 	"iter"
 	"time"
 
+	"github.com/jinhae-cloud/volease/bench/scenario"
 	"github.com/jinhae-cloud/volease/bench/scenario/cluster"
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
+	"github.com/jinhae-cloud/volease/internal/membership/controller"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+const (
+	stepInterval = time.Second
+	// controllerTimeout is the time that an unreachable acceptor costs a call that waits for it.
+	controllerTimeout = time.Second
 )
 
 var errRunEnded = errors.New("the run has ended")
 
 // change adds or retires the acceptors of hosts.
 type change struct {
-	hosts        []int32
-	isRetirement bool
+	hosts                    []int32
+	isRetirement, isDeclared bool
 }
 
-// operator applies changes of the map one at a time, with reconfig.Apply as a coroutine in world
-// context. It is also the map store. It connects from the fleet's last host, as in process mode.
+// operator runs the cluster's only controller as a coroutine in world context, and gives it one change of the topology at a
+// time. It connects from the fleet's last host, as in process mode.
 type operator struct {
-	sim  *simulation
-	head *placement.Map
-	// hashes is indexed by version, and cellHosts by the cells of head.
-	hashes    map[uint64][32]byte
+	sim        *simulation
+	controller *controller.Controller
+	// startedMap is the version that enrols the initial acceptors.
+	startedMap, head *placement.Map
+	// chain is indexed by version, and cellHosts by the cells of head.
+	chain     map[uint64]placement.SignedMap
 	cellHosts [][]int32
 	isMember  []bool
 	cells     *cluster.CellRecorder
@@ -34,37 +45,43 @@ type operator struct {
 	changes []change
 	// wait suspends the coroutine for a duration. It returns false if the run has ended.
 	wait func(time.Duration) bool
-	stop func()
 }
 
-func newOperator(s *simulation) *operator {
-	o := &operator{sim: s, hashes: map[uint64][32]byte{}, cells: s.cluster.NewCellRecorder(s.recorders[0]), stop: func() {}}
+func newOperator(s *simulation) (*operator, error) {
+	started, err := s.cluster.InitialMap.DeriveNext(func(next *placement.Map) {
+		next.Membership.Signer = placement.DeriveSigner(s.cluster.SigningKey)
+		for _, acceptor := range next.Acceptors {
+			next.Membership.States[acceptor.ID] = placement.AcceptorState{DirectoryID: s.findHost(acceptor.Address).acceptorState.DirectoryID}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	o := &operator{sim: s, startedMap: started, chain: map[uint64]placement.SignedMap{}, cells: s.cluster.NewCellRecorder(s.recorders[0])}
 	for _, host := range s.layout.Hosts {
 		o.isMember = append(o.isMember, !host.IsAdded)
 	}
-	o.setHead(s.cluster.InitialMap)
-	return o
-}
-
-func (o *operator) setHead(m *placement.Map) {
-	s := o.sim
-	o.head, o.hashes[m.Version], o.cellHosts = m, m.ComputeHash(), nil
-	for _, cell := range m.Cells {
-		o.cellHosts = append(o.cellHosts, s.cluster.ListMemberHosts(cell.Members))
-	}
-	o.cells.ObserveCommit(s.getTime(), m)
+	o.controller = controller.New(controller.Config{
+		Environment: o, SigningKey: s.cluster.SigningKey, TrustedKeys: s.cluster.PublicKey, Random: scenario.NewRandom(s.scenario.Seed, "controller", 0),
+		Map: placement.SignedMap{Map: started, Document: placement.SignMap(started, s.cluster.SigningKey)}, IsEphemeral: true,
+	})
+	o.cells.ObserveCommit(s.getTime(), s.cluster.InitialMap)
+	return o, o.StoreMap(o.controller.GetMap())
 }
 
 func (o *operator) recordPublishedCells() {
-	o.cells.RecordPublishedCells(o.sim.getTime(), func(host int32) uint64 { return getVersion(o.sim.hosts[host].acceptorMap) })
+	o.cells.RecordPublishedCells(o.sim.getTime(), func(host int32) uint64 { return getVersion(o.sim.hosts[host].acceptorState.Current.Map) })
 }
 
-func (o *operator) addChange(added change) {
-	if o.changes = append(o.changes, added); len(o.changes) > 1 {
-		return
-	}
-	var resume func() (time.Duration, bool)
-	resume, o.stop = iter.Pull(o.applyChanges)
+func (o *operator) addChange(added change) { o.changes = append(o.changes, added) }
+
+func (o *operator) startController() (stop func()) {
+	resume, stop := iter.Pull(func(wait func(time.Duration) bool) {
+		o.wait = wait
+		if err := o.runController(); !errors.Is(err, errRunEnded) {
+			o.sim.fail(fmt.Errorf("change the cluster map: %w", err))
+		}
+	})
 	var step func()
 	step = func() {
 		if delay, isSuspended := resume(); isSuspended {
@@ -72,51 +89,71 @@ func (o *operator) addChange(added change) {
 		}
 	}
 	o.sim.schedule(0, step)
+	return stop
 }
 
-func (o *operator) applyChanges(wait func(time.Duration) bool) {
-	s := o.sim
-	for o.wait = wait; len(o.changes) > 0; o.changes = o.changes[1:] {
-		current := o.changes[0]
-		if err := o.applyChange(current); err != nil {
-			s.fail(fmt.Errorf("change the cluster map: %w", err))
-			return
+func (o *operator) runController() error {
+	for {
+		status, err := o.runStep()
+		if err != nil && !isTransient(err) {
+			return err
 		}
-		if current.isRetirement {
-			s.director.FinishRetirement(s.world.Now()-s.origin, s, current.hosts)
+		if status.Action != "" {
+			o.sim.printProgress("-- map version %d: %v", status.Map.Version, status)
+		} else if err := o.Sleep(stepInterval); err != nil {
+			return err
 		}
 	}
 }
 
-func (o *operator) applyChange(current change) error {
+// isTransient reports whether err can end with the faults.
+func isTransient(err error) bool { return errors.Is(err, consensus.ErrNoQuorum) }
+
+func (o *operator) runStep() (controller.Status, error) {
+	if len(o.changes) > 0 && !o.changes[0].isDeclared {
+		err := o.declareChange(o.changes[0])
+		if err != nil && !isTransient(err) {
+			return controller.Status{}, err
+		}
+		o.changes[0].isDeclared = err == nil
+	}
+	status, err := o.controller.Step()
+	if s := o.sim; status.IsConverged && len(o.changes) > 0 && o.changes[0].isDeclared {
+		finished := o.changes[0]
+		if o.changes = o.changes[1:]; finished.isRetirement {
+			s.director.FinishRetirement(s.world.Now()-s.origin, s, finished.hosts)
+		}
+	}
+	return status, err
+}
+
+// declareChange commits the topology after current. It declares lost the retired acceptors that are off.
+func (o *operator) declareChange(current change) error {
 	s := o.sim
-	var request reconfig.Request
+	var lost []placement.MemberID
 	for _, index := range current.hosts {
 		o.isMember[index] = !current.isRetirement
 		if h := s.hosts[index]; current.isRetirement && h.layout.HasAcceptor && h.acceptor == nil {
 			h.isDecommissioned = true
-			request.Off, request.Force = append(request.Off, s.cluster.GetAcceptor(index).ID), true
+			lost = append(lost, s.cluster.GetAcceptor(index).ID)
 		}
 	}
-	topology := s.cluster.BuildTopology(func(host int32) bool { return o.isMember[host] })
-	request.Plan = func(current *placement.Map) (*placement.Map, error) {
-		target, _, err := placement.PlanMap(current, topology)
-		return target, err
+	if len(lost) > 0 {
+		if err := o.controller.DeclareLost(lost); err != nil {
+			return err
+		}
 	}
-	_, err := reconfig.Apply(o, request)
-	return err
+	return o.controller.DeclareTopology(s.cluster.BuildTopology(func(host int32) bool { return o.isMember[host] }))
 }
 
-// LoadMap implements reconfig.Environment.
-func (o *operator) LoadMap() (*placement.Map, error) { return o.head, nil }
-
-// CommitMap implements reconfig.Environment.
-func (o *operator) CommitMap(next *placement.Map) error {
-	if next.PreviousHash != o.hashes[o.head.Version] {
-		return reconfig.ErrConflict
+// StoreMap implements controller.Environment.
+func (o *operator) StoreMap(signed placement.SignedMap) error {
+	s, m := o.sim, signed.Map
+	o.head, o.chain[m.Version], o.cellHosts = m, signed, nil
+	for _, cell := range m.Cells {
+		o.cellHosts = append(o.cellHosts, s.cluster.ListMemberHosts(cell.Members))
 	}
-	o.setHead(next)
-	o.sim.printProgress("-- map version %d: %d acceptors, %d joint cells", next.Version, len(next.Acceptors), len(reconfig.ListJointCells(next)))
+	o.cells.ObserveCommit(s.getTime(), m)
 	return nil
 }
 
@@ -124,64 +161,72 @@ func (o *operator) connectToAcceptor(host int32) *acceptorProcess {
 	return o.sim.connectToAcceptor(int32(len(o.sim.hosts)-1), host)
 }
 
-// visitAcceptors models one concurrent exchange with each of members.
-func (o *operator) visitAcceptors(members []placement.MemberID, visit func(index int, process *acceptorProcess)) error {
-	s := o.sim
-	if err := o.Sleep(s.getExchangeDuration()); err != nil {
+func (o *operator) connectToAcceptors(acceptors []placement.Acceptor) []*acceptorProcess {
+	var processes []*acceptorProcess
+	for _, acceptor := range acceptors {
+		if process := o.connectToAcceptor(o.sim.findHost(acceptor.Address).index); process != nil {
+			processes = append(processes, process)
+		}
+	}
+	return processes
+}
+
+func (o *operator) canEnrol(process *acceptorProcess) bool {
+	return o.connectToAcceptor(process.host.index) != nil && len(o.connectToAcceptors(o.head.Acceptors)) > len(o.head.Acceptors)/2
+}
+
+// visitAcceptors models one concurrent exchange with each of acceptors. It waits for the unreachable ones unless a visit returns true.
+func (o *operator) visitAcceptors(acceptors []placement.Acceptor, visit func(*acceptorProcess) (isDone bool)) error {
+	if err := o.Sleep(o.sim.getExchangeDuration() + diskWriteDuration); err != nil {
 		return err
 	}
-	remaining := 2 * diskWriteDuration
-	for index, host := range s.cluster.ListMemberHosts(members) {
-		if process := o.connectToAcceptor(host); process != nil {
-			visit(index, process)
-		} else {
-			remaining = exchangeTimeout
-		}
+	processes := o.connectToAcceptors(acceptors)
+	isDone := len(processes) == len(acceptors)
+	for _, process := range processes {
+		isDone = visit(process) || isDone
 	}
-	return o.Sleep(remaining)
+	if isDone {
+		return nil
+	}
+	return o.Sleep(controllerTimeout)
 }
 
-// QueryAcceptors implements reconfig.Environment.
-func (o *operator) QueryAcceptors(acceptors []placement.Acceptor) (map[placement.MemberID]reconfig.Report, error) {
-	members := listAcceptorIDs(acceptors)
-	reports := map[placement.MemberID]reconfig.Report{}
-	err := o.visitAcceptors(members, func(index int, process *acceptorProcess) { reports[members[index]] = process.buildReport() })
-	return reports, err
-}
-
-// PushMap implements reconfig.Environment.
-func (o *operator) PushMap(m *placement.Map, targets []reconfig.PushTarget) error {
-	return o.visitAcceptors(listTargetIDs(targets), func(index int, process *acceptorProcess) {
-		if process.incarnation == targets[index].Incarnation {
-			o.sim.fail(process.catchUp.ObservePush(m))
-			process.applyCatchUp()
-		}
+// Send implements controller.Environment.
+func (o *operator) Send(acceptors []placement.Acceptor, request consensus.Request, observe func(consensus.Reply) bool) error {
+	isDone := false
+	return o.visitAcceptors(acceptors, func(process *acceptorProcess) bool {
+		reply := process.handleRequest(request)
+		isDone = isDone || observe(reply)
+		return isDone
 	})
 }
 
-func listAcceptorIDs(acceptors []placement.Acceptor) []placement.MemberID {
-	members := make([]placement.MemberID, len(acceptors))
-	for index := range acceptors {
-		members[index] = acceptors[index].ID
-	}
-	return members
+// Observe implements controller.Environment. It reports no holder, so that changes also run under the faults that would delay them.
+func (o *operator) Observe(m *placement.Map) (controller.Observation, error) {
+	reports, processes := map[placement.MemberID]controller.Report{}, map[placement.MemberID]*acceptorProcess{}
+	err := o.visitAcceptors(m.Acceptors, func(process *acceptorProcess) bool {
+		reports[process.id], processes[process.id] = process.buildReport(), process
+		return false
+	})
+	permitCell := func(placement.CellID) bool { return true }
+	return controller.Observation{
+		Reports: reports, HoldersFollowMap: permitCell, HoldersReachJoiningMembers: permitCell,
+		IsReady: func(member placement.MemberID, cell placement.CellID) bool {
+			process, hasReport := processes[member]
+			return hasReport && process.isRunning() && process.isReadyIn(m, cell)
+		},
+		MayStop:     func(placement.MemberID) bool { return true },
+		ListRunning: func([]placement.Acceptor) ([]placement.MemberID, error) { return nil, nil },
+	}, err
 }
 
-func listTargetIDs(targets []reconfig.PushTarget) []placement.MemberID {
-	members := make([]placement.MemberID, len(targets))
-	for index := range targets {
-		members[index] = targets[index].Acceptor.ID
-	}
-	return members
-}
+// Now implements controller.Environment.
+func (o *operator) Now() clock.Instant { return clock.Instant(o.sim.world.Now()) }
 
-// Sleep implements reconfig.Environment, on a clock that is 1% fast: the worst case for a wait.
+// Sleep implements controller.Environment.
 func (o *operator) Sleep(duration time.Duration) error {
-	if !o.wait(duration*100/101 + 1) {
+	if !o.wait(duration) {
 		return errRunEnded
 	}
 	return nil
 }
-
-// ReportProgress implements reconfig.Environment.
-func (*operator) ReportProgress(reconfig.Progress) {}

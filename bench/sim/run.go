@@ -32,11 +32,11 @@ func (s *simulation) runUntil(ctx context.Context, end time.Duration, isDone fun
 	return nil
 }
 
-// warmUp brings the fleet to its state at time 0. Every initial acceptor has stored the first map.
+// warmUp brings the fleet to its state at time 0. Every initial acceptor is enrolled.
 func (s *simulation) warmUp(ctx context.Context) error {
 	initialServers := s.hosts[:s.layout.InitialServerCount]
 	for _, h := range initialServers {
-		h.acceptorMap = s.cluster.InitialMap
+		h.acceptorState.Current = s.operator.controller.GetMap()
 	}
 	for _, h := range s.hosts[s.layout.ServerCount:] {
 		h.start(director.Command{})

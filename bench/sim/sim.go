@@ -101,7 +101,8 @@ func Run(ctx context.Context, layout *scenario.Fleet, options Options) ([]*histo
 	if options.Trace != nil {
 		s.world.Intercept = newTracer(s).traceMessage
 	}
-	defer func() { s.operator.stop() }() // A change replaces the function.
+	stopController := s.operator.startController()
+	defer stopController()
 	if err := s.warmUp(ctx); err != nil {
 		return nil, err
 	}
@@ -145,7 +146,9 @@ func newSimulation(layout *scenario.Fleet, options Options) (*simulation, error)
 		s.catalogs = append(s.catalogs, lookupload.NewCatalog(s.scenario.Lookups, podVolumes))
 	}
 	s.throughput = newLookupThroughput(s.scenario.Duration.Duration())
-	s.operator = newOperator(s)
+	if s.operator, err = newOperator(s); err != nil {
+		return nil, err
+	}
 	s.director = director.New(layout, s.recorders[0])
 	s.startStores()
 	return s, s.addInitialVolumes()

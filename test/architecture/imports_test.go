@@ -149,7 +149,8 @@ func forbidUses(t *testing.T, isForbidden func(use string) bool, directories ...
 }
 
 func TestStateMachinesArePure(t *testing.T) {
-	forbidUses(t, isImpure, "internal/engine/paxoslease", "internal/membership/placement", "internal/membership/reconfig", "internal/engine/tokenfloor",
+	forbidUses(t, isImpure, "internal/engine/paxoslease", "internal/membership/placement", "internal/membership/consensus", "internal/membership/controller",
+		"internal/engine/tokenfloor",
 		"internal/engine/wire", "internal/engine/acceptor", "internal/engine/proposer", "internal/membership/mapfetch", "internal/engine/channel", "internal/engine/session",
 		"internal/engine/lookup", "internal/engine/clientengine", "internal/support/timer", "internal/engine/timing")
 }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/config"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
@@ -116,7 +116,7 @@ func (v *clusterView) checkKey(survey control.Survey) error {
 		}
 	}
 	for _, cell := range survey.Map.Cells {
-		if !reconfig.HasQuorum(cell, func(member placement.MemberID) bool { return !slices.Contains(rejecting, member) }) {
+		if !consensus.HasQuorum(cell, func(member placement.MemberID) bool { return !slices.Contains(rejecting, member) }) {
 			return fmt.Errorf("the state of the cluster is unknown, because %s reject the key in keyring_file %s; compare it with their keyrings",
 				control.JoinLimited(listMemberNames(survey.Map, rejecting)), v.settings.KeyringFile)
 		}

@@ -69,12 +69,12 @@ func (s State) adoptBase(trusted placement.ClusterPublicKey, request *Request) (
 	case !request.isSignedBy(trusted):
 		return s, RefusalUntrustedKey
 	case current == nil || current.Version < request.Base.Version:
+	case sha256.Sum256(s.Current.GetBody()) == request.Base.Hash:
+		return s, ""
 	case current.Contradicts(request.Base.Version, request.Base.Hash):
 		return s, RefusalOtherChain
-	case current.Version > request.Base.Version:
-		return s, RefusalLaterMap
 	default:
-		return s, ""
+		return s, RefusalLaterMap
 	}
 	body := request.BaseBody
 	if len(body) == 0 && s.Accepted != nil {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -97,15 +98,14 @@ func (p *Proposer) Commit(proposal Proposal) error {
 	return p.runBallot(placement.EncodeBody(proposal.Next), proposal.ReplacesSigner, quorum, GetMajorityQuorum(proposal.Next))
 }
 
-// ConfirmNewest returns nil if no successor of Current was chosen before the call. It completes one that may have been, and
-// then returns ErrPreempted. Otherwise no acceptor writes.
-func (p *Proposer) ConfirmNewest() error {
-	quorum := GetMajorityQuorum(p.Current.Map)
-	accepted, err := p.collectVotes(Request{Phase: PhaseRead}, quorum)
+// ConfirmNewest returns nil if readers has accepted no successor of Current. No acceptor writes then. Otherwise it completes
+// that proposal, and returns ErrPreempted.
+func (p *Proposer) ConfirmNewest(readers Quorum) error {
+	accepted, err := p.collectVotes(Request{Phase: PhaseRead}, readers)
 	if err != nil || accepted == nil {
 		return err
 	}
-	return cmp.Or(p.runBallot(accepted.Body, false, quorum), ErrPreempted)
+	return cmp.Or(p.runBallot(accepted.Body, false, GetMajorityQuorum(p.Current.Map)), ErrPreempted)
 }
 
 // runBallot proposes ownBody, unless a promise has another body. All quorums must promise, and the first must accept.
@@ -176,9 +176,9 @@ func (p *Proposer) findDescendant(ancestor placement.SignedMap, reply Reply) (si
 }
 
 func (p *Proposer) signRequest(request Request) Request {
-	bodySize := len(p.Current.Document) - ed25519.SignatureSize
-	request.Base, request.Signer = ComputeMapID(p.Current.Map), placement.DeriveSigner(p.SigningKey)
-	request.BaseBody, request.BaseSignature = p.Current.Document[:bodySize], p.Current.Document[bodySize:]
+	body := p.Current.GetBody()
+	request.Base, request.Signer = MapID{p.Current.Map.Version, sha256.Sum256(body)}, placement.DeriveSigner(p.SigningKey)
+	request.BaseBody, request.BaseSignature = body, p.Current.Document[len(body):]
 	request.Signature = ed25519.Sign(p.SigningKey, request.encodeSignedFields())
 	return request
 }

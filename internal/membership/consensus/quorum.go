@@ -22,6 +22,11 @@ func HasMajority(members []placement.MemberID, counts func(placement.MemberID) b
 	return CountMembers(members, counts) > len(members)/2
 }
 
+// HasQuorum reports whether the members that satisfy counts are a majority of each member set of cell.
+func HasQuorum(cell placement.Cell, counts func(placement.MemberID) bool) bool {
+	return HasMajority(cell.Members, counts) && (!cell.IsJoint() || HasMajority(cell.NextMembers, counts))
+}
+
 // Directories has one directory ID per acceptor.
 type Directories map[placement.MemberID]placement.DirectoryID
 

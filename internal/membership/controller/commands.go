@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -44,16 +45,32 @@ func (c *Controller) commitChange(derive func(*placement.Map) (*placement.Map, e
 		if err := checkStarted(m); err != nil {
 			return err
 		}
-		next, deriveErr := derive(m)
-		if deriveErr == nil && !m.HasSameContent(next) {
-			return c.commit(consensus.Proposal{Next: next}, nil)
-		}
-		// Neither outcome counts if m is outdated.
-		if err := c.proposer.ConfirmNewest(); err != nil {
+		next, err := derive(m)
+		if err != nil {
+			// The refusal does not count if m is outdated.
+			if confirmErr := c.confirmNewest(); errors.Is(confirmErr, consensus.ErrPreempted) {
+				return confirmErr
+			}
 			return err
 		}
-		return deriveErr
+		return c.commitUnlessUnchanged(next, nil)
 	})
+}
+
+func (c *Controller) confirmNewest() error {
+	return c.proposer.ConfirmNewest(consensus.GetMajorityQuorum(c.GetMap().Map))
+}
+
+// commitUnlessUnchanged skips a version without changes only if every voter answers. One that does not may have accepted the
+// proposal of a killed command, which could otherwise take effect after this command has succeeded.
+func (c *Controller) commitUnlessUnchanged(next *placement.Map, awaited map[placement.MemberID]Report) error {
+	if m := c.GetMap().Map; m.HasSameContent(next) {
+		voters := consensus.GetMajorityQuorum(m).Voters
+		if err := c.proposer.ConfirmNewest(consensus.Quorum{Voters: voters, Size: len(voters)}); !errors.Is(err, consensus.ErrNoQuorum) {
+			return err
+		}
+	}
+	return c.commit(consensus.Proposal{Next: next}, awaited)
 }
 
 func checkStarted(m *placement.Map) error {

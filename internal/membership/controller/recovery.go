@@ -30,7 +30,7 @@ func (c *Controller) Start(recordFirst func(consensus.Directories) (consensus.Di
 		if directories, err = recordFirst(directories); err != nil {
 			return err
 		}
-		next, err := c.deriveEnrolled(v.m, directories, nil)
+		next, err := deriveEnrolled(v.m, v.m.Membership.Signer, directories, nil)
 		if err != nil {
 			return err
 		}
@@ -56,10 +56,10 @@ func (c *Controller) Migrate() error {
 	})
 }
 
-// DeclareLost records that the enrolled directories of the acceptors called names will never run again (M7). Step then replaces
+// DeclareLost records that the enrolled directories of members will never run again (M7). Step then replaces
 // them. If the remaining enrolled directories are no majority, all other acceptors must answer, and the caller also states that
 // every other controller is stopped and that none has a newer map. An acceptor that answers with a new directory is enrolled.
-func (c *Controller) DeclareLost(names []string) error {
+func (c *Controller) DeclareLost(members []placement.MemberID) error {
 	var stated *placement.Map
 	return c.retryPreempted(func() error {
 		v, err := c.observe()
@@ -69,7 +69,7 @@ func (c *Controller) DeclareLost(names []string) error {
 		if stated == nil {
 			stated = v.m
 		}
-		lost, err := v.selectLost(names, stated)
+		lost, err := v.selectLost(members, stated)
 		if err != nil {
 			return err
 		}
@@ -82,30 +82,21 @@ func (c *Controller) DeclareLost(names []string) error {
 			}
 			return c.commitUnanimously(v, lost)
 		}
-		next, err := c.deriveEnrolled(v.m, v.listDirectories(), lost)
+		next, err := deriveEnrolled(v.m, v.m.Membership.Signer, v.listDirectories(), lost)
 		if err != nil {
 			return err
 		}
-		if v.m.HasSameContent(next) {
-			return c.proposer.ConfirmNewest()
-		}
-		return c.commit(consensus.Proposal{Next: next}, v.Reports)
+		return c.commitUnlessUnchanged(next, v.Reports)
 	})
 }
 
-// selectLost returns the unresponsive acceptors called names. The statement concerns the directories that the map stated enrols.
-func (v *view) selectLost(names []string, stated *placement.Map) ([]placement.Acceptor, error) {
-	known := listNames(slices.Concat(v.m.Acceptors, v.m.ListRetiredSince(0)))
-	for _, name := range names {
-		if !slices.Contains(known, name) {
-			return nil, fmt.Errorf("map version %d has no acceptor %q", v.m.Version, name)
-		}
-	}
+// selectLost returns the unresponsive acceptors among members. The statement concerns the directories that the map stated enrols.
+func (v *view) selectLost(members []placement.MemberID, stated *placement.Map) ([]placement.Acceptor, error) {
 	var lost []placement.Acceptor
 	for _, acceptor := range v.m.Acceptors {
 		enrolled := v.m.GetState(acceptor.ID)
 		switch report, hasReport := v.Reports[acceptor.ID]; {
-		case !slices.Contains(names, acceptor.Name):
+		case !slices.Contains(members, acceptor.ID):
 		case enrolled.IsEnrolled() && enrolled.DirectoryID != stated.GetState(acceptor.ID).DirectoryID:
 		case !hasReport:
 			lost = append(lost, acceptor)
@@ -139,20 +130,21 @@ func (v *view) requireDirectories(requirement string, acceptors []placement.Acce
 	return fmt.Errorf("%w: %s, but %s", consensus.ErrNoQuorum, requirement, joinFirst(causes))
 }
 
-// commitUnanimously enrols the responsive acceptors with the votes of all of them.
+// commitUnanimously enrols the responsive acceptors with the votes of all of them. It also makes the controller's key the
+// signer, because UseSigningKey would lack a quorum if the previous key is lost too.
 func (c *Controller) commitUnanimously(v *view, lost []placement.Acceptor) error {
 	directories := v.listDirectories()
-	next, err := c.deriveEnrolled(v.m, directories, lost)
+	next, err := deriveEnrolled(v.m, placement.DeriveSigner(c.config.SigningKey), directories, lost)
 	if err != nil {
 		return err
 	}
-	return c.commit(consensus.Proposal{Next: next, Quorum: &consensus.Quorum{Voters: directories, Size: len(directories)}}, v.Reports)
+	return c.commit(consensus.Proposal{Next: next, Quorum: &consensus.Quorum{Voters: directories, Size: len(directories)}, ReplacesSigner: true}, v.Reports)
 }
 
-func (c *Controller) deriveEnrolled(m *placement.Map, directories consensus.Directories, lost []placement.Acceptor) (*placement.Map, error) {
+func deriveEnrolled(m *placement.Map, signer placement.Signer, directories consensus.Directories, lost []placement.Acceptor) (*placement.Map, error) {
 	return m.DeriveNext(func(next *placement.Map) {
-		if m.IsLegacy() {
-			next.ConvertLegacy(placement.DeriveSigner(c.config.SigningKey))
+		if next.Membership.Signer = signer; m.IsLegacy() {
+			next.ConvertLegacy(signer)
 		}
 		for member, directory := range directories {
 			enrolDirectory(next, member, directory)

@@ -61,7 +61,7 @@ func (c *Controller) runStep(s *step) error {
 	if !s.hasQuorum() {
 		directories := s.listDirectories()
 		if !c.config.IsEphemeral || len(directories) <= len(s.m.Acceptors)/2 {
-			return c.proposer.ConfirmNewest() // Its error names the missing votes.
+			return c.confirmNewest() // Its error names the missing votes.
 		}
 		proposal.Quorum = &consensus.Quorum{Voters: directories, Size: len(directories)}
 	}
@@ -70,7 +70,7 @@ func (c *Controller) runStep(s *step) error {
 		return err
 	}
 	if selected == nil {
-		err := c.proposer.ConfirmNewest()
+		err := c.confirmNewest()
 		s.status.IsConverged = err == nil && countDifferingCells(s.m, s.plan) == 0
 		return err
 	}

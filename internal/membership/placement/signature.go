@@ -20,6 +20,9 @@ type SignedMap struct {
 	Document []byte
 }
 
+// GetBody returns the Document without its signature.
+func (s SignedMap) GetBody() []byte { return s.Document[:len(s.Document)-ed25519.SignatureSize] }
+
 // EncodeBody returns the encoding of m without a signature, as acceptors vote on it (M3).
 func EncodeBody(m *Map) []byte { return m.encode() }
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
@@ -76,7 +76,7 @@ func FindRenewedRecord(cell placement.Cell, members []Member) control.Record {
 				return member.Status.ID == id && !record.IsOverdue && record.Holder == candidate.Record.Holder && record.Token == candidate.Record.Token
 			})
 		}
-		if candidate.Record.Holder != "" && reconfig.HasQuorum(cell, agrees) {
+		if candidate.Record.Holder != "" && consensus.HasQuorum(cell, agrees) {
 			return candidate.Record
 		}
 	}
@@ -98,8 +98,8 @@ func DiagnoseVolume(cell placement.Cell, members []Member, held, renewed control
 			longest = member.Record
 		}
 	}
-	hasVotingMajority := reconfig.HasQuorum(cell, func(member placement.MemberID) bool { return records[member].CanVote })
-	hasFreeMajority := reconfig.HasQuorum(cell, func(member placement.MemberID) bool {
+	hasVotingMajority := consensus.HasQuorum(cell, func(member placement.MemberID) bool { return records[member].CanVote })
+	hasFreeMajority := consensus.HasQuorum(cell, func(member placement.MemberID) bool {
 		return records[member].CanVote && records[member].Holder == ""
 	})
 	hasOneOwner := !slices.ContainsFunc(members, func(member Member) bool {

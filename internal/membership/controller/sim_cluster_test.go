@@ -1,6 +1,8 @@
-package reconfig_test
+package controller_test
 
 import (
+	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -9,8 +11,8 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/kernel"
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
 
@@ -18,17 +20,26 @@ const (
 	// maxDelay bounds the one-way delay of datagrams and of control messages.
 	maxDelay = 10 * time.Millisecond
 	// callTimeout is how long a control call to an unreachable acceptor takes.
-	callTimeout = 2500 * time.Millisecond
-	// settleTime covers a restart wait, the catch-up and an acquisition with default timing.
+	callTimeout = time.Second
+	// settleTime covers a restart wait, an enrolment and an acquisition with default timing.
 	settleTime = 20 * time.Second
 )
 
-// operatorAddress stands for the operators in cluster.isBlocked.
-var operatorAddress = netip.MustParseAddrPort("10.2.0.1:7400")
+var (
+	// adminAddress and backupAddress are two hosts of controllers.
+	adminAddress  = netip.MustParseAddrPort("10.2.0.1:7400")
+	backupAddress = netip.MustParseAddrPort("10.2.0.2:7400")
 
-// cluster runs the real acceptor and proposer engines, CatchUp and the operator's procedures on
-// a simulated network with simulated disks and clocks at +1% and -1%. It fails the test as soon
-// as a volume has two holders or a superseded member set regains a voting majority.
+	signingKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	secondKey  = ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize))
+	bothKeys   = slices.Concat(placement.DerivePublicKey(signingKey), placement.DerivePublicKey(secondKey))
+
+	shortTiming = placement.Timing{LeaseDuration: 2 * time.Second}
+)
+
+// cluster runs the production engines, consensus and controllers on a simulated network, with simulated disks and clocks at
+// +1% and -1%. It fails the test as soon as two maps of one version are signed, a superseded member set regains a voting
+// majority, or a volume has two holders.
 type cluster struct {
 	t       *testing.T
 	random  *rand.Rand
@@ -37,17 +48,14 @@ type cluster struct {
 	servers []*server
 	// acceptors is in the order of creation, which keeps runs deterministic.
 	acceptors []*simAcceptor
-	// chain is the map store: every committed version, in order.
-	chain []*placement.Map
+	// chain has every signed version, in order.
+	chain []placement.SignedMap
 	// isBlocked, if set, drops all traffic from one address to another.
 	isBlocked   func(from, to netip.AddrPort) bool
 	lossRate    float64
 	retiredSets []retiredSet
-	// isCensusFailing makes every census call fail.
-	isCensusFailing bool
-	// checksServers gives the commands a reconfig.HolderMonitor, whose calls take censusDelay longer.
-	checksServers bool
-	censusDelay   time.Duration
+	// firstDirectories is the marker of M9.
+	firstDirectories consensus.Directories
 }
 
 // retiredSet is the old member set of a cell whose change has finished.
@@ -57,13 +65,25 @@ type retiredSet struct {
 	jointVersion uint64
 }
 
-// newCluster creates a cluster, pushes its first map and lets the restart wait pass.
+// newCluster creates and starts a cluster, and lets the restart wait pass. No controller runs.
 func newCluster(t *testing.T, seed uint64, topology placement.Topology) *cluster {
 	t.Helper()
-	first, _, err := placement.BuildMap(topology, placement.ClusterID{1})
+	c := newUnstartedCluster(t, seed, topology)
+	c.runToSuccess(c.startCluster)
+	c.world.RunFor(2 * c.getHead().Timing.MaxLeaseDuration)
+	return c
+}
+
+func newUnstartedCluster(t *testing.T, seed uint64, topology placement.Topology) *cluster {
+	t.Helper()
+	first, _, err := placement.BuildFirstMap(topology, placement.ClusterID{1}, placement.DeriveSigner(signingKey))
 	requireNoError(t, err)
+	return newClusterWithMap(t, seed, first)
+}
+
+func newClusterWithMap(t *testing.T, seed uint64, first *placement.Map) *cluster {
 	c := &cluster{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), world: kernel.NewWorld(kernel.Config{}), chain: []*placement.Map{first},
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), world: kernel.NewWorld(kernel.Config{}), chain: []placement.SignedMap{signMap(first)},
 		keys: &keyring.Keyring{ClusterID: first.ClusterID, Keys: []keyring.Key{{ID: 1}}, PrimaryID: 1},
 	}
 	c.world.Intercept = func(message kernel.Message) bool {
@@ -72,13 +92,26 @@ func newCluster(t *testing.T, seed uint64, topology placement.Topology) *cluster
 		}
 		return false
 	}
-	c.startAcceptors(topology)
-	c.runToSuccess(reconfig.Push)
-	c.world.RunFor(settleTime)
+	c.startAcceptors(first.Acceptors)
 	return c
 }
 
-func (c *cluster) getHead() *placement.Map { return c.chain[len(c.chain)-1] }
+func signMap(m *placement.Map) placement.SignedMap {
+	return placement.SignedMap{Map: m, Document: placement.SignMap(m, signingKey)}
+}
+
+func (c *cluster) startCluster(p *process) error {
+	return p.Start(func(directories consensus.Directories) (consensus.Directories, error) {
+		if c.firstDirectories == nil {
+			c.firstDirectories = directories
+		}
+		return c.firstDirectories, p.Sleep(maxDiskDelay)
+	})
+}
+
+func (c *cluster) getSignedHead() placement.SignedMap { return c.chain[len(c.chain)-1] }
+
+func (c *cluster) getHead() *placement.Map { return c.getSignedHead().Map }
 
 func (c *cluster) addNode(address netip.AddrPort) *kernel.Node {
 	host := c.world.AddHost(0)
@@ -100,28 +133,23 @@ func (c *cluster) runAfter(delay time.Duration, action func()) {
 	c.world.Schedule(c.world.Now()+delay, action)
 }
 
-// callAcceptor models one control request. serve runs at the acceptor, and returns what the
-// caller does when the response arrives.
-func (c *cluster) callAcceptor(from netip.AddrPort, member placement.MemberID, serve func(*simAcceptor) (receive func())) {
-	c.runAfter(c.drawDelay(), func() {
-		target := c.findAcceptor(member)
-		if target == nil || !target.node.IsRunning() || !c.canSend(from, target.Address) || !c.canSend(target.Address, from) {
-			return
-		}
-		if receive := serve(target); receive != nil {
-			c.runAfter(c.drawDelay(), receive)
-		}
-	})
+// connectToAcceptor returns member, or nil if it would not answer a call from the address from.
+func (c *cluster) connectToAcceptor(from netip.AddrPort, member placement.MemberID) *simAcceptor {
+	target := c.findAcceptor(member)
+	if target == nil || !target.node.IsRunning() || !c.canSend(from, target.Address) || !c.canSend(target.Address, from) {
+		return nil
+	}
+	return target
 }
 
 // fetchMap asks some acceptors of known, and passes their maps to receive.
-func (c *cluster) fetchMap(from netip.AddrPort, known *placement.Map, receive func(*placement.Map)) {
+func (c *cluster) fetchMap(from netip.AddrPort, known *placement.Map, receive func(placement.SignedMap)) {
 	for _, index := range c.random.Perm(len(known.Acceptors))[:min(len(known.Acceptors), 8)] {
-		c.callAcceptor(from, known.Acceptors[index].ID, func(peer *simAcceptor) func() {
-			if m := peer.catchUp.GetMap(); m != nil {
-				return func() { receive(m) }
+		c.runAfter(c.drawDelay(), func() {
+			if peer := c.connectToAcceptor(from, known.Acceptors[index].ID); peer != nil && peer.state.Current.Map.Version > known.Version {
+				signed := peer.state.Current
+				c.runAfter(c.drawDelay(), func() { receive(signed) })
 			}
-			return nil
 		})
 	}
 }
@@ -149,28 +177,34 @@ func (c *cluster) isolateAddresses(addresses ...netip.AddrPort) {
 	}
 }
 
-// commitMap appends next to the chain, and notes the member sets that it supersedes.
-func (c *cluster) commitMap(next *placement.Map) {
-	head := c.getHead()
+// recordSignedMap checks that signed is in the chain or extends it, and notes the member sets that it supersedes.
+func (c *cluster) recordSignedMap(signed placement.SignedMap) {
+	head, next := c.getHead(), signed.Map
+	if next.Version <= head.Version {
+		if c.chain[next.Version-1].Map.ComputeHash() != next.ComputeHash() {
+			c.t.Fatalf("at %v: two signed maps have version %d", c.world.Now(), next.Version)
+		}
+		return
+	}
 	requireNoError(c.t, placement.ValidateSuccessor(head, next))
 	for index, cell := range head.Cells {
 		if cell.IsJoint() && slices.Equal(next.Cells[index].Members, cell.NextMembers) {
 			c.retiredSets = append(c.retiredSets, retiredSet{placement.CellID(index), cell.Members, cell.Epoch})
 		}
 	}
-	c.chain = append(c.chain, next)
+	c.chain = append(c.chain, signed)
 	c.checkRetiredSets()
 }
 
-// checkRetiredSets checks the invariant that C3 and C4 exist for. It finds a violation even if
+// checkRetiredSets checks the invariant that M1, M2 and M6 exist for. It finds a violation even if
 // no server happens to exploit it.
 func (c *cluster) checkRetiredSets() {
 	for _, set := range c.retiredSets {
 		votesWithOldMap := func(member placement.MemberID) bool {
 			a := c.findAcceptor(member)
-			return a.node.IsRunning() && a.catchUp.CanVote(set.cell) && a.catchUp.GetMap().Version < set.jointVersion
+			return a.node.IsRunning() && a.state.IsEnrolled(member) && a.state.Current.Map.Version < set.jointVersion
 		}
-		if reconfig.HasQuorum(placement.Cell{Members: set.members}, votesWithOldMap) {
+		if consensus.HasMajority(set.members, votesWithOldMap) {
 			c.t.Fatalf("at %v: a superseded majority of cell %d votes with a map below version %d", c.world.Now(), set.cell, set.jointVersion)
 		}
 	}
@@ -228,4 +262,43 @@ func requireNoError(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func requireErrorIs(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("the error is %v, expected %q", err, expected)
+	}
+}
+
+// runUntil fails the test unless condition holds within 15 simulated minutes.
+func (c *cluster) runUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for end := c.world.Now() + 15*time.Minute; !condition(); c.world.RunFor(maxDelay) {
+		if c.world.Now() > end {
+			c.t.Fatalf("at %v: timeout while waiting until %s", c.world.Now(), description)
+		}
+	}
+}
+
+func (c *cluster) waitUntilJoint() {
+	c.t.Helper()
+	c.runUntil("cell 0 is joint", func() bool { return c.getHead().Cells[0].IsJoint() })
+}
+
+// requireMembers requires that cell 0 has exactly the acceptors with the given one-letter names.
+func (c *cluster) requireMembers(names string) {
+	c.t.Helper()
+	cell, expected := c.getHead().Cells[0], slices.Sorted(slices.Values(listMembers(names)))
+	if cell.IsJoint() || !slices.Equal(cell.Members, expected) {
+		c.t.Fatalf("at %v: cell 0 has the members %q and %q, expected only %q", c.world.Now(), c.formatNames(cell.Members), c.formatNames(cell.NextMembers), names)
+	}
+}
+
+func (c *cluster) formatNames(members []placement.MemberID) string {
+	var names []byte
+	for _, member := range members {
+		names = append(names, c.findAcceptor(member).Name...)
+	}
+	return string(names)
 }

@@ -1,4 +1,4 @@
-package reconfig_test
+package controller_test
 
 import (
 	"fmt"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
@@ -45,17 +44,17 @@ func (s *server) requireNoGrant() {
 }
 
 func TestVolumeFailsOverIfHolderCrashesDuringApply(t *testing.T) {
+	t.Parallel()
 	for _, members := range []string{"ABFGH", "FGHIJ", "ABC", "FGH"} {
-		for crashDelay := time.Duration(0); crashDelay < 26*time.Second; crashDelay += time.Second {
+		for crashDelay := time.Duration(0); crashDelay < 40*time.Second; crashDelay += time.Second {
 			t.Run(fmt.Sprint(members, "/", crashDelay), func(t *testing.T) {
 				t.Parallel()
 				c := newCluster(t, uint64(crashDelay/time.Second), makeCell("ABCDE"))
 				holder, secondary := c.startSoleCopy(), c.startSecondary()
 				c.world.RunFor(settleTime)
 				c.runAfter(crashDelay, holder.node.Stop)
-				change := c.startChange(members, reconfig.Request{})
-				requireNoError(t, change.waitForExit())
-				c.stopRetired(change.result)
+				c.runToSuccess(c.applyCell(members))
+				c.stopRetired()
 				secondary.requireTakeover()
 			})
 		}
@@ -63,45 +62,36 @@ func TestVolumeFailsOverIfHolderCrashesDuringApply(t *testing.T) {
 }
 
 func TestVolumeFailsOverAfterKilledApplyIsResumed(t *testing.T) {
-	for killAtWait, isKilled := 1, true; isKilled; killAtWait++ {
-		c := newCluster(t, uint64(killAtWait), makeCell("ABCDE"))
+	t.Parallel()
+	for killAtStep, isKilled := 1, true; isKilled; killAtStep++ {
+		topology := makeCell("ABCDE")
+		topology.Timing = shortTiming
+		c := newCluster(t, uint64(killAtStep), topology)
 		holder := c.startSoleCopy()
 		c.world.RunFor(time.Second)
 		holder.node.Stop()
 		c.stopAcceptors("E")
-		request := reconfig.Request{Off: listMembers("E")}
-		change := c.startChange("FGH", request)
-		change.killAtWait = killAtWait
-		isKilled = change.waitForExit() != nil
-		requireNoError(t, c.startChange("FGH", request).waitForExit())
+		isKilled = c.runAndKill(killAtStep, c.applyCell("FGH"))
+		c.runToSuccess(c.applyCell("FGH"))
 		c.stopAcceptors("ABCD")
 		c.startSecondary().requireTakeover()
 	}
 }
 
 // A and B miss the advance, and are a majority of the new set.
-func TestCopyKeepsStaleCopyFromWinning(t *testing.T) {
-	for name, injectFault := range map[string]func(c *cluster){
-		"all old members export": func(*cluster) {},
-		"only a minority knows": func(c *cluster) {
-			for _, a := range c.selectAcceptors("CDE") {
-				a.restartWith(a.disk)
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 0, makeCell("ABCDE"))
-			holder := c.startSoleCopy()
-			c.world.RunFor(settleTime)
-			c.isolateAddresses(c.acceptors[0].Address, c.acceptors[1].Address)
-			holder.advanceGeneration()
-			holder.node.Stop()
-			c.world.RunFor(time.Second)
-			c.isBlocked = nil
-			injectFault(c)
-			requireNoError(t, c.startChange("ABF", reconfig.Request{}).waitForExit())
-			c.startSecondary().requireNoGrant()
-		})
+func TestChangeKeepsStaleCopyFromWinning(t *testing.T) {
+	for _, restarted := range []string{"", "CDE"} {
+		c := newCluster(t, 0, makeCell("ABCDE"))
+		holder := c.startSoleCopy()
+		c.world.RunFor(settleTime)
+		c.isolateAddresses(listAddresses("AB")...)
+		holder.advanceGeneration()
+		holder.node.Stop()
+		c.world.RunFor(time.Second)
+		c.isBlocked = nil
+		c.restartAcceptors(restarted)
+		c.runToSuccess(c.applyCell("ABF"))
+		c.startSecondary().requireNoGrant()
 	}
 }
 
@@ -115,18 +105,40 @@ func newClusterWithoutHolder(t *testing.T, members string) *cluster {
 	return c
 }
 
-func (c *cluster) restartWithoutGenerations(members string) {
-	for _, a := range c.selectAcceptors(members) {
-		a.restartWith(a.disk)
-	}
-	c.world.RunFor(2 * c.getHead().Timing.MaxLeaseDuration)
-}
-
 func TestReplacementOfMinorityLeavesSpareKnowingMembers(t *testing.T) {
 	c := newClusterWithoutHolder(t, "ABCDE")
-	change := c.startChange("CDEFG", reconfig.Request{})
-	requireNoError(t, change.waitForExit())
-	c.stopRetired(change.result)
-	c.stopAcceptors("CD")
+	c.runToSuccess(c.applyCell("CDEFG"))
+	c.stopAcceptors("ABCD")
 	c.startSecondary().requireTakeover()
+}
+
+func TestVolumeFailsOverAfterChangeIsUndone(t *testing.T) {
+	for _, members := range []string{"ABC", "ABCDE"} {
+		c := newClusterWithoutHolder(t, members)
+		change := c.startProcess(c.applyCell("FGHIJ"))
+		c.waitUntilJoint()
+		change.kill()
+		c.runToSuccess(c.applyCell(members))
+		c.stopRetired()
+		c.startSecondary().requireTakeover()
+	}
+}
+
+// A and B miss the joint version and an advance in it.
+func TestStaleCopyIsRefusedAfterSkippedJointVersion(t *testing.T) {
+	c := newCluster(t, 0, makeCell("ABCDE"))
+	holder := c.startSoleCopy()
+	c.world.RunFor(settleTime)
+	change := c.startProcess(c.applyCell("BCDEF"))
+	c.waitUntilJoint()
+	c.isolateAddresses(listAddresses("AB")...)
+	c.world.RunFor(5 * time.Second)
+	change.kill()
+	holder.advanceGeneration()
+	holder.node.Stop()
+	c.runToSuccess(c.applyCell("ABCDE"))
+	c.isBlocked = nil
+	c.restartAcceptors("CDE")
+	c.world.RunFor(settleTime)
+	c.startSecondary().requireNoGrant()
 }

@@ -1,4 +1,4 @@
-package reconfig_test
+package controller_test
 
 import (
 	"fmt"
@@ -23,12 +23,12 @@ type server struct {
 	m       *placement.Map
 	// isMapFrozen keeps the server on its map, as a broken TCP path would.
 	isMapFrozen bool
+	// isReported lets controllers see whether the server follows the map and reaches joining members. No safety rule needs that.
+	isReported  bool
 	nextFetchAt time.Duration
 	// deadlines holds, by cell, the reference time of the last deadline that the server was given.
 	deadlines []time.Duration
 	lostCount int
-	// tryInterval, if positive, makes each claim a try, and is the delay before the next one.
-	tryInterval time.Duration
 	// candidate, if set, makes the claims use generations. claim is the latest one.
 	candidate *paxoslease.Candidate
 	claim     *proposer.Claim
@@ -39,13 +39,9 @@ func (c *cluster) startServer(m *placement.Map) *server { return c.startReplica(
 
 // startReplica is startServer for a server whose claims state candidate, which may be nil.
 func (c *cluster) startReplica(m *placement.Map, candidate *paxoslease.Candidate) *server {
-	return c.startNamedReplica(m, fmt.Sprint("server-", len(c.servers)+1), candidate)
-}
-
-func (c *cluster) startNamedReplica(m *placement.Map, name string, candidate *paxoslease.Candidate) *server {
 	index := byte(len(c.servers) + 1)
 	s := &server{
-		cluster: c, name: name, m: m, candidate: candidate,
+		cluster: c, name: fmt.Sprint("server-", index), m: m, candidate: candidate,
 		node: c.addNode(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, 0, index}), 7400)),
 	}
 	s.engine = clientengine.New(clientengine.Config{
@@ -76,7 +72,7 @@ func (s *server) claimNewCells(now clock.Instant) {
 }
 
 func (s *server) claimCell(now clock.Instant, cell placement.CellID) {
-	s.claim = &proposer.Claim{Volume: placement.VolumeRef{Key: placement.VolumeKey{1, byte(cell)}, Cell: cell}, Listener: s, Try: s.tryInterval > 0}
+	s.claim = &proposer.Claim{Volume: placement.VolumeRef{Key: placement.VolumeKey{1, byte(cell)}, Cell: cell}, Listener: s}
 	if s.candidate != nil {
 		s.claim.Replica = &proposer.Replica{Candidate: *s.candidate}
 	}
@@ -90,7 +86,8 @@ func (s *server) fetchMap() {
 	}
 }
 
-func (s *server) setMap(m *placement.Map) {
+func (s *server) setMap(signed placement.SignedMap) {
+	m := signed.Map
 	s.node.Submit(func(now clock.Instant) {
 		if m.Version > s.m.Version {
 			s.m = m
@@ -119,7 +116,7 @@ func (s *server) OnEnded(_ clock.Instant, claim *proposer.Claim, reason proposer
 	if reason == proposer.EndExpired {
 		s.lostCount++
 	}
-	s.node.ScheduleAction(max(maxDelay, s.tryInterval), func() {
+	s.node.ScheduleAction(maxDelay, func() {
 		s.node.Submit(func(now clock.Instant) { s.claimCell(now, claim.Volume.Cell) })
 	})
 }
