@@ -12,7 +12,6 @@ import (
 	"github.com/jinhae-cloud/volease/bench/scenario/sharedstate"
 	"github.com/jinhae-cloud/volease/internal/membership/operator"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 )
 
 // mapVersion is a map with the hosts of each of its cells.
@@ -78,7 +77,7 @@ func (o *mapOperator) observeMap(m *placement.Map) {
 	}
 	o.recordCells(m)
 	o.setMap(m)
-	o.launcher.printStep("-- map version %d: %d acceptors, %d joint cells", m.Version, len(m.Acceptors), len(reconfig.ListJointCells(m)))
+	o.launcher.printStep("-- map version %d: %d acceptors", m.Version, len(m.Acceptors))
 }
 
 // startCluster enrols the acceptors, and then runs the controller until the run ends.

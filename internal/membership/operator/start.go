@@ -138,13 +138,7 @@ func (o Operator) Recover(ctx context.Context, lost []placement.MemberID) (Resul
 			if err := s.checkLegacyServers(); err != nil {
 				return err
 			}
-			var names []string
-			for _, member := range lost {
-				if acceptor, found := s.getMap().FindAcceptor(member); found {
-					names = append(names, acceptor.Name)
-				}
-			}
-			return s.controller.DeclareLost(names)
+			return s.controller.DeclareLost(lost)
 		})
 		if err != nil {
 			return err
