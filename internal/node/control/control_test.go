@@ -46,7 +46,7 @@ func newTestCluster(t *testing.T) *testCluster {
 	requireNoError(t, err)
 	return &testCluster{
 		signingKey: signingKey, client: Client{Keyring: keyring.Generate(first.ClusterID), PublicKey: placement.DerivePublicKey(signingKey)},
-		versions: [3]SignedMap{{}, {first, placement.SignMap(first, signingKey)}, {second, placement.SignMap(second, signingKey)}},
+		versions: [3]SignedMap{{}, {Map: first, Document: placement.SignMap(first, signingKey)}, {Map: second, Document: placement.SignMap(second, signingKey)}},
 	}
 }
 
