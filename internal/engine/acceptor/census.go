@@ -19,8 +19,6 @@ type CensusRow struct {
 	Server string
 	// Process is the same at every acceptor. It is 0 in a row of released leases.
 	Process wire.NodeID
-	// NeedsQuorum is set if the process has live leases, awaits one, or has recently lost one by expiry (C2).
-	NeedsQuorum bool
 	// SilentFor is the time since the session's last request. IsHeard is set unless it has missed a heartbeat.
 	SilentFor time.Duration
 	IsHeard   bool
@@ -32,9 +30,7 @@ type CensusRow struct {
 	UnverifiedFor time.Duration
 	// ConfirmedVersion is the session's map version, or 0 if it lacks a majority of a cell's new members (C2).
 	ConfirmedVersion uint64
-	// MapHash identifies the session's map.
-	MapHash placement.ShortHash
-	Cell    placement.CellID
+	Cell             placement.CellID
 	// RenewedCount and OverdueCount are the live records of a session that is heard, and of one that is not.
 	RenewedCount, OverdueCount int
 	// SettledCount is RenewedCount for a group that is old enough to have reached every member with a heartbeat.
@@ -71,17 +67,16 @@ func selectPage[T any](values []T, pageIndex int) []T {
 
 func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
 	isHeard := e.sessions.isHeard(now, s)
-	hasLostLease := s.leaseExpiredAt != 0 && now.Sub(s.leaseExpiredAt) < e.sessions.timeout
 	return CensusRow{
 		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt), NeedsLegacyMap: !s.readsMapFormat4,
 		IsHeard: isHeard, LacksRenewalReply: isHeard && s.lacksRenewalReply, UnverifiedFor: s.path.computeAge(now),
-		ConfirmedVersion: s.confirmedVersion, MapHash: s.mapHash, NeedsQuorum: s.canWait() && s.waiterCount > 0 || hasLostLease,
+		ConfirmedVersion: s.confirmedVersion,
 	}
 }
 
 func (e *Engine) buildGroupRow(now clock.Instant, g *group) CensusRow {
 	row := e.buildSessionRow(now, g.session)
-	row.Cell, row.NeedsQuorum = g.cell, true
+	row.Cell = g.cell
 	if !row.IsHeard {
 		row.OverdueCount = len(g.records)
 		return row

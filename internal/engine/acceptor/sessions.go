@@ -8,7 +8,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
-	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/support/slab"
 	"github.com/jinhae-cloud/volease/internal/support/timer"
@@ -38,16 +37,13 @@ type session struct {
 	openedAt, heardAt clock.Instant
 	// confirmedVersion is the MapVersion of the latest request, or 0 if it had LacksTargetMajority (C2).
 	confirmedVersion uint64
-	// mapHash is the MapHash of the latest request.
-	mapHash placement.ShortHash
 	// readsMapFormat4 is ReadsMapFormat4 of the latest request.
 	readsMapFormat4 bool
 	// lacksRenewalReply is LacksRenewalReply of the latest request.
 	lacksRenewalReply bool
 	path              pathEvidence
-	// waiterCount counts its waiters. leaseExpiredAt is when a lease of it last expired, or 0.
-	waiterCount    int
-	leaseExpiredAt clock.Instant
+	// waiterCount counts its waiters.
+	waiterCount int
 	// isClosing is set by wire.FlagClosing. The session stays open, so that an exit report finds its groups (R13).
 	isClosing bool
 	// backloggedAt is when the server last reported requests in its send queue.
@@ -116,7 +112,7 @@ func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, he
 	if header.Session == s.id && !header.AwaitsFirstRenewalReply {
 		s.path.verifiedAt = max(s.path.verifiedAt, s.openedAt)
 	}
-	s.confirmedVersion, s.mapHash = header.MapVersion, header.MapHash
+	s.confirmedVersion = header.MapVersion
 	if header.LacksTargetMajority {
 		s.confirmedVersion = 0
 	}

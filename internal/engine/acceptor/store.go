@@ -247,7 +247,6 @@ func (s *store) expireGroups(now clock.Instant, prefetch func([]recordID), onDet
 		}
 		prefetch(g.records)
 		for _, id := range slices.Backward(g.records) {
-			g.session.leaseExpiredAt = now
 			unrenewedFlag := s.table.get(id).state & stateUnrenewed
 			if unrenewedFlag == 0 {
 				s.countFailure(g)

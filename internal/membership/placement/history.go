@@ -79,17 +79,6 @@ func truncateHash(version uint64, hash [sha256.Size]byte) ShortHash {
 // ComputeShortHash returns the ShortHash of m.
 func (m *Map) ComputeShortHash() ShortHash { return truncateHash(m.Version, m.ComputeHash()) }
 
-// ComputeChainHashes returns the ShortHash of m and of each earlier version that m records, by version.
-func (m *Map) ComputeChainHashes() map[uint64]ShortHash {
-	hashes := map[uint64]ShortHash{}
-	version := m.Version
-	for _, hash := range slices.Concat([][sha256.Size]byte{m.ComputeHash(), m.PreviousHash}, m.History.EarlierHashes) {
-		hashes[version] = truncateHash(version, hash)
-		version--
-	}
-	return hashes
-}
-
 // CheckSameChain returns ErrForkedChain if the newer of a and b does not descend from the other (C1).
 func CheckSameChain(a, b *Map) error {
 	if a.Version > b.Version {

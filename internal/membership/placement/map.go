@@ -88,17 +88,6 @@ type Cell struct {
 	PlannedMembers []MemberID
 }
 
-// GetTargetMembers returns the member set to which the change in progress moves the cell, or nil.
-func (c *Cell) GetTargetMembers() []MemberID {
-	if c.IsJoint() {
-		return c.NextMembers
-	}
-	return c.PlannedMembers
-}
-
-// IsChanging reports whether the cell is joint or has PlannedMembers.
-func (c *Cell) IsChanging() bool { return len(c.GetTargetMembers()) > 0 }
-
 // IsJoint reports whether a quorum needs a majority of both member sets.
 func (c *Cell) IsJoint() bool { return len(c.NextMembers) > 0 }
 

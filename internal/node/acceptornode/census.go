@@ -76,9 +76,7 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 		if server.ByProcess != nil {
 			server.ByProcess[row.Process] = addPathAndCounts(server.ByProcess[row.Process], row)
 		}
-		server.Processes[row.Process] = control.ProcessCensus{
-			ConfirmedVersion: row.ConfirmedVersion, MapHash: row.MapHash, NeedsQuorum: row.NeedsQuorum || server.Processes[row.Process].NeedsQuorum,
-		}
+		server.Processes[row.Process] = control.ProcessCensus{ConfirmedVersion: row.ConfirmedVersion}
 	}
 	census[name] = addPathAndCounts(server, row)
 }

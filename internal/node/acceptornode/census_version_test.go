@@ -13,12 +13,12 @@ import (
 func TestCensusListsEachActiveProcess(t *testing.T) {
 	rows := []acceptor.CensusRow{
 		{Process: 1, IsHeard: true, ConfirmedVersion: 3},
-		{Process: 1, IsHeard: true, ConfirmedVersion: 3, RenewedCount: 1, NeedsQuorum: true},
+		{Process: 1, IsHeard: true, ConfirmedVersion: 3, RenewedCount: 1},
 		{Process: 2, IsHeard: true},
-		{Process: 3, OverdueCount: 1, ConfirmedVersion: 2, NeedsQuorum: true},
-		{Process: 4, ConfirmedVersion: 2, NeedsQuorum: true},
+		{Process: 3, OverdueCount: 1, ConfirmedVersion: 2},
+		{Process: 4, ConfirmedVersion: 2},
 	}
-	expected := map[wire.NodeID]control.ProcessCensus{1: {ConfirmedVersion: 3, NeedsQuorum: true}, 2: {}, 3: {ConfirmedVersion: 2, NeedsQuorum: true}}
+	expected := map[wire.NodeID]control.ProcessCensus{1: {ConfirmedVersion: 3}, 2: {}, 3: {ConfirmedVersion: 2}}
 	for range 2 {
 		census := control.Census{}
 		for _, row := range rows {

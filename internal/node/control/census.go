@@ -79,10 +79,6 @@ type ServerCensus struct {
 type ProcessCensus struct {
 	// ConfirmedVersion is its map version, or 0 if it lacks a majority of a cell's new members.
 	ConfirmedVersion uint64 `json:"confirmed_version,omitempty"`
-	// MapHash identifies its map.
-	MapHash placement.ShortHash `json:"map_hash,omitempty"`
-	// NeedsQuorum is set if it has live leases, awaits one, or has recently lost one by expiry.
-	NeedsQuorum bool `json:"needs_quorum,omitempty"`
 }
 
 // CellCensus counts one server's leases in one cell.
