@@ -1,5 +1,7 @@
 # Reconfiguration
 
+[Consensus among the acceptors](map-consensus.md) has replaced this design.
+
 ## Problem
 
 Acceptors keep no durable votes, so a change of members cannot rely on them to remember anything but the map, and even

@@ -46,7 +46,7 @@ func (s *server) requireNoGrant() {
 func TestVolumeFailsOverIfHolderCrashesDuringApply(t *testing.T) {
 	t.Parallel()
 	for _, members := range []string{"ABFGH", "FGHIJ", "ABC", "FGH"} {
-		for crashDelay := time.Duration(0); crashDelay < 40*time.Second; crashDelay += time.Second {
+		for crashDelay := time.Duration(0); crashDelay < 40*time.Second; crashDelay += time.Duration(getStride()) * time.Second {
 			t.Run(fmt.Sprint(members, "/", crashDelay), func(t *testing.T) {
 				t.Parallel()
 				c := newCluster(t, uint64(crashDelay/time.Second), makeCell("ABCDE"))
@@ -63,7 +63,7 @@ func TestVolumeFailsOverIfHolderCrashesDuringApply(t *testing.T) {
 
 func TestVolumeFailsOverAfterKilledApplyIsResumed(t *testing.T) {
 	t.Parallel()
-	for killAtStep, isKilled := 1, true; isKilled; killAtStep++ {
+	for killAtStep, isKilled := 1, true; isKilled; killAtStep += getStride() {
 		topology := makeCell("ABCDE")
 		topology.Timing = shortTiming
 		c := newCluster(t, uint64(killAtStep), topology)

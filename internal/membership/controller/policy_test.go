@@ -79,6 +79,9 @@ func TestChangesLoseNoLease(t *testing.T) {
 }
 
 func TestRackOfHundredAcceptorsIsReplacedWithinMinute(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates 100 acceptors")
+	}
 	t.Parallel()
 	for _, shape := range [][3]int{{4, 5, 5}, {2, 25, 2}, {10, 10, 1}, {1, 10, 10}, {5, 4, 5}, {11, 3, 3}} {
 		t.Run(fmt.Sprint(shape), func(t *testing.T) {

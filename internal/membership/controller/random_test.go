@@ -25,7 +25,7 @@ type schedule struct {
 
 func TestRandomFaultsNeverGiveTwoHolders(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed += uint64(getStride()) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			s := schedule{cluster: newCluster(t, seed, makePods(shortTiming, 3+int(seed%5))), candidates: makePods(shortTiming, 8, 4)}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestKilledStartCanBeRepeated(t *testing.T) {
-	for killAtStep, isKilled := 1, true; isKilled; killAtStep++ {
+	for killAtStep, isKilled := 1, true; isKilled; killAtStep += getStride() {
 		c := newUnstartedCluster(t, uint64(killAtStep), makeCell("ABCDE"))
 		c.stopAcceptors("E")
 		isKilled = c.runAndKill(killAtStep, c.startCluster)
@@ -54,7 +54,7 @@ func TestLostMajorityIsReplacedWithinTwoRestartWaits(t *testing.T) {
 
 func TestKilledRecoveryCanBeRepeated(t *testing.T) {
 	t.Parallel()
-	for killAtStep, isKilled := 1, true; isKilled; killAtStep++ {
+	for killAtStep, isKilled := 1, true; isKilled; killAtStep += getStride() {
 		c := newCluster(t, uint64(killAtStep), makeCell("ABCDE"))
 		c.startHolder().isMapFrozen = true
 		c.startServer(c.getHead())
@@ -102,6 +102,8 @@ func TestRecoveryRefusesFalseOrIncompleteStatement(t *testing.T) {
 	requireErrorIs(t, c.startProcess(declareLost("ABC")).waitForExit(), consensus.ErrNoQuorum)
 	c.stopAcceptors("E")
 	requireErrorIs(t, c.startProcess(declareLost("ABCDE")).waitForExit(), consensus.ErrNoQuorum)
+	c.wipeAcceptors("CDE")
+	requireErrorIs(t, c.startProcess(declareLost("A")).waitForExit(), consensus.ErrNoQuorum)
 	c.requireVersion(2)
 }
 
@@ -176,7 +178,7 @@ func TestKilledMigrationLosesNoLeaseAndContinuesChange(t *testing.T) {
 		{func(cell *placement.Cell) { cell.NextMembers = newMembers }, "ABCDF"},
 		{func(cell *placement.Cell) { cell.PlannedMembers = newMembers }, "ABCDF"},
 	} {
-		for killAtStep, isKilled := 1, true; isKilled; killAtStep++ {
+		for killAtStep, isKilled := 1, true; isKilled; killAtStep += getStride() {
 			c := newLegacyCluster(t, uint64(killAtStep), test.edit)
 			holder := c.startHolder()
 			isKilled = c.runAndKill(killAtStep, migrateCluster)
@@ -220,7 +222,7 @@ func TestKilledKeyReplacementEndsWithMapsOfNewKeyOnly(t *testing.T) {
 		p.config.SigningKey = secondKey
 		return p
 	}
-	for killAtStep, isKilled := 1, true; isKilled; killAtStep++ {
+	for killAtStep, isKilled := 1, true; isKilled; killAtStep += getStride() {
 		c := newCluster(t, uint64(killAtStep), makeCell("ABC"))
 		previous := c.startProcess(runController)
 		c.acceptors[0].trustedKeys = bothKeys[:1]

@@ -151,7 +151,7 @@ func TestKilledApplyCanBeFinishedOrUndone(t *testing.T) {
 	for name, last := range map[string]placement.Topology{"finished": after, "undone": before} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for killAtStep, isKilled := 1, true; isKilled; killAtStep++ {
+			for killAtStep, isKilled := 1, true; isKilled; killAtStep += getStride() {
 				c := newCluster(t, uint64(killAtStep), before)
 				holder, backup := c.startHolder(), c.getSignedHead()
 				isKilled = c.runAndKill(killAtStep, c.applyTopology(after))
@@ -179,7 +179,7 @@ func (c *cluster) requireTopology(topology placement.Topology) {
 
 func TestControllerPausedAtAnyStepDoesNotDisturbLaterChange(t *testing.T) {
 	t.Parallel()
-	for pauseAtStep, isPaused := 1, true; isPaused; pauseAtStep++ {
+	for pauseAtStep, isPaused := 1, true; isPaused; pauseAtStep += getStride() {
 		topology := makeCell("ABC")
 		topology.Timing = shortTiming
 		c := newCluster(t, uint64(pauseAtStep), topology)

@@ -302,3 +302,11 @@ func (c *cluster) formatNames(members []placement.MemberID) string {
 	}
 	return string(names)
 }
+
+// getStride returns the increment of the loops over steps and seeds, of which -short runs a sample.
+func getStride() int {
+	if testing.Short() {
+		return 17
+	}
+	return 1
+}

@@ -17,7 +17,7 @@ func BuildFirstMap(topology Topology, clusterID ClusterID, signer Signer) (*Map,
 	return m, warnings, err
 }
 
-// DeriveDeclared returns the successor of m that declares topology, which m must not be a legacy map for. It lists the
+// DeriveDeclared returns the successor of m that declares topology. m must not be a legacy map. It lists the
 // new acceptors, marks the omitted ones as retiring, and changes no cell.
 func (m *Map) DeriveDeclared(topology Topology) (*Map, error) {
 	target, _, err := PlanMap(m, topology)

@@ -7,4 +7,4 @@
 - **Fix:** It trusts no store. It pushes only where so many members have stored the configuration that no barrier can have retired it (C4).
   A first fix required only that the process had once seen a stored map, which a host that was cut off, or one outdated acceptor, satisfies.
 - **Test:** `internal/membership/reconfig`: `TestUnattendedPushOfSupersededStoreRevivesNoMajority`. `internal/node/acceptornode`: `TestContinuousPushRefusesRestoredStore`.
-- **Cost:** Four wiped members of five need a person again ([bug 44](../open/bug-44-wiped-majority-stays-frozen.md)). A typed command on the former store remains [bug 65](../open/bug-65-restored-state-and-false-off.md).
+- **Cost:** Four wiped members of five need a person again ([bug 44](bug-44-wiped-majority-stays-frozen.md)). A typed command on the former store remains [bug 65](bug-65-restored-state-and-false-off.md).

@@ -7,7 +7,7 @@
   - `data` may be a link. It is opened once, and `data.identity` refuses another target. A block device has never worked, because it cannot be truncated.
   - The check of [bug 276](bug-276-replaced-data-file.md) resolves the path of `data`, but only to stop the copy.
   - `volease.owner` is opened once, before the lock. Its proof is bound to its own inode, so in another directory it only delays a release.
-- **Elsewhere (read, not reproduced, unchanged):** An acceptor locks its state directory, but loads and stores its map by path (see also [bug 330](bug-330-acceptor-locks-another-directory.md)). The file map store resolves its path in each operation, and a swap fails unless it finds the previous version there. For both, a path that is redirected and later restored is a return to an earlier state, as in [bug 65](../open/bug-65-restored-state-and-false-off.md).
+- **Elsewhere (read, not reproduced, unchanged):** An acceptor locks its state directory, but loads and stores its map by path (see also [bug 330](bug-330-acceptor-locks-another-directory.md)). The file map store resolves its path in each operation, and a swap fails unless it finds the previous version there. For both, a path that is redirected and later restored is a return to an earlier state, as in [bug 65](bug-65-restored-state-and-false-off.md).
 - **Test:** `replica`: `TestLinkedStateFileIsRefused`. `examples/replicated-volume`: `TestCopyWithLinkedStateFileDoesNotStart`, `TestCreateMakesOnlyTheDirectoryThatItLocks`.
 - **Cost:** A copy with linked state files starts only after the operator has moved them or linked the directory instead. `Copy.OpenFile` is a new method.
 - **`OpenFence`:** A reviewer (a model) found that it still stored by path, and so lost a token. It now follows the same rule, and refuses a missing directory. Each such `Fence` costs one descriptor until it is garbage collected.

@@ -12,4 +12,4 @@
   While a cell has no majority, the first commit of a restored file store needs the statement. With etcd, so do the replacement of a cell without a surviving member,
   and `map abort` of a joint version whose new majority is down.
 
-etcd and an original file store still push to a wiped cell, and commit while another cell is down, if nothing reachable contradicts them. That remains [bug 65](../open/bug-65-restored-state-and-false-off.md).
+etcd and an original file store still push to a wiped cell, and commit while another cell is down, if nothing reachable contradicts them. That remains [bug 65](bug-65-restored-state-and-false-off.md).

@@ -9,4 +9,4 @@
 - **Cost:** By reasoning: while a cell is unconfirmed, the service reports restarted spares and that cell's planned members as lagging. A typed push to them needs `--store-is-current`
   if the store is a copy or an acceptor has other keys.
 
-A member of one cell that later joined another remains [bug 389](../open/bug-389-push-covers-later-cells.md).
+A member of one cell that later joined another remains [bug 389](bug-389-push-covers-later-cells.md).

@@ -8,4 +8,4 @@
 - **Test:** `internal/membership/operator`: `TestLaterCommitChecksEachCellOnce`.
 - **Cost:** By reasoning: no request. The command can refuse after it has ended the change in progress.
 
-A file store without an origin record gets one with its first commit, and is the original for later commands. That remains [bug 65](../open/bug-65-restored-state-and-false-off.md).
+A file store without an origin record gets one with its first commit, and is the original for later commands. That remains [bug 65](bug-65-restored-state-and-false-off.md).

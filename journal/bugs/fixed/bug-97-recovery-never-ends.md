@@ -8,4 +8,4 @@
   announce their version and address to their peers in turn.
 - **Test:** `internal/membership/reconfig`: `TestLostJoiningMembersAreReplaced`. `test/runbooks`: `TestLostMajorityAmongJoiningMembers`. `internal/node/acceptornode`:
   `TestNodeWithoutKnownPeersIsToldOfNewerMap`.
-- **Cost:** That of the announcements in [bug 65](../open/bug-65-restored-state-and-false-off.md).
+- **Cost:** That of the announcements in [bug 65](bug-65-restored-state-and-false-off.md).

@@ -1,4 +1,4 @@
-# Bug 439: `map apply --resume` succeeds after the abort of a retirement (open)
+# Bug 439: `map apply --resume` succeeds after the abort of a retirement
 
 - **Found by:** an independent tester (a model), who tested the fix of [bug 431](../fixed/bug-431-resume-succeeds-after-abort.md).
 - **How it shows:** A change that retires one of two pods is interrupted at `wait`, and aborted. All acceptors answer. `map apply --resume` then prints "Nothing to change" and exits with 0,
@@ -8,3 +8,8 @@
   The fix of bug 431 is incomplete. By reading, this is no regression: the condition on retired acceptors dates from `4f84631`.
 - **Tried:** No fix was tried, because the code was frozen when the bug was found.
 - **Test:** `test/runbooks`: `TestResumeFailsAfterAbortOfRetirement`, marked as expected to fail.
+
+## Final fix
+
+`--resume` is gone. `map apply` succeeds only when the map matches its topology.
+See [the decision](../../decisions/map-consensus.md), and `TestKilledApplyCanBeFinishedOrUndone` in `internal/membership/controller`.

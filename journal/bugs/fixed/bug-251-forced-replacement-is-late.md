@@ -1,4 +1,4 @@
-# Bug 251: a forced replacement is late if the lost hosts are silent (partly fixed)
+# Bug 251: a forced replacement is late if the lost hosts are silent
 
 - **Found by:** an independent tester (a model).
 - **How it showed:** With three of five hosts powered off, `map apply --off --force` restored the leases after 40 s instead of two restart waits (20.2 s).
@@ -8,3 +8,8 @@
 - **Still open:** the 1.2 s before each commit. That check finds a host that only the admin host cannot reach, and is unchanged.
 - **Tests:** `TestDialFailsAtOnceOnlyWhileAddressIsSilent`, and `TestApplyDoesNotWaitAgainForSilentOffAcceptors`, whose last check is expected to fail.
 - **Cost:** Up to 11 pending connections per silent address. A host that returns is noticed up to 250 ms later than by a call of its own.
+
+## Final fix
+
+A commit does not wait for unresponsive acceptors, and `cluster recover` asks their peers once. The duration was checked in simulation.
+See [the decision](../../decisions/map-consensus.md), and `TestLostMajorityIsReplacedWithinTwoRestartWaits` in `internal/membership/controller`.

@@ -1,4 +1,4 @@
-# Bug 368: a pod that is added again after a restore gives two holders (partly open)
+# Bug 368: a pod that is added again after a restore gives two holders
 
 - **Found by:** a developer (a model), from a lead of an independent tester (a model).
 - **How it showed:** Version 2 added the pod p1, and a firewall rejected its push to p0. `map apply` reported that it was unconfirmed. A server got that version
@@ -23,3 +23,8 @@
   in 2 of 2 runs. No fix was tried, because neither the restored store nor a reachable acceptor has a record of the first members.
 - **Test:** `internal/membership/reconfig`: `new_homes_test.go`, `restored_homes_test.go` and the mutants of `TestRemovingAnyRuleOfAnnouncementFailsATest`.
   `TestHomeOfLostVersionGetsNoSecondMemberSet` in `test/runbooks` shows the open part, and is marked as expected to fail.
+
+## Final fix
+
+A majority of all acceptors has accepted a version before it is signed, so the next commit finds it (M3). The migration needs every listed acceptor.
+See [the decision](../../decisions/map-consensus.md), and `TestHomeOfUnpublishedVersionGetsNoSecondMemberSet` in `internal/membership/controller`.

@@ -1,4 +1,4 @@
-# Bug 430: `map abort` succeeds although the members are already replaced (open)
+# Bug 430: `map abort` succeeds although the members are already replaced
 
 - **Found by:** an independent tester (a model), who tested the fixes of bugs 368 and 415 to 418.
 - **How it shows:** One change replaces a pod's acceptors and adds another pod. A run with `--force`, or the second run after an interruption at `wait`, is interrupted at `announce`.
@@ -9,3 +9,8 @@
   since the fix of [bug 418](../fixed/bug-418-abort-after-announce.md), by its announced ones. Since the fix of [bug 416](../fixed/bug-416-forced-replacement-waits-at-announce.md), a first run can get there too.
 - **Tried:** No fix was tried, because the code was frozen when the bug was found.
 - **Test:** `test/runbooks`: `TestAbortFailsAfterMemberSetsOfUnfinishedChangeAreCommitted`, marked as expected to fail. It covers the interruption at `prepare`; the one at `announce` has no test.
+
+## Final fix
+
+`map abort` is gone. `map apply` succeeds only when the map matches its topology, and the previous file undoes a change.
+See [the decision](../../decisions/map-consensus.md), and `TestKilledApplyCanBeFinishedOrUndone` in `internal/membership/controller`.

@@ -11,7 +11,7 @@
   Expected to fail: `TestStoreThatWentBackWithoutEvidenceIsRefused`.
 - **Cost:** Up to two small TCP exchanges per acceptor every 2 s, and up to 1.2 s per commit with `--off`.
 
-## What stays open
+## What the first design left open
 
 Take a majority of a retired member set, or a store, that returns to an earlier state bit for bit, and that reaches no node with a later
 version. Everything that these nodes can observe is also a run in which the later versions were never committed and the other nodes have
@@ -19,3 +19,8 @@ failed. P4 requires a grant in that run, so no rule can refuse in this one. The 
 cut off from all others. Only a witness that never goes back could tell the runs apart, and the service has none by design.
 
 Acceptors that see a fork report it and keep voting. If they stopped, one stray process could freeze a cluster.
+
+## Final fix
+
+There is no map store, and a wiped or copied state directory gets a new ID that no old map lists (M1 to M3). Exact rollbacks and false statements in `cluster recover` remain documented assumptions.
+See [the decision](../../decisions/map-consensus.md), and `TestRestoredRetiredSetGrantsNothing` in `internal/membership/controller`.

@@ -1,0 +1,64 @@
+package controller_test
+
+import (
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/testsupport/mutation"
+)
+
+// makeMutant returns a mutant with one edit to a file under internal/membership, and tests of this package.
+func makeMutant(name, file, old, replacement, tests, expectedOutput string) mutation.Mutant {
+	return mutation.Mutant{
+		Name: name, Edits: []mutation.Edit{{File: "internal/membership/" + file + ".go", Old: old, New: replacement}},
+		Package: "internal/membership/controller", Tests: tests, ExpectedOutput: expectedOutput,
+	}
+}
+
+// makeConsensusMutant is makeMutant for a file and the tests of package consensus.
+func makeConsensusMutant(name, file, old, replacement, expectedOutput string) mutation.Mutant {
+	mutant := makeMutant(name, "consensus/"+file, old, replacement, "Test", expectedOutput)
+	mutant.Package = "internal/membership/consensus"
+	return mutant
+}
+
+func TestRemovingAnyRuleFailsATest(t *testing.T) {
+	const wrongValue, revivedMajority = "the signed value is", "superseded majority"
+	mutation.Run(t, []mutation.Mutant{
+		makeMutant("M2 only the enrolled directory votes", "consensus/acceptor", "m.GetState(self).DirectoryID == s.DirectoryID", "true", "TestRestoredRetiredSet", revivedMajority),
+		makeMutant("M2 no wiped directory votes under a legacy map", "consensus/acceptor", "return s.IsUpgraded", "return true", "TestWipedAcceptorsNeitherVote", revivedMajority),
+		makeConsensusMutant("M2 only descendants", "acceptor", "placement.CheckSameChain(current, offered.Map)", "error(nil)", "not from one chain"),
+		makeMutant("M3 only enrolled directories count", "consensus/quorum", "enrolled == directory", "len(enrolled) > 0", "TestRestoredRetiredSet", ""),
+		makeConsensusMutant("M3 majority", "quorum", "len(voters)/2 + 1", "len(voters) / 2", wrongValue),
+		makeConsensusMutant("M3 one vote each", "tally", "; isDuplicate {", "; isDuplicate && false {", wrongValue),
+		makeConsensusMutant("M3 promise", "acceptor", "request.Ballot.isBelow(s.Promised)", "false", wrongValue),
+		makeConsensusMutant("M3 promise is stored", "acceptor", " || next.Promised != s.Promised", "", wrongValue),
+		makeConsensusMutant("M3 acceptance is stored", "acceptor", " || next.Accepted != s.Accepted", "", wrongValue),
+		makeConsensusMutant("M3 nonce", "message", "cmp.Compare(b.Nonce, other.Nonce)", "0", "nonces"),
+		makeConsensusMutant("M3 accepted body", "proposer", "request.Body = accepted.Body", "", wrongValue),
+		makeConsensusMutant("M3 highest ballot", "tally", " || t.accepted.Ballot.isBelow(accepted.Ballot)", "", wrongValue),
+		makeConsensusMutant("M3 signature follows acceptance", "proposer", "quorums[0]); err != nil", "quorums[0]); err != nil && false", wrongValue),
+		makeConsensusMutant("M3 no vote on a superseded base", "acceptor", "return s, RefusalLaterMap", `return s, ""`, wrongValue),
+		makeConsensusMutant("M3 majority of the successor", "proposer", ", GetMajorityQuorum(proposal.Next))", ")", "too few acceptors"),
+		makeConsensusMutant("M3 named signer", "acceptor", "return s, RefusalOtherSigner", "", wrongValue),
+		makeConsensusMutant("M3 trusted key", "acceptor", "!request.isSignedBy(trusted)", "false", "untrusted key"),
+		makeConsensusMutant("M3 signed proposal", "tally", " && accepted.isSignedBy(t.proposer.TrustedKeys)", "", `"forged"`),
+		makeMutant("M4 restart wait", "consensus/drain", "now >= d.pending[0].deadline", "true", "TestHolderWithOldMapStops", "two holders"),
+		makeConsensusMutant("M5 check before a commit", "proposer", "CheckTransition(base, proposal.Next, proposal.Drained)", "error(nil)", "without a joint"),
+		makeConsensusMutant("M5 one step", "transition", "from.IsJoint() == to.IsJoint()", "false", "change the new set"),
+		makeConsensusMutant("M5 one of both sets", "transition", "!slices.Equal(from.NextMembers, to.Members)", "false", "third set"),
+		makeConsensusMutant("M6 joint version", "transition", "version := cell.Epoch", "version := cell.Epoch - 1", "earlier version"),
+		makeConsensusMutant("M6 old members", "transition", "HasMajority(cell.Members,", "HasMajority(cell.NextMembers,", "old minority"),
+		makeConsensusMutant("M6 same chain", "transition", " && !m.Contradicts(drained.Version, drained.Hash)", "", "other chain"),
+		makeMutant("M7 version of the statement", "consensus/transition", "max(version, m.GetState(member).LostVersion)",
+			"max(version, 0*m.GetState(member).LostVersion)", "TestRecoveryOutlastsLeases", "two holders"),
+		makeConsensusMutant("M7 all survivors", "transition", "!m.GetState(member).IsLost() && !hasDrained(member)", "false", "without a survivor"),
+		makeConsensusMutant("M7 new majority", "transition", " && HasMajority(cell.NextMembers, hasDrained)", "", "new minority"),
+		makeMutant("M7 no peer reaches it", "controller/recovery", "len(running) > 0", "false", "TestRecoveryRefuses", "named as lost"),
+		makeMutant("M7 all others vote", "controller/recovery", `lost", others)`, `lost", others[:0])`, "TestRecoveryRefuses", "too few acceptors"),
+		makeMutant("M7 statement names a directory", "controller/recovery", "selectLost(members, stated)", "selectLost(members, v.m)", "TestRecoveryDoesNotDeclare", "running acceptor"),
+		makeMutant("M9 first directories", "controller/recovery", "directories, err = recordFirst", "_, err = recordFirst", "TestRestoredRetiredSet", "two signed maps"),
+		makeMutant("migration needs all", "controller/recovery", `every acceptor", v.m.Acceptors)`, `every acceptor", nil)`, "TestMigrationNeedsEvery", "too few acceptors"),
+		makeMutant("migration needs previous directories", "controller/recovery", "2*len(wiped) >= len(v.m.Acceptors)", "false", "TestWipedAcceptorsNeitherVote", "two signed maps"),
+		makeMutant("margin of the drain", "controller/wave", "missingCount > 1", "missingCount > 2", "TestChangeWaitsForFourth", revivedMajority),
+	})
+}
