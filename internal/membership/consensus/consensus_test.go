@@ -68,6 +68,7 @@ type network struct {
 }
 
 func newNetwork(t *testing.T) *network {
+	t.Helper()
 	n, topology := &network{t: t, states: map[rune]State{}, random: rand.New(rand.NewPCG(1, 2))}, placement.Topology{CellsPerPod: 1}
 	for _, name := range "ABCDE" {
 		topology.Acceptors, n.states[name] = append(topology.Acceptors, makeAcceptor(name)), State{DirectoryID: placement.DirectoryID{byte(name)}}

@@ -82,6 +82,7 @@ func newUnstartedCluster(t *testing.T, seed uint64, topology placement.Topology)
 }
 
 func newClusterWithMap(t *testing.T, seed uint64, first *placement.Map) *cluster {
+	t.Helper()
 	c := &cluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), world: kernel.NewWorld(kernel.Config{}), chain: []placement.SignedMap{signMap(first)},
 		keys: &keyring.Keyring{ClusterID: first.ClusterID, Keys: []keyring.Key{{ID: 1}}, PrimaryID: 1},
