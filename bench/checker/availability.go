@@ -33,7 +33,7 @@ type hostAvailability struct {
 	acceptorStarts []history.Time
 	// serverActive is when the server runs with no pause and no CPU limit; for a VM, when
 	// it has neither. acceptorActive is the same for the acceptor, after its restart wait, and
-	// voting is the part of that in which C4 lets it vote.
+	// voting is the part of that in which M2 lets it vote.
 	serverActive   intervalSet
 	acceptorActive intervalSet
 	voting         intervalSet

@@ -22,7 +22,7 @@ type linkQuality uint8
 const (
 	qualityPrompt    linkQuality = iota // the time limits of P4 and P5 apply
 	qualityTolerated                    // leases must still be won and kept
-	// qualityPromptWithoutCatchUp is qualityPrompt, but also counts the members that C4 keeps from voting.
+	// qualityPromptWithoutCatchUp is qualityPrompt, but also counts the members that M2 keeps from voting.
 	qualityPromptWithoutCatchUp
 )
 

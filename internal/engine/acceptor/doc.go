@@ -4,5 +4,5 @@
 //
 // Caller's duties: hold the acceptor's address exclusively before calling New (C5), use a new
 // random incarnation for each Engine, pass CLOCK_MONOTONIC_RAW as now, and let Configure's
-// canVote allow only cells in which the acceptor has caught up (C4).
+// canVote allow only cells of a map that enrols the acceptor (M2).
 package acceptor

@@ -103,7 +103,7 @@ func New(config Config, now clock.Instant) *Engine {
 }
 
 // Configure sets the cluster map. The acceptor votes in the cells that it is a member of and
-// for which canVote returns true during this call (C4). Records survive a change of map (C2).
+// for which canVote returns true during this call (M2). Records survive a change of map (C2).
 func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.CellID) bool) {
 	e.mapVersion = clusterMap.Version
 	e.leaseDuration = clusterMap.Timing.LeaseDuration

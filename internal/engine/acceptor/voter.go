@@ -17,7 +17,7 @@ type cellState struct {
 	isMember, hasLeft bool
 }
 
-// voter decides whether the acceptor may vote (R3, R8, C2, C4).
+// voter decides whether the acceptor may vote (R3, R8, C2, M2).
 type voter struct {
 	gate  paxoslease.Gate
 	cells []cellState
@@ -66,7 +66,7 @@ func (v *voter) findRefusal(now clock.Instant, request *wire.Entry) wire.Refusal
 	case epoch > state.epoch:
 		return wire.RefusalNotVoting // C1: only the sender may have that version.
 	case !state.canVote:
-		return wire.RefusalNotVoting // C4
+		return wire.RefusalNotVoting // M2
 	default:
 		return 0
 	}

@@ -30,7 +30,7 @@ type Config struct {
 	AskPeer func(placement.Acceptor)
 }
 
-// cellState is a cell in which C4 lets the acceptor vote.
+// cellState is a cell in which M2 lets the acceptor vote.
 type cellState struct {
 	id    placement.CellID
 	peers []placement.MemberID
@@ -55,7 +55,7 @@ func NewKeeper(config Config) *Keeper {
 	return &Keeper{config: config, survey: survey{peers: map[placement.MemberID]*peerState{}}, updateAt: clock.Never}
 }
 
-// Configure replaces Engine.Configure. votingCells are the cells of m in which C4 allows votes.
+// Configure replaces Engine.Configure. votingCells are the cells of m in which M2 allows votes.
 func (k *Keeper) Configure(now clock.Instant, m *placement.Map, votingCells []placement.CellID) {
 	isOpen := make(map[placement.CellID]bool, len(votingCells))
 	hasLeftJoint := false

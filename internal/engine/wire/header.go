@@ -102,7 +102,7 @@ type Header struct {
 	EndsSession bool
 	// IsRecovering tells that the acceptor has restarted, and the holders may not have renewed their records there yet.
 	IsRecovering bool
-	// IsAbstaining tells that the acceptor casts no vote in at least one of its cells in MapVersion (R3, C4).
+	// IsAbstaining tells that the acceptor casts no vote in at least one of its cells in MapVersion (R3, M2).
 	IsAbstaining bool
 	// LacksTargetMajority tells that the sending server uses a cell that is changing in MapVersion, and gets
 	// no replies without IsAbstaining from a majority of its new members (C2).

@@ -77,7 +77,7 @@ const (
 	RefusalStaleStamp  Refusal = iota + 1 // R8: retry at once with this reply's stamp
 	RefusalRestartWait                    // R3
 	RefusalSuperseded                     // C2: fetch the map
-	RefusalNotVoting                      // C4: not a member of the cell, or still catching up
+	RefusalNotVoting                      // M2: not a member of the cell, or not enrolled
 	RefusalDuration                       // R3: D exceeds max_lease_duration
 	RefusalTableFull
 	RefusalUnknownGroup    // R10: the group has expired here, or never existed
