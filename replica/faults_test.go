@@ -236,6 +236,7 @@ func TestRandomFaultsLoseNoWrite(t *testing.T) {
 	for seed := *firstFaultSeed; seed < *firstFaultSeed+*faultSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			v := newTestVolume(t, []testMode{modePair, modeLog, modeFiles}[seed%3], time.Second)
+			v.checkpointInterval = 20 * time.Millisecond // Faults then interrupt checkpoints, and find most regions unmarked.
 			for _, s := range v.servers {
 				s.hostConfig.PeerTimeout = DefaultHostPeerTimeout
 				s.setPeers(v.servers[0])

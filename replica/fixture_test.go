@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -58,6 +59,8 @@ type testVolume struct {
 	cluster *voleasetest.Cluster
 	id      volease.VolumeID
 	servers []*testServer
+	// checkpointInterval replaces that of each host, unless it is 0.
+	checkpointInterval time.Duration
 }
 
 // testServer has a copy whose blocks are numbers. Its disk and its faults outlast a process.
@@ -295,6 +298,7 @@ func (s *testServer) tryOpenCopy() (err error) {
 		}
 	}
 	if err == nil {
+		p.host.checkpointInterval = cmp.Or(s.checkpointInterval, p.host.checkpointInterval)
 		store := p.state.store
 		p.state.store = func(stored state) error { return p.accessDisk(func() error { return store(stored) }) }
 		s.process.Store(p)

@@ -48,6 +48,23 @@ The copy's ID stays in its directory, or an emptied directory would inherit a ge
 `Peer` has three calls with fixed arguments. New fields in `Session` would be lost by a transport that copies it field by field, so reports, updates and each write's extent
 travel in the opaque `Session.ID`. `Open` is then a `Host` with one copy and another transport.
 
+## Costs
+
+A daemon with 100 primaries per server on `Open`, four servers on three shared cores, ext4, one run each:
+
+| `fsync` calls for state | `4ef5e91` | With replica sets |
+| --- | --- | --- |
+| A server is killed | 990 | 1,176 |
+| It returns | 990 | 2,890 |
+| Fail-back | 1,126, and 95 resynchronizations | 1,126, and none |
+| 4 s without a fault | 0 | 420 |
+
+The return costs the rebuild marker, the checkpoint and the union. The last row was marks that were cleared after 5 s and set again, so `Open` now clears them after 5 minutes.
+With 500 primaries per server and 500 ms leases, that daemon overloaded the three cores and lost its leases; `4ef5e91` was not run at that size. Such a server needs a `Host` with a state file.
+
+`BenchmarkHandover` runs two hosts and their cell in one process. On three cores, 500 simultaneous handovers stall writes for 218 to 389 ms at the 99th percentile (six runs),
+and no function dominates its profile. Storing the tokens in adjacent pages of the state file gained nothing measurable (246 and 303 ms), and was dropped.
+
 ## What the tests found
 
 - `WaitForPeers` returned before a rolled-back copy had stored the end of its resynchronization, because its generation had never changed. A stop at that moment froze the volume.
