@@ -61,22 +61,31 @@ func (c *faultClient) readBlock(block int) (value int64, isAnswered bool) {
 
 // useBlock is the only writer of block. A write without an answer may take effect only until the next answer.
 func (c *faultClient) useBlock(ctx context.Context, block int, random *rand.Rand) {
-	possibleValues := []int64{0}
+	possibleValues, nextWrite := []int64{0}, int64(0)
 	for value := int64(1); ctx.Err() == nil; value++ {
-		if random.IntN(1<<block+1) > 0 { // The higher blocks are rarely written, so that a lost write stays visible.
+		if random.IntN(100) == 0 && value >= nextWrite { // Without pauses, the next write would hide a lost or interrupted one.
+			nextWrite = value + random.Int64N(300)
+		}
+		switch {
+		case value < nextWrite || random.IntN(4) == 0:
 			if result, isAnswered := c.readBlock(block); isAnswered {
 				if !slices.Contains(possibleValues, result) {
 					c.t.Errorf("block %d has the value %d, expected one of %v", block, result, possibleValues)
 				}
 				possibleValues = []int64{result}
 			}
-		} else if c.sendRequest(func(term *testTerm) error {
+		case c.sendRequest(func(term *testTerm) error {
 			possibleValues = append(possibleValues, value)
-			return term.writeBlock(block, value)
-		}) {
+			return term.writeBlockWith(block, value, func() error {
+				time.Sleep(time.Duration(random.IntN(3)) * time.Millisecond) // A crash then leaves the write on some copies only.
+				return term.process.accessDisk(term.server.buildWrite(block, value))
+			})
+		}):
 			possibleValues = []int64{value}
 			c.minValues[block].Store(value)
 			c.writeCount.Add(1)
+		default:
+			nextWrite = value + random.Int64N(600)
 		}
 	}
 }
@@ -111,6 +120,7 @@ func excludeServers(servers []*testServer, excluded ...*testServer) []*testServe
 func (f *faultInjector) endFaults() (primary *testServer, term *Term) {
 	for _, s := range f.servers {
 		s.isUnreachable.Store(false)
+		s.delaysResynchronization.Store(false)
 		s.interceptCalls(nil)
 		s.startRun()
 	}
@@ -178,6 +188,26 @@ func (f *faultInjector) loseDisk(isRolledBack bool) {
 	f.endFaults()
 }
 
+// restartPrimaries lets each new primary serve requests, and crashes it before it has resynchronized its predecessor.
+func (f *faultInjector) restartPrimaries() {
+	primary, _ := f.endFaults()
+	for _, s := range f.members {
+		s.delaysResynchronization.Store(true)
+	}
+	for round := 0; round < 3 && primary != nil; round++ {
+		for _, s := range excludeServers(f.members, primary) { // No successor may begin without the crashed copy.
+			requireError(f.t, s.stopRun(), context.Canceled)
+		}
+		primary.crashProcess()
+		primary.openCopy()
+		for _, s := range append(excludeServers(f.members, primary), primary) {
+			s.startRun()
+		}
+		time.Sleep(100 * time.Millisecond)
+		primary, _ = f.findPrimary()
+	}
+}
+
 // loseCalls makes s drop some requests and replies, and deliver others late.
 func (f *faultInjector) loseCalls(s *testServer) {
 	var callCount atomic.Uint64
@@ -211,6 +241,7 @@ func (f *faultInjector) injectFault() {
 		{"crash", s.crashProcess},
 		{"restart", func() { s.crashProcess(); s.startRun() }},
 		{"restart the primary", func() { primary.crashProcess(); primary.startRun() }},
+		{"restart three primaries", f.restartPrimaries},
 		{"disconnect", func() { s.isUnreachable.Store(true) }},
 		{"lose calls", func() { f.loseCalls(s) }},
 		{"change the members", f.changeMembers},

@@ -40,6 +40,23 @@ func TestSlowSecondaryDelaysOneWrite(t *testing.T) {
 	})
 }
 
+func TestSecondaryAsSlowAsPrimaryStaysCurrent(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	term, localWriteDone := a.waitForCompleteTerm(), make(chan struct{})
+	b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+		if r.Method == methodWrite {
+			<-localWriteDone
+		}
+		return handle()
+	})
+	requireError(t, term.writeBlockWith(0, 0, func() error {
+		time.Sleep(2 * a.hostConfig.PeerTimeout)
+		close(localWriteDone)
+		return nil
+	}), nil)
+	a.requireMembers(a, b)
+}
+
 // Bug 457.
 func TestFailingResynchronizationBacksOffAndIsLogged(t *testing.T) {
 	a, b := createPair(t, modeLog)

@@ -31,7 +31,6 @@ type logRecord struct {
 	BootID string   `json:"boot_id"`
 }
 
-// The tokens have their own range of keys, so that a commit of many tokens writes few pages.
 func formatStateKey(id CopyID) string { return "state/" + string(id) }
 func formatTokenKey(id CopyID) string { return "token/" + string(id) }
 

@@ -159,6 +159,22 @@ func TestOnlyMarkedRegionsAreCopiedAfterBothCopiesCrash(t *testing.T) {
 	requireEqual(t, "the data of a", a.getBlocks(), b.getBlocks())
 }
 
+func TestCheckpointKeepsMarksOfLaterWrites(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	a.getCopy().host.checkpointInterval = time.Hour
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	finished := term.getLastPosition()
+	term.requireWrite(2, 1)
+	requireError(t, term.storeCheckpoint(t.Context(), finished), nil)
+	b.crashProcess()
+	term.requireWrite(2, 2)
+	b.openCopy()
+	term.waitForPeers()
+	requireEqual(t, "the set of copied blocks", a.copiedBlocks.Load(), 0b1100)
+	requireEqual(t, "the data of b", b.getBlocks(), a.getBlocks())
+}
+
 func TestMarksForAbsentCopySurviveCheckpointsAndHandover(t *testing.T) {
 	v := newTestVolume(t, modeLog, 4*time.Second)
 	v.createCopies(3)

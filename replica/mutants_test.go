@@ -28,6 +28,7 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"a mirrored write does not advance", "mirror.go", "s.startCount++", "", "FirstWriteOfEachSession"},
 		{"a restarted sole copy does not advance", "mirror.go", " startCount: 1,", "", "FirstWriteOfRestartedSoleCopy"},
 		{"a write is not marked", "intent.go", "if c.recentWrites.addWrite(w)", "if true", "RestartedSoleCopyRepairs"},
+		{"a checkpoint clears all marks", "intent.go", "added.Changed = c.recentWrites.buildBitmap()", "", "CheckpointKeepsMarks"},
 		{"a rebuild is not stored", "secondary.go", " || r.IsRebuild,", ",", "PromoteRefuses"},
 		{"a primary ignores a witness", "resynchronize.go", "err := t.checkOwnCounter(m.report)", "err := error(nil)", "RolledBackCopyYields"},
 		{"served blocks are repaired", "repair.go", "b.words[block/64]&(1<<(block%64)) != 0", "false", "RepairIsRefusedForServedBlocks"},

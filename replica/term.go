@@ -122,9 +122,21 @@ func (t *Term) writeCopies(w mirroredWrite, writeLocal func() error, writePeer f
 	t.owner.setVersion(version)
 	var peerCalls sync.WaitGroup
 	defer peerCalls.Wait()
+	var isLocalWriteDone atomic.Bool
+	defer isLocalWriteDone.Store(true)
+	// A peer that is no slower than this copy delays nothing, so an overload of all disks must not cost the redundancy.
+	sendWrite := func(ctx context.Context, session Session) error {
+		interval := t.owner.host.config.PeerTimeout / 2
+		defer time.AfterFunc(interval, func() {
+			for ; ctx.Err() == nil && !isLocalWriteDone.Load(); sleep(ctx, interval) {
+				extendTimeout(ctx)
+			}
+		}).Stop()
+		return writePeer(ctx, session)
+	}
 	for _, m := range mirrors {
 		peerCalls.Go(func() {
-			if m.sendWrite(w, writePeer) != nil {
+			if m.sendWrite(w, sendWrite) != nil {
 				t.mirrors.changeMirror(m, func(s *mirrorState) { s.hasServedData = false })
 			}
 		})

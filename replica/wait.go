@@ -10,14 +10,18 @@ import (
 // ErrNoProgress is the cause of a context that WithProgressTimeout has ended.
 var ErrNoProgress = errors.New("replica: no progress within the timeout")
 
-type progressKey struct{}
+type (
+	progressKey struct{}
+	timeoutKey  struct{}
+)
 
 // WithProgressTimeout returns a context that ends once timeout has passed without a call of ReportProgress. Unlike a
 // deadline, it tells a dead connection from a long transfer.
 func WithProgressTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(ErrNoProgress) })
-	return withProgressHandler(ctx, func() { timer.Reset(timeout) }), func() {
+	restartTimer := func() { timer.Reset(timeout) }
+	return withProgressHandler(context.WithValue(ctx, timeoutKey{}, restartTimer), restartTimer), func() {
 		timer.Stop()
 		cancel(nil)
 	}
@@ -27,6 +31,13 @@ func WithProgressTimeout(ctx context.Context, timeout time.Duration) (context.Co
 func ReportProgress(ctx context.Context) {
 	if handler, hasHandler := ctx.Value(progressKey{}).(func()); hasHandler {
 		handler()
+	}
+}
+
+// extendTimeout restarts the innermost progress timeout of ctx. Unlike ReportProgress, it is no answer for the failure detector.
+func extendTimeout(ctx context.Context) {
+	if restartTimer, hasTimeout := ctx.Value(timeoutKey{}).(func()); hasTimeout {
+		restartTimer()
 	}
 }
 

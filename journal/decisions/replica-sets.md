@@ -63,9 +63,12 @@ The return costs the rebuild marker, the checkpoint and the union. The last row 
 With 500 primaries per server and 500 ms leases, that daemon overloaded the three cores and lost its leases; `4ef5e91` was not run at that size. Such a server needs a `Host` with a state file.
 
 `BenchmarkHandover` runs two hosts and their cell in one process. On three cores, 500 simultaneous handovers stall writes for 218 to 389 ms at the 99th percentile (six runs),
-and no function dominates its profile. Storing the tokens in adjacent pages of the state file gained nothing measurable (246 and 303 ms), and was dropped.
+and no function dominates its profile. Storing the tokens in adjacent pages of the state file gained nothing measurable (246 and 303 ms).
 
 ## What the tests found
 
 - `WaitForPeers` returned before a rolled-back copy had stored the end of its resynchronization, because its generation had never changed. A stop at that moment froze the volume.
 - A directory that moved from `Open` to a `Host` kept the placeholder name of its peer, and the host called it.
+- When all disks were overloaded, healthy secondaries exceeded the peer timeout, and their resynchronizations added load. A `Host` now extends the timeout during the local write.
+- The first random fault test passed with two safety steps removed, because each block was soon overwritten. With pauses and delayed resynchronizations it detects
+  one of them in 4 of 6 seeds. The other, a checkpoint that clears too much, has its own test.
