@@ -1,6 +1,6 @@
 schema: 1
 name: stale-replicas
-summary: Secondaries miss writes and return while their primaries are down, also after a restart of everything. Simulator only.
+summary: Secondaries miss writes and return while their primaries are down, also after a restart of everything.
 seed: 61
 start: warm
 duration_s: 190

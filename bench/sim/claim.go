@@ -25,7 +25,6 @@ type claim struct {
 	replica   *replica
 	record    history.TermRecord
 	grantedAt history.Time
-	step      primaryStep
 }
 
 func (c *claim) recordDeadline(deadline clock.Instant) {

@@ -20,6 +20,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/history"
 	"github.com/jinhae-cloud/volease/bench/scenario"
 	"github.com/jinhae-cloud/volease/bench/scenario/cluster"
+	"github.com/jinhae-cloud/volease/bench/scenario/copies"
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
 	"github.com/jinhae-cloud/volease/bench/scenario/lookupload"
 	"github.com/jinhae-cloud/volease/bench/scenario/netfault"
@@ -84,8 +85,8 @@ type simulation struct {
 	tracedIDs sync.Map
 	// holders is indexed by volume. Nodes update it atomically.
 	holders []int32
-	// stores is indexed by volume, and empty unless the scenario has generations.
-	stores []*volumeStore
+	// copies is nil unless the scenario has generations.
+	copies *copies.Model
 	// origin is the reference time of time 0, once isStarted is set.
 	origin    time.Duration
 	isStarted bool

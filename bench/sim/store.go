@@ -1,48 +1,22 @@
 package sim
 
 import (
-	"slices"
-
 	"github.com/jinhae-cloud/volease/bench/history"
+	"github.com/jinhae-cloud/volease/bench/scenario/copies"
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-// storeStepsPerLease sets the time between two steps of a primary, in which a fault can interrupt G1.
-const storeStepsPerLease = 100
-
-// primaryStep is a term's progress in G1.
-type primaryStep uint8
-
-const (
-	stepServing primaryStep = iota
-	stepPublishing
-	stepPublished
-	stepSendingGeneration
-)
-
-// storedCopy is a host's disk for one volume.
-type storedCopy struct {
-	paxoslease.Candidate
-	host, peer  int32
-	dataVersion uint64
-}
-
-// volumeStore models the storage layer of a volume with generations. It writes all the time, and drops the
-// other copy as soon as that is unreachable. Only world context changes it.
-type volumeStore struct {
-	sim    *simulation
-	volume int32
-	// copies is keyed by host. A replaced copy keeps its state, and may go on asking.
-	copies map[int32]*storedCopy
-}
+// copyEnvironment implements copies.Environment. Only world context calls it.
+type copyEnvironment struct{ sim *simulation }
 
 func (s *simulation) startStores() {
 	if !s.scenario.Volumes.HasGenerations {
 		return
 	}
+	s.copies = copies.NewModel(copyEnvironment{s}, s.recorders[0])
 	for _, volume := range s.layout.Volumes {
 		s.addStore(volume.Candidates)
 	}
@@ -50,102 +24,52 @@ func (s *simulation) startStores() {
 }
 
 func (s *simulation) scheduleStoreStep() {
-	s.schedule(s.scenario.Timing.Lease.Duration()/storeStepsPerLease, func() {
-		for _, store := range s.stores {
-			if holder := s.FindHolder(store.volume); holder != director.NoHost && !s.hosts[holder].machine.IsPaused() {
-				store.runStep(s.hosts[holder].server.replicas[store.volume].claim, store.copies[holder])
-			}
-		}
+	s.schedule(s.scenario.Timing.Lease.Duration()/copies.StepsPerLease, func() {
+		s.copies.RunStep()
 		s.scheduleStoreStep()
 	})
 }
 
 // addStore creates the copies of the next volume, if the scenario has generations.
 func (s *simulation) addStore(hosts []int32) {
-	if !s.scenario.Volumes.HasGenerations {
-		return
-	}
-	store := &volumeStore{sim: s, volume: int32(len(s.stores)), copies: map[int32]*storedCopy{}}
-	s.stores = append(s.stores, store)
-	for index, host := range hosts {
-		created := &storedCopy{host: host, peer: hosts[1-index], dataVersion: 1}
-		created.Generation.IsSet = true
-		store.saveCopy(created)
+	if s.copies != nil {
+		s.copies.AddVolume(hosts)
 	}
 }
 
-func (v *volumeStore) saveCopy(c *storedCopy) {
-	v.copies[c.host] = c
-	state := history.CopyState{
-		At: v.sim.getTime(), Volume: history.VolumeIndex(v.volume), Host: history.HostID(c.host), Peer: history.HostID(c.peer),
-		DataVersion: c.dataVersion, IsSoleCopy: c.IsSoleCopy,
+func (e copyEnvironment) GetTime() history.Time { return e.sim.getTime() }
+
+func (e copyEnvironment) FindTerm(volume int32) (copies.Term, bool) {
+	holder := e.sim.FindHolder(volume)
+	if holder == director.NoHost || e.sim.hosts[holder].machine.IsPaused() {
+		return copies.Term{}, false
 	}
-	if c.Generation.IsSet {
-		state.Generation = []uint64{c.Generation.Token, c.Generation.Sequence}
-	}
-	v.sim.recorders[0].RecordCopyState(state)
+	return copies.Term{Volume: volume, Host: holder, Token: e.sim.hosts[holder].server.replicas[volume].claim.Token()}, true
 }
 
-// connectToPeer returns the other copy, or nil if it would not answer own.
-func (v *volumeStore) connectToPeer(own *storedCopy) *storedCopy {
-	s := v.sim
-	h := s.hosts[own.peer]
-	if v.copies[own.peer].peer != own.host || h.server == nil || h.machine.IsPaused() || !s.network.CanConnect(s.world.Now(), own.host, own.peer) {
-		return nil
-	}
-	return v.copies[own.peer]
+func (e copyEnvironment) ListCandidates(volume int32) []int32 {
+	return e.sim.director.ListCandidates(volume)
 }
 
-// runStep takes the next step of G1 for the holder.
-func (v *volumeStore) runStep(held *claim, own *storedCopy) {
-	peer := v.connectToPeer(own)
-	replacement := v.findReplacement(own)
-	switch {
-	case held.step == stepPublishing:
-	case held.step == stepPublished:
-		held.step = stepServing
-		own.IsSoleCopy = true
-		own.dataVersion++
-		v.saveCopy(own)
-	case own.IsSoleCopy && replacement != director.NoHost:
-		own.peer = replacement
-		v.saveCopy(own)
-		v.saveStandbyCopy(&storedCopy{host: replacement, peer: own.host})
-	case own.IsSoleCopy && peer != nil && !peer.Generation.IsSet:
-		peer.Generation.IsSet = true
-		v.saveStandbyCopy(peer)
-	case own.IsSoleCopy && peer != nil:
-		held.step = stepSendingGeneration
-		peer.dataVersion = own.dataVersion
-		v.saveCopy(peer)
-		own.IsSoleCopy = false
-		v.saveCopy(own)
-	case own.IsSoleCopy:
-	case held.step == stepSendingGeneration && peer != nil:
-		held.step = stepServing
-		peer.Generation = own.Generation
-		v.saveStandbyCopy(peer)
-	case peer == nil || peer.Generation != own.Generation || replacement != director.NoHost:
-		own.Generation = own.Generation.ComputeNext(held.Token())
-		v.saveCopy(own)
-		held.submitPublication(own.Generation)
-	}
+func (e copyEnvironment) CanReachServer(from, to int32) bool {
+	h := e.sim.hosts[to]
+	return h.server != nil && !h.machine.IsPaused() && e.sim.network.CanConnect(e.sim.world.Now(), from, to)
 }
 
-// findReplacement returns the host to which the director has moved the other copy, or director.NoHost.
-func (v *volumeStore) findReplacement(own *storedCopy) int32 {
-	candidates := v.sim.director.ListCandidates(v.volume)
-	if slices.Contains(candidates, own.peer) {
-		return director.NoHost
-	}
-	return candidates[slices.IndexFunc(candidates, func(host int32) bool { return host != own.host })]
+func (e copyEnvironment) PublishGeneration(term copies.Term, generation paxoslease.Generation) {
+	c := e.sim.hosts[term.Host].server.replicas[term.Volume].claim
+	c.server.host.clientNode.Submit(func(now clock.Instant) {
+		c.server.engine.PublishGeneration(now, &c.Claim, generation, func(_ clock.Instant, err error) {
+			if err == nil {
+				e.sim.copies.ObservePublication(term)
+			}
+		})
+	})
 }
 
-// saveStandbyCopy stores a copy with a new generation, and makes its server ask again with that.
-func (v *volumeStore) saveStandbyCopy(c *storedCopy) {
-	v.saveCopy(c)
-	if s := v.sim.hosts[c.host].server; s != nil {
-		s.submitNewClaim(v.volume)
+func (e copyEnvironment) ObserveCopy(changed copies.Copy, isStandby bool) {
+	if s := e.sim.hosts[changed.Host].server; isStandby && s != nil {
+		s.submitNewClaim(changed.Volume)
 	}
 }
 
@@ -164,12 +88,8 @@ func (s *server) submitNewClaim(volume int32) {
 }
 
 func (s *server) canCompete(r *replica) bool {
-	stores := s.host.sim.stores
-	return len(stores) == 0 || (!r.isStale && stores[r.Volume].hasGeneration(s.host.index))
-}
-
-func (v *volumeStore) hasGeneration(host int32) bool {
-	return v.copies[host] != nil && v.copies[host].Generation.IsSet
+	model := s.host.sim.copies
+	return model == nil || (!r.isStale && model.GetCandidate(r.Volume, s.host.index).Generation.IsSet)
 }
 
 // postponeClaim makes a stale replica ask again after one lease duration, as package replica does.
@@ -184,11 +104,11 @@ func (s *server) postponeClaim(r *replica) {
 
 func (c *claim) describeCopy() {
 	h := c.server.host
-	if len(h.sim.stores) == 0 {
+	if h.sim.copies == nil {
 		return
 	}
 	c.Replica = &proposer.Replica{
-		Candidate: h.sim.stores[c.replica.Volume].copies[h.index].Candidate,
+		Candidate: h.sim.copies.GetCandidate(c.replica.Volume, h.index),
 		AskPeer: func(_ clock.Instant, question proposer.PeerQuestion) {
 			h.clientNode.ScheduleAction(exchangeServiceTime, func() { c.askPeer(question) })
 		},
@@ -201,23 +121,10 @@ func (c *claim) askPeer(question proposer.PeerQuestion) {
 	if h.server != c.server || h.machine.Now() >= question.Deadline {
 		return
 	}
-	store := h.sim.stores[c.replica.Volume]
-	peer := store.connectToPeer(store.copies[h.index])
-	if peer == nil {
+	generation, hasAnswered := h.sim.copies.AskPeer(c.replica.Volume, h.index)
+	if !hasAnswered {
 		h.sim.schedule(resumePollInterval, func() { c.askPeer(question) })
 		return
 	}
-	generation := peer.Generation
 	h.clientNode.Submit(func(now clock.Instant) { c.server.engine.ObservePeerGeneration(now, &c.Claim, question, generation) })
-}
-
-func (c *claim) submitPublication(generation paxoslease.Generation) {
-	c.step = stepPublishing
-	c.server.host.clientNode.Submit(func(now clock.Instant) {
-		c.server.engine.PublishGeneration(now, &c.Claim, generation, func(_ clock.Instant, err error) {
-			if err == nil {
-				c.step = stepPublished
-			}
-		})
-	})
 }

@@ -67,9 +67,12 @@ func (l *launcher) readReports(label string, c *child) {
 			}
 			return
 		}
-		if report.IsReady {
+		switch {
+		case report.IsReady:
 			close(c.ready)
-		} else {
+		case report.Copy != nil:
+			l.copies.handleReport(report.Copy)
+		default:
 			l.storeDatagram(report.Datagram)
 		}
 	}

@@ -43,6 +43,7 @@ func (l *launcher) Execute(command director.Command) {
 			h.queue.addTask(func() { h.execute(command) })
 		}
 	}
+	l.copies.observeCommand(command)
 }
 
 // FindHolder implements director.Fleet.

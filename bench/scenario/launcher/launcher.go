@@ -67,6 +67,8 @@ type launcher struct {
 	log        *nodeLog
 	spawner    *spawner
 	operator   *mapOperator
+	// copies is nil unless the scenario has generations. It is set before any server starts.
+	copies *copyStore
 	// hasEphemeralState is set if the file system of the output directory cannot keep a directory ID (M1).
 	hasEphemeralState bool
 	// hosts is indexed by host, and nil for the hosts of other machines.
@@ -81,8 +83,8 @@ type launcher struct {
 
 // Run carries out the scenario and leaves its history in the output directory.
 func Run(ctx context.Context, config Config) error {
-	if config.Layout.Scenario.Volumes.HasGenerations {
-		return errors.New("volumes.generations needs --mode sim; test/replicas checks generations on real processes")
+	if config.Layout.Scenario.Volumes.HasGenerations && config.Machine != nil {
+		return errors.New("volumes.generations cannot be applied across machines; remove the key, or use run")
 	}
 	if config.Layout.Scenario.Topology.Bottleneck != nil {
 		return errors.New("topology.bottleneck cannot be applied to real processes; remove the key, or use run --mode sim")

@@ -41,7 +41,8 @@ func (l *launcher) runScenario() error {
 			nextUsage += usageInterval
 			l.sampleUsage()
 		}
-		timer.Reset(max(minDirectorSleep, min(l.director.GetNextTime(), nextProgress, duration)-getElapsed()))
+		wakeAt := l.copies.runDueStep(elapsed, min(l.director.GetNextTime(), nextProgress, duration))
+		timer.Reset(max(minDirectorSleep, wakeAt-getElapsed()))
 		select {
 		case <-timer.C:
 		case hosts := <-l.operator.retired:

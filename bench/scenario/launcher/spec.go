@@ -11,7 +11,8 @@ import (
 func (l *launcher) buildSpec(index int32, role history.Role, startCount uint64) node.Spec {
 	s, host := l.layout.Scenario, &l.layout.Hosts[index]
 	spec := node.Spec{
-		Host: index, Role: role, Name: host.Name, Location: host.Location, Address: l.getAddress(index, role),
+		HasGenerations: l.layout.Scenario.Volumes.HasGenerations,
+		Host:           index, Role: role, Name: host.Name, Location: host.Location, Address: l.getAddress(index, role),
 		Seed:            scenario.NewRandom(s.Seed, "process", uint64(index)<<32|startCount).Uint64(),
 		OutputDirectory: l.config.OutputDirectory, ClusterPublicKey: l.cluster.PublicKey.String(),
 		KeyringFile: l.files.getMemberKeyringPath(), MapFile: l.files.getClientMapPath(index), Acceptors: cluster.ListSeeds(l.operator.getMap(), host.Location),

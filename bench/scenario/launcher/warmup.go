@@ -52,6 +52,7 @@ func (l *launcher) warmUp() error {
 		return err
 	}
 	l.director, l.podVolumes = director.New(l.layout, l.recorder), lookupload.ListPodVolumes(l.layout)
+	l.startCopyStore()
 	vmHostCount := len(l.layout.Hosts) - l.layout.ServerCount
 	if s.Start == scenario.StartCold {
 		if l.config.Machine != nil {
@@ -60,6 +61,7 @@ func (l *launcher) warmUp() error {
 				return err
 			}
 		}
+		l.copies.finishWarmUp(false)
 		l.printStep("stopping the acceptors for a cold start; starting %d VM processes", vmHostCount)
 		return l.startInitialHosts((*host).prepareColdStart)
 	}
@@ -67,6 +69,7 @@ func (l *launcher) warmUp() error {
 	if err := l.startInitialHosts(func(h *host) { h.startChild(h.clientRole) }); err != nil {
 		return err
 	}
+	l.copies.finishWarmUp(true)
 	l.printStep("waiting for the acceptors' restart wait of %.1f s", restartWait.Seconds())
 	if err := l.sleepUntil(votingAt); err != nil {
 		return err

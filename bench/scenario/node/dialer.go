@@ -50,7 +50,7 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 }
 
 func (d *Dialer) waitUntilReachable(ctx context.Context, peer int32) error {
-	for !d.canConnect(peer) {
+	for !d.CanConnect(d.host, peer) {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -60,11 +60,12 @@ func (d *Dialer) waitUntilReachable(ctx context.Context, peer int32) error {
 	return nil
 }
 
-func (d *Dialer) canConnect(peer int32) bool {
+// CanConnect reports whether host, which need not be that of d, can open a connection to peer now.
+func (d *Dialer) CanConnect(host, peer int32) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := d.network.update(sharedstate.ReadReferenceClock())
-	return d.network.model.CanConnect(now, d.host, peer) && !d.network.state.GetHost(peer).IsPoweredOff.Load()
+	return d.network.model.CanConnect(now, host, peer) && !d.network.state.GetHost(peer).IsPoweredOff.Load()
 }
 
 // faultConnection holds back data in both directions while the peer is unreachable. Only Close

@@ -45,6 +45,8 @@ type Spec struct {
 	HasEphemeralState bool
 	Acceptors         []string
 
+	// HasGenerations makes a server compete only with the copies that a CopyCommand gives it.
+	HasGenerations bool
 	// SendsMarkers turns on causalFilter, for a server or an acceptor in a run across machines.
 	SendsMarkers bool
 
@@ -69,6 +71,7 @@ type Replica struct {
 type Command struct {
 	Replicas []Replica
 	HandOver *HandOver
+	Copies   *CopyCommand
 	// WatchVolumes are added to the volumes that a VM process watches.
 	WatchVolumes []int32
 	// Datagram is delivered to the node as if it had just arrived.
@@ -87,6 +90,7 @@ type HandOver struct {
 type Report struct {
 	// IsReady means that the node has bound its sockets.
 	IsReady bool
+	Copy    *CopyReport
 	// Datagram is to be stored by the launcher until it is due.
 	Datagram *Datagram
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/history"
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
 	"github.com/jinhae-cloud/volease/bench/scenario/sharedstate"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 )
 
 // replica is a server's state for one volume.
@@ -19,6 +20,9 @@ type replica struct {
 	// isAdded is set from LeaseSet.Add until the event that ends that call or its term.
 	isAdded   bool
 	isWatched bool
+	// stated is the copy at the last LeaseSet.Add, and isStale is set while the replica waits after its refusal.
+	stated  paxoslease.Candidate
+	isStale bool
 	// term is nil unless the server knows that it holds the lease.
 	term  *term
 	watch history.WatchRecord
@@ -33,14 +37,19 @@ type server struct {
 	leases  *volease.LeaseSet
 	watcher *volease.Watcher
 	terms   *termTable
+	// questions maps the ID of each open question to the channel for its answer.
+	questions sync.Map
 
 	mutex    sync.Mutex
 	byVolume map[int32]*replica
 	byID     map[volease.VolumeID]*replica
+	// disk has the stored copies by volume.
+	disk map[int32]paxoslease.Candidate
 }
 
 func startServer(p *process) (func(Command), error) {
 	s := &server{process: p, terms: newTermTable(p), byVolume: map[int32]*replica{}, byID: map[volease.VolumeID]*replica{}}
+	s.disk = map[int32]paxoslease.Candidate{}
 	var err error
 	if s.client, err = p.openClient(volease.Harness{OnDeadline: s.terms.recordDeadline, OnEnded: s.terms.recordEnd}); err != nil {
 		return nil, err
@@ -65,6 +74,8 @@ func (s *server) handleCommand(command Command) {
 	switch {
 	case command.HandOver != nil:
 		s.handOver(command.HandOver)
+	case command.Copies != nil:
+		s.applyCopyCommand(command.Copies)
 	case command.Replicas != nil:
 		for _, change := range command.Replicas {
 			s.setReplica(change)
@@ -95,8 +106,8 @@ func (s *server) setReplica(change Replica) {
 // reconcile makes the API calls that bring a replica to its state.
 func (s *server) reconcile(r *replica) {
 	switch isAsking := r.State == director.ReplicaAsking; {
-	case isAsking && !r.isAdded:
-		s.exitOnError("ask for a lease", s.leases.Add(r.id, volease.WithRank(int(r.Rank))))
+	case isAsking && !r.isAdded && s.canCompete(r):
+		s.exitOnError("ask for a lease", s.leases.Add(r.id, volease.WithRank(int(r.Rank)), s.describeCopy(r)))
 		r.isAdded = true
 	case isAsking || !r.isAdded:
 	case r.term == nil:
@@ -162,8 +173,14 @@ func (s *server) applyLeaseEvent(event volease.LeaseEvent) {
 	r := s.byID[event.ID]
 	if event.Err != nil {
 		r.isAdded, r.term = false, nil
+		if errors.Is(event.Err, volease.ErrStale) {
+			s.postponeClaim(r)
+		}
 	} else if r.term = s.terms.findTerm(event.Lease); r.term != nil {
 		s.terms.startWriting(r.term)
+		if s.spec.HasGenerations {
+			s.reportTerm(CopyGranted, r.term)
+		}
 	}
 	s.reconcile(r)
 }
