@@ -160,6 +160,11 @@ func (f *fleet) getSocketPath(host string) string {
 func (f *fleet) startService(host string) {
 	f.serviceMutex.Lock()
 	defer f.serviceMutex.Unlock()
+	if _, err := os.Stat(f.getPath("cluster", "signing.key")); err != nil && host == adminHost {
+		f.runVolease(2, "signing.key", f.controllerArguments...) // systemd would repeat this until the key exists.
+		delete(f.processes, host)
+		return
+	}
 	if strings.HasPrefix(host, adminHost) {
 		f.processes[host] = f.startVoleaseOn(host, f.controllerArguments...)
 		return

@@ -128,7 +128,7 @@ func TestReplaceLostSigningKey(t *testing.T) {
 	f.runVolease(1, "did not accept the signing key", "signing-key", "use", "--signing-key-file", "old.key", "--cluster-public-key", oldKey+","+f.loadPublicKey())
 	outdatedConfig := strings.ReplaceAll(f.readFile("cluster", "admin.yaml"), f.loadPublicKey(), oldKey+","+f.loadPublicKey())
 	requireNoError(t, os.WriteFile(f.getPath("cluster", "outdated.yaml"), []byte(outdatedConfig), 0o600))
-	f.runVolease(2, "map signature does not match", "key", "deny", "s1", "--config", f.getPath("cluster", "outdated.yaml"), "--signing-key-file", "old.key")
+	f.runVolease(1, "the map names another signing key", "key", "deny", "s1", "--config", f.getPath("cluster", "outdated.yaml"), "--signing-key-file", "old.key")
 	l.requireNoLeaseLost()
 
 	f.topology.Timing.RenewInterval = 400 * time.Millisecond
