@@ -98,7 +98,7 @@ func TestMetricsOfRunningCluster(t *testing.T) {
 	}
 	agent.waitForResponse(t, "/metrics", http.StatusOK, "volease_agent_expirations_total 1")
 	controller.waitForResponse(t, "/metrics", http.StatusOK, "volease_controller_ready 0\n")
-	controller.waitForResponse(t, "/readyz", http.StatusServiceUnavailable, "majority")
+	controller.waitForResponse(t, "/readyz", http.StatusServiceUnavailable, "too few acceptors vote")
 	callAgent("Drain", "{}")
 	agent.waitForResponse(t, "/readyz", http.StatusServiceUnavailable, "draining")
 }
