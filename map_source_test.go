@@ -166,3 +166,15 @@ func TestOpenAsksAcceptorsIfMapFileIsUnusable(t *testing.T) {
 		t.Errorf("without acceptors, Open returned error %v, expected one that names %s", err, truncated)
 	}
 }
+
+func TestRestartedClientFindsClusterThroughItsOwnMapFile(t *testing.T) {
+	f := newReplacementFixture(t)
+	mapFile := filepath.Join(t.TempDir(), "cluster.map")
+	useMapFile := func(settings *volease.Config) { settings.MapFile = mapFile }
+	client := f.openServer("a", useMapFile)
+	f.replaceAcceptors()
+	f.waitForNewMap(client)
+	f.requireError("Close", client.Close(), nil)
+	f.stopOldAcceptors()
+	f.acquire(f.openServer("a", useMapFile))
+}
