@@ -20,6 +20,8 @@ import (
 const (
 	maxCopyCount  = 3
 	retryInterval = 100 * time.Millisecond
+	// callTimeout is longer than a VM host's, because a busy server must not fail a command.
+	callTimeout = 5 * rpc.HeartbeatTimeout
 	// logInterval separates the messages about the reason for which a command waits.
 	logInterval = 5 * time.Second
 )
@@ -205,7 +207,7 @@ func (v Volume) repeatOnPrimary(ctx context.Context, attempt func(volease.Holder
 
 func (v Volume) callServer(ctx context.Context, server, method string, argument rpc.Message) (rpc.Message, error) {
 	argument.Volume = v.ID.String()
-	return v.Transport.CallWithTimeout(ctx, rpc.HeartbeatTimeout, server, method, argument)
+	return v.Transport.CallWithTimeout(ctx, callTimeout, server, method, argument)
 }
 
 func decodeJSON[T any](result rpc.Message, err error) (T, error) {

@@ -17,13 +17,13 @@ import (
 
 // DrainServer hands over every volume of which server is primary. Its copies stay current, and can win again.
 func DrainServer(ctx context.Context, transport *rpc.Client, server string) error {
-	_, err := transport.CallWithTimeout(ctx, rpc.HeartbeatTimeout, server, "drain", rpc.Message{})
+	_, err := transport.CallWithTimeout(ctx, callTimeout, server, "drain", rpc.Message{})
 	return err
 }
 
 // ListStatuses returns the statuses of all copies on server.
 func ListStatuses(ctx context.Context, transport *rpc.Client, server string) ([]store.Status, error) {
-	return decodeJSON[[]store.Status](transport.CallWithTimeout(ctx, rpc.HeartbeatTimeout, server, "list-statuses", rpc.Message{}))
+	return decodeJSON[[]store.Status](transport.CallWithTimeout(ctx, callTimeout, server, "list-statuses", rpc.Message{}))
 }
 
 // PrintStatuses writes a table of the copies of volume on servers, or of all their copies if volume is the zero value.
