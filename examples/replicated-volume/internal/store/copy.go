@@ -42,10 +42,11 @@ type volumeCopy struct {
 	// session is the latest one of the VM host.
 	session replica.Session
 	// isDamaged is set from the discovery of a damaged sector until a scrub has repaired all of them.
-	isDamaged atomic.Bool
-	// scrubbedAt belongs to scrubCopies.
-	scrubbedAt time.Time
+	isDamaged  atomic.Bool
 	hasStarted atomic.Bool
+	// These fields belong to scrubCopies.
+	scrubbedAt       time.Time
+	failedScrubCount int
 }
 
 // latestTerm has no term and the token 0 before the first term.

@@ -12,6 +12,8 @@ import (
 
 const (
 	// Each copy is verified when it starts, and then once per scrubInterval, or per damagedScrubInterval while it is damaged.
+	// That interval doubles with each failed repair, up to maxScrubBackoffShift times.
+	maxScrubBackoffShift = 6
 	scrubInterval        = 7 * 24 * time.Hour
 	damagedScrubInterval = time.Second
 	// scrubPause follows each chunk. It limits the scrubs of a server to 125 MiB/s.
@@ -24,7 +26,7 @@ func (s *server) scrubCopies(ctx context.Context) {
 		var next *volumeCopy
 		for _, c := range s.listCopies() {
 			switch age := time.Since(c.scrubbedAt); {
-			case c.isDamaged.Load() && age > damagedScrubInterval:
+			case c.isDamaged.Load() && age > damagedScrubInterval<<min(c.failedScrubCount, maxScrubBackoffShift):
 				c.scrubData(ctx)
 			case age > scrubInterval && c.runWhileOpen(c.ctx.Err) == nil:
 				next = c
@@ -47,7 +49,12 @@ func (c *volumeCopy) scrubData(ctx context.Context) {
 		return errors.Join(lastError, c.ctx.Err())
 	})
 	c.scrubbedAt = time.Now()
-	if err == nil && c.isDamaged.Swap(false) {
+	if err != nil {
+		c.failedScrubCount++
+		return
+	}
+	c.failedScrubCount = 0
+	if c.isDamaged.Swap(false) {
 		slog.Info("the copy is repaired", "volume", c.volume)
 	}
 }
@@ -76,6 +83,10 @@ func (c *volumeCopy) serveRewrite(ctx context.Context, argument rpc.Message) (rp
 	if err != nil {
 		return rpc.Message{}, err
 	}
+	data := make([]byte, argument.Size)
+	if err := c.readData(ctx, term, data, argument.Offset, c.lockAndRepair); err != nil { // No write waits for a repair that fails.
+		return rpc.Message{}, err
+	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if c.session.Token != argument.Token {
@@ -83,7 +94,6 @@ func (c *volumeCopy) serveRewrite(ctx context.Context, argument rpc.Message) (rp
 			return rpc.Message{}, err
 		}
 	}
-	data := make([]byte, argument.Size)
 	if err := c.readData(ctx, term, data, argument.Offset, c.repairDamage); err != nil {
 		return rpc.Message{}, err
 	}
