@@ -171,7 +171,10 @@ func (f *failureBenchmark) countStateSyncs() (syncCount float64) {
 }
 
 func (f *failureBenchmark) measureCrash() {
+	initialSyncCount := f.countStateSyncs()
+	time.Sleep(2 * meanWriteInterval)
 	syncCount := f.countStateSyncs()
+	f.reportMetric((syncCount-initialSyncCount)/(2*meanWriteInterval).Seconds(), "no-fault-state-syncs/s")
 	f.processes[0].Kill()
 	f.reportMetric(f.writeAffectedVolumes(), "killed-secondary-p99-ms")
 	f.reportMetric(f.countStateSyncs()-syncCount, "state-syncs")
