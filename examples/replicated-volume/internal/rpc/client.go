@@ -14,6 +14,8 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -44,8 +46,16 @@ func NewClient(source netip.Addr) *Client {
 	c := &Client{ID: rand.Text(), dialer: net.Dialer{Timeout: dialTimeout}}
 	if source.IsValid() {
 		c.dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+		c.dialer.Control = deferPortSelection
 	}
 	return c
+}
+
+// deferPortSelection lets connections to different servers share a source port. A bind would search for an unused one.
+func deferPortSelection(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) // The connection works without it.
+	})
 }
 
 // CallWithTimeout is Call, and fails once no byte has been delivered or received for timeout.
@@ -59,11 +69,16 @@ func (c *Client) CallWithTimeout(ctx context.Context, timeout time.Duration, add
 func (c *Client) Call(ctx context.Context, address, method string, argument Message) (Message, error) {
 	argument.Caller = c.ID
 	transport := c.getTransport(address)
-	response, err := sendRequest(ctx, transport, "http://"+address+"/"+method, argument)
+	var isPathAlive atomic.Bool
+	response, err := sendRequest(ctx, transport, "http://"+address+"/"+method, argument, func() {
+		isPathAlive.Store(true)
+		replica.ReportProgress(ctx)
+	})
 	switch {
 	case err != nil:
-		if err = cmp.Or(context.Cause(ctx), err); !errors.Is(err, context.Canceled) {
-			transport.CloseIdleConnections() // The fault, such as a firewall's lost state, may affect each of them.
+		// A fault such as a firewall's lost state may affect every connection. Reconnecting would only slow a busy server down.
+		if err = cmp.Or(context.Cause(ctx), err); !isPathAlive.Load() && !errors.Is(err, context.Canceled) {
+			transport.CloseIdleConnections()
 		}
 		return Message{}, fmt.Errorf("%s at %s: %w: %w", method, address, ErrNoResponse, err)
 	case response.statusCode == http.StatusOK:
@@ -92,10 +107,12 @@ type completeResponse struct {
 	body       []byte
 }
 
-func sendRequest(ctx context.Context, transport *http.Transport, url string, argument Message) (completeResponse, error) {
+func sendRequest(ctx context.Context, transport *http.Transport, url string, argument Message, onProgress func()) (completeResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { pollProgress(ctx, info.Conn, countDeliveredPackets(info.Conn)) }}
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		pollProgress(ctx, info.Conn, countDeliveredPackets(info.Conn), onProgress)
+	}}
 	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodPost, url, bytes.NewReader(argument.Data))
 	if err != nil {
 		return completeResponse{}, err
@@ -113,16 +130,16 @@ func sendRequest(ctx context.Context, transport *http.Transport, url string, arg
 }
 
 // pollProgress asks the kernel until ctx ends, because a write to a socket returns long before a slow link has delivered it.
-func pollProgress(ctx context.Context, connection net.Conn, previousCount uint64) {
+func pollProgress(ctx context.Context, connection net.Conn, previousCount uint64, onProgress func()) {
 	time.AfterFunc(progressPollInterval, func() {
 		if ctx.Err() != nil {
 			return
 		}
 		packetCount := countDeliveredPackets(connection)
 		if packetCount != previousCount {
-			replica.ReportProgress(ctx)
+			onProgress()
 		}
-		pollProgress(ctx, connection, packetCount)
+		pollProgress(ctx, connection, packetCount, onProgress)
 	})
 }
 
