@@ -1,0 +1,39 @@
+# The example as a store with many volumes
+
+The example ran one copy per process with a fixed peer, had no checksums, and had deadlines where it needed timeouts on lack of progress. A team could read it, but not start from it.
+
+## Checksums
+
+| Option | Assessment |
+| --- | --- |
+| One checksum per block, written beside the data | A crash between the two writes makes the block unreadable. Not built. |
+| Two checksums per 4 KiB | A power loss can tear the block, which then matches neither. Not built. |
+| A redo log with data and checksum | One sync per write, but it doubles the bytes, and needs a replay and a limit. Not built; it is the next step for latency. |
+| Two checksums per 512 bytes | Chosen. It costs a second sync per write, and 3% of the space. |
+
+The old checksum is discarded before the write is acknowledged. If it stayed, a rollback by one write would pass.
+
+The hash is XXH64 and not CRC-32C, because a repair accepts any copy's sector that matches, and sectors that end with their own CRC all have the same CRC.
+That repair is safe only if the checksums themselves are current, so a second file repeats their write count.
+
+A damaged secondary asks the primary to rewrite the range. `Copy.MarkDamaged` would end the session for each range, and a repeated scrub could then abort the resynchronization that it waits for.
+
+## Placements
+
+Package `replica` wants the same peers on every copy. A command that tells each server would miss one that is down, which would later drop the new copy as primary. So only the primary changes the list,
+with a version, and exchanges it with each peer. The same call recreates the copies of a wiped server.
+
+`Term.WaitForPeers` alone was not enough for `wait`: in a test it returned for a copy that had been wiped a moment earlier. `wait` and `remove-copy` now also ask each copy.
+
+## Progress
+
+A write to a socket returns when the kernel has buffered it, so the transport reads the kernel's counters. With acknowledged bytes as the measure, a secondary behind a link of 10 Mbit/s became stale in the first run.
+With delivered packets, which also rise during a recovery from loss, it stayed current in 8 of 8. A stall of the disk was not excluded as the cause of that one failure.
+
+## Load
+
+`BenchmarkServerFailure` saturates four cores ([the figures](../../docs/performance.md#the-example-store)). A profile of the servers on tmpfs was flat: system calls 29%, allocation 15%, the checks of the files' paths 8%, new connections 5%.
+On tmpfs, 500 simultaneous writes without a fault had a 99th percentile of 293 ms, so the disk is not the only limit.
+
+Under overload, healthy secondaries exceed the peer timeout, and their resynchronization adds load. Each timeout also closed all idle connections to that server. Now only a call that has delivered nothing does.
+The runs vary too much to show that change's gain. One multiplexed connection per server and a shared redo log are the likely remedies, and were not tried.
