@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log"
@@ -240,4 +241,12 @@ func stopProcess(t *testing.T, process *testenv.Process) {
 	if code := process.WaitForExit(testTimeout); code != 0 {
 		t.Fatalf("the process exited with code %d, expected 0", code)
 	}
+}
+
+// TestMain runs more tests at once than there are CPUs, because each mostly waits for its cluster's restart wait.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", "10"); err != nil {
+		log.Fatal(err)
+	}
+	m.Run()
 }
