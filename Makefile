@@ -81,8 +81,8 @@ test-modules:
 
 # The CPU-bound stages share the machine. The real-time stages then find their results in the caches, and get CPUs of their own.
 check:
-	.ci/run-stages test-long-cpu-bound test-race-cpu-bound test-cpu-bound,build-long-tests lint
-	.ci/run-stages --cpus-per-lane 8 test,test-modules test-race test-long-faults test-long-other
+	.ci/run-stages test-long-cpu-bound test-race-cpu-bound test-cpu-bound,build-long-tests lint; exit_code=$$?; \
+		.ci/run-stages --cpus-per-lane 8 test,test-modules test-race test-long-faults test-long-other && exit $$exit_code
 
 dist:
 	rm -rf dist
