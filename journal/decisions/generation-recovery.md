@@ -20,3 +20,5 @@ gone therefore froze after a paced restart (bugs 381 and 410) or at the start of
   The search finds a stale grant if the exception also covers a skip from a joint configuration, or to another set. A majority that skips like that forgets, and G4 applies.
 - **An acceptor without the endpoint has answered, and knows nothing.** Otherwise the first acceptor of an upgrade would never be `ready`.
 - **The map has each cell's previous epoch.** The cells of a wave finish in several versions. Without that field, a member that missed an unrelated version could not rule out a skipped configuration.
+- **A digest of the known keys ends a read with its first page, and pages stay encoded.** With 1.1 million idle generations and six acceptors on three cores, replacing one member took 37.6 s without both, 29.1 s with the digest,
+  and 25.9 s with both; with the controller it took 29.0 s. Each is one run on a busy machine. The members still read everything there, probably because each had evicted other generations. Map lookups took 30% of the CPU time.
