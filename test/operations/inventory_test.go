@@ -108,7 +108,7 @@ func TestTermsOfBareMajorityAreListedAfterItsRestart(t *testing.T) {
 }
 
 func TestMissedReleaseAndDeletionAreNotListedAfterRestartOfMajority(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, acceptors := startCluster(t)
 		holder, leases := openRecordedHolder(t, cluster, acceptors)
 		dropTraffic(t, "ip daddr %v meta l4proto udp", cluster.Map.Acceptors[:2])

@@ -4,13 +4,14 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // Each of the server's three sockets gets an unrelated source port for each peer.
 const portRewritingRule = "ip saddr 127.0.0.9 meta l4proto udp snat to 127.0.0.9:1024-5000 random"
 
 func TestLookupReachesFixedListenPortBehindNAT(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, _ := startCluster(t)
 		setFirewall(t, "nat hook postrouting", portRewritingRule)
 		volume := startHolder(t, cluster, "server-1", "--listen", "127.0.0.9:7420")
@@ -19,7 +20,7 @@ func TestLookupReachesFixedListenPortBehindNAT(t *testing.T) {
 }
 
 func TestLookupReachesAdvertisedAddress(t *testing.T) {
-	runInNamespace(t, func() {
+	testenv.RunInNamespace(t, func() {
 		cluster, _ := startCluster(t)
 		// Only the forwarded ports reach the server: no socket is bound to 127.0.0.11.
 		setFirewall(t, "nat hook output",

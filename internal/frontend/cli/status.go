@@ -12,8 +12,8 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
-	"github.com/jinhae-cloud/volease/internal/membership/reconfig"
 	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/observability/diagnosis"
 )
 
 // The values of statusResult.Health.
@@ -28,19 +28,17 @@ const defaultServerRowCount = 20
 type statusResult struct {
 	ClusterID  placement.ClusterID `json:"cluster_id"`
 	MapVersion uint64              `json:"map_version"`
-	// UnpushedVersion is the map store's version, if no acceptor that answered has it.
-	UnpushedVersion uint64 `json:"unpushed_version,omitempty"`
-	Health          string `json:"health"`
-	ReadyCount      int    `json:"ready_acceptor_count"`
-	CellCount       int    `json:"cell_count"`
+	Health     string              `json:"health"`
+	ReadyCount int                 `json:"ready_acceptor_count"`
+	CellCount  int                 `json:"cell_count"`
 	// DegradedCellCount counts the cells that have a majority and a member that is not healthy.
 	DegradedCellCount int `json:"degraded_cell_count"`
 	// AtRiskCellCount counts the cells in which one more failure would cost the majority.
 	AtRiskCellCount  int                    `json:"at_risk_cell_count"`
-	JointCellCount   int                    `json:"joint_cell_count"`
 	UnavailableCells []placement.CellID     `json:"cells_without_majority"`
 	Acceptors        []control.MemberStatus `json:"acceptors"`
 	control.Fleet
+	diagnosis.Membership
 	// Inventory is nil if InventoryError has prevented the check. WithoutPrimaryCount is nil unless every volume was checked.
 	Inventory           *inventory.Summary `json:"inventory"`
 	InventoryError      string             `json:"inventory_error,omitempty"`
@@ -79,9 +77,6 @@ func (a *application) runStatus(command *cobra.Command, wait time.Duration, list
 		return err
 	}
 	result := summarizeSurvey(survey)
-	if committed := view.committed; committed != nil && committed.Version > result.MapVersion {
-		result.UnpushedVersion, result.JointCellCount = committed.Version, len(reconfig.ListChangingCells(committed))
-	}
 	result.addVolumeCheck(a.checkVolumes(command, view))
 	writeTables := func(table io.Writer) {
 		result.writeSummary(table)
@@ -101,7 +96,7 @@ func summarizeSurvey(survey control.Survey) statusResult {
 	m := survey.Map
 	result := statusResult{
 		ClusterID: m.ClusterID, MapVersion: m.Version, Health: healthOK, CellCount: len(m.Cells),
-		JointCellCount: len(reconfig.ListChangingCells(m)), UnavailableCells: []placement.CellID{}, Fleet: survey.Fleet,
+		Membership: diagnosis.DiagnoseMembership(survey), UnavailableCells: []placement.CellID{}, Fleet: survey.Fleet,
 	}
 	for index, acceptor := range m.Acceptors {
 		status := control.NewMemberStatus(acceptor, survey.Statuses[index])
@@ -167,11 +162,8 @@ func (r statusResult) writeSummary(table io.Writer) {
 	if r.AtRiskCellCount > 0 {
 		fmt.Fprintf(table, "One more failure would lose the majority in %d of %d cells.\n", r.AtRiskCellCount, r.CellCount)
 	}
-	if r.UnpushedVersion > 0 {
-		fmt.Fprintf(table, "The map store has version %d, which no acceptor has received; \"volease map push\" distributes it.\n", r.UnpushedVersion)
-	}
-	if r.JointCellCount > 0 {
-		fmt.Fprintf(table, "A change of %d cells is in progress; \"volease map apply\" resumes it and \"volease map abort\" reverts it.\n", r.JointCellCount)
+	for _, finding := range r.ListFindings() {
+		fmt.Fprintln(table, finding+".")
 	}
 }
 

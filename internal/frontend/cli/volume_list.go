@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
+	"github.com/jinhae-cloud/volease/internal/membership/mapfetch"
 )
 
 // volumeRow is one volume in the output of "volume list" and "volume delete".
@@ -113,7 +115,8 @@ func (a *application) checkVolumes(command *cobra.Command, view *clusterView) (i
 			settings := view.settings
 			// The configured map and acceptors may precede a change of the cells.
 			settings.MapFile = ""
-			settings.Acceptors = append(listSampleAddresses(cluster.Map), settings.Acceptors...)
+			random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // It only spreads load.
+			settings.Acceptors = mapfetch.ListAddresses(cluster.Map, settings.Location, settings.Acceptors, random)
 			opened, closeOpened, err := a.openLookupClient(command, settings)
 			if err != nil {
 				return nil, err

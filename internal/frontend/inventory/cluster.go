@@ -73,7 +73,7 @@ func callAcceptor[T any](ctx context.Context, c *Cluster, member placement.Accep
 func listVotes(m *placement.Map, status control.Status) []memberSet {
 	votes := make([]memberSet, len(m.Cells))
 	for id, cell := range m.Cells {
-		if status.MapVersion < cell.Epoch || !status.VotesIn(placement.CellID(id)) {
+		if status.MapVersion < cell.Epoch || !status.IsVoting() {
 			continue
 		}
 		for setIndex, members := range [][]placement.MemberID{cell.Members, cell.NextMembers} {

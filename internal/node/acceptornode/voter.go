@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
 	"github.com/jinhae-cloud/volease/internal/engine/tokenfloor"
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
@@ -28,6 +29,7 @@ type voter struct {
 	// votingCells is in ascending order.
 	votingCells []placement.CellID
 	refilledAt  clock.Instant
+	drain       consensus.Drain
 }
 
 // Receive implements transport.Handler.
@@ -64,6 +66,7 @@ func (v *voter) configure(now clock.Instant, m *placement.Map, votingCells []pla
 	}
 	v.votingCells = votingCells
 	v.keeper.Configure(now, m, votingCells)
+	v.drain.ObserveMap(v.node.config.Platform.Clock.Now(), m) // M4: now can precede a vote under the previous map.
 }
 
 func (v *voter) observeNewerMap(version uint64) {

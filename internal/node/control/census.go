@@ -67,6 +67,8 @@ type ServerCensus struct {
 	LacksRenewalReply bool `json:"lacks_renewal_reply,omitempty"`
 	// UnverifiedFor is the highest age, among the heard processes, of the latest evidence of such a reply.
 	UnverifiedFor time.Duration `json:"unverified_for_ns,omitempty"`
+	// NeedsLegacyMap is set if one of Processes cannot read map format 4.
+	NeedsLegacyMap bool `json:"needs_legacy_map,omitempty"`
 	// Processes has those that are heard or have live leases.
 	Processes map[wire.NodeID]ProcessCensus `json:"processes,omitempty"`
 	// ByProcess has a separate census for each of Processes, if there are several.
@@ -104,19 +106,24 @@ func (c Client) SurveyFleet(ctx context.Context, m *placement.Map) (Survey, erro
 		return Survey{}, err
 	}
 	c.addPathReports(ctx, &survey)
-	survey.censusRequestedAt = time.Now()
-	survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
+	c.CompleteSurvey(ctx, &survey)
 	return survey, ctx.Err()
 }
 
-// collectCensuses adds the result of fetch. Censuses are not simultaneous, so a grant or a release between
+// CompleteSurvey fetches the census of each refilled acceptor, adds them to survey, and returns them.
+func (c Client) CompleteSurvey(ctx context.Context, survey *Survey) []Result[Census] {
+	survey.censusRequestedAt = time.Now()
+	return survey.collectCensuses(func(statuses []Result[Status]) []Result[Census] { return c.fetchCensuses(ctx, statuses) })
+}
+
+// collectCensuses adds and returns the result of fetch. Censuses are not simultaneous, so a grant or a release between
 // them resembles a failed path. If they show one, it counts only if a second call of fetch shows it too.
-func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) {
+func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) []Result[Census] {
 	censuses := fetch(s.Statuses)
 	statuses := slices.Clone(s.Statuses)
 	s.AddCensuses(censuses)
 	if len(s.unreachedSets) == 0 {
-		return
+		return censuses
 	}
 	repeated := fetch(s.Statuses)
 	for index, census := range repeated {
@@ -126,6 +133,7 @@ func (s *Survey) collectCensuses(fetch func([]Result[Status]) []Result[Census]) 
 	}
 	s.Statuses = statuses
 	s.addRepeatedCensuses(censuses, repeated)
+	return censuses
 }
 
 func (c Client) fetchCensuses(ctx context.Context, statuses []Result[Status]) []Result[Census] {

@@ -13,7 +13,7 @@ import (
 )
 
 var acceptorStates = []control.State{
-	control.StateNoMap, control.StateNotMember, control.StateCatchingUp,
+	control.StateNoMap, control.StateNotMember, control.StateNotEnrolled,
 	control.StateRestartWait, control.StateRefilling, control.StateReady,
 }
 
@@ -95,7 +95,7 @@ func (w sampleWriter) writeCells(m *placement.Map, status acceptornode.Status) {
 		}
 		for set, members := range map[string][]placement.MemberID{"current": cell.Members, "next": cell.NextMembers} {
 			if slices.Contains(members, status.ID) {
-				w.writeGauge("acceptor_cell_voting", "1 if the acceptor votes, for each member set that includes it.", encodeBool(status.VotesIn(placement.CellID(index))),
+				w.writeGauge("acceptor_cell_voting", "1 if the acceptor votes, for each member set that includes it.", encodeBool(status.IsVoting()),
 					"cell", strconv.Itoa(index), "set", set, "size", strconv.Itoa(len(members)))
 			}
 		}
