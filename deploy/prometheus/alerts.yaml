@@ -22,6 +22,21 @@ groups:
             or topk by (job, cell, state) (2, volease_acceptor_cell_leases{size="3"})
           ))
 
+      - alert: VoleaseVolumesWithoutPrimary
+        # Every acceptor repeats the controller's result. The median omits those that have missed the latest one.
+        expr: quantile by (job) (0.5, volease_inventory_volumes{state="without_primary"}) > 0
+        for: 45s
+        labels: {severity: critical}
+        annotations:
+          summary: "Volumes of the inventory without a primary: {{ $value }}"
+
+      - alert: VoleaseVolumesNotChecked
+        expr: max by (job) (volease_inventory_checked) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Volumes without a primary are not checked"
+
       - alert: VoleaseStandbysWithoutHolder
         expr: sum by (job) (job_state:volease:leases{state="awaited"}) > 0
         for: 30s
@@ -54,15 +69,16 @@ groups:
           summary: "Leases of {{ $labels.instance }} expired"
 
       # A holder that crashes cannot report its own expirations, and a Go client exports no metrics.
+      # The range is short, so that successive partitions of different members do not add up to a majority.
       - record: instance_cell:volease:recent_expirations
-        expr: volease_acceptor_cell_failed_leases_total - min_over_time(volease_acceptor_cell_failed_leases_total[5m])
+        expr: volease_acceptor_cell_failed_leases_total - min_over_time(volease_acceptor_cell_failed_leases_total[65s])
 
       - alert: VoleaseHolderFailed
         expr: |
-          sum by (job) (min by (job, cell) (
+          max_over_time(sum by (job) (min by (job, cell) (
             topk by (job, cell) (3, instance_cell:volease:recent_expirations{size="5"})
             or topk by (job, cell) (2, instance_cell:volease:recent_expirations{size="3"})
-          )) > 0
+          ))[5m:]) > 0
         labels: {severity: warning}
         annotations:
           summary: "Leases that ended without a release in the last 5 minutes: {{ $value }}"

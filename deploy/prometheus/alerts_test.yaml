@@ -88,6 +88,37 @@ tests:
           - exp_labels: {job: volease, severity: critical}
             exp_annotations: {summary: "Volumes that have a standby but no holder: 502"}
 
+  - name: one acceptor has an old inventory check, all report frozen volumes after 5 minutes, and none has a check after 10
+    interval: 1m
+    input_series:
+      - {series: 'volease_inventory_volumes{job="volease", instance="a", state="without_primary"}', values: 9x4 4x4 stale}
+      - {series: 'volease_inventory_volumes{job="volease", instance="b", state="without_primary"}', values: 0x4 4x4 stale}
+      - {series: 'volease_inventory_volumes{job="volease", instance="c", state="without_primary"}', values: 0x4 4x4 stale}
+      - {series: 'volease_inventory_checked{job="volease", instance="a"}', values: 1x9 0x20}
+      - {series: 'volease_inventory_checked{job="volease", instance="d"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: VoleaseVolumesWithoutPrimary}
+      - eval_time: 7m
+        alertname: VoleaseVolumesWithoutPrimary
+        exp_alerts:
+          - exp_labels: {job: volease, severity: critical}
+            exp_annotations: {summary: "Volumes of the inventory without a primary: 4"}
+      - {eval_time: 20m, alertname: VoleaseVolumesNotChecked}
+      - eval_time: 26m
+        alertname: VoleaseVolumesNotChecked
+        exp_alerts:
+          - exp_labels: {job: volease, severity: warning}
+            exp_annotations: {summary: "Volumes without a primary are not checked"}
+
+  - name: two members are cut off 3 minutes apart, while the holder keeps its leases
+    interval: 1m
+    input_series:
+      - {series: 'volease_acceptor_cell_failed_leases_total{job="volease", instance="a", cell="0", size="3"}', values: 0x1 9x8}
+      - {series: 'volease_acceptor_cell_failed_leases_total{job="volease", instance="b", cell="0", size="3"}', values: 0x4 9x5}
+      - {series: 'volease_acceptor_cell_failed_leases_total{job="volease", instance="c", cell="0", size="3"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: VoleaseHolderFailed}
+
   - name: a minority reports overdue leases, and in one scrape a majority
     interval: 1m
     input_series:

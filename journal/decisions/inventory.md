@@ -32,6 +32,11 @@ Digests would save the download, but differ whenever one held volume is missing 
 
 The price is that `status` no longer names the server that last held a frozen volume. The alert for failed holders uses a counter per cell, which nobody copies.
 
+## The periodic check
+
+Inside an acceptor, a check of 2 million volumes would take seconds of CPU and hundreds of MiB from the lease path. With a collector in the controller alone, the status
+page would never have a result. So the controller checks, and sends the counts with their age to the acceptors, which drop them after 90 s.
+
 ## Deletion
 
 A voting majority must know no holder and no standby. Requiring every member would refuse a deletion right after `Release`, and whenever a member is down.

@@ -69,6 +69,12 @@ func TestVolumesWithoutPrimaryAreReportedUntilTaken(t *testing.T) {
 	waitForFrozenVolumes(t, cluster, 2, lost...)
 	requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status", "--wait", "50s"), 0, ": degraded", "Volumes without a primary: 500 of 502")
 	acceptors[0].waitForResponse(t, "/", http.StatusOK, "<b>not checked</b>volumes without a primary")
+	acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, "volease_inventory_checked 0\n")
+	startDaemon(t, "controller", "--config", cluster.GetPath(bootstrap.AdminFile))
+	acceptors[0].waitForResponse(t, "/", http.StatusOK, "500 of 502 volumes have no primary")
+	for _, acceptor := range acceptors {
+		acceptor.waitForResponse(t, "/metrics", http.StatusOK, `volease_inventory_volumes{state="without_primary"} 500`)
+	}
 	const cause = "The lease is free"
 	requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "explain", lost[0].VolumeID().String()), 3, cause)
 	acceptors[0].waitForResponse(t, "/?volume="+lost[0].VolumeID().String(), http.StatusOK, cause)
@@ -78,6 +84,7 @@ func TestVolumesWithoutPrimaryAreReportedUntilTaken(t *testing.T) {
 		acquireLease(t, survivor, lease.VolumeID())
 	}
 	waitForFrozenVolumes(t, cluster, 502)
+	acceptors[0].waitForResponse(t, "/", http.StatusOK, "<b>0</b>volumes without a primary")
 	held[0].Abandon()
 	waitForFrozenVolumes(t, cluster, 501, held[0])
 	held[1].MarkFailed()

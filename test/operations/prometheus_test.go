@@ -64,6 +64,7 @@ func TestMetricsOfRunningCluster(t *testing.T) {
 	if err := cluster.Activate(t.Context()); err != nil {
 		t.Fatal(err)
 	}
+	requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "volume", "create", "vol-2", "--replica", "a/p0/r0"), 0)
 	controller := startDaemon(t, "controller", "--config", cluster.GetPath(bootstrap.AdminFile))
 	socket := filepath.Join(t.TempDir(), "s")
 	agent := startDaemon(t, "agent", "--config", cluster.GetPath(bootstrap.ServerFile), "--name", "server-1", "--socket", socket)
@@ -78,6 +79,7 @@ func TestMetricsOfRunningCluster(t *testing.T) {
 	startKeepAlives(t, socket, callAgent("Acquire", fmt.Sprintf(`{"volumeIds": [%q], "standby": true}`, created.VolumeID)))
 	agent.waitForResponse(t, "/readyz", http.StatusOK, "ok")
 	acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_server_leases{server="server-1",state="renewed"} 1`)
+	acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, "volease_inventory_checked 1\n")
 	scrapes := []string{
 		controller.waitForResponse(t, "/metrics", http.StatusOK, "volease_controller_ready 1\n"),
 		agent.waitForResponse(t, "/metrics", http.StatusOK, `volease_agent_volumes{state="held"} 1`),

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"log/slog"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -23,13 +24,14 @@ func (a *application) newControllerCommand() *cobra.Command {
 		Short: "Repair the cells and complete changes of the map",
 		Long: `Runs until SIGINT or SIGTERM. It enrols acceptors with new state directories, replaces those that
 answer neither it nor their peers, and moves the cells to the topology that "map apply" declared.
+It also counts the inventory's volumes without a primary, for the status page and the alerts.
 
 Any number of controllers may run, and no lease depends on them. Each writes only its map_file.`,
 		Args: cobra.NoArgs,
 		RunE: a.runController,
 	}
 	addClusterFlags(command)
-	addNodeFlags(command, "signing-key-file", "metrics-listen")
+	addNodeFlags(command, "signing-key-file", "metrics-listen", "inventory-file")
 	addEphemeralStateFlag(command)
 	addReplaceAfterFlag(command)
 	return command
@@ -58,7 +60,10 @@ func (a *application) runController(command *cobra.Command, _ []string) error {
 	}
 	logger.Info("controller started", "replace_after", loaded.ReplaceAfter)
 	finishStartup()
+	var checks sync.WaitGroup
+	checks.Go(func() { a.runInventoryChecks(command, logger) })
 	loaded.Run(command.Context())
+	checks.Wait()
 	return monitor.Close()
 }
 

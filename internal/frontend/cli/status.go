@@ -40,9 +40,9 @@ type statusResult struct {
 	control.Fleet
 	diagnosis.Membership
 	// Inventory is nil if InventoryError has prevented the check. WithoutPrimaryCount is nil unless every volume was checked.
-	Inventory           *inventory.Summary `json:"inventory"`
-	InventoryError      string             `json:"inventory_error,omitempty"`
-	WithoutPrimaryCount *int               `json:"volumes_without_primary"`
+	Inventory           *control.InventorySummary `json:"inventory"`
+	InventoryError      string                    `json:"inventory_error,omitempty"`
+	WithoutPrimaryCount *int                      `json:"volumes_without_primary"`
 }
 
 func (a *application) newStatusCommand() *cobra.Command {
@@ -129,7 +129,7 @@ func summarizeSurvey(survey control.Survey) statusResult {
 func (r *statusResult) addVolumeCheck(report inventory.Report, err error) {
 	if err != nil {
 		r.InventoryError = err.Error()
-	} else if r.Inventory = &report.Summary; report.UncheckedCount == 0 {
+	} else if r.Inventory = &report.InventorySummary; report.UncheckedCount == 0 {
 		r.WithoutPrimaryCount = &report.WithoutPrimaryCount
 	}
 	hasFailed := err != nil && !errors.Is(err, inventory.ErrNoInventory)

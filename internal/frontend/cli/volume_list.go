@@ -14,6 +14,7 @@ import (
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
 	"github.com/jinhae-cloud/volease/internal/membership/mapfetch"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
 // volumeRow is one volume in the output of "volume list" and "volume delete".
@@ -91,9 +92,9 @@ func (a *application) listVolumesWithoutPrimary(command *cobra.Command, view *cl
 	}
 	if rows := convertFindings(report.Findings); a.isJSON {
 		err = json.NewEncoder(command.OutOrStdout()).Encode(struct {
-			inventory.Summary
+			control.InventorySummary
 			Volumes []volumeRow `json:"volumes"`
-		}{report.Summary, rows})
+		}{report.InventorySummary, rows})
 	} else {
 		err = writeVolumeRows(command.OutOrStdout(), rows)
 	}

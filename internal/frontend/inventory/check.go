@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -38,30 +37,9 @@ type Finding struct {
 	State State
 }
 
-// Summary counts the volumes of an inventory by the result of a check.
-type Summary struct {
-	Path        string `json:"file"`
-	VolumeCount int    `json:"volume_count"`
-	// WithoutPrimaryCount counts StateFree to StateUnconfirmed, and UncheckedCount StateNoMajority.
-	WithoutPrimaryCount int `json:"without_primary_count"`
-	UncheckedCount      int `json:"unchecked_count"`
-}
-
-// Describe returns the text that follows "Volumes without a primary: ".
-func (s Summary) Describe() string {
-	if s.UncheckedCount == 0 {
-		return fmt.Sprintf("%d of %d in %s", s.WithoutPrimaryCount, s.VolumeCount, s.Path)
-	}
-	unchecked := fmt.Sprintf("not checked for %d of %d in %s, because no voting majority of their cells has answered", s.UncheckedCount, s.VolumeCount, s.Path)
-	if s.UncheckedCount == s.VolumeCount {
-		return unchecked
-	}
-	return fmt.Sprintf("%d, and %s", s.WithoutPrimaryCount, unchecked)
-}
-
 // Report is the result of a check.
 type Report struct {
-	Summary
+	control.InventorySummary
 	// Findings has the volumes without a confirmed holder, in the order of the file.
 	Findings []Finding
 	// AcceptorErr is the failure of some acceptor, or nil. It may explain UncheckedCount.
@@ -166,7 +144,7 @@ func (v volumeIndex) confirmHolders(ctx context.Context, lookUpBatch LookupFunc)
 }
 
 func (v volumeIndex) buildReport(quorums []bool) Report {
-	report := Report{Summary: Summary{VolumeCount: len(v.ids)}}
+	report := Report{InventorySummary: control.InventorySummary{VolumeCount: len(v.ids)}}
 	for _, volume := range v.volumes {
 		switch {
 		case volume.state == StateHeld:

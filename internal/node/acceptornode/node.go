@@ -56,8 +56,9 @@ type Node struct {
 	// hintWake is signalled after every store of a hint in pendingHint.
 	hintWake chan struct{}
 	// forkedPeers maps the ID of each acceptor in control.Status.ForkedPeers to its name.
-	forkedPeers sync.Map
-	// censusSlot is full during GetCensus.
+	forkedPeers    sync.Map
+	inventoryCheck atomic.Pointer[receivedCheck]
+	// censusSlot is full during GetCensus and scanVolumes.
 	censusSlot chan struct{}
 
 	ctx        context.Context

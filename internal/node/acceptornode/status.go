@@ -54,6 +54,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
 		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion,
 	}
+	status.InventoryCheck = n.getInventoryCheck()
 	for _, count := range engine.FailureCounts {
 		status.FailedLeaseCount += count
 	}

@@ -80,6 +80,8 @@ type Status struct {
 	RecordCount      int           `json:"record_count"`
 	OwnerCount       int           `json:"owner_count"`
 	MinRenewalMargin time.Duration `json:"min_renewal_margin_ns"`
+	// InventoryCheck is nil unless a controller has recently published one.
+	InventoryCheck *InventoryCheck `json:"inventory_check,omitempty"`
 	// FailedLeaseCount counts the leases that this incarnation has seen end without a deliberate release.
 	FailedLeaseCount uint64 `json:"failed_lease_count"`
 	// UnrecoveredCells has its cells in which no majority has answered a recovery pass in the epoch that it enforces (G6).

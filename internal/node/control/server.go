@@ -168,6 +168,8 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 			return nil, err
 		}
 		return encodeResult(h.backend.GetRecord(ctx, volume))
+	case "POST " + inventoryCheckPath:
+		return nil, h.serveInventoryCheck(body)
 	case "GET " + liveKeysPath:
 		return h.backend.ListLiveKeys(ctx)
 	case "POST " + idleKeysPath, "POST " + deletionsPath:

@@ -29,6 +29,7 @@ type VolumeBackend interface {
 	ListLiveKeys(ctx context.Context) (LiveKeys, error)
 	SelectIdleKeys(ctx context.Context, keys []placement.VolumeKey) ([]placement.VolumeKey, error)
 	DeleteVolumes(ctx context.Context, keys []placement.VolumeKey) error
+	SetInventoryCheck(check InventoryCheck)
 }
 
 // RecordState describes the holder of a live record.

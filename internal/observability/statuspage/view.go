@@ -60,6 +60,8 @@ type clusterView struct {
 
 	Fleet   control.Fleet
 	Servers table[control.Server]
+	// Inventory is nil if no controller has recently checked one.
+	Inventory *control.InventoryCheck
 
 	// CellCounts is indexed by severity: all members ready, degraded, no majority.
 	CellCounts [severityError + 1]int
@@ -141,6 +143,7 @@ type cellView struct {
 
 func buildClusterView(survey control.Survey) *clusterView {
 	view := &clusterView{Map: survey.Map, Fleet: survey.Fleet, Servers: truncateTable(survey.Fleet.Servers, maxServerRows)}
+	view.Inventory = survey.FindInventoryCheck()
 	acceptors := view.addAcceptors(survey)
 	view.addCells(survey.ComputeHealth(), acceptors)
 	view.Membership = diagnosis.DiagnoseMembership(survey)
@@ -159,6 +162,9 @@ func (v *clusterView) addVerdicts() {
 	failedCellCount := v.CellCounts[severityError]
 	if failedCellCount > 0 {
 		addVerdict(severityError, "No voting majority is reachable from here in %s of %s cells", failedCellCount, len(v.Map.Cells))
+	}
+	if check := v.Inventory; check != nil && check.WithoutPrimaryCount > 0 {
+		addVerdict(severityError, "%s of %s volumes have no primary", check.WithoutPrimaryCount, check.VolumeCount)
 	}
 	if v.Fleet.OverdueCount > 0 {
 		addVerdict(severityWarning, "The holders of %s of %s leases have stopped renewing", v.Fleet.OverdueCount, v.Fleet.LeaseCount)

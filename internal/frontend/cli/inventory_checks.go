@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+)
+
+// The pause after a check is checkPauseFactor times its duration, so that a large inventory causes little load.
+const (
+	checkPauseFactor = 10
+	minCheckPause    = 5 * time.Second
+	maxCheckPause    = control.MaxInventoryCheckAge / 3
+)
+
+// runInventoryChecks publishes checks of the inventory until the context of command ends. It logs each new failure.
+func (a *application) runInventoryChecks(command *cobra.Command, logger *slog.Logger) {
+	var lastFailure string
+	for ctx := command.Context(); ctx.Err() == nil; {
+		startedAt := time.Now()
+		if err := a.publishInventoryCheck(command); err == nil || errors.Is(err, context.Canceled) {
+			lastFailure = ""
+		} else if err.Error() != lastFailure {
+			lastFailure = err.Error()
+			logger.Log(ctx, selectCheckLogLevel(err), "volumes without a primary are not checked", "reason", err)
+		}
+		select {
+		case <-time.After(min(max(checkPauseFactor*time.Since(startedAt), minCheckPause), maxCheckPause)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func selectCheckLogLevel(err error) slog.Level {
+	if errors.Is(err, inventory.ErrNoInventory) {
+		return slog.LevelInfo
+	}
+	return slog.LevelWarn
+}
+
+func (a *application) publishInventoryCheck(command *cobra.Command) error {
+	view, err := a.openClusterView(command)
+	if err != nil {
+		return err
+	}
+	startedAt := time.Now()
+	report, err := a.checkVolumes(command, view)
+	if err != nil {
+		return err
+	}
+	// An acceptor that misses the result reports none once its previous one is too old.
+	control.CallEach(view.m.Acceptors, func(member placement.Acceptor) (struct{}, error) {
+		check := control.InventoryCheck{InventorySummary: report.InventorySummary, Age: time.Since(startedAt)}
+		return struct{}{}, view.client.PublishInventoryCheck(command.Context(), member, check)
+	})
+	return nil
+}
