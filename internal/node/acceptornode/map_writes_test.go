@@ -39,7 +39,7 @@ func TestMapIsEnforcedOnlyAfterItsWrite(t *testing.T) {
 func TestFailedWriteIsReportedAndRetried(t *testing.T) {
 	t.Parallel()
 	c := startActiveCluster(t)
-	obstacle := c.getStatePath(0) + ".next"
+	obstacle := c.getFirstStatePath() + ".next"
 	requireNoError(t, os.MkdirAll(filepath.Join(obstacle, "entry"), 0o700))
 	result := c.commitNextVersion()
 	if status := getStatus(t, c.nodes[0]); len(result.Lagging) != 1 || status.MapVersion != startedVersion || status.StoreError == "" {
@@ -59,7 +59,7 @@ func TestDirectoryThatMayLackWritesVotesOnlyAfterEnrolment(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startActiveCluster(t)
-			path := c.getStatePath(0)
+			path := c.getFirstStatePath()
 			backup, err := os.ReadFile(path)
 			requireNoError(t, errors.Join(err, os.Link(path, path+".link")))
 			version := c.commitNextVersion().Map.Version

@@ -128,8 +128,8 @@ func (c *testCluster) restartNode(index int) *Node {
 	return c.nodes[index]
 }
 
-func (c *testCluster) getStatePath(index int) string {
-	return filepath.Join(c.configs[index].StateDirectory, StateFileName)
+func (c *testCluster) getFirstStatePath() string {
+	return filepath.Join(c.configs[0].StateDirectory, StateFileName)
 }
 
 // requireOnlyFile checks the state directory of the first node.
@@ -203,7 +203,7 @@ func TestReadinessCoversStartRestartWaitAndRefill(t *testing.T) {
 func TestRestartWaitsAgainAndWritesNothing(t *testing.T) {
 	c := startActiveCluster(t)
 	c.clock.advance(2 * restartWait)
-	before, err := os.Stat(c.getStatePath(0))
+	before, err := os.Stat(c.getFirstStatePath())
 	requireNoError(t, err)
 	node := c.restartNode(0)
 	waitForEnrolment(t, node, startedVersion)
@@ -212,7 +212,7 @@ func TestRestartWaitsAgainAndWritesNothing(t *testing.T) {
 	}
 	_, err = c.operator.Start(t.Context())
 	requireNoError(t, err)
-	after, err := os.Stat(c.getStatePath(0))
+	after, err := os.Stat(c.getFirstStatePath())
 	requireNoError(t, err)
 	if entries, _ := os.ReadDir(c.configs[0].StateDirectory); len(entries) != 1 || !os.SameFile(before, after) {
 		t.Fatalf("the state directory has %v; the map was rewritten: %t", entries, !os.SameFile(before, after))
@@ -258,7 +258,7 @@ func TestSecondProcessWithSameNameNeverVotes(t *testing.T) {
 
 	// At another address, even with a copy of the state directory.
 	second.Address, second.StateDirectory = testenv.FindFreeAddress(t), t.TempDir()
-	requireNoError(t, os.Link(c.getStatePath(0), filepath.Join(second.StateDirectory, StateFileName)))
+	requireNoError(t, os.Link(c.getFirstStatePath(), filepath.Join(second.StateDirectory, StateFileName)))
 	node := startNode(t, second)
 	c.clock.advance(2 * restartWait)
 	if status := getStatus(t, node); status.State != control.StateNotMember || status.VotingCellCount != 0 {
