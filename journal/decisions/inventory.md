@@ -30,6 +30,9 @@ when the answer matters most. So a volume is free if a voting majority has answe
 Each acceptor's status is read before and after its keys, because a missing record proves nothing during a restart wait or under another map.
 Digests would save the download, but differ whenever one held volume is missing from the inventory. They were not built.
 
+The first version looked up overdue volumes too. With 2 million of them, that took 18.7 s; without those lookups, and with one hash table in place of a map and two
+slices, it takes 6.1 s. With every volume held, the table and the acceptors' ordering of their keys cut the command's CPU time from 7.0 to 13.6 s down to 4.5 to 5.2 s.
+
 The price is that `status` no longer names the server that last held a frozen volume. The alert for failed holders uses a counter per cell, which nobody copies.
 
 ## Deletion
