@@ -103,7 +103,11 @@ func TestRemovingBatchingRuleFailsTrace(t *testing.T) {
 		detectByTrace("R6 group release spares held terms", "TestGroupReleaseSparesTermsThatHaveNotEnded", overlap,
 			replace("engine/session/renewer", "len(g.ballots) == 0 && !g.hasOrphan", "!g.hasOrphan")),
 		detectByTrace("R6 group release spares abandoned terms", "TestGroupReleaseSparesTermsThatHaveNotEnded", overlap,
-			replace("engine/session/renewer", "len(g.ballots) == 0 && !g.hasOrphan", "len(g.ballots) == 0")),
+			replace("engine/session/renewer", "len(g.ballots) == 0 && !g.hasOrphan && !g.hadDetachment", "len(g.ballots) == 0")),
+		detectByTrace("R6 group release spares detached terms", "TestGroupReleaseSparesTermWhoseDetachmentIsLost", overlap,
+			replace("engine/session/detachment", "g.hadDetachment = true", "")),
+		detectByTrace("R7 lost detachment ends its group", "TestLostDetachmentDoesNotDelayTakeover", anyFailure,
+			replace("engine/session/detachment", "g.Retire()", "_ = g")),
 		detectByChannelTest("N3 deferred handles wait", "TestDeferredHandlesWaitForAnotherDatagramOrFillOne", anyFailure,
 			force("engine/channel/channel", "l.priority != PriorityDeferred")),
 	})

@@ -55,6 +55,8 @@ type Engine struct {
 	lookups  *lookup.Server
 	margin   marginWindow
 	counters Counters
+	// endedRecordCount is the work of endDueGroups since the last Advance.
+	endedRecordCount int
 
 	generations     generationTable
 	recovery        recoveryScheduler
@@ -176,7 +178,7 @@ func (e *Engine) receiveRequests(now clock.Instant, datagram transport.Datagram)
 	if isInSession {
 		e.channel.ObserveAck(now, e.sender.peer, request.Ack)
 	}
-	e.store.expireGroups(now, e.prefetchWaiters, e.promiser.reviewByID)
+	e.endDueGroups(now)
 	e.requestKeys = request.AppendKeys(e.requestKeys[:0])
 	e.prefetchWaiters(e.store.table.prefetch(e.requestKeys))
 	e.reply = e.endpoint.BeginReply(datagram, &request.Header)
@@ -270,10 +272,11 @@ func (e *Engine) findAcceptance(now clock.Instant, key *placement.VolumeKey) (lo
 
 // Advance implements transport.Handler.
 func (e *Engine) Advance(now clock.Instant) clock.Instant {
-	e.store.expireGroups(now, e.prefetchWaiters, e.promiser.reviewByID)
+	e.endDueGroups(now)
+	e.endedRecordCount = 0
 	e.sessions.timeouts.RunDue(now, e.sessions.end)
 	e.promiser.timers.RunDue(now, e.promiser.reviewByID)
 	next := min(e.sweeper.advance(now), e.standbys.advance(now), e.channel.Advance(now), e.recovery.advance(now))
 	next = min(next, e.lookups.Advance(now, e.channel.HasBacklog(now)), e.advanceDeletions(now))
-	return min(next, e.store.findNextExpiry(), e.sessions.timeouts.FindNext(), e.promiser.timers.FindNext())
+	return min(next, e.store.groups.findNextEnd(), e.sessions.timeouts.FindNext(), e.promiser.timers.FindNext())
 }

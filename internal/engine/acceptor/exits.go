@@ -43,6 +43,6 @@ func (e *Engine) releaseOwner(now clock.Instant, owner paxoslease.Owner) {
 	groups := s.groups
 	e.sessions.end(now, s)
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
-		e.releaseRecords(now, groups[id], wire.FlagTerm|wire.FlagExpired) // The holder has failed.
+		e.store.groups.scheduleRelease(now, groups[id], wire.FlagTerm|wire.FlagExpired) // The holder has failed.
 	}
 }

@@ -2,12 +2,13 @@ package acceptor
 
 import (
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/support/slab"
 	"github.com/jinhae-cloud/volease/internal/support/timer"
 )
 
-// group is one instance of a set of a server's records that are renewed together (R10). It exists until it expires.
+// group is one instance of a set of a server's records that are renewed together (R10). It exists until it expires or is released.
 type group struct {
 	paxoslease.GroupRecord
 	groupOrigin
@@ -15,6 +16,8 @@ type group struct {
 	index   uint32
 	session *session
 	records []recordID
+	// releaseFlags is 0 unless the records are to be released.
+	releaseFlags wire.Flags
 	// hasFullDuration tells that the last renewal asked for the whole lease duration, and hadFullDuration that any did.
 	hasFullDuration, hadFullDuration bool
 	expiryTimer                      timer.Timer[*group]
@@ -51,7 +54,7 @@ func (t *groupTable) add(owner *session, id paxoslease.GroupID, expiry clock.Ins
 	return g
 }
 
-// remove frees an expired group without records.
+// remove frees a group without records.
 func (t *groupTable) remove(g *group) {
 	if g.session.groups[g.id] == g {
 		delete(g.session.groups, g.id)

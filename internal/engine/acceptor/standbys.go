@@ -6,9 +6,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-// maxReportsPerIteration bounds the reports that one call of standbyReporter.advance queues.
-const maxReportsPerIteration = 4096
-
 // standbyReporter tells holders whether their volumes have a standby (S8).
 type standbyReporter struct {
 	store   *store
@@ -62,7 +59,7 @@ func (r *standbyReporter) scheduleReports(s *session) {
 
 // advance queues due reports, and returns when it must be called again.
 func (r *standbyReporter) advance(now clock.Instant) clock.Instant {
-	count := min(len(r.dueRecords), maxReportsPerIteration)
+	count := min(len(r.dueRecords), maxRecordsPerIteration)
 	for _, id := range r.dueRecords[:count] {
 		if stored := r.store.table.get(id); stored != nil {
 			r.queueReport(stored, id)

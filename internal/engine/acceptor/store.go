@@ -1,13 +1,10 @@
 package acceptor
 
 import (
-	"slices"
-
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
-	"github.com/jinhae-cloud/volease/internal/support/slab"
 )
 
 // A slot's state is a session's index and these flags. That session's owner and the slot's counter are the
@@ -222,43 +219,18 @@ func (s *store) detach(stored *slot) {
 	stored.state = stored.state&^(stateGrouped|stateIndexMask) | g.session.index
 }
 
-// findNextExpiry returns when expireGroups must be called. The groups of one tick slot are handled together.
-func (s *store) findNextExpiry() clock.Instant {
-	next := s.groups.expiries.FindNext()
-	if next == clock.Never {
-		return next
+// saveExpiry takes a slot out of its group, which has expired.
+func (s *store) saveExpiry(now clock.Instant, stored *slot) {
+	g := s.getGroup(stored)
+	g.session.leaseExpiredAt = now
+	unrenewedFlag := stored.state & stateUnrenewed
+	if unrenewedFlag == 0 {
+		s.countFailure(g)
 	}
-	return next.Add(timing.ExpiryDelay)
-}
-
-// expireGroups removes the groups that have expired. It passes the records of a group to prefetch, and then each
-// to onDetached.
-func (s *store) expireGroups(now clock.Instant, prefetch func([]recordID), onDetached func(clock.Instant, recordID)) {
-	if now < s.findNextExpiry() {
-		return
-	}
-	for {
-		g, isDue := s.groups.expiries.PopDue(now)
-		if !isDue {
-			return
-		}
-		for _, id := range g.records {
-			slab.Prefetch(s.table.getSlot(id))
-		}
-		prefetch(g.records)
-		for _, id := range slices.Backward(g.records) {
-			unrenewedFlag := s.table.get(id).state & stateUnrenewed
-			if unrenewedFlag == 0 {
-				s.countFailure(g)
-			}
-			s.detach(s.table.get(id))
-			s.table.get(id).state |= unrenewedFlag
-			if !g.hasFullDuration {
-				s.table.get(id).state |= stateOverhang
-			}
-			onDetached(now, id)
-		}
-		s.groups.remove(g)
+	s.detach(stored)
+	stored.state |= unrenewedFlag
+	if !g.hasFullDuration {
+		stored.state |= stateOverhang
 	}
 }
 

@@ -128,10 +128,12 @@ func (m *storeModel) renewGroup(t *rapid.T) {
 
 func (m *storeModel) sweep(t *rapid.T) {
 	m.now = m.now.Add(drawDuration(t))
-	if m.store.groups.expiries.FindNext() <= m.now {
-		m.now = max(m.now, m.store.findNextExpiry())
-	}
-	m.store.expireGroups(m.now, func([]recordID) {}, func(clock.Instant, recordID) {})
+	m.store.groups.expiries.RunDue(m.now, func(now clock.Instant, g *group) {
+		for len(g.records) > 0 {
+			m.store.saveExpiry(now, m.store.table.get(g.records[0]))
+		}
+		m.store.groups.remove(g)
+	})
 	for shardIndex := range shardCount {
 		m.store.table.sweep(shardIndex, func(stored *slot, id recordID) bool {
 			var c cursor

@@ -48,6 +48,8 @@ func (s *sweeper) findNextStep() clock.Instant {
 	switch {
 	case s.promiser.store.table.count == 0:
 		return clock.Never
+	case s.isInStep():
+		return 0
 	case s.urgentShardCount > 0:
 		return min(s.nextAt, s.urgentAt)
 	default:
@@ -59,27 +61,38 @@ func (s *sweeper) advance(now clock.Instant) clock.Instant {
 	if now >= s.findNextStep() {
 		s.runStep(now)
 	}
-	return s.findNextStep()
+	return max(now, s.findNextStep())
 }
 
+func (s *sweeper) isInStep() bool { return s.nextShard%shardsPerSweep != 0 }
+
+// runStep begins or continues a step. In a large table it sweeps one shard per call.
 func (s *sweeper) runStep(now clock.Instant) {
 	p := s.promiser
-	s.plainCount = 0
-	s.otherCount = 0
-	for range shardsPerSweep {
+	if !s.isInStep() {
+		s.plainCount = 0
+		s.otherCount = 0
+	}
+	for maxCount := s.plainCount + s.otherCount + maxRecordsPerIteration; ; {
 		p.store.table.sweep(s.nextShard, func(stored *slot, id recordID) bool { return s.sweepRecord(now, stored, id) })
 		s.nextShard = (s.nextShard + 1) % shardCount
+		s.hastenedShardCount = max(0, s.hastenedShardCount-1)
+		if now >= s.urgentAt {
+			s.urgentShardCount = max(0, s.urgentShardCount-1)
+		}
+		if !s.isInStep() {
+			break
+		}
+		if s.plainCount+s.otherCount >= maxCount && p.store.table.count > 0 {
+			return
+		}
 	}
 	if s.nextShard == 0 || p.store.table.count == 0 {
 		p.store.extensions.compact()
 		p.vacancies.compact()
 		p.waiters.compact()
 	}
-	if now >= s.urgentAt {
-		s.urgentShardCount = max(0, s.urgentShardCount-shardsPerSweep)
-	}
 	s.nextAt = now.Add(timing.SweepInterval)
-	s.hastenedShardCount = max(0, s.hastenedShardCount-shardsPerSweep)
 	if s.hastenedShardCount > 0 {
 		s.nextAt = now.Add(timing.ReviewInterval)
 	} else if s.plainCount > quietSweepRatio*(s.otherCount+1) {

@@ -1,8 +1,6 @@
 package acceptor
 
 import (
-	"slices"
-
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -138,14 +136,8 @@ func (e *Engine) handleForwardedRelease(now clock.Instant, request *wire.Entry) 
 // handleReleaseGroup releases the records of a group whose terms have all been released.
 func (e *Engine) handleReleaseGroup(now clock.Instant, request *wire.Entry) {
 	if g := e.sender.groups[request.Group]; g != nil {
-		e.releaseRecords(now, g, wire.FlagTerm)
-	}
-}
-
-func (e *Engine) releaseRecords(now clock.Instant, g *group, flags wire.Flags) {
-	for _, record := range slices.Backward(g.records) {
-		stored := e.store.table.get(record)
-		e.handleRelease(now, &wire.Entry{Key: stored.key, Flags: flags}, e.store.getBallot(stored))
+		e.store.groups.scheduleRelease(now, g, wire.FlagTerm)
+		e.endDueGroups(now)
 	}
 }
 

@@ -213,6 +213,7 @@ func (p *Proposer) handleDenial(now clock.Instant, a answer) {
 	if v.state == stateWaiting || hasAccepted {
 		return
 	}
+	v.ballot.ObserveDetached(a.member)
 	hadPromised := v.promised.Has(a.member)
 	v.promised.Remove(a.member)
 	if a.Kind == wire.KindBusy && v.tombstones.covers(a.Ballot) {
@@ -271,6 +272,9 @@ func (p *Proposer) handleRefusal(now clock.Instant, a answer) {
 		v.answered.Add(a.member)
 		v.refused.Add(a.member)
 		p.renewer.ObserveRefusal(&v.ballot, a.member)
+		if wire.Refusal(a.Position) == wire.RefusalRestartWait {
+			v.ballot.ObserveDetached(a.member)
+		}
 		p.requester.useReserves(v)
 	}
 }

@@ -99,12 +99,12 @@ func (c *Claim) MarkFailed() { c.hasFailed.Store(true) }
 // ExpectSuccessor makes the answers to lookups tell a draining standby that the term will be handed over.
 func (c *Claim) ExpectSuccessor() { c.isHandover.Store(true) }
 
-// getReleaseFlags returns the flags of a release before the deadline. target is the standby of a transfer, or 0.
-func (c *Claim) getReleaseFlags(target wire.NodeID) wire.Flags {
+// getReleaseFlags returns the flags of a release before the deadline.
+func (c *Claim) getReleaseFlags() wire.Flags {
 	if c.hasFailed.Load() {
 		return wire.FlagTerm | wire.FlagExpired
 	}
-	return wire.FlagTerm | wire.FlagHandover.If(target != 0 || c.isHandover.Load())
+	return wire.FlagTerm
 }
 
 // ExpectsSuccessor reports whether ExpectSuccessor has been called.

@@ -71,8 +71,8 @@ func (r *releaser) begin(now clock.Instant, v *volume, released releasedBallot, 
 	if claim != nil {
 		v.release.claims = append(v.release.claims, claim)
 	}
-	if claim != nil && v.ballot.IsGrouped() {
-		v.release.groups = append(v.release.groups, v.ballot.Group())
+	if group := v.ballot.EndDetachment(); claim != nil && group != nil {
+		v.release.groups = append(v.release.groups, group)
 		durations := r.sessions.Durations()
 		r.timers.SetNoLaterThan(&v.release.timer, now.Add(durations.RenewInterval))
 		// R7: before then, steps would extend the records of a short term far beyond its deadline.

@@ -52,7 +52,10 @@ func (v *volume) hasRequestFor(now clock.Instant, laneState state) bool {
 	if laneState == stateWaiting {
 		return v.state == stateWaiting
 	}
-	return v.ballot.IsGrouped() && !v.ballot.IsExhausted(now)
+	if !v.ballot.IsGrouped() {
+		return v.ballot.GetUndetachedMembers() != 0
+	}
+	return !v.ballot.IsExhausted(now)
 }
 
 func (r *requester) appendRequest(now clock.Instant, v *volume, receiver *session.Session, batch *wire.Batch) {

@@ -138,7 +138,7 @@ func (p *Proposer) endTerm(now clock.Instant, v *volume, target wire.NodeID) {
 	claim := v.claim
 	claim.Invalidate()
 	reason := EndReleased
-	released := releasedBallot{flags: claim.getReleaseFlags(target), target: target}
+	released := releasedBallot{flags: claim.getReleaseFlags(), target: target}
 	if now >= claim.Deadline() {
 		p.statistics.Expirations++
 		reason = EndExpired
@@ -148,11 +148,11 @@ func (p *Proposer) endTerm(now clock.Instant, v *volume, target wire.NodeID) {
 	// An abandoned term's records are left to expire. Only its remaining waiters are withdrawn.
 	var skipped paxoslease.MemberSet
 	if reason == EndExpired && claim.isAbandoned {
-		skipped = v.accepted
+		skipped = v.accepted &^ v.ballot.GetUndetachedMembers()
 	}
 	p.releaser.begin(now, v, released, claim)
 	if !released.flags.Has(wire.FlagExpired) && target == 0 {
-		p.renewer.Release(now, &v.ballot, released.flags.Has(wire.FlagHandover))
+		p.renewer.Release(now, &v.ballot)
 	}
 	p.heldCount--
 	p.becomeIdle(v)
@@ -168,11 +168,14 @@ func (p *Proposer) checkTerm(now clock.Instant, v *volume) {
 	switch claim := v.claim; {
 	case now >= claim.Deadline():
 		p.endTerm(now, v, 0)
-	case claim.isAbandoned || p.isSuspended || !claim.IsValid(now):
+	case p.isSuspended:
 		p.renewer.Suspend(&v.ballot)
 		p.timers.Set(&v.timer, claim.Deadline())
+	case claim.isAbandoned || !claim.IsValid(now):
+		p.renewer.Detach(&v.ballot)
+		p.timers.Set(&v.timer, claim.Deadline())
 	case claim.keepAlive.hasLapsed(now, claim.KeepAliveTimeout):
-		p.renewer.Suspend(&v.ballot)
+		p.renewer.Detach(&v.ballot)
 		p.timers.Set(&v.timer, min(claim.Deadline(), now.Add(timing.ReviewInterval)))
 	case !v.ballot.IsGrouped():
 		p.timers.Stop(&v.timer)

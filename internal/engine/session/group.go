@@ -20,6 +20,8 @@ type Ballot struct {
 	coverage *coverage
 	// deadline is nil in an attempt.
 	deadline *Deadline
+	// detachment is nil unless Renewer.Detach has been called for the term.
+	detachment *detachment
 	// proposedAt is when the first propose of an attempt left, or 0.
 	proposedAt clock.Instant
 	// groupID is that of the current or the last group.
@@ -34,9 +36,6 @@ type Ballot struct {
 
 // IsGrouped reports whether the ballot is being renewed or attempted.
 func (b *Ballot) IsGrouped() bool { return b.group != nil }
-
-// Group returns the group of the ballot, or nil.
-func (b *Ballot) Group() *Group { return b.group }
 
 // Attached returns the members at which the renewals of its group extend the ballot.
 func (b *Ballot) Attached() paxoslease.MemberSet {
@@ -93,8 +92,10 @@ type Group struct {
 	// hasOrphan is set once an attempt has failed, or a term has left without a release. A renewal would extend its records.
 	hasOrphan bool
 	isChanged bool
-	// hasHandover is set once a term has been released with wire.FlagHandover, which the group's release then has too.
-	hasHandover bool
+	// detachments holds those that some member may not have acknowledged. hadDetachment stays set, because a resumed term
+	// may have a record in the group for good.
+	detachments   []*detachment
+	hadDetachment bool
 	// refusedAt holds the members that have refused a request for a term that is attached there.
 	refusedAt paxoslease.MemberSet
 	round     round
@@ -223,6 +224,9 @@ func (g *Group) adoptConfiguration() {
 	}
 	g.coverages = nil
 	g.refusedAt = 0
+	if len(g.detachments) > 0 { // Their member indexes are void.
+		g.Retire()
+	}
 	for _, b := range g.ballots {
 		var attached paxoslease.MemberSet
 		if b.deadline != nil {
@@ -322,7 +326,7 @@ func (g *Group) isIncompleteAt(members paxoslease.MemberSet) bool {
 // computeDuration returns D for a renewal. R7 applies to the ballot with the least time left.
 func (g *Group) computeDuration(now clock.Instant, durations paxoslease.Durations) time.Duration {
 	deadline := g.earliestDeadline
-	if g.hasOrphan {
+	if g.hasOrphan || len(g.detachments) > 0 {
 		deadline = min(deadline, g.round.startDeadline) // The orphan has gained nothing from this round.
 	}
 	return durations.ComputeRenewal(max(0, deadline.Sub(now)))

@@ -15,13 +15,8 @@ const minGroupReleaseSize = 4
 type groupReleaser struct {
 	lane *channel.Lane
 	// groups is indexed by handle. Its elements are of no use after expiry.
-	groups []releasedGroup
+	groups []paxoslease.GroupID
 	expiry clock.Instant
-}
-
-type releasedGroup struct {
-	id    paxoslease.GroupID
-	flags wire.Flags
 }
 
 func (r *groupReleaser) begin(now clock.Instant, g *Group) {
@@ -30,12 +25,12 @@ func (r *groupReleaser) begin(now clock.Instant, g *Group) {
 		r.expiry = now.Add(timing.MaxBacklogWait)
 	}
 	g.cell.Mark(r.lane, g.cell.AllMembers(), uint32(len(r.groups)))
-	r.groups = append(r.groups, releasedGroup{g.id, wire.FlagHandover.If(g.hasHandover)})
+	r.groups = append(r.groups, g.id)
 }
 
 // encode implements channel.Encoder.
 func (r *groupReleaser) encode(_ clock.Instant, _ *channel.Peer, handle uint32, batch *wire.Batch) {
 	if int(handle) < len(r.groups) {
-		batch.Append(&wire.Entry{Kind: wire.KindReleaseGroup, Flags: r.groups[handle].flags, Group: r.groups[handle].id})
+		batch.Append(&wire.Entry{Kind: wire.KindReleaseGroup, Group: r.groups[handle]})
 	}
 }

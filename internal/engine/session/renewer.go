@@ -21,7 +21,7 @@ const collectorIDOffset = 1 << 41
 // RenewerConfig describes a Renewer. Its functions get a Ballot's Handle.
 type RenewerConfig struct {
 	// CheckTerm is called for a term that may have expired or been invalidated, and before each renewal of
-	// one that IsMonitored. It must call Leave or Suspend unless the term is to be renewed.
+	// one that IsMonitored. It must call Leave, Suspend or Detach unless the term is to be renewed.
 	CheckTerm func(now clock.Instant, handle uint32)
 	// OnUnattached is called for a term that a voting member lacks or has refused. The caller sends it a request of its own (R5).
 	OnUnattached func(handle uint32, member int)
@@ -69,9 +69,13 @@ func NewRenewer(table *Table, config RenewerConfig) *Renewer {
 	return r
 }
 
-func (r *Renewer) addGroup(c *Cell, idOffset paxoslease.GroupID) *Group {
+func (r *Renewer) drawGroupID(offset paxoslease.GroupID) paxoslease.GroupID {
 	r.lastID++
-	g := &Group{id: idOffset + r.lastID, cell: c, onDeadline: r.config.OnDeadline, earliestDeadline: clock.Never}
+	return offset + r.lastID
+}
+
+func (r *Renewer) addGroup(c *Cell, idOffset paxoslease.GroupID) *Group {
+	g := &Group{id: r.drawGroupID(idOffset), cell: c, onDeadline: r.config.OnDeadline, earliestDeadline: clock.Never}
 	g.handle = r.groups.Add(g)
 	g.stepTimer.Value = g
 	g.expiryTimer.Value = g
@@ -189,16 +193,15 @@ func (r *Renewer) markChanged(g *Group) {
 
 // Release ends the renewal of a term that has ended, and that its holder releases to any standby. If that
 // happens to all terms of a group, as in a drain, one entry tells the members ahead of the single releases.
-func (r *Renewer) Release(now clock.Instant, b *Ballot, isHandover bool) {
+func (r *Renewer) Release(now clock.Instant, b *Ballot) {
 	g := b.group
 	if g == nil {
 		return
 	}
 	r.Leave(b)
 	g.round.releasedCount++
-	g.hasHandover = g.hasHandover || isHandover
-	// R6: a record that is attached to a group without orphans belongs to a ballot that has ended.
-	if len(g.ballots) == 0 && !g.hasOrphan && g.round.releasedCount >= minGroupReleaseSize {
+	// R6: a record that is attached to a group without orphans or detachments belongs to a ballot that has ended.
+	if len(g.ballots) == 0 && !g.hasOrphan && !g.hadDetachment && g.round.releasedCount >= minGroupReleaseSize {
 		r.releases.begin(now, g)
 	}
 }
@@ -221,7 +224,7 @@ func (r *Renewer) Leave(b *Ballot) {
 }
 
 // Suspend ends the renewal of a term that keeps its deadline and is not released. The other terms of its
-// group move to another one, so that its records expire.
+// group move to another one, so that its records expire. That is free if they are suspended too; otherwise use Detach.
 func (r *Renewer) Suspend(b *Ballot) {
 	if b.group != nil {
 		b.group.hasOrphan = true
@@ -270,8 +273,13 @@ func (r *Renewer) collect(now clock.Instant, b *Ballot, c *Cell, isSettled bool)
 }
 
 // CompleteRequest makes request the propose of a grouped ballot or, once its group has been renewed, the renewal of its term.
+// For a ballot without a group, it is the renewal that detaches its record.
 func (r *Renewer) CompleteRequest(now clock.Instant, b *Ballot, request *wire.Entry) {
 	g := b.group
+	if g == nil {
+		request.Kind, request.Group, request.Duration = wire.KindRenew, b.detachment.targetID, b.detachment.computeDuration(now, r.table.Durations())
+		return
+	}
 	request.Group = g.id
 	if b.deadline == nil || (g.id < collectorIDOffset && g.round.count == 0) {
 		request.Kind = wire.KindPropose
@@ -287,6 +295,9 @@ func (r *Renewer) CompleteRequest(now clock.Instant, b *Ballot, request *wire.En
 // ObserveAccept counts member's KindAccept for b, whose request was sent at sentAt.
 func (r *Renewer) ObserveAccept(b *Ballot, member int, sentAt clock.Instant, answer *wire.Entry) {
 	g := b.group
+	if b.detachment != nil && answer.Group >= b.detachment.targetID {
+		b.ObserveDetached(member)
+	}
 	if g == nil || answer.Group != g.id || !g.addAcceptance(member, sentAt, answer) {
 		return
 	}

@@ -55,7 +55,7 @@ func (r *Renewer) CheckGroup(now clock.Instant, b *Ballot) {
 	if g != nil && g.needsCheck() {
 		r.checkTerms(now, g)
 	}
-	if g != nil && g == b.group && g.hasOrphan {
+	if g != nil && g == b.group && (g.hasOrphan || len(g.detachments) > 0) {
 		r.Leave(b)
 		r.collect(now, b, g.cell, false)
 	}
@@ -127,6 +127,7 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 	if g.needsCheck() {
 		r.checkTerms(now, g)
 	}
+	r.reviewDetachments(now, g)
 	isSmall := g.round.isSettled && g.termCount <= min(g.round.count, maxMergedSize)
 	shouldMerge := isSmall && !g.cell.isLatestCollector(g) && g.cell.groupCount > 1 && !r.table.IsLoaded(now) &&
 		r.mergedUntil < now.Add(r.table.Durations().RenewInterval)

@@ -55,8 +55,7 @@ const (
 	FlagSoleCopy   Flags = 32 // KindPrepare: the sender's replica has the sole-copy flag (S3, G4)
 	FlagBlocked    Flags = 16 // KindPropose, KindRenew: another member has a record in the way, so report the tombstones (S6)
 	FlagTerm       Flags = 1  // KindRelease, KindForwardRelease, KindTombstone: the holder gave up a running term
-	FlagExpired    Flags = 2  // KindRelease: the term passed its deadline or, with FlagTerm, its application failed
-	FlagHandover   Flags = 4  // KindRelease with FlagTerm, KindReleaseGroup: the holder expects a successor
+	FlagExpired    Flags = 2  // KindRelease: the term passed its deadline or, with FlagTerm, its application failed. The previous release also sends the flag 4
 	FlagContested  Flags = 1  // KindPromise: another live waiter exists besides the last holder (S7)
 	FlagBusy       Flags = 2  // KindPrepared with FlagTry: another server holds or is about to
 	FlagPromised   Flags = 4  // KindPrepared
