@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 // holdLargeGroup returns terms of a that share a group, which is too large to move for one of them.
@@ -65,7 +68,8 @@ func TestLostDetachmentDoesNotDelayTakeover(t *testing.T) {
 		c.blockRequestsFor(abandoned)
 		abandoned.Abandon()
 		c.requireTakeover(abandoned, c.b.Acquire(abandoned.Volume))
-		c.requireGroupRenewal(others...)
+		c.RunFor(leaseDuration)
+		c.requireHeld(others...)
 	})
 }
 
@@ -97,4 +101,33 @@ func TestDetachedTermResumes(t *testing.T) {
 		c.runWithWorkerKeepAlives(2*leaseDuration, worker)
 		c.requireHeld(append(others, worker)...)
 	})
+}
+
+// Bug 460: an acceptor must get back to the renewals of other servers while it ends the records of a large owner.
+func TestAcceptorEndsLargeOwnerInBoundedIterations(t *testing.T) {
+	const volumeCount, maxCountPerIteration = 20_000, 6000
+	for _, isExitReported := range []bool{false, true} {
+		c := newCell(t)
+		holders := acquireVolumes(c.a, 0, volumeCount)
+		c.RunFor(leaseDuration)
+		c.stopServer(c.a, holders...)
+		member := c.Acceptors[0]
+		now := member.Host().Now().Add(2 * leaseDuration)
+		if isExitReported {
+			reports := c.Block(to(member), withKind(wire.KindOwnerExited))
+			c.b.Submit(func(now clock.Instant) { c.b.Engine.ReportExits(now, []paxoslease.Owner{c.a.Owner}, nil) })
+			reports.WaitForMatch(time.Second)
+			now = member.Host().Now()
+			member.Engine.Receive(now, transport.Datagram{From: c.b.Address(), Payload: reports.Packets[0].Payload})
+		}
+		for endedCount := uint64(0); endedCount < volumeCount; {
+			next := member.Engine.Advance(now)
+			count := member.Engine.GetStatus(now).FailureCounts[volume.Cell] - endedCount
+			endedCount += count
+			if count == 0 || count > maxCountPerIteration || (endedCount < volumeCount && next > now) {
+				t.Fatalf("isExitReported %t: an iteration ended %d records and the next is due in %s, expected 1 to %d and no delay",
+					isExitReported, count, next.Sub(now), maxCountPerIteration)
+			}
+		}
+	}
 }
