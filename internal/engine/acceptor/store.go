@@ -222,7 +222,6 @@ func (s *store) detach(stored *slot) {
 // saveExpiry takes a slot out of its group, which has expired.
 func (s *store) saveExpiry(now clock.Instant, stored *slot) {
 	g := s.getGroup(stored)
-	g.session.leaseExpiredAt = now
 	unrenewedFlag := stored.state & stateUnrenewed
 	if unrenewedFlag == 0 {
 		s.countFailure(g)
