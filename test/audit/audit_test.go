@@ -23,7 +23,7 @@ import (
 var (
 	seed            = flag.Uint64("seed", 1, "selects the candidates, the order of the faults and their targets")
 	leaseDuration   = flag.Duration("lease", 4*time.Second, "the lease duration of the workload one-pod")
-	oldCommit       = flag.String("old-commit", testenv.WireFormat1Commit, "the version of the old nodes in the workload mixed-versions")
+	oldCommit       = flag.String("old-commit", testenv.MapStoreCommit, "the version of the old nodes in the workload mixed-versions")
 	recordDirectory = flag.String("record-directory", "", "keeps the record and the logs; an existing record is judged again")
 )
 

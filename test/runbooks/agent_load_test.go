@@ -58,7 +58,8 @@ type agentLoad struct {
 	releasedLeaseIDs map[uint64]bool
 }
 
-func (f *fleet) startAgentLoad(servers []string, vmHost string, racks ...string) *agentLoad {
+func (f *fleet) startAgentLoad(servers []string, racks ...string) *agentLoad {
+	const vmHost = "v1"
 	l := &agentLoad{fleet: f, agents: map[string]voleasev1.AgentServiceClient{}, terms: make([]term, agentVolumeCount)}
 	l.releasedLeaseIDs = map[uint64]bool{}
 	l.random = rand.New(rand.NewPCG(1, 0))
