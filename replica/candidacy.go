@@ -121,7 +121,7 @@ func (c *Copy) askMembers(ctx context.Context, set replicaSet) (volease.Generati
 func (c *Copy) getReport(ctx context.Context, server string) (report, error) {
 	answer, err := c.sendRequest(ctx, server, request{Method: methodGetReport})
 	if err == nil {
-		c.host.getDetector(server).recordProgress()
+		c.host.getDetector(server).recordAnswer(answer.Incarnation)
 	}
 	return answer.Report, err
 }

@@ -24,6 +24,8 @@ type detector struct {
 	alive        context.Context
 	markFailed   context.CancelCauseFunc
 	lastProgress time.Time
+	// incarnation is that of the last answer.
+	incarnation string
 }
 
 // newDetector assumes that the server is alive.
@@ -41,6 +43,17 @@ func (d *detector) recordProgress() {
 		d.alive, d.markFailed = context.WithCancelCause(context.Background())
 		d.recoveries.notifyAll()
 	}
+}
+
+// recordAnswer is also called before each session, so that a restart ends no session with the new process.
+func (d *detector) recordAnswer(incarnation string) {
+	d.mutex.Lock()
+	if d.incarnation != "" && d.incarnation != incarnation {
+		d.markFailed(errServerRestarted)
+	}
+	d.incarnation = incarnation
+	d.mutex.Unlock()
+	d.recordProgress()
 }
 
 // recordFailure ends the contexts of watchServer, unless the server has made progress within timeout. It reports whether it did.
@@ -79,7 +92,7 @@ func (d *detector) waitUntilAlive(ctx context.Context) {
 
 // pingServer feeds d until the host closes, or no copy has server as a peer.
 func (h *Host) pingServer(server string, d *detector) {
-	incarnation, lastUseTime := "", time.Now()
+	lastUseTime := time.Now()
 	for ; h.ctx.Err() == nil; sleep(h.ctx, h.config.PeerTimeout/pingsPerPeerTimeout) {
 		if time.Since(lastUseTime) > detectorRetention {
 			if h.removeUnusedDetector(server) {
@@ -96,10 +109,6 @@ func (h *Host) pingServer(server string, d *detector) {
 			}
 			continue
 		}
-		if incarnation != "" && answer.Incarnation != incarnation {
-			d.recordFailure(errServerRestarted, 0)
-		}
-		incarnation = answer.Incarnation
-		d.recordProgress()
+		d.recordAnswer(answer.Incarnation)
 	}
 }

@@ -158,5 +158,6 @@ func (h *Host) HandleCall(ctx context.Context, message []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	answer.Incarnation = h.incarnation
 	return encodeMessage(answer), nil
 }
