@@ -44,7 +44,7 @@ type testVolume struct {
 	t                      *testing.T
 	cluster                *voleasetest.Cluster
 	volume                 volease.VolumeID
-	binary                 string
+	binary, configFile     string
 	addresses, directories [2]string
 	// delayedMethod names the method whose next call a proxy fails and puts into delayedCalls.
 	delayedMethod atomic.Value
@@ -65,7 +65,10 @@ func createTestVolume(t *testing.T) *testVolume {
 	t.Parallel()
 	binary := testenv.BuildBinary(t, examplePackage)
 	cluster := voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3), voleasetest.WithLeaseDuration(4*time.Second))
-	v := &testVolume{t: t, binary: binary, cluster: cluster, volume: cluster.GenerateVolumeID("volume"), delayedCalls: make(chan *http.Request, 1)}
+	v := &testVolume{
+		t: t, binary: binary, configFile: cluster.ConfigFile(), cluster: cluster,
+		volume: cluster.GenerateVolumeID("volume"), delayedCalls: make(chan *http.Request, 1),
+	}
 	for index := range v.addresses {
 		address, err := loopback.FindFreeAddress()
 		requireNoError(t, err)
@@ -83,7 +86,7 @@ func (v *testVolume) createDirectories() {
 }
 
 func (v *testVolume) buildCommand(arguments ...string) *exec.Cmd {
-	return exec.Command(v.binary, append(arguments, "--config", v.cluster.ConfigFile(), "--volume", v.volume.String())...)
+	return exec.Command(v.binary, append(arguments, "--config", v.configFile, "--volume", v.volume.String())...)
 }
 
 // startProxy returns the address of a proxy to target, or to the host of each request if target is empty.
