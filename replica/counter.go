@@ -36,18 +36,23 @@ func (p *position) raiseTo(other position) {
 
 // writeCounter reveals that a copy has returned to an earlier state within one generation, as by the rollback to a snapshot.
 type writeCounter struct {
-	// Begun is the last write that this copy has begun. A primary raises it before it sends the write.
+	// Begun is the last write that this copy has begun. A primary raises it before it sends the write. A secondary does so
+	// after the write, so that a snapshot with the counter also has the data.
 	Begun position `json:"begun"`
 	// Acknowledged is the last write that this copy knows to be acknowledged.
 	Acknowledged position `json:"acknowledged"`
 	// PrimaryToken is the token of the last term in which this copy has raised Begun as the primary.
 	PrimaryToken uint64 `json:"primary_token"`
+	// CheckpointCount is the number of checkpoints that this copy has applied. A resynchronization changes the data without a
+	// write, so the positions do not reveal a snapshot from before its end.
+	CheckpointCount uint64 `json:"-"`
 }
 
 // isBehind reports whether witness has a write that the copy with c must have begun, if that copy is current.
 func (c writeCounter) isBehind(witness writeCounter) bool {
 	wasSender := c.PrimaryToken == witness.Begun.Token
-	return c.Begun.isBefore(witness.Acknowledged) || wasSender && c.Begun.isBefore(witness.Begun)
+	hasLostAcknowledgment := c.PrimaryToken == witness.Acknowledged.Token && c.Acknowledged.isBefore(witness.Acknowledged)
+	return c.Begun.isBefore(witness.Acknowledged) || wasSender && c.Begun.isBefore(witness.Begun) || hasLostAcknowledgment
 }
 
 // counterRecord is the content of a counterFile, in little-endian byte order.
@@ -95,6 +100,7 @@ func (f *counterFile) raiseTo(floor writeCounter) error {
 	value.Begun.raiseTo(floor.Begun)
 	value.Acknowledged.raiseTo(floor.Acknowledged)
 	value.PrimaryToken = max(value.PrimaryToken, floor.PrimaryToken)
+	value.CheckpointCount = max(value.CheckpointCount, floor.CheckpointCount)
 	err := binary.Write(io.NewOffsetWriter(f.file, 0), binary.LittleEndian, counterRecord{counterFormat, value})
 	if err == nil {
 		f.value.Store(&value)

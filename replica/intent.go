@@ -19,6 +19,8 @@ type checkpoint struct {
 	Copies []CopyID `json:"copies"`
 	// Position is that of the last write that all of Copies had finished.
 	Position position `json:"position"`
+	// Number is this copy's writeCounter.CheckpointCount after it has applied the checkpoint.
+	Number uint64 `json:"number,omitzero"`
 	// Changed has the regions that this copy has marked between Position and its next checkpoint.
 	Changed bitmap `json:"changed,omitzero"`
 }
@@ -144,6 +146,8 @@ func (c *Copy) markIntent(w mirroredWrite) error {
 
 // applyCheckpoint adds a checkpoint to s, within an update of the state.
 func (c *Copy) applyCheckpoint(s *state, added checkpoint) {
+	added.Number = c.counter.getValue().CheckpointCount + 1
+	_ = c.counter.raiseTo(writeCounter{CheckpointCount: added.Number}) // After a failure, the next load discards the checkpoint.
 	c.counter.writeBack()
 	c.recentWrites.removeWrites(added.Position)
 	added.Changed = c.recentWrites.buildBitmap()

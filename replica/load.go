@@ -27,8 +27,9 @@ type stateFileContent struct {
 // logRecord is a copy's state in a stateLog, with its write counter at that time.
 type logRecord struct {
 	state
-	Begun  position `json:"begun"`
-	BootID string   `json:"boot_id"`
+	Begun           position `json:"begun"`
+	CheckpointCount uint64   `json:"checkpoint_count"`
+	BootID          string   `json:"boot_id"`
 }
 
 func formatStateKey(id CopyID) string { return "state/" + string(id) }
@@ -103,13 +104,14 @@ func (c *Copy) useFiles(content stateFileContent, token uint64, isStored bool) e
 			return err
 		}
 	}
-	return c.checkCounter(content.state, position{})
+	return c.checkCounter(content.state, writeCounter{})
 }
 
 func (c *Copy) useLog(log *stateLog, content stateFileContent, token uint64) error {
 	storeToken := func(token uint64) error { return log.storeValue(formatTokenKey(c.id), token) }
 	c.state.store = func(s state) error {
-		return log.storeValue(formatStateKey(c.id), logRecord{state: s, Begun: c.counter.getValue().Begun, BootID: getBootID()})
+		counter := c.counter.getValue()
+		return log.storeValue(formatStateKey(c.id), logRecord{state: s, Begun: counter.Begun, CheckpointCount: counter.CheckpointCount, BootID: getBootID()})
 	}
 	if !content.IsInLog { // The files stay authoritative until the last step.
 		if err := errors.Join(storeToken(token), c.state.store(content.state)); err != nil {
@@ -129,19 +131,19 @@ func (c *Copy) useLog(log *stateLog, content stateFileContent, token uint64) err
 	}
 	c.fence = newFence(token, storeToken)
 	if record.BootID == "" || record.BootID != getBootID() { // A power loss may have lowered the counter.
-		record.Begun = position{}
+		return c.checkCounter(record.state, writeCounter{})
 	}
-	return c.checkCounter(record.state, record.Begun)
+	return c.checkCounter(record.state, writeCounter{Begun: record.Begun, CheckpointCount: record.CheckpointCount})
 }
 
 // checkCounter makes loaded the state, except for what is newer than the write counter, and so may be newer than the data.
-// The counter is known to have reached minBegun.
-func (c *Copy) checkCounter(loaded state, minBegun position) error {
+// The counter is known to have reached floor.
+func (c *Copy) checkCounter(loaded state, floor writeCounter) error {
 	c.state.snapshot.Store(&stateSnapshot{state: loaded})
 	counter := c.counter.getValue()
 	c.servedBlocks.resetBase(loaded.Generation, counter.Acknowledged)
 	return c.state.change(func(s *state) {
-		s.IsRolledBack = s.IsRolledBack || counter.Begun.isBefore(minBegun)
-		s.Checkpoints = s.Checkpoints.filterCheckpoints(func(c checkpoint) bool { return !counter.Begun.isBefore(c.Position) })
+		s.IsRolledBack = s.IsRolledBack || counter.Begun.isBefore(floor.Begun) || counter.CheckpointCount < floor.CheckpointCount
+		s.Checkpoints = s.Checkpoints.filterCheckpoints(func(c checkpoint) bool { return c.Number <= counter.CheckpointCount })
 	})
 }

@@ -48,7 +48,9 @@ type report struct {
 // update is a primary's change to the state of another copy. The zero value only tests the session.
 type update struct {
 	// Begun raises the write counter of a copy that has received writes by a resynchronization.
-	Begun             position           `json:"begun,omitzero"`
+	Begun position `json:"begun,omitzero"`
+	// Acknowledged tells the copy the outcome of the last write, which no later write carries.
+	Acknowledged      position           `json:"acknowledged,omitzero"`
 	Set               *replicaSet        `json:"set,omitzero"`
 	Checkpoint        *checkpoint        `json:"checkpoint,omitzero"`
 	Resynchronization *resynchronization `json:"resynchronization,omitzero"`

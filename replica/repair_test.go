@@ -156,3 +156,59 @@ func TestRepairFromResynchronizedCopyAfterFailedAdoption(t *testing.T) {
 		})
 	}
 }
+
+// crashDuringAdvance crashes s after it has stored a generation that it has not published.
+func (s *testServer) crashDuringAdvance() {
+	term := s.waitForTerm()
+	_, err := term.updateState(func(stored *state) { stored.replicaSet = stored.beginAdvance(term.Lease().Token(), stored.Members) })
+	requireError(s.t, err, nil)
+	s.crashProcess()
+}
+
+// requireRepairUntilWrite writes block 1 without source. That marks the region of block 0, so only the generations permit its repair.
+func (t *testTerm) requireRepairUntilWrite(source *testServer) {
+	source.t.Helper()
+	source.crashProcess()
+	t.requireWrite(1, 1)
+	t.reconnectPeer(source).requireRepair(0)
+	source.crashProcess()
+	t.requireWrite(0, 1)
+	requireError(source.t, t.reconnectPeer(source).repairBlock(0), ErrNoCurrentData)
+}
+
+func TestRepairFromPrimaryThatStoppedDuringAdvance(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	b.crashDuringAdvance()
+	a.waitForTerm().requireRepairUntilWrite(b)
+}
+
+func TestRepairFromSecondaryThatStoppedDuringAdvance(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	term := a.waitForCompleteTerm()
+	b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+		if r.Update.Set != nil {
+			defer b.isUnreachable.Store(true)
+		}
+		return handle()
+	})
+	term.requireWrite(1, 2)
+	a.requireMembers(a)
+	b.crashProcess()
+	b.isUnreachable.Store(false)
+	term.requireRepairUntilWrite(b)
+}
+
+// The restart leaves only the write-intent bitmap as proof, so block 0 can be repaired while its region has no mark.
+func TestRepairAfterRestartDuringOwnAdvance(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	a.crashDuringAdvance()
+	b.crashProcess()
+	a.crashDuringAdvance()
+	term := a.waitForTerm()
+	term.requireBlock(1, 0)
+	term.requireWrite(2, 1)
+	term.reconnectPeer(b).requireRepair(0)
+	b.crashProcess()
+	term.requireWrite(0, 1)
+	requireError(t, term.reconnectPeer(b).repairBlock(0), ErrNoCurrentData)
+}

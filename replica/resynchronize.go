@@ -33,7 +33,8 @@ func (l *link) runSession(m *mirror) error {
 	t.owner.changes.notifyAll()
 	for { // This detects a replaced disk while there are no writes.
 		sleep(m.ctx, t.owner.host.config.Client.LeaseDuration())
-		if err := m.sendUpdate(update{}); err != nil {
+		acknowledged := t.owner.counter.getValue().Acknowledged
+		if err := m.sendUpdate(update{Begun: acknowledged, Acknowledged: acknowledged}); err != nil {
 			return err
 		}
 	}

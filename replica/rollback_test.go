@@ -2,7 +2,9 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestFirstWriteOfEachSessionMakesEarlierStateStale(t *testing.T) {
@@ -107,4 +109,96 @@ func TestRolledBackSecondaryCannotWinDuringItsResynchronization(t *testing.T) {
 		b.waitForTerm().requireBlock(0, 2)
 		requireEqual(t, "IsRolledBack", b.getState().IsRolledBack, false)
 	})
+}
+
+// Bug 486. The mirrored write gives the snapshot the write counter of the complete copy, and the state file stays current.
+func TestSnapshotOfIncompleteRebuildIsRebuiltAgain(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	b.wipeDisk()
+	term.reconnectPeer(b).requireWrite(2, 1)
+	restore := b.takeSnapshot()
+	a.delaysResynchronization.Store(false)
+	term.waitForPeers()
+	a.stopProcess()
+	restore()
+	b.requireStale()
+	a.waitForCompleteTerm()
+	requireEqual(t, "the data of b", b.getBlocks(), a.getBlocks())
+}
+
+// writeWithSnapshot writes block 0, and takes a snapshot of s just before its data changes.
+func (t *testTerm) writeWithSnapshot(value int64, s *testServer) (restore func()) {
+	buildWrite := func(target *testServer) func() error {
+		return func() error {
+			if target == s {
+				restore = s.takeSnapshot()
+			}
+			return target.buildWrite(0, value)()
+		}
+	}
+	requireError(s.t, t.Write(context.Background(), t.session, getBlockExtent(0), buildWrite(t.server), func(ctx context.Context, session Session) error {
+		return t.server.callServer(ctx, t.process, session.Server, request{Method: methodWrite}, func(target *testServer, c *Copy) error {
+			return c.ApplyWrite(session, buildWrite(target))
+		})
+	}), nil)
+	return restore
+}
+
+// requireYield lets s compete until it is stale, and requires that it answers no read.
+func (s *testServer) requireYield() {
+	s.t.Helper()
+	s.startRun()
+	s.waitUntil("the restored copy is stale", func() bool {
+		if term := s.findTerm(); term != nil {
+			_, err := term.readBlock(0)
+			requireError(s.t, err, ErrNotPrimary)
+		}
+		return s.getCopy().GetStatus().Role == RoleStale
+	})
+}
+
+// Bug 486.
+func TestSnapshotOfSecondaryDuringLastWriteYieldsToPrimary(t *testing.T) {
+	runPairTest(t, func(_ *testing.T, a, b *testServer) {
+		term := a.waitForCompleteTerm()
+		term.requireWrite(0, 1)
+		restore := term.writeWithSnapshot(2, b)
+		a.crashProcess()
+		restore()
+		a.openCopy()
+		b.requireYield()
+		a.waitForCompleteTerm()
+		a.stopProcess()
+		b.waitForTerm().requireBlock(0, 2)
+	})
+}
+
+// Bug 486. Only a secondary has the last write.
+func TestSnapshotDuringLastWriteYieldsToSecondary(t *testing.T) {
+	t.Parallel()
+	for name, index := range map[string]int{"primary": 0, "secondary": 1} {
+		t.Run(name, func(t *testing.T) {
+			v := newTestVolume(t, modeFiles, 4*time.Second)
+			v.createCopies(3)
+			a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
+			term := a.waitForCompleteTerm()
+			term.requireWrite(0, 1)
+			restore := term.writeWithSnapshot(2, restored)
+			var updateCount atomic.Int32
+			witness.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+				if r.Method == methodUpdate {
+					defer updateCount.Add(1)
+				}
+				return handle()
+			})
+			v.waitUntil("the primary has begun an update after the write", func() bool { return updateCount.Load() >= 2 })
+			a.crashProcess()
+			v.servers[1].crashProcess()
+			restore()
+			restored.requireYield()
+			witness.waitForTerm().requireBlock(0, 2)
+		})
+	}
 }

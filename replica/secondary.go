@@ -52,7 +52,10 @@ func (c *Copy) ApplyWrite(session Session, write func() error) error {
 		if err := c.prepareWrite(session, payload); err != nil {
 			return err
 		}
-		return write()
+		if err := write(); err != nil || payload.Write == nil {
+			return err
+		}
+		return c.counter.raiseTo(writeCounter{Begun: payload.Write.Position, Acknowledged: payload.Write.Acknowledged})
 	})
 }
 
@@ -64,7 +67,7 @@ func (c *Copy) prepareWrite(session Session, payload sessionPayload) error {
 		if err := w.Extent.validate(); err != nil {
 			return err
 		}
-		return errors.Join(c.counter.raiseTo(writeCounter{Begun: w.Position, Acknowledged: w.Acknowledged}), c.markIntent(*w))
+		return c.markIntent(*w)
 	case payload.Report != nil: // A primary without replica sets returns the session as it got it, and states no extent.
 		c.setVersion(newDataVersion())
 		return c.state.change(func(s *state) { s.Checkpoints, s.IsRebuilding = nil, s.IsRebuilding || !s.HasGeneration })
@@ -75,8 +78,8 @@ func (c *Copy) prepareWrite(session Session, payload sessionPayload) error {
 
 func (c *Copy) applyUpdate(session Session, u update) error {
 	return c.fence.Admit(session, func() error {
-		if c.counter.getValue().Begun.isBefore(u.Begun) {
-			if err := c.counter.raiseTo(writeCounter{Begun: u.Begun}); err != nil {
+		if counter := c.counter.getValue(); counter.Begun.isBefore(u.Begun) || counter.Acknowledged.isBefore(u.Acknowledged) {
+			if err := c.counter.raiseTo(writeCounter{Begun: u.Begun, Acknowledged: u.Acknowledged}); err != nil {
 				return err
 			}
 		}

@@ -125,6 +125,19 @@ func TestFailedReadKeepsTermAfterFailedAdoption(t *testing.T) {
 	})
 }
 
+func TestFailedReadKeepsTermAfterFailedAdoptionAndWrite(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	term := a.waitForCompleteTerm()
+	b.stopProcess()
+	term.requireWrite(0, 1)
+	b.loseSets()
+	b.startRun()
+	a.waitUntil("the primary has sent the replica set", b.isUnreachable.Load)
+	term.requireWrite(0, 2)
+	requireError(t, term.failRead(), syscall.EIO)
+	term.requireBlock(0, 2)
+}
+
 func TestHungLocalWriteYieldsToOtherCopy(t *testing.T) {
 	runPairTest(t, func(t *testing.T, a, b *testServer) {
 		requireError(t, a.waitForCompleteTerm().writeBlockWith(0, 1, func() error {
