@@ -17,6 +17,9 @@ import (
 // the fsync calls of a mass takeover, and does not delay a single busy volume.
 const sharedCommitInterval = 4 * time.Millisecond
 
+// logLockTimeout is how long a restarted process waits for the file's lock, which can outlast the exit of a killed process.
+const logLockTimeout = 5 * time.Second
+
 // logBucket names the format of its values.
 var logBucket = []byte("copies-1")
 
@@ -41,7 +44,7 @@ type logBatch struct {
 }
 
 func openStateLog(path string) (*stateLog, error) {
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Nanosecond, NoFreelistSync: true})
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: logLockTimeout, NoFreelistSync: true})
 	if err != nil {
 		return nil, fmt.Errorf("replica: open StateFile %s, which no other process may be using: %w", path, err)
 	}
