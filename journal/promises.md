@@ -136,3 +136,19 @@ An independent reviewer (a model) listed these from the changes to the documents
 | 81 | `ok-to-stop`, `status --wait` and `map apply` wait for copies of the volumes without a primary. `map apply` fails if the map changes meanwhile. | monitoring.md; CHANGELOG.md |
 | 82 | `ok-to-stop` and `status --wait` wait for the successor of a holder that releases a volume with generations during a rolling restart. | CHANGELOG.md |
 | 83 | `status` exits with 1 if a cell's majority has another wire format. | cli.md |
+
+## Replica sets and the example store
+
+An independent checker (a model) listed these. [Its check](checks/replica-sets.md) records reads and writes for S1 to S5.
+
+| # | Promise | Source |
+| --- | --- | --- |
+| S1 | With one to three copies, a read returns the last acknowledged write or a later one, and never goes back. | replicas.md |
+| S2 | A removed copy stays current until all others are. After `wait`, every copy is current. | replicas.md; example-store.md |
+| S3 | An emptied directory gets a new ID and is rebuilt. A replaced copy confirms no stale one. | replicas.md |
+| S4 | A restored snapshot waits for its resynchronization if the cell or another running copy reveals it, within the stated limits. | replicas.md |
+| S5 | After a restart of the cell, a volume runs once all copies of its last replica set run. | replicas.md |
+| S6 | A clean handover keeps all copies current and copies nothing. After an outage, only marked regions are copied. | replicas.md |
+| S7 | `Promote` refuses a partly rebuilt copy. | replicas.md |
+| S8 | A slow or full secondary is retried with backoff. A hung disk moves the volume only if there is a standby. | replicas.md |
+| S9 | Timeouts expire only without progress. Flush and FUA work, and a damaged sector is repaired from another copy. | example-store.md |
