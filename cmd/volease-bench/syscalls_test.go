@@ -89,7 +89,7 @@ func collectFileChanges(traces map[string]*threadTrace, trace *threadTrace) []st
 }
 
 // TestNodesWriteNoFile checks P8. Apart from the harness's history, the only file that any node
-// changes is the state file of an acceptor while the cluster is started: for version 1, a promise, a proposal and version 2.
+// changes is the state file of an acceptor while the cluster is started: for its ID, version 1, a promise, a proposal and version 2.
 func TestNodesWriteNoFile(t *testing.T) {
 	t.Parallel()
 	strace := testenv.RequireProgram(t, "strace")
@@ -140,7 +140,7 @@ func checkFileChanges(t *testing.T, role string, changes []string, outputDirecto
 	if historyCount == 0 {
 		t.Errorf("the trace of a process of role %s does not show its history, so it is incomplete", role)
 	}
-	if role == "acceptor" && (renameCount < 1 || renameCount > 4 || len(stateWrites) != renameCount) {
-		t.Errorf("an acceptor made %d renames and these writes, expected 1 to 4 of each for the first start: %v", renameCount, stateWrites)
+	if role == "acceptor" && (renameCount < 1 || renameCount > 5 || len(stateWrites) != renameCount) {
+		t.Errorf("an acceptor made %d renames and these writes, expected 1 to 5 of each for the first start: %v", renameCount, stateWrites)
 	}
 }

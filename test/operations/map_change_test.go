@@ -174,7 +174,7 @@ func checkLookupAfterChangeWithBlockedPorts(t *testing.T, holderAddress string) 
 	volume := startHolder(t, cluster, "server-1", "--listen", holderAddress)
 	t.Setenv("VOLEASE_LISTEN", "127.0.0.9:0")
 	requireResult(t, startVolease(t, cluster, bootstrap.ServerFile, "lookup", volume), 0, "server-1")
-	applyCode := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply").WaitForExit(testTimeout)
+	applyCode := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply", "--timeout", "5s").WaitForExit(testTimeout)
 	if applyCode == 0 {
 		requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "map", "export", cluster.GetPath(bootstrap.MapFile)), 0)
 		for _, acceptor := range retired {

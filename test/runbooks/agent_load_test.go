@@ -58,11 +58,11 @@ type agentLoad struct {
 	releasedLeaseIDs map[uint64]bool
 }
 
-func (f *fleet) startAgentLoad(servers []string, vmHost string, racks ...string) *agentLoad {
+func (f *fleet) startAgentLoad(servers []string, racks ...string) *agentLoad {
 	l := &agentLoad{fleet: f, agents: map[string]voleasev1.AgentServiceClient{}, terms: make([]term, agentVolumeCount)}
 	l.releasedLeaseIDs = map[uint64]bool{}
 	l.random = rand.New(rand.NewPCG(1, 0))
-	for _, host := range append(slices.Clone(servers), vmHost) {
+	for _, host := range append(slices.Clone(servers), "v1") {
 		l.startAgent(host)
 	}
 	for index := range agentVolumeCount {

@@ -66,7 +66,7 @@ func TestControllerReplacesDestroyedAcceptorDuringFailover(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{6})
 	f.shortenReplaceAfter()
-	l := f.startAgentLoad([]string{"s1"}, "v1", "p0/r0", "p0/r1", "p0/r2")
+	l := f.startAgentLoad([]string{"s1"}, "p0/r0", "p0/r1", "p0/r2")
 	l.waitUntilAllHeld(grantLimit)
 	l.addServer("s2")
 	f.killAcceptors("p0r3")

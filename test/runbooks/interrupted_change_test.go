@@ -19,14 +19,14 @@ const (
 	leavingNames = "p0r0 p0r1 p0r2"
 )
 
-// killAfterStateWrites starts volease, and kills it once the acceptor witness has replaced its state file writeCount
+// killAfterStateWrites starts volease, and kills it once the acceptor p0r4 has replaced its state file writeCount
 // times, or has not done so for a whole wave. Each promise, accepted proposal and adopted map is one such write.
-func (f *fleet) killAfterStateWrites(witness string, writeCount int, arguments ...string) {
+func (f *fleet) killAfterStateWrites(writeCount int, arguments ...string) {
 	descriptor, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	requireNoError(f.t, err)
 	events := os.NewFile(uintptr(descriptor), "inotify")
 	defer events.Close()
-	_, err = unix.InotifyAddWatch(descriptor, f.getPath("hosts", witness, "state"), unix.IN_MOVED_TO)
+	_, err = unix.InotifyAddWatch(descriptor, f.getPath("hosts", "p0r4", "state"), unix.IN_MOVED_TO)
 	requireNoError(f.t, err)
 	defer f.startVolease(arguments...).Kill()
 	for ; writeCount > 0 && err == nil; writeCount-- {
@@ -45,11 +45,11 @@ func TestCommandOrControllerIsKilledAtEveryStep(t *testing.T) {
 			l := f.startLoad("p0/r0")
 			f.prepareChange(joiningNames, leavingNames)
 			for f.loadMap().Version == 2 {
-				f.killAfterStateWrites("p0r4", 3, "map", "apply")
+				f.killAfterStateWrites(3, "map", "apply")
 			}
 			killCount := 0
 			testenv.WaitUntil(t, commandTimeout, "the map matches the topology", func() bool {
-				f.killAfterStateWrites("p0r4", 1+killCount%3, arguments...)
+				f.killAfterStateWrites(1+killCount%3, arguments...)
 				killCount++
 				_, plan := f.tryScript("volease map plan")
 				return strings.Contains(plan, "needs no further change")
@@ -69,14 +69,14 @@ func TestStartAndRecoveryAreKilledAtEveryStep(t *testing.T) {
 	f.runScript(installation)
 	f.runVolease(1, "no-map", "status", "--wait", "2s")
 	for writeCount := 1; writeCount <= 3; writeCount++ {
-		f.killAfterStateWrites("p0r4", writeCount, "cluster", "start")
+		f.killAfterStateWrites(writeCount, "cluster", "start")
 	}
 	f.runVolease(0, "stored on 5 of 5", "cluster", "start")
 	l := f.startLoad("p0/r0")
 
 	f.wipeAcceptors("p0r0", "p0r1", "p0r2")
 	for writeCount := 1; writeCount <= 3; writeCount++ {
-		f.killAfterStateWrites("p0r4", writeCount, "cluster", "recover")
+		f.killAfterStateWrites(writeCount, "cluster", "recover")
 	}
 	f.runVolease(0, "", "cluster", "recover")
 	f.runVolease(0, "", "status", "--wait", "1m")

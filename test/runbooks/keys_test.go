@@ -134,8 +134,8 @@ func TestReplaceLostSigningKey(t *testing.T) {
 	f.topology.Timing.RenewInterval = 400 * time.Millisecond
 	f.saveTopology()
 	f.runVolease(0, "Version 6 is stored on 3 of 3", "map", "apply")
-	f.processes[adminHost].WaitForOutput("map_version=6", commandTimeout)
-	f.runVolease(0, "map version 6", "status", "--config", f.getPath("hosts", "s3", "server.yaml"))
+	f.wipeAcceptors("p0r0") // A controller enrols it with the new key.
+	f.runVolease(0, "map version 7", "status", "--wait", "1m", "--config", f.getPath("hosts", "s3", "server.yaml"))
 }
 
 // A backup has no cluster.map.

@@ -36,7 +36,7 @@ func TestRetiredAcceptorsGrantNothingBehindPartition(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			testenv.RunInNamespace(t, func() {
 				f, network := deployInTwoSubnets(t, "p0r0 p0r1 p0r2 admin2 s3", 3, 3)
-				l := f.startAgentLoad([]string{"s1", "s2"}, "v1", "p0/r0")
+				l := f.startAgentLoad([]string{"s1", "s2"}, "p0/r0")
 				l.waitUntilAllHeld(grantLimit)
 				f.copyAdminHost("admin2")
 				f.runOnHosts(test.backup, "p0r0", "p0r1")
@@ -71,7 +71,7 @@ func TestPodThatIsAddedTwiceGetsOneMemberSet(t *testing.T) {
 		f.runScript("cp -a cluster backup")
 		f.prepareChange(firstMembers, "")
 		f.finishChange("")
-		l := f.startAgentLoad([]string{remoteServer}, "v1", "p1/r0")
+		l := f.startAgentLoad([]string{remoteServer}, "p1/r0")
 		l.waitUntilAllHeld(grantLimit)
 
 		network.cutLink()
@@ -95,7 +95,7 @@ func TestExcludedAcceptorKeepsRunningBehindPartition(t *testing.T) {
 		f.shortenReplaceAfter()
 		f.copyAdminHost("admin2")
 		f.startService("admin2")
-		l := f.startAgentLoad([]string{remoteServer}, "v1", "p0/r0", "p0/r1", "p0/r2")
+		l := f.startAgentLoad([]string{remoteServer}, "p0/r0", "p0/r1", "p0/r2")
 		l.waitUntilAllHeld(grantLimit)
 		l.addServer("s1")
 
@@ -125,7 +125,7 @@ func TestIsolatedPodGrantsAfterPowerLossWithoutController(t *testing.T) {
 		const pod = "p1r0 p1r1 p1r2 p1r3 p1r4"
 		f, network := deployInTwoSubnets(t, pod+" s3", 5, 6, 5)
 		f.controlService("disable", adminHost)
-		l := f.startAgentLoad([]string{"s1", remoteServer}, "v1", "p1/r0")
+		l := f.startAgentLoad([]string{"s1", remoteServer}, "p1/r0")
 		l.waitUntilAllHeld(grantLimit)
 		l.allowsExpiry.Store(true)
 		network.cutLink()

@@ -43,7 +43,7 @@ func startRelease(t *testing.T, commit string, timing placement.Timing, variable
 		delete(f.processes, adminHost) // That release has no such service.
 	}
 	f.copyMemberFiles(upgradeServers...)
-	l := f.startAgentLoad(upgradeServers, "v1", "p0/r0", "p1/r0")
+	l := f.startAgentLoad(upgradeServers, "p0/r0", "p1/r0")
 	l.waitUntilAllHeld(commandTimeout) // The release's speed is not under test.
 	time.Sleep(timing.LeaseDuration)   // The terms reach their full duration.
 	f.runBlock(migrationSection, 0)
@@ -53,6 +53,7 @@ func startRelease(t *testing.T, commit string, timing placement.Timing, variable
 
 // testMigration runs the whole upgrade from commit with each map store. upgradeNodes restarts the nodes with this build.
 func testMigration(t *testing.T, commit string, timing placement.Timing, upgradeNodes func(*agentLoad)) {
+	t.Helper()
 	testenv.BuildCommit(t, commit) // The parallel tests wait for it.
 	t.Parallel()
 	for _, store := range []string{"file", "etcd"} {
@@ -151,7 +152,7 @@ func TestMixedWireFormatsAreSafe(t *testing.T) {
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{5, 5}, "servers=s1 s2 s3")
-	l := f.startAgentLoad(upgradeServers, "v1", "p0/r0", "p1/r0")
+	l := f.startAgentLoad(upgradeServers, "p0/r0", "p1/r0")
 	l.waitUntilAllHeld(grantLimit)
 	for blockIndex := range 3 {
 		f.runBlock("Upgrade", blockIndex, "servers=s1 s2 s3")

@@ -61,7 +61,7 @@ func New(fleet *scenario.Fleet, getAcceptorAddress func(scenario.HostIndex) neti
 	}
 	topology := c.BuildTopology(func(host scenario.HostIndex) bool { return !fleet.Hosts[host].IsAdded })
 	var err error
-	c.InitialMap, _, err = placement.BuildMap(topology, clusterID)
+	c.InitialMap, _, err = placement.BuildFirstMap(topology, clusterID, placement.DeriveSigner(c.SigningKey))
 	if err != nil {
 		return nil, fmt.Errorf("build the cluster map: %w", err)
 	}

@@ -73,6 +73,9 @@ func (c Client) addPathReports(ctx context.Context, survey *Survey) {
 			survey.Statuses[index] = Result[Status]{Err: result.Err}
 		}
 		for _, report := range result.Value {
+			if slices.Contains(survey.Map.DeniedServers, report.Client) {
+				continue // The members drop its datagrams on purpose.
+			}
 			for _, failure := range report.Failures {
 				failures[failure.Member] = append(failures[failure.Member], ClientFailure{report.Client, failure.Ports, report.Age})
 			}
