@@ -118,11 +118,12 @@ func exitOnError(err error) {
 // exampleTB gives voleasetest what it needs of a test, which an example does not have.
 type exampleTB struct {
 	testing.TB
+	ctx      context.Context
 	cleanups []func()
 }
 
 func (*exampleTB) Helper()                             {}
-func (*exampleTB) Context() context.Context            { return context.Background() }
+func (t *exampleTB) Context() context.Context          { return t.ctx }
 func (*exampleTB) Errorf(format string, values ...any) { log.Fatalf(format, values...) }
 func (*exampleTB) Fatalf(format string, values ...any) { log.Fatalf(format, values...) }
 func (t *exampleTB) Cleanup(cleanup func())            { t.cleanups = append(t.cleanups, cleanup) }
@@ -135,8 +136,10 @@ func (t *exampleTB) TempDir() string {
 }
 
 func startExampleCluster() (cluster *voleasetest.Cluster, stop func()) {
-	t := &exampleTB{}
+	ctx, cancel := context.WithCancel(context.Background())
+	t := &exampleTB{ctx: ctx}
 	return voleasetest.NewCluster(t), func() {
+		cancel()
 		for _, cleanup := range slices.Backward(t.cleanups) {
 			cleanup()
 		}

@@ -157,9 +157,13 @@ func TestClientThatKnowsNoRunningAcceptorFollowsItsFiles(t *testing.T) {
 
 func TestOpenAsksAcceptorsIfMapFileIsUnusable(t *testing.T) {
 	f := newParallelFixture(t)
-	truncated := filepath.Join(t.TempDir(), "cluster.map")
-	f.requireError("WriteFile", os.WriteFile(truncated, nil, 0o600), nil)
-	f.acquire(f.openClient("c", func(settings *volease.Config) { settings.MapFile = truncated }))
+	createTruncatedFile := func() string {
+		path := filepath.Join(t.TempDir(), "cluster.map")
+		f.requireError("WriteFile", os.WriteFile(path, nil, 0o600), nil)
+		return path
+	}
+	f.acquire(f.openClient("c", func(settings *volease.Config) { settings.MapFile = createTruncatedFile() }))
+	truncated := createTruncatedFile() // The first client repairs its own.
 	settings := f.NewConfig("d")
 	settings.MapFile, settings.Acceptors = truncated, nil
 	if _, err := volease.Open(settings); err == nil || !strings.Contains(err.Error(), truncated) {

@@ -77,7 +77,13 @@ func (o *mapOperator) observeMap(m *placement.Map) {
 	}
 	o.recordCells(m)
 	o.setMap(m)
-	o.launcher.printStep("-- map version %d: %d acceptors", m.Version, len(m.Acceptors))
+	jointCount := 0
+	for _, cell := range m.Cells {
+		if cell.IsJoint() {
+			jointCount++
+		}
+	}
+	o.launcher.printStep("-- map version %d: %d acceptors, %d joint cells", m.Version, len(m.Acceptors), jointCount)
 }
 
 // startCluster enrols the acceptors, and then runs the controller until the run ends.
