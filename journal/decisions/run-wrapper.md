@@ -1,6 +1,6 @@
 # Stopping a wrapped command
 
-[Bug 64](../bugs/open/bug-64-run-descendant-survives.md) and [bug 81](../bugs/fixed/bug-81-run-slow-process-walk.md) later reversed two decisions below: a timer now kills a late guard, and `ptrace` is the second mechanism.
+[Bug 64](../bugs/fixed/bug-64-run-descendant-survives.md) and [bug 81](../bugs/fixed/bug-81-run-slow-process-walk.md) later reversed two decisions below: a timer now kills a late guard, and `ptrace` is the second mechanism.
 
 ## Problem
 

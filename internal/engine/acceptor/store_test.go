@@ -130,7 +130,7 @@ func (m *storeModel) sweep(t *rapid.T) {
 	m.now = m.now.Add(drawDuration(t))
 	m.store.groups.expiries.RunDue(m.now, func(now clock.Instant, g *group) {
 		for len(g.records) > 0 {
-			m.store.saveExpiry(now, m.store.table.get(g.records[0]))
+			m.store.saveExpiry(m.store.table.get(g.records[0]))
 		}
 		m.store.groups.remove(g)
 	})

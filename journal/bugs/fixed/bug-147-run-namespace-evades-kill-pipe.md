@@ -10,7 +10,7 @@
 traces the caller. Tracing ends at an `execve` after which the pipe suffices. Tracing every command would be simpler,
 but would break debuggers and LeakSanitizer in all of them.
 
-**Still open**, as part of [bug 64](../open/bug-64-run-descendant-survives.md), if the caller cannot be traced. The guard logs a warning and allows the call, which worked in the release.
+**Still open**, as part of [bug 64](bug-64-run-descendant-survives.md), if the caller cannot be traced. The guard logs a warning and allows the call, which worked in the release.
 
 **Tests.** `TestKernelKillsInitOfPIDNamespace`, `TestKernelKillsOtherUserInJoinedNamespace` and `TestOnlyEvasiveProcessesAreTraced`.
 

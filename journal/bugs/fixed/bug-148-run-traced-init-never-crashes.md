@@ -1,6 +1,6 @@
 # Bug 148: a traced init process could not crash, and kept the lease
 
-**Found by** an independent tester (a model), in the unreleased fix of [bug 64](../open/bug-64-run-descendant-survives.md).
+**Found by** an independent tester (a model), in the unreleased fix of [bug 64](bug-64-run-descendant-survives.md).
 
 **Symptom.** After a segmentation fault or `abort()`, a traced init process of a PID namespace repeated the fault without end. The volume never moved.
 

@@ -1,6 +1,6 @@
 # Bug 149: guards broke descriptor passing for their user
 
-**Found by** an independent tester (a model), in the unreleased fix of [bug 64](../open/bug-64-run-descendant-survives.md).
+**Found by** an independent tester (a model), in the unreleased fix of [bug 64](bug-64-run-descendant-survives.md).
 
 **Symptom.** With 600 children in one command, `sendmsg` with `SCM_RIGHTS` failed with `ETOOMANYREFS` in every process of a normal user. About 512 wrappers would do the same.
 

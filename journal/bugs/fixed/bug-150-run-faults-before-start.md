@@ -1,6 +1,6 @@
 # Bug 150: faults between the grant and the start of the command
 
-**Found by** an independent tester (a model), in the unreleased fixes of [bug 64](../open/bug-64-run-descendant-survives.md) and [bug 102](bug-102-run-false-lease-loss.md).
+**Found by** an independent tester (a model), in the unreleased fixes of [bug 64](bug-64-run-descendant-survives.md) and [bug 102](bug-102-run-false-lease-loss.md).
 
 **Symptom.** A guard that was stopped during a trial kept the lease without a command, even after SIGTERM. A paused trial selected a weaker containment.
 The run failed under a seccomp filter that denies `capget` or `memfd_create`.

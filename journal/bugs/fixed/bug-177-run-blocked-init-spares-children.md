@@ -11,4 +11,4 @@ namespace's init process while the guard failed.
 
 **Test.** `TestChildrenOfInitAreTracedWithoutFilter`. Both faults were also run on real processes, with a stopped FUSE server and a frozen ext4.
 
-**Cost.** Those children pay for [tracing](../open/bug-64-run-descendant-survives.md): without the filter always, and with it from `fork` to `execve`.
+**Cost.** Those children pay for [tracing](bug-64-run-descendant-survives.md): without the filter always, and with it from `fork` to `execve`.

@@ -20,7 +20,7 @@ refusals, for storage that enforces tokens; the guard and the wrapper then still
 
 **Tests.** `TestKernelKillsDaemonWhenGuardIsKilled`, `TestKillPipeKeepsWriterAboveReaders`, and those of `refusal_test.go`.
 
-**Cost.** `volease run -- true` takes 98 ms instead of 45 ms (medians of 15 alternating runs on a busy machine); [a standby pays](bug-164-run-start-needs-more-resources.md) most of that in advance. Root without `CAP_SYS_ADMIN` now gets `no_new_privs`.
+**Cost.** `volease run -- true` takes 98 ms instead of 45 ms (medians of 15 alternating runs on a busy machine); [a standby pays](../open/bug-164-run-start-needs-more-resources.md) most of that in advance. Root without `CAP_SYS_ADMIN` now gets `no_new_privs`.
 A traced command cannot be debugged, and is slower (medians of three alternating runs in Python):
 
 | Operation | Filter | Tracing |

@@ -7,7 +7,7 @@
 **Cause.** The guard read `/proc` for every thread before it sent a signal, and competed with the command for the CPU.
 
 **Fix.** The guard signals known process groups and traced threads first, and no deadline waits for a walk. A POSIX timer kills
-a late guard, whose exit kills the command ([bug 64](../open/bug-64-run-descendant-survives.md)). A killed process still needs the CPU once, so the guard
+a late guard, whose exit kills the command ([bug 64](bug-64-run-descendant-survives.md)). A killed process still needs the CPU once, so the guard
 takes a real-time priority, or else the shortest time slice. If it cannot exceed an inherited real-time priority, it lowers the command's by 1.
 
 **Tests.** `TestKernelEnforcesDeadlineOfBlockedGuard` and `TestGuardRunsBeforeRealTimeCommand`. On real processes, in one run each, the last write came

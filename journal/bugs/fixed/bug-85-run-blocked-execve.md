@@ -10,4 +10,4 @@
 
 **Test.** `TestBlockedExecutionIsStopped`.
 
-**Cost.** One more process start, included in the figure of [bug 64](../open/bug-64-run-descendant-survives.md).
+**Cost.** One more process start, included in the figure of [bug 64](bug-64-run-descendant-survives.md).

@@ -11,4 +11,4 @@ all known groups and traced threads, whoever their parent is. If the guard was k
 
 **Tests.** `TestKernelKillsOtherUserInUserNamespace` and `TestOrphanInOtherPIDNamespaceExitsBeforeWrapper`.
 
-**Cost.** That of tracing; see [bug 64](../open/bug-64-run-descendant-survives.md).
+**Cost.** That of tracing; see [bug 64](bug-64-run-descendant-survives.md).

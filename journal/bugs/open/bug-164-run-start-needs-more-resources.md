@@ -1,6 +1,6 @@
 # Bug 164: `volease run` no longer started where the release did
 
-**Found by** an independent tester (a model), in the unreleased fix of [bug 64](bug-64-run-descendant-survives.md).
+**Found by** an independent tester (a model), in the unreleased fix of [bug 64](../fixed/bug-64-run-descendant-survives.md).
 
 **Symptom.** The start failed with a `pids.max` of 24 or less, with a memory limit of 16 MB, and under a seccomp filter that kills the caller of
 `memfd_create` or `getsid`. Worse, a trial that could not create a thread counted as a denial, so the command could run with a weaker containment.
