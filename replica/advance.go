@@ -78,8 +78,9 @@ func (t *Term) sendUpdate(mirrors []*mirror, u update, record func(*mirrorState,
 	calls.Wait()
 }
 
+// getLastPosition omits the writes in progress, so that no copy counts a write that it does not have yet.
 func (t *Term) getLastPosition() position {
-	return position{Token: t.lease.Token(), Sequence: t.writes.getLastSequence()}
+	return position{Token: t.lease.Token(), Sequence: t.writes.getFinishedSequence()}
 }
 
 // listCurrentMirrors returns the mirrors of the current copies on servers.
@@ -97,7 +98,20 @@ func (t *Term) hasCompleteSet(peers []string) bool {
 	return len(members) == 1+len(peers) && set.hasExactly(sortMembers(members))
 }
 
-// isSetFinal reports whether an advance could neither add a copy nor finish the removal of one. A member that has merely
+// hasLostMember reports whether too few servers can have a member, as after the wipe of one. A lost member would never
+// answer (G4). The one peer of Open can change while its copy still exists.
+func (t *Term) hasLostMember(set replicaSet) bool {
+	possibleCount := 1
+	for _, l := range t.links.listLinks() {
+		m := l.mirror.Load()
+		if m == nil || l.server == pairServer || slices.Contains(set.Members, m.report.ID) || set.Anonymous.Count > 0 && m.report.HasGeneration {
+			possibleCount++
+		}
+	}
+	return possibleCount < len(set.Members)+set.Anonymous.Count
+}
+
+// isSetFinal reports whether an advance could neither add a copy nor remove one that is lost or no peer. A member that has merely
 // failed stays until a request needs an advance, so that an idle volume keeps it.
 func (t *Term) isSetFinal() bool {
 	set, peers := t.owner.state.getSnapshot().replicaSet, t.owner.getPeers()
@@ -107,19 +121,21 @@ func (t *Term) isSetFinal() bool {
 	canJoin := func(m *mirror) bool {
 		return m.state.isResynchronized() && !m.hasStoredSet(set)
 	}
-	return len(t.mirrors.selectMirrors(canJoin)) == 0
+	return len(t.mirrors.selectMirrors(canJoin)) == 0 && !t.hasLostMember(set)
 }
 
 // WaitForPeers returns nil once the replica set consists of this copy and a current copy on each peer, and all of them
-// have stored it. Every other copy may then be deleted. After ErrNotPrimary, wait on the next primary.
+// have stored it and confirmed that during the call. Every other copy may then be deleted. After ErrNotPrimary, wait on
+// the next primary.
 func (t *Term) WaitForPeers(ctx context.Context) error {
 	for {
 		changed := t.owner.changes.getChannel()
-		t.advanceMutex.Lock()
-		isComplete := t.hasCompleteSet(t.owner.getPeers())
-		t.advanceMutex.Unlock()
-		if err := t.checkValidity(); err != nil || isComplete {
+		isComplete := t.confirmCompleteSet()
+		if err := t.checkValidity(); err != nil {
 			return err
+		}
+		if isComplete {
+			return t.owner.config.CheckData()
 		}
 		select {
 		case <-changed:
@@ -128,4 +144,17 @@ func (t *Term) WaitForPeers(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// confirmCompleteSet tests each session, because the primary would notice the loss of a copy only at its next call.
+func (t *Term) confirmCompleteSet() bool {
+	peers := t.owner.getPeers()
+	tested := t.listCurrentMirrors(peers)
+	if len(tested) < len(peers) {
+		return false
+	}
+	t.sendUpdate(tested, update{}, func(*mirrorState, error) {})
+	t.advanceMutex.Lock()
+	defer t.advanceMutex.Unlock()
+	return t.hasCompleteSet(peers) && !slices.ContainsFunc(tested, func(m *mirror) bool { return m.ctx.Err() != nil })
 }

@@ -55,6 +55,14 @@ func (c writeCounter) isBehind(witness writeCounter) bool {
 	return c.Begun.isBefore(witness.Acknowledged) || wasSender && c.Begun.isBefore(witness.Begun) || hasLostAcknowledgment
 }
 
+// getLastWrite returns the last write that the copy with c is known to have finished.
+func (c writeCounter) getLastWrite() position {
+	if c.PrimaryToken == c.Begun.Token {
+		return c.Acknowledged
+	}
+	return c.Begun
+}
+
 // counterRecord is the content of a counterFile, in little-endian byte order.
 type counterRecord struct {
 	Format uint64

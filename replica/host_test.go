@@ -219,3 +219,50 @@ func TestHostRefusesInvalidInput(t *testing.T) {
 	}
 	term.requireWrite(0, 1)
 }
+
+// Bug 511. No ping reaches the new process before its session has begun.
+func TestLatePingDoesNotEndSessionWithRestartedServer(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	a.stopProcess()
+	a.hostConfig.PeerTimeout = 4 * time.Second
+	term := a.waitForCompleteTerm()
+	var pingCount atomic.Int32
+	var dropsPings atomic.Bool
+	b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+		if r.Method == methodPing {
+			if dropsPings.Load() {
+				return errUnreachable
+			}
+			pingCount.Add(1)
+		}
+		return handle()
+	})
+	waitForAnsweredPing := func() {
+		expected := pingCount.Load() + 2 // The second ping follows the answer to the first.
+		a.waitUntil("the detector has an answer", func() bool { return pingCount.Load() >= expected })
+	}
+	waitForAnsweredPing()
+	dropsPings.Store(true)
+	b.crashProcess()
+	term.requireWrite(0, 1)
+	b.openCopy()
+	term.waitForPeers()
+	m := term.links.listLinks()[0].mirror.Load()
+	dropsPings.Store(false)
+	waitForAnsweredPing()
+	requireError(t, context.Cause(m.ctx), nil)
+}
+
+// Bug 511. The first call of the term reveals the restart.
+func TestTermAfterRestartOfPeerKeepsItsCopyCurrent(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	a.stopProcess()
+	a.hostConfig.PeerTimeout = testTimeout // The next ping comes after the test.
+	a.waitForCompleteTerm().requireWrite(0, 1)
+	requireError(t, a.stopRun(), context.Canceled)
+	b.stopProcess()
+	b.openCopy()
+	a.delaysResynchronization.Store(true)
+	a.waitForTerm().requireWrite(2, 1)
+	a.requireMembers(a, b)
+}

@@ -101,10 +101,14 @@ func (l *link) runSessions(ctx context.Context) {
 		reportTimeout /= promptAnswersPerTimeout
 	}
 	for ; ctx.Err() == nil; reportTimeout = peerTimeout {
-		detector := c.host.getDetector(l.server)
-		m := &mirror{owner: c}
-		m.ctx, m.fail = detector.watchServer(ctx)
-		startTime, err := time.Now(), l.openSession(m, reportTimeout)
+		startTime, detector := time.Now(), c.host.getDetector(l.server)
+		alive, m := detector.getAliveContext(), newMirror(ctx, c, detector)
+		err := l.openSession(m, reportTimeout)
+		if errors.Is(context.Cause(alive), errServerRestarted) { // The new process answers, so the term must not begin without it.
+			m.fail(errServerRestarted)
+			m = newMirror(ctx, c, detector)
+			err = l.openSession(m, reportTimeout)
+		}
 		hasSession := err == nil
 		if hasSession {
 			l.mirror.Store(m)

@@ -214,3 +214,40 @@ func TestDamagedExtentOfSecondaryIsCopied(t *testing.T) {
 	requireError(t, b.getCopy().MarkDamaged(getBlockExtent(4)), nil)
 	a.waitUntil("the region is copied", func() bool { return a.copiedBlocks.Load() == 0b110000 && b.blocks[4].Load() == 0 })
 }
+
+// Bug 508.
+func TestWipedMemberIsRemovedBeforeItsRebuild(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	a.waitForCompleteTerm().requireWrite(0, 1)
+	requireError(t, a.getCopy().host.resynchronizationSlots.Acquire(t.Context(), DefaultMaxResynchronizations), nil)
+	b.wipeDisk()
+	b.openCopy()
+	a.waitUntil("a is the sole copy", func() bool { return a.getState().isSoleCopy() })
+	a.crashProcess()
+	a.restartCell()
+	a.waitForCompleteTerm().requireBlock(0, 1)
+}
+
+func TestAbsentMemberOfIdleVolumeStaysWhileCopyIsAdded(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	a.waitForCompleteTerm().requireWrite(0, 1)
+	b.crashProcess()
+	a.delaysResynchronization.Store(true)
+	setMembers(a, b, a.servers[2])
+	a.servers[2].openCopy()
+	a.waitForResynchronization()
+	a.stopProcess()
+	b.waitForTerm().requireBlock(0, 1)
+}
+
+// Bug 509. The server of the wiped copy keeps running, so no failure detector reveals the change.
+func TestWaitForPeersWaitsForRebuildOfWipedPeer(t *testing.T) {
+	a, b := createPair(t, modePair)
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	b.wipeDisk()
+	b.openCopy()
+	term.waitForPeers()
+	requireEqual(t, "the data of b", b.getBlocks(), a.getBlocks())
+	b.requireMembers(a, b)
+}

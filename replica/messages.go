@@ -37,6 +37,8 @@ type response struct {
 // report is what a copy tells the others about itself.
 type report struct {
 	state
+	// ServerName is the volease.Config.Name of the copy's client.
+	ServerName string `json:"server_name,omitzero"`
 	// IsChanging means that the generation is no answer for G4 yet.
 	IsChanging bool         `json:"is_changing,omitzero"`
 	Counter    writeCounter `json:"counter"`

@@ -25,6 +25,12 @@ type mirror struct {
 	state mirrorState
 }
 
+func newMirror(ctx context.Context, owner *Copy, d *detector) *mirror {
+	m := &mirror{owner: owner}
+	m.ctx, m.fail = d.watchServer(ctx)
+	return m
+}
+
 // mirrorState is what the primary knows about another copy.
 type mirrorState struct {
 	set         replicaSet
@@ -141,7 +147,7 @@ func (s *mirrorSet) selectMirrors(isSelected func(*mirror) bool) (selected []*mi
 func (s *mirrorSet) attachMirror(m *mirror, dirtyRegions bitmap, hasServedData bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	m.state.needsCheckpoint = dirtyRegions.IsFull || m.report.IsRebuilding || m.report.IsRolledBack
+	m.state.needsCheckpoint = m.state.needsCheckpoint || dirtyRegions.IsFull || m.report.IsRebuilding || m.report.IsRolledBack
 	if previous := s.attached[m.report.ID]; previous != nil {
 		previous.fail(errors.New("the copy has another session"))
 		if previous.state.hasEqualData() && previous.state.version == m.state.version {

@@ -33,10 +33,15 @@ func (p *pendingWrites) addWrite() (sequence uint64, finishWrite func()) {
 	}
 }
 
-func (p *pendingWrites) getLastSequence() uint64 {
+// getFinishedSequence returns the last write up to which none is in progress.
+func (p *pendingWrites) getFinishedSequence() uint64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.lastSequence
+	finished := p.lastSequence
+	for sequence := range p.channels {
+		finished = min(finished, sequence-1)
+	}
+	return finished
 }
 
 // waitForWrites waits for the writes that began before the call. Later writes neither wait nor delay it.

@@ -15,9 +15,16 @@ func (l *link) runSession(m *mirror) error {
 	if err := t.checkOwnCounter(m.report); err != nil {
 		return err
 	}
+	if err := t.checkPeerCounter(m); err != nil {
+		return err
+	}
+	t.owner.changes.notifyAll() // The copy may have replaced a member.
 	// Any other copy gets no writes while it waits for a slot, because they could only be delayed by it.
-	if stored := t.owner.state.getSnapshot(); t.hasServedData(m.report) || stored.Checkpoints.findDifferences(m.report.Checkpoints).isEmpty() {
+	if t.hasServedData(m.report) || t.findDifferences(m).isEmpty() {
 		t.attachMirror(m)
+	}
+	if t.mayLackAcknowledgedWrite(m) {
+		_ = t.Transfer(m.ctx, m.report.ServerName) // Without that standby, the write counts as interrupted.
 	}
 	l.endFirstAttempt()
 	// The report of the previous primary may still show that the copy is equal.
@@ -50,11 +57,30 @@ func (t *Term) checkOwnCounter(witness report) error {
 	return errors.Join(errRolledBack, err)
 }
 
+// checkPeerCounter keeps a rolled-back copy from winning while it waits for its resynchronization.
+func (t *Term) checkPeerCounter(m *mirror) error {
+	if m.report.IsRolledBack || !t.hasLostWrites(m.report) {
+		return nil
+	}
+	t.mirrors.changeMirror(m, func(s *mirrorState) { s.needsCheckpoint = true })
+	return m.sendUpdate(update{Resynchronization: &resynchronization{IsRolledBack: true}})
+}
+
+// mayLackAcknowledgedWrite reports whether m has a later write of an earlier term than this copy. Either a crash has
+// interrupted that write, or this copy is a snapshot from before its acknowledgment. The states of both cases are equal.
+func (t *Term) mayLackAcknowledgedWrite(m *mirror) bool {
+	own, last := t.owner.counter.getValue(), m.report.Counter.getLastWrite()
+	isLater := own.getLastWrite().isBefore(last) && last.Sequence > 0
+	return isLater && own.Begun.Token != t.lease.Token() && t.hasServedData(m.report) && !t.mirrors.getState(m).hasEqualData()
+}
+
 // isRolledBack reports whether the copy with r lacks writes although its state would let it win. A sole copy cannot have a successor.
 func (t *Term) isRolledBack(r report) bool {
-	if r.IsRolledBack || r.isSoleCopy() {
-		return true
-	}
+	return r.IsRolledBack || r.isSoleCopy() || t.hasLostWrites(r)
+}
+
+// hasLostWrites reports whether the copy with r has the current generation, and a write counter that is too low for it.
+func (t *Term) hasLostWrites(r report) bool {
 	return r.hasAtLeast(t.owner.state.getSnapshot().Generation) && r.Counter.isBehind(t.owner.counter.getValue())
 }
 
@@ -64,9 +90,13 @@ func (t *Term) hasServedData(r report) bool {
 	return r.hasAtLeast(t.owner.state.getSnapshot().Generation) && !r.IsRebuilding && !t.isRolledBack(r)
 }
 
+func (t *Term) findDifferences(m *mirror) bitmap {
+	return t.owner.state.getSnapshot().Checkpoints.findDifferences(m.report.Checkpoints)
+}
+
 func (t *Term) attachMirror(m *mirror) {
 	t.excludeChanges(func() {
-		differences := t.owner.state.getSnapshot().Checkpoints.findDifferences(m.report.Checkpoints)
+		differences := t.findDifferences(m)
 		t.mirrors.attachMirror(m, differences, t.hasServedData(m.report) && !differences.IsFull)
 	})
 }
@@ -81,20 +111,21 @@ func (t *Term) resynchronizeCopy(m *mirror) (err error) {
 	defer releaseSlot()
 	defer context.AfterFunc(m.ctx, releaseSlot)() // A hung disk must not keep the slot from other volumes.
 	if !t.mirrors.getState(m).isAttached {
+		// A mirrored write would raise the copy's write counter, and mix newer data with its own.
+		if err := t.announceResynchronization(m, t.findDifferences(m), false); err != nil {
+			return err
+		}
 		t.attachMirror(m)
 	}
-	var announcement resynchronization
+	var attached mirrorState
 	t.mirrors.changeMirror(m, func(s *mirrorState) {
 		s.version, s.needsCheckpoint, s.isCopying = dataVersion(m.session.ID), true, true
-		announcement.Regions = s.dirtyRegions
-		if !s.hasServedData {
-			announcement.IsRebuild, announcement.IsRolledBack = !t.hasServedData(m.report), t.isRolledBack(m.report)
-		}
+		attached = *s
 	})
-	if err := m.sendUpdate(update{Resynchronization: &announcement}); err != nil {
+	if err := t.announceResynchronization(m, attached.dirtyRegions, attached.hasServedData); err != nil {
 		return err
 	}
-	if extents := announcement.Regions.listExtents(); len(extents) > 0 {
+	if extents := attached.dirtyRegions.listExtents(); len(extents) > 0 {
 		if err := c.config.Resynchronize(m.ctx, m.session, extents); err != nil {
 			return err
 		}
@@ -110,4 +141,13 @@ func (t *Term) resynchronizeCopy(m *mirror) (err error) {
 		}
 	})
 	return err
+}
+
+// announceResynchronization makes the copy store that regions will be overwritten. A repetition needs no commit.
+func (t *Term) announceResynchronization(m *mirror, regions bitmap, hasServedData bool) error {
+	announcement := resynchronization{Regions: regions}
+	if !hasServedData {
+		announcement.IsRebuild, announcement.IsRolledBack = !t.hasServedData(m.report), t.isRolledBack(m.report)
+	}
+	return m.sendUpdate(update{Resynchronization: &announcement})
 }

@@ -202,3 +202,107 @@ func TestSnapshotDuringLastWriteYieldsToSecondary(t *testing.T) {
 		})
 	}
 }
+
+// Bug 506. The primary fails before any other copy has learned that the last write was acknowledged.
+func TestSnapshotDuringLastWriteHandsOverAfterImmediateCrash(t *testing.T) {
+	t.Parallel()
+	for name, index := range map[string]int{"primary": 0, "secondary": 1} {
+		t.Run(name, func(t *testing.T) {
+			v := newTestVolume(t, modeFiles, 4*time.Second)
+			v.createCopies(3)
+			a, restored, witness := v.servers[0], v.servers[index], v.servers[2]
+			term := a.waitForCompleteTerm()
+			term.requireWrite(0, 1)
+			restore := term.writeWithSnapshot(2, restored)
+			a.crashProcess()
+			v.servers[1].crashProcess()
+			restore()
+			hasWon := make(chan struct{})
+			witness.interceptCalls(func(ctx context.Context, r request, handle func() error) error {
+				if r.Method == methodOpenSession {
+					_ = waitForClose(ctx, hasWon) // A timeout fails the read below.
+				}
+				return handle()
+			})
+			restoredTerm := restored.waitForTerm()
+			witness.startRun()
+			close(hasWon)
+			_, err := restoredTerm.readBlock(0)
+			requireError(t, err, ErrNotPrimary)
+			witness.waitForTerm().requireBlock(0, 2)
+			v.waitUntil("the restored copy has the write", func() bool { return restored.blocks[0].Load() == 2 })
+		})
+	}
+}
+
+// Bug 506. A snapshot of the secondary would have the counter of the write, and not its data.
+func TestUpdateDoesNotCountWriteInProgress(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	expected := b.getCopy().counter.getValue().Begun
+	_, finishWrite := term.writes.addWrite()
+	defer finishWrite()
+	requireError(t, term.advanceUnless(t.Context(), func() bool { return false }), nil)
+	requireEqual(t, "the last write of b", b.getCopy().counter.getValue().Begun, expected)
+}
+
+// Bug 507. The write raises the counter of the restored copy, and the primary fails before it has advanced.
+func TestMirroredWriteDoesNotHideRollback(t *testing.T) {
+	runPairTest(t, func(t *testing.T, a, b *testServer) {
+		term := a.waitForCompleteTerm()
+		term.requireWrite(0, 1)
+		restore := b.takeSnapshot()
+		term.requireWrite(0, 2)
+		restore()
+		var isAnnouncing atomic.Bool
+		b.interceptCalls(func(ctx context.Context, r request, handle func() error) error {
+			if r.Update.Resynchronization == nil {
+				return handle()
+			}
+			isAnnouncing.Store(true)
+			return waitForClose(ctx, nil)
+		})
+		b.openCopy()
+		a.waitUntil("the primary announces the resynchronization", isAnnouncing.Load)
+		term.interruptWrite(2, 1, b)
+		b.interceptCalls(nil)
+		a.openCopy()
+		b.requireYield()
+		a.waitForCompleteTerm()
+		requireEqual(t, "block 0 of b", b.blocks[0].Load(), 2)
+	})
+}
+
+// Bug 507.
+func TestRolledBackCopyCannotWinWhileItWaitsForSlot(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	term := a.waitForCompleteTerm()
+	term.requireWrite(0, 1)
+	restore := b.takeSnapshot()
+	term.requireWrite(0, 2)
+	requireError(t, a.getCopy().host.resynchronizationSlots.Acquire(t.Context(), DefaultMaxResynchronizations), nil)
+	restore()
+	b.openCopy()
+	a.waitUntil("b has stored that it is rolled back", func() bool { return b.getState().IsRolledBack })
+}
+
+// Bug 507. Promote would accept the copy, whose data is of no single time.
+func TestStaleCopyGetsNoWriteBeforeItHasStoredItsRebuild(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	term := a.waitForCompleteTerm()
+	b.crashProcess()
+	term.requireWrite(0, 1)
+	var isAnnouncing atomic.Bool
+	b.interceptCalls(func(ctx context.Context, r request, handle func() error) error {
+		if r.Update.Resynchronization == nil {
+			return handle()
+		}
+		isAnnouncing.Store(true)
+		return waitForClose(ctx, nil)
+	})
+	b.openCopy()
+	a.waitUntil("the primary announces the resynchronization", isAnnouncing.Load)
+	term.requireWrite(2, 1)
+	requireEqual(t, "the data of b", b.getBlocks(), [blockCount]int64{})
+}

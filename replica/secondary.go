@@ -38,7 +38,7 @@ func (c *Copy) handleRequest(r request) (answer response, err error) {
 func (c *Copy) buildReport() (report, error) {
 	snapshot := c.state.getSnapshot()
 	r := report{state: snapshot.state, IsChanging: snapshot.isChanging, Counter: c.counter.getValue(), Version: *c.version.Load()}
-	r.Servers = nil
+	r.Servers, r.ServerName = nil, c.host.config.Client.Name()
 	return r, snapshot.err
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -151,4 +152,18 @@ func TestOperatorPromotesStaleCopyOnRunningServer(t *testing.T) {
 	c.requireValue("one", 0)
 	f.runCommand(c.volume, "remove-copy", f.addresses[0])
 	f.waitForMetric(1, "degraded_volumes", 0)
+}
+
+// Bug 510. Nothing has read the damaged sectors before the command.
+func TestRemoveCopyFirstRepairsTheRemainingCopy(t *testing.T) {
+	f := startTestFleet(t, 2)
+	c := f.createVolume(t, "volume", f.addresses...)
+	c.writeValue("two", 4096)
+	time.Sleep(time.Second) // The scrub of the new copy has ended.
+	directories, err := filepath.Glob(filepath.Join(f.directories[0], "volumes", "*"))
+	requireNoError(t, err)
+	overwriteSectors(t, directories[0])
+	f.runCommand(c.volume, "remove-copy", f.addresses[1])
+	runScript(t, f.directories[1], "rmdir volumes")
+	c.requireValue("two", 4096)
 }

@@ -26,10 +26,10 @@ A read had to return a written value, at least as new as every write acknowledge
 The mutants ran for 40 s with 12 volumes. The check detected the first and missed the second, so it can fail, but is weak evidence against stale grants. A frozen volume got no final reads.
 
 - In the first two runs, servers exited at their start ([bug 487](../bugs/fixed/bug-487-state-file-locked-after-kill.md)) and stayed down.
-- In all five later freezes, a wiped copy was still a member when the cell restarted. G4 then needs the operator's promotion, as documented. A primary keeps a failed member until a request or a finished rebuild needs an advance. Removing it as soon as its server answers with another ID would shorten that period.
+- In all five later freezes, a wiped copy was still a member when the cell restarted. G4 then needs the operator's promotion, as documented. A primary keeps a failed member until a request or a finished rebuild needs an advance. That became [bug 508](../bugs/fixed/bug-508-wiped-member-freezes-volume.md).
 - Five times, the final placement differed from the client's expectation after moves under faults. The cause was not investigated.
 - Reading the code found [bug 486](../bugs/fixed/bug-486-snapshot-passes-for-current.md). It found no fault in the equal versions of `attachMirror` or in repairs with three copies.
-- One suspicion is untested: a mirrored write can raise a rolled-back copy's counter just before the copy stores that it is rolled back. A crash of the primary in between would hide the rollback.
+- One suspicion was later confirmed as [bug 507](../bugs/fixed/bug-507-mirrored-write-hides-rollback.md): a mirrored write can raise a rolled-back copy's counter just before the copy stores that it is rolled back. A crash of the primary in between would hide the rollback.
 
 The reproductions of bugs 441 to 444 and 450 to 458 passed on `32d5cd4`.
 

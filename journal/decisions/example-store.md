@@ -23,8 +23,6 @@ A damaged secondary asks the primary to rewrite the range. `Copy.MarkDamaged` wo
 Package `replica` wants the same peers on every copy. A command that tells each server would miss one that is down, which would later drop the new copy as primary. So only the primary changes the list,
 with a version, and exchanges it with each peer. The same call recreates the copies of a wiped server.
 
-`Term.WaitForPeers` alone was not enough for `wait`: in a test it returned for a copy that had been wiped a moment earlier. `wait` and `remove-copy` now also ask each copy.
-
 ## Progress
 
 A write to a socket returns when the kernel has buffered it, so the transport reads the kernel's counters. With acknowledged bytes as the measure, a secondary behind a link of 10 Mbit/s became stale in the first run.

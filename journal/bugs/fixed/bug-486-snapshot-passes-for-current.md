@@ -4,5 +4,5 @@
 - **How it showed:** A directory that was restored beside a current state file became primary with 7 of 8 blocks missing. In three other cases, a restored copy that lacked the last acknowledged write answered reads, although a copy with that write ran.
 - **Cause:** The write counter did not describe the data. A resynchronization changed the data without raising it, a secondary raised it before its write, and no secondary learned that the last write was acknowledged.
 - **Fix:** The counter also counts checkpoints, and a load discards those that it does not cover. A secondary raises it after its write. The periodic test of a session carries the last acknowledged position.
-- **What remains:** If the primary fails before that message, the last writes look like interrupted ones. The guide states this limit. Yielding to every copy with a later write was rejected by reasoning: after an ordinary crash, the winner would yield to a drained copy that does not compete.
+- **What remained:** If the primary fails before that message, the last writes look like interrupted ones. That is [bug 506](bug-506-snapshot-during-last-write.md).
 - **Test:** `TestSnapshotOfIncompleteRebuildIsRebuiltAgain`, `TestSnapshotOfSecondaryDuringLastWriteYieldsToPrimary` and `TestSnapshotDuringLastWriteYieldsToSecondary` in `replica`. All failed before the fix.

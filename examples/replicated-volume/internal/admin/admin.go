@@ -109,10 +109,19 @@ func (v Volume) waitOnPrimary(ctx context.Context, primary volease.Holder) (rpc.
 	return result.Placement, err
 }
 
-// RemoveCopy keeps the copy on server current until all others are, and then deletes it. The server may be down.
+// RemoveCopy verifies the primary's data, keeps the copy on server current until all others are, and then deletes it.
+// The server may be down.
 func (v Volume) RemoveCopy(ctx context.Context, server string) error {
 	var placement rpc.Placement
+	var verifiedToken uint64
 	err := v.repeatOnPrimary(ctx, func(primary volease.Holder) error {
+		// The copy on server may have the only intact data of a sector that nothing has read since its damage.
+		if primary.ServiceAddress != server && primary.Token != verifiedToken {
+			if _, err := v.callServer(ctx, primary.ServiceAddress, "verify", rpc.Message{Token: primary.Token}); err != nil {
+				return err
+			}
+			verifiedToken = primary.Token
+		}
 		err := v.removeFromPlacement(ctx, primary, server)
 		if err == nil {
 			placement, err = v.waitOnPrimary(ctx, primary)

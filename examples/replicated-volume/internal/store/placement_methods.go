@@ -89,7 +89,7 @@ func (c *volumeCopy) serveWait(ctx context.Context, argument rpc.Message) (rpc.M
 		return rpc.Message{}, err
 	}
 	for _, server := range c.listPeers(placement) {
-		err = errors.Join(err, c.exchangePlacement(ctx, server), c.confirmPeer(ctx, server))
+		err = errors.Join(err, c.exchangePlacement(ctx, server), c.checkDamage(ctx, server))
 	}
 	if isNewer(c.placement.get(), placement) {
 		err = errors.New("the placement has changed")
@@ -97,16 +97,12 @@ func (c *volumeCopy) serveWait(ctx context.Context, argument rpc.Message) (rpc.M
 	return rpc.Message{Placement: placement}, err
 }
 
-// confirmPeer asks the copy on server whether it is current, because the primary notices its loss only after a timeout.
-func (c *volumeCopy) confirmPeer(ctx context.Context, server string) error {
-	own := c.local.GetStatus()
+// checkDamage fails while the copy on server or this one awaits a repair.
+func (c *volumeCopy) checkDamage(ctx context.Context, server string) error {
 	result, err := c.callPeer(ctx, rpc.HeartbeatTimeout, server, "get-status", rpc.Message{})
 	var peer Status
 	if err := cmp.Or(err, json.Unmarshal(result.Data, &peer)); err != nil {
 		return err
-	}
-	if peer.Generation != own.Generation || !slices.Contains(own.Members, peer.ID) {
-		return fmt.Errorf("the copy on %s is not current yet", server)
 	}
 	if peer.IsDamaged || c.isDamaged.Load() {
 		return fmt.Errorf("the copy on %s or the primary is damaged", server)

@@ -22,6 +22,7 @@ func (s *server) addPrimaryMethods(mux *http.ServeMux) {
 		"read":          (*volumeCopy).serveRead,
 		"write":         (*volumeCopy).serveWrite,
 		"rewrite":       (*volumeCopy).serveRewrite,
+		"verify":        (*volumeCopy).serveVerify,
 		"set-placement": (*volumeCopy).serveSetPlacement,
 		"wait":          (*volumeCopy).serveWait,
 	} {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -75,6 +76,16 @@ func (c *volumeCopy) scrubChunk(ctx context.Context, buffer []byte, offset int64
 		return err
 	}
 	return c.data.Read(buffer, offset)
+}
+
+// serveVerify reads the whole volume on the primary, which repairs its damaged sectors from the other copies.
+func (c *volumeCopy) serveVerify(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
+	term, err := c.getTerm(ctx, argument.Token)
+	buffer := make([]byte, chunkSize)
+	for offset, size := int64(0), c.data.Size(); offset < size && err == nil; offset += chunkSize {
+		err = cmp.Or(ctx.Err(), c.readData(ctx, term, buffer[:min(chunkSize, size-offset)], offset, c.lockAndRepair))
+	}
+	return rpc.Message{}, err
 }
 
 // serveRewrite writes a range's own data to all copies. It uses the VM host's session, which a new one would end.
