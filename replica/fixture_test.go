@@ -298,7 +298,7 @@ func (s *testServer) tryOpenCopy() (err error) {
 		}
 	}
 	if err == nil {
-		p.host.checkpointInterval = cmp.Or(s.checkpointInterval, p.host.checkpointInterval)
+		p.host.checkpointInterval = cmp.Or(s.checkpointInterval, p.host.checkpointInterval/6)
 		store := p.state.store
 		p.state.store = func(stored state) error { return p.accessDisk(func() error { return store(stored) }) }
 		s.process.Store(p)

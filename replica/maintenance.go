@@ -9,10 +9,10 @@ import (
 	"time"
 )
 
-// A region stays marked for one to two checkpoint intervals after a write. The interval is long for Open, whose
-// Resynchronize cannot use the regions, and which takes two fsync calls on each copy to set or clear a mark.
+// A region stays marked for one to two checkpoint intervals after a write, so periodic writes need no commit. The interval is
+// longer for Open, whose Resynchronize cannot use the regions, and which takes two fsync calls on each copy per change.
 const (
-	hostCheckpointInterval = 5 * time.Second
+	hostCheckpointInterval = 30 * time.Second
 	pairCheckpointInterval = 5 * time.Minute
 )
 

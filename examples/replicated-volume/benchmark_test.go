@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -170,6 +171,14 @@ func (f *failureBenchmark) countStateSyncs() (syncCount float64) {
 	return syncCount
 }
 
+// countTimeouts returns the number of sessions that have ended because a running copy exceeded the peer timeout.
+func (f *failureBenchmark) countTimeouts() (count float64) {
+	for _, process := range f.processes {
+		count += float64(strings.Count(process.GetOutput(), "exceeded the peer timeout"))
+	}
+	return count
+}
+
 func (f *failureBenchmark) measureCrash() {
 	initialSyncCount := f.countStateSyncs()
 	time.Sleep(2 * meanWriteInterval)
@@ -199,6 +208,7 @@ func (f *failureBenchmark) measureCrash() {
 // failBack hands all of server 0's volumes back at once. Each writes as soon as its old primary has released it.
 func (f *failureBenchmark) failBack() float64 {
 	defer f.waitForRedundancy()
+	defer func(startTime time.Time) { f.reportMetric(time.Since(startTime).Seconds()*1000, "fail-back-duration-ms") }(time.Now())
 	return f.runOnGuests(f.withPrimary, func(g *guest, ctx context.Context) (time.Duration, error) {
 		primary, err := f.leases.Lookup(ctx, g.volume.ID)
 		if err == nil {
@@ -227,6 +237,7 @@ func BenchmarkServerFailure(b *testing.B) {
 	f.reportMetric(f.runOnGuests(f.withPrimary, (*guest).writeBlock), "no-fault-p99-ms")
 	f.measureCrash()
 	f.reportMetric(f.failBack(), "fail-back-p99-ms")
+	f.reportMetric(f.countTimeouts(), "healthy-secondary-timeouts")
 	f.processes[0].Pause()
 	f.reportMetric(f.writeAffectedVolumes(), "hung-secondary-p99-ms")
 	f.processes[0].Signal(syscall.SIGCONT)
