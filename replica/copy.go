@@ -75,6 +75,8 @@ type Copy struct {
 	slowDiskCount atomic.Int32
 	// changes is notified when the peers, a session or the replica set change.
 	changes notifier
+	// newSessions is notified when a primary has opened a session with this copy.
+	newSessions notifier
 }
 
 // OpenCopy locks and loads config.Directory. If that is empty, the copy gets a new ID and has no generation, so it

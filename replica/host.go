@@ -61,6 +61,7 @@ type Host struct {
 	// incarnation tells the peers that the process has restarted.
 	incarnation            string
 	resynchronizationSlots *semaphore.Weighted
+	handoverSlots          *semaphore.Weighted
 	ctx                    context.Context
 	stopPings              context.CancelFunc
 	pings                  sync.WaitGroup
@@ -86,7 +87,7 @@ func openHost(config HostConfig, transport transport, checkpointInterval time.Du
 	config.PeerTimeout = cmp.Or(config.PeerTimeout, DefaultHostPeerTimeout)
 	config.DiskTimeout = cmp.Or(config.DiskTimeout, DefaultDiskTimeout)
 	h := &Host{
-		config: config, transport: transport, checkpointInterval: checkpointInterval,
+		config: config, transport: transport, checkpointInterval: checkpointInterval, handoverSlots: semaphore.NewWeighted(maxHandoverCount),
 		incarnation: rand.Text(), copies: map[string]*Copy{}, detectors: map[string]*detector{},
 	}
 	if config.StateFile != "" {

@@ -24,7 +24,7 @@ func (l *link) runSession(m *mirror) error {
 		t.attachMirror(m)
 	}
 	if t.mayLackAcknowledgedWrite(m) {
-		_ = t.Transfer(m.ctx, m.report.ServerName) // Without that standby, the write counts as interrupted.
+		_ = t.transferWith(m.ctx, m.report.ServerName, t.transferLease) // Without that standby, the write counts as interrupted.
 	}
 	l.endFirstAttempt()
 	// The report of the previous primary may still show that the copy is equal.

@@ -26,6 +26,7 @@ func (c *Copy) handleRequest(r request) (answer response, err error) {
 		if answer.Session, err = c.fence.OpenSession(r.Session.Token); err == nil {
 			answer.Report, err = c.buildReport()
 			answer.Report.EqualVersions = c.term.Load().listEqualVersions()
+			c.newSessions.notifyAll()
 		}
 	case methodUpdate:
 		err = c.applyUpdate(r.Session, r.Update)

@@ -183,22 +183,6 @@ func (t *Term) updateState(change func(*state)) (stored state, err error) {
 	return stored, err
 }
 
-// Transfer is Lease.Transfer after the writes in progress. Every current copy stays current, and nothing is resynchronized.
-// server is a volease.Config.Name, or empty for the first standby. After volease.ErrNoStandby, the term goes on.
-func (t *Term) Transfer(ctx context.Context, server string) error {
-	// A copy that has just stored a generation is no standby until it has repeated its request.
-	for deadline := time.Now().Add(t.owner.host.config.PeerTimeout); ; sleep(ctx, t.owner.host.getRetryInterval()) {
-		err := t.lease.ConfirmTransfer(ctx, server) // No write waits for a standby that does not answer.
-		if err == nil {
-			t.excludeChanges(func() { err = t.lease.Transfer(ctx, server) })
-		}
-		successors := t.mirrors.selectMirrors(func(m *mirror) bool { return m.state.hasServedData })
-		if !errors.Is(err, volease.ErrNoStandby) || len(successors) == 0 || time.Now().After(deadline) {
-			return err
-		}
-	}
-}
-
 // excludeChanges runs action while no write or advance is in progress.
 func (t *Term) excludeChanges(action func()) {
 	t.mutex.Lock()
