@@ -208,7 +208,9 @@ func (f *failureBenchmark) measureCrash() {
 // failBack hands all of server 0's volumes back at once. Each writes as soon as its old primary has released it.
 func (f *failureBenchmark) failBack() float64 {
 	defer f.waitForRedundancy()
-	defer func(startTime time.Time) { f.reportMetric(time.Since(startTime).Seconds()*1000, "fail-back-duration-ms") }(time.Now())
+	defer func(startTime time.Time) {
+		f.reportMetric(time.Since(startTime).Seconds()*1000, "fail-back-duration-ms")
+	}(time.Now())
 	return f.runOnGuests(f.withPrimary, func(g *guest, ctx context.Context) (time.Duration, error) {
 		primary, err := f.leases.Lookup(ctx, g.volume.ID)
 		if err == nil {

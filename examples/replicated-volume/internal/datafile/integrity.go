@@ -21,8 +21,11 @@ func (f *File) Check() error {
 // CheckOnDisk is Check with the checks that may block. Every read and write ends with it.
 func (f *File) CheckOnDisk() error {
 	lookUp := func(path string) (fileStatus, error) { return getFileStatus(unix.AT_FDCWD, path) }
-	return f.updateIntegrity(cmp.Or(f.checkPaths(lookUp), f.checkTrailer(), f.checksums.checkWriteCount()))
+	return f.updateIntegrity(cmp.Or(f.checkPaths(lookUp), f.checkContent()))
 }
+
+// checkContent detects a truncation or rollback of the open files.
+func (f *File) checkContent() error { return cmp.Or(f.checkTrailer(), f.checksums.checkWriteCount()) }
 
 // updateIntegrity fails permanently if failure is not nil or the file's size is wrong.
 func (f *File) updateIntegrity(failure error) error {

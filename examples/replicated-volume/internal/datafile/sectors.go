@@ -95,9 +95,9 @@ func (f *File) Restore(damage *DamageError, data []byte) error {
 	return f.writeSectors(data[:damage.Size], damage.Offset)
 }
 
-// writeSectors checks the integrity first too, because a write would hide a rollback. The caller holds writeMutex.
+// writeSectors checks the content first too, because a write would hide a rollback. The caller holds writeMutex.
 func (f *File) writeSectors(sectors []byte, offset int64) error {
-	if err := f.CheckOnDisk(); err != nil {
+	if err := f.updateIntegrity(f.checkContent()); err != nil {
 		return err
 	}
 	err := f.writeWithChecksums(sectors, offset)

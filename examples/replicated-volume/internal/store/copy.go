@@ -17,9 +17,6 @@ import (
 // maxExtentSize is the largest replica.Extent.
 const maxExtentSize = 1 << 40
 
-// dataCheckInterval is how often an idle copy checks that its data file still exists.
-const dataCheckInterval = time.Second
-
 // volumeCopy is one copy of a volume.
 type volumeCopy struct {
 	server    *server
@@ -44,6 +41,8 @@ type volumeCopy struct {
 	// isDamaged is set from the discovery of a damaged sector until a scrub has repaired all of them.
 	isDamaged  atomic.Bool
 	hasStarted atomic.Bool
+	// checkMutex is held during a periodic check of the files.
+	checkMutex sync.Mutex
 	// These fields belong to scrubCopies.
 	scrubbedAt       time.Time
 	failedScrubCount int
@@ -128,11 +127,6 @@ func (c *volumeCopy) runWhileOpen(run func() error) error {
 
 // compete runs terms until the copy stops, and returns the cause.
 func (c *volumeCopy) compete() error {
-	go func() {
-		for sleep(c.ctx, dataCheckInterval) {
-			_ = c.runWhileOpen(func() error { return c.data.CheckOnDisk() }) // A failure calls c.fail.
-		}
-	}()
 	c.stop(c.runWhileOpen(func() error { return c.local.Run(c.ctx, c.serveTerm) }))
 	return context.Cause(c.ctx)
 }

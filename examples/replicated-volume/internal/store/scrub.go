@@ -19,7 +19,23 @@ const (
 	damagedScrubInterval = time.Second
 	// scrubPause follows each chunk. It limits the scrubs of a server to 125 MiB/s.
 	scrubPause = 2 * time.Millisecond
+	// fileCheckInterval is how often a server checks that the files of its copies still exist.
+	fileCheckInterval = time.Second
 )
+
+// checkCopies stops the idle copies whose files are gone, until ctx ends. Each round skips a copy on which an earlier one hangs.
+func (s *server) checkCopies(ctx context.Context) {
+	for sleep(ctx, fileCheckInterval) {
+		go func() {
+			for _, c := range s.listCopies() {
+				if c.checkMutex.TryLock() {
+					_ = c.runWhileOpen(func() error { return c.data.CheckOnDisk() }) // A failure calls c.fail.
+					c.checkMutex.Unlock()
+				}
+			}
+		}()
+	}
+}
 
 // scrubCopies verifies one copy at a time until ctx ends, the damaged ones first. Nothing else reads a secondary's data.
 func (s *server) scrubCopies(ctx context.Context) {

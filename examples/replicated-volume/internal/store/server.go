@@ -97,6 +97,7 @@ func (s *server) serveWhileRunning(ctx context.Context, mux *http.ServeMux, run 
 	s.addStatusMethods(mux)
 	return rpc.ServeWhileRunning(ctx, listener, mux, func(ctx context.Context) error {
 		go s.pollPeers(ctx)
+		go s.checkCopies(ctx)
 		go s.scrubCopies(ctx)
 		return run(ctx)
 	})
