@@ -212,7 +212,7 @@ func (c *Copy) Delete() error {
 	c.refuseCalls()
 	err := errors.Join(unix.Unlinkat(int(c.directory.Fd()), stateFileName, 0), c.directory.Sync())
 	if err == nil && c.host.log != nil {
-		err = c.host.log.writeKeys(nil, formatStateKey(c.id), formatTokenKey(c.id))
+		err = c.host.log.writeKeys(nil, commitAtOnce, formatStateKey(c.id), formatTokenKey(c.id))
 	}
 	return errors.Join(err, c.Close())
 }

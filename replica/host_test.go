@@ -171,7 +171,7 @@ func TestStateLogSharesCommits(t *testing.T) {
 	var writers errgroup.Group
 	log.commitMutex.Lock() // A commit is in progress.
 	for index := range valueCount {
-		writers.Go(func() error { return log.storeValue(fmt.Sprint(index), index) })
+		writers.Go(func() error { return log.storeValue(fmt.Sprint(index), index, commitAtOnce) })
 	}
 	(&testVolume{t: t}).waitUntil("all values wait", func() bool {
 		log.batchMutex.Lock()
@@ -182,7 +182,7 @@ func TestStateLogSharesCommits(t *testing.T) {
 	requireError(t, writers.Wait(), nil)
 	requireEqual(t, "the number of commits", getTransactionID()-firstID, 1)
 	requireError(t, log.database.Close(), nil)
-	requireErrorText(t, log.storeValue("0", 1), path)
+	requireErrorText(t, log.storeValue("0", 1, commitAtOnce), path)
 
 	log, err = openStateLog(path)
 	requireError(t, err, nil)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"sync"
 	"syscall"
 )
@@ -108,10 +109,13 @@ func (c *Copy) useFiles(content stateFileContent, token uint64, isStored bool) e
 }
 
 func (c *Copy) useLog(log *stateLog, content stateFileContent, token uint64) error {
-	storeToken := func(token uint64) error { return log.storeValue(formatTokenKey(c.id), token) }
+	storeToken := func(token uint64) error { return log.storeValue(formatTokenKey(c.id), token, commitAfterBurst) }
 	c.state.store = func(s state) error {
-		counter := c.counter.getValue()
-		return log.storeValue(formatStateKey(c.id), logRecord{state: s, Begun: counter.Begun, CheckpointCount: counter.CheckpointCount, BootID: getBootID()})
+		counter, u := c.counter.getValue(), commitAtOnce
+		if previous := c.state.getSnapshot(); previous != nil && !reflect.DeepEqual(previous.replicaSet, s.replicaSet) {
+			u = commitAfterBurst
+		}
+		return log.storeValue(formatStateKey(c.id), logRecord{state: s, Begun: counter.Begun, CheckpointCount: counter.CheckpointCount, BootID: getBootID()}, u)
 	}
 	if !content.IsInLog { // The files stay authoritative until the last step.
 		if err := errors.Join(storeToken(token), c.state.store(content.state)); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -13,9 +14,20 @@ import (
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
-// sharedCommitInterval is the least time from the start of a commit with several values to the next commit. It bounds
-// the fsync calls of a mass takeover, and does not delay a single busy volume.
-const sharedCommitInterval = 4 * time.Millisecond
+// A server's failure changes the terms and replica sets of many volumes within a short time. Their commit waits until no
+// such change has arrived for burstGap, or for maxBurstDelay. A write-intent mark alone never waits.
+const (
+	burstGap      = 3 * time.Millisecond
+	maxBurstDelay = 30 * time.Millisecond
+)
+
+// urgency tells whether a value may wait for the end of a burst.
+type urgency int
+
+const (
+	commitAtOnce urgency = iota
+	commitAfterBurst
+)
 
 // logLockTimeout is how long a restarted process waits for the file's lock, which can outlast the exit of a killed process.
 const logLockTimeout = 5 * time.Second
@@ -31,8 +43,7 @@ type stateLog struct {
 	batchMutex sync.Mutex
 	batch      *logBatch
 	// commitMutex is held during each commit, and guards the remaining fields.
-	commitMutex    sync.Mutex
-	nextCommitTime time.Time
+	commitMutex sync.Mutex
 	// err is set for good by a failed commit, after which the page cache may differ from the disk.
 	err error
 }
@@ -40,7 +51,9 @@ type stateLog struct {
 type logBatch struct {
 	// values has nil for a key to delete.
 	values map[string][]byte
-	commit func() error
+	// burstCount is the number of values with commitAfterBurst.
+	burstCount atomic.Int64
+	commit     func() error
 }
 
 func openStateLog(path string) (*stateLog, error) {
@@ -69,21 +82,25 @@ func (l *stateLog) loadValue(key string, value any) error {
 	})
 }
 
-func (l *stateLog) storeValue(key string, value any) error {
+func (l *stateLog) storeValue(key string, value any, u urgency) error {
 	data, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return l.writeKeys(data, key)
+	return l.writeKeys(data, u, key)
 }
 
 // writeKeys returns once data is durable under each of keys. If data is nil, it deletes them.
-func (l *stateLog) writeKeys(data []byte, keys ...string) error {
+func (l *stateLog) writeKeys(data []byte, u urgency, keys ...string) error {
 	l.batchMutex.Lock()
 	if l.batch == nil {
-		l.batch = &logBatch{values: map[string][]byte{}, commit: sync.OnceValue(l.commitBatch)}
+		batch := &logBatch{values: map[string][]byte{}}
+		l.batch, batch.commit = batch, sync.OnceValue(func() error { return l.commitBatch(batch) })
 	}
 	batch := l.batch
+	if u == commitAfterBurst {
+		batch.burstCount.Add(1)
+	}
 	for _, key := range keys {
 		batch.values[key] = data
 	}
@@ -91,24 +108,27 @@ func (l *stateLog) writeKeys(data []byte, keys ...string) error {
 	return batch.commit()
 }
 
-// commitBatch lets the batch grow until the previous commit has ended. bbolt's own Batch closes one after a fixed delay.
-func (l *stateLog) commitBatch() error {
+func (b *logBatch) waitForEndOfBurst() {
+	deadline := time.Now().Add(maxBurstDelay)
+	for count := int64(0); count < b.burstCount.Load() && time.Now().Before(deadline); time.Sleep(burstGap) {
+		count = b.burstCount.Load()
+	}
+}
+
+// commitBatch lets batch grow until the previous commit has ended. bbolt's own Batch closes one after a fixed delay.
+func (l *stateLog) commitBatch(batch *logBatch) error {
 	l.commitMutex.Lock()
 	defer l.commitMutex.Unlock()
-	time.Sleep(time.Until(l.nextCommitTime))
+	batch.waitForEndOfBurst()
 	l.batchMutex.Lock()
-	values := l.batch.values
 	l.batch = nil
 	l.batchMutex.Unlock()
-	if len(values) > 1 {
-		l.nextCommitTime = time.Now().Add(sharedCommitInterval)
-	}
 	if l.err != nil {
 		return l.err
 	}
 	err := l.database.Update(func(transaction *bbolt.Tx) (err error) {
 		bucket := transaction.Bucket(logBucket)
-		for key, data := range values {
+		for key, data := range batch.values {
 			if data == nil {
 				err = errors.Join(err, bucket.Delete([]byte(key)))
 			} else {
