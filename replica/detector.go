@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,7 +20,9 @@ var errServerRestarted = errors.New("the server has restarted")
 // detector is the failure detector for one peer server, which all volumes share. It affects only how long they wait.
 type detector struct {
 	recoveries notifier
-	mutex      sync.Mutex
+	// slowCallCount counts the calls that the server has finished after more than half of the peer timeout.
+	slowCallCount atomic.Uint64
+	mutex         sync.Mutex
 	// alive ends when the server fails or restarts, and is replaced at its next answer.
 	alive        context.Context
 	markFailed   context.CancelCauseFunc

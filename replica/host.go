@@ -36,7 +36,8 @@ type HostConfig struct {
 	// It must not cache results, and must return when ctx ends.
 	Call func(ctx context.Context, server string, message []byte) ([]byte, error)
 	// PeerTimeout is how long a write waits for another copy, without ReportProgress, before the primary continues
-	// without that copy. It does not expire during the local write. A call that stores state gets twice as long.
+	// without that copy. It does not expire during the local write, nor for DiskTimeout while the server finishes other
+	// slow calls. A call that stores state gets twice as long.
 	PeerTimeout time.Duration
 	// DiskTimeout is how long a disk access of the primary may take before it hands the volume to a standby. It keeps
 	// the term if there is none. The timeout doubles with each such handover until a write is faster than DiskTimeout.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -55,6 +56,34 @@ func TestSecondaryAsSlowAsPrimaryStaysCurrent(t *testing.T) {
 		return nil
 	}), nil)
 	a.requireMembers(a, b)
+}
+
+// The queue of the server is as long as two peer timeouts, and one volume of it hangs.
+func TestSecondariesBehindMovingQueueStayCurrent(t *testing.T) {
+	const volumeCount = 8
+	a, b := createPair(t, modeLog)
+	terms := addVolumes(a, b, volumeCount, func(context.Context, Session, []Extent) error { return nil })
+	var writers errgroup.Group
+	for _, term := range terms {
+		requireError(t, term.WaitForPeers(t.Context()), nil)
+	}
+	for index, term := range terms {
+		session, err := term.OpenSession()
+		requireError(t, err, nil)
+		writers.Go(func() error {
+			return term.Write(t.Context(), session, Extent{}, doNothing, func(ctx context.Context, session Session) error {
+				if index == 0 {
+					return waitForClose(ctx, nil)
+				}
+				sleep(ctx, a.hostConfig.PeerTimeout*time.Duration(index+1)/4)
+				return cmp.Or(ctx.Err(), b.getCopy().host.findCopy(term.owner.volume).ApplyWrite(session, doNothing))
+			})
+		})
+	}
+	requireError(t, writers.Wait(), nil)
+	for index, term := range terms {
+		requireEqual(t, fmt.Sprint("isSoleCopy of volume ", index), term.owner.state.getSnapshot().isSoleCopy(), index == 0)
+	}
 }
 
 // Bug 457.

@@ -158,7 +158,7 @@ func (l *link) openSession(m *mirror, reportTimeout time.Duration) error {
 	if err := l.reserveCopy(first.ID); err != nil {
 		return err
 	}
-	return m.call(syncsPerStoredValue*c.host.config.PeerTimeout, 0, func(ctx context.Context) error {
+	return m.callForState(func(ctx context.Context) error {
 		answer, err := c.sendRequest(ctx, l.server, request{Method: methodOpenSession, Session: Session{Token: l.term.lease.Token()}})
 		if err == nil && answer.Report.ID != first.ID {
 			return fmt.Errorf("the copy %s has replaced the copy %s", answer.Report.ID, first.ID)

@@ -14,8 +14,9 @@ var errSlowPeer = errors.New("the other copy has exceeded the peer timeout")
 
 // mirror is the primary's end of a Session with another copy.
 type mirror struct {
-	owner   *Copy
-	session Session
+	owner    *Copy
+	detector *detector
+	session  Session
 	// report is from the start of the session.
 	report report
 	// ctx ends with the session, at the latest with its first failed call.
@@ -26,7 +27,7 @@ type mirror struct {
 }
 
 func newMirror(ctx context.Context, owner *Copy, d *detector) *mirror {
-	m := &mirror{owner: owner}
+	m := &mirror{owner: owner, detector: d}
 	m.ctx, m.fail = d.watchServer(ctx)
 	return m
 }
@@ -65,28 +66,50 @@ func (m *mirror) isCurrent(set replicaSet) bool {
 	return m.ctx.Err() == nil && m.state.isResynchronized() && m.hasStoredSet(set)
 }
 
-func (m *mirror) sendWrite(w mirroredWrite, writePeer func(context.Context, Session) error) error {
-	return m.call(m.owner.host.config.PeerTimeout, w.Extent.Size, func(ctx context.Context) error {
+// sendWrite does not time out during the local write, because a peer that is no slower than this copy delays nothing.
+func (m *mirror) sendWrite(w mirroredWrite, isWritingLocally func() bool, writePeer func(context.Context, Session) error) error {
+	return m.call(m.owner.host.config.PeerTimeout, w.Extent.Size, isWritingLocally, func(ctx context.Context) error {
 		return writePeer(ctx, m.session.addPayload(sessionPayload{Write: &w}))
 	})
 }
 
-// sendUpdate allows a peer timeout for each fsync, so that a disk that is fast enough for mirrored writes does not fail m.
 func (m *mirror) sendUpdate(u update) error {
-	return m.call(syncsPerStoredValue*m.owner.host.config.PeerTimeout, 0, func(ctx context.Context) error {
+	return m.callForState(func(ctx context.Context) error {
 		_, err := m.owner.sendRequest(ctx, m.session.Server, request{Method: methodUpdate, Session: m.session, Update: u})
 		return err
 	})
 }
 
-func (m *mirror) call(timeout time.Duration, byteCount int64, send func(context.Context) error) error {
+// callForState allows a peer timeout for each fsync, so that a disk that is fast enough for mirrored writes does not fail m.
+func (m *mirror) callForState(send func(context.Context) error) error {
+	return m.call(syncsPerStoredValue*m.owner.host.config.PeerTimeout, 0, func() bool { return false }, send)
+}
+
+// call extends timeout while isExempt is true. It also does so, up to the disk timeout, while the server finishes other slow
+// calls. The server then has a queue, which the resynchronization of its healthy copies would only lengthen.
+func (m *mirror) call(timeout time.Duration, byteCount int64, isExempt func() bool, send func(context.Context) error) error {
 	if err := context.Cause(m.ctx); err != nil {
 		return err
 	}
-	ctx, cancel := m.owner.host.transport.limitCall(m.ctx, timeout, byteCount)
+	host := m.owner.host
+	ctx, cancel := host.transport.limitCall(m.ctx, timeout, byteCount)
 	defer cancel()
+	startTime, interval, slowCallCount := time.Now(), timeout*3/4, m.detector.slowCallCount.Load()
+	defer time.AfterFunc(interval, func() {
+		for ; ctx.Err() == nil; sleep(ctx, interval) {
+			previousCount := slowCallCount
+			slowCallCount = m.detector.slowCallCount.Load()
+			if isQueued := slowCallCount != previousCount && time.Since(startTime) < host.config.DiskTimeout; isQueued || isExempt() {
+				extendTimeout(ctx)
+			}
+		}
+	}).Stop()
 	err := send(ctx)
-	if err != nil {
+	switch {
+	case err == nil && time.Since(startTime) > host.config.PeerTimeout/2:
+		m.detector.slowCallCount.Add(1)
+		m.detector.recordProgress()
+	case err != nil:
 		if errors.Is(context.Cause(ctx), ErrNoProgress) {
 			err = fmt.Errorf("%w of %s: %w", errSlowPeer, timeout, err)
 		}

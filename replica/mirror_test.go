@@ -21,7 +21,7 @@ func (p slowPeer) AdoptGeneration(ctx context.Context, _ Session, _ volease.Gene
 }
 
 func newTestMirror(ctx context.Context, id CopyID, transport transport) *mirror {
-	m := &mirror{owner: &Copy{host: &Host{config: HostConfig{PeerTimeout: time.Second}, transport: transport}}}
+	m := &mirror{owner: &Copy{host: &Host{config: HostConfig{PeerTimeout: time.Second}, transport: transport}}, detector: newDetector()}
 	m.ctx, m.fail = context.WithCancelCause(ctx)
 	m.report.ID = id
 	return m
@@ -43,7 +43,7 @@ func TestLargeWriteFailsOnlyWithoutProgress(t *testing.T) {
 		for pieceDuration, expected := range map[time.Duration]error{900 * time.Millisecond: nil, 1200 * time.Millisecond: errSlowPeer} {
 			synctest.Test(t, func(t *testing.T) {
 				w := mirroredWrite{Extent: Extent{Size: 64 << 20}}
-				requireError(t, newTestMirror(t.Context(), "b", transport).sendWrite(w, func(ctx context.Context, _ Session) error {
+				requireError(t, newTestMirror(t.Context(), "b", transport).sendWrite(w, func() bool { return false }, func(ctx context.Context, _ Session) error {
 					for range 8 {
 						sleep(ctx, pieceDuration)
 						ReportProgress(ctx)

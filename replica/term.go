@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jinhae-cloud/volease"
 )
@@ -122,21 +121,12 @@ func (t *Term) writeCopies(w mirroredWrite, writeLocal func() error, writePeer f
 	t.owner.setVersion(version)
 	var peerCalls sync.WaitGroup
 	defer peerCalls.Wait()
-	var isLocalWriteDone atomic.Bool
-	defer isLocalWriteDone.Store(true)
-	// A peer that is no slower than this copy delays nothing, so an overload of all disks must not cost the redundancy.
-	sendWrite := func(ctx context.Context, session Session) error {
-		interval := t.owner.host.config.PeerTimeout / 2
-		defer time.AfterFunc(interval, func() {
-			for ; ctx.Err() == nil && !isLocalWriteDone.Load(); sleep(ctx, interval) {
-				extendTimeout(ctx)
-			}
-		}).Stop()
-		return writePeer(ctx, session)
-	}
+	var isWritingLocally atomic.Bool
+	isWritingLocally.Store(true)
+	defer isWritingLocally.Store(false)
 	for _, m := range mirrors {
 		peerCalls.Go(func() {
-			if m.sendWrite(w, sendWrite) != nil {
+			if m.sendWrite(w, isWritingLocally.Load, writePeer) != nil {
 				t.mirrors.changeMirror(m, func(s *mirrorState) { s.hasServedData = false })
 			}
 		})
