@@ -155,7 +155,7 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	switch {
 	case request.Layer == wire.LayerLookup:
 		e.lookups.Receive(now, datagram, request)
-	case request.FromAcceptor || request.IsReply:
+	case request.Layer == wire.LayerLiveness, request.FromAcceptor, request.IsReply:
 		e.endpoint.Counters.DroppedForbidden++
 	case isExitReport(request):
 		e.receiveExitReport(now, datagram)

@@ -12,11 +12,13 @@ const SmallDatagramSize = 548
 const (
 	// maxHeaderSize is the encoded size of a header whose every field is at its limit, apart from the name,
 	// the acknowledgement, the two addresses and the server ID. The flags of N8 add one byte to a request.
-	// A server's MapHash and its flag use the bytes of HighestCounter, which only an acceptor sets.
+	// A server's MapHash and its further flags use the bytes of HighestCounter, which only an acceptor sets.
 	maxHeaderSize  = 1 + 2 + 5 + 10 + 16 + 8 + 1 + 9 + 10 + 10 + 10 + 10 + 9 + 9 + 1
 	maxAckSize     = 10 + 10 + 9
 	maxAddressSize = 1 + 16 + 2
 	serverIDSize   = 8
+	// livenessFlagsSize is what the flags of fast failover add to an acceptor's header.
+	livenessFlagsSize = 2
 	// headerRoom is reserved in front of a batch's entries, so that the header can be written last.
 	headerRoom = maxHeaderSize + maxAckSize + maxAddressSize + serverIDSize + MaxNameLength + 1 + MaxServiceAddressLength
 )
@@ -46,6 +48,9 @@ func (b *Batch) reset() {
 	}
 	if b.Header.IsSizeLimited && !b.Header.IsReply {
 		b.overhead++
+	}
+	if b.Header.Coverage != CoveragePlain || b.Header.Layer == LayerLiveness {
+		b.overhead += livenessFlagsSize
 	}
 	if b.Header.ServerID != 0 {
 		b.overhead += serverIDSize

@@ -125,6 +125,7 @@ func (e *Endpoint) BeginReply(datagram transport.Datagram, request *Header) *Bat
 	header := Header{
 		Class: request.Class, Layer: request.Layer, IsReply: true, KeyID: request.KeyID, ReaderID: request.ReaderID,
 		ServerID: request.ServerID, Receiver: GetNodeID(request.Sender), SentAt: request.SentAt, Packet: request.Packet,
+		Coverage: request.Coverage,
 		// The sender of a probe may have missed the earlier replies because of their size.
 		IsSizeLimited: request.IsSizeLimited || request.IsProbe,
 		IsPadded:      request.IsPadded && len(datagram.Payload) == transport.MaxDatagramSize,

@@ -48,6 +48,11 @@ const (
 	headerLacksRenewalReplyFlag
 	headerAwaitsFirstRenewalReplyFlag
 	headerMapHashFlag
+	headerLivenessLayerFlag
+
+	// The three bits after the last of those flags hold the Coverage.
+	headerCoverageUnit = headerLivenessLayerFlag << 1
+	headerCoverageMask = 0b111 * headerCoverageUnit
 
 	// headerMapFormatFlag shares its bit with a flag that only acceptors set.
 	headerMapFormatFlag = headerRecoveringFlag
@@ -67,6 +72,8 @@ type Layer uint8
 const (
 	LayerLease Layer = iota
 	LayerLookup
+	// LayerLiveness also has the flag of LayerLookup, so that a release without it opens no session for a beacon.
+	LayerLiveness
 )
 
 // Ack acknowledges pushes (N2).
@@ -114,6 +121,8 @@ type Header struct {
 	AwaitsFirstRenewalReply bool
 	// ReadsMapFormat4 is Identity.ReadsMapFormat4.
 	ReadsMapFormat4 bool
+	// Coverage tells which lapses of the sender the request covers (F4). A reply echoes it.
+	Coverage Coverage
 	// IsPartial is set in all datagrams of a batch but the last. Part is the index among them.
 	IsPartial bool
 	Part      uint8
@@ -186,7 +195,9 @@ func (h *Header) appendTo(buffer []byte, identity *Identity) []byte {
 	flags := uint64(h.Class) |
 		encodeFlag(h.IsReply, headerReplyFlag) |
 		encodeFlag(identity.IsAcceptor, headerAcceptorFlag) |
-		encodeFlag(h.Layer == LayerLookup, headerLookupLayerFlag) |
+		uint64(h.Coverage)*headerCoverageUnit |
+		encodeFlag(h.Layer != LayerLease, headerLookupLayerFlag) |
+		encodeFlag(h.Layer == LayerLiveness, headerLivenessLayerFlag) |
 		encodeFlag(h.Ack.Packet != 0, headerAckFlag) |
 		encodeFlag(h.HasBacklog, headerBacklogFlag) |
 		encodeFlag(h.IsPartial, headerPartialFlag) |
@@ -254,8 +265,13 @@ func (h *Header) decode(d *decoder) {
 	if !h.FromAcceptor {
 		h.ReadsMapFormat4, h.IsRecovering = flags&headerMapFormatFlag != 0, false
 	}
-	if flags&headerLookupLayerFlag != 0 {
+	if flags&headerLivenessLayerFlag != 0 {
+		h.Layer = LayerLiveness
+	} else if flags&headerLookupLayerFlag != 0 {
 		h.Layer = LayerLookup
+	}
+	if coverage := Coverage(flags & headerCoverageMask / headerCoverageUnit); coverage < coverageCount {
+		h.Coverage = coverage
 	}
 	h.KeyID = uint32(d.readVarint(math.MaxUint32))
 	h.ReaderID = d.readVarint(math.MaxUint64)

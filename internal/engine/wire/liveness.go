@@ -1,0 +1,60 @@
+package wire
+
+import (
+	"hash/crc32"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// The kinds of LayerLiveness. A datagram of an owner has one entry, and speaks only for its sender.
+const (
+	KindBeacon      Kind = iota + 48 // asks for a liveness lease of Duration; Value is ComputeRackHash of the sender's location (F1)
+	KindBeaconReply                  // grants it for Duration; Value is the latest lapse that was reported for the receiver, or 0 (F2)
+	KindDeregister                   // the sender stops its beacons, and must not be reported (F13); it has no reply
+	KindLapse                        // from a monitor: Ballot.Owner had no liveness lease at its instant Value (F3); the reply is empty
+)
+
+// FlagNoOverload in a KindDeregister tells that the sender closes or selects another monitor.
+const FlagNoOverload Flags = 1
+
+var livenessLayouts = map[Kind]layout{
+	KindBeacon:      {"beacon", fieldDuration | fieldValue},
+	KindBeaconReply: {"beacon_reply", fieldDuration | fieldValue},
+	KindDeregister:  {"deregister", 0},
+	KindLapse:       {"lapse", fieldBallot | fieldValue},
+}
+
+// ComputeRackHash returns the value by which a monitor tells the racks of its owners apart (F9).
+func ComputeRackHash(location string) uint64 { return uint64(crc32.ChecksumIEEE([]byte(location))) }
+
+// Coverage tells which lapses of an owner leave the acceptances of a request in force. Its values are part of the
+// format. A receiver takes an unknown one for CoveragePlain, and echoes that.
+type Coverage uint8
+
+// The coverages.
+const (
+	CoveragePlain     Coverage = iota // all lapses, for as long as the acceptances last (F4)
+	CoverageFallback                  // the same, from an owner with a failover timeout (F8, F13)
+	CoverageMonitored                 // the lapses until the send time (F4)
+	CoverageIsolated                  // none, because the sender has no liveness lease; it also flags a beacon (F11)
+	CoverageRevoking                  // as CoverageMonitored, and no earlier request covers more (F12)
+
+	coverageCount
+)
+
+// IsPlain reports whether no lapse voids the acceptances of a request with c.
+func (c Coverage) IsPlain() bool { return c == CoveragePlain || c == CoverageFallback }
+
+// ComputeCoverage returns the latest lapse that the request h, or the one that h answers, covers on its sender's
+// clock, or 0 for none. A plain request covers plainDuration after its send time.
+func (h *Header) ComputeCoverage(plainDuration time.Duration) clock.Instant {
+	switch {
+	case h.Coverage.IsPlain():
+		return h.SentAt.Add(plainDuration)
+	case h.Coverage == CoverageIsolated:
+		return 0
+	default:
+		return h.SentAt
+	}
+}
