@@ -85,6 +85,11 @@ func (p *acceptorProcess) getRestartWaitLeft() time.Duration {
 // GetWorkspace implements wire.WorkspaceProvider.
 func (p *acceptorProcess) GetWorkspace() *wire.Workspace { return p.host.acceptorNode.GetWorkspace() }
 
+// GetHandledUntil implements transport.ProgressReporter.
+func (p *acceptorProcess) GetHandledUntil() clock.Instant {
+	return p.host.acceptorNode.GetHandledUntil()
+}
+
 // Send implements transport.Sender, and records the first vote.
 func (p *acceptorProcess) Send(class transport.Class, to netip.AddrPort, payload []byte) {
 	if !p.hasVoted && wire.ContainsVote(payload) {

@@ -150,7 +150,7 @@ func forbidUses(t *testing.T, isForbidden func(use string) bool, directories ...
 
 func TestStateMachinesArePure(t *testing.T) {
 	forbidUses(t, isImpure, "internal/engine/paxoslease", "internal/membership/placement", "internal/membership/consensus", "internal/membership/controller",
-		"internal/engine/tokenfloor",
+		"internal/engine/tokenfloor", "internal/engine/monitor",
 		"internal/engine/wire", "internal/engine/acceptor", "internal/engine/proposer", "internal/membership/mapfetch", "internal/engine/channel", "internal/engine/session",
 		"internal/engine/lookup", "internal/engine/clientengine", "internal/support/timer", "internal/engine/timing")
 }
@@ -162,6 +162,7 @@ func TestEngineLayersDependOnlyOnLowerLayers(t *testing.T) {
 		"lookup":   {"session", "proposer", "acceptor"},
 		"proposer": {"lookup", "acceptor"},
 		"acceptor": {"session", "proposer"},
+		"monitor":  {"session", "proposer", "acceptor", "lookup"},
 	} {
 		for _, dependency := range loadPackage(t, "internal/engine/"+layer).Deps {
 			if isWithin(strings.TrimPrefix(dependency, module+"/internal/engine/"), forbidden...) {

@@ -133,6 +133,9 @@ func (n *Node) runIteration(now time.Duration, only *packet) {
 	} else {
 		n.handleQueuedWork(local)
 	}
+	if n.sockets[transport.ClassRenewal].oldest == nil && (n.admission == nil || !n.admission.HasQueued(transport.ClassRenewal)) {
+		n.handledUntil = local
+	}
 	n.timer = n.handler.Advance(local)
 	n.stats.CPU += n.cost
 	n.chargeRunQueue(now, n.timer <= local)

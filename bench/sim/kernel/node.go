@@ -60,6 +60,7 @@ type Node struct {
 	// timer is the last result of Advance. wakeAt is the time of the earliest queued wake-up.
 	timer             clock.Instant
 	wakeAt, busyUntil time.Duration
+	handledUntil      clock.Instant
 	// cost is the CPU time of the current iteration so far.
 	cost time.Duration
 }
@@ -125,6 +126,9 @@ func (n *Node) takeOrder() uint64 {
 	n.sequence++
 	return n.index<<sequenceBits | n.sequence
 }
+
+// GetHandledUntil implements transport.ProgressReporter.
+func (n *Node) GetHandledUntil() clock.Instant { return n.handledUntil }
 
 // GetWorkspace implements wire.WorkspaceProvider: the nodes of a shard share one.
 func (n *Node) GetWorkspace() *wire.Workspace { return &n.host.shard.workspace }

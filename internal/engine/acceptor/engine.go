@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/lookup"
+	"github.com/jinhae-cloud/volease/internal/engine/monitor"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -30,7 +31,8 @@ type Config struct {
 	Incarnation      uint64
 	MaxLeaseDuration time.Duration
 	Keyring          *keyring.Keyring
-	Sender           transport.Sender
+	// Sender should also be a transport.ProgressReporter, if datagrams can wait for the engine.
+	Sender transport.Sender
 	// ReadPeer, if set, starts a call of peer's ReadRecoveryPage without blocking (G6). The driver later answers each
 	// call with one call of ObserveRecoveryPage or ObserveRecoveryFailure.
 	ReadPeer func(peer placement.Acceptor, request wire.RecoveryRequest)
@@ -53,6 +55,7 @@ type Engine struct {
 	checker  standbyChecker
 	sweeper  sweeper
 	lookups  *lookup.Server
+	monitor  *monitor.Monitor
 	margin   marginWindow
 	counters Counters
 	// endedRecordCount is the work of endDueGroups since the last Advance.
@@ -101,6 +104,8 @@ func New(config Config, now clock.Instant) *Engine {
 		Endpoint: e.endpoint, ID: config.ID, Incarnation: config.Incarnation, FindAcceptance: e.findAcceptance,
 		Prefetch: func(keys []placement.VolumeKey) { e.store.table.prefetch(keys) },
 	})
+	progress, _ := config.Sender.(transport.ProgressReporter)
+	e.monitor = monitor.New(monitor.Config{Endpoint: e.endpoint, ID: config.ID, Progress: progress, OnLapse: e.expireOwner})
 	return e
 }
 
@@ -113,6 +118,7 @@ func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.Cel
 	e.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
 	e.endpoint.SetDeniedServers(clusterMap.DeniedServers)
 	e.lookups.Configure(clusterMap)
+	e.monitor.Configure(clusterMap)
 	e.generations.configure(e.config.ID, clusterMap)
 	e.recovery.configure(clusterMap)
 	if e.voter.configure(e.config.ID, clusterMap, canVote) {
@@ -155,7 +161,9 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	switch {
 	case request.Layer == wire.LayerLookup:
 		e.lookups.Receive(now, datagram, request)
-	case request.Layer == wire.LayerLiveness, request.FromAcceptor, request.IsReply:
+	case request.Layer == wire.LayerLiveness:
+		e.monitor.Receive(now, datagram, request)
+	case request.FromAcceptor || request.IsReply:
 		e.endpoint.Counters.DroppedForbidden++
 	case isExitReport(request):
 		e.receiveExitReport(now, datagram)
@@ -272,11 +280,12 @@ func (e *Engine) findAcceptance(now clock.Instant, key *placement.VolumeKey) (lo
 
 // Advance implements transport.Handler.
 func (e *Engine) Advance(now clock.Instant) clock.Instant {
+	next := e.monitor.Advance(now)
 	e.endDueGroups(now)
 	e.endedRecordCount = 0
 	e.sessions.timeouts.RunDue(now, e.sessions.end)
 	e.promiser.timers.RunDue(now, e.promiser.reviewByID)
-	next := min(e.sweeper.advance(now), e.standbys.advance(now), e.channel.Advance(now), e.recovery.advance(now))
+	next = min(next, e.sweeper.advance(now), e.standbys.advance(now), e.channel.Advance(now), e.recovery.advance(now))
 	next = min(next, e.lookups.Advance(now, e.channel.HasBacklog(now)), e.advanceDeletions(now))
 	return min(next, e.store.groups.findNextEnd(), e.sessions.timeouts.FindNext(), e.promiser.timers.FindNext())
 }

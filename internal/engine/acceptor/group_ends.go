@@ -15,8 +15,18 @@ const maxRecordsPerIteration = 4096
 
 // scheduleRelease makes endDueGroups release all records of g with flags, ahead of the groups that expire later.
 func (t *groupTable) scheduleRelease(now clock.Instant, g *group, flags wire.Flags) {
-	delete(g.session.groups, g.id)
 	g.releaseFlags = flags
+	t.scheduleEnd(now, g)
+}
+
+// expireEarly ends g and its records at now, without a tombstone (F5).
+func (t *groupTable) expireEarly(now clock.Instant, g *group) {
+	g.Expiry, g.hasExpiredEarly = min(g.Expiry, now), true
+	t.scheduleEnd(now, g)
+}
+
+func (t *groupTable) scheduleEnd(now clock.Instant, g *group) {
+	delete(g.session.groups, g.id)
 	t.expiries.SetNoLaterThan(&g.expiryTimer, now.Add(-timing.ExpiryDelay))
 }
 

@@ -18,9 +18,19 @@ type group struct {
 	records []recordID
 	// releaseFlags is 0 unless the records are to be released.
 	releaseFlags wire.Flags
+	// hasExpiredEarly tells that Expiry also ends the records whose own expiry is later (F5).
+	hasExpiredEarly bool
 	// hasFullDuration tells that the last renewal asked for the whole lease duration, and hadFullDuration that any did.
 	hasFullDuration, hadFullDuration bool
 	expiryTimer                      timer.Timer[*group]
+}
+
+// computeRecordExpiry returns when a record of g ends, whose own expiry is ownExpiry.
+func (g *group) computeRecordExpiry(ownExpiry clock.Instant) clock.Instant {
+	if g.hasExpiredEarly {
+		return g.Expiry
+	}
+	return max(ownExpiry, g.Expiry)
 }
 
 // groupTable holds the groups, so that a slot needs only an index.

@@ -35,6 +35,9 @@ type session struct {
 	latestSentAt      clock.Instant
 	latestPacket      uint64
 	openedAt, heardAt clock.Instant
+	coverage          coverage
+	// expiredEarlyAt is when a report last expired its groups (F5), or 0.
+	expiredEarlyAt clock.Instant
 	// confirmedVersion is the MapVersion of the latest request, or 0 if it had LacksTargetMajority (C2).
 	confirmedVersion uint64
 	// readsMapFormat4 is ReadsMapFormat4 of the latest request.
@@ -73,6 +76,7 @@ type sessionTable struct {
 	// A session is ended after timeout of silence, and has missed a heartbeat after heartbeatTimeout.
 	timeout, heartbeatTimeout time.Duration
 	timeouts                  timer.Heap[*session]
+	maxLeaseDuration          time.Duration
 }
 
 func newSessionTable(config Config, pushes *channel.Channel) *sessionTable {
@@ -83,6 +87,8 @@ func newSessionTable(config Config, pushes *channel.Channel) *sessionTable {
 		// The multiplication keeps the IDs of incarnations with close numbers apart.
 		lastID:  config.Incarnation * 0x9e3779b97f4a7c15 >> 1,
 		timeout: timing.SessionTimeout + 2*paxoslease.ComputeRestartWait(config.MaxLeaseDuration),
+
+		maxLeaseDuration: config.MaxLeaseDuration,
 	}
 	t.nobody.index = t.all.Add(t.nobody)
 	return t
@@ -91,7 +97,9 @@ func newSessionTable(config Config, pushes *channel.Channel) *sessionTable {
 // observeRequest returns the sender's session, which may be new, or nil at maxSessions.
 func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, header *wire.Header) *session {
 	s := t.open[header.Sender]
+	var inherited coverage
 	if s != nil && header.EndsSession && header.Session == s.id {
+		inherited = s.coverage // F4: the records outlast the session, and may join a group of the next one.
 		t.end(now, s)
 		s = nil
 	}
@@ -100,7 +108,9 @@ func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, he
 			return nil
 		}
 		s = t.begin(now, from, header)
+		s.coverage = inherited
 	}
+	s.coverage.observeRequest(header, t.maxLeaseDuration)
 	s.latestPacket = max(s.latestPacket, header.Packet)
 	if header.SentAt <= s.latestSentAt {
 		return s

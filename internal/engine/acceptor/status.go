@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/monitor"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
@@ -25,6 +26,8 @@ type Counters struct {
 	BusyReplies     uint64
 	Rejections      uint64
 	Refusals        uint64
+	// EarlyExpiries counts the reports that have expired the groups of an owner, and EarlyExpiredRecords their records (F5).
+	EarlyExpiries, EarlyExpiredRecords uint64
 }
 
 // Status is a snapshot of an acceptor.
@@ -43,6 +46,7 @@ type Status struct {
 	UnrecoveredCells []placement.CellID
 	// UnreadPeers has the members that the latest pass of some cell has yet to read.
 	UnreadPeers []placement.MemberID
+	Monitor     monitor.Status
 	Counters    Counters
 }
 
@@ -58,6 +62,7 @@ func (e *Engine) GetStatus(now clock.Instant) Status {
 		FailureCounts:    maps.Clone(e.store.failureCounts),
 		HighestCounter:   e.store.highestCounter,
 		MinRenewalMargin: e.margin.getMinimum(now),
+		Monitor:          e.monitor.GetStatus(now),
 		Counters:         counters,
 	}
 	e.recovery.describeProgress(&status)

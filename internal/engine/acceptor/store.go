@@ -112,10 +112,10 @@ func (s *store) getBallot(stored *slot) paxoslease.Ballot {
 	return paxoslease.Ballot{Counter: stored.counter, Owner: s.getSession(stored).owner}
 }
 
-// getExpiry returns the later of a slot's own expiry and its group's.
+// getExpiry returns when the acceptance in a slot ends.
 func (s *store) getExpiry(stored *slot) clock.Instant {
 	if g := s.getGroup(stored); g != nil {
-		return max(stored.expiry, g.Expiry)
+		return g.computeRecordExpiry(stored.expiry)
 	}
 	return stored.expiry
 }
@@ -215,7 +215,7 @@ func (s *store) detach(stored *slot) {
 	s.table.get(last).groupPosition = stored.groupPosition
 	g.records[stored.groupPosition] = last
 	g.records = g.records[:len(g.records)-1]
-	stored.expiry = max(stored.expiry, g.Expiry)
+	stored.expiry = g.computeRecordExpiry(stored.expiry)
 	stored.state = stored.state&^(stateGrouped|stateIndexMask) | g.session.index
 }
 

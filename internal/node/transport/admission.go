@@ -65,6 +65,9 @@ func (a *Admission) Len() int {
 	return a.queues[ClassRenewal].length + a.queues[ClassAcquisition].length + a.queues[ClassLookup].length
 }
 
+// HasQueued reports whether a datagram of class is queued.
+func (a *Admission) HasQueued(class Class) bool { return a.queues[class].length > 0 }
+
 // ShouldRead reports whether the driver should read the socket of class. Reading a flood that
 // cannot be handled yet would take time from the classes above it.
 func (a *Admission) ShouldRead(class Class) bool {

@@ -36,6 +36,13 @@ type Sender interface {
 	Send(class Class, to netip.AddrPort, payload []byte)
 }
 
+// ProgressReporter is a driver that tells how far behind its receive queue is.
+type ProgressReporter interface {
+	// GetHandledUntil returns an instant before which every datagram of ClassRenewal that arrived has been passed to the
+	// Handler or dropped. Once the queue is empty, it reaches the instant of the previous Advance.
+	GetHandledUntil() clock.Instant
+}
+
 // Handler is a single-threaded node without I/O of its own. The event loop and the
 // simulator both drive it.
 type Handler interface {

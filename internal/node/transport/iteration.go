@@ -53,6 +53,9 @@ func (l *Loop) runIteration(handler Handler, ready readiness) time.Duration {
 	if l.admission.Len() > 0 {
 		l.admission.dispatchUpTo(l.clock.Now(), handler, lastClass)
 	}
+	if !l.admission.HasQueued(ClassRenewal) {
+		l.handledUntil = l.emptiedAt
+	}
 	for class := range Class(ClassCount) {
 		if queue := &l.tasks[class]; !queue.isEmpty() {
 			l.poller.detector.hasActivity = true
@@ -80,6 +83,7 @@ func (l *Loop) readSockets(ready readiness) Class {
 	if l.hasUnreadRenewals {
 		return ClassRenewal
 	}
+	l.emptiedAt = l.advancedAt // The poll came after that, and a pause may have followed it.
 	return ClassLookup
 }
 
@@ -122,7 +126,8 @@ func (l *Loop) readSocket(class Class) bool {
 // system time until the next timer.
 func (l *Loop) advance(handler Handler) time.Duration {
 	l.stats.Iterations++
-	deadline := handler.Advance(l.clock.Now())
+	l.advancedAt = l.clock.Now()
+	deadline := handler.Advance(l.advancedAt)
 	timeout := noTimeout
 	if l.filter != nil {
 		if delay, isPending := l.filter.ReleaseDue(); isPending {

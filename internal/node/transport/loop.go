@@ -48,6 +48,9 @@ type Loop struct {
 	moderation       moderation
 	// hasUnreadRenewals is set if the last read did not empty the renewal socket.
 	hasUnreadRenewals bool
+	// advancedAt is the instant of the last Advance. The renewal socket was empty at some instant after emptiedAt, and
+	// handledUntil is the last value of that without a queued renewal.
+	advancedAt, emptiedAt, handledUntil clock.Instant
 	// isReceivingBurst is set if the last iteration read several acquisitions or lookups at once. More
 	// have probably arrived since, and another read costs less than a sleep.
 	isReceivingBurst bool
@@ -96,6 +99,9 @@ func Listen(config Config) (*Loop, error) {
 
 // Address returns the bound base address.
 func (l *Loop) Address() netip.AddrPort { return l.address }
+
+// GetHandledUntil implements ProgressReporter. It is for the loop goroutine.
+func (l *Loop) GetHandledUntil() clock.Instant { return l.handledUntil }
 
 // SetDelayTolerance states the longest delay of a timer that does no harm to an otherwise idle Handler. A short
 // one makes each sleep cost more; see starvationDetector. The default is unlimited.

@@ -1,0 +1,54 @@
+package monitor
+
+import "github.com/jinhae-cloud/volease/internal/node/clock"
+
+// maxUnrelatedFailureCount is the number of owners whose symptoms are never taken to have a common cause.
+const maxUnrelatedFailureCount = 2
+
+// symptomCounts counts the registered owners of one rack, or of all.
+type symptomCounts struct{ owners, overdue, overloaded int }
+
+func (c *symptomCounts) add(now clock.Instant, o *owner) {
+	switch {
+	case o.isOverdue(now):
+		c.overdue++
+	case o.isOverloaded(now):
+		c.overloaded++
+	case o.isDeregistered():
+		return
+	}
+	c.owners++
+}
+
+func (c symptomCounts) subtract(other symptomCounts) symptomCounts {
+	return symptomCounts{c.owners - other.owners, c.overdue - other.overdue, c.overloaded - other.overloaded}
+}
+
+// exceedsThresholds reports whether more than half of the owners are overdue (F9), or more than a quarter overloaded (F13).
+func (c symptomCounts) exceedsThresholds() bool {
+	return c.overdue+c.overloaded > max(maxUnrelatedFailureCount, c.owners/2) || c.overloaded > max(maxUnrelatedFailureCount, c.owners/4)
+}
+
+// hasCommonCause reports whether the symptoms of owners point to the network, the load or this node, because the failure
+// of no single rack explains them.
+func hasCommonCause(now clock.Instant, owners []*owner) bool {
+	var total symptomCounts
+	for _, o := range owners {
+		total.add(now, o)
+	}
+	if total.overdue+total.overloaded <= maxUnrelatedFailureCount {
+		return false
+	}
+	racks := map[uint64]symptomCounts{}
+	for _, o := range owners {
+		counts := racks[o.rackHash]
+		counts.add(now, o)
+		racks[o.rackHash] = counts
+	}
+	for _, rack := range racks {
+		if !total.subtract(rack).exceedsThresholds() {
+			return false
+		}
+	}
+	return true
+}

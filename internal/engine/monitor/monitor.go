@@ -1,0 +1,202 @@
+package monitor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+)
+
+// MaxOwners bounds the owners of one monitor. A further one gets no reply, and selects another monitor.
+const MaxOwners = 1 << 14
+
+// Config describes a Monitor.
+type Config struct {
+	Endpoint *wire.Endpoint
+	ID       placement.MemberID
+	// Progress is nil if the driver never lets a datagram wait.
+	Progress transport.ProgressReporter
+	// OnLapse is called for each report, whether this monitor has made or received it. A report may be repeated.
+	OnLapse func(now clock.Instant, owner paxoslease.Owner, lapsedAt clock.Instant)
+}
+
+// Monitor is one acceptor's part of wire.LayerLiveness.
+type Monitor struct {
+	config Config
+	// owners has the values of ownerByID, in the order of their registration.
+	owners    []*owner
+	ownerByID map[paxoslease.Owner]*owner
+	// retention is the silence after which an owner is forgotten, because its records have expired anyway.
+	retention time.Duration
+	reporter  reporter
+	// No report is made before reportAt, which batches them, or before holdDownEnd.
+	scanAt, reportAt, holdDownEnd clock.Instant
+	counters                      Counters
+}
+
+// New returns a monitor without owners.
+func New(config Config) *Monitor {
+	return &Monitor{config: config, ownerByID: map[paxoslease.Owner]*owner{}, reporter: reporter{endpoint: config.Endpoint}, scanAt: clock.Never}
+}
+
+// Configure sets the cluster map.
+func (m *Monitor) Configure(clusterMap *placement.Map) {
+	m.retention = clusterMap.Timing.MaxLeaseDuration + timing.OverloadPeriod
+	m.reporter.configure(m.config.ID, clusterMap)
+}
+
+// Receive handles an opened datagram. The endpoint has already refused FromAcceptor from a server credential, and a
+// Sender that the credential does not own.
+func (m *Monitor) Receive(now clock.Instant, datagram transport.Datagram, message *wire.Message) {
+	switch {
+	case message.FromAcceptor && message.IsReply:
+		m.reporter.observeAck(&message.Header)
+	case message.FromAcceptor:
+		m.receiveReports(now, datagram, message)
+	case message.IsReply || !message.Next():
+		m.config.Endpoint.Counters.DroppedForbidden++
+	case message.Entry.Kind == wire.KindBeacon:
+		m.receiveBeacon(now, datagram, message)
+	case message.Entry.Kind == wire.KindDeregister:
+		m.receiveDeregistration(now, message)
+	default:
+		m.config.Endpoint.Counters.DroppedForbidden++
+	}
+}
+
+func (m *Monitor) receiveReports(now clock.Instant, datagram transport.Datagram, message *wire.Message) {
+	for entry := &message.Entry; message.Next() && entry.Kind == wire.KindLapse; {
+		m.config.OnLapse(now, entry.Ballot.Owner, wire.ConvertToInstant(entry.Value))
+	}
+	m.config.Endpoint.BeginReply(datagram, &message.Header).Finish()
+}
+
+// receiveBeacon answers a delayed beacon too: its liveness lease ends before that of the newest one.
+func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, message *wire.Message) {
+	m.counters.Beacons++
+	o, timeout := m.findOrAddOwner(now, &message.Header), message.Entry.Duration
+	if o == nil {
+		return
+	}
+	switch {
+	case !o.observeDatagram(now, &message.Header):
+		if o.isDeregistered() {
+			return
+		}
+	case message.Coverage == wire.CoverageIsolated:
+		o.observeIsolation(now, timeout)
+	default:
+		m.withdrawReport(o)
+		o.observeBeacon(now, timeout)
+	}
+	o.rackHash = message.Entry.Value
+	m.scanAt = min(m.scanAt, o.dueAt)
+	reply := m.config.Endpoint.BeginReply(datagram, &message.Header)
+	reply.Append(&wire.Entry{Kind: wire.KindBeaconReply, Duration: timeout, Value: uint64(o.reportedLapse)})
+	reply.Finish()
+}
+
+func (m *Monitor) receiveDeregistration(now clock.Instant, message *wire.Message) {
+	// The last beacon may have the same send time.
+	o := m.ownerByID[message.Sender]
+	if o == nil || message.SentAt < o.sentAt || o.isDeregistered() {
+		return
+	}
+	o.observeDatagram(now, &message.Header)
+	m.withdrawReport(o)
+	if message.Entry.Flags.Has(wire.FlagNoOverload) {
+		o.observeDeregistration(stateDeparted)
+		return
+	}
+	m.counters.Deregistrations++
+	o.observeDeregistration(stateOverloaded)
+}
+
+// findOrAddOwner returns nil at MaxOwners.
+func (m *Monitor) findOrAddOwner(now clock.Instant, header *wire.Header) *owner {
+	if o := m.ownerByID[header.Sender]; o != nil {
+		return o
+	}
+	if len(m.owners) >= MaxOwners {
+		m.counters.RefusedBeacons++
+		return nil
+	}
+	o := &owner{id: header.Sender, name: string(header.Name), state: stateDeparted, sentAt: -1, dueAt: clock.Never}
+	m.owners, m.ownerByID[o.id] = append(m.owners, o), o
+	m.scanAt = min(m.scanAt, now.Add(timing.MonitorScanInterval))
+	return o
+}
+
+func (m *Monitor) withdrawReport(o *owner) {
+	if o.dueAt == clock.Never {
+		m.reporter.withdraw(o.id)
+	}
+}
+
+// Advance makes and sends the reports that are due, and returns when it must be called again.
+func (m *Monitor) Advance(now clock.Instant) clock.Instant {
+	// The silence of an owner lasts only until the arrival of the oldest datagram that may still wait here.
+	handledUntil := now
+	if m.config.Progress != nil {
+		handledUntil = min(now, m.config.Progress.GetHandledUntil())
+	}
+	if handledUntil >= m.scanAt {
+		m.forgetOwners(handledUntil)
+		m.updateHoldDown(now, handledUntil)
+		m.reportDueOwners(now, handledUntil)
+	}
+	return min(m.scanAt, m.reporter.advance(now))
+}
+
+func (m *Monitor) forgetOwners(now clock.Instant) {
+	m.owners = slices.DeleteFunc(m.owners, func(o *owner) bool {
+		if now.Sub(o.receivedAt) < m.retention {
+			return false
+		}
+		delete(m.ownerByID, o.id)
+		m.withdrawReport(o)
+		return true
+	})
+}
+
+// updateHoldDown implements F9, and the monitor's part of F13.
+func (m *Monitor) updateHoldDown(now, handledUntil clock.Instant) {
+	var duration time.Duration
+	switch stall := now.Sub(m.scanAt); {
+	case hasCommonCause(handledUntil, m.owners):
+		duration = timing.ReportHoldDown
+	case stall >= timing.OverdueDelay:
+		duration = min(stall, timing.ReportHoldDown) // The stall has caused lapses, from which the owners have yet to recover.
+	default:
+		return
+	}
+	if now >= m.holdDownEnd {
+		m.counters.HoldDowns++
+	}
+	m.holdDownEnd = max(m.holdDownEnd, now.Add(duration))
+}
+
+// reportDueOwners implements F3, and schedules the next scan.
+func (m *Monitor) reportDueOwners(now, handledUntil clock.Instant) {
+	mayReport := handledUntil >= max(m.reportAt, m.holdDownEnd)
+	nextDueAt := clock.Never
+	for _, o := range m.owners {
+		if mayReport && handledUntil >= o.dueAt {
+			m.counters.Reports++
+			m.reportAt = now.Add(timing.ReportInterval)
+			lapsedAt := o.takeLapse()
+			m.reporter.add(o.id, lapsedAt)
+			m.config.OnLapse(now, o.id, lapsedAt)
+		}
+		nextDueAt = min(nextDueAt, o.dueAt)
+	}
+	m.scanAt = clock.Never
+	if len(m.owners) > 0 {
+		m.scanAt = min(max(nextDueAt, m.reportAt, m.holdDownEnd), now.Add(timing.MonitorScanInterval))
+	}
+}

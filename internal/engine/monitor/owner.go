@@ -1,0 +1,88 @@
+package monitor
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// ownerState follows from an owner's newest datagram.
+type ownerState uint8
+
+const (
+	stateLive       ownerState = iota // a beacon without a flag
+	stateIsolated                     // a beacon with wire.CoverageIsolated
+	stateOverloaded                   // a deregistration
+	stateDeparted                     // a deregistration with wire.FlagNoOverload
+)
+
+// owner is what a monitor keeps for one server process.
+type owner struct {
+	id       paxoslease.Owner
+	name     string
+	rackHash uint64
+	state    ownerState
+	// sentAt, on the owner's clock, and receivedAt describe its newest datagram.
+	sentAt, receivedAt clock.Instant
+	// lapsedAt may be reported from dueAt on, which is clock.Never if there is nothing to report.
+	lapsedAt, dueAt clock.Instant
+	// reportedLapse is the highest lapsedAt that has been reported, or 0.
+	reportedLapse clock.Instant
+}
+
+// observeDatagram reports whether the datagram with header is the owner's newest. No other may change its state (F3).
+func (o *owner) observeDatagram(now clock.Instant, header *wire.Header) bool {
+	if header.SentAt <= o.sentAt {
+		return false
+	}
+	o.sentAt, o.receivedAt = header.SentAt, now
+	return true
+}
+
+// observeBeacon restarts the timer (F3). Once timeout has passed on this clock, the owner's has passed lapsedAt.
+func (o *owner) observeBeacon(now clock.Instant, timeout time.Duration) {
+	o.state = stateLive
+	o.lapsedAt = paxoslease.ComputeSupport(o.sentAt, timeout)
+	o.dueAt = now.Add(timeout)
+}
+
+// observeIsolation shortens the timer instead of restarting it (F11). The owner itself states the lapse. After a
+// report the timer stays stopped, so a host that only transmits is reported once.
+func (o *owner) observeIsolation(now clock.Instant, timeout time.Duration) {
+	switch {
+	case o.isDeregistered():
+		o.dueAt = now.Add(timeout) // Every owner is isolated until its first reply.
+	case o.dueAt != clock.Never:
+		o.dueAt = min(o.dueAt, now.Add(timing.IsolationReportDelay))
+	}
+	o.state = stateIsolated
+	o.lapsedAt = o.sentAt
+}
+
+// observeDeregistration stops the timer (F13).
+func (o *owner) observeDeregistration(state ownerState) {
+	o.state = state
+	o.dueAt = clock.Never
+}
+
+// takeLapse stops the timer, and returns the instant to report.
+func (o *owner) takeLapse() clock.Instant {
+	o.dueAt = clock.Never
+	o.reportedLapse = max(o.reportedLapse, o.lapsedAt)
+	return o.lapsedAt
+}
+
+func (o *owner) isDeregistered() bool { return o.state == stateOverloaded || o.state == stateDeparted }
+
+// isOverdue is the sign of a mass silence (F9).
+func (o *owner) isOverdue(now clock.Instant) bool {
+	return o.state == stateIsolated || (o.state == stateLive && now.Sub(o.receivedAt) >= timing.OverdueDelay)
+}
+
+// isOverloaded is the sign of an overload (F13).
+func (o *owner) isOverloaded(now clock.Instant) bool {
+	return o.state == stateOverloaded && now.Sub(o.receivedAt) < timing.OverloadPeriod
+}

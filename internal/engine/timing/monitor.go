@@ -1,0 +1,21 @@
+package timing
+
+import "time"
+
+// Monitors.
+const (
+	// IsolationReportDelay lets an owner that has only just lost its liveness lease get the reply to one more beacon (F11).
+	IsolationReportDelay = 100 * time.Millisecond
+	// OverdueDelay is the silence after which an owner has missed a beacon (F9).
+	OverdueDelay = 200 * time.Millisecond
+	// MonitorScanInterval bounds the time in which a monitor notices a mass silence (F9).
+	MonitorScanInterval = 100 * time.Millisecond
+	// ReportHoldDown lets the owners renew their terms after a mass silence or an overload, before they are reported (F9, F13).
+	ReportHoldDown = time.Second
+	// OverloadPeriod is how long a deregistration counts as a sign of overload (F13).
+	OverloadPeriod = 2 * time.Second
+	// ReportInterval lets the owners of a failed rack share datagrams. It is also the first timeout of a report (F3).
+	ReportInterval = 50 * time.Millisecond
+	// MaxReportTimeout bounds the delay of a report after a partition has ended (F3).
+	MaxReportTimeout = 400 * time.Millisecond
+)
