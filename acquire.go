@@ -82,7 +82,7 @@ func (c *Client) acquire(ctx context.Context, id VolumeID, isTry bool, options [
 		return nil, c.addCause(ctx, lease.Err())
 	case lease.Token() == 0:
 		return nil, lease.Err()
-	case lease.IsValid():
+	case lease.IsHeld(): // A suspended term can resume, so the caller needs its Lease.
 		return lease, nil
 	default:
 		return nil, ctx.Err()

@@ -34,10 +34,11 @@ type Client struct {
 	// peekClock is the cheapest reading of clock; it serves only to compare with deadlines.
 	peekClock func() Instant
 	loop      *transport.Loop
-	// engine is used on the loop goroutine only, apart from KeepAlive.
-	engine *clientengine.Engine
-	keys   atomic.Pointer[keyring.Keyring]
-	maps   *mapSource
+	// engine is used on the loop goroutine only, apart from KeepAlive and GetLiveness.
+	engine          *clientengine.Engine
+	keys            atomic.Pointer[keyring.Keyring]
+	maps            *mapSource
+	livenessChanged broadcast
 	// pathFailures leads from probePaths to reportPaths.
 	pathFailures chan []wire.PathFailure
 	// keyError and hasFailedCall belong to KeyError and isFirstUnansweredCall.
@@ -123,7 +124,11 @@ func (c *Client) open() error {
 }
 
 func (c *Client) setDelayTolerance(timing placement.Timing) {
-	c.loop.SetDelayTolerance(timing.LeaseDuration - timing.RenewInterval)
+	tolerance := timing.LeaseDuration - timing.RenewInterval
+	if c.config.FailoverTimeout > 0 {
+		tolerance = min(tolerance, c.config.FailoverTimeout/2)
+	}
+	c.loop.SetDelayTolerance(tolerance)
 }
 
 func (c *Client) chooseClock() {
@@ -152,12 +157,9 @@ func (c *Client) buildEngineConfig() clientengine.Config {
 	_, _ = rand.Read(config.Incarnation[:]) // crypto/rand.Read never returns an error.
 	config.Seed = binary.LittleEndian.Uint64(config.Incarnation[8:])
 	if onDeadline := c.config.Harness.OnDeadline; onDeadline != nil {
-		config.OnDeadline = func(claim *proposer.Claim, deadline Instant) {
-			if listener, ok := claim.Listener.(*leaseListener); ok {
-				onDeadline((*Lease)(listener), deadline)
-			}
-		}
+		config.OnDeadline = func(claim *proposer.Claim, deadline Instant) { onDeadline(getLease(claim), deadline) }
 	}
+	c.configureFailover(&config)
 	return config
 }
 

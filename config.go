@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/config"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
@@ -47,6 +48,11 @@ type Config struct {
 	// KeepAliveTimeout, if positive, suspends all renewals and acquisitions whenever
 	// Client.KeepAlive has not been called for that long, so that a hung server loses its leases.
 	KeepAliveTimeout time.Duration
+	// FailoverTimeout, if positive, lets the leases move that soon after this process hangs, dies or is cut off, instead
+	// of after the lease duration. Use DefaultFailoverTimeout; the range is 300 ms to 5 s. A lease can then be
+	// suspended: IsValid is false, and later true again. Only the program can know that it handles that, so LoadConfig
+	// never sets this field.
+	FailoverTimeout time.Duration
 	// SoleWriterFile, if set, states that nothing acts under this client's leases once its process has exited. It is
 	// the path of a file, such as /run/storage/volease.owner, that Open locks until the process exits, even after
 	// Close. The next Open with that path, or ReleaseExited, then releases the leases at once.
@@ -62,8 +68,12 @@ type Config struct {
 // client's event loop, before another node can observe the change, and must not block.
 type Harness struct {
 	platform.Platform
-	// OnDeadline receives every value that Lease.Deadline takes, the first one included.
+	// OnDeadline receives every value that Lease.Expiry takes, the first one included.
 	OnDeadline func(lease *Lease, deadline Instant)
+	// With a FailoverTimeout, Lease.Deadline is max(fixedUntil, min(limit, deadline)) for the latest arguments of
+	// OnValidity and OnLiveness.
+	OnValidity func(lease *Lease, fixedUntil, limit Instant)
+	OnLiveness func(deadline Instant)
 	// OnEnded is called when a granted lease has ended.
 	OnEnded func(lease *Lease)
 }
@@ -98,6 +108,8 @@ func (c *Config) complete() error {
 		return errors.New("map_file or acceptors is required")
 	case c.KeepAliveTimeout < 0:
 		return fmt.Errorf("KeepAliveTimeout %s is negative", c.KeepAliveTimeout)
+	case c.FailoverTimeout != 0 && (c.FailoverTimeout < timing.MinFailoverTimeout || c.FailoverTimeout > timing.MaxFailoverTimeout):
+		return fmt.Errorf("FailoverTimeout is %s; expected 0, or %s to %s", c.FailoverTimeout, timing.MinFailoverTimeout, timing.MaxFailoverTimeout)
 	}
 	return config.Node{
 		Name: c.Name, Location: c.Location, Listen: c.Listen, ClusterPublicKey: c.ClusterPublicKey, Acceptors: c.Acceptors,

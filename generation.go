@@ -71,7 +71,7 @@ func WithReplica(replica Replica) AcquireOption {
 		candidate := paxoslease.Candidate{Generation: replica.Generation.convert(), IsSoleCopy: replica.IsSoleCopy, IsForced: replica.IsForced}
 		claim.Replica = &proposer.Replica{Candidate: candidate}
 		if replica.AskPeer != nil {
-			lease := (*Lease)(claim.Listener.(*leaseListener))
+			lease := getLease(claim)
 			claim.Replica.AskPeer = func(_ Instant, question proposer.PeerQuestion) { go lease.askPeer(question, replica.AskPeer) }
 		}
 	}}

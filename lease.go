@@ -12,7 +12,7 @@ import (
 )
 
 // Lease is one term: an unbroken tenure as a volume's primary. Once it has ended it never becomes
-// valid again; acquire a new one.
+// valid again; acquire a new one. With Config.FailoverTimeout, it can be suspended before its end.
 type Lease struct {
 	claim  proposer.Claim
 	client *Client
@@ -24,6 +24,7 @@ type Lease struct {
 	endReason       atomic.Uint32
 	ended           signal
 	releaseComplete signal
+	resumed         broadcast
 }
 
 // VolumeID returns the ID of the lease's volume.
@@ -31,18 +32,18 @@ func (l *Lease) VolumeID() VolumeID { return l.id }
 
 // IsValid reports whether this process may act as primary now. It reads the clock on every call, so
 // it is right after a pause and needs no network or other goroutine. It takes no lock and does not
-// allocate. Call it before acknowledging every write.
+// allocate. Call it before acknowledging every write. It is false during a suspension; see WaitUntilValid.
 func (l *Lease) IsValid() bool {
 	return l.claim.IsValid(l.client.peekClock())
 }
 
-// Deadline returns the instant, on the clock of Client.Now, at which the lease ends unless it is
+// Deadline returns the instant, on the clock of Client.Now, at which the lease ends or is suspended unless it is
 // renewed. It never decreases.
 func (l *Lease) Deadline() Instant {
 	return l.claim.Deadline()
 }
 
-// TimeLeft returns the time until the deadline, or 0 if the lease has ended.
+// TimeLeft returns the time until the deadline, or 0 if the lease has ended or is suspended.
 func (l *Lease) TimeLeft() time.Duration {
 	now := l.client.peekClock()
 	if !l.IsValid() {
@@ -172,6 +173,8 @@ var errorsByEndReason = [...]error{
 
 // leaseListener keeps the engine's callbacks out of Lease's method set.
 type leaseListener Lease
+
+func getLease(claim *proposer.Claim) *Lease { return (*Lease)(claim.Listener.(*leaseListener)) }
 
 func (l *leaseListener) OnGranted(Instant, *proposer.Claim) {
 	l.client.loop.EnablePreemption()

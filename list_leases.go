@@ -8,7 +8,7 @@ import (
 )
 
 // ListLeases returns the leases that the client holds, from Acquire and from every LeaseSet, in no particular
-// order. It uses no network. A lease that is valid throughout the call is listed once; one that begins or ends
+// order. It uses no network. A lease that is valid or suspended throughout the call is listed once; one that begins or ends
 // meanwhile may be listed, so check IsValid as always. The error is that of ctx, or ErrClosed.
 func (c *Client) ListLeases(ctx context.Context) ([]*Lease, error) {
 	var leases []*Lease
@@ -22,7 +22,7 @@ func (c *Client) ListLeases(ctx context.Context) ([]*Lease, error) {
 			return nil, err
 		}
 		for _, claim := range claims {
-			leases = append(leases, (*Lease)(claim.Listener.(*leaseListener)))
+			leases = append(leases, getLease(claim))
 		}
 	}
 	return leases, nil

@@ -37,3 +37,25 @@ func (n notifier) notify() {
 	default:
 	}
 }
+
+// broadcast is an event that fires repeatedly, and costs nothing while nobody waits for it.
+type broadcast struct{ next atomic.Pointer[chan struct{}] }
+
+// getChannel returns a channel that the next fire closes.
+func (b *broadcast) getChannel() <-chan struct{} {
+	for {
+		if next := b.next.Load(); next != nil {
+			return *next
+		}
+		b.next.CompareAndSwap(nil, new(make(chan struct{})))
+	}
+}
+
+// fire reports whether a channel had been requested.
+func (b *broadcast) fire() bool {
+	next := b.next.Swap(nil)
+	if next != nil {
+		close(*next)
+	}
+	return next != nil
+}

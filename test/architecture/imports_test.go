@@ -150,7 +150,7 @@ func forbidUses(t *testing.T, isForbidden func(use string) bool, directories ...
 
 func TestStateMachinesArePure(t *testing.T) {
 	forbidUses(t, isImpure, "internal/engine/paxoslease", "internal/membership/placement", "internal/membership/consensus", "internal/membership/controller",
-		"internal/engine/tokenfloor", "internal/engine/monitor",
+		"internal/engine/tokenfloor", "internal/engine/monitor", "internal/engine/liveness",
 		"internal/engine/wire", "internal/engine/acceptor", "internal/engine/proposer", "internal/membership/mapfetch", "internal/engine/channel", "internal/engine/session",
 		"internal/engine/lookup", "internal/engine/clientengine", "internal/support/timer", "internal/engine/timing")
 }
@@ -158,6 +158,7 @@ func TestStateMachinesArePure(t *testing.T) {
 func TestEngineLayersDependOnlyOnLowerLayers(t *testing.T) {
 	for layer, forbidden := range map[string][]string{
 		"channel":  {"session", "proposer", "acceptor", "lookup"},
+		"liveness": {"channel", "session", "proposer", "acceptor", "lookup"},
 		"session":  {"proposer", "acceptor", "lookup"},
 		"lookup":   {"session", "proposer", "acceptor"},
 		"proposer": {"lookup", "acceptor"},

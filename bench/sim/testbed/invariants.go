@@ -32,12 +32,12 @@ func (b *Testbed) recordGrant(c *Claim) {
 
 // checkDeadline checks R2: a deadline never decreases, and a term that has ended stays so.
 func checkDeadline(claim *proposer.Claim, deadline clock.Instant) {
-	c, previous := claim.Listener.(*Claim), claim.Deadline()
+	c, previous := claim.Listener.(*Claim), claim.Expiry()
 	t, now := c.server.testbed.t, c.server.Host().GetTime()
 	if deadline < previous {
 		t.Errorf("the deadline of token %d on %s decreased by %s", c.Token(), c.server.name, previous.Sub(deadline))
 	}
-	if previous != 0 && c.getEndTime() <= now {
+	if previous != 0 && (c.EndReason != 0 || c.server.Host().ConvertToReference(previous) <= now) {
 		t.Errorf("revival: token %d on %s ended at %s and was extended at %s", c.Token(), c.server.name, c.getEndTime(), now)
 	}
 }

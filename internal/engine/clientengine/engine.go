@@ -37,6 +37,14 @@ type Config struct {
 	// KeepAliveTimeout, if positive, suspends renewals and candidacies whenever KeepAlive has not been
 	// called for that long.
 	KeepAliveTimeout time.Duration
+	// FailoverTimeout, if positive, enables fast failover.
+	FailoverTimeout time.Duration
+	// These functions are those of proposer.FailoverConfig, and may be nil.
+	OnLiveness        func(deadline clock.Instant)
+	OnValidity        func(claim *proposer.Claim, fixedUntil, limit clock.Instant)
+	OnSuspended       func(claim *proposer.Claim)
+	OnResumed         func(now clock.Instant, claim *proposer.Claim)
+	OnLivenessChanged func()
 	// OnNewerMap, if set, is called for each datagram from an acceptor with a newer map.
 	OnNewerMap func(acceptor netip.AddrPort)
 	// OnSilentCell, if set, is called while no member of a cell in use answers. They may all have been
@@ -44,7 +52,7 @@ type Config struct {
 	OnSilentCell func(isInformed bool)
 	// OnSizeLimit is wire.Endpoint.OnSizeLimit.
 	OnSizeLimit func(peer netip.AddrPort)
-	// OnDeadline, if set, is called with every deadline of a claim before the claim shows it.
+	// OnDeadline, if set, is called with every value of a claim's Expiry before the claim shows it.
 	OnDeadline func(claim *proposer.Claim, deadline clock.Instant)
 }
 
@@ -84,6 +92,10 @@ func New(config Config, now clock.Instant) *Engine {
 	e.Proposer = proposer.New(proposer.Config{
 		Endpoint: e.endpoint, Owner: config.Incarnation, KeepAliveTimeout: config.KeepAliveTimeout,
 		OnDeadline: config.OnDeadline, OnTermGranted: e.OnTermGranted, OnTermEnded: e.OnTermEnded,
+		Failover: proposer.FailoverConfig{
+			Timeout: config.FailoverTimeout, OnLiveness: config.OnLiveness, OnValidity: config.OnValidity,
+			OnSuspended: config.OnSuspended, OnResumed: config.OnResumed, OnLivenessChanged: config.OnLivenessChanged,
+		},
 		Sessions: session.Config{
 			Map: config.Map, Location: config.Location, Seed: config.Seed, OnNewerMap: config.OnNewerMap, OnSilentCell: config.OnSilentCell,
 		},
@@ -134,7 +146,7 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	switch {
 	case message.IsReply && message.SentAt > now:
 		e.endpoint.Counters.DroppedMalformed++
-	case channel.IsPortProbeReply(&message.Header):
+	case channel.IsPortProbeReply(&message.Header), message.Layer == wire.LayerLiveness:
 		e.Proposer.Receive(now, message)
 	case message.Layer == wire.LayerLookup:
 		e.Client.Receive(now, datagram, message)

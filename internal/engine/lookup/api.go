@@ -54,7 +54,9 @@ type Watch struct {
 // Term is a lease that this process holds.
 type Term interface {
 	Token() uint64
+	// Deadline ends where a suspension would begin (F10), and Expiry where the term would end.
 	Deadline() clock.Instant
+	Expiry() clock.Instant
 	IsValid(now clock.Instant) bool
 	ExpectsSuccessor() bool
 }

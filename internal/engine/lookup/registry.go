@@ -79,7 +79,7 @@ func (r *registry) invalidate(registered *registeredTerm) {
 func (r *registry) completeHeartbeat(now clock.Instant, request, heartbeat *wire.Entry) {
 	var short []*registeredTerm
 	for registered := range r.terms.All {
-		if !registered.term.IsValid(now) || registered.term.Deadline().Sub(now) < request.Duration {
+		if !registered.term.IsValid(now) || registered.term.Expiry().Sub(now) < request.Duration {
 			short = append(short, registered)
 		}
 	}

@@ -14,8 +14,7 @@ type answer struct {
 	*wire.Entry
 	volume *volume
 	member int
-	// sentAt is the send time of the request.
-	sentAt clock.Instant
+	header *wire.Header
 }
 
 // receiveFromAcceptor handles a reply or a push.
@@ -29,7 +28,7 @@ func (p *Proposer) receiveFromAcceptor(now clock.Instant, message *wire.Message)
 		var v *volume
 		switch entry := &message.Entry; entry.Kind {
 		case wire.KindGroupAccept, wire.KindGroupRefuse:
-			p.renewer.HandleReply(sender, message.SentAt, entry)
+			p.renewer.HandleReply(sender, &message.Header, entry)
 		case wire.KindStandby, wire.KindNoStandby:
 			p.standbys.handleAnswer(now, sender, entry)
 		case wire.KindPing:
@@ -45,7 +44,7 @@ func (p *Proposer) receiveFromAcceptor(now clock.Instant, message *wire.Message)
 			continue
 		}
 		if member := v.cell.FindMember(sender); member >= 0 {
-			p.handleAnswer(now, answer{&message.Entry, v, member, message.SentAt})
+			p.handleAnswer(now, answer{&message.Entry, v, member, &message.Header})
 		}
 	}
 }
@@ -176,7 +175,7 @@ func (p *Proposer) handleRevocation(a answer) {
 
 func (p *Proposer) handleAccept(now clock.Instant, a answer) {
 	v := a.volume
-	p.renewer.ObserveAccept(&v.ballot, a.member, a.sentAt, a.Entry)
+	p.renewer.ObserveAccept(&v.ballot, a.member, a.header, a.Entry)
 	v.accepted.Add(a.member)
 	v.setStandby(a.member, a.Flags.Has(wire.FlagStandby))
 	p.standbys.scheduleRecheck(v)
@@ -256,7 +255,7 @@ func (p *Proposer) handleRefusal(now clock.Instant, a answer) {
 	case v.state == stateWaiting && wire.Refusal(a.Position) == wire.RefusalStaleGeneration: // It may be a push.
 		p.handleStaleRefusal(now, a)
 	case v.answered.Has(a.member):
-	case wire.Refusal(a.Position) == wire.RefusalStaleStamp, v.cell.MayPredateEpoch(a.sentAt):
+	case wire.Refusal(a.Position) == wire.RefusalStaleStamp, v.cell.MayPredateEpoch(a.header.SentAt):
 		p.requester.send(v, 1<<a.member)
 	case wire.Refusal(a.Position) == wire.RefusalStaleGeneration:
 		p.handleStaleRefusal(now, a)

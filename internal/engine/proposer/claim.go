@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/session"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -17,7 +18,7 @@ type EndReason uint8
 // The first two reasons end a term; all but the last of the others end a claim that was never granted.
 const (
 	EndReleased      EndReason = iota + 1
-	EndExpired                 // the deadline passed
+	EndExpired                 // the deadline passed, or a suspended term could not resume
 	EndCancelled               // Release or Abandon came before a grant
 	EndHeldElsewhere           // Try only
 	EndUnavailable             // Try only: no majority voted in time
@@ -83,12 +84,21 @@ type Claim struct {
 // Token returns the term's fencing token, or 0 before the grant.
 func (c *Claim) Token() uint64 { return c.token.Load() }
 
-// Deadline returns the last deadline that the term was given, or 0 before the grant.
-func (c *Claim) Deadline() clock.Instant { return c.deadline.Get() }
+// Expiry returns the instant at which the term ends unless it is renewed, or 0 before the grant (R2).
+func (c *Claim) Expiry() clock.Instant { return c.deadline.Get() }
 
-// IsValid reports whether the holder may act as primary at now. Once it has returned false for a
-// granted claim it always does (R2).
+// Deadline returns the earlier of Expiry and the start of a suspension (F6). It never decreases.
+func (c *Claim) Deadline() clock.Instant { return c.deadline.GetValidUntil() }
+
+// GetValidity returns the parts of Deadline.
+func (c *Claim) GetValidity() liveness.Validity { return c.deadline.GetValidity() }
+
+// IsValid reports whether the holder may act as primary at now.
 func (c *Claim) IsValid(now clock.Instant) bool { return c.deadline.IsValid(now) }
+
+// IsHeld reports whether the term is valid or suspended at now. Once it has returned false for a granted claim it
+// always does (R2).
+func (c *Claim) IsHeld(now clock.Instant) bool { return c.deadline.IsHeld(now) }
 
 // Invalidate makes IsValid false at once, ahead of Proposer.Release.
 func (c *Claim) Invalidate() { c.deadline.Invalidate() }

@@ -97,7 +97,7 @@ func (p *Proposer) beginClaim(now clock.Instant, v *volume) {
 	switch {
 	case v.claim == nil:
 		p.freeVolumeIfUnused(v)
-	case !p.isSuspended:
+	case !p.hasKeepAliveLapsed:
 		if v.claim.Try {
 			v.claim.tryUntil = now.Add(timing.TryTimeout + 4*v.cell.ComputeRoundTrip())
 		}

@@ -107,7 +107,7 @@ func (p *Proposer) sendGeneration(now clock.Instant, v *volume, members paxoslea
 	r := v.claim.Replica
 	p.requester.send(v, members&^r.current)
 	// G1: a member that no longer supports the term may have restarted, and recovered a lower generation (G6).
-	if now < v.ballot.ComputeSupport(r.current) {
+	if now < v.ballot.ComputeSupport(r.current) && now < v.claim.Deadline() {
 		r.finishPublication(now, nil)
 	} else if len(r.onPublished) > 0 {
 		p.timers.SetNoLaterThan(&v.timer, v.cell.computeReviewTime(now))
@@ -133,7 +133,7 @@ func (p *Proposer) PublishGeneration(now clock.Instant, claim *Claim, generation
 	switch {
 	case r == nil || generation.Token != claim.Token() || r.Generation.Exceeds(generation):
 		onDone(now, ErrInvalidGeneration)
-	case !claim.IsValid(now):
+	case !claim.IsHeld(now):
 		onDone(now, ErrNotHeld)
 	default:
 		if generation != r.Generation {
@@ -216,7 +216,7 @@ func (v *volume) isForced() bool { return v.claim.Replica != nil && v.claim.Repl
 
 // observeSurvey handles the answer to a forced prepare (G5).
 func (p *Proposer) observeSurvey(a answer) {
-	if v := a.volume; v.isForced() && a.sentAt >= v.claim.Replica.forceAt {
+	if v := a.volume; v.isForced() && a.header.SentAt >= v.claim.Replica.forceAt {
 		v.claim.Replica.surveyed.Add(a.member)
 		p.counters.observe(v, a.Generation.Token)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/session"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -21,12 +22,13 @@ const windowSlotCount = 6
 type Config struct {
 	Endpoint *wire.Endpoint
 	Owner    paxoslease.Owner
-	// Sessions lacks Channel, OnReset and OnActiveChanged, which the proposer sets.
+	// Sessions lacks Channel, Liveness, OnReset and OnActiveChanged, which the proposer sets.
 	Sessions session.Config
 	// KeepAliveTimeout, if positive, suspends renewals and candidacies whenever KeepAlive has not been
 	// called for that long.
 	KeepAliveTimeout time.Duration
-	// OnDeadline, if set, is called with every deadline of a claim before the claim shows it.
+	Failover         FailoverConfig
+	// OnDeadline, if set, is called with every value of Claim.Expiry before the claim shows it.
 	OnDeadline func(claim *Claim, deadline clock.Instant)
 	// OnTermGranted and OnTermEnded are called after the result of FindHeldClaim has changed.
 	OnTermGranted, OnTermEnded func(now clock.Instant, key placement.VolumeKey)
@@ -45,10 +47,13 @@ type Statistics struct {
 // Status is a snapshot of a proposer.
 type Status struct {
 	Statistics
-	Renewer session.Counters
-	Channel channel.Counters
+	Renewer  session.Counters
+	Failover liveness.Status
+	Channel  channel.Counters
 	// WaitingCount is the number of claims that have not been granted.
 	HeldCount, WaitingCount int
+	// SuspendedCount is the number of held terms that are suspended.
+	SuspendedCount int
 	// MinTimeLeft is the least time that a held term has left, or 0 if none is held.
 	MinTimeLeft time.Duration
 }
@@ -59,6 +64,7 @@ type Proposer struct {
 	channel   *channel.Channel
 	sessions  *session.Table
 	renewer   *session.Renewer
+	failover  failover
 	requester requester
 	releaser  releaser
 	isClosing bool
@@ -76,7 +82,7 @@ type Proposer struct {
 	readyQueues []*attemptQueue
 
 	keepAlive             keepAlive
-	isSuspended           bool
+	hasKeepAliveLapsed    bool
 	heldCount, claimCount int
 	statistics            Statistics
 }
@@ -95,7 +101,8 @@ func New(config Config, now clock.Instant) *Proposer {
 		},
 	})
 	p.channel.SetRenewInterval(config.Sessions.Map.Timing.RenewInterval)
-	config.Sessions.Channel = p.channel
+	p.failover.start(p)
+	config.Sessions.Channel, config.Sessions.Liveness = p.channel, p.failover.tracker
 	config.Sessions.OnReset = p.resynchronizeSession
 	config.Sessions.OnActiveChanged = p.updateWaiters
 	p.sessions = session.NewTable(config.Sessions, now)
@@ -126,6 +133,7 @@ func (p *Proposer) buildRenewerConfig() session.RenewerConfig {
 		CheckTerm:    func(now clock.Instant, handle uint32) { p.checkTerm(now, p.volumes.FindByHandle(handle)) },
 		OnUnattached: func(handle uint32, member int) { p.requester.send(p.volumes.FindByHandle(handle), 1<<member) },
 	}
+	p.failover.completeRenewerConfig(&config)
 	if onDeadline := p.config.OnDeadline; onDeadline != nil {
 		config.OnDeadline = func(handle uint32, deadline clock.Instant) {
 			onDeadline(p.volumes.FindByHandle(handle).claim, deadline)
@@ -170,6 +178,7 @@ func (p *Proposer) ConfirmStandby(now clock.Instant, claim *Claim, server string
 // advance them (R2), and promises no longer count (S2).
 func (p *Proposer) SetMap(now clock.Instant, clusterMap *placement.Map) {
 	p.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
+	p.failover.tracker.SetMap(now, clusterMap)
 	p.renewer.CheckAllTerms(now)
 	changed := p.sessions.SetMap(now, clusterMap)
 	p.renewer.AdoptConfigurations(now, changed)
@@ -244,20 +253,24 @@ func (p *Proposer) updateWaiters(changes map[*session.Cell]paxoslease.MemberSet)
 	}
 }
 
-// Receive handles an authenticated datagram of wire.LayerLease.
+// Receive handles an authenticated datagram of wire.LayerLease or wire.LayerLiveness.
 func (p *Proposer) Receive(now clock.Instant, message *wire.Message) {
 	if !message.FromAcceptor {
 		p.config.Endpoint.Counters.DroppedForbidden++
 		return
 	}
-	p.updateSuspension(now)
+	p.reviewKeepAlive(now)
 	p.renewer.ExpireDue(now)
-	p.receiveFromAcceptor(now, message)
+	if message.Layer == wire.LayerLiveness {
+		p.failover.tracker.Receive(now, message)
+	} else {
+		p.receiveFromAcceptor(now, message)
+	}
 }
 
 // Advance runs the due timers and sends. It returns when it must be called again.
 func (p *Proposer) Advance(now clock.Instant) clock.Instant {
-	next := p.updateSuspension(now)
+	next := min(p.reviewKeepAlive(now), p.failover.advance(now))
 	p.timers.RunDue(now, p.handleTimer)
 	p.endedTerms.RunDue(now, p.reviewEndedTerm)
 	p.releaser.timers.RunDue(now, p.releaser.handleTimer)
@@ -266,6 +279,7 @@ func (p *Proposer) Advance(now clock.Instant) clock.Instant {
 	p.startQueuedAttempts(now)
 	next = min(next, p.confirmer.advance(now))
 	next = min(next, p.channel.Advance(now))
+	p.failover.publishRevision()
 	return min(next, p.timers.FindNext(), p.endedTerms.FindNext(), p.releaser.timers.FindNext(), p.standbys.timers.FindNext())
 }
 
@@ -288,12 +302,13 @@ func (p *Proposer) GetStatus(now clock.Instant) Status {
 	status := Status{
 		Statistics: p.statistics, Renewer: p.renewer.Counters, Channel: p.channel.Counters,
 		HeldCount: p.heldCount, WaitingCount: p.claimCount - p.heldCount,
+		Failover: p.failover.tracker.GetStatus(now), SuspendedCount: p.renewer.CountSuspendedTerms(),
 	}
 	status.Releases = p.releaser.releaseCount
 	earliest := clock.Never
 	for v := range p.volumes.All {
 		if v.state == stateHolding {
-			earliest = min(earliest, v.claim.Deadline())
+			earliest = min(earliest, v.claim.Expiry())
 		}
 	}
 	if earliest != clock.Never {

@@ -76,7 +76,7 @@ func (r *releaser) begin(now clock.Instant, v *volume, released releasedBallot, 
 		durations := r.sessions.Durations()
 		r.timers.SetNoLaterThan(&v.release.timer, now.Add(durations.RenewInterval))
 		// R7: before then, steps would extend the records of a short term far beyond its deadline.
-		if durations.ComputeRenewal(claim.Deadline().Sub(now)) < durations.Lease {
+		if durations.ComputeRenewal(claim.Expiry().Sub(now)) < durations.Lease {
 			r.timers.SetNoLaterThan(&v.release.timer, v.cell.computeReviewTime(now))
 		}
 	}

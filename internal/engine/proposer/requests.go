@@ -52,6 +52,9 @@ func (v *volume) hasRequestFor(now clock.Instant, laneState state) bool {
 	if laneState == stateWaiting {
 		return v.state == stateWaiting
 	}
+	if v.state == stateHolding && now >= v.claim.Deadline() && now < v.claim.Expiry() { // F7: a suspended term's generation may be outdated.
+		return false
+	}
 	if !v.ballot.IsGrouped() {
 		return v.ballot.GetUndetachedMembers() != 0
 	}

@@ -139,7 +139,7 @@ func (p *Proposer) endTerm(now clock.Instant, v *volume, target wire.NodeID) {
 	claim.Invalidate()
 	reason := EndReleased
 	released := releasedBallot{flags: claim.getReleaseFlags(), target: target}
-	if now >= claim.Deadline() {
+	if v.hasExpired(now) {
 		p.statistics.Expirations++
 		reason = EndExpired
 		released.flags = wire.FlagExpired
@@ -147,7 +147,7 @@ func (p *Proposer) endTerm(now clock.Instant, v *volume, target wire.NodeID) {
 	p.rememberEndedTerm(now, v, reason)
 	// An abandoned term's records are left to expire. Only its remaining waiters are withdrawn.
 	var skipped paxoslease.MemberSet
-	if reason == EndExpired && claim.isAbandoned {
+	if now >= claim.Expiry() && claim.isAbandoned {
 		skipped = v.accepted &^ v.ballot.GetUndetachedMembers()
 	}
 	p.releaser.begin(now, v, released, claim)
@@ -163,15 +163,15 @@ func (p *Proposer) endTerm(now clock.Instant, v *volume, target wire.NodeID) {
 	p.releaser.acknowledge(now, v, skipped)
 }
 
-// checkTerm ends, suspends or resumes a held term, as its deadline and the application require.
+// checkTerm ends a held term, or stops or restarts its renewal, as its deadline and the application require.
 func (p *Proposer) checkTerm(now clock.Instant, v *volume) {
 	switch claim := v.claim; {
-	case now >= claim.Deadline():
+	case v.hasExpired(now):
 		p.endTerm(now, v, 0)
-	case p.isSuspended:
-		p.renewer.Suspend(&v.ballot)
+	case p.hasKeepAliveLapsed:
+		p.renewer.StopRenewal(&v.ballot)
 		p.timers.Set(&v.timer, claim.Deadline())
-	case claim.isAbandoned || !claim.IsValid(now):
+	case claim.isAbandoned || !claim.IsHeld(now):
 		p.renewer.Detach(&v.ballot)
 		p.timers.Set(&v.timer, claim.Deadline())
 	case claim.keepAlive.hasLapsed(now, claim.KeepAliveTimeout):
@@ -179,18 +179,18 @@ func (p *Proposer) checkTerm(now clock.Instant, v *volume) {
 		p.timers.Set(&v.timer, min(claim.Deadline(), now.Add(timing.ReviewInterval)))
 	case !v.ballot.IsGrouped():
 		p.timers.Stop(&v.timer)
-		p.renewer.Resume(now, &v.ballot, v.cell.Cell)
+		p.renewer.RestartRenewal(now, &v.ballot, v.cell.Cell)
 	}
 }
 
-// updateSuspension stops or resumes all renewals and candidacies, as the server's keep-alive requires. It
+// reviewKeepAlive stops or resumes all renewals and candidacies, as the server's keep-alive requires. It
 // returns when it must be called again.
-func (p *Proposer) updateSuspension(now clock.Instant) clock.Instant {
+func (p *Proposer) reviewKeepAlive(now clock.Instant) clock.Instant {
 	if p.config.KeepAliveTimeout <= 0 {
 		return clock.Never
 	}
-	if hasLapsed := p.keepAlive.hasLapsed(now, p.config.KeepAliveTimeout); hasLapsed != p.isSuspended {
-		p.isSuspended = hasLapsed
+	if hasLapsed := p.keepAlive.hasLapsed(now, p.config.KeepAliveTimeout); hasLapsed != p.hasKeepAliveLapsed {
+		p.hasKeepAliveLapsed = hasLapsed
 		for v := range p.volumes.All {
 			if v.state == stateHolding {
 				p.checkTerm(now, v)
@@ -200,13 +200,13 @@ func (p *Proposer) updateSuspension(now clock.Instant) clock.Instant {
 			}
 		}
 	}
-	if p.isSuspended {
+	if p.hasKeepAliveLapsed {
 		return now.Add(timing.ReviewInterval)
 	}
 	return clock.Instant(p.keepAlive.lastAt.Load()).Add(p.config.KeepAliveTimeout + 1)
 }
 
-// handleTimer reviews a volume whose members have had the time to answer, or whose term is suspended.
+// handleTimer reviews a volume whose members have had the time to answer, or whose term is not being renewed.
 func (p *Proposer) handleTimer(now clock.Instant, handle uint32) {
 	v := p.volumes.FindByHandle(handle)
 	// The round trip may have grown since the timer was set.

@@ -17,7 +17,7 @@ import (
 type state uint8
 
 const (
-	stateIdle      state = iota // it has no claim, or the server is suspended
+	stateIdle      state = iota // it has no claim, or the server's keep-alive has lapsed
 	stateWaiting                // it has a prepare at each member, and collects promises
 	stateProposing              // it collects acceptances
 	stateHolding
@@ -93,7 +93,12 @@ type volume struct {
 func (v *volume) getHandle() uint32 { return v.ballot.Handle }
 
 func (v *volume) isHeld(now clock.Instant) bool {
-	return v.state == stateHolding && v.claim.IsValid(now)
+	return v.state == stateHolding && v.claim.IsHeld(now)
+}
+
+// hasExpired reports whether the term of v is past its expiry (R2), or is suspended for good (F7).
+func (v *volume) hasExpired(now clock.Instant) bool {
+	return now >= v.claim.Expiry() || v.ballot.IsLost(now)
 }
 
 // getActiveMembers returns the members that push promises and get the propose at once (R12).

@@ -10,10 +10,10 @@ import (
 )
 
 // maxMovedGroupSize is the size up to which the other terms of a group move instead. They fit one datagram, like a
-// detachment, and the suspended term's records then expire whichever datagrams are lost.
+// detachment, and the stopped term's records then expire whichever datagrams are lost.
 const maxMovedGroupSize = 24
 
-// detachment moves the records of one suspended term to a group that is never renewed, so that they expire. That
+// detachment moves the records of one stopped term to a group that is never renewed, so that they expire. That
 // costs one entry per member, whereas moving the other terms away costs up to maxGroupSize, and puts them at risk (P7).
 type detachment struct {
 	source   *Group
@@ -27,7 +27,7 @@ type detachment struct {
 func (r *Renewer) Detach(b *Ballot) {
 	g := b.group
 	if g == nil || g.hasOrphan || len(g.ballots) <= maxMovedGroupSize {
-		r.Suspend(b)
+		r.StopRenewal(b)
 		return
 	}
 	r.Leave(b)
@@ -77,7 +77,7 @@ func (d *detachment) computeDuration(now clock.Instant, durations paxoslease.Dur
 	return min(durations.Lease, max(d.deadline.Sub(now), min(durations.RenewInterval, timing.ExtensionSlack)))
 }
 
-// reviewDetachments retires g if its next renewal may extend the record of a suspended term beyond R7. Like a release, a
+// reviewDetachments retires g if its next renewal may extend the record of a stopped term beyond R7. Like a release, a
 // request that only waits in a queue, or for a silent minority, is no reason to move terms.
 func (r *Renewer) reviewDetachments(now clock.Instant, g *Group) {
 	g.detachments = slices.DeleteFunc(g.detachments, func(d *detachment) bool {

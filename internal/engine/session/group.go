@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -16,8 +17,8 @@ const maxGroupSize = 1024
 
 // Ballot is an attempt or a term, as far as its renewal is concerned. The caller embeds it.
 type Ballot struct {
-	group    *Group
-	coverage *coverage
+	group      *Group
+	attachment *attachment
 	// deadline is nil in an attempt.
 	deadline *Deadline
 	// detachment is nil unless Renewer.Detach has been called for the term.
@@ -32,6 +33,7 @@ type Ballot struct {
 	position uint16
 	// IsMonitored asks for RenewerConfig.CheckTerm before each renewal. It must not change within a group.
 	IsMonitored bool
+	isSuspended bool
 }
 
 // IsGrouped reports whether the ballot is being renewed or attempted.
@@ -39,14 +41,14 @@ func (b *Ballot) IsGrouped() bool { return b.group != nil }
 
 // Attached returns the members at which the renewals of its group extend the ballot.
 func (b *Ballot) Attached() paxoslease.MemberSet {
-	if b.coverage == nil {
+	if b.attachment == nil {
 		return 0
 	}
-	return b.coverage.members
+	return b.attachment.members
 }
 
 // SupportedUntil returns the latest instant that a majority supports for a grouped ballot, or 0 (R2).
-func (b *Ballot) SupportedUntil() clock.Instant { return clock.Instant(b.coverage.deadline.Load()) }
+func (b *Ballot) SupportedUntil() clock.Instant { return clock.Instant(b.attachment.deadline.Load()) }
 
 // ComputeSupport is SupportedUntil with only the given members. It is 0 for a ballot without a group, such as an abandoned term.
 func (b *Ballot) ComputeSupport(members paxoslease.MemberSet) clock.Instant {
@@ -68,15 +70,17 @@ func (b *Ballot) ComputeOldSetSupport(members paxoslease.MemberSet) clock.Instan
 // attempts of about the same time, and takes no more after its first renewal, because they would gain its
 // expiry (R7). A collector takes the terms of groups that are small, or that must no longer be renewed.
 type Group struct {
-	id        paxoslease.GroupID
-	handle    uint32
-	cell      *Cell
-	support   paxoslease.GroupSupport
-	ballots   []*Ballot
-	coverages []*coverage
-	// onDeadline is RenewerConfig.OnDeadline.
-	onDeadline                func(handle uint32, deadline clock.Instant)
-	termCount, monitoredCount int
+	id                                        paxoslease.GroupID
+	handle                                    uint32
+	cell                                      *Cell
+	support                                   paxoslease.GroupSupport
+	coverage                                  liveness.Coverage
+	ballots                                   []*Ballot
+	attachments                               []*attachment
+	renewer                                   *Renewer
+	termCount, monitoredCount, suspendedCount int
+	// servedCoverageRequest is Renewer.coverageRequest as of the group's last round for coverage.
+	servedCoverageRequest uint64
 	// earliestDeadline is no later than any term's deadline.
 	earliestDeadline clock.Instant
 	// requestedExpiry is the latest expiry that the renewal of a single term has requested. A term that joins gains it (R7).
@@ -150,48 +154,60 @@ func (g *Group) remove(b *Ballot) {
 	if b.IsMonitored {
 		g.monitoredCount--
 	}
+	if b.isSuspended {
+		g.renewer.setSuspended(b, false)
+	}
 	if b.deadline != nil {
 		g.termCount--
 		b.deadline.share(nil)
 	}
-	b.coverage.ballotCount--
-	b.coverage = nil
+	b.attachment.ballotCount--
+	b.attachment = nil
 	b.group = nil
 }
 
-// setAttached moves b to the coverage of members.
+// setAttached moves b to the attachment of members.
 func (g *Group) setAttached(b *Ballot, members paxoslease.MemberSet) {
-	if b.coverage != nil {
-		b.coverage.ballotCount--
+	if b.attachment != nil {
+		b.attachment.ballotCount--
 	}
-	b.coverage = g.findOrAddCoverage(members)
-	b.coverage.ballotCount++
+	b.attachment = g.findOrAddAttachment(members)
+	b.attachment.ballotCount++
 	if b.deadline != nil {
 		g.shareDeadline(b)
 	}
 }
 
 func (g *Group) shareDeadline(b *Ballot) {
-	if g.onDeadline != nil && b.SupportedUntil() > b.deadline.Get() {
-		g.onDeadline(b.Handle, b.SupportedUntil())
+	config := &g.renewer.config
+	if config.OnDeadline != nil && b.SupportedUntil() > b.deadline.Get() {
+		config.OnDeadline(b.Handle, b.SupportedUntil())
 	}
-	b.deadline.share(b.coverage)
-}
-
-func (g *Group) findOrAddCoverage(members paxoslease.MemberSet) *coverage {
-	for _, c := range g.coverages {
-		if c.members == members {
-			return c
+	if shared := b.attachment.validity.Load(); config.OnValidity != nil && shared != nil {
+		if current := b.deadline.GetValidity(); current.Merge(*shared) != current {
+			config.OnValidity(b.Handle, current.Merge(*shared))
 		}
 	}
-	c := &coverage{members: members}
-	c.deadline.Store(int64(g.support.ComputeDeadline(g.cell.Quorum, members)))
-	g.coverages = append(g.coverages, c)
-	return c
+	b.deadline.share(b.attachment)
 }
 
-func (g *Group) dropEmptyCoverages() {
-	g.coverages = slices.DeleteFunc(g.coverages, func(c *coverage) bool { return c.ballotCount == 0 })
+func (g *Group) findOrAddAttachment(members paxoslease.MemberSet) *attachment {
+	for _, a := range g.attachments {
+		if a.members == members {
+			return a
+		}
+	}
+	a := &attachment{members: members}
+	a.deadline.Store(int64(g.support.ComputeDeadline(g.cell.Quorum, members)))
+	if g.renewer.liveness.IsEnabled() {
+		a.validity.Store(new(g.renewer.liveness.ComputeValidity(g.describeSupport(a))))
+	}
+	g.attachments = append(g.attachments, a)
+	return a
+}
+
+func (g *Group) dropEmptyAttachments() {
+	g.attachments = slices.DeleteFunc(g.attachments, func(a *attachment) bool { return a.ballotCount == 0 })
 }
 
 // forgetMembers discards the instances of members, and all that rests on them (R10).
@@ -201,6 +217,7 @@ func (g *Group) forgetMembers(members paxoslease.MemberSet) {
 		if members.Has(member) && g.support.GetInstance(member) != 0 {
 			wasKnown = true
 			g.support.SetInstance(member, 0)
+			g.coverage.Forget(member)
 		}
 	}
 	if !wasKnown {
@@ -209,20 +226,20 @@ func (g *Group) forgetMembers(members paxoslease.MemberSet) {
 	for _, b := range g.ballots {
 		g.setAttached(b, b.Attached()&^members)
 	}
-	g.dropEmptyCoverages()
+	g.dropEmptyAttachments()
 }
 
 // adoptConfiguration keeps the terms attached at the members that stay in the cell. Only later answers advance a
 // deadline (R2), and an attempt must be accepted anew, because the token floors may have risen.
 func (g *Group) adoptConfiguration() {
 	former := g.support
-	g.support = paxoslease.GroupSupport{}
+	g.support, g.coverage = paxoslease.GroupSupport{}, liveness.Coverage{}
 	for formerIndex, s := range g.cell.formerMembers {
 		if member := g.cell.FindMember(s); member >= 0 {
 			g.support.SetInstance(member, former.GetInstance(formerIndex))
 		}
 	}
-	g.coverages = nil
+	g.attachments = nil
 	g.refusedAt = 0
 	if len(g.detachments) > 0 { // Their member indexes are void.
 		g.Retire()
@@ -236,41 +253,44 @@ func (g *Group) adoptConfiguration() {
 	}
 }
 
-// addAcceptance counts an acceptance of a request sent at sentAt, and reports whether it is for the current instance.
-func (g *Group) addAcceptance(member int, sentAt clock.Instant, answer *wire.Entry) bool {
+// addAcceptance counts an acceptance in the reply with header, and reports whether it is for the current instance.
+func (g *Group) addAcceptance(member int, header *wire.Header, answer *wire.Entry) bool {
 	if answer.Value > g.support.GetInstance(member) {
 		g.forgetMembers(1 << member)
 		g.support.SetInstance(member, answer.Value)
 	}
 	previous := g.support.GetUntil(member)
-	if !g.support.Add(member, answer.Value, sentAt, answer.Duration) {
+	if !g.support.Add(member, answer.Value, header.SentAt, answer.Duration) {
 		return false
 	}
-	if g.support.GetUntil(member) > previous {
-		for _, c := range g.coverages {
-			g.advanceCoverage(c, member)
+	tracker := g.renewer.liveness
+	hasRaisedCoverage := tracker.IsEnabled() && tracker.AddAcceptance(&g.coverage, member, header, answer.Duration)
+	if hasRaisedCoverage || g.support.GetUntil(member) > previous {
+		for _, a := range g.attachments {
+			g.advanceAttachment(a, member)
+			g.renewer.updateValidity(g, a)
 		}
 	}
 	return true
 }
 
-func (g *Group) advanceCoverage(c *coverage, member int) {
-	current := clock.Instant(c.deadline.Load())
-	if !c.members.Has(member) || g.support.GetUntil(member) <= current {
+func (g *Group) advanceAttachment(a *attachment, member int) {
+	current := clock.Instant(a.deadline.Load())
+	if !a.members.Has(member) || g.support.GetUntil(member) <= current {
 		return
 	}
-	deadline := g.support.ComputeDeadline(g.cell.Quorum, c.members)
+	deadline := g.support.ComputeDeadline(g.cell.Quorum, a.members)
 	if deadline <= current {
 		return
 	}
-	if g.onDeadline != nil && c.ballotCount > 0 {
-		g.reportDeadline(c, deadline)
+	if g.renewer.config.OnDeadline != nil && a.ballotCount > 0 {
+		g.reportDeadline(a, deadline)
 	}
-	c.deadline.Store(int64(deadline))
+	a.deadline.Store(int64(deadline))
 }
 
-// reportDeadline calls onDeadline for the terms of c that deadline extends.
-func (g *Group) reportDeadline(c *coverage, deadline clock.Instant) {
+// reportDeadline calls RenewerConfig.OnDeadline for the terms of a that deadline extends.
+func (g *Group) reportDeadline(a *attachment, deadline clock.Instant) {
 	for _, b := range g.ballots {
 		slab.Prefetch(b)
 	}
@@ -278,19 +298,19 @@ func (g *Group) reportDeadline(c *coverage, deadline clock.Instant) {
 		slab.Prefetch(b.deadline)
 	}
 	for _, b := range g.ballots {
-		if b.coverage == c && b.deadline != nil && deadline > b.deadline.Get() {
-			g.onDeadline(b.Handle, deadline)
+		if b.attachment == a && b.deadline != nil && deadline > b.deadline.Get() {
+			g.renewer.config.OnDeadline(b.Handle, deadline)
 		}
 	}
 }
 
 // updateEarliestDeadline raises earliestDeadline, if possible beyond minDeadline. It reads each term only
-// if the coverages do not show that.
+// if the attachments do not show that.
 func (g *Group) updateEarliestDeadline(minDeadline clock.Instant) {
-	g.dropEmptyCoverages()
+	g.dropEmptyAttachments()
 	earliest := clock.Never
-	for _, c := range g.coverages {
-		earliest = min(earliest, clock.Instant(c.deadline.Load()))
+	for _, a := range g.attachments {
+		earliest = min(earliest, clock.Instant(a.deadline.Load()))
 	}
 	if earliest < max(minDeadline, g.earliestDeadline) || g.termCount == 0 {
 		earliest = clock.Never
@@ -306,8 +326,8 @@ func (g *Group) updateEarliestDeadline(minDeadline clock.Instant) {
 // needsCheck reports whether a term may have to leave before the next renewal.
 func (g *Group) needsCheck() bool {
 	needsCheck := g.monitoredCount > 0
-	for _, c := range g.coverages {
-		needsCheck = c.hasInvalidTerm.Swap(false) || needsCheck
+	for _, a := range g.attachments {
+		needsCheck = a.hasInvalidTerm.Swap(false) || needsCheck
 	}
 	return needsCheck
 }
@@ -315,9 +335,9 @@ func (g *Group) needsCheck() bool {
 // isIncompleteAt reports whether a term may not be attached at one of members.
 func (g *Group) isIncompleteAt(members paxoslease.MemberSet) bool {
 	incompleteCount := 0
-	for _, c := range g.coverages {
-		if members&^c.members != 0 {
-			incompleteCount += c.ballotCount
+	for _, a := range g.attachments {
+		if members&^a.members != 0 {
+			incompleteCount += a.ballotCount
 		}
 	}
 	return incompleteCount > 0 && slices.ContainsFunc(g.ballots, func(b *Ballot) bool { return b.deadline != nil && members&^b.Attached() != 0 })

@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
@@ -72,4 +73,27 @@ func (s *Session) hasRepliedOnAllPorts(minSentAt clock.Instant) bool {
 		}
 	}
 	return true
+}
+
+// riskProbeCount is the number of acceptors that one ProbeAcceptors asks. In one cell, they are in different racks.
+const riskProbeCount = 3
+
+// ProbeAcceptors implements liveness.Listener. Each call asks other members, and changes no state of theirs.
+func (t *Table) ProbeAcceptors(now clock.Instant) {
+	var peers []*channel.Peer
+	t.VisitUsedMembers(func(peer *channel.Peer) { peers = append(peers, peer) })
+	for index := range min(riskProbeCount, len(peers)) {
+		t.probeIndex++
+		class := transport.Class(index % transport.ClassCount) // ECMP may route the ports differently.
+		t.config.Channel.SendPortProbe(now, peers[(t.config.Seed>>32+t.probeIndex)%uint64(len(peers))], class)
+	}
+}
+
+// retryTimedOutPeers retransmits at once, because the timeouts were probably due to this server's own outage.
+func (t *Table) retryTimedOutPeers() {
+	t.VisitUsedMembers(func(peer *channel.Peer) {
+		if peer.HasTimedOut() {
+			t.config.Channel.HastenProbe(peer)
+		}
+	})
 }

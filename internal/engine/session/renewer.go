@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -20,27 +21,36 @@ const collectorIDOffset = 1 << 41
 
 // RenewerConfig describes a Renewer. Its functions get a Ballot's Handle.
 type RenewerConfig struct {
-	// CheckTerm is called for a term that may have expired or been invalidated, and before each renewal of
-	// one that IsMonitored. It must call Leave, Suspend or Detach unless the term is to be renewed.
+	// CheckTerm is called for a term that may have expired, been lost or been invalidated, and before each renewal of
+	// one that IsMonitored. It must call Leave, StopRenewal or Detach unless the term is to be renewed.
 	CheckTerm func(now clock.Instant, handle uint32)
 	// OnUnattached is called for a term that a voting member lacks or has refused. The caller sends it a request of its own (R5).
 	OnUnattached func(handle uint32, member int)
 	// OnDeadline, if set, is called with every deadline of a term before its Deadline shows it.
 	OnDeadline func(handle uint32, deadline clock.Instant)
+	// OnValidity, if set, is called with every validity of a term before its Deadline shows it.
+	OnValidity func(handle uint32, validity liveness.Validity)
+	// OnSuspended and OnResumed are called after Ballot.IsSuspended has changed, unless the term has ended (F6).
+	OnSuspended func(handle uint32)
+	OnResumed   func(now clock.Instant, handle uint32)
 }
 
 // Counters counts a Renewer's work.
 type Counters struct {
-	Renewals       uint64 // of terms, for the full lease duration
-	GroupsMoved    uint64
-	GroupsRepaired uint64 // per member
+	Renewals                 uint64 // of terms, for the full lease duration
+	GroupsMoved              uint64
+	GroupsRepaired           uint64 // per member
+	Suspensions, Resumptions uint64 // of terms
 }
 
 // Renewer renews a server's ballots in groups.
 type Renewer struct {
 	Counters Counters
-	config   RenewerConfig
-	table    *Table
+	// ValidityRevision rises whenever a term resumes, or its validity changes other than by a later limit.
+	ValidityRevision uint64
+	config           RenewerConfig
+	table            *Table
+	liveness         *liveness.Tracker
 	// The renewals of a tick have reserved slots. The steps in between keep new attempts out of the window, unless
 	// they can wait for another datagram to the same member.
 	tickLane, stepLane, deferredLane *channel.Lane
@@ -54,11 +64,16 @@ type Renewer struct {
 	// changed holds the groups whose timers Advance must set.
 	changed         []*Group
 	steps, expiries timer.Heap[*Group]
+	suspendedCount  int
+	// nextSuspensionAt is no later than the start of any suspension.
+	nextSuspensionAt clock.Instant
+	// coverageRequest counts the calls of RestoreCoverage.
+	coverageRequest uint64
 }
 
 // NewRenewer returns a Renewer that uses the sessions and the channel of table.
 func NewRenewer(table *Table, config RenewerConfig) *Renewer {
-	r := &Renewer{config: config, table: table}
+	r := &Renewer{config: config, table: table, liveness: table.config.Liveness, nextSuspensionAt: clock.Never}
 	r.tickLane = table.config.Channel.AddLane(channel.PriorityHeartbeat, transport.ClassRenewal, r.encodeRenewal)
 	r.releases.lane = table.config.Channel.AddLane(channel.PriorityHeartbeat, transport.ClassRenewal, r.releases.encode)
 	r.stepLane = table.config.Channel.AddLane(channel.PriorityUrgent, transport.ClassRenewal, r.encodeRenewal)
@@ -75,7 +90,7 @@ func (r *Renewer) drawGroupID(offset paxoslease.GroupID) paxoslease.GroupID {
 }
 
 func (r *Renewer) addGroup(c *Cell, idOffset paxoslease.GroupID) *Group {
-	g := &Group{id: r.drawGroupID(idOffset), cell: c, onDeadline: r.config.OnDeadline, earliestDeadline: clock.Never}
+	g := &Group{id: r.drawGroupID(idOffset), cell: c, renewer: r, earliestDeadline: clock.Never}
 	g.handle = r.groups.Add(g)
 	g.stepTimer.Value = g
 	g.expiryTimer.Value = g
@@ -135,8 +150,11 @@ func (r *Renewer) UpdateFirstGrant(now clock.Instant, b *Ballot) {
 }
 
 // IsGrantable reports whether a majority supports the attempt for half a first grant. With less, its first
-// renewal might not arrive in time (S5).
+// renewal might not arrive in time (S5). The term must also be valid at once (F6).
 func (b *Ballot) IsGrantable(now clock.Instant) bool {
+	if validity := b.attachment.validity.Load(); validity != nil && now >= validity.GetDeadline() {
+		return false
+	}
 	return b.SupportedUntil().Sub(now) >= b.group.firstGrant/2
 }
 
@@ -177,6 +195,7 @@ func (r *Renewer) BeginTerm(now clock.Instant, b *Ballot, deadline *Deadline) {
 		g.round.isHastened = true
 	}
 	r.observeTerm(g)
+	r.scheduleSuspension(b)
 }
 
 func (r *Renewer) observeTerm(g *Group) {
@@ -223,17 +242,17 @@ func (r *Renewer) Leave(b *Ballot) {
 	}
 }
 
-// Suspend ends the renewal of a term that keeps its deadline and is not released. The other terms of its
-// group move to another one, so that its records expire. That is free if they are suspended too; otherwise use Detach.
-func (r *Renewer) Suspend(b *Ballot) {
+// StopRenewal ends the renewal of a term that keeps its deadline and is not released. The other terms of its
+// group move to another one, so that its records expire. That is free if they stop too; otherwise use Detach.
+func (r *Renewer) StopRenewal(b *Ballot) {
 	if b.group != nil {
 		b.group.hasOrphan = true
 		r.Leave(b)
 	}
 }
 
-// Resume renews a suspended term again.
-func (r *Renewer) Resume(now clock.Instant, b *Ballot, c *Cell) { r.collect(now, b, c, false) }
+// RestartRenewal renews a term again after StopRenewal or Detach.
+func (r *Renewer) RestartRenewal(now clock.Instant, b *Ballot, c *Cell) { r.collect(now, b, c, false) }
 
 // findOrAddCollector returns a collector for a term without a group (R7). The terms of a new collector have nearly equal
 // deadlines, because the records of one that ends would gain the others' time left. Only a settled term may gain the
@@ -267,6 +286,7 @@ func (r *Renewer) collect(now clock.Instant, b *Ballot, c *Cell, isSettled bool)
 	}
 	g.add(b)
 	r.observeTerm(g)
+	r.scheduleSuspension(b)
 	for member := range c.Members {
 		r.config.OnUnattached(b.Handle, member)
 	}
@@ -292,16 +312,17 @@ func (r *Renewer) CompleteRequest(now clock.Instant, b *Ballot, request *wire.En
 	}
 }
 
-// ObserveAccept counts member's KindAccept for b, whose request was sent at sentAt.
-func (r *Renewer) ObserveAccept(b *Ballot, member int, sentAt clock.Instant, answer *wire.Entry) {
+// ObserveAccept counts member's KindAccept for b in the reply with header.
+func (r *Renewer) ObserveAccept(b *Ballot, member int, header *wire.Header, answer *wire.Entry) {
 	g := b.group
 	if b.detachment != nil && answer.Group >= b.detachment.targetID {
 		b.ObserveDetached(member)
 	}
-	if g == nil || answer.Group != g.id || !g.addAcceptance(member, sentAt, answer) {
+	if g == nil || answer.Group != g.id || !g.addAcceptance(member, header, answer) {
 		return
 	}
-	if attached := b.Attached(); !attached.Has(member) {
+	// F7: the member may have made a new record after another owner's term.
+	if attached := b.Attached(); !attached.Has(member) && !b.isSuspended {
 		attached.Add(member)
 		g.setAttached(b, attached)
 	}
@@ -332,6 +353,7 @@ func (r *Renewer) ResetMembers(now clock.Instant, selectMembers func(*Cell) paxo
 		members := selectMembers(g.cell)
 		g.forgetMembers(members)
 		g.round.answered &^= members
+		r.markIfSuspended(g)
 		r.sendRound(now, g, r.stepLane, members)
 	}
 }
@@ -343,6 +365,7 @@ func (r *Renewer) AdoptConfigurations(now clock.Instant, changed map[*Cell]bool)
 		if changed[g.cell] {
 			g.adoptConfiguration()
 			g.round.answered = 0
+			r.markIfSuspended(g)
 			r.sendRound(now, g, r.stepLane, g.cell.AllMembers())
 		}
 	}

@@ -19,10 +19,12 @@ const maxMergedSize = maxGroupSize / 4
 const mergeTimePerTerm = 3 * time.Millisecond
 
 // ExpireDue passes the terms that have reached their deadline to CheckTerm, so that no later acceptance extends them (R2).
+// It then suspends those whose validity has ended (F6).
 func (r *Renewer) ExpireDue(now clock.Instant) {
 	for {
 		g, isDue := r.expiries.PopDue(now)
 		if !isDue {
+			r.suspendDue(now)
 			return
 		}
 		termCount := g.termCount
@@ -55,7 +57,7 @@ func (r *Renewer) CheckGroup(now clock.Instant, b *Ballot) {
 	if g != nil && g.needsCheck() {
 		r.checkTerms(now, g)
 	}
-	if g != nil && g == b.group && (g.hasOrphan || len(g.detachments) > 0) {
+	if g != nil && g == b.group && (g.hasOrphan || len(g.detachments) > 0) && !r.mustKeepTerms(now, g) {
 		r.Leave(b)
 		r.collect(now, b, g.cell, false)
 	}
@@ -73,6 +75,7 @@ func (r *Renewer) checkTerms(now clock.Instant, g *Group) {
 // first has used a quarter of its time left (S7). It returns when it must be called again.
 func (r *Renewer) Advance(now clock.Instant) clock.Instant {
 	r.ExpireDue(now)
+	r.reviewChangedGroups(now)
 	r.scheduleChanged(now)
 	if r.table.Tick(now) {
 		r.renewedAt = now
@@ -81,7 +84,7 @@ func (r *Renewer) Advance(now clock.Instant) clock.Instant {
 		r.renewedAt = now
 		r.renewGroups(now, r.stepLane, func(g *Group) bool { return !g.round.isSettled })
 	}
-	return min(r.table.sendPortProbes(now), r.table.FindNextTick(), r.steps.FindNext(), r.expiries.FindNext())
+	return min(r.table.sendPortProbes(now), r.table.FindNextTick(), r.steps.FindNext(), r.expiries.FindNext(), r.nextSuspensionAt)
 }
 
 func (r *Renewer) renewGroups(now clock.Instant, lane *channel.Lane, isSelected func(*Group) bool) {
@@ -128,6 +131,9 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 		r.checkTerms(now, g)
 	}
 	r.reviewDetachments(now, g)
+	if r.mustKeepTerms(now, g) {
+		return
+	}
 	isSmall := g.round.isSettled && g.termCount <= min(g.round.count, maxMergedSize)
 	shouldMerge := isSmall && !g.cell.isLatestCollector(g) && g.cell.groupCount > 1 && !r.table.IsLoaded(now) &&
 		r.mergedUntil < now.Add(r.table.Durations().RenewInterval)
@@ -230,6 +236,9 @@ func (g *Group) isSettled(durations paxoslease.Durations) bool {
 // hasTimeLeft reports whether the group with handle can wait for its next round.
 func (r *Renewer) hasTimeLeft(now clock.Instant, _ *channel.Peer, handle uint32) bool {
 	g := r.groups.Find(handle)
+	if g != nil && r.needsCoverageRound(now, g) {
+		return false
+	}
 	return g == nil || g.round.isSettled || g.earliestDeadline.Sub(now) >= timing.UrgentTimeLeft
 }
 
@@ -247,9 +256,9 @@ func (r *Renewer) encodeRenewal(now clock.Instant, peer *channel.Peer, handle ui
 	}
 }
 
-// HandleReply handles a KindGroupAccept or KindGroupRefuse from s, whose request was sent at sentAt.
-func (r *Renewer) HandleReply(s *Session, sentAt clock.Instant, answer *wire.Entry) {
-	g := r.groups.Find(answer.Handle)
+// HandleReply handles a KindGroupAccept or KindGroupRefuse from s in the reply with header.
+func (r *Renewer) HandleReply(s *Session, header *wire.Header, answer *wire.Entry) {
+	g, sentAt := r.groups.Find(answer.Handle), header.SentAt
 	if g == nil || g.id != answer.Group {
 		return
 	}
@@ -258,7 +267,7 @@ func (r *Renewer) HandleReply(s *Session, sentAt clock.Instant, answer *wire.Ent
 		return
 	}
 	if answer.Kind == wire.KindGroupAccept {
-		g.addAcceptance(member, sentAt, answer)
+		g.addAcceptance(member, header, answer)
 		r.markChanged(g)
 		r.repair(g, member)
 	} else if refusal := wire.Refusal(answer.Position); refusal == wire.RefusalStaleStamp || g.cell.MayPredateEpoch(sentAt) {
@@ -266,6 +275,7 @@ func (r *Renewer) HandleReply(s *Session, sentAt clock.Instant, answer *wire.Ent
 		return
 	} else if refusal == wire.RefusalUnknownGroup && answer.Value == g.support.GetInstance(member) {
 		g.forgetMembers(1 << member)
+		r.markIfSuspended(g)
 		r.repair(g, member)
 	}
 	if sentAt >= g.round.startedAt {

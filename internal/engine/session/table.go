@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -19,6 +20,7 @@ import (
 type Config struct {
 	// Channel must have no lanes yet, and must pass its headers to Table.CompleteHeader.
 	Channel  *channel.Channel
+	Liveness *liveness.Tracker
 	Map      *placement.Map
 	Location string
 	// Seed spreads the servers' ticks.
@@ -52,6 +54,8 @@ type Table struct {
 	// heardAt is the send time of the latest request that an acceptor has answered, or 0.
 	heardAt clock.Instant
 	reach   targetReach
+	// probeIndex rotates the acceptors of ProbeAcceptors.
+	probeIndex uint64
 }
 
 // NewTable returns a Table without sessions.
@@ -102,6 +106,9 @@ func (t *Table) VisitUsedMembers(visit func(*channel.Peer)) {
 		}
 	}
 }
+
+// IsInUse reports whether the server has a volume in any cell.
+func (t *Table) IsInUse() bool { return t.useCount > 0 }
 
 // IsLoaded reports whether the server takes part in a mass change. Terms then move only if they must.
 func (t *Table) IsLoaded(now clock.Instant) bool { return t.config.Channel.IsLoaded(now) }
@@ -205,6 +212,7 @@ func (t *Table) SetMap(now clock.Instant, clusterMap *placement.Map) map[*Cell]b
 // CompleteHeader implements channel.Config.CompleteHeader.
 func (t *Table) CompleteHeader(now clock.Instant, peer *channel.Peer, header *wire.Header) {
 	header.MapVersion, header.MapHash = t.clusterMap.Version, t.mapHash
+	header.Coverage = t.config.Liveness.SelectCoverage(now)
 	header.LacksTargetMajority = t.lacksTargetMajority(now)
 	s, isSession := peer.Context.(*Session)
 	if !isSession {
@@ -242,6 +250,9 @@ func (t *Table) Observe(now clock.Instant, header *wire.Header) *Session {
 	// Only a reply shows that a fetch can succeed. One that fails blocks the next for seconds.
 	if header.IsReply && header.MapVersion > t.clusterMap.Version && t.config.OnNewerMap != nil {
 		t.config.OnNewerMap(s.Peer.Address)
+	}
+	if header.IsReply {
+		t.config.Liveness.ObserveAcceptorReply(now, header)
 	}
 	if channel.IsPortProbeReply(header) {
 		s.observePortReply(header)

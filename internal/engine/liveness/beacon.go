@@ -1,0 +1,126 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+)
+
+// beaconSender selects the monitor, and exchanges beacons with it (F1).
+type beaconSender struct {
+	endpoint *wire.Endpoint
+	timeout  time.Duration
+	rackHash uint64
+	// candidates is in the order of preference, and has monitor.
+	candidates []*placement.Acceptor
+	monitor    *placement.Acceptor
+	// isRegistered tells that the monitor may have had a beacon since the last deregistration.
+	isRegistered bool
+	// gapEnd is the earliest send time of a beacon to monitor.
+	gapEnd clock.Instant
+	// dueAt is when the next periodic beacon leaves, or 0 before the first.
+	dueAt clock.Instant
+	// sentAt and wasIsolated describe the latest beacon.
+	sentAt      clock.Instant
+	wasIsolated bool
+	// unansweredSince is the send time of the first beacon after the latest answered one, or 0. unansweredCount counts them.
+	unansweredSince clock.Instant
+	unansweredCount int
+	// roundTrips holds the latest two, because one may include a pause.
+	roundTrips [2]time.Duration
+	sentCount  uint64
+}
+
+// adoptCandidates reports whether the monitor is still among candidates.
+func (b *beaconSender) adoptCandidates(candidates []*placement.Acceptor) bool {
+	b.candidates = candidates
+	return b.findMonitorIndex() >= 0
+}
+
+func (b *beaconSender) findMonitorIndex() int {
+	return slices.IndexFunc(b.candidates, func(candidate *placement.Acceptor) bool { return candidate.ID == b.monitor.ID })
+}
+
+// selectNextMonitor leaves a gap of one timeout, so that the former monitor's report falls into a lapse (F1).
+func (b *beaconSender) selectNextMonitor(now clock.Instant) {
+	b.deregister(now, wire.FlagNoOverload)
+	b.monitor = b.candidates[(b.findMonitorIndex()+1)%len(b.candidates)]
+	b.gapEnd = b.sentAt.Add(b.timeout)
+	b.unansweredSince = now
+}
+
+// deregister ends the beacons until the next call of sendIfDue.
+func (b *beaconSender) deregister(now clock.Instant, flags wire.Flags) {
+	if b.isRegistered {
+		b.sendEntry(wire.Header{Class: transport.ClassRenewal, SentAt: now}, &wire.Entry{Kind: wire.KindDeregister, Flags: flags})
+	}
+	b.isRegistered = false
+	b.reset()
+}
+
+// reset forgets the schedule and the unanswered beacons.
+func (b *beaconSender) reset() {
+	b.dueAt, b.unansweredSince, b.unansweredCount, b.roundTrips = 0, 0, 0, [2]time.Duration{}
+}
+
+func (b *beaconSender) sendEntry(header wire.Header, entry *wire.Entry) {
+	header.Layer, header.Receiver = wire.LayerLiveness, wire.NodeID(b.monitor.ID)
+	batch := b.endpoint.BeginRequest(b.monitor.Address, header)
+	batch.Append(entry)
+	batch.Finish()
+}
+
+// findSendTime returns when the next beacon is due. leaseDeadline is that of the liveness lease.
+func (b *beaconSender) findSendTime(isIsolated bool, leaseDeadline clock.Instant) clock.Instant {
+	sendAt := b.dueAt
+	if isIsolated != b.wasIsolated { // F11
+		sendAt = b.sentAt + 1
+	}
+	// Behind a queue, a repeat would only lengthen it.
+	isPathShort := min(b.roundTrips[0], b.roundTrips[1]) < timing.RepeatInterval/2
+	if repeatAt := b.sentAt.Add(timing.RepeatInterval); b.unansweredCount > 0 && isPathShort && repeatAt < leaseDeadline {
+		sendAt = min(sendAt, repeatAt)
+	}
+	return max(sendAt, b.gapEnd)
+}
+
+// send sends a beacon. Unanswered ones alternate between two UDP ports, which ECMP may route differently.
+func (b *beaconSender) send(now clock.Instant, isIsolated bool) {
+	header := wire.Header{Class: transport.ClassRenewal, SentAt: now}
+	if b.unansweredCount%2 == 1 {
+		header.Class = transport.ClassAcquisition
+	}
+	if isIsolated {
+		header.Coverage = wire.CoverageIsolated
+	}
+	b.sendEntry(header, &wire.Entry{Kind: wire.KindBeacon, Duration: b.timeout, Value: b.rackHash})
+	b.sentAt, b.wasIsolated, b.isRegistered = now, isIsolated, true
+	b.sentCount++
+	b.unansweredCount++
+	if b.unansweredSince == 0 {
+		b.unansweredSince = now
+	}
+	if now >= b.dueAt {
+		b.dueAt = now.Add(timing.BeaconPeriod)
+	}
+}
+
+// isFromMonitor reports whether header answers a beacon to the current monitor.
+func (b *beaconSender) isFromMonitor(header *wire.Header) bool {
+	return header.IsReply && header.FromAcceptor && wire.GetNodeID(header.Sender) == wire.NodeID(b.monitor.ID) && header.SentAt >= b.gapEnd
+}
+
+// observeReply handles the answer to the beacon that left at sentAt, which is later than all answered ones.
+func (b *beaconSender) observeReply(now, sentAt clock.Instant) {
+	b.roundTrips = [2]time.Duration{now.Sub(sentAt), b.roundTrips[0]}
+	if sentAt < b.sentAt {
+		b.unansweredSince = min(b.sentAt, sentAt.Add(timing.BeaconPeriod))
+	} else {
+		b.unansweredSince, b.unansweredCount = 0, 0
+	}
+}

@@ -1,0 +1,40 @@
+package liveness
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// maxIncidentCount is the number of incidents in quick succession that causes no hold-down. It allows for a dead
+// monitor whose successor is in the same dead rack.
+const maxIncidentCount = 3
+
+// overloadDetector decides when a hold-down begins, and how long it lasts (F13). It is a leaky bucket of incidents:
+// fallbacks, changes of the monitor, and late beacons.
+type overloadDetector struct {
+	random *rand.Rand
+	// emptyAt is when the bucket has leaked all incidents.
+	emptyAt clock.Instant
+	// backoff is the duration of the last hold-down before its jitter, which ended at heldDownUntil.
+	backoff       time.Duration
+	heldDownUntil clock.Instant
+}
+
+// recordIncident reports whether the bucket overflows.
+func (d *overloadDetector) recordIncident(now clock.Instant) bool {
+	d.emptyAt = max(d.emptyAt, now).Add(timing.OverloadWindow / maxIncidentCount)
+	return d.emptyAt.Sub(now) > timing.OverloadWindow
+}
+
+// beginHoldDown sets heldDownUntil. The duration doubles, unless the owner has been stable for as long as the last one.
+func (d *overloadDetector) beginHoldDown(now clock.Instant) {
+	if now.Sub(d.heldDownUntil) > d.backoff+timing.OverloadWindow {
+		d.backoff = 0
+	}
+	d.backoff = min(max(2*d.backoff, timing.MinHoldDown), timing.MaxHoldDown)
+	d.heldDownUntil = now.Add(d.backoff + time.Duration(d.random.Int64N(int64(d.backoff))))
+	d.emptyAt = 0
+}

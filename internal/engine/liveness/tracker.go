@@ -1,0 +1,244 @@
+package liveness
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// Listener applies a Tracker's decisions to the owner's terms and sessions.
+type Listener interface {
+	// OnLeaseEnded is called before a new Lease replaces one that has ended.
+	OnLeaseEnded(now clock.Instant)
+	// OnLeaseDeadline is called with every deadline of a Lease before the lease shows it.
+	OnLeaseDeadline(deadline clock.Instant)
+	// UpdateValidity is called when the result of ComputeValidity may have changed for any group.
+	UpdateValidity(now clock.Instant)
+	// RestoreCoverage is called when a renewal can give the groups coverage that earlier ones could not (F8).
+	RestoreCoverage(now clock.Instant)
+	// RevokeCoverage must call Coverage.Revoke(now) for every group, and send each member a request (F12).
+	RevokeCoverage(now clock.Instant)
+	// ProbeAcceptors must ask a few acceptors for a reply (F8).
+	ProbeAcceptors(now clock.Instant)
+}
+
+// Config describes a Tracker.
+type Config struct {
+	// Timeout is the failover timeout L. With 0, the Tracker stays in StateDisabled.
+	Timeout  time.Duration
+	Endpoint *wire.Endpoint
+	Map      *placement.Map
+	Location string
+	// Seed selects the monitor, and drives the jitter.
+	Seed     uint64
+	Listener Listener
+}
+
+// Tracker is the state machine of an owner's liveness lease.
+type Tracker struct {
+	config Config
+	state  State
+	// enteredAt is when state began.
+	enteredAt clock.Instant
+	isActive  bool
+	lease     atomic.Pointer[Lease]
+	// hasLease is set from the first reply until the owner stops its beacons. Only then is a lapse a risk.
+	hasLease bool
+	// riskSeenAt is the latest instant at which the owner was known to be at risk.
+	riskSeenAt clock.Instant
+	// nextProbeAt is the time of the next Listener.ProbeAcceptors in StateAtRisk.
+	nextProbeAt clock.Instant
+	// horizon bounds the revocable coverage that deadlines show. A deadline that a caller has read cannot be
+	// revoked, so a fallback lasts until horizon has passed (F12).
+	horizon   clock.Instant
+	revokedAt clock.Instant
+	beacons   beaconSender
+	overload  overloadDetector
+	status    Status
+}
+
+// NewTracker returns an inactive Tracker.
+func NewTracker(config Config) *Tracker {
+	t := &Tracker{config: config}
+	t.lease.Store(&Lease{lastLapse: clock.Never})
+	if config.Timeout > 0 {
+		t.state = StateMonitored
+		t.overload.random = rand.New(rand.NewPCG(config.Seed, 0)) //nolint:gosec // Simulations must be reproducible.
+		t.beacons = beaconSender{endpoint: config.Endpoint, timeout: config.Timeout, rackHash: wire.ComputeRackHash(config.Location)}
+		t.beacons.candidates = config.Map.ListMonitors(config.Location, config.Seed)
+		t.beacons.monitor = t.beacons.candidates[0]
+	}
+	return t
+}
+
+// GetState returns the state, which is never StateIdle.
+func (t *Tracker) GetState() State { return t.state }
+
+// IsEnabled reports whether the owner has a failover timeout.
+func (t *Tracker) IsEnabled() bool { return t.state != StateDisabled }
+
+// GetLease returns the current or the last liveness lease. It is safe for concurrent use.
+func (t *Tracker) GetLease() *Lease { return t.lease.Load() }
+
+// GetStatus returns a snapshot of the tracker.
+func (t *Tracker) GetStatus(now clock.Instant) Status {
+	if !t.IsEnabled() {
+		return Status{}
+	}
+	status := t.status
+	status.State, status.Monitor, status.Beacons = t.state, t.beacons.monitor.Name, t.beacons.sentCount
+	if !t.isActive {
+		status.State = StateIdle
+	}
+	if t.hasLapsed(now) {
+		status.Lapses++
+	}
+	return status
+}
+
+// SelectCoverage returns the coverage of a request that leaves at now (F4).
+func (t *Tracker) SelectCoverage(now clock.Instant) wire.Coverage {
+	switch {
+	case !t.IsEnabled():
+		return wire.CoveragePlain
+	case t.state.IsPlain():
+		return wire.CoverageFallback
+	case t.isIsolated(now):
+		return wire.CoverageIsolated
+	case t.revokedAt != 0:
+		return wire.CoverageRevoking
+	default:
+		return wire.CoverageMonitored
+	}
+}
+
+func (t *Tracker) hasLapsed(now clock.Instant) bool {
+	return t.hasLease && now >= t.GetLease().GetDeadline()
+}
+
+// isIsolated implements F11.
+func (t *Tracker) isIsolated(now clock.Instant) bool { return t.hasLapsed(now) && !t.state.IsPlain() }
+
+// findRiskStart returns the instant from which the owner is at risk unless a reply arrives (F8).
+func (t *Tracker) findRiskStart() clock.Instant {
+	start := clock.Never
+	if t.hasLease {
+		start = t.GetLease().GetDeadline()
+	}
+	if since := t.beacons.unansweredSince; since != 0 {
+		start = min(start, since.Add(t.config.Timeout/3))
+	}
+	return start
+}
+
+// SetMap keeps the monitor if clusterMap still lists it.
+func (t *Tracker) SetMap(now clock.Instant, clusterMap *placement.Map) {
+	t.config.Map = clusterMap
+	if t.IsEnabled() && !t.beacons.adoptCandidates(clusterMap.ListMonitors(t.config.Location, t.config.Seed)) {
+		t.changeMonitor(now)
+	}
+}
+
+// Deregister stops the beacons until the next Advance, and tells the monitor not to report the owner.
+func (t *Tracker) Deregister(now clock.Instant) {
+	t.beacons.deregister(now, wire.FlagNoOverload)
+	t.Pause(now)
+}
+
+// Pause stops the beacons until the next Advance. The monitor then reports the owner.
+func (t *Tracker) Pause(now clock.Instant) {
+	t.isActive = false
+	t.beacons.reset()
+	t.dropLease(now)
+}
+
+// Advance makes the transitions that are due, and sends the beacons. It returns when it must be called again.
+func (t *Tracker) Advance(now clock.Instant) clock.Instant {
+	if !t.IsEnabled() {
+		return clock.Never
+	}
+	t.isActive = true
+	if dueAt := t.beacons.dueAt; dueAt != 0 && now.Sub(dueAt) > timing.BeaconPeriod {
+		t.recordIncident(now)
+	}
+	if now >= t.findMonitorTimeout() {
+		t.changeMonitor(now)
+		t.recordIncident(now)
+	}
+	t.updateState(now)
+	if t.state == StateHoldDown {
+		return t.overload.heldDownUntil
+	}
+	isIsolated, leaseDeadline := t.isIsolated(now), t.GetLease().GetDeadline()
+	if now >= t.beacons.findSendTime(isIsolated, leaseDeadline) {
+		t.beacons.send(now, isIsolated)
+	}
+	// The beacons wake the caller often enough for the timeouts of a second or more.
+	next := t.beacons.findSendTime(isIsolated, leaseDeadline)
+	for _, instant := range [...]clock.Instant{t.findRiskStart(), leaseDeadline, t.nextProbeAt} {
+		if instant > now {
+			next = min(next, instant)
+		}
+	}
+	return next
+}
+
+// findMonitorTimeout returns when to select another monitor unless this one answers (F1).
+func (t *Tracker) findMonitorTimeout() clock.Instant {
+	since := max(t.beacons.unansweredSince, t.beacons.gapEnd)
+	switch {
+	case t.beacons.unansweredSince == 0:
+		return clock.Never
+	case t.state.IsPlain():
+		return max(since, t.enteredAt).Add(timing.MonitorTimeout)
+	default:
+		return since.Add(t.config.Map.Timing.LeaseDuration)
+	}
+}
+
+// Receive handles an authenticated datagram of wire.LayerLiveness.
+func (t *Tracker) Receive(now clock.Instant, message *wire.Message) {
+	if !t.isActive || !t.beacons.isRegistered || !t.beacons.isFromMonitor(&message.Header) {
+		return
+	}
+	if !message.Next() || message.Entry.Kind != wire.KindBeaconReply {
+		return
+	}
+	reportedLapse := wire.ConvertToInstant(message.Entry.Value)
+	deadline := paxoslease.ComputeSupport(message.SentAt, min(message.Entry.Duration, t.config.Timeout)) // F1
+	lease := t.GetLease()
+	if deadline <= max(now, lease.GetDeadline()) {
+		return
+	}
+	t.beacons.observeReply(now, message.SentAt)
+	switch {
+	case now >= lease.GetDeadline(): // F2: the lapse lasted until this arrival.
+		t.beginLease(now, max(now, reportedLapse), deadline)
+	case reportedLapse > lease.lastLapse: // F2: the owner's clock has stopped.
+		lease.deadline.Store(int64(now))
+		t.beginLease(now, max(now, reportedLapse), deadline)
+	default:
+		t.extendLease(lease, deadline)
+	}
+	if now.Sub(message.SentAt) > timing.BeaconPeriod {
+		t.recordIncident(now)
+	}
+}
+
+// ObserveAcceptorReply handles the header of any other reply from an acceptor. One in the owner's own rack does not
+// show that the owner can reach the cells, unless the monitor is there too (F8).
+func (t *Tracker) ObserveAcceptorReply(now clock.Instant, header *wire.Header) {
+	if t.state != StateAtRisk || header.SentAt < t.enteredAt {
+		return
+	}
+	sender, isKnown := t.config.Map.FindAcceptor(placement.MemberID(wire.GetNodeID(header.Sender)))
+	if isKnown && (sender.Location != t.config.Location || sender.Location == t.beacons.monitor.Location) && now >= t.findRiskStart() {
+		t.beginFallback(now)
+	}
+}

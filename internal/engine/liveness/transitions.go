@@ -1,0 +1,144 @@
+package liveness
+
+import (
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// updateState makes the transitions that depend on time and on risk.
+//
+//	Monitored <-> AtRisk -> Fallback -> Monitored
+//	any state -> HoldDown -> Rejoining -> Fallback
+func (t *Tracker) updateState(now clock.Instant) {
+	isAtRisk := now >= t.findRiskStart()
+	if isAtRisk || !t.hasLease {
+		t.riskSeenAt = now
+	}
+	isQuiet := now.Sub(t.riskSeenAt) >= timing.FallbackQuietPeriod
+	switch t.state {
+	case StateMonitored, StateAtRisk:
+		if isAtRisk {
+			t.probeAcceptors(now)
+		} else {
+			t.becomeMonitored(now)
+		}
+	case StateFallback:
+		// The horizon must pass within the quiet period, unless the risk returns.
+		if t.riskSeenAt == now {
+			t.extendHorizon(now)
+		} else if isQuiet && now >= t.horizon {
+			t.endFallback(now)
+		}
+	case StateHoldDown:
+		if now >= t.overload.heldDownUntil {
+			t.enter(now, StateRejoining)
+		}
+	case StateRejoining:
+		if isQuiet {
+			t.completeRejoin(now)
+		}
+	default:
+	}
+}
+
+func (t *Tracker) enter(now clock.Instant, state State) {
+	if t.state != state {
+		t.state, t.enteredAt, t.nextProbeAt = state, now, 0
+	}
+}
+
+func (t *Tracker) becomeMonitored(now clock.Instant) { t.enter(now, StateMonitored) }
+
+// probeAcceptors finds out whether the monitor or the owner is cut off. Only in the first case may requests become plain (F11).
+func (t *Tracker) probeAcceptors(now clock.Instant) {
+	t.enter(now, StateAtRisk)
+	if now >= t.nextProbeAt {
+		t.nextProbeAt = now.Add(timing.BeaconPeriod)
+		t.config.Listener.ProbeAcceptors(now)
+	}
+}
+
+// beginFallback implements F8.
+func (t *Tracker) beginFallback(now clock.Instant) {
+	t.status.Fallbacks++
+	t.enter(now, StateFallback)
+	t.riskSeenAt = now
+	t.extendHorizon(now)
+	t.config.Listener.RestoreCoverage(now)
+	t.recordIncident(now)
+}
+
+// extendHorizon keeps the deadlines at least as far ahead as a liveness lease would. It moves in large steps, because
+// each changes the validity of every group.
+func (t *Tracker) extendHorizon(now clock.Instant) {
+	if t.horizon.Sub(now) < t.config.Timeout {
+		t.horizon = now.Add(t.config.Timeout + timing.FallbackQuietPeriod/2)
+		t.config.Listener.UpdateValidity(now)
+	}
+}
+
+// endFallback implements F12.
+func (t *Tracker) endFallback(now clock.Instant) {
+	t.revokedAt = now
+	t.becomeMonitored(now)
+	t.config.Listener.RevokeCoverage(now)
+}
+
+// recordIncident counts evidence of overload. An owner that has just rejoined needs no more than one piece (F13).
+func (t *Tracker) recordIncident(now clock.Instant) {
+	if t.state != StateHoldDown && (t.overload.recordIncident(now) || t.state == StateRejoining) {
+		t.beginHoldDown(now)
+	}
+}
+
+// beginHoldDown implements F13. The owner's terms become those of an owner without a failover timeout.
+func (t *Tracker) beginHoldDown(now clock.Instant) {
+	t.status.HoldDowns++
+	t.enter(now, StateHoldDown)
+	t.overload.beginHoldDown(now)
+	t.beacons.deregister(now, 0)
+	t.dropLease(now)
+	t.horizon = clock.Never
+	t.config.Listener.UpdateValidity(now)
+	t.config.Listener.RestoreCoverage(now)
+}
+
+// completeRejoin waits, as a fallback, until the deadlines of the hold-down have passed.
+func (t *Tracker) completeRejoin(now clock.Instant) {
+	t.enter(now, StateFallback)
+	t.horizon = now.Add(t.config.Map.Timing.MaxLeaseDuration)
+}
+
+func (t *Tracker) changeMonitor(now clock.Instant) {
+	t.status.MonitorChanges++
+	t.beacons.selectNextMonitor(now)
+	if !t.isActive || t.state == StateHoldDown {
+		t.beacons.reset()
+	}
+}
+
+// beginLease ends a lapse (F2). Only acceptances that cover lastLapse count from now on.
+func (t *Tracker) beginLease(now, lastLapse, deadline clock.Instant) {
+	t.dropLease(now)
+	t.config.Listener.OnLeaseEnded(now)
+	lease := &Lease{epoch: t.GetLease().epoch + 1, lastLapse: lastLapse}
+	t.extendLease(lease, deadline)
+	t.lease.Store(lease)
+	t.riskSeenAt = now
+	t.config.Listener.UpdateValidity(now)
+	t.config.Listener.RestoreCoverage(now)
+}
+
+func (t *Tracker) extendLease(lease *Lease, deadline clock.Instant) {
+	t.hasLease = true
+	t.config.Listener.OnLeaseDeadline(deadline)
+	lease.deadline.Store(int64(deadline))
+}
+
+// dropLease stops expecting a liveness lease. The terms keep what the last one has given them.
+func (t *Tracker) dropLease(now clock.Instant) {
+	if t.hasLapsed(now) {
+		t.status.Lapses++
+	}
+	t.hasLease = false
+}

@@ -1,0 +1,305 @@
+package proposer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+)
+
+const (
+	failoverSeedCount = 16
+	maxFailoverTime   = 560 * time.Millisecond
+)
+
+// failoverPair is a holder and a standby of one volume, both with the default failover timeout.
+type failoverPair struct {
+	*testbed.Testbed
+	t               *testing.T
+	holder, standby *testbed.Server
+	held, waiting   *testbed.Claim
+}
+
+func enableFailover(config *clientengine.Config) {
+	config.FailoverTimeout = timing.DefaultFailoverTimeout
+}
+
+// runFailoverPairs runs test with several phases of the beacons and ticks.
+func runFailoverPairs(t *testing.T, test func(*failoverPair), configure ...func(*proposer.Claim)) {
+	t.Helper()
+	t.Parallel()
+	testbed.RunSeeds(t, failoverSeedCount, func(t *testing.T) {
+		p := &failoverPair{Testbed: testbed.New(t, 5, placement.Timing{}), t: t}
+		p.holder, p.standby = p.AddServer("holder", enableFailover), p.AddServer("standby", enableFailover)
+		p.held = p.holder.Hold(testbed.MakeVolume(1), configure...)
+		p.waiting = p.standby.Acquire(testbed.MakeVolume(1), configure...)
+		p.RunFor(6*time.Second + time.Duration(p.holder.Owner[0])*13*time.Millisecond)
+		test(p)
+	})
+}
+
+func (p *failoverPair) findMonitor() *testbed.Acceptor {
+	name := p.holder.GetStatus().Failover.Monitor
+	index := slices.IndexFunc(p.Map.Acceptors, func(a placement.Acceptor) bool { return a.Name == name })
+	return p.Acceptors[slices.IndexFunc(p.Acceptors, func(a *testbed.Acceptor) bool { return a.GetID() == p.Map.Acceptors[index].ID })]
+}
+
+func (p *failoverPair) expectTakeover(timeout time.Duration) {
+	p.t.Helper()
+	p.RunUntilTrue("the standby holds", timeout, p.waiting.IsHeld)
+}
+
+// expectUninterruptedTerm runs for duration, and fails if the holder's term is ever invalid.
+func (p *failoverPair) expectUninterruptedTerm(duration time.Duration) {
+	p.t.Helper()
+	for end := p.Now() + duration; p.Now() < end; p.RunFor(time.Millisecond) {
+		if !p.held.IsHeld() {
+			p.t.Fatalf("the term is invalid %s before the end of %s; status: %+v", end-p.Now(), duration, p.holder.GetStatus().Failover)
+		}
+	}
+}
+
+// suspendTerm cuts the holder off after its monitor has died, so that nobody reports it. It returns the partition.
+func (p *failoverPair) suspendTerm() *testbed.Rule {
+	p.t.Helper()
+	p.findMonitor().Stop()
+	partition := p.Block(testbed.MatchNode(p.holder))
+	p.RunFor(time.Second)
+	if status := p.holder.GetStatus(); p.held.IsHeld() || status.SuspendedCount != status.HeldCount || p.held.EndReason != 0 {
+		p.t.Fatalf("expected a suspended term; status: %+v", status)
+	}
+	return partition
+}
+
+func TestFailoverAfterFault(t *testing.T) {
+	for name, injectFault := range map[string]func(*failoverPair){
+		"crash":         func(p *failoverPair) { p.holder.Stop() },
+		"pause":         func(p *failoverPair) { p.holder.Host().Pause(false) },
+		"partition":     func(p *failoverPair) { p.Block(testbed.MatchNode(p.holder)) },
+		"transmit only": func(p *failoverPair) { p.Block(testbed.MatchTo(p.holder)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFailoverPairs(t, func(p *failoverPair) {
+				injectFault(p)
+				p.expectTakeover(maxFailoverTime)
+			})
+		})
+	}
+}
+
+func TestFailoverRightAfterFirstGrant(t *testing.T) {
+	t.Parallel()
+	b := testbed.New(t, 5, placement.Timing{})
+	holder := b.AddServer("holder", enableFailover)
+	holder.Hold(testbed.MakeVolume(1))
+	waiting := b.AddServer("standby", enableFailover).Acquire(testbed.MakeVolume(1))
+	b.RunFor(50 * time.Millisecond)
+	holder.Stop()
+	b.RunUntilTrue("the standby holds", maxFailoverTime, waiting.IsHeld)
+}
+
+func TestRecurringShortFaultsSuspendNoTerm(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		for range 4 {
+			p.holder.Host().Pause(false)
+			p.expectUninterruptedTerm(300 * time.Millisecond)
+			p.holder.Host().Resume()
+			p.expectUninterruptedTerm(4017 * time.Millisecond)
+			partition := p.Block(testbed.MatchNode(p.holder))
+			p.expectUninterruptedTerm(300 * time.Millisecond)
+			partition.Remove()
+			p.expectUninterruptedTerm(4017 * time.Millisecond)
+		}
+		p.holder.Stop()
+		p.expectTakeover(maxFailoverTime)
+	})
+}
+
+func TestDeadPathOfBeaconsCausesNoFallback(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		p.Block(testbed.MatchTo(p.findMonitor()), func(packet testbed.Packet) bool { return packet.Class == transport.ClassRenewal })
+		p.expectUninterruptedTerm(5 * time.Second)
+		if status := p.holder.GetStatus().Failover; status.Fallbacks+status.Lapses != 0 {
+			p.t.Errorf("expected no fallback and no lapse; status: %+v", status)
+		}
+	})
+}
+
+func TestDeadMonitorSuspendsNoTermAndFastFailoverReturns(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		p.findMonitor().Stop()
+		p.expectUninterruptedTerm(3500 * time.Millisecond)
+		if status := p.holder.GetStatus().Failover; status.State != liveness.StateMonitored || status.Fallbacks != 1 || status.MonitorChanges != 1 {
+			p.t.Errorf("expected one fallback and one change of the monitor; status: %+v", status)
+		}
+		p.holder.Stop()
+		p.expectTakeover(time.Second)
+	})
+}
+
+// A deadline may have been passed to another process, so F12 must not revoke coverage below it.
+func TestEveryShownDeadlinePrecedesTakeover(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		beacons := p.Block(testbed.MatchFrom(p.holder), testbed.MatchKind(wire.KindBeacon))
+		var latest time.Duration
+		for elapsed := time.Duration(0); elapsed < 600*time.Millisecond || p.holder.GetStatus().Failover.State.IsPlain(); elapsed += time.Millisecond {
+			if elapsed == 600*time.Millisecond {
+				beacons.Remove()
+			}
+			p.RunFor(time.Millisecond)
+			if p.held.GetReferenceDeadline() < latest {
+				p.t.Fatalf("the deadline has decreased from %s to %s", latest, p.held.GetReferenceDeadline())
+			}
+			latest = p.held.GetReferenceDeadline()
+		}
+		p.RunFor(time.Millisecond)
+		p.holder.Host().Pause(false)
+		p.expectTakeover(maxFailoverTime)
+		if p.waiting.GrantedAt < latest {
+			p.t.Errorf("the standby was granted the lease at %s, before the deadline %s", p.waiting.GrantedAt, latest)
+		}
+	})
+}
+
+func TestStallOfMostAcceptorsEndsNoTerm(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		stalled := p.Acceptors[:3+p.holder.Owner[1]%3]
+		for _, a := range stalled {
+			a.Host().Pause(false)
+		}
+		p.RunFor(4 * time.Second)
+		for _, a := range stalled {
+			a.Host().Resume()
+		}
+		p.RunUntilTrue("the term is valid", 300*time.Millisecond, p.held.IsHeld)
+		p.expectUninterruptedTerm(12 * time.Second)
+	})
+}
+
+func TestSuspendedTermResumes(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		partition := p.suspendTerm()
+		p.RunFor(2 * time.Second)
+		partition.Remove()
+		p.RunUntilTrue("the term is valid", 500*time.Millisecond, p.held.IsHeld)
+		p.expectUninterruptedTerm(12 * time.Second)
+		if counters := p.holder.GetStatus().Counters; counters.Suspensions != 1 || counters.Resumptions != 1 {
+			p.t.Errorf("got %d suspensions and %d resumptions, expected one each", counters.Suspensions, counters.Resumptions)
+		}
+	})
+}
+
+func TestTermEndsAfterEarlyExpiry(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		partition := p.Block(testbed.MatchNode(p.holder))
+		p.expectTakeover(maxFailoverTime)
+		p.waiting.Release()
+		p.RunFor(time.Second)
+		requests := p.Capture(testbed.MatchFrom(p.holder), testbed.MatchKind(wire.KindRenew, wire.KindPropose))
+		partition.Remove()
+		p.RunUntilTrue("the term has ended", 500*time.Millisecond, func() bool { return p.held.IsHeld() || p.held.EndReason != 0 })
+		if p.held.EndReason != proposer.EndExpired || len(requests.Packets) > 0 {
+			p.t.Errorf("got EndReason %d after %d single requests, expected EndExpired after none", p.held.EndReason, len(requests.Packets))
+		}
+		p.holder.Hold(testbed.MakeVolume(1))
+	})
+}
+
+func TestReleaseOfSuspendedTerm(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		partition := p.suspendTerm()
+		p.held.Release()
+		p.RunFor(time.Millisecond)
+		partition.Remove()
+		p.expectTakeover(time.Second)
+		if p.held.EndReason != proposer.EndReleased || p.holder.GetStatus().SuspendedCount != 0 {
+			p.t.Errorf("got EndReason %d and status %+v, expected EndReleased and no suspended term", p.held.EndReason, p.holder.GetStatus())
+		}
+	})
+}
+
+func TestPublicationWaitsForResumption(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		partition := p.suspendTerm()
+		renewals := p.Capture(testbed.MatchFrom(p.holder), testbed.MatchKind(wire.KindRenew))
+		var results []error
+		p.holder.Submit(func(now clock.Instant) {
+			generation := paxoslease.Generation{Token: p.held.Token(), Sequence: 1, IsSet: true}
+			p.holder.Engine.PublishGeneration(now, &p.held.Claim, generation, func(_ clock.Instant, err error) { results = append(results, err) })
+		})
+		p.RunFor(time.Second)
+		if len(results)+len(renewals.Packets) > 0 {
+			p.t.Fatalf("a suspended term has sent %d renewals, and has the results %v", len(renewals.Packets), results)
+		}
+		partition.Remove()
+		p.RunUntilTrue("the generation is published", time.Second, func() bool { return slices.Equal(results, []error{nil}) })
+	}, func(claim *proposer.Claim) {
+		claim.Replica = &proposer.Replica{Candidate: paxoslease.Candidate{Generation: paxoslease.Generation{IsSet: true}, IsSoleCopy: true}}
+	})
+}
+
+func TestAbandonedTermMovesWithoutMonitor(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		p.Block(testbed.MatchKind(wire.KindBeacon))
+		other := p.holder.Hold(testbed.MakeVolume(2))
+		p.RunFor(12 * time.Second)
+		p.held.Abandon()
+		p.expectTakeover(15 * time.Second)
+		if !other.IsHeld() {
+			p.t.Error("the other term of the holder is invalid")
+		}
+	})
+}
+
+func TestHoldDownGivesPlainTermsAndEnds(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		blocked := p.Block(testbed.MatchKind(wire.KindBeacon))
+		for p.holder.GetStatus().Failover.State != liveness.StateHoldDown {
+			p.expectUninterruptedTerm(10 * time.Millisecond)
+		}
+		blocked.Remove()
+		beacons := p.Capture(testbed.MatchFrom(p.holder), testbed.MatchKind(wire.KindBeacon))
+		p.holder.Host().Pause(false)
+		p.expectUninterruptedTerm(3 * time.Second)
+		p.holder.Host().Resume()
+		p.expectUninterruptedTerm(time.Second)
+		if len(beacons.Packets) > 0 {
+			p.t.Errorf("got %d beacons during the hold-down", len(beacons.Packets))
+		}
+		p.expectUninterruptedTerm(20 * time.Second)
+		p.holder.Stop()
+		p.expectTakeover(maxFailoverTime)
+	})
+}
+
+func TestHungApplicationFailsOver(t *testing.T) {
+	t.Parallel()
+	b := testbed.New(t, 5, placement.Timing{})
+	b.AddServer("holder", enableFailover, func(config *clientengine.Config) { config.KeepAliveTimeout = time.Second }).Hold(testbed.MakeVolume(1))
+	waiting := b.AddServer("standby").Acquire(testbed.MakeVolume(1))
+	b.RunUntilTrue("the standby holds", time.Second+maxFailoverTime, waiting.IsHeld)
+}
+
+func TestServerWithoutVolumesSendsNoBeacons(t *testing.T) {
+	t.Parallel()
+	b := testbed.New(t, 5, placement.Timing{})
+	server := b.AddServer("server", enableFailover)
+	server.Hold(testbed.MakeVolume(1)).Release()
+	b.RunFor(time.Second)
+	beacons := b.Capture(testbed.MatchKind(wire.KindBeacon))
+	b.RunFor(time.Minute)
+	if status := server.GetStatus().Failover; len(beacons.Packets) > 0 || status.State != liveness.StateIdle || status.Lapses != 0 {
+		t.Errorf("got %d beacons and status %+v, expected an idle server without lapses", len(beacons.Packets), status)
+	}
+	server.Hold(testbed.MakeVolume(1))
+}

@@ -1,0 +1,218 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// IsSuspended reports whether the Renewer has found the term of b suspended, and not yet resumed (F6).
+func (b *Ballot) IsSuspended() bool { return b.isSuspended }
+
+// IsLost reports whether the term of b is invalid at now, and is not attached at a majority, so that it cannot resume (F7).
+func (b *Ballot) IsLost(now clock.Instant) bool {
+	return now >= b.deadline.GetValidUntil() && (b.group == nil || !b.group.cell.Quorum.HasMajority(b.Attached()))
+}
+
+func (g *Group) describeSupport(a *attachment) liveness.Support {
+	return liveness.Support{Quorum: g.cell.Quorum, Attached: a.members, Group: &g.support, Coverage: &g.coverage}
+}
+
+// updateValidity publishes the result of F6 for the terms of a.
+func (r *Renewer) updateValidity(g *Group, a *attachment) {
+	current := a.validity.Load()
+	if current == nil {
+		return
+	}
+	validity := current.Merge(r.liveness.ComputeValidity(g.describeSupport(a)))
+	if validity == *current {
+		return
+	}
+	if validity.Lease != current.Lease || validity.FixedUntil != current.FixedUntil {
+		r.ValidityRevision++
+	}
+	if r.config.OnValidity != nil && a.ballotCount > 0 {
+		for _, b := range g.ballots {
+			if b.attachment == a && b.deadline != nil {
+				r.config.OnValidity(b.Handle, b.deadline.GetValidity().Merge(validity))
+			}
+		}
+	}
+	a.validity.Store(new(validity))
+}
+
+// UpdateValidity implements liveness.Listener.
+func (r *Renewer) UpdateValidity(now clock.Instant) {
+	for g := range r.groups.All {
+		for _, a := range g.attachments {
+			r.updateValidity(g, a)
+		}
+	}
+	r.reviewSuspensions(now)
+}
+
+// RestoreCoverage implements liveness.Listener.
+func (r *Renewer) RestoreCoverage(now clock.Instant) {
+	r.coverageRequest++
+	for g := range r.groups.All {
+		r.markChanged(g)
+	}
+	if r.suspendedCount > 0 {
+		r.table.retryTimedOutPeers()
+	}
+}
+
+// RevokeCoverage implements liveness.Listener.
+func (r *Renewer) RevokeCoverage(now clock.Instant) {
+	for g := range r.groups.All {
+		g.coverage.Revoke(now)
+	}
+	r.table.sendHeartbeats()
+}
+
+// CountSuspendedTerms returns the number of terms that are suspended.
+func (r *Renewer) CountSuspendedTerms() int { return r.suspendedCount }
+
+// scheduleSuspension must be called for a term that has begun or joined a group.
+func (r *Renewer) scheduleSuspension(b *Ballot) {
+	if r.liveness.IsEnabled() {
+		r.nextSuspensionAt = min(r.nextSuspensionAt, b.deadline.GetValidUntil())
+	}
+}
+
+// markIfSuspended must be called after g has lost attachments, because a suspended term may then be lost.
+func (r *Renewer) markIfSuspended(g *Group) {
+	if g.suspendedCount > 0 {
+		r.markChanged(g)
+	}
+}
+
+// suspendDue suspends the terms whose validity has ended, so that F7 applies to them.
+func (r *Renewer) suspendDue(now clock.Instant) {
+	if now >= r.nextSuspensionAt {
+		r.reviewSuspensions(now)
+	}
+}
+
+// reviewSuspensions suspends, resumes and ends the terms of all groups.
+func (r *Renewer) reviewSuspensions(now clock.Instant) {
+	r.nextSuspensionAt = clock.Never
+	for g := range r.groups.All {
+		r.reviewGroupSuspensions(now, g)
+	}
+}
+
+// reviewGroupSuspensions reads each term only if the attachments do not show that all are valid.
+func (r *Renewer) reviewGroupSuspensions(now clock.Instant, g *Group) {
+	earliest := clock.Never
+	for _, a := range g.attachments {
+		if a.ballotCount > 0 {
+			earliest = min(earliest, a.validity.Load().GetDeadline())
+		}
+	}
+	if earliest <= now || g.suspendedCount > 0 {
+		earliest = clock.Never
+		for _, b := range slices.Backward(g.ballots) {
+			if b.deadline != nil {
+				earliest = min(earliest, r.reviewSuspension(now, b))
+			}
+		}
+	}
+	r.nextSuspensionAt = min(r.nextSuspensionAt, earliest)
+}
+
+// reviewSuspension returns when the term of b would next be suspended.
+func (r *Renewer) reviewSuspension(now clock.Instant, b *Ballot) clock.Instant {
+	validUntil := b.deadline.GetValidUntil()
+	if now < validUntil {
+		if b.isSuspended {
+			r.resumeTerm(now, b)
+		}
+		return validUntil
+	}
+	if !b.isSuspended {
+		r.suspendTerm(b)
+	}
+	if b.IsLost(now) {
+		r.config.CheckTerm(now, b.Handle)
+	}
+	return clock.Never
+}
+
+func (r *Renewer) suspendTerm(b *Ballot) {
+	r.Counters.Suspensions++
+	r.setSuspended(b, true)
+	r.markChanged(b.group)
+	r.config.OnSuspended(b.Handle)
+}
+
+// resumeTerm also sends the requests that F7 has withheld.
+func (r *Renewer) resumeTerm(now clock.Instant, b *Ballot) {
+	r.Counters.Resumptions++
+	r.ValidityRevision++
+	r.setSuspended(b, false)
+	for member := range b.group.cell.Members {
+		if !b.Attached().Has(member) {
+			r.config.OnUnattached(b.Handle, member)
+		}
+	}
+	r.config.OnResumed(now, b.Handle)
+}
+
+func (r *Renewer) setSuspended(b *Ballot, isSuspended bool) {
+	change := -1
+	if isSuspended {
+		change = 1
+	}
+	b.isSuspended = isSuspended
+	b.group.suspendedCount += change
+	r.suspendedCount += change
+}
+
+// lacksCoverage reports whether a term of g is suspended, or would become so within margin because the owner cannot
+// rely on its liveness lease.
+func (r *Renewer) lacksCoverage(now clock.Instant, g *Group, margin time.Duration) bool {
+	if state := r.liveness.GetState(); g.suspendedCount > 0 || state <= liveness.StateMonitored {
+		return g.suspendedCount > 0
+	}
+	return slices.ContainsFunc(g.attachments, func(a *attachment) bool {
+		return a.ballotCount > 0 && g.describeSupport(a).ComputeCoveredUntil() < min(clock.Instant(a.deadline.Load()), now.Add(margin))
+	})
+}
+
+// needsCoverageRound reports whether g cannot wait for the next tick's replies (F8).
+func (r *Renewer) needsCoverageRound(now clock.Instant, g *Group) bool {
+	return r.liveness.GetState() != liveness.StateAtRisk && r.lacksCoverage(now, g, r.table.ticks.interval+timing.MaxRoundTrip)
+}
+
+// mustKeepTerms reports whether a move would discard the attachments that a term needs to resume (F7).
+func (r *Renewer) mustKeepTerms(now clock.Instant, g *Group) bool {
+	return r.lacksCoverage(now, g, timing.MaxRoundTrip)
+}
+
+// reviewChangedGroups resumes the terms that have been renewed, and renews the groups that lack coverage, each at most
+// once per RestoreCoverage (F8).
+func (r *Renewer) reviewChangedGroups(now clock.Instant) {
+	if !r.liveness.IsEnabled() {
+		return
+	}
+	for index := 0; index < len(r.changed); index++ { // The loop can append.
+		g := r.changed[index]
+		if g.suspendedCount > 0 {
+			r.reviewGroupSuspensions(now, g)
+		}
+		if g.termCount > 0 && g.servedCoverageRequest != r.coverageRequest && r.needsCoverageRound(now, g) {
+			g.servedCoverageRequest = r.coverageRequest
+			r.reorganize(now, g)
+			r.beginRound(now, g)
+			r.sendRound(now, g, r.tickLane, g.cell.AllMembers())
+		}
+	}
+	// An early review saves the wake-up at a deadline that a beacon has already extended.
+	if r.nextSuspensionAt < min(now.Add(2*timing.BeaconPeriod), r.liveness.GetLease().GetDeadline()) {
+		r.reviewSuspensions(now)
+	}
+}

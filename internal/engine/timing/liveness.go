@@ -1,0 +1,24 @@
+package timing
+
+import "time"
+
+// An owner's side of fast failover. The failover timeout L is a setting of each owner.
+const (
+	// DefaultFailoverTimeout exceeds a pause of 300 ms plus BeaconPeriod and a repeat (F1).
+	DefaultFailoverTimeout = 450 * time.Millisecond
+	// MinFailoverTimeout leaves a fallback the time to complete before the liveness lease ends (F8).
+	MinFailoverTimeout = 300 * time.Millisecond
+	// MaxFailoverTimeout is half a default lease. A longer timeout gains nothing over plain terms.
+	MaxFailoverTimeout = 5 * time.Second
+	// BeaconPeriod separates an owner's beacons (F1).
+	BeaconPeriod = 100 * time.Millisecond
+	// MonitorTimeout is how long a monitor may be unresponsive while other acceptors answer (F1).
+	MonitorTimeout = time.Second
+	// FallbackQuietPeriod is the time without risk that ends a fallback, so that a flapping path causes only one (F8).
+	FallbackQuietPeriod = time.Second
+	// MinHoldDown and MaxHoldDown bound a hold-down before its jitter, which adds up to as much again (F13).
+	MinHoldDown = 5 * time.Second
+	MaxHoldDown = 80 * time.Second
+	// OverloadWindow is the time in which an owner forgets the full evidence for a hold-down (F13).
+	OverloadWindow = 10 * time.Second
+)
