@@ -231,7 +231,7 @@ func TestRemovingGenerationRuleFailsTrace(t *testing.T) {
 		{"G3 stale waiters stay", "acceptor", "w.kind != waiterBlocked &&", "false &&", "StaleReplicaIsRefused"},
 		{"G3 one knowing member suffices", "proposer", "now < v.ballot.ComputeOldSetSupport(r.knowing)", "r.knowing != 0", "MemberThatMissedAdvanceIsNoSufficientSource"},
 		{"G4 an earlier answer counts", "proposer", " || v.counter != question.Counter", "", "RecoveryNeedsFlagOrCurrentAnswer"},
-		{"G5 no restart wait", "proposer", " && a.sentAt >= v.claim.Replica.forceAt", "", "OverrideWaitsAndExceedsEveryGeneration"},
+		{"G5 no restart wait", "proposer", " && a.header.SentAt >= v.claim.Replica.forceAt", "", "OverrideWaitsAndExceedsEveryGeneration"},
 		{"G5 a majority suffices", "proposer", " || surveyed|v.cell.FindSilentMembers() != v.cell.AllMembers()", "", "OverrideWaitsAndExceedsEveryGeneration"},
 	} {
 		mutants = append(mutants, mutation.Mutant{

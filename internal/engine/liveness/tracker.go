@@ -21,7 +21,7 @@ type Listener interface {
 	// UpdateValidity is called when the result of ComputeValidity may have changed for any group.
 	UpdateValidity(now clock.Instant)
 	// RestoreCoverage is called when a renewal can give the groups coverage that earlier ones could not (F8).
-	RestoreCoverage(now clock.Instant)
+	RestoreCoverage()
 	// RevokeCoverage must call Coverage.Revoke(now) for every group, and send each member a request (F12).
 	RevokeCoverage(now clock.Instant)
 	// ProbeAcceptors must ask a few acceptors for a reply (F8).

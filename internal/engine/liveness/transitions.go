@@ -64,7 +64,7 @@ func (t *Tracker) beginFallback(now clock.Instant) {
 	t.enter(now, StateFallback)
 	t.riskSeenAt = now
 	t.extendHorizon(now)
-	t.config.Listener.RestoreCoverage(now)
+	t.config.Listener.RestoreCoverage()
 	t.recordIncident(now)
 }
 
@@ -100,7 +100,7 @@ func (t *Tracker) beginHoldDown(now clock.Instant) {
 	t.dropLease(now)
 	t.horizon = clock.Never
 	t.config.Listener.UpdateValidity(now)
-	t.config.Listener.RestoreCoverage(now)
+	t.config.Listener.RestoreCoverage()
 }
 
 // completeRejoin waits, as a fallback, until the deadlines of the hold-down have passed.
@@ -126,7 +126,7 @@ func (t *Tracker) beginLease(now, lastLapse, deadline clock.Instant) {
 	t.lease.Store(lease)
 	t.riskSeenAt = now
 	t.config.Listener.UpdateValidity(now)
-	t.config.Listener.RestoreCoverage(now)
+	t.config.Listener.RestoreCoverage()
 }
 
 func (t *Tracker) extendLease(lease *Lease, deadline clock.Instant) {

@@ -131,7 +131,7 @@ func (f *failover) OnLeaseDeadline(deadline clock.Instant) {
 	}
 }
 
-func (f *failover) UpdateValidity(now clock.Instant)  { f.proposer.renewer.UpdateValidity(now) }
-func (f *failover) RestoreCoverage(now clock.Instant) { f.proposer.renewer.RestoreCoverage(now) }
-func (f *failover) RevokeCoverage(now clock.Instant)  { f.proposer.renewer.RevokeCoverage(now) }
-func (f *failover) ProbeAcceptors(now clock.Instant)  { f.proposer.sessions.ProbeAcceptors(now) }
+func (f *failover) UpdateValidity(now clock.Instant) { f.proposer.renewer.UpdateValidity(now) }
+func (f *failover) RestoreCoverage()                 { f.proposer.renewer.RestoreCoverage() }
+func (f *failover) RevokeCoverage(now clock.Instant) { f.proposer.renewer.RevokeCoverage(now) }
+func (f *failover) ProbeAcceptors(now clock.Instant) { f.proposer.sessions.ProbeAcceptors(now) }

@@ -55,7 +55,7 @@ func (r *Renewer) UpdateValidity(now clock.Instant) {
 }
 
 // RestoreCoverage implements liveness.Listener.
-func (r *Renewer) RestoreCoverage(now clock.Instant) {
+func (r *Renewer) RestoreCoverage() {
 	r.coverageRequest++
 	for g := range r.groups.All {
 		r.markChanged(g)
@@ -199,8 +199,7 @@ func (r *Renewer) reviewChangedGroups(now clock.Instant) {
 	if !r.liveness.IsEnabled() {
 		return
 	}
-	for index := 0; index < len(r.changed); index++ { // The loop can append.
-		g := r.changed[index]
+	for _, g := range r.changed {
 		if g.suspendedCount > 0 {
 			r.reviewGroupSuspensions(now, g)
 		}
