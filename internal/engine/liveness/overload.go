@@ -18,6 +18,8 @@ type overloadDetector struct {
 	random *rand.Rand
 	// emptyAt is when the bucket has leaked all incidents.
 	emptyAt clock.Instant
+	// episodeEnd is until when further incidents are taken for symptoms of the last one.
+	episodeEnd clock.Instant
 	// backoff is the duration of the last hold-down before its jitter, which ended at heldDownUntil.
 	backoff       time.Duration
 	heldDownUntil clock.Instant
@@ -25,6 +27,10 @@ type overloadDetector struct {
 
 // recordIncident reports whether the bucket overflows.
 func (d *overloadDetector) recordIncident(now clock.Instant) bool {
+	if now < d.episodeEnd {
+		return false
+	}
+	d.episodeEnd = now.Add(timing.IncidentDuration)
 	d.emptyAt = max(d.emptyAt, now).Add(timing.OverloadWindow / maxIncidentCount)
 	return d.emptyAt.Sub(now) > timing.OverloadWindow
 }

@@ -19,6 +19,8 @@ const (
 	// MinHoldDown and MaxHoldDown bound a hold-down before its jitter, which adds up to as much again (F13).
 	MinHoldDown = 5 * time.Second
 	MaxHoldDown = 80 * time.Second
+	// IncidentDuration covers the symptoms of one short pause, so that they count once towards a hold-down (F13).
+	IncidentDuration = 400 * time.Millisecond
 	// OverloadWindow is the time in which an owner forgets the full evidence for a hold-down (F13).
 	OverloadWindow = 10 * time.Second
 )
