@@ -303,3 +303,12 @@ func TestServerWithoutVolumesSendsNoBeacons(t *testing.T) {
 	}
 	server.Hold(testbed.MakeVolume(1))
 }
+
+func TestIsValidDoesNotAllocate(t *testing.T) {
+	b := testbed.New(t, 5, placement.Timing{})
+	server := b.AddServer("server", enableFailover)
+	claim, now := server.Hold(testbed.MakeVolume(1)), server.Host().Now()
+	if count := testing.AllocsPerRun(100, func() { _, _, _ = claim.IsValid(now), claim.Deadline(), claim.GetValidity() }); count != 0 {
+		t.Errorf("got %v allocations per run, expected 0", count)
+	}
+}

@@ -1,0 +1,108 @@
+package volease_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+)
+
+// withFailover opts in, and passes the client's datagrams through filter.
+func withFailover(filter *faultFilter) func(*volease.Config) {
+	return func(config *volease.Config) {
+		config.FailoverTimeout, config.Harness = volease.DefaultFailoverTimeout, &volease.Harness{}
+		config.Harness.Filter = filter
+	}
+}
+
+func (f *fixture) acquireValid(client *volease.Client) *volease.Lease {
+	f.t.Helper()
+	lease := f.acquire(client)
+	f.requireError("WaitUntilValid", lease.WaitUntilValid(f.ctx), nil)
+	return lease
+}
+
+func TestOpenValidatesFailoverTimeout(t *testing.T) {
+	f := newParallelFixture(t)
+	for _, timeout := range []time.Duration{-time.Second, 450, 299 * time.Millisecond, 6 * time.Second} {
+		config := f.NewConfig("c")
+		config.FailoverTimeout = timeout
+		expected := fmt.Sprintf("volease: FailoverTimeout is %s; expected 0, or 300ms to 5s", timeout)
+		if _, err := volease.Open(config); err == nil || err.Error() != expected {
+			t.Errorf("Open returned error %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestSuspendedLeaseResumes(t *testing.T) {
+	f := newParallelFixture(t)
+	filter := &faultFilter{}
+	client := f.openClient("c", withFailover(filter))
+	lease := f.acquireValid(client)
+	resume := f.suspendLease(filter, client, lease)
+
+	ctx, cancel := context.WithTimeout(f.ctx, 10*time.Millisecond)
+	defer cancel()
+	f.requireError("WaitUntilValid during the suspension", lease.WaitUntilValid(ctx), context.DeadlineExceeded)
+	leases, err := client.ListLeases(f.ctx)
+	if !lease.IsHeld() || lease.TimeLeft() != 0 || lease.Deadline() > client.Now() || lease.Expiry() < client.Now() || len(leases) != 1 {
+		t.Fatalf("IsHeld() = %t, TimeLeft() = %s, and ListLeases returned %d leases and error %v", lease.IsHeld(), lease.TimeLeft(), len(leases), err)
+	}
+	before, changed := client.Liveness()
+	resume()
+	f.requireError("WaitUntilValid", lease.WaitUntilValid(f.ctx), nil)
+	<-changed
+	f.waitUntil("the lease has the new epoch", func() bool {
+		liveness, _ := client.Liveness()
+		return liveness.Epoch > before.Epoch && liveness.Revision > before.Revision && lease.Validity().Epoch == liveness.Epoch
+	})
+	if counters := client.Stats().Counters; counters.Suspensions == 0 || counters.Resumptions == 0 {
+		t.Errorf("got %d suspensions and %d resumptions, expected at least one each", counters.Suspensions, counters.Resumptions)
+	}
+}
+
+func TestWaitUntilValidReturnsEndOfSuspendedLease(t *testing.T) {
+	f := newParallelFixture(t)
+	filter := &faultFilter{}
+	client := f.openClient("c", withFailover(filter))
+	lease := f.acquireValid(client)
+	f.suspendLease(filter, client, lease)
+	lease.StartRelease()
+	f.requireError("WaitUntilValid", lease.WaitUntilValid(f.ctx), volease.ErrReleased)
+}
+
+// suspendLease cuts client off without an early expiry, and returns a function that ends the partition.
+func (f *fixture) suspendLease(filter *faultFilter, client *volease.Client, lease *volease.Lease) (resume func()) {
+	f.t.Helper()
+	f.waitUntil("the lease rests on the liveness lease, and can outlast a suspension", func() bool {
+		return lease.Expiry().Sub(client.Now()) > leaseDuration*3/4 && lease.Validity().FixedUntil < client.Now()
+	})
+	monitorIndex := slices.IndexFunc(f.listAcceptorNames(), func(name string) bool { return name == client.Stats().Failover.Monitor })
+	filter.partition()
+	f.StopAcceptor(monitorIndex)
+	f.waitUntil("the lease is suspended", func() bool { return !lease.IsValid() })
+	return filter.heal
+}
+
+func BenchmarkIsValidWithFailoverTimeout(b *testing.B) {
+	f := newFixture(b)
+	lease := f.acquireValid(f.openClient("c", withFailover(&faultFilter{})))
+	for b.Loop() {
+		lease.IsValid()
+	}
+}
+
+func (f *fixture) listAcceptorNames() (names []string) {
+	f.t.Helper()
+	topology, err := placement.LoadTopology(filepath.Join(filepath.Dir(f.ConfigFile()), "topology.yaml"))
+	f.requireError("LoadTopology", err, nil)
+	for _, acceptor := range topology.Acceptors {
+		names = append(names, acceptor.Name)
+	}
+	return names
+}
