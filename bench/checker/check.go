@@ -21,6 +21,7 @@ type run struct {
 	// window is time 0 to the end of the run.
 	window          interval
 	terms           volumeTable[history.Term]
+	suspensions     volumeTable[history.Suspension]
 	candidacies     volumeTable[history.CandidacyChange]
 	copyStates      volumeTable[history.CopyState]
 	isAlwaysChecked [checkCount]bool
@@ -96,6 +97,7 @@ func newRun(h *history.History) (*run, error) {
 		availability: newAvailability(h),
 		window:       interval{0, h.End},
 		terms:        groupByVolume(h.Terms, len(h.Volumes), func(term *history.Term) history.VolumeIndex { return term.Volume }),
+		suspensions:  groupByVolume(h.Suspensions, len(h.Volumes), func(suspension *history.Suspension) history.VolumeIndex { return suspension.Volume }),
 		candidacies:  groupByVolume(h.Candidacies, len(h.Volumes), func(change *history.CandidacyChange) history.VolumeIndex { return change.Volume }),
 		copyStates:   groupByVolume(h.CopyStates, len(h.Volumes), func(state *history.CopyState) history.VolumeIndex { return state.Volume }),
 		causalOrder:  newCausalOrder(h.CausalEdges),
@@ -160,6 +162,7 @@ func (w *worker) checkVolume(volume history.VolumeIndex) {
 	w.checkTermEnds()
 	w.checkGaps()
 	w.measureSuccessions()
+	w.measureSuspensions()
 	w.measureVacancy()
 	w.measureCheckpoints()
 }

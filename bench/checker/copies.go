@@ -1,28 +1,42 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jinhae-cloud/volease/bench/history"
 )
 
-// checkStaleGrants runs no_stale_grant (P9). It reads the copies' data, and not their generations.
+// checkStaleGrants runs no_stale_grant (P9) on each grant and resumption. It reads the copies' data, and not their generations.
 func (w *worker) checkStaleGrants() {
 	states := w.copyStates.get(w.volume.index)
 	if len(states) == 0 {
 		return
 	}
-	versions := map[history.HostID]uint64{}
-	var acknowledged uint64
+	type activation struct {
+		at   history.Time
+		term *history.Term
+		verb string
+	}
+	var activations []activation
 	for index := range w.volume.terms {
 		term := &w.volume.terms[index]
-		for ; len(states) > 0 && states[0].At <= term.Start; states = states[1:] {
+		activations = append(activations, activation{term.Start, term, "was granted"})
+		for _, period := range w.listSuspensions(term) {
+			activations = append(activations, activation{period.end, term, "resumed"})
+		}
+	}
+	slices.SortStableFunc(activations, func(a, b activation) int { return cmp.Compare(a.at, b.at) })
+	versions := map[history.HostID]uint64{}
+	var acknowledged uint64
+	for _, next := range activations {
+		for ; len(states) > 0 && states[0].At <= next.at; states = states[1:] {
 			versions[states[0].Host] = states[0].DataVersion
 			acknowledged = max(acknowledged, states[0].DataVersion)
 		}
-		if versions[term.Host] < acknowledged {
-			w.addVolumeFinding(NoStaleGrant, w.volume.index, interval{term.Start, term.Start},
-				"%s was granted with data version %d, but version %d had been acknowledged", term, versions[term.Host], acknowledged)
+		if version := versions[next.term.Host]; version < acknowledged {
+			w.addVolumeFinding(NoStaleGrant, w.volume.index, interval{next.at, next.at},
+				"%s %s with data version %d, but version %d had been acknowledged", next.term, next.verb, version, acknowledged)
 		}
 	}
 }

@@ -47,6 +47,12 @@ func (r *run) describeVolume(volume history.VolumeIndex, at history.Time) string
 	for index := max(middle-describedTermCount, 0); index < min(middle+describedTermCount, len(terms)); index++ {
 		term := &terms[index]
 		fmt.Fprintf(&text, "\n    term of %s from %s to %s, %s", r.formatArguments([]any{term, term.Start, term.End, term.Reason})...)
+		for _, period := range r.listSuspensions(term) {
+			fmt.Fprintf(&text, "; suspended from %s to %s", formatTime(period.start), formatTime(period.end))
+		}
+		if term.SuspendedTail > 0 && term.End < r.window.end {
+			fmt.Fprintf(&text, "; suspended at its end, with a deadline of %s", formatTime(term.Deadline))
+		}
 	}
 	var state volumeState
 	r.loadVolume(&state, volume)

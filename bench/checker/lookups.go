@@ -60,6 +60,14 @@ func (w *worker) checkNamedHolder(lookup *history.Lookup, terms []history.Term, 
 		w.checkUnmatchedLookup(lookup, terms, clockError)
 		return
 	}
+	last := lookup.Answer
+	last.Call, last.Return = lookup.LastCall, lookup.LastReturn
+	for _, answer := range [...]*history.Answer{&lookup.Answer, &last} {
+		if w.isSuspendedThroughout(&terms[index], interval{answer.Call, answer.Return}, clockError) {
+			w.addStaleLookup(*answer, "was suspended")
+			return
+		}
+	}
 	if lookup.Observer == history.NoHost {
 		return
 	}
@@ -86,12 +94,16 @@ func (w *worker) checkUnmatchedLookup(lookup *history.Lookup, terms []history.Te
 		}
 		stale.Call, stale.Return = lookup.LastCall, lookup.LastReturn
 	}
+	w.addStaleLookup(stale, "was no term")
+}
+
+func (w *worker) addStaleLookup(stale history.Answer, cause string) {
 	if len(w.staleLookups) < maxStaleLookupCount {
 		w.staleLookups = append(w.staleLookups, stale)
 	}
-	w.addVolumeFinding(LookupNotStale, lookup.Volume, interval{stale.Call, stale.Return},
-		"a lookup by %s, called at %s and returned at %s, named %s with token %d, which was no term then",
-		stale.Observer, stale.Call, stale.Return, stale.Holder, stale.Token)
+	w.addVolumeFinding(LookupNotStale, stale.Volume, interval{stale.Call, stale.Return},
+		"a lookup by %s, called at %s and returned at %s, named %s with token %d, which %s then",
+		stale.Observer, stale.Call, stale.Return, stale.Holder, stale.Token, cause)
 }
 
 // countAnswerable counts the lookups of a volume with a healthy, reachable holder. Merged

@@ -25,7 +25,7 @@ func (w *worker) measureSuccessions() {
 		if previous.End < 0 || next.Start > w.window.end {
 			continue
 		}
-		if previous.Reason == history.EndReleased {
+		if v.isHandedOver(index - 1) {
 			w.handovers = append(w.handovers, next.Start.Sub(previous.ReleaseCall))
 			continue
 		}
@@ -44,10 +44,14 @@ func (w *worker) measureSuccessions() {
 
 // findFaultTime returns when the fault began that ended a term: the start of the first
 // interruption, within its last lease period, of the holder's candidacy or of its contact
-// with a majority. Without one, it is the last renewal.
+// with a majority. Without one, it is the last renewal. The lease period of a term that ended suspended is the failover timeout.
 func (w *worker) findFaultTime(termIndex int) history.Time {
 	term := &w.volume.terms[termIndex]
-	lastRenewal := max(term.Start, term.End.Add(-w.history.Manifest.LeaseDuration))
+	leasePeriod := w.history.Manifest.LeaseDuration
+	if term.SuspendedTail > 0 {
+		leasePeriod = w.history.Manifest.FailoverTimeout
+	}
+	lastRenewal := max(term.Start, term.End.Add(-leasePeriod))
 	fault := history.Never
 	for _, outage := range w.volume.termStates[termIndex].quorumTimes.complement() {
 		if outage.end > lastRenewal {
@@ -75,13 +79,16 @@ func (w *worker) findFaultTime(termIndex int) history.Time {
 }
 
 // measureVacancy adds the times at which the volume needs a primary and has none. Here a
-// crashed holder stops being a primary at the crash, not at its deadline.
+// crashed holder stops being a primary at the crash, not at its deadline, and a suspended holder is none.
 func (w *worker) measureVacancy() {
 	v := &w.volume
 	vacantSince := history.NoTime
 	for index := range v.terms {
 		term := &v.terms[index]
 		w.addVacancy(interval{vacantSince, term.Start})
+		for _, period := range w.listSuspensions(term) {
+			w.addVacancy(period)
+		}
 		end := term.End
 		if term.Reason == history.EndCrashed {
 			end = min(end, w.availability.findServerStop(term.Host, term.Start))
@@ -146,7 +153,9 @@ func (w *worker) measureCheckpoints() {
 			continue
 		}
 		w.checkpointVolumes[index]++
-		if slices.ContainsFunc(w.volume.terms, func(term history.Term) bool { return term.Start <= current.At && term.End > current.At }) {
+		if slices.ContainsFunc(w.volume.terms, func(term history.Term) bool {
+			return term.Start <= current.At && term.End > current.At && !w.isSuspendedThroughout(&term, interval{current.At, current.At}, 0)
+		}) {
 			w.checkpointHeldVolumes[index]++
 		}
 	}

@@ -29,14 +29,20 @@ func (w *worker) checkTermEnds() {
 		if term.DeadlineDecreased {
 			w.addVolumeFinding(SurvivesMinority, w.volume.index, interval{term.Start, term.End}, "the deadline of %s moved backwards", term)
 		}
-		switch term.Reason {
-		case history.EndExpired:
-			w.checkExpiry(term, quorumTimes)
-		case history.EndReleased:
+		switch {
+		case w.volume.isHandedOver(index):
 			w.checkRelease(index)
-		default:
+		case term.SuspendedTail > 0 && term.End <= term.EarlyEnd:
+			w.checkSuspendedEnd(index)
+		case term.Reason == history.EndExpired:
+			w.checkExpiry(term, quorumTimes)
 		}
 	}
+}
+
+// isHandedOver reports whether the term at termIndex was released, and not already replaced by then.
+func (v *volumeState) isHandedOver(termIndex int) bool {
+	return v.terms[termIndex].Reason == history.EndReleased && !v.isReplacedEarly(termIndex)
 }
 
 func (w *worker) checkExpiry(term *history.Term, quorumTimes intervalSet) {
@@ -109,7 +115,12 @@ func (w *worker) checkGaps() {
 	terms, lastEnd := w.volume.terms, history.Time(0)
 	for index := range terms {
 		w.checkGap(terms[:index], lastEnd, terms[index].Start)
-		lastEnd = max(lastEnd, terms[index].End)
+		// A suspended holder's records may stay until its nominal end, unless a later term shows that they are gone.
+		if w.volume.isReplacedEarly(index) {
+			lastEnd = max(lastEnd, terms[index].End)
+		} else {
+			lastEnd = max(lastEnd, terms[index].GetNominalEnd())
+		}
 	}
 	w.checkGap(terms, lastEnd, history.Never)
 }
@@ -122,6 +133,9 @@ func (w *worker) checkGap(earlier []history.Term, start, end history.Time) {
 	}
 	judged := gap
 	for index := range earlier {
+		if w.volume.isReplacedEarly(index) {
+			continue
+		}
 		if term := &earlier[index]; term.Reason == history.EndCrashed && term.Deadline > judged.start {
 			judged.start = max(judged.start, min(term.Deadline, w.findExitReportDelivery(term)))
 		}
@@ -147,11 +161,12 @@ func (w *worker) checkGap(earlier []history.Term, start, end history.Time) {
 // findReleaseDelivery returns from when the releaser of term can deliver its release, or Never. Until then,
 // or until the term's deadline, the records are live and nobody may overwrite them (R1).
 func (w *worker) findReleaseDelivery(term *history.Term) history.Time {
-	if w.canTalkToMajority(term.Host, interval{term.End, term.End.Add(handoverLimit)}) {
-		return term.End
+	release := term.GetNominalEnd()
+	if w.canTalkToMajority(term.Host, interval{release, release.Add(handoverLimit)}) {
+		return release
 	}
-	running := interval{term.End, w.availability.findServerStop(term.Host, term.Start)}
-	for _, quorum := range w.availability.getQuorumTimes(term.Host, w.volume.cell, qualityPrompt).skipTo(term.End) {
+	running := interval{release, w.availability.findServerStop(term.Host, term.Start)}
+	for _, quorum := range w.availability.getQuorumTimes(term.Host, w.volume.cell, qualityPrompt).skipTo(release) {
 		if part := quorum.intersect(running); !part.isEmpty() && part.end.Sub(part.start) >= releaseDeliveryLimit {
 			return part.start
 		}
@@ -162,8 +177,8 @@ func (w *worker) findReleaseDelivery(term *history.Term) history.Time {
 // findExitReportDelivery is findReleaseDelivery for a term that ended at a proven exit. The host's next
 // process has handoverLimit to start.
 func (w *worker) findExitReportDelivery(term *history.Term) history.Time {
-	startedAt := term.End.Add(handoverLimit)
-	isSameProcess := w.availability.findServerStop(term.Host, startedAt) == w.availability.findNextServerStop(term.Host, term.End)
+	startedAt := term.GetNominalEnd().Add(handoverLimit)
+	isSameProcess := w.availability.findServerStop(term.Host, startedAt) == w.availability.findNextServerStop(term.Host, term.GetNominalEnd())
 	if isSameProcess && w.canTalkToMajority(term.Host, interval{startedAt, startedAt.Add(releaseDeliveryLimit)}) {
 		return startedAt
 	}

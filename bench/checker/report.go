@@ -37,6 +37,10 @@ type Report struct {
 	LookupMs      Distribution `json:"lookup_ms"`
 	NamedLookupMs Distribution `json:"named_lookup_ms"`
 
+	// SuspensionMs covers the suspensions after which the term resumed, and SuspendedVolumeSeconds all of them.
+	SuspensionMs           Distribution `json:"suspension_ms"`
+	SuspendedVolumeSeconds float64      `json:"suspended_volume_seconds"`
+
 	CPUCores    Resource `json:"cpu_cores"`
 	RSSBytes    Resource `json:"rss_bytes"`
 	PacketsPerS Resource `json:"packets_per_s"`

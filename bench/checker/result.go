@@ -38,6 +38,9 @@ func (r *run) buildResult(t *tally) *Result {
 		LookupMs:           summarize(allLatency.Count, allLatency.GetValueAtRank),
 		NamedLookupMs:      summarize(t.latency.Named.Count, t.latency.Named.GetValueAtRank),
 
+		SuspensionMs:           summarizeDurations(t.suspensionDurations),
+		SuspendedVolumeSeconds: float64(t.counters[counterSuspendedMicroseconds]) / 1e6,
+
 		OutOfModel: t.outOfModel.listCounts(checkCount), Unchecked: t.unchecked.listCounts(HealthyLeasesLost),
 		ViolationExamples: result.Violations, Checkpoints: r.buildCheckpointReports(t),
 		OutOfModelExamples: t.outOfModel.describeExamples(), UncheckedExamples: t.unchecked.describeExamples(),

@@ -8,7 +8,7 @@ import (
 )
 
 // checkExclusion runs no_overlap (P1) and stops_first (P2) on every pair of terms that are
-// close enough to break them.
+// close enough to break them. A term includes the suspensions after which it resumed, so it must not resume after another has held.
 func (w *worker) checkExclusion() {
 	terms := w.volume.terms
 	for index := range terms {
@@ -26,12 +26,18 @@ func (w *worker) checkExclusion() {
 					earlier, earlier.LastPassedCheck, later, later.Start)
 			}
 		}
+		if !hasLateCheck {
+			w.checkSuspendedWrite(earlier)
+		}
 	}
 }
 
 func (w *worker) checkOverlap(earlier, later *history.Term) {
 	overlap, clockError := earlier.End.Sub(later.Start), w.history.GetClockError(earlier.Host, later.Host)
-	switch {
+	switch resumed := w.listSuspensions(earlier).skipTo(later.Start); {
+	case overlap > clockError && resumed.covers(interval{later.Start, later.Start}):
+		w.addVolumeFinding(NoOverlap, w.volume.index, interval{later.Start, resumed[0].end},
+			"%s resumed at %s, after the grant to %s", earlier, resumed[0].end, later)
 	case overlap > clockError:
 		end := min(earlier.End, later.End)
 		w.addVolumeFinding(NoOverlap, w.volume.index, interval{later.Start, end},

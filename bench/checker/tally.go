@@ -24,6 +24,7 @@ const (
 	counterExcusedByCatchUp
 	counterFreezesUnobserved
 	counterNeverRecovered
+	counterSuspendedMicroseconds
 	counterTermsByReason // one per history.EndReason
 	counterCount         = counterTermsByReason + history.EndReasonCount
 )
@@ -42,6 +43,7 @@ type tally struct {
 	violations, outOfModel, unchecked findingList
 	counters                          [counterCount]int64
 	takeoverLags, freezes, handovers  []time.Duration
+	suspensionDurations               []time.Duration
 	latency                           history.LookupLatency
 	callShare, watchShare             unknownShare
 	shareOutsideSurges                unknownShare
@@ -76,6 +78,7 @@ func (t *tally) merge(other *tally) {
 	t.takeoverLags = append(t.takeoverLags, other.takeoverLags...)
 	t.freezes = append(t.freezes, other.freezes...)
 	t.handovers = append(t.handovers, other.handovers...)
+	t.suspensionDurations = append(t.suspensionDurations, other.suspensionDurations...)
 	t.latency.Merge(&other.latency)
 	t.callShare, t.watchShare = t.callShare.add(other.callShare), t.watchShare.add(other.watchShare)
 	t.shareOutsideSurges = t.shareOutsideSurges.add(other.shareOutsideSurges)

@@ -51,6 +51,7 @@ func (w *worker) prepareVolume(volume history.VolumeIndex) {
 	slices.SortFunc(terms, func(a, b history.Term) int {
 		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.Host, b.Host))
 	})
+	slices.SortFunc(w.suspensions.get(volume), func(a, b history.Suspension) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortStableFunc(w.candidacies.get(volume), func(a, b history.CandidacyChange) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(w.copyStates.get(volume), func(a, b history.CopyState) int { return cmp.Compare(a.At, b.At) })
 	for index := range terms {

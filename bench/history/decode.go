@@ -27,7 +27,8 @@ type decoder struct {
 	history       *History
 	processEvents []processEvent
 	clockChanges  []ClockChange
-	slotChunks    [][]byte
+	// slotLogs holds the slot chunks of each log.
+	slotLogs [][][]byte
 	// firstFault is the index in history.Faults of the current log's first fault.
 	firstFault                    int
 	hasManifest, hasStart, hasEnd bool
@@ -35,14 +36,15 @@ type decoder struct {
 
 func decodeLogs(logs []log) (*History, error) {
 	d := decoder{history: &History{}}
-	for _, current := range logs {
+	d.slotLogs = make([][][]byte, len(logs))
+	for logIndex, current := range logs {
 		d.firstFault = len(d.history.Faults)
 		for _, chunk := range current.chunks {
 			switch chunk.kind {
 			case chunkLookups:
 				d.history.lookupChunks = append(d.history.lookupChunks, chunk.payload)
 			case chunkSlots:
-				d.slotChunks = append(d.slotChunks, chunk.payload)
+				d.slotLogs[logIndex] = append(d.slotLogs[logIndex], chunk.payload)
 			default:
 				if err := d.decodeEvents(chunk.payload); err != nil {
 					return nil, fmt.Errorf("%s: %w", current.name, err)
@@ -179,6 +181,9 @@ func (h *History) ConvertTimes(convert func(Time) Time) {
 	for index := range h.Terms {
 		term := &h.Terms[index]
 		update(&term.Start, &term.End, &term.Deadline, &term.ReleaseCall, &term.EarlyEnd, &term.LastPassedCheck)
+	}
+	for index := range h.Suspensions {
+		update(&h.Suspensions[index].Start, &h.Suspensions[index].End)
 	}
 	for index := range h.Lookups {
 		lookup := &h.Lookups[index]

@@ -100,15 +100,27 @@ func (t hostTimeline) convertDeadline(local int64, start, stop Time) Time {
 func (d *decoder) decodeSlots() error {
 	h, timelines := d.history, d.buildHostTimelines()
 	var kindCounts [256]int
-	for _, payload := range d.slotChunks {
+	for _, payload := range slices.Concat(d.slotLogs...) {
 		for offset := 0; offset+slotSize <= len(payload); offset += slotSize {
 			kindCounts[payload[offset+7]]++
 		}
 	}
 	h.Terms = make([]Term, 0, kindCounts[slotKindTerm])
 	h.Lookups = make([]Lookup, 0, kindCounts[slotKindWatch])
-	for _, payload := range d.slotChunks {
-		for ; len(payload) >= slotSize; payload = payload[slotSize:] {
+	for _, chunks := range d.slotLogs {
+		if err := decodeSlotLog(h, chunks, timelines); err != nil {
+			return err
+		}
+	}
+	endTermsAtProvenExits(h, func(host HostID, at Time) Time { return timelines[host].findStop(at) })
+	return nil
+}
+
+func decodeSlotLog(h *History, chunks [][]byte, timelines map[HostID]hostTimeline) error {
+	validity := validityDecoder{history: h, timelines: timelines, livenessDeadlines: map[int64]int64{}}
+	slotIndex := int64(0)
+	for _, payload := range chunks {
+		for ; len(payload) >= slotSize; payload, slotIndex = payload[slotSize:], slotIndex+1 {
 			var slot [8]int64
 			for index := range slot {
 				slot[index] = int64(binary.LittleEndian.Uint64(payload[8*index:]))
@@ -118,16 +130,25 @@ func (d *decoder) decodeSlots() error {
 			case slotKindTerm:
 				term := decodeTerm(&slot, timelines[host], h.End)
 				term.Host, term.Volume = host, volume
+				if slot[termFlags]&flagHasValidity != 0 {
+					validity.terms = append(validity.terms, termValidity{slotIndex, len(h.Terms), NoTime})
+				}
 				h.Terms = append(h.Terms, term)
 			case slotKindWatch:
 				answer := Answer{volume, host, HostID(slot[watchHolder]), uint64(slot[slotToken]), Time(slot[watchFirstCall]), Time(slot[watchFirstReturn])}
 				h.Lookups = append(h.Lookups, Lookup{answer, Time(slot[watchLastCall]), Time(slot[watchLastReturn]), uint32(slot[watchCount]), SourceWatch})
+			case slotKindLiveness:
+				validity.livenessDeadlines[slotIndex] = slot[livenessDeadline]
+			case slotKindValidity:
+				if err := validity.addPeriod(&slot); err != nil {
+					return err
+				}
 			default:
 				return fmt.Errorf("slot of kind %d: %w", kind, errTruncated)
 			}
 		}
 	}
-	endTermsAtProvenExits(h, func(host HostID, at Time) Time { return timelines[host].findStop(at) })
+	validity.endTerms()
 	return nil
 }
 

@@ -25,17 +25,19 @@ func (r EndReason) String() string {
 	return [EndReasonCount]string{"running", "released", "expired", "crashed"}[r]
 }
 
-// Term is one unbroken tenure of one server.
+// Term is one tenure of one server. It is valid from Start to End, except during its Suspensions.
 type Term struct {
 	Volume VolumeIndex
 	Host   HostID
 	Token  uint64
 	Start  Time
-	// End is the release or the proven exit, or else Deadline.
+	// End is the last valid instant.
 	End Time
-	// Deadline is the last deadline that the holder was given.
+	// SuspendedTail is the time from End to the nominal end. It is 0 without fast failover.
+	SuspendedTail time.Duration
+	// Deadline is the last deadline that the holder was given, regardless of its liveness lease.
 	Deadline Time
-	// ReleaseCall is when the application asked for the release; End if there was none.
+	// ReleaseCall is when the application asked for the release; the nominal end if there was none.
 	ReleaseCall Time
 	// EarlyEnd is when the API reported an expiry before Deadline, or Never.
 	EarlyEnd Time
@@ -43,6 +45,16 @@ type Term struct {
 	LastPassedCheck   Time
 	Reason            EndReason
 	DeadlineDecreased bool
+}
+
+// GetNominalEnd returns the release or the proven exit, or else Deadline.
+func (t *Term) GetNominalEnd() Time { return t.End.Add(t.SuspendedTail) }
+
+// Suspension is a period within a term of Host in which it was not valid, and after which it resumed.
+type Suspension struct {
+	Volume     VolumeIndex
+	Host       HostID
+	Start, End Time
 }
 
 // LookupSource is where a Lookup comes from.
@@ -102,9 +114,10 @@ type CandidacyChange struct {
 type History struct {
 	Manifest Manifest
 	// End is the end of the run.
-	End     Time
-	Volumes []Volume
-	Terms   []Term
+	End         Time
+	Volumes     []Volume
+	Terms       []Term
+	Suspensions []Suspension
 	// Lookups holds the lookups other than those that VisitLookupBatch decodes on demand.
 	Lookups       []Lookup
 	FoldedLatency LookupLatency

@@ -35,8 +35,9 @@ func endTermsAtProvenExits(h *History, findStop func(HostID, Time) Time) {
 			continue
 		}
 		if at, isProven := provenAt[stoppedProcess{term.Host, findStop(term.Host, term.Start)}]; isProven {
+			term.ReleaseCall = min(term.GetNominalEnd(), at)
 			term.End = min(term.End, at)
-			term.ReleaseCall = term.End
+			term.SuspendedTail = term.ReleaseCall.Sub(term.End)
 		}
 	}
 }

@@ -47,6 +47,7 @@ type Recorder struct {
 	chunks     [][]byte
 	writers    [chunkKindCount]chunkWriter
 	faultCount int
+	slotCount  int64
 	err        error
 }
 

@@ -15,8 +15,10 @@ const (
 	slotHeader = 0
 	slotToken  = 1
 
-	slotKindTerm  = 1
-	slotKindWatch = 2
+	slotKindTerm     = 1
+	slotKindWatch    = 2
+	slotKindLiveness = 3
+	slotKindValidity = 4
 )
 
 // The other words of a term slot. Times that have not occurred are Never.
@@ -30,6 +32,7 @@ const (
 
 	flagReleased          = 1
 	flagDeadlineDecreased = 2
+	flagHasValidity       = 4
 )
 
 // The other words of a watch slot.
@@ -42,8 +45,8 @@ const (
 	watchLastReturn  = 7
 )
 
-// appendSlot commits a slot with the given words 2 to 7.
-func (r *Recorder) appendSlot(kind int64, host HostID, volume VolumeIndex, token uint64, values [6]int64) *words {
+// appendSlot commits a slot with the given words 2 to 7, and returns it with its index in the log.
+func (r *Recorder) appendSlot(kind int64, host HostID, volume VolumeIndex, token uint64, values [6]int64) (*words, int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	writer := r.reserve(chunkSlots, slotSize)
@@ -54,7 +57,8 @@ func (r *Recorder) appendSlot(kind int64, host HostID, volume VolumeIndex, token
 		binary.LittleEndian.PutUint64(data[8*(index+2):], uint64(value))
 	}
 	writer.commit(slotSize)
-	return viewWords(data)
+	r.slotCount++
+	return viewWords(data), r.slotCount - 1
 }
 
 // TermRecord updates the record of one term. It is one pointer; copy it freely. Different
@@ -63,8 +67,12 @@ type TermRecord struct{ slot *words }
 
 // BeginTerm records a grant with its first deadline, which is on the holder's local clock.
 func (r *Recorder) BeginTerm(at Time, host HostID, volume VolumeIndex, token uint64, localDeadline int64) TermRecord {
-	values := [6]int64{int64(at), localDeadline, int64(Never), int64(Never), 0, int64(Never)}
-	return TermRecord{r.appendSlot(slotKindTerm, host, volume, token, values)}
+	slot, _ := r.appendTermSlot(at, host, volume, token, localDeadline, 0)
+	return TermRecord{slot}
+}
+
+func (r *Recorder) appendTermSlot(at Time, host HostID, volume VolumeIndex, token uint64, localDeadline, flags int64) (*words, int64) {
+	return r.appendSlot(slotKindTerm, host, volume, token, [6]int64{int64(at), localDeadline, int64(Never), int64(Never), flags, int64(Never)})
 }
 
 // IsZero reports whether t is the zero TermRecord, which records no term.
@@ -141,7 +149,7 @@ func (r *Recorder) RecordObservation(watch *WatchRecord, answer Answer) {
 		(answer.Holder == NoHost && !keepsSpacing(slot, answer.Return)) {
 		call, returned := int64(answer.Call), int64(answer.Return)
 		values := [6]int64{int64(answer.Holder), 1, call, returned, call, returned}
-		watch.slot = r.appendSlot(slotKindWatch, answer.Observer, answer.Volume, answer.Token, values)
+		watch.slot, _ = r.appendSlot(slotKindWatch, answer.Observer, answer.Volume, answer.Token, values)
 		return
 	}
 	// The return goes first, so that a kill between the stores leaves a valid interval.

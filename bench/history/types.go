@@ -85,7 +85,9 @@ type Manifest struct {
 	VolumeCount      int           `json:"volume_count"`
 	LeaseDuration    time.Duration `json:"lease_duration_ns"`
 	MaxLeaseDuration time.Duration `json:"max_lease_duration_ns"`
-	RoundTrips       RoundTrips    `json:"round_trips"`
+	// FailoverTimeout is 0 unless the servers use fast failover.
+	FailoverTimeout time.Duration `json:"failover_timeout_ns,omitempty"`
+	RoundTrips      RoundTrips    `json:"round_trips"`
 	// Hosts includes the hosts that later events add.
 	Hosts []Host `json:"hosts"`
 	// Always names the checks that apply to every volume over the whole run.

@@ -17,6 +17,10 @@ func (h *History) Validate() error {
 		v.checkHosts("term", h.Terms[index].Host)
 		v.checkVolumes("term", h.Terms[index].Volume)
 	}
+	for _, suspension := range h.Suspensions {
+		v.checkHosts("suspension", suspension.Host)
+		v.checkVolumes("suspension", suspension.Volume)
+	}
 	for _, change := range h.Candidacies {
 		v.checkHosts("candidacy", change.Host)
 		v.checkVolumes("candidacy", change.Volume)

@@ -61,8 +61,9 @@ func Write(output io.Writer, report *checker.Report, h *history.History) error {
 		Checks:         listChecks(report),
 		OtherFindings:  report.ListCaveats(),
 		Timings: []timingRow{
-			newTimingRow("Takeover lag", "previous holder's deadline to the next grant", report.TakeoverLagMs),
+			newTimingRow("Takeover lag", "previous holder's last valid instant to the next grant", report.TakeoverLagMs),
 			newTimingRow("Freeze", "fault until a VM's lookup names the new holder", report.FreezeMs),
+			newTimingRow("Suspension", "a term's last valid instant until it resumes", report.SuspensionMs),
 			newTimingRow("Handover", "release call to the next grant", report.HandoverMs),
 			newTimingRow("Lookup", "call to return", report.LookupMs),
 		},

@@ -184,7 +184,7 @@ func readTerms(path string, names *nameTable) error {
 			term = recorded[index]
 		}
 		if !isRecorded || term.End != end {
-			term.End, term.Deadline, term.ReleaseCall = end, end, end
+			term.End, term.SuspendedTail, term.Deadline, term.ReleaseCall = end, 0, end, end
 		}
 		term.Token, term.Reason = line.Token, reason
 		names.history.Terms = append(names.history.Terms, term)

@@ -63,6 +63,9 @@ func printMeasurements(table io.Writer, report *checker.Report) {
 	}
 	printDistribution("takeover lag", report.TakeoverLagMs)
 	printDistribution("freeze", report.FreezeMs)
+	if report.SuspendedVolumeSeconds > 0 {
+		printDistribution("suspension", report.SuspensionMs)
+	}
 	printDistribution("handover", report.HandoverMs)
 	printDistribution("lookup", report.LookupMs)
 
@@ -79,6 +82,9 @@ func printMeasurements(table io.Writer, report *checker.Report) {
 
 func printNotes(output io.Writer, report *checker.Report) {
 	fmt.Fprintf(output, "\nunknown lookups with a healthy holder: %.4f%%\n", 100*report.UnknownLookupShare)
+	if report.SuspendedVolumeSeconds > 0 {
+		fmt.Fprintf(output, "suspended volume-seconds: %.1f\n", report.SuspendedVolumeSeconds)
+	}
 	if share := report.UnknownShareOutsideSurges; share != nil {
 		fmt.Fprintf(output, "the same outside lookup surges: %.4f%%\n", *share*100)
 	}

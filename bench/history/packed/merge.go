@@ -71,6 +71,7 @@ func merge(files []*machineFile) (*history.History, error) {
 		Manifest: run.Manifest, End: run.End, Cells: run.Cells, Faults: run.Faults, WallSteps: run.WallSteps, Checkpoints: run.Checkpoints,
 		HostMachines: make([]int32, len(run.Manifest.Hosts)),
 		Terms:        concatenate(files, func(part *history.History) []history.Term { return part.Terms }),
+		Suspensions:  concatenate(files, func(part *history.History) []history.Suspension { return part.Suspensions }),
 		Lookups:      concatenate(files, func(part *history.History) []history.Lookup { return part.Lookups }),
 		Candidacies:  concatenate(files, func(part *history.History) []history.CandidacyChange { return part.Candidacies }),
 		Processes:    concatenate(files, func(part *history.History) []history.Process { return part.Processes }),

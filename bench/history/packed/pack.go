@@ -1,7 +1,7 @@
 // Package packed stores the history of one machine of a run in a small file, and merges the
 // files of all machines onto the clock of machine 0.
 //
-// Packing keeps every term and a summary of every lookup that is sufficient to judge it,
+// Packing keeps every term, every suspension and a summary of every lookup that is sufficient to judge it,
 // provided that the terms meet the scenario's forecast. It
 // drops volume labels and the tokens of the lookups that it only counts, and rounds the times of terms to 1 us and of
 // lookups and write checks to 0.5 ms. Merging requires the file of every machine.
@@ -25,7 +25,7 @@ import (
 const (
 	filePattern = "machine-*.history"
 	// fileMagic ends with the format version.
-	fileMagic     = "VLP3"
+	fileMagic     = "VLP4"
 	maxHeaderSize = 1 << 30
 )
 

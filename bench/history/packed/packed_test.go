@@ -223,3 +223,24 @@ func TestTableRoundTrip(t *testing.T) {
 		}
 	})
 }
+
+func TestMergedRunKeepsSuspensions(t *testing.T) {
+	for grant, expectedOverlapCount := range map[time.Duration]int64{30_300 * time.Millisecond: 1, 30_500 * time.Millisecond: 0} {
+		machines := newTestRun()
+		holder := machines[1]
+		getInstant := func(at time.Duration) history.Instant {
+			return history.Instant{Reference: holder.readClock(at), Local: int64(holder.readClock(at))}
+		}
+		liveness, deadline := holder.BeginLiveness(1), getInstant(39*time.Second).Local
+		_, validity := liveness.BeginTerm(holder.readClock(0), 0, 1, deadline)
+		validity.SetValidity(getInstant(0), history.Validity{FixedUntil: getInstant(10 * time.Second).Local, Limit: deadline})
+		liveness.SetDeadline(getInstant(12*time.Second), getInstant(30_400*time.Millisecond).Local)
+		machines[2].addTerm(grant, 70*time.Second)
+		machines[0].addLookups(1, 11*time.Second)
+		report := judgeRun(t, machines)
+		if report.Violations["no_overlap"] != expectedOverlapCount || report.Violations["lookup_not_stale"] != 1 || int(report.SuspensionMs.Max+0.5) != 2000 {
+			t.Errorf("grant at %v: got violations %v and suspensions %+v; expected %d overlaps, a stale lookup and one suspension of 2 s",
+				grant, report.Violations, report.SuspensionMs, expectedOverlapCount)
+		}
+	}
+}

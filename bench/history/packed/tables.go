@@ -34,41 +34,50 @@ const (
 	flagDeadlineDecreased = 4
 	flagEarlyEnd          = 8
 	flagPassedCheck       = 16
+	flagSuspendedTail     = 32
 )
 
-// tables is the bulk of one machine's history. The first column of terms, candidacies and
+// tables is the bulk of one machine's history. The first column of terms, suspensions, candidacies and
 // lookups is an index in replicas.
 type tables struct {
 	// replicas holds the sorted results of joinIndexes that the other tables name.
 	replicas table
 	// cells holds a volume, its cell and its first primary: for this machine's stripe of the initial volumes, and
 	// for the later ones that it names, which a machine that stopped early has not seen.
-	cells                               table
-	terms, candidacies, lookups, causal table
+	cells                                            table
+	terms, suspensions, candidacies, lookups, causal table
 	// firstCalls has a row for each row of lookups whose first call differs from its last.
 	// That is flagged in the lowest bit of the source.
 	firstCalls table
 }
 
 func newTables() *tables {
-	return &tables{newTable(1), newTable(3), newTable(9), newTable(3), newTable(7), newTable(4), newTable(2)}
+	return &tables{newTable(1), newTable(3), newTable(10), newTable(3), newTable(3), newTable(7), newTable(4), newTable(2)}
 }
 
 func (t *tables) listAll() []table {
-	return []table{t.replicas, t.cells, t.terms, t.candidacies, t.lookups, t.causal, t.firstCalls}
+	return []table{t.replicas, t.cells, t.terms, t.suspensions, t.candidacies, t.lookups, t.causal, t.firstCalls}
+}
+
+func (t *tables) listReplicaColumns() [][]int64 {
+	return [][]int64{t.terms[0], t.suspensions[0], t.candidacies[0], t.lookups[0]}
 }
 
 // buildTables encodes h. Rows are sorted so that neighbours have similar times.
 func buildTables(h *history.History, lookups []history.Lookup, edges []history.CausalEdge) *tables {
 	t := newTables()
 	t.addTerms(h.Terms)
+	for _, suspension := range h.Suspensions {
+		start := roundDown(suspension.Start, fineShift)
+		t.suspensions.appendRow(joinIndexes(suspension.Host, suspension.Volume), start, roundDown(suspension.End, fineShift)-start)
+	}
 	t.addCandidacies(h.Candidacies)
 	t.addLookups(lookups, h.Forecast.FirstPrimaries)
 	for _, edge := range edges {
 		received := roundUp(edge.ReceivedAt, fineShift)
 		t.causal.appendRow(int64(edge.From), int64(edge.To), received, received-roundDown(edge.SentAfter, fineShift))
 	}
-	replicaColumns := [][]int64{t.terms[0], t.candidacies[0], t.lookups[0]}
+	replicaColumns := t.listReplicaColumns()
 	t.replicas[0] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(replicaColumns...))))
 	for _, column := range replicaColumns {
 		for row, replica := range column {
@@ -104,9 +113,9 @@ func (t *tables) addTerms(terms []history.Term) {
 	for index := range terms {
 		term := &terms[index]
 		flags := int64(term.Reason) | flagDeadlineDecreased*convertFlag(term.DeadlineDecreased)
-		var release, releaseDelay, earlyEnd, passedCheck int64
+		var release, releaseDelay, earlyEnd, passedCheck, lastValid int64
 		if term.Reason == history.EndReleased {
-			release = roundDown(term.End, fineShift)
+			release = roundDown(term.GetNominalEnd(), fineShift)
 			releaseDelay = release - roundDown(term.ReleaseCall, fineShift)
 		}
 		if term.EarlyEnd != history.Never {
@@ -115,8 +124,11 @@ func (t *tables) addTerms(terms []history.Term) {
 		if term.LastPassedCheck != history.NoTime {
 			flags, passedCheck = flags|flagPassedCheck, roundDown(term.LastPassedCheck, coarseShift)
 		}
+		if term.SuspendedTail > 0 {
+			flags, lastValid = flags|flagSuspendedTail, roundDown(term.End, fineShift)
+		}
 		t.terms.appendRow(joinIndexes(term.Host, term.Volume), int64(term.Token), flags,
-			roundDown(term.Start, fineShift), roundDown(term.Deadline, fineShift), release, releaseDelay, earlyEnd, passedCheck)
+			roundDown(term.Start, fineShift), roundDown(term.Deadline, fineShift), release, releaseDelay, earlyEnd, passedCheck, lastValid)
 	}
 }
 
@@ -149,9 +161,9 @@ func (t *tables) addLookups(lookups []history.Lookup, firstPrimaries []history.H
 	}
 }
 
-// decode returns the terms, candidacies, lookups and causal edges.
+// decode returns the terms, suspensions, candidacies, lookups and causal edges.
 func (t *tables) decode() (*history.History, error) {
-	for _, column := range [][]int64{t.terms[0], t.candidacies[0], t.lookups[0]} {
+	for _, column := range t.listReplicaColumns() {
 		for row, index := range column {
 			if index < 0 || index >= int64(t.replicas.getRowCount()) {
 				return nil, errMalformed
@@ -173,6 +185,7 @@ func (t *tables) decode() (*history.History, error) {
 	}
 	return &history.History{
 		Terms:       decodeRows(t.terms, decodeTerm),
+		Suspensions: decodeRows(t.suspensions, decodeSuspension),
 		Lookups:     lookups,
 		Candidacies: decodeRows(t.candidacies, decodeCandidacy),
 		CausalEdges: decodeRows(t.causal, decodeEdge),
@@ -208,7 +221,15 @@ func decodeTerm(row []int64) history.Term {
 	if flags&flagPassedCheck != 0 {
 		term.LastPassedCheck = expandCoarse(row[8])
 	}
+	if flags&flagSuspendedTail != 0 {
+		term.End, term.SuspendedTail = expandFine(row[9]), term.End.Sub(expandFine(row[9]))
+	}
 	return term
+}
+
+func decodeSuspension(row []int64) history.Suspension {
+	host, volume := splitIndexes(row[0])
+	return history.Suspension{Volume: volume, Host: host, Start: expandFine(row[1]), End: expandFine(row[1] + row[2])}
 }
 
 func decodeCandidacy(row []int64) history.CandidacyChange {

@@ -1,0 +1,100 @@
+package checker
+
+import (
+	"time"
+
+	"github.com/jinhae-cloud/volease/bench/history"
+)
+
+// writeCheckTolerance covers the rounding of a write check's time in a packed history.
+const writeCheckTolerance = time.Millisecond
+
+// listSuspensions returns the periods after which term resumed.
+func (r *run) listSuspensions(term *history.Term) intervalSet {
+	var periods intervalSet
+	for _, suspension := range r.suspensions.get(term.Volume) {
+		if suspension.Host == term.Host && suspension.Start >= term.Start && suspension.End <= term.End {
+			periods = periods.add(interval{suspension.Start, suspension.End})
+		}
+	}
+	return periods
+}
+
+// isSuspendedThroughout reports whether window, widened by tolerance at both ends, lies inside a suspension of term.
+func (r *run) isSuspendedThroughout(term *history.Term, window interval, tolerance time.Duration) bool {
+	return r.listSuspensions(term).covers(interval{window.start.Add(-tolerance) - 1, window.end.Add(tolerance) + 1})
+}
+
+// findFinalEnd returns when the term at termIndex could no longer resume.
+func (v *volumeState) findFinalEnd(termIndex int) history.Time {
+	term := &v.terms[termIndex]
+	end := min(term.GetNominalEnd(), term.EarlyEnd)
+	if termIndex+1 < len(v.terms) {
+		end = min(end, v.terms[termIndex+1].Start)
+	}
+	return end
+}
+
+// isReplacedEarly reports whether another term began while the term at termIndex was suspended, before its nominal end.
+func (v *volumeState) isReplacedEarly(termIndex int) bool {
+	if termIndex+1 == len(v.terms) {
+		return false
+	}
+	term, nextStart := &v.terms[termIndex], v.terms[termIndex+1].Start
+	return term.End <= nextStart && nextStart < term.GetNominalEnd()
+}
+
+// checkSuspendedWrite runs stops_first (P2) on a term with fast failover, whose write checks must fail while it is suspended.
+func (w *worker) checkSuspendedWrite(term *history.Term) {
+	at := term.LastPassedCheck
+	if at == history.NoTime {
+		return
+	}
+	if (term.SuspendedTail > 0 && at > term.End.Add(writeCheckTolerance)) || w.isSuspendedThroughout(term, interval{at, at}, writeCheckTolerance) {
+		w.addVolumeFinding(StopsFirst, w.volume.index, interval{at, at}, "a write check of %s that started at %s passed during a suspension", term, at)
+	}
+}
+
+// checkSuspendedEnd runs healthy_leases_lost (P7) on a term that was suspended and did not resume.
+// The holder was responsive unless it lacked a quorum, around that time, for over two thirds of the failover timeout.
+func (w *worker) checkSuspendedEnd(termIndex int) {
+	v := &w.volume
+	term, lost := &v.terms[termIndex], v.findFinalEnd(termIndex)
+	isLost := term.Reason == history.EndExpired || v.isReplacedEarly(termIndex)
+	if !isLost || !w.window.touches(interval{lost, lost}) || v.hasWithdrawn(term.Host, interval{term.Start, lost}) {
+		return
+	}
+	window := interval{term.End.Add(-maxRenewalWindow), lost}
+	var outageDuration time.Duration
+	for _, outage := range v.termStates[termIndex].quorumTimes.complement() {
+		if outage.touches(window) {
+			outage = outage.intersect(interval{window.start.Add(-maxRenewalWindow), window.end.Add(maxRenewalWindow)})
+			outageDuration += outage.end.Sub(outage.start)
+		}
+	}
+	if outageDuration <= w.history.Manifest.FailoverTimeout*2/3 {
+		w.addVolumeFinding(HealthyLeasesLost, v.index, interval{lost, lost},
+			"%s was suspended at %s and lost the lease, although it lacked a voting majority for only %v", term, term.End, outageDuration)
+	}
+}
+
+// measureSuspensions adds the time in which a term of a running server was suspended.
+func (w *worker) measureSuspensions() {
+	v := &w.volume
+	addSuspendedTime := func(period interval) (isInRun bool) {
+		period = period.intersect(w.window)
+		if !period.isEmpty() {
+			w.counters[counterSuspendedMicroseconds] += period.end.Sub(period.start).Microseconds()
+		}
+		return !period.isEmpty()
+	}
+	for index := range v.terms {
+		term := &v.terms[index]
+		for _, period := range w.listSuspensions(term) {
+			if addSuspendedTime(period) {
+				w.suspensionDurations = append(w.suspensionDurations, period.end.Sub(period.start))
+			}
+		}
+		addSuspendedTime(interval{term.End, min(v.findFinalEnd(index), w.availability.findServerStop(term.Host, term.Start))})
+	}
+}
