@@ -1,10 +1,11 @@
 # The scenario of `make demo`. It is small enough for two cores.
 schema: 1
 name: demo
-summary: A rack loses power, its volumes fail over to their secondaries, and the rack returns.
+summary: A rack loses power, its volumes fail over to their secondaries in under a second, and the rack returns.
 seed: 1
 start: warm
 duration_s: 20
+timing: {failover_timeout_s: 0.45}
 topology:
   zones:
     - name: a

@@ -34,9 +34,9 @@ func (f *fixture) addPause(start, end float64) {
 }
 
 // addMonitoredCrash records that serverA crashes at 12 s, is valid until 12.4 s, and has its deadline at 20 s.
-func (f *fixture) addMonitoredCrash() history.TermRecord {
+func (f *fixture) addMonitoredCrash() {
 	f.RecordStop(toTime(12), serverA, history.RoleServer)
-	return f.addMonitoredTerm(20, 12.4)
+	f.addMonitoredTerm(20, 12.4)
 }
 
 // addResumedTerm records a term of serverA that is suspended from 12 to 14 s, and lasts beyond the run.

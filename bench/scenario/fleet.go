@@ -105,6 +105,11 @@ func GenerateFleet(scenario *Scenario) (*Fleet, error) {
 	return fleet, nil
 }
 
+// AcceptsReplicas reports whether a server may get replicas.
+func (f *Fleet) AcceptsReplicas(host HostIndex) bool {
+	return !f.Hosts[host].HasAcceptor || !f.Scenario.Topology.HasDedicatedAcceptors
+}
+
 func formatPodLocation(zone string, index int) string { return fmt.Sprintf("%s/p%d", zone, index) }
 func formatRackLocation(pod string, index int) string { return fmt.Sprintf("%s/r%d", pod, index) }
 

@@ -46,6 +46,8 @@ type Scenario struct {
 type Timing struct {
 	Lease Seconds `yaml:"lease_s"`
 	Renew Seconds `yaml:"renew_s"`
+	// FailoverTimeout is the servers' volease.Config.FailoverTimeout.
+	FailoverTimeout Seconds `yaml:"failover_timeout_s"`
 }
 
 // ConvertToPlacement returns the timing of the cluster map.
@@ -60,6 +62,8 @@ type Topology struct {
 	RoundTrips       RoundTrips `yaml:"rtt_ms"`
 	AcceptorsPerRack int        `yaml:"acceptors_per_rack"`
 	VMsPerHost       int        `yaml:"vms_per_host"`
+	// HasDedicatedAcceptors keeps replicas off the hosts with an acceptor.
+	HasDedicatedAcceptors bool `yaml:"dedicated_acceptors"`
 	// Bottleneck is nil if the packet rate is unlimited.
 	Bottleneck *Bottleneck `yaml:"bottleneck"`
 }
@@ -140,6 +144,8 @@ type Lookups struct {
 	MissingShare float64      `yaml:"missing_share"`
 	Timeout      Milliseconds `yaml:"timeout_ms"`
 	Retry        Retry        `yaml:"retry"`
+	// VMsWatch makes VMs watch every initial volume from time 0, and never call WaitForHolder.
+	VMsWatch bool `yaml:"vms_watch"`
 }
 
 // HotKeys gives Share of the VM lookups to the volumes with an index below Count.
@@ -199,6 +205,7 @@ type HostSet struct {
 	In Names `yaml:"in"`
 	// Role is empty when the file does not give it, which selects servers.
 	Role           Role    `yaml:"role"`
+	HasAcceptor    *bool   `yaml:"has_acceptor"`
 	Except         Names   `yaml:"except"`
 	HolderOf       string  `yaml:"holder_of"`
 	OtherReplicaOf string  `yaml:"other_replica_of"`

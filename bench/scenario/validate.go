@@ -48,6 +48,9 @@ func validateScenario(s *Scenario, root *yaml.Node) error {
 	checkNumber(v, "duration_s", s.Duration, 0.001, maxDurationSeconds)
 	checkNumber(v, "timing.lease_s", s.Timing.Lease, 0.001, maxDurationSeconds)
 	checkNumber(v, "timing.renew_s", s.Timing.Renew, 0.001, s.Timing.Lease)
+	if s.Timing.FailoverTimeout != 0 {
+		checkNumber(v, "timing.failover_timeout_s", s.Timing.FailoverTimeout, 0.3, 5)
+	}
 	timingErr := s.Timing.ConvertToPlacement().Validate()
 	v.require(timingErr == nil, "timing", "is refused: %v", timingErr)
 	v.checkTopology()

@@ -118,11 +118,11 @@ func (g *VolumeGenerator) DrawCandidates(isEligible func(HostIndex) bool) ([]Hos
 	if isEligible == nil {
 		isEligible = func(host HostIndex) bool { return int(host) < g.fleet.InitialServerCount }
 	}
-	primary, isFound := g.drawPrimary(isEligible)
+	primary, isFound := g.drawPrimary(func(host HostIndex) bool { return g.fleet.AcceptsReplicas(host) && isEligible(host) })
 	candidateCount := g.fleet.Scenario.Volumes.CandidateCount
 	candidates := append(make([]HostIndex, 0, candidateCount), primary)
 	isAllowed := func(host HostIndex) bool {
-		return g.fleet.Hosts[host].Rack != g.fleet.Hosts[primary].Rack && !slices.Contains(candidates, host) && isEligible(host)
+		return g.fleet.Hosts[host].Rack != g.fleet.Hosts[primary].Rack && !slices.Contains(candidates, host) && g.fleet.AcceptsReplicas(host) && isEligible(host)
 	}
 	for isFound && len(candidates) < candidateCount {
 		var partner HostIndex

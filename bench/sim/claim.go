@@ -16,14 +16,18 @@ import (
 const (
 	writeLeadTime    = 100 * time.Microsecond
 	minWriteInterval = 50 * time.Millisecond
+	// suspendedWriteInterval is how often a suspended primary tries to write.
+	suspendedWriteInterval = 200 * time.Millisecond
 )
 
 // claim is one call of Acquire, the term that follows, and its record in the history.
 type claim struct {
 	proposer.Claim
-	server    *server
-	replica   *replica
-	record    history.TermRecord
+	server  *server
+	replica *replica
+	record  history.TermRecord
+	// validity is nil without fast failover.
+	validity  *history.ValidityRecord
 	grantedAt history.Time
 }
 
@@ -34,7 +38,11 @@ func (c *claim) recordDeadline(deadline clock.Instant) {
 	}
 	h, volume := c.server.host, c.replica.Volume
 	c.grantedAt = h.getTime()
-	c.record = h.recorder.BeginTerm(c.grantedAt, history.HostID(h.index), history.VolumeIndex(volume), c.Token(), int64(deadline))
+	if liveness := c.server.liveness; liveness == nil {
+		c.record = h.recorder.BeginTerm(c.grantedAt, history.HostID(h.index), history.VolumeIndex(volume), c.Token(), int64(deadline))
+	} else {
+		c.record, c.validity = liveness.BeginTerm(c.grantedAt, history.VolumeIndex(volume), c.Token(), int64(deadline))
+	}
 }
 
 // OnGranted implements proposer.ClaimListener.
@@ -43,9 +51,9 @@ func (c *claim) OnGranted(now clock.Instant, _ *proposer.Claim) {
 	s.heldCount++
 	s.changed = append(s.changed, c.replica)
 	atomic.StoreInt32(&s.host.sim.holders[c.replica.Volume], s.host.index)
-	if c.tryWrite(now) {
+	if deadline, continues := c.tryWrite(now); continues {
 		s.writing = append(s.writing, c)
-		s.scheduleWrite(now, c.Deadline())
+		s.scheduleWrite(now, deadline)
 	}
 }
 
@@ -67,6 +75,9 @@ func (c *claim) OnEnded(_ clock.Instant, _ *proposer.Claim, reason proposer.EndR
 	default:
 		panic(fmt.Sprintf("sim: %s's waiting claim on volume %d ended with reason %v", s.host.layout.Name, c.replica.Volume, reason))
 	}
+	if c.validity != nil {
+		c.validity.Close()
+	}
 	s.heldCount--
 	atomic.CompareAndSwapInt32(&s.host.sim.holders[c.replica.Volume], s.host.index, director.NoHost)
 }
@@ -74,13 +85,18 @@ func (c *claim) OnEnded(_ clock.Instant, _ *proposer.Claim, reason proposer.EndR
 // OnReleaseComplete implements proposer.ClaimListener.
 func (*claim) OnReleaseComplete(clock.Instant, *proposer.Claim) {}
 
-// tryWrite checks the lease as a primary does before a write.
-func (c *claim) tryWrite(now clock.Instant) bool {
-	isValid := c.IsValid(now)
-	if isValid {
-		c.record.RecordPassedCheck(c.server.host.getTime())
+// tryWrite checks the lease as a primary does before a write. It returns whether the primary continues, and the deadline
+// of its next write. server.lapseWriteAt covers a deadline that depends on the liveness lease, until that is about to lapse.
+func (c *claim) tryWrite(now clock.Instant) (deadline clock.Instant, continues bool) {
+	if !c.IsValid(now) {
+		return now.Add(suspendedWriteInterval), c.validity != nil && c.replica.claim == c
 	}
-	return isValid
+	c.record.RecordPassedCheck(c.server.host.getTime())
+	deadline = c.Deadline()
+	if liveness := c.server.liveness; liveness != nil && int64(deadline) == liveness.GetDeadline() && deadline.Sub(now) > minWriteInterval {
+		return clock.Instant(c.validity.GetLatestEnd()), true
+	}
+	return deadline, true
 }
 
 // writeAll makes one write for each primary, and stops those whose check fails.
@@ -88,9 +104,9 @@ func (s *server) writeAll(now clock.Instant) {
 	earliestDeadline := clock.Never
 	remaining := s.writing[:0]
 	for _, c := range s.writing {
-		if c.tryWrite(now) {
+		if deadline, continues := c.tryWrite(now); continues {
 			remaining = append(remaining, c)
-			earliestDeadline = min(earliestDeadline, c.Deadline())
+			earliestDeadline = min(earliestDeadline, deadline)
 		}
 	}
 	clear(s.writing[len(remaining):])

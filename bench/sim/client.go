@@ -9,7 +9,6 @@ import (
 	"github.com/jinhae-cloud/volease/bench/history"
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
 	"github.com/jinhae-cloud/volease/internal/engine/lookup"
-	"github.com/jinhae-cloud/volease/internal/engine/proposer"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
@@ -25,7 +24,8 @@ type client struct {
 	clusterMap *placement.Map
 }
 
-func (c *client) open(h *host, isRunning func() bool, onDeadline func(*proposer.Claim, clock.Instant)) {
+// open completes config, which has the settings of a server.
+func (c *client) open(h *host, isRunning func() bool, config clientengine.Config) {
 	c.host, c.clusterMap = h, h.sim.operator.startedMap
 	c.fetcher = mapFetcher{
 		host: h, node: h.clientNode, isRunning: isRunning, seeds: h.listSeeds(),
@@ -35,10 +35,9 @@ func (c *client) open(h *host, isRunning func() bool, onDeadline func(*proposer.
 			h.clientNode.Submit(func(now clock.Instant) { c.engine.SetMap(now, m) })
 		},
 	}
-	config := clientengine.Config{
-		Name: h.layout.Name, Location: h.layout.Location, Map: c.clusterMap, Keyring: h.clientKeyring, Sender: h.clientNode,
-		Seed: h.random.Uint64(), OnNewerMap: c.fetcher.followAnnouncement, OnSilentCell: c.fetcher.observeSilentCell, OnDeadline: onDeadline,
-	}
+	config.Name, config.Location, config.Map = h.layout.Name, h.layout.Location, c.clusterMap
+	config.Keyring, config.Sender, config.Seed = h.clientKeyring, h.clientNode, h.random.Uint64()
+	config.OnNewerMap, config.OnSilentCell = c.fetcher.followAnnouncement, c.fetcher.observeSilentCell
 	binary.LittleEndian.PutUint64(config.Incarnation[:8], h.random.Uint64())
 	binary.LittleEndian.PutUint64(config.Incarnation[8:], h.random.Uint64())
 	c.engine = clientengine.New(config, h.machine.Now())

@@ -73,6 +73,10 @@ func (h *host) execute(command director.Command) {
 		h.server.submitHandOver(command)
 	case director.WatchVolumes:
 		h.vms.submitWatches(command.Volumes)
+	case director.WaitForHolders:
+		h.vms.submitWaits(command.Waits)
+	case director.AcceptAnyHolder:
+		h.vms.submitAcceptance(command.Waits)
 	default:
 		h.sim.fail(fmt.Errorf("the simulator cannot carry out command kind %d", command.Kind))
 	}
@@ -85,6 +89,11 @@ func (s *simulation) FindHolder(volume int32) int32 {
 		return director.NoHost
 	}
 	return holder
+}
+
+// GetToken implements director.Fleet.
+func (s *simulation) GetToken(volume int32) uint64 {
+	return s.hosts[s.holders[volume]].server.replicas[volume].claim.Token()
 }
 
 // ListCellMembers implements director.Fleet.

@@ -86,6 +86,10 @@ func (h *host) wipeDirectory() {
 
 func (h *host) getTime() history.Time { return history.Time(h.machine.GetTime()) }
 
+func (h *host) readClocks() history.Instant {
+	return history.Instant{Reference: h.getTime(), Local: int64(h.machine.Now())}
+}
+
 func (h *host) listSeeds() []string { return cluster.ListSeeds(h.sim.operator.head, h.layout.Location) }
 
 func (h *host) recordClock() {

@@ -151,7 +151,25 @@ func (s *simulation) recordFigures() {
 	recorder.RecordFigure("busiest_acceptor_cpu_cores", busiestCPU[history.RoleAcceptor].Seconds()/duration)
 	recorder.RecordFigure("busiest_server_cpu_cores", busiestCPU[history.RoleServer].Seconds()/duration)
 	recorder.RecordFigure("map_version", float64(s.operator.head.Version))
+	s.recordFailoverFigures()
 	if count := len(s.operator.changes); count > 0 {
 		recorder.RecordFigure("unfinished_map_changes", float64(count))
 	}
+}
+
+// recordFailoverFigures covers the servers that run at the end.
+func (s *simulation) recordFailoverFigures() {
+	if s.scenario.Timing.FailoverTimeout == 0 {
+		return
+	}
+	var fallbackCount, holdDownCount float64
+	for _, h := range s.hosts {
+		if h.server != nil {
+			status := h.server.engine.Proposer.GetStatus(h.machine.Now()).Failover
+			fallbackCount += float64(status.Fallbacks)
+			holdDownCount += float64(status.HoldDowns)
+		}
+	}
+	s.recorders[0].RecordFigure("failover_fallbacks", fallbackCount)
+	s.recorders[0].RecordFigure("failover_hold_downs", holdDownCount)
 }

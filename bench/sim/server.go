@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/bench/history"
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
+	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
@@ -33,14 +34,22 @@ type server struct {
 	// writing holds the claims whose primaries write, until their own check fails.
 	writing     []*claim
 	nextWriteAt clock.Instant
+	// liveness is nil without fast failover. lapseWriteAt is just before the end of the liveness lease.
+	liveness     *history.LivenessRecord
+	lapseWriteAt clock.Instant
 	// Watch reports once per renewal interval, so only a shorter replica_poll_s needs polls.
 	pollPeriod time.Duration
 	nextPollAt clock.Instant
 }
 
 func startServer(h *host) *server {
-	s := &server{replicas: map[int32]*replica{}, nextWriteAt: clock.Never, nextPollAt: clock.Never}
-	s.open(h, func() bool { return h.server == s }, recordDeadline)
+	s := &server{replicas: map[int32]*replica{}, nextWriteAt: clock.Never, lapseWriteAt: clock.Never, nextPollAt: clock.Never}
+	config := clientengine.Config{FailoverTimeout: h.sim.scenario.Timing.FailoverTimeout.Duration(), OnDeadline: recordDeadline}
+	if config.FailoverTimeout > 0 {
+		s.liveness = h.recorder.BeginLiveness(history.HostID(h.index))
+		config.OnLiveness, config.OnValidity = s.recordLiveness, recordValidity
+	}
+	s.open(h, func() bool { return h.server == s }, config)
 	if spec := h.sim.scenario; spec.Lookups.ReplicaPoll > 0 && spec.Lookups.ReplicaPoll < spec.Timing.Renew {
 		s.pollPeriod = spec.Lookups.ReplicaPoll.Duration()
 		s.nextPollAt = h.machine.Now().Add(time.Duration(h.random.Int64N(int64(s.pollPeriod) + 1)))
@@ -139,6 +148,9 @@ func (s *server) handOver(now clock.Instant, held *claim, target int32) {
 // Advance implements transport.Handler.
 func (s *server) Advance(now clock.Instant) clock.Instant {
 	// The writes come first, so that the engine cannot end a term before its check is tried.
+	if now >= s.lapseWriteAt {
+		s.nextWriteAt, s.lapseWriteAt = now, clock.Never
+	}
 	if now >= s.nextWriteAt {
 		s.writeAll(now)
 	}
@@ -154,7 +166,7 @@ func (s *server) Advance(now clock.Instant) clock.Instant {
 	if len(s.changed) > 0 {
 		return now
 	}
-	return min(next, s.nextWriteAt, s.nextPollAt)
+	return min(next, s.nextWriteAt, s.lapseWriteAt, s.nextPollAt)
 }
 
 func (s *server) pollHolders(now clock.Instant) {
@@ -169,4 +181,14 @@ func (s *server) pollHolders(now clock.Instant) {
 // Listener callbacks and the deadline hook receive only the embedded proposer.Claim.
 func recordDeadline(engineClaim *proposer.Claim, deadline clock.Instant) {
 	engineClaim.Listener.(*claim).recordDeadline(deadline)
+}
+
+func recordValidity(engineClaim *proposer.Claim, fixedUntil, limit clock.Instant) {
+	c := engineClaim.Listener.(*claim)
+	c.validity.SetValidity(c.server.host.readClocks(), history.Validity{FixedUntil: int64(fixedUntil), Limit: int64(limit)})
+}
+
+func (s *server) recordLiveness(deadline clock.Instant) {
+	s.liveness.SetDeadline(s.host.readClocks(), int64(deadline))
+	s.lapseWriteAt = deadline.Add(-writeLeadTime)
 }

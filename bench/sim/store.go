@@ -44,7 +44,7 @@ func (e copyEnvironment) FindTerm(volume int32) (copies.Term, bool) {
 	if holder == director.NoHost || e.sim.hosts[holder].machine.IsPaused() {
 		return copies.Term{}, false
 	}
-	return copies.Term{Volume: volume, Host: holder, Token: e.sim.hosts[holder].server.replicas[volume].claim.Token()}, true
+	return copies.Term{Volume: volume, Host: holder, Token: e.sim.GetToken(volume)}, true
 }
 
 func (e copyEnvironment) ListCandidates(volume int32) []int32 {

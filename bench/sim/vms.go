@@ -9,6 +9,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/scenario"
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
 	"github.com/jinhae-cloud/volease/bench/scenario/lookupload"
+	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
@@ -34,11 +35,13 @@ type vmGroup struct {
 	retries      retryQueue
 	freeLookups  []*lookupCall
 	pendingCount int
+	// waits is keyed by volume.
+	waits map[int32]*holderWait
 }
 
 func startVMs(h *host) *vmGroup {
-	g := &vmGroup{}
-	g.open(h, func() bool { return h.vms == g }, nil)
+	g := &vmGroup{waits: map[int32]*holderWait{}}
+	g.open(h, func() bool { return h.vms == g }, clientengine.Config{})
 	h.clientNode.Start(g)
 	if h.sim.isStarted {
 		g.startLookups()

@@ -132,6 +132,7 @@ func (c *Cluster) BuildManifest(mode string) history.Manifest {
 		Scenario: s.Name, Mode: mode, Seed: s.Seed, Always: s.Expect.Always,
 		ProcessCount: len(c.fleet.Hosts) + len(c.acceptors), VolumeCount: len(c.fleet.Volumes),
 		LeaseDuration: c.InitialMap.Timing.LeaseDuration, MaxLeaseDuration: c.InitialMap.Timing.MaxLeaseDuration,
+		FailoverTimeout: s.Timing.FailoverTimeout.Duration(),
 		RoundTrips: history.RoundTrips{
 			Rack: roundTrips.Rack.Duration(), Pod: roundTrips.Pod.Duration(),
 			Zone: roundTrips.Zone.Duration(), Region: roundTrips.Region.Duration(),

@@ -20,8 +20,10 @@ type Fleet interface {
 	// Fleet may keep the slices in command, but must not modify them.
 	Execute(command Command)
 	// FindHolder returns the server that holds volume now, or NoHost. It is called only for
-	// the sets and events that the schema defines in terms of the holder.
+	// the sets and events that the schema defines in terms of the holder, and for HolderWaits.
 	FindHolder(volume int32) int32
+	// GetToken returns the token of the holder that FindHolder has found.
+	GetToken(volume int32) uint64
 	// ListCellMembers returns the hosts of the acceptors in the cell of volume. It may be
 	// called for every volume, so it should return a cached slice.
 	ListCellMembers(volume int32) []int32
@@ -31,7 +33,7 @@ type Fleet interface {
 type CommandKind uint8
 
 // Commands for the one host in Command.Host. StartHost is sent only to a host that is
-// stopped and not paused. StopHost, SetReplicas, HandOver and WatchVolumes are sent only to a
+// stopped and not paused. StopHost, SetReplicas, HandOver and the commands for VMs are sent only to a
 // host that is started. All others may be sent in any state, and also apply to later
 // processes of the host.
 const (
@@ -64,6 +66,10 @@ const (
 	// WatchVolumes makes a VM host watch Volumes from now on and record the observations.
 	// These volumes may lose their holder to a fault, and the observations measure the freeze.
 	WatchVolumes
+	// WaitForHolders makes a VM host start Waits, in place of its earlier ones for those volumes, and record their results.
+	WaitForHolders
+	// AcceptAnyHolder follows WaitForHolders when the fault has ended. Those of Waits that are still open then also accept the old holder.
+	AcceptAnyHolder
 )
 
 // Commands for the whole fleet.
@@ -139,6 +145,7 @@ type Command struct {
 
 	Volumes []int32
 	Target  int32
+	Waits   []HolderWait
 
 	Rule *netfault.Rule
 

@@ -3,7 +3,7 @@
 // and the checkpoints in the history. Process mode and the simulator share it.
 //
 // A Director reads no clock and starts no goroutine. Its commands depend only on the scenario
-// and its seed, and on Fleet.FindHolder where the schema refers to the holder. In particular,
+// and its seed, and on Fleet.FindHolder where the schema refers to the holder or VMs wait for one. In particular,
 // they do not depend on when Advance is called.
 //
 // The caller brings the fleet to its state at time 0. With a warm start, every host that is
@@ -55,6 +55,9 @@ func New(layout *scenario.Fleet, recorder *history.Recorder) *Director {
 	}
 	d.initializeHosts()
 	d.initializeVolumes()
+	if d.scenario.Lookups.VMsWatch {
+		d.schedule(0, func() { d.watchVolumes(d.listVolumes(scenario.SetAll), d.markHosts(nil)) })
+	}
 	// Sets are scheduled first, so that they are fixed before any event with the same time.
 	for _, checkpoint := range d.scenario.Expect.Checkpoints {
 		d.schedule(checkpoint.From.Duration(), func() { d.recordCheckpoint(checkpoint) })
@@ -106,6 +109,11 @@ func (d *Director) FinishRetirement(now time.Duration, fleet Fleet, hosts []int3
 
 func (d *Director) execute(command Command) {
 	command.At = d.now
+	if command.Kind == HandOver {
+		for _, volume := range command.Volumes {
+			d.volumes.entries[volume].mayHaveMoved = true
+		}
+	}
 	d.fleet.Execute(command)
 }
 

@@ -65,7 +65,7 @@ func (f *fakeFleet) advanceTo(seconds float64) *fakeFleet {
 func (f *fakeFleet) Execute(command Command) {
 	f.commands = append(f.commands, command)
 	host := command.Host
-	needsStarted := slices.Contains([]CommandKind{StopHost, SetReplicas, HandOver, WatchVolumes}, command.Kind)
+	needsStarted := slices.Contains([]CommandKind{StopHost, SetReplicas, HandOver, WatchVolumes, WaitForHolders, AcceptAnyHolder}, command.Kind)
 	if needsStarted && !f.isStarted[host] || command.Kind == StartHost && (f.isStarted[host] || f.isPaused[host]) {
 		f.t.Fatalf("%+v was sent to a host with isStarted=%v and isPaused=%v", command, f.isStarted[host], f.isPaused[host])
 	}
@@ -98,6 +98,8 @@ func (f *fakeFleet) listAskingServers(volume int32) []int32 {
 func (f *fakeFleet) FindHolder(volume int32) int32 {
 	return append(f.listAskingServers(volume), NoHost)[0]
 }
+
+func (*fakeFleet) GetToken(volume int32) uint64 { return 1000 + uint64(volume) }
 
 func (*fakeFleet) ListCellMembers(int32) []int32 { return testCell }
 

@@ -88,6 +88,13 @@ func (d *Director) runHostFault(event occurrence, apply func(occurrence, int32) 
 				recordedDuration = 0
 			}
 			faultID := d.recorder.BeginFault(d.describeFault(event, group, recordedDuration))
+			switch event.Do {
+			case scenario.ActionKill, scenario.ActionPowerOff:
+				d.stallRequests(group, max(duration, minCrashStall))
+			case scenario.ActionPause, scenario.ActionCPULimit:
+				d.stallRequests(group, duration)
+			default:
+			}
 			undoFunctions := make([]func(), len(group))
 			for index, host := range group {
 				undoFunctions[index] = apply(event, host)
@@ -253,10 +260,14 @@ func (d *Director) restartHost(event occurrence, host int32) {
 	downDuration := event.Down.Draw(event.random).Duration()
 	state := &d.hosts[host]
 	if !event.Drain || d.layout.Hosts[host].Role != scenario.RoleServer {
+		d.stallRequests([]int32{host}, max(downDuration, minCrashStall))
 		d.scheduleAfter(downDuration, d.stopHost(host))
 		return
 	}
 	state.drainCount++
+	for _, volume := range state.volumes {
+		d.volumes.entries[volume].mayHaveMoved = true
+	}
 	if state.isStarted {
 		d.execute(Command{Kind: SetReplicas, Host: host, Replicas: d.ListReplicas(host)})
 	}

@@ -63,6 +63,7 @@ func (d *Director) runPartition(event occurrence) {
 }
 
 func (d *Director) addPartitionRule(event occurrence, sides [][]int32, affected []int32, duration time.Duration) {
+	d.stallRequests(affected, duration)
 	rule := netfault.Rule{Kind: netfault.KindPartition, Sides: slices.Repeat([]int32{netfault.NoSide}, len(d.hosts))}
 	fault := d.describeFault(event, affected, duration)
 	for index, side := range sides {
@@ -128,7 +129,7 @@ func (d *Director) listAccompanyingVMs(names scenario.Names) []int32 {
 	var locations []string
 	for _, name := range names {
 		set := d.scenario.HostSets[name]
-		hasFilter := set.Role != "" || set.Except != nil || set.HolderOf+set.OtherReplicaOf+set.CellOf != ""
+		hasFilter := set.Role != "" || set.HasAcceptor != nil || set.Except != nil || set.HolderOf+set.OtherReplicaOf+set.CellOf != ""
 		if !hasFilter && set.Share == 0 && set.Count == 0 && set.Busiest == 0 {
 			locations = append(locations, set.In...)
 		}
@@ -164,6 +165,9 @@ func (d *Director) runLinkFault(event occurrence) {
 		rule.BothWays, rule.ImpairsTo = isBothWays, impairsTo
 		rule.From, rule.To = netfault.NewHostSet(groupFrom), netfault.NewHostSet(groupTo)
 		d.scheduleAfter(event.drawStartDelay(), func() {
+			if canEndLeases(event.Event) {
+				d.stallRequests(group, duration)
+			}
 			fault := d.describeFault(event, group, duration)
 			fault.From, fault.To = convertIndexes[history.HostID](groupFrom), convertIndexes[history.HostID](groupTo)
 			fault.BothWays = rule.BothWays

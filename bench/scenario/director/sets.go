@@ -60,6 +60,9 @@ func (d *Director) hasRole(host int32, role scenario.Role) bool {
 
 func (d *Director) resolveHostSet(set scenario.HostSet, random *rand.Rand) []int32 {
 	hosts := subtractHosts(d.listHostsIn(set), d.listHosts(set.Except))
+	if set.HasAcceptor != nil {
+		hosts = slices.DeleteFunc(hosts, func(host int32) bool { return d.layout.Hosts[host].HasAcceptor != *set.HasAcceptor })
+	}
 	if set.HolderOf != "" {
 		hosts = intersectHosts(hosts, d.listReplicaHosts(set.HolderOf, true))
 	}

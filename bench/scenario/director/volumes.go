@@ -19,6 +19,8 @@ type volumeEntry struct {
 	// successor is the volume that was recreated under this name, or NoVolume.
 	successor                                      int32
 	isDeleted, isHot, isExemptFromChurn, isWatched bool
+	// mayHaveMoved is set once a command or a fault may have taken the lease from the first primary.
+	mayHaveMoved bool
 }
 
 // volumeTable is the director's view of the replicas.
@@ -108,6 +110,9 @@ func (d *Director) setReplicaState(volume, host int32, state ReplicaState) {
 }
 
 func (d *Director) queueReplica(volume, host int32) {
+	if d.getReplicaState(volume, host) != ReplicaAsking {
+		d.volumes.entries[volume].mayHaveMoved = true
+	}
 	if d.hosts[host].isStarted {
 		d.volumes.pending[host] = append(d.volumes.pending[host], d.getReplica(volume, host))
 	}
@@ -150,7 +155,7 @@ func (d *Director) createVolume() int32 {
 func (d *Director) recreateVolume(old int32) {
 	entry := d.volumes.entries[old]
 	candidates, err := d.layout.Generator.DrawCandidates(func(host int32) bool {
-		return d.isRunning(host) && !slices.Contains(entry.Candidates, host)
+		return d.isRunning(host) && d.layout.AcceptsReplicas(host) && !slices.Contains(entry.Candidates, host)
 	})
 	if err != nil {
 		candidates, err = d.layout.Generator.DrawCandidates(d.isRunning)
@@ -247,12 +252,17 @@ func (d *Director) drawReplacement(volume, old int32, random *rand.Rand) int32 {
 	return NoHost
 }
 
-// watchAffectedVolumes has VMs watch the volumes that can lose their holder to a fault on
-// hosts: those with a candidate or a majority of their cell there.
+// watchAffectedVolumes has VMs watch the volumes that can lose their holder to a fault on hosts. With fast
+// failover, stallRequests takes its place.
 func (d *Director) watchAffectedVolumes(hosts []int32) {
-	if d.scenario.Topology.VMCount == 0 {
-		return
+	if d.scenario.Topology.VMCount > 0 && !d.usesHolderWaits() {
+		d.watchVolumesAtRisk(hosts, true)
 	}
+}
+
+// watchVolumesAtRisk selects the volumes with a majority of their cell on hosts, and with includesCandidates
+// also those with a candidate there.
+func (d *Director) watchVolumesAtRisk(hosts []int32, includesCandidates bool) {
 	isFaulty := d.markHosts(hosts)
 	// A cell can lose its majority to this fault and an earlier one together.
 	for host := range d.hosts {
@@ -265,26 +275,33 @@ func (d *Director) watchAffectedVolumes(hosts []int32) {
 			continue
 		}
 		members := d.fleet.ListCellMembers(int32(index))
-		if countMarked(entry.Candidates, isFaulty) > 0 || countMarked(members, isFaulty) > len(members)/2 {
+		if (includesCandidates && countMarked(entry.Candidates, isFaulty) > 0) || countMarked(members, isFaulty) > len(members)/2 {
 			volumes = append(volumes, int32(index))
 		}
 	}
 	d.watchVolumes(volumes, isFaulty)
 }
 
-// watchVolumes assigns each volume to a VM host in the pod of its first candidate that is not faulty.
+// selectVMHost returns a VM host in the pod of the volume's first candidate that is not faulty, or NoHost.
+func (d *Director) selectVMHost(volume int32, isFaulty []bool) int32 {
+	candidates := d.volumes.entries[volume].Candidates
+	rank := max(0, slices.IndexFunc(candidates, func(host int32) bool { return !isFaulty[host] }))
+	vmHosts := d.layout.Pods[d.layout.Hosts[candidates[rank]].Pod].VMHosts
+	if len(vmHosts) == 0 {
+		vmHosts = d.layout.Pods[0].VMHosts
+	}
+	if len(vmHosts) == 0 {
+		return NoHost
+	}
+	return vmHosts[int(volume)%len(vmHosts)]
+}
+
 func (d *Director) watchVolumes(volumes []int32, isFaulty []bool) {
 	added := map[int32][]int32{}
 	for _, volume := range volumes {
 		entry := &d.volumes.entries[volume]
-		rank := max(0, slices.IndexFunc(entry.Candidates, func(host int32) bool { return !isFaulty[host] }))
-		vmHosts := d.layout.Pods[d.layout.Hosts[entry.Candidates[rank]].Pod].VMHosts
-		if len(vmHosts) == 0 {
-			vmHosts = d.layout.Pods[0].VMHosts
-		}
-		if len(vmHosts) > 0 && !entry.isWatched {
+		if host := d.selectVMHost(volume, isFaulty); host != NoHost && !entry.isWatched {
 			entry.isWatched = true
-			host := vmHosts[int(volume)%len(vmHosts)]
 			added[host] = append(added[host], volume)
 		}
 	}

@@ -49,6 +49,9 @@ func (l *launcher) Execute(command director.Command) {
 // FindHolder implements director.Fleet.
 func (l *launcher) FindHolder(volume int32) int32 { return l.state.GetHolder(volume) }
 
+// GetToken implements director.Fleet.
+func (l *launcher) GetToken(volume int32) uint64 { return l.state.GetToken(volume) }
+
 // ListCellMembers implements director.Fleet.
 func (l *launcher) ListCellMembers(volume int32) []int32 {
 	return l.operator.listCellHosts(l.volumeCells[volume])

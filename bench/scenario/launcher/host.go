@@ -81,6 +81,10 @@ func (h *host) execute(command director.Command) {
 		h.sendCommand(h.clientRole, &node.Command{HandOver: request})
 	case director.WatchVolumes:
 		h.sendCommand(h.clientRole, &node.Command{WatchVolumes: command.Volumes})
+	case director.WaitForHolders:
+		h.sendCommand(h.clientRole, &node.Command{StartedWaits: command.Waits})
+	case director.AcceptAnyHolder:
+		h.sendCommand(h.clientRole, &node.Command{RelaxedWaits: command.Waits})
 	default:
 		panic("launcher: not a command for one host")
 	}

@@ -28,6 +28,7 @@ func (l *launcher) buildSpec(index int32, role history.Role, startCount uint64) 
 		spec.Pod, spec.PodVolumes = host.Pod, l.podVolumes[host.Pod]
 		spec.VMShare = float64(host.VMCount) / float64(s.Topology.VMCount)
 	case history.RoleServer:
+		spec.FailoverTimeout = s.Timing.FailoverTimeout.Duration()
 		if s.HasProvenExits() {
 			spec.SoleWriterFile = l.files.getOwnerPath(index)
 		}

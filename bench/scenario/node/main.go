@@ -139,7 +139,7 @@ func (p *process) openClient(harness volease.Harness) (*volease.Client, error) {
 		Name: p.spec.Name, Location: p.spec.Location, Listen: p.spec.Address.String(),
 		ClusterPublicKey: p.spec.ClusterPublicKey, KeyringFile: p.spec.KeyringFile,
 		MapFile: p.spec.MapFile, Acceptors: p.spec.Acceptors, Logger: p.logger, Harness: &harness,
-		SoleWriterFile: p.spec.SoleWriterFile,
+		SoleWriterFile: p.spec.SoleWriterFile, FailoverTimeout: p.spec.FailoverTimeout,
 	})
 }
 

@@ -52,7 +52,9 @@ type Spec struct {
 
 	RoundTrips    netfault.RoundTrips
 	RenewInterval time.Duration
-	Lookups       scenario.Lookups
+	// FailoverTimeout is 0 except for a server with fast failover.
+	FailoverTimeout time.Duration
+	Lookups         scenario.Lookups
 	// VMShare and PodVolumes are the arguments of package lookupload for the VMs of Pod.
 	Pod        int
 	VMShare    float64
@@ -74,6 +76,8 @@ type Command struct {
 	Copies   *CopyCommand
 	// WatchVolumes are added to the volumes that a VM process watches.
 	WatchVolumes []int32
+	// StartedWaits is director.WaitForHolders, and RelaxedWaits is director.AcceptAnyHolder.
+	StartedWaits, RelaxedWaits []director.HolderWait
 	// Datagram is delivered to the node as if it had just arrived.
 	Datagram *Datagram
 }

@@ -51,7 +51,8 @@ func startServer(p *process) (func(Command), error) {
 	s := &server{process: p, terms: newTermTable(p), byVolume: map[int32]*replica{}, byID: map[volease.VolumeID]*replica{}}
 	s.disk = map[int32]paxoslease.Candidate{}
 	var err error
-	if s.client, err = p.openClient(volease.Harness{OnDeadline: s.terms.recordDeadline, OnEnded: s.terms.recordEnd}); err != nil {
+	harness := volease.Harness{OnDeadline: s.terms.recordDeadline, OnEnded: s.terms.recordEnd, OnLiveness: s.terms.recordLiveness, OnValidity: s.terms.recordValidity}
+	if s.client, err = p.openClient(harness); err != nil {
 		return nil, err
 	}
 	if s.watcher, err = s.client.Watch(context.Background(), nil); err != nil {

@@ -16,26 +16,33 @@ const (
 	writeLeadTime = 2 * time.Millisecond
 	// minWriteInterval bounds the rate of write passes when deadlines are close together.
 	minWriteInterval = 50 * time.Millisecond
+	// suspendedWriteInterval is how often a suspended primary tries to write.
+	suspendedWriteInterval = 200 * time.Millisecond
 )
 
 // term is one lease and its record in the history.
 type term struct {
-	lease     *volease.Lease
-	record    history.TermRecord
+	lease  *volease.Lease
+	record history.TermRecord
+	// validity is nil without fast failover.
+	validity  *history.ValidityRecord
 	volume    int32
 	grantedAt history.Time
 }
 
 // termTable records a server's terms and simulates the writes of its primaries.
 //
-// A primary writes until its own check fails, whatever events it receives. Writes are placed
+// A primary writes until its own check fails, whatever events it receives; a suspended one goes on trying. Writes are placed
 // where a wrong check would show: just before and after the earliest deadline, after the end
 // of a term, and after a pause. A server whose renewals succeed therefore wakes for them less
 // than once per renewal.
 type termTable struct {
 	process *process
 	// records repeats those of live for the client's event loop, which renews them without the mutex.
-	records map[*volease.Lease]history.TermRecord
+	records map[*volease.Lease]*term
+	// liveness and livenessTimer are nil without fast failover. The timer fires just before a lapse.
+	liveness      *history.LivenessRecord
+	livenessTimer *time.Timer
 	// mutex is never held during a blocking call, because the client's event loop takes it.
 	mutex   sync.Mutex
 	volumes map[volease.VolumeID]int32
@@ -48,8 +55,12 @@ type termTable struct {
 
 func newTermTable(p *process) *termTable {
 	t := &termTable{process: p, volumes: map[volease.VolumeID]int32{}, live: map[*volease.Lease]*term{}, nextWriteAt: clock.Never}
-	t.records = map[*volease.Lease]history.TermRecord{}
+	t.records = map[*volease.Lease]*term{}
 	t.timer = time.AfterFunc(time.Duration(clock.Never), t.writeAll)
+	if p.spec.FailoverTimeout > 0 {
+		t.liveness = p.recorder.BeginLiveness(history.HostID(p.spec.Host))
+		t.livenessTimer = time.AfterFunc(time.Duration(clock.Never), t.writeAll)
+	}
 	return t
 }
 
@@ -74,8 +85,8 @@ func (t *termTable) findTerm(lease *volease.Lease) *term {
 
 // recordDeadline is Harness.OnDeadline.
 func (t *termTable) recordDeadline(lease *volease.Lease, deadline volease.Instant) {
-	if record, isFound := t.records[lease]; isFound {
-		record.SetDeadline(int64(deadline))
+	if renewed := t.records[lease]; renewed != nil {
+		renewed.record.SetDeadline(int64(deadline))
 		return
 	}
 	t.mutex.Lock()
@@ -85,14 +96,35 @@ func (t *termTable) recordDeadline(lease *volease.Lease, deadline volease.Instan
 	// already passed. The term is then empty, and must not appear to begin inside a later one.
 	grantedAt := min(sharedstate.ReadReferenceClock(), p.host.Clock.ConvertToReference(deadline).Add(-time.Microsecond))
 	granted := &term{lease: lease, volume: t.volumes[lease.VolumeID()], grantedAt: grantedAt}
-	granted.record = p.recorder.BeginTerm(granted.grantedAt, history.HostID(p.spec.Host), history.VolumeIndex(granted.volume), lease.Token(), int64(deadline))
-	t.live[lease], t.records[lease] = granted, granted.record
+	if volume := history.VolumeIndex(granted.volume); t.liveness == nil {
+		granted.record = p.recorder.BeginTerm(grantedAt, history.HostID(p.spec.Host), volume, lease.Token(), int64(deadline))
+	} else {
+		granted.record, granted.validity = t.liveness.BeginTerm(grantedAt, volume, lease.Token(), int64(deadline))
+	}
+	t.live[lease], t.records[lease] = granted, granted
 	if p.markers != nil {
 		p.markers.noteGrant()
 	}
 	p.host.GrantCount.Add(1)
+	p.state.SetToken(granted.volume, lease.Token())
 	p.state.SetHolder(granted.volume, p.spec.Host)
 	p.host.HeldCount.Store(int32(len(t.live)))
+}
+
+func (t *termTable) readClocks() history.Instant {
+	return history.Instant{Reference: sharedstate.ReadReferenceClock(), Local: int64(t.process.host.Clock.Now())}
+}
+
+// recordLiveness is Harness.OnLiveness.
+func (t *termTable) recordLiveness(deadline volease.Instant) {
+	now := t.readClocks()
+	t.liveness.SetDeadline(now, int64(deadline))
+	t.livenessTimer.Reset(t.process.host.Clock.ScaleSleep(deadline.Sub(clock.Instant(now.Local)) - writeLeadTime))
+}
+
+// recordValidity is Harness.OnValidity.
+func (t *termTable) recordValidity(lease *volease.Lease, fixedUntil, limit volease.Instant) {
+	t.records[lease].validity.SetValidity(t.readClocks(), history.Validity{FixedUntil: int64(fixedUntil), Limit: int64(limit)})
 }
 
 // recordEnd is Harness.OnEnded.
@@ -108,6 +140,9 @@ func (t *termTable) recordEnd(lease *volease.Lease) {
 	} else {
 		ended.record.EndByExpiry(sharedstate.ReadReferenceClock())
 	}
+	if ended.validity != nil {
+		ended.validity.Close()
+	}
 	delete(t.live, lease)
 	delete(t.records, lease)
 	t.process.state.ClearHolder(ended.volume, t.process.spec.Host)
@@ -118,9 +153,9 @@ func (t *termTable) recordEnd(lease *volease.Lease) {
 func (t *termTable) startWriting(granted *term) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if granted.tryWrite(sharedstate.ReadReferenceClock()) {
+	if deadline, continues := t.tryWrite(granted); continues {
 		t.writing = append(t.writing, granted)
-		t.scheduleWrite(granted.lease.Deadline())
+		t.scheduleWrite(deadline)
 	}
 }
 
@@ -131,9 +166,9 @@ func (t *termTable) writeAll() {
 	earliestDeadline := clock.Never
 	remaining := t.writing[:0]
 	for _, current := range t.writing {
-		if current.tryWrite(sharedstate.ReadReferenceClock()) {
+		if deadline, continues := t.tryWrite(current); continues {
 			remaining = append(remaining, current)
-			earliestDeadline = min(earliestDeadline, current.lease.Deadline())
+			earliestDeadline = min(earliestDeadline, deadline)
 		}
 	}
 	clear(t.writing[len(remaining):])
@@ -156,11 +191,17 @@ func (t *termTable) scheduleWrite(deadline clock.Instant) {
 	}
 }
 
-// tryWrite checks the lease as a primary does before a write. startedAt is read before the call.
-func (t *term) tryWrite(startedAt history.Time) bool {
-	isValid := t.lease.IsValid()
-	if isValid {
-		t.record.RecordPassedCheck(startedAt)
+// tryWrite checks the lease as a primary does before a write. It returns whether the primary continues, and the
+// deadline of its next write. livenessTimer covers a deadline that depends on the liveness lease, until that is about to lapse.
+func (t *termTable) tryWrite(current *term) (deadline clock.Instant, continues bool) {
+	startedAt := sharedstate.ReadReferenceClock()
+	if !current.lease.IsValid() {
+		return t.process.host.Clock.Now().Add(suspendedWriteInterval), current.validity != nil && current.lease.Err() == nil
 	}
-	return isValid
+	current.record.RecordPassedCheck(startedAt)
+	deadline = current.lease.Deadline()
+	if t.liveness != nil && int64(deadline) == t.liveness.GetDeadline() && current.lease.TimeLeft() > minWriteInterval {
+		return clock.Instant(current.validity.GetLatestEnd()), true
+	}
+	return deadline, true
 }

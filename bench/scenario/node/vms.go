@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -53,9 +54,11 @@ func startVMs(p *process) (func(Command), error) {
 	if err != nil {
 		return nil, err
 	}
+	waits := &holderWaits{process: p, client: client, cancels: map[int32]context.CancelFunc{}}
 	go g.run()
 	return func(command Command) {
 		watches.addVolumes(command.WatchVolumes)
+		waits.applyCommand(&command)
 		g.wake()
 	}, nil
 }

@@ -63,6 +63,7 @@ type State struct {
 	sockets   []socketEntry // sorted by key
 	volumes   []volumeEntry
 	holders   []atomic.Int64
+	tokens    []atomic.Uint64
 	ids       []byte
 
 	// Rules holds the network rules, for every process.
@@ -130,6 +131,7 @@ func (s *State) assignSections(data []byte, sizes *header) int64 {
 	s.LookupChanges = Log[LookupChange]{takeSection[byte](data, &offset, maxLogBytes), &sizes.lookupBytes}
 	s.volumes = takeSection[volumeEntry](data, &offset, lookupload.MissingIDCount+sizes.volumeCapacity)
 	s.holders = takeSection[atomic.Int64](data, &offset, sizes.volumeCapacity)
+	s.tokens = takeSection[atomic.Uint64](data, &offset, sizes.volumeCapacity)
 	s.ids = takeSection[byte](data, &offset, (lookupload.MissingIDCount+sizes.volumeCapacity)*int64(placement.MaxVolumeIDLength))
 	return offset
 }

@@ -35,6 +35,12 @@ func (s *State) GetVolumeID(volume int32) string {
 // SetHolder records that host holds volume. The holder calls it.
 func (s *State) SetHolder(volume, host int32) { s.holders[volume].Store(s.encodeHolder(host)) }
 
+// SetToken records the token of a new term of volume. The holder calls it before SetHolder.
+func (s *State) SetToken(volume int32, token uint64) { s.tokens[volume].Store(token) }
+
+// GetToken returns the argument of the last SetToken.
+func (s *State) GetToken(volume int32) uint64 { return s.tokens[volume].Load() }
+
 // ClearHolder undoes SetHolder, unless another host has become the holder. The holder calls it.
 func (s *State) ClearHolder(volume, host int32) {
 	s.holders[volume].CompareAndSwap(s.encodeHolder(host), 0)

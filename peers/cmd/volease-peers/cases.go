@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/peers/internal/etcdsystem"
 	"github.com/jinhae-cloud/volease/peers/internal/redlocksystem"
 	"github.com/jinhae-cloud/volease/peers/internal/voleasesystem"
@@ -52,6 +53,7 @@ var benchmarkCases = []benchmarkCase{
 	{"etcd-lease-per-volume", etcdsystem.LeasePerVolume.Start, makeFleet(200, 500), "acquire,hold,takeover"},
 	{"redlock", redlocksystem.Start, makeFleet(1000, 500), "acquire,hold"},
 
+	{"volease-fast", voleasesystem.Options{FailoverTimeout: volease.DefaultFailoverTimeout}.Start, makeFleet(4000, 500), "acquire,hold,freeze"},
 	{"volease-1s", voleasesystem.Options{}.Start, makeShortLeaseFleet(time.Second), "acquire,hold,freeze"},
 	// 2 s is etcd's shortest lease by default; 1 s needs a shorter election timeout.
 	{"etcd-2s", etcdsystem.LeasePerServer.Start, makeShortLeaseFleet(2 * time.Second), "acquire,hold,freeze"},

@@ -32,6 +32,10 @@ func TestSmallVoleaseCaseRunsToTheEnd(t *testing.T) {
 	checkSmallCase(t, "volease-1s", "acquire,hold,handover,standby,freeze", "\nhold_cores ", "\ndrain_max_ms ", "\nfreeze_p99_ms ")
 }
 
+func TestSmallFastCaseRunsToTheEnd(t *testing.T) {
+	checkSmallCase(t, "volease-fast", "", "\nhold_cores ", "\nfreeze_p99_ms ")
+}
+
 func TestSmallProcessPerServerCaseRunsToTheEnd(t *testing.T) {
 	checkSmallCase(t, "volease-process-per-server", "", "\nhold_cores ", "\nhold_with_standbys_cores ", "\ntotal_with_standby_bytes_per_lease ")
 }

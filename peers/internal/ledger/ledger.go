@@ -27,6 +27,12 @@ type Term interface {
 	GetDeadline() time.Duration
 }
 
+// SuspendableTerm is a Term that may outlast its deadline.
+type SuspendableTerm interface {
+	// CanResume reports whether the term has not ended.
+	CanResume() bool
+}
+
 type entry struct {
 	term       Term
 	server     int
@@ -153,7 +159,10 @@ func (l *Ledger) CountLostLeases() int {
 	count := int(l.replacedCount.Load())
 	for volume := range l.entries {
 		server, term := l.GetHolder(volume)
-		if term != nil && !l.isStopped[server].Load() && Now() > term.GetDeadline() {
+		if term == nil || l.isStopped[server].Load() || Now() <= term.GetDeadline() {
+			continue
+		}
+		if suspended, isSuspendable := term.(SuspendableTerm); !isSuspendable || !suspended.CanResume() {
 			count++
 		}
 	}

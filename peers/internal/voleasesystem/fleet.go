@@ -37,7 +37,7 @@ type processServer struct {
 
 // OpenServer implements fleet.OpenFunc.
 func OpenServer(_ context.Context, config fleet.ServerConfig, _ context.CancelCauseFunc) (fleet.Server, error) {
-	client, err := openServerClient(config.Endpoint, config.Index)
+	client, err := openServerClient(config.Endpoint, config.Index, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -57,3 +57,6 @@ func (t term) GetDeadline() time.Duration {
 		}
 	}
 }
+
+// CanResume implements ledger.SuspendableTerm.
+func (t term) CanResume() bool { return t.lease.Err() == nil && t.client.Now() < t.lease.Expiry() }

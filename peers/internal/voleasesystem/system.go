@@ -33,6 +33,8 @@ const (
 type Options struct {
 	// SharesOneClient makes all servers use one client, so there can be no failover.
 	SharesOneClient bool
+	// FailoverTimeout is the servers' volease.Config.FailoverTimeout.
+	FailoverTimeout time.Duration
 	// hasNoServers leaves the servers to other processes.
 	hasNoServers bool
 }
@@ -90,7 +92,7 @@ func (o Options) StartSystem(ctx context.Context, environment workload.Environme
 }
 
 func (s *System) openClients(options Options) (err error) {
-	if s.lookupClient, err = openClient(s.Cluster.GetPath(bootstrap.LookupFile), "vm-host", 0); err != nil {
+	if s.lookupClient, err = openClient(s.Cluster.GetPath(bootstrap.LookupFile), "vm-host", 0, 0); err != nil {
 		return err
 	}
 	s.VolumeIDs = make([]volease.VolumeID, s.CountAllVolumes())
@@ -110,7 +112,7 @@ func (s *System) openClients(options Options) (err error) {
 			continue
 		}
 		var client *volease.Client
-		if client, err = openServerClient(s.GetEndpoint(), index); err == nil {
+		if client, err = openServerClient(s.GetEndpoint(), index, options.FailoverTimeout); err == nil {
 			s.servers = append(s.servers, &server{index: index, client: client, leaseSet: client.NewLeaseSet()})
 			go s.servers[index].recordGrants(s.Environment)
 		}
@@ -118,11 +120,11 @@ func (s *System) openClients(options Options) (err error) {
 	return err
 }
 
-func openServerClient(configPath string, index int) (*volease.Client, error) {
-	return openClient(configPath, strconv.Itoa(index), index/serversPerRack)
+func openServerClient(configPath string, index int, failoverTimeout time.Duration) (*volease.Client, error) {
+	return openClient(configPath, strconv.Itoa(index), index/serversPerRack, failoverTimeout)
 }
 
-func openClient(configPath, name string, rack int) (*volease.Client, error) {
+func openClient(configPath, name string, rack int, failoverTimeout time.Duration) (*volease.Client, error) {
 	config, err := volease.LoadConfig(configPath)
 	if err != nil {
 		return nil, err
@@ -134,6 +136,7 @@ func openClient(configPath, name string, rack int) (*volease.Client, error) {
 	}
 	config.Name, config.Listen, config.Logger = name, address.String(), slog.New(slog.DiscardHandler)
 	config.Location = fmt.Sprintf("%s/r%d", placement.GetPod(config.Location), rack)
+	config.FailoverTimeout = failoverTimeout
 	client, err := volease.Open(config)
 	if err != nil {
 		return nil, fmt.Errorf("open client %s: %w", name, err)

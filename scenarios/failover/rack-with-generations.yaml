@@ -1,0 +1,34 @@
+schema: 1
+name: failover-rack-with-generations
+summary: A rack loses power. Copies have generations, and at full scale a server has 2,000 primaries.
+seed: 203
+duration_s: 15
+timing: {failover_timeout_s: 0.45}
+topology:
+  zones: [{name: a, pods: [{count: 1, racks: [8, 8, 8, 8, 8, 8, 8, 8, 8, 8]}]}]
+  vms: 1200
+  rtt_ms: {rack: 0.1, pod: 0.25, zone: 0.6, region: 2}
+volumes:
+  count: 8000
+  skew: {sigma: 0.5, max_x_mean: 4}
+  secondary: {same_pod: 0.9, other_pod: 0.1}
+  generations: true
+clocks: {drift: uniform, ppm: 100, wall_offset_s: 5}
+lookups:
+  vm_per_s: 600
+  hot: {keys: 5, share: 0.1}
+  retry: {after_ms: 250, backoff: 2, limit: 6}
+churn: {create_per_s: 5, delete_per_s: 5, handover_per_s: 5}
+host_sets:
+  pausing: {share: 0.02}
+events:
+  - {at: 0, do: link, from: all, to: all, loss: 0.005}
+  - {at: 0, do: pause, hosts: pausing, for: [0.02, 0.29], spread: 3, repeat: {times: 3, every: 5}}
+  - {at: 3, do: power_off, hosts: a/p0/r3}
+full_scale:
+  topology:
+    zones: [{name: a, pods: [{count: 1, racks: [80, 80, 80, 80, 80, 80, 80, 80, 80, 80]}]}]
+    vms: 12000
+  volumes: {count: 1600000}
+  lookups: {vm_per_s: 12000}
+  churn: {create_per_s: 20, delete_per_s: 20, handover_per_s: 20}
