@@ -83,6 +83,23 @@ groups:
         annotations:
           summary: "Leases that ended without a release in the last 5 minutes: {{ $value }}"
 
+      - alert: VoleaseFastFailoverUnavailable
+        # A server that keeps falling back is in that mode at most scrapes, but not at all.
+        expr: |
+          max by (job) (avg_over_time(volease_acceptor_failover_servers{mode="fallback"}[5m])) > 0.5
+          or max by (job) (avg_over_time(volease_monitor_holding_down[5m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some volumes would wait a whole lease duration for a failover"
+
+      - alert: VoleaseLeasesSuspended
+        expr: sum by (job) (increase(volease_monitor_events_total{event="suspension"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Servers keep losing their liveness leases, which pauses their I/O"
+
       - alert: VoleaseClientKeepAliveTimeout
         expr: increase(volease_agent_keep_alive_timeouts_total[5m]) > 0
         labels: {severity: warning}

@@ -270,3 +270,26 @@ tests:
         exp_alerts:
           - exp_labels: *warning
             exp_annotations: {summary: bad has restarted at least 3 times in 10 minutes}
+
+  - name: a server falls back briefly and later for good, and leases are suspended once and later every minute
+    interval: 1m
+    input_series:
+      - {series: 'volease_acceptor_failover_servers{job="volease", instance="a", mode="fallback"}', values: 0x4 1 0x13 1x20}
+      - {series: 'volease_monitor_holding_down{job="volease", instance="a"}', values: 0x40}
+      - {series: 'volease_monitor_holding_down{job="volease-2", instance="a"}', values: 0x19 1x20}
+      - {series: 'volease_monitor_events_total{job="volease", instance="a", event="suspension"}', values: 0x2 500x16 500+500x20}
+    alert_rule_test:
+      - {eval_time: 11m, alertname: VoleaseFastFailoverUnavailable}
+      - {eval_time: 14m, alertname: VoleaseLeasesSuspended}
+      - eval_time: 35m
+        alertname: VoleaseFastFailoverUnavailable
+        exp_alerts:
+          - exp_labels: {job: volease, severity: warning}
+            exp_annotations: {summary: "Some volumes would wait a whole lease duration for a failover"}
+          - exp_labels: {job: volease-2, severity: warning}
+            exp_annotations: {summary: "Some volumes would wait a whole lease duration for a failover"}
+      - eval_time: 35m
+        alertname: VoleaseLeasesSuspended
+        exp_alerts:
+          - exp_labels: {job: volease, severity: warning}
+            exp_annotations: {summary: "Servers keep losing their liveness leases, which pauses their I/O"}

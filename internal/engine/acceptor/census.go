@@ -37,6 +37,7 @@ type CensusRow struct {
 	SettledCount int
 	// ProposedCount is the part of RenewedCount that has had no renewal yet, and may never be granted.
 	ProposedCount int
+	Failover      FailoverView
 }
 
 // IsActive reports whether the row is of a process that is heard or still has live records.
@@ -70,7 +71,7 @@ func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
 	return CensusRow{
 		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt), NeedsLegacyMap: !s.readsMapFormat4,
 		IsHeard: isHeard, LacksRenewalReply: isHeard && s.lacksRenewalReply, UnverifiedFor: s.path.computeAge(now),
-		ConfirmedVersion: s.confirmedVersion,
+		ConfirmedVersion: s.confirmedVersion, Failover: s.describeFailover(now),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/monitor"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -40,13 +41,39 @@ func (e *Engine) expireOwner(now clock.Instant, owner paxoslease.Owner, lapsedAt
 	}
 	// Until its next request, the owner's waiters delay no other standby (S3).
 	e.channel.Suspect(s.peer)
-	if len(s.groups) == 0 {
+	recordCount := 0
+	for _, id := range slices.Sorted(maps.Keys(s.groups)) {
+		recordCount += len(s.groups[id].records)
+		e.store.groups.expireEarly(now, s.groups[id])
+	}
+	if recordCount == 0 {
 		return
 	}
 	s.expiredEarlyAt = now
 	e.counters.EarlyExpiries++
-	for _, id := range slices.Sorted(maps.Keys(s.groups)) {
-		e.counters.EarlyExpiredRecords += uint64(len(s.groups[id].records))
-		e.store.groups.expireEarly(now, s.groups[id])
+	e.counters.EarlyExpiredRecords += uint64(recordCount)
+	if e.config.OnEarlyExpiry != nil {
+		e.config.OnEarlyExpiry(s.name, recordCount)
 	}
+}
+
+// FailoverView is what a session tells about its owner's use of fast failover.
+type FailoverView struct {
+	// Coverage is that of the latest request.
+	Coverage wire.Coverage
+	// ExpiredEarlyAgo is the time since a report last expired its records, or 0.
+	ExpiredEarlyAgo time.Duration
+}
+
+func (s *session) describeFailover(now clock.Instant) FailoverView {
+	view := FailoverView{Coverage: s.coverage.kind}
+	if s.expiredEarlyAt != 0 {
+		view.ExpiredEarlyAgo = max(now.Sub(s.expiredEarlyAt), 1)
+	}
+	return view
+}
+
+// ListMonitoredOwners returns the owners of which this acceptor is, or has recently been, the monitor.
+func (e *Engine) ListMonitoredOwners(now clock.Instant) []monitor.OwnerView {
+	return e.monitor.ListOwners(now)
 }

@@ -39,6 +39,10 @@ type Config struct {
 	// OnNewerMap, if set, is called for each datagram from a peer with a newer map, before its entries are
 	// handled. It must not block.
 	OnNewerMap func(version uint64)
+	// OnReport is monitor.Config.OnReport. OnEarlyExpiry, if set, is called when a report has expired records (F5).
+	// It must not block.
+	OnReport      func(server string)
+	OnEarlyExpiry func(server string, recordCount int)
 }
 
 // Engine is an acceptor.
@@ -105,7 +109,7 @@ func New(config Config, now clock.Instant) *Engine {
 		Prefetch: func(keys []placement.VolumeKey) { e.store.table.prefetch(keys) },
 	})
 	progress, _ := config.Sender.(transport.ProgressReporter)
-	e.monitor = monitor.New(monitor.Config{Endpoint: e.endpoint, ID: config.ID, Progress: progress, OnLapse: e.expireOwner})
+	e.monitor = monitor.New(monitor.Config{Endpoint: e.endpoint, ID: config.ID, Progress: progress, OnLapse: e.expireOwner, OnReport: config.OnReport})
 	return e
 }
 

@@ -82,6 +82,10 @@ type RecordView struct {
 	WaiterCount     int
 	// IsOverdue is set if the holder has missed a heartbeat.
 	IsOverdue bool
+	// HolderCoverage is that of the holder's latest request.
+	HolderCoverage wire.Coverage
+	// LapsedHolder names the last holder of a free record, if a report of its lapse has expired that (F5).
+	LapsedHolder string
 	// Generation is the highest that the acceptor has, and StaleCandidates are the servers last refused for a lower one.
 	Generation      paxoslease.Generation
 	StaleCandidates []StaleCandidate
@@ -100,6 +104,11 @@ func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView 
 		view.Token = record.Accepted.Counter
 		view.TimeLeft = record.Expiry.Sub(now)
 		view.IsOverdue = !e.sessions.isHeard(now, holder)
+		view.HolderCoverage = holder.coverage.kind
+	} else if record.Expiry != 0 {
+		if last := e.store.getSession(record.slot); last.expiredEarlyAt == record.Expiry {
+			view.LapsedHolder = last.name
+		}
 	}
 	for _, tombstone := range record.Tombstones {
 		if now < tombstone.Expiry {

@@ -23,6 +23,8 @@ type Config struct {
 	Progress transport.ProgressReporter
 	// OnLapse is called for each report, whether this monitor has made or received it. A report may be repeated.
 	OnLapse func(now clock.Instant, owner paxoslease.Owner, lapsedAt clock.Instant)
+	// OnReport, if set, is called once for each report that this monitor makes. It must not block.
+	OnReport func(server string)
 }
 
 // Monitor is one acceptor's part of wire.LayerLiveness.
@@ -79,7 +81,7 @@ func (m *Monitor) receiveReports(now clock.Instant, datagram transport.Datagram,
 // receiveBeacon answers a delayed beacon too: its liveness lease ends before that of the newest one.
 func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, message *wire.Message) {
 	m.counters.Beacons++
-	o, timeout := m.findOrAddOwner(now, &message.Header), message.Entry.Duration
+	o, timeout := m.findOrAddOwner(now, message), message.Entry.Duration
 	if o == nil {
 		return
 	}
@@ -94,7 +96,7 @@ func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, 
 		m.withdrawReport(o)
 		o.observeBeacon(now, timeout)
 	}
-	o.rackHash = message.Entry.Value
+	m.updateCounts(o, readOwnerCounts(&message.Entry))
 	m.scanAt = min(m.scanAt, o.dueAt)
 	reply := m.config.Endpoint.BeginReply(datagram, &message.Header)
 	reply.Append(&wire.Entry{Kind: wire.KindBeaconReply, Duration: timeout, Value: uint64(o.reportedLapse)})
@@ -118,15 +120,18 @@ func (m *Monitor) receiveDeregistration(now clock.Instant, message *wire.Message
 }
 
 // findOrAddOwner returns nil at MaxOwners.
-func (m *Monitor) findOrAddOwner(now clock.Instant, header *wire.Header) *owner {
-	if o := m.ownerByID[header.Sender]; o != nil {
+func (m *Monitor) findOrAddOwner(now clock.Instant, beacon *wire.Message) *owner {
+	if o := m.ownerByID[beacon.Sender]; o != nil {
 		return o
 	}
 	if len(m.owners) >= MaxOwners {
 		m.counters.RefusedBeacons++
 		return nil
 	}
-	o := &owner{id: header.Sender, name: string(header.Name), state: stateDeparted, sentAt: -1, dueAt: clock.Never}
+	o := &owner{
+		id: beacon.Sender, name: string(beacon.Name), rackHash: beacon.Entry.Value, counts: readOwnerCounts(&beacon.Entry),
+		state: stateDeparted, sentAt: -1, dueAt: clock.Never,
+	}
 	m.owners, m.ownerByID[o.id] = append(m.owners, o), o
 	m.scanAt = min(m.scanAt, now.Add(timing.MonitorScanInterval))
 	return o
@@ -187,11 +192,7 @@ func (m *Monitor) reportDueOwners(now, handledUntil clock.Instant) {
 	nextDueAt := clock.Never
 	for _, o := range m.owners {
 		if mayReport && handledUntil >= o.dueAt {
-			m.counters.Reports++
-			m.reportAt = now.Add(timing.ReportInterval)
-			lapsedAt := o.takeLapse()
-			m.reporter.add(o.id, lapsedAt)
-			m.config.OnLapse(now, o.id, lapsedAt)
+			m.reportOwner(now, o)
 		}
 		nextDueAt = min(nextDueAt, o.dueAt)
 	}
@@ -199,4 +200,15 @@ func (m *Monitor) reportDueOwners(now, handledUntil clock.Instant) {
 	if len(m.owners) > 0 {
 		m.scanAt = min(max(nextDueAt, m.reportAt, m.holdDownEnd), now.Add(timing.MonitorScanInterval))
 	}
+}
+
+func (m *Monitor) reportOwner(now clock.Instant, o *owner) {
+	m.counters.Reports++
+	m.reportAt = now.Add(timing.ReportInterval)
+	if m.config.OnReport != nil {
+		m.config.OnReport(o.name)
+	}
+	lapsedAt := o.takeLapse()
+	m.reporter.add(o.id, lapsedAt)
+	m.config.OnLapse(now, o.id, lapsedAt)
 }

@@ -31,6 +31,7 @@ type owner struct {
 	lapsedAt, dueAt clock.Instant
 	// reportedLapse is the highest lapsedAt that has been reported, or 0.
 	reportedLapse clock.Instant
+	counts        OwnerCounts
 }
 
 // observeDatagram reports whether the datagram with header is the owner's newest. No other may change its state (F3).

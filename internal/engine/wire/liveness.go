@@ -7,7 +7,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-// The kinds of LayerLiveness. A datagram of an owner has one entry, and speaks only for its sender.
+// The kinds of LayerLiveness. A datagram of an owner has one entry, and speaks only for its sender. For the
+// operators, a beacon's Handle counts the sender's lapses since its start, and its Counter the suspensions of its terms.
 const (
 	KindBeacon      Kind = iota + 48 // asks for a liveness lease of Duration; Value is ComputeRackHash of the sender's location (F1)
 	KindBeaconReply                  // grants it for Duration; Value is the latest lapse that was reported for the receiver, or 0 (F2)
@@ -19,7 +20,7 @@ const (
 const FlagNoOverload Flags = 1
 
 var livenessLayouts = map[Kind]layout{
-	KindBeacon:      {"beacon", fieldDuration | fieldValue},
+	KindBeacon:      {"beacon", fieldRequest | fieldDuration | fieldValue},
 	KindBeaconReply: {"beacon_reply", fieldDuration | fieldValue},
 	KindDeregister:  {"deregister", 0},
 	KindLapse:       {"lapse", fieldBallot | fieldValue},

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -158,6 +159,9 @@ func (r statusResult) writeSummary(table io.Writer) {
 	fmt.Fprintf(table, "Cells: %d, of which %d degraded and %d without a majority\n", r.CellCount, r.DegradedCellCount, len(r.UnavailableCells))
 	fmt.Fprintf(table, "Servers: %d, of which %d stopped renewing\n", len(r.Servers), r.SilentServerCount)
 	fmt.Fprintf(table, "Leases: %d, of which %d overdue\n", r.LeaseCount, r.OverdueCount)
+	if description := r.Failover.Describe(); description != "" {
+		fmt.Fprintln(table, "Fast failover:", description)
+	}
 	fmt.Fprintln(table, "Volumes without a primary:", r.describeVolumeCheck())
 	if r.AtRiskCellCount > 0 {
 		fmt.Fprintf(table, "One more failure would lose the majority in %d of %d cells.\n", r.AtRiskCellCount, r.CellCount)
@@ -190,10 +194,18 @@ func (r statusResult) writeServers(table io.Writer, listsAll bool) {
 	if !listsAll {
 		servers = servers[:min(len(servers), defaultServerRowCount)]
 	}
-	fmt.Fprintln(table, "\nSERVER\tLEASES\tOVERDUE\tLAST HEARD\tSTATE")
+	hasFailover := r.Failover.ServerCount > 0
+	fmt.Fprint(table, "\nSERVER\tLEASES\tOVERDUE\tLAST HEARD\t")
+	if hasFailover {
+		fmt.Fprint(table, "FAILOVER\tLAPSES\tSUSPENSIONS\t")
+	}
+	fmt.Fprintln(table, "STATE")
 	for _, server := range servers {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%v ago\t%s\n", server.Name, server.LeaseCount, server.OverdueCount,
-			server.SilentFor.Round(time.Second), server.Describe())
+		fmt.Fprintf(table, "%s\t%d\t%d\t%v ago\t", server.Name, server.LeaseCount, server.OverdueCount, server.SilentFor.Round(time.Second))
+		if failover := server.Failover; hasFailover {
+			fmt.Fprintf(table, "%s\t%d\t%d\t", cmp.Or(failover.Mode, "-"), failover.LapseCount, failover.SuspensionCount)
+		}
+		fmt.Fprintln(table, server.Describe())
 	}
 	if omittedCount := len(r.Servers) - len(servers); omittedCount > 0 {
 		fmt.Fprintf(table, "%d more, none of them worse; --all-servers lists them.\n", omittedCount)

@@ -43,6 +43,7 @@ func (b backend) GetRecord(ctx context.Context, id placement.VolumeID) (control.
 			Exists:  view.Exists, PromisedCounter: view.PromisedCounter, Holder: view.Holder, HolderAddress: view.HolderAddress,
 			Token: view.Token, TimeLeft: view.TimeLeft, TombstoneCount: view.TombstoneCount,
 			IsOverdue: view.IsOverdue, Generation: view.Generation.String(),
+			HolderFailover: control.ClassifyCoverage(view.HolderCoverage), LapsedHolder: view.LapsedHolder,
 		}
 		for _, stale := range view.StaleCandidates {
 			record.StaleCopies = append(record.StaleCopies, control.StaleCopy{Server: stale.Server, Generation: stale.Generation.String(), RefusedAgo: now.Sub(stale.RefusedAt)})

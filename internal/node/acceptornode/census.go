@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
+	"github.com/jinhae-cloud/volease/internal/engine/monitor"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/control"
@@ -38,9 +39,32 @@ func (n *Node) GetCensus(ctx context.Context) (control.Census, error) {
 	}
 	// A server that has released everything stops its heartbeats.
 	maps.DeleteFunc(census, func(_ string, server control.ServerCensus) bool {
-		return !server.IsHeard && len(server.Cells) == 0
+		return !server.IsHeard && len(server.Cells) == 0 && server.Failover.ExpiredEarlyAgo == 0
 	})
-	return census, nil
+	return census, n.addMonitoredOwners(ctx, census)
+}
+
+// addMonitoredOwners adds the counts that only a server's monitor has.
+func (n *Node) addMonitoredOwners(ctx context.Context, census control.Census) error {
+	var owners []monitor.OwnerView
+	err := n.runOnLoop(ctx, func(now clock.Instant) {
+		if n.voter.engine != nil {
+			owners = n.voter.engine.ListMonitoredOwners(now)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, owner := range owners {
+		name := control.SanitizeName(owner.Server)
+		server, isKnown := census[name]
+		if !isKnown {
+			server.SilentFor = owner.SilentFor
+		}
+		server.Failover.Merge(control.ServerFailover{LapseCount: owner.Lapses, SuspensionCount: owner.Suspensions})
+		census[name] = server
+	}
+	return nil
 }
 
 func (n *Node) acquireCensusSlot(ctx context.Context) (release func(), err error) {
@@ -57,6 +81,9 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 	server, isKnown := census[name]
 	if !isKnown || row.SilentFor < server.SilentFor {
 		server.SilentFor = row.SilentFor
+	}
+	if mode := control.ClassifyCoverage(row.Failover.Coverage); mode != "" {
+		server.Failover.Merge(control.ServerFailover{Mode: mode, ModeAge: row.SilentFor, ExpiredEarlyAgo: row.Failover.ExpiredEarlyAgo})
 	}
 	if row.IsActive() {
 		server.NeedsLegacyMap = server.NeedsLegacyMap || row.NeedsLegacyMap

@@ -52,6 +52,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		RestartWaitLeft: engine.RestartWaitLeft, RefillLeft: refillLeft, Uptime: uptime,
 		UnrecoveredCells: control.NewCellBitmap(engine.UnrecoveredCells), UnreadPeers: engine.UnreadPeers, PathReportCount: len(n.ListPathReports()),
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
+		LapseReportCount: engine.Monitor.Counters.Reports, EarlyExpiryCount: engine.Counters.EarlyExpiries, IsHoldingDownReports: engine.Monitor.IsHoldingDown,
 		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion,
 	}
 	status.InventoryCheck = n.getInventoryCheck()

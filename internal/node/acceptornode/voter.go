@@ -53,7 +53,7 @@ func (v *voter) configure(now clock.Instant, m *placement.Map, votingCells []pla
 		v.engine = acceptor.New(acceptor.Config{
 			ID: v.node.id, Incarnation: v.node.incarnation, MaxLeaseDuration: m.Timing.MaxLeaseDuration,
 			Keyring: v.node.keyring.Load(), Sender: v.node.loop, ReadPeer: v.node.readPeer,
-			OnNewerMap: v.observeNewerMap,
+			OnNewerMap: v.observeNewerMap, OnReport: v.logReport, OnEarlyExpiry: v.logEarlyExpiry,
 		}, v.startedAt)
 		v.keeper = tokenfloor.NewKeeper(tokenfloor.Config{
 			ID: v.node.id, Engine: v.engine, StartedAt: v.startedAt,
@@ -82,4 +82,12 @@ func (v *voter) setKeyring(keys *keyring.Keyring) {
 	if v.engine != nil {
 		v.engine.SetKeyring(keys)
 	}
+}
+
+func (v *voter) logReport(server string) {
+	v.node.logger.Warn("reported a server whose liveness lease has lapsed", "server", server)
+}
+
+func (v *voter) logEarlyExpiry(server string, recordCount int) {
+	v.node.logger.Warn("expired the records of a lapsed server early", "server", server, "record_count", recordCount)
 }

@@ -66,7 +66,8 @@ type ServerCensus struct {
 	// LacksRenewalReply is set if a process is heard, but gets no replies from the renewal port.
 	LacksRenewalReply bool `json:"lacks_renewal_reply,omitempty"`
 	// UnverifiedFor is the highest age, among the heard processes, of the latest evidence of such a reply.
-	UnverifiedFor time.Duration `json:"unverified_for_ns,omitempty"`
+	UnverifiedFor time.Duration  `json:"unverified_for_ns,omitempty"`
+	Failover      ServerFailover `json:"failover,omitzero"`
 	// NeedsLegacyMap is set if one of Processes cannot read map format 4.
 	NeedsLegacyMap bool `json:"needs_legacy_map,omitempty"`
 	// Processes has those that are heard or have live leases.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ type Fleet struct {
 	Servers           []Server `json:"servers"`
 	SilentServerCount int      `json:"silent_server_count"`
 	FleetCounts
+	Failover FleetFailover `json:"fast_failover"`
 }
 
 // FleetCounts has the sums of LeaseCounts over all cells.
@@ -37,18 +39,48 @@ type Server struct {
 	IsSilent  bool          `json:"silent"`
 	SilentFor time.Duration `json:"silent_for_ns"`
 	FleetCounts
+	Failover ServerFailover `json:"fast_failover,omitzero"`
+}
+
+// HasFallenBack reports whether the server has leases that would have to expire, despite its failover timeout.
+func (s Server) HasFallenBack() bool { return s.LeaseCount > 0 && s.Failover.Mode == FailoverFallback }
+
+// NeedsAttention reports whether Describe has more to say than "active".
+func (s Server) NeedsAttention() bool { return s.computeSeverity() > 0 }
+
+func (s Server) computeSeverity() int {
+	switch {
+	case s.IsSilent:
+		return 3
+	case s.hasFailedOver():
+		return 2
+	case s.HasFallenBack():
+		return 1
+	}
+	return 0
+}
+
+// hasFailedOver reports whether an early expiry has taken all leases of the server, which has not recovered.
+func (s Server) hasFailedOver() bool {
+	isUnresponsive := s.Failover.Mode == FailoverIsolated || s.SilentFor >= s.Failover.ExpiredEarlyAgo
+	return s.Failover.ExpiredEarlyAgo > 0 && s.LeaseCount == 0 && isUnresponsive
 }
 
 // Describe returns the server's state in words.
 func (s Server) Describe() string {
-	if s.IsSilent {
+	switch {
+	case s.IsSilent:
 		return "stopped renewing"
+	case s.hasFailedOver():
+		return fmt.Sprintf("lapsed, and its leases expired early %v ago", s.Failover.ExpiredEarlyAgo.Round(time.Second))
+	case s.HasFallenBack():
+		return "fallen back: its leases would have to expire"
 	}
 	return "active"
 }
 
 func compareServers(a, b Server) int {
-	return cmp.Or(b.OverdueCount-a.OverdueCount, b.LeaseCount-a.LeaseCount, cmp.Compare(a.Name, b.Name))
+	return cmp.Or(b.OverdueCount-a.OverdueCount, b.computeSeverity()-a.computeSeverity(), b.LeaseCount-a.LeaseCount, cmp.Compare(a.Name, b.Name))
 }
 
 // memberCensus is what the acceptor with an index in the map reports about one server.
@@ -106,6 +138,9 @@ func (s *Survey) addRepeatedCensuses(censuses, repeated []Result[Census]) {
 		}
 	}
 	s.Fleet = Fleet{Servers: []Server{}}
+	for _, status := range s.Statuses {
+		s.Fleet.Failover.addAcceptor(status.Value)
+	}
 	s.unreachedSets = map[placement.CellID][][]placement.MemberID{}
 	s.unverifiedFor = map[cellMember]time.Duration{}
 	for _, name := range slices.Sorted(maps.Keys(reportsByServer)) {
@@ -122,6 +157,7 @@ func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
 	cells := map[placement.CellID]bool{}
 	for _, report := range reports {
 		server.SilentFor = min(server.SilentFor, report.SilentFor)
+		server.Failover.Merge(report.Failover)
 		isHeard = isHeard || report.IsHeard
 		for _, entry := range report.Cells {
 			cells[entry.Cell] = true
@@ -140,7 +176,8 @@ func (b fleetBuilder) addServer(name string, reports []ServerCensus) {
 	if server.IsSilent {
 		fleet.SilentServerCount++
 	}
-	if server.IsSilent || isHeard {
+	if server.NeedsAttention() || isHeard {
+		fleet.Failover.addServer(server)
 		fleet.Servers = append(fleet.Servers, server)
 	}
 }

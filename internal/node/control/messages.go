@@ -84,6 +84,11 @@ type Status struct {
 	InventoryCheck *InventoryCheck `json:"inventory_check,omitempty"`
 	// FailedLeaseCount counts the leases that this incarnation has seen end without a deliberate release.
 	FailedLeaseCount uint64 `json:"failed_lease_count"`
+	// LapseReportCount counts the lapses that it has reported as a monitor, and EarlyExpiryCount the reports that have expired records here.
+	LapseReportCount uint64 `json:"lapse_report_count,omitempty"`
+	EarlyExpiryCount uint64 `json:"early_expiry_count,omitempty"`
+	// IsHoldingDownReports is set while it reports nobody (F9, F13).
+	IsHoldingDownReports bool `json:"holding_down_reports,omitempty"`
 	// UnrecoveredCells has its cells in which no majority has answered a recovery pass in the epoch that it enforces (G6).
 	UnrecoveredCells CellBitmap `json:"unrecovered_cells,omitempty"`
 	// UnreadPeers has the members that the latest recovery pass of some cell has yet to read.
@@ -167,6 +172,10 @@ type Record struct {
 	TombstoneCount  int            `json:"tombstone_count"`
 	// IsOverdue is set if Holder has missed a heartbeat.
 	IsOverdue bool `json:"overdue"`
+	// HolderFailover is the mode of Holder.
+	HolderFailover FailoverMode `json:"holder_failover,omitempty"`
+	// LapsedHolder names the last holder of a free record, if a report of its lapse has expired that (F5).
+	LapsedHolder string `json:"lapsed_holder,omitempty"`
 	// Generation is the highest that the acceptor has, as "token.sequence".
 	Generation  string      `json:"generation,omitempty"`
 	StaleCopies []StaleCopy `json:"stale_copies,omitempty"`

@@ -86,6 +86,11 @@ func FindRenewedRecord(cell placement.Cell, members []Member) control.Record {
 // DiagnoseVolume explains the state of a volume. held names the holder and its token, and renewed is a record
 // that is being renewed although its holder does not confirm. Each may be zero.
 func DiagnoseVolume(cell placement.Cell, members []Member, held, renewed control.Record) (diagnosis, explanation string) {
+	diagnosis, explanation = diagnoseRecords(cell, members, held, renewed)
+	return diagnosis, explanation + describeFailover(members, diagnosis)
+}
+
+func diagnoseRecords(cell placement.Cell, members []Member, held, renewed control.Record) (diagnosis, explanation string) {
 	records := map[placement.MemberID]control.Record{}
 	var longest control.Record
 	var absentNames []string

@@ -35,6 +35,7 @@ func NewAcceptorCollector(node *acceptornode.Node) prometheus.Collector {
 		w.writeMapVersion(status.MapVersion)
 		w.writeAcceptorState(status.Status)
 		w.writeAcceptorCounters(status)
+		w.writeAcceptorFailover(status.Engine)
 		w.writeInventoryCheck(status.InventoryCheck)
 		w.writeGauge("acceptor_udp_unreachable_peers", "Acceptors, of two that were probed, that answer on TCP but not on UDP.",
 			float64(node.CountUDPUnreachablePeers(ctx)))

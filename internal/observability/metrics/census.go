@@ -43,6 +43,7 @@ func (w sampleWriter) writeCensus(m *placement.Map, id placement.MemberID, censu
 		}
 	}
 	w.writeServerLeases(countsByServer)
+	w.writeFailoverModes(census)
 }
 
 func (w sampleWriter) writeServerLeases(counts map[string]control.LeaseCounts) {

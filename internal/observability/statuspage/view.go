@@ -169,6 +169,9 @@ func (v *clusterView) addVerdicts() {
 	if v.Fleet.OverdueCount > 0 {
 		addVerdict(severityWarning, "The holders of %s of %s leases have stopped renewing", v.Fleet.OverdueCount, v.Fleet.LeaseCount)
 	}
+	if failover := v.Fleet.Failover; failover.FallbackCount > 0 {
+		addVerdict(severityWarning, "%s of %s servers have fallen back from fast failover", failover.FallbackCount, failover.ServerCount)
+	}
 	if v.AtRiskCount > 0 {
 		addVerdict(severityWarning, "One more failure would lose the majority in %s of %s cells", v.AtRiskCount, len(v.Map.Cells))
 	}
