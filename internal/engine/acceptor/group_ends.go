@@ -67,7 +67,7 @@ func (e *Engine) endRecords(now clock.Instant, g *group) {
 		if g.releaseFlags != 0 {
 			e.handleRelease(now, &wire.Entry{Key: stored.key, Flags: g.releaseFlags}, e.store.getBallot(stored))
 		} else {
-			e.store.saveExpiry(now, stored)
+			e.store.saveExpiry(stored)
 			e.promiser.reviewByID(now, id)
 		}
 	}

@@ -220,7 +220,7 @@ func (s *store) detach(stored *slot) {
 }
 
 // saveExpiry takes a slot out of its group, which has expired.
-func (s *store) saveExpiry(now clock.Instant, stored *slot) {
+func (s *store) saveExpiry(stored *slot) {
 	g := s.getGroup(stored)
 	unrenewedFlag := stored.state & stateUnrenewed
 	if unrenewedFlag == 0 {
