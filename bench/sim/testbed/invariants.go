@@ -22,12 +22,26 @@ func (c *Claim) getEndTime() time.Duration {
 func (b *Testbed) recordGrant(c *Claim) {
 	terms := b.terms[c.Volume.Key]
 	if len(terms) > 0 {
-		if previous := terms[len(terms)-1]; previous.getEndTime() > c.GrantedAt {
-			b.t.Errorf("overlap: %s was granted token %d at %s, while %s holds token %d until %s",
-				c.server.name, c.Token(), c.GrantedAt, previous.server.name, previous.Token(), previous.getEndTime())
-		}
+		b.checkSuccession(terms[len(terms)-1], c)
 	}
 	b.terms[c.Volume.Key] = append(terms, c)
+}
+
+// CheckTermsAreDisjoint checks P1 across suspensions: no term has been valid since the grant of the next one. That
+// shows in its deadline, which never decreases. No clock may have stopped or changed its rate since the first grant.
+func (b *Testbed) CheckTermsAreDisjoint() {
+	for _, terms := range b.terms {
+		for index := 1; index < len(terms); index++ {
+			b.checkSuccession(terms[index-1], terms[index])
+		}
+	}
+}
+
+func (b *Testbed) checkSuccession(previous, next *Claim) {
+	if previous.getEndTime() > next.GrantedAt {
+		b.t.Errorf("overlap: %s was granted token %d at %s, while %s holds token %d until %s",
+			next.server.name, next.Token(), next.GrantedAt, previous.server.name, previous.Token(), previous.getEndTime())
+	}
 }
 
 // checkDeadline checks R2: a deadline never decreases, and a term that has ended stays so.

@@ -90,7 +90,7 @@ func (b *beaconSender) findSendTime(isIsolated bool, leaseDeadline clock.Instant
 }
 
 // send sends a beacon. Unanswered ones alternate between two UDP ports, which ECMP may route differently.
-func (b *beaconSender) send(now clock.Instant, isIsolated bool) {
+func (b *beaconSender) send(now clock.Instant, isIsolated bool, lapseCount, suspensionCount uint64) {
 	header := wire.Header{Class: transport.ClassRenewal, SentAt: now}
 	if b.unansweredCount%2 == 1 {
 		header.Class = transport.ClassAcquisition
@@ -98,7 +98,7 @@ func (b *beaconSender) send(now clock.Instant, isIsolated bool) {
 	if isIsolated {
 		header.Coverage = wire.CoverageIsolated
 	}
-	b.sendEntry(header, &wire.Entry{Kind: wire.KindBeacon, Duration: b.timeout, Value: b.rackHash})
+	b.sendEntry(header, &wire.Entry{Kind: wire.KindBeacon, Duration: b.timeout, Value: b.rackHash, Handle: uint32(lapseCount), Counter: suspensionCount})
 	b.sentAt, b.wasIsolated, b.isRegistered = now, isIsolated, true
 	b.sentCount++
 	b.unansweredCount++

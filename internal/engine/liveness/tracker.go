@@ -26,6 +26,8 @@ type Listener interface {
 	RevokeCoverage(now clock.Instant)
 	// ProbeAcceptors must ask a few acceptors for a reply (F8).
 	ProbeAcceptors(now clock.Instant)
+	// CountSuspensions returns how often a term has been suspended. The beacons tell the operators.
+	CountSuspensions() uint64
 }
 
 // Config describes a Tracker.
@@ -177,7 +179,7 @@ func (t *Tracker) Advance(now clock.Instant) clock.Instant {
 	}
 	isIsolated, leaseDeadline := t.isIsolated(now), t.GetLease().GetDeadline()
 	if now >= t.beacons.findSendTime(isIsolated, leaseDeadline) {
-		t.beacons.send(now, isIsolated)
+		t.beacons.send(now, isIsolated, t.GetStatus(now).Lapses, t.config.Listener.CountSuspensions())
 	}
 	// The beacons wake the caller often enough for the timeouts of a second or more.
 	next := t.beacons.findSendTime(isIsolated, leaseDeadline)

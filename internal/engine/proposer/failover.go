@@ -135,3 +135,4 @@ func (f *failover) UpdateValidity(now clock.Instant) { f.proposer.renewer.Update
 func (f *failover) RestoreCoverage()                 { f.proposer.renewer.RestoreCoverage() }
 func (f *failover) RevokeCoverage(now clock.Instant) { f.proposer.renewer.RevokeCoverage(now) }
 func (f *failover) ProbeAcceptors(now clock.Instant) { f.proposer.sessions.ProbeAcceptors(now) }
+func (f *failover) CountSuspensions() uint64         { return f.proposer.renewer.Counters.Suspensions }

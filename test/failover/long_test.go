@@ -1,0 +1,5 @@
+//go:build long
+
+package failover
+
+const randomSeedCount = 600

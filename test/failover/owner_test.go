@@ -1,0 +1,320 @@
+package failover
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+const (
+	failoverTimeout = 450 * time.Millisecond
+	// takeoverTimeout also allows for a path that delays the beacons' replies.
+	takeoverTimeout = time.Second
+	// The extreme clock rate errors, in parts per million.
+	fastClock, slowClock = 10_000, -10_000
+	traceSeedCount       = 4
+)
+
+var (
+	from, to, involving, withKind = testbed.MatchFrom, testbed.MatchTo, testbed.MatchNode, testbed.MatchKind
+
+	firstGeneration = paxoslease.Generation{IsSet: true}
+)
+
+func matchHeader(predicate func(wire.Header) bool) testbed.Filter {
+	return func(packet testbed.Packet) bool {
+		header, _ := packet.Decode()
+		return predicate(header)
+	}
+}
+
+var (
+	inLivenessLayer      = matchHeader(func(header wire.Header) bool { return header.Layer == wire.LayerLiveness })
+	outsideLivenessLayer = matchHeader(func(header wire.Header) bool { return header.Layer != wire.LayerLiveness })
+)
+
+const holderLocation = "rack-holder"
+
+func enableFailover(config *clientengine.Config) {
+	config.FailoverTimeout, config.Location = failoverTimeout, holderLocation
+}
+
+func withGeneration(generation paxoslease.Generation, isSoleCopy bool) func(*proposer.Claim) {
+	return func(claim *proposer.Claim) {
+		claim.Replica = &proposer.Replica{Candidate: paxoslease.Candidate{Generation: generation, IsSoleCopy: isSoleCopy}}
+	}
+}
+
+// publishNext returns the next generation of claim, and a pointer to whether a majority has accepted it.
+func publishNext(server *testbed.Server, claim *testbed.Claim) (paxoslease.Generation, *bool) {
+	generation, isPublished := claim.Replica.Generation.ComputeNext(claim.Token()), new(bool)
+	server.Submit(func(now clock.Instant) {
+		server.Engine.PublishGeneration(now, &claim.Claim, generation, func(_ clock.Instant, err error) { *isPublished = err == nil })
+	})
+	return generation, isPublished
+}
+
+// pair is a cell of five, a holder with a failover timeout and a standby. The holder's clock is slow and the acceptors'
+// are fast, which leaves no margin.
+type pair struct {
+	*testbed.Testbed
+	t               *testing.T
+	holder, standby *testbed.Server
+	held, waiting   *testbed.Claim
+}
+
+func runOnPairs(t *testing.T, trace func(*pair)) {
+	t.Helper()
+	t.Parallel()
+	testbed.RunSeeds(t, traceSeedCount, func(t *testing.T) {
+		p := &pair{Testbed: testbed.New(t, 5, placement.Timing{}), t: t}
+		p.holder, p.standby = p.AddServer("holder", enableFailover), p.AddServer("standby")
+		p.holder.Host().SetClockRate(slowClock)
+		for _, member := range p.Acceptors {
+			member.Host().SetClockRate(fastClock)
+		}
+		trace(p)
+		p.CheckTermsAreDisjoint()
+	})
+}
+
+func (p *pair) startTerm() {
+	p.held, p.waiting = p.holder.Hold(volume), p.standby.Acquire(volume)
+	p.RunFor(leaseDuration)
+}
+
+// startTermWithGenerations uses the sole-copy flag in place of G4's question for a new volume.
+func (p *pair) startTermWithGenerations() {
+	p.held = p.holder.Hold(volume, withGeneration(firstGeneration, true))
+	p.waiting = p.standby.Acquire(volume, withGeneration(firstGeneration, false))
+	p.RunFor(leaseDuration)
+}
+
+func (p *pair) findMonitor() *testbed.Acceptor {
+	beacons := p.Capture(from(p.holder), withKind(wire.KindBeacon))
+	defer beacons.Remove()
+	beacons.WaitForMatch(time.Second)
+	return p.Acceptors[slices.IndexFunc(p.Acceptors, func(member *testbed.Acceptor) bool { return member.Address() == beacons.Packets[0].To })]
+}
+
+func (p *pair) waitForTakeover() {
+	p.t.Helper()
+	p.RunUntilTrue("the standby holds", takeoverTimeout, p.waiting.IsHeld)
+}
+
+// takeOverAndRestoreBeacons cuts the holder off until the standby holds. It then gets a liveness lease, from a monitor
+// that has forgotten its report, but reaches no cell.
+func (p *pair) takeOverAndRestoreBeacons() {
+	p.t.Helper()
+	monitor := p.findMonitor()
+	p.Block(involving(p.holder), outsideLivenessLayer)
+	beacons := p.Block(involving(p.holder))
+	p.waitForTakeover()
+	monitor.Restart()
+	beacons.Remove()
+	p.RunFor(time.Second)
+	if p.holder.Engine.GetLiveness().Deadline <= p.holder.Host().Now() {
+		p.t.Fatal("the holder has no new liveness lease")
+	}
+}
+
+// fallBack returns the replies to the holder's plain requests, once it has revoked their coverage.
+func (p *pair) fallBack() *testbed.Rule {
+	p.t.Helper()
+	replies := p.Capture(to(p.holder), withKind(wire.KindGroupAccept), matchHeader(func(header wire.Header) bool { return header.Coverage.IsPlain() }))
+	beacons := p.Block(from(p.holder), inLivenessLayer)
+	replies.WaitForMatch(failoverTimeout)
+	beacons.Remove()
+	p.Capture(to(p.holder), matchHeader(func(header wire.Header) bool { return header.Coverage == wire.CoverageRevoking })).WaitForMatch(3 * time.Second)
+	replies.Remove()
+	return replies
+}
+
+func TestSlowHolderStopsBeforeFastMonitorReports(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		p.Block(involving(p.holder))
+		p.waitForTakeover()
+	})
+}
+
+func TestLivenessLeaseCountsFromSendTime(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.Block(to(p.holder), inLivenessLayer, func(packet testbed.Packet) bool {
+			p.Deliver(packet.Message, 50*time.Millisecond)
+			return true
+		})
+		p.startTerm()
+		p.Block(from(p.holder))
+		p.waitForTakeover()
+	})
+}
+
+func TestHolderThatOnlyTransmitsStopsBeforeItIsReported(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		p.Block(to(p.holder))
+		p.waitForTakeover()
+	})
+}
+
+func TestReportOfFormerMonitorFallsIntoLapse(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		former := p.findMonitor()
+		moved, err := p.Map.DeriveNext(func(next *placement.Map) {
+			index := slices.IndexFunc(next.Acceptors, func(member placement.Acceptor) bool { return member.ID == former.GetID() })
+			next.Acceptors[index].Location = holderLocation
+		})
+		if err != nil {
+			p.t.Fatal(err)
+		}
+		p.Block(involving(p.holder), outsideLivenessLayer)
+		p.Block(from(p.holder), to(former))
+		p.holder.Submit(func(now clock.Instant) { p.holder.Engine.SetMap(now, moved) })
+		p.waitForTakeover()
+		if p.findMonitor() == former {
+			p.t.Fatal("the holder has kept a monitor in its own rack")
+		}
+		p.RunFor(time.Second)
+	})
+}
+
+func TestBeaconReplyAloneResumesNoTerm(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		p.takeOverAndRestoreBeacons()
+	})
+}
+
+// A clock that stops breaks the bound on drift. The reply to the next beacon limits the damage.
+func TestReplyRevealsLapseDuringStoppedClock(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.held = p.holder.Hold(volume)
+		p.RunFor(leaseDuration)
+		p.Block(involving(p.holder), outsideLivenessLayer)
+		p.holder.Host().Pause(true)
+		p.RunFor(time.Second)
+		p.holder.Host().Resume()
+		if p.RunFor(failoverTimeout / 3); p.held.IsValid(p.holder.Host().Now()) {
+			p.t.Fatal("unprotected: the term is valid, although its records have expired early")
+		}
+	})
+}
+
+func TestAcceptancesFromBeforeLapseGrantNothing(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.holder.Hold(testbed.MakeVolume(1))
+		p.RunFor(leaseDuration)
+		p.Capture(from(p.holder), withKind(wire.KindPropose), func(testbed.Packet) bool {
+			p.holder.ScheduleAction(0, func() { p.holder.Host().Pause(false) })
+			return false
+		})
+		p.held = p.holder.Acquire(volume)
+		p.RunFor(time.Millisecond)
+		if holder := p.Acceptors[0].Inspect(volume).Holder + p.Acceptors[1].Inspect(volume).Holder + p.Acceptors[2].Inspect(volume).Holder; holder == "" || p.held.Token() != 0 {
+			p.t.Fatal("the holder was not paused between its propose and the acceptances")
+		}
+		p.waiting = p.standby.Acquire(volume)
+		p.waitForTakeover()
+		p.holder.Host().Resume()
+		p.RunFor(time.Second)
+	})
+}
+
+// The renewals leave before the lapse, and make new records after the standby's whole term.
+func TestDelayedRenewalsResumeNoTerm(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTermWithGenerations()
+		partition := p.Block(involving(p.holder))
+		publishNext(p.holder, p.held)
+		p.waitForTakeover()
+		p.waiting.Release()
+		p.RunFor(time.Millisecond)
+		partition.Remove()
+		partition.Deliver(withKind(wire.KindRenew))
+		p.RunFor(time.Second)
+	})
+}
+
+// The suspended holder learns the incarnation of a restarted member, which could then take its generation for the latest.
+func TestSuspendedTermGivesRestartedMemberNoGeneration(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTermWithGenerations()
+		p.Capture(from(p.holder), withKind(wire.KindRenewGroup)).WaitForMatch(leaseDuration / 2)
+		p.RunFor(5 * time.Millisecond)
+		var partitions []*testbed.Rule
+		for index, member := range p.Acceptors {
+			member.RefusesRecoveryReads = true
+			partitions = append(partitions, p.Block(involving(p.holder), involving(member)))
+			if index >= 3 {
+				p.Block(involving(p.standby), involving(member))
+			}
+		}
+		staleGeneration, _ := publishNext(p.holder, p.held)
+		p.waitForTakeover()
+		_, isPublished := publishNext(p.standby, p.waiting)
+		p.RunUntilTrue("the standby has advanced", time.Second, func() bool { return *isPublished })
+		p.standby.Stop()
+		p.Acceptors[0].Restart()
+		votesAt := p.Now() + p.GetRestartWait()
+
+		partitions[0].Remove()
+		p.RunFor(p.holder.Host().ConvertToReference(p.held.Expiry()) - p.Now() - 500*time.Millisecond)
+		releases, delayed := p.Block(from(p.holder), withKind(wire.KindRelease)), p.Block(from(p.holder), withKind(wire.KindRenew))
+		p.RunFor(votesAt - p.Now())
+		for _, packet := range delayed.Packets {
+			p.Deliver(packet.Message, 0)
+		}
+		p.RunFor(time.Millisecond)
+		for _, rule := range []*testbed.Rule{delayed, releases, partitions[3], partitions[4]} {
+			rule.Remove()
+		}
+		stale := p.holder.Acquire(volume, withGeneration(staleGeneration, false))
+		if p.RunFor(2 * leaseDuration); stale.Token() != 0 {
+			p.t.Fatalf("stale copy: generation %v was granted token %d", staleGeneration, stale.Token())
+		}
+	})
+}
+
+func TestSuspendedHolderConfirmsNoLookup(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		reader := p.AddReader("reader")
+		if holder := reader.Lookup(volume); holder != "holder" {
+			p.t.Fatalf("the lookup names %q, expected the holder", holder)
+		}
+		for _, member := range p.Acceptors {
+			p.Block(involving(p.holder), involving(member))
+		}
+		p.waitForTakeover()
+		p.RunFor(time.Millisecond)
+		if holder := reader.Lookup(volume); holder != "standby" {
+			p.t.Fatalf("stale answer: the lookup names %q, expected the standby", holder)
+		}
+	})
+}
+
+func TestRevokedCoverageSupportsNoTerm(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		p.fallBack()
+		p.takeOverAndRestoreBeacons()
+	})
+}
+
+func TestLateReplyRestoresNoRevokedCoverage(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		p.fallBack().Deliver()
+		p.takeOverAndRestoreBeacons()
+	})
+}
