@@ -1,0 +1,92 @@
+package failover
+
+import (
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/testsupport/mutation"
+)
+
+// What the test bed and the traces print for each kind of failure.
+const (
+	overlap        = "overlap"
+	expiredEarly   = "expired although covered"
+	notExpired     = "not expired"
+	monitorPackage = "internal/engine/monitor"
+)
+
+// replace returns an edit of a file under internal/engine.
+func replace(file, old, replacement string) mutation.Edit {
+	return mutation.Edit{File: "internal/engine/" + file + ".go", Old: old, New: replacement}
+}
+
+// disable returns an edit that makes a condition false, and keeps its variables in use.
+func disable(file, condition string) mutation.Edit {
+	return replace(file, condition, "(false && ("+condition+"))")
+}
+
+// force returns an edit that makes a condition true.
+func force(file, condition string) mutation.Edit {
+	return replace(file, condition, "(true || ("+condition+"))")
+}
+
+func detectByTrace(name, test, expectedOutput string, edits ...mutation.Edit) mutation.Mutant {
+	return mutation.Mutant{Name: name, Edits: edits, Package: "test/failover", Tests: "^" + test + "$", ExpectedOutput: expectedOutput}
+}
+
+var mutants = []mutation.Mutant{
+	detectByTrace("F1 drift", "TestSlowHolderStopsBeforeFastMonitorReports", overlap,
+		replace("liveness/tracker", "paxoslease.ComputeSupport(message.SentAt, ", "paxoslease.ComputeSupport(message.SentAt.Add(t.config.Timeout/50), ")),
+	detectByTrace("F1 send time", "TestLivenessLeaseCountsFromSendTime", overlap,
+		replace("liveness/tracker", "paxoslease.ComputeSupport(message.SentAt, ", "paxoslease.ComputeSupport(now, ")),
+	detectByTrace("F1 gap between monitors", "TestReportOfFormerMonitorFallsIntoLapse", overlap,
+		replace("liveness/beacon", "b.gapEnd = b.sentAt.Add(b.timeout)", "")),
+	detectByTrace("F2 lapse", "TestBeaconReplyAloneResumesNoTerm", overlap,
+		replace("liveness/transitions", "lastLapse: lastLapse}", "lastLapse: min(lastLapse, t.GetLease().lastLapse)}")),
+	detectByTrace("F2 reported lapse", "TestReplyRevealsLapseDuringStoppedClock", "unprotected",
+		disable("liveness/tracker", "reportedLapse > lease.lastLapse")),
+	detectByTrace("F3 timeout", "TestSlowHolderStopsBeforeFastMonitorReports", overlap,
+		replace("monitor/owner", "timeout)\n\to.dueAt = now.Add(timeout)", "timeout)\n\to.dueAt = now.Add(paxoslease.DivideByDrift(timeout))")),
+	{
+		Name: "F3 only acceptors report", Package: monitorPackage, Tests: "^TestServerCredentialSpeaksOnlyForItself$", ExpectedOutput: "has reports",
+		Edits: []mutation.Edit{replace("wire/credential", "case header.FromAcceptor:", "case false:")},
+	},
+	detectByTrace("F4 plain request", "TestCoverageIsMaximumOfAllRequests", expiredEarly,
+		replace("acceptor/coverage", "header.ComputeCoverage(maxLeaseDuration)", "header.ComputeCoverage(0 * maxLeaseDuration)")),
+	detectByTrace("F4 maximum", "TestCoverageIsMaximumOfAllRequests", expiredEarly,
+		force("acceptor/coverage", "header.Coverage == wire.CoverageRevoking")),
+	detectByTrace("F4 across sessions", "TestCoverageOutlastsSession", expiredEarly,
+		replace("acceptor/sessions", "inherited = s.coverage", "")),
+	detectByTrace("F4 monitored request", "TestBeaconReplyAloneResumesNoTerm", overlap,
+		replace("liveness/coverage", "header.ComputeCoverage(paxoslease.DivideByDrift(hold))", "header.SentAt.Add(hold)")),
+	detectByTrace("F5 only beyond the coverage", "TestCoverageIsMaximumOfAllRequests", expiredEarly,
+		disable("acceptor/coverage", "lapsedAt <= s.coverage.coveredUntil")),
+	detectByTrace("F5 no tombstone", "TestEarlyExpiryEndsInstanceWithoutTombstone", notExpired,
+		replace("acceptor/coverage", "expireEarly(now, s.groups[id])", "scheduleRelease(now, s.groups[id], wire.FlagExpired)")),
+	detectByTrace("F5 all records", "TestEarlyExpiryOfManyRecordsIsImmediate", notExpired,
+		disable("acceptor/groups", "g.hasExpiredEarly")),
+	detectByTrace("F6 coverage", "TestBeaconReplyAloneResumesNoTerm", overlap,
+		force("liveness/coverage", "coveredUntil >= lease.lastLapse")),
+	detectByTrace("F6 grant", "TestAcceptancesFromBeforeLapseGrantNothing", overlap,
+		disable("session/renewer", "now >= validity.GetDeadline()")),
+	detectByTrace("F7 no new attachment", "TestDelayedRenewalsResumeNoTerm", overlap,
+		force("session/renewer", "!b.isSuspended")),
+	detectByTrace("F7 no single request", "TestSuspendedTermGivesRestartedMemberNoGeneration", "stale copy",
+		disable("proposer/requests", "now >= v.claim.Deadline()")),
+	detectByTrace("F10 confirmation", "TestSuspendedHolderConfirmsNoLookup", "stale answer",
+		replace("lookup/client_receive", "term.IsValid(now)", "now < term.Expiry()")),
+	detectByTrace("F11 only during a lapse", "TestHolderThatOnlyTransmitsStopsBeforeItIsReported", overlap,
+		replace("liveness/tracker", "return t.hasLapsed(now) &&", "return t.hasLapsed(now.Add(t.config.Timeout/2)) &&")),
+	detectByTrace("F12 only the latest request revokes", "TestCoverageIsMaximumOfAllRequests", expiredEarly,
+		replace("acceptor/coverage", "wire.CoverageRevoking && isLatest", "wire.CoverageRevoking")),
+	detectByTrace("F12 the owner revokes", "TestRevokedCoverageSupportsNoTerm", overlap,
+		replace("session/suspension", "g.coverage.Revoke(now)", "_ = g")),
+	detectByTrace("F12 late reply", "TestLateReplyRestoresNoRevokedCoverage", overlap,
+		disable("liveness/coverage", "header.SentAt <= t.revokedAt")),
+	detectByTrace("F12 shown deadlines", "TestRevokedCoverageSupportsNoTerm", overlap,
+		replace("liveness/coverage", "s.computeFixedUntil(t.horizon)", "s.computeFixedUntil(clock.Never)")),
+}
+
+func TestRemovingFailoverRuleFailsTrace(t *testing.T) {
+	t.Parallel()
+	mutation.Run(t, mutants)
+}
