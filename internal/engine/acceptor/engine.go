@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/lookup"
+	"github.com/jinhae-cloud/volease/internal/engine/monitor"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -30,13 +31,18 @@ type Config struct {
 	Incarnation      uint64
 	MaxLeaseDuration time.Duration
 	Keyring          *keyring.Keyring
-	Sender           transport.Sender
+	// Sender should also be a transport.ProgressReporter, if datagrams can wait for the engine.
+	Sender transport.Sender
 	// ReadPeer, if set, starts a call of peer's ReadRecoveryPage without blocking (G6). The driver later answers each
 	// call with one call of ObserveRecoveryPage or ObserveRecoveryFailure.
 	ReadPeer func(peer placement.Acceptor, request wire.RecoveryRequest)
 	// OnNewerMap, if set, is called for each datagram from a peer with a newer map, before its entries are
 	// handled. It must not block.
 	OnNewerMap func(version uint64)
+	// OnReport is monitor.Config.OnReport. OnEarlyExpiry, if set, is called when a report has expired records (F5).
+	// It must not block.
+	OnReport      func(server string)
+	OnEarlyExpiry func(server string, recordCount int)
 }
 
 // Engine is an acceptor.
@@ -53,6 +59,7 @@ type Engine struct {
 	checker  standbyChecker
 	sweeper  sweeper
 	lookups  *lookup.Server
+	monitor  *monitor.Monitor
 	margin   marginWindow
 	counters Counters
 	// endedRecordCount is the work of endDueGroups since the last Advance.
@@ -101,6 +108,8 @@ func New(config Config, now clock.Instant) *Engine {
 		Endpoint: e.endpoint, ID: config.ID, Incarnation: config.Incarnation, FindAcceptance: e.findAcceptance,
 		Prefetch: func(keys []placement.VolumeKey) { e.store.table.prefetch(keys) },
 	})
+	progress, _ := config.Sender.(transport.ProgressReporter)
+	e.monitor = monitor.New(monitor.Config{Endpoint: e.endpoint, ID: config.ID, Progress: progress, OnLapse: e.expireOwner, OnReport: config.OnReport})
 	return e
 }
 
@@ -113,6 +122,7 @@ func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.Cel
 	e.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
 	e.endpoint.SetDeniedServers(clusterMap.DeniedServers)
 	e.lookups.Configure(clusterMap)
+	e.monitor.Configure(clusterMap)
 	e.generations.configure(e.config.ID, clusterMap)
 	e.recovery.configure(clusterMap)
 	if e.voter.configure(e.config.ID, clusterMap, canVote) {
@@ -155,6 +165,8 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 	switch {
 	case request.Layer == wire.LayerLookup:
 		e.lookups.Receive(now, datagram, request)
+	case request.Layer == wire.LayerLiveness:
+		e.monitor.Receive(now, datagram, request)
 	case request.FromAcceptor || request.IsReply:
 		e.endpoint.Counters.DroppedForbidden++
 	case isExitReport(request):
@@ -272,11 +284,12 @@ func (e *Engine) findAcceptance(now clock.Instant, key *placement.VolumeKey) (lo
 
 // Advance implements transport.Handler.
 func (e *Engine) Advance(now clock.Instant) clock.Instant {
+	next := e.monitor.Advance(now)
 	e.endDueGroups(now)
 	e.endedRecordCount = 0
 	e.sessions.timeouts.RunDue(now, e.sessions.end)
 	e.promiser.timers.RunDue(now, e.promiser.reviewByID)
-	next := min(e.sweeper.advance(now), e.standbys.advance(now), e.channel.Advance(now), e.recovery.advance(now))
+	next = min(next, e.sweeper.advance(now), e.standbys.advance(now), e.channel.Advance(now), e.recovery.advance(now))
 	next = min(next, e.lookups.Advance(now, e.channel.HasBacklog(now)), e.advanceDeletions(now))
 	return min(next, e.store.groups.findNextEnd(), e.sessions.timeouts.FindNext(), e.promiser.timers.FindNext())
 }

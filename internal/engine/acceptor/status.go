@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/monitor"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
@@ -25,6 +26,8 @@ type Counters struct {
 	BusyReplies     uint64
 	Rejections      uint64
 	Refusals        uint64
+	// EarlyExpiries counts the reports that have expired the groups of an owner, and EarlyExpiredRecords their records (F5).
+	EarlyExpiries, EarlyExpiredRecords uint64
 }
 
 // Status is a snapshot of an acceptor.
@@ -43,6 +46,7 @@ type Status struct {
 	UnrecoveredCells []placement.CellID
 	// UnreadPeers has the members that the latest pass of some cell has yet to read.
 	UnreadPeers []placement.MemberID
+	Monitor     monitor.Status
 	Counters    Counters
 }
 
@@ -58,6 +62,7 @@ func (e *Engine) GetStatus(now clock.Instant) Status {
 		FailureCounts:    maps.Clone(e.store.failureCounts),
 		HighestCounter:   e.store.highestCounter,
 		MinRenewalMargin: e.margin.getMinimum(now),
+		Monitor:          e.monitor.GetStatus(now),
 		Counters:         counters,
 	}
 	e.recovery.describeProgress(&status)
@@ -77,6 +82,10 @@ type RecordView struct {
 	WaiterCount     int
 	// IsOverdue is set if the holder has missed a heartbeat.
 	IsOverdue bool
+	// HolderCoverage is that of the holder's latest request.
+	HolderCoverage wire.Coverage
+	// LapsedHolder names the last holder of a free record, if a report of its lapse has expired that (F5).
+	LapsedHolder string
 	// Generation is the highest that the acceptor has, and StaleCandidates are the servers last refused for a lower one.
 	Generation      paxoslease.Generation
 	StaleCandidates []StaleCandidate
@@ -95,6 +104,11 @@ func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView 
 		view.Token = record.Accepted.Counter
 		view.TimeLeft = record.Expiry.Sub(now)
 		view.IsOverdue = !e.sessions.isHeard(now, holder)
+		view.HolderCoverage = holder.coverage.kind
+	} else if record.Expiry != 0 {
+		if last := e.store.getSession(record.slot); last.expiredEarlyAt == record.Expiry {
+			view.LapsedHolder = last.name
+		}
 	}
 	for _, tombstone := range record.Tombstones {
 		if now < tombstone.Expiry {
