@@ -38,7 +38,7 @@ func (t *Term) advanceGeneration(ctx context.Context) error {
 	t.sendSet(a.mirrors, stored.replicaSet, begun, previous.hasGenerationOf)
 
 	if err := t.lease.PublishGeneration(ctx, stored.Generation); err != nil {
-		return errors.Join(t.checkValidity(), err)
+		return errors.Join(t.checkHeld(), err)
 	}
 
 	if stored, err = t.updateState(func(s *state) { s.replicaSet = s.finishAdvance(a.target) }); err != nil {
@@ -131,7 +131,7 @@ func (t *Term) WaitForPeers(ctx context.Context) error {
 	for {
 		changed := t.owner.changes.getChannel()
 		isComplete := t.confirmCompleteSet()
-		if err := t.checkValidity(); err != nil {
+		if err := t.waitForValidity(ctx); err != nil {
 			return err
 		}
 		if isComplete {

@@ -148,7 +148,7 @@ func (c *Copy) runTerm(ctx context.Context, term *Term, serve func(context.Conte
 	})
 	goroutines.Go(func() { term.maintainCopies(sessionContext) })
 	err := serve(ctx, term)
-	if ctx.Err() != nil || term.checkValidity() != nil {
+	if ctx.Err() != nil || term.checkHeld() != nil {
 		err = nil
 	}
 	if err != nil || hasFailureCause(ctx) {
@@ -161,14 +161,6 @@ func (c *Copy) runTerm(ctx context.Context, term *Term, serve func(context.Conte
 		return fmt.Errorf("replica: the disk of this copy has failed: %w", *diskError)
 	}
 	return err
-}
-
-// getValidTerm returns nil unless this copy is primary.
-func (c *Copy) getValidTerm() *Term {
-	if term := c.term.Load(); term != nil && term.checkValidity() == nil {
-		return term
-	}
-	return nil
 }
 
 // Promote makes this copy the sole copy without proof that it is current, so acknowledged writes may be lost

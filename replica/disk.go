@@ -53,7 +53,7 @@ func (t *Term) readDisk(read func() error) error {
 	if err != nil {
 		t.advanceMutex.Lock() // An advance must not make the other copy stale while this one yields to it.
 		defer t.advanceMutex.Unlock()
-		if t.checkValidity() == nil {
+		if t.checkHeld() == nil {
 			// Run cannot return before the error is recorded, because release locks advanceMutex.
 			if t.handOver() == nil {
 				t.diskError.CompareAndSwap(nil, &err)
@@ -66,7 +66,7 @@ func (t *Term) readDisk(read func() error) error {
 // writeDisk ends the term if write fails, so that another copy can take over, and makes Copy.Run return the error.
 func (t *Term) writeDisk(write func() error) error {
 	err := t.accessDisk(write)
-	if err != nil && !errors.Is(err, ErrNotPrimary) {
+	if err != nil && !errors.Is(err, ErrNotPrimary) && !errors.Is(err, errSuspended) {
 		t.diskError.CompareAndSwap(nil, &err)
 		t.yield()
 	}

@@ -104,7 +104,7 @@ func (f *faultInjector) drawServer(servers []*testServer) *testServer {
 func (f *faultInjector) findPrimary() (*testServer, *Term) {
 	for _, s := range f.servers {
 		if p := s.process.Load(); p != nil {
-			if term := p.getValidTerm(); term != nil {
+			if term := p.getHeldTerm(); term != nil {
 				return s, term
 			}
 		}

@@ -440,7 +440,7 @@ type testTerm struct {
 // findTerm opens a client's session, or returns nil unless s is primary.
 func (s *testServer) findTerm() *testTerm {
 	if p := s.process.Load(); p != nil {
-		if term := p.getValidTerm(); term != nil {
+		if term := p.getHeldTerm(); term != nil {
 			if session, err := term.OpenSession(); err == nil {
 				return &testTerm{term, s, p, session}
 			}

@@ -137,7 +137,7 @@ func addVolumes(a, b *testServer, volumeCount int, resynchronize func(context.Co
 		runs.Go(func() {
 			_ = c.Run(t.Context(), func(ctx context.Context, _ *Term) error { return waitForClose(ctx, nil) })
 		})
-		a.waitUntil("the copy is primary", func() bool { return c.getValidTerm() != nil })
+		a.waitUntil("the copy is primary", func() bool { return c.getHeldTerm() != nil })
 		terms = append(terms, c.term.Load())
 	}
 	return terms

@@ -78,7 +78,7 @@ func (t *Term) listRepairSources(extent Extent) (sources []repairSource, err err
 }
 
 func (t *Term) writeRepair(source repairSource, extent Extent, writeLocal func() error) error {
-	if err := t.checkValidity(); err != nil {
+	if err := t.checkHeld(); err != nil {
 		return err
 	}
 	defer t.repairCount.Add(1)

@@ -131,7 +131,7 @@ func (t *Term) resynchronizeCopy(m *mirror) (err error) {
 		}
 	}
 	// The data that was read may be that of a later primary.
-	if err := t.checkValidity(); err != nil {
+	if err := t.checkHeld(); err != nil {
 		return err
 	}
 	t.mirrors.changeMirror(m, func(s *mirrorState) {

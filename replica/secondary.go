@@ -26,6 +26,7 @@ func (c *Copy) handleRequest(r request) (answer response, err error) {
 		if answer.Session, err = c.fence.OpenSession(r.Session.Token); err == nil {
 			answer.Report, err = c.buildReport()
 			answer.Report.EqualVersions = c.term.Load().listEqualVersions()
+			c.endSupersededTerm()
 			c.newSessions.notifyAll()
 		}
 	case methodUpdate:
@@ -108,7 +109,7 @@ func (c *Copy) MarkDamaged(extent Extent) error {
 		return err
 	}
 	return c.fence.endSession(func() error {
-		if c.getValidTerm() != nil {
+		if c.getHeldTerm() != nil {
 			return errors.New("replica: MarkDamaged was called on the primary")
 		}
 		c.setVersion(newDataVersion())

@@ -45,6 +45,8 @@ type Status struct {
 	Members []CopyID `json:"members"`
 	// The remaining fields are set only for RolePrimary. CurrentCopyCount includes the primary.
 	CurrentCopyCount int `json:"current_copy_count"`
+	// IsSuspended means that requests wait until the term resumes or ends.
+	IsSuspended bool `json:"is_suspended"`
 	// IsDegraded means that there are fewer other current copies than peers.
 	IsDegraded bool         `json:"is_degraded"`
 	Peers      []PeerStatus `json:"peers"`
@@ -66,11 +68,11 @@ type PeerStatus struct {
 func (c *Copy) GetStatus() Status {
 	stored := c.state.getSnapshot()
 	status := Status{Volume: c.config.Volume, ID: c.id, Generation: stored.Generation, Members: slices.Clone(stored.Members)}
-	switch term, refused := c.getValidTerm(), c.staleGeneration.Load(); {
+	switch term, refused := c.getHeldTerm(), c.staleGeneration.Load(); {
 	case stored.err != nil:
 		status.Role = RoleFailed
 	case term != nil:
-		status.Role, status.CurrentCopyCount = RolePrimary, 1
+		status.Role, status.CurrentCopyCount, status.IsSuspended = RolePrimary, 1, !term.lease.IsValid()
 		for _, l := range term.links.listLinks() {
 			peer := l.getStatus()
 			if status.Peers = append(status.Peers, peer); peer.State == PeerCurrent {

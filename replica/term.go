@@ -12,7 +12,8 @@ import (
 // ErrNotPrimary means that the term has ended. The operation must not be acknowledged.
 var ErrNotPrimary = errors.New("replica: the term has ended")
 
-// Term is one tenure of a Copy as primary. Its methods are safe for concurrent use.
+// Term is one tenure of a Copy as primary. Its methods are safe for concurrent use. While its lease is suspended,
+// Read, Write and WaitForPeers wait until it resumes or ends.
 type Term struct {
 	owner *Copy
 	lease *volease.Lease
@@ -37,7 +38,7 @@ func (t *Term) Lease() *volease.Lease { return t.lease }
 // OpenSession begins a session for the volume's client, after the writes of earlier ones have finished. The client
 // needs one before its first request, and a new one after each write whose outcome it does not know.
 func (t *Term) OpenSession() (Session, error) {
-	if err := t.checkValidity(); err != nil {
+	if err := t.checkHeld(); err != nil {
 		return Session{}, err
 	}
 	return t.owner.fence.OpenSession(t.lease.Token())
@@ -86,7 +87,7 @@ func (t *Term) Write(ctx context.Context, session Session, extent Extent, writeL
 	defer t.mutex.RUnlock()
 	w := mirroredWrite{Extent: extent, Acknowledged: t.owner.counter.getValue().Acknowledged}
 	err := t.owner.fence.Admit(session, func() error {
-		if err := t.checkValidity(); err != nil {
+		if err := t.checkHeld(); err != nil {
 			return err
 		}
 		sequence, finishWrite := t.writes.addWrite()
@@ -103,14 +104,17 @@ func (t *Term) Write(ctx context.Context, session Session, extent Extent, writeL
 	if err := t.writeDisk(func() error { return t.owner.counter.raiseTo(writeCounter{Acknowledged: w.Position}) }); err != nil {
 		return err
 	}
-	return t.checkValidity()
+	return t.waitForValidity(ctx)
 }
 
 func (t *Term) beginRequest(ctx context.Context, extent Extent) error {
 	if err := extent.validate(); err != nil {
 		return err
 	}
-	return waitForClose(ctx, t.contacted)
+	if err := waitForClose(ctx, t.contacted); err != nil {
+		return err
+	}
+	return t.waitForValidity(ctx)
 }
 
 func (t *Term) writeCopies(w mirroredWrite, writeLocal func() error, writePeer func(context.Context, Session) error) error {
@@ -147,30 +151,7 @@ func (t *Term) commitRequest(ctx context.Context, extent Extent, isCommitted fun
 		}
 	}
 	t.owner.servedBlocks.addExtent(t.owner.state.getSnapshot().Generation, t.owner.counter.getValue().Acknowledged, extent)
-	return t.checkValidity()
-}
-
-// checkValidity is the only test of whether this copy may act as primary. The fence reveals a successor even if the clock has stopped.
-func (t *Term) checkValidity() error {
-	if !t.lease.IsValid() || t.owner.fence.Token() != t.lease.Token() {
-		return ErrNotPrimary
-	}
-	return nil
-}
-
-// updateState checks the lease under the state's lock, so that no change follows an answer to the next holder (G4).
-func (t *Term) updateState(change func(*state)) (stored state, err error) {
-	err = t.writeDisk(func() (err error) {
-		stored, err = t.owner.state.update(func(s *state) error {
-			if err := t.checkValidity(); err != nil {
-				return err
-			}
-			change(s)
-			return t.owner.config.CheckData()
-		})
-		return err
-	})
-	return stored, err
+	return t.waitForValidity(ctx)
 }
 
 // excludeChanges runs action while no write or advance is in progress.

@@ -29,7 +29,7 @@ import (
 
 var (
 	primaryCount   = flag.Int("primaries", 500, "primaries per server in BenchmarkServerFailure")
-	benchmarkLease = flag.Duration("lease", 2*time.Second, "lease duration in BenchmarkServerFailure")
+	benchmarkLease = flag.Duration("lease", 10*time.Second, "lease duration in BenchmarkServerFailure")
 )
 
 const (
@@ -127,7 +127,6 @@ func (f *failureBenchmark) createVolumes() {
 			if err := g.volume.Create(newContext(f.b), volumeSize, []string{f.addresses[g.primary], f.addresses[g.secondary]}); err != nil {
 				return err
 			}
-			go func() { _ = g.connector.FollowPrimary(ctx) }() // It ends with the benchmark.
 			go g.runBackgroundWrites(ctx)
 			_, err := g.writeBlock(ctx)
 			return err

@@ -90,7 +90,10 @@ func newConnectCommand(shared *options) *cobra.Command {
 			return shared.runWithClient(func(client *volease.Client) error {
 				c := connector.New(client, rpc.NewClient(netip.Addr{}), shared.volume)
 				group, ctx := errgroup.WithContext(command.Context())
-				group.Go(func() error { return c.FollowPrimary(ctx) })
+				group.Go(func() error {
+					_, err := client.WaitForHolder(ctx, shared.volume, 0) // It refuses the volume of another cluster.
+					return err
+				})
 				group.Go(func() error { return connector.RunNBDServer(ctx, arguments[0], c) })
 				return ignoreCancellation(group.Wait())
 			})

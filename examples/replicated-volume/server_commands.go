@@ -3,10 +3,10 @@ package main
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/store"
 	"github.com/jinhae-cloud/volease/replica"
 )
@@ -17,19 +17,23 @@ func newServerCommand(shared *options, server *store.Single, name, summary strin
 		Use: name + " DIRECTORY", Short: summary, Args: cobra.ExactArgs(1), PreRunE: requireFlags("config", "volume"),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			server.Directory, server.Volume = arguments[0], shared.volume
-			if server.Leases, err = shared.loadConfig(server.Leases.Name); err != nil {
+			flags := server.Leases
+			if server.Leases, err = shared.loadConfig(flags.Name); err != nil {
 				return err
 			}
+			server.Leases.FailoverTimeout = flags.FailoverTimeout
 			return run(command.Context())
 		},
 	}
 }
 
-func addServerFlags(command *cobra.Command, config *store.Config, defaultPeerTimeout time.Duration) {
+func addServerFlags(command *cobra.Command, config *store.Config) {
 	flags := command.Flags()
 	flags.StringVar(&config.Leases.Name, "name", "", "this server's name (default: the host name)")
 	flags.TextVar(&config.Address, "listen", config.Address, "IP:PORT of this server")
-	flags.DurationVar(&config.Host.PeerTimeout, "peer-timeout", defaultPeerTimeout, "how long a write waits for another copy without progress")
+	flags.DurationVar(&config.Leases.FailoverTimeout, "failover-timeout", volease.DefaultFailoverTimeout,
+		"how soon the volumes move when this server hangs or is cut off; 0 waits for the lease duration")
+	flags.DurationVar(&config.Host.PeerTimeout, "peer-timeout", replica.DefaultHostPeerTimeout, "how long a write waits for another copy without progress")
 	flags.DurationVar(&config.Host.DiskTimeout, "disk-timeout", replica.DefaultDiskTimeout, "how long a primary waits for its disk before it hands over")
 	cobra.CheckErr(command.MarkFlagRequired("listen"))
 }
@@ -40,7 +44,7 @@ func newHostCommand(shared *options) *cobra.Command {
 		return ignoreCancellation(store.RunHost(ctx, server.Config))
 	})
 	command.PreRunE = requireFlags("config")
-	addServerFlags(command, &server.Config, replica.DefaultHostPeerTimeout)
+	addServerFlags(command, &server.Config)
 	command.Flags().IntVar(&server.Host.MaxResynchronizations, "max-resynchronizations", 8, "number of copies that this server resynchronizes at a time")
 	return command
 }
@@ -60,7 +64,7 @@ func newServeCommand(shared *options) *cobra.Command {
 	command := newServerCommand(shared, &server, "serve", "Run a server with one copy; the primary fills an empty directory", func(ctx context.Context) error {
 		return ignoreCancellation(server.Serve(ctx))
 	})
-	addServerFlags(command, &server.Config, replica.DefaultPeerTimeout)
+	addServerFlags(command, &server.Config)
 	command.Flags().StringSliceVar(&server.Peers, "peer", nil, "HOST:PORT of another copy; repeat it for each")
 	cobra.CheckErr(command.MarkFlagRequired("peer"))
 	return command

@@ -150,7 +150,6 @@ type testClient struct {
 func attachClient(t *testing.T, volume admin.Volume) *testClient {
 	t.Helper()
 	c := &testClient{connector.New(volume.Leases, volume.Transport, volume.ID), t, volume}
-	go func() { _ = c.FollowPrimary(t.Context()) }() // It ends with the test.
 	_, err := c.Attach(newContext(t))
 	requireNoError(t, err)
 	return c

@@ -40,8 +40,10 @@ type deployment struct {
 	volume            volease.VolumeID
 	acceptors, copies []*node
 	// spares are the servers without a copy.
-	spares []*node
-	load   *workload
+	spares            []*node
+	load              *workload
+	connectorCount    int
+	hasSeenSuspension bool
 }
 
 func startDeployment(t *testing.T, binary string) *deployment {
@@ -72,7 +74,8 @@ func (d *deployment) createPair() {
 
 // startConnector returns the path of the NBD socket.
 func (d *deployment) startConnector() string {
-	socket := d.getPath("nbd.sock")
+	d.connectorCount++
+	socket := d.getPath(fmt.Sprintf("nbd-%d.sock", d.connectorCount))
 	d.startNodes(&node{name: "connector", arguments: d.formatCommand("connect", socket, "--config", d.getPath("cluster/lookup.yaml"))})
 	testenv.WaitUntil(d.t, timeout, "the NBD server listens", func() bool {
 		connection, err := net.Dial("unix", socket)

@@ -76,11 +76,15 @@ func (d *deployment) pauseNodes(nodes ...*node) undoFunc {
 }
 
 func (d *deployment) isolateNodes(nodes ...*node) undoFunc {
-	table := fmt.Sprint("table ip fault", d.random.Uint64())
 	rules := ""
 	for _, n := range nodes {
 		rules += fmt.Sprintf("ip saddr %[1]s drop; ip daddr %[1]s drop; ", n.ip)
 	}
+	return d.dropPackets(rules)
+}
+
+func (d *deployment) dropPackets(rules string) undoFunc {
+	table := fmt.Sprint("table ip fault", d.random.Uint64())
 	d.runCommand("nft", table+" { chain input { type filter hook input priority 0; "+rules+"}; }")
 	return func() { d.runCommand("nft", "delete "+table) }
 }

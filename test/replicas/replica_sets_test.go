@@ -44,6 +44,7 @@ var replicaSetFaultKinds = []faultKind{
 func TestNoWriteIsLostWhileCopiesChange(t *testing.T) {
 	runInNamespace(t, nil, func(d *deployment) {
 		d.startServers()
+		d.load = startWorkload(t, d.startConnector())
 		d.requireNoError(d.runFaults(replicaSetFaultKinds))
 		for _, other := range d.copies[1:] {
 			path := "/volumes/" + d.volume.String() + "/data"
@@ -57,7 +58,7 @@ func TestNoWriteIsLostWhileCopiesChange(t *testing.T) {
 
 func (n *node) getAddress() string { return n.ip + ":8000" }
 
-// startServers runs the command host on each server, and the workload on a volume with two copies.
+// startServers runs the command host on each server, and creates a volume with two copies.
 func (d *deployment) startServers() {
 	for index := range serverCount {
 		n := &node{name: fmt.Sprint("copy-", index), ip: fmt.Sprint("127.0.2.", 1+index)}
@@ -68,7 +69,6 @@ func (d *deployment) startServers() {
 	}
 	d.copies, d.spares = slices.Clone(d.spares[:2]), d.spares[2:]
 	d.runCommand(d.formatCommand("create-volume", "--size-mib", fmt.Sprint(volumeSize>>20), d.copies[0].getAddress(), d.copies[1].getAddress())...)
-	d.load = startWorkload(d.t, d.startConnector())
 }
 
 func (d *deployment) waitUntilListening(n *node) {

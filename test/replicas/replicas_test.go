@@ -78,11 +78,13 @@ func TestOperatorPromotesSurvivor(t *testing.T) {
 	})
 }
 
+func isInNamespace() bool { return os.Getenv(binaryVariable) != "" }
+
 // runInNamespace runs the calling test again in a new network namespace, with edits applied to the example.
 func runInNamespace(t *testing.T, edits []mutation.Edit, run func(*deployment)) {
 	t.Helper()
-	if binary := os.Getenv(binaryVariable); binary != "" {
-		run(startDeployment(t, binary))
+	if isInNamespace() {
+		run(startDeployment(t, os.Getenv(binaryVariable)))
 		return
 	}
 	t.Parallel()

@@ -47,6 +47,9 @@ func PrintStatuses(ctx context.Context, output io.Writer, transport *rpc.Client,
 
 func formatDetails(status store.Status) string {
 	var details []string
+	if status.IsSuspended {
+		details = append(details, "SUSPENDED")
+	}
 	if status.IsDegraded {
 		details = append(details, "DEGRADED")
 	}

@@ -27,13 +27,10 @@ type Connector struct {
 	session replica.Session
 }
 
-// New returns a connector, which needs a running FollowPrimary. Many can share leases and transport.
+// New returns a connector. Many can share leases and transport.
 func New(leases *volease.Client, transport *rpc.Client, volume volease.VolumeID) *Connector {
 	return &Connector{router: newRouter(leases, transport, volume), writeSemaphore: semaphore.NewWeighted(1)}
 }
-
-// FollowPrimary directs requests to each new primary until ctx ends.
-func (c *Connector) FollowPrimary(ctx context.Context) error { return c.router.followPrimary(ctx) }
 
 // Attach fences every write that is still in transit, also those of an earlier connector, and returns the volume's size.
 func (c *Connector) Attach(ctx context.Context) (size int64, err error) {

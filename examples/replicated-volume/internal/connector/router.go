@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	// retryInterval separates the attempts of a request while the primary stays the same.
-	retryInterval = 20 * time.Millisecond
+	// slowRequestAge is the age from which a request also waits for the next primary. A healthy volume needs no lookup.
+	slowRequestAge = 200 * time.Millisecond
+	// The interval between the attempts of a request doubles while the primary stays the same.
+	minRetryInterval = 20 * time.Millisecond
+	maxRetryInterval = 320 * time.Millisecond
 	// A primary that has not responded to a request for minReportDelay is asked to hand over. The delay then doubles up
 	// to maxReportDelay, because the fault may be this host's.
 	minReportDelay = 2 * time.Second
@@ -52,21 +55,13 @@ func newRouter(leases *volease.Client, transport *rpc.Client, volume volease.Vol
 	return r
 }
 
+// followPrimary directs requests to each new primary until ctx ends.
 func (r *router) followPrimary(ctx context.Context) error {
 	for {
 		holder, err := r.leases.WaitForHolder(ctx, r.volume, r.route.Load().Token)
 		if err != nil {
 			return err
 		}
-		r.updateRoute(holder)
-	}
-}
-
-// lookUpPrimary follows a failed attempt. A process that has exited notifies no watcher, so followPrimary
-// alone would find its successor up to one renewal interval later.
-func (r *router) lookUpPrimary(ctx context.Context) {
-	holder, err := r.leases.Lookup(ctx, r.volume)
-	if err == nil {
 		r.updateRoute(holder)
 	}
 }
@@ -83,12 +78,20 @@ func (r *router) updateRoute(holder volease.Holder) {
 
 // repeatAttempt calls attempt with the current primary until it succeeds or is invalid.
 func (r *router) repeatAttempt(ctx context.Context, attempt func(*route) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	followTimer := time.AfterFunc(slowRequestAge, func() { cancel(r.followPrimary(ctx)) })
+	defer followTimer.Stop()
 	reportDelay := minReportDelay
 	for ctx.Err() == nil {
 		primary := r.route.Load()
 		var reportAt time.Time // It is zero while the primary responds.
-		for primary.ctx.Err() == nil && ctx.Err() == nil {
-			switch err := r.runAttempt(primary, attempt); {
+		for interval := minRetryInterval; primary.ctx.Err() == nil && ctx.Err() == nil; interval = min(2*interval, maxRetryInterval) {
+			err := volease.ErrUnknown
+			if primary.Token != 0 {
+				err = attempt(primary)
+			}
+			switch {
 			case err == nil || errors.Is(err, rpc.ErrInvalidRequest):
 				return err
 			case !errors.Is(err, rpc.ErrNoResponse):
@@ -99,25 +102,17 @@ func (r *router) repeatAttempt(ctx context.Context, attempt func(*route) error) 
 				go r.reportUnreachable(primary, err)
 				reportAt, reportDelay = time.Time{}, min(2*reportDelay, maxReportDelay)
 			}
+			if followTimer.Stop() { // A failed request need not wait until it is slow.
+				followTimer.Reset(0)
+			}
+			select {
+			case <-primary.ctx.Done():
+			case <-ctx.Done():
+			case <-time.After(interval):
+			}
 		}
 	}
-	return ctx.Err()
-}
-
-// runAttempt returns an error that calls for another attempt only when that is due.
-func (r *router) runAttempt(primary *route, attempt func(*route) error) error {
-	err := volease.ErrUnknown
-	if primary.Token != 0 {
-		if err = attempt(primary); err == nil || errors.Is(err, rpc.ErrInvalidRequest) {
-			return err
-		}
-		r.lookUpPrimary(primary.ctx)
-	}
-	select {
-	case <-primary.ctx.Done():
-	case <-time.After(retryInterval):
-	}
-	return err
+	return context.Cause(ctx)
 }
 
 // reportUnreachable asks a primary that still renews its lease to hand over. The report is small, so it passes a link

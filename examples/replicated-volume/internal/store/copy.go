@@ -143,15 +143,15 @@ func (c *volumeCopy) serveTerm(ctx context.Context, term *replica.Term) error {
 // fail stops the copy, and ends its term before it returns.
 func (c *volumeCopy) fail(cause error) {
 	c.stop(cause) // This precedes the release, or the copy would compete again.
-	if term := c.getValidTerm(); term != nil {
+	if term := c.getHeldTerm(); term != nil {
 		term.Lease().MarkFailed()
 		term.Lease().StartRelease()
 	}
 }
 
-// getValidTerm returns nil unless the copy is primary.
-func (c *volumeCopy) getValidTerm() *replica.Term {
-	if term := c.term.Load().term; term != nil && term.Lease().IsValid() {
+// getHeldTerm returns nil unless the copy is primary. The term may be suspended.
+func (c *volumeCopy) getHeldTerm() *replica.Term {
+	if term := c.term.Load().term; term != nil && term.Lease().IsHeld() {
 		return term
 	}
 	return nil

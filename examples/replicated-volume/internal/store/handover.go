@@ -53,7 +53,7 @@ func (s *server) serveDrain(ctx context.Context, _ rpc.Message) (rpc.Message, er
 	group.SetLimit(maxConcurrentTransferCount)
 	for _, c := range s.listCopies() {
 		group.Go(func() error {
-			if term := c.getValidTerm(); term != nil {
+			if term := c.getHeldTerm(); term != nil {
 				if err := transferTerm(ctx, term, ""); err != nil {
 					failureCount.Add(1)
 					return fmt.Errorf("%s: %w", c.volume, err)
@@ -72,7 +72,7 @@ func (s *server) serveDrain(ctx context.Context, _ rpc.Message) (rpc.Message, er
 func (c *volumeCopy) serveReport(_ context.Context, argument rpc.Message) (rpc.Message, error) {
 	if argument.Server != c.server.address {
 		c.server.reports.add(argument)
-	} else if term := c.getValidTerm(); term != nil && term.Lease().Token() == argument.Token {
+	} else if term := c.getHeldTerm(); term != nil && term.Lease().Token() == argument.Token {
 		go func() {
 			if err := c.runWhileOpen(func() error { return transferTerm(c.ctx, term, "") }); err != nil {
 				slog.Error("the VM host cannot reach this primary, and no other copy can take over", "volume", c.volume, "error", err)

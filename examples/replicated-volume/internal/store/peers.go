@@ -39,7 +39,7 @@ func (s *server) pollPeer(ctx context.Context, address string, copies []*volumeC
 func (s *server) listPendingExchanges() map[string][]*volumeCopy {
 	pending := map[string][]*volumeCopy{}
 	for _, c := range s.listCopies() {
-		if c.getValidTerm() == nil {
+		if c.getHeldTerm() == nil {
 			continue
 		}
 		status := c.getStatus()

@@ -85,7 +85,7 @@ func (c *volumeCopy) readData(ctx context.Context, term *replica.Term, buffer []
 		diskError = c.readWithRepair(ctx, buffer, offset, repair)
 		return diskError
 	})
-	if diskError != nil && term.Lease().IsValid() { // No other copy has taken over, so a repetition would fail too.
+	if diskError != nil && term.Lease().IsHeld() { // No other copy has taken over, so a repetition would fail too.
 		return fmt.Errorf("%w: the sole copy %w", rpc.ErrInvalidRequest, diskError)
 	}
 	return err
