@@ -11,25 +11,25 @@ import (
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/node/platform"
-	"github.com/jinhae-cloud/volease/internal/node/transport"
+	nodetransport "github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 // partitionFilter cuts a client off from all acceptors.
 type partitionFilter struct {
-	link          transport.Link
+	link          nodetransport.Link
 	isPartitioned atomic.Bool
 }
 
-func (f *partitionFilter) Attach(link transport.Link)        { f.link = link }
+func (f *partitionFilter) Attach(link nodetransport.Link)    { f.link = link }
 func (f *partitionFilter) ReleaseDue() (time.Duration, bool) { return 0, false }
 
-func (f *partitionFilter) FilterOutgoing(class transport.Class, to netip.AddrPort, payload []byte) {
+func (f *partitionFilter) FilterOutgoing(class nodetransport.Class, to netip.AddrPort, payload []byte) {
 	if !f.isPartitioned.Load() {
 		f.link.Transmit(class, to, payload)
 	}
 }
 
-func (f *partitionFilter) FilterIncoming(class transport.Class, from netip.AddrPort, payload []byte) {
+func (f *partitionFilter) FilterIncoming(class nodetransport.Class, from netip.AddrPort, payload []byte) {
 	if !f.isPartitioned.Load() {
 		f.link.Deliver(class, from, payload)
 	}

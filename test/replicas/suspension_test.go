@@ -28,7 +28,11 @@ const (
 
 var suspensionFaultKinds = []faultKind{
 	{"primary paused", func(d *deployment, primary, _ *node) { d.undoAfterWrites(d.pauseNodes(primary)) }},
-	{"primary cut off from the cell", func(d *deployment, primary, _ *node) { d.undoAfterWrites(d.cutOffNode(primary, acceptorNetwork)) }},
+	{"primary cut off from the cell", func(d *deployment, primary, _ *node) {
+		undo := d.cutOffNode(primary, acceptorNetwork)
+		d.waitForSuccessor(primary)
+		d.undoAfterWrites(undo)
+	}},
 	{"primary cut off from all but the VM host", func(d *deployment, primary, _ *node) {
 		d.undoAfterWrites(d.cutOffNode(primary, acceptorNetwork, serverNetwork))
 	}},
@@ -59,6 +63,13 @@ func (d *deployment) cutOffNode(n *node, networks ...string) undoFunc {
 		rules += fmt.Sprintf("ip saddr %[1]s ip daddr %[2]s drop; ip saddr %[2]s ip daddr %[1]s drop; ", n.ip, network)
 	}
 	return d.dropPackets(rules)
+}
+
+func (d *deployment) waitForSuccessor(primary *node) {
+	testenv.WaitUntil(d.t, timeout, "another copy is primary", func() bool {
+		holder, err := d.client.Lookup(d.t.Context(), d.volume)
+		return err == nil && holder.Server != primary.name
+	})
 }
 
 // suspendTerm calls undo once a fault has suspended the term of primary, or has ended it.
@@ -104,9 +115,9 @@ func (d *deployment) readThroughFormerPrimary() error {
 	d.requireNoError(reader.runCommand("read", 0))
 
 	defer d.cutOffNode(primary, acceptorNetwork, serverNetwork)()
+	d.waitForSuccessor(primary)
 	other := startWriter(d.t, d.startConnector(), 0)
 	other.patterns[0], reader.patterns[0] = 2, 2
-	time.Sleep(2 * volease.DefaultFailoverTimeout)
 	return errors.Join(other.runCommand("write", 0), reader.runCommand("read", 0))
 }
 
