@@ -48,6 +48,7 @@ It reduces each failing schedule and writes it as a scenario file, which "run --
 	flags.StringVar(&options.seeds.Background, "background", "", "`keys` of a link fault on all links throughout, such as \"loss: 0.1, delay_ms: 39\"")
 	flags.BoolVar(&options.seeds.IsDense, "dense", false, "draw more faults, candidates and handovers per schedule")
 	flags.BoolVar(&options.seeds.HasGenerations, "generations", false, "give each volume two copies with generations")
+	flags.BoolVar(&options.seeds.HasFailover, "failover", false, "give the servers a failover timeout")
 	flags.Uint64Var(&options.maxFailures, "max-failures", 20, "stop after this many failing schedules")
 	flags.StringVar(&options.outputDirectory, "out", filepath.Join("out", "random"), "`directory` for the failing schedules")
 	return command

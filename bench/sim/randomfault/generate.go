@@ -76,6 +76,8 @@ type Options struct {
 	IsDense bool
 	// HasGenerations gives each volume two copies with generations, and so two candidates.
 	HasGenerations bool
+	// HasFailover gives the servers a failover timeout, and half of the faults a duration near that.
+	HasFailover bool
 }
 
 // generator draws one schedule.
@@ -86,6 +88,8 @@ type generator struct {
 	shape       shape
 	timing      timing
 	volumeCount int
+	// failoverTimeout is in seconds, and 0 without HasFailover.
+	failoverTimeout float64
 	// Faults start before faultWindow, in seconds.
 	faultWindow float64
 	// times holds the starts and ends of earlier events. Later events often coincide with them.
@@ -102,6 +106,9 @@ func Generate(seed uint64, options Options) Schedule {
 	g.shape, g.timing = pick(g, shapes...), pick(g, timings...)
 	if g.Background != "" {
 		g.timing = timings[0]
+	}
+	if g.HasFailover {
+		g.failoverTimeout = pick(g, 0.45, 0.45, 0.3, 1)
 	}
 	g.volumeCount = g.drawVolumeCount()
 	g.faultWindow = g.timing.lease*pick(g, 0.5, 1, 2) + 1
@@ -122,8 +129,8 @@ func Generate(seed uint64, options Options) Schedule {
 	for range stepCount {
 		schedule.Steps = append(schedule.Steps, g.drawStep())
 	}
-	schedule.Header = fmt.Sprintf("schema: 1\nname: random-%d\nseed: %d\nstart: %s\nduration_s: %.3f\ntiming: {lease_s: %g, renew_s: %g}\n",
-		seed, seed, start, g.getDuration(), g.timing.lease, g.timing.renew) + g.drawFleet()
+	schedule.Header = fmt.Sprintf("schema: 1\nname: random-%d\nseed: %d\nstart: %s\nduration_s: %.3f\ntiming: {lease_s: %g, renew_s: %g, failover_timeout_s: %g}\n",
+		seed, seed, start, g.getDuration(), g.timing.lease, g.timing.renew, g.failoverTimeout) + g.drawFleet()
 	return schedule
 }
 
@@ -200,6 +207,9 @@ func (g *generator) drawTime() float64 {
 	at := g.random.Float64() * g.faultWindow
 	if len(g.times) > 0 && g.drawChance(0.6) {
 		offset := pick(g, 0, 0, g.timing.lease-g.timing.renew*g.random.Float64(), g.timing.lease*1.01)
+		if g.HasFailover && g.drawChance(0.5) {
+			offset = g.failoverTimeout * pick(g, 0.33, 0.8, 1, 3.5) // a fallback, a lapse, a report or a revocation
+		}
 		near := pick(g, g.times...) + offset + pick(g, 0, 0.0005, 0.01, 0.3)*g.random.Float64()
 		if near <= 2*g.faultWindow {
 			at = near
@@ -209,8 +219,11 @@ func (g *generator) drawTime() float64 {
 	return at
 }
 
-// drawDuration returns a duration on the scale of a round trip, a renewal or a lease.
+// drawDuration returns a duration on the scale of a round trip, the failover timeout, a renewal or a lease.
 func (g *generator) drawDuration() float64 {
+	if g.HasFailover && g.drawChance(0.5) {
+		return g.failoverTimeout * (0.3 + 2*g.random.Float64())
+	}
 	return 0.001 + pick(g, 0.05, 0.5, g.timing.renew, g.timing.lease, 1.5*g.timing.lease)*(0.5+g.random.Float64())
 }
 
