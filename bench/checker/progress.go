@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/history"
@@ -27,7 +28,10 @@ func (w *worker) checkTermEnds() {
 			w.counters[counterTermsWithWriteCheck]++
 		}
 		if term.DeadlineDecreased {
-			w.addVolumeFinding(SurvivesMinority, w.volume.index, interval{term.Start, term.End}, "the deadline of %s moved backwards", term)
+			// A holder shortens its liveness lease when it learns that its clock has stopped (F2).
+			period := interval{term.Start, term.GetNominalEnd()}
+			hasClockFault := w.isVolumeOutOfModel(w.volume.index, term.End) || slices.ContainsFunc(w.availability.hosts[term.Host].outOfModel, period.touches)
+			w.addFinding(w.newVolumeFinding(SurvivesMinority, w.volume.index, period, "the deadline of %s moved backwards", term), hasClockFault)
 		}
 		switch {
 		case w.volume.isHandedOver(index):

@@ -318,3 +318,19 @@ func TestLateReplyRestoresNoRevokedCoverage(t *testing.T) {
 		p.takeOverAndRestoreBeacons()
 	})
 }
+
+// The holder keeps two live records, so that the standby has no majority either.
+func TestTermThatNeedsDeadMembersToResumeEnds(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		monitor := p.findMonitor()
+		others := slices.DeleteFunc(slices.Clone(p.Acceptors), func(member *testbed.Acceptor) bool { return member == monitor })
+		others[0].Stop()
+		others[1].Stop()
+		p.Block(withKind(wire.KindLapse))
+		partition := p.Block(involving(p.holder))
+		p.RunFor(time.Second)
+		partition.Remove()
+		p.waitForTakeover()
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/bench/sim/kernel"
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -35,6 +36,7 @@ type randomRun struct {
 	t       *testing.T
 	random  *rand.Rand
 	servers []*randomServer
+	reader  *testbed.Server
 	// claims has those of all processes, also the ended ones.
 	claims []*randomClaim
 	// publications is indexed by volume.
@@ -70,7 +72,8 @@ func TestRandomSchedules(t *testing.T) {
 			for range stepCount {
 				r.takeStep()
 				r.renewClaims()
-				r.RunFor(r.drawDelay(3 * time.Second))
+				r.reader.StartLookup(testbed.MakeVolume(r.random.IntN(volumeCount)), 0)
+				r.RunFor(r.drawDelay(2 * time.Second))
 			}
 			r.requireRecovery()
 			r.CheckTermsAreDisjoint()
@@ -104,6 +107,7 @@ func startRandomRun(t *testing.T, seed uint64) *randomRun {
 		r.startProcess(s)
 		r.servers = append(r.servers, s)
 	}
+	r.reader = r.AddReader("reader")
 	lossShare, copyShare := pick(r, 0, 0, 0.02, 0.1), pick(r, 0, 0.02, 0.3)
 	r.Block(func(packet testbed.Packet) bool {
 		if r.Now() > r.faultsEndAt {
@@ -134,23 +138,30 @@ func (r *randomRun) startProcess(s *randomServer) {
 func (r *randomRun) takeStep() {
 	s, member, index := pick(r, r.servers...), pick(r, r.Acceptors...), r.random.IntN(volumeCount)
 	switch choice := r.random.IntN(100); {
-	case choice < 14:
-		r.addNetworkFault(s, member)
-	case choice < 17:
-		r.addPause(pick(r, s.Node, s.Node, member.Node).Host())
-	case choice < 21:
+	case choice < 9:
+		r.addNetworkFault(s.Server, member)
+	case choice < 11:
+		r.addPause(pick(r, s.Node, member.Node).Host())
+	case choice < 18:
+		r.addTriggeredFault(s.Server, member)
+	case choice < 22:
+		rule := r.Block(withKind(wire.KindLapse), pick(r, matchAll, avoidNode(member), to(member)))
+		r.scheduleEnd(func() { r.scheduleEnd(func() { r.endRule(rule) }) })
+	case choice < 27:
 		s.Stop()
 		r.startProcess(s)
-	case choice < 23:
+	case choice < 29:
 		member.Restart()
-	case choice < 24:
+	case choice < 30:
 		r.changeCell()
-	case choice < 34 && s.claims[index] != nil:
-		pick(r, s.claims[index].Release, s.claims[index].Release, s.claims[index].Abandon)()
+	case choice < 55 && s.claims[index] != nil:
+		if c := s.claims[index]; r.random.IntN(10) == 0 {
+			c.Abandon()
+		} else {
+			c.Release()
+		}
 		s.claims[index].isGivenUp = true
-	case choice < 45:
-		s.StartLookup(testbed.MakeVolume(index), 0)
-	case choice < 47:
+	case choice < 57:
 		s.Watch(testbed.MakeVolume(index))
 	default:
 		r.advanceGenerations(plainVolumeCount + r.random.IntN(volumeCount-plainVolumeCount))
@@ -164,34 +175,54 @@ func (r *randomRun) scheduleEnd(end func()) {
 	r.Schedule(endAt, end)
 }
 
-// addNetworkFault loses or retains some of a server's datagrams, or the reports to a member.
-func (r *randomRun) addNetworkFault(s *randomServer, member *testbed.Acceptor) {
-	matchAll := func(testbed.Packet) bool { return true }
-	avoidsMember := func(packet testbed.Packet) bool { return !involving(member)(packet) }
-	filters := []testbed.Filter{
-		pick(r, involving, involving, from, to)(s),
-		pick(r, matchAll, matchAll, matchAll, inLivenessLayer, outsideLivenessLayer),
-		pick(r, matchAll, matchAll, matchAll, avoidsMember, involving(member)),
-	}
-	if r.random.IntN(8) == 0 {
-		filters = []testbed.Filter{to(member), withKind(wire.KindLapse)}
-	}
-	rule, deliveredShare := r.Block(filters...), pick(r, 0, 0.3, 1)
-	r.scheduleEnd(func() {
-		rule.Remove()
-		limit := pick(r, time.Millisecond, time.Second, 10*time.Second)
-		for _, packet := range rule.Packets {
-			if r.random.Float64() < deliveredShare {
-				r.Deliver(packet.Message, r.drawDelay(limit))
-			}
-		}
-	})
+func matchAll(testbed.Packet) bool { return true }
+
+func avoidNode(node testbed.Addressable) testbed.Filter {
+	return func(packet testbed.Packet) bool { return !involving(node)(packet) }
 }
 
-func (r *randomRun) addPause(host interface {
-	Pause(stopsClock bool)
-	Resume()
-}) {
+// addNetworkFault loses or retains some of the datagrams of process.
+func (r *randomRun) addNetworkFault(process *testbed.Server, member *testbed.Acceptor) {
+	rule := r.Block(
+		pick(r, involving, involving, from, to)(process),
+		pick(r, matchAll, matchAll, avoidNode(r.reader), avoidNode(r.reader), inLivenessLayer, outsideLivenessLayer),
+		pick(r, matchAll, matchAll, matchAll, avoidNode(member), involving(member)),
+	)
+	r.scheduleEnd(func() { r.endRule(rule) })
+}
+
+// endRule delivers none, some or all of the datagrams that rule has blocked.
+func (r *randomRun) endRule(rule *testbed.Rule) {
+	rule.Remove()
+	deliveredShare, limit := pick(r, 0, 0.3, 1, 1), pick(r, time.Millisecond, time.Millisecond, time.Second, 10*time.Second)
+	for _, packet := range rule.Packets {
+		if r.random.Float64() < deliveredShare {
+			r.Deliver(packet.Message, r.drawDelay(limit))
+		}
+	}
+}
+
+// addTriggeredFault begins a fault with the next propose or renewal of process, while that is in the network.
+func (r *randomRun) addTriggeredFault(process *testbed.Server, member *testbed.Acceptor) {
+	armedUntil, kind := r.Now()+3*time.Second, pick(r, wire.KindPropose, wire.KindRenew, wire.KindRenewGroup)
+	trigger := r.Capture(from(process), withKind(kind), func(testbed.Packet) bool {
+		if r.Now() < armedUntil {
+			armedUntil = 0
+			process.ScheduleAction(0, func() {
+				if r.random.IntN(2) == 0 {
+					r.addPause(process.Host())
+				} else {
+					r.addNetworkFault(process, member)
+				}
+			})
+		}
+		return false
+	})
+	r.faultsEndAt = max(r.faultsEndAt, armedUntil)
+	r.Schedule(armedUntil, trigger.Remove)
+}
+
+func (r *randomRun) addPause(host *kernel.Host) {
 	host.Pause(false)
 	r.scheduleEnd(host.Resume)
 }
@@ -237,7 +268,9 @@ func (r *randomRun) distributeMap(members, nextMembers []placement.MemberID) {
 
 // requireRecovery checks that each volume gets a valid holder once the faults have ended.
 func (r *randomRun) requireRecovery() {
-	r.RunFor(max(r.faultsEndAt, r.cellChangeEndsAt, r.Now()) - r.Now() + 12*time.Second)
+	for r.Now() < max(r.faultsEndAt, r.cellChangeEndsAt)+12*time.Second {
+		r.RunFor(time.Second)
+	}
 	for range 3 {
 		r.renewClaims()
 		r.RunFor(leaseDuration)

@@ -46,7 +46,7 @@ func TestRemovingRecordOrTimerRuleFailsTrace(t *testing.T) {
 		detectByTrace("R1 expiry never moves earlier", "TestShortRenewalDoesNotShortenRecord", anyFailure,
 			replace("engine/paxoslease/record", "max(r.Expiry, expiry)", "expiry")),
 		detectByTrace("R2 send time", "TestDeadlineCountsFromAnsweredTransmission", anyFailure,
-			replace("engine/proposer/answers", "HandleReply(sender, &message.Header,", "HandleReply(sender, &wire.Header{SentAt: now},")),
+			replace("engine/proposer/answers", "HandleReply(now, sender, &message.Header,", "HandleReply(now, sender, &wire.Header{SentAt: now},")),
 		detectByTrace("R2 time left", "TestGroupAcceptanceReportsTimeLeft", anyFailure,
 			replace("engine/acceptor/vote", "min(request.Duration, g.Expiry.Sub(now))", "request.Duration")),
 		detectByTrace("R2 time left after a suspend", "TestRenewalAfterStoppedClockCountsOnlyTimeThatAcceptorsHold", overlap,

@@ -81,12 +81,20 @@ func (b *beaconSender) findSendTime(isIsolated bool, leaseDeadline clock.Instant
 	if isIsolated != b.wasIsolated { // F11
 		sendAt = b.sentAt + 1
 	}
-	// Behind a queue, a repeat would only lengthen it.
-	isPathShort := min(b.roundTrips[0], b.roundTrips[1]) < timing.RepeatInterval/2
-	if repeatAt := b.sentAt.Add(timing.RepeatInterval); b.unansweredCount > 0 && isPathShort && repeatAt < leaseDeadline {
-		sendAt = min(sendAt, repeatAt)
+	if b.unansweredCount > 0 {
+		sendAt = min(sendAt, b.findRepeatTime(b.sentAt, leaseDeadline))
 	}
 	return max(sendAt, b.gapEnd)
+}
+
+// findRepeatTime returns when to repeat a datagram that left at sentAt, or clock.Never if that could not prevent a
+// lapse. Behind a queue, a repeat would only lengthen it.
+func (b *beaconSender) findRepeatTime(sentAt, leaseDeadline clock.Instant) clock.Instant {
+	isPathShort := min(b.roundTrips[0], b.roundTrips[1]) < timing.RepeatInterval/2
+	if repeatAt := sentAt.Add(timing.RepeatInterval); isPathShort && repeatAt < leaseDeadline {
+		return repeatAt
+	}
+	return clock.Never
 }
 
 // send sends a beacon. Unanswered ones alternate between two UDP ports, which ECMP may route differently.

@@ -53,7 +53,7 @@ func (t *Tracker) becomeMonitored(now clock.Instant) { t.enter(now, StateMonitor
 func (t *Tracker) probeAcceptors(now clock.Instant) {
 	t.enter(now, StateAtRisk)
 	if now >= t.nextProbeAt {
-		t.nextProbeAt = now.Add(timing.BeaconPeriod)
+		t.nextProbeAt = min(now.Add(timing.BeaconPeriod), t.beacons.findRepeatTime(now, t.GetLease().GetDeadline()))
 		t.config.Listener.ProbeAcceptors(now)
 	}
 }

@@ -28,7 +28,7 @@ func (p *Proposer) receiveFromAcceptor(now clock.Instant, message *wire.Message)
 		var v *volume
 		switch entry := &message.Entry; entry.Kind {
 		case wire.KindGroupAccept, wire.KindGroupRefuse:
-			p.renewer.HandleReply(sender, &message.Header, entry)
+			p.renewer.HandleReply(now, sender, &message.Header, entry)
 		case wire.KindStandby, wire.KindNoStandby:
 			p.standbys.handleAnswer(now, sender, entry)
 		case wire.KindPing:

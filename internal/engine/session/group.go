@@ -114,6 +114,8 @@ type round struct {
 	// startDeadline is earliestDeadline at the start.
 	startDeadline clock.Instant
 	answered      paxoslease.MemberSet
+	// answeredAt is the arrival of the latest answer.
+	answeredAt clock.Instant
 	// isSettled tells that the round gave every term the full lease duration, so the next tick is soon enough.
 	isSettled bool
 	// releasedCount counts the terms that have been released since the start.

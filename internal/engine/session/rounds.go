@@ -257,7 +257,7 @@ func (r *Renewer) encodeRenewal(now clock.Instant, peer *channel.Peer, handle ui
 }
 
 // HandleReply handles a KindGroupAccept or KindGroupRefuse from s in the reply with header.
-func (r *Renewer) HandleReply(s *Session, header *wire.Header, answer *wire.Entry) {
+func (r *Renewer) HandleReply(now clock.Instant, s *Session, header *wire.Header, answer *wire.Entry) {
 	g, sentAt := r.groups.Find(answer.Handle), header.SentAt
 	if g == nil || g.id != answer.Group {
 		return
@@ -280,6 +280,8 @@ func (r *Renewer) HandleReply(s *Session, header *wire.Header, answer *wire.Entr
 	}
 	if sentAt >= g.round.startedAt {
 		g.round.answered.Add(member)
+		g.round.answeredAt = now
+		r.markIfSuspended(g)
 	}
 }
 

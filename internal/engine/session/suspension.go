@@ -12,9 +12,22 @@ import (
 // IsSuspended reports whether the Renewer has found the term of b suspended, and not yet resumed (F6).
 func (b *Ballot) IsSuspended() bool { return b.isSuspended }
 
-// IsLost reports whether the term of b is invalid at now, and is not attached at a majority, so that it cannot resume (F7).
+// IsLost reports whether the term of b is invalid at now, and must not wait for its resumption any longer (F7).
 func (b *Ballot) IsLost(now clock.Instant) bool {
-	return now >= b.deadline.GetValidUntil() && (b.group == nil || !b.group.cell.Quorum.HasMajority(b.Attached()))
+	return now >= b.deadline.GetValidUntil() && now >= b.findLossTime()
+}
+
+// findLossTime returns when the term of b ends if it is suspended then. It cannot resume unless it is attached at a
+// majority. If it needs a silent member for that, its other records keep a responsive majority from granting a new term.
+func (b *Ballot) findLossTime() clock.Instant {
+	switch g := b.group; {
+	case g == nil || !g.cell.Quorum.HasMajority(b.Attached()):
+		return 0
+	case !g.cell.Quorum.HasMajority(g.round.answered) || g.cell.Quorum.HasMajority(b.Attached()&g.round.answered):
+		return clock.Never
+	default:
+		return g.round.answeredAt.Add(timing.MinLossTimeout + 2*g.cell.ComputeRoundTrip())
+	}
 }
 
 func (g *Group) describeSupport(a *attachment) liveness.Support {
@@ -124,7 +137,7 @@ func (r *Renewer) reviewGroupSuspensions(now clock.Instant, g *Group) {
 	r.nextSuspensionAt = min(r.nextSuspensionAt, earliest)
 }
 
-// reviewSuspension returns when the term of b would next be suspended.
+// reviewSuspension returns when the term of b would next be suspended, or lost.
 func (r *Renewer) reviewSuspension(now clock.Instant, b *Ballot) clock.Instant {
 	validUntil := b.deadline.GetValidUntil()
 	if now < validUntil {
@@ -136,9 +149,10 @@ func (r *Renewer) reviewSuspension(now clock.Instant, b *Ballot) clock.Instant {
 	if !b.isSuspended {
 		r.suspendTerm(b)
 	}
-	if b.IsLost(now) {
-		r.config.CheckTerm(now, b.Handle)
+	if lostAt := b.findLossTime(); now < lostAt {
+		return lostAt
 	}
+	r.config.CheckTerm(now, b.Handle)
 	return clock.Never
 }
 
