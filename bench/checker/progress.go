@@ -121,7 +121,7 @@ func (w *worker) checkGaps() {
 		w.checkGap(terms[:index], lastEnd, terms[index].Start)
 		// A suspended holder's records may stay until its nominal end, unless a later term shows that they are gone.
 		if w.volume.isReplacedEarly(index) {
-			lastEnd = max(lastEnd, terms[index].End)
+			lastEnd = max(lastEnd, terms[index+1].Start)
 		} else {
 			lastEnd = max(lastEnd, terms[index].GetNominalEnd())
 		}

@@ -112,6 +112,7 @@ func TestProgressAcrossSuspensions(t *testing.T) {
 		}},
 		{"run ends during a suspension", nil, func(f *fixture) { f.addMonitoredTerm(70, 59.9) }},
 		{"grant within 5 s of the deadline", nil, func(f *fixture) { f.addMonitoredCrash(); f.addTerm(serverB, 24.9, 70) }},
+		{"grant 7 s after the suspension, before the deadline", nil, func(f *fixture) { f.addMonitoredCrash(); f.addTerm(serverB, 19.5, 70) }},
 		{"later grant", listChecks(checker.GrantIn5s), func(f *fixture) { f.addMonitoredCrash(); f.addTerm(serverB, 25.1, 70) }},
 		{"a replaced term's deadline excuses no later gap", listChecks(checker.GrantIn5s, checker.HealthyLeasesLost), func(f *fixture) {
 			f.addMonitoredCrash()

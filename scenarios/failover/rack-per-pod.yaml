@@ -25,7 +25,7 @@ host_sets:
 events:
   - {at: 0, do: link, from: all, to: all, loss: 0.005}
   - {at: 0, do: pause, hosts: pausing, for: [0.02, 0.29], spread: 3, repeat: {times: 3, every: 5}}
-  - {at: 3, do: power_off, hosts: racks, for: 8}
+  - {at: 3, do: power_off, hosts: racks}
 full_scale:
   topology:
     zones: [{name: a, pods: [{count: 5, racks: [80, 80, 80, 80, 80, 80, 80, 80, 80, 80]}]}]

@@ -2,7 +2,7 @@ schema: 1
 name: failover-rack
 summary: One rack after another hangs, is cut off, only transmits, and loses power.
 seed: 202
-duration_s: 40
+duration_s: 60
 timing: {failover_timeout_s: 0.45}
 topology:
   zones: [{name: a, pods: [{count: 1, racks: [8, 8, 8, 8, 8, 8, 8, 8, 8, 8]}]}]
@@ -22,11 +22,12 @@ host_sets:
   pausing: {share: 0.02}
 events:
   - {at: 0, do: link, from: all, to: all, loss: 0.005}
-  - {at: 0, do: pause, hosts: pausing, for: [0.02, 0.29], spread: 3, repeat: {times: 8, every: 5}}
-  - {at: 2, do: pause, hosts: a/p0/r3, for: 3}
-  - {at: 12, do: partition, sides: [a/p0/r5, rest], for: 3}
-  - {at: 22, do: link, from: rest, to: a/p0/r7, loss: 1, for: 3}
-  - {at: 32, do: power_off, hosts: a/p0/r1, for: 3}
+  - {at: 0, do: pause, hosts: pausing, for: [0.02, 0.29], spread: 3, repeat: {times: 12, every: 5}}
+  # Each fault outlasts a lease, so that a server without fast failover shows in the freeze.
+  - {at: 2, do: pause, hosts: a/p0/r3, for: 11}
+  - {at: 17, do: partition, sides: [a/p0/r5, rest], for: 11}
+  - {at: 32, do: link, from: rest, to: a/p0/r7, loss: 1, for: 11}
+  - {at: 47, do: power_off, hosts: a/p0/r1, for: 11}
 full_scale:
   topology:
     zones: [{name: a, pods: [{count: 5, racks: [80, 80, 80, 80, 80, 80, 80, 80, 80, 80]}]}]

@@ -2,7 +2,7 @@ schema: 1
 name: failover-server
 summary: Single servers lose power, hang, are cut off, and only transmit.
 seed: 201
-duration_s: 20
+duration_s: 60
 timing: {failover_timeout_s: 0.45}
 topology:
   zones: [{name: a, pods: [{count: 1, racks: [8, 8, 8, 8, 8, 8, 8, 8, 8, 8]}]}]
@@ -26,11 +26,12 @@ host_sets:
   pausing: {share: 0.02}
 events:
   - {at: 0, do: link, from: all, to: all, loss: 0.005}
-  - {at: 0, do: pause, hosts: pausing, for: [0.02, 0.29], spread: 3, repeat: {times: 4, every: 5}}
-  - {at: 2, do: power_off, hosts: powered-off, for: 1.5, spread: 2}
-  - {at: 6, do: pause, hosts: hung, for: 1.5, spread: 2}
-  - {at: 10, do: partition, sides: [cut-off, rest], for: 1.5, spread: 2}
-  - {at: 14, do: link, from: rest, to: not-receiving, loss: 1, for: 1.5, spread: 2}
+  - {at: 0, do: pause, hosts: pausing, for: [0.02, 0.29], spread: 3, repeat: {times: 12, every: 5}}
+  # Each fault outlasts a lease, so that a server without fast failover shows in the freeze.
+  - {at: 2, do: power_off, hosts: powered-off, for: 11, spread: 2}
+  - {at: 17, do: pause, hosts: hung, for: 11, spread: 2}
+  - {at: 32, do: partition, sides: [cut-off, rest], for: 11, spread: 2}
+  - {at: 47, do: link, from: rest, to: not-receiving, loss: 1, for: 11, spread: 2}
 full_scale:
   topology:
     zones: [{name: a, pods: [{count: 5, racks: [80, 80, 80, 80, 80, 80, 80, 80, 80, 80]}]}]

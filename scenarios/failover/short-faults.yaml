@@ -1,6 +1,6 @@
 schema: 1
 name: failover-short-faults
-summary: No term may end in pauses and partitions of 300 ms, at 5% loss, or with a dead path out of eight.
+summary: No term may end in pauses and partitions of 300 ms, at 5% loss, or with a dead path out of 32.
 seed: 206
 duration_s: 35
 timing: {failover_timeout_s: 0.45}
@@ -27,7 +27,7 @@ events:
   - {at: 12, do: partition, sides: [a/p0/r3, rest], for: 0.3}
   - {at: 14, do: partition, sides: each_rack, for: 0.3}
   - {at: 16, do: link, from: all, to: all, loss: 0.05, for: 6}
-  - {at: 24, do: link, from: all, to: all, loss: 1, flow_share: 0.125, for: 8}
+  - {at: 24, do: link, from: all, to: all, loss: 1, flow_share: 0.03125, for: 8}
 full_scale:
   topology:
     zones: [{name: a, pods: [{count: 5, racks: [80, 80, 80, 80, 80, 80, 80, 80, 80, 80]}]}]

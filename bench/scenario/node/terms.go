@@ -16,6 +16,8 @@ const (
 	writeLeadTime = 2 * time.Millisecond
 	// minWriteInterval bounds the rate of write passes when deadlines are close together.
 	minWriteInterval = 50 * time.Millisecond
+	// maxCheckDuration is below the checker's tolerance for a check at the end of a suspension.
+	maxCheckDuration = 250 * time.Microsecond
 	// suspendedWriteInterval is how often a suspended primary tries to write.
 	suspendedWriteInterval = 200 * time.Millisecond
 )
@@ -191,11 +193,21 @@ func (t *termTable) scheduleWrite(deadline clock.Instant) {
 	}
 }
 
+// checkLease repeats a passed check that was descheduled, because it may have begun in a suspension that has since ended.
+func (t *term) checkLease() (startedAt history.Time, isValid bool) {
+	for {
+		startedAt, isValid = sharedstate.ReadReferenceClock(), t.lease.IsValid()
+		if !isValid || t.validity == nil || sharedstate.ReadReferenceClock().Sub(startedAt) <= maxCheckDuration {
+			return startedAt, isValid
+		}
+	}
+}
+
 // tryWrite checks the lease as a primary does before a write. It returns whether the primary continues, and the
 // deadline of its next write. livenessTimer covers a deadline that depends on the liveness lease, until that is about to lapse.
 func (t *termTable) tryWrite(current *term) (deadline clock.Instant, continues bool) {
-	startedAt := sharedstate.ReadReferenceClock()
-	if !current.lease.IsValid() {
+	startedAt, isValid := current.checkLease()
+	if !isValid {
 		return t.process.host.Clock.Now().Add(suspendedWriteInterval), current.validity != nil && current.lease.Err() == nil
 	}
 	current.record.RecordPassedCheck(startedAt)
