@@ -76,10 +76,10 @@ func (d *detector) getAliveContext() context.Context {
 	return d.alive
 }
 
-// watchServer returns a context that also ends when the server fails, and on which ReportProgress counts as its answer.
+// watchServer returns a context that also ends when the server fails.
 func (d *detector) watchServer(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	alive := d.getAliveContext()
-	ctx, cancel := context.WithCancelCause(withProgressHandler(ctx, d.recordProgress))
+	ctx, cancel := context.WithCancelCause(ctx)
 	stop := context.AfterFunc(alive, func() { cancel(context.Cause(alive)) })
 	return ctx, func(cause error) {
 		stop()

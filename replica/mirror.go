@@ -104,18 +104,23 @@ func (m *mirror) call(timeout time.Duration, byteCount int64, isExempt func() bo
 			}
 		}
 	}).Stop()
-	err := send(ctx)
-	switch {
-	case err == nil && time.Since(startTime) > host.config.PeerTimeout/2:
-		m.detector.slowCallCount.Add(1)
-		m.detector.recordProgress()
-	case err != nil:
+	isSlow := func() bool { return time.Since(startTime) > host.config.PeerTimeout/2 }
+	err := send(withProgressHandler(ctx, func() {
+		if isSlow() { // The kernel of a hung server still accepts the start of each call.
+			m.detector.recordProgress()
+		}
+	}))
+	if err != nil {
 		if errors.Is(context.Cause(ctx), ErrNoProgress) {
 			err = fmt.Errorf("%w of %s: %w", errSlowPeer, timeout, err)
 		}
 		m.fail(err)
+		return err
 	}
-	return err
+	if m.detector.recordProgress(); isSlow() {
+		m.detector.slowCallCount.Add(1)
+	}
+	return nil
 }
 
 // mirrorSet decides which copies a term may count on. It does no I/O.

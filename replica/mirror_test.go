@@ -21,8 +21,7 @@ func (p slowPeer) AdoptGeneration(ctx context.Context, _ Session, _ volease.Gene
 }
 
 func newTestMirror(ctx context.Context, id CopyID, transport transport) *mirror {
-	m := &mirror{owner: &Copy{host: &Host{config: HostConfig{PeerTimeout: time.Second}, transport: transport}}, detector: newDetector()}
-	m.ctx, m.fail = context.WithCancelCause(ctx)
+	m := newMirror(ctx, &Copy{host: &Host{config: HostConfig{PeerTimeout: time.Second}, transport: transport}}, newDetector())
 	m.report.ID = id
 	return m
 }
@@ -93,4 +92,20 @@ func TestWriteLostDuringResynchronizationKeepsCopyStale(t *testing.T) {
 	requireError(t, err, nil)
 	a.waitUntil("the next session has begun", func() bool { return a.resynchronizationCount.Load() > 1 || !a.getCopy().GetStatus().IsDegraded })
 	a.requireMembers(a)
+}
+
+// The transport reports the delivery of a call to the kernel of a hung server.
+func TestOnlyProgressOfLongCallKeepsServerAlive(t *testing.T) {
+	for reportDelay, expected := range map[time.Duration]bool{25 * time.Millisecond: true, 600 * time.Millisecond: false} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newTestMirror(t.Context(), "b", callTransport(nil))
+			requireError(t, m.callForState(func(ctx context.Context) error {
+				time.Sleep(reportDelay)
+				ReportProgress(ctx)
+				time.Sleep(time.Second - reportDelay)
+				requireEqual(t, "the result of recordFailure", m.detector.recordFailure(errUnreachable, time.Second), expected)
+				return nil
+			}), nil)
+		})
+	}
 }

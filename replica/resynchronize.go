@@ -126,7 +126,7 @@ func (t *Term) resynchronizeCopy(m *mirror) (err error) {
 		return err
 	}
 	if extents := attached.dirtyRegions.listExtents(); len(extents) > 0 {
-		if err := c.config.Resynchronize(m.ctx, m.session, extents); err != nil {
+		if err := c.config.Resynchronize(withProgressHandler(m.ctx, m.detector.recordProgress), m.session, extents); err != nil {
 			return err
 		}
 	}

@@ -38,8 +38,9 @@ func (f *partitionFilter) FilterIncoming(class nodetransport.Class, from netip.A
 // suspendableTerm is a term of a with fast failover, which has written 1 to block 0. b does not compete.
 type suspendableTerm struct {
 	*testTerm
-	filter partitionFilter
-	a, b   *testServer
+	filter       partitionFilter
+	a, b         *testServer
+	stopsMonitor bool
 }
 
 func startSuspendableTerm(t *testing.T) *suspendableTerm {
@@ -61,9 +62,24 @@ func startSuspendableTerm(t *testing.T) *suspendableTerm {
 	return s
 }
 
+// startResumableTerm returns a term whose partition also stops its monitor, which would otherwise make the cell expire it.
+func startResumableTerm(t *testing.T) *suspendableTerm {
+	t.Helper()
+	s := startSuspendableTerm(t)
+	s.stopsMonitor = true
+	return s
+}
+
+func (s *suspendableTerm) startPartition() {
+	name := s.a.hostConfig.Client.Stats().Failover.Monitor
+	if s.filter.isPartitioned.Store(true); s.stopsMonitor {
+		s.a.cluster.StopAcceptor(int(name[len(name)-1] - '0'))
+	}
+}
+
 func (s *suspendableTerm) suspend() {
 	s.a.t.Helper()
-	s.filter.isPartitioned.Store(true)
+	s.startPartition()
 	s.a.waitUntil("the term is suspended", func() bool { return s.owner.GetStatus().IsSuspended })
 }
 
@@ -86,7 +102,7 @@ func (s *suspendableTerm) requireWaitUntilResumption(calls ...func() error) {
 }
 
 func TestRequestsWaitDuringSuspension(t *testing.T) {
-	s := startSuspendableTerm(t)
+	s := startResumableTerm(t)
 	s.suspend()
 	expiredContext, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -100,11 +116,13 @@ func TestRequestsWaitDuringSuspension(t *testing.T) {
 }
 
 func TestRequestsInProgressAreAnsweredOnlyAfterSuspension(t *testing.T) {
-	s := startSuspendableTerm(t)
+	s := startResumableTerm(t)
 	s.a.getCopy().slowDiskCount.Store(maxDiskTimeoutShift) // The accesses below must cause no handover.
 	var accessCount atomic.Int32
 	accessDisk := func() error {
-		s.filter.isPartitioned.Store(accessCount.Add(1) == 2)
+		if accessCount.Add(1) == 2 {
+			s.startPartition()
+		}
 		for s.lease.IsValid() {
 			time.Sleep(time.Millisecond)
 		}
@@ -117,7 +135,7 @@ func TestRequestsInProgressAreAnsweredOnlyAfterSuspension(t *testing.T) {
 
 // The suspension begins while the update waits for the state's lock.
 func TestSuspendedTermChangesNoState(t *testing.T) {
-	s := startSuspendableTerm(t)
+	s := startResumableTerm(t)
 	s.a.getCopy().slowDiskCount.Store(maxDiskTimeoutShift)
 	expected, result := s.a.getState().Generation, make(chan error, 1)
 	s.owner.state.mutex.Lock()
