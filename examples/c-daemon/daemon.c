@@ -5,8 +5,9 @@
  *     ./c-daemon SOCKET VOLUME_ID
  *
  * It prints the current holder, waits as a standby, and then acknowledges one simulated write
- * every 50 ms while its lease is valid. It exits with 0 after SIGTERM, SIGINT or a drain, and
- * with 4 if it loses the lease.
+ * every 50 ms while its lease is valid. Writes wait during a suspension. It exits with 0 after
+ * SIGTERM, SIGINT or a drain, and with 4 if it loses the lease. If the agent runs with
+ * --failover-timeout, the volume moves within that time when the daemon or its host fails.
  */
 #include <inttypes.h>
 #include <pthread.h>
@@ -14,6 +15,7 @@
 #include <stdatomic.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/random.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -23,6 +25,8 @@
 enum { EXIT_USAGE = 2, EXIT_LEASE_LOST = 4, MESSAGE_SIZE = 4096 };
 
 static const char *socket_path;
+static uint64_t session_id;
+static volease_session session;
 static volease_lease lease;
 static uint64_t token;
 static atomic_bool is_stop_requested;
@@ -73,22 +77,45 @@ static void *serve_writes(void *unused)
 	(void)unused;
 	while (!is_stop_requested) {
 		/* A real daemon writes to its replicas here, with the token, and then checks. */
-		if (!volease_lease_is_valid(&lease)) {
+		if (volease_lease_is_valid(&lease)) {
+			printf("acknowledged token=%" PRIu64 "\n", token);
+			usleep(50 * 1000);
+		} else if (volease_lease_may_resume(&lease)) {
+			usleep(2 * 1000);
+		} else {
 			printf("lost token=%" PRIu64 "\n", token);
 			exit(EXIT_LEASE_LOST);
 		}
-		printf("acknowledged token=%" PRIu64 "\n", token);
-		usleep(50 * 1000);
 	}
 	return NULL;
 }
 
-static void apply_deadline(const char *response, volease_time sent_at)
+/* Extends the session for as long as the process runs. The agent paces the calls. A real daemon
+ * stops them when its data path hangs. */
+static void *send_heartbeats(void *unused)
 {
-	volease_time deadline = {(int64_t)read_integer(response, "\"deadlineBoottimeNs\""),
-				 (int64_t)read_integer(response, "\"deadlineMonotonicRawNs\"")};
-	volease_lease_extend_until(&lease, deadline);
-	volease_lease_extend_by(&lease, sent_at, (uint32_t)read_integer(response, "\"validForMs\""));
+	char body[MESSAGE_SIZE], response[MESSAGE_SIZE];
+	snprintf(body, sizeof body, "{\"sessionId\": \"%" PRIu64 "\"}", session_id);
+	for (;;) {
+		volease_time sent_at = volease_get_time();
+		if (call_agent("Heartbeat", body, response))
+			volease_session_extend(&session, sent_at, read_integer(response, "\"epoch\""),
+					       (uint32_t)read_integer(response, "\"validForMs\""));
+		else
+			usleep(50 * 1000);
+	}
+	return unused;
+}
+
+/* Starts a thread that leaves signals to the main thread. */
+static bool start_thread(pthread_t *thread, void *(*run)(void *))
+{
+	sigset_t all_signals, previous_mask;
+	sigfillset(&all_signals);
+	pthread_sigmask(SIG_BLOCK, &all_signals, &previous_mask);
+	bool is_started = pthread_create(thread, NULL, run, NULL) == 0;
+	pthread_sigmask(SIG_SETMASK, &previous_mask, NULL);
+	return is_started;
 }
 
 /* Sends keep-alives until the daemon has to stop, and returns its exit code. */
@@ -104,10 +131,12 @@ static int hold_lease(uint64_t lease_id)
 		if (!call_agent("KeepAlive", body, response)) {
 			usleep(200 * 1000); /* The last deadline still applies. */
 		} else if (strstr(response, "STATE_HELD") != NULL) {
-			apply_deadline(response, sent_at);
-			if (!has_writer) {
+			uint64_t epoch = read_integer(response, "\"epoch\""); /* 0 during a suspension */
+			volease_lease_extend_in_session(&lease, &session, sent_at, epoch,
+							(uint32_t)read_integer(response, "\"validInEpochMs\""));
+			if (!has_writer && epoch != 0) {
 				token = read_integer(response, "\"token\"");
-				has_writer = pthread_create(&writer, NULL, serve_writes, NULL) == 0;
+				has_writer = start_thread(&writer, serve_writes);
 				if (!has_writer)
 					return EXIT_FAILURE;
 			}
@@ -153,7 +182,10 @@ int main(int argc, char **argv)
 	const char *server = find_value(response, "\"server\"");
 	printf("holder=%.*s\n", (int)strcspn(server, "\""), server);
 
-	snprintf(body, sizeof body, "{\"volumeIds\": [\"%s\"], \"standby\": true}", argv[2]);
+	pthread_t heartbeats;
+	if (getrandom(&session_id, sizeof session_id, 0) != sizeof session_id || !start_thread(&heartbeats, send_heartbeats))
+		return EXIT_FAILURE;
+	snprintf(body, sizeof body, "{\"volumeIds\": [\"%s\"], \"standby\": true, \"sessionId\": \"%" PRIu64 "\"}", argv[2], session_id);
 	if (!call_agent("Acquire", body, response))
 		return EXIT_FAILURE;
 	uint64_t lease_id = read_integer(response, "\"leaseId\"");

@@ -39,6 +39,8 @@ const (
 	AgentServiceAcquireProcedure = "/volease.v1.AgentService/Acquire"
 	// AgentServiceKeepAliveProcedure is the fully-qualified name of the AgentService's KeepAlive RPC.
 	AgentServiceKeepAliveProcedure = "/volease.v1.AgentService/KeepAlive"
+	// AgentServiceHeartbeatProcedure is the fully-qualified name of the AgentService's Heartbeat RPC.
+	AgentServiceHeartbeatProcedure = "/volease.v1.AgentService/Heartbeat"
 	// AgentServiceReleaseProcedure is the fully-qualified name of the AgentService's Release RPC.
 	AgentServiceReleaseProcedure = "/volease.v1.AgentService/Release"
 	// AgentServiceTransferProcedure is the fully-qualified name of the AgentService's Transfer RPC.
@@ -72,6 +74,11 @@ type AgentServiceClient interface {
 	Acquire(context.Context, *AcquireRequest) (*LeaseResponse, error)
 	// KeepAlive proves that the client still serves these leases, and returns new deadlines.
 	KeepAlive(context.Context, *KeepAliveRequest) (*LeaseResponse, error)
+	// Heartbeat proves that the client's process runs, and returns one deadline for all leases
+	// of its session. The agent delays the response until the next call is due, so repeat it at
+	// once. If the calls stop, the agent ends the session's leases and standbys: after its
+	// --failover-timeout, or after 10 s without that flag.
+	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	// Release confirms that the client has stopped, and releases the leases. It also
 	// withdraws standbys. The client never uses a lease ID after sending Release for it.
 	Release(context.Context, *ReleaseRequest) (*LeaseResponse, error)
@@ -132,6 +139,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceKeepAliveProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("KeepAlive")),
+			connect.WithClientOptions(opts...),
+		),
+		heartbeat: connect.NewClient[HeartbeatRequest, HeartbeatResponse](
+			httpClient,
+			baseURL+AgentServiceHeartbeatProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("Heartbeat")),
 			connect.WithClientOptions(opts...),
 		),
 		release: connect.NewClient[ReleaseRequest, LeaseResponse](
@@ -202,6 +215,7 @@ type agentServiceClient struct {
 	generateVolumeID   *connect.Client[GenerateVolumeIDRequest, GenerateVolumeIDResponse]
 	acquire            *connect.Client[AcquireRequest, LeaseResponse]
 	keepAlive          *connect.Client[KeepAliveRequest, LeaseResponse]
+	heartbeat          *connect.Client[HeartbeatRequest, HeartbeatResponse]
 	release            *connect.Client[ReleaseRequest, LeaseResponse]
 	transfer           *connect.Client[TransferRequest, LeaseResponse]
 	answerPeerQuestion *connect.Client[AnswerPeerQuestionRequest, LeaseResponse]
@@ -235,6 +249,15 @@ func (c *agentServiceClient) Acquire(ctx context.Context, req *AcquireRequest) (
 // KeepAlive calls volease.v1.AgentService.KeepAlive.
 func (c *agentServiceClient) KeepAlive(ctx context.Context, req *KeepAliveRequest) (*LeaseResponse, error) {
 	response, err := c.keepAlive.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Heartbeat calls volease.v1.AgentService.Heartbeat.
+func (c *agentServiceClient) Heartbeat(ctx context.Context, req *HeartbeatRequest) (*HeartbeatResponse, error) {
+	response, err := c.heartbeat.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -335,6 +358,11 @@ type AgentServiceHandler interface {
 	Acquire(context.Context, *AcquireRequest) (*LeaseResponse, error)
 	// KeepAlive proves that the client still serves these leases, and returns new deadlines.
 	KeepAlive(context.Context, *KeepAliveRequest) (*LeaseResponse, error)
+	// Heartbeat proves that the client's process runs, and returns one deadline for all leases
+	// of its session. The agent delays the response until the next call is due, so repeat it at
+	// once. If the calls stop, the agent ends the session's leases and standbys: after its
+	// --failover-timeout, or after 10 s without that flag.
+	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	// Release confirms that the client has stopped, and releases the leases. It also
 	// withdraws standbys. The client never uses a lease ID after sending Release for it.
 	Release(context.Context, *ReleaseRequest) (*LeaseResponse, error)
@@ -391,6 +419,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceKeepAliveProcedure,
 		svc.KeepAlive,
 		connect.WithSchema(agentServiceMethods.ByName("KeepAlive")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceHeartbeatHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceHeartbeatProcedure,
+		svc.Heartbeat,
+		connect.WithSchema(agentServiceMethods.ByName("Heartbeat")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceReleaseHandler := connect.NewUnaryHandlerSimple(
@@ -461,6 +495,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceAcquireHandler.ServeHTTP(w, r)
 		case AgentServiceKeepAliveProcedure:
 			agentServiceKeepAliveHandler.ServeHTTP(w, r)
+		case AgentServiceHeartbeatProcedure:
+			agentServiceHeartbeatHandler.ServeHTTP(w, r)
 		case AgentServiceReleaseProcedure:
 			agentServiceReleaseHandler.ServeHTTP(w, r)
 		case AgentServiceTransferProcedure:
@@ -500,6 +536,10 @@ func (UnimplementedAgentServiceHandler) Acquire(context.Context, *AcquireRequest
 
 func (UnimplementedAgentServiceHandler) KeepAlive(context.Context, *KeepAliveRequest) (*LeaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("volease.v1.AgentService.KeepAlive is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("volease.v1.AgentService.Heartbeat is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Release(context.Context, *ReleaseRequest) (*LeaseResponse, error) {

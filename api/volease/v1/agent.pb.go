@@ -27,7 +27,8 @@ const (
 	State_STATE_UNSPECIFIED State = 0
 	// Waiting for the lease.
 	State_STATE_STANDBY State = 1
-	// The client may act as primary until the deadline.
+	// The client may act as primary until the deadline. If the response has none, the last one
+	// applies, and the client waits for a new one: the lease is suspended or being transferred.
 	State_STATE_HELD State = 2
 	// The client gets no further deadline. It finishes its work by the last one, stops,
 	// and calls Release.
@@ -109,6 +110,8 @@ const (
 	// Transfer named another version, and had no effect. Stay stopped, and send it again with
 	// the version of this response.
 	Reason_REASON_OUTDATED_VERSION Reason = 11
+	// The session's Heartbeat calls stopped.
+	Reason_REASON_SESSION_TIMEOUT Reason = 12
 	// The other replica has a higher generation. Acquire again after resynchronization.
 	Reason_REASON_STALE Reason = 15
 )
@@ -128,6 +131,7 @@ var (
 		9:  "REASON_NO_STANDBY",
 		10: "REASON_REFUSED",
 		11: "REASON_OUTDATED_VERSION",
+		12: "REASON_SESSION_TIMEOUT",
 		15: "REASON_STALE",
 	}
 	Reason_value = map[string]int32{
@@ -143,6 +147,7 @@ var (
 		"REASON_NO_STANDBY":         9,
 		"REASON_REFUSED":            10,
 		"REASON_OUTDATED_VERSION":   11,
+		"REASON_SESSION_TIMEOUT":    12,
 		"REASON_STALE":              15,
 	}
 )
@@ -298,6 +303,9 @@ type AcquireRequest struct {
 	// Nothing acts under these leases once the process that opened this connection has exited.
 	// The agent then releases them at once. It requires the Unix socket.
 	SoleWriter bool `protobuf:"varint,6,opt,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"`
+	// If it is not 0, the leases belong to this session; see HeartbeatRequest. Their deadline is
+	// then Lease.valid_in_epoch_ms.
+	SessionId uint64 `protobuf:"fixed64,7,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// The client's copy of each volume: empty, or one value per volume. The lease is then
 	// granted only if the copy lacks no acknowledged write. It requires standby.
 	Replicas      []*Replica `protobuf:"bytes,15,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -375,6 +383,13 @@ func (x *AcquireRequest) GetSoleWriter() bool {
 		return x.SoleWriter
 	}
 	return false
+}
+
+func (x *AcquireRequest) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
 }
 
 func (x *AcquireRequest) GetReplicas() []*Replica {
@@ -744,6 +759,109 @@ func (x *KeepAliveRequest) GetWait() bool {
 	return false
 }
 
+type HeartbeatRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number other than 0, which the client's process draws once. Its first use opens
+	// the session, and so does a use after the session's timeout.
+	SessionId     uint64 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeartbeatRequest) Reset() {
+	*x = HeartbeatRequest{}
+	mi := &file_volease_v1_agent_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeartbeatRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeartbeatRequest) ProtoMessage() {}
+
+func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_volease_v1_agent_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
+func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HeartbeatRequest) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+// A lease of the session is valid while its epoch equals this one, and neither its
+// valid_in_epoch_ms nor this valid_for_ms has elapsed. Store each epoch with its deadline.
+type HeartbeatResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number other than 0. It changes when a lease has been suspended, and KeepAlive then
+	// reports the new epoch for each lease that is valid.
+	Epoch uint64 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The session's deadline, counted like Lease.valid_for_ms.
+	ValidForMs    uint32 `protobuf:"varint,2,opt,name=valid_for_ms,json=validForMs,proto3" json:"valid_for_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeartbeatResponse) Reset() {
+	*x = HeartbeatResponse{}
+	mi := &file_volease_v1_agent_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeartbeatResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeartbeatResponse) ProtoMessage() {}
+
+func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_volease_v1_agent_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
+func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HeartbeatResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetValidForMs() uint32 {
+	if x != nil {
+		return x.ValidForMs
+	}
+	return 0
+}
+
 type ReleaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LeaseIds      []uint64               `protobuf:"fixed64,1,rep,packed,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty"`
@@ -753,7 +871,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[9]
+	mi := &file_volease_v1_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +883,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[9]
+	mi := &file_volease_v1_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +896,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{9}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReleaseRequest) GetLeaseIds() []uint64 {
@@ -803,7 +921,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[10]
+	mi := &file_volease_v1_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +933,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[10]
+	mi := &file_volease_v1_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +946,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{10}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransferRequest) GetLeaseIds() []uint64 {
@@ -861,7 +979,7 @@ type LeaseResponse struct {
 
 func (x *LeaseResponse) Reset() {
 	*x = LeaseResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[11]
+	mi := &file_volease_v1_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +991,7 @@ func (x *LeaseResponse) String() string {
 func (*LeaseResponse) ProtoMessage() {}
 
 func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[11]
+	mi := &file_volease_v1_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1004,7 @@ func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseResponse.ProtoReflect.Descriptor instead.
 func (*LeaseResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{11}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LeaseResponse) GetLeases() []*Lease {
@@ -907,14 +1025,19 @@ type Lease struct {
 	// The fencing token, constant for the lease. Set in STATE_HELD.
 	Token uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
 	// The deadline as a duration, counted from an instant that the client read before it
-	// sent the request. It includes the margin for clock drift. Set in STATE_HELD.
+	// sent the request. It includes the margin for clock drift. Set in STATE_HELD, except for
+	// a lease that is suspended, is being transferred or belongs to a session.
 	ValidForMs uint32 `protobuf:"varint,5,opt,name=valid_for_ms,json=validForMs,proto3" json:"valid_for_ms,omitempty"`
 	// The deadline on the host's clocks. It has passed as soon as either clock reaches its
-	// value. Set in STATE_HELD, only for clients that share the agent's clocks.
+	// value. Set with valid_for_ms, only for clients that share the agent's clocks.
 	DeadlineBoottimeNs     int64 `protobuf:"varint,6,opt,name=deadline_boottime_ns,json=deadlineBoottimeNs,proto3" json:"deadline_boottime_ns,omitempty"`
 	DeadlineMonotonicRawNs int64 `protobuf:"varint,7,opt,name=deadline_monotonic_raw_ns,json=deadlineMonotonicRawNs,proto3" json:"deadline_monotonic_raw_ns,omitempty"`
 	// It begins at 0, and rises with each Transfer after which the client may use the lease.
 	Version uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	// For a lease of a session, these replace the three fields of the deadline. valid_in_epoch_ms
+	// is counted like valid_for_ms, but is never sufficient alone; see HeartbeatResponse.
+	Epoch          uint64 `protobuf:"fixed64,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ValidInEpochMs uint32 `protobuf:"varint,10,opt,name=valid_in_epoch_ms,json=validInEpochMs,proto3" json:"valid_in_epoch_ms,omitempty"`
 	// If it is not 0, the grant needs the other copies' generations. Ask them after
 	// receiving this value, and call AnswerPeerQuestion. Set in STATE_STANDBY.
 	PeerQuestion uint64 `protobuf:"fixed64,14,opt,name=peer_question,json=peerQuestion,proto3" json:"peer_question,omitempty"`
@@ -928,7 +1051,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_volease_v1_agent_proto_msgTypes[12]
+	mi := &file_volease_v1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1063,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[12]
+	mi := &file_volease_v1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1076,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{12}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lease) GetLeaseId() uint64 {
@@ -1012,6 +1135,20 @@ func (x *Lease) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Lease) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Lease) GetValidInEpochMs() uint32 {
+	if x != nil {
+		return x.ValidInEpochMs
+	}
+	return 0
+}
+
 func (x *Lease) GetPeerQuestion() uint64 {
 	if x != nil {
 		return x.PeerQuestion
@@ -1045,7 +1182,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[13]
+	mi := &file_volease_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1194,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[13]
+	mi := &file_volease_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1207,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListLeasesRequest) GetPageSize() uint32 {
@@ -1098,7 +1235,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[14]
+	mi := &file_volease_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1247,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[14]
+	mi := &file_volease_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1260,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*ListedLease {
@@ -1154,7 +1291,7 @@ type ListedLease struct {
 
 func (x *ListedLease) Reset() {
 	*x = ListedLease{}
-	mi := &file_volease_v1_agent_proto_msgTypes[15]
+	mi := &file_volease_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1303,7 @@ func (x *ListedLease) String() string {
 func (*ListedLease) ProtoMessage() {}
 
 func (x *ListedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[15]
+	mi := &file_volease_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1316,7 @@ func (x *ListedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedLease.ProtoReflect.Descriptor instead.
 func (*ListedLease) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListedLease) GetVolumeId() string {
@@ -1219,7 +1356,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[16]
+	mi := &file_volease_v1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1368,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[16]
+	mi := &file_volease_v1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1381,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupRequest) GetVolumeIds() []string {
@@ -1263,7 +1400,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[17]
+	mi := &file_volease_v1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1412,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[17]
+	mi := &file_volease_v1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1425,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupResponse) GetHolders() []*Holder {
@@ -1311,7 +1448,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_volease_v1_agent_proto_msgTypes[18]
+	mi := &file_volease_v1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1460,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[18]
+	mi := &file_volease_v1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1473,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{18}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Holder) GetServer() string {
@@ -1369,7 +1506,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[19]
+	mi := &file_volease_v1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1518,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[19]
+	mi := &file_volease_v1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1531,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{19}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchRequest) GetVolumeIds() []string {
@@ -1413,7 +1550,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[20]
+	mi := &file_volease_v1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1562,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[20]
+	mi := &file_volease_v1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1575,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{20}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchResponse) GetObservations() []*Observation {
@@ -1470,7 +1607,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_volease_v1_agent_proto_msgTypes[21]
+	mi := &file_volease_v1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1619,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[21]
+	mi := &file_volease_v1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1632,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{21}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Observation) GetVolumeId() string {
@@ -1555,7 +1692,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[22]
+	mi := &file_volease_v1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1704,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[22]
+	mi := &file_volease_v1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1717,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{22}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 type DrainResponse struct {
@@ -1598,7 +1735,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[23]
+	mi := &file_volease_v1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1747,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[23]
+	mi := &file_volease_v1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1760,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{23}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DrainResponse) GetReleasedCount() uint32 {
@@ -1655,7 +1792,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_volease_v1_agent_proto_msgTypes[24]
+	mi := &file_volease_v1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1804,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[24]
+	mi := &file_volease_v1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1817,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{24}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 type ResumeResponse struct {
@@ -1691,7 +1828,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_volease_v1_agent_proto_msgTypes[25]
+	mi := &file_volease_v1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1840,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volease_v1_agent_proto_msgTypes[25]
+	mi := &file_volease_v1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1853,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_volease_v1_agent_proto_rawDescGZIP(), []int{25}
+	return file_volease_v1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 var File_volease_v1_agent_proto protoreflect.FileDescriptor
@@ -1730,7 +1867,7 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\x11replica_locations\x18\x02 \x03(\tR\x10replicaLocations\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"7\n" +
 	"\x18GenerateVolumeIDResponse\x12\x1b\n" +
-	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\"\x81\x02\n" +
+	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\"\xa0\x02\n" +
 	"\x0eAcquireRequest\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x01 \x03(\tR\tvolumeIds\x12\x18\n" +
@@ -1740,7 +1877,9 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"min_tokens\x18\x04 \x03(\x04R\tminTokens\x121\n" +
 	"\x15keep_alive_timeout_ms\x18\x05 \x01(\rR\x12keepAliveTimeoutMs\x12\x1f\n" +
 	"\vsole_writer\x18\x06 \x01(\bR\n" +
-	"soleWriter\x12/\n" +
+	"soleWriter\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\a \x01(\x06R\tsessionId\x12/\n" +
 	"\breplicas\x18\x0f \x03(\v2\x13.volease.v1.ReplicaR\breplicas\">\n" +
 	"\n" +
 	"Generation\x12\x14\n" +
@@ -1766,7 +1905,14 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\vgenerations\x18\x02 \x03(\v2\x16.volease.v1.GenerationR\vgenerations\"C\n" +
 	"\x10KeepAliveRequest\x12\x1b\n" +
 	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\"-\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\"1\n" +
+	"\x10HeartbeatRequest\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\"K\n" +
+	"\x11HeartbeatResponse\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12 \n" +
+	"\fvalid_for_ms\x18\x02 \x01(\rR\n" +
+	"validForMs\"-\n" +
 	"\x0eReleaseRequest\x12\x1b\n" +
 	"\tlease_ids\x18\x01 \x03(\x06R\bleaseIds\"b\n" +
 	"\x0fTransferRequest\x12\x1b\n" +
@@ -1774,7 +1920,7 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x1a\n" +
 	"\bversions\x18\x03 \x03(\x04R\bversions\":\n" +
 	"\rLeaseResponse\x12)\n" +
-	"\x06leases\x18\x01 \x03(\v2\x11.volease.v1.LeaseR\x06leases\"\xb7\x03\n" +
+	"\x06leases\x18\x01 \x03(\v2\x11.volease.v1.LeaseR\x06leases\"\xf8\x03\n" +
 	"\x05Lease\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\x06R\aleaseId\x12'\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x11.volease.v1.StateR\x05state\x12*\n" +
@@ -1784,7 +1930,10 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"validForMs\x120\n" +
 	"\x14deadline_boottime_ns\x18\x06 \x01(\x03R\x12deadlineBoottimeNs\x129\n" +
 	"\x19deadline_monotonic_raw_ns\x18\a \x01(\x03R\x16deadlineMonotonicRawNs\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\x12#\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12\x14\n" +
+	"\x05epoch\x18\t \x01(\x06R\x05epoch\x12)\n" +
+	"\x11valid_in_epoch_ms\x18\n" +
+	" \x01(\rR\x0evalidInEpochMs\x12#\n" +
 	"\rpeer_question\x18\x0e \x01(\x06R\fpeerQuestion\x121\n" +
 	"\x14generation_published\x18\x0f \x01(\bR\x13generationPublished\x12'\n" +
 	"\x0freplica_updated\x18\x10 \x01(\bR\x0ereplicaUpdated\"O\n" +
@@ -1837,7 +1986,7 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"STATE_HELD\x10\x02\x12\x12\n" +
 	"\x0eSTATE_STOPPING\x10\x03\x12\x0f\n" +
-	"\vSTATE_ENDED\x10\x04*\xc0\x02\n" +
+	"\vSTATE_ENDED\x10\x04*\xdc\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_RELEASED\x10\x01\x12\x12\n" +
@@ -1851,12 +2000,14 @@ const file_volease_v1_agent_proto_rawDesc = "" +
 	"\x11REASON_NO_STANDBY\x10\t\x12\x12\n" +
 	"\x0eREASON_REFUSED\x10\n" +
 	"\x12\x1b\n" +
-	"\x17REASON_OUTDATED_VERSION\x10\v\x12\x10\n" +
-	"\fREASON_STALE\x10\x0f2\xc4\a\n" +
+	"\x17REASON_OUTDATED_VERSION\x10\v\x12\x1a\n" +
+	"\x16REASON_SESSION_TIMEOUT\x10\f\x12\x10\n" +
+	"\fREASON_STALE\x10\x0f2\x8e\b\n" +
 	"\fAgentService\x12]\n" +
 	"\x10GenerateVolumeID\x12#.volease.v1.GenerateVolumeIDRequest\x1a$.volease.v1.GenerateVolumeIDResponse\x12@\n" +
 	"\aAcquire\x12\x1a.volease.v1.AcquireRequest\x1a\x19.volease.v1.LeaseResponse\x12D\n" +
-	"\tKeepAlive\x12\x1c.volease.v1.KeepAliveRequest\x1a\x19.volease.v1.LeaseResponse\x12@\n" +
+	"\tKeepAlive\x12\x1c.volease.v1.KeepAliveRequest\x1a\x19.volease.v1.LeaseResponse\x12H\n" +
+	"\tHeartbeat\x12\x1c.volease.v1.HeartbeatRequest\x1a\x1d.volease.v1.HeartbeatResponse\x12@\n" +
 	"\aRelease\x12\x1a.volease.v1.ReleaseRequest\x1a\x19.volease.v1.LeaseResponse\x12B\n" +
 	"\bTransfer\x12\x1b.volease.v1.TransferRequest\x1a\x19.volease.v1.LeaseResponse\x12V\n" +
 	"\x12AnswerPeerQuestion\x12%.volease.v1.AnswerPeerQuestionRequest\x1a\x19.volease.v1.LeaseResponse\x12T\n" +
@@ -1882,7 +2033,7 @@ func file_volease_v1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_volease_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_volease_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_volease_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_volease_v1_agent_proto_goTypes = []any{
 	(State)(0),                        // 0: volease.v1.State
 	(Reason)(0),                       // 1: volease.v1.Reason
@@ -1895,23 +2046,25 @@ var file_volease_v1_agent_proto_goTypes = []any{
 	(*AnswerPeerQuestionRequest)(nil), // 8: volease.v1.AnswerPeerQuestionRequest
 	(*PublishGenerationRequest)(nil),  // 9: volease.v1.PublishGenerationRequest
 	(*KeepAliveRequest)(nil),          // 10: volease.v1.KeepAliveRequest
-	(*ReleaseRequest)(nil),            // 11: volease.v1.ReleaseRequest
-	(*TransferRequest)(nil),           // 12: volease.v1.TransferRequest
-	(*LeaseResponse)(nil),             // 13: volease.v1.LeaseResponse
-	(*Lease)(nil),                     // 14: volease.v1.Lease
-	(*ListLeasesRequest)(nil),         // 15: volease.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),        // 16: volease.v1.ListLeasesResponse
-	(*ListedLease)(nil),               // 17: volease.v1.ListedLease
-	(*LookupRequest)(nil),             // 18: volease.v1.LookupRequest
-	(*LookupResponse)(nil),            // 19: volease.v1.LookupResponse
-	(*Holder)(nil),                    // 20: volease.v1.Holder
-	(*WatchRequest)(nil),              // 21: volease.v1.WatchRequest
-	(*WatchResponse)(nil),             // 22: volease.v1.WatchResponse
-	(*Observation)(nil),               // 23: volease.v1.Observation
-	(*DrainRequest)(nil),              // 24: volease.v1.DrainRequest
-	(*DrainResponse)(nil),             // 25: volease.v1.DrainResponse
-	(*ResumeRequest)(nil),             // 26: volease.v1.ResumeRequest
-	(*ResumeResponse)(nil),            // 27: volease.v1.ResumeResponse
+	(*HeartbeatRequest)(nil),          // 11: volease.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),         // 12: volease.v1.HeartbeatResponse
+	(*ReleaseRequest)(nil),            // 13: volease.v1.ReleaseRequest
+	(*TransferRequest)(nil),           // 14: volease.v1.TransferRequest
+	(*LeaseResponse)(nil),             // 15: volease.v1.LeaseResponse
+	(*Lease)(nil),                     // 16: volease.v1.Lease
+	(*ListLeasesRequest)(nil),         // 17: volease.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),        // 18: volease.v1.ListLeasesResponse
+	(*ListedLease)(nil),               // 19: volease.v1.ListedLease
+	(*LookupRequest)(nil),             // 20: volease.v1.LookupRequest
+	(*LookupResponse)(nil),            // 21: volease.v1.LookupResponse
+	(*Holder)(nil),                    // 22: volease.v1.Holder
+	(*WatchRequest)(nil),              // 23: volease.v1.WatchRequest
+	(*WatchResponse)(nil),             // 24: volease.v1.WatchResponse
+	(*Observation)(nil),               // 25: volease.v1.Observation
+	(*DrainRequest)(nil),              // 26: volease.v1.DrainRequest
+	(*DrainResponse)(nil),             // 27: volease.v1.DrainResponse
+	(*ResumeRequest)(nil),             // 28: volease.v1.ResumeRequest
+	(*ResumeResponse)(nil),            // 29: volease.v1.ResumeResponse
 }
 var file_volease_v1_agent_proto_depIdxs = []int32{
 	6,  // 0: volease.v1.AcquireRequest.replicas:type_name -> volease.v1.Replica
@@ -1919,41 +2072,43 @@ var file_volease_v1_agent_proto_depIdxs = []int32{
 	6,  // 2: volease.v1.UpdateReplicaRequest.replicas:type_name -> volease.v1.Replica
 	5,  // 3: volease.v1.AnswerPeerQuestionRequest.generations:type_name -> volease.v1.Generation
 	5,  // 4: volease.v1.PublishGenerationRequest.generations:type_name -> volease.v1.Generation
-	14, // 5: volease.v1.LeaseResponse.leases:type_name -> volease.v1.Lease
+	16, // 5: volease.v1.LeaseResponse.leases:type_name -> volease.v1.Lease
 	0,  // 6: volease.v1.Lease.state:type_name -> volease.v1.State
 	1,  // 7: volease.v1.Lease.reason:type_name -> volease.v1.Reason
-	17, // 8: volease.v1.ListLeasesResponse.leases:type_name -> volease.v1.ListedLease
+	19, // 8: volease.v1.ListLeasesResponse.leases:type_name -> volease.v1.ListedLease
 	0,  // 9: volease.v1.ListedLease.state:type_name -> volease.v1.State
-	20, // 10: volease.v1.LookupResponse.holders:type_name -> volease.v1.Holder
-	23, // 11: volease.v1.WatchResponse.observations:type_name -> volease.v1.Observation
+	22, // 10: volease.v1.LookupResponse.holders:type_name -> volease.v1.Holder
+	25, // 11: volease.v1.WatchResponse.observations:type_name -> volease.v1.Observation
 	2,  // 12: volease.v1.AgentService.GenerateVolumeID:input_type -> volease.v1.GenerateVolumeIDRequest
 	4,  // 13: volease.v1.AgentService.Acquire:input_type -> volease.v1.AcquireRequest
 	10, // 14: volease.v1.AgentService.KeepAlive:input_type -> volease.v1.KeepAliveRequest
-	11, // 15: volease.v1.AgentService.Release:input_type -> volease.v1.ReleaseRequest
-	12, // 16: volease.v1.AgentService.Transfer:input_type -> volease.v1.TransferRequest
-	8,  // 17: volease.v1.AgentService.AnswerPeerQuestion:input_type -> volease.v1.AnswerPeerQuestionRequest
-	9,  // 18: volease.v1.AgentService.PublishGeneration:input_type -> volease.v1.PublishGenerationRequest
-	7,  // 19: volease.v1.AgentService.UpdateReplica:input_type -> volease.v1.UpdateReplicaRequest
-	15, // 20: volease.v1.AgentService.ListLeases:input_type -> volease.v1.ListLeasesRequest
-	18, // 21: volease.v1.AgentService.Lookup:input_type -> volease.v1.LookupRequest
-	21, // 22: volease.v1.AgentService.Watch:input_type -> volease.v1.WatchRequest
-	24, // 23: volease.v1.AgentService.Drain:input_type -> volease.v1.DrainRequest
-	26, // 24: volease.v1.AgentService.Resume:input_type -> volease.v1.ResumeRequest
-	3,  // 25: volease.v1.AgentService.GenerateVolumeID:output_type -> volease.v1.GenerateVolumeIDResponse
-	13, // 26: volease.v1.AgentService.Acquire:output_type -> volease.v1.LeaseResponse
-	13, // 27: volease.v1.AgentService.KeepAlive:output_type -> volease.v1.LeaseResponse
-	13, // 28: volease.v1.AgentService.Release:output_type -> volease.v1.LeaseResponse
-	13, // 29: volease.v1.AgentService.Transfer:output_type -> volease.v1.LeaseResponse
-	13, // 30: volease.v1.AgentService.AnswerPeerQuestion:output_type -> volease.v1.LeaseResponse
-	13, // 31: volease.v1.AgentService.PublishGeneration:output_type -> volease.v1.LeaseResponse
-	13, // 32: volease.v1.AgentService.UpdateReplica:output_type -> volease.v1.LeaseResponse
-	16, // 33: volease.v1.AgentService.ListLeases:output_type -> volease.v1.ListLeasesResponse
-	19, // 34: volease.v1.AgentService.Lookup:output_type -> volease.v1.LookupResponse
-	22, // 35: volease.v1.AgentService.Watch:output_type -> volease.v1.WatchResponse
-	25, // 36: volease.v1.AgentService.Drain:output_type -> volease.v1.DrainResponse
-	27, // 37: volease.v1.AgentService.Resume:output_type -> volease.v1.ResumeResponse
-	25, // [25:38] is the sub-list for method output_type
-	12, // [12:25] is the sub-list for method input_type
+	11, // 15: volease.v1.AgentService.Heartbeat:input_type -> volease.v1.HeartbeatRequest
+	13, // 16: volease.v1.AgentService.Release:input_type -> volease.v1.ReleaseRequest
+	14, // 17: volease.v1.AgentService.Transfer:input_type -> volease.v1.TransferRequest
+	8,  // 18: volease.v1.AgentService.AnswerPeerQuestion:input_type -> volease.v1.AnswerPeerQuestionRequest
+	9,  // 19: volease.v1.AgentService.PublishGeneration:input_type -> volease.v1.PublishGenerationRequest
+	7,  // 20: volease.v1.AgentService.UpdateReplica:input_type -> volease.v1.UpdateReplicaRequest
+	17, // 21: volease.v1.AgentService.ListLeases:input_type -> volease.v1.ListLeasesRequest
+	20, // 22: volease.v1.AgentService.Lookup:input_type -> volease.v1.LookupRequest
+	23, // 23: volease.v1.AgentService.Watch:input_type -> volease.v1.WatchRequest
+	26, // 24: volease.v1.AgentService.Drain:input_type -> volease.v1.DrainRequest
+	28, // 25: volease.v1.AgentService.Resume:input_type -> volease.v1.ResumeRequest
+	3,  // 26: volease.v1.AgentService.GenerateVolumeID:output_type -> volease.v1.GenerateVolumeIDResponse
+	15, // 27: volease.v1.AgentService.Acquire:output_type -> volease.v1.LeaseResponse
+	15, // 28: volease.v1.AgentService.KeepAlive:output_type -> volease.v1.LeaseResponse
+	12, // 29: volease.v1.AgentService.Heartbeat:output_type -> volease.v1.HeartbeatResponse
+	15, // 30: volease.v1.AgentService.Release:output_type -> volease.v1.LeaseResponse
+	15, // 31: volease.v1.AgentService.Transfer:output_type -> volease.v1.LeaseResponse
+	15, // 32: volease.v1.AgentService.AnswerPeerQuestion:output_type -> volease.v1.LeaseResponse
+	15, // 33: volease.v1.AgentService.PublishGeneration:output_type -> volease.v1.LeaseResponse
+	15, // 34: volease.v1.AgentService.UpdateReplica:output_type -> volease.v1.LeaseResponse
+	18, // 35: volease.v1.AgentService.ListLeases:output_type -> volease.v1.ListLeasesResponse
+	21, // 36: volease.v1.AgentService.Lookup:output_type -> volease.v1.LookupResponse
+	24, // 37: volease.v1.AgentService.Watch:output_type -> volease.v1.WatchResponse
+	27, // 38: volease.v1.AgentService.Drain:output_type -> volease.v1.DrainResponse
+	29, // 39: volease.v1.AgentService.Resume:output_type -> volease.v1.ResumeResponse
+	26, // [26:40] is the sub-list for method output_type
+	12, // [12:26] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -1970,7 +2125,7 @@ func file_volease_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volease_v1_agent_proto_rawDesc), len(file_volease_v1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -40,12 +41,13 @@ type Agent struct {
 func New(config Config) *Agent {
 	a := &Agent{config: config, leases: config.Client.NewLeaseSet(), lookupQuota: semaphore.NewWeighted(maxLookupCount)}
 	a.acquireTurn = semaphore.NewWeighted(1)
-	a.table = newTable(a, hostclock.Now)
+	a.table = newTable(a, config.Client, hostclock.Now, sessionTimeout(cmp.Or(config.Client.FailoverTimeout(), maxKeepAliveTimeout)))
 	a.processes = processWatcher{onExit: a.table.recordExit, running: map[processKey]*process{}}
 	var ctx context.Context
 	ctx, a.cancel = context.WithCancel(context.Background())
 	a.goroutines.Go(func() { a.processEvents(ctx) })
 	a.goroutines.Go(func() { a.runSweeps(ctx) })
+	a.goroutines.Go(func() { a.runSessionSweeps(ctx) })
 	return a
 }
 

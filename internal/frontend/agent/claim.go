@@ -12,7 +12,12 @@ import (
 // heldLease is the part of a volease.Lease that the agent uses.
 type heldLease interface {
 	Token() uint64
+	IsValid() bool
+	IsHeld() bool
 	TimeLeft() time.Duration
+	Deadline() volease.Instant
+	Expiry() volease.Instant
+	Validity() volease.Validity
 	HasStandby() bool
 	ConfirmTransfer(ctx context.Context, server string) error
 	PublishGeneration(ctx context.Context, generation volease.Generation) error
@@ -58,6 +63,10 @@ type claim struct {
 	clientStoppedAt rawTime
 	// previousStoppedAt is clientStoppedAt before the latest deadline, which the client may not have received.
 	previousStoppedAt rawTime
+	// promise is used only if the claim has a session.
+	promise promise
+	// lacksDeadline reports that the latest response had no deadline because the lease was not valid.
+	lacksDeadline bool
 
 	lease           heldLease // nil before the grant
 	grantedAt       rawTime
@@ -119,7 +128,7 @@ func (c *claim) fillResponse(response *voleasev1.Lease, now hostclock.Time, from
 	if c.hasUnreportedChange {
 		c.changeReportedAt = getRawTime(now)
 	}
-	c.hasUnreportedChange, c.isGrantReported = false, c.lease != nil
+	c.hasUnreportedChange, c.lacksDeadline, c.isGrantReported = false, false, c.lease != nil
 	response.LeaseId, response.Version = c.id, c.version
 	switch {
 	case c.hasEnded():
@@ -138,26 +147,39 @@ func (c *claim) fillResponse(response *voleasev1.Lease, now hostclock.Time, from
 }
 
 func (c *claim) fillDeadline(response *voleasev1.Lease, now hostclock.Time, from caller) {
-	leaseTimeLeft := c.lease.TimeLeft()
-	if leaseTimeLeft <= 0 {
+	timeLeft := c.expiresAt - getRawTime(now)
+	if c.session == nil {
+		timeLeft = min(timeLeft, c.lease.TimeLeft())
+	} else {
+		timeLeft = c.session.extendClaim(c, timeLeft)
+	}
+	if !c.lease.IsHeld() {
 		response.State, response.Reason = voleasev1.State_STATE_ENDED, voleasev1.Reason_REASON_EXPIRED
 		return
 	}
 	response.State, response.Token = voleasev1.State_STATE_HELD, c.lease.Token()
-	timeLeft := min(leaseTimeLeft, c.expiresAt-getRawTime(now))
-	if timeLeft <= 0 {
-		return // The agent was paused during this request. Zero is a deadline that has passed.
+	if timeLeft <= 0 { // The term is suspended, or the agent was paused during this request.
+		c.lacksDeadline = true
+		return
 	}
 	c.previousStoppedAt = c.clientStoppedAt
 	c.clientStoppedAt = max(c.clientStoppedAt, getRawTime(now)+timeLeft)
 	// An expired lease is released at once (R6), so the client's deadline has to precede the
 	// lease's deadline on every clock.
 	deadline := now.Add(hostclock.DeductSlew(timeLeft))
-	// The client sent its request before receivedAt, and its clock may be 1% slow while the
-	// agent's is 1% fast.
-	validFor := (getRawTime(deadline) - from.receivedAt) * 99 / 101
-	response.ValidForMs = uint32(validFor.Milliseconds())
+	validForMs := computeValidForMs(getRawTime(deadline), from.receivedAt)
+	if c.session != nil {
+		response.Epoch, response.ValidInEpochMs = c.promise.epoch, validForMs
+		return
+	}
+	response.ValidForMs = validForMs
 	if from.sharesClocks {
 		response.DeadlineBoottimeNs, response.DeadlineMonotonicRawNs = deadline.Boottime, deadline.MonotonicRaw
 	}
+}
+
+// computeValidForMs expresses deadline as a duration on the client's clock. The client sent its request before
+// receivedAt, and its clock may be 1% slow while the agent's is 1% fast.
+func computeValidForMs(deadline, receivedAt rawTime) uint32 {
+	return uint32(((deadline - receivedAt) * 99 / 101).Milliseconds())
 }

@@ -88,7 +88,7 @@ func (t *table) advanceDrain(ctx context.Context, checked map[*claim]bool) (work
 		case !checked[c]:
 			checked[c] = true
 			work.leases = append(work.leases, c)
-		case !c.isStopping && c.lease.TimeLeft() > 0:
+		case !c.isStopping && c.lease.IsHeld():
 			work.keptVolumes = append(work.keptVolumes, c.volume.String())
 		}
 	}

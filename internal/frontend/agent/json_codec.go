@@ -45,13 +45,13 @@ func encodeLeases(leases []*voleasev1.Lease) []byte {
 		data = appendEnum(data, `"state":`, int32(lease.State), voleasev1.State_name)
 		data = appendEnum(data, `"reason":`, int32(lease.Reason), voleasev1.Reason_name)
 		data = appendUint64(data, `"token":`, lease.Token)
-		if lease.ValidForMs != 0 {
-			data = append(strconv.AppendUint(append(data, `"validForMs":`...), uint64(lease.ValidForMs), 10), ',')
-		}
+		data = appendUint32(data, `"validForMs":`, lease.ValidForMs)
 		// Clock readings are not negative.
 		data = appendUint64(data, `"deadlineBoottimeNs":`, uint64(lease.DeadlineBoottimeNs))
 		data = appendUint64(data, `"deadlineMonotonicRawNs":`, uint64(lease.DeadlineMonotonicRawNs))
 		data = appendUint64(data, `"version":`, lease.Version)
+		data = appendUint64(data, `"epoch":`, lease.Epoch)
+		data = appendUint32(data, `"validInEpochMs":`, lease.ValidInEpochMs)
 		data = appendUint64(data, `"peerQuestion":`, lease.PeerQuestion)
 		if lease.GenerationPublished {
 			data = append(data, `"generationPublished":true,`...)
@@ -76,13 +76,20 @@ func encodeHolders(holders []*voleasev1.Holder) []byte {
 	return appendTerminator(data, "]}")
 }
 
-// appendString, appendUint64 and appendEnum omit a zero value, and end a field with a comma.
+// appendString, appendUint32, appendUint64 and appendEnum omit a zero value, and end a field with a comma.
 func appendString(data []byte, key, value string) []byte {
 	if value == "" {
 		return data
 	}
 	encoded, _ := json.Marshal(value) // Encoding a string cannot fail.
 	return append(append(append(data, key...), encoded...), ',')
+}
+
+func appendUint32(data []byte, key string, value uint32) []byte {
+	if value == 0 {
+		return data
+	}
+	return append(strconv.AppendUint(append(data, key...), uint64(value), 10), ',')
 }
 
 func appendUint64(data []byte, key string, value uint64) []byte {

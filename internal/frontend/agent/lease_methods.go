@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -71,11 +70,7 @@ func (a *Agent) KeepAlive(ctx context.Context, request *voleasev1.KeepAliveReque
 	}
 	if request.Wait {
 		delay, subscribed := a.table.subscribe(claims)
-		select {
-		case <-subscribed.wakeup:
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		subscribed.waitForChange(ctx, delay)
 		a.table.unsubscribe(claims, subscribed)
 	}
 	if err := ctx.Err(); err != nil {

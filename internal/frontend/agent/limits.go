@@ -24,6 +24,7 @@ const (
 	// maxLookupCount bounds the volumes in all running Lookup and Watch calls.
 	maxLookupCount     = 500_000
 	maxConnectionCount = 8192
+	maxSessionCount    = maxConnectionCount
 	// reservedDescriptorCount is the part of RLIMIT_NOFILE that API connections leave unused.
 	reservedDescriptorCount = 256
 	// maxStreamCount admits one waiting KeepAlive per lease, and other calls, on one HTTP/2 connection.
@@ -40,6 +41,8 @@ const (
 	maxKeepAliveTimeout = 10 * time.Second
 	// minKeepAliveDelay bounds the request rate of a waiting client near a deadline.
 	minKeepAliveDelay = 5 * time.Millisecond
+	// resumptionPollInterval is how often a waiting KeepAlive checks whether a suspended lease has resumed.
+	resumptionPollInterval = 10 * time.Millisecond
 	// minRepeatDelay is the time after which a waiting KeepAlive first repeats a change.
 	minRepeatDelay = 200 * time.Millisecond
 	// If grants arrive faster than a client's KeepAlive calls, the response waits for further ones, because each

@@ -85,6 +85,7 @@ func (t *table) suspendClaim(c *claim) {
 	replacement.isSuspended, replacement.version = true, c.version
 	replacement.sequenceNumber = c.sequenceNumber
 	t.byID[c.id] = replacement
+	c.session.addClaim(replacement)
 	t.releaseFailedClaim(c, voleasev1.Reason_REASON_RELEASED)
 }
 

@@ -70,7 +70,7 @@ func (a *Agent) parseAcquireRequest(request *voleasev1.AcquireRequest) ([]acquis
 	}
 	acquisitions := make([]acquisition, len(volumes))
 	for i, volume := range volumes {
-		acquisitions[i] = acquisition{volume: volume, isStandby: request.Standby, rank: uint8(request.Rank), timeout: timeout}
+		acquisitions[i] = acquisition{volume: volume, isStandby: request.Standby, rank: uint8(request.Rank), timeout: timeout, sessionID: request.SessionId}
 	}
 	for i, minToken := range request.MinTokens {
 		acquisitions[i].minToken = minToken

@@ -18,11 +18,12 @@ import (
 // responseControllerKey is the context key of a Watch call's *http.ResponseController.
 type responseControllerKey struct{}
 
-// leaseIDProcedures are the methods whose requests name lease IDs. They have a requestQuota of their
+// leaseIDProcedures are the methods whose requests name lease IDs or a session. They have a requestQuota of their
 // own, so that large requests of other methods cannot cost a lease.
 var leaseIDProcedures = []string{
 	voleasev1.AgentServiceKeepAliveProcedure, voleasev1.AgentServiceReleaseProcedure, voleasev1.AgentServiceTransferProcedure,
 	voleasev1.AgentServiceAnswerPeerQuestionProcedure, voleasev1.AgentServicePublishGenerationProcedure, voleasev1.AgentServiceUpdateReplicaProcedure,
+	voleasev1.AgentServiceHeartbeatProcedure,
 }
 
 // Serve runs the API on the listeners until ctx ends or a listener fails. It then calls

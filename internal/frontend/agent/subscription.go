@@ -1,12 +1,38 @@
 package agent
 
-import "time"
+import (
+	"context"
+	"slices"
+	"time"
+)
 
 // subscription is a KeepAlive call that waits.
 type subscription struct {
 	wakeup chan struct{}
 	// coalescesGrants means that the response is already scheduled for earlier grants.
 	coalescesGrants bool
+	// suspendedLeases holds the leases for which the client waits for a deadline.
+	suspendedLeases []heldLease
+}
+
+// waitForChange returns when a claim has changed, a lease has resumed, delay has passed or ctx has ended.
+func (s *subscription) waitForChange(ctx context.Context, delay time.Duration) {
+	var polls <-chan time.Time
+	if len(s.suspendedLeases) > 0 {
+		polls = time.Tick(resumptionPollInterval)
+	}
+	for timeout := time.After(delay); ; {
+		select {
+		case <-polls:
+			if !slices.ContainsFunc(s.suspendedLeases, heldLease.IsValid) {
+				continue
+			}
+		case <-s.wakeup:
+		case <-timeout:
+		case <-ctx.Done():
+		}
+		return
+	}
 }
 
 // subscribe returns the delay until a KeepAlive response is due, and a subscription that is woken
@@ -25,6 +51,9 @@ func (t *table) subscribe(claims []*claim) (time.Duration, *subscription) {
 		c.subscriptions[s] = struct{}{}
 		if c.lease == nil {
 			standbyCount++
+		}
+		if c.lacksDeadline {
+			s.suspendedLeases = append(s.suspendedLeases, c.lease)
 		}
 		if c.hasUnreportedGrant() {
 			s.coalescesGrants = true
@@ -71,7 +100,7 @@ func (c *claim) getKeepAliveDelay(now rawTime) time.Duration {
 		return 0
 	}
 	delay := min(c.timeout/3, max(minRepeatDelay, (now-c.changeReportedAt)/2))
-	if c.lease == nil || c.isStopping {
+	if c.lease == nil || c.isStopping || c.lacksDeadline {
 		return delay
 	}
 	stoppedAt := c.clientStoppedAt

@@ -26,6 +26,9 @@ type acquisition struct {
 	replica *replicaRequest
 	// writer is nil unless the client has set sole_writer.
 	writer *process
+	// session is nil unless the client has set session_id. addClaims finds it.
+	sessionID uint64
+	session   *session
 }
 
 // acquirer starts and cancels acquisitions without blocking. Each started acquisition leads
@@ -40,8 +43,10 @@ type acquirer interface {
 // table holds the claims of all clients, and decides when a lease is released. It has no
 // goroutines or timers, and is safe for concurrent use.
 type table struct {
-	acquirer  acquirer
-	readClock func() hostclock.Time
+	acquirer       acquirer
+	liveness       livenessSource
+	readClock      func() hostclock.Time
+	sessionTimeout sessionTimeout
 	// sweepRequests receives a value when a sweep may be due earlier than the last one reported.
 	sweepRequests chan struct{}
 
@@ -52,6 +57,7 @@ type table struct {
 	byID map[uint64]*claim
 	// byVolume keeps a claim until recordEnd. It has no suspended claims.
 	byVolume map[placement.VolumeID]*claim
+	sessions map[uint64]*session
 	// handovers holds the confirmations of ended acquisitions and, during a drain, also those of running ones and the
 	// leases that have ended.
 	handovers map[placement.VolumeID]handover
@@ -63,13 +69,14 @@ type table struct {
 	timeoutCount   uint64
 	sweepDueAt     rawTime
 	lastStall      stall
+	lastLapse      lapse
 }
 
-func newTable(acquirer acquirer, readClock func() hostclock.Time) *table {
+func newTable(acquirer acquirer, liveness livenessSource, readClock func() hostclock.Time, timeout sessionTimeout) *table {
 	t := &table{
-		acquirer: acquirer, readClock: readClock, sweepRequests: make(chan struct{}, 1),
+		acquirer: acquirer, liveness: liveness, readClock: readClock, sessionTimeout: timeout, sweepRequests: make(chan struct{}, 1),
 		byID: map[uint64]*claim{}, byVolume: map[placement.VolumeID]*claim{},
-		handovers: map[placement.VolumeID]handover{},
+		sessions: map[uint64]*session{}, handovers: map[placement.VolumeID]handover{},
 	}
 	t.transferEnded.L = &t.mutex
 	t.sweepDueAt = t.readRawTime()
@@ -93,10 +100,15 @@ func (t *table) addClaims(acquisitions []acquisition, from caller) ([]*claim, er
 	if count := max(len(t.byID), len(t.byVolume)) + len(acquisitions); count > maxLeaseCount {
 		return nil, fmt.Errorf("%w: the request needs %d, the limit is %d", errTableFull, count, maxLeaseCount)
 	}
+	s, err := t.openSession(acquisitions[0].sessionID)
+	if err != nil {
+		return nil, err
+	}
 	now := t.readRawTime()
 	claims := make([]*claim, len(acquisitions))
 	from.connection.callCount++
 	for i, request := range acquisitions {
+		request.session = s
 		c := newClaim(t.generateID(), request, now+request.timeout)
 		if reason := t.startClaim(c); reason != voleasev1.Reason_REASON_UNSPECIFIED {
 			c = newEndedClaim(0, reason)
@@ -104,6 +116,7 @@ func (t *table) addClaims(acquisitions []acquisition, from caller) ([]*claim, er
 			t.addedCount++
 			c.sequenceNumber = t.addedCount
 			t.byID[c.id] = c
+			s.addClaim(c)
 		}
 		c.recordCall(from)
 		claims[i] = c
@@ -260,6 +273,7 @@ func (t *table) releaseFailedClaim(c *claim, reason voleasev1.Reason) {
 
 func (t *table) markEnded(c *claim, reason voleasev1.Reason) {
 	c.endReason, c.expiresAt = reason, t.readRawTime()+c.timeout
+	c.session.removeClaim(c)
 	c.notifyChange()
 }
 
@@ -302,6 +316,9 @@ func (t *table) recordEnd(volume placement.VolumeID, reason voleasev1.Reason) {
 	c := t.byVolume[volume]
 	delete(t.byVolume, volume)
 	if !c.hasEnded() {
+		if reason != voleasev1.Reason_REASON_RELEASED { // The client has stopped before a Transfer.
+			c.session.recordLoss(c)
+		}
 		t.markEnded(c, reason)
 	}
 	if c.lease == nil {
@@ -319,7 +336,7 @@ type Stats struct {
 	HeldCount     int
 	StoppingCount int
 	StandbyCount  int
-	// KeepAliveTimeoutCount is the number of claims that ever ended by keep-alive timeout, unless the agent had stalled.
+	// KeepAliveTimeoutCount is the number of claims that ever ended by keep-alive or session timeout, unless the agent had stalled.
 	KeepAliveTimeoutCount uint64
 	IsDraining            bool
 }

@@ -34,7 +34,7 @@ type fixture struct {
 func newFixture() *fixture {
 	f := &fixture{now: hostclock.Time{Boottime: int64(2 * time.Hour), MonotonicRaw: int64(time.Hour)}, onStartRelease: func() {}}
 	f.connection, f.isConfirming = &connection{}, true
-	f.table = newTable(f, func() hostclock.Time { return f.now })
+	f.table = newTable(f, f, func() hostclock.Time { return f.now }, sessionTimeout(volease.DefaultFailoverTimeout))
 	return f
 }
 
@@ -53,6 +53,15 @@ func (f *fixture) ExpectSuccessor()                       { f.isHandover = !f.is
 func (f *fixture) StartRelease()                          { f.isReleased = true; f.onStartRelease() }
 func (f *fixture) Release(context.Context) error          { return errors.ErrUnsupported }
 func (f *fixture) Transfer(context.Context, string) error { return errors.ErrUnsupported }
+
+func (f *fixture) IsValid() bool              { return f.TimeLeft() > 0 }
+func (f *fixture) IsHeld() bool               { return f.IsValid() }
+func (f *fixture) Now() volease.Instant       { return volease.Instant(f.now.MonotonicRaw) }
+func (f *fixture) Deadline() volease.Instant  { return volease.Instant(f.leaseDeadline.MonotonicRaw) }
+func (f *fixture) Expiry() volease.Instant    { return f.Deadline() }
+func (f *fixture) Validity() volease.Validity { return volease.Validity{FixedUntil: f.Deadline()} }
+
+func (f *fixture) Liveness() (volease.Liveness, <-chan struct{}) { return volease.Liveness{}, nil }
 
 func (f *fixture) ConfirmTransfer(context.Context, string) error {
 	if !f.hasStandby {

@@ -76,6 +76,7 @@ func (t *table) transferClaims(ctx context.Context, claims []*claim, request *vo
 		case transfers[i].mode == transferRefused:
 			lease.Reason = voleasev1.Reason_REASON_OUTDATED_VERSION
 			lease.ValidForMs, lease.DeadlineBoottimeNs, lease.DeadlineMonotonicRawNs = 0, 0, 0
+			lease.Epoch, lease.ValidInEpochMs = 0, 0
 		default:
 			lease.Reason = voleasev1.Reason_REASON_NO_STANDBY
 		}
@@ -110,7 +111,7 @@ func (t *table) runTransfer(ctx context.Context, entry transfer, server string) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 	defer cancel()
-	_ = entry.lease.Transfer(ctx, server) // After any error, only the lease's validity tells the outcome.
+	_ = entry.lease.Transfer(ctx, server) // After any error, only the lease's state tells the outcome.
 	if isReleased := t.endTransfer(entry.claim); isReleased {
 		<-entry.claim.finished
 	}
@@ -119,7 +120,7 @@ func (t *table) runTransfer(ctx context.Context, entry transfer, server string) 
 func (t *table) endTransfer(c *claim) (isReleased bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if c.lease.TimeLeft() <= 0 {
+	if !c.lease.IsHeld() {
 		t.releaseClaim(c, voleasev1.Reason_REASON_RELEASED)
 	}
 	c.transferCount--

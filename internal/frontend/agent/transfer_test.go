@@ -29,6 +29,8 @@ func (l *transferableLease) TimeLeft() time.Duration {
 	return l.fixture.TimeLeft()
 }
 
+func (l *transferableLease) IsHeld() bool { return l.TimeLeft() > 0 }
+
 func (l *transferableLease) ConfirmTransfer(_ context.Context, server string) error {
 	if err := l.onCheck(); err != nil || server != "absent" {
 		return err

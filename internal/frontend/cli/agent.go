@@ -12,6 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/frontend/agent"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
@@ -24,6 +26,8 @@ type agentOptions struct {
 	tcpAddress   string
 	tlsFiles     agent.TLSFiles
 	isLookupOnly bool
+	// failoverTimeout shortens the deadlines of all clients, so it is no key of the configuration file.
+	failoverTimeout time.Duration
 }
 
 func (a *application) newAgentCommand() *cobra.Command {
@@ -49,11 +53,16 @@ confirmed or its last deadline has passed, and exits within 13 s.`,
 	flags.StringVar(&options.tlsFiles.Key, "tls-key-file", "", "PEM `file` with the agent's private key")
 	flags.StringVar(&options.tlsFiles.ClientCA, "tls-client-ca-file", "", "PEM `file` with the authorities of client certificates")
 	flags.BoolVar(&options.isLookupOnly, "lookup-only", false, "refuse leases; implied by a read-only credential")
+	flags.DurationVar(&options.failoverTimeout, "failover-timeout", 0,
+		"`duration` after which the leases of a failed host or session move, normally "+volease.DefaultFailoverTimeout.String()+"; clients' deadlines become as short")
 	command.MarkFlagsRequiredTogether("tcp-listen", "tls-cert-file", "tls-key-file", "tls-client-ca-file")
 	return command
 }
 
 func (a *application) runAgent(command *cobra.Command, options agentOptions) error {
+	if timeout := options.failoverTimeout; timeout != 0 && (timeout < timing.MinFailoverTimeout || timeout > timing.MaxFailoverTimeout) {
+		return newUsageError("--failover-timeout is %s, expected %s to %s", timeout, timing.MinFailoverTimeout, timing.MaxFailoverTimeout)
+	}
 	finishStartup := a.prepareDaemon()
 	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
@@ -74,7 +83,7 @@ func (a *application) runAgent(command *cobra.Command, options agentOptions) err
 	if err != nil {
 		return err
 	}
-	client, logger, closeClient, err := a.openClient(command, node)
+	client, logger, closeClient, err := a.openClient(command, node, options.failoverTimeout)
 	if err != nil {
 		return err
 	}

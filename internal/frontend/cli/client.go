@@ -3,6 +3,7 @@ package cli
 import (
 	"log/slog"
 	"net/netip"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +18,7 @@ const lookupClientName = "volease-cli"
 var errNoMapSource = newUsageError("neither acceptors nor map_file is set; put one in the file named by --config, or use --acceptors")
 
 // openClient calls volease.Open with a node configuration. closeClient also flushes the logger.
-func (a *application) openClient(command *cobra.Command, node config.Node) (client *volease.Client, logger *slog.Logger, closeClient func(), err error) {
+func (a *application) openClient(command *cobra.Command, node config.Node, failoverTimeout time.Duration) (client *volease.Client, logger *slog.Logger, closeClient func(), err error) {
 	if node.MapFile == "" && len(node.Acceptors) == 0 {
 		return nil, nil, nil, errNoMapSource
 	}
@@ -25,7 +26,7 @@ func (a *application) openClient(command *cobra.Command, node config.Node) (clie
 	client, err = volease.Open(volease.Config{
 		Name: node.Name, Location: node.Location, Listen: node.Listen, AdvertisedAddress: node.AdvertisedAddress, ClusterPublicKey: node.ClusterPublicKey,
 		KeyringFile: node.KeyringFile, MapFile: node.MapFile, Acceptors: node.Acceptors, ServiceAddress: node.ServiceAddress, Logger: logger,
-		File: a.configFile,
+		File: a.configFile, FailoverTimeout: failoverTimeout,
 	})
 	if err != nil {
 		flushLogger()
@@ -51,6 +52,6 @@ func (a *application) openLookupClient(command *cobra.Command, node config.Node)
 	if address, err := netip.ParseAddrPort(node.Listen); err == nil {
 		node.Listen = netip.AddrPortFrom(address.Addr(), 0).String()
 	}
-	client, _, closeClient, err = a.openClient(command, node)
+	client, _, closeClient, err = a.openClient(command, node, 0)
 	return client, closeClient, err
 }

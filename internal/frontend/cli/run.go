@@ -130,7 +130,8 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 	if err != nil {
 		return err
 	}
-	client, logger, closeClient, err := a.openClient(command, node)
+	// A suspension could only kill the command, so run does not use fast failover.
+	client, logger, closeClient, err := a.openClient(command, node, 0)
 	if err != nil {
 		return err
 	}

@@ -146,9 +146,7 @@ func testWatchAgeIncludesBufferedTime(t *testing.T, c *cluster) {
 }
 
 func testCExample(t *testing.T, c *cluster) {
-	root, binary := testenv.FindModuleRoot(t), filepath.Join(t.TempDir(), "c-daemon")
-	testenv.RunCommand(t, testTimeout, exec.Command(testenv.RequireProgram(t, "cc"), "-O2", "-Wall", "-Wextra", "-Werror", "-pthread",
-		"-I", filepath.Join(root, "include"), "-o", binary, filepath.Join(root, "examples/c-daemon/daemon.c")))
+	binary := compileC(t, filepath.Join(testenv.FindModuleRoot(t), "examples/c-daemon/daemon.c"))
 	a, b, volume := c.startAgent(t, "agent-a"), c.startAgent(t, "agent-b"), c.createVolume(t)
 	// Lines in a pipe could be read after later lines of the secondary.
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))

@@ -3,7 +3,6 @@ package e2e
 
 import (
 	"os/exec"
-	"path/filepath"
 	"testing"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
@@ -75,8 +74,5 @@ func testDelayedTransferWithoutVersion(t *testing.T, c *cluster) {
 
 func TestHeaderResumesAfterStop(t *testing.T) {
 	t.Parallel()
-	binary := filepath.Join(t.TempDir(), "resume")
-	testenv.RunCommand(t, testTimeout, exec.Command(testenv.RequireProgram(t, "cc"), "-Wall", "-Wextra", "-Werror",
-		"-I", filepath.Join(testenv.FindModuleRoot(t), "include"), "-o", binary, "testdata/resume.c"))
-	testenv.RunCommand(t, testTimeout, exec.Command(binary))
+	testenv.RunCommand(t, testTimeout, exec.Command(compileC(t, "testdata/resume.c")))
 }

@@ -1,0 +1,127 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/node/hostclock"
+)
+
+var errTooManySessions = errors.New("too many sessions")
+
+// sessionTimeout is the longest time from a Heartbeat request until the end of its session, if no other follows.
+type sessionTimeout time.Duration
+
+// getInterval returns the longest delay of a response.
+func (s sessionTimeout) getInterval() time.Duration { return time.Duration(s) / 5 }
+
+// getGracePeriod returns the time from a response until the end of the session.
+func (s sessionTimeout) getGracePeriod() time.Duration { return time.Duration(s) - s.getInterval() }
+
+// lapse is the latest sign that the agent had no liveness lease. epoch is that of its liveness lease at observedAt.
+type lapse struct {
+	epoch      uint64
+	observedAt rawTime
+}
+
+// Heartbeat implements voleasev1.AgentServiceHandler.
+func (a *Agent) Heartbeat(ctx context.Context, request *voleasev1.HeartbeatRequest) (*voleasev1.HeartbeatResponse, error) {
+	receivedAt := a.table.readRawTime()
+	if err := a.checkLeasesEnabled(); err != nil {
+		return nil, err
+	}
+	if request.SessionId == 0 {
+		return nil, newArgumentError("session_id is 0, expected a random number")
+	}
+	s, delay, err := a.table.beginHeartbeat(request.SessionId)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeResourceExhausted, err)
+	}
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return a.table.endHeartbeat(s, receivedAt), nil
+}
+
+func (a *Agent) runSessionSweeps(ctx context.Context) {
+	for {
+		endedCount, delay := a.table.sweepSessions()
+		if endedCount > 0 {
+			a.config.Logger.Warn("released leases after session timeout", "lease_count", endedCount)
+		}
+		select {
+		case <-time.After(max(delay, minKeepAliveDelay)):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// openSession returns the session of id, or nil if id is 0.
+func (t *table) openSession(id uint64) (*session, error) {
+	if id != 0 && t.sessions[id] == nil {
+		if len(t.sessions) >= maxSessionCount {
+			return nil, fmt.Errorf("%w: the limit is %d", errTooManySessions, maxSessionCount)
+		}
+		t.sessions[id] = newSession(t.liveness, t.readRawTime())
+	}
+	return t.sessions[id], nil
+}
+
+// beginHeartbeat returns a delay that leaves the client time for another request before its deadline.
+func (t *table) beginHeartbeat(id uint64) (*session, time.Duration, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	s, err := t.openSession(id)
+	if err != nil {
+		return nil, 0, err
+	}
+	s.runningCallCount++
+	return s, min(t.sessionTimeout.getInterval(), max(minKeepAliveDelay, s.deadline.Sub(t.liveness.Now())/3)), nil
+}
+
+func (t *table) endHeartbeat(s *session, receivedAt rawTime) *voleasev1.HeartbeatResponse {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	s.runningCallCount--
+	now, gracePeriod := t.readRawTime(), t.sessionTimeout.getGracePeriod()
+	s.answeredAt = now
+	timeLeft := s.extendDeadline(gracePeriod, gracePeriod/2)
+	return &voleasev1.HeartbeatResponse{Epoch: s.epoch, ValidForMs: computeValidForMs(now+hostclock.DeductSlew(timeLeft), receivedAt)}
+}
+
+// sweepSessions ends the sessions that have timed out. It returns the number of their claims, and the time until the next sweep is due.
+//
+// Only time in which the agent has had a liveness lease counts. A lapse means a stall or an overload, which can
+// have held up the heartbeats of a healthy client, and in which a hung host would not fail over early either (F13).
+func (t *table) sweepSessions() (endedCount int, delay time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now, gracePeriod := t.readRawTime(), t.sessionTimeout.getGracePeriod()
+	if liveness, _ := t.liveness.Liveness(); liveness.Epoch != t.lastLapse.epoch || liveness.Deadline <= t.liveness.Now() {
+		t.lastLapse = lapse{epoch: liveness.Epoch, observedAt: now}
+	}
+	delay = gracePeriod
+	for id, s := range t.sessions {
+		dueAt := min(max(s.answeredAt, t.lastLapse.observedAt)+gracePeriod, s.answeredAt+maxKeepAliveTimeout)
+		switch {
+		case s.runningCallCount > 0:
+		case dueAt > now:
+			delay = min(delay, dueAt-now)
+		default:
+			delete(t.sessions, id)
+			endedCount += len(s.claims)
+			for c := range s.claims {
+				t.releaseFailedClaim(c, voleasev1.Reason_REASON_SESSION_TIMEOUT)
+			}
+		}
+	}
+	t.timeoutCount += uint64(endedCount)
+	return endedCount, delay
+}

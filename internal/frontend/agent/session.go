@@ -1,0 +1,152 @@
+package agent
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/jinhae-cloud/volease"
+)
+
+// livenessSource is the part of a volease.Client that sessions use.
+type livenessSource interface {
+	Now() volease.Instant
+	Liveness() (volease.Liveness, <-chan struct{})
+}
+
+// session gives one client process one short deadline for all its leases, so that their own deadlines can be long.
+//
+// Its invariant: if a lease has been given a deadline in an epoch, it is valid until the earlier of that deadline and
+// each deadline that the session is given in the same epoch. A suspension therefore ends the epoch, and a lease joins the
+// next one only when it is valid again. The table's mutex protects all fields.
+type session struct {
+	liveness livenessSource
+	// claims holds the claims that have not ended.
+	claims map[*claim]struct{}
+	epoch  uint64
+	// deadline is the latest one that was given in epoch.
+	deadline volease.Instant
+	// supportingEpoch is an epoch of the agent's liveness lease whose deadlines support all promises, or 0.
+	supportingEpoch uint64
+	// answeredAt is the time of the latest response, or of the opening. Every deadline has passed one grace period later.
+	answeredAt       rawTime
+	runningCallCount int
+}
+
+// promise is the latest deadline that a lease was given in an epoch.
+type promise struct {
+	epoch    uint64
+	deadline volease.Instant
+}
+
+func newSession(liveness livenessSource, now rawTime) *session {
+	s := &session{liveness: liveness, claims: map[*claim]struct{}{}, answeredAt: now}
+	s.beginEpoch()
+	return s
+}
+
+// addClaim and removeClaim accept a nil session.
+func (s *session) addClaim(c *claim) {
+	if s != nil {
+		s.claims[c] = struct{}{}
+	}
+}
+
+func (s *session) removeClaim(c *claim) {
+	if s != nil {
+		delete(s.claims, c)
+	}
+}
+
+// beginEpoch draws a random epoch, so that no other session or agent process can validate a lease of this one.
+func (s *session) beginEpoch() {
+	for c := range s.claims {
+		if c.promise.epoch == s.epoch {
+			c.notifyChange()
+		}
+	}
+	s.epoch, s.deadline = max(rand.Uint64(), 1), 0
+}
+
+// coversClaim reports whether a new deadline of s could make the client use c.
+func (s *session) coversClaim(c *claim, now volease.Instant) bool {
+	return c.promise.epoch == s.epoch && c.promise.deadline > now
+}
+
+// recordLoss must precede the removal of a claim whose lease has ended although its client may still use it.
+func (s *session) recordLoss(c *claim) {
+	if s != nil && s.coversClaim(c, s.liveness.Now()) {
+		s.beginEpoch()
+	}
+}
+
+// extendClaim returns the time until the deadline of c in the current epoch, or 0 if its lease is not valid.
+func (s *session) extendClaim(c *claim, maxDuration time.Duration) time.Duration {
+	now, deadline := s.liveness.Now(), c.lease.Deadline()
+	if !c.lease.IsValid() {
+		return 0
+	}
+	if deadline >= s.deadline { // Otherwise the client could already have a session deadline that outlasts the lease.
+		deadline = max(deadline, c.lease.Expiry())
+	}
+	deadline = min(deadline, now.Add(maxDuration))
+	if c.promise.epoch != s.epoch {
+		c.promise = promise{epoch: s.epoch}
+	}
+	c.promise.deadline = max(c.promise.deadline, deadline)
+	if !c.isPromiseSupported(s.supportingEpoch) {
+		s.supportingEpoch = 0
+	}
+	return deadline.Sub(now)
+}
+
+// extendDeadline returns the time until a new deadline of s, which may belong to a new epoch. It reads the leases only after
+// a lapse, or if less than minLiveness of the agent's liveness lease is left.
+func (s *session) extendDeadline(maxDuration, minLiveness time.Duration) time.Duration {
+	liveness, _ := s.liveness.Liveness()
+	now, deadline := s.liveness.Now(), liveness.Deadline
+	if deadline < now.Add(minLiveness) || !s.arePromisesSupported(now, liveness.Epoch) {
+		deadline = s.findFirstSuspension(now, now.Add(maxDuration))
+	}
+	if deadline <= now {
+		s.beginEpoch()
+		deadline = now.Add(maxDuration)
+	}
+	deadline = min(deadline, now.Add(maxDuration))
+	s.deadline = max(s.deadline, deadline)
+	return deadline.Sub(now)
+}
+
+// isPromiseSupported reports whether the lease is valid until the earlier of its promise and any deadline of livenessEpoch.
+func (c *claim) isPromiseSupported(livenessEpoch uint64) bool {
+	validity := c.lease.Validity()
+	return validity.FixedUntil >= c.promise.deadline || (validity.Epoch == livenessEpoch && validity.Limit >= c.promise.deadline)
+}
+
+func (s *session) arePromisesSupported(now volease.Instant, livenessEpoch uint64) bool {
+	if livenessEpoch == s.supportingEpoch {
+		return true
+	}
+	for c := range s.claims {
+		if s.coversClaim(c, now) && !c.isPromiseSupported(livenessEpoch) {
+			return false
+		}
+	}
+	s.supportingEpoch = livenessEpoch
+	return true
+}
+
+// findFirstSuspension returns the first instant before limit at which a lease could be invalid despite its promise, or limit.
+func (s *session) findFirstSuspension(now, limit volease.Instant) volease.Instant {
+	for c := range s.claims {
+		if !s.coversClaim(c, now) {
+			continue
+		}
+		if !c.lease.IsValid() {
+			return now
+		}
+		if deadline := c.lease.Deadline(); deadline < c.promise.deadline {
+			limit = min(limit, deadline)
+		}
+	}
+	return limit
+}
