@@ -11,6 +11,9 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
+// slotTolerance exceeds the drift of two clocks in one period, which would otherwise cause extra beacons.
+const slotTolerance = 3 * time.Millisecond
+
 // beaconSender selects the monitor, and exchanges beacons with it (F1).
 type beaconSender struct {
 	endpoint *wire.Endpoint
@@ -25,6 +28,8 @@ type beaconSender struct {
 	gapEnd clock.Instant
 	// dueAt is when the next periodic beacon leaves, or 0 before the first.
 	dueAt clock.Instant
+	// slot is any instant at which a beacon reaches the monitor together with those of its other owners.
+	slot clock.Instant
 	// sentAt and wasIsolated describe the latest beacon.
 	sentAt      clock.Instant
 	wasIsolated bool
@@ -114,7 +119,21 @@ func (b *beaconSender) send(now clock.Instant, isIsolated bool, lapseCount, susp
 		b.unansweredSince = now
 	}
 	if now >= b.dueAt {
-		b.dueAt = now.Add(timing.BeaconPeriod)
+		b.dueAt = b.findNextSlot(now)
+	}
+}
+
+// findNextSlot returns an instant that is at most a period and slotTolerance after sentAt.
+func (b *beaconSender) findNextSlot(sentAt clock.Instant) clock.Instant {
+	earliest := sentAt.Add(slotTolerance)
+	return earliest.Add(timing.BeaconPeriod - (earliest.Sub(b.slot)%timing.BeaconPeriod+timing.BeaconPeriod)%timing.BeaconPeriod)
+}
+
+// alignSlot takes the phase of the monitor's clock at the arrival of the beacon that left at sentAt. A queue only makes
+// the phase later, so a beacon that took longer than the previous one is no evidence.
+func (b *beaconSender) alignSlot(sentAt clock.Instant, phase time.Duration) {
+	if b.roundTrips[0] <= b.roundTrips[1] {
+		b.slot = sentAt.Add(-phase)
 	}
 }
 

@@ -219,6 +219,7 @@ func (t *Tracker) Receive(now clock.Instant, message *wire.Message) {
 		return
 	}
 	t.beacons.observeReply(now, message.SentAt)
+	t.beacons.alignSlot(message.SentAt, time.Duration(message.Entry.Counter)*time.Microsecond)
 	switch {
 	case now >= lease.GetDeadline(): // F2: the lapse lasted until this arrival.
 		t.beginLease(now, max(now, reportedLapse), deadline)

@@ -99,7 +99,8 @@ func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, 
 	m.updateCounts(o, readOwnerCounts(&message.Entry))
 	m.scanAt = min(m.scanAt, o.dueAt)
 	reply := m.config.Endpoint.BeginReply(datagram, &message.Header)
-	reply.Append(&wire.Entry{Kind: wire.KindBeaconReply, Duration: timeout, Value: uint64(o.reportedLapse)})
+	phase := time.Duration(now) % timing.BeaconPeriod
+	reply.Append(&wire.Entry{Kind: wire.KindBeaconReply, Duration: timeout, Value: uint64(o.reportedLapse), Counter: uint64(phase.Microseconds())})
 	reply.Finish()
 }
 
