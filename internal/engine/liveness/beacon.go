@@ -111,7 +111,10 @@ func (b *beaconSender) send(now clock.Instant, isIsolated bool, lapseCount, susp
 	if isIsolated {
 		header.Coverage = wire.CoverageIsolated
 	}
-	b.sendEntry(header, &wire.Entry{Kind: wire.KindBeacon, Duration: b.timeout, Value: b.rackHash, Handle: uint32(lapseCount), Counter: suspensionCount})
+	b.sendEntry(header, &wire.Entry{
+		Kind: wire.KindBeacon, Flags: wire.FlagLate.If(b.computeDelay(now) > timing.MaxBeaconDelay), Duration: b.timeout, Value: b.rackHash,
+		Handle: uint32(lapseCount), Counter: suspensionCount,
+	})
 	b.sentAt, b.wasIsolated, b.isRegistered = now, isIsolated, true
 	b.sentCount++
 	b.unansweredCount++
@@ -121,6 +124,14 @@ func (b *beaconSender) send(now clock.Instant, isIsolated bool, lapseCount, susp
 	if now >= b.dueAt {
 		b.dueAt = b.findNextSlot(now)
 	}
+}
+
+// computeDelay returns for how long a periodic beacon has been due.
+func (b *beaconSender) computeDelay(now clock.Instant) time.Duration {
+	if b.dueAt == 0 {
+		return 0
+	}
+	return now.Sub(b.dueAt)
 }
 
 // findNextSlot returns an instant that is at most a period and slotTolerance after sentAt.

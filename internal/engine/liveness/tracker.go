@@ -24,6 +24,8 @@ type Listener interface {
 	RestoreCoverage()
 	// RevokeCoverage must call Coverage.Revoke(now) for every group, and send each member a request (F12).
 	RevokeCoverage(now clock.Instant)
+	// FindNextTick returns when all groups are next renewed anyway.
+	FindNextTick() clock.Instant
 	// ProbeAcceptors must ask a few acceptors for a reply (F8).
 	ProbeAcceptors(now clock.Instant)
 	// CountSuspensions returns how often a term has been suspended. The beacons tell the operators.
@@ -60,14 +62,16 @@ type Tracker struct {
 	// revoked, so a fallback lasts until horizon has passed (F12).
 	horizon   clock.Instant
 	revokedAt clock.Instant
-	beacons   beaconSender
-	overload  overloadDetector
-	status    Status
+	// holdDownAt is when a scheduled hold-down begins, or clock.Never.
+	holdDownAt clock.Instant
+	beacons    beaconSender
+	overload   overloadDetector
+	status     Status
 }
 
 // NewTracker returns an inactive Tracker.
 func NewTracker(config Config) *Tracker {
-	t := &Tracker{config: config}
+	t := &Tracker{config: config, holdDownAt: clock.Never}
 	t.lease.Store(&Lease{lastLapse: clock.Never})
 	if config.Timeout > 0 {
 		t.state = StateMonitored
@@ -166,7 +170,7 @@ func (t *Tracker) Advance(now clock.Instant) clock.Instant {
 		return clock.Never
 	}
 	t.isActive = true
-	if dueAt := t.beacons.dueAt; dueAt != 0 && now.Sub(dueAt) > timing.BeaconPeriod {
+	if t.beacons.computeDelay(now) > timing.BeaconPeriod {
 		t.recordIncident(now)
 	}
 	if now >= t.findMonitorTimeout() {
@@ -183,7 +187,7 @@ func (t *Tracker) Advance(now clock.Instant) clock.Instant {
 	}
 	// The beacons wake the caller often enough for the timeouts of a second or more.
 	next := t.beacons.findSendTime(isIsolated, leaseDeadline)
-	for _, instant := range [...]clock.Instant{t.findRiskStart(), leaseDeadline, t.nextProbeAt} {
+	for _, instant := range [...]clock.Instant{t.findRiskStart(), leaseDeadline, t.nextProbeAt, t.holdDownAt} {
 		if instant > now {
 			next = min(next, instant)
 		}
@@ -231,6 +235,9 @@ func (t *Tracker) Receive(now clock.Instant, message *wire.Message) {
 	}
 	if now.Sub(message.SentAt) > timing.BeaconPeriod {
 		t.recordIncident(now)
+	}
+	if message.Entry.Flags.Has(wire.FlagShedLoad) && t.state != StateHoldDown {
+		t.scheduleHoldDown(now)
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 //	Monitored <-> AtRisk -> Fallback -> Monitored
 //	any state -> HoldDown -> Rejoining -> Fallback
 func (t *Tracker) updateState(now clock.Instant) {
+	if now >= t.holdDownAt {
+		t.beginHoldDown(now)
+	}
 	isAtRisk := now >= t.findRiskStart()
 	if isAtRisk || !t.hasLease {
 		t.riskSeenAt = now
@@ -84,10 +87,20 @@ func (t *Tracker) endFallback(now clock.Instant) {
 	t.config.Listener.RevokeCoverage(now)
 }
 
-// recordIncident counts evidence of overload. An owner that has just rejoined needs no more than one piece (F13).
+// recordIncident counts evidence of overload. One piece suffices after a hold-down, or before a scheduled one (F13).
 func (t *Tracker) recordIncident(now clock.Instant) {
-	if t.state != StateHoldDown && (t.overload.recordIncident(now) || t.state == StateRejoining) {
+	if t.state != StateHoldDown && (t.overload.recordIncident(now) || t.state == StateRejoining || t.holdDownAt != clock.Never) {
 		t.beginHoldDown(now)
+	}
+}
+
+// scheduleHoldDown waits for the next tick, whose renewals then give the terms their plain coverage. Extra ones from
+// all owners of a monitor would add to the overload (F13).
+func (t *Tracker) scheduleHoldDown(now clock.Instant) {
+	if t.state.IsPlain() {
+		t.holdDownAt = now
+	} else {
+		t.holdDownAt = min(t.holdDownAt, t.config.Listener.FindNextTick())
 	}
 }
 
@@ -95,6 +108,7 @@ func (t *Tracker) recordIncident(now clock.Instant) {
 func (t *Tracker) beginHoldDown(now clock.Instant) {
 	t.status.HoldDowns++
 	t.enter(now, StateHoldDown)
+	t.holdDownAt = clock.Never
 	t.overload.beginHoldDown(now)
 	t.beacons.deregister(now, 0)
 	t.dropLease(now)

@@ -1,12 +1,15 @@
 package monitor
 
-import "github.com/jinhae-cloud/volease/internal/node/clock"
+import (
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
 
 // maxUnrelatedFailureCount is the number of owners whose symptoms are never taken to have a common cause.
 const maxUnrelatedFailureCount = 2
 
 // symptomCounts counts the registered owners of one rack, or of all.
-type symptomCounts struct{ owners, overdue, overloaded int }
+type symptomCounts struct{ owners, overdue, overloaded, late int }
 
 func (c *symptomCounts) add(now clock.Instant, o *owner) {
 	switch {
@@ -18,10 +21,13 @@ func (c *symptomCounts) add(now clock.Instant, o *owner) {
 		return
 	}
 	c.owners++
+	if now < o.lateUntil {
+		c.late++
+	}
 }
 
 func (c symptomCounts) subtract(other symptomCounts) symptomCounts {
-	return symptomCounts{c.owners - other.owners, c.overdue - other.overdue, c.overloaded - other.overloaded}
+	return symptomCounts{c.owners - other.owners, c.overdue - other.overdue, c.overloaded - other.overloaded, c.late - other.late}
 }
 
 // exceedsThresholds reports whether more than half of the owners are overdue (F9), or more than a quarter overloaded (F13).
@@ -29,14 +35,34 @@ func (c symptomCounts) exceedsThresholds() bool {
 	return c.overdue+c.overloaded > max(maxUnrelatedFailureCount, c.owners/2) || c.overloaded > max(maxUnrelatedFailureCount, c.owners/4)
 }
 
+// isSaturated reports whether more than a quarter of the registered owners lack CPU time (F13).
+func (c symptomCounts) isSaturated() bool {
+	return c.late > max(maxUnrelatedFailureCount, (c.owners-c.overloaded)/4)
+}
+
+// saturation is the latest period in which the owners lacked CPU time, without gaps of timing.ReportHoldDown.
+type saturation struct{ beganAt, seenAt clock.Instant }
+
+func (s *saturation) observe(now clock.Instant) {
+	if s.seenAt == 0 || now.Sub(s.seenAt) >= timing.ReportHoldDown {
+		s.beganAt = now
+	}
+	s.seenAt = now
+}
+
+// isLasting reports whether the owners are to shed the load of their beacons.
+func (s *saturation) isLasting(now clock.Instant) bool {
+	return s.seenAt.Sub(s.beganAt) >= timing.ShedDelay && now.Sub(s.seenAt) < timing.ReportHoldDown
+}
+
 // hasCommonCause reports whether the symptoms of owners point to the network, the load or this node, because the failure
 // of no single rack explains them.
-func hasCommonCause(now clock.Instant, owners []*owner) bool {
+func hasCommonCause(now clock.Instant, owners []*owner, isWidespread func(symptomCounts) bool) bool {
 	var total symptomCounts
 	for _, o := range owners {
 		total.add(now, o)
 	}
-	if total.overdue+total.overloaded <= maxUnrelatedFailureCount {
+	if total.overdue+total.overloaded <= maxUnrelatedFailureCount && total.late <= maxUnrelatedFailureCount {
 		return false
 	}
 	racks := map[uint64]symptomCounts{}
@@ -46,7 +72,7 @@ func hasCommonCause(now clock.Instant, owners []*owner) bool {
 		racks[o.rackHash] = counts
 	}
 	for _, rack := range racks {
-		if !total.subtract(rack).exceedsThresholds() {
+		if !isWidespread(total.subtract(rack)) {
 			return false
 		}
 	}

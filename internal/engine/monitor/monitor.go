@@ -38,6 +38,7 @@ type Monitor struct {
 	reporter  reporter
 	// No report is made before reportAt, which batches them, or before holdDownEnd.
 	scanAt, reportAt, holdDownEnd clock.Instant
+	saturation                    saturation
 	counters                      Counters
 }
 
@@ -97,10 +98,16 @@ func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, 
 		o.observeBeacon(now, timeout)
 	}
 	m.updateCounts(o, readOwnerCounts(&message.Entry))
+	if message.Entry.Flags.Has(wire.FlagLate) {
+		o.lateUntil = now.Add(timing.LatenessPeriod)
+	}
 	m.scanAt = min(m.scanAt, o.dueAt)
 	reply := m.config.Endpoint.BeginReply(datagram, &message.Header)
 	phase := time.Duration(now) % timing.BeaconPeriod
-	reply.Append(&wire.Entry{Kind: wire.KindBeaconReply, Duration: timeout, Value: uint64(o.reportedLapse), Counter: uint64(phase.Microseconds())})
+	reply.Append(&wire.Entry{
+		Kind: wire.KindBeaconReply, Flags: wire.FlagShedLoad.If(m.saturation.isLasting(now)), Duration: timeout, Value: uint64(o.reportedLapse),
+		Counter: uint64(phase.Microseconds()),
+	})
 	reply.Finish()
 }
 
@@ -173,8 +180,12 @@ func (m *Monitor) forgetOwners(now clock.Instant) {
 // updateHoldDown implements F9, and the monitor's part of F13.
 func (m *Monitor) updateHoldDown(now, handledUntil clock.Instant) {
 	var duration time.Duration
+	isSaturated := hasCommonCause(handledUntil, m.owners, symptomCounts.isSaturated)
+	if isSaturated {
+		m.saturation.observe(now)
+	}
 	switch stall := now.Sub(m.scanAt); {
-	case hasCommonCause(handledUntil, m.owners):
+	case isSaturated, hasCommonCause(handledUntil, m.owners, symptomCounts.exceedsThresholds):
 		duration = timing.ReportHoldDown
 	case stall >= timing.OverdueDelay:
 		duration = min(stall, timing.ReportHoldDown) // The stall has caused lapses, from which the owners have yet to recover.

@@ -29,6 +29,8 @@ type owner struct {
 	sentAt, receivedAt clock.Instant
 	// lapsedAt may be reported from dueAt on, which is clock.Never if there is nothing to report.
 	lapsedAt, dueAt clock.Instant
+	// lateUntil is until when its last beacon with wire.FlagLate counts as a sign of overload.
+	lateUntil clock.Instant
 	// reportedLapse is the highest lapsedAt that has been reported, or 0.
 	reportedLapse clock.Instant
 	counts        OwnerCounts

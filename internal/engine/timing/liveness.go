@@ -19,6 +19,9 @@ const (
 	// MinHoldDown and MaxHoldDown bound a hold-down before its jitter, which adds up to as much again (F13).
 	MinHoldDown = 5 * time.Second
 	MaxHoldDown = 80 * time.Second
+	// MaxBeaconDelay is the delay of a timer above which a beacon is late. A saturated scheduler delays idle processes
+	// by this much while it starves busy ones for a whole failover timeout (F13).
+	MaxBeaconDelay = 20 * time.Millisecond
 	// IncidentDuration covers the symptoms of one short pause, so that they count once towards a hold-down (F13).
 	IncidentDuration = 400 * time.Millisecond
 	// OverloadWindow is the time in which an owner forgets the full evidence for a hold-down (F13).

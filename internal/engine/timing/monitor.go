@@ -14,6 +14,11 @@ const (
 	ReportHoldDown = time.Second
 	// OverloadPeriod is how long a deregistration counts as a sign of overload (F13).
 	OverloadPeriod = 2 * time.Second
+	// LatenessPeriod is how long a late beacon counts as a sign of overload (F13).
+	LatenessPeriod = 500 * time.Millisecond
+	// ShedDelay is how long an overload lasts before the owners are told to deregister. One stall of all hosts, or a
+	// rack's takeover, is shorter (F13).
+	ShedDelay = time.Second
 	// ReportInterval lets the owners of a failed rack share datagrams. It is also the first timeout of a report (F3).
 	ReportInterval = 50 * time.Millisecond
 	// MaxReportTimeout bounds the delay of a report after a partition has ended (F3).

@@ -17,8 +17,12 @@ const (
 	KindLapse                        // from a monitor: Ballot.Owner had no liveness lease at its instant Value (F3); the reply is empty
 )
 
-// FlagNoOverload in a KindDeregister tells that the sender closes or selects another monitor.
-const FlagNoOverload Flags = 1
+// The flags of LayerLiveness (F13).
+const (
+	FlagNoOverload Flags = 1 // in a KindDeregister: the sender closes or selects another monitor
+	FlagLate       Flags = 1 // in a KindBeacon: it has left late, because the sender lacks CPU time
+	FlagShedLoad   Flags = 1 // in a KindBeaconReply: many beacons leave late, so the receiver is to deregister
+)
 
 var livenessLayouts = map[Kind]layout{
 	KindBeacon:      {"beacon", fieldRequest | fieldDuration | fieldValue},
