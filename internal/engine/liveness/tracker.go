@@ -159,7 +159,7 @@ func (t *Tracker) Deregister(now clock.Instant) {
 
 // Pause stops the beacons until the next Advance. The monitor then reports the owner.
 func (t *Tracker) Pause(now clock.Instant) {
-	t.isActive = false
+	t.isActive, t.holdDownAt = false, clock.Never
 	t.beacons.reset()
 	t.dropLease(now)
 }

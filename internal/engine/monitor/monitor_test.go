@@ -350,3 +350,46 @@ func TestOwnersAreBounded(t *testing.T) {
 		t.Errorf("status = %+v with %d replies, expected MaxOwners and one refusal", status, len(f.replies))
 	}
 }
+
+// runLateOwners is runOwners for all owners but the first, with wire.FlagLate on the beacons of those that satisfy isLate.
+func (f *fixture) runLateOwners(duration time.Duration, isLate func(index int) bool) (isToldToShed bool) {
+	for range duration / beaconInterval {
+		for index := 1; index < 40; index++ {
+			f.sendAs(wire.Identity{Sender: makeOwner(index)}, f.keys, wire.Header{SentAt: f.now},
+				wire.Entry{Kind: wire.KindBeacon, Flags: wire.FlagLate.If(isLate(index)), Duration: failoverTimeout, Value: uint64(index % 10)})
+		}
+		f.runFor(beaconInterval)
+	}
+	return f.replies[len(f.replies)-1].Flags.Has(wire.FlagShedLoad)
+}
+
+func TestSaturationHoldsDownReportsAndThenShedsLoad(t *testing.T) {
+	f := newFixture(t)
+	f.runOwners(time.Second, selectAll)
+	isLate := func(index int) bool { return index%3 == 0 }
+	if f.runLateOwners(timing.ShedDelay-beaconInterval, isLate) || !f.runLateOwners(4*beaconInterval, isLate) {
+		t.Error("expected wire.FlagShedLoad from timing.ShedDelay on")
+	}
+	f.requireLapseCount(0)
+	if f.runLateOwners(2*time.Second, func(int) bool { return false }) {
+		t.Error("got wire.FlagShedLoad after the end of the saturation")
+	}
+	f.requireLapseCount(1)
+}
+
+func TestOneLateRackDelaysNoReport(t *testing.T) {
+	f := newFixture(t)
+	f.runOwners(time.Second, selectAll)
+	f.runLateOwners(500*time.Millisecond, func(index int) bool { return index%10 == 1 || index < 6 })
+	f.requireLapseCount(1)
+}
+
+func TestOneStallOfAllOwnersShedsNoLoad(t *testing.T) {
+	f := newFixture(t)
+	f.runLateOwners(beaconInterval, selectAll)
+	for range 20 {
+		if f.runLateOwners(beaconInterval, func(int) bool { return false }) {
+			t.Fatal("got wire.FlagShedLoad")
+		}
+	}
+}

@@ -312,3 +312,58 @@ func TestIsValidDoesNotAllocate(t *testing.T) {
 		t.Errorf("got %v allocations per run, expected 0", count)
 	}
 }
+
+func TestManyTermsResumeWithFewDatagrams(t *testing.T) {
+	t.Parallel()
+	const termCount = 2000
+	p := &failoverPair{Testbed: testbed.New(t, 5, placement.Timing{}), t: t}
+	p.holder = p.AddServer("holder", enableFailover)
+	for index := range termCount {
+		p.held = p.holder.Acquire(testbed.MakeVolume(index))
+	}
+	p.RunFor(12 * time.Second)
+	partition := p.suspendTerm()
+	datagrams := p.Capture(testbed.MatchFrom(p.holder))
+	partition.Remove()
+	p.RunUntilTrue("all terms have resumed", 300*time.Millisecond, func() bool { return p.holder.GetStatus().Counters.Resumptions == termCount })
+	if len(datagrams.Packets) > 20 {
+		t.Errorf("the resumption took %d datagrams", len(datagrams.Packets))
+	}
+}
+
+func TestTransferOfSuspendedTerm(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		partition := p.suspendTerm()
+		p.StripKind(wire.KindGroupAccept)
+		partition.Remove()
+		p.RunFor(500 * time.Millisecond)
+		if p.holder.GetStatus().SuspendedCount != 1 {
+			p.t.Fatal("the term is no longer suspended")
+		}
+		p.holder.Submit(func(now clock.Instant) {
+			p.holder.Engine.Transfer(now, &p.held.Claim, "standby", func(clock.Instant, error) {})
+		})
+		p.expectTakeover(time.Second)
+		if p.held.EndReason != proposer.EndReleased {
+			p.t.Errorf("got EndReason %d, expected EndReleased", p.held.EndReason)
+		}
+	})
+}
+
+// The term needs a member that has missed its propose, and that does not answer when the fallback begins.
+func TestFallbackAttachesTermAtUnresponsiveMember(t *testing.T) {
+	t.Parallel()
+	testbed.RunSeeds(t, failoverSeedCount, func(t *testing.T) {
+		p := &failoverPair{Testbed: testbed.New(t, 5, placement.Timing{}), t: t}
+		p.holder = p.AddServer("holder", enableFailover)
+		monitor := p.findMonitor()
+		others := slices.DeleteFunc(slices.Clone(p.Acceptors), func(a *testbed.Acceptor) bool { return a == monitor })
+		partition := p.Block(testbed.MatchNode(others[0]))
+		p.held = p.holder.Hold(testbed.MakeVolume(1))
+		p.RunFor(8*time.Second + time.Duration(p.holder.Owner[0])*time.Millisecond)
+		partition.Remove()
+		monitor.Stop()
+		others[1].Stop()
+		p.expectUninterruptedTerm(5 * time.Second)
+	})
+}

@@ -89,7 +89,7 @@ func (t *Table) ProbeAcceptors(now clock.Instant) {
 	}
 }
 
-// retryTimedOutPeers retransmits at once, because the timeouts were probably due to this server's own outage.
+// retryTimedOutPeers retransmits at once, because the terms may need every member before the next timeout.
 func (t *Table) retryTimedOutPeers() {
 	t.VisitUsedMembers(func(peer *channel.Peer) {
 		if peer.HasTimedOut() {

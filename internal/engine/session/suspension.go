@@ -73,9 +73,7 @@ func (r *Renewer) RestoreCoverage() {
 	for g := range r.groups.All {
 		r.markChanged(g)
 	}
-	if r.suspendedCount > 0 {
-		r.table.retryTimedOutPeers()
-	}
+	r.table.retryTimedOutPeers()
 }
 
 // RevokeCoverage implements liveness.Listener.
@@ -207,6 +205,17 @@ func (r *Renewer) mustKeepTerms(now clock.Instant, g *Group) bool {
 	return r.lacksCoverage(now, g, timing.MaxRoundTrip)
 }
 
+// sendCoverageRound also attaches the terms at every member, while F7 still allows that.
+func (r *Renewer) sendCoverageRound(now clock.Instant, g *Group) {
+	g.servedCoverageRequest = r.coverageRequest
+	r.reorganize(now, g)
+	r.beginRound(now, g)
+	g.cell.Mark(r.tickLane, g.cell.AllMembers(), g.handle)
+	for member := range g.cell.Members {
+		r.repair(g, member)
+	}
+}
+
 // reviewChangedGroups resumes the terms that have been renewed, and renews the groups that lack coverage, each at most
 // once per RestoreCoverage (F8).
 func (r *Renewer) reviewChangedGroups(now clock.Instant) {
@@ -218,10 +227,7 @@ func (r *Renewer) reviewChangedGroups(now clock.Instant) {
 			r.reviewGroupSuspensions(now, g)
 		}
 		if g.termCount > 0 && g.servedCoverageRequest != r.coverageRequest && r.needsCoverageRound(now, g) {
-			g.servedCoverageRequest = r.coverageRequest
-			r.reorganize(now, g)
-			r.beginRound(now, g)
-			r.sendRound(now, g, r.tickLane, g.cell.AllMembers())
+			r.sendCoverageRound(now, g)
 		}
 	}
 	// An early review saves the wake-up at a deadline that a beacon has already extended.
