@@ -116,10 +116,33 @@ func TestRollingUpgradeKeepsLeasesAndGenerations(t *testing.T) {
 	oldHolder := testenv.StartProcess(t, exec.Command(release, "run", id.String(), "--name", "old", "--config", c.getPath("server.yaml"),
 		"--", "sh", "-c", "echo serving; exec sleep 600"))
 	oldHolder.WaitForOutput("serving", commandTimeout)
+	optedIn := c.acquireWithFailoverTimeout()
 	c.restartInTurn(c.acceptors...)
+	if !optedIn.IsHeld() {
+		t.Errorf("the lease of the server with a failover timeout has ended with %v", optedIn.Err())
+	}
 	if found, err := holder.Lookup(t.Context(), id); !v.lease.IsValid() || found.Server != "old" {
 		t.Fatalf("IsValid = %t, and the lookup returned %+v (%v), expected both leases to be held", v.lease.IsValid(), found, err)
 	}
 	requireNoError(t, holder.Close())
 	c.requireFailover(c.openClient("server.yaml", "secondary", nil), v)
+}
+
+// acquireWithFailoverTimeout requires that acceptors without fast failover give a plain term.
+func (c *cluster) acquireWithFailoverTimeout() *volease.Lease {
+	c.t.Helper()
+	config, err := volease.LoadConfig(c.getPath("server.yaml"))
+	requireNoError(c.t, err)
+	config.Name, config.FailoverTimeout = "opted-in", volease.DefaultFailoverTimeout
+	client, err := volease.Open(config)
+	requireNoError(c.t, err)
+	c.t.Cleanup(func() { requireNoError(c.t, client.Close()) })
+	id, err := client.GenerateVolumeID("opted-in", []string{"a/p0/r0"})
+	requireNoError(c.t, err)
+	lease, err := client.Acquire(c.t.Context(), id)
+	requireNoError(c.t, err)
+	if expiry := lease.Expiry(); lease.Deadline() < expiry {
+		c.t.Errorf("the deadline is %s before the expiry, expected a plain term", expiry.Sub(lease.Deadline()))
+	}
+	return lease
 }
