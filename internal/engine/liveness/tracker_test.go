@@ -206,8 +206,9 @@ func TestHoldDownsGrowWhileMonitorsFailAndThenShrink(t *testing.T) {
 	f := newFixture(t)
 	f.isMonitorDown = true
 	f.runUntilState(StateHoldDown, 10*time.Second)
-	for _, seconds := range []time.Duration{5, 10, 20, 40, 80, 80} {
-		if duration := f.runUntilState(StateRejoining, 2*seconds*time.Second); duration < seconds*time.Second {
+	for _, seconds := range []int{5, 10, 20, 40, 80, 80} {
+		backoff := time.Duration(seconds) * time.Second
+		if duration := f.runUntilState(StateRejoining, 2*backoff); duration < backoff {
 			t.Errorf("the hold-down lasted %s, expected at least %d s", duration, seconds)
 		}
 		f.runUntilState(StateHoldDown, timing.MonitorTimeout+timeout)
