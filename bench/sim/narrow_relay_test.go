@@ -20,5 +20,5 @@ func TestServerBesideRelayOnNarrowLinkKeepsLeases(t *testing.T) {
 	if count := judgeLayout(t, generateLayout(t, parsed, err)).Report.HealthyLeasesLost; count > 0 {
 		loss = fmt.Errorf("%d healthy leases were lost, expected none", count)
 	}
-	testenv.ExpectFailure(t, 57, loss)
+	testenv.ExpectIntermittentFailure(t, 57, loss)
 }

@@ -73,7 +73,7 @@ var mutants = []mutation.Mutant{
 	detectByTrace("F7 no single request", "TestSuspendedTermGivesRestartedMemberNoGeneration", "stale copy",
 		disable("proposer/requests", "now >= v.claim.Deadline()")),
 	detectByTrace("F10 confirmation", "TestSuspendedHolderConfirmsNoLookup", "stale answer",
-		replace("lookup/client_receive", "term.IsValid(now)", "now < term.Expiry()")),
+		replace("lookup/confirmer", "!term.IsValid(now)", "now >= term.Expiry()")),
 	detectByTrace("F11 only during a lapse", "TestHolderThatOnlyTransmitsStopsBeforeItIsReported", overlap,
 		replace("liveness/tracker", "return t.hasLapsed(now) &&", "return t.hasLapsed(now.Add(t.config.Timeout/2)) &&")),
 	detectByTrace("F12 only the latest request revokes", "TestCoverageIsMaximumOfAllRequests", expiredEarly,

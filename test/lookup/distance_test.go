@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
-	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
 func TestClientBesideAcceptorsFindsDistantHolder(t *testing.T) {
@@ -34,7 +33,7 @@ func TestSingleReleaseIsNotifiedAfterShortBacklog(t *testing.T) {
 	watch := c.AddReader("reader").Watch(volume)
 	c.b.Acquire(volume)
 	c.RunFor(leaseDuration)
-	notifications := c.Capture(withKind(wire.KindEnded))
+	notifications := c.Capture(isPush)
 	acquireRange(c.a, 1, 500)
 	c.RunFor(testbed.Delay)
 	holder.Release()

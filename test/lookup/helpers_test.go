@@ -26,6 +26,7 @@ var (
 
 	from, to, involving = testbed.MatchFrom, testbed.MatchTo, testbed.MatchNode
 	withKind, withEntry = testbed.MatchKind, testbed.MatchEntry
+	isPush              = withKind(wire.KindAccepted, wire.KindEnded)
 )
 
 // cell is three acceptors and the servers a and b.

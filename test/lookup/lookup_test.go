@@ -86,6 +86,7 @@ func TestLaterCallDoesNotShareEarlierConfirmation(t *testing.T) {
 			holder, standby, vm := c.holdSteadily(), c.b.Acquire(volume), c.AddReader("vm")
 			c.RunFor(time.Second)
 			delayed := c.Block(from(c.a), to(vm))
+			c.Block(isPush)
 			call(vm)
 			delayed.WaitForMatch(time.Second)
 			holder.Release()

@@ -29,7 +29,7 @@ func newForwardedCell(t *testing.T, offset time.Duration) *forwardedCell {
 	c.RunFor(2 * renewInterval) // A round invalidates the term while it has little time left.
 	other.Stop()
 	c.forwarder = c.Acceptors[slices.IndexFunc(c.Acceptors, func(a *testbed.Acceptor) bool { return a.Address() == requests.Packets[0].From })]
-	c.Block(to(c.vm), withKind(wire.KindEnded))
+	c.Block(to(c.vm), isPush)
 	c.vm.Watch(testbed.MakeVolume(1))
 	c.answers = c.vm.Watch(volume)
 	c.requireRelayed("a")
@@ -116,7 +116,7 @@ func TestReplayedForwardingGivesNoStaleAnswer(t *testing.T) {
 func TestInvalidationGoesOnlyToWatchersOfTerm(t *testing.T) {
 	c := newRelayedCell(t)
 	second, bystander := c.AddReader("second"), c.AddReader("bystander")
-	c.Block(to(second), withKind(wire.KindEnded))
+	c.Block(to(second), isPush)
 	answers := second.Watch(volume)
 	bystander.Watch(testbed.MakeVolume(1))
 	c.RunFor(2 * renewInterval)

@@ -35,7 +35,7 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 	t.Parallel()
 	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("R9 holder checks its term", "TestTermThatApplicationInvalidatesIsNotConfirmed", "expected unknown",
-			force("client_receive", "term.IsValid(now)"), replace("client_receive", "term.Deadline().Sub(now)", "DefaultTimeout")),
+			disable("confirmer", "!term.IsValid(now)"), replace("confirmer", "term.Deadline().Sub(now)", "DefaultTimeout")),
 		detectByTrace("R9 records are hints", "TestLookupDoesNotNameProposerThatNeverWon", staleAnswer,
 			replace("resolver_pass", "r.addCandidate(now, q, reply)", `r.answerCalls(now, q, reply.Counter, Answer{Holder: "a", Token: reply.Ballot.Counter})`)),
 		detectByTrace("R9 drift", "TestConfirmationDelayedPastDeadlineGivesUnknown", "expected unknown",

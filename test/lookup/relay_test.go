@@ -11,14 +11,15 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 )
 
-// relayedCell has a watch of volume that only the relay serves. The holder's notifications to the watcher are
+// relayedCell has a watch of volume that only the relay serves. The cell's pushes to the watcher are
 // lost, so that R11 alone keeps its answers true. The test bed checks every answer.
 type relayedCell struct {
 	*cell
-	holder  *testbed.Claim
-	vm      *testbed.Server
-	answers *testbed.Answers
-	relay   *testbed.Acceptor
+	holder     *testbed.Claim
+	vm         *testbed.Server
+	answers    *testbed.Answers
+	relay      *testbed.Acceptor
+	lostPushes *testbed.Rule
 }
 
 // newRelayedCell returns just after a report. a holds and registers another volume too, so it goes on
@@ -30,7 +31,7 @@ func newRelayedCell(t *testing.T) *relayedCell {
 	c.a.Hold(testbed.MakeVolume(1))
 	c.holder, c.vm = c.holdSteadily(), c.AddReader("vm")
 	c.relay = c.Acceptors[slices.IndexFunc(c.Acceptors, func(a *testbed.Acceptor) bool { return a.Address() == schedules.Packets[0].From })]
-	c.Block(to(c.vm), withKind(wire.KindEnded))
+	c.lostPushes = c.Block(to(c.vm), isPush)
 	c.vm.Watch(testbed.MakeVolume(1))
 	c.answers = c.vm.Watch(volume)
 	c.requireRelayed("a")
@@ -271,7 +272,7 @@ func TestReusedSlotDoesNotConfirmEarlierHolder(t *testing.T) {
 	if _, entries := requests.Packets[0].Decode(); entries[0].Relay.Slot != 0 {
 		t.Fatalf("b has slot %d; the trace needs a's slot 0", entries[0].Relay.Slot)
 	}
-	c.Block(withKind(wire.KindEnded))
+	c.Block(isPush)
 	unsubscribed := c.AddReader("unsubscribed").Watch(volume)
 	c.RunFor(2 * renewInterval)
 	c.holder.Release()
@@ -315,6 +316,7 @@ func requireOnlyKeptTermsConfirmed(t *testing.T, watches []*testbed.Answers, ter
 func TestRelayedWatchFindsSuccessorOfDeadHolder(t *testing.T) {
 	for _, isRelayDead := range []bool{false, true} {
 		c := newRelayedCell(t)
+		c.lostPushes.Remove()
 		standby := c.b.Acquire(volume)
 		c.RunFor(leaseDuration)
 		c.a.Stop()
@@ -367,7 +369,7 @@ func TestIncompleteReportIsNotApplied(t *testing.T) {
 func TestTermFromBeforeFirstFetchIsConfirmedAgain(t *testing.T) {
 	c := newRelayedCell(t)
 	late := c.AddReader("late")
-	c.Block(to(late), withKind(wire.KindEnded))
+	c.Block(to(late), isPush)
 	lost := c.Block(from(late), withKind(wire.KindFetch))
 	c.RunFor(renewInterval - 200*time.Millisecond)
 	answers := late.Watch(volume)

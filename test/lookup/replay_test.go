@@ -136,15 +136,18 @@ func TestFormerWatchersDoNotDelayMassHandover(t *testing.T) {
 		c.waitForAllAnswers(watchAll(reader, holders), "a", leaseDuration)
 		reader.Stop()
 	}
-	notifications := c.Capture(from(c.a), withKind(wire.KindEnded))
+	pushes := c.Capture(isPush)
 	for _, holder := range holders {
 		holder.Release()
 	}
 	c.RunUntilTrue("the standby holds all volumes", time.Second, func() bool {
 		return !slices.ContainsFunc(standbys, func(standby *testbed.Claim) bool { return !standby.IsHeld() })
 	})
+	c.RunFor(2 * renewInterval)
+	count := len(pushes.Packets)
 	c.RunFor(leaseDuration)
-	if count := len(notifications.Packets); count > 2*readerCount {
-		t.Errorf("the holder sent %d notifications, expected at most %d", count, 2*readerCount)
+	// Each of a reader's members sends one datagram and then probes, for a renewal interval and a watch timeout.
+	if maxCount := readerCount * len(c.Acceptors) * 15; count > maxCount || len(pushes.Packets) > count {
+		t.Errorf("the cell sent %d pushes and later %d more, expected at most %d and 0", count, len(pushes.Packets)-count, maxCount)
 	}
 }

@@ -32,7 +32,24 @@ func TestWatchFindsHolderThatDeniedBeforeItsGrant(t *testing.T) {
 	answers := c.AddReader("vm").Watch(volume)
 	c.RunFor(time.Second)
 	c.delayPackets(withKind(wire.KindAccept), 30*time.Millisecond, false)
+	denials := c.Capture(withKind(wire.KindNotHeld))
 	c.b.Hold(volume)
+	c.waitForAllAnswers([]*testbed.Answers{answers}, "b", time.Millisecond)
+	if len(denials.Packets) == 0 {
+		t.Error("b denied no question, expected one before its grant")
+	}
+}
+
+func TestWatchAsksAgainIfAnswerAfterDenialIsLost(t *testing.T) {
+	c := newCell(t)
+	c.a.Hold(testbed.MakeVolume(1))
+	answers := c.AddReader("vm").Watch(volume)
+	c.RunFor(time.Second)
+	c.delayPackets(withKind(wire.KindAccept), 30*time.Millisecond, false)
+	lost := c.Block(withKind(wire.KindHeld))
+	c.b.Hold(volume)
+	c.RunFor(time.Millisecond)
+	lost.Remove()
 	c.waitForAllAnswers([]*testbed.Answers{answers}, "b", timing.HedgeDelay)
 }
 
@@ -53,7 +70,7 @@ func TestWatchOfVacantVolumeWaitsAtCell(t *testing.T) {
 	c.waitForAllAnswers([]*testbed.Answers{answers}, "b", 2*time.Millisecond)
 }
 
-func TestDrainReachesWatchersAfterItsHandoversAndWithinOneSecond(t *testing.T) {
+func TestDrainReachesWatchersRightAfterItsHandovers(t *testing.T) {
 	const volumeCount = 500
 	for offset := time.Duration(0); offset < renewInterval; offset += 500 * time.Millisecond {
 		c := newCell(t)
@@ -65,20 +82,15 @@ func TestDrainReachesWatchersAfterItsHandoversAndWithinOneSecond(t *testing.T) {
 			watches = append(watches, watchAll(c.AddReader(fmt.Sprint("vm-", index)), claims[5*index:][:2])...)
 		}
 		c.RunFor(leaseDuration + offset)
-		queries := c.Capture(withKind(wire.KindLocate, wire.KindConfirm, wire.KindEnded))
 		c.a.Submit(func(now clock.Instant) {
 			for _, claim := range claims {
 				c.a.Engine.Release(now, &claim.Claim)
 			}
 		})
-		c.RunFor(timing.NotificationDelay - 10*time.Millisecond)
-		if len(queries.Packets) > 0 {
-			t.Errorf("offset %s: %d queries or notifications, expected none", offset, len(queries.Packets))
-		}
-		if slices.ContainsFunc(standbys, func(standby *testbed.Claim) bool { return !standby.IsHeld() }) {
-			t.Errorf("offset %s: a handover is unfinished when the notifications are due", offset)
-		}
-		c.waitForAllAnswers(watches, "b", time.Second-timing.NotificationDelay)
+		c.RunUntilTrue("b holds all volumes", 100*time.Millisecond, func() bool {
+			return !slices.ContainsFunc(standbys, func(standby *testbed.Claim) bool { return !standby.IsHeld() })
+		})
+		c.waitForAllAnswers(watches, "b", 100*time.Millisecond)
 	}
 }
 

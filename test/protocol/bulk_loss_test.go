@@ -67,7 +67,7 @@ func TestBulkAcquisitionOnLongPathIsTimely(t *testing.T) {
 	testenv.ExpectFailure(t, 189, c.checkGrantDelay(acquireVolumes(c.a, 0, 30_000), c.Now(), grantTimeout, 2*leaseDuration))
 }
 
-// Jitter that reorders no datagrams counts as a queue (N4).
+// Jitter that reorders no datagrams counts as a queue (N4). Whether that exceeds the limit depends on which datagrams are lost.
 func TestMassTakeoverUnderLossAndJitterIsTimely(t *testing.T) {
 	t.Parallel()
 	c := newCellOfFive(t)
@@ -78,7 +78,7 @@ func TestMassTakeoverUnderLossAndJitterIsTimely(t *testing.T) {
 	c.impairLinks(maxPromisedLossShare, 5*time.Millisecond, 45*time.Millisecond)
 	c.RunFor(2 * leaseDuration)
 	c.a.Stop()
-	testenv.ExpectFailure(t, 189, c.checkGrantDelay(standbys, holders[0].GetReferenceDeadline(), grantTimeout, 4*leaseDuration))
+	testenv.ExpectIntermittentFailure(t, 189, c.checkGrantDelay(standbys, holders[0].GetReferenceDeadline(), grantTimeout, 4*leaseDuration))
 }
 
 func TestChangeOfCellUnderLossKeepsManyLeases(t *testing.T) {

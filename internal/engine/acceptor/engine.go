@@ -105,7 +105,7 @@ func New(config Config, now clock.Instant) *Engine {
 	e.sweeper = sweeper{promiser: &e.promiser, standbys: &e.standbys}
 	e.recovery = recoveryScheduler{id: config.ID, voter: &e.voter, generations: &e.generations, readPeer: config.ReadPeer}
 	e.lookups = lookup.NewServer(lookup.ServerConfig{
-		Endpoint: e.endpoint, ID: config.ID, Incarnation: config.Incarnation, FindAcceptance: e.findAcceptance,
+		Endpoint: e.endpoint, ID: config.ID, Incarnation: config.Incarnation, FindAcceptance: e.findAcceptance, IsBacklogged: e.sessions.isBacklogged,
 		Prefetch: func(keys []placement.VolumeKey) { e.store.table.prefetch(keys) },
 	})
 	progress, _ := config.Sender.(transport.ProgressReporter)

@@ -167,6 +167,12 @@ func (t *sessionTable) begin(now clock.Instant, from netip.AddrPort, header *wir
 	return s
 }
 
+// isBacklogged implements lookup.ServerConfig.IsBacklogged.
+func (t *sessionTable) isBacklogged(now clock.Instant, server paxoslease.Owner) bool {
+	s := t.open[server]
+	return s != nil && now.Sub(s.backloggedAt) < 2*s.peer.RoundTrip()
+}
+
 // end voids the waiters of s. Its records stay live until they expire (R1), but its groups are not renewed.
 func (t *sessionTable) end(_ clock.Instant, s *session) {
 	delete(t.open, s.owner)

@@ -110,6 +110,9 @@ func (e *Engine) handleRelease(now clock.Instant, request *wire.Entry, ballot pa
 	e.store.saveRelease(now, c)
 	if wasLive && !c.IsLive(now) {
 		e.promiser.endAttempt(c, ballot.Owner)
+		if len(e.waiters.list(c.slot)) == 0 {
+			e.lookups.OnVacated(now, &c.key, ballot)
+		}
 	}
 	if owner := e.sessions.open[ballot.Owner]; owner != nil && e.waiters.withdraw(c.slot, owner, ballot.Counter) {
 		e.standbys.observeChange(now, c, true)

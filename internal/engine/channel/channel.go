@@ -22,6 +22,7 @@ const (
 	PriorityHigh
 	PriorityNormal
 	PriorityLow // and the lower ones yield; see ObserveLeaseBacklog
+	PriorityLower
 	PriorityLowest
 	PriorityDeferred // fills the datagrams of the others, and has its own only once that is full
 

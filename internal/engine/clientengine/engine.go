@@ -61,12 +61,11 @@ type Engine struct {
 	*proposer.Proposer
 	*lookup.Client
 	// Owner is the incarnation, bound to the credential.
-	Owner        [16]byte
-	exits        exitReporter
-	endpoint     *wire.Endpoint
-	mapVersion   uint64
-	primaryKeyID uint32
-	message      wire.Message
+	Owner      [16]byte
+	exits      exitReporter
+	endpoint   *wire.Endpoint
+	mapVersion uint64
+	message    wire.Message
 	// answeredRequestAt is the latest send time that an acceptor has echoed.
 	answeredRequestAt clock.Instant
 	// paths has the members that the client used at the last ProbePaths.
@@ -82,19 +81,24 @@ func New(config Config, now clock.Instant) *Engine {
 	e.endpoint.SetDeniedServers(config.Map.DeniedServers)
 	e.endpoint.OnSizeLimit = config.OnSizeLimit
 	e.Owner = config.Incarnation
-	e.primaryKeyID = config.Keyring.PrimaryID
 	e.exits = exitReporter{endpoint: e.endpoint, location: config.Location, clusterMap: config.Map, onNewerMap: config.OnNewerMap}
 	e.Client = lookup.NewClient(lookup.ClientConfig{
 		Endpoint: e.endpoint, Node: wire.GetNodeID(config.Incarnation), Name: config.Name, Location: config.Location, Map: config.Map,
 		ServiceAddress: config.ServiceAddress,
 		Seed:           config.Seed, FindTerm: e.findTerm, OnNewerMap: config.OnNewerMap, OnSilentCell: config.OnSilentCell,
 	}, now)
+	onResumed := func(now clock.Instant, claim *proposer.Claim) {
+		e.OnTermGranted(now, claim.Volume.Key)
+		if config.OnResumed != nil {
+			config.OnResumed(now, claim)
+		}
+	}
 	e.Proposer = proposer.New(proposer.Config{
 		Endpoint: e.endpoint, Owner: config.Incarnation, KeepAliveTimeout: config.KeepAliveTimeout,
 		OnDeadline: config.OnDeadline, OnTermGranted: e.OnTermGranted, OnTermEnded: e.OnTermEnded,
 		Failover: proposer.FailoverConfig{
 			Timeout: config.FailoverTimeout, OnLiveness: config.OnLiveness, OnValidity: config.OnValidity,
-			OnSuspended: config.OnSuspended, OnResumed: config.OnResumed, OnLivenessChanged: config.OnLivenessChanged,
+			OnSuspended: config.OnSuspended, OnResumed: onResumed, OnLivenessChanged: config.OnLivenessChanged,
 		},
 		Sessions: session.Config{
 			Map: config.Map, Location: config.Location, Seed: config.Seed, OnNewerMap: config.OnNewerMap, OnSilentCell: config.OnSilentCell,
@@ -111,13 +115,7 @@ func (e *Engine) findTerm(key placement.VolumeKey) lookup.Term {
 }
 
 // SetKeyring replaces the keys.
-func (e *Engine) SetKeyring(keys *keyring.Keyring) {
-	e.endpoint.SetKeyring(keys)
-	if keys.PrimaryID != e.primaryKeyID && !keys.IsMember() {
-		e.RenewTickets()
-	}
-	e.primaryKeyID = keys.PrimaryID
-}
+func (e *Engine) SetKeyring(keys *keyring.Keyring) { e.endpoint.SetKeyring(keys) }
 
 // SetMap adopts clusterMap if it is newer than the current one.
 func (e *Engine) SetMap(now clock.Instant, clusterMap *placement.Map) {

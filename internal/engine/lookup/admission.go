@@ -46,7 +46,7 @@ func (a *watchAdmission) advance(now clock.Instant) clock.Instant {
 			v.answeredAt = now
 		}
 		a.admitted = append(a.admitted, v)
-		a.watches.refresh(now, v.ref.Key, now)
+		a.watches.refresh(now, v.ref.Key)
 	}
 	if len(a.queued) == 0 {
 		return clock.Never
@@ -54,10 +54,10 @@ func (a *watchAdmission) advance(now clock.Instant) clock.Instant {
 	return now.Add(timing.RepeatInterval)
 }
 
-func removeFirst(volumes []*watchedVolume) []*watchedVolume {
-	if len(volumes) == 1 {
+func removeFirst[T any](values []T) []T {
+	if len(values) == 1 {
 		return nil
 	}
-	volumes[0] = nil
-	return volumes[1:]
+	clear(values[:1])
+	return values[1:]
 }

@@ -120,6 +120,8 @@ type ServerConfig struct {
 	Incarnation uint64
 	// FindAcceptance returns the live record of key, if there is one.
 	FindAcceptance func(now clock.Instant, key *placement.VolumeKey) (Acceptance, bool)
+	// IsBacklogged reports whether the lease requests of a server wait in its send queue.
+	IsBacklogged func(now clock.Instant, server paxoslease.Owner) bool
 	// Prefetch is called with the keys of a datagram before FindAcceptance is called for each.
 	Prefetch func([]placement.VolumeKey)
 }

@@ -27,25 +27,25 @@ type Client struct {
 	subscriptions *subscriptionSet
 	link          *relayLink
 	registry      *registry
-	notifier      *notifier
-	ticketLane    *channel.Lane
+	confirmer     confirmer
 }
 
 // NewClient returns a Client without calls or watches.
 func NewClient(config ClientConfig, now clock.Instant) *Client {
-	c := &Client{config: config, registry: newRegistry(config.Seed), notifier: newNotifier(config.Endpoint)}
+	c := &Client{config: config, registry: newRegistry(config.Seed)}
 	c.channel = channel.New(channel.Config{
 		Endpoint: config.Endpoint, Layer: wire.LayerLookup, SlotCount: clientSlotCount, MaxYieldTime: timing.DrainDelay,
 		CompleteHeader: func(clock.Instant, *channel.Peer, *wire.Header) {},
 	})
 	c.peers = newPeerTable(c.channel, config.Seed)
 	c.link = newRelayLink(&c.config, c.peers, c.registry)
+	c.confirmer = confirmer{config: &c.config, registry: c.registry, link: c.link}
 	c.resolver = newResolver(&c.config, &c.status, c.peers)
 	c.watches = newWatchTable(&c.config, c.peers, c.resolver)
 	c.subscriptions = &subscriptionSet{counters: &c.status.Counters, watches: c.watches, link: c.link}
 	c.resolver.watches = c.watches
 	c.admission.watches = c.watches
-	c.ticketLane = c.addTicketLane()
+	c.watches.waits = newStandingWaits(now, c.watches)
 	c.watches.subscriptions = c.subscriptions
 	c.link.subscriptions = c.subscriptions
 	c.SetMap(now, config.Map)
@@ -59,6 +59,7 @@ func (c *Client) SetMap(now clock.Instant, clusterMap *placement.Map) {
 	c.peers.setMap(clusterMap)
 	c.link.setMap(now, clusterMap)
 	c.resolver.restartUnlocatedQueries(now)
+	c.watches.waits.moveToNewMembers()
 }
 
 // RequestMapVersion sends acceptor one empty request. Its reply causes OnNewerMap, like any other.
@@ -89,13 +90,12 @@ func (c *Client) Lookup(now clock.Instant, ref placement.VolumeRef, timeout time
 // Watch starts watch. If a limit is exceeded it returns false, and the listener is not called.
 func (c *Client) Watch(now clock.Instant, watch *Watch) bool {
 	v := c.watches.add(now, watch)
-	// A server that drains usually starts to watch what it has released.
-	switch queryAt := c.notifier.findDrainEnd(now); {
+	switch {
 	case v == nil:
-	case v.state == watchNew && queryAt == now:
+	case v.state == watchNew:
 		c.admission.requestAnswer(now, v)
 	default:
-		c.watches.refresh(now, watch.Volume.Key, queryAt)
+		c.watches.refresh(now, watch.Volume.Key)
 	}
 	return v != nil
 }
@@ -110,23 +110,22 @@ func (c *Client) Refresh(now clock.Instant, watch *Watch) {
 	}
 }
 
-// OnTermGranted must be called once FindTerm returns a new term for key.
+// OnTermGranted must be called once FindTerm returns a new term for key, and when a suspended term resumes.
 func (c *Client) OnTermGranted(now clock.Instant, key placement.VolumeKey) {
 	if c.link.slot.Acceptor == 0 {
 		c.link.join(now) // The first watchers then find a slot.
 	}
-	c.watches.refresh(now, key, now)
+	c.watches.refresh(now, key)
 	c.resolver.finishLocally(now, key)
+	c.confirmer.hasNewTerms = true
 }
 
 // OnTermEnded must be called when the term for key ends, before another is granted.
 func (c *Client) OnTermEnded(now clock.Instant, key placement.VolumeKey) {
-	registered := c.registry.terms.Find(key)
-	if registered != nil {
+	if registered := c.registry.terms.Find(key); registered != nil {
 		c.registry.invalidate(registered)
 	}
-	c.notifier.add(now, registered)
-	c.watches.refresh(now, key, c.notifier.findDrainEnd(now))
+	c.watches.refresh(now, key)
 }
 
 // Stop answers every pending call with "unknown". It sends nothing, and the Client must not be used again.
@@ -143,7 +142,8 @@ func (c *Client) GetStatus() Status {
 func (c *Client) Advance(now clock.Instant, hasLeaseBacklog bool) clock.Instant {
 	c.channel.ObserveLeaseBacklog(now, hasLeaseBacklog)
 	c.peers.sweep(now)
-	next := min(c.subscriptions.advance(now), c.link.advance(now), c.notifier.advance(now, hasLeaseBacklog))
+	c.confirmer.reviewDenied(now)
+	next := min(c.subscriptions.advance(now), c.link.advance(now), c.watches.waits.advance(now))
 	next = min(next, c.admission.advance(now))
 	c.watches.timers.RunDue(now, c.watches.handleTimer)
 	c.resolver.timers.RunDue(now, c.resolver.handleTimer)

@@ -23,8 +23,14 @@ func (c *Client) Receive(now clock.Instant, datagram transport.Datagram, message
 // receivePush acknowledges in a request, because a read-only client may send no reply.
 func (c *Client) receivePush(now clock.Instant, datagram transport.Datagram, message *wire.Message) {
 	for message.Next() {
-		if message.Entry.Kind == wire.KindAccepted {
+		switch message.Entry.Kind {
+		case wire.KindAccepted:
+			c.watches.handleAccepted(now, &message.Entry)
 			c.resolver.handleAccepted(now, &message.Entry)
+		case wire.KindEnded:
+			c.watches.handleEnded(now, &message.Entry)
+		default:
+			c.config.Endpoint.Counters.DroppedForbidden++
 		}
 	}
 	c.config.Endpoint.BeginRequest(datagram.From, wire.Header{
@@ -38,44 +44,17 @@ func (c *Client) receiveRequest(now clock.Instant, datagram transport.Datagram, 
 	for entry := &message.Entry; message.Next(); {
 		switch {
 		case entry.Kind == wire.KindConfirm:
-			c.answerConfirm(now, registration{watcher{getClientID(&message.Header), datagram.From}, message.SentAt}, entry, reply)
+			c.status.Counters.Confirmations++
+			c.confirmer.answer(now, datagram.From, message, reply)
 		case entry.Kind == wire.KindAskHeartbeat && message.FromAcceptor:
 			c.link.answerHeartbeatRequest(now, entry, reply)
-		case entry.Kind == wire.KindEnded && !c.config.Endpoint.IsFromReader(&message.Header):
-			c.handleEnded(now, serverKey{wire.GetNodeID(message.Sender), message.ServerID}, entry)
+		case entry.Kind == wire.KindEnded:
+			// A holder of the second release sends it. The cell pushes the same.
 		default:
 			c.config.Endpoint.Counters.DroppedForbidden++
 		}
 	}
 	reply.Finish()
-}
-
-// handleEnded asks again about all terms of a holder that has ended more than its notification lists.
-func (c *Client) handleEnded(now clock.Instant, sender serverKey, notification *wire.Entry) {
-	if isNew := c.watches.handleEnded(now, sender, notification); isNew && notification.Flags.Has(wire.FlagAllTerms) {
-		for _, v := range c.watches.listVolumesOf(sender) {
-			c.admission.requestAnswer(now, v)
-		}
-	}
-}
-
-// answerConfirm tells sender whether this process holds the lease at this instant (R9).
-func (c *Client) answerConfirm(now clock.Instant, sender registration, request *wire.Entry, reply *wire.Batch) {
-	c.status.Counters.Confirmations++
-	answer := wire.Entry{Kind: wire.KindNotHeld, Handle: request.Handle, Counter: request.Counter}
-	if term := c.config.FindTerm(request.Key); term != nil && term.IsValid(now) {
-		answer.Kind = wire.KindHeld
-		answer.Value = term.Token()
-		answer.Duration = term.Deadline().Sub(now)
-		if request.Flags.Has(wire.FlagWatch) {
-			c.registry.register(request.Key, term, sender)
-			c.link.join(now)
-			answer.Flags = wire.FlagWatch.If(c.link.slot.Acceptor != 0)
-			answer.Relay = c.link.slot
-		}
-		answer.Flags |= wire.FlagStopping.If(term.ExpectsSuccessor())
-	}
-	reply.Append(&answer)
 }
 
 func (c *Client) receiveAcceptorReply(now clock.Instant, message *wire.Message) {

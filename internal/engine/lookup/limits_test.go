@@ -6,38 +6,57 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-func TestNotifierKeepsBoundedNumberOfWatchersAndTerms(t *testing.T) {
-	n := newNotifier(nil)
-	var common watcher
-	for index := range uint64(10 * maxNotifiedNodes) {
-		n.add(1, &registeredTerm{watchers: []registration{{watcher: common}, {watcher: watcher{clientID: clientID{readerID: 1 + index}}}}})
+func newTestWaitTable() *waitTable {
+	config := &ServerConfig{
+		FindAcceptance: func(clock.Instant, *placement.VolumeKey) (Acceptance, bool) { return Acceptance{}, false },
+		IsBacklogged:   func(clock.Instant, paxoslease.Owner) bool { return false },
 	}
-	if len(n.queue) != maxNotifiedNodes || len(n.ended) != maxNotifiedNodes || len(n.ended[common]) != maxNotificationsPerNode {
-		t.Errorf("the notifier has %d queued watchers, %d with terms, and %d terms for one; expected %d, the same, and %d",
-			len(n.queue), len(n.ended), len(n.ended[common]), maxNotifiedNodes, maxNotificationsPerNode)
-	}
+	return newWaitTable(channel.New(channel.Config{Layer: wire.LayerLookup, SlotCount: serverSlotCount}), config)
+}
+
+func findOrAddNumberedClient(table *waitTable, number uint64) *waitingClient {
+	var header wire.Header
+	binary.LittleEndian.PutUint64(header.Sender[:], number)
+	return table.findOrAddClient(netip.AddrPort{}, &header)
 }
 
 // A read-only credential can invent any number of nodes.
 func TestWaitTableBoundsClientsAndWorkPerStep(t *testing.T) {
-	table := newWaitTable(channel.New(channel.Config{Layer: wire.LayerLookup, SlotCount: serverSlotCount}), &ServerConfig{})
-	for index := range uint64(maxWaitingClients + 1) {
+	table := newTestWaitTable()
+	for index := range uint64(maxWaitingClients) {
 		var key placement.VolumeKey
-		var header wire.Header
 		binary.LittleEndian.PutUint64(key[:], index)
-		binary.LittleEndian.PutUint64(header.Sender[:], index)
-		if isAdded := table.add(1, &key, netip.AddrPort{}, &header); isAdded != (index < maxWaitingClients) {
-			t.Fatalf("add returned %t for client %d; the limit is %d", isAdded, index, maxWaitingClients)
-		}
-		table.observeAcceptance(&key)
+		table.add(findOrAddNumberedClient(table, index), &key, 2)
+		table.observeChange(1, &key, 0)
 	}
-	table.due = table.accepted
-	table.queueDuePushes()
-	if count := maxWaitingClients - len(table.due); count != maxPushesPerStep {
+	if findOrAddNumberedClient(table, maxWaitingClients) != nil {
+		t.Errorf("the table took a client beyond the limit of %d", maxWaitingClients)
+	}
+	table.queuePushes(1)
+	if count := maxWaitingClients - len(table.changed); count != maxPushesPerStep {
 		t.Errorf("one step queued %d pushes, expected %d", count, maxPushesPerStep)
+	}
+	for range maxWaitingClients / minSweptCount {
+		table.sweep(2)
+	}
+	if table.waitCount != 0 || len(table.clients) != 0 || table.volumes.Len() != 0 {
+		t.Errorf("%d waits, %d clients and %d volumes remain after their expiry, expected none", table.waitCount, len(table.clients), table.volumes.Len())
+	}
+}
+
+func TestFullVolumeReplacesWaitThatExpiresFirst(t *testing.T) {
+	table := newTestWaitTable()
+	var v *awaitedVolume
+	for index := range uint64(2 * maxWaitsPerVolume) {
+		v = table.add(findOrAddNumberedClient(table, index), &placement.VolumeKey{}, clock.Instant(index))
+	}
+	if len(v.waits) != maxWaitsPerVolume || len(table.clients) != maxWaitsPerVolume || v.waits[0].expiresAt != maxWaitsPerVolume {
+		t.Errorf("%d waits of %d clients, of which the first expires at %d; expected %d each", len(v.waits), len(table.clients), v.waits[0].expiresAt, maxWaitsPerVolume)
 	}
 }

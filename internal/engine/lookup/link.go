@@ -13,12 +13,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
-const (
-	// relayCandidateCount bounds the relays of one pod. Like a cell, they survive the loss of two racks.
-	relayCandidateCount = 3
-	// pollTimeoutCount is the number of timing.RoundTimeout after which a silent relay is replaced by the next.
-	pollTimeoutCount = 3
-)
+// pollTimeoutCount is the number of timing.RoundTimeout after which a silent relay is replaced by the next.
+const pollTimeoutCount = 3
 
 // relayLink is a client's connection to its relay, which serves the reports of all relays (R11). A holder of
 // watched terms gets them in answer to its heartbeats. Any other client polls once per round.
@@ -59,26 +55,9 @@ func newRelayLink(config *ClientConfig, peers *peerTable, registry *registry) *r
 	return l
 }
 
-// listRelayCandidates returns the first acceptors near location, in different racks if possible.
-func listRelayCandidates(clusterMap *placement.Map, location string) []placement.MemberID {
-	var firstInRack, others []placement.MemberID
-	racks := map[string]bool{}
-	for _, id := range clusterMap.ListNearbyAcceptors(location) {
-		described, _ := clusterMap.FindAcceptor(id)
-		if racks[described.Location] {
-			others = append(others, id)
-		} else {
-			firstInRack = append(firstInRack, id)
-		}
-		racks[described.Location] = true
-	}
-	candidates := slices.Concat(firstInRack, others)
-	return candidates[:min(relayCandidateCount, len(candidates))]
-}
-
 func (l *relayLink) setMap(now clock.Instant, clusterMap *placement.Map) {
 	previous := l.getRelay()
-	l.candidates = listRelayCandidates(clusterMap, l.config.Location)
+	l.candidates = relay.ListCandidates(clusterMap, l.config.Location)
 	l.selectRelay(previous)
 	if l.getRelay() != previous && l.dueAt != clock.Never {
 		l.poll(now)

@@ -120,18 +120,36 @@ func (t *peerTable) getCell(id placement.CellID) *cell {
 		c.quorum.Members = t.addMembers(c, t.clusterMap.ListPreferredMembers(id))
 		majority := len(c.members)/2 + 1
 		c.preferred = 1<<majority - 1
-		c.firstMember = t.selectFirstMember(c.members[:majority])
+		c.firstMember = slices.Index(c.members, slices.MinFunc(c.members[:majority], t.compareMembers))
 		c.quorum.NextMembers = t.addMembers(c, t.clusterMap.Cells[id].NextMembers)
 		t.cells[id] = c
 	}
 	return c
 }
 
-// selectFirstMember uses one order of the acceptors for all cells, so that a client asks few of them.
-func (t *peerTable) selectFirstMember(members []*channel.Peer) int {
+// selectWaitMembers returns two preferred members of a cell, in different racks if possible. A new holder
+// proposes to both (R12), and one of them survives the failure of any rack.
+func (t *peerTable) selectWaitMembers(id placement.CellID) []*channel.Peer {
+	c := t.getCell(id)
+	others := slices.Clone(c.members[:bits.OnesCount16(uint16(c.preferred))])
+	slices.SortFunc(others, t.compareMembers)
+	first, others := others[0], others[1:]
+	if len(others) == 0 {
+		return []*channel.Peer{first}
+	}
+	second := slices.IndexFunc(others, func(other *channel.Peer) bool { return t.getLocation(other) != t.getLocation(first) })
+	return []*channel.Peer{first, others[max(0, second)]}
+}
+
+func (t *peerTable) getLocation(acceptor *channel.Peer) string {
+	described, _ := t.clusterMap.FindAcceptor(placement.MemberID(acceptor.Node))
+	return described.Location
+}
+
+// compareMembers is one order of the acceptors for all cells, so that a client asks few of them.
+func (t *peerTable) compareMembers(a, b *channel.Peer) int {
 	computeRank := func(peer *channel.Peer) uint64 { return (uint64(peer.Node) ^ t.seed) * 0x9e3779b97f4a7c15 }
-	first := slices.MinFunc(members, func(a, b *channel.Peer) int { return cmp.Compare(computeRank(a), computeRank(b)) })
-	return slices.Index(members, first)
+	return cmp.Compare(computeRank(a), computeRank(b))
 }
 
 func (t *peerTable) addMembers(c *cell, ids []placement.MemberID) (added paxoslease.MemberSet) {

@@ -72,6 +72,8 @@ type candidate struct {
 	state     candidateState
 	// isNamed tells that a member has named it in this pass.
 	isNamed bool
+	// isPushed tells that a member has pushed its acceptance, so it has only just been alive.
+	isPushed bool
 }
 
 type candidateState uint8
@@ -80,7 +82,6 @@ const (
 	candidateOpen   candidateState = iota // it is being asked
 	candidateSilent                       // it has timed out in an earlier pass
 	candidateDenied                       // it did not hold the lease, but its ballot may still win
-	candidateEnded                        // the term of its ballot is over
 )
 
 func (q *query) isUsed() bool { return len(q.calls) > 0 || q.watched != nil }
@@ -94,13 +95,21 @@ func (q *query) findCandidate(node wire.NodeID) *candidate {
 	return nil
 }
 
+// findOrAddCandidate adds server as one that has denied, in place of the oldest candidate if there is no room.
+func (q *query) findOrAddCandidate(server *remoteServer) *candidate {
+	if c := q.findCandidate(server.contact.Node); c != nil {
+		return c
+	}
+	q.candidates = slices.Delete(q.candidates, 0, max(0, len(q.candidates)-maxCandidates))
+	q.candidates = append(q.candidates, candidate{server: server, state: candidateDenied})
+	return &q.candidates[len(q.candidates)-1]
+}
+
 // acceptsAnswerFrom keeps a server credential from confirming a volume about which it was not asked.
 func (q *query) acceptsAnswerFrom(server *remoteServer) bool {
 	serverID := server.contact.ServerID
 	return serverID == 0 || slices.ContainsFunc(q.candidates, func(c candidate) bool { return c.server.contact.ServerID == serverID })
 }
-
-func (c *candidate) canBeHolder() bool { return c.state == candidateOpen || c.state == candidateSilent }
 
 func (q *query) hasOpenCandidate() bool {
 	return slices.ContainsFunc(q.candidates, func(c candidate) bool { return c.state == candidateOpen })
@@ -108,7 +117,7 @@ func (q *query) hasOpenCandidate() bool {
 
 // hasNamedCandidate reports whether a member has named a candidate that has not denied.
 func (q *query) hasNamedCandidate() bool {
-	return slices.ContainsFunc(q.candidates, func(c candidate) bool { return c.canBeHolder() && c.isNamed })
+	return slices.ContainsFunc(q.candidates, func(c candidate) bool { return c.state != candidateDenied && c.isNamed })
 }
 
 // needsRetransmissions is false for the rest of a pass once its watches have timed out.
@@ -129,10 +138,5 @@ func (q *query) isTooLate(now clock.Instant, roundTrip time.Duration) bool {
 	return true
 }
 
-// getWaitFlags asks for a push only if a change of holder is likely and will still be of use.
-func (q *query) getWaitFlags() wire.Flags {
-	if q.watched == nil {
-		return wire.FlagWait.If(q.hasOpenCandidate())
-	}
-	return wire.FlagWaitIfVacant | wire.FlagWait.If(len(q.candidates) > 0)
-}
+// shouldWait is true for a call only once a candidate is silent.
+func (q *query) shouldWait() bool { return q.watched != nil || q.hasOpenCandidate() }

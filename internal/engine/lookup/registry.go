@@ -1,17 +1,11 @@
 package lookup
 
 import (
-	"net/netip"
-	"slices"
-
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/support/slab"
 )
-
-// maxNotifiedWatchers bounds the watchers of one term that are notified of its end. Reports tell the others.
-const maxNotifiedWatchers = 16
 
 // registry holds this process's terms that other nodes watch (R11). A heartbeat means: each of them that has not
 // been invalidated is held now, with at least the time left that the relay has asked for.
@@ -26,19 +20,6 @@ type registeredTerm struct {
 	key      placement.VolumeKey
 	audience wire.Audience
 	term     Term
-	token    uint64
-	watchers []registration
-}
-
-type registration struct {
-	watcher
-	// sentAt is the send time of the watcher's latest question. An earlier one may be a replay.
-	sentAt clock.Instant
-}
-
-type watcher struct {
-	clientID
-	address netip.AddrPort
 }
 
 func newRegistry(seed uint64) *registry {
@@ -50,22 +31,13 @@ func (r *registry) isNeeded(loggedGeneration uint64) bool {
 	return r.terms.Len() > 0 || loggedGeneration != r.generation
 }
 
-func (r *registry) register(key placement.VolumeKey, term Term, added registration) {
+func (r *registry) register(key placement.VolumeKey, term Term, watcher wire.NodeID) {
 	registered := r.terms.Find(key)
 	if registered == nil {
-		registered = &registeredTerm{key: key, term: term, token: term.Token()}
+		registered = &registeredTerm{key: key, term: term}
 		r.terms.Add(registered)
 	}
-	registered.audience |= wire.ComputeAudience(added.node)
-	switch index := slices.IndexFunc(registered.watchers, func(w registration) bool { return w.clientID == added.clientID }); {
-	case index >= 0 && added.sentAt <= registered.watchers[index].sentAt:
-		return
-	case index >= 0:
-		registered.watchers = slices.Delete(registered.watchers, index, index+1)
-	case len(registered.watchers) == maxNotifiedWatchers:
-		registered.watchers = slices.Delete(registered.watchers, 0, 1)
-	}
-	registered.watchers = append(registered.watchers, added)
+	registered.audience |= wire.ComputeAudience(watcher)
 }
 
 func (r *registry) invalidate(registered *registeredTerm) {

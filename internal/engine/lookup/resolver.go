@@ -29,8 +29,9 @@ type resolver struct {
 	peers   *peerTable
 	watches *watchTable
 	// In order of priority. Under overload, finishing a call must go before starting another. Watches ask a
-	// new candidate last, so that they have located many of its volumes by then.
-	callLane, callLocateLane, watchLocateLane, knownHolderLane, newHolderLane *channel.Lane
+	// pushed candidate first, because the others may be a failed rack, and a located one last, so that they have
+	// located many of its volumes by then.
+	callLane, callLocateLane, pushedHolderLane, watchLocateLane, knownHolderLane, newHolderLane *channel.Lane
 
 	queries     slab.Keyed[placement.VolumeKey, query]
 	idleQueries []*query
@@ -50,8 +51,10 @@ func newResolver(config *ClientConfig, status *Status, peers *peerTable) *resolv
 	r.callLane = peers.channel.AddLane(channel.PriorityHigh, transport.ClassLookup, r.encodeConfirm)
 	r.callLane.IsExpiring = r.isHedged
 	r.callLocateLane = peers.channel.AddLane(channel.PriorityNormal, transport.ClassLookup, r.encodeLocate)
-	r.watchLocateLane = peers.channel.AddLane(channel.PriorityLow, transport.ClassLookup, r.encodeLocate)
-	r.knownHolderLane = peers.channel.AddLane(channel.PriorityLow, transport.ClassLookup, r.encodeConfirm)
+	r.pushedHolderLane = peers.channel.AddLane(channel.PriorityLow, transport.ClassLookup, r.encodeConfirm)
+	r.pushedHolderLane.IsExpiring = isAlwaysExpiring
+	r.watchLocateLane = peers.channel.AddLane(channel.PriorityLower, transport.ClassLookup, r.encodeLocate)
+	r.knownHolderLane = peers.channel.AddLane(channel.PriorityLower, transport.ClassLookup, r.encodeConfirm)
 	r.newHolderLane = peers.channel.AddLane(channel.PriorityLowest, transport.ClassLookup, r.encodeConfirm)
 	return r
 }
@@ -123,13 +126,15 @@ func (r *resolver) addHint(q *query) {
 	}
 }
 
-// addWatched starts a new pass for the watches of v, with its last holder in holderState.
-func (r *resolver) addWatched(now clock.Instant, v *watchedVolume, holderState candidateState) {
+// addWatched starts a new pass for the watches of v, which asks first if that has a server.
+func (r *resolver) addWatched(now clock.Instant, v *watchedVolume, first candidate) {
 	q := r.getQuery(v.ref)
 	q.watched = v
 	q.isVacant = false
-	if v.holder != nil && q.findCandidate(v.holder.contact.Node) == nil {
-		q.candidates = append(q.candidates, candidate{server: v.holder, counter: v.token, state: holderState})
+	if first.server != nil {
+		c := q.findOrAddCandidate(first.server)
+		c.counter = max(c.counter, first.counter)
+		c.isPushed = first.isPushed
 	}
 	r.beginPass(now, q, 0, false)
 }

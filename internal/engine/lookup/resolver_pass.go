@@ -22,12 +22,10 @@ func (r *resolver) beginPass(now clock.Instant, q *query, index int, skipsSilent
 	for index := range q.candidates {
 		c := &q.candidates[index]
 		c.isNamed = false
-		switch {
-		case c.state == candidateEnded:
-		case skipsSilent && r.peers.connect(c.server).peer.HasTimedOut():
+		if skipsSilent && r.peers.connect(c.server).peer.HasTimedOut() {
 			c.state = candidateSilent
 			c.expiresAt = cmp.Or(c.expiresAt, now.Add(r.config.Map.Timing.LeaseDuration-2*duration))
-		default:
+		} else {
 			c.state = candidateOpen
 			c.nonce = q.nonce
 			r.askCandidate(q, c.server)
@@ -177,9 +175,12 @@ func (r *resolver) openCandidate(q *query, c *candidate) {
 
 func (r *resolver) askCandidate(q *query, server *remoteServer) {
 	lane := r.newHolderLane
-	if len(q.calls) > 0 {
+	switch c := q.findCandidate(server.contact.Node); {
+	case len(q.calls) > 0:
 		lane = r.callLane
-	} else if server == q.watched.holder {
+	case c != nil && c.isPushed:
+		lane = r.pushedHolderLane
+	case server == q.watched.holder:
 		lane = r.knownHolderLane
 	}
 	lane.Mark(r.peers.connect(server).peer, q.handle)
@@ -206,7 +207,7 @@ func (r *resolver) encodeLocate(_ clock.Instant, peer *channel.Peer, handle uint
 		return
 	}
 	if member := slices.Index(q.cell.members, peer); member >= 0 && (q.asked &^ q.answered).Has(member) {
-		batch.Append(&wire.Entry{Kind: wire.KindLocate, Flags: q.getWaitFlags(), Key: q.ref.Key, Handle: handle, Counter: r.nonce})
+		batch.Append(&wire.Entry{Kind: wire.KindLocate, Flags: wire.FlagWait.If(q.shouldWait()), Key: q.ref.Key, Handle: handle, Counter: r.nonce})
 	}
 }
 
@@ -227,7 +228,6 @@ func (r *resolver) encodeConfirm(now clock.Instant, peer *channel.Peer, handle u
 func (r *resolver) handleLocateReply(now clock.Instant, acceptor *channel.Peer, reply *wire.Entry) {
 	q := r.findQuery(reply)
 	if q == nil {
-		r.config.Endpoint.StoreTicket(reply.Data) // See Client.RenewTickets.
 		return
 	}
 	if reply.Kind == wire.KindLocated {
@@ -261,26 +261,29 @@ func (r *resolver) handleAccepted(now clock.Instant, push *wire.Entry) {
 	}
 }
 
-// addCandidate asks the owner of an acceptance, unless it has been asked about that ballot or is this process.
-func (r *resolver) addCandidate(now clock.Instant, q *query, acceptance *wire.Entry) {
+// getOwner returns the server of a KindLocated or a KindAccepted, or nil if that is this process.
+func (r *resolver) getOwner(acceptance *wire.Entry) *remoteServer {
 	node := wire.GetNodeID(acceptance.Ballot.Owner)
 	if node == r.config.Node {
-		return
+		return nil
 	}
 	var nonce uint64
 	if acceptance.Kind == wire.KindLocated {
 		nonce = acceptance.Counter
 	}
-	server := r.peers.getServer(wire.Contact{Node: node, Address: acceptance.Address, ServerID: r.config.Endpoint.StoreTicket(acceptance.Data)}, nonce)
+	return r.peers.getServer(wire.Contact{Node: node, Address: acceptance.Address, ServerID: r.config.Endpoint.StoreTicket(acceptance.Data)}, nonce)
+}
+
+// addCandidate asks the owner of an acceptance, unless it has been asked about that ballot or is this process.
+func (r *resolver) addCandidate(now clock.Instant, q *query, acceptance *wire.Entry) {
+	server := r.getOwner(acceptance)
+	if server == nil {
+		return
+	}
 	if len(q.calls) > 0 {
 		r.hints.store(q.ref.Key, server)
 	}
-	c := q.findCandidate(node)
-	if c == nil {
-		q.candidates = slices.Delete(q.candidates, 0, max(0, len(q.candidates)-maxCandidates))
-		q.candidates = append(q.candidates, candidate{server: server, state: candidateDenied})
-		c = &q.candidates[len(q.candidates)-1]
-	}
+	c := q.findOrAddCandidate(server)
 	expiresAt := now.Add(acceptance.Duration)
 	hasRenewed := c.state == candidateSilent && expiresAt.Sub(c.expiresAt) > r.peers.getRenewInterval()/4
 	c.expiresAt = max(c.expiresAt, expiresAt)

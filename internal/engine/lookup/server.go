@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/lookup/relay"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
@@ -76,10 +77,20 @@ func (s *Server) Receive(now clock.Instant, datagram transport.Datagram, message
 }
 
 func (s *Server) answerLocate(now clock.Instant, from netip.AddrPort, message *wire.Message, reply *wire.Batch) {
-	s.locateCount++
 	request := &message.Entry
-	answer := wire.Entry{Kind: wire.KindNoRecord, Flags: wire.FlagStarting.If(!s.hasAccepted), Handle: request.Handle, Counter: request.Counter}
 	acceptance, isLive := s.config.FindAcceptance(now, &request.Key)
+	var client *waitingClient
+	if request.Flags.Has(wire.FlagWait | wire.FlagWaitIfVacant | wire.FlagStanding) {
+		client = s.waits.findOrAddClient(from, &message.Header)
+	}
+	if request.Flags.Has(wire.FlagStanding) {
+		if client != nil {
+			s.waits.addStanding(now, client, &request.Key, acceptance.Ballot.Counter > request.Counter)
+		}
+		return
+	}
+	s.locateCount++
+	answer := wire.Entry{Kind: wire.KindNoRecord, Flags: wire.FlagStarting.If(!s.hasAccepted), Handle: request.Handle, Counter: request.Counter}
 	if isLive {
 		answer.Kind = wire.KindLocated
 		answer.Ballot = acceptance.Ballot
@@ -87,18 +98,22 @@ func (s *Server) answerLocate(now clock.Instant, from netip.AddrPort, message *w
 		answer.Duration = acceptance.TimeLeft
 		answer.Data = reply.IssueTicket(acceptance.ServerID)
 	}
-	isVacant := !isLive || acceptance.Ballot.Owner == message.Sender
-	if request.Flags.Has(wire.FlagWait | wire.FlagWaitIfVacant.If(isVacant)) {
-		isAdded := s.waits.add(now.Add(acceptance.TimeLeft), &request.Key, from, &message.Header)
-		answer.Flags |= wire.FlagWait.If(isAdded)
+	if client != nil {
+		s.waits.add(client, &request.Key, now.Add(acceptance.TimeLeft+s.waits.lifetime))
+		answer.Flags |= wire.FlagWait
 	}
 	reply.Append(&answer)
 }
 
 // OnAccepted must be called for every new ballot that the acceptor accepts.
-func (s *Server) OnAccepted(_ clock.Instant, key *placement.VolumeKey) {
+func (s *Server) OnAccepted(now clock.Instant, key *placement.VolumeKey) {
 	s.hasAccepted = true
-	s.waits.observeAcceptance(key)
+	s.waits.observeChange(now, key, 0)
+}
+
+// OnVacated must be called when the release of ballot frees a record for which no candidate waits.
+func (s *Server) OnVacated(now clock.Instant, key *placement.VolumeKey, ballot paxoslease.Ballot) {
+	s.waits.observeChange(now, key, ballot.Counter)
 }
 
 // Advance runs the due timers, sends, and returns when it must be called again.

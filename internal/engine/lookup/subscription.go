@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/lookup/relay"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
@@ -143,6 +144,9 @@ func (set *subscriptionSet) handlePage(now clock.Instant, page *wire.Entry) {
 		slots.Add(invalidation.Slot)
 		invalidated[wire.Invalidation{Slot: invalidation.Slot, Hash: invalidation.Hash}] = true
 	}
+	if slots.Has(wire.StartSlot) {
+		set.restoreWaits(s, invalidated)
+	}
 	for index := len(s.terms) - 1; index >= 0; index-- {
 		term := &s.terms[index]
 		switch slot := uint32(term.slot); {
@@ -155,6 +159,16 @@ func (set *subscriptionSet) handlePage(now clock.Instant, page *wire.Entry) {
 		case invalidated[wire.Invalidation{Slot: slot, Hash: wire.AllKeys}]:
 			set.watches.handleInvalidated(now, term.volume, true)
 		}
+	}
+}
+
+// restoreWaits registers the terms of s again at the members whose start is in invalidated.
+func (set *subscriptionSet) restoreWaits(s *subscription, invalidated map[wire.Invalidation]bool) {
+	hasStarted := func(member *channel.Peer) bool {
+		return invalidated[wire.Invalidation{Slot: wire.StartSlot, Hash: wire.NewStartInvalidation(member.Node).Hash}]
+	}
+	for index := range s.terms {
+		set.watches.waits.register(s.terms[index].volume, hasStarted)
 	}
 }
 
@@ -247,7 +261,7 @@ func (set *subscriptionSet) queryOverdueTerms(now clock.Instant, s *subscription
 		}
 	}
 	for _, v := range sortByKey(overdue) {
-		set.watches.beginQuery(now, v, candidateOpen)
+		set.watches.beginQuery(now, v)
 	}
 	if len(overdue) > 0 {
 		s.isOverdue = true

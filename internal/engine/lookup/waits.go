@@ -1,11 +1,13 @@
 package lookup
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
@@ -14,18 +16,22 @@ import (
 	"github.com/jinhae-cloud/volease/internal/support/slab"
 )
 
-// These bound a waitTable. A client that finds no room learns of the next holder from its next pass.
+// These bound a waitTable. A client that finds no room learns of the next holder from its relay, or its next pass.
 const (
-	maxWaits          = 1 << 20
+	maxWaits          = 1 << 23
 	maxWaitsPerVolume = 1024
 	maxWaitingClients = 1 << 17
 )
 
-// maxPushesPerStep bounds the time for which queueing pushes keeps the event loop from the leases.
-const maxPushesPerStep = 4096
-
-// maxPromptPushes is the number of acceptances per timing.PushInterval above which they are a burst.
-const maxPromptPushes = 2
+const (
+	// maxPushesPerStep bounds the time for which queueing pushes keeps the event loop from the leases.
+	maxPushesPerStep = 4096
+	// A sweep visits minSweptCount volumes, and one in sweptShareDivisor of all.
+	minSweptCount     = 2048
+	sweptShareDivisor = 256
+	// standingWaitLifetime allows for one renewal that does not arrive.
+	standingWaitLifetime = 2*timing.WaitRenewInterval + time.Minute
+)
 
 // clientID names a client. The holder of a credential cannot act for a node with another.
 type clientID struct {
@@ -37,45 +43,55 @@ func getClientID(header *wire.Header) clientID {
 	return clientID{wire.GetNodeID(header.Sender), header.ReaderID, header.ServerID}
 }
 
-// waitTable pushes new acceptances to the clients that wait for them at this acceptor (N5).
+// waitTable pushes the changes of a record to the clients that wait for them at this acceptor (N5).
 type waitTable struct {
-	config    *ServerConfig
-	channel   *channel.Channel
-	lane      *channel.Lane
+	config  *ServerConfig
+	channel *channel.Channel
+	lane    *channel.Lane
+	// lifetime is how long a push is retransmitted, and how long a query's wait outlasts the record.
 	lifetime  time.Duration
 	volumes   slab.Keyed[placement.VolumeKey, awaitedVolume]
 	clients   map[clientID]*waitingClient
 	waitCount int
-	// accepted holds the volumes whose acceptances have not been pushed. There were postponedCount at the last review.
-	accepted                          []*awaitedVolume
-	postponedCount                    int
-	reviewAt, postponedSince, sweepAt clock.Instant
-	// due holds the volumes whose pushes are no longer postponed, and have not been queued.
-	due []*awaitedVolume
+	// changed holds the volumes whose pushes are queued at pushAt, and postponed those that wait for the following time.
+	changed, postponed []*awaitedVolume
+	pushAt, sweepAt    clock.Instant
+	sweptHandle        int
 }
 
 type awaitedVolume struct {
 	key    placement.VolumeKey
 	handle uint32
 	waits  []wait
+	// changedAt is the time of the latest reason for a push.
+	changedAt clock.Instant
+	// releasedCounter is that of the ballot whose release has left the volume without a candidate, or 0.
+	releasedCounter uint64
 }
 
 type wait struct {
 	client    *waitingClient
 	expiresAt clock.Instant
+	// isDue is set from a change until its push is queued.
+	isDue bool
 }
 
 type waitingClient struct {
 	peer      *channel.Peer
+	owner     paxoslease.Owner
 	waitCount int
 }
 
 func newWaitTable(sender *channel.Channel, config *ServerConfig) *waitTable {
 	t := &waitTable{config: config, channel: sender, clients: map[clientID]*waitingClient{}}
 	t.resetVolumes()
-	t.lane = sender.AddLane(channel.PriorityLow, transport.ClassLookup, t.encodeAcceptance)
+	t.lane = sender.AddLane(channel.PriorityLow, transport.ClassLookup, t.encodePush)
+	t.lane.IsExpiring = isAlwaysExpiring
 	return t
 }
+
+// isAlwaysExpiring implements channel.Lane.IsExpiring for the steps of a push, whose delay adds to a freeze.
+func isAlwaysExpiring(uint32) bool { return true }
 
 func (t *waitTable) resetVolumes() {
 	t.volumes = slab.NewKeyed(t.config.Incarnation, func(v *awaitedVolume) placement.VolumeKey { return v.key })
@@ -85,41 +101,66 @@ func (v *awaitedVolume) findWait(peer *channel.Peer) int {
 	return slices.IndexFunc(v.waits, func(w wait) bool { return w.client.peer == peer })
 }
 
-// add starts or prolongs the wait of the sender of header, and reports whether there was room. The wait
-// lasts for lifetime after the current record's expiry at vacantAt.
-func (t *waitTable) add(vacantAt clock.Instant, key *placement.VolumeKey, from netip.AddrPort, header *wire.Header) bool {
-	v := t.volumes.Find(*key)
+// findOrAddClient returns the sender of header, or nil if there is no room for another of its waits.
+func (t *waitTable) findOrAddClient(from netip.AddrPort, header *wire.Header) *waitingClient {
 	id := getClientID(header)
 	client := t.clients[id]
-	if t.waitCount == maxWaits || (client == nil && len(t.clients) == maxWaitingClients) || (v != nil && len(v.waits) == maxWaitsPerVolume) {
-		return false
+	if t.waitCount == maxWaits || (client == nil && len(t.clients) == maxWaitingClients) {
+		return nil
 	}
+	if client == nil {
+		client = &waitingClient{peer: t.channel.NewPeer(wire.Contact{Node: id.node, Address: from, ServerID: id.serverID}), owner: header.Sender}
+		client.peer.ReaderID = id.readerID
+		t.clients[id] = client
+	}
+	if client.peer.ObserveSource(from, header.SentAt) {
+		t.channel.ObserveAlive(client.peer)
+	}
+	return client
+}
+
+// add makes client wait for key until at least expiresAt. In a full volume, it replaces the wait that expires first.
+func (t *waitTable) add(client *waitingClient, key *placement.VolumeKey, expiresAt clock.Instant) *awaitedVolume {
+	v := t.volumes.Find(*key)
 	if v == nil {
 		v = &awaitedVolume{key: *key}
 		v.handle = t.volumes.Add(v)
 	}
-	if client == nil {
-		client = &waitingClient{peer: t.channel.NewPeer(wire.Contact{Node: id.node, Address: from, ServerID: id.serverID})}
-		client.peer.ReaderID = id.readerID
-		t.clients[id] = client
-	}
-	client.peer.ObserveSource(from, header.SentAt)
 	if index := v.findWait(client.peer); index >= 0 {
-		v.waits[index].expiresAt = vacantAt.Add(t.lifetime)
-		return true
+		v.waits[index].expiresAt = max(v.waits[index].expiresAt, expiresAt)
+		return v
 	}
-	v.waits = append(v.waits, wait{client, vacantAt.Add(t.lifetime)})
+	if len(v.waits) == maxWaitsPerVolume {
+		first := slices.MinFunc(v.waits, func(a, b wait) int { return cmp.Compare(a.expiresAt, b.expiresAt) })
+		t.removeWaits(v, func(w wait) bool { return w == first })
+	}
+	v.waits = append(v.waits, wait{client: client, expiresAt: expiresAt})
 	client.waitCount++
 	t.waitCount++
-	return true
+	return v
 }
 
-func (t *waitTable) observeAcceptance(key *placement.VolumeKey) {
+// addStanding adds a standing wait, and pushes the current acceptance if isOutdated.
+func (t *waitTable) addStanding(now clock.Instant, client *waitingClient, key *placement.VolumeKey, isOutdated bool) {
+	v := t.add(client, key, now.Add(standingWaitLifetime))
+	if isOutdated {
+		v.changedAt = now
+		t.lane.Mark(client.peer, v.handle)
+	}
+}
+
+// observeChange takes a new acceptance of key, or the release of the ballot with releasedCounter.
+func (t *waitTable) observeChange(now clock.Instant, key *placement.VolumeKey, releasedCounter uint64) {
 	if t.waitCount == 0 {
 		return
 	}
 	if v := t.volumes.Find(*key); v != nil {
-		t.accepted = append(t.accepted, v)
+		v.changedAt = now
+		v.releasedCounter = releasedCounter
+		t.changed = append(t.changed, v)
+		for index := range v.waits {
+			v.waits[index].isDue = now < v.waits[index].expiresAt
+		}
 	}
 }
 
@@ -132,83 +173,101 @@ func (t *waitTable) observeAck(now clock.Instant, header *wire.Header) {
 	}
 }
 
-// encodeAcceptance tells no server of its own acceptance, so a standby's watch costs its takeover nothing.
-func (t *waitTable) encodeAcceptance(now clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
+// encodePush tells no server of its own acceptance, so a standby's watch costs its takeover nothing.
+func (t *waitTable) encodePush(now clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
 	v := t.volumes.FindByHandle(handle)
-	if v == nil || v.findWait(peer) < 0 {
+	if v == nil || now.Sub(v.changedAt) > t.lifetime || v.findWait(peer) < 0 {
 		return
 	}
-	acceptance, isLive := t.config.FindAcceptance(now, &v.key)
-	if isLive && wire.GetNodeID(acceptance.Ballot.Owner) != peer.Node {
+	switch acceptance, isLive := t.config.FindAcceptance(now, &v.key); {
+	case isLive && wire.GetNodeID(acceptance.Ballot.Owner) != peer.Node:
 		ticket := batch.IssueTicket(acceptance.ServerID)
 		batch.Append(&wire.Entry{Kind: wire.KindAccepted, Key: v.key, Ballot: acceptance.Ballot, Address: acceptance.Address, Data: ticket})
+	case !isLive && v.releasedCounter != 0:
+		batch.Append(&wire.Entry{Kind: wire.KindEnded, Key: v.key, Value: v.releasedCounter})
 	}
 }
 
 func (t *waitTable) advance(now clock.Instant) clock.Instant {
+	if len(t.changed) > 0 && now >= t.pushAt {
+		t.queuePushes(now)
+	}
 	if t.waitCount == 0 {
 		return clock.Never
 	}
-	if len(t.accepted) > 0 && now >= t.reviewAt {
-		t.reviewAccepted(now)
-	}
-	t.queueDuePushes()
 	if now >= t.sweepAt {
 		t.sweep(now)
 	}
-	if len(t.due) > 0 {
-		return now.Add(timing.LocalRoundTrip)
-	}
-	if len(t.accepted) > 0 {
-		return t.reviewAt
+	if len(t.changed) > 0 {
+		return t.pushAt
 	}
 	return t.sweepAt
 }
 
-// reviewAccepted postpones the pushes until the end of a burst of acceptances, because each causes a confirmation.
-func (t *waitTable) reviewAccepted(now clock.Instant) {
-	t.reviewAt = now.Add(timing.PushInterval)
-	if t.postponedCount == 0 {
-		t.postponedSince = now
-	}
-	if len(t.accepted)-t.postponedCount > maxPromptPushes && now.Sub(t.postponedSince) < timing.DrainDelay {
-		t.postponedCount = len(t.accepted)
-		return
-	}
-	t.due = append(t.due, t.accepted...)
-	t.accepted = nil
-	t.postponedCount = 0
-}
-
-func (t *waitTable) queueDuePushes() {
-	for pushCount := 0; len(t.due) > 0 && pushCount < maxPushesPerStep; t.due = t.due[1:] {
-		for _, w := range t.due[0].waits {
-			t.lane.Mark(w.client.peer, t.due[0].handle)
-			pushCount++
+// queuePushes lets the changes of one timing.PushInterval share datagrams, and so their confirmations too.
+func (t *waitTable) queuePushes(now clock.Instant) {
+	for pushCount := 0; len(t.changed) > 0 && pushCount < maxPushesPerStep; t.changed = t.changed[1:] {
+		v := t.changed[0]
+		pushCount += len(v.waits)
+		if isComplete := t.queueVolume(now, v); !isComplete {
+			t.postponed = append(t.postponed, v)
 		}
 	}
-	if len(t.due) == 0 {
-		t.due = nil
+	t.pushAt = now.Add(timing.LocalRoundTrip)
+	if len(t.changed) == 0 {
+		t.changed, t.postponed = t.postponed, nil
+		t.pushAt = now.Add(timing.PushInterval)
 	}
 }
 
+// queueVolume reports whether it has queued all due pushes of v. A push and its confirmation would delay the lease
+// requests of a backlogged owner or watcher, so they wait for up to timing.DrainDelay.
+func (t *waitTable) queueVolume(now clock.Instant, v *awaitedVolume) (isComplete bool) {
+	acceptance, _ := t.config.FindAcceptance(now, &v.key)
+	mustWaitFor := func(server paxoslease.Owner) bool {
+		return now.Sub(v.changedAt) < timing.DrainDelay && t.config.IsBacklogged(now, server)
+	}
+	if mustWaitFor(acceptance.Ballot.Owner) {
+		return false
+	}
+	for index := range v.waits {
+		switch w := &v.waits[index]; {
+		case w.client.owner == acceptance.Ballot.Owner:
+			w.expiresAt = min(w.expiresAt, now.Add(t.lifetime)) // It needs the wait only if its attempt fails.
+			w.isDue = false
+		case w.isDue && !mustWaitFor(w.client.owner):
+			t.lane.Mark(w.client.peer, v.handle)
+			w.isDue = false
+		}
+	}
+	return !slices.ContainsFunc(v.waits, func(w wait) bool { return w.isDue })
+}
+
+// sweep removes the expired waits of the next volumes.
 func (t *waitTable) sweep(now clock.Instant) {
 	t.sweepAt = now.Add(timing.SweepInterval)
-	isExpired := func(w wait) bool { return now >= w.expiresAt }
-	for v := range t.volumes.All {
-		for _, w := range v.waits {
-			if isExpired(w) {
-				t.releaseClient(w.client)
+	handleCount := t.volumes.CountHandles()
+	for range min(handleCount, minSweptCount+handleCount/sweptShareDivisor) {
+		t.sweptHandle = (t.sweptHandle + 1) % handleCount
+		if v := t.volumes.FindByHandle(uint32(t.sweptHandle)); v != nil {
+			t.removeWaits(v, func(w wait) bool { return now >= w.expiresAt })
+			if len(v.waits) == 0 {
+				t.volumes.Remove(v)
 			}
-		}
-		v.waits = slices.DeleteFunc(v.waits, isExpired)
-		if len(v.waits) == 0 {
-			t.volumes.Remove(v)
 		}
 	}
 	if t.waitCount == 0 {
-		t.resetVolumes() // This frees the memory of a mass takeover.
+		t.resetVolumes() // This frees the memory of the index.
 	}
+}
+
+func (t *waitTable) removeWaits(v *awaitedVolume, shouldRemove func(wait) bool) {
+	for _, w := range v.waits {
+		if shouldRemove(w) {
+			t.releaseClient(w.client)
+		}
+	}
+	v.waits = slices.DeleteFunc(v.waits, shouldRemove)
 }
 
 func (t *waitTable) releaseClient(client *waitingClient) {

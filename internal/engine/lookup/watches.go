@@ -25,12 +25,13 @@ const (
 // watchedVolume is a volume with at least one watch. As a Listener it passes answers to all of them.
 type watchedVolume struct {
 	ref     placement.VolumeRef
+	handle  uint32
 	watches []*Watch
 	// holder and token are those of the last confirmation, unless the volume has been found vacant.
 	holder *remoteServer
 	token  uint64
-	// endedToken is that of the latest notification that began a query. Its replays begin none.
-	endedToken uint64
+	// These are the highest ballot counters whose pushes have begun a query. Duplicates and replays begin none.
+	acceptedCounter, endedCounter uint64
 	// subscription is set while reports can confirm the term, which may be in any state.
 	subscription *subscription
 	termIndex    int32
@@ -63,6 +64,7 @@ type watchTable struct {
 	peers         *peerTable
 	resolver      *resolver
 	subscriptions *subscriptionSet
+	waits         *standingWaits
 	volumes       slab.Keyed[placement.VolumeKey, watchedVolume]
 	timers        timer.Heap[*watchedVolume]
 	watchCount    int
@@ -89,7 +91,7 @@ func (t *watchTable) add(now clock.Instant, watch *Watch) *watchedVolume {
 		}
 		v = &watchedVolume{ref: watch.Volume, answeredAt: now}
 		v.timer.Value = v
-		t.volumes.Add(v)
+		v.handle = t.volumes.Add(v)
 	}
 	if len(v.watches) == MaxWatchesPerVolume {
 		return nil
@@ -115,23 +117,24 @@ func (t *watchTable) remove(watch *Watch) {
 	}
 }
 
-// refresh gets the watches of key a new answer, from a query that begins at the latest at queryAt.
-func (t *watchTable) refresh(now clock.Instant, key placement.VolumeKey, queryAt clock.Instant) {
+// refresh gets the watches of key a new answer.
+func (t *watchTable) refresh(now clock.Instant, key placement.VolumeKey) {
 	v := t.volumes.Find(key)
 	if v == nil {
 		return
 	}
 	v.unsubscribe() // A round that has begun is no answer for a new watch (R9).
 	v.isUnknown = false
-	if queryAt > now && v.state != watchQuerying {
-		t.scheduleQuery(v, queryAt)
-	} else {
-		t.beginQuery(now, v, candidateOpen)
-	}
+	t.beginQuery(now, v)
 }
 
-// beginQuery gets v a new answer. holderState tells whether its last holder is worth asking.
-func (t *watchTable) beginQuery(now clock.Instant, v *watchedVolume, holderState candidateState) {
+// beginQuery gets v a new answer, and asks its last holder first.
+func (t *watchTable) beginQuery(now clock.Instant, v *watchedVolume) {
+	t.beginQueryAt(now, v, candidate{server: v.holder, counter: v.token})
+}
+
+// beginQueryAt gets v a new answer, and asks first if that has a server.
+func (t *watchTable) beginQueryAt(now clock.Instant, v *watchedVolume, first candidate) {
 	if answer, isHeld := t.config.answerLocally(now, v.ref.Key); isHeld {
 		t.resolver.removeWatched(v)
 		v.holder = nil
@@ -148,7 +151,7 @@ func (t *watchTable) beginQuery(now clock.Instant, v *watchedVolume, holderState
 	// Only a pause of this process makes a query later than timing.RoundTimeout.
 	lateness := min(max(0, now.Sub(t.findOverdueInstant(v))), timing.RoundTimeout)
 	t.timers.SetNoLaterThan(&v.timer, now.Add(t.computeTimeout()-lateness))
-	t.resolver.addWatched(now, v, holderState)
+	t.resolver.addWatched(now, v, first)
 }
 
 func (t *watchTable) scheduleQuery(v *watchedVolume, at clock.Instant) {
@@ -186,9 +189,9 @@ func (t *watchTable) findNextTick(now clock.Instant) clock.Instant {
 
 func (t *watchTable) handleTimer(now clock.Instant, v *watchedVolume) {
 	latestAt := t.findOverdueInstant(v).Add(t.computeTimeout() - timing.RoundTimeout)
-	switch {
-	case v.state != watchQuerying:
-		t.beginQuery(now, v, candidateOpen)
+	switch _, isHeld := t.config.answerLocally(now, v.ref.Key); {
+	case v.state != watchQuerying || isHeld:
+		t.beginQuery(now, v)
 	case now < latestAt && t.resolver.isInProgress(now, t.resolver.queries.Find(v.ref.Key)):
 		t.timers.Set(&v.timer, min(latestAt, now.Add(timing.RoundTimeout)))
 	default:
@@ -218,6 +221,7 @@ func (t *watchTable) handleHeld(now clock.Instant, v *watchedVolume, holder *rem
 	v.holder = holder
 	v.token = answer.Token
 	v.OnAnswer(now, answer)
+	t.waits.add(now, v)
 	if reply.Flags.Has(wire.FlagWatch) {
 		t.subscriptions.addTerm(now, v, reply.Relay, answer.AskedAt)
 	}
@@ -237,33 +241,26 @@ func (t *watchTable) handleVacant(now clock.Instant, v *watchedVolume) {
 	}
 }
 
-// handleEnded takes a holder's notification as a hint. During a query, it may have overtaken the confirmation.
-// It reports whether it has begun a query, which a replay does not.
-func (t *watchTable) handleEnded(now clock.Instant, sender serverKey, notification *wire.Entry) bool {
-	v := t.volumes.Find(notification.Key)
-	if v == nil || notification.Value <= v.endedToken {
-		return false
+// handleAccepted asks the owner of a pushed acceptance. An earlier round or question can no longer end the query.
+func (t *watchTable) handleAccepted(now clock.Instant, push *wire.Entry) {
+	v := t.volumes.Find(push.Key)
+	if v == nil || push.Ballot.Counter <= max(v.token, v.acceptedCounter) {
+		return
 	}
-	switch {
-	case v.holder != nil && getServerKey(v.holder.contact) == sender && v.token == notification.Value:
-		v.unsubscribe()
-		v.endedToken = notification.Value
-		t.beginQuery(now, v, candidateEnded)
-	case v.state == watchQuerying && notification.Value > v.token:
-		v.endedToken = notification.Value
-		t.beginQuery(now, v, candidateOpen)
-	}
-	return v.endedToken == notification.Value
+	v.acceptedCounter = push.Ballot.Counter
+	v.unsubscribe()
+	t.beginQueryAt(now, v, candidate{server: t.resolver.getOwner(push), counter: push.Ballot.Counter, isPushed: true})
 }
 
-// listVolumesOf returns the volumes without a query whose last confirmation is from holder.
-func (t *watchTable) listVolumesOf(holder serverKey) (volumes []*watchedVolume) {
-	for v := range t.volumes.All {
-		if v.state != watchQuerying && v.holder != nil && getServerKey(v.holder.contact) == holder {
-			volumes = append(volumes, v)
-		}
+// handleEnded takes a pushed release as a hint. During a query, it may have overtaken the confirmation.
+func (t *watchTable) handleEnded(now clock.Instant, push *wire.Entry) {
+	v := t.volumes.Find(push.Key)
+	if v == nil || push.Value < v.token || push.Value <= v.endedCounter {
+		return
 	}
-	return volumes
+	v.endedCounter = push.Value
+	v.unsubscribe()
+	t.beginQuery(now, v)
 }
 
 // handleAbsent follows a round that the holder of v has missed. Unless answers are slow, it is probably down.
@@ -272,7 +269,7 @@ func (t *watchTable) handleAbsent(now clock.Instant, v *watchedVolume) {
 	if sender := t.peers.channel; sender.RoundTrip() == sender.TimelyRoundTrip() {
 		sender.Suspect(t.peers.connect(v.holder).peer)
 	}
-	t.beginQuery(now, v, candidateOpen)
+	t.beginQuery(now, v)
 	t.timers.SetNoLaterThan(&v.timer, now.Add(t.computeTimeout()-timing.RoundTimeout))
 }
 
@@ -284,6 +281,6 @@ func (t *watchTable) handleInvalidated(now clock.Instant, v *watchedVolume, isAl
 	case isAll:
 		t.scheduleQuery(v, now.Add(timing.DrainDelay))
 	default:
-		t.beginQuery(now, v, candidateOpen)
+		t.beginQuery(now, v)
 	}
 }

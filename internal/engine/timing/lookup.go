@@ -10,14 +10,14 @@ const (
 	// WatchTimeout is how long a watch waits before it reports "unknown". It fits the second that the API
 	// allows beyond 1.5 renewal intervals, with time to schedule the caller.
 	WatchTimeout = 800 * time.Millisecond
-	// DrainDelay is the longest that watches wait for the handovers of a drain, which have a second under P5.
+	// DrainDelay is the longest that a server's watches wait for its handovers, which have a second under P5.
 	DrainDelay = time.Second
-	// NotificationDelay without an ended term ends a drain. Its watchers then find the successors at once.
-	NotificationDelay = 700 * time.Millisecond
-	// NotificationSpacing spreads a server's notifications, so that 900 watchers have theirs within a second of the drain.
-	NotificationSpacing = 5 * time.Millisecond
-	// PushInterval without many acceptances ends a burst, whose pushes then share datagrams. A single one leaves at once.
-	PushInterval = 50 * time.Millisecond
+	// PushInterval separates an acceptor's batches of pushes to watchers. A single change leaves at once.
+	PushInterval = 10 * time.Millisecond
+	// DenialRetention is how long a candidate keeps a question that has preceded its grant. It exceeds MinLossTimeout.
+	DenialRetention = 300 * time.Millisecond
+	// WaitRenewInterval separates a client's renewals of all its standing waits.
+	WaitRenewInterval = 10 * time.Minute
 	// RoundTimeout is how long a relay's round waits after the latest heartbeat. It exceeds MinLossTimeout,
 	// and is at most a third of the renewal interval.
 	RoundTimeout = 250 * time.Millisecond

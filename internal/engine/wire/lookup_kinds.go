@@ -11,7 +11,7 @@ const (
 	KindConfirm                   // asks a server whether it holds Key
 	KindHeld                      // it has the token Value for Duration; with FlagWatch the term is registered under Relay
 	KindNotHeld
-	KindEnded // notifies a watcher that the term with the token Value has ended; it has no reply
+	KindEnded // pushes the release of the ballot with the counter Value, if no candidate waits to follow it
 
 	// Relayed confirmation (R11).
 
@@ -45,13 +45,15 @@ var lookupLayouts = map[Kind]layout{
 // The flags of LayerLookup, by the kinds that use them.
 const (
 	FlagWait         Flags = 1 // KindLocate: push the next acceptances. Its replies: it will
-	FlagWaitIfVacant Flags = 2 // KindLocate: the same, unless the reply names another server
+	FlagWaitIfVacant Flags = 2 // KindLocate: the same, from the second release
+	FlagStanding     Flags = 4 // KindLocate: start or renew a standing wait. Counter is the known token, and there is no answer
 	FlagStarting     Flags = 2 // KindLocated, KindNoRecord: the acceptor has accepted nothing since its start
 	FlagWatch        Flags = 1 // KindConfirm: register the sender as a watcher. KindHeld: Relay is set
 	FlagStopping     Flags = 2 // KindHeld: the holder is about to release, and relies on a standby
 	FlagSlot         Flags = 1 // KindPoll: the sender needs a slot. KindSchedule: Relay names it
+	FlagStarted      Flags = 4 // KindPoll: the sender is an acceptor that has started as the incarnation Counter. There is no answer
 	FlagCollecting   Flags = 2 // KindSchedule: a round is in progress
 	FlagAbsent       Flags = 1 // KindRelayHeartbeat: the holder confirms nothing in this round
-	FlagAllTerms     Flags = 2 // KindRelayHeartbeat: Data would overflow, so all terms count as invalidated. KindEnded: other terms have ended too
+	FlagAllTerms     Flags = 2 // KindRelayHeartbeat: Data would overflow, so all terms count as invalidated
 	FlagLeaving      Flags = 4 // KindRelayHeartbeat: the holder no longer uses this relay
 )

@@ -48,6 +48,14 @@ type Invalidation struct {
 	Audience Audience
 }
 
+// StartSlot is no holder's slot. Its invalidations tell of acceptors that have started.
+const StartSlot = MaxRelaySlots
+
+// NewStartInvalidation returns the entry of a relay's log which tells that acceptor has lost its standing waits.
+func NewStartInvalidation(acceptor NodeID) Invalidation {
+	return Invalidation{Slot: StartSlot, Hash: KeyHash(acceptor ^ acceptor>>32), Audience: Everyone}
+}
+
 // AppendTo appends i to the Data of an entry.
 func (i Invalidation) AppendTo(data []byte) []byte {
 	data = binary.LittleEndian.AppendUint16(data, uint16(i.Slot))

@@ -62,8 +62,8 @@ func (r *router) followPrimary(ctx context.Context) error {
 	}
 }
 
-// lookUpPrimary follows a failed attempt. A process that has exited notifies no watcher, so followPrimary
-// alone would find its successor up to one renewal interval later.
+// lookUpPrimary follows a failed attempt. If followPrimary has got no push, it finds the successor up to one
+// renewal interval later.
 func (r *router) lookUpPrimary(ctx context.Context) {
 	holder, err := r.leases.Lookup(ctx, r.volume)
 	if err == nil {

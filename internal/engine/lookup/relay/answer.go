@@ -14,6 +14,10 @@ func (r *Relay) AnswerPoll(now clock.Instant, from netip.AddrPort, message *wire
 	if r.mirrors.clusterMap == nil {
 		return
 	}
+	if message.FromAcceptor && message.Entry.Flags.Has(wire.FlagStarted) {
+		r.collector.logStart(wire.RelayRef{Acceptor: wire.GetNodeID(message.Sender), Incarnation: message.Entry.Counter})
+		return
+	}
 	if r.findDueInstant() == clock.Never {
 		r.roundAt = max(r.roundAt, now.Add(r.timing.RenewInterval/2))
 	}

@@ -26,6 +26,7 @@ type Relay struct {
 	endpoint  *wire.Endpoint
 	collector *collector
 	mirrors   *mirrorSet
+	announcer startAnnouncer
 	timing    placement.Timing
 
 	state state
@@ -88,9 +89,10 @@ func (r *Relay) computePollInterval() time.Duration {
 
 // Advance runs the round, and returns when it must be called again.
 func (r *Relay) Advance(now clock.Instant) clock.Instant {
+	announceAt := r.announcer.advance(now, r.endpoint, r.collector.feed.ref, r.mirrors.clusterMap)
 	for {
 		if dueAt := r.findDueInstant(); now < dueAt {
-			return dueAt
+			return min(dueAt, announceAt)
 		}
 		switch r.state {
 		case stateWaiting:

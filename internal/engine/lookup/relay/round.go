@@ -35,6 +35,8 @@ type collector struct {
 	feed    feed
 	slots   slab.Handles[slot]
 	byNode  map[wire.NodeID]*slot
+	// knownStarts has the acceptor incarnations that have announced their start.
+	knownStarts map[wire.RelayRef]bool
 
 	// The round in progress, or the last one.
 	startedAt, heartbeatAt clock.Instant

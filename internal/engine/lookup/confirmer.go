@@ -1,0 +1,103 @@
+package lookup
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+)
+
+// maxDeniedRequests bounds the datagrams whose denied questions a confirmer keeps. The others are asked again.
+const maxDeniedRequests = 256
+
+// confirmer tells other nodes whether this process holds a lease (R9). An acceptor's push can precede the grant, so
+// a question that was denied is answered again if the term becomes valid within timing.DenialRetention.
+type confirmer struct {
+	config   *ClientConfig
+	registry *registry
+	link     *relayLink
+	// denied is in order of arrival.
+	denied []deniedRequest
+	// hasNewTerms tells that a term has become valid since denied was reviewed.
+	hasNewTerms bool
+}
+
+type deniedRequest struct {
+	from       netip.AddrPort
+	header     wire.Header
+	receivedAt clock.Instant
+	questions  []question
+}
+
+// question is a KindConfirm.
+type question struct {
+	key     placement.VolumeKey
+	handle  uint32
+	nonce   uint64
+	isWatch bool
+}
+
+// answer answers the current entry of message, which is a KindConfirm.
+func (c *confirmer) answer(now clock.Instant, from netip.AddrPort, message *wire.Message, reply *wire.Batch) {
+	request := &message.Entry
+	asked := question{request.Key, request.Handle, request.Counter, request.Flags.Has(wire.FlagWatch)}
+	if c.confirm(now, asked, reply) {
+		return
+	}
+	reply.Append(&wire.Entry{Kind: wire.KindNotHeld, Handle: asked.handle, Counter: asked.nonce})
+	if last := len(c.denied) - 1; last >= 0 && c.denied[last].header.Sender == message.Sender && c.denied[last].header.SentAt == message.SentAt {
+		if c.denied[last].receivedAt == now && len(c.denied[last].questions) < transport.MaxDatagramSize/len(asked.key) {
+			c.denied[last].questions = append(c.denied[last].questions, asked)
+		}
+		return
+	}
+	c.dropExpired(now)
+	if len(c.denied) < maxDeniedRequests {
+		header := message.Header
+		header.Packet = 0 // The first reply has acknowledged it.
+		c.denied = append(c.denied, deniedRequest{from, header, now, []question{asked}})
+	}
+}
+
+// confirm appends a KindHeld if this process holds the lease at this instant, and reports whether it does.
+func (c *confirmer) confirm(now clock.Instant, asked question, reply *wire.Batch) bool {
+	term := c.config.FindTerm(asked.key)
+	if term == nil || !term.IsValid(now) {
+		return false
+	}
+	answer := wire.Entry{Kind: wire.KindHeld, Handle: asked.handle, Counter: asked.nonce, Value: term.Token(), Duration: term.Deadline().Sub(now)}
+	if asked.isWatch {
+		c.registry.register(asked.key, term, reply.Header.Receiver)
+		c.link.join(now)
+		answer.Flags = wire.FlagWatch.If(c.link.slot.Acceptor != 0)
+		answer.Relay = c.link.slot
+	}
+	answer.Flags |= wire.FlagStopping.If(term.ExpectsSuccessor())
+	reply.Append(&answer)
+	return true
+}
+
+func (c *confirmer) dropExpired(now clock.Instant) {
+	for len(c.denied) > 0 && now.Sub(c.denied[0].receivedAt) > timing.DenialRetention {
+		c.denied = removeFirst(c.denied)
+	}
+}
+
+// reviewDenied confirms the new terms to those who have asked too early.
+func (c *confirmer) reviewDenied(now clock.Instant) {
+	if !c.hasNewTerms {
+		return
+	}
+	c.hasNewTerms = false
+	c.dropExpired(now)
+	for index := range c.denied {
+		request := &c.denied[index]
+		reply := c.config.Endpoint.BeginReply(transport.Datagram{From: request.from}, &request.header)
+		request.questions = slices.DeleteFunc(request.questions, func(asked question) bool { return c.confirm(now, asked, reply) })
+		reply.Finish()
+	}
+}

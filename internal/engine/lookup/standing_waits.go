@@ -1,0 +1,103 @@
+package lookup
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+)
+
+// standingWaits keeps every confirmed watch registered at two members of its cell, which push the volume's next
+// acceptance. A holder that has failed cannot tell its watchers anything.
+type standingWaits struct {
+	watches *watchTable
+	lane    *channel.Lane
+	// members has the result of peerTable.selectWaitMembers for each cell in use.
+	members map[placement.CellID][]*channel.Peer
+	// pending holds the handles of the volumes that are registered at registerAt.
+	pending    []uint32
+	registerAt clock.Instant
+	renewAt    clock.Instant
+}
+
+func newStandingWaits(now clock.Instant, watches *watchTable) *standingWaits {
+	w := &standingWaits{watches: watches, members: map[placement.CellID][]*channel.Peer{}, registerAt: clock.Never}
+	// Clients that start together must not renew together.
+	w.renewAt = now.Add(timing.WaitRenewInterval - time.Duration(watches.config.Seed%uint64(timing.WaitRenewInterval/2)))
+	w.lane = watches.peers.channel.AddLane(channel.PriorityLowest, transport.ClassLookup, w.encodeRegistration)
+	return w
+}
+
+// add must follow each direct confirmation of v. Only from then on does the relay's log have all restarts of members.
+// The registration follows within a renewal interval, outside the burst that has caused the confirmation. Until then
+// v has its earlier waits, or that of its first query.
+func (w *standingWaits) add(now clock.Instant, v *watchedVolume) {
+	w.pending = append(w.pending, v.handle)
+	w.registerAt = min(w.registerAt, now.Add(w.watches.peers.getRenewInterval()))
+}
+
+func (w *standingWaits) getMembers(cell placement.CellID) []*channel.Peer {
+	members := w.members[cell]
+	if members == nil {
+		members = w.watches.peers.selectWaitMembers(cell)
+		w.members[cell] = members
+	}
+	return members
+}
+
+// register sends the wait of v to those of its members that isSelected accepts.
+func (w *standingWaits) register(v *watchedVolume, isSelected func(member *channel.Peer) bool) {
+	for _, member := range w.getMembers(v.ref.Cell) {
+		if isSelected(member) {
+			w.lane.Mark(member, v.handle)
+		}
+	}
+}
+
+func selectAll(*channel.Peer) bool { return true }
+
+// moveToNewMembers must follow a change of the map.
+func (w *standingWaits) moveToNewMembers() {
+	previous := w.members
+	w.members = map[placement.CellID][]*channel.Peer{}
+	for v := range w.watches.volumes.All {
+		if v.holder != nil {
+			w.register(v, func(member *channel.Peer) bool { return !slices.Contains(previous[v.ref.Cell], member) })
+		}
+	}
+}
+
+// encodeRegistration states the known token, so that the member pushes at once if the holder has already changed.
+// No query has its handle: an acceptor without standing waits answers it as an ordinary locate.
+func (w *standingWaits) encodeRegistration(_ clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
+	if v := w.watches.volumes.FindByHandle(handle); v != nil && v.holder != nil && slices.Contains(w.members[v.ref.Cell], peer) {
+		batch.Append(&wire.Entry{Kind: wire.KindLocate, Flags: wire.FlagStanding, Key: v.ref.Key, Handle: math.MaxUint32, Counter: v.token})
+	}
+}
+
+// advance returns when it must be called again. The renewal needs no wake-up of its own, because a watch has one per interval.
+func (w *standingWaits) advance(now clock.Instant) clock.Instant {
+	if now >= w.renewAt {
+		w.renewAt = now.Add(timing.WaitRenewInterval)
+		for v := range w.watches.volumes.All {
+			w.add(now, v)
+		}
+	}
+	if now < w.registerAt {
+		return w.registerAt
+	}
+	for _, handle := range w.pending {
+		if v := w.watches.volumes.FindByHandle(handle); v != nil {
+			w.register(v, selectAll)
+		}
+	}
+	w.pending = nil
+	w.registerAt = clock.Never
+	return clock.Never
+}

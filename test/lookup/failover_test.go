@@ -1,0 +1,65 @@
+package lookup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+)
+
+const failoverTimeout = 450 * time.Millisecond
+
+// newFailoverCell returns five acceptors, and servers with fast failover.
+func newFailoverCell(t *testing.T) *cell {
+	t.Helper()
+	bed := testbed.New(t, 5, placement.Timing{})
+	enableFailover := func(config *clientengine.Config) { config.FailoverTimeout = failoverTimeout }
+	return &cell{Testbed: bed, t: t, a: bed.AddServer("a", enableFailover), b: bed.AddServer("b", enableFailover)}
+}
+
+// One watch is old, and one begins 200 ms after the failure. Any acceptor but the monitor fails too, also the relay.
+func TestWatchesFollowFastFailover(t *testing.T) {
+	testbed.RunSeeds(t, 4, func(t *testing.T) {
+		for index := range 5 {
+			c := newFailoverCell(t)
+			c.holdSteadily()
+			standby := c.b.Acquire(volume)
+			old := c.AddReader("old").Watch(volume)
+			c.RunFor(2 * leaseDuration)
+			beacons := c.Capture(from(c.a), withKind(wire.KindBeacon))
+			beacons.WaitForMatch(time.Second)
+			if !slices.ContainsFunc(beacons.Packets, to(c.Acceptors[index])) {
+				c.Acceptors[index].Stop()
+			}
+			c.a.Stop()
+			c.RunFor(200 * time.Millisecond)
+			late := c.AddReader("late").Watch(volume)
+			c.RunUntilTrue("b holds", 2*failoverTimeout, standby.IsHeld)
+			c.waitForAllAnswers([]*testbed.Answers{old, late}, "b", maxPushDelay)
+		}
+	})
+}
+
+func TestWatchesNameHolderAgainAfterSuspension(t *testing.T) {
+	c := newFailoverCell(t)
+	holder := c.holdSteadily()
+	watches := []*testbed.Answers{c.a.Watch(volume), c.AddReader("vm").Watch(volume)}
+	c.RunFor(leaseDuration)
+	for _, acceptor := range c.Acceptors {
+		acceptor.Host().Pause(false)
+	}
+	c.RunFor(maxAnswerGap)
+	if holder.IsHeld() || watches[0].GetLastHolder() != "" {
+		t.Fatalf("IsHeld = %t and the holder's own watch names %q, expected a suspension", holder.IsHeld(), watches[0].GetLastHolder())
+	}
+	for _, acceptor := range c.Acceptors {
+		acceptor.Host().Resume()
+	}
+	c.RunUntilTrue("the term resumes", time.Second, holder.IsHeld)
+	c.waitForAllAnswers(watches[:1], "a", time.Millisecond)
+	c.waitForAllAnswers(watches, "a", maxAnswerGap)
+}

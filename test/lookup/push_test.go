@@ -1,0 +1,191 @@
+package lookup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// maxPushDelay is the time from a grant to the answer of a watch, if no datagram is lost.
+const maxPushDelay = timing.PushInterval + 5*time.Millisecond
+
+var isRegistration = withEntry(func(entry wire.Entry) bool {
+	return entry.Kind == wire.KindLocate && entry.Flags.Has(wire.FlagStanding)
+})
+
+// watchedCell has five acceptors, the holder a, the standby b, and a watch that only its standing waits can notify.
+type watchedCell struct {
+	*cell
+	holder, standby *testbed.Claim
+	vm              *testbed.Server
+	answers         *testbed.Answers
+	// members are those at which the watch waits.
+	members []*testbed.Acceptor
+}
+
+func newWatchedCell(t *testing.T) *watchedCell {
+	t.Helper()
+	bed := testbed.New(t, 5, placement.Timing{})
+	c := &watchedCell{cell: &cell{Testbed: bed, t: t, a: bed.AddServer("a"), b: bed.AddServer("b")}, vm: bed.AddReader("vm")}
+	c.holder, c.standby = c.holdSteadily(), c.b.Acquire(volume)
+	registrations := c.Capture(isRegistration)
+	c.answers = c.vm.Watch(volume)
+	c.RunFor(2 * leaseDuration) // The wait of the first query expires.
+	for _, acceptor := range c.Acceptors {
+		if slices.ContainsFunc(registrations.Packets, to(acceptor)) {
+			c.members = append(c.members, acceptor)
+		}
+	}
+	if len(c.members) != 2 {
+		t.Fatalf("the watch waits at %d members, expected 2", len(c.members))
+	}
+	return c
+}
+
+// requirePush hands the lease over while the watch gets nothing from a or from a relay.
+func (c *watchedCell) requirePush(maxDelay time.Duration) {
+	c.t.Helper()
+	c.Block(involving(c.vm), involving(c.a))
+	c.Block(to(c.vm), withKind(wire.KindReport, wire.KindInvalidations))
+	c.holder.Release()
+	c.RunUntilTrue("b holds", time.Second, c.standby.IsHeld)
+	c.waitForAllAnswers([]*testbed.Answers{c.answers}, "b", maxDelay)
+}
+
+func TestPushSurvivesFailureOfAnyMember(t *testing.T) {
+	for index := range 5 {
+		c := newWatchedCell(t)
+		c.Acceptors[index].Stop()
+		c.requirePush(timing.HedgeDelay)
+	}
+}
+
+func TestLostPushesAreRepeated(t *testing.T) {
+	c := newWatchedCell(t)
+	lostCount := 0
+	c.Block(isPush, func(testbed.Packet) bool {
+		lostCount++
+		return lostCount <= len(c.members)
+	})
+	c.requirePush(timing.RepeatInterval + maxPushDelay)
+}
+
+func TestWaitsAreRestoredDuringRestartWait(t *testing.T) {
+	testbed.RunSeeds(t, 8, func(t *testing.T) {
+		c := newWatchedCell(t)
+		for _, member := range c.members {
+			member.Restart()
+			c.RunFor(c.GetRestartWait())
+		}
+		c.RunFor(renewInterval)
+		c.requirePush(maxPushDelay)
+	})
+}
+
+func TestWaitsAreRestoredAfterRestartInPartition(t *testing.T) {
+	c := newWatchedCell(t)
+	for _, member := range c.members {
+		partition := c.Block(involving(member))
+		member.Restart()
+		c.RunFor(2 * leaseDuration)
+		partition.Remove()
+		c.RunFor(2 * leaseDuration)
+	}
+	c.requirePush(maxPushDelay)
+}
+
+func TestWaitsAreRenewedRarelyAndOutlastTheirLifetime(t *testing.T) {
+	const renewalCount = 3
+	c := newWatchedCell(t)
+	registrations := c.Capture(isRegistration)
+	c.RunFor(renewalCount * timing.WaitRenewInterval)
+	if count := len(registrations.Packets); count > renewalCount*len(c.members) {
+		t.Errorf("%d registrations, expected at most %d", count, renewalCount*len(c.members))
+	}
+	c.requirePush(maxPushDelay)
+}
+
+func TestWaitsOfStoppedWatcherExpire(t *testing.T) {
+	c := newWatchedCell(t)
+	c.vm.Stop()
+	c.RunFor(3 * timing.WaitRenewInterval)
+	pushes := c.Capture(isPush)
+	c.holder.Release()
+	c.RunFor(leaseDuration)
+	if !c.standby.IsHeld() || len(pushes.Packets) > 0 {
+		t.Errorf("%d pushes and IsHeld = %t, expected 0 and true", len(pushes.Packets), c.standby.IsHeld())
+	}
+}
+
+func TestRegistrationAfterChangeOfHolderIsAnsweredByPush(t *testing.T) {
+	c := newCell(t)
+	holder, standby := c.holdSteadily(), c.b.Acquire(volume)
+	lost := c.Block(isPush)
+	answers := c.AddReader("vm").Watch(volume)
+	c.waitForAllAnswers([]*testbed.Answers{answers}, "a", time.Second)
+	registrations := c.Block(isRegistration)
+	c.Block(withKind(wire.KindReport, wire.KindInvalidations))
+	holder.Release()
+	c.RunUntilTrue("b holds", time.Second, standby.IsHeld)
+	c.RunFor(renewInterval + time.Second) // The push to the first query is given up.
+	lost.Remove()
+	registrations.Deliver()
+	c.waitForAllAnswers([]*testbed.Answers{answers}, "b", maxPushDelay)
+}
+
+func TestReleaseWithoutSuccessorIsPushed(t *testing.T) {
+	c := newWatchedCell(t)
+	c.standby.Release()
+	c.RunFor(time.Second)
+	c.holder.Release()
+	c.waitForAllAnswers([]*testbed.Answers{c.answers}, "", 2*timing.HedgeDelay)
+}
+
+// The round began before the handover, so its report still confirms a.
+func TestDelayedReportDoesNotCancelPush(t *testing.T) {
+	c := newWatchedCell(t)
+	reports := c.Block(to(c.vm), withKind(wire.KindReport))
+	reports.WaitForMatch(2 * renewInterval)
+	confirmations := c.Block(to(c.vm), withKind(wire.KindHeld))
+	c.holder.Release()
+	confirmations.WaitForMatch(time.Second)
+	reports.Deliver()
+	confirmations.Deliver()
+	c.waitForAllAnswers([]*testbed.Answers{c.answers}, "b", time.Millisecond)
+}
+
+// A watch begins when the holder is already silent, as for WaitForHolder. The requests to the failed holders need more
+// credit than the client regains before the takeover.
+func TestSilentHoldersDoNotDelayPushedSuccessor(t *testing.T) {
+	const holderCount = 80
+	c := newCell(t)
+	var holders []*testbed.Claim
+	var servers []*testbed.Server
+	vm := c.AddReader("vm")
+	for index := range holderCount {
+		servers = append(servers, c.AddServer(fmt.Sprint("silent-", index)))
+		holders = append(holders, servers[index].Hold(testbed.MakeVolume(index)))
+	}
+	standbys := acquireRange(c.b, 0, holderCount)
+	watchAll(vm, holders[:holderCount/2])
+	c.RunFor(leaseDuration)
+	for _, server := range servers {
+		c.Block(involving(vm), involving(server))
+	}
+	watches := watchAll(vm, holders)
+	c.RunFor(100 * time.Millisecond)
+	for index, server := range servers {
+		server.Submit(func(now clock.Instant) { server.Engine.Release(now, &holders[index].Claim) })
+	}
+	c.RunUntilTrue("b holds all volumes", time.Second, func() bool {
+		return !slices.ContainsFunc(standbys, func(standby *testbed.Claim) bool { return !standby.IsHeld() })
+	})
+	c.waitForAllAnswers(watches, "b", timing.HedgeDelay)
+}
