@@ -11,6 +11,9 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
+// slotTolerance exceeds the drift of two clocks in one period, which would otherwise cause extra beacons.
+const slotTolerance = 3 * time.Millisecond
+
 // beaconSender selects the monitor, and exchanges beacons with it (F1).
 type beaconSender struct {
 	endpoint *wire.Endpoint
@@ -25,6 +28,8 @@ type beaconSender struct {
 	gapEnd clock.Instant
 	// dueAt is when the next periodic beacon leaves, or 0 before the first.
 	dueAt clock.Instant
+	// slot is any instant at which a beacon reaches the monitor together with those of its other owners.
+	slot clock.Instant
 	// sentAt and wasIsolated describe the latest beacon.
 	sentAt      clock.Instant
 	wasIsolated bool
@@ -106,7 +111,10 @@ func (b *beaconSender) send(now clock.Instant, isIsolated bool, lapseCount, susp
 	if isIsolated {
 		header.Coverage = wire.CoverageIsolated
 	}
-	b.sendEntry(header, &wire.Entry{Kind: wire.KindBeacon, Duration: b.timeout, Value: b.rackHash, Handle: uint32(lapseCount), Counter: suspensionCount})
+	b.sendEntry(header, &wire.Entry{
+		Kind: wire.KindBeacon, Flags: wire.FlagLate.If(b.computeDelay(now) > timing.MaxBeaconDelay), Duration: b.timeout, Value: b.rackHash,
+		Handle: uint32(lapseCount), Counter: suspensionCount,
+	})
 	b.sentAt, b.wasIsolated, b.isRegistered = now, isIsolated, true
 	b.sentCount++
 	b.unansweredCount++
@@ -114,7 +122,29 @@ func (b *beaconSender) send(now clock.Instant, isIsolated bool, lapseCount, susp
 		b.unansweredSince = now
 	}
 	if now >= b.dueAt {
-		b.dueAt = now.Add(timing.BeaconPeriod)
+		b.dueAt = b.findNextSlot(now)
+	}
+}
+
+// computeDelay returns for how long a periodic beacon has been due.
+func (b *beaconSender) computeDelay(now clock.Instant) time.Duration {
+	if b.dueAt == 0 {
+		return 0
+	}
+	return now.Sub(b.dueAt)
+}
+
+// findNextSlot returns an instant that is at most a period and slotTolerance after sentAt.
+func (b *beaconSender) findNextSlot(sentAt clock.Instant) clock.Instant {
+	earliest := sentAt.Add(slotTolerance)
+	return earliest.Add(timing.BeaconPeriod - (earliest.Sub(b.slot)%timing.BeaconPeriod+timing.BeaconPeriod)%timing.BeaconPeriod)
+}
+
+// alignSlot takes the phase of the monitor's clock at the arrival of the beacon that left at sentAt. A queue only makes
+// the phase later, so a beacon that took longer than the previous one is no evidence.
+func (b *beaconSender) alignSlot(sentAt clock.Instant, phase time.Duration) {
+	if b.roundTrips[0] <= b.roundTrips[1] {
+		b.slot = sentAt.Add(-phase)
 	}
 }
 

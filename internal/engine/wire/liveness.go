@@ -9,6 +9,7 @@ import (
 
 // The kinds of LayerLiveness. A datagram of an owner has one entry, and speaks only for its sender. For the
 // operators, a beacon's Handle counts the sender's lapses since its start, and its Counter the suspensions of its terms.
+// A reply's Counter is the monitor's clock modulo the beacon period, in microseconds.
 const (
 	KindBeacon      Kind = iota + 48 // asks for a liveness lease of Duration; Value is ComputeRackHash of the sender's location (F1)
 	KindBeaconReply                  // grants it for Duration; Value is the latest lapse that was reported for the receiver, or 0 (F2)
@@ -16,12 +17,16 @@ const (
 	KindLapse                        // from a monitor: Ballot.Owner had no liveness lease at its instant Value (F3); the reply is empty
 )
 
-// FlagNoOverload in a KindDeregister tells that the sender closes or selects another monitor.
-const FlagNoOverload Flags = 1
+// The flags of LayerLiveness (F13).
+const (
+	FlagNoOverload Flags = 1 // in a KindDeregister: the sender closes or selects another monitor
+	FlagLate       Flags = 1 // in a KindBeacon: it has left late, because the sender lacks CPU time
+	FlagShedLoad   Flags = 1 // in a KindBeaconReply: many beacons leave late, so the receiver is to deregister
+)
 
 var livenessLayouts = map[Kind]layout{
 	KindBeacon:      {"beacon", fieldRequest | fieldDuration | fieldValue},
-	KindBeaconReply: {"beacon_reply", fieldDuration | fieldValue},
+	KindBeaconReply: {"beacon_reply", fieldRequest | fieldDuration | fieldValue},
 	KindDeregister:  {"deregister", 0},
 	KindLapse:       {"lapse", fieldBallot | fieldValue},
 }
