@@ -20,16 +20,16 @@ func (p slowPeer) AdoptGeneration(ctx context.Context, _ Session, _ volease.Gene
 	return ctx.Err()
 }
 
-func newTestMirror(ctx context.Context, id CopyID, transport transport) *mirror {
+func newTestMirror(ctx context.Context, transport transport) *mirror {
 	m := newMirror(ctx, &Copy{host: &Host{config: HostConfig{PeerTimeout: time.Second}, transport: transport}}, newDetector())
-	m.report.ID = id
+	m.report.ID = "b"
 	return m
 }
 
 func TestAdoptionGetsPeerTimeoutForEachSync(t *testing.T) {
 	for syncDuration, expected := range map[time.Duration]error{999 * time.Millisecond: nil, 1001 * time.Millisecond: errSlowPeer} {
 		synctest.Test(t, func(t *testing.T) {
-			m := newTestMirror(t.Context(), "b", pairTransport{slowPeer{syncDuration: syncDuration}})
+			m := newTestMirror(t.Context(), pairTransport{slowPeer{syncDuration: syncDuration}})
 			requireError(t, m.sendUpdate(update{}), expected)
 			requireError(t, context.Cause(m.ctx), expected)
 		})
@@ -42,7 +42,7 @@ func TestLargeWriteFailsOnlyWithoutProgress(t *testing.T) {
 		for pieceDuration, expected := range map[time.Duration]error{900 * time.Millisecond: nil, 1200 * time.Millisecond: errSlowPeer} {
 			synctest.Test(t, func(t *testing.T) {
 				w := mirroredWrite{Extent: Extent{Size: 64 << 20}}
-				requireError(t, newTestMirror(t.Context(), "b", transport).sendWrite(w, func() bool { return false }, func(ctx context.Context, _ Session) error {
+				requireError(t, newTestMirror(t.Context(), transport).sendWrite(w, func() bool { return false }, func(ctx context.Context, _ Session) error {
 					for range 8 {
 						sleep(ctx, pieceDuration)
 						ReportProgress(ctx)
@@ -58,7 +58,7 @@ func TestWriteThatMissesJoiningCopyNeedsAnotherAdvance(t *testing.T) {
 	mirrors := newMirrorSet(state{ID: "a", replicaSet: replicaSet{Members: []CopyID{"a"}}}, newDataVersion(), nil)
 	keepAll := func(string) bool { return true }
 	mirrors.finishAdvance(mirrors.planAdvance(keepAll))
-	m := newTestMirror(t.Context(), "b", nil)
+	m := newTestMirror(t.Context(), nil)
 	mirrors.attachMirror(m, bitmap{}, false)
 	joining := mirrors.planAdvance(keepAll)
 	requireEqual(t, "canAcknowledgeWrite before the miss", mirrors.canAcknowledgeWrite(), true)
@@ -98,7 +98,7 @@ func TestWriteLostDuringResynchronizationKeepsCopyStale(t *testing.T) {
 func TestOnlyProgressOfLongCallKeepsServerAlive(t *testing.T) {
 	for reportDelay, expected := range map[time.Duration]bool{25 * time.Millisecond: true, 600 * time.Millisecond: false} {
 		synctest.Test(t, func(t *testing.T) {
-			m := newTestMirror(t.Context(), "b", callTransport(nil))
+			m := newTestMirror(t.Context(), callTransport(nil))
 			requireError(t, m.callForState(func(ctx context.Context) error {
 				time.Sleep(reportDelay)
 				ReportProgress(ctx)

@@ -119,18 +119,17 @@ func TestRequestsInProgressAreAnsweredOnlyAfterSuspension(t *testing.T) {
 	s := startResumableTerm(t)
 	s.a.getCopy().slowDiskCount.Store(maxDiskTimeoutShift) // The accesses below must cause no handover.
 	var accessCount atomic.Int32
-	accessDisk := func() error {
+	accessDisk := func() {
 		if accessCount.Add(1) == 2 {
 			s.startPartition()
 		}
 		for s.lease.IsValid() {
 			time.Sleep(time.Millisecond)
 		}
-		return nil
 	}
 	s.requireWaitUntilResumption(
-		func() error { return s.writeBlockWith(0, 2, accessDisk) },
-		func() error { return s.Read(t.Context(), Extent{}, accessDisk) })
+		func() error { return s.writeBlockWith(0, 2, func() error { accessDisk(); return nil }) },
+		func() error { return s.Read(t.Context(), Extent{}, func() error { accessDisk(); return nil }) })
 }
 
 // The suspension begins while the update waits for the state's lock.
