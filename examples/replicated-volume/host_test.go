@@ -15,7 +15,7 @@ import (
 func startTestFleet(t *testing.T, serverCount int) *testFleet {
 	t.Helper()
 	t.Parallel()
-	return startFleet(t, serverCount, 4*time.Second, "--peer-timeout", "5s")
+	return startFleet(t, serverCount, 4*time.Second, "--peer-timeout", "5s", "--failover-timeout", "0")
 }
 
 // createVolume returns a client of a new volume that holds the value "one".
