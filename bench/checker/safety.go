@@ -21,9 +21,11 @@ func (w *worker) checkExclusion() {
 			clockError := w.history.GetClockError(earlier.Host, later.Host)
 			if !hasLateCheck && later.Host != earlier.Host && earlier.LastPassedCheck > later.Start.Add(clockError) {
 				hasLateCheck = true
-				w.addVolumeFinding(StopsFirst, w.volume.index, interval{later.Start, earlier.LastPassedCheck},
+				late := w.newVolumeFinding(StopsFirst, w.volume.index, interval{later.Start, earlier.LastPassedCheck},
 					"a write check of %s that started at %s passed, after the grant to %s at %s",
 					earlier, earlier.LastPassedCheck, later, later.Start)
+				// A term that outlives the later one shows no more than their overlap does.
+				w.addFinding(late, w.isVolumeOutOfModel(w.volume.index, min(earlier.LastPassedCheck, later.End)))
 			}
 		}
 		if !hasLateCheck {

@@ -56,7 +56,8 @@ func (w *worker) checkSuspendedWrite(term *history.Term) {
 }
 
 // checkSuspendedEnd runs healthy_leases_lost (P7) on a term that was suspended and did not resume.
-// The holder was responsive unless it lacked a quorum, around that time, for over two thirds of the failover timeout.
+// The holder was responsive unless it lacked a quorum, around that time, for over two thirds of the failover timeout,
+// or together with its monitor.
 func (w *worker) checkSuspendedEnd(termIndex int) {
 	v := &w.volume
 	term, lost := &v.terms[termIndex], v.findFinalEnd(termIndex)
@@ -65,17 +66,38 @@ func (w *worker) checkSuspendedEnd(termIndex int) {
 		return
 	}
 	window := interval{term.End.Add(-maxRenewalWindow), lost}
-	var outageDuration time.Duration
-	for _, outage := range v.termStates[termIndex].quorumTimes.complement() {
-		if outage.touches(window) {
-			outage = outage.intersect(interval{window.start.Add(-maxRenewalWindow), window.end.Add(maxRenewalWindow)})
-			outageDuration += outage.end.Sub(outage.start)
-		}
-	}
-	if outageDuration <= w.history.Manifest.FailoverTimeout*2/3 {
+	outageDuration, limit := sumOutages(*v.termStates[termIndex].quorumTimes, window), w.history.Manifest.FailoverTimeout*2/3
+	if outageDuration == 0 || (outageDuration <= limit && !w.mayHaveLostMonitor(term.Host, window, limit)) {
 		w.addVolumeFinding(HealthyLeasesLost, v.index, interval{lost, lost},
 			"%s was suspended at %s and lost the lease, although it lacked a voting majority for only %v", term, term.End, outageDuration)
 	}
+}
+
+// sumOutages returns the length of the gaps in times that touch window, up to maxRenewalWindow beyond it.
+func sumOutages(times intervalSet, window interval) (sum time.Duration) {
+	for _, outage := range times.complement() {
+		if outage.touches(window) {
+			outage = outage.intersect(interval{window.start.Add(-maxRenewalWindow), window.end.Add(maxRenewalWindow)})
+			sum += outage.end.Sub(outage.start)
+		}
+	}
+	return sum
+}
+
+// mayHaveLostMonitor reports whether an acceptor in the pod of host was unreachable for over limit around window. If that
+// was its monitor, a short outage of the cell can prevent the fallback, which is a second fault.
+func (w *worker) mayHaveLostMonitor(host history.HostID, window interval, limit time.Duration) bool {
+	hosts := w.history.Manifest.Hosts
+	for index := range hosts {
+		state := &w.availability.hosts[index]
+		if len(state.acceptorStarts) == 0 || hosts[index].Zone != hosts[host].Zone || hosts[index].Pod != hosts[host].Pod {
+			continue
+		}
+		if sumOutages(state.acceptorActive.intersect(w.availability.network.findUsableTimes(host, history.HostID(index), qualityPrompt)), window) > limit {
+			return true
+		}
+	}
+	return false
 }
 
 // measureSuspensions adds the time in which a term of a running server was suspended.

@@ -98,6 +98,11 @@ func TestProgressAcrossSuspensions(t *testing.T) {
 		{"responsive holder is replaced", lost, replace(func(*fixture, history.TermRecord) {})},
 		{"holder is replaced after a pause of 290 ms", lost, replace(func(f *fixture, _ history.TermRecord) { f.addPause(12, 12.29) })},
 		{"holder is replaced after a pause of 310 ms", nil, replace(func(f *fixture, _ history.TermRecord) { f.addPause(12, 12.31) })},
+		{"holder is replaced while one acceptor is cut off", lost, replace(func(f *fixture, _ history.TermRecord) { f.addPartition(11.9, 30, acceptor0) })},
+		{"holder is replaced after a pause of 290 ms without its monitor", nil, replace(func(f *fixture, _ history.TermRecord) {
+			f.addPartition(11.9, 30, acceptor0)
+			f.addPause(12, 12.29)
+		})},
 		{"holder is replaced in a partition", nil, replace(func(f *fixture, _ history.TermRecord) { f.addPartition(12.2, 30, serverA) })},
 		{"holder is replaced before its pause", lost, replace(func(f *fixture, _ history.TermRecord) { f.addPause(13, 30) })},
 		{"holder is replaced before its release", lost, replace(func(_ *fixture, term history.TermRecord) { term.EndByRelease(toTime(13)) })},

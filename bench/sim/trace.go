@@ -49,8 +49,11 @@ func (t *tracer) traceMessage(message kernel.Message) bool {
 	prefix := fmt.Sprintf("%.6f %s > %s", sentAt.Seconds(), t.nameNode(message.From), t.nameNode(message.To))
 	for decoded.Next() {
 		suffix := ""
+		if decoded.Coverage != wire.CoveragePlain && !decoded.IsReply {
+			suffix = fmt.Sprintf(" coverage=%d", decoded.Coverage)
+		}
 		if volume, isKnown := t.volumes[t.resolveKey(message, &decoded)]; isKnown {
-			suffix = fmt.Sprintf(" volume=%d", volume)
+			suffix += fmt.Sprintf(" volume=%d", volume)
 		}
 		fmt.Fprintf(s.options.Trace, "%s %v%s\n", prefix, &decoded.Entry, suffix)
 	}

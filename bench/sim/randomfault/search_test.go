@@ -26,6 +26,15 @@ func TestFixedSampleWithGenerationsKeepsEveryPromise(t *testing.T) {
 	requireSamplePasses(t, Range{Count: count, Options: Options{HasGenerations: true}})
 }
 
+func TestFixedSampleWithFastFailoverKeepsEveryPromise(t *testing.T) {
+	count := uint64(200)
+	if testing.Short() {
+		count = 30
+	}
+	requireSamplePasses(t, Range{Count: count, Options: Options{HasFailover: true}})
+	requireSamplePasses(t, Range{FirstSeed: count, Count: count, Options: Options{HasFailover: true, HasGenerations: true}})
+}
+
 func requireSamplePasses(t *testing.T, seeds Range) {
 	t.Helper()
 	totals := Search(t.Context(), seeds, func(_ Totals, failure *Failure) {

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
@@ -75,13 +77,15 @@ func (s *Session) hasRepliedOnAllPorts(minSentAt clock.Instant) bool {
 	return true
 }
 
-// riskProbeCount is the number of acceptors that one ProbeAcceptors asks. In one cell, they are in different racks.
+// riskProbeCount is the number of acceptors that one ProbeAcceptors asks.
 const riskProbeCount = 3
 
 // ProbeAcceptors implements liveness.Listener. Each call asks other members, and changes no state of theirs.
 func (t *Table) ProbeAcceptors(now clock.Instant) {
 	var peers []*channel.Peer
 	t.VisitUsedMembers(func(peer *channel.Peer) { peers = append(peers, peer) })
+	slices.SortFunc(peers, func(a, b *channel.Peer) int { return cmp.Compare(a.Node, b.Node) })
+	peers = slices.Compact(peers) // The cells share members.
 	for index := range min(riskProbeCount, len(peers)) {
 		t.probeIndex++
 		class := transport.Class(index % transport.ClassCount) // ECMP may route the ports differently.

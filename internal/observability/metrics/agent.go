@@ -53,6 +53,7 @@ func NewAgentCollector(probe *AgentProbe) prometheus.Collector {
 		w.writeMapVersion(snapshot.Client.MapVersion)
 		w.writeAgentState(snapshot)
 		w.writeAgentCounters(snapshot)
+		w.writeAgentFailover(snapshot.Client)
 		w.writeTraffic(snapshot.Client.Transport, snapshot.Client.Counters.Counters)
 		return nil
 	})

@@ -1,7 +1,9 @@
 package metrics
 
 import (
+	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
@@ -36,4 +38,20 @@ func (w sampleWriter) writeFailoverModes(census control.Census) {
 	for mode, count := range counts {
 		w.writeGauge("acceptor_failover_servers", "Servers with a failover timeout and leases in the acceptor's cells.", float64(count), "mode", string(mode))
 	}
+}
+
+func (w sampleWriter) writeAgentFailover(stats volease.Stats) {
+	failover := stats.Failover
+	for state := range liveness.StateRejoining + 1 {
+		w.writeGauge("agent_failover_state", "1 for the current state of fast failover.", encodeBool(state == failover.State), "state", state.String())
+	}
+	w.writeGauge("agent_suspended_leases", "Leases that are invalid because of a lapse, and may resume.", float64(stats.SuspendedCount))
+	w.writeCounters("agent_failover_events_total", "Events of the liveness lease, and of the leases that depend on it.", "event", map[string]uint64{
+		"lapse":          failover.Lapses,
+		"fallback":       failover.Fallbacks,
+		"hold_down":      failover.HoldDowns,
+		"monitor_change": failover.MonitorChanges,
+		"suspension":     stats.Counters.Suspensions,
+		"resumption":     stats.Counters.Resumptions,
+	})
 }

@@ -1,0 +1,86 @@
+package operations
+
+import (
+	"net/http"
+	"net/netip"
+	"regexp"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
+)
+
+// layerFilter is a transport.Filter that can drop a server's beacons, and its other outgoing datagrams.
+type layerFilter struct {
+	link                      transport.Link
+	dropsBeacons, dropsOthers atomic.Bool
+}
+
+func (f *layerFilter) Attach(link transport.Link) { f.link = link }
+
+func (f *layerFilter) FilterOutgoing(class transport.Class, to netip.AddrPort, payload []byte) {
+	var message wire.Message
+	isDropped := &f.dropsOthers
+	if message.Parse(payload) && message.Layer == wire.LayerLiveness {
+		isDropped = &f.dropsBeacons
+	}
+	if !isDropped.Load() {
+		f.link.Transmit(class, to, payload)
+	}
+}
+
+func (f *layerFilter) FilterIncoming(class transport.Class, from netip.AddrPort, payload []byte) {
+	f.link.Deliver(class, from, payload)
+}
+
+func (*layerFilter) ReleaseDue() (time.Duration, bool) { return 0, false }
+
+func waitForStatus(t *testing.T, cluster *bootstrap.Cluster, pattern string) {
+	t.Helper()
+	testenv.WaitUntil(t, testTimeout, "the output of status matches "+pattern, func() bool {
+		return regexp.MustCompile(pattern).MatchString(requireResult(t, startVolease(t, cluster, bootstrap.AdminFile, "status"), 0))
+	})
+}
+
+func TestFastFailoverIsVisible(t *testing.T) {
+	t.Parallel()
+	cluster, acceptors := startCluster(t)
+	config, err := volease.LoadConfig(cluster.GetPath(bootstrap.ServerFile))
+	requireNoError(t, err)
+	filter := &layerFilter{}
+	config.Name, config.FailoverTimeout, config.Harness = "server-1", volease.DefaultFailoverTimeout, &volease.Harness{}
+	config.Harness.Filter = filter
+	client, err := volease.Open(config)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	id := acquireNewVolumes(t, client, 1)[0].VolumeID()
+	explain := func(expectedCode int, substring string) {
+		t.Helper()
+		requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "explain", id.String()), expectedCode, substring)
+	}
+	waitForStatus(t, cluster, `(?s)Fast failover: 0 of 1 servers.*server-1 +1 +0 +\S+ ago +fast `)
+	explain(0, "It uses fast failover.")
+
+	filter.dropsOthers.Store(true)
+	filter.dropsBeacons.Store(true)
+	acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, "volease_acceptor_early_expired_records_total 1\n")
+	explain(3, "The records of server-1 expired early")
+	acceptors[0].WaitForOutput("expired the records of a lapsed server early", testTimeout)
+	waitForStatus(t, cluster, `(?s)reports: [1-9].*server-1 .* lapsed, and its leases expired early`)
+
+	filter.dropsBeacons.Store(false)
+	filter.dropsOthers.Store(false)
+	acquireLease(t, client, id)
+	waitForStatus(t, cluster, `server-1 +1 +0 +\S+ ago +fast +[1-9]\d* +[1-9]\d* +active`)
+
+	filter.dropsBeacons.Store(true)
+	waitForStatus(t, cluster, `(?s)Fast failover: 1 of 1 servers have fallen back.*server-1 .* fallback .* fallen back`)
+	explain(0, "server-1 has fallen back")
+	acceptors[0].waitForResponse(t, "/", http.StatusOK, "1 of 1 servers have fallen back from fast failover")
+	acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_failover_servers{mode="fallback"} 1`)
+}
