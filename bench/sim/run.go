@@ -157,13 +157,18 @@ func (s *simulation) recordFigures() {
 	}
 }
 
-// recordFailoverFigures covers the servers that run at the end.
+// recordFailoverFigures covers the processes that run at the end.
 func (s *simulation) recordFailoverFigures() {
 	if s.scenario.Timing.FailoverTimeout == 0 {
 		return
 	}
-	var fallbackCount, holdDownCount float64
+	var fallbackCount, holdDownCount, reportCount, reportDatagramCount float64
 	for _, h := range s.hosts {
+		if h.acceptor != nil {
+			counters := h.acceptor.engine.GetStatus(h.machine.Now()).Monitor.Counters
+			reportCount += float64(counters.Reports)
+			reportDatagramCount += float64(counters.ReportDatagrams)
+		}
 		if h.server != nil {
 			status := h.server.engine.Proposer.GetStatus(h.machine.Now()).Failover
 			fallbackCount += float64(status.Fallbacks)
@@ -172,4 +177,6 @@ func (s *simulation) recordFailoverFigures() {
 	}
 	s.recorders[0].RecordFigure("failover_fallbacks", fallbackCount)
 	s.recorders[0].RecordFigure("failover_hold_downs", holdDownCount)
+	s.recorders[0].RecordFigure("failover_reports", reportCount)
+	s.recorders[0].RecordFigure("failover_report_datagrams", reportDatagramCount)
 }

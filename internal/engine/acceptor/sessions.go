@@ -97,15 +97,14 @@ func newSessionTable(config Config, pushes *channel.Channel) *sessionTable {
 // observeRequest returns the sender's session, which may be new, or nil at maxSessions.
 func (t *sessionTable) observeRequest(now clock.Instant, from netip.AddrPort, header *wire.Header) *session {
 	s := t.open[header.Sender]
-	var inherited coverage
-	if s != nil && header.EndsSession && header.Session == s.id {
-		inherited = s.coverage // F4: the records outlast the session, and may join a group of the next one.
-		t.end(now, s)
-		s = nil
-	}
-	if s == nil {
+	if s == nil || (header.EndsSession && header.Session == s.id) {
 		if t.all.Len() >= maxSessions {
 			return nil
+		}
+		var inherited coverage
+		if s != nil {
+			inherited = s.coverage // F4: the records outlast the session, and may join a group of the next one.
+			t.end(now, s)
 		}
 		s = t.begin(now, from, header)
 		s.coverage = inherited
