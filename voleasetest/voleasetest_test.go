@@ -3,6 +3,8 @@ package voleasetest_test
 import (
 	"context"
 	"errors"
+	"os/exec"
+	"sync"
 	"testing"
 	"time"
 
@@ -80,5 +82,23 @@ func TestLeaseExpiresWithoutAMajorityAndCanBeWonAfterTheRestart(t *testing.T) {
 	acquireLease(t, client, id)
 	if elapsed := time.Since(restartedAt); elapsed < cluster.LeaseDuration() {
 		t.Errorf("the lease was won %v after the restart, inside the restart wait", elapsed)
+	}
+}
+
+// A child process has a copy of each socket from its fork to its exec.
+func TestAcceptorRestartsWhileOtherGoroutinesStartProcesses(t *testing.T) {
+	t.Parallel()
+	cluster := voleasetest.NewCluster(t, voleasetest.WithAcceptorCount(3))
+	var starters sync.WaitGroup
+	t.Cleanup(starters.Wait)
+	for range 2 {
+		starters.Go(func() {
+			for t.Context().Err() == nil {
+				_ = exec.Command("true").Run() // Only the fork matters.
+			}
+		})
+	}
+	for range 100 {
+		cluster.RestartAcceptor(0)
 	}
 }

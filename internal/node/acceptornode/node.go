@@ -22,8 +22,6 @@ import (
 )
 
 const (
-	// maxBindAttempts limits the search for a port that is free for both UDP and TCP.
-	maxBindAttempts = 20
 	// batchWindow is about as long as the burst of renewals that one tick of a pod sends. It adds
 	// at most that much to an exchange in a burst, and nothing to an isolated handover (journal/decisions/transport.md).
 	batchWindow = time.Millisecond
@@ -126,22 +124,20 @@ func Start(config Config) (*Node, error) {
 
 // bindAddress binds the UDP ports and the TCP port of the base address.
 func (n *Node) bindAddress() error {
-	for attempt := 1; ; attempt++ {
-		loop, err := transport.Listen(transport.Config{
+	var loopError error // transport.Listen has already retried it.
+	err := transport.RetryBind(n.config.Address, func() (err error) {
+		n.loop, loopError = transport.Listen(transport.Config{
 			Address: n.config.Address, Clock: n.config.Platform.Clock, Filter: n.config.Platform.Filter, BatchWindow: batchWindow,
 		})
-		if err != nil {
-			return err
-		}
-		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loop.Address()))
-		if err == nil {
-			n.loop, n.listener = loop, listener
+		if loopError != nil {
 			return nil
 		}
-		if err = errors.Join(err, loop.Close()); n.config.Address.Port() != 0 || attempt == maxBindAttempts {
-			return err
+		if n.listener, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(n.loop.Address())); err != nil {
+			return errors.Join(err, n.loop.Close())
 		}
-	}
+		return nil
+	})
+	return cmp.Or(loopError, err)
 }
 
 // Address returns the bound base address.

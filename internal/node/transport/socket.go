@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/netip"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,8 +18,11 @@ import (
 // net.core.rmem_max and net.core.wmem_max.
 const socketBufferSize = 4 << 20
 
-// maxBindAttempts bounds the search for consecutive free ports.
-const maxBindAttempts = 200
+// The limits of RetryBind.
+const (
+	maxBindAttempts   = 200
+	bindRetryInterval = 5 * time.Millisecond
+)
 
 // maxBasePort is the highest port that leaves room for the ports of all classes.
 const maxBasePort = math.MaxUint16 - (ClassCount - 1)
@@ -27,15 +31,27 @@ const maxBasePort = math.MaxUint16 - (ClassCount - 1)
 type socket int
 
 // bindSockets binds one socket per class and returns them with their base address.
-func bindSockets(address netip.AddrPort) ([]socket, netip.AddrPort, error) {
+func bindSockets(address netip.AddrPort) (sockets []socket, base netip.AddrPort, err error) {
 	if !address.IsValid() || address.Addr().Zone() != "" || address.Port() > maxBasePort {
 		return nil, address, fmt.Errorf("expected an IP address without a zone and a port of at most %d", maxBasePort)
 	}
 	address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+	err = RetryBind(address, func() (err error) {
+		sockets, base, err = bindConsecutivePorts(address)
+		return err
+	})
+	return sockets, base, err
+}
+
+// RetryBind repeats bind while it fails with EADDRINUSE. With port 0, each attempt gets other ports from the kernel.
+// A fixed port can outlive the close of its socket: a child process has a copy of every descriptor from its fork to its exec.
+func RetryBind(address netip.AddrPort, bind func() error) error {
 	for attempt := 1; ; attempt++ {
-		sockets, base, err := bindConsecutivePorts(address)
-		if address.Port() != 0 || !errors.Is(err, unix.EADDRINUSE) || attempt == maxBindAttempts {
-			return sockets, base, err
+		if err := bind(); !errors.Is(err, unix.EADDRINUSE) || attempt == maxBindAttempts {
+			return err
+		}
+		if address.Port() != 0 {
+			time.Sleep(bindRetryInterval)
 		}
 	}
 }
