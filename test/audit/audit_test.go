@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
@@ -29,8 +31,8 @@ var (
 
 const (
 	namespaceVariable = "AUDIT_IN_NAMESPACE"
-	// With fewer CPUs the workloads would starve each other, and P4, P5 and P7 presume CPU time.
-	minParallelCPUCount = 8
+	// With fewer CPUs each, concurrent workloads would delay each other, and the timing checks presume CPU time.
+	cpusPerWorkload = 2.5
 )
 
 func TestMain(m *testing.M) {
@@ -45,18 +47,21 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	// No build runs beside a workload, and modules can be downloaded only outside the namespace.
 	testenv.BuildBinary(t, "cmd/volease")
 	testenv.BuildCommit(t, *oldCommit)
+	var workloads errgroup.Group
+	workloads.SetLimit(max(1, int(float64(runtime.NumCPU())/cpusPerWorkload)))
 	for _, w := range listWorkloads() {
-		t.Run(w.name, func(t *testing.T) {
-			if runtime.NumCPU() >= minParallelCPUCount {
-				t.Parallel()
-			}
-			if os.Getenv(namespaceVariable) == "" {
-				runInNamespace(t)
-			} else {
-				judgeWorkload(t, w)
-			}
+		workloads.Go(func() error {
+			t.Run(w.name, func(t *testing.T) {
+				if os.Getenv(namespaceVariable) == "" {
+					runInNamespace(t)
+				} else {
+					judgeWorkload(t, w)
+				}
+			})
+			return nil
 		})
 	}
+	exitOnError(workloads.Wait())
 }
 
 func judgeWorkload(t *testing.T, w workload) {

@@ -161,6 +161,20 @@ func TestAnswersAboutUnreportedTerm(t *testing.T) {
 	}
 }
 
+// The client of g2 is killed at 3.2 s, between the agent's grant of token 7 and the response to its Acquire.
+func TestAnswersAboutUnrecordedRequest(t *testing.T) {
+	s := newSample()
+	s.KilledAt = map[string]instant{"g2.0": 3200 * ms}
+	s.second = append(s.second[:2], event{Kind: kindRelease, Start: 3000 * ms}, event{Kind: kindEnded, End: 3100 * ms})
+	for token, isPossible := range map[uint64]bool{6: false, 7: true} {
+		answer := event{Kind: kindLookup, Server: "g2", Token: token, Start: 3150 * ms, End: 3151 * ms}
+		r := &result{history: buildHistory(s.manifest, map[string][]event{"s1.0": s.first, "g2.0": s.second, "v1.0": {answer}})}
+		if r.history.checkAnswers(r); (len(r.violations) == 0) != isPossible {
+			t.Errorf("token %d: %d violations, expected isPossible = %t", token, len(r.violations), isPossible)
+		}
+	}
+}
+
 func TestSilentStreamIsDetectedBesideReportingStream(t *testing.T) {
 	for streamEnd, expectedCount := range map[instant]int{5000 * ms: 0, 8000 * ms: 1} {
 		s := newSample()
@@ -172,6 +186,40 @@ func TestSilentStreamIsDetectedBesideReportingStream(t *testing.T) {
 		r.history.checkWatchInterval(r)
 		if len(r.violations) != expectedCount {
 			t.Errorf("stream end %s: %d violations, expected %d", streamEnd, len(r.violations), expectedCount)
+		}
+	}
+}
+
+// The agent g3 is a third candidate, and its client records no grant. s1 releases at 2 s and wins again.
+func TestOnlyPossibleUnreportedTermsExcuseRelease(t *testing.T) {
+	drain := func(start instant) manifest {
+		return manifest{Drains: map[string][]interval{"g3": {{start, 8000 * ms}}}}
+	}
+	stop := func(start instant) manifest {
+		return manifest{Faults: []fault{{"g3", faultStopped, interval{start, 8000 * ms}}}}
+	}
+	for name, testCase := range map[string]struct {
+		faults             manifest
+		endedBy, grantedBy instant
+		isExcused          bool
+	}{
+		"drain passes the grant on":      {drain(1500 * ms), 2030 * ms, 2020 * ms, true},
+		"drain passes it on late":        {drain(1500 * ms), 3030 * ms, 3020 * ms, false},
+		"drain has withdrawn it before":  {drain(1500 * ms), 1600 * ms, 2020 * ms, false},
+		"drain withdraws it much later":  {drain(1500 * ms), 6000 * ms, 2020 * ms, false},
+		"drain starts after the grant":   {drain(2025 * ms), 2030 * ms, 2020 * ms, false},
+		"agent stops after the release":  {stop(2050 * ms), 8100 * ms, 4700 * ms, true},
+		"agent stops before the release": {stop(1950 * ms), 8100 * ms, 4700 * ms, false},
+		"grant is later than its term":   {stop(2050 * ms), 8100 * ms, 7100 * ms, false},
+	} {
+		s := newSample()
+		s.Drains, s.Faults, s.KilledAt = testCase.faults.Drains, testCase.faults.Faults, map[string]instant{"s2.0": s.End}
+		s.first = append(s.first, event{Kind: kindRequest, Start: 2002 * ms},
+			event{Kind: kindHeld, Token: 7, Start: testCase.grantedBy, End: testCase.grantedBy, Deadline: s.End})
+		agent := []event{s.second[0], {Kind: kindEnded, End: testCase.endedBy, Detail: reasonDraining}}
+		r := &result{history: buildHistory(s.manifest, map[string][]event{"s1.0": s.first, "s2.0": s.second[:1], "g3.0": agent})}
+		if r.history.checkReleaseDelay(r); (len(r.violations) == 0) != testCase.isExcused {
+			t.Errorf("%s: %d violations, expected isExcused = %t", name, len(r.violations), testCase.isExcused)
 		}
 	}
 }

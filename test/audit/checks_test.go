@@ -166,13 +166,24 @@ func (h *history) findHandoverDeadline(term *claim) instant {
 				continue
 			}
 			limit := interruptedReleaseLimit
-			if isAgent(c.node) && c.token == 0 && c.endedBy == never {
-				limit = keepAliveTimeout + releaseLimit // The agent may have won, and told a client that died before it recorded that.
+			// The agent may have won before its client recorded that. Then the client died, or the agent stopped.
+			hasClientDied := c.token == 0 && c.endedBy == never
+			hasAgentStopped := f.Kind == faultStopped && term.releasedAt < f.Start && f.Start < c.grantedBy
+			if isAgent(c.node) && (hasClientDied || hasAgentStopped) {
+				limit = keepAliveTimeout + releaseLimit
 			}
 			deadline = max(deadline, h.findEffectiveStart(f)+limit)
 		}
 	}
 	return deadline
+}
+
+// mayHaveUnreportedTerm reports whether a draining agent may have held the volume between term and next. Its standby stays for a
+// handover that it has confirmed, and the drain passes a grant on at once, even before the agent's client has seen it.
+func (h *history) mayHaveUnreportedTerm(term, next *claim) bool {
+	return slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool {
+		return c.grantedBy == never && c.endedBy <= next.grantedBy+releaseLimit && c.isEndedByDrain(interval{term.releasedAt, next.grantedBy})
+	})
 }
 
 func (h *history) checkReleaseDelay(r *result) {
@@ -190,7 +201,8 @@ func (h *history) checkReleaseDelay(r *result) {
 			return
 		}
 		// A request is recorded before it is sent, so the releaser may win against one that is still under way.
-		isPrompt := next.grantedBy <= window.End && (next.node != term.node || !hasStandby(interval{window.Start - releaseLimit, window.End}))
+		mayWinAgain := !hasStandby(interval{window.Start - releaseLimit, window.End}) || h.mayHaveUnreportedTerm(term, next)
+		isPrompt := next.grantedBy <= window.End && (next.node != term.node || mayWinAgain)
 		if deadline := h.findHandoverDeadline(term); !isPrompt && deadline > window.End && (next.grantedBy <= deadline || !hasStandby(interval{window.Start, deadline})) {
 			excusedCount++
 			return
@@ -211,7 +223,7 @@ func (h *history) checkLostLeases(r *result) {
 				continue
 			}
 			end := c.endedBy
-			if isAgent(c.node) && c.deadline != 0 { // An agent's client learns of the expiry later.
+			if isAgent(c.node) && c.grantedBy != never { // An agent's client learns of the expiry later.
 				end = c.deadline
 			}
 			isLost := c.hasExpired && c.releasedAt > end && h.hasQuorum(c.node, interval{end - renewalLimit, end})
@@ -253,7 +265,7 @@ func (h *history) checkTransferTarget(r *result) {
 			return
 		}
 		if slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool {
-			return c.node == term.target && c.withdrawnFrom <= next.grantedBy && c.endedBy >= term.releasedAt
+			return c.node == term.target && c.isEndedByDrain(interval{term.releasedAt, next.grantedBy})
 		}) {
 			return
 		}

@@ -180,13 +180,14 @@ func (c *cluster) changeMap() {
 }
 
 func (c *cluster) drainAgent(n *node) {
-	c.DrainedAt[n.name] = append(c.DrainedAt[n.name], readClock())
+	start := readClock()
 	// Exit code 1 means that a lease had no standby, and was kept.
 	process := c.startProcess(n, exec.Command(c.binary, "drain", "--socket", n.spec.Socket))
 	if code := process.WaitForExit(time.Minute); code > 1 {
 		c.t.Errorf("volease drain: exit code %d", code)
 	}
 	c.runAdminCommand("drain", "--resume", "--socket", n.spec.Socket)
+	c.Drains[n.name] = append(c.Drains[n.name], interval{start, readClock()})
 }
 
 // rotateKey follows docs/configuration.md. All nodes read the same two files.

@@ -42,8 +42,8 @@ type manifest struct {
 	MajorityKilledAt instant
 	Faults           []fault
 	hostDelays
-	// DrainedAt holds the start of each `volease drain`, by agent.
-	DrainedAt map[string][]instant
+	// Drains holds, by agent, the time from the start of each `volease drain` to the end of its `--resume`.
+	Drains map[string][]interval
 	// CutOffAt holds, by node, the instants by which the packet filter of a crash was in effect.
 	CutOffAt map[string][]instant
 	// KilledAt holds, by record file, until when a client ran. One that hangs records nothing, but still counts.
@@ -69,6 +69,11 @@ type claim struct {
 
 // getEnd returns the instant until which the client was entitled to act as primary.
 func (c *claim) getEnd() instant { return min(c.deadline, c.releasedAt) }
+
+// isEndedByDrain reports whether a drain may have ended c during the interval.
+func (c *claim) isEndedByDrain(during interval) bool {
+	return c.withdrawnFrom != never && during.intersects(interval{max(c.requestedAt, c.withdrawnFrom), c.endedBy})
+}
 
 type nodeEvent struct {
 	event
@@ -163,11 +168,20 @@ func (h *history) addProcess(name string, events []event, processEnd instant) {
 		case kindEnded:
 			c.token, c.lastValidAt = cmp.Or(c.token, e.Token), max(c.lastValidAt, e.Start)
 			c.endedBy, c.hasExpired = e.End, e.Detail == reasonExpired
-			for _, at := range h.DrainedAt[name] {
-				if e.Detail == reasonDraining && at <= e.End {
-					c.withdrawnFrom = at
+			for _, drain := range h.Drains[name] {
+				if e.Detail == reasonDraining && drain.Start <= e.End {
+					c.withdrawnFrom = drain.Start
 				}
 			}
+		}
+	}
+	// An agent's client records a request with the response, so it may have been killed during one more. That is no candidate.
+	for volume, c := range current {
+		if isAgent(name) && c.endedBy != never {
+			h.claims[volume] = append(h.claims[volume], &claim{
+				node: name, volume: volume, requestedAt: c.endedBy, releasedAt: c.endedBy,
+				grantedBy: never, endedBy: never, withdrawnFrom: never, processEnd: processEnd,
+			})
 		}
 	}
 }

@@ -14,10 +14,10 @@ func (h *history) isRegistered(c, term *claim, during interval) bool {
 	return c.node != term.node && term.grantedBy <= during.Start && h.isCandidate(c, during) && h.canTalk(c.node, term.node, during)
 }
 
-// isDrained reports whether a drain has begun between the request of c and at. Such a standby confirms no further
-// handover, although it stays for one that it has confirmed.
-func (h *history) isDrained(c *claim, at instant) bool {
-	return slices.ContainsFunc(h.DrainedAt[c.node], func(start instant) bool { return c.requestedAt <= start && start <= at })
+// isDraining reports whether the agent of c drains during the interval. It then confirms no further handover, although
+// it stays a standby for one that it has confirmed.
+func (h *history) isDraining(c *claim, during interval) bool {
+	return slices.ContainsFunc(h.Drains[c.node], during.intersects)
 }
 
 // checkStandbyAnswers judges Transfer and ConfirmStandby: a standby that was stopped during the whole
@@ -50,7 +50,7 @@ func (h *history) checkStandbyAnswers(r *result) {
 		}
 		for _, term := range h.terms[e.Volume] {
 			if term.node == e.node && term.grantedBy <= e.Start && e.End <= min(term.lastValidAt, term.endedBy) {
-				r.expect(!slices.ContainsFunc(standbys, func(c *claim) bool { return h.isRegistered(c, term, during) && !h.isDrained(c, e.End) }),
+				r.expect(!slices.ContainsFunc(standbys, func(c *claim) bool { return h.isRegistered(c, term, during) && !h.isDraining(c, during) }),
 					e.Volume, e.Start, "%s found no standby %q by %s s", e.node, e.Server, h.formatInstant(e.End))
 			}
 		}

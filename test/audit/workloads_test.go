@@ -29,18 +29,9 @@ type workload struct {
 	inapplicableChecks []string
 }
 
+// listWorkloads has the longest first, which is the order in which they start.
 func listWorkloads() []workload {
 	return []workload{{
-		name: "one-pod", lease: *leaseDuration, podCount: 1, acceptorCount: 7, serverCount: 6, agentCount: 2, agentRole: roleAgentClient,
-		volumeCount: 3000, commandCount: 4, quietDuration: 2 * time.Second,
-		rounds: []round{
-			{"crash a server and a minority", (*cluster).crashServerAndMinority}, {"pause servers", (*cluster).pauseServers},
-			{"isolate a rack", (*cluster).isolateRack}, {"cut one direction, with loss", (*cluster).cutOneDirectionWithLoss},
-			{"separate the servers", (*cluster).separateServers}, {"crash an agent and a client", (*cluster).crashAgentAndClient},
-			{"restart a majority", (*cluster).restartMajority}, {"split the cluster", (*cluster).splitCluster},
-			{"flap nodes", (*cluster).flapNodes}, {"change the map", (*cluster).changeMap},
-		},
-	}, {
 		// Each fault follows a quiet lease duration, so some begin when a restarted acceptor votes but still lacks records.
 		name: "four-pods", lease: defaultLeaseDuration, podCount: 4, acceptorCount: 8, serverCount: 6, agentCount: 2, agentRole: roleAgentClient,
 		volumeCount: 360, contendedCount: 90, bulkVolumeCount: 6000, quietDuration: defaultLeaseDuration, expectsLapsedRecords: true,
@@ -52,6 +43,25 @@ func listWorkloads() []workload {
 		},
 		inapplicableChecks: []string{"P3 restart wait"},
 	}, {
+		name: "one-pod", lease: *leaseDuration, podCount: 1, acceptorCount: 7, serverCount: 6, agentCount: 2, agentRole: roleAgentClient,
+		volumeCount: 3000, commandCount: 4, quietDuration: 2 * time.Second,
+		rounds: []round{
+			{"crash a server and a minority", (*cluster).crashServerAndMinority}, {"pause servers", (*cluster).pauseServers},
+			{"isolate a rack", (*cluster).isolateRack}, {"cut one direction, with loss", (*cluster).cutOneDirectionWithLoss},
+			{"separate the servers", (*cluster).separateServers}, {"crash an agent and a client", (*cluster).crashAgentAndClient},
+			{"restart a majority", (*cluster).restartMajority}, {"split the cluster", (*cluster).splitCluster},
+			{"flap nodes", (*cluster).flapNodes}, {"change the map", (*cluster).changeMap},
+		},
+	}, {
+		name: "mixed-versions", lease: defaultLeaseDuration, podCount: 3, acceptorCount: 6, serverCount: 2, agentCount: 5, agentRole: roleAgentClient,
+		volumeCount: 1500, quietDuration: 5 * time.Second, hasOldNodes: true, hasGRPCClients: true,
+		rounds: prependAcceptorUpgrade([]round{
+			{"upgrade an agent", (*cluster).upgradeAgent}, {"crash an agent and a client", (*cluster).crashAgentAndClient},
+			{"cut one direction, with loss", (*cluster).cutOneDirectionWithLoss}, {"isolate a pod", (*cluster).isolatePod},
+			{"pause agents", (*cluster).pauseAgents},
+		}),
+		inapplicableChecks: []string{"P3 restart wait"},
+	}, {
 		// Most watched terms are confirmed by the relay of another pod, in a round every 1.2 s.
 		name: "relays", lease: 4 * time.Second, podCount: 3, acceptorCount: 6, serverCount: 6, agentCount: 2, agentRole: roleAgentClient,
 		volumeCount: 1500, quietDuration: 4 * time.Second, hasGRPCClients: true,
@@ -61,18 +71,6 @@ func listWorkloads() []workload {
 			{"drain an agent, with loss", (*cluster).drainAgentWithLoss}, {"isolate a pod", (*cluster).isolatePod},
 		},
 		inapplicableChecks: []string{"P3 restart wait"},
-	}, {
-		// The versions drop each other's datagrams, so only the safety promises apply.
-		name: "mixed-versions", lease: defaultLeaseDuration, podCount: 3, acceptorCount: 6, serverCount: 2, agentCount: 5, agentRole: roleAgentClient,
-		volumeCount: 1500, quietDuration: 5 * time.Second, hasOldNodes: true, hasGRPCClients: true,
-		rounds: prependAcceptorUpgrade([]round{
-			{"upgrade an agent", (*cluster).upgradeAgent}, {"crash an agent and a client", (*cluster).crashAgentAndClient},
-			{"cut one direction, with loss", (*cluster).cutOneDirectionWithLoss}, {"isolate a pod", (*cluster).isolatePod},
-			{"pause agents", (*cluster).pauseAgents},
-		}),
-		inapplicableChecks: []string{
-			"P3 restart wait", "P4 grant", "P5 release", "P7 lost lease", "transfer target", "standby answer", "rank order", "unknown share",
-		},
 	}, {
 		// These clients are absent most of the time, so only the safety promises apply.
 		name: "unreliable-clients", lease: defaultLeaseDuration, podCount: 1, acceptorCount: 5, agentCount: 3, agentRole: roleUnreliableClient,
