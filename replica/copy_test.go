@@ -33,6 +33,19 @@ func TestStaleCopyWinsOnlyAfterResynchronization(t *testing.T) {
 	})
 }
 
+// The first write of a session advances anyway, so only a later one shows that a missed write does.
+func TestMissedWriteMakesCurrentCopyStale(t *testing.T) {
+	runPairTest(t, func(t *testing.T, a, b *testServer) {
+		term := a.waitForCompleteTerm()
+		term.requireWrite(0, 1)
+		term.waitForPeers()
+		b.isUnreachable.Store(true)
+		term.requireWrite(0, 2)
+		requireError(t, a.stopRun(), context.Canceled)
+		b.requireStale()
+	})
+}
+
 // requireUnconfirmed lets s compete until answers of witness have failed to confirm it in two attempts (G4).
 func (s *testServer) requireUnconfirmed(witness *testServer) {
 	s.t.Helper()

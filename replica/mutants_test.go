@@ -16,7 +16,7 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"an advance stores no union", "replica_set.go", "sortMembers(s.Members, target), Anon", "target, Anon", "Model"},
 		{"a member need not answer", "replica_set.go", "!hasAnswered && id != own", "!hasAnswered && false", "Model"},
 		{"a replaced copy confirms a migrated one", "replica_set.go", "answer.hasAtLeast(s.Anonymous.MinGeneration)", "answer.HasGeneration", "Model"},
-		{"a missed write does not advance", "term.go", "s.hasServedData = false", "", "StaleCopyWins"},
+		{"a missed write does not advance", "term.go", "s.hasServedData = false", "", "MissedWriteMakes"},
 		{"a read does not advance", "term.go", "t.commitRequest(ctx, extent, t.mirrors.canAnswerRead)", "t.checkValidity()", "ReadOfInterruptedWrite"},
 		{"a marked region counts as equal", "term.go", "t.mirrors.recordRead(extent)", "", "ReadOfInterruptedWrite"},
 		{"a read overtakes a write", "term.go", "err := t.writes.waitForWrites(ctx)", "err := error(nil)", "ReadWaitsFor"},
