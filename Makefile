@@ -68,8 +68,11 @@ build-long-tests: dist
 test-long-faults:
 	$(call run_long_tests,1,$(LONG_FAULT_PACKAGES))
 
+# The agent's restarts need all CPUs. The other packages mostly wait, and the runbooks take as long as the rest together.
 test-long-other:
-	$(call run_long_tests,1,$(LONG_OTHER_PACKAGES))
+	.ci/run-long-tests $(TEST_FLAGS) $(filter %/e2e,$(LONG_OTHER_PACKAGES)); exit_code=$$?; \
+		$(call run_long_tests,$(REAL_TIME_JOB_COUNT),$(filter %/runbooks,$(LONG_OTHER_PACKAGES)) $(filter-out %/e2e %/runbooks,$(LONG_OTHER_PACKAGES))) \
+		-parallel $$(($$(nproc) * 5 / 4)) && exit $$exit_code
 
 lint:
 	for module in . $(NESTED_MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done

@@ -42,6 +42,7 @@ func TestDistribution(t *testing.T) {
 	dist := t.TempDir()
 	runProgram(t, dist, filepath.Join(testenv.FindModuleRoot(t), "deploy/build-dist.sh"), dist, "amd64", "arm64")
 	runProgram(t, dist, "sha256sum", "--check", "SHA256SUMS")
+	t.Parallel() // The jobs have real deadlines, so they start after all builds.
 
 	for architecture, machine := range map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64} {
 		t.Run("archive for "+architecture, func(t *testing.T) {
@@ -52,10 +53,12 @@ func TestDistribution(t *testing.T) {
 		})
 	}
 	t.Run("lintian", func(t *testing.T) {
+		t.Parallel()
 		runProgram(t, dist, "lintian", "--fail-on", "error,warning", "--suppress-tags", "statically-linked-binary",
 			findOneFile(t, dist, "*_amd64.deb"), findOneFile(t, dist, "*_arm64.deb"))
 	})
 	t.Run("Debian package", func(t *testing.T) {
+		t.Parallel()
 		root := installPackage(t, findOneFile(t, dist, "*_"+runtime.GOARCH+".deb"))
 		checkInstalledFiles(t, root)
 		runMainJob(t, filepath.Join(root, "usr/bin"), filepath.Join(root, "usr/share/volease/scenarios"))
@@ -126,6 +129,8 @@ func TestGoInstallFromGitURL(t *testing.T) {
 	sourceCache := runProgram(t, root, "go", "env", "GOMODCACHE")
 	commit := runProgram(t, root, "git", "rev-parse", "HEAD")
 	binaryDirectory := t.TempDir()
+	install := exec.Command("go", "install", module+"/cmd/...@"+commit)
+	install.Dir = binaryDirectory
 	for name, value := range map[string]string{
 		"GIT_ALLOW_PROTOCOL": "file",
 		"GIT_CONFIG_COUNT":   "1",
@@ -139,8 +144,9 @@ func TestGoInstallFromGitURL(t *testing.T) {
 		"GOBIN":              binaryDirectory,
 		"CGO_ENABLED":        "0",
 	} {
-		t.Setenv(name, value)
+		install.Env = append(install.Environ(), name+"="+value)
 	}
-	runProgram(t, binaryDirectory, "go", "install", module+"/cmd/...@"+commit)
+	testenv.RunCommand(t, buildTimeout, install)
+	t.Parallel()
 	runMainJob(t, binaryDirectory, filepath.Join(root, "scenarios"))
 }

@@ -95,6 +95,7 @@ func expectAllLeases(t *testing.T, since time.Time, timeout time.Duration, clien
 }
 
 func TestFullAgentRestarts(t *testing.T) {
+	var cpus sync.Mutex // Only the clusters' restart waits overlap.
 	for _, test := range []struct {
 		name       string
 		signal     syscall.Signal
@@ -107,7 +108,10 @@ func TestFullAgentRestarts(t *testing.T) {
 		{"SIGTERM with a standby", syscall.SIGTERM, true, grantTimeout},
 	} {
 		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
 			c := startCluster(t, defaultLeaseDuration)
+			cpus.Lock()
+			t.Cleanup(cpus.Unlock)
 			volumes := c.createVolumes(t, agentLeaseLimit)
 			first := c.startAgent(t, "a")
 			startedAt := time.Now()
