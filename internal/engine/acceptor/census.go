@@ -30,7 +30,9 @@ type CensusRow struct {
 	UnverifiedFor time.Duration
 	// ConfirmedVersion is the session's map version, or 0 if it lacks a majority of a cell's new members (C2).
 	ConfirmedVersion uint64
-	Cell             placement.CellID
+	// IsWaiting is set if the session is heard, has a waiter, and is old enough for a heartbeat to have set ConfirmedVersion.
+	IsWaiting bool
+	Cell      placement.CellID
 	// RenewedCount and OverdueCount are the live records of a session that is heard, and of one that is not.
 	RenewedCount, OverdueCount int
 	// SettledCount is RenewedCount for a group that is old enough to have reached every member with a heartbeat.
@@ -71,6 +73,7 @@ func (e *Engine) buildSessionRow(now clock.Instant, s *session) CensusRow {
 		Server: s.name, Process: s.getNode(), SilentFor: now.Sub(s.heardAt), NeedsLegacyMap: !s.readsMapFormat4,
 		IsHeard: isHeard, LacksRenewalReply: isHeard && s.lacksRenewalReply, UnverifiedFor: s.path.computeAge(now),
 		ConfirmedVersion: s.confirmedVersion,
+		IsWaiting:        isHeard && s.waiterCount > 0 && s.heardAt.Sub(s.openedAt) >= e.sessions.heartbeatTimeout,
 	}
 }
 

@@ -39,9 +39,9 @@ type Observation struct {
 	IsReady func(member placement.MemberID, cell placement.CellID) bool
 	// MayStop reports whether every cell and every holder keeps a majority without member.
 	MayStop func(member placement.MemberID) bool
-	// HoldersFollowMap reports whether the live holders of cell can fetch and verify new versions.
+	// HoldersFollowMap reports whether the live holders and standbys of cell can fetch and verify new versions.
 	HoldersFollowMap func(cell placement.CellID) bool
-	// HoldersReachJoiningMembers is called for joint cells.
+	// HoldersReachJoiningMembers is called for joint cells. It also requires that the standbys reach a majority of the new set.
 	HoldersReachJoiningMembers func(cell placement.CellID) bool
 	// ListRunning returns those of acceptors, which have no report, that answer a peer or refuse the controller's key.
 	ListRunning func(acceptors []placement.Acceptor) ([]placement.MemberID, error)

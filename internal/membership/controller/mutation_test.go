@@ -21,6 +21,34 @@ func makeConsensusMutant(name, file, old, replacement, expectedOutput string) mu
 	return mutant
 }
 
+func TestRemovingAnyRuleOfChainOrConfigurationFailsATest(t *testing.T) {
+	const lostVersion, secondProcess = "TestVersionThatOnlyServerHas", "TestSecondProcessWithSameName"
+	inPackage := func(name string, mutant mutation.Mutant) mutation.Mutant {
+		mutant.Package = "internal/" + name
+		return mutant
+	}
+	mutation.Run(t, []mutation.Mutant{
+		inPackage("membership/placement", makeMutant("C1 hash chain", "placement/history", "hash != m.PreviousHash", "false", "TestForkIsRejected", "distance 1")),
+		inPackage("membership/placement", makeMutant("C1 earlier hashes", "placement/history", "hash != m.History.EarlierHashes[distance-2]", "false", "TestForkIsRejected", "distance 2")),
+		makeMutant("C1 no vote in an unknown configuration", "../engine/acceptor/voter", "epoch > state.epoch", "false", lostVersion, "isNumberReused = false"),
+		makeMutant("C1 requests name the members", "../engine/acceptor/voter", "request.MemberHash != state.memberHash", "false", lostVersion, "isNumberReused = true"),
+		makeMutant("C2 refusal of a superseded configuration", "../engine/acceptor/voter", "epoch < state.epoch", "false", "TestRemainingMembersRefuse", "superseded configuration"),
+		makeMutant("C2 new members are ready", "controller/wave", `findUnusable(member) != ""`, "false", "TestMistypedAddresses", "expected 3"),
+		makeMutant("C2 joining members vote before the finish", "controller/wave", "s.requireAll(joining, findUnready) && ", "", "TestChangeWaitsForJoiningMember", "restart wait"),
+		makeMutant("C2 servers follow the map", "controller/wave", "s.HoldersFollowMap(id)", "true", "TestChangeWaitsForStandbyThat", "expected 1"),
+		makeMutant("C2 standbys count", "../node/control/confirmed_versions", "if process.IsWaiting", "if false", "TestChangeIsAbortedIfPathIsBlockedForStandby", "aborted change"),
+		makeMutant("C2 servers report their new members", "../engine/session/target", "return 2*reachedCount > len(c.targetMembers)", "return reachedCount > 0",
+			"TestChangeIsAbortedIfPathIsBlockedForStandby", "aborted change"),
+		makeMutant("C2 every port counts", "../engine/session/target", " && s.hasRepliedOnAllPorts(minSentAt)", "", "TestChangeIsAbortedIfPathIsBlockedForHolder", "aborted change"),
+		makeMutant("C2 only recent replies count", "../engine/session/target", "now.Add(-t.getMaxReplyAge())", "now * 0", "TestChangeIsAbortedIfPathFailsInLastWave", "aborted change"),
+		inPackage("../test/protocol", makeMutant("C2 only members that vote count", "../engine/session/target", "s.votingVersion != 0", "true", "TestMembersInRestartWaitConfirm", "restart wait")),
+		makeMutant("C2 silent holders count", "../engine/acceptor/census", "r.IsHeard || r.OverdueCount > 0", "r.IsHeard", "TestSilentHolderIsChecked", "was silent"),
+		inPackage("node/acceptornode", makeMutant("C5 lock of the state directory", "../node/acceptornode/statedir", "unix.LOCK_EX|", "unix.LOCK_SH|", secondProcess, "a second process started")),
+		inPackage("node/acceptornode", makeMutant("C5 address is part of the identity", "placement/map",
+			"address.AppendTo(append(append(buffer[:0], name...), 0))", "append(buffer[:0], name...)", secondProcess, "another address votes")),
+	})
+}
+
 func TestRemovingAnyRuleFailsATest(t *testing.T) {
 	const wrongValue, revivedMajority = "the signed value is", "superseded majority"
 	mutation.Run(t, []mutation.Mutant{

@@ -235,7 +235,7 @@ func TestRunningMemberDoesNotLeaveCellThatNeedsIt(t *testing.T) {
 func TestChangeWaitsForHolderThatDoesNotFollowMap(t *testing.T) {
 	c := newCluster(t, 0, makeCell("ABCDE"))
 	holder := c.startHolder()
-	holder.isReported, holder.isMapFrozen = true, true
+	c.checksServers, holder.isMapFrozen = true, true
 	change := c.startProcess(c.applyCell("ABCDF"))
 	c.world.RunFor(replaceAfter)
 	holder.isMapFrozen = false
@@ -246,7 +246,7 @@ func TestChangeWaitsForHolderThatDoesNotFollowMap(t *testing.T) {
 func TestJoinThatHolderCannotReachIsAbortedAndRetried(t *testing.T) {
 	c := newCluster(t, 0, makeCell("ABCDE"))
 	holder := c.startHolder()
-	holder.isReported = true
+	c.checksServers = true
 	c.isBlocked = func(from, to netip.AddrPort) bool {
 		return from == holder.node.Address() && to == listAddresses("F")[0]
 	}

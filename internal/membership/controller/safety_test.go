@@ -104,6 +104,40 @@ func TestHolderWithOldMapStopsBeforeNewMembersGrant(t *testing.T) {
 	c.startHolder()
 }
 
+func TestRemainingMembersRefuseOldConfiguration(t *testing.T) {
+	c := newCluster(t, 1, makeCell("ABCDE"))
+	holder := c.startHolder()
+	holder.isMapFrozen = true
+	if c.runToSuccess(c.applyCell("ABCDF")); holder.isHolding(0) {
+		t.Fatal("the server still renews with the superseded configuration")
+	}
+}
+
+// A recovery with a false statement (M7) can leave a server with a version that the acceptors lack, or have with other members.
+func TestVersionThatOnlyServerHasGetsNoVote(t *testing.T) {
+	for _, isNumberReused := range []bool{false, true} {
+		c := newCluster(t, 1, makeCell("ABCDE"))
+		deriveJoint := func(names string) *placement.Map {
+			next, err := c.getHead().DeriveNext(func(next *placement.Map) {
+				next.Cells[0].NextMembers = slices.Sorted(slices.Values(listMembers(names)))
+			})
+			requireNoError(t, err)
+			return next
+		}
+		stale := c.startStaleServer(deriveJoint("ABC"))
+		if isNumberReused {
+			for _, a := range c.acceptors {
+				next, _, err := a.state.AdoptMap(signMap(deriveJoint("CDE")))
+				requireNoError(t, err)
+				a.storeState(next)
+			}
+		}
+		if c.world.RunFor(settleTime); stale.deadlines[0] != 0 {
+			t.Fatalf("the server with the lost version had a lease until %v with isNumberReused = %t", stale.deadlines[0], isNumberReused)
+		}
+	}
+}
+
 func TestExcludedAcceptorsBehindPartitionGiveNoSecondHolder(t *testing.T) {
 	c := newCluster(t, 0, makeCell("ABCDEFG"))
 	holder, backup := c.startHolder(), c.getSignedHead()

@@ -54,6 +54,8 @@ type cluster struct {
 	isBlocked   func(from, to netip.AddrPort) bool
 	lossRate    float64
 	retiredSets []retiredSet
+	// checksServers gives the controllers the acceptors' censuses. No safety rule needs them.
+	checksServers bool
 	// firstDirectories is the marker of M9.
 	firstDirectories consensus.Directories
 }

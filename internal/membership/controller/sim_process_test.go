@@ -1,17 +1,21 @@
 package controller_test
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/controller"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/acceptornode"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
 const (
@@ -35,6 +39,8 @@ type process struct {
 	status  controller.Status
 	// err is the result of the last Step, and then that of the command.
 	err error
+	// changeVersion is the version at which the process first examined the servers.
+	changeVersion uint64
 
 	stepCount, killAtStep, pauseAtStep int
 	isPaused, hasExited                bool
@@ -184,8 +190,11 @@ func (p *process) Observe(m *placement.Map) (controller.Observation, error) {
 		_, hasReport := reports[member]
 		return hasReport && c.findAcceptor(member).isReadyIn(m, cell)
 	}
-	holdsForEveryHolder := func(cell placement.CellID, isSatisfied func(*server) bool) bool {
-		return !slices.ContainsFunc(c.servers, func(s *server) bool { return s.isHolding(int(cell)) && s.isReported && !isSatisfied(s) })
+	getCensuses := sync.OnceValues(func() (control.Health, control.ConfirmedVersions) { return c.readCensuses(m, reports) })
+	followMap := func(cell placement.CellID) bool {
+		p.changeVersion = cmp.Or(p.changeVersion, m.Version)
+		_, versions := getCensuses()
+		return versions.HasConfirmed(cell, max(p.changeVersion, m.Cells[cell].Epoch))
 	}
 	return controller.Observation{
 		Reports: reports, IsReady: isReady,
@@ -200,15 +209,13 @@ func (p *process) Observe(m *placement.Map) (controller.Observation, error) {
 			}
 			return true
 		},
-		HoldersFollowMap: func(cell placement.CellID) bool {
-			return holdsForEveryHolder(cell, func(s *server) bool { return !s.isMapFrozen })
-		},
+		HoldersFollowMap: func(cell placement.CellID) bool { return !c.checksServers || followMap(cell) },
 		HoldersReachJoiningMembers: func(cell placement.CellID) bool {
-			return holdsForEveryHolder(cell, func(s *server) bool {
-				return !slices.ContainsFunc(m.Cells[cell].NextMembers, func(member placement.MemberID) bool {
-					return m.Cells[cell].IsJoining(member) && c.connectToAcceptor(s.node.Address(), member) == nil
-				})
-			})
+			if !c.checksServers {
+				return true
+			}
+			health, _ := getCensuses()
+			return health.HoldersReachJoiningMembers(cell) && followMap(cell)
 		},
 		ListRunning: func(acceptors []placement.Acceptor) (running []placement.MemberID, err error) {
 			for _, acceptor := range acceptors {
@@ -221,6 +228,25 @@ func (p *process) Observe(m *placement.Map) (controller.Observation, error) {
 			return running, p.Sleep(callTimeout)
 		},
 	}, p.Sleep(duration)
+}
+
+// readCensuses evaluates the censuses of the voting acceptors in reports as package operator does.
+func (c *cluster) readCensuses(m *placement.Map, reports map[placement.MemberID]controller.Report) (control.Health, control.ConfirmedVersions) {
+	survey := control.Survey{Map: m, Statuses: make([]control.Result[control.Status], len(m.Acceptors))}
+	censuses := make([]control.Result[control.Census], len(m.Acceptors))
+	for index, acceptor := range m.Acceptors {
+		survey.Statuses[index].Value.ID = acceptor.ID
+		if report, found := reports[acceptor.ID]; found && report.Problem == "" {
+			a := c.findAcceptor(acceptor.ID)
+			rows, _ := a.engine.AppendCensusPage(a.node.Host().Now(), 0, nil)
+			censuses[index].Value = control.Census{}
+			for _, row := range rows {
+				acceptornode.AddCensusRow(censuses[index].Value, row)
+			}
+		}
+	}
+	survey.AddCensuses(censuses)
+	return survey.ComputeHealth(), control.ComputeConfirmedVersions(m, censuses)
 }
 
 // stepUntil repeats Step until isDone holds for a step without an error or an action.

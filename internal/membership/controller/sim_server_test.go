@@ -23,8 +23,6 @@ type server struct {
 	m       *placement.Map
 	// isMapFrozen keeps the server on its map, as a broken TCP path would.
 	isMapFrozen bool
-	// isReported lets controllers see whether the server follows the map and reaches joining members. No safety rule needs that.
-	isReported  bool
 	nextFetchAt time.Duration
 	// deadlines holds, by cell, the reference time of the last deadline that the server was given.
 	deadlines []time.Duration

@@ -100,7 +100,7 @@ func (s *step) requireNewMembers(id placement.CellID) bool {
 	cell, findUnready := &s.m.Cells[id], s.makeReadinessCheck(id)
 	joining := subtractMembers(cell.NextMembers, cell.Members)
 	return s.requireAll(joining, findUnready) && s.requireMajority(cell.NextMembers, findUnready) &&
-		s.requireAll(joining, makeCheck("is not reached by every holder", func(placement.MemberID) bool { return s.HoldersReachJoiningMembers(id) }))
+		s.requireAll(joining, makeCheck("is not reached by every holder and standby", func(placement.MemberID) bool { return s.HoldersReachJoiningMembers(id) }))
 }
 
 func (s *step) makeReadinessCheck(id placement.CellID) func(placement.MemberID) string {
@@ -194,7 +194,7 @@ func (s *step) requireOldMembers(id placement.CellID, leaving []placement.Member
 	mayLeave := func(member placement.MemberID) bool { return !s.canVote(member) || s.MayStop(member) }
 	return s.requireMajority(members, s.makeReadinessCheck(id)) &&
 		s.requireAll(leaving, makeCheck("cannot leave while a cell or a holder depends on it", mayLeave)) &&
-		s.requireAll(members[:1], makeCheck("has a holder that does not fetch new maps", func(placement.MemberID) bool { return s.HoldersFollowMap(id) }))
+		s.requireAll(members[:1], makeCheck("has a holder or a standby that does not fetch new maps", func(placement.MemberID) bool { return s.HoldersFollowMap(id) }))
 }
 
 // rankLeavingMember is lowest for the members that should leave first.

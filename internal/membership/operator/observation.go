@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/controller"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
@@ -28,9 +27,8 @@ type observation struct {
 	session *session
 	m       *placement.Map
 	// statuses is parallel to m.Acceptors.
-	statuses []control.Result[control.Status]
-	// getHolders also returns the lowest map version among the holders of each cell that has some.
-	getHolders func() (control.Health, map[placement.CellID]uint64)
+	statuses   []control.Result[control.Status]
+	getHolders func() (control.Health, control.ConfirmedVersions)
 }
 
 func (s *session) observeStatuses(m *placement.Map, probesUDP bool) *observation {
@@ -121,49 +119,26 @@ func (o *observation) lacksKeyInUse(status control.Status) bool {
 	})
 }
 
-func (o *observation) fetchHolders() (control.Health, map[placement.CellID]uint64) {
+func (o *observation) fetchHolders() (control.Health, control.ConfirmedVersions) {
 	survey := control.Survey{Map: o.m, Statuses: slices.Clone(o.statuses)}
-	var servers []control.ServerCensus
-	for _, census := range o.session.client.CompleteSurvey(o.session.ctx, &survey) {
-		servers = slices.AppendSeq(servers, maps.Values(census.Value))
-	}
-	processVersions, cellVersions := map[wire.NodeID]uint64{}, map[placement.CellID]uint64{}
-	for _, server := range servers {
-		for id, process := range server.Processes {
-			processVersions[id] = max(processVersions[id], process.ConfirmedVersion)
-		}
-	}
-	for _, server := range servers {
-		for id := range server.Processes {
-			process, isOneOfSeveral := server.ByProcess[id]
-			if !isOneOfSeveral {
-				process = server
-			}
-			for _, entry := range process.Cells {
-				if version, found := cellVersions[entry.Cell]; !found || processVersions[id] < version {
-					cellVersions[entry.Cell] = processVersions[id]
-				}
-			}
-		}
-	}
-	return survey.ComputeHealth(), cellVersions
+	censuses := o.session.client.CompleteSurvey(o.session.ctx, &survey)
+	return survey.ComputeHealth(), control.ComputeConfirmedVersions(o.m, censuses)
 }
 
-// holdersFollowMap reports whether each holder of cell has fetched a map since the change began. It need not be the
+// holdersFollowMap reports whether each holder and standby of cell has fetched a map since the change began. It need not be the
 // newest, so that other commits do not delay the change.
 func (o *observation) holdersFollowMap(cell placement.CellID) bool {
 	s := o.session
 	s.changeVersion = cmp.Or(s.changeVersion, o.m.Version)
 	_, versions := o.getHolders()
-	version, hasHolder := versions[cell]
-	return !hasHolder || version >= max(s.changeVersion, o.m.Cells[cell].Epoch)
+	return versions.HasConfirmed(cell, max(s.changeVersion, o.m.Cells[cell].Epoch))
 }
 
-// hasOutdatedHolder reports whether a holder lacks the current configuration of a cell that is not joint.
+// hasOutdatedHolder reports whether a holder or a standby lacks the current configuration of a cell that is not joint.
 func (o *observation) hasOutdatedHolder() bool {
 	_, versions := o.getHolders()
-	for id, version := range versions {
-		if int(id) < len(o.m.Cells) && !o.m.Cells[id].IsJoint() && version < o.m.Cells[id].Epoch {
+	for id, cell := range o.m.Cells {
+		if !cell.IsJoint() && !versions.HasConfirmed(placement.CellID(id), cell.Epoch) {
 			return true
 		}
 	}

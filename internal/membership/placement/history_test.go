@@ -74,3 +74,14 @@ func TestPlanRefusesAnotherIPVersion(t *testing.T) {
 		t.Fatalf("PlanMap returned %v, expected a refusal of the IP version", err)
 	}
 }
+
+func TestForkIsRejectedAtEveryDistance(t *testing.T) {
+	base := loadGoldenMap(t)
+	fork := deriveOrFail(t, base, func(next *Map) { next.DeniedServers = []string{"other"} })
+	for distance, m := 0, base; distance < 4; distance++ {
+		m = deriveOrFail(t, m, func(*Map) {})
+		if !errors.Is(CheckSameChain(m, fork), ErrForkedChain) || !errors.Is(CheckSameChain(fork, m), ErrForkedChain) {
+			t.Errorf("CheckSameChain accepts a fork at distance %d", distance)
+		}
+	}
+}

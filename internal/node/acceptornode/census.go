@@ -33,7 +33,7 @@ func (n *Node) GetCensus(ctx context.Context) (control.Census, error) {
 			return nil, err
 		}
 		for _, row := range rows {
-			addCensusRow(census, row)
+			AddCensusRow(census, row)
 		}
 	}
 	// A server that has released everything stops its heartbeats.
@@ -52,7 +52,8 @@ func (n *Node) acquireCensusSlot(ctx context.Context) (release func(), err error
 	}
 }
 
-func addCensusRow(census control.Census, row acceptor.CensusRow) {
+// AddCensusRow adds row to the entry of its server.
+func AddCensusRow(census control.Census, row acceptor.CensusRow) {
 	name := control.SanitizeName(row.Server)
 	server, isKnown := census[name]
 	if !isKnown || row.SilentFor < server.SilentFor {
@@ -76,7 +77,7 @@ func addCensusRow(census control.Census, row acceptor.CensusRow) {
 		if server.ByProcess != nil {
 			server.ByProcess[row.Process] = addPathAndCounts(server.ByProcess[row.Process], row)
 		}
-		server.Processes[row.Process] = control.ProcessCensus{ConfirmedVersion: row.ConfirmedVersion}
+		server.Processes[row.Process] = control.ProcessCensus{ConfirmedVersion: row.ConfirmedVersion, IsWaiting: row.IsWaiting}
 	}
 	census[name] = addPathAndCounts(server, row)
 }

@@ -31,7 +31,7 @@ func TestStopNeedsMajorityForEachProcessOfOneName(t *testing.T) {
 			survey.Statuses = append(survey.Statuses, control.Result[control.Status]{Value: control.Status{ID: id, State: control.StateReady}})
 			censuses[index].Value = control.Census{}
 			for _, row := range rows {
-				addCensusRow(censuses[index].Value, row)
+				AddCensusRow(censuses[index].Value, row)
 			}
 		}
 		survey.AddCensuses(censuses)
@@ -43,8 +43,8 @@ func TestStopNeedsMajorityForEachProcessOfOneName(t *testing.T) {
 
 func TestCensusKeepsLeaseCountsOfEachProcessSeparate(t *testing.T) {
 	census := control.Census{}
-	addCensusRow(census, acceptor.CensusRow{Server: "a", Process: 1, IsHeard: true, RenewedCount: 1})
-	addCensusRow(census, acceptor.CensusRow{Server: "a", Process: 2, IsHeard: true, RenewedCount: 2})
+	AddCensusRow(census, acceptor.CensusRow{Server: "a", Process: 1, IsHeard: true, RenewedCount: 1})
+	AddCensusRow(census, acceptor.CensusRow{Server: "a", Process: 2, IsHeard: true, RenewedCount: 2})
 	if renewedCount := census["a"].ByProcess[1].Cells[0].Renewed; renewedCount != 1 {
 		t.Errorf("Renewed of process 1 = %d, expected 1", renewedCount)
 	}

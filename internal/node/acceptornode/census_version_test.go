@@ -22,7 +22,7 @@ func TestCensusListsEachActiveProcess(t *testing.T) {
 	for range 2 {
 		census := control.Census{}
 		for _, row := range rows {
-			addCensusRow(census, row)
+			AddCensusRow(census, row)
 		}
 		if processes := census[""].Processes; !maps.Equal(processes, expected) {
 			t.Errorf("Processes = %+v for the rows %+v, expected %+v", processes, rows, expected)

@@ -79,6 +79,8 @@ type ServerCensus struct {
 type ProcessCensus struct {
 	// ConfirmedVersion is its map version, or 0 if it lacks a majority of a cell's new members.
 	ConfirmedVersion uint64 `json:"confirmed_version,omitempty"`
+	// IsWaiting is set if the process is a standby of some volume, and has not just started.
+	IsWaiting bool `json:"waiting,omitempty"`
 }
 
 // CellCensus counts one server's leases in one cell.
