@@ -3,7 +3,7 @@ name: grow-and-shrink
 summary: Racks are added and a rack and a pod are retired during loss, a rollout and a partition that cuts off the operator.
 seed: 110
 start: warm
-duration_s: 150
+duration_s: 140
 topology:
   zones: [{name: a, pods: [{count: 3, racks: [4, 4, 4, 4, 4]}]}]
   vms: 400
@@ -31,3 +31,4 @@ events:
   - {at: 45, do: recreate, volumes: some, gap_ms: 50}
   - {at: 70, do: retire, hosts: a/p2}
   - {at: 75, do: create, share: 0.1}
+  - {at: 76, do: partition, sides: [a/p2, rest], for: 12}

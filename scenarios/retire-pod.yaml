@@ -3,7 +3,7 @@ name: retire-pod
 summary: A rack is added to one pod, and all servers and acceptors of another pod are retired.
 seed: 22
 start: warm
-duration_s: 120
+duration_s: 105
 topology:
   zones: [{name: a, pods: [{count: 3, racks: [4, 4, 4, 4]}]}]
   vms: 400
@@ -22,4 +22,4 @@ churn: {create_per_s: 2, delete_per_s: 2, handover_per_s: 5}
 events:
   - {at: 1, do: add_rack, pod: a/p1, servers: 4}
   - {at: 2, do: retire, hosts: a/p0}
-  - {at: 12, do: partition, sides: [a/p2/r0, rest], for: 25}
+  - {at: 12, do: partition, sides: [a/p2/r0, rest], for: 25, repeat: {times: 2, every: 40}}

@@ -64,7 +64,8 @@ func judgeLayout(t *testing.T, layout *scenario.Fleet) *checker.Result {
 // expectation holds lower bounds that show that a scenario's faults took effect.
 type expectation struct {
 	takeoverCount, handoverCount int64
-	mapVersion                   float64
+	// A run starts with mapVersion 2. Adding or retiring a rack takes at least 4 versions, a loss 1, and retiring a pod 13.
+	mapVersion float64
 }
 
 func checkScenarioFiles(t *testing.T, expectations map[string]expectation) {
@@ -111,10 +112,10 @@ func TestScenarioFiles(t *testing.T) {
 		"cold-start":             {},
 		"hot-volume-churn":       {takeoverCount: 100, handoverCount: 10_000},
 		"acceptor-restart":       {takeoverCount: 3500, handoverCount: 4000},
-		"stale-replicas":         {takeoverCount: 1000, mapVersion: 5},
-		"replace-rack":           {takeoverCount: 500, mapVersion: 5},
-		"retire-pod":             {handoverCount: 1000, mapVersion: 5},
-		"grow-and-shrink":        {takeoverCount: 300, handoverCount: 3000, mapVersion: 9},
+		"stale-replicas":         {takeoverCount: 1000, mapVersion: 10},
+		"replace-rack":           {takeoverCount: 500, mapVersion: 11},
+		"retire-pod":             {handoverCount: 1000, mapVersion: 19},
+		"grow-and-shrink":        {takeoverCount: 300, handoverCount: 3000, mapVersion: 27},
 		"zone-outage":            {takeoverCount: 2000, handoverCount: 1000},
 		"tiny-pods":              {takeoverCount: 2000},
 		"gray-network":           {takeoverCount: 1000},

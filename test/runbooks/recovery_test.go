@@ -11,7 +11,19 @@ import (
 // requireGrantAfterRestart requires P4 of acceptors that have just been started.
 func (f *fleet) requireGrantAfterRestart() {
 	f.t.Helper()
+	f.requireGrantAfter(time.Now())
+}
+
+// recoverAndRequireGrant is requireGrantAfterRestart for a cluster that needs `cluster recover`. The command's time counts.
+func (f *fleet) recoverAndRequireGrant(lost string) {
+	f.t.Helper()
 	startTime := time.Now()
+	f.runScript(`systemctl stop volease-controller; volease cluster recover --lost "$lost"; systemctl start volease-controller`, "lost="+lost)
+	f.requireGrantAfter(startTime)
+}
+
+func (f *fleet) requireGrantAfter(startTime time.Time) {
+	f.t.Helper()
 	f.acquireToken(f.createVolume(), 0)
 	delay := time.Since(startTime)
 	f.t.Logf("granted %v after the restart", delay)
@@ -38,11 +50,16 @@ func TestWipedAcceptorsRecoverAfterKeyRotation(t *testing.T) {
 	f.wipeAcceptors("p0r0", "p0r1")
 	f.restartAcceptors("p0r2")
 	f.requireGrantAfterRestart()
+	f.wipeAcceptors("p0r0", "p0r1", "p0r2")
+	f.recoverAndRequireGrant("")
 	for _, command := range waitingCommands {
 		if code := command.WaitForExit(commandTimeout); code != 0 {
 			t.Errorf("a command that outlasted the rotation exited with code %d:\n%s", code, command.GetOutput())
 		}
 	}
+	f.killAcceptors("p0r3", "p0r4")
+	f.wipeAcceptors("p0r0")
+	f.recoverAndRequireGrant("p0r3,p0r4")
 }
 
 func TestRecoveryAfterAllStateDirectoriesAreWiped(t *testing.T) {

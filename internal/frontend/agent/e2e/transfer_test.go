@@ -19,6 +19,7 @@ const (
 func TestHandover(t *testing.T) {
 	t.Parallel()
 	startCluster(t, defaultLeaseDuration).runInParallel(t, map[string]func(*testing.T, *cluster){
+		"named standby":               testNamedStandbyBeatsEarlierOne,
 		"SIGTERM with a confirmation": testShutdownWaitsForConfirmation,
 		"overlapping drains":          testOverlappingDrains,
 		"restart during a drain":      testClientRestartDuringDrain,
@@ -71,6 +72,26 @@ func testDelayedTransferWithoutVersion(t *testing.T, c *cluster) {
 	expectLease(t, a.transferLease(t, kept, "b"), stateHeld, voleasev1.Reason_REASON_OUTDATED_VERSION)
 	expectLease(t, a.transferLease(t, kept, "b", kept.Version), stateEnded, reasonReleased)
 	waitForGrant()
+}
+
+// The standby that has waited longer would win after a plain release.
+func testNamedStandbyBeatsEarlierOne(t *testing.T, c *cluster) {
+	a, volume := c.startAgent(t, "a"), c.createVolume(t)
+	lease := a.holdLease(t, volume)
+	c.startStandby(t, "earlier", volume)
+	a.waitForStandbys(t, lease.LeaseId)
+	lease = a.transferLease(t, lease, "target", lease.Version)
+	expectLease(t, lease, stateHeld, reasonNoStandby)
+	waitForGrant := c.startStandby(t, "target", volume)
+	last := lease
+	testenv.WaitUntil(t, testTimeout, "the target is a standby", func() bool {
+		last, lease = lease, a.transferLease(t, lease, "target", lease.Version)
+		return lease.Reason != reasonNoStandby
+	})
+	expectLease(t, lease, stateEnded, reasonReleased)
+	if won := waitForGrant(); getDeadline(last).GetTimeLeft(won.at) <= 0 {
+		t.Errorf("the target won at %v, expected before the deadline %v", won.at, getDeadline(last))
+	}
 }
 
 func TestHeaderResumesAfterStop(t *testing.T) {
