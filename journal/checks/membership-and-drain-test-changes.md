@@ -40,3 +40,6 @@ A run with ten times as many handovers had 6 violations of P5 in 76,221 releases
 | P7 after an agent's pause | A response with no time left was taken for a lease that expired at the call's start. | Only a lease that the client saw valid ends at its deadline. |
 
 With five workloads on 8 CPUs, the audit used about 1,400 CPU-seconds, and a watch was 25 ms late while the CPUs were saturated. It now runs three at a time there.
+
+One run had 5 wrong standby answers while the acceptors took 250 to 570 ms to sync a map on a busy disk. The standbys could not have won then, so `ErrNoStandby` was right, and it is now a known limit.
+During `map apply`, the audit measures its own synced writes, and counts those above 50 ms as stalls, within the existing limits. Enforcing a signed map before its write would remove the delay, but changes M2, and was not tried.

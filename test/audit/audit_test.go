@@ -150,7 +150,8 @@ func recordRun(t *testing.T, directory string, w workload) {
 	for _, n := range c.agents {
 		c.killProcess(n, n.agent)
 	}
-	c.hostDelays = <-delays
+	cpuDelays := <-delays
+	c.hostDelays = hostDelays{mergeIntervals(slices.Concat(c.Stalls, cpuDelays.Stalls)), cpuDelays.RunQueueWaits}
 	for _, stall := range c.Stalls {
 		t.Logf("%7.3f s: the host stalled for %s", (stall.Start - c.Start).Seconds(), stall.End-stall.Start)
 	}

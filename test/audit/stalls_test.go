@@ -5,6 +5,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -28,7 +29,8 @@ const (
 
 // hostDelays holds the intervals in which a sleeping thread woke more than maxPromptDelay late.
 type hostDelays struct {
-	// In Stalls, the host did not run a CPU. That delays its nodes, although the test has injected no fault.
+	// In Stalls, the host did not run a CPU or, during a change of the map, did not complete a write. That delays its
+	// nodes, although the test has injected no fault.
 	Stalls []interval
 	// In RunQueueWaits, other threads used the CPU. They can be the product's, so these excuse nothing.
 	RunQueueWaits []interval
@@ -81,6 +83,26 @@ func measureDelaysOfCPU(ctx context.Context, cpu int) (delays hostDelays) {
 		}
 	}
 	return delays
+}
+
+// watchDisk records the slow writes to the acceptors' file system as stalls, until stop is called. An acceptor syncs a
+// map before it enforces it, so a cell has no majority in either configuration while its members' writes end one by one.
+func (c *cluster) watchDisk() (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	file, err := os.Create(c.getPath("disk-probe"))
+	exitOnError(err)
+	var probe sync.WaitGroup
+	probe.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+			start := readClock()
+			_, err := file.WriteString("\n")
+			if exitOnError(errors.Join(err, file.Sync())); readClock()-start > maxPromptDelay {
+				c.Stalls = append(c.Stalls, interval{start, readClock()})
+			}
+		}
+		exitOnError(file.Close())
+	})
+	return func() { cancel(); probe.Wait() }
 }
 
 // readRunQueueDelay returns the total time for which the calling thread was runnable but did not run.
