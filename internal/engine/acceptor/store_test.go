@@ -128,7 +128,7 @@ func (m *storeModel) renewGroup(t *rapid.T) {
 
 func (m *storeModel) sweep(t *rapid.T) {
 	m.now = m.now.Add(drawDuration(t))
-	m.store.groups.expiries.RunDue(m.now, func(now clock.Instant, g *group) {
+	m.store.groups.expiries.RunDue(m.now, func(_ clock.Instant, g *group) {
 		for len(g.records) > 0 {
 			m.store.saveExpiry(m.store.table.get(g.records[0]))
 		}
