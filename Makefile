@@ -8,7 +8,8 @@ NESTED_MODULES = $(patsubst %/go.mod,%,$(wildcard */go.mod))
 # the CPU-bound packages, and then the others, one per 4 CPUs.
 CPU_BOUND_PACKAGES = $(addprefix ./bench/,checker history/... htmlreport sim/...) $(addprefix ./test/,architecture lookup protocol) \
 	$(addprefix ./internal/engine/,acceptor channel paxoslease proposer wire) \
-	$(addprefix ./internal/,frontend/inventory membership/placement membership/controller testsupport/mutation)
+	$(addprefix ./internal/,frontend/inventory membership/placement membership/controller testsupport/mutation) \
+	./examples/replicated-volume/internal/datafile
 REAL_TIME_PACKAGES = $(filter-out $(shell go list -e $(CPU_BOUND_PACKAGES)),$(shell go list -e ./...))
 REAL_TIME_JOB_COUNT = $(shell echo $$((($$(nproc) + 3) / 4)))
 # The packages that the build tag "long" changes, directly or through internal/testsupport/mutation.

@@ -24,8 +24,9 @@ func listUnrelatedSessions(guardPID int) map[int]bool {
 
 func (w *wrapper) updateUnrelatedSessions() {
 	sessions := listUnrelatedSessions(w.guardPID)
-	// An exiting guard closes its socket before the kernel gives its children to this process.
-	if w.guard.isConnected() {
+	// The kernel gives the guard's children to this process only when all its threads are exiting, which can be before
+	// one of them closes the socket. The socket shows that guardPID has not been reused.
+	if isBeforeExit(w.guardPID) && w.guard.isConnected() {
 		w.unrelatedSessions = sessions
 	}
 }

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -76,6 +77,18 @@ func isSuspended(pid int) bool {
 func hasExited(pid int) bool {
 	threadIDs, err := listThreads(pid)
 	return err == nil && !slices.ContainsFunc(threadIDs, func(threadID int) bool { return !hasThreadExited(threadID) })
+}
+
+// isBeforeExit reports whether the main thread of the process pid is known not to have begun its exit.
+func isBeforeExit(pid int) bool {
+	const flagsIndex, exitingFlag = 6, 0x4 // The ninth field of proc_pid_stat(5), and PF_EXITING.
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+	if len(fields) <= flagsIndex {
+		return false
+	}
+	flags, err := strconv.ParseUint(fields[flagsIndex], 10, 32)
+	return err == nil && flags&exitingFlag == 0
 }
 
 func hasThreadExited(threadID int) bool {
