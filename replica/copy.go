@@ -75,6 +75,8 @@ type Copy struct {
 	slowDiskCount atomic.Int32
 	// changes is notified when the peers, a session or the replica set change.
 	changes notifier
+	// newSessions is notified when a primary has opened a session with this copy.
+	newSessions notifier
 }
 
 // OpenCopy locks and loads config.Directory. If that is empty, the copy gets a new ID and has no generation, so it
@@ -210,7 +212,7 @@ func (c *Copy) Delete() error {
 	c.refuseCalls()
 	err := errors.Join(unix.Unlinkat(int(c.directory.Fd()), stateFileName, 0), c.directory.Sync())
 	if err == nil && c.host.log != nil {
-		err = c.host.log.writeKeys(nil, formatStateKey(c.id), formatTokenKey(c.id))
+		err = c.host.log.writeKeys(nil, commitAtOnce, formatStateKey(c.id), formatTokenKey(c.id))
 	}
 	return errors.Join(err, c.Close())
 }

@@ -36,7 +36,8 @@ type HostConfig struct {
 	// It must not cache results, and must return when ctx ends.
 	Call func(ctx context.Context, server string, message []byte) ([]byte, error)
 	// PeerTimeout is how long a write waits for another copy, without ReportProgress, before the primary continues
-	// without that copy. It does not expire during the local write. A call that stores state gets twice as long.
+	// without that copy. It does not expire during the local write, nor for DiskTimeout while the server finishes other
+	// slow calls. A call that stores state gets twice as long.
 	PeerTimeout time.Duration
 	// DiskTimeout is how long a disk access of the primary may take before it hands the volume to a standby. It keeps
 	// the term if there is none. The timeout doubles with each such handover until a write is faster than DiskTimeout.
@@ -61,6 +62,7 @@ type Host struct {
 	// incarnation tells the peers that the process has restarted.
 	incarnation            string
 	resynchronizationSlots *semaphore.Weighted
+	handoverSlots          *semaphore.Weighted
 	ctx                    context.Context
 	stopPings              context.CancelFunc
 	pings                  sync.WaitGroup
@@ -86,7 +88,7 @@ func openHost(config HostConfig, transport transport, checkpointInterval time.Du
 	config.PeerTimeout = cmp.Or(config.PeerTimeout, DefaultHostPeerTimeout)
 	config.DiskTimeout = cmp.Or(config.DiskTimeout, DefaultDiskTimeout)
 	h := &Host{
-		config: config, transport: transport, checkpointInterval: checkpointInterval,
+		config: config, transport: transport, checkpointInterval: checkpointInterval, handoverSlots: semaphore.NewWeighted(maxHandoverCount),
 		incarnation: rand.Text(), copies: map[string]*Copy{}, detectors: map[string]*detector{},
 	}
 	if config.StateFile != "" {

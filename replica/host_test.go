@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -55,6 +56,34 @@ func TestSecondaryAsSlowAsPrimaryStaysCurrent(t *testing.T) {
 		return nil
 	}), nil)
 	a.requireMembers(a, b)
+}
+
+// The queue of the server is as long as two peer timeouts, and one volume of it hangs.
+func TestSecondariesBehindMovingQueueStayCurrent(t *testing.T) {
+	const volumeCount = 8
+	a, b := createPair(t, modeLog)
+	terms := addVolumes(a, b, volumeCount, func(context.Context, Session, []Extent) error { return nil })
+	var writers errgroup.Group
+	for _, term := range terms {
+		requireError(t, term.WaitForPeers(t.Context()), nil)
+	}
+	for index, term := range terms {
+		session, err := term.OpenSession()
+		requireError(t, err, nil)
+		writers.Go(func() error {
+			return term.Write(t.Context(), session, Extent{}, doNothing, func(ctx context.Context, session Session) error {
+				if index == 0 {
+					return waitForClose(ctx, nil)
+				}
+				sleep(ctx, a.hostConfig.PeerTimeout*time.Duration(index+1)/4)
+				return cmp.Or(ctx.Err(), b.getCopy().host.findCopy(term.owner.volume).ApplyWrite(session, doNothing))
+			})
+		})
+	}
+	requireError(t, writers.Wait(), nil)
+	for index, term := range terms {
+		requireEqual(t, fmt.Sprint("isSoleCopy of volume ", index), term.owner.state.getSnapshot().isSoleCopy(), index == 0)
+	}
 }
 
 // Bug 457.
@@ -171,7 +200,7 @@ func TestStateLogSharesCommits(t *testing.T) {
 	var writers errgroup.Group
 	log.commitMutex.Lock() // A commit is in progress.
 	for index := range valueCount {
-		writers.Go(func() error { return log.storeValue(fmt.Sprint(index), index) })
+		writers.Go(func() error { return log.storeValue(fmt.Sprint(index), index, commitAtOnce) })
 	}
 	(&testVolume{t: t}).waitUntil("all values wait", func() bool {
 		log.batchMutex.Lock()
@@ -182,7 +211,7 @@ func TestStateLogSharesCommits(t *testing.T) {
 	requireError(t, writers.Wait(), nil)
 	requireEqual(t, "the number of commits", getTransactionID()-firstID, 1)
 	requireError(t, log.database.Close(), nil)
-	requireErrorText(t, log.storeValue("0", 1), path)
+	requireErrorText(t, log.storeValue("0", 1, commitAtOnce), path)
 
 	log, err = openStateLog(path)
 	requireError(t, err, nil)
@@ -218,4 +247,51 @@ func TestHostRefusesInvalidInput(t *testing.T) {
 		requireErrorText(t, err, expected)
 	}
 	term.requireWrite(0, 1)
+}
+
+// Bug 511. No ping reaches the new process before its session has begun.
+func TestLatePingDoesNotEndSessionWithRestartedServer(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	a.stopProcess()
+	a.hostConfig.PeerTimeout = 4 * time.Second
+	term := a.waitForCompleteTerm()
+	var pingCount atomic.Int32
+	var dropsPings atomic.Bool
+	b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+		if r.Method == methodPing {
+			if dropsPings.Load() {
+				return errUnreachable
+			}
+			pingCount.Add(1)
+		}
+		return handle()
+	})
+	waitForAnsweredPing := func() {
+		expected := pingCount.Load() + 2 // The second ping follows the answer to the first.
+		a.waitUntil("the detector has an answer", func() bool { return pingCount.Load() >= expected })
+	}
+	waitForAnsweredPing()
+	dropsPings.Store(true)
+	b.crashProcess()
+	term.requireWrite(0, 1)
+	b.openCopy()
+	term.waitForPeers()
+	m := term.links.listLinks()[0].mirror.Load()
+	dropsPings.Store(false)
+	waitForAnsweredPing()
+	requireError(t, context.Cause(m.ctx), nil)
+}
+
+// Bug 511. The first call of the term reveals the restart.
+func TestTermAfterRestartOfPeerKeepsItsCopyCurrent(t *testing.T) {
+	a, b := createPair(t, modeLog)
+	a.stopProcess()
+	a.hostConfig.PeerTimeout = testTimeout // The next ping comes after the test.
+	a.waitForCompleteTerm().requireWrite(0, 1)
+	requireError(t, a.stopRun(), context.Canceled)
+	b.stopProcess()
+	b.openCopy()
+	a.delaysResynchronization.Store(true)
+	a.waitForTerm().requireWrite(2, 1)
+	a.requireMembers(a, b)
 }

@@ -26,6 +26,7 @@ func (c *Copy) handleRequest(r request) (answer response, err error) {
 		if answer.Session, err = c.fence.OpenSession(r.Session.Token); err == nil {
 			answer.Report, err = c.buildReport()
 			answer.Report.EqualVersions = c.term.Load().listEqualVersions()
+			c.newSessions.notifyAll()
 		}
 	case methodUpdate:
 		err = c.applyUpdate(r.Session, r.Update)
@@ -38,7 +39,7 @@ func (c *Copy) handleRequest(r request) (answer response, err error) {
 func (c *Copy) buildReport() (report, error) {
 	snapshot := c.state.getSnapshot()
 	r := report{state: snapshot.state, IsChanging: snapshot.isChanging, Counter: c.counter.getValue(), Version: *c.version.Load()}
-	r.Servers = nil
+	r.Servers, r.ServerName = nil, c.host.config.Client.Name()
 	return r, snapshot.err
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jinhae-cloud/volease"
 )
@@ -122,21 +121,12 @@ func (t *Term) writeCopies(w mirroredWrite, writeLocal func() error, writePeer f
 	t.owner.setVersion(version)
 	var peerCalls sync.WaitGroup
 	defer peerCalls.Wait()
-	var isLocalWriteDone atomic.Bool
-	defer isLocalWriteDone.Store(true)
-	// A peer that is no slower than this copy delays nothing, so an overload of all disks must not cost the redundancy.
-	sendWrite := func(ctx context.Context, session Session) error {
-		interval := t.owner.host.config.PeerTimeout / 2
-		defer time.AfterFunc(interval, func() {
-			for ; ctx.Err() == nil && !isLocalWriteDone.Load(); sleep(ctx, interval) {
-				extendTimeout(ctx)
-			}
-		}).Stop()
-		return writePeer(ctx, session)
-	}
+	var isWritingLocally atomic.Bool
+	isWritingLocally.Store(true)
+	defer isWritingLocally.Store(false)
 	for _, m := range mirrors {
 		peerCalls.Go(func() {
-			if m.sendWrite(w, sendWrite) != nil {
+			if m.sendWrite(w, isWritingLocally.Load, writePeer) != nil {
 				t.mirrors.changeMirror(m, func(s *mirrorState) { s.hasServedData = false })
 			}
 		})
@@ -181,22 +171,6 @@ func (t *Term) updateState(change func(*state)) (stored state, err error) {
 		return err
 	})
 	return stored, err
-}
-
-// Transfer is Lease.Transfer after the writes in progress. Every current copy stays current, and nothing is resynchronized.
-// server is a volease.Config.Name, or empty for the first standby. After volease.ErrNoStandby, the term goes on.
-func (t *Term) Transfer(ctx context.Context, server string) error {
-	// A copy that has just stored a generation is no standby until it has repeated its request.
-	for deadline := time.Now().Add(t.owner.host.config.PeerTimeout); ; sleep(ctx, t.owner.host.getRetryInterval()) {
-		err := t.lease.ConfirmTransfer(ctx, server) // No write waits for a standby that does not answer.
-		if err == nil {
-			t.excludeChanges(func() { err = t.lease.Transfer(ctx, server) })
-		}
-		successors := t.mirrors.selectMirrors(func(m *mirror) bool { return m.state.hasServedData })
-		if !errors.Is(err, volease.ErrNoStandby) || len(successors) == 0 || time.Now().After(deadline) {
-			return err
-		}
-	}
 }
 
 // excludeChanges runs action while no write or advance is in progress.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -18,7 +19,23 @@ const (
 	damagedScrubInterval = time.Second
 	// scrubPause follows each chunk. It limits the scrubs of a server to 125 MiB/s.
 	scrubPause = 2 * time.Millisecond
+	// fileCheckInterval is how often a server checks that the files of its copies still exist.
+	fileCheckInterval = time.Second
 )
+
+// checkCopies stops the idle copies whose files are gone, until ctx ends. Each round skips a copy on which an earlier one hangs.
+func (s *server) checkCopies(ctx context.Context) {
+	for sleep(ctx, fileCheckInterval) {
+		go func() {
+			for _, c := range s.listCopies() {
+				if c.checkMutex.TryLock() {
+					_ = c.runWhileOpen(func() error { return c.data.CheckOnDisk() }) // A failure calls c.fail.
+					c.checkMutex.Unlock()
+				}
+			}
+		}()
+	}
+}
 
 // scrubCopies verifies one copy at a time until ctx ends, the damaged ones first. Nothing else reads a secondary's data.
 func (s *server) scrubCopies(ctx context.Context) {
@@ -75,6 +92,16 @@ func (c *volumeCopy) scrubChunk(ctx context.Context, buffer []byte, offset int64
 		return err
 	}
 	return c.data.Read(buffer, offset)
+}
+
+// serveVerify reads the whole volume on the primary, which repairs its damaged sectors from the other copies.
+func (c *volumeCopy) serveVerify(ctx context.Context, argument rpc.Message) (rpc.Message, error) {
+	term, err := c.getTerm(ctx, argument.Token)
+	buffer := make([]byte, chunkSize)
+	for offset, size := int64(0), c.data.Size(); offset < size && err == nil; offset += chunkSize {
+		err = cmp.Or(ctx.Err(), c.readData(ctx, term, buffer[:min(chunkSize, size-offset)], offset, c.lockAndRepair))
+	}
+	return rpc.Message{}, err
 }
 
 // serveRewrite writes a range's own data to all copies. It uses the VM host's session, which a new one would end.
