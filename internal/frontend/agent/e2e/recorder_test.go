@@ -148,7 +148,11 @@ func TestRecorderProcess(t *testing.T) {
 	}
 	response, err := client.Acquire(t.Context(), request)
 	requireNoError(t, err)
-	client.sendKeepAlives(t, listLeaseIDs(t, response, response.Leases[0].State))
+	var ids []uint64
+	for _, lease := range response.Leases {
+		ids = append(ids, lease.LeaseId)
+	}
+	client.sendKeepAlives(t, ids)
 	time.Sleep(time.Hour)
 }
 
