@@ -8,7 +8,8 @@ NESTED_MODULES = $(patsubst %/go.mod,%,$(wildcard */go.mod))
 # the CPU-bound packages, and then the others, one per 4 CPUs.
 CPU_BOUND_PACKAGES = $(addprefix ./bench/,checker history/... htmlreport sim/...) $(addprefix ./test/,architecture lookup protocol) \
 	$(addprefix ./internal/engine/,acceptor channel paxoslease proposer wire) \
-	$(addprefix ./internal/,frontend/inventory membership/placement membership/controller testsupport/mutation)
+	$(addprefix ./internal/,frontend/inventory membership/placement membership/controller testsupport/mutation) \
+	./examples/replicated-volume/internal/datafile
 REAL_TIME_PACKAGES = $(filter-out $(shell go list -e $(CPU_BOUND_PACKAGES)),$(shell go list -e ./...))
 REAL_TIME_JOB_COUNT = $(shell echo $$((($$(nproc) + 3) / 4)))
 # The packages that the build tag "long" changes, directly or through internal/testsupport/mutation.
@@ -68,8 +69,11 @@ build-long-tests: dist
 test-long-faults:
 	$(call run_long_tests,1,$(LONG_FAULT_PACKAGES))
 
+# The agent's restarts need all CPUs. The other packages mostly wait, and the runbooks take as long as the rest together.
 test-long-other:
-	$(call run_long_tests,1,$(LONG_OTHER_PACKAGES))
+	.ci/run-long-tests $(TEST_FLAGS) $(filter %/e2e,$(LONG_OTHER_PACKAGES)); exit_code=$$?; \
+		$(call run_long_tests,$(REAL_TIME_JOB_COUNT),$(filter %/runbooks,$(LONG_OTHER_PACKAGES)) $(filter-out %/e2e %/runbooks,$(LONG_OTHER_PACKAGES))) \
+		-parallel $$(($$(nproc) * 5 / 4)) && exit $$exit_code
 
 lint:
 	for module in . $(NESTED_MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done
