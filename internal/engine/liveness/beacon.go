@@ -11,8 +11,12 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
-// slotTolerance exceeds the drift of two clocks in one period, which would otherwise cause extra beacons.
-const slotTolerance = 3 * time.Millisecond
+const (
+	// maxSlotShift lets the beacons follow a slower clock of the monitor.
+	maxSlotShift = timing.BeaconPeriod / 50
+	// minSlotDistance keeps a slot that has just moved later from causing an extra beacon.
+	minSlotDistance = timing.BeaconPeriod / 10
+)
 
 // beaconSender selects the monitor, and exchanges beacons with it (F1).
 type beaconSender struct {
@@ -134,10 +138,11 @@ func (b *beaconSender) computeDelay(now clock.Instant) time.Duration {
 	return now.Sub(b.dueAt)
 }
 
-// findNextSlot returns an instant that is at most a period and slotTolerance after sentAt.
+// findNextSlot returns an instant that is at most a period and maxSlotShift after sentAt.
 func (b *beaconSender) findNextSlot(sentAt clock.Instant) clock.Instant {
-	earliest := sentAt.Add(slotTolerance)
-	return earliest.Add(timing.BeaconPeriod - (earliest.Sub(b.slot)%timing.BeaconPeriod+timing.BeaconPeriod)%timing.BeaconPeriod)
+	const period = timing.BeaconPeriod
+	earliest := sentAt.Add(minSlotDistance)
+	return min(earliest.Add((b.slot.Sub(earliest)%period+period)%period), sentAt.Add(period+maxSlotShift))
 }
 
 // alignSlot takes the phase of the monitor's clock at the arrival of the beacon that left at sentAt. A queue only makes
