@@ -42,7 +42,9 @@ type beaconSender struct {
 	unansweredCount int
 	// roundTrips holds the latest two, because one may include a pause.
 	roundTrips [2]time.Duration
-	sentCount  uint64
+	// lateAt is when a beacon last left late, or its reply arrived late.
+	lateAt    clock.Instant
+	sentCount uint64
 }
 
 // adoptCandidates reports whether the monitor is still among candidates.
@@ -115,8 +117,12 @@ func (b *beaconSender) send(now clock.Instant, isIsolated bool, lapseCount, susp
 	if isIsolated {
 		header.Coverage = wire.CoverageIsolated
 	}
+	isLate := b.computeDelay(now) > timing.MaxBeaconDelay
+	if isLate {
+		b.lateAt = now
+	}
 	b.sendEntry(header, &wire.Entry{
-		Kind: wire.KindBeacon, Flags: wire.FlagLate.If(b.computeDelay(now) > timing.MaxBeaconDelay), Duration: b.timeout, Value: b.rackHash,
+		Kind: wire.KindBeacon, Flags: wire.FlagLate.If(isLate), Duration: b.timeout, Value: b.rackHash,
 		Handle: uint32(lapseCount), Counter: suspensionCount,
 	})
 	b.sentAt, b.wasIsolated, b.isRegistered = now, isIsolated, true
@@ -161,6 +167,9 @@ func (b *beaconSender) isFromMonitor(header *wire.Header) bool {
 // observeReply handles the answer to the beacon that left at sentAt, which is later than all answered ones.
 func (b *beaconSender) observeReply(now, sentAt clock.Instant) {
 	b.roundTrips = [2]time.Duration{now.Sub(sentAt), b.roundTrips[0]}
+	if b.roundTrips[0] > timing.MaxBeaconQueueDelay {
+		b.lateAt = now
+	}
 	if sentAt < b.sentAt {
 		b.unansweredSince = min(b.sentAt, sentAt.Add(timing.BeaconPeriod))
 	} else {

@@ -89,6 +89,18 @@ func (t *Tracker) GetState() State { return t.state }
 // IsEnabled reports whether the owner has a failover timeout.
 func (t *Tracker) IsEnabled() bool { return t.state != StateDisabled }
 
+// IsStable reports whether a lapse within the next round trips is unlikely, or would suspend no term.
+func (t *Tracker) IsStable(now clock.Instant) bool {
+	switch t.state {
+	case StateMonitored:
+		return now.Sub(t.beacons.lateAt) > timing.FallbackQuietPeriod && t.holdDownAt == clock.Never
+	case StateAtRisk, StateFallback:
+		return false
+	default:
+		return true
+	}
+}
+
 // GetLease returns the current or the last liveness lease. It is safe for concurrent use.
 func (t *Tracker) GetLease() *Lease { return t.lease.Load() }
 

@@ -49,7 +49,7 @@ func New(config Config) *Monitor {
 
 // Configure sets the cluster map.
 func (m *Monitor) Configure(clusterMap *placement.Map) {
-	m.retention = clusterMap.Timing.MaxLeaseDuration + timing.OverloadPeriod
+	m.retention = max(clusterMap.Timing.MaxLeaseDuration, timing.OverloadPeriod) + timing.ReportHoldDown
 	m.reporter.configure(m.config.ID, clusterMap)
 }
 
@@ -98,9 +98,7 @@ func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, 
 		o.observeBeacon(now, timeout)
 	}
 	m.updateCounts(o, readOwnerCounts(&message.Entry))
-	if message.Entry.Flags.Has(wire.FlagLate) {
-		o.lateUntil = now.Add(timing.LatenessPeriod)
-	}
+	o.observeLateness(now, message.Entry.Flags)
 	m.scanAt = min(m.scanAt, o.dueAt)
 	reply := m.config.Endpoint.BeginReply(datagram, &message.Header)
 	phase := time.Duration(now) % timing.BeaconPeriod

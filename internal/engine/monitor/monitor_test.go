@@ -393,3 +393,18 @@ func TestOneStallOfAllOwnersShedsNoLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyQueueThatDelaysMostBeaconsHoldsDownReports(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]int{50 * time.Millisecond: 1, 90 * time.Millisecond: 0} {
+		f := newFixture(t)
+		f.runOwners(time.Second, selectAll)
+		f.runFor(delay)
+		for range 8 {
+			for index := 1; index < 40; index++ {
+				f.sendBeacon(index, f.now.Add(-delay), wire.CoveragePlain)
+			}
+			f.runFor(beaconInterval)
+		}
+		f.requireLapseCount(expectedCount)
+	}
+}

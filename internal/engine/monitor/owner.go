@@ -29,7 +29,9 @@ type owner struct {
 	sentAt, receivedAt clock.Instant
 	// lapsedAt may be reported from dueAt on, which is clock.Never if there is nothing to report.
 	lapsedAt, dueAt clock.Instant
-	// lateUntil is until when its last beacon with wire.FlagLate counts as a sign of overload.
+	// queueDelay is how much longer its newest datagram was in transit than the earlier ones.
+	queueDelay time.Duration
+	// lateUntil is until when its last late beacon counts as a sign of overload.
 	lateUntil clock.Instant
 	// reportedLapse is the highest lapsedAt that has been reported, or 0.
 	reportedLapse clock.Instant
@@ -41,8 +43,18 @@ func (o *owner) observeDatagram(now clock.Instant, header *wire.Header) bool {
 	if header.SentAt <= o.sentAt {
 		return false
 	}
+	if !o.isDeregistered() {
+		o.queueDelay = max(0, o.queueDelay+paxoslease.DivideByDrift(now.Sub(o.receivedAt))-header.SentAt.Sub(o.sentAt))
+	}
 	o.sentAt, o.receivedAt = header.SentAt, now
 	return true
+}
+
+// observeLateness notes a beacon that has waited for the owner's CPU, or in a queue of the network (F13).
+func (o *owner) observeLateness(now clock.Instant, flags wire.Flags) {
+	if flags.Has(wire.FlagLate) || o.queueDelay > timing.MaxBeaconQueueDelay {
+		o.lateUntil = now.Add(timing.LatenessPeriod)
+	}
 }
 
 // observeBeacon restarts the timer (F3). Once timeout has passed on this clock, the owner's has passed lapsedAt.
@@ -67,7 +79,7 @@ func (o *owner) observeIsolation(now clock.Instant, timeout time.Duration) {
 
 // observeDeregistration stops the timer (F13).
 func (o *owner) observeDeregistration(state ownerState) {
-	o.state = state
+	o.state, o.queueDelay = state, 0
 	o.dueAt = clock.Never
 }
 

@@ -367,3 +367,25 @@ func TestFallbackAttachesTermAtUnresponsiveMember(t *testing.T) {
 		p.expectUninterruptedTerm(5 * time.Second)
 	})
 }
+
+// The holder gets no CPU time between the requests of a move and their replies, and its monitor withholds the report.
+func TestMovingTermResumesAfterPause(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		p.StripKind(wire.KindLapse)
+		p.holder.Hold(testbed.MakeVolume(2))
+		p.RunFor(100 * time.Millisecond)
+		moves := p.Capture(testbed.MatchFrom(p.holder), testbed.MatchEntry(func(entry wire.Entry) bool {
+			return entry.Kind == wire.KindRenew && entry.Key == p.held.Volume.Key
+		}))
+		for limit := p.Now() + time.Minute; len(moves.Packets) == 0 && p.Now() < limit; {
+			p.RunFor(testbed.Delay / 2)
+		}
+		p.holder.Host().Pause(false)
+		p.RunFor(600 * time.Millisecond)
+		p.holder.Host().Resume()
+		p.RunUntilTrue("the term has resumed", 100*time.Millisecond, p.held.IsHeld)
+		if len(moves.Packets) == 0 || p.holder.GetStatus().Counters.Suspensions == 0 {
+			p.t.Errorf("got %d requests of a move and the status %+v, expected a suspension", len(moves.Packets), p.holder.GetStatus())
+		}
+	})
+}

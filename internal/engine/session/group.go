@@ -34,6 +34,8 @@ type Ballot struct {
 	// IsMonitored asks for RenewerConfig.CheckTerm before each renewal. It must not change within a group.
 	IsMonitored bool
 	isSuspended bool
+	// isMoving is set from a term's move until it is attached at a majority.
+	isMoving bool
 }
 
 // IsGrouped reports whether the ballot is being renewed or attempted.
@@ -79,6 +81,8 @@ type Group struct {
 	attachments                               []*attachment
 	renewer                                   *Renewer
 	termCount, monitoredCount, suspendedCount int
+	// suspendedAt is when the latest suspension of one of its terms was noticed.
+	suspendedAt clock.Instant
 	// servedCoverageRequest is Renewer.coverageRequest as of the group's last round for coverage.
 	servedCoverageRequest uint64
 	// earliestDeadline is no later than any term's deadline.

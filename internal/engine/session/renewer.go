@@ -127,7 +127,7 @@ func (r *Renewer) BeginAttempt(now clock.Instant, b *Ballot, c *Cell, isConteste
 		(*cohort).createdAt = now
 	}
 	b.deadline = nil
-	b.proposedAt = 0
+	b.proposedAt, b.isMoving = 0, false
 	(*cohort).add(b)
 	r.UpdateFirstGrant(now, b)
 }
@@ -285,6 +285,7 @@ func (r *Renewer) collect(now clock.Instant, b *Ballot, c *Cell, isSettled bool)
 		g.round.startDeadline = min(g.round.startDeadline, b.deadline.Get())
 	}
 	g.add(b)
+	b.isMoving = true
 	r.observeTerm(g)
 	r.scheduleSuspension(b)
 	for member := range c.Members {
@@ -321,9 +322,9 @@ func (r *Renewer) ObserveAccept(b *Ballot, member int, header *wire.Header, answ
 	if g == nil || answer.Group != g.id || !g.addAcceptance(member, header, answer) {
 		return
 	}
-	// F7: the member may have made a new record after another owner's term.
-	if attached := b.Attached(); !attached.Has(member) && !b.isSuspended {
+	if attached := b.Attached(); !attached.Has(member) && b.mayAttach(member, header) {
 		attached.Add(member)
+		b.isMoving = b.isMoving && !g.cell.Quorum.HasMajority(attached)
 		g.setAttached(b, attached)
 	}
 	r.markChanged(g)

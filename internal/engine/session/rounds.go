@@ -135,7 +135,7 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 		return
 	}
 	isSmall := g.round.isSettled && g.termCount <= min(g.round.count, maxMergedSize)
-	shouldMerge := isSmall && !g.cell.isLatestCollector(g) && g.cell.groupCount > 1 && !r.table.IsLoaded(now) &&
+	shouldMerge := isSmall && !g.cell.isLatestCollector(g) && g.cell.groupCount > 1 && r.mayMerge(now) &&
 		r.mergedUntil < now.Add(r.table.Durations().RenewInterval)
 	if shouldMerge {
 		r.mergedUntil = max(r.mergedUntil, now).Add(time.Duration(g.termCount) * mergeTimePerTerm)
@@ -152,6 +152,11 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 			r.collect(now, b, g.cell, g.round.isSettled)
 		}
 	}
+}
+
+// mayMerge reports whether a move is likely to be acknowledged soon. A lapse before that would end its terms (F7).
+func (r *Renewer) mayMerge(now clock.Instant) bool {
+	return !r.table.IsLoaded(now) && r.liveness.IsStable(now)
 }
 
 func (r *Renewer) beginRound(now clock.Instant, g *Group) {

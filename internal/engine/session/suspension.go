@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
@@ -17,10 +18,20 @@ func (b *Ballot) IsLost(now clock.Instant) bool {
 	return now >= b.deadline.GetValidUntil() && now >= b.findLossTime()
 }
 
+// mayAttach reports whether the acceptance in the reply with header counts as an attachment. After the start of a
+// suspension, the member may have made a new record following another owner's term (F7).
+func (b *Ballot) mayAttach(member int, header *wire.Header) bool {
+	return !b.isSuspended || b.group.cell.Members[member].sample.IsReadingBefore(header.Stamp, b.deadline.GetValidUntil())
+}
+
 // findLossTime returns when the term of b ends if it is suspended then. It cannot resume unless it is attached at a
 // majority. If it needs a silent member for that, its other records keep a responsive majority from granting a new term.
 func (b *Ballot) findLossTime() clock.Instant {
 	switch g := b.group; {
+	case g != nil && b.isMoving && !b.isSuspended:
+		return clock.Never
+	case g != nil && b.isMoving: // The acceptances may be waiting in the socket.
+		return g.suspendedAt.Add(timing.MinLossTimeout + 2*g.cell.ComputeRoundTrip())
 	case g == nil || !g.cell.Quorum.HasMajority(b.Attached()):
 		return 0
 	case !g.cell.Quorum.HasMajority(g.round.answered) || g.cell.Quorum.HasMajority(b.Attached()&g.round.answered):
@@ -145,7 +156,7 @@ func (r *Renewer) reviewSuspension(now clock.Instant, b *Ballot) clock.Instant {
 		return validUntil
 	}
 	if !b.isSuspended {
-		r.suspendTerm(b)
+		r.suspendTerm(now, b)
 	}
 	if lostAt := b.findLossTime(); now < lostAt {
 		return lostAt
@@ -154,7 +165,8 @@ func (r *Renewer) reviewSuspension(now clock.Instant, b *Ballot) clock.Instant {
 	return clock.Never
 }
 
-func (r *Renewer) suspendTerm(b *Ballot) {
+func (r *Renewer) suspendTerm(now clock.Instant, b *Ballot) {
+	b.group.suspendedAt = now
 	r.Counters.Suspensions++
 	r.setSuspended(b, true)
 	r.markChanged(b.group)
