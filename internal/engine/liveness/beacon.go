@@ -34,9 +34,9 @@ type beaconSender struct {
 	dueAt clock.Instant
 	// slot is any instant at which a beacon reaches the monitor together with those of its other owners.
 	slot clock.Instant
-	// sentAt and wasIsolated describe the latest beacon.
-	sentAt      clock.Instant
-	wasIsolated bool
+	// sentAt and coverage describe the latest beacon.
+	sentAt   clock.Instant
+	coverage wire.Coverage
 	// unansweredSince is the send time of the first beacon after the latest answered one, or 0. unansweredCount counts them.
 	unansweredSince clock.Instant
 	unansweredCount int
@@ -87,9 +87,9 @@ func (b *beaconSender) sendEntry(header wire.Header, entry *wire.Entry) {
 }
 
 // findSendTime returns when the next beacon is due. leaseDeadline is that of the liveness lease.
-func (b *beaconSender) findSendTime(isIsolated bool, leaseDeadline clock.Instant) clock.Instant {
+func (b *beaconSender) findSendTime(coverage wire.Coverage, leaseDeadline clock.Instant) clock.Instant {
 	sendAt := b.dueAt
-	if isIsolated != b.wasIsolated { // F11
+	if coverage != b.coverage { // F11, F12
 		sendAt = b.sentAt + 1
 	}
 	if b.unansweredCount > 0 {
@@ -109,13 +109,10 @@ func (b *beaconSender) findRepeatTime(sentAt, leaseDeadline clock.Instant) clock
 }
 
 // send sends a beacon. Unanswered ones alternate between two UDP ports, which ECMP may route differently.
-func (b *beaconSender) send(now clock.Instant, isIsolated bool, lapseCount, suspensionCount uint64) {
-	header := wire.Header{Class: transport.ClassRenewal, SentAt: now}
+func (b *beaconSender) send(now clock.Instant, coverage wire.Coverage, lapseCount, suspensionCount uint64) {
+	header := wire.Header{Class: transport.ClassRenewal, SentAt: now, Coverage: coverage}
 	if b.unansweredCount%2 == 1 {
 		header.Class = transport.ClassAcquisition
-	}
-	if isIsolated {
-		header.Coverage = wire.CoverageIsolated
 	}
 	isLate := b.computeDelay(now) > timing.MaxBeaconDelay
 	if isLate {
@@ -125,7 +122,7 @@ func (b *beaconSender) send(now clock.Instant, isIsolated bool, lapseCount, susp
 		Kind: wire.KindBeacon, Flags: wire.FlagLate.If(isLate), Duration: b.timeout, Value: b.rackHash,
 		Handle: uint32(lapseCount), Counter: suspensionCount,
 	})
-	b.sentAt, b.wasIsolated, b.isRegistered = now, isIsolated, true
+	b.sentAt, b.coverage, b.isRegistered = now, coverage, true
 	b.sentCount++
 	b.unansweredCount++
 	if b.unansweredSince == 0 {

@@ -193,12 +193,12 @@ func (t *Tracker) Advance(now clock.Instant) clock.Instant {
 	if t.state == StateHoldDown {
 		return t.overload.heldDownUntil
 	}
-	isIsolated, leaseDeadline := t.isIsolated(now), t.GetLease().GetDeadline()
-	if now >= t.beacons.findSendTime(isIsolated, leaseDeadline) {
-		t.beacons.send(now, isIsolated, t.GetStatus(now).Lapses, t.config.Listener.CountSuspensions())
+	coverage, leaseDeadline := t.SelectCoverage(now), t.GetLease().GetDeadline()
+	if now >= t.beacons.findSendTime(coverage, leaseDeadline) {
+		t.beacons.send(now, coverage, t.GetStatus(now).Lapses, t.config.Listener.CountSuspensions())
 	}
 	// The beacons wake the caller often enough for the timeouts of a second or more.
-	next := t.beacons.findSendTime(isIsolated, leaseDeadline)
+	next := t.beacons.findSendTime(coverage, leaseDeadline)
 	for _, instant := range [...]clock.Instant{t.findRiskStart(), leaseDeadline, t.nextProbeAt, t.holdDownAt} {
 		if instant > now {
 			next = min(next, instant)

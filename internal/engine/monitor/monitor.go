@@ -96,6 +96,9 @@ func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, 
 	default:
 		m.withdrawReport(o)
 		o.observeBeacon(now, timeout)
+		if message.Coverage == wire.CoverageFallback { // F13: the members would ignore a report.
+			o.dueAt = clock.Never
+		}
 	}
 	m.updateCounts(o, readOwnerCounts(&message.Entry))
 	o.observeLateness(now, message.Entry.Flags)

@@ -408,3 +408,13 @@ func TestOnlyQueueThatDelaysMostBeaconsHoldsDownReports(t *testing.T) {
 		f.requireLapseCount(expectedCount)
 	}
 }
+
+func TestOwnerWithPlainCoverageIsNotReported(t *testing.T) {
+	f := newFixture(t)
+	f.sendBeacon(0, f.now, wire.CoverageFallback)
+	f.runFor(time.Second)
+	f.requireLapseCount(0)
+	f.sendBeacon(0, f.now, wire.CoverageRevoking)
+	f.runFor(time.Second)
+	f.requireLapseCount(1)
+}
