@@ -101,8 +101,8 @@ func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, 
 		}
 	}
 	m.updateCounts(o, readOwnerCounts(&message.Entry))
-	o.observeLateness(now, message.Entry.Flags)
-	m.scanAt = min(m.scanAt, o.dueAt)
+	o.observeLateness(now, message.Entry.Flags, now.Sub(min(now, m.scanAt)))
+	m.scanAt = min(m.scanAt, max(now, o.dueAt)) // A scan in the past would look like a stall.
 	reply := m.config.Endpoint.BeginReply(datagram, &message.Header)
 	phase := time.Duration(now) % timing.BeaconPeriod
 	reply.Append(&wire.Entry{
@@ -142,7 +142,7 @@ func (m *Monitor) findOrAddOwner(now clock.Instant, beacon *wire.Message) *owner
 		state: stateDeparted, sentAt: -1, dueAt: clock.Never,
 	}
 	m.owners, m.ownerByID[o.id] = append(m.owners, o), o
-	m.scanAt = min(m.scanAt, now.Add(timing.MonitorScanInterval))
+	m.scanAt = min(m.scanAt, findNextScan(now))
 	return o
 }
 
@@ -199,6 +199,11 @@ func (m *Monitor) updateHoldDown(now, handledUntil clock.Instant) {
 	m.holdDownEnd = max(m.holdDownEnd, now.Add(duration))
 }
 
+// findNextScan returns when the next beacons arrive. The scan shares their wake-up, and shows if they have waited for this node.
+func findNextScan(now clock.Instant) clock.Instant {
+	return now.Add(timing.BeaconPeriod - time.Duration(now)%timing.BeaconPeriod)
+}
+
 // reportDueOwners implements F3, and schedules the next scan.
 func (m *Monitor) reportDueOwners(now, handledUntil clock.Instant) {
 	mayReport := handledUntil >= max(m.reportAt, m.holdDownEnd)
@@ -211,7 +216,7 @@ func (m *Monitor) reportDueOwners(now, handledUntil clock.Instant) {
 	}
 	m.scanAt = clock.Never
 	if len(m.owners) > 0 {
-		m.scanAt = min(max(nextDueAt, m.reportAt, m.holdDownEnd), now.Add(timing.MonitorScanInterval))
+		m.scanAt = min(max(nextDueAt, m.reportAt, m.holdDownEnd), findNextScan(now))
 	}
 }
 

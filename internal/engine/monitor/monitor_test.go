@@ -418,3 +418,25 @@ func TestOwnerWithPlainCoverageIsNotReported(t *testing.T) {
 	f.runFor(time.Second)
 	f.requireLapseCount(1)
 }
+
+func TestOwnShortStallDelaysNoReport(t *testing.T) {
+	f := newFixture(t)
+	f.runOwners(time.Second, selectAll)
+	for index := 1; index < 40; index++ {
+		f.sendBeacon(index, f.now, wire.CoveragePlain)
+	}
+	f.now = f.now.Add(90 * time.Millisecond)
+	f.runOwners(400*time.Millisecond, func(index int) bool { return index > 0 })
+	f.requireLapseCount(1)
+}
+
+func TestIsolatedOwnerDoesNotProlongHoldDown(t *testing.T) {
+	f := newFixture(t)
+	f.runOwners(time.Second, selectAll)
+	f.runLateOwners(beaconInterval, selectAll)
+	for range 16 {
+		f.sendBeacon(0, f.now, wire.CoverageIsolated)
+		f.runLateOwners(beaconInterval, func(int) bool { return false })
+	}
+	f.requireLapseCount(1)
+}

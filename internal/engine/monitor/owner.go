@@ -50,9 +50,10 @@ func (o *owner) observeDatagram(now clock.Instant, header *wire.Header) bool {
 	return true
 }
 
-// observeLateness notes a beacon that has waited for the owner's CPU, or in a queue of the network (F13).
-func (o *owner) observeLateness(now clock.Instant, flags wire.Flags) {
-	if flags.Has(wire.FlagLate) || o.queueDelay > timing.MaxBeaconQueueDelay {
+// observeLateness notes a beacon that has waited for the owner's CPU, or in a queue of the network (F13). The
+// monitor's own stall is neither.
+func (o *owner) observeLateness(now clock.Instant, flags wire.Flags, stall time.Duration) {
+	if flags.Has(wire.FlagLate) || o.queueDelay-stall > timing.MaxBeaconQueueDelay {
 		o.lateUntil = now.Add(timing.LatenessPeriod)
 	}
 }

@@ -8,8 +8,6 @@ const (
 	IsolationReportDelay = 100 * time.Millisecond
 	// OverdueDelay is the silence after which an owner has missed a beacon (F9).
 	OverdueDelay = 200 * time.Millisecond
-	// MonitorScanInterval bounds the time in which a monitor notices a mass silence (F9).
-	MonitorScanInterval = 100 * time.Millisecond
 	// ReportHoldDown lets the owners renew their terms after a mass silence or an overload, before they are reported (F9, F13).
 	ReportHoldDown = time.Second
 	// OverloadPeriod is how long a deregistration counts as a sign of overload: until the first hold-down must have ended (F13).
