@@ -81,7 +81,7 @@ func (s *mapSource) storeMaps(ctx context.Context) {
 			select {
 			case <-ctx.Done():
 			case <-s.stores:
-				s.storeFetchedMap(ctx)
+				s.storeFetchedMap()
 			}
 		}
 	}()
@@ -92,12 +92,12 @@ func (s *mapSource) storeMaps(ctx context.Context) {
 	}
 }
 
-func (s *mapSource) storeFetchedMap(ctx context.Context) {
+func (s *mapSource) storeFetchedMap() {
 	s.mutex.Lock()
 	fetched := s.fetched
 	s.mutex.Unlock()
 	verifier := control.Client{Keyring: s.client.keys.Load(), PublicKey: s.publicKey}
-	if err := verifier.StoreMapFile(ctx, s.mapFile.path, fetched); err != nil && ctx.Err() == nil {
+	if err := verifier.StoreMapFile(s.mapFile.path, fetched); err != nil {
 		s.client.config.Logger.Warn("map_file not updated; the next start needs one of its acceptors or of the seeds", "version", fetched.Map.Version, "error", err)
 	}
 }

@@ -63,7 +63,7 @@ func newOperator(s *simulation) (*operator, error) {
 	}
 	o.controller = controller.New(controller.Config{
 		Environment: o, SigningKey: s.cluster.SigningKey, TrustedKeys: s.cluster.PublicKey, Random: scenario.NewRandom(s.scenario.Seed, "controller", 0),
-		Map: placement.SignedMap{Map: started, Document: placement.SignMap(started, s.cluster.SigningKey)}, IsEphemeral: true,
+		Map: placement.SignedMap{Map: started, Document: placement.SignMap(started, s.cluster.SigningKey)}, RecoversMajority: true,
 	})
 	o.cells.ObserveCommit(s.getTime(), s.cluster.InitialMap)
 	return o, o.StoreMap(o.controller.GetMap())

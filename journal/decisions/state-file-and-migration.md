@@ -18,9 +18,10 @@ The options were reasoned, not built. `internal/support/statefile` tests the cho
 | **The same, with a link to the replaced inode that the next start truncates** | Only snapshots, and a directory that is renamed away and back while the acceptor is stopped, go undetected. |
 
 A version costs three writes: the promise, the acceptance and the map. A restart writes nothing. A map is now synced before it is enforced, so an acceptor with a
-stalled disk keeps its old map. It reports the stall after 4 s, and controllers then count it as unresponsive. They do not exclude it, because it still answers its peers.
+stalled disk keeps its old map. It reports the stall after 4 s, and controllers then count it as unresponsive. They exclude it although it answers its peers ([bug 503](../bugs/fixed/bug-503-failed-disk-is-never-excluded.md)).
 
-`ephemeral_state` draws a new ID on every file system, so that its effect does not depend on the host.
+`ephemeral_state` first drew a new ID at each start. That needed a controller that recovers by itself, which could [fork the chain](../bugs/fixed/bug-502-ephemeral-controller-forks.md).
+It now only permits the file system.
 
 ## The migration
 
@@ -35,7 +36,8 @@ Upgraded acceptors vote from `cluster.map`, and keep that file until their first
 The bit is one that only acceptors used, because a new one would have added a byte to every request. Lookup clients have no session, so the command cannot see them.
 If an old server appears later, controllers begin no change of a cell in which it holds a lease.
 
-A backup of a state directory from before the migration has no ID, and votes under its old map until a peer reaches it. The changelog says to delete such backups.
+A backup of a state directory from before the migration has no ID, and at first voted under its old map until a peer reached it. It now
+[needs a majority of all acceptors](../bugs/fixed/bug-501-backup-from-before-migration-votes.md) once.
 
 ## Distribution
 

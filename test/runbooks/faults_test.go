@@ -83,13 +83,13 @@ func TestTwoOperators(t *testing.T) {
 	apply := f.startVolease("map", "apply")
 	f.waitForJointCell()
 	apply.Signal(syscall.SIGSTOP)
-	f.runVolease(0, "The change is complete", "map", "apply", "--config", "hosts/admin2/admin.yaml")
+	f.runVolease(0, "The change is complete", "map", "apply", "--config", "hosts/admin2/admin.yaml", "--revert")
 	apply.Signal(syscall.SIGCONT)
 	if code := apply.WaitForExit(commandTimeout); code != 1 || !strings.Contains(apply.GetOutput(), "a different topology") {
 		t.Fatalf("the superseded command exited with code %d:\n%s", code, apply.GetOutput())
 	}
 
-	for _, rival := range []*testenv.Process{f.startVolease("map", "apply"), f.startVoleaseOn("admin2", "map", "apply", f.getPath("topology.yaml"))} {
+	for _, rival := range []*testenv.Process{f.startVolease("map", "apply", "--revert"), f.startVoleaseOn("admin2", "map", "apply", f.getPath("topology.yaml"))} {
 		if code := rival.WaitForExit(commandTimeout); code != 0 {
 			t.Fatalf("one of two commands with equal topologies exited with code %d", code)
 		}

@@ -81,7 +81,7 @@ func TestRecoveryAfterAllStateDirectoriesAreWiped(t *testing.T) {
 func TestAdminHostIsRebuiltFromBackup(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{3})
-	f.runScript("mkdir backup; cp -p cluster/{admin.yaml,keyring.yaml,signing.key} backup")
+	f.runScript("mkdir backup; cp -p cluster/{admin.yaml,keyring.yaml,signing.key,cluster.map.applied} backup")
 	f.runVolease(0, "Version 3", "key", "deny", "s8")
 	f.processes[adminHost].Kill()
 	f.runScript("rm -r cluster; mv backup cluster")

@@ -36,6 +36,15 @@ type twoSubnets struct {
 // deployInTwoSubnets is deployFleet with the servers s1 to s3. The caller runs under testenv.RunInNamespace.
 func deployInTwoSubnets(t *testing.T, remoteHosts string, cellSize int, rackCounts ...int) (*fleet, *twoSubnets) {
 	t.Helper()
+	f, n := newFleet(t, testenv.BuildBinary(t, "cmd/volease"), nil), newTwoSubnets(t, remoteHosts)
+	f.network, f.topology.CellSize = n, cellSize
+	f.addPods(rackCounts)
+	f.runBlock(deploymentSection, 0, "servers=s1 s2 s3")
+	return f, n
+}
+
+func newTwoSubnets(t *testing.T, remoteHosts string) *twoSubnets {
+	t.Helper()
 	testenv.RequireProgram(t, "nsenter")
 	owner := testenv.StartProcess(t, exec.Command("unshare", "--net", "sh", "-c", "echo ready; exec sleep infinity"))
 	owner.WaitForOutput("ready", commandTimeout)
@@ -43,12 +52,7 @@ func deployInTwoSubnets(t *testing.T, remoteHosts string, cellSize int, rackCoun
 	n.runScript(adminHost, fmt.Sprintf("ip link add uplink type veth peer name uplink netns %d", n.remotePID))
 	n.runScript(adminHost, fmt.Sprintf(subnetScript, 1, 2))
 	n.runScript(n.remoteHosts[0], fmt.Sprintf(subnetScript, 2, 1))
-
-	f := newFleet(t, testenv.BuildBinary(t, "cmd/volease"), nil)
-	f.network, f.topology.CellSize = n, cellSize
-	f.addPods(rackCounts)
-	f.runBlock(deploymentSection, 0, "servers=s1 s2 s3")
-	return f, n
+	return n
 }
 
 func (n *twoSubnets) allocateAddress(host string) netip.AddrPort {

@@ -88,6 +88,13 @@ func TestRollingUpgradeFromMapStore(t *testing.T) {
 		for blockIndex := range 3 {
 			l.runBlock("Upgrade", blockIndex, "servers=s1 s2 s3")
 			l.checkService()
+			if blockIndex == 0 {
+				l.runVolease(1, "upgrade or stop s1, s2, s3 first", "cluster", "start", "--timeout", "1s")
+				l.runVolease(1, "upgrade or stop s1, s2, s3 first", "cluster", "recover", "--timeout", "1s")
+			}
+		}
+		for writeCount := 1; writeCount <= 3; writeCount++ {
+			l.killAfterStateWrites(writeCount, "cluster", "start")
 		}
 	})
 }

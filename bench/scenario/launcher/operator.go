@@ -46,7 +46,7 @@ func newMapOperator(l *launcher) *mapOperator {
 		MapFile: l.files.getPath("controller.map"), MarkerFile: l.files.getPath("first-start"),
 		DialContext: node.NewDialer(l.state, int32(len(l.layout.Hosts)-1), l.roundTrips).DialContext,
 		// This is the only controller, and has the newest map, so it may recover from the wipe of a majority (M7).
-		IsEphemeral: true,
+		RecoversMajority: true, IsEphemeral: true,
 	}
 	for _, host := range l.layout.Hosts {
 		o.isMember = append(o.isMember, !host.IsAdded)

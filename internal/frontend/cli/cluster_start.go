@@ -42,8 +42,8 @@ func (a *application) newClusterRecoverCommand() *cobra.Command {
 		Short: "Recover from the loss of a majority of a cell, or of all acceptors",
 		Long: `--lost is your statement that the state directories of these acceptors will never run again. If it is
 false, a volume can get two primaries. The command refuses if one of them answers it or a peer. It
-gives each cell that has lost its majority to spare acceptors. Without enough spares, reinstall the
-lost acceptors with empty state directories, or replace them with "map apply".
+gives each cell that has lost its majority to spare acceptors. The exit code is 1 if a cell is left
+without a majority. Then reinstall the lost acceptors, or replace them with "map apply".
 
 If no majority of all enrolled state directories is left, every acceptor that --lost omits must answer.
 You then also state that all controllers are stopped, and that none has a newer map than map_file.`,
@@ -72,8 +72,8 @@ func (a *application) runClusterRecover(command *cobra.Command, selectors []stri
 		return err
 	}
 	if count := result.LostCellCount; count > 0 {
-		return a.printMapResult(command, result, fmt.Sprintf("The loss is recorded, but %d cells lack spare acceptors and grant no lease. "+
-			"Reinstall the lost acceptors with empty state directories, or replace them with \"volease map apply\"", count))
+		return &exitError{code: exitFailure, err: a.printMapResult(command, result, fmt.Sprintf("The loss is recorded, but %d cells have no majority and grant no lease. "+
+			"Start or reinstall their members, or name those that are gone in --lost and replace them with \"volease map apply\"", count))}
 	}
 	return a.printMapResult(command, result, "The recovery is complete")
 }

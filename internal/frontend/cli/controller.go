@@ -26,13 +26,12 @@ func (a *application) newControllerCommand() *cobra.Command {
 answer neither it nor their peers, and moves the cells to the topology that "map apply" declared.
 It also counts the inventory's volumes without a primary, for the status page and the alerts.
 
-Any number of controllers may run, and no lease depends on them. Each writes only its map_file.`,
+Any number of controllers may run, and no lease depends on them. Each writes only beside its map_file.`,
 		Args: cobra.NoArgs,
 		RunE: a.runController,
 	}
 	addClusterFlags(command)
 	addNodeFlags(command, "signing-key-file", "metrics-listen", "inventory-file")
-	addEphemeralStateFlag(command)
 	addReplaceAfterFlag(command)
 	return command
 }

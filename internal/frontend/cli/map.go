@@ -47,7 +47,7 @@ func (a *application) runMapExport(command *cobra.Command, arguments []string) e
 	if err != nil {
 		return err
 	}
-	if err := client.StoreMapFile(command.Context(), arguments[0], newest); err != nil {
+	if err := client.StoreMapFile(arguments[0], newest); err != nil {
 		return err
 	}
 	if newest, err = client.LoadMapFile(arguments[0]); err != nil {
@@ -102,14 +102,14 @@ func (a *application) runMapShow(command *cobra.Command, _ []string) error {
 }
 
 func describeMap(m *placement.Map) shownMap {
-	shown := shownMap{ClusterID: m.ClusterID, Version: m.Version, CellCount: len(m.Cells), JointCellCount: countJointCells(m)}
+	shown := shownMap{ClusterID: m.ClusterID, Version: m.Version, CellCount: len(m.Cells), JointCellCount: m.CountJointCells()}
 	if !m.IsLegacy() {
 		shown.Signer = m.Membership.Signer.String()
 	}
 	cellCounts := map[placement.MemberID]int{}
 	for _, cell := range m.Cells {
 		shown.Cells = append(shown.Cells, shownCell{cell.Epoch, listMemberNames(m, cell.Members), listMemberNames(m, cell.NextMembers)})
-		for _, member := range append(subtractMembers(cell.Members, cell.NextMembers), cell.NextMembers...) {
+		for _, member := range append(placement.SubtractMembers(cell.Members, cell.NextMembers), cell.NextMembers...) {
 			cellCounts[member]++
 		}
 	}

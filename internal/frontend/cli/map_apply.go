@@ -9,7 +9,10 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/operator"
 )
 
-const defaultApplyTimeout = 2 * time.Minute
+const (
+	defaultApplyTimeout = 2 * time.Minute
+	revertFlag          = "revert"
+)
 
 func (a *application) newMapApplyCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -17,7 +20,8 @@ func (a *application) newMapApplyCommand() *cobra.Command {
 		Short: "Move the cluster to a topology without losing a lease",
 		Long: `Declares the topology (default: topology_file) in the map, and moves the cells to it, one member
 per cell at a time. The exit code is 0 only when the map matches the topology. If the command ends
-earlier, a controller continues the change. Applying the previous topology reverts it.
+earlier, a controller continues the change. Applying the previous topology reverts it. A file that
+would revert a change from another admin host is refused, because it is probably outdated.
 
 New acceptors must be running. Keep retired ones running until "ok-to-stop" allows their stop.`,
 		Args: cobra.MaximumNArgs(1),
@@ -26,6 +30,8 @@ New acceptors must be running. Keep retired ones running until "ok-to-stop" allo
 	addNodeFlags(command, "topology-file", "keyring-file")
 	addOperatorFlags(command, defaultApplyTimeout)
 	addReplaceAfterFlag(command)
+	command.Flags().Bool(revertFlag, false, "also revert changes that were applied on other admin hosts")
+	markFlagExplicit(command, revertFlag)
 	return command
 }
 
@@ -34,7 +40,10 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string) er
 	if err != nil {
 		return err
 	}
-	result, err := a.runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) { return o.Apply(ctx, topology) })
+	result, err := a.runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) {
+		o.AllowsRevert, _ = command.Flags().GetBool(revertFlag) // The flag exists.
+		return o.Apply(ctx, topology)
+	})
 	if err != nil {
 		return err
 	}

@@ -71,10 +71,10 @@ func (a *application) runMapPlan(command *cobra.Command, arguments []string) err
 
 func comparePlan(current, target *placement.Map) planResult {
 	result := planResult{
-		Version: current.Version, JointCellCount: countJointCells(current), CellCount: len(current.Cells),
-		Added:        listAcceptorNames(current.ListAbsentAcceptors(target.Acceptors)),
+		Version: current.Version, JointCellCount: current.CountJointCells(), CellCount: len(current.Cells),
+		Added:        placement.ListNames(current.ListAbsentAcceptors(target.Acceptors)),
 		Retired:      listRetiredSelectors(target.ListAbsentAcceptors(current.Acceptors), target),
-		Displaced:    listAcceptorNames(placement.ListDisplacedAcceptors(current, target)),
+		Displaced:    placement.ListNames(placement.ListDisplacedAcceptors(current, target)),
 		OtherChanges: describeOtherChanges(current, target),
 		Cells:        []plannedCell{}, Warnings: target.ListWarnings(), CommitRisk: consensus.DescribeCommitRisk(target.Acceptors),
 	}
@@ -83,7 +83,7 @@ func comparePlan(current, target *placement.Map) planResult {
 		if int(id) < len(current.Cells) {
 			oldMembers = current.Cells[id].Members
 		}
-		leaving, joining := subtractMembers(oldMembers, target.Cells[id].Members), subtractMembers(target.Cells[id].Members, oldMembers)
+		leaving, joining := placement.SubtractMembers(oldMembers, target.Cells[id].Members), placement.SubtractMembers(target.Cells[id].Members, oldMembers)
 		if len(leaving)+len(joining) > 0 {
 			result.Cells = append(result.Cells, plannedCell{
 				Cell: id, Home: target.GetHome(id).String(), Survives: target.ComputeTolerance(id),
@@ -94,10 +94,6 @@ func comparePlan(current, target *placement.Map) planResult {
 	result.MovedCellCount = len(result.Cells) - (len(target.Cells) - len(current.Cells))
 	result.HasChanges = len(result.Cells)+len(result.Added)+len(result.Retired)+len(result.OtherChanges)+result.JointCellCount > 0
 	return result
-}
-
-func subtractMembers(members, removed []placement.MemberID) []placement.MemberID {
-	return slices.DeleteFunc(slices.Clone(members), func(member placement.MemberID) bool { return slices.Contains(removed, member) })
 }
 
 // describeOtherChanges lists the differences that are not cell members.

@@ -100,6 +100,8 @@ func explainMapError(err error) error {
 		return fmt.Errorf("%w; if those state directories are lost for good, see \"volease cluster recover --help\"", err)
 	case errors.Is(err, controller.ErrNotLost):
 		return newUsageError("--lost: %w", err)
+	case errors.Is(err, operator.ErrOutdatedTopology):
+		return newUsageError("%w; use that host's topology file, or pass --revert", err)
 	case errors.Is(err, operator.ErrInvalidTopology):
 		return newUsageError("%w", err)
 	}
@@ -119,8 +121,8 @@ type mapResult struct {
 func (a *application) printMapResult(command *cobra.Command, result operator.Result, summary string) error {
 	output := mapResult{
 		Version: result.Map.Version, IsChanged: result.IsChanged, AcceptorCount: len(result.Map.Acceptors),
-		JointCellCount: countJointCells(result.Map), LostCellCount: result.LostCellCount,
-		Lagging: listAcceptorNames(result.Lagging), Retired: listRetiredSelectors(result.Retired, result.Map),
+		JointCellCount: result.Map.CountJointCells(), LostCellCount: result.LostCellCount,
+		Lagging: placement.ListNames(result.Lagging), Retired: listRetiredSelectors(result.Retired, result.Map),
 	}
 	return a.printResult(command, output, func(table io.Writer) {
 		fmt.Fprintf(table, "%s. Version %d is stored on %d of %d acceptors.\n",
@@ -142,30 +144,13 @@ func (a *application) printEnforcedResult(command *cobra.Command, result operato
 	return a.printMapResult(command, result, summary)
 }
 
-func countJointCells(m *placement.Map) (count int) {
-	for _, cell := range m.Cells {
-		if cell.IsJoint() {
-			count++
-		}
-	}
-	return count
-}
-
 // listRetiredSelectors returns the name of each retired acceptor, or its address if an acceptor of m has the same name.
 func listRetiredSelectors(retired []placement.Acceptor, m *placement.Map) []string {
-	selectors, currentNames := listAcceptorNames(retired), listAcceptorNames(m.Acceptors)
+	selectors, currentNames := placement.ListNames(retired), placement.ListNames(m.Acceptors)
 	for index, acceptor := range retired {
 		if slices.Contains(currentNames, acceptor.Name) {
 			selectors[index] = acceptor.Address.String()
 		}
 	}
 	return selectors
-}
-
-func listAcceptorNames(acceptors []placement.Acceptor) []string {
-	names := make([]string, len(acceptors))
-	for index, acceptor := range acceptors {
-		names[index] = acceptor.Name
-	}
-	return names
 }

@@ -55,7 +55,7 @@ func addClusterFlags(command *cobra.Command) {
 const ephemeralStateFlag = "ephemeral-state"
 
 func addEphemeralStateFlag(command *cobra.Command) {
-	command.Flags().Bool(ephemeralStateFlag, false, "for a development cluster on tmpfs or overlayfs: state directories get a new ID at each start")
+	command.Flags().Bool(ephemeralStateFlag, false, "permit state on tmpfs or overlayfs, for a development cluster")
 }
 
 // loadNode merges the file named by --config, the variables and the flags. It fails if one

@@ -131,7 +131,7 @@ func runProcesses(ctx context.Context, cluster *bootstrap.Cluster, options Optio
 	exits := make(chan error, len(cluster.Map.Acceptors)+1)
 	var processes []*process
 	startChild := func(name, role string, arguments ...string) error {
-		if cluster.Operator.IsEphemeral {
+		if cluster.Operator.IsEphemeral && role == "acceptor" {
 			arguments = append(arguments, "--ephemeral-state")
 		}
 		child, err := startProcess(ctx, options.Executable, cluster, name, role, arguments...)

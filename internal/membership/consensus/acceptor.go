@@ -19,9 +19,13 @@ type State struct {
 	// make a proposer sign a body that no holder of a signing key has proposed.
 	Promised Ballot
 	Accepted *Request
-	// IsUpgraded means that the directory was a release's with a map store, and not provisional. It votes under legacy maps.
-	IsUpgraded bool
+	// IsUpgraded means that the directory was a release's with a map store, and not provisional. It votes under
+	// legacy maps, unless IsUnconfirmed: such a directory has no identity, and may be a backup from before the migration.
+	IsUpgraded, IsUnconfirmed bool
 }
+
+// IsUnmigrated reports whether the directory proves that the migration had not begun when it was last written.
+func (s State) IsUnmigrated() bool { return s.IsUpgraded && s.Promised == Ballot{} }
 
 // IsEnrolled reports whether the acceptor self may vote on leases under Current (M2).
 func (s State) IsEnrolled(self placement.MemberID) bool {
@@ -30,7 +34,7 @@ func (s State) IsEnrolled(self placement.MemberID) bool {
 		return false
 	}
 	if m.IsLegacy() {
-		return s.IsUpgraded
+		return s.IsUpgraded && !s.IsUnconfirmed
 	}
 	return m.GetState(self).DirectoryID == s.DirectoryID
 }
@@ -45,7 +49,8 @@ func (s State) AdoptMap(offered placement.SignedMap) (next State, isChanged bool
 			return s, false, ErrLegacyMap
 		}
 	}
-	return State{DirectoryID: s.DirectoryID, Current: offered, IsUpgraded: s.IsUpgraded && offered.Map.IsLegacy()}, true, nil
+	isLegacy := offered.Map.IsLegacy()
+	return State{DirectoryID: s.DirectoryID, Current: offered, IsUpgraded: s.IsUpgraded && isLegacy, IsUnconfirmed: s.IsUnconfirmed && isLegacy}, true, nil
 }
 
 // HandleRequest is the acceptor's side of M3. An acceptor that is not enrolled replies too, and the proposer does not count it.
@@ -69,7 +74,7 @@ func (s State) adoptBase(trusted placement.ClusterPublicKey, request *Request) (
 	case !request.isSignedBy(trusted):
 		return s, RefusalUntrustedKey
 	case current == nil || current.Version < request.Base.Version:
-	case sha256.Sum256(s.Current.GetBody()) == request.Base.Hash:
+	case ComputeMapID(current) == request.Base:
 		return s, ""
 	case current.Contradicts(request.Base.Version, request.Base.Hash):
 		return s, RefusalOtherChain

@@ -153,7 +153,8 @@ func TestAcceptorWithLaterMapOnlyReturnsIt(t *testing.T) {
 	n := newNetwork(t)
 	first := n.newProposer(1)
 	n.requireCommit(first, "x", "ABC", "ABC", nil, "x")
-	requireErrorIs(t, first.Publish(nil, func(Reply) bool { return false }), nil)
+	_, err := first.Publish(nil, 3)
+	requireErrorIs(t, err, nil)
 	n.requireCommit(n.newProposer(2), "y", "ABC", "ABC", ErrPreempted, "x")
 }
 

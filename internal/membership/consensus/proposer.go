@@ -3,7 +3,6 @@ package consensus
 import (
 	"cmp"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -148,19 +147,21 @@ func (p *Proposer) collectVotes(request Request, quorums ...Quorum) (*Request, e
 	return votes.accepted, votes.checkQuorums()
 }
 
-// Publish sends Current to acceptors until isDone returns true for a reply, and adopts the newest map that they return.
-func (p *Proposer) Publish(acceptors []placement.Acceptor, isDone func(Reply) bool) error {
-	newest := p.Current
+// Publish sends Current to acceptors, waits for at most replyCount replies, and adopts the newest map in them. The result has
+// an entry for each reply.
+func (p *Proposer) Publish(acceptors []placement.Acceptor, replyCount int) (map[placement.MemberID]Refusal, error) {
+	newest, refusals := p.Current, map[placement.MemberID]Refusal{}
 	err := p.Environment.Send(acceptors, p.signRequest(Request{Phase: PhasePublish}), func(reply Reply) bool {
 		if later, found := p.findDescendant(newest, reply); found {
 			newest = later
 		}
-		return isDone(reply)
+		refusals[reply.Member] = reply.Refusal
+		return len(refusals) >= replyCount
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return p.AdoptMap(newest)
+	return refusals, p.AdoptMap(newest)
 }
 
 // findDescendant returns the map in reply if that is signed and descends from ancestor.
@@ -177,7 +178,7 @@ func (p *Proposer) findDescendant(ancestor placement.SignedMap, reply Reply) (si
 
 func (p *Proposer) signRequest(request Request) Request {
 	body := p.Current.GetBody()
-	request.Base, request.Signer = MapID{p.Current.Map.Version, sha256.Sum256(body)}, placement.DeriveSigner(p.SigningKey)
+	request.Base, request.Signer = ComputeMapID(p.Current.Map), placement.DeriveSigner(p.SigningKey)
 	request.BaseBody, request.BaseSignature = body, p.Current.Document[len(body):]
 	request.Signature = ed25519.Sign(p.SigningKey, request.encodeSignedFields())
 	return request

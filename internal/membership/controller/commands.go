@@ -11,7 +11,7 @@ import (
 
 // DeclareTopology commits topology, unless the map declares it already. Step then moves the cells.
 func (c *Controller) DeclareTopology(topology placement.Topology) error {
-	return c.commitChange(func(m *placement.Map) (*placement.Map, error) { return m.DeriveDeclared(topology) })
+	return c.CommitChange(func(m *placement.Map) (*placement.Map, error) { return m.DeriveDeclared(topology) })
 }
 
 // IsDeclared reports whether m declares topology.
@@ -22,7 +22,7 @@ func IsDeclared(m *placement.Map, topology placement.Topology) bool {
 
 // SetServersDenied adds the servers called names to the deny list, or removes them.
 func (c *Controller) SetServersDenied(names []string, isDenied bool) error {
-	return c.commitChange(func(m *placement.Map) (*placement.Map, error) {
+	return c.CommitChange(func(m *placement.Map) (*placement.Map, error) {
 		return m.DeriveNext(func(next *placement.Map) {
 			if isDenied {
 				next.DeniedServers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.DeniedServers, names))))
@@ -33,8 +33,8 @@ func (c *Controller) SetServersDenied(names []string, isDenied bool) error {
 	})
 }
 
-// commitChange returns nil once the newest version has the content that derive gives it.
-func (c *Controller) commitChange(derive func(*placement.Map) (*placement.Map, error)) error {
+// CommitChange returns nil once the newest version has the content that derive gives it.
+func (c *Controller) CommitChange(derive func(*placement.Map) (*placement.Map, error)) error {
 	if checkStarted(c.GetMap().Map) != nil {
 		if _, err := c.observe(); err != nil {
 			return err
@@ -53,7 +53,7 @@ func (c *Controller) commitChange(derive func(*placement.Map) (*placement.Map, e
 			}
 			return err
 		}
-		return c.commitUnlessUnchanged(next, nil)
+		return c.commitUnlessUnchanged(next)
 	})
 }
 
@@ -63,14 +63,14 @@ func (c *Controller) confirmNewest() error {
 
 // commitUnlessUnchanged skips a version without changes only if every voter answers. One that does not may have accepted the
 // proposal of a killed command, which could otherwise take effect after this command has succeeded.
-func (c *Controller) commitUnlessUnchanged(next *placement.Map, awaited map[placement.MemberID]Report) error {
+func (c *Controller) commitUnlessUnchanged(next *placement.Map) error {
 	if m := c.GetMap().Map; m.HasSameContent(next) {
 		voters := consensus.GetMajorityQuorum(m).Voters
 		if err := c.proposer.ConfirmNewest(consensus.Quorum{Voters: voters, Size: len(voters)}); !errors.Is(err, consensus.ErrNoQuorum) {
 			return err
 		}
 	}
-	return c.commit(consensus.Proposal{Next: next}, awaited)
+	return c.commit(consensus.Proposal{Next: next})
 }
 
 func checkStarted(m *placement.Map) error {
@@ -111,12 +111,8 @@ func (c *Controller) commitSigner(v *view) error {
 	if _, err := placement.VerifyMap(placement.SignMap(v.m, c.config.SigningKey), c.config.TrustedKeys); err != nil {
 		return fmt.Errorf("%w; add %v to that setting on every node first", err, signer)
 	}
-	lacksKey := map[placement.MemberID]bool{}
-	err := c.proposer.Publish(v.selectAcceptors(v.isResponsive), func(reply consensus.Reply) bool {
-		lacksKey[reply.Member] = reply.Refusal == consensus.RefusalUntrustedKey
-		return false
-	})
-	switch refusing := v.selectAcceptors(func(member placement.MemberID) bool { return lacksKey[member] }); {
+	refusals, err := c.proposer.Publish(v.selectAcceptors(v.isResponsive), len(v.Reports))
+	switch refusing := v.selectAcceptors(func(member placement.MemberID) bool { return refusals[member] == consensus.RefusalUntrustedKey }); {
 	case err != nil:
 		return err
 	case len(refusing) > 0:
@@ -128,5 +124,5 @@ func (c *Controller) commitSigner(v *view) error {
 	if err != nil {
 		return err
 	}
-	return c.commit(consensus.Proposal{Next: next, ReplacesSigner: true}, v.Reports)
+	return c.commit(consensus.Proposal{Next: next, ReplacesSigner: true})
 }

@@ -2,7 +2,7 @@
 // ones, and moves the cells towards the declared topology. docs/reconfiguration.md describes the policy.
 //
 // Safety rests on package consensus alone, apart from the statements that [Controller.Start], [Controller.Migrate],
-// [Controller.DeclareLost] and [Config.IsEphemeral] document. Any number of controllers may run, pause, and start from a map of any age.
+// [Controller.DeclareLost] and [Config.RecoversMajority] document. Any number of controllers may run, pause, and start from a map of any age.
 //
 // The package has no sockets, goroutines, clock reads or global randomness.
 package controller
@@ -43,11 +43,13 @@ type Config struct {
 	Random      *rand.Rand
 	// Map is the newest map that the caller has.
 	Map placement.SignedMap
-	// ReplaceAfter is how long an acceptor is unresponsive before its exclusion, and responsive before its readmission.
+	// ReplaceAfter is how long an acceptor has failed before its exclusion, and has worked before its readmission.
 	ReplaceAfter time.Duration
-	// IsEphemeral lets a majority of the acceptors enrol with new directories when the enrolled ones are too few. It states
-	// that Map is the newest version and that no other controller runs, as in a development cluster.
-	IsEphemeral bool
+	// ReadmitsAtOnce is for an operator's command, which should not wait for ReplaceAfter.
+	ReadmitsAtOnce bool
+	// RecoversMajority lets a majority of the acceptors enrol with new directories when the enrolled ones are too few. It states
+	// that Map is the newest version and that no other controller runs (M7). Only benchmarks, which have no operator, set it.
+	RecoversMajority bool
 }
 
 // Controller changes the map of one cluster. Its timers only delay actions, so it needs no storage. It is not safe for concurrent use.
@@ -55,11 +57,14 @@ type Controller struct {
 	config   Config
 	proposer consensus.Proposer
 	memory   memory
+	// responsiveCount is the number of reports in the last observation.
+	responsiveCount int
 }
 
 // memory is what the policy keeps between steps.
 type memory struct {
-	replaceAfter time.Duration
+	replaceAfter   time.Duration
+	readmitsAtOnce bool
 	// liveness describes the listed acceptors at observedAt.
 	liveness   map[placement.MemberID]liveness
 	observedAt clock.Instant
@@ -79,7 +84,7 @@ func New(config Config) *Controller {
 		proposer: consensus.Proposer{
 			Environment: config.Environment, SigningKey: config.SigningKey, TrustedKeys: config.TrustedKeys, Random: config.Random, Current: config.Map,
 		},
-		memory: memory{replaceAfter: cmp.Or(config.ReplaceAfter, DefaultReplaceAfter), retryTimes: map[join]clock.Instant{}},
+		memory: memory{replaceAfter: cmp.Or(config.ReplaceAfter, DefaultReplaceAfter), readmitsAtOnce: config.ReadmitsAtOnce, retryTimes: map[join]clock.Instant{}},
 	}
 }
 
@@ -101,23 +106,25 @@ func (c *Controller) retryPreempted(attempt func() error) error {
 	}
 }
 
-// commit runs one ballot, and sends the chosen version to its acceptors and to those that it removes. It waits for a
-// majority and for the acceptors in awaited, so an unresponsive acceptor does not delay it.
-func (c *Controller) commit(proposal consensus.Proposal, awaited map[placement.MemberID]Report) error {
+// commit runs one ballot, and sends the chosen version to its acceptors and to those that it removes. It does not
+// wait for those that the last observation has found unresponsive.
+func (c *Controller) commit(proposal consensus.Proposal) error {
 	base, next := c.GetMap().Map, proposal.Next
 	if err := c.proposer.Commit(proposal); err != nil {
 		return err
 	}
-	missingCount, awaitedCount := consensus.GetMajorityQuorum(next).Size, len(awaited)
-	return c.proposer.Publish(slices.Concat(next.Acceptors, next.ListAbsentAcceptors(base.Acceptors)), func(reply consensus.Reply) bool {
-		if _, isAwaited := awaited[reply.Member]; isAwaited {
-			awaitedCount--
-		}
-		if reply.Refusal == "" && next.GetState(reply.Member).IsEnrolled() {
-			missingCount--
-		}
-		return missingCount <= 0 && awaitedCount <= 0
-	})
+	_, err := c.proposer.Publish(slices.Concat(next.Acceptors, next.ListAbsentAcceptors(base.Acceptors)), max(c.responsiveCount, len(next.Acceptors)/2+1))
+	return err
+}
+
+// ListLagging sends the map to its acceptors, and returns those that have confirmed neither it nor a later one.
+func (c *Controller) ListLagging() ([]placement.Acceptor, error) {
+	acceptors := slices.Clone(c.GetMap().Map.Acceptors)
+	refusals, err := c.proposer.Publish(acceptors, len(acceptors))
+	return slices.DeleteFunc(acceptors, func(acceptor placement.Acceptor) bool {
+		refusal, hasReplied := refusals[acceptor.ID]
+		return hasReplied && (refusal == "" || refusal == consensus.RefusalLaterMap)
+	}), err
 }
 
 // observe returns a view of the newest map that a responsive acceptor has, and sends that map to those that lack it.
@@ -128,17 +135,13 @@ func (c *Controller) observe() (*view, error) {
 		if err != nil {
 			return nil, err
 		}
+		c.responsiveCount = len(observation.Reports)
 		v, id := &view{Observation: observation, m: m}, consensus.ComputeMapID(m)
 		differing := v.selectAcceptors(func(member placement.MemberID) bool { return v.isResponsive(member) && v.Reports[member].Current != id })
 		if len(differing) == 0 {
 			return v, nil
 		}
-		v.refusals = map[placement.MemberID]consensus.Refusal{}
-		err = c.proposer.Publish(differing, func(reply consensus.Reply) bool {
-			v.refusals[reply.Member] = reply.Refusal
-			return false
-		})
-		if err != nil || c.GetMap().Map == m {
+		if v.refusals, err = c.proposer.Publish(differing, len(differing)); err != nil || c.GetMap().Map == m {
 			return v, err
 		}
 	}

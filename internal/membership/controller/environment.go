@@ -35,6 +35,8 @@ type Report struct {
 type Observation struct {
 	// Reports has the acceptors that have answered under their own name.
 	Reports map[placement.MemberID]Report
+	// StoreErrors has the cause for each acceptor that answers, but cannot write its state. Such a one has no report.
+	StoreErrors map[placement.MemberID]string
 	// IsReady reports whether member votes in the current configuration of cell, and has its terms and generations.
 	IsReady func(member placement.MemberID, cell placement.CellID) bool
 	// MayStop reports whether every cell and every holder keeps a majority without member.

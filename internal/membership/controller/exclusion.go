@@ -72,7 +72,9 @@ func setExcluded(isExcluded bool) func(*placement.Map, placement.MemberID) {
 }
 
 func (s *step) readmitAcceptors() (*change, error) {
-	returned := s.selectAcceptors(func(member placement.MemberID) bool { return s.isExcluded(member) && s.hasStableLiveness(member, true) })
+	returned := s.selectAcceptors(func(member placement.MemberID) bool {
+		return s.isExcluded(member) && (s.hasStableLiveness(member, true) || s.readmitsAtOnce && s.isResponsive(member))
+	})
 	return changeAcceptors(ActionReadmit, returned, setExcluded(false)), nil
 }
 
@@ -94,7 +96,8 @@ func (s *step) excludeAcceptors() (*change, error) {
 	return nil, nil
 }
 
-// listFailedAcceptors returns the eligible acceptors that have been unresponsive for replaceAfter and answer no peer.
+// listFailedAcceptors returns the eligible acceptors that have been unresponsive for replaceAfter, and either answer
+// no peer or cannot store maps.
 func (s *step) listFailedAcceptors() ([]placement.Acceptor, error) {
 	var failed []placement.Acceptor
 	outages := s.findOutages()
@@ -111,6 +114,7 @@ func (s *step) listFailedAcceptors() ([]placement.Acceptor, error) {
 		return nil, nil
 	}
 	running, err := s.ListRunning(failed)
+	running = slices.DeleteFunc(running, func(member placement.MemberID) bool { return s.StoreErrors[member] != "" })
 	for _, member := range running {
 		delete(s.liveness, member)
 	}
@@ -123,7 +127,7 @@ func (s *step) checkExclusion(acceptors []placement.Acceptor) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	names := joinFirst(listNames(acceptors))
+	names := joinFirst(placement.ListNames(acceptors))
 	if len(plan.Acceptors) != len(s.plan.Acceptors)-len(acceptors) {
 		return "no spare acceptor can replace " + names, nil
 	}

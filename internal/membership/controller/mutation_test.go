@@ -21,6 +21,14 @@ func makeConsensusMutant(name, file, old, replacement, expectedOutput string) mu
 	return mutant
 }
 
+// makePackageMutant returns a mutant with one edit to a file of the package internal/directory, and tests of that package.
+func makePackageMutant(name, directory, file, old, replacement, tests, expectedOutput string) mutation.Mutant {
+	return mutation.Mutant{
+		Name: name, Edits: []mutation.Edit{{File: "internal/" + directory + "/" + file + ".go", Old: old, New: replacement}},
+		Package: "internal/" + directory, Tests: tests, ExpectedOutput: expectedOutput,
+	}
+}
+
 func TestRemovingAnyRuleOfChainOrConfigurationFailsATest(t *testing.T) {
 	const lostVersion, secondProcess = "TestVersionThatOnlyServerHas", "TestSecondProcessWithSameName"
 	inPackage := func(name string, mutant mutation.Mutant) mutation.Mutant {
@@ -52,8 +60,15 @@ func TestRemovingAnyRuleOfChainOrConfigurationFailsATest(t *testing.T) {
 func TestRemovingAnyRuleFailsATest(t *testing.T) {
 	const wrongValue, revivedMajority = "the signed value is", "superseded majority"
 	mutation.Run(t, []mutation.Mutant{
+		makePackageMutant("M1 identity", "support/statefile", "statefile", "!bytes.Equal(data[len(magic):headerSize], identity.encode())", "len(identity.encode()) == 0", "TestRestoredContent", "original"),
+		makePackageMutant("M1 checksum", "support/statefile", "statefile", " || sha256.Sum256(data[:checkedSize]) != [sha256.Size]byte(data[checkedSize:])", "", "TestEveryChanged", ""),
+		makePackageMutant("M1 truncation", "support/statefile", "statefile", "replaced.Truncate(0)", "error(nil)", "TestWriteInvalidatesHardLink", "original"),
+		makePackageMutant("M1 truncation after a crash", "support/statefile", "statefile", "origin != Original || os.SameFile(current, previous)", "true || os.SameFile(current, previous)", "TestOpenInvalidates", "original"),
+		makePackageMutant("M1 new ID for a copy", "node/acceptornode", "statedir", "state.Current = copied.Current", "return copied, nil", "TestCopiedStateFile", "directory ID"),
+		makePackageMutant("M8 majority for commits", "node/control", "stop_check", "CountSpareVoters(s.Map, remaining) <", "CountSpareVoters(s.Map, running) <", "TestStopKeepsMajority", "LosesCommitMajority"),
+		makeConsensusMutant("M8 margin of a plan", "quorum", "extraFailureCount = 2", "extraFailureCount = 1", ""),
 		makeMutant("M2 only the enrolled directory votes", "consensus/acceptor", "m.GetState(self).DirectoryID == s.DirectoryID", "true", "TestRestoredRetiredSet", revivedMajority),
-		makeMutant("M2 no wiped directory votes under a legacy map", "consensus/acceptor", "return s.IsUpgraded", "return true", "TestWipedAcceptorsNeitherVote", revivedMajority),
+		makeMutant("M2 no wiped directory votes under a legacy map", "consensus/acceptor", "s.IsUpgraded && !s.IsUnconfirmed", "true", "TestWipedAcceptorsNeitherVote", revivedMajority),
 		makeConsensusMutant("M2 only descendants", "acceptor", "placement.CheckSameChain(current, offered.Map)", "error(nil)", "not from one chain"),
 		makeMutant("M3 only enrolled directories count", "consensus/quorum", "enrolled == directory", "len(enrolled) > 0", "TestRestoredRetiredSet", ""),
 		makeConsensusMutant("M3 majority", "quorum", "len(voters)/2 + 1", "len(voters) / 2", wrongValue),
@@ -85,6 +100,7 @@ func TestRemovingAnyRuleFailsATest(t *testing.T) {
 		makeMutant("M7 all others vote", "controller/recovery", `lost", others)`, `lost", others[:0])`, "TestRecoveryRefuses", "too few acceptors"),
 		makeMutant("M7 statement names a directory", "controller/recovery", "selectLost(members, stated)", "selectLost(members, v.m)", "TestRecoveryDoesNotDeclare", "running acceptor"),
 		makeMutant("M9 first directories", "controller/recovery", "directories, err = recordFirst", "_, err = recordFirst", "TestRestoredRetiredSet", "two signed maps"),
+		makePackageMutant("migration refuses earlier backups", "node/acceptornode", "announce", "len(confirming) > len(m.Acceptors)/2", "len(confirming) > 0", "TestBackupFromBefore", "expected not-enrolled"),
 		makeMutant("migration needs all", "controller/recovery", `every acceptor", v.m.Acceptors)`, `every acceptor", nil)`, "TestMigrationNeedsEvery", "too few acceptors"),
 		makeMutant("migration needs previous directories", "controller/recovery", "2*len(wiped) >= len(v.m.Acceptors)", "false", "TestWipedAcceptorsNeitherVote", "two signed maps"),
 		makeMutant("margin of the drain", "controller/wave", "missingCount > 1", "missingCount > 2", "TestChangeWaitsForFourth", revivedMajority),

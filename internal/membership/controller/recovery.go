@@ -34,7 +34,7 @@ func (c *Controller) Start(recordFirst func(consensus.Directories) (consensus.Di
 		if err != nil {
 			return err
 		}
-		return c.commit(consensus.Proposal{Next: next, Quorum: new(consensus.GetMajorityQuorum(next))}, v.Reports)
+		return c.commit(consensus.Proposal{Next: next, Quorum: new(consensus.GetMajorityQuorum(next))})
 	})
 }
 
@@ -50,7 +50,7 @@ func (c *Controller) Migrate() error {
 		}
 		// Empty directories cannot tell whether the cluster has left this map long ago.
 		if wiped := v.selectAcceptors(func(member placement.MemberID) bool { return !v.Reports[member].IsUpgraded }); 2*len(wiped) >= len(v.m.Acceptors) {
-			return fmt.Errorf("%w: the migration needs a majority of the previous state directories, but those of %s are new", consensus.ErrNoQuorum, joinFirst(listNames(wiped)))
+			return fmt.Errorf("%w: the migration needs a majority of the previous state directories, but those of %s are new", consensus.ErrNoQuorum, joinFirst(placement.ListNames(wiped)))
 		}
 		return c.commitUnanimously(v, nil)
 	})
@@ -86,7 +86,7 @@ func (c *Controller) DeclareLost(members []placement.MemberID) error {
 		if err != nil {
 			return err
 		}
-		return c.commitUnlessUnchanged(next, v.Reports)
+		return c.commitUnlessUnchanged(next)
 	})
 }
 
@@ -138,7 +138,7 @@ func (c *Controller) commitUnanimously(v *view, lost []placement.Acceptor) error
 	if err != nil {
 		return err
 	}
-	return c.commit(consensus.Proposal{Next: next, Quorum: &consensus.Quorum{Voters: directories, Size: len(directories)}, ReplacesSigner: true}, v.Reports)
+	return c.commit(consensus.Proposal{Next: next, Quorum: &consensus.Quorum{Voters: directories, Size: len(directories)}, ReplacesSigner: true})
 }
 
 func deriveEnrolled(m *placement.Map, signer placement.Signer, directories consensus.Directories, lost []placement.Acceptor) (*placement.Map, error) {

@@ -124,12 +124,12 @@ func TestRecoveryDoesNotDeclareLaterDirectoryLost(t *testing.T) {
 	}
 }
 
-func TestWipedClusterNeedsRecoveryUnlessItIsEphemeral(t *testing.T) {
-	for _, isEphemeral := range []bool{false, true} {
+func TestWipedClusterNeedsRecoveryByCommandOrConfiguration(t *testing.T) {
+	for _, recoversMajority := range []bool{false, true} {
 		c := newCluster(t, 0, makeCell("ABCDE"))
 		c.wipeAcceptors("ABCDE")
 		p := c.startProcess(runController)
-		if p.config.IsEphemeral = isEphemeral; isEphemeral {
+		if p.config.RecoversMajority = recoversMajority; recoversMajority {
 			c.stopAcceptors("DE")
 		} else {
 			c.world.RunFor(settleTime)

@@ -41,7 +41,7 @@ type Status struct {
 	// PendingCellCount counts the cells that are joint, differ from the plan or are yet to be added.
 	PendingCellCount int `json:"pending_cell_count"`
 	JointCellCount   int `json:"joint_cell_count"`
-	// LostCellCount counts the cells of which a majority is declared lost (M7).
+	// LostCellCount counts the cells without a majority of enrolled directories that answer.
 	LostCellCount int       `json:"lost_cell_count"`
 	Blockers      []Blocker `json:"blockers,omitempty"`
 	Unresponsive  []string  `json:"unresponsive,omitempty"`
@@ -50,7 +50,7 @@ type Status struct {
 	RepairRefusal string `json:"repair_refusal,omitempty"`
 	// IsConverged means that a majority has confirmed Map as the newest version, and that it equals the plan.
 	IsConverged bool `json:"is_converged"`
-	// MatchesTopology means that, in addition, every declared acceptor is enrolled.
+	// MatchesTopology means that, in addition, every declared acceptor is enrolled, and none is excluded.
 	MatchesTopology bool `json:"matches_topology"`
 }
 

@@ -60,7 +60,7 @@ func (c *Controller) runStep(s *step) error {
 	proposal := consensus.Proposal{Drained: s.drained}
 	if !s.hasQuorum() {
 		directories := s.listDirectories()
-		if !c.config.IsEphemeral || len(directories) <= len(s.m.Acceptors)/2 {
+		if !c.config.RecoversMajority || len(directories) <= len(s.m.Acceptors)/2 {
 			return c.confirmNewest() // Its error names the missing votes.
 		}
 		proposal.Quorum = &consensus.Quorum{Voters: directories, Size: len(directories)}
@@ -77,10 +77,10 @@ func (c *Controller) runStep(s *step) error {
 	if proposal.Next, err = s.m.DeriveNext(selected.edit); err != nil {
 		return err
 	}
-	if err := c.commit(proposal, s.Reports); err != nil {
+	if err := c.commit(proposal); err != nil {
 		return err
 	}
-	s.status.Action, s.status.Acceptors, s.status.CellCount = selected.action, listNames(selected.acceptors), selected.cellCount
+	s.status.Action, s.status.Acceptors, s.status.CellCount = selected.action, placement.ListNames(selected.acceptors), selected.cellCount
 	return nil
 }
 
@@ -195,24 +195,26 @@ func countDifferingCells(m, plan *placement.Map) int {
 
 func (s *step) buildStatus() Status {
 	status := s.status
+	status.JointCellCount = s.m.CountJointCells()
 	if s.planBase == s.m {
 		status.PendingCellCount = countDifferingCells(s.m, s.plan)
 	}
 	for _, cell := range s.m.Cells {
-		if cell.IsJoint() {
-			status.JointCellCount++
-		}
-		if s.isCellLost(&cell) {
+		if !consensus.HasQuorum(cell, s.hasEnrolledDirectory) {
 			status.LostCellCount++
 		}
 	}
-	status.Unresponsive = listNames(s.selectAcceptors(s.isUnresponsive))
-	status.Excluded = listNames(s.selectAcceptors(s.isExcluded))
+	status.Unresponsive = placement.ListNames(s.selectAcceptors(s.isUnresponsive))
+	status.Excluded = placement.ListNames(s.selectAcceptors(s.isExcluded))
 	status.MatchesTopology = status.IsConverged
 	for _, acceptor := range s.m.Acceptors {
 		reason := s.blockers[acceptor.ID]
-		if state := s.m.GetState(acceptor.ID); !state.IsEnrolled() && !state.IsRetiring {
+		switch state := s.m.GetState(acceptor.ID); {
+		case state.IsRetiring:
+		case !state.IsEnrolled():
 			reason, status.MatchesTopology = s.findProblem(acceptor.ID), false
+		case state.IsExcluded:
+			reason, status.MatchesTopology = "is excluded; repair it, or remove it from the topology", false
 		}
 		if reason != "" {
 			status.Blockers = append(status.Blockers, Blocker{acceptor.Name, reason})

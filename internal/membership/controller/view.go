@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
@@ -39,13 +40,18 @@ func (v *view) listDirectories() consensus.Directories {
 
 func (v *view) hasQuorum() bool { return consensus.CountSpareVoters(v.m, v.listDirectories()) >= 0 }
 
+func (v *view) hasEnrolledDirectory(member placement.MemberID) bool {
+	state := v.m.GetState(member)
+	return state.IsEnrolled() && v.Reports[member].DirectoryID == state.DirectoryID
+}
+
 // findProblem returns why member cannot vote on leases, or "".
 func (v *view) findProblem(member placement.MemberID) string {
 	switch report, hasReport := v.Reports[member]; {
 	case !hasReport && v.isLost(member):
 		return "is declared lost; reinstall it, or replace it in the topology"
 	case !hasReport:
-		return "does not answer"
+		return cmp.Or(v.StoreErrors[member], "does not answer")
 	case v.refusals[member] != "":
 		return string(v.refusals[member])
 	case !v.m.GetState(member).IsEnrolled():
@@ -68,23 +74,10 @@ func (v *view) isCellLost(cell *placement.Cell) bool {
 	return consensus.HasMajority(cell.Members, v.isLost)
 }
 
-// subtractMembers returns those of members that are not in removed.
-func subtractMembers(members, removed []placement.MemberID) []placement.MemberID {
-	return slices.DeleteFunc(slices.Clone(members), func(member placement.MemberID) bool { return slices.Contains(removed, member) })
-}
-
 func haveSameMembers(a, b []placement.MemberID) bool {
-	return slices.Equal(a, b) || len(a) == len(b) && len(subtractMembers(a, b)) == 0
+	return slices.Equal(a, b) || len(a) == len(b) && len(placement.SubtractMembers(a, b)) == 0
 }
 
 func enrolDirectory(next *placement.Map, member placement.MemberID, directory placement.DirectoryID) {
 	next.EditState(member, func(state *placement.AcceptorState) { state.DirectoryID, state.LostVersion = directory, 0 })
-}
-
-func listNames(acceptors []placement.Acceptor) []string {
-	var names []string
-	for _, acceptor := range acceptors {
-		names = append(names, acceptor.Name)
-	}
-	return names
 }

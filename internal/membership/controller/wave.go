@@ -54,7 +54,7 @@ func (s *step) endJointCells() (*change, error) {
 			finished[id] = placement.Cell{Members: cell.NextMembers}
 		case s.now >= deadlines[cell.Epoch] && !s.isCellLost(cell):
 			aborted[id] = placement.Cell{Members: cell.Members}
-			for _, member := range subtractMembers(cell.NextMembers, cell.Members) {
+			for _, member := range placement.SubtractMembers(cell.NextMembers, cell.Members) {
 				s.retryTimes[join{id, member}] = s.now.Add(joinRetryDelay)
 			}
 		}
@@ -68,7 +68,7 @@ func (s *step) isChangeObsolete(cell *placement.Cell) bool {
 	if s.isCellLost(cell) {
 		return !consensus.HasMajority(cell.NextMembers, s.isEligible)
 	}
-	joining := subtractMembers(cell.NextMembers, cell.Members)
+	joining := placement.SubtractMembers(cell.NextMembers, cell.Members)
 	if consensus.CountMembers(joining, s.isEligible) < len(joining) {
 		return true
 	}
@@ -98,7 +98,7 @@ func (s *step) requireDrain(cell *placement.Cell, drained consensus.DrainedVersi
 // requireNewMembers reports whether the leases and generations of the joint cell id would survive on its new members.
 func (s *step) requireNewMembers(id placement.CellID) bool {
 	cell, findUnready := &s.m.Cells[id], s.makeReadinessCheck(id)
-	joining := subtractMembers(cell.NextMembers, cell.Members)
+	joining := placement.SubtractMembers(cell.NextMembers, cell.Members)
 	return s.requireAll(joining, findUnready) && s.requireMajority(cell.NextMembers, findUnready) &&
 		s.requireAll(joining, makeCheck("is not reached by every holder and standby", func(placement.MemberID) bool { return s.HoldersReachJoiningMembers(id) }))
 }
@@ -126,7 +126,7 @@ func (s *step) beginWave() (*change, error) {
 	for id := range placement.CellID(len(s.m.Cells)) {
 		cell, target := &s.m.Cells[id], s.plan.Cells[id].Members
 		// A repair does not wait until a planned replacement that is unresponsive too has been excluded.
-		if slices.ContainsFunc(cell.Members, s.isExcluded) && !slices.ContainsFunc(subtractMembers(target, cell.Members), s.isResponsive) {
+		if slices.ContainsFunc(cell.Members, s.isExcluded) && !slices.ContainsFunc(placement.SubtractMembers(target, cell.Members), s.isResponsive) {
 			if repairPlan == nil {
 				var err error
 				if repairPlan, err = s.planWithout(s.selectAcceptors(s.isUnresponsive)); err != nil {
@@ -162,7 +162,7 @@ func (s *step) selectNextMembers(id placement.CellID, target []placement.MemberI
 		}
 		return cmp.Or(s.findProblem(member), makeCheck("is excluded", s.isEligible)(member))
 	}
-	leaving, candidates := subtractMembers(cell.Members, target), subtractMembers(target, cell.Members)
+	leaving, candidates := placement.SubtractMembers(cell.Members, target), placement.SubtractMembers(target, cell.Members)
 	joining := slices.DeleteFunc(slices.Clone(candidates), func(member placement.MemberID) bool { return findUnusable(member) != "" })
 	slices.SortStableFunc(leaving, func(a, b placement.MemberID) int { return s.rankLeavingMember(a) - s.rankLeavingMember(b) })
 	switch growth := len(target) - len(cell.Members); {
@@ -180,7 +180,7 @@ func (s *step) selectNextMembers(id placement.CellID, target []placement.MemberI
 		})
 		leaving, joining = leaving[:1], joining[:1]
 	}
-	members := slices.Concat(subtractMembers(cell.Members, leaving), joining)
+	members := slices.Concat(placement.SubtractMembers(cell.Members, leaving), joining)
 	slices.Sort(members)
 	if !s.requireMajority(members, s.findProblem) || !s.requireOldMembers(id, leaving) {
 		return nil

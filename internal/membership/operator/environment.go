@@ -28,10 +28,8 @@ func callAll[T any](s *session, acceptors []placement.Acceptor, call func(contro
 	}
 	outcomes, awaited, client := make(chan outcome, len(acceptors)), map[int]bool{}, s.client
 	for index, acceptor := range acceptors {
-		_, hasFailed := s.failures.Load(acceptor.ID)
-		if !hasFailed {
+		if _, hasFailed := s.failures.Load(acceptor.ID); !hasFailed {
 			awaited[index] = true
-			s.awaitedCalls.Add(1)
 		}
 		s.calls.Go(func() {
 			value, err := call(client, acceptor)
@@ -41,9 +39,6 @@ func callAll[T any](s *session, acceptors []placement.Acceptor, call func(contro
 				s.failures.Store(acceptor.ID, err)
 			}
 			outcomes <- outcome{control.Result[T]{Value: value, Err: err}, index}
-			if !hasFailed {
-				s.awaitedCalls.Done()
-			}
 		})
 	}
 	timeout := time.After(failedAcceptorTimeout)
@@ -73,7 +68,7 @@ func (s *session) Send(acceptors []placement.Acceptor, request consensus.Request
 
 // StoreMap implements consensus.Environment.
 func (s *session) StoreMap(signed placement.SignedMap) error {
-	if err := s.client.StoreMapFile(s.ctx, s.MapFile, signed); err != nil {
+	if err := s.client.StoreMapFile(s.MapFile, signed); err != nil {
 		return fmt.Errorf("store version %d in map_file: %w", signed.Map.Version, err)
 	}
 	if s.OnMap != nil {

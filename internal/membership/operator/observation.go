@@ -20,7 +20,10 @@ import (
 // maxRelayCount limits the acceptors that are asked whether they reach an unresponsive one.
 const maxRelayCount = 16
 
-var errUnresponsive = errors.New("the acceptor has not answered")
+var (
+	errUnresponsive = errors.New("the acceptor has not answered")
+	errCannotWrite  = errors.New("cannot write to its state directory")
+)
 
 // observation has the statuses of the acceptors of one map, and fetches their censuses on demand.
 type observation struct {
@@ -41,7 +44,7 @@ func (s *session) observeStatuses(m *placement.Map, probesUDP bool) *observation
 	callAll(s, m.Acceptors, func(client control.Client, acceptor placement.Acceptor) (control.Status, error) {
 		status, err := getStatus(client, s.ctx, acceptor)
 		if status.StoreError != "" { // It can neither vote on a map nor drain one.
-			err = errors.New("cannot " + status.StoreError)
+			err = fmt.Errorf("%w: %s", errCannotWrite, status.StoreError)
 		}
 		return status, err
 	}, func(index int, status control.Status) bool {
@@ -71,8 +74,14 @@ func (s *session) Observe(m *placement.Map) (controller.Observation, error) {
 			}
 		}
 	}
+	storeErrors := map[placement.MemberID]string{}
+	for member, err := range s.failures.Range {
+		if errors.Is(err.(error), errCannotWrite) {
+			storeErrors[member.(placement.MemberID)] = err.(error).Error()
+		}
+	}
 	return controller.Observation{
-		Reports: reports, ListRunning: o.listRunning, HoldersFollowMap: o.holdersFollowMap,
+		Reports: reports, StoreErrors: storeErrors, ListRunning: o.listRunning, HoldersFollowMap: o.holdersFollowMap,
 		IsReady: func(member placement.MemberID, cell placement.CellID) bool {
 			return statuses[member].IsReadyIn(cell, m.Cells[cell].Epoch)
 		},

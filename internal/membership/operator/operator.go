@@ -3,7 +3,6 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -25,9 +24,6 @@ const (
 // ErrSuperseded means that another topology was declared before the map matched the one of Apply.
 var ErrSuperseded = errors.New("another command has declared a different topology")
 
-// ErrInvalidTopology means that Apply has changed nothing, because its topology is no successor of the map.
-var ErrInvalidTopology = errors.New("the topology cannot follow map version")
-
 // Operator holds what a change of the map needs. Its methods wait for acceptors until their context ends.
 type Operator struct {
 	SigningKey ed25519.PrivateKey
@@ -46,9 +42,13 @@ type Operator struct {
 	TrustedKeys placement.ClusterPublicKey
 	// Keyring is reloaded from KeyringFile before each pass. Run also reloads SigningKey from SigningKeyFile.
 	KeyringFile, SigningKeyFile string
-	// ReplaceAfter and IsEphemeral are those of controller.Config.
-	ReplaceAfter time.Duration
-	IsEphemeral  bool
+	// ReplaceAfter and RecoversMajority are those of controller.Config.
+	ReplaceAfter     time.Duration
+	RecoversMajority bool
+	// IsEphemeral permits a MarkerFile on a file system that cannot detect copies.
+	IsEphemeral bool
+	// AllowsRevert lets Apply undo changes that were applied on other hosts.
+	AllowsRevert bool
 	// DialContext replaces the host's network. UDP ports are then not probed, because the probes would bypass it.
 	DialContext control.DialFunc
 	// OnMap receives each version that is learned, or committed and not yet sent.
@@ -73,7 +73,7 @@ type Result struct {
 	Lagging []placement.Acceptor
 	// Retired lists the acceptors that have left the map during Apply.
 	Retired []placement.Acceptor
-	// LostCellCount counts the cells for whose lost majority Recover has found no replacements.
+	// LostCellCount counts the cells that Recover has left without a majority.
 	LostCellCount int
 }
 
@@ -94,8 +94,8 @@ func (o Operator) Run(ctx context.Context) {
 // Apply declares topology, and returns once the map matches it.
 func (o Operator) Apply(ctx context.Context, topology placement.Topology) (Result, error) {
 	return o.runCommand(ctx, func(s *session) error {
-		if err := s.retry(func() error { return s.controller.DeclareTopology(topology) }); err != nil {
-			return cmp.Or(checkTopology(s.getMap(), topology), err)
+		if err := s.declareTopology(topology); err != nil {
+			return err
 		}
 		declared, checked := s.getMap(), s.getMap()
 		err := s.stepUntil(func(status controller.Status) bool {
@@ -114,15 +114,6 @@ func (o Operator) Apply(ctx context.Context, topology placement.Topology) (Resul
 		s.result.Retired, s.result.IsChanged = checked.ListAbsentAcceptors(declared.Acceptors), s.result.IsChanged || checked != declared
 		return nil
 	})
-}
-
-func checkTopology(m *placement.Map, topology placement.Topology) error {
-	if m != nil {
-		if _, _, err := placement.PlanMap(m, topology); err != nil {
-			return fmt.Errorf("%w %d: %w", ErrInvalidTopology, m.Version, err)
-		}
-	}
-	return nil
 }
 
 // SetServersDenied adds the servers called names to the deny list, or removes them.

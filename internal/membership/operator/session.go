@@ -25,6 +25,8 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	client control.Client
+	// isCommand is false in Run.
+	isCommand bool
 	// controller is nil until a map is known.
 	controller *controller.Controller
 	// status is that of the last step.
@@ -33,8 +35,8 @@ type session struct {
 	// changeVersion is the version at which the holders were first examined for the change in progress, or 0.
 	changeVersion uint64
 
-	// calls counts the calls in flight, and awaitedCalls those to acceptors that were not in failures.
-	calls, awaitedCalls sync.WaitGroup
+	// calls counts the calls in flight.
+	calls sync.WaitGroup
 	// failures maps the ID of each acceptor whose last call has failed to the error.
 	failures sync.Map
 }
@@ -57,17 +59,12 @@ func (s *session) close() {
 func (o Operator) runCommand(ctx context.Context, command func(*session) error) (Result, error) {
 	s := o.newSession(ctx)
 	defer s.close()
-	if err := command(s); err != nil {
-		return Result{Map: s.getMap()}, err
+	s.isCommand = true
+	err := command(s)
+	if s.result.Map = s.getMap(); err == nil {
+		s.result.Lagging, err = s.controller.ListLagging()
 	}
-	s.awaitedCalls.Wait()
-	s.result.Map = s.getMap()
-	for index, status := range s.observeStatuses(s.result.Map, false).statuses {
-		if status.Err != nil || status.Value.MapVersion < s.result.Map.Version {
-			s.result.Lagging = append(s.result.Lagging, s.result.Map.Acceptors[index])
-		}
-	}
-	return s.result, nil
+	return s.result, err
 }
 
 func (s *session) getMap() *placement.Map {
@@ -182,12 +179,13 @@ func (s *session) createController() error {
 	if err := cmp.Or(s.StoreMap(first), checkWritable(s.MapFile)); err != nil {
 		return err
 	}
+	s.createTopologyRecord(first.Map)
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	s.changeVersion = 0
 	s.controller = controller.New(controller.Config{
 		Environment: s, SigningKey: s.SigningKey, TrustedKeys: s.TrustedKeys, Random: rand.New(rand.NewChaCha8(seed)),
-		Map: first, ReplaceAfter: s.ReplaceAfter, IsEphemeral: s.IsEphemeral,
+		Map: first, ReplaceAfter: s.ReplaceAfter, ReadmitsAtOnce: s.isCommand, RecoversMajority: s.RecoversMajority,
 	})
 	return nil
 }

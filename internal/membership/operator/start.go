@@ -130,20 +130,20 @@ func (s *session) checkLegacyServers() error {
 	return nil
 }
 
-// Recover makes the statements of controller.Controller.DeclareLost (M7). It returns once each cell whose majority is
-// lost has new members, or has too few spare acceptors for that.
+// Recover makes the statements of controller.Controller.DeclareLost (M7). It returns once each cell has a majority,
+// or no change can give it one.
 func (o Operator) Recover(ctx context.Context, lost []placement.MemberID) (Result, error) {
 	return o.runCommand(ctx, func(s *session) error {
 		err := s.retry(func() error {
 			if err := s.checkLegacyServers(); err != nil {
 				return err
 			}
+			_ = os.Truncate(o.MarkerFile, 0) // This may be the first start. Most hosts have no marker.
 			return s.controller.DeclareLost(lost)
 		})
 		if err != nil {
 			return err
 		}
-		_ = os.Truncate(o.MarkerFile, 0) // This may have been the first start. Most hosts have no marker.
 		err = s.stepUntil(func(status controller.Status) bool {
 			return status.LostCellCount == 0 || status.Action == "" && status.JointCellCount == 0
 		})

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -85,7 +86,7 @@ func (m *Map) PlanWithout(isOmitted func(MemberID) bool) (*Map, error) {
 func (m *Map) HasSameContent(other *Map) bool {
 	renumbered := *other
 	renumbered.Version, renumbered.PreviousHash, renumbered.History = m.Version, m.PreviousHash, m.History
-	return renumbered.ComputeHash() == m.ComputeHash()
+	return sha256.Sum256(renumbered.encode()) == m.ComputeHash()
 }
 
 // ListAbsentAcceptors returns those of acceptors that m does not list.

@@ -41,7 +41,12 @@ func (m *Map) HasBaseFormat() bool { return m.selectFormatVersion() == baseMapFo
 const mapMagic = "VLMAP"
 
 // ComputeHash returns the SHA-256 of the map's encoding, without the signature.
-func (m *Map) ComputeHash() [sha256.Size]byte { return sha256.Sum256(m.encode()) }
+func (m *Map) ComputeHash() [sha256.Size]byte {
+	if m.index.decodedHash != nil {
+		return *m.index.decodedHash
+	}
+	return sha256.Sum256(m.encode())
+}
 
 func (m *Map) encode() []byte {
 	var e encoder
@@ -145,7 +150,7 @@ func checkMapHeader(data []byte) error {
 // decodeMap is the inverse of encode. data has passed checkMapHeader.
 func decodeMap(data []byte) (*Map, error) {
 	d := &decoder{data: data[len(mapMagic)+1:]}
-	m := &Map{}
+	m := &Map{index: mapIndex{decodedHash: new(sha256.Sum256(data))}}
 	copy(m.ClusterID[:], d.readBytes(len(m.ClusterID)))
 	copy(m.PreviousHash[:], d.readBytes(len(m.PreviousHash)))
 	m.Version = d.readUint()

@@ -75,6 +75,20 @@ func (a Acceptor) listPorts() []netip.AddrPort {
 	return ports
 }
 
+// ListNames returns the names of acceptors. The result is not nil.
+func ListNames(acceptors []Acceptor) []string {
+	names := make([]string, len(acceptors))
+	for index, acceptor := range acceptors {
+		names[index] = acceptor.Name
+	}
+	return names
+}
+
+// SubtractMembers returns those of members that are not in removed.
+func SubtractMembers(members, removed []MemberID) []MemberID {
+	return slices.DeleteFunc(slices.Clone(members), func(member MemberID) bool { return slices.Contains(removed, member) })
+}
+
 // Cell is a set of acceptors that vote on the same volumes.
 type Cell struct {
 	// Epoch is the map version of the cell's last change.
@@ -166,6 +180,8 @@ type mapIndex struct {
 	rackPairTables []atomic.Pointer[rackPairTable]
 	// isCellMember is parallel to Map.Acceptors.
 	isCellMember []bool
+	// decodedHash is the hash of the encoding from which the map was decoded, or nil.
+	decodedHash *[sha256.Size]byte
 }
 
 // FindAcceptor returns the acceptor with the given ID.
@@ -186,6 +202,14 @@ func (m *Map) IsCellMember(id MemberID) bool {
 // HasPlannedMembers reports whether any cell has PlannedMembers.
 func (m *Map) HasPlannedMembers() bool {
 	return slices.ContainsFunc(m.Cells, func(cell Cell) bool { return len(cell.PlannedMembers) > 0 })
+}
+
+// CountJointCells returns the number of cells that are changing.
+func (m *Map) CountJointCells() (count int) {
+	for _, cell := range m.Cells {
+		count += countIf(cell.IsJoint())
+	}
+	return count
 }
 
 // ListNearbyAcceptors returns the cell members in the pod that serves location, or all cell

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
@@ -17,6 +18,8 @@ const (
 	announceInterval = 2 * time.Second
 	// announcerCount is the number of acceptors that compare versions with each retired one.
 	announcerCount = 5
+	// confirmationRetryInterval is the pause of confirmUpgradedDirectory after a round without a majority.
+	confirmationRetryInterval = time.Second
 )
 
 // runAnnouncements compares versions with the peers in turn, and with the retired acceptors. That reaches an acceptor
@@ -41,6 +44,26 @@ func (n *Node) runAnnouncements() {
 			return struct{}{}, nil
 		})
 	}
+}
+
+// confirmUpgradedDirectory lets the directory of a release with a map store vote once a majority of all acceptors have
+// such a directory with the same map. None has after the migration, so a backup from before it stays without a vote.
+func (n *Node) confirmUpgradedDirectory() {
+	for view := n.maps.getView(); view.IsUnconfirmed; view = n.maps.getView() {
+		m, own := view.Current.Map, n.getVersions()
+		results := control.CallEach(m.Acceptors, func(peer placement.Acceptor) (control.Versions, error) {
+			return n.newClient().CompareVersions(n.ctx, peer, own)
+		})
+		confirming := slices.DeleteFunc(results, func(result control.Result[control.Versions]) bool { return result.Value.StoredVersion != m.Version })
+		if len(confirming) > len(m.Acceptors)/2 && n.updateState(n.ctx, confirmState) == nil || !n.sleep(confirmationRetryInterval) {
+			return
+		}
+	}
+}
+
+func confirmState(state consensus.State) (next consensus.State, isChanged bool, err error) {
+	isChanged, state.IsUnconfirmed = state.IsUnconfirmed, false
+	return state, isChanged, nil
 }
 
 // findPeers returns the other members of the acceptor's cells.
@@ -82,7 +105,7 @@ func (n *Node) compareVersions(peer placement.Acceptor) {
 func (n *Node) getVersions() control.Versions {
 	view := n.maps.getView()
 	versions := control.Versions{ID: n.id, Address: n.Address(), MapVersion: getVersion(view.Current.Map), MapHash: view.mapHash}
-	if view.IsEnrolled(n.id) {
+	if view.IsUnmigrated() {
 		versions.StoredVersion = versions.MapVersion
 	}
 	return versions

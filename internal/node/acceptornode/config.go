@@ -26,7 +26,7 @@ type Config struct {
 
 	// The remaining fields are optional.
 
-	// IsEphemeral gives the state directory a new ID at each start, and permits any file system (M1).
+	// IsEphemeral permits a file system that may lose the state directory in a power loss, or hide its restore (M1).
 	IsEphemeral bool
 	// KeyringFile is watched for changes to Keyring.
 	KeyringFile string

@@ -1,13 +1,18 @@
 package acceptornode
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
+	"github.com/jinhae-cloud/volease/internal/membership/controller"
+	"github.com/jinhae-cloud/volease/internal/membership/operator"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/config"
 	"github.com/jinhae-cloud/volease/internal/node/control"
@@ -76,16 +81,62 @@ func TestDirectoryThatMayLackWritesVotesOnlyAfterEnrolment(t *testing.T) {
 	}
 }
 
-func TestEphemeralClusterSurvivesRestartOfAllNodes(t *testing.T) {
+func TestEphemeralNodeKeepsItsVotesOverRestart(t *testing.T) {
 	t.Parallel()
 	c := startActiveCluster(t)
 	for index := range c.nodes {
 		c.configs[index].IsEphemeral = true
-		requireState(t, c.restartNode(index), control.StateNotEnrolled)
+		requireState(t, c.restartNode(index), control.StateRestartWait)
 	}
+}
+
+// A controller with an outdated map would otherwise start a second chain.
+func TestEphemeralControllerDoesNotEnrolWipedMajority(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
 	c.operator.IsEphemeral = true
-	c.startController()
-	waitForEnrolment(t, c.nodes[0], startedVersion+1)
+	c.wipeAllNodes()
+	c.requireFailure(consensus.ErrNoQuorum, func(o operator.Operator, ctx context.Context) (operator.Result, error) {
+		return o.Apply(ctx, c.first.GetTopology())
+	})
+	c.requireFailure(consensus.ErrNoQuorum, operator.Operator.Start)
+}
+
+func TestNodeWithFailedDiskIsExcludedUntilApplyFindsItRepaired(t *testing.T) {
+	t.Parallel()
+	c := startClusterOfSize(t, 6, placement.Topology{Timing: testTiming, CellsPerPod: 1})
+	c.enrolNodes()
+	obstacle := c.getFirstStatePath() + ".next"
+	requireNoError(t, os.MkdirAll(filepath.Join(obstacle, "entry"), 0o700))
+	c.commitNextVersion()
+	var last controller.Status
+	runUntilRepaired := func(run func(context.Context)) {
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		defer cancel()
+		c.operator.OnPass = func(pass operator.Pass) {
+			c.clock.advance(restartWait)
+			if last = pass.Step; last.IsConverged && len(last.Excluded) == 1 {
+				cancel()
+			}
+		}
+		run(ctx)
+	}
+	c.operator.ReplaceAfter = time.Millisecond
+	runUntilRepaired(func(ctx context.Context) { c.operator.Run(ctx) })
+	if !last.IsConverged || last.Map.IsCellMember(c.first.Acceptors[0].ID) || len(last.Excluded) != 1 {
+		t.Fatalf("the last status is %+v, expected the exclusion of a0", last)
+	}
+
+	var err error
+	c.operator.ReplaceAfter = time.Hour
+	applyTopology := func(ctx context.Context) { _, err = c.operator.Apply(ctx, c.first.GetTopology()) }
+	if runUntilRepaired(applyTopology); err == nil || !strings.Contains(last.String(), "a0 is excluded") {
+		t.Fatalf("Apply returned %v after %q, expected it to wait for the excluded acceptor", err, last)
+	}
+	requireNoError(t, os.RemoveAll(obstacle))
+	waitForState(t, c.nodes[0], control.StateReady, last.Map.Version)
+	runUntilRepaired(applyTopology)
+	requireNoError(t, err)
 }
 
 func TestVersionIsDrainedOneRestartWaitAfterItsWrite(t *testing.T) {

@@ -123,7 +123,7 @@ func (n *Node) recordWrite(state consensus.State, err error) error {
 
 func (n *Node) enforceState(state consensus.State) error {
 	view, m := *n.maps.getView(), state.Current.Map
-	if m != view.Current.Map {
+	if m != view.Current.Map || state.IsUnconfirmed != view.IsUnconfirmed {
 		hash := m.ComputeHash()
 		view = mapView{mapHash: hex.EncodeToString(hash[:])}
 		for cell := range placement.CellID(len(m.Cells)) {

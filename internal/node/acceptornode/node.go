@@ -90,7 +90,7 @@ func Start(config Config) (*Node, error) {
 	if n.directory, err = lockStateDirectory(config); err != nil {
 		return nil, err
 	}
-	stored, err := n.directory.loadState(n.newClient(), config.IsEphemeral, n.logger)
+	stored, err := n.directory.loadState(n.newClient(), n.logger)
 	if err == nil {
 		err = n.bindAddress()
 	}
@@ -116,6 +116,7 @@ func Start(config Config) (*Node, error) {
 	n.goroutines.Go(func() { n.cancel(control.Serve(n.server, n.listener)) })
 	n.goroutines.Go(n.runMapRefresh)
 	n.goroutines.Go(n.runAnnouncements)
+	n.goroutines.Go(n.confirmUpgradedDirectory)
 	if config.KeyringFile != "" {
 		n.goroutines.Go(n.watchKeyring)
 	}

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -132,11 +133,12 @@ func (c *testCluster) getFirstStatePath() string {
 	return filepath.Join(c.configs[0].StateDirectory, StateFileName)
 }
 
-// requireOnlyFile checks the state directory of the first node.
-func (c *testCluster) requireOnlyFile(name string) {
+// requireFiles checks the state directory of the first node.
+func (c *testCluster) requireFiles(names ...string) {
 	c.t.Helper()
-	if entries, _ := os.ReadDir(c.configs[0].StateDirectory); len(entries) != 1 || entries[0].Name() != name {
-		c.t.Fatalf("the state directory has %v, expected only %s", entries, name)
+	entries, _ := os.ReadDir(c.configs[0].StateDirectory)
+	if !slices.EqualFunc(entries, names, func(entry os.DirEntry, name string) bool { return entry.Name() == name }) {
+		c.t.Fatalf("the state directory has %v, expected %q", entries, names)
 	}
 }
 

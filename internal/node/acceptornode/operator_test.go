@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
@@ -19,6 +20,8 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 func requireErrorIs(t testing.TB, err, expected error) {
@@ -112,6 +115,16 @@ func TestCommandWorksWithOutdatedMissingOrDamagedMapFile(t *testing.T) {
 	c.requireFailure(control.ErrNotMapFile, denyServer)
 }
 
+// The key commands lock the directory of map_file, and may pause.
+func TestCommitNeedsNoLockOnMapFile(t *testing.T) {
+	t.Parallel()
+	c := startActiveCluster(t)
+	lock, err := atomicfile.LockDirectory(t.Context(), c.operator.MapFile)
+	requireNoError(t, err)
+	defer lock.Close()
+	c.commitNextVersion()
+}
+
 // Bug 388.
 func TestMinorityWithOtherKeyringDoesNotStopCommit(t *testing.T) {
 	t.Parallel()
@@ -166,26 +179,72 @@ func TestSigningKeyIsReplacedOnceAllNodesTrustIt(t *testing.T) {
 	requireNoError(t, err)
 }
 
-func TestUpgradedNodesVoteBeforeAndAfterMigration(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
+// startUpgradedCluster starts the nodes on the state directories of a release with a map store.
+func startUpgradedCluster(t *testing.T) (c *testCluster, legacy *placement.Map) {
+	t.Helper()
+	c = startCluster(t)
 	legacy, _, err := placement.BuildMap(c.first.GetTopology(), c.first.ClusterID)
 	requireNoError(t, err)
 	c.writeMapFile(legacy)
 	for index := range c.nodes {
 		c.restartWithMap(index, legacy)
-		requireState(t, c.nodes[index], control.StateRestartWait)
 	}
+	for _, node := range c.nodes {
+		waitForEnrolment(t, node, legacy.Version)
+	}
+	return c, legacy
+}
+
+func TestUpgradedNodeRestartsWithoutPeersAndAfterRollback(t *testing.T) {
+	t.Parallel()
+	c, legacy := startUpgradedCluster(t)
+	c.stopNodes(0, 1, 2, 3, 4)
+	later, err := legacy.DeriveNext(func(*placement.Map) {})
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(c.configs[0].StateDirectory, MapFileName), placement.SignMap(later, c.operator.SigningKey), 0o600))
+	for index, version := range []uint64{later.Version, legacy.Version} {
+		waitForEnrolment(t, c.restartNode(index), version)
+		c.stopNodes(index)
+	}
+}
+
+// The third node has kept its directory, but has only promised. No node with a later map is reachable.
+func TestBackupFromBeforeMigrationDoesNotVote(t *testing.T) {
+	t.Parallel()
+	c, legacy := startUpgradedCluster(t)
+	requireNoError(t, c.nodes[2].updateState(t.Context(), func(state consensus.State) (consensus.State, bool, error) {
+		state.Promised.Counter = 1
+		return state, true, nil
+	}))
+	c.stopNodes(3, 4)
+	var dialCount atomic.Int32
+	c.configs[0].Platform.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialCount.Add(1)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	c.restartWithMap(1, legacy)
+	c.restartWithMap(0, legacy)
+	testenv.WaitUntil(t, waitTimeout, "the node has asked its peers twice", func() bool {
+		requireState(t, c.nodes[0], control.StateNotEnrolled)
+		return int(dialCount.Load()) > maxFetchAddresses+2*len(c.nodes)
+	})
+}
+
+func TestUpgradedNodesVoteBeforeAndAfterMigration(t *testing.T) {
+	t.Parallel()
+	c, legacy := startUpgradedCluster(t)
+	c.stopNodes(4)
+	requireNoError(t, os.RemoveAll(filepath.Join(c.configs[4].StateDirectory, StateFileName)))
 	requireNoError(t, os.WriteFile(filepath.Join(c.configs[4].StateDirectory, provisionalFileName), nil, 0o600))
 	requireState(t, c.restartNode(4), control.StateNotEnrolled)
 	c.requireFailure(controller.ErrNotMigrated, denyServer)
 	c.stopNodes(3)
 	c.requireFailure(consensus.ErrNoQuorum, operator.Operator.Start)
-	c.requireOnlyFile(MapFileName)
+	c.requireFiles(StateFileName, MapFileName)
 
 	c.restartNode(3)
 	c.enrolNodes()
-	c.requireOnlyFile(StateFileName)
+	c.requireFiles(StateFileName)
 	for index := range c.nodes {
 		waitForEnrolment(t, c.restartNode(index), startedVersion)
 	}

@@ -1,8 +1,9 @@
 package acceptornode
 
 import (
+	"bytes"
 	"crypto/rand"
-	"encoding/json"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,19 +23,19 @@ import (
 // The files of a state directory.
 const (
 	StateFileName = "acceptor.state"
-	// MapFileName takes the place of StateFileName until the migration from a map store begins.
+	// MapFileName is the file of the releases with a map store. It is kept current until the migration begins.
 	MapFileName = "cluster.map"
 	// provisionalFileName marks a MapFileName that may be older than one that the acceptor had before it was wiped.
 	provisionalFileName = "provisional"
 )
 
-// storedState is the payload of the state file.
+// storedState is the payload of the state file, in gob.
 type storedState struct {
-	DirectoryID placement.DirectoryID `json:"directory_id"`
-	Promised    consensus.Ballot      `json:"promised"`
-	Accepted    *consensus.Request    `json:"accepted,omitempty"`
-	IsUpgraded  bool                  `json:"upgraded,omitempty"`
-	Document    []byte                `json:"map,omitempty"`
+	DirectoryID               placement.DirectoryID
+	Promised                  consensus.Ballot
+	Accepted                  *consensus.Request
+	IsUpgraded, IsUnconfirmed bool
+	Document                  []byte
 }
 
 // stateDirectory is an acceptor's locked state directory.
@@ -50,7 +51,7 @@ func lockStateDirectory(settings Config) (*stateDirectory, error) {
 		return nil, fmt.Errorf("create state directory: %w", err)
 	}
 	if err := statefile.CheckDurable(path); err != nil && !settings.IsEphemeral {
-		return nil, fmt.Errorf("state_directory %w; use a directory on ext4 or XFS, or set ephemeral_state, with which every restart needs a controller", err)
+		return nil, fmt.Errorf("state_directory %w; use a directory on ext4 or XFS, or set ephemeral_state in a development cluster", err)
 	}
 	lock, err := os.Open(path)
 	if err != nil {
@@ -68,35 +69,39 @@ func lockStateDirectory(settings Config) (*stateDirectory, error) {
 func (d *stateDirectory) getPath(name string) string { return filepath.Join(d.lock.Name(), name) }
 
 // loadState returns the durable state. That has a new directory ID unless it has every write of the previous one (M1).
-func (d *stateDirectory) loadState(verifier control.Client, isEphemeral bool, logger *slog.Logger) (consensus.State, error) {
-	file, payload, origin, err := statefile.Open(d.getPath(StateFileName))
+func (d *stateDirectory) loadState(verifier control.Client, logger *slog.Logger) (state consensus.State, err error) {
+	path := d.getPath(StateFileName)
+	file, payload, origin, err := statefile.Open(path)
 	if err != nil {
-		return consensus.State{}, err
+		return state, err
 	}
-	d.file = file
-	var state consensus.State
-	switch origin {
+	switch d.file = file; origin {
 	case statefile.Original:
-		state, err = decodeState(verifier, payload, d.getPath(StateFileName))
-	case statefile.Copied:
-		state, _ = decodeState(verifier, payload, "") // The map only helps to find the peers.
+		state, err = decodeState(verifier, payload, path)
 	case statefile.Missing:
 		state, err = d.loadLegacyState(verifier)
-	case statefile.Damaged:
+	case statefile.Copied, statefile.Damaged:
+		logger.Warn("the state file may lack earlier votes; casting no vote until a controller has enrolled a new directory ID", "state_file", origin)
+		copied, _ := decodeState(verifier, payload, path)
+		state.Current = copied.Current // The map only helps to find the peers.
+	}
+	if err == nil && origin == statefile.Original && state.IsUnmigrated() {
+		var legacy consensus.State // The previous release may have run here since.
+		if legacy, err = d.loadLegacyState(verifier); err == nil && legacy.Current.Map != nil {
+			state, _, err = state.AdoptMap(legacy.Current)
+		}
 	}
 	if err != nil {
 		return state, fmt.Errorf("load the stored map (correct the settings, or empty the state directory and let a controller enrol it): %w", err)
 	}
-	if origin == statefile.Original && !isEphemeral {
-		return state, d.removeLegacyFiles()
+	if origin != statefile.Original {
+		rand.Read(state.DirectoryID[:])
 	}
-	if origin == statefile.Copied || origin == statefile.Damaged {
-		logger.Warn("the state file may lack earlier votes; casting no vote until a controller has enrolled a new directory ID", "state_file", origin)
-	}
-	state = consensus.State{Current: state.Current, IsUpgraded: state.IsUpgraded && origin == statefile.Missing}
-	rand.Read(state.DirectoryID[:])
-	if state.IsUpgraded {
+	switch {
+	case state.IsUnmigrated():
 		return state, nil
+	case origin == statefile.Original:
+		return state, d.removeLegacyFiles()
 	}
 	return state, d.storeState(state)
 }
@@ -110,15 +115,16 @@ func (d *stateDirectory) loadLegacyState(verifier control.Client) (consensus.Sta
 	if !errors.Is(markErr, fs.ErrNotExist) {
 		return consensus.State{Current: stored}, errors.Join(err, markErr)
 	}
-	return consensus.State{Current: stored, IsUpgraded: err == nil && stored.Map.IsLegacy()}, err
+	isUpgraded := err == nil && stored.Map.IsLegacy()
+	return consensus.State{Current: stored, IsUpgraded: isUpgraded, IsUnconfirmed: isUpgraded}, err
 }
 
 func decodeState(verifier control.Client, payload []byte, path string) (state consensus.State, err error) {
 	var stored storedState
-	if err := json.Unmarshal(payload, &stored); err != nil {
+	if err := gob.NewDecoder(bytes.NewReader(payload)).Decode(&stored); err != nil {
 		return state, fmt.Errorf("%s: %w", path, err)
 	}
-	state = consensus.State{DirectoryID: stored.DirectoryID, Promised: stored.Promised, Accepted: stored.Accepted, IsUpgraded: stored.IsUpgraded}
+	state = consensus.State{DirectoryID: stored.DirectoryID, Promised: stored.Promised, Accepted: stored.Accepted, IsUpgraded: stored.IsUpgraded, IsUnconfirmed: stored.IsUnconfirmed}
 	if stored.Document != nil {
 		state.Current, err = verifier.VerifyMap(stored.Document, path)
 	}
@@ -129,7 +135,7 @@ func decodeState(verifier control.Client, payload []byte, path string) (state co
 func ReadStoredMap(directory string, key placement.ClusterPublicKey) (*placement.Map, error) {
 	var stored storedState
 	payload, _, err := statefile.Read(filepath.Join(directory, StateFileName))
-	if err := errors.Join(err, json.Unmarshal(payload, &stored)); err != nil {
+	if err := errors.Join(err, gob.NewDecoder(bytes.NewReader(payload)).Decode(&stored)); err != nil {
 		return nil, err
 	}
 	return placement.VerifyMap(stored.Document, key)
@@ -137,15 +143,18 @@ func ReadStoredMap(directory string, key placement.ClusterPublicKey) (*placement
 
 func (d *stateDirectory) storeState(state consensus.State) error {
 	// Until the first promise, the previous release can still run in this directory.
-	if state.IsUpgraded && state.Promised == (consensus.Ballot{}) && !d.file.IsOriginal() {
-		return atomicfile.WriteOwned(d.getPath(MapFileName), state.Current.Document, 0o644)
+	if state.IsUnmigrated() {
+		if err := atomicfile.WriteOwned(d.getPath(MapFileName), state.Current.Document, 0o644); err != nil {
+			return err
+		}
 	}
-	payload, err := json.Marshal(storedState{state.DirectoryID, state.Promised, state.Accepted, state.IsUpgraded, state.Current.Document})
+	var payload bytes.Buffer
+	err := gob.NewEncoder(&payload).Encode(storedState{state.DirectoryID, state.Promised, state.Accepted, state.IsUpgraded, state.IsUnconfirmed, state.Current.Document})
 	// The process has lost nothing if its directory was deleted.
 	if err := errors.Join(err, os.MkdirAll(d.lock.Name(), 0o750)); err != nil {
 		return err
 	}
-	if err := d.file.Write(payload); err != nil {
+	if err := d.file.Write(payload.Bytes()); err != nil || state.IsUnmigrated() {
 		return err
 	}
 	return d.removeLegacyFiles()

@@ -49,7 +49,7 @@ type Node struct {
 	InventoryFile string `yaml:"inventory_file,omitempty"`
 	// StateDirectory is where an acceptor stores the map and its votes on the next one.
 	StateDirectory string `yaml:"state_directory,omitempty"`
-	// EphemeralState is for development clusters, whose state directories get a new ID at each start.
+	// EphemeralState permits state directories on tmpfs and overlayfs, for development clusters.
 	EphemeralState bool `yaml:"ephemeral_state,omitempty"`
 	// MetricsListen is the TCP address of the metrics and health endpoints.
 	MetricsListen string `yaml:"metrics_listen,omitempty"`

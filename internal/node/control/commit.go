@@ -1,8 +1,9 @@
 package control
 
 import (
+	"bytes"
 	"context"
-	"encoding/json"
+	"encoding/gob"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -16,7 +17,7 @@ import (
 
 const (
 	commitPath = "/v1/commit"
-	// maxCommitSize admits two maps in base 64.
+	// maxCommitSize admits two maps, and a reply with one in base 64.
 	maxCommitSize = 3 * placement.MaxMapSize
 	// maxBufferedCommitSize limits the sum of the requests that an acceptor is receiving.
 	maxBufferedCommitSize = 2 * maxCommitSize
@@ -29,10 +30,16 @@ type CommitRequest struct{ encodeWithoutBase, encodeWithBase func() ([]byte, err
 func NewCommitRequest(request consensus.Request) CommitRequest {
 	withoutBase := request
 	withoutBase.BaseBody = nil
-	return CommitRequest{
-		encodeWithoutBase: sync.OnceValues(func() ([]byte, error) { return json.Marshal(withoutBase) }),
-		encodeWithBase:    sync.OnceValues(func() ([]byte, error) { return json.Marshal(request) }),
-	}
+	return CommitRequest{encodeOnce(withoutBase), encodeOnce(request)}
+}
+
+// encodeOnce uses gob, because JSON would carry the maps in base 64.
+func encodeOnce(request consensus.Request) func() ([]byte, error) {
+	return sync.OnceValues(func() ([]byte, error) {
+		var body bytes.Buffer
+		err := gob.NewEncoder(&body).Encode(request)
+		return body.Bytes(), err
+	})
 }
 
 // SendCommitRequest returns the reply of member (M3). It sends the request's base map only if member lacks that.
@@ -77,7 +84,7 @@ func (h *Handler) serveCommit(request *http.Request, auth requestAuth) (reply co
 		return reply, err
 	}
 	var decoded consensus.Request
-	if err := json.Unmarshal(body, &decoded); err != nil {
+	if err := gob.NewDecoder(bytes.NewReader(body)).Decode(&decoded); err != nil {
 		return reply, fmt.Errorf("decode the request: %w", err)
 	}
 	return h.backend.HandleCommitRequest(ctx, decoded)

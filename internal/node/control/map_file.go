@@ -2,7 +2,6 @@ package control
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -61,19 +60,8 @@ func readDocument(path string) ([]byte, error) {
 }
 
 // StoreMapFile durably writes signed to path, unless that has the same version or a descendant. Processes may share path.
-func (c Client) StoreMapFile(ctx context.Context, path string, signed SignedMap) error {
-	if isOutdated, err := c.isMapFileOutdated(path, signed); !isOutdated {
-		return err
-	}
-	lock, err := atomicfile.LockDirectory(ctx, path)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if isOutdated, err := c.isMapFileOutdated(path, signed); !isOutdated {
-		return err
-	}
-	return atomicfile.WriteShared(path, signed.Document, 0o644)
+func (c Client) StoreMapFile(path string, signed SignedMap) error {
+	return atomicfile.WriteSharedIf(path, signed.Document, 0o644, func() (bool, error) { return c.isMapFileOutdated(path, signed) })
 }
 
 // isMapFileOutdated reports whether path is missing, a damaged map, or an earlier version than signed.

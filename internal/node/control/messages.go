@@ -184,7 +184,7 @@ type StaleCopy struct {
 type Versions struct {
 	ID         placement.MemberID `json:"id,string"`
 	MapVersion uint64             `json:"map_version"`
-	// StoredVersion is 0 unless the sender is enrolled. Builds with a map store catch up by it.
+	// StoredVersion is 0 unless the sender has kept the directory of a release with a map store, and no migration has begun.
 	StoredVersion uint64 `json:"stored_version"`
 	MapHash       string `json:"map_hash,omitempty"`
 	// Address is where the sender serves its map.

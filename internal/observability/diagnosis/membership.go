@@ -24,7 +24,7 @@ type Membership struct {
 // DiagnoseMembership needs no controller, because controllers keep their decisions in the map.
 func DiagnoseMembership(survey control.Survey) Membership {
 	m, running := survey.Map, consensus.Directories{}
-	result := Membership{Excluded: []string{}, Retiring: []string{}}
+	result := Membership{JointCellCount: m.CountJointCells(), Excluded: []string{}, Retiring: []string{}}
 	for index, acceptor := range m.Acceptors {
 		state := m.GetState(acceptor.ID)
 		result.IsStarted = result.IsStarted || state.IsEnrolled()
@@ -36,11 +36,6 @@ func DiagnoseMembership(survey control.Survey) Membership {
 		}
 		if status := survey.Statuses[index]; status.Err == nil && status.Value.StoreError == "" {
 			running[acceptor.ID] = status.Value.DirectoryID
-		}
-	}
-	for _, cell := range m.Cells {
-		if cell.IsJoint() {
-			result.JointCellCount++
 		}
 	}
 	result.SpareVoterCount, result.PendingCellCount = consensus.CountSpareVoters(m, running), controller.CountPendingCells(m)

@@ -53,20 +53,28 @@ func replaceFile(path string, writeContent func(io.Writer) error, setAttributes 
 	if err != nil {
 		return err
 	}
-	directory := filepath.Dir(path)
-	file, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
+	temporaryPath, err := writeTemporaryFile(path, writeContent, setAttributes)
 	if err != nil {
 		return err
 	}
-	err = writeContent(file)
-	err = errors.Join(err, setAttributes(file), file.Sync(), file.Close())
-	if err == nil {
-		err = os.Rename(file.Name(), path)
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
 	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+func formatTemporaryPrefix(path string) string { return "." + filepath.Base(path) + ".pending-" }
+
+// writeTemporaryFile returns the path of a synced file beside path.
+func writeTemporaryFile(path string, writeContent func(io.Writer) error, setAttributes func(*os.File) error) (string, error) {
+	file, err := os.CreateTemp(filepath.Dir(path), formatTemporaryPrefix(path)+"*")
 	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+		return "", err
 	}
-	return SyncDirectory(directory)
+	if err := errors.Join(writeContent(file), setAttributes(file), file.Sync(), file.Close()); err != nil {
+		return "", errors.Join(err, os.Remove(file.Name()))
+	}
+	return file.Name(), nil
 }
 
 func copyAttributes(file *os.File, replacedPath string, mode fs.FileMode) error {

@@ -48,3 +48,30 @@ func TestFailedWriteLeavesNoTemporaryFile(t *testing.T) {
 		t.Errorf("the directory contains %v, %v; expected only the subdirectory", entries, err)
 	}
 }
+
+// The first writer pauses after each of its checks in turn, while the second stores a later version.
+func TestPausedSharedWriterNeitherBlocksNorRevertsAnother(t *testing.T) {
+	for pauseAtCheck := 1; pauseAtCheck <= 2; pauseAtCheck++ {
+		path := filepath.Join(t.TempDir(), "shared")
+		writeVersion := func(version string, afterCheck func()) {
+			err := atomicfile.WriteSharedIf(path, []byte(version), 0o644, func() (bool, error) {
+				stored, _ := os.ReadFile(path)
+				afterCheck()
+				return string(stored) < version, nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		checkCount := 0
+		writeVersion("1", func() {
+			if checkCount++; checkCount == pauseAtCheck {
+				writeVersion("2", func() {})
+			}
+		})
+		stored, _ := os.ReadFile(path)
+		if entries, _ := os.ReadDir(filepath.Dir(path)); string(stored) != "2" || len(entries) != 1 {
+			t.Errorf("pause at check %d: the file has version %q and the directory has %v, expected only version 2", pauseAtCheck, stored, entries)
+		}
+	}
+}

@@ -142,7 +142,7 @@ func (f *File) replace(payload []byte) (*os.File, error) {
 		return nil, err
 	}
 	identity, identityErr := readIdentity(next)
-	data := slices.Concat([]byte(magic), identity.encode(), payload)
+	data := append(slices.Grow(append([]byte(magic), identity.encode()...), len(payload)+sha256.Size), payload...)
 	checksum := sha256.Sum256(data)
 	_, err = next.Write(append(data, checksum[:]...))
 	// The link lets Open find the replaced inode after a crash.
@@ -170,12 +170,9 @@ func (f *File) invalidate(replaced *os.File) error {
 	return replaced.Sync()
 }
 
-// IsOriginal reports whether Open has found an Original file, or Write has created one.
-func (f *File) IsOriginal() bool { return f != nil && f.original != nil }
-
 // Close releases the file, which may be nil.
 func (f *File) Close() error {
-	if !f.IsOriginal() {
+	if f == nil || f.original == nil {
 		return nil
 	}
 	return f.original.Close()
