@@ -10,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
@@ -43,9 +44,10 @@ func dropTraffic(t *testing.T, ruleFormat string, acceptors []placement.Acceptor
 
 func loadCells(t *testing.T, cluster *bootstrap.Cluster) []placement.Cell {
 	t.Helper()
-	m, err := cluster.Operator.LoadMap(t.Context())
+	client := control.Client{Keyring: cluster.Operator.Keyring, PublicKey: cluster.Operator.TrustedKeys}
+	newest, err := client.FetchNewestMap(t.Context(), control.SignedMap{Map: cluster.Map}, nil)
 	requireNoError(t, err)
-	return m.Cells
+	return newest.Map.Cells
 }
 
 func requireUnchangedCells(t *testing.T, cluster *bootstrap.Cluster) {

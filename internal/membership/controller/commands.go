@@ -14,12 +14,6 @@ func (c *Controller) DeclareTopology(topology placement.Topology) error {
 	return c.CommitChange(func(m *placement.Map) (*placement.Map, error) { return m.DeriveDeclared(topology) })
 }
 
-// IsDeclared reports whether m declares topology.
-func IsDeclared(m *placement.Map, topology placement.Topology) bool {
-	next, err := m.DeriveDeclared(topology)
-	return err == nil && m.HasSameContent(next)
-}
-
 // SetServersDenied adds the servers called names to the deny list, or removes them.
 func (c *Controller) SetServersDenied(names []string, isDenied bool) error {
 	return c.CommitChange(func(m *placement.Map) (*placement.Map, error) {

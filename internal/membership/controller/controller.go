@@ -1,7 +1,7 @@
 // Package controller decides which version of the cluster map to commit next: it enrols acceptors, replaces unresponsive
 // ones, and moves the cells towards the declared topology. docs/reconfiguration.md describes the policy.
 //
-// Safety rests on package consensus alone, apart from the statements that [Controller.Start], [Controller.Migrate],
+// Safety rests on package consensus alone, apart from the statements that [Controller.Start],
 // [Controller.DeclareLost] and [Config.RecoversMajority] document. Any number of controllers may run, pause, and start from a map of any age.
 //
 // The package has no sockets, goroutines, clock reads or global randomness.
@@ -31,7 +31,7 @@ const (
 var (
 	// ErrNotStarted means that the map enrols no acceptor, because Start has not succeeded.
 	ErrNotStarted = errors.New("the cluster has not been started")
-	// ErrNotMigrated means that the map has one of the formats 1 to 3, because Migrate has not succeeded.
+	// ErrNotMigrated means that the map has one of the formats 1 to 3, because Start has not succeeded.
 	ErrNotMigrated = errors.New("the cluster has not been migrated")
 )
 

@@ -12,16 +12,19 @@ import (
 // ErrNotLost means that a directory that was named as lost is running.
 var ErrNotLost = errors.New("an acceptor that is named as lost is running")
 
-// Start enrols the first directories of a new cluster, and does nothing if it has been started (M9). recordFirst durably stores
-// its argument unless it has ever stored one, and returns what is stored.
+// Start enrols the first directories of a new cluster (M9), or migrates a legacy map, and does nothing if either has been done.
+// recordFirst durably stores its argument unless it has ever stored one, and returns what is stored.
 func (c *Controller) Start(recordFirst func(consensus.Directories) (consensus.Directories, error)) error {
 	return c.retryPreempted(func() error {
 		v, err := c.observe()
 		if err != nil {
 			return err
 		}
-		if err := checkStarted(v.m); !errors.Is(err, ErrNotStarted) {
-			return err
+		if v.m.IsLegacy() {
+			return c.migrateLegacyMap(v)
+		}
+		if checkStarted(v.m) == nil {
+			return nil
 		}
 		directories := v.listDirectories()
 		if len(directories) <= len(v.m.Acceptors)/2 {
@@ -38,22 +41,16 @@ func (c *Controller) Start(recordFirst func(consensus.Directories) (consensus.Di
 	})
 }
 
-// Migrate commits the first version of format 4 with the votes of all listed acceptors, and does nothing if there is one.
-func (c *Controller) Migrate() error {
-	return c.retryPreempted(func() error {
-		v, err := c.observe()
-		if err != nil || !v.m.IsLegacy() {
-			return err
-		}
-		if err := v.requireDirectories("the migration needs every acceptor", v.m.Acceptors); err != nil {
-			return err
-		}
-		// Empty directories cannot tell whether the cluster has left this map long ago.
-		if wiped := v.selectAcceptors(func(member placement.MemberID) bool { return !v.Reports[member].IsUpgraded }); 2*len(wiped) >= len(v.m.Acceptors) {
-			return fmt.Errorf("%w: the migration needs a majority of the previous state directories, but those of %s are new", consensus.ErrNoQuorum, joinFirst(placement.ListNames(wiped)))
-		}
-		return c.commitUnanimously(v, nil)
-	})
+// migrateLegacyMap commits the first version of format 4 with the votes of all listed acceptors.
+func (c *Controller) migrateLegacyMap(v *view) error {
+	if err := v.requireDirectories("the migration needs every acceptor", v.m.Acceptors); err != nil {
+		return err
+	}
+	// Empty directories cannot tell whether the cluster has left this map long ago.
+	if wiped := v.selectAcceptors(func(member placement.MemberID) bool { return !v.Reports[member].IsUpgraded }); 2*len(wiped) >= len(v.m.Acceptors) {
+		return fmt.Errorf("%w: the migration needs a majority of the previous state directories, but those of %s are new", consensus.ErrNoQuorum, joinFirst(placement.ListNames(wiped)))
+	}
+	return c.commitUnanimously(v, nil)
 }
 
 // DeclareLost records that the enrolled directories of members will never run again (M7). Step then replaces

@@ -165,7 +165,7 @@ func newLegacyCluster(t *testing.T, seed uint64, edit func(*placement.Cell)) *cl
 	return c
 }
 
-func migrateCluster(p *process) error { return p.Migrate() }
+func migrateCluster(p *process) error { return p.Start(nil) }
 
 func TestKilledMigrationLosesNoLeaseAndContinuesChange(t *testing.T) {
 	t.Parallel()

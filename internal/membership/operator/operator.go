@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/membership/controller"
@@ -94,24 +95,20 @@ func (o Operator) Run(ctx context.Context) {
 // Apply declares topology, and returns once the map matches it.
 func (o Operator) Apply(ctx context.Context, topology placement.Topology) (Result, error) {
 	return o.runCommand(ctx, func(s *session) error {
-		if err := s.declareTopology(topology); err != nil {
+		entries, err := s.declareTopology(topology)
+		if err != nil {
 			return err
 		}
-		declared, checked := s.getMap(), s.getMap()
-		err := s.stepUntil(func(status controller.Status) bool {
-			if status.Map != checked && !controller.IsDeclared(status.Map, topology) {
-				return true
-			}
-			checked = status.Map
-			return status.MatchesTopology
-		})
-		if err != nil {
+		declared := s.getMap()
+		isSuperseded := func() bool { return !slices.Equal(listTopologyEntries(s.getMap()), entries) }
+		if err := s.stepUntil(func(status controller.Status) bool { return status.MatchesTopology || isSuperseded() }); err != nil {
 			return fmt.Errorf("%w; the topology stays declared, so a controller continues the change, and applying the previous topology reverts it", err)
 		}
-		if m := s.getMap(); m != checked {
+		m := s.getMap()
+		if isSuperseded() {
 			return fmt.Errorf("%w, as of version %d", ErrSuperseded, m.Version)
 		}
-		s.result.Retired, s.result.IsChanged = checked.ListAbsentAcceptors(declared.Acceptors), s.result.IsChanged || checked != declared
+		s.result.Retired, s.result.IsChanged = m.ListAbsentAcceptors(declared.Acceptors), s.result.IsChanged || m != declared
 		return nil
 	})
 }
@@ -139,13 +136,4 @@ func (o Operator) ReplaceSigningKey(ctx context.Context) (Result, error) {
 			return s.controller.UseSigningKey()
 		})
 	})
-}
-
-// LoadMap returns the newest map that the files and a sample of the acceptors have.
-func (o Operator) LoadMap(ctx context.Context) (*placement.Map, error) {
-	s := o.newSession(ctx)
-	defer s.close()
-	stored, _ := s.client.LoadNewestMapFile(s.MapFile, s.LegacyMapFile) // The seeds may have a map.
-	newest, err := s.client.FetchNewestMap(ctx, stored, o.Seeds)
-	return newest.Map, err
 }

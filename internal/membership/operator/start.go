@@ -66,9 +66,6 @@ func (o Operator) Start(ctx context.Context) (Result, error) {
 			if err := s.checkLegacyServers(); err != nil {
 				return err
 			}
-			if s.getMap().IsLegacy() {
-				return s.controller.Migrate()
-			}
 			return s.controller.Start(func(directories consensus.Directories) (consensus.Directories, error) {
 				if missingCount := len(s.getMap().Acceptors) - len(directories); missingCount > 0 && time.Since(startedAt) < fullStartTimeout {
 					return nil, fmt.Errorf("%w for %d more acceptors", errWaiting, missingCount)

@@ -29,11 +29,12 @@ type topologyRecord struct {
 	Topologies [][]string `json:"topologies"`
 }
 
-// listTopologyEntries returns the parts of the topology of m that a later one can revert, in ascending order.
+// listTopologyEntries returns the acceptors and settings of the topology of m, in ascending order.
 func listTopologyEntries(m *placement.Map) []string {
 	topology := m.GetTopology()
 	entries := []string{
 		fmt.Sprint("lease_duration ", m.Timing.LeaseDuration), fmt.Sprint("renew_interval ", m.Timing.RenewInterval), fmt.Sprint("cell_size ", topology.CellSize),
+		fmt.Sprint("cells_per_pod ", topology.CellsPerPod), fmt.Sprint("cells_per_pod_pair ", topology.CellsPerPodPair),
 	}
 	for _, acceptor := range topology.Acceptors {
 		entries = append(entries, fmt.Sprintf("%s (%v in %s on %s)", acceptor.Name, acceptor.Address, acceptor.Location, acceptor.Host))
@@ -73,9 +74,8 @@ func (s *session) createTopologyRecord(m *placement.Map) {
 	}
 }
 
-// declareTopology commits topology, unless that would revert a change from another host.
-func (s *session) declareTopology(topology placement.Topology) error {
-	var entries []string
+// declareTopology commits topology, unless that would revert a change from another host. It returns the topology's entries.
+func (s *session) declareTopology(topology placement.Topology) (entries []string, err error) {
 	derive := func(m *placement.Map) (*placement.Map, error) {
 		next, err := m.DeriveDeclared(topology)
 		if err != nil {
@@ -94,7 +94,7 @@ func (s *session) declareTopology(topology placement.Topology) error {
 		return next, s.writeTopologyRecord(append(record.Topologies, entries)...) // The proposal can outlive this process.
 	}
 	if err := s.retry(func() error { return s.controller.CommitChange(derive) }); err != nil {
-		return err
+		return nil, err
 	}
-	return s.writeTopologyRecord(entries)
+	return entries, s.writeTopologyRecord(entries)
 }
