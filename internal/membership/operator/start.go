@@ -66,9 +66,6 @@ func (o Operator) Start(ctx context.Context) (Result, error) {
 			if err := s.checkLegacyServers(); err != nil {
 				return err
 			}
-			if s.getMap().IsLegacy() {
-				return s.controller.Migrate()
-			}
 			return s.controller.Start(func(directories consensus.Directories) (consensus.Directories, error) {
 				if missingCount := len(s.getMap().Acceptors) - len(directories); missingCount > 0 && time.Since(startedAt) < fullStartTimeout {
 					return nil, fmt.Errorf("%w for %d more acceptors", errWaiting, missingCount)
@@ -130,20 +127,20 @@ func (s *session) checkLegacyServers() error {
 	return nil
 }
 
-// Recover makes the statements of controller.Controller.DeclareLost (M7). It returns once each cell whose majority is
-// lost has new members, or has too few spare acceptors for that.
+// Recover makes the statements of controller.Controller.DeclareLost (M7). It returns once each cell has a majority,
+// or no change can give it one.
 func (o Operator) Recover(ctx context.Context, lost []placement.MemberID) (Result, error) {
 	return o.runCommand(ctx, func(s *session) error {
 		err := s.retry(func() error {
 			if err := s.checkLegacyServers(); err != nil {
 				return err
 			}
+			_ = os.Truncate(o.MarkerFile, 0) // This may be the first start. Most hosts have no marker.
 			return s.controller.DeclareLost(lost)
 		})
 		if err != nil {
 			return err
 		}
-		_ = os.Truncate(o.MarkerFile, 0) // This may have been the first start. Most hosts have no marker.
 		err = s.stepUntil(func(status controller.Status) bool {
 			return status.LostCellCount == 0 || status.Action == "" && status.JointCellCount == 0
 		})
