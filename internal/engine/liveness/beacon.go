@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,8 +43,10 @@ type beaconSender struct {
 	unansweredCount int
 	// roundTrips holds the latest two, because one may include a pause.
 	roundTrips [2]time.Duration
-	// lateAt is when a beacon last left late, or its reply arrived late.
-	lateAt    clock.Instant
+	// baseRoundTrip is the least one since the last reset, or 0.
+	baseRoundTrip time.Duration
+	// lateness has the beacons that have left late, or whose replies have arrived late.
+	lateness  Saturation
 	sentCount uint64
 }
 
@@ -59,24 +62,25 @@ func (b *beaconSender) findMonitorIndex() int {
 
 // selectNextMonitor leaves a gap of one timeout, so that the former monitor's report falls into a lapse (F1).
 func (b *beaconSender) selectNextMonitor(now clock.Instant) {
-	b.deregister(now, wire.FlagNoOverload)
+	b.deregister(now, 0)
 	b.monitor = b.candidates[(b.findMonitorIndex()+1)%len(b.candidates)]
 	b.gapEnd = b.sentAt.Add(b.timeout)
 	b.unansweredSince = now
 }
 
-// deregister ends the beacons until the next call of sendIfDue.
-func (b *beaconSender) deregister(now clock.Instant, flags wire.Flags) {
+// deregister ends the beacons until the next call of send. holdDown is 0 unless the cause is an overload.
+func (b *beaconSender) deregister(now clock.Instant, holdDown time.Duration) {
 	if b.isRegistered {
-		b.sendEntry(wire.Header{Class: transport.ClassRenewal, SentAt: now}, &wire.Entry{Kind: wire.KindDeregister, Flags: flags})
+		b.sendEntry(wire.Header{Class: transport.ClassRenewal, SentAt: now}, &wire.Entry{Kind: wire.KindDeregister, Duration: holdDown})
 	}
 	b.isRegistered = false
 	b.reset()
 }
 
-// reset forgets the schedule and the unanswered beacons.
+// reset forgets the schedule, the unanswered beacons and the round trips.
 func (b *beaconSender) reset() {
-	b.dueAt, b.unansweredSince, b.unansweredCount, b.roundTrips = 0, 0, 0, [2]time.Duration{}
+	b.dueAt, b.unansweredSince, b.unansweredCount = 0, 0, 0
+	b.roundTrips, b.baseRoundTrip = [2]time.Duration{}, 0
 }
 
 func (b *beaconSender) sendEntry(header wire.Header, entry *wire.Entry) {
@@ -116,7 +120,7 @@ func (b *beaconSender) send(now clock.Instant, coverage wire.Coverage, lapseCoun
 	}
 	isLate := b.computeDelay(now) > timing.MaxBeaconDelay
 	if isLate {
-		b.lateAt = now
+		b.lateness.Observe(now)
 	}
 	b.sendEntry(header, &wire.Entry{
 		Kind: wire.KindBeacon, Flags: wire.FlagLate.If(isLate), Duration: b.timeout, Value: b.rackHash,
@@ -164,8 +168,9 @@ func (b *beaconSender) isFromMonitor(header *wire.Header) bool {
 // observeReply handles the answer to the beacon that left at sentAt, which is later than all answered ones.
 func (b *beaconSender) observeReply(now, sentAt clock.Instant) {
 	b.roundTrips = [2]time.Duration{now.Sub(sentAt), b.roundTrips[0]}
-	if b.roundTrips[0] > timing.MaxBeaconQueueDelay {
-		b.lateAt = now
+	b.baseRoundTrip = min(cmp.Or(b.baseRoundTrip, b.roundTrips[0]), b.roundTrips[0])
+	if b.roundTrips[0] > b.baseRoundTrip+timing.MaxBeaconQueueDelay {
+		b.lateness.Observe(now)
 	}
 	if sentAt < b.sentAt {
 		b.unansweredSince = min(b.sentAt, sentAt.Add(timing.BeaconPeriod))

@@ -12,6 +12,28 @@ import (
 // monitor whose successor is in the same dead rack.
 const maxIncidentCount = 3
 
+// Saturation is the latest period with late beacons, without gaps of timing.LatenessPeriod. An owner has one for its
+// own beacons, and a monitor one for those of most of its owners (F13).
+type Saturation struct{ beganAt, seenAt clock.Instant }
+
+// Observe records late beacons at now.
+func (s *Saturation) Observe(now clock.Instant) {
+	if !s.IsRecent(now) {
+		s.beganAt = now
+	}
+	s.seenAt = now
+}
+
+// IsRecent reports whether the period continues at now.
+func (s *Saturation) IsRecent(now clock.Instant) bool {
+	return s.seenAt != 0 && now.Sub(s.seenAt) < timing.LatenessPeriod
+}
+
+// IsLasting reports whether the load of the beacons is to be shed.
+func (s *Saturation) IsLasting(now clock.Instant) bool {
+	return s.IsRecent(now) && s.seenAt.Sub(s.beganAt) >= timing.ShedDelay
+}
+
 // overloadDetector decides when a hold-down begins, and how long it lasts (F13). It is a leaky bucket of incidents:
 // fallbacks, changes of the monitor, and late beacons.
 type overloadDetector struct {

@@ -93,7 +93,7 @@ func (t *Tracker) IsEnabled() bool { return t.state != StateDisabled }
 func (t *Tracker) IsStable(now clock.Instant) bool {
 	switch t.state {
 	case StateMonitored:
-		return now.Sub(t.beacons.lateAt) > timing.FallbackQuietPeriod && t.holdDownAt == clock.Never
+		return !t.beacons.lateness.IsRecent(now) && t.holdDownAt == clock.Never
 	case StateAtRisk, StateFallback:
 		return false
 	default:
@@ -165,7 +165,7 @@ func (t *Tracker) SetMap(now clock.Instant, clusterMap *placement.Map) {
 
 // Deregister stops the beacons until the next Advance, and tells the monitor not to report the owner.
 func (t *Tracker) Deregister(now clock.Instant) {
-	t.beacons.deregister(now, wire.FlagNoOverload)
+	t.beacons.deregister(now, 0)
 	t.Pause(now)
 }
 
@@ -248,7 +248,7 @@ func (t *Tracker) Receive(now clock.Instant, message *wire.Message) {
 	if now.Sub(message.SentAt) > timing.BeaconPeriod {
 		t.recordIncident(now)
 	}
-	if message.Entry.Flags.Has(wire.FlagShedLoad) && t.state != StateHoldDown {
+	if (message.Entry.Flags.Has(wire.FlagShedLoad) || t.beacons.lateness.IsLasting(now)) && t.state != StateHoldDown {
 		t.scheduleHoldDown(now)
 	}
 }

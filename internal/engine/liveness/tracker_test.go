@@ -149,7 +149,7 @@ func TestChangeOfMonitorLeavesGap(t *testing.T) {
 				f.runFor(millisecond)
 			}
 			lastBeacon, deregistration := f.sent[len(f.sent)-2], f.getLastSent()
-			if delay := f.now.Sub(start); delay < testCase.minDelay || delay > testCase.maxDelay || deregistration.entry.Flags != wire.FlagNoOverload {
+			if delay := f.now.Sub(start); delay < testCase.minDelay || delay > testCase.maxDelay || deregistration.entry.Duration != 0 {
 				t.Errorf("the monitor changed after %s with %q", delay, &deregistration.entry)
 			}
 			deadline := f.GetLease().GetDeadline()
@@ -186,7 +186,7 @@ func TestOnlyRecurringPausesBeginHoldDown(t *testing.T) {
 	}
 	f.requireCoverage(wire.CoverageFallback)
 	f.runFor(timing.MinHoldDown - time.Second)
-	if last := f.getLastSent().entry; last.Kind != wire.KindDeregister || last.Flags != 0 || f.horizon != clock.Never {
+	if last := f.getLastSent().entry; last.Kind != wire.KindDeregister || last.Duration < timing.MinHoldDown || f.horizon != clock.Never {
 		t.Errorf("the last entry is %q and the horizon %d, expected a deregistration and no horizon", &last, f.horizon)
 	}
 }
@@ -239,6 +239,19 @@ func TestRequestedHoldDownWaitsForTick(t *testing.T) {
 	}
 }
 
+func TestLastingLatenessBeginsHoldDown(t *testing.T) {
+	f := newFixture(t)
+	f.nextTickAt = f.now
+	start := f.now
+	for f.state != StateHoldDown && f.now.Sub(start) < 2*timing.ShedDelay {
+		f.pause(f.beacons.dueAt.Add(2 * timing.MaxBeaconDelay).Sub(f.now))
+		f.runFor(millisecond)
+	}
+	if f.requireState(StateHoldDown); f.now.Sub(start) < timing.ShedDelay {
+		t.Errorf("the hold-down began after only %s", f.now.Sub(start))
+	}
+}
+
 func TestRequestedHoldDownReplacesFallback(t *testing.T) {
 	f := newFixture(t)
 	f.replyTemplate.Flags, f.nextTickAt = wire.FlagShedLoad, f.now.Add(3*time.Second)
@@ -255,7 +268,7 @@ func TestOnlyIdleOwnerDeregisters(t *testing.T) {
 	}
 	f.Deregister(f.now)
 	f.pause(time.Minute)
-	if status := f.GetStatus(f.now); f.getLastSent().entry.Flags != wire.FlagNoOverload || status.State != StateIdle {
+	if status := f.GetStatus(f.now); f.getLastSent().entry.Kind != wire.KindDeregister || status.State != StateIdle {
 		t.Errorf("expected a deregistration and an idle owner; status: %+v", status)
 	}
 	f.runFor(time.Second)

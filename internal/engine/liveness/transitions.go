@@ -110,7 +110,7 @@ func (t *Tracker) beginHoldDown(now clock.Instant) {
 	t.enter(now, StateHoldDown)
 	t.holdDownAt = clock.Never
 	t.overload.beginHoldDown(now)
-	t.beacons.deregister(now, 0)
+	t.beacons.deregister(now, t.overload.heldDownUntil.Sub(now))
 	t.dropLease(now)
 	t.horizon = clock.Never
 	t.config.Listener.UpdateValidity(now)

@@ -1,9 +1,6 @@
 package monitor
 
-import (
-	"github.com/jinhae-cloud/volease/internal/engine/timing"
-	"github.com/jinhae-cloud/volease/internal/node/clock"
-)
+import "github.com/jinhae-cloud/volease/internal/node/clock"
 
 // maxUnrelatedFailureCount is the number of owners whose symptoms are never taken to have a common cause.
 const maxUnrelatedFailureCount = 2
@@ -38,21 +35,6 @@ func (c symptomCounts) exceedsThresholds() bool {
 // isSaturated reports whether more than a quarter of the registered owners lack CPU time (F13).
 func (c symptomCounts) isSaturated() bool {
 	return c.late > max(maxUnrelatedFailureCount, (c.owners-c.overloaded)/4)
-}
-
-// saturation is the latest period in which the owners lacked CPU time, without gaps of timing.ReportHoldDown.
-type saturation struct{ beganAt, seenAt clock.Instant }
-
-func (s *saturation) observe(now clock.Instant) {
-	if s.seenAt == 0 || now.Sub(s.seenAt) >= timing.ReportHoldDown {
-		s.beganAt = now
-	}
-	s.seenAt = now
-}
-
-// isLasting reports whether the owners are to shed the load of their beacons.
-func (s *saturation) isLasting(now clock.Instant) bool {
-	return s.seenAt.Sub(s.beganAt) >= timing.ShedDelay && now.Sub(s.seenAt) < timing.ReportHoldDown
 }
 
 // hasCommonCause reports whether the symptoms of owners point to the network, the load or this node, because the failure

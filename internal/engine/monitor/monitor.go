@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -38,7 +39,7 @@ type Monitor struct {
 	reporter  reporter
 	// No report is made before reportAt, which batches them, or before holdDownEnd.
 	scanAt, reportAt, holdDownEnd clock.Instant
-	saturation                    saturation
+	saturation                    liveness.Saturation
 	counters                      Counters
 }
 
@@ -49,7 +50,7 @@ func New(config Config) *Monitor {
 
 // Configure sets the cluster map.
 func (m *Monitor) Configure(clusterMap *placement.Map) {
-	m.retention = max(clusterMap.Timing.MaxLeaseDuration, timing.OverloadPeriod) + timing.ReportHoldDown
+	m.retention = clusterMap.Timing.MaxLeaseDuration + timing.ReportHoldDown
 	m.reporter.configure(m.config.ID, clusterMap)
 }
 
@@ -106,7 +107,7 @@ func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, 
 	reply := m.config.Endpoint.BeginReply(datagram, &message.Header)
 	phase := time.Duration(now) % timing.BeaconPeriod
 	reply.Append(&wire.Entry{
-		Kind: wire.KindBeaconReply, Flags: wire.FlagShedLoad.If(m.saturation.isLasting(now)), Duration: timeout, Value: uint64(o.reportedLapse),
+		Kind: wire.KindBeaconReply, Flags: wire.FlagShedLoad.If(m.saturation.IsLasting(now)), Duration: timeout, Value: uint64(o.reportedLapse),
 		Counter: uint64(phase.Microseconds()),
 	})
 	reply.Finish()
@@ -120,12 +121,10 @@ func (m *Monitor) receiveDeregistration(now clock.Instant, message *wire.Message
 	}
 	o.observeDatagram(now, &message.Header)
 	m.withdrawReport(o)
-	if message.Entry.Flags.Has(wire.FlagNoOverload) {
-		o.observeDeregistration(stateDeparted)
-		return
+	o.observeDeregistration(now, min(message.Entry.Duration, 2*timing.MaxHoldDown))
+	if o.isOverloaded(now) {
+		m.counters.Deregistrations++
 	}
-	m.counters.Deregistrations++
-	o.observeDeregistration(stateOverloaded)
 }
 
 // findOrAddOwner returns nil at MaxOwners.
@@ -139,7 +138,7 @@ func (m *Monitor) findOrAddOwner(now clock.Instant, beacon *wire.Message) *owner
 	}
 	o := &owner{
 		id: beacon.Sender, name: string(beacon.Name), rackHash: beacon.Entry.Value, counts: readOwnerCounts(&beacon.Entry),
-		state: stateDeparted, sentAt: -1, dueAt: clock.Never,
+		state: stateDeregistered, sentAt: -1, dueAt: clock.Never,
 	}
 	m.owners, m.ownerByID[o.id] = append(m.owners, o), o
 	m.scanAt = min(m.scanAt, findNextScan(now))
@@ -169,7 +168,7 @@ func (m *Monitor) Advance(now clock.Instant) clock.Instant {
 
 func (m *Monitor) forgetOwners(now clock.Instant) {
 	m.owners = slices.DeleteFunc(m.owners, func(o *owner) bool {
-		if now.Sub(o.receivedAt) < m.retention {
+		if now.Sub(o.receivedAt) < m.retention || o.isOverloaded(now) {
 			return false
 		}
 		delete(m.ownerByID, o.id)
@@ -183,7 +182,7 @@ func (m *Monitor) updateHoldDown(now, handledUntil clock.Instant) {
 	var duration time.Duration
 	isSaturated := hasCommonCause(handledUntil, m.owners, symptomCounts.isSaturated)
 	if isSaturated {
-		m.saturation.observe(now)
+		m.saturation.Observe(now)
 	}
 	switch stall := now.Sub(m.scanAt); {
 	case isSaturated, hasCommonCause(handledUntil, m.owners, symptomCounts.exceedsThresholds):

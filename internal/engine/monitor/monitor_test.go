@@ -136,8 +136,8 @@ func (f *fixture) sendBeacon(index int, sentAt clock.Instant, coverage wire.Cove
 		wire.Entry{Kind: wire.KindBeacon, Duration: failoverTimeout, Value: uint64(index % 10)})
 }
 
-func (f *fixture) deregister(index int, flags wire.Flags) {
-	f.sendAs(wire.Identity{Sender: makeOwner(index)}, f.keys, wire.Header{SentAt: f.now}, wire.Entry{Kind: wire.KindDeregister, Flags: flags})
+func (f *fixture) deregister(index int, holdDown time.Duration) {
+	f.sendAs(wire.Identity{Sender: makeOwner(index)}, f.keys, wire.Header{SentAt: f.now}, wire.Entry{Kind: wire.KindDeregister, Duration: holdDown})
 }
 
 // runOwners sends the beacons of those of 40 owners that satisfy isAlive.
@@ -219,7 +219,7 @@ func TestDeregisteredOwnerIsNotReported(t *testing.T) {
 	sentAt := f.now
 	f.sendBeacon(0, sentAt, wire.CoveragePlain)
 	f.runFor(beaconInterval)
-	f.deregister(0, 0)
+	f.deregister(0, timing.MinHoldDown)
 	f.sendBeacon(0, sentAt+1, wire.CoveragePlain)
 	f.runFor(20 * time.Second)
 	f.requireLapseCount(0)
@@ -259,14 +259,16 @@ func TestMassSilenceIsNotReported(t *testing.T) {
 }
 
 func TestOverloadHoldsDownReports(t *testing.T) {
-	for flags, expectedCount := range map[wire.Flags]int{0: 0, wire.FlagNoOverload: 1} {
+	const longHoldDown = 15 * time.Second // It exceeds the retention of a silent owner.
+	for holdDown, expectedCount := range map[time.Duration]int{longHoldDown: 0, 0: 1} {
 		f := newFixture(t)
 		f.runOwners(time.Second, selectAll)
 		for index := range 12 {
-			f.deregister(index, flags)
+			f.deregister(index, holdDown)
 		}
 		isAlive := func(index int) bool { return index > 12 }
-		f.runOwners(timing.OverloadPeriod, isAlive)
+		f.runOwners(longHoldDown-2*time.Second, func(index int) bool { return index >= 12 })
+		f.runOwners(2*time.Second, isAlive)
 		f.requireLapseCount(expectedCount)
 		f.runOwners(timing.ReportHoldDown+2*beaconInterval, isAlive)
 		f.requireLapseCount(1)
@@ -304,7 +306,7 @@ func TestReportIsRetransmittedUntilAcknowledgedOrWithdrawn(t *testing.T) {
 	f.sendBeacon(1, f.now, wire.CoveragePlain)
 	f.runFor(5 * time.Second)
 	f.sendBeacon(1, f.now, wire.CoveragePlain)
-	f.deregister(1, wire.FlagNoOverload)
+	f.deregister(1, 0)
 	late.isUnreachable = false
 	f.runFor(timing.MaxReportTimeout + time.Millisecond)
 	if len(late.lapses) != 1 || late.lapses[0].owner != makeOwner(0) {

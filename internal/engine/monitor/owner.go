@@ -13,10 +13,9 @@ import (
 type ownerState uint8
 
 const (
-	stateLive       ownerState = iota // a beacon without a flag
-	stateIsolated                     // a beacon with wire.CoverageIsolated
-	stateOverloaded                   // a deregistration
-	stateDeparted                     // a deregistration with wire.FlagNoOverload
+	stateLive         ownerState = iota // a beacon without a flag
+	stateIsolated                       // a beacon with wire.CoverageIsolated
+	stateDeregistered                   // a deregistration
 )
 
 // owner is what a monitor keeps for one server process.
@@ -31,6 +30,8 @@ type owner struct {
 	lapsedAt, dueAt clock.Instant
 	// queueDelay is how much longer its newest datagram was in transit than the earlier ones.
 	queueDelay time.Duration
+	// heldDownUntil is the end of the hold-down that its last deregistration has announced.
+	heldDownUntil clock.Instant
 	// lateUntil is until when its last late beacon counts as a sign of overload.
 	lateUntil clock.Instant
 	// reportedLapse is the highest lapsedAt that has been reported, or 0.
@@ -79,8 +80,8 @@ func (o *owner) observeIsolation(now clock.Instant, timeout time.Duration) {
 }
 
 // observeDeregistration stops the timer (F13).
-func (o *owner) observeDeregistration(state ownerState) {
-	o.state, o.queueDelay = state, 0
+func (o *owner) observeDeregistration(now clock.Instant, holdDown time.Duration) {
+	o.state, o.queueDelay, o.heldDownUntil = stateDeregistered, 0, now.Add(holdDown)
 	o.dueAt = clock.Never
 }
 
@@ -91,7 +92,7 @@ func (o *owner) takeLapse() clock.Instant {
 	return o.lapsedAt
 }
 
-func (o *owner) isDeregistered() bool { return o.state == stateOverloaded || o.state == stateDeparted }
+func (o *owner) isDeregistered() bool { return o.state == stateDeregistered }
 
 // isOverdue is the sign of a mass silence (F9).
 func (o *owner) isOverdue(now clock.Instant) bool {
@@ -100,5 +101,5 @@ func (o *owner) isOverdue(now clock.Instant) bool {
 
 // isOverloaded is the sign of an overload (F13).
 func (o *owner) isOverloaded(now clock.Instant) bool {
-	return o.state == stateOverloaded && now.Sub(o.receivedAt) < timing.OverloadPeriod
+	return o.isDeregistered() && now < o.heldDownUntil
 }

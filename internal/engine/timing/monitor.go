@@ -10,13 +10,11 @@ const (
 	OverdueDelay = 200 * time.Millisecond
 	// ReportHoldDown lets the owners renew their terms after a mass silence or an overload, before they are reported (F9, F13).
 	ReportHoldDown = time.Second
-	// OverloadPeriod is how long a deregistration counts as a sign of overload: until the first hold-down must have ended (F13).
-	OverloadPeriod = 2 * MinHoldDown
 	// MaxBeaconQueueDelay is the rise in transit time above which a beacon is late. It exceeds a usable path's jitter (F13).
 	MaxBeaconQueueDelay = 60 * time.Millisecond
-	// LatenessPeriod is how long a late beacon counts as a sign of overload (F13).
+	// LatenessPeriod is how long a late beacon counts as a sign of overload, at its owner and its monitor (F13).
 	LatenessPeriod = 500 * time.Millisecond
-	// ShedDelay is how long an overload lasts before the owners are told to deregister. One stall of all hosts, or a
+	// ShedDelay is how long an overload lasts before the owners hold down. One stall of all hosts, or a
 	// rack's takeover, is shorter (F13).
 	ShedDelay = time.Second
 	// ReportInterval lets the owners of a failed rack share datagrams. It is also the first timeout of a report (F3).

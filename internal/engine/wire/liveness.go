@@ -13,21 +13,20 @@ import (
 const (
 	KindBeacon      Kind = iota + 48 // asks for a liveness lease of Duration; Value is ComputeRackHash of the sender's location (F1)
 	KindBeaconReply                  // grants it for Duration; Value is the latest lapse that was reported for the receiver, or 0 (F2)
-	KindDeregister                   // the sender stops its beacons, and must not be reported (F13); it has no reply
+	KindDeregister                   // the sender must not be reported, and holds down for Duration if that is not 0 (F13); it has no reply
 	KindLapse                        // from a monitor: Ballot.Owner had no liveness lease at its instant Value (F3); the reply is empty
 )
 
 // The flags of LayerLiveness (F13).
 const (
-	FlagNoOverload Flags = 1 // in a KindDeregister: the sender closes or selects another monitor
-	FlagLate       Flags = 1 // in a KindBeacon: it has left late, because the sender lacks CPU time
-	FlagShedLoad   Flags = 1 // in a KindBeaconReply: many beacons leave late, so the receiver is to deregister
+	FlagLate     Flags = 1 // in a KindBeacon: it has left late, because the sender lacks CPU time
+	FlagShedLoad Flags = 1 // in a KindBeaconReply: many beacons leave late, so the receiver is to deregister
 )
 
 var livenessLayouts = map[Kind]layout{
 	KindBeacon:      {"beacon", fieldRequest | fieldDuration | fieldValue},
 	KindBeaconReply: {"beacon_reply", fieldRequest | fieldDuration | fieldValue},
-	KindDeregister:  {"deregister", 0},
+	KindDeregister:  {"deregister", fieldDuration},
 	KindLapse:       {"lapse", fieldBallot | fieldValue},
 }
 
