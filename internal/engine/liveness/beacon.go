@@ -1,7 +1,6 @@
 package liveness
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -43,9 +42,7 @@ type beaconSender struct {
 	unansweredCount int
 	// roundTrips holds the latest two, because one may include a pause.
 	roundTrips [2]time.Duration
-	// baseRoundTrip is the least one since the last reset, or 0.
-	baseRoundTrip time.Duration
-	// lateness has the beacons that have left late, or whose replies have arrived late.
+	// lateness has the beacons that have left late.
 	lateness  Saturation
 	sentCount uint64
 }
@@ -79,8 +76,7 @@ func (b *beaconSender) deregister(now clock.Instant, holdDown time.Duration) {
 
 // reset forgets the schedule, the unanswered beacons and the round trips.
 func (b *beaconSender) reset() {
-	b.dueAt, b.unansweredSince, b.unansweredCount = 0, 0, 0
-	b.roundTrips, b.baseRoundTrip = [2]time.Duration{}, 0
+	b.dueAt, b.unansweredSince, b.unansweredCount, b.roundTrips = 0, 0, 0, [2]time.Duration{}
 }
 
 func (b *beaconSender) sendEntry(header wire.Header, entry *wire.Entry) {
@@ -168,10 +164,6 @@ func (b *beaconSender) isFromMonitor(header *wire.Header) bool {
 // observeReply handles the answer to the beacon that left at sentAt, which is later than all answered ones.
 func (b *beaconSender) observeReply(now, sentAt clock.Instant) {
 	b.roundTrips = [2]time.Duration{now.Sub(sentAt), b.roundTrips[0]}
-	b.baseRoundTrip = min(cmp.Or(b.baseRoundTrip, b.roundTrips[0]), b.roundTrips[0])
-	if b.roundTrips[0] > b.baseRoundTrip+timing.MaxBeaconQueueDelay {
-		b.lateness.Observe(now)
-	}
 	if sentAt < b.sentAt {
 		b.unansweredSince = min(b.sentAt, sentAt.Add(timing.BeaconPeriod))
 	} else {

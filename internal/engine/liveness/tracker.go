@@ -93,7 +93,7 @@ func (t *Tracker) IsEnabled() bool { return t.state != StateDisabled }
 func (t *Tracker) IsStable(now clock.Instant) bool {
 	switch t.state {
 	case StateMonitored:
-		return !t.beacons.lateness.IsRecent(now) && t.holdDownAt == clock.Never
+		return !t.beacons.lateness.IsRecent(now) && t.beacons.roundTrips[0] <= timing.BeaconPeriod && t.holdDownAt == clock.Never
 	case StateAtRisk, StateFallback:
 		return false
 	default:
