@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
@@ -176,4 +177,28 @@ func TestEarlyExpiryOfManyRecordsIsImmediate(t *testing.T) {
 	if counters := o.member.GetStatus().Counters; counters.EarlyExpiries != 1 || counters.EarlyExpiredRecords != groupCount*groupSize {
 		t.Errorf("counters = %+v, expected one early expiry of all records", counters)
 	}
+}
+
+// Without the reserves (R12), the standby would wait a review interval for a failed active member.
+func TestTakeoverBurstWaitsForNoFailedMember(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		var waiting []*testbed.Claim
+		for index := range 500 {
+			p.holder.Acquire(testbed.MakeVolume(index))
+		}
+		p.RunFor(time.Second)
+		for index := range 500 {
+			waiting = append(waiting, p.standby.Acquire(testbed.MakeVolume(index)))
+		}
+		p.RunFor(leaseDuration)
+		monitor := p.findMonitor()
+		others := slices.DeleteFunc(slices.Clone(p.Acceptors), func(member *testbed.Acceptor) bool { return member == monitor })
+		others[0].Stop()
+		others[3].Stop()
+		p.holder.Stop()
+		p.RunUntilTrue("a member has the report", takeoverTimeout, func() bool { return others[1].GetStatus().Counters.EarlyExpiries > 0 })
+		p.RunUntilTrue("the standby holds all volumes", timing.ReviewInterval/2, func() bool {
+			return !slices.ContainsFunc(waiting, func(claim *testbed.Claim) bool { return !claim.IsHeld() })
+		})
+	})
 }

@@ -39,8 +39,8 @@ func (e *Engine) expireOwner(now clock.Instant, owner paxoslease.Owner, lapsedAt
 	if s == nil || lapsedAt <= s.coverage.coveredUntil {
 		return
 	}
-	// Until its next request, the owner's waiters delay no other standby (S3).
-	e.channel.Suspect(s.peer)
+	// Until its next request, the owner's waiters delay no other standby (S3), and its pushes no promise (N4).
+	e.channel.DeclareFailed(s.peer)
 	recordCount := 0
 	for _, id := range slices.Sorted(maps.Keys(s.groups)) {
 		recordCount += len(s.groups[id].records)
@@ -55,6 +55,11 @@ func (e *Engine) expireOwner(now clock.Instant, owner paxoslease.Owner, lapsedAt
 	if e.config.OnEarlyExpiry != nil {
 		e.config.OnEarlyExpiry(s.name, recordCount)
 	}
+}
+
+// hasExpiredEarly reports whether a report has ended the last acceptance of the free record c.
+func (s *store) hasExpiredEarly(c *cursor) bool {
+	return c.Expiry != 0 && c.Expiry == s.getSession(c.slot).expiredEarlyAt
 }
 
 // FailoverView is what a session tells about its owner's use of fast failover.

@@ -255,7 +255,7 @@ func (p *promiser) promiseDueWaiters(now clock.Instant, c *cursor, requester wai
 			isAlone := position == 0 && (len(ordered) == 1 || ordered[1].tier == tierSilent)
 			w.flags &^= wire.FlagContested | wire.FlagAlone
 			w.flags |= wire.FlagContested.If(isContested) | wire.FlagAlone.If(isAlone)
-			p.promise(now, v, candidate, candidate.id != requester)
+			p.promise(now, c, candidate, candidate.id != requester)
 		}
 	}
 }
@@ -285,11 +285,12 @@ func (p *promiser) findOfferTime(now clock.Instant, v *vacancy, first orderedWai
 	return max(v.freeAt, v.offeredAt, min(queuedUntil, v.freeAt.Add(timing.MaxBacklogWait)))
 }
 
-func (p *promiser) promise(now clock.Instant, v *vacancy, candidate orderedWaiter, shouldPush bool) {
-	w := p.waiters.get(candidate.id)
+func (p *promiser) promise(now clock.Instant, c *cursor, candidate orderedWaiter, shouldPush bool) {
+	v, w := p.findVacancy(c), p.waiters.get(candidate.id)
 	w.offer = offerQueued
 	isBurst := p.promises.observeEvent(now, p.sessions.heartbeatTimeout)
-	w.flags = w.flags&^wire.FlagQuiet | wire.FlagQuiet.If(!isBurst)
+	// R12: after an early expiry, the standbys have yet to notice the active members that failed with the holder.
+	w.flags = w.flags&^wire.FlagQuiet | wire.FlagQuiet.If(!isBurst || p.store.hasExpiredEarly(c))
 	// S4: without a burst, only the waiter's own silence keeps a push in the send queue.
 	if !isBurst || !w.getsPushes() {
 		v.recordDeparture(now, candidate.id, w)

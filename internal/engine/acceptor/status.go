@@ -105,10 +105,8 @@ func (e *Engine) Inspect(now clock.Instant, key placement.VolumeKey) RecordView 
 		view.TimeLeft = record.Expiry.Sub(now)
 		view.IsOverdue = !e.sessions.isHeard(now, holder)
 		view.HolderCoverage = holder.coverage.kind
-	} else if record.Expiry != 0 {
-		if last := e.store.getSession(record.slot); last.expiredEarlyAt == record.Expiry {
-			view.LapsedHolder = last.name
-		}
+	} else if e.store.hasExpiredEarly(&record) {
+		view.LapsedHolder = e.store.getSession(record.slot).name
 	}
 	for _, tombstone := range record.Tombstones {
 		if now < tombstone.Expiry {

@@ -177,6 +177,13 @@ func (c *Channel) Suspect(peer *Peer) {
 	c.enqueuePending(peer)
 }
 
+// DeclareFailed is Suspect, and also frees the slots of the datagrams in flight to peer.
+func (c *Channel) DeclareFailed(peer *Peer) {
+	c.declareAllLost(peer)
+	c.scheduleTimer(peer)
+	c.Suspect(peer)
+}
+
 func (c *Channel) enqueue(peer *Peer, priority Priority) {
 	index := 2 * priority
 	if !peer.IsResponsive() {
