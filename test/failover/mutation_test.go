@@ -57,7 +57,7 @@ var mutants = []mutation.Mutant{
 	detectByTrace("F6 coverage", "TestBeaconReplyAloneResumesNoTerm", overlap,
 		force("liveness/coverage", "coveredUntil >= lease.lastLapse")),
 	detectByTrace("F7 no new attachment", "TestDelayedRenewalsResumeNoTerm", overlap,
-		force("session/suspension", "!b.isSuspended || b.group.cell.Members[member].sample.IsReadingBefore(header.Stamp, b.deadline.GetValidUntil())")),
+		force("session/suspension", "age > paxoslease.MultiplyByDrift(now.Sub(b.deadline.GetValidUntil()))")),
 	detectByTrace("F7 no single request", "TestSuspendedTermGivesRestartedMemberNoGeneration", "stale copy",
 		disable("proposer/requests", "now >= v.claim.Deadline()")),
 	detectByTrace("F10 confirmation", "TestSuspendedHolderConfirmsNoLookup", "stale answer",

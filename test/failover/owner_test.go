@@ -234,15 +234,38 @@ func TestAcceptancesFromBeforeLapseGrantNothing(t *testing.T) {
 func TestDelayedRenewalsResumeNoTerm(t *testing.T) {
 	runOnPairs(t, func(p *pair) {
 		p.startTermWithGenerations()
-		partition := p.Block(involving(p.holder))
-		publishNext(p.holder, p.held)
-		p.waitForTakeover()
-		p.waiting.Release()
-		p.RunFor(time.Millisecond)
-		partition.Remove()
-		partition.Deliver(withKind(wire.KindRenew))
-		p.RunFor(time.Second)
+		p.delayRenewalsBeyondNextTerm()
 	})
+}
+
+// A suspend stops an acceptor's clock, so that the holder overestimates it.
+func TestDelayedRenewalsResumeNoTermAfterMembersClocksStopped(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTermWithGenerations()
+		monitor := p.findMonitor()
+		p.Capture(from(p.holder), withKind(wire.KindRenewGroup)).WaitForMatch(leaseDuration / 2)
+		p.RunFor(5 * time.Millisecond)
+		for _, member := range p.Acceptors {
+			if member != monitor {
+				member.Host().Pause(true)
+				p.Schedule(p.Now()+250*time.Millisecond, member.Host().Resume)
+			}
+		}
+		p.RunFor(300 * time.Millisecond)
+		p.delayRenewalsBeyondNextTerm()
+	})
+}
+
+func (p *pair) delayRenewalsBeyondNextTerm() {
+	p.t.Helper()
+	partition := p.Block(involving(p.holder))
+	publishNext(p.holder, p.held)
+	p.waitForTakeover()
+	p.waiting.Release()
+	p.RunFor(time.Millisecond)
+	partition.Remove()
+	partition.Deliver(withKind(wire.KindRenew))
+	p.RunFor(time.Second)
 }
 
 // The suspended holder learns the incarnation of a restarted member, which could then take its generation for the latest.

@@ -108,6 +108,10 @@ func startRandomRun(t *testing.T, seed uint64) *randomRun {
 		r.servers = append(r.servers, s)
 	}
 	r.reader = r.AddReader("reader")
+	// Terms resume, or remain in doubt, if only some members get the reports.
+	for _, member := range r.Acceptors[:pick(r, 0, 0, 1, 2, 3, 5)] {
+		r.Block(to(member), withKind(wire.KindLapse))
+	}
 	lossShare, copyShare := pick(r, 0, 0, 0.02, 0.1), pick(r, 0, 0.02, 0.3)
 	r.Block(func(packet testbed.Packet) bool {
 		if r.Now() > r.faultsEndAt {
@@ -141,8 +145,10 @@ func (r *randomRun) takeStep() {
 	case choice < 9:
 		r.addNetworkFault(s.Server, member)
 	case choice < 11:
-		r.addPause(pick(r, s.Node, member.Node).Host())
-	case choice < 18:
+		r.addPause(pick(r, s.Node, member.Node).Host(), false)
+	case choice < 13:
+		r.addPause(member.Host(), true) // A suspend stops the clock of an acceptor.
+	case choice < 19:
 		r.addTriggeredFault(s.Server, member)
 	case choice < 22:
 		rule := r.Block(withKind(wire.KindLapse), pick(r, matchAll, avoidNode(member), to(member)))
@@ -210,7 +216,7 @@ func (r *randomRun) addTriggeredFault(process *testbed.Server, member *testbed.A
 			armedUntil = 0
 			process.ScheduleAction(0, func() {
 				if r.random.IntN(2) == 0 {
-					r.addPause(process.Host())
+					r.addPause(process.Host(), false)
 				} else {
 					r.addNetworkFault(process, member)
 				}
@@ -222,8 +228,8 @@ func (r *randomRun) addTriggeredFault(process *testbed.Server, member *testbed.A
 	r.Schedule(armedUntil, trigger.Remove)
 }
 
-func (r *randomRun) addPause(host *kernel.Host) {
-	host.Pause(false)
+func (r *randomRun) addPause(host *kernel.Host, stopsClock bool) {
+	host.Pause(stopsClock)
 	r.scheduleEnd(host.Resume)
 }
 

@@ -13,7 +13,7 @@ type Stamp struct {
 	Clock       clock.Instant
 }
 
-// Sample is a proposer's best knowledge of one acceptor's clock (R8, F7). Its estimates are lower bounds.
+// Sample is a proposer's best knowledge of one acceptor's clock (R8). Its estimates are lower bounds.
 type Sample struct {
 	stamp        Stamp
 	receivedAt   clock.Instant
@@ -55,15 +55,6 @@ func (s *Sample) replace(stamp Stamp, now clock.Instant) {
 // Estimate returns the stamp for a request sent at now.
 func (s *Sample) Estimate(now clock.Instant) Stamp {
 	return Stamp{s.stamp.Incarnation, s.stamp.Clock.Add(DivideByDrift(now.Sub(s.receivedAt)))}
-}
-
-// IsReadingBefore reports whether the acceptor must have read stamp before the local instant, which may precede the sample.
-func (s *Sample) IsReadingBefore(stamp Stamp, instant clock.Instant) bool {
-	bound := s.Estimate(instant)
-	if instant < s.receivedAt {
-		bound.Clock = s.stamp.Clock.Add(-MultiplyByDrift(s.receivedAt.Sub(instant)))
-	}
-	return stamp.Incarnation == bound.Incarnation && stamp.Clock < bound.Clock
 }
 
 // EstimateWithMinAge is Estimate with the allowance for drift of a sample that is at least minAge old.

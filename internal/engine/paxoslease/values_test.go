@@ -98,24 +98,3 @@ func TestTombstonesAreBoundedAndOnePerOwner(t *testing.T) {
 		t.Errorf("tombstones = %v", record.Tombstones)
 	}
 }
-
-func TestReadingPrecedesInstantOnlyAtEveryClockRate(t *testing.T) {
-	const second = clock.Instant(time.Second)
-	var sample Sample
-	sample.Observe(Stamp{Incarnation: 1, Clock: 100 * second}, 10*second, 10*second)
-	for _, testCase := range []struct {
-		reading  Stamp
-		instant  clock.Instant
-		expected bool
-	}{
-		{Stamp{1, 100*second + second*97/100}, 11 * second, true},
-		{Stamp{1, 100*second + second*99/100}, 11 * second, false},
-		{Stamp{1, 100*second - second*103/100}, 9 * second, true},
-		{Stamp{1, 100*second - second*101/100}, 9 * second, false},
-		{Stamp{2, 0}, 11 * second, false},
-	} {
-		if actual := sample.IsReadingBefore(testCase.reading, testCase.instant); actual != testCase.expected {
-			t.Errorf("IsReadingBefore(%+v, %d) = %t", testCase.reading, testCase.instant, actual)
-		}
-	}
-}

@@ -36,6 +36,8 @@ type Ballot struct {
 	isSuspended bool
 	// isMoving is set from a term's move until it is attached at a majority.
 	isMoving bool
+	// unproven holds the members whose acceptance into the current instance arrived during the suspension.
+	unproven paxoslease.MemberSet
 }
 
 // IsGrouped reports whether the ballot is being renewed or attempted.
@@ -83,6 +85,8 @@ type Group struct {
 	termCount, monitoredCount, suspendedCount int
 	// suspendedAt is when the latest suspension of one of its terms was noticed.
 	suspendedAt clock.Instant
+	// unprovenAcceptedAt has the latest time of an acceptance in Ballot.unproven, on each member's clock.
+	unprovenAcceptedAt paxoslease.MemberInstants
 	// servedCoverageRequest is Renewer.coverageRequest as of the group's last round for coverage.
 	servedCoverageRequest uint64
 	// earliestDeadline is no later than any term's deadline.
@@ -224,12 +228,14 @@ func (g *Group) forgetMembers(members paxoslease.MemberSet) {
 			wasKnown = true
 			g.support.SetInstance(member, 0)
 			g.coverage.Forget(member)
+			g.unprovenAcceptedAt[member] = 0
 		}
 	}
 	if !wasKnown {
 		return
 	}
 	for _, b := range g.ballots {
+		b.unproven &^= members
 		g.setAttached(b, b.Attached()&^members)
 	}
 	g.dropEmptyAttachments()
@@ -245,7 +251,7 @@ func (g *Group) adoptConfiguration() {
 			g.support.SetInstance(member, former.GetInstance(formerIndex))
 		}
 	}
-	g.attachments = nil
+	g.attachments, g.unprovenAcceptedAt = nil, paxoslease.MemberInstants{}
 	g.refusedAt = 0
 	if len(g.detachments) > 0 { // Their member indexes are void.
 		g.Retire()
@@ -255,6 +261,7 @@ func (g *Group) adoptConfiguration() {
 		if b.deadline != nil {
 			attached = g.cell.ConvertFormerSet(b.Attached())
 		}
+		b.unproven = 0
 		g.setAttached(b, attached)
 	}
 }

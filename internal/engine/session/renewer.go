@@ -322,10 +322,8 @@ func (r *Renewer) ObserveAccept(b *Ballot, member int, header *wire.Header, answ
 	if g == nil || answer.Group != g.id || !g.addAcceptance(member, header, answer) {
 		return
 	}
-	if attached := b.Attached(); !attached.Has(member) && b.mayAttach(member, header) {
-		attached.Add(member)
-		b.isMoving = b.isMoving && !g.cell.Quorum.HasMajority(attached)
-		g.setAttached(b, attached)
+	if !b.Attached().Has(member) {
+		g.observeAttachment(b, member, header.Stamp.Clock)
 	}
 	r.markChanged(g)
 }

@@ -272,7 +272,9 @@ func (r *Renewer) HandleReply(now clock.Instant, s *Session, header *wire.Header
 		return
 	}
 	if answer.Kind == wire.KindGroupAccept {
-		g.addAcceptance(member, header, answer)
+		if g.addAcceptance(member, header, answer) {
+			g.proveAttachments(now, member, header.Stamp.Clock)
+		}
 		r.markChanged(g)
 		r.repair(g, member)
 	} else if refusal := wire.Refusal(answer.Position); refusal == wire.RefusalStaleStamp || g.cell.MayPredateEpoch(sentAt) {

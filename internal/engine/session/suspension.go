@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/liveness"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
-	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
@@ -18,10 +18,36 @@ func (b *Ballot) IsLost(now clock.Instant) bool {
 	return now >= b.deadline.GetValidUntil() && now >= b.findLossTime()
 }
 
-// mayAttach reports whether the acceptance in the reply with header counts as an attachment. After the start of a
-// suspension, the member may have made a new record following another owner's term (F7).
-func (b *Ballot) mayAttach(member int, header *wire.Header) bool {
-	return !b.isSuspended || b.group.cell.Members[member].sample.IsReadingBefore(header.Stamp, b.deadline.GetValidUntil())
+// observeAttachment handles member's acceptance of b into the current instance, at its clock reading acceptedAt.
+// After the start of a suspension, the member may have made a new record following another owner's term (F7).
+func (g *Group) observeAttachment(b *Ballot, member int, acceptedAt clock.Instant) {
+	if !b.isSuspended {
+		g.attach(b, member)
+		return
+	}
+	b.unproven.Add(member)
+	g.unprovenAcceptedAt[member] = max(g.unprovenAcceptedAt[member], acceptedAt)
+}
+
+// proveAttachments counts the acceptances that member gave before their terms were suspended, by its clock reading in a
+// reply that arrives at now. That needs only the upper bound on its rate: a suspend stops an acceptor's clock (F7).
+func (g *Group) proveAttachments(now clock.Instant, member int, reading clock.Instant) {
+	if g.suspendedCount == 0 {
+		return
+	}
+	age := reading.Sub(g.unprovenAcceptedAt[member])
+	for _, b := range g.ballots {
+		if b.unproven.Has(member) && age > paxoslease.MultiplyByDrift(now.Sub(b.deadline.GetValidUntil())) {
+			g.attach(b, member)
+		}
+	}
+}
+
+func (g *Group) attach(b *Ballot, member int) {
+	attached := b.Attached() | 1<<member
+	b.unproven.Remove(member)
+	b.isMoving = b.isMoving && !g.cell.Quorum.HasMajority(attached)
+	g.setAttached(b, attached)
 }
 
 // findLossTime returns when the term of b ends if it is suspended then. It cannot resume unless it is attached at a
@@ -191,7 +217,7 @@ func (r *Renewer) setSuspended(b *Ballot, isSuspended bool) {
 	if isSuspended {
 		change = 1
 	}
-	b.isSuspended = isSuspended
+	b.isSuspended, b.unproven = isSuspended, 0
 	b.group.suspendedCount += change
 	r.suspendedCount += change
 }
