@@ -89,7 +89,7 @@ func TestRemovingBatchingRuleFailsTrace(t *testing.T) {
 		detectByTrace("R12 reserves push nothing", "TestReserveTakesNoPartInHandoverAndThenGetsTerm", "the reserve",
 			disable("engine/proposer/requests", "!v.getActiveMembers().Has(member)")),
 		detectByTrace("R12 only in a burst", "TestReserveTakesPartWithoutBurst", timeout,
-			replace("engine/acceptor/promiser", "If(!isBurst)", "If(false)")),
+			replace("engine/acceptor/promiser", "If(!isBurst || p.store.hasExpiredEarly(c))", "If(false)")),
 		detectByTrace("R12 propose is deferred", "TestReserveTakesNoPartInHandoverAndThenGetsTerm", "the reserve",
 			replace("engine/proposer/proposer", "stateProposing, channel.PriorityDeferred", "stateProposing, channel.PriorityLow")),
 		detectByTrace("R12 reserves promise", "TestReserveReplacesActiveMemberThatDoesNotPromise", timeout,
