@@ -25,7 +25,9 @@ func (s *simulation) startStores() {
 
 func (s *simulation) scheduleStoreStep() {
 	s.schedule(s.scenario.Timing.Lease.Duration()/copies.StepsPerLease, func() {
-		s.copies.RunStep()
+		if s.isStarted {
+			s.copies.RunStep()
+		}
 		s.scheduleStoreStep()
 	})
 }

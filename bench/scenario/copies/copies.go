@@ -53,8 +53,11 @@ const (
 type volume struct {
 	// copies is keyed by host. A replaced copy keeps its state, and may go on asking.
 	copies map[int32]*Copy
-	term   Term
-	step   primaryStep
+	// initialCopies are the two of copies, until hasReplacedCopy is set.
+	initialCopies   [2]*Copy
+	hasReplacedCopy bool
+	term            Term
+	step            primaryStep
 }
 
 // Model holds the copies of all volumes.
@@ -75,6 +78,7 @@ func (m *Model) AddVolume(hosts []int32) {
 	for index, host := range hosts {
 		created := &Copy{Volume: int32(len(m.volumes) - 1), Host: host, Peer: hosts[1-index], DataVersion: 1}
 		created.Generation.IsSet = true
+		m.volumes[created.Volume].initialCopies[index] = created
 		m.saveCopy(created, false)
 	}
 }
@@ -105,6 +109,9 @@ func (m *Model) ObservePublication(term Term) {
 // RunStep takes the next step of G1 for each holder.
 func (m *Model) RunStep() {
 	for index, v := range m.volumes {
+		if m.isInSync(v) {
+			continue
+		}
 		term, isHeld := m.environment.FindTerm(int32(index))
 		if !isHeld {
 			continue
@@ -114,6 +121,14 @@ func (m *Model) RunStep() {
 		}
 		m.runVolumeStep(v, v.copies[term.Host])
 	}
+}
+
+// isInSync reports whether v needs no step with either holder. That is cheaper to find out than the holder.
+func (m *Model) isInSync(v *volume) bool {
+	first, second := v.initialCopies[0], v.initialCopies[1]
+	return v.step == stepServing && !v.hasReplacedCopy && first.Candidate == second.Candidate && !first.IsSoleCopy &&
+		m.findReplacement(first) == director.NoHost && m.findReplacement(second) == director.NoHost &&
+		m.environment.CanReachServer(first.Host, second.Host) && m.environment.CanReachServer(second.Host, first.Host)
 }
 
 func (m *Model) runVolumeStep(v *volume, own *Copy) {
@@ -127,7 +142,7 @@ func (m *Model) runVolumeStep(v *volume, own *Copy) {
 		own.DataVersion++
 		m.saveCopy(own, false)
 	case own.IsSoleCopy && replacement != director.NoHost:
-		own.Peer = replacement
+		own.Peer, v.hasReplacedCopy = replacement, true
 		m.saveCopy(own, false)
 		m.saveCopy(&Copy{Volume: own.Volume, Host: replacement, Peer: own.Host}, true)
 	case own.IsSoleCopy && peer != nil && !peer.Generation.IsSet:
