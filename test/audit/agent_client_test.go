@@ -28,7 +28,9 @@ type agentLease struct {
 	State, Reason      string
 	Token, Version     uint64 `json:",string"`
 	ValidForMs         int64
-	DeadlineBoottimeNs int64 `json:",string"`
+	DeadlineBoottimeNs int64  `json:",string"`
+	Epoch              uint64 `json:",string"`
+	ValidInEpochMs     int64
 }
 
 // getDeadline returns the later form of the deadline. Either is sufficient, so that one must be safe.
@@ -44,6 +46,9 @@ type agentHolder struct {
 type agentResponse struct {
 	Leases                []agentLease
 	Holders, Observations []agentHolder
+	// These belong to a Heartbeat.
+	Epoch      uint64 `json:",string"`
+	ValidForMs int64
 }
 
 // agentClient follows "Integrate a daemon" in docs/agent.md, over HTTP/JSON or gRPC.
@@ -56,6 +61,7 @@ type agentClient struct {
 	retryAt  map[int]instant
 	isHeld   map[int]bool
 	versions map[int]uint64
+	session  *agentSession
 }
 
 func newAgentClient(spec clientSpec, output *recorder) *agentClient {
@@ -71,6 +77,10 @@ func newAgentClient(spec clientSpec, output *recorder) *agentClient {
 
 func runAgentClient(spec clientSpec, output *recorder) {
 	c := newAgentClient(spec, output)
+	if spec.UsesSession {
+		c.session = &agentSession{recorder: output, id: spec.Seed | 1, leases: map[int]sessionLease{}}
+		go c.sendHeartbeats()
+	}
 	go c.observeVolumes("Lookup", kindLookup, observationTimeout)
 	go c.observeVolumes("Watch", kindWatch, observationTimeout)
 	go c.observeVolumes("Watch", kindWatch, time.Hour) // The interval of reports is promised only within one stream.
@@ -139,6 +149,9 @@ func (c *agentClient) acquireMissingLeases() {
 	}
 	start := readClock()
 	body := map[string]any{"volumeIds": c.listVolumeIDs(missing), "standby": true, "keepAliveTimeoutMs": keepAliveTimeout.Milliseconds()}
+	if c.session != nil {
+		body["sessionId"] = c.session.id
+	}
 	c.call(context.Background(), "Acquire", body, func(response agentResponse) {
 		for _, volume := range missing {
 			c.record(event{Kind: kindRequest, Volume: volume, Start: start})
@@ -168,15 +181,22 @@ func (c *agentClient) handleLeases(volumes []int, leases []agentLease, start ins
 		volume := volumes[index]
 		c.leaseIDs[volume], c.isHeld[volume] = lease.LeaseID, lease.State == "STATE_HELD"
 		c.versions[volume] = lease.Version
+		if !c.isHeld[volume] {
+			c.session.stopLease(volume)
+		}
 		switch lease.State {
 		case "STATE_HELD":
+			c.session.updateLease(volume, lease, start)
+			if c.spec.FailoverTimeout > 0 && lease.getDeadline(start) == start {
+				continue // The term is suspended, or belongs to a session.
+			}
 			events = append(events, event{Kind: kindHeld, Volume: volume, Token: lease.Token, Start: start, End: end, Deadline: lease.getDeadline(start)})
 		case "STATE_STOPPING":
 			stopping = append(stopping, volume)
 			events = append(events, event{Kind: kindRelease, Volume: volume, Start: end})
 		case "STATE_ENDED":
 			ended := event{Kind: kindEnded, Volume: volume, End: end, Detail: lease.Reason}
-			if lease.Reason == "REASON_EXPIRED" || lease.Reason == "REASON_KEEP_ALIVE_TIMEOUT" {
+			if slices.Contains([]string{"REASON_EXPIRED", "REASON_KEEP_ALIVE_TIMEOUT", "REASON_SESSION_TIMEOUT"}, lease.Reason) {
 				ended.Detail = reasonExpired
 			}
 			events = append(events, ended)
@@ -189,6 +209,7 @@ func (c *agentClient) handleLeases(volumes []int, leases []agentLease, start ins
 }
 
 func (c *agentClient) handOverLease(volume int, target string) {
+	c.session.stopLease(volume)
 	if target == c.spec.Name {
 		c.record(event{Kind: kindRelease, Volume: volume, Start: readClock()})
 		c.callWithLeases("Release", []int{volume}, map[string]any{})

@@ -77,7 +77,7 @@ func judgeWorkload(t *testing.T, w workload) {
 	h := readHistory(directory)
 	t.Logf("%d stalls of the host took %s of %s", len(h.Stalls), h.sumStalls(interval{h.Start, h.End}), h.End-h.Start)
 	for _, r := range h.judgeWithStallLimits() {
-		if slices.Contains(w.inapplicableChecks, r.name) {
+		if slices.Contains(w.inapplicableChecks, r.name) || r.name == "failover time" && !w.usesFastFailover {
 			continue
 		}
 		t.Logf("%-18s %7d judged, %d violations %s", r.name, r.judgedCount, len(r.violations), r.note)

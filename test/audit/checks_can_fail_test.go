@@ -116,6 +116,7 @@ var badHistories = []struct {
 	{"watch interval", func(s *sample) { s.End = 11_000 * ms }},
 	{"lookup timeout", func(s *sample) { s.observer[1].End = 5600 * ms }},
 	{"unknown share", func(s *sample) { s.observer[1].Server = "" }},
+	{"failover time", func(s *sample) { s.replaceHungHolder(); s.second[1].End = 6001 * ms }},
 	{"API contract", func(s *sample) { s.second = append(s.second, event{Kind: kindContract}) }},
 }
 

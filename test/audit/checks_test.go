@@ -67,7 +67,7 @@ func (h *history) judge() (results []*result) {
 		{"P4 grant", h.checkGrantDelay}, {"P5 release", h.checkReleaseDelay}, {"P6 stale answer", h.checkAnswers},
 		{"P7 lost lease", h.checkLostLeases}, {"token order", h.checkTokenOrder}, {"minimum token", h.checkMinToken},
 		{"transfer target", h.checkTransferTarget}, {"standby answer", h.checkStandbyAnswers}, {"rank order", h.checkRankOrder},
-		{"watch interval", h.checkWatchInterval},
+		{"watch interval", h.checkWatchInterval}, {"failover time", h.checkFailoverTime},
 		{"lookup timeout", h.checkLookupTimeout}, {"unknown share", h.checkUnknownShare}, {"API contract", h.checkContract},
 	} {
 		r := &result{history: h, name: check.name}
@@ -149,7 +149,7 @@ func (h *history) findLatestEnd(term *claim) instant {
 		return term.deadline + h.Lease
 	case term.releasedAt < term.deadline && h.hasQuorum(term.node, interval{term.releasedAt, term.releasedAt + releaseLimit}):
 		return term.releasedAt
-	case isAgent(term.node): // The keep-alive timeout shortens the deadlines that the client sees.
+	case isAgent(term.node) || h.usesFastFailover(term.node): // The keep-alive or failover timeout shortens the deadlines that the client sees.
 		return max(term.deadline, term.lastValidAt+h.Lease)
 	}
 	return term.deadline
@@ -226,7 +226,11 @@ func (h *history) checkLostLeases(r *result) {
 			if isAgent(c.node) && c.grantedBy != never { // An agent's client learns of the expiry later.
 				end = c.deadline
 			}
-			isLost := c.hasExpired && c.releasedAt > end && h.hasQuorum(c.node, interval{end - renewalLimit, end})
+			hasQuorum := h.hasQuorum
+			if h.usesFastFailover(c.node) {
+				hasQuorum = h.isResponsive
+			}
+			isLost := c.hasExpired && c.releasedAt > end && hasQuorum(c.node, interval{end - renewalLimit, end})
 			r.expect(!isLost, volume, end, "the lease of %s expired although it had a quorum", c.node)
 		}
 	}
@@ -332,7 +336,7 @@ func (h *history) checkAnswers(r *result) {
 		} else {
 			isPossible = slices.ContainsFunc(h.claims[e.Volume], func(c *claim) bool { return h.canHaveHeld(c, e) }) || h.canWrapperHaveHeld(e)
 		}
-		r.expect(isPossible, e.Volume, e.Start, "a %s of %s that returned at %s s named %s with token %d", e.Kind, e.node, h.formatInstant(e.End), e.Server, e.Token)
+		r.expect(isPossible && !h.wasSuspended(e), e.Volume, e.Start, "a %s of %s that returned at %s s named %s with token %d", e.Kind, e.node, h.formatInstant(e.End), e.Server, e.Token)
 	}
 }
 

@@ -90,6 +90,12 @@ func startCluster(t *testing.T, directory string, seed uint64, w workload) *clus
 	if w.bulkVolumeCount > 0 {
 		c.bulkServers = c.addNodes("s", 2)
 	}
+	if w.usesFastFailover {
+		c.agents[len(c.agents)-1].spec.UsesSession = true
+		for _, n := range slices.Concat(c.servers[1:], c.agents) {
+			n.spec.FailoverTimeout, c.FastFailoverNodes = failoverTimeout, append(c.FastFailoverNodes, n.name)
+		}
+	}
 	if w.hasOldNodes {
 		c.oldBinary = testenv.BuildCommit(t, *oldCommit)
 		for _, n := range slices.Concat(c.acceptors, c.agents[1:]) {
@@ -204,8 +210,12 @@ func (c *cluster) startAcceptor(n *node) {
 }
 
 func (c *cluster) startAgent(n *node) {
-	n.agent = c.startProcess(n, exec.Command(c.getBinary(n), "agent", "--config", n.spec.ConfigFile, "--name", n.name,
-		"--listen", n.spec.Listen, "--location", n.spec.Location, "--socket", n.spec.Socket))
+	command := exec.Command(c.getBinary(n), "agent", "--config", n.spec.ConfigFile, "--name", n.name,
+		"--listen", n.spec.Listen, "--location", n.spec.Location, "--socket", n.spec.Socket)
+	if n.spec.FailoverTimeout > 0 {
+		command.Args = append(command.Args, "--failover-timeout", n.spec.FailoverTimeout.String())
+	}
+	n.agent = c.startProcess(n, command)
 }
 
 // writeSpec returns the environment of a client process, which gets a new record file.

@@ -29,6 +29,9 @@ type heldLease struct {
 	lastValidAt instant
 	invalidAt   instant
 	isReleasing bool
+	// suspension is the part of the current suspension that the client has seen, or empty.
+	suspension        event
+	suspendedDeadline volease.Instant
 }
 
 type goClient struct {
@@ -47,6 +50,7 @@ func runGoClient(spec clientSpec, output *recorder) {
 	config, err := volease.LoadConfig(spec.ConfigFile)
 	exitOnError(err)
 	config.Name, config.Listen, config.Location = spec.Name, spec.Listen, spec.Location
+	config.FailoverTimeout = spec.FailoverTimeout
 	client, err := volease.Open(config)
 	exitOnError(err)
 	c := &goClient{
@@ -159,7 +163,9 @@ func (c *goClient) checkLease(volume int, lease *heldLease) {
 	case !isValid && !lease.isReleasing && end < lease.promised-5*time.Millisecond:
 		c.record(event{Kind: kindContract, Volume: volume, End: end, Detail: "IsValid is false before the deadline"})
 	}
-	if !isValid && lease.invalidAt == 0 {
+	isSuspended := !isValid && c.spec.FailoverTimeout > 0 && lease.Err() == nil
+	c.trackSuspension(volume, lease, isSuspended && !lease.isReleasing, start)
+	if !isValid && !isSuspended && lease.invalidAt == 0 {
 		lease.invalidAt = end
 	}
 	if !isValid || lease.isReleasing {
@@ -169,6 +175,20 @@ func (c *goClient) checkLease(volume int, lease *heldLease) {
 	if deadline != lease.deadline {
 		lease.deadline, lease.promised = deadline, start+timeLeft
 		c.record(event{Kind: kindHeld, Volume: volume, Token: lease.token, Start: start, End: end, Deadline: lease.promised})
+	}
+}
+
+// trackSuspension follows a check that began at start. A resumption would raise the deadline, so the
+// term has been suspended since its deadline. The record of a suspension follows its end.
+func (c *goClient) trackSuspension(volume int, lease *heldLease, isSuspended bool, start instant) {
+	deadline := lease.Deadline()
+	if lease.suspension.Kind != "" && (!isSuspended || deadline != lease.suspendedDeadline) {
+		c.record(lease.suspension)
+		lease.suspension = event{}
+	}
+	if elapsed := c.Now().Sub(deadline); isSuspended && elapsed > 0 && lease.Deadline() == deadline {
+		lease.suspension = event{Kind: kindSuspended, Volume: volume, Token: lease.token, Start: readClock() - elapsed + elapsed/1000, End: start}
+		lease.suspendedDeadline = deadline
 	}
 }
 

@@ -44,6 +44,8 @@ type manifest struct {
 	hostDelays
 	// Drains holds, by agent, the time from the start of each `volease drain` to the end of its `--resume`.
 	Drains map[string][]interval
+	// FastFailoverNodes has the names of the servers and agents whose terms can be suspended.
+	FastFailoverNodes []string
 	// CutOffAt holds, by node, the instants by which the packet filter of a crash was in effect.
 	CutOffAt map[string][]instant
 	// KilledAt holds, by record file, until when a client ran. One that hangs records nothing, but still counts.
@@ -84,7 +86,8 @@ type history struct {
 	manifest
 	claims, terms map[int][]*claim // By volume. Terms are in order of their grants.
 	events        map[string][]nodeEvent
-	outages       []interval // More than two acceptors are faulty, so a cell may lack a majority.
+	suspensions   map[int][]nodeEvent // By volume.
+	outages       []interval          // More than two acceptors are faulty, so a cell may lack a majority.
 }
 
 // A node's name starts with the letter of its role.
@@ -120,6 +123,10 @@ func buildHistory(m manifest, processes map[string][]event) *history {
 	for key, events := range processes {
 		name, _, _ := strings.Cut(key, ".")
 		h.addProcess(name, events, m.KilledAt[key])
+	}
+	h.suspensions = map[int][]nodeEvent{}
+	for _, e := range h.events[kindSuspended] {
+		h.suspensions[e.Volume] = append(h.suspensions[e.Volume], e)
 	}
 	for volume, claims := range h.claims {
 		h.terms[volume] = slices.DeleteFunc(slices.Clone(claims), func(c *claim) bool { return c.grantedBy == never })

@@ -35,6 +35,7 @@ func exitOnError(err error) {
 const (
 	kindRequest    = "request"    // The client asks for the volume, with the minimum token Token.
 	kindHeld       = "held"       // The lease was valid in [Start, End], and promised until Deadline.
+	kindSuspended  = "suspended"  // The lease was invalid throughout [Start, End], and had not ended.
 	kindRelease    = "release"    // The client stopped at Start, and will release or transfer to Server.
 	kindEnded      = "ended"      // The request was over by End. Start is the last passed validity check.
 	kindLookup     = "lookup"     // A lookup named Server, or nobody.
@@ -99,15 +100,18 @@ func (r *recorder) recordWatchStart(volumes []int, start instant) {
 
 // clientSpec is the input of one client process.
 type clientSpec struct {
-	Role       string
-	Name       string
-	ConfigFile string
-	Listen     string
-	Location   string
-	Socket     string
-	UsesGRPC   bool
-	RecordFile string
-	Seed       uint64
+	Role        string
+	Name        string
+	ConfigFile  string
+	Listen      string
+	Location    string
+	Socket      string
+	UsesGRPC    bool
+	UsesSession bool
+	RecordFile  string
+	Seed        uint64
+	// FailoverTimeout is that of the Go client, or of the agent.
+	FailoverTimeout time.Duration
 	// CancelAfter, if not 0, is when a Go client withdraws the requests that it made at its start.
 	CancelAfter time.Duration
 	VolumeIDs   []string

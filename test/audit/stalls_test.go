@@ -234,7 +234,7 @@ func TestStallCountsOnlyForItsDuration(t *testing.T) {
 }
 
 func TestStallExcusesNoSafetyViolation(t *testing.T) {
-	timingChecks := []string{"P4 grant", "P5 release", "transfer target", "standby answer", "rank order", "watch interval", "lookup timeout", "unknown share"}
+	timingChecks := []string{"P4 grant", "P5 release", "transfer target", "standby answer", "rank order", "watch interval", "lookup timeout", "unknown share", "failover time"}
 	for index, testCase := range badHistories {
 		s := newSample()
 		testCase.corrupt(s)

@@ -23,6 +23,8 @@ type workload struct {
 	// With hasOldNodes, the acceptors and all agents but one start as -old-commit.
 	// With hasGRPCClients, half of the agents' clients use gRPC.
 	hasOldNodes, hasGRPCClients, expectsLapsedRecords bool
+	// With usesFastFailover, all agents and all servers but the first have a failover timeout, and the last agent's client has a session.
+	usesFastFailover bool
 	// quietDuration is the time without faults before each round.
 	quietDuration      time.Duration
 	rounds             []round
@@ -71,6 +73,17 @@ func listWorkloads() []workload {
 			{"drain an agent, with loss", (*cluster).drainAgentWithLoss}, {"isolate a pod", (*cluster).isolatePod},
 		},
 		inapplicableChecks: []string{"P3 restart wait"},
+	}, {
+		name: "fast-failover", lease: 4 * time.Second, podCount: 1, acceptorCount: 7, serverCount: 5, agentCount: 3, agentRole: roleAgentClient,
+		volumeCount: 400, quietDuration: 4 * time.Second, usesFastFailover: true, hasGRPCClients: true,
+		rounds: []round{
+			{"crash a server and an agent", (*cluster).crashFastNodes}, {"hang a server and an agent", (*cluster).hangFastNodes},
+			{"isolate a server and an agent", (*cluster).isolateFastNodes}, {"drop inbound packets", (*cluster).dropInboundPackets},
+			{"pause servers briefly", (*cluster).pauseServersBriefly}, {"interrupt at the failover timeout", (*cluster).interruptAtTimeout},
+			{"cut servers from a minority", (*cluster).cutServersFromMinority}, {"stall most acceptors", (*cluster).stallMostAcceptors},
+			{"restart a majority", (*cluster).restartMajority}, {"flap nodes", (*cluster).flapNodes},
+			{"hang a session's client", (*cluster).hangSessionClient},
+		},
 	}, {
 		// These clients are absent most of the time, so only the safety promises apply.
 		name: "unreliable-clients", lease: defaultLeaseDuration, podCount: 1, acceptorCount: 5, agentCount: 3, agentRole: roleUnreliableClient,

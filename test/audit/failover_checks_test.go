@@ -1,0 +1,112 @@
+//go:build long
+
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	failoverTimeout = 450 * time.Millisecond
+	// maxToleratedFault is the longest pause or partition that must not end a term with fast failover.
+	maxToleratedFault = 300 * time.Millisecond
+	// failoverLimit is the time from a fault to the next grant. A plain term of the workload takes at least 2.8 s.
+	failoverLimit = time.Second
+	// settleDuration is the time without faults after which a server is expected to have a monitor again.
+	settleDuration = 3 * time.Second
+)
+
+func (h *history) usesFastFailover(name string) bool {
+	return slices.Contains(h.FastFailoverNodes, name)
+}
+
+// isResponsive is hasQuorum for a node with fast failover, which must also keep its terms through one short fault.
+// A stall of the host is a pause that the test has not injected.
+func (h *history) isResponsive(name string, during interval) bool {
+	faultDuration := h.sumStalls(during)
+	for _, f := range h.Faults {
+		if f.Node == name && f.Kind != faultSeparated && f.intersects(during) {
+			faultDuration += f.End - f.Start
+		}
+	}
+	return during.End <= h.End && faultDuration <= maxToleratedFault && !slices.ContainsFunc(h.outages, during.intersects)
+}
+
+// wasSuspended reports whether the term that an answer names was suspended throughout its call.
+func (h *history) wasSuspended(answer nodeEvent) bool {
+	return slices.ContainsFunc(h.suspensions[answer.Volume], func(s nodeEvent) bool {
+		return s.node == answer.Server && s.Token == answer.Token && s.Start < answer.Start && answer.End < s.End
+	})
+}
+
+// checkFailoverTime shows that the other checks have judged early takeovers. A server may be in a fallback
+// without any fault, if its CPU is busy, so only half of the takeovers must be within failoverLimit.
+func (h *history) checkFailoverTime(r *result) {
+	var delays []time.Duration
+	for _, f := range h.Faults {
+		if !h.usesFastFailover(f.Node) || f.Kind == faultSeparated || f.End-f.Start < failoverRoundDuration || !h.isSettled(f) {
+			continue
+		}
+		h.visitTerms(func(term, next *claim) {
+			if term.node != f.Node || term.grantedBy > f.Start-time.Second || term.getEnd() < f.Start || term.releasedAt < f.End {
+				return
+			}
+			window := interval{f.Start - settleDuration, f.Start + failoverLimit}
+			if slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool { return c.node != f.Node && h.isCandidate(c, window) }) {
+				delays = append(delays, min(next.grantedBy, f.End)-f.Start-h.sumStalls(interval{f.Start, window.End}))
+			}
+		})
+	}
+	if slices.Sort(delays); len(delays) > 0 {
+		median := delays[len(delays)/2]
+		r.expect(median <= failoverLimit, 0, h.Start, "the median of %d takeovers came %s after the fault", len(delays), median)
+		r.note = fmt.Sprintf("(%d takeovers: median %s, p90 %s; %d suspensions)", len(delays), median, delays[len(delays)*9/10], len(h.events[kindSuspended]))
+	}
+}
+
+// isSettled reports whether neither the node of f nor an acceptor had another fault shortly before it.
+func (h *history) isSettled(f fault) bool {
+	return !slices.ContainsFunc(h.Faults, func(other fault) bool {
+		return other != f && (other.Node == f.Node || isAcceptor(other.Node)) && other.intersects(interval{f.Start - settleDuration, f.Start + failoverLimit})
+	})
+}
+
+// replaceHungHolder makes s1 a server with fast failover that hangs at 5 s, is valid until 5.4 s, and is replaced at 5.5 s.
+func (s *sample) replaceHungHolder() {
+	s.FastFailoverNodes, s.Faults = []string{"s1"}, []fault{{"s1", faultStopped, interval{5000 * ms, 7000 * ms}}}
+	s.first = append(s.first[:2], event{Kind: kindHeld, Token: 5, Start: 4990 * ms, End: 4991 * ms, Deadline: 5400 * ms},
+		event{Kind: kindEnded, Token: 5, Start: 4990 * ms, End: 5400 * ms, Detail: reasonExpired})
+	s.second[1] = event{Kind: kindHeld, Token: 6, Start: 5500 * ms, End: 5501 * ms, Deadline: 9000 * ms}
+	s.observer[0].Server, s.observer[0].Token = "s1", 5
+	s.observer[1] = s.observer[0]
+}
+
+func TestChecksFailAcrossSuspensions(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		check   string
+		corrupt func(*sample)
+	}{
+		"early takeover":              {"", func(*sample) {}},
+		"grant before the suspension": {"P1 overlap", func(s *sample) { s.second[1].End = 5399 * ms }},
+		"resumption after another term": {"P1 overlap", func(s *sample) {
+			s.first[3] = event{Kind: kindHeld, Token: 5, Start: 7010 * ms, End: 7011 * ms, Deadline: 7400 * ms}
+		}},
+		"check passes after the grant": {"P2 stops first", func(s *sample) { s.first[3].Start = 7010 * ms }},
+		"answer during a suspension": {"P6 stale answer", func(s *sample) {
+			s.first = slices.Insert(s.first, 2, event{Kind: kindSuspended, Token: 5, Start: 2000 * ms, End: 2100 * ms})
+		}},
+		"answer after the last valid instant": {"P6 stale answer", func(s *sample) { s.observer[0].Start, s.observer[0].End = 5410*ms, 5420*ms }},
+		"short pause ends the term":           {"P7 lost lease", func(s *sample) { s.Faults[0].End = 5300 * ms }},
+		"slow takeover":                       {"failover time", func(s *sample) { s.second[1].End = 6001 * ms }},
+	} {
+		s := newSample()
+		s.replaceHungHolder()
+		testCase.corrupt(s)
+		if failed := s.listFailedChecks(); (testCase.check == "") != (failed == nil) || failed != nil && !slices.Contains(failed, testCase.check) {
+			t.Errorf("%s: failed checks are %v, expected %q", name, failed, testCase.check)
+		}
+	}
+}
