@@ -31,3 +31,10 @@ All figures are from the deterministic harness, with 10 s leases.
 
 A command that had nothing to change first read from a majority, and then succeeded. Killing `map apply` at every step showed the flaw: its proposal stayed accepted at a minority, the
 undo reported success, and a later ballot completed the proposal. Such a command now needs the answers of all voters, or commits an unchanged version.
+
+## Size
+
+The code that this design replaced had 4,650 lines, and the target was half of that. Without tests, it has 4,131: the packages `consensus`, `controller`, `operator` and `statefile`,
+`membership.go` and `declare.go` of `placement`, `commit.go` and `map_file.go` of `control`, `statedir.go` of `acceptornode`, and the commands' `cluster_start.go`, `controller.go`, `operator.go` and `map_apply.go`.
+A review removed the callbacks of a publication, a separate entry for the migration and duplicate helpers, but its [fixes](../checks/recovery-and-migration.md) added 45 lines more than that.
+The three main packages alone have 2,846 lines. They also do what the first design left to a person, and the review found no further mechanism that could go without a documented behaviour.

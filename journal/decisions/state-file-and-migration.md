@@ -43,3 +43,12 @@ A backup of a state directory from before the migration has no ID, and at first 
 
 A request names its base map by hash, and carries it only for an acceptor that lacks it. A commit therefore sends each acceptor one map instead of four.
 `go test -run '^$' -bench Commit ./internal/node/acceptornode` measures it.
+
+With 1,000 acceptors in one process on 8 CPUs, a commit first took 2.7 to 3.7 s. A profile showed 21% of the CPU time in encoding a map again to hash it, and about 10% in base 64.
+
+| Change | Effect |
+| --- | --- |
+| A decoded map keeps the hash of its bytes | That share disappeared from the profile. The time was 2.67 s against 2.79 s, in single runs under different loads. |
+| The state file and the requests use gob instead of JSON | With both changes, 2.1 to 2.3 s, in three runs that alternated with the old build. |
+
+The rest is work that real acceptors do on their own hosts. Decoding the new map takes 24%, and the three writes 28%, half of that in creating files on the one shared disk.
