@@ -14,7 +14,17 @@ import (
 // Each file is a reduced random schedule that breaks P4, P5 or P7. Its summary names the cause.
 func TestOpenSchedulesBreakOnlyProgress(t *testing.T) {
 	t.Parallel()
-	paths, err := filepath.Glob(filepath.Join("testdata", "open", "*.yaml"))
+	testenv.ExpectFailure(t, 61, judgeOpenSchedules(t, "open"))
+}
+
+func TestOpenFailoverSchedulesBreakOnlyProgress(t *testing.T) {
+	t.Parallel()
+	testenv.ExpectFailure(t, 518, judgeOpenSchedules(t, "open-failover"))
+}
+
+func judgeOpenSchedules(t *testing.T, directory string) error {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join("testdata", directory, "*.yaml"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -30,5 +40,5 @@ func TestOpenSchedulesBreakOnlyProgress(t *testing.T) {
 			}
 		}
 	}
-	testenv.ExpectFailure(t, 61, errors.Join(failures...))
+	return errors.Join(failures...)
 }
