@@ -112,6 +112,43 @@ func TestWaitsAreRenewedRarelyAndOutlastTheirLifetime(t *testing.T) {
 	c.requirePush(maxPushDelay)
 }
 
+func TestRegistrationAtFailedMemberIsGivenUp(t *testing.T) {
+	c := newWatchedCell(t)
+	c.members[0].Stop()
+	registrations := c.Capture(isRegistration, to(c.members[0]))
+	c.holder.Release()
+	c.RunFor(2 * leaseDuration)
+	count := len(registrations.Packets)
+	c.RunFor(2 * leaseDuration)
+	if count == 0 || len(registrations.Packets) > count {
+		t.Errorf("%d registrations and later %d more, expected some and 0", count, len(registrations.Packets)-count)
+	}
+}
+
+func TestWaitsFollowChangeOfCell(t *testing.T) {
+	c := newWatchedCell(t)
+	var remaining []placement.MemberID
+	for _, acceptor := range c.Acceptors {
+		if !slices.Contains(c.members, acceptor) {
+			remaining = append(remaining, acceptor.GetID())
+		}
+	}
+	registrations := c.Capture(isRegistration)
+	next, err := c.Map.DeriveNext(func(m *placement.Map) { m.Cells[0].Members = remaining })
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.vm.Submit(func(now clock.Instant) { c.vm.Engine.SetMap(now, next) })
+	c.RunFor(time.Second)
+	for _, member := range c.members {
+		member.Stop()
+	}
+	if count := len(registrations.Packets); count != 2 {
+		t.Errorf("%d registrations, expected 2", count)
+	}
+	c.requirePush(timing.HedgeDelay)
+}
+
 func TestWaitsOfStoppedWatcherExpire(t *testing.T) {
 	c := newWatchedCell(t)
 	c.vm.Stop()

@@ -59,7 +59,7 @@ func (c *Client) SetMap(now clock.Instant, clusterMap *placement.Map) {
 	c.peers.setMap(clusterMap)
 	c.link.setMap(now, clusterMap)
 	c.resolver.restartUnlocatedQueries(now)
-	c.watches.waits.moveToNewMembers()
+	c.watches.waits.moveToNewMembers(now)
 }
 
 // RequestMapVersion sends acceptor one empty request. Its reply causes OnNewerMap, like any other.

@@ -24,6 +24,9 @@ type standingWaits struct {
 	pending    []uint32
 	registerAt clock.Instant
 	renewAt    clock.Instant
+	// probeUntil is when the latest registration is given up at an unresponsive member. If that has failed, it announces
+	// its next start. If this client is cut off for so long, it confirms its watches again.
+	probeUntil clock.Instant
 }
 
 func newStandingWaits(now clock.Instant, watches *watchTable) *standingWaits {
@@ -52,10 +55,11 @@ func (w *standingWaits) getMembers(cell placement.CellID) []*channel.Peer {
 }
 
 // register sends the wait of v to those of its members that isSelected accepts.
-func (w *standingWaits) register(v *watchedVolume, isSelected func(member *channel.Peer) bool) {
+func (w *standingWaits) register(now clock.Instant, v *watchedVolume, isSelected func(member *channel.Peer) bool) {
 	for _, member := range w.getMembers(v.ref.Cell) {
 		if isSelected(member) {
 			w.lane.Mark(member, v.handle)
+			w.probeUntil = now.Add(w.watches.config.Map.Timing.LeaseDuration)
 		}
 	}
 }
@@ -63,19 +67,22 @@ func (w *standingWaits) register(v *watchedVolume, isSelected func(member *chann
 func selectAll(*channel.Peer) bool { return true }
 
 // moveToNewMembers must follow a change of the map.
-func (w *standingWaits) moveToNewMembers() {
+func (w *standingWaits) moveToNewMembers(now clock.Instant) {
 	previous := w.members
 	w.members = map[placement.CellID][]*channel.Peer{}
 	for v := range w.watches.volumes.All {
 		if v.holder != nil {
-			w.register(v, func(member *channel.Peer) bool { return !slices.Contains(previous[v.ref.Cell], member) })
+			w.register(now, v, func(member *channel.Peer) bool { return !slices.Contains(previous[v.ref.Cell], member) })
 		}
 	}
 }
 
 // encodeRegistration states the known token, so that the member pushes at once if the holder has already changed.
 // No query has its handle: an acceptor without standing waits answers it as an ordinary locate.
-func (w *standingWaits) encodeRegistration(_ clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
+func (w *standingWaits) encodeRegistration(now clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
+	if !peer.IsResponsive() && now >= w.probeUntil {
+		return
+	}
 	if v := w.watches.volumes.FindByHandle(handle); v != nil && v.holder != nil && slices.Contains(w.members[v.ref.Cell], peer) {
 		batch.Append(&wire.Entry{Kind: wire.KindLocate, Flags: wire.FlagStanding, Key: v.ref.Key, Handle: math.MaxUint32, Counter: v.token})
 	}
@@ -94,7 +101,7 @@ func (w *standingWaits) advance(now clock.Instant) clock.Instant {
 	}
 	for _, handle := range w.pending {
 		if v := w.watches.volumes.FindByHandle(handle); v != nil {
-			w.register(v, selectAll)
+			w.register(now, v, selectAll)
 		}
 	}
 	w.pending = nil

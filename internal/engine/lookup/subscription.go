@@ -145,7 +145,7 @@ func (set *subscriptionSet) handlePage(now clock.Instant, page *wire.Entry) {
 		invalidated[wire.Invalidation{Slot: invalidation.Slot, Hash: invalidation.Hash}] = true
 	}
 	if slots.Has(wire.StartSlot) {
-		set.restoreWaits(s, invalidated)
+		set.restoreWaits(now, s, invalidated)
 	}
 	for index := len(s.terms) - 1; index >= 0; index-- {
 		term := &s.terms[index]
@@ -163,12 +163,12 @@ func (set *subscriptionSet) handlePage(now clock.Instant, page *wire.Entry) {
 }
 
 // restoreWaits registers the terms of s again at the members whose start is in invalidated.
-func (set *subscriptionSet) restoreWaits(s *subscription, invalidated map[wire.Invalidation]bool) {
+func (set *subscriptionSet) restoreWaits(now clock.Instant, s *subscription, invalidated map[wire.Invalidation]bool) {
 	hasStarted := func(member *channel.Peer) bool {
 		return invalidated[wire.Invalidation{Slot: wire.StartSlot, Hash: wire.NewStartInvalidation(member.Node).Hash}]
 	}
 	for index := range s.terms {
-		set.watches.waits.register(s.terms[index].volume, hasStarted)
+		set.watches.waits.register(now, s.terms[index].volume, hasStarted)
 	}
 }
 
