@@ -224,6 +224,15 @@ func TestDeathOfRelayDelaysNoAnswerBeyondBound(t *testing.T) {
 	}
 }
 
+// All watchers of a failed relay ask their holders at once, so the answers can be slow.
+func TestSlowConfirmationAfterDeathOfRelayGivesNoUnknown(t *testing.T) {
+	c := newRelayedCell(t)
+	c.relay.Stop()
+	c.delayPackets(withKind(wire.KindHeld), 700*time.Millisecond, false)
+	c.requireHolderSince(c.vm, c.answers, c.Now(), "a")
+	c.requireRelayed("a")
+}
+
 func TestLaterStandbysWatchIsNotUnknownAfterTakeover(t *testing.T) {
 	bed := testbed.New(t, 5, placement.Timing{LeaseDuration: 10 * time.Second, RenewInterval: 500 * time.Millisecond})
 	dead := bed.AddServer("dead")

@@ -106,13 +106,14 @@ func (set *subscriptionSet) addTerm(now clock.Instant, v *watchedVolume, ref wir
 	set.overdueAt = min(set.overdueAt, now.Add(set.computeReportTimeout(s)))
 }
 
-// computeReportTimeout leaves the time for a slow round, or for the holders' move to another relay.
+// computeReportTimeout leaves the time for a slow round, or for the holders' move to another relay. It is no longer
+// than that move takes, because all watchers of a failed relay must then ask all their holders before an answer is due.
 func (set *subscriptionSet) computeReportTimeout(s *subscription) time.Duration {
 	interval := set.watches.peers.getRenewInterval()
 	if s.isOverdue {
 		return interval + timing.RoundTimeout
 	}
-	return interval*3/2 + timing.RoundTimeout
+	return interval + timing.RoundTimeout + min(interval/2, timing.RoundTimeout+set.link.computePollTimeout())
 }
 
 // appendFetch asks for the report of the subscription at index, if there is one.

@@ -188,7 +188,7 @@ func (t *watchTable) findNextTick(now clock.Instant) clock.Instant {
 }
 
 func (t *watchTable) handleTimer(now clock.Instant, v *watchedVolume) {
-	latestAt := t.findOverdueInstant(v).Add(t.computeTimeout() - timing.RoundTimeout)
+	latestAt := t.findOverdueInstant(v).Add(t.computeTimeout())
 	switch _, isHeld := t.config.answerLocally(now, v.ref.Key); {
 	case v.state != watchQuerying || isHeld:
 		t.beginQuery(now, v)
