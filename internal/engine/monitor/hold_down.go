@@ -16,11 +16,10 @@ func (c *symptomCounts) add(now clock.Instant, o *owner) {
 		c.overloaded++
 	case o.isDeregistered():
 		return
-	}
-	c.owners++
-	if now < o.lateUntil {
+	case now < o.lateUntil:
 		c.late++
 	}
+	c.owners++
 }
 
 func (c symptomCounts) subtract(other symptomCounts) symptomCounts {
@@ -32,9 +31,10 @@ func (c symptomCounts) exceedsThresholds() bool {
 	return c.overdue+c.overloaded > max(maxUnrelatedFailureCount, c.owners/2) || c.overloaded > max(maxUnrelatedFailureCount, c.owners/4)
 }
 
-// isSaturated reports whether more than a quarter of the registered owners lack CPU time (F13).
+// isSaturated reports whether more than a quarter of the registered owners, and more than one, are late or overdue.
+// Failures cause no late beacon, so one must be late (F13).
 func (c symptomCounts) isSaturated() bool {
-	return c.late > max(maxUnrelatedFailureCount, (c.owners-c.overloaded)/4)
+	return c.late > 0 && c.late+c.overdue > max(1, (c.owners-c.overloaded)/4)
 }
 
 // hasCommonCause reports whether the symptoms of owners point to the network, the load or this node, because the failure
@@ -44,7 +44,7 @@ func hasCommonCause(now clock.Instant, owners []*owner, isWidespread func(sympto
 	for _, o := range owners {
 		total.add(now, o)
 	}
-	if total.overdue+total.overloaded <= maxUnrelatedFailureCount && total.late <= maxUnrelatedFailureCount {
+	if total.overdue+total.overloaded+total.late <= maxUnrelatedFailureCount {
 		return false
 	}
 	racks := map[uint64]symptomCounts{}
