@@ -108,6 +108,31 @@ func TestChangeWaitsIfHolderDoesNotReachJoiningMembers(t *testing.T) {
 	})
 }
 
+// The holder reaches every acceptor. The standby would lose its majority with the last wave.
+func TestChangeWaitsIfStandbyDoesNotReachNewMajority(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
+		timing := placement.Timing{LeaseDuration: 3 * time.Second, RenewInterval: 500 * time.Millisecond}
+		cluster, joining := startClusterWithReplacements(t, timing)
+		dropTraffic(t, "ip saddr %v ip daddr 127.0.0.9 meta l4proto udp", joining)
+		volume := startHolder(t, cluster, "server-1")
+		startVolease(t, cluster, bootstrap.ServerFile, "run", volume, "--name", "server-2", "--listen", "127.0.0.9:0", "--", "true")
+		apply := startVolease(t, cluster, bootstrap.AdminFile, "map", "apply")
+		isInLastWave := func() bool {
+			return slices.ContainsFunc(loadCells(t, cluster), func(cell placement.Cell) bool {
+				return !slices.ContainsFunc(joining, func(member placement.Acceptor) bool {
+					return !slices.Contains(cell.NextMembers, placement.ComputeMemberID(member.Name, member.Address))
+				})
+			})
+		}
+		testenv.WaitUntil(t, testTimeout, "the last wave begins", isInLastWave)
+		if time.Sleep(2 * timing.LeaseDuration); !isInLastWave() {
+			t.Fatalf("the last wave has ended:\n%s", apply.GetOutput())
+		}
+		setFirewall(t, "filter hook input")
+		requireResult(t, apply, 0, "The change is complete", "is not reached by every holder and standby")
+	})
+}
+
 // The surviving process has the name of the crashed one, and holds no lease.
 func TestCrashDoesNotAbortChangeOfMostMembers(t *testing.T) {
 	t.Parallel()
