@@ -7,7 +7,7 @@ It wrote the corrections itself, so nobody else has checked them.
 
 | Test of `4ef5e91` | Finding | Correction |
 | --- | --- | --- |
-| `TestChangeIsAbortedIfOnePortIsBlockedForStandby` | It was deleted, and **the product failed it**: the controller examined only holders, so a change completed onto members that a standby could not reach. The simulated controller had a stub in place of the censuses. | A census says which processes wait, and the controller requires their confirmation. The simulation runs the production census code. `TestChangeIsAbortedIfPathIsBlockedForStandby` covers each port and both directions. |
+| `TestChangeIsAbortedIfOnePortIsBlockedForStandby` | It was deleted, and **the product failed it**: the controller examined only holders, so a change completed onto members that a standby could not reach. The simulated controller had a stub in place of the censuses. | A census says which processes wait, and the controller requires their confirmation. The simulation runs the production census code. `TestChangeIsAbortedIfPathIsBlockedForStandby` covers each port and both directions, and `TestChangeWaitsIfStandbyDoesNotReachNewMajority` real processes. |
 | `TestChangeIsAbortedIfOnePortIsBlockedForHolder`, `TestStrandedHolderKeepsShortLease`, `TestChangeIsAbortedIfOnePortFailsInJointVersion` | They were deleted. | `TestChangeIsAbortedIfPathIsBlockedForHolder`, `TestChangeIsAbortedIfPathFailsInLastWave`. The product passed. |
 | `TestServersThatLoseNothingDoNotStopChange`, `TestSuccessiveProcessesDoNotStopChange`, `TestSilentHolderIsCheckedUntilItsLeasesExpire` | They were deleted. | Restored. The second failed with the first version of the standby check, so a process counts only once it is older than a heartbeat timeout. |
 | `TestCensusShowsFailedPathWithinDetectionDelay`, `TestJointDeadlineNeedsBothMajorities` | They were deleted. | Restored, the second for each member set. |
@@ -43,3 +43,17 @@ With five workloads on 8 CPUs, the audit used about 1,400 CPU-seconds, and a wat
 
 One run had 5 wrong standby answers while the acceptors took 250 to 570 ms to sync a map on a busy disk. The standbys could not have won then, so `ErrNoStandby` was right, and it is now a known limit.
 During `map apply`, the audit measures its own synced writes, and counts those above 50 ms as stalls, within the existing limits. Enforcing a signed map before its write would remove the delay, but changes M2, and was not tried.
+
+## Reproductions on real processes
+
+The reviewer also ran each original reproduction of these bugs once, with `cluster start` in place of `map push`. `make demo` passed from a fresh clone.
+
+| Bug | Result |
+| --- | --- |
+| 445, 448 | A list with an index column is imported by name, also with semicolons, tabs, quotes or UTF-16. `lookup -` reads the import's output, and exits with 2 for an empty list. |
+| 446 | `explain` names the stale copy and its generation. |
+| 447 | The watch omitted none of 2,100 terms. Its delay was not measured. |
+| 449 | `map plan` refuses to rename a majority in place. |
+| 459 | 400 hung or abandoned volumes of 200,000 ended no healthy lease. |
+| 460 | The other server lost none of its 500 leases, and its slowest acquisition took 98 ms. |
+| 461 | With 1.1 million released volumes, `map apply` took 15.4 s and 23 MiB. Deleting them took 3.7 s, and 30 s later an acceptor's resident memory had fallen from 249 to 158 MiB. |
