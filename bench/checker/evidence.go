@@ -78,6 +78,7 @@ func (r *Report) ListCaveats() []Caveat {
 		{r.ExcusedByLostRelease, "Grants exempted from the 5 s limit: the previous holder's release did not reach the acceptors"},
 		{r.ExcusedByCatchUp, "Grants exempted from the 5 s limit: a restarted acceptor could not yet confirm its map"},
 		{r.ExcusedByRival, "Handovers exempted from the 1 s limit: a third candidate had a fault and may have proposed"},
+		{r.ExpiredInWarmUp, "Terms that expired during the warm-up, which the lost leases omit"},
 		{r.FreezesUnobserved, "Takeovers that no VM observed, which the freeze times omit"},
 		{r.Checked.LookupsSpanningTerms, "Sequences of watch observations of which only the first and the last were judged"},
 	}

@@ -24,6 +24,9 @@ func (w *worker) checkTermEnds() {
 	for index := range w.volume.terms {
 		term, quorumTimes := &w.volume.terms[index], *w.volume.termStates[index].quorumTimes
 		w.counters[counterTermsByReason+int(term.Reason)]++
+		if term.Reason == history.EndExpired && w.volume.findFinalEnd(index) < 0 {
+			w.counters[counterExpiredInWarmUp]++
+		}
 		if term.LastPassedCheck != history.NoTime {
 			w.counters[counterTermsWithWriteCheck]++
 		}

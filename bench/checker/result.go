@@ -49,6 +49,7 @@ func (r *run) buildResult(t *tally) *Result {
 		ExcusedByRival:         t.counters[counterExcusedByRival],
 		ExcusedByLostRelease:   t.counters[counterExcusedByLostRelease],
 		ExcusedByCatchUp:       t.counters[counterExcusedByCatchUp],
+		ExpiredInWarmUp:        t.counters[counterExpiredInWarmUp],
 		FreezesUnobserved:      t.counters[counterFreezesUnobserved],
 		VolumesNeverRecovered:  t.counters[counterNeverRecovered],
 		NeverRecoveredExamples: r.listLabels(t.neverRecovered),

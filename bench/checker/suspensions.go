@@ -84,7 +84,7 @@ func sumOutages(times intervalSet, window interval) (sum time.Duration) {
 	return sum
 }
 
-// mayHaveLostMonitor reports whether an acceptor in the pod of host was unreachable for over limit around window. If that
+// mayHaveLostMonitor reports whether an acceptor in the pod of host became unreachable around window, for over limit. If that
 // was its monitor, a short outage of the cell can prevent the fallback, which is a second fault.
 func (w *worker) mayHaveLostMonitor(host history.HostID, window interval, limit time.Duration) bool {
 	hosts := w.history.Manifest.Hosts
@@ -93,7 +93,9 @@ func (w *worker) mayHaveLostMonitor(host history.HostID, window interval, limit 
 		if len(state.acceptorStarts) == 0 || hosts[index].Zone != hosts[host].Zone || hosts[index].Pod != hosts[host].Pod {
 			continue
 		}
-		if sumOutages(state.acceptorActive.intersect(w.availability.network.findUsableTimes(host, history.HostID(index), qualityPrompt)), window) > limit {
+		reachable := state.acceptorActive.intersect(w.availability.network.findUsableTimes(host, history.HostID(index), qualityPrompt))
+		// An owner has long left a monitor that failed earlier.
+		if reachable.touches(interval{window.start.Add(-maxRenewalWindow), window.end}) && sumOutages(reachable, window) > limit {
 			return true
 		}
 	}

@@ -103,6 +103,10 @@ func TestProgressAcrossSuspensions(t *testing.T) {
 			f.addPartition(11.9, 30, acceptor0)
 			f.addPause(12, 12.29)
 		})},
+		{"holder is replaced after a pause of 290 ms, long after an acceptor failed", lost, replace(func(f *fixture, _ history.TermRecord) {
+			f.addPartition(5, 30, acceptor0)
+			f.addPause(12, 12.29)
+		})},
 		{"holder is replaced in a partition", nil, replace(func(f *fixture, _ history.TermRecord) { f.addPartition(12.2, 30, serverA) })},
 		{"holder is replaced before its pause", lost, replace(func(f *fixture, _ history.TermRecord) { f.addPause(13, 30) })},
 		{"holder is replaced before its release", lost, replace(func(_ *fixture, term history.TermRecord) { term.EndByRelease(toTime(13)) })},
@@ -125,6 +129,15 @@ func TestProgressAcrossSuspensions(t *testing.T) {
 			f.addTerm(serverB, 19, 70)
 		}},
 	})
+}
+
+func TestExpiryInWarmUpIsCounted(t *testing.T) {
+	f := newFixture()
+	f.addTerm(serverA, -9, -5)
+	f.addTerm(serverA, -4, 70)
+	if report := f.judge(t).Report; report.ExpiredInWarmUp != 1 || report.HealthyLeasesLost != 0 {
+		t.Errorf("%d terms expired in the warm-up and %d were lost, expected 1 and 0", report.ExpiredInWarmUp, report.HealthyLeasesLost)
+	}
 }
 
 func TestResumptionIsDescribed(t *testing.T) {

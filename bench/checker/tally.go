@@ -24,6 +24,7 @@ const (
 	counterExcusedByCatchUp
 	counterFreezesUnobserved
 	counterNeverRecovered
+	counterExpiredInWarmUp
 	counterSuspendedMicroseconds
 	counterTermsByReason // one per history.EndReason
 	counterCount         = counterTermsByReason + history.EndReasonCount
