@@ -6,6 +6,6 @@
 | Class | Trace | Why it stays |
 | --- | --- | --- |
 | A sudden delay | Up to 230 ms each way begin at once, with a failover timeout of 300 ms. The probes and the plain renewals need two round trips, and the liveness lease has 200 ms left. | The timeout is the bound on such a delay. Plain leases tolerate it because theirs is 10 s. |
-| No spare member | A member misses a report and keeps the old holder's record, and another is down. The new holder's monitor then dies together with a third member. A plain lease would have had 10 s for one of them to return. | Only the old owner's release or an expiry may remove that record (R1). A granted term might be allowed to displace it, but that changes the rule on which the whole proof rests. |
+| No spare member | The old holder is cut off together with a minority, and falls back there, so a member keeps its record for 10 s. Another member is down. The new holder's monitor then dies together with a third member. A plain lease would have had 10 s for one of them to return. | Only the old owner's release or an expiry may remove that record (R1). A granted term might be allowed to displace it, but that changes the rule on which the whole proof rests. |
 
 Nine of the 22 had leases of at most 1 s, and most of those ended at their ordinary deadline, as in [bug 61](bug-61-random-schedules.md). One schedule of the second class was traced, and the first is read from its schedules. The others were not traced.

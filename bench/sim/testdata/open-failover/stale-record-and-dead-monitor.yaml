@@ -1,6 +1,6 @@
 schema: 1
 name: random-113519
-summary: A member has missed a report, another is paused, and then the monitor of the new holder dies.
+summary: A member keeps the old holder's plain record, another is paused, and then the monitor of the new holder dies.
 seed: 113519
 start: warm
 duration_s: 38.000
