@@ -27,3 +27,11 @@ We had expected the members' CPUs to be the limit, but the traces showed two wai
 
 Using the reserves costs five proposes instead of three, but saves those prepares. Behind a bottleneck of 60,000 datagrams a second per rack, with 800 servers and 41,293 takeovers,
 the median lag rose from 150 to 159 ms, and its p99 fell from 382 to 243 ms. The fleet sent the same number of datagrams.
+
+At full scale, in the simulator, on other seeds before and after both changes:
+
+| Scenario | Takeovers | Lag p99 | Freeze p99 | Longest freeze |
+| --- | --- | --- | --- | --- |
+| `rack-with-generations`, before, and before pushes to watches | 146,576 | 531 | 1,118 | 1,260 |
+| The same, after | 167,829 | 165 | 890 | 1,024 |
+| `rack-per-pod`, after | 198,447 | 196 | 648 | 916 |

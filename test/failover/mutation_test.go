@@ -66,6 +66,8 @@ var mutants = []mutation.Mutant{
 		replace("liveness/tracker", "return t.hasLapsed(now) &&", "return t.hasLapsed(now.Add(t.config.Timeout/2)) &&")),
 	detectByTrace("F12 only the latest request revokes", "TestCoverageIsMaximumOfAllRequests", expiredEarly,
 		replace("acceptor/coverage", "wire.CoverageRevoking && isLatest", "wire.CoverageRevoking")),
+	detectByTrace("F12 late reply", "TestLateReplyCoversNoLapseBeforeLaterRevocation", overlap,
+		replace("liveness/coverage", "min(until, header.SentAt)", "min(until, t.revokedAt)")),
 	detectByTrace("F12 the owner revokes", "TestRevokedCoverageSupportsNoTerm", overlap,
 		replace("session/suspension", "g.coverage.Revoke(now)", "_ = g")),
 }

@@ -357,3 +357,20 @@ func TestTermThatNeedsDeadMembersToResumeEnds(t *testing.T) {
 		p.waitForTakeover()
 	})
 }
+
+// The first revocation has ended the coverage at the members, so the lapse before the second one has expired the records.
+func TestLateReplyCoversNoLapseBeforeLaterRevocation(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		lateReplies := p.fallBack()
+		p.Block(to(p.holder), withKind(wire.KindGroupAccept, wire.KindGroupRefuse))
+		partition := p.Block(involving(p.holder))
+		p.waitForTakeover()
+		partition.Remove()
+		beacons := p.Block(from(p.holder), inLivenessLayer)
+		p.Capture(from(p.holder), matchHeader(func(header wire.Header) bool { return header.Coverage.IsPlain() && header.Layer == wire.LayerLease })).WaitForMatch(time.Second)
+		beacons.Remove()
+		p.Capture(from(p.holder), matchHeader(func(header wire.Header) bool { return header.Coverage == wire.CoverageRevoking })).WaitForMatch(3 * time.Second)
+		lateReplies.Deliver()
+	})
+}

@@ -40,8 +40,8 @@ func (t *Tracker) AddAcceptance(c *Coverage, member int, header *wire.Header, ho
 	case header.Coverage == wire.CoveragePlain:
 		c.plain.Add(member)
 		c.irrevocable.Add(member)
-	case header.SentAt <= t.revokedAt: // F12: the reply is late.
-		until = min(until, t.revokedAt)
+	case header.SentAt <= t.revokedAt: // F12: the reply is late, and an earlier revocation than the last may have followed its request.
+		until = min(until, header.SentAt)
 	case header.Coverage.IsPlain():
 		c.plain.Add(member)
 	}

@@ -1,6 +1,6 @@
 # Bug 518: coinciding faults end a term with fast failover
 
-- **Found by:** `volease-bench random --failover`. Of 45,000 schedules, 22 broke P4, P5 or P7, and none safety.
+- **Found by:** `volease-bench random --failover`. Of 45,000 schedules, 22 broke P4, P5 or P7, and none safety. After the later fixes, 6 of 20,000 broke P7.
 - **Tests:** `TestOpenFailoverSchedulesBreakOnlyProgress` marks it, with the schedules in `bench/sim/testdata/open-failover`.
 
 | Class | Trace | Why it stays |
