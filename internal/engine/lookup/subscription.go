@@ -106,13 +106,14 @@ func (set *subscriptionSet) addTerm(now clock.Instant, v *watchedVolume, ref wir
 	set.overdueAt = min(set.overdueAt, now.Add(set.computeReportTimeout(s)))
 }
 
-// computeReportTimeout leaves the time for a slow round, or for the holders' move to another relay.
+// computeReportTimeout leaves the time for a slow round, or for the holders' move to another relay. It is no longer
+// than that move takes, because all watchers of a failed relay must then ask all their holders before an answer is due.
 func (set *subscriptionSet) computeReportTimeout(s *subscription) time.Duration {
 	interval := set.watches.peers.getRenewInterval()
 	if s.isOverdue {
 		return interval + timing.RoundTimeout
 	}
-	return interval*3/2 + timing.RoundTimeout
+	return interval + timing.RoundTimeout + min(interval/2, timing.RoundTimeout+set.link.computePollTimeout())
 }
 
 // appendFetch asks for the report of the subscription at index, if there is one.
@@ -145,7 +146,7 @@ func (set *subscriptionSet) handlePage(now clock.Instant, page *wire.Entry) {
 		invalidated[wire.Invalidation{Slot: invalidation.Slot, Hash: invalidation.Hash}] = true
 	}
 	if slots.Has(wire.StartSlot) {
-		set.restoreWaits(s, invalidated)
+		set.restoreWaits(now, s, invalidated)
 	}
 	for index := len(s.terms) - 1; index >= 0; index-- {
 		term := &s.terms[index]
@@ -163,12 +164,12 @@ func (set *subscriptionSet) handlePage(now clock.Instant, page *wire.Entry) {
 }
 
 // restoreWaits registers the terms of s again at the members whose start is in invalidated.
-func (set *subscriptionSet) restoreWaits(s *subscription, invalidated map[wire.Invalidation]bool) {
+func (set *subscriptionSet) restoreWaits(now clock.Instant, s *subscription, invalidated map[wire.Invalidation]bool) {
 	hasStarted := func(member *channel.Peer) bool {
 		return invalidated[wire.Invalidation{Slot: wire.StartSlot, Hash: wire.NewStartInvalidation(member.Node).Hash}]
 	}
 	for index := range s.terms {
-		set.watches.waits.register(s.terms[index].volume, hasStarted)
+		set.watches.waits.register(now, s.terms[index].volume, hasStarted)
 	}
 }
 
