@@ -19,7 +19,11 @@ The schedules were not kept as a test, because each takes 140 s.
 
 ## Results
 
-RESULTS
+All 16 schedules passed. Together they had 759 map versions and 141 completed recoveries.
+
+A build without the drain's wait and without the fixes of bugs 500 to 503 shows that the checks can fail. It gave two holders in 2 of 6 schedules, and in the first two tests below.
+
+After these runs, the statement of a recovery and its joint cells became one version. They had been two, and the grant came after up to 20.1 s in the simulated harness, whose limit is 20 s.
 
 ## What stays in the tests
 

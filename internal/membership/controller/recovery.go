@@ -33,7 +33,7 @@ func (c *Controller) Start(recordFirst func(consensus.Directories) (consensus.Di
 		if directories, err = recordFirst(directories); err != nil {
 			return err
 		}
-		next, err := deriveEnrolled(v.m, v.m.Membership.Signer, directories, nil)
+		next, err := v.deriveEnrolled(v.m.Membership.Signer, directories, nil)
 		if err != nil {
 			return err
 		}
@@ -79,7 +79,7 @@ func (c *Controller) DeclareLost(members []placement.MemberID) error {
 			}
 			return c.commitUnanimously(v, lost)
 		}
-		next, err := deriveEnrolled(v.m, v.m.Membership.Signer, v.listDirectories(), lost)
+		next, err := v.deriveEnrolled(v.m.Membership.Signer, v.listDirectories(), lost)
 		if err != nil {
 			return err
 		}
@@ -131,26 +131,44 @@ func (v *view) requireDirectories(requirement string, acceptors []placement.Acce
 // signer, because UseSigningKey would lack a quorum if the previous key is lost too.
 func (c *Controller) commitUnanimously(v *view, lost []placement.Acceptor) error {
 	directories := v.listDirectories()
-	next, err := deriveEnrolled(v.m, placement.DeriveSigner(c.config.SigningKey), directories, lost)
+	next, err := v.deriveEnrolled(placement.DeriveSigner(c.config.SigningKey), directories, lost)
 	if err != nil {
 		return err
 	}
 	return c.commit(consensus.Proposal{Next: next, Quorum: &consensus.Quorum{Voters: directories, Size: len(directories)}, ReplacesSigner: true})
 }
 
-func deriveEnrolled(m *placement.Map, signer placement.Signer, directories consensus.Directories, lost []placement.Acceptor) (*placement.Map, error) {
-	return m.DeriveNext(func(next *placement.Map) {
-		if next.Membership.Signer = signer; m.IsLegacy() {
+// deriveEnrolled also makes each cell joint whose majority is lost, so that its drain begins with the statement.
+func (v *view) deriveEnrolled(signer placement.Signer, directories consensus.Directories, lost []placement.Acceptor) (*placement.Map, error) {
+	editStates := func(next *placement.Map) {
+		if next.Membership.Signer = signer; v.m.IsLegacy() {
 			next.ConvertLegacy(signer)
 		}
 		for member, directory := range directories {
 			enrolDirectory(next, member, directory)
 		}
 		for _, acceptor := range lost {
-			if !m.GetState(acceptor.ID).IsLost() {
+			if !v.isLost(acceptor.ID) {
 				next.EditState(acceptor.ID, func(state *placement.AcceptorState) {
 					state.DirectoryID, state.LostVersion = placement.DirectoryID{}, next.Version
 				})
+			}
+		}
+	}
+	stated, err := v.m.DeriveNext(editStates)
+	if err != nil || len(lost) == 0 {
+		return stated, err
+	}
+	s := &step{view: &view{Observation: v.Observation, m: stated}, blockers: map[placement.MemberID]string{}}
+	plan, err := s.planWithout(nil)
+	if err != nil {
+		return nil, err
+	}
+	return v.m.DeriveNext(func(next *placement.Map) {
+		editStates(next)
+		for id, cell := range stated.Cells {
+			if s.isCellLost(&cell) && !cell.IsJoint() {
+				next.Cells[id].NextMembers = s.selectNextMembers(placement.CellID(id), plan.Cells[id].Members)
 			}
 		}
 	})
