@@ -44,6 +44,23 @@ func TestWatchesFollowFastFailover(t *testing.T) {
 	})
 }
 
+func TestNewWatchFindsSuccessorThatItsFirstMemberHasMissed(t *testing.T) {
+	c := newFailoverCell(t)
+	c.holdSteadily()
+	standby := c.b.Acquire(volume)
+	c.RunFor(leaseDuration)
+	c.a.Stop()
+	locates := c.Capture(withKind(wire.KindLocate))
+	answers := c.AddReader("vm").Watch(volume)
+	c.RunFor(time.Millisecond)
+	first := c.Acceptors[slices.IndexFunc(c.Acceptors, func(acceptor *testbed.Acceptor) bool { return to(acceptor)(locates.Packets[0]) })]
+	c.Block(to(first), withKind(wire.KindPropose, wire.KindRenew))
+	c.waitForAllAnswers([]*testbed.Answers{answers}, "b", time.Second)
+	if !standby.IsHeld() {
+		t.Error("b does not hold the lease, expected a takeover")
+	}
+}
+
 func TestWatchesNameHolderAgainAfterSuspension(t *testing.T) {
 	c := newFailoverCell(t)
 	holder := c.holdSteadily()

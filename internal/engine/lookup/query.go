@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -123,6 +124,15 @@ func (q *query) hasNamedCandidate() bool {
 // needsRetransmissions is false for the rest of a pass once its watches have timed out.
 func (q *query) needsRetransmissions() bool {
 	return len(q.calls) > 0 || timing.HedgeDelay<<(q.hedgeCount+1) <= timing.WatchTimeout
+}
+
+// needsFurtherMember reports whether the members that have been asked may all miss the successor of a silent holder.
+// A call needs a majority. A watch without standing waits needs two, but only once a takeover's burst is over.
+func (q *query) needsFurtherMember() bool {
+	if len(q.calls) > 0 {
+		return !q.cell.quorum.HasMajority(q.asked)
+	}
+	return q.watched.holder == nil && !q.needsRetransmissions() && bits.OnesCount16(uint16(q.asked)) == 1 && len(q.cell.members) > 1
 }
 
 // isTooLate reports whether nobody needs an answer that takes roundTrip. A call gets at least half its timeout.

@@ -98,8 +98,8 @@ func (r *resolver) continuePass(now clock.Instant, q *query, isLate bool) {
 	case q.asked == 0:
 		r.askNextMember(q)
 	case q.hasNamedCandidate():
-		// The likely holder is silent. A caller needs a majority, because a minority can be outdated.
-		if !q.isWaiting || (isLate && len(q.calls) > 0 && !q.cell.quorum.HasMajority(q.asked)) {
+		// The likely holder is silent.
+		if !q.isWaiting || (isLate && q.needsFurtherMember()) {
 			r.askNextMember(q)
 		}
 	case q.isVacant && len(q.calls) == 0 && len(q.candidates) == 0 && q.answered != 0:
