@@ -23,7 +23,7 @@ A first slot of one datagram on every path made 20,000 calls a second miss their
 
 `TestServerBesideRelayOnNarrowLinkKeepsLeases` marks it, with seed 901. A round of 320 holders is about 36 kB each way, and the reports are more. Once the
 queue delays it, the relay asks three times (115 kB in a second), and the holders poll (138 kB in two). With 25 to 45 kB/s of lease heartbeats that exceeds
-the link's 125, and the server on that host lost 40 leases.
+the link's 125, and the server on that host lost 40 leases. Since watches get [pushes](../../decisions/pushes-to-watches.md), that seed loses none, although the relay's traffic is unchanged.
 
 Two rules were tried in the simulator, and neither was kept:
 

@@ -1,0 +1,43 @@
+# Lookups on saturated CPUs
+
+## A retry storm outlasts its cause
+
+In `retry-storm`, VMs offer 149,000 lookups a second for 35 s, and retry each unknown answer up to 50 times. On 3 or 4 cores, lookups had not recovered 16 s after the surge.
+
+An iteration of the event loop started up to 1,024 lookups, but handled 64 datagrams. The replies waited in the client's own socket, so they counted as late and returned no credit, and
+their lookups timed out. A profile of the eight VM processes in the surge, with the second option below, has 35% in timers, 16% in starting lookups, 26% in the load generator, and 10% in sending and receiving.
+
+The runs are on real processes, with seed 11 and once each. Other work shared the machine's caches, and a datagram cost about 120 us.
+
+| Option | Cores | Unknown outside the surge |
+| --- | --- | --- |
+| `4ef5e91` | 4 | 47% |
+| No change in the loop | 4 | 42% |
+| Read again for up to 20 ms before the tasks and timers of an iteration | 3 | 31% |
+| Skip the lookup tasks while lookup datagrams are queued, for up to 50 ms | 3 | 22% |
+| The same for up to 300 ms | 3 | 7.5% |
+
+The last is kept. Unlike further reads, it does not delay timers and renewals. The bound keeps a server that is flooded with questions from starving its own lookups.
+
+### Roofline
+
+The targets of 2 s and 0.1% are missed. A lookup costs its client about 7 us, and the VM processes get 0.95 of the 3 cores, so they can finish at most 135,000 a second. That is less than the offered
+load without any retry. The excess stays in the VMs' retry queues, up to 2 million lookups, and answering those takes 15 s. Refusing lookups early was rejected on paper: each refusal causes 50 more
+calls, which together cost more than an answer.
+
+## Unknown answers after a rack fails
+
+The cause is the rack with the pod's relay. Every watcher then asks every holder directly, which is 37,000 exchanges in `rack-failure`, and had 550 ms for it before its next answer was due.
+Yet the holders have moved to the next relay 500 ms before the watchers began to ask.
+
+| `rack-failure`, simulated on 3.2 shared cores | Unknown |
+| --- | --- |
+| The relay is in another rack | 0.004% |
+| The relay fails: seeds 2 and 3 | 1.7%, 1.2% |
+| Holders are spread over the three relay candidates | 0.60% |
+| Watchers ask as soon as the holders have moved, and have 1,050 ms: seeds 2 and 3 | 0.020%, 0.008% |
+
+The last is kept. Spreading triples the reports, and the share of racks whose failure has this cost.
+
+The exchanges themselves remain, and need 7 core-seconds at 100 us per wake-up. On 4 real cores the takeover saturates the CPUs anyway: without the relay's failure, 1.6% to 2.6% of all answers
+were unknown, and 3.2% with `4ef5e91`. Only a move of the terms from one relay's log to the next would avoid the exchanges. That needs new safety rules, and was not built.
