@@ -10,6 +10,10 @@ import (
 // It is large enough to fill datagrams and takes about a millisecond.
 const maxTasksPerIteration = 1024
 
+// maxTaskTimePerIteration bounds the same in time, because a task can be a batch of many thousand volumes.
+// Several of those in one iteration would delay the beacons beyond the failover timeout.
+const maxTaskTimePerIteration = 10 * time.Millisecond
+
 // maxReadsPerIteration bounds the datagrams read from one socket per iteration. Reading
 // ahead of the handler lets Admission choose fairly. Reading a whole flood would leave no
 // time to handle it, so the kernel drops the excess.

@@ -54,13 +54,19 @@ func (q *taskQueue) push(task func(now clock.Instant)) error {
 
 func (q *taskQueue) isEmpty() bool { return q.detached == nil && q.stack.Load() == nil }
 
-// runTasks runs at most limit tasks. It reads source after it has detached them, so that
+// runTasks runs at most limit tasks, and starts none after maxTaskTimePerIteration. It reads source after it has detached them, so that
 // a task never sees an instant from before its submission.
 func (q *taskQueue) runTasks(source clock.Clock, limit int) {
 	if q.detached == nil {
 		q.detached = reverseTasks(q.stack.Swap(nil))
 	}
-	q.runDetached(source.Now(), limit)
+	now := source.Now()
+	for count := 0; count < limit && q.detached != nil; count++ {
+		q.runDetached(now, 1)
+		if q.detached != nil && source.Now().Sub(now) >= maxTaskTimePerIteration {
+			return
+		}
+	}
 }
 
 // close refuses further tasks and returns the stack of those that were not yet detached.

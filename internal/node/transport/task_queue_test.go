@@ -22,3 +22,19 @@ func TestTaskQueueRefusesTasksBeyondItsLimit(t *testing.T) {
 		t.Fatalf("push after a task ran: %v", err)
 	}
 }
+
+func TestSlowTasksRunInSeparateIterations(t *testing.T) {
+	var queue taskQueue
+	var source manualClock
+	runCount := 0
+	for range 4 {
+		if err := queue.push(func(clock.Instant) { runCount++; source.Add(int64(maxTaskTimePerIteration / 2)) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, expected := range []int{2, 4} {
+		if queue.runTasks(&source, maxTasksPerIteration); runCount != expected {
+			t.Fatalf("%d tasks have run, expected %d", runCount, expected)
+		}
+	}
+}
