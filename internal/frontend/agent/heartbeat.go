@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,10 +24,12 @@ func (s sessionTimeout) getInterval() time.Duration { return time.Duration(s) / 
 // getGracePeriod returns the time from a response until the end of the session.
 func (s sessionTimeout) getGracePeriod() time.Duration { return time.Duration(s) - s.getInterval() }
 
-// lapse is the latest sign that the agent had no liveness lease. epoch is that of its liveness lease at observedAt.
-type lapse struct {
-	epoch      uint64
-	observedAt rawTime
+// sessionSweep is what one sweep of the sessions leaves for the next.
+type sessionSweep struct {
+	livenessEpoch uint64
+	dueAt         rawTime
+	// stalledAt is the time of the latest sweep that followed a lapse or was late.
+	stalledAt rawTime
 }
 
 // Heartbeat implements voleasev1.AgentServiceHandler.
@@ -56,10 +59,11 @@ func (a *Agent) runSessionSweeps(ctx context.Context) {
 			a.config.Logger.Warn("released leases after session timeout", "lease_count", endedCount)
 		}
 		select {
-		case <-time.After(max(delay, minKeepAliveDelay)):
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return
 		}
+		runtime.Gosched() // Unlike a timer, a request waits behind all runnable goroutines. The sweep must show that delay.
 	}
 }
 
@@ -98,18 +102,20 @@ func (t *table) endHeartbeat(s *session, receivedAt rawTime) *voleasev1.Heartbea
 
 // sweepSessions ends the sessions that have timed out. It returns the number of their claims, and the time until the next sweep is due.
 //
-// Only time in which the agent has had a liveness lease counts. A lapse means a stall or an overload, which can
-// have held up the heartbeats of a healthy client, and in which a hung host would not fail over early either (F13).
+// The timeouts begin anew after a lapse or a late sweep. Both mean a stall or an overload, which can have held up
+// the heartbeats of a healthy client, and in which a hung host would not fail over early either (F13).
 func (t *table) sweepSessions() (endedCount int, delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now, gracePeriod := t.readRawTime(), t.sessionTimeout.getGracePeriod()
-	if liveness, _ := t.liveness.Liveness(); liveness.Epoch != t.lastLapse.epoch || liveness.Deadline <= t.liveness.Now() {
-		t.lastLapse = lapse{epoch: liveness.Epoch, observedAt: now}
+	liveness, _ := t.liveness.Liveness()
+	hasLapsed := liveness.Epoch != t.sessionSweep.livenessEpoch || liveness.Deadline <= t.liveness.Now()
+	if hasLapsed || now-t.sessionSweep.dueAt > maxSessionSweepDelay {
+		t.sessionSweep.stalledAt = now
 	}
 	delay = gracePeriod
 	for id, s := range t.sessions {
-		dueAt := min(max(s.answeredAt, t.lastLapse.observedAt)+gracePeriod, s.answeredAt+maxKeepAliveTimeout)
+		dueAt := min(max(s.answeredAt, t.sessionSweep.stalledAt)+gracePeriod, s.answeredAt+maxKeepAliveTimeout)
 		switch {
 		case s.runningCallCount > 0:
 		case dueAt > now:
@@ -123,5 +129,7 @@ func (t *table) sweepSessions() (endedCount int, delay time.Duration) {
 		}
 	}
 	t.timeoutCount += uint64(endedCount)
+	delay = max(delay, minKeepAliveDelay)
+	t.sessionSweep.livenessEpoch, t.sessionSweep.dueAt = liveness.Epoch, t.readRawTime()+delay
 	return endedCount, delay
 }

@@ -60,6 +60,9 @@ const (
 	minSweepInterval = 100 * time.Millisecond
 	// minStallDuration is the least delay of a sweep that counts as a stall of the agent.
 	minStallDuration = minKeepAliveTimeout / 3
+	// maxSessionSweepDelay is the longest delay of a sweep of the sessions that shows no overload. A request waits for
+	// the scheduler several times, so it is a small part of the shortest session timeout.
+	maxSessionSweepDelay = 20 * time.Millisecond
 	// releaseTimeout bounds the wait for a cell's acknowledgement of a release or a transfer.
 	releaseTimeout = 2 * time.Second
 	// ShutdownTimeout is how long after the start of a shutdown the agent may wait for clients and releases.

@@ -307,6 +307,18 @@ func TestLapsePostponesSessionTimeout(t *testing.T) {
 	}
 }
 
+func TestLateSweepPostponesSessionTimeout(t *testing.T) {
+	f := newMonitoredFixture()
+	l := f.addLease(1)
+	f.now = f.now.Add(failoverTimeout - heartbeatInterval + 2*maxSessionSweepDelay)
+	if f.sweepSessions(); l.hasEnded || !l.IsValid() {
+		t.Fatalf("hasEnded = %t and IsValid = %t after a late sweep without a lapse, expected false and true", l.hasEnded, l.IsValid())
+	}
+	if f.runFor(failoverTimeout); !l.hasEnded {
+		t.Fatal("the session outlasted the failover timeout after a late sweep")
+	}
+}
+
 func TestSessionCountIsLimited(t *testing.T) {
 	f := newMonitoredFixture()
 	for id := range uint64(maxSessionCount) {

@@ -69,7 +69,7 @@ type table struct {
 	timeoutCount   uint64
 	sweepDueAt     rawTime
 	lastStall      stall
-	lastLapse      lapse
+	sessionSweep   sessionSweep
 }
 
 func newTable(acquirer acquirer, liveness livenessSource, readClock func() hostclock.Time, timeout sessionTimeout) *table {
