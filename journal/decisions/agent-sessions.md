@@ -40,3 +40,17 @@ applied by hand. It fails with eleven, one needed a scripted test, and one chang
 ## The session's timeout
 
 The agent answers after a fifth of the failover timeout, and ends the session four fifths after that. A client survives a pause of 360 ms in any phase.
+
+## A busy client
+
+`BenchmarkSessionBesideBusyClient` runs a healthy session with 500 leases beside a client that saturates the agent, on 4 cores in all. It counts the runs in which the session lost its leases.
+
+| Load | First version | Cause | Change | Afterwards |
+| --- | --- | --- | --- | --- |
+| 8 callers acquire, list and release 20,000 volumes each | 0 of 1 | | | |
+| 32 callers send invalid requests of 17 MB | 0 of 1 | | | |
+| 64 callers look up 20,000 volumes each | 3 of 3, by expiry | The loop bounded an iteration's tasks by count, and each of these lookups is one task. | It starts no task after 10 ms. | 0 of 2 |
+| 10,000 callers look up one volume each | 3 of 3, by the session's timeout | A timer's goroutine runs next, but a request waits in the global run queue. | The sweep yields first, and the timeouts begin anew if it is 20 ms late. | No session timeout, but 1 of 2 by expiry ([bug 536](../bugs/open/bug-536-saturated-agent-lapses.md)) |
+
+The first version restarted the timeouts only after a lapse, on the wrong guess that an agent which sends its beacons in time also reads its requests in time.
+The leases were still interrupted in three of the four later runs.

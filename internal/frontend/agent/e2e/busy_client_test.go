@@ -11,6 +11,7 @@ import (
 	"time"
 
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // BenchmarkSessionBesideBusyClient counts the leases that a healthy session loses while another client saturates the agent.
@@ -67,6 +68,11 @@ func BenchmarkSessionBesideBusyClient(b *testing.B) {
 				callers.Wait()
 				cancel()
 				time.Sleep(time.Second)
+				var lossError error
+				if count := healthy.countRecords(hasEnded); count > 0 {
+					lossError = fmt.Errorf("%d leases have ended, expected 0", count)
+				}
+				testenv.ExpectIntermittentFailure(b, 536, lossError)
 				b.ReportMetric(float64(healthy.countRecords(hasEnded)), "ended-leases")
 				b.ReportMetric(float64(healthy.countRecords(func(record *leaseRecord) bool { return record.resumedAt.Load() != 0 })), "interrupted-leases")
 				b.ReportMetric(float64(strings.Count(a.GetOutput(), "session timeout")), "session-timeouts")
