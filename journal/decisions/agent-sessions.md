@@ -22,7 +22,7 @@ a session keeps its keep-alive timeout, so its own pauses cost no lease.
 
 | Option | Result |
 | --- | --- |
-| Short deadlines per lease | Kept for clients without a session. The table below has its cost. |
+| Short deadlines per lease | Kept for clients without a session. With 5,000 leases in gRPC, the agent used 9.2 and 10.3% of a core, and 3.5 to 4.0% with a session. |
 | A process deadline alone | Unsafe: after a lapse, some leases resume and others end. |
 | A process deadline that is the minimum over all leases | One suspended or expiring lease stops all others for up to 10 s. |
 | The engine's liveness epoch, passed on | It begins at 1 in every agent process, so a restarted agent would validate old leases. Without a monitor it gives no deadline, and each lease would need short ones again. |
@@ -40,6 +40,10 @@ applied by hand. It fails with eleven, one needed a scripted test, and one chang
 ## The session's timeout
 
 The agent answers after a fifth of the failover timeout, and ends the session four fifths after that. A client survives a pause of 360 ms in any phase.
+
+Two runs with 5,000 leases and a failed client gave 476-563 ms in gRPC, 457-603 ms in C, and 525-670 ms with Go's JSON client, which misses the target of 600 ms. The
+timeout takes 360 to 450 ms of that, and the rest grows with the leases: their release, the grants, and the standby's responses, each of which lists all its leases. A response with only the
+changed leases would shorten the last part, and was not built. A shorter timeout would leave little margin for a pause of 300 ms.
 
 ## A busy client
 
