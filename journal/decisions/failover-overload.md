@@ -21,12 +21,12 @@ The first guesses were the fallbacks' heartbeats and the reports' datagrams. The
 
 | Variant | Healthy leases lost | Leases held at the worst time of the warm-up, of 250,000 |
 | --- | --- | --- |
-| Plain leases | 0, 0 | All |
+| Plain leases | 0 in five runs | All |
 | Owners hold down after four incidents of their own; monitors follow the deregistrations | 40,219; 59,156; 38,572 | 174,032; 168,655; 195,915 |
 | Beacons carry a flag for lateness, and the monitor withholds reports while a quarter have it | 3,830 | All |
 | After 1 s of that, the monitor also asks its owners to hold down, at their next tick | 858 | All |
 | Terms survive a lapse during a move; plain owners are not reported | 2,089; 628 | All |
-| A monitor remembers an owner for its whole hold-down; an owner also follows its own lateness (chosen) | Not measured in this series |  |
+| A monitor remembers an owner for its whole hold-down; an owner also follows its own lateness (chosen) | 0; 255; 13, each beside a plain run | All, as sampled every 5 s  |
 
 In the run that lost 2,089, monitors had forgotten the owners in long hold-downs. With 2 to 4 owners left they saw no common cause, and reported those. The 628 were almost all new terms, in a run whose
 lookups were congested throughout while nearly every owner was plain.
@@ -38,8 +38,11 @@ lower thresholds for small monitors took the losses from 776 and 2,169 to 0 or 1
 **The price** is speed when the takeover itself saturates a shared host. With 200 servers on 4 CPUs, the first reports made beacons late, and 3 of 20 failed servers waited 1.5 s for theirs. Beginning the hold-down 100 ms
 later would avoid that, but the first false report followed the first widespread lateness by only about 200 ms. One pod on 32 cores was not affected: its freeze p99 was 909 and 964 ms.
 
-**What remains:** a single process that is starved for 350 ms while its monitor's other owners are on time is indistinguishable from a hung one. In the warm-up of one full-scale run on 32 cores, before the last row's changes, 7 of 4,000 servers
-lost their leases to early expiries. The measured part of that run lost none, and its freeze was that of plain leases.
+**What remains:** the last two of those runs also had 1,498 and 548 late grants, where plain leases had none. A single process that is starved for 350 ms while its monitor's other owners are on time is indistinguishable from a hung one. In the warm-up of one full-scale run on 32 cores, before the last row's changes, 7 of 4,000 servers
+lost their leases to early expiries. The measured part of that run lost none, and its freeze was that of plain leases. Two servers lost theirs in the warm-up of the chosen variant's
+second run. That run's losses during the takeover followed no false report. [Bug 512](../bugs/open/bug-512-failover-on-saturated-cpus.md) has both causes.
+
+At full scale on a quiet 32-core machine, three runs at `9e92188` lost 0, 33 and 0 healthy leases, with a freeze p99 of 9.0, 4.3 and 1.5 s. Plain leases at `4ef5e91`, run alternately, lost none and had 9.8 to 9.9 s.
 
 ## F12 against F13
 
@@ -66,6 +69,7 @@ Cores of 250 servers with 40 volumes each and 20 acceptors, side by side on 4 CP
 | Without the event loop's starvation timers | 0.57 | 0.85 |
 | The same, with a monitor's beacons aligned to its clock | 0.38 | 0.83 |
 
-Alignment removes two thirds of the acceptors' extra cost, and is kept. The starvation timers stay on: they cost little, and a daemon with many busy goroutines needs them to send its beacons in time.
+Alignment removes two thirds of the acceptors' extra cost, and is kept. The starvation timers stay on: they cost little, also when compared with no timers at all (0.227 and 0.251 against 0.228 and 0.250 cores for 80 servers), and a daemon with many busy goroutines needs them to send its beacons in time.
 A server pays about 185 us per beacon, for two wake-ups; its profile has no function of the engine above 1%. Reading a reply only at the next beacon would save one wake-up, but would shorten every deadline by 100 ms, so that
 a pause of 300 ms suspends all terms. It was not built. With 500 volumes per server and a rack failure, 200 servers on 4 CPUs used 1.01 cores against 0.65 with plain leases: a ratio of **1.55**, where the target is 1.5.
+At full scale, acceptors and servers used 17.8 to 19.8 cores against 9.9 to 10.3 for plain leases at `4ef5e91`: a ratio of **1.7 to 2.0**, nearly all of it from the servers.

@@ -1,6 +1,7 @@
 package proposer_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 const (
@@ -388,4 +390,28 @@ func TestMovingTermResumesAfterPause(t *testing.T) {
 			p.t.Errorf("got %d requests of a move and the status %+v, expected a suspension", len(moves.Packets), p.holder.GetStatus())
 		}
 	})
+}
+
+// A saturated scheduler delays the idle standby by 30 ms at a time, and starves the busy holder.
+func TestStarvedHolderKeepsLeaseOnSaturatedHost(t *testing.T) {
+	t.Parallel()
+	b := testbed.New(t, 5, placement.Timing{})
+	holder, standby := b.AddServer("holder", enableFailover), b.AddServer("standby", enableFailover)
+	held := holder.Hold(testbed.MakeVolume(1))
+	standby.Acquire(testbed.MakeVolume(1))
+	b.RunFor(6 * time.Second)
+	holder.Host().Pause(false)
+	for range 20 {
+		standby.Host().Pause(false)
+		b.RunFor(30 * time.Millisecond)
+		standby.Host().Resume()
+		b.RunFor(time.Millisecond)
+	}
+	holder.Host().Resume()
+	b.RunFor(time.Second)
+	var loss error
+	if !held.IsHeld() {
+		loss = errors.New("the holder has lost its lease")
+	}
+	testenv.ExpectFailure(t, 512, loss)
 }

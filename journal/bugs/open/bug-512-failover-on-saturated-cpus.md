@@ -1,0 +1,10 @@
+# Bug 512: fast failover loses leases on CPUs that plain leases survive
+
+- **Found by:** the rack failure of `scenarios/machines/fast-rack-power-loss.yaml` on real processes that share saturated CPUs. At full scale on 32 cores, three runs at `9e92188` lost 0, 33 and 0 healthy
+  leases, and plain leases none. [The decision on overload](../../decisions/failover-overload.md) has the smaller runs, and what was tried.
+- **Tests:** `TestStarvedHolderKeepsLeaseOnSaturatedHost` marks the first cause. The simulator's shared cores show neither: they delay all processes alike.
+
+| Cause | Why it stays |
+| --- | --- |
+| The scheduler starves one busy process for 350 ms, while less than a quarter of its monitor's other owners are late. It is reported. | The monitor cannot tell that from a hang. A lower threshold would slow down real failovers after every short stall of a shared host. |
+| The takeover begins while the beacons still use CPU time, because shedding them takes 1 to 4 s. Terms are then suspended, and new ones, which are short, expire. | A server pays about 180 us per beacon, for two wake-ups. Only fewer wake-ups would remove that load. |
