@@ -31,6 +31,10 @@ func (l *link) runSession(m *mirror) error {
 	if err := waitForClose(m.ctx, t.contacted); err != nil {
 		return err
 	}
+	// A term that has yielded to a copy with later writes must not overwrite them.
+	if err := t.checkHeld(); err != nil {
+		return err
+	}
 	if !t.mirrors.getState(m).hasEqualData() {
 		if err := t.resynchronizeCopy(m); err != nil {
 			return fmt.Errorf("resynchronize: %w", err)

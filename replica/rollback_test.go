@@ -230,6 +230,7 @@ func TestSnapshotDuringLastWriteHandsOverAfterImmediateCrash(t *testing.T) {
 			_, err := restoredTerm.readBlock(0)
 			requireError(t, err, ErrNotPrimary)
 			witness.waitForTerm().requireBlock(0, 2)
+			requireEqual(t, "the number of resynchronizations by the restored copy", restored.resynchronizationCount.Load(), 0)
 			v.waitUntil("the restored copy has the write", func() bool { return restored.blocks[0].Load() == 2 })
 		})
 	}
