@@ -93,6 +93,13 @@ func (d *detector) waitUntilAlive(ctx context.Context) {
 	}
 }
 
+// checkServer follows a call without an answer. Only a ping could revive d, so it does nothing for Open.
+func (h *Host) checkServer(server string, d *detector, cause error) {
+	if h.transport.canPing() && h.ctx.Err() == nil && d.recordFailure(fmt.Errorf("the server does not answer: %w", cause), h.config.PeerTimeout) {
+		h.logger.Warn("a peer server does not answer", "server", server, "error", cause)
+	}
+}
+
 // pingServer feeds d until the host closes, or no copy has server as a peer.
 func (h *Host) pingServer(server string, d *detector) {
 	lastUseTime := time.Now()
@@ -107,9 +114,7 @@ func (h *Host) pingServer(server string, d *detector) {
 		answer, err := h.transport.sendRequest(ctx, server, request{Method: methodPing})
 		cancel()
 		if err != nil {
-			if h.ctx.Err() == nil && d.recordFailure(fmt.Errorf("the server does not answer: %w", err), h.config.PeerTimeout) {
-				h.logger.Warn("a peer server does not answer", "server", server, "error", err)
-			}
+			h.checkServer(server, d, err)
 			continue
 		}
 		d.recordAnswer(answer.Incarnation)

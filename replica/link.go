@@ -158,13 +158,13 @@ func (l *link) openSession(m *mirror, reportTimeout time.Duration) error {
 	if err := l.reserveCopy(first.ID); err != nil {
 		return err
 	}
+	m.session.Server = l.server
 	return m.callForState(func(ctx context.Context) error {
 		answer, err := c.sendRequest(ctx, l.server, request{Method: methodOpenSession, Session: Session{Token: l.term.lease.Token()}})
 		if err == nil && answer.Report.ID != first.ID {
 			return fmt.Errorf("the copy %s has replaced the copy %s", answer.Report.ID, first.ID)
 		}
-		m.session, m.report = answer.Session, answer.Report
-		m.session.Server = l.server
+		m.session.Token, m.session.ID, m.report = answer.Session.Token, answer.Session.ID, answer.Report
 		m.state = mirrorState{set: m.report.replicaSet, checkpoints: m.report.Checkpoints, version: m.report.Version}
 		return err
 	})

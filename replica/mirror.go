@@ -112,6 +112,7 @@ func (m *mirror) call(timeout time.Duration, byteCount int64, isExempt func() bo
 	}))
 	if err != nil {
 		if errors.Is(context.Cause(ctx), ErrNoProgress) {
+			defer host.checkServer(m.session.Server, m.detector, err) // The ping that is in progress expires later.
 			err = fmt.Errorf("%w of %s: %w", errSlowPeer, timeout, err)
 		}
 		m.fail(err)

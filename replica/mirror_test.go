@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,7 +22,7 @@ func (p slowPeer) AdoptGeneration(ctx context.Context, _ Session, _ volease.Gene
 }
 
 func newTestMirror(ctx context.Context, transport transport) *mirror {
-	m := newMirror(ctx, &Copy{host: &Host{config: HostConfig{PeerTimeout: time.Second}, transport: transport}}, newDetector())
+	m := newMirror(ctx, &Copy{host: &Host{config: HostConfig{PeerTimeout: time.Second}, transport: transport, ctx: ctx, logger: slog.New(slog.DiscardHandler)}}, newDetector())
 	m.report.ID = "b"
 	return m
 }
