@@ -11,8 +11,12 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
-// slotTolerance exceeds the drift of two clocks in one period, which would otherwise cause extra beacons.
-const slotTolerance = 3 * time.Millisecond
+const (
+	// maxSlotShift lets the beacons follow a slower clock of the monitor.
+	maxSlotShift = timing.BeaconPeriod / 50
+	// minSlotDistance keeps a slot that has just moved later from causing an extra beacon.
+	minSlotDistance = timing.BeaconPeriod / 10
+)
 
 // beaconSender selects the monitor, and exchanges beacons with it (F1).
 type beaconSender struct {
@@ -30,15 +34,17 @@ type beaconSender struct {
 	dueAt clock.Instant
 	// slot is any instant at which a beacon reaches the monitor together with those of its other owners.
 	slot clock.Instant
-	// sentAt and wasIsolated describe the latest beacon.
-	sentAt      clock.Instant
-	wasIsolated bool
+	// sentAt and coverage describe the latest beacon.
+	sentAt   clock.Instant
+	coverage wire.Coverage
 	// unansweredSince is the send time of the first beacon after the latest answered one, or 0. unansweredCount counts them.
 	unansweredSince clock.Instant
 	unansweredCount int
 	// roundTrips holds the latest two, because one may include a pause.
 	roundTrips [2]time.Duration
-	sentCount  uint64
+	// lateness has the beacons that have left late.
+	lateness  Saturation
+	sentCount uint64
 }
 
 // adoptCandidates reports whether the monitor is still among candidates.
@@ -53,22 +59,22 @@ func (b *beaconSender) findMonitorIndex() int {
 
 // selectNextMonitor leaves a gap of one timeout, so that the former monitor's report falls into a lapse (F1).
 func (b *beaconSender) selectNextMonitor(now clock.Instant) {
-	b.deregister(now, wire.FlagNoOverload)
+	b.deregister(now, 0)
 	b.monitor = b.candidates[(b.findMonitorIndex()+1)%len(b.candidates)]
 	b.gapEnd = b.sentAt.Add(b.timeout)
 	b.unansweredSince = now
 }
 
-// deregister ends the beacons until the next call of sendIfDue.
-func (b *beaconSender) deregister(now clock.Instant, flags wire.Flags) {
+// deregister ends the beacons until the next call of send. holdDown is 0 unless the cause is an overload.
+func (b *beaconSender) deregister(now clock.Instant, holdDown time.Duration) {
 	if b.isRegistered {
-		b.sendEntry(wire.Header{Class: transport.ClassRenewal, SentAt: now}, &wire.Entry{Kind: wire.KindDeregister, Flags: flags})
+		b.sendEntry(wire.Header{Class: transport.ClassRenewal, SentAt: now}, &wire.Entry{Kind: wire.KindDeregister, Duration: holdDown})
 	}
 	b.isRegistered = false
 	b.reset()
 }
 
-// reset forgets the schedule and the unanswered beacons.
+// reset forgets the schedule, the unanswered beacons and the round trips.
 func (b *beaconSender) reset() {
 	b.dueAt, b.unansweredSince, b.unansweredCount, b.roundTrips = 0, 0, 0, [2]time.Duration{}
 }
@@ -81,9 +87,9 @@ func (b *beaconSender) sendEntry(header wire.Header, entry *wire.Entry) {
 }
 
 // findSendTime returns when the next beacon is due. leaseDeadline is that of the liveness lease.
-func (b *beaconSender) findSendTime(isIsolated bool, leaseDeadline clock.Instant) clock.Instant {
+func (b *beaconSender) findSendTime(coverage wire.Coverage, leaseDeadline clock.Instant) clock.Instant {
 	sendAt := b.dueAt
-	if isIsolated != b.wasIsolated { // F11
+	if coverage != b.coverage { // F11, F12
 		sendAt = b.sentAt + 1
 	}
 	if b.unansweredCount > 0 {
@@ -103,19 +109,20 @@ func (b *beaconSender) findRepeatTime(sentAt, leaseDeadline clock.Instant) clock
 }
 
 // send sends a beacon. Unanswered ones alternate between two UDP ports, which ECMP may route differently.
-func (b *beaconSender) send(now clock.Instant, isIsolated bool, lapseCount, suspensionCount uint64) {
-	header := wire.Header{Class: transport.ClassRenewal, SentAt: now}
+func (b *beaconSender) send(now clock.Instant, coverage wire.Coverage, lapseCount, suspensionCount uint64) {
+	header := wire.Header{Class: transport.ClassRenewal, SentAt: now, Coverage: coverage}
 	if b.unansweredCount%2 == 1 {
 		header.Class = transport.ClassAcquisition
 	}
-	if isIsolated {
-		header.Coverage = wire.CoverageIsolated
+	isLate := b.computeDelay(now) > timing.MaxBeaconDelay
+	if isLate {
+		b.lateness.Observe(now)
 	}
 	b.sendEntry(header, &wire.Entry{
-		Kind: wire.KindBeacon, Flags: wire.FlagLate.If(b.computeDelay(now) > timing.MaxBeaconDelay), Duration: b.timeout, Value: b.rackHash,
+		Kind: wire.KindBeacon, Flags: wire.FlagLate.If(isLate), Duration: b.timeout, Value: b.rackHash,
 		Handle: uint32(lapseCount), Counter: suspensionCount,
 	})
-	b.sentAt, b.wasIsolated, b.isRegistered = now, isIsolated, true
+	b.sentAt, b.coverage, b.isRegistered = now, coverage, true
 	b.sentCount++
 	b.unansweredCount++
 	if b.unansweredSince == 0 {
@@ -134,10 +141,11 @@ func (b *beaconSender) computeDelay(now clock.Instant) time.Duration {
 	return now.Sub(b.dueAt)
 }
 
-// findNextSlot returns an instant that is at most a period and slotTolerance after sentAt.
+// findNextSlot returns an instant that is at most a period and maxSlotShift after sentAt.
 func (b *beaconSender) findNextSlot(sentAt clock.Instant) clock.Instant {
-	earliest := sentAt.Add(slotTolerance)
-	return earliest.Add(timing.BeaconPeriod - (earliest.Sub(b.slot)%timing.BeaconPeriod+timing.BeaconPeriod)%timing.BeaconPeriod)
+	const period = timing.BeaconPeriod
+	earliest := sentAt.Add(minSlotDistance)
+	return min(earliest.Add((b.slot.Sub(earliest)%period+period)%period), sentAt.Add(period+maxSlotShift))
 }
 
 // alignSlot takes the phase of the monitor's clock at the arrival of the beacon that left at sentAt. A queue only makes

@@ -89,6 +89,18 @@ func (t *Tracker) GetState() State { return t.state }
 // IsEnabled reports whether the owner has a failover timeout.
 func (t *Tracker) IsEnabled() bool { return t.state != StateDisabled }
 
+// IsStable reports whether a lapse within the next round trips is unlikely, or would suspend no term.
+func (t *Tracker) IsStable(now clock.Instant) bool {
+	switch t.state {
+	case StateMonitored:
+		return !t.beacons.lateness.IsRecent(now) && t.beacons.roundTrips[0] <= timing.BeaconPeriod && t.holdDownAt == clock.Never
+	case StateAtRisk, StateFallback:
+		return false
+	default:
+		return true
+	}
+}
+
 // GetLease returns the current or the last liveness lease. It is safe for concurrent use.
 func (t *Tracker) GetLease() *Lease { return t.lease.Load() }
 
@@ -153,7 +165,7 @@ func (t *Tracker) SetMap(now clock.Instant, clusterMap *placement.Map) {
 
 // Deregister stops the beacons until the next Advance, and tells the monitor not to report the owner.
 func (t *Tracker) Deregister(now clock.Instant) {
-	t.beacons.deregister(now, wire.FlagNoOverload)
+	t.beacons.deregister(now, 0)
 	t.Pause(now)
 }
 
@@ -181,12 +193,12 @@ func (t *Tracker) Advance(now clock.Instant) clock.Instant {
 	if t.state == StateHoldDown {
 		return t.overload.heldDownUntil
 	}
-	isIsolated, leaseDeadline := t.isIsolated(now), t.GetLease().GetDeadline()
-	if now >= t.beacons.findSendTime(isIsolated, leaseDeadline) {
-		t.beacons.send(now, isIsolated, t.GetStatus(now).Lapses, t.config.Listener.CountSuspensions())
+	coverage, leaseDeadline := t.SelectCoverage(now), t.GetLease().GetDeadline()
+	if now >= t.beacons.findSendTime(coverage, leaseDeadline) {
+		t.beacons.send(now, coverage, t.GetStatus(now).Lapses, t.config.Listener.CountSuspensions())
 	}
 	// The beacons wake the caller often enough for the timeouts of a second or more.
-	next := t.beacons.findSendTime(isIsolated, leaseDeadline)
+	next := t.beacons.findSendTime(coverage, leaseDeadline)
 	for _, instant := range [...]clock.Instant{t.findRiskStart(), leaseDeadline, t.nextProbeAt, t.holdDownAt} {
 		if instant > now {
 			next = min(next, instant)
@@ -236,7 +248,7 @@ func (t *Tracker) Receive(now clock.Instant, message *wire.Message) {
 	if now.Sub(message.SentAt) > timing.BeaconPeriod {
 		t.recordIncident(now)
 	}
-	if message.Entry.Flags.Has(wire.FlagShedLoad) && t.state != StateHoldDown {
+	if (message.Entry.Flags.Has(wire.FlagShedLoad) || t.beacons.lateness.IsLasting(now)) && t.state != StateHoldDown {
 		t.scheduleHoldDown(now)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
@@ -38,7 +39,7 @@ type Monitor struct {
 	reporter  reporter
 	// No report is made before reportAt, which batches them, or before holdDownEnd.
 	scanAt, reportAt, holdDownEnd clock.Instant
-	saturation                    saturation
+	saturation                    liveness.Saturation
 	counters                      Counters
 }
 
@@ -49,7 +50,7 @@ func New(config Config) *Monitor {
 
 // Configure sets the cluster map.
 func (m *Monitor) Configure(clusterMap *placement.Map) {
-	m.retention = clusterMap.Timing.MaxLeaseDuration + timing.OverloadPeriod
+	m.retention = clusterMap.Timing.MaxLeaseDuration + timing.ReportHoldDown
 	m.reporter.configure(m.config.ID, clusterMap)
 }
 
@@ -96,16 +97,17 @@ func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, 
 	default:
 		m.withdrawReport(o)
 		o.observeBeacon(now, timeout)
+		if message.Coverage == wire.CoverageFallback { // F13: the members would ignore a report.
+			o.dueAt = clock.Never
+		}
 	}
 	m.updateCounts(o, readOwnerCounts(&message.Entry))
-	if message.Entry.Flags.Has(wire.FlagLate) {
-		o.lateUntil = now.Add(timing.LatenessPeriod)
-	}
-	m.scanAt = min(m.scanAt, o.dueAt)
+	o.observeLateness(now, message.Entry.Flags, now.Sub(min(now, m.scanAt)))
+	m.scanAt = min(m.scanAt, max(now, o.dueAt)) // A scan in the past would look like a stall.
 	reply := m.config.Endpoint.BeginReply(datagram, &message.Header)
 	phase := time.Duration(now) % timing.BeaconPeriod
 	reply.Append(&wire.Entry{
-		Kind: wire.KindBeaconReply, Flags: wire.FlagShedLoad.If(m.saturation.isLasting(now)), Duration: timeout, Value: uint64(o.reportedLapse),
+		Kind: wire.KindBeaconReply, Flags: wire.FlagShedLoad.If(m.saturation.IsLasting(now)), Duration: timeout, Value: uint64(o.reportedLapse),
 		Counter: uint64(phase.Microseconds()),
 	})
 	reply.Finish()
@@ -119,12 +121,10 @@ func (m *Monitor) receiveDeregistration(now clock.Instant, message *wire.Message
 	}
 	o.observeDatagram(now, &message.Header)
 	m.withdrawReport(o)
-	if message.Entry.Flags.Has(wire.FlagNoOverload) {
-		o.observeDeregistration(stateDeparted)
-		return
+	o.observeDeregistration(now, min(message.Entry.Duration, 2*timing.MaxHoldDown))
+	if o.isOverloaded(now) {
+		m.counters.Deregistrations++
 	}
-	m.counters.Deregistrations++
-	o.observeDeregistration(stateOverloaded)
 }
 
 // findOrAddOwner returns nil at MaxOwners.
@@ -138,10 +138,10 @@ func (m *Monitor) findOrAddOwner(now clock.Instant, beacon *wire.Message) *owner
 	}
 	o := &owner{
 		id: beacon.Sender, name: string(beacon.Name), rackHash: beacon.Entry.Value, counts: readOwnerCounts(&beacon.Entry),
-		state: stateDeparted, sentAt: -1, dueAt: clock.Never,
+		state: stateDeregistered, sentAt: -1, dueAt: clock.Never,
 	}
 	m.owners, m.ownerByID[o.id] = append(m.owners, o), o
-	m.scanAt = min(m.scanAt, now.Add(timing.MonitorScanInterval))
+	m.scanAt = min(m.scanAt, findNextScan(now))
 	return o
 }
 
@@ -168,7 +168,7 @@ func (m *Monitor) Advance(now clock.Instant) clock.Instant {
 
 func (m *Monitor) forgetOwners(now clock.Instant) {
 	m.owners = slices.DeleteFunc(m.owners, func(o *owner) bool {
-		if now.Sub(o.receivedAt) < m.retention {
+		if now.Sub(o.receivedAt) < m.retention || o.isOverloaded(now) {
 			return false
 		}
 		delete(m.ownerByID, o.id)
@@ -182,7 +182,7 @@ func (m *Monitor) updateHoldDown(now, handledUntil clock.Instant) {
 	var duration time.Duration
 	isSaturated := hasCommonCause(handledUntil, m.owners, symptomCounts.isSaturated)
 	if isSaturated {
-		m.saturation.observe(now)
+		m.saturation.Observe(now)
 	}
 	switch stall := now.Sub(m.scanAt); {
 	case isSaturated, hasCommonCause(handledUntil, m.owners, symptomCounts.exceedsThresholds):
@@ -198,6 +198,11 @@ func (m *Monitor) updateHoldDown(now, handledUntil clock.Instant) {
 	m.holdDownEnd = max(m.holdDownEnd, now.Add(duration))
 }
 
+// findNextScan returns when the next beacons arrive. The scan shares their wake-up, and shows if they have waited for this node.
+func findNextScan(now clock.Instant) clock.Instant {
+	return now.Add(timing.BeaconPeriod - time.Duration(now)%timing.BeaconPeriod)
+}
+
 // reportDueOwners implements F3, and schedules the next scan.
 func (m *Monitor) reportDueOwners(now, handledUntil clock.Instant) {
 	mayReport := handledUntil >= max(m.reportAt, m.holdDownEnd)
@@ -210,7 +215,7 @@ func (m *Monitor) reportDueOwners(now, handledUntil clock.Instant) {
 	}
 	m.scanAt = clock.Never
 	if len(m.owners) > 0 {
-		m.scanAt = min(max(nextDueAt, m.reportAt, m.holdDownEnd), now.Add(timing.MonitorScanInterval))
+		m.scanAt = min(max(nextDueAt, m.reportAt, m.holdDownEnd), findNextScan(now))
 	}
 }
 

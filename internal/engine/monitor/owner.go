@@ -13,10 +13,9 @@ import (
 type ownerState uint8
 
 const (
-	stateLive       ownerState = iota // a beacon without a flag
-	stateIsolated                     // a beacon with wire.CoverageIsolated
-	stateOverloaded                   // a deregistration
-	stateDeparted                     // a deregistration with wire.FlagNoOverload
+	stateLive         ownerState = iota // a beacon without a flag
+	stateIsolated                       // a beacon with wire.CoverageIsolated
+	stateDeregistered                   // a deregistration
 )
 
 // owner is what a monitor keeps for one server process.
@@ -29,7 +28,11 @@ type owner struct {
 	sentAt, receivedAt clock.Instant
 	// lapsedAt may be reported from dueAt on, which is clock.Never if there is nothing to report.
 	lapsedAt, dueAt clock.Instant
-	// lateUntil is until when its last beacon with wire.FlagLate counts as a sign of overload.
+	// queueDelay is how much longer its newest datagram was in transit than the earlier ones.
+	queueDelay time.Duration
+	// heldDownUntil is the end of the hold-down that its last deregistration has announced.
+	heldDownUntil clock.Instant
+	// lateUntil is until when its last late beacon counts as a sign of overload.
 	lateUntil clock.Instant
 	// reportedLapse is the highest lapsedAt that has been reported, or 0.
 	reportedLapse clock.Instant
@@ -41,8 +44,19 @@ func (o *owner) observeDatagram(now clock.Instant, header *wire.Header) bool {
 	if header.SentAt <= o.sentAt {
 		return false
 	}
+	if !o.isDeregistered() {
+		o.queueDelay = max(0, o.queueDelay+paxoslease.DivideByDrift(now.Sub(o.receivedAt))-header.SentAt.Sub(o.sentAt))
+	}
 	o.sentAt, o.receivedAt = header.SentAt, now
 	return true
+}
+
+// observeLateness notes a beacon that has waited for the owner's CPU, or in a queue of the network (F13). The
+// monitor's own stall is neither.
+func (o *owner) observeLateness(now clock.Instant, flags wire.Flags, stall time.Duration) {
+	if flags.Has(wire.FlagLate) || o.queueDelay-stall > timing.MaxBeaconQueueDelay {
+		o.lateUntil = now.Add(timing.LatenessPeriod)
+	}
 }
 
 // observeBeacon restarts the timer (F3). Once timeout has passed on this clock, the owner's has passed lapsedAt.
@@ -66,8 +80,8 @@ func (o *owner) observeIsolation(now clock.Instant, timeout time.Duration) {
 }
 
 // observeDeregistration stops the timer (F13).
-func (o *owner) observeDeregistration(state ownerState) {
-	o.state = state
+func (o *owner) observeDeregistration(now clock.Instant, holdDown time.Duration) {
+	o.state, o.queueDelay, o.heldDownUntil = stateDeregistered, 0, now.Add(holdDown)
 	o.dueAt = clock.Never
 }
 
@@ -78,7 +92,7 @@ func (o *owner) takeLapse() clock.Instant {
 	return o.lapsedAt
 }
 
-func (o *owner) isDeregistered() bool { return o.state == stateOverloaded || o.state == stateDeparted }
+func (o *owner) isDeregistered() bool { return o.state == stateDeregistered }
 
 // isOverdue is the sign of a mass silence (F9).
 func (o *owner) isOverdue(now clock.Instant) bool {
@@ -87,5 +101,5 @@ func (o *owner) isOverdue(now clock.Instant) bool {
 
 // isOverloaded is the sign of an overload (F13).
 func (o *owner) isOverloaded(now clock.Instant) bool {
-	return o.state == stateOverloaded && now.Sub(o.receivedAt) < timing.OverloadPeriod
+	return o.isDeregistered() && now < o.heldDownUntil
 }

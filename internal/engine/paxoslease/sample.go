@@ -13,7 +13,7 @@ type Stamp struct {
 	Clock       clock.Instant
 }
 
-// Sample is a proposer's best knowledge of one acceptor's clock (R8). P1 does not depend on it.
+// Sample is a proposer's best knowledge of one acceptor's clock (R8). Its estimates are lower bounds.
 type Sample struct {
 	stamp        Stamp
 	receivedAt   clock.Instant

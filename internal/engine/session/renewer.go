@@ -127,7 +127,7 @@ func (r *Renewer) BeginAttempt(now clock.Instant, b *Ballot, c *Cell, isConteste
 		(*cohort).createdAt = now
 	}
 	b.deadline = nil
-	b.proposedAt = 0
+	b.proposedAt, b.isMoving = 0, false
 	(*cohort).add(b)
 	r.UpdateFirstGrant(now, b)
 }
@@ -285,6 +285,7 @@ func (r *Renewer) collect(now clock.Instant, b *Ballot, c *Cell, isSettled bool)
 		g.round.startDeadline = min(g.round.startDeadline, b.deadline.Get())
 	}
 	g.add(b)
+	b.isMoving = true
 	r.observeTerm(g)
 	r.scheduleSuspension(b)
 	for member := range c.Members {
@@ -321,10 +322,8 @@ func (r *Renewer) ObserveAccept(b *Ballot, member int, header *wire.Header, answ
 	if g == nil || answer.Group != g.id || !g.addAcceptance(member, header, answer) {
 		return
 	}
-	// F7: the member may have made a new record after another owner's term.
-	if attached := b.Attached(); !attached.Has(member) && !b.isSuspended {
-		attached.Add(member)
-		g.setAttached(b, attached)
+	if !b.Attached().Has(member) {
+		g.observeAttachment(b, member, header.Stamp.Clock)
 	}
 	r.markChanged(g)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/liveness"
+	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
@@ -17,10 +18,46 @@ func (b *Ballot) IsLost(now clock.Instant) bool {
 	return now >= b.deadline.GetValidUntil() && now >= b.findLossTime()
 }
 
+// observeAttachment handles member's acceptance of b into the current instance, at its clock reading acceptedAt.
+// After the start of a suspension, the member may have made a new record following another owner's term (F7).
+func (g *Group) observeAttachment(b *Ballot, member int, acceptedAt clock.Instant) {
+	if !b.isSuspended {
+		g.attach(b, member)
+		return
+	}
+	b.unproven.Add(member)
+	g.unprovenAcceptedAt[member] = max(g.unprovenAcceptedAt[member], acceptedAt)
+}
+
+// proveAttachments counts the acceptances that member gave before their terms were suspended, by its clock reading in a
+// reply that arrives at now. That needs only the upper bound on its rate: a suspend stops an acceptor's clock (F7).
+func (g *Group) proveAttachments(now clock.Instant, member int, reading clock.Instant) {
+	if g.suspendedCount == 0 {
+		return
+	}
+	age := reading.Sub(g.unprovenAcceptedAt[member])
+	for _, b := range g.ballots {
+		if b.unproven.Has(member) && age > paxoslease.MultiplyByDrift(now.Sub(b.deadline.GetValidUntil())) {
+			g.attach(b, member)
+		}
+	}
+}
+
+func (g *Group) attach(b *Ballot, member int) {
+	attached := b.Attached() | 1<<member
+	b.unproven.Remove(member)
+	b.isMoving = b.isMoving && !g.cell.Quorum.HasMajority(attached)
+	g.setAttached(b, attached)
+}
+
 // findLossTime returns when the term of b ends if it is suspended then. It cannot resume unless it is attached at a
 // majority. If it needs a silent member for that, its other records keep a responsive majority from granting a new term.
 func (b *Ballot) findLossTime() clock.Instant {
 	switch g := b.group; {
+	case g != nil && b.isMoving && !b.isSuspended:
+		return clock.Never
+	case g != nil && b.isMoving: // The acceptances may be waiting in the socket.
+		return g.suspendedAt.Add(timing.MinLossTimeout + 2*g.cell.ComputeRoundTrip())
 	case g == nil || !g.cell.Quorum.HasMajority(b.Attached()):
 		return 0
 	case !g.cell.Quorum.HasMajority(g.round.answered) || g.cell.Quorum.HasMajority(b.Attached()&g.round.answered):
@@ -145,7 +182,7 @@ func (r *Renewer) reviewSuspension(now clock.Instant, b *Ballot) clock.Instant {
 		return validUntil
 	}
 	if !b.isSuspended {
-		r.suspendTerm(b)
+		r.suspendTerm(now, b)
 	}
 	if lostAt := b.findLossTime(); now < lostAt {
 		return lostAt
@@ -154,7 +191,8 @@ func (r *Renewer) reviewSuspension(now clock.Instant, b *Ballot) clock.Instant {
 	return clock.Never
 }
 
-func (r *Renewer) suspendTerm(b *Ballot) {
+func (r *Renewer) suspendTerm(now clock.Instant, b *Ballot) {
+	b.group.suspendedAt = now
 	r.Counters.Suspensions++
 	r.setSuspended(b, true)
 	r.markChanged(b.group)
@@ -179,7 +217,7 @@ func (r *Renewer) setSuspended(b *Ballot, isSuspended bool) {
 	if isSuspended {
 		change = 1
 	}
-	b.isSuspended = isSuspended
+	b.isSuspended, b.unproven = isSuspended, 0
 	b.group.suspendedCount += change
 	r.suspendedCount += change
 }
