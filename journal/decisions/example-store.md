@@ -30,8 +30,9 @@ With delivered packets, which also rise during a recovery from loss, it stayed c
 
 ## Load
 
-`BenchmarkServerFailure` saturates four cores ([the figures](../../docs/performance.md#the-example-store)). A profile of the servers on tmpfs was flat: system calls 29%, allocation 15%, the checks of the files' paths 8%, new connections 5%.
-On tmpfs, 500 simultaneous writes without a fault had a 99th percentile of 293 ms, so the disk is not the only limit.
+[The decision on load](replicas-under-load.md) has the profiles and each change's gain.
 
-Under overload, healthy secondaries exceed the peer timeout, and their resynchronization adds load. Each timeout also closed all idle connections to that server. Now only a call that has delivered nothing does.
-The runs vary too much to show that change's gain. One multiplexed connection per server and a shared redo log are the likely remedies, and were not tried.
+## Following the primary
+
+The connector watched its volume all the time, and after a failed attempt it repeated the request and a lookup every 20 ms. With 500 volumes on a dead server, that was up to 25,000 refused connections per second during the takeover.
+It now calls `WaitForHolder` only while a request has failed or is 200 ms old, and repeats at the same primary with a delay that doubles up to 320 ms. That depends on pushes: without them, the first write came 2,715 ms after the grant.

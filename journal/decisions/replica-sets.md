@@ -72,3 +72,13 @@ and no function dominates its profile. Storing the tokens in adjacent pages of t
 - When all disks were overloaded, healthy secondaries exceeded the peer timeout, and their resynchronizations added load. A `Host` now extends the timeout during the local write.
 - The first random fault test passed with two safety steps removed, because each block was soon overwritten. With pauses and delayed resynchronizations it detects
   one of them in 4 of 6 seeds. The other, a checkpoint that clears too much, has its own test.
+
+## Suspensions
+
+A term has two checks. `checkHeld` tells whether it has ended, and `checkValidity` whether it may answer or change its state. The second waits outside the state's lock and the fence, because a successor needs both for G4 and for its session.
+A write that has passed the first check may reach the disks during a suspension, as it could after an expiry. It is acknowledged only after the resumption.
+
+A successor's session releases the suspended term. Its requests would otherwise wait until the lease expires, although the term cannot resume.
+
+Removing only the check under the state's lock loses no data in any history that we could construct: the late state has the union, and its publication still needs a valid lease.
+So that mutant is detected by a test of the state in `replica`. The mutant in `test/replicas` treats a suspended term as valid in every check, and `qemu-io` then reads old data.

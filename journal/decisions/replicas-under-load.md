@@ -1,0 +1,59 @@
+# Replicated volumes under load
+
+With 500 primaries and 500 secondaries per server, the example store missed four of its five targets, and a burst made healthy copies stale. [The current figures](../../docs/performance.md#the-example-store) have the method.
+All runs below had 8 cores of their own, but shared the disk and the physical cores with other work. Differences below a factor of 1.5 in latency are noise.
+
+## The roofline
+
+| Resource | Measured | Bound for 500 simultaneous volumes |
+| --- | --- | --- |
+| The one disk of all four servers | 16,900 synchronous 4 KiB writes per second at a depth of 64 | A write takes two on each copy: 59 ms with one copy, 118 ms with two |
+| CPU for a takeover and its first write | About 2 ms per volume, of which the data file takes 0.4 ms | 125 ms on 8 cores |
+| CPU for a handover and its first write | About 10 ms per volume, in 8 HTTP calls, 4 commits and the lease traffic | 600 ms on 8 cores |
+
+So no takeover of 500 volumes at once reaches 50 ms on this disk, and a fail-back reaches 100 ms only if the volumes do not all stall together. The profiles are flat: system calls take 40%, allocation 12% and the scheduler 10%.
+
+## Each change
+
+Each row adds to those above it, and is one run. Latencies are the 99th percentile in milliseconds.
+
+| Change | State syncs | Grant to write | Hung secondary | Fail-back | Timeouts of healthy copies |
+| --- | --- | --- | --- | --- | --- |
+| None, two runs, with leases of 2 s | 630, 536 | 185, 291 | 554, 550 | 566, 697 | Not counted |
+| Marks last 30 to 60 s instead of 5 to 10 s | 362 | 200 | 546 | 624 | Not counted |
+| Eight handovers at a time | 268 | 242 | 664 | 93 | 5 |
+| One goroutine checks the files of all copies | 492 | 260 | 546 | 89 | 60 |
+| A burst of tokens and sets shares a commit, for up to 30 ms | 98 | 217 | 632 | 114 | 46 |
+| A server that finishes other slow writes gets more time | 94 | 317 | 577 | 125 | 0 |
+| Fast failover, leases of 10 s and a connector that waits for a push, two runs | 88, 58 | 134, 126 | 642, 671 | 89, 96 | 0, 0 |
+@@ROW@@
+
+- Longer marks removed all 150 to 180 syncs per second without a fault. In return, a crash leaves the regions of up to a minute to compare.
+- Pacing does not shorten the whole fail-back, which takes 0.7 to 1.3 s. A volume now waits while it still serves.
+- The periodic checks of the files took 4% of the CPU without a fault. The gain of the single goroutine is below the noise.
+- A commit waits until no token or set has arrived for 3 ms. A fixed longer interval would also delay every write-intent mark, so a mark alone now commits at once.
+- The run with 46 timeouts did not regain its redundancy within two minutes. Another benchmark saturated the disk, calls that store state expired, and their backoff reached a minute. Those calls now get the extra time too.
+- With fast failover, the takeover of the hung server's primaries falls into the stall of its secondaries, and competes for the cores.
+- The kernel of a hung server accepts new calls, which counted as progress and kept its failure detector from expiring. A takeover then waited for another peer timeout: `fio` stalled for 850 ms instead of 470 ms.
+
+## Rejected
+
+| Option | Assessment |
+| --- | --- |
+| Acknowledge before the final set is stored | It saves one commit. A crash right after the write would then need the dropped copy again once the cell has restarted. Not built. |
+| Advance during the first write | If the local write fails, the other copy would already be stale. Not built. |
+| A redo log shared by all volumes, and one multiplexed connection | They are the way below the roofline above, and replace most of the example. Not built. |
+
+## Many volumes on `Open`
+
+A daemon with one `replica.Open` per volume, 500 primaries per server and leases of 500 ms had lost its leases on 3 cores. On 8 cores it loses no write. One run each:
+
+| Step | `4ef5e91` | With replica sets |
+| --- | --- | --- |
+| A server is killed: syncs; grant to write | 4,998; 567 ms | 5,012; 802 ms |
+| It returns: syncs; longest p99 stall; time to full redundancy | 4,998; 113 ms; 1.5 s | **13,648; 2,124 ms; over 5.5 s** |
+| Fail-back: syncs; stall; resynchronizations | 5,384; 760 ms; 499 | 4,520; 739 ms; 0 |
+| A secondary hangs: stall | 1,489 ms | 1,194 ms |
+
+The return is a regression. Each volume stores six states by a rename, and 1,000 do so at once, which saturates the file system's journal. Sharing eight resynchronization slots among all copies of a client
+cut the stall to 669 ms, but left 140 volumes degraded after 10.7 s and all 1,000 after a replacement's 21.6 s, on a busier disk. It was not kept. The changelog tells such servers to use a `Host`.
