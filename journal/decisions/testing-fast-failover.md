@@ -21,7 +21,7 @@ A resumption after another server's whole term overlaps nothing at any one insta
 
 | Finding | Change |
 | --- | --- |
-| Safety, by seed 23178 of the random schedules, one of 28,000: the late reply to a plain request counted as covering until the *last* revocation, although an earlier one had ended that coverage at the members. The old term resumed beside the new one. | Such a reply covers only until its send time, as in the model. |
+| Safety, by seed 23178 of the random schedules, one of 28,000: the late reply to a plain request counted as covering until the *last* revocation, although an earlier one had ended that coverage at the members. The old term resumed beside the new one. | Such a reply covers only until its send time, as in the model. 45,000 further seeds then passed, with 384,000 early grants and 82,000 resumptions. |
 | Safety, by reading and then by a trace: a suspended term counted an attachment if the member's clock, extrapolated from an earlier sample, showed that it preceded the suspension. A suspend stops an acceptor's clock. After a stop of 250 ms, the old term resumed behind the standby's in 4 of 4 seeds. | The proof now comes from a later reply, and needs only the upper bound on the clock's rate. |
 | A report reached one of three live members. The holder could not resume, and its two records blocked the standby for 7.5 s. | A suspended term ends 200 ms after a majority has answered without the members that it needs. |
 | All three probes of an owner at risk went to members that were cut off together with its monitor, and the next came after the lapse. | The probes repeat every 40 ms, and skip duplicates. |
