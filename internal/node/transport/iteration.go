@@ -10,10 +10,18 @@ import (
 // It is large enough to fill datagrams and takes about a millisecond.
 const maxTasksPerIteration = 1024
 
+// maxTaskTimePerIteration bounds the same in time, because a task can be a batch of many thousand volumes.
+// Several of those in one iteration would delay the beacons beyond the failover timeout.
+const maxTaskTimePerIteration = 10 * time.Millisecond
+
 // maxReadsPerIteration bounds the datagrams read from one socket per iteration. Reading
 // ahead of the handler lets Admission choose fairly. Reading a whole flood would leave no
 // time to handle it, so the kernel drops the excess.
 const maxReadsPerIteration = MaxBatchSize + MaxBatchSize/2
+
+// maxLookupDeferral bounds the time for which queued lookup datagrams keep the tasks of that class from running.
+// journal/decisions/lookups-on-saturated-cpus.md compares the values.
+const maxLookupDeferral = 300 * time.Millisecond
 
 // iterate runs one iteration unless the loop is closing, and returns the sleep that is to follow.
 func (l *Loop) iterate(handler Handler, ready readiness) (request sleepRequest, isClosed bool) {
@@ -57,12 +65,22 @@ func (l *Loop) runIteration(handler Handler, ready readiness) time.Duration {
 		l.handledUntil = l.emptiedAt
 	}
 	for class := range Class(ClassCount) {
-		if queue := &l.tasks[class]; !queue.isEmpty() {
+		if queue := &l.tasks[class]; !queue.isEmpty() && (class != ClassLookup || l.admitLookupTasks()) {
 			l.poller.detector.hasActivity = true
 			queue.runTasks(l.clock, maxTasksPerIteration)
 		}
 	}
 	return l.advance(handler)
+}
+
+// admitLookupTasks lets the replies to running lookups go before new ones. An iteration can start 16 times as many
+// lookups as it handles datagrams, so the replies would otherwise wait until their lookups had timed out.
+func (l *Loop) admitLookupTasks() bool {
+	if l.admission.HasQueued(ClassLookup) && l.advancedAt.Sub(l.lookupsAdmittedAt) < maxLookupDeferral {
+		return false
+	}
+	l.lookupsAdmittedAt = l.advancedAt
+	return true
 }
 
 // readSockets fills the admission queues, and returns the last class that may be handled.
