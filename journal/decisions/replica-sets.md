@@ -60,7 +60,7 @@ A daemon with 100 primaries per server on `Open`, four servers on three shared c
 | 4 s without a fault | 0 | 420 |
 
 The return costs the rebuild marker, the checkpoint and the union. The last row was marks that were cleared after 5 s and set again, so `Open` now clears them after 5 minutes.
-With 500 primaries per server and 500 ms leases, that daemon overloaded the three cores and lost its leases; `4ef5e91` was not run at that size. Such a server needs a `Host` with a state file.
+With 500 primaries per server and 500 ms leases, that daemon overloaded the three cores and lost its leases; [a later run on 8 cores](replicas-under-load.md#many-volumes-on-open) compares it with `4ef5e91`. Such a server needs a `Host` with a state file.
 
 `BenchmarkHandover` runs two hosts and their cell in one process. On three cores, 500 simultaneous handovers stall writes for 218 to 389 ms at the 99th percentile (six runs),
 and no function dominates its profile. Storing the tokens in adjacent pages of the state file gained nothing measurable (246 and 303 ms).

@@ -26,14 +26,14 @@ Each row adds to those above it, and is one run. Latencies are the 99th percenti
 | A burst of tokens and sets shares a commit, for up to 30 ms | 98 | 217 | 632 | 114 | 46 |
 | A server that finishes other slow writes gets more time | 94 | 317 | 577 | 125 | 0 |
 | Fast failover, leases of 10 s and a connector that waits for a push, two runs | 88, 58 | 134, 126 | 642, 671 | 89, 96 | 0, 0 |
-@@ROW@@
+| A burst waits up to 20 ms, and the first expired call marks a hung server as failed | 82 | 143 | 641 | 116 | 0 |
 
 - Longer marks removed all 150 to 180 syncs per second without a fault. In return, a crash leaves the regions of up to a minute to compare.
 - Pacing does not shorten the whole fail-back, which takes 0.7 to 1.3 s. A volume now waits while it still serves.
 - The periodic checks of the files took 4% of the CPU without a fault. The gain of the single goroutine is below the noise.
 - A commit waits until no token or set has arrived for 3 ms. A fixed longer interval would also delay every write-intent mark, so a mark alone now commits at once.
 - The run with 46 timeouts did not regain its redundancy within two minutes. Another benchmark saturated the disk, calls that store state expired, and their backoff reached a minute. Those calls now get the extra time too.
-- With fast failover, the takeover of the hung server's primaries falls into the stall of its secondaries, and competes for the cores.
+- With fast failover, the takeover of the hung server's primaries falls into the stall of its secondaries, and competes for the cores. The last row was meant to finish before it, and gained nothing measurable.
 - The kernel of a hung server accepts new calls, which counted as progress and kept its failure detector from expiring. A takeover then waited for another peer timeout: `fio` stalled for 850 ms instead of 470 ms.
 
 ## Rejected
@@ -46,14 +46,18 @@ Each row adds to those above it, and is one run. Latencies are the 99th percenti
 
 ## Many volumes on `Open`
 
-A daemon with one `replica.Open` per volume, 500 primaries per server and leases of 500 ms had lost its leases on 3 cores. On 8 cores it loses no write. One run each:
+A daemon with one `replica.Open` per volume, 500 primaries per server and leases of 500 ms had lost its leases on 3 cores. On 8 cores it loses no write. The second run with replica sets had a quieter disk.
 
-| Step | `4ef5e91` | With replica sets |
+| Step | `4ef5e91`, one run | With replica sets, two runs |
 | --- | --- | --- |
-| A server is killed: syncs; grant to write | 4,998; 567 ms | 5,012; 802 ms |
-| It returns: syncs; longest p99 stall; time to full redundancy | 4,998; 113 ms; 1.5 s | **13,648; 2,124 ms; over 5.5 s** |
-| Fail-back: syncs; stall; resynchronizations | 5,384; 760 ms; 499 | 4,520; 739 ms; 0 |
-| A secondary hangs: stall | 1,489 ms | 1,194 ms |
+| A server is killed: syncs | 4,998 | 5,012; 5,004 |
+| Grant to write, p99 | 567 ms | 802; 335 ms |
+| It returns: syncs | 4,998 | **13,648; 13,964** |
+| Stall during the return, p99 | 113 ms | **2,124; 710 ms** |
+| Time to full redundancy | 1.5 s | **Over 5.5 s; 3.3 s** |
+| Fail-back: stall, p99 | 760 ms | 739; 547 ms |
+| Resynchronizations in the fail-back | 499 | 0; 0 |
+| A secondary hangs: stall, p99 | 1,489 ms | 1,194; 1,154 ms |
 
 The return is a regression. Each volume stores six states by a rename, and 1,000 do so at once, which saturates the file system's journal. Sharing eight resynchronization slots among all copies of a client
 cut the stall to 669 ms, but left 140 volumes degraded after 10.7 s and all 1,000 after a replacement's 21.6 s, on a busier disk. It was not kept. The changelog tells such servers to use a `Host`.
