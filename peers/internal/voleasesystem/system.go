@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/support/loopback"
@@ -168,6 +169,16 @@ func (s *System) StopServer(server int) {
 	if err := s.servers[server].client.Close(); err != nil {
 		s.Fail(err)
 	}
+}
+
+// CountDegradedServers implements workload.AdaptiveSystem.
+func (s *System) CountDegradedServers() (count int) {
+	for _, server := range s.servers {
+		if server.client.FailoverTimeout() > 0 && server.client.Stats().Failover.State != liveness.StateMonitored {
+			count++
+		}
+	}
+	return count
 }
 
 // Lookup implements workload.FailoverSystem.

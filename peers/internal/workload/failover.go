@@ -154,6 +154,9 @@ func (r *Run) stopServersAndWait(ctx context.Context, onGrant func(ledger.Grant)
 	if err := r.addStandbys(ctx, volumes); err != nil {
 		return 0, err
 	}
+	if err := r.waitUntilSettled(ctx, "fault"); err != nil {
+		return 0, err
+	}
 	waiter := r.Ledger.ExpectGrants(volumes, onGrant)
 	stoppedAt := ledger.Now()
 	var stops sync.WaitGroup

@@ -91,6 +91,11 @@ func (r *Run) supportsPhase(name string) bool {
 func (r *Run) runPhase(ctx context.Context, name string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, phaseTimeout+2*r.Duration)
 	defer cancel()
+	if name == "hold" {
+		if err := r.waitUntilSettled(ctx, name); err != nil {
+			return err
+		}
+	}
 	runtime.GC() // A phase is not charged for the garbage of the previous one.
 	if r.ProfileDirectory != "" {
 		stopProfiles, startErr := r.startProfiles(name)
@@ -103,6 +108,27 @@ func (r *Run) runPhase(ctx context.Context, name string) (err error) {
 		return err
 	}
 	return context.Cause(ctx)
+}
+
+// waitUntilSettled waits for at most settleTimeout until at most 1% of the servers are degraded, and reports the outcome.
+func (r *Run) waitUntilSettled(ctx context.Context, phase string) error {
+	const settleTimeout = time.Minute
+	system, isAdaptive := r.System.(AdaptiveSystem)
+	if !isAdaptive {
+		return nil
+	}
+	start, count := time.Now(), system.CountDegradedServers()
+	if count == 0 {
+		return nil
+	}
+	for ; count > r.ServerCount/100 && time.Since(start) < settleTimeout; count = system.CountDegradedServers() {
+		if err := Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+	r.Report(phase+"_settle_s", time.Since(start).Seconds())
+	r.Report(phase+"_degraded_servers", float64(count))
+	return nil
 }
 
 // usage is the time and memory that the cluster and the clients have used.

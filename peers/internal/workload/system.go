@@ -81,3 +81,9 @@ type FailoverSystem interface {
 	// not block, with the holder or ledger.NoServer.
 	Lookup(volume int, done func(server int))
 }
+
+// AdaptiveSystem is a System whose servers give up fast failover for a time after an overload, such as the acquire phase.
+type AdaptiveSystem interface {
+	// CountDegradedServers returns the number of servers that have not yet returned to fast failover.
+	CountDegradedServers() int
+}
