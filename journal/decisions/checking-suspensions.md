@@ -43,9 +43,17 @@ lapse and during a suspension, and `test/audit` judges only what `IsValid`, `Tim
 
 - One pause of a monitor for 250 ms counted as four incidents, and put its owners in a hold-down. Their rack then failed over in 7 s.
 - A server's watch of its own term stayed "unknown" after a suspension.
+- In the warm-up of the full fleet on shared CPUs, 4,687 healthy leases expired early, which `healthy_leases_lost` omits. The report now has `expired_in_warm_up`.
+- A member that is cut off together with the holder keeps its record for a lease duration after the takeover.
 - A holder that lost its monitor and one member lost its terms if a third member lacked their attachment and was in backoff.
 
 ## Mutants
 
-`scenarios/failover/races.yaml` makes the checker fail for 15 of the 23 engine mutants in `test/failover`, in one run of 24 s. The others need a second monitor, a
-stopped clock, a restarted session or generations, and only their traces detect them.
+`scenarios/failover/races.yaml` made the checker fail for 15 of the first 23 engine mutants of `test/failover`, in one run of 24 s. A mutant of F10 fails it once the confirmation's
+duration is mutated too. The other seven, both of F7 among them, need a second monitor, a stopped clock, a new session or generations, and only their traces detect them.
+4,000 dense random schedules found neither mutant of F7.
+
+## The peer comparison
+
+`volease-fast` first froze for 9.9 s with 200 and with 2,000 servers, and for 446 ms with 100. The `acquire` phase saturates the one client process, so its servers hold down. The run now waits up to a
+minute for them. That is not enough for 2,000 servers on 4 CPUs: 1,625 were still degraded after the first minute, and 864 after the second.
