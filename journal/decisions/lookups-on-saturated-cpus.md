@@ -5,19 +5,21 @@
 In `retry-storm`, VMs offer 149,000 lookups a second for 35 s, and retry each unknown answer up to 50 times. On 3 or 4 cores, lookups had not recovered 16 s after the surge.
 
 An iteration of the event loop started up to 1,024 lookups, but handled 64 datagrams. The replies waited in the client's own socket, so they counted as late and returned no credit, and
-their lookups timed out. A profile of the eight VM processes in the surge, with the second option below, has 35% in timers, 16% in starting lookups, 26% in the load generator, and 10% in sending and receiving.
+their lookups timed out. A profile of the eight VM processes in the surge, with the option that reads again, has 35% in timers, 16% in starting lookups, 26% in the load generator, and 10% in sending and receiving.
 
-The runs are on real processes, with seed 11 and once each. Other work shared the machine's caches, and a datagram cost about 120 us.
+The runs are on real processes. Other work shared the machine's caches, and a datagram cost about 120 us. Each figure is one run, so the comparison is weak.
 
-| Option | Cores | Unknown outside the surge |
-| --- | --- | --- |
-| `4ef5e91` | 4 | 47% |
-| No change in the loop | 4 | 42% |
-| Read again for up to 20 ms before the tasks and timers of an iteration | 3 | 31% |
-| Skip the lookup tasks while lookup datagrams are queued, for up to 50 ms | 3 | 22% |
-| The same for up to 300 ms | 3 | 7.5% |
+| Option | Cores | Seed | Unknown outside the surge | Healthy leases lost |
+| --- | --- | --- | --- | --- |
+| `4ef5e91` | 4 | 11 | 47% | 0 |
+| No change in the loop | 4 | 11 | 42% | 0 |
+| `4ef5e91` | 3 | 12 | 38% | 0 |
+| Read again for up to 20 ms before the tasks and timers of an iteration | 3 | 11 | 31% | 14 |
+| Skip the lookup tasks while lookup datagrams are queued, for up to 50 ms | 3 | 11 | 22% | 3 |
+| The same for up to 300 ms | 3 | 11; 12 | 7.5%; 18% | 0; 21 |
 
-The last is kept. Unlike further reads, it does not delay timers and renewals. The bound keeps a server that is flooded with questions from starving its own lookups.
+The last is commit `942754a`, which was reverted. It misses the target, and three of the four runs that favor replies lost leases. The likely cause is that clients which
+read their replies keep more credit, and so load the servers more ([58](../bugs/open/bug-58-full-fleet-overload.md)). That is not traced, and the unchanged loop was not run on 3 cores.
 
 ### Roofline
 
@@ -39,5 +41,7 @@ Yet the holders have moved to the next relay 500 ms before the watchers began to
 
 The last is kept. Spreading triples the reports, and the share of racks whose failure has this cost.
 
-The exchanges themselves remain, and need 7 core-seconds at 100 us per wake-up. On 4 real cores the takeover saturates the CPUs anyway: without the relay's failure, 1.6% to 2.6% of all answers
+On 8 real cores, with the relay in the failed rack, 1.05% were unknown before this change (seed 23), and 0.19% and 0.084% after it (seeds 23 and 22).
+
+The exchanges themselves remain, and need 7 core-seconds at 100 us per wake-up. On 4 real cores the takeover saturates the CPUs anyway: without the relay's failure, 2.6% of all answers
 were unknown, and 3.2% with `4ef5e91`. Only a move of the terms from one relay's log to the next would avoid the exchanges. That needs new safety rules, and was not built.

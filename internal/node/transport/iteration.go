@@ -19,10 +19,6 @@ const maxTaskTimePerIteration = 10 * time.Millisecond
 // time to handle it, so the kernel drops the excess.
 const maxReadsPerIteration = MaxBatchSize + MaxBatchSize/2
 
-// maxLookupDeferral bounds the time for which queued lookup datagrams keep the tasks of that class from running.
-// journal/decisions/lookups-on-saturated-cpus.md compares the values.
-const maxLookupDeferral = 300 * time.Millisecond
-
 // iterate runs one iteration unless the loop is closing, and returns the sleep that is to follow.
 func (l *Loop) iterate(handler Handler, ready readiness) (request sleepRequest, isClosed bool) {
 	if l.isClosing.Load() {
@@ -65,22 +61,12 @@ func (l *Loop) runIteration(handler Handler, ready readiness) time.Duration {
 		l.handledUntil = l.emptiedAt
 	}
 	for class := range Class(ClassCount) {
-		if queue := &l.tasks[class]; !queue.isEmpty() && (class != ClassLookup || l.admitLookupTasks()) {
+		if queue := &l.tasks[class]; !queue.isEmpty() {
 			l.poller.detector.hasActivity = true
 			queue.runTasks(l.clock, maxTasksPerIteration)
 		}
 	}
 	return l.advance(handler)
-}
-
-// admitLookupTasks lets the replies to running lookups go before new ones. An iteration can start 16 times as many
-// lookups as it handles datagrams, so the replies would otherwise wait until their lookups had timed out.
-func (l *Loop) admitLookupTasks() bool {
-	if l.admission.HasQueued(ClassLookup) && l.advancedAt.Sub(l.lookupsAdmittedAt) < maxLookupDeferral {
-		return false
-	}
-	l.lookupsAdmittedAt = l.advancedAt
-	return true
 }
 
 // readSockets fills the admission queues, and returns the last class that may be handled.

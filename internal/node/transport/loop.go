@@ -51,8 +51,6 @@ type Loop struct {
 	// advancedAt is the instant of the last Advance. The renewal socket was empty at some instant after emptiedAt, and
 	// handledUntil is the last value of that without a queued renewal.
 	advancedAt, emptiedAt, handledUntil clock.Instant
-	// lookupsAdmittedAt is the value of advancedAt when tasks of ClassLookup last ran.
-	lookupsAdmittedAt clock.Instant
 	// isReceivingBurst is set if the last iteration read several acquisitions or lookups at once. More
 	// have probably arrived since, and another read costs less than a sleep.
 	isReceivingBurst bool

@@ -226,35 +226,6 @@ func TestTaskFloodDoesNotDelayTimersOrOtherClasses(t *testing.T) {
 	}
 }
 
-func TestQueuedLookupDatagramsDeferLookupTasksForBoundedTime(t *testing.T) {
-	const datagramCount, queuedCount = 20 * MaxBatchSize, 2 * MaxBatchSize
-	// Each datagram takes handlingTime.
-	for handlingTime, expectedCount := range map[time.Duration]int{0: datagramCount, maxLookupDeferral / (10 * MaxBatchSize): 11 * MaxBatchSize} {
-		source := &manualClock{}
-		source.Store(int64(time.Second))
-		loop := listenOn(t, "127.0.0.1", Config{Clock: source})
-		enqueueDatagram := func() { loop.admission.Enqueue(source.Now(), Datagram{Class: ClassLookup, Payload: []byte("x")}) }
-		for range queuedCount {
-			enqueueDatagram()
-		}
-		loop.advancedAt = source.Now()
-		loop.lookupsAdmittedAt = source.Now()
-		handledCount := 0
-		results := make(chan int, 1)
-		_ = loop.Submit(ClassLookup, func(clock.Instant) { results <- handledCount })
-		startLoop(t, loop, &funcHandler{receive: func(clock.Instant, Datagram) {
-			handledCount++
-			source.Add(int64(handlingTime))
-			if handledCount+queuedCount <= datagramCount {
-				enqueueDatagram()
-			}
-		}})
-		if count := receiveValue(t, results); count != expectedCount {
-			t.Errorf("handlingTime %s: the task ran after %d datagrams, expected %d", handlingTime, count, expectedCount)
-		}
-	}
-}
-
 func TestEveryAcceptedTaskRunsInOrderWithAFreshInstant(t *testing.T) {
 	const submitterCount, warmUpCount = 8, 5000
 	source := clock.NewAcceptorClock()
