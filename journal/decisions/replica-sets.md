@@ -60,7 +60,7 @@ A daemon with 100 primaries per server on `Open`, four servers on three shared c
 | 4 s without a fault | 0 | 420 |
 
 The return costs the rebuild marker, the checkpoint and the union. The last row was marks that were cleared after 5 s and set again, so `Open` now clears them after 5 minutes.
-With 500 primaries per server and 500 ms leases, that daemon overloaded the three cores and lost its leases; `4ef5e91` was not run at that size. Such a server needs a `Host` with a state file.
+With 500 primaries per server and 500 ms leases, that daemon overloaded the three cores and lost its leases; [a later run on 8 cores](replicas-under-load.md#many-volumes-on-open) compares it with `4ef5e91`. Such a server needs a `Host` with a state file.
 
 `BenchmarkHandover` runs two hosts and their cell in one process. On three cores, 500 simultaneous handovers stall writes for 218 to 389 ms at the 99th percentile (six runs),
 and no function dominates its profile. Storing the tokens in adjacent pages of the state file gained nothing measurable (246 and 303 ms).
@@ -72,3 +72,13 @@ and no function dominates its profile. Storing the tokens in adjacent pages of t
 - When all disks were overloaded, healthy secondaries exceeded the peer timeout, and their resynchronizations added load. A `Host` now extends the timeout during the local write.
 - The first random fault test passed with two safety steps removed, because each block was soon overwritten. With pauses and delayed resynchronizations it detects
   one of them in 4 of 6 seeds. The other, a checkpoint that clears too much, has its own test.
+
+## Suspensions
+
+A term has two checks. `checkHeld` tells whether it has ended, and `checkValidity` whether it may answer or change its state. The second waits outside the state's lock and the fence, because a successor needs both for G4 and for its session.
+A write that has passed the first check may reach the disks during a suspension, as it could after an expiry. It is acknowledged only after the resumption.
+
+A successor's session releases the suspended term. Its requests would otherwise wait until the lease expires, although the term cannot resume.
+
+Removing only the check under the state's lock loses no data in any history that we could construct: the late state has the union, and its publication still needs a valid lease.
+So that mutant is detected by a test of the state in `replica`. The mutant in `test/replicas` treats a suspended term as valid in every check, and `qemu-io` then reads old data.
