@@ -34,7 +34,7 @@ undo reported success, and a later ballot completed the proposal. Such a command
 
 ## Size
 
-The code that this design replaced had 4,650 lines, and the target was half of that. Without tests, it has 4,131: the packages `consensus`, `controller`, `operator` and `statefile`,
+The code that this design replaced had 4,650 lines, and the target was half of that. Without tests, it has 4,149: the packages `consensus`, `controller`, `operator` and `statefile`,
 `membership.go` and `declare.go` of `placement`, `commit.go` and `map_file.go` of `control`, `statedir.go` of `acceptornode`, and the commands' `cluster_start.go`, `controller.go`, `operator.go` and `map_apply.go`.
-A review removed the callbacks of a publication, a separate entry for the migration and duplicate helpers, but its [fixes](../checks/recovery-and-migration.md) added 45 lines more than that.
-The three main packages alone have 2,846 lines. They also do what the first design left to a person, and the review found no further mechanism that could go without a documented behaviour.
+A review removed the callbacks of a publication, a separate entry for the migration and duplicate helpers, but its [fixes](../checks/recovery-and-migration.md) added 63 lines more than that.
+The three main packages alone have 2,864 lines. They also do what the first design left to a person, and the review found no further mechanism that could go without a documented behaviour.
