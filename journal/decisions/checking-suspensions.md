@@ -53,6 +53,8 @@ lapse and during a suspension, and `test/audit` judges only what `IsValid`, `Tim
 duration is mutated too. The other seven, both of F7 among them, need a second monitor, a stopped clock, a new session or generations, and only their traces detect them.
 4,000 dense random schedules found neither mutant of F7.
 
+The audit's workload `fast-failover` was run once with the mutant of F6 in its Go clients. It reported 381 violations each of P1 and P2, and 10,731 of P6.
+
 ## The peer comparison
 
 `volease-fast` first froze for 9.9 s with 200 and with 2,000 servers, and for 446 ms with 100. The `acquire` phase saturates the one client process, so its servers hold down. The run now waits up to a
