@@ -6,3 +6,9 @@ Do beacons stay timely, and does a rack's takeover fit into a second, where pack
 
 One 32-core machine cannot answer that. Its packets cross no network, and with the full fleet's 4,200 processes, the takeover competes with every other server's beacons for the same cores.
 The smallest cluster that can is one pod with a machine per rack. The full fleet follows once.
+
+## One pod
+
+[performance.md](../../docs/performance.md#fast-failover) has the method and the figures. The median freeze was 760 ms in all three runs, so a rack's takeover itself fits.
+The beacons did not stay timely: two runs lost healthy leases, although the machines used under half of their cores on average, and the busiest second 3.4 of 4.
+Every run also had freezes of 41 s. Neither is traced, so the full fleet has not run.

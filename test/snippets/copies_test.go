@@ -10,11 +10,17 @@ import (
 	"github.com/jinhae-cloud/volease/voleasetest"
 )
 
+func runFailoverSnippet(config volease.Config) (*volease.Client, error) {
+	config.FailoverTimeout = volease.DefaultFailoverTimeout // volumes move about 0.5 s after this server fails
+	client, err := volease.Open(config)                     // once per process
+	return client, err
+}
+
 func runReplicaSnippet(ctx context.Context, client *volease.Client, id volease.VolumeID, directory string, peer replica.Peer,
 	copyToPeer func(context.Context, replica.Session) error, serveRequests func(context.Context, *replica.Term) error,
 ) error {
 	local, err := replica.Open(replica.Config{
-		Client:        client,     // from volease.Open, once per process
+		Client:        client,
 		Volume:        id,         // generated once, and stored with both copies
 		Directory:     directory,  // on this copy's disk; call local.Initialize when the volume is created
 		Peer:          peer,       // your transport to the other copy

@@ -70,7 +70,13 @@ func (stoppedPeer) OpenSession(context.Context, uint64) (replica.Session, error)
 func TestReplicaSnippetGivesStaleCopyNoTerm(t *testing.T) {
 	ctx, cancel, cluster := startCluster(t)
 	id := cluster.GenerateVolumeID("volume")
-	primary, stale := cluster.NewClient("primary"), cluster.NewClient("stale")
+	openClient := func(name string) *volease.Client {
+		client, err := runFailoverSnippet(cluster.NewConfig(name))
+		requireError(t, err, nil)
+		t.Cleanup(func() { requireError(t, client.Close(), nil) })
+		return client
+	}
+	primary, stale := openClient("primary"), openClient("stale")
 	copyToPeer := func(context.Context, replica.Session) error { return os.ErrDeadlineExceeded }
 	createCopy := func(client *volease.Client) (*replica.Copy, string) {
 		directory := t.TempDir()
