@@ -18,7 +18,7 @@ import (
 // such change has arrived for burstGap, or for maxBurstDelay. A write-intent mark alone never waits.
 const (
 	burstGap      = 3 * time.Millisecond
-	maxBurstDelay = 20 * time.Millisecond
+	maxBurstDelay = 30 * time.Millisecond
 )
 
 // urgency tells whether a value may wait for the end of a burst.

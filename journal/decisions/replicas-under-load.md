@@ -15,7 +15,7 @@ So no takeover of 500 volumes at once reaches 50 ms on this disk, and a fail-bac
 
 ## Each change
 
-Each row adds to those above it, and is one run. Latencies are the 99th percentile in milliseconds.
+Each row adds to those above it, and has one figure per run. Latencies are the 99th percentile in milliseconds.
 
 | Change | State syncs | Grant to write | Hung secondary | Fail-back | Timeouts of healthy copies |
 | --- | --- | --- | --- | --- | --- |
@@ -26,14 +26,14 @@ Each row adds to those above it, and is one run. Latencies are the 99th percenti
 | A burst of tokens and sets shares a commit, for up to 30 ms | 98 | 217 | 632 | 114 | 46 |
 | A server that finishes other slow writes gets more time | 94 | 317 | 577 | 125 | 0 |
 | Fast failover, leases of 10 s and a connector that waits for a push, two runs | 88, 58 | 134, 126 | 642, 671 | 89, 96 | 0, 0 |
-| A burst waits up to 20 ms, and the first expired call marks a hung server as failed | 82 | 143 | 641 | 116 | 0 |
+| A burst waits up to 20 ms, and the first expired call marks a hung server as failed | 82, 120 | 143, 202 | 641, 530 | 116, 76 | 0, 0 |
 
 - Longer marks removed all 150 to 180 syncs per second without a fault. In return, a crash leaves the regions of up to a minute to compare.
 - Pacing does not shorten the whole fail-back, which takes 0.7 to 1.3 s. A volume now waits while it still serves.
 - The periodic checks of the files took 4% of the CPU without a fault. The gain of the single goroutine is below the noise.
 - A commit waits until no token or set has arrived for 3 ms. A fixed longer interval would also delay every write-intent mark, so a mark alone now commits at once.
 - The run with 46 timeouts did not regain its redundancy within two minutes. Another benchmark saturated the disk, calls that store state expired, and their backoff reached a minute. Those calls now get the extra time too.
-- With fast failover, the takeover of the hung server's primaries falls into the stall of its secondaries, and competes for the cores. The last row was meant to finish before it, and gained nothing measurable.
+- With fast failover, the takeover of the hung server's primaries falls into the stall of its secondaries, and competes for the cores. The last row was meant to finish before it. Its 20 ms exceeded the target for syncs, so the limit is 30 ms again; that combination was not measured.
 - The kernel of a hung server accepts new calls, which counted as progress and kept its failure detector from expiring. A takeover then waited for another peer timeout: `fio` stalled for 850 ms instead of 470 ms.
 
 ## Rejected
