@@ -61,7 +61,7 @@ func TestDirectoriesOfPairReleaseMigrate(t *testing.T) {
 	v.binary = testenv.BuildPackageOfCommit(t, testenv.MapStoreCommit, examplePackage)
 	v.createDirectories()
 	socket := filepath.Join(testenv.CreateShortDirectory(t), "nbd")
-	copies := []*testenv.Process{v.startCopy(0), v.startCopy(1)}
+	copies := []*testenv.Process{v.startCopyWithFlags(0), v.startCopyWithFlags(1)}
 	oldConnector := testenv.StartProcess(t, v.buildCommand("connect", socket))
 	testenv.WaitUntil(t, testTimeout, "both copies are current, and the connector listens", func() bool {
 		_, err := os.Stat(socket)
@@ -78,8 +78,8 @@ func TestDirectoriesOfPairReleaseMigrate(t *testing.T) {
 	restartAcceptors()
 
 	v.binary = currentBinary
-	v.startCopy(1).WaitForOutput("did not confirm", testTimeout)
-	current := v.startCopy(0)
+	v.startCopyWithFlags(1).WaitForOutput("did not confirm", testTimeout)
+	current := v.startCopyWithFlags(0)
 	c := attachClient(t, admin.Volume{Leases: client, Transport: rpc.NewClient(netip.Addr{}), ID: v.volume})
 	expected := strings.Repeat("b", 512) + strings.Repeat("a", volumeSize-512)
 	c.requireValue(expected, 0)

@@ -130,8 +130,14 @@ func (v *testVolume) deliverDelayedCall() {
 }
 
 func (v *testVolume) startCopy(index int) *testenv.Process {
-	return testenv.StartProcess(v.t, v.buildCommand("serve", v.directories[index], "--name", fmt.Sprint("copy-", index),
-		"--listen", v.addresses[index], "--peer", v.startProxy(v.addresses[1-index]), "--peer-timeout", "5s", "--failover-timeout", "0"))
+	return v.startCopyWithFlags(index, "--failover-timeout", "0")
+}
+
+func (v *testVolume) startCopyWithFlags(index int, flags ...string) *testenv.Process {
+	return testenv.StartProcess(v.t, v.buildCommand(append([]string{
+		"serve", v.directories[index], "--name", fmt.Sprint("copy-", index),
+		"--listen", v.addresses[index], "--peer", v.startProxy(v.addresses[1-index]), "--peer-timeout", "5s",
+	}, flags...)...))
 }
 
 func (v *testVolume) readDataFile(index int) []byte {
