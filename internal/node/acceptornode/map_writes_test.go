@@ -50,7 +50,7 @@ func TestFailedWriteIsReportedAndRetried(t *testing.T) {
 	if status := getStatus(t, c.nodes[0]); len(result.Lagging) != 1 || status.MapVersion != startedVersion || status.StoreError == "" {
 		t.Fatalf("%v lag, and the status is %+v", result.Lagging, status.Status)
 	}
-	requireNoError(t, os.RemoveAll(obstacle))
+	requireNoError(t, os.Rename(obstacle, obstacle+".removed")) // The node reuses the name as soon as the directory is empty.
 	waitForEnrolment(t, c.nodes[0], result.Map.Version)
 }
 
