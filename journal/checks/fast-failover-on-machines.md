@@ -11,4 +11,4 @@ The smallest cluster that can is one pod with a machine per rack. The full fleet
 
 [performance.md](../../docs/performance.md#fast-failover) has the method and the figures. The median freeze was 760 ms in all three runs, so a rack's takeover itself fits.
 The beacons did not stay timely: two runs lost healthy leases, although the machines used under half of their cores on average, and the busiest second 3.4 of 4.
-Every run also had freezes of 41 s. Neither is traced, so the full fleet has not run.
+The hypervisor took most of one rack's CPU time in bursts, and F13 ignores a single rack. The freezes of 41 s are the checker's: no VM waited for those volumes. The full fleet has not run.

@@ -133,7 +133,8 @@ func TestNodeWithFailedDiskIsExcludedUntilApplyFindsItRepaired(t *testing.T) {
 	if runUntilRepaired(applyTopology); err == nil || !strings.Contains(last.String(), "a0 is excluded") {
 		t.Fatalf("Apply returned %v after %q, expected it to wait for the excluded acceptor", err, last)
 	}
-	requireNoError(t, os.RemoveAll(obstacle))
+	requireNoError(t, os.Rename(obstacle, obstacle+".removed"))
+	c.nodes[0].requestMap(mapHint{version: last.Map.Version}) // No controller runs, and the periodic refresh takes up to 45 s.
 	waitForState(t, c.nodes[0], control.StateReady, last.Map.Version)
 	runUntilRepaired(applyTopology)
 	requireNoError(t, err)

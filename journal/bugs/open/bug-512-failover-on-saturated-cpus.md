@@ -2,7 +2,7 @@
 
 - **Found by:** the rack failure of `scenarios/machines/fast-rack-power-loss.yaml` on real processes that share saturated CPUs. At full scale on 32 cores, three runs at `9e92188` lost 0, 33 and 0 healthy
   leases, and plain leases none. [The decision on overload](../../decisions/failover-overload.md) has the smaller runs, and what was tried.
-  One pod on 13 machines lost 15,109, 0 and 570, and plain leases none; [those runs](../../checks/fast-failover-on-machines.md) are not traced.
+  One pod on 13 machines lost 15,109, 0 and 570, and plain leases none; [those runs](../../checks/fast-failover-on-machines.md) had a starved rack.
 - **Tests:** `TestStarvedHolderKeepsLeaseOnSaturatedHost` marks the first cause. The simulator's shared cores show neither: they delay all processes alike.
 
 | Cause | Why it stays |
