@@ -61,6 +61,33 @@ func TestNewWatchFindsSuccessorThatItsFirstMemberHasMissed(t *testing.T) {
 	}
 }
 
+func TestConfirmationDelayedPastSuspensionGivesUnknown(t *testing.T) {
+	c := newFailoverCell(t)
+	holder := c.holdSteadily()
+	delayed := c.Block(from(c.a))
+	answers := c.AddReader("vm").StartLookup(volume, leaseDuration)
+	c.RunUntilTrue("the term is suspended", failoverTimeout, func() bool { return !holder.IsHeld() })
+	delayed.Deliver(isConfirmation)
+	c.RunUntilTrue("the lookup has an answer", 2*leaseDuration, func() bool { return len(answers.All) > 0 })
+	if name := answers.GetLastHolder(); name != "" {
+		t.Errorf("the lookup named %q, expected unknown", name)
+	}
+}
+
+// LookupBatch and Watcher.Next replace an answer by "unknown" if it runs out while it waits for the others.
+func TestAnswerOutlastsLargeBatch(t *testing.T) {
+	const batchDuration = 2 * time.Second
+	c := newFailoverCell(t)
+	c.holdSteadily()
+	for name, caller := range map[string]*testbed.Server{"reader": c.AddReader("vm"), "holder": c.a} {
+		answers := caller.StartLookup(volume, 0)
+		c.RunUntilTrue("the lookup has an answer", time.Second, func() bool { return len(answers.All) > 0 })
+		if timeLeft := answers.All[0].ValidUntil.Sub(caller.Host().Now()); timeLeft < batchDuration {
+			t.Errorf("the answer to the %s runs out after %s, expected at least %s", name, timeLeft, batchDuration)
+		}
+	}
+}
+
 func TestWatchesNameHolderAgainAfterSuspension(t *testing.T) {
 	c := newFailoverCell(t)
 	holder := c.holdSteadily()

@@ -30,7 +30,7 @@ type Answer struct {
 	Token          uint64
 	AskedAt        clock.Instant
 	// ValidUntil is when the time that the holder had left runs out. From then on the answer must
-	// not be given to anyone (R9).
+	// not be given to anyone (R9). It can outlast a suspension, so it permits no write.
 	ValidUntil clock.Instant
 	// ExpectsSuccessor tells that another server, which was asked directly, is about to hand the lease over.
 	ExpectsSuccessor bool
@@ -85,7 +85,7 @@ func (c *ClientConfig) answerLocally(now clock.Instant, key placement.VolumeKey)
 	if term == nil || !term.IsValid(now) {
 		return Answer{}, false
 	}
-	return Answer{Holder: c.Name, ServiceAddress: c.ServiceAddress, Token: term.Token(), AskedAt: now, ValidUntil: term.Deadline()}, true
+	return Answer{Holder: c.Name, ServiceAddress: c.ServiceAddress, Token: term.Token(), AskedAt: now, ValidUntil: term.Expiry()}, true
 }
 
 // Counters counts a Client's work.

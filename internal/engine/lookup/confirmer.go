@@ -76,7 +76,7 @@ func (c *confirmer) confirm(now clock.Instant, asked question, reply *wire.Batch
 		answer.Flags = wire.FlagWatch.If(c.link.slot.Acceptor != 0)
 		answer.Relay = c.link.slot
 	}
-	answer.Flags |= wire.FlagStopping.If(term.ExpectsSuccessor())
+	answer.Flags |= wire.FlagStopping.If(term.ExpectsSuccessor()) | wire.FlagSuspendable.If(term.Deadline() < term.Expiry())
 	reply.Append(&answer)
 	return true
 }

@@ -254,6 +254,10 @@ func (r *resolver) handleHeld(now clock.Instant, holder *remoteServer, message *
 		r.askCandidate(q, holder)
 		return
 	}
+	// F10 limits the transit. A large batch can take longer than a failover timeout, so the answer then lasts like a relayed one.
+	if reply.Flags.Has(wire.FlagSuspendable) {
+		answer.ValidUntil = max(answer.ValidUntil, paxoslease.ComputeSupport(message.SentAt, r.config.Map.Timing.LeaseDuration/2))
+	}
 	if len(q.calls) > 0 && q.asked != 0 {
 		r.hints.store(q.ref.Key, holder)
 	}

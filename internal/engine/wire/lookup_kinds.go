@@ -50,6 +50,7 @@ const (
 	FlagStarting     Flags = 2 // KindLocated, KindNoRecord: the acceptor has accepted nothing since its start
 	FlagWatch        Flags = 1 // KindConfirm: register the sender as a watcher. KindHeld: Relay is set
 	FlagStopping     Flags = 2 // KindHeld: the holder is about to release, and relies on a standby
+	FlagSuspendable  Flags = 4 // KindHeld: Duration ends where a suspension would begin, before the term expires (F10)
 	FlagSlot         Flags = 1 // KindPoll: the sender needs a slot. KindSchedule: Relay names it
 	FlagStarted      Flags = 4 // KindPoll: the sender is an acceptor that has started as the incarnation Counter. There is no answer
 	FlagCollecting   Flags = 2 // KindSchedule: a round is in progress
