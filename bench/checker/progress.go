@@ -31,10 +31,11 @@ func (w *worker) checkTermEnds() {
 			w.counters[counterTermsWithWriteCheck]++
 		}
 		if term.DeadlineDecreased {
-			// A holder shortens its liveness lease when it learns that its clock has stopped (F2).
+			// A holder with fast failover shortens its liveness lease when it learns that its clock has stopped (F2).
 			period := interval{term.Start, term.GetNominalEnd()}
-			hasClockFault := w.isVolumeOutOfModel(w.volume.index, term.End) || slices.ContainsFunc(w.availability.hosts[term.Host].outOfModel, period.touches)
-			w.addFinding(w.newVolumeFinding(SurvivesMinority, w.volume.index, period, "the deadline of %s moved backwards", term), hasClockFault)
+			hasClockFault := w.history.Manifest.FailoverTimeout > 0 && slices.ContainsFunc(w.availability.hosts[term.Host].outOfModel, period.touches)
+			decrease := w.newVolumeFinding(SurvivesMinority, w.volume.index, period, "the deadline of %s moved backwards", term)
+			w.addFinding(decrease, hasClockFault || w.isVolumeOutOfModel(w.volume.index, term.End))
 		}
 		switch {
 		case w.volume.isHandedOver(index):

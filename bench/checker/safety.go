@@ -24,8 +24,11 @@ func (w *worker) checkExclusion() {
 				late := w.newVolumeFinding(StopsFirst, w.volume.index, interval{later.Start, earlier.LastPassedCheck},
 					"a write check of %s that started at %s passed, after the grant to %s at %s",
 					earlier, earlier.LastPassedCheck, later, later.Start)
-				// A term that outlives the later one shows no more than their overlap does.
-				w.addFinding(late, w.isVolumeOutOfModel(w.volume.index, min(earlier.LastPassedCheck, later.End)))
+				findingEnd := earlier.LastPassedCheck
+				if findingEnd <= earlier.End { // The term's overlaps with its further successors are judged on their own.
+					findingEnd = min(findingEnd, later.End)
+				}
+				w.addFinding(late, w.isVolumeOutOfModel(w.volume.index, findingEnd))
 			}
 		}
 		if !hasLateCheck {

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/history"
@@ -66,16 +67,16 @@ func (w *worker) checkSuspendedEnd(termIndex int) {
 		return
 	}
 	window := interval{term.End.Add(-maxRenewalWindow), lost}
-	outageDuration, limit := sumOutages(*v.termStates[termIndex].quorumTimes, window), w.history.Manifest.FailoverTimeout*2/3
+	outageDuration, limit := sumOutages(v.termStates[termIndex].quorumTimes.complement(), window), w.history.Manifest.FailoverTimeout*2/3
 	if outageDuration == 0 || (outageDuration <= limit && !w.mayHaveLostMonitor(term.Host, window, limit)) {
 		w.addVolumeFinding(HealthyLeasesLost, v.index, interval{lost, lost},
 			"%s was suspended at %s and lost the lease, although it lacked a voting majority for only %v", term, term.End, outageDuration)
 	}
 }
 
-// sumOutages returns the length of the gaps in times that touch window, up to maxRenewalWindow beyond it.
-func sumOutages(times intervalSet, window interval) (sum time.Duration) {
-	for _, outage := range times.complement() {
+// sumOutages returns the length of the outages that touch window, up to maxRenewalWindow beyond it.
+func sumOutages(outages intervalSet, window interval) (sum time.Duration) {
+	for _, outage := range outages {
 		if outage.touches(window) {
 			outage = outage.intersect(interval{window.start.Add(-maxRenewalWindow), window.end.Add(maxRenewalWindow)})
 			sum += outage.end.Sub(outage.start)
@@ -94,8 +95,9 @@ func (w *worker) mayHaveLostMonitor(host history.HostID, window interval, limit 
 			continue
 		}
 		reachable := state.acceptorActive.intersect(w.availability.network.findUsableTimes(host, history.HostID(index), qualityPrompt))
-		// An owner has long left a monitor that failed earlier.
-		if reachable.touches(interval{window.start.Add(-maxRenewalWindow), window.end}) && sumOutages(reachable, window) > limit {
+		// An owner has long left a monitor that failed earlier, even if that has just returned.
+		outages := slices.DeleteFunc(reachable.complement(), func(outage interval) bool { return outage.start < window.start.Add(-maxRenewalWindow) })
+		if sumOutages(outages, window) > limit {
 			return true
 		}
 	}

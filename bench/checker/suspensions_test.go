@@ -107,6 +107,10 @@ func TestProgressAcrossSuspensions(t *testing.T) {
 			f.addPartition(5, 30, acceptor0)
 			f.addPause(12, 12.29)
 		})},
+		{"holder is replaced after a pause of 290 ms, just after an acceptor has returned", lost, replace(func(f *fixture, _ history.TermRecord) {
+			f.addPartition(5, 11.8, acceptor0)
+			f.addPause(12, 12.29)
+		})},
 		{"holder is replaced in a partition", nil, replace(func(f *fixture, _ history.TermRecord) { f.addPartition(12.2, 30, serverA) })},
 		{"holder is replaced before its pause", lost, replace(func(f *fixture, _ history.TermRecord) { f.addPause(13, 30) })},
 		{"holder is replaced before its release", lost, replace(func(_ *fixture, term history.TermRecord) { term.EndByRelease(toTime(13)) })},
@@ -127,6 +131,35 @@ func TestProgressAcrossSuspensions(t *testing.T) {
 			f.addMonitoredCrash()
 			f.addTerm(serverB, 12.5, 13.5)
 			f.addTerm(serverB, 19, 70)
+		}},
+	})
+}
+
+// The fault of serverA stops excusing findings at about 17 s.
+func TestEarlierOutOfModelFaultExcusesOnlyWhatItExplains(t *testing.T) {
+	addClockFault := func(f *fixture) {
+		f.addFault(1, 2, history.Fault{Kind: history.FaultPause, OutOfModel: true, Hosts: []history.HostID{serverA}})
+	}
+	runVerdictCases(t, []verdictCase{
+		{"a liveness lease shrinks", nil, func(f *fixture) {
+			addClockFault(f)
+			f.manifest.FailoverTimeout = 450 * time.Millisecond
+			f.addTerm(serverA, -1, 80).SetDeadline(int64(toTime(70)))
+		}},
+		{"a plain deadline moves backwards", listChecks(checker.SurvivesMinority), func(f *fixture) {
+			addClockFault(f)
+			f.addTerm(serverA, -1, 80).SetDeadline(int64(toTime(70)))
+		}},
+		{"a term outlives its successor", nil, func(f *fixture) {
+			addClockFault(f)
+			f.addTerm(serverA, -1, 70).RecordPassedCheck(toTime(50))
+			f.addTerm(serverB, 1.5, 11).EndByRelease(toTime(1.9))
+		}},
+		{"a write check passes long after its term", listChecks(checker.StopsFirst), func(f *fixture) {
+			addClockFault(f)
+			f.addTerm(serverA, -1, 1.4).RecordPassedCheck(toTime(50))
+			f.addTerm(serverB, 1.5, 11).EndByRelease(toTime(1.9))
+			f.addTerm(serverB, 2, 70)
 		}},
 	})
 }

@@ -77,7 +77,7 @@ func judgeWorkload(t *testing.T, w workload) {
 	h := readHistory(directory)
 	t.Logf("%d stalls of the host took %s of %s", len(h.Stalls), h.sumStalls(interval{h.Start, h.End}), h.End-h.Start)
 	for _, r := range h.judgeWithStallLimits() {
-		if slices.Contains(w.inapplicableChecks, r.name) || r.name == "failover time" && !w.usesFastFailover {
+		if slices.Contains(w.inapplicableChecks, r.name) || slices.Contains(failoverChecks, r.name) && !w.usesFastFailover {
 			continue
 		}
 		t.Logf("%-18s %7d judged, %d violations %s", r.name, r.judgedCount, len(r.violations), r.note)
@@ -150,8 +150,10 @@ func recordRun(t *testing.T, directory string, w workload) {
 	for _, n := range c.agents {
 		c.killProcess(n, n.agent)
 	}
-	cpuDelays := <-delays
-	c.hostDelays = hostDelays{mergeIntervals(slices.Concat(c.Stalls, cpuDelays.Stalls)), cpuDelays.RunQueueWaits}
+	c.hostDelays = <-delays
+	for _, write := range c.SlowWrites {
+		t.Logf("%7.3f s: a synced write took %s", (write.Start - c.Start).Seconds(), write.End-write.Start)
+	}
 	for _, stall := range c.Stalls {
 		t.Logf("%7.3f s: the host stalled for %s", (stall.Start - c.Start).Seconds(), stall.End-stall.Start)
 	}

@@ -117,6 +117,10 @@ var badHistories = []struct {
 	{"lookup timeout", func(s *sample) { s.observer[1].End = 5600 * ms }},
 	{"unknown share", func(s *sample) { s.observer[1].Server = "" }},
 	{"failover time", func(s *sample) { s.replaceHungHolder(); s.second[1].End = 6001 * ms }},
+	{"resumption", func(s *sample) {
+		s.replaceHungHolder()
+		s.Faults, s.MajorityPause = nil, interval{5000 * ms, 6500 * ms}
+	}},
 	{"API contract", func(s *sample) { s.second = append(s.second, event{Kind: kindContract}) }},
 }
 

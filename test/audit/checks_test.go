@@ -67,7 +67,7 @@ func (h *history) judge() (results []*result) {
 		{"P4 grant", h.checkGrantDelay}, {"P5 release", h.checkReleaseDelay}, {"P6 stale answer", h.checkAnswers},
 		{"P7 lost lease", h.checkLostLeases}, {"token order", h.checkTokenOrder}, {"minimum token", h.checkMinToken},
 		{"transfer target", h.checkTransferTarget}, {"standby answer", h.checkStandbyAnswers}, {"rank order", h.checkRankOrder},
-		{"watch interval", h.checkWatchInterval}, {"failover time", h.checkFailoverTime},
+		{"watch interval", h.checkWatchInterval}, {"failover time", h.checkFailoverTime}, {"resumption", h.checkResumptions},
 		{"lookup timeout", h.checkLookupTimeout}, {"unknown share", h.checkUnknownShare}, {"API contract", h.checkContract},
 	} {
 		r := &result{history: h, name: check.name}
@@ -182,7 +182,8 @@ func (h *history) findHandoverDeadline(term *claim) instant {
 // handover that it has confirmed, and the drain passes a grant on at once, even before the agent's client has seen it.
 func (h *history) mayHaveUnreportedTerm(term, next *claim) bool {
 	return slices.ContainsFunc(h.claims[term.volume], func(c *claim) bool {
-		return c.grantedBy == never && c.endedBy <= next.grantedBy+releaseLimit && c.isEndedByDrain(interval{term.releasedAt, next.grantedBy})
+		return c.node != term.node && c.grantedBy == never && c.endedBy <= next.grantedBy+releaseLimit &&
+			c.isEndedByDrain(interval{term.releasedAt, next.grantedBy})
 	})
 }
 

@@ -17,7 +17,12 @@ const (
 	failoverLimit = time.Second
 	// settleDuration is the time without faults after which a server is expected to have a monitor again.
 	settleDuration = 3 * time.Second
+	// maxUnresumedPercent allows for the terms that were moving to another group when they were suspended (F7).
+	maxUnresumedPercent = 2
 )
+
+// failoverChecks apply only to a workload with fast failover.
+var failoverChecks = []string{"failover time", "resumption"}
 
 func (h *history) usesFastFailover(name string) bool {
 	return slices.Contains(h.FastFailoverNodes, name)
@@ -65,6 +70,26 @@ func (h *history) checkFailoverTime(r *result) {
 		r.expect(median <= failoverLimit, 0, h.Start, "the median of %d takeovers came %s after the fault", len(delays), median)
 		r.note = fmt.Sprintf("(%d takeovers: median %s, p90 %s; %d suspensions)", len(delays), median, delays[len(delays)*9/10], len(h.events[kindSuspended]))
 	}
+}
+
+// checkResumptions judges the terms with their full duration in MajorityPause, all of whose losses P7 excuses as an outage.
+func (h *history) checkResumptions(r *result) {
+	pause := h.MajorityPause
+	var terms, lost []*claim
+	h.visitTerms(func(term, _ *claim) {
+		isEstablished := term.grantedBy <= pause.Start-h.Lease/2 && term.getEnd() > pause.Start
+		if !h.usesFastFailover(term.node) || !isEstablished || h.hasFault(term.node, pause, faultStopped, faultCutOff) {
+			return
+		}
+		if terms = append(terms, term); term.hasExpired && term.deadline < min(pause.End+renewalLimit, term.releasedAt) {
+			lost = append(lost, term)
+		}
+	})
+	for _, term := range terms {
+		r.expect(100*len(lost) <= maxUnresumedPercent*len(terms) || !slices.Contains(lost, term), term.volume, term.deadline,
+			"the term of %s did not outlast a pause of the acceptors", term.node)
+	}
+	r.note = fmt.Sprintf("(%d terms ended)", len(lost))
 }
 
 // isSettled reports whether neither the node of f nor an acceptor had another fault shortly before it.

@@ -64,8 +64,10 @@ func (c *cluster) cutServersFromMinority() {
 // stallMostAcceptors suspends terms that must then resume.
 func (c *cluster) stallMostAcceptors() {
 	var faults []undoFunc
+	c.MajorityPause.Start = readClock()
 	for _, n := range c.pickNodes(c.acceptors, len(c.acceptors)-1) {
 		faults = append(faults, c.pauseNode(n))
 	}
 	undoAfter(1500*time.Millisecond, faults...)
+	c.MajorityPause.End = readClock()
 }

@@ -42,6 +42,10 @@ type manifest struct {
 	MajorityKilledAt instant
 	Faults           []fault
 	hostDelays
+	// SlowWrites holds the synced writes during a change of the map that took more than maxPromptDelay.
+	SlowWrites []interval
+	// MajorityPause is a pause of most acceptors that plain leases survive, or empty.
+	MajorityPause interval
 	// Drains holds, by agent, the time from the start of each `volease drain` to the end of its `--resume`.
 	Drains map[string][]interval
 	// FastFailoverNodes has the names of the servers and agents whose terms can be suspended.

@@ -29,8 +29,7 @@ const (
 
 // hostDelays holds the intervals in which a sleeping thread woke more than maxPromptDelay late.
 type hostDelays struct {
-	// In Stalls, the host did not run a CPU or, during a change of the map, did not complete a write. That delays its
-	// nodes, although the test has injected no fault.
+	// In Stalls, the host did not run a CPU. That delays its nodes, although the test has injected no fault.
 	Stalls []interval
 	// In RunQueueWaits, other threads used the CPU. They can be the product's, so these excuse nothing.
 	RunQueueWaits []interval
@@ -85,7 +84,7 @@ func measureDelaysOfCPU(ctx context.Context, cpu int) (delays hostDelays) {
 	return delays
 }
 
-// watchDisk records the slow writes to the acceptors' file system as stalls, until stop is called. An acceptor syncs a
+// watchDisk records the slow writes to the acceptors' file system, until stop is called. An acceptor syncs a
 // map before it enforces it, so a cell has no majority in either configuration while its members' writes end one by one.
 func (c *cluster) watchDisk() (stop func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
@@ -97,7 +96,7 @@ func (c *cluster) watchDisk() (stop func()) {
 			start := readClock()
 			_, err := file.WriteString("\n")
 			if exitOnError(errors.Join(err, file.Sync())); readClock()-start > maxPromptDelay {
-				c.Stalls = append(c.Stalls, interval{start, readClock()})
+				c.SlowWrites = append(c.SlowWrites, interval{start, readClock()})
 			}
 		}
 		exitOnError(file.Close())
@@ -113,22 +112,29 @@ func readRunQueueDelay() (delay time.Duration, isKnown bool) {
 	return delay, err == nil && timesliceCount > 0
 }
 
+// votingChecks need a cell's votes in time. A slow write counts as a stall only for them, because it delays nothing else (P8).
+var votingChecks = []string{"P4 grant", "P5 release", "transfer target", "standby answer", "rank order"}
+
 // judgeWithStallLimits judges the run without its stalls. Only for a check that then fails, and within
 // maxStalledPercent and maxExemptPercent, it returns the result with stalls, whose note counts what they excused.
 func (h *history) judgeWithStallLimits() []*result {
-	withoutStalls := *h
-	withoutStalls.Stalls = nil
+	withoutStalls, withSlowWrites := *h, *h
+	withoutStalls.Stalls, withSlowWrites.Stalls = nil, mergeIntervals(slices.Concat(h.Stalls, h.SlowWrites))
 	results := withoutStalls.judge()
-	stalledDuration := h.sumStalls(interval{h.Start, h.End})
+	stalledDuration := withSlowWrites.sumStalls(interval{h.Start, h.End})
 	if stalledDuration == 0 || 100*stalledDuration > maxStalledPercent*(h.End-h.Start) {
 		return results
 	}
-	judgeWithStalls := sync.OnceValue(h.judge)
+	judgeWithStalls, judgeWithSlowWrites := sync.OnceValue(h.judge), sync.OnceValue(withSlowWrites.judge)
 	for index, strict := range results {
 		if len(strict.violations) == 0 {
 			continue
 		}
-		r := judgeWithStalls()[index]
+		judge := judgeWithStalls
+		if slices.Contains(votingChecks, strict.name) {
+			judge = judgeWithSlowWrites
+		}
+		r := judge()[index]
 		excusedCount, exemptCount := len(strict.violations)-len(r.violations), strict.judgedCount-r.judgedCount
 		if excusedCount > 0 && 100*exemptCount <= maxExemptPercent*strict.judgedCount {
 			r.note += fmt.Sprintf(" (stalls excused %d violations; without stalls: %d judged %s)", excusedCount, strict.judgedCount, strict.note)
@@ -197,6 +203,16 @@ func TestStallExcusesAreLimitedAndCounted(t *testing.T) {
 		r := results[slices.IndexFunc(results, func(r *result) bool { return r.name == "standby answer" })]
 		if (len(r.violations) == 0) != testCase.isExcused || strings.Contains(r.note, "stalls excused 2 violations") != testCase.isExcused {
 			t.Errorf("%s: %d violations with note %q, expected isExcused = %t", name, len(r.violations), r.note, testCase.isExcused)
+		}
+	}
+}
+
+func TestSlowWriteExcusesOnlyLateVotes(t *testing.T) {
+	s := newSample()
+	s.second[1].End, s.observer[1].End, s.SlowWrites = 3100*ms, 5600*ms, []interval{{2900 * ms, 3200 * ms}}
+	for _, r := range s.buildHistory().judgeWithStallLimits() {
+		if expected, isJudged := map[string]int{"P5 release": 0, "lookup timeout": 1}[r.name]; isJudged && len(r.violations) != expected {
+			t.Errorf("%s: %d violations, expected %d", r.name, len(r.violations), expected)
 		}
 	}
 }
