@@ -152,3 +152,58 @@ An independent checker (a model) listed these. [Its check](checks/replica-sets.m
 | S7 | `Promote` refuses a partly rebuilt copy. | replicas.md |
 | S8 | A slow or full secondary is retried with backoff. A hung disk moves the volume only if there is a standby. | replicas.md |
 | S9 | Timeouts expire only without progress. Flush and FUA work, and a damaged sector is repaired from another copy. | example-store.md |
+
+## Added after `4ef5e91`
+
+An independent reviewer (a model) listed these from the documents at `66be09d`. It [checked fast failover](checks/fast-failover.md) itself. For the
+other groups, it only names the test. A name without a directory is a test function. They replace the earlier rows that they contradict, such as those on the map store.
+
+### Fast failover
+
+| # | Promise | Source | Check |
+| --- | --- | --- | --- |
+| 84 | P1, P2, P6 and P9 hold with suspensions, also beside plain servers, other timeouts and changes of the cell. | guarantees.md | `test/failover`; `test/audit`, workload `fast-failover` |
+| 85 | A suspended term resumes, with its token, only if no other server has held in between. | guarantees.md | `TestDelayedRenewalsResumeNoTerm`, `TestRandomSchedules` |
+| 86 | Every deadline that a caller receives ends before a suspension can begin, and none decreases. | guarantees.md; go-api.md | `test/audit`, checks "P1 overlap" and "API contract"; `TestClientDeadlineEndsBeforeSuspension` |
+| 87 | The volumes of a monitored server that dies, hangs, is cut off or only transmits have a new holder within about 600 ms. | guarantees.md | `TestFailoverScenarios`, `TestFastFailoverOnRealProcesses`, `TestHolderThatOnlyTransmitsStopsBeforeItIsReported` |
+| 88 | No term ends because of a pause or partition of 300 ms, 5% loss, one dead ECMP path, a dead monitor, or a stall of the acceptors that a plain lease survives. | guarantees.md | `TestFailoverScenarios`, `TestFastFailoverOnRealProcesses`; `test/audit`, check "resumption" |
+| 89 | After a longer pause or partition, the volumes have a primary again within 1 s. | guarantees.md | `TestFailoverScenarios/long-faults` |
+| 90 | Under overload, servers hold down and behave as with plain leases. | failover.md, F13 | `internal/engine/liveness`, `internal/engine/monitor`. No test saturates real CPUs; see bugs 512 and 536. |
+| 91 | Only a program or the agent's flag opts in. Other programs keep their contract. | go-api.md; agent.md | `TestDisabledTrackerSendsNothing`; all tests of plain leases |
+| 92 | Only acceptors can report a lapse, and a server speaks only for itself. | failover.md, F3 | `TestServerCredentialSpeaksOnlyForItself` |
+| 93 | Acceptors of `4ef5e91` give such a program plain leases. | CHANGELOG.md | `TestEarlierReleaseGivesPlainTerm`, `TestRollingUpgradeKeepsLeasesAndGenerations` |
+| 94 | A heartbeat never validates a lease that is suspended or has ended, even after a restart of the agent. | agent.md, Sessions | `TestClientDeadlineEndsBeforeSuspension`, `TestHeaderChecksEpochs`; `test/audit` |
+| 95 | A session's hung client fails over after the failover timeout, and the agent's other clients keep their leases. | agent.md | `TestFastFailover`, `TestSessionTimeoutEndsOnlyItsLeases` |
+| 96 | In package `replica`, reads and writes wait during a suspension, and a suspended term changes no state. | replicas.md | `TestNoWriteIsLostOrFailsDuringSuspensions`, `TestSuspendedPrimaryAnswersNoRead`, `TestSuspendedTermChangesNoState` |
+| 97 | Watches and `WaitForHolder` get the new holder by a push, also after the old one has failed, and if one member fails. | lookups.md | `TestWatchesFollowFastFailover`, `TestPushSurvivesFailureOfAnyMember` |
+| 98 | A batch of any size names healthy holders with fast failover like plain ones. | failover.md, F10 | `TestAnswerOutlastsLargeBatch` ([bug 550](bugs/fixed/bug-550-large-batch-loses-fast-holders.md)) |
+| 99 | `status`, `explain`, metrics and alerts show fallbacks, lapses, suspensions and early expiries. | monitoring.md | `TestFastFailoverIsVisible`, `TestAlertRules` |
+
+### Membership and generations
+
+| # | Promise | Source | Check |
+| --- | --- | --- | --- |
+| 100 | Any number of state directories may be wiped or restored from files, and any controller may pause or start from a backup. There is one chain of maps, and one holder. | guarantees.md; reconfiguration.md | `TestRandomFaultsNeverGiveTwoHolders`, `TestPausedAndRestoredControllers`; [a check](checks/recovery-and-migration.md) |
+| 101 | A wiped or restored acceptor votes only after its enrolment. One with its directory needs no peer or controller. | reconfiguration.md, M2 | `TestWipedAndRestoredAcceptorsVoteAfterRestartWait`, `TestIsolatedPodGrantsAfterPowerLossWithoutController` |
+| 102 | The controller replaces an acceptor that has been unresponsive for 10 minutes, and replaces nothing in an outage. | reconfiguration.md | `TestControllerReplacesDestroyedAcceptorDuringFailover`, `TestOutageOfPodReplacesNothing` |
+| 103 | A change loses no lease, survives a kill at any step, and finishes only onto members that holders and standbys reach. | reconfiguration.md | `TestChangesLoseNoLease`, `TestCommandOrControllerIsKilledAtEveryStep`, `TestChangeWaitsIfStandbyDoesNotReachNewMajority` |
+| 104 | An outdated topology file reverts no change of another host. | reconfiguration.md | `TestOutdatedTopologyRevertsNoChangeOfAnotherHost` |
+| 105 | After a true statement, `cluster recover` gives no second holder. It refuses while a lost acceptor answers. | reconfiguration.md, M7 | `TestRecoveryOutlastsHolderBehindPartition`, `TestRecoveryIsRefusedWhileLostAcceptorRuns` |
+| 106 | The upgrade from `4ef5e91` loses no lease, and keeps keys, credentials, IDs and the order of tokens. | CHANGELOG.md | `TestRollingUpgradeFromMapStore`, `TestStoredFilesOfRelease`; `test/audit`, workload `mixed-versions` |
+| 107 | A volume without a holder fails over to a current copy after paced restarts and changes of its cell. | protocol.md, G6 | `test/generations`, `TestStaleCopyIsRefusedAfterPacedRestarts` |
+| 108 | Clients report a member that they cannot reach within 72 s. `ok-to-stop` also protects the majority of all acceptors. | monitoring.md | `TestClientsThatCannotReachMemberAreReported`, `internal/node/control` |
+
+### Inventory, drains and deployment
+
+| # | Promise | Source | Check |
+| --- | --- | --- | --- |
+| 109 | A name has one ID, also under concurrent or repeated commands, and across hosts with an idempotency key. An import adds all volumes or none. | inventory.md | `TestConcurrentCreationsGiveOneIDPerName`, `TestIdempotencyKeyGivesIDOfLibrary`, `TestInvalidListChangesNothing` |
+| 110 | `volume list --without-primary` names a crashed holder's volumes within a renewal interval and 1 s, whatever restarts or changes came before. | inventory.md | `TestVolumesWithoutPrimaryAreReportedUntilTaken`, `TestVolumesWithoutPrimaryAreReportedAfterRollingRestart` |
+| 111 | `volume delete` refuses a volume in use, frees its generation, and keeps the order of tokens. | inventory.md | `TestDeletionFreesGenerationAndKeepsTokenOrder`, `TestDeletionOfVolumeInUseGrantsNothingToStaleCopy` |
+| 112 | Lists are read as spreadsheets save them. | inventory.md | `TestImportReadsSpreadsheetExports` |
+| 113 | `volease drain` succeeds only after a lookup has shown a new primary for each released volume. | agent.md | `TestDrainFailsWithoutSuccessor`, `TestRepeatedDrainWaitsForSuccessor` |
+| 114 | A `Transfer` without `versions` names the version 0. | agent.md | `TestLaterTransferWithoutVersionHasNoEffect` |
+| 115 | `UpdateReplica` keeps a standby's candidacy, and the agent grants only after every other copy has answered. | agent.md | `TestUpdatedStandbySurvivesPublicationAndTakesOver`, `TestPeerQuestionNeedsEveryCopyOfSet` |
+| 116 | Hung volumes, and the exit of a large server, end no other lease. | CHANGELOG.md | `TestFewAbandonedTermsEndNoOtherTerm`, `TestAcceptorEndsLargeOwnerInBoundedIterations` |
+| 117 | Directories of `4ef5e91` migrate in package `replica` and the example store. | CHANGELOG.md | `TestDirectoriesOfLastReleaseMigrate`, `TestDirectoriesOfPairReleaseMigrate` |
+| 118 | The commands, mounts and probes of the Kubernetes manifests work. | kubernetes.md | `test/containers`, as local processes. They have not run on a cluster. |
