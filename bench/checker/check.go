@@ -42,6 +42,8 @@ type termState struct {
 	quorumTimes *intervalSet
 	// firstVMAnswer is when a VM first learned of this term, or Never.
 	firstVMAnswer atomic.Int64
+	// isWatchedByVM tells that a watch or a wait of a VM has named this term.
+	isWatchedByVM atomic.Bool
 }
 
 // worker judges batches and accumulates its own results.

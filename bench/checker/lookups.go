@@ -76,6 +76,9 @@ func (w *worker) checkNamedHolder(lookup *history.Lookup, terms []history.Term, 
 		w.counters[counterLookupsInsideErrorBound]++
 	}
 	if w.history.Manifest.Hosts[lookup.Observer].IsVM {
+		if lookup.Source == history.SourceWatch {
+			states[index].isWatchedByVM.Store(true)
+		}
 		first := &states[index].firstVMAnswer
 		for old := first.Load(); int64(lookup.Return) < old && !first.CompareAndSwap(old, int64(lookup.Return)); {
 			old = first.Load()

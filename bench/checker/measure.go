@@ -30,16 +30,26 @@ func (w *worker) measureSuccessions() {
 			continue
 		}
 		w.takeoverLags = append(w.takeoverLags, next.Start.Sub(previous.End))
-		learned := history.Never
-		for later := index; later < len(v.terms) && learned == history.Never; later++ {
-			learned = history.Time(v.termStates[later].firstVMAnswer.Load())
-		}
-		if learned == history.Never {
+		if learned := w.findFreezeEnd(index); learned == history.Never {
 			w.counters[counterFreezesUnobserved]++
 		} else {
 			w.freezes = append(w.freezes, learned.Sub(w.findFaultTime(index-1)))
 		}
 	}
+}
+
+// findFreezeEnd returns when a VM first learned of the term at termIndex or of a later one, or history.Never unless a VM
+// watched or waited for it. The first of a volume's random lookups would measure their rate instead.
+func (w *worker) findFreezeEnd(termIndex int) history.Time {
+	learned := history.Never
+	for index := termIndex; index < len(w.volume.terms); index++ {
+		state := &w.volume.termStates[index]
+		learned = min(learned, history.Time(state.firstVMAnswer.Load()))
+		if state.isWatchedByVM.Load() {
+			return learned
+		}
+	}
+	return history.Never
 }
 
 // findFaultTime returns when the fault began that ended a term: the start of the first

@@ -39,6 +39,18 @@ func TestTimings(t *testing.T) {
 	expectEqual(t, "series from 19.95 s", []int64{0, 1, 1, 1, 1, 1, 0}, report.VolumesWithoutPrimary.Counts[399:406])
 }
 
+func TestFreezeOmitsTakeoverThatOnlyLookupCallsName(t *testing.T) {
+	f := newFixture()
+	f.addPartition(12, 25, serverA)
+	f.addTerm(serverA, -1, 20)
+	f.addTerm(serverB, 20.25, 70)
+	f.addLookup(serverB, 55, 55.002)
+	report := f.judge(t).Report
+	expectEqual(t, "takeover lag", newSingleValue(250), report.TakeoverLagMs)
+	expectEqual(t, "freeze", checker.Distribution{}, report.FreezeMs)
+	expectEqual(t, "unobserved freezes", int64(1), report.FreezesUnobserved)
+}
+
 func TestUnknownShareCountsOnlyHealthyReachableHolders(t *testing.T) {
 	f := newFixture()
 	f.addCrash()

@@ -159,6 +159,7 @@ func TestSuspensionsAreMeasured(t *testing.T) {
 	f.addMonitoredTerm(20, 5, 7, 12.4)
 	f.addTerm(serverB, 12.5, 70)
 	f.addLookup(serverB, 12.2, 12.6)
+	f.addWatch(serverB, 13)
 	report := f.judge(t).Report
 	vacancies := report.VolumesWithoutPrimary
 	for name, values := range map[string][2]float64{
