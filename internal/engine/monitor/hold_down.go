@@ -1,9 +1,15 @@
 package monitor
 
-import "github.com/jinhae-cloud/volease/internal/node/clock"
+import (
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
 
 // maxUnrelatedFailureCount is the number of owners whose symptoms are never taken to have a common cause.
 const maxUnrelatedFailureCount = 2
+
+// minSymptomCount is the number of late beacons and hold-downs that shows the overload of an owner or a rack. One pause causes one.
+const minSymptomCount = 2
 
 // symptomCounts counts the registered owners of one rack, or of all.
 type symptomCounts struct{ owners, overdue, overloaded, late int }
@@ -16,7 +22,7 @@ func (c *symptomCounts) add(now clock.Instant, o *owner) {
 		c.overloaded++
 	case o.isDeregistered():
 		return
-	case now < o.lateUntil:
+	case o.countLateBeacons(now, timing.LatenessPeriod) > 0:
 		c.late++
 	}
 	c.owners++
@@ -59,4 +65,17 @@ func hasCommonCause(now clock.Instant, owners []*owner, isWidespread func(sympto
 		}
 	}
 	return true
+}
+
+// countRackSymptoms returns, by rack hash, the number of hold-downs and recent late beacons of owners. A failure causes
+// neither, whereas servers that share CPUs or an uplink are late before one of them is silent for a whole timeout (F13).
+func countRackSymptoms(now clock.Instant, owners []*owner) map[uint64]int {
+	counts := map[uint64]int{}
+	for _, o := range owners {
+		if o.isOverloaded(now) {
+			counts[o.rackHash]++
+		}
+		counts[o.rackHash] += o.countLateBeacons(now, timing.LatenessPeriod+timing.ReportHoldDown)
+	}
+	return counts
 }

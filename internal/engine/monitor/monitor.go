@@ -207,8 +207,15 @@ func findNextScan(now clock.Instant) clock.Instant {
 func (m *Monitor) reportDueOwners(now, handledUntil clock.Instant) {
 	mayReport := handledUntil >= max(m.reportAt, m.holdDownEnd)
 	nextDueAt := clock.Never
+	var rackSymptomCounts map[uint64]int
 	for _, o := range m.owners {
 		if mayReport && handledUntil >= o.dueAt {
+			if rackSymptomCounts == nil {
+				rackSymptomCounts = countRackSymptoms(handledUntil, m.owners)
+			}
+			if max(rackSymptomCounts[o.rackHash], o.countLateBeacons(handledUntil, timing.StarvationPeriod)) >= minSymptomCount {
+				continue // F13: the next periodic scan decides again.
+			}
 			m.reportOwner(now, o)
 		}
 		nextDueAt = min(nextDueAt, o.dueAt)

@@ -386,6 +386,60 @@ func TestOneLateRackDelaysNoReport(t *testing.T) {
 	f.requireLapseCount(1)
 }
 
+// Owner 0 is silent, and the owners 10, 20 and 30 are in its rack.
+func TestLatenessInOwnRackDelaysReport(t *testing.T) {
+	const symptomDuration = timing.LatenessPeriod + timing.ReportHoldDown
+	for name, test := range map[string]struct {
+		lateIndexes   []int
+		lateDuration  time.Duration
+		expectedDelay time.Duration
+	}{
+		"one late beacon":        {[]int{10}, beaconInterval, failoverTimeout},
+		"two owners late once":   {[]int{10, 20}, beaconInterval, symptomDuration},
+		"one owner late twice":   {[]int{10}, 2 * beaconInterval, symptomDuration},
+		"lateness for 5 s":       {[]int{10, 20, 30}, 5*time.Second + beaconInterval, 5*time.Second + symptomDuration},
+		"lateness in other rack": {[]int{11, 21, 31}, 5 * time.Second, failoverTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.runOwners(time.Second, selectAll)
+			silentAt := f.now
+			f.sendBeacon(0, silentAt, wire.CoverageMonitored)
+			f.runLateOwners(test.lateDuration, func(index int) bool { return slices.Contains(test.lateIndexes, index) })
+			f.runLateOwners(2*time.Second, func(int) bool { return false })
+			f.requireLapseCount(1)
+			if delay := f.monitor.lapses[0].reportedAt.Sub(silentAt); delay < test.expectedDelay || delay > test.expectedDelay+beaconInterval {
+				t.Errorf("the report came after %s, expected %s", delay, test.expectedDelay)
+			}
+		})
+	}
+}
+
+func TestOwnLatenessDelaysReport(t *testing.T) {
+	for lateCount, expectedDelay := range map[int]time.Duration{1: failoverTimeout, 2: timing.StarvationPeriod} {
+		f := newFixture(t)
+		for range lateCount {
+			f.runFor(time.Millisecond)
+			f.sendAs(wire.Identity{Sender: makeOwner(0)}, f.keys, wire.Header{SentAt: f.now},
+				wire.Entry{Kind: wire.KindBeacon, Flags: wire.FlagLate, Duration: failoverTimeout})
+		}
+		f.runFor(expectedDelay - beaconInterval)
+		f.requireLapseCount(0)
+		f.runFor(2 * beaconInterval)
+		f.requireLapseCount(1)
+	}
+}
+
+func TestStarvedOwnerOfRackWithHoldDownsIsNotReported(t *testing.T) {
+	f := newFixture(t)
+	f.runOwners(time.Second, selectAll)
+	f.deregister(10, timing.MinHoldDown)
+	f.deregister(20, timing.MinHoldDown)
+	f.runOwners(2*time.Second, func(index int) bool { return index%10 != 0 })
+	f.runOwners(2*time.Second, func(index int) bool { return index != 10 && index != 20 })
+	f.requireLapseCount(0)
+}
+
 func TestOneStallOfAllOwnersShedsNoLoad(t *testing.T) {
 	f := newFixture(t)
 	f.runLateOwners(beaconInterval, selectAll)

@@ -32,8 +32,8 @@ type owner struct {
 	queueDelay time.Duration
 	// heldDownUntil is the end of the hold-down that its last deregistration has announced.
 	heldDownUntil clock.Instant
-	// lateUntil is until when its last late beacon counts as a sign of overload.
-	lateUntil clock.Instant
+	// lateAt has the arrivals of its last late beacons, the newest first, or 0.
+	lateAt [minSymptomCount]clock.Instant
 	// reportedLapse is the highest lapsedAt that has been reported, or 0.
 	reportedLapse clock.Instant
 	counts        OwnerCounts
@@ -55,8 +55,20 @@ func (o *owner) observeDatagram(now clock.Instant, header *wire.Header) bool {
 // monitor's own stall is neither.
 func (o *owner) observeLateness(now clock.Instant, flags wire.Flags, stall time.Duration) {
 	if flags.Has(wire.FlagLate) || o.queueDelay-stall > timing.MaxBeaconQueueDelay {
-		o.lateUntil = now.Add(timing.LatenessPeriod)
+		copy(o.lateAt[1:], o.lateAt[:])
+		o.lateAt[0] = now
 	}
+}
+
+// countLateBeacons returns how many late beacons have arrived within period before now, up to minSymptomCount.
+func (o *owner) countLateBeacons(now clock.Instant, period time.Duration) int {
+	count := 0
+	for _, lateAt := range o.lateAt {
+		if lateAt != 0 && now.Sub(lateAt) < period {
+			count++
+		}
+	}
+	return count
 }
 
 // observeBeacon restarts the timer (F3). Once timeout has passed on this clock, the owner's has passed lapsedAt.

@@ -392,6 +392,21 @@ func TestMovingTermResumesAfterPause(t *testing.T) {
 	})
 }
 
+// A saturated scheduler delays the holder's beacons before it starves the holder.
+func TestLateHolderKeepsLeaseThroughStarvation(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		for _, duration := range []time.Duration{130 * time.Millisecond, 130 * time.Millisecond, 900 * time.Millisecond} {
+			p.holder.Host().Pause(false)
+			p.RunFor(duration)
+			p.holder.Host().Resume()
+			p.RunFor(timing.BeaconPeriod)
+		}
+		p.expectUninterruptedTerm(5 * time.Second)
+		p.holder.Stop()
+		p.expectTakeover(maxFailoverTime)
+	})
+}
+
 // A saturated scheduler delays the idle standby by 30 ms at a time, and starves the busy holder.
 func TestStarvedHolderKeepsLeaseOnSaturatedHost(t *testing.T) {
 	t.Parallel()

@@ -14,6 +14,8 @@ const (
 	MaxBeaconQueueDelay = 60 * time.Millisecond
 	// LatenessPeriod is how long a late beacon counts as a sign of overload, at its owner and its monitor (F13).
 	LatenessPeriod = 500 * time.Millisecond
+	// StarvationPeriod is how long an owner's own late beacons explain its silence. A starved owner sends no further ones (F13).
+	StarvationPeriod = 3 * time.Second
 	// ShedDelay is how long an overload lasts before the owners hold down. One stall of all hosts, or a
 	// rack's takeover, is shorter (F13).
 	ShedDelay = time.Second
