@@ -141,6 +141,11 @@ func (b *beaconSender) computeDelay(now clock.Instant) time.Duration {
 	return now.Sub(b.dueAt)
 }
 
+// isOnTime reports whether no beacon has recently left late, and the next one is not late yet.
+func (b *beaconSender) isOnTime(now clock.Instant) bool {
+	return !b.lateness.IsRecent(now) && b.computeDelay(now) <= timing.MaxBeaconDelay
+}
+
 // findNextSlot returns an instant that is at most a period and maxSlotShift after sentAt.
 func (b *beaconSender) findNextSlot(sentAt clock.Instant) clock.Instant {
 	const period = timing.BeaconPeriod

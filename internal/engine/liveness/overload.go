@@ -47,6 +47,11 @@ type overloadDetector struct {
 	heldDownUntil clock.Instant
 }
 
+// isRecurring reports whether an incident at now would be a new one, while the bucket still has an earlier one.
+func (d *overloadDetector) isRecurring(now clock.Instant) bool {
+	return d.episodeEnd <= now && now < d.emptyAt
+}
+
 // recordIncident reports whether the bucket overflows.
 func (d *overloadDetector) recordIncident(now clock.Instant) bool {
 	if now < d.episodeEnd {

@@ -246,7 +246,7 @@ func (t *Tracker) Receive(now clock.Instant, message *wire.Message) {
 		t.extendLease(lease, deadline)
 	}
 	if now.Sub(message.SentAt) > timing.BeaconPeriod {
-		t.recordIncident(now)
+		t.recordSlowMonitor(now)
 	}
 	if (message.Entry.Flags.Has(wire.FlagShedLoad) || t.beacons.lateness.IsLasting(now)) && t.state != StateHoldDown {
 		t.scheduleHoldDown(now)
@@ -262,5 +262,6 @@ func (t *Tracker) ObserveAcceptorReply(now clock.Instant, header *wire.Header) {
 	sender, isKnown := t.config.Map.FindAcceptor(placement.MemberID(wire.GetNodeID(header.Sender)))
 	if isKnown && (sender.Location != t.config.Location || sender.Location == t.beacons.monitor.Location) && now >= t.findRiskStart() {
 		t.beginFallback(now)
+		t.recordSlowMonitor(now)
 	}
 }

@@ -68,7 +68,6 @@ func (t *Tracker) beginFallback(now clock.Instant) {
 	t.riskSeenAt = now
 	t.extendHorizon(now)
 	t.config.Listener.RestoreCoverage()
-	t.recordIncident(now)
 }
 
 // extendHorizon keeps the deadlines at least as far ahead as a liveness lease would. It moves in large steps, because
@@ -92,6 +91,20 @@ func (t *Tracker) recordIncident(now clock.Instant) {
 	if t.state != StateHoldDown && (t.overload.recordIncident(now) || t.state == StateRejoining || t.holdDownAt != clock.Never) {
 		t.beginHoldDown(now)
 	}
+}
+
+// recordSlowMonitor counts a fallback or a late reply. If that recurs while the owner's own beacons leave on time, the
+// cause is the monitor or its path, and a hold-down would return to the same one (F13).
+func (t *Tracker) recordSlowMonitor(now clock.Instant) {
+	isRecurring := t.overload.isRecurring(now)
+	t.recordIncident(now)
+	if !t.beacons.isOnTime(now) || len(t.beacons.candidates) == 1 || (!isRecurring && t.state != StateHoldDown) {
+		return
+	}
+	if !t.state.IsPlain() {
+		t.beginFallback(now)
+	}
+	t.changeMonitor(now)
 }
 
 // scheduleHoldDown waits for the next tick, whose renewals then give the terms their plain coverage. Extra ones from

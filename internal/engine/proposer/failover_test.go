@@ -83,6 +83,18 @@ func (p *failoverPair) suspendTerm() *testbed.Rule {
 	return partition
 }
 
+// starveHolder delays two beacons, as a saturated scheduler does, and then pauses the holder for duration. The caller resumes it.
+func (p *failoverPair) starveHolder(duration time.Duration) {
+	for range 2 {
+		p.holder.Host().Pause(false)
+		p.RunFor(130 * time.Millisecond)
+		p.holder.Host().Resume()
+		p.RunFor(timing.BeaconPeriod)
+	}
+	p.holder.Host().Pause(false)
+	p.RunFor(duration)
+}
+
 func TestFailoverAfterFault(t *testing.T) {
 	for name, injectFault := range map[string]func(*failoverPair){
 		"crash":         func(p *failoverPair) { p.holder.Stop() },
@@ -370,6 +382,46 @@ func TestFallbackAttachesTermAtUnresponsiveMember(t *testing.T) {
 	})
 }
 
+func TestOwnerLeavesSlowMonitor(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		monitor := p.findMonitor()
+		for range 40 {
+			monitor.Host().Pause(false)
+			p.expectUninterruptedTerm(220 * time.Millisecond)
+			monitor.Host().Resume()
+			p.expectUninterruptedTerm(30 * time.Millisecond)
+		}
+		if status := p.holder.GetStatus().Failover; status.HoldDowns != 0 || status.MonitorChanges != 1 {
+			p.t.Errorf("got the status %+v, expected one change of the monitor and no hold-down", status)
+		}
+		p.holder.Stop()
+		p.expectTakeover(maxFailoverTime)
+	})
+}
+
+// The term is attached at three members, and one of them answers its renewal 450 ms after the others.
+func TestSuspendedTermWaitsForSlowMember(t *testing.T) {
+	t.Parallel()
+	testbed.RunSeeds(t, failoverSeedCount, func(t *testing.T) {
+		p := &failoverPair{Testbed: testbed.New(t, 5, placement.Timing{}), t: t}
+		p.holder = p.AddServer("holder", enableFailover)
+		monitor := p.findMonitor()
+		others := slices.DeleteFunc(slices.Clone(p.Acceptors), func(a *testbed.Acceptor) bool { return a == monitor })
+		partitions := []*testbed.Rule{p.Block(testbed.MatchNode(others[0])), p.Block(testbed.MatchNode(others[1]))}
+		p.held = p.holder.Hold(testbed.MakeVolume(1))
+		p.RunFor(8 * time.Second)
+		p.starveHolder(600 * time.Millisecond)
+		for _, partition := range partitions {
+			partition.Remove()
+		}
+		others[2].Host().Pause(false)
+		p.holder.Host().Resume()
+		p.RunFor(450 * time.Millisecond)
+		others[2].Host().Resume()
+		p.RunUntilTrue("the term has resumed", 100*time.Millisecond, p.held.IsHeld)
+	})
+}
+
 // The holder gets no CPU time between the requests of a move and their replies, and its monitor withholds the report.
 func TestMovingTermResumesAfterPause(t *testing.T) {
 	runFailoverPairs(t, func(p *failoverPair) {
@@ -392,15 +444,11 @@ func TestMovingTermResumesAfterPause(t *testing.T) {
 	})
 }
 
-// A saturated scheduler delays the holder's beacons before it starves the holder.
 func TestLateHolderKeepsLeaseThroughStarvation(t *testing.T) {
 	runFailoverPairs(t, func(p *failoverPair) {
-		for _, duration := range []time.Duration{130 * time.Millisecond, 130 * time.Millisecond, 900 * time.Millisecond} {
-			p.holder.Host().Pause(false)
-			p.RunFor(duration)
-			p.holder.Host().Resume()
-			p.RunFor(timing.BeaconPeriod)
-		}
+		p.starveHolder(900 * time.Millisecond)
+		p.holder.Host().Resume()
+		p.RunFor(timing.BeaconPeriod)
 		p.expectUninterruptedTerm(5 * time.Second)
 		p.holder.Stop()
 		p.expectTakeover(maxFailoverTime)

@@ -63,7 +63,7 @@ func (b *Ballot) findLossTime() clock.Instant {
 	case !g.cell.Quorum.HasMajority(g.round.answered) || g.cell.Quorum.HasMajority(b.Attached()&g.round.answered):
 		return clock.Never
 	default:
-		return g.round.answeredAt.Add(timing.MinLossTimeout + 2*g.cell.ComputeRoundTrip())
+		return g.round.answeredAt.Add(timing.ResumptionTimeout + 2*g.cell.ComputeRoundTrip())
 	}
 }
 

@@ -16,6 +16,9 @@ const (
 	MonitorTimeout = time.Second
 	// FallbackQuietPeriod is the time without risk that ends a fallback, so that a flapping path causes only one (F8).
 	FallbackQuietPeriod = time.Second
+	// ResumptionTimeout, plus two round trips, is how long a suspended term waits for a member that it needs. It allows
+	// for a member on saturated CPUs, and still lets a standby hold within a second (F7).
+	ResumptionTimeout = 500 * time.Millisecond
 	// MinHoldDown and MaxHoldDown bound a hold-down before its jitter, which adds up to as much again (F13).
 	MinHoldDown = 5 * time.Second
 	MaxHoldDown = 80 * time.Second
