@@ -455,6 +455,31 @@ func TestLateHolderKeepsLeaseThroughStarvation(t *testing.T) {
 	})
 }
 
+// The requests of a move are lost, and the holder gets no CPU time before it can repeat them. The monitor's report reaches no other member.
+func TestMovingTermSurvivesUnreportedLapse(t *testing.T) {
+	t.Parallel()
+	b := testbed.New(t, 5, placement.Timing{})
+	b.StripKind(wire.KindLapse)
+	holder := b.AddServer("holder", enableFailover)
+	held := holder.Hold(testbed.MakeVolume(1))
+	b.RunFor(6 * time.Second)
+	holder.Hold(testbed.MakeVolume(2))
+	b.RunFor(100 * time.Millisecond)
+	isMove := testbed.MatchEntry(func(entry wire.Entry) bool { return entry.Kind == wire.KindRenew && entry.Key == held.Volume.Key })
+	loss := b.Block(testbed.MatchFrom(holder), isMove)
+	b.RunUntilTrue("the move has begun", time.Minute, func() bool { return len(loss.Packets) > 0 })
+	holder.Host().Pause(false)
+	b.RunFor(600 * time.Millisecond)
+	loss.Remove()
+	holder.Host().Resume()
+	b.RunFor(time.Second)
+	var err error
+	if !held.IsHeld() {
+		err = errors.New("the holder has lost its lease")
+	}
+	testenv.ExpectFailure(t, 543, err)
+}
+
 // A saturated scheduler delays the idle standby by 30 ms at a time, and starves the busy holder.
 func TestStarvedHolderKeepsLeaseOnSaturatedHost(t *testing.T) {
 	t.Parallel()
