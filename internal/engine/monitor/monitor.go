@@ -106,10 +106,8 @@ func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, 
 	m.scanAt = min(m.scanAt, max(now, o.dueAt)) // A scan in the past would look like a stall.
 	reply := m.config.Endpoint.BeginReply(datagram, &message.Header)
 	phase := time.Duration(now) % timing.BeaconPeriod
-	// F13: an owner without a late beacon has CPUs and a path of its own, so its hold-down would relieve nobody.
-	shouldShed := m.saturation.IsLasting(now) && o.countLateBeacons(now, timing.StarvationPeriod) > 0
 	reply.Append(&wire.Entry{
-		Kind: wire.KindBeaconReply, Flags: wire.FlagShedLoad.If(shouldShed), Duration: timeout, Value: uint64(o.reportedLapse),
+		Kind: wire.KindBeaconReply, Flags: wire.FlagShedLoad.If(m.saturation.IsLasting(now)), Duration: timeout, Value: uint64(o.reportedLapse),
 		Counter: uint64(phase.Microseconds()),
 	})
 	reply.Finish()

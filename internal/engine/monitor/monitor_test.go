@@ -379,16 +379,6 @@ func TestSaturationHoldsDownReportsAndThenShedsLoad(t *testing.T) {
 	f.requireLapseCount(1)
 }
 
-func TestOwnerWithoutLateBeaconShedsNoLoad(t *testing.T) {
-	f := newFixture(t)
-	f.runLateOwners(2*timing.ShedDelay, func(index int) bool { return index%10 < 5 })
-	for offset, reply := range f.replies[len(f.replies)-39:] {
-		if index := offset + 1; reply.Flags.Has(wire.FlagShedLoad) != (index%10 < 5) {
-			t.Errorf("the reply to owner %d has the flags %b, expected wire.FlagShedLoad only for a late owner", index, reply.Flags)
-		}
-	}
-}
-
 func TestOneLateRackDelaysNoReport(t *testing.T) {
 	f := newFixture(t)
 	f.runOwners(time.Second, selectAll)
