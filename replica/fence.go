@@ -48,7 +48,7 @@ func OpenFence(path string) (*Fence, error) {
 	if err := errors.Join(parent.Sync(), parent.loadValue(cmp.Or(name, "."), map[int]any{fenceFormat: &token})); err != nil {
 		return nil, errors.Join(err, parent.Close())
 	}
-	return newFence(token, func(token uint64) error { return parent.storeValue(name, fenceFormat, token) }), nil
+	return newFence(token, func(token uint64) error { return parent.storeValue(name, fenceFormat, token, syncNow) }), nil
 }
 
 func newFence(token uint64, storeToken func(uint64) error) *Fence {

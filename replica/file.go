@@ -15,7 +15,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
-// syncsPerStoredValue is the number of fsync calls that an update of the state takes, in a directory or a stateLog.
+// syncsPerStoredValue is the largest number of syncs that an update of the state takes, in a directory or a stateLog.
 const syncsPerStoredValue = 2
 
 var errDirectoryReplaced = errors.New("is no longer the directory that was opened")
@@ -63,7 +63,7 @@ func (d directory) loadValue(name string, valuesByFormat map[int]any) error {
 		return nil
 	}
 	if err == nil {
-		err = decodeVersionedFile(data, valuesByFormat)
+		err = d.decodeFile(name, data, valuesByFormat)
 	}
 	if err != nil {
 		return fmt.Errorf("replica: load %s: %w", filepath.Join(d.Name(), name), err)
@@ -71,25 +71,54 @@ func (d directory) loadValue(name string, valuesByFormat map[int]any) error {
 	return nil
 }
 
-func decodeVersionedFile(data []byte, valuesByFormat map[int]any) error {
-	var file versionedFile[json.RawMessage]
-	if err := json.Unmarshal(data, &file); err != nil {
-		return err
+func (d directory) decodeFile(name string, data []byte, valuesByFormat map[int]any) (err error) {
+	var content versionedFile[json.RawMessage]
+	switch records := decodeSlots(data); {
+	case !hasSlots(data):
+		err = json.Unmarshal(data, &content)
+	case len(records) == 0:
+		err = errors.New("no record has a valid checksum")
+	case len(records) == 1 && records[0].Mode == syncNow:
+		content = records[0].versionedFile
+	default: // The later record may be in the page cache only, even after another sync if the first has failed.
+		content = records[0].versionedFile
+		err = d.replaceFile(name, content)
 	}
-	value, isKnown := valuesByFormat[file.Format]
-	if !isKnown {
-		return fmt.Errorf("the format is %d, expected one of %v", file.Format, slices.Sorted(maps.Keys(valuesByFormat)))
-	}
-	return json.Unmarshal(file.Value, value)
-}
-
-// storeValue fails if the next process, which opens d by its path, would not load value.
-func (d directory) storeValue(name string, format int, value any) error {
-	data, err := json.Marshal(versionedFile[any]{format, value})
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.WriteInDirectory(d.File, name, data, 0o600); err != nil {
+	value, isKnown := valuesByFormat[content.Format]
+	if !isKnown {
+		return fmt.Errorf("the format is %d, expected one of %v", content.Format, slices.Sorted(maps.Keys(valuesByFormat)))
+	}
+	return json.Unmarshal(content.Value, value)
+}
+
+func (d directory) replaceFile(name string, content versionedFile[json.RawMessage]) error {
+	data, err := encodeSlots(content)
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteInDirectory(d.File, name, data, 0o600)
+}
+
+// writeFile replaces the file only if it cannot be updated in place.
+func (d directory) writeFile(name string, content versionedFile[json.RawMessage], mode syncMode) error {
+	if file, err := atomicfile.OpenInDirectory(d.File, name, os.O_RDWR|syscall.O_NOFOLLOW); err == nil {
+		if err := errors.Join(overwriteSlot(file, content, mode), file.Close()); !errors.Is(err, errNoBlankSlot) {
+			return err
+		}
+	}
+	return d.replaceFile(name, content)
+}
+
+// storeValue fails if the next process, which opens d by its path, would not load value.
+func (d directory) storeValue(name string, format int, value any, mode syncMode) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	if err := d.writeFile(name, versionedFile[json.RawMessage]{format, data}, mode); err != nil {
 		return err
 	}
 	openedInfo, descriptorError := d.Stat()

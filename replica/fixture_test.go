@@ -300,7 +300,9 @@ func (s *testServer) tryOpenCopy() (err error) {
 	if err == nil {
 		p.host.checkpointInterval = cmp.Or(s.checkpointInterval, p.host.checkpointInterval/6)
 		store := p.state.store
-		p.state.store = func(stored state) error { return p.accessDisk(func() error { return store(stored) }) }
+		p.state.store = func(stored state, mode syncMode) error {
+			return p.accessDisk(func() error { return store(stored, mode) })
+		}
 		s.process.Store(p)
 	}
 	return err

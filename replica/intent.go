@@ -144,8 +144,10 @@ func (c *Copy) markIntent(w mirroredWrite) error {
 	return err
 }
 
-// applyCheckpoint adds a checkpoint to s, within an update of the state.
+// applyCheckpoint adds a checkpoint to s, as the only change of an update. A power loss before the next update
+// has the effect of a checkpoint that has not arrived: the copy keeps its earlier marks.
 func (c *Copy) applyCheckpoint(s *state, added checkpoint) {
+	c.state.deferSync()
 	added.Number = c.counter.getValue().CheckpointCount + 1
 	_ = c.counter.raiseTo(writeCounter{CheckpointCount: added.Number}) // After a failure, the next load discards the checkpoint.
 	c.counter.writeBack()

@@ -88,7 +88,7 @@ func (c *Copy) checkVolume() error {
 	case err != nil || stored == expected:
 		return err
 	case stored == "":
-		return c.directory.storeValue(volumeFileName, volumeFormat, expected)
+		return c.directory.storeValue(volumeFileName, volumeFormat, expected, syncNow)
 	default:
 		return fmt.Errorf("replica: %s is a copy of %s, not of %s", c.directory.path, stored, expected)
 	}
@@ -98,10 +98,11 @@ func (c *Copy) useFiles(content stateFileContent, token uint64, isStored bool) e
 	if content.IsInLog {
 		return fmt.Errorf("replica: the state of %s is in a host's state file; open it with that HostConfig.StateFile", c.directory.path)
 	}
-	c.fence = newFence(token, func(token uint64) error { return c.directory.storeValue(fenceFileName, fenceFormat, token) })
-	c.state.store = func(s state) error { return c.directory.storeValue(stateFileName, stateFormat, s) }
+	c.fence = newFence(token, func(token uint64) error { return c.directory.storeValue(fenceFileName, fenceFormat, token, syncNow) })
+	c.state.store = func(s state, mode syncMode) error { return c.directory.storeValue(stateFileName, stateFormat, s, mode) }
+	c.state.canDeferSync = true
 	if !isStored {
-		if err := c.state.store(content.state); err != nil {
+		if err := c.state.store(content.state, syncNow); err != nil {
 			return err
 		}
 	}
@@ -110,7 +111,7 @@ func (c *Copy) useFiles(content stateFileContent, token uint64, isStored bool) e
 
 func (c *Copy) useLog(log *stateLog, content stateFileContent, token uint64) error {
 	storeToken := func(token uint64) error { return log.storeValue(formatTokenKey(c.id), token, commitAfterBurst) }
-	c.state.store = func(s state) error {
+	c.state.store = func(s state, _ syncMode) error {
 		counter, u := c.counter.getValue(), commitAtOnce
 		if previous := c.state.getSnapshot(); previous != nil && !reflect.DeepEqual(previous.replicaSet, s.replicaSet) {
 			u = commitAfterBurst
@@ -118,10 +119,10 @@ func (c *Copy) useLog(log *stateLog, content stateFileContent, token uint64) err
 		return log.storeValue(formatStateKey(c.id), logRecord{state: s, Begun: counter.Begun, CheckpointCount: counter.CheckpointCount, BootID: getBootID()}, u)
 	}
 	if !content.IsInLog { // The files stay authoritative until the last step.
-		if err := errors.Join(storeToken(token), c.state.store(content.state)); err != nil {
+		if err := errors.Join(storeToken(token), c.state.store(content.state, syncNow)); err != nil {
 			return err
 		}
-		if err := c.directory.storeValue(stateFileName, stateFormat, stateFileContent{state: state{ID: c.id}, IsInLog: true}); err != nil {
+		if err := c.directory.storeValue(stateFileName, stateFormat, stateFileContent{state: state{ID: c.id}, IsInLog: true}, syncNow); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // A region stays marked for one to two checkpoint intervals after a write, so periodic writes need no commit. The interval is
-// longer for Open, whose Resynchronize cannot use the regions, and which takes two fsync calls on each copy per change.
+// longer for Open, whose Resynchronize cannot use the regions, and which takes a sync on each copy per change.
 const (
 	hostCheckpointInterval = 30 * time.Second
 	pairCheckpointInterval = 5 * time.Minute

@@ -48,6 +48,7 @@ type report struct {
 }
 
 // update is a primary's change to the state of another copy. The zero value only tests the session.
+// One with a Checkpoint has neither a Set nor a Resynchronization.
 type update struct {
 	// Begun raises the write counter of a copy that has received writes by a resynchronization.
 	Begun position `json:"begun,omitzero"`

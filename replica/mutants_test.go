@@ -30,6 +30,7 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"a restarted sole copy does not advance", "mirror.go", " startCount: 1,", "", "FirstWriteOfRestartedSoleCopy"},
 		{"a write is not marked", "intent.go", "if c.recentWrites.addWrite(w)", "if true", "RestartedSoleCopyRepairs"},
 		{"a checkpoint clears all marks", "intent.go", "added.Changed = c.recentWrites.buildBitmap()", "", "CheckpointKeepsMarks"},
+		{"a checkpoint is never synced", "state.go", "previousMode == syncNow && ", "", "UpdateAfterCheckpointSyncsIt"},
 		{"a rebuild is not stored", "secondary.go", " || r.IsRebuild,", ",", "PromoteRefuses"},
 		{"a primary ignores a witness", "resynchronize.go", "err := t.checkOwnCounter(m.report)", "err := error(nil)", "RolledBackCopyYields"},
 		{"a primary ignores a later write", "resynchronize.go", "if t.mayLackAcknowledgedWrite(m)", "if false", "SnapshotDuringLastWriteHandsOver"},

@@ -33,7 +33,7 @@ type Config struct {
 	// Resynchronize is CopyConfig.Resynchronize for the whole volume. It must also return when the other copy stops answering.
 	Resynchronize func(ctx context.Context, session Session) error
 	// PeerTimeout is how long a write waits for the other copy before this one continues alone. It waits that long again
-	// for each 8 MiB. Peer.OpenSession and Peer.AdoptGeneration, which take two fsync calls, get twice as long.
+	// for each 8 MiB. Peer.OpenSession and Peer.AdoptGeneration, which take up to two syncs, get twice as long.
 	PeerTimeout time.Duration
 	// DiskTimeout and Logger are as in HostConfig.
 	DiskTimeout time.Duration

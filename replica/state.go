@@ -32,11 +32,22 @@ type stateSnapshot struct {
 
 // durableState orders the updates of a copy's state.
 type durableState struct {
-	store    func(state) error
+	store    func(state, syncMode) error
 	snapshot atomic.Pointer[stateSnapshot]
 	mutex    sync.Mutex
 	// onCandidacyChange, if set, is called after each update that outdates a request for the lease.
 	onCandidacyChange context.CancelFunc
+	// canDeferSync is set if store saves a sync with syncLater.
+	canDeferSync bool
+	// mode is that of the update in progress, or of the last one.
+	mode syncMode
+}
+
+// deferSync leaves the sync of the update in progress to the next update, even one that changes nothing.
+func (d *durableState) deferSync() {
+	if d.canDeferSync {
+		d.mode = syncLater
+	}
 }
 
 // getSnapshot does not wait for the disk.
@@ -69,11 +80,14 @@ func (d *durableState) update(apply func(*state) error) (state, error) {
 	}
 	d.snapshot.Store(&stateSnapshot{state: previous.state, isChanging: true})
 	next := stateSnapshot{state: previous.state}
-	if err := apply(&next.state); err != nil || reflect.DeepEqual(next.state, previous.state) {
+	previousMode := d.mode
+	d.mode = syncNow
+	if err := apply(&next.state); err != nil || previousMode == syncNow && reflect.DeepEqual(next.state, previous.state) {
+		d.mode = previousMode
 		d.snapshot.Store(previous)
 		return previous.state, err
 	}
-	if next.err = d.store(next.state); next.err != nil {
+	if next.err = d.store(next.state, d.mode); next.err != nil {
 		next.state = previous.state
 	}
 	d.snapshot.Store(&next)

@@ -71,7 +71,7 @@ func TestFailedLocalWriteYieldsToOtherCopy(t *testing.T) {
 
 func TestFailedStateWriteEndsRun(t *testing.T) {
 	a, b := createPair(t, modeLog)
-	a.getCopy().state.store = func(state) error { return syscall.ENOSPC }
+	a.getCopy().state.store = func(state, syncMode) error { return syscall.ENOSPC }
 	term := a.waitForTerm()
 	requireError(t, term.writeBlock(0, 1), syscall.ENOSPC)
 	requireEqual(t, "the validity of the lease", term.Lease().IsValid(), false)

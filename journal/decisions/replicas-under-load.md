@@ -59,5 +59,33 @@ A daemon with one `replica.Open` per volume, 500 primaries per server and leases
 | Resynchronizations in the fail-back | 499 | 0; 0 |
 | A secondary hangs: stall, p99 | 1,489 ms | 1,194; 1,154 ms |
 
-The return is a regression. Each volume stores six states by a rename, and 1,000 do so at once, which saturates the file system's journal. Sharing eight resynchronization slots among all copies of a client
-cut the stall to 669 ms, but left 140 volumes degraded after 10.7 s and all 1,000 after a replacement's 21.6 s, on a busier disk. It was not kept. The changelog tells such servers to use a `Host`.
+The return was a regression ([bug 572](../bugs/fixed/bug-572-return-takes-many-syncs.md)). Each volume stored about seven states by a rename, and 1,000 did so at once, which saturated the file system's journal. Sharing eight resynchronization slots among all copies of a client
+cut the stall to 669 ms, but left 140 volumes degraded after 10.7 s and all 1,000 after a replacement's 21.6 s, on a busier disk. It was not kept.
+
+### Fewer syncs for a return
+
+The same daemon ran with 30 primaries per server under `strace`, once per row. The table has the syncs of package `replica` in the 5 s after each step, for 60 affected volumes.
+
+| Build | A server is killed | It returns | Fail-back |
+| --- | --- | --- | --- |
+| `4ef5e91` | 298 | 298 | 290 |
+| Replica sets, with a rename per state | 300 | 924 | 240 |
+| Updates in place, and a checkpoint that shares the next update's sync | 151 | 370 | 124 |
+
+The 370 are 210 for the return, 100 write-intent marks, and 60 syncs of a directory when its copy is opened (bug 443). `4ef5e91` has neither of the latter two.
+With 500 primaries, a return took 4,956 syncs of state files within 5 s, and 1,000 of directories. The marks of later first writes added 317 in the next 5 s.
+Three alternating runs without `strace`, beside other work, gave these figures for the return:
+
+| Build | Stall, p99 (ms) | Time to full redundancy (s) |
+| --- | --- | --- |
+| `4ef5e91` | 145, 310, 91 | 2.4, 3.1, 1.5 |
+| Updates in place | 50, 79, 241 | 1.4, 2.0, 3.1 |
+
+| Option | Syncs per volume that it saves, by counting | Verdict |
+| --- | --- | --- |
+| Two slots in the file, of which an update overwrites one | 7.5 | Kept. It also needs no commit of the file system's journal. Blanking the old slot keeps a damaged record from causing a rollback. |
+| A checkpoint is written at once, and synced by the next update | 2 | Kept. It survives a crash of the process. After a power loss the copy has its earlier marks, as if the checkpoint had not arrived. |
+| The checkpoint travels with the new replica set | The same 2 | Built and dropped. A copy that missed its set stayed `rebuilding`, and could not serve a repair (bugs 188 and 429). |
+| The checkpoint after a resynchronization keeps recent marks | 1 | Built and dropped. A restarted primary cannot repair a marked region. |
+| The secondary marks recently written regions together with its set | 1 | Not built. It saves a sync only if the next write has such a region, and the primary's own mark takes as long. |
+| An append-only state file | As the first | Not built. Each append commits the journal, and a truncated file would load as an earlier state. |

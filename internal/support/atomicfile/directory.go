@@ -57,6 +57,14 @@ func copyAttributesInDirectory(file, directory *os.File, replacedName string, mo
 	return file.Chmod(mode)
 }
 
+// SyncData is File.Sync without the file's times. After an overwrite it therefore needs no commit of the file system's journal.
+func SyncData(file *os.File) error {
+	if err := retryInterrupted(func() error { return unix.Fdatasync(int(file.Fd())) }); err != nil {
+		return &fs.PathError{Op: "sync", Path: file.Name(), Err: err}
+	}
+	return nil
+}
+
 // retryInterrupted repeats call after EINTR, which FUSE and network file systems return despite SA_RESTART.
 func retryInterrupted(call func() error) error {
 	for {
