@@ -48,7 +48,7 @@ The small pod has 160 servers and 0.5% loss, and loses a rack of 16. A *new watc
 
 Seed 105 then still had 38 late grants. After a partition had healed, pushes and registrations added an eighth to the rack's queue, and 38 terms expired 14 ms before their renewal was
 acknowledged. Pushes now also wait for a backlogged watcher, and registrations follow a confirmation after a renewal interval in place of 250 ms. These two were not measured apart.
-The lease layer's part remains: a step renewed the group of those terms before their releases had left, so their records outlived them by 6.4 s.
+The lease layer's part was [bug 573](../bugs/fixed/bug-573-renewal-overtakes-release.md): a step renewed the group of those terms before their releases had left, so their records outlived them by 6.4 s.
 
 ## Results
 

@@ -34,7 +34,6 @@ func TestPushDoesNotMakeUnreachableMemberResponsive(t *testing.T) {
 
 // R7. Terms of different ages share a collector, and have different deadlines there.
 func TestExpiredTermIsNotRenewedWithItsGroup(t *testing.T) {
-	const maxOverhang = 3800 * time.Millisecond
 	for count := 30; count < 100; count++ {
 		c := newCell(t)
 		var claims []*testbed.Claim

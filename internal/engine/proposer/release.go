@@ -73,6 +73,10 @@ func (r *releaser) begin(now clock.Instant, v *volume, released releasedBallot, 
 	}
 	if group := v.ballot.EndDetachment(); claim != nil && group != nil {
 		v.release.groups = append(v.release.groups, group)
+		// R7: the group's next renewal may overtake the release. Moving for a released term too would cost leases (bug 574).
+		if released.flags.Has(wire.FlagExpired) && v.ballot.IsGrouped() {
+			group.Retire()
+		}
 		durations := r.sessions.Durations()
 		r.timers.SetNoLaterThan(&v.release.timer, now.Add(durations.RenewInterval))
 		// R7: before then, steps would extend the records of a short term far beyond its deadline.
