@@ -36,6 +36,8 @@ func TestRemovingLookupRuleFailsTrace(t *testing.T) {
 	mutation.Run(t, []mutation.Mutant{
 		detectByTrace("R9 holder checks its term", "TestTermThatApplicationInvalidatesIsNotConfirmed", "expected unknown",
 			disable("confirmer", "!term.IsValid(now)"), replace("confirmer", "term.Deadline().Sub(now)", "DefaultTimeout")),
+		detectByTrace("pushes wait for a backlog", "TestWatchersDoNotDelayDrainToServerBehindBottleneck", timeout,
+			disable("waits", "t.config.IsBacklogged(now, server)")),
 		detectByTrace("R9 records are hints", "TestLookupDoesNotNameProposerThatNeverWon", staleAnswer,
 			replace("resolver_pass", "r.addCandidate(now, q, reply)", `r.answerCalls(now, q, reply.Counter, Answer{Holder: "a", Token: reply.Ballot.Counter})`)),
 		detectByTrace("R9 drift", "TestConfirmationDelayedPastDeadlineGivesUnknown", "expected unknown",

@@ -16,9 +16,11 @@ import (
 // maxPushDelay is the time from a grant to the answer of a watch, if no datagram is lost.
 const maxPushDelay = timing.PushInterval + 5*time.Millisecond
 
-var isRegistration = withEntry(func(entry wire.Entry) bool {
+var isRegistration = withEntry(isRegistrationEntry)
+
+func isRegistrationEntry(entry wire.Entry) bool {
 	return entry.Kind == wire.KindLocate && entry.Flags.Has(wire.FlagStanding)
-})
+}
 
 // watchedCell has five acceptors, the holder a, the standby b, and a watch that only its standing waits can notify.
 type watchedCell struct {

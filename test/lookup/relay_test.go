@@ -26,7 +26,12 @@ type relayedCell struct {
 // sending heartbeats when the term of volume ends.
 func newRelayedCell(t *testing.T) *relayedCell {
 	t.Helper()
-	c := &relayedCell{cell: newCell(t)}
+	return addRelayedWatch(newCell(t))
+}
+
+func addRelayedWatch(base *cell) *relayedCell {
+	base.t.Helper()
+	c := &relayedCell{cell: base}
 	schedules := c.Capture(withKind(wire.KindSchedule))
 	c.a.Hold(testbed.MakeVolume(1))
 	c.holder, c.vm = c.holdSteadily(), c.AddReader("vm")
@@ -313,12 +318,15 @@ func requireOnlyKeptTermsConfirmed(t *testing.T, watches []*testbed.Answers, ter
 	}
 }
 
+// The watch has no standing wait, so only a query that follows a report, or its absence, waits at the cell.
 func TestRelayedWatchFindsSuccessorOfDeadHolder(t *testing.T) {
 	for _, isRelayDead := range []bool{false, true} {
-		c := newRelayedCell(t)
+		base := newCell(t)
+		base.StripEntries(func(_ testbed.Packet, entry wire.Entry) bool { return isRegistrationEntry(entry) })
+		c := addRelayedWatch(base)
 		c.lostPushes.Remove()
 		standby := c.b.Acquire(volume)
-		c.RunFor(leaseDuration)
+		c.RunFor(2 * leaseDuration) // The wait of the first query expires.
 		c.a.Stop()
 		if isRelayDead {
 			c.relay.Stop()

@@ -146,8 +146,11 @@ func TestFormerWatchersDoNotDelayMassHandover(t *testing.T) {
 	c.RunFor(2 * renewInterval)
 	count := len(pushes.Packets)
 	c.RunFor(leaseDuration)
-	// Each of a reader's members sends one datagram and then probes, for a renewal interval and a watch timeout.
-	if maxCount := readerCount * len(c.Acceptors) * 15; count > maxCount || len(pushes.Packets) > count {
+	if slices.ContainsFunc(pushes.Packets, from(c.a)) {
+		t.Error("the draining holder sent a push, expected none")
+	}
+	// Each of a reader's 2 members sends one datagram, and then one per 400 ms for a renewal interval and a watch timeout.
+	if maxCount := readerCount * 2 * 10; count > maxCount || len(pushes.Packets) > count {
 		t.Errorf("the cell sent %d pushes and later %d more, expected at most %d and 0", count, len(pushes.Packets)-count, maxCount)
 	}
 }

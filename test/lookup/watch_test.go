@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhae-cloud/volease/bench/sim/kernel"
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/lookup"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
@@ -82,16 +83,43 @@ func TestDrainReachesWatchersRightAfterItsHandovers(t *testing.T) {
 			watches = append(watches, watchAll(c.AddReader(fmt.Sprint("vm-", index)), claims[5*index:][:2])...)
 		}
 		c.RunFor(leaseDuration + offset)
-		c.a.Submit(func(now clock.Instant) {
-			for _, claim := range claims {
-				c.a.Engine.Release(now, &claim.Claim)
-			}
-		})
-		c.RunUntilTrue("b holds all volumes", 100*time.Millisecond, func() bool {
-			return !slices.ContainsFunc(standbys, func(standby *testbed.Claim) bool { return !standby.IsHeld() })
-		})
+		queries := c.Capture(withKind(wire.KindLocate, wire.KindConfirm, wire.KindAccepted, wire.KindEnded))
+		c.drainToStandbys(claims, standbys, 100*time.Millisecond)
+		if len(queries.Packets) > 0 {
+			t.Errorf("offset %s: %d queries or pushes before the last handover, expected none", offset, len(queries.Packets))
+		}
 		c.waitForAllAnswers(watches, "b", 100*time.Millisecond)
 	}
+}
+
+// drainToStandbys releases all claims of a at once, and runs until all standbys hold.
+func (c *cell) drainToStandbys(claims, standbys []*testbed.Claim, timeout time.Duration) {
+	c.t.Helper()
+	c.a.Submit(func(now clock.Instant) {
+		for _, claim := range claims {
+			c.a.Engine.Release(now, &claim.Claim)
+		}
+	})
+	c.RunUntilTrue("b holds all volumes", timeout, func() bool {
+		return !slices.ContainsFunc(standbys, func(standby *testbed.Claim) bool { return !standby.IsHeld() })
+	})
+}
+
+// P5. The questions that follow the pushes share the link of b with its handovers.
+func TestWatchersDoNotDelayDrainToServerBehindBottleneck(t *testing.T) {
+	const volumeCount, datagramsPerSecond = 2000, 1000
+	c := newCell(t)
+	claims := acquireRange(c.a, 0, volumeCount)
+	c.RunFor(time.Second)
+	standbys := acquireRange(c.b, 0, volumeCount)
+	c.AddBottleneck([]*kernel.Host{c.b.Host()}, datagramsPerSecond, 200*time.Millisecond)
+	var watches []*testbed.Answers
+	for index := range 100 {
+		watches = append(watches, watchAll(c.AddReader(fmt.Sprint("vm-", index)), claims[5*index:][:2])...)
+	}
+	c.RunFor(2 * leaseDuration)
+	c.drainToStandbys(claims, standbys, 500*time.Millisecond)
+	c.waitForAllAnswers(watches, "b", time.Second)
 }
 
 func TestDrainingServerFindsItsSuccessorsWithinOneSecond(t *testing.T) {

@@ -80,7 +80,7 @@ func TestPodThatIsAddedTwiceGetsOneMemberSet(t *testing.T) {
 		f.startService(adminHost)
 		l.addServer("s1")
 		f.prepareChange("p1r0.new p1r1.new p1r2.new", firstMembers)
-		f.requireFailureOn(adminHost, "map", "apply", "--revert", "--timeout", "15s")
+		f.runVolease(1, "does not answer", "map", "apply", "--revert", "--timeout", "15s") // It waits for the first members.
 		l.waitUntilAllHeldRemotely(handoverLimit)
 
 		network.restoreLink()

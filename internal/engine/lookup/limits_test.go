@@ -7,9 +7,12 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
 func newTestWaitTable() *waitTable {
@@ -49,6 +52,45 @@ func TestWaitTableBoundsClientsAndWorkPerStep(t *testing.T) {
 		t.Errorf("%d waits, %d clients and %d volumes remain after their expiry, expected none", table.waitCount, len(table.clients), table.volumes.Len())
 	}
 }
+
+func TestFullWaitTableRefusesKnownClient(t *testing.T) {
+	table := newTestWaitTable()
+	table.waitCount = maxWaits - 1
+	table.add(findOrAddNumberedClient(table, 0), &placement.VolumeKey{}, 1)
+	if findOrAddNumberedClient(table, 0) != nil {
+		t.Errorf("the table has room for a wait beyond the limit of %d", maxWaits)
+	}
+}
+
+// A read-only credential can ask from any number of nodes, and repeat a datagram.
+func TestConfirmerKeepsBoundedNumberOfDeniedQuestions(t *testing.T) {
+	endpoint := wire.NewEndpoint(wire.Identity{}, keyring.Generate(placement.ClusterID{1}), discardingSender{})
+	c := &confirmer{config: &ClientConfig{Endpoint: endpoint, FindTerm: func(placement.VolumeKey) Term { return nil }}}
+	askQuestion := func(now clock.Instant, senderNumber uint64) {
+		var message wire.Message
+		binary.LittleEndian.PutUint64(message.Sender[:], senderNumber)
+		reply := endpoint.BeginReply(transport.Datagram{}, &message.Header)
+		c.answer(now, netip.AddrPort{}, &message, reply)
+		reply.Finish()
+	}
+	const maxQuestionCount = transport.MaxDatagramSize / len(placement.VolumeKey{})
+	for range 10 * maxQuestionCount {
+		askQuestion(1, 0)
+	}
+	for index := range uint64(10 * maxDeniedRequests) {
+		askQuestion(1, 1+index)
+	}
+	if len(c.denied) != maxDeniedRequests || len(c.denied[0].questions) != maxQuestionCount {
+		t.Errorf("the confirmer has %d requests, and %d questions of the first; expected %d and %d", len(c.denied), len(c.denied[0].questions), maxDeniedRequests, maxQuestionCount)
+	}
+	if askQuestion(clock.Instant(2).Add(timing.DenialRetention), 0); len(c.denied) != 1 {
+		t.Errorf("the confirmer has %d requests after their retention, expected only the new one", len(c.denied))
+	}
+}
+
+type discardingSender struct{}
+
+func (discardingSender) Send(transport.Class, netip.AddrPort, []byte) {}
 
 func TestFullVolumeReplacesWaitThatExpiresFirst(t *testing.T) {
 	table := newTestWaitTable()

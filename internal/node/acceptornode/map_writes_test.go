@@ -81,12 +81,18 @@ func TestDirectoryThatMayLackWritesVotesOnlyAfterEnrolment(t *testing.T) {
 	}
 }
 
-func TestEphemeralNodeKeepsItsVotesOverRestart(t *testing.T) {
+func TestEphemeralNodesKeepTheirVotesOverRestart(t *testing.T) {
 	t.Parallel()
 	c := startActiveCluster(t)
+	c.stopNodes(0, 1, 2, 3, 4)
 	for index := range c.nodes {
 		c.configs[index].IsEphemeral = true
 		requireState(t, c.restartNode(index), control.StateRestartWait)
+	}
+	c.operator.IsEphemeral = true
+	c.commitNextVersion()
+	for _, node := range c.nodes {
+		waitForEnrolment(t, node, startedVersion+1)
 	}
 }
 
