@@ -14,11 +14,11 @@ import (
 // With this seed, the host of the pod's relay is one of those with a narrow link.
 func TestServerBesideRelayOnNarrowLinkKeepsLeases(t *testing.T) {
 	t.Parallel()
-	seed := uint64(901)
+	seed := uint64(925)
 	parsed, err := scenario.Load(filepath.Join("..", "..", "scenarios", "narrow-lookups.yaml"), scenario.Options{Seed: &seed})
 	var loss error
 	if count := judgeLayout(t, generateLayout(t, parsed, err)).Report.HealthyLeasesLost; count > 0 {
 		loss = fmt.Errorf("%d healthy leases were lost, expected none", count)
 	}
-	testenv.ExpectIntermittentFailure(t, 57, loss)
+	testenv.ExpectFailure(t, 57, loss)
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -67,18 +68,24 @@ func TestBulkAcquisitionOnLongPathIsTimely(t *testing.T) {
 	testenv.ExpectFailure(t, 189, c.checkGrantDelay(acquireVolumes(c.a, 0, 30_000), c.Now(), grantTimeout, 2*leaseDuration))
 }
 
-// Jitter that reorders no datagrams counts as a queue (N4). Whether that exceeds the limit depends on which datagrams are lost.
+// Jitter that reorders no datagrams counts as a queue (N4). Most seeds exceed the limit, and all must meet it before the mark goes.
 func TestMassTakeoverUnderLossAndJitterIsTimely(t *testing.T) {
 	t.Parallel()
-	c := newCellOfFive(t)
-	holders := acquireVolumes(c.a, 0, 20_000)
-	c.RunFor(leaseDuration)
-	standbys := acquireVolumes(c.b, 0, len(holders))
-	c.RunFor(leaseDuration)
-	c.impairLinks(maxPromisedLossShare, 5*time.Millisecond, 45*time.Millisecond)
-	c.RunFor(2 * leaseDuration)
-	c.a.Stop()
-	testenv.ExpectIntermittentFailure(t, 189, c.checkGrantDelay(standbys, holders[0].GetReferenceDeadline(), grantTimeout, 4*leaseDuration))
+	var lateGrants error
+	for seed := range 3 {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			c := newCellOfFive(t)
+			holders := acquireVolumes(c.a, 0, 20_000)
+			c.RunFor(leaseDuration)
+			standbys := acquireVolumes(c.b, 0, len(holders))
+			c.RunFor(leaseDuration)
+			c.impairLinks(maxPromisedLossShare, 5*time.Millisecond, 45*time.Millisecond)
+			c.RunFor(2 * leaseDuration)
+			c.a.Stop()
+			lateGrants = errors.Join(lateGrants, c.checkGrantDelay(standbys, holders[0].GetReferenceDeadline(), grantTimeout, 4*leaseDuration))
+		})
+	}
+	testenv.ExpectFailure(t, 189, lateGrants)
 }
 
 func TestChangeOfCellUnderLossKeepsManyLeases(t *testing.T) {

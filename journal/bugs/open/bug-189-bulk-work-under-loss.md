@@ -20,7 +20,7 @@
 ## Still open: long paths and varying delay
 
 A cell has at most 512 attempts per round trip, so 30,000 acquisitions take 6.5 s at 50 ms (9.9 s before). With 10% loss and a delay of 5 to 45 ms, 20,000 takeovers
-take 5.8 s (17.1 s before). `TestBulkAcquisitionOnLongPathIsTimely` and `TestMassTakeoverUnderLossAndJitterIsTimely` mark these simulated cases.
+take 5.1 to 20.1 s with 16 seeds, and 6.6 s in the median (17.1 s before, with one seed). `TestBulkAcquisitionOnLongPathIsTimely` and `TestMassTakeoverUnderLossAndJitterIsTimely` mark these simulated cases.
 
 A limit of 32 attempts per bulk datagram in flight passed the first test, and was discarded. With it, one of three real runs at 45 ms and 10% loss lost 2,875 leases,
 and the table's last row took 8.0 to 11.7 s.

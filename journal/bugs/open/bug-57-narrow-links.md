@@ -21,9 +21,10 @@ A first slot of one datagram on every path made 20,000 calls a second miss their
 
 ## Still open: a relay on a narrow link
 
-`TestServerBesideRelayOnNarrowLinkKeepsLeases` marks it, with seed 901. A round of 320 holders is about 36 kB each way, and the reports are more. Once the
+`TestServerBesideRelayOnNarrowLinkKeepsLeases` marks it, with seed 925. A round of 320 holders is about 36 kB each way, and the reports are more. Once the
 queue delays it, the relay asks three times (115 kB in a second), and the holders poll (138 kB in two). With 25 to 45 kB/s of lease heartbeats that exceeds
-the link's 125, and the server on that host lost 40 leases. Since watches get [pushes](../../decisions/pushes-to-watches.md), that seed loses none, although the relay's traffic is unchanged.
+the link's 125, and with seed 901 the server on that host lost 40 leases. Since watches get [pushes](../../decisions/pushes-to-watches.md), seed 901 loses none, although the relay's traffic is unchanged.
+The next three seeds that give the relay a narrow link, 921, 925 and 933, lose 165, 179 and about 8,700 leases. The cause of the last figure was not examined. The seeds 902 to 912, which do not, lose none.
 
 Two rules were tried in the simulator, and neither was kept:
 
@@ -37,7 +38,7 @@ Two rules were tried in the simulator, and neither was kept:
 | Narrow links in rack `a/p0/r2` instead, seeds 1 and 2 | 0, 0 | 0.67, 0.35; 1.86, 1.96 |
 | In that rack as well, seeds 1 to 4 | 0, 0 | 0.25, 0.31; 1.81, 1.64; 0.24, 0.21; 0.19, 0.33 |
 
-Only the marked run loses leases without the rules, so nothing shows that they remove the cause, and the share of unknown lookups rose in four of eight runs.
+Of these runs only seed 901 lost leases without the rules, so nothing shows that they remove the cause, and the share of unknown lookups rose in four of eight runs.
 By reasoning, the second rule can also make holders leave a working relay, because an ignored poll counts as a timeout. The other lookup scenarios and real processes were not run.
 
 ## Still open: work that a link cannot carry in time
