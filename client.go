@@ -147,6 +147,7 @@ func (c *Client) buildEngineConfig() clientengine.Config {
 		ServiceAddress:    c.config.ServiceAddress,
 		KeepAliveTimeout:  c.config.KeepAliveTimeout,
 		ReadsMapFormat4:   true,
+		StartCall:         c.startCall,
 		OnNewerMap:        c.maps.followAnnouncement,
 		OnSilentCell:      c.maps.suggestRefresh,
 		OnSizeLimit: func(peer netip.AddrPort) {

@@ -20,6 +20,8 @@ type Lease struct {
 	// Either decided is closed at the grant or the earlier end, or set receives the events.
 	decided chan struct{}
 	set     *LeaseSet
+	// handOver and removeCopy are the handlers of WithHandover and WithCopyRemoval, or nil.
+	handOver, removeCopy RequestHandler
 
 	endReason       atomic.Uint32
 	ended           signal

@@ -67,7 +67,7 @@ func (c *Copy) acquireTerm(ctx context.Context) (*Term, error) {
 
 // acquireAs waits for the lease, and then fences the writes of earlier terms.
 func (c *Copy) acquireAs(ctx context.Context, replica volease.Replica) (*Term, error) {
-	options := append(slices.Clip(c.config.Options), volease.WithMinToken(c.fence.Token()), volease.WithReplica(replica))
+	options := append(slices.Concat(c.listRequestOptions(), c.config.Options), volease.WithMinToken(c.fence.Token()), volease.WithReplica(replica))
 	lease, err := c.host.config.Client.Acquire(ctx, c.config.Volume, options...)
 	if err != nil {
 		return nil, err

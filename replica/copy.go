@@ -41,7 +41,11 @@ type CopyConfig struct {
 	// CheckData, if set, is called before the copy answers another, and before it changes its state as the primary. An error
 	// fails that step and ends the term, so that a copy whose data is gone makes no other stale. It must be fast.
 	CheckData func() error
-	// Options are passed to each Acquire.
+	// RemoveCopy, if set, serves `volease evict --remove-copies` on the primary. It returns nil once the server with the
+	// volease.Config.Name name has no copy in the replica set; see SetPeers and Term.WaitForPeers. ctx ends with the term.
+	RemoveCopy func(ctx context.Context, term *Term, name string) error
+	// Options are passed to each Acquire. A copy serves an operator's handovers with Term.Transfer, unless they have
+	// volease.WithHandover.
 	Options []volease.AcquireOption
 }
 

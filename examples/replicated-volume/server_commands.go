@@ -7,6 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/admin"
+	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/store"
 	"github.com/jinhae-cloud/volease/replica"
 )
@@ -38,8 +40,12 @@ func addServerFlags(command *cobra.Command, config *store.Config) {
 	cobra.CheckErr(command.MarkFlagRequired("listen"))
 }
 
+func removeCopy(ctx context.Context, leases *volease.Client, transport *rpc.Client, volume volease.VolumeID, address string) error {
+	return admin.Volume{Leases: leases, Transport: transport, ID: volume}.RemoveCopy(ctx, address)
+}
+
 func newHostCommand(shared *options) *cobra.Command {
-	var server store.Single
+	server := store.Single{Config: store.Config{RemoveCopy: removeCopy}}
 	command := newServerCommand(shared, &server, "host", "Run a server with copies of many volumes", func(ctx context.Context) error {
 		return ignoreCancellation(store.RunHost(ctx, server.Config))
 	})

@@ -23,12 +23,19 @@ const (
 // ScanVolumes calls visit for each volume that is not idle, in the page that begins at position. It returns the position
 // of the next page, or 0 after the last. A record keeps its position, so a scan from 0 visits each lasting record once.
 func (e *Engine) ScanVolumes(now clock.Instant, position uint32, visit func(placement.VolumeRef, VolumeState)) (nextPosition uint32) {
+	return e.scanRecords(position, func(stored *slot) {
+		if state, cell := e.classifyRecord(now, stored); state != VolumeIdle {
+			visit(placement.VolumeRef{Key: stored.key, Cell: cell}, state)
+		}
+	})
+}
+
+func (e *Engine) scanRecords(position uint32, visit func(*slot)) (nextPosition uint32) {
 	shardIndex := position / maxShardSize
 	shardEnd := shardIndex*maxShardSize + e.store.table.shards[shardIndex].count
 	for pageEnd := min(position+ScanPageSize, shardEnd); position < pageEnd; position++ {
-		stored := e.store.table.get(recordID(position))
-		if state, cell := e.classifyRecord(now, stored); state != VolumeIdle {
-			visit(placement.VolumeRef{Key: stored.key, Cell: cell}, state)
+		if stored := e.store.table.get(recordID(position)); stored != nil {
+			visit(stored)
 		}
 	}
 	if position < shardEnd {
@@ -49,7 +56,7 @@ func (e *Engine) classifyRecord(now clock.Instant, stored *slot) (VolumeState, p
 	if stored == nil {
 		return VolumeIdle, 0
 	}
-	if g := e.store.getGroup(stored); g != nil && now < e.store.getExpiry(stored) {
+	if g := e.findHolderGroup(now, stored); g != nil {
 		if !e.sessions.isHeard(now, g.session) {
 			return VolumeOverdue, g.cell
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/handover"
 	"github.com/jinhae-cloud/volease/internal/engine/lookup"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
 	"github.com/jinhae-cloud/volease/internal/engine/session"
@@ -54,6 +55,8 @@ type Config struct {
 	OnSizeLimit func(peer netip.AddrPort)
 	// OnDeadline, if set, is called with every value of a claim's Expiry before the claim shows it.
 	OnDeadline func(claim *proposer.Claim, deadline clock.Instant)
+	// StartCall passes a member's request to the application. It is required if a claim has Actions, and must not block.
+	StartCall func(now clock.Instant, call *handover.Call)
 }
 
 // Engine is a client. It has the methods of both layers.
@@ -62,6 +65,8 @@ type Engine struct {
 	*lookup.Client
 	// Owner is the incarnation, bound to the credential.
 	Owner      [16]byte
+	Handovers  *handover.Coordinator
+	responder  *handover.Responder
 	exits      exitReporter
 	endpoint   *wire.Endpoint
 	mapVersion uint64
@@ -86,6 +91,12 @@ func New(config Config, now clock.Instant) *Engine {
 		Endpoint: e.endpoint, Node: wire.GetNodeID(config.Incarnation), Name: config.Name, Location: config.Location, Map: config.Map,
 		ServiceAddress: config.ServiceAddress,
 		Seed:           config.Seed, FindTerm: e.findTerm, OnNewerMap: config.OnNewerMap, OnSilentCell: config.OnSilentCell,
+		AnswerAction: func(now clock.Instant, request *wire.Entry) wire.Entry {
+			return e.responder.AnswerRequest(now, request)
+		},
+		OnActionState: func(now clock.Instant, sender wire.Contact, reply *wire.Entry) {
+			e.Handovers.HandleState(now, sender, reply)
+		},
 	}, now)
 	onResumed := func(now clock.Instant, claim *proposer.Claim) {
 		e.OnTermGranted(now, claim.Volume.Key)
@@ -95,7 +106,7 @@ func New(config Config, now clock.Instant) *Engine {
 	}
 	e.Proposer = proposer.New(proposer.Config{
 		Endpoint: e.endpoint, Owner: config.Incarnation, KeepAliveTimeout: config.KeepAliveTimeout,
-		OnDeadline: config.OnDeadline, OnTermGranted: e.OnTermGranted, OnTermEnded: e.OnTermEnded,
+		OnDeadline: config.OnDeadline, OnTermGranted: e.OnTermGranted, OnTermEnded: e.observeTermEnd,
 		Failover: proposer.FailoverConfig{
 			Timeout: config.FailoverTimeout, OnLiveness: config.OnLiveness, OnValidity: config.OnValidity,
 			OnSuspended: config.OnSuspended, OnResumed: onResumed, OnLivenessChanged: config.OnLivenessChanged,
@@ -104,7 +115,14 @@ func New(config Config, now clock.Instant) *Engine {
 			Map: config.Map, Location: config.Location, Seed: config.Seed, OnNewerMap: config.OnNewerMap, OnSilentCell: config.OnSilentCell,
 		},
 	}, now)
+	e.responder = handover.NewResponder(e.Proposer, config.StartCall)
+	e.Handovers = handover.NewCoordinator(e.Client)
 	return e
+}
+
+func (e *Engine) observeTermEnd(now clock.Instant, key placement.VolumeKey) {
+	e.responder.OnTermEnded(key)
+	e.OnTermEnded(now, key)
 }
 
 func (e *Engine) findTerm(key placement.VolumeKey) lookup.Term {
@@ -160,8 +178,12 @@ func (e *Engine) Receive(now clock.Instant, datagram transport.Datagram) {
 
 // Advance implements transport.Handler.
 func (e *Engine) Advance(now clock.Instant) clock.Instant {
-	next := min(e.exits.advance(now), e.Proposer.Advance(now))
-	return min(next, e.Client.Advance(now, e.HasBacklog(now)))
+	next := min(e.exits.advance(now), e.Handovers.Advance(now), e.Proposer.Advance(now))
+	next = min(next, e.Client.Advance(now, e.HasBacklog(now)))
+	if e.Handovers.HasNewAnswers() {
+		return now
+	}
+	return next
 }
 
 // Stop ends every claim with proposer.EndStopped and answers every lookup with "unknown". It sends nothing,

@@ -34,6 +34,8 @@ type Answer struct {
 	ValidUntil clock.Instant
 	// ExpectsSuccessor tells that another server, which was asked directly, is about to hand the lease over.
 	ExpectsSuccessor bool
+	// Description is nil unless Client.DescribeTerms has been called, and another server was asked directly.
+	Description *TermDescription
 }
 
 // Listener receives answers. It must not call the Client.
@@ -59,6 +61,8 @@ type Term interface {
 	Expiry() clock.Instant
 	IsValid(now clock.Instant) bool
 	ExpectsSuccessor() bool
+	// Describe returns the fields of a TermDescription.
+	Describe() (rank uint8, actions wire.Flags)
 }
 
 // ClientConfig describes a Client.
@@ -77,6 +81,9 @@ type ClientConfig struct {
 	// OnSilentCell, if set, is called when no member of a cell answers a lookup. All may have been
 	// replaced in a newer map. isInformed tells that other acceptors answer.
 	OnSilentCell func(isInformed bool)
+	// AnswerAction, if set, answers a member's wire.KindRequestAction. OnActionState, if set, receives such answers.
+	AnswerAction  func(now clock.Instant, request *wire.Entry) wire.Entry
+	OnActionState func(now clock.Instant, sender wire.Contact, reply *wire.Entry)
 }
 
 // answerLocally returns the answer for a volume that this process holds.

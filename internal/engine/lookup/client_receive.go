@@ -48,6 +48,9 @@ func (c *Client) receiveRequest(now clock.Instant, datagram transport.Datagram, 
 			c.confirmer.answer(now, datagram.From, message, reply)
 		case entry.Kind == wire.KindAskHeartbeat && message.FromAcceptor:
 			c.link.answerHeartbeatRequest(now, entry, reply)
+		case entry.Kind == wire.KindRequestAction && c.isFromMember(&message.Header) && c.config.AnswerAction != nil:
+			answer := c.config.AnswerAction(now, entry)
+			reply.Append(&answer)
 		case entry.Kind == wire.KindEnded:
 			// A holder of the second release sends it. The cell pushes the same.
 		default:
@@ -103,6 +106,10 @@ func (c *Client) receiveServerReply(now clock.Instant, message *wire.Message) {
 			c.resolver.handleHeld(now, server, message)
 		case wire.KindNotHeld:
 			c.resolver.handleNotHeld(now, server.contact.Node, &message.Entry)
+		case wire.KindActionState:
+			if c.config.OnActionState != nil {
+				c.config.OnActionState(now, server.contact, &message.Entry)
+			}
 		default:
 			c.config.Endpoint.Counters.DroppedForbidden++
 		}

@@ -35,16 +35,17 @@ type deniedRequest struct {
 
 // question is a KindConfirm.
 type question struct {
-	key     placement.VolumeKey
-	handle  uint32
-	nonce   uint64
-	isWatch bool
+	key              placement.VolumeKey
+	handle           uint32
+	nonce            uint64
+	isWatch          bool
+	needsDescription bool
 }
 
 // answer answers the current entry of message, which is a KindConfirm.
 func (c *confirmer) answer(now clock.Instant, from netip.AddrPort, message *wire.Message, reply *wire.Batch) {
 	request := &message.Entry
-	asked := question{request.Key, request.Handle, request.Counter, request.Flags.Has(wire.FlagWatch)}
+	asked := question{request.Key, request.Handle, request.Counter, request.Flags.Has(wire.FlagWatch), request.Flags.Has(wire.FlagDescribe)}
 	if c.confirm(now, asked, reply) {
 		return
 	}
@@ -70,10 +71,13 @@ func (c *confirmer) confirm(now clock.Instant, asked question, reply *wire.Batch
 		return false
 	}
 	answer := wire.Entry{Kind: wire.KindHeld, Handle: asked.handle, Counter: asked.nonce, Value: term.Token(), Duration: term.Deadline().Sub(now)}
+	if asked.needsDescription {
+		answer.Position, answer.Flags = term.Describe()
+	}
 	if asked.isWatch {
 		c.registry.register(asked.key, term, reply.Header.Receiver)
 		c.link.join(now)
-		answer.Flags = wire.FlagWatch.If(c.link.slot.Acceptor != 0)
+		answer.Flags |= wire.FlagWatch.If(c.link.slot.Acceptor != 0)
 		answer.Relay = c.link.slot
 	}
 	answer.Flags |= wire.FlagStopping.If(term.ExpectsSuccessor())

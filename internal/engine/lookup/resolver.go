@@ -43,6 +43,8 @@ type resolver struct {
 	acceptorRepliedAt clock.Instant
 	// announcedVersion is that of the newest map that an acceptor has.
 	announcedVersion uint64
+	// confirmFlags go into every KindConfirm.
+	confirmFlags wire.Flags
 }
 
 func newResolver(config *ClientConfig, status *Status, peers *peerTable) *resolver {
@@ -249,6 +251,9 @@ func (r *resolver) handleHeld(now clock.Instant, holder *remoteServer, message *
 		ExpectsSuccessor: message.Entry.Flags.Has(wire.FlagStopping),
 		Holder:           holder.name, ServiceAddress: holder.serviceAddress, Token: reply.Value,
 		AskedAt: message.SentAt, ValidUntil: paxoslease.ComputeSupport(message.SentAt, reply.Duration),
+	}
+	if r.confirmFlags.Has(wire.FlagDescribe) {
+		answer.Description = &TermDescription{Contact: holder.contact, Rank: reply.Position, Actions: reply.Flags}
 	}
 	if now >= answer.ValidUntil || (q.watched != nil && r.watches.isOutdated(now, answer)) {
 		r.askCandidate(q, holder)

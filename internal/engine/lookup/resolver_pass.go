@@ -221,7 +221,7 @@ func (r *resolver) encodeConfirm(now clock.Instant, peer *channel.Peer, handle u
 		return
 	}
 	if c := q.findCandidate(peer.Node); c != nil && c.state == candidateOpen {
-		batch.Append(&wire.Entry{Kind: wire.KindConfirm, Flags: wire.FlagWatch.If(q.watched != nil), Key: q.ref.Key, Handle: handle, Counter: r.nonce})
+		batch.Append(&wire.Entry{Kind: wire.KindConfirm, Flags: wire.FlagWatch.If(q.watched != nil) | r.confirmFlags, Key: q.ref.Key, Handle: handle, Counter: r.nonce})
 	}
 }
 

@@ -55,6 +55,8 @@ type Claim struct {
 	Try bool
 	// Rank orders candidates: a lower rank goes first.
 	Rank uint8
+	// Actions has wire.FlagHandOver and wire.FlagRemoveCopy if the application accepts those requests.
+	Actions wire.Flags
 
 	isAbandoned bool
 	// busyMembers holds the members whose last answer to a prepare reported another owner. Unlike volume.blocked, it
@@ -77,6 +79,8 @@ type Claim struct {
 	volume *volume
 	// next is the claim that waits behind this one for the same volume.
 	next *Claim
+	// successor is the standby that a release favours, or 0; see Proposer.ChooseSuccessor.
+	successor wire.NodeID
 	// tryUntil is when a Try claim gives up.
 	tryUntil clock.Instant
 }
@@ -119,6 +123,12 @@ func (c *Claim) getReleaseFlags() wire.Flags {
 
 // ExpectsSuccessor reports whether ExpectSuccessor has been called.
 func (c *Claim) ExpectsSuccessor() bool { return c.isHandover.Load() }
+
+// Describe implements lookup.Term.
+func (c *Claim) Describe() (rank uint8, actions wire.Flags) { return c.Rank, c.Actions }
+
+// ForgetSuccessor undoes Proposer.ChooseSuccessor. Unlike the other methods, it must run on the engine's goroutine.
+func (c *Claim) ForgetSuccessor() { c.successor = 0 }
 
 // ConfirmedAt returns when the claim last confirmed a standby check, or 0.
 func (c *Claim) ConfirmedAt() clock.Instant { return clock.Instant(c.confirmedAt.Load()) }

@@ -68,7 +68,7 @@ func (p *Proposer) Release(now clock.Instant, claim *Claim) {
 	case v.claim != claim:
 		p.removeClaim(now, claim, EndCancelled)
 	case v.state == stateHolding:
-		p.endTerm(now, v, 0)
+		p.endTerm(now, v, claim.successor)
 	default:
 		p.failClaim(now, v, EndCancelled)
 	}

@@ -174,6 +174,14 @@ func (p *Proposer) ConfirmStandby(now clock.Instant, claim *Claim, server string
 	p.standbys.begin(now, &standbyCheck{claim: claim, server: server, onDone: func(now clock.Instant, _ wire.NodeID, err error) { onDone(now, err) }})
 }
 
+// ChooseSuccessor is ConfirmStandby, after which Release favours the standby that has confirmed, as Transfer does.
+func (p *Proposer) ChooseSuccessor(now clock.Instant, claim *Claim, server string, onDone func(clock.Instant, error)) {
+	p.standbys.begin(now, &standbyCheck{claim: claim, server: server, onDone: func(now clock.Instant, standby wire.NodeID, err error) {
+		claim.successor = standby
+		onDone(now, err)
+	}})
+}
+
 // SetMap adopts a newer map. In a changed cell, terms keep their deadlines and need the new quorum to
 // advance them (R2), and promises no longer count (S2).
 func (p *Proposer) SetMap(now clock.Instant, clusterMap *placement.Map) {

@@ -23,7 +23,7 @@ type layout struct {
 	fields fieldSet
 }
 
-var layouts = mergeLayouts(leaseLayouts, lookupLayouts, livenessLayouts)
+var layouts = mergeLayouts(leaseLayouts, lookupLayouts, livenessLayouts, handoverLayouts)
 
 func mergeLayouts(tables ...map[Kind]layout) (merged [changesFlag]layout) {
 	for _, table := range tables {

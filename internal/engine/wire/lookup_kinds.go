@@ -30,7 +30,7 @@ var lookupLayouts = map[Kind]layout{
 	KindNoRecord:       {"no_record", fieldRequest},
 	KindAccepted:       {"accepted", fieldKey | fieldBallot | fieldAddress | fieldData},
 	KindConfirm:        {"confirm", fieldKey | fieldRequest},
-	KindHeld:           {"held", fieldRequest | fieldDuration | fieldValue | fieldRelay},
+	KindHeld:           {"held", fieldRequest | fieldDuration | fieldValue | fieldRelay | fieldPosition},
 	KindNotHeld:        {"not_held", fieldRequest},
 	KindEnded:          {"ended", fieldKey | fieldValue},
 	KindAskHeartbeat:   {"ask_heartbeat", fieldRelay | fieldDuration | fieldValue},

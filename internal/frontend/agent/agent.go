@@ -71,7 +71,7 @@ func (a *Agent) startAcquisition(request acquisition) error {
 	if request.isStandby {
 		add = a.leases.Add
 	}
-	options := []volease.AcquireOption{volease.WithRank(int(request.rank)), volease.WithMinToken(request.minToken)}
+	options := []volease.AcquireOption{volease.WithRank(int(request.rank)), volease.WithMinToken(request.minToken), volease.WithHandover(a.table.handOver)}
 	if request.replica != nil {
 		options = append(options, a.table.buildReplicaOption(request))
 	}

@@ -2,12 +2,15 @@ package cli
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/membership/mapfetch"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/config"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
@@ -54,4 +57,12 @@ func (a *application) openLookupClient(command *cobra.Command, node config.Node)
 	}
 	client, _, closeClient, err = a.openClient(command, node, 0)
 	return client, closeClient, err
+}
+
+// openClientAtMap is openLookupClient with the acceptors of m, because the configured ones may precede a change of the cells.
+func (a *application) openClientAtMap(command *cobra.Command, node config.Node, m *placement.Map) (client *volease.Client, closeClient func(), err error) {
+	node.MapFile = ""
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // It only spreads load.
+	node.Acceptors = mapfetch.ListAddresses(m, node.Location, node.Acceptors, random)
+	return a.openLookupClient(command, node)
 }

@@ -17,6 +17,9 @@ func (a *application) listCommands() []*cobra.Command {
 		a.newVolumeCommand(),
 		a.newLookupCommand(),
 		a.newWatchCommand(),
+		a.newTransferCommand(),
+		a.newEvictCommand(),
+		a.newRebalanceCommand(),
 
 		// Cluster operation.
 		a.newStatusCommand(),

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 func (a *application) newVolumeDeleteCommand() *cobra.Command {
@@ -33,16 +34,8 @@ func (a *application) runVolumeDelete(command *cobra.Command, selectors []string
 	if !view.client.Keyring.IsMember() {
 		return newUsageError("keyring_file %s is a credential; deleting volumes needs the members' keyring", view.settings.KeyringFile)
 	}
-	if index := slices.Index(selectors, "-"); index >= 0 {
-		exitIfBlocked(ctx, exitFailure)
-		listed, err := getStandardInputList(command).ReadSelectors(ctx)
-		if err != nil {
-			return err
-		}
-		selectors = slices.Replace(selectors, index, index+1, listed...)
-	}
 	file := a.locateInventory(view)
-	ids, err := file.ResolveSelectors(ctx, selectors)
+	ids, err := a.resolveSelectors(command, view, selectors)
 	if err != nil {
 		return err
 	}
@@ -63,6 +56,20 @@ func (a *application) runVolumeDelete(command *cobra.Command, selectors []string
 		return &exitError{exitUnknown, fmt.Errorf("%d volumes were not deleted, because they have a holder or a standby; stop those first", len(deletion.Refused))}
 	}
 	return nil
+}
+
+// resolveSelectors returns the volumes with the given IDs or names. The selector "-" stands for the list on standard input.
+func (a *application) resolveSelectors(command *cobra.Command, view *clusterView, selectors []string) ([]placement.VolumeID, error) {
+	ctx := command.Context()
+	if index := slices.Index(selectors, "-"); index >= 0 {
+		exitIfBlocked(ctx, exitFailure)
+		listed, err := getStandardInputList(command).ReadSelectors(ctx)
+		if err != nil {
+			return nil, err
+		}
+		selectors = slices.Replace(selectors, index, index+1, listed...)
+	}
+	return a.locateInventory(view).ResolveSelectors(ctx, selectors)
 }
 
 func (a *application) printDeletion(command *cobra.Command, deletion inventory.Deletion, path string) error {

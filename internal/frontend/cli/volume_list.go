@@ -7,13 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
-	"github.com/jinhae-cloud/volease/internal/membership/mapfetch"
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
@@ -113,12 +111,7 @@ func (a *application) checkVolumes(command *cobra.Command, view *clusterView) (i
 	defer func() { view.m = cluster.Map }()
 	return cluster.CheckVolumes(command.Context(), a.locateInventory(view).Path, func(ctx context.Context, ids []volease.VolumeID) ([]volease.Holder, error) {
 		if client == nil {
-			settings := view.settings
-			// The configured map and acceptors may precede a change of the cells.
-			settings.MapFile = ""
-			random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // It only spreads load.
-			settings.Acceptors = mapfetch.ListAddresses(cluster.Map, settings.Location, settings.Acceptors, random)
-			opened, closeOpened, err := a.openLookupClient(command, settings)
+			opened, closeOpened, err := a.openClientAtMap(command, view.settings, cluster.Map)
 			if err != nil {
 				return nil, err
 			}

@@ -25,31 +25,50 @@ func (n *Node) runOnEngine(ctx context.Context, task func(clock.Instant, *accept
 	return taskErr
 }
 
-// scanVolumes calls visit for each volume that is not idle. As for GetCensus, the event loop only copies one page per task.
-func (n *Node) scanVolumes(ctx context.Context, visit func(placement.VolumeRef, acceptor.VolumeState)) error {
+// scanRecords calls visit for each value that scanPage adds. As for GetCensus, the event loop only copies one page per task.
+func scanRecords[T any](ctx context.Context, n *Node, visit func(T), scanPage func(clock.Instant, *acceptor.Engine, uint32, func(T)) uint32) error {
 	release, err := n.acquireCensusSlot(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
-	volumes, states := make([]placement.VolumeRef, 0, acceptor.ScanPageSize), make([]acceptor.VolumeState, 0, acceptor.ScanPageSize)
-	for position := uint32(0); ; volumes, states = volumes[:0], states[:0] {
+	page := make([]T, 0, acceptor.ScanPageSize)
+	for position := uint32(0); ; page = page[:0] {
 		err := n.runOnEngine(ctx, func(now clock.Instant, engine *acceptor.Engine) error {
-			position = engine.ScanVolumes(now, position, func(volume placement.VolumeRef, state acceptor.VolumeState) {
-				volumes, states = append(volumes, volume), append(states, state)
-			})
+			position = scanPage(now, engine, position, func(value T) { page = append(page, value) })
 			return nil
 		})
 		if err != nil {
 			return err
 		}
-		for index, volume := range volumes {
-			visit(volume, states[index])
+		for _, value := range page {
+			visit(value)
 		}
 		if position == 0 {
 			return nil
 		}
 	}
+}
+
+// scanVolumes calls visit for each volume that is not idle.
+func (n *Node) scanVolumes(ctx context.Context, visit func(placement.VolumeRef, acceptor.VolumeState)) error {
+	type record struct {
+		volume placement.VolumeRef
+		state  acceptor.VolumeState
+	}
+	scanPage := func(now clock.Instant, engine *acceptor.Engine, position uint32, add func(record)) uint32 {
+		return engine.ScanVolumes(now, position, func(volume placement.VolumeRef, state acceptor.VolumeState) { add(record{volume, state}) })
+	}
+	return scanRecords(ctx, n, func(r record) { visit(r.volume, r.state) }, scanPage)
+}
+
+func (b backend) ListCandidates(ctx context.Context, server string) (control.Candidates, error) {
+	var list control.Candidates
+	scanPage := func(now clock.Instant, engine *acceptor.Engine, position uint32, add func(acceptor.Candidate)) uint32 {
+		return engine.ScanCandidates(now, position, server, add)
+	}
+	err := scanRecords(ctx, b.node, func(found acceptor.Candidate) { list = list.AppendCandidate(control.Candidate(found)) }, scanPage)
+	return list, err
 }
 
 // CountAwaitedVolumes returns, for each cell, the number of volumes that have a standby but no live record.

@@ -172,6 +172,8 @@ func (h *Handler) dispatch(request *http.Request, body []byte) ([]byte, error) {
 		return nil, h.serveInventoryCheck(body)
 	case "GET " + liveKeysPath:
 		return h.backend.ListLiveKeys(ctx)
+	case "GET " + candidatesPath:
+		return h.backend.ListCandidates(ctx, request.URL.Query().Get("server"))
 	case "POST " + idleKeysPath, "POST " + deletionsPath:
 		return h.serveKeys(ctx, request.URL.Path, body)
 	case "GET " + censusPath:

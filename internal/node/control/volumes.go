@@ -27,6 +27,7 @@ const MaxRequestKeyCount = maxMessageSize / volumeKeySize
 // VolumeBackend is the part of Backend that the inventory uses. Client describes its methods.
 type VolumeBackend interface {
 	ListLiveKeys(ctx context.Context) (LiveKeys, error)
+	ListCandidates(ctx context.Context, server string) (Candidates, error)
 	SelectIdleKeys(ctx context.Context, keys []placement.VolumeKey) ([]placement.VolumeKey, error)
 	DeleteVolumes(ctx context.Context, keys []placement.VolumeKey) error
 	SetInventoryCheck(check InventoryCheck)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,7 +69,7 @@ func (s *server) newCopy(ctx context.Context, volume volease.VolumeID, directory
 // openFiles refuses a copy that has lost data but kept its generation. The caller holds openMutex, or is its only user.
 func (c *volumeCopy) openFiles() (err error) {
 	var data atomic.Pointer[datafile.File] // Peers can call the copy as soon as it is on the host.
-	c.local, err = c.server.host.OpenCopy(replica.CopyConfig{
+	config := replica.CopyConfig{
 		Volume: c.volume, Directory: c.directory, Peers: c.listPeers(c.placement.get()), Resynchronize: c.resynchronizePeer,
 		CheckData: func() error {
 			if file := data.Load(); file != nil {
@@ -76,8 +77,13 @@ func (c *volumeCopy) openFiles() (err error) {
 			}
 			return errors.New("the data file is not loaded")
 		},
-	})
-	if err != nil {
+		// `volease rebalance` returns a volume to the first server of its placement.
+		Options: []volease.AcquireOption{volease.WithRank(slices.Index(c.placement.get().Servers, c.server.address))},
+	}
+	if c.server.removeCopyAt != nil {
+		config.RemoveCopy = c.evictCopy
+	}
+	if c.local, err = c.server.host.OpenCopy(config); err != nil {
 		return err
 	}
 	if c.data, err = datafile.Open(c.local.OpenFile, c.fail); err != nil {

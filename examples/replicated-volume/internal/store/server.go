@@ -18,6 +18,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/examples/replicated-volume/internal/rpc"
 	"github.com/jinhae-cloud/volease/replica"
@@ -32,17 +34,21 @@ type Config struct {
 	Address netip.AddrPort
 	// Host may set the timeouts and limits.
 	Host replica.HostConfig
+	// RemoveCopy, if set, serves `volease evict --remove-copies`.
+	RemoveCopy RemoveCopyFunc
 }
 
 // server is what the copies of one process share.
 type server struct {
-	address     string
-	directory   string
-	peerTimeout time.Duration
-	leases      *volease.Client
-	transport   *rpc.Client
-	host        *replica.Host
-	reports     reportQueue
+	address      string
+	directory    string
+	peerTimeout  time.Duration
+	leases       *volease.Client
+	transport    *rpc.Client
+	host         *replica.Host
+	reports      reportQueue
+	removeCopyAt RemoveCopyFunc
+	removalSlots *semaphore.Weighted
 
 	mutex  sync.Mutex
 	copies map[string]*volumeCopy
@@ -54,11 +60,13 @@ func openServer(config Config, stateFileName string) (*server, error) {
 		return nil, errors.New("DIRECTORY is an empty string")
 	}
 	s := &server{
-		address:     config.Address.String(),
-		directory:   filepath.Clean(config.Directory), // MkdirAll must create the directory that package replica locks.
-		peerTimeout: cmp.Or(config.Host.PeerTimeout, replica.DefaultHostPeerTimeout),
-		transport:   rpc.NewClient(config.Address.Addr()),
-		copies:      map[string]*volumeCopy{},
+		address:      config.Address.String(),
+		directory:    filepath.Clean(config.Directory), // MkdirAll must create the directory that package replica locks.
+		peerTimeout:  cmp.Or(config.Host.PeerTimeout, replica.DefaultHostPeerTimeout),
+		transport:    rpc.NewClient(config.Address.Addr()),
+		copies:       map[string]*volumeCopy{},
+		removeCopyAt: config.RemoveCopy,
+		removalSlots: semaphore.NewWeighted(maxConcurrentRemovalCount),
 	}
 	err := createDirectory(s.directory)
 	if err != nil {

@@ -1,0 +1,78 @@
+package handover
+
+import (
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/engine/channel"
+	"github.com/jinhae-cloud/volease/internal/engine/lookup"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/support/slab"
+	"github.com/jinhae-cloud/volease/internal/support/timer"
+)
+
+// Coordinator is the requester's side.
+type Coordinator struct {
+	lookups *lookup.Client
+	// lane is nil before the first job.
+	lane          *channel.Lane
+	runs          []*Run
+	operations    slab.Handles[operation]
+	timers        timer.Heap[*operation]
+	hasNewAnswers bool
+}
+
+// NewCoordinator returns a Coordinator without jobs.
+func NewCoordinator(lookups *lookup.Client) *Coordinator { return &Coordinator{lookups: lookups} }
+
+// StartJob begins job at the next call of Advance.
+func (c *Coordinator) StartJob(job Job) *Run {
+	if c.lane == nil {
+		c.lookups.DescribeTerms()
+		c.lane = c.lookups.AddActionLane(c.encodeRequest)
+	}
+	run := newRun(c, job)
+	c.runs = append(c.runs, run)
+	return run
+}
+
+func (c *Coordinator) sendRequest(o *operation) {
+	c.lane.Mark(c.lookups.GetServerPeer(o.contact), o.handle)
+}
+
+// encodeRequest implements channel.Encoder for an operation's handle.
+func (c *Coordinator) encodeRequest(_ clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
+	if o := c.operations.Find(handle); o != nil && o.phase == phaseRequesting && o.contact.Node == peer.Node {
+		request := o.buildRequest()
+		batch.Append(&request)
+	}
+}
+
+// HandleState handles a wire.KindActionState from sender.
+func (c *Coordinator) HandleState(now clock.Instant, sender wire.Contact, reply *wire.Entry) {
+	o := c.operations.Find(reply.Handle)
+	if o == nil || o.phase != phaseRequesting || o.Volume.Key != reply.Key || o.nonce != reply.Counter {
+		return
+	}
+	if sender.Node == o.contact.Node && sender.ServerID == o.contact.ServerID {
+		o.handleState(now, reply)
+	}
+}
+
+// Advance runs the due timers, and returns when it must be called again. The lookup client sends what it has queued.
+func (c *Coordinator) Advance(now clock.Instant) clock.Instant {
+	next := clock.Never
+	c.timers.RunDue(now, func(now clock.Instant, o *operation) { o.poll(now) })
+	c.hasNewAnswers = false
+	c.runs = slices.DeleteFunc(c.runs, func(run *Run) bool {
+		next = min(next, run.advance(now))
+		if run.isDone() {
+			run.job.OnDone()
+		}
+		return run.isDone()
+	})
+	return min(next, c.timers.FindNext())
+}
+
+// HasNewAnswers reports whether a lookup has ended since Advance, which is then due again.
+func (c *Coordinator) HasNewAnswers() bool { return c.hasNewAnswers }

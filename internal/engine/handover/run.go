@@ -1,0 +1,134 @@
+package handover
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+const (
+	// pageSize bounds the volumes whose holders a run looks up at a time, and the requests that it has in progress.
+	pageSize = 4096
+	// maxBatchSize bounds the handovers that begin at once. A job with a low rate has batchesPerSecond instead.
+	maxBatchSize     = 256
+	batchesPerSecond = 10
+	// A batch delays the next by up to stopWait while applications stop, which says nothing about the cluster's load,
+	// and by up to successorWait while volumes have no primary.
+	stopWait      = 100 * time.Millisecond
+	successorWait = time.Second
+)
+
+// Run is a Job in progress. It looks up the holders of a page of requests, and then asks them in batches. A batch has
+// one cell, and every run takes the cells in the same order, so that the messages of concurrent runs share datagrams too.
+type Run struct {
+	coordinator *Coordinator
+	// job.Requests holds the requests that have no operation yet.
+	job Job
+	// page holds the operations that no batch has had, and batch the latest batch.
+	page, batch                   []*operation
+	locatingCount, operationCount int
+	// nextBatchAt follows from job.Rate.
+	nextBatchAt, succeededAt clock.Instant
+}
+
+func newRun(coordinator *Coordinator, job Job) *Run {
+	job.Rate, job.Timeout = cmp.Or(job.Rate, DefaultRate), cmp.Or(job.Timeout, DefaultTimeout)
+	return &Run{coordinator: coordinator, job: job}
+}
+
+// SortRequests puts requests in the order in which a run should take them. Standbys of rank 0 come first in a
+// rebalance, because few of the other volumes need a handover.
+func SortRequests(requests []Request) {
+	slices.SortFunc(requests, func(a, b Request) int {
+		if order := cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.Volume.Cell, b.Volume.Cell)); order != 0 {
+			return order
+		}
+		return slices.Compare(a.Volume.Key[:], b.Volume.Key[:])
+	})
+}
+
+func (r *Run) isDone() bool { return len(r.job.Requests) == 0 && r.operationCount == 0 }
+
+// advance returns when it must be called again. It must also be called after each answer.
+func (r *Run) advance(now clock.Instant) clock.Instant {
+	for r.locatingCount == 0 {
+		for len(r.page) > 0 && r.page[0].phase == phaseFinished {
+			r.page = r.page[1:]
+		}
+		switch startAt := max(r.nextBatchAt, r.findBatchEnd()); {
+		case len(r.page) == 0 && (len(r.job.Requests) == 0 || r.operationCount >= pageSize):
+			return clock.Never
+		case len(r.page) == 0:
+			r.beginPage(now)
+		case now < startAt:
+			return startAt
+		default:
+			r.beginBatch(now)
+		}
+	}
+	return clock.Never
+}
+
+// findBatchEnd returns when the latest batch stops delaying the next.
+func (r *Run) findBatchEnd() (end clock.Instant) {
+	for _, o := range r.batch {
+		if o.phase == phaseReleased {
+			return o.startedAt.Add(successorWait)
+		}
+		if o.phase == phaseRequesting {
+			end = o.startedAt.Add(stopWait)
+		}
+	}
+	return end
+}
+
+func (r *Run) beginPage(now clock.Instant) {
+	count := min(len(r.job.Requests), pageSize)
+	for _, request := range r.job.Requests[:count] {
+		o := &operation{Result: Result{Request: request}, run: r, startedAt: now}
+		o.handle, o.timer.Value = r.coordinator.operations.Add(o), o
+		r.coordinator.timers.Set(&o.timer, now)
+		r.page = append(r.page, o)
+	}
+	r.job.Requests = r.job.Requests[count:]
+	r.locatingCount += count
+	r.operationCount += count
+}
+
+func (r *Run) beginBatch(now clock.Instant) {
+	cell, size := r.page[0].Volume.Cell, min(max(r.job.Rate/batchesPerSecond, 1), maxBatchSize)
+	for r.batch = r.batch[:0]; len(r.page) > 0 && r.page[0].Volume.Cell == cell && len(r.batch) < size; r.page = r.page[1:] {
+		if o := r.page[0]; o.phase == phaseQueued {
+			o.phase, o.startedAt = phaseRequesting, now
+			r.coordinator.sendRequest(o)
+			o.schedulePoll(now)
+			r.batch = append(r.batch, o)
+		}
+	}
+	r.nextBatchAt = now.Add(time.Duration(len(r.batch)) * time.Second / time.Duration(r.job.Rate))
+}
+
+func (r *Run) removeOperation(now clock.Instant, o *operation) {
+	if o.phase == phaseLocating {
+		r.locatingCount--
+	}
+	if o.Outcome == OutcomeMoved || o.Outcome == OutcomeRemoved {
+		r.succeededAt = now
+	}
+	o.phase = phaseFinished
+	r.operationCount--
+	r.coordinator.timers.Stop(&o.timer)
+	r.coordinator.operations.Remove(o.handle)
+}
+
+// Cancel ends the run without further results. Applications that have got a request go on.
+func (r *Run) Cancel(now clock.Instant) {
+	r.job.Requests, r.page = nil, nil
+	for _, o := range r.coordinator.operations.Values {
+		if o != nil && o.run == r {
+			r.removeOperation(now, o)
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/engine/handover"
+	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/config"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+)
+
+const handoverHelp = `
+
+Each holder's application stops before its lease is released, and a program that has not opted in keeps
+its lease. The exit code is 0 only if a lookup has confirmed every result. The command needs the members' keyring.`
+
+// handoverSession is one call of transfer, evict or rebalance.
+type handoverSession struct {
+	// job has the values of the flags.
+	job     handover.Job
+	cluster inventory.Cluster
+	client  *volease.Client
+	// listed has the volumes of the arguments, without duplicates.
+	listed []placement.VolumeRef
+	report *handoverReport
+}
+
+// completeHandoverCommand adds the shared flags and help to command. Its arguments from firstSelector on name volumes.
+func (a *application) completeHandoverCommand(command *cobra.Command, firstSelector int, run func(*handoverSession, context.Context) error) *cobra.Command {
+	var session handoverSession
+	command.Long += handoverHelp
+	command.Flags().IntVar(&session.job.Rate, "rate", handover.DefaultRate, "upper bound on the `number` of requests per second")
+	command.Flags().DurationVar(&session.job.Timeout, timeoutFlag, handover.DefaultTimeout, "`duration` to wait for holders and successors without progress")
+	command.Flags().BoolVar(&session.job.IsDryRun, "dry-run", false, "print the requests, and send none")
+	markFlagExplicit(command, "dry-run")
+	addClusterFlags(command)
+	addNodeFlags(command, "inventory-file")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if session.job.Rate <= 0 || session.job.Timeout <= 0 {
+			return newUsageError("--rate %d and --%s %v must be positive", session.job.Rate, timeoutFlag, session.job.Timeout)
+		}
+		return a.runHandoverSession(command, &session, arguments[firstSelector:], run)
+	}
+	return command
+}
+
+func (a *application) runHandoverSession(command *cobra.Command, s *handoverSession, selectors []string, run func(*handoverSession, context.Context) error) error {
+	view, err := a.openClusterView(command)
+	if err != nil {
+		return err
+	}
+	if !view.client.Keyring.IsMember() {
+		return newUsageError("keyring_file %s is a credential; handovers need the members' keyring", view.settings.KeyringFile)
+	}
+	ids, err := a.resolveSelectors(command, view, selectors)
+	if err != nil {
+		return err
+	}
+	s.cluster, s.report = inventory.Cluster{Client: view.client, Map: view.m}, newHandoverReport()
+	for _, id := range ids {
+		ref, err := view.m.Resolve(id)
+		if err != nil {
+			return err
+		}
+		if _, isDuplicate := s.report.ids[ref.Key]; !isDuplicate {
+			s.report.ids[ref.Key] = id
+			s.listed = append(s.listed, ref)
+		}
+	}
+	client, closeClient, err := a.openClientAtMap(command, view.settings, view.m)
+	if err != nil {
+		return err
+	}
+	defer closeClient()
+	s.client = client
+	stopProgress := s.report.startProgress(command.ErrOrStderr())
+	err = run(s, command.Context())
+	stopProgress()
+	return errors.Join(err, a.printHandoverReport(command, s.report, a.locateInventory(view)))
+}
+
+func (s *handoverSession) runRequests(ctx context.Context, requests []handover.Request) error {
+	job := s.job
+	job.Requests, job.OnResult = requests, s.report.addResult
+	s.report.beginPass(len(requests))
+	return s.client.RunHandovers(ctx, job)
+}
+
+func buildRequests(volumes []placement.VolumeRef, goal handover.Goal, server string) []handover.Request {
+	requests := make([]handover.Request, len(volumes))
+	for index, volume := range volumes {
+		requests[index] = handover.Request{Volume: volume, Goal: goal, Server: server}
+	}
+	return requests
+}
+
+func (a *application) newTransferCommand() *cobra.Command {
+	var target string
+	command := &cobra.Command{
+		Use:     "transfer ID|NAME... [--to SERVER]",
+		Short:   "Ask the holders of volumes to hand them to a standby",
+		Long:    `Moves each volume to the standby --to, or to its first standby. The argument "-" reads a list from standard input.`,
+		Example: "  volease transfer vol-0a1b2c --to server-2",
+		Args:    cobra.MinimumNArgs(1),
+		PreRunE: func(command *cobra.Command, _ []string) error {
+			if !command.Flags().Changed("to") {
+				return nil
+			}
+			return checkServerName("--to", target)
+		},
+	}
+	command.Flags().StringVar(&target, "to", "", "`name` of the standby (default: the first)")
+	markFlagExplicit(command, "to")
+	return a.completeHandoverCommand(command, 0, func(s *handoverSession, ctx context.Context) error {
+		return s.runRequests(ctx, buildRequests(s.listed, handover.GoalTransfer, target))
+	})
+}
+
+func checkServerName(argument, name string) error {
+	if err := config.ValidateName(name); err != nil {
+		return newUsageError("%s: %w", argument, err)
+	}
+	return nil
+}
+
+func (a *application) newRebalanceCommand() *cobra.Command {
+	return a.completeHandoverCommand(&cobra.Command{
+		Use:   "rebalance [ID|NAME...]",
+		Short: "Return volumes to their best-ranked standbys",
+		Long: `Moves each volume that has a current standby with a lower rank than its holder's. Arguments limit
+that to some volumes, and "-" reads a list from standard input.`,
+		Example: "  volease rebalance --dry-run",
+	}, 0, (*handoverSession).rebalanceVolumes)
+}
+
+func (s *handoverSession) rebalanceVolumes(ctx context.Context) error {
+	var plan handover.RebalancePlan
+	listErr := s.cluster.VisitCandidates(ctx, "", func(standby control.Candidate) {
+		if _, isListed := s.report.ids[standby.Volume.Key]; isListed || len(s.listed) == 0 {
+			plan.AddStandby(standby.Volume, standby.Server, standby.Rank)
+		}
+	})
+	if listErr != nil && !errors.Is(listErr, inventory.ErrIncomplete) {
+		return listErr
+	}
+	return errors.Join(listErr, s.runRequests(ctx, plan.Requests))
+}
