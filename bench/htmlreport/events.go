@@ -37,6 +37,7 @@ var eventKinds = map[string]eventKind{
 	"empty_set":       {"Empty set", "The scenario names a set that has no member, so it does not do what it describes."},
 	"lookup_surge":    {"Lookup surge", "VMs send a multiple of their usual lookups."},
 	"handover":        {"Handover", "Holders release their leases to another replica."},
+	"rebalance":       {"Rebalance", "Volumes return to their best-ranked standbys."},
 	"drain":           {"Drain", "The hosts hand over all their leases."},
 	"release":         {"Release", "Holders release their leases, and no replica requests them."},
 	"acquire":         {"Acquisition", "Replicas request the leases again."},

@@ -31,6 +31,7 @@ const (
 	ActionLookupSurge Action = "lookup_surge"
 	ActionHandover    Action = "handover"
 	ActionDrain       Action = "drain"
+	ActionRebalance   Action = "rebalance"
 	ActionRelease     Action = "release"
 	ActionAcquire     Action = "acquire"
 	ActionAbandon     Action = "abandon"
@@ -158,6 +159,7 @@ var actionKeys = map[Action]keySet{
 	ActionLookupSurge: {[]string{"x"}, []string{"for", "volumes"}},
 	ActionHandover:    {[]string{"volumes"}, []string{"for", "to", "over"}},
 	ActionDrain:       {[]string{"hosts"}, []string{"for", "over"}},
+	ActionRebalance:   {[]string{"hosts"}, nil},
 	ActionRelease:     {[]string{"volumes"}, []string{"for", "over"}},
 	ActionAcquire:     {[]string{"volumes"}, []string{"by", "over"}},
 	ActionAbandon:     {[]string{"volumes"}, []string{"for", "over"}},

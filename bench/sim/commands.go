@@ -71,6 +71,8 @@ func (h *host) execute(command director.Command) {
 		h.server.submitReplicas(command.Replicas)
 	case director.HandOver:
 		h.server.submitHandOver(command)
+	case director.Rebalance:
+		h.server.submitRebalance()
 	case director.WatchVolumes:
 		h.vms.submitWatches(command.Volumes)
 	case director.WaitForHolders:

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
@@ -44,7 +45,7 @@ type server struct {
 
 func startServer(h *host) *server {
 	s := &server{replicas: map[int32]*replica{}, nextWriteAt: clock.Never, lapseWriteAt: clock.Never, nextPollAt: clock.Never}
-	config := clientengine.Config{FailoverTimeout: h.sim.scenario.Timing.FailoverTimeout.Duration(), OnDeadline: recordDeadline}
+	config := clientengine.Config{FailoverTimeout: h.sim.scenario.Timing.FailoverTimeout.Duration(), OnDeadline: recordDeadline, StartCall: s.startCall}
 	if config.FailoverTimeout > 0 {
 		s.liveness = h.recorder.BeginLiveness(history.HostID(h.index))
 		config.OnLiveness, config.OnValidity = s.recordLiveness, recordValidity
@@ -94,6 +95,7 @@ func (s *server) reconcile(now clock.Instant, r *replica) {
 	case isAsking && r.claim == nil && s.canCompete(r):
 		r.claim = &claim{server: s, replica: r}
 		r.claim.describeCopy()
+		r.claim.Actions = wire.FlagHandOver
 		r.claim.Volume, r.claim.Rank, r.claim.Listener = s.host.sim.volumes[r.Volume], r.Rank, r.claim
 		s.host.clientNode.AddCost(callCost)
 		s.engine.Acquire(now, &r.claim.Claim)

@@ -152,7 +152,7 @@ func TestStateMachinesArePure(t *testing.T) {
 	forbidUses(t, isImpure, "internal/engine/paxoslease", "internal/membership/placement", "internal/membership/consensus", "internal/membership/controller",
 		"internal/engine/tokenfloor", "internal/engine/monitor", "internal/engine/liveness",
 		"internal/engine/wire", "internal/engine/acceptor", "internal/engine/proposer", "internal/membership/mapfetch", "internal/engine/channel", "internal/engine/session",
-		"internal/engine/lookup", "internal/engine/clientengine", "internal/support/timer", "internal/engine/timing")
+		"internal/engine/lookup", "internal/engine/handover", "internal/engine/clientengine", "internal/support/timer", "internal/engine/timing")
 }
 
 func TestEngineLayersDependOnlyOnLowerLayers(t *testing.T) {

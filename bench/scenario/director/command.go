@@ -33,7 +33,7 @@ type Fleet interface {
 type CommandKind uint8
 
 // Commands for the one host in Command.Host. StartHost is sent only to a host that is
-// stopped and not paused. StopHost, SetReplicas, HandOver and the commands for VMs are sent only to a
+// stopped and not paused. StopHost, SetReplicas, HandOver, Rebalance and the commands for VMs are sent only to a
 // host that is started. All others may be sent in any state, and also apply to later
 // processes of the host.
 const (
@@ -70,6 +70,8 @@ const (
 	WaitForHolders
 	// AcceptAnyHolder follows WaitForHolders when the fault has ended. Those of Waits that are still open then also accept the old holder.
 	AcceptAnyHolder
+	// Rebalance makes a server run the product's rebalance for the whole fleet, and record a RebalanceTally.
+	Rebalance
 )
 
 // Commands for the whole fleet.

@@ -22,6 +22,8 @@ func (d *Director) runTraffic(event occurrence) {
 		return
 	case scenario.ActionDrain:
 		d.runDrain(event)
+	case scenario.ActionRebalance:
+		d.runRebalance(event)
 	case scenario.ActionCreate:
 		count := scenario.RoundShare(event.Share, d.scenario.Volumes.Count)
 		d.spreadVolumes(event, make([]int32, count), window, d.createVolumes)
@@ -78,13 +80,13 @@ func (d *Director) runSurge(event occurrence) {
 	d.execute(surge)
 }
 
-// handover is a request to the server from to give up a volume if it holds it.
-type handover struct{ from, target, volume int32 }
+// handoverOrder is a request to the server from to give up a volume if it holds it.
+type handoverOrder struct{ from, target, volume int32 }
 
 // executeHandovers sends one command for each pair of a server and a target.
-func (d *Director) executeHandovers(handovers []handover) {
+func (d *Director) executeHandovers(handovers []handoverOrder) {
 	d.flushReplicas()
-	slices.SortStableFunc(handovers, func(a, b handover) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.target, b.target)) })
+	slices.SortStableFunc(handovers, func(a, b handoverOrder) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.target, b.target)) })
 	for len(handovers) > 0 {
 		command := Command{Kind: HandOver, Host: handovers[0].from, Target: handovers[0].target}
 		for len(handovers) > 0 && handovers[0].from == command.Host && handovers[0].target == command.Target {
@@ -97,10 +99,10 @@ func (d *Director) executeHandovers(handovers []handover) {
 }
 
 // appendHandovers addresses every replica but the target, so that the director need not know the holder.
-func (d *Director) appendHandovers(handovers []handover, volume, target int32) []handover {
+func (d *Director) appendHandovers(handovers []handoverOrder, volume, target int32) []handoverOrder {
 	for _, host := range d.listReplicaServers(volume) {
 		if host != target {
-			handovers = append(handovers, handover{host, target, volume})
+			handovers = append(handovers, handoverOrder{host, target, volume})
 		}
 	}
 	return handovers
@@ -118,7 +120,7 @@ func (d *Director) scheduleHandBack(event occurrence, volumes []int32, isMoved f
 		holders[index] = d.fleet.FindHolder(volume)
 	}
 	d.scheduleAfter(duration, func() {
-		var handovers []handover
+		var handovers []handoverOrder
 		for index, volume := range volumes {
 			if holders[index] != NoHost && isMoved(holders[index]) {
 				handovers = d.appendHandovers(handovers, volume, holders[index])
@@ -130,7 +132,7 @@ func (d *Director) scheduleHandBack(event occurrence, volumes []int32, isMoved f
 
 func (d *Director) handOverVolumes(event occurrence, volumes []int32) {
 	d.scheduleHandBack(event, volumes, func(int32) bool { return true })
-	var handovers []handover
+	var handovers []handoverOrder
 	for _, volume := range volumes {
 		targets, target := d.volumes.entries[volume].Candidates, NoHost
 		if event.To[0] == scenario.TargetFirstPrimary {

@@ -79,6 +79,8 @@ func (h *host) execute(command director.Command) {
 			request.Target = h.launcher.layout.Hosts[command.Target].Name
 		}
 		h.sendCommand(h.clientRole, &node.Command{HandOver: request})
+	case director.Rebalance:
+		h.sendCommand(h.clientRole, &node.Command{Rebalance: h.launcher.operator.planRebalance()})
 	case director.WatchVolumes:
 		h.sendCommand(h.clientRole, &node.Command{WatchVolumes: command.Volumes})
 	case director.WaitForHolders:

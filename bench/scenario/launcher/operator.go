@@ -10,8 +10,11 @@ import (
 	"github.com/jinhae-cloud/volease/bench/history"
 	"github.com/jinhae-cloud/volease/bench/scenario/node"
 	"github.com/jinhae-cloud/volease/bench/scenario/sharedstate"
+	"github.com/jinhae-cloud/volease/internal/engine/handover"
+	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
 	"github.com/jinhae-cloud/volease/internal/membership/operator"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
 // mapVersion is a map with the hosts of each of its cells.
@@ -153,6 +156,17 @@ func (h *host) decommissionIfOff() bool {
 		isOff <- h.isDecommissioned
 	})
 	return <-isOff
+}
+
+// planRebalance reads the standbys as `volease rebalance` does. The cells that a fault hides are left out.
+func (o *mapOperator) planRebalance() *handover.RebalancePlan {
+	client := control.Client{Keyring: o.procedures.Keyring, PublicKey: placement.DerivePublicKey(o.procedures.SigningKey), DialContext: o.procedures.DialContext}
+	cluster, plan := inventory.Cluster{Client: client, Map: o.getMap()}, &handover.RebalancePlan{}
+	err := cluster.VisitCandidates(o.launcher.ctx, "", func(standby control.Candidate) { plan.AddStandby(standby.Volume, standby.Server, standby.Rank) })
+	if err != nil {
+		o.launcher.printStep("-- rebalance: %v", err)
+	}
+	return plan
 }
 
 func (o *mapOperator) recordFigures() {

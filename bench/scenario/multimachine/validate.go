@@ -55,6 +55,8 @@ func findObstacle(event *scenario.Event, isExternal bool) string {
 		if !event.For.IsZero() {
 			return "with `for`, " + needsHolder
 		}
+	case scenario.ActionRebalance:
+		return "the forecast of the packed histories would miss its handovers"
 	case scenario.ActionAddRack, scenario.ActionRetire:
 		return "only machine 0 would learn when the change of the map is complete"
 	case scenario.ActionHold, scenario.ActionReplay:

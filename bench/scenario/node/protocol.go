@@ -18,6 +18,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/scenario"
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
 	"github.com/jinhae-cloud/volease/bench/scenario/netfault"
+	"github.com/jinhae-cloud/volease/internal/engine/handover"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
@@ -73,7 +74,9 @@ type Replica struct {
 type Command struct {
 	Replicas []Replica
 	HandOver *HandOver
-	Copies   *CopyCommand
+	// Rebalance has the requests of director.Rebalance.
+	Rebalance *handover.RebalancePlan
+	Copies    *CopyCommand
 	// WatchVolumes are added to the volumes that a VM process watches.
 	WatchVolumes []int32
 	// StartedWaits is director.WaitForHolders, and RelaxedWaits is director.AcceptAnyHolder.

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/history"
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
 	"github.com/jinhae-cloud/volease/bench/scenario/sharedstate"
+	"github.com/jinhae-cloud/volease/internal/engine/handover"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 )
 
@@ -33,10 +34,11 @@ type replica struct {
 // server is a simulated storage server.
 type server struct {
 	*process
-	client  *volease.Client
-	leases  *volease.LeaseSet
-	watcher *volease.Watcher
-	terms   *termTable
+	client          *volease.Client
+	leases          *volease.LeaseSet
+	watcher         *volease.Watcher
+	terms           *termTable
+	acceptHandovers volease.AcquireOption
 	// questions maps the ID of each open question to the channel for its answer.
 	questions sync.Map
 
@@ -50,6 +52,7 @@ type server struct {
 func startServer(p *process) (func(Command), error) {
 	s := &server{process: p, terms: newTermTable(p), byVolume: map[int32]*replica{}, byID: map[volease.VolumeID]*replica{}}
 	s.disk = map[int32]paxoslease.Candidate{}
+	s.acceptHandovers = volease.WithHandover(s.releaseOnRequest)
 	var err error
 	harness := volease.Harness{OnDeadline: s.terms.recordDeadline, OnEnded: s.terms.recordEnd, OnLiveness: s.terms.recordLiveness, OnValidity: s.terms.recordValidity}
 	if s.client, err = p.openClient(harness); err != nil {
@@ -75,6 +78,8 @@ func (s *server) handleCommand(command Command) {
 	switch {
 	case command.HandOver != nil:
 		s.handOver(command.HandOver)
+	case command.Rebalance != nil:
+		go s.runRebalance(command.Rebalance.Requests)
 	case command.Copies != nil:
 		s.applyCopyCommand(command.Copies)
 	case command.Replicas != nil:
@@ -108,7 +113,7 @@ func (s *server) setReplica(change Replica) {
 func (s *server) reconcile(r *replica) {
 	switch isAsking := r.State == director.ReplicaAsking; {
 	case isAsking && !r.isAdded && s.canCompete(r):
-		s.exitOnError("ask for a lease", s.leases.Add(r.id, volease.WithRank(int(r.Rank)), s.describeCopy(r)))
+		s.exitOnError("ask for a lease", s.leases.Add(r.id, volease.WithRank(int(r.Rank)), s.describeCopy(r), s.acceptHandovers))
 		r.isAdded = true
 	case isAsking || !r.isAdded:
 	case r.term == nil:
@@ -149,6 +154,22 @@ func (s *server) handOver(request *HandOver) {
 			go transferLease(r.term.lease, request.Target)
 		}
 	}
+}
+
+// releaseOnRequest implements volease.RequestHandler.
+func (s *server) releaseOnRequest(_ context.Context, lease *volease.Lease, _ string) error {
+	if held := s.terms.findTerm(lease); held != nil {
+		held.record.RecordReleaseCall(sharedstate.ReadReferenceClock())
+	}
+	lease.StartRelease()
+	return nil
+}
+
+func (s *server) runRebalance(requests []handover.Request) {
+	var tally director.RebalanceTally
+	startedAt := time.Now()
+	s.exitOnError("rebalance", s.client.RunHandovers(context.Background(), handover.Job{Requests: requests, OnResult: tally.AddResult}))
+	tally.RecordFigures(s.recorder, time.Since(startedAt))
 }
 
 // transferLease releases lease even if target is not a standby.

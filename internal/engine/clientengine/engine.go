@@ -116,7 +116,7 @@ func New(config Config, now clock.Instant) *Engine {
 		},
 	}, now)
 	e.responder = handover.NewResponder(e.Proposer, config.StartCall)
-	e.Handovers = handover.NewCoordinator(e.Client)
+	e.Handovers = handover.NewCoordinator(config.Name, e.Client, e.responder)
 	return e
 }
 

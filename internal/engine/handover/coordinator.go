@@ -6,6 +6,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/channel"
 	"github.com/jinhae-cloud/volease/internal/engine/lookup"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 	"github.com/jinhae-cloud/volease/internal/support/slab"
 	"github.com/jinhae-cloud/volease/internal/support/timer"
@@ -13,7 +14,10 @@ import (
 
 // Coordinator is the requester's side.
 type Coordinator struct {
+	name    string
 	lookups *lookup.Client
+	// local serves the requests for this process's own terms.
+	local *Responder
 	// lane is nil before the first job.
 	lane          *channel.Lane
 	runs          []*Run
@@ -22,8 +26,10 @@ type Coordinator struct {
 	hasNewAnswers bool
 }
 
-// NewCoordinator returns a Coordinator without jobs.
-func NewCoordinator(lookups *lookup.Client) *Coordinator { return &Coordinator{lookups: lookups} }
+// NewCoordinator returns a Coordinator without jobs, for the server called name.
+func NewCoordinator(name string, lookups *lookup.Client, local *Responder) *Coordinator {
+	return &Coordinator{name: name, lookups: lookups, local: local}
+}
 
 // StartJob begins job at the next call of Advance.
 func (c *Coordinator) StartJob(job Job) *Run {
@@ -36,8 +42,24 @@ func (c *Coordinator) StartJob(job Job) *Run {
 	return run
 }
 
-func (c *Coordinator) sendRequest(o *operation) {
-	c.lane.Mark(c.lookups.GetServerPeer(o.contact), o.handle)
+// findOwnTerm is a lookup among the terms of this process, which may be suspended. Their Contact is zero.
+func (c *Coordinator) findOwnTerm(key placement.VolumeKey) lookup.Answer {
+	claim := c.local.proposer.FindHeldClaim(key)
+	if claim == nil {
+		return lookup.Answer{}
+	}
+	return lookup.Answer{Holder: c.name, Token: claim.Token(), Description: &lookup.TermDescription{Rank: claim.Rank, Actions: claim.Actions}}
+}
+
+// sendRequest can finish o.
+func (c *Coordinator) sendRequest(now clock.Instant, o *operation) {
+	if o.contact != (wire.Contact{}) {
+		c.lane.Mark(c.lookups.GetServerPeer(o.contact), o.handle)
+		return
+	}
+	request := o.buildRequest()
+	reply := c.local.AnswerRequest(now, &request)
+	o.handleState(now, &reply)
 }
 
 // encodeRequest implements channel.Encoder for an operation's handle.

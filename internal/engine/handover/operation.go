@@ -53,20 +53,35 @@ func (o *operation) schedulePoll(now clock.Instant) {
 
 // poll also looks the volume up while the holder is asked, because that may fail at any time.
 func (o *operation) poll(now clock.Instant) {
-	isLate := o.phase != phaseLocating && now.Sub(max(o.startedAt, o.run.succeededAt)) >= o.run.job.Timeout
+	isLate := now.Sub(max(o.startedAt, o.run.succeededAt)) >= o.run.job.Timeout
 	switch {
+	case o.phase == phaseLocating:
+		o.locateHolder(now)
 	case isLate && o.phase == phaseReleased:
 		o.finish(now, OutcomeNoSuccessor)
-		return
 	case isLate:
 		o.finish(now, OutcomeTimeout)
-		return
-	case o.phase == phaseRequesting:
-		o.run.coordinator.sendRequest(o)
-	}
-	if o.phase != phaseLocating {
+	default:
 		o.schedulePoll(now)
+		o.startLookup(now)
+		if o.phase == phaseRequesting {
+			o.run.coordinator.sendRequest(now, o)
+		}
 	}
+}
+
+func (o *operation) locateHolder(now clock.Instant) {
+	switch own := o.run.coordinator.findOwnTerm(o.Volume.Key); {
+	case own.Holder != "":
+		o.handleFirstHolder(now, own)
+	case o.Goal == GoalDrain:
+		o.finish(now, OutcomeNoPrimary)
+	default:
+		o.startLookup(now)
+	}
+}
+
+func (o *operation) startLookup(now clock.Instant) {
 	if !o.isLookingUp {
 		o.isLookingUp = true
 		o.run.coordinator.lookups.Lookup(now, o.Volume, 0, o)
@@ -127,7 +142,7 @@ func (o *operation) handleState(now clock.Instant, reply *wire.Entry) {
 	switch wire.ActionState(reply.Position) {
 	case wire.ActionNeedsNonce:
 		o.nonce = reply.Value
-		o.run.coordinator.sendRequest(o)
+		o.run.coordinator.sendRequest(now, o)
 	case wire.ActionTermEnded:
 		o.phase = phaseReleased
 	case wire.ActionDone:

@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"math"
 	"time"
 
 	"github.com/jinhae-cloud/volease/internal/engine/lookup"
@@ -14,6 +15,9 @@ const (
 	DefaultTimeout = 30 * time.Second
 )
 
+// UnlimitedRate is the Job.Rate of a drain, which only the successors pace.
+const UnlimitedRate = math.MaxInt
+
 // Goal is the condition that a Request is to establish.
 type Goal uint8
 
@@ -23,6 +27,7 @@ const (
 	GoalEvict                  // Server does not hold the lease
 	GoalRebalance              // the holder's rank is at most Rank, which is that of the standby Server
 	GoalRemoveCopy             // Server is not in the volume's replica set
+	GoalDrain                  // this process has handed its term over; Server is empty
 )
 
 // Request asks for one change of one volume.

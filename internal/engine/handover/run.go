@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// pageSize bounds the volumes whose holders a run looks up at a time, and the requests that it has in progress.
+	// pageSize bounds the volumes whose holders a run looks up at a time.
 	pageSize = 4096
+	// maxOperationCount is the number of requests in progress at which a run begins no further page.
+	maxOperationCount = 32768
 	// maxBatchSize bounds the handovers that begin at once. A job with a low rate has batchesPerSecond instead.
-	maxBatchSize     = 256
+	maxBatchSize     = 1024
 	batchesPerSecond = 10
 	// A batch delays the next by up to stopWait while applications stop, which says nothing about the cluster's load,
 	// and by up to successorWait while volumes have no primary.
@@ -58,7 +60,7 @@ func (r *Run) advance(now clock.Instant) clock.Instant {
 			r.page = r.page[1:]
 		}
 		switch startAt := max(r.nextBatchAt, r.findBatchEnd()); {
-		case len(r.page) == 0 && (len(r.job.Requests) == 0 || r.operationCount >= pageSize):
+		case len(r.page) == 0 && (len(r.job.Requests) == 0 || r.operationCount >= maxOperationCount):
 			return clock.Never
 		case len(r.page) == 0:
 			r.beginPage(now)
@@ -102,8 +104,8 @@ func (r *Run) beginBatch(now clock.Instant) {
 	for r.batch = r.batch[:0]; len(r.page) > 0 && r.page[0].Volume.Cell == cell && len(r.batch) < size; r.page = r.page[1:] {
 		if o := r.page[0]; o.phase == phaseQueued {
 			o.phase, o.startedAt = phaseRequesting, now
-			r.coordinator.sendRequest(o)
 			o.schedulePoll(now)
+			r.coordinator.sendRequest(now, o)
 			r.batch = append(r.batch, o)
 		}
 	}
