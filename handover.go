@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/handover"
 	"github.com/jinhae-cloud/volease/internal/engine/lookup"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 // ConfirmationLifetime is how long a holder may rely on ConfirmStandby before it releases the lease or calls
@@ -39,14 +41,39 @@ func (h Handover) isEndedBy(answer lookup.Answer) bool {
 	}
 }
 
+// Drain hands the client's leases of ids to their first standbys, through their WithHandover handlers. It takes one cell at
+// a time, so that each volume waits only briefly for its successor, also if a whole rack is drained. It returns the volumes for
+// which no lookup has shown one: for lack of a lease, a handler or a standby, or because timeout has passed without progress.
+// Call LeaseSet.SetConfirming first, so that a server that is drained at the same time hands nothing to this one.
+func (c *Client) Drain(ctx context.Context, ids []VolumeID, timeout time.Duration) (remaining []VolumeID, err error) {
+	refs, err := c.resolveAll(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	isMoved := map[placement.VolumeKey]bool{}
+	job := handover.NewDrain(refs, timeout)
+	job.OnResult = func(result handover.Result) {
+		isMoved[result.Volume.Key] = isMoved[result.Volume.Key] || result.Outcome == handover.OutcomeMoved
+	}
+	if err := c.runJob(ctx, job); err != nil {
+		return nil, err
+	}
+	for index, ref := range refs {
+		if !isMoved[ref.Key] {
+			remaining = append(remaining, ids[index])
+		}
+	}
+	return remaining, nil
+}
+
 // CheckHandovers looks the volumes up, and returns the handovers that are still pending; pass those to the next call.
 // A handover ends when a primary confirms a higher token. For a standby, which must have stopped confirming, it also ends
 // when the holder has not called ExpectSuccessor within ConfirmationLifetime. A drain is complete when none is left.
 func (c *Client) CheckHandovers(ctx context.Context, handovers []Handover) (pending []Handover, err error) {
 	for chunk := range slices.Chunk(handovers, handoverBatchSize) {
 		ids := make([]VolumeID, len(chunk))
-		for index, handover := range chunk {
-			ids[index] = handover.ID
+		for index, checked := range chunk {
+			ids[index] = checked.ID
 		}
 		batch := &lookupBatch{client: c, entries: make([]lookupBatchEntry, len(ids))}
 		if batch.refs, err = c.resolveAll(ctx, ids); err != nil {
@@ -55,10 +82,10 @@ func (c *Client) CheckHandovers(ctx context.Context, handovers []Handover) (pend
 		if err := c.runLookupPass(ctx, batch, nil); err != nil {
 			return nil, err
 		}
-		for index, handover := range chunk {
-			if answer := batch.entries[index].answer; !handover.isEndedBy(answer) {
-				handover.Token = max(handover.Token, answer.Token)
-				pending = append(pending, handover)
+		for index, checked := range chunk {
+			if answer := batch.entries[index].answer; !checked.isEndedBy(answer) {
+				checked.Token = max(checked.Token, answer.Token)
+				pending = append(pending, checked)
 			}
 		}
 	}

@@ -67,6 +67,10 @@ func (c *Client) RunHandovers(ctx context.Context, job handover.Job) error {
 		return fmt.Errorf("volease: request handovers: %w", keyring.ErrNotMember)
 	}
 	handover.SortRequests(job.Requests)
+	return c.runJob(ctx, job)
+}
+
+func (c *Client) runJob(ctx context.Context, job handover.Job) error {
 	done := make(chan struct{})
 	job.OnDone = func() { c.wakeCaller(done) }
 	var run *handover.Run

@@ -8,7 +8,7 @@ topology:
   vms: 4800
   rtt_ms: {rack: 0.1, pod: 0.25, zone: 0.6, region: 2}
 volumes:
-  count: 160000
+  count: 180000
   skew: {sigma: 0.5, max_x_mean: 4}
 clocks: {drift: uniform, ppm: 100}
 lookups:

@@ -82,6 +82,8 @@ type Event struct {
 	Every Seconds        `yaml:"every"`
 	Down  Range[Seconds] `yaml:"down"`
 	Drain bool           `yaml:"drain"`
+	// Forced makes a drain release all leases at once, without asking the standbys.
+	Forced bool `yaml:"forced"`
 
 	Sides Sides `yaml:"sides"`
 	From  Names `yaml:"from"`
@@ -158,7 +160,7 @@ var actionKeys = map[Action]keySet{
 	ActionRetire:      {[]string{"hosts"}, nil},
 	ActionLookupSurge: {[]string{"x"}, []string{"for", "volumes"}},
 	ActionHandover:    {[]string{"volumes"}, []string{"for", "to", "over"}},
-	ActionDrain:       {[]string{"hosts"}, []string{"for", "over"}},
+	ActionDrain:       {[]string{"hosts"}, []string{"for", "over", "forced"}},
 	ActionRebalance:   {[]string{"hosts"}, nil},
 	ActionRelease:     {[]string{"volumes"}, []string{"for", "over"}},
 	ActionAcquire:     {[]string{"volumes"}, []string{"by", "over"}},

@@ -4,6 +4,7 @@ import (
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
 	"github.com/jinhae-cloud/volease/internal/engine/acceptor"
 	"github.com/jinhae-cloud/volease/internal/engine/handover"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
@@ -14,6 +15,13 @@ func (s *server) startCall(now clock.Instant, call *handover.Call) {
 	held.record.RecordReleaseCall(s.host.getTime())
 	s.engine.Release(now, call.Claim)
 	call.Finish(nil)
+}
+
+// startDrain is volease.Client.Drain.
+func (s *server) startDrain(volumes []placement.VolumeRef) {
+	job := handover.NewDrain(volumes, handover.DefaultTimeout)
+	job.OnResult, job.OnDone = func(handover.Result) {}, func() {}
+	s.engine.Handovers.StartJob(job)
 }
 
 // submitRebalance does what `volease rebalance` does, but reads the standbys from the acceptors without TCP and at no cost.

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
@@ -121,6 +122,7 @@ func (s *server) reconcile(now clock.Instant, r *replica) {
 func (s *server) submitHandOver(command director.Command) {
 	heldBefore := s.host.getTime()
 	s.host.clientNode.Submit(func(now clock.Instant) {
+		var drained []placement.VolumeRef
 		for _, volume := range command.Volumes {
 			r := s.replicas[volume]
 			if r == nil || !r.isHolding() || r.claim.grantedAt >= heldBefore {
@@ -128,7 +130,14 @@ func (s *server) submitHandOver(command director.Command) {
 			}
 			s.host.clientNode.AddCost(callCost)
 			r.Rank = max(r.Rank, director.MinRankAfterHandOver)
-			s.handOver(now, r.claim, command.Target)
+			if command.IsDrain {
+				drained = append(drained, r.claim.Volume)
+			} else {
+				s.handOver(now, r.claim, command.Target)
+			}
+		}
+		if len(drained) > 0 {
+			s.startDrain(drained)
 		}
 	})
 }

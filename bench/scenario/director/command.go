@@ -61,7 +61,8 @@ const (
 	SetReplicas
 	// HandOver applies to each of Volumes that the server has held since before At. The
 	// server releases the lease and asks for it again, with MinRankAfterHandOver. If Target is not NoHost, it first
-	// tries a transfer to that server. It ignores the other volumes.
+	// tries a transfer to that server. It ignores the other volumes. With IsDrain, the product's drain releases the
+	// leases instead, and keeps those without a standby.
 	HandOver
 	// WatchVolumes makes a VM host watch Volumes from now on and record the observations.
 	// These volumes may lose their holder to a fault, and the observations measure the freeze.
@@ -147,6 +148,7 @@ type Command struct {
 
 	Volumes []int32
 	Target  int32
+	IsDrain bool
 	Waits   []HolderWait
 
 	Rule *netfault.Rule

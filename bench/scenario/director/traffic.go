@@ -86,7 +86,9 @@ type handoverOrder struct{ from, target, volume int32 }
 // executeHandovers sends one command for each pair of a server and a target.
 func (d *Director) executeHandovers(handovers []handoverOrder) {
 	d.flushReplicas()
-	slices.SortStableFunc(handovers, func(a, b handoverOrder) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.target, b.target)) })
+	slices.SortStableFunc(handovers, func(a, b handoverOrder) int {
+		return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.target, b.target))
+	})
 	for len(handovers) > 0 {
 		command := Command{Kind: HandOver, Host: handovers[0].from, Target: handovers[0].target}
 		for len(handovers) > 0 && handovers[0].from == command.Host && handovers[0].target == command.Target {
@@ -151,7 +153,7 @@ func (d *Director) runDrain(event occurrence) {
 		drain := func(event occurrence, volumes []int32) {
 			d.scheduleHandBack(event, volumes, func(holder int32) bool { return holder == host })
 			if d.hosts[host].isStarted && len(volumes) > 0 {
-				d.execute(Command{Kind: HandOver, Host: host, Target: NoHost, Volumes: volumes})
+				d.execute(Command{Kind: HandOver, Host: host, Target: NoHost, Volumes: volumes, IsDrain: !event.Forced})
 			}
 		}
 		d.scheduleAfter(event.drawStartDelay(), func() {

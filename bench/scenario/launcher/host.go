@@ -74,7 +74,7 @@ func (h *host) execute(command director.Command) {
 	case director.SetReplicas:
 		h.sendReplicas(command.Replicas)
 	case director.HandOver:
-		request := &node.HandOver{Volumes: command.Volumes, HeldBefore: h.launcher.state.GetTimeZero().Add(command.At)}
+		request := &node.HandOver{Volumes: command.Volumes, HeldBefore: h.launcher.state.GetTimeZero().Add(command.At), IsDrain: command.IsDrain}
 		if command.Target != director.NoHost {
 			request.Target = h.launcher.layout.Hosts[command.Target].Name
 		}

@@ -90,7 +90,8 @@ type HandOver struct {
 	Volumes    []int32
 	HeldBefore history.Time
 	// Target is the name of the server to transfer to, or empty.
-	Target string
+	Target  string
+	IsDrain bool
 }
 
 // Report is one message to the launcher.

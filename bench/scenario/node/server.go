@@ -141,19 +141,32 @@ func (s *server) reconcile(r *replica) {
 }
 
 func (s *server) handOver(request *HandOver) {
+	var drained []volease.VolumeID
 	for _, volume := range request.Volumes {
 		r := s.byVolume[volume]
 		if r == nil || r.term == nil || r.term.grantedAt >= request.HeldBefore {
 			continue
 		}
-		r.term.record.RecordReleaseCall(sharedstate.ReadReferenceClock())
 		r.Rank = max(r.Rank, director.MinRankAfterHandOver)
+		if request.IsDrain {
+			drained = append(drained, r.id)
+			continue
+		}
+		r.term.record.RecordReleaseCall(sharedstate.ReadReferenceClock())
 		if request.Target == "" {
 			r.term.lease.StartRelease()
 		} else {
 			go transferLease(r.term.lease, request.Target)
 		}
 	}
+	if len(drained) > 0 {
+		go s.runDrain(drained)
+	}
+}
+
+func (s *server) runDrain(ids []volease.VolumeID) {
+	_, err := s.client.Drain(context.Background(), ids, handover.DefaultTimeout)
+	s.exitOnError("drain", err)
 }
 
 // releaseOnRequest implements volease.RequestHandler.

@@ -165,7 +165,7 @@ func (g *generator) addMapChange() {
 
 func (g *generator) addHandover() {
 	if g.drawChance(0.25) {
-		g.addEvent("drain, hosts: %s", g.drawHosts())
+		g.addEvent("drain, hosts: %s, forced: true", g.drawHosts())
 		return
 	}
 	g.addEvent("handover, volumes: %s, to: %s, over: %g", g.drawVolumes(), pick(g, "other_replica", "other_replica", "first_primary"), pick(g, 0, 0, 0.5))

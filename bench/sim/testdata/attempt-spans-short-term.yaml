@@ -30,7 +30,7 @@ events:
   - {at: 1.232135, do: kill, hosts: h2, for: 0.0689}
   - {at: 1.763369, do: create, share: 1}
   - {at: 2.097385, do: partition, sides: [h4, a/p0], for: 0.0730}
-  - {at: 0.584549, do: drain, hosts: h6, repeat: {times: 5, every: 0.0551}}
+  - {at: 0.584549, do: drain, forced: true, hosts: h6, repeat: {times: 5, every: 0.0551}}
   - {at: 1.301303, do: link, from: a/p0/r0, to: h8, both_ways: true, loss: 0.3, spread: 0.5093, for: 0.3343}
   - {at: 1.255441, do: handover, volumes: all, to: other_replica, over: 0.5}
   - {at: 1.237449, do: rolling_restart, hosts: all, batch: rack, every: 0.4831, down: [0, 0.0095], drain: true}

@@ -19,5 +19,5 @@ volume_sets:
   v1: {held_in: a/p0/r0}
   v3: {hot: true}
 events:
-  - {at: 5.120477, do: drain, hosts: h2, repeat: {times: 6, every: 3.4342}}
+  - {at: 5.120477, do: drain, forced: true, hosts: h2, repeat: {times: 6, every: 3.4342}}
   - {at: 0.269731, do: abandon, volumes: v3, for: 9.7812, repeat: {times: 6, every: 11.8124}}

@@ -36,6 +36,6 @@ events:
   - {at: 6.088219, do: hold, from: h6, to: all, both_ways: false, max_packets: 1000, for: 0.0291}
   - {at: 6.117270, do: partition, sides: [h8, rest], spread: 0.0538, for: 0.0676}
   - {at: 0.636597, do: clock_rate, hosts: h9, ppm: -10000, for: 2.2568}
-  - {at: 7.670807, do: drain, hosts: h10}
+  - {at: 7.670807, do: drain, forced: true, hosts: h10}
   - {at: 1.948858, do: remirror, volumes: v11, old_replica_asks_for: 0.0614}
   - {at: 1.929213, do: pause, hosts: h13, clock: runs, for: 1.8100}

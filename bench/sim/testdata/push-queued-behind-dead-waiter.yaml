@@ -24,4 +24,4 @@ events:
   - {at: 3.976061, do: hold, from: rest, to: h2, both_ways: false, max_packets: 5, for: 0.5796}
   - {at: 5.822605, do: handover, volumes: all, to: first_primary, over: 0}
   - {at: 5.738239, do: hold, from: h3, to: a/p0/r1, both_ways: false, max_packets: 1000, for: 12.1903}
-  - {at: 4.737224, do: drain, hosts: h4}
+  - {at: 4.737224, do: drain, forced: true, hosts: h4}

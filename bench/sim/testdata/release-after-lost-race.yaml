@@ -20,5 +20,5 @@ volume_sets:
   v2: {hot: true}
 events:
   - {at: 0, do: boot, hosts: all, spread: 0}
-  - {at: 14.128077, do: drain, hosts: h1}
+  - {at: 14.128077, do: drain, forced: true, hosts: h1}
   - {at: 13.841227, do: partition, sides: [h3, a/p0/r1]}

@@ -34,11 +34,13 @@ type operation struct {
 	handle uint32
 	phase  phase
 	// startedAt is the start of phaseLocating, and later of phaseRequesting.
-	startedAt   clock.Instant
-	contact     wire.Contact
-	nonce       uint64
-	isLookingUp bool
-	timer       timer.Timer[*operation]
+	startedAt clock.Instant
+	// delaysBatchUntil is when the next batch may begin although this operation has not finished.
+	delaysBatchUntil clock.Instant
+	contact          wire.Contact
+	nonce            uint64
+	isLookingUp      bool
+	timer            timer.Timer[*operation]
 }
 
 func (o *operation) finish(now clock.Instant, outcome Outcome) {
@@ -48,7 +50,7 @@ func (o *operation) finish(now clock.Instant, outcome Outcome) {
 }
 
 func (o *operation) schedulePoll(now clock.Instant) {
-	o.run.coordinator.timers.Set(&o.timer, now.Add(min(minPollInterval+now.Sub(o.startedAt)/4, maxPollInterval)))
+	o.run.coordinator.timers.Set(&o.timer, now.Add(min(minPollInterval+now.Sub(o.startedAt), maxPollInterval)))
 }
 
 // poll also looks the volume up while the holder is asked, because that may fail at any time.
@@ -143,8 +145,12 @@ func (o *operation) handleState(now clock.Instant, reply *wire.Entry) {
 	case wire.ActionNeedsNonce:
 		o.nonce = reply.Value
 		o.run.coordinator.sendRequest(now, o)
+	case wire.ActionConfirming:
+		o.delaysBatchUntil = o.startedAt.Add(clusterWait)
+	case wire.ActionRunning:
+		o.delaysBatchUntil = min(o.delaysBatchUntil, now.Add(stopWait))
 	case wire.ActionTermEnded:
-		o.phase = phaseReleased
+		o.phase, o.delaysBatchUntil = phaseReleased, now.Add(clusterWait)
 	case wire.ActionDone:
 		if o.Goal == GoalRemoveCopy { // Only a lookup proves a handover.
 			o.finish(now, OutcomeRemoved)
@@ -156,6 +162,5 @@ func (o *operation) handleState(now clock.Instant, reply *wire.Entry) {
 	case wire.ActionRefused:
 		o.ErrorText = string(reply.Data)
 		o.finish(now, OutcomeRefused)
-	case wire.ActionRunning:
 	}
 }

@@ -15,9 +15,6 @@ const (
 	DefaultTimeout = 30 * time.Second
 )
 
-// UnlimitedRate is the Job.Rate of a drain, which only the successors pace.
-const UnlimitedRate = math.MaxInt
-
 // Goal is the condition that a Request is to establish.
 type Goal uint8
 
@@ -114,4 +111,20 @@ type Job struct {
 	// OnResult is called once per request, and then OnDone once. Neither may call the engine.
 	OnResult func(Result)
 	OnDone   func()
+}
+
+// NewDrain returns a job, without its callbacks, that hands over this process's terms of volumes. Only the successors pace it.
+func NewDrain(volumes []placement.VolumeRef, timeout time.Duration) Job {
+	job := Job{Requests: BuildRequests(volumes, GoalDrain, ""), Rate: math.MaxInt, Timeout: timeout}
+	SortRequests(job.Requests)
+	return job
+}
+
+// BuildRequests returns one request per volume.
+func BuildRequests(volumes []placement.VolumeRef, goal Goal, server string) []Request {
+	requests := make([]Request, len(volumes))
+	for index, volume := range volumes {
+		requests[index] = Request{Volume: volume, Goal: goal, Server: server}
+	}
+	return requests
 }

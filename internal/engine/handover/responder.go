@@ -77,21 +77,23 @@ func (r *Responder) AnswerRequest(now clock.Instant, request *wire.Entry) wire.E
 	if latest == nil {
 		latest = &Call{}
 	}
-	state := wire.ActionRunning
+	var state wire.ActionState
 	switch {
 	case claim == nil || claim.Token() != request.Value:
 		state = wire.ActionTermEnded
 	case (key.action != wire.FlagHandOver && key.action != wire.FlagRemoveCopy) || !claim.Actions.Has(key.action):
 		state = wire.ActionUnsupported
-	case latest.state == wire.ActionRunning:
+	case latest.state == wire.ActionConfirming || latest.state == wire.ActionRunning:
+		state = latest.state
 	case latest.Claim != nil && latest.nonce == request.Counter && latest.Server == string(request.Data):
 		state, answer.Data = latest.state, []byte(latest.errorText)
 	case request.Counter <= max(latest.nonce, convertToNonce(now.Add(-NonceLifetime))):
 		state, answer.Value = wire.ActionNeedsNonce, max(latest.nonce, convertToNonce(now))+1
 	default:
-		call := &Call{Claim: claim, Action: key.action, Server: string(request.Data), nonce: request.Counter, state: wire.ActionRunning}
+		call := &Call{Claim: claim, Action: key.action, Server: string(request.Data), nonce: request.Counter}
 		r.calls[key] = call
 		r.beginCall(now, call)
+		state = min(call.state, wire.ActionRunning) // The next poll gets an outcome, or finds that the term has ended.
 	}
 	answer.Position = uint8(state)
 	return answer
@@ -103,15 +105,18 @@ func convertToNonce(instant clock.Instant) uint64 {
 
 // beginCall stops no application for a standby that cannot take over.
 func (r *Responder) beginCall(now clock.Instant, call *Call) {
-	if call.Action != wire.FlagHandOver {
-		r.startCall(now, call)
-		return
-	}
-	r.proposer.ChooseSuccessor(now, call.Claim, call.Server, func(now clock.Instant, err error) {
+	start := func(now clock.Instant, err error) {
 		if err != nil {
 			call.state = wire.ActionNoStandby
-		} else {
-			r.startCall(now, call)
+			return
 		}
-	})
+		call.state = wire.ActionRunning
+		r.startCall(now, call)
+	}
+	if call.Action != wire.FlagHandOver {
+		start(now, nil)
+		return
+	}
+	call.state = wire.ActionConfirming
+	r.proposer.ChooseSuccessor(now, call.Claim, call.Server, start)
 }

@@ -16,10 +16,10 @@ const (
 	// maxBatchSize bounds the handovers that begin at once. A job with a low rate has batchesPerSecond instead.
 	maxBatchSize     = 1024
 	batchesPerSecond = 10
-	// A batch delays the next by up to stopWait while applications stop, which says nothing about the cluster's load,
-	// and by up to successorWait while volumes have no primary.
-	stopWait      = 100 * time.Millisecond
-	successorWait = time.Second
+	// A batch delays the next by up to clusterWait for its standby checks, and again for its successors. A slow holder or
+	// application says nothing about the cluster's load, and delays it by only stopWait.
+	stopWait    = 100 * time.Millisecond
+	clusterWait = 3 * time.Second
 )
 
 // Run is a Job in progress. It looks up the holders of a page of requests, and then asks them in batches. A batch has
@@ -76,11 +76,8 @@ func (r *Run) advance(now clock.Instant) clock.Instant {
 // findBatchEnd returns when the latest batch stops delaying the next.
 func (r *Run) findBatchEnd() (end clock.Instant) {
 	for _, o := range r.batch {
-		if o.phase == phaseReleased {
-			return o.startedAt.Add(successorWait)
-		}
-		if o.phase == phaseRequesting {
-			end = o.startedAt.Add(stopWait)
+		if o.phase != phaseFinished {
+			end = max(end, o.delaysBatchUntil)
 		}
 	}
 	return end
@@ -103,7 +100,7 @@ func (r *Run) beginBatch(now clock.Instant) {
 	cell, size := r.page[0].Volume.Cell, min(max(r.job.Rate/batchesPerSecond, 1), maxBatchSize)
 	for r.batch = r.batch[:0]; len(r.page) > 0 && r.page[0].Volume.Cell == cell && len(r.batch) < size; r.page = r.page[1:] {
 		if o := r.page[0]; o.phase == phaseQueued {
-			o.phase, o.startedAt = phaseRequesting, now
+			o.phase, o.startedAt, o.delaysBatchUntil = phaseRequesting, now, now.Add(stopWait)
 			o.schedulePoll(now)
 			r.coordinator.sendRequest(now, o)
 			r.batch = append(r.batch, o)

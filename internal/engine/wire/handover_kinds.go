@@ -28,7 +28,8 @@ type ActionState uint8
 // The values of ActionState.
 const (
 	ActionNeedsNonce  ActionState = iota + 1 // the nonce is missing, old or used; the request had no effect
-	ActionRunning                            // this request or an earlier one is in progress
+	ActionConfirming                         // the holder asks the standby, for this request or an earlier one
+	ActionRunning                            // the application has this request or an earlier one
 	ActionDone                               // the application has removed the copy
 	ActionTermEnded                          // the process does not hold that term
 	ActionUnsupported                        // the application has not opted in

@@ -19,7 +19,6 @@ type heldLease interface {
 	Expiry() volease.Instant
 	Validity() volease.Validity
 	HasStandby() bool
-	ConfirmTransfer(ctx context.Context, server string) error
 	PublishGeneration(ctx context.Context, generation volease.Generation) error
 	MarkFailed()
 	ExpectSuccessor()

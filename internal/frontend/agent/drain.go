@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 )
+
+// drainPassTimeout outlasts a standby check that waits in a long queue.
+const drainPassTimeout = 5 * time.Second
 
 // Drain implements voleasev1.AgentServiceHandler. A cancellation does not end it, so that it has one outcome.
 func (a *Agent) Drain(context.Context, *voleasev1.DrainRequest) (*voleasev1.DrainResponse, error) {
@@ -67,7 +69,10 @@ func (a *Agent) runDrain(ctx context.Context, checked map[*claim]bool) (keptVolu
 		if work.isComplete {
 			return work.keptVolumes, nil
 		}
-		a.table.stopConfirmedClaims(ctx, work.leases)
+		// The next calls of advanceDrain find the leases that stay, and the handovers that take longer.
+		if _, err := a.config.Client.Drain(ctx, work.leases, drainPassTimeout); err != nil {
+			return nil, err
+		}
 		pending, err := a.config.Client.CheckHandovers(ctx, work.handovers)
 		if err != nil {
 			return nil, err
@@ -91,21 +96,4 @@ func newPendingHandoverError(pending []volease.Handover, timeout time.Duration) 
 	slices.Sort(volumes)
 	return fmt.Errorf("no lookup has shown a new primary for %d volumes within %s, among them %s; keep this server running, and drain again or resume",
 		len(volumes), timeout, strings.Join(volumes[:min(len(volumes), maxListedCount)], ", "))
-}
-
-// stopConfirmedClaims stops each granted claim whose standby confirms.
-func (t *table) stopConfirmedClaims(ctx context.Context, claims []*claim) {
-	for batch := range slices.Chunk(claims, maxBatchSize) {
-		isConfirmed := make([]bool, len(batch))
-		var group errgroup.Group
-		group.SetLimit(maxConcurrentProbes)
-		for i, c := range batch {
-			group.Go(func() error {
-				isConfirmed[i] = c.lease.ConfirmTransfer(ctx, "") == nil // The library bounds the wait.
-				return nil
-			})
-		}
-		_ = group.Wait() // No function returns an error.
-		t.stopForDrain(ctx, batch, isConfirmed)
-	}
 }

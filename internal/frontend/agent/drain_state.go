@@ -63,7 +63,7 @@ func (t *table) endDrain() {
 // drainWork is what a drain still has to do.
 type drainWork struct {
 	// leases need a standby check, and handovers a lookup.
-	leases    []*claim
+	leases    []volease.VolumeID
 	handovers []volease.Handover
 	// keptVolumes holds the volumes that stay held, because no standby has confirmed.
 	keptVolumes []string
@@ -87,7 +87,7 @@ func (t *table) advanceDrain(ctx context.Context, checked map[*claim]bool) (work
 		case c.lease == nil || c.hasEnded():
 		case !checked[c]:
 			checked[c] = true
-			work.leases = append(work.leases, c)
+			work.leases = append(work.leases, c.volume)
 		case !c.isStopping && c.lease.IsHeld():
 			work.keptVolumes = append(work.keptVolumes, c.volume.String())
 		}
@@ -99,17 +99,6 @@ func (t *table) advanceDrain(ctx context.Context, checked map[*claim]bool) (work
 	}
 	work.isComplete = len(work.keptVolumes) == len(t.byVolume) && len(work.handovers) == 0
 	return work
-}
-
-func (t *table) stopForDrain(ctx context.Context, claims []*claim, isConfirmed []bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for i, c := range claims {
-		if isConfirmed[i] && ctx.Err() == nil && !c.hasEnded() {
-			c.lease.ExpectSuccessor()
-			t.stopClaim(c)
-		}
-	}
 }
 
 // addHandovers records the confirmations of running acquisitions.

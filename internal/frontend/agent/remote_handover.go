@@ -6,7 +6,7 @@ import (
 	"github.com/jinhae-cloud/volease"
 )
 
-// handOver implements volease.RequestHandler. The client is stopped as in a drain, which every client must handle.
+// handOver implements volease.RequestHandler, for a drain and for an operator's request. Every client must handle STATE_STOPPING.
 func (t *table) handOver(ctx context.Context, lease *volease.Lease, _ string) error {
 	t.mutex.Lock()
 	c := t.byVolume[lease.VolumeID()]

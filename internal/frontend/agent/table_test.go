@@ -63,19 +63,16 @@ func (f *fixture) Validity() volease.Validity { return volease.Validity{FixedUnt
 
 func (f *fixture) Liveness() (volease.Liveness, <-chan struct{}) { return volease.Liveness{}, nil }
 
-func (f *fixture) ConfirmTransfer(context.Context, string) error {
-	if !f.hasStandby {
-		return volease.ErrNoStandby
-	}
-	return nil
-}
-
 // startDrain runs a Drain call up to its lookups, and returns the work that is left.
 func (f *fixture) startDrain(confirmed ...volease.Handover) drainWork {
 	ctx, checked := f.beginDrainCall(), map[*claim]bool{}
 	defer f.endDrainCall()
 	f.addHandovers(confirmed)
-	f.stopConfirmedClaims(ctx, f.advanceDrain(ctx, checked).leases)
+	for _, volume := range f.advanceDrain(ctx, checked).leases {
+		if c := f.byVolume[volume]; f.hasStandby {
+			f.stopForHandover(c, c.lease)
+		}
+	}
 	return f.advanceDrain(ctx, checked)
 }
 

@@ -90,7 +90,7 @@ func (e *eviction) repeatPasses(ctx context.Context, goal handover.Goal, isDue f
 		if len(due) == 0 {
 			return nil
 		}
-		if err := e.runRequests(ctx, buildRequests(due, goal, e.server)); err != nil || e.job.IsDryRun {
+		if err := e.runRequests(ctx, handover.BuildRequests(due, goal, e.server)); err != nil || e.job.IsDryRun {
 			return err
 		}
 		if isFirstPass {

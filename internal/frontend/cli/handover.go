@@ -91,14 +91,6 @@ func (s *handoverSession) runRequests(ctx context.Context, requests []handover.R
 	return s.client.RunHandovers(ctx, job)
 }
 
-func buildRequests(volumes []placement.VolumeRef, goal handover.Goal, server string) []handover.Request {
-	requests := make([]handover.Request, len(volumes))
-	for index, volume := range volumes {
-		requests[index] = handover.Request{Volume: volume, Goal: goal, Server: server}
-	}
-	return requests
-}
-
 func (a *application) newTransferCommand() *cobra.Command {
 	var target string
 	command := &cobra.Command{
@@ -117,7 +109,7 @@ func (a *application) newTransferCommand() *cobra.Command {
 	command.Flags().StringVar(&target, "to", "", "`name` of the standby (default: the first)")
 	markFlagExplicit(command, "to")
 	return a.completeHandoverCommand(command, 0, func(s *handoverSession, ctx context.Context) error {
-		return s.runRequests(ctx, buildRequests(s.listed, handover.GoalTransfer, target))
+		return s.runRequests(ctx, handover.BuildRequests(s.listed, handover.GoalTransfer, target))
 	})
 }
 
