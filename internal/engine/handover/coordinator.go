@@ -18,7 +18,7 @@ type Coordinator struct {
 	lookups *lookup.Client
 	// local serves the requests for this process's own terms.
 	local *Responder
-	// lane is nil before the first job.
+	// lane is nil before the first search for another server's term.
 	lane          *channel.Lane
 	runs          []*Run
 	operations    slab.Handles[operation]
@@ -33,13 +33,17 @@ func NewCoordinator(name string, lookups *lookup.Client, local *Responder) *Coor
 
 // StartJob begins job at the next call of Advance.
 func (c *Coordinator) StartJob(job Job) *Run {
+	run := newRun(c, job)
+	c.runs = append(c.runs, run)
+	return run
+}
+
+// prepareRemoteRequests spares the other clients the cost of a lane and of the holders' descriptions.
+func (c *Coordinator) prepareRemoteRequests() {
 	if c.lane == nil {
 		c.lookups.DescribeTerms()
 		c.lane = c.lookups.AddActionLane(c.encodeRequest)
 	}
-	run := newRun(c, job)
-	c.runs = append(c.runs, run)
-	return run
 }
 
 // findOwnTerm is a lookup among the terms of this process, which may be suspended. Their Contact is zero.

@@ -12,7 +12,7 @@ import (
 const (
 	// locateTimeout outlasts a handover that is already in progress, and two lookups that time out.
 	locateTimeout = 2500 * time.Millisecond
-	// The interval between polls grows with the duration of an operation, within these bounds.
+	// The interval between polls doubles within these bounds. Faster growth delays the next batch, and slower costs CPU time.
 	minPollInterval = 5 * time.Millisecond
 	maxPollInterval = 500 * time.Millisecond
 )
@@ -79,6 +79,7 @@ func (o *operation) locateHolder(now clock.Instant) {
 	case o.Goal == GoalDrain:
 		o.finish(now, OutcomeNoPrimary)
 	default:
+		o.run.coordinator.prepareRemoteRequests()
 		o.startLookup(now)
 	}
 }

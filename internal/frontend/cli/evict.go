@@ -77,7 +77,7 @@ func isRetryable(outcome handover.Outcome) bool {
 // repeatPasses asks for goal on the volumes that are due, until none is or the timeout has passed since the first pass.
 func (e *eviction) repeatPasses(ctx context.Context, goal handover.Goal, isDue func(placement.VolumeRef, handover.Outcome) bool) error {
 	var deadline time.Time
-	for isFirstPass := true; isFirstPass || time.Now().Before(deadline); isFirstPass = false {
+	for isFirstPass := true; ; isFirstPass = false {
 		if err := e.listVolumes(ctx, isFirstPass); err != nil {
 			return err
 		}
@@ -90,6 +90,9 @@ func (e *eviction) repeatPasses(ctx context.Context, goal handover.Goal, isDue f
 		if len(due) == 0 {
 			return nil
 		}
+		if !isFirstPass && time.Now().After(deadline) {
+			return fmt.Errorf("%d volumes still needed a request after --%s %v", len(due), timeoutFlag, e.job.Timeout)
+		}
 		if err := e.runRequests(ctx, handover.BuildRequests(due, goal, e.server)); err != nil || e.job.IsDryRun {
 			return err
 		}
@@ -98,7 +101,6 @@ func (e *eviction) repeatPasses(ctx context.Context, goal handover.Goal, isDue f
 		}
 		time.Sleep(evictionPassInterval)
 	}
-	return fmt.Errorf("some volumes still needed a request after --%s %v", timeoutFlag, e.job.Timeout)
 }
 
 // listVolumes updates isHeld. The volumes of the arguments count as held in the first pass.

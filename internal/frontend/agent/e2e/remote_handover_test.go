@@ -35,8 +35,8 @@ func TestRemoteHandovers(t *testing.T) {
 type handoverOutput struct {
 	Counts  map[string]int
 	Volumes []struct {
-		ID, Outcome, Holder, Successor, Error string
-		Token                                 uint64
+		Outcome, Holder, Successor string
+		Token                      uint64
 	}
 }
 
@@ -52,15 +52,20 @@ func (c *cluster) runHandoverCommand(t *testing.T, exitCode int, input string, a
 	return standardOutput.String(), standardError.String()
 }
 
-func (c *cluster) expectCounts(t *testing.T, exitCode int, counts map[string]int, arguments ...string) (decoded handoverOutput) {
+func (c *cluster) expectCounts(t *testing.T, exitCode int, counts map[string]int, arguments ...string) {
 	t.Helper()
 	output, errorOutput := c.runHandoverCommand(t, exitCode, "", append(arguments, "--json")...)
+	var decoded handoverOutput
 	requireNoError(t, json.Unmarshal([]byte(output), &decoded))
 	if !maps.Equal(decoded.Counts, counts) {
 		t.Fatalf("%v printed %s, expected the counts %v", arguments, output, counts)
 	}
 	expectSubstrings(t, errorOutput, "requests finished")
-	return decoded
+	for _, row := range decoded.Volumes {
+		if row.Outcome == "moved" && (row.Successor == "" || row.Successor == row.Holder || row.Token == 0) {
+			t.Errorf("%v printed the row %+v, expected a successor and its token", arguments, row)
+		}
+	}
 }
 
 // countCandidacies returns the number of volumes for which the acceptors know server.
