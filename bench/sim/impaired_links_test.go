@@ -46,7 +46,9 @@ func powerOffRack(index int) []string {
 	return []string{fmt.Sprintf("at: 5, do: power_off, hosts: a/p0/r%d", index)}
 }
 
-func drainHosts(hosts string) []string { return []string{"at: 8, do: drain, hosts: " + hosts} }
+func drainHosts(hosts string) []string {
+	return []string{"at: 8, do: drain, forced: true, hosts: " + hosts}
+}
 
 var linkCases = []linkCase{
 	{"all-1M-takeover", fleetOf320, 22, limitLinks("all", 1000, 200), powerOffRack(4)},

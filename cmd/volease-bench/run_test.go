@@ -199,3 +199,18 @@ func TestFleetRecoversFromWipedDisks(t *testing.T) {
 		t.Errorf("terms are %v, expected 300 crashed and 300 running", terms)
 	}
 }
+
+func TestRebalanceAndDrainMoveEveryLeaseOfARack(t *testing.T) {
+	t.Parallel()
+	run := newBenchRun(t, `duration_s: 9
+events:
+  - {at: 0.5, do: kill, hosts: a/p0/r0, for: 3.5}
+  - {at: 6, do: rebalance, hosts: a/p0/r1}
+  - {at: 7.5, do: drain, hosts: a/p0/r0}
+`)
+	report := run.finish(run.start(), exitPromisesHeld)
+	crashedCount, releasedCount := report.Checked.Terms["crashed"], report.Checked.Terms["released"]
+	if movedCount := report.Figures["rebalance_moved"]; crashedCount == 0 || movedCount != float64(crashedCount) || releasedCount != 2*crashedCount {
+		t.Errorf("the terms ended as %v with the figures %v, expected a rebalance and a drain of each crashed one", report.Checked.Terms, report.Figures)
+	}
+}

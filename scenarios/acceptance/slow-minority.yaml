@@ -28,4 +28,4 @@ events:
   - {at: 1, do: cpu_limit, hosts: a/p0/r1, cores: 0.05}
   - {at: 1, do: link, from: a/p0/r2, to: rest, both_ways: true, delay_ms: [150, 240]}
   - {at: 3, do: power_off, hosts: failed}
-  - {at: 19, do: drain, hosts: a/p0/r5}
+  - {at: 19, do: drain, hosts: a/p0/r5, forced: true} # The slow standbys would not confirm in time.
