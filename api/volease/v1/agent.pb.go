@@ -96,7 +96,7 @@ const (
 	Reason_REASON_UNAVAILABLE Reason = 4
 	// This agent has another lease ID for the volume. Retry after that one has ended.
 	Reason_REASON_ALREADY_CLAIMED Reason = 5
-	// The agent is draining or shutting down.
+	// The agent is draining or shutting down, or an operator has moved this lease.
 	Reason_REASON_DRAINING Reason = 6
 	// The keep-alive timeout passed.
 	Reason_REASON_KEEP_ALIVE_TIMEOUT Reason = 7

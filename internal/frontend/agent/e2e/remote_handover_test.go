@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,6 +23,7 @@ func TestRemoteHandovers(t *testing.T) {
 	tests := map[string]func(*testing.T, *cluster){
 		"agent client that confirms": testTransferWaitsForAgentClient,
 		"Go daemons":                 testEvictAndRebalanceDaemons,
+		"Client.Drain":               testClientDrainReturnsRemainingVolumes,
 		"failures":                   testHandoverFailuresAreReported,
 		"bad input":                  testHandoverInputErrors,
 	}
@@ -129,6 +131,25 @@ func testEvictAndRebalanceDaemons(t *testing.T, c *cluster) {
 		t.Errorf("rebalance printed:\n%sexpected the volumes of its dry run:\n%s", output, plan)
 	}
 	waitForLeases(t, first, count)
+}
+
+func testClientDrainReturnsRemainingVolumes(t *testing.T, c *cluster) {
+	volumes := c.createVolumes(t, 3)
+	drained := c.startDaemon(t, "drained", 0, volumes[:2])
+	var ids []volease.VolumeID
+	for _, volume := range volumes {
+		ids = append(ids, parseVolume(t, volume))
+	}
+	c.waitForHolder(t, volumes[0], "drained")
+	c.waitForHolder(t, volumes[1], "drained")
+	c.startDaemon(t, "successor", 0, volumes[:1])
+	testenv.WaitUntil(t, testTimeout, "the standby waits", func() bool { return c.countCandidacies("successor") == 1 })
+	remaining, err := drained.Drain(newContext(t), ids, testTimeout)
+	if err != nil || !slices.Equal(remaining, ids[1:]) {
+		t.Errorf("Drain() = %v, %v; expected the volume without a standby and the one without a lease", remaining, err)
+	}
+	c.waitForHolder(t, volumes[0], "successor")
+	c.waitForHolder(t, volumes[1], "drained")
 }
 
 func testTransferWaitsForAgentClient(t *testing.T, c *cluster) {
