@@ -9,6 +9,8 @@ import (
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
 	"github.com/jinhae-cloud/volease/internal/engine/clientengine"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
@@ -44,7 +46,7 @@ type server struct {
 
 func startServer(h *host) *server {
 	s := &server{replicas: map[int32]*replica{}, nextWriteAt: clock.Never, lapseWriteAt: clock.Never, nextPollAt: clock.Never}
-	config := clientengine.Config{FailoverTimeout: h.sim.scenario.Timing.FailoverTimeout.Duration(), OnDeadline: recordDeadline}
+	config := clientengine.Config{FailoverTimeout: h.sim.scenario.Timing.FailoverTimeout.Duration(), OnDeadline: recordDeadline, StartCall: s.startCall}
 	if config.FailoverTimeout > 0 {
 		s.liveness = h.recorder.BeginLiveness(history.HostID(h.index))
 		config.OnLiveness, config.OnValidity = s.recordLiveness, recordValidity
@@ -94,6 +96,7 @@ func (s *server) reconcile(now clock.Instant, r *replica) {
 	case isAsking && r.claim == nil && s.canCompete(r):
 		r.claim = &claim{server: s, replica: r}
 		r.claim.describeCopy()
+		r.claim.Actions = wire.FlagHandOver
 		r.claim.Volume, r.claim.Rank, r.claim.Listener = s.host.sim.volumes[r.Volume], r.Rank, r.claim
 		s.host.clientNode.AddCost(callCost)
 		s.engine.Acquire(now, &r.claim.Claim)
@@ -119,6 +122,7 @@ func (s *server) reconcile(now clock.Instant, r *replica) {
 func (s *server) submitHandOver(command director.Command) {
 	heldBefore := s.host.getTime()
 	s.host.clientNode.Submit(func(now clock.Instant) {
+		var drained []placement.VolumeRef
 		for _, volume := range command.Volumes {
 			r := s.replicas[volume]
 			if r == nil || !r.isHolding() || r.claim.grantedAt >= heldBefore {
@@ -126,7 +130,14 @@ func (s *server) submitHandOver(command director.Command) {
 			}
 			s.host.clientNode.AddCost(callCost)
 			r.Rank = max(r.Rank, director.MinRankAfterHandOver)
-			s.handOver(now, r.claim, command.Target)
+			if command.IsDrain {
+				drained = append(drained, r.claim.Volume)
+			} else {
+				s.handOver(now, r.claim, command.Target)
+			}
+		}
+		if len(drained) > 0 {
+			s.startDrain(drained)
 		}
 	})
 }

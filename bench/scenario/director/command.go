@@ -33,7 +33,7 @@ type Fleet interface {
 type CommandKind uint8
 
 // Commands for the one host in Command.Host. StartHost is sent only to a host that is
-// stopped and not paused. StopHost, SetReplicas, HandOver and the commands for VMs are sent only to a
+// stopped and not paused. StopHost, SetReplicas, HandOver, Rebalance and the commands for VMs are sent only to a
 // host that is started. All others may be sent in any state, and also apply to later
 // processes of the host.
 const (
@@ -61,7 +61,8 @@ const (
 	SetReplicas
 	// HandOver applies to each of Volumes that the server has held since before At. The
 	// server releases the lease and asks for it again, with MinRankAfterHandOver. If Target is not NoHost, it first
-	// tries a transfer to that server. It ignores the other volumes.
+	// tries a transfer to that server. It ignores the other volumes. With IsDrain, the product's drain releases the
+	// leases instead, and keeps those without a standby.
 	HandOver
 	// WatchVolumes makes a VM host watch Volumes from now on and record the observations.
 	// These volumes may lose their holder to a fault, and the observations measure the freeze.
@@ -70,6 +71,8 @@ const (
 	WaitForHolders
 	// AcceptAnyHolder follows WaitForHolders when the fault has ended. Those of Waits that are still open then also accept the old holder.
 	AcceptAnyHolder
+	// Rebalance makes a server run the product's rebalance for the whole fleet, and record a RebalanceTally.
+	Rebalance
 )
 
 // Commands for the whole fleet.
@@ -145,6 +148,7 @@ type Command struct {
 
 	Volumes []int32
 	Target  int32
+	IsDrain bool
 	Waits   []HolderWait
 
 	Rule *netfault.Rule
