@@ -123,7 +123,7 @@ func (e *Engine) Configure(clusterMap *placement.Map, canVote func(placement.Cel
 	e.endpoint.SetDeniedServers(clusterMap.DeniedServers)
 	e.lookups.Configure(clusterMap)
 	e.monitor.Configure(clusterMap)
-	e.generations.configure(e.config.ID, clusterMap)
+	e.adoptCells(clusterMap)
 	e.recovery.configure(clusterMap)
 	if e.voter.configure(e.config.ID, clusterMap, canVote) {
 		e.sweeper.sweepAllAt(e.voter.gate.StartedAt.Add(paxoslease.ComputeRestartWait(e.config.MaxLeaseDuration)))

@@ -42,7 +42,7 @@ func (t *generationTable) configure(id placement.MemberID, next *placement.Map) 
 	}
 	for index, cell := range next.Cells {
 		if index == len(t.cells) {
-			t.cells = append(t.cells, paxoslease.CellKnowledge{Epoch: cell.Epoch})
+			t.cells = append(t.cells, paxoslease.CellKnowledge{Epoch: cell.Epoch, MinProvenance: paxoslease.UnknownProvenance + 1})
 		} else if cell.Epoch != t.cells[index].Epoch {
 			previous := &t.clusterMap.Cells[index]
 			t.cells[index].Apply(paxoslease.CellChange{

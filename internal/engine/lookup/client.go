@@ -54,12 +54,13 @@ func NewClient(config ClientConfig, now clock.Instant) *Client {
 
 // SetMap replaces the map.
 func (c *Client) SetMap(now clock.Instant, clusterMap *placement.Map) {
+	previousMap := c.config.Map
 	c.config.Map = clusterMap
 	c.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
 	c.peers.setMap(clusterMap)
 	c.link.setMap(now, clusterMap)
 	c.resolver.restartUnlocatedQueries(now)
-	c.watches.waits.moveToNewMembers(now)
+	c.watches.waits.moveToNewMembers(now, previousMap)
 }
 
 // RequestMapVersion sends acceptor one empty request. Its reply causes OnNewerMap, like any other.

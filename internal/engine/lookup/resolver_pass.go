@@ -143,7 +143,7 @@ func (r *resolver) isInProgress(now clock.Instant, q *query) bool {
 // askNextMember asks one more responsive member or, without any, all the others.
 func (r *resolver) askNextMember(q *query) {
 	if q.cell == nil {
-		q.cell = r.peers.getCell(q.ref.Cell)
+		q.cell = r.peers.getCell(r.config.Map.FindCell(q.ref))
 	}
 	eligible := q.cell.findResponsiveMembers() &^ q.asked
 	eligible = cmp.Or(eligible&q.cell.preferred&^q.cell.starting, eligible&^q.cell.starting, eligible&q.cell.preferred, eligible)

@@ -56,7 +56,7 @@ func (w *standingWaits) getMembers(cell placement.CellID) []*channel.Peer {
 
 // register sends the wait of v to those of its members that isSelected accepts.
 func (w *standingWaits) register(now clock.Instant, v *watchedVolume, isSelected func(member *channel.Peer) bool) {
-	for _, member := range w.getMembers(v.ref.Cell) {
+	for _, member := range w.getMembers(w.watches.config.Map.FindCell(v.ref)) {
 		if isSelected(member) {
 			w.lane.Mark(member, v.handle)
 			w.probeUntil = now.Add(w.watches.config.Map.Timing.LeaseDuration)
@@ -66,13 +66,15 @@ func (w *standingWaits) register(now clock.Instant, v *watchedVolume, isSelected
 
 func selectAll(*channel.Peer) bool { return true }
 
-// moveToNewMembers must follow a change of the map.
-func (w *standingWaits) moveToNewMembers(now clock.Instant) {
+// moveToNewMembers must follow a change of the map from previousMap.
+func (w *standingWaits) moveToNewMembers(now clock.Instant, previousMap *placement.Map) {
 	previous := w.members
 	w.members = map[placement.CellID][]*channel.Peer{}
 	for v := range w.watches.volumes.All {
 		if v.holder != nil {
-			w.register(now, v, func(member *channel.Peer) bool { return !slices.Contains(previous[v.ref.Cell], member) })
+			w.register(now, v, func(member *channel.Peer) bool {
+				return !slices.Contains(previous[previousMap.FindCell(v.ref)], member)
+			})
 		}
 	}
 }
@@ -83,7 +85,7 @@ func (w *standingWaits) encodeRegistration(now clock.Instant, peer *channel.Peer
 	if !peer.IsResponsive() && now >= w.probeUntil {
 		return
 	}
-	if v := w.watches.volumes.FindByHandle(handle); v != nil && v.holder != nil && slices.Contains(w.members[v.ref.Cell], peer) {
+	if v := w.watches.volumes.FindByHandle(handle); v != nil && v.holder != nil && slices.Contains(w.members[w.watches.config.Map.FindCell(v.ref)], peer) {
 		batch.Append(&wire.Entry{Kind: wire.KindLocate, Flags: wire.FlagStanding, Key: v.ref.Key, Handle: math.MaxUint32, Counter: v.token})
 	}
 }

@@ -38,6 +38,9 @@ func (g Generation) ComputeNext(token uint64) Generation {
 // an epoch a renewal before a recovery.
 type Provenance uint64
 
+// UnknownProvenance is that of a generation that is known in no epoch.
+const UnknownProvenance Provenance = 0
+
 func encodeRenewal(epoch uint64) Provenance  { return Provenance(2 * epoch) }
 func encodeRecovery(epoch uint64) Provenance { return Provenance(2*epoch + 1) }
 
@@ -61,6 +64,14 @@ func (r *GenerationRecord) ObserveAcceptance(generation Generation, cell CellKno
 	}
 	r.raise(generation, encodeRenewal(cell.Epoch))
 	return true
+}
+
+// Rebind moves r to cell, which has just got the volume. Highest stays, but is known there only if isKnown (V5).
+func (r *GenerationRecord) Rebind(cell CellKnowledge, isKnown bool) {
+	r.Provenance = UnknownProvenance
+	if isKnown {
+		r.Provenance = encodeRenewal(cell.Epoch)
+	}
 }
 
 // Recover applies tally if its sources are a majority of oldSet, and reports whether they are (G6).

@@ -135,11 +135,7 @@ func (p *Proposer) findOrAddVolume(ref placement.VolumeRef) *volume {
 	if int(ref.Cell) >= len(p.sessions.Map().Cells) || p.volumes.Len() >= MaxVolumes {
 		return nil
 	}
-	c := p.cells[ref.Cell]
-	if c == nil {
-		c = &cell{Cell: p.sessions.AddCell(ref.Cell)}
-		p.cells[ref.Cell] = c
-	}
+	c := p.findOrAddCell(p.sessions.Map().FindCell(ref))
 	v := &volume{key: ref.Key, cell: c}
 	v.ballot.Handle = p.volumes.Add(v)
 	v.timer.Value = v.getHandle()

@@ -180,9 +180,9 @@ func (p *Proposer) SetMap(now clock.Instant, clusterMap *placement.Map) {
 	p.channel.SetRenewInterval(clusterMap.Timing.RenewInterval)
 	p.failover.tracker.SetMap(now, clusterMap)
 	p.renewer.CheckAllTerms(now)
+	previous := p.sessions.Map()
 	changed := p.sessions.SetMap(now, clusterMap)
 	p.renewer.AdoptConfigurations(now, changed)
-	p.standbys.adoptConfigurations(changed)
 	for v := range p.volumes.All {
 		if !changed[v.cell.Cell] {
 			continue
@@ -198,6 +198,8 @@ func (p *Proposer) SetMap(now clock.Instant, clusterMap *placement.Map) {
 			v.cell.Mark(p.requester.deferredLane, v.ballot.Attached(), v.getHandle()) // G2: they may no longer know the generation.
 		}
 	}
+	p.rebindVolumes(now, previous, changed)
+	p.standbys.adoptConfigurations(changed)
 }
 
 func (p *Proposer) resynchronizeSession(now clock.Instant, s *session.Session) {

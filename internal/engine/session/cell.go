@@ -59,8 +59,18 @@ func (c *Cell) FindMember(s *Session) int { return slices.Index(c.Members, s) }
 
 // ConvertFormerSet returns the current indexes of the members in a set of the previous configuration.
 func (c *Cell) ConvertFormerSet(former paxoslease.MemberSet) paxoslease.MemberSet {
+	return c.ConvertSet(c.formerMembers, former)
+}
+
+// InheritChange must be called when a volume enters c from source. The volume's requests and records may predate that.
+func (c *Cell) InheritChange(source *Cell) {
+	c.changedAt, c.FormerRecordsExpiry = source.changedAt, source.FormerRecordsExpiry
+}
+
+// ConvertSet returns the indexes in c of the members in former, which is a set of indexes in formerMembers.
+func (c *Cell) ConvertSet(formerMembers []*Session, former paxoslease.MemberSet) paxoslease.MemberSet {
 	var current paxoslease.MemberSet
-	for formerIndex, s := range c.formerMembers {
+	for formerIndex, s := range formerMembers {
 		if member := c.FindMember(s); member >= 0 && former.Has(formerIndex) {
 			current.Add(member)
 		}

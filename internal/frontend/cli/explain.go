@@ -64,7 +64,7 @@ func (a *application) runExplain(command *cobra.Command, arguments []string) err
 		return err
 	}
 	m := survey.Map
-	volume, err := m.Resolve(id)
+	volume, err := m.Locate(id)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,10 @@ const timeoutFlag = "timeout"
 // addOperatorFlags adds the flags of a command that calls runMapChange.
 func addOperatorFlags(command *cobra.Command, defaultTimeout time.Duration) {
 	addNodeFlags(command, "cluster-public-key", "map-file", "acceptors", "signing-key-file")
+	addTimeoutFlag(command, defaultTimeout)
+}
+
+func addTimeoutFlag(command *cobra.Command, defaultTimeout time.Duration) {
 	command.Flags().Duration(timeoutFlag, defaultTimeout, "`duration` to wait for acceptors without progress, in addition to restart waits")
 }
 

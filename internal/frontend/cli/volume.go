@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -14,8 +15,8 @@ import (
 )
 
 func (a *application) newVolumeCommand() *cobra.Command {
-	group := &cobra.Command{Use: "volume", Short: "Create, import, list and delete the volumes of the inventory"}
-	for _, command := range []*cobra.Command{a.newVolumeCreateCommand(), a.newVolumeImportCommand(), a.newVolumeListCommand(), a.newVolumeDeleteCommand()} {
+	group := &cobra.Command{Use: "volume", Short: "Create, import, list, move and delete the volumes of the inventory"}
+	for _, command := range []*cobra.Command{a.newVolumeCreateCommand(), a.newVolumeImportCommand(), a.newVolumeListCommand(), a.newVolumeMoveCommand(), a.newVolumeDeleteCommand()} {
 		addClusterFlags(command)
 		addNodeFlags(command, "inventory-file")
 		group.AddCommand(command)
@@ -27,6 +28,20 @@ func (a *application) newVolumeCommand() *cobra.Command {
 func (a *application) locateInventory(view *clusterView) inventory.File {
 	directory := filepath.Dir(cmp.Or(a.configFile, view.settings.KeyringFile))
 	return inventory.File{Path: cmp.Or(view.settings.InventoryFile, filepath.Join(directory, inventory.FormatDefaultName(view.m.ClusterID))), Map: view.m}
+}
+
+// resolveSelectors returns the volumes that selectors name by ID or by name. The selector "-" reads a list from standard input.
+func resolveSelectors(command *cobra.Command, file inventory.File, selectors []string) ([]placement.VolumeID, error) {
+	ctx := command.Context()
+	if index := slices.Index(selectors, "-"); index >= 0 {
+		exitIfBlocked(ctx, exitFailure)
+		listed, err := getStandardInputList(command).ReadSelectors(ctx)
+		if err != nil {
+			return nil, err
+		}
+		selectors = slices.Replace(selectors, index, index+1, listed...)
+	}
+	return file.ResolveSelectors(ctx, selectors)
 }
 
 type volumeCreateOptions struct {
@@ -76,7 +91,7 @@ func (a *application) runVolumeCreate(command *cobra.Command, options volumeCrea
 	if hasKey && id != generated {
 		return newUsageError("%s already has the ID %v for this name, which differs from that of this --idempotency-key and --replica", file.Path, id)
 	}
-	ref, err := view.m.Resolve(id)
+	ref, err := view.m.Locate(id)
 	if err != nil {
 		return err
 	}

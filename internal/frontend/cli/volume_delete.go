@@ -33,16 +33,8 @@ func (a *application) runVolumeDelete(command *cobra.Command, selectors []string
 	if !view.client.Keyring.IsMember() {
 		return newUsageError("keyring_file %s is a credential; deleting volumes needs the members' keyring", view.settings.KeyringFile)
 	}
-	if index := slices.Index(selectors, "-"); index >= 0 {
-		exitIfBlocked(ctx, exitFailure)
-		listed, err := getStandardInputList(command).ReadSelectors(ctx)
-		if err != nil {
-			return err
-		}
-		selectors = slices.Replace(selectors, index, index+1, listed...)
-	}
 	file := a.locateInventory(view)
-	ids, err := file.ResolveSelectors(ctx, selectors)
+	ids, err := resolveSelectors(command, file, selectors)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ type indexedVolume struct {
 func newVolumeIndex(m *placement.Map, ids []placement.VolumeID) (volumeIndex, error) {
 	v := volumeIndex{ids[:0], make([]*indexedVolume, 0, len(ids)), make([]indexedVolume, 2*len(ids)+1)}
 	for _, id := range ids {
-		ref, err := m.Resolve(id)
+		ref, err := m.Locate(id)
 		if err != nil {
 			return v, err
 		}

@@ -39,7 +39,7 @@ func (v DrainedVersions) CanFinish(m *placement.Map, cell *placement.Cell) bool 
 	return !slices.ContainsFunc(cell.Members, mayVote) && HasMajority(cell.NextMembers, hasDrained)
 }
 
-// CheckTransition returns an error unless next may follow base (M5 to M7).
+// CheckTransition returns an error unless next may follow base (M5 to M7, V3).
 func CheckTransition(base, next *placement.Map, reports DrainReports) error {
 	if err := placement.ValidateSuccessor(base, next); err != nil {
 		return err
@@ -49,10 +49,15 @@ func CheckTransition(base, next *placement.Map, reports DrainReports) error {
 			return fmt.Errorf("version %d declares acceptor %q lost since version %d (M7)", next.Version, acceptor.Name, version)
 		}
 	}
-	drained := reports.SelectChain(base)
+	if err := checkRebindings(base, next); err != nil {
+		return err
+	}
+	drained, idle := reports.SelectChain(base), base.FindIdleTransitCells()
 	for id := range base.Cells {
+		_, isIdle := idle[placement.CellID(id)]
 		switch from, to := &base.Cells[id], &next.Cells[id]; {
-		case from.Epoch == to.Epoch:
+		case from.Epoch == to.Epoch, isIdle:
+		case !from.IsJoint() && !to.IsJoint() && slices.Equal(from.Members, to.Members): // Only its volumes change.
 		case from.IsJoint() == to.IsJoint():
 			return fmt.Errorf("cell %d changes without entering or leaving a joint configuration (M5)", id)
 		case slices.Equal(from.Members, to.Members):
@@ -63,4 +68,22 @@ func CheckTransition(base, next *placement.Map, reports DrainReports) error {
 		}
 	}
 	return nil
+}
+
+// checkRebindings returns an error unless each volume that changes its cell keeps its quorums (V3).
+func checkRebindings(base, next *placement.Map) error {
+	for _, rebinding := range placement.ListRebindings(base, next) {
+		switch from, to := &base.Cells[rebinding.From], &next.Cells[rebinding.To]; {
+		case from.IsJoint() || to.IsJoint():
+			return fmt.Errorf("a volume goes from cell %d to cell %d while one of them is joint (V3)", rebinding.From, rebinding.To)
+		case !HaveSameMembers(from.Members, to.Members):
+			return fmt.Errorf("a volume goes from cell %d to cell %d, which has other members (V3)", rebinding.From, rebinding.To)
+		}
+	}
+	return nil
+}
+
+// HaveSameMembers reports whether the member sets a and b differ at most in their order.
+func HaveSameMembers(a, b []placement.MemberID) bool {
+	return slices.Equal(a, b) || len(a) == len(b) && len(placement.SubtractMembers(a, b)) == 0
 }

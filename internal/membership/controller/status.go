@@ -18,6 +18,7 @@ const (
 	ActionReadmit    Action = "readmit"
 	ActionExclude    Action = "exclude"
 	ActionUpdatePods Action = "update_pods"
+	ActionRebind     Action = "rebind"
 	ActionBeginWave  Action = "begin_wave"
 	ActionRetire     Action = "retire"
 )
@@ -41,6 +42,8 @@ type Status struct {
 	// PendingCellCount counts the cells that are joint, differ from the plan or are yet to be added.
 	PendingCellCount int `json:"pending_cell_count"`
 	JointCellCount   int `json:"joint_cell_count"`
+	// MovingVolumeCount counts the volumes that have yet to reach the targets of their moves.
+	MovingVolumeCount int `json:"moving_volume_count,omitempty"`
 	// LostCellCount counts the cells without a majority of enrolled directories that answer.
 	LostCellCount int       `json:"lost_cell_count"`
 	Blockers      []Blocker `json:"blockers,omitempty"`
@@ -48,7 +51,7 @@ type Status struct {
 	Excluded      []string  `json:"excluded,omitempty"`
 	// RepairRefusal is why an unresponsive acceptor will not be excluded, or empty.
 	RepairRefusal string `json:"repair_refusal,omitempty"`
-	// IsConverged means that a majority has confirmed Map as the newest version, and that it equals the plan.
+	// IsConverged means that a majority has confirmed Map as the newest version, that it equals the plan, and that no volume is moving.
 	IsConverged bool `json:"is_converged"`
 	// MatchesTopology means that, in addition, every declared acceptor is enrolled, and none is excluded.
 	MatchesTopology bool `json:"matches_topology"`
@@ -69,6 +72,8 @@ func (s Status) String() string {
 		return "excluded " + joinFirst(s.Acceptors)
 	case ActionUpdatePods:
 		return "updated the pods and added " + formatCellCount(s.CellCount)
+	case ActionRebind:
+		return "rebound the moving volumes of " + formatCellCount(s.CellCount)
 	case ActionBeginWave:
 		return "began to change " + formatCellCount(s.CellCount)
 	case ActionRetire:

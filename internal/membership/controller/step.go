@@ -71,7 +71,7 @@ func (c *Controller) runStep(s *step) error {
 	}
 	if selected == nil {
 		err := c.confirmNewest()
-		s.status.IsConverged = err == nil && countDifferingCells(s.m, s.plan) == 0
+		s.status.IsConverged = err == nil && countDifferingCells(s.m, s.plan) == 0 && s.m.CountMovingVolumes() == 0
 		return err
 	}
 	if proposal.Next, err = s.m.DeriveNext(selected.edit); err != nil {
@@ -86,7 +86,7 @@ func (c *Controller) runStep(s *step) error {
 
 // selectChange returns the change of the first rule that applies, or nil.
 func (s *step) selectChange() (*change, error) {
-	for _, rule := range []func() (*change, error){s.enrolAcceptors, s.endJointCells, s.readmitAcceptors, s.excludeAcceptors, s.updatePods, s.beginWave, s.retireAcceptors} {
+	for _, rule := range []func() (*change, error){s.enrolAcceptors, s.endJointCells, s.readmitAcceptors, s.excludeAcceptors, s.updatePods, s.rebindVolumes, s.beginWave, s.retireAcceptors} {
 		if selected, err := rule(); selected != nil || err != nil {
 			return selected, err
 		}
@@ -186,7 +186,7 @@ func CountPendingCells(m *placement.Map) int {
 func countDifferingCells(m, plan *placement.Map) int {
 	count := len(plan.Cells) - len(m.Cells)
 	for id, cell := range m.Cells {
-		if cell.IsJoint() || !haveSameMembers(cell.Members, plan.Cells[id].Members) {
+		if cell.IsJoint() || !consensus.HaveSameMembers(cell.Members, plan.Cells[id].Members) {
 			count++
 		}
 	}
@@ -195,7 +195,7 @@ func countDifferingCells(m, plan *placement.Map) int {
 
 func (s *step) buildStatus() Status {
 	status := s.status
-	status.JointCellCount = s.m.CountJointCells()
+	status.JointCellCount, status.MovingVolumeCount = s.m.CountJointCells(), s.m.CountMovingVolumes()
 	if s.planBase == s.m {
 		status.PendingCellCount = countDifferingCells(s.m, s.plan)
 	}

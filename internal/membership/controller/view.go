@@ -74,10 +74,6 @@ func (v *view) isCellLost(cell *placement.Cell) bool {
 	return consensus.HasMajority(cell.Members, v.isLost)
 }
 
-func haveSameMembers(a, b []placement.MemberID) bool {
-	return slices.Equal(a, b) || len(a) == len(b) && len(placement.SubtractMembers(a, b)) == 0
-}
-
 func enrolDirectory(next *placement.Map, member placement.MemberID, directory placement.DirectoryID) {
 	next.EditState(member, func(state *placement.AcceptorState) { state.DirectoryID, state.LostVersion = directory, 0 })
 }

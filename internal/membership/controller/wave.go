@@ -135,7 +135,7 @@ func (s *step) beginWave() (*change, error) {
 			}
 			target = repairPlan.Cells[id].Members
 		}
-		if cell.IsJoint() || haveSameMembers(cell.Members, target) {
+		if cell.IsJoint() || consensus.HaveSameMembers(cell.Members, target) {
 			continue
 		}
 		if members := s.selectNextMembers(id, target); members != nil {

@@ -113,6 +113,32 @@ func (o Operator) Apply(ctx context.Context, topology placement.Topology) (Resul
 	})
 }
 
+// MoveVolumes declares that volumes, which are results of Map.Resolve, are to be near replicaLocations. It returns once they are.
+func (o Operator) MoveVolumes(ctx context.Context, volumes []placement.VolumeRef, replicaLocations []string) (Result, error) {
+	return o.runCommand(ctx, func(s *session) error {
+		if err := s.retry(func() error { return s.controller.DeclareMoves(volumes, replicaLocations) }); err != nil {
+			return err
+		}
+		declared := s.getMap()
+		isMoving := func(ref placement.VolumeRef) bool { return s.getMap().FindCell(ref) != s.getMap().FindTarget(ref) }
+		isRedirected := func(ref placement.VolumeRef) bool { return s.getMap().FindTarget(ref) != declared.FindTarget(ref) }
+		isDone := func(controller.Status) bool {
+			return !slices.ContainsFunc(volumes, isMoving) || slices.ContainsFunc(volumes, isRedirected)
+		}
+		if isDone(s.status) {
+			return nil
+		}
+		s.result.IsChanged = true
+		if err := s.stepUntil(isDone); err != nil {
+			return fmt.Errorf("%w; the move stays declared, so a controller continues it, and a move to the previous locations reverts it", err)
+		}
+		if slices.ContainsFunc(volumes, isRedirected) {
+			return fmt.Errorf("another command has given some of the volumes a different destination, as of version %d", s.getMap().Version)
+		}
+		return nil
+	})
+}
+
 // SetServersDenied adds the servers called names to the deny list, or removes them.
 func (o Operator) SetServersDenied(ctx context.Context, names []string, isDenied bool) (Result, error) {
 	return o.runCommand(ctx, func(s *session) error {

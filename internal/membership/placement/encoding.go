@@ -17,14 +17,18 @@ const (
 	historyMapFormatVersion = 2
 	// plannedMapFormatVersion appends each cell's PlannedMembers.
 	plannedMapFormatVersion = 3
-	// MapFormatVersion is the newest version, which has the Membership instead of PlannedMembers.
-	MapFormatVersion = 4
+	// membershipMapFormatVersion has the Membership instead of PlannedMembers.
+	membershipMapFormatVersion = 4
+	// MapFormatVersion is the newest version, which appends the Forwarding.
+	MapFormatVersion = 5
 )
 
 func (m *Map) selectFormatVersion() byte {
 	switch {
-	case !m.IsLegacy():
+	case !m.Forwarding.isEmpty():
 		return MapFormatVersion
+	case !m.IsLegacy():
+		return membershipMapFormatVersion
 	case m.HasPlannedMembers():
 		return plannedMapFormatVersion
 	case len(m.DeniedServers) == 0 && m.History.isZero():
@@ -96,11 +100,14 @@ func (m *Map) encode() []byte {
 		e.writeString(name)
 	}
 	e.writeHistory(m.History)
-	if formatVersion == MapFormatVersion {
+	if formatVersion >= membershipMapFormatVersion {
 		e.writeMembership(m)
 		for _, cell := range m.Cells {
 			e.writeUint(cell.PreviousEpoch)
 		}
+	}
+	if formatVersion == MapFormatVersion {
+		e.writeForwarding(&m.Forwarding)
 	}
 	if formatVersion == plannedMapFormatVersion {
 		for _, cell := range m.Cells {
@@ -159,12 +166,9 @@ func decodeMap(data []byte) (*Map, error) {
 	}
 	m.Acceptors = readList(d, MaxAcceptorCount, d.readAcceptor)
 	m.Pods = readList(d, MaxPodCount, d.readPod)
-	nextCell := CellID(0)
 	m.Homes = readList(d, MaxCellCount, func() Home {
 		pods := readList(d, 2, func() string { return readReference(d, m.Pods).Name })
-		home := Home{Pods: pods, FirstCell: nextCell, CellCount: d.readInt(MaxCellCount)}
-		nextCell += CellID(home.CellCount)
-		return home
+		return Home{Pods: pods, CellCount: d.readInt(MaxCellCount)}
 	})
 	readMember := func() MemberID { return readReference(d, m.Acceptors).ID }
 	m.Cells = readList(d, MaxCellCount, func() Cell {
@@ -175,11 +179,20 @@ func decodeMap(data []byte) (*Map, error) {
 		m.DeniedServers = readList(d, MaxDeniedServerCount, d.readString)
 		m.History = d.readHistory()
 	}
-	if formatVersion == MapFormatVersion {
+	if formatVersion >= membershipMapFormatVersion {
 		m.Membership = d.readMembership(m.Acceptors)
 		for id := range m.Cells {
 			m.Cells[id].PreviousEpoch = d.readUint()
 		}
+	}
+	if formatVersion == MapFormatVersion {
+		m.Forwarding = d.readForwarding()
+	}
+	nextCell := 0
+	for label := range m.Homes {
+		nextCell = m.skipTransitCells(nextCell)
+		m.Homes[label].FirstCell = CellID(nextCell)
+		nextCell += m.Homes[label].CellCount
 	}
 	if formatVersion == plannedMapFormatVersion {
 		for id := range m.Cells {

@@ -91,7 +91,7 @@ func SubtractMembers(members, removed []MemberID) []MemberID {
 
 // Cell is a set of acceptors that vote on the same volumes.
 type Cell struct {
-	// Epoch is the map version of the cell's last change.
+	// Epoch is the map version of the last change of the cell's members or volumes.
 	Epoch uint64
 	// PreviousEpoch is the Epoch before that change. It is 0 for a new cell, and for a change in a map of formats 1 to 3.
 	PreviousEpoch uint64
@@ -166,6 +166,7 @@ type Map struct {
 	DeniedServers []string
 	History       History
 	Membership    Membership
+	Forwarding    Forwarding
 
 	index mapIndex
 }
@@ -243,8 +244,11 @@ func (m *Map) findServingPod(location string) (string, bool) {
 	return pod, found
 }
 
-// GetHome returns the home that cell belongs to. cell must be an index in m.Cells.
+// GetHome returns the home that cell, or the target of a transit cell, belongs to. cell must be an index in m.Cells.
 func (m *Map) GetHome(cell CellID) *Home {
+	if m.IsTransit(cell) {
+		cell = m.Forwarding.TransitTargets[cell]
+	}
 	index, found := slices.BinarySearchFunc(m.Homes, cell, func(home Home, cell CellID) int {
 		return int(home.FirstCell) - int(cell)
 	})
@@ -269,6 +273,7 @@ func (m *Map) DeriveNext(edit func(next *Map)) (*Map, error) {
 		Cells:         slices.Clone(m.Cells),
 		DeniedServers: slices.Clone(m.DeniedServers),
 		Membership:    m.Membership.clone(),
+		Forwarding:    m.Forwarding.clone(),
 	}
 	for i := range next.Homes {
 		next.Homes[i].Pods = slices.Clone(next.Homes[i].Pods)
@@ -280,8 +285,9 @@ func (m *Map) DeriveNext(edit func(next *Map)) (*Map, error) {
 	}
 	edit(next)
 	next.extendHistory(m)
+	isRebound := findReboundCells(m, next)
 	for i := range next.Cells {
-		if i >= len(m.Cells) || !haveEqualMembers(&m.Cells[i], &next.Cells[i]) {
+		if i >= len(m.Cells) || !haveEqualMembers(&m.Cells[i], &next.Cells[i]) || isRebound[CellID(i)] {
 			next.Cells[i].Epoch = next.Version
 		}
 		next.Cells[i].PreviousEpoch = computePreviousEpoch(m, next, i)

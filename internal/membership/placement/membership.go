@@ -117,7 +117,7 @@ func (m *Map) sealMembership() error {
 		m.Membership.States = nil
 	}
 	if !m.IsLegacy() && m.HasPlannedMembers() {
-		return fmt.Errorf("map format %d has no planned members", MapFormatVersion)
+		return fmt.Errorf("map format %d has no planned members", m.selectFormatVersion())
 	}
 	return nil
 }

@@ -107,6 +107,9 @@ func (m *Map) applyTopology(topology Topology) error {
 		return err
 	}
 	newAssigner(m, cmp.Or(topology.CellSize, selectCellSize(m.Acceptors))).assignMembers()
+	for transit, target := range m.Forwarding.TransitTargets {
+		m.Cells[transit].Members = m.Cells[target].Members
+	}
 	return nil
 }
 

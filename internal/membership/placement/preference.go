@@ -14,6 +14,9 @@ func (m *Map) buildPreferredMembers() [][]MemberID {
 	for index := range m.Homes {
 		m.orderMembers(&m.Homes[index], preferred)
 	}
+	for transit := range m.Forwarding.TransitTargets {
+		preferred[transit] = m.Cells[transit].Members
+	}
 	return preferred
 }
 

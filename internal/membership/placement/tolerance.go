@@ -114,6 +114,9 @@ func (m *Map) ListWarnings() []Warning {
 		{Kind: WarningPodMajority}, {Kind: WarningZoneMajority},
 	}
 	for id := range CellID(len(m.Cells)) {
+		if m.IsTransit(id) {
+			continue
+		}
 		home, tolerance := m.GetHome(id), m.ComputeTolerance(id)
 		first, second := m.getServingPods(home)
 		for i, isBroken := range []bool{

@@ -22,7 +22,7 @@ func (m *Map) seal() error {
 	case len(m.Cells) == 0 || len(m.Cells) > MaxCellCount:
 		return fmt.Errorf("map has %d cells, expected 1 to %d", len(m.Cells), MaxCellCount)
 	}
-	for _, step := range []func() error{m.Timing.Validate, m.indexAcceptors, m.indexPods, m.indexHomes, m.indexCells, m.validateDeniedServers, m.sealMembership} {
+	for _, step := range []func() error{m.Timing.Validate, m.indexAcceptors, m.indexPods, m.indexHomes, m.indexCells, m.validateDeniedServers, m.sealMembership, m.sealForwarding} {
 		if err := step(); err != nil {
 			return fmt.Errorf("map version %d: %w", m.Version, err)
 		}
@@ -100,7 +100,7 @@ func (m *Map) indexPods() error {
 func (m *Map) indexHomes() error {
 	m.index.homes = make(map[[2]string]int, len(m.Homes))
 	m.index.rackPairTables = make([]atomic.Pointer[rackPairTable], len(m.Homes))
-	cellCount := 0
+	cellCount, homeCellCount := 0, 0
 	for label, home := range m.Homes {
 		if len(home.Pods) != 1 && (len(home.Pods) != 2 || home.Pods[0] >= home.Pods[1]) {
 			return fmt.Errorf("home %d has the pods %q, expected one pod or two in ascending order", label, home.Pods)
@@ -114,14 +114,16 @@ func (m *Map) indexHomes() error {
 		if _, exists := m.index.homes[key]; exists {
 			return fmt.Errorf("home %q is listed twice", home.Pods)
 		}
+		cellCount = m.skipTransitCells(cellCount)
 		if int(home.FirstCell) != cellCount || home.CellCount < 1 || home.CellCount > len(m.Cells) {
 			return fmt.Errorf("home %d has %d cells from %d, expected at least 1 from %d", label, home.CellCount, home.FirstCell, cellCount)
 		}
 		m.index.homes[key] = label
 		cellCount += home.CellCount
+		homeCellCount += home.CellCount
 	}
-	if cellCount != len(m.Cells) {
-		return fmt.Errorf("homes cover %d cells, but the map has %d", cellCount, len(m.Cells))
+	if m.skipTransitCells(cellCount) != len(m.Cells) || homeCellCount+len(m.Forwarding.TransitTargets) != len(m.Cells) {
+		return fmt.Errorf("homes cover %d cells, but the map has %d", homeCellCount, len(m.Cells)-len(m.Forwarding.TransitTargets))
 	}
 	return nil
 }
@@ -185,7 +187,7 @@ func (m *Map) validateMembers(members []MemberID) error {
 }
 
 // ValidateSuccessor checks that next directly follows previous in the hash chain (C1), and
-// that every volume ID resolves to the same cell in both. The transitions of cells (M5, M6)
+// that every volume ID resolves to the same home cell in both. The transitions of cells and volumes (M5, M6, V3)
 // are the caller's duty.
 func ValidateSuccessor(previous, next *Map) error {
 	switch {
@@ -200,17 +202,18 @@ func ValidateSuccessor(previous, next *Map) error {
 			previous.Timing.MaxLeaseDuration, next.Timing.MaxLeaseDuration)
 	case next.IsLegacy() && !previous.IsLegacy():
 		return fmt.Errorf("map version %d names no signer", next.Version)
-	case len(next.Homes) < len(previous.Homes):
-		return fmt.Errorf("map version %d removes homes", next.Version)
+	case len(next.Homes) < len(previous.Homes), len(next.Cells) < len(previous.Cells):
+		return fmt.Errorf("map version %d removes homes or cells", next.Version)
 	}
 	for label, home := range previous.Homes {
-		if nextHome := next.Homes[label]; nextHome.CellCount != home.CellCount || !slices.Equal(nextHome.Pods, home.Pods) {
+		if nextHome := next.Homes[label]; nextHome.FirstCell != home.FirstCell || nextHome.CellCount != home.CellCount || !slices.Equal(nextHome.Pods, home.Pods) {
 			return fmt.Errorf("map version %d changes home %d", next.Version, label)
 		}
 	}
+	isRebound := findReboundCells(previous, next)
 	for id := range next.Cells {
 		expectedEpoch := next.Version
-		if id < len(previous.Cells) && haveEqualMembers(&previous.Cells[id], &next.Cells[id]) {
+		if id < len(previous.Cells) && haveEqualMembers(&previous.Cells[id], &next.Cells[id]) && !isRebound[CellID(id)] {
 			expectedEpoch = previous.Cells[id].Epoch
 		}
 		if next.Cells[id].Epoch != expectedEpoch {

@@ -65,7 +65,7 @@ func (k *VolumeKey) UnmarshalText(text []byte) error {
 	return err
 }
 
-// VolumeRef is a resolved volume ID.
+// VolumeRef is a resolved volume ID. In a result of Map.Resolve, Cell is the home cell, which no move changes.
 type VolumeRef struct {
 	Key  VolumeKey
 	Cell CellID
@@ -234,7 +234,7 @@ func (m *Map) selectHome(replicaLocations []string) (label int, err error) {
 	return label, nil
 }
 
-// Resolve returns the lease key and the cell of id. ErrUnknownHome can mean that id was
+// Resolve returns the lease key and the home cell of id. ErrUnknownHome can mean that id was
 // generated with a newer map.
 func (m *Map) Resolve(id VolumeID) (VolumeRef, error) {
 	switch {

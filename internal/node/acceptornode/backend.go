@@ -30,7 +30,7 @@ func (b backend) GetRecord(ctx context.Context, id placement.VolumeID) (control.
 	if m == nil {
 		return control.Record{}, errNoMap
 	}
-	volume, err := m.Resolve(id)
+	volume, err := m.Locate(id)
 	if err != nil {
 		return control.Record{}, err
 	}

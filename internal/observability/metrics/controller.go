@@ -29,7 +29,7 @@ func NewControllerProbe() *ControllerProbe {
 	p := &ControllerProbe{lastPass: operator.Pass{Err: errors.New("the first pass has not ended")}, lastPassAt: time.Now(), actionCounts: map[string]uint64{}}
 	for _, action := range []controller.Action{
 		controller.ActionEnrol, controller.ActionFinish, controller.ActionAbort, controller.ActionReadmit,
-		controller.ActionExclude, controller.ActionUpdatePods, controller.ActionBeginWave, controller.ActionRetire,
+		controller.ActionExclude, controller.ActionUpdatePods, controller.ActionRebind, controller.ActionBeginWave, controller.ActionRetire,
 	} {
 		p.actionCounts[string(action)] = 0
 	}

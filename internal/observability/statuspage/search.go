@@ -28,7 +28,7 @@ func buildVolumeView(ctx context.Context, source diagnosis.RecordSource, survey 
 	if err != nil {
 		return nil, err
 	}
-	volume, err := survey.Map.Resolve(id)
+	volume, err := survey.Map.Locate(id)
 	if err != nil {
 		return nil, err
 	}
