@@ -69,10 +69,19 @@ func New(t testing.TB, memberCount int, timing placement.Timing) *Testbed {
 	t.Helper()
 	topology := placement.Topology{Timing: timing, CellSize: memberCount, CellsPerPod: 1}
 	for index := range memberCount {
-		topology.Acceptors = append(topology.Acceptors, placement.Acceptor{
-			Name: fmt.Sprint("acceptor-", index), Address: makeAddress(1, index), Location: fmt.Sprint("rack-", index),
-		})
+		topology.Acceptors = append(topology.Acceptors, DescribeAcceptor(index, fmt.Sprint("rack-", index)))
 	}
+	return NewWithTopology(t, topology)
+}
+
+// DescribeAcceptor returns the acceptor with the given index in a topology.
+func DescribeAcceptor(index int, location string) placement.Acceptor {
+	return placement.Acceptor{Name: fmt.Sprint("acceptor-", index), Address: makeAddress(1, index), Location: location}
+}
+
+// NewWithTopology is New for any number of cells.
+func NewWithTopology(t testing.TB, topology placement.Topology) *Testbed {
+	t.Helper()
 	clusterMap, _, err := placement.BuildMap(topology, placement.ClusterID{1})
 	if err != nil {
 		t.Fatal(err)

@@ -53,9 +53,9 @@ func TestVerifyMapRefusesEveryAlteration(t *testing.T) {
 			t.Errorf("key %x: error is %v, expected ErrBadSignature", key, err)
 		}
 	}
-	document[len(mapMagic)] = 5
-	if _, err := VerifyMap(document, testPublicKey); err == nil || !strings.Contains(err.Error(), "format version 5") {
-		t.Errorf("error is %v, expected one that names format version 5", err)
+	document[len(mapMagic)] = 6
+	if _, err := VerifyMap(document, testPublicKey); err == nil || !strings.Contains(err.Error(), "format version 6") {
+		t.Errorf("error is %v, expected one that names format version 6", err)
 	}
 }
 

@@ -1,0 +1,77 @@
+package placement
+
+import (
+	"encoding/binary"
+	"errors"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+)
+
+func buildMapOfTwoPods(t *testing.T) (m *Map, firstPod, secondPod []string) {
+	t.Helper()
+	m, _, err := BuildFirstMap(newEvenTopology(2, 5), ClusterID{1}, DeriveSigner(testSigningKey))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m, []string{m.Pods[0].Name + "/rack"}, []string{m.Pods[1].Name + "/rack"}
+}
+
+func mustMove(t *testing.T, m *Map, volumes []VolumeRef, locations []string) *Map {
+	t.Helper()
+	next, err := m.DeriveMoved(volumes, locations)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return next
+}
+
+func TestMapHasFormatFiveOnlyWithForwarding(t *testing.T) {
+	m, firstPod, secondPod := buildMapOfTwoPods(t)
+	volumes := []VolumeRef{{Key: VolumeKey{2}}, {Key: VolumeKey{1}, Cell: 1}, {Key: VolumeKey{2}}}
+	moved := mustMove(t, m, volumes, secondPod)
+	if count := moved.CountMovingVolumes(); count != 2 || moved.selectFormatVersion() != 5 {
+		t.Errorf("the map has %d moving volumes and format %d, expected 2 and 5", count, moved.selectFormatVersion())
+	}
+	if !moved.HasSameContent(mustMove(t, moved, volumes, secondPod)) {
+		t.Error("a repeated move changes the map")
+	}
+	if reverted := mustMove(t, moved, volumes, firstPod); !m.HasSameContent(reverted) || reverted.selectFormatVersion() != 4 {
+		t.Error("a reverted move leaves a trace in the map")
+	}
+}
+
+func TestForwardingSurvivesEncodingWithHomesAfterTransitCell(t *testing.T) {
+	m, _, secondPod := buildMapOfTwoPods(t)
+	volume, transit := VolumeRef{Key: VolumeKey{1}}, CellID(len(m.Cells))
+	m, err := mustMove(t, m, []VolumeRef{volume}, secondPod).DeriveNext(func(next *Map) {
+		next.Cells = append(next.Cells, next.Cells[volume.Cell])
+		next.Forwarding.TransitTargets[transit], next.Forwarding.Volumes[0].Cell = next.Forwarding.Volumes[0].Target, transit
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m = mustPlanMap(t, m, newEvenTopology(3, 5))
+	decoded, err := VerifyMap(SignMap(m, testSigningKey), testPublicKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if diff := cmp.Diff(m, decoded, compareOptions); diff != "" || decoded.FindCell(volume) != transit {
+		t.Errorf("the volume is in cell %d, expected %d, or the decoded map differs:\n%s", decoded.FindCell(volume), transit, diff)
+	}
+}
+
+func TestForwardedVolumesAreLimited(t *testing.T) {
+	m, _, secondPod := buildMapOfTwoPods(t)
+	volumes := make([]VolumeRef, MaxForwardedCount+1)
+	for index := range volumes {
+		binary.BigEndian.PutUint32(volumes[index].Key[:], uint32(index))
+	}
+	full := mustMove(t, m, volumes[1:], secondPod)
+	if _, err := VerifyMap(SignMap(full, testSigningKey), testPublicKey); err != nil {
+		t.Errorf("the full map is refused: %v", err)
+	}
+	if _, err := full.DeriveMoved(volumes[:1], secondPod); !errors.Is(err, ErrTooManyForwarded) {
+		t.Errorf("error is %v, expected ErrTooManyForwarded", err)
+	}
+}

@@ -1,0 +1,5 @@
+//go:build long
+
+package moves
+
+const randomSeedCount = 200
