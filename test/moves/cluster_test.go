@@ -23,7 +23,7 @@ import (
 const (
 	racksPerPod      = 5
 	exchangeDuration = 2 * time.Millisecond
-	stepInterval     = 200 * time.Millisecond
+	stepInterval     = time.Second
 	leaseDuration    = placement.DefaultLeaseDuration
 	failoverTimeout  = 450 * time.Millisecond
 	moveTimeout      = 5 * time.Minute

@@ -169,7 +169,8 @@ func TestRandomMovesAndFaults(t *testing.T) {
 			default:
 				claims[c.random.IntN(len(claims))].Release()
 			}
-			for range c.random.IntN(20) {
+			c.RunFor(time.Duration(c.random.Int64N(int64(time.Second)) >> c.random.IntN(12)))
+			for range c.random.IntN(5) {
 				c.runStep()
 			}
 		}

@@ -41,7 +41,9 @@ func TestVolumeOutlivesThePodThatItsReplicasLeft(t *testing.T) {
 func TestVolumesMoveUnderLoadAndOutliveTheirPod(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{5, 5})
-	f.runScript("cp -a hosts/s1 hosts/s3; cp -a hosts/s1 hosts/s4; cp -a hosts/v1 hosts/v2")
+	f.runScript(`cp -a hosts/s1 hosts/s3; cp -a hosts/s1 hosts/s4; cp -a hosts/v1 hosts/v2
+		for host in s3 s4; do rm hosts/$host/credential.yaml; volease key server $host --out hosts/$host/credential.yaml; done
+		for host in s3 s4 v2; do sed -i 's/^map_file:.*/map_file: old.map/' hosts/$host/*.yaml; volease map export hosts/$host/old.map; done`)
 	l := f.startLoad("p0/r0", "p0/r1", "p0/r2")
 	var list strings.Builder
 	for _, id := range l.volumes {
