@@ -2,7 +2,7 @@
 
 An independent tester (a model) listed what the documents at `6d26e1c` add to or change in those at `27295ca`. The list comes
 from reading only. Times assume the default 10 s lease, renewed every 3 s. Pages are in `docs/`, except README.md and
-CHANGELOG.md. P, R, S, G and N numbers are the documents' own. The move of a volume (25 and 51) was [removed afterwards](bugs/open/bug-78-volume-depends-on-old-pod.md).
+CHANGELOG.md. P, R, S, G and N numbers are the documents' own. The move of a volume (25 and 51) was [removed afterwards](bugs/fixed/bug-78-volume-depends-on-old-pod.md).
 The [last section](#added-after-6d26e1c) has the later ones.
 
 ## Leases and tokens

@@ -1,6 +1,6 @@
 # Moving a volume to another home
 
-This design was removed before any release; see [bug 78](../bugs/open/bug-78-volume-depends-on-old-pod.md).
+This design was removed before any release; see [bug 78](../bugs/fixed/bug-78-volume-depends-on-old-pod.md). [Transit cells](transit-cells.md) have replaced it.
 
 A volume whose replicas had migrated still lost its lease with its old pod; `TestMoveSurvivesACrashAtEveryStep` keeps one such
 volume as its control. Acceptors store nothing durably, so only the replicas can remember a move.
