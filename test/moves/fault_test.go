@@ -90,6 +90,24 @@ func TestHandoverAtEveryStepIsPromptAndSkipsStaleCopy(t *testing.T) {
 	})
 }
 
+// The holder falls back to plain leases, for which its term must be attached in its current cell.
+func TestMonitorCrashAtEveryStepKeepsHolder(t *testing.T) {
+	runAtEveryStep(t, func(c *cluster, v *replicatedVolume, _ time.Duration) {
+		v.primary.Submit(func(now clock.Instant) { v.primary.Engine.SetMap(now, c.Map) })
+		c.RunFor(time.Millisecond)
+		monitor := v.getPrimaryStatus().Failover.Monitor
+		for _, acceptor := range c.Map.Acceptors {
+			if acceptor.Name == monitor {
+				crashed := c.findMember(acceptor.Address)
+				crashed.Stop()
+				c.RunFor(leaseDuration)
+				c.restartMembers(crashed)
+				c.RunFor(4 * leaseDuration)
+			}
+		}
+	})
+}
+
 // The holder renews under the map from before the fault for as long as any acceptor lets it.
 func TestHolderWithOutdatedMapAtEveryStepIsReplaced(t *testing.T) {
 	runAtEveryStep(t, func(c *cluster, v *replicatedVolume, _ time.Duration) {

@@ -53,6 +53,17 @@ func TestNewServerWaitsForHolderOfMovedVolume(t *testing.T) {
 	}
 }
 
+func TestHolderWithMapFromBeforeMoveCannotRenew(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	volume, outdated := c.createVolume(0), c.addClient("outdated", 0)
+	outdated.Hold(volume)
+	outdated.isCutOff = true
+	c.declareMove(1, volume)
+	c.finishMoves()
+	c.AddServer("successor").Hold(volume)
+}
+
 func TestVolumeWithoutServersKeepsGenerationAndTokens(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
@@ -149,6 +160,7 @@ func TestStandbyAndWatchSurviveReuseOfTransitCell(t *testing.T) {
 	watch := c.addClient("watcher", 0).Watch(v.ref)
 	c.declareMove(1, v.ref)
 	c.finishMoves()
+	c.RunFor(leaseDuration)
 	cellCount := len(c.Map.Cells)
 	c.declareMove(2, c.createVolume(0))
 	if c.commitSteps(1); len(c.Map.Cells) != cellCount {
@@ -192,8 +204,10 @@ func TestRebindingThatChangesQuorumsIsRefused(t *testing.T) {
 	}
 	c.commitSteps(2)
 	for name, maps := range map[string][2]*placement.Map{
-		"to other members":  {declared, derive(declared, func(next *placement.Map) { next.Forwarding.Volumes[0].Cell = volume.Target })},
-		"from a joint cell": {c.Map, derive(c.Map, func(next *placement.Map) { next.Forwarding.Volumes[0].Cell = volume.HomeCell })},
+		"to other members": {declared, derive(declared, func(next *placement.Map) { next.Forwarding.Volumes[0].Cell = volume.Target })},
+		"from a joint cell": {c.Map, derive(c.Map, func(next *placement.Map) {
+			next.Cells[next.Forwarding.Volumes[0].Cell].NextMembers, next.Forwarding.Volumes[0].Cell = nil, volume.HomeCell
+		})},
 		"with its transit cell": {c.Map, derive(c.Map, func(next *placement.Map) {
 			next.Cells[next.Forwarding.Volumes[0].Cell] = next.Cells[volume.Target]
 		})},

@@ -14,6 +14,12 @@ func newMutant(name, tests, expectedOutput, file, old, replacement string) mutat
 	}
 }
 
+func newKeeperMutant(name, old, replacement string) mutation.Mutant {
+	mutant := newMutant(name, "TestRebindingKeeps", "expected false", "engine/tokenfloor/keeper", old, replacement)
+	mutant.Package = "internal/engine/tokenfloor"
+	return mutant
+}
+
 func TestRemovingMoveRuleFailsTest(t *testing.T) {
 	t.Parallel()
 	const (
@@ -25,7 +31,7 @@ func TestRemovingMoveRuleFailsTest(t *testing.T) {
 		newMutant("V1 claims follow the table", newServer, "overlap", "engine/proposer/claims", "p.sessions.Map().FindCell(ref)", "ref.Cell"),
 		newMutant("V1 lookups follow the table", "TestStandbyCrashAtEveryStep/failover=0s/step=12", "finds no holder",
 			"engine/lookup/resolver_pass", "r.config.Map.FindCell(q.ref)", "q.ref.Cell"),
-		newMutant("V2 epoch of the source", "TestHolderWithOutdatedMap/failover=0s/step=0$", "overlap",
+		newMutant("V2 epoch of the source", "TestHolderWithMapFromBeforeMove", "overlap",
 			"membership/placement/forwarding", "isRebound[rebinding.From] = true", ""),
 		newMutant("V2 epoch of the target", noServers, "is false after", "membership/placement/forwarding", "isRebound[rebinding.To] = true", ""),
 		newMutant("V3 same members", refusal, "to other members", "membership/consensus/transition", "!HaveSameMembers(from.Members, to.Members)", "false"),
@@ -39,5 +45,8 @@ func TestRemovingMoveRuleFailsTest(t *testing.T) {
 		newMutant("V5 unknown stays unknown", skipping, "outdated generation", "engine/acceptor/rebinding", "stored.GetKnown(t.cells[stored.cell]).IsSet && ", ""),
 		newMutant("V5 unknown in a new cell", skipping, "outdated generation", "engine/acceptor/generations", "paxoslease.UnknownProvenance + 1", "0"),
 		newMutant("V5 waiters follow", reuse, "is false after", "engine/acceptor/rebinding", "e.rebindWaiters(rebinding)", ""),
+		newMutant("V6 votes continue", "TestMonitorCrashAtEveryStep/failover=450ms/step=1$", "lease lost", "engine/tokenfloor/keeper", "!hasVoted ||", "true || !hasVoted ||"),
+		newKeeperMutant("V6 only for a voter", "!hasVoted ||", "false && !hasVoted || k.clusterMap == nil ||"),
+		newKeeperMutant("V6 only after the preceding map", " || m.Version != k.clusterMap.Version+1", ""),
 	})
 }

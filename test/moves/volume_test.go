@@ -60,11 +60,15 @@ func (v *replicatedVolume) addStaleClaim() {
 	v.staleClaims = append(v.staleClaims, v.old.Acquire(v.ref, withGeneration(staleGeneration, true)))
 }
 
+func (v *replicatedVolume) getPrimaryStatus() proposer.Status {
+	return v.primary.Engine.Proposer.GetStatus(v.primary.Host().Now())
+}
+
 // requireHeld also requires that the term has never been suspended, and that no other copy has had one.
 func (v *replicatedVolume) requireHeld() {
 	t := v.cluster.t
 	t.Helper()
-	if count := v.primary.Engine.Proposer.GetStatus(v.primary.Host().Now()).Renewer.Suspensions; !v.holder.IsHeld() || count > 0 {
+	if count := v.getPrimaryStatus().Renewer.Suspensions; !v.holder.IsHeld() || count > 0 {
 		t.Fatalf("lease lost: token %d has the end reason %d at %v, and its server has had %d suspensions", v.holder.Token(), v.holder.EndReason, v.holder.EndedAt, count)
 	}
 	if v.standby.Token() != 0 || v.secondary.Engine.FindHeldClaim(v.ref.Key) != nil {

@@ -58,12 +58,15 @@ func NewKeeper(config Config) *Keeper {
 // Configure replaces Engine.Configure. votingCells are the cells of m in which M2 allows votes.
 func (k *Keeper) Configure(now clock.Instant, m *placement.Map, votingCells []placement.CellID) {
 	isOpen := make(map[placement.CellID]bool, len(votingCells))
-	hasLeftJoint := false
+	hasLeftJoint, staysOpen := false, k.findOpenReboundCells(m)
 	k.cells = k.cells[:0]
 	for _, id := range votingCells {
 		cell := m.Cells[id]
 		peers := slices.DeleteFunc(slices.Concat(cell.Members, cell.NextMembers), func(member placement.MemberID) bool { return member == k.config.ID })
 		k.cells = append(k.cells, cellState{id, peers})
+		if staysOpen[id] {
+			isOpen[id] = true
+		}
 		if !k.isOpen[id] {
 			continue
 		}
@@ -73,6 +76,7 @@ func (k *Keeper) Configure(now clock.Instant, m *placement.Map, votingCells []pl
 		case previous.IsJoint():
 			isOpen[id] = true
 			hasLeftJoint = true
+		case staysOpen[id]:
 		default:
 			// A joint cell still needs a majority of the previous members, who remember its tokens.
 			isOpen[id] = cell.IsJoint() && slices.Equal(cell.Members, previous.Members)
@@ -86,6 +90,16 @@ func (k *Keeper) Configure(now clock.Instant, m *placement.Map, votingCells []pl
 	}
 	k.configureEngine()
 	k.updateAt = now
+}
+
+// findOpenReboundCells returns the cells that lose or gain a volume in m, if the engine has voted in all its cells under the
+// preceding version. It has then voted on all their volumes, with the same peers (V3).
+func (k *Keeper) findOpenReboundCells(m *placement.Map) map[placement.CellID]bool {
+	hasVoted := len(k.cells) > 0 && !slices.ContainsFunc(k.cells, func(cell cellState) bool { return !k.isOpen[cell.id] })
+	if !hasVoted || m.Version != k.clusterMap.Version+1 {
+		return nil
+	}
+	return placement.FindReboundCells(k.clusterMap, m)
 }
 
 // ObserveReport takes the answer to Config.AskPeer.

@@ -42,26 +42,20 @@ func (f *Forwarding) clone() Forwarding {
 
 func compareForwarded(a, b ForwardedVolume) int { return bytes.Compare(a.Key[:], b.Key[:]) }
 
-// findForwarded returns the entry of a volume, or a description of it in its home cell and false.
-func (m *Map) findForwarded(ref VolumeRef) (ForwardedVolume, bool) {
+// findForwarded returns the entry of a volume, or else a description of it in its home cell.
+func (m *Map) findForwarded(ref VolumeRef) ForwardedVolume {
 	atHome := ForwardedVolume{ref.Key, ref.Cell, ref.Cell, ref.Cell}
 	if index, found := slices.BinarySearchFunc(m.Forwarding.Volumes, atHome, compareForwarded); found {
-		return m.Forwarding.Volumes[index], true
+		return m.Forwarding.Volumes[index]
 	}
-	return atHome, false
+	return atHome
 }
 
 // FindCell returns the cell that votes on a volume (V1). ref is a result of Resolve, with this or any other map.
-func (m *Map) FindCell(ref VolumeRef) CellID {
-	volume, _ := m.findForwarded(ref)
-	return volume.Cell
-}
+func (m *Map) FindCell(ref VolumeRef) CellID { return m.findForwarded(ref).Cell }
 
 // FindTarget returns the cell in which the volume's move ends. It equals FindCell unless the volume is moving.
-func (m *Map) FindTarget(ref VolumeRef) CellID {
-	volume, _ := m.findForwarded(ref)
-	return volume.Target
-}
+func (m *Map) FindTarget(ref VolumeRef) CellID { return m.findForwarded(ref).Target }
 
 // Locate is Resolve with the cell that votes on the volume in m. Engines need the result of Resolve instead.
 func (m *Map) Locate(id VolumeID) (VolumeRef, error) {
@@ -90,22 +84,27 @@ type Rebinding struct {
 }
 
 // ListRebindings returns the volumes whose cell differs between previous and next, which need not be consecutive.
+// Engines call it for each map, so it merges the tables in linear time.
 func ListRebindings(previous, next *Map) (rebindings []Rebinding) {
-	for _, volume := range previous.Forwarding.Volumes {
-		if cell := next.FindCell(VolumeRef{volume.Key, volume.HomeCell}); cell != volume.Cell {
-			rebindings = append(rebindings, Rebinding{volume.Key, volume.Cell, cell})
+	for before, after := previous.Forwarding.Volumes, next.Forwarding.Volumes; len(before)+len(after) > 0; {
+		var rebinding Rebinding
+		switch {
+		case len(before) > 0 && len(after) > 0 && before[0].Key == after[0].Key:
+			rebinding, before, after = Rebinding{before[0].Key, before[0].Cell, after[0].Cell}, before[1:], after[1:]
+		case len(after) == 0 || len(before) > 0 && compareForwarded(before[0], after[0]) < 0:
+			rebinding, before = Rebinding{before[0].Key, before[0].Cell, before[0].HomeCell}, before[1:]
+		default:
+			rebinding, after = Rebinding{after[0].Key, after[0].HomeCell, after[0].Cell}, after[1:]
 		}
-	}
-	for _, volume := range next.Forwarding.Volumes {
-		if _, isListed := previous.findForwarded(VolumeRef{Key: volume.Key}); !isListed && volume.Cell != volume.HomeCell {
-			rebindings = append(rebindings, Rebinding{volume.Key, volume.HomeCell, volume.Cell})
+		if rebinding.From != rebinding.To {
+			rebindings = append(rebindings, rebinding)
 		}
 	}
 	return rebindings
 }
 
-// findReboundCells returns the cells that lose or gain a volume, and so need a new epoch (V2).
-func findReboundCells(previous, next *Map) map[CellID]bool {
+// FindReboundCells returns the cells that lose or gain a volume, and so need a new epoch (V2).
+func FindReboundCells(previous, next *Map) map[CellID]bool {
 	isRebound := map[CellID]bool{}
 	for _, rebinding := range ListRebindings(previous, next) {
 		isRebound[rebinding.From] = true
@@ -138,7 +137,7 @@ func (m *Map) DeriveMoved(volumes []VolumeRef, replicaLocations []string) (*Map,
 	}
 	moved := make([]ForwardedVolume, len(volumes))
 	for index, ref := range volumes {
-		volume, _ := m.findForwarded(ref)
+		volume := m.findForwarded(ref)
 		// The volumes of one cell share a target, and so a transit cell.
 		preferred := []CellID{volume.Target, volume.HomeCell, volume.Cell, cells[int(volume.Cell)%len(cells)]}
 		volume.Target = preferred[slices.IndexFunc(preferred, func(cell CellID) bool { return slices.Contains(cells, cell) })]

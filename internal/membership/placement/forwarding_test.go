@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"pgregory.net/rapid"
 )
 
 func buildMapOfTwoPods(t *testing.T) (m *Map, firstPod, secondPod []string) {
@@ -74,4 +75,26 @@ func TestForwardedVolumesAreLimited(t *testing.T) {
 	if _, err := full.DeriveMoved(volumes[:1], secondPod); !errors.Is(err, ErrTooManyForwarded) {
 		t.Errorf("error is %v, expected ErrTooManyForwarded", err)
 	}
+}
+
+func TestRebindingsAreTheDifferencesOfFindCell(t *testing.T) {
+	const keyCount = 8
+	rapid.Check(t, func(t *rapid.T) {
+		var previous, next Map
+		var expected []Rebinding
+		for index := range byte(keyCount) {
+			ref := VolumeRef{Key: VolumeKey{index}, Cell: CellID(index % 3)}
+			for _, m := range []*Map{&previous, &next} {
+				if rapid.Bool().Draw(t, "isListed") {
+					m.Forwarding.Volumes = append(m.Forwarding.Volumes, ForwardedVolume{Key: ref.Key, HomeCell: ref.Cell, Cell: CellID(rapid.IntRange(0, 3).Draw(t, "cell"))})
+				}
+			}
+			if from, to := previous.FindCell(ref), next.FindCell(ref); from != to {
+				expected = append(expected, Rebinding{ref.Key, from, to})
+			}
+		}
+		if diff := cmp.Diff(expected, ListRebindings(&previous, &next)); diff != "" {
+			t.Fatal(diff)
+		}
+	})
 }

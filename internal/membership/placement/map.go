@@ -285,7 +285,7 @@ func (m *Map) DeriveNext(edit func(next *Map)) (*Map, error) {
 	}
 	edit(next)
 	next.extendHistory(m)
-	isRebound := findReboundCells(m, next)
+	isRebound := FindReboundCells(m, next)
 	for i := range next.Cells {
 		if i >= len(m.Cells) || !haveEqualMembers(&m.Cells[i], &next.Cells[i]) || isRebound[CellID(i)] {
 			next.Cells[i].Epoch = next.Version

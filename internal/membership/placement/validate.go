@@ -210,7 +210,7 @@ func ValidateSuccessor(previous, next *Map) error {
 			return fmt.Errorf("map version %d changes home %d", next.Version, label)
 		}
 	}
-	isRebound := findReboundCells(previous, next)
+	isRebound := FindReboundCells(previous, next)
 	for id := range next.Cells {
 		expectedEpoch := next.Version
 		if id < len(previous.Cells) && haveEqualMembers(&previous.Cells[id], &next.Cells[id]) && !isRebound[CellID(id)] {
