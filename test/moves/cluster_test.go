@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -57,6 +58,7 @@ type member struct {
 }
 
 func newCluster(t *testing.T) *cluster {
+	t.Helper()
 	topology := placement.Topology{CellsPerPod: 1, CellsPerPodPair: 1}
 	for index := range 3 * racksPerPod {
 		topology.Acceptors = append(topology.Acceptors, testbed.DescribeAcceptor(index, fmt.Sprintf("p%d/r%d", index/racksPerPod, index%racksPerPod)))
@@ -256,9 +258,9 @@ func (c *cluster) commitSteps(stepCount int) (committedCount int) {
 	return committedCount
 }
 
-func (c *cluster) finishMoves() int {
+func (c *cluster) finishMoves() {
 	c.t.Helper()
-	return c.commitSteps(1000)
+	c.commitSteps(math.MaxInt)
 }
 
 // client is a server that fetches maps as volease.Client does.

@@ -18,6 +18,7 @@ const moveStepCount = 12
 // runAtEveryStep injects a fault after each version of a move from pod 0 to pod 1, with plain leases and with fast failover.
 // The move must then complete, and leave the volume independent of pod 0.
 func runAtEveryStep(t *testing.T, injectFault func(c *cluster, v *replicatedVolume, timeout time.Duration)) {
+	t.Helper()
 	t.Parallel()
 	for _, timeout := range []time.Duration{0, failoverTimeout} {
 		for step := range moveStepCount + 1 {
@@ -208,6 +209,7 @@ func TestRandomMovesAndFaults(t *testing.T) {
 }
 
 func requireRisingTokens(t *testing.T, claims []*testbed.Claim) {
+	t.Helper()
 	for _, earlier := range claims {
 		for _, later := range claims {
 			if earlier.Volume == later.Volume && later.Token() != 0 && earlier.GrantedAt < later.GrantedAt && earlier.Token() >= later.Token() {
