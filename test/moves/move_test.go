@@ -8,6 +8,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
 func TestTenThousandVolumesMoveInTwoMinutes(t *testing.T) {
@@ -128,6 +129,25 @@ func TestAttemptDuringRebindingIsRepeatedInNewCell(t *testing.T) {
 		t.Fatal("the acceptances of the previous cell have granted the lease")
 	}
 	c.RunUntilTrue("the server holds", 100*time.Millisecond, claim.IsHeld)
+}
+
+// A suspended term resumes only if it is attached at a majority (F7).
+func TestTermResumesAfterNetworkOutageThatFollowsRebinding(t *testing.T) {
+	t.Parallel()
+	for _, step := range []int{1, moveStepCount} {
+		c := newCluster(t)
+		v := c.startVolume(failoverTimeout)
+		c.declareMove(1, v.ref)
+		c.commitSteps(step)
+		v.primary.Submit(func(now clock.Instant) { v.primary.Engine.SetMap(now, c.Map) })
+		c.RunFor(time.Millisecond)
+		outage := c.Block()
+		c.RunFor(time.Second)
+		outage.Remove()
+		if c.RunFor(leaseDuration); !v.holder.IsHeld() || v.getPrimaryStatus().Renewer.Resumptions == 0 {
+			t.Errorf("lease lost, or never suspended, after step %d: the end reason is %d", step, v.holder.EndReason)
+		}
+	}
 }
 
 func TestAbandonedTermExpiresDuringMove(t *testing.T) {
