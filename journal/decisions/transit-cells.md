@@ -11,7 +11,7 @@ at once, and was removed after six faults. The aim now: the ID, token and genera
 | A table that only acceptors store, in shards; they redirect each request | Not built. It scales to 2 million moved volumes, but needs shard storage and transfer before each commit, new wire entries, a redirect cache in the proposer and the lookup layer, and a way to stop one record's group renewal. |
 | One joint step per volume, from X to joint(X, Y) to Y | Not built. It takes one restart wait instead of five, but a term then depends at once on five members that do not have it, and G2, G6, the floors and the controller would each need a second, per-volume form. |
 | A permanent new cell per move | Not built. A server renews one group per cell, so its traffic would grow with the history of moves. |
-| The table in the map, rebinding only between equal member sets, and the ordinary waves in between | Chosen. No wire change and no new quorum rule; about 650 lines of product code. |
+| The table in the map, rebinding only between equal member sets, and the ordinary waves in between | Chosen. No wire change and no new quorum rule; about 600 lines of product code. |
 
 The price of the choice is the limit of 131,072 moved volumes, and a larger map for every node: 151 kB with 10,000. A move commits 13 versions.
 
@@ -30,7 +30,10 @@ renewal, then join a collector, which now belongs to another cell. The deadline 
 | Nine faults, each after each of the 13 versions, with plain leases and with fast failover | Passed. They include the six faults of the first design. |
 | Random schedules of moves, reverts, restarts, pauses and partitions | No overlap, stale answer or falling token in 200 seeds. |
 | 10,000 of 12,000 held volumes, from two cells, simulated | 51.3 s, no lease lost |
-| 10,000 volumes with standbys and fast failover, on real processes | 60.5 s, no lease lost during the move |
+| 10,000 volumes with standbys and fast failover, on real processes | 60.5 s before V6 and 56.8 s with it; no lease lost during either move |
+
+Both real runs had idle priority on a machine with a load of 22 to 44. In the first, 12 s after the move, one server was reported as lapsed and lost its 5,135 leases to their standbys,
+so that run ended before the loss of the old pod. Both servers counted three lapses, which suggests a stall of their common process; that was not proved. The second passed in full.
 
 ## Wrong guesses
 

@@ -22,6 +22,9 @@ func runAtEveryStep(t *testing.T, injectFault func(c *cluster, v *replicatedVolu
 	t.Parallel()
 	for _, timeout := range []time.Duration{0, failoverTimeout} {
 		for step := range moveStepCount + 1 {
+			if testing.Short() && step != 1 { // The race detector finds nothing in further single-threaded runs.
+				continue
+			}
 			t.Run(fmt.Sprintf("failover=%v/step=%d", timeout, step), func(t *testing.T) {
 				t.Parallel()
 				c := newCluster(t)
@@ -153,7 +156,11 @@ func TestMoveIsRevertedAtEveryStep(t *testing.T) {
 // Only safety is required while the faults last. The testbed checks every grant and every answer of a watch.
 func TestRandomMovesAndFaults(t *testing.T) {
 	t.Parallel()
-	testbed.RunSeeds(t, randomSeedCount, func(t *testing.T) {
+	seedCount := randomSeedCount
+	if testing.Short() {
+		seedCount = 2
+	}
+	testbed.RunSeeds(t, seedCount, func(t *testing.T) {
 		c := newCluster(t)
 		var volumes []placement.VolumeRef
 		var clients []*client
