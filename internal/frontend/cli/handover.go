@@ -57,7 +57,7 @@ func (a *application) runHandoverSession(command *cobra.Command, s *handoverSess
 	if !view.client.Keyring.IsMember() {
 		return newUsageError("keyring_file %s is a credential; handovers need the members' keyring", view.settings.KeyringFile)
 	}
-	ids, err := a.resolveSelectors(command, view, selectors)
+	ids, err := resolveSelectors(command, a.locateInventory(view), selectors)
 	if err != nil {
 		return err
 	}

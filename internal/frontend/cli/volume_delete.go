@@ -4,12 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
-	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
 func (a *application) newVolumeDeleteCommand() *cobra.Command {
@@ -35,7 +33,7 @@ func (a *application) runVolumeDelete(command *cobra.Command, selectors []string
 		return newUsageError("keyring_file %s is a credential; deleting volumes needs the members' keyring", view.settings.KeyringFile)
 	}
 	file := a.locateInventory(view)
-	ids, err := a.resolveSelectors(command, view, selectors)
+	ids, err := resolveSelectors(command, file, selectors)
 	if err != nil {
 		return err
 	}
@@ -56,20 +54,6 @@ func (a *application) runVolumeDelete(command *cobra.Command, selectors []string
 		return &exitError{exitUnknown, fmt.Errorf("%d volumes were not deleted, because they have a holder or a standby; stop those first", len(deletion.Refused))}
 	}
 	return nil
-}
-
-// resolveSelectors returns the volumes with the given IDs or names. The selector "-" stands for the list on standard input.
-func (a *application) resolveSelectors(command *cobra.Command, view *clusterView, selectors []string) ([]placement.VolumeID, error) {
-	ctx := command.Context()
-	if index := slices.Index(selectors, "-"); index >= 0 {
-		exitIfBlocked(ctx, exitFailure)
-		listed, err := getStandardInputList(command).ReadSelectors(ctx)
-		if err != nil {
-			return nil, err
-		}
-		selectors = slices.Replace(selectors, index, index+1, listed...)
-	}
-	return a.locateInventory(view).ResolveSelectors(ctx, selectors)
 }
 
 func (a *application) printDeletion(command *cobra.Command, deletion inventory.Deletion, path string) error {
