@@ -12,8 +12,12 @@ import (
 const (
 	// maxWakeDelay is the delay of an iteration above which the loop may be starved.
 	maxWakeDelay = 50 * time.Millisecond
-	// checkDelay is the time from a due iteration to the first check that it has run.
-	checkDelay = 2 * maxWakeDelay
+	// checkDelay is the time from a due iteration to the first check that it has run. The runtime's monitor thread
+	// wakes at that time even if the check has been canceled. Somewhat more than a beacon period lets it wake after the
+	// next beacon's reply, so that it finds the loop idle and sleeps for two periods instead of one.
+	checkDelay = 120 * time.Millisecond
+	// checkInterval is the time between redundant checks.
+	checkInterval = 40 * time.Millisecond
 	// activityDuration is how long checks continue after a task or a grant. It exceeds a lookup and a first grant.
 	activityDuration = 3 * time.Second
 	// maxUncheckedDelay bounds the delay of a loop that has no check: one round of a run queue with 200
@@ -90,7 +94,7 @@ func (d *starvationDetector) scheduleCheck(now clock.Instant) {
 		return
 	}
 	for index := range d.timers {
-		d.timers[index] = time.AfterFunc(checkAt.Sub(now)+time.Duration(index)*maxWakeDelay, d.check)
+		d.timers[index] = time.AfterFunc(checkAt.Sub(now)+time.Duration(index)*checkInterval, d.check)
 	}
 }
 
