@@ -121,7 +121,9 @@ func (t *termTable) readClocks() history.Instant {
 func (t *termTable) recordLiveness(deadline volease.Instant) {
 	now := t.readClocks()
 	t.liveness.SetDeadline(now, int64(deadline))
-	t.livenessTimer.Reset(t.process.host.Clock.ScaleSleep(deadline.Sub(clock.Instant(now.Local)) - writeLeadTime))
+	// After Reset, the runtime would still wake two threads at the earlier expiry.
+	t.livenessTimer.Stop()
+	t.livenessTimer = time.AfterFunc(t.process.host.Clock.ScaleSleep(deadline.Sub(clock.Instant(now.Local))-writeLeadTime), t.writeAll)
 }
 
 // recordValidity is Harness.OnValidity.
