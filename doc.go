@@ -7,7 +7,7 @@
 //
 // While every clock rate is within 1% of real time, no two processes hold a volume's lease at the
 // same instant, whatever crashes, pauses or partitions occur. A lookup names a server that held the
-// lease during the call, or returns ErrUnknown. docs/guarantees.md has the full list.
+// lease during the call, or returns ErrUnknown. docs/design/guarantees.md has the full list.
 //
 // # Caller's duties
 //

@@ -22,7 +22,7 @@ var (
 )
 
 // Generation orders the copies of a volume. The first copies begin with the zero value. Package replica takes all
-// the steps that docs/replicas.md requires; the calls here are for stores that cannot use it.
+// the steps that docs/guides/replicas.md requires; the calls here are for stores that cannot use it.
 type Generation struct {
 	// Token is that of the term that created the generation.
 	Token    uint64 `json:"token"`

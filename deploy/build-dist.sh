@@ -43,7 +43,7 @@ stage_data_files() {
 	install -Dm644 -t "$prefix/share/volease" deploy/prometheus/alerts.yaml
 	install -Dm644 -t "$prefix/share/volease/scenarios" scenarios/*.yaml
 	install -Dm644 -t "$prefix/share/doc/volease" README.md CHANGELOG.md
-	install -Dm644 -t "$prefix/share/doc/volease/docs" docs/*.md
+	find docs -type f -exec install -Dm644 {} "$prefix/share/doc/volease/{}" \;
 	install -Dm644 LICENSE "$prefix/share/doc/volease/copyright"
 	install -Dm644 -t "$prefix/share/man/man1" deploy/man/*.1
 	gzip -9n "$prefix"/share/man/man1/*.1

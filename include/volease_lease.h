@@ -1,6 +1,6 @@
 /*
  * The deadline check for clients of "volease agent". Header only, for C11 and C++11 on
- * Linux with GCC or Clang. See docs/agent.md.
+ * Linux with GCC or Clang. See docs/guides/agent.md.
  *
  * Use one volease_session per process, and one volease_lease per lease ID, initialized to zero.
  * One thread calls volease_session_extend(). For each lease, one thread calls

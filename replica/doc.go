@@ -1,6 +1,6 @@
 // Package replica is the failover logic of a volume with one to three copies: the candidacy loop, a durable fence
 // for tokens, replica sets, and a write-intent bitmap. The caller supplies the data path and the transport, as
-// docs/replicas.md describes. A server opens one Host, and a Copy for each volume. Open is the short form for a single pair.
+// docs/guides/replicas.md describes. A server opens one Host, and a Copy for each volume. Open is the short form for a single pair.
 //
 // Guarantee: a copy that lacks a write for which Term.Write has returned nil, or data for which Term.Read has,
 // never becomes primary, unless an operator calls Copy.Promote.

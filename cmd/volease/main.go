@@ -1,5 +1,5 @@
 // Command volease runs acceptors, agents and development clusters, and has the operator's
-// and the user's commands. docs/cli.md describes them.
+// and the user's commands. docs/reference/cli.md describes them.
 package main
 
 import (

@@ -108,7 +108,7 @@ func TestSelectorsAndPods(t *testing.T) {
 	}
 }
 
-// checkPod applies rules of the API server that the types do not express, and those of docs/kubernetes.md.
+// checkPod applies rules of the API server that the types do not express, and those of docs/guides/kubernetes.md.
 func checkPod(t *testing.T, role string, pod corev1.PodSpec) {
 	t.Helper()
 	container := pod.Containers[0]

@@ -1,5 +1,5 @@
 // Command replicated-volume is a block store with one to three copies of each volume, built on package replica. A VM
-// host attaches a volume over NBD. docs/example-store.md is its guide.
+// host attaches a volume over NBD. docs/guides/example-store.md is its guide.
 package main
 
 import (

@@ -13,7 +13,7 @@ An independent reviewer (a model) read the changes to existing test and build fi
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `TestStandbyWithOutdatedMapOfUnchangedCellConfirms` (new in this range, changed in `4540087`) | The map that the standby lacks shortens the lease, instead of halving the renewal interval. | The old test was wrong: such a standby misses heartbeats, so S3 makes it silent. In runs at six phases of its tick, the old workload failed at three and the new one at none. As strict for bug 162: it fails if `KindCanVote` is ignored. The refusal keeps the lease, and is now a [known limit](../../docs/guarantees.md#known-limits). |
+| `TestStandbyWithOutdatedMapOfUnchangedCellConfirms` (new in this range, changed in `4540087`) | The map that the standby lacks shortens the lease, instead of halving the renewal interval. | The old test was wrong: such a standby misses heartbeats, so S3 makes it silent. In runs at six phases of its tick, the old workload failed at three and the new one at none. As strict for bug 162: it fails if `KindCanVote` is ignored. The refusal keeps the lease, and is now a [known limit](../../docs/design/guarantees.md#known-limits). |
 
 ## As strict or stricter
 

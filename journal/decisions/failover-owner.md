@@ -2,7 +2,7 @@
 
 ## Problem
 
-With [fast failover](../../docs/failover.md), a term's validity changes ten times a second, for all of a server's terms at once. `IsValid` had to stay
+With [fast failover](../../docs/design/failover.md), a term's validity changes ten times a second, for all of a server's terms at once. `IsValid` had to stay
 lock-free and without allocation, and a beacon's reply could not cost work per term. Deadlines also leave the process, through the agent and in
 confirmations, and cannot be taken back.
 

@@ -6,7 +6,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 
 ## Who may confirm a winner
 
-Each copy stores the IDs that may have its generation ([G1 and G4](../../docs/protocol.md#generations)). The price is that all members must run once the cell has forgotten a generation.
+Each copy stores the IDs that may have its generation ([G1 and G4](../../docs/design/protocol.md#generations)). The price is that all members must run once the cell has forgotten a generation.
 Directories of `4ef5e91` have no IDs, and neither do copies that are initialized separately.
 
 | Option for the unknown member | Assessment |

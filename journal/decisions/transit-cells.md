@@ -2,7 +2,7 @@
 
 A volume whose replicas had migrated froze with its old pod ([bug 78](../bugs/fixed/bug-78-volume-depends-on-old-pod.md)). The [first design](moving-volumes.md) held two leases
 at once, and was removed after six faults. The aim now: the ID, token and generation stay, the holder keeps its lease, and 10,000 volumes move in under 2 minutes.
-[docs/moves.md](../../docs/moves.md) has the rules.
+[docs/moves.md](../../docs/guides/moves.md) has the rules.
 
 ## Options
 

@@ -1,4 +1,4 @@
-// Package architecture tests the dependency rules of docs/architecture.md on non-test code.
+// Package architecture tests the dependency rules of docs/design/architecture.md on non-test code.
 package architecture
 
 import (

@@ -51,7 +51,7 @@ type agentResponse struct {
 	ValidForMs int64
 }
 
-// agentClient follows "Integrate a daemon" in docs/agent.md, over HTTP/JSON or gRPC.
+// agentClient follows "Integrate a daemon" in docs/guides/agent.md, over HTTP/JSON or gRPC.
 type agentClient struct {
 	*recorder
 	spec     clientSpec

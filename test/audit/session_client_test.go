@@ -19,7 +19,7 @@ type sessionLease struct {
 	token uint64
 }
 
-// agentSession follows the rules for sessions in docs/agent.md. Its methods do nothing if it is nil.
+// agentSession follows the rules for sessions in docs/guides/agent.md. Its methods do nothing if it is nil.
 type agentSession struct {
 	*recorder
 	id        uint64

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxPromptDelay is the largest delay with which two nodes "can talk" in docs/guarantees.md.
+	// maxPromptDelay is the largest delay with which two nodes "can talk" in docs/design/guarantees.md.
 	maxPromptDelay = 50 * time.Millisecond
 	// Stalls excuse nothing if they exceed maxStalledPercent of the run, or exempt more than maxExemptPercent of a check's cases.
 	maxStalledPercent, maxExemptPercent = 5, 20

@@ -24,7 +24,7 @@ type agentClaim struct {
 	isReleased bool // A Release has been sent.
 }
 
-// unreliableClient follows docs/agent.md, but cancels calls, closes connections, drops and delays
+// unreliableClient follows docs/guides/agent.md, but cancels calls, closes connections, drops and delays
 // responses and stalls, on the time scale of the agent's rules for absent clients.
 type unreliableClient struct {
 	*agentClient

@@ -17,7 +17,7 @@ import (
 // runOnAdminHost runs script with the guide's variables, in the working directory.
 func runOnAdminHost(t *testing.T, script string) string {
 	t.Helper()
-	variables := regexp.MustCompile("(?s)```bash\n(acceptors=.*?)```").FindStringSubmatch(readProjectFile(t, "docs/kubernetes.md"))[1]
+	variables := regexp.MustCompile("(?s)```bash\n(acceptors=.*?)```").FindStringSubmatch(readProjectFile(t, "docs/guides/kubernetes.md"))[1]
 	command := exec.Command("bash", "-ec", variables+script)
 	command.Env = append(os.Environ(), "PATH="+filepath.Dir(testenv.BuildBinary(t, "cmd/volease"))+":"+os.Getenv("PATH"))
 	return testenv.RunCommand(t, testTimeout, command)
@@ -72,13 +72,13 @@ func TestDeploymentRestartAndKeyUpdate(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs a whole deployment for 15 s")
 	}
-	for _, path := range []string{"docs/kubernetes.md", "deploy/Containerfile", "deploy/kubernetes/acceptor.yaml", "deploy/kubernetes/agent.yaml", "deploy/kubernetes/controller.yaml"} {
+	for _, path := range []string{"docs/guides/kubernetes.md", "deploy/Containerfile", "deploy/kubernetes/acceptor.yaml", "deploy/kubernetes/agent.yaml", "deploy/kubernetes/controller.yaml"} {
 		readProjectFile(t, path) // The cache of "go test" does not see the reads of the child process.
 	}
 	testenv.RunInNamespace(t, func() {
 		t.Chdir(t.TempDir())
 		acceptorNodes := writeTopology(t)
-		generation := regexp.MustCompile("(?s)```sh\n(volease cluster init.*?\n)(.*?)```").FindStringSubmatch(readProjectFile(t, "docs/kubernetes.md"))
+		generation := regexp.MustCompile("(?s)```sh\n(volease cluster init.*?\n)(.*?)```").FindStringSubmatch(readProjectFile(t, "docs/guides/kubernetes.md"))
 		runOnAdminHost(t, generation[1]+generation[2])
 
 		var pods []*pod

@@ -44,7 +44,7 @@ func TestHealthReportsShowBlockedUDPPorts(t *testing.T) {
 	})
 }
 
-// The rules are those of docs/network.md.
+// The rules are those of docs/reference/network.md.
 func TestLookupsBehindDefaultDenyFirewall(t *testing.T) {
 	testenv.RunInNamespace(t, func() {
 		cluster, _ := startCluster(t)

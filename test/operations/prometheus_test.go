@@ -49,7 +49,7 @@ func TestAlertRules(t *testing.T) {
 
 	const alertName = `\bVolease[A-Z]\w+`
 	alerts := findMatches(alertName, readProjectFile(t, "deploy/prometheus/alerts.yaml"))
-	for _, path := range []string{"deploy/prometheus/alerts_test.yaml", "docs/monitoring.md"} {
+	for _, path := range []string{"deploy/prometheus/alerts_test.yaml", "docs/reference/monitoring.md"} {
 		if difference := cmp.Diff(alerts, findMatches(alertName, readProjectFile(t, path))); difference != "" {
 			t.Errorf("alerts (-alerts.yaml +%s):\n%s", path, difference)
 		}
@@ -123,8 +123,8 @@ func checkMetricNames(t *testing.T, scrape string) {
 	t.Helper()
 	const metricName = `\bvolease_\w+`
 	exported := findMatches(metricName, scrape)
-	if difference := cmp.Diff(exported, findMatches(metricName, readProjectFile(t, "docs/monitoring.md"))); difference != "" {
-		t.Errorf("metrics (-exported +docs/monitoring.md):\n%s", difference)
+	if difference := cmp.Diff(exported, findMatches(metricName, readProjectFile(t, "docs/reference/monitoring.md"))); difference != "" {
+		t.Errorf("metrics (-exported +docs/reference/monitoring.md):\n%s", difference)
 	}
 	for _, name := range findMatches(metricName, readProjectFile(t, "deploy/prometheus/alerts.yaml")) {
 		if !slices.Contains(exported, name) {

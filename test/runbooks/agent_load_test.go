@@ -37,7 +37,7 @@ type term struct {
 func (t term) isValid() bool { return !t.isStopped && t.deadline.GetTimeLeft(hostclock.Now()) > 0 }
 
 // agentLoad is one storage daemon per server, which competes for every volume through its agent as
-// docs/agent.md describes. It fails the test if terms overlap, tokens fall or a lease expires.
+// docs/guides/agent.md describes. It fails the test if terms overlap, tokens fall or a lease expires.
 type agentLoad struct {
 	*fleet
 	volumes []string

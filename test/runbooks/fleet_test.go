@@ -268,7 +268,7 @@ func (f *fleet) runVolease(expectedCode int, expectedOutput string, arguments ..
 	}
 }
 
-// runBlock runs one sh block of a section of docs/operations.md, and requires its success.
+// runBlock runs one sh block of a section of docs/runbooks/operations.md, and requires its success.
 func (f *fleet) runBlock(section string, index int, variables ...string) string {
 	f.t.Helper()
 	code, output := f.tryBlock(section, index, variables...)
@@ -331,7 +331,7 @@ func (f *fleet) tryScript(script string, variables ...string) (exitCode int, out
 
 func loadBlock(t *testing.T, section string, index int) string {
 	t.Helper()
-	page, err := os.ReadFile(filepath.Join(testenv.FindModuleRoot(t), "docs", "operations.md"))
+	page, err := os.ReadFile(filepath.Join(testenv.FindModuleRoot(t), "docs", "runbooks", "operations.md"))
 	requireNoError(t, err)
 	_, text, _ := bytes.Cut(page, []byte("\n## "+section+"\n"))
 	text, _, _ = bytes.Cut(text, []byte("\n## "))

@@ -45,6 +45,9 @@ func TestEveryGoBlockHasCopy(t *testing.T) {
 	root := testenv.FindModuleRoot(t)
 	paths, err := filepath.Glob(filepath.Join(root, "docs", "*.md"))
 	requireError(t, err, nil)
+	nestedPaths, err := filepath.Glob(filepath.Join(root, "docs", "*", "*.md"))
+	requireError(t, err, nil)
+	paths = append(paths, nestedPaths...)
 	copies := readWithoutLayout(t, "copies_test.go")
 	blockCount := 0
 	for _, path := range append(paths, filepath.Join(root, "README.md")) {

@@ -1,4 +1,4 @@
-// Package liveness is an owner's side of fast failover (docs/failover.md). Tracker keeps the liveness lease, and
+// Package liveness is an owner's side of fast failover (docs/design/failover.md). Tracker keeps the liveness lease, and
 // decides what the owner's requests cover. Coverage is what a cell's members have acknowledged for one group, and
 // Validity is the result: how long a term may be used. The package knows no volumes, and has no goroutines or clock.
 //

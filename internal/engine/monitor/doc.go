@@ -1,5 +1,5 @@
 // Package monitor grants liveness leases to owners, and reports their lapses to the members of all cells (F3, F9, F11
-// and F13 in docs/failover.md). It runs inside every acceptor, needs no session and no restart wait, and has no I/O,
+// and F13 in docs/design/failover.md). It runs inside every acceptor, needs no session and no restart wait, and has no I/O,
 // goroutines or clock.
 //
 // Guarantees:

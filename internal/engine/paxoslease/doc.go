@@ -1,7 +1,7 @@
 // Package paxoslease holds the state machines of the lease protocol: Record, GroupRecord and Gate
 // for an acceptor, GroupSupport and Sample for a server. They are plain values with no sockets,
 // goroutines, clock reads or randomness: a message and the current instant go in, a verdict comes
-// out. docs/protocol.md states the rules and the safety argument.
+// out. docs/design/protocol.md states the rules and the safety argument.
 //
 // Guarantee: while every clock rate is within 1% of real time, no two owners' ballots for one
 // volume have the support of a majority at the same real instant.

@@ -157,7 +157,7 @@ func TestKeepAliveTimeoutExcludesTransfer(t *testing.T) {
 	expectState(t, l.sendKeepAlive(claims), stateEnded, voleasev1.Reason_REASON_KEEP_ALIVE_TIMEOUT)
 }
 
-// The client follows docs/agent.md. Its requests, their standby checks and their responses are delayed in any order.
+// The client follows docs/guides/agent.md. Its requests, their standby checks and their responses are delayed in any order.
 func TestNoTransferReleasesLeaseInUse(t *testing.T) {
 	t.Run("holder", func(t *testing.T) { checkDelayedTransfers(t, newTransferableLease) })
 	t.Run("standby with suspensions", func(t *testing.T) { checkDelayedTransfers(t, newTransferableStandby) })

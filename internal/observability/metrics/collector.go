@@ -2,7 +2,7 @@
 //
 // Values are read from one snapshot per scrape, so the lease path has no metrics code. No label
 // names a volume. A scrape fails if the event loop does not deliver the snapshot.
-// docs/monitoring.md lists the metrics.
+// docs/reference/monitoring.md lists the metrics.
 package metrics
 
 import (

@@ -10,4 +10,4 @@
 - **Tests:** `TestReleaseAfterCellRestartKeepsUnsharedTokenOrder`, `TestLateReleaseOfHigherTokenKeepsCurrentTerm`.
 - **Cost:** A member that gets only the release also keeps that volume's floor and record until it restarts.
 - **Limit:** If no release reaches the voters before the next grant, they have all forgotten the token, which is the
-  [stated exception](../../../docs/guarantees.md#fencing-tokens).
+  [stated exception](../../../docs/design/guarantees.md#fencing-tokens).

@@ -10,7 +10,7 @@
 
 - A killed process still completes its current system call, its asynchronous I/O and the flush of its files, whenever the storage path recovers. No timeout bounds that.
   Such a write would replace one that the next primary has acknowledged. The documented `qemu-nbd` command line checks no token.
-- A partition has the same risk ([Limits](../../../docs/run.md#limits)), but only if the path to the acceptors and that to the storage both fail. Without renewals, a storage stall alone would suffice.
+- A partition has the same risk ([Limits](../../../docs/guides/run.md#limits)), but only if the path to the acceptors and that to the storage both fail. Without renewals, a storage stall alone would suffice.
 - The wrapper cannot exempt a process that only reads: `/proc` does not list all its pending requests.
 
 A fix needs storage that rejects the old holder's writes, which the wrapper cannot verify. The wait is now logged after 1 s, unless the log is on a network or FUSE file system.

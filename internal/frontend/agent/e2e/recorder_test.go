@@ -118,7 +118,7 @@ func newEpochDeadline(epoch uint64, sentAt int64, validForMs uint32) epochDeadli
 	return epochDeadline{epoch, sentAt + int64(validForMs)*int64(time.Millisecond)}
 }
 
-// recordingClient follows docs/agent.md.
+// recordingClient follows docs/guides/agent.md.
 type recordingClient struct {
 	voleasev1.AgentServiceClient
 	mutex   sync.Mutex

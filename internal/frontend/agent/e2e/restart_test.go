@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	// The limits in docs/agent.md.
+	// The limits in docs/guides/agent.md.
 	agentLeaseLimit   = 200_000
 	requestLeaseLimit = 20_000
 	// grantTimeout is the bound of P4.
 	grantTimeout = 5 * time.Second
 )
 
-// bulkClient is a daemon that follows docs/agent.md, with one waiting KeepAlive per batch of volumes.
+// bulkClient is a daemon that follows docs/guides/agent.md, with one waiting KeepAlive per batch of volumes.
 type bulkClient struct {
 	agent                 *agentProcess
 	heldCount, endedCount atomic.Int64

@@ -17,10 +17,10 @@ func TestRunRecipe(t *testing.T) {
 	runSubtests(t, map[string]func(*testing.T, *cluster){"qemu-nbd": testQemuRecipe})
 }
 
-// The first command line of docs/run.md must use the host's name, and serve a client beside a dead connection.
+// The first command line of docs/guides/run.md must use the host's name, and serve a client beside a dead connection.
 func testQemuRecipe(t *testing.T, c *cluster) {
 	testenv.RequireProgram(t, "qemu-nbd")
-	document, err := os.ReadFile(filepath.Join(testenv.FindModuleRoot(t), "docs", "run.md"))
+	document, err := os.ReadFile(filepath.Join(testenv.FindModuleRoot(t), "docs", "guides", "run.md"))
 	requireNoError(t, err)
 	hostName, err := os.Hostname()
 	requireNoError(t, err)
