@@ -17,7 +17,7 @@ type Result struct {
 // HasViolation reports whether a promise that the scenario expects was broken.
 func (r *Result) HasViolation() bool { return len(r.Violations) > 0 }
 
-// Report is the content of report.json. docs/design/checker.md describes each field.
+// Report is the content of report.json. docs/design/verification.md describes each field.
 type Report struct {
 	Version      int     `json:"version"`
 	Scenario     string  `json:"scenario"`

@@ -4,5 +4,5 @@
 // reference names a set or a location, and every value is within its limit. Defaults are
 // filled in. GenerateFleet is deterministic, so each mode and each machine of a run derives
 // the same hosts, volumes and clocks from the same scenario. Callers must not modify a
-// Scenario or a Fleet. docs/guides/scenarios.md is the schema reference.
+// Scenario or a Fleet. docs/reference/scenarios.md is the schema reference.
 package scenario

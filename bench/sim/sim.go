@@ -1,5 +1,5 @@
 // Package sim runs a scenario on the simulator kernel, with the production acceptor and client
-// engines, wire format, admission queue, catch-up and reconfiguration code. docs/guides/simulator.md
+// engines, wire format, admission queue, catch-up and reconfiguration code. docs/guides/benchmarks.md
 // lists what is modelled instead.
 //
 // The history of a run depends only on the scenario and its seed: not on the machine, the number
@@ -44,7 +44,7 @@ const (
 	clientPort   = 7100
 )
 
-// costModel is measured on the production event loop and engines; see docs/guides/simulator.md.
+// costModel is measured on the production event loop and engines; see docs/guides/benchmarks.md.
 var costModel = kernel.CostModel{Wake: 70 * time.Microsecond, Iteration: 2 * time.Microsecond, Datagram: 3 * time.Microsecond, Byte: 4}
 
 // callCost is the CPU time of one call of the public API.

@@ -1,5 +1,5 @@
 // Command volease-bench runs a scenario against the production code and checks the recorded
-// history against volease's promises. docs/guides/scenarios.md describes its files.
+// history against volease's promises. docs/reference/scenarios.md describes its files.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Package controller decides which version of the cluster map to commit next: it enrols acceptors, replaces unresponsive
-// ones, and moves the cells towards the declared topology. docs/design/reconfiguration.md describes the policy.
+// ones, and moves the cells towards the declared topology. docs/design/membership.md describes the policy.
 //
 // Safety rests on package consensus alone, apart from the statements that [Controller.Start],
 // [Controller.DeclareLost] and [Config.RecoversMajority] document. Any number of controllers may run, pause, and start from a map of any age.
