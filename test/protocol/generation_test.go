@@ -124,6 +124,24 @@ func TestStaleAndPlainCandidatesAreToldAtOnce(t *testing.T) {
 	})
 }
 
+// Renewals have a socket of their own, so they can overtake the requests of the attempt (bug 586).
+func TestDelayedRequestsDoNotListHolderAsStale(t *testing.T) {
+	runOnCells(t, func(c *cell) {
+		member := c.Acceptors[0]
+		requests := c.Capture(from(c.a), to(member), testbed.MatchKind(wire.KindPrepare, wire.KindPropose))
+		holder := c.holdNewVolume()
+		c.advanceGeneration(holder)
+		c.RunFor(time.Second)
+		requests.Remove()
+		requests.Deliver()
+		stale := acquireAsReplica(c.b, newCopy)
+		c.RunUntilTrue("the claim ends as stale", time.Second, func() bool { return stale.EndReason == proposer.EndStale })
+		if candidates := member.Inspect(volume).StaleCandidates; len(candidates) != 1 || candidates[0].Server != "b" {
+			c.t.Fatalf("the stale candidates are %+v, expected only b", candidates)
+		}
+	})
+}
+
 func TestHolderRestoresGenerationsForPromptTakeover(t *testing.T) {
 	runOnCells(t, func(c *cell) {
 		holder := c.holdNewVolume()

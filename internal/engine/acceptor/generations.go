@@ -110,7 +110,11 @@ func (e *Engine) refuseIfStale(now clock.Instant, request *wire.Entry) bool {
 		e.staleCandidates.remove(request.Key, e.sender.name)
 		return false
 	}
-	e.staleCandidates.add(request.Key, StaleCandidate{Server: e.sender.name, Generation: request.Generation, RefusedAt: now})
+	// A renewal with a new generation can overtake the earlier requests of its own term.
+	ballot := paxoslease.Ballot{Counter: request.Counter, Owner: e.sender.owner}
+	if e.store.load(&request.Key, &e.record); !e.record.Accepted.Covers(ballot) && !e.record.IsReleased(ballot, now) {
+		e.staleCandidates.add(request.Key, StaleCandidate{Server: e.sender.name, Generation: request.Generation, RefusedAt: now})
+	}
 	e.refuse(request, wire.RefusalStaleGeneration)
 	return true
 }

@@ -106,8 +106,10 @@ func TestExplainNamesStaleCopy(t *testing.T) {
 	requireNoError(t, err)
 	a.Kill()
 	expectLease(t, b.waitForDecision(t, b.acquireAsReplica(t, volume, &voleasev1.Replica{})), stateEnded, voleasev1.Reason_REASON_STALE)
-	testenv.WaitUntil(t, testTimeout, "explain names the stale copy", func() bool {
-		output, _ := exec.Command(c.binary, "explain", volume, "--config", c.configFile).Output() // It exits with 3.
-		return strings.Contains(string(output), "Refused as stale: b (generation 0.0, ")
+	var output []byte
+	testenv.WaitUntil(t, testTimeout, "the records of a have expired", func() bool {
+		output, _ = exec.Command(c.binary, "explain", volume, "--config", c.configFile).Output() // It exits with 3.
+		return strings.Contains(string(output), "The lease is free")
 	})
+	expectSubstrings(t, string(output), "Refused as stale: b (generation 0.0, ")
 }
