@@ -17,7 +17,14 @@ type Result struct {
 // HasViolation reports whether a promise that the scenario expects was broken.
 func (r *Result) HasViolation() bool { return len(r.Violations) > 0 }
 
-// Report is the content of report.json. docs/design/verification.md describes each field.
+// Report is the content of report.json. docs/guides/benchmarks.md defines the main fields. Among the others:
+//   - unknown_lookup_share counts only the answers during which one server held the lease, had a tolerated quorum and could
+//     talk promptly to the caller. unknown_call_share and unknown_watch_share are its two parts.
+//   - named_lookup_ms covers the calls that named a holder. The percentiles of lookups are at most 0.8% too high.
+//   - freezes_unobserved counts the takeovers that no VM watched or waited for, which freeze_ms omits.
+//   - expired_in_warm_up counts the terms that expired before time 0, which healthy_leases_lost omits.
+//   - volumes_never_recovered counts the volumes that have had no primary for at least 1 s at the end of the run.
+//   - packets_per_s and bytes_per_s count what is sent.
 type Report struct {
 	Version      int     `json:"version"`
 	Scenario     string  `json:"scenario"`

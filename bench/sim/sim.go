@@ -1,9 +1,17 @@
 // Package sim runs a scenario on the simulator kernel, with the production acceptor and client
-// engines, wire format, admission queue, catch-up and reconfiguration code. docs/guides/benchmarks.md
-// lists what is modelled instead.
+// engines, wire format, admission queue, catch-up and reconfiguration code.
 //
 // The history of a run depends only on the scenario and its seed: not on the machine, the number
 // of cores or the time.
+//
+// The rest is a model:
+//   - The network adds half the scenario's round trip each way, and then its faults. topology.bottleneck does not apply to
+//     HTTP, which takes two round trips, or times out if a direction is blocked.
+//   - Each process has one core with costModel, and 4 MiB of socket buffer per traffic class. Memory is not modelled.
+//   - A write of an acceptor's state takes 10 ms, and is lost if the process stops first.
+//   - Servers and VMs call the engine as volease.Client would. Package copies models the data path.
+//
+// Fleets of 80 servers or more use several cores if rtt_ms.pod, zone and region are at least 0.04.
 package sim
 
 import (
@@ -44,7 +52,7 @@ const (
 	clientPort   = 7100
 )
 
-// costModel is measured on the production event loop and engines; see docs/guides/benchmarks.md.
+// costModel is measured on the production event loop and engines; see journal/decisions/simulator.md.
 var costModel = kernel.CostModel{Wake: 70 * time.Microsecond, Iteration: 2 * time.Microsecond, Datagram: 3 * time.Microsecond, Byte: 4}
 
 // callCost is the CPU time of one call of the public API.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The engine was designed in the calibrated simulator. These runs went from 15 to 71, 201 and 1,000 machines; [performance.md](../../docs/performance.md) has their figures.
+The engine was designed in the calibrated simulator. These runs went from 15 to 71, 201 and 1,000 machines; [The measurements](../checks/measurements.md) have their figures.
 
 ## What they showed
 

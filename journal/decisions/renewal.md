@@ -28,7 +28,7 @@ standbys, watches, churn and VM lookups). The simulator is deterministic, so eac
 | `c77e617` | Group renewal | 56,539 | 5.76 |
 | `d4b855d` | Relayed confirmations ([lookups.md](lookups.md)) | 11,729 | 1.23 |
 
-[performance.md](../../docs/performance.md) has the CPU figures on real processes.
+[The measurements](../checks/measurements.md) have the CPU figures on real processes.
 
 ## Acquisitions
 
@@ -55,7 +55,7 @@ Answering consecutive datagrams of one transmission together halved the replies 
 machine its CPU gain was within the noise.
 
 With sockets the gain is smaller than in the engines, because half of the cost is in the kernel
-([performance.md](../../docs/performance.md)). Not built: growing the acceptor's table in place (13% of the engines' time), and
+([The measurements](../checks/measurements.md)). Not built: growing the acceptor's table in place (13% of the engines' time), and
 a shorter encoding of the propose (28% of its bytes).
 
 ## Refilling one member

@@ -1,6 +1,6 @@
 # Replicated volumes under load
 
-With 500 primaries and 500 secondaries per server, the example store missed four of its five targets, and a burst made healthy copies stale. [The current figures](../../docs/performance.md#the-example-store) have the method.
+With 500 primaries and 500 secondaries per server, the example store missed four of its five targets, and a burst made healthy copies stale. [The current figures](../../docs/performance.md#replicated-volumes) have the method.
 All runs below had 8 cores of their own, but shared the disk and the physical cores with other work. Differences below a factor of 1.5 in latency are noise.
 
 ## The roofline

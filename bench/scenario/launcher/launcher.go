@@ -5,6 +5,15 @@
 // It needs no privileges. No child outlives Run, or the calling process if that is killed.
 // The caller provides an output directory without an earlier history, and an executable that
 // calls node.Run when it is started with Config.NodeArguments.
+//
+// Process mode differs from a real fleet in these ways:
+//   - Network faults apply to each datagram inside the sending or receiving process. A TCP connection stalls while its path is
+//     blocked, but has no loss or delay.
+//   - A one-way delay below 1 ms is not added, because loopback with its wake-up takes about that long.
+//   - Clock faults change what the nodes read, but neither Go's timers nor the kernel's wall clock.
+//   - cpu_cores includes fault injection and recording. rss_bytes is the peak of each process's private memory.
+//
+// Each child needs one descriptor in the parent, and a few threads.
 package launcher
 
 import (

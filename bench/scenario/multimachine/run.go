@@ -7,6 +7,10 @@
 //
 // The caller starts all machines with the same scenario, host list and start time, early
 // enough for the warm-up, on a trusted network: clock probes are not authenticated.
+//
+// Times of one machine are compared exactly, and between two machines the error bounds of their clocks add up. Only an overlap
+// or a stale answer beyond that bound is a violation. Terms that are closer are ordered by causal markers in the datagrams if
+// possible. The window of an external partition or link excuses its hosts throughout.
 package multimachine
 
 import (

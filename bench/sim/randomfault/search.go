@@ -1,6 +1,10 @@
 // Package randomfault generates random fault schedules for tiny clusters, runs them in the
 // simulator and judges them with the checker. A seed determines a schedule, which is an ordinary
 // scenario file, and its run.
+//
+// A schedule has 3 to 14 servers, 1 to 600 volumes with 2 to 8 candidates, leases of 0.5 to 20 s, and clocks at the limits of
+// drift. Loss and delay that count as "can talk" are scaled down for short leases, and bandwidth up for many volumes, because
+// no protocol could keep the promises otherwise.
 package randomfault
 
 import (

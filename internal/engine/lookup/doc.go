@@ -1,4 +1,4 @@
-// Package lookup finds and watches the holders of volumes (R9 and R11; see docs/guides/lookups.md). Client runs in
+// Package lookup finds and watches the holders of volumes (R9 and R11; see docs/design/lookups.md). Client runs in
 // servers and lookup clients, and Server in acceptors.
 //
 // Guarantees: an Answer names a server only if that held the lease at an instant between AskedAt and the

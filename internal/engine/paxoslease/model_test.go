@@ -19,6 +19,10 @@ import (
 //   - A request is valid in every session and incarnation, with a stamp that is current or one tick low (R8).
 //     Its reply names the session that processed it.
 //   - An owner may switch to any past or current session of an acceptor at any time.
+//
+// The model restates how the engines attach records, end sessions and count replies, and does not run their code for that.
+// States are compared by a 64-bit hash, up to the order of the acceptors. Two majorities share a member, so the search of a
+// single member implies P1 for a cell of any size.
 
 const (
 	maxAcceptors      = 3

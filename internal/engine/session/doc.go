@@ -4,4 +4,7 @@
 //
 // Caller's duties: call Renewer.ExpireDue before handling a datagram, and handle only the entries of
 // datagrams that Table.Observe has admitted.
+//
+// A record only moves to a higher group ID. An acceptor ends a session that has been silent for about 30 s, and a reply with a
+// new session ID voids that member's attachments and waiters.
 package session

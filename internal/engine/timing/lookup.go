@@ -2,7 +2,7 @@ package timing
 
 import "time"
 
-// Lookups. docs/guides/lookups.md has the same table.
+// Lookups.
 const (
 	// HedgeDelay, plus two round trips, is how long a query waits before it asks further members. It leaves
 	// the time for one early repeat, and doubles each time.

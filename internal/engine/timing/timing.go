@@ -1,5 +1,5 @@
 // Package timing holds the engine's duration constants, each with its reason. Safety depends on none
-// of them. docs/design/timing.md has the same table.
+// of them. docs/design/timing.md has the rules that use them.
 package timing
 
 import "time"

@@ -9,4 +9,8 @@
 // enforces the map. It never reuses a directory ID after it may have lost a write (M1).
 //
 // The package has no sockets, goroutines, clock reads or global randomness.
+//
+// Under M7, a cell whose majority is lost finishes its change once all its other old members, and a majority of the new set,
+// have drained both the joint version and that of the statement. No rule can refuse the exact rollback of an isolated, retired
+// majority: it looks like a power loss in an isolated pod, where P4 demands grants.
 package consensus

@@ -14,4 +14,11 @@
 //
 // The format version is the first path segment. Within one version, clients ignore unknown
 // response fields, so that a cluster can be upgraded one node at a time.
+//
+// Requests, all under /v1:
+//   - GET map, status, census and record read an acceptor's state. GET and POST paths carry the clients' reports of unreachable
+//     members, which any credential may send.
+//   - Acceptors use GET floor, POST compare (C1) and POST recovery/page (G6) among themselves.
+//   - Operators use POST commit (M3), reach and recovery/pass, and candidates for handovers. The inventory uses live-keys,
+//     idle-keys, deletions and inventory-check.
 package control

@@ -1,4 +1,4 @@
-# Bug 309: released volumes count as without a primary after restarts (partly open)
+# Bug 309: released volumes count as without a primary after restarts
 
 - **Found by:** an independent tester (a model), in the fix of [bug 261](../fixed/bug-261-restart-before-first-expiry-check.md).
 - **How it showed:** In a cell of three, one member missed the release of 10 volumes, the second restarted, and the third was down when the first returned.

@@ -6,4 +6,4 @@
 - **Fix:** A group records the latest expiry that such a renewal has requested. An unsettled term joins only if R7 allows it that expiry, and otherwise starts a new collector. That covers all callers of `collect`.
 - **Test:** `test/protocol`: `TestResumedTermDoesNotInheritLaterExpiry`. On real processes the takeover is within 5 s of the deadline.
 - **Cost:** By reasoning: 8 bytes per group, and more collectors until they merge.
-- **What remains:** The takeover of a resumed term is still late in bugs [427](../fixed/bug-427-retransmissions-extend-abandoned-term.md) and [434](../fixed/bug-434-expired-term-inherits-long-expiry.md).
+- **Since fixed:** The takeover of a resumed term was still late in bugs [427](../fixed/bug-427-retransmissions-extend-abandoned-term.md) and [434](../fixed/bug-434-expired-term-inherits-long-expiry.md).

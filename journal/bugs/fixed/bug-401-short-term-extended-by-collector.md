@@ -9,4 +9,4 @@
 - **Test:** `test/protocol`: `TestAbandonedTermDoesNotInheritLaterExpiry` and `TestTermSettledByLateReplyDoesNotInheritLaterExpiry`.
   On real processes the takeover comes 3.45 s after the deadline in three runs. The late reply was tested only in the simulator.
 - **Cost:** By reasoning: the longer term can need a further step, as it did if it joined second. A term settled by a late reply merges later.
-- **What remains:** The takeover of a resumed term is still late in bugs [427](../fixed/bug-427-retransmissions-extend-abandoned-term.md) and [434](../fixed/bug-434-expired-term-inherits-long-expiry.md).
+- **Since fixed:** The takeover of a resumed term was still late in bugs [427](../fixed/bug-427-retransmissions-extend-abandoned-term.md) and [434](../fixed/bug-434-expired-term-inherits-long-expiry.md).

@@ -1,4 +1,4 @@
-// Package relay is an acceptor's side of relayed confirmation (R11 in docs/guides/lookups.md). Once per renewal
+// Package relay is an acceptor's side of relayed confirmation (R11 in docs/design/lookups.md). Once per renewal
 // interval a Relay asks its holders for a heartbeat, and then reports which were absent and which terms were
 // invalidated. It also mirrors the reports of other relays, so that a client needs only one.
 //
