@@ -81,11 +81,7 @@ func buildPlot(report *checker.Report, window timeRange) plot {
 	for count := 0.0; count <= top; count += countStep {
 		result.YTicks = append(result.YTicks, tick{computeY(count), formatRounded(count)})
 	}
-	timeStep := chooseTickStep(window.getLength(), 10)
-	for index := math.Ceil(window.startMs / timeStep); index*timeStep <= window.endMs; index++ {
-		label := strconv.FormatFloat(index*timeStep/1000, 'f', -1, 32) + " s"
-		result.XTicks = append(result.XTicks, tick{window.computeX(index * timeStep), label})
-	}
+	result.XTicks = listTimeTicks(window)
 
 	var path strings.Builder
 	fmt.Fprintf(&path, "M0 %d", plotHeight)
@@ -102,6 +98,15 @@ func buildPlot(report *checker.Report, window timeRange) plot {
 	result.addFaults(report.FaultMarks, window)
 	result.TotalHeight = firstLaneY + len(result.Lanes)*laneHeight - laneHeight/2
 	return result
+}
+
+func listTimeTicks(window timeRange) (ticks []tick) {
+	timeStep := chooseTickStep(window.getLength(), 10)
+	for index := math.Ceil(window.startMs / timeStep); index*timeStep <= window.endMs; index++ {
+		label := strconv.FormatFloat(index*timeStep/1000, 'f', -1, 32) + " s"
+		ticks = append(ticks, tick{window.computeX(index * timeStep), label})
+	}
+	return ticks
 }
 
 // computeColumns returns the largest count in each unit of width, so no peak is lost.
