@@ -23,7 +23,7 @@ var (
 	ErrKeyRejected = errors.New("volease: the acceptors reject the key")
 	// ErrDenied means that an operator has excluded this server. An error that matches it also matches ErrKeyRejected.
 	ErrDenied = errors.New("volease: the server is on the deny list")
-	// ErrLimit means that a call exceeds one of the client's limits; see docs/guides/go-api.md.
+	// ErrLimit means that a call exceeds one of the client's limits, which the package documentation lists.
 	ErrLimit = errors.New("volease: a limit of the client is exceeded")
 	// ErrClosed means that the Client, LeaseSet or Watcher has been closed.
 	ErrClosed = errors.New("volease: closed")

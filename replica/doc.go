@@ -9,4 +9,12 @@
 // it durable there; order overlapping writes, including those of Resynchronize; have the client open a new Session after
 // a write whose outcome it does not know; and empty the copy's directory whenever the data is lost or restored
 // from a backup.
+//
+// The write-intent bitmap has at most 16,384 regions of at least 1 MiB. A mark is cleared 30 to 60 s after the region's
+// last write. The primary retries a failed or slow secondary with a backoff of up to a minute.
+//
+// RepairLocal takes a block from a stale copy only if that provably has its current data. It refuses a block that was
+// written since, and after a restart every block of a marked region.
+//
+// A Copy from Open reaches only one other copy, so a write during a replacement makes the old copy stale.
 package replica

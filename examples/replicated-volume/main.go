@@ -1,5 +1,34 @@
 // Command replicated-volume is a block store with one to three copies of each volume, built on package replica. A VM
 // host attaches a volume over NBD. docs/guides/example-store.md is its guide.
+//
+// # Packages
+//
+//   - internal/store is the server: terms, mirroring, resynchronization and repair. Start with copy.go and primary.go.
+//   - internal/datafile has the files of one copy, with their checksums.
+//   - internal/connector is the VM host's side. It follows the primary, repeats requests and exports NBD.
+//   - internal/rpc has the calls over HTTP, with timeouts on lack of progress.
+//   - internal/admin has the operator's commands.
+//
+// # Files
+//
+// A server has the state of all copies in state.db, and one directory per copy under volumes. Besides the files of
+// package replica, that directory has these:
+//
+//   - data is the raw volume, and one nonzero byte whose absence reveals a truncation. Only it may be a symbolic link.
+//     The command promote imports a directory that has only a raw image of that name.
+//   - data.checksums has the number of writes, and two 64-bit checksums for each sector of 512 bytes.
+//   - write-count has the number of writes again, which reveals a rollback of the checksums.
+//   - data.size and data.identity have the size, inode number and creation time that data must have.
+//   - data.failed has the reason for which the copy must not start again.
+//   - placement.json names the servers that should have a copy. Their order gives the ranks.
+//
+// A write stores the new checksums beside the old ones, then the data, and then discards the old checksums, so a crash
+// leaves every sector readable. A server verifies all its copies at its start and once a week, and repairs them.
+//
+// # Metrics
+//
+// The gauges at /metrics begin with replicated_volume_, and are primaries, degraded_volumes, failed_copies and
+// damaged_copies.
 package main
 
 import (

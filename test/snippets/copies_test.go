@@ -98,6 +98,15 @@ func runLeaseSetSnippet(ctx context.Context, client leaseSetSource, ids []voleas
 	}
 }
 
+func runSuspensionSnippet(ctx context.Context, lease *volease.Lease, acknowledge func() error) error {
+	for !lease.IsValid() {
+		if err := lease.WaitUntilValid(ctx); err != nil { // call it outside your locks
+			return err // the term or ctx has ended
+		}
+	}
+	return acknowledge()
+}
+
 func runTestingSnippet(t *testing.T) (*volease.Client, *volease.Client, volease.VolumeID) {
 	t.Helper()
 	cluster := voleasetest.NewCluster(t)

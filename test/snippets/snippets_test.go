@@ -161,12 +161,16 @@ func TestLeaseSetSnippetRepeatsOnlyExpiredLeases(t *testing.T) {
 	}
 }
 
-func TestTestingSnippetRuns(t *testing.T) {
+func TestTestingAndSuspensionSnippetsRun(t *testing.T) {
 	t.Parallel()
 	primary, standby, id := runTestingSnippet(t)
 	lease, err := primary.Acquire(t.Context(), id)
 	requireError(t, err, nil)
+	errAcknowledged := errors.New("the request was acknowledged")
+	acknowledge := func() error { return errAcknowledged }
+	requireError(t, runSuspensionSnippet(t.Context(), lease, acknowledge), errAcknowledged)
 	requireError(t, lease.Release(t.Context()), nil)
+	requireError(t, runSuspensionSnippet(t.Context(), lease, acknowledge), volease.ErrReleased)
 	_, err = standby.Acquire(t.Context(), id)
 	requireError(t, err, nil)
 }

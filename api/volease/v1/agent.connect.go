@@ -73,11 +73,15 @@ type AgentServiceClient interface {
 	// Acquire requests leases, and returns a lease ID for each.
 	Acquire(context.Context, *AcquireRequest) (*LeaseResponse, error)
 	// KeepAlive proves that the client still serves these leases, and returns new deadlines.
+	// In case a response was lost, waiting calls repeat each change, first after 200 ms. In a mass
+	// takeover, a waiting call collects grants for up to 400 ms.
 	KeepAlive(context.Context, *KeepAliveRequest) (*LeaseResponse, error)
 	// Heartbeat proves that the client's process runs, and returns one deadline for all leases
 	// of its session. The agent delays the response until the next call is due, so repeat it at
 	// once. If the calls stop, the agent ends the session's leases and standbys: after its
-	// --failover-timeout, or after 10 s without that flag.
+	// --failover-timeout, or after 10 s without that flag. The next call must follow a response
+	// within four fifths of that timeout, which begins again, for up to 10 s in all, if the agent
+	// has stalled, is overloaded or has lost its monitor.
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	// Release confirms that the client has stopped, and releases the leases. It also
 	// withdraws standbys. The client never uses a lease ID after sending Release for it.
@@ -106,7 +110,8 @@ type AgentServiceClient interface {
 	// Drain refuses new acquisitions, withdraws all standbys, and asks clients to stop
 	// serving every lease that has a standby. It succeeds when a lookup has shown a new primary
 	// for each released volume. It fails with UNAVAILABLE if those lookups make no progress, and
-	// with ABORTED after Resume.
+	// with ABORTED after Resume. Cancelling the call does not end the drain. A standby that has
+	// already confirmed a handover stays, so two servers can be drained together.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	// Resume accepts acquisitions again after Drain.
 	Resume(context.Context, *ResumeRequest) (*ResumeResponse, error)
@@ -357,11 +362,15 @@ type AgentServiceHandler interface {
 	// Acquire requests leases, and returns a lease ID for each.
 	Acquire(context.Context, *AcquireRequest) (*LeaseResponse, error)
 	// KeepAlive proves that the client still serves these leases, and returns new deadlines.
+	// In case a response was lost, waiting calls repeat each change, first after 200 ms. In a mass
+	// takeover, a waiting call collects grants for up to 400 ms.
 	KeepAlive(context.Context, *KeepAliveRequest) (*LeaseResponse, error)
 	// Heartbeat proves that the client's process runs, and returns one deadline for all leases
 	// of its session. The agent delays the response until the next call is due, so repeat it at
 	// once. If the calls stop, the agent ends the session's leases and standbys: after its
-	// --failover-timeout, or after 10 s without that flag.
+	// --failover-timeout, or after 10 s without that flag. The next call must follow a response
+	// within four fifths of that timeout, which begins again, for up to 10 s in all, if the agent
+	// has stalled, is overloaded or has lost its monitor.
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	// Release confirms that the client has stopped, and releases the leases. It also
 	// withdraws standbys. The client never uses a lease ID after sending Release for it.
@@ -390,7 +399,8 @@ type AgentServiceHandler interface {
 	// Drain refuses new acquisitions, withdraws all standbys, and asks clients to stop
 	// serving every lease that has a standby. It succeeds when a lookup has shown a new primary
 	// for each released volume. It fails with UNAVAILABLE if those lookups make no progress, and
-	// with ABORTED after Resume.
+	// with ABORTED after Resume. Cancelling the call does not end the drain. A standby that has
+	// already confirmed a handover stays, so two servers can be drained together.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	// Resume accepts acquisitions again after Drain.
 	Resume(context.Context, *ResumeRequest) (*ResumeResponse, error)

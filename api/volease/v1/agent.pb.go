@@ -1029,7 +1029,8 @@ type Lease struct {
 	// a lease that is suspended, is being transferred or belongs to a session.
 	ValidForMs uint32 `protobuf:"varint,5,opt,name=valid_for_ms,json=validForMs,proto3" json:"valid_for_ms,omitempty"`
 	// The deadline on the host's clocks. It has passed as soon as either clock reaches its
-	// value. Set with valid_for_ms, only for clients that share the agent's clocks.
+	// value. Set with valid_for_ms, only for clients that share the agent's clocks. The agent can
+	// tell that on the Unix socket, with CAP_SYS_PTRACE or for a client with its own user and group.
 	DeadlineBoottimeNs     int64 `protobuf:"varint,6,opt,name=deadline_boottime_ns,json=deadlineBoottimeNs,proto3" json:"deadline_boottime_ns,omitempty"`
 	DeadlineMonotonicRawNs int64 `protobuf:"varint,7,opt,name=deadline_monotonic_raw_ns,json=deadlineMonotonicRawNs,proto3" json:"deadline_monotonic_raw_ns,omitempty"`
 	// It begins at 0, and rises with each Transfer after which the client may use the lease.

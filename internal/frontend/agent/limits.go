@@ -2,7 +2,7 @@ package agent
 
 import "time"
 
-// Size limits. docs/guides/agent.md lists them.
+// Size limits. agent.proto lists them.
 const (
 	maxBatchSize = 20_000
 	// maxMessageBytes admits maxBatchSize volume IDs of the maximum length.
