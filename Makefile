@@ -21,6 +21,8 @@ LONG_OTHER_PACKAGES = $(filter-out $(LONG_CPU_BOUND_PACKAGES) $(LONG_FAULT_PACKA
 # $(call run_long_tests,JOB_COUNT,PACKAGES)
 run_long_tests = printf '%s\n' $(2) | xargs -n 1 -P $(1) .ci/run-long-tests $(TEST_FLAGS)
 RACE_FLAGS = -race -short $(TEST_FLAGS)
+# These drive only the pure core, in which test/architecture forbids goroutines, so the race detector has nothing to find.
+SINGLE_THREADED_PACKAGES = $(addprefix ./test/,architecture failover lookup moves protocol) ./internal/engine/paxoslease
 # The programs that tests start. testenv.BuildBinary finds them up to date.
 TEST_PROGRAMS = ./cmd/... ./examples/replicated-volume
 SHELL_SCRIPTS = $(shell git grep -lE '^\#!/(usr/)?bin/(env )?(ba)?sh' -- ':!*.md' ':!*.go' ':!*.txtar')
@@ -28,6 +30,8 @@ C_SOURCES = $(shell git ls-files '*.c' '*.h')
 
 # Property-based tests draw the same cases in every run. RAPID_SEED=0 draws new ones.
 export RAPID_SEED ?= 1
+# By default, every program with the race detector sleeps for 1 s before it exits.
+export GORACE ?= atexit_sleep_ms=0
 
 .PHONY: build test demo test-race test-long test-modules lint check dist clean
 .PHONY: test-cpu-bound test-race-cpu-bound test-long-cpu-bound test-long-faults test-long-other build-long-tests
@@ -52,7 +56,7 @@ test-race: test-race-cpu-bound
 test-race-cpu-bound:
 	go build -buildvcs=false -race -o bin/test-race/ $(TEST_PROGRAMS)
 	go test $(RACE_FLAGS) -run '^$$' $(REAL_TIME_PACKAGES)
-	go test $(RACE_FLAGS) $(CPU_BOUND_PACKAGES)
+	go test $(RACE_FLAGS) $(filter-out $(SINGLE_THREADED_PACKAGES),$(CPU_BOUND_PACKAGES))
 
 test-long:
 	$(MAKE) --no-print-directory --jobs=1 test-long-cpu-bound build-long-tests test-long-faults test-long-other
