@@ -102,7 +102,9 @@ func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, 
 		}
 	}
 	m.updateCounts(o, readOwnerCounts(&message.Entry))
-	o.observeLateness(now, message.Entry.Flags, now.Sub(min(now, m.scanAt)))
+	if o.observeLateness(now, message.Entry.Flags, now.Sub(min(now, m.scanAt))) {
+		m.counters.LateBeacons++
+	}
 	m.scanAt = min(m.scanAt, max(now, o.dueAt)) // A scan in the past would look like a stall.
 	reply := m.config.Endpoint.BeginReply(datagram, &message.Header)
 	phase := time.Duration(now) % timing.BeaconPeriod

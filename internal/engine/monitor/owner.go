@@ -51,13 +51,15 @@ func (o *owner) observeDatagram(now clock.Instant, header *wire.Header) bool {
 	return true
 }
 
-// observeLateness notes a beacon that has waited for the owner's CPU, or in a queue of the network (F13). The
+// observeLateness notes and reports a beacon that has waited for the owner's CPU, or in a queue of the network (F13). The
 // monitor's own stall is neither.
-func (o *owner) observeLateness(now clock.Instant, flags wire.Flags, stall time.Duration) {
-	if flags.Has(wire.FlagLate) || o.queueDelay-stall > timing.MaxBeaconQueueDelay {
+func (o *owner) observeLateness(now clock.Instant, flags wire.Flags, stall time.Duration) bool {
+	isLate := flags.Has(wire.FlagLate) || o.queueDelay-stall > timing.MaxBeaconQueueDelay
+	if isLate {
 		copy(o.lateAt[1:], o.lateAt[:])
 		o.lateAt[0] = now
 	}
+	return isLate
 }
 
 // countLateBeacons returns how many late beacons have arrived within period before now, up to minSymptomCount.

@@ -43,6 +43,8 @@ type Counters struct {
 	// OwnerCounts has what the owners have counted since their first beacon to this monitor.
 	OwnerCounts
 	Beacons uint64
+	// LateBeacons can delay reports (F13).
+	LateBeacons uint64
 	// RefusedBeacons came from further owners at MaxOwners.
 	RefusedBeacons uint64
 	// Deregistrations counts those because of overload (F13).

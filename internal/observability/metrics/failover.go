@@ -16,6 +16,7 @@ func (w sampleWriter) writeAcceptorFailover(status acceptor.Status) {
 	w.writeCounters("monitor_events_total", "Events of the monitor and of its servers.", "event", map[string]uint64{
 		"beacon":         monitor.Counters.Beacons,
 		"refused_beacon": monitor.Counters.RefusedBeacons,
+		"late_beacon":    monitor.Counters.LateBeacons,
 		"lapse":          monitor.Counters.Lapses,
 		"suspension":     monitor.Counters.Suspensions,
 		"deregistration": monitor.Counters.Deregistrations,

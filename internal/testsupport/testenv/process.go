@@ -160,6 +160,13 @@ func (p *Process) WaitForOutput(substring string, timeout time.Duration) {
 	})
 }
 
+// RaisePriority lets a process group with deadlines of a fraction of a second run before the processes of other tests.
+// It has no effect without CAP_SYS_NICE.
+func RaisePriority(processGroupID int) {
+	const niceValue = -15
+	_ = unix.Setpriority(unix.PRIO_PGRP, processGroupID, niceValue)
+}
+
 // WaitUntil polls condition every 10 ms, and fails the test if it is still false after timeout.
 func WaitUntil(t testing.TB, timeout time.Duration, description string, condition func() bool) {
 	t.Helper()

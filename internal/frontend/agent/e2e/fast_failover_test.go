@@ -1,16 +1,15 @@
 package e2e
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -35,6 +34,8 @@ var (
 	sessionClients = []string{clientGRPC, clientHTTP, clientC}
 	allClients     = append(slices.Clone(sessionClients), clientWithoutSession)
 	serverCount    atomic.Int64
+	// startMutex serializes the starts of processes, which would otherwise saturate the CPUs and delay the running agents.
+	startMutex sync.Mutex
 )
 
 // serverPair is two agents with fast failover. Each primary holds its volumes through the first, and the standby with the
@@ -43,6 +44,7 @@ type serverPair struct {
 	*cluster
 	primaryName                string
 	primaryAgent, standbyAgent *agentProcess
+	primaryMetricsAddress      string
 	primaries, standbys        []*recorder
 	// isCutOff blocks the proxy between the primaries and their agent.
 	isCutOff atomic.Bool
@@ -67,6 +69,8 @@ var failoverFaults = map[string]failoverFault{
 		inject: func(_ testing.TB, p *serverPair) { p.primaryAgent.Kill() },
 		undo: func(t testing.TB, p *serverPair) {
 			t.Helper()
+			startMutex.Lock()
+			defer startMutex.Unlock()
 			p.startAgentAt(t, p.primaryAgent.socket, p.primaryName, failoverFlag)
 		},
 	},
@@ -123,8 +127,20 @@ func (p *serverPair) startProxy(t testing.TB) (socket string) {
 
 func (c *cluster) startServerPair(t testing.TB, cBinary string, kinds []string, leaseCount int, usesProxy bool) *serverPair {
 	t.Helper()
-	p := &serverPair{cluster: c, primaryName: fmt.Sprint("server-", serverCount.Add(1))}
-	p.primaryAgent, p.standbyAgent = c.startAgent(t, p.primaryName, failoverFlag), c.startAgent(t, p.primaryName+"-standby", failoverFlag)
+	p := c.startRecorders(t, cBinary, kinds, leaseCount, usesProxy)
+	p.waitUntilSettled(t, len(kinds)*leaseCount)
+	return p
+}
+
+func (c *cluster) startRecorders(t testing.TB, cBinary string, kinds []string, leaseCount int, usesProxy bool) *serverPair {
+	t.Helper()
+	startMutex.Lock()
+	defer startMutex.Unlock()
+	p := &serverPair{cluster: c, primaryName: fmt.Sprint("server-", serverCount.Add(1)), primaryMetricsAddress: testenv.FindFreeAddress(t).String()}
+	p.primaryAgent = c.startAgent(t, p.primaryName, failoverFlag, "--metrics-listen", p.primaryMetricsAddress)
+	p.standbyAgent = c.startAgent(t, p.primaryName+"-standby", failoverFlag)
+	testenv.RaisePriority(p.primaryAgent.PID())
+	testenv.RaisePriority(p.standbyAgent.PID())
 	socket := p.primaryAgent.socket
 	if usesProxy {
 		socket = p.startProxy(t)
@@ -135,14 +151,42 @@ func (c *cluster) startServerPair(t testing.TB, cBinary string, kinds []string, 
 		primary.waitUntilValid(t)
 		p.primaries, p.standbys = append(p.primaries, primary), append(p.standbys, startRecorder(t, cBinary, kind, p.standbyAgent.socket, volumes))
 	}
+	return p
+}
+
+// waitUntilSettled waits until leaseCount leases have a standby, and would fail over fast.
+func (p *serverPair) waitUntilSettled(t testing.TB, leaseCount int) {
+	t.Helper()
 	settledAt := time.Now().Add(settlingTime)
 	testenv.WaitUntil(t, testTimeout, "each lease has a standby", func() bool {
 		listed, err := p.primaryAgent.ListLeases(newContext(t), &voleasev1.ListLeasesRequest{})
 		requireNoError(t, err)
-		return len(slices.DeleteFunc(listed.Leases, func(lease *voleasev1.ListedLease) bool { return !lease.HasStandby })) == len(kinds)*leaseCount
+		return len(slices.DeleteFunc(listed.Leases, func(lease *voleasev1.ListedLease) bool { return !lease.HasStandby })) == leaseCount
 	})
 	time.Sleep(time.Until(settledAt))
-	return p
+	p.waitUntilMonitored(t, 0)
+}
+
+// waitUntilMonitored waits until the primaries' agent is in no fallback, and each of its leases has more than minTimeLeft.
+func (p *serverPair) waitUntilMonitored(t testing.TB, minTimeLeft time.Duration) {
+	t.Helper()
+	testenv.WaitUntil(t, testTimeout, fmt.Sprint("the agent is monitored, and its leases have more than ", minTimeLeft), func() bool {
+		scrapedAt := time.Now()
+		values := readMetrics(t, p.primaryMetricsAddress, `volease_agent_failover_state{state="monitored"}`, "volease_agent_lease_time_left_seconds")
+		return values[0] == 1 && values[1] > (minTimeLeft+time.Since(scrapedAt)).Seconds()
+	})
+}
+
+// expectFastTakeover applies maxTakeoverTime, which is promised only while the beacons of the agents' rack are on time (F13).
+func (p *serverPair) expectFastTakeover(t testing.TB, takeoverTime time.Duration) {
+	t.Helper()
+	if t.Logf("the takeover took %v", takeoverTime); takeoverTime <= maxTakeoverTime {
+		return
+	}
+	beacons := p.countBeacons(t)
+	if t.Logf("%v of %v beacons were late", beacons.late, beacons.total); !beacons.canDelayReports() {
+		t.Errorf("the takeover took %v, expected at most %v", takeoverTime, maxTakeoverTime)
+	}
 }
 
 // runFault returns the time from the fault until the standbys' clients may use all leases. It fails if a primary was valid
@@ -179,6 +223,9 @@ func (p *serverPair) runFault(t testing.TB, fault failoverFault) (takeoverTime t
 // It is not parallel, because a starved agent falls back to plain leases.
 func TestFastFailover(t *testing.T) {
 	cBinary, c := compileC(t, "testdata/recorder.c"), startCluster(t, leaseDuration)
+	for _, acceptor := range c.listAcceptors(t) {
+		testenv.RaisePriority(acceptor.PID)
+	}
 	tests := map[string]func(*testing.T, *cluster){"C example": testCExampleFailsOverFast, "paused client without a session": testPauseWithoutSession}
 	for name, fault := range failoverFaults {
 		tests[name] = func(t *testing.T, c *cluster) { t.Helper(); testFailoverFault(t, c, cBinary, fault) }
@@ -195,13 +242,12 @@ func testFailoverFault(t *testing.T, c *cluster, cBinary string, fault failoverF
 	if fault.isClient {
 		kinds = sessionClients
 	}
-	p := c.startServerPair(t, cBinary, kinds, 20, fault.isProxy)
+	const leaseCount = 20
+	p := c.startRecorders(t, cBinary, kinds, leaseCount, fault.isProxy)
 	other := startRecorder(t, cBinary, clientGRPC, p.primaryAgent.socket, c.createVolumes(t, 1))
 	other.waitUntilValid(t)
-	takeoverTime := p.runFault(t, fault)
-	if t.Logf("the takeover took %v", takeoverTime); takeoverTime > maxTakeoverTime {
-		t.Errorf("the takeover took %v, expected at most %v", takeoverTime, maxTakeoverTime)
-	}
+	p.waitUntilSettled(t, len(kinds)*leaseCount)
+	p.expectFastTakeover(t, p.runFault(t, fault))
 	if fault.isClient {
 		if other.waitUntilValid(t); other.countRecords(hasEnded) > 0 {
 			t.Error("the lease of the agent's other client has ended")
@@ -243,18 +289,20 @@ func (p *serverPair) expectLeasesToStay(t testing.TB, runFault func()) (resumpti
 // stallAcceptors pauses all acceptors, which suspends the leases and ends none. It returns the time until all have resumed.
 func (p *serverPair) stallAcceptors(t testing.TB, duration time.Duration) time.Duration {
 	t.Helper()
-	content, err := os.ReadFile(filepath.Join(p.directory, "processes.json"))
-	requireNoError(t, err)
-	var processes []struct{ PID int }
-	requireNoError(t, json.Unmarshal(content, &processes))
+	processes := p.listAcceptors(t)
 	signalAll := func(signal syscall.Signal) {
 		for _, process := range processes {
 			requireNoError(t, syscall.Kill(process.PID, signal))
 		}
 	}
+	// A tick can move terms to another group, and a lapse during their move ends them (F7). So the stall begins just after a tick.
+	p.waitUntilMonitored(t, p.leaseDuration*9/10)
 	return p.expectLeasesToStay(t, func() {
 		signalAll(syscall.SIGSTOP)
 		defer signalAll(syscall.SIGCONT)
+		for _, process := range processes {
+			testenv.WaitUntil(t, testTimeout, "the acceptor has stopped", process.isStopped)
+		}
 		limit := readRawClock() + int64(volease.DefaultFailoverTimeout)
 		time.Sleep(duration)
 		for _, primary := range p.primaries {
@@ -268,13 +316,16 @@ func (p *serverPair) stallAcceptors(t testing.TB, duration time.Duration) time.D
 func testCExampleFailsOverFast(t *testing.T, c *cluster) {
 	t.Helper()
 	binary, volume := compileC(t, filepath.Join(testenv.FindModuleRoot(t), "examples/c-daemon/daemon.c")), c.createVolume(t)
-	a, b := c.startAgent(t, "example-a", failoverFlag), c.startAgent(t, "example-b", failoverFlag)
-	primary := testenv.StartProcess(t, exec.Command(binary, a.socket, volume))
+	p := c.startRecorders(t, "", nil, 0, false)
+	primary := testenv.StartProcess(t, exec.Command(binary, p.primaryAgent.socket, volume))
+	testenv.RaisePriority(primary.PID())
 	primary.WaitForOutput("acknowledged", testTimeout)
-	secondary := testenv.StartProcess(t, exec.Command(binary, b.socket, volume))
-	time.Sleep(settlingTime)
+	secondary := testenv.StartProcess(t, exec.Command(binary, p.standbyAgent.socket, volume))
+	p.waitUntilSettled(t, 1)
 	primary.Pause()
-	secondary.WaitForOutput("acknowledged", maxTakeoverTime)
+	pausedAt := time.Now()
+	secondary.WaitForOutput("acknowledged", testTimeout)
+	p.expectFastTakeover(t, time.Since(pausedAt))
 	primary.Signal(syscall.SIGCONT)
 	expectExitCode(t, primary, exitLeaseLost)
 }

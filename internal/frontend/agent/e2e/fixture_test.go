@@ -42,11 +42,13 @@ type cluster struct {
 	directory  string
 	configFile string
 	observer   *volease.Client
+
+	leaseDuration time.Duration
 }
 
 func startCluster(t testing.TB, leaseDuration time.Duration) *cluster {
 	t.Helper()
-	c := &cluster{binary: testenv.BuildBinary(t, "cmd/volease"), directory: t.TempDir()}
+	c := &cluster{binary: testenv.BuildBinary(t, "cmd/volease"), directory: t.TempDir(), leaseDuration: leaseDuration}
 	c.configFile = filepath.Join(c.directory, "server.yaml")
 	dev := testenv.StartProcess(t, exec.Command(c.binary, "dev", "--dir", c.directory, "--lease-duration", leaseDuration.String()))
 	dev.WaitForOutput("ready", testTimeout)

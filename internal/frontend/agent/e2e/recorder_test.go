@@ -43,7 +43,7 @@ func readRawClock() int64 { return hostclock.Now().MonotonicRaw }
 
 func mapRecords(t testing.TB, path string, count int) []leaseRecord {
 	t.Helper()
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	requireNoError(t, err)
 	defer file.Close()
 	size := count * int(unsafe.Sizeof(leaseRecord{}))
@@ -52,6 +52,16 @@ func mapRecords(t testing.TB, path string, count int) []leaseRecord {
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, unix.Munmap(memory)) })
 	return unsafe.Slice((*leaseRecord)(unsafe.Pointer(&memory[0])), count)
+}
+
+// createMemoryFile returns a path that other processes can open. A write to the mapping of a file on a busy disk
+// could block a client for longer than its session timeout.
+func createMemoryFile(t testing.TB) string {
+	t.Helper()
+	descriptor, err := unix.MemfdCreate("records", unix.MFD_CLOEXEC)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, unix.Close(descriptor)) })
+	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), descriptor)
 }
 
 // recorder is a client process that waits as a standby for its volumes. It ignores STATE_ENDED, so only deadlines stop it.
@@ -71,8 +81,7 @@ func compileC(t testing.TB, source string) (binary string) {
 
 func startRecorder(t testing.TB, cBinary, kind, socket string, volumes []string) *recorder {
 	t.Helper()
-	directory := t.TempDir()
-	arguments := []string{socket, filepath.Join(directory, "volumes.json"), filepath.Join(directory, "records"), fmt.Sprint(len(volumes))}
+	arguments := []string{socket, filepath.Join(t.TempDir(), "volumes.json"), createMemoryFile(t), fmt.Sprint(len(volumes))}
 	encoded, _ := json.Marshal(volumes) // Encoding strings cannot fail.
 	requireNoError(t, os.WriteFile(arguments[1], encoded, 0o600))
 	records, command := mapRecords(t, arguments[2], len(volumes)), exec.Command(cBinary, arguments...)
@@ -80,7 +89,9 @@ func startRecorder(t testing.TB, cBinary, kind, socket string, volumes []string)
 		command = exec.Command(os.Args[0], "-test.run=^TestRecorderProcess$")
 		command.Env = append(os.Environ(), recorderVariable+"="+strings.Join(append(arguments, kind), "\n"))
 	}
-	return &recorder{testenv.StartProcess(t, command), kind, records}
+	process := testenv.StartProcess(t, command)
+	testenv.RaisePriority(process.PID())
+	return &recorder{process, kind, records}
 }
 
 func (r *recorder) countRecords(matches func(*leaseRecord) bool) (count int) {
