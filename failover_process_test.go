@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
@@ -26,8 +27,9 @@ const (
 	holderConfigVariable  = "FAILOVER_TEST_CONFIG"
 	holderVolumesVariable = "FAILOVER_TEST_VOLUMES"
 	failoverVolumeCount   = 20
-	// shortFaultDuration leaves 20 ms of the promised 300 for the test's own delays.
-	shortFaultDuration = 280 * time.Millisecond
+	// shortFaultSlack is the part of the promised 300 ms that is left for the test's own delays.
+	shortFaultSlack    = 20 * time.Millisecond
+	shortFaultDuration = 300*time.Millisecond - shortFaultSlack
 )
 
 // devCluster is a running `volease dev`.
@@ -54,23 +56,28 @@ func TestFastFailoverOnRealProcesses(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the restart wait takes too long for -short")
 	}
-	shared := startDevCluster(t)
+	delays := testenv.StartDelayMonitor(t)
 	var cases sync.WaitGroup
 	for _, testCase := range []struct {
-		name    string
-		cluster *devCluster
-		run     func(*failoverCase)
+		name     string
+		maxDelay time.Duration
+		run      func(*failoverCase) error
 	}{
-		{"long pause", shared, (*failoverCase).testLongPause},
-		{"short pauses", shared, (*failoverCase).testShortPauses},
-		{"short partitions", shared, (*failoverCase).testShortPartitions},
-		{"loss", shared, (*failoverCase).testLoss},
-		{"dead path", shared, (*failoverCase).testDeadPath},
-		{"dead monitor", startDevCluster(t), (*failoverCase).testDeadMonitor},
-		{"stalled acceptors", startDevCluster(t), (*failoverCase).testStalledAcceptors},
+		{"long pause", timing.MaxBeaconDelay, (*failoverCase).testLongPause}, // Late beacons postpone the report (F13).
+		{"short pauses", shortFaultSlack, (*failoverCase).testShortPauses},
+		{"short partitions", shortFaultSlack, (*failoverCase).testShortPartitions},
+		{"loss", maxPromptDelay, (*failoverCase).testLoss},
+		{"dead path", maxPromptDelay, (*failoverCase).testDeadPath},
+		{"dead monitor", maxPromptDelay, (*failoverCase).testDeadMonitor},
+		{"stalled acceptors", maxPromptDelay, (*failoverCase).testStalledAcceptors},
 	} {
 		cases.Go(func() {
-			t.Run(testCase.name, func(t *testing.T) { testCase.run(newFailoverCase(t, testCase.cluster)) })
+			t.Run(testCase.name, func(t *testing.T) {
+				delays.RequireTimedPromise(t, testCase.maxDelay, func() func() error {
+					c := newFailoverCase(t)
+					return func() error { return testCase.run(c) }
+				})
+			})
 		})
 	}
 	cases.Wait()
@@ -86,10 +93,12 @@ func startDevCluster(t *testing.T) *devCluster {
 
 func (c *devCluster) getConfigFile() string { return filepath.Join(c.directory, "server.yaml") }
 
-func newFailoverCase(t *testing.T, cluster *devCluster) *failoverCase {
+// newFailoverCase shares no cluster, because the late beacons of one case would postpone the reports of another (F13).
+func newFailoverCase(t *testing.T) *failoverCase {
 	t.Helper()
+	cluster := startDevCluster(t)
 	cluster.process.WaitForOutput("ready:", waitTimeout)
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*waitTimeout)
 	t.Cleanup(cancel)
 	c := &failoverCase{fixture: &fixture{t: t, ctx: ctx}, cluster: cluster}
 	c.standby = c.openFailoverClient(cluster.getConfigFile(), "standby", &faultFilter{})
@@ -170,16 +179,18 @@ func (c *failoverCase) addStandbys(ids []volease.VolumeID) {
 	}
 }
 
-// requireSameTerms waits for the takeovers that a fault may have caused, and requires none.
-func (c *failoverCase) requireSameTerms(leases []*volease.Lease) {
-	c.t.Helper()
+// checkSameTerms waits for the takeovers that a fault may have caused, and returns an error if there is one.
+func (c *failoverCase) checkSameTerms(leases []*volease.Lease) error {
 	time.Sleep(2 * volease.DefaultFailoverTimeout)
 	for _, lease := range leases {
-		c.requireError("WaitUntilValid", lease.WaitUntilValid(c.ctx), nil)
+		if err := lease.WaitUntilValid(c.ctx); err != nil {
+			return fmt.Errorf("WaitUntilValid: %w", err)
+		}
 	}
 	if count := c.standby.Stats().Counters.Grants; count > 0 {
-		c.t.Errorf("the standby was granted %d leases, expected 0", count)
+		return fmt.Errorf("the standby was granted %d leases, expected 0", count)
 	}
+	return nil
 }
 
 // findMonitor returns the process IDs of all acceptors, beginning with the monitor of holder, and that one's address.
@@ -213,7 +224,7 @@ func (c *failoverCase) signalProcesses(signal syscall.Signal, processIDs ...int)
 }
 
 // testLongPause gives half of the volumes a standby. The holder must acquire the others again.
-func (c *failoverCase) testLongPause() {
+func (c *failoverCase) testLongPause() error {
 	holder := c.startHolderProcess()
 	c.addStandbys(c.ids[:failoverVolumeCount/2])
 	time.Sleep(2 * time.Second)
@@ -231,19 +242,21 @@ func (c *failoverCase) testLongPause() {
 	time.Sleep(shortFaultDuration) // A lookup without a holder takes its whole timeout.
 	c.waitUntil("every volume has a primary", c.hasPrimaries)
 	if recoveryTime := time.Since(resumedAt); failoverTime >= 600*time.Millisecond || recoveryTime >= time.Second {
-		c.t.Errorf("the failover took %s and the recovery %s, expected less than 600ms and 1s", failoverTime, recoveryTime)
+		return fmt.Errorf("the failover took %s and the recovery %s, expected less than 600ms and 1s", failoverTime, recoveryTime)
 	}
 	c.t.Logf("the failover took %s", failoverTime)
+	return nil
 }
 
-func (c *failoverCase) testShortPauses() {
+func (c *failoverCase) testShortPauses() error {
 	holder := c.startHolderProcess()
 	c.addStandbys(c.ids)
 	repeatShortFault(func() { holder.Signal(syscall.SIGSTOP) }, func() { holder.Signal(syscall.SIGCONT) })
-	c.requireSameTerms(nil)
+	err := c.checkSameTerms(nil)
 	if output := holder.GetOutput(); output != "" {
-		c.t.Errorf("the holder has printed %q, expected nothing", output)
+		return fmt.Errorf("the holder has printed %q, expected nothing", output)
 	}
+	return err
 }
 
 func repeatShortFault(begin, end func()) {
@@ -255,22 +268,22 @@ func repeatShortFault(begin, end func()) {
 	}
 }
 
-func (c *failoverCase) testShortPartitions() {
+func (c *failoverCase) testShortPartitions() error {
 	filter := &faultFilter{}
 	_, leases := c.startHolder(filter)
 	repeatShortFault(filter.partition, filter.heal)
-	c.requireSameTerms(leases)
+	return c.checkSameTerms(leases)
 }
 
-func (c *failoverCase) testLoss() {
+func (c *failoverCase) testLoss() error {
 	filter, random := &faultFilter{}, rand.New(rand.NewPCG(1, 2))
 	filter.setRule(func(transport.Class, netip.AddrPort) bool { return random.Float64() < 0.05 })
 	_, leases := c.startHolder(filter)
 	time.Sleep(5 * time.Second)
-	c.requireSameTerms(leases)
+	return c.checkSameTerms(leases)
 }
 
-func (c *failoverCase) testDeadPath() {
+func (c *failoverCase) testDeadPath() error {
 	filter := &faultFilter{}
 	holder, leases := c.startHolder(filter)
 	_, monitor := c.findMonitor(holder)
@@ -278,10 +291,10 @@ func (c *failoverCase) testDeadPath() {
 		return class == transport.ClassRenewal && peer == monitor
 	})
 	time.Sleep(3 * time.Second)
-	c.requireSameTerms(leases)
+	return c.checkSameTerms(leases)
 }
 
-func (c *failoverCase) testDeadMonitor() {
+func (c *failoverCase) testDeadMonitor() error {
 	holder, leases := c.startHolder(&faultFilter{})
 	processIDs, _ := c.findMonitor(holder)
 	c.signalProcesses(syscall.SIGKILL, processIDs[0])
@@ -289,17 +302,19 @@ func (c *failoverCase) testDeadMonitor() {
 		status := holder.Stats().Failover
 		return status.MonitorChanges > 0 && status.State.String() == "monitored"
 	})
-	c.requireSameTerms(leases)
+	return c.checkSameTerms(leases)
 }
 
-func (c *failoverCase) testStalledAcceptors() {
+func (c *failoverCase) testStalledAcceptors() error {
 	holder, leases := c.startHolder(&faultFilter{})
 	processIDs, _ := c.findMonitor(holder)
 	c.waitUntil("all leases are fully extended", func() bool {
-		return !slices.ContainsFunc(leases, func(lease *volease.Lease) bool { return lease.Expiry().Sub(holder.Now()) < 5500*time.Millisecond })
+		return !slices.ContainsFunc(leases, func(lease *volease.Lease) bool {
+			return lease.IsHeld() && lease.Expiry().Sub(holder.Now()) < 5500*time.Millisecond // checkSameTerms reports an ended one.
+		})
 	})
 	c.signalProcesses(syscall.SIGSTOP, processIDs[:4]...)
 	time.Sleep(4 * time.Second)
 	c.signalProcesses(syscall.SIGCONT, processIDs[:4]...)
-	c.requireSameTerms(leases)
+	return c.checkSameTerms(leases)
 }

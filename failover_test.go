@@ -20,6 +20,15 @@ func withFailover(filter *faultFilter) func(*volease.Config) {
 	}
 }
 
+// openSuspendableClient has a long failover timeout, so that only the test's partition causes a lapse.
+func (f *fixture) openSuspendableClient(filter *faultFilter) *volease.Client {
+	f.t.Helper()
+	return f.openClient("c", func(config *volease.Config) {
+		withFailover(filter)(config)
+		config.FailoverTimeout = time.Second
+	})
+}
+
 func (f *fixture) acquireValid(client *volease.Client) *volease.Lease {
 	f.t.Helper()
 	lease := f.acquire(client)
@@ -42,7 +51,7 @@ func TestOpenValidatesFailoverTimeout(t *testing.T) {
 func TestSuspendedLeaseResumes(t *testing.T) {
 	f := newParallelFixture(t)
 	filter := &faultFilter{}
-	client := f.openClient("c", withFailover(filter))
+	client := f.openSuspendableClient(filter)
 	lease := f.acquireValid(client)
 	resume := f.suspendLease(filter, client, lease)
 
@@ -69,7 +78,7 @@ func TestSuspendedLeaseResumes(t *testing.T) {
 func TestWaitUntilValidReturnsEndOfSuspendedLease(t *testing.T) {
 	f := newParallelFixture(t)
 	filter := &faultFilter{}
-	client := f.openClient("c", withFailover(filter))
+	client := f.openSuspendableClient(filter)
 	lease := f.acquireValid(client)
 	f.suspendLease(filter, client, lease)
 	lease.StartRelease()
@@ -79,8 +88,9 @@ func TestWaitUntilValidReturnsEndOfSuspendedLease(t *testing.T) {
 // suspendLease cuts client off without an early expiry, and returns a function that ends the partition.
 func (f *fixture) suspendLease(filter *faultFilter, client *volease.Client, lease *volease.Lease) (resume func()) {
 	f.t.Helper()
-	f.waitUntil("the lease rests on the liveness lease, and can outlast a suspension", func() bool {
-		return lease.Expiry().Sub(client.Now()) > leaseDuration*3/4 && lease.Validity().FixedUntil < client.Now()
+	// The first full renewal can omit the reserve (R12), without which the term cannot resume once the monitor has stopped.
+	f.waitUntil("all members have renewed the lease, and it rests on the liveness lease", func() bool {
+		return client.Stats().Counters.Renewals >= 2 && lease.Expiry().Sub(client.Now()) > leaseDuration*9/10 && lease.Validity().FixedUntil < client.Now()
 	})
 	monitorIndex := slices.IndexFunc(f.listAcceptorNames(), func(name string) bool { return name == client.Stats().Failover.Monitor })
 	filter.partition()

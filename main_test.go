@@ -18,6 +18,8 @@ const (
 	// leaseDuration lets a new term, whose first grant is 2.8 s, survive a pause of 1 s. No test asserts an upper bound on a duration.
 	leaseDuration = 4 * time.Second
 	waitTimeout   = 30 * time.Second
+	// maxPromptDelay is the largest delay that the promises about time allow for.
+	maxPromptDelay = 50 * time.Millisecond
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -14,6 +14,9 @@ import (
 	nodetransport "github.com/jinhae-cloud/volease/internal/node/transport"
 )
 
+// suspensionDelay is a failover timeout so long that only the test's partition causes a lapse.
+const suspensionDelay = time.Second
+
 // partitionFilter cuts a client off from all acceptors.
 type partitionFilter struct {
 	link          nodetransport.Link
@@ -48,7 +51,7 @@ func startSuspendableTerm(t *testing.T) *suspendableTerm {
 	v := newTestVolume(t, modeLog, 8*time.Second)
 	s := &suspendableTerm{a: v.servers[0], b: v.servers[1]}
 	config := v.cluster.NewConfig(s.a.name)
-	config.FailoverTimeout, config.Harness = volease.DefaultFailoverTimeout, &volease.Harness{Platform: platform.Platform{Filter: &s.filter}}
+	config.FailoverTimeout, config.Harness = suspensionDelay, &volease.Harness{Platform: platform.Platform{Filter: &s.filter}}
 	var err error
 	s.a.hostConfig.Client, err = volease.Open(config)
 	requireError(t, err, nil)
@@ -56,8 +59,9 @@ func startSuspendableTerm(t *testing.T) *suspendableTerm {
 	v.createCopies(2)
 	s.testTerm = s.a.waitForCompleteTerm()
 	s.requireWrite(0, 1)
-	v.waitUntil("the term has its full duration, and depends on the monitor", func() bool {
-		return s.lease.Expiry().Sub(s.lease.Deadline()) > v.cluster.LeaseDuration()*3/4
+	// The first full renewal can omit the reserve (R12), without which the term cannot resume once the monitor has stopped.
+	v.waitUntil("all members have renewed the term, and it depends on the monitor", func() bool {
+		return s.a.hostConfig.Client.Stats().Counters.Renewals >= 2 && s.lease.Expiry().Sub(s.lease.Deadline()) > v.cluster.LeaseDuration()*3/4
 	})
 	return s
 }
