@@ -59,6 +59,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Upgrades from a release](decisions/upgrade.md)
 - [Replacing the signing key](decisions/signing-key.md)
 - [Server credentials and the deny list](decisions/server-credentials.md)
+- [Commands instead of shell in the runbooks](decisions/runbook-commands.md)
 
 ### Replicated volumes
 

@@ -1,4 +1,4 @@
-# Prometheus alert rules; docs/reference/monitoring.md gives the response to each.
+# Prometheus alert rules; docs/runbooks/troubleshooting.md gives the response to each.
 # They expect one job per cluster, with a name that starts with "volease".
 groups:
   - name: volease

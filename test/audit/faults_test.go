@@ -192,7 +192,7 @@ func (c *cluster) drainAgent(n *node) {
 	c.Drains[n.name] = append(c.Drains[n.name], interval{start, readClock()})
 }
 
-// rotateKey follows docs/reference/configuration.md. All nodes read the same two files.
+// rotateKey follows "volease key --help". All nodes read the same two files.
 func (c *cluster) rotateKey() {
 	for _, step := range [][]string{{"key", "add"}, {"key", "use", "2"}, {"key", "remove", "1"}} {
 		time.Sleep(10 * time.Second)

@@ -49,7 +49,7 @@ func TestAlertRules(t *testing.T) {
 
 	const alertName = `\bVolease[A-Z]\w+`
 	alerts := findMatches(alertName, readProjectFile(t, "deploy/prometheus/alerts.yaml"))
-	for _, path := range []string{"deploy/prometheus/alerts_test.yaml", "docs/reference/monitoring.md"} {
+	for _, path := range []string{"deploy/prometheus/alerts_test.yaml", "docs/runbooks/troubleshooting.md"} {
 		if difference := cmp.Diff(alerts, findMatches(alertName, readProjectFile(t, path))); difference != "" {
 			t.Errorf("alerts (-alerts.yaml +%s):\n%s", path, difference)
 		}
@@ -122,10 +122,8 @@ func startKeepAlives(t *testing.T, socket, acquireResponse string) {
 func checkMetricNames(t *testing.T, scrape string) {
 	t.Helper()
 	const metricName = `\bvolease_\w+`
+	testenv.CheckGeneratedFile(t, "docs/reference/metrics.md", formatMetricsReference(scrape))
 	exported := findMatches(metricName, scrape)
-	if difference := cmp.Diff(exported, findMatches(metricName, readProjectFile(t, "docs/reference/monitoring.md"))); difference != "" {
-		t.Errorf("metrics (-exported +docs/reference/monitoring.md):\n%s", difference)
-	}
 	for _, name := range findMatches(metricName, readProjectFile(t, "deploy/prometheus/alerts.yaml")) {
 		if !slices.Contains(exported, name) {
 			t.Errorf("an alert rule uses %s, which no node exports", name)

@@ -2,6 +2,7 @@ package runbooks
 
 import (
 	"encoding/json"
+	"maps"
 	"strings"
 	"syscall"
 	"testing"
@@ -46,6 +47,19 @@ func (f *fleet) requireRefilled() {
 	for index := range 5 {
 		if count := status.Acceptors[index].RecordCount; count < getVolumeCount()-handoverVolumeCount {
 			f.t.Fatalf("acceptor %d is ready with %d records, expected at least %d", index, count, getVolumeCount()-handoverVolumeCount)
+		}
+	}
+}
+
+func TestRestartStopsAtUnsafeHost(t *testing.T) {
+	t.Parallel()
+	f := deployFleet(t, []int{3})
+	f.killAcceptors("p0r2")
+	for _, arguments := range []string{"acceptor p0r0 p0r1", "agent s1 s2"} { // No agent runs, so the drain fails.
+		processes := maps.Clone(f.processes)
+		code, output := f.tryScript("volease hosts restart --wait 0s " + arguments)
+		if code != 1 || !strings.Contains(output, "Not restarted") || !maps.Equal(f.processes, processes) {
+			t.Errorf("hosts restart %s exited with code %d, expected 1 and no restart:\n%s", arguments, code, output)
 		}
 	}
 }

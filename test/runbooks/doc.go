@@ -1,3 +1,3 @@
-// Package runbooks tests the runbooks of docs/runbooks/operations.md and the operator commands on real
+// Package runbooks tests the runbooks of docs/runbooks and the operator commands on real
 // acceptor processes, while clients hold leases. It has only tests.
 package runbooks

@@ -154,7 +154,7 @@ func TestRollingRestartAndKeyRotation(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{5, 5})
 	l := f.startLoad("p0/r0", "p1/r0")
-	f.runBlock("Upgrade", 0)
+	f.runBlock("Upgrade", 1)
 	l.requireNoLeaseLost()
 	if output := f.runBlock("Key rotation", 0); strings.Count(output, " 2* ") != len(f.topology.Acceptors) {
 		t.Fatalf("not every acceptor has only key 2:\n%s", output)

@@ -36,8 +36,7 @@ var testTiming = placement.Timing{LeaseDuration: 3 * time.Second, RenewInterval:
 
 var restartWait = testTiming.LeaseDuration * 101 / 100
 
-// shellPrelude replaces remote commands with local ones. A host is a directory under hosts/, and
-// dpkg and systemctl are requests on descriptor 3 that the test answers on descriptor 4.
+// shellPrelude and the programs in testdata/bin replace remote commands with local ones.
 const shellPrelude = `
 scp() {
   local target=${*: -1}
@@ -45,19 +44,9 @@ scp() {
   mkdir -p "$directory"
   cp "${@:1:$#-1}" "$directory/${target##*/}"
 }
-ssh() {
-  local script=${2//\/var\/lib\/volease/hosts/$1/state}
-  script=${script//\/var\/cache\/volease/$PWD/hosts/$1}
-  local remote_host=$1
-  VOLEASE_SOCKET=$socket_directory/$1.sock eval "${script//\/etc\/volease/hosts/$1}"
-}
 chown() { :; }
 ln() { command ln "${@/#\/etc\/volease\//admin-}"; }
-dpkg() { systemctl install; }
-systemctl() {
-  echo "$1 ${remote_host:-admin}" >&3
-  read -r _ <&4
-}
+export -f chown
 `
 
 // network places the hosts of a fleet.
@@ -214,16 +203,22 @@ func (f *fleet) controlService(verb, host string) {
 	}
 }
 
-func (f *fleet) newCommand(program string, arguments ...string) *exec.Cmd {
-	command := exec.Command(program, arguments...)
-	command.Dir = f.directory
+// joinAcceptorNames separates the names with spaces.
+func (f *fleet) joinAcceptorNames() string {
 	var names []string
 	for _, acceptor := range f.topology.Acceptors {
 		names = append(names, acceptor.Name)
 	}
-	command.Env = append(os.Environ(), "PATH="+filepath.Dir(f.binary)+":"+os.Getenv("PATH"),
-		"VOLEASE_CONFIG="+f.getPath("cluster", "admin.yaml"), "acceptors="+strings.Join(names, " "), "servers=s1 s2", "vm_hosts=v1",
-		"socket_directory="+f.socketDirectory)
+	return strings.Join(names, " ")
+}
+
+func (f *fleet) newCommand(program string, arguments ...string) *exec.Cmd {
+	command := exec.Command(program, arguments...)
+	command.Dir = f.directory
+	programDirectory := filepath.Join(testenv.FindModuleRoot(f.t), "test", "runbooks", "testdata", "bin")
+	command.Env = append(os.Environ(), "PATH="+programDirectory+":"+filepath.Dir(f.binary)+":"+os.Getenv("PATH"),
+		"VOLEASE_CONFIG="+f.getPath("cluster", "admin.yaml"), "acceptors="+f.joinAcceptorNames(), "servers=s1 s2", "vm_hosts=v1",
+		"socket_directory="+f.socketDirectory, "GORACE=atexit_sleep_ms=0") // By default, the race detector delays each exit by 1 s.
 	return command
 }
 
@@ -268,7 +263,7 @@ func (f *fleet) runVolease(expectedCode int, expectedOutput string, arguments ..
 	}
 }
 
-// runBlock runs one sh block of a section of docs/runbooks/operations.md, and requires its success.
+// runBlock runs one sh block of a section of docs/runbooks, and requires its success.
 func (f *fleet) runBlock(section string, index int, variables ...string) string {
 	f.t.Helper()
 	code, output := f.tryBlock(section, index, variables...)
@@ -276,6 +271,14 @@ func (f *fleet) runBlock(section string, index int, variables ...string) string 
 		f.t.Fatalf("block %d of %q exited with code %d:\n%s", index, section, code, output)
 	}
 	return output
+}
+
+// runBlockForHosts is runBlock for a block that the runbook repeats for each of the space-separated hosts.
+func (f *fleet) runBlockForHosts(section string, index int, hosts string) {
+	f.t.Helper()
+	for host := range strings.FieldsSeq(hosts) {
+		f.runBlock(section, index, "host="+host)
+	}
 }
 
 func (f *fleet) tryBlock(section string, index int, variables ...string) (exitCode int, output string) {
@@ -331,9 +334,16 @@ func (f *fleet) tryScript(script string, variables ...string) (exitCode int, out
 
 func loadBlock(t *testing.T, section string, index int) string {
 	t.Helper()
-	page, err := os.ReadFile(filepath.Join(testenv.FindModuleRoot(t), "docs", "runbooks", "operations.md"))
+	paths, err := filepath.Glob(filepath.Join(testenv.FindModuleRoot(t), "docs", "runbooks", "*.md"))
 	requireNoError(t, err)
-	_, text, _ := bytes.Cut(page, []byte("\n## "+section+"\n"))
+	var text []byte
+	for _, path := range paths {
+		page, err := os.ReadFile(path)
+		requireNoError(t, err)
+		if _, rest, found := bytes.Cut(page, []byte("\n## "+section+"\n")); found {
+			text = rest
+		}
+	}
 	text, _, _ = bytes.Cut(text, []byte("\n## "))
 	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(text, -1)
 	if index >= len(blocks) {
@@ -348,13 +358,16 @@ func (f *fleet) prepareChange(added, removed string) {
 	f.addAcceptors(strings.Fields(added)...)
 	f.removeAcceptors(strings.Fields(removed)...)
 	f.runBlock(changeSection, 0)
-	f.runBlock(changeSection, 1, "new_acceptors="+added)
+	if added != "" {
+		f.runBlock(changeSection, 1, "new_acceptors="+added)
+	}
 }
 
 // finishChange applies the topology, and stops the retired acceptors.
 func (f *fleet) finishChange(retired string) {
 	f.t.Helper()
-	f.runBlock(changeSection, 2, "retired_acceptors="+retired)
+	f.runBlock(changeSection, 2)
+	f.runBlockForHosts(changeSection, 3, retired)
 	f.runVolease(0, "needs no further change", "map", "plan")
 }
 

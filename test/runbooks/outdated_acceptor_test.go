@@ -7,26 +7,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
-// After each step, only p0r1 has the newest keyring.
-func TestContinuedRotationCopiesNewestKeyring(t *testing.T) {
-	t.Parallel()
-	f := deployFleet(t, []int{3})
-	f.killAcceptors("p0r0", "p0r1", "p0r2")
-	for _, step := range []string{"key add", "key use 2", "key remove 1"} {
-		previous := f.readFile("cluster", "keyring.yaml")
-		f.runVolease(0, "", strings.Fields(step)...)
-		expected := f.readFile("cluster", "keyring.yaml")
-		f.writeFile(previous, "hosts", "p0r0", "keyring.yaml")
-		f.writeFile(expected, "hosts", "p0r1", "keyring.yaml")
-		f.writeFile(previous, "cluster", "keyring.yaml")
-		f.requireKeyringCopyError("", "the keyrings differ")
-		f.runWithRotationFunctions("copy_newest_keyring p0r1")
-		if f.readFile("cluster", "keyring.yaml") != expected {
-			t.Fatalf("after %q, copy_newest_keyring did not copy the keyring of p0r1", step)
-		}
-	}
-}
-
 func TestKeyEditReadsStoreAndRefusesAfterOneRejection(t *testing.T) {
 	t.Parallel()
 	f := deployFleet(t, []int{3})

@@ -1,6 +1,9 @@
 package runbooks
 
-import "testing"
+import (
+	"maps"
+	"testing"
+)
 
 // The admin host is restored from a backup that lacks the completed steps of a rotation.
 func TestOutdatedKeyringReusesNoKeyID(t *testing.T) {
@@ -23,9 +26,6 @@ func TestOutdatedKeyringReusesNoKeyID(t *testing.T) {
 
 	f.writeFile(backup, "cluster", "keyring.yaml")
 	f.runVolease(1, "key ID 2 is in use with another secret", "key", "add")
-	if code, output := f.tryBlock("Key rotation", 0); code == 0 {
-		t.Fatalf("the runbook accepted an outdated keyring:\n%s", output)
-	}
 	f.runVolease(2, "the keyring has no key 2", "key", "use", "2")
 	f.writeFile(conflicting, "cluster", "keyring.yaml")
 	f.runVolease(1, "key ID 2 is in use with another secret", "key", "use", "2")
@@ -38,4 +38,8 @@ func TestOutdatedKeyringReusesNoKeyID(t *testing.T) {
 	distributeKeyring()
 	f.writeFile(backup, "cluster", "keyring.yaml")
 	f.runVolease(1, "reject all of its keys", "key", "add")
+	expected := f.readYAMLFiles()
+	if code, output := f.tryBlock(rotationSection, 0); code == 0 || !maps.Equal(f.readYAMLFiles(), expected) {
+		t.Fatalf("the runbook accepted an outdated keyring:\n%s", output)
+	}
 }

@@ -51,6 +51,11 @@ func startRelease(t *testing.T, commit string, timing placement.Timing, variable
 	return l
 }
 
+func (f *fleet) installPackage() {
+	f.t.Helper()
+	f.runBlockForHosts("Upgrade", 0, f.joinAcceptorNames()+" s1 s2 s3 v1")
+}
+
 // testMigration runs the whole upgrade from commit with each map store. upgradeNodes restarts the nodes with this build.
 func testMigration(t *testing.T, commit string, timing placement.Timing, upgradeNodes func(*agentLoad)) {
 	t.Helper()
@@ -72,7 +77,8 @@ func testMigration(t *testing.T, commit string, timing placement.Timing, upgrade
 			l.requireFailureOn(adminHost, "cluster", "start", "--timeout", "1s")
 			l.runVolease(1, "cluster start", "key", "deny", "s1")
 			upgradeNodes(l)
-			l.runBlock(migrationSection, 2, "servers=s1 s2 s3")
+			l.runBlock(migrationSection, 2)
+			l.runBlockForHosts(migrationSection, 3, "s1 s2 s3 v1")
 			l.wipeAcceptors("p0r0")
 			l.checkService()
 			l.requireHealthy()
@@ -85,10 +91,11 @@ func testMigration(t *testing.T, commit string, timing placement.Timing, upgrade
 
 func TestRollingUpgradeFromMapStore(t *testing.T) {
 	testMigration(t, testenv.MapStoreCommit, testTiming, func(l *agentLoad) {
-		for blockIndex := range 3 {
+		l.installPackage()
+		for blockIndex := 1; blockIndex <= 3; blockIndex++ {
 			l.runBlock("Upgrade", blockIndex, "servers=s1 s2 s3")
 			l.checkService()
-			if blockIndex == 0 {
+			if blockIndex == 1 {
 				l.runVolease(1, "upgrade or stop s1, s2, s3 first", "cluster", "start", "--timeout", "1s")
 				l.runVolease(1, "upgrade or stop s1, s2, s3 first", "cluster", "recover", "--timeout", "1s")
 			}
@@ -105,6 +112,7 @@ func TestUpgradeFromWireFormat1(t *testing.T) {
 	defaultTiming := placement.Timing{LeaseDuration: 10 * time.Second, RenewInterval: 3 * time.Second}
 	testMigration(t, testenv.WireFormat1Commit, defaultTiming, func(l *agentLoad) {
 		oldTerms := l.listTerms()
+		l.installPackage()
 		l.runBlock(migrationSection, 1, "servers=s1 s2 s3")
 		l.waitUntilAllHeld(freezeLimit)
 		var freezes []time.Duration
@@ -161,7 +169,8 @@ func TestRollingUpgrade(t *testing.T) {
 	f := deployFleet(t, []int{5, 5}, "servers=s1 s2 s3")
 	l := f.startAgentLoad(upgradeServers, "p0/r0", "p1/r0")
 	l.waitUntilAllHeld(grantLimit)
-	for blockIndex := range 3 {
+	f.installPackage()
+	for blockIndex := 1; blockIndex <= 3; blockIndex++ {
 		f.runBlock("Upgrade", blockIndex, "servers=s1 s2 s3")
 		l.checkService()
 	}

@@ -21,7 +21,7 @@ const delayedRunPrelude = `volease() {
 
 func TestHandoverRecipeShowsBothHoldersDespiteSlowStarts(t *testing.T) {
 	binary := testenv.BuildBinary(t, "cmd/volease")
-	for _, path := range []string{"README.md", "docs/reference/cli.md"} {
+	for _, path := range []string{"README.md"} {
 		t.Run(path, func(t *testing.T) {
 			t.Parallel()
 			document, err := os.ReadFile(filepath.Join(testenv.FindModuleRoot(t), path))

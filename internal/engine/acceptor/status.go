@@ -48,6 +48,7 @@ type Status struct {
 	UnreadPeers []placement.MemberID
 	Monitor     monitor.Status
 	Counters    Counters
+	OldKeyUse   wire.OldKeyUse
 }
 
 // GetStatus returns a snapshot of the acceptor.
@@ -64,6 +65,7 @@ func (e *Engine) GetStatus(now clock.Instant) Status {
 		MinRenewalMargin: e.margin.getMinimum(now),
 		Monitor:          e.monitor.GetStatus(now),
 		Counters:         counters,
+		OldKeyUse:        e.endpoint.OldKeyUse,
 	}
 	e.recovery.describeProgress(&status)
 	return status

@@ -21,6 +21,12 @@ type Counters struct {
 	DroppedForbidden       uint64 // an operation that the sender's role does not permit, or a denied server
 }
 
+// OldKeyUse describes the accepted datagrams that had another key than the primary key.
+type OldKeyUse struct {
+	Count      uint64         `json:"count"`
+	LastSender netip.AddrPort `json:"last_sender"`
+}
+
 // Workspace holds an Endpoint's keyed hash states and idle buffers. Endpoints that never run
 // concurrently may share one, which keeps it in the CPU cache. The zero value is ready for use.
 type Workspace struct {
@@ -33,7 +39,8 @@ type Workspace struct {
 
 // Endpoint opens received datagrams and builds outgoing ones for one node.
 type Endpoint struct {
-	Counters Counters
+	Counters  Counters
+	OldKeyUse OldKeyUse
 	// OnSizeLimit, if set, is called once a path is known to drop large datagrams (N8). It must not block.
 	OnSizeLimit func(peer netip.AddrPort)
 
@@ -101,6 +108,9 @@ func (e *Endpoint) Open(datagram transport.Datagram, message *Message) bool {
 	if !e.isPermitted(&message.Header) || e.isDenied(&message.Header) {
 		e.Counters.DroppedForbidden++
 		return false
+	}
+	if message.KeyID != e.keys.PrimaryID {
+		e.OldKeyUse = OldKeyUse{Count: e.OldKeyUse.Count + 1, LastSender: datagram.From}
 	}
 	return true
 }

@@ -70,6 +70,7 @@ func (a *application) runClusterInit(command *cobra.Command, topologyFile string
 		fmt.Fprintf(table, "%s\teach storage server, with its credential from \"volease key server\" as keyring_file\n", bootstrap.ServerFile)
 		fmt.Fprintf(table, "%s\teach lookup client, with its credential from \"volease key reader\" as %s\n\n",
 			bootstrap.LookupFile, bootstrap.ReaderFile)
+		fmt.Fprintln(table, `"volease hosts deploy" copies these files over ssh.`)
 		fmt.Fprintf(table, "Start each acceptor with: volease acceptor --config %s\n", bootstrap.FormatAcceptorFile("NAME"))
 		fmt.Fprintf(table, "Then enrol them: volease cluster start --config %s\n", filepath.Join(options.Directory, bootstrap.AdminFile))
 		fmt.Fprintf(table, "And keep a controller running: volease controller --config %s\n", filepath.Join(options.Directory, bootstrap.AdminFile))

@@ -31,6 +31,7 @@ func (a *application) listCommands() []*cobra.Command {
 		// Setup.
 		a.newDevCommand(),
 		a.newClusterCommand(),
+		a.newHostsCommand(),
 		a.newKeyCommand(),
 		a.newSigningKeyCommand(),
 		a.newVersionCommand(),

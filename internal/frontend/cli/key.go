@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -21,16 +19,18 @@ func (a *application) newKeyCommand() *cobra.Command {
 	group := &cobra.Command{
 		Use:   "key",
 		Short: "Rotate keys, issue credentials and exclude servers",
-		Long: fmt.Sprintf(`These commands edit the keyring file. Running nodes reload their copy within %v.
+		Long: fmt.Sprintf(`"key rotate" replaces the keys on all hosts. Running nodes reload their key file within %v.
 
-To rotate, run "key add", "key use NEW_ID" and "key remove OLD_ID". After each step, copy the
-keyring to the nodes that have it, issue the credentials again, and wait for the reload.`, keyring.PollInterval),
+To rotate without ssh, run "key add", "key use NEW_ID" and "key remove OLD_ID", which edit only the local keyring.
+After each step, copy the keyring to the nodes that have it, issue the credentials again, and wait for the reload.
+A node that is two steps behind loses its leases. To withdraw the newest key, add another one first.`, keyring.PollInterval),
 	}
 	group.AddCommand(
 		&cobra.Command{Use: "list", Short: "List the keys, without their secrets", Args: cobra.NoArgs, RunE: a.runKeyList},
 		&cobra.Command{Use: "add", Short: "Add a key that nodes accept but do not send with", Args: cobra.NoArgs, RunE: a.runKeyAdd},
 		a.newKeyEditCommand("use KEY_ID", "Send with a key that every node already accepts", (*keyring.Keyring).UseKey),
 		a.newKeyEditCommand("remove KEY_ID", "Stop accepting a key that no node sends with", (*keyring.Keyring).RemoveKey),
+		a.newKeyRotateCommand(),
 		a.newKeyReaderCommand(),
 		a.newKeyServerCommand(),
 	)
@@ -101,27 +101,13 @@ func (a *application) editKeyring(command *cobra.Command, edit func(*keyring.Key
 				return fmt.Errorf("%s is unchanged: %w", path, err)
 			}
 		}
-		if isSaved, err = compareAndSwapKeyring(command.Context(), path, previous, keys); err != nil {
+		if isSaved, err = keyring.CompareAndSwap(command.Context(), path, previous, keys); err != nil {
 			return err
 		}
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "Updated %s. Copy it to every node that has it, issue the credentials again, and wait %v before the next step.\n",
 		path, 2*keyring.PollInterval)
 	return a.printKeyring(command, keys)
-}
-
-// compareAndSwapKeyring saves next, and returns true, only if path still contains previous.
-func compareAndSwapKeyring(ctx context.Context, path string, previous, next *keyring.Keyring) (bool, error) {
-	lock, err := atomicfile.LockDirectory(ctx, path)
-	if err != nil {
-		return false, err
-	}
-	defer lock.Close()
-	current, err := keyring.Load(path)
-	if err != nil || !reflect.DeepEqual(current, previous) {
-		return false, err
-	}
-	return true, next.Save(path)
 }
 
 func (a *application) newKeyReaderCommand() *cobra.Command {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,8 +23,8 @@ func (a *application) newSigningKeyCommand() *cobra.Command {
 	group := &cobra.Command{
 		Use:   "signing-key",
 		Short: "Replace the key that signs maps",
-		Long: `Run "signing-key create", restart every node with cluster_public_key set to OLD,NEW, run
-"signing-key use", and then remove OLD. The old private key is not needed.`,
+		Long: `Run "signing-key create" and "signing-key trust", restart every node, and run "signing-key use". Then run
+"signing-key trust" and restart every node again, which removes the old key. The old private key is not needed.`,
 	}
 	create := &cobra.Command{Use: "create FILE", Short: "Write a new signing key and print its public key", Args: cobra.ExactArgs(1), RunE: a.runSigningKeyCreate}
 	use := &cobra.Command{
@@ -36,7 +38,15 @@ is 1 if a member of a cell has not stored the result. It is safe to repeat.`,
 	}
 	addNodeFlags(use, "keyring-file")
 	addOperatorFlags(use, time.Minute)
-	group.AddCommand(create, use)
+	trust := &cobra.Command{
+		Use:   "trust FILE HOST...",
+		Short: "Make every host trust the signing key in FILE, and the map's current signer",
+		Long: `Sets cluster_public_key to these two keys and no other. It edits the configuration files beside the file named by
+--config, and those in /etc/volease on each HOST, over ssh as "volease hosts" does. Nodes read the setting when they start.`,
+		Args: cobra.MinimumNArgs(2),
+		RunE: a.runSigningKeyTrust,
+	}
+	group.AddCommand(create, trust, use)
 	return group
 }
 
@@ -58,6 +68,34 @@ func (a *application) runSigningKeyCreate(command *cobra.Command, arguments []st
 	}
 	publicKey := placement.DerivePublicKey(key).String()
 	return a.printResult(command, map[string]string{"public_key": publicKey}, func(table io.Writer) { fmt.Fprintln(table, publicKey) })
+}
+
+func (a *application) runSigningKeyTrust(command *cobra.Command, arguments []string) error {
+	fleet, err := a.newFleet(arguments[1:])
+	if err != nil {
+		return err
+	}
+	key, err := keyring.LoadSigningKey(arguments[0])
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	view, stored, err := a.loadClusterFiles(command)
+	if err != nil {
+		return err
+	}
+	// A stored map could name an earlier signer.
+	newest, err := view.client.FetchNewestMap(command.Context(), stored, view.settings.Acceptors)
+	if err != nil {
+		return err
+	}
+	if newest.Map.IsLegacy() {
+		return errors.New(`the map is from a release with a map store; run "volease cluster start" first`)
+	}
+	publicKey := strings.Join(slices.Compact([]string{newest.Map.Membership.Signer.String(), placement.DeriveSigner(key).String()}), ",")
+	if err := fleet.SetPublicKey(command.Context(), publicKey); err != nil {
+		return err
+	}
+	return a.printHosts(command, "cluster_public_key is "+publicKey+" here and on", fleet.Hosts...)
 }
 
 func (a *application) runSigningKeyUse(command *cobra.Command, _ []string) error {

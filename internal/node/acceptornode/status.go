@@ -53,7 +53,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 		UnrecoveredCells: control.NewCellBitmap(engine.UnrecoveredCells), UnreadPeers: engine.UnreadPeers, PathReportCount: len(n.ListPathReports()),
 		RecordCount: engine.RecordCount, OwnerCount: engine.OwnerCount, MinRenewalMargin: engine.MinRenewalMargin,
 		LapseReportCount: engine.Monitor.Counters.Reports, EarlyExpiryCount: engine.Counters.EarlyExpiries, IsHoldingDownReports: engine.Monitor.IsHoldingDown,
-		PrimaryKeyID: keys.PrimaryID, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion,
+		PrimaryKeyID: keys.PrimaryID, OldKeyUse: engine.OldKeyUse, BuildVersion: n.config.BuildVersion, WireFormat: wire.FormatVersion,
 	}
 	status.InventoryCheck = n.getInventoryCheck()
 	for _, count := range engine.FailureCounts {

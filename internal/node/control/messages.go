@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
@@ -94,9 +95,10 @@ type Status struct {
 	// UnreadPeers has the members that the latest recovery pass of some cell has yet to read.
 	UnreadPeers []placement.MemberID `json:"unread_peers,omitempty"`
 
-	PrimaryKeyID uint32   `json:"primary_key_id"`
-	KeyIDs       []uint32 `json:"key_ids"`
-	BuildVersion string   `json:"build_version"`
+	PrimaryKeyID uint32         `json:"primary_key_id"`
+	KeyIDs       []uint32       `json:"key_ids"`
+	OldKeyUse    wire.OldKeyUse `json:"old_key_use,omitzero"`
+	BuildVersion string         `json:"build_version"`
 	// WireFormat is the version of its datagrams.
 	WireFormat int `json:"wire_format"`
 	// UnreachablePorts is set by the surveyor, together with StateUDPUnreachable.

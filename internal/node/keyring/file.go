@@ -1,8 +1,10 @@
 package keyring
 
 import (
+	"context"
 	"encoding/base64"
 	"fmt"
+	"reflect"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
@@ -89,4 +91,18 @@ func (k *Keyring) Save(path string) error {
 		return err
 	}
 	return atomicfile.Write(path, data, secretFileMode)
+}
+
+// CompareAndSwap saves next, and returns true, only if path still contains previous.
+func CompareAndSwap(ctx context.Context, path string, previous, next *Keyring) (bool, error) {
+	lock, err := atomicfile.LockDirectory(ctx, path)
+	if err != nil {
+		return false, err
+	}
+	defer lock.Close()
+	current, err := Load(path)
+	if err != nil || !reflect.DeepEqual(current, previous) {
+		return false, err
+	}
+	return true, next.Save(path)
 }

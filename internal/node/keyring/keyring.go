@@ -55,6 +55,14 @@ func Generate(clusterID placement.ClusterID) *Keyring {
 	return &Keyring{ClusterID: clusterID, Keys: []Key{generateKey(1)}, PrimaryID: 1}
 }
 
+// GenerateAfter is Generate with the key ID that follows highestID.
+func GenerateAfter(clusterID placement.ClusterID, highestID uint32) (*Keyring, error) {
+	if highestID == math.MaxUint32 {
+		return nil, fmt.Errorf("the keyring has a key with the maximum ID %d", highestID)
+	}
+	return &Keyring{ClusterID: clusterID, Keys: []Key{generateKey(highestID + 1)}, PrimaryID: highestID + 1}, nil
+}
+
 func generateKey(id uint32) Key {
 	key := Key{ID: id}
 	rand.Read(key.Secret[:])
@@ -74,7 +82,8 @@ func (k *Keyring) FindKey(id uint32) (Key, bool) {
 	return Key{}, false
 }
 
-func (k *Keyring) findHighestID() uint32 {
+// FindHighestID returns the ID of the newest key.
+func (k *Keyring) FindHighestID() uint32 {
 	highestID := uint32(0)
 	for _, key := range k.Keys {
 		highestID = max(highestID, key.ID)
@@ -84,18 +93,18 @@ func (k *Keyring) findHighestID() uint32 {
 
 // AddKey returns k with a new random key, and that key's ID. The primary key is unchanged.
 func (k *Keyring) AddKey() (*Keyring, uint32, error) {
-	highestID := k.findHighestID()
+	generated, err := GenerateAfter(k.ClusterID, k.FindHighestID())
 	switch {
 	case !k.IsMember():
 		return nil, 0, ErrNotMember
 	case len(k.Keys) >= MaxKeyCount:
 		return nil, 0, fmt.Errorf("the keyring has the maximum of %d keys; remove one first", MaxKeyCount)
-	case highestID == math.MaxUint32:
-		return nil, 0, fmt.Errorf("the keyring has a key with the maximum ID %d", highestID)
+	case err != nil:
+		return nil, 0, err
 	}
 	next := *k
-	next.Keys = append(slices.Clone(k.Keys), generateKey(highestID+1))
-	return &next, highestID + 1, nil
+	next.Keys = slices.Concat(k.Keys, generated.Keys)
+	return &next, generated.PrimaryID, nil
 }
 
 // UseKey returns k with the key id as its primary key.
@@ -117,7 +126,7 @@ func (k *Keyring) RemoveKey(id uint32) (*Keyring, error) {
 	if id == k.PrimaryID {
 		return nil, fmt.Errorf("key %d is the primary key; use another key first", id)
 	}
-	if id == k.findHighestID() {
+	if id == k.FindHighestID() {
 		return nil, fmt.Errorf("key %d has the highest ID, which the next key would reuse with another secret; add a key first", id)
 	}
 	next := *k

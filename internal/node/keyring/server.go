@@ -27,6 +27,19 @@ func (k *Keyring) DeriveServer(name string) (*Keyring, error) {
 	return server, nil
 }
 
+// DeriveFor returns the keys of the members' keyring k for the role and the identity of other.
+func (k *Keyring) DeriveFor(other *Keyring) (*Keyring, error) {
+	switch {
+	case other.IsReadOnly():
+		return k.DeriveReader(other.ReaderID)
+	case !other.IsMember():
+		return k.DeriveServer(other.ServerName)
+	case !k.IsMember():
+		return nil, ErrNotMember
+	}
+	return k, nil
+}
+
 // ComputeServerID returns the non-zero ID for a server's name. It differs from that of a reader with the same name.
 func ComputeServerID(name string) uint64 { return ComputeReaderID("server\x00" + name) }
 

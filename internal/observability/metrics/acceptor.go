@@ -78,7 +78,7 @@ func (w sampleWriter) writeAcceptorCounters(status acceptornode.Status) {
 		"release":     counters.Releases,
 		"locate":      counters.Locates,
 	})
-	w.writeCounters("acceptor_denials_total", "Requests that were not granted.", "reason", map[string]uint64{
+	w.writeCounters("acceptor_denials_total", "Requests that were not granted. Busy means another holder, and rejected a higher ballot.", "reason", map[string]uint64{
 		"busy":           counters.BusyReplies,
 		"rejected":       counters.Rejections,
 		"group_mismatch": counters.GroupMismatches,

@@ -38,7 +38,7 @@ func (w sampleWriter) writeCensus(m *placement.Map, id placement.MemberID, censu
 		countsByState := mapCountsByState(countsByCell[placement.CellID(index)])
 		countsByState["awaited"] = awaitedCounts[placement.CellID(index)]
 		for state, count := range countsByState {
-			w.writeGauge("acceptor_cell_leases", "Leases in each cell of the acceptor.", float64(count),
+			w.writeGauge("acceptor_cell_leases", "Leases in each cell of a ready acceptor. An awaited one has a standby but no holder.", float64(count),
 				"cell", strconv.Itoa(index), "size", strconv.Itoa(len(cell.Members)), "state", state)
 		}
 	}
@@ -53,7 +53,7 @@ func (w sampleWriter) writeServerLeases(counts map[string]control.LeaseCounts) {
 	for _, name := range names[:min(len(names), maxLabelledServers)] {
 		for state, count := range mapCountsByState(counts[name]) {
 			if count > 0 {
-				w.writeGauge("acceptor_server_leases", "Leases of each server in the acceptor's cells.", float64(count), "server", name, "state", state)
+				w.writeGauge("acceptor_server_leases", "Renewed and overdue leases of up to 1,000 servers, worst first.", float64(count), "server", name, "state", state)
 			}
 		}
 	}

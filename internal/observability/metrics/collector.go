@@ -2,8 +2,10 @@
 //
 // Values are read from one snapshot per scrape, so the lease path has no metrics code. No label
 // names a volume. A scrape fails if the event loop does not deliver the snapshot.
-// docs/reference/monitoring.md lists the metrics.
+// docs/reference/metrics.md is generated from their help texts.
 package metrics
+
+//go:generate env UPDATE_GENERATED_FILES=1 go test -count=1 -run TestMetricsOfRunningCluster ../../../test/operations
 
 import (
 	"context"

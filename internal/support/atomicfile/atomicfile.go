@@ -77,6 +77,16 @@ func writeTemporaryFile(path string, writeContent func(io.Writer) error, setAttr
 	return file.Name(), nil
 }
 
+// CopyAttributes gives the file at path the owner and the permissions of the file at sourcePath.
+func CopyAttributes(path, sourcePath string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return copyAttributes(file, sourcePath, 0o600)
+}
+
 func copyAttributes(file *os.File, replacedPath string, mode fs.FileMode) error {
 	replaced, err := os.Stat(replacedPath)
 	if err != nil {

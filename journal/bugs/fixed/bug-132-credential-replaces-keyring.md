@@ -8,6 +8,6 @@ The rotation also took a failed `ssh` for a server without a credential, and sen
 **Fix.** A server's credential is `credential.yaml`. A server gets the members' keyring only if its key file has been read and names no server; any
 failure stops the rotation. Both key runbooks also update the other admin hosts, which they had left with the old keys.
 
-**Tests.** `TestKeyRotationKeepsEachCredentialsIdentity`, `TestKeyRotationStopsAtServerWithUnknownKeys` and `TestReplaceLostSigningKey`.
+**Tests.** `TestKeyRotationKeepsEachCredentialsIdentity`, `TestKeyRotationChangesNothingAfterUnusableHost` and `TestReplaceLostSigningKey`.
 
 **Cost.** None. No release had server credentials.

@@ -8,5 +8,5 @@
 - **Cause:** The selection ignores `cluster_id`, and assumes that the primary ID never decreases.
 - **Fix:** The function no longer ranks keyrings. It stops unless it reads the same file from every acceptor, or the operator names one. It refuses a `cluster_id` other than that of the local keyring, and keeps a numbered backup of that file.
 - **Rejected by reasoning:** Another sort order. Keys 1 and 2 with primary 1 are the same file before `key use 2` and after its withdrawal, so no order is correct.
-- **Test:** `test/runbooks`: `TestContinuedRotationOmitsWithdrawnAndForeignKeys`. It and `TestContinuedRotationCopiesNewestKeyring` required an automatic selection among different files; both now require an error and an unchanged file, and then name the acceptor.
+- **Test:** `TestKeyRotationChangesNothingAfterUnusableHost` and `TestKeyRotationFollowsInterruptedRotations`. [`volease key rotate`](../../decisions/runbook-commands.md) has since replaced that shell.
 - **Cost (reasoned):** If the files differ or an acceptor is unreachable, the operator selects the acceptor. The function cannot detect that a named acceptor is outdated, or, without a local keyring, that it has another cluster's keyring.

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhae-cloud/volease/internal/frontend/remote"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+)
+
+func (a *application) newKeyRotateCommand() *cobra.Command {
+	var run remote.RotationRun
+	command := &cobra.Command{
+		Use:   "rotate HOST...",
+		Short: "Replace all keys with a new one, here and on every host",
+		Long: `Edits the key files beside the file named by --config, and those that /etc/volease on each HOST has or names,
+over ssh as "volease hosts" does. List every acceptor, server, lookup client and other admin host.
+
+The new key is used only after every acceptor accepts it and every connected server has received it. The old keys
+are removed only after no acceptor has seen them for a lease duration. The exit code is 0 once every acceptor
+has only the new key. After a failure or an interruption, run the command again.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, hosts []string) error { return a.runKeyRotate(command, hosts, &run) },
+	}
+	command.Flags().DurationVar(&run.Timeout, "wait", time.Minute, "wait for up to this `duration` for late nodes after each step")
+	command.Flags().BoolVar(&run.IsForced, "force", false, "cut off the servers and lookup clients that are not listed")
+	markFlagExplicit(command, "force")
+	return command
+}
+
+func (a *application) runKeyRotate(command *cobra.Command, hosts []string, run *remote.RotationRun) error {
+	fleet, err := a.newFleet(hosts)
+	if err != nil {
+		return err
+	}
+	node, err := a.loadNode(command, "keyring-file", "cluster-public-key")
+	if err != nil {
+		return err
+	}
+	keys, err := keyring.Load(node.KeyringFile)
+	if err != nil {
+		return err
+	}
+	if run.PublicKey, err = placement.ParsePublicKey(node.ClusterPublicKey); err != nil {
+		return err
+	}
+	if run.Map, err = a.findMapWithAnyKey(command, node, keys); run.Map == nil {
+		return err
+	}
+	if run.Rotation, err = remote.PrepareRotation(command.Context(), fleet, node.KeyringFile, run.Map); err != nil {
+		return fmt.Errorf("no key was changed: %w", err)
+	}
+	run.OnProgress = func(description string) { fmt.Fprintln(command.ErrOrStderr(), description) }
+	if err := run.Run(command.Context()); err != nil {
+		return err
+	}
+	return a.printKeyring(command, run.NewKeyring)
+}

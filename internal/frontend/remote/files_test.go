@@ -1,0 +1,55 @@
+package remote
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+)
+
+func TestSetPublicKeyKeepsTheRestOfTheFile(t *testing.T) {
+	oldKey, newKey := placement.Signer{1}.String(), placement.Signer{2}.String()
+	for name, file := range map[string]struct{ before, setting, after string }{
+		"plain":              {"schema: 1\n# cluster_public_key: example\n", "cluster_public_key: " + oldKey, "\n  # A comment\nname: s1\n"},
+		"BOM and CRLF":       {"\uFEFF", "cluster_public_key : '" + oldKey + "'", "\r\nschema: 1\r\n"},
+		"continuation lines": {"schema: 1\n", "cluster_public_key:\n  " + oldKey + ",\n  " + oldKey, "\nname: s1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "server.yaml")
+			if err := os.WriteFile(path, []byte(file.before+file.setting+file.after), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := Apply(t.Context(), filepath.Dir(path), Request{PublicKey: newKey}); err != nil {
+				t.Fatal(err)
+			}
+			expected := file.before + "cluster_public_key: " + newKey + file.after
+			if actual, err := os.ReadFile(path); string(actual) != expected {
+				t.Errorf("the file has %q (error %v), expected %q", actual, err, expected)
+			}
+		})
+	}
+}
+
+func TestConcurrentRotationCannotReplaceKey(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "keyring.yaml")
+	previous := keyring.Generate(placement.ClusterID{1})
+	if err := previous.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	addKey := func() error {
+		next, _, err := previous.AddKey()
+		if err == nil {
+			_, err = Apply(t.Context(), filepath.Dir(path), Request{KeyChanges: []KeyChange{{Path: path, Previous: previous, Next: next}}})
+		}
+		return err
+	}
+	if err := addKey(); err != nil {
+		t.Fatal(err)
+	}
+	if err := addKey(); err == nil || !strings.Contains(err.Error(), "another process has changed") {
+		t.Errorf("the second change from the same content returned %v, expected a refusal", err)
+	}
+}

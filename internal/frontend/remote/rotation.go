@@ -1,0 +1,146 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+)
+
+// Rotation replaces all keys of a fleet with one new key, in the steps AddKey, UseKey and RemoveOldKeys.
+//
+// Each step edits every file relative to its own content, and the new key has an ID above those of all files. The
+// files therefore need not agree at the start, and a new Rotation can follow one that stopped at any point.
+type Rotation struct {
+	// NewKeyring is the members' keyring at the end.
+	NewKeyring *keyring.Keyring
+
+	fleet Fleet
+	// keyFiles is indexed like the result of applyEverywhere.
+	keyFiles [][]KeyFile
+}
+
+// PrepareRotation reads all key files, and changes none. keyringPath is the members' keyring of the admin host.
+func PrepareRotation(ctx context.Context, fleet Fleet, keyringPath string, m *placement.Map) (*Rotation, error) {
+	keys, err := keyring.Load(keyringPath)
+	if err != nil {
+		return nil, err
+	}
+	keyFiles, err := fleet.applyEverywhere(ctx, func(int) Request { return Request{} })
+	if err != nil {
+		return nil, err
+	}
+	if keyringPath, err = resolvePath(keyringPath); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(keyFiles[len(fleet.Hosts)], func(file KeyFile) bool { return file.Path == keyringPath }) {
+		return nil, fmt.Errorf("no configuration in %s names the keyring %s", fleet.Directory, keyringPath)
+	}
+	r, highestID := &Rotation{fleet: fleet, keyFiles: keyFiles}, uint32(0)
+	for index, host := range append(slices.Clone(fleet.Hosts), "this host") {
+		if r.keyFiles[index], err = selectKeyFiles(keyFiles[index], keys, m); err != nil {
+			return nil, fmt.Errorf("%s: %w", host, err)
+		}
+		for _, file := range r.keyFiles[index] {
+			highestID = max(highestID, file.Keys.FindHighestID())
+		}
+	}
+	r.NewKeyring, err = keyring.GenerateAfter(keys.ClusterID, highestID)
+	return r, err
+}
+
+// selectKeyFiles returns the files that get the new key. A file must prove its role with a current key, so that a
+// host cannot obtain the members' key by claiming to have it.
+func selectKeyFiles(files []KeyFile, keys *keyring.Keyring, m *placement.Map) (selected []KeyFile, err error) {
+	for _, file := range files {
+		isInUse := slices.ContainsFunc(file.Users, func(user User) bool {
+			return user.AcceptorName == "" || slices.ContainsFunc(m.Acceptors, func(a placement.Acceptor) bool { return a.Name == user.AcceptorName })
+		})
+		expected, err := keys.DeriveFor(file.Keys)
+		if err != nil {
+			return nil, err
+		}
+		isAuthentic := file.Keys.ClusterID == keys.ClusterID &&
+			slices.ContainsFunc(file.Keys.Keys, func(key keyring.Key) bool { return slices.Contains(expected.Keys, key) })
+		switch {
+		case isInUse && !isAuthentic:
+			return nil, fmt.Errorf(`%s has no key in common with this host's keyring; if it is outdated, run "volease hosts deploy", `+
+				"and otherwise copy an acceptor's keyring to this host", file.Path)
+		case isInUse, isAuthentic && !file.Keys.IsMember():
+			selected = append(selected, file)
+		}
+	}
+	return selected, nil
+}
+
+// AddKey makes every file accept the new key.
+func (r *Rotation) AddKey(ctx context.Context) error {
+	isPrimary := map[uint32]bool{}
+	for _, file := range slices.Concat(r.keyFiles...) {
+		isPrimary[file.Keys.PrimaryID] = true
+	}
+	return r.editFiles(ctx, func(keys *keyring.Keyring, newKey keyring.Key) {
+		// Interrupted rotations can fill a file.
+		if index := slices.IndexFunc(keys.Keys, func(key keyring.Key) bool { return !isPrimary[key.ID] }); index >= 0 && len(keys.Keys) == keyring.MaxKeyCount {
+			keys.Keys = slices.Delete(keys.Keys, index, index+1)
+		}
+		keys.Keys = append(keys.Keys, newKey)
+	})
+}
+
+// UseKey makes the new key the primary key of every file.
+func (r *Rotation) UseKey(ctx context.Context) error {
+	return r.editFiles(ctx, func(keys *keyring.Keyring, newKey keyring.Key) { keys.PrimaryID = newKey.ID })
+}
+
+// RemoveOldKeys leaves only the new key in every file.
+func (r *Rotation) RemoveOldKeys(ctx context.Context) error {
+	return r.editFiles(ctx, func(keys *keyring.Keyring, newKey keyring.Key) { keys.Keys = []keyring.Key{newKey} })
+}
+
+func (r *Rotation) editFiles(ctx context.Context, edit func(keys *keyring.Keyring, newKey keyring.Key)) error {
+	requests := make([]Request, len(r.keyFiles))
+	for index, files := range r.keyFiles {
+		for fileIndex, file := range files {
+			derived, err := r.NewKeyring.DeriveFor(file.Keys)
+			if err != nil {
+				return err
+			}
+			next := *file.Keys
+			next.Keys = slices.Clone(next.Keys)
+			if edit(&next, derived.Keys[0]); len(next.Keys) > keyring.MaxKeyCount {
+				return fmt.Errorf("%s has the maximum of %d keys, and each is the primary key of some host", file.Path, keyring.MaxKeyCount)
+			}
+			requests[index].KeyChanges = append(requests[index].KeyChanges, KeyChange{Path: file.Path, Previous: file.Keys, Next: &next})
+			files[fileIndex].Keys = &next
+		}
+	}
+	_, err := r.fleet.applyEverywhere(ctx, func(index int) Request { return requests[index] })
+	return err
+}
+
+// CoversAcceptor reports whether one of the hosts has the configuration of the acceptor called name.
+func (r *Rotation) CoversAcceptor(name string) bool {
+	return slices.ContainsFunc(r.listNodeFiles(), func(file KeyFile) bool { return slices.Contains(file.Users, User{AcceptorName: name}) })
+}
+
+// listNodeFiles omits the keyrings of admin hosts, beside which the configurations of nodes are only templates.
+func (r *Rotation) listNodeFiles() []KeyFile {
+	return slices.DeleteFunc(slices.Concat(r.keyFiles[:len(r.fleet.Hosts)]...), func(file KeyFile) bool {
+		return slices.Contains(file.Users, User{IsAdmin: true})
+	})
+}
+
+// ListOmittedServers returns those of names for which no host has a key file. The members' keyring allows any name.
+func (r *Rotation) ListOmittedServers(names []string) []string {
+	isCovered := map[string]bool{}
+	for _, file := range r.listNodeFiles() {
+		if file.Keys.IsMember() && slices.Contains(file.Users, User{}) {
+			return nil
+		}
+		isCovered[file.Keys.ServerName] = true
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isCovered[name] })
+}

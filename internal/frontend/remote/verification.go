@@ -1,0 +1,163 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhae-cloud/volease/internal/membership/consensus"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
+	"github.com/jinhae-cloud/volease/internal/node/keyring"
+)
+
+const (
+	surveyInterval = 250 * time.Millisecond
+	// reloadDelay is the time in which every node reads a changed key file. Only acceptors report that they have.
+	reloadDelay = keyring.PollInterval + time.Second
+)
+
+// RotationRun carries out a Rotation, and begins each step only when the running nodes have completed the previous one.
+type RotationRun struct {
+	*Rotation
+	PublicKey placement.ClusterPublicKey
+	Map       *placement.Map
+	// Timeout limits the wait after each step.
+	Timeout time.Duration
+	// IsForced cuts off the servers and lookup clients that do not get the new key.
+	IsForced bool
+	// OnProgress gets a description of each completed step.
+	OnProgress func(description string)
+
+	// oldKeyCounts has the last Status.OldKeyUse.Count of each acceptor process, and lastOldKeyUse the time of the last change.
+	oldKeyCounts  map[uint64]uint64
+	lastOldKeyUse time.Time
+	oldKeySender  string
+}
+
+// Run returns nil only if every acceptor has only the new key, or will load only that.
+func (r *RotationRun) Run(ctx context.Context) error {
+	var survey control.Survey
+	for _, step := range []struct {
+		editFiles   func(context.Context) error
+		check       func(survey control.Survey, editedAt time.Time) error
+		description string
+	}{
+		{r.AddKey, r.checkKeyIsAccepted, "The acceptors and the listed hosts accept key %d."},
+		{r.UseKey, r.checkOldKeysAreUnused, "They send with key %d."},
+		{r.RemoveOldKeys, r.checkOldKeysAreRemoved, "The acceptors refuse all keys but key %d."},
+	} {
+		err := step.editFiles(ctx)
+		if err == nil {
+			survey, err = r.waitForSurvey(ctx, step.check)
+		}
+		if err != nil {
+			return fmt.Errorf("the rotation is incomplete, and is safe to repeat: %w", err)
+		}
+		r.OnProgress(fmt.Sprintf(step.description, r.NewKeyring.PrimaryID))
+	}
+	var omittedNames []string
+	for index, acceptor := range survey.Map.Acceptors {
+		if survey.Statuses[index].Err != nil && !r.CoversAcceptor(acceptor.Name) {
+			omittedNames = append(omittedNames, acceptor.Name)
+		}
+	}
+	if len(omittedNames) > 0 {
+		return fmt.Errorf(`%s did not answer, and still have old keys; run "volease hosts deploy acceptor" for each that returns`, control.JoinLimited(omittedNames))
+	}
+	return nil
+}
+
+func (r *RotationRun) waitForSurvey(ctx context.Context, check func(control.Survey, time.Time) error) (control.Survey, error) {
+	client := control.Client{Keyring: r.NewKeyring, PublicKey: r.PublicKey}
+	for editedAt := time.Now(); ; {
+		survey, err := client.SurveyFleet(ctx, r.Map)
+		if err == nil {
+			r.Map, err = survey.Map, check(survey, editedAt)
+		}
+		if err == nil || time.Since(editedAt) > reloadDelay+r.computeQuietPeriod()+r.Timeout {
+			return survey, err
+		}
+		select {
+		case <-time.After(surveyInterval):
+		case <-ctx.Done():
+			return survey, errors.Join(err, ctx.Err())
+		}
+	}
+}
+
+// checkAcceptors requires isDone of each acceptor that answers, and answers from a majority of each cell.
+func checkAcceptors(survey control.Survey, failure string, isDone func(control.Status) bool) error {
+	var pendingNames []string
+	hasAnswered := map[placement.MemberID]bool{}
+	for index, acceptor := range survey.Map.Acceptors {
+		status := survey.Statuses[index]
+		hasAnswered[acceptor.ID] = status.Err == nil
+		if errors.Is(status.Err, control.ErrUnauthenticated) || status.Err == nil && !isDone(status.Value) {
+			pendingNames = append(pendingNames, acceptor.Name)
+		}
+	}
+	if len(pendingNames) > 0 {
+		return fmt.Errorf("the acceptors %s %s; list their hosts, and read their logs", control.JoinLimited(pendingNames), failure)
+	}
+	for index, cell := range survey.Map.Cells {
+		if !consensus.HasQuorum(cell, func(member placement.MemberID) bool { return hasAnswered[member] }) {
+			return fmt.Errorf("no majority of cell %d answers", index)
+		}
+	}
+	return nil
+}
+
+func (r *RotationRun) checkKeyIsAccepted(survey control.Survey, editedAt time.Time) error {
+	err := checkAcceptors(survey, "do not accept the new key", func(control.Status) bool { return true })
+	var serverNames []string
+	for _, server := range survey.Fleet.Servers {
+		if !r.IsForced && !slices.Contains(survey.Map.DeniedServers, server.Name) {
+			serverNames = append(serverNames, server.Name)
+		}
+	}
+	if omittedNames := r.ListOmittedServers(serverNames); len(omittedNames) > 0 {
+		return errors.Join(err, fmt.Errorf("no listed host has the credential of the servers %s", control.JoinLimited(omittedNames)))
+	}
+	if time.Since(editedAt) < reloadDelay {
+		return errors.New("some nodes may not have read their key files")
+	}
+	return err
+}
+
+// computeQuietPeriod returns the time in which every server and every active lookup client contacts an acceptor.
+func (r *RotationRun) computeQuietPeriod() time.Duration {
+	return r.Map.Timing.LeaseDuration + time.Second
+}
+
+func (r *RotationRun) checkOldKeysAreUnused(survey control.Survey, editedAt time.Time) error {
+	counts := map[uint64]uint64{}
+	for _, status := range survey.Statuses {
+		if status.Err != nil {
+			continue
+		}
+		use, incarnation := status.Value.OldKeyUse, status.Value.Incarnation
+		counts[incarnation] = use.Count
+		previousCount, isKnown := r.oldKeyCounts[incarnation]
+		if !isKnown || status.Value.PrimaryKeyID != r.NewKeyring.PrimaryID {
+			r.lastOldKeyUse = time.Now()
+		} else if use.Count != previousCount && !r.IsForced {
+			r.lastOldKeyUse, r.oldKeySender = time.Now(), use.LastSender.String()
+		}
+	}
+	r.oldKeyCounts = counts
+	err := checkAcceptors(survey, "do not send with the new key", func(status control.Status) bool { return status.PrimaryKeyID == r.NewKeyring.PrimaryID })
+	switch {
+	case err != nil:
+		return err
+	case time.Since(r.lastOldKeyUse) < r.computeQuietPeriod(), time.Since(editedAt) < reloadDelay:
+		return fmt.Errorf("the node at %s still sends with an old key; list its host, or cut it off with --force", r.oldKeySender)
+	}
+	return nil
+}
+
+func (r *RotationRun) checkOldKeysAreRemoved(survey control.Survey, _ time.Time) error {
+	return checkAcceptors(survey, "still accept an old key", func(status control.Status) bool { return len(status.KeyIDs) == 1 })
+}
