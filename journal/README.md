@@ -59,7 +59,6 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Upgrades from a release](decisions/upgrade.md)
 - [Replacing the signing key](decisions/signing-key.md)
 - [Server credentials and the deny list](decisions/server-credentials.md)
-- [Commands instead of shell in the runbooks](decisions/runbook-commands.md)
 
 ### Replicated volumes
 
@@ -82,6 +81,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Seeing servers and volumes without a primary](decisions/census.md)
 - [Health reports that match the lease path](decisions/health-reports.md)
 - [Reports of unreachable members](decisions/path-reports.md)
+- [Commands instead of shell in the runbooks](decisions/runbook-commands.md)
 - [Containers and Kubernetes](decisions/containers.md)
 
 ### Tests and benchmarks
