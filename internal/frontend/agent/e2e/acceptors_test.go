@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/frontend/devcluster"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
 // devProcess is an entry of devcluster.ProcessesFile.
@@ -32,6 +34,32 @@ func (c *cluster) listAcceptors(t testing.TB) (processes []devProcess) {
 func (p devProcess) isStopped() bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID)) // A process that has exited is not stopped.
 	return strings.Contains(string(status), "State:\tT")
+}
+
+// listCandidacies returns the volumes for which a majority knows server or, if that is empty, a holder and a standby.
+func (c *cluster) listCandidacies(t testing.TB, server string) map[placement.VolumeKey]bool {
+	t.Helper()
+	client := control.Client{Keyring: c.files.Operator.Keyring, PublicKey: c.files.Operator.TrustedKeys}
+	memberCounts, isKnown := map[placement.VolumeKey]int{}, map[placement.VolumeKey]bool{}
+	for _, member := range c.files.Map.Acceptors {
+		candidates, err := client.ListCandidates(t.Context(), member, server)
+		requireNoError(t, err)
+		requireNoError(t, candidates.Decode(func(candidate control.Candidate) {
+			if memberCounts[candidate.Volume.Key]++; memberCounts[candidate.Volume.Key] > len(c.files.Map.Acceptors)/2 {
+				isKnown[candidate.Volume.Key] = true
+			}
+		}))
+	}
+	return isKnown
+}
+
+func (c *cluster) findKey(t testing.TB, volume string) placement.VolumeKey {
+	t.Helper()
+	id, err := placement.ParseVolumeID(volume)
+	requireNoError(t, err)
+	located, err := c.files.Map.Locate(id)
+	requireNoError(t, err)
+	return located.Key
 }
 
 // readMetrics returns the value of each of series, from one scrape.

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/jinhae-cloud/volease"
-	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
@@ -158,11 +157,7 @@ func (c *cluster) startRecorders(t testing.TB, cBinary string, kinds []string, l
 func (p *serverPair) waitUntilSettled(t testing.TB, leaseCount int) {
 	t.Helper()
 	settledAt := time.Now().Add(settlingTime)
-	testenv.WaitUntil(t, testTimeout, "each lease has a standby", func() bool {
-		listed, err := p.primaryAgent.ListLeases(newContext(t), &voleasev1.ListLeasesRequest{})
-		requireNoError(t, err)
-		return len(slices.DeleteFunc(listed.Leases, func(lease *voleasev1.ListedLease) bool { return !lease.HasStandby })) == leaseCount
-	})
+	testenv.WaitUntil(t, testTimeout, "each lease has a standby", func() bool { return p.primaryAgent.countStandbys(t) == leaseCount })
 	time.Sleep(time.Until(settledAt))
 	p.waitUntilMonitored(t, 0)
 }

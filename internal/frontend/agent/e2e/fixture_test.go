@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -21,6 +20,7 @@ import (
 	"github.com/jinhae-cloud/volease"
 	voleasev1 "github.com/jinhae-cloud/volease/api/volease/v1"
 	"github.com/jinhae-cloud/volease/internal/frontend/agent"
+	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
 	"github.com/jinhae-cloud/volease/internal/node/hostclock"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
@@ -44,6 +44,7 @@ type cluster struct {
 	observer   *volease.Client
 
 	leaseDuration time.Duration
+	files         *bootstrap.Cluster
 }
 
 func startCluster(t testing.TB, leaseDuration time.Duration) *cluster {
@@ -53,6 +54,9 @@ func startCluster(t testing.TB, leaseDuration time.Duration) *cluster {
 	dev := testenv.StartProcess(t, exec.Command(c.binary, "dev", "--dir", c.directory, "--lease-duration", leaseDuration.String()))
 	dev.WaitForOutput("ready", testTimeout)
 	c.observer = c.openClient(t, "observer")
+	var err error
+	c.files, err = bootstrap.OpenCluster(t.Context(), c.directory)
+	requireNoError(t, err)
 	return c
 }
 
@@ -148,7 +152,8 @@ func (c *cluster) startStandby(t testing.TB, name, volume string) func() grant {
 type agentProcess struct {
 	*testenv.Process
 	voleasev1.AgentServiceClient
-	socket string
+	socket  string
+	cluster *cluster
 }
 
 func (c *cluster) startAgent(t testing.TB, name string, arguments ...string) *agentProcess {
@@ -161,7 +166,7 @@ func (c *cluster) startAgentAt(t testing.TB, socket, name string, arguments ...s
 	arguments = append([]string{"agent", "--config", c.configFile, "--name", name, "--socket", socket}, arguments...)
 	process := testenv.StartProcess(t, exec.Command(c.binary, arguments...))
 	process.WaitForOutput("agent is listening", testTimeout)
-	return &agentProcess{process, agent.NewUnixClient(socket, connect.WithGRPC()), socket}
+	return &agentProcess{process, agent.NewUnixClient(socket, connect.WithGRPC()), socket, c}
 }
 
 func (a *agentProcess) acquireLease(t testing.TB, volume string, isStandby bool) *voleasev1.Lease {
@@ -218,16 +223,28 @@ func (a *agentProcess) keepAliveInBackground(t testing.TB, ids []uint64) {
 	}()
 }
 
-// waitForStandbys keeps ids alive until as many of the agent's leases have a standby.
+// waitForStandbys keeps ids alive until as many of the agent's leases have a standby that a majority knows.
 func (a *agentProcess) waitForStandbys(t testing.TB, ids ...uint64) {
 	t.Helper()
 	testenv.WaitUntil(t, testTimeout, "the holder knows of its standbys", func() bool {
 		_, err := a.KeepAlive(newContext(t), &voleasev1.KeepAliveRequest{LeaseIds: ids})
 		requireNoError(t, err)
-		listed, err := a.ListLeases(newContext(t), &voleasev1.ListLeasesRequest{})
-		requireNoError(t, err)
-		return len(slices.DeleteFunc(listed.Leases, func(lease *voleasev1.ListedLease) bool { return !lease.HasStandby })) == len(ids)
+		return a.countStandbys(t) == len(ids)
 	})
+}
+
+// countStandbys also asks the acceptors. HasStandby needs only one member, and a majority can still deny a standby check (S8).
+func (a *agentProcess) countStandbys(t testing.TB) (count int) {
+	t.Helper()
+	listed, err := a.ListLeases(newContext(t), &voleasev1.ListLeasesRequest{})
+	requireNoError(t, err)
+	isKnown := a.cluster.listCandidacies(t, "")
+	for _, lease := range listed.Leases {
+		if lease.HasStandby && isKnown[a.cluster.findKey(t, lease.VolumeId)] {
+			count++
+		}
+	}
+	return count
 }
 
 func expectLease(t testing.TB, lease *voleasev1.Lease, state voleasev1.State, reason voleasev1.Reason) {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -106,14 +107,23 @@ func addVolumes(t testing.TB, client *volease.Client, volumes []string) *volease
 
 func waitForGrants(t testing.TB, leases *volease.LeaseSet, count int) {
 	t.Helper()
-	for ctx := newContext(t); count > 0; {
+	requireNoError(t, receiveGrants(newContext(t), t, leases, count))
+}
+
+// receiveGrants returns an error if ctx ends before count grants.
+func receiveGrants(ctx context.Context, t testing.TB, leases *volease.LeaseSet, count int) error {
+	t.Helper()
+	for count > 0 {
 		events, err := leases.Next(ctx)
-		requireNoError(t, err)
+		if err != nil {
+			return fmt.Errorf("%d grants are missing: %w", count, err)
+		}
 		for _, event := range events {
 			requireNoError(t, event.Err)
 			count--
 		}
 	}
+	return nil
 }
 
 // exitFixture is a daemon that holds volumes, and their standby.
@@ -165,6 +175,8 @@ const (
 	// steadyTimeLeft exceeds minExpiryDelay by the time that a test spends between an exit and its proof.
 	steadyTimeLeft      = 6 * time.Second
 	failoverVolumeCount = 500
+	// maxPromisedDelay is the delay that the timing promises of docs/design/guarantees.md assume at most.
+	maxPromisedDelay = 50 * time.Millisecond
 )
 
 var exitPaths = []string{"agent", "command", "restart"}
@@ -178,10 +190,12 @@ func (f *exitFixture) newSoleWriterCommand(t testing.TB, exitPath string) *exec.
 	return newDaemonCommand(f.volumes, "library", f.configFile, f.path)
 }
 
-// measureFailover returns the time from SIGKILL until the standby holds the last lease.
-func (f *exitFixture) measureFailover(t testing.TB, exitPath string) time.Duration {
+// measureFailover returns the time from SIGKILL until the standby holds the last lease, or an error after minExpiryDelay.
+func (f *exitFixture) measureFailover(t testing.TB, exitPath string) (time.Duration, error) {
 	t.Helper()
 	killedAt := time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), minExpiryDelay)
+	defer cancel()
 	f.daemon.Signal(syscall.SIGKILL)
 	<-f.daemon.Exited()
 	switch exitPath {
@@ -190,8 +204,8 @@ func (f *exitFixture) measureFailover(t testing.TB, exitPath string) time.Durati
 	case "restart":
 		defer startDaemon(t, f.volumes, "library", f.configFile, f.path).Kill()
 	}
-	waitForGrants(t, f.leases, len(f.volumes))
-	return time.Since(killedAt)
+	err := receiveGrants(ctx, t, f.leases, len(f.volumes))
+	return time.Since(killedAt), err
 }
 
 func expectReleaseBeforeExpiry(t *testing.T, delay time.Duration) {
@@ -206,9 +220,15 @@ func TestProvenExitReleasesLeases(t *testing.T) {
 	c := startCluster(t, defaultLeaseDuration)
 	for _, exitPath := range exitPaths {
 		t.Run(exitPath, func(t *testing.T) {
-			f := c.newExitFixture(t, failoverVolumeCount)
-			f.startServers(t, f.newSoleWriterCommand(t, exitPath))
-			expectReleaseBeforeExpiry(t, f.measureFailover(t, exitPath))
+			// A standby that is 900 ms late loses volumes to the restarted daemon (S4).
+			testenv.StartDelayMonitor(t).RequireTimedPromise(t, maxPromisedDelay, func() func() error {
+				f := c.newExitFixture(t, failoverVolumeCount)
+				f.startServers(t, f.newSoleWriterCommand(t, exitPath))
+				return func() error {
+					_, err := f.measureFailover(t, exitPath)
+					return err
+				}
+			})
 		})
 	}
 }
@@ -290,7 +310,9 @@ func (c *cluster) measureFailovers(b *testing.B, exitPath string) []time.Duratio
 	time.Sleep(defaultLeaseDuration)
 	var delays []time.Duration
 	for _, f := range fixtures {
-		delays = append(delays, f.measureFailover(b, exitPath))
+		delay, err := f.measureFailover(b, exitPath)
+		requireNoError(b, err)
+		delays = append(delays, delay)
 		time.Sleep(50 * time.Millisecond)
 	}
 	return delays

@@ -70,10 +70,9 @@ func (c *cluster) expectCounts(t *testing.T, exitCode int, counts map[string]int
 	}
 }
 
-// countCandidacies returns the number of volumes for which the acceptors know server.
-func (c *cluster) countCandidacies(server string) int {
-	output, _ := exec.Command(c.binary, "--config", c.configFile, "evict", server, "--remove-copies", "--dry-run").Output()
-	return bytes.Count(output, []byte("remove_copy"))
+// countCandidacies returns the number of volumes for which a majority knows server.
+func (c *cluster) countCandidacies(t *testing.T, server string) int {
+	return len(c.listCandidacies(t, server))
 }
 
 // waitForLeases waits until client holds count leases, each with a standby that confirms.
@@ -121,6 +120,7 @@ func testEvictAndRebalanceDaemons(t *testing.T, c *cluster) {
 	c.expectCounts(t, 0, map[string]int{"moved": count}, "evict", "first")
 	waitForLeases(t, second, count)
 	c.expectCounts(t, 0, map[string]int{}, "evict", "first")
+	c.expectCounts(t, 0, map[string]int{"planned": count}, "evict", "first", "--remove-copies", "--dry-run")
 	c.expectCounts(t, 1, map[string]int{"not_opted_in": count}, "evict", "first", "--remove-copies")
 
 	plan, _ := c.runHandoverCommand(t, 0, "", append(rebalance, "--dry-run")...)
@@ -143,7 +143,7 @@ func testClientDrainReturnsRemainingVolumes(t *testing.T, c *cluster) {
 	c.waitForHolder(t, volumes[0], "drained")
 	c.waitForHolder(t, volumes[1], "drained")
 	c.startDaemon(t, "successor", 0, volumes[:1])
-	testenv.WaitUntil(t, testTimeout, "the standby waits", func() bool { return c.countCandidacies("successor") == 1 })
+	testenv.WaitUntil(t, testTimeout, "the standby waits", func() bool { return c.countCandidacies(t, "successor") == 1 })
 	remaining, err := drained.Drain(newContext(t), ids, testTimeout)
 	if err != nil || !slices.Equal(remaining, ids[1:]) {
 		t.Errorf("Drain() = %v, %v; expected the volume without a standby and the one without a lease", remaining, err)
@@ -159,7 +159,7 @@ func testTransferWaitsForAgentClient(t *testing.T, c *cluster) {
 	target := c.startDaemon(t, "target", 1, []string{volume})
 	testenv.WaitUntil(t, testTimeout, "both standbys wait", func() bool {
 		a.sendKeepAlive(t, lease)
-		return c.countCandidacies("better") == 1 && c.countCandidacies("target") == 1
+		return c.countCandidacies(t, "better") == 1 && c.countCandidacies(t, "target") == 1
 	})
 	transfer := testenv.StartProcess(t, exec.Command(c.binary, "--config", c.configFile, "transfer", volume, "--to", "target"))
 	last, stopping := a.keepAliveWhile(t, lease, stateHeld)
@@ -182,7 +182,7 @@ func testEvictAgent(t *testing.T, c *cluster, kind string) {
 	old := startRecorder(t, "", kind, c.startAgent(t, name).socket, volumes)
 	old.waitUntilValid(t)
 	next := startRecorder(t, "", kind, c.startAgent(t, "next-"+kind).socket, volumes)
-	testenv.WaitUntil(t, testTimeout, "the acceptors know the standbys", func() bool { return c.countCandidacies("next-"+kind) == count })
+	testenv.WaitUntil(t, testTimeout, "the acceptors know the standbys", func() bool { return c.countCandidacies(t, "next-"+kind) == count })
 	c.expectCounts(t, 0, map[string]int{"moved": count}, "evict", name)
 	next.waitUntilValid(t)
 	old.waitForAll(t, "has ended", hasEnded)
