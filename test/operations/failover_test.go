@@ -4,11 +4,13 @@ import (
 	"net/http"
 	"net/netip"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
@@ -59,17 +61,21 @@ func TestFastFailoverIsVisible(t *testing.T) {
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	id := acquireNewVolumes(t, client, 1)[0].VolumeID()
-	explain := func(expectedCode int, substring string) {
+	waitForExplanation := func(substring string) {
 		t.Helper()
-		requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "explain", id.String()), expectedCode, substring)
+		testenv.WaitUntil(t, testTimeout, "explain prints "+substring, func() bool {
+			return strings.Contains(requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "explain", id.String()), 0), substring)
+		})
 	}
 	waitForStatus(t, cluster, `(?s)Fast failover: 0 of 1 servers.*server-1 +1 +0 +\S+ ago +fast `)
-	explain(0, "It uses fast failover.")
+	waitForExplanation("It uses fast failover.")
 
+	// A slow monitor can have caused a fallback since, in which no report would expire the record.
+	testenv.WaitUntil(t, testTimeout, "the server is monitored", func() bool { return client.Stats().Failover.State == liveness.StateMonitored })
 	filter.dropsOthers.Store(true)
 	filter.dropsBeacons.Store(true)
 	acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, "volease_acceptor_early_expired_records_total 1\n")
-	explain(3, "The records of server-1 expired early")
+	requireResult(t, startVolease(t, cluster, bootstrap.LookupFile, "explain", id.String()), 3, "The records of server-1 expired early")
 	acceptors[0].WaitForOutput("expired the records of a lapsed server early", testTimeout)
 	waitForStatus(t, cluster, `(?s)reports: [1-9].*server-1 .* lapsed, and its leases expired early`)
 
@@ -80,7 +86,7 @@ func TestFastFailoverIsVisible(t *testing.T) {
 
 	filter.dropsBeacons.Store(true)
 	waitForStatus(t, cluster, `(?s)Fast failover: 1 of 1 servers have fallen back.*server-1 .* fallback .* fallen back`)
-	explain(0, "server-1 has fallen back")
+	waitForExplanation("server-1 has fallen back")
 	acceptors[0].waitForResponse(t, "/", http.StatusOK, "1 of 1 servers have fallen back from fast failover")
 	acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, `volease_acceptor_failover_servers{mode="fallback"} 1`)
 }

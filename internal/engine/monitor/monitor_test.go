@@ -427,6 +427,9 @@ func TestOwnLatenessDelaysReport(t *testing.T) {
 		f.requireLapseCount(0)
 		f.runFor(2 * beaconInterval)
 		f.requireLapseCount(1)
+		if count := f.monitor.GetStatus(f.now).Counters.LateBeacons; count != uint64(lateCount) {
+			t.Errorf("LateBeacons = %d, expected %d", count, lateCount)
+		}
 	}
 }
 

@@ -71,6 +71,7 @@ func testLeakedConnections(t *testing.T, c *cluster) {
 	const leakedCount = 8192 + 100
 	a := c.startAgent(t, "a")
 	lease := a.holdLease(t, c.createVolume(t))
+	a.keepAliveInBackground(t, []uint64{lease.LeaseId})
 	ctx := newContext(t)
 	for count := 0; count < leakedCount; {
 		requireNoError(t, ctx.Err())
@@ -113,6 +114,7 @@ func testOversizedRequests(t *testing.T, c *cluster) {
 	const requestCount, requestBytes, maxMemoryMiB = 64, 17_000_000, 1024
 	a := c.startAgent(t, "a")
 	lease := a.holdLease(t, c.createVolume(t))
+	a.keepAliveInBackground(t, []uint64{lease.LeaseId})
 	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("unix", a.socket)
 	}}

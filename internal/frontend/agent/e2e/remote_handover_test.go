@@ -120,7 +120,7 @@ func testEvictAndRebalanceDaemons(t *testing.T, c *cluster) {
 	c.expectCounts(t, 0, map[string]int{"moved": count}, "evict", "first")
 	waitForLeases(t, second, count)
 	c.expectCounts(t, 0, map[string]int{}, "evict", "first")
-	c.expectCounts(t, 0, map[string]int{"planned": count}, "evict", "first", "--remove-copies", "--dry-run")
+	c.expectCounts(t, 1, map[string]int{"not_opted_in": count}, "evict", "first", "--remove-copies", "--dry-run")
 	c.expectCounts(t, 1, map[string]int{"not_opted_in": count}, "evict", "first", "--remove-copies")
 
 	plan, _ := c.runHandoverCommand(t, 0, "", append(rebalance, "--dry-run")...)
