@@ -13,6 +13,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/transport"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
@@ -51,7 +52,12 @@ func waitForStatus(t *testing.T, cluster *bootstrap.Cluster, pattern string) {
 
 func TestFastFailoverIsVisible(t *testing.T) {
 	t.Parallel()
-	cluster, acceptors := startCluster(t)
+	// Late beacons can delay the report by 3 s (F13), which the record must outlast.
+	const minTimeLeft = 4 * time.Second
+	cluster, err := bootstrap.CreateLocalCluster(t.Context(), t.TempDir(), 5, placement.Timing{LeaseDuration: 5 * time.Second, RenewInterval: 500 * time.Millisecond})
+	requireNoError(t, err)
+	acceptors := startAcceptors(t, cluster)
+	activateCluster(t, cluster)
 	config, err := volease.LoadConfig(cluster.GetPath(bootstrap.ServerFile))
 	requireNoError(t, err)
 	filter := &layerFilter{}
@@ -70,8 +76,10 @@ func TestFastFailoverIsVisible(t *testing.T) {
 	waitForStatus(t, cluster, `(?s)Fast failover: 0 of 1 servers.*server-1 +1 +0 +\S+ ago +fast `)
 	waitForExplanation("It uses fast failover.")
 
-	// A slow monitor can have caused a fallback since, in which no report would expire the record.
-	testenv.WaitUntil(t, testTimeout, "the server is monitored", func() bool { return client.Stats().Failover.State == liveness.StateMonitored })
+	testenv.WaitUntil(t, testTimeout, "the server is monitored, and a tick has renewed the term at all members", func() bool {
+		stats := client.Stats()
+		return stats.Failover.State == liveness.StateMonitored && stats.Counters.Renewals >= 2 && stats.MinTimeLeft > minTimeLeft
+	})
 	filter.dropsOthers.Store(true)
 	filter.dropsBeacons.Store(true)
 	acceptors[0].waitForResponse(t, "/metrics", http.StatusOK, "volease_acceptor_early_expired_records_total 1\n")
