@@ -10,6 +10,7 @@ import (
 
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // withFailover opts in, and passes the client's datagrams through filter.
@@ -89,7 +90,8 @@ func TestWaitUntilValidReturnsEndOfSuspendedLease(t *testing.T) {
 func (f *fixture) suspendLease(filter *faultFilter, client *volease.Client, lease *volease.Lease) (resume func()) {
 	f.t.Helper()
 	// The first full renewal can omit the reserve (R12), without which the term cannot resume once the monitor has stopped.
-	f.waitUntil("all members have renewed the lease, and it rests on the liveness lease", func() bool {
+	// The timeout outlasts hold-downs (F13) because of the other tests' load.
+	testenv.WaitUntil(f.t, 3*waitTimeout, "all members have renewed the lease, and it rests on the liveness lease", func() bool {
 		return client.Stats().Counters.Renewals >= 2 && lease.Expiry().Sub(client.Now()) > leaseDuration*9/10 && lease.Validity().FixedUntil < client.Now()
 	})
 	monitorIndex := slices.IndexFunc(f.listAcceptorNames(), func(name string) bool { return name == client.Stats().Failover.Monitor })

@@ -3,12 +3,14 @@ package volease_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 	"github.com/jinhae-cloud/volease/voleasetest"
 )
 
@@ -215,12 +217,18 @@ func TestSlowConsumerGetsNoOutdatedAnswer(t *testing.T) {
 func TestDeadHolderDoesNotHideOthersInBatch(t *testing.T) {
 	t.Parallel()
 	cluster := voleasetest.NewCluster(t, voleasetest.WithLeaseDuration(time.Second))
-	f := &fixture{Cluster: cluster, t: t, ctx: t.Context(), a: cluster.NewClient("a"), b: cluster.NewClient("b")}
-	ids := f.generateIDs(2)
-	f.holdAll(f.a, ids[:1])
-	f.holdAll(f.b, ids[1:])
-	f.requireError("Close", f.b.Close(), nil)
-	if holders, err := f.NewReadOnlyClient().LookupBatch(f.ctx, ids); err != nil || holders[0].Server != "a" || holders[1].Server != "" {
-		t.Errorf("LookupBatch = %v, %v; expected a and unknown", holders, err)
-	}
+	testenv.StartDelayMonitor(t).RequireTimedPromise(t, maxPromptDelay, func() func() error {
+		f := &fixture{Cluster: cluster, t: t, ctx: t.Context(), a: cluster.NewClient("a"), b: cluster.NewClient("b")}
+		ids := f.generateIDs(2)
+		return func() error {
+			f.holdAll(f.a, ids[:1])
+			f.holdAll(f.b, ids[1:])
+			f.requireError("Close", f.b.Close(), nil)
+			holders, err := f.NewReadOnlyClient().LookupBatch(f.ctx, ids)
+			if f.requireError("LookupBatch", err, nil); holders[0].Server != "a" || holders[1].Server != "" {
+				return fmt.Errorf("LookupBatch = %v, expected a and unknown", holders)
+			}
+			return nil
+		}
+	})
 }

@@ -51,10 +51,9 @@ func TestLeaseIsWonAndKeptAmongCPUBoundGoroutines(t *testing.T) {
 				t.Parallel()
 			}
 			cluster := voleasetest.NewCluster(t, voleasetest.WithLeaseDuration(testCase.leaseDuration))
-			command := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
-			command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", testCase.processorCount),
-				childConfigVariable+"="+cluster.ConfigFile(), childVolumeVariable+"="+cluster.GenerateVolumeID("vol-1").String())
-			t.Log(testenv.RunCommand(t, 4*waitTimeout, command))
+			testenv.StartDelayMonitor(t).RequireTimedPromise(t, maxPromptDelay, func() func() error {
+				return func() error { return testCase.runChild(t, cluster) }
+			})
 		})
 	}
 }
@@ -68,6 +67,20 @@ type saturationCase struct {
 	idleDuration  time.Duration
 	// isAllocating makes the load keep the garbage collector running.
 	isAllocating bool
+}
+
+// runChild calls holdLease in a child process, and returns its failure.
+func (c saturationCase) runChild(t *testing.T, cluster *voleasetest.Cluster) error {
+	t.Helper()
+	command := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", c.processorCount),
+		childConfigVariable+"="+cluster.ConfigFile(), childVolumeVariable+"="+cluster.GenerateVolumeID("vol-1").String())
+	child := testenv.StartProcess(t, command)
+	if code := child.WaitForExit(4 * waitTimeout); code != 0 {
+		return fmt.Errorf("the child process exited with code %d, expected 0", code)
+	}
+	t.Log(child.GetOutput())
+	return nil
 }
 
 func (c saturationCase) holdLease(t *testing.T) {

@@ -321,7 +321,7 @@ the history of expirations.
   [452](bugs/fixed/bug-452-sessions-reopen-without-backoff.md),
   [453](bugs/fixed/bug-453-slow-sole-copy-acknowledges-nothing.md), [454](bugs/fixed/bug-454-timeouts-ignore-progress.md),
   [456](bugs/fixed/bug-456-unreachable-primary-keeps-lease.md), [508](bugs/fixed/bug-508-wiped-member-freezes-volume.md),
-  [511](bugs/fixed/bug-511-restart-ends-new-session.md), [572](bugs/fixed/bug-572-return-takes-many-syncs.md)
+  [511](bugs/fixed/bug-511-restart-ends-new-session.md), [572](bugs/fixed/bug-572-return-takes-many-syncs.md), [580](bugs/fixed/bug-580-abandoned-request-ends-session.md)
 - **A clock stopped, or was the wrong one:** [39](bugs/fixed/bug-39-time-namespace-deadline.md),
   [66](bugs/fixed/bug-66-stopped-clocks.md)
 - **An interface broke its contract, or misread its input:** [50](bugs/fixed/bug-50-unnamed-configuration-errors.md),

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jinhae-cloud/volease"
 )
@@ -92,12 +93,16 @@ func (c *Copy) askMembers(ctx context.Context, set replicaSet) (volease.Generati
 	defer cancel()
 	servers := c.state.getSnapshot().Servers
 	reports := make(chan report, len(servers))
+	var callError atomic.Pointer[error]
+	callError.Store(new(error))
 	for _, server := range servers {
 		go func() {
 			for ; ctx.Err() == nil; sleep(ctx, c.host.getRetryInterval()) {
 				if r, err := c.getReport(ctx, server); err == nil && !r.IsChanging {
 					reports <- r
 					return
+				} else if err != nil && ctx.Err() == nil {
+					callError.Store(&err)
 				}
 			}
 		}()
@@ -112,7 +117,7 @@ func (c *Copy) askMembers(ctx context.Context, set replicaSet) (volease.Generati
 		case r := <-reports:
 			answers[r.ID] = r.replicaSet
 		case <-ctx.Done():
-			c.logger.Warn("the other copy did not confirm that this one is current", "servers", servers, "error", err)
+			c.logger.Warn("the other copy did not confirm that this one is current", "servers", servers, "error", err, "call_error", *callError.Load())
 			return generation, err
 		}
 	}

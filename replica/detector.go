@@ -59,7 +59,7 @@ func (d *detector) recordAnswer(incarnation string) {
 	d.recordProgress()
 }
 
-// recordFailure ends the contexts of watchServer, unless the server has made progress within timeout. It reports whether it did.
+// recordFailure ends the context of getAliveContext, unless the server has made progress within timeout. It reports whether it did.
 func (d *detector) recordFailure(cause error, timeout time.Duration) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -74,17 +74,6 @@ func (d *detector) getAliveContext() context.Context {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.alive
-}
-
-// watchServer returns a context that also ends when the server fails.
-func (d *detector) watchServer(ctx context.Context) (context.Context, context.CancelCauseFunc) {
-	alive := d.getAliveContext()
-	ctx, cancel := context.WithCancelCause(ctx)
-	stop := context.AfterFunc(alive, func() { cancel(context.Cause(alive)) })
-	return ctx, func(cause error) {
-		stop()
-		cancel(cause)
-	}
 }
 
 func (d *detector) waitUntilAlive(ctx context.Context) {

@@ -278,7 +278,6 @@ func TestRandomFaultsLoseNoWrite(t *testing.T) {
 			var workers sync.WaitGroup
 			defer workers.Wait()
 			defer cancel()
-			defer v.logStatuses()
 			for block := range blockCount {
 				workers.Go(func() { client.useBlock(ctx, block, rand.New(rand.NewPCG(seed, uint64(block)))) })
 			}
@@ -296,13 +295,5 @@ func TestRandomFaultsLoseNoWrite(t *testing.T) {
 			v.waitUntil("the volume serves requests", func() bool { return client.writeCount.Load() > writeCount && client.readCount.Load() > readCount+100 })
 			t.Logf("%d writes and %d reads were answered", writeCount, readCount)
 		})
-	}
-}
-
-func (v *testVolume) logStatuses() {
-	for _, s := range v.servers {
-		if p := s.process.Load(); p != nil && v.t.Failed() {
-			v.t.Logf("%s has the servers %v and the status %+v", s.name, s.getState().Servers, p.GetStatus())
-		}
 	}
 }

@@ -100,6 +100,7 @@ func newTestVolume(t *testing.T, mode testMode, leaseDuration time.Duration) *te
 		v.servers = append(v.servers, s)
 	}
 	t.Cleanup(func() {
+		v.logStatuses()
 		for _, s := range v.servers {
 			if s.stopProcess(); s.hostConfig.Client != nil {
 				requireError(t, s.hostConfig.Client.Close(), nil)
@@ -107,6 +108,17 @@ func newTestVolume(t *testing.T, mode testMode, leaseDuration time.Duration) *te
 		}
 	})
 	return v
+}
+
+func (v *testVolume) logStatuses() {
+	for _, s := range v.servers {
+		if p := s.process.Load(); p != nil && v.t.Failed() {
+			v.t.Logf("%s has the servers %v and the status %+v", s.name, s.getState().Servers, p.GetStatus())
+			if term := p.term.Load(); term != nil {
+				v.t.Logf("the last lease of %s has the error %v", s.name, term.lease.Err())
+			}
+		}
+	}
 }
 
 // createCopies opens and initializes the first copyCount servers.

@@ -41,8 +41,19 @@ func TestSlowSecondaryDelaysOneWrite(t *testing.T) {
 	})
 }
 
+// createPairWithLongTimeouts is for tests that schedule calls in quarters of the peer timeout, which must exceed the host's delays.
+func createPairWithLongTimeouts(t *testing.T) (a, b *testServer) {
+	t.Helper()
+	const factor = 4
+	a, b = createPair(t, modeLog)
+	a.stopProcess()
+	a.hostConfig.PeerTimeout, a.hostConfig.DiskTimeout = factor*a.hostConfig.PeerTimeout, factor*DefaultDiskTimeout
+	a.openCopy()
+	return a, b
+}
+
 func TestSecondaryAsSlowAsPrimaryStaysCurrent(t *testing.T) {
-	a, b := createPair(t, modeLog)
+	a, b := createPairWithLongTimeouts(t)
 	term, localWriteDone := a.waitForCompleteTerm(), make(chan struct{})
 	b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
 		if r.Method == methodWrite {
@@ -61,7 +72,7 @@ func TestSecondaryAsSlowAsPrimaryStaysCurrent(t *testing.T) {
 // The queue of the server is as long as two peer timeouts, and one volume of it hangs.
 func TestSecondariesBehindMovingQueueStayCurrent(t *testing.T) {
 	const volumeCount = 8
-	a, b := createPair(t, modeLog)
+	a, b := createPairWithLongTimeouts(t)
 	terms := addVolumes(a, b, volumeCount, func(context.Context, Session, []Extent) error { return nil })
 	var writers errgroup.Group
 	for _, term := range terms {
@@ -292,6 +303,14 @@ func TestTermAfterRestartOfPeerKeepsItsCopyCurrent(t *testing.T) {
 	b.stopProcess()
 	b.openCopy()
 	a.delaysResynchronization.Store(true)
+	var sessionCount atomic.Int32
+	b.interceptCalls(func(_ context.Context, r request, handle func() error) error {
+		if r.Method == methodOpenSession {
+			sessionCount.Add(1)
+		}
+		return handle()
+	})
 	a.waitForTerm().requireWrite(2, 1)
 	a.requireMembers(a, b)
+	requireEqual(t, "the number of requests for a session", sessionCount.Load(), 1) // Bug 580.
 }

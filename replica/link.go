@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,9 +103,9 @@ func (l *link) runSessions(ctx context.Context) {
 	}
 	for ; ctx.Err() == nil; reportTimeout = peerTimeout {
 		startTime, detector := time.Now(), c.host.getDetector(l.server)
-		alive, m := detector.getAliveContext(), newMirror(ctx, c, detector)
+		m := newMirror(ctx, c, detector)
 		err := l.openSession(m, reportTimeout)
-		if errors.Is(context.Cause(alive), errServerRestarted) { // The new process answers, so the term must not begin without it.
+		if errors.Is(context.Cause(m.alive), errServerRestarted) { // The new process answers, so the term must not begin without it.
 			m.fail(errServerRestarted)
 			m = newMirror(ctx, c, detector)
 			err = l.openSession(m, reportTimeout)
@@ -142,7 +143,8 @@ func (l *link) openSession(m *mirror, reportTimeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(m.ctx, reportTimeout)
 	defer cancel()
 	first, err := c.getReport(ctx, l.server)
-	if err != nil {
+	// m.ctx ends only some time after m.alive. An abandoned request for a session could end the next one.
+	if err = cmp.Or(err, context.Cause(m.alive)); err != nil {
 		return err
 	}
 	if first.ID == "" {

@@ -19,7 +19,9 @@ type mirror struct {
 	session  Session
 	// report is from the start of the session.
 	report report
-	// ctx ends with the session, at the latest with its first failed call.
+	// alive ends when the server fails or restarts.
+	alive context.Context
+	// ctx ends with the session, at the latest with its first failed call, or just after alive.
 	ctx  context.Context
 	fail context.CancelCauseFunc
 	// state is guarded by mirrorSet.mutex.
@@ -27,9 +29,13 @@ type mirror struct {
 }
 
 func newMirror(ctx context.Context, owner *Copy, d *detector) *mirror {
-	m := &mirror{owner: owner, detector: d}
-	m.ctx, m.fail = d.watchServer(ctx)
-	return m
+	alive := d.getAliveContext()
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(alive, func() { cancel(context.Cause(alive)) })
+	return &mirror{owner: owner, detector: d, alive: alive, ctx: ctx, fail: func(cause error) {
+		stop()
+		cancel(cause)
+	}}
 }
 
 // mirrorState is what the primary knows about another copy.

@@ -35,7 +35,7 @@ func TestRemovingStepFailsTest(t *testing.T) {
 		{"a primary ignores a witness", "resynchronize.go", "err := t.checkOwnCounter(m.report)", "err := error(nil)", "RolledBackCopyYields"},
 		{"a primary ignores a later write", "resynchronize.go", "if t.mayLackAcknowledgedWrite(m)", "if false", "SnapshotDuringLastWriteHandsOver"},
 		{"a report reveals no restart", "candidacy.go", "recordAnswer(answer.Incarnation)", "recordProgress()", "LatePing"},
-		{"a restart ends the first attempt", "link.go", "context.Cause(alive), errServerRestarted", "context.Cause(alive), errSlowPeer", "TermAfterRestartOfPeer"},
+		{"a restart ends the first attempt", "link.go", "context.Cause(m.alive), errServerRestarted", "context.Cause(m.alive), errSlowPeer", "TermAfterRestartOfPeer"},
 		{"served blocks are repaired", "repair.go", "b.words[block/64]&(1<<(block%64)) != 0", "false", "RepairIsRefusedForServedBlocks"},
 		{"any generation repairs", "repair.go", "set.hasAtLeast(b.base) && ", "", "RepairIsRefusedFromEmptyCopy"},
 		{"a snapshot repairs", "repair.go", " && !begun.isBefore(b.acknowledged)", "", "RepairIsRefusedFromSnapshot"},

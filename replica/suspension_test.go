@@ -12,6 +12,7 @@ import (
 	"github.com/jinhae-cloud/volease"
 	"github.com/jinhae-cloud/volease/internal/node/platform"
 	nodetransport "github.com/jinhae-cloud/volease/internal/node/transport"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // suspensionDelay is a failover timeout so long that only the test's partition causes a lapse.
@@ -60,7 +61,8 @@ func startSuspendableTerm(t *testing.T) *suspendableTerm {
 	s.testTerm = s.a.waitForCompleteTerm()
 	s.requireWrite(0, 1)
 	// The first full renewal can omit the reserve (R12), without which the term cannot resume once the monitor has stopped.
-	v.waitUntil("all members have renewed the term, and it depends on the monitor", func() bool {
+	// The load of the other tests can cause hold-downs (F13), so the timeout outlasts those tests.
+	testenv.WaitUntil(t, 4*testTimeout, "all members have renewed the term, and it depends on the monitor", func() bool {
 		return s.a.hostConfig.Client.Stats().Counters.Renewals >= 2 && s.lease.Expiry().Sub(s.lease.Deadline()) > v.cluster.LeaseDuration()*3/4
 	})
 	return s

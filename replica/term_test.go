@@ -194,9 +194,10 @@ func TestSlowDisksAcknowledgeWrites(t *testing.T) {
 		term.requireWrite(0, 0)
 		requireError(t, writeSlowly(term), nil) // This is the sole copy.
 
-		b.startRun()
+		b.openCopy()
 		term.waitForPeers()
-		term.waitForStandby()
+		b.startRun() // From now on, a real sync that exceeds diskTimeout can cause a handover too.
+		a.waitUntil("b confirms or has taken over", func() bool { return term.Lease().ConfirmStandby(t.Context()) == nil || b.findTerm() != nil })
 		a.waitUntil("one of two slow copies acknowledges a write", func() bool {
 			for _, s := range []*testServer{a, b} {
 				if term := s.findTerm(); term != nil && writeSlowly(term) == nil {

@@ -3,23 +3,30 @@
 package replicas
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/testsupport/mutation"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // longLeaseDuration is the least lease duration of the tests in which only fast failover may move the volume.
 const longLeaseDuration = 6 * time.Second
+
+// overlapLeaseDuration keeps a term suspended during its successor's first write, even if late beacons postpone the report (F13).
+const overlapLeaseDuration = 10 * time.Second
 
 const (
 	acceptorNetwork = "127.0.1.0/24"
@@ -45,6 +52,7 @@ var suspensionFaultKinds = []faultKind{
 	{"sole copy suspended", func(d *deployment, primary, secondary *node) {
 		restart := d.killNodes(secondary)
 		d.load.waitForWrites()
+		d.waitUntilMonitored(primary)
 		d.suspendTerm(primary, d.cutOffNode(primary, acceptorNetwork))
 		restart()
 	}},
@@ -63,6 +71,17 @@ func (d *deployment) cutOffNode(n *node, networks ...string) undoFunc {
 		rules += fmt.Sprintf("ip saddr %[1]s ip daddr %[2]s drop; ip saddr %[2]s ip daddr %[1]s drop; ", n.ip, network)
 	}
 	return d.dropPackets(rules)
+}
+
+// waitUntilMonitored waits for the end of any fallback or hold-down of n, in which no fault suspends its term (F8, F13).
+func (d *deployment) waitUntilMonitored(n *node) {
+	testenv.WaitUntil(d.t, 2*timeout, n.name+" has fast failover", func() bool {
+		output, _ := exec.Command(d.voleaseBinary, "status", "--json", "--config", d.getPath("cluster/admin.yaml")).Output() // The output is judged.
+		var status struct{ Servers []control.Server }
+		return json.Unmarshal(output, &status) == nil && slices.ContainsFunc(status.Servers, func(s control.Server) bool {
+			return s.Name == n.name && s.Failover.Mode == control.FailoverFast
+		})
+	})
 }
 
 func (d *deployment) waitForSuccessor(primary *node) {
@@ -86,14 +105,14 @@ func (d *deployment) suspendTerm(primary *node, undo undoFunc) {
 }
 
 // useLongLeases must precede runInNamespace, and has an effect only inside the namespace.
-func useLongLeases(leastFaultDelay time.Duration) {
+func useLongLeases(leastLeaseDuration, leastFaultDelay time.Duration) {
 	if isInNamespace() {
-		*leaseDuration, *faultDelay = max(*leaseDuration, longLeaseDuration), max(*faultDelay, leastFaultDelay)
+		*leaseDuration, *faultDelay = max(*leaseDuration, leastLeaseDuration), max(*faultDelay, leastFaultDelay)
 	}
 }
 
 func TestNoWriteIsLostOrFailsDuringSuspensions(t *testing.T) {
-	useLongLeases(time.Second)
+	useLongLeases(longLeaseDuration, time.Second)
 	runInNamespace(t, nil, func(d *deployment) {
 		d.startPair()
 		d.requireNoError(d.runFaults(suspensionFaultKinds))
@@ -111,7 +130,8 @@ func (d *deployment) readThroughFormerPrimary() error {
 	reader.patterns[0] = 1
 	d.requireNoError(reader.runCommand("write", 0))
 	primary, _ := d.waitForCopies()
-	time.Sleep(2 * time.Second) // The term gets its full duration.
+	time.Sleep(3 * time.Second) // The term gets nearly its full duration.
+	d.waitUntilMonitored(primary)
 	d.requireNoError(reader.runCommand("read", 0))
 
 	defer d.cutOffNode(primary, acceptorNetwork, serverNetwork)()
@@ -122,13 +142,13 @@ func (d *deployment) readThroughFormerPrimary() error {
 }
 
 func TestSuspendedPrimaryAnswersNoRead(t *testing.T) {
-	useLongLeases(0)
+	useLongLeases(overlapLeaseDuration, 0)
 	runInNamespace(t, nil, func(d *deployment) { d.requireNoError(d.readThroughFormerPrimary()) })
 }
 
 // The mutant disables the check before each answer, and that under the state's lock.
 func TestReadIsStaleIfSuspendedTermCountsAsValid(t *testing.T) {
-	useLongLeases(0)
+	useLongLeases(overlapLeaseDuration, 0)
 	runInNamespace(t, []mutation.Edit{{File: "replica/validity.go", Old: "t.lease.IsValid()", New: "t.lease.IsHeld()"}}, func(d *deployment) {
 		if err := d.readThroughFormerPrimary(); !errors.Is(err, errLostWrite) {
 			t.Fatalf("the result is %v, expected %q", err, errLostWrite)
@@ -136,15 +156,27 @@ func TestReadIsStaleIfSuspendedTermCountsAsValid(t *testing.T) {
 	})
 }
 
-// measureLongestStall returns the longest latency of fio while n hangs.
-func (d *deployment) measureLongestStall(socket string, n *node) time.Duration {
-	reportFile := d.getPath("fio.json")
-	fio := testenv.StartProcess(d.t, exec.Command("fio", "--name=stall", "--ioengine=nbd", "--uri=nbd+unix:///?socket="+socket,
-		"--rw=randrw", "--iodepth=4", "--rate_iops=200", "--time_based", "--runtime=4", "--output-format=json", "--output="+reportFile))
-	time.Sleep(2 * time.Second)
-	d.sleepUpTo(time.Second / 2)
-	n.process.Pause()
-	defer n.process.Signal(syscall.SIGCONT)
+// startFio returns after 2 s of load, with copies that have stayed current. A slow disk can exceed the peer timeout, and
+// nothing could then replace the primary.
+func (d *deployment) startFio(socket string) (fio *testenv.Process, primary, secondary *node) {
+	testenv.WaitUntil(d.t, timeout, "both copies stay current under load", func() bool {
+		if fio != nil {
+			d.waitForFio(fio)
+		}
+		primary, secondary = d.waitForCopies()
+		d.waitUntilMonitored(primary)
+		logSize := len(d.readFile(primary.name + ".log"))
+		fio = testenv.StartProcess(d.t, exec.Command("fio", "--name=stall", "--ioengine=nbd", "--uri=nbd+unix:///?socket="+socket,
+			"--rw=randrw", "--iodepth=4", "--rate_iops=200", "--time_based", "--runtime=4", "--output-format=json", "--output="+d.getPath("fio.json")))
+		time.Sleep(2 * time.Second)
+		d.sleepUpTo(time.Second / 2)
+		return !bytes.Contains(d.readFile(primary.name + ".log")[logSize:], []byte("the session with the other copy has ended"))
+	})
+	return fio, primary, secondary
+}
+
+// waitForFio returns the longest latency of fio.
+func (d *deployment) waitForFio(fio *testenv.Process) time.Duration {
 	if code := fio.WaitForExit(timeout); code != 0 {
 		d.t.Fatalf("fio exited with code %d, expected 0", code)
 	}
@@ -161,20 +193,36 @@ func (d *deployment) measureLongestStall(socket string, n *node) time.Duration {
 // The limit only proves that no lease had to expire. The log has the figures of docs/performance.md.
 func TestHungServerStallsFioForLessThanLease(t *testing.T) {
 	testenv.RequireProgram(t, "fio")
-	useLongLeases(0)
+	useLongLeases(longLeaseDuration, 0)
 	runInNamespace(t, nil, func(d *deployment) {
 		d.startServers()
 		socket := d.startConnector()
+		delays := testenv.StartDelayMonitor(t)
 		for count := range cmp.Or(*faultCount, 2) {
-			primary, secondary := d.waitForCopies()
-			role, hung := "secondary", secondary
-			if count%2 == 0 {
-				role, hung = "primary", primary
-			}
-			stall := d.measureLongestStall(socket, hung)
-			if t.Logf("hung %s: the longest stall is %d ms", role, stall.Milliseconds()); stall < 200*time.Millisecond || stall > *leaseDuration/2 {
-				t.Errorf("expected a stall of 200 ms to %s", *leaseDuration/2)
-			}
+			role := []string{"primary", "secondary"}[count%2]
+			delays.RequireTimedPromise(t, timing.MaxBeaconDelay, func() func() error { // Late beacons postpone the report (F13).
+				return func() error { return d.checkStall(socket, role) }
+			})
 		}
 	})
+}
+
+// checkStall measures the longest latency of fio while the copy with role hangs.
+func (d *deployment) checkStall(socket, role string) error {
+	fio, hung, secondary := d.startFio(socket)
+	if role == "secondary" {
+		hung = secondary
+	}
+	hung.process.Pause()
+	select {
+	case <-fio.Exited():
+	case <-time.After(*leaseDuration):
+	}
+	hung.process.Signal(syscall.SIGCONT)
+	stall := d.waitForFio(fio)
+	d.t.Logf("hung %s: the longest stall is %d ms", role, stall.Milliseconds())
+	if stall < 200*time.Millisecond || stall > *leaseDuration/2 {
+		return fmt.Errorf("the hung %s stalled fio for %s, expected 200 ms to %s", role, stall, *leaseDuration/2)
+	}
+	return nil
 }
