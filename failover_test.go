@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
@@ -68,8 +69,8 @@ func TestSuspendedLeaseResumes(t *testing.T) {
 	f.requireError("WaitUntilValid", lease.WaitUntilValid(f.ctx), nil)
 	<-changed
 	f.waitUntil("the lease has the new epoch", func() bool {
-		liveness, _ := client.Liveness()
-		return liveness.Epoch > before.Epoch && liveness.Revision > before.Revision && lease.Validity().Epoch == liveness.Epoch
+		after, _ := client.Liveness()
+		return after.Epoch > before.Epoch && after.Revision > before.Revision && lease.Validity().Epoch == after.Epoch
 	})
 	if counters := client.Stats().Counters; counters.Suspensions == 0 || counters.Resumptions == 0 {
 		t.Errorf("got %d suspensions and %d resumptions, expected at least one each", counters.Suspensions, counters.Resumptions)
@@ -92,7 +93,9 @@ func (f *fixture) suspendLease(filter *faultFilter, client *volease.Client, leas
 	// The first full renewal can omit the reserve (R12), without which the term cannot resume once the monitor has stopped.
 	// The timeout outlasts hold-downs (F13) because of the other tests' load.
 	testenv.WaitUntil(f.t, 3*waitTimeout, "all members have renewed the lease, and it rests on the liveness lease", func() bool {
-		return client.Stats().Counters.Renewals >= 2 && lease.Expiry().Sub(client.Now()) > leaseDuration*9/10 && lease.Validity().FixedUntil < client.Now()
+		stats, now := client.Stats(), client.Now()
+		isMonitored := stats.Failover.State == liveness.StateMonitored && lease.Validity().FixedUntil < now
+		return isMonitored && stats.Counters.Renewals >= 2 && lease.Expiry().Sub(now) > leaseDuration*9/10
 	})
 	monitorIndex := slices.IndexFunc(f.listAcceptorNames(), func(name string) bool { return name == client.Stats().Failover.Monitor })
 	filter.partition()

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhae-cloud/volease"
+	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/node/platform"
 	nodetransport "github.com/jinhae-cloud/volease/internal/node/transport"
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
@@ -60,12 +61,23 @@ func startSuspendableTerm(t *testing.T) *suspendableTerm {
 	v.createCopies(2)
 	s.testTerm = s.a.waitForCompleteTerm()
 	s.requireWrite(0, 1)
-	// The first full renewal can omit the reserve (R12), without which the term cannot resume once the monitor has stopped.
-	// The load of the other tests can cause hold-downs (F13), so the timeout outlasts those tests.
-	testenv.WaitUntil(t, 4*testTimeout, "all members have renewed the term, and it depends on the monitor", func() bool {
-		return s.a.hostConfig.Client.Stats().Counters.Renewals >= 2 && s.lease.Expiry().Sub(s.lease.Deadline()) > v.cluster.LeaseDuration()*3/4
-	})
+	s.waitUntilMonitored()
 	return s
+}
+
+// waitUntilMonitored returns just after a full renewal with monitored requests at all members. The first full renewal can omit
+// the reserve (R12), without which the term cannot resume once the monitor has stopped. The load of other tests can cause
+// fallbacks and hold-downs (F13), in which no partition suspends the term, so the timeout outlasts those tests.
+func (s *suspendableTerm) waitUntilMonitored() {
+	s.a.t.Helper()
+	unsuitableCount := uint64(1)
+	testenv.WaitUntil(s.a.t, 4*testTimeout, "all members have renewed the term, and it depends on the monitor", func() bool {
+		stats := s.a.hostConfig.Client.Stats()
+		if stats.Failover.State != liveness.StateMonitored {
+			unsuitableCount = max(1, stats.Counters.Renewals)
+		}
+		return stats.Counters.Renewals > unsuitableCount && s.lease.Expiry().Sub(s.lease.Deadline()) > s.a.cluster.LeaseDuration()*3/4
+	})
 }
 
 // startResumableTerm returns a term whose partition also stops its monitor, which would otherwise make the cell expire it.
