@@ -21,6 +21,8 @@ import (
 const (
 	acceptorCount = 5
 	timeout       = time.Minute
+	// maxPromptDelay is the largest delay that the promises about time allow for.
+	maxPromptDelay = 50 * time.Millisecond
 )
 
 // node is one process with an address of its own.

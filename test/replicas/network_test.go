@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // Each rule matches packets to the primary's TCP port, so its lease is renewed all the time.
@@ -52,15 +55,34 @@ func setEphemeralPorts(portRange string) error {
 func TestSlowLinkKeepsSecondaryCurrent(t *testing.T) {
 	runInNamespace(t, nil, func(d *deployment) {
 		d.runCommand("ip", "link", "set", "lo", "mtu", "1500")
+		d.mountMemoryDirectory("copy-0") // The peer timeout covers the syncs too, and the disk is not under test.
+		d.mountMemoryDirectory("copy-1")
 		d.createPair()
-		primary, secondary := d.waitForCopies()
 		d.runCommand("tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb")
 		d.runCommand("tc", "class", "add", "dev", "lo", "parent", "1:", "classid", "1:1", "htb", "rate", "10mbit")
-		d.runCommand("nft", `table ip shaping { chain output { type filter hook output priority 0; ip daddr `+secondary.ip+` tcp dport 8000 meta priority set "1:1"; }; }`)
-		logSize, startTime := len(d.readFile(primary.name+".log")), time.Now()
-		d.runCommand("qemu-io", "-f", "raw", "-c", "write -P 1 0 4M", "nbd+unix:///?socket="+d.startConnector())
-		if output := d.readFile(primary.name + ".log")[logSize:]; bytes.Contains(output, []byte("sole copy")) || !d.hasEqualFiles("data") || time.Since(startTime) < 3*time.Second {
-			t.Errorf("the write took %s, expected at least 3 s and a current secondary:\n%s", time.Since(startTime), output)
-		}
+		d.runCommand("nft", `table ip shaping { chain output { type filter hook output priority 0; ip saddr `+serverNetwork+` tcp dport 8000 meta priority set "1:1"; }; }`)
+		socket, pattern := d.startConnector(), 0
+		testenv.StartDelayMonitor(t).RequireTimedPromise(t, maxPromptDelay, func() func() error {
+			primary, _ := d.waitForCopies()
+			pattern++
+			return func() error { return d.checkSlowWrite(primary, socket, pattern) }
+		})
 	})
+}
+
+func (d *deployment) checkSlowWrite(primary *node, socket string, pattern int) error {
+	logSize, startTime := len(d.readFile(primary.name+".log")), time.Now()
+	d.runCommand("qemu-io", "-f", "raw", "-c", fmt.Sprintf("write -P %d 0 4M", pattern), "nbd+unix:///?socket="+socket)
+	if output := d.readFile(primary.name + ".log")[logSize:]; bytes.Contains(output, []byte("sole copy")) || !d.hasEqualFiles("data") || time.Since(startTime) < 3*time.Second {
+		return fmt.Errorf("the write took %s, expected at least 3 s and a current secondary:\n%s", time.Since(startTime), output)
+	}
+	return nil
+}
+
+// mountMemoryDirectory affects only the test's mount namespace.
+func (d *deployment) mountMemoryDirectory(name string) {
+	path := d.getPath(name)
+	d.requireNoError(os.Mkdir(path, 0o700))
+	d.requireNoError(syscall.Mount("tmpfs", path, "tmpfs", 0, ""))
+	d.t.Cleanup(func() { d.requireNoError(syscall.Unmount(path, syscall.MNT_DETACH)) })
 }

@@ -80,7 +80,7 @@ func TestOperatorPromotesSurvivor(t *testing.T) {
 
 func isInNamespace() bool { return os.Getenv(binaryVariable) != "" }
 
-// runInNamespace runs the calling test again in a new network namespace, with edits applied to the example.
+// runInNamespace runs the calling test again in new network and mount namespaces, with edits applied to the example.
 func runInNamespace(t *testing.T, edits []mutation.Edit, run func(*deployment)) {
 	t.Helper()
 	if isInNamespace() {
@@ -92,7 +92,7 @@ func runInNamespace(t *testing.T, edits []mutation.Edit, run func(*deployment)) 
 		testenv.RequireProgram(t, program)
 	}
 	testenv.BuildBinary(t, "cmd/volease")
-	command := exec.Command("unshare", "--map-root-user", "--net", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$",
+	command := exec.Command("unshare", "--map-root-user", "--net", "--mount", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$",
 		fmt.Sprint("-seed=", *seed), fmt.Sprint("-faults=", *faultCount), fmt.Sprint("-lease=", *leaseDuration), fmt.Sprint("-delay=", *faultDelay))
 	command.Env = append(os.Environ(), binaryVariable+"="+mutation.BuildBinary(t, examplePackage, edits))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
