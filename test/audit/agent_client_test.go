@@ -8,11 +8,11 @@ import (
 	"encoding/json"
 	"io"
 	"log"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -54,24 +54,35 @@ type agentResponse struct {
 // agentClient follows "Integrate a daemon" in docs/guides/agent.md, over HTTP/JSON or gRPC.
 type agentClient struct {
 	*recorder
-	spec     clientSpec
-	http     *http.Client
-	grpc     voleasev1.AgentServiceClient
-	leaseIDs map[int]string
-	retryAt  map[int]instant
-	isHeld   map[int]bool
-	versions map[int]uint64
-	session  *agentSession
+	spec    clientSpec
+	http    *http.Client
+	grpc    voleasev1.AgentServiceClient
+	session *agentSession
+
+	stateMutex sync.Mutex
+	// states is indexed by volume.
+	states []volumeState
+}
+
+// volumeState is what an agentClient knows about one volume. leaseID is empty while it has no claim.
+type volumeState struct {
+	leaseID string
+	version uint64
+	retryAt instant
+	isHeld  bool
+	// isHandingOver keeps the lease out of other calls, so that its responses are recorded in order.
+	isHandingOver bool
 }
 
 func newAgentClient(spec clientSpec, output *recorder) *agentClient {
 	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", spec.Socket)
 	}
+	// By default all but two idle connections are closed, and the agent takes such a close for the client's exit.
+	transport := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: len(spec.VolumeIDs)}
 	return &agentClient{
-		recorder: output, spec: spec, http: &http.Client{Transport: &http.Transport{DialContext: dial}},
-		grpc:     agent.NewUnixClient(spec.Socket, connect.WithGRPC()),
-		leaseIDs: map[int]string{}, retryAt: map[int]instant{}, isHeld: map[int]bool{}, versions: map[int]uint64{},
+		recorder: output, spec: spec, http: &http.Client{Transport: transport},
+		grpc: agent.NewUnixClient(spec.Socket, connect.WithGRPC()), states: make([]volumeState, len(spec.VolumeIDs)),
 	}
 }
 
@@ -87,14 +98,31 @@ func runAgentClient(spec clientSpec, output *recorder) {
 	random := rand.New(rand.NewPCG(spec.Seed, 0))
 	for {
 		c.acquireMissingLeases()
-		c.callWithLeases("KeepAlive", slices.Sorted(maps.Keys(c.leaseIDs)), map[string]any{"wait": true})
-		for _, volume := range spec.Claimed {
-			if c.isHeld[volume] && random.IntN(handoverOdds) == 0 {
-				c.handOverLease(volume, spec.Candidates[volume][random.IntN(len(spec.Candidates[volume]))])
-			}
+		c.callWithLeases("KeepAlive", c.selectVolumes(func(s volumeState) bool { return s.leaseID != "" }), map[string]any{"wait": true})
+		for _, volume := range c.selectVolumes(func(s volumeState) bool { return s.isHeld && random.IntN(handoverOdds) == 0 }) {
+			c.startHandover(volume, spec.Candidates[volume][random.IntN(len(spec.Candidates[volume]))])
 		}
 		time.Sleep(pollInterval)
 	}
+}
+
+// selectVolumes omits the volumes that are being handed over.
+func (c *agentClient) selectVolumes(isSelected func(volumeState) bool) []int {
+	c.stateMutex.Lock()
+	defer c.stateMutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.spec.Claimed), func(volume int) bool { return c.states[volume].isHandingOver || !isSelected(c.states[volume]) })
+}
+
+func (c *agentClient) updateState(volume int, update func(*volumeState)) {
+	c.stateMutex.Lock()
+	defer c.stateMutex.Unlock()
+	update(&c.states[volume])
+}
+
+func (c *agentClient) getState(volume int) volumeState {
+	c.stateMutex.Lock()
+	defer c.stateMutex.Unlock()
+	return c.states[volume]
 }
 
 // call passes each message of the response to handle. It ignores a failure to reach the agent, and an
@@ -138,16 +166,11 @@ func (c *agentClient) listVolumeIDs(volumes []int) (ids []string) {
 }
 
 func (c *agentClient) acquireMissingLeases() {
-	var missing []int
-	for _, volume := range c.spec.Claimed {
-		if c.leaseIDs[volume] == "" && readClock() >= c.retryAt[volume] {
-			missing = append(missing, volume)
-		}
-	}
+	start := readClock()
+	missing := c.selectVolumes(func(s volumeState) bool { return s.leaseID == "" && start >= s.retryAt })
 	if len(missing) == 0 {
 		return
 	}
-	start := readClock()
 	body := map[string]any{"volumeIds": c.listVolumeIDs(missing), "standby": true, "keepAliveTimeoutMs": keepAliveTimeout.Milliseconds()}
 	if c.session != nil {
 		body["sessionId"] = c.session.id
@@ -166,7 +189,7 @@ func (c *agentClient) callWithLeases(method string, volumes []int, body map[stri
 	}
 	var leaseIDs []string
 	for _, volume := range volumes {
-		leaseIDs = append(leaseIDs, c.leaseIDs[volume])
+		leaseIDs = append(leaseIDs, c.getState(volume).leaseID)
 	}
 	body["leaseIds"] = leaseIDs
 	start := readClock()
@@ -179,9 +202,9 @@ func (c *agentClient) handleLeases(volumes []int, leases []agentLease, start ins
 	var stopping []int
 	for index, lease := range leases {
 		volume := volumes[index]
-		c.leaseIDs[volume], c.isHeld[volume] = lease.LeaseID, lease.State == "STATE_HELD"
-		c.versions[volume] = lease.Version
-		if !c.isHeld[volume] {
+		isHeld := lease.State == "STATE_HELD"
+		c.updateState(volume, func(s *volumeState) { s.leaseID, s.version, s.isHeld = lease.LeaseID, lease.Version, isHeld })
+		if !isHeld {
 			c.session.stopLease(volume)
 		}
 		switch lease.State {
@@ -200,12 +223,21 @@ func (c *agentClient) handleLeases(volumes []int, leases []agentLease, start ins
 				ended.Detail = reasonExpired
 			}
 			events = append(events, ended)
-			delete(c.leaseIDs, volume)
-			c.retryAt[volume] = end + time.Second
+			c.updateState(volume, func(s *volumeState) { s.leaseID, s.retryAt = "", end+time.Second })
 		}
 	}
 	c.record(events...)
 	c.callWithLeases("Release", stopping, map[string]any{})
+}
+
+// startHandover does not block the KeepAlive calls. A Transfer to a stopped standby takes 300 ms, and the agent
+// releases a grant that its client has not fetched within 500 ms.
+func (c *agentClient) startHandover(volume int, target string) {
+	c.updateState(volume, func(s *volumeState) { s.isHandingOver = true })
+	go func() {
+		c.handOverLease(volume, target)
+		c.updateState(volume, func(s *volumeState) { s.isHandingOver = false })
+	}()
 }
 
 func (c *agentClient) handOverLease(volume int, target string) {
@@ -216,7 +248,7 @@ func (c *agentClient) handOverLease(volume int, target string) {
 		return
 	}
 	c.record(event{Kind: kindRelease, Volume: volume, Server: target, Start: readClock()})
-	c.callWithLeases("Transfer", []int{volume}, map[string]any{"server": target, "versions": []uint64{c.versions[volume]}})
+	c.callWithLeases("Transfer", []int{volume}, map[string]any{"server": target, "versions": []uint64{c.getState(volume).version}})
 }
 
 // observeVolumes repeats a Lookup or Watch call. A client cannot tell when the agent sent a message,

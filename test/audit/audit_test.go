@@ -105,6 +105,7 @@ func runInNamespace(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Logf("CPU time: %s", command.ProcessState.UserTime()+command.ProcessState.SystemTime())
 }
 
 func recordRun(t *testing.T, directory string, w workload) {

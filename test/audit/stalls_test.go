@@ -71,13 +71,18 @@ func measureDelaysOfCPU(ctx context.Context, cpu int) (delays hostDelays) {
 	var affinity unix.CPUSet
 	affinity.Set(cpu)
 	exitOnError(unix.SchedSetaffinity(0, &affinity))
+	statistics, err := os.Open("/proc/thread-self/schedstat")
+	if err != nil {
+		return delays
+	}
+	defer statistics.Close()
 	for ctx.Err() == nil {
-		before, isKnownBefore := readRunQueueDelay()
+		before, isKnownBefore := readRunQueueDelay(statistics)
 		dueAt := readClock() + pollInterval
 		// time.Sleep would depend on another thread, whose run queue delay is not measured. EINTR only shortens the sample.
 		_ = unix.Nanosleep(&unix.Timespec{Nsec: int64(pollInterval)}, nil)
 		now := readClock()
-		if after, isKnown := readRunQueueDelay(); isKnownBefore && isKnown {
+		if after, isKnown := readRunQueueDelay(statistics); isKnownBefore && isKnown {
 			delays.addWakeUp(interval{dueAt, now}, after-before)
 		}
 	}
@@ -104,11 +109,12 @@ func (c *cluster) watchDisk() (stop func()) {
 	return func() { cancel(); probe.Wait() }
 }
 
-// readRunQueueDelay returns the total time for which the calling thread was runnable but did not run.
-func readRunQueueDelay() (delay time.Duration, isKnown bool) {
-	content, _ := os.ReadFile("/proc/thread-self/schedstat") // Sscan fails for empty content.
+// readRunQueueDelay returns the total time for which the thread of a schedstat file was runnable but did not run.
+func readRunQueueDelay(statistics *os.File) (delay time.Duration, isKnown bool) {
+	var content [64]byte
+	size, _ := unix.Pread(int(statistics.Fd()), content[:], 0) // Sscan fails for empty content.
 	var cpuTime, timesliceCount int64
-	_, err := fmt.Sscan(string(content), &cpuTime, &delay, &timesliceCount)
+	_, err := fmt.Sscan(string(content[:max(0, size)]), &cpuTime, &delay, &timesliceCount)
 	return delay, err == nil && timesliceCount > 0
 }
 
