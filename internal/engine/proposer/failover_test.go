@@ -185,6 +185,34 @@ func TestEveryShownDeadlinePrecedesTakeover(t *testing.T) {
 	})
 }
 
+func TestStallJustBeforeTickEndsNoTermOfSmallGroups(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		interval := p.Map.Timing.RenewInterval
+		p.Capture(testbed.MatchFrom(p.holder), testbed.MatchKind(wire.KindRenewGroup)).WaitForMatch(2 * interval)
+		tickAt := p.Now() + 3*interval
+		var claims []*testbed.Claim
+		for index := range 12 { // Each tick then finds groups of one term that have just been settled.
+			claims = append(claims, p.holder.Hold(testbed.MakeVolume(2+index)))
+			p.RunFor(interval / 6)
+		}
+		p.RunUntil(tickAt - 30*time.Millisecond)
+		for _, a := range p.Acceptors {
+			a.Host().Pause(false)
+		}
+		p.RunFor(time.Second)
+		for _, a := range p.Acceptors {
+			a.Host().Resume()
+		}
+		p.RunFor(2 * interval)
+		if index := slices.IndexFunc(claims, func(claim *testbed.Claim) bool { return !claim.IsHeld() }); index >= 0 {
+			p.t.Errorf("term %d is invalid after the stall", index)
+		}
+		if count := p.holder.GetStatus().Counters.GroupsDissolved; count < uint64(len(claims)) {
+			p.t.Errorf("%d groups were merged, expected at least %d", count, len(claims))
+		}
+	})
+}
+
 func TestStallOfMostAcceptorsEndsNoTerm(t *testing.T) {
 	runFailoverPairs(t, func(p *failoverPair) {
 		stalled := p.Acceptors[:3+p.holder.Owner[1]%3]

@@ -61,6 +61,8 @@ type Renewer struct {
 	renewedAt clock.Instant
 	// mergedUntil is the end of the time that the merges so far have used. See mergeTimePerTerm.
 	mergedUntil clock.Instant
+	// answered holds, with fast failover, the groups whose rounds a majority has just answered.
+	answered []*Group
 	// changed holds the groups whose timers Advance must set.
 	changed         []*Group
 	steps, expiries timer.Heap[*Group]

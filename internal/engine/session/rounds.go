@@ -77,6 +77,7 @@ func (r *Renewer) Advance(now clock.Instant) clock.Instant {
 	r.ExpireDue(now)
 	r.reviewChangedGroups(now)
 	r.scheduleChanged(now)
+	r.mergeAnsweredGroups(now)
 	if r.table.Tick(now) {
 		r.renewedAt = now
 		r.renewGroups(now, r.tickLane, func(*Group) bool { return true })
@@ -134,12 +135,7 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 	if r.mustKeepTerms(now, g) {
 		return
 	}
-	isSmall := g.round.isSettled && g.termCount <= min(g.round.count, maxMergedSize)
-	shouldMerge := isSmall && !g.cell.isLatestCollector(g) && g.cell.groupCount > 1 && r.mayMerge(now) &&
-		r.mergedUntil < now.Add(r.table.Durations().RenewInterval)
-	if shouldMerge {
-		r.mergedUntil = max(r.mergedUntil, now).Add(time.Duration(g.termCount) * mergeTimePerTerm)
-	}
+	shouldMerge := !r.liveness.IsEnabled() && r.admitMerge(now, g)
 	// R7: the records of an undecided attempt must not gain the expiry of a renewal.
 	if !shouldMerge && !g.hasAttempt() && !g.hasOrphan {
 		return
@@ -157,6 +153,40 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 // mayMerge reports whether a move is likely to be acknowledged soon. A lapse before that would end its terms (F7).
 func (r *Renewer) mayMerge(now clock.Instant) bool {
 	return !r.table.IsLoaded(now) && r.liveness.IsStable(now)
+}
+
+// admitMerge reports whether g is to be merged now, and then charges its terms to mergedUntil.
+func (r *Renewer) admitMerge(now clock.Instant, g *Group) bool {
+	isSmall := g.round.isSettled && g.termCount <= min(g.round.count, maxMergedSize)
+	isAdmitted := isSmall && !g.cell.isLatestCollector(g) && g.cell.groupCount > 1 && r.mayMerge(now) &&
+		r.mergedUntil < now.Add(r.table.Durations().RenewInterval)
+	if isAdmitted {
+		r.mergedUntil = max(r.mergedUntil, now).Add(time.Duration(g.termCount) * mergeTimePerTerm)
+	}
+	return isAdmitted
+}
+
+// mergeAnsweredGroups merges the small groups of an owner with fast failover just after their members have answered.
+// At a tick those may have stalled unnoticed, and the lapse would end the terms that move (F7).
+func (r *Renewer) mergeAnsweredGroups(now clock.Instant) {
+	for _, g := range r.answered {
+		if g.termCount > 0 && !r.mustKeepTerms(now, g) && r.admitMerge(now, g) {
+			r.checkCollectors(now, g.cell)
+			g.Retire()
+			r.reorganize(now, g)
+		}
+	}
+	r.answered = slices.Delete(r.answered, 0, len(r.answered))
+	r.scheduleChanged(now)
+}
+
+// checkCollectors must precede a merge between two rounds, because that renews the whole collector (R10).
+func (r *Renewer) checkCollectors(now clock.Instant, c *Cell) {
+	for _, g := range c.collectors {
+		if g.needsCheck() {
+			r.checkTerms(now, g)
+		}
+	}
 }
 
 func (r *Renewer) beginRound(now clock.Instant, g *Group) {
@@ -286,9 +316,18 @@ func (r *Renewer) HandleReply(now clock.Instant, s *Session, header *wire.Header
 		r.repair(g, member)
 	}
 	if sentAt >= g.round.startedAt {
-		g.round.answered.Add(member)
-		g.round.answeredAt = now
-		r.markIfSuspended(g)
+		r.observeAnswer(now, g, member)
+	}
+}
+
+// observeAnswer handles member's answer to the latest round of g.
+func (r *Renewer) observeAnswer(now clock.Instant, g *Group, member int) {
+	hadMajority := g.cell.Quorum.HasMajority(g.round.answered)
+	g.round.answered.Add(member)
+	g.round.answeredAt = now
+	r.markIfSuspended(g)
+	if r.liveness.IsEnabled() && g.cell.Quorum.HasMajority(g.round.answered) != hadMajority {
+		r.answered = append(r.answered, g)
 	}
 }
 
