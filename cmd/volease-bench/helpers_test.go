@@ -52,6 +52,7 @@ func (r *benchRun) finish(process *testenv.Process, expectedCode int) checker.Re
 	if err := json.Unmarshal([]byte(readFile(r.t, filepath.Join(r.outputDirectory, "report.json"))), &report); err != nil {
 		r.t.Fatal(err)
 	}
+	r.t.Logf("handover_ms %v, takeover_lag_ms %v, suspension_ms %v", report.HandoverMs, report.TakeoverLagMs, report.SuspensionMs)
 	return report
 }
 

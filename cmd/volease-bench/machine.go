@@ -35,6 +35,9 @@ machine writes DIR/machine-INDEX.history. Copy those files into one directory an
 		Example: "  volease-bench run-machine scenarios/steady.yaml --hosts hosts.txt --index 3 --start-time 2030-01-31T12:00:00Z --out out/steady",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if !isSessionLeader() {
+				return runUntilSignal(runInNewSession)
+			}
 			if command.Flags().Changed("seed") {
 				options.Seed = &seed
 			}
