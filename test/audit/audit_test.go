@@ -159,7 +159,7 @@ func recordRun(t *testing.T, directory string, w workload) {
 		t.Logf("%7.3f s: the host stalled for %s", (stall.Start - c.Start).Seconds(), stall.End-stall.Start)
 	}
 	for _, wait := range c.RunQueueWaits {
-		t.Logf("%7.3f s: a CPU was busy for %s, which excuses nothing", (wait.Start - c.Start).Seconds(), wait.End-wait.Start)
+		t.Logf("%7.3f s: a CPU was saturated for %s", (wait.Start - c.Start).Seconds(), wait.End-wait.Start)
 	}
 	data, err := json.Marshal(c.manifest)
 	exitOnError(err)

@@ -24,9 +24,15 @@ const (
 	lookupLimit = 2500 * time.Millisecond
 )
 
+type check struct {
+	name string
+	run  func(*history, *result)
+}
+
 type result struct {
+	check
 	history     *history
-	name, note  string
+	note        string
 	judgedCount int
 	violations  []violation
 }
@@ -58,23 +64,29 @@ func (r *result) expect(isMet bool, volume int, at instant, format string, argum
 	}
 }
 
+var checks = []check{
+	{"P1 overlap", (*history).checkOverlap}, {"P2 stops first", (*history).checkStopsFirst},
+	{"P3 restart wait", (*history).checkRestartWait}, {"P4 grant", (*history).checkGrantDelay},
+	{"P5 release", (*history).checkReleaseDelay}, {"P6 stale answer", (*history).checkAnswers},
+	{"P7 lost lease", (*history).checkLostLeases}, {"token order", (*history).checkTokenOrder},
+	{"minimum token", (*history).checkMinToken}, {"transfer target", (*history).checkTransferTarget},
+	{"standby answer", (*history).checkStandbyAnswers}, {"rank order", (*history).checkRankOrder},
+	{"watch interval", (*history).checkWatchInterval}, {"failover time", (*history).checkFailoverTime},
+	{"resumption", (*history).checkResumptions}, {"lookup timeout", (*history).checkLookupTimeout},
+	{"unknown share", (*history).checkUnknownShare}, {"API contract", (*history).checkContract},
+}
+
 func (h *history) judge() (results []*result) {
-	for _, check := range []struct {
-		name string
-		run  func(*result)
-	}{
-		{"P1 overlap", h.checkOverlap}, {"P2 stops first", h.checkStopsFirst}, {"P3 restart wait", h.checkRestartWait},
-		{"P4 grant", h.checkGrantDelay}, {"P5 release", h.checkReleaseDelay}, {"P6 stale answer", h.checkAnswers},
-		{"P7 lost lease", h.checkLostLeases}, {"token order", h.checkTokenOrder}, {"minimum token", h.checkMinToken},
-		{"transfer target", h.checkTransferTarget}, {"standby answer", h.checkStandbyAnswers}, {"rank order", h.checkRankOrder},
-		{"watch interval", h.checkWatchInterval}, {"failover time", h.checkFailoverTime}, {"resumption", h.checkResumptions},
-		{"lookup timeout", h.checkLookupTimeout}, {"unknown share", h.checkUnknownShare}, {"API contract", h.checkContract},
-	} {
-		r := &result{history: h, name: check.name}
-		check.run(r)
-		results = append(results, r)
+	for _, c := range checks {
+		results = append(results, h.runCheck(c))
 	}
 	return results
+}
+
+func (h *history) runCheck(c check) *result {
+	r := &result{check: c, history: h}
+	c.run(h, r)
+	return r
 }
 
 // visitTerms passes each term with its successor, which has no grant if there is none.

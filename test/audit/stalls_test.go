@@ -31,7 +31,7 @@ const (
 type hostDelays struct {
 	// In Stalls, the host did not run a CPU. That delays its nodes, although the test has injected no fault.
 	Stalls []interval
-	// In RunQueueWaits, other threads used the CPU. They can be the product's, so these excuse nothing.
+	// In RunQueueWaits, a CPU was saturated. One busy node cannot cause that, but the dozens that share the CPUs can.
 	RunQueueWaits []interval
 }
 
@@ -123,31 +123,40 @@ var votingChecks = []string{"P4 grant", "P5 release", "transfer target", "standb
 
 // judgeWithStallLimits judges the run without its stalls. Only for a check that then fails, and within
 // maxStalledPercent and maxExemptPercent, it returns the result with stalls, whose note counts what they excused.
+// Run queue waits count as stalls only if the others leave a violation.
 func (h *history) judgeWithStallLimits() []*result {
-	withoutStalls, withSlowWrites := *h, *h
-	withoutStalls.Stalls, withSlowWrites.Stalls = nil, mergeIntervals(slices.Concat(h.Stalls, h.SlowWrites))
+	withoutStalls := *h
+	withoutStalls.Stalls = nil
 	results := withoutStalls.judge()
-	stalledDuration := withSlowWrites.sumStalls(interval{h.Start, h.End})
-	if stalledDuration == 0 || 100*stalledDuration > maxStalledPercent*(h.End-h.Start) {
-		return results
-	}
-	judgeWithStalls, judgeWithSlowWrites := sync.OnceValue(h.judge), sync.OnceValue(withSlowWrites.judge)
 	for index, strict := range results {
-		if len(strict.violations) == 0 {
-			continue
-		}
-		judge := judgeWithStalls
+		stalls := h.Stalls
 		if slices.Contains(votingChecks, strict.name) {
-			judge = judgeWithSlowWrites
+			stalls = slices.Concat(stalls, h.SlowWrites)
 		}
-		r := judge()[index]
-		excusedCount, exemptCount := len(strict.violations)-len(r.violations), strict.judgedCount-r.judgedCount
-		if excusedCount > 0 && 100*exemptCount <= maxExemptPercent*strict.judgedCount {
-			r.note += fmt.Sprintf(" (stalls excused %d violations; without stalls: %d judged %s)", excusedCount, strict.judgedCount, strict.note)
-			results[index] = r
+		for _, excuses := range [][]interval{stalls, slices.Concat(stalls, h.RunQueueWaits)} {
+			if len(results[index].violations) > 0 {
+				results[index] = cmp.Or(h.judgeAgain(strict, excuses), results[index])
+			}
 		}
 	}
 	return results
+}
+
+// judgeAgain repeats the check of strict with stalls. It returns nil if those excuse nothing, or exceed a limit.
+func (h *history) judgeAgain(strict *result, stalls []interval) *result {
+	withStalls := *h
+	withStalls.Stalls = mergeIntervals(slices.Clone(stalls))
+	stalledDuration := withStalls.sumStalls(interval{h.Start, h.End})
+	if stalledDuration == 0 || 100*stalledDuration > maxStalledPercent*(h.End-h.Start) {
+		return nil
+	}
+	r := withStalls.runCheck(strict.check)
+	excusedCount, exemptCount := len(strict.violations)-len(r.violations), strict.judgedCount-r.judgedCount
+	if excusedCount <= 0 || 100*exemptCount > maxExemptPercent*strict.judgedCount {
+		return nil
+	}
+	r.note += fmt.Sprintf(" (stalls excused %d violations; without their %s: %d judged %s)", excusedCount, stalledDuration, strict.judgedCount, strict.note)
+	return r
 }
 
 func mergeIntervals(intervals []interval) (merged []interval) {
@@ -219,6 +228,18 @@ func TestSlowWriteExcusesOnlyLateVotes(t *testing.T) {
 	for _, r := range s.buildHistory().judgeWithStallLimits() {
 		if expected, isJudged := map[string]int{"P5 release": 0, "lookup timeout": 1}[r.name]; isJudged && len(r.violations) != expected {
 			t.Errorf("%s: %d violations, expected %d", r.name, len(r.violations), expected)
+		}
+	}
+}
+
+func TestRunQueueWaitsExcuseOnlyWithinTheLimitsOfStalls(t *testing.T) {
+	for waitDuration, expectedCount := range map[time.Duration]int{90 * ms: 1, 300 * ms: 0, 600 * ms: 1} {
+		s := newSample()
+		s.second[1].End, s.RunQueueWaits = 3100*ms, []interval{{2400 * ms, 2400*ms + waitDuration}}
+		for _, r := range s.buildHistory().judgeWithStallLimits() {
+			if r.name == "P5 release" && len(r.violations) != expectedCount {
+				t.Errorf("%d violations with a wait of %s, expected %d", len(r.violations), waitDuration, expectedCount)
+			}
 		}
 	}
 }
