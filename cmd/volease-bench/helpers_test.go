@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,23 +23,40 @@ const runTimeout = 3 * time.Minute
 type benchRun struct {
 	t                                     *testing.T
 	binary, scenarioPath, outputDirectory string
+	// prefix is the command under which the run starts, if any.
+	prefix []string
 }
 
 // newBenchRun writes a scenario that consists of testdata/base.yaml and addition.
 func newBenchRun(t *testing.T, addition string) *benchRun {
 	t.Helper()
 	directory := t.TempDir()
-	run := &benchRun{t, testenv.BuildBinary(t, "cmd/volease-bench"), filepath.Join(directory, "test.yaml"), filepath.Join(directory, "out")}
+	run := &benchRun{t, testenv.BuildBinary(t, "cmd/volease-bench"), filepath.Join(directory, "test.yaml"), filepath.Join(directory, "out"), nil}
 	if err := os.WriteFile(run.scenarioPath, []byte(readFile(t, "testdata/base.yaml")+addition), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	return run
 }
 
-// start starts the run, under the command in prefix if there is one.
-func (r *benchRun) start(prefix ...string) *testenv.Process {
+// isolateFromOtherTests is for a run whose verdict depends on fractions of a second. Its promises presume CPU time and a
+// disk that answers, so it gets a higher priority and a tmpfs, as far as the host allows.
+func (r *benchRun) isolateFromOtherTests() {
 	r.t.Helper()
-	argv := append(prefix, r.binary, "run", r.scenarioPath, "--out", r.outputDirectory) //nolint:gocritic // prefix is not used again.
+	r.prefix = []string{testenv.RequireProgram(r.t, "nice"), "-n", "-10"}
+	if directory, err := os.MkdirTemp("/dev/shm", "volease-bench"); err == nil { //nolint:usetesting // TempDir is on the disk.
+		r.t.Cleanup(func() { _ = os.RemoveAll(directory) })
+		r.outputDirectory = filepath.Join(directory, "out")
+	}
+}
+
+func (r *benchRun) start() *testenv.Process {
+	r.t.Helper()
+	return r.startCommand("run", r.scenarioPath, "--out", r.outputDirectory)
+}
+
+func (r *benchRun) startCommand(arguments ...string) *testenv.Process {
+	r.t.Helper()
+	argv := slices.Concat(r.prefix, []string{r.binary}, arguments)
 	return testenv.StartProcess(r.t, exec.Command(argv[0], argv[1:]...))
 }
 

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,9 +19,10 @@ const machineWarmUp = 12 * time.Second
 // startMachines starts one launcher per location, each on a loopback address of its own.
 func (r *benchRun) startMachines(locations []string, flags ...string) []*testenv.Process {
 	r.t.Helper()
-	hostList, block := "", 1+rand.N(250)
-	for index, location := range locations {
-		hostList += fmt.Sprintf("127.%d.255.%d:9000 %s\n", block, index+1, location)
+	r.isolateFromOtherTests()
+	hostList := ""
+	for _, location := range locations {
+		hostList += fmt.Sprintf("%s:9000 %s\n", testenv.FindFreeAddress(r.t).Addr(), location)
 	}
 	hostListPath := filepath.Join(r.t.TempDir(), "hosts.txt")
 	if err := os.WriteFile(hostListPath, []byte(hostList), 0o600); err != nil {
@@ -35,7 +35,7 @@ func (r *benchRun) startMachines(locations []string, flags ...string) []*testenv
 			"run-machine", r.scenarioPath, "--hosts", hostListPath, "--index", strconv.Itoa(index), "--start-time", startTime,
 			"--out", filepath.Join(r.outputDirectory, strconv.Itoa(index)),
 		}
-		machines = append(machines, testenv.StartProcess(r.t, exec.Command(r.binary, append(arguments, flags...)...)))
+		machines = append(machines, r.startCommand(append(arguments, flags...)...))
 	}
 	return machines
 }

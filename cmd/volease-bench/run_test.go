@@ -43,6 +43,7 @@ func TestRackFailureMovesEveryLeaseOfTheRack(t *testing.T) {
 func TestEveryEventKeepsThePromises(t *testing.T) {
 	t.Parallel()
 	run := newBenchRun(t, readFile(t, "testdata/every-event.yaml"))
+	run.isolateFromOtherTests()
 	process := run.start()
 	report := run.finish(process, exitPromisesHeld)
 	for _, reason := range []string{"released", "expired", "crashed", "running"} {

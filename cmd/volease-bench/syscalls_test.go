@@ -98,7 +98,8 @@ func TestNodesWriteNoFile(t *testing.T) {
 		run.scenarioPath = *tracedScenario
 	}
 	tracePrefix := filepath.Join(t.TempDir(), "thread")
-	report := run.finish(run.start(strace, "-ff", "-o", tracePrefix, "--seccomp-bpf", "-y", "-s", "16", "-e", "signal=none", "-e", "trace="+tracedCalls), exitPromisesHeld)
+	run.prefix = []string{strace, "-ff", "-o", tracePrefix, "--seccomp-bpf", "-y", "-s", "16", "-e", "signal=none", "-e", "trace=" + tracedCalls}
+	report := run.finish(run.start(), exitPromisesHeld)
 
 	paths, err := filepath.Glob(tracePrefix + ".*")
 	if err != nil {
