@@ -99,6 +99,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Comparing with etcd and Redlock](decisions/peer-comparison.md)
 - [Chance failures in the tests of the client, the agent and the transport](decisions/test-reliability-clients.md)
 - [Chance failures in the tests of commands, runbooks and the audit](decisions/test-reliability-commands.md)
+- [Chance failures in the audit and the scenario tests](decisions/test-reliability-scenarios.md)
 
 ## Open bugs by cause
 
@@ -227,6 +228,7 @@ the history of expirations.
 - **A token floor was forgotten or shared:** [35](bugs/fixed/bug-35-falling-tokens.md), [36](bugs/fixed/bug-36-equal-tokens.md),
   [37](bugs/fixed/bug-37-minimum-token-limit.md), [135](bugs/fixed/bug-135-token-near-limit-falls.md),
   [136](bugs/fixed/bug-136-restart-keeps-token.md), [245](bugs/fixed/bug-245-token-falls-after-release.md)
+- **A term moved to another group while its members were stalled:** [592](bugs/fixed/bug-592-merge-during-stall.md)
 - **A group or a retransmission renewed a term that should have ended:** [129](bugs/fixed/bug-129-long-leases-stall.md),
   [140](bugs/fixed/bug-140-map-change-renews-hung-term.md), [176](bugs/fixed/bug-176-publication-renews-hung-term.md),
   [361](bugs/fixed/bug-361-resumed-term-inherits-expiry.md), [401](bugs/fixed/bug-401-short-term-extended-by-collector.md),

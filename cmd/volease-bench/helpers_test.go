@@ -43,7 +43,7 @@ func newBenchRun(t *testing.T, addition string) *benchRun {
 func (r *benchRun) isolateFromOtherTests() {
 	r.t.Helper()
 	r.prefix = []string{testenv.RequireProgram(r.t, "nice"), "-n", "-10"}
-	if directory, err := os.MkdirTemp("/dev/shm", "volease-bench"); err == nil { //nolint:usetesting // TempDir is on the disk.
+	if directory, err := os.MkdirTemp("/dev/shm", "volease-bench"); err == nil {
 		r.t.Cleanup(func() { _ = os.RemoveAll(directory) })
 		r.outputDirectory = filepath.Join(directory, "out")
 	}

@@ -290,8 +290,10 @@ func (p *serverPair) stallAcceptors(t testing.TB, duration time.Duration) time.D
 			requireNoError(t, syscall.Kill(process.PID, signal))
 		}
 	}
-	// A tick can move terms to another group, and a lapse during their move ends them (F7). So the stall begins just after a tick.
+	// The replies to a tick can move terms to another group, and a lapse during their move ends them (F7). So the stall begins after that.
+	const moveDuration = 100 * time.Millisecond
 	p.waitUntilMonitored(t, p.leaseDuration*9/10)
+	time.Sleep(moveDuration)
 	return p.expectLeasesToStay(t, func() {
 		signalAll(syscall.SIGSTOP)
 		defer signalAll(syscall.SIGCONT)
