@@ -93,17 +93,24 @@ func testCancelledKeepAlive(t *testing.T, c *cluster) {
 }
 
 func testUnreportedGrant(t *testing.T, c *cluster) {
-	a := c.startContest(t)
-	standby, waitForGrant := a.acquireLease(t, a.volume, true), c.startStandby(t, "live", a.volume)
-	expectLease(t, a.sendKeepAlive(t, standby), stateStandby, 0)
-	start := time.Now()
-	requireNoError(t, a.lease.Transfer(newContext(t), "agent"))
-	waitForGrant()
-	if delay := time.Since(start); delay > handoverLimit {
-		t.Errorf("the live standby won after %v, expected at most %v", delay, handoverLimit)
-	}
-	a.WaitForOutput("suspended the standbys", testTimeout)
-	expectLease(t, a.sendKeepAlive(t, standby), stateStandby, 0)
+	requireTimedPromise(t, func() func() error {
+		a := c.startContest(t)
+		standby, waitForGrant := a.acquireLease(t, a.volume, true), c.startStandby(t, "live", a.volume)
+		expectLease(t, a.sendKeepAlive(t, standby), stateStandby, 0)
+		return func() error {
+			start := time.Now()
+			if err := a.lease.Transfer(newContext(t), "agent"); err != nil {
+				return err
+			}
+			waitForGrant()
+			if delay := time.Since(start); delay > handoverLimit {
+				return fmt.Errorf("the live standby won after %v, expected at most %v", delay, handoverLimit)
+			}
+			a.WaitForOutput("suspended the standbys", testTimeout)
+			expectLease(t, a.sendKeepAlive(t, standby), stateStandby, 0)
+			return nil
+		}
+	})
 }
 
 // Neither the end of a process that sent one request, nor a long polling interval, is a departure.

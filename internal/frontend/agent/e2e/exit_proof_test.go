@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -12,7 +13,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -49,36 +49,44 @@ func startChildren(t *testing.T) {
 
 func testForkedChildDelaysRelease(t *testing.T, c *cluster) {
 	t.Helper()
-	f := c.newExitFixture(t, 1)
-	f.startServers(t, newDaemonCommand(f.volumes, "forking", f.configFile, f.path))
-	var childPID int
-	_, err := fmt.Sscanf(f.daemon.GetOutput(), "forked %d", &childPID)
-	requireNoError(t, err)
+	requireTimedPromise(t, func() func() error {
+		f := c.newExitFixture(t, 1)
+		f.startServers(t, newDaemonCommand(f.volumes, "forking", f.configFile, f.path))
+		var childPID int
+		_, err := fmt.Sscanf(f.daemon.GetOutput(), "forked %d", &childPID)
+		requireNoError(t, err)
 
-	f.daemon.Signal(syscall.SIGKILL)
-	<-f.daemon.Exited()
-	expectOwnerRunning(t, f.newReleaseCommand(f.path), f.newSoleWriterCommand(t, "restart"))
-	f.expectNoTakeover(t)
+		f.daemon.Signal(syscall.SIGKILL)
+		<-f.daemon.Exited()
+		expectOwnerRunning(t, f.newReleaseCommand(f.path), f.newSoleWriterCommand(t, "restart"))
+		f.expectNoTakeover(t)
+		return func() error {
+			return f.checkRelease(t, func() { killOrphan(t, childPID) }, f.newReleaseCommand(f.path))
+		}
+	})
+}
 
-	pidfd, err := unix.PidfdOpen(childPID, 0)
+// killOrphan returns when the process has exited.
+func killOrphan(t *testing.T, pid int) {
+	t.Helper()
+	pidfd, err := unix.PidfdOpen(pid, 0)
 	requireNoError(t, err)
 	defer os.NewFile(uintptr(pidfd), "pidfd").Close()
-	killedAt := time.Now()
-	requireNoError(t, syscall.Kill(childPID, syscall.SIGKILL))
+	requireNoError(t, syscall.Kill(pid, syscall.SIGKILL))
 	testenv.WaitUntil(t, testTimeout, "the child has exited", func() bool {
 		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, 0)
 		return readyCount == 1
 	})
-	f.expectReleaseSince(t, killedAt, f.newReleaseCommand(f.path))
 }
 
-// expectReleaseSince runs releaseCommand. The delay excludes its exit, which takes 1 s with the race detector.
-func (f *exitFixture) expectReleaseSince(t *testing.T, killedAt time.Time, releaseCommand *exec.Cmd) {
+// checkRelease calls killOwner and runs releaseCommand. It returns an error unless the standby wins within minExpiryDelay.
+func (f *exitFixture) checkRelease(t *testing.T, killOwner func(), releaseCommand *exec.Cmd) error {
 	t.Helper()
-	process := testenv.StartProcess(t, releaseCommand)
-	waitForGrants(t, f.leases, len(f.volumes))
-	expectReleaseBeforeExpiry(t, time.Since(killedAt))
-	expectExitCode(t, process, 0)
+	ctx, cancel := context.WithTimeout(t.Context(), minExpiryDelay)
+	defer cancel()
+	killOwner()
+	defer expectExitCode(t, testenv.StartProcess(t, releaseCommand), 0)
+	return receiveGrants(ctx, t, f.leases, len(f.volumes))
 }
 
 // addPIDNamespace makes command process 1 of a new PID namespace.
@@ -103,13 +111,13 @@ func requirePIDNamespaces(t *testing.T) {
 func testOwnerFileAcrossPIDNamespaces(t *testing.T, c *cluster) {
 	t.Helper()
 	requirePIDNamespaces(t)
-	f := c.newExitFixture(t, 1)
-	f.startServers(t, addPIDNamespace(f.newSoleWriterCommand(t, "command")))
-	expectOwnerRunning(t, addPIDNamespace(f.newReleaseCommand(f.path)), addPIDNamespace(f.newSoleWriterCommand(t, "restart")))
-	f.expectNoTakeover(t)
-	killedAt := time.Now()
-	f.daemon.Kill()
-	f.expectReleaseSince(t, killedAt, addPIDNamespace(f.newReleaseCommand(f.path)))
+	requireTimedPromise(t, func() func() error {
+		f := c.newExitFixture(t, 1)
+		f.startServers(t, addPIDNamespace(f.newSoleWriterCommand(t, "command")))
+		expectOwnerRunning(t, addPIDNamespace(f.newReleaseCommand(f.path)), addPIDNamespace(f.newSoleWriterCommand(t, "restart")))
+		f.expectNoTakeover(t)
+		return func() error { return f.checkRelease(t, f.daemon.Kill, addPIDNamespace(f.newReleaseCommand(f.path))) }
+	})
 }
 
 // The agent sees PID 0 for both daemons.

@@ -84,6 +84,12 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
+// requireTimedPromise uses the delay that the promises of docs/design/guarantees.md assume at most.
+func requireTimedPromise(t *testing.T, prepareTrial func() (runTrial func() error)) {
+	t.Helper()
+	testenv.StartDelayMonitor(t).RequireTimedPromise(t, 50*time.Millisecond, prepareTrial)
+}
+
 func newContext(t testing.TB) context.Context {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)

@@ -175,8 +175,6 @@ const (
 	// steadyTimeLeft exceeds minExpiryDelay by the time that a test spends between an exit and its proof.
 	steadyTimeLeft      = 6 * time.Second
 	failoverVolumeCount = 500
-	// maxPromisedDelay is the delay that the timing promises of docs/design/guarantees.md assume at most.
-	maxPromisedDelay = 50 * time.Millisecond
 )
 
 var exitPaths = []string{"agent", "command", "restart"}
@@ -208,20 +206,13 @@ func (f *exitFixture) measureFailover(t testing.TB, exitPath string) (time.Durat
 	return time.Since(killedAt), err
 }
 
-func expectReleaseBeforeExpiry(t *testing.T, delay time.Duration) {
-	t.Helper()
-	if delay > minExpiryDelay {
-		t.Errorf("the failover took %v, expected a release before the expiry", delay)
-	}
-}
-
 func TestProvenExitReleasesLeases(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, defaultLeaseDuration)
 	for _, exitPath := range exitPaths {
 		t.Run(exitPath, func(t *testing.T) {
 			// A standby that is 900 ms late loses volumes to the restarted daemon (S4).
-			testenv.StartDelayMonitor(t).RequireTimedPromise(t, maxPromisedDelay, func() func() error {
+			requireTimedPromise(t, func() func() error {
 				f := c.newExitFixture(t, failoverVolumeCount)
 				f.startServers(t, f.newSoleWriterCommand(t, exitPath))
 				return func() error {
