@@ -21,4 +21,7 @@ The timing promises presume CPU time and at most 50 ms of delay. The [fourth che
 But one busy node does not keep a sleeping thread waiting for 50 ms; that takes the dozens of nodes that share the CPUs only in this test.
 Such waits now count as stalls for a check that fails without them, within the same limits: only for their duration, up to 5% of the run and 20% of the cases. No safety check uses stalls.
 
-The workload without Go servers uses little CPU time, and no longer waits for a whole share of 2.5 CPUs.
+## Duration of the audit
+
+Three workloads at a time need 341 s, however they are ordered. They use 1.1 to 2.1 CPUs each, so the last one now runs as a fourth, for about a minute.
+Starting it beside `fast-failover` took 278 s, but loaded 6.6 of 8 CPUs under the workload with the tightest deadlines. That one and `one-pod` now run first, at 5.3 CPUs.

@@ -32,7 +32,7 @@ var (
 const (
 	namespaceVariable = "AUDIT_IN_NAMESPACE"
 	// With fewer CPUs each, concurrent workloads would delay each other, and the timing checks presume CPU time.
-	// Most of it goes to the lookups of the Go servers.
+	// Each uses 1 to 2 CPUs. The one without Go servers has few such checks, and runs on what the others leave.
 	milliCPUsWithServers, milliCPUsWithoutServers = 2500, 500
 )
 

@@ -31,7 +31,7 @@ type workload struct {
 	inapplicableChecks []string
 }
 
-// listWorkloads has the longest first, which is the order in which they start.
+// listWorkloads is in the order of the starts. Those with the tightest deadlines end before the last one adds its load.
 func listWorkloads() []workload {
 	return []workload{{
 		// Each fault follows a quiet lease duration, so some begin when a restarted acceptor votes but still lacks records.
@@ -55,6 +55,17 @@ func listWorkloads() []workload {
 			{"flap nodes", (*cluster).flapNodes}, {"change the map", (*cluster).changeMap},
 		},
 	}, {
+		name: "fast-failover", lease: 4 * time.Second, podCount: 1, acceptorCount: 7, serverCount: 5, agentCount: 3, agentRole: roleAgentClient,
+		volumeCount: 400, quietDuration: 4 * time.Second, usesFastFailover: true, hasGRPCClients: true,
+		rounds: []round{
+			{"crash a server and an agent", (*cluster).crashFastNodes}, {"hang a server and an agent", (*cluster).hangFastNodes},
+			{"isolate a server and an agent", (*cluster).isolateFastNodes}, {"drop inbound packets", (*cluster).dropInboundPackets},
+			{"pause servers briefly", (*cluster).pauseServersBriefly}, {"interrupt at the failover timeout", (*cluster).interruptAtTimeout},
+			{"cut servers from a minority", (*cluster).cutServersFromMinority}, {"stall most acceptors", (*cluster).stallMostAcceptors},
+			{"restart a majority", (*cluster).restartMajority}, {"flap nodes", (*cluster).flapNodes},
+			{"hang a session's client", (*cluster).hangSessionClient},
+		},
+	}, {
 		name: "mixed-versions", lease: defaultLeaseDuration, podCount: 3, acceptorCount: 6, serverCount: 2, agentCount: 5, agentRole: roleAgentClient,
 		volumeCount: 1500, quietDuration: 5 * time.Second, hasOldNodes: true, hasGRPCClients: true,
 		rounds: prependAcceptorUpgrade([]round{
@@ -73,17 +84,6 @@ func listWorkloads() []workload {
 			{"drain an agent, with loss", (*cluster).drainAgentWithLoss}, {"isolate a pod", (*cluster).isolatePod},
 		},
 		inapplicableChecks: []string{"P3 restart wait"},
-	}, {
-		name: "fast-failover", lease: 4 * time.Second, podCount: 1, acceptorCount: 7, serverCount: 5, agentCount: 3, agentRole: roleAgentClient,
-		volumeCount: 400, quietDuration: 4 * time.Second, usesFastFailover: true, hasGRPCClients: true,
-		rounds: []round{
-			{"crash a server and an agent", (*cluster).crashFastNodes}, {"hang a server and an agent", (*cluster).hangFastNodes},
-			{"isolate a server and an agent", (*cluster).isolateFastNodes}, {"drop inbound packets", (*cluster).dropInboundPackets},
-			{"pause servers briefly", (*cluster).pauseServersBriefly}, {"interrupt at the failover timeout", (*cluster).interruptAtTimeout},
-			{"cut servers from a minority", (*cluster).cutServersFromMinority}, {"stall most acceptors", (*cluster).stallMostAcceptors},
-			{"restart a majority", (*cluster).restartMajority}, {"flap nodes", (*cluster).flapNodes},
-			{"hang a session's client", (*cluster).hangSessionClient},
-		},
 	}, {
 		// These clients are absent most of the time, so only the safety promises apply.
 		name: "unreliable-clients", lease: defaultLeaseDuration, podCount: 1, acceptorCount: 5, agentCount: 3, agentRole: roleUnreliableClient,
