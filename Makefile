@@ -87,9 +87,10 @@ lint:
 test-modules:
 	for module in $(NESTED_MODULES); do go -C $$module test $(TEST_FLAGS) ./... || exit 1; done
 
-# The CPU-bound stages share the machine. The real-time stages then find their results in the caches, and get CPUs of their own.
+# The CPU-bound stages share the machine, and spend memory to save a fifth of their time.
+# The real-time stages then find their results in the caches, and get CPUs of their own.
 check:
-	.ci/run-stages test-long-cpu-bound test-race-cpu-bound test-cpu-bound,build-long-tests lint; exit_code=$$?; \
+	GOGC=300 GOMEMLIMIT=24GiB .ci/run-stages test-long-cpu-bound test-race-cpu-bound test-cpu-bound,build-long-tests lint; exit_code=$$?; \
 		.ci/run-stages --cpus-per-lane 8 test,test-modules test-race test-long-faults test-long-other && exit $$exit_code
 
 dist:
