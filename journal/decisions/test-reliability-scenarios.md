@@ -23,5 +23,14 @@ Such waits now count as stalls for a check that fails without them, within the s
 
 ## Duration of the audit
 
-Three workloads at a time need 341 s, however they are ordered. They use 1.1 to 2.1 CPUs each, so the last one now runs as a fourth, for about a minute.
-Starting it beside `fast-failover` took 278 s, but loaded 6.6 of 8 CPUs under the workload with the tightest deadlines. That one and `one-pod` now run first, at 5.3 CPUs.
+Three workloads at a time need 341 s, however they are ordered. They use 1.1 to 2.1 CPUs each. With a fourth for about a minute, the audit took 278 to 302 s, and loaded about 6.5 of 8 CPUs meanwhile.
+One of three such runs broke P5 in `four-pods`: a bulk acquisition of 3,752 volumes took 1.4 s, against 0.6 s in another, so a standby had not registered in time. The fourth was removed again.
+
+## What remains
+
+| Check | Margin |
+| --- | --- |
+| "standby answer" under 8% loss | One call failed in about ten amplified runs of `one-pod`, without a stall. A simulation at the usual rate had none in 330,000. |
+| "standby answer" when a member has just stopped | The holder and the standby each wait 100 ms for it, of 300 ms. |
+| P5 during a bulk acquisition | The standby's whole batch must be sent within about 1 s. |
+| "failover time", `TestFastFailoverAcrossMachines` | They judge medians, which fail if frequent delays of 20 ms keep half of the servers from being reported. No stall excuses that. |

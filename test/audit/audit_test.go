@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
@@ -32,8 +32,7 @@ var (
 const (
 	namespaceVariable = "AUDIT_IN_NAMESPACE"
 	// With fewer CPUs each, concurrent workloads would delay each other, and the timing checks presume CPU time.
-	// Each uses 1 to 2 CPUs. The one without Go servers has few such checks, and runs on what the others leave.
-	milliCPUsWithServers, milliCPUsWithoutServers = 2500, 500
+	cpusPerWorkload = 2.5
 )
 
 func TestMain(m *testing.M) {
@@ -48,17 +47,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	// No build runs beside a workload, and modules can be downloaded only outside the namespace.
 	testenv.BuildBinary(t, "cmd/volease")
 	testenv.BuildCommit(t, *oldCommit)
-	var workloads sync.WaitGroup
-	defer workloads.Wait()
-	milliCPUs := semaphore.NewWeighted(max(milliCPUsWithServers, 1000*int64(runtime.NumCPU())))
+	var workloads errgroup.Group
+	workloads.SetLimit(max(1, int(float64(runtime.NumCPU())/cpusPerWorkload)))
 	for _, w := range listWorkloads() {
-		share := int64(milliCPUsWithServers)
-		if w.serverCount == 0 {
-			share = milliCPUsWithoutServers
-		}
-		exitOnError(milliCPUs.Acquire(t.Context(), share))
-		workloads.Go(func() {
-			defer milliCPUs.Release(share)
+		workloads.Go(func() error {
 			t.Run(w.name, func(t *testing.T) {
 				if os.Getenv(namespaceVariable) == "" {
 					runInNamespace(t)
@@ -66,8 +58,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 					judgeWorkload(t, w)
 				}
 			})
+			return nil
 		})
 	}
+	exitOnError(workloads.Wait())
 }
 
 func judgeWorkload(t *testing.T, w workload) {

@@ -31,7 +31,7 @@ type workload struct {
 	inapplicableChecks []string
 }
 
-// listWorkloads is in the order of the starts. Those with the tightest deadlines end before the last one adds its load.
+// listWorkloads is in the order of the starts. The bulk acquisitions of the first then coincide with the lightest ones.
 func listWorkloads() []workload {
 	return []workload{{
 		// Each fault follows a quiet lease duration, so some begin when a restarted acceptor votes but still lacks records.
