@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -72,6 +73,15 @@ func (d *deployment) createPair() {
 		d.copies = append(d.copies, n)
 	}
 	d.startNodes(d.copies...)
+}
+
+// mountCopiesInMemory keeps the syncs of a shared disk out of a bound on time. It affects only the test's mount namespace.
+func (d *deployment) mountCopiesInMemory() {
+	for _, path := range []string{d.getPath("copy-0"), d.getPath("copy-1")} {
+		d.requireNoError(os.Mkdir(path, 0o700))
+		d.requireNoError(syscall.Mount("tmpfs", path, "tmpfs", 0, ""))
+		d.t.Cleanup(func() { d.requireNoError(syscall.Unmount(path, syscall.MNT_DETACH)) })
+	}
 }
 
 // startConnector returns the path of the NBD socket.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"syscall"
 	"testing"
 	"time"
 
@@ -55,8 +54,7 @@ func setEphemeralPorts(portRange string) error {
 func TestSlowLinkKeepsSecondaryCurrent(t *testing.T) {
 	runInNamespace(t, nil, func(d *deployment) {
 		d.runCommand("ip", "link", "set", "lo", "mtu", "1500")
-		d.mountMemoryDirectory("copy-0") // The peer timeout covers the syncs too, and the disk is not under test.
-		d.mountMemoryDirectory("copy-1")
+		d.mountCopiesInMemory()
 		d.createPair()
 		d.runCommand("tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb")
 		d.runCommand("tc", "class", "add", "dev", "lo", "parent", "1:", "classid", "1:1", "htb", "rate", "10mbit")
@@ -77,12 +75,4 @@ func (d *deployment) checkSlowWrite(primary *node, socket string, pattern int) e
 		return fmt.Errorf("the write took %s, expected at least 3 s and a current secondary:\n%s", time.Since(startTime), output)
 	}
 	return nil
-}
-
-// mountMemoryDirectory affects only the test's mount namespace.
-func (d *deployment) mountMemoryDirectory(name string) {
-	path := d.getPath(name)
-	d.requireNoError(os.Mkdir(path, 0o700))
-	d.requireNoError(syscall.Mount("tmpfs", path, "tmpfs", 0, ""))
-	d.t.Cleanup(func() { d.requireNoError(syscall.Unmount(path, syscall.MNT_DETACH)) })
 }

@@ -156,7 +156,7 @@ func TestReadIsStaleIfSuspendedTermCountsAsValid(t *testing.T) {
 	})
 }
 
-// startFio returns after 2 s of load, with copies that have stayed current. A slow disk can exceed the peer timeout, and
+// startFio returns after 2 s of load, with copies that have stayed current. A delay can exceed the peer timeout, and
 // nothing could then replace the primary.
 func (d *deployment) startFio(socket string) (fio *testenv.Process, primary, secondary *node) {
 	testenv.WaitUntil(d.t, timeout, "both copies stay current under load", func() bool {
@@ -190,11 +190,15 @@ func (d *deployment) waitForFio(fio *testenv.Process) time.Duration {
 	return max(report.Jobs[0].Read.Latency.Max, report.Jobs[0].Write.Latency.Max)
 }
 
-// The limit only proves that no lease had to expire. The log has the figures of docs/performance.md.
+// The limit only proves that no lease had to expire. With -faults, the copies use the disk, and the log has the figures of
+// docs/performance.md.
 func TestHungServerStallsFioForLessThanLease(t *testing.T) {
 	testenv.RequireProgram(t, "fio")
 	useLongLeases(longLeaseDuration, 0)
 	runInNamespace(t, nil, func(d *deployment) {
+		if *faultCount == 0 {
+			d.mountCopiesInMemory()
+		}
 		d.startServers()
 		socket := d.startConnector()
 		delays := testenv.StartDelayMonitor(t)
