@@ -234,7 +234,7 @@ the history of expirations.
   [361](bugs/fixed/bug-361-resumed-term-inherits-expiry.md), [401](bugs/fixed/bug-401-short-term-extended-by-collector.md),
   [427](bugs/fixed/bug-427-retransmissions-extend-abandoned-term.md),
   [434](bugs/fixed/bug-434-expired-term-inherits-long-expiry.md), [459](bugs/fixed/bug-459-hung-volumes-end-healthy-leases.md),
-  [573](bugs/fixed/bug-573-renewal-overtakes-release.md)
+  [573](bugs/fixed/bug-573-renewal-overtakes-release.md), [581](bugs/fixed/bug-581-polling-start-preempted.md)
 - **The order of the waiters let the wrong candidate win, or starved one:** [52](bugs/fixed/bug-52-equal-ranks-starve.md),
   [100](bugs/fixed/bug-100-hung-holder-wins-back.md), [114](bugs/fixed/bug-114-wrong-try-errors.md),
   [173](bugs/fixed/bug-173-releaser-wins-at-map-change.md), [186](bugs/fixed/bug-186-try-unavailable-with-majority.md),

@@ -240,6 +240,8 @@ func (p *poller) checkStarvation() {
 	p.detector.scheduleCheck(p.systemClock.Now())
 	if isStarved {
 		p.workers.startPolling(p.runTimeSlice)
+	} else {
+		p.workers.resumeStart()
 	}
 }
 

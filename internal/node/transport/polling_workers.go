@@ -28,12 +28,14 @@ const (
 var pollingSlots = make(chan struct{}, maxPollingLoopCount)
 
 // pollingWorkers run a loop's iterations from a runtime ticker while the scheduler is saturated
-// (journal/decisions/saturated-scheduler.md). The zero value is stopped. Calls of startPolling and stopPolling must not
-// be concurrent.
+// (journal/decisions/saturated-scheduler.md). The zero value is stopped. Calls of startPolling, resumeStart and
+// stopPolling must not be concurrent.
 type pollingWorkers struct {
 	isPolling atomic.Bool
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
+	// unstarted has the functions of the goroutines that have yet to start.
+	unstarted chan func()
 }
 
 func (w *pollingWorkers) canStart() bool {
@@ -82,7 +84,17 @@ func (w *pollingWorkers) startPolling(poll func()) {
 			}
 		})
 	}
-	w.startGoroutines(slices.Concat(slices.Repeat([]func(){runWorker}, pollingWorkerCount), slices.Repeat([]func(){forwardTicks}, tickReceiverCount)))
+	w.unstarted = make(chan func(), pollingWorkerCount+tickReceiverCount)
+	for _, run := range slices.Concat(slices.Repeat([]func(){runWorker}, pollingWorkerCount), slices.Repeat([]func(){forwardTicks}, tickReceiverCount)) {
+		w.unstarted <- run
+	}
+	close(w.unstarted)
+	w.resumeStart()
+}
+
+// resumeStart starts the remaining goroutines. The one that should have done so may be waiting in the run queue.
+func (w *pollingWorkers) resumeStart() {
+	w.startGoroutines(w.unstarted)
 }
 
 // receiveEach calls handle for each element of values until ctx ends.
@@ -98,13 +110,15 @@ func receiveEach[Value any](ctx context.Context, values <-chan Value, handle fun
 }
 
 // startGoroutines lets each goroutine start the next, because only the newest bypasses the run queue.
-func (w *pollingWorkers) startGoroutines(functions []func()) {
+func (w *pollingWorkers) startGoroutines(functions <-chan func()) {
 	if len(functions) == 0 {
 		return
 	}
 	w.running.Go(func() {
-		w.startGoroutines(functions[1:])
-		functions[0]()
+		if run, isLeft := <-functions; isLeft {
+			w.startGoroutines(functions)
+			run()
+		}
 	})
 }
 

@@ -46,6 +46,7 @@ type starvationDetector struct {
 }
 
 func newStarvationDetector(check func()) *starvationDetector {
+	countRunnableGoroutines() // The first call is slow, because the runtime builds its table of metrics.
 	d := &starvationDetector{check: check, checkAt: clock.Never}
 	d.dueAt.Store(int64(clock.Never))
 	for index := range d.timers {
@@ -108,10 +109,12 @@ func (d *starvationDetector) stopTimers() {
 // process that the kernel has delayed has only the few goroutines whose timers expired meanwhile.
 func isSchedulerSaturated() bool {
 	threshold := 4*runtime.GOMAXPROCS(0) + 8
-	if runtime.NumGoroutine() < threshold {
-		return false
-	}
+	return runtime.NumGoroutine() >= threshold && countRunnableGoroutines() >= uint64(threshold)
+}
+
+// countRunnableGoroutines holds a lock of the runtime, so a check that is preempted here blocks the redundant ones.
+func countRunnableGoroutines() uint64 {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64() >= uint64(threshold)
+	return samples[0].Value.Uint64()
 }
