@@ -234,7 +234,7 @@ the history of expirations.
   [361](bugs/fixed/bug-361-resumed-term-inherits-expiry.md), [401](bugs/fixed/bug-401-short-term-extended-by-collector.md),
   [427](bugs/fixed/bug-427-retransmissions-extend-abandoned-term.md),
   [434](bugs/fixed/bug-434-expired-term-inherits-long-expiry.md), [459](bugs/fixed/bug-459-hung-volumes-end-healthy-leases.md),
-  [573](bugs/fixed/bug-573-renewal-overtakes-release.md), [581](bugs/fixed/bug-581-polling-start-preempted.md)
+  [573](bugs/fixed/bug-573-renewal-overtakes-release.md)
 - **The order of the waiters let the wrong candidate win, or starved one:** [52](bugs/fixed/bug-52-equal-ranks-starve.md),
   [100](bugs/fixed/bug-100-hung-holder-wins-back.md), [114](bugs/fixed/bug-114-wrong-try-errors.md),
   [173](bugs/fixed/bug-173-releaser-wins-at-map-change.md), [186](bugs/fixed/bug-186-try-unavailable-with-majority.md),
@@ -271,6 +271,7 @@ the history of expirations.
   [112](bugs/fixed/bug-112-readers-delay-handovers.md), [128](bugs/fixed/bug-128-unknown-base-round-trip.md),
   [130](bugs/fixed/bug-130-peer-questions-starve-cell.md), [171](bugs/fixed/bug-171-probe-budget-after-queue.md),
   [460](bugs/fixed/bug-460-large-owner-stalls-acceptor.md)
+- **The runtime preempted the goroutine that serves a starved loop:** [581](bugs/fixed/bug-581-polling-start-preempted.md)
 - **Unauthenticated or local peers could use resources:** [109](bugs/fixed/bug-109-truncated-control-requests.md),
   [110](bugs/fixed/bug-110-replayed-addresses.md), [111](bugs/fixed/bug-111-work-before-authentication.md),
   [113](bugs/fixed/bug-113-socket-ancestor-directory.md)

@@ -51,3 +51,42 @@ These depend on a timeout of the product or on a bound that is the test's subjec
 
 Not explained: with `-race`, 2 processors and many clusters in one process, overload delayed tests by tens of seconds and ended leases of 4 s.
 The [polling workers](saturated-scheduler.md) of many loops may add to that load. At half the load, runs with and without them passed alike.
+
+## Second pass: fast failover and replica sets
+
+The same method on 8 CPUs, with 5 to 7 packages at once, pauses of 50 to 450 ms of all processes of a test, and 250 ms added to each `fsync`.
+The product was wrong twice: bugs [580](../bugs/fixed/bug-580-abandoned-request-ends-session.md) and [581](../bugs/fixed/bug-581-polling-start-preempted.md).
+
+| Test | Failed | Cause | Change |
+| --- | --- | --- | --- |
+| Suspensions in `replica` and the root package | 7 of about 90 runs, without pauses | Until its first tick, a term is renewed only at the active majority (R12). The test stopped the monitor, one of those two, and the reserve's record ran out during the partition. | They wait for a renewal at all members. Their failover timeout is 1 s, so that only the partition causes a lapse. |
+| The same | 1 of 3, with pauses and `-race` | After a hold-down the term was still plain, and no partition suspended it. | They wait for the state `monitored`, for longer than the other tests run. |
+| `TestFastFailoverOnRealProcesses` | 3 of 6 with pauses or overload | Two late beacons postpone a report by 3 s (F13), and those of one case counted for another. | Each case has its own cluster, and is a timed trial. |
+| `TestLeaseIsWonAndKeptAmongCPUBoundGoroutines`, `TestDeadHolderDoesNotHideOthersInBatch` | The first in 2 of 4 in overload | Leases of 1 s | Timed trials |
+| `TestHungServerStallsFioForLessThanLease` | 1 of 2 with long pauses, and with slow syncs | The secondary had exceeded the peer timeout before the primary hung. Slow syncs lengthen the failover. | It checks that both copies are current and monitored, keeps them in memory, and is a timed trial. |
+| `TestSlowLinkKeepsSecondaryCurrent` | 1 of 3, while syncs took 200 ms | Its peer timeout of 500 ms covers the syncs. | Copies in memory, and a timed trial |
+| `TestNoWriteIsLostOrFailsDuringSuspensions`, the two reads through a former primary | The first in 1 of 2 with long pauses | The primary was in a hold-down. | They wait until it is monitored. The reads have leases of 10 s. |
+| `TestCopyDoesNotConfirmItself` | 3 in overload | Only the first failed ping was logged, and it had timed out. | The product logs the error of the last call with each failed confirmation. |
+| Two tests of slow secondaries | 1 in overload | Their schedule left 250 ms. | All their times are four times as long. |
+| `TestSlowDisksAcknowledgeWrites` | By reading | A real sync above 100 ms could hand over before the test expected it. | The standby competes only once it is current. |
+
+### Timed trials
+
+A promise about time assumes a bound on delay, which a shared host can exceed. `testenv.DelayMonitor` has one sleeping thread per CPU. A violation fails
+the test unless one of them woke later than the promise allows, 20 or 50 ms, during that trial. A new trial then runs, and one of six must pass. No limit has changed.
+The cost: on a host that is always late, a defect that shows only in some trials can pass. The simulations check the same promises without this exception.
+
+### The start of the polling workers
+
+Each sample is a process with 2 processors, an event loop and 64 new CPU-bound goroutines; 6 to 9 ran at once on 8 CPUs.
+
+| Version | Samples | More than 500 ms late |
+| --- | --- | --- |
+| Before | 748 | 1 |
+| Checks resume the start | 2,294 | 4, all in `metrics.Read`. The resumption ended 5 further delays within 290 ms. |
+| And an early call of `metrics.Read` | 3,043 | 2: the check was preempted while it held the loop's mutex, as in [bug 53](../bugs/open/bug-53-saturated-scheduler.md). |
+
+### What did not help
+
+In overload, `replica` with `-race` still loses new terms, whose contested first grant is 1 s. With 2 polling loops instead of 16, it failed alike. Spacing the starts of its clusters by 125 ms,
+or a fifth of the garbage collections, did not change the scheduler's latencies: at most 230 to 340 ms on 2 CPUs, where it passed. Each of the 25 mutants with real deadlines was detected in all of 30 or more runs.

@@ -12,3 +12,5 @@
 The test's `allocating` case marks it: 64 such goroutines on each of 2 processors ended the lease in 1 of 3 runs. The runtime preempts a worker in
 mid-iteration and puts it into the global queue, and a goroutine cannot refuse that. The entry above has the options that were tried.
 Leases of 10 s, and the agent, are not affected.
+
+Without allocation, the same happened to the check that starts the workers in 2 of 3,043 starts of such a load.
