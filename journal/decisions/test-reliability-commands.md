@@ -52,3 +52,25 @@ The counts include runs before the changes and runs of selected tests. A run of 
 "Overload" means that the 5 CPUs were saturated by other packages or a second copy. The tests of P4, P5 and P7 then fail, and their limits are unchanged.
 `test/runbooks -tags long` needs 370 CPU-seconds. Without other load it passed with 12 parallel tests on 5 CPUs, and it failed in 5 of 5 runs beside a second package and an audit.
 Its loads begin with first grants of about 1 s (bug 59), so a stall of that length fails them. Only the audit records stalls.
+
+## Second pass: the agent and the operator's commands
+
+A developer (a model) ran `internal/frontend/...`, `cmd/volease` and `test/{containers,install,operations,snippets}` on 8 CPUs, three to five packages at once.
+A *stall* here is a real-time busy loop on one CPU or on all, of 30 to 300 ms every few seconds. Unlike SIGSTOP, it does not disturb the tests that pause processes.
+
+| Test | Failed | Cause | Change |
+| --- | --- | --- | --- |
+| `TestExplainNamesStaleCopy` | 7 of 96 | The product: [bug 586](../bugs/fixed/bug-586-holder-listed-as-stale.md). | Fixed. The test checks the first output for a free lease, so a failure shows that output. |
+| `TestFastFailover/stalled_acceptors` | 16 of 24 if the stall began just before a tick | The tick merged small groups, and a lapse during a move ends the term (F7). | The stall begins after a tick. The product now merges only after the tick's answers (bug 592). |
+| `TestFastFailover/faults` | 6 of 10 with `-race` | Sixty processes started at once. Their late beacons rightly delayed the reports by up to 3 s (F13). | The pairs start one at a time, at a higher priority. The limit of 1.5 s applies unless the monitors have counted two late beacons. |
+| The same test | 1 of 24 | A client missed its session timeout. Probably a write to its mapped file waited for the disk. | The records are in memory. |
+| `TestFastFailoverIsVisible` | 1 of 4 in overload | A report that late beacons had delayed came after the expiry of the record. | The record has 4 s left, and the server is monitored, when the fault begins. |
+| `TestProvenExitReleasesLeases`, `TestExitProof`, `TestAbsentClient/hung_after_a_wait` | Once each, with stalls | Their limits assume at most 50 ms of delay. A standby that is 900 ms late also loses volumes to a restarted daemon (S4). | They use `RequireTimedPromise`. |
+| Transfers, drains and evictions | By reading | `HasStandby` needs one member, and a majority can then deny the standby check. | `waitForStandbys` and `countCandidacies` wait for a majority. |
+| `TestOverload`, `TestShutdownWithdrawsAllStandbys` | Once, in overload | They sent no keep-alive for 10 s. | They send them. |
+
+A rack of its own for each agent did not work. The agents of finished cases then looked like a mass silence (F9), and a monitor reported nobody although no beacon was late.
+A delay of 30 to 230 ms in each `fsync` of the maps and state files failed no test. The limit of 1.5 s was waived for 0 of 140 takeovers without stalls, and for 20 of 301 with them.
+
+With six packages at once, 14 parallel tests each and stalls for 15% of the time, these still fail with `-race`: the bulk cases, whose new terms expire, `TestWatch/too_many_calls`,
+whose writes time out after 5 s, single transfers, whose standby has 300 ms, and `TestFastFailoverIsVisible`, whose server stays in its hold-down.
