@@ -86,7 +86,18 @@ Each sample is a process with 2 processors, an event loop and 64 new CPU-bound g
 | Checks resume the start | 2,294 | 4, all in `metrics.Read`. The resumption ended 5 further delays within 290 ms. |
 | And an early call of `metrics.Read` | 3,043 | 2: the check was preempted while it held the loop's mutex, as in [bug 53](../bugs/open/bug-53-saturated-scheduler.md). |
 
+### Polling in a process with many loops
+
+`replica` with `-race` has about 150 loops. With 11 or 12 test processes on 8 CPUs, it ran side by side with different limits on the polling loops. The limit is now 2.
+
+| Limit | Duration | Failed tests |
+| --- | --- | --- |
+| 16 | Over 110 s, twice | At least 6 and 8 |
+| 4 | 100 s | 5 |
+| 2 | 92 and 96 s | 3 and 1 |
+| No polling | 85 s | 1 |
+
 ### What did not help
 
-In overload, `replica` with `-race` still loses new terms, whose contested first grant is 1 s. With 2 polling loops instead of 16, it failed alike. Spacing the starts of its clusters by 125 ms,
+In such overload, `replica` with `-race` still loses new terms, whose contested first grant is 1 s. Spacing the starts of its clusters by 125 ms,
 or a fifth of the garbage collections, did not change the scheduler's latencies: at most 230 to 340 ms on 2 CPUs, where it passed. Each of the 25 mutants with real deadlines was detected in all of 30 or more runs.

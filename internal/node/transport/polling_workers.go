@@ -19,9 +19,9 @@ const (
 	pollingWorkerCount = 3
 	// pollsPerSaturationCheck takes about one second.
 	pollsPerSaturationCheck = 64
-	// maxPollingLoopCount applies to the process. The workers of thousands of loops would themselves keep the
-	// scheduler saturated.
-	maxPollingLoopCount = 16
+	// maxPollingLoopCount applies to the process, which usually has one loop. On busy CPUs each switch to a worker's
+	// thread idles a processor, so the workers of many loops would themselves keep the scheduler saturated.
+	maxPollingLoopCount = 2
 )
 
 // pollingSlots is a semaphore with an element for each loop that polls.
