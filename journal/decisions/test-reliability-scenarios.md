@@ -32,6 +32,6 @@ One of three such runs broke P5 in `four-pods`: a bulk acquisition of 3,752 volu
 | --- | --- |
 | "unknown share" of watches in `one-pod` | It allows about 390 answers. Quiet runs had 4 to 187. One with 64 waits in the run queue had 1,253, and failed. Two thirds followed the 9.5 s pause of a client with 1,500 watches: `beginQueryAt` shortens the timeout of an overdue watch to 300 ms, although a long pause has missed the interval anyway. That is unchanged. The other bursts concern a holder that has just returned in the round of short faults. |
 | "standby answer" under 8% loss | One call failed in about ten amplified runs of `one-pod`, without a stall. A simulation at the usual rate had none in 330,000. |
-| "standby answer" when a member has just stopped | The holder and the standby each wait 100 ms for it, of 300 ms. |
+| "standby answer" when a member has just stopped | The holder and the standby each wait 100 ms for it, of 300 ms. The holder's timer used to add up to 40 ms, and no longer does. |
 | P5 during a bulk acquisition | The standby's whole batch must be sent within about 1 s. |
 | "failover time", `TestFastFailoverAcrossMachines` | They judge medians, which fail if frequent delays of 20 ms keep half of the servers from being reported. No stall excuses that. |

@@ -6,6 +6,8 @@ import (
 
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/proposer"
+	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
@@ -74,6 +76,28 @@ func TestStandbyConfirmsWhenAnyTwoOfFiveMembersHaveJustFailed(t *testing.T) {
 			c.requireConfirmation(holder, nil)
 		}
 	}
+}
+
+func TestQueuedStandbyCheckAsksAllMembersAfterOneReviewInterval(t *testing.T) {
+	const secondNonce = 2
+	c := newCellOfFive(t)
+	holder := c.holdSteadily()
+	c.addStandby(c.b, 0)
+	captureSecondCheck := func(isWide bool) *testbed.Rule {
+		return c.Capture(testbed.MatchEntry(func(entry wire.Entry) bool {
+			return entry.Kind == wire.KindCheckStandby && entry.Counter == secondNonce && entry.Flags.Has(wire.FlagAll) == isWide
+		}))
+	}
+	first, wide := captureSecondCheck(false), captureSecondCheck(true)
+	c.Block(testbed.MatchKind(wire.KindCheckStandby))
+	for range secondNonce { // The second check waits for the timeout of the first one's datagram.
+		c.RunFor(timing.MinLossTimeout * 3 / 4)
+		c.a.Submit(func(now clock.Instant) {
+			c.a.Engine.ConfirmStandby(now, &holder.Claim, "", func(clock.Instant, error) {})
+		})
+	}
+	first.WaitForMatch(timing.MinLossTimeout)
+	wide.WaitForMatch(timing.ReviewInterval + 2*time.Millisecond)
 }
 
 // An unresponsive member gets only small probes, which releases fill before a check's request (N5).

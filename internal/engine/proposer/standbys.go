@@ -179,6 +179,10 @@ func (s *standbyChecker) handleTimer(now clock.Instant, c *standbyCheck) {
 			s.widen(c)
 		}
 		s.timers.Set(&c.timer, min(c.computeTimeout(), now.Add(timing.RepeatInterval)))
+		// The other members, and a standby that lacks the same member, need all of the remaining time.
+		if !c.isWide && c.sentAt != 0 {
+			s.timers.SetNoLaterThan(&c.timer, c.volume.cell.computeReviewTime(c.sentAt))
+		}
 	}
 }
 
