@@ -174,11 +174,14 @@ func (s *step) selectNextMembers(id placement.CellID, target []placement.MemberI
 	case growth > 0:
 		leaving, joining = nil, joining[:growth]
 	default:
-		// The nearest replacement keeps the cell's spread over racks, pods and zones.
-		slices.SortStableFunc(joining, func(a, b placement.MemberID) int {
-			return s.computeDistance(leaving[0], a) - s.computeDistance(leaving[0], b)
+		// The nearest pair keeps the cell's spread over racks, pods and zones.
+		findNearest := func(member placement.MemberID) placement.MemberID {
+			return slices.MinFunc(joining, func(a, b placement.MemberID) int { return s.computeDistance(member, a) - s.computeDistance(member, b) })
+		}
+		first := slices.MinFunc(leaving, func(a, b placement.MemberID) int {
+			return cmp.Or(s.rankLeavingMember(a)-s.rankLeavingMember(b), s.computeDistance(a, findNearest(a))-s.computeDistance(b, findNearest(b)))
 		})
-		leaving, joining = leaving[:1], joining[:1]
+		leaving, joining = []placement.MemberID{first}, []placement.MemberID{findNearest(first)}
 	}
 	members := slices.Concat(placement.SubtractMembers(cell.Members, leaving), joining)
 	slices.Sort(members)

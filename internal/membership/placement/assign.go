@@ -17,30 +17,54 @@ type assigner struct {
 func newAssigner(m *Map, cellSize int) *assigner {
 	a := &assigner{m: m}
 	pods := a.addCandidates()
+	a.removeSpares(pods)
+	isGrouped := len(pods) > maxUngroupedPodCount
+	assignPodGroups(m.Pods, pods)
+	servingPods := map[string]*podState{}
+	for _, pod := range m.Pods {
+		servingPods[pod.Name] = pods[pod.ServedBy]
+	}
+	a.addCells(servingPods, cellSize, isGrouped)
+	for _, pod := range pods {
+		pod.selectGateways(isGrouped)
+	}
+	return a
+}
+
+// addCells fills a.cells with the current members that are candidates. Shared cells start from those of the first.
+func (a *assigner) addCells(servingPods map[string]*podState, cellSize int, isGrouped bool) {
 	candidates := make(map[MemberID]*candidate, len(a.candidates))
 	for _, c := range a.candidates {
 		candidates[c.id] = c
 	}
-	for _, pod := range m.Pods {
-		pods[pod.Name] = pods[pod.ServedBy]
-	}
-	assignPodGroups(m.Pods, pods)
-	witnessSets := witnessSets{}
-	for _, home := range m.Homes {
-		homePods := [2]*podState{pods[home.Pods[0]], pods[home.Pods[len(home.Pods)-1]]}
-		for id := home.FirstCell; id < home.FirstCell+CellID(home.CellCount); id++ {
-			cell := &cellState{id: id, kind: homeKind(len(home.Pods) - 1), pods: homePods, size: cellSize, homeCellCount: home.CellCount}
-			cell.witnesses = witnessSets.findSet(homePods, id-home.FirstCell)
-			for _, memberID := range m.Cells[id].Members {
+	sharedCells := map[sharingKey]*cellState{}
+	for _, home := range a.m.Homes {
+		pods := [2]*podState{servingPods[home.Pods[0]], servingPods[home.Pods[len(home.Pods)-1]]}
+		for offset := range CellID(home.CellCount) {
+			id, key := home.FirstCell+offset, makeSharingKey(pods, offset)
+			cell := &cellState{ids: []CellID{id}, pods: pods, size: cellSize}
+			if pods[0] != pods[1] {
+				cell.kind, cell.isShared = twoPodHome, isGrouped
+				for _, pod := range pods {
+					pod.maxCellsPerPair = max(pod.maxCellsPerPair, home.CellCount)
+				}
+			}
+			if first := sharedCells[key]; cell.isShared && first != nil {
+				first.ids = append(first.ids, id)
+				continue
+			} else if cell.isShared {
+				sharedCells[key] = cell
+			}
+			current := a.m.Cells[id].Members
+			for _, memberID := range current {
 				if member, exists := candidates[memberID]; exists && len(cell.members) < cellSize {
 					cell.addMember(member)
 				}
 			}
-			cell.isChanged = len(cell.members) < cellSize || len(m.Cells[id].Members) != cellSize
+			cell.currentMembers, cell.isChanged = current, len(cell.members) < cellSize || len(current) != cellSize
 			a.cells = append(a.cells, cell)
 		}
 	}
-	return a
 }
 
 // addCandidates fills a.candidates and returns the pods by name. The order is by ID, so the
@@ -94,15 +118,16 @@ func (a *assigner) assignMembers() {
 	for a.improveCells() || a.balanceLoad() { //nolint:revive // the conditions do the work
 	}
 	for _, cell := range a.cells {
-		if !cell.isChanged {
-			continue
-		}
 		members := make([]MemberID, len(cell.members))
 		for i, member := range cell.members {
 			members[i] = member.id
 		}
 		slices.Sort(members)
-		a.m.Cells[cell.id].Members = members
+		for _, id := range cell.ids {
+			if !slices.Equal(slices.Sorted(slices.Values(a.m.Cells[id].Members)), members) {
+				a.m.Cells[id].Members = slices.Clone(members)
+			}
+		}
 	}
 }
 
@@ -129,26 +154,10 @@ func (a *assigner) selectCandidate(cell *cellState, skipped *candidate, costLimi
 	if cell.pods[1] != cell.pods[0] {
 		scan(cell.pods[1].candidates)
 	}
-	if bestCost > costOutsideHome || bestCost == costOutsideHome && best != nil {
+	if cell.isShared || bestCost > costOutsideHome || bestCost == costOutsideHome && best != nil {
 		scan(a.candidates)
 	}
 	return best, best != nil
-}
-
-// maxTwoPodMembersPerPod bounds a pod's acceptors that are in its two-pod cells, per cell of a two-pod home.
-// A server sends each a heartbeat on every tick, so its packet count would otherwise grow with the pods.
-const maxTwoPodMembersPerPod = 8
-
-// computeHomeLoad returns the number of cells like c that member is in, or MaxCellCount if it should stay out of them.
-func (c *cellState) computeHomeLoad(member *candidate) int {
-	if c.kind != twoPodHome || member.homeCellCounts[c.kind] > 0 {
-		return member.homeCellCounts[c.kind]
-	}
-	memberCount := 0
-	for _, other := range member.podState.candidates {
-		memberCount += countIf(other.homeCellCounts[c.kind] > 0)
-	}
-	return countIf(memberCount >= maxTwoPodMembersPerPod*c.homeCellCount) * MaxCellCount
 }
 
 // penaltyPerCell outweighs every result of computeMixPenalty.
@@ -156,9 +165,9 @@ const penaltyPerCell = 1 << 16
 
 func (c *cellState) computeLoadPenalty(added *candidate) int {
 	if c.isInHome(added) {
-		return c.computeHomeLoad(added) * penaltyPerCell
+		return added.homeCellCounts[c.kind] * penaltyPerCell
 	}
-	return c.computeWitnessPenalty(added)
+	return (added.homeCellCounts[twoPodHome] + 2*(added.witnessCellCount+countIf(added.isRelay()))) * penaltyPerCell
 }
 
 // computeMixPenalty prefers members that share few cells, so that two failures affect few
@@ -215,6 +224,10 @@ func (a *assigner) balanceLoad() bool {
 	return hasMoved
 }
 
+// From minTolerantCellCount cells on, a current member only yields to an acceptor that is in three fewer. The controller
+// plans again after each wave, and a difference of two between such plans would cost a further wave.
+const minTolerantCellCount = 5
+
 // relieveMembers replaces the members inside the home that are in at least minCellCount
 // cells, where a suitable acceptor has less load. It reports whether it replaced any.
 func (c *cellState) relieveMembers(minCellCount int) bool {
@@ -227,8 +240,11 @@ func (c *cellState) relieveMembers(minCellCount int) bool {
 		currentCost, _ := c.computeCost(member, member)
 		var best *candidate
 		cellCountLimit := member.homeCellCounts[c.kind] - 1
-		for _, other := range c.pods[countIf(member.pod != c.pods[0].index)].candidates {
-			if c.computeHomeLoad(other) >= cellCountLimit {
+		if cellCountLimit >= minTolerantCellCount && slices.Contains(c.currentMembers, member.id) {
+			cellCountLimit--
+		}
+		for _, other := range member.podState.candidates {
+			if other.homeCellCounts[c.kind] >= cellCountLimit {
 				continue
 			}
 			if otherCost, isAllowed := c.computeCost(other, member); isAllowed && otherCost <= currentCost {
@@ -261,7 +277,6 @@ func (c *cellState) updateCounts(member *candidate, delta int) {
 		member.homeCellCounts[c.kind] += delta
 	} else {
 		member.witnessCellCount += delta
-		c.witnesses[member] += delta
 	}
 	for _, other := range c.members {
 		member.sharedCellCounts[other] += delta

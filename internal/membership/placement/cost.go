@@ -1,22 +1,26 @@
 package placement
 
-// cost ranks member sets by the placement rules. Each rule has its own byte, so one
+// cost ranks member sets by the placement rules. Each rule has its own 4 bits, so one
 // violation of a rule outweighs all violations of the rules after it.
 type cost uint64
 
 const (
 	// A one-pod cell lacks a majority in its pod, or a two-pod cell has a majority in one pod.
-	costPodMajority cost = 1 << (8 * (7 - iota))
+	costPodMajority cost = 1 << (4 * (15 - iota))
 	costHostMajority
 	costRackMajority
-	// A member is outside the home's pods.
-	costOutsideHome
 	// A cell whose pods are in different zones has a majority in one zone.
 	costZoneMajority
+	// A member is outside the home's pods or, in a shared cell, their zones.
+	costOutsideHome
 	costSharedHost
 	costSharedRack
 	// A cell whose pods are in one zone has a member in another zone.
 	costOutsideZone
+	// A shared cell has two members in one pod.
+	costSharedPod
+	// A member of a two-pod cell is not a gateway.
+	costNoGateway
 )
 
 // candidate is an acceptor with its failure domains as dense indexes.
@@ -24,6 +28,7 @@ type candidate struct {
 	id                    MemberID
 	host, rack, pod, zone int
 	podState              *podState
+	isGateway             bool
 	// homeCellCounts counts the cells that it serves from inside their home, by home kind.
 	homeCellCounts [homeKindCount]int
 	// witnessCellCount counts the cells that it serves from outside their home.
@@ -45,28 +50,32 @@ type podState struct {
 	index, zone int
 	candidates  []*candidate
 	hasOneRack  bool
-	// group is the index of the pods that share witnesses with this one.
+	// group is equal for the pods of one podGroup.
 	group int
+	// maxCellsPerPair is the largest cell count of the two-pod homes that it serves.
+	maxCellsPerPair int
 }
 
 // cellState is a cell whose members are being chosen.
 type cellState struct {
-	// homeCellCount is the number of cells in the home of this one.
-	homeCellCount int
-
-	id   CellID
-	kind homeKind
+	// ids has several elements only if isShared.
+	ids []CellID
+	// isShared tells that it stands for all cells between the groups of its pods.
+	isShared bool
+	kind     homeKind
 	// pods are the pods that serve the home. They are equal if one pod serves it.
 	pods    [2]*podState
 	size    int
 	members []*candidate
-	// witnesses is shared with the cells that should have the same witness.
-	witnesses witnessSet
-	// isChanged reports that the members differ from those in the current map.
-	isChanged bool
+	// currentMembers are those in the current map. isChanged reports that members differs from them.
+	currentMembers []MemberID
+	isChanged      bool
 }
 
 func (c *cellState) isInHome(member *candidate) bool {
+	if c.isShared {
+		return member.zone == c.pods[0].zone || member.zone == c.pods[1].zone
+	}
 	return member.pod == c.pods[0].index || member.pod == c.pods[1].index
 }
 
@@ -93,6 +102,7 @@ func (c *cellState) computeCost(added, skipped *candidate) (cost, bool) {
 	}
 	minority, isOutside, isOnePod := c.size/2, !c.isInHome(added), c.pods[0] == c.pods[1]
 	total := cost(sameHost)*costSharedHost + cost(sameRack)*costSharedRack
+	total += cost(samePod*countIf(c.isShared))*costSharedPod + cost(countIf(!isOnePod && !added.isGateway))*costNoGateway
 	if isOnePod && isOutside && outsideCount >= minority || !isOnePod && samePod >= minority {
 		total += costPodMajority
 	}

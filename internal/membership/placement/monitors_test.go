@@ -24,7 +24,11 @@ func countFirstMonitors(t *testing.T, m *Map) map[*Acceptor]int {
 
 func deriveWithSpares(t *testing.T, spareCount int) *Map {
 	t.Helper()
-	topology := newEvenTopology(2, 10)
+	var topology Topology
+	for rack := range 10 {
+		addAcceptors(&topology, fmt.Sprintf("a/p0/r%d", rack), 1)
+		addAcceptors(&topology, fmt.Sprintf("a/p1/r%d", rack), 1)
+	}
 	m := mustBuildMap(t, topology)
 	for rack := range spareCount {
 		addAcceptors(&topology, fmt.Sprintf("a/p0/r%d", rack%10), 1)
@@ -37,13 +41,13 @@ func deriveWithSpares(t *testing.T, spareCount int) *Map {
 }
 
 func TestMonitorsAreSpreadEvenly(t *testing.T) {
-	for _, spareCount := range []int{0, 1, 20} {
+	for _, spareCount := range []int{0, 1, 10} {
 		m := deriveWithSpares(t, spareCount)
 		for monitor, count := range countFirstMonitors(t, m) {
-			if count < 20 || count > 60 {
-				t.Errorf("%s monitors %d servers with %d spares, expected about 40", monitor.Name, count, spareCount)
+			if count < 50 || count > 110 {
+				t.Errorf("%s monitors %d servers with %d spares, expected about 80", monitor.Name, count, spareCount)
 			}
-			if spareCount == 20 && m.IsCellMember(monitor.ID) {
+			if spareCount == 10 && m.IsCellMember(monitor.ID) {
 				t.Errorf("the cell member %s is preferred to %d spares", monitor.Name, spareCount)
 			}
 		}

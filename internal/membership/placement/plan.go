@@ -8,7 +8,7 @@ import (
 )
 
 // maxDefaultCellsPerPodPair bounds the default cell count of a two-pod home. Each such cell
-// adds a witness to the acceptors at which a server of either pod renews.
+// adds to the acceptors at which a server of either pod renews.
 const maxDefaultCellsPerPodPair = 4
 
 // BuildMap returns version 1 of a cluster's map, and the placement rules that topology
@@ -33,7 +33,7 @@ func BuildMap(topology Topology, clusterID ClusterID) (*Map, []Warning, error) {
 // PlanMap returns the state that a cluster with the map current should reach for topology:
 // the topology's acceptors, the target members of every cell, and new homes for new pods.
 // A member stays unless it has left the topology, breaks a placement rule that can be
-// satisfied, or is in at least two more cells than an equally suitable acceptor of its pod.
+// satisfied, or is in clearly more cells than an equally suitable acceptor of its pod.
 // Planning again on the result changes no cell. A joint cell is planned from its NextMembers.
 //
 // The result is a goal, not a version to publish: cells reach it through joint configurations (M5).

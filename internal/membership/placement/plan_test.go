@@ -77,13 +77,14 @@ func TestPlanMovesFewMembers(t *testing.T) {
 	grown := Topology{Acceptors: slices.Clone(topology.Acceptors)}
 	addAcceptors(&grown, "a/p0/r10", 2)
 	for _, test := range []struct {
-		name     string
-		topology Topology
-		// A new acceptor needs 4 of its pod's 100 one-pod memberships.
+		name             string
+		topology         Topology
 		maxUnforcedCount int
 	}{
-		{"remove a rack", removeAcceptors(topology, "a/p0/r3"), 1},
+		// The spare cannot join the cells of its rack's other member, so it gets some of its share from others.
+		{"remove a rack", removeAcceptors(topology, "a/p0/r3"), 3},
 		{"replace a rack", removeAcceptors(grown, "a/p0/r3"), 1},
+		// An eleventh member needs 8 of its pod's 100 one-pod memberships.
 		{"add a rack", grown, 8},
 		{"retire a pod", removeAcceptors(topology, "a/p4/"), 12},
 	} {
@@ -94,8 +95,8 @@ func TestPlanMovesFewMembers(t *testing.T) {
 			t.Errorf("%s: %d unforced moves, expected at most %d", test.name, moveCount-forcedCount, test.maxUnforcedCount)
 		}
 		for id, load := range countOnePodCells(target) {
-			if load < 4 || load > 6 {
-				t.Errorf("%s: acceptor %d is in %d of its pod's cells, expected 4 to 6", test.name, id, load)
+			if load < 8 || load > 12 {
+				t.Errorf("%s: acceptor %d is in %d of its pod's cells, expected 8 to 12", test.name, id, load)
 			}
 		}
 		if warnings := target.ListWarnings(); len(warnings) > 0 {

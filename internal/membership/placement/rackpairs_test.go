@@ -70,7 +70,7 @@ func TestEveryRackPairHasCellsInItsHome(t *testing.T) {
 	})
 }
 
-// computeImbalance returns the load of the busiest acceptor over the mean, from the volumes whose primary is in one
+// computeImbalance returns the load of the busiest acceptor over the mean of all members, from the volumes whose primary is in one
 // of primaryRacks. A pair of racks has volumes in proportion to the product of their sizes.
 func computeImbalance(m *Map, rackSizes []int, primaryRacks ...int) float64 {
 	loads := map[MemberID]float64{}
@@ -87,7 +87,7 @@ func computeImbalance(m *Map, rackSizes []int, primaryRacks ...int) float64 {
 			}
 		}
 	}
-	return slices.Max(slices.Collect(maps.Values(loads))) * float64(len(m.Acceptors)) / totalLoad
+	return slices.Max(slices.Collect(maps.Values(loads))) * float64(len(countOnePodCells(m))) / totalLoad
 }
 
 func buildPodMap(t fataler, rackCount, acceptorsPerRack int) *Map {
@@ -130,9 +130,9 @@ func TestTakeoverOfOneRackIsSpreadOverAcceptors(t *testing.T) {
 	const rackCount = 10
 	m := buildPodMap(t, rackCount, 2)
 	for rack := range rackCount {
-		// An acceptor in 4 of the rack's 9 cells has 1.78 times the mean load.
-		if imbalance := computeImbalance(m, slices.Repeat([]int{80}, rackCount), rack); imbalance > 1.8 {
-			t.Errorf("rack %d: the busiest acceptor has %.2f times the mean load, expected at most 1.8", rack, imbalance)
+		// An acceptor in 6 of the rack's 9 cells has 1.33 times the mean load.
+		if imbalance := computeImbalance(m, slices.Repeat([]int{80}, rackCount), rack); imbalance > 1.35 {
+			t.Errorf("rack %d: the busiest acceptor has %.2f times the mean load, expected at most 1.35", rack, imbalance)
 		}
 	}
 }

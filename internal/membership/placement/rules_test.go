@@ -155,13 +155,13 @@ func TestCellShapesOnUnevenTopologies(t *testing.T) {
 	})
 }
 
-func TestAcceptorsOfOneRackCarrySimilarLoad(t *testing.T) {
+func TestMembersOfOneRackCarrySimilarLoad(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := mustBuildMap(t, drawAmpleTopology(t))
 		loads := countOnePodCells(m)
 		for _, a := range m.Acceptors {
 			for _, b := range m.Acceptors {
-				if a.Location == b.Location && loads[a.ID] > loads[b.ID]+1 {
+				if a.Location == b.Location && m.IsCellMember(b.ID) && loads[a.ID] > loads[b.ID]+1 {
 					t.Fatalf("%s is in %d cells and %s in %d", a.Name, loads[a.ID], b.Name, loads[b.ID])
 				}
 			}
@@ -191,11 +191,13 @@ func TestBuildMapIgnoresTheOrderOfAcceptors(t *testing.T) {
 }
 
 func TestFleetMapIsBalancedMixedAndCompact(t *testing.T) {
-	for _, test := range []struct{ podCount, maxContactCount, maxSize int }{{1, 20, 1200}, {5, 32, 5200}, {50, 130, 76000}} {
+	for _, test := range []struct{ podCount, maxContactCount, memberSetCount, maxSize int }{
+		{1, 10, 20, 1200}, {5, 18, 110, 5200}, {13, 34, 338, 15000}, {50, 35, 1015, 76000},
+	} {
 		m := mustBuildMap(t, newEvenTopology(test.podCount, 10))
 		for id, load := range countOnePodCells(m) {
-			if load != 5 {
-				t.Errorf("%d pods: acceptor %d is in %d one-pod cells, expected 5", test.podCount, id, load)
+			if load != 10 {
+				t.Errorf("%d pods: acceptor %d is in %d one-pod cells, expected 10", test.podCount, id, load)
 			}
 		}
 		memberSets, contacts := map[string]bool{}, map[string]map[MemberID]bool{}
@@ -210,8 +212,8 @@ func TestFleetMapIsBalancedMixedAndCompact(t *testing.T) {
 				}
 			}
 		}
-		if len(memberSets) != len(m.Cells) {
-			t.Errorf("%d pods: %d cells have only %d distinct member sets", test.podCount, len(m.Cells), len(memberSets))
+		if len(memberSets) != test.memberSetCount {
+			t.Errorf("%d pods: the cells have %d distinct member sets, expected %d", test.podCount, len(memberSets), test.memberSetCount)
 		}
 		for pod, members := range contacts {
 			if len(members) > test.maxContactCount {
