@@ -1,5 +1,5 @@
 // Command volease-bench runs a scenario against the production code and checks the recorded
-// history against volease's promises. docs/guides/scenarios.md describes its files.
+// history against volease's promises. docs/reference/scenarios.md describes its files.
 package main
 
 import (
@@ -64,7 +64,7 @@ Exit codes: 0 every exercised promise held, 1 a violation, 2 the run could not b
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newRandomCommand(), newRunMachineCommand(), newPackCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newChartCommand(), newRandomCommand(), newRunMachineCommand(), newPackCommand())
 	return root
 }
 
