@@ -126,7 +126,7 @@ func TestFallbackEndsWithRevocationAfterHorizon(t *testing.T) {
 		t.Errorf("the horizon is only %s ahead", timeLeft)
 	}
 	f.isMonitorDown = false
-	if delay := f.runUntilState(StateMonitored, 2*time.Second); delay < timing.FallbackQuietPeriod || len(f.revokedAt) != 1 || f.revokedAt[0] < f.horizon {
+	if delay := f.runUntilState(StateMonitored, 2*time.Second); delay < timeout-timing.BeaconPeriod || len(f.revokedAt) != 1 || f.revokedAt[0] < f.horizon {
 		t.Errorf("the fallback ended after %s with revocations at %v and the horizon %d", delay, f.revokedAt, f.horizon)
 	}
 	f.requireCoverage(wire.CoverageRevoking)

@@ -26,10 +26,9 @@ func (t *Tracker) updateState(now clock.Instant) {
 			t.becomeMonitored(now)
 		}
 	case StateFallback:
-		// The horizon must pass within the quiet period, unless the risk returns.
 		if t.riskSeenAt == now {
 			t.extendHorizon(now)
-		} else if isQuiet && now >= t.horizon {
+		} else if now >= t.horizon {
 			t.endFallback(now)
 		}
 	case StateHoldDown:

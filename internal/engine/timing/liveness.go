@@ -14,7 +14,7 @@ const (
 	BeaconPeriod = 100 * time.Millisecond
 	// MonitorTimeout is how long a monitor may be unresponsive while other acceptors answer (F1).
 	MonitorTimeout = time.Second
-	// FallbackQuietPeriod is the time without risk that ends a fallback, so that a flapping path causes only one (F8).
+	// FallbackQuietPeriod is the time without risk that ends a rejoin (F13). The horizon of a fallback advances by half of it.
 	FallbackQuietPeriod = time.Second
 	// ResumptionTimeout, plus two round trips, is how long a suspended term waits for a member that it needs. It allows
 	// for a member on saturated CPUs, and still lets a standby hold within a second (F7).
