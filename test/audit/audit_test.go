@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
@@ -32,7 +32,8 @@ var (
 const (
 	namespaceVariable = "AUDIT_IN_NAMESPACE"
 	// With fewer CPUs each, concurrent workloads would delay each other, and the timing checks presume CPU time.
-	cpusPerWorkload = 2.5
+	// Most of it goes to the lookups of the Go servers.
+	milliCPUsWithServers, milliCPUsWithoutServers = 2500, 500
 )
 
 func TestMain(m *testing.M) {
@@ -47,10 +48,17 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	// No build runs beside a workload, and modules can be downloaded only outside the namespace.
 	testenv.BuildBinary(t, "cmd/volease")
 	testenv.BuildCommit(t, *oldCommit)
-	var workloads errgroup.Group
-	workloads.SetLimit(max(1, int(float64(runtime.NumCPU())/cpusPerWorkload)))
+	var workloads sync.WaitGroup
+	defer workloads.Wait()
+	milliCPUs := semaphore.NewWeighted(max(milliCPUsWithServers, 1000*int64(runtime.NumCPU())))
 	for _, w := range listWorkloads() {
-		workloads.Go(func() error {
+		share := int64(milliCPUsWithServers)
+		if w.serverCount == 0 {
+			share = milliCPUsWithoutServers
+		}
+		exitOnError(milliCPUs.Acquire(t.Context(), share))
+		workloads.Go(func() {
+			defer milliCPUs.Release(share)
 			t.Run(w.name, func(t *testing.T) {
 				if os.Getenv(namespaceVariable) == "" {
 					runInNamespace(t)
@@ -58,10 +66,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 					judgeWorkload(t, w)
 				}
 			})
-			return nil
 		})
 	}
-	exitOnError(workloads.Wait())
 }
 
 func judgeWorkload(t *testing.T, w workload) {
@@ -105,6 +111,7 @@ func runInNamespace(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Logf("CPU time: %s", command.ProcessState.UserTime()+command.ProcessState.SystemTime())
 }
 
 func recordRun(t *testing.T, directory string, w workload) {
@@ -158,7 +165,7 @@ func recordRun(t *testing.T, directory string, w workload) {
 		t.Logf("%7.3f s: the host stalled for %s", (stall.Start - c.Start).Seconds(), stall.End-stall.Start)
 	}
 	for _, wait := range c.RunQueueWaits {
-		t.Logf("%7.3f s: a CPU was busy for %s, which excuses nothing", (wait.Start - c.Start).Seconds(), wait.End-wait.Start)
+		t.Logf("%7.3f s: a CPU was saturated for %s", (wait.Start - c.Start).Seconds(), wait.End-wait.Start)
 	}
 	data, err := json.Marshal(c.manifest)
 	exitOnError(err)
