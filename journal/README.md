@@ -50,6 +50,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 ### Placement and membership
 
 - [Placement](decisions/placement.md)
+- [Spares, gateways and shared cells](decisions/heartbeat-count.md)
 - [Cells by pair of racks](decisions/rack-pair-cells.md)
 - [Reconfiguration](decisions/reconfiguration.md)
 - [The acceptors choose the map](decisions/map-consensus.md)

@@ -28,6 +28,8 @@ result is then a local optimum, and the warnings are still exact.
 
 ## Two-pod cells: concentrated or spread
 
+Gateways and shared cells have replaced the designs of this section and the next two; see [heartbeat-count.md](heartbeat-count.md).
+
 The plan was to put all of a pod's two-pod cells on the same two acceptors, to keep fan-out low. Both were measured:
 
 | Variant | Fan-out mean / max, 5 pods | 50 pods | Most two-pod cells on one acceptor, 50 pods | Most pods served by one acceptor, 50 pods |
