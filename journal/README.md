@@ -272,6 +272,7 @@ the history of expirations.
   [112](bugs/fixed/bug-112-readers-delay-handovers.md), [128](bugs/fixed/bug-128-unknown-base-round-trip.md),
   [130](bugs/fixed/bug-130-peer-questions-starve-cell.md), [171](bugs/fixed/bug-171-probe-budget-after-queue.md),
   [460](bugs/fixed/bug-460-large-owner-stalls-acceptor.md)
+- **The runtime preempted the goroutine that serves a starved loop:** [581](bugs/fixed/bug-581-polling-start-preempted.md)
 - **Unauthenticated or local peers could use resources:** [109](bugs/fixed/bug-109-truncated-control-requests.md),
   [110](bugs/fixed/bug-110-replayed-addresses.md), [111](bugs/fixed/bug-111-work-before-authentication.md),
   [113](bugs/fixed/bug-113-socket-ancestor-directory.md)
