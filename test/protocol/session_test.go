@@ -7,6 +7,8 @@ import (
 	"github.com/jinhae-cloud/volease/bench/sim/testbed"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
 	"github.com/jinhae-cloud/volease/internal/engine/wire"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
 func TestWaitersAreResynchronizedAfterAcceptorRestarts(t *testing.T) {
@@ -90,5 +92,23 @@ func TestExpiredGroupInstanceDoesNotSupportItsTerms(t *testing.T) {
 		c.Block(from(c.a), to(c.Acceptors[0]))
 		c.requireTakeover(holder, c.b.Acquire(volume))
 		c.requireHeld(other)
+	})
+}
+
+// The server's first claim ends before any acceptor has answered.
+func TestUnestablishedSessionDoesNotWaitForTick(t *testing.T) {
+	t.Parallel()
+	testbed.RunSeeds(t, 4, func(t *testing.T) {
+		b := testbed.New(t, 5, placement.Timing{})
+		server := b.AddServer("server")
+		partition := b.Block(testbed.MatchNode(server))
+		first := server.Acquire(testbed.MakeVolume(1))
+		b.RunFor(time.Millisecond)
+		first.Release()
+		b.RunFor(5 * time.Second)
+		partition.Remove()
+		server.Submit(func(clock.Instant) {}) // Any event lets the overdue tick pass.
+		b.RunFor(time.Millisecond)
+		b.RunUntilTrue("the server holds", 500*time.Millisecond, server.Acquire(testbed.MakeVolume(2)).IsHeld)
 	})
 }

@@ -136,7 +136,16 @@ func (t *Table) AddCell(id placement.CellID) *Cell {
 func (t *Table) AddUses(c *Cell, count int) {
 	c.useCount += count
 	t.useCount += count
-	if c.useCount == count && c.targetMembers != nil {
+	if c.useCount != count {
+		return
+	}
+	// The first heartbeat of a session is given up if its cell has no volume by then.
+	for _, s := range c.Members {
+		if !s.IsEstablished() {
+			t.SendHeartbeat(s)
+		}
+	}
+	if c.targetMembers != nil {
 		t.reach.isOutdated = true
 		t.startPortProbes()
 	}
