@@ -42,4 +42,4 @@ one run lost 858 leases, and the sampled ones had no report on their owner and a
 - A suspended term counts an acceptance that provably preceded its suspension. The model of the rules, with an oracle for that condition, passed 60,000 schedules with 120,879 resumptions.
 
 The first proof compared the reply's stamp with a forward estimate of the member's clock. That was unsafe, because a suspend stops an acceptor's clock; a trace showed the old term resuming after another's.
-The proof now uses a later reply, and only the upper bound on the clock's rate.
+The proof now uses a later reply, and only the upper bound on the clock's rate. [A later rule](failover-moving-terms.md) replaces it.

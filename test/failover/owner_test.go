@@ -268,6 +268,61 @@ func (p *pair) delayRenewalsBeyondNextTerm() {
 	p.RunFor(time.Second)
 }
 
+// blockNextMove lets the held term begin to move to another group, and returns the rule that has dropped its requests.
+func (p *pair) blockNextMove() *testbed.Rule {
+	p.t.Helper()
+	p.holder.Hold(testbed.MakeVolume(99))
+	p.RunFor(100 * time.Millisecond)
+	moves := p.Block(from(p.holder), testbed.MatchEntry(func(entry wire.Entry) bool {
+		return entry.Kind == wire.KindRenew && entry.Key == volume.Key && entry.Group >= 1<<41
+	}))
+	moves.WaitForMatch(time.Minute)
+	return moves
+}
+
+// deliverMoveAfterNextTerm cuts the holder off for a whole term of the standby, and then delivers the requests of moves.
+func (p *pair) deliverMoveAfterNextTerm(moves *testbed.Rule) {
+	p.t.Helper()
+	partition := p.Block(involving(p.holder))
+	p.waitForTakeover()
+	p.waiting.Release()
+	p.RunFor(time.Millisecond)
+	partition.Remove()
+	moves.Remove()
+	moves.Deliver()
+	p.RunFor(time.Second)
+}
+
+func TestDelayedMoveResumesNoTerm(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		p.startTerm()
+		p.deliverMoveAfterNextTerm(p.blockNextMove())
+	})
+}
+
+// The standby's majority is the monitor and two members that never had the holder's record, and so expire none early.
+func TestMoveToFurtherMembersResumesNoTerm(t *testing.T) {
+	runOnPairs(t, func(p *pair) {
+		first := p.holder.Hold(testbed.MakeVolume(98))
+		monitor := p.findMonitor()
+		first.Release()
+		others := slices.DeleteFunc(slices.Clone(p.Acceptors), func(member *testbed.Acceptor) bool { return member == monitor })
+		var gaps []*testbed.Rule
+		for _, member := range others[:2] {
+			gaps = append(gaps, p.Block(from(p.holder), to(member), testbed.MatchEntry(func(entry wire.Entry) bool {
+				return entry.Key == volume.Key && entry.Group < 1<<41
+			})))
+		}
+		p.StripKind(wire.KindLapse)
+		p.startTerm()
+		moves := p.blockNextMove()
+		for _, gap := range gaps {
+			gap.Remove()
+		}
+		p.deliverMoveAfterNextTerm(moves)
+	})
+}
+
 // The suspended holder learns the incarnation of a restarted member, which could then take its generation for the latest.
 func TestSuspendedTermGivesRestartedMemberNoGeneration(t *testing.T) {
 	runOnPairs(t, func(p *pair) {

@@ -11,13 +11,15 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-// coverage is what an owner's requests in all its sessions tell about its lapses. Instants are on its clock.
+// coverage is what an owner's requests in all its sessions tell about its lapses. It outlasts each session.
 type coverage struct {
-	// coveredUntil is the latest lapse that leaves the owner's records in force.
+	// coveredUntil is the latest lapse that leaves the owner's records in force. It is on the owner's clock, like sentAt.
 	coveredUntil clock.Instant
 	// sentAt and kind describe the latest request.
 	sentAt clock.Instant
 	kind   wire.Coverage
+	// expiredEarlyAt is when a report last expired the owner's records (F5), or 0.
+	expiredEarlyAt clock.Instant
 }
 
 // observeRequest implements F4, F11 and F12. It must precede the request's votes.
@@ -31,6 +33,11 @@ func (c *coverage) observeRequest(header *wire.Header, maxLeaseDuration time.Dur
 	if isLatest {
 		c.sentAt, c.kind = header.SentAt, header.Coverage
 	}
+}
+
+// isUninterrupted reports whether no report has expired a record on which the owner may still count (F7).
+func (c *coverage) isUninterrupted(now clock.Instant, maxLeaseDuration time.Duration) bool {
+	return c.expiredEarlyAt == 0 || now.Sub(c.expiredEarlyAt) > maxLeaseDuration
 }
 
 // expireOwner implements F5. The records are free at once; endDueGroups tells their waiters, within its budget.
@@ -49,7 +56,7 @@ func (e *Engine) expireOwner(now clock.Instant, owner paxoslease.Owner, lapsedAt
 	if recordCount == 0 {
 		return
 	}
-	s.expiredEarlyAt = now
+	s.coverage.expiredEarlyAt = now
 	e.counters.EarlyExpiries++
 	e.counters.EarlyExpiredRecords += uint64(recordCount)
 	if e.config.OnEarlyExpiry != nil {
@@ -59,7 +66,7 @@ func (e *Engine) expireOwner(now clock.Instant, owner paxoslease.Owner, lapsedAt
 
 // hasExpiredEarly reports whether a report has ended the last acceptance of the free record c.
 func (s *store) hasExpiredEarly(c *cursor) bool {
-	return c.Expiry != 0 && c.Expiry == s.getSession(c.slot).expiredEarlyAt
+	return c.Expiry != 0 && c.Expiry == s.getSession(c.slot).coverage.expiredEarlyAt
 }
 
 // FailoverView is what a session tells about its owner's use of fast failover.
@@ -72,8 +79,8 @@ type FailoverView struct {
 
 func (s *session) describeFailover(now clock.Instant) FailoverView {
 	view := FailoverView{Coverage: s.coverage.kind}
-	if s.expiredEarlyAt != 0 {
-		view.ExpiredEarlyAgo = max(now.Sub(s.expiredEarlyAt), 1)
+	if s.coverage.expiredEarlyAt != 0 {
+		view.ExpiredEarlyAgo = max(now.Sub(s.coverage.expiredEarlyAt), 1)
 	}
 	return view
 }

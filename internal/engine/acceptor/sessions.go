@@ -36,8 +36,6 @@ type session struct {
 	latestPacket      uint64
 	openedAt, heardAt clock.Instant
 	coverage          coverage
-	// expiredEarlyAt is when a report last expired its groups (F5), or 0.
-	expiredEarlyAt clock.Instant
 	// confirmedVersion is the MapVersion of the latest request, or 0 if it had LacksTargetMajority (C2).
 	confirmedVersion uint64
 	// readsMapFormat4 is ReadsMapFormat4 of the latest request.

@@ -43,6 +43,9 @@ func (e *Engine) handlePropose(now clock.Instant, request *wire.Entry) {
 		answer.Kind = wire.KindAccept
 		e.acceptGeneration(now, request, &answer)
 		answer.Flags = wire.FlagStandby.If(e.standbys.checkStandbys(now, c))
+		if e.request.Coverage != wire.CoveragePlain {
+			answer.Flags |= wire.FlagUninterrupted.If(e.sender.coverage.isUninterrupted(now, e.config.MaxLeaseDuration))
+		}
 		describeGroup(now, g, request, &answer)
 	case paxoslease.VerdictBusy:
 		e.counters.BusyReplies++

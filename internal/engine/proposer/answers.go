@@ -175,7 +175,7 @@ func (p *Proposer) handleRevocation(a answer) {
 
 func (p *Proposer) handleAccept(now clock.Instant, a answer) {
 	v := a.volume
-	p.renewer.ObserveAccept(&v.ballot, a.member, a.header, a.Entry)
+	p.renewer.ObserveAccept(now, &v.ballot, a.member, a.header, a.Entry)
 	v.accepted.Add(a.member)
 	v.setStandby(a.member, a.Flags.Has(wire.FlagStandby))
 	p.standbys.scheduleRecheck(v)

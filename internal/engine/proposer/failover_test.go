@@ -472,6 +472,28 @@ func TestMovingTermResumesAfterPause(t *testing.T) {
 	})
 }
 
+// The requests of a move wait in the members' sockets until long after the start of the suspension.
+func TestMovingTermsSurviveStallOfAllAcceptors(t *testing.T) {
+	runFailoverPairs(t, func(p *failoverPair) {
+		claims := []*testbed.Claim{p.held}
+		for index := range 8 {
+			claims = append(claims, p.holder.Hold(testbed.MakeVolume(2+index)))
+		}
+		p.RunFor(2 * time.Second)
+		for moveCount := p.holder.GetStatus().Counters.GroupsDissolved; p.holder.GetStatus().Counters.GroupsDissolved == moveCount; {
+			p.RunFor(testbed.Delay / 2)
+		}
+		for _, a := range p.Acceptors {
+			a.Host().Pause(false)
+			p.Schedule(p.Now()+4*time.Second, a.Host().Resume)
+		}
+		p.RunFor(4300 * time.Millisecond)
+		if index := slices.IndexFunc(claims, func(claim *testbed.Claim) bool { return !claim.IsHeld() }); index >= 0 {
+			p.t.Errorf("term %d has not resumed; status: %+v", index, p.holder.GetStatus())
+		}
+	})
+}
+
 func TestLateHolderKeepsLeaseThroughStarvation(t *testing.T) {
 	runFailoverPairs(t, func(p *failoverPair) {
 		p.starveHolder(900 * time.Millisecond)

@@ -34,10 +34,8 @@ type Ballot struct {
 	// IsMonitored asks for RenewerConfig.CheckTerm before each renewal. It must not change within a group.
 	IsMonitored bool
 	isSuspended bool
-	// isMoving is set from a term's move until it is attached at a majority.
-	isMoving bool
-	// unproven holds the members whose acceptance into the current instance arrived during the suspension.
-	unproven paxoslease.MemberSet
+	// formerSupport is nil unless the owner has a failover timeout, and a member has yet to acknowledge a move (F7).
+	formerSupport *formerSupport
 }
 
 // IsGrouped reports whether the ballot is being renewed or attempted.
@@ -83,10 +81,6 @@ type Group struct {
 	attachments                               []*attachment
 	renewer                                   *Renewer
 	termCount, monitoredCount, suspendedCount int
-	// suspendedAt is when the latest suspension of one of its terms was noticed.
-	suspendedAt clock.Instant
-	// unprovenAcceptedAt has the latest time of an acceptance in Ballot.unproven, on each member's clock.
-	unprovenAcceptedAt paxoslease.MemberInstants
 	// servedCoverageRequest is Renewer.coverageRequest as of the group's last round for coverage.
 	servedCoverageRequest uint64
 	// earliestDeadline is no later than any term's deadline.
@@ -135,6 +129,9 @@ type round struct {
 // Retire makes the terms of g move to another group before their next renewal, so that its other records expire.
 func (g *Group) Retire() { g.hasOrphan = true }
 
+// isNewCohort reports whether the members have had only proposes for g.
+func (g *Group) isNewCohort() bool { return g.id < collectorIDOffset && g.round.count == 0 }
+
 func (g *Group) hasAttempt() bool { return g.termCount < len(g.ballots) }
 
 func (g *Group) add(b *Ballot) {
@@ -172,7 +169,7 @@ func (g *Group) remove(b *Ballot) {
 		b.deadline.share(nil)
 	}
 	b.attachment.ballotCount--
-	b.attachment = nil
+	b.attachment, b.formerSupport = nil, nil
 	b.group = nil
 }
 
@@ -228,14 +225,12 @@ func (g *Group) forgetMembers(members paxoslease.MemberSet) {
 			wasKnown = true
 			g.support.SetInstance(member, 0)
 			g.coverage.Forget(member)
-			g.unprovenAcceptedAt[member] = 0
 		}
 	}
 	if !wasKnown {
 		return
 	}
 	for _, b := range g.ballots {
-		b.unproven &^= members
 		g.setAttached(b, b.Attached()&^members)
 	}
 	g.dropEmptyAttachments()
@@ -251,7 +246,7 @@ func (g *Group) adoptConfiguration() {
 			g.support.SetInstance(member, former.GetInstance(formerIndex))
 		}
 	}
-	g.attachments, g.unprovenAcceptedAt = nil, paxoslease.MemberInstants{}
+	g.attachments = nil
 	g.refusedAt = 0
 	if len(g.detachments) > 0 { // Their member indexes are void.
 		g.Retire()
@@ -261,7 +256,7 @@ func (g *Group) adoptConfiguration() {
 		if b.deadline != nil {
 			attached = g.cell.ConvertFormerSet(b.Attached())
 		}
-		b.unproven = 0
+		b.formerSupport = nil
 		g.setAttached(b, attached)
 	}
 }

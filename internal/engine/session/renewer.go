@@ -129,7 +129,7 @@ func (r *Renewer) BeginAttempt(now clock.Instant, b *Ballot, c *Cell, isConteste
 		(*cohort).createdAt = now
 	}
 	b.deadline = nil
-	b.proposedAt, b.isMoving = 0, false
+	b.proposedAt = 0
 	(*cohort).add(b)
 	r.UpdateFirstGrant(now, b)
 }
@@ -280,6 +280,17 @@ func (r *Renewer) findOrAddCollector(now clock.Instant, b *Ballot, c *Cell, isSe
 	return g
 }
 
+// moveTerm takes a term from its group to a collector.
+func (r *Renewer) moveTerm(now clock.Instant, b *Ballot, isSettled bool) {
+	c, former := b.group.cell, b.captureSupport()
+	r.Leave(b)
+	r.collect(now, b, c, isSettled)
+	if r.liveness.IsEnabled() {
+		former.roundCount = b.group.round.count
+		b.formerSupport = new(former)
+	}
+}
+
 // collect puts a term without a group into a collector.
 func (r *Renewer) collect(now clock.Instant, b *Ballot, c *Cell, isSettled bool) {
 	g := r.findOrAddCollector(now, b, c, isSettled)
@@ -287,7 +298,6 @@ func (r *Renewer) collect(now clock.Instant, b *Ballot, c *Cell, isSettled bool)
 		g.round.startDeadline = min(g.round.startDeadline, b.deadline.Get())
 	}
 	g.add(b)
-	b.isMoving = true
 	r.observeTerm(g)
 	r.scheduleSuspension(b)
 	for member := range c.Members {
@@ -304,7 +314,7 @@ func (r *Renewer) CompleteRequest(now clock.Instant, b *Ballot, request *wire.En
 		return
 	}
 	request.Group = g.id
-	if b.deadline == nil || (g.id < collectorIDOffset && g.round.count == 0) {
+	if b.deadline == nil || g.isNewCohort() {
 		request.Kind = wire.KindPropose
 		b.proposedAt = cmp.Or(b.proposedAt, now)
 		request.Duration = b.computeProposeDuration(now)
@@ -316,7 +326,7 @@ func (r *Renewer) CompleteRequest(now clock.Instant, b *Ballot, request *wire.En
 }
 
 // ObserveAccept counts member's KindAccept for b in the reply with header.
-func (r *Renewer) ObserveAccept(b *Ballot, member int, header *wire.Header, answer *wire.Entry) {
+func (r *Renewer) ObserveAccept(now clock.Instant, b *Ballot, member int, header *wire.Header, answer *wire.Entry) {
 	g := b.group
 	if b.detachment != nil && answer.Group >= b.detachment.targetID {
 		b.ObserveDetached(member)
@@ -324,8 +334,8 @@ func (r *Renewer) ObserveAccept(b *Ballot, member int, header *wire.Header, answ
 	if g == nil || answer.Group != g.id || !g.addAcceptance(member, header, answer) {
 		return
 	}
-	if !b.Attached().Has(member) {
-		g.observeAttachment(b, member, header.Stamp.Clock)
+	if !b.Attached().Has(member) && b.mayAttach(now, member, answer.Flags) {
+		g.attach(b, member)
 	}
 	r.markChanged(g)
 }

@@ -58,8 +58,7 @@ func (r *Renewer) CheckGroup(now clock.Instant, b *Ballot) {
 		r.checkTerms(now, g)
 	}
 	if g != nil && g == b.group && (g.hasOrphan || len(g.detachments) > 0) && !r.mustKeepTerms(now, g) {
-		r.Leave(b)
-		r.collect(now, b, g.cell, false)
+		r.moveTerm(now, b, false)
 	}
 }
 
@@ -144,13 +143,12 @@ func (r *Renewer) reorganize(now clock.Instant, g *Group) {
 	g.hasOrphan = true
 	for _, b := range slices.Backward(g.ballots) {
 		if b.deadline != nil {
-			r.Leave(b)
-			r.collect(now, b, g.cell, g.round.isSettled)
+			r.moveTerm(now, b, g.round.isSettled)
 		}
 	}
 }
 
-// mayMerge reports whether a move is likely to be acknowledged soon. A lapse before that would end its terms (F7).
+// mayMerge reports whether a move is likely to be acknowledged soon. A lapse ends the terms whose requests have not arrived (F7).
 func (r *Renewer) mayMerge(now clock.Instant) bool {
 	return !r.table.IsLoaded(now) && r.liveness.IsStable(now)
 }
@@ -167,7 +165,7 @@ func (r *Renewer) admitMerge(now clock.Instant, g *Group) bool {
 }
 
 // mergeAnsweredGroups merges the small groups of an owner with fast failover just after their members have answered.
-// At a tick those may have stalled unnoticed, and the lapse would end the terms that move (F7).
+// At a tick those may have stalled unnoticed, and the lapse would end the terms whose requests have not left (F7).
 func (r *Renewer) mergeAnsweredGroups(now clock.Instant) {
 	for _, g := range r.answered {
 		if g.termCount > 0 && !r.mustKeepTerms(now, g) && r.admitMerge(now, g) {
@@ -280,7 +278,7 @@ func (r *Renewer) hasTimeLeft(now clock.Instant, _ *channel.Peer, handle uint32)
 // encodeRenewal implements channel.Encoder for a group's handle.
 func (r *Renewer) encodeRenewal(now clock.Instant, peer *channel.Peer, handle uint32, batch *wire.Batch) {
 	g := r.groups.Find(handle)
-	if g == nil || g.termCount == 0 || g.round.count == 0 {
+	if g == nil || g.termCount == 0 || g.isNewCohort() {
 		return
 	}
 	if member := g.cell.FindMember(FromPeer(peer)); member >= 0 && !g.round.answered.Has(member) {
@@ -302,9 +300,7 @@ func (r *Renewer) HandleReply(now clock.Instant, s *Session, header *wire.Header
 		return
 	}
 	if answer.Kind == wire.KindGroupAccept {
-		if g.addAcceptance(member, header, answer) {
-			g.proveAttachments(now, member, header.Stamp.Clock)
-		}
+		g.addAcceptance(member, header, answer)
 		r.markChanged(g)
 		r.repair(g, member)
 	} else if refusal := wire.Refusal(answer.Position); refusal == wire.RefusalStaleStamp || g.cell.MayPredateEpoch(sentAt) {
@@ -315,7 +311,8 @@ func (r *Renewer) HandleReply(now clock.Instant, s *Session, header *wire.Header
 		r.markIfSuspended(g)
 		r.repair(g, member)
 	}
-	if sentAt >= g.round.startedAt {
+	// F8: a request that covers nothing may have left at the instant at which a round for coverage began.
+	if sentAt > g.round.startedAt || (sentAt == g.round.startedAt && header.Coverage != wire.CoverageIsolated) {
 		r.observeAnswer(now, g, member)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
 	"github.com/jinhae-cloud/volease/internal/engine/timing"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
@@ -18,48 +19,60 @@ func (b *Ballot) IsLost(now clock.Instant) bool {
 	return now >= b.deadline.GetValidUntil() && now >= b.findLossTime()
 }
 
-// observeAttachment handles member's acceptance of b into the current instance, at its clock reading acceptedAt.
-// After the start of a suspension, the member may have made a new record following another owner's term (F7).
-func (g *Group) observeAttachment(b *Ballot, member int, acceptedAt clock.Instant) {
-	if !b.isSuspended {
-		g.attach(b, member)
-		return
-	}
-	b.unproven.Add(member)
-	g.unprovenAcceptedAt[member] = max(g.unprovenAcceptedAt[member], acceptedAt)
+// formerSupport is what the members had acknowledged for a term before its moves.
+type formerSupport struct {
+	members paxoslease.MemberSet
+	// until is how long each of them keeps the term's record, unless a report expires it (R2).
+	until paxoslease.MemberInstants
+	// roundCount is that of the new group when the term joined it.
+	roundCount int
 }
 
-// proveAttachments counts the acceptances that member gave before their terms were suspended, by its clock reading in a
-// reply that arrives at now. That needs only the upper bound on its rate: a suspend stops an acceptor's clock (F7).
-func (g *Group) proveAttachments(now clock.Instant, member int, reading clock.Instant) {
-	if g.suspendedCount == 0 {
-		return
+// captureSupport returns the formerSupport that b has after it has left its group.
+func (b *Ballot) captureSupport() formerSupport {
+	var captured formerSupport
+	if b.formerSupport != nil {
+		captured = *b.formerSupport
 	}
-	age := reading.Sub(g.unprovenAcceptedAt[member])
-	for _, b := range g.ballots {
-		if b.unproven.Has(member) && age > paxoslease.MultiplyByDrift(now.Sub(b.deadline.GetValidUntil())) {
-			g.attach(b, member)
+	captured.members |= b.Attached()
+	for member := range b.group.cell.Members {
+		if b.Attached().Has(member) {
+			captured.until[member] = max(captured.until[member], b.group.support.GetUntil(member))
 		}
 	}
+	return captured
+}
+
+// mayAttach reports whether member's acceptance with flags counts for b. After the start of a suspension, it may be
+// for a new record that follows another owner's term, unless the member has had the record throughout (F7).
+func (b *Ballot) mayAttach(now clock.Instant, member int, flags wire.Flags) bool {
+	isSupporter := b.formerSupport != nil && now < b.formerSupport.until[member]
+	return !b.isSuspended || (isSupporter && flags.Has(wire.FlagUninterrupted))
 }
 
 func (g *Group) attach(b *Ballot, member int) {
-	attached := b.Attached() | 1<<member
-	b.unproven.Remove(member)
-	b.isMoving = b.isMoving && !g.cell.Quorum.HasMajority(attached)
-	g.setAttached(b, attached)
+	g.setAttached(b, b.Attached()|1<<member)
+	if b.formerSupport != nil && b.formerSupport.members&^b.Attached() == 0 {
+		b.formerSupport = nil
+	}
 }
 
-// findLossTime returns when the term of b ends if it is suspended then. It cannot resume unless it is attached at a
-// majority. If it needs a silent member for that, its other records keep a responsive majority from granting a new term.
+// findAttachable returns the members at which b is attached, or can become so during a suspension.
+func (b *Ballot) findAttachable() paxoslease.MemberSet {
+	if b.formerSupport == nil {
+		return b.Attached()
+	}
+	return b.Attached() | b.formerSupport.members
+}
+
+// findLossTime returns when the term of b ends if it is suspended then. It cannot resume unless a majority has its
+// record. If it needs a silent member for that, its other records keep a responsive majority from granting a new term.
 func (b *Ballot) findLossTime() clock.Instant {
 	switch g := b.group; {
-	case g != nil && b.isMoving && !b.isSuspended:
-		return clock.Never
-	case g != nil && b.isMoving: // The acceptances may be waiting in the socket.
-		return g.suspendedAt.Add(timing.MinLossTimeout + 2*g.cell.ComputeRoundTrip())
-	case g == nil || !g.cell.Quorum.HasMajority(b.Attached()):
+	case g == nil || !g.cell.Quorum.HasMajority(b.findAttachable()):
 		return 0
+	case b.formerSupport != nil && b.formerSupport.roundCount == g.round.count: // The answers may predate the move.
+		return clock.Never
 	case !g.cell.Quorum.HasMajority(g.round.answered) || g.cell.Quorum.HasMajority(b.Attached()&g.round.answered):
 		return clock.Never
 	default:
@@ -182,7 +195,7 @@ func (r *Renewer) reviewSuspension(now clock.Instant, b *Ballot) clock.Instant {
 		return validUntil
 	}
 	if !b.isSuspended {
-		r.suspendTerm(now, b)
+		r.suspendTerm(b)
 	}
 	if lostAt := b.findLossTime(); now < lostAt {
 		return lostAt
@@ -191,8 +204,7 @@ func (r *Renewer) reviewSuspension(now clock.Instant, b *Ballot) clock.Instant {
 	return clock.Never
 }
 
-func (r *Renewer) suspendTerm(now clock.Instant, b *Ballot) {
-	b.group.suspendedAt = now
+func (r *Renewer) suspendTerm(b *Ballot) {
 	r.Counters.Suspensions++
 	r.setSuspended(b, true)
 	r.markChanged(b.group)
@@ -217,7 +229,7 @@ func (r *Renewer) setSuspended(b *Ballot, isSuspended bool) {
 	if isSuspended {
 		change = 1
 	}
-	b.isSuspended, b.unproven = isSuspended, 0
+	b.isSuspended = isSuspended
 	b.group.suspendedCount += change
 	r.suspendedCount += change
 }

@@ -6,24 +6,29 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/engine/liveness"
 	"github.com/jinhae-cloud/volease/internal/engine/paxoslease"
+	"github.com/jinhae-cloud/volease/internal/engine/wire"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-// The suspension is 1 s old on the owner's clock, which can be up to 1.0202 s on the member's.
-func TestAttachmentIsProvenOnlyAtEveryClockRate(t *testing.T) {
-	const suspendedAt, acceptedAt, member = clock.Instant(10 * time.Second), clock.Instant(100 * time.Second), 0
-	for age, expected := range map[time.Duration]bool{0: false, 1020 * time.Millisecond: false, 1021 * time.Millisecond: true} {
-		renewer := &Renewer{liveness: liveness.NewTracker(liveness.Config{})}
-		g := &Group{cell: &Cell{Quorum: paxoslease.Quorum{Members: 0b111}}, renewer: renewer}
-		b := &Ballot{deadline: &Deadline{}}
-		b.deadline.own.Store(int64(suspendedAt))
-		g.add(b)
-		renewer.setSuspended(b, true)
-		g.observeAttachment(b, member, acceptedAt)
-		g.observeAttachment(b, member, acceptedAt.Add(-time.Second)) // A reordered reply must not lower the bound.
-		g.proveAttachments(suspendedAt.Add(time.Second), member, acceptedAt.Add(age))
-		if actual := b.Attached().Has(member); actual != expected {
-			t.Errorf("an acceptance that is %s old: isAttached = %t, expected %t", age, actual, expected)
+// The record at member 2 can expire before the deadline, and member 3 renews only the group's other terms.
+func TestSuspendedTermAttachesOnlyAtFormerSupporters(t *testing.T) {
+	const sentAt = clock.Instant(time.Minute)
+	cell := &Cell{Members: make([]*Session, 4), Quorum: paxoslease.Quorum{Members: 0b0111}}
+	g := &Group{cell: cell, renewer: &Renewer{liveness: liveness.NewTracker(liveness.Config{})}}
+	for member, memberSentAt := range []clock.Instant{sentAt, sentAt, sentAt - 1, sentAt} {
+		g.support.SetInstance(member, 1)
+		g.support.Add(member, 1, memberSentAt, 10*time.Second)
+	}
+	b := &Ballot{deadline: &Deadline{}}
+	g.add(b)
+	g.setAttached(b, 0b0111)
+	b.formerSupport, b.isSuspended = new(b.captureSupport()), true
+	for member, expected := range []bool{true, true, false, false} {
+		if actual := b.mayAttach(b.deadline.Get()-1, member, wire.FlagUninterrupted); actual != expected {
+			t.Errorf("mayAttach is %t for member %d, expected %t", actual, member, expected)
 		}
+	}
+	if b.mayAttach(b.deadline.Get(), 0, wire.FlagUninterrupted) {
+		t.Error("mayAttach is true after the end of the former support")
 	}
 }

@@ -23,6 +23,10 @@ const (
 	FlagShedLoad Flags = 1 // in a KindBeaconReply: many beacons leave late, so the receiver is to deregister
 )
 
+// FlagUninterrupted is for a KindAccept to an owner with a failover timeout. It tells that no report has expired that
+// owner's records at the sender within max_lease_duration (F7).
+const FlagUninterrupted Flags = 2
+
 var livenessLayouts = map[Kind]layout{
 	KindBeacon:      {"beacon", fieldRequest | fieldDuration | fieldValue},
 	KindBeaconReply: {"beacon_reply", fieldRequest | fieldDuration | fieldValue},
