@@ -52,8 +52,11 @@ func (d *overloadDetector) isRecurring(now clock.Instant) bool {
 	return d.episodeEnd <= now && now < d.emptyAt
 }
 
-// recordIncident reports whether the bucket overflows.
+// recordIncident reports whether the bucket overflows. One incident suffices just after a hold-down.
 func (d *overloadDetector) recordIncident(now clock.Instant) bool {
+	if d.backoff != 0 && now < d.heldDownUntil.Add(timing.RejoinPeriod) {
+		return true
+	}
 	if now < d.episodeEnd {
 		return false
 	}

@@ -3,7 +3,7 @@ package liveness
 // State is the mode of an owner.
 type State uint8
 
-// The states. An owner's requests are plain in the last three, and monitored in the two before them.
+// The states. An owner's requests are plain in the last two, and monitored in the two before them.
 const (
 	StateDisabled  State = iota // the owner has no failover timeout
 	StateIdle                   // only in Status: the owner has no claims, or its application hangs
@@ -11,10 +11,9 @@ const (
 	StateAtRisk                 // it does not, and neither has any other acceptor yet (F8, F11)
 	StateFallback               // other acceptors answer, and the coverage will be revoked (F8, F12)
 	StateHoldDown               // the owner sends no beacons (F13)
-	StateRejoining              // it tries its monitor again after a hold-down
 )
 
-var stateNames = [...]string{"disabled", "idle", "monitored", "at_risk", "fallback", "hold_down", "rejoining"}
+var stateNames = [...]string{"disabled", "idle", "monitored", "at_risk", "fallback", "hold_down"}
 
 // String returns the name of s in metrics and logs.
 func (s State) String() string { return stateNames[s] }

@@ -54,8 +54,6 @@ type Tracker struct {
 	lease     atomic.Pointer[Lease]
 	// hasLease is set from the first reply until the owner stops its beacons. Only then is a lapse a risk.
 	hasLease bool
-	// riskSeenAt is the latest instant at which the owner was known to be at risk.
-	riskSeenAt clock.Instant
 	// nextProbeAt is the time of the next Listener.ProbeAcceptors in StateAtRisk.
 	nextProbeAt clock.Instant
 	// horizon bounds the revocable coverage that deadlines show. A deadline that a caller has read cannot be

@@ -126,7 +126,7 @@ func TestFallbackEndsWithRevocationAfterHorizon(t *testing.T) {
 		t.Errorf("the horizon is only %s ahead", timeLeft)
 	}
 	f.isMonitorDown = false
-	if delay := f.runUntilState(StateMonitored, 2*time.Second); delay < timing.FallbackQuietPeriod || len(f.revokedAt) != 1 || f.revokedAt[0] < f.horizon {
+	if delay := f.runUntilState(StateMonitored, 2*time.Second); delay < timeout-timing.BeaconPeriod || len(f.revokedAt) != 1 || f.revokedAt[0] < f.horizon {
 		t.Errorf("the fallback ended after %s with revocations at %v and the horizon %d", delay, f.revokedAt, f.horizon)
 	}
 	f.requireCoverage(wire.CoverageRevoking)
@@ -186,19 +186,20 @@ func TestOnlyRecurringPausesBeginHoldDown(t *testing.T) {
 	}
 	f.requireCoverage(wire.CoverageFallback)
 	f.runFor(timing.MinHoldDown - time.Second)
-	if last := f.getLastSent().entry; last.Kind != wire.KindDeregister || last.Duration < timing.MinHoldDown || f.horizon != clock.Never {
-		t.Errorf("the last entry is %q and the horizon %d, expected a deregistration and no horizon", &last, f.horizon)
+	if last := f.getLastSent().entry; last.Kind != wire.KindDeregister || last.Duration < timing.MinHoldDown || f.horizon.Sub(f.now) < timing.RejoinPeriod {
+		t.Errorf("the last entry is %q and the horizon %d, expected a deregistration and a distant horizon", &last, f.horizon)
 	}
 }
 
 func TestOwnerRejoinsAndRevokesAfterItsDeadlines(t *testing.T) {
 	f := newFixture(t)
 	f.causeHoldDown()
-	f.runUntilState(StateRejoining, 2*timing.MinHoldDown)
+	horizon := f.horizon
+	f.runUntilState(StateFallback, 2*timing.MinHoldDown)
 	f.requireCoverage(wire.CoverageFallback)
-	f.runUntilState(StateFallback, timing.FallbackQuietPeriod+2*timing.BeaconPeriod)
-	if delay := f.runUntilState(StateMonitored, 11*time.Second); delay < f.clusterMap.Timing.MaxLeaseDuration || len(f.revokedAt) != 1 {
-		t.Errorf("got %d revocations after %s, expected one after a lease duration", len(f.revokedAt), delay)
+	f.runUntilState(StateMonitored, timing.RejoinPeriod+timing.BeaconPeriod)
+	if len(f.revokedAt) != 1 || f.revokedAt[0] < horizon {
+		t.Errorf("got revocations at %v, expected one after the hold-down's horizon %d", f.revokedAt, horizon)
 	}
 }
 
@@ -206,9 +207,9 @@ func TestHoldDownsGrowWhileMonitorsFailAndThenShrink(t *testing.T) {
 	f := newFixture(t)
 	f.isMonitorDown = true
 	f.runUntilState(StateHoldDown, 10*time.Second)
-	for _, seconds := range []int{5, 10, 20, 40, 80, 80} {
+	for _, seconds := range []int{5, 10, 20, 20} {
 		backoff := time.Duration(seconds) * time.Second
-		if duration := f.runUntilState(StateRejoining, 2*backoff); duration < backoff {
+		if duration := f.runUntilState(StateFallback, 2*backoff); duration < backoff {
 			t.Errorf("the hold-down lasted %s, expected at least %d s", duration, seconds)
 		}
 		f.runUntilState(StateHoldDown, timing.MonitorTimeout+timeout)
@@ -216,7 +217,7 @@ func TestHoldDownsGrowWhileMonitorsFailAndThenShrink(t *testing.T) {
 	f.isMonitorDown = false
 	f.runFor(5 * time.Minute)
 	f.causeHoldDown()
-	f.runUntilState(StateRejoining, 2*timing.MinHoldDown)
+	f.runUntilState(StateFallback, 2*timing.MinHoldDown)
 }
 
 func TestLateBeaconIsFlagged(t *testing.T) {

@@ -8,37 +8,29 @@ import (
 // updateState makes the transitions that depend on time and on risk.
 //
 //	Monitored <-> AtRisk -> Fallback -> Monitored
-//	any state -> HoldDown -> Rejoining -> Fallback
+//	any state -> HoldDown -> Fallback
 func (t *Tracker) updateState(now clock.Instant) {
 	if now >= t.holdDownAt {
 		t.beginHoldDown(now)
 	}
 	isAtRisk := now >= t.findRiskStart()
-	if isAtRisk || !t.hasLease {
-		t.riskSeenAt = now
-	}
-	isQuiet := now.Sub(t.riskSeenAt) >= timing.FallbackQuietPeriod
 	switch t.state {
 	case StateMonitored, StateAtRisk:
 		if isAtRisk {
 			t.probeAcceptors(now)
 		} else {
-			t.becomeMonitored(now)
+			t.enter(now, StateMonitored)
 		}
 	case StateFallback:
-		// The horizon must pass within the quiet period, unless the risk returns.
-		if t.riskSeenAt == now {
+		if isAtRisk || !t.hasLease || !t.beacons.isOnTime(now) {
 			t.extendHorizon(now)
-		} else if isQuiet && now >= t.horizon {
+		} else if now >= t.horizon {
 			t.endFallback(now)
 		}
 	case StateHoldDown:
 		if now >= t.overload.heldDownUntil {
-			t.enter(now, StateRejoining)
-		}
-	case StateRejoining:
-		if isQuiet {
-			t.completeRejoin(now)
+			t.enter(now, StateFallback)
+			t.extendHorizon(now)
 		}
 	default:
 	}
@@ -49,8 +41,6 @@ func (t *Tracker) enter(now clock.Instant, state State) {
 		t.state, t.enteredAt, t.nextProbeAt = state, now, 0
 	}
 }
-
-func (t *Tracker) becomeMonitored(now clock.Instant) { t.enter(now, StateMonitored) }
 
 // probeAcceptors finds out whether the monitor or the owner is cut off. Only in the first case may requests become plain (F11).
 func (t *Tracker) probeAcceptors(now clock.Instant) {
@@ -65,7 +55,6 @@ func (t *Tracker) probeAcceptors(now clock.Instant) {
 func (t *Tracker) beginFallback(now clock.Instant) {
 	t.status.Fallbacks++
 	t.enter(now, StateFallback)
-	t.riskSeenAt = now
 	t.extendHorizon(now)
 	t.config.Listener.RestoreCoverage()
 }
@@ -74,7 +63,7 @@ func (t *Tracker) beginFallback(now clock.Instant) {
 // each changes the validity of every group.
 func (t *Tracker) extendHorizon(now clock.Instant) {
 	if t.horizon.Sub(now) < t.config.Timeout {
-		t.horizon = now.Add(t.config.Timeout + timing.FallbackQuietPeriod/2)
+		t.horizon = now.Add(t.config.Timeout + timing.HorizonStep)
 		t.config.Listener.UpdateValidity(now)
 	}
 }
@@ -82,13 +71,13 @@ func (t *Tracker) extendHorizon(now clock.Instant) {
 // endFallback implements F12.
 func (t *Tracker) endFallback(now clock.Instant) {
 	t.revokedAt = now
-	t.becomeMonitored(now)
+	t.enter(now, StateMonitored)
 	t.config.Listener.RevokeCoverage(now)
 }
 
-// recordIncident counts evidence of overload. One piece suffices after a hold-down, or before a scheduled one (F13).
+// recordIncident counts evidence of overload. One piece suffices before a scheduled hold-down (F13).
 func (t *Tracker) recordIncident(now clock.Instant) {
-	if t.state != StateHoldDown && (t.overload.recordIncident(now) || t.state == StateRejoining || t.holdDownAt != clock.Never) {
+	if t.state != StateHoldDown && (t.overload.recordIncident(now) || t.holdDownAt != clock.Never) {
 		t.beginHoldDown(now)
 	}
 }
@@ -117,7 +106,7 @@ func (t *Tracker) scheduleHoldDown(now clock.Instant) {
 	}
 }
 
-// beginHoldDown implements F13. The owner's terms become those of an owner without a failover timeout.
+// beginHoldDown implements F13. A hold-down is a fallback with a distant horizon, and no beacons until shortly before it.
 func (t *Tracker) beginHoldDown(now clock.Instant) {
 	t.status.HoldDowns++
 	t.enter(now, StateHoldDown)
@@ -125,15 +114,9 @@ func (t *Tracker) beginHoldDown(now clock.Instant) {
 	t.overload.beginHoldDown(now)
 	t.beacons.deregister(now, t.overload.heldDownUntil.Sub(now))
 	t.dropLease(now)
-	t.horizon = clock.Never
+	t.horizon = max(t.horizon, t.overload.heldDownUntil.Add(timing.RejoinPeriod))
 	t.config.Listener.UpdateValidity(now)
 	t.config.Listener.RestoreCoverage()
-}
-
-// completeRejoin waits, as a fallback, until the deadlines of the hold-down have passed.
-func (t *Tracker) completeRejoin(now clock.Instant) {
-	t.enter(now, StateFallback)
-	t.horizon = now.Add(t.config.Map.Timing.MaxLeaseDuration)
 }
 
 func (t *Tracker) changeMonitor(now clock.Instant) {
@@ -151,7 +134,6 @@ func (t *Tracker) beginLease(now, lastLapse, deadline clock.Instant) {
 	lease := &Lease{epoch: t.GetLease().epoch + 1, lastLapse: lastLapse}
 	t.extendLease(lease, deadline)
 	t.lease.Store(lease)
-	t.riskSeenAt = now
 	t.config.Listener.UpdateValidity(now)
 	t.config.Listener.RestoreCoverage()
 }

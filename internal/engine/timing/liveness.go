@@ -14,14 +14,17 @@ const (
 	BeaconPeriod = 100 * time.Millisecond
 	// MonitorTimeout is how long a monitor may be unresponsive while other acceptors answer (F1).
 	MonitorTimeout = time.Second
-	// FallbackQuietPeriod is the time without risk that ends a fallback, so that a flapping path causes only one (F8).
-	FallbackQuietPeriod = time.Second
+	// HorizonStep is how far a fallback's horizon moves at once, because each move changes the validity of every group (F12).
+	HorizonStep = 500 * time.Millisecond
 	// ResumptionTimeout, plus two round trips, is how long a suspended term waits for a member that it needs. It allows
 	// for a member on saturated CPUs, and still lets a standby hold within a second (F7).
 	ResumptionTimeout = 500 * time.Millisecond
 	// MinHoldDown and MaxHoldDown bound a hold-down before its jitter, which adds up to as much again (F13).
 	MinHoldDown = 5 * time.Second
-	MaxHoldDown = 80 * time.Second
+	MaxHoldDown = 20 * time.Second
+	// RejoinPeriod is how long an owner stays plain after a hold-down. It exceeds ShedDelay, so the load of the beacons
+	// shows whether it fits before a lease depends on them (F13).
+	RejoinPeriod = 3 * time.Second
 	// MaxBeaconDelay is the delay of a timer above which a beacon is late. A saturated scheduler delays idle processes
 	// by this much while it starves busy ones for a whole failover timeout (F13).
 	MaxBeaconDelay = 20 * time.Millisecond

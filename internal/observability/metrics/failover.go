@@ -43,7 +43,7 @@ func (w sampleWriter) writeFailoverModes(census control.Census) {
 
 func (w sampleWriter) writeAgentFailover(stats volease.Stats) {
 	failover := stats.Failover
-	for state := range liveness.StateRejoining + 1 {
+	for state := range liveness.StateHoldDown + 1 {
 		w.writeGauge("agent_failover_state", "1 for the current state of fast failover.", encodeBool(state == failover.State), "state", state.String())
 	}
 	w.writeGauge("agent_suspended_leases", "Leases that are invalid because of a lapse, and may resume.", float64(stats.SuspendedCount))
