@@ -37,6 +37,8 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Early expiry, and the takeover that follows](decisions/early-expiry.md)
 - [Fast failover under overload](decisions/failover-overload.md)
 - [Fast failover when a rack's servers starve](decisions/failover-starved-racks.md)
+- [Short hold-downs, and failed racks under overload](decisions/failover-failed-racks.md)
+- [Terms that move during a lapse](decisions/failover-moving-terms.md)
 - [The CPU time of a beacon](decisions/beacon-cost.md)
 
 ### Lookups and handovers

@@ -20,3 +20,12 @@ maxima of 10.1, 1.2 and 2.6 s instead of 41 s.
 
 They also predate [the rules for starved racks and slow monitors](../decisions/failover-starved-racks.md). With those, at `7e62ca1` on a second
 set of 13 machines, five of five runs lost no healthy lease, and had a p99 of 2.5 to 9.5 s. The target of 1 s is still missed there.
+
+## Second question
+
+Why was each slow volume slow, and which of those causes are the product's? Machines with 4 cores per rack had up to 65% steal time, so the next runs use 8 cores per rack,
+and record the utilization and steal time of each machine, every report, and every change of an owner's state. The full fleet then runs once on machines of the smallest size that carries one pod.
+
+## Third question
+
+Which events precede each lost lease when the full fleet's 4,200 processes share one otherwise unused machine with 32 cores, and why do 2,000 servers in one process stay in hold-downs?

@@ -37,15 +37,19 @@ type Monitor struct {
 	// retention is the silence after which an owner is forgotten, because its records have expired anyway.
 	retention time.Duration
 	reporter  reporter
-	// No report is made before reportAt, which batches them, or before holdDownEnd.
-	scanAt, reportAt, holdDownEnd clock.Instant
-	saturation                    liveness.Saturation
-	counters                      Counters
+	// No report is made before reportAt, which batches them, or before holdDownEnd. Until overloadEnd, only failed racks are reported.
+	scanAt, reportAt, holdDownEnd, overloadEnd clock.Instant
+	symptoms                                   symptoms
+	saturation                                 liveness.Saturation
+	counters                                   Counters
 }
 
 // New returns a monitor without owners.
 func New(config Config) *Monitor {
-	return &Monitor{config: config, ownerByID: map[paxoslease.Owner]*owner{}, reporter: reporter{endpoint: config.Endpoint}, scanAt: clock.Never}
+	return &Monitor{
+		config: config, ownerByID: map[paxoslease.Owner]*owner{}, reporter: reporter{endpoint: config.Endpoint}, scanAt: clock.Never,
+		symptoms: symptoms{racks: map[uint64]rackSymptoms{}},
+	}
 }
 
 // Configure sets the cluster map.
@@ -108,8 +112,10 @@ func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, 
 	m.scanAt = min(m.scanAt, max(now, o.dueAt)) // A scan in the past would look like a stall.
 	reply := m.config.Endpoint.BeginReply(datagram, &message.Header)
 	phase := time.Duration(now) % timing.BeaconPeriod
+	// F13: an owner without a late beacon has CPUs and a path of its own, so its hold-down would relieve nobody.
+	shouldShed := m.saturation.IsLasting(now) && o.countLateBeacons(now, timing.StarvationPeriod) > 0
 	reply.Append(&wire.Entry{
-		Kind: wire.KindBeaconReply, Flags: wire.FlagShedLoad.If(m.saturation.IsLasting(now)), Duration: timeout, Value: uint64(o.reportedLapse),
+		Kind: wire.KindBeaconReply, Flags: wire.FlagShedLoad.If(shouldShed), Duration: timeout, Value: uint64(o.reportedLapse),
 		Counter: uint64(phase.Microseconds()),
 	})
 	reply.Finish()
@@ -124,7 +130,7 @@ func (m *Monitor) receiveDeregistration(now clock.Instant, message *wire.Message
 	o.observeDatagram(now, &message.Header)
 	m.withdrawReport(o)
 	o.observeDeregistration(now, min(message.Entry.Duration, 2*timing.MaxHoldDown))
-	if o.isOverloaded(now) {
+	if o.isHeldDown(now) {
 		m.counters.Deregistrations++
 	}
 }
@@ -162,7 +168,8 @@ func (m *Monitor) Advance(now clock.Instant) clock.Instant {
 	}
 	if handledUntil >= m.scanAt {
 		m.forgetOwners(handledUntil)
-		m.updateHoldDown(now, handledUntil)
+		m.symptoms.update(handledUntil, m.owners)
+		m.updateHoldDown(now)
 		m.reportDueOwners(now, handledUntil)
 	}
 	return min(m.scanAt, m.reporter.advance(now))
@@ -170,7 +177,7 @@ func (m *Monitor) Advance(now clock.Instant) clock.Instant {
 
 func (m *Monitor) forgetOwners(now clock.Instant) {
 	m.owners = slices.DeleteFunc(m.owners, func(o *owner) bool {
-		if now.Sub(o.receivedAt) < m.retention || o.isOverloaded(now) {
+		if now.Sub(o.receivedAt) < m.retention || o.isHeldDown(now) {
 			return false
 		}
 		delete(m.ownerByID, o.id)
@@ -180,24 +187,36 @@ func (m *Monitor) forgetOwners(now clock.Instant) {
 }
 
 // updateHoldDown implements F9, and the monitor's part of F13.
-func (m *Monitor) updateHoldDown(now, handledUntil clock.Instant) {
-	var duration time.Duration
-	isSaturated := hasCommonCause(handledUntil, m.owners, symptomCounts.isSaturated)
-	if isSaturated {
+func (m *Monitor) updateHoldDown(now clock.Instant) {
+	wasHoldingDown := m.isHoldingDown(now)
+	if m.symptoms.hasCommonCause(conditionCounts.isSaturated) {
 		m.saturation.Observe(now)
 	}
-	switch stall := now.Sub(m.scanAt); {
-	case isSaturated, hasCommonCause(handledUntil, m.owners, symptomCounts.exceedsThresholds):
-		duration = timing.ReportHoldDown
-	case stall >= timing.OverdueDelay:
-		duration = min(stall, timing.ReportHoldDown) // The stall has caused lapses, from which the owners have yet to recover.
-	default:
-		return
+	if m.symptoms.hasCommonCause(conditionCounts.isOverloaded) {
+		m.overloadEnd = now.Add(timing.ReportHoldDown)
 	}
-	if now >= m.holdDownEnd {
+	if m.symptoms.hasCommonCause(conditionCounts.isMostlySilent) {
+		m.holdDownEnd = now.Add(timing.ReportHoldDown)
+	} else if stall := now.Sub(m.scanAt); stall >= timing.OverdueDelay {
+		// The stall has caused lapses, from which the owners have yet to recover.
+		m.holdDownEnd = max(m.holdDownEnd, now.Add(min(stall, timing.ReportHoldDown)))
+	}
+	if !wasHoldingDown && m.isHoldingDown(now) {
 		m.counters.HoldDowns++
 	}
-	m.holdDownEnd = max(m.holdDownEnd, now.Add(duration))
+}
+
+func (m *Monitor) isHoldingDown(now clock.Instant) bool {
+	return now < max(m.holdDownEnd, m.overloadEnd)
+}
+
+// mayBeStarved reports whether an overload explains the silence of o (F13).
+func (m *Monitor) mayBeStarved(now clock.Instant, o *owner) bool {
+	rack := m.symptoms.racks[o.rackHash]
+	if max(rack.symptomCount, o.countLateBeacons(now, timing.StarvationPeriod)) >= minSymptomCount {
+		return true
+	}
+	return now < m.overloadEnd && !rack.hasFailed()
 }
 
 // findNextScan returns when the next beacons arrive. The scan shares their wake-up, and shows if they have waited for this node.
@@ -209,14 +228,10 @@ func findNextScan(now clock.Instant) clock.Instant {
 func (m *Monitor) reportDueOwners(now, handledUntil clock.Instant) {
 	mayReport := handledUntil >= max(m.reportAt, m.holdDownEnd)
 	nextDueAt := clock.Never
-	var rackSymptomCounts map[uint64]int
 	for _, o := range m.owners {
 		if mayReport && handledUntil >= o.dueAt {
-			if rackSymptomCounts == nil {
-				rackSymptomCounts = countRackSymptoms(handledUntil, m.owners)
-			}
-			if max(rackSymptomCounts[o.rackHash], o.countLateBeacons(handledUntil, timing.StarvationPeriod)) >= minSymptomCount {
-				continue // F13: the next periodic scan decides again.
+			if m.mayBeStarved(handledUntil, o) {
+				continue // The next periodic scan decides again.
 			}
 			m.reportOwner(now, o)
 		}

@@ -379,6 +379,32 @@ func TestSaturationHoldsDownReportsAndThenShedsLoad(t *testing.T) {
 	f.requireLapseCount(1)
 }
 
+func TestOwnerWithoutLateBeaconShedsNoLoad(t *testing.T) {
+	f := newFixture(t)
+	f.runLateOwners(2*timing.ShedDelay, func(index int) bool { return index%10 < 5 })
+	for offset, reply := range f.replies[len(f.replies)-39:] {
+		if index := offset + 1; reply.Flags.Has(wire.FlagShedLoad) != (index%10 < 5) {
+			t.Errorf("the reply to owner %d has the flags %b, expected wire.FlagShedLoad only for a late owner", index, reply.Flags)
+		}
+	}
+}
+
+// The racks 5 to 9 are late. The four owners of rack 0 are silent, and three of the four of rack 1.
+func TestOverloadOfOtherRacksDelaysNoReportOfFailedRack(t *testing.T) {
+	f := newFixture(t)
+	f.runOwners(time.Second, selectAll)
+	for range 5 {
+		for index := range 40 {
+			if index%10 > 1 || index == 1 {
+				f.sendAs(wire.Identity{Sender: makeOwner(index)}, f.keys, wire.Header{SentAt: f.now},
+					wire.Entry{Kind: wire.KindBeacon, Flags: wire.FlagLate.If(index%10 >= 5), Duration: failoverTimeout, Value: uint64(index % 10)})
+			}
+		}
+		f.runFor(beaconInterval)
+	}
+	f.requireLapseCount(4)
+}
+
 func TestOneLateRackDelaysNoReport(t *testing.T) {
 	f := newFixture(t)
 	f.runOwners(time.Second, selectAll)

@@ -113,7 +113,7 @@ func (o *owner) isOverdue(now clock.Instant) bool {
 	return o.state == stateIsolated || (o.state == stateLive && now.Sub(o.receivedAt) >= timing.OverdueDelay)
 }
 
-// isOverloaded is the sign of an overload (F13).
-func (o *owner) isOverloaded(now clock.Instant) bool {
+// isHeldDown is the sign of an overload (F13).
+func (o *owner) isHeldDown(now clock.Instant) bool {
 	return o.isDeregistered() && now < o.heldDownUntil
 }

@@ -58,20 +58,20 @@ type Counters struct {
 type Status struct {
 	// OwnerCount counts the owners whose beacons arrive on time, and OverdueCount the others that are registered.
 	OwnerCount, OverdueCount int
-	// IsHoldingDown tells that the monitor reports nobody (F9, F13).
+	// IsHoldingDown tells that the monitor reports nobody (F9), or only failed racks (F13).
 	IsHoldingDown bool
 	Counters      Counters
 }
 
 // GetStatus returns a snapshot of the monitor.
 func (m *Monitor) GetStatus(now clock.Instant) Status {
-	var counts symptomCounts
+	var counts conditionCounts
 	for _, o := range m.owners {
 		counts.add(now, o)
 	}
 	status := Status{
-		OwnerCount: counts.owners - counts.overdue - counts.overloaded, OverdueCount: counts.overdue,
-		IsHoldingDown: now < m.holdDownEnd, Counters: m.counters,
+		OwnerCount: counts.total - counts.overdue - counts.heldDown, OverdueCount: counts.overdue,
+		IsHoldingDown: m.isHoldingDown(now), Counters: m.counters,
 	}
 	status.Counters.ReportDatagrams = m.reporter.datagramCount
 	return status
