@@ -225,7 +225,10 @@ func TestDeadHolderDoesNotHideOthersInBatch(t *testing.T) {
 			f.holdAll(f.b, ids[1:])
 			f.requireError("Close", f.b.Close(), nil)
 			holders, err := f.NewReadOnlyClient().LookupBatch(f.ctx, ids)
-			if f.requireError("LookupBatch", err, nil); holders[0].Server != "a" || holders[1].Server != "" {
+			if f.requireError("LookupBatch", err, nil); holders[0].Server == "b" || holders[1].Server != "" {
+				t.Fatalf("LookupBatch = %v, expected a and unknown", holders) // No delay excuses a wrong answer.
+			}
+			if holders[0].Server != "a" {
 				return fmt.Errorf("LookupBatch = %v, expected a and unknown", holders)
 			}
 			return nil

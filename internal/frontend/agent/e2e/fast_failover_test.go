@@ -172,15 +172,23 @@ func (p *serverPair) waitUntilMonitored(t testing.TB, minTimeLeft time.Duration)
 	})
 }
 
-// expectFastTakeover applies maxTakeoverTime, which is promised only while the beacons of the agents' rack are on time (F13).
-func (p *serverPair) expectFastTakeover(t testing.TB, takeoverTime time.Duration) {
+// expectFastTakeover applies maxTakeoverTime to the result of runTrial. That is promised only while the beacons of the agents'
+// rack are on time (F13), so late beacons during a slow trial make it void. One of maxTrialCount trials must meet the limit.
+func (c *cluster) expectFastTakeover(t *testing.T, runTrial func(*testing.T) (takeoverTime time.Duration)) {
 	t.Helper()
-	if t.Logf("the takeover took %v", takeoverTime); takeoverTime <= maxTakeoverTime {
-		return
-	}
-	beacons := p.countBeacons(t)
-	if t.Logf("%v of %v beacons were late", beacons.late, beacons.total); !beacons.canDelayReports() {
-		t.Errorf("the takeover took %v, expected at most %v", takeoverTime, maxTakeoverTime)
+	const maxTrialCount = 6
+	for trialCount := 1; ; trialCount++ {
+		var takeoverTime time.Duration
+		before := c.countBeacons(t)
+		t.Run("trial", func(t *testing.T) { takeoverTime = runTrial(t) })
+		if t.Logf("the takeover took %v", takeoverTime); takeoverTime <= maxTakeoverTime {
+			return
+		}
+		after := c.countBeacons(t)
+		beacons := beaconCounts{after.total - before.total, after.late - before.late}
+		if t.Logf("%v of %v beacons were late", beacons.late, beacons.total); !beacons.canDelayReports() || trialCount == maxTrialCount {
+			t.Fatalf("the takeover took %v in trial %d, expected at most %v", takeoverTime, trialCount, maxTakeoverTime)
+		}
 	}
 }
 
@@ -223,7 +231,10 @@ func TestFastFailover(t *testing.T) {
 	}
 	tests := map[string]func(*testing.T, *cluster){"C example": testCExampleFailsOverFast, "paused client without a session": testPauseWithoutSession}
 	for name, fault := range failoverFaults {
-		tests[name] = func(t *testing.T, c *cluster) { t.Helper(); testFailoverFault(t, c, cBinary, fault) }
+		tests[name] = func(t *testing.T, c *cluster) {
+			t.Helper()
+			c.expectFastTakeover(t, func(t *testing.T) time.Duration { t.Helper(); return c.measureTakeover(t, cBinary, fault) })
+		}
 	}
 	t.Run("faults", func(t *testing.T) { c.runInParallel(t, tests) })
 	t.Run("stalled acceptors", func(t *testing.T) {
@@ -231,7 +242,7 @@ func TestFastFailover(t *testing.T) {
 	})
 }
 
-func testFailoverFault(t *testing.T, c *cluster, cBinary string, fault failoverFault) {
+func (c *cluster) measureTakeover(t *testing.T, cBinary string, fault failoverFault) time.Duration {
 	t.Helper()
 	kinds := allClients
 	if fault.isClient {
@@ -242,12 +253,13 @@ func testFailoverFault(t *testing.T, c *cluster, cBinary string, fault failoverF
 	other := startRecorder(t, cBinary, clientGRPC, p.primaryAgent.socket, c.createVolumes(t, 1))
 	other.waitUntilValid(t)
 	p.waitUntilSettled(t, len(kinds)*leaseCount)
-	p.expectFastTakeover(t, p.runFault(t, fault))
+	takeoverTime := p.runFault(t, fault)
 	if fault.isClient {
 		if other.waitUntilValid(t); other.countRecords(hasEnded) > 0 {
 			t.Error("the lease of the agent's other client has ended")
 		}
 	}
+	return takeoverTime
 }
 
 // A client without a session keeps its keep-alive timeout.
@@ -312,6 +324,11 @@ func (p *serverPair) stallAcceptors(t testing.TB, duration time.Duration) time.D
 
 func testCExampleFailsOverFast(t *testing.T, c *cluster) {
 	t.Helper()
+	c.expectFastTakeover(t, c.measureTakeoverOfCExample)
+}
+
+func (c *cluster) measureTakeoverOfCExample(t *testing.T) time.Duration {
+	t.Helper()
 	binary, volume := compileC(t, filepath.Join(testenv.FindModuleRoot(t), "examples/c-daemon/daemon.c")), c.createVolume(t)
 	p := c.startRecorders(t, "", nil, 0, false)
 	primary := testenv.StartProcess(t, exec.Command(binary, p.primaryAgent.socket, volume))
@@ -322,9 +339,10 @@ func testCExampleFailsOverFast(t *testing.T, c *cluster) {
 	primary.Pause()
 	pausedAt := time.Now()
 	secondary.WaitForOutput("acknowledged", testTimeout)
-	p.expectFastTakeover(t, time.Since(pausedAt))
+	takeoverTime := time.Since(pausedAt)
 	primary.Signal(syscall.SIGCONT)
 	expectExitCode(t, primary, exitLeaseLost)
+	return takeoverTime
 }
 
 func TestFailoverTimeoutOutOfRangeIsUsageError(t *testing.T) {
