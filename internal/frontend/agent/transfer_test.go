@@ -143,6 +143,24 @@ func TestNoStandbyResponseWaitsForRunningTransfer(t *testing.T) {
 	})
 }
 
+// Bug 203. A lookup can name the lease until its release, so no response may report an earlier end.
+func TestClaimDoesNotEndBeforeItsHandover(t *testing.T) {
+	l, claims := newTransferableLease()
+	l.onCheck = func() error {
+		l.advanceClock(maxKeepAliveTimeout)
+		if lease := l.sendKeepAlive(claims); lease.State != stateHeld || l.isReleased {
+			t.Errorf("lease = {%v} and isReleased = %t during the standby check, expected STATE_HELD and false", lease, l.isReleased)
+		}
+		l.releaseClaims(claims)
+		if lease := l.sendKeepAlive(claims); lease.State != stateEnded || !l.isReleased {
+			t.Errorf("lease = {%v} and isReleased = %t after Release, expected STATE_ENDED and true", lease, l.isReleased)
+		}
+		l.finishRelease()
+		return volease.ErrReleased
+	}
+	expectState(t, l.sendTransfer(claims, "standby"), stateEnded, reasonReleased)
+}
+
 func TestTransferOfUnknownOutcomeKeepsLease(t *testing.T) {
 	l, claims := newTransferableLease()
 	l.onCheck = func() error { return context.DeadlineExceeded }

@@ -6,3 +6,4 @@
 - **Fix:** The claim stays in `STATE_STOPPING` until the lease has ended.
 - **Test:** `internal/frontend/agent`: `TestClaimDoesNotEndBeforeItsHandover`.
 - **Cost:** `KeepAlive` reports the end later by the duration of the standby check. `Release` already waited for it.
+- **Today:** The agent has no deferred handover any more, and reports `STATE_ENDED` only after it has begun the release. The test left with that code, and was restored for the present one. No other test of the package failed for a `Release` that ends the claim without releasing during a `Transfer`.

@@ -6,3 +6,4 @@
 - **Fix:** It counts a cell's planned members as a second set, as in the joint version. `status` still counts only the quorum's sets.
 - **Test:** `test/operations`: `TestStopOfPlannedMajorityIsRefused`.
 - **Cost:** While a planned set has no ready majority, it refuses every member of that cell, until the set recovers or the change is aborted.
+- **Today:** There is no probe version, so a cell has no planned members outside its quorum. `TestStopOfNewMajorityIsRefused` covers the new set of a joint cell.

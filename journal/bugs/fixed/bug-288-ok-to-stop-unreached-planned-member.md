@@ -7,3 +7,4 @@
 - **Test:** `internal/node/control`: `TestStopCountsOnlyPlannedMembersThatHearHolder`; `internal/membership/reconfig`: `TestCensusOfPlannedMemberShowsDroppedRenewalReplies`.
   `TestStopOfPlannedMajorityIsRefused` expected an approval that relied on an unreached planned member. It now expects a refusal there, and its two former results after the firewall rule is removed.
 - **Cost:** Until a holder has fetched the probe version, `ok-to-stop` does not count the joining members for it, and `status` names it beside them.
+- **Today:** There is no probe version. `TestJoiningMemberCountsOnlyIfHolderRenewsWithIt` and `TestStopOfNewMajorityIsRefused` cover a joining member that a holder does not reach.

@@ -7,3 +7,4 @@
 - **Other calls (by reading):** `mirror-write` takes one synchronous operation, and `adopt-generation` has a timeout for each of its two. `open-session` takes two for a new token, but finishes them after a timeout, so a retry succeeds. `get-generation`, `get-checksum` and `read-block` take none.
 - **Test:** `TestSetSizeGetsPeerTimeoutForEachSync`.
 - **Cost:** An idle primary repeats a lost `set-size` after four peer timeouts instead of one. Writes do not wait for it, and one that times out cancels it (reasoned).
+- **Today:** The call is `begin-resynchronization`, and gets `syncsPerResize` (7) peer timeouts for the six syncs of `File.SetSize`, by reading. **No test covers that timeout** since the example was rewritten.
