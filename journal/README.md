@@ -116,6 +116,7 @@ The [known issues](../docs/known-issues.md) say what a user can do about them.
 - **Narrow, long or lossy links:** [57](bugs/open/bug-57-narrow-links.md), [106](bugs/open/bug-106-accepted-timing.md),
   [189](bugs/open/bug-189-bulk-work-under-loss.md), [254](bugs/open/bug-254-apply-under-loss.md),
   [375](bugs/open/bug-375-cell-change-delays-handovers.md)
+- **An acceptor enforces only a stored map:** [612](bugs/open/bug-612-failed-disks-during-change.md)
 - **A first grant must be both short and survivable:** [59](bugs/open/bug-59-short-first-grant.md),
   [60](bugs/open/bug-60-late-handovers.md)
 - **Coinciding faults:** [61](bugs/open/bug-61-random-schedules.md),

@@ -55,6 +55,8 @@ type member struct {
 	keeper *tokenfloor.Keeper
 	// isCutOff makes its TCP port unreachable.
 	isCutOff bool
+	// hasFailedDisk keeps it from storing, and so from enforcing, any further map.
+	hasFailedDisk bool
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -161,7 +163,7 @@ func (c *cluster) Send(acceptors []placement.Acceptor, request consensus.Request
 	isDone := false
 	for _, acceptor := range acceptors {
 		m := c.findMember(acceptor.Address)
-		if !m.isReachable() {
+		if !m.isReachable() || m.hasFailedDisk {
 			continue
 		}
 		previous := m.state.Current.Map

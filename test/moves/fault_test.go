@@ -10,6 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/consensus"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/clock"
+	"github.com/jinhae-cloud/volease/internal/testsupport/testenv"
 )
 
 // moveStepCount is the number of versions after the declaration: two rebindings, and two for each of five waves.
@@ -151,6 +152,36 @@ func TestMoveIsRevertedAtEveryStep(t *testing.T) {
 		}
 		c.declareMove(1, v.ref)
 	})
+}
+
+// checkHolderWithFailedDisks fails diskCount disks of pod 0 after stepCount versions of a move, and lets the next one be committed.
+func checkHolderWithFailedDisks(t *testing.T, stepCount, diskCount int) error {
+	t.Helper()
+	c := newCluster(t)
+	v := c.startVolume(0)
+	c.declareMove(1, v.ref)
+	c.commitSteps(stepCount)
+	for _, m := range c.getPod(0)[:diskCount] {
+		m.hasFailedDisk = true
+	}
+	c.commitSteps(1)
+	if c.RunFor(2 * leaseDuration); !v.holder.IsHeld() {
+		return fmt.Errorf("the lease ended after version %d of the move, with %d failed disks", stepCount+1, diskCount)
+	}
+	return nil
+}
+
+// The versions are the rebinding, and the beginning and the finish of the first wave.
+func TestFailedDisksDuringChangeKeepHolder(t *testing.T) {
+	t.Parallel()
+	for stepCount := range 3 {
+		if err := checkHolderWithFailedDisks(t, stepCount, 2); err != nil {
+			t.Error(err)
+		}
+	}
+	for stepCount := range 2 {
+		testenv.ExpectFailure(t, 612, checkHolderWithFailedDisks(t, stepCount, 3))
+	}
 }
 
 // Only safety is required while the faults last. The testbed checks every grant and every answer of a watch.
