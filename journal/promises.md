@@ -207,3 +207,25 @@ other groups, it only names the test. A name without a directory is a test funct
 | 116 | Hung volumes, and the exit of a large server, end no other lease. | CHANGELOG.md | `TestFewAbandonedTermsEndNoOtherTerm`, `TestAcceptorEndsLargeOwnerInBoundedIterations` |
 | 117 | Directories of `4ef5e91` migrate in package `replica` and the example store. | CHANGELOG.md | `TestDirectoriesOfLastReleaseMigrate`, `TestDirectoriesOfPairReleaseMigrate` |
 | 118 | The commands, mounts and probes of the Kubernetes manifests work. | kubernetes.md | `test/containers`, as local processes. They have not run on a cluster. |
+
+### Moves, remote handovers and the fleet's commands
+
+An independent checker (a model) listed these from the manual at `9779ccdf`. "Recorded" means [its check on real processes](checks/moves-and-handovers.md).
+They replace 25 and 51.
+
+| # | Promise | Source | Check |
+| --- | --- | --- | --- |
+| 119 | P1, P2, P6, P9 and the order of tokens hold during and after a move, whatever fails. | moves.md; membership.md, V1 to V6 | Recorded; `TestRandomMovesAndFaults` |
+| 120 | A moved volume keeps its ID, holder, token and generation. | moves.md | Recorded; `test/moves`. [Bug 612](bugs/open/bug-612-failed-disks-during-change.md) misses it. |
+| 121 | `volume move` exits with 0 only when all volumes have arrived. They then survive the loss of their old pod, also for a client that starts only then. | moves.md | Recorded; `test/moves` |
+| 122 | A move takes up to six restart waits, however many volumes it has. | `volume move --help` | `TestTenThousandVolumesMoveInTwoMinutes`. It is missed with 4 s leases: moves took 27 to 42 s. |
+| 123 | The controller continues an interrupted move. The command can be repeated, and a move back undoes it. | moves.md | Recorded; `TestControllerCrashAtEveryStepKeepsHolder`, `TestMoveIsRevertedAtEveryStep` |
+| 124 | `transfer`, `evict` and `rebalance` stop the holder's application first, and force nothing. A program that has not opted in, or that refuses, keeps its lease. | handovers.md | Recorded; `internal/frontend/agent/e2e` |
+| 125 | They exit with 0 only if a lookup has confirmed every result. `--to` names the successor, and `--dry-run` moves nothing. | handovers.md | Recorded |
+| 126 | After a successful `evict`, the server has none of its earlier terms, and remains a standby. | handovers.md | Recorded |
+| 127 | `rebalance` moves a volume if a current standby has a lower rank, at no more than `--rate` requests a second. | handovers.md | `TestRebalanceAndDrainMoveEveryLeaseOfARack`. Only its results were recorded, not its choice or its rate. |
+| 128 | `evict --remove-copies` takes the server out of each replica set. | handovers.md | `TestAdminHostMovesPrimariesAndRemovesCopies` |
+| 129 | `key rotate` costs no lease, and can be repeated after any interruption. It exits with 0 only if every acceptor has only the new key. | keys.md | Recorded; `TestKeyRotationFollowsInterruptedRotations` |
+| 130 | `key rotate` changes nothing if a host is unusable, and cuts off an omitted node only with `--force`. | keys.md | `TestKeyRotationChangesNothingAfterUnusableHost`, `TestKeyRotationCutsOffOmittedNodeOnlyIfForced` |
+| 131 | `hosts deploy` gives each host its own credential, and restarts nothing. | keys.md; deployment.md | `test/runbooks`; it deployed the recorded clusters |
+| 132 | `hosts restart` loses no lease, and stops at the first host that is unsafe. | upgrade.md | Recorded, without an unsafe host; `TestRestartStopsAtUnsafeHost` |
