@@ -51,13 +51,19 @@ A server that failed together with its pod took a lease duration to fail over, b
 
 Not recorded: package `replica` and data, `evict --remove-copies`, sessions of the agent, the choice and the rate of `rebalance`, and a real ssh or systemd.
 
+## Repetition after the last changes
+
+Six more runs used `9b3c06af`, where a moving term survives a lapse (F7) and the placement has spares: one each of the calm, random, abrupt and upgrade scenarios, and two of a new one.
+That paused or cut off servers, agents and most acceptors for 300 to 700 ms, during continuous handovers and moves. The runs had 37,641 terms and 3.0 million answers, and no violation.
+No pod was large enough for spares, so the change of placement that follows the upgrade of a large cluster was not recorded.
+
 ## The upgrade from `4ef5e91`
 
 Six acceptors, four Go daemons, two agents and two lookup clients of `4ef5e91` served 600 volumes with 10 s leases and a file store. The run followed the seven steps of CHANGELOG.md, with the runbook's commands.
 It replaced binaries in place of installing the package, and had no backups or alert rules. `evict` and `key rotate` followed.
 
 **No lease expired. Only the handovers of step 3 left a volume without a primary:** for at most 37 ms in an agent's drain, and 294 ms when a Go daemon released its leases and restarted.
-No lookup of 189,292 was unknown while the acceptors restarted, which took 71 s. `cluster start` refused while old servers ran.
+No lookup of 189,292 was unknown while the acceptors restarted, which took 71 s. `cluster start` refused while old servers ran. In the repetition, no lease expired either, and the longest gap was 59 ms.
 
 Two things did not work as written, and the runbook now covers them. It advised a handover before the restart of a Go daemon, but `evict` gets `not_opted_in` from a daemon of `4ef5e91`. It also lacked step 7.
 
