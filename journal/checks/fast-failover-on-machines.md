@@ -29,3 +29,23 @@ and record the utilization and steal time of each machine, every report, and eve
 ## Third question
 
 Which events precede each lost lease when the full fleet's 4,200 processes share one otherwise unused machine with 32 cores, and why do 2,000 servers in one process stay in hold-downs?
+
+## Answers
+
+The runs of one pod used the scenario with a duration of 22 s, in which the rack does not return, and an MTU of 1,500 bytes. Each rack had a machine, and the VMs three.
+[The decision](../decisions/failover-failed-racks.md) has the causes. No run had two holders or a stale answer, or lost a healthy lease after its warm-up.
+
+| Code | Cores per machine | Steal time of the worst machines | Freeze p99 (ms) | Reports on time, of 80 |
+| --- | --- | --- | --- | --- |
+| `86d235e` | 8 | 45 to 64% at one to four | 881; 1,558; 735 | 80; 72; 80 |
+| Its changes but the threshold of an eighth, and spares | 6 | 61 to 75% at three or four, in three runs also at the failing rack's | 10,478; 10,776; 10,251; 1,337 | 0; 0; under 40; 80 |
+| `884e8238` and spares | 8 | 12; 3; 62; 62; 24% in the takeover | 728; 729; 1,350; 1,093; 742 | 80 in each |
+
+So most of the earlier miss was the machines', and two rows are hardly comparable. The third row's 13 machines were chosen from 18, of which a short probe had shown steal time at one.
+In its two slow runs, 99% were granted within 701 ms, and the VMs' confirmations were late. The second run of the second row had 785 expired terms in its warm-up, of which 665 followed one false report,
+and three handovers later than 1 s. Smaller machines without steal time were not tried; the takeover used up to 3.7 cores of a VMs' machine, and 2.7 of a rack's.
+
+The full fleet ran once, with the unchanged scenario, `884e8238` and spares, and seed 5030. The failing pod had the same 13 machines, each other pod six with 8 cores, and the reference clock one.
+They used 61 of 298 cores, with up to 52% steal time. The freeze of 37,478 volumes was 633, 756 and 782 ms at p50, p99 and the maximum. No lease was lost, and handovers took 43 ms at p99.
+
+A virtual machine with 32 cores and 27% steal time could not answer the third question: its run was aborted for overload, without a false report.
