@@ -108,12 +108,13 @@ func (set *subscriptionSet) addTerm(now clock.Instant, v *watchedVolume, ref wir
 
 // computeReportTimeout leaves the time for a slow round, or for the holders' move to another relay. It is no longer
 // than that move takes, because all watchers of a failed relay must then ask all their holders before an answer is due.
+// That query gets the whole watch timeout.
 func (set *subscriptionSet) computeReportTimeout(s *subscription) time.Duration {
 	interval := set.watches.peers.getRenewInterval()
 	if s.isOverdue {
 		return interval + timing.RoundTimeout
 	}
-	return interval + timing.RoundTimeout + min(interval/2, timing.RoundTimeout+set.link.computePollTimeout())
+	return min(interval+2*timing.RoundTimeout+set.link.computePollTimeout(), set.watches.computeOverdueDelay())
 }
 
 // appendFetch asks for the report of the subscription at index, if there is one.

@@ -148,8 +148,10 @@ func (t *watchTable) beginQueryAt(now clock.Instant, v *watchedVolume, first can
 	}
 	v.nonce = t.resolver.drawNonce()
 	v.askAt = now
-	// Only a pause of this process makes a query later than timing.RoundTimeout.
-	lateness := min(max(0, now.Sub(t.findOverdueInstant(v))), timing.RoundTimeout)
+	lateness := max(0, now.Sub(t.findOverdueInstant(v)))
+	if lateness > timing.RoundTimeout {
+		lateness = 0 // This process was paused. The answer is late anyway, and all its watches now query at once.
+	}
 	t.timers.SetNoLaterThan(&v.timer, now.Add(t.computeTimeout()-lateness))
 	t.resolver.addWatched(now, v, first)
 }
@@ -161,7 +163,13 @@ func (t *watchTable) scheduleQuery(v *watchedVolume, at clock.Instant) {
 
 // findOverdueInstant returns the instant from which v must get an answer within the watch timeout.
 func (t *watchTable) findOverdueInstant(v *watchedVolume) clock.Instant {
-	return v.answeredAt.Add(t.peers.getRenewInterval() * 3 / 2)
+	return v.answeredAt.Add(t.computeOverdueDelay())
+}
+
+// computeOverdueDelay returns the longest time from an answer to the next query. It outlasts a round that waits for a silent holder.
+func (t *watchTable) computeOverdueDelay() time.Duration {
+	interval := t.peers.getRenewInterval()
+	return max(interval*3/2-timing.WatchSlack, interval+timing.RoundTimeout)
 }
 
 // computeTimeout returns how long a watch waits before it reports "unknown". With a short renewal

@@ -10,6 +10,8 @@ const (
 	// WatchTimeout is how long a watch waits before it reports "unknown". It fits the second that the API
 	// allows beyond 1.5 renewal intervals, with time to schedule the caller.
 	WatchTimeout = 800 * time.Millisecond
+	// WatchSlack is how much earlier than 1.5 renewal intervals a watch queries. It adds to the time to schedule the caller.
+	WatchSlack = 100 * time.Millisecond
 	// DrainDelay is the longest that a server's watches wait for its handovers, which have a second under P5.
 	DrainDelay = time.Second
 	// PushInterval separates an acceptor's batches of pushes to watchers. A single change leaves at once.
