@@ -27,6 +27,12 @@ func (c *cluster) markFault(kind string, recovery time.Duration, nodes ...*node)
 	}
 }
 
+// markLoss records that lossRule is in effect from now until the result is called.
+func (c *cluster) markLoss() undoFunc {
+	start := readClock()
+	return func() { c.LossPeriods = append(c.LossPeriods, interval{start, readClock()}) }
+}
+
 func (c *cluster) killProcess(n *node, process *testenv.Process) {
 	if n.spec.Role != "" && process == n.process {
 		c.KilledAt[filepath.Base(n.spec.RecordFile)] = readClock()
@@ -115,7 +121,7 @@ func (c *cluster) isolateRack() {
 func (c *cluster) cutOneDirectionWithLoss() {
 	servers := c.pickNodes(c.servers, 2)
 	undoAfter(c.getRoundDuration(), c.filterPackets(faultCutOff, servers,
-		formatDropRule(servers[:1], nil), formatDropRule(nil, servers[1:]), lossRule))
+		formatDropRule(servers[:1], nil), formatDropRule(nil, servers[1:]), lossRule), c.markLoss())
 }
 
 // separateServers leaves every server its cell, but no other server.

@@ -44,6 +44,8 @@ type manifest struct {
 	hostDelays
 	// SlowWrites holds the synced writes during a change of the map that took more than maxPromptDelay.
 	SlowWrites []interval
+	// LossPeriods holds the intervals in which lossRule was in effect.
+	LossPeriods []interval
 	// MajorityPause is a pause of most acceptors that plain leases survive, or empty.
 	MajorityPause interval
 	// Drains holds, by agent, the time from the start of each `volease drain` to the end of its `--resume`.

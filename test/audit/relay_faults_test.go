@@ -40,6 +40,7 @@ func (c *cluster) pauseRelaysAndFollowers() {
 // drainAgentWithLoss invalidates all terms of one holder in a round whose datagrams may be lost.
 func (c *cluster) drainAgentWithLoss() {
 	c.setFirewall(lossRule)
+	defer c.markLoss()()
 	time.Sleep(c.Renew)
 	c.drainAgent(c.pickNodes(c.agents, 1)[0])
 	time.Sleep(c.Lease)

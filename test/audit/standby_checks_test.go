@@ -5,6 +5,7 @@ package audit
 import (
 	"fmt"
 	"slices"
+	"testing"
 	"time"
 )
 
@@ -20,10 +21,15 @@ func (h *history) isDraining(c *claim, during interval) bool {
 	return slices.ContainsFunc(h.Drains[c.node], during.intersects)
 }
 
+// maxFailureCountUnderLoss applies to the about 600 calls that a workload makes under loss, where the promise is
+// probabilistic. If 1 of 5,000 calls fails, 0.03% of the runs exceed it, and if 1 of 100 does, 94%.
+// TestStandbyConfirmsDespiteLoss in test/protocol requires 1 of 30,000.
+const maxFailureCountUnderLoss = 2
+
 // checkStandbyAnswers judges Transfer and ConfirmStandby: a standby that was stopped during the whole
 // call does not confirm, and one that is registered does.
 func (h *history) checkStandbyAnswers(r *result) {
-	stoppedCount := 0
+	stoppedCount, lossCallCount, lossFailureCount := 0, 0, 0
 	for _, e := range h.events[kindConfirm] {
 		during := interval{e.Start, e.End}
 		standbys := slices.DeleteFunc(slices.Clone(h.claims[e.Volume]), func(c *claim) bool {
@@ -41,6 +47,10 @@ func (h *history) checkStandbyAnswers(r *result) {
 		if !canAnswer && len(standbys) > 0 {
 			stoppedCount++
 		}
+		isUnderLoss := slices.ContainsFunc(h.LossPeriods, during.intersects)
+		if isUnderLoss {
+			lossCallCount++
+		}
 		if e.Detail == "" {
 			r.expect(canAnswer, e.Volume, e.Start, "a stopped standby %q answered %s", e.Server, e.node)
 			continue
@@ -50,12 +60,36 @@ func (h *history) checkStandbyAnswers(r *result) {
 		}
 		for _, term := range h.terms[e.Volume] {
 			if term.node == e.node && term.grantedBy <= e.Start && e.End <= min(term.lastValidAt, term.endedBy) {
-				r.expect(!slices.ContainsFunc(standbys, func(c *claim) bool { return h.isRegistered(c, term, during) && !h.isDraining(c, during) }),
+				hasFailed := slices.ContainsFunc(standbys, func(c *claim) bool { return h.isRegistered(c, term, during) && !h.isDraining(c, during) })
+				if hasFailed && isUnderLoss {
+					lossFailureCount++
+				}
+				r.expect(!hasFailed || isUnderLoss && lossFailureCount <= maxFailureCountUnderLoss,
 					e.Volume, e.Start, "%s found no standby %q by %s s", e.node, e.Server, h.formatInstant(e.End))
 			}
 		}
 	}
-	r.note = fmt.Sprintf("(%d calls with only stopped standbys)", stoppedCount)
+	r.note = fmt.Sprintf("(%d calls with only stopped standbys; %d of %d failed under loss)", stoppedCount, lossFailureCount, lossCallCount)
+}
+
+// The calls last from 1.6 to 1.9 s.
+func TestLossExcusesOnlyFewFailedStandbyChecks(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		loss        interval
+		failedCount int
+		isExcused   bool
+	}{
+		"few failures":      {interval{1000 * ms, 2000 * ms}, maxFailureCountUnderLoss, true},
+		"too many failures": {interval{1000 * ms, 2000 * ms}, maxFailureCountUnderLoss + 1, false},
+		"loss has ended":    {interval{1000 * ms, 1599 * ms}, 1, false},
+	} {
+		s := newSample()
+		s.Renew, s.LossPeriods = 300*ms, []interval{testCase.loss}
+		s.first = append(s.first, slices.Repeat([]event{{Kind: kindConfirm, Start: 1600 * ms, End: 1900 * ms, Detail: reasonNoStandby}}, testCase.failedCount)...)
+		if failed := s.listFailedChecks(); slices.Contains(failed, "standby answer") == testCase.isExcused {
+			t.Errorf("%s: failed checks are %v, expected isExcused = %t", name, failed, testCase.isExcused)
+		}
+	}
 }
 
 // inversionAllowance covers the sampling error of a run with few contests.
