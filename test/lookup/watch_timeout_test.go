@@ -63,3 +63,18 @@ func TestUnknownAnswerLeavesTimeToScheduleCaller(t *testing.T) {
 		c.waitForAllAnswers([]*testbed.Answers{answers}, "", answeredAt+maxGap-c.Now())
 	}
 }
+
+// The cell has no renewal of the holder yet when the watch asks again.
+func TestWatchFindsHolderThatReturnsFromShortPartition(t *testing.T) {
+	c, vm, answers := newShortLeaseWatch(t)
+	partition := c.Block(from(c.a), to(vm))
+	c.Block(from(c.a), func(packet testbed.Packet) bool { return !to(vm)(packet) })
+	c.waitForAllAnswers([]*testbed.Answers{answers}, "", 2*shortRenewInterval)
+	c.RunFor(shortRenewInterval / 2)
+	partition.Remove()
+	count := len(answers.All)
+	c.RunUntilTrue("the watch answers", shortRenewInterval, func() bool { return len(answers.All) > count })
+	if holder := answers.All[count].Holder; holder != "a" {
+		t.Errorf("the next answer names %q, expected a", holder)
+	}
+}

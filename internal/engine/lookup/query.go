@@ -26,7 +26,9 @@ type query struct {
 	// calls is in order of nonce.
 	calls []call
 	// watched is nil unless watches need the answer.
-	watched    *watchedVolume
+	watched *watchedVolume
+	// watchedAt is when the watches last began to need the answer.
+	watchedAt  clock.Instant
 	candidates []candidate
 	// isVacant tells that a majority has named no holder since the watches began to need the answer.
 	isVacant bool

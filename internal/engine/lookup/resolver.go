@@ -132,6 +132,7 @@ func (r *resolver) addHint(q *query) {
 func (r *resolver) addWatched(now clock.Instant, v *watchedVolume, first candidate) {
 	q := r.getQuery(v.ref)
 	q.watched = v
+	q.watchedAt = now
 	q.isVacant = false
 	if first.server != nil {
 		c := q.findOrAddCandidate(first.server)

@@ -44,8 +44,8 @@ func (r *resolver) alignPass(now clock.Instant, q *query) {
 	}
 }
 
-// finishPass follows a pass without a confirmation by another, which asks a silent candidate only if it has renewed
-// its record. All watchers of a dead rack would otherwise probe each of its servers in every pass.
+// finishPass follows a pass without a confirmation by another. After timing.HolderProbeDuration, that asks a silent
+// candidate only if it has renewed its record. All watchers of a dead rack would otherwise probe each of its servers in every pass.
 func (r *resolver) finishPass(now clock.Instant, q *query) {
 	index := q.index
 	if !q.hasNamedCandidate() {
@@ -54,7 +54,7 @@ func (r *resolver) finishPass(now clock.Instant, q *query) {
 	if q.cell != nil && q.cell.quorum.HasMajority(q.answered) {
 		q.candidates = slices.DeleteFunc(q.candidates, func(c candidate) bool { return !c.isNamed })
 	}
-	r.beginPass(now, q, index, !q.needsRetransmissions())
+	r.beginPass(now, q, index, !q.needsRetransmissions() && now.Sub(q.watchedAt) > timing.HolderProbeDuration)
 }
 
 func (r *resolver) scheduleHedge(now clock.Instant, q *query) {

@@ -12,6 +12,9 @@ const (
 	WatchTimeout = 800 * time.Millisecond
 	// WatchSlack is how much earlier than 1.5 renewal intervals a watch queries. It adds to the time to schedule the caller.
 	WatchSlack = 100 * time.Millisecond
+	// HolderProbeDuration is how long each pass of a watch asks a silent holder. One that returns from a short
+	// partition answers at once, but renews its record up to two MinLossTimeout later.
+	HolderProbeDuration = 2 * time.Second
 	// DrainDelay is the longest that a server's watches wait for its handovers, which have a second under P5.
 	DrainDelay = time.Second
 	// PushInterval separates an acceptor's batches of pushes to watchers. A single change leaves at once.
