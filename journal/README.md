@@ -268,7 +268,7 @@ the history of expirations.
   [185](bugs/fixed/bug-185-watch-report-waits-for-expired-answer.md), [190](bugs/fixed/bug-190-watch-reports-old-answer.md),
   [203](bugs/fixed/bug-203-lookup-names-ended-agent-lease.md), [204](bugs/fixed/bug-204-batch-unknown-under-loss.md),
   [253](bugs/fixed/bug-253-busy-server-lookups-unknown.md), [447](bugs/fixed/bug-447-watch-is-late-after-drain.md),
-  [550](bugs/fixed/bug-550-large-batch-loses-fast-holders.md)
+  [550](bugs/fixed/bug-550-large-batch-loses-fast-holders.md), [630](bugs/fixed/bug-630-watch-unknown-with-short-leases.md)
 - **Work or traffic was not paced for the CPU or the path:** [48](bugs/fixed/bug-48-agent-overload.md),
   [54](bugs/fixed/bug-54-slow-mass-takeover.md), [73](bugs/fixed/bug-73-backlogs-and-hangs.md),
   [77](bugs/fixed/bug-77-small-mtu.md), [105](bugs/fixed/bug-105-groups-merge-together.md),
