@@ -21,8 +21,8 @@ func (h *history) isDraining(c *claim, during interval) bool {
 	return slices.ContainsFunc(h.Drains[c.node], during.intersects)
 }
 
-// maxFailureCountUnderLoss applies to the about 600 calls that a workload makes under loss, where the promise is
-// probabilistic. If 1 of 5,000 calls fails, 0.03% of the runs exceed it, and if 1 of 100 does, 94%.
+// maxFailureCountUnderLoss applies to the up to 1,300 calls that a workload makes under loss, where the promise is
+// probabilistic. If 1 of 10,000 of those fails, 0.03% of the runs exceed it, and if 1 of 200 does, 96%.
 // TestStandbyConfirmsDespiteLoss in test/protocol requires 1 of 30,000.
 const maxFailureCountUnderLoss = 2
 
