@@ -21,15 +21,20 @@ func (h *history) isDraining(c *claim, during interval) bool {
 	return slices.ContainsFunc(h.Drains[c.node], during.intersects)
 }
 
-// maxFailureCountUnderLoss applies to the up to 1,300 calls that a workload makes under loss, where the promise is
-// probabilistic. If 1 of 10,000 of those fails, 0.03% of the runs exceed it, and if 1 of 200 does, 96%.
-// TestStandbyConfirmsDespiteLoss in test/protocol requires 1 of 30,000.
-const maxFailureCountUnderLoss = 2
+const (
+	// maxTimeoutCountUnderLoss applies to the up to 1,300 calls that a workload makes under loss, where the promise is
+	// probabilistic. If 1 of 10,000 of those times out, 0.03% of the runs exceed it, and if 1 of 200 does, 96%.
+	// TestStandbyConfirmsDespiteLoss in test/protocol requires 1 of 30,000.
+	maxTimeoutCountUnderLoss = 2
+	// minStandbyTimeout is the documented 300 ms on a clock that is 1% fast. An earlier failure is the cell's
+	// denial of the standby, which lost datagrams do not explain.
+	minStandbyTimeout = transferDelay * 99 / 100
+)
 
 // checkStandbyAnswers judges Transfer and ConfirmStandby: a standby that was stopped during the whole
 // call does not confirm, and one that is registered does.
 func (h *history) checkStandbyAnswers(r *result) {
-	stoppedCount, lossCallCount, lossFailureCount := 0, 0, 0
+	stoppedCount, lossCallCount, lossTimeoutCount := 0, 0, 0
 	for _, e := range h.events[kindConfirm] {
 		during := interval{e.Start, e.End}
 		standbys := slices.DeleteFunc(slices.Clone(h.claims[e.Volume]), func(c *claim) bool {
@@ -61,31 +66,34 @@ func (h *history) checkStandbyAnswers(r *result) {
 		for _, term := range h.terms[e.Volume] {
 			if term.node == e.node && term.grantedBy <= e.Start && e.End <= min(term.lastValidAt, term.endedBy) {
 				hasFailed := slices.ContainsFunc(standbys, func(c *claim) bool { return h.isRegistered(c, term, during) && !h.isDraining(c, during) })
-				if hasFailed && isUnderLoss {
-					lossFailureCount++
+				isTimeoutUnderLoss := hasFailed && isUnderLoss && e.End-e.Start >= minStandbyTimeout
+				if isTimeoutUnderLoss {
+					lossTimeoutCount++
 				}
-				r.expect(!hasFailed || isUnderLoss && lossFailureCount <= maxFailureCountUnderLoss,
+				r.expect(!hasFailed || isTimeoutUnderLoss && lossTimeoutCount <= maxTimeoutCountUnderLoss,
 					e.Volume, e.Start, "%s found no standby %q by %s s", e.node, e.Server, h.formatInstant(e.End))
 			}
 		}
 	}
-	r.note = fmt.Sprintf("(%d calls with only stopped standbys; %d of %d failed under loss)", stoppedCount, lossFailureCount, lossCallCount)
+	r.note = fmt.Sprintf("(%d calls with only stopped standbys; %d of %d timed out under loss)", stoppedCount, lossTimeoutCount, lossCallCount)
 }
 
-// The calls last from 1.6 to 1.9 s.
-func TestLossExcusesOnlyFewFailedStandbyChecks(t *testing.T) {
+// The calls start at 1.6 s.
+func TestLossExcusesOnlyFewTimeoutsOfStandbyChecks(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		loss        interval
+		failedAt    instant
 		failedCount int
 		isExcused   bool
 	}{
-		"few failures":      {interval{1000 * ms, 2000 * ms}, maxFailureCountUnderLoss, true},
-		"too many failures": {interval{1000 * ms, 2000 * ms}, maxFailureCountUnderLoss + 1, false},
-		"loss has ended":    {interval{1000 * ms, 1599 * ms}, 1, false},
+		"few timeouts":      {interval{1000 * ms, 2000 * ms}, 1900 * ms, maxTimeoutCountUnderLoss, true},
+		"too many timeouts": {interval{1000 * ms, 2000 * ms}, 1900 * ms, maxTimeoutCountUnderLoss + 1, false},
+		"loss has ended":    {interval{1000 * ms, 1599 * ms}, 1900 * ms, 1, false},
+		"denial":            {interval{1000 * ms, 2000 * ms}, 1890 * ms, 1, false},
 	} {
 		s := newSample()
 		s.Renew, s.LossPeriods = 300*ms, []interval{testCase.loss}
-		s.first = append(s.first, slices.Repeat([]event{{Kind: kindConfirm, Start: 1600 * ms, End: 1900 * ms, Detail: reasonNoStandby}}, testCase.failedCount)...)
+		s.first = append(s.first, slices.Repeat([]event{{Kind: kindConfirm, Start: 1600 * ms, End: testCase.failedAt, Detail: reasonNoStandby}}, testCase.failedCount)...)
 		if failed := s.listFailedChecks(); slices.Contains(failed, "standby answer") == testCase.isExcused {
 			t.Errorf("%s: failed checks are %v, expected isExcused = %t", name, failed, testCase.isExcused)
 		}
