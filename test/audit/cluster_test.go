@@ -194,6 +194,9 @@ func (c *cluster) startProcess(n *node, command *exec.Cmd) *testenv.Process {
 	c.t.Cleanup(func() { _ = logFile.Close() })
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(command.Environ(), "GOMAXPROCS=2")
+	// The kernel divides saturated CPUs equally among sessions. In a shared one, the load of the other nodes would
+	// leave a tenth of a CPU for a bulk acquisition, whose requests would stay unsent for longer than releaseLimit.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	return testenv.StartProcess(c.t, command)
 }
 

@@ -63,7 +63,7 @@ func StartProcess(t testing.TB, command *exec.Cmd) *Process {
 	if command.SysProcAttr == nil {
 		command.SysProcAttr = &syscall.SysProcAttr{}
 	}
-	command.SysProcAttr.Setpgid = true
+	command.SysProcAttr.Setpgid = !command.SysProcAttr.Setsid // A new session has a new process group.
 	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	command.WaitDelay = pipeTimeout
 
