@@ -426,7 +426,8 @@ func (h *history) checkUnknownShare(r *result) {
 				continue
 			}
 			// A killed holder's term lasts until its deadline, but the process that replaced it cannot answer for it.
-			if term := h.findCoveringTerm(e.Volume, during); term != nil && e.End <= term.processEnd && h.canTalk(e.node, term.node, during) {
+			term := h.findCoveringTerm(e.Volume, during)
+			if term != nil && e.End <= term.processEnd && h.canTalk(e.node, term.node, during) && !h.mayBeSuspendedByFault(term, during) {
 				counts[e.node]++
 				totalCount++
 				if e.Server == "" {

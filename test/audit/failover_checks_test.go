@@ -47,6 +47,13 @@ func (h *history) wasSuspended(answer nodeEvent) bool {
 	})
 }
 
+// mayBeSuspendedByFault reports whether the client of term did not know it to be valid throughout call, at most
+// failoverLimit after its node lacked a quorum. "Unknown" is the only right answer about a suspended term (F10).
+func (h *history) mayBeSuspendedByFault(term *claim, call interval) bool {
+	return h.usesFastFailover(term.node) && !h.hasQuorum(term.node, interval{call.Start - failoverLimit, call.End}) &&
+		!slices.ContainsFunc(term.validPeriods, func(period interval) bool { return period.Start <= call.Start && call.End <= period.End })
+}
+
 // checkFailoverTime shows that the other checks have judged early takeovers. A server may be in a fallback
 // without any fault, if its CPU is busy, so only half of the takeovers must be within failoverLimit.
 func (h *history) checkFailoverTime(r *result) {
@@ -132,6 +139,30 @@ func TestChecksFailAcrossSuspensions(t *testing.T) {
 		testCase.corrupt(s)
 		if failed := s.listFailedChecks(); (testCase.check == "") != (failed == nil) || failed != nil && !slices.Contains(failed, testCase.check) {
 			t.Errorf("%s: failed checks are %v, expected %q", name, failed, testCase.check)
+		}
+	}
+}
+
+// The term of s1 is suspended from 4 to 6 s.
+func TestUnknownIsExpectedOnlyInSuspensionAfterFault(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		faultEnd, askedAt           instant
+		usesFastFailover, isExcused bool
+	}{
+		"suspended after a fault": {4100 * ms, 5000 * ms, true, true},
+		"suspended for too long":  {4100 * ms, 5200 * ms, true, false},
+		"resumed":                 {5900 * ms, 6100 * ms, true, false},
+		"plain lease":             {4100 * ms, 5000 * ms, false, false},
+	} {
+		s := newSample()
+		s.first = append(s.first[:2], event{Kind: kindHeld, Token: 5, Start: 6000 * ms, End: 6001 * ms, Deadline: s.End})
+		s.second, s.observer = nil, []event{{Kind: kindLookup, Start: testCase.askedAt, End: testCase.askedAt + 50*ms}}
+		s.Faults, s.KilledAt = []fault{{"s1", faultCutOff, interval{3600 * ms, testCase.faultEnd}}}, map[string]instant{"s1.0": s.End}
+		if testCase.usesFastFailover {
+			s.FastFailoverNodes = []string{"s1"}
+		}
+		if failed := s.listFailedChecks(); slices.Contains(failed, "unknown share") == testCase.isExcused {
+			t.Errorf("%s: failed checks are %v, expected isExcused = %t", name, failed, testCase.isExcused)
 		}
 	}
 }

@@ -73,6 +73,7 @@ type claim struct {
 	withdrawnFrom   instant // The start of the drain that ended the claim. The client learns of it later.
 	processEnd      instant
 	hasExpired      bool
+	validPeriods    []interval // In which the client knew that the lease was valid.
 }
 
 // getEnd returns the instant until which the client was entitled to act as primary.
@@ -173,6 +174,7 @@ func (h *history) addProcess(name string, events []event, processEnd instant) {
 		case kindHeld:
 			if e.Deadline >= e.End { // An agent's answer can arrive after its deadline.
 				c.grantedBy = min(c.grantedBy, e.End)
+				c.validPeriods = mergeIntervals(append(c.validPeriods, interval{e.End, e.Deadline}))
 			}
 			c.token, c.lastValidAt, c.deadline = e.Token, e.Start, max(c.deadline, e.Deadline)
 			c.releasedAt, c.target = never, "" // A transfer found no standby.
