@@ -224,8 +224,8 @@ func (h *history) checkReleaseDelay(r *result) {
 		r.expect(isPrompt, term.volume, term.releasedAt, "no grant to another server within 1 s after the release by %s", term.node)
 	})
 	if slices.Sort(delays); len(delays) > 0 {
-		r.note = fmt.Sprintf("(median %s, p99 %s; late: %d with an interrupted rival)",
-			delays[len(delays)/2], delays[len(delays)*99/100], excusedCount)
+		r.note = fmt.Sprintf("(median %s, p99 %s, maximum %s; late: %d with an interrupted rival)",
+			delays[len(delays)/2], delays[len(delays)*99/100], slices.Max(delays), excusedCount)
 	}
 }
 

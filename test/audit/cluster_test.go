@@ -80,7 +80,7 @@ func startCluster(t *testing.T, directory string, seed uint64, w workload) *clus
 	c := &cluster{
 		t: t, directory: directory, binary: testenv.BuildBinary(t, "cmd/volease"), random: rand.New(rand.NewPCG(seed, 0)),
 		workload: w, manifest: manifest{
-			Lease: w.lease, Renew: w.lease * 3 / 10, Drains: map[string][]interval{}, CutOffAt: map[string][]instant{},
+			Lease: w.lease, Renew: w.lease * 3 / 10, Drains: map[string][]interval{}, EffectiveAt: map[string][]instant{},
 			KilledAt: map[string]instant{},
 		},
 	}

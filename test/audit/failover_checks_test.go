@@ -75,7 +75,8 @@ func (h *history) checkFailoverTime(r *result) {
 	if slices.Sort(delays); len(delays) > 0 {
 		median := delays[len(delays)/2]
 		r.expect(median <= failoverLimit, 0, h.Start, "the median of %d takeovers came %s after the fault", len(delays), median)
-		r.note = fmt.Sprintf("(%d takeovers: median %s, p90 %s; %d suspensions)", len(delays), median, delays[len(delays)*9/10], len(h.events[kindSuspended]))
+		promptCount, _ := slices.BinarySearch(delays, failoverLimit)
+		r.note = fmt.Sprintf("(%d takeovers: median %s, %d slow; %d suspensions)", len(delays), median, len(delays)-promptCount, len(h.events[kindSuspended]))
 	}
 }
 

@@ -42,7 +42,7 @@ func (c *cluster) killProcess(n *node, process *testenv.Process) {
 	if n.spec.Role == roleGoClient && c.Lease > grantLimit {
 		c.replaceFilterTable("crash", formatDropRule([]*node{n}, nil), formatDropRule(nil, []*node{n}))
 		defer c.replaceFilterTable("crash")
-		c.CutOffAt[n.name] = append(c.CutOffAt[n.name], readClock())
+		c.EffectiveAt[n.name] = append(c.EffectiveAt[n.name], readClock())
 		time.Sleep(10 * pollInterval)
 	}
 	select {
@@ -74,7 +74,8 @@ func (c *cluster) killAgent(n *node) undoFunc {
 
 func (c *cluster) pauseProcess(n *node, process *testenv.Process) undoFunc {
 	unmark := c.markFault(faultStopped, 0, n)
-	process.Signal(syscall.SIGSTOP)
+	process.Pause()
+	c.EffectiveAt[n.name] = append(c.EffectiveAt[n.name], readClock())
 	return func() { process.Signal(syscall.SIGCONT); unmark() }
 }
 

@@ -52,8 +52,8 @@ type manifest struct {
 	Drains map[string][]interval
 	// FastFailoverNodes has the names of the servers and agents whose terms can be suspended.
 	FastFailoverNodes []string
-	// CutOffAt holds, by node, the instants by which the packet filter of a crash was in effect.
-	CutOffAt map[string][]instant
+	// EffectiveAt holds, by node, the instants by which the packet filter of a crash, or a pause, was in effect.
+	EffectiveAt map[string][]instant
 	// KilledAt holds, by record file, until when a client ran. One that hangs records nothing, but still counts.
 	KilledAt map[string]instant
 }
@@ -207,9 +207,10 @@ func (h *history) hasFault(name string, during interval, kinds ...string) bool {
 	})
 }
 
-// findEffectiveStart returns when f took effect. A crash is recorded before `nft` has installed its filter.
+// findEffectiveStart returns when f took effect. A fault is recorded before `nft` has installed its filter, or the
+// last thread has stopped.
 func (h *history) findEffectiveStart(f fault) instant {
-	for _, at := range h.CutOffAt[f.Node] {
+	for _, at := range h.EffectiveAt[f.Node] {
 		if f.intersects(interval{at, at}) {
 			return at
 		}

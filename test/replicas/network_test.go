@@ -36,7 +36,9 @@ func TestWritesContinueWhenRequestsDoNotReachPrimary(t *testing.T) {
 			if err != nil || (after.Server != before.Server) != fault.expectsHandover {
 				t.Errorf("%s: the primary was %s and is %q, with the error %v; expected a handover: %t", fault.name, before.Server, after.Server, err, fault.expectsHandover)
 			}
-			if gap := d.load.takeLongestGap(); gap < time.Second/2 || gap > 15*time.Second {
+			gap := d.load.takeLongestGap()
+			t.Logf("%s: the longest stall is %d ms", fault.name, gap.Milliseconds())
+			if gap < time.Second/2 || gap > 15*time.Second {
 				t.Errorf("%s: writes stalled for %s, expected 0.5 s to 15 s", fault.name, gap)
 			}
 			d.runCommand("nft", "delete table ip fault")
