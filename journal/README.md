@@ -104,6 +104,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Chance failures in the tests of the client, the agent and the transport](decisions/test-reliability-clients.md)
 - [Chance failures in the tests of commands, runbooks and the audit](decisions/test-reliability-commands.md)
 - [Chance failures in the audit and the scenario tests](decisions/test-reliability-scenarios.md)
+- [The margins of the audit under load](decisions/test-reliability-audit.md)
 
 ## Open bugs by cause
 

@@ -32,7 +32,7 @@ One of three such runs broke P5 in `four-pods`: a bulk acquisition of 3,752 volu
 | --- | --- | --- |
 | "unknown share" of watches in `one-pod` | It allows about 390 answers. Quiet runs had 4 to 187, and one with 64 waits in the run queue had 1,253. | The product had three causes: [bug 630](../bugs/fixed/bug-630-watch-unknown-with-short-leases.md). |
 | "watch interval" | The longest gap was 2.35 s by design and up to 2.49 s under noise, against 2.5 s. | A watch queries 100 ms earlier, so the gap is 2.25 s, or 5.2 s with the default timing. |
-| "standby answer" under 8% loss | One call failed in about ten amplified runs of `one-pod`, which is about 1 of 20,000. A simulation had none in 330,000. | The judge allowed no failure, but the promise is probabilistic under loss. It now allows two in a workload, only among the calls under loss. `TestStandbyConfirmsDespiteLoss` still requires 1 of 30,000. |
-| P5 during a bulk acquisition | The standby's whole batch must be sent within about 1 s. | Unchanged. The judge follows the text of P5, and the product meets it with CPU time. The slow acquisitions had a fourth workload beside them. With three, they took 60 to 260 ms, and in a simulation with a dead member at most 190 ms. |
+| "standby answer" under 8% loss | One call failed in about ten amplified runs of `one-pod`, which is about 1 of 20,000. A simulation had none in 330,000. | The judge allowed no failure, but the promise is probabilistic under loss. It now allows two in a workload, only among the calls under loss, and [only timeouts](test-reliability-audit.md). `TestStandbyConfirmsDespiteLoss` still requires 1 of 30,000. |
+| P5 during a bulk acquisition | The standby's whole batch must be sent within about 1 s. | Unchanged. The judge follows the text of P5, and the product meets it with CPU time. The slow acquisitions had a fourth workload beside them. With three, they took 60 to 260 ms, and in a simulation with a dead member at most 190 ms. The [cause](test-reliability-audit.md) was the shared session. |
 | "standby answer" when a member has just stopped | The holder and the standby each wait 100 ms for it, of 300 ms. | The holder's timer used to add up to 40 ms, and no longer does. |
 | "failover time", `TestFastFailoverAcrossMachines` | They judge medians, which fail if frequent delays of 20 ms keep half of the servers from being reported. No stall excuses that. | Unchanged. In 21 runs of the audit the median was 391 to 567 ms, against 1 s. In 4 of them over a tenth of the takeovers were slow. |
