@@ -112,7 +112,7 @@ const (
 // ranks are only about 20 ms apart.
 func (h *history) checkRankOrder(r *result) {
 	var contests, inversions [2][]*claim // After an expiry, and after a release.
-	inversionCountByRelease := map[instant]int{}
+	inversionCountByRelease, uncountedCount := map[instant]int{}, 0
 	h.visitTerms(func(term, next *claim) {
 		if term.target != "" || next.grantedBy == never || h.sumStalls(interval{max(term.getEnd(), next.grantedBy-transferDelay), next.grantedBy}) > 0 {
 			return
@@ -132,6 +132,7 @@ func (h *history) checkRankOrder(r *result) {
 			}
 			if kind == 1 && slices.ContainsFunc(h.LossPeriods, interval{term.releasedAt, term.releasedAt}.intersects) {
 				if inversionCountByRelease[term.releasedAt]++; inversionCountByRelease[term.releasedAt] > maxInversionCountPerBatch {
+					uncountedCount++
 					return
 				}
 			}
@@ -145,6 +146,7 @@ func (h *history) checkRankOrder(r *result) {
 				winner.volume, winner.grantedBy, "%s won with rank %d against a lower rank", winner.node, winner.rank)
 		}
 	}
+	r.note += fmt.Sprintf("(%d further inversions in batches under loss)", uncountedCount)
 }
 
 // Each release is followed by an inversion, and 12 contests allow 3 of those.
