@@ -105,6 +105,16 @@ func TestDevNodeRestartsOnlyThroughItsArgv(t *testing.T) {
 	getStatus("--wait", "50s")
 }
 
+func TestDevPrintsReadyOnlyWhenEveryAcceptorIsReady(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	startDev(t, directory, "--lease-duration", "500ms").WaitForOutput("ready:", processTimeout)
+	status := runWithServerConfig(t, testenv.BuildBinary(t, "cmd/volease"), directory, "status")
+	if strings.Contains(status, "refilling") {
+		t.Errorf("an acceptor is still refilling after the line \"ready\":\n%s", status)
+	}
+}
+
 func TestDevServesStatusPage(t *testing.T) {
 	t.Parallel()
 	dev := startDev(t, t.TempDir(), "--lease-duration", "500ms")

@@ -19,8 +19,8 @@ func (a *application) newDevCommand() *cobra.Command {
 		Use:   "dev --dir DIR",
 		Short: "Run a local cluster in the foreground",
 		Long: `Starts one process per acceptor on loopback addresses, and one for the controller. Prints a
-line that starts with "ready" once leases can be won, and the URL of the status page. Processes
-that exit are not restarted.
+line that starts with "ready" once every acceptor is ready, and the URL of the status page.
+Processes that exit are not restarted.
 
 DIR/server.yaml is a configuration for any number of local commands. DIR/processes.json lists
 each node's name, role, pid and argv; running argv restarts that node. A DIR that already holds
@@ -32,7 +32,7 @@ a cluster is used again, so its volume IDs stay valid.`,
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "`directory` for keys, configuration files and logs")
 	flags.IntVar(&options.AcceptorCount, "acceptor-count", 0, "`number` of acceptors, each in its own rack (default 5)")
-	flags.DurationVar(&options.Timing.LeaseDuration, "lease-duration", 0, "lease `duration`, which is also the wait before \"ready\" (default 10s)")
+	flags.DurationVar(&options.Timing.LeaseDuration, "lease-duration", 0, "lease `duration`, which is most of the wait before \"ready\" (default 10s)")
 	flags.DurationVar(&options.Timing.RenewInterval, "renew-interval", 0, "`interval` between renewals (default 30% of the lease duration, at most 3s)")
 	flags.DurationVar(&options.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "`duration` after which the controller replaces an unresponsive acceptor")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("dir"), command.MarkFlagDirname("dir")))

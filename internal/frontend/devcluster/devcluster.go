@@ -22,6 +22,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/control"
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 	"github.com/jinhae-cloud/volease/internal/support/loopback"
 	"github.com/jinhae-cloud/volease/internal/support/statefile"
@@ -36,7 +37,7 @@ const lockFile = "dev.lock"
 // DefaultAcceptorCount is the size of a new cluster.
 const DefaultAcceptorCount = 5
 
-// startTimeout bounds the start of the acceptors, apart from their restart wait.
+// startTimeout bounds the start of the acceptors, apart from their restart wait and the renewal interval that follows it.
 const startTimeout = time.Minute
 
 // ErrSettingsDiffer means that the directory holds a cluster with other settings.
@@ -55,7 +56,7 @@ type Options struct {
 	ReplaceAfter time.Duration
 	// OnStarted runs when the children exist.
 	OnStarted func(*bootstrap.Cluster)
-	// OnReady runs when leases can be won. statusPageURL is that of the first acceptor.
+	// OnReady runs when every acceptor reports control.StateReady. statusPageURL is that of the first acceptor.
 	OnReady func(cluster *bootstrap.Cluster, statusPageURL string)
 	// OnExit runs for each child that exits while the cluster is ready.
 	OnExit func(error)
@@ -168,10 +169,10 @@ func runProcesses(ctx context.Context, cluster *bootstrap.Cluster, options Optio
 	defer os.Remove(cluster.GetPath(ProcessesFile)) //nolint:errcheck // a stale list is overwritten by the next run
 	options.OnStarted(cluster)
 
-	activationContext, cancelActivation := context.WithTimeout(ctx, startTimeout+cluster.Map.Timing.MaxLeaseDuration)
+	activationContext, cancelActivation := context.WithTimeout(ctx, startTimeout+cluster.Map.Timing.MaxLeaseDuration+cluster.Map.Timing.RenewInterval)
 	defer cancelActivation()
 	activation := make(chan error, 1)
-	children.Go(func() { activation <- cluster.Activate(activationContext) })
+	children.Go(func() { activation <- activateCluster(activationContext, cluster) })
 	select {
 	case err = <-activation:
 	case err = <-exits:
@@ -190,4 +191,13 @@ func runProcesses(ctx context.Context, cluster *bootstrap.Cluster, options Optio
 			}
 		}
 	}
+}
+
+// activateCluster is bootstrap.Cluster.Activate, but waits until "volease status" counts every acceptor as ready.
+func activateCluster(ctx context.Context, cluster *bootstrap.Cluster) error {
+	result, err := cluster.Operator.Recover(ctx, nil)
+	if err != nil {
+		return err
+	}
+	return cluster.WaitForState(ctx, result.Map.Acceptors, control.StateReady)
 }
