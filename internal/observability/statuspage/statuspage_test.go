@@ -88,6 +88,17 @@ func TestLowRenewalMarginIsWarning(t *testing.T) {
 	}
 }
 
+func TestVerdictStatesAgeOfInventoryCheck(t *testing.T) {
+	survey := buildSurvey(t)
+	survey.Statuses[0].Value.InventoryCheck = &control.InventoryCheck{
+		InventorySummary: control.InventorySummary{VolumeCount: 2, WithoutPrimaryCount: 1}, Age: 70 * time.Second,
+	}
+	const expected = "1 of 2 volumes have no primary, as of 1 min 10 s ago"
+	if verdict := buildClusterView(survey).Verdicts[0]; verdict.Text != expected {
+		t.Errorf("the verdict is %q, expected %q", verdict.Text, expected)
+	}
+}
+
 func TestLargeClusterInBrowser(t *testing.T) {
 	survey := buildSurvey(t)
 	editStatuses(survey, "east/p0/", makeUnreachable)

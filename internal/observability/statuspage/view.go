@@ -164,7 +164,8 @@ func (v *clusterView) addVerdicts() {
 		addVerdict(severityError, "No voting majority is reachable from here in %s of %s cells", failedCellCount, len(v.Map.Cells))
 	}
 	if check := v.Inventory; check != nil && check.WithoutPrimaryCount > 0 {
-		addVerdict(severityError, "%s of %s volumes have no primary", check.WithoutPrimaryCount, check.VolumeCount)
+		// The check is older than the other figures, which may already count the leases of these volumes.
+		addVerdict(severityError, "%s of %s volumes have no primary, as of "+webstyle.FormatAge(check.Age)+" ago", check.WithoutPrimaryCount, check.VolumeCount)
 	}
 	if v.Fleet.OverdueCount > 0 {
 		addVerdict(severityWarning, "The holders of %s of %s leases have stopped renewing", v.Fleet.OverdueCount, v.Fleet.LeaseCount)

@@ -19,7 +19,7 @@ func MustParse(source string) *template.Template {
 		"stylesheet":     func() template.CSS { return template.CSS(stylesheet) },
 		"formatCount":    func(count any) string { return groupDigits(fmt.Sprint(count)) },
 		"formatDuration": FormatDuration,
-		"formatAge":      formatAge,
+		"formatAge":      FormatAge,
 	}).Parse(source))
 }
 
@@ -33,8 +33,8 @@ func groupDigits(digits string) string {
 	return digits
 }
 
-// formatAge returns age in its two largest units.
-func formatAge(age time.Duration) string {
+// FormatAge returns age in its two largest units.
+func FormatAge(age time.Duration) string {
 	const day = 24 * time.Hour
 	switch {
 	case age >= day:
