@@ -43,11 +43,14 @@ so that run ended before the loss of the old pod. Both servers counted three lap
   the standbys of the previous move. V5 relabels them.
 - A new cell treated a generation of no epoch as known, because its lowest known provenance was 0.
 
+## One map format
+
+The forwarding table first had a map format of its own, 5, which a map used only after the first move. No release had written format 4 yet, so the table is now part of
+that format. A map without moves grows by 2 bytes, and the check of `cluster start` for old servers now covers moves too.
+
 ## What remains
 
 - A holder that has the map before a majority of the members is refused there, and attaches its term only at the next renewal. A lapse in that time ends the term.
-- A program that reads format 4 but not format 5 cannot follow any map after the first move. The controller does not rebind while such a holder or standby uses the cell, but nothing
-  refuses the declaration, as `cluster start` does for format 4.
 - `volease-bench` has no event for a move, so its checker and its random fault schedules have not seen one. Neither have package `replica`, the agent, or a fleet with thousands of cells.
 - Idle transit cells are never removed, and `status` and `map show` do not mark them. `explain` and the metrics do not show that a volume is moving.
 - Deletion does not free a volume's entry. Beyond 131,072 moved volumes the table must leave the map.

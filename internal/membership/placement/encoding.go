@@ -17,18 +17,14 @@ const (
 	historyMapFormatVersion = 2
 	// plannedMapFormatVersion appends each cell's PlannedMembers.
 	plannedMapFormatVersion = 3
-	// membershipMapFormatVersion has the Membership instead of PlannedMembers.
-	membershipMapFormatVersion = 4
-	// MapFormatVersion is the newest version, which appends the Forwarding.
-	MapFormatVersion = 5
+	// MapFormatVersion is the newest version, which has the Membership and the Forwarding instead of PlannedMembers.
+	MapFormatVersion = 4
 )
 
 func (m *Map) selectFormatVersion() byte {
 	switch {
-	case !m.Forwarding.isEmpty():
-		return MapFormatVersion
 	case !m.IsLegacy():
-		return membershipMapFormatVersion
+		return MapFormatVersion
 	case m.HasPlannedMembers():
 		return plannedMapFormatVersion
 	case len(m.DeniedServers) == 0 && m.History.isZero():
@@ -100,13 +96,11 @@ func (m *Map) encode() []byte {
 		e.writeString(name)
 	}
 	e.writeHistory(m.History)
-	if formatVersion >= membershipMapFormatVersion {
+	if formatVersion == MapFormatVersion {
 		e.writeMembership(m)
 		for _, cell := range m.Cells {
 			e.writeUint(cell.PreviousEpoch)
 		}
-	}
-	if formatVersion == MapFormatVersion {
 		e.writeForwarding(&m.Forwarding)
 	}
 	if formatVersion == plannedMapFormatVersion {
@@ -179,13 +173,11 @@ func decodeMap(data []byte) (*Map, error) {
 		m.DeniedServers = readList(d, MaxDeniedServerCount, d.readString)
 		m.History = d.readHistory()
 	}
-	if formatVersion >= membershipMapFormatVersion {
+	if formatVersion == MapFormatVersion {
 		m.Membership = d.readMembership(m.Acceptors)
 		for id := range m.Cells {
 			m.Cells[id].PreviousEpoch = d.readUint()
 		}
-	}
-	if formatVersion == MapFormatVersion {
 		m.Forwarding = d.readForwarding()
 	}
 	nextCell := 0

@@ -24,7 +24,7 @@ type ForwardedVolume struct {
 // IsMoving reports whether the volume has yet to reach its Target.
 func (v ForwardedVolume) IsMoving() bool { return v.Cell != v.Target }
 
-// Forwarding is the part of a map that format 5 adds. It is empty until the first move.
+// Forwarding records the volumes that are outside their home cells. It is empty until the first move, and in a legacy map.
 type Forwarding struct {
 	// Volumes is in ascending order of keys.
 	Volumes []ForwardedVolume

@@ -55,7 +55,7 @@ func (s AcceptorState) IsLost() bool { return s.LostVersion != 0 }
 // IsEligible reports whether the acceptor may join cells.
 func (s AcceptorState) IsEligible() bool { return !s.IsRetiring && !s.IsExcluded && !s.IsLost() }
 
-// Membership is the part of a map that format 4 adds. It is zero in earlier formats.
+// Membership records the signer, the states of the acceptors and the declared topology. It is zero in a legacy map.
 type Membership struct {
 	Signer Signer
 	// States has no entry, or a zero one, for an acceptor that is declared and has never been enrolled.
