@@ -345,4 +345,4 @@ the history of expirations.
   [119](bugs/fixed/bug-119-audit-passes-bad-histories.md), [120](bugs/fixed/bug-120-recipes-fail-as-written.md),
   [124](bugs/fixed/bug-124-four-pods-failed-in-ci.md), [210](bugs/fixed/bug-210-try-test-races-expiry.md),
   [353](bugs/fixed/bug-353-first-recipe-races.md), [624](bugs/fixed/bug-624-dev-is-ready-too-early.md),
-  [626](bugs/fixed/bug-626-status-page-hides-age-of-check.md)
+  [625](bugs/fixed/bug-625-agent-file-link.md), [626](bugs/fixed/bug-626-status-page-hides-age-of-check.md)

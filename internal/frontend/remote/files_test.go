@@ -1,12 +1,14 @@
 package remote
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/config"
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
 
@@ -30,6 +32,25 @@ func TestSetPublicKeyKeepsTheRestOfTheFile(t *testing.T) {
 				t.Errorf("the file has %q (error %v), expected %q", actual, err, expected)
 			}
 		})
+	}
+}
+
+func TestAgentFileLinkFollowsServerFile(t *testing.T) {
+	directory, newKey := t.TempDir(), placement.Signer{2}.String()
+	agentFile := filepath.Join(directory, "agent.yaml")
+	content := "schema: 1\nkeyring_file: credential.yaml\ncluster_public_key: " + placement.Signer{1}.String() + "\n"
+	if err := errors.Join(os.WriteFile(filepath.Join(directory, "server.yaml"), []byte(content), 0o600), os.Symlink("server.yaml", agentFile)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Apply(t.Context(), directory, Request{PublicKey: newKey}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Readlink(agentFile); err != nil {
+		t.Errorf("agent.yaml is no longer a symbolic link: %v", err)
+	}
+	node, err := config.Load(agentFile)
+	if expectedPath := filepath.Join(directory, "credential.yaml"); err != nil || node.KeyringFile != expectedPath || node.ClusterPublicKey != newKey {
+		t.Errorf("agent.yaml has %+v (error %v), expected keyring_file %s and cluster_public_key %s", node, err, expectedPath, newKey)
 	}
 }
 
