@@ -8,7 +8,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/acceptornode"
 )
 
-func (a *application) newAcceptorCommand() *cobra.Command {
+func newAcceptorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "acceptor",
 		Short: "Run an acceptor",
@@ -19,7 +19,7 @@ After every start it casts no vote for 1.01 * max_lease_duration. With an empty 
 state directory, it also waits for a controller or "volease cluster start" to enrol it. Run
 "volease ok-to-stop" before stopping it.`,
 		Args: cobra.NoArgs,
-		RunE: a.runAcceptor,
+		RunE: runAcceptor,
 	}
 	addClusterFlags(command)
 	addNodeFlags(command, "name", "listen", "state-directory", "metrics-listen")
@@ -27,9 +27,9 @@ state directory, it also waits for a controller or "volease cluster start" to en
 	return command
 }
 
-func (a *application) runAcceptor(command *cobra.Command, _ []string) error {
-	finishStartup := a.prepareDaemon()
-	settings, err := a.loadNode(command, "name", "listen", "state-directory", "cluster-public-key", "keyring-file")
+func runAcceptor(command *cobra.Command, _ []string) error {
+	finishStartup := prepareDaemon(command)
+	settings, err := loadNode(command, "name", "listen", "state-directory", "cluster-public-key", "keyring-file")
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (a *application) runAcceptor(command *cobra.Command, _ []string) error {
 		return newUsageError("%w", err)
 	}
 	acceptornode.LimitGarbage()
-	logger, flush := a.newLogger(command)
+	logger, flush := newLogger(command)
 	defer flush()
 	nodeConfig.Logger, nodeConfig.BuildVersion = logger, getBuildVersion()
 	node, err := acceptornode.Start(nodeConfig)

@@ -30,7 +30,7 @@ type agentOptions struct {
 	failoverTimeout time.Duration
 }
 
-func (a *application) newAgentCommand() *cobra.Command {
+func newAgentCommand() *cobra.Command {
 	var options agentOptions
 	command := &cobra.Command{
 		Use:   "agent",
@@ -41,7 +41,7 @@ On SIGTERM the agent asks its clients to stop. It releases each lease when the c
 confirmed or its last deadline has passed, and exits within 13 s.`,
 		Example: "  volease agent --config server.yaml --name server-1 --socket agent.sock",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return a.runAgent(command, options) },
+		RunE:    func(command *cobra.Command, _ []string) error { return runAgent(command, options) },
 	}
 	addClusterFlags(command)
 	addNodeFlags(command, "name", "location", "listen", "advertised-address", "service-address", "metrics-listen")
@@ -59,12 +59,12 @@ confirmed or its last deadline has passed, and exits within 13 s.`,
 	return command
 }
 
-func (a *application) runAgent(command *cobra.Command, options agentOptions) error {
+func runAgent(command *cobra.Command, options agentOptions) error {
 	if timeout := options.failoverTimeout; timeout != 0 && (timeout < timing.MinFailoverTimeout || timeout > timing.MaxFailoverTimeout) {
 		return newUsageError("--failover-timeout is %s, expected %s to %s", timeout, timing.MinFailoverTimeout, timing.MaxFailoverTimeout)
 	}
-	finishStartup := a.prepareDaemon()
-	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	finishStartup := prepareDaemon(command)
+	node, err := loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (a *application) runAgent(command *cobra.Command, options agentOptions) err
 	if err != nil {
 		return err
 	}
-	client, logger, closeClient, err := a.openClient(command, node, options.failoverTimeout)
+	client, logger, closeClient, err := openClient(command, node, options.failoverTimeout)
 	if err != nil {
 		return err
 	}

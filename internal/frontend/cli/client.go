@@ -21,15 +21,15 @@ const lookupClientName = "volease-cli"
 var errNoMapSource = newUsageError("neither acceptors nor map_file is set; put one in the file named by --config, or use --acceptors")
 
 // openClient calls volease.Open with a node configuration. closeClient also flushes the logger.
-func (a *application) openClient(command *cobra.Command, node config.Node, failoverTimeout time.Duration) (client *volease.Client, logger *slog.Logger, closeClient func(), err error) {
+func openClient(command *cobra.Command, node config.Node, failoverTimeout time.Duration) (client *volease.Client, logger *slog.Logger, closeClient func(), err error) {
 	if node.MapFile == "" && len(node.Acceptors) == 0 {
 		return nil, nil, nil, errNoMapSource
 	}
-	logger, flushLogger := a.newLogger(command)
+	logger, flushLogger := newLogger(command)
 	client, err = volease.Open(volease.Config{
 		Name: node.Name, Location: node.Location, Listen: node.Listen, AdvertisedAddress: node.AdvertisedAddress, ClusterPublicKey: node.ClusterPublicKey,
 		KeyringFile: node.KeyringFile, MapFile: node.MapFile, Acceptors: node.Acceptors, ServiceAddress: node.ServiceAddress, Logger: logger,
-		File: a.configFile, FailoverTimeout: failoverTimeout,
+		File: getConfigFile(command), FailoverTimeout: failoverTimeout,
 	})
 	if err != nil {
 		flushLogger()
@@ -45,7 +45,7 @@ func (a *application) openClient(command *cobra.Command, node config.Node, failo
 
 // openLookupClient opens a client on free ports, so that it can use the configuration file of
 // a running server.
-func (a *application) openLookupClient(command *cobra.Command, node config.Node) (client *volease.Client, closeClient func(), err error) {
+func openLookupClient(command *cobra.Command, node config.Node) (client *volease.Client, closeClient func(), err error) {
 	node.Name = lookupClientName
 	keys, err := keyring.Load(node.KeyringFile)
 	if err == nil && keys.ServerName != "" { // volease.Open reports the error.
@@ -55,14 +55,14 @@ func (a *application) openLookupClient(command *cobra.Command, node config.Node)
 	if address, err := netip.ParseAddrPort(node.Listen); err == nil {
 		node.Listen = netip.AddrPortFrom(address.Addr(), 0).String()
 	}
-	client, _, closeClient, err = a.openClient(command, node, 0)
+	client, _, closeClient, err = openClient(command, node, 0)
 	return client, closeClient, err
 }
 
 // openClientAtMap is openLookupClient with the acceptors of m, because the configured ones may precede a change of the cells.
-func (a *application) openClientAtMap(command *cobra.Command, node config.Node, m *placement.Map) (client *volease.Client, closeClient func(), err error) {
+func openClientAtMap(command *cobra.Command, node config.Node, m *placement.Map) (client *volease.Client, closeClient func(), err error) {
 	node.MapFile = ""
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) //nolint:gosec // It only spreads load.
 	node.Acceptors = mapfetch.ListAddresses(m, node.Location, node.Acceptors, random)
-	return a.openLookupClient(command, node)
+	return openLookupClient(command, node)
 }

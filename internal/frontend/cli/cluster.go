@@ -12,7 +12,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
-func (a *application) newClusterCommand() *cobra.Command {
+func newClusterCommand() *cobra.Command {
 	var options bootstrap.Options
 	command := &cobra.Command{
 		Use:   "init TOPOLOGY_FILE --dir DIR",
@@ -29,17 +29,17 @@ func (a *application) newClusterCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			exitIfBlocked(command.Context(), exitFailure)
-			return a.runClusterInit(command, arguments[0], options)
+			return runClusterInit(command, arguments[0], options)
 		},
 	}
 	command.Flags().StringVar(&options.Directory, "dir", "", "`directory` to write to")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("dir"), command.MarkFlagDirname("dir")))
 	group := &cobra.Command{Use: "cluster", Short: "Create, start and recover a cluster"}
-	group.AddCommand(command, a.newClusterStartCommand(), a.newClusterAddConfigsCommand(), a.newClusterRecoverCommand())
+	group.AddCommand(command, newClusterStartCommand(), newClusterAddConfigsCommand(), newClusterRecoverCommand())
 	return group
 }
 
-func (a *application) runClusterInit(command *cobra.Command, topologyFile string, options bootstrap.Options) (err error) {
+func runClusterInit(command *cobra.Command, topologyFile string, options bootstrap.Options) (err error) {
 	if options.Topology, err = placement.LoadTopology(topologyFile); err != nil {
 		return newUsageError("%w", err)
 	}
@@ -63,7 +63,7 @@ func (a *application) runClusterInit(command *cobra.Command, topologyFile string
 		Warnings      []placement.Warning `json:"warnings"`
 	}{m.ClusterID, cluster.Directory, len(m.Acceptors), len(m.Homes), len(m.Cells), m.ListWarnings()}
 	printWarnings(command, m)
-	return a.printResult(command, result, func(table io.Writer) {
+	return printResult(command, result, func(table io.Writer) {
 		fmt.Fprintf(table, "cluster\t%v\nacceptors\t%d\nhomes\t%d\ncells\t%d\n\n", m.ClusterID, len(m.Acceptors), len(m.Homes), len(m.Cells))
 		fmt.Fprintf(table, "Copy from %s\tto\n", options.Directory)
 		fmt.Fprintf(table, "%s, %s\teach acceptor\n", bootstrap.FormatAcceptorFile("NAME"), bootstrap.KeyringFile)

@@ -10,7 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/bootstrap"
 )
 
-func (a *application) newClusterAddConfigsCommand() *cobra.Command {
+func newClusterAddConfigsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "add-configs [TOPOLOGY]",
 		Short: "Write configuration files for the acceptors that were added to the topology",
@@ -18,19 +18,19 @@ func (a *application) newClusterAddConfigsCommand() *cobra.Command {
 (default: topology_file) that has no such file. It never replaces a file.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			settings, err := a.loadNode(command, "cluster-public-key")
+			settings, err := loadNode(command, "cluster-public-key")
 			if err != nil {
 				return err
 			}
-			topology, err := a.loadTopology(command, arguments)
+			topology, err := loadTopology(command, arguments)
 			if err != nil {
 				return err
 			}
-			paths, err := bootstrap.AddAcceptorFiles(command.Context(), filepath.Dir(a.configFile), settings.ClusterPublicKey, topology)
+			paths, err := bootstrap.AddAcceptorFiles(command.Context(), filepath.Dir(getConfigFile(command)), settings.ClusterPublicKey, topology)
 			if err != nil {
 				return err
 			}
-			return a.printResult(command, map[string][]string{"files": append([]string{}, paths...)}, func(table io.Writer) {
+			return printResult(command, map[string][]string{"files": append([]string{}, paths...)}, func(table io.Writer) {
 				for _, path := range paths {
 					fmt.Fprintln(table, path)
 				}

@@ -10,7 +10,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/operator"
 )
 
-func (a *application) newClusterStartCommand() *cobra.Command {
+func newClusterStartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "start",
 		Short: "Enrol the acceptors of a new cluster, or of one that had a map store",
@@ -22,11 +22,11 @@ that had a map store, first upgrade all acceptors, servers and clients: earlier 
 the resulting map.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			result, err := a.runMapChange(command, operator.Operator.Start)
+			result, err := runMapChange(command, operator.Operator.Start)
 			if err != nil {
 				return err
 			}
-			return a.printMapResult(command, result, "The cluster is started")
+			return printMapResult(command, result, "The cluster is started")
 		},
 	}
 	addNodeFlags(command, "keyring-file")
@@ -35,7 +35,7 @@ the resulting map.`,
 	return command
 }
 
-func (a *application) newClusterRecoverCommand() *cobra.Command {
+func newClusterRecoverCommand() *cobra.Command {
 	var selectors []string
 	command := &cobra.Command{
 		Use:   "recover [--lost NAMES]",
@@ -49,7 +49,7 @@ If no majority of all enrolled state directories is left, every acceptor that --
 You then also state that all controllers are stopped, and that none has a newer map than map_file.`,
 		Example: "  volease cluster recover --lost eu1/p2",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return a.runClusterRecover(command, selectors) },
+		RunE:    func(command *cobra.Command, _ []string) error { return runClusterRecover(command, selectors) },
 	}
 	command.Flags().StringSliceVar(&selectors, "lost", nil, "`acceptors` (names, addresses, hosts or locations) whose state directories will never run again")
 	markFlagExplicit(command, "lost")
@@ -58,8 +58,8 @@ You then also state that all controllers are stopped, and that none has a newer 
 	return command
 }
 
-func (a *application) runClusterRecover(command *cobra.Command, selectors []string) error {
-	newest, _, err := a.loadNewestMap(command)
+func runClusterRecover(command *cobra.Command, selectors []string) error {
+	newest, _, err := loadNewestMap(command)
 	if err != nil {
 		return err
 	}
@@ -67,13 +67,13 @@ func (a *application) runClusterRecover(command *cobra.Command, selectors []stri
 	if len(unmatched) > 0 {
 		return newUsageError("--lost: map version %d has no acceptor with the name, address, host or location %q", newest.Map.Version, unmatched[0])
 	}
-	result, err := a.runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) { return o.Recover(ctx, lost) })
+	result, err := runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) { return o.Recover(ctx, lost) })
 	if err != nil {
 		return err
 	}
 	if count := result.LostCellCount; count > 0 {
-		return &exitError{code: exitFailure, err: a.printMapResult(command, result, fmt.Sprintf("The loss is recorded, but %d cells have no majority and grant no lease. "+
+		return &exitError{code: exitFailure, err: printMapResult(command, result, fmt.Sprintf("The loss is recorded, but %d cells have no majority and grant no lease. "+
 			"Start or reinstall their members, or name those that are gone in --lost and replace them with \"volease map apply\"", count))}
 	}
-	return a.printMapResult(command, result, "The recovery is complete")
+	return printMapResult(command, result, "The recovery is complete")
 }

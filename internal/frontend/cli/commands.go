@@ -3,37 +3,37 @@ package cli
 import "github.com/spf13/cobra"
 
 // listCommands returns the subcommands of volease.
-func (a *application) listCommands() []*cobra.Command {
+func listCommands() []*cobra.Command {
 	return []*cobra.Command{
 		// Servers.
-		a.newAcceptorCommand(),
-		a.newAgentCommand(),
-		a.newDrainCommand(),
-		a.newRunCommand(),
-		a.newReleaseExitedCommand(),
-		a.newGuardCommand(),
+		newAcceptorCommand(),
+		newAgentCommand(),
+		newDrainCommand(),
+		newRunCommand(),
+		newReleaseExitedCommand(),
+		newGuardCommand(),
 
 		// Volumes.
-		a.newVolumeCommand(),
-		a.newLookupCommand(),
-		a.newWatchCommand(),
-		a.newTransferCommand(),
-		a.newEvictCommand(),
-		a.newRebalanceCommand(),
+		newVolumeCommand(),
+		newLookupCommand(),
+		newWatchCommand(),
+		newTransferCommand(),
+		newEvictCommand(),
+		newRebalanceCommand(),
 
 		// Cluster operation.
-		a.newStatusCommand(),
-		a.newExplainCommand(),
-		a.newOKToStopCommand(),
-		a.newMapCommand(),
-		a.newControllerCommand(),
+		newStatusCommand(),
+		newExplainCommand(),
+		newOKToStopCommand(),
+		newMapCommand(),
+		newControllerCommand(),
 
 		// Setup.
-		a.newDevCommand(),
-		a.newClusterCommand(),
-		a.newHostsCommand(),
-		a.newKeyCommand(),
-		a.newSigningKeyCommand(),
-		a.newVersionCommand(),
+		newDevCommand(),
+		newClusterCommand(),
+		newHostsCommand(),
+		newKeyCommand(),
+		newSigningKeyCommand(),
+		newVersionCommand(),
 	}
 }

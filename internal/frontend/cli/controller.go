@@ -18,7 +18,7 @@ func addReplaceAfterFlag(command *cobra.Command) {
 	command.Flags().Duration(replaceAfterFlag, controller.DefaultReplaceAfter, "`duration` after which an unresponsive acceptor is replaced, and a responsive one readmitted")
 }
 
-func (a *application) newControllerCommand() *cobra.Command {
+func newControllerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "controller",
 		Short: "Repair the cells and complete changes of the map",
@@ -28,7 +28,7 @@ It also counts the inventory's volumes without a primary, for the status page an
 
 Any number of controllers may run, and no lease depends on them. Each writes only beside its map_file.`,
 		Args: cobra.NoArgs,
-		RunE: a.runController,
+		RunE: runController,
 	}
 	addClusterFlags(command)
 	addNodeFlags(command, "signing-key-file", "metrics-listen", "inventory-file")
@@ -36,17 +36,17 @@ Any number of controllers may run, and no lease depends on them. Each writes onl
 	return command
 }
 
-func (a *application) runController(command *cobra.Command, _ []string) error {
-	finishStartup := a.prepareDaemon()
-	settings, err := a.loadNode(command)
+func runController(command *cobra.Command, _ []string) error {
+	finishStartup := prepareDaemon(command)
+	settings, err := loadNode(command)
 	if err != nil {
 		return err
 	}
-	loaded, err := a.loadOperator(command)
+	loaded, err := loadOperator(command)
 	if err != nil {
 		return err
 	}
-	logger, flushLogger := a.newLogger(command)
+	logger, flushLogger := newLogger(command)
 	defer flushLogger()
 	passes, probe := &passLogger{logger: logger}, metrics.NewControllerProbe()
 	loaded.OnPass = func(pass operator.Pass) {
@@ -60,7 +60,7 @@ func (a *application) runController(command *cobra.Command, _ []string) error {
 	logger.Info("controller started", "replace_after", loaded.ReplaceAfter)
 	finishStartup()
 	var checks sync.WaitGroup
-	checks.Go(func() { a.runInventoryChecks(command, logger) })
+	checks.Go(func() { runInventoryChecks(command, logger) })
 	loaded.Run(command.Context())
 	checks.Wait()
 	return monitor.Close()

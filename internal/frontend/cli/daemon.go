@@ -14,11 +14,14 @@ import (
 // blockedIOTimeout is how long a blocked read or write may delay a daemon's exit.
 const blockedIOTimeout = time.Second
 
+// daemonAnnotation marks a command that has called prepareDaemon.
+const daemonAnnotation = "volease_daemon"
+
 // prepareDaemon is the first call of a command that runs as a service. SIGHUP then does not end the
 // process, and a blocked standard error does not keep it from exiting. Until finishStartup is called,
 // SIGINT and SIGTERM end it even if it is blocked in reading a file, so it must hold no lease yet.
-func (a *application) prepareDaemon() (finishStartup func()) {
-	a.isDaemon = true
+func prepareDaemon(command *cobra.Command) (finishStartup func()) {
+	command.Annotations = map[string]string{daemonAnnotation: ""}
 	// Child processes would inherit the effect of signal.Ignore, and must inherit that of nohup.
 	if !signal.Ignored(syscall.SIGHUP) {
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
@@ -41,9 +44,9 @@ func (a *application) prepareDaemon() (finishStartup func()) {
 }
 
 // printExitMessage writes message to standard error. A daemon waits at most blockedIOTimeout.
-func (a *application) printExitMessage(command *cobra.Command, message string) {
+func printExitMessage(command *cobra.Command, message string) {
 	var timeout <-chan time.Time
-	if a.isDaemon {
+	if _, isDaemon := command.Annotations[daemonAnnotation]; isDaemon {
 		timeout = time.After(blockedIOTimeout)
 	}
 	printed := make(chan struct{})

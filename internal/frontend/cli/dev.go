@@ -13,7 +13,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/controller"
 )
 
-func (a *application) newDevCommand() *cobra.Command {
+func newDevCommand() *cobra.Command {
 	var options devcluster.Options
 	command := &cobra.Command{
 		Use:   "dev --dir DIR",
@@ -27,7 +27,7 @@ each node's name, role, pid and argv; running argv restarts that node. A DIR tha
 a cluster is used again, so its volume IDs stay valid.`,
 		Example: "  volease dev --dir /tmp/volease --lease-duration 2s",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return a.runDev(command, options) },
+		RunE:    func(command *cobra.Command, _ []string) error { return runDev(command, options) },
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "`directory` for keys, configuration files and logs")
@@ -39,7 +39,7 @@ a cluster is used again, so its volume IDs stay valid.`,
 	return command
 }
 
-func (a *application) runDev(command *cobra.Command, options devcluster.Options) (err error) {
+func runDev(command *cobra.Command, options devcluster.Options) (err error) {
 	if count := options.AcceptorCount; command.Flags().Changed("acceptor-count") && (count < 3 || count > bootstrap.MaxLocalAcceptorCount) {
 		return newUsageError("--acceptor-count %d is outside 3 to %d", count, bootstrap.MaxLocalAcceptorCount)
 	}
@@ -60,7 +60,7 @@ func (a *application) runDev(command *cobra.Command, options devcluster.Options)
 		writeLines := func(table io.Writer) {
 			fmt.Fprintf(table, "ready: use --config %s\nstatus page: %s\n", serverFile, statusPageURL)
 		}
-		if err := a.printResult(command, result, writeLines); err != nil {
+		if err := printResult(command, result, writeLines); err != nil {
 			options.OnExit(err)
 		}
 	}

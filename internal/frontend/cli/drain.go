@@ -21,7 +21,7 @@ type drainResult struct {
 	KeptVolumes   []string `json:"kept_volumes"`
 }
 
-func (a *application) newDrainCommand() *cobra.Command {
+func newDrainCommand() *cobra.Command {
 	var socketPath string
 	var isResume bool
 	command := &cobra.Command{
@@ -50,7 +50,7 @@ no standby, in which case it stays held and is listed, or if a released volume g
 			if err != nil {
 				return newAgentError(socketPath, err)
 			}
-			return a.printDrainResult(command, response)
+			return printDrainResult(command, response)
 		},
 	}
 	command.Flags().StringVar(&socketPath, "socket", defaultAgentSocket, "`path` of the agent's Unix socket")
@@ -83,10 +83,10 @@ func newAgentError(socketPath string, cause error) error {
 	return &exitError{code: exitFailure, err: fmt.Errorf("agent at %s: %w", socketPath, cause)}
 }
 
-func (a *application) printDrainResult(command *cobra.Command, response *voleasev1.DrainResponse) error {
+func printDrainResult(command *cobra.Command, response *voleasev1.DrainResponse) error {
 	result := drainResult{ReleasedCount: response.ReleasedCount, KeptVolumes: append([]string{}, response.KeptVolumeIds...)}
 	slices.Sort(result.KeptVolumes)
-	err := a.printResult(command, result, func(table io.Writer) {
+	err := printResult(command, result, func(table io.Writer) {
 		fmt.Fprintf(table, "released\t%d\n", result.ReleasedCount)
 		for _, volume := range result.KeptVolumes {
 			fmt.Fprintf(table, "kept\t%s\n", volume)

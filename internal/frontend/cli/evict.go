@@ -14,7 +14,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
-func (a *application) newEvictCommand() *cobra.Command {
+func newEvictCommand() *cobra.Command {
 	var e eviction
 	command := &cobra.Command{
 		Use:   "evict SERVER [ID|NAME...]",
@@ -31,7 +31,7 @@ and "-" reads a list from standard input. The exit code is 3 if no acceptor know
 	}
 	command.Flags().BoolVar(&e.removesCopies, "remove-copies", false, "also take the server's copies out of the replica sets, which then have one copy less")
 	markFlagExplicit(command, "remove-copies")
-	return a.completeHandoverCommand(command, 1, func(s *handoverSession, ctx context.Context) error {
+	return completeHandoverCommand(command, 1, func(s *handoverSession, ctx context.Context) error {
 		e.handoverSession = s
 		return e.evictServer(ctx)
 	})

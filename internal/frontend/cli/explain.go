@@ -35,24 +35,24 @@ type explainResult struct {
 	Members     []diagnosis.Member `json:"members"`
 }
 
-func (a *application) newExplainCommand() *cobra.Command {
+func newExplainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "explain ID",
 		Short: "Show a volume's cell, each member's record, and why it has no holder",
 		Long:  "Looks up the volume's holder and asks each member of its cell for its record. The exit code is 3 if no holder confirms.",
 		Args:  cobra.ExactArgs(1),
-		RunE:  a.runExplain,
+		RunE:  runExplain,
 	}
 	addClusterFlags(command)
 	return command
 }
 
-func (a *application) runExplain(command *cobra.Command, arguments []string) error {
+func runExplain(command *cobra.Command, arguments []string) error {
 	id, err := placement.ParseVolumeID(arguments[0])
 	if err != nil {
 		return err
 	}
-	view, err := a.openClusterView(command)
+	view, err := openClusterView(command)
 	if err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (a *application) runExplain(command *cobra.Command, arguments []string) err
 	if err != nil {
 		return err
 	}
-	holder, err := a.confirmHolder(command, view.settings, survey, id)
+	holder, err := confirmHolder(command, view.settings, survey, id)
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (a *application) runExplain(command *cobra.Command, arguments []string) err
 	}
 	if renewed.Holder != "" {
 		// That server may have won or resumed since the first lookup.
-		holder, err = a.confirmHolder(command, view.settings, survey, id)
+		holder, err = confirmHolder(command, view.settings, survey, id)
 		if err != nil {
 			return err
 		}
@@ -92,14 +92,14 @@ func (a *application) runExplain(command *cobra.Command, arguments []string) err
 	}
 	held := control.Record{Holder: holder.Server, Token: holder.Token}
 	result.Diagnosis, result.Explanation = diagnosis.DiagnoseVolume(m.Cells[volume.Cell], result.Members, held, renewed)
-	if err := a.printResult(command, result, result.writeTable); err != nil || result.Holder != nil {
+	if err := printResult(command, result, result.writeTable); err != nil || result.Holder != nil {
 		return err
 	}
 	return &exitError{code: exitUnknown}
 }
 
 // confirmHolder looks up id with the survey's map, which may be newer than the configured one.
-func (a *application) confirmHolder(command *cobra.Command, settings config.Node, survey control.Survey, id placement.VolumeID) (volease.Holder, error) {
+func confirmHolder(command *cobra.Command, settings config.Node, survey control.Survey, id placement.VolumeID) (volease.Holder, error) {
 	settings.MapFile, settings.Acceptors = "", nil
 	for _, status := range survey.Statuses {
 		if status.Err == nil && status.Value.MapVersion == survey.Map.Version && len(settings.Acceptors) < config.MaxAddressCount {
@@ -109,7 +109,7 @@ func (a *application) confirmHolder(command *cobra.Command, settings config.Node
 	if len(settings.Acceptors) == 0 {
 		return volease.Holder{}, nil
 	}
-	return a.lookUpHolder(command, settings, id, defaultLookupTimeout)
+	return lookUpHolder(command, settings, id, defaultLookupTimeout)
 }
 
 // waitForRenewal returns a record whose expiry advances within timeout, or the zero Record. It returns at once if

@@ -31,7 +31,7 @@ type handoverSession struct {
 }
 
 // completeHandoverCommand adds the shared flags and help to command. Its arguments from firstSelector on name volumes.
-func (a *application) completeHandoverCommand(command *cobra.Command, firstSelector int, run func(*handoverSession, context.Context) error) *cobra.Command {
+func completeHandoverCommand(command *cobra.Command, firstSelector int, run func(*handoverSession, context.Context) error) *cobra.Command {
 	var session handoverSession
 	command.Long += handoverHelp
 	command.Flags().IntVar(&session.job.Rate, "rate", handover.DefaultRate, "upper bound on the `number` of requests per second")
@@ -44,20 +44,20 @@ func (a *application) completeHandoverCommand(command *cobra.Command, firstSelec
 		if session.job.Rate <= 0 || session.job.Timeout <= 0 {
 			return newUsageError("--rate %d and --%s %v must be positive", session.job.Rate, timeoutFlag, session.job.Timeout)
 		}
-		return a.runHandoverSession(command, &session, arguments[firstSelector:], run)
+		return runHandoverSession(command, &session, arguments[firstSelector:], run)
 	}
 	return command
 }
 
-func (a *application) runHandoverSession(command *cobra.Command, s *handoverSession, selectors []string, run func(*handoverSession, context.Context) error) error {
-	view, err := a.openClusterView(command)
+func runHandoverSession(command *cobra.Command, s *handoverSession, selectors []string, run func(*handoverSession, context.Context) error) error {
+	view, err := openClusterView(command)
 	if err != nil {
 		return err
 	}
 	if !view.client.Keyring.IsMember() {
 		return newUsageError("keyring_file %s is a credential; handovers need the members' keyring", view.settings.KeyringFile)
 	}
-	ids, err := resolveSelectors(command, a.locateInventory(view), selectors)
+	ids, err := resolveSelectors(command, locateInventory(command, view), selectors)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (a *application) runHandoverSession(command *cobra.Command, s *handoverSess
 			s.listed = append(s.listed, ref)
 		}
 	}
-	client, closeClient, err := a.openClientAtMap(command, view.settings, view.m)
+	client, closeClient, err := openClientAtMap(command, view.settings, view.m)
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (a *application) runHandoverSession(command *cobra.Command, s *handoverSess
 	stopProgress := s.report.startProgress(command.ErrOrStderr())
 	err = run(s, command.Context())
 	stopProgress()
-	return errors.Join(err, a.printHandoverReport(command, s.report, a.locateInventory(view)))
+	return errors.Join(err, printHandoverReport(command, s.report, locateInventory(command, view)))
 }
 
 func (s *handoverSession) runRequests(ctx context.Context, requests []handover.Request) error {
@@ -91,7 +91,7 @@ func (s *handoverSession) runRequests(ctx context.Context, requests []handover.R
 	return s.client.RunHandovers(ctx, job)
 }
 
-func (a *application) newTransferCommand() *cobra.Command {
+func newTransferCommand() *cobra.Command {
 	var target string
 	command := &cobra.Command{
 		Use:     "transfer ID|NAME... [--to SERVER]",
@@ -108,7 +108,7 @@ func (a *application) newTransferCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&target, "to", "", "`name` of the standby (default: the first)")
 	markFlagExplicit(command, "to")
-	return a.completeHandoverCommand(command, 0, func(s *handoverSession, ctx context.Context) error {
+	return completeHandoverCommand(command, 0, func(s *handoverSession, ctx context.Context) error {
 		return s.runRequests(ctx, handover.BuildRequests(s.listed, handover.GoalTransfer, target))
 	})
 }
@@ -120,8 +120,8 @@ func checkServerName(argument, name string) error {
 	return nil
 }
 
-func (a *application) newRebalanceCommand() *cobra.Command {
-	return a.completeHandoverCommand(&cobra.Command{
+func newRebalanceCommand() *cobra.Command {
+	return completeHandoverCommand(&cobra.Command{
 		Use:   "rebalance [ID|NAME...]",
 		Short: "Return volumes to their best-ranked standbys",
 		Long: `Moves each volume that has a current standby with a lower rank than its holder's. Arguments limit

@@ -185,7 +185,7 @@ func writeHandoverRows(output io.Writer, rows []handoverRow) error {
 }
 
 // printHandoverReport returns an error unless every result is a success. No job may be running.
-func (a *application) printHandoverReport(command *cobra.Command, report *handoverReport, file inventory.File) (err error) {
+func printHandoverReport(command *cobra.Command, report *handoverReport, file inventory.File) (err error) {
 	if err := report.findIDs(context.WithoutCancel(command.Context()), file); err != nil {
 		fmt.Fprintln(command.ErrOrStderr(), "warning: some volumes are shown by their keys:", err)
 	}
@@ -195,7 +195,7 @@ func (a *application) printHandoverReport(command *cobra.Command, report *handov
 			failedCount += count
 		}
 	}
-	if a.isJSON {
+	if isJSONOutput(command) {
 		err = json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"counts": report.counts, "failed_count": failedCount, "volumes": rows})
 	} else {
 		err = writeHandoverRows(command.OutOrStdout(), rows)

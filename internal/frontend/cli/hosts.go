@@ -18,7 +18,7 @@ import (
 
 const drainRetryInterval = time.Second
 
-func (a *application) newHostsCommand() *cobra.Command {
+func newHostsCommand() *cobra.Command {
 	deploy := &cobra.Command{
 		Use:   "deploy acceptor|server|lookup HOST...",
 		Short: "Write the configuration and the keys of a role to /etc/volease on each host",
@@ -27,7 +27,7 @@ lookup.yaml, unless that exists; each also gets a credential in the name HOST. C
 name the members' keyring are changed to its credential. The templates are beside the file named by --config.
 An acceptor's service is enabled and started. No service is restarted.`,
 		Args: requireKindAndHosts(remote.RoleAcceptor, remote.RoleServer, remote.RoleLookup),
-		RunE: a.runHostsDeploy,
+		RunE: runHostsDeploy,
 	}
 	addNodeFlags(deploy, "keyring-file")
 	group := &cobra.Command{
@@ -35,7 +35,7 @@ An acceptor's service is enabled and started. No service is restarted.`,
 		Short: "Configure and restart other hosts over ssh",
 		Long:  `These commands run "ssh HOST", which must log in as root without a prompt. Each host needs this version of volease.`,
 	}
-	group.AddCommand(deploy, a.newHostsRestartCommand(), &cobra.Command{
+	group.AddCommand(deploy, newHostsRestartCommand(), &cobra.Command{
 		Use: remote.ApplyCommand + " DIRECTORY", Hidden: true, Args: cobra.ExactArgs(1), RunE: runApplyRequest,
 	})
 	return group
@@ -52,11 +52,11 @@ func requireKindAndHosts(kinds ...string) cobra.PositionalArgs {
 }
 
 // newFleet omits repeated hosts, because a host with several roles is in several lists.
-func (a *application) newFleet(hosts []string) (remote.Fleet, error) {
-	if a.configFile == "" {
+func newFleet(command *cobra.Command, hosts []string) (remote.Fleet, error) {
+	if getConfigFile(command) == "" {
 		return remote.Fleet{}, newUsageError("--config is not set; use admin.yaml of the cluster directory")
 	}
-	return remote.Fleet{Directory: filepath.Dir(a.configFile), Hosts: slices.Compact(slices.Sorted(slices.Values(hosts)))}, nil
+	return remote.Fleet{Directory: filepath.Dir(getConfigFile(command)), Hosts: slices.Compact(slices.Sorted(slices.Values(hosts)))}, nil
 }
 
 func runApplyRequest(command *cobra.Command, arguments []string) error {
@@ -73,12 +73,12 @@ func runApplyRequest(command *cobra.Command, arguments []string) error {
 	return json.NewEncoder(command.OutOrStdout()).Encode(keyFiles)
 }
 
-func (a *application) runHostsDeploy(command *cobra.Command, arguments []string) error {
-	fleet, err := a.newFleet(arguments[1:])
+func runHostsDeploy(command *cobra.Command, arguments []string) error {
+	fleet, err := newFleet(command, arguments[1:])
 	if err != nil {
 		return err
 	}
-	path, keys, err := a.loadKeyringFile(command)
+	path, keys, err := loadKeyringFile(command)
 	if err != nil {
 		return err
 	}
@@ -88,16 +88,16 @@ func (a *application) runHostsDeploy(command *cobra.Command, arguments []string)
 	if err := fleet.Deploy(command.Context(), arguments[0], keys); err != nil {
 		return err
 	}
-	return a.printHosts(command, "Deployed the role "+arguments[0]+" on", fleet.Hosts...)
+	return printHosts(command, "Deployed the role "+arguments[0]+" on", fleet.Hosts...)
 }
 
-func (a *application) printHosts(command *cobra.Command, action string, hosts ...string) error {
-	return a.printResult(command, map[string][]string{"hosts": hosts}, func(table io.Writer) {
+func printHosts(command *cobra.Command, action string, hosts ...string) error {
+	return printResult(command, map[string][]string{"hosts": hosts}, func(table io.Writer) {
 		fmt.Fprintf(table, "%s %s.\n", action, control.JoinLimited(hosts))
 	})
 }
 
-func (a *application) newHostsRestartCommand() *cobra.Command {
+func newHostsRestartCommand() *cobra.Command {
 	var wait time.Duration
 	var isForced bool
 	command := &cobra.Command{
@@ -116,10 +116,10 @@ Run one such command at a time. A lookup-only agent cannot be drained, so restar
 				if err := remote.ForEachHost(hosts, restart); err != nil {
 					return err
 				}
-				return a.printHosts(command, "Restarted the "+service+" on", hosts...)
+				return printHosts(command, "Restarted the "+service+" on", hosts...)
 			}
 			for index, host := range hosts {
-				err := a.prepareRestart(command, service, host, wait)
+				err := prepareRestart(command, service, host, wait)
 				if err == nil {
 					err = restart(index, host)
 				}
@@ -127,7 +127,7 @@ Run one such command at a time. A lookup-only agent cannot be drained, so restar
 					fmt.Fprintln(command.ErrOrStderr(), "Not restarted:", control.JoinLimited(hosts[index:]))
 					return err
 				}
-				if err := a.printHosts(command, "Restarted the "+service+" on", host); err != nil {
+				if err := printHosts(command, "Restarted the "+service+" on", host); err != nil {
 					return err
 				}
 			}
@@ -142,12 +142,12 @@ Run one such command at a time. A lookup-only agent cannot be drained, so restar
 }
 
 // prepareRestart returns nil once a restart of service on host costs no lease.
-func (a *application) prepareRestart(command *cobra.Command, service, host string, wait time.Duration) error {
+func prepareRestart(command *cobra.Command, service, host string, wait time.Duration) error {
 	switch service {
 	case "acceptor":
-		return a.runOKToStop(command, []string{host}, wait)
+		return runOKToStop(command, []string{host}, wait)
 	case "agent":
-		view, err := a.openClusterView(command)
+		view, err := openClusterView(command)
 		if err != nil {
 			return err
 		}

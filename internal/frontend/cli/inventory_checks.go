@@ -21,11 +21,11 @@ const (
 )
 
 // runInventoryChecks publishes checks of the inventory until the context of command ends. It logs each new failure.
-func (a *application) runInventoryChecks(command *cobra.Command, logger *slog.Logger) {
+func runInventoryChecks(command *cobra.Command, logger *slog.Logger) {
 	var lastFailure string
 	for ctx := command.Context(); ctx.Err() == nil; {
 		startedAt := time.Now()
-		if err := a.publishInventoryCheck(command); err == nil || errors.Is(err, context.Canceled) {
+		if err := publishInventoryCheck(command); err == nil || errors.Is(err, context.Canceled) {
 			lastFailure = ""
 		} else if err.Error() != lastFailure {
 			lastFailure = err.Error()
@@ -45,13 +45,13 @@ func selectCheckLogLevel(err error) slog.Level {
 	return slog.LevelWarn
 }
 
-func (a *application) publishInventoryCheck(command *cobra.Command) error {
-	view, err := a.openClusterView(command)
+func publishInventoryCheck(command *cobra.Command) error {
+	view, err := openClusterView(command)
 	if err != nil {
 		return err
 	}
 	startedAt := time.Now()
-	report, err := a.checkVolumes(command, view)
+	report, err := checkVolumes(command, view)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
-func (a *application) newKeyCommand() *cobra.Command {
+func newKeyCommand() *cobra.Command {
 	group := &cobra.Command{
 		Use:   "key",
 		Short: "Rotate keys, issue credentials and exclude servers",
@@ -26,23 +26,23 @@ After each step, copy the keyring to the nodes that have it, issue the credentia
 A node that is two steps behind loses its leases. To withdraw the newest key, add another one first.`, keyring.PollInterval),
 	}
 	group.AddCommand(
-		&cobra.Command{Use: "list", Short: "List the keys, without their secrets", Args: cobra.NoArgs, RunE: a.runKeyList},
-		&cobra.Command{Use: "add", Short: "Add a key that nodes accept but do not send with", Args: cobra.NoArgs, RunE: a.runKeyAdd},
-		a.newKeyEditCommand("use KEY_ID", "Send with a key that every node already accepts", (*keyring.Keyring).UseKey),
-		a.newKeyEditCommand("remove KEY_ID", "Stop accepting a key that no node sends with", (*keyring.Keyring).RemoveKey),
-		a.newKeyRotateCommand(),
-		a.newKeyReaderCommand(),
-		a.newKeyServerCommand(),
+		&cobra.Command{Use: "list", Short: "List the keys, without their secrets", Args: cobra.NoArgs, RunE: runKeyList},
+		&cobra.Command{Use: "add", Short: "Add a key that nodes accept but do not send with", Args: cobra.NoArgs, RunE: runKeyAdd},
+		newKeyEditCommand("use KEY_ID", "Send with a key that every node already accepts", (*keyring.Keyring).UseKey),
+		newKeyEditCommand("remove KEY_ID", "Stop accepting a key that no node sends with", (*keyring.Keyring).RemoveKey),
+		newKeyRotateCommand(),
+		newKeyReaderCommand(),
+		newKeyServerCommand(),
 	)
-	group.AddCommand(a.newDenyListCommands()...)
+	group.AddCommand(newDenyListCommands()...)
 	for _, command := range group.Commands() {
 		addNodeFlags(command, "keyring-file")
 	}
 	return group
 }
 
-func (a *application) loadKeyringFile(command *cobra.Command) (path string, keys *keyring.Keyring, err error) {
-	node, err := a.loadNode(command, "keyring-file")
+func loadKeyringFile(command *cobra.Command) (path string, keys *keyring.Keyring, err error) {
+	node, err := loadNode(command, "keyring-file")
 	if err != nil {
 		return "", nil, err
 	}
@@ -50,22 +50,22 @@ func (a *application) loadKeyringFile(command *cobra.Command) (path string, keys
 	return node.KeyringFile, keys, err
 }
 
-func (a *application) runKeyList(command *cobra.Command, _ []string) error {
-	_, keys, err := a.loadKeyringFile(command)
+func runKeyList(command *cobra.Command, _ []string) error {
+	_, keys, err := loadKeyringFile(command)
 	if err != nil {
 		return err
 	}
-	return a.printKeyring(command, keys)
+	return printKeyring(command, keys)
 }
 
-func (a *application) runKeyAdd(command *cobra.Command, _ []string) error {
-	return a.editKeyring(command, func(keys *keyring.Keyring) (*keyring.Keyring, error) {
+func runKeyAdd(command *cobra.Command, _ []string) error {
+	return editKeyring(command, func(keys *keyring.Keyring) (*keyring.Keyring, error) {
 		next, _, err := keys.AddKey()
 		return next, err
 	})
 }
 
-func (a *application) newKeyEditCommand(use, short string, edit func(*keyring.Keyring, uint32) (*keyring.Keyring, error)) *cobra.Command {
+func newKeyEditCommand(use, short string, edit func(*keyring.Keyring, uint32) (*keyring.Keyring, error)) *cobra.Command {
 	return &cobra.Command{
 		Use:   use,
 		Short: short,
@@ -75,13 +75,13 @@ func (a *application) newKeyEditCommand(use, short string, edit func(*keyring.Ke
 			if err != nil {
 				return newUsageError("KEY_ID %q is not an unsigned 32-bit integer", arguments[0])
 			}
-			return a.editKeyring(command, func(keys *keyring.Keyring) (*keyring.Keyring, error) { return edit(keys, uint32(id)) })
+			return editKeyring(command, func(keys *keyring.Keyring) (*keyring.Keyring, error) { return edit(keys, uint32(id)) })
 		},
 	}
 }
 
-func (a *application) editKeyring(command *cobra.Command, edit func(*keyring.Keyring) (*keyring.Keyring, error)) error {
-	node, err := a.loadNode(command, "keyring-file")
+func editKeyring(command *cobra.Command, edit func(*keyring.Keyring) (*keyring.Keyring, error)) error {
+	node, err := loadNode(command, "keyring-file")
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func (a *application) editKeyring(command *cobra.Command, edit func(*keyring.Key
 		}
 		// The check runs without the directory lock, which a controller with its map_file in the same directory also takes.
 		if node.ClusterPublicKey != "" && keys.IsMember() {
-			if err := a.checkKeyringEdit(command, node, previous, keys); err != nil {
+			if err := checkKeyringEdit(command, node, previous, keys); err != nil {
 				return fmt.Errorf("%s is unchanged: %w", path, err)
 			}
 		}
@@ -107,11 +107,11 @@ func (a *application) editKeyring(command *cobra.Command, edit func(*keyring.Key
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "Updated %s. Copy it to every node that has it, issue the credentials again, and wait %v before the next step.\n",
 		path, 2*keyring.PollInterval)
-	return a.printKeyring(command, keys)
+	return printKeyring(command, keys)
 }
 
-func (a *application) newKeyReaderCommand() *cobra.Command {
-	return a.completeCredentialCommand(&cobra.Command{
+func newKeyReaderCommand() *cobra.Command {
+	return completeCredentialCommand(&cobra.Command{
 		Use:   "reader NAME --out FILE",
 		Short: "Write a read-only credential, which can only look up and watch",
 		Long: `Writes the credential for NAME, such as a VM host's name. Use FILE as that client's keyring_file.
@@ -121,8 +121,8 @@ The same NAME gives the same identity, so running this again updates a credentia
 	})
 }
 
-func (a *application) newKeyServerCommand() *cobra.Command {
-	return a.completeCredentialCommand(&cobra.Command{
+func newKeyServerCommand() *cobra.Command {
+	return completeCredentialCommand(&cobra.Command{
 		Use:   "server NAME --out FILE",
 		Short: "Write a server credential, which holds leases only as NAME",
 		Long: `Writes the credential of the storage server NAME. Use FILE as that server's keyring_file, in place of
@@ -130,7 +130,7 @@ the members' keyring. Run this again to update it during a rotation. "key deny N
 	}, (*keyring.Keyring).DeriveServer)
 }
 
-func (a *application) completeCredentialCommand(command *cobra.Command, derive func(*keyring.Keyring, string) (*keyring.Keyring, error)) *cobra.Command {
+func completeCredentialCommand(command *cobra.Command, derive func(*keyring.Keyring, string) (*keyring.Keyring, error)) *cobra.Command {
 	var outputFile string
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -140,7 +140,7 @@ func (a *application) completeCredentialCommand(command *cobra.Command, derive f
 			return err
 		}
 		defer lock.Close()
-		path, keys, err := a.loadKeyringFile(command)
+		path, keys, err := loadKeyringFile(command)
 		if err != nil {
 			return err
 		}
@@ -151,7 +151,7 @@ func (a *application) completeCredentialCommand(command *cobra.Command, derive f
 		if err := saveCredential(credential, outputFile); err != nil {
 			return err
 		}
-		return a.printKeyring(command, credential)
+		return printKeyring(command, credential)
 	}
 	command.Flags().StringVar(&outputFile, "out", "", "credential `file` to write")
 	cobra.CheckErr(command.MarkFlagRequired("out"))
@@ -176,7 +176,7 @@ func saveCredential(credential *keyring.Keyring, path string) error {
 	return credential.Save(path)
 }
 
-func (a *application) printKeyring(command *cobra.Command, keys *keyring.Keyring) error {
+func printKeyring(command *cobra.Command, keys *keyring.Keyring) error {
 	result := struct {
 		ClusterID    string   `json:"cluster_id"`
 		IsReadOnly   bool     `json:"read_only"`
@@ -187,7 +187,7 @@ func (a *application) printKeyring(command *cobra.Command, keys *keyring.Keyring
 	for _, key := range keys.Keys {
 		result.KeyIDs = append(result.KeyIDs, key.ID)
 	}
-	return a.printResult(command, result, func(table io.Writer) {
+	return printResult(command, result, func(table io.Writer) {
 		access := "member"
 		if keys.IsReadOnly() {
 			access = "read-only"

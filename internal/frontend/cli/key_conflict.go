@@ -18,8 +18,8 @@ var errKeyIDInUse = errors.New("in use with another secret")
 
 // checkKeyringEdit returns an error if the acceptors show that previous has missed a step of a rotation.
 // Acceptors that do not answer cause only a warning, so that the keyring of a stopped cluster can be edited.
-func (a *application) checkKeyringEdit(command *cobra.Command, node config.Node, previous, next *keyring.Keyring) error {
-	m, err := a.findMapWithAnyKey(command, node, previous)
+func checkKeyringEdit(command *cobra.Command, node config.Node, previous, next *keyring.Keyring) error {
+	m, err := findMapWithAnyKey(command, node, previous)
 	switch {
 	case m != nil && m.ClusterID != previous.ClusterID:
 		return nil
@@ -59,7 +59,7 @@ func newRejectedKeyringError(acceptors []string) error {
 }
 
 // findMapWithAnyKey returns the newest map that it finds, or nil, and the error of asking node.Acceptors with each of keys.
-func (a *application) findMapWithAnyKey(command *cobra.Command, node config.Node, keys *keyring.Keyring) (*placement.Map, error) {
+func findMapWithAnyKey(command *cobra.Command, node config.Node, keys *keyring.Keyring) (*placement.Map, error) {
 	publicKey, err := placement.ParsePublicKey(node.ClusterPublicKey)
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func (a *application) findMapWithAnyKey(command *cobra.Command, node config.Node
 			break
 		}
 	}
-	if view, viewError := a.openClusterView(command); viewError == nil && (m == nil || view.m.Version > m.Version) {
+	if view, viewError := openClusterView(command); viewError == nil && (m == nil || view.m.Version > m.Version) {
 		m = view.m
 	}
 	return m, err

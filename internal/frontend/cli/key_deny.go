@@ -12,7 +12,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
-func (a *application) newDenyListCommands() []*cobra.Command {
+func newDenyListCommands() []*cobra.Command {
 	commands := []*cobra.Command{{
 		Use:   "deny SERVER...",
 		Short: "Exclude servers: their leases expire, and they acquire none",
@@ -22,14 +22,14 @@ has not stored the map. It is safe to repeat.
 
 A server with the members' keyring can evade the list under another name; see "key server".`,
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, names []string) error { return a.runDenyListEdit(command, names, true) },
+		RunE: func(command *cobra.Command, names []string) error { return runDenyListEdit(command, names, true) },
 	}, {
 		Use:   "allow SERVER...",
 		Short: "Remove servers from the deny list",
 		Args:  cobra.MinimumNArgs(1),
-		RunE:  func(command *cobra.Command, names []string) error { return a.runDenyListEdit(command, names, false) },
+		RunE:  func(command *cobra.Command, names []string) error { return runDenyListEdit(command, names, false) },
 	}, {
-		Use: "denied", Short: "Print the deny list", Args: cobra.NoArgs, RunE: a.runKeyDenied,
+		Use: "denied", Short: "Print the deny list", Args: cobra.NoArgs, RunE: runKeyDenied,
 	}}
 	for _, command := range commands {
 		if command.Name() != "denied" {
@@ -39,29 +39,29 @@ A server with the members' keyring can evade the list under another name; see "k
 	return commands
 }
 
-func (a *application) runDenyListEdit(command *cobra.Command, names []string, isDenied bool) error {
+func runDenyListEdit(command *cobra.Command, names []string, isDenied bool) error {
 	for _, name := range names {
 		if err := placement.ValidateNodeName(name); err != nil {
 			return newUsageError("SERVER: %w", err)
 		}
 	}
-	result, err := a.runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) {
+	result, err := runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) {
 		return o.SetServersDenied(ctx, names, isDenied)
 	})
 	if err != nil {
 		return err
 	}
-	return a.printEnforcedResult(command, result, "The deny list is in effect", "The deny list is committed")
+	return printEnforcedResult(command, result, "The deny list is in effect", "The deny list is committed")
 }
 
-func (a *application) runKeyDenied(command *cobra.Command, _ []string) error {
-	newest, _, err := a.loadNewestMap(command)
+func runKeyDenied(command *cobra.Command, _ []string) error {
+	newest, _, err := loadNewestMap(command)
 	if err != nil {
 		return err
 	}
 	m := newest.Map
 	result := map[string]any{"version": m.Version, "denied_servers": append([]string{}, m.DeniedServers...)}
-	return a.printResult(command, result, func(table io.Writer) {
+	return printResult(command, result, func(table io.Writer) {
 		for _, name := range m.DeniedServers {
 			fmt.Fprintln(table, name)
 		}

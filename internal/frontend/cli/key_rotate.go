@@ -11,7 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/keyring"
 )
 
-func (a *application) newKeyRotateCommand() *cobra.Command {
+func newKeyRotateCommand() *cobra.Command {
 	var run remote.RotationRun
 	command := &cobra.Command{
 		Use:   "rotate HOST...",
@@ -23,7 +23,7 @@ The new key is used only after every acceptor accepts it and every connected ser
 are removed only after no acceptor has seen them for a lease duration. The exit code is 0 once every acceptor
 has only the new key. After a failure or an interruption, run the command again.`,
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, hosts []string) error { return a.runKeyRotate(command, hosts, &run) },
+		RunE: func(command *cobra.Command, hosts []string) error { return runKeyRotate(command, hosts, &run) },
 	}
 	command.Flags().DurationVar(&run.Timeout, "wait", time.Minute, "wait for up to this `duration` for late nodes after each step")
 	command.Flags().BoolVar(&run.IsForced, "force", false, "cut off the servers and lookup clients that are not listed")
@@ -31,12 +31,12 @@ has only the new key. After a failure or an interruption, run the command again.
 	return command
 }
 
-func (a *application) runKeyRotate(command *cobra.Command, hosts []string, run *remote.RotationRun) error {
-	fleet, err := a.newFleet(hosts)
+func runKeyRotate(command *cobra.Command, hosts []string, run *remote.RotationRun) error {
+	fleet, err := newFleet(command, hosts)
 	if err != nil {
 		return err
 	}
-	node, err := a.loadNode(command, "keyring-file", "cluster-public-key")
+	node, err := loadNode(command, "keyring-file", "cluster-public-key")
 	if err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func (a *application) runKeyRotate(command *cobra.Command, hosts []string, run *
 	if run.PublicKey, err = placement.ParsePublicKey(node.ClusterPublicKey); err != nil {
 		return err
 	}
-	if run.Map, err = a.findMapWithAnyKey(command, node, keys); run.Map == nil {
+	if run.Map, err = findMapWithAnyKey(command, node, keys); run.Map == nil {
 		return err
 	}
 	if run.Rotation, err = remote.PrepareRotation(command.Context(), fleet, node.KeyringFile, run.Map); err != nil {
@@ -57,5 +57,5 @@ func (a *application) runKeyRotate(command *cobra.Command, hosts []string, run *
 	if err := run.Run(command.Context()); err != nil {
 		return err
 	}
-	return a.printKeyring(command, run.NewKeyring)
+	return printKeyring(command, run.NewKeyring)
 }

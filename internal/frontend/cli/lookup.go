@@ -36,7 +36,7 @@ func newHolderResult(holder volease.Holder) holderResult {
 	return holderResult{Holder: &holder.Server, Token: holder.Token, ServiceAddress: holder.ServiceAddress}
 }
 
-func (a *application) newLookupCommand() *cobra.Command {
+func newLookupCommand() *cobra.Command {
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "lookup ID",
@@ -48,9 +48,9 @@ The ID "-" reads IDs from standard input, and prints one line for each as it arr
 		RunE: func(command *cobra.Command, arguments []string) error {
 			exitIfBlocked(command.Context(), exitFailure)
 			if arguments[0] == "-" {
-				return a.runLookupStream(command)
+				return runLookupStream(command)
 			}
-			return a.runLookup(command, arguments[0], timeout)
+			return runLookup(command, arguments[0], timeout)
 		},
 	}
 	command.Flags().DurationVar(&timeout, "timeout", defaultLookupTimeout, "upper bound on the `time` to wait for a single ID; a lookup itself gives up after about 1s")
@@ -59,7 +59,7 @@ The ID "-" reads IDs from standard input, and prints one line for each as it arr
 	return command
 }
 
-func (a *application) runLookup(command *cobra.Command, idText string, timeout time.Duration) error {
+func runLookup(command *cobra.Command, idText string, timeout time.Duration) error {
 	debug.SetGCPercent(lookupGCPercent)
 	if timeout <= 0 {
 		return newUsageError("--timeout %v is not positive", timeout)
@@ -68,25 +68,25 @@ func (a *application) runLookup(command *cobra.Command, idText string, timeout t
 	if err != nil {
 		return err
 	}
-	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	node, err := loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
 		return err
 	}
-	holder, err := a.lookUpHolder(command, node, id, timeout)
+	holder, err := lookUpHolder(command, node, id, timeout)
 	if err != nil {
 		return err
 	}
 	switch {
-	case a.isJSON:
+	case isJSONOutput(command):
 		_, err = fmt.Fprintln(command.OutOrStdout(), formatHolderJSON(holder))
 	case holder.Server == "":
 		_, err = fmt.Fprintln(command.OutOrStdout(), "unknown")
 	case holder.ServiceAddress != "":
-		err = a.printResult(command, nil, func(table io.Writer) {
+		err = printResult(command, nil, func(table io.Writer) {
 			fmt.Fprintf(table, "HOLDER\tTOKEN\tSERVICE ADDRESS\n%s\t%d\t%s\n", holder.Server, holder.Token, holder.ServiceAddress)
 		})
 	default:
-		err = a.printResult(command, nil, func(table io.Writer) { fmt.Fprintf(table, "HOLDER\tTOKEN\n%s\t%d\n", holder.Server, holder.Token) })
+		err = printResult(command, nil, func(table io.Writer) { fmt.Fprintf(table, "HOLDER\tTOKEN\n%s\t%d\n", holder.Server, holder.Token) })
 	}
 	if err == nil && holder.Server == "" {
 		return &exitError{code: exitUnknown}
@@ -108,8 +108,8 @@ func formatHolderJSON(holder volease.Holder) string {
 }
 
 // lookUpHolder returns the zero Holder if no server confirms within timeout.
-func (a *application) lookUpHolder(command *cobra.Command, node config.Node, id volease.VolumeID, timeout time.Duration) (volease.Holder, error) {
-	client, closeClient, err := a.openLookupClient(command, node)
+func lookUpHolder(command *cobra.Command, node config.Node, id volease.VolumeID, timeout time.Duration) (volease.Holder, error) {
+	client, closeClient, err := openLookupClient(command, node)
 	if err != nil {
 		return volease.Holder{}, err
 	}

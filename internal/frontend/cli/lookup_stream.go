@@ -13,12 +13,12 @@ import (
 const maxStreamBatchSize = 8192
 
 // runLookupStream prints one line per ID of standard input, in input order.
-func (a *application) runLookupStream(command *cobra.Command) error {
-	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+func runLookupStream(command *cobra.Command) error {
+	node, err := loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
 		return err
 	}
-	client, closeClient, err := a.openLookupClient(command, node)
+	client, closeClient, err := openLookupClient(command, node)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (a *application) runLookupStream(command *cobra.Command) error {
 		if len(batch) == 0 {
 			break
 		}
-		hasUnknown, err := a.printHolders(command, client, batch)
+		hasUnknown, err := printHolders(command, client, batch)
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func receiveBatch(ctx context.Context, ids <-chan volease.VolumeID) (batch []vol
 	return batch, nil
 }
 
-func (a *application) printHolders(command *cobra.Command, client *volease.Client, ids []volease.VolumeID) (hasUnknown bool, err error) {
+func printHolders(command *cobra.Command, client *volease.Client, ids []volease.VolumeID) (hasUnknown bool, err error) {
 	askedAt := client.Now()
 	holders, err := client.LookupBatch(command.Context(), ids)
 	if err != nil {
@@ -80,7 +80,7 @@ func (a *application) printHolders(command *cobra.Command, client *volease.Clien
 	output := bufio.NewWriter(command.OutOrStdout())
 	for index, holder := range holders {
 		hasUnknown = hasUnknown || holder.Server == ""
-		err = a.writeObservation(output, client, volease.Observation{ID: ids[index], Holder: holder, AskedAt: askedAt})
+		err = writeObservation(output, client, volease.Observation{ID: ids[index], Holder: holder, AskedAt: askedAt}, isJSONOutput(command))
 		if err != nil {
 			return false, err
 		}

@@ -11,39 +11,39 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
-func (a *application) newMapCommand() *cobra.Command {
+func newMapCommand() *cobra.Command {
 	group := &cobra.Command{
 		Use:   "map",
 		Short: "Show and change the cluster map",
 		Long: `Edit the topology file, review the change with "map plan", start any new acceptors, and run
 "map apply". Only that needs signing_key_file. It may be interrupted and run again, by any operator.`,
 	}
-	group.AddCommand(a.newMapPlanCommand(), &cobra.Command{
-		Use: "show", Short: "Print the acceptors of the newest map, and its change in progress", Args: cobra.NoArgs, RunE: a.runMapShow,
+	group.AddCommand(newMapPlanCommand(), &cobra.Command{
+		Use: "show", Short: "Print the acceptors of the newest map, and its change in progress", Args: cobra.NoArgs, RunE: runMapShow,
 	}, &cobra.Command{
-		Use: "export FILE", Short: "Write the newest signed map to a file", Args: cobra.ExactArgs(1), RunE: a.runMapExport,
+		Use: "export FILE", Short: "Write the newest signed map to a file", Args: cobra.ExactArgs(1), RunE: runMapExport,
 	})
 	for _, command := range group.Commands() {
 		addClusterFlags(command)
 	}
-	group.AddCommand(a.newMapApplyCommand())
+	group.AddCommand(newMapApplyCommand())
 	return group
 }
 
 // loadTopology reads the file in arguments, or else topology_file.
-func (a *application) loadTopology(command *cobra.Command, arguments []string) (placement.Topology, error) {
+func loadTopology(command *cobra.Command, arguments []string) (placement.Topology, error) {
 	if len(arguments) > 0 {
 		return placement.LoadTopologyChange(arguments[0])
 	}
-	settings, err := a.loadNode(command, "topology-file")
+	settings, err := loadNode(command, "topology-file")
 	if err != nil {
 		return placement.Topology{}, err
 	}
 	return placement.LoadTopologyChange(settings.TopologyFile)
 }
 
-func (a *application) runMapExport(command *cobra.Command, arguments []string) error {
-	newest, client, err := a.loadNewestMap(command)
+func runMapExport(command *cobra.Command, arguments []string) error {
+	newest, client, err := loadNewestMap(command)
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (a *application) runMapExport(command *cobra.Command, arguments []string) e
 	if newest, err = client.LoadMapFile(arguments[0]); err != nil {
 		return err
 	}
-	return a.printResult(command, map[string]uint64{"version": newest.Map.Version}, func(table io.Writer) {
+	return printResult(command, map[string]uint64{"version": newest.Map.Version}, func(table io.Writer) {
 		fmt.Fprintf(table, "%s has map version %d.\n", arguments[0], newest.Map.Version)
 	})
 }
@@ -85,13 +85,13 @@ type shownCell struct {
 	NextMembers []string `json:"next_members,omitempty"`
 }
 
-func (a *application) runMapShow(command *cobra.Command, _ []string) error {
-	newest, _, err := a.loadNewestMap(command)
+func runMapShow(command *cobra.Command, _ []string) error {
+	newest, _, err := loadNewestMap(command)
 	if err != nil {
 		return err
 	}
 	shown := describeMap(newest.Map)
-	return a.printResult(command, shown, func(table io.Writer) {
+	return printResult(command, shown, func(table io.Writer) {
 		fmt.Fprintf(table, "Cluster %v, map version %d: %d cells, of which %d are changing.\n\n", shown.ClusterID, shown.Version, shown.CellCount, shown.JointCellCount)
 		fmt.Fprintln(table, "NAME\tADDRESS\tLOCATION\tCELLS\tSTATE")
 		for _, acceptor := range shown.Acceptors {

@@ -14,7 +14,7 @@ const (
 	revertFlag          = "revert"
 )
 
-func (a *application) newMapApplyCommand() *cobra.Command {
+func newMapApplyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "apply [TOPOLOGY]",
 		Short: "Move the cluster to a topology without losing a lease",
@@ -25,7 +25,7 @@ would revert a change from another admin host is refused, because it is probably
 
 New acceptors must be running. Keep retired ones running until "ok-to-stop" allows their stop.`,
 		Args: cobra.MaximumNArgs(1),
-		RunE: a.runMapApply,
+		RunE: runMapApply,
 	}
 	addNodeFlags(command, "topology-file", "keyring-file")
 	addOperatorFlags(command, defaultApplyTimeout)
@@ -35,12 +35,12 @@ New acceptors must be running. Keep retired ones running until "ok-to-stop" allo
 	return command
 }
 
-func (a *application) runMapApply(command *cobra.Command, arguments []string) error {
-	topology, err := a.loadTopology(command, arguments)
+func runMapApply(command *cobra.Command, arguments []string) error {
+	topology, err := loadTopology(command, arguments)
 	if err != nil {
 		return err
 	}
-	result, err := a.runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) {
+	result, err := runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) {
 		o.AllowsRevert, _ = command.Flags().GetBool(revertFlag) // The flag exists.
 		return o.Apply(ctx, topology)
 	})
@@ -49,7 +49,7 @@ func (a *application) runMapApply(command *cobra.Command, arguments []string) er
 	}
 	printWarnings(command, result.Map)
 	if result.IsChanged {
-		return a.printMapResult(command, result, "The change is complete")
+		return printMapResult(command, result, "The change is complete")
 	}
-	return a.printMapResult(command, result, "Nothing to change")
+	return printMapResult(command, result, "Nothing to change")
 }

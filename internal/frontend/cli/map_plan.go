@@ -39,24 +39,24 @@ type plannedCell struct {
 	Survives placement.Tolerance `json:"survives"`
 }
 
-func (a *application) newMapPlanCommand() *cobra.Command {
+func newMapPlanCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "plan [TOPOLOGY]",
 		Short: "Show which cells a topology moves, and what each can then survive",
 		Long:  "Compares the topology (default: topology_file) with the newest map. It changes nothing.",
 		Args:  cobra.MaximumNArgs(1),
-		RunE:  a.runMapPlan,
+		RunE:  runMapPlan,
 	}
 	addNodeFlags(command, "topology-file")
 	return command
 }
 
-func (a *application) runMapPlan(command *cobra.Command, arguments []string) error {
-	topology, err := a.loadTopology(command, arguments)
+func runMapPlan(command *cobra.Command, arguments []string) error {
+	topology, err := loadTopology(command, arguments)
 	if err != nil {
 		return err
 	}
-	current, _, err := a.loadNewestMap(command)
+	current, _, err := loadNewestMap(command)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (a *application) runMapPlan(command *cobra.Command, arguments []string) err
 	}
 	printWarnings(command, target)
 	result := comparePlan(current.Map, target)
-	return a.printResult(command, result, result.writeTable)
+	return printResult(command, result, result.writeTable)
 }
 
 func comparePlan(current, target *placement.Map) planResult {

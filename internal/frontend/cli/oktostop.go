@@ -30,7 +30,7 @@ type okToStopResult struct {
 	hasUnverifiedPaths bool
 }
 
-func (a *application) newOKToStopCommand() *cobra.Command {
+func newOKToStopCommand() *cobra.Command {
 	var wait time.Duration
 	command := &cobra.Command{
 		Use:   "ok-to-stop NODE...",
@@ -51,7 +51,7 @@ The answer reserves nothing: let one operator or script stop acceptors at a time
 		Example: "  volease ok-to-stop --wait 2m zone-a/pod-1/rack-3 && ssh HOST systemctl restart volease-acceptor",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return a.runOKToStop(command, arguments, wait)
+			return runOKToStop(command, arguments, wait)
 		},
 	}
 	addClusterFlags(command)
@@ -59,8 +59,8 @@ The answer reserves nothing: let one operator or script stop acceptors at a time
 	return command
 }
 
-func (a *application) runOKToStop(command *cobra.Command, selectors []string, wait time.Duration) error {
-	view, err := a.openClusterView(command)
+func runOKToStop(command *cobra.Command, selectors []string, wait time.Duration) error {
+	view, err := openClusterView(command)
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (a *application) runOKToStop(command *cobra.Command, selectors []string, wa
 	if len(unmatched) > 0 {
 		return newUsageError("map version %d has no acceptor with the name, address, host or location %q", survey.Map.Version, unmatched[0])
 	}
-	if err := a.printResult(command, result, result.writeTable); err != nil || result.OK {
+	if err := printResult(command, result, result.writeTable); err != nil || result.OK {
 		return err
 	}
 	return &exitError{code: exitFailure}

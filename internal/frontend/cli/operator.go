@@ -34,12 +34,12 @@ func addTimeoutFlag(command *cobra.Command, defaultTimeout time.Duration) {
 	command.Flags().Duration(timeoutFlag, defaultTimeout, "`duration` to wait for acceptors without progress, in addition to restart waits")
 }
 
-func (a *application) loadOperator(command *cobra.Command) (operator.Operator, error) {
-	settings, err := a.loadNode(command, "keyring-file", "signing-key-file")
+func loadOperator(command *cobra.Command) (operator.Operator, error) {
+	settings, err := loadNode(command, "keyring-file", "signing-key-file")
 	if err != nil {
 		return operator.Operator{}, err
 	}
-	loaded, err := bootstrap.LoadOperator(settings, filepath.Dir(cmp.Or(a.configFile, settings.SigningKeyFile)))
+	loaded, err := bootstrap.LoadOperator(settings, filepath.Dir(cmp.Or(getConfigFile(command), settings.SigningKeyFile)))
 	if err != nil {
 		return loaded, newUsageError("%w", err)
 	}
@@ -52,12 +52,12 @@ func (a *application) loadOperator(command *cobra.Command) (operator.Operator, e
 }
 
 // runMapChange calls change with a timeout that each new version restarts. It prints each distinct pass once.
-func (a *application) runMapChange(command *cobra.Command, change func(operator.Operator, context.Context) (operator.Result, error)) (operator.Result, error) {
+func runMapChange(command *cobra.Command, change func(operator.Operator, context.Context) (operator.Result, error)) (operator.Result, error) {
 	timeout, err := command.Flags().GetDuration(timeoutFlag)
 	if err != nil || timeout <= 0 {
 		return operator.Result{}, newUsageError("--%s %v is not positive", timeoutFlag, timeout)
 	}
-	loaded, err := a.loadOperator(command)
+	loaded, err := loadOperator(command)
 	if err != nil {
 		return operator.Result{}, err
 	}
@@ -122,13 +122,13 @@ type mapResult struct {
 	Retired        []string `json:"retired"`
 }
 
-func (a *application) printMapResult(command *cobra.Command, result operator.Result, summary string) error {
+func printMapResult(command *cobra.Command, result operator.Result, summary string) error {
 	output := mapResult{
 		Version: result.Map.Version, IsChanged: result.IsChanged, AcceptorCount: len(result.Map.Acceptors),
 		JointCellCount: result.Map.CountJointCells(), LostCellCount: result.LostCellCount,
 		Lagging: placement.ListNames(result.Lagging), Retired: listRetiredSelectors(result.Retired, result.Map),
 	}
-	return a.printResult(command, output, func(table io.Writer) {
+	return printResult(command, output, func(table io.Writer) {
 		fmt.Fprintf(table, "%s. Version %d is stored on %d of %d acceptors.\n",
 			summary, output.Version, output.AcceptorCount-len(output.Lagging), output.AcceptorCount)
 		if len(output.Lagging) > 0 {
@@ -141,11 +141,11 @@ func (a *application) printMapResult(command *cobra.Command, result operator.Res
 }
 
 // printEnforcedResult is printMapResult with exit code 1 if a member of a cell lacks the version.
-func (a *application) printEnforcedResult(command *cobra.Command, result operator.Result, summary, incompleteSummary string) error {
+func printEnforcedResult(command *cobra.Command, result operator.Result, summary, incompleteSummary string) error {
 	if slices.ContainsFunc(result.Lagging, func(acceptor placement.Acceptor) bool { return result.Map.IsCellMember(acceptor.ID) }) {
-		return &exitError{code: exitFailure, err: a.printMapResult(command, result, incompleteSummary+", but some members lack it")}
+		return &exitError{code: exitFailure, err: printMapResult(command, result, incompleteSummary+", but some members lack it")}
 	}
-	return a.printMapResult(command, result, summary)
+	return printMapResult(command, result, summary)
 }
 
 // listRetiredSelectors returns the name of each retired acceptor, or its address if an acceptor of m has the same name.

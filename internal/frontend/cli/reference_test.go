@@ -35,7 +35,7 @@ This page omits those flags. Most other flags have a variable too, such as 'VOLE
 func TestCommandReferenceIsCurrent(t *testing.T) {
 	var page strings.Builder
 	page.WriteString(strings.ReplaceAll(referenceIntroduction, "'", "`"))
-	writeCommandSections(&page, (&application{}).newRootCommand())
+	writeCommandSections(&page, newRootCommand(func() {}))
 	testenv.CheckGeneratedFile(t, "docs/reference/cli.md", page.String())
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/jinhae-cloud/volease"
 )
 
-func (a *application) newReleaseExitedCommand() *cobra.Command {
+func newReleaseExitedCommand() *cobra.Command {
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "release-exited FILE",
@@ -18,7 +18,7 @@ func (a *application) newReleaseExitedCommand() *cobra.Command {
 If the daemon or a child that it has forked has not exited, nothing is released and the exit code is 1.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return a.runReleaseExited(command, arguments[0], timeout)
+			return runReleaseExited(command, arguments[0], timeout)
 		},
 	}
 	command.Flags().DurationVar(&timeout, "timeout", time.Second, "`time` to wait for a majority of every cell")
@@ -26,11 +26,11 @@ If the daemon or a child that it has forked has not exited, nothing is released 
 	return command
 }
 
-func (a *application) runReleaseExited(command *cobra.Command, path string, timeout time.Duration) error {
+func runReleaseExited(command *cobra.Command, path string, timeout time.Duration) error {
 	if timeout <= 0 {
 		return newUsageError("--timeout %v is not positive", timeout)
 	}
-	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	node, err := loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/signal"
 	"strings"
@@ -21,19 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhae-cloud/volease/internal/frontend/supervisor"
-	"github.com/jinhae-cloud/volease/internal/observability/logging"
 )
-
-// application holds the global flags.
-type application struct {
-	configFile string
-	isJSON     bool
-	logLevel   slog.Level
-	// hasStarted distinguishes a command's own errors from errors in its arguments.
-	hasStarted bool
-	// isDaemon is set by prepareDaemon.
-	isDaemon bool
-}
 
 // Main runs the command in os.Args and returns the process's exit code.
 func Main() int {
@@ -45,25 +32,27 @@ func Main() int {
 		context.AfterFunc(ctx, stop) // a second signal has its default effect
 	}
 
-	app := &application{}
-	root := app.newRootCommand()
+	// hasStarted distinguishes a command's own errors from errors in its arguments.
+	hasStarted := false
+	root := newRootCommand(func() { hasStarted = true })
 	root.SetErr(supervisor.DuplicateStandardError())
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
 	}
-	if !app.hasStarted {
+	if !hasStarted {
 		fmt.Fprintf(os.Stderr, "volease: %s\nRun '%s --help' for usage.\n", strings.TrimSpace(err.Error()), command.CommandPath())
 		return exitUsage
 	}
 	if exit, ok := errors.AsType[*exitError](err); !ok || exit.err != nil {
 		// Errors of package volease already start with its name.
-		app.printExitMessage(root, "volease: "+strings.TrimPrefix(err.Error(), "volease: "))
+		printExitMessage(command, "volease: "+strings.TrimPrefix(err.Error(), "volease: "))
 	}
 	return selectExitCode(err)
 }
 
-func (a *application) newRootCommand() *cobra.Command {
+// newRootCommand returns the tree of commands. Each calls onStart once its arguments have been accepted.
+func newRootCommand(onStart func()) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "volease",
 		Short: "Leases that keep at most one primary per block volume",
@@ -76,23 +65,20 @@ Exit codes: 0 success, 1 failure, 2 usage or bad input, 3 unknown or held elsewh
 		SilenceUsage:      true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command) },
 	}
-	flags := root.PersistentFlags()
-	flags.StringVarP(&a.configFile, "config", "c", "", "node configuration `file`")
-	flags.BoolVar(&a.isJSON, "json", false, "print results and logs as JSON")
-	flags.TextVar(&a.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
-	root.AddCommand(a.listCommands()...)
+	addGlobalFlags(root)
+	root.AddCommand(listCommands()...)
 	root.InitDefaultCompletionCmd()
 	for _, command := range root.Commands() {
-		a.prepareCommand(command)
+		prepareCommand(command, onStart)
 	}
 	return root
 }
 
-// prepareCommand makes command record its start, and makes a group refuse an unknown subcommand.
-func (a *application) prepareCommand(command *cobra.Command) {
+// prepareCommand makes command call onStart, and makes a group refuse an unknown subcommand.
+func prepareCommand(command *cobra.Command, onStart func()) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
-			a.hasStarted = true
+			onStart()
 			return run(command, arguments)
 		}
 	} else if command.HasSubCommands() {
@@ -100,17 +86,6 @@ func (a *application) prepareCommand(command *cobra.Command) {
 		command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 	}
 	for _, child := range command.Commands() {
-		a.prepareCommand(child)
+		prepareCommand(child, onStart)
 	}
-}
-
-// newLogger returns a non-blocking logger on standard error, and a function that flushes it.
-func (a *application) newLogger(command *cobra.Command) (logger *slog.Logger, flush func()) {
-	options := &slog.HandlerOptions{Level: a.logLevel}
-	var output slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
-	if a.isJSON {
-		output = slog.NewJSONHandler(command.ErrOrStderr(), options)
-	}
-	handler := logging.NewHandler(output)
-	return slog.New(handler), func() { handler.Close() }
 }

@@ -50,7 +50,7 @@ func (o runOptions) validate() error {
 	return nil
 }
 
-func (a *application) newRunCommand() *cobra.Command {
+func newRunCommand() *cobra.Command {
 	var options runOptions
 	command := &cobra.Command{
 		Use:   "run ID [flags] -- COMMAND [ARGUMENT...]",
@@ -69,7 +69,7 @@ lease held elsewhere.`,
 			return nil
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return a.runUnderLease(command, arguments[0], arguments[1:], options)
+			return runUnderLease(command, arguments[0], arguments[1:], options)
 		},
 	}
 	addClusterFlags(command)
@@ -87,7 +87,7 @@ lease held elsewhere.`,
 	return command
 }
 
-func (a *application) newGuardCommand() *cobra.Command {
+func newGuardCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    guardCommandName + " DESCRIPTOR",
 		Hidden: true,
@@ -97,15 +97,15 @@ func (a *application) newGuardCommand() *cobra.Command {
 			if err != nil {
 				return newUsageError("DESCRIPTOR: %w", err)
 			}
-			logger, flush := a.newLogger(command)
+			logger, flush := newLogger(command)
 			defer flush()
 			return supervisor.RunGuard(descriptor, logger)
 		},
 	}
 }
 
-func (a *application) runUnderLease(command *cobra.Command, volumeText string, arguments []string, options runOptions) error {
-	finishStartup := a.prepareDaemon()
+func runUnderLease(command *cobra.Command, volumeText string, arguments []string, options runOptions) error {
+	finishStartup := prepareDaemon(command)
 	signals := supervisor.SubscribeToSignals()
 	volume, err := volease.ParseVolumeID(volumeText)
 	if err != nil {
@@ -119,7 +119,7 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 	if err != nil {
 		return err
 	}
-	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	node, err := loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
 		return err
 	}
@@ -131,7 +131,7 @@ func (a *application) runUnderLease(command *cobra.Command, volumeText string, a
 		return err
 	}
 	// A suspension could only kill the command, so run does not use fast failover.
-	client, logger, closeClient, err := a.openClient(command, node, 0)
+	client, logger, closeClient, err := openClient(command, node, 0)
 	if err != nil {
 		return err
 	}

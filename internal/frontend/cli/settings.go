@@ -60,11 +60,11 @@ func addEphemeralStateFlag(command *cobra.Command) {
 
 // loadNode merges the file named by --config, the variables and the flags. It fails if one
 // of the nodeSettings in requiredNames has no value.
-func (a *application) loadNode(command *cobra.Command, requiredNames ...string) (config.Node, error) {
+func loadNode(command *cobra.Command, requiredNames ...string) (config.Node, error) {
 	var node config.Node
-	if a.configFile != "" {
+	if path := getConfigFile(command); path != "" {
 		var err error
-		if node, err = config.Load(a.configFile); err != nil {
+		if node, err = config.Load(path); err != nil {
 			return node, newUsageError("%w", err)
 		}
 	}

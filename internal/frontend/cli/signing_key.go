@@ -19,14 +19,14 @@ import (
 	"github.com/jinhae-cloud/volease/internal/support/atomicfile"
 )
 
-func (a *application) newSigningKeyCommand() *cobra.Command {
+func newSigningKeyCommand() *cobra.Command {
 	group := &cobra.Command{
 		Use:   "signing-key",
 		Short: "Replace the key that signs maps",
 		Long: `Run "signing-key create" and "signing-key trust", restart every node, and run "signing-key use". Then run
 "signing-key trust" and restart every node again, which removes the old key. The old private key is not needed.`,
 	}
-	create := &cobra.Command{Use: "create FILE", Short: "Write a new signing key and print its public key", Args: cobra.ExactArgs(1), RunE: a.runSigningKeyCreate}
+	create := &cobra.Command{Use: "create FILE", Short: "Write a new signing key and print its public key", Args: cobra.ExactArgs(1), RunE: runSigningKeyCreate}
 	use := &cobra.Command{
 		Use:   "use",
 		Short: "Sign the map with the key in signing_key_file",
@@ -34,7 +34,7 @@ func (a *application) newSigningKeyCommand() *cobra.Command {
 The acceptors then refuse the previous key, so give the new one to every controller. The exit code
 is 1 if a member of a cell has not stored the result. It is safe to repeat.`,
 		Args: cobra.NoArgs,
-		RunE: a.runSigningKeyUse,
+		RunE: runSigningKeyUse,
 	}
 	addNodeFlags(use, "keyring-file")
 	addOperatorFlags(use, time.Minute)
@@ -44,13 +44,13 @@ is 1 if a member of a cell has not stored the result. It is safe to repeat.`,
 		Long: `Sets cluster_public_key to these two keys and no other. It edits the configuration files beside the file named by
 --config, and those in /etc/volease on each HOST, over ssh as "volease hosts" does. Nodes read the setting when they start.`,
 		Args: cobra.MinimumNArgs(2),
-		RunE: a.runSigningKeyTrust,
+		RunE: runSigningKeyTrust,
 	}
 	group.AddCommand(create, trust, use)
 	return group
 }
 
-func (a *application) runSigningKeyCreate(command *cobra.Command, arguments []string) error {
+func runSigningKeyCreate(command *cobra.Command, arguments []string) error {
 	path := arguments[0]
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -67,11 +67,11 @@ func (a *application) runSigningKeyCreate(command *cobra.Command, arguments []st
 		return err
 	}
 	publicKey := placement.DerivePublicKey(key).String()
-	return a.printResult(command, map[string]string{"public_key": publicKey}, func(table io.Writer) { fmt.Fprintln(table, publicKey) })
+	return printResult(command, map[string]string{"public_key": publicKey}, func(table io.Writer) { fmt.Fprintln(table, publicKey) })
 }
 
-func (a *application) runSigningKeyTrust(command *cobra.Command, arguments []string) error {
-	fleet, err := a.newFleet(arguments[1:])
+func runSigningKeyTrust(command *cobra.Command, arguments []string) error {
+	fleet, err := newFleet(command, arguments[1:])
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (a *application) runSigningKeyTrust(command *cobra.Command, arguments []str
 	if err != nil {
 		return newUsageError("%w", err)
 	}
-	view, stored, err := a.loadClusterFiles(command)
+	view, stored, err := loadClusterFiles(command)
 	if err != nil {
 		return err
 	}
@@ -95,13 +95,13 @@ func (a *application) runSigningKeyTrust(command *cobra.Command, arguments []str
 	if err := fleet.SetPublicKey(command.Context(), publicKey); err != nil {
 		return err
 	}
-	return a.printHosts(command, "cluster_public_key is "+publicKey+" here and on", fleet.Hosts...)
+	return printHosts(command, "cluster_public_key is "+publicKey+" here and on", fleet.Hosts...)
 }
 
-func (a *application) runSigningKeyUse(command *cobra.Command, _ []string) error {
-	result, err := a.runMapChange(command, operator.Operator.ReplaceSigningKey)
+func runSigningKeyUse(command *cobra.Command, _ []string) error {
+	result, err := runMapChange(command, operator.Operator.ReplaceSigningKey)
 	if err != nil {
 		return err
 	}
-	return a.printEnforcedResult(command, result, "The map is signed", "The map is signed")
+	return printEnforcedResult(command, result, "The map is signed", "The map is signed")
 }

@@ -46,7 +46,7 @@ type statusResult struct {
 	WithoutPrimaryCount *int                      `json:"volumes_without_primary"`
 }
 
-func (a *application) newStatusCommand() *cobra.Command {
+func newStatusCommand() *cobra.Command {
 	var wait time.Duration
 	var listsAllServers bool
 	command := &cobra.Command{
@@ -57,7 +57,7 @@ func (a *application) newStatusCommand() *cobra.Command {
 is not healthy, a holder has stopped renewing, or the inventory is unreadable or has a volume without
 a primary. Otherwise it is "ok". A read-only credential can probe only the lookup port.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return a.runStatus(command, wait, listsAllServers) },
+		RunE: func(command *cobra.Command, _ []string) error { return runStatus(command, wait, listsAllServers) },
 	}
 	addClusterFlags(command)
 	addNodeFlags(command, "inventory-file")
@@ -66,8 +66,8 @@ a primary. Otherwise it is "ok". A read-only credential can probe only the looku
 	return command
 }
 
-func (a *application) runStatus(command *cobra.Command, wait time.Duration, listsAllServers bool) error {
-	view, err := a.openClusterView(command)
+func runStatus(command *cobra.Command, wait time.Duration, listsAllServers bool) error {
+	view, err := openClusterView(command)
 	if err != nil {
 		return err
 	}
@@ -78,13 +78,13 @@ func (a *application) runStatus(command *cobra.Command, wait time.Duration, list
 		return err
 	}
 	result := summarizeSurvey(survey)
-	result.addVolumeCheck(a.checkVolumes(command, view))
+	result.addVolumeCheck(checkVolumes(command, view))
 	writeTables := func(table io.Writer) {
 		result.writeSummary(table)
 		result.writeAcceptors(table)
 		result.writeServers(table, listsAllServers)
 	}
-	if err := a.printResult(command, result, writeTables); err != nil {
+	if err := printResult(command, result, writeTables); err != nil {
 		return err
 	}
 	if len(result.UnavailableCells) > 0 || wait > 0 && !result.hasHealthyCells() {

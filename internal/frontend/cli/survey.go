@@ -29,8 +29,8 @@ type clusterView struct {
 }
 
 // openClusterView fetches the map from the first acceptor that answers, and falls back to the stored one.
-func (a *application) openClusterView(command *cobra.Command) (*clusterView, error) {
-	view, stored, err := a.loadClusterFiles(command)
+func openClusterView(command *cobra.Command) (*clusterView, error) {
+	view, stored, err := loadClusterFiles(command)
 	if err != nil {
 		return nil, err
 	}
@@ -43,8 +43,8 @@ func (a *application) openClusterView(command *cobra.Command) (*clusterView, err
 }
 
 // loadNewestMap asks the seeds and a sample of the acceptors, and falls back to the stored map with a warning.
-func (a *application) loadNewestMap(command *cobra.Command) (control.SignedMap, control.Client, error) {
-	view, stored, err := a.loadClusterFiles(command)
+func loadNewestMap(command *cobra.Command) (control.SignedMap, control.Client, error) {
+	view, stored, err := loadClusterFiles(command)
 	if err != nil {
 		return stored, control.Client{}, err
 	}
@@ -57,8 +57,8 @@ func (a *application) loadNewestMap(command *cobra.Command) (control.SignedMap, 
 }
 
 // loadClusterFiles returns a view without a map, and the stored map, which may be zero.
-func (a *application) loadClusterFiles(command *cobra.Command) (view *clusterView, stored control.SignedMap, err error) {
-	settings, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+func loadClusterFiles(command *cobra.Command) (view *clusterView, stored control.SignedMap, err error) {
+	settings, err := loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
 		return nil, stored, err
 	}

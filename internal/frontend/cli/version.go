@@ -22,7 +22,7 @@ type versionResult struct {
 	Formats   map[string]int `json:"formats"`
 }
 
-func (a *application) newVersionCommand() *cobra.Command {
+func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "version",
 		Short: "Print the build version and the format versions",
@@ -36,7 +36,7 @@ func (a *application) newVersionCommand() *cobra.Command {
 				"topology":      placement.TopologySchema,
 				"volume_id":     placement.VolumeIDVersion,
 			}}
-			return a.printResult(command, result, func(table io.Writer) {
+			return printResult(command, result, func(table io.Writer) {
 				fmt.Fprintf(table, "volease\t%s\ngo\t%s\n", result.Version, result.GoVersion)
 				for _, format := range slices.Sorted(maps.Keys(result.Formats)) {
 					fmt.Fprintf(table, "%s format\t%d\n", format, result.Formats[format])

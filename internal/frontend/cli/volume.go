@@ -14,9 +14,9 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
-func (a *application) newVolumeCommand() *cobra.Command {
+func newVolumeCommand() *cobra.Command {
 	group := &cobra.Command{Use: "volume", Short: "Create, import, list, move and delete the volumes of the inventory"}
-	for _, command := range []*cobra.Command{a.newVolumeCreateCommand(), a.newVolumeImportCommand(), a.newVolumeListCommand(), a.newVolumeMoveCommand(), a.newVolumeDeleteCommand()} {
+	for _, command := range []*cobra.Command{newVolumeCreateCommand(), newVolumeImportCommand(), newVolumeListCommand(), newVolumeMoveCommand(), newVolumeDeleteCommand()} {
 		addClusterFlags(command)
 		addNodeFlags(command, "inventory-file")
 		group.AddCommand(command)
@@ -25,8 +25,8 @@ func (a *application) newVolumeCommand() *cobra.Command {
 }
 
 // locateInventory returns inventory_file. Its default is beside the configuration file or, without one, beside the keyring.
-func (a *application) locateInventory(view *clusterView) inventory.File {
-	directory := filepath.Dir(cmp.Or(a.configFile, view.settings.KeyringFile))
+func locateInventory(command *cobra.Command, view *clusterView) inventory.File {
+	directory := filepath.Dir(cmp.Or(getConfigFile(command), view.settings.KeyringFile))
 	return inventory.File{Path: cmp.Or(view.settings.InventoryFile, filepath.Join(directory, inventory.FormatDefaultName(view.m.ClusterID))), Map: view.m}
 }
 
@@ -50,7 +50,7 @@ type volumeCreateOptions struct {
 	skipsInventory       bool
 }
 
-func (a *application) newVolumeCreateCommand() *cobra.Command {
+func newVolumeCreateCommand() *cobra.Command {
 	var options volumeCreateOptions
 	command := &cobra.Command{
 		Use:   "create NAME [--replica LOCATION]...",
@@ -62,7 +62,7 @@ file get the same ID only with the same --idempotency-key and --replica.`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.name = arguments[0]
-			return a.runVolumeCreate(command, options)
+			return runVolumeCreate(command, options)
 		},
 	}
 	command.Flags().StringArrayVar(&options.replicaLocations, "replica", nil, "`location` of a replica (default: the configuration's location)")
@@ -72,8 +72,8 @@ file get the same ID only with the same --idempotency-key and --replica.`,
 	return command
 }
 
-func (a *application) runVolumeCreate(command *cobra.Command, options volumeCreateOptions) error {
-	view, err := a.openClusterView(command)
+func runVolumeCreate(command *cobra.Command, options volumeCreateOptions) error {
+	view, err := openClusterView(command)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (a *application) runVolumeCreate(command *cobra.Command, options volumeCrea
 	if err != nil {
 		return newUsageError("%w", err)
 	}
-	id, file := generated, a.locateInventory(view)
+	id, file := generated, locateInventory(command, view)
 	if !options.skipsInventory {
 		if id, err = file.AddID(command.Context(), generated); err != nil {
 			return fmt.Errorf("record the volume in the inventory, whose path inventory_file sets: %w", err)
@@ -96,7 +96,7 @@ func (a *application) runVolumeCreate(command *cobra.Command, options volumeCrea
 		return err
 	}
 	result := map[string]any{"id": id, "name": id.Name(), "home": view.m.GetHome(ref.Cell).String(), "cell": ref.Cell}
-	return a.printResult(command, result, func(table io.Writer) { fmt.Fprintln(table, id) })
+	return printResult(command, result, func(table io.Writer) { fmt.Fprintln(table, id) })
 }
 
 func (o volumeCreateOptions) generateID(view *clusterView, hasKey bool) (placement.VolumeID, error) {

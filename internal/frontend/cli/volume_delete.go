@@ -11,7 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
 )
 
-func (a *application) newVolumeDeleteCommand() *cobra.Command {
+func newVolumeDeleteCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "delete ID|NAME...",
 		Short: "Remove volumes from the inventory, and free their state at the acceptors",
@@ -20,20 +20,20 @@ the exit code is then 3, or 1 if too few members of a cell answer. The argument 
 from standard input. The command needs the members' keyring.`,
 		Example: "  volease volume delete vol-0a1b2c",
 		Args:    cobra.MinimumNArgs(1),
-		RunE:    a.runVolumeDelete,
+		RunE:    runVolumeDelete,
 	}
 }
 
-func (a *application) runVolumeDelete(command *cobra.Command, selectors []string) error {
+func runVolumeDelete(command *cobra.Command, selectors []string) error {
 	ctx := command.Context()
-	view, err := a.openClusterView(command)
+	view, err := openClusterView(command)
 	if err != nil {
 		return err
 	}
 	if !view.client.Keyring.IsMember() {
 		return newUsageError("keyring_file %s is a credential; deleting volumes needs the members' keyring", view.settings.KeyringFile)
 	}
-	file := a.locateInventory(view)
+	file := locateInventory(command, view)
 	ids, err := resolveSelectors(command, file, selectors)
 	if err != nil {
 		return err
@@ -41,7 +41,7 @@ func (a *application) runVolumeDelete(command *cobra.Command, selectors []string
 	cluster := inventory.Cluster{Client: view.client, Map: view.m}
 	deletion, err := cluster.DeleteVolumes(ctx, file.Path, ids)
 	if err == nil {
-		err = a.printDeletion(command, deletion, file.Path)
+		err = printDeletion(command, deletion, file.Path)
 	}
 	switch {
 	case err != nil:
@@ -57,9 +57,9 @@ func (a *application) runVolumeDelete(command *cobra.Command, selectors []string
 	return nil
 }
 
-func (a *application) printDeletion(command *cobra.Command, deletion inventory.Deletion, path string) error {
+func printDeletion(command *cobra.Command, deletion inventory.Deletion, path string) error {
 	output, refused := command.OutOrStdout(), convertFindings(deletion.Refused)
-	if a.isJSON {
+	if isJSONOutput(command) {
 		return json.NewEncoder(output).Encode(map[string]any{"deleted_count": deletion.RemovedCount, "unlisted_count": deletion.UnlistedCount, "refused": refused})
 	}
 	fmt.Fprintf(output, "Deleted %d volumes of %s, and %d that it did not list.\n", deletion.RemovedCount, path, deletion.UnlistedCount)

@@ -11,7 +11,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
 )
 
-func (a *application) newVolumeImportCommand() *cobra.Command {
+func newVolumeImportCommand() *cobra.Command {
 	var outputPath string
 	command := &cobra.Command{
 		Use:   "import LIST [--out FILE]",
@@ -23,7 +23,7 @@ keeps its ID.`,
 		Example: "  volease volume import volumes.csv --out ids.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return a.runVolumeImport(command, arguments[0], outputPath)
+			return runVolumeImport(command, arguments[0], outputPath)
 		},
 	}
 	command.Flags().StringVar(&outputPath, "out", "", "also add the rows ID,NAME of the listed volumes to this `file`, after importing those that it has")
@@ -34,11 +34,11 @@ func getStandardInputList(command *cobra.Command) inventory.List {
 	return inventory.List{Name: "standard input", Reader: command.InOrStdin()}
 }
 
-func (a *application) runVolumeImport(command *cobra.Command, listPath, outputPath string) error {
+func runVolumeImport(command *cobra.Command, listPath, outputPath string) error {
 	if outputPath == "-" {
 		return newUsageError(`--out "-" is not a regular file; "volease volume list" prints the IDs`)
 	}
-	view, err := a.openClusterView(command)
+	view, err := openClusterView(command)
 	if err != nil {
 		return err
 	}
@@ -54,12 +54,12 @@ func (a *application) runVolumeImport(command *cobra.Command, listPath, outputPa
 	options.OnProgress = func(counts inventory.Counts) {
 		fmt.Fprintf(command.ErrOrStderr(), "Read %d volumes, of which %d are new.\n", counts.New+counts.Existing, counts.New)
 	}
-	file := a.locateInventory(view)
+	file := locateInventory(command, view)
 	counts, err := file.ImportList(command.Context(), options)
 	if err != nil {
 		return err
 	}
-	return a.printResult(command, counts, func(table io.Writer) {
+	return printResult(command, counts, func(table io.Writer) {
 		fmt.Fprintf(table, "Added %d IDs to %s; %d listed volumes already had one.\n", counts.New, cmp.Or(outputPath, file.Path), counts.Existing)
 	})
 }

@@ -43,7 +43,7 @@ func writeVolumeRows(output io.Writer, rows []volumeRow) error {
 	return buffered.Flush()
 }
 
-func (a *application) newVolumeListCommand() *cobra.Command {
+func newVolumeListCommand() *cobra.Command {
 	var isWithoutPrimary bool
 	command := &cobra.Command{
 		Use:   "list [--without-primary]",
@@ -54,21 +54,21 @@ holder, with a third column: "free" if no lease exists, "overdue" if the holder 
 of the cell answer. The last gives exit code 1.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			view, err := a.openClusterView(command)
+			view, err := openClusterView(command)
 			if err != nil {
 				return err
 			}
 			if isWithoutPrimary {
-				return a.listVolumesWithoutPrimary(command, view)
+				return listVolumesWithoutPrimary(command, view)
 			}
-			return a.listVolumes(command, a.locateInventory(view))
+			return listVolumes(command, locateInventory(command, view))
 		},
 	}
 	command.Flags().BoolVar(&isWithoutPrimary, "without-primary", false, "print only the volumes without a confirmed holder")
 	return command
 }
 
-func (a *application) listVolumes(command *cobra.Command, file inventory.File) error {
+func listVolumes(command *cobra.Command, file inventory.File) error {
 	ids, err := file.ListIDs(command.Context())
 	if err != nil {
 		return err
@@ -77,18 +77,18 @@ func (a *application) listVolumes(command *cobra.Command, file inventory.File) e
 	for index, id := range ids {
 		rows[index] = volumeRow{ID: id.String(), Name: id.Name()}
 	}
-	if a.isJSON {
+	if isJSONOutput(command) {
 		return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"file": file.Path, "volume_count": len(ids), "volumes": rows})
 	}
 	return writeVolumeRows(command.OutOrStdout(), rows)
 }
 
-func (a *application) listVolumesWithoutPrimary(command *cobra.Command, view *clusterView) error {
-	report, err := a.checkVolumes(command, view)
+func listVolumesWithoutPrimary(command *cobra.Command, view *clusterView) error {
+	report, err := checkVolumes(command, view)
 	if err != nil {
 		return err
 	}
-	if rows := convertFindings(report.Findings); a.isJSON {
+	if rows := convertFindings(report.Findings); isJSONOutput(command) {
 		err = json.NewEncoder(command.OutOrStdout()).Encode(struct {
 			control.InventorySummary
 			Volumes []volumeRow `json:"volumes"`
@@ -103,15 +103,15 @@ func (a *application) listVolumesWithoutPrimary(command *cobra.Command, view *cl
 }
 
 // checkVolumes compares the inventory with the leases, and keeps the newest map in view.
-func (a *application) checkVolumes(command *cobra.Command, view *clusterView) (inventory.Report, error) {
+func checkVolumes(command *cobra.Command, view *clusterView) (inventory.Report, error) {
 	var client *volease.Client
 	closeClient := func() {}
 	defer func() { closeClient() }()
 	cluster := inventory.Cluster{Client: view.client, Map: view.m}
 	defer func() { view.m = cluster.Map }()
-	return cluster.CheckVolumes(command.Context(), a.locateInventory(view).Path, func(ctx context.Context, ids []volease.VolumeID) ([]volease.Holder, error) {
+	return cluster.CheckVolumes(command.Context(), locateInventory(command, view).Path, func(ctx context.Context, ids []volease.VolumeID) ([]volease.Holder, error) {
 		if client == nil {
-			opened, closeOpened, err := a.openClientAtMap(command, view.settings, cluster.Map)
+			opened, closeOpened, err := openClientAtMap(command, view.settings, cluster.Map)
 			if err != nil {
 				return nil, err
 			}

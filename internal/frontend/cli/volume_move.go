@@ -12,7 +12,7 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 )
 
-func (a *application) newVolumeMoveCommand() *cobra.Command {
+func newVolumeMoveCommand() *cobra.Command {
 	var replicaLocations []string
 	command := &cobra.Command{
 		Use:   "move ID|NAME... --replica LOCATION...",
@@ -24,7 +24,7 @@ If the command ends earlier, a controller continues the move. It is safe to repe
 		Example: "  volease volume move vol-0a1b2c --replica a/p2/r1 --replica a/p2/r4",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, selectors []string) error {
-			return a.runVolumeMove(command, selectors, replicaLocations)
+			return runVolumeMove(command, selectors, replicaLocations)
 		},
 	}
 	command.Flags().StringArrayVar(&replicaLocations, "replica", nil, "new `location` of a replica")
@@ -33,15 +33,15 @@ If the command ends earlier, a controller continues the move. It is safe to repe
 	return command
 }
 
-func (a *application) runVolumeMove(command *cobra.Command, selectors, replicaLocations []string) error {
-	view, err := a.openClusterView(command)
+func runVolumeMove(command *cobra.Command, selectors, replicaLocations []string) error {
+	view, err := openClusterView(command)
 	if err != nil {
 		return err
 	}
 	if _, err := view.m.DeriveMoved(nil, replicaLocations); err != nil {
 		return newUsageError("--replica: %w", err)
 	}
-	ids, err := resolveSelectors(command, a.locateInventory(view), selectors)
+	ids, err := resolveSelectors(command, locateInventory(command, view), selectors)
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func (a *application) runVolumeMove(command *cobra.Command, selectors, replicaLo
 			return err
 		}
 	}
-	result, err := a.runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) {
+	result, err := runMapChange(command, func(o operator.Operator, ctx context.Context) (operator.Result, error) {
 		return o.MoveVolumes(ctx, volumes, replicaLocations)
 	})
 	if errors.Is(err, placement.ErrTooManyForwarded) {
@@ -71,7 +71,7 @@ func (a *application) runVolumeMove(command *cobra.Command, selectors, replicaLo
 	}
 	home := result.Map.GetHome(result.Map.FindCell(volumes[0])).String()
 	output := map[string]any{"version": result.Map.Version, "home": home, "moved_count": movedCount, "unchanged_count": len(isMoved) - movedCount}
-	return a.printResult(command, output, func(table io.Writer) {
+	return printResult(command, output, func(table io.Writer) {
 		fmt.Fprintf(table, "Moved %d volumes to home %s; %d were already there.\n", movedCount, home, len(isMoved)-movedCount)
 	})
 }

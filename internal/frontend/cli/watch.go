@@ -18,7 +18,7 @@ import (
 // maxWatchedCount bounds the IDs that watch reads from standard input.
 const maxWatchedCount = 1_000_000
 
-func (a *application) newWatchCommand() *cobra.Command {
+func newWatchCommand() *cobra.Command {
 	var isChangesOnly bool
 	command := &cobra.Command{
 		Use:   "watch ID...",
@@ -29,7 +29,7 @@ The ID "-" reads IDs from standard input, one per line; blank lines and # commen
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			exitIfBlocked(command.Context(), exitSuccess)
-			return a.runWatch(command, arguments, isChangesOnly)
+			return runWatch(command, arguments, isChangesOnly)
 		},
 	}
 	command.Flags().BoolVar(&isChangesOnly, "changes", false, "print a volume only at the start and when its holder or token changes")
@@ -38,16 +38,16 @@ The ID "-" reads IDs from standard input, one per line; blank lines and # commen
 	return command
 }
 
-func (a *application) runWatch(command *cobra.Command, arguments []string, isChangesOnly bool) error {
+func runWatch(command *cobra.Command, arguments []string, isChangesOnly bool) error {
 	ids, err := parseVolumeIDs(command, arguments)
 	if err != nil {
 		return err
 	}
-	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	node, err := loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
 		return err
 	}
-	client, closeClient, err := a.openLookupClient(command, node)
+	client, closeClient, err := openLookupClient(command, node)
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (a *application) runWatch(command *cobra.Command, arguments []string, isCha
 		for _, observation := range observations {
 			if previous, exists := printed[observation.ID]; !isChangesOnly || !exists || previous != observation.Holder {
 				printed[observation.ID] = observation.Holder
-				if err := a.writeObservation(output, client, observation); err != nil {
+				if err := writeObservation(output, client, observation, isJSONOutput(command)); err != nil {
 					return err
 				}
 			}
@@ -86,8 +86,8 @@ func (a *application) runWatch(command *cobra.Command, arguments []string, isCha
 	}
 }
 
-func (a *application) writeObservation(output io.Writer, client *volease.Client, observation volease.Observation) error {
-	if a.isJSON {
+func writeObservation(output io.Writer, client *volease.Client, observation volease.Observation, isJSON bool) error {
+	if isJSON {
 		// A line can wait in a pipe, so its reader needs a time on a clock of its own.
 		askedAt := time.Now().UTC().Add(observation.AskedAt.Sub(client.Now()))
 		return json.NewEncoder(output).Encode(struct {
