@@ -11,7 +11,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/config"
-	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
 const handoverHelp = `
@@ -91,54 +90,9 @@ func (s *handoverSession) runRequests(ctx context.Context, requests []handover.R
 	return s.client.RunHandovers(ctx, job)
 }
 
-func newTransferCommand() *cobra.Command {
-	var target string
-	command := &cobra.Command{
-		Use:     "transfer ID|NAME... [--to SERVER]",
-		Short:   "Ask the holders of volumes to hand them to a standby",
-		Long:    `Moves each volume to the standby --to, or to its first standby. The argument "-" reads a list from standard input.`,
-		Example: "  volease transfer vol-0a1b2c --to server-2",
-		Args:    cobra.MinimumNArgs(1),
-		PreRunE: func(command *cobra.Command, _ []string) error {
-			if !command.Flags().Changed("to") {
-				return nil
-			}
-			return checkServerName("--to", target)
-		},
-	}
-	command.Flags().StringVar(&target, "to", "", "`name` of the standby (default: the first)")
-	markFlagExplicit(command, "to")
-	return completeHandoverCommand(command, 0, func(s *handoverSession, ctx context.Context) error {
-		return s.runRequests(ctx, handover.BuildRequests(s.listed, handover.GoalTransfer, target))
-	})
-}
-
 func checkServerName(argument, name string) error {
 	if err := config.ValidateName(name); err != nil {
 		return newUsageError("%s: %w", argument, err)
 	}
 	return nil
-}
-
-func newRebalanceCommand() *cobra.Command {
-	return completeHandoverCommand(&cobra.Command{
-		Use:   "rebalance [ID|NAME...]",
-		Short: "Return volumes to their best-ranked standbys",
-		Long: `Moves each volume that has a current standby with a lower rank than its holder's. Arguments limit
-that to some volumes, and "-" reads a list from standard input.`,
-		Example: "  volease rebalance --dry-run",
-	}, 0, (*handoverSession).rebalanceVolumes)
-}
-
-func (s *handoverSession) rebalanceVolumes(ctx context.Context) error {
-	var plan handover.RebalancePlan
-	listErr := s.cluster.VisitCandidates(ctx, "", func(standby control.Candidate) {
-		if _, isListed := s.report.ids[standby.Volume.Key]; isListed || len(s.listed) == 0 {
-			plan.AddStandby(standby.Volume, standby.Server, standby.Rank)
-		}
-	})
-	if listErr != nil && !errors.Is(listErr, inventory.ErrIncomplete) {
-		return listErr
-	}
-	return errors.Join(listErr, s.runRequests(ctx, plan.Requests))
 }

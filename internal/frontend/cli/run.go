@@ -87,23 +87,6 @@ lease held elsewhere.`,
 	return command
 }
 
-func newGuardCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:    guardCommandName + " DESCRIPTOR",
-		Hidden: true,
-		Args:   cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			descriptor, err := strconv.Atoi(arguments[0])
-			if err != nil {
-				return newUsageError("DESCRIPTOR: %w", err)
-			}
-			logger, flush := newLogger(command)
-			defer flush()
-			return supervisor.RunGuard(descriptor, logger)
-		},
-	}
-}
-
 func runUnderLease(command *cobra.Command, volumeText string, arguments []string, options runOptions) error {
 	finishStartup := prepareDaemon(command)
 	signals := supervisor.SubscribeToSignals()
