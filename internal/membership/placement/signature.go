@@ -35,10 +35,6 @@ func SignMap(m *Map, key ed25519.PrivateKey) []byte {
 
 // VerifyMap checks the signature of a document from SignMap and decodes it.
 func VerifyMap(document []byte, key ClusterPublicKey) (*Map, error) {
-	return decodeDocument(document, key.Verify)
-}
-
-func decodeDocument(document []byte, verifySignature func(body, signature []byte) bool) (*Map, error) {
 	if len(document) > MaxMapSize {
 		return nil, fmt.Errorf("map exceeds the limit of %d bytes", MaxMapSize)
 	}
@@ -46,7 +42,7 @@ func decodeDocument(document []byte, verifySignature func(body, signature []byte
 		return nil, err
 	}
 	bodySize := len(document) - ed25519.SignatureSize
-	if bodySize <= len(mapMagic) || !verifySignature(document[:bodySize], document[bodySize:]) {
+	if bodySize <= len(mapMagic) || !key.Verify(document[:bodySize], document[bodySize:]) {
 		return nil, ErrBadSignature
 	}
 	return decodeMap(document[:bodySize])
@@ -54,15 +50,6 @@ func decodeDocument(document []byte, verifySignature func(body, signature []byte
 
 // LoadMap reads and verifies the signed map at path.
 func LoadMap(path string, key ClusterPublicKey) (*Map, error) {
-	return loadDocument(path, key.Verify)
-}
-
-// LoadUnverifiedMap is LoadMap without the check of the signature. The result may only be used to refuse an operation.
-func LoadUnverifiedMap(path string) (*Map, error) {
-	return loadDocument(path, func(_, _ []byte) bool { return true })
-}
-
-func loadDocument(path string, verifySignature func(body, signature []byte) bool) (*Map, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -72,7 +59,7 @@ func loadDocument(path string, verifySignature func(body, signature []byte) bool
 	if err != nil {
 		return nil, err
 	}
-	m, err := decodeDocument(document, verifySignature)
+	m, err := VerifyMap(document, key)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
