@@ -3,7 +3,7 @@
 The [manual](../README.md) describes the product as it is. The journal records how it got there, so an entry can describe code
 or name tests that a later decision has replaced. [promises.md](promises.md) lists the promises, and [checks/](checks) has the
 independent checks and the [measurements](checks/measurements.md). The latest checks are those of
-[moves, handovers and the upgrade](checks/moves-and-handovers.md), and of [the changed tests](checks/test-changes-fifth-check.md).
+[moves, handovers and the upgrade](checks/moves-and-handovers.md), of [the release](checks/release.md), and of [the changed tests](checks/test-changes-fifth-check.md).
 
 ## Decisions
 
