@@ -45,6 +45,27 @@ func TestContestedTermSurvivesStallInItsFirstRoundTrip(t *testing.T) {
 	testenv.ExpectFailure(t, 59, c.checkStall(c.first))
 }
 
+// S7: in a mass change, no contested term is renewed at its grant.
+func TestContestedTermsOfLargeServerSurviveStallInTakeover(t *testing.T) {
+	const volumeCount = 10_000
+	t.Parallel()
+	c := newCell(t)
+	holders := acquireVolumes(c.a, 0, volumeCount)
+	c.RunFor(leaseDuration)
+	standbys := acquireVolumes(c.b, 0, volumeCount)
+	c.RunFor(time.Second)
+	acquireVolumes(c.AddServer("third"), 0, volumeCount)
+	c.RunFor(time.Second)
+	c.stopServer(c.a, holders...)
+	c.RunUntilTrue("b holds", 2*leaseDuration, standbys[0].IsHeld)
+	if err := c.checkStall(standbys[0]); err != nil {
+		t.Error(err)
+	}
+	if count := c.b.Engine.Proposer.GetStatus(0).Expirations; count != 0 {
+		t.Errorf("%d terms have expired, expected 0", count)
+	}
+}
+
 // A rival has left an uncontested record on acceptor 2 and crashed. The contested term of a does not learn that before
 // its grant, and loses acceptor 0 shortly after it.
 func TestContestedTermSurvivesSplitVote(t *testing.T) {

@@ -67,6 +67,8 @@ func TestRemovingWaiterRuleFailsTrace(t *testing.T) {
 			replace("engine/proposer/requests", "v.tombstones != nil", "v.tombstones != nil && v.state != stateHolding")),
 		detectByTrace("S7 contested first grant", "TestFirstGrantIsShortOnlyWithFurtherCandidate", "first grant",
 			force("engine/paxoslease/timing", "!isContested")),
+		detectByTrace("S7 first grant of a large server", "TestContestedTermsOfLargeServerSurviveStallInTakeover", "terms have expired",
+			force("engine/proposer/transitions", "p.claimCount <= maxClaimsForShortFirstGrant")),
 		detectByTrace("S7 steps", "TestNewTermGrowsToFullDurationInSteps", timeout,
 			replace("engine/session/rounds", "spareTime/4", "4*spareTime")),
 		detectByTrace("S7 first step at once", "TestGrantThatMetAnotherRecordIsRenewedAtOnce", "left",

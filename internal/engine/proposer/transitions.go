@@ -7,6 +7,10 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
+// maxClaimsForShortFirstGrant is the number of claims above which a mass change can delay a first renewal by most of a
+// short first grant: the requests of the other claims are ahead of it, and the members expire as many records at once.
+const maxClaimsForShortFirstGrant = 8192
+
 // becomeWaiting sends each member a prepare (S1).
 func (p *Proposer) becomeWaiting(now clock.Instant, v *volume, isDemoted bool) {
 	v.beginState(stateWaiting, 0)
@@ -45,10 +49,15 @@ func (p *Proposer) becomeProposing(now clock.Instant, v *volume) {
 	v.partialSince = now
 	v.takeAttemptSlot()
 	v.ballot.IsMonitored = v.claim.KeepAliveTimeout > 0
-	p.renewer.BeginAttempt(now, &v.ballot, v.cell.Cell, v.isContested)
+	p.renewer.BeginAttempt(now, &v.ballot, v.cell.Cell, p.usesShortFirstGrant(v))
 	p.requester.send(v, v.getActiveMembers()|v.promised)
 	v.cell.Mark(p.requester.deferredLane, ^v.getActiveMembers()&^v.promised, v.getHandle())
 	p.scheduleAttemptReview(now, v)
+}
+
+// usesShortFirstGrant reports whether the attempt of v, if it fails, is to block the other candidates only briefly (S7).
+func (p *Proposer) usesShortFirstGrant(v *volume) bool {
+	return v.isContested && p.claimCount <= maxClaimsForShortFirstGrant
 }
 
 // raiseBallot continues an attempt with a higher counter. That replaces its records, so it needs no release (R1).
@@ -58,7 +67,7 @@ func (p *Proposer) raiseBallot(now clock.Instant, v *volume) {
 		return
 	}
 	v.beginState(stateProposing, p.counters.draw(v))
-	p.renewer.RestartAttempt(now, &v.ballot, v.isContested)
+	p.renewer.RestartAttempt(now, &v.ballot, p.usesShortFirstGrant(v))
 	p.requester.send(v, v.cell.AllMembers())
 }
 
