@@ -9,7 +9,27 @@
   On real processes, a pause of 2 s that began 100 ms after nine handovers ended 6 terms before, and none after.
 - **Cost:** Such a renewal shares no datagram with others. A contested holder that crashes right after its grant blocks the volume for 4.5 s instead of 1 s.
 
-## Still open: the first round trip, and mass changes
+## Large servers
+
+In one of six CI runs, the standby of `TestFullAgentRestarts/SIGKILL_with_a_standby` lost 2,009 of 200,000 new terms. The restarted agent is a further candidate, so every first grant was 1 s.
+A trace showed where that second goes. While the acceptors expire the records, they answer in 20 to 140 ms. The first cohorts then still have undecided attempts at their first step, so their terms
+move (R7), and the requests for that wait behind the proposes. Unless it was paused, the agent's loop was never more than 100 ms late, so garbage collection and locks were not the cause.
+
+A server with more than 8,192 claims now asks for the long first grant (`TestContestedTermsOfLargeServerSurviveStallInTakeover`). Each value is the least time that any of the standby's terms
+had left in one run of that case. Acceptors, agents and client shared 4 or 8 CPUs of a busy host.
+
+| Version | Least time left | With one pause of the standby during its takeover |
+| --- | --- | --- |
+| Before | 157, 464, 469 ms | 500 ms ended at least 925 terms, and 800 ms at least 4,388. |
+| The long first grant while `Channel.IsLoaded` | 678, 716 ms | Not run |
+| **The long first grant above 8,192 claims** | 1,676, 2,052, 2,129, 2,511, 2,527 ms | 800 ms and 2 s ended none. |
+
+`IsLoaded` begins with the first large datagram, so the 68 terms in that one stayed short. It also applies from 16 volumes on, and the checker's limit for a handover behind a crashed candidate presumes the short grant.
+The threshold is a judgement: 8,192 requests take a local cell about 70 ms, and the audit's largest servers stay below it.
+
+**Cost:** A large server that crashes while it proposes blocks a contested volume for 3.5 s instead of 1 s, as it does an uncontested one. The checker reports such a handover as late.
+
+## Still open: the first round trip, and mass changes of smaller servers
 
 `TestContestedTermSurvivesStallInItsFirstRoundTrip` marks it. Reporting the grant only after that renewal would close the gap. But a candidate that then
 crashes unreported would block the volume for 4.5 s, which is [bug 60](bug-60-late-handovers.md) made worse. In a mass change a renewal at the grant would
