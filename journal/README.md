@@ -306,6 +306,7 @@ the history of expirations.
   [486](bugs/fixed/bug-486-snapshot-passes-for-current.md), [506](bugs/fixed/bug-506-snapshot-during-last-write.md),
   [507](bugs/fixed/bug-507-mirrored-write-hides-rollback.md), [509](bugs/fixed/bug-509-wait-for-peers-accepts-wiped-copy.md),
   [510](bugs/fixed/bug-510-remove-copy-deletes-intact-copy.md)
+- **A goroutine outlived the call that started it:** [670](bugs/fixed/bug-670-agent-closes-listener-twice.md)
 - **A path or a lock no longer referred to the directory in use:** [263](bugs/fixed/bug-263-lock-outlives-close.md),
   [311](bugs/fixed/bug-311-generation-in-swapped-directory.md),
   [322](bugs/fixed/bug-322-generation-loaded-from-cleaned-path.md), [323](bugs/fixed/bug-323-linked-generation-is-replaced.md),

@@ -8,6 +8,7 @@ import (
 	"mime"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,10 +35,13 @@ func (a *Agent) Serve(ctx context.Context, listeners []net.Listener) (err error)
 	handler := a.buildHandler()
 	failures := make(chan error, len(listeners))
 	var servers []*http.Server
+	// Server.Close does not wait for a Server.Serve that has yet to start, which then closes its listener.
+	var serving sync.WaitGroup
+	defer serving.Wait()
 	for _, listener := range listeners {
 		server := a.newServer(requestContext, handler, computeConnectionLimit(len(listeners)))
 		servers = append(servers, server)
-		go func() { failures <- server.Serve(listener) }()
+		serving.Go(func() { failures <- server.Serve(listener) })
 	}
 	select {
 	case <-ctx.Done():
