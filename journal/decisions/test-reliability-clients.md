@@ -101,3 +101,20 @@ Each sample is a process with 2 processors, an event loop and 64 new CPU-bound g
 
 In such overload, `replica` with `-race` still loses new terms, whose contested first grant is 1 s. Spacing the starts of its clusters by 125 ms,
 or a fifth of the garbage collections, did not change the scheduler's latencies: at most 230 to 340 ms on 2 CPUs, where it passed. Each of the 25 mutants with real deadlines was detected in all of 30 or more runs.
+
+## Third pass: the agent
+
+The product was wrong twice: [bug 59](../bugs/open/bug-59-short-first-grant.md) on large servers, and [bug 670](../bugs/fixed/bug-670-agent-closes-listener-twice.md). No existing test has changed.
+These runs of `internal/frontend/agent/e2e` followed both fixes, on 8 CPUs, with and without `-race -short`. CI runs two packages on as many. A *stall* is a real-time thread that occupies each CPU every 1 to 4 s.
+
+| Load | Runs | Failures |
+| --- | --- | --- |
+| 2 or 3 copies | 10 | 0 |
+| 5 copies with `-race` | 5 | 0 |
+| 4 copies, stalls of up to 300 ms | 8 | 0 |
+| 4 copies, stalls of up to 600 ms | 8 | 1: `volease run` lost a new term of a 3 s lease. |
+| `TestFullAgentRestarts`, once with stalls of up to 600 ms | 2, and 5 of the case in bug 59 | 0. Every term kept at least 1.6 s. |
+
+With 2 or 3 copies, no call of `WaitUntil` or `WaitForExit` used more than 44% of its timeout, and the longest ones wait for timers of the product.
+Fast takeovers took at most 455 ms of the 1.5 s allowed. `TestProvenExitReleasesLeases` with `-race` took about 200 ms of 2.5 s at most. With 5 or 6 copies it reaches
+that limit, and once failed: its processes lacked CPU time, although no sleeping thread woke late enough to void the trial.

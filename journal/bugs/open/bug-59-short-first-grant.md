@@ -25,7 +25,7 @@ had left in one run of that case. Acceptors, agents and client shared 4 or 8 CPU
 | **The long first grant above 8,192 claims** | 1,676, 2,052, 2,129, 2,511, 2,527 ms | 800 ms and 2 s ended none. |
 
 `IsLoaded` begins with the first large datagram, so the 68 terms in that one stayed short. It also applies from 16 volumes on, and the checker's limit for a handover behind a crashed candidate presumes the short grant.
-The threshold is a judgement: 8,192 requests take a local cell about 70 ms, and the audit's largest servers stay below it.
+The threshold is a judgement: at 8 us each, 8,192 acquisitions take about 70 ms, and the audit's largest servers stay below it.
 
 **Cost:** A large server that crashes while it proposes blocks a contested volume for 3.5 s instead of 1 s, as it does an uncontested one. The checker reports such a handover as late.
 
