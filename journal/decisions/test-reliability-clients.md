@@ -116,5 +116,5 @@ These runs of `internal/frontend/agent/e2e` followed both fixes, on 8 CPUs, with
 | `TestFullAgentRestarts`, once with stalls of up to 600 ms | 2, and 5 of the case in bug 59 | 0. Every term kept at least 1.6 s. |
 
 With 2 or 3 copies, no call of `WaitUntil` or `WaitForExit` used more than 44% of its timeout, and the longest ones wait for timers of the product.
-Fast takeovers took at most 455 ms of the 1.5 s allowed. `TestProvenExitReleasesLeases` with `-race` took about 200 ms of 2.5 s at most. With 5 or 6 copies it reaches
+Fast takeovers took at most 515 ms of the 1.5 s allowed. `TestProvenExitReleasesLeases` with `-race` took about 200 ms of 2.5 s at most. With 5 or 6 copies it reaches
 that limit, and once failed: its processes lacked CPU time, although no sleeping thread woke late enough to void the trial.
