@@ -32,7 +32,7 @@ type beaconSender struct {
 	gapEnd clock.Instant
 	// dueAt is when the next periodic beacon leaves, or 0 before the first.
 	dueAt clock.Instant
-	// slot is any instant at which a beacon reaches the monitor together with those of its other owners.
+	// slot is any instant at which a beacon reaches the monitor in the slot that the monitor has assigned.
 	slot clock.Instant
 	// sentAt and coverage describe the latest beacon.
 	sentAt   clock.Instant
@@ -153,7 +153,7 @@ func (b *beaconSender) findNextSlot(sentAt clock.Instant) clock.Instant {
 	return min(earliest.Add((b.slot.Sub(earliest)%period+period)%period), sentAt.Add(period+maxSlotShift))
 }
 
-// alignSlot takes the phase of the monitor's clock at the arrival of the beacon that left at sentAt. A queue only makes
+// alignSlot takes the time from the slot until the arrival of the beacon that left at sentAt. A queue only makes
 // the phase later, so a beacon that took longer than the previous one is no evidence.
 func (b *beaconSender) alignSlot(sentAt clock.Instant, phase time.Duration) {
 	if b.roundTrips[0] <= b.roundTrips[1] {

@@ -34,6 +34,8 @@ type Monitor struct {
 	// owners has the values of ownerByID, in the order of their registration.
 	owners    []*owner
 	ownerByID map[paxoslease.Owner]*owner
+	// nextSlotIndex is the slotIndex of the next new owner.
+	nextSlotIndex int
 	// retention is the silence after which an owner is forgotten, because its records have expired anyway.
 	retention time.Duration
 	reporter  reporter
@@ -111,7 +113,7 @@ func (m *Monitor) receiveBeacon(now clock.Instant, datagram transport.Datagram, 
 	}
 	m.scanAt = min(m.scanAt, max(now, o.dueAt)) // A scan in the past would look like a stall.
 	reply := m.config.Endpoint.BeginReply(datagram, &message.Header)
-	phase := time.Duration(now) % timing.BeaconPeriod
+	phase := computeSlotSchedule(len(m.owners)).computePhase(now, o)
 	// F13: an owner without a late beacon has CPUs and a path of its own, so its hold-down would relieve nobody.
 	shouldShed := m.saturation.IsLasting(now) && o.countLateBeacons(now, timing.StarvationPeriod) > 0
 	reply.Append(&wire.Entry{
@@ -146,10 +148,11 @@ func (m *Monitor) findOrAddOwner(now clock.Instant, beacon *wire.Message) *owner
 	}
 	o := &owner{
 		id: beacon.Sender, name: string(beacon.Name), rackHash: beacon.Entry.Value, counts: readOwnerCounts(&beacon.Entry),
-		state: stateDeregistered, sentAt: -1, dueAt: clock.Never,
+		state: stateDeregistered, sentAt: -1, dueAt: clock.Never, slotIndex: m.nextSlotIndex,
 	}
+	m.nextSlotIndex = (m.nextSlotIndex + 1) % maxSlotCount
 	m.owners, m.ownerByID[o.id] = append(m.owners, o), o
-	m.scanAt = min(m.scanAt, findNextScan(now))
+	m.scanAt = min(m.scanAt, computeSlotSchedule(len(m.owners)).findNextSlot(now))
 	return o
 }
 
@@ -219,11 +222,6 @@ func (m *Monitor) mayBeStarved(now clock.Instant, o *owner) bool {
 	return now < m.overloadEnd && !rack.hasFailed()
 }
 
-// findNextScan returns when the next beacons arrive. The scan shares their wake-up, and shows if they have waited for this node.
-func findNextScan(now clock.Instant) clock.Instant {
-	return now.Add(timing.BeaconPeriod - time.Duration(now)%timing.BeaconPeriod)
-}
-
 // reportDueOwners implements F3, and schedules the next scan.
 func (m *Monitor) reportDueOwners(now, handledUntil clock.Instant) {
 	mayReport := handledUntil >= max(m.reportAt, m.holdDownEnd)
@@ -239,7 +237,7 @@ func (m *Monitor) reportDueOwners(now, handledUntil clock.Instant) {
 	}
 	m.scanAt = clock.Never
 	if len(m.owners) > 0 {
-		m.scanAt = min(max(nextDueAt, m.reportAt, m.holdDownEnd), findNextScan(now))
+		m.scanAt = min(max(nextDueAt, m.reportAt, m.holdDownEnd), computeSlotSchedule(len(m.owners)).findNextSlot(now))
 	}
 }
 

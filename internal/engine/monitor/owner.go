@@ -24,6 +24,8 @@ type owner struct {
 	name     string
 	rackHash uint64
 	state    ownerState
+	// slotIndex, modulo the number of slots, selects the slot of its beacons.
+	slotIndex int
 	// sentAt, on the owner's clock, and receivedAt describe its newest datagram.
 	sentAt, receivedAt clock.Instant
 	// lapsedAt may be reported from dueAt on, which is clock.Never if there is nothing to report.
