@@ -41,6 +41,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Short hold-downs, and failed racks under overload](decisions/failover-failed-racks.md)
 - [Terms that move during a lapse](decisions/failover-moving-terms.md)
 - [The CPU time of a beacon](decisions/beacon-cost.md)
+- [Beacon slots](decisions/beacon-slots.md)
 
 ### Lookups and handovers
 

@@ -58,3 +58,7 @@ At full scale, the host withheld much CPU time from all three runs of this versi
 
 Scaled to the full fleet, the floor in Go is about 80 us per beacon, or 3.2 cores, and a server still pays nearly twice that. The monitors add about 1.8 cores.
 Even at the floor, that is the whole allowance of 5 cores. So the target also needs cheaper plain leases; the loop alone cannot meet it.
+
+[Two later pairs of runs](beacon-slots.md#the-full-fleet-on-32-cores) had ratios of 1.65 and 1.88. The target would need beacons that cost 23 to 43% less. In a profile of 150 server processes and their acceptors, no function
+of the engine had over 1%, and the runtime's monitor thread had 8.5%. Removing the permanent starvation timers and the harness's timer gained nothing: 100 servers used 0.118 and 0.109 cores without them, and 0.115 and 0.106
+with them, side by side on a busy machine. A period of 120 ms would save a sixth of the beacons, but leaves 1 ms for the reply after a partition of 300 ms. It was not built.
