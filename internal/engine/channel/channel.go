@@ -226,6 +226,9 @@ func (c *Channel) TimelyRoundTrip() time.Duration {
 	return min(c.RoundTrip(), c.roundTrip.getBase()*3/2+timing.MaxQueueDelay/2)
 }
 
+// GetQueueDelay returns what queues and slow peers add to RoundTrip.
+func (c *Channel) GetQueueDelay() time.Duration { return max(0, c.RoundTrip()-c.roundTrip.getBase()) }
+
 // observeLoad stops repeats. During a mass change, silence is more likely a queue than a loss.
 func (c *Channel) observeLoad(now clock.Instant) { c.loadedUntil = now.Add(timing.MaxRoundTrip) }
 

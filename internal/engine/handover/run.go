@@ -16,6 +16,11 @@ const (
 	// maxBatchSize bounds the handovers that begin at once. A job with a low rate has batchesPerSecond instead.
 	maxBatchSize     = 1024
 	batchesPerSecond = 10
+	// Batches shrink while lookups queue for longer than targetQueueDelay, because handovers wait in the same queues. Small
+	// batches share fewer datagrams, so they keep a batchesPerJob-th of the job, and at least minBatchSize requests.
+	targetQueueDelay = 10 * time.Millisecond
+	batchesPerJob    = 64
+	minBatchSize     = 8
 	// A batch delays the next by up to clusterWait for its standby checks, and again for its successors. A slow holder or
 	// application says nothing about the cluster's load, and delays it by only stopWait.
 	stopWait    = 100 * time.Millisecond
@@ -31,13 +36,18 @@ type Run struct {
 	// page holds the operations that no batch has had, and batch the latest batch.
 	page, batch                   []*operation
 	locatingCount, operationCount int
+	// minSize and maxSize bound the size limit of a batch. maxSize has precedence.
+	minSize, maxSize int
 	// nextBatchAt follows from job.Rate.
 	nextBatchAt, succeededAt clock.Instant
 }
 
 func newRun(coordinator *Coordinator, job Job) *Run {
 	job.Rate, job.Timeout = cmp.Or(job.Rate, DefaultRate), cmp.Or(job.Timeout, DefaultTimeout)
-	return &Run{coordinator: coordinator, job: job}
+	return &Run{
+		coordinator: coordinator, job: job,
+		minSize: max(len(job.Requests)/batchesPerJob, minBatchSize), maxSize: min(max(job.Rate/batchesPerSecond, 1), maxBatchSize),
+	}
 }
 
 // SortRequests puts requests in the order in which a run should take them. Standbys of rank 0 come first in a
@@ -96,8 +106,19 @@ func (r *Run) beginPage(now clock.Instant) {
 	r.operationCount += count
 }
 
+// computeBatchSize scales the latest batch by targetQueueDelay over the queue delay. Without a successor since that
+// batch began, no lookup has left the process, and the queue delay may be out of date.
+func (r *Run) computeBatchSize() int {
+	if len(r.batch) == 0 || r.succeededAt <= r.batch[0].startedAt {
+		return r.maxSize
+	}
+	queueDelay := max(r.coordinator.lookups.GetQueueDelay(), time.Microsecond)
+	scaledSize := int(time.Duration(max(len(r.batch), r.minSize)) * targetQueueDelay / queueDelay)
+	return min(max(scaledSize, r.minSize), r.maxSize)
+}
+
 func (r *Run) beginBatch(now clock.Instant) {
-	cell, size := r.page[0].Volume.Cell, min(max(r.job.Rate/batchesPerSecond, 1), maxBatchSize)
+	cell, size := r.page[0].Volume.Cell, r.computeBatchSize()
 	for r.batch = r.batch[:0]; len(r.page) > 0 && r.page[0].Volume.Cell == cell && len(r.batch) < size; r.page = r.page[1:] {
 		if o := r.page[0]; o.phase == phaseQueued {
 			o.phase, o.startedAt, o.delaysBatchUntil = phaseRequesting, now, now.Add(stopWait)

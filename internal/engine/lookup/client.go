@@ -132,6 +132,9 @@ func (c *Client) OnTermEnded(now clock.Instant, key placement.VolumeKey) {
 // Stop answers every pending call with "unknown". It sends nothing, and the Client must not be used again.
 func (c *Client) Stop(now clock.Instant) { c.resolver.stop(now) }
 
+// GetQueueDelay returns by how much the recent round trips to acceptors and holders exceed the shortest.
+func (c *Client) GetQueueDelay() time.Duration { return c.channel.GetQueueDelay() }
+
 // GetStatus returns a snapshot.
 func (c *Client) GetStatus() Status {
 	status := c.status

@@ -1,0 +1,66 @@
+package handover_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhae-cloud/volease/bench/sim/testbed"
+	"github.com/jinhae-cloud/volease/internal/engine/handover"
+	"github.com/jinhae-cloud/volease/internal/membership/placement"
+	"github.com/jinhae-cloud/volease/internal/node/clock"
+)
+
+// holdVolumes makes a hold volumeCount volumes, with b as their standby.
+func (f *fixture) holdVolumes(volumeCount int) (volumes []placement.VolumeRef) {
+	for index := range volumeCount {
+		volumes = append(volumes, testbed.MakeVolume(index))
+	}
+	for rank, server := range []*testbed.Server{f.a, f.b} {
+		for _, held := range volumes {
+			server.Acquire(held, optIn(uint8(rank)))
+		}
+		f.RunFor(settleTime)
+	}
+	return volumes
+}
+
+func TestBatchesShrinkOnlyWhileLookupsQueue(t *testing.T) {
+	const volumeCount, maxBatchSize = 4096, 1024
+	for name, test := range map[string]struct {
+		replyDelay            time.Duration
+		expectedLastBatchSize int
+	}{
+		"idle":            {0, maxBatchSize},
+		"delayed replies": {60 * time.Millisecond, volumeCount / 64},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			job := handover.NewDrain(f.holdVolumes(volumeCount), 0)
+			movedCount, isDone := 0, false
+			job.OnDone = func() { isDone = true }
+			job.OnResult = func(result handover.Result) {
+				f.expectResult(result, handover.OutcomeMoved, "b")
+				movedCount++
+			}
+			var pendingCounts []int
+			f.serve = func(now clock.Instant, holder *testbed.Server, call *handover.Call) {
+				pendingCounts = append(pendingCounts, len(f.callTimes)-movedCount)
+				releaseLease(now, holder, call)
+			}
+			replies := f.Block(testbed.MatchTo(f.a), func(testbed.Packet) bool { return test.replyDelay > 0 })
+			f.a.Submit(func(clock.Instant) { f.a.Engine.Handovers.StartJob(job) })
+			for deadline := f.Now() + handover.DefaultTimeout; !isDone && f.Now() < deadline; {
+				f.RunFor(max(test.replyDelay, time.Millisecond))
+				if len(replies.Packets) > 0 {
+					replies.Deliver()
+					replies.Packets = nil
+				}
+			}
+			f.expectCallCount(volumeCount)
+			if size := slices.Max(pendingCounts[volumeCount-100:]); size != test.expectedLastBatchSize || !isDone {
+				t.Errorf("the last batches had up to %d handovers, and isDone = %t; expected %d and true", size, isDone, test.expectedLastBatchSize)
+			}
+		})
+	}
+}
