@@ -122,6 +122,7 @@ func (o *operation) handleFirstHolder(now clock.Instant, answer lookup.Answer) {
 		o.contact = answer.Description.Contact
 		o.phase = phaseQueued
 		o.run.locatingCount--
+		o.run.page = append(o.run.page, o) // The run may have passed its position.
 	}
 }
 

@@ -64,3 +64,30 @@ func TestBatchesShrinkOnlyWhileLookupsQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletedVolumesDoNotDelayEachPage(t *testing.T) {
+	const pageCount, pageSize, locateTimeout = 4, 4096, 2500 * time.Millisecond
+	f := newFixture(t)
+	requests := handover.BuildRequests(f.holdVolumes(pageCount*pageSize), handover.GoalTransfer, "a")
+	for page := range pageCount {
+		requests[page*pageSize].Volume = testbed.MakeVolume(len(requests) + page)
+	}
+	// This volume gets its holder after its page has been passed.
+	lateVolume := requests[0].Volume
+	requests[0].Server = "b"
+	startedAt := f.Now()
+	waitForResults := f.startJob(f.admin, handover.Job{Requests: requests})
+	f.RunFor(time.Second)
+	f.a.Hold(lateVolume, optIn(0))
+	f.b.Acquire(lateVolume, optIn(1))
+	counts := map[handover.Outcome]int{}
+	for _, result := range waitForResults() {
+		counts[result.Outcome]++
+	}
+	if counts[handover.OutcomeMoved] != 1 || counts[handover.OutcomeNoPrimary] != pageCount-1 {
+		t.Errorf("outcomes = %v, expected 1 moved and %d without a primary", counts, pageCount-1)
+	}
+	if duration := f.Now() - startedAt; duration > 2*locateTimeout {
+		t.Errorf("the job took %s, expected at most %s", duration, 2*locateTimeout)
+	}
+}

@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// pageSize bounds the volumes whose holders a run looks up at a time.
+	// pageSize is the number of volumes whose holders a run begins to look up at once.
 	pageSize = 4096
+	// maxLateLookupCount is the number of unlocated holders for which a run with further pages does not wait. Otherwise
+	// one deleted volume would delay its page by locateTimeout.
+	maxLateLookupCount = pageSize / 4
 	// maxOperationCount is the number of requests in progress at which a run begins no further page.
 	maxOperationCount = 32768
 	// maxBatchSize bounds the handovers that begin at once. A job with a low rate has batchesPerSecond instead.
@@ -33,7 +36,7 @@ type Run struct {
 	coordinator *Coordinator
 	// job.Requests holds the requests that have no operation yet.
 	job Job
-	// page holds the operations that no batch has had, and batch the latest batch.
+	// page holds each operation in phaseQueued at least once, among others. batch is the latest batch.
 	page, batch                   []*operation
 	locatingCount, operationCount int
 	// minSize and maxSize bound the size limit of a batch. maxSize has precedence.
@@ -65,8 +68,8 @@ func (r *Run) isDone() bool { return len(r.job.Requests) == 0 && r.operationCoun
 
 // advance returns when it must be called again. It must also be called after each answer.
 func (r *Run) advance(now clock.Instant) clock.Instant {
-	for r.locatingCount == 0 {
-		for len(r.page) > 0 && r.page[0].phase == phaseFinished {
+	for r.locatingCount <= min(len(r.job.Requests), maxLateLookupCount) {
+		for len(r.page) > 0 && r.page[0].phase != phaseQueued {
 			r.page = r.page[1:]
 		}
 		switch startAt := max(r.nextBatchAt, r.findBatchEnd()); {
