@@ -47,7 +47,12 @@ func ignoreCall(clock.Instant, *testbed.Server, *handover.Call) {}
 // newFixture gives a and b server credentials, and c the members' keyring.
 func newFixture(t *testing.T) *fixture {
 	t.Helper()
-	f := &fixture{Testbed: testbed.New(t, 5, placement.Timing{}), t: t, serve: releaseLease}
+	return newFixtureIn(t, testbed.New(t, 5, placement.Timing{}))
+}
+
+func newFixtureIn(t *testing.T, cluster *testbed.Testbed) *fixture {
+	t.Helper()
+	f := &fixture{Testbed: cluster, t: t, serve: releaseLease}
 	f.admin, f.a, f.b, f.c = f.AddServer("admin"), f.addServer("a", true), f.addServer("b", true), f.addServer("c", false)
 	return f
 }

@@ -1,6 +1,7 @@
 package handover_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,10 +12,11 @@ import (
 	"github.com/jinhae-cloud/volease/internal/node/clock"
 )
 
-// holdVolumes makes a hold volumeCount volumes, with b as their standby.
+// holdVolumes makes a hold volumeCount volumes, with b as their standby. The volumes are spread evenly over the cells.
 func (f *fixture) holdVolumes(volumeCount int) (volumes []placement.VolumeRef) {
 	for index := range volumeCount {
 		volumes = append(volumes, testbed.MakeVolume(index))
+		volumes[index].Cell = placement.CellID(index % len(f.Map.Cells))
 	}
 	for rank, server := range []*testbed.Server{f.a, f.b} {
 		for _, held := range volumes {
@@ -89,5 +91,22 @@ func TestDeletedVolumesDoNotDelayEachPage(t *testing.T) {
 	}
 	if duration := f.Now() - startedAt; duration > 2*locateTimeout {
 		t.Errorf("the job took %s, expected at most %s", duration, 2*locateTimeout)
+	}
+}
+
+func TestBatchTakesSeveralCellsOnlyIfTheyAreSmall(t *testing.T) {
+	const cellCount, minBatchSize = 16, 8
+	for volumesPerCell, expectedSize := range map[int]int{1: minBatchSize, 20: 20} {
+		t.Run(fmt.Sprint(volumesPerCell), func(t *testing.T) {
+			topology := placement.Topology{CellSize: 3, CellsPerPod: cellCount}
+			for index := range topology.CellSize {
+				topology.Acceptors = append(topology.Acceptors, testbed.DescribeAcceptor(index, fmt.Sprint("rack-", index)))
+			}
+			f := newFixtureIn(t, testbed.NewWithTopology(t, topology))
+			f.serve = ignoreCall
+			f.startJob(f.a, handover.NewDrain(f.holdVolumes(cellCount*volumesPerCell), 0))
+			f.RunFor(50 * time.Millisecond) // A hung application delays the second batch by 100 ms.
+			f.expectCallCount(expectedSize)
+		})
 	}
 }

@@ -31,7 +31,8 @@ const (
 )
 
 // Run is a Job in progress. It looks up the holders of a page of requests, and then asks them in batches. A batch has
-// one cell, and every run takes the cells in the same order, so that the messages of concurrent runs share datagrams too.
+// one cell, unless that leaves it below minSize. Every run takes the cells in the same order, so that the messages of
+// concurrent runs share datagrams too.
 type Run struct {
 	coordinator *Coordinator
 	// job.Requests holds the requests that have no operation yet.
@@ -39,7 +40,7 @@ type Run struct {
 	// page holds each operation in phaseQueued at least once, among others. batch is the latest batch.
 	page, batch                   []*operation
 	locatingCount, operationCount int
-	// minSize and maxSize bound the size limit of a batch. maxSize has precedence.
+	// minSize and maxSize bound the size of a batch. maxSize has precedence.
 	minSize, maxSize int
 	// nextBatchAt follows from job.Rate.
 	nextBatchAt, succeededAt clock.Instant
@@ -122,8 +123,12 @@ func (r *Run) computeBatchSize() int {
 
 func (r *Run) beginBatch(now clock.Instant) {
 	cell, size := r.page[0].Volume.Cell, r.computeBatchSize()
-	for r.batch = r.batch[:0]; len(r.page) > 0 && r.page[0].Volume.Cell == cell && len(r.batch) < size; r.page = r.page[1:] {
-		if o := r.page[0]; o.phase == phaseQueued {
+	for r.batch = r.batch[:0]; len(r.page) > 0 && len(r.batch) < size; r.page = r.page[1:] {
+		o := r.page[0]
+		if o.Volume.Cell != cell && len(r.batch) >= r.minSize {
+			break
+		}
+		if o.phase == phaseQueued {
 			o.phase, o.startedAt, o.delaysBatchUntil = phaseRequesting, now, now.Add(stopWait)
 			o.schedulePoll(now)
 			r.coordinator.sendRequest(now, o)
