@@ -41,7 +41,7 @@ func (h Handover) isEndedBy(answer lookup.Answer) bool {
 	}
 }
 
-// Drain hands the client's leases of ids to their first standbys, through their WithHandover handlers. It takes one cell at
+// Drain hands the client's leases of ids to their first standbys, through their WithHandover handlers. It takes a batch at
 // a time, so that each volume waits only briefly for its successor, also if a whole rack is drained. It returns the volumes for
 // which no lookup has shown one: for lack of a lease, a handler or a standby, or because timeout has passed without progress.
 // A timeout of 0 means 30 s.
