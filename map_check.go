@@ -11,7 +11,8 @@ import (
 
 // checkVersions keeps the map current in a client that exchanges nothing else with the acceptors. Every change of
 // a cell lasts several renewal intervals, so the client learns of the new members before the old ones stop.
-// Its ticks also drive probePaths.
+// Its ticks also drive probePaths. As tasks, they keep the starvation detector of an idle holder enabled
+// (journal/decisions/idle-wake-ups.md).
 func (s *mapSource) checkVersions(ctx context.Context) {
 	c := s.client
 	var checker mapfetch.VersionChecker // It belongs to the event loop.

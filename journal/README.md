@@ -29,6 +29,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Repeats, the window and group moves under congestion](decisions/congestion.md)
 - [Narrow links](decisions/narrow-links.md)
 - [CPU and memory of the second engine](decisions/engine-cpu.md)
+- [Wake-ups of an idle server](decisions/idle-wake-ups.md)
 - [The event loop among CPU-bound goroutines](decisions/saturated-scheduler.md)
 
 ### Fast failover
@@ -48,6 +49,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Watches learn of a new holder by a push from the cell](decisions/pushes-to-watches.md)
 - [Lookups on saturated CPUs](decisions/lookups-on-saturated-cpus.md)
 - [Handovers on request, and drains by cell](decisions/remote-handovers.md)
+- [Pacing drains, and rebalancing a large fleet](decisions/drain-pacing.md)
 - [Drains end on an observed successor](decisions/drains-end-on-a-successor.md)
 
 ### Placement and membership

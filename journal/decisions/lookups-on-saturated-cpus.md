@@ -21,6 +21,8 @@ The runs are on real processes. Other work shared the machine's caches, and a da
 The last is commit `942754a`, which was reverted. It misses the target, and three of the four runs that favor replies lost leases. The likely cause is that clients which
 read their replies keep more credit, and so load the servers more ([58](../bugs/open/bug-58-full-fleet-overload.md)). That is not traced, and the unchanged loop was not run on 3 cores.
 
+At `40861a1c` with [paced drains](drain-pacing.md), one run on 3 cores had 42% unknown answers outside the surge, 3 late handovers and no lost lease.
+
 ### Roofline
 
 The targets of 2 s and 0.1% are missed. A lookup costs its client about 7 us, and the VM processes get 0.95 of the 3 cores, so they can finish at most 135,000 a second. That is less than the offered

@@ -80,3 +80,5 @@ The late handover in `rolling-restart` followed a release at 98.294 s, 13 s afte
 These runs show no regression from `427732d` to `8cf58dc`: `machines/rack-drain` fails at both, and varies far more between runs than between commits.
 A late handover in `rolling-restart` occurs at `427732d` too, and without long waits for the host. The late grants did not recur.
 Three pairs of runs cannot exclude a rare regression, or one that needs a busy host. No test reproduces the failures of `rolling-restart`.
+
+With [paced drains](../../decisions/drain-pacing.md), five runs of `machines/rack-drain` on 11 and 6 cores had no late handover. A forced drain is not paced.
