@@ -2,7 +2,7 @@
 
 ## Problem
 
-A rack's drain [by cell](remote-handovers.md) had a handover p99 of 0.3 to 0.5 s on 11 cores, against a target of 200 ms. Its 80 servers each start
+A rack's drain [by cell](remote-handovers.md) had a handover p99 of 0.26 to 0.5 s on 11 cores, against a target of 200 ms. Its 80 servers each start
 a whole cell at once, so 2,000 handovers are in flight. Each needs a standby check, a release, an election and a lookup, and all of these wait in the same queues.
 
 ## Roofline
@@ -44,11 +44,21 @@ all precede the sharing of batches. None lost a lease.
 
 Three further runs on 6 cores, one each of `40861a1c` and two paced variants, reached the measurement's time limit before their end. Pauses gain nothing.
 
+The final code was measured in the same way:
+
+| Cores | Code | Handover p99 (ms) | Late | Duration (s) | Unknown lookups (%) |
+| --- | --- | --- | --- | --- | --- |
+| 11 | `40861a1c`, seed 191 | 256 | 0 | 3.0 | 0.07 |
+| | Paced, seeds 191 to 193 | 161, 156, 111 | 0 | 8.2, 8.1, 4.9 | 0.50, 0.35, 0.04 |
+| 6 | Paced, seed 194 | 242 | 104 | 15.5 | 8.8 |
+
 ## What remains
 
-- Six cores are saturated throughout a drain, so its length is CPU time divided by cores, and lookups time out for that long. The p99 is at its target there, not below it.
+- Six cores are saturated throughout a drain, so its length is CPU time divided by cores, and lookups time out for that long. The p99 misses its target there in two of
+  three runs, and one had late handovers. Smaller batches need more CPU time, and 15 s are already 90 core-seconds.
+- With the same seed on 11 cores, more lookups were unknown with pacing in two of three pairs: 0.27 and 0.50% against 0.06 and 0.07%, and 0.01% against 0.17%.
 - In three simulated runs the p99 fell from 169-221 to 122-142 ms, but the maximum rose from 262-385 to 558-695 ms. With seed 103, 284 leases stayed on the drained
-  rack instead of 67. The cause was not traced. The real processes released as many leases as before.
+  rack instead of 67. The cause was not traced. The real processes released about as many leases as before.
 
 ## Rebalancing with churn
 

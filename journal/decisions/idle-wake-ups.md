@@ -3,7 +3,7 @@
 ## Problem
 
 `steady --full-scale` without VM lookups used 6.7 of 32 cores at `40861a1c`: 1.9 in the acceptors, and 4.8 in the servers. The target is 2.5. That was one run, in which the
-CPUs waited 142 s in all for the host. A server thus spends 3.6 ms per renewal interval, in which it sends or receives about 25 datagrams.
+CPUs waited 142 s in all for the host. A server thus spends 3.6 ms per renewal interval, for which the report counts 25 packets.
 
 ## Profile
 
