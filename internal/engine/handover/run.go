@@ -9,13 +9,21 @@ import (
 )
 
 const (
-	// pageSize bounds the volumes whose holders a run looks up at a time.
+	// pageSize is the number of volumes whose holders a run begins to look up at once.
 	pageSize = 4096
+	// maxLateLookupCount is the number of unlocated holders for which a run with further pages does not wait. Otherwise
+	// one deleted volume would delay its page by locateTimeout.
+	maxLateLookupCount = pageSize / 4
 	// maxOperationCount is the number of requests in progress at which a run begins no further page.
 	maxOperationCount = 32768
 	// maxBatchSize bounds the handovers that begin at once. A job with a low rate has batchesPerSecond instead.
 	maxBatchSize     = 1024
 	batchesPerSecond = 10
+	// Batches shrink while lookups queue for longer than targetQueueDelay, because handovers wait in the same queues. Small
+	// batches share fewer datagrams, so they keep a batchesPerJob-th of the job, and at least minBatchSize requests.
+	targetQueueDelay = 10 * time.Millisecond
+	batchesPerJob    = 64
+	minBatchSize     = 8
 	// A batch delays the next by up to clusterWait for its standby checks, and again for its successors. A slow holder or
 	// application says nothing about the cluster's load, and delays it by only stopWait.
 	stopWait    = 100 * time.Millisecond
@@ -23,21 +31,27 @@ const (
 )
 
 // Run is a Job in progress. It looks up the holders of a page of requests, and then asks them in batches. A batch has
-// one cell, and every run takes the cells in the same order, so that the messages of concurrent runs share datagrams too.
+// one cell, unless that leaves it below minSize. Every run takes the cells in the same order, so that the messages of
+// concurrent runs share datagrams too.
 type Run struct {
 	coordinator *Coordinator
 	// job.Requests holds the requests that have no operation yet.
 	job Job
-	// page holds the operations that no batch has had, and batch the latest batch.
+	// page holds each operation in phaseQueued at least once, among others. batch is the latest batch.
 	page, batch                   []*operation
 	locatingCount, operationCount int
+	// minSize and maxSize bound the size of a batch. maxSize has precedence.
+	minSize, maxSize int
 	// nextBatchAt follows from job.Rate.
 	nextBatchAt, succeededAt clock.Instant
 }
 
 func newRun(coordinator *Coordinator, job Job) *Run {
 	job.Rate, job.Timeout = cmp.Or(job.Rate, DefaultRate), cmp.Or(job.Timeout, DefaultTimeout)
-	return &Run{coordinator: coordinator, job: job}
+	return &Run{
+		coordinator: coordinator, job: job,
+		minSize: max(len(job.Requests)/batchesPerJob, minBatchSize), maxSize: min(max(job.Rate/batchesPerSecond, 1), maxBatchSize),
+	}
 }
 
 // SortRequests puts requests in the order in which a run should take them. Standbys of rank 0 come first in a
@@ -55,8 +69,8 @@ func (r *Run) isDone() bool { return len(r.job.Requests) == 0 && r.operationCoun
 
 // advance returns when it must be called again. It must also be called after each answer.
 func (r *Run) advance(now clock.Instant) clock.Instant {
-	for r.locatingCount == 0 {
-		for len(r.page) > 0 && r.page[0].phase == phaseFinished {
+	for r.locatingCount <= min(len(r.job.Requests), maxLateLookupCount) {
+		for len(r.page) > 0 && r.page[0].phase != phaseQueued {
 			r.page = r.page[1:]
 		}
 		switch startAt := max(r.nextBatchAt, r.findBatchEnd()); {
@@ -96,10 +110,25 @@ func (r *Run) beginPage(now clock.Instant) {
 	r.operationCount += count
 }
 
+// computeBatchSize scales the latest batch by targetQueueDelay over the queue delay. Without a successor since that
+// batch began, no lookup has left the process, and the queue delay may be out of date.
+func (r *Run) computeBatchSize() int {
+	if len(r.batch) == 0 || r.succeededAt <= r.batch[0].startedAt {
+		return r.maxSize
+	}
+	queueDelay := max(r.coordinator.lookups.GetQueueDelay(), time.Microsecond)
+	scaledSize := int(time.Duration(max(len(r.batch), r.minSize)) * targetQueueDelay / queueDelay)
+	return min(max(scaledSize, r.minSize), r.maxSize)
+}
+
 func (r *Run) beginBatch(now clock.Instant) {
-	cell, size := r.page[0].Volume.Cell, min(max(r.job.Rate/batchesPerSecond, 1), maxBatchSize)
-	for r.batch = r.batch[:0]; len(r.page) > 0 && r.page[0].Volume.Cell == cell && len(r.batch) < size; r.page = r.page[1:] {
-		if o := r.page[0]; o.phase == phaseQueued {
+	cell, size := r.page[0].Volume.Cell, r.computeBatchSize()
+	for r.batch = r.batch[:0]; len(r.page) > 0 && len(r.batch) < size; r.page = r.page[1:] {
+		o := r.page[0]
+		if o.Volume.Cell != cell && len(r.batch) >= r.minSize {
+			break
+		}
+		if o.phase == phaseQueued {
 			o.phase, o.startedAt, o.delaysBatchUntil = phaseRequesting, now, now.Add(stopWait)
 			o.schedulePoll(now)
 			r.coordinator.sendRequest(now, o)

@@ -11,7 +11,6 @@ import (
 	"github.com/jinhae-cloud/volease/internal/frontend/inventory"
 	"github.com/jinhae-cloud/volease/internal/membership/placement"
 	"github.com/jinhae-cloud/volease/internal/node/config"
-	"github.com/jinhae-cloud/volease/internal/node/control"
 )
 
 const handoverHelp = `
@@ -31,7 +30,7 @@ type handoverSession struct {
 }
 
 // completeHandoverCommand adds the shared flags and help to command. Its arguments from firstSelector on name volumes.
-func (a *application) completeHandoverCommand(command *cobra.Command, firstSelector int, run func(*handoverSession, context.Context) error) *cobra.Command {
+func completeHandoverCommand(command *cobra.Command, firstSelector int, run func(*handoverSession, context.Context) error) *cobra.Command {
 	var session handoverSession
 	command.Long += handoverHelp
 	command.Flags().IntVar(&session.job.Rate, "rate", handover.DefaultRate, "upper bound on the `number` of requests per second")
@@ -44,20 +43,20 @@ func (a *application) completeHandoverCommand(command *cobra.Command, firstSelec
 		if session.job.Rate <= 0 || session.job.Timeout <= 0 {
 			return newUsageError("--rate %d and --%s %v must be positive", session.job.Rate, timeoutFlag, session.job.Timeout)
 		}
-		return a.runHandoverSession(command, &session, arguments[firstSelector:], run)
+		return runHandoverSession(command, &session, arguments[firstSelector:], run)
 	}
 	return command
 }
 
-func (a *application) runHandoverSession(command *cobra.Command, s *handoverSession, selectors []string, run func(*handoverSession, context.Context) error) error {
-	view, err := a.openClusterView(command)
+func runHandoverSession(command *cobra.Command, s *handoverSession, selectors []string, run func(*handoverSession, context.Context) error) error {
+	view, err := openClusterView(command)
 	if err != nil {
 		return err
 	}
 	if !view.client.Keyring.IsMember() {
 		return newUsageError("keyring_file %s is a credential; handovers need the members' keyring", view.settings.KeyringFile)
 	}
-	ids, err := resolveSelectors(command, a.locateInventory(view), selectors)
+	ids, err := resolveSelectors(command, locateInventory(command, view), selectors)
 	if err != nil {
 		return err
 	}
@@ -72,7 +71,7 @@ func (a *application) runHandoverSession(command *cobra.Command, s *handoverSess
 			s.listed = append(s.listed, ref)
 		}
 	}
-	client, closeClient, err := a.openClientAtMap(command, view.settings, view.m)
+	client, closeClient, err := openClientAtMap(command, view.settings, view.m)
 	if err != nil {
 		return err
 	}
@@ -81,7 +80,7 @@ func (a *application) runHandoverSession(command *cobra.Command, s *handoverSess
 	stopProgress := s.report.startProgress(command.ErrOrStderr())
 	err = run(s, command.Context())
 	stopProgress()
-	return errors.Join(err, a.printHandoverReport(command, s.report, a.locateInventory(view)))
+	return errors.Join(err, printHandoverReport(command, s.report, locateInventory(command, view)))
 }
 
 func (s *handoverSession) runRequests(ctx context.Context, requests []handover.Request) error {
@@ -91,54 +90,9 @@ func (s *handoverSession) runRequests(ctx context.Context, requests []handover.R
 	return s.client.RunHandovers(ctx, job)
 }
 
-func (a *application) newTransferCommand() *cobra.Command {
-	var target string
-	command := &cobra.Command{
-		Use:     "transfer ID|NAME... [--to SERVER]",
-		Short:   "Ask the holders of volumes to hand them to a standby",
-		Long:    `Moves each volume to the standby --to, or to its first standby. The argument "-" reads a list from standard input.`,
-		Example: "  volease transfer vol-0a1b2c --to server-2",
-		Args:    cobra.MinimumNArgs(1),
-		PreRunE: func(command *cobra.Command, _ []string) error {
-			if !command.Flags().Changed("to") {
-				return nil
-			}
-			return checkServerName("--to", target)
-		},
-	}
-	command.Flags().StringVar(&target, "to", "", "`name` of the standby (default: the first)")
-	markFlagExplicit(command, "to")
-	return a.completeHandoverCommand(command, 0, func(s *handoverSession, ctx context.Context) error {
-		return s.runRequests(ctx, handover.BuildRequests(s.listed, handover.GoalTransfer, target))
-	})
-}
-
 func checkServerName(argument, name string) error {
 	if err := config.ValidateName(name); err != nil {
 		return newUsageError("%s: %w", argument, err)
 	}
 	return nil
-}
-
-func (a *application) newRebalanceCommand() *cobra.Command {
-	return a.completeHandoverCommand(&cobra.Command{
-		Use:   "rebalance [ID|NAME...]",
-		Short: "Return volumes to their best-ranked standbys",
-		Long: `Moves each volume that has a current standby with a lower rank than its holder's. Arguments limit
-that to some volumes, and "-" reads a list from standard input.`,
-		Example: "  volease rebalance --dry-run",
-	}, 0, (*handoverSession).rebalanceVolumes)
-}
-
-func (s *handoverSession) rebalanceVolumes(ctx context.Context) error {
-	var plan handover.RebalancePlan
-	listErr := s.cluster.VisitCandidates(ctx, "", func(standby control.Candidate) {
-		if _, isListed := s.report.ids[standby.Volume.Key]; isListed || len(s.listed) == 0 {
-			plan.AddStandby(standby.Volume, standby.Server, standby.Rank)
-		}
-	})
-	if listErr != nil && !errors.Is(listErr, inventory.ErrIncomplete) {
-		return listErr
-	}
-	return errors.Join(listErr, s.runRequests(ctx, plan.Requests))
 }
