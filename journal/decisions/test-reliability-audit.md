@@ -27,8 +27,8 @@ The count stays at two, because with 1 failure in 20,000 calls a limit of one wo
 | P7, the time left at a renewal | 440 ms, and 153 ms in a bulk acquisition on saturated CPUs | 0, and no stall excuses it ([bug 59](../bugs/open/bug-59-short-first-grant.md)) |
 | "standby answer" without loss | 233 ms | 300 ms and four round trips |
 | "watch interval" | 2.48 s on saturated CPUs, and otherwise about 2.25 s | 2.5 s, without stalls |
-| "failover time" | The median was 404 to 512 ms. In about half of the runs, one server's takeovers were slow, which is up to a fifth of all. Where that was examined, it was the fault 4 s after "flap nodes". | Half of the takeovers |
-| "unknown share" of watches | 22 in `one-pod`, 19 in `relays`, 6 in `fast-failover` | 390, 180, 37 |
+| "failover time" | The median was 404 to 512 ms. In about half of the runs, one server's takeovers were slow, which is up to 22% of all. Where that was examined, it was the fault 4 s after "flap nodes". | Half of the takeovers |
+| "unknown share" of watches | 91 in `one-pod`, 19 in `relays`, 6 in `fast-failover`. Most of those queries began just after the end of a partition. | 390, 180, 37 |
 | `test/replicas`, an unreachable primary | Writes stalled for 1.0 to 6.3 s. | 0.5 to 15 s |
 | `test/replicas`, a hung server | 410 to 625 ms | 200 ms to 3 s |
 
