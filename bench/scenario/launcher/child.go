@@ -36,13 +36,16 @@ type exitError struct {
 	child *child
 }
 
-// Error is complete once the child has been reaped.
 func (e *exitError) Error() string {
-	outcome := fmt.Sprintf("exit code %d", e.child.status.ExitStatus())
+	return fmt.Sprintf("%s (process %d) exited unexpectedly", e.label, e.child.pid)
+}
+
+// describeStatus requires that the child has been reaped. It is not part of Error, which any call that the exit has cancelled can use.
+func (e *exitError) describeStatus() string {
 	if e.child.status.Signaled() {
-		outcome = "signal: " + e.child.status.Signal().String()
+		return "signal: " + e.child.status.Signal().String()
 	}
-	return fmt.Sprintf("%s (process %d) exited unexpectedly (%s)", e.label, e.child.pid, outcome)
+	return fmt.Sprintf("exit code %d", e.child.status.ExitStatus())
 }
 
 func (l *launcher) startChild(label string, spec node.Spec) (*child, error) {

@@ -112,7 +112,7 @@ func Run(ctx context.Context, config Config) error {
 	l.cancel(errRunComplete)
 	closeErr := l.close()
 	if exit, isExit := errors.AsType[*exitError](err); isExit {
-		err = fmt.Errorf("%w; see %s\n%s", exit, l.log.path, l.log.readFailure())
+		err = fmt.Errorf("%w (%s); see %s\n%s", exit, exit.describeStatus(), l.log.path, l.log.readFailure())
 	}
 	return errors.Join(err, closeErr)
 }
