@@ -27,26 +27,16 @@ type benchRun struct {
 	prefix []string
 }
 
-// newBenchRun writes a scenario that consists of testdata/base.yaml and addition.
+// newBenchRun writes a scenario that consists of testdata/base.yaml and addition. The nodes write their
+// histories to mapped files, so on a busy disk they would stall.
 func newBenchRun(t *testing.T, addition string) *benchRun {
 	t.Helper()
-	directory := t.TempDir()
+	directory := testenv.CreateMemoryDirectory(t)
 	run := &benchRun{t, testenv.BuildBinary(t, "cmd/volease-bench"), filepath.Join(directory, "test.yaml"), filepath.Join(directory, "out"), nil}
 	if err := os.WriteFile(run.scenarioPath, []byte(readFile(t, "testdata/base.yaml")+addition), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	return run
-}
-
-// isolateFromOtherTests is for a run whose verdict depends on fractions of a second. Its promises presume CPU time and a
-// disk that answers, so it gets a higher priority and a tmpfs, as far as the host allows.
-func (r *benchRun) isolateFromOtherTests() {
-	r.t.Helper()
-	r.prefix = []string{testenv.RequireProgram(r.t, "nice"), "-n", "-10"}
-	if directory, err := os.MkdirTemp("/dev/shm", "volease-bench"); err == nil {
-		r.t.Cleanup(func() { _ = os.RemoveAll(directory) })
-		r.outputDirectory = filepath.Join(directory, "out")
-	}
 }
 
 func (r *benchRun) start() *testenv.Process {
@@ -70,7 +60,7 @@ func (r *benchRun) finish(process *testenv.Process, expectedCode int) checker.Re
 	if err := json.Unmarshal([]byte(readFile(r.t, filepath.Join(r.outputDirectory, "report.json"))), &report); err != nil {
 		r.t.Fatal(err)
 	}
-	r.t.Logf("handover_ms %v, takeover_lag_ms %v, suspension_ms %v", report.HandoverMs, report.TakeoverLagMs, report.SuspensionMs)
+	r.t.Logf("handover_ms %v, takeover_lag_ms %v, suspension_ms %v, lookup_ms %v", report.HandoverMs, report.TakeoverLagMs, report.SuspensionMs, report.LookupMs)
 	return report
 }
 

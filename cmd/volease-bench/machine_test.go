@@ -19,7 +19,6 @@ const machineWarmUp = 12 * time.Second
 // startMachines starts one launcher per location, each on a loopback address of its own.
 func (r *benchRun) startMachines(locations []string, flags ...string) []*testenv.Process {
 	r.t.Helper()
-	r.isolateFromOtherTests()
 	hostList := ""
 	for _, location := range locations {
 		hostList += fmt.Sprintf("%s:9000 %s\n", testenv.FindFreeAddress(r.t).Addr(), location)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -43,7 +44,6 @@ func TestRackFailureMovesEveryLeaseOfTheRack(t *testing.T) {
 func TestEveryEventKeepsThePromises(t *testing.T) {
 	t.Parallel()
 	run := newBenchRun(t, readFile(t, "testdata/every-event.yaml"))
-	run.isolateFromOtherTests()
 	process := run.start()
 	report := run.finish(process, exitPromisesHeld)
 	for _, reason := range []string{"released", "expired", "crashed", "running"} {
@@ -128,7 +128,9 @@ func TestNoNodeOutlivesTheRun(t *testing.T) {
 
 func TestUnexpectedExitOfNodeFailsTheRun(t *testing.T) {
 	t.Parallel()
-	process := newBenchRun(t, "duration_s: 120\n").start()
+	run := newBenchRun(t, "duration_s: 120\n")
+	run.outputDirectory = t.TempDir() // This run judges no promise, so it covers the start with durable state directories.
+	process := run.start()
 	process.WaitForOutput("restart wait", runTimeout)
 	if err := syscall.Kill(listNodes(t, process)[0].pid, syscall.SIGKILL); err != nil {
 		t.Fatal(err)
@@ -201,17 +203,24 @@ func TestFleetRecoversFromWipedDisks(t *testing.T) {
 	}
 }
 
+// A drain leaves out the leases that are granted after its time, and no promise bounds the duration of a rebalance. So only
+// the simulation has a tight schedule. On real processes, the rebalance may use the timeouts of a control call and of its lookups.
 func TestRebalanceAndDrainMoveEveryLeaseOfARack(t *testing.T) {
 	t.Parallel()
-	run := newBenchRun(t, `duration_s: 9
+	for mode, seconds := range map[string]struct{ drainAt, duration float64 }{"sim": {7.5, 9}, "process": {12, 15}} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			run := newBenchRun(t, fmt.Sprintf(`duration_s: %g
 events:
   - {at: 0.5, do: kill, hosts: a/p0/r0, for: 3.5}
   - {at: 6, do: rebalance, hosts: a/p0/r1}
-  - {at: 7.5, do: drain, hosts: a/p0/r0}
-`)
-	report := run.finish(run.start(), exitPromisesHeld)
-	crashedCount, releasedCount := report.Checked.Terms["crashed"], report.Checked.Terms["released"]
-	if movedCount := report.Figures["rebalance_moved"]; crashedCount == 0 || movedCount != float64(crashedCount) || releasedCount != 2*crashedCount {
-		t.Errorf("the terms ended as %v with the figures %v, expected a rebalance and a drain of each crashed one", report.Checked.Terms, report.Figures)
+  - {at: %g, do: drain, hosts: a/p0/r0}
+`, seconds.duration, seconds.drainAt))
+			report := run.finish(run.startCommand("run", run.scenarioPath, "--mode", mode, "--out", run.outputDirectory), exitPromisesHeld)
+			crashedCount, releasedCount := report.Checked.Terms["crashed"], report.Checked.Terms["released"]
+			if movedCount := report.Figures["rebalance_moved"]; crashedCount == 0 || movedCount != float64(crashedCount) || releasedCount != 2*crashedCount {
+				t.Errorf("the terms ended as %v with the figures %v, expected a rebalance and a drain of each crashed one", report.Checked.Terms, report.Figures)
+			}
+		})
 	}
 }

@@ -97,7 +97,7 @@ func TestNodesWriteNoFile(t *testing.T) {
 	if *tracedScenario != "" {
 		run.scenarioPath = *tracedScenario
 	}
-	tracePrefix := filepath.Join(t.TempDir(), "thread")
+	tracePrefix := filepath.Join(testenv.CreateMemoryDirectory(t), "thread")
 	run.prefix = []string{strace, "-ff", "-o", tracePrefix, "--seccomp-bpf", "-y", "-s", "16", "-e", "signal=none", "-e", "trace=" + tracedCalls}
 	report := run.finish(run.start(), exitPromisesHeld)
 
