@@ -9,7 +9,7 @@ import (
 // mapped file or a sync there never waits for the disk writes of other tests.
 func CreateMemoryDirectory(t testing.TB) string {
 	t.Helper()
-	directory, err := os.MkdirTemp("/dev/shm", "volease")
+	directory, err := os.MkdirTemp("/dev/shm", "volease") //nolint:usetesting // t.TempDir is usually on a disk.
 	if err != nil {
 		return t.TempDir()
 	}
