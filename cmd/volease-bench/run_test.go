@@ -42,7 +42,10 @@ func TestRackFailureMovesEveryLeaseOfTheRack(t *testing.T) {
 }
 
 func TestEveryEventKeepsThePromises(t *testing.T) {
-	t.Parallel()
+	// With the race detector, which runs with -short, its map changes need the CPUs of several runs.
+	if !testing.Short() {
+		t.Parallel()
+	}
 	run := newBenchRun(t, readFile(t, "testdata/every-event.yaml"))
 	process := run.start()
 	report := run.finish(process, exitPromisesHeld)

@@ -30,6 +30,7 @@ func writeSimulatedScenario(t *testing.T, text string) string {
 }
 
 func TestSimulationOfEveryEventIsReproducible(t *testing.T) {
+	t.Parallel()
 	path := writeSimulatedScenario(t, readFile(t, "testdata/every-event.yaml"))
 	directories := []string{t.TempDir(), t.TempDir()}
 	for _, directory := range directories {
