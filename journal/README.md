@@ -344,4 +344,4 @@ the history of expirations.
   [91](bugs/fixed/bug-91-lease-set-snippet.md), [104](bugs/fixed/bug-104-agent-clients-stop-serving.md),
   [119](bugs/fixed/bug-119-audit-passes-bad-histories.md), [120](bugs/fixed/bug-120-recipes-fail-as-written.md),
   [124](bugs/fixed/bug-124-four-pods-failed-in-ci.md), [210](bugs/fixed/bug-210-try-test-races-expiry.md),
-  [353](bugs/fixed/bug-353-first-recipe-races.md)
+  [353](bugs/fixed/bug-353-first-recipe-races.md), [650](bugs/fixed/bug-650-launcher-exit-status-race.md)

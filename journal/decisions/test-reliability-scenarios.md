@@ -36,3 +36,23 @@ One of three such runs broke P5 in `four-pods`: a bulk acquisition of 3,752 volu
 | P5 during a bulk acquisition | The standby's whole batch must be sent within about 1 s. | Unchanged. The judge follows the text of P5, and the product meets it with CPU time. The slow acquisitions had a fourth workload beside them. With three, they took 60 to 260 ms, and in a simulation with a dead member at most 190 ms. |
 | "standby answer" when a member has just stopped | The holder and the standby each wait 100 ms for it, of 300 ms. | The holder's timer used to add up to 40 ms, and no longer does. |
 | "failover time", `TestFastFailoverAcrossMachines` | They judge medians, which fail if frequent delays of 20 ms keep half of the servers from being reported. No stall excuses that. | Unchanged. In 21 runs of the audit the median was 391 to 567 ms, against 1 s. In 4 of them over a tenth of the takeovers were slow. |
+
+## Second pass: priorities starved the other runs
+
+With `-race`, two of three runs of CI failed in `cmd/volease-bench`: a rebalance took effect after the drain 1.5 s later, and 7 new terms of `TestStaleCopiesWaitForTheirPrimaries` expired.
+Eight runs shared 8 CPUs with a second package, and the three at niceness -10 had nine times the weight of the others. The run with the late rebalance had a median lookup of 22 ms, against 1 to 3 ms with CPU time.
+On 3 CPUs that failure recurred: reading the standbys took 2.4 and 6.6 s instead of 0.1 s. The other did not recur, but the scenario lost leases with 12 copies on 3 CPUs, and none in 320 simulations.
+
+- No run has a higher priority. With `-race`, one runs per 2 CPUs, and `TestEveryEventKeepsThePromises` runs alone.
+- The runs use a tmpfs, because nodes write their histories to mapped files. That is a precaution: no failure was traced to the disk.
+- No promise bounds the duration of a rebalance, so it has 6 s on real processes. A simulation checks the former schedule. A drain cannot wait for it, because the director's commands do not depend on real time.
+
+| Runs of the package with `-race` | CPUs | Runs | Failed |
+| --- | --- | --- | --- |
+| Before, 8 at once, beside the example's tests | 6 | 3 | 0 |
+| The same | 3 | 2 | 2, with 5 and 6 tests |
+| 4 at once, beside a second package | 4 | 8 | 0 |
+| 4 at once, twice beside a second package | 3 | 16 | 7, all in `TestEveryEventKeepsThePromises`; one also showed [bug 650](../bugs/fixed/bug-650-launcher-exit-status-race.md) |
+| 4 at once, and that test alone | 3 | 5 | 0 |
+
+With `-race` the package now takes 89 to 96 s on 3 CPUs; it took 62 s on 6. Without `-race`, the three tests that lost their priority passed 97 times each, 92 of them with up to 24 runs on 6 CPUs.
