@@ -101,15 +101,7 @@ func (l *agentLoad) addServer(server string) {
 func (l *agentLoad) runDaemon(ctx context.Context, server string, client voleasev1.AgentServiceClient) {
 	leaseIDs := make([]uint64, len(l.volumes))
 	for ; ctx.Err() == nil; time.Sleep(daemonInterval) {
-		for index, volume := range l.volumes {
-			if leaseIDs[index] == 0 {
-				response, err := client.Acquire(ctx, &voleasev1.AcquireRequest{VolumeIds: []string{volume}, Standby: true})
-				if err != nil || response.Leases[0].LeaseId == 0 {
-					break
-				}
-				leaseIDs[index] = response.Leases[0].LeaseId
-			}
-		}
+		l.acquireMissingLeases(ctx, client, leaseIDs)
 		l.transferMutex.RLock()
 		response, _ := client.KeepAlive(ctx, &voleasev1.KeepAliveRequest{LeaseIds: leaseIDs})
 		var stopped []uint64
@@ -124,6 +116,24 @@ func (l *agentLoad) runDaemon(ctx context.Context, server string, client volease
 		l.transferMutex.RUnlock()
 		if len(stopped) > 0 {
 			_, _ = client.Release(ctx, &voleasev1.ReleaseRequest{LeaseIds: stopped}) // A failure is repeated in the next iteration.
+		}
+	}
+}
+
+// acquireMissingLeases replaces the zeros in leaseIDs. It makes one call, because the agent releases a grant that no
+// KeepAlive has fetched within 0.5 s.
+func (l *agentLoad) acquireMissingLeases(ctx context.Context, client voleasev1.AgentServiceClient, leaseIDs []uint64) {
+	request := &voleasev1.AcquireRequest{Standby: true}
+	var indexes []int
+	for index, leaseID := range leaseIDs {
+		if leaseID == 0 {
+			indexes, request.VolumeIds = append(indexes, index), append(request.VolumeIds, l.volumes[index])
+		}
+	}
+	if len(indexes) > 0 {
+		response, _ := client.Acquire(ctx, request) // A failure is repeated in the next iteration.
+		for position, lease := range response.GetLeases() {
+			leaseIDs[indexes[position]] = lease.LeaseId
 		}
 	}
 }
