@@ -28,6 +28,14 @@ func runProgram(t *testing.T, directory, program string, arguments ...string) st
 	return strings.TrimSpace(testenv.RunCommand(t, buildTimeout, command))
 }
 
+// newLowPriorityCommand is for a CPU-bound program, which must not delay the tests with real deadlines that run beside it.
+func newLowPriorityCommand(t *testing.T, program string, arguments ...string) *exec.Cmd {
+	t.Helper()
+	command := exec.Command(testenv.RequireProgram(t, "nice"), append([]string{"-n", "19", testenv.RequireProgram(t, program)}, arguments...)...)
+	command.Dir = t.TempDir()
+	return command
+}
+
 func findOneFile(t *testing.T, elements ...string) string {
 	t.Helper()
 	matches, err := filepath.Glob(filepath.Join(elements...))
@@ -40,7 +48,7 @@ func findOneFile(t *testing.T, elements ...string) string {
 func TestDistribution(t *testing.T) {
 	testenv.RequireProgram(t, "dpkg-deb")
 	dist := t.TempDir()
-	runProgram(t, dist, filepath.Join(testenv.FindModuleRoot(t), "deploy/build-dist.sh"), dist, "amd64", "arm64")
+	testenv.RunCommand(t, buildTimeout, newLowPriorityCommand(t, filepath.Join(testenv.FindModuleRoot(t), "deploy/build-dist.sh"), dist, "amd64", "arm64"))
 	runProgram(t, dist, "sha256sum", "--check", "SHA256SUMS")
 	t.Parallel() // The jobs have real deadlines, so they start after all builds.
 
@@ -54,8 +62,8 @@ func TestDistribution(t *testing.T) {
 	}
 	t.Run("lintian", func(t *testing.T) {
 		t.Parallel()
-		runProgram(t, dist, "lintian", "--fail-on", "error,warning", "--suppress-tags", "statically-linked-binary",
-			findOneFile(t, dist, "*_amd64.deb"), findOneFile(t, dist, "*_arm64.deb"))
+		testenv.RunCommand(t, buildTimeout, newLowPriorityCommand(t, "lintian", "--fail-on", "error,warning", "--suppress-tags", "statically-linked-binary",
+			findOneFile(t, dist, "*_amd64.deb"), findOneFile(t, dist, "*_arm64.deb")))
 	})
 	t.Run("Debian package", func(t *testing.T) {
 		t.Parallel()
@@ -129,8 +137,7 @@ func TestGoInstallFromGitURL(t *testing.T) {
 	sourceCache := runProgram(t, root, "go", "env", "GOMODCACHE")
 	commit := runProgram(t, root, "git", "rev-parse", "HEAD")
 	binaryDirectory := t.TempDir()
-	install := exec.Command("go", "install", module+"/cmd/...@"+commit)
-	install.Dir = binaryDirectory
+	install := newLowPriorityCommand(t, "go", "install", module+"/cmd/...@"+commit)
 	for name, value := range map[string]string{
 		"GIT_ALLOW_PROTOCOL": "file",
 		"GIT_CONFIG_COUNT":   "1",

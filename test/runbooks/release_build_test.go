@@ -14,4 +14,5 @@ func TestEarlierReleasesBuild(t *testing.T) {
 	for _, commit := range []string{testenv.WireFormat1Commit, testenv.MapStoreCommit} {
 		testenv.RunCommand(t, commandTimeout, exec.Command(testenv.BuildCommit(t, commit), "version"))
 	}
+	testenv.BuildPackageOfCommit(t, testenv.MapStoreCommit, "examples/replicated-volume")
 }
