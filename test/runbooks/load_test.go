@@ -45,9 +45,15 @@ type load struct {
 	grantCount, expiredCount, lookupCount int
 }
 
+// bulkAcquisitionMutex serializes the bulk acquisitions of parallel tests, which would begin at the same time. Their servers
+// share this process, and P7 assumes CPU time for the renewal of each first grant.
+var bulkAcquisitionMutex sync.Mutex
+
 // startLoad creates volumes in the given racks and pairs of racks, and waits until all are held.
 func (f *fleet) startLoad(racks ...string) *load {
 	f.t.Helper()
+	bulkAcquisitionMutex.Lock()
+	defer bulkAcquisitionMutex.Unlock()
 	l := &load{t: f.t, startTime: time.Now(), leases: map[volease.VolumeID]*volease.Lease{}, grantTimes: map[volease.VolumeID]time.Duration{}}
 	harness := &volease.Harness{OnDeadline: l.checkDeadline, OnEnded: l.countEnd}
 	servers := []*volease.Client{f.openClient("s1", "server.yaml", racks[0], harness), f.openClient("s2", "server.yaml", racks[0], harness)}
