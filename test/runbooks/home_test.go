@@ -77,7 +77,7 @@ func TestVolumesMoveUnderLoadAndOutliveTheirPod(t *testing.T) {
 		}
 	})
 	l.requireNoLeaseLost()
-	f.requireHealthy()
+	l.runWithoutHandovers(f.requireHealthy) // A volume of the inventory has no primary during its handover.
 	f.runVolease(0, "p1r0", "explain", keptID.String())
 
 	f.killAcceptors("p0r0", "p0r1", "p0r2", "p0r3", "p0r4")

@@ -37,6 +37,8 @@ type load struct {
 	volumes   []volease.VolumeID
 	reader    *volease.Client
 	startTime time.Time
+	// releaseMutex guards the start of each handover.
+	releaseMutex sync.Mutex
 
 	mutex sync.Mutex
 	// leases holds the latest term of each volume.
@@ -110,9 +112,11 @@ func (l *load) runServer(ctx context.Context, client *volease.Client, serverInde
 
 func (l *load) runHandovers(ctx context.Context) {
 	for ctx.Err() == nil {
+		l.releaseMutex.Lock()
 		if lease := l.getLease(l.volumes[rand.N(handoverVolumeCount)]); lease.IsValid() {
 			lease.StartRelease()
 		}
+		l.releaseMutex.Unlock()
 		id := l.volumes[handoverVolumeCount+rand.N(getVolumeCount()-handoverVolumeCount)]
 		before := l.getLease(id)
 		if holder, err := l.reader.Lookup(ctx, id); err == nil {
@@ -124,6 +128,15 @@ func (l *load) runHandovers(ctx context.Context) {
 		}
 		time.Sleep(handoverInterval)
 	}
+}
+
+// runWithoutHandovers calls check while every volume has a holder.
+func (l *load) runWithoutHandovers(check func()) {
+	l.t.Helper()
+	l.releaseMutex.Lock()
+	defer l.releaseMutex.Unlock()
+	l.waitUntilAllHeld()
+	check()
 }
 
 func (l *load) getLease(id volease.VolumeID) *volease.Lease {
