@@ -74,3 +74,27 @@ A delay of 30 to 230 ms in each `fsync` of the maps and state files failed no te
 
 With six packages at once, 14 parallel tests each and stalls for 15% of the time, these still fail with `-race`: the bulk cases, whose new terms expire, `TestWatch/too_many_calls`,
 whose writes time out after 5 s, single transfers, whose standby has 300 ms, and `TestFastFailoverIsVisible`, whose server stays in its hold-down.
+
+## Third pass: the runbooks
+
+A developer (a model) ran `test/{operations,runbooks,snippets,install,generations}`, `replica` and its example, and the supervisor's, nodes' and support packages,
+with two or three lanes of CI at once on 6 CPUs. A lane thus had 3 or 2 CPUs instead of 8. In some runs, single processes also paused for 20 to 120 ms at random. No product code changed.
+
+| Test | Failed | Cause | Change |
+| --- | --- | --- | --- |
+| `TestRollingUpgrade`, and by reading every test with an `agentLoad` | 15 of 18 with 2 CPUs for 12 tests | Each daemon made 300 `Acquire` calls in sequence, and no `KeepAlive` meanwhile. That counted towards the limits of P4 and P5. | One call: 0 of 12. A wait with the limit of 1 s took at most 79 ms in a whole run. |
+| `TestVolumesMoveUnderLoadAndOutliveTheirPod` | Once, with pauses | It required the health `ok` during handovers of volumes of the inventory. `status` rightly counted one without a primary. | Handovers pause for that check. |
+| Tests with a `load` | 1 of 3 long runs, with 2 CPUs | All parallel tests acquired their volumes at the same time, in one process. | One bulk acquisition at a time. Its gain was not measured separately. |
+| The long runbooks | By reading | Beside them, an earlier release of the example and `go install` were compiled, and `lintian` ran. | `build-long-tests` builds that release. `test/install` runs its builds and `lintian` at niceness 19. |
+
+Only `test/runbooks` failed. `test/operations` passed 19 runs, `replica` 14 and `test/install` 5. `TestAdminHostMovesPrimariesAndRemovesCopies` and
+`TestRolledBackDataFileIsNeitherServedNorCopied` passed 60 runs with `-race` and 60 without. No port was in use.
+
+These failures remain. None occurred with 3 CPUs and without pauses:
+
+- A handover in a `load` has a contested first grant of about 1 s (bug 59), which a change of the cell can delay further. With pauses, such a term had as little as 206 ms left, and one expired.
+  With `-race` and 2 CPUs, four tests lost leases in both runs. `TestTwoOperators` did so in 1 of 30 runs with 2 CPUs.
+- While some members have not stored a new map yet, `volume list --without-primary` finds no quorum and looks up every volume. A lookup that fails then is listed as `no_majority`.
+  That failed `TestVolumesMoveUnderLoadAndOutliveTheirPod` once in about 30 runs with pauses. Eight copies of that test on 2 CPUs failed in 33 of 48 runs, in both ways. Asking the late members again was not tried.
+
+Delaying each `fsync` with `strace` did not work: it stalled whole processes for tens of seconds, so those runs were discarded.
