@@ -87,13 +87,13 @@ with two or three lanes of CI at once on 6 CPUs. A lane thus had 3 or 2 CPUs ins
 | Tests with a `load` | 1 of 3 long runs, with 2 CPUs | All parallel tests acquired their volumes at the same time, in one process. | One bulk acquisition at a time. Its gain was not measured separately. |
 | The long runbooks | By reading | Beside them, an earlier release of the example and `go install` were compiled, and `lintian` ran. | `build-long-tests` builds that release. `test/install` runs its builds and `lintian` at niceness 19. |
 
-Only `test/runbooks` failed. `test/operations` passed 19 runs, `replica` 14 and `test/install` 5. `TestAdminHostMovesPrimariesAndRemovesCopies` and
+Only `test/runbooks` failed. `test/operations` passed 20 runs, `replica` 14 and `test/install` 5. `TestAdminHostMovesPrimariesAndRemovesCopies` and
 `TestRolledBackDataFileIsNeitherServedNorCopied` passed 60 runs with `-race` and 60 without. No port was in use.
 
-These failures remain. None occurred with 3 CPUs and without pauses:
+These failures remain. Each needed pauses, or saturated CPUs:
 
 - A handover in a `load` has a contested first grant of about 1 s (bug 59), which a change of the cell can delay further. With pauses, such a term had as little as 206 ms left, and one expired.
-  With `-race` and 2 CPUs, four tests lost leases in both runs. `TestTwoOperators` did so in 1 of 30 runs with 2 CPUs.
+  With `-race`, three or four tests lost leases in 3 of 7 runs, which had 2 or 3 CPUs together with `test/operations`. `TestTwoOperators` did so in 1 of 30 runs with 2 CPUs.
 - While some members have not stored a new map yet, `volume list --without-primary` finds no quorum and looks up every volume. A lookup that fails then is listed as `no_majority`.
   That failed `TestVolumesMoveUnderLoadAndOutliveTheirPod` once in about 30 runs with pauses. Eight copies of that test on 2 CPUs failed in 33 of 48 runs, in both ways. Asking the late members again was not tried.
 
