@@ -3,11 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"net"
-	"os/user"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,7 +25,7 @@ type agentOptions struct {
 	failoverTimeout time.Duration
 }
 
-func (a *application) newAgentCommand() *cobra.Command {
+func newAgentCommand() *cobra.Command {
 	var options agentOptions
 	command := &cobra.Command{
 		Use:   "agent",
@@ -41,7 +36,7 @@ On SIGTERM the agent asks its clients to stop. It releases each lease when the c
 confirmed or its last deadline has passed, and exits within 13 s.`,
 		Example: "  volease agent --config server.yaml --name server-1 --socket agent.sock",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return a.runAgent(command, options) },
+		RunE:    func(command *cobra.Command, _ []string) error { return runAgent(command, options) },
 	}
 	addClusterFlags(command)
 	addNodeFlags(command, "name", "location", "listen", "advertised-address", "service-address", "metrics-listen")
@@ -59,12 +54,12 @@ confirmed or its last deadline has passed, and exits within 13 s.`,
 	return command
 }
 
-func (a *application) runAgent(command *cobra.Command, options agentOptions) error {
+func runAgent(command *cobra.Command, options agentOptions) error {
 	if timeout := options.failoverTimeout; timeout != 0 && (timeout < timing.MinFailoverTimeout || timeout > timing.MaxFailoverTimeout) {
 		return newUsageError("--failover-timeout is %s, expected %s to %s", timeout, timing.MinFailoverTimeout, timing.MaxFailoverTimeout)
 	}
-	finishStartup := a.prepareDaemon()
-	node, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+	finishStartup := prepareDaemon(command)
+	node, err := loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
 		return err
 	}
@@ -83,7 +78,7 @@ func (a *application) runAgent(command *cobra.Command, options agentOptions) err
 	if err != nil {
 		return err
 	}
-	client, logger, closeClient, err := a.openClient(command, node, options.failoverTimeout)
+	client, logger, closeClient, err := openClient(command, node, options.failoverTimeout)
 	if err != nil {
 		return err
 	}
@@ -111,45 +106,4 @@ func delayCancellation(parent context.Context, delay time.Duration) (context.Con
 	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
 	context.AfterFunc(parent, func() { time.AfterFunc(delay, cancel) })
 	return ctx, cancel
-}
-
-// openAgentListeners also returns the listeners that it opened before an error.
-func openAgentListeners(options agentOptions) (listeners []net.Listener, err error) {
-	if options.socketPath == "" && options.tcpAddress == "" {
-		return nil, newUsageError("--socket and --tcp-listen are both empty")
-	}
-	if options.socketPath != "" {
-		groupID, err := lookupGroupID(options.socketGroup)
-		if err != nil {
-			return nil, newUsageError("--socket-group: %w", err)
-		}
-		listener, err := agent.ListenUnix(options.socketPath, groupID)
-		if err != nil {
-			return nil, fmt.Errorf("--socket: %w", err)
-		}
-		listeners = append(listeners, listener)
-	}
-	if options.tcpAddress != "" {
-		listener, err := agent.ListenTLS(options.tcpAddress, options.tlsFiles)
-		if err != nil {
-			return listeners, fmt.Errorf("--tcp-listen: %w", err)
-		}
-		listeners = append(listeners, listener)
-	}
-	return listeners, nil
-}
-
-// lookupGroupID accepts a name or a number, and returns -1 for an empty name.
-func lookupGroupID(name string) (int, error) {
-	if name == "" {
-		return -1, nil
-	}
-	if id, err := strconv.ParseUint(name, 10, 31); !errors.Is(err, strconv.ErrSyntax) {
-		return int(id), err
-	}
-	group, err := user.LookupGroup(name)
-	if err != nil {
-		return 0, err
-	}
-	return strconv.Atoi(group.Gid)
 }

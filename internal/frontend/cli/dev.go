@@ -13,33 +13,33 @@ import (
 	"github.com/jinhae-cloud/volease/internal/membership/controller"
 )
 
-func (a *application) newDevCommand() *cobra.Command {
+func newDevCommand() *cobra.Command {
 	var options devcluster.Options
 	command := &cobra.Command{
 		Use:   "dev --dir DIR",
 		Short: "Run a local cluster in the foreground",
 		Long: `Starts one process per acceptor on loopback addresses, and one for the controller. Prints a
-line that starts with "ready" once leases can be won, and the URL of the status page. Processes
-that exit are not restarted.
+line that starts with "ready" once every acceptor is ready, and the URL of the status page.
+Processes that exit are not restarted.
 
 DIR/server.yaml is a configuration for any number of local commands. DIR/processes.json lists
 each node's name, role, pid and argv; running argv restarts that node. A DIR that already holds
 a cluster is used again, so its volume IDs stay valid.`,
 		Example: "  volease dev --dir /tmp/volease --lease-duration 2s",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return a.runDev(command, options) },
+		RunE:    func(command *cobra.Command, _ []string) error { return runDev(command, options) },
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "`directory` for keys, configuration files and logs")
 	flags.IntVar(&options.AcceptorCount, "acceptor-count", 0, "`number` of acceptors, each in its own rack (default 5)")
-	flags.DurationVar(&options.Timing.LeaseDuration, "lease-duration", 0, "lease `duration`, which is also the wait before \"ready\" (default 10s)")
+	flags.DurationVar(&options.Timing.LeaseDuration, "lease-duration", 0, "lease `duration`, which is most of the wait before \"ready\" (default 10s)")
 	flags.DurationVar(&options.Timing.RenewInterval, "renew-interval", 0, "`interval` between renewals (default 30% of the lease duration, at most 3s)")
 	flags.DurationVar(&options.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "`duration` after which the controller replaces an unresponsive acceptor")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("dir"), command.MarkFlagDirname("dir")))
 	return command
 }
 
-func (a *application) runDev(command *cobra.Command, options devcluster.Options) (err error) {
+func runDev(command *cobra.Command, options devcluster.Options) (err error) {
 	if count := options.AcceptorCount; command.Flags().Changed("acceptor-count") && (count < 3 || count > bootstrap.MaxLocalAcceptorCount) {
 		return newUsageError("--acceptor-count %d is outside 3 to %d", count, bootstrap.MaxLocalAcceptorCount)
 	}
@@ -60,7 +60,7 @@ func (a *application) runDev(command *cobra.Command, options devcluster.Options)
 		writeLines := func(table io.Writer) {
 			fmt.Fprintf(table, "ready: use --config %s\nstatus page: %s\n", serverFile, statusPageURL)
 		}
-		if err := a.printResult(command, result, writeLines); err != nil {
+		if err := printResult(command, result, writeLines); err != nil {
 			options.OnExit(err)
 		}
 	}
