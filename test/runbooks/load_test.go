@@ -37,6 +37,8 @@ type load struct {
 	volumes   []volease.VolumeID
 	reader    *volease.Client
 	startTime time.Time
+	// releaseMutex guards the start of each handover.
+	releaseMutex sync.Mutex
 
 	mutex sync.Mutex
 	// leases holds the latest term of each volume.
@@ -45,9 +47,15 @@ type load struct {
 	grantCount, expiredCount, lookupCount int
 }
 
+// bulkAcquisitionMutex serializes the bulk acquisitions of parallel tests, which would begin at the same time. Their servers
+// share this process, and P7 assumes CPU time for the renewal of each first grant.
+var bulkAcquisitionMutex sync.Mutex
+
 // startLoad creates volumes in the given racks and pairs of racks, and waits until all are held.
 func (f *fleet) startLoad(racks ...string) *load {
 	f.t.Helper()
+	bulkAcquisitionMutex.Lock()
+	defer bulkAcquisitionMutex.Unlock()
 	l := &load{t: f.t, startTime: time.Now(), leases: map[volease.VolumeID]*volease.Lease{}, grantTimes: map[volease.VolumeID]time.Duration{}}
 	harness := &volease.Harness{OnDeadline: l.checkDeadline, OnEnded: l.countEnd}
 	servers := []*volease.Client{f.openClient("s1", "server.yaml", racks[0], harness), f.openClient("s2", "server.yaml", racks[0], harness)}
@@ -104,9 +112,11 @@ func (l *load) runServer(ctx context.Context, client *volease.Client, serverInde
 
 func (l *load) runHandovers(ctx context.Context) {
 	for ctx.Err() == nil {
+		l.releaseMutex.Lock()
 		if lease := l.getLease(l.volumes[rand.N(handoverVolumeCount)]); lease.IsValid() {
 			lease.StartRelease()
 		}
+		l.releaseMutex.Unlock()
 		id := l.volumes[handoverVolumeCount+rand.N(getVolumeCount()-handoverVolumeCount)]
 		before := l.getLease(id)
 		if holder, err := l.reader.Lookup(ctx, id); err == nil {
@@ -118,6 +128,15 @@ func (l *load) runHandovers(ctx context.Context) {
 		}
 		time.Sleep(handoverInterval)
 	}
+}
+
+// runWithoutHandovers calls check while every volume has a holder.
+func (l *load) runWithoutHandovers(check func()) {
+	l.t.Helper()
+	l.releaseMutex.Lock()
+	defer l.releaseMutex.Unlock()
+	l.waitUntilAllHeld()
+	check()
 }
 
 func (l *load) getLease(id volease.VolumeID) *volease.Lease {
