@@ -64,7 +64,7 @@ Exit codes: 0 every exercised promise held, 1 a violation, 2 the run could not b
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newChartCommand(), newRandomCommand(), newRunMachineCommand(), newPackCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newChartCommand(), newRandomCommand(), newRunMachineCommand(), newPackCommand(), newPhasesCommand())
 	return root
 }
 

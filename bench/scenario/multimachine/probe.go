@@ -9,12 +9,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/jinhae-cloud/volease/bench/history"
+	"github.com/jinhae-cloud/volease/bench/phases"
 	"github.com/jinhae-cloud/volease/bench/scenario/sharedstate"
 )
 
@@ -26,8 +26,6 @@ const (
 	probeMagic       = 0x31_43_4c_56 // "VLC1"; the last byte is the format version
 	// keepAlivePeriod is how often a machine sends to each other one, if it keeps paths open.
 	keepAlivePeriod = 20 * time.Second
-	// jiffy is the unit of /proc/stat.
-	jiffy = 10 * time.Millisecond
 )
 
 // probePacket is a request or a reply, in little-endian order. They have the same size.
@@ -132,7 +130,7 @@ func listKeepAlivePeers(machines []Machine, index, tick int) []Machine {
 }
 
 func (p *clockProber) probeOnce() history.ClockProbe {
-	probe := history.ClockProbe{MachineCPU: readMachineCPU(), Reference: history.Never}
+	probe := history.ClockProbe{MachineCPU: phases.ReadCPUTimes().GetBusyTime(), Reference: history.Never}
 	if p.share.Index == 0 {
 		probe.Sent = sharedstate.ReadReferenceClock()
 		probe.Reference = probe.Sent - p.wallTimeZero
@@ -161,21 +159,4 @@ func (p *clockProber) estimateTimeZero() (history.Time, error) {
 	}
 	best := slices.MinFunc(p.recent, func(a, b history.ClockProbe) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
 	return best.Sent.Add(best.RoundTrip/2) - best.Reference, nil
-}
-
-// readMachineCPU returns the time that all processors have been busy, or 0 if it is unknown.
-func readMachineCPU() time.Duration {
-	file, err := os.Open("/proc/stat")
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	var line [256]byte
-	size, _ := file.Read(line[:]) // A failed read fails the scan.
-	var label string
-	var user, nice, system, idle, ioWait, interrupt, softInterrupt int64
-	if _, err := fmt.Sscan(string(line[:size]), &label, &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt); err != nil {
-		return 0
-	}
-	return time.Duration(user+nice+system+interrupt+softInterrupt) * jiffy
 }

@@ -29,6 +29,7 @@ import (
 
 	"github.com/jinhae-cloud/volease/bench/history"
 	"github.com/jinhae-cloud/volease/bench/history/packed"
+	"github.com/jinhae-cloud/volease/bench/phases"
 	"github.com/jinhae-cloud/volease/bench/scenario"
 	"github.com/jinhae-cloud/volease/bench/scenario/director"
 	"github.com/jinhae-cloud/volease/bench/scenario/launcher"
@@ -76,13 +77,17 @@ func Run(ctx context.Context, config Config) (string, error) {
 	probeContext, stopProbes := context.WithCancel(ctx)
 	var probing, answering sync.WaitGroup
 	probing.Go(func() { prober.recordProbes(probeContext) })
+	var samples phases.Samples
+	probing.Go(func() { samples = phases.CollectSamples(probeContext) })
 	if config.Index == 0 {
 		answering.Go(prober.answerProbes)
 	}
 	resumeCollection := func() {}
-	measureTimeZero := func() (history.Time, error) {
+	var timeZero history.Time
+	measureTimeZero := func() (_ history.Time, err error) {
 		resumeCollection = suspendGarbageCollection()
-		return prober.estimateTimeZero()
+		timeZero, err = prober.estimateTimeZero()
+		return timeZero, err
 	}
 	err = launcher.Run(ctx, launcher.Config{
 		Layout: config.Layout, OutputDirectory: config.OutputDirectory, NodeArguments: config.NodeArguments, Progress: config.Progress,
@@ -106,6 +111,9 @@ func Run(ctx context.Context, config Config) (string, error) {
 	probing.Wait()
 	err = errors.Join(err, prober.socket.Close(), prober.recorder.Close())
 	answering.Wait()
+	if err == nil {
+		err = samples.Save(config.OutputDirectory, config.Index, timeZero)
+	}
 	if err != nil {
 		return "", err
 	}
