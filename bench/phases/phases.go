@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/jinhae-cloud/volease/bench/history"
+	"github.com/jinhae-cloud/volease/bench/scenario"
 )
 
 // progress is the part of one host in a phase.
@@ -53,21 +54,32 @@ type succession struct {
 }
 
 // findFirstFault returns when the first event with hosts began, and all hosts of the events at that time.
+// A power loss or a kill begins with the first stop of a process, because the launcher first prepares the VMs' waits.
 func findFirstFault(h *history.History) (start history.Time, isAffected map[history.HostID]bool) {
 	start, isAffected = history.Never, map[history.HostID]bool{}
+	var action scenario.Action
 	for _, fault := range h.Faults {
 		if len(fault.Hosts) == 0 || fault.Start > start {
 			continue
 		}
 		if fault.Start < start {
-			start = fault.Start
+			start, action = fault.Start, scenario.Action(fault.Kind)
 			clear(isAffected)
 		}
 		for _, host := range fault.Hosts {
 			isAffected[host] = true
 		}
 	}
-	return start, isAffected
+	if action != scenario.ActionPowerOff && action != scenario.ActionKill {
+		return start, isAffected
+	}
+	firstStop := history.Never
+	for _, process := range h.Processes {
+		if isAffected[process.Host] {
+			firstStop = min(firstStop, process.Stop)
+		}
+	}
+	return firstStop, isAffected
 }
 
 // findSuccessions returns the successions of the terms that the hosts in isAffected held at faultTime, and the number of

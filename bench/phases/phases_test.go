@@ -35,8 +35,9 @@ func buildHistory() *history.History {
 		Faults: []history.Fault{
 			{Start: convertMilliseconds(3000), Hosts: []history.HostID{1}},
 			{Start: 0, Kind: history.FaultLink},
-			{Start: convertMilliseconds(1000), Hosts: []history.HostID{0}},
+			{Start: convertMilliseconds(920), Kind: "power_off", Hosts: []history.HostID{0}},
 		},
+		Processes: []history.Process{{Host: 0, Stop: convertMilliseconds(1000)}, {Host: 0, Stop: history.Never}, {Host: 1, Stop: 0}},
 	}
 	for index := range h.HostMachines {
 		h.Manifest.Hosts = append(h.Manifest.Hosts, history.Host{Name: fmt.Sprint("host-", index), IsVM: index == 3})
