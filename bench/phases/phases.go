@@ -116,10 +116,15 @@ func measureLoading(h *history.History) phase {
 	for _, change := range h.Candidacies {
 		start = min(start, change.At)
 	}
+	firstTerms := map[history.VolumeIndex]*history.Term{}
 	for index := range h.Terms {
-		if term := &h.Terms[index]; term.Start < 0 {
-			servers.addVolume(term.Host, term.Start)
+		term := &h.Terms[index]
+		if first := firstTerms[term.Volume]; term.Start < 0 && (first == nil || term.Start < first.Start) {
+			firstTerms[term.Volume] = term
 		}
+	}
+	for _, term := range firstTerms {
+		servers.addVolume(term.Host, term.Start)
 	}
 	return phase{"servers hold their first leases", start, start, servers, servers}
 }

@@ -27,7 +27,7 @@ func buildSamples(state, start, end int) Samples {
 	return samples
 }
 
-// buildHistory returns a run in which host 0 fails at 1 s. Host 1 takes over three of its five volumes, and host 2 one.
+// buildHistory returns a run in which host 0 fails at 1 s. Host 1 takes over three of its five remaining volumes, and host 2 one.
 func buildHistory() *history.History {
 	h := &history.History{
 		HostMachines: []int32{0, 1, 2, 0},
@@ -52,6 +52,8 @@ func buildHistory() *history.History {
 	for volume := range history.VolumeIndex(5) {
 		addTerm(volume, 0, -1900, 1400)
 	}
+	addTerm(5, 1, -500, 5000)
+	addTerm(5, 0, -1950, -600)
 	addTerm(0, 2, 3500, 5000)
 	addTerm(0, 1, 1500, 3400)
 	addTerm(1, 1, 1550, 3400)
@@ -77,7 +79,7 @@ func TestTableShowsEachPhaseOfTheFirstFault(t *testing.T) {
 		lines = append(lines, strings.Join(strings.Fields(line), " "))
 	}
 	expected := []string{
-		"servers hold their first leases 1 100 100 100 0/0/0/0/100 host-0 5 of 5 0 0/0/0/0/100",
+		"servers hold their first leases 1 100 100 100 0/0/0/0/100 host-0 6 of 6 0 0/0/0/0/100",
 		"old holders' terms end 1 400 400 400 0/0/0/0/100 host-0 4 of 4 0 0/0/0/0/100",
 		"old holders have a first successor 1 500 500 500 0/0/0/0/100 host-0 4 of 4 0 0/0/0/0/100",
 		"standbys hold their leases 2 600 700 700 75/0/0/25/0 host-2 1 of 4 2 0/0/0/100/0",
