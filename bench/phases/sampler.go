@@ -52,13 +52,16 @@ func ReadCPUTimes() CPUTimes {
 
 func parseCPUTimes(line string) CPUTimes {
 	var label string
-	var user, nice, system, idle, ioWait, interrupt, softInterrupt, steal time.Duration
+	var user, nice, system, idle, ioWait, interrupt, softInterrupt, steal int64
 	if _, err := fmt.Sscan(line, &label, &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &steal); err != nil {
 		return CPUTimes{}
 	}
 	return CPUTimes{
-		stateUser: (user + nice) * jiffy, stateSystem: (system + interrupt + softInterrupt) * jiffy,
-		stateIOWait: ioWait * jiffy, stateSteal: steal * jiffy, stateIdle: idle * jiffy,
+		stateUser:   time.Duration(user+nice) * jiffy,
+		stateSystem: time.Duration(system+interrupt+softInterrupt) * jiffy,
+		stateIOWait: time.Duration(ioWait) * jiffy,
+		stateSteal:  time.Duration(steal) * jiffy,
+		stateIdle:   time.Duration(idle) * jiffy,
 	}
 }
 
