@@ -4,6 +4,7 @@ The [manual](../README.md) describes the product as it is. The journal records h
 or name tests that a later decision has replaced. [promises.md](promises.md) lists the promises, and [checks/](checks) has the
 independent checks and the [measurements](checks/measurements.md). The latest checks are those of
 [moves, handovers and the upgrade](checks/moves-and-handovers.md), and of [the changed tests](checks/test-changes-fifth-check.md).
+[Where the time goes](checks/where-the-time-goes.md) divides a failover of the full fleet into its phases, and lists its limits.
 
 ## Decisions
 
