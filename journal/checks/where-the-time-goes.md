@@ -123,7 +123,10 @@ These runs change only the named part of the job. They had the same steal time, 
 | A rack in every pod, about 205,000 volumes (two runs) | Freeze p50 843 and 785 ms, p99 9.7 and 9.6 s. 0 and 1,131 healthy leases lost. | Half of the servers were reported within 0.5 s. The last took 7.5 to 9.7 s, and 6 and 28 of 400 were never reported. The slowest volumes were those of machines with 39 and 64% steal, whose servers F13 takes for starved. |
 | The failing rack's own machine has 61 to 66% steal (four runs, three of them cut short) | Freeze p50 8.0 s in the complete run | Its servers hold down, and fail over like plain leases. |
 | 2,000 primaries per server, in one pod on 14 machines (three runs) | Freeze p50 1.2 s, p99 1.6, 2.5 and 4.4 s. 0, 363 and 0 healthy leases lost. | Each acceptor has one event loop. The two busiest used 0.77 to 0.84 cores while a third of the pod's CPU time was idle, and a grant followed its report by 340 to 430 ms at p50. |
-| A whole pod loses power (one run) | 22,651 of its 392,000 volumes moved, with a freeze p50 of 9.7 s and a p99 of 12.9 s. 11,714 healthy leases lost. | The monitors fail with their pod, so nobody reports. About 90% of the volumes have no standby elsewhere, and a cell across pods can have its majority there. The lost leases were not traced. |
+| A whole pod loses power (one run) | 22,651 of its 392,000 volumes moved, with a freeze p50 of 9.7 s and a p99 of 12.9 s. 11,714 healthy leases lost. | The monitors fail with their pod, so nobody reports. 90% of the volumes have no standby elsewhere. Two cells across pods had two members there and a third in the pod with the most starved machine. They had all lost leases but one. |
 | Ten times more lookups for 8 s, from 1 s before the fault (one run) | Freeze p50 699 ms, p99 1.7 s. 9.9% of the lookups were unknown, and 29,092 healthy leases lost. | The takeover kept its median. The fleet sent 1.75 million datagrams a second, and the machine with 62% steal collapsed as above. |
 | A rack drains about 38,000 leases (three runs) | Half had moved after 1.2, 2.5 and 4.3 s, and the last after 6.2 s, or not within 16 s. Handover p99 0.25, 0.58 and 2.9 s. | A server hands over one batch at a time, and each took 100 to 160 ms at p50, while half of the pod's CPU time was idle. The draining machine had 28, 38 and 67% steal. |
-REBALANCE
+| The same with [paced batches](../decisions/drain-pacing.md) (one run, with the seed of the first) | Half had moved after 0.9 s, and the last after 6.3 s. Handover p99 0.16 s. | The draining machine had 4% steal, so the gain may be the machine's. |
+| `rebalance` after a rack's return (one run) | Listing the standbys took 35 s. 20,500 of 36,700 primaries then returned in 57 s, and the run ended. | A machine of another pod collapsed, which may have slowed the listing. The pod's CPUs were 65% idle. |
+| The same with the pacing, and without the stall at deleted volumes (one run) | The listing took 12 s, and all 35,600 had returned after 72 s. The command had not ended after 92 s. | It moved 600 volumes a second, one batch at a time, on an 80% idle machine. It then looks up each of the other 2 million volumes. |
+| A destroyed rack is replaced (two runs) | 52 s, and not within 85 s. 1,656 and 4,276 healthy leases lost. | The map needs 13 versions in sequence, with two waits of 12 to 14 s. The pod's CPUs were about half idle. The slow run had a collapsed machine. In the other, all lost leases but one were in other pods, on machines with 56 and 61% steal. |
