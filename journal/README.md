@@ -3,7 +3,7 @@
 The [manual](../README.md) describes the product as it is. The journal records how it got there, so an entry can describe code
 or name tests that a later decision has replaced. [promises.md](promises.md) lists the promises, and [checks/](checks) has the
 independent checks and the [measurements](checks/measurements.md). The latest checks are those of
-[moves, handovers and the upgrade](checks/moves-and-handovers.md), and of [the changed tests](checks/test-changes-fifth-check.md).
+[moves, handovers and the upgrade](checks/moves-and-handovers.md), of [the release](checks/release.md), and of [the changed tests](checks/test-changes-fifth-check.md).
 [Where the time goes](checks/where-the-time-goes.md) divides a failover of the full fleet into its phases, and lists its limits.
 
 ## Decisions
@@ -30,6 +30,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Repeats, the window and group moves under congestion](decisions/congestion.md)
 - [Narrow links](decisions/narrow-links.md)
 - [CPU and memory of the second engine](decisions/engine-cpu.md)
+- [Wake-ups of an idle server](decisions/idle-wake-ups.md)
 - [The event loop among CPU-bound goroutines](decisions/saturated-scheduler.md)
 
 ### Fast failover
@@ -42,6 +43,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Short hold-downs, and failed racks under overload](decisions/failover-failed-racks.md)
 - [Terms that move during a lapse](decisions/failover-moving-terms.md)
 - [The CPU time of a beacon](decisions/beacon-cost.md)
+- [Beacon slots](decisions/beacon-slots.md)
 
 ### Lookups and handovers
 
@@ -49,6 +51,7 @@ Each entry has the problem, the options with their numbers, and the reason for t
 - [Watches learn of a new holder by a push from the cell](decisions/pushes-to-watches.md)
 - [Lookups on saturated CPUs](decisions/lookups-on-saturated-cpus.md)
 - [Handovers on request, and drains by cell](decisions/remote-handovers.md)
+- [Pacing drains, and rebalancing a large fleet](decisions/drain-pacing.md)
 - [Drains end on an observed successor](decisions/drains-end-on-a-successor.md)
 
 ### Placement and membership
@@ -307,6 +310,7 @@ the history of expirations.
   [486](bugs/fixed/bug-486-snapshot-passes-for-current.md), [506](bugs/fixed/bug-506-snapshot-during-last-write.md),
   [507](bugs/fixed/bug-507-mirrored-write-hides-rollback.md), [509](bugs/fixed/bug-509-wait-for-peers-accepts-wiped-copy.md),
   [510](bugs/fixed/bug-510-remove-copy-deletes-intact-copy.md)
+- **A goroutine outlived the call that started it:** [670](bugs/fixed/bug-670-agent-closes-listener-twice.md)
 - **A path or a lock no longer referred to the directory in use:** [263](bugs/fixed/bug-263-lock-outlives-close.md),
   [311](bugs/fixed/bug-311-generation-in-swapped-directory.md),
   [322](bugs/fixed/bug-322-generation-loaded-from-cleaned-path.md), [323](bugs/fixed/bug-323-linked-generation-is-replaced.md),
@@ -345,4 +349,5 @@ the history of expirations.
   [91](bugs/fixed/bug-91-lease-set-snippet.md), [104](bugs/fixed/bug-104-agent-clients-stop-serving.md),
   [119](bugs/fixed/bug-119-audit-passes-bad-histories.md), [120](bugs/fixed/bug-120-recipes-fail-as-written.md),
   [124](bugs/fixed/bug-124-four-pods-failed-in-ci.md), [210](bugs/fixed/bug-210-try-test-races-expiry.md),
-  [353](bugs/fixed/bug-353-first-recipe-races.md)
+  [353](bugs/fixed/bug-353-first-recipe-races.md), [624](bugs/fixed/bug-624-dev-is-ready-too-early.md),
+  [625](bugs/fixed/bug-625-agent-file-link.md), [626](bugs/fixed/bug-626-status-page-hides-age-of-check.md)

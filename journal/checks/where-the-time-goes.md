@@ -16,7 +16,7 @@ The machines were virtual, with an MTU of 1,500 bytes and a round trip of at lea
 **In every run of the job, the hypervisor withheld 60 to 69% of the time of at least one machine**, and which ones changed within minutes.
 
 The phases and CPU shares are from [`volease-bench phases`](../../docs/guides/benchmarks.md#several-machines), and the requests from `check`. Rows with † come from the same histories, the monitors'
-log lines and a further sampler of `/proc`, through scripts that are not kept. The times of log lines rest on a mapping of wall clocks, and the others are exact to 4 ms.
+log lines and a further sampler of `/proc`, through scripts that are not kept. The times of log lines rest on a mapping of wall clocks, and the others are exact to a few ms.
 
 ## The table
 
@@ -46,12 +46,12 @@ Five shares are the percentages of the CPU time up to the 90%: **computing (user
 | Time in which a thread waited for a CPU † | | 33% | 35% | 37% |
 | Busiest acceptor (cores) † | | 0.83 | 0.72 | 0.65 |
 | Waiting for the acceptors: report to grant, p50 and p99 † | 4 | 99, 652 | 98, 197 | 128, 460 |
-| Why the last was last | | 60% steal on the machine that had all of the slowest 1% | 52% steal on that machine | Its cell and its standby were in [a collapsed pod](#a-starved-machine-does-not-recover) |
+| Why the last was last | | 60% steal on the machine that had all of the slowest 1% | 52% steal on that machine | The old holder won after its return. The slowest 1% were in the cell shared with [a collapsed pod](#a-starved-machine-does-not-recover) |
 | **VMs learn the holder**, 100 VM hosts | 456 | 669, 1,583, 2,250 | 743, 829, 1,037 | 1,080, 25,497, 41,904 |
 | Their 27 machines † | | 679, 1,583, 2,250 | 751, 965, 1,037 | 1,088, 27,833, 41,904 |
 | CPU shares | | 12, 17, 0, 8, 64 | 13, 19, 0, 15, 53 | 7, 15, 0, 13, 65 |
 | Waiting for [the postponed pushes](#the-largest-avoidable-wait): grant to VM, p50 and p99 † | 2 | 145, 768 | 175, 489 | 270, 895 |
-| Why the last was last | | Waiting for others: its own machine was 73% idle | More work: 1,779 volumes, and 26% steal | Its machine had collapsed, and was 3% idle |
+| Why the last was last | | Waiting for others: its own machine was 73% idle | 26% steal on its machine | Its machine had collapsed, and was 3% idle |
 | **Lookup** p50, p99 | 2 | 3.2, 41 | 4.1, 62 | 9.3, 1,493 |
 | **Handover** p50, p99 | 4 | 6.3, 73 | 8.3, 95 | 13, 2,390 |
 
@@ -107,10 +107,10 @@ So those two rules cause that wait. Without them the median freeze is about 70 m
 
 ### A starved machine does not recover
 
-In run 3, one machine of a pod without a fault had 133 servers, three acceptors and 45 to 60% steal time. It used 1.5 cores and sent 5,400 datagrams a second until the VMs began.
+In run 3, one machine of a pod without a fault had 133 servers, three acceptors and 33 to 62% steal time. It used 1.5 cores and sent 5,400 datagrams a second until the VMs began.
 It then stayed 95% non-idle for the whole 50 s, sent about 25,000 a second, and dropped up to 21,000 a second in its sockets. Its own servers lost 58,405 leases. It also had the majority of two cells, which the layout should have avoided.
 
-The pod's other five machines sent 150,000 to 220,000 datagrams a second, where about 50,000 are normal. So a starved host attracts more work than a healthy one. Run 6 had the same collapse on a machine without a majority.
+The pod's other five machines sent 150,000 to 220,000 datagrams a second, where about 55,000 are normal. So a starved host attracts more work than a healthy one. Run 6 had the same collapse on a machine without a majority.
 This is the kind of [bug 58](../bugs/open/bug-58-full-fleet-overload.md), without a storm. The extra traffic was not traced. A slow relay was the guess, but in the simulator, 100 to 400 ms of delay and 40% loss at one rack's acceptors added only 7%.
 
 ## Limits
@@ -120,12 +120,12 @@ These runs change only the named part of the job. They had the same steal time, 
 
 | Case | Result | What stands in the way |
 | --- | --- | --- |
-| A rack in every pod, about 205,000 volumes (two runs) | Freeze p50 843 and 785 ms, p99 9.7 and 9.6 s. 0 and 1,131 healthy leases lost. | Half of the servers were reported within 0.5 s. The last took 7.5 to 9.7 s, and 6 and 28 of 400 were never reported. The slowest volumes were those of machines with 39 and 64% steal, whose servers F13 takes for starved. |
+| A rack in every pod, about 205,000 volumes (two runs) | Freeze p50 843 and 785 ms, p99 9.7 and 9.6 s. 0 and 1,131 healthy leases lost. | Half of the servers were reported within 0.51 s, and the last after 9.7 and 7.5 s. The slowest volumes were those of machines with 39 and 64% steal, whose servers probably held down. |
 | The failing rack's own machine has 61 to 66% steal (four runs, three of them cut short) | Freeze p50 8.0 s in the complete run | Its servers hold down, and fail over like plain leases. |
 | 2,000 primaries per server, in one pod on 14 machines (three runs) | Freeze p50 1.2 s, p99 1.6, 2.5 and 4.4 s. 0, 363 and 0 healthy leases lost. | Each acceptor has one event loop. The two busiest used 0.77 to 0.84 cores while a third of the pod's CPU time was idle, and a grant followed its report by 340 to 430 ms at p50. |
 | A whole pod loses power (one run) | 22,651 of its 392,000 volumes moved, with a freeze p50 of 9.7 s and a p99 of 12.9 s. 11,714 healthy leases lost. | The monitors fail with their pod, so nobody reports. 90% of the volumes have no standby elsewhere. Two cells across pods had two members there and a third in the pod with the most starved machine. They had all lost leases but one. |
 | Ten times more lookups for 8 s, from 1 s before the fault (one run) | Freeze p50 699 ms, p99 1.7 s. 9.9% of the lookups were unknown, and 29,092 healthy leases lost. | The takeover kept its median. The fleet sent 1.75 million datagrams a second, and the machine with 62% steal collapsed as above. |
-| A rack drains about 38,000 leases (three runs) | Half had moved after 1.2, 2.5 and 4.3 s, and the last after 6.2 s, or not within 16 s. Handover p99 0.25, 0.58 and 2.9 s. | A server hands over one batch at a time, and each took 100 to 160 ms at p50, while half of the pod's CPU time was idle. The draining machine had 28, 38 and 67% steal. |
+| A rack drains about 38,000 leases (three runs) | Half had moved after 1.2, 2.6 and 4.3 s. The first drain ended after 6.2 s, and the others had left 1,984 and 555 leases after 16 s. Handover p99 0.25, 2.9 and 0.58 s. | A server hands over one batch at a time, and each took 100 to 160 ms at p50, while half of the pod's CPU time was idle. The draining machine had 28, 38 and 67% steal. |
 | The same with [paced batches](../decisions/drain-pacing.md) (one run, with the seed of the first) | Half had moved after 0.9 s, and the last after 6.3 s. Handover p99 0.16 s. | The draining machine had 4% steal, so the gain may be the machine's. |
 | `rebalance` after a rack's return (one run) | Listing the standbys took 35 s. 20,500 of 36,700 primaries then returned in 57 s, and the run ended. | A machine of another pod collapsed, which may have slowed the listing. The pod's CPUs were 65% idle. |
 | The same with the pacing, and without the stall at deleted volumes (one run) | The listing took 12 s, and all 35,600 had returned after 72 s. The command had not ended after 92 s. | It moved 600 volumes a second, one batch at a time, on an 80% idle machine. It then looks up each of the other 2 million volumes. |

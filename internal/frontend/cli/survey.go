@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,8 +28,8 @@ type clusterView struct {
 }
 
 // openClusterView fetches the map from the first acceptor that answers, and falls back to the stored one.
-func (a *application) openClusterView(command *cobra.Command) (*clusterView, error) {
-	view, stored, err := a.loadClusterFiles(command)
+func openClusterView(command *cobra.Command) (*clusterView, error) {
+	view, stored, err := loadClusterFiles(command)
 	if err != nil {
 		return nil, err
 	}
@@ -43,8 +42,8 @@ func (a *application) openClusterView(command *cobra.Command) (*clusterView, err
 }
 
 // loadNewestMap asks the seeds and a sample of the acceptors, and falls back to the stored map with a warning.
-func (a *application) loadNewestMap(command *cobra.Command) (control.SignedMap, control.Client, error) {
-	view, stored, err := a.loadClusterFiles(command)
+func loadNewestMap(command *cobra.Command) (control.SignedMap, control.Client, error) {
+	view, stored, err := loadClusterFiles(command)
 	if err != nil {
 		return stored, control.Client{}, err
 	}
@@ -57,8 +56,8 @@ func (a *application) loadNewestMap(command *cobra.Command) (control.SignedMap, 
 }
 
 // loadClusterFiles returns a view without a map, and the stored map, which may be zero.
-func (a *application) loadClusterFiles(command *cobra.Command) (view *clusterView, stored control.SignedMap, err error) {
-	settings, err := a.loadNode(command, "cluster-public-key", "keyring-file")
+func loadClusterFiles(command *cobra.Command) (view *clusterView, stored control.SignedMap, err error) {
+	settings, err := loadNode(command, "cluster-public-key", "keyring-file")
 	if err != nil {
 		return nil, stored, err
 	}
@@ -122,37 +121,4 @@ func (v *clusterView) checkKey(survey control.Survey) error {
 		}
 	}
 	return nil
-}
-
-// selectAcceptors returns the acceptors that selectors match, and the selectors that match
-// none. A selector is a name, an address, a host, or a rack, pod or zone.
-func selectAcceptors(m *placement.Map, selectors []string) (members []placement.MemberID, unmatched []string) {
-	for _, selector := range selectors {
-		previousCount := len(members)
-		for _, acceptor := range m.Acceptors {
-			if matchesSelector(acceptor, selector) {
-				members = append(members, acceptor.ID)
-			}
-		}
-		if len(members) == previousCount {
-			unmatched = append(unmatched, selector)
-		}
-	}
-	slices.Sort(members)
-	return slices.Compact(members), unmatched
-}
-
-func matchesSelector(acceptor placement.Acceptor, selector string) bool {
-	return slices.Contains([]string{acceptor.Name, acceptor.Address.String(), acceptor.Host}, selector) || strings.HasPrefix(acceptor.Location+"/", selector+"/")
-}
-
-// listMemberNames returns the sorted names of members, all of which m must list.
-func listMemberNames(m *placement.Map, members []placement.MemberID) []string {
-	names := make([]string, len(members))
-	for index, member := range members {
-		acceptor, _ := m.FindAcceptor(member)
-		names[index] = acceptor.Name
-	}
-	slices.Sort(names)
-	return names
 }
