@@ -5,6 +5,8 @@ or name tests that a later decision has replaced. [promises.md](promises.md) lis
 independent checks and the [measurements](checks/measurements.md). The latest checks are those of
 [moves, handovers and the upgrade](checks/moves-and-handovers.md), and of [the changed tests](checks/test-changes-fifth-check.md).
 
+[The sixth check](checks/test-changes-sixth-check.md) covers the changes of tests and of the product after `40861a1c`.
+
 ## Decisions
 
 Each entry has the problem, the options with their numbers, and the reason for the choice.
