@@ -42,6 +42,7 @@ The other changes add tests or log lines.
 | Paced drains, shared batches and pages that do not wait | They only choose when a holder is asked. An operation can be in the page twice, but its phase admits it to one batch. Drains take longer on busy CPUs. More leases stayed in one simulated drain, [for an unknown reason](../decisions/drain-pacing.md#what-remains). |
 | Map format 4 includes the forwarding table | `4ef5e91` has only formats 1 to 3, whose encoding is unchanged. |
 | `volease dev` waits until every acceptor is ready | Each start takes a renewal interval and 1 s longer. The tests' timeouts leave room for that. |
+| The state log of `replica` commits in a goroutine | Each batch has one goroutine, and is closed under the commit's mutex, so batches keep their order. A writer returns only after the commit of its batch, with its error. |
 | The agent waits for its listeners; the launcher's exit status; the CLI's flags; the table of phases | No defect was found by reading. |
 
 ## What ran
