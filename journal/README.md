@@ -6,6 +6,8 @@ independent checks and the [measurements](checks/measurements.md). The latest ch
 [moves, handovers and the upgrade](checks/moves-and-handovers.md), of [the release](checks/release.md), and of [the changed tests](checks/test-changes-fifth-check.md).
 [Where the time goes](checks/where-the-time-goes.md) divides a failover of the full fleet into its phases, and lists its limits.
 
+[The sixth check](checks/test-changes-sixth-check.md) covers the changes of tests and of the product after `40861a1c`.
+
 ## Decisions
 
 Each entry has the problem, the options with their numbers, and the reason for the choice.
