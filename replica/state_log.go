@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -51,9 +50,11 @@ type stateLog struct {
 type logBatch struct {
 	// values has nil for a key to delete.
 	values map[string][]byte
-	// burstCount is the number of values with commitAfterBurst.
-	burstCount atomic.Int64
-	commit     func() error
+	// burstEndTime is burstGap after the last value with commitAfterBurst, or zero without one.
+	burstEndTime time.Time
+	// done is closed once err has the result of the commit. A mutex would wake hundreds of writers one after another.
+	done chan struct{}
+	err  error
 }
 
 func openStateLog(path string) (*stateLog, error) {
@@ -94,41 +95,53 @@ func (l *stateLog) storeValue(key string, value any, u urgency) error {
 func (l *stateLog) writeKeys(data []byte, u urgency, keys ...string) error {
 	l.batchMutex.Lock()
 	if l.batch == nil {
-		batch := &logBatch{values: map[string][]byte{}}
-		l.batch, batch.commit = batch, sync.OnceValue(func() error { return l.commitBatch(batch) })
+		l.batch = &logBatch{values: map[string][]byte{}, done: make(chan struct{})}
+		go l.commitBatch()
 	}
 	batch := l.batch
 	if u == commitAfterBurst {
-		batch.burstCount.Add(1)
+		batch.burstEndTime = time.Now().Add(burstGap)
 	}
 	for _, key := range keys {
 		batch.values[key] = data
 	}
 	l.batchMutex.Unlock()
-	return batch.commit()
+	<-batch.done
+	return batch.err
 }
 
-func (b *logBatch) waitForEndOfBurst() {
+// commitBatch lets l.batch grow until the previous commit has ended. bbolt's own Batch closes one after a fixed delay.
+func (l *stateLog) commitBatch() {
+	l.commitMutex.Lock()
+	defer l.commitMutex.Unlock()
+	batch := l.takeBatchAfterBurst()
+	batch.err = l.commitValues(batch.values)
+	close(batch.done)
+}
+
+func (l *stateLog) takeBatchAfterBurst() *logBatch {
 	deadline := time.Now().Add(maxBurstDelay)
-	for count := int64(0); count < b.burstCount.Load() && time.Now().Before(deadline); time.Sleep(burstGap) {
-		count = b.burstCount.Load()
+	for {
+		l.batchMutex.Lock()
+		batch := l.batch
+		delay := min(time.Until(batch.burstEndTime), time.Until(deadline))
+		if delay <= 0 {
+			l.batch = nil
+			l.batchMutex.Unlock()
+			return batch
+		}
+		l.batchMutex.Unlock()
+		time.Sleep(delay)
 	}
 }
 
-// commitBatch lets batch grow until the previous commit has ended. bbolt's own Batch closes one after a fixed delay.
-func (l *stateLog) commitBatch(batch *logBatch) error {
-	l.commitMutex.Lock()
-	defer l.commitMutex.Unlock()
-	batch.waitForEndOfBurst()
-	l.batchMutex.Lock()
-	l.batch = nil
-	l.batchMutex.Unlock()
+func (l *stateLog) commitValues(values map[string][]byte) error {
 	if l.err != nil {
 		return l.err
 	}
 	err := l.database.Update(func(transaction *bbolt.Tx) (err error) {
 		bucket := transaction.Bucket(logBucket)
-		for key, data := range batch.values {
+		for key, data := range values {
 			if data == nil {
 				err = errors.Join(err, bucket.Delete([]byte(key)))
 			} else {

@@ -222,7 +222,7 @@ go test -v -run '^$' -bench ServerFailure -benchtime 1x ./examples/replicated-vo
 
 Bold figures miss their targets. The shared cores and disk limit them: 500 simultaneous writes take as long without a fault as after a takeover. A whole fail-back takes 0.7 to 0.9 s.
 The other runs had a shorter commit delay, which was not kept, and took 82 and 120 syncs.
-Each volume rewrites one block, so its region stays marked. [The journal](../decisions/replicas-under-load.md) has the roofline.
+Each volume rewrites one block, so its region stays marked. [The journal](../decisions/replicas-under-load.md) has the roofline, and [later runs](../decisions/replicas-under-load.md#the-wait-for-the-end-of-a-burst).
 
 ### `fio` while a server hangs
 

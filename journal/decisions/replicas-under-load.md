@@ -36,6 +36,42 @@ Each row adds to those above it, and has one figure per run. Latencies are the 9
 - With fast failover, the takeover of the hung server's primaries falls into the stall of its secondaries, and competes for the cores. The last row was meant to finish before it. Its 20 ms exceeded the target for syncs, so the limit is 30 ms again; that combination was not measured.
 - The kernel of a hung server accepts new calls, which counted as progress and kept its failure detector from expiring. A takeover then waited for another peer timeout: `fio` stalled for 850 ms instead of 470 ms.
 
+## The wait for the end of a burst
+
+A temporary build recorded the duration of each step on the servers. These are milliseconds in one run, before the change below.
+
+| Step | Takeover, p50 | Takeover, p99 | Fail-back, p50 | Fail-back, p99 |
+| --- | --- | --- | --- | --- |
+| Commit of the token, before the term starts | 17 | 22 | 11 | 17 |
+| From the term's start to the connector's session | 31 | 61 | 0 | 1 |
+| The session with the other copy, which commits the token too | 0 | 0 | 7 | 18 |
+| The write, with two syncs per copy | 2 | 13 | 3 | 14 |
+| Commit of the new generation | 18 | 38 | 11 | 20 |
+| The same commit on the other copy | None | None | 10 | 19 |
+| Publication in the cell | 4 | 11 | 2 | 15 |
+| Commit of the final set | 15 | 18 | None | None |
+
+A takeover has three commits in sequence and a fail-back four, each with two syncs. A transaction took only 1.5 to 6 ms. The rest was the wait for the end of the burst, and the wake-up of the writers.
+The wait polled every 3 ms, so it ended 3 to 6 ms after the last value. The writers waited in `sync.OnceValue`, whose mutex wakes one at a time.
+Now the wait ends 3 ms after the last value, and a closed channel wakes all writers. The two changes were measured only together, in alternating runs:
+
+| Build | No fault | Grant to write | Hung secondary | Fail-back | Both whole fail-backs | State syncs |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 86, 141, 80 | 97, 97, 126 | 542, 510, 537 | 66, 92, 80 | 582-736 | 64, 50, 60 |
+| After | 73, 75, 75 | 89, 100, 80 | 602, 536, 538 | 60, 60, 71 | 500-558 | 64, 62, 56 |
+
+- Only the duration of a whole fail-back has ranges that do not overlap, and it gains about 10%. The other differences are within the noise: the column without a fault has no commit, and differs as much.
+- The unchanged build was also faster than in the earlier table. Most of the difference from those figures is therefore due to the machine.
+- The machine's load average was 86 to 268 on 32 cores. Two more runs of the changed build had the instrumentation. One took 135 ms from grant to write, with 76 syncs.
+  In the other, each synchronous write to the shared disk took 200 to 700 ms for over a minute, and grant to write took 4.2 s.
+
+What stands in the way of the remaining targets:
+
+- **Grant to write.** The benchmark counts from the term's start, so the time from the grant itself is longer by the token's commit, 17 to 19 ms at the median.
+  The 500 first writes reach the servers over about 60 ms, and 500 writes without a fault already exceed 50 ms. The first commit waits for them, for up to 30 ms.
+  A shorter limit exceeded the target for syncs, as above. The profile is flat: system calls take 26% of the servers' CPU, garbage collection 17% and allocation 7%.
+- **Hung secondary.** The peer timeout is 400 ms. The remaining 110 to 200 ms have two commits for 500 volumes, which share the cores with the takeover of 500 others.
+
 ## Rejected
 
 | Option | Assessment |
