@@ -206,20 +206,24 @@ func TestFleetRecoversFromWipedDisks(t *testing.T) {
 	}
 }
 
-// A drain leaves out the leases that are granted after its time, and no promise bounds the duration of a rebalance. So only
-// the simulation has a tight schedule. On real processes, the rebalance may use the timeouts of a control call and of its lookups.
+// A drain leaves out the leases that are granted after its time, so the rebalance must end before it.
 func TestRebalanceAndDrainMoveEveryLeaseOfARack(t *testing.T) {
 	t.Parallel()
-	for mode, seconds := range map[string]struct{ drainAt, duration float64 }{"sim": {7.5, 9}, "process": {12, 15}} {
+	for _, mode := range []string{"sim", "process"} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
+			drainAt, duration := 7.5, 9.0
+			if mode == "process" && testing.Short() { // The race detector slows the processes, and no promise bounds a rebalance.
+				drainAt, duration = 12, 15
+			}
 			run := newBenchRun(t, fmt.Sprintf(`duration_s: %g
 events:
   - {at: 0.5, do: kill, hosts: a/p0/r0, for: 3.5}
   - {at: 6, do: rebalance, hosts: a/p0/r1}
   - {at: %g, do: drain, hosts: a/p0/r0}
-`, seconds.duration, seconds.drainAt))
+`, duration, drainAt))
 			report := run.finish(run.startCommand("run", run.scenarioPath, "--mode", mode, "--out", run.outputDirectory), exitPromisesHeld)
+			t.Logf("rebalance_s %v", report.Figures["rebalance_s"])
 			crashedCount, releasedCount := report.Checked.Terms["crashed"], report.Checked.Terms["released"]
 			if movedCount := report.Figures["rebalance_moved"]; crashedCount == 0 || movedCount != float64(crashedCount) || releasedCount != 2*crashedCount {
 				t.Errorf("the terms ended as %v with the figures %v, expected a rebalance and a drain of each crashed one", report.Checked.Terms, report.Figures)

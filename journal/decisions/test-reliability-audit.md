@@ -9,7 +9,7 @@ The margin of each check was computed from the records. *Amplified* runs repeate
 | --- | --- | --- | --- |
 | P5 in a bulk acquisition, and at the start of `one-pod` | On saturated CPUs, 4 of 8 bulk rounds and one start had a late handover. The acquisitions took 0.6 to 2.7 s instead of 0.1 to 0.35 s, and even a process's start took up to 20 times as long. | The kernel divides the CPUs among sessions. A workload was one session, whose steady load used up its share. | Each node is a session. With up to six workloads, the acquisitions took at most 1.15 s, and the slowest handover in them 0.63 s. |
 | "unknown share" in `fast-failover` | One run had 33 unknown answers of watches, where 37 are allowed. An agent's terms can give about 90 at once. | The judge. It expected a name for a term that a partition had suspended, although P6 forbids that (F10). | An answer is not counted if the client did not know its term to be valid, up to 1 s after its node lacked a quorum. That exempts up to 0.5% of the answers, and left 0 of those 33. |
-| "rank order" in `relays` | Six runs had 0, 0, 1, 2, 8 and 18 inversions, where 20 to 25 are allowed. Nearly all came from the drain under loss, up to 8 from one batch. | The judge took the contests for independent, but a batch shares its datagrams. By reading, a check that has been extended to all members selects the standby that confirms first ([bug 63](../bugs/open/bug-63-ranks-not-followed.md)). | Under loss, a batch counts for at most 3 inversions. The 18 became 9, and the maximum of 25 further drains 9 instead of 14. A mutant whose drains prefer the worst rank still failed in its one run, with 31 against 22, so its drain had about ten such batches. The verdict states the number of uncounted inversions. |
+| "rank order" in `relays` | Six runs had 0, 0, 1, 2, 8 and 18 inversions, where 20 to 25 are allowed. Nearly all came from the drain under loss, up to 8 from one batch. | A check that had been extended to all members selected the standby that confirmed first ([bug 63](../bugs/open/bug-63-ranks-not-followed.md)). | The product now prefers the first standby, which leaves a sixth of the inversions. Counting at most 3 inversions per batch was tried first, and removed because it was weaker. |
 | "standby answer" after a pause | By reading | The judge assumed that SIGSTOP takes effect within 20 ms, but other threads run until one of them has handled it. | The pause counts from when the kernel reports the stop. |
 
 ## Failed standby checks under loss

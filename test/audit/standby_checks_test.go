@@ -100,19 +100,13 @@ func TestLossExcusesOnlyFewTimeoutsOfStandbyChecks(t *testing.T) {
 	}
 }
 
-const (
-	// inversionAllowance covers the sampling error of a run with few contests.
-	inversionAllowance = 3
-	// maxInversionCountPerBatch bounds the weight of the terms that a drain releases at one instant under loss. They share
-	// their datagrams, so one loss can decide a dozen contests. The batches of a drain that ignores ranks still exceed the limit.
-	maxInversionCountPerBatch = 3
-)
+// inversionAllowance covers the sampling error of a run with few contests.
+const inversionAllowance = 3
 
 // checkRankOrder allows a higher rank to win 5% of the contests between registered standbys, because
 // ranks are only about 20 ms apart.
 func (h *history) checkRankOrder(r *result) {
 	var contests, inversions [2][]*claim // After an expiry, and after a release.
-	inversionCountByRelease, uncountedCount := map[instant]int{}, 0
 	h.visitTerms(func(term, next *claim) {
 		if term.target != "" || next.grantedBy == never || h.sumStalls(interval{max(term.getEnd(), next.grantedBy-transferDelay), next.grantedBy}) > 0 {
 			return
@@ -127,16 +121,9 @@ func (h *history) checkRankOrder(r *result) {
 		rivals := slices.DeleteFunc(slices.Clone(h.claims[term.volume]), func(c *claim) bool { return c.rank == next.rank || !isContestant(c) })
 		if len(rivals) > 0 && isContestant(next) {
 			contests[kind] = append(contests[kind], next)
-			if !slices.ContainsFunc(rivals, func(c *claim) bool { return c.rank < next.rank }) {
-				return
+			if slices.ContainsFunc(rivals, func(c *claim) bool { return c.rank < next.rank }) {
+				inversions[kind] = append(inversions[kind], next)
 			}
-			if kind == 1 && slices.ContainsFunc(h.LossPeriods, interval{term.releasedAt, term.releasedAt}.intersects) {
-				if inversionCountByRelease[term.releasedAt]++; inversionCountByRelease[term.releasedAt] > maxInversionCountPerBatch {
-					uncountedCount++
-					return
-				}
-			}
-			inversions[kind] = append(inversions[kind], next)
 		}
 	})
 	for kind, name := range []string{"expiry", "release"} {
@@ -144,37 +131,6 @@ func (h *history) checkRankOrder(r *result) {
 		for _, winner := range contests[kind] {
 			r.expect(len(inversions[kind]) <= inversionAllowance+len(contests[kind])/20 || !slices.Contains(inversions[kind], winner),
 				winner.volume, winner.grantedBy, "%s won with rank %d against a lower rank", winner.node, winner.rank)
-		}
-	}
-	r.note += fmt.Sprintf("(%d further inversions in batches under loss)", uncountedCount)
-}
-
-// Each release is followed by an inversion, and 12 contests allow 3 of those.
-func TestLossLimitsOnlyTheWeightOfOneBatchOfInversions(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		loss       interval
-		batchCount int
-		isExcused  bool
-	}{
-		"one batch":      {interval{1000 * ms, 3000 * ms}, 1, true},
-		"two batches":    {interval{1000 * ms, 3000 * ms}, 2, false},
-		"loss has ended": {interval{1000 * ms, 1999 * ms}, 1, false},
-	} {
-		s := newSample()
-		s.Renew, s.LossPeriods, s.first[2].Server, s.second[0].Rank = 300*ms, []interval{testCase.loss}, "", 1
-		s.observer = append(s.observer, event{Kind: kindRequest, Start: 100 * ms})
-		for _, events := range []*[]event{&s.first, &s.second, &s.observer} {
-			for _, e := range *events {
-				for e.Volume = 1; e.Volume < 12; e.Volume++ {
-					if e.Kind == kindRelease {
-						e.Start = 2000*ms + instant(e.Volume%testCase.batchCount)
-					}
-					*events = append(*events, e)
-				}
-			}
-		}
-		if failed := s.listFailedChecks(); slices.Contains(failed, "rank order") == testCase.isExcused {
-			t.Errorf("%s: failed checks are %v, expected isExcused = %t", name, failed, testCase.isExcused)
 		}
 	}
 }

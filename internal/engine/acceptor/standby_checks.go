@@ -24,6 +24,8 @@ type standbyQuestion struct {
 	askedAt clock.Instant
 	// isWide tells that the request had wire.FlagAll, so its first member was late.
 	isWide bool
+	// isFallback tells that the request has also caused a question to a preceding standby.
+	isFallback bool
 }
 
 // standbyChecker asks standbys on behalf of holders (S8). One datagram serves all holders that wait for the
@@ -100,7 +102,7 @@ func (c *standbyChecker) encodeAnswer(_ clock.Instant, _ *channel.Peer, id uint3
 	answer := wire.Entry{Kind: wire.KindNoStandby, Handle: question.handle, Counter: question.nonce, Value: uint64(question.standby.getNode())}
 	// A withdrawal may have arrived since the confirmation.
 	if c.findWaiter(question) != 0 {
-		answer.Kind = wire.KindStandby
+		answer.Kind, answer.Flags = wire.KindStandby, wire.FlagFallback.If(question.isFallback)
 	}
 	batch.Append(&answer)
 }
@@ -119,7 +121,8 @@ func (e *Engine) handleCheckStandby(now clock.Instant, request *wire.Entry) {
 		if isSelected && s != e.sender && candidate.tier != tierSilent && askedCount < maxCount {
 			askedCount++
 			e.checker.ask(standbyQuestion{
-				holder: e.sender, standby: s, record: e.record.id, handle: request.Handle, nonce: request.Counter, askedAt: now, isWide: isWide,
+				holder: e.sender, standby: s, record: e.record.id, handle: request.Handle, nonce: request.Counter, askedAt: now,
+				isWide: isWide, isFallback: askedCount > 1,
 			})
 		}
 	}

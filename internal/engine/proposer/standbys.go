@@ -36,6 +36,8 @@ type standbyCheck struct {
 	nonce uint64
 	// isWide is set once all members ask all standbys. At first one asks the first, so that the order of S3 holds.
 	isWide bool
+	// fallback is a standby that has confirmed before the first one, or 0. It is selected at the next timer.
+	fallback wire.NodeID
 	// deniedBy holds the members that know no such standby.
 	deniedBy paxoslease.MemberSet
 	// sentAt is 0 while the first request is queued.
@@ -151,16 +153,19 @@ func (s *standbyChecker) handleAnswer(now clock.Instant, sender *session.Session
 	if c == nil || c.nonce != entry.Counter {
 		return
 	}
-	if entry.Kind == wire.KindStandby {
+	switch {
+	case entry.Kind == wire.KindStandby && entry.Flags.Has(wire.FlagFallback):
+		c.fallback = cmp.Or(c.fallback, wire.NodeID(entry.Value))
+	case entry.Kind == wire.KindStandby:
 		s.finish(now, c, wire.NodeID(entry.Value), nil)
-		return
-	}
-	if member := c.volume.cell.FindMember(sender); member >= 0 {
-		c.deniedBy.Add(member)
-	}
-	s.widen(c)
-	if c.isDenied() {
-		s.finish(now, c, 0, ErrNoStandby)
+	case c.fallback == 0:
+		if member := c.volume.cell.FindMember(sender); member >= 0 {
+			c.deniedBy.Add(member)
+		}
+		s.widen(c)
+		if c.isDenied() {
+			s.finish(now, c, 0, ErrNoStandby)
+		}
 	}
 }
 
@@ -172,6 +177,8 @@ func (s *standbyChecker) handleTimer(now clock.Instant, c *standbyCheck) {
 			v.isStandbyDisputed = false
 			s.begin(now, c)
 		}
+	case c.fallback != 0:
+		s.finish(now, c, c.fallback, nil)
 	case now >= c.computeTimeout() || !c.isHeld(now):
 		s.finish(now, c, 0, ErrNoStandby)
 	default:

@@ -66,6 +66,7 @@ const (
 	FlagClosing    Flags = 1  // KindHeartbeat: the sender withdraws all its prepares, permanently
 	FlagStandby    Flags = 1  // KindAccept, KindStandbyState
 	FlagAll        Flags = 1  // KindCheckStandby: ask not only the first standby
+	FlagFallback   Flags = 1  // KindStandby: the member has also asked a standby that precedes this one
 )
 
 // Refusal is the reason in a KindRefuse or KindGroupRefuse entry.

@@ -8,6 +8,14 @@
   any of 54,000 that were decided 300 at a time, with up to 1% loss.
 - **Cost:** A first standby that has just crashed delays the second by 400 ms.
 
+## Drains under loss
+
+- **How it showed:** The audit's "rank order" had up to 18 inversions where 23 are allowed, nearly all in a drain under 8% loss. In 200 simulated drains, the second standby won 6.0% of 26,000 contests.
+- **Cause:** If its first member is late, a standby check asks all standbys through all members, and the release named whichever confirmed first.
+- **Fix:** A member marks the answer of a standby that is not the first (`FlagFallback`). The holder selects it only at the check's next timer, usually within 40 ms. That leaves 1.0%.
+  Waiting a full 40 ms from that answer gained nothing.
+- **Test:** `TestDrainsUnderLossFollowRanks` fails without the fix.
+
 ## Still open: a mass change under heavy loss
 
 `TestRanksAreFollowedInMassChangeUnderHeavyLoss` marks it. With 10% loss, 419 of 27,000 such contests had the wrong winner, in 10 of 90 runs. A node repeats
